@@ -1,0 +1,34 @@
+// Package source defines the interface through which signers and bridges read
+// a ledger. The subpackages implement it.
+package source
+
+import (
+	"context"
+
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// Extent is the range of blocks that a source has at one moment.
+type Extent struct {
+	// BlockCount is the head's number plus 1.
+	BlockCount uint64
+	// FinalCount is the number of blocks that can no longer be reorganized.
+	// It never exceeds BlockCount.
+	FinalCount uint64
+}
+
+// Source yields the canonical blocks of a ledger, starting at block 0. Results
+// at or above Extent.FinalCount can change between calls. Implementations are
+// safe for concurrent use.
+type Source interface {
+	// GetExtent returns the current extent. It is cheap enough to poll 10
+	// times a second.
+	GetExtent(ctx context.Context) (Extent, error)
+	// ReadHashes returns the hashes of count blocks starting at first, and the
+	// parent hash of block first. It checks the parent links inside the range.
+	ReadHashes(ctx context.Context, first uint64, count int) (parent ledger.Hash, hashes []ledger.Hash, err error)
+	// ReadBlock returns the canonical bytes of one block.
+	ReadBlock(ctx context.Context, number uint64) (ledger.Block, error)
+	// Close releases the source's files and connections.
+	Close() error
+}

@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+// VerifyReceipts checks that receipts is the canonical receipt list of header.
+// The error matches ErrMalformed or ErrMismatch.
+func VerifyReceipts(header *types.Header, receipts []byte) error {
+	root, _, err := ComputeReceiptsRoot(receipts)
+	if err != nil {
+		return err
+	}
+	return checkRoot("receipts root", root, header.ReceiptHash)
+}
+
+// ComputeReceiptsRoot returns the receipts root and the logs bloom of a header
+// that commits to receipts. The error matches ErrMalformed.
+func ComputeReceiptsRoot(receipts []byte) (Hash, types.Bloom, error) {
+	items, err := unwrapPiece(receipts)
+	if err != nil {
+		return Hash{}, types.Bloom{}, wrapMalformed("receipts", err)
+	}
+	h := hasherPool.Get().(*hasher)
+	defer hasherPool.Put(h)
+	h.blockBloom = types.Bloom{}
+	root, err := h.hashList(items, h.splitReceipt)
+	if err != nil {
+		return Hash{}, types.Bloom{}, wrapMalformed("receipts", err)
+	}
+	return root, h.blockBloom, nil
+}
+
+// splitReceipt implements splitFunc. The trie value is the consensus encoding:
+// the type unless it is 0, then [status, cumulative-gas, bloom, logs].
+func (h *hasher) splitReceipt(items []byte) (leafValue, []byte, error) {
+	fields, rest, err := rlp.SplitList(items)
+	if err != nil {
+		return leafValue{}, nil, err
+	}
+	receiptType, statusAndGas, logs, err := splitReceiptFields(fields)
+	if err != nil {
+		return leafValue{}, nil, err
+	}
+	var bloom types.Bloom
+	if err := h.addLogsToBloom(&bloom, logs); err != nil {
+		return leafValue{}, nil, err
+	}
+	prefix := h.receiptPrefix[:0]
+	if receiptType != types.LegacyTxType {
+		prefix = append(prefix, receiptType)
+	}
+	prefix = appendPrefix(prefix, listTag, len(statusAndGas)+int(rlp.BytesSize(bloom[:]))+len(logs))
+	prefix = append(prefix, statusAndGas...)
+	prefix = appendPrefix(prefix, stringTag, len(bloom))
+	h.receiptPrefix = append(prefix, bloom[:]...)
+	return leafValue{prefix: h.receiptPrefix, suffix: logs}, rest, nil
+}
+
+// splitReceiptFields checks the first three fields of a receipt. statusAndGas
+// and logs remain encoded; logs is everything after the third field.
+func splitReceiptFields(fields []byte) (receiptType byte, statusAndGas, logs []byte, err error) {
+	typeValue, fields, err := rlp.SplitUint64(fields)
+	if err != nil {
+		return 0, nil, nil, fmt.Errorf("type: %w", err)
+	}
+	if typeValue > maxTransactionType {
+		return 0, nil, nil, fmt.Errorf("type is %#x, limit is %#x", typeValue, maxTransactionType)
+	}
+	status, rest, err := rlp.SplitString(fields)
+	if err != nil {
+		return 0, nil, nil, fmt.Errorf("status: %w", err)
+	}
+	if len(status) != 0 && string(status) != "\x01" && len(status) != common.HashLength {
+		return 0, nil, nil, fmt.Errorf("status is %#.8x (%d bytes), expected 0, 1 or a 32-byte state root", status, len(status))
+	}
+	if _, logs, err = rlp.SplitUint64(rest); err != nil {
+		return 0, nil, nil, fmt.Errorf("cumulative gas: %w", err)
+	}
+	return byte(typeValue), fields[:len(fields)-len(logs)], logs, nil
+}

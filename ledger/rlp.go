@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+// unwrapPiece returns the content of the outer list of a body or receipt list.
+func unwrapPiece(encoded []byte) ([]byte, error) {
+	if err := checkSize(encoded, MaxPieceSize); err != nil {
+		return nil, err
+	}
+	return unwrapList(encoded)
+}
+
+// unwrapList returns the content of a list that spans all of encoded.
+func unwrapList(encoded []byte) ([]byte, error) {
+	content, rest, err := rlp.SplitList(encoded)
+	if err == nil && len(rest) > 0 {
+		return nil, fmt.Errorf("%d trailing bytes after the list", len(rest))
+	}
+	return content, err
+}
+
+// splitEncodedList is rlp.SplitList, except that the list keeps its prefix.
+func splitEncodedList(input []byte) (encoded, rest []byte, err error) {
+	if _, rest, err = rlp.SplitList(input); err != nil {
+		return nil, nil, err
+	}
+	return input[:len(input)-len(rest)], rest, nil
+}
+
+// splitFixedString is rlp.SplitString for a string of exactly size bytes.
+func splitFixedString(input []byte, size int) (content, rest []byte, err error) {
+	content, rest, err = rlp.SplitString(input)
+	if err == nil && len(content) != size {
+		return nil, nil, fmt.Errorf("size is %d bytes, expected %d", len(content), size)
+	}
+	return content, rest, err
+}
+
+// The first byte of an empty RLP string and of an empty RLP list.
+const (
+	stringTag = 0x80
+	listTag   = 0xc0
+)
+
+// appendPrefix appends the prefix of a string or list with size content bytes.
+// The rlp package cannot write a prefix without copying the content.
+func appendPrefix(output []byte, tag byte, size int) []byte {
+	const maxShortSize = 55
+	if size <= maxShortSize {
+		return append(output, tag+byte(size))
+	}
+	byteCount := (bits.Len(uint(size)) + 7) / 8
+	output = append(output, tag+maxShortSize+byte(byteCount))
+	for index := byteCount - 1; index >= 0; index-- {
+		output = append(output, byte(size>>(8*index)))
+	}
+	return output
+}
