@@ -1,0 +1,111 @@
+// Package datadir gives one process exclusive use of a data directory and binds
+// the directory to a format version, a role and a network.
+//
+// It owns two files: "lock", which the operating system releases when the
+// process ends, and "directory.json":
+//
+//	{"version": 1, "role": "node", "network_id": "0x..."}
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/gofrs/flock"
+
+	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
+)
+
+const (
+	formatVersion    = 1
+	lockFileName     = "lock"
+	metadataFileName = "directory.json"
+)
+
+// ErrLocked reports that the directory is already open.
+var ErrLocked = errors.New("locked by another process")
+
+// Directory is a locked data directory. Keep it reachable until Close: garbage
+// collection would release the lock.
+type Directory struct {
+	path string
+	lock *flock.Flock
+}
+
+type metadata struct {
+	Version   int         `json:"version"`
+	Role      string      `json:"role"`
+	NetworkID common.Hash `json:"network_id"`
+}
+
+// Open creates directory if necessary, locks it, checks that it belongs to role
+// and networkID, and deletes the temporary files of interrupted atomic writes.
+func Open(directory, role string, networkID common.Hash) (*Directory, error) {
+	if directory == "" {
+		return nil, errors.New("data directory path is empty")
+	}
+	d := &Directory{path: directory, lock: flock.New(filepath.Join(directory, lockFileName))}
+	if err := d.acquire(metadata{Version: formatVersion, Role: role, NetworkID: networkID}); err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", directory, errors.Join(err, d.Close()))
+	}
+	return d, nil
+}
+
+func (d *Directory) acquire(expected metadata) error {
+	if err := os.MkdirAll(d.path, 0o700); err != nil {
+		return err
+	}
+	locked, err := d.lock.TryLock()
+	if err != nil {
+		return err
+	}
+	if !locked {
+		return ErrLocked
+	}
+	if err := d.checkMetadata(expected); err != nil {
+		return err
+	}
+	return atomicfile.RemoveTemporaryFiles(d.path)
+}
+
+func (d *Directory) checkMetadata(expected metadata) error {
+	data, err := os.ReadFile(d.JoinPath(metadataFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.writeMetadata(expected)
+	}
+	if err != nil {
+		return err
+	}
+	var actual metadata
+	if err := json.Unmarshal(data, &actual); err != nil {
+		return fmt.Errorf("%s is corrupt: %w", metadataFileName, err)
+	}
+	switch {
+	case actual.Version != expected.Version:
+		return fmt.Errorf("has format version %d, this program supports version %d", actual.Version, expected.Version)
+	case actual.Role != expected.Role:
+		return fmt.Errorf("belongs to role %q, expected %q", actual.Role, expected.Role)
+	case actual.NetworkID != expected.NetworkID:
+		return fmt.Errorf("belongs to network %s, but the network file is for %s", actual.NetworkID, expected.NetworkID)
+	}
+	return nil
+}
+
+func (d *Directory) writeMetadata(content metadata) error {
+	data, err := json.Marshal(content)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(d.JoinPath(metadataFileName), append(data, '\n'), 0o644)
+}
+
+// JoinPath returns the path of name inside the directory.
+func (d *Directory) JoinPath(name string) string { return filepath.Join(d.path, name) }
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }

@@ -1,0 +1,102 @@
+// Package httpserver runs HTTP listeners with timeouts, and provides the
+// /metrics and /status endpoints that every role serves.
+package httpserver
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// readHeaderTimeout and readTimeout end connections that send slowly.
+	readHeaderTimeout = 10 * time.Second
+	readTimeout       = 30 * time.Second
+	// writeTimeout admits a 32 MiB piece at 1 Mbit/s.
+	writeTimeout = 5 * time.Minute
+	// idleTimeout exceeds usual scrape intervals, so connections are reused.
+	idleTimeout = 2 * time.Minute
+	// shutdownTimeout bounds how long active requests delay process exit.
+	shutdownTimeout = time.Second
+	// maxHeaderSize bounds the memory of a connection before its handler runs.
+	maxHeaderSize = 32 << 10
+)
+
+// Server is a running HTTP server.
+type Server struct {
+	server  *http.Server
+	address net.Addr
+	serving errgroup.Group
+}
+
+// Start listens on the TCP address, where port 0 selects a free port, and serves
+// handler in the background.
+func Start(address string, handler http.Handler) (*Server, error) {
+	if address == "" {
+		return nil, errors.New("HTTP listen address is empty, expected host:port")
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("cannot serve HTTP on %q: %w", address, err)
+	}
+	s := &Server{address: listener.Addr(), server: &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderSize,
+	}}
+	s.serving.Go(func() error { return s.server.Serve(listener) })
+	return s, nil
+}
+
+// URL returns "http://host:port", without a trailing slash.
+func (s *Server) URL() string { return "http://" + s.address.String() }
+
+// Close stops listening, waits briefly for active requests and then closes
+// their connections. It may be called more than once.
+func (s *Server) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	err := s.server.Shutdown(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = s.server.Close()
+	}
+	if serveErr := s.serving.Wait(); !errors.Is(serveErr, http.ErrServerClosed) {
+		return errors.Join(serveErr, err)
+	}
+	return err
+}
+
+// NewStatusHandler serves registry at /metrics and the JSON encoding of
+// getStatus() at /status. Callers may add routes to the result.
+func NewStatusHandler(registry *prometheus.Registry, getStatus func() any) *http.ServeMux {
+	mux := http.NewServeMux()
+	// A gzip writer allocates about 1 MB, which is 3% of a node's memory budget.
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {
+		WriteJSON(writer, http.StatusOK, getStatus())
+	})
+	return mux
+}
+
+// WriteJSON sends value as a JSON response with statusCode.
+func WriteJSON(writer http.ResponseWriter, statusCode int, value any) {
+	data, err := json.Marshal(value)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	_, _ = writer.Write(append(data, '\n')) // An error means that the client disconnected.
+}
