@@ -1,0 +1,115 @@
+package commitment
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+)
+
+const (
+	// HashPrefixSize is the length of an element of Checkpoint.Unconfirmed.
+	HashPrefixSize = 8
+	// MaxSignatureCount limits signatures and thresholds, so that a checkpoint
+	// takes at most half of a datagram.
+	MaxSignatureCount = 8
+	// signatureDomain separates checkpoint signatures from other uses of a key.
+	signatureDomain = "nuvola checkpoint\n"
+)
+
+// Checkpoint is the signers' statement of the ledger's block hashes at one time.
+type Checkpoint struct {
+	// Size is the number of final blocks, and Root is the root of their tree.
+	Size uint64
+	Root Hash
+	// Time is the time of signing in Unix milliseconds.
+	Time int64
+	// PendingCount is the number of confirmed blocks that follow the final ones,
+	// and PendingRoot is the root of their tree. A later checkpoint may replace
+	// these blocks.
+	PendingCount uint16
+	PendingRoot  Hash
+	// Unconfirmed holds hash prefixes of the blocks that follow the pending ones.
+	// They only support the answer "not yet available".
+	Unconfirmed [][HashPrefixSize]byte
+	// Signatures cover the network ID and all other fields.
+	Signatures []Signature
+}
+
+// Signature is one signer's signature of a checkpoint.
+type Signature struct {
+	// SignerIndex is an index into SignerSet.Keys.
+	SignerIndex uint8
+	// Bytes is the Ed25519 signature.
+	Bytes [ed25519.SignatureSize]byte
+}
+
+// Version orders checkpoints by Size, then by Time.
+type Version struct {
+	Size uint64
+	Time int64
+}
+
+// Compare returns -1, 0 or 1 if v is older than, equal to or newer than other.
+func (v Version) Compare(other Version) int {
+	return cmp.Or(cmp.Compare(v.Size, other.Size), cmp.Compare(v.Time, other.Time))
+}
+
+// Version returns the checkpoint's version, or the zero Version if c is nil.
+func (c *Checkpoint) Version() Version {
+	if c == nil {
+		return Version{}
+	}
+	return Version{Size: c.Size, Time: c.Time}
+}
+
+// CommittedCount returns the number of final and pending blocks, or 0 if c is nil.
+func (c *Checkpoint) CommittedCount() uint64 {
+	if c == nil {
+		return 0
+	}
+	return c.Size + uint64(c.PendingCount)
+}
+
+// GetHashPrefix returns the form of hash that Checkpoint.Unconfirmed holds.
+func GetHashPrefix(hash Hash) [HashPrefixSize]byte { return [HashPrefixSize]byte(hash[:]) }
+
+// IsUnconfirmed reports whether hash has the prefix of an unconfirmed block. It
+// reports false if c is nil.
+func (c *Checkpoint) IsUnconfirmed(hash Hash) bool {
+	return c != nil && slices.Contains(c.Unconfirmed, GetHashPrefix(hash))
+}
+
+// Clone returns a deep copy.
+func (c *Checkpoint) Clone() *Checkpoint {
+	clone := *c
+	clone.Unconfirmed, clone.Signatures = slices.Clone(c.Unconfirmed), slices.Clone(c.Signatures)
+	return &clone
+}
+
+// Sign returns the signature of the signer with signerIndex and key. It does not
+// add it to c.Signatures.
+func (c *Checkpoint) Sign(networkID Hash, signerIndex uint8, key ed25519.PrivateKey) Signature {
+	signature := ed25519.Sign(key, c.buildSignedMessage(networkID))
+	return Signature{SignerIndex: signerIndex, Bytes: [ed25519.SignatureSize]byte(signature)}
+}
+
+func (c *Checkpoint) buildSignedMessage(networkID Hash) []byte {
+	return c.appendBody(append([]byte(signatureDomain), networkID[:]...))
+}
+
+func (c *Checkpoint) checkLimits() error {
+	switch {
+	case c.Size > MaxSize:
+		return fmt.Errorf("%w: checkpoint size %d exceeds %d", ErrMalformed, c.Size, MaxSize)
+	case c.Time < 0:
+		return fmt.Errorf("%w: checkpoint time %d is negative", ErrMalformed, c.Time)
+	case c.PendingCount > MaxPendingCount:
+		return fmt.Errorf("%w: pending count %d exceeds %d", ErrMalformed, c.PendingCount, MaxPendingCount)
+	case len(c.Unconfirmed) > PendingConfirmations:
+		return fmt.Errorf("%w: unconfirmed count %d exceeds %d", ErrMalformed, len(c.Unconfirmed), PendingConfirmations)
+	case len(c.Signatures) > MaxSignatureCount:
+		return fmt.Errorf("%w: signature count %d exceeds %d", ErrMalformed, len(c.Signatures), MaxSignatureCount)
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+// Package commitment binds block numbers to block hashes. It provides signed
+// checkpoints over an RFC 6962 Merkle tree whose leaf i is the hash of block i,
+// inclusion proofs, and the state from which a node completes those proofs.
+//
+// # Byte layouts
+//
+// Integers are big-endian. A checkpoint is a body followed by signatures:
+//
+//	body:  version=1 u8 | size u64 | root [32] | time u64 | pending count u16 |
+//	       pending root [32] | unconfirmed count u8 | hash prefix [8]...
+//	then:  signature count u8 | (signer index u8 | Ed25519 signature [64])...
+//
+// A signature covers "nuvola checkpoint\n" | network ID [32] | body. A delta is:
+//
+//	checkpoint length u16 | checkpoint | tile root count u32 | tile root [32]... |
+//	hash count u16 | block hash [32]...
+//
+// # Concurrency
+//
+// State, Tree and PinnedTree are immutable and safe for concurrent use. Slices
+// that their methods return belong to the caller. The Checkpoint of a State, and
+// of the deltas built from it, is shared and must not be modified.
+package commitment
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// Hash is a block hash or a Merkle tree node.
+type Hash = common.Hash
+
+const (
+	// TileHeight is the number of tree levels inside a tile, and so the length
+	// of an in-tile proof.
+	TileHeight = 8
+	// TileSize is the number of block hashes in a full tile.
+	TileSize = 1 << TileHeight
+	// RecentTileCount is the number of full tiles whose hashes every node keeps:
+	// 27 hours of 12-second blocks.
+	RecentTileCount = 32
+	// PendingConfirmations is the number of descendants that a non-final block
+	// needs to enter a checkpoint. It also limits Checkpoint.Unconfirmed.
+	PendingConfirmations = 5
+	// MaxPendingCount bounds a node's memory while the ledger does not finalize.
+	// A Tree of this size retains all of its hashes.
+	MaxPendingCount = RecentTileCount * TileSize
+	// MaxSize limits Checkpoint.Size, so that tree arithmetic cannot overflow and
+	// block numbers are exact in JavaScript.
+	MaxSize uint64 = 1 << 40
+	// MaxSignerLag bounds how outdated a checkpoint is at its own timestamp: at
+	// some instant no earlier than Time - MaxSignerLag, it covered every final or
+	// confirmed block of each honest signer's source. The value lets signers that
+	// are one 12-second block apart agree.
+	MaxSignerLag = 20 * time.Second
+)
+
+var (
+	// ErrNotCommitted reports a block or tile beyond the checkpoint.
+	ErrNotCommitted = errors.New("not committed by the checkpoint")
+	// ErrProofRequired reports a missing in-tile proof for a block below
+	// State.FirstRecentNumber.
+	ErrProofRequired = errors.New("in-tile proof required")
+	// ErrMismatch reports a hash or proof that contradicts the commitment.
+	ErrMismatch = errors.New("does not match the commitment")
+	// ErrStale reports a delta that is not newer than the state.
+	ErrStale = errors.New("checkpoint is not newer than the current one")
+	// ErrIncomplete reports a validly signed delta that lacks hashes which the
+	// state needs. The result of BuildDelta for the state's size has them.
+	ErrIncomplete = errors.New("delta is incomplete")
+	// ErrMalformed reports an encoding or a field outside the format's limits.
+	ErrMalformed = errors.New("malformed encoding")
+	// ErrSignature reports signatures that do not satisfy the policy.
+	ErrSignature = errors.New("invalid checkpoint signatures")
+)

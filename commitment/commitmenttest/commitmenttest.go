@@ -1,0 +1,127 @@
+// Package commitmenttest creates signer keys, network configurations and signed
+// states for tests:
+//
+//	signers := commitmenttest.NewSigners(1)
+//	hashes := commitmenttest.GenerateHashes(1, 1000)
+//	state := signers.BuildState(t, hashes[:990], hashes[990:])
+//	config := signers.Network // add bootnodes as needed
+//
+// The keys derive from the seed and are not secret.
+package commitmenttest
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	signerCount = 4
+	threshold   = 3
+)
+
+// Signers is a network whose 3-of-4 signer keys are known. Its methods are safe
+// for concurrent use.
+type Signers struct {
+	// Network has one signer set and no bootnodes.
+	Network *network.Config
+	// Keys is in signer index order.
+	Keys []ed25519.PrivateKey
+
+	mutex    sync.Mutex
+	lastTime int64
+}
+
+func deriveHash(purpose string, seed uint64, index int) commitment.Hash {
+	return sha256.Sum256(fmt.Appendf(nil, "%s %d %d", purpose, seed, index))
+}
+
+// GenerateHashes returns count distinct hashes. For one seed, a shorter result is
+// a prefix of a longer one.
+func GenerateHashes(seed uint64, count int) []commitment.Hash {
+	hashes := make([]commitment.Hash, count)
+	for index := range hashes {
+		hashes[index] = deriveHash("block", seed, index)
+	}
+	return hashes
+}
+
+// NewSigners derives a network ID and signer keys from seed.
+func NewSigners(seed uint64) *Signers {
+	signers := new(Signers)
+	set := commitment.SignerSet{Threshold: threshold}
+	for index := range signerCount {
+		key := ed25519.NewKeyFromSeed(deriveHash("key", seed, index).Bytes())
+		signers.Keys = append(signers.Keys, key)
+		set.Keys = append(set.Keys, key.Public().(ed25519.PublicKey))
+	}
+	signers.Network = &network.Config{
+		ID:           deriveHash("network", seed, 0),
+		SignerSets:   []commitment.SignerSet{set},
+		SubnetLimits: network.GetDefaultSubnetLimits(),
+	}
+	return signers
+}
+
+// Sign replaces the signatures of checkpoint with a threshold of valid ones.
+func (s *Signers) Sign(checkpoint *commitment.Checkpoint) {
+	checkpoint.Signatures = nil
+	for index, key := range s.Keys[:threshold] {
+		checkpoint.Signatures = append(checkpoint.Signatures, checkpoint.Sign(s.Network.ID, uint8(index), key))
+	}
+}
+
+// BuildCheckpoint returns a signed checkpoint. Its timestamp is the current time,
+// and later than that of the previous call.
+func (s *Signers) BuildCheckpoint(final, pending []commitment.Hash, unconfirmed ...commitment.Hash) *commitment.Checkpoint {
+	checkpoint := &commitment.Checkpoint{
+		Size:         uint64(len(final)),
+		Root:         commitment.ComputeRoot(final),
+		Time:         s.advanceTime(),
+		PendingCount: uint16(len(pending)),
+		PendingRoot:  commitment.ComputeRoot(pending),
+	}
+	for _, hash := range unconfirmed {
+		checkpoint.Unconfirmed = append(checkpoint.Unconfirmed, commitment.GetHashPrefix(hash))
+	}
+	s.Sign(checkpoint)
+	return checkpoint
+}
+
+func (s *Signers) advanceTime() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastTime = max(s.lastTime+1, time.Now().UnixMilli())
+	return s.lastTime
+}
+
+// BuildDelta returns a complete delta for the result of BuildCheckpoint. For
+// another timestamp, modify its Checkpoint and call Sign.
+func (s *Signers) BuildDelta(final, pending []commitment.Hash, unconfirmed ...commitment.Hash) *commitment.Delta {
+	firstRecent := commitment.ComputeFirstRecentTile(uint64(len(final))) * commitment.TileSize
+	delta := &commitment.Delta{
+		Checkpoint: s.BuildCheckpoint(final, pending, unconfirmed...),
+		Hashes:     slices.Concat(final[firstRecent:], pending),
+	}
+	for tile := range slices.Chunk(final[:firstRecent], commitment.TileSize) {
+		delta.TileRoots = append(delta.TileRoots, commitment.ComputeTileRoot(tile))
+	}
+	return delta
+}
+
+// BuildState returns the state that results from BuildDelta.
+func (s *Signers) BuildState(t testing.TB, final, pending []commitment.Hash, unconfirmed ...commitment.Hash) *commitment.State {
+	t.Helper()
+	state, err := new(commitment.State).Apply(s.Network.Policy(), s.BuildDelta(final, pending, unconfirmed...))
+	if err != nil {
+		t.Fatalf("build state of %d final and %d pending hashes: %v", len(final), len(pending), err)
+	}
+	return state
+}

@@ -1,0 +1,131 @@
+package commitment
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// MaxSignerCount limits a signer set to the largest one in which
+// MaxSignatureCount is a majority.
+const MaxSignerCount = 2*MaxSignatureCount - 1
+
+// SignerSet is a group of signers and the checkpoints that it may sign.
+type SignerSet struct {
+	// FromSize is the lowest Checkpoint.CommittedCount that this set signs.
+	// Pending blocks count, so that the preceding set cannot commit to any block
+	// at or above FromSize.
+	FromSize uint64
+	// Threshold is the number of signatures that a checkpoint needs.
+	Threshold int
+	// Keys are the signers' public keys.
+	Keys []ed25519.PublicKey
+}
+
+// FindKey returns the signer index of key.
+func (s SignerSet) FindKey(key ed25519.PublicKey) (uint8, bool) {
+	index := slices.IndexFunc(s.Keys, func(candidate ed25519.PublicKey) bool { return candidate.Equal(key) })
+	return uint8(index), index >= 0
+}
+
+func (s SignerSet) validate() error {
+	if len(s.Keys) == 0 || len(s.Keys) > MaxSignerCount {
+		return fmt.Errorf("has %d keys, expected 1 to %d", len(s.Keys), MaxSignerCount)
+	}
+	if limit := min(len(s.Keys), MaxSignatureCount); s.Threshold < 1 || s.Threshold > limit {
+		return fmt.Errorf("threshold is %d, expected 1 to %d", s.Threshold, limit)
+	}
+	for index, key := range s.Keys {
+		if len(key) != ed25519.PublicKeySize {
+			return fmt.Errorf("key %d has %d bytes, expected %d", index, len(key), ed25519.PublicKeySize)
+		}
+		if firstIndex, _ := s.FindKey(key); int(firstIndex) != index {
+			return fmt.Errorf("key %d duplicates key %d (%x)", index, firstIndex, key)
+		}
+	}
+	return nil
+}
+
+// Policy states which signatures make a checkpoint valid.
+type Policy struct {
+	// NetworkID is part of every signed message.
+	NetworkID Hash
+	// SignerSets is in ascending order of FromSize.
+	SignerSets []SignerSet
+}
+
+// Validate checks the signer sets and their order.
+func (p Policy) Validate() error {
+	if len(p.SignerSets) == 0 {
+		return errors.New("at least one signer set is required")
+	}
+	for index, set := range p.SignerSets {
+		if err := set.validate(); err != nil {
+			return fmt.Errorf("signer set %d: %w", index, err)
+		}
+		if index > 0 && set.FromSize <= p.SignerSets[index-1].FromSize {
+			return fmt.Errorf("signer set %d: starts at size %d, expected more than the preceding set's %d",
+				index, set.FromSize, p.SignerSets[index-1].FromSize)
+		}
+	}
+	return nil
+}
+
+// SelectSignerSet returns the only set that may sign checkpoint.
+func (p Policy) SelectSignerSet(checkpoint *Checkpoint) (SignerSet, error) {
+	if err := p.Validate(); err != nil {
+		return SignerSet{}, err
+	}
+	for _, set := range slices.Backward(p.SignerSets) {
+		if set.FromSize <= checkpoint.CommittedCount() {
+			return set, nil
+		}
+	}
+	return SignerSet{}, fmt.Errorf("%w: checkpoint commits to %d blocks, but the first signer set starts at %d",
+		ErrSignature, checkpoint.CommittedCount(), p.SignerSets[0].FromSize)
+}
+
+// Verify checks that checkpoint has at least the threshold of signatures, and that
+// all are valid and from distinct members of the responsible signer set.
+func (p Policy) Verify(checkpoint *Checkpoint) error {
+	if checkpoint == nil {
+		return fmt.Errorf("%w: checkpoint is missing", ErrMalformed)
+	}
+	if err := checkpoint.checkLimits(); err != nil {
+		return err
+	}
+	set, err := p.SelectSignerSet(checkpoint)
+	if err != nil {
+		return err
+	}
+	if len(checkpoint.Signatures) < set.Threshold {
+		return fmt.Errorf("%w: %d signatures, threshold is %d", ErrSignature, len(checkpoint.Signatures), set.Threshold)
+	}
+	var hasSigned [1 << 8]bool
+	for _, signature := range checkpoint.Signatures {
+		if hasSigned[signature.SignerIndex] {
+			return fmt.Errorf("%w: duplicate signer index %d", ErrSignature, signature.SignerIndex)
+		}
+		hasSigned[signature.SignerIndex] = true
+		if err := p.VerifySignature(checkpoint, signature); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifySignature checks one signature of checkpoint.
+func (p Policy) VerifySignature(checkpoint *Checkpoint, signature Signature) error {
+	set, err := p.SelectSignerSet(checkpoint)
+	if err != nil {
+		return err
+	}
+	if int(signature.SignerIndex) >= len(set.Keys) {
+		return fmt.Errorf("%w: signer index %d in a set of %d keys", ErrSignature, signature.SignerIndex, len(set.Keys))
+	}
+	if !ed25519.Verify(set.Keys[signature.SignerIndex], checkpoint.buildSignedMessage(p.NetworkID), signature.Bytes[:]) {
+		return fmt.Errorf("%w: signature of signer %d does not verify for network %s", ErrSignature, signature.SignerIndex, p.NetworkID)
+	}
+	return nil
+}

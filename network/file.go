@@ -1,0 +1,175 @@
+package network
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
+)
+
+const (
+	// FormatVersion is the value of the file's "version" field.
+	FormatVersion = 1
+	// MaxFileSize admits thousands of bootnodes, and rejects an unrelated large
+	// file before it is parsed.
+	MaxFileSize = 1 << 20
+)
+
+// document is the JSON form of a Config.
+type document struct {
+	Version        int                 `json:"version"`
+	NetworkID      string              `json:"network_id"`
+	SignerSets     []signerSetDocument `json:"signer_sets"`
+	SignerURLs     []string            `json:"signer_urls,omitempty"`
+	Bootnodes      []string            `json:"bootnodes"`
+	EntryURLs      []string            `json:"entry_urls,omitempty"`
+	BlockCountHint uint64              `json:"block_count_hint,omitempty"`
+	TargetCopies   int                 `json:"target_copies,omitempty"`
+	SubnetLimits   SubnetLimits        `json:"subnet_limits,omitzero"`
+	ChainConfig    json.RawMessage     `json:"chain_config,omitempty"`
+}
+
+type signerSetDocument struct {
+	FromSize  uint64   `json:"from_size"`
+	Threshold int      `json:"threshold"`
+	Keys      []string `json:"keys"`
+}
+
+// Load reads and validates the network file at path.
+func Load(path string) (*Config, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("network file: %w", err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+	if err != nil {
+		return nil, fmt.Errorf("network file: %w", err)
+	}
+	config, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("network file %s: %w", path, err)
+	}
+	return config, nil
+}
+
+// Parse validates the content of a network file and applies defaults.
+func Parse(data []byte) (*Config, error) {
+	if len(data) > MaxFileSize {
+		return nil, fmt.Errorf("size exceeds the limit of %d bytes", MaxFileSize)
+	}
+	content, err := decodeDocument(data)
+	if err != nil {
+		return nil, err
+	}
+	if err := content.checkRanges(); err != nil {
+		return nil, err
+	}
+	return content.buildConfig()
+}
+
+func (d *document) checkRanges() error {
+	switch {
+	case d.BlockCountHint > commitment.MaxSize:
+		return fmt.Errorf("block_count_hint is %d, expected at most %d", d.BlockCountHint, commitment.MaxSize)
+	case d.TargetCopies != 0 && (d.TargetCopies < SavedCopies || d.TargetCopies > MaxTargetCopies):
+		return fmt.Errorf("target_copies is %d, expected %d to %d, or 0 for automatic", d.TargetCopies, SavedCopies, MaxTargetCopies)
+	case d.SubnetLimits.PerAddress < 1:
+		return fmt.Errorf("subnet_limits.per_address is %d, expected at least 1", d.SubnetLimits.PerAddress)
+	case d.SubnetLimits.PerSubnet < 1:
+		return fmt.Errorf("subnet_limits.per_subnet is %d, expected at least 1", d.SubnetLimits.PerSubnet)
+	}
+	return nil
+}
+
+func (d *document) buildConfig() (config *Config, err error) {
+	config = &Config{BlockCountHint: d.BlockCountHint, TargetCopies: d.TargetCopies, SubnetLimits: d.SubnetLimits}
+	if config.ID, err = ParseHex32(d.NetworkID); err != nil {
+		return nil, fmt.Errorf("network_id: %w", err)
+	}
+	if config.SignerSets, err = parseList("signer_sets", d.SignerSets, parseSignerSet); err != nil {
+		return nil, err
+	}
+	if err = config.Policy().Validate(); err != nil {
+		return nil, fmt.Errorf("signer_sets: %w", err)
+	}
+	if config.SignerURLs, err = parseList("signer_urls", d.SignerURLs, ParseURL); err != nil {
+		return nil, err
+	}
+	if config.Bootnodes, err = parseList("bootnodes", d.Bootnodes, ParseBootnode); err != nil {
+		return nil, err
+	}
+	if config.EntryURLs, err = parseList("entry_urls", d.EntryURLs, ParseURL); err != nil {
+		return nil, err
+	}
+	if config.ChainConfig, err = parseChainConfig(d.ChainConfig); err != nil {
+		return nil, err
+	}
+	return config, nil
+}
+
+func parseSignerSet(set signerSetDocument) (commitment.SignerSet, error) {
+	if set.FromSize > commitment.MaxSize {
+		return commitment.SignerSet{}, fmt.Errorf("from_size is %d, expected at most %d", set.FromSize, commitment.MaxSize)
+	}
+	keys, err := parseList("keys", set.Keys, parsePublicKey)
+	return commitment.SignerSet{FromSize: set.FromSize, Threshold: set.Threshold, Keys: keys}, err
+}
+
+// parseChainConfig removes white space, so that the result does not depend on the
+// file's formatting.
+func parseChainConfig(value json.RawMessage) (json.RawMessage, error) {
+	if len(value) == 0 || string(value) == "null" {
+		return nil, nil
+	}
+	if value[0] != '{' {
+		return nil, fmt.Errorf("chain_config is %.200q, expected an object", value)
+	}
+	var compact bytes.Buffer
+	err := json.Compact(&compact, value)
+	return compact.Bytes(), err
+}
+
+// Encode returns the content of the network file. It fails if Parse would reject
+// that content.
+func (c *Config) Encode() ([]byte, error) {
+	content := document{
+		Version: FormatVersion, NetworkID: hex.EncodeToString(c.ID[:]),
+		SignerURLs: c.SignerURLs, Bootnodes: []string{}, EntryURLs: c.EntryURLs,
+		BlockCountHint: c.BlockCountHint, TargetCopies: c.TargetCopies,
+		SubnetLimits: c.SubnetLimits, ChainConfig: c.ChainConfig,
+	}
+	for _, set := range c.SignerSets {
+		encoded := signerSetDocument{FromSize: set.FromSize, Threshold: set.Threshold}
+		for _, key := range set.Keys {
+			encoded.Keys = append(encoded.Keys, hex.EncodeToString(key))
+		}
+		content.SignerSets = append(content.SignerSets, encoded)
+	}
+	for _, bootnode := range c.Bootnodes {
+		content.Bootnodes = append(content.Bootnodes, bootnode.String())
+	}
+	data, err := json.MarshalIndent(content, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	data = append(data, '\n')
+	if _, err := Parse(data); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// Save validates the configuration and atomically replaces the file at path.
+func (c *Config) Save(path string) error {
+	data, err := c.Encode()
+	if err != nil {
+		return fmt.Errorf("network file %s: %w", path, err)
+	}
+	return atomicfile.Write(path, data, 0o644)
+}
