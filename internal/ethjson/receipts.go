@@ -1,0 +1,116 @@
+package ethjson
+
+import (
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/consensus/misc/eip4844"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// maxExcessBlobGas bounds the input of the blob fee's power series, whose
+// running time grows with it. On mainnet the fee at this value exceeds 2^256.
+const maxExcessBlobGas = 1 << 34
+
+// FormatReceipts returns the result of eth_getBlockReceipts. It needs all three
+// pieces of block. blobGasPrice is omitted if neither config nor a built-in
+// config has the blob schedule of the transaction's chain.
+func FormatReceipts(block ledger.Block, config *params.ChainConfig) ([]Object, error) {
+	decoded, receipts, err := decodeReceipts(block)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]Object, len(receipts))
+	var previousGasUsed uint64
+	for i, transaction := range formatTransactions(decoded) {
+		results[i] = formatReceipt(receipts[i], transaction, previousGasUsed)
+		previousGasUsed = receipts[i].CumulativeGasUsed
+		if transaction.Type == types.BlobTxType {
+			results[i]["blobGasUsed"] = hexutil.Uint64(decoded.Transactions()[i].BlobGas())
+			price := computeBlobGasPrice(decoded.Header(), transaction.ChainID.ToInt(), config)
+			setOptionalField(results[i], "blobGasPrice", (*hexutil.Big)(price))
+		}
+	}
+	return results, nil
+}
+
+// DecodeLogs returns all logs of block, as eth_getLogs reports them. It needs
+// all three pieces of block.
+func DecodeLogs(block ledger.Block) ([]*types.Log, error) {
+	_, receipts, err := decodeReceipts(block)
+	var logs []*types.Log
+	for _, receipt := range receipts {
+		logs = append(logs, receipt.Logs...)
+	}
+	return logs, err
+}
+
+// decodeReceipts decodes block and fills in the position of each log.
+func decodeReceipts(block ledger.Block) (*types.Block, types.Receipts, error) {
+	decoded, err := DecodeBlock(block)
+	if err != nil {
+		return nil, nil, err
+	}
+	receipts, err := ledger.DecodeReceipts(block.Receipts)
+	if err != nil {
+		return nil, nil, err
+	}
+	transactions := decoded.Transactions()
+	if len(receipts) != len(transactions) {
+		return nil, nil, fmt.Errorf("block %d has %d transactions but %d receipts", decoded.Number(), len(transactions), len(receipts))
+	}
+	var logIndex uint
+	for i, receipt := range receipts {
+		for _, log := range receipt.Logs {
+			log.BlockNumber, log.BlockHash, log.BlockTimestamp = decoded.NumberU64(), decoded.Hash(), decoded.Time()
+			log.TxHash, log.TxIndex, log.Index = transactions[i].Hash(), uint(i), logIndex
+			logIndex++
+		}
+	}
+	return decoded, receipts, nil
+}
+
+func formatReceipt(receipt *types.Receipt, transaction *Transaction, previousGasUsed uint64) Object {
+	fields := Object{
+		"blockHash":         transaction.BlockHash,
+		"blockNumber":       transaction.BlockNumber,
+		"contractAddress":   nil,
+		"cumulativeGasUsed": hexutil.Uint64(receipt.CumulativeGasUsed),
+		"effectiveGasPrice": transaction.GasPrice,
+		"from":              transaction.From,
+		"gasUsed":           hexutil.Uint64(receipt.CumulativeGasUsed - previousGasUsed),
+		"logs":              append([]*types.Log{}, receipt.Logs...),
+		"logsBloom":         receipt.Bloom,
+		"to":                transaction.To,
+		"transactionHash":   transaction.Hash,
+		"transactionIndex":  transaction.TransactionIndex,
+		"type":              transaction.Type,
+	}
+	if transaction.To == nil {
+		fields["contractAddress"] = crypto.CreateAddress(transaction.From, uint64(transaction.Nonce))
+	}
+	if len(receipt.PostState) == 0 {
+		fields["status"] = hexutil.Uint64(receipt.Status)
+	} else {
+		fields["root"] = hexutil.Bytes(receipt.PostState)
+	}
+	return fields
+}
+
+// computeBlobGasPrice returns nil if the price is unknown. It ignores a config
+// of another chain, which would give a wrong price.
+func computeBlobGasPrice(header *types.Header, chainID *big.Int, config *params.ChainConfig) *big.Int {
+	if config == nil || config.ChainID.Cmp(chainID) != 0 {
+		config = findConfigByChainID(chainID)
+	}
+	if config == nil || eip4844.MaxBlobsPerBlock(config, header.Time) == 0 ||
+		header.ExcessBlobGas == nil || *header.ExcessBlobGas > maxExcessBlobGas {
+		return nil
+	}
+	return eip4844.CalcBlobFee(config, header)
+}
