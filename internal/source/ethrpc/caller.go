@@ -1,0 +1,180 @@
+package ethrpc
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// maxBatchSize is a tenth of geth's limit and within that of most providers.
+	maxBatchSize = 100
+	// maxConcurrentRequests keeps a bridge's parallel reads from starving the
+	// full node's other clients.
+	maxConcurrentRequests = 16
+	// requestTimeout is twice geth's own limit, so geth's error arrives first.
+	requestTimeout = time.Minute
+)
+
+// errNullResult means that the server does not have the requested object.
+var errNullResult = errors.New("the result is null")
+
+// call is one JSON-RPC call. result is a pointer to decode the reply into.
+type call struct {
+	result    any
+	method    string
+	arguments []any
+	reply     json.RawMessage
+}
+
+func newCall(result any, method string, arguments ...any) *call {
+	return &call{result: result, method: method, arguments: arguments}
+}
+
+// caller sends calls in batches, with retries, within the server's limits.
+type caller struct {
+	endpoint      *endpoint
+	client        *rpc.Client
+	requestTokens *semaphore.Weighted
+	// attemptCount is constant once Open has returned.
+	attemptCount int
+
+	mutex      sync.Mutex
+	batchSize  int
+	resumeTime time.Time
+}
+
+func newCaller(ctx context.Context, target *endpoint) (*caller, error) {
+	client, err := rpc.DialOptions(ctx, target.origin, rpc.WithHTTPClient(&http.Client{Transport: target}))
+	if err != nil {
+		return nil, err
+	}
+	return &caller{
+		endpoint:      target,
+		client:        client,
+		requestTokens: semaphore.NewWeighted(maxConcurrentRequests),
+		attemptCount:  openAttemptCount,
+		batchSize:     maxBatchSize,
+	}, nil
+}
+
+func (c *caller) closeConnections() {
+	c.client.Close()
+	c.endpoint.transport.CloseIdleConnections()
+}
+
+// executeCalls completes all calls and decodes their results.
+func (c *caller) executeCalls(ctx context.Context, calls ...*call) error {
+	if err := c.requestTokens.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.requestTokens.Release(1)
+	if err := c.collectReplies(ctx, calls); err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	for _, completed := range calls {
+		if string(completed.reply) == "null" {
+			return c.wrapError(completed, errNullResult)
+		}
+		if err := json.Unmarshal(completed.reply, completed.result); err != nil {
+			return c.wrapError(completed, err)
+		}
+	}
+	return nil
+}
+
+// collectReplies sends the pending calls, and again those that fail.
+func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
+	failureCount, batchSize := 0, maxBatchSize
+	var retryTime time.Time
+	for len(pending) > 0 {
+		sharedBatchSize, resumeTime := c.getLimits()
+		if err := waitForDelay(ctx, max(time.Until(resumeTime), time.Until(retryTime))); err != nil {
+			return err
+		}
+		batch := pending[:min(len(pending), batchSize, sharedBatchSize)]
+		failed, err := c.sendBatch(ctx, batch)
+		pending = slices.Concat(failed, pending[len(batch):])
+		if len(failed) < len(batch) {
+			failureCount = 0
+		}
+		if err == nil {
+			continue
+		}
+		class := classifyFailure(err)
+		if class == failureBatchSize && len(batch) > 1 {
+			c.tightenLimits(len(batch)/2, time.Time{})
+			continue
+		}
+		if failureCount++; class == failurePermanent || class == failureBatchSize || failureCount == c.attemptCount {
+			return c.wrapError(failed[0], err)
+		}
+		retryTime = time.Now().Add(computeRetryDelay(err, failureCount))
+		if class == failureRateLimit {
+			c.tightenLimits(maxBatchSize, retryTime)
+			// A batch above the server's burst size would never be admitted.
+			batchSize = max(len(batch)/2, 1)
+		}
+	}
+	return nil
+}
+
+// sendBatch sends one HTTP request. It returns the failed calls and the error
+// of the first.
+func (c *caller) sendBatch(ctx context.Context, batch []*call) (failed []*call, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	elements := make([]rpc.BatchElem, len(batch))
+	for i, pending := range batch {
+		elements[i] = rpc.BatchElem{Method: pending.method, Args: pending.arguments, Result: &pending.reply}
+	}
+	if len(batch) == 1 {
+		elements[0].Error = c.client.CallContext(ctx, &batch[0].reply, batch[0].method, batch[0].arguments...)
+	} else if err := c.client.BatchCallContext(ctx, elements); err != nil {
+		return batch, err
+	}
+	for i, element := range elements {
+		if element.Error != nil {
+			failed, err = append(failed, batch[i]), cmp.Or(err, element.Error)
+		}
+	}
+	return failed, err
+}
+
+func (c *caller) getLimits() (batchSize int, resumeTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.batchSize, c.resumeTime
+}
+
+func (c *caller) tightenLimits(batchSize int, resumeTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.batchSize = min(c.batchSize, batchSize)
+	if resumeTime.After(c.resumeTime) {
+		c.resumeTime = resumeTime
+	}
+}
+
+// wrapError keeps only the redacted text of err, so that unwrapping the result
+// cannot expose credentials.
+func (c *caller) wrapError(failed *call, err error) error {
+	return fmt.Errorf("RPC source %s: %s%v: %s", c.endpoint.origin, failed.method, failed.arguments, c.endpoint.redactor.Replace(err.Error()))
+}
+
+func waitForDelay(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+	return ctx.Err()
+}

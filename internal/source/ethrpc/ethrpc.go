@@ -1,0 +1,157 @@
+// Package ethrpc is the source that follows a full node's JSON-RPC endpoint.
+//
+// It reads RLP through the debug API where the endpoint has it, and otherwise
+// rebuilds the RLP from the standard methods. Either way it verifies each body
+// and receipt list against its header. The endpoint is trusted only to say
+// which chain is canonical and final. Errors show the URL's scheme and host,
+// never its userinfo, path or query.
+package ethrpc
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/nuvola-mesh/nuvola/internal/source"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// extentLifetime limits polling to one request a second, a small part of a 12 s
+// block interval and of a provider's quota.
+const extentLifetime = time.Second
+
+// Options configures a Source.
+type Options struct {
+	// Confirmations makes blocks at least that far below the head final. If it
+	// is nil, the endpoint's "finalized" tag decides.
+	Confirmations *uint64
+}
+
+// Source implements source.Source.
+type Source struct {
+	caller  *caller
+	options Options
+	// Optional methods, probed once by Open.
+	hasDebugAPI, hasBlockReceipts, hasHeaderMethod bool
+
+	extentMutex  sync.Mutex
+	extent       source.Extent
+	extentExpiry time.Time
+}
+
+var _ source.Source = (*Source)(nil)
+
+// Open connects to the HTTP or HTTPS endpoint at url. ctx applies only to Open.
+func Open(ctx context.Context, url string, options Options) (*Source, error) {
+	target, err := parseEndpoint(url)
+	if err != nil {
+		return nil, err
+	}
+	s := &Source{options: options}
+	if s.caller, err = newCaller(ctx, target); err != nil {
+		return nil, err
+	}
+	if _, err := s.GetExtent(ctx); err != nil {
+		s.caller.closeConnections()
+		return nil, err
+	}
+	s.hasDebugAPI = s.probeMethod(ctx, "debug_getRawBlock") && s.probeMethod(ctx, "debug_getRawReceipts")
+	s.hasBlockReceipts = !s.hasDebugAPI && s.probeMethod(ctx, "eth_getBlockReceipts")
+	s.hasHeaderMethod = s.probeMethod(ctx, "eth_getHeaderByNumber")
+	s.caller.attemptCount = readAttemptCount
+	return s, nil
+}
+
+// probeMethod calls method for the head, which even a pruned node has.
+func (s *Source) probeMethod(ctx context.Context, method string) bool {
+	return s.caller.executeCalls(ctx, newCall(new(any), method, hexutil.Uint64(s.extent.BlockCount-1))) == nil
+}
+
+// Close implements source.Source.
+func (s *Source) Close() error {
+	s.caller.closeConnections()
+	return nil
+}
+
+// GetExtent implements source.Source. The result is up to 1 s old.
+func (s *Source) GetExtent(ctx context.Context) (source.Extent, error) {
+	s.extentMutex.Lock()
+	defer s.extentMutex.Unlock()
+	if time.Now().After(s.extentExpiry) {
+		extent, err := s.fetchExtent(ctx)
+		if err != nil {
+			return source.Extent{}, err
+		}
+		s.extent, s.extentExpiry = extent, time.Now().Add(extentLifetime)
+	}
+	return s.extent, nil
+}
+
+func (s *Source) fetchExtent(ctx context.Context) (source.Extent, error) {
+	var head hexutil.Uint64
+	if err := s.caller.executeCalls(ctx, newCall(&head, "eth_blockNumber")); err != nil {
+		return source.Extent{}, err
+	}
+	blockCount := uint64(head) + 1
+	if s.options.Confirmations != nil {
+		return source.Extent{BlockCount: blockCount, FinalCount: blockCount - min(*s.options.Confirmations, blockCount)}, nil
+	}
+	var finalized headerReply
+	if err := s.caller.executeCalls(ctx, newCall(&finalized, "eth_getBlockByNumber", "finalized", false)); err != nil {
+		return source.Extent{}, fmt.Errorf("%w; if the endpoint has no finalized block, pass --confirmations N to treat blocks at least N below the head as final", err)
+	}
+	return source.Extent{BlockCount: blockCount, FinalCount: min(finalized.header.Number.Uint64()+1, blockCount)}, nil
+}
+
+// ReadHashes implements source.Source.
+func (s *Source) ReadHashes(ctx context.Context, first uint64, count int) (parent ledger.Hash, hashes []ledger.Hash, err error) {
+	if count < 1 {
+		return ledger.Hash{}, nil, fmt.Errorf("hash count is %d, expected at least 1", count)
+	}
+	for len(hashes) < count {
+		replies, err := s.readHeaders(ctx, first+uint64(len(hashes)), min(count-len(hashes), maxBatchSize))
+		if err != nil {
+			return ledger.Hash{}, nil, err
+		}
+		for _, reply := range replies {
+			if len(hashes) == 0 {
+				parent = reply.header.ParentHash
+			} else if previous := hashes[len(hashes)-1]; reply.header.ParentHash != previous {
+				return ledger.Hash{}, nil, s.wrapError(reply.header.Number.Uint64(),
+					fmt.Errorf("broken parent link: parent hash is %s, but the previous block's hash is %s", reply.header.ParentHash, previous))
+			}
+			hashes = append(hashes, reply.hash)
+		}
+	}
+	return parent, hashes, nil
+}
+
+// readHeaders prefers eth_getHeaderByNumber, which geth answers without reading
+// the body, and so also after the body is pruned.
+func (s *Source) readHeaders(ctx context.Context, first uint64, count int) ([]headerReply, error) {
+	replies := make([]headerReply, count)
+	calls := make([]*call, count)
+	for i := range calls {
+		if number := hexutil.Uint64(first + uint64(i)); s.hasHeaderMethod {
+			calls[i] = newCall(&replies[i], "eth_getHeaderByNumber", number)
+		} else {
+			calls[i] = newCall(&replies[i], "eth_getBlockByNumber", number, false)
+		}
+	}
+	if err := s.caller.executeCalls(ctx, calls...); err != nil {
+		return nil, err
+	}
+	for i := range replies {
+		if err := checkNumber(&replies[i].header, first+uint64(i)); err != nil {
+			return nil, s.wrapError(first+uint64(i), err)
+		}
+	}
+	return replies, nil
+}
+
+func (s *Source) wrapError(number uint64, err error) error {
+	return fmt.Errorf("RPC source %s: block %d: %w", s.caller.endpoint.origin, number, err)
+}
