@@ -1,0 +1,129 @@
+package content
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// Anchor is what a verifier trusts: a signer threshold, a pinned root or one
+// block hash. Anchors are safe for concurrent use.
+type Anchor interface {
+	// openCheckpoint decodes a checkpoint and reports whether the anchor
+	// vouches for it.
+	openCheckpoint(encoded []byte) (checkpoint *commitment.Checkpoint, isTrusted bool, err error)
+	checkInclusion(checkpoint *commitment.Checkpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error
+}
+
+// ErrOutsideAnchor means that a block cannot be checked against a pinned root,
+// because it is newer than the root or the peer's tree is older. The peer is
+// not at fault.
+var ErrOutsideAnchor = errors.New("block is outside the pinned tree")
+
+// verifiedCheckpointCount covers the checkpoints that circulate at one time.
+const verifiedCheckpointCount = 4
+
+type verifiedCheckpoint struct {
+	encoded    []byte
+	checkpoint *commitment.Checkpoint
+}
+
+type signerAnchor struct {
+	policy commitment.Policy
+
+	mutex    sync.Mutex
+	verified [verifiedCheckpointCount]verifiedCheckpoint // Newest insertion first.
+}
+
+// TrustSigners returns the anchor that accepts checkpoints signed under policy.
+func TrustSigners(policy commitment.Policy) Anchor {
+	return &signerAnchor{policy: policy}
+}
+
+func (a *signerAnchor) openCheckpoint(encoded []byte) (*commitment.Checkpoint, bool, error) {
+	a.mutex.Lock()
+	verified := a.verified
+	a.mutex.Unlock()
+	for _, entry := range verified {
+		if entry.checkpoint != nil && bytes.Equal(entry.encoded, encoded) {
+			return entry.checkpoint, true, nil
+		}
+	}
+	checkpoint, err := commitment.DecodeCheckpoint(encoded)
+	if err != nil {
+		return nil, false, err
+	}
+	if err := a.policy.Verify(checkpoint); err != nil {
+		return nil, false, err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	copy(a.verified[1:], a.verified[:])
+	a.verified[0] = verifiedCheckpoint{bytes.Clone(encoded), checkpoint}
+	return checkpoint, true, nil
+}
+
+func (*signerAnchor) checkInclusion(checkpoint *commitment.Checkpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error {
+	return checkpoint.CheckInclusion(number, hash, proof)
+}
+
+// unsignedAnchor reads a checkpoint only for the shape of its tree.
+type unsignedAnchor struct{}
+
+func (unsignedAnchor) openCheckpoint(encoded []byte) (*commitment.Checkpoint, bool, error) {
+	checkpoint, err := commitment.DecodeCheckpoint(encoded)
+	return checkpoint, false, err
+}
+
+type hashAnchor struct {
+	unsignedAnchor
+	hash ledger.Hash
+}
+
+// TrustHash returns the anchor that accepts only the block with the given hash.
+func TrustHash(hash ledger.Hash) Anchor {
+	return hashAnchor{hash: hash}
+}
+
+func (a hashAnchor) checkInclusion(_ *commitment.Checkpoint, _ uint64, hash ledger.Hash, _ []ledger.Hash) error {
+	if hash != a.hash {
+		return fmt.Errorf("block hash %v is not the trusted hash %v", hash, a.hash)
+	}
+	return nil
+}
+
+type rootAnchor struct {
+	unsignedAnchor
+	size uint64
+	root ledger.Hash
+	tree atomic.Pointer[commitment.PinnedTree]
+}
+
+// TrustRoot returns the anchor that accepts the blocks of the tree with the
+// given size and root. It must verify block size-1 before any other, because
+// that block's proof reveals the subtree roots that the other proofs lead to.
+func TrustRoot(size uint64, root ledger.Hash) Anchor {
+	return &rootAnchor{size: size, root: root}
+}
+
+func (a *rootAnchor) checkInclusion(checkpoint *commitment.Checkpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error {
+	if number >= a.size || checkpoint.Size < a.size {
+		return ErrOutsideAnchor
+	}
+	if tree := a.tree.Load(); tree != nil {
+		return tree.CheckInclusion(number, hash, proof)
+	}
+	if number != a.size-1 {
+		return fmt.Errorf("%w: verify block %d first", ErrOutsideAnchor, a.size-1)
+	}
+	tree, err := commitment.NewPinnedTree(a.size, a.root, hash, proof, checkpoint.Size)
+	if err == nil {
+		a.tree.Store(tree)
+	}
+	return err
+}

@@ -1,0 +1,202 @@
+package transport
+
+import (
+	"context"
+	"crypto/cipher"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// ErrTimeout means that a peer answered none of the attempts of an Exchange.
+var ErrTimeout = errors.New("peer did not answer")
+
+// exchangeTimeouts are the waits after each attempt. The first exceeds an
+// intercontinental round trip, and their sum a scheduling stall on a busy host.
+var exchangeTimeouts = []time.Duration{500 * time.Millisecond, time.Second, 1500 * time.Millisecond}
+
+// session is a requester's state for one responder. Endpoint.mutex guards the token.
+type session struct {
+	encapsulated encapsulatedKey
+	key          sessionKey
+	token        token
+	tokenExpiry  time.Time
+}
+
+// Call is one request whose reply is awaited.
+type Call struct {
+	endpoint   *Endpoint
+	peer       wire.Contact
+	body       []byte
+	session    *session
+	aead       cipher.AEAD
+	onFragment func(Fragment)
+
+	// Endpoint.mutex guards these.
+	requestID uint64
+	isClosed  bool
+	// Only the read goroutine uses this.
+	hasToken bool
+}
+
+// Start sends request once, and calls onFragment for each authentic reply
+// datagram until Close. onFragment runs on the read goroutine: it must not
+// block or retain the data. If the peer has not validated this endpoint's
+// address, the request is padded to allow a reply of expectedReplySize bytes;
+// a longer reply costs another round trip.
+func (e *Endpoint) Start(peer wire.Contact, request wire.Request, expectedReplySize int, onFragment func(Fragment)) (*Call, error) {
+	body := wire.Encode(request)
+	if len(body) > MaxRequestSize {
+		return nil, fmt.Errorf("request of %d bytes exceeds the limit of %d", len(body), MaxRequestSize)
+	}
+	session, err := e.getSession(peer.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	call := &Call{endpoint: e, peer: peer, body: body, session: session, aead: session.key.newAEAD(), onFragment: onFragment}
+	call.send((computeWireSize(expectedReplySize) + amplificationFactor - 1) / amplificationFactor)
+	return call, nil
+}
+
+func (e *Endpoint) getSession(publicKey [32]byte) (*session, error) {
+	e.mutex.Lock()
+	cached, ok := e.sessions.Get(publicKey)
+	e.mutex.Unlock()
+	if ok {
+		return cached, nil
+	}
+	encapsulated, key, err := encapsulateKey(publicKey, e.networkID)
+	if err != nil {
+		return nil, err
+	}
+	created := &session{encapsulated: encapsulated, key: key}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.sessions.Add(publicKey, created)
+	return created, nil
+}
+
+// send transmits the request under a new ID, so that no nonce is used twice.
+func (c *Call) send(paddedSize int) {
+	e := c.endpoint
+	e.mutex.Lock()
+	if c.isClosed {
+		e.mutex.Unlock()
+		return
+	}
+	delete(e.calls, c.requestID)
+	e.lastRequestID++
+	c.requestID = e.lastRequestID
+	e.calls[c.requestID] = c
+	header := requestHeader{networkPrefix(e.networkID[:]), c.session.encapsulated, c.requestID}
+	addressToken := c.session.token
+	if time.Now().Before(c.session.tokenExpiry) {
+		paddedSize = 0
+	}
+	e.mutex.Unlock()
+
+	datagram := sealRequest(c.aead, header, addressToken, c.body, paddedSize)
+	e.counters.SentRequests.Add(1)
+	e.sendDatagrams(datagram, len(datagram), c.peer.Address)
+}
+
+// Close stops waiting for the reply. A callback that has started may still complete.
+func (c *Call) Close() {
+	c.endpoint.mutex.Lock()
+	defer c.endpoint.mutex.Unlock()
+	c.isClosed = true
+	delete(c.endpoint.calls, c.requestID)
+}
+
+func (e *Endpoint) receiveReply(datagram []byte) bool {
+	requestID, ok := parseReplyRequestID(datagram)
+	if !ok {
+		return false
+	}
+	e.mutex.Lock()
+	call := e.calls[requestID]
+	e.mutex.Unlock()
+	if call == nil {
+		return true // A late reply to a closed call.
+	}
+	addressToken, fragment, ok := openReply(call.aead, datagram)
+	if !ok {
+		return false
+	}
+	if !call.hasToken {
+		call.hasToken = true
+		e.mutex.Lock()
+		call.session.token, call.session.tokenExpiry = addressToken, time.Now().Add(tokenPeriod)
+		e.mutex.Unlock()
+		if fragment.Count == 0 {
+			call.send(0)
+			return true
+		}
+	}
+	if fragment.Index >= fragment.Count {
+		return false
+	}
+	call.onFragment(fragment)
+	return true
+}
+
+// StartMessage is like Start, but calls onReply once, with the reassembled reply.
+func (e *Endpoint) StartMessage(peer wire.Contact, request wire.Request, expectedReplySize int, onReply func([]byte)) (*Call, error) {
+	var message reassembly
+	return e.Start(peer, request, expectedReplySize, func(fragment Fragment) {
+		if message.addFragment(fragment) {
+			onReply(message.data)
+		}
+	})
+}
+
+// Exchange sends request until the peer answers or the attempts run out, and
+// decodes the answer into reply.
+func (e *Endpoint) Exchange(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error {
+	replies := make(chan []byte, len(exchangeTimeouts))
+	for _, timeout := range exchangeTimeouts {
+		call, err := e.StartMessage(peer, request, 0, func(data []byte) { replies <- data })
+		if err != nil {
+			return err
+		}
+		defer call.Close()
+		select {
+		case data := <-replies:
+			return wire.Decode(data, reply)
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(timeout):
+		}
+	}
+	return ErrTimeout
+}
+
+// reassembly collects the fragments of one reply in any order.
+type reassembly struct {
+	data     []byte
+	count    int
+	received uint32 // Bit i is set once fragment i has arrived.
+}
+
+// addFragment reports whether fragment completed the reply.
+func (r *reassembly) addFragment(fragment Fragment) bool {
+	isLast := fragment.Index == fragment.Count-1
+	if fragment.Count > maxMessageFragments || !isLast && len(fragment.Data) != FragmentSize {
+		return false
+	}
+	if r.count == 0 {
+		r.count, r.data = fragment.Count, make([]byte, fragment.Count*FragmentSize)
+	}
+	if fragment.Count != r.count || r.received&(1<<fragment.Index) != 0 {
+		return false
+	}
+	r.received |= 1 << fragment.Index
+	offset := fragment.Index * FragmentSize
+	copy(r.data[offset:], fragment.Data)
+	if isLast {
+		r.data = r.data[:offset+len(fragment.Data)]
+	}
+	return r.received == 1<<r.count-1
+}

@@ -1,0 +1,144 @@
+package transport
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+const (
+	// batchBufferSize is the largest run of datagrams that the kernel coalesces.
+	batchBufferSize = 64 << 10
+	// udpOverhead is the IPv4 and UDP headers, which traffic counters include.
+	udpOverhead = 28
+	// sessionCacheSize covers a full routing table.
+	sessionCacheSize = 2048
+)
+
+var batchBuffers = sync.Pool{New: func() any { return new([batchBufferSize]byte) }}
+
+// Counters accumulate the traffic of one or more endpoints.
+type Counters struct {
+	// SentBytes and ReceivedBytes include IP and UDP headers.
+	SentBytes, ReceivedBytes       atomic.Uint64
+	SentRequests, ReceivedRequests atomic.Uint64
+	// MalformedMessages are oversized, truncated, undecryptable, or of another version or network.
+	MalformedMessages   atomic.Uint64
+	RateLimitedRequests atomic.Uint64
+}
+
+// Endpoint sends requests from a socket and, after Serve, answers them. It is
+// safe for concurrent use.
+type Endpoint struct {
+	socket    Socket
+	networkID ledger.Hash
+	counters  *Counters
+	server    atomic.Pointer[server]
+	quicConn  atomic.Pointer[quicPacketConn]
+
+	mutex         sync.Mutex
+	lastRequestID uint64
+	calls         map[uint64]*Call
+	sessions      *simplelru.LRU[[32]byte, *session]
+}
+
+// NewEndpoint starts to read socket, and owns it from then on.
+func NewEndpoint(socket Socket, networkID ledger.Hash, counters *Counters) *Endpoint {
+	endpoint := &Endpoint{
+		socket:        socket,
+		networkID:     networkID,
+		counters:      counters,
+		lastRequestID: rand.Uint64(),
+		calls:         make(map[uint64]*Call),
+		sessions:      newLRU[[32]byte, *session](sessionCacheSize),
+	}
+	go endpoint.readDatagrams()
+	return endpoint
+}
+
+// OpenEndpoint returns an endpoint on a new socket, as OpenSocket opens it.
+func OpenEndpoint(address netip.AddrPort, wrap func(Socket) Socket, networkID ledger.Hash, counters *Counters) (*Endpoint, error) {
+	socket, err := OpenSocket(address, wrap)
+	if err != nil {
+		return nil, err
+	}
+	return NewEndpoint(socket, networkID, counters), nil
+}
+
+func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
+	cache, _ := simplelru.NewLRU[K, V](size, nil) // It fails only if size is not positive.
+	return cache
+}
+
+// LocalAddress returns the address of the socket.
+func (e *Endpoint) LocalAddress() netip.AddrPort {
+	return e.socket.LocalAddress()
+}
+
+// Close closes the socket. Calls in progress receive nothing more.
+func (e *Endpoint) Close() error {
+	return e.socket.Close()
+}
+
+func (e *Endpoint) readDatagrams() {
+	buffer := batchBuffers.Get().(*[batchBufferSize]byte)
+	defer batchBuffers.Put(buffer)
+	for {
+		length, segmentSize, from, err := e.socket.ReadSegments(buffer[:])
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		// Other errors concern one datagram: Windows reports ICMP messages here.
+		if err != nil || length == 0 {
+			continue
+		}
+		e.counters.ReceivedBytes.Add(countWireBytes(length, segmentSize))
+		for datagram := range slices.Chunk(buffer[:length], segmentSize) {
+			if !e.dispatchDatagram(datagram, from) {
+				e.counters.MalformedMessages.Add(1)
+			}
+		}
+	}
+}
+
+// dispatchDatagram reports whether the datagram was well formed.
+func (e *Endpoint) dispatchDatagram(datagram []byte, from netip.AddrPort) bool {
+	switch {
+	case datagram[0]&quicHeaderMask != 0:
+		conn := e.quicConn.Load()
+		return conn != nil && conn.enqueuePacket(datagram, from)
+	case len(datagram) > MaxDatagramSize:
+		return false
+	case datagram[0] == typeReply:
+		return e.receiveReply(datagram)
+	case datagram[0] == typeRequest:
+		server := e.server.Load()
+		return server != nil && server.receiveRequest(datagram, from)
+	default:
+		return false
+	}
+}
+
+// sendDatagrams treats a send error as packet loss, which callers handle anyway.
+func (e *Endpoint) sendDatagrams(data []byte, segmentSize int, to netip.AddrPort) {
+	if e.socket.WriteSegments(data, segmentSize, to) == nil {
+		e.counters.SentBytes.Add(countWireBytes(len(data), segmentSize))
+	}
+}
+
+func countWireBytes(length, segmentSize int) uint64 {
+	return uint64(length + (length+segmentSize-1)/segmentSize*udpOverhead)
+}
+
+// CountReplyBytes returns the bytes that a reply of size bytes takes on the uplink.
+func CountReplyBytes(size int) int {
+	return int(countWireBytes(computeWireSize(size), MaxDatagramSize))
+}

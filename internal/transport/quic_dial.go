@@ -1,0 +1,184 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// handshakeTimeout allows three transmissions of the first packet.
+	handshakeTimeout = 3 * time.Second
+	// connectionIdleTimeout outlasts the slowest fsync of a batch.
+	connectionIdleTimeout = 30 * time.Second
+	// connectionLinger keeps a connection for the next batch to the same peer.
+	connectionLinger = 2 * time.Second
+	// maxStreamsPerConnection bounds what one connection can make a node buffer.
+	maxStreamsPerConnection = 32
+	// maxReceiveWindow fills 200 Mbit/s at an 80 ms round trip.
+	maxReceiveWindow = 2 << 20
+)
+
+// Stream is one reliable exchange with a peer.
+type Stream interface {
+	io.ReadWriteCloser
+	SetDeadline(deadline time.Time) error
+	RemoteAddress() netip.AddrPort
+}
+
+// Streams opens and accepts QUIC streams on an endpoint's socket. It is safe
+// for concurrent use.
+type Streams struct {
+	endpoint  *Endpoint
+	conn      *quicPacketConn
+	transport *quic.Transport
+
+	mutex       sync.Mutex
+	connections map[wire.Contact]*pooledConnection
+}
+
+// pooledConnection is an outgoing connection that streams to one peer share.
+type pooledConnection struct {
+	dial        func() (*quic.Conn, error) // Dials once and caches the result.
+	streamCount int
+	lingerTimer *time.Timer
+}
+
+// NewStreams attaches QUIC to endpoint. Close it before the endpoint.
+func NewStreams(endpoint *Endpoint) *Streams {
+	conn := newQUICPacketConn(endpoint)
+	return &Streams{
+		endpoint: endpoint, conn: conn, transport: &quic.Transport{Conn: conn},
+		connections: make(map[wire.Contact]*pooledConnection),
+	}
+}
+
+// Close ends all connections.
+func (s *Streams) Close() error {
+	_ = s.conn.Close()
+	return s.transport.Close()
+}
+
+// getProtocolName returns the ALPN name, which binds a connection to the version and the network.
+func (s *Streams) getProtocolName() string {
+	return fmt.Sprintf("nuvola/%d/%x", protocolVersion, s.endpoint.networkID[:])
+}
+
+func newQUICConfig() *quic.Config {
+	return &quic.Config{
+		HandshakeIdleTimeout:       handshakeTimeout,
+		MaxIdleTimeout:             connectionIdleTimeout,
+		MaxIncomingStreams:         maxStreamsPerConnection,
+		MaxStreamReceiveWindow:     maxReceiveWindow,
+		MaxConnectionReceiveWindow: maxReceiveWindow,
+	}
+}
+
+// Open sends request on a new stream to peer. The stream fails when ctx ends.
+func (s *Streams) Open(ctx context.Context, peer wire.Contact, request wire.Request) (Stream, error) {
+	pooled := s.acquireConnection(ctx, peer)
+	conn, err := pooled.dial()
+	var opened *quic.Stream
+	if err == nil {
+		opened, err = conn.OpenStream()
+	}
+	if err != nil {
+		s.releaseConnection(peer, pooled, 0)
+		return nil, fmt.Errorf("connect to %v: %w", peer, err)
+	}
+	stream := &quicStream{Stream: opened, conn: conn}
+	stopWatching := context.AfterFunc(ctx, func() {
+		opened.CancelRead(0)
+		opened.CancelWrite(0)
+	})
+	stream.onClose = sync.OnceFunc(func() {
+		stopWatching()
+		s.releaseConnection(peer, pooled, connectionLinger)
+	})
+	_ = stream.SetDeadline(time.Now().Add(streamRequestTimeout))
+	if err := wire.WriteMessage(stream, request); err != nil {
+		_ = stream.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+func (s *Streams) acquireConnection(ctx context.Context, peer wire.Contact) *pooledConnection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pooled := s.connections[peer]
+	if pooled == nil {
+		pooled = &pooledConnection{dial: sync.OnceValues(func() (*quic.Conn, error) {
+			return s.transport.Dial(ctx, net.UDPAddrFromAddrPort(peer.Address), s.newClientTLSConfig(peer), newQUICConfig())
+		})}
+		s.connections[peer] = pooled
+	}
+	pooled.streamCount++
+	return pooled
+}
+
+// releaseConnection closes the connection once it has had no stream for the linger time.
+func (s *Streams) releaseConnection(peer wire.Contact, pooled *pooledConnection, linger time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pooled.streamCount--
+	if pooled.lingerTimer != nil {
+		pooled.lingerTimer.Stop()
+	}
+	pooled.lingerTimer = time.AfterFunc(linger, func() {
+		s.mutex.Lock()
+		isIdle := pooled.streamCount == 0 && s.connections[peer] == pooled
+		if isIdle {
+			delete(s.connections, peer)
+		}
+		s.mutex.Unlock()
+		if conn, err := pooled.dial(); isIdle && err == nil {
+			_ = conn.CloseWithError(0, "")
+		}
+	})
+}
+
+// newClientTLSConfig accepts exactly the peer's node key in place of a certificate chain.
+func (s *Streams) newClientTLSConfig(peer wire.Contact) *tls.Config {
+	return &tls.Config{
+		NextProtos: []string{s.getProtocolName()},
+		// The content is public, and a post-quantum key share would double the first flight.
+		CurvePreferences:   []tls.CurveID{tls.X25519},
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !ed25519.PublicKey(peer.PublicKey[:]).Equal(state.PeerCertificates[0].PublicKey) {
+				return fmt.Errorf("the node at %v does not have key %x", peer.Address, peer.PublicKey)
+			}
+			return nil
+		},
+	}
+}
+
+type quicStream struct {
+	*quic.Stream
+	conn    *quic.Conn
+	onClose func()
+}
+
+func (s *quicStream) RemoteAddress() netip.AddrPort {
+	return convertAddress(s.conn.RemoteAddr())
+}
+
+// Close delivers what was written and discards what was not read.
+func (s *quicStream) Close() error {
+	if s.onClose != nil {
+		defer s.onClose()
+	}
+	s.CancelRead(0)
+	return s.Stream.Close()
+}

@@ -1,0 +1,5 @@
+package transport
+
+func newPlatformSocket(socket portableSocket) Socket {
+	return socket
+}

@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"fmt"
+	"io"
+	"net/netip"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/content"
+)
+
+// Contact is all that is needed to send a node an encrypted request.
+type Contact struct {
+	// PublicKey is the node's Ed25519 key.
+	PublicKey [32]byte
+	Address   netip.AddrPort
+	// Position is derived from PublicKey by NewContact, and is not encoded.
+	Position uint64
+}
+
+// NewContact returns the contact of the node with publicKey at address.
+func NewContact(publicKey [32]byte, address netip.AddrPort) Contact {
+	return Contact{PublicKey: publicKey, Address: address, Position: content.NodeID(publicKey).Position()}
+}
+
+// ID returns the node ID.
+func (c Contact) ID() content.ID {
+	return content.NodeID(c.PublicKey)
+}
+
+// String returns the start of the node ID and the address.
+func (c Contact) String() string {
+	return fmt.Sprintf("%016x@%v", c.Position, c.Address)
+}
+
+type encodedContact struct {
+	PublicKey [32]byte
+	Address   Address
+}
+
+// EncodeRLP implements rlp.Encoder.
+func (c Contact) EncodeRLP(writer io.Writer) error {
+	return rlp.Encode(writer, &encodedContact{c.PublicKey, Address{c.Address}})
+}
+
+// DecodeRLP implements rlp.Decoder.
+func (c *Contact) DecodeRLP(stream *rlp.Stream) error {
+	var encoded encodedContact
+	if err := stream.Decode(&encoded); err != nil {
+		return err
+	}
+	*c = NewContact(encoded.PublicKey, encoded.Address.AddrPort)
+	return nil
+}

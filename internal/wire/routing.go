@@ -1,0 +1,127 @@
+package wire
+
+import "github.com/nuvola-mesh/nuvola/commitment"
+
+// Flags describe a node's condition.
+type Flags uint8
+
+const (
+	// FlagSyncing means that the node has not yet adopted its peers' newest
+	// checkpoint. It confirms nothing and never reports content as absent.
+	FlagSyncing Flags = 1 << iota
+	// FlagNearlyFull means that the node accepts only urgent offers.
+	FlagNearlyFull
+	// FlagFull means that the node accepts no offers.
+	FlagFull
+	// FlagLeaving means that the node still serves what it holds but never
+	// counts as a holder, because it is draining or is unreachable from outside.
+	FlagLeaving
+)
+
+// Has reports whether any flag of mask is set.
+func (f Flags) Has(mask Flags) bool { return f&mask != 0 }
+
+// Version is a commitment.Version in a form that RLP can encode.
+type Version struct {
+	Size, Time uint64
+}
+
+// NewVersion converts a checkpoint version for the wire.
+func NewVersion(version commitment.Version) Version {
+	return Version{Size: version.Size, Time: uint64(version.Time)}
+}
+
+// IsNewerThan reports whether v is ordered after other.
+func (v Version) IsNewerThan(other commitment.Version) bool {
+	return commitment.Version{Size: v.Size, Time: int64(v.Time)}.Compare(other) > 0
+}
+
+// Status is what a node says about itself in its replies.
+type Status struct {
+	// Radius is the greatest distance at which the node accepts and confirms content.
+	Radius uint64
+	// Reach is the greatest distance at which the node may hold content. It
+	// exceeds Radius during a hand-off.
+	Reach uint64
+	// Epoch changes whenever the node may lack an in-radius record that it had.
+	Epoch   uint32
+	Flags   Flags
+	Version Version
+}
+
+// Ping asks for a Pong. A node also introduces itself with it, and announces
+// a new checkpoint or radius. A request is not authenticated, so the receiver
+// takes Sender and Status only as a reason to ask the sender itself.
+type Ping struct {
+	// Sender is nil for a client. An invalid address stands for the source
+	// address of the datagram.
+	Sender *Contact `rlp:"nil"`
+	Status Status
+}
+
+// Pong answers Ping. The transport authenticates it with the node key, so it
+// serves as the node's record.
+type Pong struct {
+	Status Status
+	// Advertised is the address at which the node expects to be contacted, if it knows one.
+	Advertised Address
+	// Observed is the source address of the Ping.
+	Observed Address
+	// CertificateHashes are SHA-256 of the current and the next WebTransport
+	// certificate. They are sent only when the Ping has no Sender.
+	CertificateHashes [][32]byte
+}
+
+// DialBack asks a node to ping the sender from a new socket. The answer is a DialBackResult.
+type DialBack struct {
+	// Sender's IP address must be the source of the request.
+	Sender Contact
+}
+
+// DialBackResult answers DialBack.
+type DialBackResult struct {
+	IsReachable bool
+}
+
+// MaxNodeCount bounds a Nodes reply. It holds a whole neighborhood.
+const MaxNodeCount = 320
+
+// FindNodes asks for the Count live nodes closest to Target.
+type FindNodes struct {
+	Target uint64
+	Count  uint16
+}
+
+func (m *FindNodes) checkLimits() error { return checkCount("node", int(m.Count), MaxNodeCount) }
+
+// Nodes answers FindNodes.
+type Nodes struct {
+	Status Status
+	// Depth is the length of the ID prefix under which the node knows every peer.
+	Depth    uint8
+	Contacts []Contact
+}
+
+func (m *Nodes) checkLimits() error { return checkCount("contact", len(m.Contacts), MaxNodeCount) }
+
+// MaxStateSize bounds a State message on a stream. It holds the tile roots of 120 million blocks.
+const MaxStateSize = 16 << 20
+
+// GetState asks for the commitment state that the sender lacks, by datagram
+// or on a stream.
+type GetState struct {
+	// Version and CommittedCount describe the sender's checkpoint.
+	Version        Version
+	CommittedCount uint64
+	// FirstHeader is the number of the first recent header that the sender lacks.
+	FirstHeader uint64
+}
+
+// State answers GetState.
+type State struct {
+	// Delta is an encoded commitment.Delta, or empty if the node has nothing
+	// newer. In a datagram it holds only the newest hashes.
+	Delta []byte
+	// Headers are the canonical RLP of recent headers.
+	Headers [][]byte
+}
