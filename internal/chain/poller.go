@@ -1,0 +1,180 @@
+package chain
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/source"
+)
+
+const (
+	// maxBatchSize amortizes a source call and a write over 256 kB of hashes.
+	maxBatchSize = 8192
+	// commitInterval bounds the work that a crash loses during a long catch-up.
+	commitInterval = 5 * time.Second
+	// headCheckInterval is how often the head hash is compared while the extent is
+	// unchanged, which detects a reorganization to a chain of equal length.
+	headCheckInterval = time.Second
+)
+
+// poller reads the source and extends the store. It is not safe for concurrent use.
+type poller struct {
+	source source.Source
+	logger *slog.Logger
+	store  *store
+	// final is ahead of the last snapshot during a poll and after a failed one.
+	final         *commitment.Tree
+	batchSize     uint64
+	headCheckTime time.Time
+}
+
+func wrapSourceError(err error) error { return fmt.Errorf("%w: %w", ErrSourceUnavailable, err) }
+
+// readSnapshot returns the successor of previous. Its final hashes are durable.
+func (p *poller) readSnapshot(ctx context.Context, previous *Snapshot) (*Snapshot, error) {
+	startTime := time.Now()
+	extent, err := p.readExtent(ctx)
+	if err != nil {
+		return nil, err
+	}
+	next := &Snapshot{final: previous.final, nonFinal: previous.nonFinal, current: observation{extent, startTime}}
+	next.history = previous.buildHistory(next.current)
+	if extent == previous.current.extent && startTime.Sub(p.headCheckTime) < headCheckInterval {
+		return next, nil
+	}
+	if err := p.extendFinal(ctx, extent.FinalCount); err != nil {
+		return nil, err
+	}
+	next.final = p.final
+	if next.nonFinal, err = p.readNonFinal(ctx, previous.getDescendants(p.final), next.Extent().BlockCount); err != nil {
+		return nil, err
+	}
+	if next.final != previous.final {
+		if err := p.store.commitTree(next.final); err != nil {
+			return nil, err
+		}
+	}
+	p.headCheckTime = startTime
+	return next, nil
+}
+
+// readExtent never reports fewer final blocks than were stored: a restarted full
+// node can temporarily report an older finalized block.
+func (p *poller) readExtent(ctx context.Context) (Extent, error) {
+	extent, err := p.source.GetExtent(ctx)
+	switch {
+	case err != nil:
+		return Extent{}, wrapSourceError(err)
+	case extent.FinalCount > extent.BlockCount || extent.BlockCount > commitment.MaxSize:
+		return Extent{}, fmt.Errorf("%w: source reports %d final blocks of %d", ErrInvalidChain, extent.FinalCount, extent.BlockCount)
+	case extent.BlockCount < p.final.Size():
+		return Extent{}, fmt.Errorf("%w: it has %d blocks, fewer than the %d stored final blocks", ErrSourceUnavailable, extent.BlockCount, p.final.Size())
+	}
+	extent.FinalCount = max(extent.FinalCount, p.final.Size())
+	return classifyBlocks(extent), nil
+}
+
+// readHashes returns exactly the hashes in [first, end), and their parent.
+func (p *poller) readHashes(ctx context.Context, first, end uint64) (commitment.Hash, []commitment.Hash, error) {
+	parent, hashes, err := p.source.ReadHashes(ctx, first, int(end-first))
+	if err == nil {
+		err = ctx.Err()
+	}
+	if err != nil {
+		return parent, nil, wrapSourceError(err)
+	}
+	if uint64(len(hashes)) != end-first {
+		return parent, nil, fmt.Errorf("%w: gap: source returned %d hashes for blocks %d-%d", ErrInvalidChain, len(hashes), first, end-1)
+	}
+	return parent, hashes, nil
+}
+
+func (p *poller) extendFinal(ctx context.Context, finalCount uint64) error {
+	for commitTime := time.Now(); p.final.Size() < finalCount; {
+		if err := p.appendFinalBatch(ctx, min(finalCount, p.final.Size()+p.batchSize)); err != nil {
+			// The source reports a broken link inside a batch like any other error.
+			// Bisection moves the link to a batch boundary, where it is recognized.
+			p.batchSize = max(p.batchSize/2, 1)
+			return err
+		}
+		p.batchSize = min(p.batchSize*2, maxBatchSize)
+		if time.Since(commitTime) >= commitInterval {
+			if err := p.store.commitTree(p.final); err != nil {
+				return err
+			}
+			commitTime = time.Now()
+			p.logger.Info("reading block hashes", "read_count", p.final.Size(), "final_count", finalCount)
+		}
+	}
+	return nil
+}
+
+func (p *poller) appendFinalBatch(ctx context.Context, end uint64) error {
+	first := p.final.Size()
+	parent, hashes, err := p.readHashes(ctx, first, end)
+	if err != nil {
+		return err
+	}
+	if err := p.checkParent(ctx, parent, ErrInvalidChain); err != nil {
+		return err
+	}
+	p.final, err = p.store.appendHashes(p.final, hashes)
+	return err
+}
+
+// readNonFinal returns the hashes from the end of the final tree to blockCount.
+// It reads known again only if its last hash is no longer canonical.
+func (p *poller) readNonFinal(ctx context.Context, known []commitment.Hash, blockCount uint64) ([]commitment.Hash, error) {
+	first := p.final.Size()
+	if blockCount == first {
+		return nil, p.checkLastFinal(ctx)
+	}
+	if keptCount := min(uint64(len(known)), blockCount-first); keptCount > 0 {
+		_, hashes, err := p.readHashes(ctx, first+keptCount-1, blockCount)
+		if err != nil {
+			return nil, err
+		}
+		if hashes[0] == known[keptCount-1] {
+			return slices.Concat(known[:keptCount], hashes[1:]), nil
+		}
+	}
+	parent, hashes, err := p.readHashes(ctx, first, blockCount)
+	if err != nil {
+		return nil, err
+	}
+	// A reorganization can still replace a non-final block with a wrong parent.
+	return slices.Clone(hashes), p.checkParent(ctx, parent, ErrSourceUnavailable)
+}
+
+// checkParent verifies the parent hash of the block after the final tree. It
+// reports a contradicted final block as ErrInvalidChain and a broken link as linkError.
+func (p *poller) checkParent(ctx context.Context, parent commitment.Hash, linkError error) error {
+	number, expected := p.final.Size(), getLastHash(p.final)
+	if number == 0 || parent == expected {
+		return nil
+	}
+	if err := p.checkLastFinal(ctx); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: broken parent link: block %d has parent %s, but block %d has hash %s", linkError, number, parent, number-1, expected)
+}
+
+// checkLastFinal compares the last final hash, which depends on all earlier ones.
+func (p *poller) checkLastFinal(ctx context.Context) error {
+	size := p.final.Size()
+	if size == 0 {
+		return nil
+	}
+	_, hashes, err := p.readHashes(ctx, size-1, size)
+	if err != nil {
+		return err
+	}
+	if expected := getLastHash(p.final); hashes[0] != expected {
+		return fmt.Errorf("%w: source contradicts final block %d: it has hash %s, but %s was recorded", ErrInvalidChain, size-1, hashes[0], expected)
+	}
+	return nil
+}

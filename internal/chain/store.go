@@ -1,0 +1,155 @@
+package chain
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
+)
+
+const (
+	hashesFileName = "chain-hashes"
+	rootsFileName  = "chain-tile-roots"
+	prefixFileName = "chain.json"
+	formatVersion  = 1
+	hashSize       = uint64(len(commitment.Hash{}))
+)
+
+var errCorrupt = errors.New("corrupt file")
+
+// Prefix identifies the first Size final blocks of a chain.
+type Prefix struct {
+	Size uint64          `json:"size"`
+	Root commitment.Hash `json:"root"`
+}
+
+type prefixDocument struct {
+	Version int `json:"version"`
+	Prefix
+}
+
+// LoadPrefix reads the file that Prefix.Save wrote. A missing file yields the
+// empty prefix.
+func LoadPrefix(path string) (Prefix, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Prefix{Root: commitment.ComputeRoot(nil)}, nil
+	}
+	if err != nil {
+		return Prefix{}, err
+	}
+	var content prefixDocument
+	if err := json.Unmarshal(data, &content); err != nil {
+		return Prefix{}, fmt.Errorf("%w %s: %w", errCorrupt, path, err)
+	}
+	if content.Version != formatVersion {
+		return Prefix{}, fmt.Errorf("%s has format version %d, expected %d", path, content.Version, formatVersion)
+	}
+	return content.Prefix, nil
+}
+
+// Save durably replaces the file at path.
+func (p Prefix) Save(path string) error {
+	data, err := json.Marshal(prefixDocument{formatVersion, p})
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(path, append(data, '\n'), 0o644)
+}
+
+// hashFile is an array of hashes on disk.
+type hashFile struct{ *os.File }
+
+func openHashFile(directory, name string) (hashFile, error) {
+	file, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE, 0o644)
+	return hashFile{file}, err
+}
+
+func (f hashFile) readHashes(first, end uint64) ([]commitment.Hash, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if count := uint64(info.Size()) / hashSize; count < end {
+		return nil, fmt.Errorf("%w %s: has %d hashes, expected at least %d", errCorrupt, f.Name(), count, end)
+	}
+	data := make([]byte, (end-first)*hashSize)
+	if _, err := f.ReadAt(data, int64(first*hashSize)); err != nil {
+		return nil, err
+	}
+	return commitment.SplitHashes(data), nil
+}
+
+func (f hashFile) writeHashes(first uint64, hashes []commitment.Hash) error {
+	data := commitment.AppendHashes(make([]byte, 0, uint64(len(hashes))*hashSize), hashes)
+	_, err := f.WriteAt(data, int64(first*hashSize))
+	return err
+}
+
+// store holds the files that the package comment describes.
+type store struct {
+	prefixPath    string
+	hashes, roots hashFile
+}
+
+func openStore(directory string) (*store, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	hashes, err := openHashFile(directory, hashesFileName)
+	if err != nil {
+		return nil, err
+	}
+	roots, err := openHashFile(directory, rootsFileName)
+	if err != nil {
+		return nil, errors.Join(err, hashes.Close())
+	}
+	return &store{filepath.Join(directory, prefixFileName), hashes, roots}, nil
+}
+
+// loadTree reads only the tile roots and the recent hashes, and verifies them
+// against the committed root.
+func (s *store) loadTree() (*commitment.Tree, error) {
+	prefix, err := LoadPrefix(s.prefixPath)
+	if err != nil {
+		return nil, err
+	}
+	firstRecentTile := commitment.ComputeFirstRecentTile(prefix.Size)
+	roots, err := s.roots.readHashes(0, firstRecentTile)
+	if err != nil {
+		return nil, err
+	}
+	hashes, err := s.hashes.readHashes(firstRecentTile*commitment.TileSize, prefix.Size)
+	if err != nil {
+		return nil, err
+	}
+	tree := new(commitment.Tree).AppendTileRoots(roots).Append(hashes)
+	if tree.Root() != prefix.Root {
+		return nil, fmt.Errorf("%w: stored hashes have root %s, but %s has %s", errCorrupt, tree.Root(), s.prefixPath, prefix.Root)
+	}
+	return tree, nil
+}
+
+// appendHashes writes hashes after those of tree and returns the extended tree.
+// A restart ignores them until commitTree.
+func (s *store) appendHashes(tree *commitment.Tree, hashes []commitment.Hash) (*commitment.Tree, error) {
+	next := tree.Append(hashes)
+	firstTile := tree.Size() / commitment.TileSize
+	roots := make([]commitment.Hash, next.Size()/commitment.TileSize-firstTile)
+	for offset := range roots {
+		roots[offset], _ = next.GetTileRoot(firstTile + uint64(offset))
+	}
+	return next, errors.Join(s.hashes.writeHashes(tree.Size(), hashes), s.roots.writeHashes(firstTile, roots))
+}
+
+func (s *store) commitTree(tree *commitment.Tree) error {
+	if err := errors.Join(s.hashes.Sync(), s.roots.Sync()); err != nil {
+		return err
+	}
+	return Prefix{tree.Size(), tree.Root()}.Save(s.prefixPath)
+}

@@ -1,0 +1,187 @@
+package signer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/chain"
+)
+
+const (
+	// collectTimeout ends a collection that waits for paused signers, well before
+	// its timestamp leaves maxClockSkew.
+	collectTimeout = 5 * time.Second
+	// fallbackDelay precedes each fallback proposal. It exceeds a usual round trip,
+	// so a larger proposal that a threshold accepts completes first.
+	fallbackDelay = 250 * time.Millisecond
+)
+
+// ErrBelowThreshold reports that no proposal got enough signatures. The caller
+// should try again later.
+var ErrBelowThreshold = errors.New("too few signers signed the checkpoint")
+
+// Collector obtains threshold-signed checkpoints of a follower's chain.
+type Collector struct {
+	policy     commitment.Policy
+	signerURLs []string
+	follower   *chain.Follower
+	httpClient *http.Client
+	// lastTime is the timestamp of the last collected checkpoint.
+	lastTime atomic.Int64
+}
+
+// NewCollector returns a collector that asks the signers at signerURLs, which may
+// be in any order and belong to any signer set. The caller runs follower.
+func NewCollector(policy commitment.Policy, signerURLs []string, follower *chain.Follower) *Collector {
+	return &Collector{policy: policy, signerURLs: slices.Clone(signerURLs), follower: follower, httpClient: &http.Client{
+		// A signer must not be able to direct the bridge's requests to another host.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+}
+
+// CollectCheckpoint proposes the follower's current chain to all signers at once,
+// and returns as soon as a threshold has signed. After refusals it also proposes
+// the prefixes that those signers have, largest first. It waits for the follower's
+// first poll, and then for at most 5 seconds.
+func (c *Collector) CollectCheckpoint(ctx context.Context) (*commitment.Checkpoint, error) {
+	snapshot, err := c.follower.WaitUntil(ctx, func(s *chain.Snapshot) bool { return !s.PollTime().IsZero() })
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
+	defer cancel()
+	attempt := collection{
+		Collector: c, snapshot: snapshot, results: make(chan requestResult), outcomes: map[string]error{},
+		queue: newCandidateQueue(candidate{snapshot.Extent(), max(time.Now().UnixMilli(), c.lastTime.Load()+1)}),
+	}
+	checkpoint, err := attempt.runRounds(ctx)
+	if err == nil {
+		c.lastTime.Store(checkpoint.Time)
+	}
+	return checkpoint, err
+}
+
+// collection is the state of one CollectCheckpoint call, owned by its goroutine.
+type collection struct {
+	*Collector
+	snapshot      *chain.Snapshot
+	queue         *candidateQueue
+	results       chan requestResult
+	inFlightCount int
+	outcomes      map[string]error // first result by signer URL
+}
+
+// round is one proposal sent to all signers.
+type round struct {
+	candidate  candidate
+	proposal   *commitment.Checkpoint
+	threshold  int
+	signatures map[uint8]commitment.Signature
+}
+
+type requestResult struct {
+	round     *round
+	signerURL string
+	signature commitment.Signature
+	err       error
+}
+
+// runRounds lets rounds overlap, so that no round waits for a silent signer.
+func (c *collection) runRounds(ctx context.Context) (*commitment.Checkpoint, error) {
+	if err := c.startRound(ctx); err != nil {
+		return nil, err
+	}
+	var nextRound <-chan time.Time
+	for c.inFlightCount > 0 || !c.queue.isEmpty() {
+		if nextRound == nil && !c.queue.isEmpty() {
+			nextRound = time.After(fallbackDelay)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", c.describeFailure(), ctx.Err())
+		case <-nextRound:
+			nextRound = nil
+			// A lying signer can name a prefix for which no proposal can be built.
+			_ = c.startRound(ctx)
+		case result := <-c.results:
+			if checkpoint := c.recordResult(result); checkpoint != nil {
+				return checkpoint, nil
+			}
+		}
+	}
+	return nil, c.describeFailure()
+}
+
+func (c *collection) startRound(ctx context.Context) error {
+	next := c.queue.removeLargest()
+	proposal, err := c.follower.BuildCheckpoint(c.snapshot, next.extent, next.timestamp)
+	if err != nil {
+		return err
+	}
+	set, err := c.policy.SelectSignerSet(proposal)
+	if err != nil {
+		return err
+	}
+	current := &round{next, proposal, set.Threshold, map[uint8]commitment.Signature{}}
+	for _, signerURL := range c.signerURLs {
+		c.inFlightCount++
+		go func() {
+			signature, err := c.requestSignature(ctx, signerURL, proposal)
+			select {
+			case c.results <- requestResult{current, signerURL, signature, err}:
+			case <-ctx.Done():
+			}
+		}()
+	}
+	return nil
+}
+
+// recordResult returns the signed checkpoint if result completes its round.
+func (c *collection) recordResult(result requestResult) *commitment.Checkpoint {
+	c.inFlightCount--
+	if _, found := c.outcomes[result.signerURL]; !found {
+		c.outcomes[result.signerURL] = result.err
+	}
+	if result.err == nil {
+		return result.round.addSignature(result.signature)
+	}
+	if refusal, ok := errors.AsType[*refusalError](result.err); ok && refusal.statusCode == http.StatusConflict {
+		c.queue.addFallback(result.signerURL, result.round.candidate.deriveFallback(refusal.response))
+	}
+	return nil
+}
+
+// addSignature returns the signed checkpoint once the threshold is reached.
+func (r *round) addSignature(signature commitment.Signature) *commitment.Checkpoint {
+	r.signatures[signature.SignerIndex] = signature
+	if len(r.signatures) < r.threshold {
+		return nil
+	}
+	checkpoint := r.proposal.Clone()
+	for _, signerIndex := range slices.Sorted(maps.Keys(r.signatures)) {
+		checkpoint.Signatures = append(checkpoint.Signatures, r.signatures[signerIndex])
+	}
+	return checkpoint
+}
+
+func (c *collection) describeFailure() error {
+	details := []string{fmt.Sprintf("%d signer URLs", len(c.signerURLs))}
+	for _, signerURL := range c.signerURLs {
+		outcome := "no response"
+		if err, found := c.outcomes[signerURL]; err != nil {
+			outcome = err.Error()
+		} else if found {
+			outcome = "signed"
+		}
+		details = append(details, signerURL+": "+outcome)
+	}
+	return fmt.Errorf("%w (%s)", ErrBelowThreshold, strings.Join(details, "; "))
+}

@@ -1,0 +1,39 @@
+// Package signer implements the HTTP service that signs checkpoints of its own
+// source, and the Collector with which a bridge gathers a threshold of signatures.
+//
+// A bridge posts the binary encoding of an unsigned checkpoint to /v1/sign. The
+// JSON response holds a signature, or the reason for the refusal and the signer's
+// clock and extent, from which the bridge derives another proposal. Neither side
+// trusts the other. docs/commitment.md specifies the protocol.
+//
+// Requests are served concurrently, and a Collector is safe for concurrent use.
+package signer
+
+import "github.com/nuvola-mesh/nuvola/internal/chain"
+
+const (
+	signPath = "/v1/sign"
+	// maxResponseSize is several times the longest valid response.
+	maxResponseSize = 4 << 10
+)
+
+// signResponse is the body of a response from signPath.
+type signResponse struct {
+	SignerIndex uint8  `json:"signer_index"`
+	Signature   []byte `json:"signature,omitempty"`
+	Error       string `json:"error,omitempty"`
+	// Time is the signer's clock in Unix milliseconds.
+	Time   int64        `json:"time"`
+	Extent chain.Extent `json:"extent"`
+}
+
+// Status is the JSON body of /status.
+type Status struct {
+	// Ready reports that the start-up checks passed and the source is responding.
+	Ready bool `json:"ready"`
+	// PublicKey is the signer's key in hexadecimal.
+	PublicKey string `json:"public_key"`
+	// SignedSize is the largest final tree that the signer has signed.
+	SignedSize uint64 `json:"signed_size"`
+	chain.Extent
+}

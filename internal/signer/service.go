@@ -1,0 +1,144 @@
+package signer
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/chain"
+	"github.com/nuvola-mesh/nuvola/internal/datadir"
+	"github.com/nuvola-mesh/nuvola/internal/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/source"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// signedFileName holds the largest prefix that the signer has signed.
+const signedFileName = "signed.json"
+
+// Config configures a signer.
+type Config struct {
+	// Network must list the signer's public key in a signer set.
+	Network *network.Config
+	// DataDirectory holds the final hashes and the last signed tree.
+	DataDirectory string
+	// KeyFile is the path of a file from GenerateKeyFile.
+	KeyFile string
+	// Source is the signer's own view of the ledger. The caller closes it.
+	Source source.Source
+	// Listen is the TCP address of /v1/sign, /metrics and /status.
+	Listen string
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// FetchMeshCheckpoint returns the mesh's newest checkpoint, and must return
+	// when ctx ends. If it is nil, the signer skips the comparison with the mesh.
+	FetchMeshCheckpoint func(ctx context.Context) (*commitment.Checkpoint, error)
+}
+
+type service struct {
+	policy    commitment.Policy
+	key       ed25519.PrivateKey
+	publicKey ed25519.PublicKey
+	logger    *slog.Logger
+	directory *datadir.Directory
+	follower  *chain.Follower
+
+	fetchMeshCheckpoint func(context.Context) (*commitment.Checkpoint, error)
+	// openCheckCount counts the checks of startup.go that have not passed. The
+	// service signs only while it is zero.
+	openCheckCount atomic.Int32
+
+	signedPath    string
+	signedAtStart chain.Prefix
+	recordMutex   sync.Mutex // serializes writes of signedPath and signedSize
+	signedSize    atomic.Uint64
+}
+
+// Run serves until ctx ends, and then returns nil. It returns an error if the
+// source contradicts a final block, a tree that it signed, or the mesh.
+func Run(ctx context.Context, config Config) error {
+	s, err := openService(config)
+	if err != nil {
+		return err
+	}
+	defer s.closeFiles()
+	server, err := httpserver.Start(config.Listen, newHandler(s))
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	s.logger.Info("signer listening", "url", server.URL(), "public_key", hex.EncodeToString(s.publicKey))
+	return s.followSource(ctx)
+}
+
+func openService(config Config) (*service, error) {
+	key, err := LoadKeyFile(config.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	s := &service{
+		policy: config.Network.Policy(), key: key, publicKey: key.Public().(ed25519.PublicKey),
+		logger: cmp.Or(config.Logger, slog.Default()), fetchMeshCheckpoint: config.FetchMeshCheckpoint,
+	}
+	s.openCheckCount.Store(1)
+	if !s.isListed() {
+		return nil, fmt.Errorf("public key %x of %s is in no signer set of the network file", s.publicKey, config.KeyFile)
+	}
+	if s.directory, err = datadir.Open(config.DataDirectory, "signer", config.Network.ID); err != nil {
+		return nil, err
+	}
+	s.signedPath = s.directory.JoinPath(signedFileName)
+	if s.signedAtStart, err = chain.LoadPrefix(s.signedPath); err == nil {
+		s.follower, err = chain.Open(chain.Config{Directory: config.DataDirectory, Source: config.Source, Logger: s.logger})
+	}
+	if err != nil {
+		s.directory.Close()
+		return nil, err
+	}
+	s.signedSize.Store(s.signedAtStart.Size)
+	return s, nil
+}
+
+func (s *service) isListed() bool {
+	for _, set := range s.policy.SignerSets {
+		if _, found := set.FindKey(s.publicKey); found {
+			return true
+		}
+	}
+	return false
+}
+
+// closeFiles ignores errors because all needed writes were synced.
+func (s *service) closeFiles() {
+	s.follower.Close()
+	s.directory.Close()
+}
+
+// followSource runs the follower and the start-up checks until ctx ends or one fails.
+func (s *service) followSource(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.follower.Run(groupContext) })
+	group.Go(func() error { return s.runStartupChecks(groupContext) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (s *service) getStatus() Status {
+	snapshot := s.follower.GetSnapshot()
+	return Status{
+		Ready:      s.openCheckCount.Load() == 0 && time.Since(snapshot.PollTime()) < commitment.MaxSignerLag,
+		PublicKey:  hex.EncodeToString(s.publicKey),
+		SignedSize: s.signedSize.Load(),
+		Extent:     snapshot.Extent(),
+	}
+}

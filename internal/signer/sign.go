@@ -1,0 +1,113 @@
+package signer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/chain"
+)
+
+const (
+	// maxClockSkew limits the distance of a timestamp from the signer's clock. It
+	// also bounds how long a postdated checkpoint can supersede newer ones.
+	maxClockSkew = 10 * time.Second
+	// catchUpTimeout is how long a request waits for the signer's source to reach
+	// the proposal. It covers several polls, and delays the bridge's fallback.
+	catchUpTimeout = 500 * time.Millisecond
+)
+
+var (
+	errNotMember = errors.New("key is not in the responsible signer set")
+	errStarting  = errors.New("start-up checks are in progress")
+	errClockSkew = errors.New("timestamp is too far from the signer's clock")
+	errBehind    = errors.New("proposal is ahead of the signer's source")
+	errOutdated  = errors.New("proposal is not known to be current at its timestamp")
+	errConflict  = errors.New("proposal differs from the signer's chain")
+)
+
+// checkExtent decides whether a signer with snapshot may sign the counts of
+// proposal. Requiring a recent poll that found nothing beyond them stops a bridge
+// from renewing an old prefix, which would make clients report old blocks as not
+// yet available. It also stops a signer that is cut off from its source.
+func checkExtent(snapshot *chain.Snapshot, proposal *commitment.Checkpoint) error {
+	extent, timestamp := chain.GetCheckpointExtent(proposal), time.UnixMilli(proposal.Time)
+	if !snapshot.Extent().Contains(extent) {
+		return fmt.Errorf("%w: proposed %+v, signer has %+v", errBehind, extent, snapshot.Extent())
+	}
+	if !snapshot.WasCurrentSince(extent, timestamp.Add(-commitment.MaxSignerLag)) {
+		return fmt.Errorf("%w: proposed %+v, signer had %+v at %s", errOutdated, extent, snapshot.Extent(), snapshot.PollTime().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// isClockSkewed compares two Unix millisecond times.
+func isClockSkewed(timestamp, clock int64) bool {
+	return time.UnixMilli(timestamp).Sub(time.UnixMilli(clock)).Abs() > maxClockSkew
+}
+
+// signProposal signs proposal only if it equals the checkpoint that the signer
+// builds from its own chain for the same counts and timestamp.
+func (s *service) signProposal(ctx context.Context, proposal *commitment.Checkpoint) (commitment.Signature, error) {
+	set, err := s.policy.SelectSignerSet(proposal)
+	signerIndex, isMember := set.FindKey(s.publicKey)
+	if err != nil || !isMember {
+		return commitment.Signature{}, fmt.Errorf("%w for %d committed blocks", errNotMember, proposal.CommittedCount())
+	}
+	if now := time.Now().UnixMilli(); isClockSkewed(proposal.Time, now) {
+		return commitment.Signature{}, fmt.Errorf("%w: difference is %d ms, limit is %s", errClockSkew, proposal.Time-now, maxClockSkew)
+	}
+	snapshot, err := s.waitForExtent(ctx, proposal)
+	if err != nil {
+		return commitment.Signature{}, err
+	}
+	expected, err := s.follower.BuildCheckpoint(snapshot, chain.GetCheckpointExtent(proposal), proposal.Time)
+	if err != nil {
+		return commitment.Signature{}, err
+	}
+	if !bytes.Equal(proposal.Encode(), expected.Encode()) {
+		return commitment.Signature{}, fmt.Errorf("%w: expected root %s, pending root %s, unconfirmed prefixes %x and no signatures",
+			errConflict, expected.Root, expected.PendingRoot, expected.Unconfirmed)
+	}
+	if err := s.recordSignedPrefix(chain.Prefix{Size: expected.Size, Root: expected.Root}); err != nil {
+		return commitment.Signature{}, err
+	}
+	return expected.Sign(s.policy.NetworkID, signerIndex, s.key), nil
+}
+
+// waitForExtent returns a snapshot that passes checkExtent, or the reason for which
+// none did within catchUpTimeout.
+func (s *service) waitForExtent(ctx context.Context, proposal *commitment.Checkpoint) (*chain.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	var refusal error
+	snapshot, err := s.follower.WaitUntil(ctx, func(snapshot *chain.Snapshot) bool {
+		refusal = errStarting
+		if s.openCheckCount.Load() == 0 {
+			refusal = checkExtent(snapshot, proposal)
+		}
+		if errors.Is(refusal, errBehind) {
+			s.follower.RequestPoll()
+		}
+		return refusal == nil
+	})
+	return snapshot, cmp.Or(refusal, err)
+}
+
+// recordSignedPrefix returns once a prefix that contains prefix is durable.
+func (s *service) recordSignedPrefix(prefix chain.Prefix) error {
+	s.recordMutex.Lock()
+	defer s.recordMutex.Unlock()
+	if prefix.Size <= s.signedSize.Load() {
+		return nil
+	}
+	if err := prefix.Save(s.signedPath); err != nil {
+		return err
+	}
+	s.signedSize.Store(prefix.Size)
+	return nil
+}

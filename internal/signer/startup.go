@@ -1,0 +1,81 @@
+package signer
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/chain"
+)
+
+const (
+	// firstMeshTimeout is the longest that an empty or unreachable mesh delays
+	// signing. It is the promised p99 latency of a fetch.
+	firstMeshTimeout = 2 * time.Second
+	// meshRetryInterval is the pause between later attempts, and their timeout.
+	meshRetryInterval = 10 * time.Second
+)
+
+// runStartupChecks compares the chain with the last signed tree and the mesh's
+// checkpoint, and then enables signing. A new mesh has no checkpoint until its
+// signers sign, so without an answer it enables signing and keeps asking.
+func (s *service) runStartupChecks(ctx context.Context) error {
+	if err := s.checkPrefix(ctx, "the last signed tree", s.signedAtStart); err != nil {
+		return err
+	}
+	isChecked, err := s.checkMesh(ctx, firstMeshTimeout)
+	if err != nil {
+		return err
+	}
+	s.openCheckCount.Add(-1)
+	s.logger.Info("signing enabled", "mesh_check_pending", !isChecked)
+	for !isChecked && err == nil {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(meshRetryInterval):
+		}
+		isChecked, err = s.checkMesh(ctx, meshRetryInterval)
+	}
+	return err
+}
+
+// checkMesh reports false if the mesh shows no valid checkpoint within timeout.
+func (s *service) checkMesh(ctx context.Context, timeout time.Duration) (bool, error) {
+	if s.fetchMeshCheckpoint == nil {
+		return true, nil
+	}
+	fetchContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	checkpoint, err := s.fetchMeshCheckpoint(fetchContext)
+	if err == nil {
+		err = s.policy.Verify(checkpoint)
+	}
+	if err != nil {
+		s.logger.Debug("mesh has no valid checkpoint", "error", err)
+		return false, ctx.Err()
+	}
+	return true, s.checkPrefix(ctx, "the mesh's checkpoint", chain.Prefix{Size: checkpoint.Size, Root: checkpoint.Root})
+}
+
+// checkPrefix suspends signing until the source has reached prefix and matches it.
+// After an error, signing stays suspended.
+func (s *service) checkPrefix(ctx context.Context, origin string, prefix chain.Prefix) error {
+	s.openCheckCount.Add(1)
+	if finalCount := s.follower.GetExtent().FinalCount; finalCount < prefix.Size {
+		s.logger.Info("catching up before signing", "target", origin, "target_size", prefix.Size, "final_count", finalCount)
+	}
+	_, err := s.follower.WaitUntil(ctx, func(snapshot *chain.Snapshot) bool { return snapshot.Extent().FinalCount >= prefix.Size })
+	if err != nil {
+		return err
+	}
+	root, err := s.follower.ComputeRoot(prefix.Size)
+	if err != nil {
+		return err
+	}
+	if root != prefix.Root {
+		return fmt.Errorf("%w: source contradicts %s: root of %d blocks is %s, expected %s", chain.ErrInvalidChain, origin, prefix.Size, root, prefix.Root)
+	}
+	s.openCheckCount.Add(-1)
+	return nil
+}
