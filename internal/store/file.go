@@ -1,0 +1,59 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/nuvola-mesh/nuvola/content"
+)
+
+const temporaryPrefix = ".nuvola-tmp-"
+
+func isTemporaryName(name string) bool {
+	suffix, found := strings.CutPrefix(name, temporaryPrefix)
+	if !found {
+		return false
+	}
+	_, err := strconv.ParseUint(suffix, 10, 64)
+	return err == nil
+}
+
+// allocateTemporaryPath returns an unused path in directory. It requires writeLock.
+func (s *Store) allocateTemporaryPath(directory string) string {
+	s.temporaryCount++
+	return filepath.Join(directory, temporaryPrefix+strconv.FormatUint(s.temporaryCount, 10))
+}
+
+// readFile returns the verified payload of the file at path.
+func (s *Store) readFile(path string, id content.ID) ([]byte, error) {
+	if s.closed.Load() {
+		return nil, ErrClosed
+	}
+	file, err := s.fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	payload, err := readPayload(file, id)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return payload, nil
+}
+
+// removeFile succeeds if path does not exist afterwards.
+func (s *Store) removeFile(path string) error {
+	if err := s.fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// isDataLoss distinguishes a corrupt or missing file from a transient I/O error.
+func isDataLoss(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+}

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/nuvola-mesh/nuvola/content"
+)
+
+const (
+	keyFileName       = "node.key"
+	backupKeyFileName = "node.key.backup"
+)
+
+// loadKey reads the node's key from either copy, or generates one if neither
+// exists. It writes nothing and returns the names of the copies to be written.
+func (s *Store) loadKey() (namesToWrite []string, err error) {
+	var seed []byte
+	var hasCorruptCopy bool
+	for _, name := range []string{keyFileName, backupKeyFileName} {
+		data, err := s.readRootFile(name)
+		switch {
+		case err != nil && !isDataLoss(err):
+			return nil, err
+		case len(data) != ed25519.SeedSize:
+			hasCorruptCopy = hasCorruptCopy || !errors.Is(err, fs.ErrNotExist)
+			namesToWrite = append(namesToWrite, name)
+		case seed != nil && !bytes.Equal(seed, data):
+			return nil, fmt.Errorf("%s and %s in %s contain different keys: delete the wrong one",
+				keyFileName, backupKeyFileName, s.directory)
+		default:
+			seed = data
+		}
+	}
+	if seed == nil {
+		if hasCorruptCopy {
+			return nil, fmt.Errorf("%w: neither %s nor %s in %s contains a valid key: restore one, "+
+				"or delete both to start with a new node ID", ErrCorrupt, keyFileName, backupKeyFileName, s.directory)
+		}
+		seed = make([]byte, ed25519.SeedSize)
+		rand.Read(seed)
+	}
+	s.privateKey = ed25519.NewKeyFromSeed(seed)
+	s.nodeID = content.NodeID([32]byte(s.privateKey.Public().(ed25519.PublicKey)))
+	return namesToWrite, nil
+}

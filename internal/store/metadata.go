@@ -1,0 +1,129 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"strings"
+)
+
+const (
+	radiusFileName = "radius"
+	radiusSize     = 8
+	metadataSuffix = ".metadata"
+
+	// A metadata name must be a distinct, valid file name on every platform.
+	metadataNameAlphabet  = "abcdefghijklmnopqrstuvwxyz0123456789-_"
+	maxMetadataNameLength = 64
+)
+
+func checkMetadataName(name string) error {
+	if name == "" || len(name) > maxMetadataNameLength || strings.Trim(name, metadataNameAlphabet) != "" {
+		return fmt.Errorf("metadata name %q must have 1 to %d characters of a-z, 0-9, - and _", name, maxMetadataNameLength)
+	}
+	return nil
+}
+
+// WriteMetadata atomically and durably replaces the blob name. Space for it is
+// reserved in a full store (see docs/storage.md). A blob that exceeds both its
+// reservation and the free space gives ErrFull and keeps its previous version.
+func (s *Store) WriteMetadata(name string, data []byte) error {
+	if err := errors.Join(checkMetadataName(name), checkDataSize(data)); err != nil {
+		return err
+	}
+	s.lockWriter()
+	defer s.unlockWriter()
+	if s.closed.Load() {
+		return ErrClosed
+	}
+	if err := s.measureRoot(); err != nil {
+		return err
+	}
+	if err := s.ensureFreeSpace(s.EstimateSize(len(data))); err != nil {
+		return fmt.Errorf("write metadata %q of %d bytes: %w", name, len(data), err)
+	}
+	return s.writeRootFile(name+metadataSuffix, data)
+}
+
+// ReadMetadata returns the blob name. It returns ErrNotFound if there is none and
+// ErrCorrupt if verification fails; in both cases WriteMetadata can replace it.
+func (s *Store) ReadMetadata(name string) ([]byte, error) {
+	if err := checkMetadataName(name); err != nil {
+		return nil, err
+	}
+	data, err := s.readRootFile(name + metadataSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("metadata %q: %w", name, ErrNotFound)
+	}
+	return data, err
+}
+
+// SetRadius makes radius durable and then applies it. It succeeds in a full store.
+// After an error the previous radius stays in effect, and a restart finds either.
+func (s *Store) SetRadius(radius uint64) error {
+	s.lockWriter()
+	defer s.unlockWriter()
+	if s.closed.Load() {
+		return ErrClosed
+	}
+	// The slack covers one temporary file, so leftovers must be removed first.
+	if err := s.measureRoot(); err != nil {
+		return err
+	}
+	if err := s.writeRootFile(radiusFileName, binary.BigEndian.AppendUint64(nil, radius)); err != nil {
+		return err
+	}
+	s.namespaceMutex.Lock()
+	defer s.namespaceMutex.Unlock()
+	s.radius.Store(radius)
+	return nil
+}
+
+// loadRadius treats a missing or corrupt radius as the maximum, at which no
+// record can be evicted.
+func (s *Store) loadRadius() error {
+	data, err := s.readRootFile(radiusFileName)
+	if err != nil && !isDataLoss(err) {
+		return err
+	}
+	s.radius.Store(math.MaxUint64)
+	if len(data) == radiusSize {
+		s.radius.Store(binary.BigEndian.Uint64(data))
+	}
+	return nil
+}
+
+func (s *Store) readRootFile(name string) ([]byte, error) {
+	data, err := s.readFile(s.getRootPath(name), sha256.Sum256([]byte(name)))
+	if errors.Is(err, ErrCorrupt) {
+		s.corruptCount.Add(1)
+	}
+	return data, err
+}
+
+// writeRootFile atomically and durably replaces the file name. It requires
+// writeLock and free space for the file.
+func (s *Store) writeRootFile(name string, data []byte) error {
+	path := s.allocateTemporaryPath(s.directory)
+	file, err := s.fileSystem.Create(path)
+	if err != nil {
+		return err
+	}
+	s.updateState(func() { s.budget.rootWriteBytes += s.EstimateSize(len(data)) })
+	// measureRoot removes the temporary file after a failure. If it fails itself,
+	// the estimate stays charged until its next call.
+	defer func() { _ = s.measureRoot() }()
+	if err = writeRecord(file, Record{ID: sha256.Sum256([]byte(name)), Data: data}); err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := s.fileSystem.Rename(path, s.getRootPath(name)); err != nil {
+		return err
+	}
+	return s.fileSystem.SyncDirectory(s.directory)
+}

@@ -1,0 +1,149 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-mesh/nuvola/internal/datadir"
+	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
+)
+
+const (
+	// directoryRole distinguishes a node's directory from a signer's or a bridge's.
+	directoryRole = "node"
+	// minBlockSize is one disk sector. Some virtual file systems report less.
+	minBlockSize = 512
+
+	// The files of package datadir.
+	lockFileName       = "lock"
+	descriptorFileName = "directory.json"
+)
+
+// Options configures Open.
+type Options struct {
+	Directory string   // created if absent
+	NetworkID [32]byte // a directory of another network is refused
+	Cap       int64    // limit of the directory's allocated and apparent size, in bytes
+	// AllowOverCap opens the store for a drain: Cap may be below MinCap and below
+	// the current use. The radius and metadata remain writable.
+	AllowOverCap bool
+	FS           FS // nil selects the operating system
+}
+
+// Open locks the data directory, loads or creates the node's key and rebuilds the
+// index. After ErrCapTooSmall, ErrOverCap or a key error, no file has changed.
+func Open(options Options) (*Store, error) {
+	if options.FS == nil {
+		options.FS = vfs.OS{}
+	}
+	size, err := findBlockSize(options.FS, options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	minimum := max(MinCap, size.countBytes(minCapBlocks))
+	if options.AllowOverCap {
+		minimum = 0
+	}
+	if options.Cap < minimum {
+		return nil, fmt.Errorf("%w: %d bytes, the minimum is %d bytes", ErrCapTooSmall, options.Cap, minimum)
+	}
+	if err := checkDirectoryContent(options.FS, options.Directory); err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", options.Directory, err)
+	}
+	lock, err := datadir.Open(options.Directory, directoryRole, options.NetworkID)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		fileSystem:    options.FS,
+		directoryLock: lock,
+		blockSize:     size,
+		writeLock:     make(chan struct{}, 1),
+		budget:        budget{blockSize: size, capBytes: options.Cap, limitBytes: options.Cap},
+	}
+	if err := s.loadDirectory(options); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return s, nil
+}
+
+// checkDirectoryContent refuses an uninitialized directory that contains anything
+// but lost+found and the files of an interrupted initialization.
+func checkDirectoryContent(fileSystem FS, directory string) error {
+	names, err := fileSystem.ListDirectory(directory)
+	if errors.Is(err, fs.ErrNotExist) || slices.Contains(names, descriptorFileName) {
+		return nil
+	}
+	for _, name := range names {
+		if name != lockFileName && name != "lost+found" && !strings.HasPrefix(name, "."+descriptorFileName) {
+			return fmt.Errorf("contains %q but no %s: expected an empty directory or a node's data directory",
+				name, descriptorFileName)
+		}
+	}
+	return err
+}
+
+// findBlockSize queries path, or its nearest ancestor if path does not exist yet.
+func findBlockSize(fileSystem FS, path string) (blockSize, error) {
+	size, err := fileSystem.GetBlockSize(path)
+	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
+		return findBlockSize(fileSystem, parent)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("get the block size of %s: %w", path, err)
+	}
+	return blockSize(max(size, minBlockSize)), nil
+}
+
+// loadDirectory performs every read and check before the first write.
+func (s *Store) loadDirectory(options Options) (err error) {
+	if s.directory, err = filepath.EvalSymlinks(options.Directory); err != nil {
+		return err
+	}
+	s.recordsDirectory = s.getRootPath(recordsDirectoryName)
+	keyNamesToWrite, err := s.loadKey()
+	if err := errors.Join(err, s.loadRadius()); err != nil {
+		return err
+	}
+	if s.budget.root, _, err = s.scanRoot(); err != nil {
+		return err
+	}
+	entries, obsoletePaths, err := s.scanRecords()
+	if err != nil {
+		return err
+	}
+	s.index = buildIndex(s.nodeID.Position(), entries)
+	if options.AllowOverCap {
+		s.budget.limitBytes = max(options.Cap, s.budget.recordBytes+s.budget.computeReservedBytes())
+	} else if freeBytes := s.budget.computeFreeBytes(); freeBytes < 0 {
+		return fmt.Errorf("%w: %s needs %d bytes and the cap is %d bytes; raise --cap, or hand records off "+
+			"with `nuvola drain --network FILE --data-dir %[2]s --cap %[4]dB`",
+			ErrOverCap, options.Directory, options.Cap-freeBytes, options.Cap)
+	}
+	return s.repairDirectory(obsoletePaths, keyNamesToWrite)
+}
+
+// repairDirectory removes obsolete files, writes missing ones, and makes durable
+// the renames of a process that was killed before its directory fsync.
+func (s *Store) repairDirectory(obsoletePaths, keyNamesToWrite []string) error {
+	if err := errors.Join(s.removeFiles(obsoletePaths), s.measureRoot()); err != nil {
+		return err
+	}
+	if err := s.fileSystem.MakeDirectory(s.recordsDirectory); err != nil {
+		return err
+	}
+	for _, name := range keyNamesToWrite {
+		if err := s.writeRootFile(name, s.privateKey.Seed()); err != nil {
+			return err
+		}
+	}
+	// This makes a new data directory's own entry durable. It fails if the parent
+	// is unreadable or read-only, but then the node did not create that entry.
+	_ = s.fileSystem.SyncDirectory(filepath.Dir(s.directory))
+	return errors.Join(s.fileSystem.SyncDirectory(s.recordsDirectory), s.fileSystem.SyncDirectory(s.directory),
+		s.measureRecordsDirectory())
+}
