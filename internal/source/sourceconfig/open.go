@@ -1,0 +1,74 @@
+package sourceconfig
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/nuvola-mesh/nuvola/internal/source"
+	"github.com/nuvola-mesh/nuvola/internal/source/archive"
+	"github.com/nuvola-mesh/nuvola/internal/source/ethrpc"
+	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+)
+
+// Open opens the source. The synthetic ledger is returned as a *synthetic.Source.
+func (c Config) Open(ctx context.Context) (source.Source, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	var opened source.Source
+	var err error
+	switch kind, location := c.splitSpec(); kind {
+	case kindEra:
+		opened, err = archive.Open(expandHome(location))
+	case kindRPC:
+		opened, err = c.openRPC(ctx, location)
+	default:
+		opened, err = synthetic.OpenContext(ctx, c.BuildSyntheticConfig())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open source: %w", err)
+	}
+	if c.BlockLimit != 0 && !c.IsSynthetic() {
+		return limitedSource{opened, c.BlockLimit}, nil
+	}
+	return opened, nil
+}
+
+func (c Config) openRPC(ctx context.Context, url string) (source.Source, error) {
+	if path, isFile := strings.CutPrefix(url, urlFilePrefix); isFile {
+		data, err := os.ReadFile(expandHome(path))
+		if err != nil {
+			return nil, err
+		}
+		if url, _, err = transform.String(unicode.BOMOverride(transform.Nop), string(data)); err != nil {
+			return nil, fmt.Errorf("decode %s: %w", path, err)
+		}
+	}
+	return ethrpc.Open(ctx, strings.TrimSpace(url), ethrpc.Options{Confirmations: c.Confirmations})
+}
+
+// expandHome replaces a leading "~/", which shells leave alone after "era:".
+func expandHome(path string) string {
+	rest, hasPrefix := strings.CutPrefix(path, "~/")
+	if home, err := os.UserHomeDir(); hasPrefix && err == nil {
+		return filepath.Join(home, rest)
+	}
+	return path
+}
+
+// limitedSource reports at most blockLimit blocks.
+type limitedSource struct {
+	source.Source
+	blockLimit uint64
+}
+
+func (s limitedSource) GetExtent(ctx context.Context) (source.Extent, error) {
+	extent, err := s.Source.GetExtent(ctx)
+	return source.Extent{BlockCount: min(extent.BlockCount, s.blockLimit), FinalCount: min(extent.FinalCount, s.blockLimit)}, err
+}
