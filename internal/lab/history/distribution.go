@@ -1,0 +1,76 @@
+package history
+
+import (
+	"encoding/json"
+	"math"
+	"slices"
+)
+
+// Value is a measurement that can be infinite, as a failed request's latency
+// is. JSON has no infinity, so a Value that is not finite encodes as null.
+type Value float64
+
+// MarshalJSON implements json.Marshaler.
+func (v Value) MarshalJSON() ([]byte, error) {
+	if math.IsInf(float64(v), 0) || math.IsNaN(float64(v)) {
+		return []byte("null"), nil
+	}
+	return json.Marshal(float64(v))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (v *Value) UnmarshalJSON(data []byte) error {
+	*v = Value(math.Inf(1))
+	return json.Unmarshal(data, (*float64)(v))
+}
+
+// Quantiles describes a distribution.
+type Quantiles struct {
+	P50 Value `json:"p50"`
+	P99 Value `json:"p99"`
+	Max Value `json:"max"`
+}
+
+// ComputeQuantiles sorts samples and returns their nearest-rank quantiles, or
+// zeros if there are none.
+func ComputeQuantiles(samples []float64) Quantiles {
+	if len(samples) == 0 {
+		return Quantiles{}
+	}
+	slices.Sort(samples)
+	getPercentile := func(percent int) Value { return Value(samples[(len(samples)*percent+99)/100-1]) }
+	return Quantiles{P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+}
+
+// Statistics describes a set of requests.
+type Statistics struct {
+	RequestCount         int       `json:"request_count"`
+	FailureCount         int       `json:"failure_count"`
+	NotYetAvailableCount int       `json:"not_yet_available_count"`
+	LatencyMs            Quantiles `json:"latency_ms"`
+}
+
+// Distribution accumulates Statistics. A failure is infinitely slow.
+type Distribution struct {
+	statistics Statistics
+	latencies  []float64
+}
+
+// Add counts one request.
+func (d *Distribution) Add(entry Entry) {
+	d.statistics.RequestCount++
+	if entry.Outcome == NotYetAvailable {
+		d.statistics.NotYetAvailableCount++
+	}
+	if entry.IsFailure() {
+		d.statistics.FailureCount++
+		entry.LatencyMs = math.Inf(1)
+	}
+	d.latencies = append(d.latencies, entry.LatencyMs)
+}
+
+// ComputeStatistics describes the requests added so far.
+func (d *Distribution) ComputeStatistics() Statistics {
+	d.statistics.LatencyMs = ComputeQuantiles(d.latencies)
+	return d.statistics
+}

@@ -1,0 +1,106 @@
+// Package history defines the record of a replay and summarizes it.
+//
+// A history is JSON Lines with one Entry for each request, in order of
+// completion. Lines are independent, so concatenation merges the histories of
+// the shards of one trace.
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
+)
+
+// TipAge is the age below which a block may be reported as not yet available.
+const TipAge = 2 * time.Minute
+
+// Outcome is the result of one request.
+type Outcome string
+
+// The values of Outcome. OK means equal to the source's copy.
+const (
+	OK              Outcome = "ok"
+	NotYetAvailable Outcome = "not_yet_available"
+	Unavailable     Outcome = "unavailable"
+	Wrong           Outcome = "wrong"
+)
+
+// Entry is one line of a history. Request.Number is always set.
+type Entry struct {
+	workload.Request
+	// BlockAgeMs is the block's age at AtMs, or nil if it did not exist.
+	BlockAgeMs *float64 `json:"block_age_ms"`
+	// LatencyMs counts from AtMs, so it includes LagMs.
+	LatencyMs     float64 `json:"latency_ms"`
+	RejectedCount uint64  `json:"rejected_count"`
+	Outcome       Outcome `json:"outcome"`
+	Error         string  `json:"error,omitempty"`
+	// LagMs is the time from AtMs until the load generator sent the request.
+	LagMs float64 `json:"lag_ms"`
+	// IsNewClient marks the first request of a client.
+	IsNewClient bool `json:"new_client"`
+	// IsFinalized is the label that the client gave the answer.
+	IsFinalized bool `json:"finalized,omitempty"`
+	// Digest identifies the bytes of the answer.
+	Digest string `json:"digest,omitempty"`
+	// SourceDigests lists the source's own digests at request time and at reply
+	// time. It is set only for a block that could still be reorganized.
+	SourceDigests []string `json:"source_digests,omitempty"`
+	// VerifiedBytes is the size of the answer.
+	VerifiedBytes uint64 `json:"verified_bytes"`
+	// TransferredBytes is what the client sent and received for the request.
+	TransferredBytes uint64 `json:"transferred_bytes"`
+}
+
+// Validate reports the first invalid field.
+func (e Entry) Validate() error {
+	switch {
+	case e.Number == nil:
+		return errors.New("number is missing")
+	case e.LatencyMs < 0:
+		return fmt.Errorf("latency_ms %g is negative", e.LatencyMs)
+	case !slices.Contains([]Outcome{OK, NotYetAvailable, Unavailable, Wrong}, e.Outcome):
+		return fmt.Errorf("outcome %q is not ok, not_yet_available, unavailable or wrong", e.Outcome)
+	}
+	e.BehindHead = nil
+	return e.Request.Validate()
+}
+
+// IsNonexistent reports whether the source lacked the block at request time.
+func (e Entry) IsNonexistent() bool { return e.BlockAgeMs == nil }
+
+// IsTip reports whether the block existed and was under TipAge old.
+func (e Entry) IsTip() bool { return !e.IsNonexistent() && !e.IsBelowTip() }
+
+// IsBelowTip reports whether the block was at least TipAge old.
+func (e Entry) IsBelowTip() bool { return e.hasAge(TipAge) }
+
+func (e Entry) hasAge(minimum time.Duration) bool {
+	return !e.IsNonexistent() && *e.BlockAgeMs >= workload.ToMilliseconds(minimum)
+}
+
+// IsFailure reports whether the outcome is not a valid answer. The absence of
+// a hash cannot be proven, so Unavailable is valid for a nonexistent hash.
+func (e Entry) IsFailure() bool {
+	switch e.Outcome {
+	case OK:
+		return false
+	case NotYetAvailable:
+		return e.IsBelowTip()
+	case Unavailable:
+		return !e.IsNonexistent() || e.By != workload.ByHash
+	}
+	return true
+}
+
+// String describes the entry for a report.
+func (e Entry) String() string {
+	text := fmt.Sprintf("%s of block %d by %s, client %d at %.0f ms: %s after %.0f ms", e.Kind, *e.Number, e.By, e.Client, e.AtMs, e.Outcome, e.LatencyMs)
+	if e.Error != "" {
+		text += fmt.Sprintf(" (%q)", e.Error)
+	}
+	return text
+}

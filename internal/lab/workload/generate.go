@@ -1,0 +1,148 @@
+package workload
+
+import (
+	"bufio"
+	"encoding/json"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// clientRequestInterval is the mean time between two requests of one
+	// client: 2 million clients send 30,000 requests per second.
+	clientRequestInterval = 67 * time.Second
+	// bunchCompression is the block interval divided by the time in which its
+	// bunched requests are sent: 2 s of 12 s.
+	bunchCompression = 6
+)
+
+// Write generates the trace that mix describes. The same mix gives the same
+// bytes.
+func Write(output io.Writer, mix Mix) error {
+	if err := mix.Validate(); err != nil {
+		return err
+	}
+	g := newGenerator(mix)
+	buffered := bufio.NewWriter(output)
+	encoder := json.NewEncoder(buffered)
+	// Two Poisson processes are merged. Times are in seconds.
+	steadyAt, bunchedAt := g.drawArrival(0, 1-mix.BunchShare), g.drawArrival(0, mix.BunchShare)
+	for {
+		at := min(steadyAt, g.compressArrival(bunchedAt))
+		if math.IsInf(at, 1) {
+			return buffered.Flush()
+		}
+		isBunched := at < steadyAt
+		if isBunched {
+			bunchedAt = g.drawArrival(bunchedAt, mix.BunchShare)
+		} else {
+			steadyAt = g.drawArrival(steadyAt, 1-mix.BunchShare)
+		}
+		if err := encoder.Encode(g.drawRequest(time.Duration(at*float64(time.Second)), isBunched)); err != nil {
+			return err
+		}
+	}
+}
+
+type generator struct {
+	mix    Mix
+	random *rand.Rand
+	// cumulativeWeights[i] is the Zipf weight of the newest i+1 blocks.
+	cumulativeWeights []float64
+	// clients lists the clients that can return, least recently used first.
+	clients    []int64
+	nextClient int64
+}
+
+func newGenerator(mix Mix) *generator {
+	g := &generator{mix: mix, random: rand.New(rand.NewPCG(mix.Seed, 0))}
+	sum := 0.0
+	for depth := range min(mix.BlockCount, RecentBlockCount) {
+		sum += 1 / float64(depth+1)
+		g.cumulativeWeights = append(g.cumulativeWeights, sum)
+	}
+	return g
+}
+
+// drawArrival returns the next arrival after at of a Poisson process with the
+// given share of the rate, or +Inf after the end of the trace. It draws at the
+// burst rate and thins the arrivals outside the burst.
+func (g *generator) drawArrival(at, share float64) float64 {
+	burstStart := g.mix.WarmUp + g.mix.BurstFrom
+	for {
+		at += g.random.ExpFloat64() / (share * g.mix.Rate * g.mix.BurstFactor)
+		if at >= (g.mix.WarmUp + g.mix.Duration).Seconds() {
+			return math.Inf(1)
+		}
+		if isInRange(at, burstStart.Seconds(), (burstStart+g.mix.BurstDuration).Seconds()) || g.drawBool(1/g.mix.BurstFactor) {
+			return at
+		}
+	}
+}
+
+// compressArrival moves at toward the start of its block interval.
+func (g *generator) compressArrival(at float64) float64 {
+	if math.IsInf(at, 1) {
+		return at
+	}
+	sinceBlock := math.Mod(at, g.mix.BlockInterval.Seconds())
+	return at - sinceBlock + sinceBlock/bunchCompression
+}
+
+func (g *generator) drawBool(probability float64) bool {
+	return g.random.Float64() < probability
+}
+
+func (g *generator) drawRequest(at time.Duration, isBunched bool) Request {
+	request := Request{AtMs: ToMilliseconds(at), Kind: g.drawKind(), By: ByNumber, IsWarmUp: at < g.mix.WarmUp}
+	request.Client = g.drawClient(request.IsWarmUp || g.drawBool(g.mix.NewClientShare))
+	if g.drawBool(g.mix.HashShare) {
+		request.By = ByHash
+	}
+	switch {
+	case isBunched:
+		request.BehindHead = new(g.mix.BunchDepth)
+	case at >= g.mix.WarmUp+g.mix.HotFrom && g.drawBool(g.mix.HotShare):
+		request.Number, request.IsHot = new(g.mix.HotBlock), true
+	case g.drawBool(g.mix.RecentShare):
+		depth, _ := slices.BinarySearch(g.cumulativeWeights, g.random.Float64()*g.cumulativeWeights[len(g.cumulativeWeights)-1])
+		request.BehindHead = new(uint64(depth))
+	default:
+		request.Number = new(g.random.Uint64N(g.mix.BlockCount))
+	}
+	return request
+}
+
+func (g *generator) drawKind() Keyword {
+	switch value := g.random.Float64(); {
+	case value < g.mix.BodyShare:
+		return KindBody
+	case value < g.mix.BodyShare+g.mix.ReceiptsShare:
+		return KindReceipts
+	case value < g.mix.BodyShare+g.mix.ReceiptsShare+g.mix.BlockShare:
+		return KindBlock
+	}
+	return KindHeader
+}
+
+// drawClient takes a returning client from the least recently used half of the
+// population. A uniform choice would let clients of a short trace return within
+// moments, and reuse connections that real clients have long closed.
+func (g *generator) drawClient(isNew bool) int64 {
+	client := g.nextClient
+	if isNew || len(g.clients) == 0 {
+		g.nextClient++
+		if float64(len(g.clients)) > g.mix.Rate*(1-g.mix.NewClientShare)*clientRequestInterval.Seconds() {
+			g.clients = g.clients[1:]
+		}
+	} else {
+		index := g.random.IntN((len(g.clients) + 1) / 2)
+		client, g.clients[index] = g.clients[index], g.clients[0]
+		g.clients = g.clients[1:]
+	}
+	g.clients = append(g.clients, client)
+	return client
+}

@@ -1,0 +1,121 @@
+// Package workload defines request traces and generates the reference mix.
+//
+// A trace is JSON Lines with one Request on each line.
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/lab/jsonlines"
+)
+
+// Keyword is a value of "kind" or "by". Decoding ignores letter case and
+// surrounding spaces.
+type Keyword string
+
+// The values of Request.Kind and Request.By.
+const (
+	KindHeader   Keyword = "header"
+	KindBody     Keyword = "body"
+	KindReceipts Keyword = "receipts"
+	KindBlock    Keyword = "block"
+	ByNumber     Keyword = "number"
+	ByHash       Keyword = "hash"
+)
+
+// maxTraceDuration keeps at_ms far from the overflow of a time.Duration.
+const maxTraceDuration = 365 * 24 * time.Hour
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Keyword) UnmarshalText(text []byte) error {
+	*k = Keyword(strings.ToLower(strings.TrimSpace(string(text))))
+	return nil
+}
+
+// Request is one line of a trace.
+type Request struct {
+	// AtMs is the scheduled send time, counted from trace time 0.
+	AtMs float64 `json:"at_ms"`
+	// Client identifies the client that sends the request.
+	Client int64   `json:"client"`
+	Kind   Keyword `json:"kind"`
+	By     Keyword `json:"by"`
+	// A trace sets exactly one of Number and BehindHead.
+	Number     *uint64 `json:"number,omitempty"`
+	BehindHead *uint64 `json:"behind_head,omitempty"`
+	// IsWarmUp marks a request that only creates a future returning client.
+	IsWarmUp bool `json:"warm_up,omitempty"`
+	// IsHot marks a request for the hot block.
+	IsHot bool `json:"hot,omitempty"`
+}
+
+// ToMilliseconds converts duration to the unit of traces and histories.
+func ToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}
+
+// GetOffset returns AtMs as a duration.
+func (r Request) GetOffset() time.Duration {
+	return time.Duration(r.AtMs * float64(time.Millisecond))
+}
+
+// Validate reports the first invalid field.
+func (r Request) Validate() error {
+	switch {
+	case r.AtMs < 0 || r.AtMs > ToMilliseconds(maxTraceDuration):
+		return fmt.Errorf("at_ms %g is not between 0 and one year", r.AtMs)
+	case !slices.Contains([]Keyword{KindHeader, KindBody, KindReceipts, KindBlock}, r.Kind):
+		return fmt.Errorf("kind %q is not header, body, receipts or block", r.Kind)
+	case r.By != ByNumber && r.By != ByHash:
+		return fmt.Errorf("by %q is not number or hash", r.By)
+	case (r.Number == nil) == (r.BehindHead == nil):
+		return errors.New("expected exactly one of number and behind_head")
+	}
+	return nil
+}
+
+// Shard selects the clients whose value is Index modulo Count. The zero Shard
+// selects all. *Shard implements pflag.Value.
+type Shard struct {
+	Index, Count uint64
+}
+
+// Set parses "i/n".
+func (s *Shard) Set(text string) error {
+	indexText, countText, _ := strings.Cut(text, "/")
+	index, indexErr := strconv.ParseUint(strings.TrimSpace(indexText), 10, 32)
+	count, countErr := strconv.ParseUint(strings.TrimSpace(countText), 10, 32)
+	if indexErr != nil || countErr != nil || index >= count {
+		return fmt.Errorf("shard %q is not i/n with 0 <= i < n", text)
+	}
+	*s = Shard{Index: index, Count: count}
+	return nil
+}
+
+// String implements pflag.Value.
+func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Count, 1)) }
+
+// Type implements pflag.Value.
+func (Shard) Type() string { return "i/n" }
+
+// ReadFile returns the requests of shard in the trace at path, ordered by time.
+func ReadFile(path string, shard Shard) ([]Request, error) {
+	var requests []Request
+	err := jsonlines.ReadFile(path, func(request Request) error {
+		if uint64(request.Client)%max(shard.Count, 1) == shard.Index {
+			requests = append(requests, request)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(requests, func(a, b Request) int { return cmp.Compare(a.AtMs, b.AtMs) })
+	return requests, nil
+}
