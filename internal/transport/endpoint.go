@@ -78,6 +78,11 @@ func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
 	return cache
 }
 
+// NetworkID returns the network that the endpoint belongs to.
+func (e *Endpoint) NetworkID() ledger.Hash {
+	return e.networkID
+}
+
 // LocalAddress returns the address of the socket.
 func (e *Endpoint) LocalAddress() netip.AddrPort {
 	return e.socket.LocalAddress()

@@ -57,7 +57,7 @@ type Confirmation struct {
 // OfferItem names one record of an Offer.
 type OfferItem struct {
 	ID content.ID
-	// Size is the length of the encoded record.
+	// Size is an upper bound of the length of the encoded record.
 	Size uint32
 }
 

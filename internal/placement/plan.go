@@ -1,0 +1,175 @@
+package placement
+
+import (
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// MaxOwnerRank is the greatest distance rank of an owner. A lookup reaches that far.
+	MaxOwnerRank = wire.MaxReferralCount
+	// handOffSlack is the copies above the saved count that an eviction leaves,
+	// so that one failure right after it does not unsave the record.
+	handOffSlack = 2
+)
+
+// Liveness is what the planning party knows about a node's availability.
+type Liveness uint8
+
+const (
+	// Live nodes answer.
+	Live Liveness = iota
+	// Suspected nodes stopped answering recently and may return with their records.
+	Suspected
+	// Dead nodes have been silent for long, or are banned.
+	Dead
+)
+
+// Holding is what the planning party knows about one node's copy of one record.
+type Holding uint8
+
+const (
+	// HoldingUnknown means that the node has not been asked.
+	HoldingUnknown Holding = iota
+	// HoldingHeld means that the node has the record.
+	HoldingHeld
+	// HoldingMissing means that the node lacks the record.
+	HoldingMissing
+	// HoldingDeclined means that the node declined an offer that was not urgent.
+	HoldingDeclined
+	// HoldingDeclinedUrgent means that the node declined an urgent offer.
+	HoldingDeclinedUrgent
+)
+
+// Member is a node as placement sees it.
+type Member struct {
+	wire.Contact
+	Status   wire.Status
+	Liveness Liveness
+}
+
+// View is the nodes that the planning party knows, and the network's parameters.
+type View struct {
+	// Members is in ascending order of position.
+	Members      []Member
+	TargetCopies int
+	SubnetLimits network.SubnetLimits
+}
+
+// Plan is what one record needs. Its slices hold indexes into View.Members, closest first.
+type Plan struct {
+	// Holders are the live owners that have the record.
+	Holders []int
+	// Inquiries are the owners that have not been asked yet.
+	Inquiries []int
+	// Offers are the owners that lack the record.
+	Offers []int
+	// IsUrgent is true if the offers need the reserve of nearly full nodes.
+	IsUrgent bool
+	// SuspectedCount is the number of owners whose return is awaited.
+	SuspectedCount int
+
+	reserve []int
+}
+
+// IsSettled reports whether nothing more can be done for the record now.
+func (p *Plan) IsSettled() bool {
+	return len(p.Inquiries) == 0 && len(p.Offers) == 0
+}
+
+func (p *Plan) countProjectedCopies() int {
+	return len(p.Holders) + len(p.Inquiries) + len(p.Offers)
+}
+
+// Goal is how hard a plan tries.
+type Goal struct {
+	// LiveCopies is the count below which suspected owners are replaced at once.
+	LiveCopies int
+	// UrgentCopies is the count below which nearly full nodes are used.
+	UrgentCopies int
+}
+
+// GetMinCopies returns the fewest other copies that allow an eviction where
+// the target is unreachable.
+func (v *View) GetMinCopies() int {
+	return min(v.TargetCopies, network.SavedCopies+handOffSlack)
+}
+
+// GetPublishGoal returns the goal for new content: every copy, now.
+func (v *View) GetPublishGoal() Goal {
+	return Goal{LiveCopies: v.TargetCopies, UrgentCopies: v.TargetCopies}
+}
+
+// GetRepairGoal returns the goal for stored content. It tolerates short
+// absences down to the midpoint between the target and the saved count.
+func (v *View) GetRepairGoal() Goal {
+	return Goal{LiveCopies: (v.TargetCopies + network.SavedCopies) / 2, UrgentCopies: v.GetMinCopies()}
+}
+
+// GetHandOffGoal returns the goal for content that the planning node wants to
+// evict. It fills no other node's reserve, because that node would evict in turn.
+func (v *View) GetHandOffGoal() Goal {
+	return Goal{LiveCopies: v.TargetCopies}
+}
+
+// PlanRecord finds the owners of the record at position: the closest nodes
+// within the subnet limits whose radius covers it, and that hold it or have
+// room for it. It overwrites plan and reuses its slices.
+func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding func(memberIndex int) Holding) {
+	*plan = Plan{Holders: plan.Holders[:0], Inquiries: plan.Inquiries[:0], Offers: plan.Offers[:0], reserve: plan.reserve[:0]}
+	subnets := SubnetCounter{Limits: v.SubnetLimits}
+	rank := 0
+	for index := range WalkClosest(len(v.Members), v.getPosition, position) {
+		member := &v.Members[index]
+		if member.Liveness == Dead || !subnets.HasRoom(member.Address.Addr()) {
+			continue
+		}
+		if rank++; rank > MaxOwnerRank {
+			break
+		}
+		if member.Position^position > member.Status.Radius || member.Status.Flags.Has(wire.FlagLeaving) {
+			continue
+		}
+		if plan.addMember(index, member, getHolding(index), goal.UrgentCopies >= v.TargetCopies) {
+			subnets.Add(member.Address.Addr())
+		}
+		if projected := plan.countProjectedCopies(); projected >= goal.LiveCopies && projected+plan.SuspectedCount >= v.TargetCopies {
+			break
+		}
+	}
+	for _, index := range plan.reserve {
+		if plan.countProjectedCopies() < goal.UrgentCopies && subnets.Admit(v.Members[index].Address.Addr()) {
+			plan.Offers, plan.IsUrgent = append(plan.Offers, index), true
+		}
+	}
+}
+
+func (v *View) getPosition(index int) uint64 {
+	return v.Members[index].Position
+}
+
+// addMember reports whether a member whose radius covers the record is an owner.
+func (p *Plan) addMember(index int, member *Member, holding Holding, isAlwaysUrgent bool) bool {
+	flags := member.Status.Flags
+	switch {
+	case member.Liveness == Suspected || flags.Has(wire.FlagSyncing):
+		if holding != HoldingHeld && holding != HoldingUnknown {
+			return false
+		}
+		p.SuspectedCount++
+	case holding == HoldingHeld:
+		p.Holders = append(p.Holders, index)
+	case holding == HoldingUnknown:
+		p.Inquiries = append(p.Inquiries, index)
+	case holding == HoldingDeclinedUrgent || flags.Has(wire.FlagFull):
+		return false
+	case isAlwaysUrgent:
+		p.Offers, p.IsUrgent = append(p.Offers, index), true
+	case holding == HoldingDeclined || flags.Has(wire.FlagNearlyFull):
+		p.reserve = append(p.reserve, index)
+		return false
+	default:
+		p.Offers = append(p.Offers, index)
+	}
+	return true
+}

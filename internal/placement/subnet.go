@@ -1,0 +1,54 @@
+package placement
+
+import (
+	"net/netip"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// SubnetCounter applies a network's subnet limits to one small set of nodes,
+// such as the owners of a record.
+type SubnetCounter struct {
+	Limits    network.SubnetLimits
+	addresses []netip.Addr
+}
+
+// IsLimited reports whether the limits apply to address.
+func (c *SubnetCounter) IsLimited(address netip.Addr) bool {
+	return c.Limits.IncludePrivate || wire.IsPublic(address)
+}
+
+// HasRoom reports whether the set can take another node at address.
+func (c *SubnetCounter) HasRoom(address netip.Addr) bool {
+	if len(c.addresses) == 0 || !c.IsLimited(address) {
+		return true
+	}
+	host, subnet := wire.GetHostPrefix(address), wire.GetSubnetPrefix(address)
+	hostCount, subnetCount := 0, 0
+	for _, member := range c.addresses {
+		if subnet.Contains(member) {
+			subnetCount++
+			if host.Contains(member) {
+				hostCount++
+			}
+		}
+	}
+	return hostCount < c.Limits.PerAddress && subnetCount < c.Limits.PerSubnet
+}
+
+// Add puts a node at address in the set.
+func (c *SubnetCounter) Add(address netip.Addr) {
+	if c.IsLimited(address) {
+		c.addresses = append(c.addresses, address)
+	}
+}
+
+// Admit adds a node at address if the set has room for it, and reports whether it did.
+func (c *SubnetCounter) Admit(address netip.Addr) bool {
+	hasRoom := c.HasRoom(address)
+	if hasRoom {
+		c.Add(address)
+	}
+	return hasRoom
+}

@@ -1,0 +1,179 @@
+// Package record defines the unit that nodes store, offer and repair: the three
+// pieces of one block, or one tile. It has the same layout on disk and on the wire:
+//
+//	format (1) | number (8) | proof count (1) | header length (4) | proof | header | payload
+//
+// Format 1 is a block: the proof is its 0 or 8 in-tile hashes, and the payload
+// is that of content.KindBlock. Format 2 is a tile: the number is its index,
+// the payload is its hashes, and it has no proof or header. Integers are big-endian.
+package record
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+const (
+	formatBlock = 1
+	formatTile  = 2
+	hashSize    = len(ledger.Hash{})
+)
+
+// Record is a block or a tile in compressed form. Its slices are never modified.
+type Record struct {
+	IsTile bool
+	// Number is the block number or the tile index.
+	Number uint64
+	// TileProof links a block to its tile's root. It is empty until the tile is full.
+	TileProof []ledger.Hash
+	Header    []byte
+	Payload   []byte
+}
+
+// FromBlock compresses a block.
+func FromBlock(number uint64, block ledger.Block, tileProof []ledger.Hash) *Record {
+	return &Record{Number: number, TileProof: tileProof, Header: block.Header, Payload: content.EncodeBlockPayload(block)}
+}
+
+// FromTile returns the record of a full tile.
+func FromTile(index uint64, hashes []ledger.Hash) *Record {
+	return &Record{IsTile: true, Number: index, Payload: commitment.AppendHashes(nil, hashes)}
+}
+
+// ID returns the record's content ID.
+func (r *Record) ID() content.ID {
+	if r.IsTile {
+		return content.TileID(r.Number)
+	}
+	return content.BlockID(ledger.HashHeader(r.Header))
+}
+
+// Encode returns the record in the layout of the package comment.
+func (r *Record) Encode() []byte {
+	prefix := []byte{formatBlock}
+	if r.IsTile {
+		prefix[0] = formatTile
+	}
+	prefix = append(binary.BigEndian.AppendUint64(prefix, r.Number), byte(len(r.TileProof)))
+	prefix = binary.BigEndian.AppendUint32(prefix, uint32(len(r.Header)))
+	return slices.Concat(commitment.AppendHashes(prefix, r.TileProof), r.Header, r.Payload)
+}
+
+// Decode parses a record without verifying it. The result shares memory with encoded.
+func Decode(encoded []byte) (*Record, error) {
+	var (
+		input              = cryptobyte.String(encoded)
+		decoded            Record
+		format, proofCount uint8
+		headerLength       uint32
+		proof              []byte
+	)
+	if !input.ReadUint8(&format) || !input.ReadUint64(&decoded.Number) || !input.ReadUint8(&proofCount) ||
+		!input.ReadUint32(&headerLength) || !input.ReadBytes(&proof, int(proofCount)*hashSize) ||
+		!input.ReadBytes(&decoded.Header, int(headerLength)) {
+		return nil, fmt.Errorf("record of %d bytes is truncated", len(encoded))
+	}
+	decoded.IsTile, decoded.TileProof, decoded.Payload = format == formatTile, commitment.SplitHashes(proof), input
+	switch {
+	case format == formatTile && proofCount == 0 && headerLength == 0 && len(input) == commitment.TileSize*hashSize:
+		return &decoded, nil
+	case format == formatBlock && (proofCount == 0 || proofCount == commitment.TileHeight):
+		if _, _, err := content.SplitBlockPayload(input); err != nil {
+			return nil, err
+		}
+		return &decoded, nil
+	default:
+		return nil, fmt.Errorf("invalid record: format %d with %d proof hashes and %d payload bytes", format, proofCount, len(input))
+	}
+}
+
+// GetPayload returns the payload that answers a request of the given kind.
+func (r *Record) GetPayload(kind content.Kind) []byte {
+	if kind == content.KindBlock || kind == content.KindTile {
+		return r.Payload
+	}
+	body, receipts, _ := content.SplitBlockPayload(r.Payload) // A tile yields nothing.
+	switch kind {
+	case content.KindBody:
+		return body
+	case content.KindReceipts:
+		return receipts
+	default:
+		return nil
+	}
+}
+
+// Canonical is the uncompressed bytes of a record, which storage proofs cover:
+// the header, body and receipts of a block, or the hashes of a tile.
+type Canonical [][]byte
+
+// GetCanonicalBlock returns the canonical form of a block.
+func GetCanonicalBlock(block ledger.Block) Canonical {
+	return Canonical{block.Header, block.Body, block.Receipts}
+}
+
+// Decompress returns the record's canonical bytes.
+func (r *Record) Decompress() (Canonical, error) {
+	if r.IsTile {
+		return Canonical{r.Payload}, nil
+	}
+	block, err := r.decodeBlock()
+	return GetCanonicalBlock(block), err
+}
+
+func (r *Record) decodeBlock() (ledger.Block, error) {
+	block, err := content.DecodePayload(content.KindBlock, r.Payload)
+	block.Header = r.Header
+	return block, err
+}
+
+// ErrUncommitted marks a block that a state does not commit to but that an
+// honest peer can have: it is newer than the state, or a reorganization
+// replaced it while it was pending.
+var ErrUncommitted = errors.New("record is not committed")
+
+// CheckCommitment checks the record's header or hashes, but no block payload, against state.
+func (r *Record) CheckCommitment(state *commitment.State) error {
+	var err error
+	if r.IsTile {
+		err = state.CheckTile(r.Number, commitment.SplitHashes(r.Payload))
+	} else {
+		err = state.CheckBlock(r.Number, ledger.HashHeader(r.Header), r.TileProof)
+	}
+	if errors.Is(err, commitment.ErrNotCommitted) || err != nil && !r.IsTile && len(r.TileProof) == 0 {
+		return fmt.Errorf("%w: %w", ErrUncommitted, err)
+	}
+	return err
+}
+
+// Verify checks a record from a peer against state. It returns an equivalent
+// record made of verified bytes only, because a zstd stream can carry padding.
+func (r *Record) Verify(state *commitment.State) (*Record, Canonical, error) {
+	if err := r.CheckCommitment(state); err != nil {
+		return nil, nil, err
+	}
+	if r.IsTile {
+		return r, Canonical{r.Payload}, nil
+	}
+	block, err := r.decodeBlock()
+	if err == nil {
+		_, err = ledger.VerifyBlock(block)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("block %d: %w", r.Number, err)
+	}
+	tileProof := r.TileProof
+	if r.Number >= state.FirstRecentNumber() {
+		// The state checked a recent block by its hash, not by the peer's proof.
+		tileProof, _ = state.GetTileProof(r.Number)
+	}
+	return FromBlock(r.Number, block, tileProof), GetCanonicalBlock(block), nil
+}

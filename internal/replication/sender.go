@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+const (
+	// MaxBatchSize is the record bytes that one offer should carry. A single record may exceed it.
+	MaxBatchSize = 2 << 20
+	// confirmationTimeout covers verification and fsync of a batch on a slow disk.
+	confirmationTimeout = 25 * time.Second
+)
+
+// Sender offers records to nodes. It is safe for concurrent use.
+type Sender struct {
+	Streams   *transport.Streams
+	NetworkID ledger.Hash
+	// Throttle, if set, blocks until byteCount more bytes may be sent.
+	Throttle transport.Throttle
+}
+
+// Offer places at most wire.MaxOfferCount items on peer. state must commit to
+// them; the peer receives it if its own is older, so an offer of no items
+// delivers a checkpoint. A wrong proof gives record.ErrInvalidConfirmation.
+func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment.State, items []Item, isUrgent bool) (Result, error) {
+	challenge := newChallenge(items)
+	offer := &wire.Offer{Nonce: challenge.Nonce, Version: wire.NewVersion(state.Version()), IsUrgent: isUrgent}
+	for _, item := range items {
+		offer.Items = append(offer.Items, item.Describe())
+	}
+	stream, err := s.Streams.Open(ctx, peer, offer)
+	if err != nil {
+		return Result{}, err
+	}
+	defer stream.Close()
+
+	var reply wire.OfferReply
+	if err := wire.ReadMessage(stream, wire.MaxControlFrameSize, &reply); err != nil {
+		return Result{}, err
+	}
+	if len(reply.Verdicts) != len(items) || reply.NeedsState && state.Checkpoint() == nil {
+		return Result{}, fmt.Errorf("%w: reply does not match the offer of %d records", wire.ErrMalformed, len(items))
+	}
+	if err := sendContent(transport.EnforceProgress(ctx, stream, s.Throttle), &reply, state, items); err != nil {
+		return Result{}, err
+	}
+
+	_ = stream.SetDeadline(time.Now().Add(confirmationTimeout))
+	var confirmation wire.Confirmation
+	if err := wire.ReadMessage(stream, wire.MaxControlFrameSize, &confirmation); err != nil {
+		return Result{}, err
+	}
+	result, err := checkConfirmation(s.NetworkID, peer, challenge, &confirmation, items)
+	for index, outcome := range result.Outcomes {
+		if outcome == OutcomeDeclined && reply.Verdicts[index] == wire.VerdictRetry {
+			result.Outcomes[index] = OutcomeRetry
+		}
+	}
+	return result, err
+}
+
+// sendContent writes what reply asked for. An empty frame stands for a record
+// that can no longer be read.
+func sendContent(stream transport.Stream, reply *wire.OfferReply, state *commitment.State, items []Item) error {
+	if reply.NeedsState {
+		if err := wire.WriteFrame(stream, state.BuildDelta(reply.Status.Version.Size).Encode()); err != nil {
+			return err
+		}
+	}
+	for index, item := range items {
+		if reply.Verdicts[index] != wire.VerdictSend {
+			continue
+		}
+		encoded, _ := item.ReadEncoded()
+		if len(encoded) > int(item.Describe().Size) {
+			encoded = nil // It gained its tile proof after the offer.
+		}
+		if err := wire.WriteFrame(stream, encoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}

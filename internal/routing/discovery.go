@@ -1,0 +1,90 @@
+package routing
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// The neighborhood is looked up again at growing intervals, so that nodes
+	// that start together find each other. Later arrivals introduce themselves.
+	minDiscoveryInterval = 500 * time.Millisecond
+	maxDiscoveryInterval = 15 * time.Minute
+	// isolatedDiscoveryInterval bounds the interval while no peer answers.
+	isolatedDiscoveryInterval = 5 * time.Second
+	// bucketRefreshInterval is the pace at which churn in far buckets is repaired.
+	bucketRefreshInterval = 20 * time.Second
+	// neighborhoodAnswerCount independent answers make it unlikely that all lie.
+	neighborhoodAnswerCount = 3
+	// seedCount is the number of table entries that start a lookup.
+	seedCount = 16
+	// probeSettleTime is how long discovery waits for its last probes. Live peers answer within it.
+	probeSettleTime   = 500 * time.Millisecond
+	probePollInterval = 25 * time.Millisecond
+)
+
+// Discovery fills a table and keeps it filled.
+type Discovery struct {
+	Prober *Prober
+	// Seeds are the bootnodes and the peers of the previous run.
+	Seeds []wire.Contact
+}
+
+// FindNeighbors looks up the node's own position and probes the nodes around it.
+func (d *Discovery) FindNeighbors(ctx context.Context) {
+	table := d.Prober.table
+	seeds := slices.Concat(table.FindClosest(table.self, seedCount, time.Now()), d.Seeds)
+	// The node may be referred to itself, and its own answer must not count.
+	d.probeLookupResult(ctx, seeds, &wire.FindNodes{Target: table.self, Count: wire.MaxNodeCount}, neighborhoodAnswerCount+1)
+	for settleEnd := time.Now().Add(probeSettleTime); time.Now().Before(settleEnd) && timing.Sleep(ctx, probePollInterval); {
+		waitingCount, totalCount := d.Prober.CountScheduled()
+		if totalCount == 0 {
+			break
+		}
+		if waitingCount > 0 {
+			settleEnd = time.Now().Add(probeSettleTime)
+		}
+	}
+}
+
+func (d *Discovery) probeLookupResult(ctx context.Context, seeds []wire.Contact, request *wire.FindNodes, answerCount int) {
+	contacts := LookUpNodes(ctx, d.Prober.endpoint, seeds, request, answerCount)
+	// Each answer can consist of invented contacts, so all of them get their share.
+	d.Prober.ScheduleCandidates(contacts[:min(len(contacts), answerCount*int(request.Count))])
+}
+
+// fillBuckets looks up contacts for up to limit random buckets that lack them.
+func (d *Discovery) fillBuckets(ctx context.Context, limit int) {
+	table := d.Prober.table
+	for _, request := range SampleSlice(table.ListSparseBuckets(time.Now()), limit) {
+		SortByDistance(d.Seeds, request.Target)
+		seeds := slices.Concat(table.FindClosest(request.Target, seedCount, time.Now()), d.Seeds[:min(len(d.Seeds), minBucketCapacity)])
+		d.probeLookupResult(ctx, seeds, &request, 1)
+	}
+}
+
+// Run repeats discovery until ctx ends.
+func (d *Discovery) Run(ctx context.Context) {
+	table := d.Prober.table
+	interval, depth, lastDiscovery := minDiscoveryInterval, table.GetDepth(), time.Now()
+	lastRefresh := lastDiscovery
+	for timing.Sleep(ctx, min(interval, isolatedDiscoveryInterval)) {
+		now := time.Now()
+		switch {
+		case now.Sub(lastDiscovery) >= interval || table.CountUsable(now) == 0 || table.GetDepth() < depth:
+			d.FindNeighbors(ctx)
+			if table.CountUsable(time.Now()) > 0 {
+				d.fillBuckets(ctx, MaxTableSize)
+			}
+			interval, lastDiscovery = min(3*interval, maxDiscoveryInterval), time.Now()
+		case now.Sub(lastRefresh) >= bucketRefreshInterval:
+			d.fillBuckets(ctx, 1)
+			lastRefresh = now
+		}
+		depth = table.GetDepth()
+	}
+}

@@ -1,0 +1,177 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// The probe intervals add up to about 0.8 probes per second. Partners come
+	// first, because their failure is what starts repair.
+	partnerProbeInterval  = time.Minute
+	neighborProbeInterval = 15 * time.Minute
+	farProbeInterval      = time.Hour
+	// A peer that is down is probed again after half its downtime, within these bounds.
+	minRetryInterval = 10 * time.Second
+	maxRetryInterval = 5 * time.Minute
+	// AbsenceGracePeriod is how long repair waits for a silent peer. It outlasts
+	// a reboot or a 60-second pause.
+	AbsenceGracePeriod = 75 * time.Second
+	// removalDelay is how long a peer is down before it leaves the table.
+	removalDelay = 15 * time.Minute
+	// banDuration doubles with each further offense, up to maxBanDoublings times.
+	banDuration     = 10 * time.Minute
+	maxBanDoublings = 7
+)
+
+// GetLiveness classifies the peer for placement.
+func (p *Peer) GetLiveness(now time.Time) placement.Liveness {
+	switch {
+	case p.IsUsable(now):
+		return placement.Live
+	case now.Before(p.BannedUntil) || p.LastFailure.Sub(p.DownSince) >= AbsenceGracePeriod:
+		return placement.Dead
+	default:
+		return placement.Suspected
+	}
+}
+
+// isPlacementEqual compares the fields of a status that placement depends on.
+func isPlacementEqual(a, b wire.Status) bool {
+	return a.Radius == b.Radius && a.Epoch == b.Epoch && a.Flags == b.Flags
+}
+
+// NeedsProbe reports whether an answer from contact would change the table.
+// claimed is the status that contact is said to have, or nil.
+func (t *Table) NeedsProbe(contact wire.Contact, claimed *wire.Status, now time.Time) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	peer := t.findPeer(contact)
+	if peer == nil {
+		return t.hasRoom(contact, now)
+	}
+	return peer.Address != contact.Address || claimed != nil && (!peer.DownSince.IsZero() || !isPlacementEqual(*claimed, peer.Status))
+}
+
+// RecordAnswer notes an authenticated answer from contact at its address, and
+// admits an unknown contact if its bucket has room.
+func (t *Table) RecordAnswer(contact wire.Contact, status wire.Status, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer := t.findPeer(contact)
+	if peer == nil {
+		if t.hasRoom(contact, now) {
+			t.insertPeer(&Peer{Contact: contact, Status: status, FirstSeen: now, LastSeen: now})
+		}
+		return
+	}
+	if peer.Address != contact.Address || !peer.DownSince.IsZero() {
+		t.noteChange(peer)
+		// The bucket or the subnet may have filled while the peer was away.
+		if !t.hasRoom(contact, now) {
+			t.removePeer(peer)
+			return
+		}
+	} else if !isPlacementEqual(status, peer.Status) {
+		t.noteChange(peer)
+	}
+	peer.Contact, peer.Status, peer.LastSeen = contact, status, now
+	peer.DownSince, peer.LastFailure = time.Time{}, time.Time{}
+}
+
+// RecordFailure notes a failed probe, and reports whether the peer was live before.
+func (t *Table) RecordFailure(contact wire.Contact, now time.Time) (wasLive bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer := t.findPeer(contact)
+	if peer == nil || peer.Address != contact.Address {
+		return false
+	}
+	liveness := peer.GetLiveness(now)
+	if wasLive = peer.DownSince.IsZero(); wasLive {
+		peer.DownSince = now
+	}
+	if peer.LastFailure = now; peer.GetLiveness(now) != liveness {
+		t.noteChange(peer)
+	}
+	// If nobody answers, the node's own link is down, and it keeps its table.
+	if now.Sub(peer.DownSince) >= removalDelay && countUsable(t.peers, now) > 0 {
+		t.removePeer(peer)
+	}
+	return wasLive
+}
+
+func (t *Table) removePeer(peer *Peer) {
+	t.peers = slices.DeleteFunc(t.peers, func(known *Peer) bool { return known == peer })
+	t.updateDepth()
+}
+
+// Ban excludes a misbehaving peer from referrals and ownership for a while.
+func (t *Table) Ban(contact wire.Contact, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if peer := t.findPeer(contact); peer != nil && !now.Before(peer.BannedUntil) {
+		peer.BannedUntil = now.Add(banDuration << peer.banCount)
+		peer.banCount = min(peer.banCount+1, maxBanDoublings)
+		t.noteChange(peer)
+	}
+}
+
+// SetPartners marks the peers that share records with this node.
+func (t *Table) SetPartners(isPartner func(wire.Contact) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, peer := range t.peers {
+		peer.IsPartner = isPartner(peer.Contact)
+	}
+}
+
+// BackdatePeer restores the time at which an earlier run first saw a peer.
+func (t *Table) BackdatePeer(contact wire.Contact, firstSeen time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if peer := t.findPeer(contact); peer != nil && firstSeen.Before(peer.FirstSeen) {
+		peer.FirstSeen = firstSeen
+	}
+}
+
+// ListDueProbes returns the peers whose probe is due at now.
+func (t *Table) ListDueProbes(now time.Time) []wire.Contact {
+	return t.ListContacts(func(peer *Peer) bool { return !now.Before(t.getProbeTime(peer)) })
+}
+
+// ListContacts returns the contacts of the peers that match.
+func (t *Table) ListContacts(matches func(*Peer) bool) []wire.Contact {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	var contacts []wire.Contact
+	for _, peer := range t.peers {
+		if matches(peer) {
+			contacts = append(contacts, peer.Contact)
+		}
+	}
+	return contacts
+}
+
+func (t *Table) getProbeTime(peer *Peer) time.Time {
+	interval := farProbeInterval
+	switch downtime := peer.LastFailure.Sub(peer.DownSince); {
+	case !peer.DownSince.IsZero() && peer.IsPartner:
+		return peer.LastFailure.Add(min(max(downtime/2, minRetryInterval), maxRetryInterval))
+	case !peer.DownSince.IsZero():
+		return peer.LastFailure.Add(min(max(2*downtime, AbsenceGracePeriod), maxRetryInterval))
+	case peer.Status.Flags.Has(wire.FlagSyncing) && peer.IsPartner:
+		interval = minRetryInterval
+	case peer.IsPartner:
+		interval = partnerProbeInterval
+	case t.isNeighbor(peer.Position):
+		interval = neighborProbeInterval
+	}
+	// Peers that were admitted together must not fall due together, so each
+	// interval is scaled by a fixed factor between 0.75 and 1.25.
+	spread := time.Duration(uint8(peer.Position ^ t.self>>8))
+	return peer.LastSeen.Add(interval*3/4 + interval/512*spread)
+}

@@ -1,0 +1,167 @@
+package routing
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// maxConcurrentProbes lets a sweep of a neighborhood with 30% dead peers finish in one timeout.
+	maxConcurrentProbes = 64
+	// maxQueuedProbes bounds the work that unauthenticated pings can cause.
+	maxQueuedProbes = MaxTableSize
+	// A peer that fails or returns makes the node probe sweepFanout more. If
+	// more than 1 in sweepFanout has changed, this spreads over the whole table.
+	sweepFanout = 6
+	// sweepMinAge keeps a sweep from probing a peer twice.
+	sweepMinAge = 10 * time.Second
+)
+
+// Identity tells a Prober about the local node.
+type Identity interface {
+	// GetContact returns the node's key, and its address if it knows one.
+	GetContact() wire.Contact
+	GetStatus() wire.Status
+	// ObservePong receives every authenticated Pong.
+	ObservePong(peer wire.Contact, pong *wire.Pong)
+}
+
+// Prober pings peers and records the results in a table. It is safe for concurrent use.
+type Prober struct {
+	ctx      context.Context
+	endpoint *transport.Endpoint
+	table    *Table
+	identity Identity
+
+	mutex       sync.Mutex
+	queue       []probeTask
+	scheduled   map[wire.Contact]struct{}
+	workerCount int
+}
+
+type probeTask struct {
+	contact wire.Contact
+	// isCandidate skips the probe if the table no longer needs it when its turn comes.
+	isCandidate bool
+}
+
+// NewProber returns a prober that works until ctx ends.
+func NewProber(ctx context.Context, endpoint *transport.Endpoint, table *Table, identity Identity) *Prober {
+	return &Prober{ctx: ctx, endpoint: endpoint, table: table, identity: identity, scheduled: make(map[wire.Contact]struct{})}
+}
+
+// Schedule probes contacts in the background. Each probe also tells the peer the node's status.
+func (p *Prober) Schedule(contacts ...wire.Contact) {
+	p.enqueue(contacts, false)
+}
+
+// ScheduleCandidates probes, in order, those contacts that the table has room for.
+func (p *Prober) ScheduleCandidates(contacts []wire.Contact) {
+	p.enqueue(contacts, true)
+}
+
+// ObservePing probes the sender of a ping if it claims something that the table does not show.
+func (p *Prober) ObservePing(sender wire.Contact, status wire.Status) {
+	if p.table.NeedsProbe(sender, &status, time.Now()) {
+		p.Schedule(sender)
+	}
+}
+
+// CountScheduled returns the number of probes that are waiting, and that are waiting or running.
+func (p *Prober) CountScheduled() (waitingCount, totalCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.queue), len(p.scheduled)
+}
+
+func (p *Prober) enqueue(contacts []wire.Contact, isCandidate bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, contact := range contacts {
+		if _, isScheduled := p.scheduled[contact]; isScheduled || len(p.queue) >= maxQueuedProbes {
+			continue
+		}
+		p.scheduled[contact] = struct{}{}
+		p.queue = append(p.queue, probeTask{contact, isCandidate})
+		if p.workerCount < maxConcurrentProbes {
+			p.workerCount++
+			go p.runWorker()
+		}
+	}
+}
+
+func (p *Prober) runWorker() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for len(p.queue) > 0 && p.ctx.Err() == nil {
+		task := p.queue[0]
+		p.queue = p.queue[1:]
+		p.mutex.Unlock()
+		if !task.isCandidate || p.table.NeedsProbe(task.contact, nil, time.Now()) {
+			p.Probe(task.contact)
+		}
+		p.mutex.Lock()
+		delete(p.scheduled, task.contact)
+	}
+	p.workerCount--
+}
+
+// Probe pings contact, records the result and reports whether it answered.
+func (p *Prober) Probe(contact wire.Contact) bool {
+	self := p.identity.GetContact()
+	var pong wire.Pong
+	err := p.endpoint.Exchange(p.ctx, contact, &wire.Ping{Sender: &self, Status: p.identity.GetStatus()}, &pong)
+	if p.ctx.Err() != nil {
+		return false
+	}
+	now := time.Now()
+	previous, _ := p.table.GetPeer(contact)
+	if err != nil || !isOwnAddress(&pong, contact.Address) {
+		if p.table.RecordFailure(contact, now) {
+			p.sweep(previous, func(peer *Peer) bool { return peer.DownSince.IsZero() && now.Sub(peer.LastSeen) > sweepMinAge })
+		}
+		return false
+	}
+	p.table.RecordAnswer(contact, pong.Status, now)
+	if !previous.DownSince.IsZero() {
+		p.sweep(previous, func(peer *Peer) bool { return !peer.DownSince.IsZero() && now.Sub(peer.LastFailure) > sweepMinAge })
+	}
+	p.identity.ObservePong(contact, &pong)
+	return true
+}
+
+// isOwnAddress rejects an answer that somebody relayed from another address
+// than the one that the node advertises.
+func isOwnAddress(pong *wire.Pong, address netip.AddrPort) bool {
+	return !pong.Advertised.IsValid() || pong.Advertised.AddrPort == address
+}
+
+// sweep probes more peers after one changed state, because failures and
+// recoveries come in groups: every matching partner if the trigger is a
+// partner, and sweepFanout matching others.
+func (p *Prober) sweep(trigger Peer, matches func(*Peer) bool) {
+	if trigger.IsPartner {
+		p.Schedule(p.table.ListContacts(func(peer *Peer) bool { return peer.IsPartner && matches(peer) })...)
+	}
+	others := p.table.ListContacts(matches)
+	p.mutex.Lock()
+	others = slices.DeleteFunc(others, func(contact wire.Contact) bool {
+		_, isScheduled := p.scheduled[contact]
+		return isScheduled
+	})
+	p.mutex.Unlock()
+	p.Schedule(SampleSlice(others, sweepFanout)...)
+}
+
+// SampleSlice shuffles values and returns the first count of them.
+func SampleSlice[T any](values []T, count int) []T {
+	rand.Shuffle(len(values), func(a, b int) { values[a], values[b] = values[b], values[a] })
+	return values[:min(count, len(values))]
+}

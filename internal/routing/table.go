@@ -1,0 +1,259 @@
+// Package routing keeps track of peers.
+//
+// A node's Table is Kademlia with wide buckets. It holds the whole
+// neighborhood, which is the smallest ID subtree around the node with at least
+// 128 members, and a few contacts for every other prefix of that length. Any
+// contact in a target's neighborhood knows the target's holders, so a lookup
+// takes one referral, and the table grows as the square root of the network.
+package routing
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// MinNeighborhoodSize covers the furthest owner of any nearby record.
+	MinNeighborhoodSize = placement.MaxOwnerRank
+	// MaxTableSize bounds a table's memory and probe traffic.
+	MaxTableSize = 2000
+	// Outside the neighborhood, farContactBudget contacts are spread evenly over
+	// the prefixes, and each prefix has at least minBucketCapacity.
+	farContactBudget  = 256
+	minBucketCapacity = 4
+	// Buckets resolve firstLevelBits bits. Beyond 65,000 nodes, a second level
+	// of secondLevelBits bits inside the node's own prefix keeps the table bounded.
+	firstLevelBits  = 8
+	secondLevelBits = 6
+)
+
+// Peer is a table entry.
+type Peer struct {
+	wire.Contact
+	Status wire.Status
+	// FirstSeen and LastSeen are the times of the first and the latest answer.
+	FirstSeen, LastSeen time.Time
+	// DownSince and LastFailure are the first and the latest failed probe since
+	// LastSeen. They are zero for a live peer.
+	DownSince, LastFailure time.Time
+	BannedUntil            time.Time
+	// IsPartner marks a peer that shares records with this node.
+	IsPartner bool
+	banCount  uint8
+}
+
+// IsUsable reports whether the peer is live and not banned.
+func (p *Peer) IsUsable(now time.Time) bool {
+	return p.DownSince.IsZero() && !now.Before(p.BannedUntil)
+}
+
+// Table is a node's routing table. It does no I/O and is safe for concurrent use.
+type Table struct {
+	self   uint64
+	limits network.SubnetLimits
+
+	mutex      sync.RWMutex
+	peers      []*Peer // In ascending order of position.
+	depth      int
+	generation uint64
+}
+
+// NewTable returns the empty table of the node at position self.
+func NewTable(self uint64, limits network.SubnetLimits) *Table {
+	return &Table{self: self, limits: limits}
+}
+
+// findPrefixRange returns the range of ascending positions that share their first bitCount bits with position.
+func findPrefixRange(count int, getPosition func(int) uint64, position uint64, bitCount int) (start, end int) {
+	suffixMask := uint64(placement.MaxRadius) >> bitCount
+	start = sort.Search(count, func(index int) bool { return getPosition(index) >= position&^suffixMask })
+	end = sort.Search(count, func(index int) bool { return getPosition(index) > position|suffixMask })
+	return start, end
+}
+
+func (t *Table) getPosition(index int) uint64 {
+	return t.peers[index].Position
+}
+
+func (t *Table) getPrefixPeers(position uint64, bitCount int) []*Peer {
+	start, end := findPrefixRange(len(t.peers), t.getPosition, position, bitCount)
+	return t.peers[start:end]
+}
+
+func (t *Table) findPeer(contact wire.Contact) *Peer {
+	for _, peer := range t.getPrefixPeers(contact.Position, 64) {
+		if peer.PublicKey == contact.PublicKey {
+			return peer
+		}
+	}
+	return nil
+}
+
+func (t *Table) isNeighbor(position uint64) bool {
+	return placement.CountCommonBits(t.self, position) >= t.depth
+}
+
+// getBucketBits returns the length of the prefix that defines a position's bucket.
+func (t *Table) getBucketBits(position uint64) int {
+	commonBits := placement.CountCommonBits(t.self, position)
+	if commonBits < firstLevelBits {
+		return min(t.depth, firstLevelBits)
+	}
+	return min(t.depth, max(commonBits+1, firstLevelBits+secondLevelBits))
+}
+
+// getBucket returns the peers in a position's bucket and the bucket's capacity.
+func (t *Table) getBucket(position uint64) ([]*Peer, int) {
+	bitCount := t.getBucketBits(position)
+	if t.isNeighbor(position) {
+		return t.getPrefixPeers(position, bitCount), MaxTableSize
+	}
+	return t.getPrefixPeers(position, bitCount), max(minBucketCapacity, farContactBudget>>bitCount)
+}
+
+// hasRoom reports whether a contact can enter its bucket. Live peers are never
+// displaced, which favors long-lived ones.
+func (t *Table) hasRoom(contact wire.Contact, now time.Time) bool {
+	bucket, capacity := t.getBucket(contact.Position)
+	subnets := placement.SubnetCounter{Limits: t.limits}
+	for _, peer := range bucket {
+		if peer.PublicKey == contact.PublicKey {
+			continue
+		}
+		if peer.IsUsable(now) {
+			capacity--
+		}
+		if peer.DownSince.IsZero() {
+			subnets.Add(peer.Address.Addr())
+		}
+	}
+	return contact.Position != t.self && capacity > 0 && subnets.HasRoom(contact.Address.Addr())
+}
+
+// insertPeer adds a peer. A full table first drops a peer that is down or,
+// for the sake of a neighbor, one outside the neighborhood.
+func (t *Table) insertPeer(peer *Peer) {
+	if len(t.peers) >= MaxTableSize {
+		victim := slices.IndexFunc(t.peers, func(known *Peer) bool { return !known.DownSince.IsZero() })
+		if candidate := rand.IntN(len(t.peers)); victim < 0 && t.isNeighbor(peer.Position) && !t.isNeighbor(t.peers[candidate].Position) {
+			victim = candidate
+		}
+		if victim < 0 {
+			return
+		}
+		t.peers = slices.Delete(t.peers, victim, victim+1)
+	}
+	index, _ := findPrefixRange(len(t.peers), t.getPosition, peer.Position, 64)
+	t.peers = slices.Insert(t.peers, index, peer)
+	t.updateDepth()
+	t.noteChange(peer)
+}
+
+func (t *Table) updateDepth() {
+	t.depth = 0
+	for t.depth < 63 && len(t.getPrefixPeers(t.self, t.depth+1)) >= MinNeighborhoodSize {
+		t.depth++
+	}
+}
+
+// noteChange advances the generation if peer is near enough to affect placement.
+func (t *Table) noteChange(peer *Peer) {
+	if peer.IsPartner || t.isNeighbor(peer.Position) {
+		t.generation++
+	}
+}
+
+// GetGeneration returns a counter that advances whenever a neighbor joins,
+// leaves, fails or changes its radius, epoch or flags.
+func (t *Table) GetGeneration() uint64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.generation
+}
+
+// GetDepth returns the length of the neighborhood's prefix.
+func (t *Table) GetDepth() int {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.depth
+}
+
+// GetPeer returns a copy of the entry with contact's key.
+func (t *Table) GetPeer(contact wire.Contact) (Peer, bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if peer := t.findPeer(contact); peer != nil {
+		return *peer, true
+	}
+	return Peer{}, false
+}
+
+// All yields the entries in ascending order of position, under the table's
+// read lock. The loop body must not modify or retain them, or call the table.
+func (t *Table) All() iter.Seq[*Peer] {
+	return t.WalkClosest(0)
+}
+
+// WalkClosest is like All, in order of distance to target.
+func (t *Table) WalkClosest(target uint64) iter.Seq[*Peer] {
+	return func(yield func(*Peer) bool) {
+		t.mutex.RLock()
+		defer t.mutex.RUnlock()
+		for index := range placement.WalkClosest(len(t.peers), t.getPosition, target) {
+			if !yield(t.peers[index]) {
+				return
+			}
+		}
+	}
+}
+
+// ListSparseBuckets returns a request for each bucket that lacks usable
+// contacts. Its target has the node's own suffix, so that every node picks
+// different contacts and referral load spreads evenly.
+func (t *Table) ListSparseBuckets(now time.Time) []wire.FindNodes {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	var requests []wire.FindNodes
+	for prefix := uint64(0); ; {
+		suffixMask := uint64(placement.MaxRadius) >> t.getBucketBits(prefix)
+		bucket, capacity := t.getBucket(prefix)
+		// A wide bucket is refilled only after it has lost an eighth of its contacts.
+		if !t.isNeighbor(prefix) && countUsable(bucket, now) < capacity-capacity/8 {
+			requests = append(requests, wire.FindNodes{Target: prefix | t.self&suffixMask, Count: uint16(capacity + minBucketCapacity)})
+		}
+		if prefix += suffixMask + 1; prefix == 0 {
+			return requests
+		}
+	}
+}
+
+func countUsable(peers []*Peer, now time.Time) (count int) {
+	for _, peer := range peers {
+		if peer.IsUsable(now) {
+			count++
+		}
+	}
+	return count
+}
+
+// CountUsable returns the number of live peers that are not banned.
+func (t *Table) CountUsable(now time.Time) int {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return countUsable(t.peers, now)
+}
+
+// EstimateNetworkSize extrapolates the number of live nodes from the neighborhood.
+func (t *Table) EstimateNetworkSize(now time.Time) int {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return (countUsable(t.getPrefixPeers(t.self, t.depth), now) + 1) << min(t.depth, 32)
+}
