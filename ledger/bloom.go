@@ -1,13 +1,40 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
+
+// bloomBatchSize is the number of addresses and topics that are hashed together.
+const bloomBatchSize = 1024
+
+// bloomBatch holds the bloom insertions whose values are not hashed yet.
+type bloomBatch struct {
+	values     []keccak.Message
+	insertions []bloomInsertion
+	// valueIndexes is a direct-mapped cache that finds repeated values by their
+	// last bytes. A hit is compared in full, so stale entries are harmless.
+	valueIndexes [2 * bloomBatchSize]uint16
+	// union accumulates the logs bloom of the block across batches.
+	union types.Bloom
+}
+
+type bloomInsertion struct {
+	bloom      *types.Bloom
+	valueIndex uint16
+}
+
+func (b *bloomBatch) reset() {
+	clear(b.values)
+	b.values, b.insertions = b.values[:0], b.insertions[:0]
+}
 
 // addLogsToBloom checks an encoded log list and adds its addresses and topics.
 func (h *hasher) addLogsToBloom(bloom *types.Bloom, encoded []byte) error {
@@ -54,13 +81,31 @@ func (h *hasher) addLogToBloom(bloom *types.Bloom, logs []byte) ([]byte, error) 
 	return rest, nil
 }
 
-// addToBloom sets the three bits of value in bloom and in h.blockBloom.
+// addToBloom queues the insertion of an address or a topic.
 func (h *hasher) addToBloom(bloom *types.Bloom, value []byte) {
-	digest := h.hashBytes(nil, value)
-	for index := range 3 {
-		bit := binary.BigEndian.Uint16(digest[2*index:]) % types.BloomBitLength
-		byteIndex, mask := types.BloomByteLength-1-bit/8, byte(1)<<(bit%8)
-		bloom[byteIndex] |= mask
-		h.blockBloom[byteIndex] |= mask
+	batch := &h.blooms
+	index := &batch.valueIndexes[int(binary.BigEndian.Uint16(value[len(value)-2:]))%len(batch.valueIndexes)]
+	if int(*index) >= len(batch.values) || !bytes.Equal(batch.values[*index].Suffix, value) {
+		*index = uint16(len(batch.values))
+		batch.values = append(batch.values, keccak.Message{Suffix: value})
 	}
+	batch.insertions = append(batch.insertions, bloomInsertion{bloom, *index})
+	if len(batch.insertions) == bloomBatchSize {
+		h.flushBlooms()
+	}
+}
+
+// flushBlooms sets the three bits of each queued insertion.
+func (h *hasher) flushBlooms() {
+	digests := h.keccak.HashMessages(h.blooms.values)
+	for _, insertion := range h.blooms.insertions {
+		digest := &digests[insertion.valueIndex]
+		for index := range 3 {
+			bit := binary.BigEndian.Uint16(digest[2*index:]) % types.BloomBitLength
+			byteIndex, mask := types.BloomByteLength-1-bit/8, byte(1)<<(bit%8)
+			insertion.bloom[byteIndex] |= mask
+			h.blooms.union[byteIndex] |= mask
+		}
+	}
+	h.blooms.reset()
 }

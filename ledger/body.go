@@ -6,6 +6,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
 
 // maxTransactionType is the largest type of EIP-2718. Larger first bytes are
@@ -49,7 +51,7 @@ func VerifyBody(header *types.Header, body []byte) error {
 // verify. The error matches ErrMalformed.
 func ComputeBodyRoots(body []byte) (BodyRoots, error) {
 	h := hasherPool.Get().(*hasher)
-	defer hasherPool.Put(h)
+	defer releaseHasher(h)
 	roots, err := h.hashBody(body)
 	if err != nil {
 		return BodyRoots{}, wrapMalformed("body", err)
@@ -78,7 +80,7 @@ func (h *hasher) hashBody(body []byte) (roots BodyRoots, err error) {
 	if roots.Transactions, err = h.hashList(transactions, splitTransaction); err != nil {
 		return roots, fmt.Errorf("transactions: %w", err)
 	}
-	roots.Ommers = h.hashBytes(nil, ommers)
+	roots.Ommers = h.keccak.HashMessage(keccak.Message{Suffix: ommers})
 	return roots, nil
 }
 
@@ -93,23 +95,23 @@ func (h *hasher) hashWithdrawals(encoded []byte) (Hash, error) {
 // splitTransaction implements splitFunc. The trie does not commit to the string
 // prefix around a typed transaction, so a legacy transaction wrapped in a string
 // has the same root and must be rejected here.
-func splitTransaction(items []byte) (leafValue, []byte, error) {
+func splitTransaction(items []byte) (keccak.Message, []byte, error) {
 	kind, content, rest, err := rlp.Split(items)
 	switch {
 	case err != nil:
-		return leafValue{}, nil, err
+		return keccak.Message{}, nil, err
 	case kind == rlp.List:
-		return leafValue{suffix: items[:len(items)-len(rest)]}, rest, nil
+		return keccak.Message{Suffix: items[:len(items)-len(rest)]}, rest, nil
 	case len(content) < 2:
-		return leafValue{}, nil, errors.New("typed transaction has no payload")
+		return keccak.Message{}, nil, errors.New("typed transaction has no payload")
 	case content[0] == types.LegacyTxType || content[0] > maxTransactionType:
-		return leafValue{}, nil, fmt.Errorf("transaction type is %#x, expected 0x1 to %#x", content[0], maxTransactionType)
+		return keccak.Message{}, nil, fmt.Errorf("transaction type is %#x, expected 0x1 to %#x", content[0], maxTransactionType)
 	}
-	return leafValue{suffix: content}, rest, nil
+	return keccak.Message{Suffix: content}, rest, nil
 }
 
 // splitWithdrawal implements splitFunc.
-func splitWithdrawal(items []byte) (leafValue, []byte, error) {
+func splitWithdrawal(items []byte) (keccak.Message, []byte, error) {
 	encoded, rest, err := splitEncodedList(items)
-	return leafValue{suffix: encoded}, rest, err
+	return keccak.Message{Suffix: encoded}, rest, err
 }

@@ -3,30 +3,25 @@ package ledger
 import (
 	"sync"
 
-	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
 
-// hasher holds the reusable buffers of one verification. Their sizes do not
-// depend on the size of the input.
+// hasher holds the reusable buffers of one verification. Items are processed in
+// batches, so the buffers stay under 300 kB for any input.
 type hasher struct {
-	state  crypto.KeccakState
-	digest Hash
+	keccak *keccak.Hasher
+	leaves leafBatch
+	blooms bloomBatch
 	// nodeStack holds the content of the unfinished trie nodes, root first.
-	nodeStack     []byte
-	nodePrefix    []byte
-	receiptPrefix []byte
-	blockBloom    types.Bloom
+	nodeStack   []byte
+	encodedNode []byte
 }
 
-var hasherPool = sync.Pool{New: func() any { return &hasher{state: crypto.NewKeccakState()} }}
+var hasherPool = sync.Pool{New: func() any { return &hasher{keccak: keccak.NewHasher()} }}
 
-// hashBytes returns the Keccak-256 of the concatenation of parts.
-func (h *hasher) hashBytes(parts ...[]byte) Hash {
-	h.state.Reset()
-	for _, part := range parts {
-		_, _ = h.state.Write(part) // A hash.Hash never returns an error.
-	}
-	_, _ = h.state.Read(h.digest[:])
-	return h.digest
+// releaseHasher returns h to the pool without references to the caller's input.
+func releaseHasher(h *hasher) {
+	h.leaves.reset()
+	h.blooms.reset()
+	hasherPool.Put(h)
 }

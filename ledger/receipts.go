@@ -6,6 +6,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
 
 // VerifyReceipts checks that receipts is the canonical receipt list of header.
@@ -26,39 +28,39 @@ func ComputeReceiptsRoot(receipts []byte) (Hash, types.Bloom, error) {
 		return Hash{}, types.Bloom{}, wrapMalformed("receipts", err)
 	}
 	h := hasherPool.Get().(*hasher)
-	defer hasherPool.Put(h)
-	h.blockBloom = types.Bloom{}
+	defer releaseHasher(h)
+	h.blooms.union = types.Bloom{}
 	root, err := h.hashList(items, h.splitReceipt)
 	if err != nil {
 		return Hash{}, types.Bloom{}, wrapMalformed("receipts", err)
 	}
-	return root, h.blockBloom, nil
+	return root, h.blooms.union, nil
 }
 
 // splitReceipt implements splitFunc. The trie value is the consensus encoding:
-// the type unless it is 0, then [status, cumulative-gas, bloom, logs].
-func (h *hasher) splitReceipt(items []byte) (leafValue, []byte, error) {
+// the type unless it is 0, then [status, cumulative-gas, bloom, logs]. Its
+// bloom is complete after the next flushBlooms.
+func (h *hasher) splitReceipt(items []byte) (keccak.Message, []byte, error) {
 	fields, rest, err := rlp.SplitList(items)
 	if err != nil {
-		return leafValue{}, nil, err
+		return keccak.Message{}, nil, err
 	}
 	receiptType, statusAndGas, logs, err := splitReceiptFields(fields)
 	if err != nil {
-		return leafValue{}, nil, err
+		return keccak.Message{}, nil, err
 	}
-	var bloom types.Bloom
-	if err := h.addLogsToBloom(&bloom, logs); err != nil {
-		return leafValue{}, nil, err
-	}
-	prefix := h.receiptPrefix[:0]
+	output := h.leaves.valuePrefixes
+	start := len(output)
 	if receiptType != types.LegacyTxType {
-		prefix = append(prefix, receiptType)
+		output = append(output, receiptType)
 	}
-	prefix = appendPrefix(prefix, listTag, len(statusAndGas)+int(rlp.BytesSize(bloom[:]))+len(logs))
-	prefix = append(prefix, statusAndGas...)
-	prefix = appendPrefix(prefix, stringTag, len(bloom))
-	h.receiptPrefix = append(prefix, bloom[:]...)
-	return leafValue{prefix: h.receiptPrefix, suffix: logs}, rest, nil
+	var emptyBloom types.Bloom
+	output = appendPrefix(output, listTag, len(statusAndGas)+int(rlp.BytesSize(emptyBloom[:]))+len(logs))
+	output = append(output, statusAndGas...)
+	output = append(appendPrefix(output, stringTag, len(emptyBloom)), emptyBloom[:]...)
+	h.leaves.valuePrefixes = output
+	bloom := (*types.Bloom)(output[len(output)-len(emptyBloom):])
+	return keccak.Message{Prefix: output[start:], Suffix: logs}, rest, h.addLogsToBloom(bloom, logs)
 }
 
 // splitReceiptFields checks the first three fields of a receipt. statusAndGas

@@ -3,25 +3,14 @@ package ledger
 import (
 	"fmt"
 	"math/bits"
-	"slices"
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
-
-// leafValue is the trie value of a list item: prefix followed by suffix. It has
-// two parts so that a receipt's logs are hashed without being copied. A value
-// is never a single byte below 0x80, so its RLP string always has a prefix.
-type leafValue struct {
-	prefix, suffix []byte
-}
-
-// splitFunc checks the first of the concatenated RLP values in items, and
-// returns its trie value and the other items. The value is valid until the
-// next call.
-type splitFunc func(items []byte) (value leafValue, rest []byte, err error)
 
 // trieKey is the RLP encoding of an item index, aligned to the high bits.
 type trieKey struct {
@@ -44,6 +33,10 @@ func encodeKey(index int) trieKey {
 
 func (k trieKey) getNibble(depth int) byte {
 	return byte(k.nibbles>>(28-4*depth)) & 0xf
+}
+
+func (k trieKey) countCommonNibbles(other trieKey) int {
+	return bits.LeadingZeros32(k.nibbles^other.nibbles) / 4
 }
 
 // Flags in the first byte of a hex-prefix path (Yellow Paper, appendix C).
@@ -78,13 +71,14 @@ type listTrie struct {
 	*hasher
 	split     splitFunc
 	itemCount int
-	// firstItem is item 0; unreadItems starts at the next other item.
-	firstItem, unreadItems []byte
+	// unreadItems holds the items from index readCount on.
+	unreadItems []byte
+	readCount   int
 }
 
 // hashList returns the trie root of the concatenated RLP values in items.
 func (h *hasher) hashList(items []byte, split splitFunc) (Hash, error) {
-	trie := listTrie{hasher: h, split: split}
+	trie := listTrie{hasher: h, split: split, unreadItems: items}
 	for rest := items; len(rest) > 0; trie.itemCount++ {
 		if trie.itemCount == MaxItemCount {
 			return Hash{}, fmt.Errorf("item count exceeds the limit of %d", MaxItemCount)
@@ -92,9 +86,6 @@ func (h *hasher) hashList(items []byte, split splitFunc) (Hash, error) {
 		var err error
 		if _, _, rest, err = rlp.Split(rest); err != nil {
 			return Hash{}, fmt.Errorf("item %d: %w", trie.itemCount, err)
-		}
-		if trie.itemCount == 0 {
-			trie.firstItem, trie.unreadItems = items[:len(items)-len(rest)], rest
 		}
 	}
 	if trie.itemCount == 0 {
@@ -105,13 +96,24 @@ func (h *hasher) hashList(items []byte, split splitFunc) (Hash, error) {
 		return Hash{}, err
 	}
 	if reference := h.nodeStack; len(reference) < common.HashLength {
-		return h.hashBytes(reference), nil // A root is hashed however short it is.
+		return h.keccak.HashMessage(keccak.Message{Suffix: reference}), nil // A root is hashed however short it is.
 	}
 	return Hash(h.nodeStack[1:]), nil
 }
 
+func (t *listTrie) getRank(index int) int {
+	switch {
+	case index == 0:
+		return min(t.itemCount, stringTag) - 1
+	case index < stringTag:
+		return index - 1
+	default:
+		return index
+	}
+}
+
 func (t *listTrie) getIndex(rank int) int {
-	switch firstItemRank := min(t.itemCount, stringTag) - 1; {
+	switch firstItemRank := t.getRank(0); {
 	case rank < firstItemRank:
 		return rank + 1
 	case rank == firstItemRank:
@@ -125,14 +127,26 @@ func (t *listTrie) getKey(rank int) trieKey {
 	return encodeKey(t.getIndex(rank))
 }
 
+// getLeafDepth returns the number of nibbles that the ancestors of a leaf
+// consume: one more than its key shares with an adjacent key.
+func (t *listTrie) getLeafDepth(index int) (depth int) {
+	key, rank := encodeKey(index), t.getRank(index)
+	for _, adjacentRank := range [...]int{rank - 1, rank + 1} {
+		if adjacentRank >= 0 && adjacentRank < t.itemCount {
+			depth = max(depth, key.countCommonNibbles(t.getKey(adjacentRank))+1)
+		}
+	}
+	return depth
+}
+
 // pushNode pushes the reference to the node that holds ranks [start, end), whose
 // keys share their first depth nibbles.
 func (t *listTrie) pushNode(start, end, depth int) error {
 	if end-start == 1 {
-		return t.pushLeaf(t.getIndex(start), depth)
+		return t.pushLeaf(t.getIndex(start))
 	}
 	key := t.getKey(start)
-	branchDepth := bits.LeadingZeros32(key.nibbles^t.getKey(end-1).nibbles) / 4
+	branchDepth := key.countCommonNibbles(t.getKey(end - 1))
 	if branchDepth == depth {
 		return t.pushBranch(start, end, depth)
 	}
@@ -141,7 +155,7 @@ func (t *listTrie) pushNode(start, end, depth int) error {
 	if err := t.pushBranch(start, end, branchDepth); err != nil {
 		return err
 	}
-	t.finishNode(offset, nil)
+	t.finishNode(offset)
 	return nil
 }
 
@@ -157,37 +171,33 @@ func (t *listTrie) pushBranch(start, end, depth int) error {
 		start += leafCount
 	}
 	t.nodeStack = append(t.nodeStack, stringTag) // No key is a prefix of another, so a branch has no value.
-	t.finishNode(offset, nil)
+	t.finishNode(offset)
 	return nil
 }
 
-func (t *listTrie) pushLeaf(index, depth int) error {
-	items := &t.unreadItems
-	if index == 0 {
-		items = &t.firstItem
+func (t *listTrie) pushLeaf(index int) error {
+	if index >= t.readCount {
+		if err := t.hashNextLeaves(); err != nil {
+			return err
+		}
 	}
-	value, rest, err := t.split(*items)
-	if err != nil {
-		return fmt.Errorf("item %d: %w", index, err)
-	}
-	*items = rest
-	offset, key := len(t.nodeStack), encodeKey(index)
-	t.nodeStack = key.appendPath(t.nodeStack, leafFlag, depth, key.nibbleCount)
-	t.nodeStack = appendPrefix(t.nodeStack, stringTag, len(value.prefix)+len(value.suffix))
-	t.nodeStack = append(t.nodeStack, value.prefix...)
-	t.finishNode(offset, value.suffix)
+	offset := index % leafBatchSize
+	t.nodeStack = appendReference(t.nodeStack, t.leaves.nodes[offset], t.leaves.digests[offset])
 	return nil
 }
 
-// finishNode replaces the node whose content is nodeStack[offset:] followed by
-// suffix with its reference: its encoding if under 32 bytes, otherwise its hash.
-func (h *hasher) finishNode(offset int, suffix []byte) {
+// finishNode replaces the node content in nodeStack[offset:] with its reference.
+func (h *hasher) finishNode(offset int) {
 	content := h.nodeStack[offset:]
-	h.nodePrefix = appendPrefix(h.nodePrefix[:0], listTag, len(content)+len(suffix))
-	if len(h.nodePrefix)+len(content)+len(suffix) < common.HashLength {
-		h.nodeStack = append(slices.Insert(h.nodeStack, offset, h.nodePrefix...), suffix...)
-		return
+	h.encodedNode = append(appendPrefix(h.encodedNode[:0], listTag, len(content)), content...)
+	node := keccak.Message{Suffix: h.encodedNode}
+	h.nodeStack = appendReference(h.nodeStack[:offset], node, h.keccak.HashMessage(node))
+}
+
+// appendReference appends node if it is under 32 bytes, otherwise its digest.
+func appendReference(output []byte, node keccak.Message, digest Hash) []byte {
+	if node.Size() < common.HashLength {
+		return append(append(output, node.Prefix...), node.Suffix...)
 	}
-	digest := h.hashBytes(h.nodePrefix, content, suffix)
-	h.nodeStack = append(appendPrefix(h.nodeStack[:offset], stringTag, len(digest)), digest[:]...)
+	return append(appendPrefix(output, stringTag, len(digest)), digest[:]...)
 }
