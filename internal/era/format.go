@@ -20,6 +20,8 @@ package era
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 )
 
@@ -61,4 +63,16 @@ func FormatFileName(format Format, networkName string, summary *Summary) string 
 		return fmt.Sprintf("%s-%05d-%x.era1", networkName, epoch, summary.Accumulator[:4])
 	}
 	return fmt.Sprintf("%s-%05d-%x-noproofs.ere", networkName, epoch, summary.LastHash().Bytes()[:4])
+}
+
+// fileNamePattern captures the epoch of a conventional file name.
+var fileNamePattern = regexp.MustCompile(`-(\d{5,})-[[:xdigit:]]+[-.]`)
+
+// ParseEpoch returns the epoch in the file name of an archive.
+func ParseEpoch(path string) (uint64, error) {
+	match := fileNamePattern.FindStringSubmatch(filepath.Base(path))
+	if match == nil {
+		return 0, fmt.Errorf("archive %s: expected a name of the form NETWORK-EPOCH-HASH", path)
+	}
+	return strconv.ParseUint(match[1], 10, 64)
 }

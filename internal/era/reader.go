@@ -1,6 +1,7 @@
 package era
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/big"
@@ -139,6 +140,20 @@ func (r *Reader) VerifyHeaders() (*Summary, error) {
 		return nil, fmt.Errorf("archive %s: %w", r.path, err)
 	}
 	return summary, nil
+}
+
+// VerifyBlocks is like VerifyHeaders, but also verifies every body and receipt
+// list.
+func (r *Reader) VerifyBlocks(ctx context.Context) (*Summary, error) {
+	for number := r.FirstNumber(); number <= r.LastNumber(); number++ {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if _, err := r.ReadBlock(number); err != nil {
+			return nil, err
+		}
+	}
+	return r.VerifyHeaders()
 }
 
 // extendChain appends header to chain and checks its stored total difficulty.
