@@ -1,0 +1,197 @@
+// Package client fetches headers, bodies and receipts from a Nuvola History
+// Mesh and verifies them. It needs only the network file, trusts no node, and
+// never returns a piece that fails verification.
+//
+// A Client is cheap: it does no I/O until the first fetch, sends no background
+// traffic, and closes its socket when it is idle.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/ledger"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// DefaultTimeout bounds a fetch whose context has no deadline.
+const DefaultTimeout = 10 * time.Second
+
+// Match the errors of a fetch with errors.Is.
+var (
+	// ErrNotYetAvailable means that the block does not exist yet or is under 2
+	// minutes old, according to a fresh signed checkpoint.
+	ErrNotYetAvailable = fetch.ErrNotYetAvailable
+	// ErrUnavailable means that no verified reply arrived.
+	ErrUnavailable = fetch.ErrUnavailable
+	// ErrNotFound means that the owners of a hash answered and none has the
+	// block. That is their word and not a proof, so such an error also matches
+	// ErrUnavailable.
+	ErrNotFound = fetch.ErrNotFound
+	// ErrClosed means that the client is closed.
+	ErrClosed = errors.New("client is closed")
+)
+
+// Socket is the UDP socket that Options.WrapSocket intercepts.
+type Socket = transport.Socket
+
+// PinnedRoot is the Merkle root of the first Size block hashes.
+type PinnedRoot struct {
+	Size uint64
+	Root ledger.Hash
+}
+
+// Options configures a Client. The zero value is ready to use.
+type Options struct {
+	// StateFile, if set, keeps the addresses of responsive nodes between runs.
+	// It is read by New and written by Close.
+	StateFile string
+	// PinnedRoot, if set, replaces the network's signers as the source of
+	// trust. Only the blocks under it can be fetched.
+	PinnedRoot *PinnedRoot
+	// WrapSocket, if set, wraps every socket that the client opens.
+	WrapSocket func(Socket) Socket
+	// Now, if set, replaces the clock that judges the age of checkpoints.
+	Now func() time.Time
+}
+
+// Stats are a client's cumulative counters.
+type Stats struct {
+	// RejectedCount is the number of replies that failed verification.
+	RejectedCount uint64
+	// SentBytes and ReceivedBytes include IP and UDP headers.
+	SentBytes, ReceivedBytes uint64
+}
+
+// Client fetches verified content. It is safe for concurrent use.
+type Client struct {
+	options      Options
+	networkID    ledger.Hash
+	contacts     *routing.ContactCache
+	fetcher      fetch.Fetcher
+	socket       lazySocket
+	isPinChecked atomic.Bool
+}
+
+// New returns a client of the given network.
+func New(config *network.Config, options Options) (*Client, error) {
+	c := &Client{options: options, networkID: config.ID, contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes))}
+	c.socket.initialize(config.ID, options.WrapSocket)
+	c.fetcher.Directory, c.fetcher.BlockCountHint = c.contacts, config.BlockCountHint
+	c.fetcher.Anchor, c.fetcher.Now = content.TrustSigners(config.Policy()), time.Now
+	if options.Now != nil {
+		c.fetcher.Now = options.Now
+	}
+	if pin := options.PinnedRoot; pin != nil {
+		if pin.Size == 0 {
+			return nil, errors.New("PinnedRoot.Size is 0, expected at least 1")
+		}
+		c.fetcher.Anchor = content.TrustRoot(pin.Size, pin.Root)
+	}
+	if err := c.loadState(); err != nil {
+		return nil, err
+	}
+	if len(c.contacts.SampleContacts(1)) == 0 {
+		return nil, errors.New("the network file lists no bootnodes")
+	}
+	return c, nil
+}
+
+// Fetch returns one verified piece of a block. Every result has the header;
+// kind selects what else it has.
+func (c *Client) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+	return getPiece(c.fetchKey(ctx, fetch.Request{Key: content.Key{Kind: kind, Reference: reference}}))
+}
+
+// FetchForHeader returns a piece of the block whose canonical RLP header the
+// caller already trusts. It relies on no signer, and leaves the judgment of
+// finality to the caller: the result is always marked Finalized.
+func (c *Client) FetchForHeader(ctx context.Context, kind content.Kind, header []byte) (*content.Piece, error) {
+	if _, err := ledger.DecodeHeader(header); err != nil {
+		return nil, err
+	}
+	hash := ledger.HashHeader(header)
+	return getPiece(c.runRequest(ctx, fetch.Request{Key: content.Key{Kind: kind, Reference: content.ByHash(hash)}, Anchor: content.TrustHash(hash)}))
+}
+
+func getPiece(result *fetch.Result, err error) (*content.Piece, error) {
+	if err != nil {
+		return nil, err
+	}
+	return result.Piece, nil
+}
+
+// FetchCheckpoint returns the newest valid checkpoint that several nodes show.
+// With a pinned root, it returns that root as an unsigned checkpoint.
+func (c *Client) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, error) {
+	if pin := c.options.PinnedRoot; pin != nil {
+		return &commitment.Checkpoint{Size: pin.Size, Root: pin.Root}, nil
+	}
+	ctx, lease, err := c.socket.acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer lease.release()
+	checkpoint, err := c.fetcher.FetchCheckpoint(ctx, lease.endpoint, lease.streams)
+	if err != nil {
+		return nil, fmt.Errorf("checkpoint: %w", err)
+	}
+	return checkpoint.Clone(), nil
+}
+
+// fetchKey runs a request against the client's own anchor.
+func (c *Client) fetchKey(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
+	pin := c.options.PinnedRoot
+	if pin == nil {
+		return c.runRequest(ctx, request)
+	}
+	lastBlock := content.ByNumber(pin.Size - 1)
+	if request.Key.Reference.IsLatest() {
+		request.Key.Reference = lastBlock
+	}
+	if number, ok := request.Key.Reference.Number(); ok && number >= pin.Size || request.Key.Kind == content.KindTile {
+		return nil, fmt.Errorf("%v: %w of %d blocks", request.Key, content.ErrOutsideAnchor, pin.Size)
+	}
+	if !c.isPinChecked.Load() {
+		if _, err := c.runRequest(ctx, fetch.Request{Key: content.Key{Kind: content.KindHeader, Reference: lastBlock}}); err != nil {
+			return nil, fmt.Errorf("check pinned root %v: %w", pin.Root, err)
+		}
+		c.isPinChecked.Store(true)
+	}
+	return c.runRequest(ctx, request)
+}
+
+func (c *Client) runRequest(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
+	if _, isByNumber := request.Key.Reference.Number(); request.Key.Kind > content.KindTile || request.Key.Kind == content.KindTile && !isByNumber {
+		return nil, fmt.Errorf("invalid key: %v", request.Key)
+	}
+	ctx, lease, err := c.socket.acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer lease.release()
+	return c.fetcher.Fetch(ctx, lease.endpoint, lease.streams, request)
+}
+
+// GetStats returns the client's counters.
+func (c *Client) GetStats() Stats {
+	return Stats{
+		RejectedCount: c.fetcher.RejectedCount.Load(),
+		SentBytes:     c.socket.counters.SentBytes.Load(),
+		ReceivedBytes: c.socket.counters.ReceivedBytes.Load(),
+	}
+}
+
+// Close cancels the fetches in progress, closes the socket and writes the state file.
+func (c *Client) Close() error {
+	c.socket.close()
+	return c.saveState()
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+const (
+	// The pipeline starts with minPipelineDepth fetches and doubles each round
+	// trip, up to maxPipelineDepth fetches or maxPipelineBytes of results.
+	minPipelineDepth = 4
+	maxPipelineDepth = 2048
+	maxPipelineBytes = 64 << 20
+	// rangePieceTimeout is longer than DefaultTimeout, because nodes serve range
+	// requests only when no interactive read is waiting.
+	rangePieceTimeout = 30 * time.Second
+	// minBlocksPerTile is the fewest blocks for which fetching their tile is
+	// cheaper than resolving each number.
+	minBlocksPerTile = 8
+)
+
+type rangeResult struct {
+	*fetch.Result
+	err error
+}
+
+// FetchRange yields the pieces of blocks first to last, inclusive and in order,
+// with many fetches in flight. After an error it stops. Each piece has its own
+// timeout, so ctx needs no deadline.
+func (c *Client) FetchRange(ctx context.Context, kind content.Kind, first, last uint64) iter.Seq2[*content.Piece, error] {
+	return func(yield func(*content.Piece, error) bool) {
+		if first > last || kind >= content.KindTile {
+			yield(nil, fmt.Errorf("invalid range: %v %d-%d", kind, first, last))
+			return
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		checkpoint, err := c.FetchCheckpoint(ctx)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		pipeline := rangePipeline{client: c, kind: kind, next: first, last: min(last, max(first, commitment.MaxSize)), depth: minPipelineDepth}
+		if c.options.PinnedRoot == nil {
+			pipeline.tileCount = checkpoint.Size / commitment.TileSize
+		}
+		for pipeline.startFetches(ctx); len(pipeline.queue) > 0; pipeline.startFetches(ctx) {
+			result := pipeline.takeResult()
+			if !yield(getPiece(result.Result, result.err)) || result.err != nil {
+				return
+			}
+		}
+	}
+}
+
+// rangePipeline is the fetches in flight of one FetchRange.
+type rangePipeline struct {
+	client     *Client
+	kind       content.Kind
+	next, last uint64
+	isStarted  bool // Every fetch has been started.
+	tileCount  uint64
+	// getTile returns the hashes of the tile of block next, or nil.
+	getTile  func() []ledger.Hash
+	queue    []chan rangeResult
+	depth    int
+	meanSize int
+}
+
+func (p *rangePipeline) startFetches(ctx context.Context) {
+	for ; !p.isStarted && len(p.queue) < p.depth; p.next++ {
+		if p.getTile == nil || p.next%commitment.TileSize == 0 {
+			p.getTile = p.prepareTile(ctx)
+		}
+		number, getTile, result := p.next, p.getTile, make(chan rangeResult, 1)
+		p.queue, p.isStarted = append(p.queue, result), number == p.last
+		go func() {
+			reference := content.ByNumber(number)
+			if hashes := getTile(); hashes != nil {
+				reference = content.ByHash(hashes[number%commitment.TileSize])
+			}
+			fetched := p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: p.kind, Reference: reference}})
+			if fetched.err != nil {
+				fetched.err = fmt.Errorf("range stopped at block %d: %w", number, fetched.err)
+			}
+			result <- fetched
+		}()
+	}
+}
+
+func (p *rangePipeline) prepareTile(ctx context.Context) func() []ledger.Hash {
+	index := p.next / commitment.TileSize
+	if index >= p.tileCount || p.last-p.next < minBlocksPerTile {
+		return func() []ledger.Hash { return nil }
+	}
+	return sync.OnceValue(func() []ledger.Hash {
+		tile := p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: content.KindTile, Reference: content.ByNumber(index)}, MaxRounds: 2})
+		if tile.err != nil {
+			return nil // Each block is fetched by number, and reports its own error.
+		}
+		return tile.TileHashes
+	})
+}
+
+func (p *rangePipeline) fetchPiece(ctx context.Context, request fetch.Request) rangeResult {
+	ctx, cancel := context.WithTimeout(ctx, rangePieceTimeout)
+	defer cancel()
+	request.IsBulk = true
+	result, err := p.client.fetchKey(ctx, request)
+	return rangeResult{result, err}
+}
+
+// takeResult waits for the oldest fetch, and adapts the depth.
+func (p *rangePipeline) takeResult() rangeResult {
+	result := <-p.queue[0]
+	p.queue = p.queue[1:]
+	if result.err == nil {
+		p.meanSize += (len(result.Header) + len(result.Body) + len(result.Receipts) - p.meanSize) / min(p.depth, 64)
+		p.depth = max(minPipelineDepth, min(p.depth+1, maxPipelineDepth, maxPipelineBytes/max(p.meanSize, 1)))
+	}
+	return result
+}

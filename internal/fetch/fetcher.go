@@ -1,0 +1,149 @@
+// Package fetch finds a piece in the mesh, transfers it and verifies it. The
+// public client and nodes both use it.
+//
+// One fetch is one goroutine. It asks several peers at once and acts on the
+// first useful answer, so it never waits out a dead peer. The search type
+// decides whom to ask, the transfer type moves the payload, and the operation
+// type connects them to the network.
+package fetch
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// The outcomes of a fetch that returns no piece. Package client documents them.
+var (
+	ErrNotYetAvailable = errors.New("not yet available")
+	ErrUnavailable     = errors.New("unavailable")
+	ErrNotFound        = errors.New("the owners of the hash answered and none has the block; absence cannot be proven")
+)
+
+const (
+	// initialRoundTrip is assumed until a peer has answered.
+	initialRoundTrip = 100 * time.Millisecond
+	// hedgeMargin covers a disk read and scheduling delay at the peer.
+	hedgeMargin = 25 * time.Millisecond
+	// maxRoundTrip keeps a peer that answers late on purpose from slowing the hedges.
+	maxRoundTrip = time.Second
+)
+
+// Directory is the peers that a Fetcher starts from.
+type Directory interface {
+	// FindClosest returns up to count contacts, closest to target first.
+	FindClosest(target uint64, count int) []wire.Contact
+	// SampleContacts returns up to count random contacts.
+	SampleContacts(count int) []wire.Contact
+	ReportAnswer(contact wire.Contact)
+	ReportSilence(contact wire.Contact)
+	// Ban reports a peer that sent forged data.
+	Ban(contact wire.Contact)
+	IsBanned(contact wire.Contact) bool
+}
+
+// Fetcher holds what consecutive fetches share. Set the exported fields before
+// the first fetch; after that it is safe for concurrent use.
+type Fetcher struct {
+	Directory Directory
+	Anchor    content.Anchor
+	// BlockCountHint is a lower bound of the ledger's length.
+	BlockCountHint uint64
+	// Now is the wall clock that checkpoint timestamps are compared with.
+	Now func() time.Time
+
+	// RejectedCount is the number of replies that failed verification.
+	RejectedCount atomic.Uint64
+	// PayloadBytes is the number of payload bytes received, duplicates included.
+	PayloadBytes atomic.Uint64
+
+	mutex     sync.Mutex
+	newest    *commitment.Checkpoint
+	roundTrip time.Duration
+}
+
+// Request describes one fetch.
+type Request struct {
+	Key content.Key
+	// Anchor overrides Fetcher.Anchor.
+	Anchor content.Anchor
+	// Seeds are asked before the directory's contacts.
+	Seeds []wire.Contact
+	// IsBulk trades latency for traffic: one peer is asked at a time, at low priority.
+	IsBulk bool
+	// MaxRounds limits how often all known candidates are asked. With 0, the
+	// fetch continues until its context ends.
+	MaxRounds int
+}
+
+// Result is a verified piece.
+type Result struct {
+	*content.Piece
+	Evidence *content.Evidence
+}
+
+// Fetch returns the requested piece, or an error that matches
+// ErrNotYetAvailable or ErrUnavailable.
+func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, streams *transport.Streams, request Request) (*Result, error) {
+	if request.Anchor == nil {
+		request.Anchor = f.Anchor
+	}
+	if request.Key.Reference.IsLatest() {
+		return f.fetchLatest(ctx, endpoint, streams, request)
+	}
+	operation := newOperation(ctx, f, endpoint, streams, request)
+	defer operation.close()
+	return operation.run(ctx)
+}
+
+// GetNewestCheckpoint returns the newest valid checkpoint that any peer has shown, or nil.
+func (f *Fetcher) GetNewestCheckpoint() *commitment.Checkpoint {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.newest
+}
+
+func (f *Fetcher) observeCheckpoint(checkpoint *commitment.Checkpoint) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.newest == nil || checkpoint.Version().Compare(f.newest.Version()) > 0 {
+		f.newest = checkpoint
+	}
+}
+
+func (f *Fetcher) observeRoundTrip(sample time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	sample = min(sample, maxRoundTrip)
+	if f.roundTrip == 0 {
+		f.roundTrip = sample
+	}
+	f.roundTrip += (sample - f.roundTrip) / 8
+}
+
+func (f *Fetcher) getRoundTrip() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.roundTrip == 0 {
+		return initialRoundTrip
+	}
+	return f.roundTrip
+}
+
+// computeHedgeDelay returns how long a request may stay unanswered before others are sent.
+func computeHedgeDelay(roundTrip time.Duration) time.Duration {
+	return roundTrip*5/4 + hedgeMargin
+}
+
+// computeGatherDelay returns how long after the first answer to simultaneous
+// requests the others usually arrive.
+func computeGatherDelay(roundTrip time.Duration) time.Duration {
+	return roundTrip/10 + time.Millisecond
+}

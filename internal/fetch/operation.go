@@ -1,0 +1,262 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// expectedReplySize holds a checkpoint, a proof in a tree of 2^26 blocks, a
+	// header and the first round's referrals.
+	expectedReplySize = 2 * transport.FragmentSize
+	// replyQueueLength exceeds the widest wave. A reply that finds the queue full counts as lost.
+	replyQueueLength = 32
+	// Only the first wideWaveCount waves of a round ask for long referral lists.
+	wideWaveCount = 3
+	// The pause between rounds grows by roundPauseStep up to maxRoundPause.
+	roundPauseStep = 250 * time.Millisecond
+	maxRoundPause  = 2 * time.Second
+)
+
+// referralCounts is the referral length by round; the last entry repeats. Later
+// rounds go past the owners, to former owners that kept their copies.
+var referralCounts = []uint8{10, 48, wire.MaxReferralCount}
+
+// query is one Get in flight.
+type query struct {
+	peer       *candidate
+	call       *transport.Call
+	sentAt     time.Time
+	isByHash   bool
+	isAnswered bool
+}
+
+type queryReply struct {
+	query     *query
+	data      []byte
+	roundTrip time.Duration
+}
+
+// operation is one fetch in progress.
+type operation struct {
+	*reporter
+	endpoint *transport.Endpoint
+	request  Request
+	// question is the key that peers are asked for. It changes from a number to
+	// a hash once a final hash is proven, because the holders of an old block
+	// know it by hash only.
+	question content.Key
+	// resolution is the first evidence of the block's number and hash.
+	resolution *content.Evidence
+
+	search   *search
+	round    int
+	queries  []*query
+	replies  chan queryReply
+	transfer *transfer
+	verdict  verdict
+}
+
+func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.Endpoint, streams *transport.Streams, request Request) *operation {
+	o := &operation{
+		reporter: newReporter(ctx, fetcher), endpoint: endpoint, request: request, question: request.Key,
+		replies: make(chan queryReply, replyQueueLength),
+		verdict: verdict{key: request.Key, start: fetcher.Now()},
+	}
+	o.transfer = newTransfer(ctx, o.reporter, streams, request)
+	o.startRound()
+	return o
+}
+
+func (o *operation) run(ctx context.Context) (*Result, error) {
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for {
+		result, deadline := o.transfer.advance(time.Now())
+		if result != nil {
+			return result, nil
+		}
+		err := o.verdict.checkCommitment(o.fetcher.GetNewestCheckpoint(), o.fetcher.Now())
+		if err == nil && o.transfer.needsHolders() {
+			err = o.advanceSearch(time.Now())
+			if deadline.IsZero() || o.search.nextWaveTime.Before(deadline) {
+				deadline = o.search.nextWaveTime
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%v: %w", o.request.Key, err)
+		}
+		timer.Reset(time.Until(deadline))
+		select {
+		case reply := <-o.replies:
+			o.handleReply(reply)
+		case <-o.transfer.progress:
+		case <-timer.C:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%v: %w: %s: %w", o.request.Key, ErrUnavailable,
+				o.verdict.explainFailure(o.fetcher.GetNewestCheckpoint(), o.fetcher.Now()), ctx.Err())
+		}
+	}
+}
+
+// startRound forgets whom the previous round asked, and starts again from the directory.
+func (o *operation) startRound() {
+	o.search = newSearch(o.request.IsBulk)
+	o.search.addPath(slices.Concat(o.request.Seeds, o.fetcher.selectSeeds(o.question, o.round)))
+}
+
+func (o *operation) advanceSearch(now time.Time) error {
+	if now.Before(o.search.nextWaveTime) {
+		return nil
+	}
+	if wave := o.search.takeWave(now, computeHedgeDelay(o.fetcher.getRoundTrip())); len(wave) > 0 {
+		o.askPeers(wave)
+		return nil
+	}
+	o.round++
+	newest := o.fetcher.GetNewestCheckpoint()
+	if err := o.verdict.checkExhaustedRound(o.round, o.search, o.resolution, newest, o.fetcher.Now()); err != nil {
+		return err
+	}
+	if o.request.MaxRounds > 0 && o.round >= o.request.MaxRounds && !o.transfer.isRunning() {
+		return fmt.Errorf("%w: %s", ErrUnavailable, o.verdict.explainFailure(newest, o.fetcher.Now()))
+	}
+	o.closeQueries(maxRoundPause)
+	o.startRound()
+	o.search.nextWaveTime = now.Add(min(time.Duration(o.round-1)*roundPauseStep, maxRoundPause))
+	return nil
+}
+
+func (o *operation) askPeers(peers []*candidate) {
+	get := wire.NewGet(o.question)
+	get.IsBulk, get.ReferralCount = o.request.IsBulk, referralCounts[0]
+	if o.search.waveCount <= wideWaveCount {
+		get.ReferralCount = referralCounts[min(o.round, len(referralCounts)-1)]
+	}
+	for _, peer := range peers {
+		if o.fetcher.Directory.IsBanned(peer.contact) {
+			peer.isPending = false
+			continue
+		}
+		sent := &query{peer: peer, sentAt: time.Now(), isByHash: get.Hash != nil}
+		var err error
+		sent.call, err = o.endpoint.StartMessage(peer.contact, get, expectedReplySize, func(data []byte) {
+			select {
+			case o.replies <- queryReply{sent, data, time.Since(sent.sentAt)}:
+			default:
+			}
+		})
+		if peer.isPending = err == nil; peer.isPending {
+			o.queries = append(o.queries, sent)
+			o.traceStep(peer.contact, StepAsked, nil)
+		}
+	}
+}
+
+func (o *operation) handleReply(received queryReply) {
+	peer := received.query.peer
+	received.query.isAnswered, peer.isPending = true, false
+	reply, evidence, err := o.verifyReply(received.data)
+	if err != nil {
+		o.rejectPeer(peer.contact, err)
+		return
+	}
+	reply.Contacts = routing.FilterReferrals(peer.contact, reply.Contacts)
+	o.fetcher.Directory.ReportAnswer(peer.contact)
+	o.fetcher.observeRoundTrip(received.roundTrip)
+	if evidence.Checkpoint != nil {
+		o.fetcher.observeCheckpoint(evidence.Checkpoint)
+		o.verdict.addWitness(peer.contact)
+	}
+	peer.isAbsent = reply.Availability == wire.AvailabilityAbsent
+
+	isProven := evidence.IsProven && o.verdict.isCurrent(evidence, o.fetcher.GetNewestCheckpoint(), o.fetcher.Now())
+	if isProven && o.resolution == nil {
+		o.adoptResolution(evidence, peer)
+	}
+	if _, isByHash := o.question.Reference.Hash(); isByHash && !received.query.isByHash && !isProven {
+		peer.wave = 0 // It did not know the hash, so it may still hold the block.
+		return
+	}
+	switch {
+	case isProven && evidence.IsComplete() && reply.Availability == wire.AvailabilityHeld:
+		o.traceStep(peer.contact, StepHolds, nil)
+		o.verdict.hasHolder = true
+		o.search.addPath(reply.Contacts)
+		o.transfer.addHolder(peer.contact, evidence, reply, received.roundTrip)
+		return
+	case isProven && reply.Availability == wire.AvailabilityBusy:
+		o.traceStep(peer.contact, StepBusy, nil)
+		o.verdict.hasHolder = true
+	default:
+		o.traceStep(peer.contact, StepReferred, nil)
+	}
+	if o.transfer.needsHolders() {
+		o.askPeers(o.search.addReferral(peer, reply.Contacts, time.Now(), computeGatherDelay(received.roundTrip)))
+	} else {
+		o.search.addPath(reply.Contacts)
+	}
+}
+
+// verifyReply decodes a reply and verifies its envelope. A reply with nothing
+// that the anchor can check yields empty evidence.
+func (o *operation) verifyReply(data []byte) (*wire.GetReply, *content.Evidence, error) {
+	var reply wire.GetReply
+	if err := wire.Decode(data, &reply); err != nil {
+		return nil, nil, err
+	}
+	if len(reply.Envelope.Checkpoint) == 0 {
+		return &reply, new(content.Evidence), nil
+	}
+	evidence, err := content.VerifyEnvelope(o.request.Anchor, o.request.Key, &reply.Envelope)
+	if errors.Is(err, content.ErrOutsideAnchor) {
+		o.verdict.isOutsideAnchor = true
+		return &reply, new(content.Evidence), nil
+	}
+	return &reply, evidence, err
+}
+
+// adoptResolution redirects a search by number to the holders of the proven hash.
+func (o *operation) adoptResolution(evidence *content.Evidence, resolver *candidate) {
+	o.resolution = evidence
+	if _, isByNumber := o.question.Reference.Number(); !isByNumber || o.question.Kind == content.KindTile || isRecent(evidence) {
+		return
+	}
+	o.question.Reference = content.ByHash(evidence.Hash)
+	for _, known := range o.search.candidates {
+		if !known.isPending && known != resolver {
+			known.wave = 0
+		}
+	}
+	o.search.paths = nil
+	o.search.addPath(o.fetcher.selectSeeds(o.question, o.round))
+}
+
+// closeQueries stops waiting for the queries older than minAge, and reports the silent peers among them.
+func (o *operation) closeQueries(minAge time.Duration) {
+	hedgeDelay := computeHedgeDelay(o.fetcher.getRoundTrip())
+	o.queries = slices.DeleteFunc(o.queries, func(sent *query) bool {
+		age := time.Since(sent.sentAt)
+		if age < minAge {
+			return false
+		}
+		sent.call.Close()
+		if !sent.isAnswered && age > hedgeDelay {
+			o.fetcher.Directory.ReportSilence(sent.peer.contact)
+		}
+		return true
+	})
+}
+
+func (o *operation) close() {
+	o.closeQueries(0)
+	o.transfer.close()
+}

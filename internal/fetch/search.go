@@ -1,0 +1,147 @@
+package fetch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// The number of peers asked at once, by wave; the last entry repeats. With 30%
+// of nodes down, 5 requests all fail 0.24% of the time and 4 fail 0.81%. A
+// fetch takes at most 3 waves unless something is wrong, so later waves widen.
+var (
+	interactiveWaveWidths = []int{5, 4, 4, 6, 12, 24}
+	bulkWaveWidths        = []int{1, 1, 2, 4, 8, 16}
+)
+
+// maxCandidates bounds what lying referrers can make a search remember.
+const maxCandidates = 2048
+
+// candidate is a peer that a search knows of.
+type candidate struct {
+	contact wire.Contact
+	// wave is the 1-based wave of the current round that asked the peer, or 0.
+	wave         int
+	isPending    bool
+	isAbsent     bool // It said that it would hold the piece and does not.
+	mentionCount int
+}
+
+// search decides whom to ask and when. It does no I/O.
+//
+// Every referrer's list is a separate path, and paths take turns, so that a
+// liar who invents contacts next to the target cannot crowd out honest lists.
+type search struct {
+	widths       []int
+	candidates   map[wire.Contact]*candidate
+	paths        [][]*candidate // Oldest first; each is best first.
+	waveCount    int
+	nextWaveTime time.Time
+	// isFollowingReferral gives the next wave to the newest path alone.
+	isFollowingReferral bool
+}
+
+func newSearch(isBulk bool) *search {
+	s := &search{widths: interactiveWaveWidths, candidates: make(map[wire.Contact]*candidate)}
+	if isBulk {
+		s.widths = bulkWaveWidths
+	}
+	return s
+}
+
+// addPath adds contacts, best first, to be asked in later waves.
+func (s *search) addPath(contacts []wire.Contact) []*candidate {
+	path := make([]*candidate, 0, len(contacts))
+	for _, contact := range contacts {
+		known := s.candidates[contact]
+		if known == nil {
+			if len(s.candidates) >= maxCandidates {
+				continue
+			}
+			known = &candidate{contact: contact}
+			s.candidates[contact] = known
+		}
+		if !slices.Contains(path, known) {
+			known.mentionCount++
+			path = append(path, known)
+		}
+	}
+	s.paths = append(s.paths, path)
+	return path
+}
+
+// addReferral adds the contacts that referrer returned. The first referral of
+// a wave brings the next wave forward. A later one that shares no asked peer
+// with the others is a disjoint path, and its best peer is returned to be asked now.
+func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, now time.Time, gatherDelay time.Duration) []*candidate {
+	path := s.addPath(contacts)
+	hasPending := slices.ContainsFunc(path, func(c *candidate) bool { return c.isPending })
+	if referrer.wave < s.waveCount {
+		if hasPending || len(path) == 0 || path[0].wave != 0 {
+			return nil
+		}
+		return s.takeFromPath(len(s.paths)-1, nil)
+	}
+	// A listed peer that was asked in the same wave is probably about to answer.
+	if hasPending {
+		now = now.Add(gatherDelay)
+	}
+	if s.hasUnasked() && now.Before(s.nextWaveTime) {
+		s.nextWaveTime, s.isFollowingReferral = now, true
+	}
+	return nil
+}
+
+func (s *search) hasUnasked() bool {
+	return slices.ContainsFunc(s.paths, func(path []*candidate) bool {
+		return slices.ContainsFunc(path, func(c *candidate) bool { return c.wave == 0 })
+	})
+}
+
+// takeWave returns the peers to ask now. An empty result ends the round.
+func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate {
+	width := s.widths[min(s.waveCount, len(s.widths)-1)]
+	s.waveCount++
+	var wave []*candidate
+	for index := 0; s.isFollowingReferral && index < min(width, s.widths[1]); index++ {
+		wave = s.takeFromPath(len(s.paths)-1, wave)
+	}
+	for previousLength := -1; len(wave) > previousLength; {
+		previousLength = len(wave)
+		for index := len(s.paths) - 1; index >= 0 && len(wave) < width; index-- {
+			wave = s.takeFromPath(index, wave)
+		}
+	}
+	s.nextWaveTime, s.isFollowingReferral = now.Add(hedgeDelay), false
+	return wave
+}
+
+// takeFromPath appends the best unasked peer of a path to wave, if there is one.
+func (s *search) takeFromPath(index int, wave []*candidate) []*candidate {
+	for _, next := range s.paths[index] {
+		if next.wave == 0 {
+			next.wave, next.isPending = s.waveCount, true
+			return append(wave, next)
+		}
+	}
+	return wave
+}
+
+// isAbsentAtOwners reports whether most of the ownerCount closest peers to
+// target said that they would hold the piece and do not. Peers that only one
+// list names may be invented, and are ignored.
+func (s *search) isAbsentAtOwners(target uint64, ownerCount, minAbsentCount int) bool {
+	owners := slices.DeleteFunc(slices.Collect(maps.Values(s.candidates)), func(c *candidate) bool { return c.mentionCount < 2 })
+	slices.SortFunc(owners, func(a, b *candidate) int { return cmp.Compare(a.contact.Position^target, b.contact.Position^target) })
+	owners = owners[:min(len(owners), ownerCount)]
+	absentCount := 0
+	for _, owner := range owners {
+		if owner.isAbsent {
+			absentCount++
+		}
+	}
+	return absentCount >= minAbsentCount && 2*absentCount > len(owners)
+}

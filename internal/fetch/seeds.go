@@ -1,0 +1,50 @@
+package fetch
+
+import (
+	"slices"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// seedCount contacts of each sort cover the first waves if none answers.
+	seedCount = 12
+	// lateSeedCount random contacts join each later round, in case most known nodes are gone.
+	lateSeedCount = 128
+	// recentBlockCount is the number of blocks whose hashes every node knows.
+	recentBlockCount = commitment.RecentTileCount * commitment.TileSize
+)
+
+// selectSeeds returns the directory's contacts for a key, best first.
+func (f *Fetcher) selectSeeds(key content.Key, round int) []wire.Contact {
+	sampleCount := seedCount
+	if round > 0 {
+		sampleCount = lateSeedCount
+	}
+	return slices.Concat(f.Directory.FindClosest(f.computeTarget(key), seedCount), f.Directory.SampleContacts(sampleCount))
+}
+
+// computeTarget returns the position of the nodes that know most about key.
+func (f *Fetcher) computeTarget(key content.Key) uint64 {
+	if hash, ok := key.Reference.Hash(); ok {
+		return content.BlockID(hash).Position()
+	}
+	number, _ := key.Reference.Number()
+	switch blockCount := f.estimateBlockCount(); {
+	case key.Kind == content.KindTile:
+		return content.TileID(number).Position()
+	case number < blockCount && blockCount-number > recentBlockCount:
+		return content.TileID(number / commitment.TileSize).Position()
+	default:
+		return content.NumberID(number).Position()
+	}
+}
+
+func (f *Fetcher) estimateBlockCount() uint64 {
+	if newest := f.GetNewestCheckpoint(); newest != nil {
+		return newest.CommittedCount()
+	}
+	return f.BlockCountHint
+}

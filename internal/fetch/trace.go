@@ -1,0 +1,78 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// Step is what happened with a peer during a fetch.
+type Step string
+
+// The steps of a fetch.
+const (
+	StepAsked     Step = "asked"
+	StepReferred  Step = "referred"
+	StepHolds     Step = "holds"
+	StepBusy      Step = "busy"
+	StepRequested Step = "requested payload"
+	StepStalled   Step = "stalled"
+	StepRejected  Step = "rejected"
+	StepVerified  Step = "verified"
+)
+
+// TraceEvent is one step of a fetch.
+type TraceEvent struct {
+	// Elapsed is the time since the fetch started.
+	Elapsed time.Duration
+	NodeID  content.ID
+	Address netip.AddrPort
+	Step    Step
+	// Err is the verification failure of StepRejected.
+	Err error
+}
+
+// String formats the event as one line.
+func (e TraceEvent) String() string {
+	line := fmt.Sprintf("%8.1f ms  %x  %-21v  %s", e.Elapsed.Seconds()*1000, e.NodeID[:8], e.Address, e.Step)
+	if e.Err != nil {
+		line += fmt.Sprintf(": %q", e.Err)
+	}
+	return line
+}
+
+type traceKey struct{}
+
+// WithTrace returns a context whose fetches call observe for each step, on the fetching goroutine.
+func WithTrace(ctx context.Context, observe func(TraceEvent)) context.Context {
+	return context.WithValue(ctx, traceKey{}, observe)
+}
+
+// reporter tells the tracer and the directory what the peers of one fetch did.
+type reporter struct {
+	fetcher *Fetcher
+	observe func(TraceEvent)
+	start   time.Time
+}
+
+func newReporter(ctx context.Context, fetcher *Fetcher) *reporter {
+	observe, _ := ctx.Value(traceKey{}).(func(TraceEvent))
+	return &reporter{fetcher: fetcher, observe: observe, start: time.Now()}
+}
+
+func (r *reporter) traceStep(peer wire.Contact, step Step, err error) {
+	if r.observe != nil {
+		r.observe(TraceEvent{Elapsed: time.Since(r.start), NodeID: peer.ID(), Address: peer.Address, Step: step, Err: err})
+	}
+}
+
+// rejectPeer counts a reply that failed verification and bans its sender.
+func (r *reporter) rejectPeer(peer wire.Contact, err error) {
+	r.fetcher.RejectedCount.Add(1)
+	r.fetcher.Directory.Ban(peer)
+	r.traceStep(peer, StepRejected, err)
+}
