@@ -109,7 +109,7 @@ func Open(config Config) (*Follower, error) {
 		return nil, fmt.Errorf("open chain: %w", errors.Join(err, f.Close()))
 	}
 	size := final.Size()
-	f.poller = poller{source: f.source, logger: f.logger, store: files, final: final, batchSize: maxBatchSize}
+	f.poller = poller{source: f.source, logger: f.logger, store: files, readHash: f.readHash, final: final, batchSize: maxBatchSize}
 	f.snapshot = &Snapshot{final: final, current: observation{extent: Extent{size, size, size}}}
 	return f, nil
 }

@@ -26,6 +26,8 @@ type poller struct {
 	source source.Source
 	logger *slog.Logger
 	store  *store
+	// readHash is Follower.readHash.
+	readHash func(*Snapshot, uint64) (commitment.Hash, error)
 	// final is ahead of the last snapshot during a poll and after a failed one.
 	final         *commitment.Tree
 	batchSize     uint64
@@ -72,6 +74,9 @@ func (p *poller) readExtent(ctx context.Context) (Extent, error) {
 	case extent.FinalCount > extent.BlockCount || extent.BlockCount > commitment.MaxSize:
 		return Extent{}, fmt.Errorf("%w: source reports %d final blocks of %d", ErrInvalidChain, extent.FinalCount, extent.BlockCount)
 	case extent.BlockCount < p.final.Size():
+		if err := p.checkFinalPrefix(ctx, extent.FinalCount); err != nil {
+			return Extent{}, err
+		}
 		return Extent{}, fmt.Errorf("%w: it has %d blocks, fewer than the %d stored final blocks", ErrSourceUnavailable, extent.BlockCount, p.final.Size())
 	}
 	extent.FinalCount = max(extent.FinalCount, p.final.Size())
@@ -131,7 +136,7 @@ func (p *poller) appendFinalBatch(ctx context.Context, end uint64) error {
 func (p *poller) readNonFinal(ctx context.Context, known []commitment.Hash, blockCount uint64) ([]commitment.Hash, error) {
 	first := p.final.Size()
 	if blockCount == first {
-		return nil, p.checkLastFinal(ctx)
+		return nil, p.checkFinalPrefix(ctx, first)
 	}
 	if keptCount := min(uint64(len(known)), blockCount-first); keptCount > 0 {
 		_, hashes, err := p.readHashes(ctx, first+keptCount-1, blockCount)
@@ -157,15 +162,15 @@ func (p *poller) checkParent(ctx context.Context, parent commitment.Hash, linkEr
 	if number == 0 || parent == expected {
 		return nil
 	}
-	if err := p.checkLastFinal(ctx); err != nil {
+	if err := p.checkFinalPrefix(ctx, number); err != nil {
 		return err
 	}
 	return fmt.Errorf("%w: broken parent link: block %d has parent %s, but block %d has hash %s", linkError, number, parent, number-1, expected)
 }
 
-// checkLastFinal compares the last final hash, which depends on all earlier ones.
-func (p *poller) checkLastFinal(ctx context.Context) error {
-	size := p.final.Size()
+// checkFinalPrefix compares the first size final blocks with the source's, through
+// the last hash, which depends on all earlier ones.
+func (p *poller) checkFinalPrefix(ctx context.Context, size uint64) error {
 	if size == 0 {
 		return nil
 	}
@@ -173,7 +178,11 @@ func (p *poller) checkLastFinal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if expected := getLastHash(p.final); hashes[0] != expected {
+	expected, err := p.readHash(&Snapshot{final: p.final}, size-1)
+	if err != nil {
+		return err
+	}
+	if hashes[0] != expected {
 		return fmt.Errorf("%w: source contradicts final block %d: it has hash %s, but %s was recorded", ErrInvalidChain, size-1, hashes[0], expected)
 	}
 	return nil
