@@ -56,6 +56,11 @@ func (r *Record) ID() content.ID {
 	return content.BlockID(ledger.HashHeader(r.Header))
 }
 
+// GetSize returns the bytes of the header and the payload.
+func (r *Record) GetSize() int {
+	return len(r.Header) + len(r.Payload)
+}
+
 // Encode returns the record in the layout of the package comment.
 func (r *Record) Encode() []byte {
 	prefix := []byte{formatBlock}

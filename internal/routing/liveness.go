@@ -39,8 +39,8 @@ func (p *Peer) GetLiveness(now time.Time) placement.Liveness {
 	}
 }
 
-// isPlacementEqual compares the fields of a status that placement depends on.
-func isPlacementEqual(a, b wire.Status) bool {
+// IsPlacementEqual compares the fields of a status that placement depends on.
+func IsPlacementEqual(a, b wire.Status) bool {
 	return a.Radius == b.Radius && a.Epoch == b.Epoch && a.Flags == b.Flags
 }
 
@@ -53,7 +53,7 @@ func (t *Table) NeedsProbe(contact wire.Contact, claimed *wire.Status, now time.
 	if peer == nil {
 		return t.hasRoom(contact, now)
 	}
-	return peer.Address != contact.Address || claimed != nil && (!peer.DownSince.IsZero() || !isPlacementEqual(*claimed, peer.Status))
+	return peer.Address != contact.Address || claimed != nil && (!peer.DownSince.IsZero() || !IsPlacementEqual(*claimed, peer.Status))
 }
 
 // RecordAnswer notes an authenticated answer from contact at its address, and
@@ -75,7 +75,7 @@ func (t *Table) RecordAnswer(contact wire.Contact, status wire.Status, now time.
 			t.removePeer(peer)
 			return
 		}
-	} else if !isPlacementEqual(status, peer.Status) {
+	} else if !IsPlacementEqual(status, peer.Status) {
 		t.noteChange(peer)
 	}
 	peer.Contact, peer.Status, peer.LastSeen = contact, status, now
@@ -118,6 +118,12 @@ func (t *Table) Ban(contact wire.Contact, now time.Time) {
 		peer.banCount = min(peer.banCount+1, maxBanDoublings)
 		t.noteChange(peer)
 	}
+}
+
+// IsBanned reports whether contact is a banned peer.
+func (t *Table) IsBanned(contact wire.Contact, now time.Time) bool {
+	peer, _ := t.GetPeer(contact)
+	return now.Before(peer.BannedUntil)
 }
 
 // SetPartners marks the peers that share records with this node.

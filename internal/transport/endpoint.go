@@ -31,8 +31,8 @@ type Counters struct {
 	SentBytes, ReceivedBytes       atomic.Uint64
 	SentRequests, ReceivedRequests atomic.Uint64
 	// MalformedMessages are oversized, truncated, undecryptable, or of another version or network.
-	MalformedMessages   atomic.Uint64
-	RateLimitedRequests atomic.Uint64
+	MalformedMessages atomic.Uint64
+	DroppedRequests   atomic.Uint64
 }
 
 // Endpoint sends requests from a socket and, after Serve, answers them. It is

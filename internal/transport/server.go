@@ -95,7 +95,7 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 	}
 	now := time.Now()
 	if !s.limiter.Allow(from.Addr(), now) {
-		s.endpoint.counters.RateLimitedRequests.Add(1)
+		s.endpoint.counters.DroppedRequests.Add(1)
 		return true
 	}
 	key, isCached := s.sessions.Get(header.key)

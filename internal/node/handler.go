@@ -1,0 +1,110 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// The numbers of requests that may be in progress. Further ones are dropped,
+// and their senders turn to other nodes or retry.
+const (
+	maxConcurrentReads      = 512
+	maxConcurrentChallenges = 32
+	maxConcurrentStreams    = 128
+)
+
+// handler dispatches requests to the parts of a node.
+type handler struct {
+	*node
+	reads, challenges, activeStreams *semaphore.Weighted
+}
+
+func newHandler(n *node) transport.Handler {
+	return &handler{
+		node: n, reads: semaphore.NewWeighted(maxConcurrentReads),
+		challenges: semaphore.NewWeighted(maxConcurrentChallenges), activeStreams: semaphore.NewWeighted(maxConcurrentStreams),
+	}
+}
+
+// HandleRequest implements transport.Handler.
+func (h *handler) HandleRequest(request *transport.Request) {
+	switch message := request.Message.(type) {
+	case *wire.Ping:
+		h.handlePing(request, message)
+	case *wire.FindNodes:
+		contacts := h.table.FindClosest(message.Target, int(message.Count), time.Now())
+		request.Reply(&wire.Nodes{Status: h.GetStatus(), Depth: uint8(h.table.GetDepth()), Contacts: contacts})
+	case *wire.GetState:
+		request.Reply(h.archive.Keeper.BuildReply(message, false))
+	case *wire.Inventory:
+		request.Reply(h.receiver.AnswerInventory(message))
+	case *wire.Get:
+		h.startTask(h.reads, func() { request.Reply(h.server.AnswerGet(message, request.ReplyLimit)) })
+	case *wire.Challenge:
+		if !request.IsValidated {
+			request.RequireValidation() // A forged source address must not cause disk reads.
+			return
+		}
+		h.startTask(h.challenges, func() { request.Reply(h.receiver.AnswerChallenge(message)) })
+	default:
+		h.counters.MalformedMessages.Add(1)
+	}
+}
+
+// startTask runs task on a new goroutine, or drops it if limit is exhausted.
+func (h *handler) startTask(limit *semaphore.Weighted, task func()) {
+	if !limit.TryAcquire(1) {
+		h.counters.DroppedRequests.Add(1)
+		return
+	}
+	go func() {
+		defer limit.Release(1)
+		task()
+	}()
+}
+
+func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
+	request.Reply(&wire.Pong{
+		Status: h.GetStatus(), Advertised: wire.Address{AddrPort: h.GetContact().Address}, Observed: wire.Address{AddrPort: request.From},
+	})
+	if ping.Sender == nil {
+		return
+	}
+	sender := *ping.Sender
+	if !sender.Address.IsValid() {
+		sender.Address = request.From
+	}
+	if wire.CanRefer(request.From.Addr(), sender.Address) {
+		h.prober.ObservePing(sender, ping.Status)
+		h.syncer.ObserveVersion(sender, ping.Status.Version)
+	}
+}
+
+// HandleStream implements transport.Handler.
+func (h *handler) HandleStream(request wire.Request, stream transport.Stream) {
+	if h.penalties.isSenderBanned(stream.RemoteAddress()) || !h.activeStreams.TryAcquire(1) {
+		h.counters.DroppedRequests.Add(1)
+		return
+	}
+	defer h.activeStreams.Release(1)
+	switch message := request.(type) {
+	case *wire.Offer:
+		if err := h.receiver.ReceiveOffer(message, transport.EnforceProgress(h.ctx, stream, nil)); errors.Is(err, replication.ErrForged) {
+			h.penalties.rejectSender(stream.RemoteAddress(), err)
+		} else if errors.Is(err, wire.ErrMalformed) {
+			h.counters.MalformedMessages.Add(1)
+		}
+	case *wire.GetState:
+		_ = wire.WriteMessage(transport.EnforceProgress(h.ctx, stream, h.uplink.WaitBackground), h.archive.Keeper.BuildReply(message, true))
+	case *wire.GetRange:
+		h.server.StreamPayload(h.ctx, message, stream)
+	default:
+		h.counters.MalformedMessages.Add(1)
+	}
+}

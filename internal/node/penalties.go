@@ -1,0 +1,88 @@
+package node
+
+import (
+	"log/slog"
+	"net/netip"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// The reason label of nuvola_rejected_total names what failed verification.
+const (
+	reasonState = "state"
+	reasonOffer = "offer"
+	reasonReply = "reply"
+	// reasonStorage is a wrong storage proof, or a peer that answers pings only.
+	reasonStorage = "storage"
+)
+
+const (
+	// addressBanDuration applies to the sender of a forged offer, which is known by its address only.
+	addressBanDuration = 10 * time.Minute
+	maxBannedAddresses = 1024
+	// rejectionLogInterval keeps peers from flooding the log.
+	rejectionLogInterval = time.Second
+)
+
+// penalties counts and bans misbehaving peers. It is safe for concurrent use.
+type penalties struct {
+	table      *routing.Table
+	logger     *slog.Logger
+	logLimiter rate.Sometimes
+	rejections *prometheus.CounterVec
+	banExpiry  *lru.Cache[netip.AddrPort, time.Time]
+}
+
+func newPenalties(table *routing.Table, logger *slog.Logger) *penalties {
+	p := &penalties{table: table, logger: logger, logLimiter: rate.Sometimes{Interval: rejectionLogInterval}}
+	p.banExpiry, _ = lru.New[netip.AddrPort, time.Time](maxBannedAddresses)
+	p.rejections = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "nuvola_rejected_total", Help: "Messages from peers that failed verification.",
+	}, []string{"reason"})
+	for _, reason := range []string{reasonState, reasonOffer, reasonReply, reasonStorage} {
+		p.rejections.WithLabelValues(reason)
+	}
+	return p
+}
+
+// newRejecter returns a function that counts a peer's offense under reason and bans the peer.
+func (p *penalties) newRejecter(reason string) func(wire.Contact, error) {
+	return func(peer wire.Contact, err error) {
+		p.countRejection(reason, peer.Address, err)
+		p.table.Ban(peer, time.Now())
+	}
+}
+
+// rejectSender bans the validated source address of a forged offer, and any peer at that address.
+func (p *penalties) rejectSender(address netip.AddrPort, err error) {
+	p.countRejection(reasonOffer, address, err)
+	p.banExpiry.Add(getBanKey(address), time.Now().Add(addressBanDuration))
+	for _, peer := range p.table.ListContacts(func(peer *routing.Peer) bool { return peer.Address == address }) {
+		p.table.Ban(peer, time.Now())
+	}
+}
+
+func (p *penalties) isSenderBanned(address netip.AddrPort) bool {
+	expiry, _ := p.banExpiry.Get(getBanKey(address))
+	return time.Now().Before(expiry)
+}
+
+// getBanKey ignores the port of a public address, which a sender can change at
+// will. Many nodes may share a private address.
+func getBanKey(address netip.AddrPort) netip.AddrPort {
+	if wire.IsPublic(address.Addr()) {
+		return netip.AddrPortFrom(wire.GetHostPrefix(address.Addr()).Addr(), 0)
+	}
+	return address
+}
+
+func (p *penalties) countRejection(reason string, address netip.AddrPort, err error) {
+	p.rejections.WithLabelValues(reason).Inc()
+	p.logLimiter.Do(func() { p.logger.Warn("banned a peer", "address", address, "reason", reason, "error", err) })
+}

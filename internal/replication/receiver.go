@@ -1,0 +1,161 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// ErrForged means that the sender of an offer sent a record or a state that fails verification.
+var ErrForged = errors.New("forged offer")
+
+// Receiver answers offers, challenges and inventories for a node. It is safe for concurrent use.
+type Receiver struct {
+	// ReceivedBytes and StoredBytes count the header and payload bytes of offered records.
+	ReceivedBytes, StoredBytes atomic.Uint64
+
+	archive   *Archive
+	getStatus func() wire.Status
+	networkID [32]byte
+	admission admission
+	// lastRepairTime is when a neighbor last offered a record that the node lacked, in Unix nanoseconds.
+	lastRepairTime atomic.Int64
+}
+
+// NewReceiver returns the receiver of the node with the given archive and status.
+func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Status) *Receiver {
+	return &Receiver{
+		archive: archive, getStatus: getStatus, networkID: networkID,
+		admission: admission{archive: archive, claims: make(map[*claim]struct{}), byID: make(map[content.ID]*claim)},
+	}
+}
+
+// GetLastRepairTime returns when a neighbor last offered a record that the node should have had.
+func (r *Receiver) GetLastRepairTime() time.Time {
+	return time.Unix(0, r.lastRepairTime.Load())
+}
+
+// ReceiveOffer runs the receiving side of an offer on a stream that enforces progress.
+func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) error {
+	reply := &wire.OfferReply{Status: r.getStatus(), NeedsState: offer.Version.IsNewerThan(r.archive.GetState().Version())}
+	verdicts, granted := r.admission.decide(offer, reply.Status.Flags, time.Now())
+	defer r.admission.release(granted)
+	if reply.Verdicts = verdicts; !offer.IsUrgent && len(granted.ids) > 0 {
+		r.lastRepairTime.Store(time.Now().UnixNano())
+	}
+	if err := wire.WriteMessage(stream, reply); err != nil {
+		return err
+	}
+	if reply.NeedsState {
+		if err := r.receiveState(stream); err != nil {
+			return err
+		}
+	}
+	challenge := &wire.Challenge{Nonce: offer.Nonce}
+	for _, item := range offer.Items {
+		challenge.IDs = append(challenge.IDs, item.ID)
+	}
+	proofs := make([][]byte, len(offer.Items))
+	records, err := r.receiveRecords(stream, offer, verdicts, proofs)
+	// What arrived before a failure is verified, and worth keeping.
+	for index, writeErr := range r.archive.WriteRecords(records) {
+		if writeErr == nil {
+			r.StoredBytes.Add(uint64(records[index].GetSize()))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return wire.WriteMessage(stream, r.confirm(challenge, proofs))
+}
+
+func (r *Receiver) receiveState(stream transport.Stream) error {
+	delta, err := wire.ReadFrame(stream, wire.MaxStateSize)
+	if err != nil {
+		return err
+	}
+	if err = r.archive.Keeper.Apply(delta); err != nil && !errors.Is(err, commitment.ErrIncomplete) {
+		return fmt.Errorf("%w: %w", ErrForged, err)
+	}
+	return err
+}
+
+// receiveRecords reads and verifies the requested records, and fills in their storage proofs.
+func (r *Receiver) receiveRecords(stream transport.Stream, offer *wire.Offer, verdicts []wire.Verdict, proofs [][]byte) (records []*record.Record, err error) {
+	for index, item := range offer.Items {
+		if verdicts[index] != wire.VerdictSend {
+			continue
+		}
+		encoded, err := wire.ReadFrame(stream, int(item.Size))
+		if err != nil {
+			return records, err
+		}
+		if len(encoded) == 0 {
+			continue
+		}
+		verified, canonical, err := r.verifyRecord(item.ID, encoded)
+		if errors.Is(err, record.ErrUncommitted) {
+			continue
+		}
+		if err != nil {
+			return records, fmt.Errorf("%w: %w", ErrForged, err)
+		}
+		records, proofs[index] = append(records, verified), canonical.ProveStorage(offer.Nonce, r.archive.NodeID())
+	}
+	return records, nil
+}
+
+func (r *Receiver) verifyRecord(expectedID content.ID, encoded []byte) (*record.Record, record.Canonical, error) {
+	received, err := record.Decode(encoded)
+	if err != nil {
+		return nil, nil, err
+	}
+	r.ReceivedBytes.Add(uint64(received.GetSize()))
+	if id := received.ID(); id != expectedID {
+		return nil, nil, fmt.Errorf("record has ID %v, expected %v", id, expectedID)
+	}
+	return received.Verify(r.archive.GetState())
+}
+
+// AnswerChallenge reads the challenged records from disk and confirms those within the radius.
+func (r *Receiver) AnswerChallenge(challenge *wire.Challenge) *wire.Confirmation {
+	return r.confirm(challenge, make([][]byte, len(challenge.IDs)))
+}
+
+// confirm signs a proof for each record that is durable and within the radius.
+// proofs holds those that are already computed. A hand-off relies on the radius
+// being checked after the request arrived: a node that has shrunk its radius in
+// order to evict a record must never confirm it.
+func (r *Receiver) confirm(challenge *wire.Challenge, proofs [][]byte) *wire.Confirmation {
+	status := r.getStatus()
+	for index, id := range challenge.IDs {
+		switch {
+		case status.Flags.Has(wire.FlagSyncing|wire.FlagLeaving) || !r.archive.Covers(id.Position()) || !r.archive.Has(id):
+			proofs[index] = nil
+		case proofs[index] == nil && slices.Index(challenge.IDs, id) == index:
+			if canonical, err := r.archive.NewItem(store.Entry{ID: id}).ReadCanonical(); err == nil {
+				proofs[index] = canonical.ProveStorage(challenge.Nonce, r.archive.NodeID())
+			}
+		}
+	}
+	return record.SignConfirmation(r.archive.PrivateKey(), r.networkID, status, challenge, proofs)
+}
+
+// AnswerInventory says which records the node holds within its radius. It does not read the disk.
+func (r *Receiver) AnswerInventory(inventory *wire.Inventory) *wire.InventoryReply {
+	reply := &wire.InventoryReply{Status: r.getStatus(), IsHeld: make([]bool, len(inventory.Positions))}
+	for index, position := range inventory.Positions {
+		_, isStored := r.archive.Find(position)
+		reply.IsHeld[index] = isStored && r.archive.Covers(position)
+	}
+	return reply
+}

@@ -1,0 +1,106 @@
+package serving
+
+import (
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/cache"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// resolution is what a node knows about a key.
+type resolution struct {
+	envelope content.Envelope
+	// id is the next record that the client needs: the requested one, or the
+	// tile that resolves the requested number.
+	id content.ID
+	// entry is the requested record, if the node has it and the envelope proves it.
+	entry *cache.Entry
+}
+
+func (r *resolution) setProof(number uint64, proof []ledger.Hash) {
+	r.envelope.IsProven, r.envelope.Number, r.envelope.Proof = true, number, commitment.AppendHashes(nil, proof)
+}
+
+func (s *Server) resolveKey(key content.Key) (found resolution) {
+	state := s.archive.GetState()
+	number, isByNumber := key.Reference.Number()
+	switch hash, _ := key.Reference.Hash(); {
+	case key.Kind == content.KindTile:
+		found = s.resolveTile(state, number)
+	case isByNumber:
+		found = s.resolveNumber(state, number)
+	default:
+		found = s.resolveHash(state, hash)
+	}
+	if checkpoint := state.Checkpoint(); checkpoint != nil {
+		found.envelope.Checkpoint = checkpoint.Encode()
+	}
+	return found
+}
+
+func (s *Server) resolveTile(state *commitment.State, index uint64) resolution {
+	found := resolution{id: content.TileID(index)}
+	proof, err := state.ProveTile(index)
+	if err != nil {
+		return found
+	}
+	if found.entry = s.findEntry(found.id); found.entry == nil {
+		hashes, isRecent := state.GetTile(index)
+		if !isRecent {
+			return found
+		}
+		found.entry = cache.NewEntry(record.FromTile(index, hashes))
+		s.readCache.Add(found.id, found.entry)
+	}
+	found.setProof(index, proof)
+	return found
+}
+
+func (s *Server) resolveNumber(state *commitment.State, number uint64) resolution {
+	if hash, isRecent := state.GetHash(number); isRecent {
+		return proveBlock(state, number, hash, nil, s.findEntry(content.BlockID(hash)))
+	}
+	if state.Checkpoint() != nil && number >= state.FirstRecentNumber() {
+		return resolution{id: content.NumberID(number)}
+	}
+	tileID := content.TileID(number / commitment.TileSize)
+	tile := s.findEntry(tileID)
+	if tile == nil {
+		return resolution{id: tileID}
+	}
+	hashes, offset := commitment.SplitHashes(tile.Payload), int(number%commitment.TileSize)
+	return proveBlock(state, number, hashes[offset], commitment.ProveInTile(hashes, offset), s.findEntry(content.BlockID(hashes[offset])))
+}
+
+func (s *Server) resolveHash(state *commitment.State, hash ledger.Hash) resolution {
+	id := content.BlockID(hash)
+	entry := s.findEntry(id)
+	if number, isRecent := state.FindNumber(hash); isRecent {
+		return proveBlock(state, number, hash, nil, entry)
+	}
+	if entry != nil && len(entry.TileProof) == 0 {
+		entry = s.loadEntry(id) // The stored record may have gained its proof since it was cached.
+	}
+	// A record that is neither old nor among the recent hashes is not committed.
+	if entry == nil || entry.Number >= state.FirstRecentNumber() {
+		return resolution{id: id}
+	}
+	return proveBlock(state, entry.Number, hash, entry.TileProof, entry)
+}
+
+// proveBlock builds the resolution of a committed block. entry may be nil.
+func proveBlock(state *commitment.State, number uint64, hash ledger.Hash, tileProof []ledger.Hash, entry *cache.Entry) resolution {
+	found := resolution{id: content.BlockID(hash)}
+	proof, err := state.ProveBlock(number, tileProof)
+	if err != nil {
+		return found
+	}
+	found.setProof(number, proof)
+	if found.entry = entry; entry != nil {
+		found.envelope.Header = entry.Header
+	} else {
+		found.envelope.Hash = hash[:]
+	}
+	return found
+}

@@ -1,0 +1,98 @@
+// Package serving answers clients' reads on a node: it builds self-contained
+// replies from the node's records and commitment state, and refers the client
+// to other nodes for what the node lacks.
+package serving
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/cache"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// readCacheSize keeps stored records in memory from a Get to its GetRange requests.
+	readCacheSize = 2 << 20
+	// alternativeCount other holders accompany a payload that needs a transfer.
+	alternativeCount = 6
+	// envelopeFraming bounds the RLP framing and fixed fields of a GetReply.
+	envelopeFraming = 64
+)
+
+// Server answers Get and GetRange. It is safe for concurrent use.
+type Server struct {
+	archive *replication.Archive
+	table   *routing.Table
+	uplink  *transport.Uplink
+	// isReconciled reports whether the node holds everything that it should.
+	isReconciled func() bool
+	readCache    *cache.Cache
+}
+
+// NewServer returns the server of a node.
+func NewServer(archive *replication.Archive, table *routing.Table, uplink *transport.Uplink, isReconciled func() bool) *Server {
+	return &Server{archive: archive, table: table, uplink: uplink, isReconciled: isReconciled, readCache: cache.New(readCacheSize)}
+}
+
+// AnswerGet returns the reply to request. It includes the payload if the reply
+// then stays within replyLimit bytes. It may read the disk.
+func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
+	found := s.resolveKey(request.Key())
+	reply := &wire.GetReply{Envelope: found.envelope}
+	referralCount := int(request.ReferralCount)
+	switch {
+	case found.entry != nil:
+		reply.Availability, reply.Tag = wire.AvailabilityHeld, found.entry.Tags[request.Kind]
+		envelope := &reply.Envelope
+		if int(reply.Tag.Size) <= max(0, replyLimit-envelopeFraming-len(envelope.Checkpoint)-len(envelope.Proof)-len(envelope.Header)) {
+			reply.Payload = found.entry.GetPayload(request.Kind)
+			return reply
+		}
+		referralCount = min(referralCount, alternativeCount)
+	case s.isAbsent(found.id):
+		reply.Availability = wire.AvailabilityAbsent
+	}
+	reply.Contacts = s.table.FindHolders(found.id.Position(), referralCount, time.Now())
+	return reply
+}
+
+// isAbsent reports whether the node can say that it would hold the record if
+// it were saved. It cannot while enough nodes to hold every copy are down.
+func (s *Server) isAbsent(id content.ID) bool {
+	return s.isReconciled() && s.archive.Covers(id.Position()) && !s.archive.Has(id) &&
+		s.table.CountDown(id.Position(), 2*network.SavedCopies) < network.SavedCopies
+}
+
+// findEntry returns a record from memory or from the store, or nil.
+func (s *Server) findEntry(id content.ID) *cache.Entry {
+	if entry := s.readCache.Get(id); entry != nil || !s.archive.Has(id) {
+		return entry
+	}
+	return s.loadEntry(id)
+}
+
+func (s *Server) loadEntry(id content.ID) *cache.Entry {
+	stored, err := s.archive.ReadRecord(id)
+	if err != nil {
+		return nil
+	}
+	entry := cache.NewEntry(stored)
+	s.readCache.Add(id, entry)
+	return entry
+}
+
+// StreamPayload writes the whole payload that request names to stream.
+func (s *Server) StreamPayload(ctx context.Context, request *wire.GetRange, stream transport.Stream) {
+	if entry := s.findEntry(request.ID); entry != nil {
+		throttle := func(ctx context.Context, byteCount int) error {
+			return s.uplink.Wait(ctx, transport.PriorityInteractive, byteCount)
+		}
+		_ = wire.WriteFrame(transport.EnforceProgress(ctx, stream, throttle), entry.GetPayload(request.Kind))
+	}
+}

@@ -1,0 +1,163 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// A pull that has not finished after its hedge delay is raced against the next peer.
+	tipHedgeDelay  = 300 * time.Millisecond
+	fullHedgeDelay = 2 * time.Second
+	// maxConcurrentPulls bounds the pulls that peers who stall can keep open.
+	maxConcurrentPulls = 8
+	pullTimeout        = time.Minute
+	hintQueueLength    = 16
+	// catchUpPeerCount peers that show a newer version are tried. If 30% of all
+	// peers lie about theirs, an honest one is almost surely among them.
+	catchUpPeerCount = 8
+	// maxTipHashes is the largest lag, in blocks, that a datagram delta covers.
+	maxTipHashes = 16
+)
+
+// hint is a peer's claim to have a checkpoint.
+type hint struct {
+	peer    wire.Contact
+	version wire.Version
+}
+
+// Syncer pulls newer states from peers.
+type Syncer struct {
+	keeper   *Keeper
+	endpoint *transport.Endpoint
+	streams  *transport.Streams
+	table    *routing.Table
+	reject   func(wire.Contact, error)
+	hints    chan hint
+	pulls    *semaphore.Weighted
+}
+
+// NewSyncer returns a syncer that calls reject for each peer that sends an invalid state.
+func NewSyncer(keeper *Keeper, endpoint *transport.Endpoint, streams *transport.Streams, table *routing.Table, reject func(wire.Contact, error)) *Syncer {
+	return &Syncer{
+		keeper: keeper, endpoint: endpoint, streams: streams, table: table, reject: reject,
+		hints: make(chan hint, hintQueueLength), pulls: semaphore.NewWeighted(maxConcurrentPulls),
+	}
+}
+
+// ObserveVersion notes the version that a peer shows. It does not block.
+func (s *Syncer) ObserveVersion(peer wire.Contact, version wire.Version) {
+	if version.IsNewerThan(s.keeper.GetState().Version()) {
+		select {
+		case s.hints <- hint{peer, version}:
+		default:
+		}
+	}
+}
+
+// Run pulls from the peers that ObserveVersion reports, until ctx ends.
+func (s *Syncer) Run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case next := <-s.hints:
+			s.followHint(ctx, next)
+		}
+	}
+}
+
+// CatchUp pulls from peers in the table that show a newer version. It reports
+// whether the node has peers, and most of them show no more blocks than it has.
+func (s *Syncer) CatchUp(ctx context.Context) bool {
+	var hints []hint
+	now, version := time.Now(), s.keeper.GetState().Version()
+	for peer := range s.table.All() {
+		if peer.IsUsable(now) && peer.Status.Version.IsNewerThan(version) {
+			hints = append(hints, hint{peer.Contact, peer.Status.Version})
+		}
+	}
+	for _, next := range routing.SampleSlice(hints, catchUpPeerCount) {
+		s.followHint(ctx, next)
+	}
+	aheadCount := 0
+	for _, shown := range hints {
+		if shown.version.Size > s.keeper.GetState().Version().Size {
+			aheadCount++
+		}
+	}
+	return 2*aheadCount < s.table.CountUsable(now)
+}
+
+// followHint starts a pull and waits for it, at most for its hedge delay.
+func (s *Syncer) followHint(ctx context.Context, next hint) {
+	state := s.keeper.GetState()
+	if !next.version.IsNewerThan(state.Version()) || s.table.IsBanned(next.peer, time.Now()) || !s.pulls.TryAcquire(1) {
+		return
+	}
+	isNear, hedgeDelay := state.Checkpoint() != nil && next.version.Size <= state.Version().Size+maxTipHashes, fullHedgeDelay
+	if isNear {
+		hedgeDelay = tipHedgeDelay
+	}
+	pullCtx, cancel := context.WithTimeout(ctx, pullTimeout)
+	go func() {
+		defer s.pulls.Release(1)
+		defer cancel()
+		if !isNear || errors.Is(s.pull(pullCtx, next.peer, s.endpoint.Exchange), commitment.ErrIncomplete) {
+			_ = s.pull(pullCtx, next.peer, s.exchangeOnStream)
+		}
+	}()
+	select {
+	case <-pullCtx.Done():
+	case <-time.After(hedgeDelay):
+	}
+}
+
+type exchangeFunction func(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error
+
+func (s *Syncer) pull(ctx context.Context, peer wire.Contact, exchange exchangeFunction) error {
+	state := s.keeper.GetState()
+	request := &wire.GetState{Version: wire.NewVersion(state.Version()), CommittedCount: state.Checkpoint().CommittedCount()}
+	var reply wire.State
+	if err := exchange(ctx, peer, request, &reply); err != nil || len(reply.Delta) == 0 {
+		return err
+	}
+	err := s.keeper.Apply(reply.Delta)
+	if err != nil && !errors.Is(err, commitment.ErrIncomplete) {
+		s.reject(peer, err)
+	}
+	return err
+}
+
+func (s *Syncer) exchangeOnStream(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error {
+	stream, err := s.streams.Open(ctx, peer, request)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	return wire.ReadMessage(transport.EnforceProgress(ctx, stream, nil), wire.MaxStateSize, reply)
+}
+
+// BuildReply answers a peer's GetState. On a stream the delta is complete.
+// Otherwise it has only the newest hashes, and the peer falls back to a stream
+// if they do not suffice.
+func (k *Keeper) BuildReply(request *wire.GetState, isStream bool) *wire.State {
+	state := k.GetState()
+	if state.Checkpoint() == nil || request.Version.IsNewerThan(state.Version()) {
+		return new(wire.State)
+	}
+	if isStream {
+		return &wire.State{Delta: state.BuildDelta(request.Version.Size).Encode()}
+	}
+	committedCount := state.Checkpoint().CommittedCount()
+	missingCount := committedCount - min(request.CommittedCount, committedCount)
+	return &wire.State{Delta: state.BuildTipDelta(int(min(missingCount, maxTipHashes))).Encode()}
+}

@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+)
+
+const (
+	// uplinkBurst is sent without delay. It is 13 ms of a 20 Mbit/s link, which
+	// is the longest that a short reply waits behind paced data.
+	uplinkBurst = 32 << 10
+	// backgroundPercent is the share of the uplink that repair and state transfers may use.
+	backgroundPercent = 70
+	// Lower priorities poll for an idle uplink every yieldInterval, and go ahead
+	// after maxYieldTime, so that client load cannot stop repair.
+	yieldInterval = 5 * time.Millisecond
+	maxYieldTime  = 200 * time.Millisecond
+)
+
+// Priority orders the users of an Uplink.
+type Priority uint8
+
+const (
+	// PriorityInteractive is for the reads of wallets.
+	PriorityInteractive Priority = iota
+	// PriorityBulk is for range downloads.
+	PriorityBulk
+	priorityCount
+)
+
+// Uplink paces what a node sends, so that queues form in the node, where they
+// can be ordered and measured, and not in the modem. It is safe for concurrent use.
+type Uplink struct {
+	bytesPerSecond int64
+	total          *rate.Limiter
+	background     *rate.Limiter
+	queuedBytes    [priorityCount]atomic.Int64
+}
+
+// NewUplink returns an uplink of the given rate, or an unlimited one for 0.
+func NewUplink(bytesPerSecond int64) *Uplink {
+	total, background := rate.Inf, rate.Inf
+	if bytesPerSecond > 0 {
+		total, background = rate.Limit(bytesPerSecond), rate.Limit(bytesPerSecond)*backgroundPercent/100
+	}
+	return &Uplink{bytesPerSecond: bytesPerSecond, total: rate.NewLimiter(total, uplinkBurst), background: rate.NewLimiter(background, uplinkBurst)}
+}
+
+// Charge accounts for a short reply that is sent at once.
+func (u *Uplink) Charge(byteCount int) {
+	u.total.ReserveN(time.Now(), min(byteCount, uplinkBurst))
+}
+
+// Enqueue announces byteCount bytes that will wait for their turn, or with a
+// negative count, that they no longer wait.
+func (u *Uplink) Enqueue(priority Priority, byteCount int) {
+	u.queuedBytes[priority].Add(int64(byteCount))
+}
+
+// GetBacklog returns the time needed to send what is queued at priority or above.
+func (u *Uplink) GetBacklog(priority Priority) time.Duration {
+	if u.bytesPerSecond == 0 {
+		return 0
+	}
+	byteCount := int64(max(0, -u.total.Tokens()))
+	for level := range priority + 1 {
+		byteCount += u.queuedBytes[level].Load()
+	}
+	return time.Duration(byteCount * int64(time.Second) / u.bytesPerSecond)
+}
+
+// Wait blocks until at most uplinkBurst bytes may be sent at priority.
+func (u *Uplink) Wait(ctx context.Context, priority Priority, byteCount int) error {
+	for waited := time.Duration(0); u.bytesPerSecond > 0 && priority != PriorityInteractive && waited < maxYieldTime; waited += yieldInterval {
+		if u.queuedBytes[PriorityInteractive].Load() == 0 || !timing.Sleep(ctx, yieldInterval) {
+			break
+		}
+	}
+	return u.total.WaitN(ctx, byteCount)
+}
+
+// WaitBackground is the Throttle of QUIC streams.
+func (u *Uplink) WaitBackground(ctx context.Context, byteCount int) error {
+	byteCount = CountReplyBytes(byteCount) // QUIC's overhead per packet is about that of a reply.
+	if err := u.background.WaitN(ctx, byteCount); err != nil {
+		return err
+	}
+	return u.Wait(ctx, PriorityBulk, byteCount)
+}
