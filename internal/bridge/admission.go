@@ -1,0 +1,61 @@
+package bridge
+
+import (
+	"math"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// Each priority may always run minTransferCount transfers, which covers the
+	// owners of one record, and never more than maxTransferCount.
+	minTransferCount = 32
+	maxTransferCount = 256
+	// Between those counts, the bytes in flight are limited to what was delivered
+	// in the last throughputPeriod. On a slow uplink, more transfers would only
+	// miss their progress deadlines.
+	throughputPeriod = 4 * time.Second
+	// The transport keeps an idle connection for connectionLinger, so at most
+	// 1,000 idle connections accumulate at maxDialRate handshakes per second.
+	connectionLinger = 2 * time.Second
+	maxDialRate      = 500
+)
+
+// admission bounds the transfers, bytes and connections in flight.
+type admission struct {
+	transferCounts [priorityCount]int
+	byteCount      int
+	// deliveredBytes decays exponentially over throughputPeriod, as of deliveryTime.
+	deliveredBytes float64
+	deliveryTime   time.Time
+	dials          *rate.Limiter
+}
+
+func newAdmission() admission {
+	return admission{dials: rate.NewLimiter(maxDialRate, maxTransferCount)}
+}
+
+// admitTransfer reports whether a transfer to owner may start, and accounts for its handshake.
+func (a *admission) admitTransfer(owner *peer, level priority, now time.Time) bool {
+	count := a.transferCounts[level]
+	if count >= maxTransferCount || count >= minTransferCount && float64(a.byteCount) >= a.deliveredBytes {
+		return false
+	}
+	return now.Sub(owner.lastTransferTime) < connectionLinger || a.dials.AllowN(now, 1)
+}
+
+func (a *admission) addTransfer(started *transfer) {
+	a.transferCounts[started.priority]++
+	a.byteCount += started.byteCount
+}
+
+func (a *admission) removeTransfer(finished *transfer, isDelivered bool, now time.Time) {
+	a.transferCounts[finished.priority]--
+	a.byteCount -= finished.byteCount
+	a.deliveredBytes *= math.Exp(-now.Sub(a.deliveryTime).Seconds() / throughputPeriod.Seconds())
+	a.deliveryTime = now
+	if isDelivered {
+		a.deliveredBytes += float64(finished.byteCount)
+	}
+}

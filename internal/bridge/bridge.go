@@ -1,0 +1,156 @@
+// Package bridge publishes a source to a mesh: it collects checkpoints from the
+// signers, and places every committed block and full tile on its owners.
+//
+// # Concurrency
+//
+// Each stage is a goroutine:
+//
+//	follower -> checkpoints -> tracker -> live and backfill feeders -> scheduler -> transfers
+//	                                                        crawler -> scheduler
+//
+// The tracker holds the commitment state and which records are saved, under one
+// mutex. The scheduler decides what is sent where; it does no I/O, and only the
+// goroutine of runScheduler uses it.
+//
+// # Files
+//
+// Beside the files of package chain, the data directory has one cursor for each
+// unfinished range, in cursor-FIRST-LAST.json: {"version": 1, "next_block": N}.
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-mesh/nuvola/internal/chain"
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/datadir"
+	"github.com/nuvola-mesh/nuvola/internal/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/source"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// Config configures Run.
+type Config struct {
+	Network *network.Config
+	// DataDirectory keeps the block hashes and the cursor. If it is empty, nothing is kept.
+	DataDirectory string
+	// Source is the ledger to publish. The caller closes it.
+	Source source.Source
+	// SignerURLs defaults to those of Network.
+	SignerURLs []string
+	// First and Last are the inclusive range to publish. If Last is
+	// math.MaxUint64, the bridge follows the source.
+	First, Last uint64
+	// MetricsListen is the TCP address of /metrics and /status, or empty.
+	MetricsListen string
+	// Progress, if set, receives progress lines.
+	Progress io.Writer
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// WrapSocket, if set, wraps each UDP socket.
+	WrapSocket func(transport.Socket) transport.Socket
+}
+
+// errRangePublished stops the stages once a finite range is complete.
+var errRangePublished = errors.New("range is published")
+
+type bridge struct {
+	Config
+	mesh     mesh
+	follower *chain.Follower
+	tracker  *tracker
+	cursor   *cursorFile
+	metrics  *metrics
+	tasks    chan *task
+	nodes    observable[[]crawl.Node]
+	// blockedState is StateMeshFull, StateTooFewNodes or empty.
+	blockedState observable[string]
+}
+
+// Run publishes until a finite range is final and saved, or until ctx ends. The
+// end of ctx is an error only if it leaves a finite range incomplete.
+func Run(ctx context.Context, config Config) error {
+	if config.First > config.Last {
+		return fmt.Errorf("first block %d is above last block %d", config.First, config.Last)
+	}
+	remote, err := openRemoteMesh(config.Network, config.WrapSocket)
+	if err != nil {
+		return err
+	}
+	defer remote.closeSockets()
+	return runOnMesh(ctx, config, remote, &remote.counters)
+}
+
+func runOnMesh(ctx context.Context, config Config, destination mesh, traffic *transport.Counters) error {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	directory, closeDirectory, err := openDirectory(config)
+	if err != nil {
+		return err
+	}
+	defer closeDirectory()
+	b := &bridge{Config: config, mesh: destination, tasks: make(chan *task, loaderCount)}
+	if b.cursor, err = loadCursor(directory, b.getRange()); err != nil {
+		return err
+	}
+	if b.follower, err = chain.Open(chain.Config{Directory: directory, Source: b.Source, Logger: b.Logger}); err != nil {
+		return err
+	}
+	defer b.follower.Close()
+	b.tracker = newTracker(b.getRange(), b.cursor.nextBlock)
+	b.metrics = newMetrics(b.getStatus, traffic)
+	if b.MetricsListen != "" {
+		server, err := httpserver.Start(b.MetricsListen, httpserver.NewStatusHandler(b.metrics.registry, func() any { return b.getStatus() }))
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	return b.runStages(ctx)
+}
+
+// openDirectory locks the data directory, or creates a temporary one.
+func openDirectory(config Config) (path string, closeDirectory func(), err error) {
+	if config.DataDirectory == "" {
+		path, err = os.MkdirTemp("", "nuvola-bridge-")
+		return path, func() { _ = os.RemoveAll(path) }, err
+	}
+	directory, err := datadir.Open(config.DataDirectory, "bridge", config.Network.ID)
+	return config.DataDirectory, func() { _ = directory.Close() }, err
+}
+
+func (b *bridge) getRange() units.BlockRange {
+	return units.BlockRange{First: b.First, Last: b.Last}
+}
+
+func (b *bridge) runStages(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, runStage := range []func(context.Context) error{
+		b.follower.Run, b.collectCheckpoints, b.deliverCheckpoints, b.refreshNodes,
+		b.feedLive, b.feedBackfill, b.runScheduler, b.persistCursor, b.reportProgress,
+	} {
+		group.Go(func() error {
+			if err := runStage(groupContext); groupContext.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	if errors.Is(err, errRangePublished) {
+		return b.cursor.removeFile()
+	}
+	if err == nil && b.Last != units.NoLastBlock {
+		err = fmt.Errorf("range %v is incomplete, with %d blocks saved: %w", b.getRange(), b.getStatus().SavedCount, ctx.Err())
+	}
+	return errors.Join(err, b.cursor.saveNextBlock(b.tracker.getCursor()))
+}

@@ -1,0 +1,86 @@
+package bridge
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/units"
+)
+
+const (
+	cursorVersion = 1
+	// cursorInterval bounds the progress that a crash loses.
+	cursorInterval = time.Second
+)
+
+type cursorDocument struct {
+	Version   int    `json:"version"`
+	NextBlock uint64 `json:"next_block"`
+}
+
+// cursorFile stores the first block of a range that is not known to be saved.
+// Each range has its own file, so republishing one range neither skips blocks
+// nor moves the cursor of another.
+type cursorFile struct {
+	path      string
+	nextBlock uint64
+}
+
+func loadCursor(directory string, blocks units.BlockRange) (*cursorFile, error) {
+	path := filepath.Join(directory, fmt.Sprintf("cursor-%v.json", blocks))
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &cursorFile{path, blocks.First}, nil
+	}
+	var document cursorDocument
+	if err == nil {
+		err = json.Unmarshal(data, &document)
+	}
+	if err == nil && document.Version != cursorVersion {
+		err = fmt.Errorf("format version is %d, expected %d", document.Version, cursorVersion)
+	}
+	if next := document.NextBlock; err == nil && (next < blocks.First || max(next, 1)-1 > blocks.Last) {
+		err = fmt.Errorf("next_block %d is outside the range %v", next, blocks)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read cursor %s (delete it to publish the range again): %w", path, err)
+	}
+	return &cursorFile{path, document.NextBlock}, nil
+}
+
+func (c *cursorFile) saveNextBlock(nextBlock uint64) error {
+	if nextBlock == c.nextBlock {
+		return nil
+	}
+	data, err := json.Marshal(cursorDocument{cursorVersion, nextBlock})
+	if err == nil {
+		err = atomicfile.Write(c.path, append(data, '\n'), 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("save cursor: %w", err)
+	}
+	c.nextBlock = nextBlock
+	return nil
+}
+
+// removeFile makes the next run publish the whole range again.
+func (c *cursorFile) removeFile() error {
+	return os.RemoveAll(c.path)
+}
+
+func (b *bridge) persistCursor(ctx context.Context) error {
+	for timing.Sleep(ctx, cursorInterval) {
+		if err := b.cursor.saveNextBlock(b.tracker.getCursor()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package bridge
+
+import (
+	"context"
+	"net/netip"
+	"runtime"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// maxSocketCount sockets send in parallel, because writes to one socket are serialized.
+	maxSocketCount = 16
+	// A crawl receives about 500 bytes per node, so crawlIntervalPerNode holds
+	// refreshes near 100 kB/s in a large mesh.
+	crawlIntervalPerNode = 5 * time.Millisecond
+	minCrawlInterval     = 5 * time.Second
+	// blockedCrawlSpeedup divides the interval while publishing is blocked.
+	blockedCrawlSpeedup = 5
+)
+
+// mesh is all the I/O between a bridge and the nodes.
+type mesh interface {
+	ListNodes(ctx context.Context) ([]crawl.Node, error)
+	FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error)
+	OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error)
+}
+
+// remoteMesh implements mesh on UDP sockets.
+type remoteMesh struct {
+	*crawl.Crawler
+	policy    commitment.Policy
+	counters  transport.Counters
+	endpoints []*transport.Endpoint
+	senders   []*replication.Sender
+}
+
+func openRemoteMesh(config *network.Config, wrapSocket func(transport.Socket) transport.Socket) (*remoteMesh, error) {
+	m := &remoteMesh{policy: config.Policy()}
+	for range min(runtime.GOMAXPROCS(0), maxSocketCount) {
+		endpoint, err := transport.OpenEndpoint(netip.AddrPort{}, wrapSocket, config.ID, &m.counters)
+		if err != nil {
+			m.closeSockets()
+			return nil, err
+		}
+		m.endpoints = append(m.endpoints, endpoint)
+		m.senders = append(m.senders, &replication.Sender{Streams: transport.NewStreams(endpoint), NetworkID: config.ID})
+	}
+	m.Crawler = crawl.New(m.endpoints[0], config.Bootnodes)
+	return m, nil
+}
+
+func (m *remoteMesh) closeSockets() {
+	for index, endpoint := range m.endpoints {
+		_ = m.senders[index].Streams.Close()
+		_ = endpoint.Close()
+	}
+}
+
+func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error) {
+	return crawl.FetchState(ctx, m.senders[0].Streams, m.policy, nodes)
+}
+
+// OfferItems always reaches a peer through the same socket, so that its offers share a connection.
+func (m *remoteMesh) OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error) {
+	return m.senders[peer.Position%uint64(len(m.senders))].Offer(ctx, peer, state, items, true)
+}
+
+// refreshNodes crawls the mesh periodically. An unreachable mesh has no nodes.
+func (b *bridge) refreshNodes(ctx context.Context) error {
+	warnings := newWarningLimiter()
+	for ctx.Err() == nil {
+		nodes, err := b.mesh.ListNodes(ctx)
+		if ctx.Err() != nil {
+			break
+		}
+		if err != nil {
+			warnings.Do(func() { b.Logger.Warn("crawl failed, retrying", "error", err) })
+		}
+		b.nodes.setValue(nodes)
+		interval := max(minCrawlInterval, time.Duration(len(nodes))*crawlIntervalPerNode)
+		for range blockedCrawlSpeedup {
+			timing.Sleep(ctx, interval/blockedCrawlSpeedup)
+			if state, _ := b.blockedState.getValue(); state != "" || len(nodes) < network.SavedCopies {
+				break
+			}
+		}
+	}
+	return ctx.Err()
+}

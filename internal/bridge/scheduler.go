@@ -1,0 +1,223 @@
+package bridge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// statusLifetime is when a peer that was full or had a small radius gets offers again.
+const statusLifetime = 30 * time.Second
+
+// scheduler decides which records go to which peers. Its methods take the
+// current time and do no I/O.
+//
+// Invariant: every unfinished task is blocked, or has a copy in a queue or in a
+// transfer, and whatever removes that copy plans the task again.
+type scheduler struct {
+	view placement.View
+	// peers is parallel to view.Members.
+	peers     []*peer
+	suspended map[*peer]time.Time
+	tasks     map[*task]struct{}
+	// blocked has the tasks that lack owners, and the state that gives the reason.
+	// An unsaved task stays in it during retries, so that the state is stable.
+	blocked map[*task]string
+	// waiting lists the peers with queued copies, oldest first.
+	waiting   [priorityCount][]*peer
+	transfers map[*transfer]struct{}
+	admission admission
+	hedging   hedging
+	plan      placement.Plan
+}
+
+func newScheduler(limits network.SubnetLimits) *scheduler {
+	return &scheduler{
+		view: placement.View{SubnetLimits: limits}, admission: newAdmission(),
+		suspended: map[*peer]time.Time{}, tasks: map[*task]struct{}{}, blocked: map[*task]string{}, transfers: map[*transfer]struct{}{},
+	}
+}
+
+func (s *scheduler) addTask(added *task, now time.Time) {
+	s.tasks[added] = struct{}{}
+	s.planTask(added, now)
+}
+
+// planTask queues a task for the owners that lack it, and notes when it is
+// saved, finished or blocked.
+func (s *scheduler) planTask(planned *task, now time.Time) {
+	if planned.isFinished() {
+		return
+	}
+	for _, attempt := range planned.copies {
+		attempt.isOwner = false
+	}
+	if planned.isRevoked() {
+		s.finishTask(planned)
+		return
+	}
+	s.view.PlanRecord(&s.plan, planned.position, s.view.GetPublishGoal(), func(index int) placement.Holding {
+		return planned.getHolding(s.peers[index])
+	})
+	if len(s.plan.Holders)+len(s.plan.Offers) < network.SavedCopies {
+		s.blocked[planned] = s.diagnoseShortage(planned.position)
+		return
+	}
+	if len(s.plan.Holders) >= network.SavedCopies {
+		delete(s.blocked, planned)
+		if !planned.isSaved() {
+			planned.savedTime = now
+			planned.onSaved()
+		}
+	}
+	if s.plan.IsSettled() {
+		s.finishTask(planned)
+	}
+	for _, index := range s.plan.Offers {
+		s.enqueueCopy(planned, s.peers[index], now)
+	}
+}
+
+func (s *scheduler) finishTask(finished *task) {
+	delete(s.tasks, finished)
+	delete(s.blocked, finished)
+	finished.item, finished.copies = nil, nil
+	finished.onFinished()
+}
+
+func (s *scheduler) enqueueCopy(planned *task, owner *peer, now time.Time) {
+	attempt := planned.findCopy(owner)
+	if attempt == nil {
+		attempt = &copyAttempt{task: planned, peer: owner}
+		planned.copies = append(planned.copies, attempt)
+	}
+	if attempt.isOwner = true; attempt.state != copyIdle {
+		return
+	}
+	owner.queues[planned.priority].addCopy(attempt, now)
+	s.listWaitingPeer(owner, planned.priority)
+}
+
+// diagnoseShortage tells whether a record lacks nodes or lacks space on them.
+func (s *scheduler) diagnoseShortage(position uint64) string {
+	subnets, nodeCount := placement.SubnetCounter{Limits: s.view.SubnetLimits}, 0
+	getPosition := func(index int) uint64 { return s.peers[index].Position }
+	for index := range placement.WalkClosest(len(s.peers), getPosition, position) {
+		node := s.peers[index]
+		if node.Liveness == placement.Live && !node.Status.Flags.Has(wire.FlagLeaving) && subnets.Admit(node.Address.Addr()) {
+			if nodeCount++; nodeCount == network.SavedCopies {
+				return StateMeshFull
+			}
+		}
+	}
+	return StateTooFewNodes
+}
+
+// getBlockedState returns why publishing is blocked, or "".
+func (s *scheduler) getBlockedState() (state string) {
+	for _, state = range s.blocked {
+		if state == StateTooFewNodes {
+			break
+		}
+	}
+	return state
+}
+
+// removeRevokedTasks must follow every change of the commitment state.
+func (s *scheduler) removeRevokedTasks(now time.Time) {
+	for candidate := range s.tasks {
+		if candidate.isRevoked() {
+			s.planTask(candidate, now)
+		}
+	}
+}
+
+// setNodes replaces the view with a crawl's result. While publishing is blocked
+// it also discards refusals and suspensions, so that every node is tried again.
+func (s *scheduler) setNodes(nodes []crawl.Node, now time.Time) {
+	isBlocked := len(s.blocked) > 0
+	removed := make(map[wire.Contact]*peer, len(s.peers))
+	for _, known := range s.peers {
+		removed[known.Contact] = known
+	}
+	s.view.Members, s.peers = make([]placement.Member, len(nodes)), make([]*peer, len(nodes))
+	for index, node := range nodes {
+		listed := removed[node.Contact]
+		if listed == nil {
+			listed = &peer{Member: &placement.Member{Contact: node.Contact}}
+		}
+		delete(removed, node.Contact)
+		s.view.Members[index] = *listed.Member
+		listed.Member, s.peers[index] = &s.view.Members[index], listed
+		if isBlocked || now.Sub(listed.statusTime) > statusLifetime {
+			listed.Status = assumedStatus
+		}
+		if isBlocked {
+			s.resumePeer(listed)
+		}
+	}
+	for _, unlisted := range removed {
+		unlisted.Member = &placement.Member{Contact: unlisted.Contact, Liveness: placement.Dead}
+		delete(s.suspended, unlisted)
+	}
+	for retried := range s.blocked {
+		retried.copies = slices.DeleteFunc(retried.copies, func(attempt *copyAttempt) bool {
+			return attempt.state == copyDeclined || attempt.state == copyIdle
+		})
+	}
+	for planned := range s.tasks {
+		s.planTask(planned, now)
+	}
+}
+
+// updateStatus records the status of a reply. A syncing node remains an owner:
+// it asks for retries, which are bounded like any others.
+func (s *scheduler) updateStatus(owner *peer, status wire.Status, now time.Time) {
+	status.Flags &= wire.FlagFull | wire.FlagLeaving
+	isChanged := status.Radius != owner.Status.Radius || status.Flags != owner.Status.Flags
+	owner.Status, owner.statusTime = status, now
+	if isChanged {
+		s.replanPeer(owner, now)
+	}
+}
+
+// suspendPeer moves a peer's records to the next owners, for at least minDuration.
+func (s *scheduler) suspendPeer(owner *peer, minDuration time.Duration, now time.Time) {
+	if owner.Liveness == placement.Dead {
+		return
+	}
+	owner.suspension = min(max(minDuration, owner.suspension*suspensionFactor), maxSuspension)
+	owner.Liveness, s.suspended[owner] = placement.Dead, now.Add(owner.suspension)
+	s.replanPeer(owner, now)
+}
+
+func (s *scheduler) resumePeer(owner *peer) {
+	owner.Liveness = placement.Live
+	delete(s.suspended, owner)
+}
+
+// resumeExpiredPeers keeps a peer suspended while its stalled transfers last.
+func (s *scheduler) resumeExpiredPeers(now time.Time) {
+	for owner, expiry := range s.suspended {
+		if !now.Before(expiry) && owner.queues[priorityLive].transferCount+owner.queues[priorityBackfill].transferCount == 0 {
+			s.resumePeer(owner)
+		}
+	}
+}
+
+// replanPeer plans every task that is queued for owner or in transfer to it.
+func (s *scheduler) replanPeer(owner *peer, now time.Time) {
+	attempts := slices.Concat(owner.queues[priorityLive].copies, owner.queues[priorityBackfill].copies)
+	for active := range s.transfers {
+		if active.peer == owner {
+			attempts = append(attempts, active.copies...)
+		}
+	}
+	for _, attempt := range attempts {
+		s.planTask(attempt.task, now)
+	}
+}

@@ -1,0 +1,100 @@
+// Package crawl lists the nodes of a mesh and reads its commitment state from
+// outside, without entering any routing table.
+//
+// A crawl divides the known contacts into regions: the largest ID subtrees that
+// are smaller than a neighborhood. Every node of a region knows the whole region,
+// so the crawl asks a few of them, and divides again as the replies add contacts.
+// It relies on no peer's claim about how much of the ID space a reply covers.
+package crawl
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// overdueCheckInterval is the resolution of hedgeDelay.
+const overdueCheckInterval = 50 * time.Millisecond
+
+// ErrUnreachable means that no bootnode and no previously listed node answered.
+var ErrUnreachable = errors.New("the mesh is unreachable")
+
+// Node is a node that answered, or that at least two peers list as live.
+type Node struct {
+	wire.Contact
+	// Status is nil unless the node itself answered.
+	Status *wire.Status
+}
+
+type askFunc func(context.Context, wire.Contact, *wire.FindNodes) (*wire.Nodes, error)
+
+// Crawler lists the nodes of one mesh. It is not safe for concurrent use.
+type Crawler struct {
+	askForNodes askFunc
+	bootnodes   []network.Bootnode
+	previous    []Node
+}
+
+// New returns a crawler that sends its requests from endpoint.
+func New(endpoint *transport.Endpoint, bootnodes []network.Bootnode) *Crawler {
+	askForNodes := func(ctx context.Context, peer wire.Contact, request *wire.FindNodes) (*wire.Nodes, error) {
+		return routing.AskForNodes(ctx, endpoint, peer, request)
+	}
+	return &Crawler{askForNodes: askForNodes, bootnodes: bootnodes}
+}
+
+// ListNodes returns the nodes in ascending order of position, one for each key.
+// It starts from the bootnodes and the previous result, so a refresh usually
+// takes one round of requests. The caller must not modify the result.
+func (c *Crawler) ListNodes(ctx context.Context) ([]Node, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	state := newTraversal(rand.Uint64())
+	for _, bootnode := range c.bootnodes {
+		state.addContact(wire.NewContact(bootnode.PublicKey, bootnode.Address))
+	}
+	for _, node := range c.previous {
+		state.addContact(node.Contact)
+	}
+	results := make(chan queryResult, maxPendingCount)
+	for {
+		queries, isDone := state.selectQueries(time.Now())
+		if isDone {
+			break
+		}
+		for _, next := range queries {
+			go c.sendQuery(ctx, next, results)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(overdueCheckInterval):
+		case result := <-results:
+			state.applyResult(result)
+			for range len(results) {
+				state.applyResult(<-results)
+			}
+		}
+	}
+	nodes := state.listNodes()
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("%w: none of the %d bootnodes answered", ErrUnreachable, len(c.bootnodes))
+	}
+	c.previous = nodes
+	return nodes, nil
+}
+
+func (c *Crawler) sendQuery(ctx context.Context, sent query, results chan<- queryResult) {
+	reply, _ := c.askForNodes(ctx, sent.peer.Contact, &sent.request)
+	select {
+	case results <- queryResult{sent, reply}:
+	case <-ctx.Done():
+	}
+}
