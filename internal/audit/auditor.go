@@ -1,0 +1,89 @@
+// Package audit counts the copies of blocks and tiles from outside the mesh.
+//
+// It trusts no node: it fetches and verifies each record, and counts a node only
+// after the node has signed a fresh storage proof over the record's canonical
+// bytes. Records stream through in chunks, so memory does not grow with the range.
+package audit
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// Options configures an Auditor.
+type Options struct {
+	// WrapSocket, if set, wraps each UDP socket.
+	WrapSocket func(transport.Socket) transport.Socket
+}
+
+// mesh is all the I/O between an auditor and the nodes.
+type mesh interface {
+	ListNodes(ctx context.Context) ([]crawl.Node, error)
+	FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error)
+	Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error)
+	ChallengeNode(ctx context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error)
+	Close() error
+}
+
+// Auditor inspects one mesh. It runs one operation at a time.
+type Auditor struct {
+	network *network.Config
+	mesh    mesh
+}
+
+// New opens an auditor's socket. It contacts no node.
+func New(_ context.Context, config *network.Config, options Options) (*Auditor, error) {
+	fetcher, err := client.New(config, client.Options{WrapSocket: options.WrapSocket})
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := transport.OpenEndpoint(netip.AddrPort{}, options.WrapSocket, config.ID, new(transport.Counters))
+	if err != nil {
+		return nil, errors.Join(err, fetcher.Close())
+	}
+	return &Auditor{config, &remoteMesh{
+		Client: fetcher, Crawler: crawl.New(endpoint, config.Bootnodes),
+		policy: config.Policy(), endpoint: endpoint, streams: transport.NewStreams(endpoint),
+	}}, nil
+}
+
+// Crawl lists the mesh's nodes in ascending order of ID.
+func (a *Auditor) Crawl(ctx context.Context) ([]crawl.Node, error) {
+	return a.mesh.ListNodes(ctx)
+}
+
+// Close closes the auditor's sockets.
+func (a *Auditor) Close() error {
+	return a.mesh.Close()
+}
+
+// remoteMesh implements mesh on UDP sockets.
+type remoteMesh struct {
+	*client.Client
+	*crawl.Crawler
+	policy   commitment.Policy
+	endpoint *transport.Endpoint
+	streams  *transport.Streams
+}
+
+func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error) {
+	return crawl.FetchState(ctx, m.streams, m.policy, nodes)
+}
+
+func (m *remoteMesh) ChallengeNode(ctx context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error) {
+	return replication.Challenge(ctx, m.endpoint, peer, items)
+}
+
+func (m *remoteMesh) Close() error {
+	return errors.Join(m.Client.Close(), m.streams.Close(), m.endpoint.Close())
+}

@@ -1,0 +1,167 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// maxConcurrentNodes lets the timeouts of many dead nodes overlap. Each node
+	// has one challenge in flight.
+	maxConcurrentNodes = 1024
+	// searchFactor widens the search for a record that is short of copies.
+	searchFactor = 3
+)
+
+// census challenges the nodes of one crawl. A node that fails is not asked again.
+type census struct {
+	mesh      mesh
+	view      placement.View
+	crawlTime time.Time
+	// hasAnswered is parallel to view.Members.
+	hasAnswered []bool
+	// mutex guards the holdings of all subjects during a round of challenges.
+	mutex sync.Mutex
+}
+
+func (a *Auditor) newCensus(nodes []crawl.Node, targetCopies int) *census {
+	c := &census{mesh: a.mesh, crawlTime: time.Now(), hasAnswered: make([]bool, len(nodes))}
+	c.view = placement.View{TargetCopies: targetCopies, SubnetLimits: a.network.SubnetLimits}
+	for _, node := range nodes {
+		c.view.Members = append(c.view.Members, placement.Member{Contact: node.Contact})
+	}
+	return c
+}
+
+// countCopies sets copyCount and isReduced of each fetched subject. It starts
+// with the closest nodes, and goes further only for subjects below the target.
+func (c *census) countCopies(ctx context.Context, subjects []*subject) error {
+	for surplus := 1; ; surplus = min(surplus*searchFactor, placement.MaxOwnerRank) {
+		byMember := map[int][]*subject{}
+		for _, counted := range subjects {
+			for _, index := range c.selectMembers(counted, surplus) {
+				byMember[index] = append(byMember[index], counted)
+			}
+		}
+		if len(byMember) == 0 {
+			break
+		}
+		var challenges errgroup.Group
+		challenges.SetLimit(maxConcurrentNodes)
+		for index, assigned := range byMember {
+			challenges.Go(func() error { return c.challengeMember(ctx, index, assigned) })
+		}
+		if err := challenges.Wait(); err != nil {
+			return err
+		}
+	}
+	var plan placement.Plan
+	for _, counted := range subjects {
+		if counted.canonical != nil && counted.copyCount < c.view.TargetCopies {
+			c.view.PlanRecord(&plan, counted.id.Position(), c.view.GetRepairGoal(), func(index int) placement.Holding { return counted.holdings[index] })
+			counted.isReduced = len(plan.Offers) == 0
+		}
+	}
+	return nil
+}
+
+func (c *census) walkClosest(located *subject) iter.Seq[int] {
+	getPosition := func(index int) uint64 { return c.view.Members[index].Position }
+	return placement.WalkClosest(len(c.view.Members), getPosition, located.id.Position())
+}
+
+// selectMembers updates a subject's copyCount, and returns the closest unasked
+// members: surplus of them for each copy that is lacking.
+func (c *census) selectMembers(counted *subject, surplus int) (unasked []int) {
+	if counted.canonical == nil || counted.copyCount == c.view.TargetCopies {
+		return nil
+	}
+	subnets, rank := placement.SubnetCounter{Limits: c.view.SubnetLimits}, 0
+	counted.copyCount = 0
+	for index := range c.walkClosest(counted) {
+		member := &c.view.Members[index]
+		if member.Liveness == placement.Dead || !subnets.HasRoom(member.Address.Addr()) {
+			continue
+		}
+		if holding := counted.holdings[index]; holding == placement.HoldingHeld {
+			subnets.Add(member.Address.Addr())
+			counted.copyCount++
+		} else if holding == placement.HoldingUnknown {
+			unasked = append(unasked, index)
+		}
+		isFirstRoundFull := len(counted.holdings) == 0 && len(unasked) == c.view.TargetCopies*surplus
+		if rank++; rank == placement.MaxOwnerRank || counted.copyCount == c.view.TargetCopies || isFirstRoundFull {
+			break
+		}
+	}
+	return unasked[:min(len(unasked), (c.view.TargetCopies-counted.copyCount)*surplus)]
+}
+
+// challengeMember records whether one member holds each subject. It fails only if ctx ends.
+func (c *census) challengeMember(ctx context.Context, index int, subjects []*subject) error {
+	member := &c.view.Members[index]
+	for len(subjects) > 0 {
+		items := selectBatch(subjects)
+		result, err := c.mesh.ChallengeNode(ctx, member.Contact, items)
+		if errors.Is(err, transport.ErrTimeout) && c.hasAnswered[index] {
+			// It may only be busy, and excluding it would fail all its other records.
+			result, err = c.mesh.ChallengeNode(ctx, member.Contact, items)
+		}
+		if err != nil {
+			member.Liveness = placement.Dead
+			break
+		}
+		member.Status, c.hasAnswered[index] = result.Status, true
+		c.recordOutcomes(index, subjects, result)
+		subjects = subjects[len(items):]
+	}
+	return ctx.Err()
+}
+
+// selectBatch returns the leading subjects that a node can read and hash within one request timeout.
+func selectBatch(subjects []*subject) (items []replication.Item) {
+	byteCount := 0
+	for _, next := range subjects[:min(len(subjects), wire.MaxChallengeCount)] {
+		if byteCount += next.getSize(); len(items) > 0 && byteCount > replication.MaxBatchSize {
+			break
+		}
+		items = append(items, next)
+	}
+	return items
+}
+
+func (c *census) recordOutcomes(memberIndex int, subjects []*subject, result replication.Result) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, outcome := range result.Outcomes {
+		holding := placement.HoldingMissing
+		if outcome == replication.OutcomeConfirmed && !result.Status.Flags.Has(wire.FlagLeaving) {
+			holding = placement.HoldingHeld
+		}
+		if subjects[index].holdings == nil {
+			subjects[index].holdings = make(map[int]placement.Holding, c.view.TargetCopies)
+		}
+		subjects[index].holdings[memberIndex] = holding
+	}
+}
+
+// countFailedNodes returns how many nodes timed out or sent an invalid confirmation.
+func (c *census) countFailedNodes() (failedCount int) {
+	for index := range c.view.Members {
+		if c.view.Members[index].Liveness == placement.Dead {
+			failedCount++
+		}
+	}
+	return failedCount
+}

@@ -1,0 +1,62 @@
+package audit
+
+import (
+	"context"
+	"net/netip"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/ledger"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// Holder is a node that passed a storage challenge.
+type Holder struct {
+	NodeID  content.ID     `json:"node_id"`
+	Address netip.AddrPort `json:"address"`
+}
+
+// Location lists the holders of one block.
+type Location struct {
+	ContentID content.ID  `json:"content_id"`
+	Number    uint64      `json:"number"`
+	Hash      ledger.Hash `json:"hash"`
+	Finalized bool        `json:"finalized"`
+	// Holders is in ascending order of distance to ContentID.
+	Holders []Holder `json:"holders"`
+	// CopyCount is the number of holders within the subnet limits.
+	CopyCount int `json:"copy_count"`
+}
+
+// Locate challenges every node that can own a block. If the block cannot be
+// fetched, the error is that of client.Client.Fetch.
+func (a *Auditor) Locate(ctx context.Context, reference content.Reference) (Location, error) {
+	piece, err := a.mesh.Fetch(ctx, content.KindBlock, reference)
+	if err != nil {
+		return Location{}, err
+	}
+	nodes, err := a.Crawl(ctx)
+	if err != nil {
+		return Location{}, err
+	}
+	block := newBlockSubject(piece.Number, piece.Hash)
+	block.canonical = record.GetCanonicalBlock(piece.Block)
+	// With this target and these limits, the search skips no node within reach.
+	holders := a.newCensus(nodes, placement.MaxOwnerRank)
+	holders.view.SubnetLimits = network.SubnetLimits{PerAddress: placement.MaxOwnerRank, PerSubnet: placement.MaxOwnerRank}
+	if err := holders.countCopies(ctx, []*subject{block}); err != nil {
+		return Location{}, err
+	}
+	location := Location{ContentID: block.id, Number: piece.Number, Hash: piece.Hash, Finalized: piece.Finalized, Holders: []Holder{}}
+	subnets := placement.SubnetCounter{Limits: a.network.SubnetLimits}
+	for index := range holders.walkClosest(block) {
+		if member := &holders.view.Members[index]; block.holdings[index] == placement.HoldingHeld {
+			location.Holders = append(location.Holders, Holder{member.ID(), member.Address})
+			if subnets.Admit(member.Address.Addr()) {
+				location.CopyCount++
+			}
+		}
+	}
+	return location, nil
+}

@@ -1,0 +1,172 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// maxPrintedRanges keeps the text form of a report on one screen.
+const maxPrintedRanges = 20
+
+// Report is the result of an audit. Copies are counted up to TargetCopies.
+type Report struct {
+	// Passed is true if every checked block and tile has RequiredCopies.
+	Passed      bool   `json:"passed"`
+	Range       string `json:"range"`
+	ForDeletion bool   `json:"for_deletion"`
+	// RequiredCopies is TargetCopies for a deletion audit, and otherwise the saved count.
+	RequiredCopies int    `json:"required_copies"`
+	TargetCopies   int    `json:"target_copies"`
+	BlocksChecked  uint64 `json:"blocks_checked"`
+	// MinCopies is the fewest copies of any checked block.
+	MinCopies int `json:"min_copies"`
+	// MissingCount is the blocks without a confirmed copy. BelowSavedCount includes
+	// them, and BelowTargetCount includes BelowSavedCount.
+	MissingCount     uint64 `json:"missing_count"`
+	BelowSavedCount  uint64 `json:"below_saved_count"`
+	BelowTargetCount uint64 `json:"below_target_count"`
+	// ReducedTargetCount is the saved blocks that are below the target because no
+	// further node within reach has room.
+	ReducedTargetCount uint64 `json:"reduced_target_count"`
+	// UncommittedCount is the blocks beyond the checkpoint. They count as missing.
+	UncommittedCount uint64 `json:"uncommitted_count"`
+	// NotFinalCount is the pending blocks. They fail a deletion audit.
+	NotFinalCount uint64 `json:"not_final_count"`
+	// CopiesHistogram maps a number of copies to the number of blocks that have it.
+	CopiesHistogram  map[int]uint64 `json:"copies_histogram"`
+	TilesChecked     uint64         `json:"tiles_checked"`
+	FailingTileCount uint64         `json:"failing_tile_count"`
+	// FailingRanges are arguments for "bridge --range". A failing tile is
+	// represented by one of its blocks, with which a bridge republishes it.
+	FailingRanges []string `json:"failing_ranges"`
+	NodeCount     int      `json:"node_count"`
+	// FailedNodeCount is the challenged nodes that timed out or sent a wrong proof.
+	FailedNodeCount int `json:"failed_node_count"`
+}
+
+// String returns a summary of several lines.
+func (r Report) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "range %s: checked %d blocks and %d tiles on %d nodes, of which %d failed\n",
+		r.Range, r.BlocksChecked, r.TilesChecked, r.NodeCount, r.FailedNodeCount)
+	for _, copyCount := range slices.Sorted(maps.Keys(r.CopiesHistogram)) {
+		fmt.Fprintf(&text, "%4d copies: %d blocks\n", copyCount, r.CopiesHistogram[copyCount])
+	}
+	for _, line := range []struct {
+		count uint64
+		label string
+	}{
+		{r.MissingCount, "missing blocks"}, {r.BelowSavedCount, "blocks that are not saved"},
+		{r.ReducedTargetCount, "blocks whose target is reduced for lack of capacity"},
+		{r.UncommittedCount, "blocks beyond the checkpoint"}, {r.NotFinalCount, "blocks that are not final"},
+		{r.FailingTileCount, "tiles with too few copies"},
+	} {
+		if line.count > 0 {
+			fmt.Fprintf(&text, "%s: %d\n", line.label, line.count)
+		}
+	}
+	if r.Passed {
+		return fmt.Sprintf("%spassed: every checked block and tile has at least %d copies", &text, r.RequiredCopies)
+	}
+	printed := r.FailingRanges[:min(len(r.FailingRanges), maxPrintedRanges)]
+	return fmt.Sprintf("%sFAILED at %d required copies; failing ranges (%d of %d): %s",
+		&text, r.RequiredCopies, len(printed), len(r.FailingRanges), strings.Join(printed, " "))
+}
+
+// tally accumulates a Report.
+type tally struct {
+	Report
+	blocks     units.BlockRange
+	finalCount uint64
+	failing    []units.BlockRange
+	// mergedCount is the length of failing after its last merge.
+	mergedCount int
+}
+
+func newTally(blocks units.BlockRange, finalCount uint64, targetCopies int, isForDeletion bool) *tally {
+	report := Report{
+		Range: blocks.String(), ForDeletion: isForDeletion, RequiredCopies: network.SavedCopies,
+		TargetCopies: targetCopies, MinCopies: targetCopies, CopiesHistogram: map[int]uint64{}, FailingRanges: []string{},
+	}
+	if isForDeletion {
+		report.RequiredCopies = targetCopies
+	}
+	return &tally{Report: report, blocks: blocks, finalCount: finalCount}
+}
+
+func (t *tally) addSubject(counted *subject) {
+	if counted.isTile {
+		t.TilesChecked++
+		if number := max(counted.number*commitment.TileSize, t.blocks.First); counted.copyCount < t.RequiredCopies {
+			t.FailingTileCount++
+			t.addFailure(units.BlockRange{First: number, Last: number})
+		}
+		return
+	}
+	block := units.BlockRange{First: counted.number, Last: counted.number}
+	t.addBlocks(block, counted.copyCount)
+	if counted.isReduced && counted.copyCount >= network.SavedCopies {
+		t.ReducedTargetCount++
+	}
+	if counted.number >= t.finalCount {
+		if t.NotFinalCount++; t.ForDeletion {
+			t.addFailure(block)
+		}
+	}
+}
+
+func (t *tally) addBlocks(blocks units.BlockRange, copyCount int) {
+	blockCount := blocks.Last - blocks.First + 1
+	t.BlocksChecked += blockCount
+	t.CopiesHistogram[copyCount] += blockCount
+	t.MinCopies = min(t.MinCopies, copyCount)
+	if copyCount == 0 {
+		t.MissingCount += blockCount
+	}
+	if copyCount < network.SavedCopies {
+		t.BelowSavedCount += blockCount
+	}
+	if copyCount < t.TargetCopies {
+		t.BelowTargetCount += blockCount
+	}
+	if copyCount < t.RequiredCopies {
+		t.addFailure(blocks)
+	}
+}
+
+func (t *tally) addFailure(blocks units.BlockRange) {
+	if t.failing = append(t.failing, blocks); len(t.failing) > 2*t.mergedCount {
+		t.failing = mergeRanges(t.failing)
+		t.mergedCount = len(t.failing)
+	}
+}
+
+// mergeRanges sorts ranges and joins those that overlap or are adjacent, in place.
+func mergeRanges(ranges []units.BlockRange) []units.BlockRange {
+	slices.SortFunc(ranges, func(a, b units.BlockRange) int { return cmp.Compare(a.First, b.First) })
+	merged := ranges[:0]
+	for _, next := range ranges {
+		if last := len(merged) - 1; last >= 0 && next.First <= merged[last].Last+1 {
+			merged[last].Last = max(merged[last].Last, next.Last)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+func (t *tally) buildReport() Report {
+	report := t.Report
+	report.Passed = len(t.failing) == 0
+	for _, blocks := range mergeRanges(t.failing) {
+		report.FailingRanges = append(report.FailingRanges, blocks.String())
+	}
+	return report
+}

@@ -1,0 +1,72 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math/rand/v2"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/units"
+)
+
+// Request selects the blocks of an audit. Their full tiles are checked with them.
+type Request struct {
+	// First and Last are inclusive. If Last is math.MaxUint64, the range ends at
+	// the newest committed block or, for deletion, at the newest final one.
+	First, Last uint64
+	// SampleCount is the number of random blocks to check, or 0 for all.
+	SampleCount int
+	// ForDeletion requires the target count of copies, and final blocks.
+	ForDeletion bool
+	// Progress, if set, receives progress lines.
+	Progress io.Writer
+}
+
+func (r Request) checkFields() error {
+	switch {
+	case r.First > r.Last:
+		return fmt.Errorf("first block %d is above last block %d", r.First, r.Last)
+	case r.SampleCount < 0:
+		return fmt.Errorf("sample count %d is negative", r.SampleCount)
+	case r.ForDeletion && r.SampleCount > 0:
+		return errors.New("a deletion audit checks every block and takes no sample count")
+	}
+	return nil
+}
+
+// resolveRange gives an open range its last block.
+func (r Request) resolveRange(checkpoint *commitment.Checkpoint) (units.BlockRange, error) {
+	if r.Last != units.NoLastBlock {
+		return units.BlockRange{First: r.First, Last: r.Last}, nil
+	}
+	end := checkpoint.CommittedCount()
+	if r.ForDeletion {
+		end = checkpoint.Size
+	}
+	if r.First >= end {
+		return units.BlockRange{}, fmt.Errorf("no block to audit from %d on: the checkpoint has %d final and %d pending blocks",
+			r.First, checkpoint.Size, checkpoint.PendingCount)
+	}
+	return units.BlockRange{First: r.First, Last: end - 1}, nil
+}
+
+// selectWindows yields the numbers of [first, end) in ascending windows of at
+// most windowSize: all of them if sampleCount is 0, and otherwise a uniform sample.
+func selectWindows(first, end uint64, sampleCount, windowSize int) iter.Seq[[]uint64] {
+	return func(yield func([]uint64) bool) {
+		var window []uint64
+		for number, neededCount := first, uint64(sampleCount); number < end; number++ {
+			if sampleCount == 0 || rand.Uint64N(end-number) < neededCount {
+				window, neededCount = append(window, number), neededCount-1
+			}
+			if len(window) == windowSize || len(window) > 0 && number == end-1 {
+				if !yield(window) {
+					return
+				}
+				window = nil
+			}
+		}
+	}
+}

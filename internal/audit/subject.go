@@ -1,0 +1,75 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// fetchTimeouts are those of the attempts to fetch a record before it counts as
+// missing. The second lets a large block arrive on a busy downlink.
+var fetchTimeouts = []time.Duration{5 * time.Second, 20 * time.Second}
+
+// subject is a block or a tile under audit. It implements replication.Item for challenges.
+type subject struct {
+	isTile bool
+	// number is the block number or the tile index.
+	number uint64
+	// hash is zero for a tile, and for a block whose tile is missing.
+	hash ledger.Hash
+	id   content.ID
+	// canonical is nil while the record is not fetched, or missing.
+	canonical record.Canonical
+	// holdings has the result of each challenge, by index into the view's members.
+	holdings map[int]placement.Holding
+	// copyCount is the confirmed holders within the subnet limits.
+	copyCount int
+	// isReduced means that no node within reach has room for a further copy.
+	isReduced bool
+}
+
+func newBlockSubject(number uint64, hash ledger.Hash) *subject {
+	return &subject{number: number, hash: hash, id: content.BlockID(hash)}
+}
+
+func newTileSubject(index uint64, hashes []ledger.Hash) *subject {
+	tile := &subject{isTile: true, number: index, id: content.TileID(index)}
+	if hashes != nil {
+		tile.canonical = record.Canonical{commitment.AppendHashes(nil, hashes)}
+	}
+	return tile
+}
+
+func (s *subject) Describe() wire.OfferItem { return wire.OfferItem{ID: s.id} }
+
+func (s *subject) ReadEncoded() ([]byte, error) { return nil, errors.ErrUnsupported }
+
+func (s *subject) ReadCanonical() (record.Canonical, error) { return s.canonical, nil }
+
+func (s *subject) getSize() (size int) {
+	for _, piece := range s.canonical {
+		size += len(piece)
+	}
+	return size
+}
+
+// fetchPiece returns nil if the piece is not retrievable.
+func (a *Auditor) fetchPiece(ctx context.Context, kind content.Kind, reference content.Reference) *content.Piece {
+	for _, timeout := range fetchTimeouts {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		piece, err := a.mesh.Fetch(attemptContext, kind, reference)
+		cancel()
+		if err == nil || errors.Is(err, client.ErrNotFound) {
+			return piece
+		}
+	}
+	return nil
+}
