@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 )
 
 // errNullResult means that the server does not have the requested object.
-var errNullResult = errors.New("the result is null")
+var errNullResult = errors.New("not found at the endpoint")
 
 // call is one JSON-RPC call. result is a pointer to decode the reply into.
 type call struct {
@@ -45,12 +47,13 @@ type caller struct {
 	endpoint      *endpoint
 	client        *rpc.Client
 	requestTokens *semaphore.Weighted
+	// rateLimitToken is held by one rate-limited goroutine until its calls are
+	// complete. The others queue for it, so none of them starves.
+	rateLimitToken *semaphore.Weighted
 	// attemptCount is constant once Open has returned.
 	attemptCount int
-
-	mutex      sync.Mutex
-	batchSize  int
-	resumeTime time.Time
+	// batchSize shrinks when the server refuses a batch as too large.
+	batchSize atomic.Int64
 }
 
 func newCaller(ctx context.Context, target *endpoint) (*caller, error) {
@@ -58,13 +61,15 @@ func newCaller(ctx context.Context, target *endpoint) (*caller, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &caller{
-		endpoint:      target,
-		client:        client,
-		requestTokens: semaphore.NewWeighted(maxConcurrentRequests),
-		attemptCount:  openAttemptCount,
-		batchSize:     maxBatchSize,
-	}, nil
+	c := &caller{
+		endpoint:       target,
+		client:         client,
+		requestTokens:  semaphore.NewWeighted(maxConcurrentRequests),
+		attemptCount:   openAttemptCount,
+		rateLimitToken: semaphore.NewWeighted(1),
+	}
+	c.batchSize.Store(maxBatchSize)
+	return c, nil
 }
 
 func (c *caller) closeConnections() {
@@ -94,14 +99,9 @@ func (c *caller) executeCalls(ctx context.Context, calls ...*call) error {
 
 // collectReplies sends the pending calls, and again those that fail.
 func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
-	failureCount, batchSize := 0, maxBatchSize
-	var retryTime time.Time
+	failureCount, batchSize, isRateLimited := 0, maxBatchSize, false
 	for len(pending) > 0 {
-		sharedBatchSize, resumeTime := c.getLimits()
-		if err := waitForDelay(ctx, max(time.Until(resumeTime), time.Until(retryTime))); err != nil {
-			return err
-		}
-		batch := pending[:min(len(pending), batchSize, sharedBatchSize)]
+		batch := pending[:min(len(pending), batchSize, int(c.batchSize.Load()))]
 		failed, err := c.sendBatch(ctx, batch)
 		pending = slices.Concat(failed, pending[len(batch):])
 		if len(failed) < len(batch) {
@@ -112,17 +112,26 @@ func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
 		}
 		class := classifyFailure(err)
 		if class == failureBatchSize && len(batch) > 1 {
-			c.tightenLimits(len(batch)/2, time.Time{})
+			c.batchSize.Store(int64(len(batch) / 2))
 			continue
 		}
 		if failureCount++; class == failurePermanent || class == failureBatchSize || failureCount == c.attemptCount {
 			return c.wrapError(failed[0], err)
 		}
-		retryTime = time.Now().Add(computeRetryDelay(err, failureCount))
+		retryTime := time.Now().Add(computeRetryDelay(err, failureCount))
 		if class == failureRateLimit {
-			c.tightenLimits(maxBatchSize, retryTime)
 			// A batch above the server's burst size would never be admitted.
 			batchSize = max(len(batch)/2, 1)
+			if !isRateLimited {
+				if err := c.rateLimitToken.Acquire(ctx, 1); err != nil {
+					return err
+				}
+				defer c.rateLimitToken.Release(1)
+				isRateLimited = true
+			}
+		}
+		if !timing.Sleep(ctx, time.Until(retryTime)) {
+			return ctx.Err()
 		}
 	}
 	return nil
@@ -150,31 +159,8 @@ func (c *caller) sendBatch(ctx context.Context, batch []*call) (failed []*call, 
 	return failed, err
 }
 
-func (c *caller) getLimits() (batchSize int, resumeTime time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.batchSize, c.resumeTime
-}
-
-func (c *caller) tightenLimits(batchSize int, resumeTime time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.batchSize = min(c.batchSize, batchSize)
-	if resumeTime.After(c.resumeTime) {
-		c.resumeTime = resumeTime
-	}
-}
-
 // wrapError keeps only the redacted text of err, so that unwrapping the result
 // cannot expose credentials.
 func (c *caller) wrapError(failed *call, err error) error {
 	return fmt.Errorf("RPC source %s: %s%v: %s", c.endpoint.origin, failed.method, failed.arguments, c.endpoint.redactor.Replace(err.Error()))
-}
-
-func waitForDelay(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
-	}
-	return ctx.Err()
 }

@@ -34,7 +34,7 @@ type endpoint struct {
 func parseEndpoint(rawURL string) (*endpoint, error) {
 	parsed, err := url.Parse(strings.TrimSpace(rawURL))
 	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-		return nil, errors.New("invalid RPC URL (not shown, since it may contain credentials): expected http://HOST[:PORT][/PATH] or https://...")
+		return nil, errors.New("invalid RPC URL (not shown, since it may contain credentials): expected http[s]://HOST[:PORT][/PATH]")
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = maxConcurrentRequests

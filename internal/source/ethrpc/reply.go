@@ -60,6 +60,9 @@ func (r *rawBlockReply) UnmarshalJSON(data []byte) error {
 	if err := encoded.UnmarshalJSON(data); err != nil {
 		return err
 	}
+	if len(encoded) == 0 {
+		return errNullResult
+	}
 	return rlp.DecodeBytes(encoded, &r.block)
 }
 

@@ -37,7 +37,7 @@ const (
 	failurePermanent failureClass = iota
 	// failureTransient is retried after a delay.
 	failureTransient
-	// failureRateLimit delays every request of the source.
+	// failureRateLimit is retried after a delay, by one goroutine at a time.
 	failureRateLimit
 	// failureBatchSize is retried at once with smaller batches.
 	failureBatchSize
