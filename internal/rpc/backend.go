@@ -1,0 +1,132 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/params"
+	gethrpc "github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+var errPendingBlock = errors.New("pending block is not available")
+
+// selector is a block number, tag or hash.
+type selector = gethrpc.BlockNumberOrHash
+
+func selectNumber(number gethrpc.BlockNumber) selector { return selector{BlockNumber: &number} }
+func selectHash(hash ledger.Hash) selector             { return selector{BlockHash: &hash} }
+
+// backend resolves selectors to verified pieces.
+type backend struct {
+	fetcher Fetcher
+	timeout time.Duration
+	// chainConfig is nil until it is configured or recognized.
+	chainConfig atomic.Pointer[params.ChainConfig]
+}
+
+// fetchAndFormat returns format applied to the selected block, or the zero
+// value of T if that block does not exist.
+func fetchAndFormat[T any](ctx context.Context, b *backend, kind content.Kind, selected selector, format func(ledger.Block) (T, error)) (T, error) {
+	piece, err := b.findPiece(ctx, kind, selected)
+	if piece == nil {
+		var absent T
+		return absent, err
+	}
+	return format(piece.Block)
+}
+
+// findPiece returns nil without an error only if the block does not exist.
+func (b *backend) findPiece(ctx context.Context, kind content.Kind, selected selector) (*content.Piece, error) {
+	if hash, ok := selected.Hash(); ok {
+		piece, err := b.fetchPiece(ctx, kind, content.ByHash(hash))
+		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrNotYetAvailable) {
+			return nil, nil
+		}
+		return piece, wrapFetchError(err)
+	}
+	tag, _ := selected.Number()
+	if tag >= 0 {
+		return b.findPieceByNumber(ctx, kind, uint64(tag))
+	}
+	if tag == gethrpc.LatestBlockNumber {
+		return b.requirePiece(ctx, kind, content.Latest())
+	}
+	number, err := b.resolveTag(ctx, tag)
+	if err != nil {
+		return nil, err
+	}
+	return b.requirePiece(ctx, kind, content.ByNumber(number))
+}
+
+// findPieceByNumber reports a block as absent only above the head, so that null
+// never contradicts eth_blockNumber.
+func (b *backend) findPieceByNumber(ctx context.Context, kind content.Kind, number uint64) (*content.Piece, error) {
+	piece, err := b.fetchPiece(ctx, kind, content.ByNumber(number))
+	if !errors.Is(err, client.ErrNotYetAvailable) {
+		return piece, wrapFetchError(err)
+	}
+	if head, err := b.fetchHeadNumber(ctx); err != nil || number > head {
+		return nil, err
+	}
+	return b.requirePiece(ctx, kind, content.ByNumber(number))
+}
+
+// requirePiece fetches a piece that is known to exist.
+func (b *backend) requirePiece(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+	piece, err := b.fetchPiece(ctx, kind, reference)
+	return piece, wrapFetchError(err)
+}
+
+func (b *backend) fetchPiece(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	return b.fetcher.Fetch(ctx, kind, reference)
+}
+
+func (b *backend) resolveTag(ctx context.Context, tag gethrpc.BlockNumber) (uint64, error) {
+	switch tag {
+	case gethrpc.EarliestBlockNumber:
+		return 0, nil
+	case gethrpc.PendingBlockNumber:
+		return 0, errPendingBlock
+	case gethrpc.LatestBlockNumber:
+		return b.fetchHeadNumber(ctx)
+	case gethrpc.FinalizedBlockNumber, gethrpc.SafeBlockNumber:
+		return b.fetchFinalizedNumber(ctx, tag)
+	}
+	return uint64(tag), nil
+}
+
+func (b *backend) fetchHeadNumber(ctx context.Context) (uint64, error) {
+	head, err := b.requirePiece(ctx, content.KindHeader, content.Latest())
+	if err != nil {
+		return 0, err
+	}
+	return head.Number, nil
+}
+
+// fetchFinalizedNumber never exceeds the head: a checkpoint arrives before its
+// blocks do.
+func (b *backend) fetchFinalizedNumber(ctx context.Context, tag gethrpc.BlockNumber) (uint64, error) {
+	head, err := b.fetchHeadNumber(ctx)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	checkpoint, err := b.fetcher.FetchCheckpoint(ctx)
+	if err != nil {
+		return 0, wrapFetchError(err)
+	}
+	if checkpoint.Size == 0 {
+		return 0, fmt.Errorf("%s block not found", tag)
+	}
+	return min(checkpoint.Size-1, head), nil
+}

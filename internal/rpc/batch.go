@@ -1,0 +1,112 @@
+package rpc
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// maxBatchSize and maxRequestSize are geth's defaults.
+	maxBatchSize   = 1000
+	maxRequestSize = 5 << 20
+	// maxResponseSize bounds the memory of one batch or log query. Calls that
+	// have already started may exceed it.
+	maxResponseSize = 100_000_000
+	// maxConcurrentFetches hides round trips within one batch or log query,
+	// without letting it occupy the whole downlink.
+	maxConcurrentFetches = 16
+)
+
+// batchHandler runs the calls of a batch concurrently. go-ethereum's server
+// runs them in sequence, which would add up the mesh's round trips. Each call
+// goes to the server as a batch of one, so validation stays with the server.
+type batchHandler struct{ server http.Handler }
+
+func (h batchHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestSize))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		http.Error(writer, fmt.Sprintf("the request exceeds the limit of %d bytes", maxRequestSize), http.StatusRequestEntityTooLarge)
+		return
+	} else if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	var calls []json.RawMessage
+	if json.Unmarshal(body, &calls) != nil || len(calls) < 2 || len(calls) > maxBatchSize {
+		h.server.ServeHTTP(writer, replaceBody(request, body))
+		return
+	}
+	writeBatchResponse(writer, h.executeCalls(request, calls))
+}
+
+func (h batchHandler) executeCalls(request *http.Request, calls []json.RawMessage) []*responseBuffer {
+	responses := make([]*responseBuffer, len(calls))
+	var responseSize atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentFetches)
+	for i, call := range calls {
+		responses[i] = &responseBuffer{header: http.Header{}, statusCode: http.StatusOK}
+		group.Go(func() error {
+			if responseSize.Load() > maxResponseSize {
+				writeSizeError(responses[i], call)
+				return nil
+			}
+			h.server.ServeHTTP(responses[i], replaceBody(request, fmt.Appendf(nil, "[%s]", call)))
+			responseSize.Add(int64(responses[i].Len()))
+			return nil
+		})
+	}
+	_ = group.Wait() // The functions return no errors.
+	return responses
+}
+
+func writeSizeError(output io.Writer, call json.RawMessage) {
+	var fields struct{ ID json.RawMessage }
+	if json.Unmarshal(call, &fields) == nil && fields.ID != nil {
+		fmt.Fprintf(output, `[{"jsonrpc":"2.0","id":%s,"error":{"code":%d,"message":"response too large"}}]`, fields.ID, codeResponseTooLarge)
+	}
+}
+
+func writeBatchResponse(writer http.ResponseWriter, responses []*responseBuffer) {
+	var elements [][]byte
+	for _, response := range responses {
+		array := bytes.TrimSpace(response.Bytes())
+		if response.statusCode != http.StatusOK {
+			http.Error(writer, string(array), response.statusCode)
+			return
+		}
+		// A notification has no response.
+		if len(array) > 0 {
+			elements = append(elements, array[1:len(array)-1])
+		}
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	if len(elements) > 0 {
+		// An error means that the client disconnected.
+		_, _ = writer.Write(slices.Concat([]byte("["), bytes.Join(elements, []byte(",")), []byte("]")))
+	}
+}
+
+func replaceBody(request *http.Request, body []byte) *http.Request {
+	request = request.Clone(request.Context())
+	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	return request
+}
+
+// responseBuffer is an http.ResponseWriter in memory.
+type responseBuffer struct {
+	bytes.Buffer
+	header     http.Header
+	statusCode int
+}
+
+func (b *responseBuffer) Header() http.Header        { return b.header }
+func (b *responseBuffer) WriteHeader(statusCode int) { b.statusCode = statusCode }

@@ -1,0 +1,168 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	gethrpc "github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+const (
+	// maxLogRange bounds the headers that one query fetches. It is the limit
+	// that tools know from hosted providers.
+	maxLogRange = 10_000
+	// logQueryTimeout ends a query before the HTTP server's write timeout does.
+	logQueryTimeout = 4 * time.Minute
+	// logJSONSize is the size of a log's JSON with 4 topics and no data,
+	// rounded up.
+	logJSONSize = 640
+)
+
+var errInvalidRange = codedError{codeInvalidParams, "invalid block range params"}
+
+// logAPI has eth_getLogs.
+type logAPI struct{ backend *backend }
+
+func (a *logAPI) GetLogs(ctx context.Context, filter logFilter) ([]*types.Log, error) {
+	if err := filter.checkAlternativeCounts(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, logQueryTimeout)
+	defer cancel()
+	query := &logQuery{backend: a.backend, filter: &filter, logs: []*types.Log{}}
+	query.group, ctx = errgroup.WithContext(ctx)
+	query.group.SetLimit(1 + maxConcurrentFetches)
+	query.group.Go(func() error {
+		if filter.blockHash != nil {
+			return query.scanHash(ctx)
+		}
+		return query.scanRange(ctx)
+	})
+	if err := query.group.Wait(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(query.logs, func(a, b *types.Log) int {
+		return cmp.Or(cmp.Compare(a.BlockNumber, b.BlockNumber), cmp.Compare(a.Index, b.Index))
+	})
+	return query.logs, nil
+}
+
+// logQuery scans headers in one goroutine of group, which starts another for
+// each block whose bloom matches. Any failure fails the whole query, so a
+// result is never incomplete.
+type logQuery struct {
+	backend *backend
+	filter  *logFilter
+	group   *errgroup.Group
+
+	mutex        sync.Mutex
+	logs         []*types.Log
+	responseSize int
+}
+
+func (q *logQuery) scanHash(ctx context.Context) error {
+	header, err := fetchAndFormat(ctx, q.backend, content.KindHeader, selectHash(*q.filter.blockHash),
+		func(block ledger.Block) (*types.Header, error) { return ledger.DecodeHeader(block.Header) })
+	if header == nil {
+		return cmp.Or(err, errors.New("unknown block"))
+	}
+	q.scanBlock(ctx, *q.filter.blockHash, header)
+	return nil
+}
+
+func (q *logQuery) scanRange(ctx context.Context) error {
+	first, last, err := q.resolveRange(ctx)
+	if err != nil {
+		return err
+	}
+	var previousHash ledger.Hash
+	for piece, err := range q.backend.fetcher.FetchRange(ctx, content.KindHeader, first, last) {
+		if err != nil {
+			return wrapFetchError(err)
+		}
+		header, err := ledger.DecodeHeader(piece.Header)
+		if err != nil {
+			return err
+		}
+		if piece.Number > first && header.ParentHash != previousHash {
+			return wrapFetchError(fmt.Errorf("the chain was reorganized at block %d during the query", piece.Number))
+		}
+		previousHash = piece.Hash
+		q.scanBlock(ctx, piece.Hash, header)
+	}
+	return wrapFetchError(ctx.Err())
+}
+
+// resolveRange checks the range in the order that gives geth's errors.
+func (q *logQuery) resolveRange(ctx context.Context) (first, last uint64, err error) {
+	from, to := q.filter.fromBlock, q.filter.toBlock
+	if from == gethrpc.PendingBlockNumber || to == gethrpc.PendingBlockNumber {
+		return 0, 0, codedError{codeInvalidParams, "pending logs are not supported"}
+	}
+	if from == gethrpc.LatestBlockNumber && to != from {
+		return 0, 0, errInvalidRange
+	}
+	// Each distinct tag is resolved once, so that the bounds are consistent.
+	numbers := map[gethrpc.BlockNumber]uint64{}
+	for _, tag := range []gethrpc.BlockNumber{from, to, gethrpc.LatestBlockNumber} {
+		if _, ok := numbers[tag]; !ok {
+			if numbers[tag], err = q.backend.resolveTag(ctx, tag); err != nil {
+				return 0, 0, err
+			}
+		}
+	}
+	return numbers[from], numbers[to], checkLogRange(numbers[from], numbers[to], numbers[gethrpc.LatestBlockNumber])
+}
+
+func checkLogRange(first, last, head uint64) error {
+	switch {
+	case first > last:
+		return errInvalidRange
+	case last > head:
+		return codedError{codeInvalidParams, "block range extends beyond current head block"}
+	case last-first >= maxLogRange:
+		return codedError{codeLimitExceeded, fmt.Sprintf("block range %d-%d exceeds the limit of %d blocks", first, last, maxLogRange)}
+	}
+	return nil
+}
+
+func (q *logQuery) scanBlock(ctx context.Context, hash ledger.Hash, header *types.Header) {
+	if !q.filter.matchBloom(&header.Bloom) {
+		return
+	}
+	q.group.Go(func() error {
+		piece, err := q.backend.requirePiece(ctx, content.KindBlock, content.ByHash(hash))
+		if err != nil {
+			return err
+		}
+		logs, err := ethjson.DecodeLogs(piece.Block)
+		if err != nil {
+			return err
+		}
+		return q.addLogs(slices.DeleteFunc(logs, func(log *types.Log) bool { return !q.filter.matchLog(log) }))
+	})
+}
+
+func (q *logQuery) addLogs(logs []*types.Log) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, log := range logs {
+		q.responseSize += logJSONSize + 2*len(log.Data)
+	}
+	if q.responseSize > maxResponseSize {
+		return codedError{codeLimitExceeded, fmt.Sprintf("the logs exceed the limit of %d bytes: narrow the block range or the filter", maxResponseSize)}
+	}
+	q.logs = append(q.logs, logs...)
+	return nil
+}

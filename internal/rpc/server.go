@@ -1,0 +1,94 @@
+// Package rpc serves Ethereum's JSON-RPC history methods from verified pieces.
+//
+// Replies and error messages equal geth's byte for byte. A block is reported as
+// absent only on the Fetcher's evidence of absence; a timeout is an error. The
+// handler keeps no blocks and is safe for concurrent use.
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/ethereum/go-ethereum/params"
+	gethrpc "github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/httpserver"
+)
+
+const (
+	// DefaultListen is the address that Ethereum tools use by default.
+	DefaultListen = "127.0.0.1:8545"
+	// DefaultTimeout is 5 times the promised p99 latency of a fetch.
+	DefaultTimeout = 10 * time.Second
+)
+
+// Fetcher returns verified pieces. *client.Client implements it.
+type Fetcher interface {
+	Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error)
+	FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, error)
+	FetchRange(ctx context.Context, kind content.Kind, first, last uint64) iter.Seq2[*content.Piece, error]
+}
+
+// Options configures the endpoint. The zero value is valid.
+type Options struct {
+	// Listen is the TCP address for Run. The default is DefaultListen.
+	Listen string
+	// ChainConfig gives the chain ID and the blob schedule. If it is nil, a
+	// public chain is recognized by its genesis hash.
+	ChainConfig *params.ChainConfig
+	// Timeout bounds each fetch from the mesh. The default is DefaultTimeout.
+	Timeout time.Duration
+	// AllowedHosts lists the names accepted in the Host header besides
+	// localhost and IP addresses. "*" accepts all.
+	AllowedHosts []string
+	// AllowedOrigins lists the web origins that may send requests. "*" accepts
+	// all.
+	AllowedOrigins []string
+	// Version is reported by web3_clientVersion.
+	Version string
+	// Logger receives the URL from Run. The default is slog.Default().
+	Logger *slog.Logger
+}
+
+// NewHandler returns the JSON-RPC endpoint.
+func NewHandler(fetcher Fetcher, options Options) (http.Handler, error) {
+	mesh := &backend{fetcher: fetcher, timeout: cmp.Or(options.Timeout, DefaultTimeout)}
+	mesh.chainConfig.Store(options.ChainConfig)
+	server := gethrpc.NewServer()
+	server.SetBatchLimits(maxBatchSize, maxResponseSize)
+	server.SetHTTPBodyLimit(maxRequestSize)
+	if err := errors.Join(
+		server.RegisterName("eth", &blockAPI{mesh}),
+		server.RegisterName("eth", &chainAPI{mesh}),
+		server.RegisterName("eth", &logAPI{mesh}),
+		server.RegisterName("eth", unsupportedAPI{}),
+		server.RegisterName("debug", &debugAPI{mesh}),
+		server.RegisterName("net", &netAPI{mesh}),
+		server.RegisterName("web3", &web3API{version: cmp.Or(options.Version, "devel")}),
+	); err != nil {
+		return nil, err
+	}
+	return restrictHosts(options.AllowedHosts, restrictOrigins(options.AllowedOrigins, batchHandler{server})), nil
+}
+
+// Run serves the endpoint until ctx is done.
+func Run(ctx context.Context, fetcher Fetcher, options Options) error {
+	handler, err := NewHandler(fetcher, options)
+	if err != nil {
+		return err
+	}
+	server, err := httpserver.Start(cmp.Or(options.Listen, DefaultListen), handler)
+	if err != nil {
+		return err
+	}
+	cmp.Or(options.Logger, slog.Default()).Info("serving JSON-RPC", "url", server.URL())
+	<-ctx.Done()
+	return server.Close()
+}
