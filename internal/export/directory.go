@@ -1,0 +1,70 @@
+package export
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/nuvola-mesh/nuvola/internal/era"
+)
+
+// Hidden names, which readers of archives ignore.
+const (
+	lockFileName         = ".export.lock"
+	stagingDirectoryName = ".export.tmp"
+)
+
+// outputDirectory is the locked output directory.
+type outputDirectory struct {
+	path, stagingPath string
+	lock              *flock.Flock
+	// pathsByEpoch lists the archives from before the run.
+	pathsByEpoch map[uint64][]string
+}
+
+func openOutputDirectory(path string, format era.Format) (*outputDirectory, error) {
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return nil, fmt.Errorf("create output directory: %w", err)
+	}
+	d := &outputDirectory{
+		path:         path,
+		stagingPath:  filepath.Join(path, stagingDirectoryName),
+		lock:         flock.New(filepath.Join(path, lockFileName)),
+		pathsByEpoch: map[uint64][]string{},
+	}
+	if isLocked, err := d.lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("lock output directory: %w", err)
+	} else if !isLocked {
+		return nil, fmt.Errorf("another export is writing to %s", path)
+	}
+	if err := errors.Join(d.listArchives(format), os.RemoveAll(d.stagingPath), os.Mkdir(d.stagingPath, 0o755)); err != nil {
+		return nil, errors.Join(err, d.releaseLock())
+	}
+	return d, nil
+}
+
+func (d *outputDirectory) listArchives(format era.Format) error {
+	paths, err := era.ListFiles(d.path)
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if found, _ := era.DetectFormat(path); found != format {
+			return fmt.Errorf("cannot write %s files beside %s: geth refuses mixed formats; use another output directory", format, path)
+		}
+		epoch, err := era.ParseEpoch(path)
+		if err != nil {
+			return err
+		}
+		d.pathsByEpoch[epoch] = append(d.pathsByEpoch[epoch], path)
+	}
+	return nil
+}
+
+// releaseLock deletes the staging directory and unlocks the output directory.
+func (d *outputDirectory) releaseLock() error {
+	return errors.Join(os.RemoveAll(d.stagingPath), d.lock.Unlock())
+}

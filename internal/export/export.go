@@ -1,0 +1,157 @@
+// Package export writes verified blocks from the mesh to era1 or ere archives.
+//
+// An archive is written in a staging directory and renamed once it is durable,
+// so the output directory never holds an incomplete one. There is no state
+// file: a repeated run verifies the archives that it finds and keeps those that
+// match the mesh.
+package export
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"regexp"
+	"time"
+
+	"github.com/ethereum/go-ethereum/params"
+	"golang.org/x/time/rate"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/era"
+	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+)
+
+const (
+	// fetchTimeout bounds a single fetch. It is generous because a failure ends
+	// a long job.
+	fetchTimeout = 30 * time.Second
+	// refetchInterval gives a checkpoint time to spread by gossip.
+	refetchInterval = time.Second
+	// progressInterval keeps progress output readable in a log file.
+	progressInterval = 2 * time.Second
+	// defaultNetworkName starts the file names of a chain that is not public.
+	defaultNetworkName = "nuvola"
+)
+
+// networkNamePattern excludes "-", which separates the fields of a file name.
+var networkNamePattern = regexp.MustCompile(`^\w*$`)
+
+// Fetcher returns verified pieces. *client.Client implements it.
+type Fetcher interface {
+	Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error)
+	FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, error)
+	FetchRange(ctx context.Context, kind content.Kind, first, last uint64) iter.Seq2[*content.Piece, error]
+}
+
+// Options describes an export.
+type Options struct {
+	// First and Last are inclusive. First is rounded down to the start of its
+	// epoch, as the formats require. The last archive may be partial.
+	First, Last     uint64
+	Format          era.Format
+	OutputDirectory string
+	// NetworkName starts each file name. The default is "mainnet", "sepolia" or
+	// "hoodi" according to the genesis hash, and otherwise "nuvola".
+	NetworkName string
+	// Progress receives progress lines. It may be nil.
+	Progress io.Writer
+}
+
+// exporter is the state of one run.
+type exporter struct {
+	Options
+	fetcher   Fetcher
+	directory *outputDirectory
+	// previous describes the archive that this run completed last.
+	previous        *era.Summary
+	progressLimiter rate.Sometimes
+}
+
+// Run exports the range and returns the paths of the archives that hold it. A
+// range that is not finalized gives an error that matches
+// client.ErrNotYetAvailable.
+func Run(ctx context.Context, fetcher Fetcher, options Options) (paths []string, err error) {
+	if options, err = normalizeOptions(options); err != nil {
+		return nil, err
+	}
+	e := &exporter{Options: options, fetcher: fetcher, progressLimiter: rate.Sometimes{Interval: progressInterval}}
+	if err := e.checkFinality(ctx); err != nil {
+		return nil, err
+	}
+	if e.directory, err = openOutputDirectory(e.OutputDirectory, e.Format); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, e.directory.releaseLock()) }()
+	if e.NetworkName == "" {
+		e.NetworkName = e.findNetworkName(ctx)
+	}
+	if offset := e.First % era.EpochSize; offset != 0 {
+		e.printProgress("starting at block %d instead of %d: archives start at a multiple of %d", e.First-offset, e.First, era.EpochSize)
+		e.First -= offset
+	}
+	for epoch := e.First / era.EpochSize; epoch <= e.Last/era.EpochSize; epoch++ {
+		completed, err := e.exportEpoch(ctx, epoch)
+		if err != nil {
+			return paths, fmt.Errorf("export epoch %d: %w", epoch, err)
+		}
+		paths, e.previous = append(paths, completed.path), completed.summary
+	}
+	return paths, e.directory.writeChecksums(ctx)
+}
+
+func normalizeOptions(options Options) (Options, error) {
+	switch {
+	case options.First > options.Last:
+		return options, fmt.Errorf("invalid range %d-%d: the first block is above the last", options.First, options.Last)
+	case options.OutputDirectory == "":
+		return options, errors.New("the output directory is not set")
+	case !networkNamePattern.MatchString(options.NetworkName):
+		return options, fmt.Errorf("invalid network name %q: expected only letters, digits and underscores", options.NetworkName)
+	}
+	if options.Progress == nil {
+		options.Progress = io.Discard
+	}
+	var err error
+	options.Format, err = era.ParseFormat(string(options.Format))
+	return options, err
+}
+
+func (e *exporter) checkFinality(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	checkpoint, err := e.fetcher.FetchCheckpoint(ctx)
+	if err != nil {
+		return fmt.Errorf("fetch checkpoint: %w", err)
+	}
+	if e.Last >= checkpoint.Size {
+		return fmt.Errorf("block %d is %w for export: only blocks below %d are finalized", e.Last, client.ErrNotYetAvailable, checkpoint.Size)
+	}
+	return nil
+}
+
+// findNetworkName tolerates a missing genesis block, because a mesh may hold
+// only a later range.
+func (e *exporter) findNetworkName(ctx context.Context) string {
+	genesis, err := e.fetchHeader(ctx, 0)
+	if err != nil {
+		e.printProgress("using the network name %q: %v", defaultNetworkName, err)
+	} else if config := ethjson.FindChainConfig(genesis.Hash); config != nil {
+		return cmp.Or(params.NetworkNames[config.ChainID.String()], defaultNetworkName)
+	}
+	return defaultNetworkName
+}
+
+func (e *exporter) fetchHeader(ctx context.Context, number uint64) (*content.Piece, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	return e.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(number))
+}
+
+func (e *exporter) printProgress(format string, arguments ...any) {
+	fmt.Fprintf(e.Progress, format+"\n", arguments...)
+}

@@ -1,0 +1,72 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/nuvola-mesh/nuvola/internal/era"
+)
+
+// corruptSuffix is appended to the name of an archive that fails verification.
+const corruptSuffix = ".corrupt"
+
+// verifiedArchive is an archive that matches the mesh.
+type verifiedArchive struct {
+	path    string
+	summary *era.Summary
+}
+
+// verifyExistingArchives returns the intact archives of the epoch, longest
+// first, after comparing them with the mesh up to block last. It renames
+// corrupt ones.
+func (e *exporter) verifyExistingArchives(ctx context.Context, epoch, last uint64) ([]verifiedArchive, error) {
+	var archives []verifiedArchive
+	for _, path := range e.directory.pathsByEpoch[epoch] {
+		summary, err := verifyArchive(ctx, path, epoch)
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		if err != nil {
+			e.printProgress("%v; renaming it to %s", err, path+corruptSuffix)
+			if err := os.Rename(path, path+corruptSuffix); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if err := e.compareWithMesh(ctx, path, summary, min(last, summary.LastNumber())); err != nil {
+			return nil, err
+		}
+		archives = append(archives, verifiedArchive{path: path, summary: summary})
+	}
+	slices.SortFunc(archives, func(a, b verifiedArchive) int { return cmp.Compare(b.summary.LastNumber(), a.summary.LastNumber()) })
+	return archives, nil
+}
+
+// compareWithMesh compares one hash, which covers all earlier blocks through
+// the parent links.
+func (e *exporter) compareWithMesh(ctx context.Context, path string, summary *era.Summary, number uint64) error {
+	piece, err := e.fetchHeader(ctx, number)
+	if err != nil {
+		return err
+	}
+	if hash := summary.Hashes[number-summary.FirstNumber]; hash != piece.Hash {
+		return fmt.Errorf("archive %s belongs to another chain: block %d has hash %s, but %s in the mesh; use another output directory",
+			path, number, hash, piece.Hash)
+	}
+	return nil
+}
+
+func verifyArchive(ctx context.Context, path string, epoch uint64) (*era.Summary, error) {
+	reader, err := era.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	if reader.FirstNumber() != epoch*era.EpochSize {
+		return nil, fmt.Errorf("archive %s starts at block %d, expected %d", path, reader.FirstNumber(), epoch*era.EpochSize)
+	}
+	return reader.VerifyBlocks(ctx)
+}
