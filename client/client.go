@@ -178,7 +178,11 @@ func (c *Client) runRequest(ctx context.Context, request fetch.Request) (*fetch.
 		return nil, err
 	}
 	defer lease.release()
-	return c.fetcher.Fetch(ctx, lease.endpoint, lease.streams, request)
+	result, err := c.fetcher.Fetch(ctx, lease.endpoint, lease.streams, request)
+	if err != nil {
+		return nil, fmt.Errorf("%v: %w", request.Key, err)
+	}
+	return result, nil
 }
 
 // GetStats returns the client's counters.

@@ -21,7 +21,7 @@ func (f *Fetcher) FetchCheckpoint(ctx context.Context, endpoint *transport.Endpo
 	if errors.Is(err, ErrNotYetAvailable) {
 		return f.GetNewestCheckpoint(), nil
 	}
-	return nil, errors.Unwrap(err)
+	return nil, err
 }
 
 var checkpointKey = content.Key{Kind: content.KindHeader, Reference: content.ByNumber(math.MaxUint64)}

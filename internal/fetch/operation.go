@@ -92,7 +92,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 			}
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%v: %w", o.request.Key, err)
+			return nil, err
 		}
 		timer.Reset(time.Until(deadline))
 		select {
@@ -101,7 +101,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		case <-o.transfer.progress:
 		case <-timer.C:
 		case <-ctx.Done():
-			return nil, fmt.Errorf("%v: %w: %s: %w", o.request.Key, ErrUnavailable,
+			return nil, fmt.Errorf("%w: %s: %w", ErrUnavailable,
 				o.verdict.explainFailure(o.fetcher.GetNewestCheckpoint(), o.fetcher.Now()), ctx.Err())
 		}
 	}
