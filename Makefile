@@ -1,0 +1,38 @@
+export CGO_ENABLED := 0
+
+GOLANGCI_LINT ?= golangci-lint
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64
+
+.PHONY: build bin/nuvola demo test test-go test-js race lint release clean
+
+build:
+	go build -o bin/ ./cmd/...
+
+bin/nuvola:
+	go build -o bin/ ./cmd/nuvola
+
+demo: bin/nuvola
+	@scripts/demo.sh bin/nuvola
+
+test: test-go test-js
+
+test-go:
+	go test -timeout 20m ./...
+
+test-js:
+	cd sdk/js && npm ci && npm test
+
+# The race detector needs cgo. The tests in test/ only run other processes, in
+# which it would detect nothing.
+race:
+	CGO_ENABLED=1 go test -race -timeout 20m $$(go list ./... | grep -v -E '/nuvola/test(/|$$)')
+
+lint:
+	go vet ./...
+	$(GOLANGCI_LINT) run ./...
+
+release:
+	scripts/release.sh dist $(PLATFORMS)
+
+clean:
+	rm -rf bin dist

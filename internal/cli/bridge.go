@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/internal/bridge"
+	"github.com/nuvola-mesh/nuvola/internal/units"
+)
+
+// NewBridgeCommand returns the bridge command.
+func NewBridgeCommand(hooks *Hooks) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bridge",
+		Short: "Publish a source's blocks to the mesh",
+		Long: `Publish a source's blocks to the mesh.
+
+With --range A-B the bridge exits once those blocks are saved; otherwise it
+follows the source. With --data-dir it resumes where it stopped; otherwise it
+offers every block again, and nodes accept those that they lack.
+For a devnet's network file, the source flags default to that devnet's.`,
+		Example: `  nuvola bridge --network network.json --source rpc:http://127.0.0.1:8545 --data-dir bridge
+  nuvola bridge --network network.json --source era:./era1 --range 8192-16383`,
+		Args: cobra.NoArgs,
+	}
+	config := bridge.Config{Logger: addLogFlag(command)}
+	networkFlag, sourceFlags := AddNetworkFlag(command), AddSourceFlags(command)
+	blocks := units.BlockRange{Last: units.NoLastBlock}
+	command.Flags().Var(&blocks, "range", "inclusive range of blocks to publish; A- follows the source from block A")
+	addDirectoryFlag(command, &config.DataDirectory, "data-dir", "", "`DIRECTORY` of the bridge's cursor")
+	addMetricsFlag(command, &config.MetricsListen, "none")
+
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if config.Network, err = networkFlag.Load(); err != nil {
+			return err
+		}
+		if config.Source, err = sourceFlags.Open(networkFlag.GetPath()); err != nil {
+			return err
+		}
+		defer config.Source.Close()
+		config.First, config.Last = blocks.First, blocks.Last
+		config.Progress, config.WrapSocket = command.ErrOrStderr(), hooks.WrapSocket
+		return bridge.Run(command.Context(), config)
+	}
+	return command
+}

@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+)
+
+// NewGetCommand returns the get command.
+func NewGetCommand(hooks *Hooks) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get header|body|receipts|block NUMBER|HASH|latest",
+		Short: "Fetch, verify and print part of a block",
+		Long: `Fetch part of a block from the mesh, verify it, and print it as JSON with the field
+names of Ethereum's JSON-RPC API. "block" prints the header's and the body's fields
+and "receipts".
+
+A block that a reorganization can still replace has the field "finalized": false.
+The exit code is 3 if the block is not yet available, and 4 if no verified reply
+arrived before the timeout.`,
+		Example: `  nuvola get header latest
+  nuvola get block 100 --trace
+  nuvola get receipts 0xd4e56740f876aef8c010b86a40d5f56745a118d0906a34e69aec8c0db1cb8fa3
+  nuvola get body 100 --raw > body.rlp`,
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeGetArguments,
+	}
+	networkFlag := AddNetworkFlag(command)
+	timeout := addTimeoutFlag(command, client.DefaultTimeout, "time limit of the fetch")
+	isRaw := command.Flags().Bool("raw", false, "print the uncompressed RLP bytes of a header, body or receipt list")
+	isTraced := command.Flags().Bool("trace", false, "show each peer contacted, with timings, on standard error")
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		key, err := parseKey(arguments, *isRaw)
+		if err != nil {
+			return usageError{err}
+		}
+		config, err := networkFlag.Load()
+		if err != nil {
+			return err
+		}
+		chainConfig, err := ethjson.ParseChainConfig(config.ChainConfig)
+		if err != nil {
+			return err
+		}
+		meshClient, err := client.New(config, client.Options{WrapSocket: hooks.WrapSocket})
+		if err != nil {
+			return err
+		}
+		defer meshClient.Close()
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		if *isTraced {
+			ctx = client.WithTrace(ctx, func(event client.TraceEvent) { command.PrintErrln(event) })
+		}
+		piece, err := meshClient.Fetch(ctx, selectFetchKind(key.Kind, *isRaw), key.Reference)
+		if err != nil {
+			return err
+		}
+		if !piece.Finalized {
+			command.PrintErrf("block %d is not finalized: a reorganization can still replace it\n", piece.Number)
+		}
+		if *isRaw {
+			return printRaw(command, key.Kind, piece)
+		}
+		result, err := formatPiece(key.Kind, piece, chainConfig)
+		if err != nil {
+			return err
+		}
+		return PrintJSON(command, result)
+	}
+	return command
+}
+
+func completeGetArguments(_ *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
+	choices := map[int][]string{0: {"header", "body", "receipts", "block"}, 1: {"latest"}}
+	return choices[len(arguments)], cobra.ShellCompDirectiveNoFileComp
+}
+
+func parseKey(arguments []string, isRaw bool) (key content.Key, err error) {
+	if key.Kind, err = content.ParseKind(arguments[0]); err != nil {
+		return key, err
+	}
+	if isRaw && key.Kind == content.KindBlock {
+		return key, errors.New("--raw prints one piece: get the block's header, body or receipts")
+	}
+	key.Reference, err = content.ParseReference(arguments[1])
+	return key, err
+}
+
+// selectFetchKind adds the body to receipts that are printed as JSON, because
+// fields such as transactionHash, from and contractAddress derive from it.
+func selectFetchKind(kind content.Kind, isRaw bool) content.Kind {
+	if kind == content.KindReceipts && !isRaw {
+		return content.KindBlock
+	}
+	return kind
+}
+
+func printRaw(command *cobra.Command, kind content.Kind, piece *content.Piece) error {
+	encodings := map[content.Kind][]byte{content.KindHeader: piece.Header, content.KindBody: piece.Body, content.KindReceipts: piece.Receipts}
+	_, err := command.OutOrStdout().Write(encodings[kind])
+	return err
+}
+
+func formatPiece(kind content.Kind, piece *content.Piece, chainConfig *params.ChainConfig) (any, error) {
+	var object ethjson.Object
+	var err error
+	switch kind {
+	case content.KindHeader:
+		object, err = ethjson.FormatHeader(piece.Block)
+	case content.KindBody:
+		object, err = ethjson.FormatBody(piece.Block)
+	case content.KindReceipts:
+		receipts, err := ethjson.FormatReceipts(piece.Block, chainConfig)
+		labelIfPending(piece, receipts...)
+		return receipts, err
+	default:
+		if object, err = ethjson.FormatBlock(piece.Block, true); err == nil {
+			object["receipts"], err = ethjson.FormatReceipts(piece.Block, chainConfig)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	labelIfPending(piece, object)
+	return object, nil
+}
+
+// labelIfPending leaves finalized results as an Ethereum node would print them.
+func labelIfPending(piece *content.Piece, objects ...ethjson.Object) {
+	if piece.Finalized {
+		return
+	}
+	for _, object := range objects {
+		object["finalized"] = false
+	}
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/internal/audit"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+func newRefreshCommand(hooks *Hooks) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "refresh",
+		Short: "Update the network file's bootnodes and block count from a crawl",
+		Long: `Crawl the mesh, replace the network file's bootnodes with live nodes spread over the
+ID space, and record the ledger's length. Both save a new client round trips.`,
+		Example: "  nuvola network refresh --network network.json",
+		Args:    cobra.NoArgs,
+	}
+	bindBootnodeUpdate(command, func(config *network.Config, _ []string) error {
+		if err := refreshBootnodes(command.Context(), config, hooks); err != nil {
+			return err
+		}
+		return refreshBlockCountHint(command, config, hooks)
+	})
+	return command
+}
+
+func refreshBootnodes(ctx context.Context, config *network.Config, hooks *Hooks) error {
+	auditor, err := audit.New(ctx, new(*config), audit.Options{WrapSocket: hooks.WrapSocket})
+	if err != nil {
+		return err
+	}
+	defer auditor.Close()
+	nodes, err := auditor.Crawl(ctx)
+	if err != nil {
+		return err
+	}
+	if len(nodes) == 0 {
+		return fmt.Errorf("%w: the crawl found no node", client.ErrUnavailable)
+	}
+	config.Bootnodes = nil
+	for _, node := range nodes {
+		config.Bootnodes = append(config.Bootnodes, network.Bootnode{PublicKey: node.PublicKey, Address: node.Address})
+	}
+	return nil
+}
+
+// refreshBlockCountHint accepts a mesh to which nothing has been published yet.
+func refreshBlockCountHint(command *cobra.Command, config *network.Config, hooks *Hooks) error {
+	meshClient, err := client.New(new(*config), client.Options{WrapSocket: hooks.WrapSocket})
+	if err != nil {
+		return err
+	}
+	defer meshClient.Close()
+	checkpoint, err := meshClient.FetchCheckpoint(command.Context())
+	if err != nil {
+		command.PrintErrf("keeping the block count %d: %v\n", config.BlockCountHint, err)
+		return command.Context().Err()
+	}
+	config.BlockCountHint = max(config.BlockCountHint, checkpoint.Size)
+	return nil
+}

@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	defaultNodePort = 9000
+	// portAttemptCount bounds the search for an unused default port. Larger
+	// numbers of nodes on one host are a fleet.
+	portAttemptCount = 100
+	// defaultUploadLimit is 20 Mbit/s, the uplink assumed of a volunteer.
+	defaultUploadLimit = 20_000_000 / 8
+	// maxDefaultNodeProcessors keeps a node's threads and memory from growing
+	// with the host's cores, so that thousands of nodes fit on one host.
+	maxDefaultNodeProcessors = 2
+)
+
+// NewNodeCommand returns the node command.
+func NewNodeCommand(hooks *Hooks) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run a volunteer node",
+		Long: `Run a volunteer node, which stores and serves a share of the history.
+
+Peers must be able to reach its UDP port. The data directory never exceeds --cap.`,
+		Example: `  nuvola node --network network.json --data-dir node --cap 5GB
+  nuvola node --network network.json --data-dir node --cap 5GB --listen 0.0.0.0:9000 --advertise 192.0.2.1:9000`,
+	}
+	bindNodeFlags(command, hooks, "most disk space that the data directory may use", node.Run)
+	RequireFlags(command, "cap")
+	command.AddCommand(newNodeInitCommand())
+	return command
+}
+
+type nodeFunction func(context.Context, node.Config) error
+
+func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run nodeFunction) {
+	config := node.Config{UploadLimit: defaultUploadLimit, Logger: addLogFlag(command)}
+	networkFlag := AddNetworkFlag(command)
+	addNodeDirectoryFlag(command, &config.DataDirectory)
+	addMetricsFlag(command, &config.MetricsListen, "loopback, with the port number of --listen")
+	flags := command.Flags()
+	flags.Var((*units.Size)(&config.Cap), "cap", capUsage)
+	flags.Var((*addressFlag)(&config.Listen), "listen", fmt.Sprintf("UDP address (default: all interfaces, on the first unused port from %d)", defaultNodePort))
+	flags.Var((*addressFlag)(&config.Advertise), "advertise", "UDP address at which peers reach this node, if it differs from --listen")
+	flags.Var((*units.Rate)(&config.UploadLimit), "upload-limit", "most upload bandwidth to use, such as 20Mbit, 2MB/s or none")
+
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxDefaultNodeProcessors))
+		}
+		if config.Network, err = networkFlag.Load(); err != nil {
+			return err
+		}
+		config.WrapSocket = hooks.WrapSocket
+		if hooks.ConfigureNode != nil {
+			if err := hooks.ConfigureNode(&config); err != nil {
+				return err
+			}
+		}
+		return runOnUnusedPorts(command.Context(), config, run)
+	}
+}
+
+// runOnUnusedPorts moves a default port to the next number while it is in use.
+// Ports that the user gave stay fixed. It retries run rather than probing first,
+// because nodes that start at the same time would all find the same port unused.
+func runOnUnusedPorts(ctx context.Context, given node.Config, run nodeFunction) (err error) {
+	var udpOffset, metricsOffset uint16
+	for range portAttemptCount {
+		config := given
+		if !given.Listen.IsValid() {
+			config.Listen = netip.AddrPortFrom(netip.IPv4Unspecified(), cmp.Or(given.Advertise.Port(), defaultNodePort)+udpOffset)
+		}
+		if given.MetricsListen == "" {
+			config.MetricsListen = devnet.DeriveMetricsAddress(netip.AddrPortFrom(config.Listen.Addr(), config.Listen.Port()+metricsOffset)).String()
+		}
+		err = run(ctx, config)
+		switch protocol := findProtocolInUse(err); {
+		case protocol == "udp" && !given.Listen.IsValid() && !given.Advertise.IsValid():
+			udpOffset++
+		case protocol == "tcp" && given.MetricsListen == "":
+			metricsOffset++
+		default:
+			return err
+		}
+	}
+	return err
+}
+
+// findProtocolInUse returns "udp" or "tcp" if err reports a port in use.
+func findProtocolInUse(err error) string {
+	const windowsAddressInUse = syscall.Errno(10048) // WSAEADDRINUSE
+	listenError, ok := errors.AsType[*net.OpError](err)
+	if !ok || !errors.Is(err, syscall.EADDRINUSE) && !errors.Is(err, windowsAddressInUse) {
+		return ""
+	}
+	return strings.TrimRight(listenError.Net, "46")
+}
+
+func addNodeDirectoryFlag(command *cobra.Command, directory *string) {
+	addDirectoryFlag(command, directory, "data-dir", "", "`DIRECTORY` of the node's key and content")
+	RequireFlags(command, "data-dir")
+}
+
+func newNodeInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "init",
+		Short:   "Create a node's key, unless it exists, and print its identity",
+		Long:    "Create a node's key, unless it exists, and print its identity in the form that\n'nuvola network add-bootnodes' reads.",
+		Example: "  nuvola node init --network network.json --data-dir node --advertise 192.0.2.1:9000",
+		Args:    cobra.NoArgs,
+	}
+	var directory string
+	var address netip.AddrPort
+	networkFlag := AddNetworkFlag(command)
+	addNodeDirectoryFlag(command, &directory)
+	command.Flags().Var((*addressFlag)(&address), "advertise", "UDP address at which peers will reach the node")
+	RequireFlags(command, "advertise")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if _, err := network.ParseBootnode(network.Bootnode{Address: address}.String()); err != nil {
+			return NewUsageError("--advertise: %w", err)
+		}
+		config, err := networkFlag.Load()
+		if err != nil {
+			return err
+		}
+		publicKey, err := node.InitDataDirectory(directory, config.ID, math.MaxInt64)
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), network.Bootnode{PublicKey: [32]byte(publicKey), Address: address})
+		}
+		return err
+	}
+	return command
+}

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/internal/datadir"
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+	"github.com/nuvola-mesh/nuvola/internal/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/rpc"
+)
+
+const clientStateFileName = "client-state"
+
+// NewRPCCommand returns the rpc command.
+func NewRPCCommand(hooks *Hooks) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rpc",
+		Short: "Serve verified history on a local Ethereum JSON-RPC endpoint",
+		Example: `  nuvola rpc --network network.json
+  curl -H 'Content-Type: application/json' -d '{"jsonrpc":"2.0","id":1,"method":"eth_blockNumber"}' http://127.0.0.1:8545`,
+		Args: cobra.NoArgs,
+	}
+	var dataDirectory, metricsListen string
+	options := rpc.Options{Version: formatVersion(), Logger: addLogFlag(command)}
+	networkFlag, applyChainConfig := AddNetworkFlag(command), addChainConfigFlag(command)
+	timeout := addTimeoutFlag(command, rpc.DefaultTimeout, "time limit of each fetch from the mesh")
+	addDirectoryFlag(command, &dataDirectory, "data-dir", "", "`DIRECTORY` in which to remember peers between runs")
+	addMetricsFlag(command, &metricsListen, "none")
+	flags := command.Flags()
+	flags.StringVar(&options.Listen, "listen", rpc.DefaultListen, "`HOST:PORT` of the endpoint")
+	flags.StringSliceVar(&options.AllowedHosts, "allow-host", nil, "accept `NAME` in the Host header, besides localhost and IP addresses")
+	flags.StringSliceVar(&options.AllowedOrigins, "allow-origin", nil, "accept cross-origin requests from `ORIGIN`")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		config, err := networkFlag.Load()
+		if err != nil {
+			return err
+		}
+		if err := applyChainConfig(&config.ChainConfig); err != nil {
+			return err
+		}
+		if options.ChainConfig, err = ethjson.ParseChainConfig(config.ChainConfig); err != nil {
+			return err
+		}
+		clientOptions := client.Options{WrapSocket: hooks.WrapSocket}
+		if dataDirectory != "" {
+			directory, err := datadir.Open(dataDirectory, devnet.RoleRPC, config.ID)
+			if err != nil {
+				return err
+			}
+			defer directory.Close()
+			clientOptions.StateFile = directory.JoinPath(clientStateFileName)
+		}
+		meshClient, err := client.New(config, clientOptions)
+		if err != nil {
+			return err
+		}
+		defer meshClient.Close()
+		options.Timeout = *timeout
+		return serveRPC(command.Context(), meshClient, options, metricsListen)
+	}
+	return command
+}
+
+func serveRPC(ctx context.Context, meshClient *client.Client, options rpc.Options, metricsListen string) error {
+	if metricsListen != "" {
+		handler := httpserver.NewStatusHandler(createClientRegistry(meshClient), func() any { return meshClient.GetStats() })
+		server, err := httpserver.Start(metricsListen, handler)
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	return rpc.Run(ctx, meshClient, options)
+}
+
+func createClientRegistry(meshClient *client.Client) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	addCounter := func(name, help string, getValue func(client.Stats) uint64) {
+		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help},
+			func() float64 { return float64(getValue(meshClient.GetStats())) }))
+	}
+	addCounter("nuvola_client_rejected_total", "Replies that failed verification.", func(stats client.Stats) uint64 { return stats.RejectedCount })
+	addCounter("nuvola_client_sent_bytes_total", "Bytes sent to the mesh.", func(stats client.Stats) uint64 { return stats.SentBytes })
+	addCounter("nuvola_client_received_bytes_total", "Bytes received from the mesh.", func(stats client.Stats) uint64 { return stats.ReceivedBytes })
+	return registry
+}

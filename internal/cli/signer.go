@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/signer"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// NewSignerCommand returns the signer command.
+func NewSignerCommand(hooks *Hooks) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "signer",
+		Short: "Sign checkpoints of a source for bridges",
+		Example: `  nuvola signer --network network.json --data-dir signer-0 --source rpc:http://127.0.0.1:8545
+  nuvola signer --network network.json --data-dir signer-1 --source era:./era1`,
+		Args: cobra.NoArgs,
+	}
+	config := signer.Config{Logger: addLogFlag(command)}
+	networkFlag, sourceFlags := AddNetworkFlag(command), AddSourceFlags(command)
+	addSignerDirectoryFlag(command, &config.DataDirectory)
+	command.Flags().StringVar(&config.KeyFile, "key", "", "private key `FILE` (default: "+devnet.SignerKeyFileName+" in the data directory)")
+	command.Flags().StringVar(&config.Listen, "listen", "", "`HOST:PORT` for bridges, /metrics and /status (default: that of this signer's URL in the network file)")
+
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if config.Network, err = networkFlag.Load(); err != nil {
+			return err
+		}
+		config.KeyFile = cmp.Or(config.KeyFile, filepath.Join(config.DataDirectory, devnet.SignerKeyFileName))
+		if config.Listen == "" {
+			if config.Listen, err = findSignerAddress(config.Network, config.KeyFile); err != nil {
+				return err
+			}
+		}
+		if config.Source, err = sourceFlags.Open(networkFlag.GetPath()); err != nil {
+			return err
+		}
+		defer config.Source.Close()
+		meshClient, err := client.New(config.Network, client.Options{WrapSocket: hooks.WrapSocket})
+		if err != nil {
+			return err
+		}
+		defer meshClient.Close()
+		config.FetchMeshCheckpoint = meshClient.FetchCheckpoint
+		return signer.Run(command.Context(), config)
+	}
+	command.AddCommand(newSignerInitCommand())
+	return command
+}
+
+func addSignerDirectoryFlag(command *cobra.Command, directory *string) {
+	addDirectoryFlag(command, directory, "data-dir", "", "`DIRECTORY` of the signer's key and state")
+	RequireFlags(command, "data-dir")
+}
+
+// findSignerAddress relies on "network init" listing URLs in the order of keys.
+func findSignerAddress(config *network.Config, keyFile string) (string, error) {
+	publicKey, err := devnet.LoadSignerPublicKey(keyFile)
+	if err != nil {
+		return "", err
+	}
+	set := config.SignerSets[0]
+	index, isListed := set.FindKey(publicKey)
+	if !isListed && len(config.SignerSets) == 1 {
+		return "", fmt.Errorf("the key in %s is not a signer of network %s", keyFile, config.ID)
+	}
+	if isListed && len(config.SignerURLs) == len(set.Keys) {
+		if parsed, err := url.Parse(config.SignerURLs[index]); err == nil && parsed.Scheme == "http" && parsed.Port() != "" {
+			return parsed.Host, nil
+		}
+	}
+	return "", NewUsageError("--listen is required: the network file has no URL of the form http://HOST:PORT for the key in %s", keyFile)
+}
+
+func newSignerInitCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:     "init",
+		Short:   "Create a signer's key, unless it exists, and print its public key",
+		Example: "  nuvola signer init --data-dir signer",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			publicKey, err := devnet.InitSignerDirectory(directory)
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "%x\n", publicKey)
+			}
+			return err
+		},
+	}
+	addSignerDirectoryFlag(command, &directory)
+	return command
+}

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/source"
+	"github.com/nuvola-mesh/nuvola/internal/source/sourceconfig"
+)
+
+// SourceFlags are --source and its related flags.
+type SourceFlags struct {
+	command *cobra.Command
+	config  sourceconfig.Config
+}
+
+// AddSourceFlags adds the source flags to command.
+func AddSourceFlags(command *cobra.Command) *SourceFlags {
+	flags := &SourceFlags{command: command}
+	flags.config.AddFlags(command.Flags())
+	return flags
+}
+
+// Resolve returns the selected source. If networkFile is a devnet's, the flags
+// default to that devnet's.
+func (f *SourceFlags) Resolve(networkFile string) (sourceconfig.Config, error) {
+	stored, err := devnet.LoadSourceConfig(filepath.Dir(networkFile))
+	if err == nil && filepath.Base(networkFile) == devnet.NetworkFileName {
+		err = f.adoptDefaults(stored)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return f.config, err
+	}
+	if err := f.config.Validate(); err != nil {
+		return f.config, usageError{err}
+	}
+	return f.config, nil
+}
+
+func (f *SourceFlags) adoptDefaults(stored sourceconfig.Config) error {
+	flags := f.command.Flags()
+	if flags.Changed("source") && (!stored.IsSynthetic() || !f.config.IsSynthetic()) {
+		return nil
+	}
+	err := replaceDefaults(flags, func() { f.config = stored })
+	if !flags.Changed("hash-cache") && f.config.CheckSameLedger(stored) != nil {
+		f.config.HashCacheFile = ""
+	}
+	return err
+}
+
+// Open opens the source that Resolve returns.
+func (f *SourceFlags) Open(networkFile string) (source.Source, error) {
+	config, err := f.Resolve(networkFile)
+	if err != nil {
+		return nil, err
+	}
+	return config.Open(f.command.Context())
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/units"
+)
+
+func newStatusCommand() *cobra.Command {
+	address := fmt.Sprintf("127.0.0.1:%d", defaultNodePort)
+	command := &cobra.Command{
+		Use:   "status [HOST:PORT|METRICS_URL]",
+		Short: "Show a running node's reachability, disk use, radius, peers and traffic",
+		Long: `Show a running node's reachability, disk use, radius, peers and traffic.
+
+The argument is the node's metrics address, which it logs at start. The default,
+` + address + `, is that of the first node on this machine.`,
+		Example:           "  nuvola status\n  nuvola status 127.0.0.1:9001 --json",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	isJSON := AddJSONFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if len(arguments) > 0 {
+			address = strings.TrimSpace(arguments[0])
+		}
+		statusURL, err := url.Parse("http://" + strings.TrimPrefix(strings.ToLower(address), "http://"))
+		if err != nil || statusURL.Port() == "" {
+			return NewUsageError("%q is not HOST:PORT or an http:// URL with a port", address)
+		}
+		statusURL.Path = "/status"
+		var status node.Status
+		if err := devnet.FetchStatus(command.Context(), statusURL.String(), &status); err != nil {
+			return fmt.Errorf("no node answers at %s: %w", statusURL.Host, err)
+		}
+		if status.NodeID == "" {
+			return fmt.Errorf("the process at %s is not a node", statusURL.Host)
+		}
+		if *isJSON {
+			return PrintJSON(command, status)
+		}
+		return printTable(command, formatNodeRows(status))
+	}
+	return command
+}
+
+func formatNodeRows(status node.Status) [][]string {
+	const percent = 100
+	state := "joining"
+	if status.Ready {
+		state = "ready"
+	}
+	return [][]string{
+		{"Identity:", status.Identity},
+		{"State:", fmt.Sprintf("%s, up for %s, knows %d blocks", state, time.Duration(status.UptimeSeconds)*time.Second, status.BlockCount)},
+		{"Disk:", fmt.Sprintf("%s of %s, %d records", units.FormatRoundedSize(status.UsedBytes), units.FormatRoundedSize(status.CapBytes), status.RecordCount)},
+		{"Radius:", fmt.Sprintf("%.3g%% of the ID space", percent*status.Radius)},
+		{"Peers:", fmt.Sprintf("%d, in a mesh of about %d nodes", status.PeerCount, status.NetworkSize)},
+		{"Traffic:", fmt.Sprintf("%s sent, %s received, upload limit %s",
+			units.FormatRoundedSize(int64(status.SentBytes)), units.FormatRoundedSize(int64(status.ReceivedBytes)), units.FormatRate(status.UploadLimit))},
+	}
+}

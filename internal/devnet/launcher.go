@@ -1,0 +1,126 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+)
+
+const (
+	// An error message quotes this much of a failed process's log, which is
+	// enough for its last error and what led to it.
+	logTailLineCount = 5
+	logTailSize      = 4096
+)
+
+// child is a process that this process started.
+type child struct {
+	Process
+	handle *os.Process
+	// logOffset is where this run's output starts in the log file.
+	logOffset int64
+	// exitCode is nil while the child runs, and -1 if a signal ended it.
+	exitCode atomic.Pointer[int]
+}
+
+// launcher tracks the children of one operation, so that the operation can
+// report their failures and stop them if it fails.
+type launcher struct {
+	children []*child
+	progress io.Writer
+}
+
+// start starts each of processes that has the given role and no PID, and sets
+// its PID.
+func (l *launcher) start(ctx context.Context, processes []Process, role string) error {
+	firstNew := len(l.children)
+	defer func() { go reapChildren(slices.Clone(l.children[firstNew:])) }()
+	for index, process := range processes {
+		if process.Role != role || process.PID != 0 {
+			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		started, err := startChild(process)
+		if err != nil {
+			return fmt.Errorf("start %s: %w", process.Name(), err)
+		}
+		processes[index].PID = started.PID
+		l.children = append(l.children, started)
+	}
+	return nil
+}
+
+func startChild(process Process) (*child, error) {
+	if err := os.MkdirAll(filepath.Dir(process.LogFile), 0o755); err != nil {
+		return nil, err
+	}
+	logFile, err := os.OpenFile(process.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	logOffset, err := logFile.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	command := exec.Command(process.Argv[0], process.Argv[1:]...)
+	command.Stdout, command.Stderr = logFile, logFile
+	command.SysProcAttr = createDetachedAttributes()
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	process.PID = command.Process.Pid
+	return &child{Process: process, handle: command.Process, logOffset: logOffset}, nil
+}
+
+// checkChildren returns an error if a child has failed. A child that a user
+// killed or stopped counts only if isStopFatal; otherwise it is reported once.
+func (l *launcher) checkChildren(isStopFatal bool) (err error) {
+	l.children = slices.DeleteFunc(l.children, func(c *child) bool {
+		exitCode := c.exitCode.Load()
+		switch {
+		case exitCode == nil || err != nil:
+			return false
+		case *exitCode > 0:
+			err = fmt.Errorf("%s exited with code %d; %s", c.Name(), *exitCode, quoteLog(c.LogFile, c.logOffset))
+		case isStopFatal:
+			err = fmt.Errorf("%s was stopped by a signal; its log is %s", c.Name(), c.LogFile)
+		default:
+			fmt.Fprintf(l.progress, "%s was stopped by a signal\n", c.Name())
+		}
+		return true
+	})
+	return err
+}
+
+func (l *launcher) stopChildren() error {
+	var handles []*os.Process
+	for _, c := range l.children {
+		if c.exitCode.Load() == nil {
+			handles = append(handles, c.handle)
+		}
+	}
+	return stopProcesses(handles)
+}
+
+// quoteLog describes the last lines of the log file at path after minOffset.
+func quoteLog(path string, minOffset int64) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer file.Close()
+	// A read error only shortens the quotation.
+	size, _ := file.Seek(0, io.SeekEnd)
+	tail, _ := io.ReadAll(io.NewSectionReader(file, max(minOffset, size-logTailSize), logTailSize))
+	lines := strings.Split(strings.TrimSpace(string(tail)), "\n")
+	return path + " ends with:\n  " + strings.Join(lines[max(0, len(lines)-logTailLineCount):], "\n  ")
+}
