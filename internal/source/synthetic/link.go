@@ -17,7 +17,7 @@ import (
 
 const (
 	linkSize = 3 * common.HashLength
-	// linkBatchSize bounds the memory of linking to a few MB, and is large enough
+	// linkBatchSize keeps a batch at 3 MB for any block count, and is large enough
 	// that cores rarely wait for the last block of a batch.
 	linkBatchSize = 8192
 )

@@ -6,7 +6,7 @@ import (
 
 const (
 	// payloadPerTransaction and payloadPerLog give a 200 kB block about 170
-	// transactions and 330 logs, so it costs as much to verify as a real one.
+	// transactions and 330 logs, so verifying it has a realistic per-item cost.
 	payloadPerTransaction = 1200
 	payloadPerLog         = 600
 	// maxTransactionCount and maxLogCount are the sizes of the tables. Blocks
