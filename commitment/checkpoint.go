@@ -55,6 +55,9 @@ func (v Version) Compare(other Version) int {
 	return cmp.Or(cmp.Compare(v.Size, other.Size), cmp.Compare(v.Time, other.Time))
 }
 
+// IsNewerThan reports whether v supersedes other.
+func (v Version) IsNewerThan(other Version) bool { return v.Compare(other) > 0 }
+
 // Version returns the checkpoint's version, or the zero Version if c is nil.
 func (c *Checkpoint) Version() Version {
 	if c == nil {

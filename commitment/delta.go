@@ -57,7 +57,7 @@ func collectHashes(first, end uint64, getHash func(uint64) (Hash, bool)) []Hash 
 // alone: if the old partial tile is no longer recent, only the root of its
 // completion is known, and its hashes are discarded without comparison.
 func (s *State) Apply(policy Policy, delta *Delta) (*State, error) {
-	if delta == nil || s.checkpoint != nil && delta.Checkpoint.Version().Compare(s.Version()) <= 0 {
+	if delta == nil || s.checkpoint != nil && !delta.Checkpoint.Version().IsNewerThan(s.Version()) {
 		return nil, ErrStale
 	}
 	if err := policy.Verify(delta.Checkpoint); err != nil {

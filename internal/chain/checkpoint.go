@@ -44,7 +44,7 @@ func (f *Follower) BuildState(policy commitment.Policy, checkpoint *commitment.C
 	f.mutex.Lock()
 	snapshot, base := f.snapshot, f.lastState
 	f.mutex.Unlock()
-	if checkpoint.Version().Compare(base.Version()) <= 0 {
+	if !checkpoint.Version().IsNewerThan(base.Version()) {
 		base = new(commitment.State)
 	}
 	delta, err := f.buildDelta(snapshot, base.Version().Size, checkpoint)

@@ -32,6 +32,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/source"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 const (
@@ -63,6 +64,8 @@ type Config struct {
 	Source source.Source
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// Now is the clock of Snapshot.PollTime. It defaults to time.Now.
+	Now func() time.Time
 }
 
 // Follower tracks the canonical block hashes of a source.
@@ -87,6 +90,9 @@ type Follower struct {
 // Open loads the stored final hashes without contacting the source. If they are
 // corrupt, the first poll reads them again. Call Run or Poll next.
 func Open(config Config) (*Follower, error) {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	tiles, err := lru.New[uint64, []commitment.Hash](cachedTileCount)
 	if err != nil {
 		return nil, err
@@ -109,7 +115,7 @@ func Open(config Config) (*Follower, error) {
 		return nil, fmt.Errorf("open chain: %w", errors.Join(err, f.Close()))
 	}
 	size := final.Size()
-	f.poller = poller{source: f.source, logger: f.logger, store: files, readHash: f.readHash, final: final, batchSize: maxBatchSize}
+	f.poller = poller{source: f.source, logger: f.logger, store: files, now: config.Now, readHash: f.readHash, final: final, batchSize: maxBatchSize}
 	f.snapshot = &Snapshot{final: final, current: observation{extent: Extent{size, size, size}}}
 	return f, nil
 }
@@ -123,10 +129,8 @@ func (f *Follower) Run(ctx context.Context) error {
 	warnings := rate.Sometimes{Interval: logInterval}
 	for {
 		err := f.Poll(ctx)
-		select {
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, minPollInterval) {
 			return nil
-		case <-time.After(minPollInterval):
 		}
 		if errors.Is(err, ErrSourceUnavailable) {
 			warnings.Do(func() { f.logger.Warn("poll failed, retrying", "error", err) })
@@ -200,8 +204,9 @@ func (f *Follower) WatchChanges() <-chan struct{} {
 	return f.changed
 }
 
-// WaitUntil evaluates condition now and after each poll, and returns the first
-// snapshot that satisfies it. It fails when ctx ends or the follower has failed.
+// WaitUntil evaluates condition now, after each poll and once more when ctx ends,
+// and returns the first snapshot that satisfies it. Otherwise it returns the error
+// of ctx or the follower's permanent failure.
 func (f *Follower) WaitUntil(ctx context.Context, condition func(*Snapshot) bool) (*Snapshot, error) {
 	for {
 		snapshot, nextPoll, err := f.getPollResult()
@@ -211,9 +216,11 @@ func (f *Follower) WaitUntil(ctx context.Context, condition func(*Snapshot) bool
 		if condition(snapshot) {
 			return snapshot, nil
 		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
 		case <-nextPoll:
 		}
 	}

@@ -26,6 +26,7 @@ type poller struct {
 	source source.Source
 	logger *slog.Logger
 	store  *store
+	now    func() time.Time
 	// readHash is Follower.readHash.
 	readHash func(*Snapshot, uint64) (commitment.Hash, error)
 	// final is ahead of the last snapshot during a poll and after a failed one.
@@ -38,14 +39,14 @@ func wrapSourceError(err error) error { return fmt.Errorf("%w: %w", ErrSourceUna
 
 // readSnapshot returns the successor of previous. Its final hashes are durable.
 func (p *poller) readSnapshot(ctx context.Context, previous *Snapshot) (*Snapshot, error) {
-	startTime := time.Now()
+	startTime := p.now()
 	extent, err := p.readExtent(ctx)
 	if err != nil {
 		return nil, err
 	}
 	next := &Snapshot{final: previous.final, nonFinal: previous.nonFinal, current: observation{extent, startTime}}
 	next.history = previous.buildHistory(next.current)
-	if extent == previous.current.extent && startTime.Sub(p.headCheckTime) < headCheckInterval {
+	if extent == previous.current.extent && startTime.Sub(p.headCheckTime).Abs() < headCheckInterval {
 		return next, nil
 	}
 	if err := p.extendFinal(ctx, extent.FinalCount); err != nil {

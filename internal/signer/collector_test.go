@@ -27,7 +27,10 @@ func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	}
 	response := httptest.NewRecorder()
 	handler.ServeHTTP(response, request)
-	return response.Result(), request.Context().Err()
+	if err := request.Context().Err(); err != nil {
+		return nil, err
+	}
+	return response.Result(), nil
 }
 
 // signerFactory creates the handler of one honest or faulty signer.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -48,7 +47,7 @@ func newHandler(s *service) http.Handler {
 		signature, err := s.signRequest(request)
 		label, statusCode := classifyOutcome(err)
 		requestCounts.WithLabelValues(label).Inc()
-		response := signResponse{Time: time.Now().UnixMilli(), Extent: s.follower.GetExtent()}
+		response := signResponse{Time: s.now().UnixMilli(), Extent: s.follower.GetExtent()}
 		switch statusCode {
 		case http.StatusOK:
 			response.SignerIndex, response.Signature = signature.SignerIndex, signature.Bytes[:]

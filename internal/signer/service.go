@@ -38,6 +38,8 @@ type Config struct {
 	Listen string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// Now is the signer's wall clock. It defaults to time.Now.
+	Now func() time.Time
 	// FetchMeshCheckpoint returns the mesh's newest checkpoint, and must return
 	// when ctx ends. If it is nil, the signer skips the comparison with the mesh.
 	FetchMeshCheckpoint func(ctx context.Context) (*commitment.Checkpoint, error)
@@ -48,6 +50,7 @@ type service struct {
 	key       ed25519.PrivateKey
 	publicKey ed25519.PublicKey
 	logger    *slog.Logger
+	now       func() time.Time
 	directory *datadir.Directory
 	follower  *chain.Follower
 
@@ -84,9 +87,12 @@ func openService(config Config) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	s := &service{
 		policy: config.Network.Policy(), key: key, publicKey: key.Public().(ed25519.PublicKey),
-		logger: cmp.Or(config.Logger, slog.Default()), fetchMeshCheckpoint: config.FetchMeshCheckpoint,
+		logger: cmp.Or(config.Logger, slog.Default()), now: config.Now, fetchMeshCheckpoint: config.FetchMeshCheckpoint,
 	}
 	s.openCheckCount.Store(1)
 	if !s.isListed() {
@@ -97,7 +103,7 @@ func openService(config Config) (*service, error) {
 	}
 	s.signedPath = s.directory.JoinPath(signedFileName)
 	if s.signedAtStart, err = chain.LoadPrefix(s.signedPath); err == nil {
-		s.follower, err = chain.Open(chain.Config{Directory: config.DataDirectory, Source: config.Source, Logger: s.logger})
+		s.follower, err = chain.Open(chain.Config{Directory: config.DataDirectory, Source: config.Source, Logger: s.logger, Now: s.now})
 	}
 	if err != nil {
 		s.directory.Close()
@@ -136,7 +142,7 @@ func (s *service) followSource(ctx context.Context) error {
 func (s *service) getStatus() Status {
 	snapshot := s.follower.GetSnapshot()
 	return Status{
-		Ready:      s.openCheckCount.Load() == 0 && time.Since(snapshot.PollTime()) < commitment.MaxSignerLag,
+		Ready:      s.openCheckCount.Load() == 0 && s.now().Sub(snapshot.PollTime()) < commitment.MaxSignerLag,
 		PublicKey:  hex.EncodeToString(s.publicKey),
 		SignedSize: s.signedSize.Load(),
 		Extent:     snapshot.Extent(),

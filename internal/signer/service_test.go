@@ -138,6 +138,18 @@ func TestSignerRefusesNewTimestampOnOutdatedPrefix(t *testing.T) {
 	}
 }
 
+func TestSignerUsesConfiguredClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, configs := createConfigs(t)
+		configs[0].Now = func() time.Time { return time.Now().Add(time.Hour) }
+		s, _ := startService(t, configs[0])
+		proposal := buildProposal(hashes[:300], hashes[300:310])
+		expectDecision(t, s, proposal, errClockSkew)
+		proposal.Time += time.Hour.Milliseconds()
+		expectDecision(t, s, proposal, nil)
+	})
+}
+
 func TestSignerWaitsForItsSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, configs := createConfigs(t)

@@ -58,7 +58,7 @@ func (s *service) signProposal(ctx context.Context, proposal *commitment.Checkpo
 	if err != nil || !isMember {
 		return commitment.Signature{}, fmt.Errorf("%w for %d committed blocks", errNotMember, proposal.CommittedCount())
 	}
-	if now := time.Now().UnixMilli(); isClockSkewed(proposal.Time, now) {
+	if now := s.now().UnixMilli(); isClockSkewed(proposal.Time, now) {
 		return commitment.Signature{}, fmt.Errorf("%w: difference is %d ms, limit is %s", errClockSkew, proposal.Time-now, maxClockSkew)
 	}
 	snapshot, err := s.waitForExtent(ctx, proposal)

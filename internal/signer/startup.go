@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/chain"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 const (
@@ -30,10 +31,8 @@ func (s *service) runStartupChecks(ctx context.Context) error {
 	s.openCheckCount.Add(-1)
 	s.logger.Info("signing enabled", "mesh_check_pending", !isChecked)
 	for !isChecked && err == nil {
-		select {
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, meshRetryInterval) {
 			return ctx.Err()
-		case <-time.After(meshRetryInterval):
 		}
 		isChecked, err = s.checkMesh(ctx, meshRetryInterval)
 	}
