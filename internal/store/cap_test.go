@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -39,6 +40,23 @@ func TestFullStoreAcceptsMetadataRadiusAndReplacements(t *testing.T) {
 			f.requireExactUsage(t)
 		})
 	}
+}
+
+func TestSetRadiusFitsAfterMetadataUsedAllFreeSpace(t *testing.T) {
+	f := openFixture(t, MinCap)
+	f.checkCapAtEveryPeak(t)
+	for size := MinCap; ; size -= int(f.blockSize) {
+		if err := f.WriteMetadata("state", make([]byte, size)); !errors.Is(err, ErrFull) {
+			requireSuccess(t, err)
+			break
+		}
+	}
+	var err error
+	for number := 0; err == nil; number++ {
+		err = f.WriteMetadata(fmt.Sprint("blob-", number), nil)
+	}
+	requireError(t, err, ErrFull)
+	requireSuccess(t, f.SetRadius(1), f.reopenStore())
 }
 
 func TestReplacementsCannotUseMetadataReservation(t *testing.T) {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -29,7 +28,7 @@ func describeData(data []byte, tag uint64, err error) string {
 	if errors.Is(err, ErrNotFound) {
 		return absentValue
 	}
-	return fmt.Sprintf("length %d, tag %d, hash %.4x, error %v", len(data), tag, sha256.Sum256(data), err)
+	return fmt.Sprintf("length %d, tag %d, checksum %x, error %v", len(data), tag, computeChecksum(data), err)
 }
 
 const workloadRecordCount = 5

@@ -12,8 +12,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
 )
 
-// inode holds the content of a file that survives a power loss.
-type inode struct{ syncedData []byte }
+// inode holds the content of a file. Only syncedData survives a power loss.
+type inode struct{ writtenData, syncedData []byte }
 
 // faultFS wraps the operating system's file system, so allocated sizes are real.
 // It injects errors, and tracks durability itself instead of calling fsync.
@@ -124,18 +124,20 @@ func (f *faultFS) Open(path string) (io.ReadCloser, error) {
 // change of a directory entry unless keepEntry returns true.
 func (f *faultFS) simulatePowerLoss(keepEntry func() bool) (err error) {
 	for _, path := range slices.Sorted(maps.Keys(f.current)) {
-		if f.current[path] == nil && f.durable[path] == nil {
-			continue
-		}
-		isReverted := f.current[path] != f.durable[path] && !keepEntry()
-		if isReverted {
-			f.current[path] = f.durable[path]
+		file := f.current[path]
+		if file != f.durable[path] && !keepEntry() {
+			file = f.durable[path]
 		}
 		if slices.Contains(f.unsyncedDirectories, filepath.Dir(path)) {
-			f.current[path] = nil
+			file = nil
 		}
+		if file == f.current[path] && (file == nil || len(file.syncedData) == len(file.writtenData)) {
+			continue
+		}
+		f.current[path] = file
 		err = errors.Join(err, os.RemoveAll(path))
-		if file := f.current[path]; file != nil {
+		if file != nil {
+			file.writtenData = file.syncedData
 			err = errors.Join(err, os.WriteFile(path, file.syncedData, 0o600))
 		}
 	}
@@ -158,10 +160,9 @@ func (r faultReader) Read(buffer []byte) (int, error) {
 
 type faultFile struct {
 	vfs.File
-	fileSystem  *faultFS
-	path        string
-	inode       *inode
-	writtenData []byte
+	fileSystem *faultFS
+	path       string
+	inode      *inode
 }
 
 // Write writes half of data before it returns an injected error.
@@ -170,7 +171,7 @@ func (f *faultFile) Write(data []byte) (int, error) {
 	if injectedError != nil {
 		data = data[:len(data)/2]
 	}
-	f.writtenData = append(f.writtenData, data...)
+	f.inode.writtenData = append(f.inode.writtenData, data...)
 	length, err := f.File.Write(data)
 	return length, errors.Join(injectedError, err)
 }
@@ -179,7 +180,7 @@ func (f *faultFile) StartWriteback() {}
 
 func (f *faultFile) Sync() error {
 	return f.fileSystem.runOperation("sync", f.path, func() error {
-		f.inode.syncedData = f.writtenData
+		f.inode.syncedData = f.inode.writtenData
 		return nil
 	})
 }

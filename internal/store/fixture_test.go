@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -160,9 +159,10 @@ func describeDirectory(directory string) (description string) {
 
 // makeRecord derives the ID from number, and the tag and data from both arguments.
 func makeRecord(number, size int) Record {
-	record := Record{ID: sha256.Sum256(fmt.Append(nil, number)), Tag: uint64(number)<<32 | uint64(size), Data: make([]byte, size)}
-	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, record.Tag))).Read(record.Data)
-	return record
+	tag := uint64(number)<<32 | uint64(size)
+	pattern := sha256.Sum256(fmt.Append(nil, tag))
+	data := bytes.Repeat(pattern[:], size/len(pattern)+1)[:size]
+	return Record{ID: sha256.Sum256(fmt.Append(nil, number)), Tag: tag, Data: data}
 }
 
 func (f *fixture) moveToDistance(record Record, distance uint64) Record {

@@ -73,7 +73,7 @@ func (s *Store) SetRadius(radius uint64) error {
 	if err := s.measureRoot(); err != nil {
 		return err
 	}
-	if err := s.writeRootFile(radiusFileName, binary.BigEndian.AppendUint64(nil, radius)); err != nil {
+	if err := s.writeRootFile(radiusFileName, encodeRadius(radius)); err != nil {
 		return err
 	}
 	s.namespaceMutex.Lock()
@@ -82,18 +82,21 @@ func (s *Store) SetRadius(radius uint64) error {
 	return nil
 }
 
+func encodeRadius(radius uint64) []byte { return binary.BigEndian.AppendUint64(nil, radius) }
+
 // loadRadius treats a missing or corrupt radius as the maximum, at which no
-// record can be evicted.
-func (s *Store) loadRadius() error {
+// record can be evicted. It reports whether the file is valid.
+func (s *Store) loadRadius() (bool, error) {
 	data, err := s.readRootFile(radiusFileName)
 	if err != nil && !isDataLoss(err) {
-		return err
+		return false, err
 	}
-	s.radius.Store(math.MaxUint64)
-	if len(data) == radiusSize {
-		s.radius.Store(binary.BigEndian.Uint64(data))
+	if len(data) != radiusSize {
+		s.radius.Store(math.MaxUint64)
+		return false, nil
 	}
-	return nil
+	s.radius.Store(binary.BigEndian.Uint64(data))
+	return true, nil
 }
 
 func (s *Store) readRootFile(name string) ([]byte, error) {

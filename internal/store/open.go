@@ -105,8 +105,8 @@ func (s *Store) loadDirectory(options Options) (err error) {
 		return err
 	}
 	s.recordsDirectory = s.getRootPath(recordsDirectoryName)
-	keyNamesToWrite, err := s.loadKey()
-	if err := errors.Join(err, s.loadRadius()); err != nil {
+	repairs, err := s.loadKeyAndRadius()
+	if err != nil {
 		return err
 	}
 	if s.budget.root, _, err = s.scanRoot(); err != nil {
@@ -117,27 +117,51 @@ func (s *Store) loadDirectory(options Options) (err error) {
 		return err
 	}
 	s.index = buildIndex(s.nodeID.Position(), entries)
+	// The repairs and the temporary file of SetRadius need one block each.
+	requiredBytes := s.budget.computeUsedBytes() + s.blockSize.countBytes(int64(len(repairs))+1)
 	if options.AllowOverCap {
 		s.budget.limitBytes = max(options.Cap, s.budget.recordBytes+s.budget.computeReservedBytes())
-	} else if freeBytes := s.budget.computeFreeBytes(); freeBytes < 0 {
+	} else if requiredBytes > options.Cap {
 		return fmt.Errorf("%w: %s needs %d bytes and the cap is %d bytes; raise --cap, or hand records off "+
 			"with `nuvola drain --network FILE --data-dir %[2]s --cap %[4]dB`",
-			ErrOverCap, options.Directory, options.Cap-freeBytes, options.Cap)
+			ErrOverCap, options.Directory, requiredBytes, options.Cap)
 	}
-	return s.repairDirectory(obsoletePaths, keyNamesToWrite)
+	return s.repairDirectory(obsoletePaths, repairs)
+}
+
+// fileRepair is the content for a missing or corrupt key or radius file.
+type fileRepair struct {
+	name string
+	data []byte
+}
+
+func (s *Store) loadKeyAndRadius() ([]fileRepair, error) {
+	keyNames, err := s.loadKey()
+	if err != nil {
+		return nil, err
+	}
+	var repairs []fileRepair
+	for _, name := range keyNames {
+		repairs = append(repairs, fileRepair{name, s.privateKey.Seed()})
+	}
+	isRadiusValid, err := s.loadRadius()
+	if !isRadiusValid {
+		repairs = append(repairs, fileRepair{radiusFileName, encodeRadius(s.Radius())})
+	}
+	return repairs, err
 }
 
 // repairDirectory removes obsolete files, writes missing ones, and makes durable
 // the renames of a process that was killed before its directory fsync.
-func (s *Store) repairDirectory(obsoletePaths, keyNamesToWrite []string) error {
+func (s *Store) repairDirectory(obsoletePaths []string, repairs []fileRepair) error {
 	if err := errors.Join(s.removeFiles(obsoletePaths), s.measureRoot()); err != nil {
 		return err
 	}
 	if err := s.fileSystem.MakeDirectory(s.recordsDirectory); err != nil {
 		return err
 	}
-	for _, name := range keyNamesToWrite {
-		if err := s.writeRootFile(name, s.privateKey.Seed()); err != nil {
+	for _, repair := range repairs {
+		if err := s.writeRootFile(repair.name, repair.data); err != nil {
 			return err
 		}
 	}
