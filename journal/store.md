@@ -1,0 +1,64 @@
+# Store: the order of fsyncs under a hard cap
+
+## Problem
+
+A record must be durable before it is confirmed, and 300 blocks/s at 16 copies is 4,800 records/s. In a devnet, all of them
+go to one disk. Writing and fsyncing one 75 kB file after another gave about 500 records/s per writer. More parallel fsyncs cost one
+OS thread each, in every one of several hundred processes.
+
+## Options
+
+Each ordering ends with the renames and one directory fsync.
+
+| Name | Before the renames |
+| --- | --- |
+| interleaved | Write and fsync each file in turn |
+| phased | Write all files, then fsync each |
+| writeback | As phased, with a non-blocking `sync_file_range` after each write |
+| concurrent | As writeback, with 8 fsyncs in parallel |
+| syncfs | Write all files, then one `syncfs` |
+
+`go test -bench Ordering ./internal/store/vfs` contains all five. The table gives records/s as the median (worst) of three
+alternating runs, with 20 batches for 1 writer and 4 batches each for 32. Writers are goroutines with separate directories.
+The machine has 32 AMD EPYC cores and a virtual disk with ext4 **without a journal**. Other jobs shared it (load average up to 27), so
+differences under about 30% mean little. A journaled ext4 was not measured.
+
+| Writers | Batch | interleaved | phased | writeback | concurrent | syncfs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1 × 600 B | 692 (290) | 1,115 (698) | 1,031 (907) | 855 (305) | 909 (318) |
+| 1 | 64 × 600 B | 503 (345) | 1,822 (1,808) | 3,290 (3,264) | 4,116 (4,114) | 5,919 (5,115) |
+| 1 | 16 × 75 kB | 501 (457) | 1,368 (1,275) | 2,502 (2,438) | 2,303 (2,173) | 2,084 (1,546) |
+| 1 | 4 × 1 MB | 531 (355) | 508 (414) | 901 (768) | 829 (556) | 526 (459) |
+| 32 | 1 × 600 B | 5,400 (2,605) | 2,205 (2,184) | 6,258 (5,923) | 2,853 (2,086) | 2,239 (1,975) |
+| 32 | 64 × 600 B | 3,737 (3,658) | 6,967 (6,725) | 7,172 (6,378) | 6,524 (5,483) | 24,637 (20,779) |
+| 32 | 16 × 75 kB | 3,388 (2,224) | 5,566 (5,230) | 3,807 (3,711) | 3,818 (3,112) | 4,225 (3,806) |
+| 32 | 4 × 1 MB | 1,352 (1,288) | 1,615 (1,499) | 1,753 (1,668) | 1,674 (1,589) | 1,321 (1,312) |
+| 32 | OS threads, last run | 44 | 46 | 44 | 130 | 44 |
+
+With one record, interleaved and phased make the same system calls, so those rows show only noise, of up to 2.5 times.
+
+- For one writer at 75 kB, separating the phases gains 2.7 times by itself, and the writeback hint another 1.8 times.
+- Phased appeared to beat writeback with 32 writers at 75 kB. Four longer runs in rotated order did not confirm it: phased
+  5,241 to 5,937, writeback 4,871 to 5,912, syncfs 5,504 to 6,507.
+- Concurrent fsyncs gain 25% for one writer of small records and nothing on a busy disk, for three times the threads.
+- `syncfs` is 3.4 times as fast for large batches of small records, but it waits for every program's dirty pages. Beside one process that
+  kept rewriting a 1 GiB file, one writer of 64 × 600 B got 4,925, 118 and 111 records/s with `syncfs`, and 2,744, 3,538 and 3,745 with writeback.
+  It also cannot attribute an error to a file.
+
+Not built: writing new records under their final name. It saves the rename, but after a power loss a torn payload could have a
+valid header and enter the index.
+
+## Choice
+
+Writeback, by one goroutine per store, which commits the records of all waiting callers together.
+
+The single writer also simplifies the cap. The space for the second copy of the state is unused between rewrites, so record
+replacements use it too. `records/` is flat, so a batch needs one directory fsync, and 256 subdirectories would have taken 1 MiB of a 2 MB cap.
+
+## Wrong guesses
+
+- The first version released a removed record's space at once. If a power loss keeps a later file but reverts the removal, the directory
+  exceeds the cap. Removals are now fsynced before their space is needed, which costs nothing while other space is free.
+- `Open` first required all 8 slack blocks to be free. A running store may use some of them, and then refused to restart with an
+  unchanged cap. This came from a mutation check: of 13 planted faults (omitted fsyncs, reservations and checks), the tests caught 12. The test
+  added for the last one, zero slack, exposed the restart bug. `Open` now requires only the blocks that it and `SetRadius` write.
