@@ -48,7 +48,7 @@ func NewSignerCommand(hooks *Hooks) *cobra.Command {
 			return err
 		}
 		defer meshClient.Close()
-		config.FetchMeshCheckpoint = meshClient.FetchCheckpoint
+		config.FetchMeshCheckpoint, config.Now = meshClient.FetchCheckpoint, hooks.Now
 		return signer.Run(command.Context(), config)
 	}
 	command.AddCommand(newSignerInitCommand())
