@@ -64,7 +64,7 @@ func NewReferenceMix() Mix {
 	return Mix{
 		Seed: 1, Rate: 100, Duration: time.Minute, BlockCount: 10000,
 		BodyShare: 0.2, ReceiptsShare: 0.3, RecentShare: 0.75, HashShare: 1.0 / 3, NewClientShare: 0.2,
-		BunchDepth: commitment.PendingConfirmations, BlockInterval: DefaultBlockInterval, BurstFactor: 1,
+		BunchDepth: commitment.PendingConfirmations + 1, BlockInterval: DefaultBlockInterval, BurstFactor: 1,
 	}
 }
 

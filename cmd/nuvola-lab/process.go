@@ -1,0 +1,67 @@
+package main
+
+import (
+	"math/rand/v2"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/internal/cli"
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/lab/control"
+	"github.com/nuvola-mesh/nuvola/internal/lab/link"
+	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+)
+
+func addLinkFlag(command *cobra.Command, config *link.Config) {
+	command.Flags().Var(config, "link", "emulated link, such as rtt=80ms,jitter=10ms,loss=0.1%,uplink=20Mbit, or reference")
+}
+
+// newProcessCommand returns a command of nuvola with --link. A process with a
+// data directory also gets a control listener.
+func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Command {
+	var linkConfig link.Config
+	var injector control.Injector
+	hooks := &cli.Hooks{Now: injector.Now, ConfigureNode: func(config *node.Config) error {
+		config.Now = injector.Now
+		return nil
+	}}
+	command := newCommand(hooks)
+	addLinkFlag(command, &linkConfig)
+
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		uplink := link.New(linkConfig, rand.Uint64())
+		hooks.WrapSocket = func(socket transport.Socket) transport.Socket { return uplink.WrapSocket(injector.WrapSocket(socket)) }
+		if command.Flags().Changed("data-dir") {
+			server, err := injector.StartServer(command.Flag("data-dir").Value.String())
+			if err != nil {
+				return err
+			}
+			defer server.Close()
+		}
+		return run(command, arguments)
+	}
+	return command
+}
+
+// newGroupCommand returns the devnet or fleet command of nuvola with --link.
+// Without the flag, an existing group keeps its link.
+func newGroupCommand(newCommand func(configure func(*devnet.Options) error) *cobra.Command) *cobra.Command {
+	var linkConfig link.Config
+	var isLinkGiven bool
+	command := newCommand(func(options *devnet.Options) error {
+		if isLinkGiven {
+			scenario.ApplyLink(options, linkConfig)
+		}
+		return nil
+	})
+	for _, subcommand := range command.Commands() {
+		if subcommand.Flag("nodes") != nil {
+			addLinkFlag(subcommand, &linkConfig)
+			subcommand.PreRun = func(*cobra.Command, []string) { isLinkGiven = subcommand.Flags().Changed("link") }
+		}
+	}
+	return command
+}

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/internal/cli"
+	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
+	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
+	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
+)
+
+type replayFlags struct {
+	config                 replay.Config
+	factory                replay.Factory
+	shard                  workload.Shard
+	traceFile, historyFile string
+	network                *cli.NetworkFlag
+	source                 *cli.SourceFlags
+}
+
+func newReplayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replay",
+		Short: "Replay a trace open loop, record a history and print a summary",
+		Long: `Replay a trace open loop, record a history and print a summary.
+
+Every answer is compared with the source. For a devnet's network file, the source
+flags default to that devnet's. Failed requests do not change the exit code; the
+check command judges them. Ctrl-C completes the requests in flight.`,
+		Example: "  nuvola-lab replay --trace trace.jsonl --history history.jsonl --link reference",
+		Args:    cobra.NoArgs,
+	}
+	f := &replayFlags{network: cli.AddNetworkFlag(command), source: cli.AddSourceFlags(command)}
+	flags := command.Flags()
+	flags.StringVar(&f.traceFile, "trace", "", "trace `FILE` to read")
+	flags.StringVar(&f.historyFile, "history", "", "history `FILE` to write")
+	flags.DurationVar(&f.config.Timeout, "timeout", 10*time.Second, "timeout of each request, from its scheduled time")
+	flags.Var(&f.shard, "shard", "replay only the clients whose value is i modulo n")
+	flags.TimeVar(&f.config.StartAt, "start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `TIME` of trace time 0 (default: at once)")
+	flags.DurationVar(&f.factory.MaxClockSkew, "clock-skew", 0, "largest random offset of a client's clock")
+	addFaultFlag(command, &f.config.FaultAt)
+	addLinkFlag(command, &f.factory.Link)
+	cli.RequireFlags(command, "trace", "history")
+	isJSON := cli.AddJSONFlag(command)
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		report, err := f.runReplay(command)
+		if err == nil {
+			err = printResult(command, *isJSON, report, report.FormatTable()+report.FormatTotals()+"\n")
+		}
+		return errors.Join(err, command.Context().Err())
+	}
+	return command
+}
+
+func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, err error) {
+	config := f.config
+	if config.Timeout <= 0 {
+		return report, cli.NewUsageError("--timeout %s must be positive", config.Timeout)
+	}
+	if isSameFile(f.traceFile, f.historyFile) {
+		return report, cli.NewUsageError("--history %s would overwrite the trace", f.historyFile)
+	}
+	if config.Requests, err = workload.ReadFile(f.traceFile, f.shard); err != nil {
+		return report, err
+	}
+	if config.Oracle, err = openOracle(command, f.network, f.source); err != nil {
+		return report, err
+	}
+	defer config.Oracle.Close()
+	historyFile, err := os.Create(f.historyFile)
+	if err != nil {
+		return report, err
+	}
+	f.factory.NetworkFile = f.network.GetPath()
+	config.NewClient = func(value int64) (replay.Client, error) { return f.factory.NewClient(value) }
+	config.History, config.Progress = historyFile, command.ErrOrStderr()
+	report, err = replay.Run(command.Context(), config)
+	return report, errors.Join(err, historyFile.Close())
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+func addFaultFlag(command *cobra.Command, faultAt *time.Duration) {
+	command.Flags().DurationVar(faultAt, "fault-at", 0, "also summarize before and after this trace time")
+}
+
+// openOracle opens the source of the selected network. The last initial block of
+// an archive or endpoint counts as published when the network file was written.
+func openOracle(command *cobra.Command, networkFlag *cli.NetworkFlag, sourceFlags *cli.SourceFlags) (*oracle.Oracle, error) {
+	if _, err := networkFlag.Load(); err != nil {
+		return nil, err
+	}
+	config, err := sourceFlags.Resolve(networkFlag.GetPath())
+	if err != nil {
+		return nil, err
+	}
+	if config.StartTime.IsZero() {
+		if config.IsSynthetic() && config.BlockInterval > 0 {
+			return nil, cli.NewUsageError("%s is not in a devnet's directory: pass the bridge's source flags, with --start-time for a synthetic ledger", networkFlag.GetPath())
+		}
+		info, err := os.Stat(networkFlag.GetPath())
+		if err != nil {
+			return nil, err
+		}
+		config.StartTime = info.ModTime()
+	}
+	return oracle.Open(command.Context(), config)
+}
+
+func printResult(command *cobra.Command, isJSON bool, value any, text string) error {
+	if isJSON {
+		return cli.PrintJSON(command, value)
+	}
+	_, err := fmt.Fprint(command.OutOrStdout(), text)
+	return err
+}

@@ -1,0 +1,116 @@
+// Package oracle tells what the right answer to a request is, from the source
+// alone. It uses none of the mesh's verification. An Oracle is safe for
+// concurrent use.
+package oracle
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/source"
+	"github.com/nuvola-mesh/nuvola/internal/source/sourceconfig"
+	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// digestCacheSize holds every piece of the recent blocks several times over.
+const digestCacheSize = 1 << 17
+
+// Timeline is a source with a time axis.
+type Timeline interface {
+	source.Source
+	// ReadExtentAt returns the extent at the given time.
+	ReadExtentAt(ctx context.Context, at time.Time) (source.Extent, error)
+	// ReadHashAt returns the hash of the block that is canonical at the given time.
+	ReadHashAt(ctx context.Context, number uint64, at time.Time) (ledger.Hash, error)
+	// ReadBlockAt returns exactly the given parts of that block.
+	ReadBlockAt(ctx context.Context, number uint64, at time.Time, parts synthetic.Parts) (ledger.Block, error)
+	// GetPublishTime returns when a block inside a returned extent first existed.
+	GetPublishTime(number uint64) time.Time
+}
+
+// Oracle is a Timeline with a cache of digests.
+type Oracle struct {
+	Timeline
+	digests *lru.Cache[digestKey, func() (string, error)]
+}
+
+type digestKey struct {
+	hash ledger.Hash
+	kind content.Kind
+}
+
+var partsOfKind = map[content.Kind]synthetic.Parts{
+	content.KindHeader:   synthetic.PartHeader,
+	content.KindBody:     synthetic.PartHeader | synthetic.PartBody,
+	content.KindReceipts: synthetic.PartHeader | synthetic.PartReceipts,
+	content.KindBlock:    synthetic.AllParts,
+}
+
+// Open opens the source that config describes.
+func Open(ctx context.Context, config sourceconfig.Config) (*Oracle, error) {
+	digests, err := lru.New[digestKey, func() (string, error)](digestCacheSize)
+	if err != nil {
+		return nil, err
+	}
+	timeline, err := openTimeline(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return &Oracle{Timeline: timeline, digests: digests}, nil
+}
+
+// ComputeDigest returns the hexadecimal SHA-256 of a piece's number, hash,
+// header, body and receipts. The number, and the length that precedes each of
+// the last three, are big-endian uint64 values.
+func ComputeDigest(piece *content.Piece) string {
+	hasher := sha256.New()
+	hasher.Write(binary.BigEndian.AppendUint64(nil, piece.Number))
+	hasher.Write(piece.Hash[:])
+	for _, part := range [][]byte{piece.Header, piece.Body, piece.Receipts} {
+		hasher.Write(binary.BigEndian.AppendUint64(nil, uint64(len(part))))
+		hasher.Write(part)
+	}
+	return hex.EncodeToString(hasher.Sum(nil))
+}
+
+// CountBytes returns the size of the parts that block has.
+func CountBytes(block ledger.Block) uint64 {
+	return uint64(len(block.Header) + len(block.Body) + len(block.Receipts))
+}
+
+// ReadPiece returns the answer that is right at the given time.
+func (o *Oracle) ReadPiece(ctx context.Context, kind content.Kind, number uint64, at time.Time) (*content.Piece, error) {
+	block, err := o.ReadBlockAt(ctx, number, at, partsOfKind[kind])
+	return &content.Piece{Number: number, Hash: ledger.HashHeader(block.Header), Block: block}, err
+}
+
+// ReadDigest returns the digest of the answer that is right at the given time,
+// or "" if the block does not exist then, and whether the block is final then.
+func (o *Oracle) ReadDigest(ctx context.Context, kind content.Kind, number uint64, at time.Time) (digest string, isFinal bool, err error) {
+	extent, err := o.ReadExtentAt(ctx, at)
+	if err != nil || number >= extent.BlockCount {
+		return "", false, err
+	}
+	hash, err := o.ReadHashAt(ctx, number, at)
+	if err != nil {
+		return "", false, err
+	}
+	getDigest, isCached := o.digests.Get(digestKey{hash, kind})
+	if !isCached {
+		getDigest = sync.OnceValues(func() (string, error) {
+			piece, err := o.ReadPiece(ctx, kind, number, at)
+			return ComputeDigest(piece), err
+		})
+		o.digests.Add(digestKey{hash, kind}, getDigest)
+	}
+	digest, err = getDigest()
+	return digest, number < extent.FinalCount, err
+}

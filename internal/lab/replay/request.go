@@ -1,0 +1,147 @@
+package replay
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
+	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
+)
+
+// trailingReplyWindow is how long after a fetch the client's traffic still
+// counts toward it. Replies to hedged requests arrive within one round trip
+// plus a full uplink queue.
+const trailingReplyWindow = 400 * time.Millisecond
+
+// query is a request resolved against the source.
+type query struct {
+	content.Key
+	number      uint64
+	scheduledAt time.Time
+	isFinal     bool
+}
+
+func (r *replayer) runRequest(ctx context.Context, current *clientState, entry *history.Entry) error {
+	fetcher, err := current.beginRequest(entry, r.NewClient)
+	if err != nil {
+		return fmt.Errorf("create client %d: %w", entry.Client, err)
+	}
+	if err = r.fetchAndCompare(ctx, fetcher, entry); err != nil {
+		err = fmt.Errorf("read the source for the request at %g ms: %w", entry.AtMs, err)
+	}
+	time.Sleep(trailingReplyWindow)
+	if err := errors.Join(err, current.finishRequest(entry)); err != nil {
+		return err
+	}
+	return r.recordEntry(entry)
+}
+
+// resolveQuery also sets the entry's number and block age. A behind_head that
+// reaches below block 0 selects block 0.
+func (r *replayer) resolveQuery(ctx context.Context, entry *history.Entry) (q query, err error) {
+	q.scheduledAt = r.StartAt.Add(entry.GetOffset())
+	if q.Kind, err = content.ParseKind(string(entry.Kind)); err != nil {
+		return q, err
+	}
+	extent, err := r.Oracle.ReadExtentAt(ctx, q.scheduledAt)
+	if err != nil {
+		return q, err
+	}
+	if entry.Number == nil {
+		head := max(extent.BlockCount, 1) - 1
+		entry.Number = new(head - min(head, *entry.BehindHead))
+	}
+	q.number, q.isFinal = *entry.Number, *entry.Number < extent.FinalCount
+	if q.number < extent.BlockCount {
+		entry.BlockAgeMs = new(workload.ToMilliseconds(max(q.scheduledAt.Sub(r.Oracle.GetPublishTime(q.number)), 0)))
+	}
+	switch {
+	case entry.By == workload.ByNumber:
+		q.Reference = content.ByNumber(q.number)
+	case entry.IsNonexistent():
+		q.Reference = content.ByHash(sha256.Sum256(strconv.AppendUint(nil, q.number, 10)))
+	default:
+		hash, err := r.Oracle.ReadHashAt(ctx, q.number, q.scheduledAt)
+		q.Reference = content.ByHash(hash)
+		return q, err
+	}
+	return q, nil
+}
+
+// fetchAndCompare completes entry. Only a failure of the source is an error.
+func (r *replayer) fetchAndCompare(ctx context.Context, fetcher Client, entry *history.Entry) error {
+	q, err := r.resolveQuery(ctx, entry)
+	if err != nil {
+		return err
+	}
+	var requestDigest string
+	var requestErr error
+	readRequestDigest := sync.OnceFunc(func() {
+		r.comparisons.measure(func() { requestDigest, _, requestErr = r.Oracle.ReadDigest(ctx, q.Kind, q.number, q.scheduledAt) })
+	})
+	if !q.isFinal {
+		// A reorganization can remove the block from the source before the reply.
+		go readRequestDigest()
+	}
+	piece := r.fetchPiece(ctx, fetcher, q, entry)
+	if piece == nil {
+		return nil
+	}
+	repliedAt := time.Now()
+	if readRequestDigest(); requestErr != nil {
+		return requestErr
+	}
+	r.comparisons.measure(func() {
+		var replyDigest string
+		var isFinalAtReply bool
+		replyDigest, isFinalAtReply, err = r.Oracle.ReadDigest(ctx, q.Kind, q.number, repliedAt)
+		q.judgeAnswer(entry, piece, slices.Compact([]string{requestDigest, replyDigest}), isFinalAtReply)
+	})
+	return err
+}
+
+// fetchPiece is the timed path. It returns nil, and sets the outcome, if the
+// client gives no answer.
+func (r *replayer) fetchPiece(ctx context.Context, fetcher Client, q query, entry *history.Entry) *content.Piece {
+	ctx, cancel := context.WithDeadline(ctx, q.scheduledAt.Add(r.Timeout))
+	defer cancel()
+	entry.LagMs = workload.ToMilliseconds(time.Since(q.scheduledAt))
+	piece, err := fetcher.Fetch(ctx, q.Kind, q.Reference)
+	entry.LatencyMs = workload.ToMilliseconds(time.Since(q.scheduledAt))
+	switch {
+	case err == nil:
+		return piece
+	case errors.Is(err, client.ErrNotYetAvailable):
+		entry.Outcome = history.NotYetAvailable
+	default:
+		entry.Outcome, entry.Error = history.Unavailable, err.Error()
+	}
+	return nil
+}
+
+func (q query) judgeAnswer(entry *history.Entry, piece *content.Piece, sourceDigests []string, isFinalAtReply bool) {
+	entry.Digest, entry.VerifiedBytes, entry.IsFinalized = oracle.ComputeDigest(piece), oracle.CountBytes(piece.Block), piece.Finalized
+	if !q.isFinal {
+		entry.SourceDigests = sourceDigests
+	}
+	entry.Outcome = history.Wrong
+	switch hash, isByHash := q.Reference.Hash(); {
+	case !slices.Contains(sourceDigests, entry.Digest):
+		entry.Error = "the bytes differ from the source's"
+	case isByHash && piece.Hash != hash:
+		entry.Error = "the block has another hash than the requested one"
+	case piece.Finalized && !isFinalAtReply:
+		entry.Error = "the block is labeled finalized, but is not final in the source"
+	default:
+		entry.Outcome = history.OK
+	}
+}

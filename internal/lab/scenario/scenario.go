@@ -1,0 +1,73 @@
+// Package scenario runs named load and fault scenarios on real processes.
+//
+// Run starts a devnet, samples its disks in the background and calls the
+// scenario's Script with a Harness. It then judges the history and the samples
+// with package check, and removes the processes and files.
+//
+// A script is a plain sequence of Harness steps. The first step that fails
+// records its error, after which every step returns at once, so scripts have no
+// error handling. To add a scenario, append it to Catalog.
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
+)
+
+// Scenario is a named experiment.
+type Scenario struct {
+	Name, Summary string
+	// SetDefaults, if set, changes the defaults of the flags.
+	SetDefaults func(*Options)
+	// ConfigureDevnet, if set, edits the devnet before it starts.
+	ConfigureDevnet func(*devnet.Options)
+	// Script runs once every process has started, while the bridge publishes.
+	Script func(*Harness)
+}
+
+// Catalog lists every scenario.
+var Catalog = []Scenario{
+	peakScenario,
+	fillScenario, replaceScenario, replaceFullScenario, outageScenario, pauseScenario, chaosScenario,
+	churnScenario, tipScenario, bridgesScenario, hotKeyScenario, overloadScenario,
+	idleScenario, rangeScenario, publishScenario, finalityScenario,
+}
+
+// Run runs scenario. A missed requirement is part of the result; an error means
+// that the scenario could not be completed.
+func Run(ctx context.Context, scenario Scenario, options Options) (result Result, err error) {
+	directory, err := createRunDirectory(options.Directory, scenario.Name)
+	if err != nil {
+		return Result{}, err
+	}
+	options.Directory = directory
+	defer func() {
+		err = errors.Join(err, devnet.Down(directory))
+		if options.KeepsFiles {
+			fmt.Fprintf(options.Progress, "the run's files are in %s\n", directory)
+		} else {
+			err = errors.Join(err, os.RemoveAll(directory))
+		}
+	}()
+
+	h := newHarness(ctx, scenario, options)
+	defer h.close()
+	if h.startMesh(scenario); h.IsRunning() {
+		scenario.Script(h)
+		h.judgeRun()
+	}
+	return h.result, context.Cause(h.ctx)
+}
+
+// createRunDirectory creates a new directory under parent, so that Run deletes
+// only its own files.
+func createRunDirectory(parent, name string) (string, error) {
+	if err := os.MkdirAll(parent, 0o755); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(parent, "nuvola-"+name+"-")
+}
