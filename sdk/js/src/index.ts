@@ -1,0 +1,15 @@
+export type { Hex } from './bytes.js';
+export { type ClientOptions, type CopyReport, type FetchOptions, NuvolaClient } from './client.js';
+export { InvalidInputError, NotFoundError, NotYetAvailableError, NuvolaError, OutsideAnchorError, UnavailableError, VerificationError } from './errors.js';
+export type { BlockReference, Key, Kind } from './key.js';
+export type { Transport } from './mesh/connection.js';
+export type { Copy } from './mesh/directory.js';
+export type { TraceEvent } from './mesh/operation.js';
+export type { Stats } from './mesh/pool.js';
+export { type Network, parseNetwork, type SignerSet } from './network.js';
+export { ProviderRpcError } from './provider/errors.js';
+export { NuvolaProvider, type ProviderOptions } from './provider/provider.js';
+export { type Anchor, type PinnedRoot, trustHash, trustRoot, trustSigners } from './verify/anchor.js';
+export type { Checkpoint } from './verify/checkpoint.js';
+export { decodeHeader, type Header } from './verify/header.js';
+export { type Piece, verifyReply } from './verify/reply.js';

@@ -1,0 +1,61 @@
+// Parses the lists of nodes that a gateway returns. Nothing in them is verified.
+import { encodeHex, type Hex } from '../bytes.js';
+import { parseArray, parseChoice, parseHash, parseObject, rejectValue } from '../network.js';
+import { type Connection, MAX_CONTROL_SIZE, STATUS_OK } from './connection.js';
+
+const COPY_STATES = ['held', 'absent', 'unreachable'] as const;
+
+// Host names in the form that the URL parser normalizes them to, by ascending reach.
+// Unspecified, IPv4-mapped, link-local and multicast addresses are never dialed.
+const UNUSABLE_HOST = /^(0\.|169\.254\.|2(2[4-9]|[3-5]\d)\.|\[(::(?!1\])|fe[89ab][\da-f]:|ff[\da-f]{2}:))/;
+const HOST_SCOPES = [
+  /^(localhost|127\.[\d.]+|\[::1\])$/,
+  /^(10|192\.168|172\.(1[6-9]|2\d|3[01])|100\.(6[4-9]|[7-9]\d|1[01]\d|12[0-7]))\.[\d.]+$|^\[f[cd][\da-f]{2}:/,
+  /^/,
+];
+
+/** A node that accepts WebTransport sessions. */
+export interface Referral {
+  url: string;
+  certificateHashes: Uint8Array[];
+}
+
+/** A node's unproven statement about holding a block, relayed by a gateway. */
+export interface Copy {
+  nodeId: Hex;
+  address: string;
+  state: (typeof COPY_STATES)[number];
+}
+
+/** A node may name only addresses at least as public as its own, so it cannot aim a browser at its local network. */
+export function canRefer(referrerUrl: string, targetUrl: string): boolean {
+  const getScope = (url: string): number => HOST_SCOPES.findIndex((pattern) => pattern.test(new URL(url).hostname));
+  return !UNUSABLE_HOST.test(new URL(targetUrl).hostname) && getScope(targetUrl) >= getScope(referrerUrl);
+}
+
+export async function fetchReferrals(connection: Connection, signal: AbortSignal): Promise<Referral[]> {
+  const referrals = (await fetchObjects(connection, '/v1/peers', signal)).map((fields) => ({
+    url: new URL(`https://${parseAddress(fields.address)}`).origin,
+    certificateHashes: parseArray('certificate_hashes', fields.certificate_hashes, parseHash),
+  }));
+  return referrals.filter(({ url, certificateHashes }) => certificateHashes.length > 0 && canRefer(connection.url, url));
+}
+
+export async function fetchCopies(connection: Connection, hash: Hex, signal: AbortSignal): Promise<Copy[]> {
+  return (await fetchObjects(connection, `/v1/copies/${hash}`, signal)).map((fields) => ({
+    nodeId: encodeHex(parseHash('node_id', fields.node_id)),
+    address: parseAddress(fields.address),
+    state: parseChoice('state', fields.state, COPY_STATES),
+  }));
+}
+
+async function fetchObjects(connection: Connection, path: string, signal: AbortSignal): Promise<Record<string, unknown>[]> {
+  const { status, body } = await connection.sendRequest({ path, signal, sizeLimit: MAX_CONTROL_SIZE });
+  if (status !== STATUS_OK) throw new Error(`${path} has status ${status}`);
+  return parseArray(path, JSON.parse(new TextDecoder().decode(body)), parseObject);
+}
+
+function parseAddress(value: unknown): string {
+  const isValid = typeof value === 'string' && /^([\d.]{7,15}|\[[\da-f:]{2,39}\]):\d{1,5}$/.test(value);
+  return isValid ? value : rejectValue('address', value, 'IP:PORT');
+}

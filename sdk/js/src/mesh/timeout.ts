@@ -1,0 +1,14 @@
+/**
+ * Runs `task` with a signal that aborts with any of `parents`, after `timeoutMs`,
+ * or when `task` has settled, which cancels the requests that it left running.
+ */
+export async function runWithTimeout<T>(timeoutMs: number, parents: (AbortSignal | undefined)[], task: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(), timeoutMs);
+  try {
+    return await task(AbortSignal.any([controller.signal, ...parents.filter((parent) => parent !== undefined)]));
+  } finally {
+    clearTimeout(timer);
+    controller.abort();
+  }
+}

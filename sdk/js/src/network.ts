@@ -1,0 +1,95 @@
+import { decodeHex } from './bytes.js';
+import { describeError, InvalidInputError, quoteValue } from './errors.js';
+
+export const MAX_TREE_SIZE = 2 ** 40;
+export const MAX_SIGNATURE_COUNT = 8;
+const MAX_SIGNER_COUNT = 15;
+
+/** A group of signers, and the lowest committed block count that it may sign. */
+export interface SignerSet {
+  fromSize: number;
+  threshold: number;
+  keys: Uint8Array[];
+}
+
+/** The fields of a network file that the SDK uses. */
+export interface Network {
+  id: Uint8Array;
+  signerSets: SignerSet[];
+  entryUrls: string[];
+  chainConfig: unknown;
+}
+
+/** Parses a network file, given as its text or as the result of `JSON.parse`. Other fields are ignored. */
+export function parseNetwork(file: unknown): Network {
+  const fields = parseObject('network file', typeof file === 'string' ? parseJson(file) : file);
+  if (fields.version !== 1) rejectValue('version', fields.version, '1');
+  const signerSets = parseArray('signer_sets', fields.signer_sets, parseSignerSet);
+  if (signerSets.length === 0) throw new InvalidInputError('signer_sets is empty');
+  signerSets.forEach((set, index) => {
+    parseInteger(`signer_sets[${index}].from_size`, set.fromSize, (signerSets[index - 1]?.fromSize ?? -1) + 1, MAX_TREE_SIZE);
+  });
+  return {
+    id: parseHash('network_id', fields.network_id),
+    signerSets,
+    entryUrls: [...new Set(parseArray('entry_urls', fields.entry_urls ?? [], parseEntryUrl))],
+    chainConfig: fields.chain_config,
+  };
+}
+
+export function rejectValue(name: string, value: unknown, expected: string): never {
+  throw new InvalidInputError(`${name} is ${quoteValue(value)}, expected ${expected}`);
+}
+
+function parseJson(text: string): unknown {
+  try {
+    return JSON.parse(text.trim()); // trim also removes a byte order mark.
+  } catch (error) {
+    throw new InvalidInputError(`network file is not JSON: ${describeError(error)}`);
+  }
+}
+
+/** Returns the fields of an object under lower-case names, because Go matches names in any case. */
+export function parseObject(name: string, value: unknown): Record<string, unknown> {
+  if (typeof value !== 'object' || value === null || Array.isArray(value)) rejectValue(name, value, 'an object');
+  return Object.fromEntries(Object.entries(value).map(([key, field]) => [key.toLowerCase(), field]));
+}
+
+export function parseArray<T>(name: string, value: unknown, parseElement: (name: string, value: unknown) => T): T[] {
+  if (!Array.isArray(value)) rejectValue(name, value, 'an array');
+  return value.map((element, index) => parseElement(`${name}[${index}]`, element));
+}
+
+export function parseInteger(name: string, value: unknown, min: number, max = Number.MAX_SAFE_INTEGER): number {
+  const isValid = typeof value === 'number' && Number.isInteger(value) && value >= min && value <= max;
+  return isValid ? value : rejectValue(name, value, `an integer from ${min} to ${max}`);
+}
+
+export function parseHash(name: string, value: unknown): Uint8Array {
+  const digits = typeof value === 'string' ? /^(?:0x)?([\da-f]{64})$/i.exec(value.trim())?.[1] : undefined;
+  return digits ? decodeHex(`0x${digits}`) : rejectValue(name, value, '64 hexadecimal digits');
+}
+
+export function parseChoice<T extends string>(name: string, value: unknown, choices: readonly T[]): T {
+  return choices.find((choice) => choice === value) ?? rejectValue(name, value, `one of ${choices.join(', ')}`);
+}
+
+function parseSignerSet(name: string, value: unknown): SignerSet {
+  const fields = parseObject(name, value);
+  const keys = parseArray(`${name}.keys`, fields.keys, parseHash);
+  parseInteger(`${name}.keys.length`, keys.length, 1, MAX_SIGNER_COUNT);
+  if (new Set(keys.map(String)).size < keys.length) throw new InvalidInputError(`${name}.keys has a duplicate key`);
+  return {
+    fromSize: parseInteger(`${name}.from_size`, fields.from_size ?? 0, 0, MAX_TREE_SIZE),
+    threshold: parseInteger(`${name}.threshold`, fields.threshold, 1, Math.min(keys.length, MAX_SIGNATURE_COUNT)),
+    keys,
+  };
+}
+
+function parseEntryUrl(name: string, value: unknown): string {
+  const url = typeof value === 'string' && URL.canParse(value) ? new URL(value) : undefined;
+  if (!url || !/^https?:$/.test(url.protocol) || url.href !== url.origin + url.pathname) {
+    rejectValue(name, value, 'an http or https URL without credentials, query or fragment');
+  }
+  return url.href.replace(/\/$/, '');
+}

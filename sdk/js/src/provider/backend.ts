@@ -1,0 +1,42 @@
+import type { NuvolaClient } from '../client.js';
+import { NotFoundError, NotYetAvailableError } from '../errors.js';
+import type { Kind } from '../key.js';
+import type { Piece } from '../verify/reply.js';
+import { type Chain, PUBLIC_CHAINS } from './chain.js';
+import { isHash, type NumberOrTag, type Selector } from './parameters.js';
+
+/** Resolves numbers, tags and hashes to verified pieces, as `nuvola rpc` does. */
+export class Backend {
+  constructor(readonly client: NuvolaClient, public chain: Chain | undefined) {}
+
+  /** Returns null only if the block does not exist. A timeout is an error. */
+  async findPiece(kind: Kind, selector: Selector): Promise<Piece | null> {
+    if (selector === 'latest') return this.client.fetchPiece(kind, selector);
+    if (typeof selector === 'string' && !isHash(selector)) return this.client.fetchPiece(kind, await this.resolveTag(selector));
+    try {
+      return await this.client.fetchPiece(kind, selector);
+    } catch (error) {
+      if (!(error instanceof NotYetAvailableError || error instanceof NotFoundError)) throw error;
+    }
+    // A block is absent only above the head, so that null never contradicts eth_blockNumber.
+    return isHash(selector) || selector > (await this.resolveTag('latest')) ? null : this.client.fetchPiece(kind, selector);
+  }
+
+  /** Resolves `tag` relative to `head`, which is fetched if it is needed and not given. */
+  async resolveTag(tag: NumberOrTag, head?: Piece): Promise<number> {
+    if (typeof tag === 'number') return tag;
+    if (tag === 'pending') throw new Error('pending block is not available');
+    const { number, checkpoint } = head ?? (await this.client.fetchPiece('header', 'latest'));
+    if (tag === 'latest' || !checkpoint) return number;
+    if (checkpoint.size === 0) throw new Error(`${tag} block not found`);
+    return Math.min(checkpoint.size - 1, number);
+  }
+
+  async findChainId(): Promise<number> {
+    if (this.chain) return this.chain.id;
+    const { hash } = await this.client.fetchPiece('header', 0);
+    this.chain = PUBLIC_CHAINS[hash];
+    if (!this.chain) throw new Error(`the chain with genesis hash ${hash} is not built in: pass chainConfig to the provider`);
+    return this.chain.id;
+  }
+}

@@ -1,0 +1,82 @@
+import { encodeHex, formatQuantity } from '../bytes.js';
+import type { Kind } from '../key.js';
+import { rejectValue } from '../network.js';
+import { decodeHeader } from '../verify/header.js';
+import type { Piece } from '../verify/reply.js';
+import type { Backend } from './backend.js';
+import { encodeBlock, encodeReceipts, formatBlock, formatReceipts, formatUncle, splitBody } from './block.js';
+import { queryLogs } from './logs.js';
+import { isHash, parseBlockHash, parseNumberOrTag, parseQuantity, parseSelector, type Selector } from './parameters.js';
+import { formatTransaction } from './transaction.js';
+
+/** A JSON-RPC method. The function's length after `backend` is its parameter count. */
+type Method = (backend: Backend, first: unknown, second: unknown) => unknown;
+type Formatter = (piece: Piece) => unknown;
+
+async function formatPiece(backend: Backend, kind: Kind, selector: Selector, format: Formatter): Promise<unknown> {
+  const piece = await backend.findPiece(kind, selector);
+  return (piece && format(piece)) ?? null;
+}
+
+function selectBlock(hasFullTransactions: unknown): Formatter {
+  if (typeof hasFullTransactions !== 'boolean') rejectValue('the full transactions flag', hasFullTransactions, 'true or false');
+  return (piece) => formatBlock(piece, hasFullTransactions);
+}
+
+function selectTransaction(index: number): Formatter {
+  return (piece) => {
+    const encoded = splitBody(piece).transactions[index];
+    return encoded && formatTransaction(decodeHeader(piece.header), encoded, index);
+  };
+}
+
+function selectUncle(index: number): Formatter {
+  return (piece) => splitBody(piece).uncles.map(formatUncle)[index];
+}
+
+/** Returns the methods that exist once by number and once by hash. */
+function createBlockMethods(by: 'Number' | 'Hash', parse: (value: unknown) => Selector): Record<string, Method> {
+  const createCounter = (list: 'transactions' | 'uncles'): Method => (backend, block) =>
+    formatPiece(backend, 'body', parse(block), (piece) => formatQuantity(splitBody(piece)[list].length));
+  const createAccessor = (select: (index: number) => Formatter): Method => (backend, block, index) =>
+    formatPiece(backend, 'body', parse(block), select(parseQuantity('index', index)));
+  return {
+    [`eth_getHeaderBy${by}`]: (backend, block) =>
+      parse(block) === 'pending' ? null : formatPiece(backend, 'header', parse(block), ({ header }) => decodeHeader(header)),
+    [`eth_getBlockBy${by}`]: (backend, block, hasFullTransactions) => formatPiece(backend, 'body', parse(block), selectBlock(hasFullTransactions)),
+    [`eth_getBlockTransactionCountBy${by}`]: createCounter('transactions'),
+    [`eth_getUncleCountByBlock${by}`]: createCounter('uncles'),
+    [`eth_getTransactionByBlock${by}AndIndex`]: createAccessor(selectTransaction),
+    [`eth_getUncleByBlock${by}AndIndex`]: createAccessor(selectUncle),
+  };
+}
+
+/** As in geth, an absent block is an error by hash and empty by number. */
+function createRawMethod(kind: Kind, encode: (piece: Piece) => Uint8Array): Method {
+  return async (backend, block) => {
+    const selector = parseSelector(block);
+    const piece = await backend.findPiece(kind, selector);
+    if (!piece && isHash(selector)) throw new Error(`block ${selector} not found`);
+    return piece ? encodeHex(encode(piece)) : '0x';
+  };
+}
+
+export const METHODS = new Map(Object.entries<Method>({
+  ...createBlockMethods('Number', parseNumberOrTag),
+  ...createBlockMethods('Hash', parseBlockHash),
+  eth_getBlockReceipts: (backend, block) => formatPiece(backend, 'block', parseSelector(block), (piece) => formatReceipts(piece, backend.chain)),
+  eth_getLogs: queryLogs,
+  debug_getRawHeader: createRawMethod('header', ({ header }) => header),
+  debug_getRawBlock: createRawMethod('body', encodeBlock),
+  debug_getRawReceipts: async (backend, block) => {
+    const selector = parseSelector(block);
+    return (await formatPiece(backend, 'receipts', selector, encodeReceipts)) ?? (isHash(selector) ? [] : null);
+  },
+  eth_blockNumber: async (backend) => formatQuantity(await backend.resolveTag('latest')),
+  eth_chainId: async (backend) => formatQuantity(await backend.findChainId()),
+  net_version: async (backend) => String(await backend.findChainId()),
+  // The provider holds no keys and no local chain.
+  eth_accounts: () => [],
+  eth_syncing: () => false,
+  net_listening: () => true,
+}));

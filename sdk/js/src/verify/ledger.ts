@@ -1,0 +1,65 @@
+// Exactly one byte string verifies as the body of a header, and exactly one as
+// its receipts. The Go package ledger documents the encodings.
+import { RLP } from '@ethereumjs/rlp';
+import { keccak_256 } from '@noble/hashes/sha3.js';
+
+import { ADDRESS_SIZE, concatBytes, encodeHex, HASH_SIZE, type Hex } from '../bytes.js';
+import { assertValid } from '../errors.js';
+import { addToBloom, BLOOM_SIZE } from './bloom.js';
+import type { Header } from './header.js';
+import { encodeListPrefix, type Item, iterateList, parseItem, readInteger, readList, readString, requireList } from './rlp.js';
+import { computeListRoot } from './trie.js';
+
+/** Bounds the time spent on a forged list of tiny items. */
+const MAX_ITEM_COUNT = 1 << 18;
+/** The largest type of EIP-2718. */
+const MAX_TRANSACTION_TYPE = 0x7f;
+
+export function verifyBody(header: Header, body: Uint8Array): void {
+  const [transactions, ommers, withdrawals] = readList(parseItem(body), 3);
+  checkRoot('ommers hash', encodeHex(keccak_256(requireList(ommers).encoded)), header.sha3Uncles);
+  const withdrawalsRoot = withdrawals && computeListRoot(readList(withdrawals, MAX_ITEM_COUNT), (item) => requireList(item).encoded);
+  checkRoot('withdrawals root', withdrawalsRoot, header.withdrawalsRoot);
+  checkRoot('transactions root', computeListRoot(readList(transactions, MAX_ITEM_COUNT), unwrapTransaction), header.transactionsRoot);
+}
+
+export function verifyReceipts(header: Header, receipts: Uint8Array): void {
+  const root = computeListRoot(splitReceipts(receipts), (item) => expandReceipt(item).encoded);
+  checkRoot('receipts root', root, header.receiptsRoot);
+}
+
+export function splitReceipts(receipts: Uint8Array): Item[] {
+  return readList(parseItem(receipts), MAX_ITEM_COUNT);
+}
+
+function checkRoot(name: string, computed: Hex | undefined, expected: Hex | undefined): void {
+  assertValid(computed === expected, `${name} is ${computed ?? 'absent'}, expected ${expected ?? 'none'}`);
+}
+
+/** Returns the consensus encoding. A legacy transaction inside a string would have the same root, so it is rejected. */
+export function unwrapTransaction(item: Item): Uint8Array {
+  if (item.isList) return item.encoded;
+  const type = item.content[0] ?? 0;
+  assertValid(item.content.length > 1, 'typed transaction has no payload');
+  assertValid(type > 0 && type <= MAX_TRANSACTION_TYPE, `transaction type is ${type}, expected 1 to ${MAX_TRANSACTION_TYPE}`);
+  return item.content;
+}
+
+/** Checks the structure of a receipt, and computes its bloom and its consensus encoding. */
+export function expandReceipt(item: Item): { bloom: Uint8Array; encoded: Uint8Array } {
+  const [typeItem, statusItem, gasItem, logs] = readList(item, 4);
+  const type = readInteger(typeItem, 1);
+  const status = readString(statusItem);
+  assertValid((type[0] ?? 0) <= MAX_TRANSACTION_TYPE, `receipt type exceeds ${MAX_TRANSACTION_TYPE}`);
+  const isStatusCode = status.length === 0 || (status.length === 1 && status[0] === 1);
+  assertValid(isStatusCode || status.length === HASH_SIZE, 'status is not 0, 1 or a 32-byte state root');
+  const bloom = new Uint8Array(BLOOM_SIZE);
+  for (const log of iterateList(logs)) {
+    const [address, topics, data] = readList(log, 3);
+    addToBloom(bloom, readString(address, ADDRESS_SIZE));
+    for (const topic of iterateList(topics)) addToBloom(bloom, readString(topic, HASH_SIZE));
+    readString(data);
+  }
+  const fields = concatBytes(RLP.encode(status), RLP.encode(readInteger(gasItem)), RLP.encode(bloom), requireList(logs).encoded);
+  return { bloom, encoded: concatBytes(type, encodeListPrefix(fields.length), fields) };
+}

@@ -1,0 +1,80 @@
+// Reads untrusted RLP one item at a time. A full decoder would allocate millions
+// of objects for a forged piece that compresses to a kilobyte.
+import { assertValid } from '../errors.js';
+
+const STRING_TAG = 0x80;
+const LIST_TAG = 0xc0;
+const MAX_SHORT_SIZE = 55;
+
+/** One RLP value. Both byte arrays are views of the input. */
+export interface Item {
+  isList: boolean;
+  content: Uint8Array;
+  encoded: Uint8Array;
+}
+
+function readItem(input: Uint8Array, offset: number): Item {
+  const first = input[offset];
+  assertValid(first !== undefined, 'RLP value is empty');
+  const isList = first >= LIST_TAG;
+  let start = first < STRING_TAG ? offset : offset + 1;
+  let size = first < STRING_TAG ? 1 : first - (isList ? LIST_TAG : STRING_TAG);
+  if (size > MAX_SHORT_SIZE) {
+    start += size - MAX_SHORT_SIZE;
+    size = input.subarray(offset + 1, start).reduce((sum, byte) => sum * 256 + byte, 0);
+    assertValid(input[offset + 1] !== 0 && size > MAX_SHORT_SIZE, 'RLP size is not canonical');
+  }
+  assertValid(start + size <= input.length, 'RLP value is truncated');
+  assertValid(first !== STRING_TAG + 1 || (input[start] ?? 0) >= STRING_TAG, 'RLP byte has a redundant prefix');
+  return { isList, content: input.subarray(start, start + size), encoded: input.subarray(offset, start + size) };
+}
+
+/** Returns the value that spans all of `input`. */
+export function parseItem(input: Uint8Array): Item {
+  const item = readItem(input, 0);
+  assertValid(item.encoded.length === input.length, `RLP value has ${input.length - item.encoded.length} trailing bytes`);
+  return item;
+}
+
+export function requireList(item: Item | undefined): Item {
+  assertValid(item?.isList === true, 'expected an RLP list');
+  return item;
+}
+
+export function* iterateList(list: Item | undefined): Generator<Item> {
+  const { content } = requireList(list);
+  for (let offset = 0; offset < content.length; ) {
+    const item = readItem(content, offset);
+    offset += item.encoded.length;
+    yield item;
+  }
+}
+
+export function readList(list: Item | undefined, maxCount: number): Item[] {
+  const items: Item[] = [];
+  const message = `RLP list has more than ${maxCount} items`;
+  for (const item of iterateList(list)) assertValid(items.push(item) <= maxCount, message);
+  return items;
+}
+
+/** Returns the content of a string, which must have `size` bytes if that is given. */
+export function readString(item: Item | undefined, size?: number): Uint8Array {
+  assertValid(item?.isList === false, 'expected an RLP string');
+  if (size !== undefined) assertValid(item.content.length === size, `RLP string has ${item.content.length} bytes, expected ${size}`);
+  return item.content;
+}
+
+/** Returns the big-endian bytes of a canonical integer. */
+export function readInteger(item: Item | undefined, maxSize = 8): Uint8Array {
+  const bytes = readString(item);
+  assertValid(bytes.length <= maxSize && bytes[0] !== 0, `RLP integer has a leading zero or more than ${maxSize} bytes`);
+  return bytes;
+}
+
+/** Returns the prefix of a list whose encoded items have `size` bytes in total. */
+export function encodeListPrefix(size: number): Uint8Array {
+  if (size <= MAX_SHORT_SIZE) return Uint8Array.of(LIST_TAG + size);
+  const digits: number[] = [];
+  for (let rest = size; rest > 0; rest >>>= 8) digits.unshift(rest & 0xff);
+  return Uint8Array.of(LIST_TAG + MAX_SHORT_SIZE + digits.length, ...digits);
+}

@@ -1,0 +1,46 @@
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { existsSync, readFileSync } from 'node:fs';
+import { createServer, type RequestListener } from 'node:http';
+import type { AddressInfo } from 'node:net';
+import { join } from 'node:path';
+
+export const PACKAGE_DIRECTORY = join(import.meta.dirname, '..');
+export const TESTDATA_DIRECTORY = join(PACKAGE_DIRECTORY, '../../../shared/testdata');
+/** The options of a test that needs the public test data. */
+export const NEEDS_TESTDATA = { skip: !existsSync(TESTDATA_DIRECTORY) && process.env.CI !== 'true' && `${TESTDATA_DIRECTORY} is absent` };
+
+/** content/vectors_test.go documents the format. */
+export interface Vector {
+  kind: string;
+  reference: string;
+  reply: string;
+  trusted_hash?: string;
+  pinned_root?: { size: number; root: string; after?: string };
+  expected?: { number: number; hash: string; finalized: boolean; digest: string };
+  error?: string;
+}
+
+export function readJson(...path: string[]): unknown {
+  return JSON.parse(readFileSync(join(...path), 'utf8'));
+}
+
+export const { network: NETWORK, vectors: VECTORS } = readJson(PACKAGE_DIRECTORY, '../../content/testdata/vectors.json') as {
+  network: Record<string, unknown>;
+  vectors: Record<string, Vector>;
+};
+
+export function getVector(name: string): Vector {
+  return VECTORS[name] ?? assert.fail(`vector "${name}" does not exist`);
+}
+
+export function getReply(name: string): Buffer {
+  return Buffer.from(getVector(name).reply, 'base64');
+}
+
+/** Serves `listener` on loopback, without keeping the process alive, and returns its URL. */
+export async function startServer(listener: RequestListener): Promise<string> {
+  const server = createServer(listener).on('connection', (socket) => socket.unref()).listen(0, '127.0.0.1');
+  await once(server, 'listening');
+  return `http://127.0.0.1:${(server.unref().address() as AddressInfo).port}`;
+}
