@@ -1,0 +1,64 @@
+package mobile
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+)
+
+// Piece is verified content.
+type Piece struct {
+	piece       *content.Piece
+	chainConfig *params.ChainConfig
+}
+
+// GetNumber returns the block number.
+func (p *Piece) GetNumber() int64 { return int64(p.piece.Number) }
+
+// GetHash returns the block hash as 0x and 64 hexadecimal digits.
+func (p *Piece) GetHash() string { return p.piece.Hash.Hex() }
+
+// IsFinalized is false for a pending block, which a reorganization can still replace.
+func (p *Piece) IsFinalized() bool { return p.piece.Finalized }
+
+// GetHeader returns the canonical RLP of the header.
+func (p *Piece) GetHeader() []byte { return p.piece.Header }
+
+// GetBody returns the canonical RLP of the body, if it was requested.
+func (p *Piece) GetBody() []byte { return p.piece.Body }
+
+// GetReceipts returns the canonical RLP of the receipts, without blooms, if they were requested.
+func (p *Piece) GetReceipts() []byte { return p.piece.Receipts }
+
+// FormatHeader returns the JSON result of eth_getHeaderByNumber.
+func (p *Piece) FormatHeader() (string, error) {
+	return encodeJSON(ethjson.FormatHeader(p.piece.Block))
+}
+
+// FormatBlock returns the JSON result of eth_getBlockByNumber.
+func (p *Piece) FormatBlock(fullTransactions bool) (string, error) {
+	if p.piece.Body == nil {
+		return "", errors.New(`the piece has no body: fetch kind "body" or "block"`)
+	}
+	return encodeJSON(ethjson.FormatBlock(p.piece.Block, fullTransactions))
+}
+
+// FormatReceipts returns the JSON result of eth_getBlockReceipts.
+func (p *Piece) FormatReceipts() (string, error) {
+	if p.piece.Body == nil || p.piece.Receipts == nil {
+		return "", errors.New(`the JSON of receipts needs the transactions too: fetch kind "block"`)
+	}
+	return encodeJSON(ethjson.FormatReceipts(p.piece.Block, p.chainConfig))
+}
+
+func encodeJSON(value any, err error) (string, error) {
+	if err != nil {
+		return "", err
+	}
+	encoded, err := json.Marshal(value)
+	return string(encoded), err
+}
