@@ -27,7 +27,7 @@ data directories are sampled once. The exit code is 1 if a promise is violated.`
 	flags := command.Flags()
 	flags.StringArrayVar(&input.HistoryFiles, "history", nil, "history `FILE`; may be repeated")
 	flags.StringArrayVar(&input.SampleFiles, "samples", nil, "`FILE` of disk samples that a scenario kept, to use instead of the present disks")
-	flags.Uint64Var(&input.SavedCount, "saved-blocks", 0, "the first `N` blocks are saved (default: the count of the devnet's running bridge)")
+	flags.Uint64Var(&input.SavedCount, "saved-blocks", 0, "the first `N` blocks are saved (default: the cursor of the devnet's running bridge)")
 	addFaultFlag(command, &input.FaultAt)
 	isJSON := cli.AddJSONFlag(command)
 

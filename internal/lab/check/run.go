@@ -23,7 +23,7 @@ type Input struct {
 	SampleFiles []string
 	// DevnetDirectory is sampled if it has a manifest and SampleFiles is empty.
 	DevnetDirectory string
-	// SavedCount is the number of saved blocks, or 0 to ask the devnet's bridge.
+	// SavedCount is the length of the saved prefix of the ledger, or 0 to ask the devnet's bridge.
 	SavedCount uint64
 }
 
@@ -82,7 +82,7 @@ func sampleDevnet(ctx context.Context, input Input, checker *Checker) error {
 	for _, process := range manifest.SelectRole(devnet.RoleBridge) {
 		// Without an answer no block is known to be saved, and P2 is reported as not tested.
 		if status := new(bridge.Status); input.SavedCount == 0 && devnet.FetchStatus(ctx, process.StatusURL(), status) == nil {
-			input.SavedCount = status.SavedCount
+			input.SavedCount = status.Cursor
 		}
 	}
 	sampler := disks.Sampler{Source: input.Oracle, ListNodes: func() []disks.Node { return nodes }}

@@ -83,7 +83,8 @@ func (h *Harness) TakeSample(verifiesChecksums bool) (sample disks.Sample) {
 	h.sampleMutex.Lock()
 	defer h.sampleMutex.Unlock()
 	h.RunStep("sample the disks", func(ctx context.Context) (err error) {
-		if err := h.sampler.AddSavedBlocks(ctx, h.ReadBridgeStatus().SavedCount); err != nil {
+		// Blocks are saved out of order, so only the cursor bounds a saved prefix.
+		if err := h.sampler.AddSavedBlocks(ctx, h.ReadBridgeStatus().Cursor); err != nil {
 			return err
 		}
 		if sample, err = h.sampler.TakeSample(verifiesChecksums); err != nil {
