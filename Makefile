@@ -3,7 +3,7 @@ export CGO_ENABLED := 0
 GOLANGCI_LINT ?= golangci-lint
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64
 
-.PHONY: build bin/nuvola demo test test-go test-js race lint release clean
+.PHONY: build bin/nuvola demo test test-go test-js install-js race lint release clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -18,18 +18,23 @@ test: test-go test-js
 
 test-go:
 	go test -timeout 20m ./...
+	go test -tags purego ./ledger/...
 
-test-js:
-	cd sdk/js && npm ci && npm test
+test-js: install-js
+	cd sdk/js && npm test
+
+install-js:
+	cd sdk/js && npm ci
 
 # The race detector needs cgo. The tests in test/ only run other processes, in
 # which it would detect nothing.
 race:
 	CGO_ENABLED=1 go test -race -timeout 20m $$(go list ./... | grep -v -E '/nuvola/test(/|$$)')
 
-lint:
+lint: install-js
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
+	cd sdk/js && npm run lint
 
 release:
 	scripts/release.sh dist $(PLATFORMS)

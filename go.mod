@@ -78,3 +78,5 @@ require (
 )
 
 tool golang.org/x/mobile/cmd/gobind
+
+ignore node_modules

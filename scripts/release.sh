@@ -7,6 +7,7 @@ mkdir -p "${1:?usage: scripts/release.sh OUTPUT_DIRECTORY OS/ARCH...}"
 output_directory=$(cd "$1" && pwd)
 shift
 version=${VERSION:-$(git describe --tags --match 'v*' --always --dirty)}
+linker_flags="-s -w -X $(go list -m)/internal/cli.releaseVersion=$version"
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 
@@ -20,7 +21,7 @@ for platform in "$@"; do
 	mkdir -p "$staging_directory/$name/licenses/go-ethereum"
 	install -m 644 "$go_ethereum_directory"/COPYING* "$staging_directory/$name/licenses/go-ethereum"
 	CGO_ENABLED=0 GOOS=$os GOARCH=$architecture \
-		go build -trimpath -ldflags '-s -w' -o "$staging_directory/$name/" ./cmd/nuvola
+		go build -trimpath -ldflags "$linker_flags" -o "$staging_directory/$name/" ./cmd/nuvola
 	cp -R LICENSE README.md docs packaging "$staging_directory/$name/"
 	if [ "$os" = windows ]; then
 		(cd "$staging_directory" && zip -q -r -FS "$output_directory/$name.zip" "$name")

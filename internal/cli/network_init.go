@@ -54,7 +54,7 @@ for each signer: signer-0, signer-1 and so on.`,
 	addDirectoryFlag(command, &directory, "dir", ".", "`DIRECTORY` of the new files")
 	flags := command.Flags()
 	flags.IntVar(&signers.count, "signers", defaultSignerCount, "create `N` signers, unless --signer-url or --signer-key gives their number")
-	flags.IntVar(&signers.threshold, "threshold", 0, "require `N` signatures on a checkpoint (default: more than two thirds of the signers)")
+	flags.IntVar(&signers.threshold, "threshold", 0, "require `N` signatures on a checkpoint (default: more than two thirds of the signers, at most 8)")
 	flags.StringSliceVar(&signers.urls, "signer-url", nil, fmt.Sprintf("each signer's `URL`, in order (default: http://127.0.0.1:%d and the following ports)", firstDefaultSignerPort))
 	flags.StringSliceVar(&signers.keys, "signer-key", nil, "each signer's public `KEY` from 'nuvola signer init', in order")
 	flags.StringSliceVar(&config.EntryURLs, "entry-url", nil, "`URL` of an entry node for browsers")

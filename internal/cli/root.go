@@ -53,10 +53,13 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	}
 }
 
-// formatVersion uses the module version, which Go derives from the git tag or commit.
+// releaseVersion is set by scripts/release.sh, through the linker.
+var releaseVersion string
+
+// formatVersion defaults to the module version, which Go derives from git.
 func formatVersion() string {
-	version := "(unknown)"
-	if info, ok := debug.ReadBuildInfo(); ok {
+	version := releaseVersion
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
 		version = info.Main.Version
 	}
 	return fmt.Sprintf("%s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
