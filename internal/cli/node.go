@@ -17,6 +17,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/reachability"
 	"github.com/nuvola-mesh/nuvola/internal/units"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -44,7 +45,15 @@ Peers must be able to reach its UDP port. The data directory never exceeds --cap
 		Example: `  nuvola node --network network.json --data-dir node --cap 5GB
   nuvola node --network network.json --data-dir node --cap 5GB --listen 0.0.0.0:9000 --advertise 192.0.2.1:9000`,
 	}
-	bindNodeFlags(command, hooks, "most disk space that the data directory may use", node.Run)
+	httpListen := command.Flags().String("http-listen", "", "TCP `ADDRESS` at which to serve browsers over HTTP, as an entry node (default: none)")
+	mapping := command.Flags().String("nat", "auto", "port mapping `METHOD`: auto (only if peers on the Internet cannot reach the node), none, upnp, pmp or pmp:ROUTER_IP")
+	bindNodeFlags(command, hooks, "most disk space that the data directory may use", func(ctx context.Context, config node.Config) (err error) {
+		if config.PortMapping, err = reachability.ParsePortMapping(*mapping); err != nil {
+			return NewUsageError("--nat: %w", err)
+		}
+		config.HTTPListen = strings.TrimSpace(*httpListen)
+		return node.Run(ctx, config)
+	})
 	RequireFlags(command, "cap")
 	command.AddCommand(newNodeInitCommand())
 	return command

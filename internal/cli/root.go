@@ -38,7 +38,7 @@ Exit codes: 0 success, 1 error or failed audit, 2 usage, 3 not yet available,
   nuvola devnet down`
 	hooks := new(Hooks)
 	addGroup(root, "Read history:", NewGetCommand(hooks), NewRPCCommand(hooks), newExportCommand(hooks))
-	addGroup(root, "Store history:", NewNodeCommand(hooks), newStatusCommand(), NewFleetCommand(nil))
+	addGroup(root, "Store history:", NewNodeCommand(hooks), newDrainCommand(hooks), newStatusCommand(), NewFleetCommand(nil))
 	addGroup(root, "Publish and check history:",
 		newNetworkCommand(hooks), NewSignerCommand(hooks), NewBridgeCommand(hooks), newAuditCommand(hooks), newLocateCommand(hooks))
 	addGroup(root, "Develop:", NewDevnetCommand(nil))

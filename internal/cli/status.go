@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/reachability"
 	"github.com/nuvola-mesh/nuvola/internal/units"
 )
 
@@ -51,6 +52,12 @@ The argument is the node's metrics address, which it logs at start. The default,
 	return command
 }
 
+var reachabilityTexts = map[reachability.State]string{
+	reachability.Unknown:     "not known yet",
+	reachability.Reachable:   "reachable",
+	reachability.Unreachable: "UNREACHABLE, so it holds nothing for the mesh: open or forward its UDP port, or correct --advertise",
+}
+
 func formatNodeRows(status node.Status) [][]string {
 	const percent = 100
 	state := "joining"
@@ -60,6 +67,7 @@ func formatNodeRows(status node.Status) [][]string {
 	return [][]string{
 		{"Identity:", status.Identity},
 		{"State:", fmt.Sprintf("%s, up for %s, knows %d blocks", state, time.Duration(status.UptimeSeconds)*time.Second, status.BlockCount)},
+		{"Reachability:", reachabilityTexts[status.Reachability]},
 		{"Disk:", fmt.Sprintf("%s of %s, %d records", units.FormatRoundedSize(status.UsedBytes), units.FormatRoundedSize(status.CapBytes), status.RecordCount)},
 		{"Radius:", fmt.Sprintf("%.3g%% of the ID space", percent*status.Radius)},
 		{"Peers:", fmt.Sprintf("%d, in a mesh of about %d nodes", status.PeerCount, status.NetworkSize)},

@@ -18,11 +18,14 @@ const (
 	// the default Linux limit of 32,768 tasks admits.
 	maxNodeCount = 10000
 	// serviceSlotCount slots precede those of the nodes: the signers, the
-	// bridge, and the RPC endpoint with its metrics.
-	serviceSlotCount = signerCount + 3
+	// bridge, the RPC endpoint with its metrics, and the entry nodes' HTTP listeners.
+	serviceSlotCount = firstEntrySlot + entryNodeCount
 	bridgeSlot       = signerCount
 	rpcSlot          = signerCount + 1
 	rpcMetricsSlot   = signerCount + 2
+	firstEntrySlot   = signerCount + 3
+	// entryNodeCount nodes serve browsers over HTTP. A browser needs 3 live ones.
+	entryNodeCount = 12
 	// hostsPerSubnet avoids addresses that end in 0 or 255.
 	hostsPerSubnet = 254
 	// addressAttemptCount bounds the search for an unused address block.

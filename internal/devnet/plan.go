@@ -52,7 +52,10 @@ func (s *settings) planNode(index int) Process {
 	metricsAddress := DeriveMetricsAddress(listen)
 	arguments := []string{
 		"--cap", units.FormatSize(capBytes), "--listen", listen.String(),
-		"--metrics-listen", metricsAddress.String(), "--upload-limit", units.FormatRate(s.Options.UploadLimit),
+		"--metrics-listen", metricsAddress.String(), "--upload-limit", units.FormatRate(s.Options.UploadLimit), "--nat", "none",
+	}
+	if s.Options.Fleet == nil && index < entryNodeCount {
+		arguments = append(arguments, "--http-listen", s.Addresses.getAddress(firstEntrySlot+index).String())
 	}
 	if identity.Address != listen {
 		arguments = append(arguments, "--advertise", identity.Address.String())

@@ -196,6 +196,9 @@ func (g *group) createNetworkFile() (err error) {
 			return err
 		}
 	}
+	for index := range min(entryNodeCount, g.Options.NodeCount) {
+		g.network.EntryURLs = append(g.network.EntryURLs, formatURL(g.Addresses.getAddress(firstEntrySlot+index)))
+	}
 	signerSet := commitment.SignerSet{Threshold: signerThreshold}
 	for index := range signerCount {
 		publicKey, err := InitSignerDirectory(getDataDirectory(g.Options.Directory, formatName(RoleSigner, index)))

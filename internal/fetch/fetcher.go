@@ -16,6 +16,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -87,6 +88,16 @@ type Request struct {
 type Result struct {
 	*content.Piece
 	Evidence *content.Evidence
+	// Reply is the self-contained reply that verified.
+	Reply content.Reply
+}
+
+// BuildRecord returns the record of a result of KindBlock or KindTile.
+func (r *Result) BuildRecord() *record.Record {
+	if r.TileHashes != nil {
+		return record.FromTile(r.Number, r.TileHashes)
+	}
+	return record.FromBlock(r.Number, r.Block, r.Evidence.TileProof())
 }
 
 // Fetch returns the requested piece, or an error that matches

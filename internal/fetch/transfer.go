@@ -16,6 +16,7 @@ const expectedTransferRate = 500_000
 type holder struct {
 	contact   wire.Contact
 	evidence  *content.Evidence
+	envelope  content.Envelope
 	tag       wire.PayloadTag
 	roundTrip time.Duration
 	isStarted bool
@@ -53,7 +54,7 @@ func (t *transfer) addHolder(contact wire.Contact, evidence *content.Evidence, r
 	if len(t.holders) == replyQueueLength || slices.ContainsFunc(t.holders, func(known *holder) bool { return known.contact == contact }) {
 		return
 	}
-	added := &holder{contact: contact, evidence: evidence, tag: reply.Tag, roundTrip: roundTrip}
+	added := &holder{contact: contact, evidence: evidence, envelope: reply.Envelope, tag: reply.Tag, roundTrip: roundTrip}
 	t.holders = append(t.holders, added)
 	if len(reply.Payload) >= int(reply.Tag.Size) {
 		added.isStarted = true
@@ -79,7 +80,7 @@ func (t *transfer) advance(now time.Time) (*Result, time.Time) {
 		piece, err := delivered.holder.evidence.VerifyPayload(delivered.payload)
 		if err == nil {
 			t.traceStep(delivered.holder.contact, StepVerified, nil)
-			return &Result{Piece: piece, Evidence: delivered.holder.evidence}, time.Time{}
+			return &Result{Piece: piece, Evidence: delivered.holder.evidence, Reply: content.Reply{Envelope: delivered.holder.envelope, Payload: delivered.payload}}, time.Time{}
 		}
 		t.rejectPeer(delivered.holder.contact, err)
 	}

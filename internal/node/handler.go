@@ -16,18 +16,19 @@ import (
 const (
 	maxConcurrentReads      = 512
 	maxConcurrentChallenges = 32
+	maxConcurrentDialBacks  = 8
 	maxConcurrentStreams    = 128
 )
 
 // handler dispatches requests to the parts of a node.
 type handler struct {
 	*node
-	reads, challenges, activeStreams *semaphore.Weighted
+	reads, challenges, dialBacks, activeStreams *semaphore.Weighted
 }
 
 func newHandler(n *node) transport.Handler {
 	return &handler{
-		node: n, reads: semaphore.NewWeighted(maxConcurrentReads),
+		node: n, reads: semaphore.NewWeighted(maxConcurrentReads), dialBacks: semaphore.NewWeighted(maxConcurrentDialBacks),
 		challenges: semaphore.NewWeighted(maxConcurrentChallenges), activeStreams: semaphore.NewWeighted(maxConcurrentStreams),
 	}
 }
@@ -46,15 +47,43 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		request.Reply(h.receiver.AnswerInventory(message))
 	case *wire.Get:
 		h.startTask(h.reads, func() { request.Reply(h.server.AnswerGet(message, request.ReplyLimit)) })
+	default:
+		h.handleValidated(request)
+	}
+}
+
+// handleValidated handles the requests that are too costly to serve for a forged source address.
+func (h *handler) handleValidated(request *transport.Request) {
+	if !request.IsValidated {
+		request.RequireValidation()
+		return
+	}
+	switch message := request.Message.(type) {
 	case *wire.Challenge:
-		if !request.IsValidated {
-			request.RequireValidation() // A forged source address must not cause disk reads.
-			return
-		}
 		h.startTask(h.challenges, func() { request.Reply(h.receiver.AnswerChallenge(message)) })
+	case *wire.DialBack:
+		// Only the requester's own host is pinged, so that nobody can aim the node at a third party.
+		if sender := resolveSender(message.Sender, request); sender.Address.Addr() == request.From.Addr() {
+			h.startTask(h.dialBacks, func() {
+				if result := h.reachability.DialBack(h.ctx, sender); result != nil {
+					request.Reply(result)
+				}
+			})
+		} else {
+			peer, _ := h.table.GetPeer(sender)
+			request.Reply(&wire.DialBackResult{IsReachable: peer.Contact == sender && peer.DownSince.IsZero()})
+		}
 	default:
 		h.counters.MalformedMessages.Add(1)
 	}
+}
+
+// resolveSender fills in the source address for a sender that advertises none.
+func resolveSender(sender wire.Contact, request *transport.Request) wire.Contact {
+	if !sender.Address.IsValid() {
+		sender.Address = request.From
+	}
+	return sender
 }
 
 // startTask runs task on a new goroutine, or drops it if limit is exhausted.
@@ -70,17 +99,14 @@ func (h *handler) startTask(limit *semaphore.Weighted, task func()) {
 }
 
 func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
-	request.Reply(&wire.Pong{
-		Status: h.GetStatus(), Advertised: wire.Address{AddrPort: h.GetContact().Address}, Observed: wire.Address{AddrPort: request.From},
-	})
+	pong := &wire.Pong{Status: h.GetStatus(), Advertised: wire.Address{AddrPort: h.GetContact().Address}}
 	if ping.Sender == nil {
+		pong.CertificateHashes = h.gateway.GetCertificateHashes(time.Now())
+		request.Reply(pong)
 		return
 	}
-	sender := *ping.Sender
-	if !sender.Address.IsValid() {
-		sender.Address = request.From
-	}
-	if wire.CanRefer(request.From.Addr(), sender.Address) {
+	request.Reply(pong)
+	if sender := resolveSender(*ping.Sender, request); wire.CanRefer(request.From.Addr(), sender.Address) {
 		h.prober.ObservePing(sender, ping.Status)
 		h.syncer.ObserveVersion(sender, ping.Status.Version)
 	}

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/nuvola-mesh/nuvola/internal/reachability"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 )
 
@@ -31,7 +33,24 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addCounter("nuvola_record_received_bytes_total", "Bytes of records received in offers.", n.receiver.ReceivedBytes.Load)
 	addCounter("nuvola_record_stored_bytes_total", "Bytes of offered records stored.", n.receiver.StoredBytes.Load)
 	addCounter("nuvola_corrupt_records_total", "Corrupt files found and deleted.", func() uint64 { return n.archive.GetUsage().CorruptCount })
+	addCounter("nuvola_gateway_requests_total", "Requests from browsers.", n.gateway.RequestCount.Load)
+	addCounter("nuvola_gateway_limited_total", "Requests from browsers that a limit refused.", n.gateway.LimitedCount.Load)
 
+	repairs := &n.repairer.Counters
+	for direction, count := range map[string]*atomic.Uint64{"shrink": &repairs.ShrinkCount, "grow": &repairs.GrowCount} {
+		factory.NewCounterFunc(prometheus.CounterOpts{
+			Name: "nuvola_radius_changes_total", Help: "Changes of the radius.", ConstLabels: prometheus.Labels{"direction": direction},
+		}, func() float64 { return float64(count.Load()) })
+	}
+	addCounter("nuvola_evicted_records_total", "Records deleted after a hand-off.", repairs.EvictedCount.Load)
+	addCounter("nuvola_audited_blocks_total", "Blocks that the coverage audit checked.", repairs.AuditedCount.Load)
+	addCounter("nuvola_audit_missing_blocks_total", "Committed blocks of which the coverage audit found no copy.", repairs.MissingCount.Load)
+	addGauge("nuvola_records_below_target", "Stored records with fewer live copies than the target.", func() float64 { return float64(repairs.BelowTargetCount.Load()) })
+	addGauge("nuvola_records_below_saved", "Stored records with fewer than 8 live copies.", func() float64 { return float64(repairs.BelowSavedCount.Load()) })
+
+	addGauge("nuvola_unreachable", "1 if peers cannot reach the node's UDP port.", func() float64 {
+		return convertBool(n.reachability.GetState() == reachability.Unreachable)
+	})
 	addGauge("nuvola_ready", "1 once the node has peers and their newest checkpoint.", func() float64 { return convertBool(n.readyTime.Load() != nil) })
 	addGauge("nuvola_radius_ratio", "Fraction of the ID space that the node accepts.", n.getRadiusRatio)
 	addGauge("nuvola_records", "Stored blocks and tiles.", func() float64 { return float64(n.archive.GetUsage().RecordCount) })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/reachability"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -15,7 +16,7 @@ const reconcileQuietTime = 4 * time.Second
 
 // GetContact implements routing.Identity.
 func (n *node) GetContact() wire.Contact {
-	return n.self
+	return n.reachability.GetContact()
 }
 
 // GetStatus implements routing.Identity.
@@ -24,12 +25,15 @@ func (n *node) GetStatus() wire.Status {
 	status := wire.Status{
 		Radius:  radius,
 		Reach:   max(radius, usage.Reach),
-		Epoch:   n.bootEpoch + uint32(usage.CorruptCount),
-		Flags:   placement.Fill{Used: usage.RecordBytes, Capacity: usage.RecordCapacity}.GetFlags(),
+		Epoch:   n.bootEpoch + uint32(usage.CorruptCount+n.repairer.Counters.GrowCount.Load()),
+		Flags:   n.archive.GetFill().GetFlags(),
 		Version: wire.NewVersion(n.archive.GetState().Version()),
 	}
 	if n.readyTime.Load() == nil {
 		status.Flags |= wire.FlagSyncing
+	}
+	if n.isDraining && n.config.Cap == 0 || n.reachability.GetState() == reachability.Unreachable {
+		status.Flags |= wire.FlagLeaving
 	}
 	return status
 }
@@ -51,9 +55,10 @@ type Status struct {
 	// Identity is the node's key and address in the form of a bootnode entry.
 	Identity string `json:"identity"`
 	// Ready is true once the node has peers and their newest checkpoint.
-	Ready         bool    `json:"ready"`
-	UptimeSeconds float64 `json:"uptime_seconds"`
-	PeerCount     int     `json:"peer_count"`
+	Ready         bool               `json:"ready"`
+	Reachability  reachability.State `json:"reachability"`
+	UptimeSeconds float64            `json:"uptime_seconds"`
+	PeerCount     int                `json:"peer_count"`
 	// NetworkSize is an estimate of the number of live nodes.
 	NetworkSize int    `json:"network_size"`
 	BlockCount  uint64 `json:"block_count"`
@@ -74,6 +79,7 @@ func (n *node) buildReport() Status {
 		NodeID:        n.self.ID().String(),
 		Identity:      network.Bootnode{PublicKey: n.self.PublicKey, Address: cmp.Or(n.GetContact().Address, n.endpoint.LocalAddress())}.String(),
 		Ready:         n.readyTime.Load() != nil,
+		Reachability:  n.reachability.GetState(),
 		UptimeSeconds: now.Sub(n.startTime).Seconds(),
 		PeerCount:     n.table.CountUsable(now),
 		NetworkSize:   n.table.EstimateNetworkSize(now),

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/statesync"
 	"github.com/nuvola-mesh/nuvola/internal/store"
@@ -21,6 +22,12 @@ type Archive struct {
 // GetState returns the node's commitment state.
 func (a *Archive) GetState() *commitment.State {
 	return a.Keeper.GetState()
+}
+
+// GetFill returns how full the store is.
+func (a *Archive) GetFill() placement.Fill {
+	usage := a.GetUsage()
+	return placement.Fill{Used: usage.RecordBytes, Capacity: max(usage.RecordCapacity, 0)}
 }
 
 // GetDistance returns the distance from the node to position.

@@ -135,13 +135,16 @@ func (t *Table) SetPartners(isPartner func(wire.Contact) bool) {
 	}
 }
 
-// BackdatePeer restores the time at which an earlier run first saw a peer.
-func (t *Table) BackdatePeer(contact wire.Contact, firstSeen time.Time) {
+// RestorePeer adds a peer of an earlier run. It is down until it answers, so
+// that repair waits for it if the whole mesh is restarting.
+func (t *Table) RestorePeer(contact wire.Contact, firstSeen, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if peer := t.findPeer(contact); peer != nil && firstSeen.Before(peer.FirstSeen) {
+	if peer := t.findPeer(contact); peer != nil {
 		peer.FirstSeen = firstSeen
+		return
 	}
+	t.insertPeer(&Peer{Contact: contact, Status: wire.Status{Radius: placement.MaxRadius}, FirstSeen: firstSeen, DownSince: now, LastFailure: now})
 }
 
 // ListDueProbes returns the peers whose probe is due at now.

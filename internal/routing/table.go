@@ -186,6 +186,25 @@ func (t *Table) GetDepth() int {
 	return t.depth
 }
 
+// IsNeighbor reports whether position lies in the neighborhood.
+func (t *Table) IsNeighbor(position uint64) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.isNeighbor(position)
+}
+
+// CopyNeighborhood returns the neighborhood's entries in ascending order of position.
+func (t *Table) CopyNeighborhood() []Peer {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	neighbors := t.getPrefixPeers(t.self, t.depth)
+	peers := make([]Peer, len(neighbors))
+	for index, peer := range neighbors {
+		peers[index] = *peer
+	}
+	return peers
+}
+
 // GetPeer returns a copy of the entry with contact's key.
 func (t *Table) GetPeer(contact wire.Contact) (Peer, bool) {
 	t.mutex.RLock()

@@ -62,6 +62,15 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 	return reply
 }
 
+// BuildReply returns the self-contained reply for key, or nil if the node lacks the piece.
+func (s *Server) BuildReply(key content.Key) *content.Reply {
+	found := s.resolveKey(key)
+	if found.entry == nil {
+		return nil
+	}
+	return &content.Reply{Envelope: found.envelope, Payload: found.entry.GetPayload(key.Kind)}
+}
+
 // isAbsent reports whether the node can say that it would hold the record if
 // it were saved. It cannot while enough nodes to hold every copy are down.
 func (s *Server) isAbsent(id content.ID) bool {

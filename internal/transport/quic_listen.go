@@ -57,7 +57,8 @@ func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler Handler, secondar
 		},
 	}
 	config := newQUICConfig()
-	config.EnableDatagrams, config.EnableStreamResetPartialDelivery = true, true // WebTransport requires both.
+	// WebTransport requires these three.
+	config.EnableDatagrams, config.EnableStreamResetPartialDelivery, config.RequireStreamCreditRelease = true, true, true
 	s.transport.ConnContext = (&connectionQuota{countByHost: make(map[netip.Prefix]int)}).admitConnection
 	listener, err := s.transport.Listen(tlsConfig, config)
 	if err != nil {
@@ -85,6 +86,7 @@ func (s *Streams) acceptStreams(conn *quic.Conn, handler Handler) {
 		if err != nil {
 			return
 		}
+		accepted.ReleaseStreamCredit() // It takes effect when the stream completes.
 		go s.serveStream(&quicStream{Stream: accepted, conn: conn}, handler)
 	}
 }

@@ -65,8 +65,6 @@ type Pong struct {
 	Status Status
 	// Advertised is the address at which the node expects to be contacted, if it knows one.
 	Advertised Address
-	// Observed is the source address of the Ping.
-	Observed Address
 	// CertificateHashes are SHA-256 of the current and the next WebTransport
 	// certificate. They are sent only when the Ping has no Sender.
 	CertificateHashes [][32]byte
@@ -74,7 +72,8 @@ type Pong struct {
 
 // DialBack asks a node to ping the sender from a new socket. The answer is a DialBackResult.
 type DialBack struct {
-	// Sender's IP address must be the source of the request.
+	// Sender is as in Ping. If its IP address is not the source of the request,
+	// the node answers from its routing table and sends no ping.
 	Sender Contact
 }
 

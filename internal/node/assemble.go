@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net/netip"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/gateway"
+	"github.com/nuvola-mesh/nuvola/internal/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/reachability"
+	"github.com/nuvola-mesh/nuvola/internal/repair"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/serving"
+	"github.com/nuvola-mesh/nuvola/internal/statesync"
+	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// One public address may send requestsPerSecond requests. A node sees about
+	// 10 per second from 2 million wallets, so no carrier address comes near it.
+	requestsPerSecond = 300
+	requestBurst      = 1000
+)
+
+// open opens the store and the socket, and builds the parts on them.
+func (n *node) open() error {
+	config := &n.config
+	opened, err := store.Open(store.Options{Directory: config.DataDirectory, NetworkID: config.Network.ID, Cap: config.Cap, AllowOverCap: n.isDraining})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, opened)
+	if n.endpoint, err = transport.OpenEndpoint(config.Listen, config.WrapSocket, config.Network.ID, &n.counters); err != nil {
+		return err
+	}
+	n.streams = transport.NewStreams(n.endpoint)
+	n.closers = append(n.closers, n.endpoint, n.streams)
+
+	n.self = wire.NewContact([32]byte(opened.PrivateKey().Public().(ed25519.PublicKey)), config.Advertise)
+	n.archive = &replication.Archive{Store: opened, Keeper: statesync.NewKeeper(config.Network.Policy(), opened, n.announceState)}
+	if err := n.archive.Keeper.Load(); err != nil {
+		n.logger.Warn("stored commitment state is unusable; fetching it from peers", "error", err)
+	}
+	n.buildParts()
+	return nil
+}
+
+func (n *node) buildParts() {
+	config := &n.config
+	n.uplink = transport.NewUplink(config.UploadLimit)
+	n.table = routing.NewTable(n.self.Position, config.Network.SubnetLimits)
+	n.penalties = newPenalties(n.table, n.logger)
+	n.prober = routing.NewProber(n.ctx, n.endpoint, n.table, n)
+	n.syncer = statesync.NewSyncer(n.archive.Keeper, n.endpoint, n.streams, n.table, n.penalties.newRejecter(reasonState))
+	n.receiver = replication.NewReceiver(n.archive, config.Network.ID, n.GetStatus)
+	n.server = serving.NewServer(n.archive, n.table, n.uplink, n.isReconciled)
+	n.fetcher = &fetch.Fetcher{
+		Directory: tableDirectory{n}, Anchor: content.TrustSigners(config.Network.Policy()), BlockCountHint: config.Network.BlockCountHint, Now: time.Now,
+	}
+	if config.Now != nil {
+		n.fetcher.Now = config.Now
+	}
+	n.repairer = repair.New(repair.Node{
+		Self: n.self, Network: config.Network, Archive: n.archive, Table: n.table, Prober: n.prober, Endpoint: n.endpoint, Logger: n.logger,
+		Sender:    &replication.Sender{Streams: n.streams, NetworkID: config.Network.ID, Throttle: n.uplink.WaitBackground},
+		GetStatus: n.GetStatus, Fetch: n.fetchPiece, Reject: n.penalties.newRejecter(reasonStorage),
+	})
+	n.gateway = gateway.New(gateway.Config{
+		Backend:    gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n},
+		PrivateKey: n.archive.PrivateKey(),
+		Throttle: func(ctx context.Context, byteCount int) error {
+			return n.uplink.Wait(ctx, transport.PriorityInteractive, byteCount)
+		},
+	})
+	n.reachability = &reachability.Monitor{
+		Self: n.self, Endpoint: n.endpoint, Table: n.table, Mapping: config.PortMapping, Logger: n.logger,
+		OpenEndpoint: func() (*transport.Endpoint, error) {
+			return transport.OpenEndpoint(netip.AddrPortFrom(config.Listen.Addr(), 0), config.WrapSocket, config.Network.ID, &n.counters)
+		},
+	}
+}
+
+// listen starts to answer peers, browsers and metrics requests.
+func (n *node) listen() error {
+	if n.config.MetricsListen != "" {
+		metrics, err := httpserver.Start(n.config.MetricsListen, httpserver.NewStatusHandler(n.newRegistry(), func() any { return n.buildReport() }))
+		if err != nil {
+			return err
+		}
+		n.closers = append(n.closers, metrics)
+	}
+	if n.config.HTTPListen != "" {
+		entry, err := httpserver.Start(n.config.HTTPListen, n.gateway)
+		if err != nil {
+			return err
+		}
+		n.closers = append(n.closers, entry)
+	}
+	key, handler := n.archive.PrivateKey(), newHandler(n)
+	if n.config.WrapHandler != nil {
+		handler = n.config.WrapHandler(handler, key)
+	}
+	if err := n.streams.Serve(key, handler, n.gateway); err != nil {
+		return err
+	}
+	return n.endpoint.Serve(key, transport.NewAddressLimiter(requestsPerSecond, requestBurst, false), handler)
+}

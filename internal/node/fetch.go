@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/gateway"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// fetchTimeout bounds a node's own fetches.
+const fetchTimeout = 10 * time.Second
+
+var errForgedReply = errors.New("a reply failed verification")
+
+// fetchPiece fetches a verified piece from other nodes.
+func (n *node) fetchPiece(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	return n.fetcher.Fetch(ctx, n.endpoint, n.streams, request)
+}
+
+// tableDirectory implements fetch.Directory on a node's routing table.
+type tableDirectory struct {
+	*node
+}
+
+func (d tableDirectory) FindClosest(target uint64, count int) []wire.Contact {
+	return d.table.FindHolders(target, count, time.Now())
+}
+
+func (d tableDirectory) SampleContacts(count int) []wire.Contact {
+	return d.table.SamplePeers(0, 0, count, time.Now())
+}
+
+// ReportAnswer does nothing, because only a probe admits a peer.
+func (tableDirectory) ReportAnswer(wire.Contact) {}
+
+func (d tableDirectory) ReportSilence(contact wire.Contact) {
+	if peer, isKnown := d.table.GetPeer(contact); isKnown && peer.DownSince.IsZero() {
+		d.prober.Schedule(peer.Contact)
+	}
+}
+
+func (d tableDirectory) Ban(contact wire.Contact) {
+	d.penalties.newRejecter(reasonReply)(contact, errForgedReply)
+}
+
+// IsBanned also keeps the node from asking itself when a referral names it.
+func (d tableDirectory) IsBanned(contact wire.Contact) bool {
+	return contact.PublicKey == d.self.PublicKey || d.table.IsBanned(contact, time.Now())
+}
+
+// gatewayBackend implements gateway.Backend.
+type gatewayBackend struct {
+	*gateway.Survey
+	node *node
+}
+
+func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key) (*content.Reply, error) {
+	if reply := b.node.server.BuildReply(key); reply != nil {
+		return reply, nil
+	}
+	result, err := b.node.fetchPiece(ctx, fetch.Request{Key: key})
+	if err != nil {
+		return nil, err
+	}
+	return &result.Reply, nil
+}
+
+func (b gatewayBackend) GetCheckpoint() []byte {
+	if checkpoint := b.node.archive.GetState().Checkpoint(); checkpoint != nil {
+		return checkpoint.Encode()
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// tickInterval is the resolution of probes and status announcements.
+	tickInterval = time.Second
+	// saveInterval bounds the age of the stored peers and state after a crash.
+	saveInterval = 10 * time.Minute
+	// catchUpRetryInterval is how often a syncing node checks whether it has caught up.
+	catchUpRetryInterval = 200 * time.Millisecond
+)
+
+// joinMesh finds the node's neighbors and adopts their newest checkpoint. It
+// returns false if ctx ended first.
+func (n *node) joinMesh(ctx context.Context) bool {
+	discovery := &routing.Discovery{Prober: n.prober, Seeds: routing.ConvertBootnodes(n.config.Network.Bootnodes)}
+	for _, peer := range n.loadPeers() {
+		discovery.Seeds = append(discovery.Seeds, peer.Contact)
+		n.table.RestorePeer(peer.Contact, time.Unix(int64(peer.FirstSeen), 0), time.Now())
+		n.prober.Schedule(peer.Contact)
+	}
+	discovery.FindNeighbors(ctx)
+	n.tasks.Go(func() { discovery.Run(n.ctx) })
+	for !n.syncer.CatchUp(ctx) {
+		if !timing.Sleep(ctx, catchUpRetryInterval) {
+			return false
+		}
+	}
+	n.readyTime.Store(new(time.Now()))
+	n.tasks.Go(func() { n.syncer.Run(n.ctx) })
+	n.logger.Info("joined the mesh", "peers", n.table.CountUsable(time.Now()), "blocks", n.archive.GetState().Version().Size)
+	n.saveMetadata()
+	return true
+}
+
+// announceState gossips a checkpoint that the node has just adopted.
+func (n *node) announceState(*commitment.State) {
+	n.prober.Schedule(n.table.SelectGossipPeers(time.Now())...)
+}
+
+// tick starts the probes that are due, and tells the neighbors about a change of status.
+func (n *node) tick() {
+	n.prober.Schedule(n.table.ListDueProbes(time.Now())...)
+	if status := n.GetStatus(); !routing.IsPlacementEqual(status, n.announced) && !status.Flags.Has(wire.FlagSyncing) {
+		n.announced = status
+		n.prober.Schedule(n.table.ListNeighbors()...)
+	}
+}
+
+func (n *node) saveMetadata() {
+	if err := errors.Join(n.archive.Keeper.Persist(), n.savePeers()); err != nil {
+		n.logger.Warn("saving metadata failed", "error", err)
+	}
+}

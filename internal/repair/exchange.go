@@ -1,0 +1,248 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// maxConcurrentOffers peers are offered records at once, which fills the repair share of an uplink.
+	maxConcurrentOffers = 6
+	// offerTimeSlice is how long one peer is served before priorities are decided again.
+	offerTimeSlice = 5 * time.Second
+	// spotCheckCount of a peer's claimed records are challenged when it first
+	// claims them, and again about every spotCheckInterval. Challenging all of
+	// them would read each disk 15 times over after every restart.
+	spotCheckCount    = 4
+	spotCheckInterval = 30 * time.Minute
+	// A peer that answers pings but fails maxFailureCount tasks in a row is banned.
+	maxFailureCount = 4
+	failureBackoff  = 2 * time.Second
+)
+
+type offer struct {
+	entry     store.Entry
+	copyCount int
+	isUrgent  bool
+}
+
+// peerWork is what one pass wants from one peer.
+type peerWork struct {
+	peer      wire.Contact
+	table     *routing.Table
+	partner   *partner
+	inquiries []store.Entry
+	offers    []offer
+}
+
+// dispatchWork starts a task for each idle peer that has work, fewest copies first.
+func (r *Repairer) dispatchWork(ctx context.Context, current *pass) {
+	r.partners.mutex.Lock()
+	defer r.partners.mutex.Unlock()
+	var offering []*peerWork
+	for _, work := range current.work {
+		switch known := work.partner; {
+		case known.isBusy || current.now.Before(known.retryTime):
+		case len(work.inquiries) > 0:
+			r.startTask(ctx, work, r.inquire)
+		case len(work.offers) > 0:
+			// Holders shuffle their offers, so that they send different records at the same time.
+			routing.SampleSlice(work.offers, 0)
+			slices.SortStableFunc(work.offers, func(a, b offer) int { return cmp.Compare(a.copyCount, b.copyCount) })
+			offering = append(offering, work)
+		case len(known.holdings) > 0 && current.now.After(known.nextSpotCheck):
+			r.startTask(ctx, work, r.recheckClaims)
+		}
+	}
+	slices.SortFunc(offering, func(a, b *peerWork) int { return cmp.Compare(a.offers[0].copyCount, b.offers[0].copyCount) })
+	for _, work := range offering[:min(len(offering), maxConcurrentOffers-int(r.offerCount.Load()))] {
+		r.offerCount.Add(1)
+		r.startTask(ctx, work, r.sendOffers)
+	}
+}
+
+// startTask runs task in the background. The caller holds the partners' mutex.
+func (r *Repairer) startTask(ctx context.Context, work *peerWork, task func(context.Context, *peerWork) error) {
+	work.partner.isBusy = true
+	work.partner.nextSpotCheck = time.Now().Add(spotCheckInterval/2 + rand.N(spotCheckInterval))
+	r.tasks.Go(func() {
+		r.judgeResult(ctx, work, task(ctx, work))
+		r.partners.mutex.Lock()
+		defer r.partners.mutex.Unlock()
+		work.partner.isBusy = false
+	})
+}
+
+// judgeResult marks a peer that failed a task as down, or bans it if it lied or answers pings only.
+func (r *Repairer) judgeResult(ctx context.Context, work *peerWork, err error) {
+	if ctx.Err() != nil {
+		return
+	}
+	hasLied := errors.Is(err, record.ErrInvalidConfirmation) || errors.Is(err, wire.ErrMalformed)
+	if err != nil && !hasLied && !r.Prober.Probe(work.peer) {
+		work.table.RecordFailure(work.peer, time.Now())
+		return
+	}
+	r.partners.mutex.Lock()
+	defer r.partners.mutex.Unlock()
+	known := work.partner
+	if err == nil {
+		known.failureCount = 0
+		return
+	}
+	known.failureCount++
+	known.retryTime = time.Now().Add(failureBackoff * time.Duration(known.failureCount))
+	if hasLied || known.failureCount >= maxFailureCount {
+		r.Reject(work.peer, err)
+		work.table.Ban(work.peer, time.Now())
+	}
+}
+
+// inquire asks which records the peer holds, and challenges a sample of its claims.
+func (r *Repairer) inquire(ctx context.Context, work *peerWork) error {
+	holdings := make(map[uint64]placement.Holding, len(work.inquiries))
+	var claimed []store.Entry
+	var status wire.Status
+	for batch := range slices.Chunk(work.inquiries, wire.MaxInventoryCount) {
+		reply, err := r.askInventory(ctx, work.peer, batch)
+		if err != nil || len(holdings) > 0 && reply.Status.Epoch != status.Epoch {
+			return err
+		}
+		status = reply.Status
+		for index, entry := range batch {
+			holdings[entry.ID.Position()] = placement.HoldingMissing
+			if reply.IsHeld[index] {
+				holdings[entry.ID.Position()], claimed = placement.HoldingHeld, append(claimed, entry)
+			}
+		}
+	}
+	if err := r.spotCheck(ctx, work, status.Epoch, claimed); err != nil {
+		return err
+	}
+	r.recordReply(work, status, holdings)
+	return nil
+}
+
+func (r *Repairer) askInventory(ctx context.Context, peer wire.Contact, entries []store.Entry) (*wire.InventoryReply, error) {
+	inventory := new(wire.Inventory)
+	for _, entry := range entries {
+		inventory.Positions = append(inventory.Positions, entry.ID.Position())
+	}
+	var reply wire.InventoryReply
+	if err := r.Endpoint.Exchange(ctx, peer, inventory, &reply); err != nil {
+		return nil, err
+	}
+	if len(reply.IsHeld) != len(entries) {
+		return nil, fmt.Errorf("%w: %d answers for %d records", wire.ErrMalformed, len(reply.IsHeld), len(entries))
+	}
+	return &reply, nil
+}
+
+// recheckClaims challenges a sample of the records that the peer is believed to hold.
+func (r *Repairer) recheckClaims(ctx context.Context, work *peerWork) error {
+	r.partners.mutex.Lock()
+	epoch, holdings := work.partner.epoch, maps.Clone(work.partner.holdings)
+	r.partners.mutex.Unlock()
+	var claimed []store.Entry
+	for position, holding := range holdings {
+		if entry, isStored := r.Archive.Find(position); isStored && holding == placement.HoldingHeld {
+			claimed = append(claimed, entry)
+		}
+	}
+	return r.spotCheck(ctx, work, epoch, claimed)
+}
+
+// spotCheck challenges a sample of the records that the peer claimed in epoch.
+// An honest peer that has lost one since shows another epoch or a smaller radius.
+func (r *Repairer) spotCheck(ctx context.Context, work *peerWork, epoch uint32, claimed []store.Entry) error {
+	sample := routing.SampleSlice(claimed, spotCheckCount)
+	if len(sample) == 0 {
+		return nil
+	}
+	result, err := replication.Challenge(ctx, r.Endpoint, work.peer, r.newItems(sample))
+	status := result.Status
+	for index, outcome := range result.Outcomes {
+		id := sample[index].ID
+		if outcome == replication.OutcomeDeclined && status.Epoch == epoch && !status.Flags.Has(wire.FlagLeaving) &&
+			id.Position()^work.peer.Position <= status.Radius {
+			return fmt.Errorf("%w: the peer claimed record %v and cannot prove it", record.ErrInvalidConfirmation, id)
+		}
+	}
+	return err
+}
+
+// sendOffers offers the peer its records in batches, for one time slice.
+func (r *Repairer) sendOffers(ctx context.Context, work *peerWork) error {
+	defer r.offerCount.Add(-1)
+	for queue, end := work.offers, time.Now().Add(offerTimeSlice); len(queue) > 0 && time.Now().Before(end); {
+		batch, isUrgent := takeBatch(queue), queue[0].isUrgent
+		queue = queue[len(batch):]
+		result, err := r.Sender.Offer(ctx, work.peer, r.Archive.GetState(), r.newItems(batch), isUrgent)
+		if err != nil {
+			return err
+		}
+		refusal := placement.HoldingDeclined
+		if isUrgent {
+			refusal = placement.HoldingDeclinedUrgent
+		}
+		r.recordOutcomes(work, batch, result, refusal)
+	}
+	return nil
+}
+
+// takeBatch returns the leading records of queue that fit one offer.
+func takeBatch(queue []offer) (batch []store.Entry) {
+	var size int64
+	for _, next := range queue {
+		size += next.entry.Size
+		if len(batch) > 0 && (size > replication.MaxBatchSize || len(batch) == wire.MaxOfferCount || next.isUrgent != queue[0].isUrgent) {
+			break
+		}
+		batch = append(batch, next.entry)
+	}
+	return batch
+}
+
+func (r *Repairer) newItems(entries []store.Entry) []replication.Item {
+	items := make([]replication.Item, len(entries))
+	for index, entry := range entries {
+		items[index] = r.Archive.NewItem(entry)
+	}
+	return items
+}
+
+// recordOutcomes stores the result of an offer or a challenge. A declined record gets the holding refusal.
+func (r *Repairer) recordOutcomes(work *peerWork, entries []store.Entry, result replication.Result, refusal placement.Holding) {
+	holdings := make(map[uint64]placement.Holding, len(entries))
+	for index, outcome := range result.Outcomes {
+		switch position := entries[index].ID.Position(); outcome {
+		case replication.OutcomeConfirmed:
+			holdings[position] = placement.HoldingHeld
+		case replication.OutcomeDeclined:
+			holdings[position] = refusal
+		case replication.OutcomeRetry:
+			if r.partners.isStalling(work.partner, position) {
+				holdings[position] = refusal
+			}
+		}
+	}
+	r.recordReply(work, result.Status, holdings)
+}
+
+func (r *Repairer) recordReply(work *peerWork, status wire.Status, holdings map[uint64]placement.Holding) {
+	work.table.RecordAnswer(work.peer, status, time.Now())
+	r.partners.recordHoldings(work.partner, status, holdings)
+}

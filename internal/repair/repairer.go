@@ -1,0 +1,239 @@
+// Package repair keeps every record that a node holds at the target number of
+// copies, and keeps the node within its capacity. It needs no bridge.
+//
+// The node remembers which of its records each nearby peer holds. A pass plans
+// every record with package placement, and then asks owners that were never
+// asked, offers records to owners that lack them, and hands off the records
+// that the node wants to evict. The receiver of an offer picks the records to
+// transfer, so that many holders can offer one record and only one sends it.
+// A mesh in which nothing changes sends no repair traffic.
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// passInterval is the pace of passes while there is work.
+	passInterval = time.Second
+	// idlePassInterval catches what changes by time alone, such as an expired ban.
+	idlePassInterval = 2 * time.Minute
+	// newRecordDelay leaves the bridge time to reach a new record's other owners.
+	newRecordDelay = 10 * time.Second
+)
+
+// Node is the parts of a node that repair works with.
+type Node struct {
+	Self      wire.Contact
+	Network   *network.Config
+	Archive   *replication.Archive
+	Table     *routing.Table
+	Prober    *routing.Prober
+	Endpoint  *transport.Endpoint
+	Sender    *replication.Sender
+	Logger    *slog.Logger
+	GetStatus func() wire.Status
+	Fetch     func(context.Context, fetch.Request) (*fetch.Result, error)
+	// Reject counts and bans a peer that misbehaved.
+	Reject func(wire.Contact, error)
+}
+
+// Counters describe a Repairer's work.
+type Counters struct {
+	ShrinkCount, GrowCount, EvictedCount atomic.Uint64
+	// AuditedCount is the blocks that the coverage audit checked, and
+	// MissingCount those of which it found no copy.
+	AuditedCount, MissingCount atomic.Uint64
+	// BelowTargetCount and BelowSavedCount are the records of this node that
+	// had fewer live copies than that in the latest pass.
+	BelowTargetCount, BelowSavedCount atomic.Uint64
+}
+
+// Repairer runs a node's repair, hand-off, scrub and coverage audit.
+type Repairer struct {
+	Node
+	Counters Counters
+
+	tasks      sync.WaitGroup
+	partners   partnerSet
+	offerCount atomic.Int32
+
+	// Only the goroutine that runs passes uses these.
+	records map[uint64]recordTimes
+	regions []remoteRegion
+	handOff handOff
+}
+
+// recordTimes says when a record needs attention.
+type recordTimes struct {
+	// firstPlan is when a new record is planned first.
+	firstPlan time.Time
+	// nextRemotePlan is when a record outside the neighborhood is planned next.
+	nextRemotePlan time.Time
+}
+
+// New returns the repairer of a node.
+func New(node Node) *Repairer {
+	return &Repairer{
+		Node: node, partners: partnerSet{byPosition: make(map[uint64]*partner)},
+		handOff: handOff{desiredRadius: placement.MaxRadius},
+	}
+}
+
+// inputs summarizes what a pass depends on, so that an idle node skips passes.
+type inputs struct {
+	generation  uint64
+	recordCount int
+	recordBytes int64
+}
+
+// Run works until ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	defer r.tasks.Wait()
+	r.tasks.Go(func() { r.scrubRecords(ctx) })
+	r.tasks.Go(func() { r.followTiles(ctx) })
+	r.tasks.Go(func() { r.auditCoverage(ctx) })
+	var settled inputs
+	var nextPass time.Time
+	timing.Repeat(ctx, passInterval, func() {
+		usage := r.Archive.GetUsage()
+		current := inputs{r.Table.GetGeneration(), usage.RecordCount, usage.RecordBytes}
+		if current == settled && time.Now().Before(nextPass) {
+			return
+		}
+		nextPass = time.Time{}
+		if r.runPass(ctx).isSettled {
+			settled, nextPass = current, time.Now().Add(idlePassInterval)
+		}
+	})
+}
+
+// pass is the outcome of planning every record once.
+type pass struct {
+	now        time.Time
+	work       map[wire.Contact]*peerWork
+	departures []departure
+	// stray is a record outside every region that is due for planning, or nil.
+	stray                             *store.Entry
+	belowTargetCount, belowSavedCount uint64
+	isSettled                         bool
+}
+
+func (r *Repairer) runPass(ctx context.Context) *pass {
+	current := &pass{now: time.Now(), work: make(map[wire.Contact]*peerWork)}
+	regions := r.buildRegions(current.now)
+	if regions[0].isMostlySuspected() {
+		return current
+	}
+	entries := r.Archive.List()
+	r.updateDesiredRadius(entries, current.now)
+	r.planRecords(current, regions, entries)
+	r.Counters.BelowTargetCount.Store(current.belowTargetCount)
+	r.Counters.BelowSavedCount.Store(current.belowSavedCount)
+	r.Table.SetPartners(func(peer wire.Contact) bool { return current.work[peer] != nil })
+	r.dispatchWork(ctx, current)
+	r.advanceHandOff(ctx, current)
+	if current.stray != nil {
+		r.exploreRegion(ctx, current.stray.ID.Position())
+	}
+	return current
+}
+
+func (r *Repairer) planRecords(current *pass, regions []*region, entries []store.Entry) {
+	self := placement.Member{Contact: r.Self, Status: r.GetStatus()}
+	self.Status.Radius = min(self.Status.Radius, r.handOff.desiredRadius)
+	regions[0].addMember(self)
+
+	r.partners.mutex.Lock()
+	defer r.partners.mutex.Unlock()
+	r.partners.attach(regions, current.now)
+	state, records := r.Archive.GetState(), make(map[uint64]recordTimes, len(entries))
+	current.isSettled = true
+	for index, entry := range entries {
+		position := entry.ID.Position()
+		times, isKnown := r.records[position]
+		if !isKnown {
+			times.firstPlan = current.now.Add(newRecordDelay)
+		}
+		isDeparting := r.Archive.GetDistance(position) > self.Status.Radius
+		if isDeparting {
+			current.departures = append(current.departures, departure{entry: entry})
+		}
+		switch home := findRegion(regions, position); {
+		case !isProvable(entry, state):
+		case !isDeparting && current.now.Before(times.firstPlan):
+			current.isSettled = false
+		case home != nil:
+			if r.planRecord(current, home, entry, isDeparting); home != regions[0] {
+				times.nextRemotePlan = current.now.Add(remotePlanInterval)
+			}
+		case isDeparting || !current.now.Before(times.nextRemotePlan):
+			current.stray, current.isSettled = &entries[index], false
+		}
+		records[position] = times
+	}
+	r.records = records
+	r.partners.prune(records)
+}
+
+// isProvable reports whether peers can verify a record. They cannot verify a
+// block that a reorganization replaced, or an old one that lacks its tile proof.
+func isProvable(entry store.Entry, state *commitment.State) bool {
+	number, isUnproven := replication.GetUnprovenNumber(entry)
+	if !isUnproven {
+		return true
+	}
+	hash, isRecent := state.GetHash(number)
+	return isRecent && content.BlockID(hash) == entry.ID
+}
+
+func (r *Repairer) planRecord(current *pass, home *region, entry store.Entry, isDeparting bool) {
+	position, goal, plan := entry.ID.Position(), home.GetRepairGoal(), &home.plan
+	if isDeparting {
+		goal = r.handOff.getGoal(&home.View)
+	}
+	home.PlanRecord(plan, position, goal, func(index int) placement.Holding {
+		if home.Members[index].Position == r.Self.Position {
+			return placement.HoldingHeld
+		}
+		home.getWork(current, index) // Any peer that a plan depends on is a partner.
+		return home.partners[index].getHolding(position)
+	})
+	for _, index := range plan.Inquiries {
+		work := home.getWork(current, index)
+		work.inquiries = append(work.inquiries, entry)
+	}
+	// An unanswered inquiry may still turn up a copy, which makes an offer less pressing.
+	copyCount := len(plan.Holders) + len(plan.Inquiries)
+	for _, index := range plan.Offers {
+		work := home.getWork(current, index)
+		work.offers = append(work.offers, offer{entry: entry, copyCount: copyCount, isUrgent: plan.IsUrgent})
+	}
+	if isDeparting {
+		r.handOff.judgeDeparture(&current.departures[len(current.departures)-1], home)
+		copyCount++
+	}
+	current.isSettled = current.isSettled && plan.IsSettled()
+	if copyCount < home.TargetCopies {
+		current.belowTargetCount++
+	}
+	if copyCount < network.SavedCopies {
+		current.belowSavedCount++
+	}
+}

@@ -1,0 +1,41 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+)
+
+const (
+	// The scrub reads one batch every scrubInterval. The first sweep after a start
+	// is fast (4 MB/s), because a crash or an old disk is the likely cause of
+	// damage. Later sweeps (200 kB/s) cover 10 GB in 14 hours.
+	scrubInterval       = 5 * time.Second
+	firstSweepBatchSize = 20_000_000
+	laterSweepBatchSize = 1_000_000
+)
+
+// scrubRecords reads every record in turn until ctx ends. The store deletes a
+// corrupt record, which changes the node's epoch, and the neighbors then offer it again.
+func (r *Repairer) scrubRecords(ctx context.Context) {
+	for batchSize := int64(firstSweepBatchSize); ; batchSize = laterSweepBatchSize {
+		budget := batchSize
+		for _, entry := range r.Archive.List() {
+			for ; budget <= 0; budget += batchSize {
+				if !timing.Sleep(ctx, scrubInterval) {
+					return
+				}
+			}
+			budget -= entry.Size
+			if _, err := r.Archive.Get(entry.ID); err != nil && !errors.Is(err, store.ErrNotFound) {
+				r.Logger.Warn("scrub found an unreadable record", "content_id", entry.ID, "error", err)
+			}
+		}
+		if !timing.Sleep(ctx, scrubInterval) {
+			return
+		}
+	}
+}
