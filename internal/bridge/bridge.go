@@ -74,7 +74,8 @@ type bridge struct {
 	tasks    chan *task
 	nodes    observable[[]crawl.Node]
 	// blockedState is StateMeshFull, StateTooFewNodes or empty.
-	blockedState observable[string]
+	blockedState   observable[string]
+	closeDirectory func()
 }
 
 // Run publishes until a finite range is final and saved, or until ctx ends. The
@@ -88,26 +89,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer remote.closeSockets()
-	return runOnMesh(ctx, config, remote, &remote.counters)
-}
-
-func runOnMesh(ctx context.Context, config Config, destination mesh, traffic *transport.Counters) error {
-	config.Logger = cmp.Or(config.Logger, slog.Default())
-	directory, closeDirectory, err := openDirectory(config)
+	b, err := openBridge(config, remote, &remote.counters)
 	if err != nil {
 		return err
 	}
-	defer closeDirectory()
-	b := &bridge{Config: config, mesh: destination, tasks: make(chan *task, loaderCount)}
-	if b.cursor, err = loadCursor(directory, b.getRange()); err != nil {
-		return err
-	}
-	if b.follower, err = chain.Open(chain.Config{Directory: directory, Source: b.Source, Logger: b.Logger}); err != nil {
-		return err
-	}
-	defer b.follower.Close()
-	b.tracker = newTracker(b.getRange(), b.cursor.nextBlock)
-	b.metrics = newMetrics(b.getStatus, traffic)
+	defer b.closeFiles()
 	if b.MetricsListen != "" {
 		server, err := httpserver.Start(b.MetricsListen, httpserver.NewStatusHandler(b.metrics.registry, func() any { return b.getStatus() }))
 		if err != nil {
@@ -116,6 +102,30 @@ func runOnMesh(ctx context.Context, config Config, destination mesh, traffic *tr
 		defer server.Close()
 	}
 	return b.runStages(ctx)
+}
+
+func openBridge(config Config, destination mesh, traffic *transport.Counters) (*bridge, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	directory, closeDirectory, err := openDirectory(config)
+	if err != nil {
+		return nil, err
+	}
+	b := &bridge{Config: config, mesh: destination, closeDirectory: closeDirectory, tasks: make(chan *task, loaderCount)}
+	if b.cursor, err = loadCursor(directory, b.getRange()); err == nil {
+		b.follower, err = chain.Open(chain.Config{Directory: directory, Source: b.Source, Logger: b.Logger})
+	}
+	if err != nil {
+		closeDirectory()
+		return nil, err
+	}
+	b.tracker = newTracker(b.getRange(), b.cursor.nextBlock)
+	b.metrics = newMetrics(b.getStatus, traffic)
+	return b, nil
+}
+
+func (b *bridge) closeFiles() {
+	_ = b.follower.Close() // It syncs what it needs as it writes.
+	b.closeDirectory()
 }
 
 // openDirectory locks the data directory, or creates a temporary one.

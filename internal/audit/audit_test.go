@@ -1,0 +1,220 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"math"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// The first 3 tiles of the test ledger are not recent.
+const finalCount, pendingCount = 9000, 4
+
+// fakeMesh has 200 nodes. By default the 16 closest hold each record.
+type fakeMesh struct {
+	*Auditor
+	contacts []wire.Contact
+	hashes   []ledger.Hash
+	state    *commitment.State
+	flags    wire.Flags
+	failures map[wire.Contact]error
+
+	mutex           sync.Mutex
+	holders         map[content.ID][]wire.Contact
+	challengeCounts map[wire.Contact]int
+}
+
+func newFakeMesh(t *testing.T) *fakeMesh {
+	m := &fakeMesh{
+		hashes: commitmenttest.GenerateHashes(1, finalCount+pendingCount), failures: map[wire.Contact]error{},
+		holders: map[content.ID][]wire.Contact{}, challengeCounts: map[wire.Contact]int{},
+	}
+	for index := range byte(200) {
+		m.contacts = append(m.contacts, wire.NewContact([32]byte{index}, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, index % 3, index}), 9000)))
+	}
+	routing.SortByDistance(m.contacts, 0)
+	signers := commitmenttest.NewSigners(1)
+	m.state, m.Auditor = signers.BuildState(t, m.hashes[:finalCount], m.hashes[finalCount:]), &Auditor{signers.Network, m}
+	return m
+}
+
+func (m *fakeMesh) getBlockID(number int) content.ID { return content.BlockID(m.hashes[number]) }
+
+// placeRecord makes the nodes of ranks [firstRank, endRank) the only holders of id.
+func (m *fakeMesh) placeRecord(id content.ID, firstRank, endRank int) []wire.Contact {
+	closest := slices.Clone(m.contacts)
+	routing.SortByDistance(closest, id.Position())
+	m.holders[id] = closest[firstRank:endRank]
+	return m.holders[id]
+}
+
+func (m *fakeMesh) getHolders(id content.ID) []wire.Contact {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if holders, isPlaced := m.holders[id]; isPlaced {
+		return holders
+	}
+	return m.placeRecord(id, 0, 16)
+}
+
+func (m *fakeMesh) ListNodes(context.Context) (nodes []crawl.Node, _ error) {
+	for _, contact := range m.contacts {
+		nodes = append(nodes, crawl.Node{Contact: contact})
+	}
+	return nodes, nil
+}
+
+func (m *fakeMesh) FetchState(context.Context, []crawl.Node) (*commitment.State, error) {
+	return m.state, nil
+}
+
+func (m *fakeMesh) Fetch(_ context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+	hash, _ := reference.Hash()
+	id, piece := content.BlockID(hash), &content.Piece{Hash: hash}
+	if index, _ := reference.Number(); kind == content.KindTile {
+		id, piece.TileHashes = content.TileID(index), m.hashes[index*commitment.TileSize:][:commitment.TileSize]
+	}
+	if len(m.getHolders(id)) == 0 {
+		return nil, client.ErrNotFound
+	}
+	return piece, nil
+}
+
+func (m *fakeMesh) ChallengeNode(_ context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error) {
+	result := replication.Result{Status: wire.Status{Radius: placement.MaxRadius, Flags: m.flags}}
+	for _, item := range items {
+		outcome := replication.OutcomeDeclined
+		if slices.Contains(m.getHolders(item.Describe().ID), peer) {
+			outcome = replication.OutcomeConfirmed
+		}
+		result.Outcomes = append(result.Outcomes, outcome)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.challengeCounts[peer]++
+	return result, m.failures[peer]
+}
+
+func (m *fakeMesh) Close() error { return nil }
+
+func (m *fakeMesh) runAudit(t *testing.T, request Request) (report Report) {
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		if report, err = m.Audit(t.Context(), request); err != nil {
+			t.Fatal(err)
+		}
+	})
+	return report
+}
+
+func TestAuditCountsCopies(t *testing.T) {
+	type summary struct {
+		blockCount, tileCount, missingCount, unsavedCount, reducedCount uint64
+		minCopies                                                       int
+		failingRanges                                                   string
+	}
+	moveBlock := func(firstRank, endRank int) func(*fakeMesh) {
+		return func(m *fakeMesh) { m.placeRecord(m.getBlockID(5), firstRank, endRank) }
+	}
+	for name, testCase := range map[string]struct {
+		request  Request
+		prepare  func(*fakeMesh)
+		expected summary
+	}{
+		"healthy":        {Request{Last: 1299, ForDeletion: true}, nil, summary{1300, 6, 0, 0, 0, 16, ""}},
+		"sample":         {Request{Last: 255, SampleCount: 40}, nil, summary{40, 1, 0, 0, 0, 16, ""}},
+		"large sample":   {Request{Last: 9, SampleCount: 40}, nil, summary{10, 1, 0, 0, 0, 16, ""}},
+		"8 copies":       {Request{Last: 9}, moveBlock(0, 8), summary{10, 1, 0, 0, 0, 8, ""}},
+		"7 copies":       {Request{Last: 9}, moveBlock(0, 7), summary{10, 1, 0, 1, 0, 7, "5-5"}},
+		"15 to delete":   {Request{Last: 9, ForDeletion: true}, moveBlock(0, 15), summary{10, 1, 0, 0, 0, 15, "5-5"}},
+		"distant owners": {Request{Last: 9}, moveBlock(118, 134), summary{10, 1, 0, 0, 0, 10, ""}},
+		"pending":        {Request{First: 8998, Last: math.MaxUint64}, nil, summary{6, 0, 0, 0, 0, 16, ""}},
+		"delete final":   {Request{First: 8998, Last: math.MaxUint64, ForDeletion: true}, nil, summary{2, 0, 0, 0, 0, 16, ""}},
+		"delete pending": {Request{First: 8998, Last: 9001, ForDeletion: true}, nil, summary{4, 0, 0, 0, 0, 16, "9000-9001"}},
+		"uncommitted":    {Request{First: 9000, Last: 9009}, nil, summary{10, 0, 6, 6, 0, 0, "9004-9009"}},
+		"full nodes": {Request{Last: 9}, func(m *fakeMesh) {
+			m.flags = wire.FlagNearlyFull | wire.FlagFull
+			moveBlock(0, 11)(m)
+		}, summary{10, 1, 0, 0, 1, 11, ""}},
+		"missing blocks": {Request{Last: 99}, func(m *fakeMesh) {
+			for _, number := range []int{0, 20, 21, 22, 99} {
+				m.placeRecord(m.getBlockID(number), 0, 0)
+			}
+		}, summary{100, 1, 5, 5, 0, 0, "0-0 20-22 99-99"}},
+		"missing old tile": {Request{First: 250, Last: 259}, func(m *fakeMesh) { m.placeRecord(content.TileID(1), 0, 0) },
+			summary{10, 2, 4, 4, 0, 0, "256-259"}},
+		"missing recent tile": {Request{First: 2570, Last: 2579}, func(m *fakeMesh) { m.placeRecord(content.TileID(10), 0, 0) },
+			summary{10, 1, 0, 0, 0, 16, "2570-2570"}},
+		"three subnets": {Request{Last: 9}, func(m *fakeMesh) { m.network.SubnetLimits.IncludePrivate = true },
+			summary{10, 1, 0, 10, 0, 6, "0-9"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newFakeMesh(t)
+			if testCase.prepare != nil {
+				testCase.prepare(m)
+			}
+			r := m.runAudit(t, testCase.request)
+			actual := summary{r.BlocksChecked, r.TilesChecked, r.MissingCount, r.BelowSavedCount, r.ReducedTargetCount, r.MinCopies, strings.Join(r.FailingRanges, " ")}
+			if actual != testCase.expected || r.Passed != (actual.failingRanges == "") {
+				t.Errorf("got %+v, expected %+v; report:\n%v", actual, testCase.expected, r)
+			}
+		})
+	}
+}
+
+func TestFailedNodeIsChallengedOnceAndNotCounted(t *testing.T) {
+	m := newFakeMesh(t)
+	holders := m.getHolders(m.getBlockID(0))
+	m.failures[holders[0]], m.failures[holders[1]] = transport.ErrTimeout, record.ErrInvalidConfirmation
+	report := m.runAudit(t, Request{Last: maxChunkLength + 1000})
+	if report.MinCopies != 14 || report.FailedNodeCount != 2 || m.challengeCounts[holders[0]] != 1 || m.challengeCounts[holders[1]] != 1 {
+		t.Errorf("the failed nodes got %d and %d challenges, expected 1 each and 14 copies; report:\n%v",
+			m.challengeCounts[holders[0]], m.challengeCounts[holders[1]], report)
+	}
+}
+
+func TestAuditRefusesInvalidRequests(t *testing.T) {
+	m := newFakeMesh(t)
+	for _, request := range []Request{{First: 1}, {SampleCount: -1}, {SampleCount: 1, ForDeletion: true}, {First: 10_000, Last: math.MaxUint64}} {
+		if report, err := m.Audit(t.Context(), request); err == nil || report.Passed {
+			t.Errorf("request %+v was accepted", request)
+		}
+	}
+}
+
+func TestLocateListsEveryHolderClosestFirst(t *testing.T) {
+	m := newFakeMesh(t)
+	m.network.SubnetLimits.IncludePrivate = true
+	expected := m.placeRecord(m.getBlockID(7), 3, 40)
+	location, err := m.Locate(t.Context(), content.ByHash(m.hashes[7]))
+	isSameNode := func(holder Holder, contact wire.Contact) bool { return holder == Holder{contact.ID(), contact.Address} }
+	if err != nil || !slices.EqualFunc(location.Holders, expected, isSameNode) || location.CopyCount != 6 {
+		t.Fatalf("got %+v and error %v, expected 6 copies and the holders %v", location, err, expected)
+	}
+	encoded, _ := json.Marshal(location)
+	for _, field := range []string{
+		`"content_id":"` + m.getBlockID(7).String(), `"holders":[{"node_id":"` + expected[0].ID().String() + `","address":"` + expected[0].Address.String(),
+	} {
+		if !strings.Contains(string(encoded), field) {
+			t.Errorf("JSON %s lacks %s", encoded, field)
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+func TestMain(m *testing.M) {
+	// The shared zstd encoder has a channel, which must not belong to a synctest bubble.
+	content.EncodeBlockPayload(ledger.Block{Body: []byte{0}})
+	m.Run()
+}
+
+type fakeNode struct {
+	wire.Contact
+	status  wire.Status
+	latency time.Duration
+	// A node answers with err, or else gives every record outcome.
+	err        error
+	outcome    replication.Outcome
+	held       map[content.ID]bool
+	offerCount int
+}
+
+// fixture is an in-memory mesh for use in a synctest bubble. It has no signer
+// URLs, so a bridge takes its checkpoints from the mesh.
+type fixture struct {
+	t       *testing.T
+	config  Config
+	signers *commitmenttest.Signers
+	source  *synthetic.Source
+
+	mutex sync.Mutex
+	nodes []*fakeNode // In ascending order of position.
+	state *commitment.State
+	// No node answers before resumeTime.
+	resumeTime time.Time
+}
+
+func newFixture(t *testing.T, nodeCount int, ledgerConfig synthetic.Config) *fixture {
+	ledgerConfig.BlockSize, ledgerConfig.LiveBlockSize = synthetic.MinBlockSize, synthetic.MinBlockSize
+	source, err := synthetic.Open(ledgerConfig)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fixture{t: t, signers: commitmenttest.NewSigners(1), source: source}
+	f.config = Config{Network: f.signers.Network, Source: source, Last: ledgerConfig.BlockCount - 1, Logger: slog.New(slog.DiscardHandler)}
+	f.addNodes(nodeCount)
+	f.commitSource()
+	return f
+}
+
+func (f *fixture) addNodes(count int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for range count {
+		var key [32]byte
+		binary.BigEndian.PutUint64(key[:], uint64(len(f.nodes)))
+		f.nodes = append(f.nodes, &fakeNode{
+			Contact: wire.NewContact(key, netip.MustParseAddrPort("127.0.0.1:9000")), status: assumedStatus,
+			latency: 100 * time.Millisecond, outcome: replication.OutcomeConfirmed, held: map[content.ID]bool{},
+		})
+	}
+	slices.SortFunc(f.nodes, func(a, b *fakeNode) int { return cmp.Compare(a.Position, b.Position) })
+}
+
+// commitSource signs the source's current chain, with every non-final block as pending.
+func (f *fixture) commitSource() *commitment.State {
+	extent := f.source.GetExtentAt(time.Now())
+	_, hashes, err := f.source.ReadHashes(f.t.Context(), 0, int(extent.BlockCount))
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.state = f.signers.BuildState(f.t, hashes[:extent.FinalCount], hashes[extent.FinalCount:])
+	return f.state
+}
+
+func (f *fixture) updateNodes(update func(index int, node *fakeNode)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index, node := range f.nodes {
+		update(index, node)
+	}
+}
+
+func (f *fixture) ListNodes(context.Context) (nodes []crawl.Node, _ error) {
+	f.updateNodes(func(_ int, node *fakeNode) {
+		nodes = append(nodes, crawl.Node{Contact: node.Contact, Status: &wire.Status{Version: wire.NewVersion(f.state.Version())}})
+	})
+	return nodes, nil
+}
+
+func (f *fixture) FetchState(context.Context, []crawl.Node) (*commitment.State, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.state, nil
+}
+
+func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error) {
+	f.mutex.Lock()
+	node := f.nodes[slices.IndexFunc(f.nodes, func(node *fakeNode) bool { return node.Position == peer.Position })]
+	latency := max(node.latency, time.Until(f.resumeTime))
+	f.mutex.Unlock()
+	if !timing.Sleep(ctx, latency) {
+		return replication.Result{}, ctx.Err()
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if node.offerCount++; node.err != nil {
+		return replication.Result{}, node.err
+	}
+	for _, item := range items {
+		encoded, _ := item.ReadEncoded()
+		if offered, err := record.Decode(encoded); err != nil || offered.CheckCommitment(state) != nil {
+			f.t.Errorf("record %v was offered with a state that does not commit to it", item.Describe().ID)
+		}
+		if node.outcome == replication.OutcomeConfirmed {
+			node.held[item.Describe().ID] = true
+		}
+	}
+	return replication.Result{Status: node.status, Outcomes: slices.Repeat([]replication.Outcome{node.outcome}, len(items))}, nil
+}
+
+// startBridge returns a running bridge, and a function that waits for its result.
+func (f *fixture) startBridge(timeout time.Duration) (*bridge, func() error) {
+	b, err := openBridge(f.config, f, new(transport.Counters))
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	result := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
+		defer cancel()
+		err := b.runStages(ctx)
+		b.closeFiles()
+		result <- err
+	}()
+	waitForResult := sync.OnceValue(func() error { return <-result })
+	f.t.Cleanup(func() { _ = waitForResult() })
+	return b, waitForResult
+}
+
+func (f *fixture) publishRange(timeout time.Duration) {
+	f.t.Helper()
+	if _, waitForResult := f.startBridge(timeout); waitForResult() != nil {
+		f.t.Fatal(waitForResult())
+	}
+}
+
+func (f *fixture) getBlockID(number uint64) content.ID {
+	hash, err := f.source.ReadHashAt(f.t.Context(), number, time.Now())
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return content.BlockID(hash)
+}
+
+// listHolderRanks returns the distance ranks of the nodes that hold id.
+func (f *fixture) listHolderRanks(id content.ID) (ranks []int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	compareDistance := func(a, b *fakeNode) int { return cmp.Compare(a.Position^id.Position(), b.Position^id.Position()) }
+	for rank, node := range slices.SortedFunc(slices.Values(f.nodes), compareDistance) {
+		if node.held[id] {
+			ranks = append(ranks, rank)
+		}
+	}
+	return ranks
+}
+
+// checkCopies requires 16 copies below maxRank of each block and full tile under blockCount.
+func (f *fixture) checkCopies(blockCount uint64, maxRank int) {
+	f.t.Helper()
+	for number := range blockCount {
+		ids := []content.ID{f.getBlockID(number)}
+		if (number+1)%commitment.TileSize == 0 {
+			ids = append(ids, content.TileID(number/commitment.TileSize))
+		}
+		for _, id := range ids {
+			if ranks := f.listHolderRanks(id); len(ranks) != 16 || ranks[15] >= maxRank {
+				f.t.Fatalf("block %d or its tile is at ranks %v, expected 16 ranks below %d", number, ranks, maxRank)
+			}
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package crawl
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// simulatedMesh answers FindNodes as routing tables would. Tables still list dead nodes.
+type simulatedMesh struct {
+	nodeCount                 int
+	deadPercent, lyingPercent uint64
+	contacts                  []wire.Contact
+	requestCount              atomic.Int64
+}
+
+func newTestContact(index uint64) wire.Contact {
+	var key [32]byte
+	binary.BigEndian.PutUint64(key[:], index)
+	return wire.NewContact(key, netip.MustParseAddrPort("127.0.0.1:9000"))
+}
+
+func (m *simulatedMesh) isDead(peer wire.Contact) bool { return peer.Position%100 < m.deadPercent }
+
+func (m *simulatedMesh) newCrawler() *Crawler {
+	crawler := &Crawler{askForNodes: m.askForNodes}
+	for index := range m.nodeCount {
+		contact := newTestContact(uint64(index))
+		if m.contacts = append(m.contacts, contact); index < 8 {
+			crawler.bootnodes = append(crawler.bootnodes, network.Bootnode{PublicKey: contact.PublicKey, Address: contact.Address})
+		}
+	}
+	routing.SortByDistance(m.contacts, 0)
+	return crawler
+}
+
+func (m *simulatedMesh) askForNodes(ctx context.Context, peer wire.Contact, request *wire.FindNodes) (*wire.Nodes, error) {
+	m.requestCount.Add(1)
+	if m.isDead(peer) || binary.BigEndian.Uint64(peer.PublicKey[:]) >= uint64(m.nodeCount) || peer.Address.Port() != 9000 {
+		timing.Sleep(ctx, 3*time.Second)
+		return nil, transport.ErrTimeout
+	}
+	timing.Sleep(ctx, 160*time.Millisecond)
+	var contacts []wire.Contact
+	if 99-peer.Position%100 < m.lyingPercent {
+		contacts = m.inventContacts(peer)
+	} else {
+		contacts = m.buildTable(peer)
+	}
+	routing.SortByDistance(contacts, request.Target)
+	return &wire.Nodes{Contacts: contacts[:min(len(contacts), int(request.Count))]}, nil
+}
+
+// inventContacts returns unknown keys, and real keys at wrong addresses.
+func (m *simulatedMesh) inventContacts(peer wire.Contact) (contacts []wire.Contact) {
+	random := rand.New(rand.NewPCG(peer.Position, 0))
+	for range 16 {
+		moved := m.contacts[random.IntN(m.nodeCount)]
+		moved.Address = netip.AddrPortFrom(moved.Address.Addr(), uint16(10_000+peer.Position%50_000))
+		contacts = append(contacts, moved, newTestContact(random.Uint64()))
+	}
+	return contacts
+}
+
+func (m *simulatedMesh) listClosest(target uint64, isIncluded func(rank int, contact wire.Contact) bool) (closest []wire.Contact) {
+	for index := range placement.WalkClosest(m.nodeCount, func(index int) uint64 { return m.contacts[index].Position }, target) {
+		if !isIncluded(len(closest), m.contacts[index]) {
+			break
+		}
+		closest = append(closest, m.contacts[index])
+	}
+	return closest
+}
+
+func (m *simulatedMesh) buildTable(peer wire.Contact) []wire.Contact {
+	depth := 0
+	table := m.listClosest(peer.Position, func(rank int, contact wire.Contact) bool {
+		commonBits := placement.CountCommonBits(peer.Position, contact.Position)
+		if rank <= routing.MinNeighborhoodSize {
+			depth = commonBits % 64
+		}
+		return commonBits >= depth
+	})[1:]
+	for prefix := uint64(1); prefix < 1<<depth; prefix++ {
+		table = append(table, m.listClosest(peer.Position^prefix<<(64-depth), func(rank int, _ wire.Contact) bool { return rank < 4 })...)
+	}
+	return table
+}
+
+func TestListNodesFindsEveryLiveNode(t *testing.T) {
+	for name, mesh := range map[string]*simulatedMesh{
+		"one node":       {nodeCount: 1},
+		"one region":     {nodeCount: 64},
+		"50,000 nodes":   {nodeCount: 50_000},
+		"30% dead":       {nodeCount: 20_000, deadPercent: 30},
+		"dead and lying": {nodeCount: 2_000, deadPercent: 20, lyingPercent: 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				crawler := mesh.newCrawler()
+				for _, pass := range []string{"first crawl", "refresh"} {
+					startTime := time.Now()
+					nodes, err := crawler.ListNodes(t.Context())
+					if err != nil {
+						t.Fatal(err)
+					}
+					t.Logf("%s: %d requests, %v of simulated time", pass, mesh.requestCount.Swap(0), time.Since(startTime))
+					var listed []wire.Contact
+					for _, node := range nodes {
+						listed = append(listed, node.Contact)
+					}
+					listed = slices.DeleteFunc(listed, mesh.isDead)
+					if expected := slices.DeleteFunc(slices.Clone(mesh.contacts), mesh.isDead); !slices.Equal(listed, expected) {
+						t.Errorf("%s listed %d contacts, expected exactly the %d live ones in order", pass, len(listed), len(expected))
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestListNodesReportsUnreachableMesh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := &simulatedMesh{nodeCount: 20, deadPercent: 100}
+		if nodes, err := mesh.newCrawler().ListNodes(t.Context()); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("got %d nodes and error %v, expected ErrUnreachable", len(nodes), err)
+		}
+	})
+}
+
+func TestSelectNewestStateIgnoresFalseClaims(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signers, hashes := commitmenttest.NewSigners(1), commitmenttest.GenerateHashes(1, 20)
+		older, newest := signers.BuildState(t, hashes[:10], nil), signers.BuildState(t, hashes, nil)
+		claims := []wire.Version{{Size: 900}, {Size: 800}, wire.NewVersion(older.Version()), wire.NewVersion(newest.Version())}
+		served := []*commitment.State{nil, older, older, newest}
+		var nodes []Node
+		for index, claimed := range claims {
+			nodes = append(nodes, Node{wire.Contact{Position: uint64(index)}, &wire.Status{Version: claimed}})
+		}
+		startTime := time.Now()
+		state := selectNewestState(t.Context(), nodes, func(ctx context.Context, peer wire.Contact) (*commitment.State, error) {
+			if served[peer.Position] == nil {
+				<-ctx.Done()
+			}
+			return served[peer.Position], ctx.Err()
+		})
+		if state != newest || time.Since(startTime) >= stateTimeout {
+			t.Errorf("got version %v after %v, expected %v before the timeout", state.Version(), time.Since(startTime), newest.Version())
+		}
+	})
+}
