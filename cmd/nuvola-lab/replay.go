@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,12 +16,12 @@ import (
 )
 
 type replayFlags struct {
-	config                 replay.Config
-	factory                replay.Factory
-	shard                  workload.Shard
-	traceFile, historyFile string
-	network                *cli.NetworkFlag
-	source                 *cli.SourceFlags
+	config                              replay.Config
+	factory                             replay.Factory
+	shard                               workload.Shard
+	traceFile, historyFile, profileFile string
+	network                             *cli.NetworkFlag
+	source                              *cli.SourceFlags
 }
 
 func newReplayCommand() *cobra.Command {
@@ -43,6 +44,7 @@ check command judges them. Ctrl-C completes the requests in flight.`,
 	flags.Var(&f.shard, "shard", "replay only the clients whose value is i modulo n")
 	flags.TimeVar(&f.config.StartAt, "start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `TIME` of trace time 0 (default: at once)")
 	flags.DurationVar(&f.factory.MaxClockSkew, "clock-skew", 0, "largest random offset of a client's clock")
+	flags.StringVar(&f.profileFile, "cpu-profile", "", "write a CPU profile to `FILE`")
 	addFaultFlag(command, &f.config.FaultAt)
 	addLinkFlag(command, &f.factory.Link)
 	cli.RequireFlags(command, "trace", "history")
@@ -73,6 +75,17 @@ func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, e
 		return report, err
 	}
 	defer config.Oracle.Close()
+	if f.profileFile != "" {
+		profile, err := os.Create(f.profileFile)
+		if err != nil {
+			return report, err
+		}
+		defer profile.Close()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return report, err
+		}
+		defer pprof.StopCPUProfile()
+	}
 	historyFile, err := os.Create(f.historyFile)
 	if err != nil {
 		return report, err

@@ -47,7 +47,7 @@ func (h *Harness) WaitUntilPublished() {
 			previousCount := status.SavedCount
 			h.isPublished = h.WaitUntil(publishStallTimeout, func() (bool, string) {
 				status = h.ReadBridgeStatus()
-				return status.SavedCount >= h.BlockCount && (status.InFlightCount == 0 || isContinuous), describeBridge(status)
+				return status.Cursor >= h.BlockCount && (status.InFlightCount == 0 || isContinuous), describeBridge(status)
 			})
 			if !h.isPublished && min(status.SavedCount, h.BlockCount) <= previousCount {
 				return fmt.Errorf("no progress toward %d blocks for %s: %s", h.BlockCount, publishStallTimeout, describeBridge(status))
@@ -58,7 +58,7 @@ func (h *Harness) WaitUntilPublished() {
 }
 
 func describeBridge(status bridge.Status) string {
-	return fmt.Sprintf("%d blocks are saved and %d in flight (bridge: %q)", status.SavedCount, status.InFlightCount, status.State)
+	return fmt.Sprintf("%d blocks are saved and %d in flight (bridge: %q, cursor %d)", status.SavedCount, status.InFlightCount, status.State, status.Cursor)
 }
 
 func (h *Harness) listDisks() (nodes []disks.Node) {

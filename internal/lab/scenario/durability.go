@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -34,9 +35,9 @@ var fillScenario = Scenario{
 	Name:    "fill",
 	Summary: "The ledger grows until the mesh is full; added nodes then resume publishing",
 	SetDefaults: func(o *Options) {
-		// 8 copies of 5 times the initial blocks fill the mesh, after 200 s.
-		o.Source.BlockCount, o.Fill, o.Duration = durabilityBlockCount, referenceFill, 30*time.Minute
-		o.Source.LiveBlockSize, o.Source.BlockInterval = o.Source.BlockSize, 25*time.Millisecond
+		// 8 copies of 5 times the initial blocks fill the mesh, after 800 s.
+		o.Source.BlockCount, o.Fill, o.Duration = durabilityBlockCount, referenceFill, time.Hour
+		o.Source.LiveBlockSize, o.Source.BlockInterval = o.Source.BlockSize, 100*time.Millisecond
 	},
 	Script: func(h *Harness) {
 		// A full mesh cannot save the newest blocks, so only initial ones are requested.
@@ -53,14 +54,14 @@ var fillScenario = Scenario{
 		h.Require("radius reversals of one node in a minute when full, maximum", slices.Max(listRadiusReversals(h.ReadCounters().Subtract(counters))), AtMost(1))
 
 		// A quarter more capacity must admit at least 5% more blocks.
-		fullCount := max(h.ReadBridgeStatus().SavedCount, h.BlockCount)
+		fullCount := max(h.ReadBridgeStatus().Cursor, h.BlockCount)
 		h.AddNodes(h.Options.NodeCount / 4)
 		var status bridge.Status
 		h.WaitUntil(targetRepairTimeout, func() (bool, string) {
 			status = h.ReadBridgeStatus()
-			return status.SavedCount >= fullCount+fullCount/20, describeBridge(status)
+			return status.Cursor >= fullCount+fullCount/20, describeBridge(status)
 		})
-		h.Require("blocks saved after adding 25% more nodes", float64(status.SavedCount)-float64(fullCount), AtLeast(float64(fullCount/20)))
+		h.Require("blocks saved after adding 25% more nodes", float64(status.Cursor)-float64(fullCount), AtLeast(float64(fullCount/20)))
 		h.StopLoad()
 		// At this block interval the initial blocks count as under 2 minutes old.
 		h.Require("saved blocks reported as not yet available", float64(h.MeasureRequests(-h.Options.WarmUp, history.Entry.IsTip).NotYetAvailableCount), AtMost(0))
@@ -72,8 +73,8 @@ func (h *Harness) waitUntilFull() {
 	progressAt := time.Now()
 	isFull := h.WaitUntil(h.Options.Duration, func() (bool, string) {
 		status := h.ReadBridgeStatus()
-		if status.SavedCount > savedCount {
-			savedCount, progressAt = status.SavedCount, time.Now()
+		if status.Cursor > savedCount {
+			savedCount, progressAt = status.Cursor, time.Now()
 		}
 		return status.State == bridge.StateMeshFull && time.Since(progressAt) > fullStallTime, describeBridge(status)
 	})
@@ -120,6 +121,9 @@ func replaceAllNodes(h *Harness) {
 		h.RefreshBootnodes()
 		// Repair may wait out an absence while three quarters of the copies remain.
 		roundTimes = append(roundTimes, h.WaitForCopies(max(h.TargetCopies*3/4, network.SavedCopies), time.Now(), targetRepairTimeout))
+		if slices.Contains(roundTimes, math.Inf(1)) {
+			break
+		}
 	}
 	h.Require("seconds of the longest round", slices.Max(roundTimes), AtMost(targetRepairTimeout.Seconds()))
 	h.requireCopies(h.TargetCopies, time.Now(), targetRepairTimeout)

@@ -62,7 +62,7 @@ func (h *Harness) StartLoad(options ...LoadOption) {
 	mix := h.Options.buildMix(h.BlockCount)
 	arguments := []string{
 		"replay", "--json", "--network", h.networkFile, "--link", h.Options.Link.String(),
-		"--trace", h.getPath(traceFileName), "--history", h.getPath(historyFileName),
+		"--trace", h.getPath(traceFileName), "--history", h.getPath(historyFileName), "--cpu-profile", h.Options.ClientProfile,
 	}
 	for _, apply := range options {
 		apply(&mix, &arguments)

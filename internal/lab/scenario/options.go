@@ -52,6 +52,8 @@ type Options struct {
 	Directory  string
 	KeepsFiles bool
 	Progress   io.Writer
+	// ClientProfile, if set, is the file for a CPU profile of the replay.
+	ClientProfile string
 	// Executable is the nuvola-lab binary.
 	Executable string
 }
@@ -75,6 +77,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet, scenario Scenario) {
 	flags.Var(&o.Link, "link", "link of nodes and clients, or none")
 	flags.Var((*churnFlag)(&o.Churn), "churn", "share of the nodes replaced per hour, such as 20% or 0.2")
 	flags.StringVar(&o.Directory, "dir", os.TempDir(), "`DIRECTORY` in which the run creates its own directory")
+	flags.StringVar(&o.ClientProfile, "client-profile", "", "write a CPU profile of the clients to `FILE`")
 	flags.BoolVar(&o.KeepsFiles, "keep", false, "keep the logs, the history and the data directories")
 }
 
