@@ -1,13 +1,11 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -70,7 +68,7 @@ func TestRepliesEqualGeth(t *testing.T) {
 	}
 	server := httptest.NewServer(createHandler(t, rpctest.NewFetcher(rpctest.ReadTestChain(t, node)), Options{ChainConfig: config}))
 	defer server.Close()
-	rpctest.RunCases(t, server.URL, cmp.Or(os.Getenv("NUVOLA_RPC_CASES"), testfixture.GetPath(t, "execution-apis")))
+	rpctest.RunCases(t, server.URL)
 	rpctest.CompareWithGeth(t, server.URL, node.URL)
 }
 

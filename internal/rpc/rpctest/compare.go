@@ -1,6 +1,7 @@
 package rpctest
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -8,12 +9,16 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/nuvola-mesh/nuvola/internal/testfixture"
 )
 
-// maxMismatchCount keeps the output of a systematic failure readable.
-const maxMismatchCount = 10
+// shardSize is the number of requests of one parallel subtest, which stops at
+// its first mismatch.
+const shardSize = 100
 
 // FormatCall returns a JSON-RPC request. format and values give its parameters.
 func FormatCall(method, format string, values ...any) string {
@@ -39,23 +44,33 @@ func PostRequest(t testing.TB, url, request string) string {
 // test chain, for every method on every block and for invalid requests.
 func CompareWithGeth(t *testing.T, url, gethURL string) {
 	t.Helper()
-	requests, mismatchCount := buildRequests(t, gethURL), 0
+	requests := buildRequests(t, gethURL)
+	t.Run("geth", func(t *testing.T) {
+		for shard := range slices.Chunk(requests, shardSize) {
+			t.Run("shard", func(t *testing.T) {
+				t.Parallel()
+				compareReplies(t, url, gethURL, shard)
+			})
+		}
+	})
+	t.Logf("compared %d requests", len(requests))
+}
+
+func compareReplies(t *testing.T, url, gethURL string, requests []string) {
 	for _, request := range requests {
 		// One message of encoding/json contains the name of the server's Go package.
 		expected := strings.Replace(PostRequest(t, gethURL, request), "type filters.input", "type rpc.input", 1)
 		if actual := PostRequest(t, url, request); actual != expected {
-			t.Errorf("request %.300s\n  actual %.600s\nexpected %.600s", request, actual, expected)
-			if mismatchCount++; mismatchCount == maxMismatchCount {
-				t.FailNow()
-			}
+			t.Fatalf("request %.300s\n  actual %.600s\nexpected %.600s", request, actual, expected)
 		}
 	}
-	t.Logf("compared %d requests", len(requests))
 }
 
-// RunCases runs the execution-apis cases, METHOD/NAME.io, in directory.
-func RunCases(t *testing.T, url, directory string) {
+// RunCases runs the execution-apis cases, METHOD/NAME.io, of the test data or of
+// the directory in the environment variable NUVOLA_RPC_CASES.
+func RunCases(t *testing.T, url string) {
 	t.Helper()
+	directory := cmp.Or(os.Getenv("NUVOLA_RPC_CASES"), testfixture.GetPath(t, "execution-apis"))
 	paths, err := filepath.Glob(filepath.Join(directory, "*", "*.io"))
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("no cases in %s: %v", directory, err)

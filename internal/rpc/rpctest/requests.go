@@ -31,7 +31,7 @@ func buildRequests(t testing.TB, gethURL string) []string {
 	}
 	for _, selector := range []string{
 		`"latest"`, `"earliest"`, `"0x3d"`, `"0x7fffffffffffffff"`, `"0x8000000000000000"`, unknownHash, `"0x` + strings.Repeat("0", 64) + `"`,
-		`"0x01"`, `"0x"`, `"0X1A"`, `"Latest"`, `"2"`, `2`, `-1`, `null`, `""`, `{}`, `[]`, `{"blockNumber":"0x2"}`,
+		`"0x01"`, `"0x"`, `"0X1A"`, `"Latest"`, `"2"`, `2`, `-1`, `null`, `""`, `{}`, `[]`, `{"blockNumber":"0x3"}`,
 		`{"blockHash":` + unknownHash + `,"requireCanonical":true}`, `{"blockNumber":"0x2","blockHash":` + unknownHash + `}`,
 	} {
 		requests = slices.Concat(requests, buildBlockRequests("Number", selector, 0, 0), buildBlockRequests("Hash", selector, 0, 0))
@@ -64,8 +64,8 @@ func buildBlockRequests(selectorKind, selector string, transactionCount, uncleCo
 	return requests
 }
 
-// buildLogRequests searches the whole chain for the address and topics of a
-// sample of its logs.
+// buildLogRequests searches for the address and topics of a sample of the logs.
+// Most filters start at block 3, because block 2 has 21 MB of logs.
 func buildLogRequests(t testing.TB, gethURL string) (requests []string) {
 	const sampleInterval = 10
 	logs := decodeJSON[struct {
@@ -73,16 +73,16 @@ func buildLogRequests(t testing.TB, gethURL string) (requests []string) {
 			Address string
 			Topics  []string
 		}
-	}](t, PostRequest(t, gethURL, FormatCall("eth_getLogs", `{"fromBlock":"0x0"}`))).Result
+	}](t, PostRequest(t, gethURL, FormatCall("eth_getLogs", `{"fromBlock":"0x3"}`))).Result
 	if len(logs) == 0 {
 		t.Fatal("geth returned no logs")
 	}
 	for i := 0; i < len(logs); i += sampleInterval {
-		requests = append(requests, FormatCall("eth_getLogs", `{"fromBlock":"0x0","address":%q}`, logs[i].Address))
+		requests = append(requests, FormatCall("eth_getLogs", `{"fromBlock":"0x3","address":%q}`, logs[i].Address))
 		for position, topic := range logs[i].Topics {
 			requests = append(requests,
-				FormatCall("eth_getLogs", `{"fromBlock":"0x0","topics":[%q]}`, topic),
-				FormatCall("eth_getLogs", `{"fromBlock":"0x0","address":[%s,%q],"topics":[%s[%s,%q]]}`,
+				FormatCall("eth_getLogs", `{"fromBlock":"0x3","topics":[%q]}`, topic),
+				FormatCall("eth_getLogs", `{"fromBlock":"0x3","address":[%s,%q],"topics":[%s[%s,%q]]}`,
 					unknownAddress, logs[i].Address, strings.Repeat("null,", position), unknownHash, topic))
 		}
 	}
@@ -90,7 +90,7 @@ func buildLogRequests(t testing.TB, gethURL string) (requests []string) {
 }
 
 func buildFilterRequests() (requests []string) {
-	bounds := []string{`null`, `"earliest"`, `"latest"`, `"pending"`, `"0x0"`, `"0x20"`, `"0x3c"`, `"0x3d"`, `"0xffffff"`}
+	bounds := []string{`null`, `"earliest"`, `"latest"`, `"pending"`, `"0x3"`, `"0x20"`, `"0x3c"`, `"0x3d"`, `"0xffffff"`}
 	for _, from := range bounds {
 		for _, to := range bounds {
 			requests = append(requests, FormatCall("eth_getLogs", `{"fromBlock":%s,"toBlock":%s}`, from, to))
@@ -102,7 +102,7 @@ func buildFilterRequests() (requests []string) {
 		repeatElement(unknownAddress, 1000), repeatElement(unknownAddress, 1001), "[" + repeatElement(unknownHash, 1001) + "]",
 	} {
 		for _, field := range []string{"address", "topics"} {
-			requests = append(requests, FormatCall("eth_getLogs", `{"fromBlock":"0x0",%q:%s}`, field, value))
+			requests = append(requests, FormatCall("eth_getLogs", `{"fromBlock":"0x3",%q:%s}`, field, value))
 		}
 	}
 	return append(requests, FormatCall("eth_getLogs", ""), FormatCall("eth_getLogs", "null"), FormatCall("eth_getLogs", "1"))
