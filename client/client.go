@@ -140,7 +140,7 @@ func (c *Client) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, e
 		return nil, err
 	}
 	defer lease.release()
-	checkpoint, err := c.fetcher.FetchCheckpoint(ctx, lease.endpoint, lease.streams)
+	checkpoint, err := c.fetcher.FetchCheckpoint(ctx, lease.endpoint)
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint: %w", err)
 	}
@@ -178,7 +178,7 @@ func (c *Client) runRequest(ctx context.Context, request fetch.Request) (*fetch.
 		return nil, err
 	}
 	defer lease.release()
-	result, err := c.fetcher.Fetch(ctx, lease.endpoint, lease.streams, request)
+	result, err := c.fetcher.Fetch(ctx, lease.endpoint, request)
 	if err != nil {
 		return nil, fmt.Errorf("%v: %w", request.Key, err)
 	}

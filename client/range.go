@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -113,7 +114,7 @@ func (p *rangePipeline) prepareTile(ctx context.Context) func() []ledger.Hash {
 func (p *rangePipeline) fetchPiece(ctx context.Context, request fetch.Request) rangeResult {
 	ctx, cancel := context.WithTimeout(ctx, rangePieceTimeout)
 	defer cancel()
-	request.IsBulk = true
+	request.Purpose = wire.PurposeBulk
 	result, err := p.client.fetchKey(ctx, request)
 	return rangeResult{result, err}
 }

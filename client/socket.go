@@ -24,7 +24,6 @@ type lazySocket struct {
 
 	mutex      sync.Mutex
 	endpoint   *transport.Endpoint
-	streams    *transport.Streams
 	leaseCount int
 	idleTimer  *time.Timer
 }
@@ -32,7 +31,6 @@ type lazySocket struct {
 // lease is one fetch's use of the endpoint.
 type lease struct {
 	endpoint *transport.Endpoint
-	streams  *transport.Streams
 	release  func()
 }
 
@@ -53,7 +51,7 @@ func (s *lazySocket) acquire(ctx context.Context) (context.Context, lease, error
 		if err != nil {
 			return nil, lease{}, err
 		}
-		s.endpoint, s.streams = endpoint, transport.NewStreams(endpoint)
+		s.endpoint = endpoint
 	}
 	s.leaseCount++
 	deadline, hasDeadline := ctx.Deadline()
@@ -62,7 +60,7 @@ func (s *lazySocket) acquire(ctx context.Context) (context.Context, lease, error
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	stopWatching := context.AfterFunc(s.lifetime, cancel)
-	return ctx, lease{s.endpoint, s.streams, func() {
+	return ctx, lease{s.endpoint, func() {
 		stopWatching()
 		cancel()
 		s.endLease()
@@ -86,9 +84,8 @@ func (s *lazySocket) closeIfIdle() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.leaseCount == 0 && s.endpoint != nil {
-		_ = s.streams.Close()
 		_ = s.endpoint.Close()
-		s.endpoint, s.streams = nil, nil
+		s.endpoint = nil
 	}
 }
 

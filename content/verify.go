@@ -91,6 +91,14 @@ func (e *Evidence) identifyBlock(envelope *Envelope) error {
 	return nil
 }
 
+// ID returns the content ID of the proven block or tile.
+func (e *Evidence) ID() ID {
+	if e.kind == KindTile {
+		return TileID(e.Number)
+	}
+	return BlockID(e.Hash)
+}
+
 // IsComplete reports whether the evidence suffices to verify a payload.
 func (e *Evidence) IsComplete() bool {
 	if e.kind == KindTile {

@@ -65,6 +65,8 @@ type Fetcher struct {
 	// PayloadBytes is the number of payload bytes received, duplicates included.
 	PayloadBytes atomic.Uint64
 
+	window window
+
 	mutex     sync.Mutex
 	newest    *commitment.Checkpoint
 	roundTrip time.Duration
@@ -77,8 +79,8 @@ type Request struct {
 	Anchor content.Anchor
 	// Seeds are asked before the directory's contacts.
 	Seeds []wire.Contact
-	// IsBulk trades latency for traffic: one peer is asked at a time, at low priority.
-	IsBulk bool
+	// Purpose selects how many peers are raced, and the priority at the holders.
+	Purpose wire.Purpose
 	// MaxRounds limits how often all known candidates are asked. With 0, the
 	// fetch continues until its context ends.
 	MaxRounds int
@@ -102,14 +104,14 @@ func (r *Result) BuildRecord() *record.Record {
 
 // Fetch returns the requested piece, or an error that matches
 // ErrNotYetAvailable or ErrUnavailable.
-func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, streams *transport.Streams, request Request) (*Result, error) {
+func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, request Request) (*Result, error) {
 	if request.Anchor == nil {
 		request.Anchor = f.Anchor
 	}
 	if request.Key.Reference.IsLatest() {
-		return f.fetchLatest(ctx, endpoint, streams, request)
+		return f.fetchLatest(ctx, endpoint, request)
 	}
-	operation := newOperation(ctx, f, endpoint, streams, request)
+	operation := newOperation(ctx, f, endpoint, request)
 	defer operation.close()
 	return operation.run(ctx)
 }

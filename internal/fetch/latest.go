@@ -15,9 +15,9 @@ import (
 const maxLatestLag = 8
 
 // FetchCheckpoint returns the newest valid checkpoint that several peers show.
-func (f *Fetcher) FetchCheckpoint(ctx context.Context, endpoint *transport.Endpoint, streams *transport.Streams) (*commitment.Checkpoint, error) {
+func (f *Fetcher) FetchCheckpoint(ctx context.Context, endpoint *transport.Endpoint) (*commitment.Checkpoint, error) {
 	// Every reply carries a checkpoint, so it suffices to ask for a block that cannot exist.
-	_, err := f.Fetch(ctx, endpoint, streams, Request{Key: checkpointKey, Seeds: f.Directory.SampleContacts(seedCount)})
+	_, err := f.Fetch(ctx, endpoint, Request{Key: checkpointKey, Seeds: f.Directory.SampleContacts(seedCount)})
 	if errors.Is(err, ErrNotYetAvailable) {
 		return f.GetNewestCheckpoint(), nil
 	}
@@ -27,8 +27,8 @@ func (f *Fetcher) FetchCheckpoint(ctx context.Context, endpoint *transport.Endpo
 var checkpointKey = content.Key{Kind: content.KindHeader, Reference: content.ByNumber(math.MaxUint64)}
 
 // fetchLatest returns the piece of the newest retrievable block.
-func (f *Fetcher) fetchLatest(ctx context.Context, endpoint *transport.Endpoint, streams *transport.Streams, request Request) (*Result, error) {
-	checkpoint, err := f.FetchCheckpoint(ctx, endpoint, streams)
+func (f *Fetcher) fetchLatest(ctx context.Context, endpoint *transport.Endpoint, request Request) (*Result, error) {
+	checkpoint, err := f.FetchCheckpoint(ctx, endpoint)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func (f *Fetcher) fetchLatest(ctx context.Context, endpoint *transport.Endpoint,
 		if isLastAttempt {
 			request.MaxRounds = 0
 		}
-		if result, err := f.Fetch(ctx, endpoint, streams, request); err == nil || isLastAttempt || ctx.Err() != nil {
+		if result, err := f.Fetch(ctx, endpoint, request); err == nil || isLastAttempt || ctx.Err() != nil {
 			return result, err
 		}
 	}

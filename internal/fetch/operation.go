@@ -63,15 +63,17 @@ type operation struct {
 	replies  chan queryReply
 	transfer *transfer
 	verdict  verdict
+	// hasRecruited is true once more holders were sought for a large payload.
+	hasRecruited bool
 }
 
-func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.Endpoint, streams *transport.Streams, request Request) *operation {
+func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.Endpoint, request Request) *operation {
 	o := &operation{
 		reporter: newReporter(ctx, fetcher), endpoint: endpoint, request: request, question: request.Key,
 		replies: make(chan queryReply, replyQueueLength),
 		verdict: verdict{key: request.Key, start: fetcher.Now()},
 	}
-	o.transfer = newTransfer(ctx, o.reporter, streams, request)
+	o.transfer = newTransfer(o.reporter, endpoint, request)
 	o.startRound()
 	return o
 }
@@ -87,14 +89,17 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		err := o.verdict.checkCommitment(o.fetcher.GetNewestCheckpoint(), o.fetcher.Now())
 		if err == nil && o.transfer.needsHolders() {
 			err = o.advanceSearch(time.Now())
-			if deadline.IsZero() || o.search.nextWaveTime.Before(deadline) {
-				deadline = o.search.nextWaveTime
-			}
+			deadline = getEarlier(deadline, o.search.nextWaveTime)
+		} else if !o.hasRecruited && o.transfer.isWorthMoreHolders(time.Now()) {
+			o.hasRecruited = true
+			o.askPeers(o.search.takeWave(time.Now(), computeHedgeDelay(o.fetcher.getRoundTrip())))
 		}
 		if err != nil {
 			return nil, err
 		}
-		timer.Reset(time.Until(deadline))
+		if timer.Stop(); !deadline.IsZero() {
+			timer.Reset(time.Until(deadline))
+		}
 		select {
 		case reply := <-o.replies:
 			o.handleReply(reply)
@@ -109,7 +114,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 
 // startRound forgets whom the previous round asked, and starts again from the directory.
 func (o *operation) startRound() {
-	o.search = newSearch(o.request.IsBulk)
+	o.search = newSearch(o.request.Purpose)
 	o.search.addPath(slices.Concat(o.request.Seeds, o.fetcher.selectSeeds(o.question, o.round)))
 }
 
@@ -137,7 +142,7 @@ func (o *operation) advanceSearch(now time.Time) error {
 
 func (o *operation) askPeers(peers []*candidate) {
 	get := wire.NewGet(o.question)
-	get.IsBulk, get.ReferralCount = o.request.IsBulk, referralCounts[0]
+	get.Purpose, get.ReferralCount = o.request.Purpose, referralCounts[0]
 	if o.search.waveCount <= wideWaveCount {
 		get.ReferralCount = referralCounts[min(o.round, len(referralCounts)-1)]
 	}

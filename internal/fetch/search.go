@@ -12,10 +12,11 @@ import (
 // The number of peers asked at once, by wave; the last entry repeats. With 30%
 // of nodes down, 5 requests all fail 0.24% of the time and 4 fail 0.81%. A
 // fetch takes at most 3 waves unless something is wrong, so later waves widen.
-var (
-	interactiveWaveWidths = []int{5, 4, 4, 6, 12, 24}
-	bulkWaveWidths        = []int{1, 1, 2, 4, 8, 16}
-)
+var waveWidths = map[wire.Purpose][]int{
+	wire.PurposeInteractive: {5, 4, 4, 6, 12, 24},
+	wire.PurposeBulk:        {1, 1, 2, 4, 8, 16},
+	wire.PurposeCache:       {3, 3, 4},
+}
 
 // maxCandidates bounds what lying referrers can make a search remember.
 const maxCandidates = 2048
@@ -44,12 +45,8 @@ type search struct {
 	isFollowingReferral bool
 }
 
-func newSearch(isBulk bool) *search {
-	s := &search{widths: interactiveWaveWidths, candidates: make(map[wire.Contact]*candidate)}
-	if isBulk {
-		s.widths = bulkWaveWidths
-	}
-	return s
+func newSearch(purpose wire.Purpose) *search {
+	return &search{widths: waveWidths[purpose], candidates: make(map[wire.Contact]*candidate)}
 }
 
 // addPath adds contacts, best first, to be asked in later waves.

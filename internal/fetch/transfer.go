@@ -1,8 +1,9 @@
 package fetch
 
 import (
-	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -10,108 +11,235 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// expectedTransferRate is the bytes per second below which a stream is hedged.
-const expectedTransferRate = 500_000
+const (
+	maxHolders = 8
+	// While more holders are expected, each is asked for 1/expectedHolderCount of
+	// the payload. No share is smaller than minShare chunks, which take 12 ms at
+	// 20 Mbit/s: splitting them would cost more CPU than it saves time.
+	expectedHolderCount = 4
+	minShare            = 24
+	// Finding another holder takes two round trips, so it pays only if each
+	// present one has more than recruitThreshold chunks to send.
+	recruitThreshold = 256
+	// bulkTimeoutFactor stretches the deadlines of transfers that yield to others at the holder.
+	bulkTimeoutFactor = 4
+)
 
-type holder struct {
-	contact   wire.Contact
-	evidence  *content.Evidence
-	envelope  content.Envelope
-	tag       wire.PayloadTag
-	roundTrip time.Duration
-	isStarted bool
-}
+var errForgedChunk = errors.New("sent a range that differs from the verified payload")
 
-type delivery struct {
-	holder  *holder
-	payload []byte
-	err     error
-}
-
-// transfer reads the payload over a QUIC stream from the first holder, and
-// from the next one whenever a stream fails or is overdue.
+// transfer reads a payload as ranges of datagrams from several holders at
+// once. It needs no handshake and has no slow start, so a payload within the
+// window arrives one round trip after the holders announced it.
+//
+// A payload can be verified only as a whole. If one from several holders fails,
+// each holder must complete its own copy, and the first copy that verifies
+// exposes the forger.
 type transfer struct {
 	*reporter
-	ctx        context.Context
-	close      context.CancelFunc
-	streams    *transport.Streams
-	request    Request
-	holders    []*holder
-	hedgeTime  time.Time
-	deliveries chan delivery
-	progress   chan struct{}
+	endpoint       *transport.Endpoint
+	request        Request
+	chunkAllowance time.Duration
+	// progress is signaled when advance has something to do.
+	progress chan struct{}
+
+	mutex   sync.Mutex
+	holders []*holder
+	// mixedFailure is a download from several holders that failed verification.
+	mixedFailure *download
+	result       *Result
 }
 
-func newTransfer(ctx context.Context, reporter *reporter, streams *transport.Streams, request Request) *transfer {
-	ctx, cancel := context.WithCancel(ctx)
-	return &transfer{
-		reporter: reporter, ctx: ctx, close: cancel, streams: streams, request: request,
-		deliveries: make(chan delivery, replyQueueLength), progress: make(chan struct{}, replyQueueLength),
+func newTransfer(reporter *reporter, endpoint *transport.Endpoint, request Request) *transfer {
+	t := &transfer{reporter: reporter, endpoint: endpoint, request: request, chunkAllowance: chunkAllowance, progress: make(chan struct{}, 1)}
+	if request.Purpose != wire.PurposeInteractive {
+		t.chunkAllowance *= bulkTimeoutFactor * bulkTimeoutFactor
 	}
+	return t
 }
 
+// addHolder takes a reply that announces the payload, or that contains it.
 func (t *transfer) addHolder(contact wire.Contact, evidence *content.Evidence, reply *wire.GetReply, roundTrip time.Duration) {
-	if len(t.holders) == replyQueueLength || slices.ContainsFunc(t.holders, func(known *holder) bool { return known.contact == contact }) {
+	added := &holder{contact: contact, evidence: evidence, envelope: reply.Envelope, hedgeDelay: computeHedgeDelay(min(roundTrip, maxRoundTrip))}
+	if len(reply.Payload) >= int(reply.Tag.Size) {
+		if err := t.verifyPayload(added, reply.Payload); err != nil {
+			t.rejectPeer(contact, err)
+		}
 		return
 	}
-	added := &holder{contact: contact, evidence: evidence, envelope: reply.Envelope, tag: reply.Tag, roundTrip: roundTrip}
+	if t.request.Purpose != wire.PurposeInteractive {
+		added.hedgeDelay *= bulkTimeoutFactor
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, known := range t.holders {
+		if known.contact == contact {
+			return
+		}
+		if t.mixedFailure == nil && known.download.hash == evidence.Hash && known.download.tag == reply.Tag {
+			added.download = known.download
+		}
+	}
+	if index := slices.IndexFunc(t.holders, func(known *holder) bool { return known.isLagging }); len(t.holders) == maxHolders {
+		if index < 0 {
+			return
+		}
+		t.removeHolder(t.holders[index])
+	}
+	if added.download == nil {
+		var gatherEnd time.Time
+		if t.request.Purpose != wire.PurposeBulk {
+			gatherEnd = time.Now().Add(computeGatherDelay(roundTrip))
+		}
+		added.download = newDownload(evidence.Hash, reply.Tag, gatherEnd)
+	}
 	t.holders = append(t.holders, added)
-	if len(reply.Payload) >= int(reply.Tag.Size) {
-		added.isStarted = true
-		t.deliveries <- delivery{holder: added, payload: reply.Payload}
+}
+
+func (t *transfer) removeHolder(removed *holder) {
+	t.closeRanges(removed)
+	t.holders = slices.DeleteFunc(t.holders, func(known *holder) bool { return known == removed })
+}
+
+// isRunning reports whether any holder is still being read. Like needsHolders,
+// it reads only fields that the fetching goroutine writes.
+func (t *transfer) isRunning() bool {
+	return len(t.holders) > 0
+}
+
+// needsHolders reports whether no holder keeps pace.
+func (t *transfer) needsHolders() bool {
+	return !slices.ContainsFunc(t.holders, func(known *holder) bool { return !known.isLagging })
+}
+
+// isWorthMoreHolders reports whether the payload is large for the number of its holders.
+func (t *transfer) isWorthMoreHolders(now time.Time) bool {
+	if len(t.holders) == 0 || len(t.holders) == maxHolders {
+		return false
+	}
+	first := t.holders[0].download
+	return !now.Before(first.gatherEnd) && len(first.chunks) > recruitThreshold*len(t.holders)
+}
+
+// advance returns the verified piece, or else requests what is missing and
+// returns the time of the next decision, which is zero if there is none.
+func (t *transfer) advance(now time.Time) (result *Result, deadline time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, source := range slices.Clone(t.holders) {
+		t.settleRanges(source, now)
+		if t.result == nil && source.download.missingCount == 0 {
+			t.finishDownload(source.download)
+		}
+		if source.failureCount >= maxHolderFailures {
+			t.removeHolder(source)
+		}
+	}
+	if t.result != nil {
+		return t.result, time.Time{}
+	}
+	for _, source := range t.holders {
+		t.assignChunks(source, now)
+		if len(source.ranges) > 0 {
+			deadline = getEarlier(deadline, source.getNextDeadline())
+		}
+	}
+	for _, source := range t.holders {
+		if gatherEnd := source.download.gatherEnd; now.Before(gatherEnd) && slices.ContainsFunc(source.download.chunks, chunk.isUnassigned) {
+			deadline = getEarlier(deadline, gatherEnd)
+		}
+	}
+	return nil, deadline
+}
+
+// assignChunks asks a holder for its share of the chunks that nobody is asked for.
+func (t *transfer) assignChunks(source *holder, now time.Time) {
+	for share := t.computeShare(source, now); share > 0; {
+		first, runLength, _ := source.download.findUnassigned()
+		minCount := 0
+		if t.request.Purpose != wire.PurposeBulk && len(source.ranges) == 0 {
+			minCount = minWindow // A range download must not starve interactive reads.
+		}
+		if runLength == 0 {
+			return
+		}
+		count := t.fetcher.window.take(min(share, runLength, maxRangeLength), minCount, t.progress)
+		if count == 0 {
+			return
+		}
+		t.requestRange(source, first, count, now)
+		share -= count
 	}
 }
 
-func (t *transfer) isRunning() bool { return len(t.holders) > 0 }
-
-func (t *transfer) needsHolders() bool { return t.hedgeTime.IsZero() }
-
-// advance returns the verified piece, or else the time of the next hedge.
-func (t *transfer) advance(now time.Time) (*Result, time.Time) {
-	for len(t.deliveries) > 0 {
-		delivered := <-t.deliveries
-		t.holders = slices.DeleteFunc(t.holders, func(known *holder) bool { return known == delivered.holder })
-		t.hedgeTime = time.Time{}
-		if delivered.err != nil {
-			t.traceStep(delivered.holder.contact, StepStalled, nil)
-			continue
-		}
-		t.fetcher.PayloadBytes.Add(uint64(len(delivered.payload)))
-		piece, err := delivered.holder.evidence.VerifyPayload(delivered.payload)
-		if err == nil {
-			t.traceStep(delivered.holder.contact, StepVerified, nil)
-			return &Result{Piece: piece, Evidence: delivered.holder.evidence, Reply: content.Reply{Envelope: delivered.holder.envelope, Payload: delivered.payload}}, time.Time{}
-		}
-		t.rejectPeer(delivered.holder.contact, err)
+// computeShare returns how many more chunks to ask a holder for, so that the
+// holders of its download finish together.
+func (t *transfer) computeShare(source *holder, now time.Time) int {
+	_, _, outstandingCount := source.download.findUnassigned()
+	inFlight := source.countInFlight()
+	if source.isLagging || outstandingCount == 0 || inFlight > holderWindow-minShare {
+		return 0
 	}
-	if !now.Before(t.hedgeTime) {
-		t.hedgeTime = time.Time{}
-		if index := slices.IndexFunc(t.holders, func(known *holder) bool { return !known.isStarted }); index >= 0 {
-			t.startStream(t.holders[index], now)
+	if now.Before(source.download.gatherEnd) {
+		return max(minShare, (len(source.download.chunks)+expectedHolderCount-1)/expectedHolderCount) - inFlight
+	}
+	holderCount := 0
+	for _, other := range t.holders {
+		if other.download == source.download && !other.isLagging {
+			holderCount, outstandingCount = holderCount+1, outstandingCount+other.countInFlight()
 		}
 	}
-	return nil, t.hedgeTime
+	return min((outstandingCount+holderCount-1)/holderCount, holderWindow) - inFlight
 }
 
-func (t *transfer) startStream(source *holder, now time.Time) {
-	source.isStarted = true
-	t.hedgeTime = now.Add(2*computeHedgeDelay(source.roundTrip) + time.Duration(min(source.tag.Size, expectedTransferRate))*time.Second/expectedTransferRate)
-	t.traceStep(source.contact, StepRequested, nil)
-	request := &wire.GetRange{Kind: t.request.Key.Kind, ID: content.BlockID(source.evidence.Hash), Tag: source.tag}
-	if request.Kind == content.KindTile {
-		request.ID = content.TileID(source.evidence.Number)
+// finishDownload verifies a complete download, and deals with the forgers if it fails.
+func (t *transfer) finishDownload(complete *download) {
+	suppliers := complete.listSuppliers(func(int) bool { return true })
+	// A complete download no longer changes, and the read goroutine must not wait for verification.
+	t.mutex.Unlock()
+	err := t.verifyPayload(suppliers[0], complete.data)
+	t.mutex.Lock()
+	switch {
+	case err == nil && t.mixedFailure != nil:
+		for _, forger := range t.mixedFailure.findForgers(complete) {
+			if slices.Contains(t.holders, forger) {
+				t.rejectPeer(forger.contact, errForgedChunk)
+			}
+		}
+	case err == nil:
+	case len(suppliers) == 1:
+		t.rejectPeer(suppliers[0].contact, err)
+		t.removeHolder(suppliers[0])
+		restarted := newDownload(complete.hash, complete.tag, time.Time{})
+		t.replaceDownload(complete, func(*holder) *download { return restarted })
+	default:
+		t.mixedFailure = complete
+		t.replaceDownload(complete, complete.isolate)
 	}
-	go func() {
-		stream, err := t.streams.Open(t.ctx, source.contact, request)
-		var payload []byte
-		if err == nil {
-			payload, err = wire.ReadFrame(transport.EnforceProgress(t.ctx, stream, nil), int(source.tag.Size))
-			_ = stream.Close()
+}
+
+func (t *transfer) replaceDownload(failed *download, getReplacement func(*holder) *download) {
+	for _, source := range t.holders {
+		if source.download == failed {
+			t.closeRanges(source)
+			source.download = getReplacement(source)
 		}
-		t.deliveries <- delivery{source, payload, err}
-		select {
-		case t.progress <- struct{}{}:
-		default:
-		}
-	}()
+	}
+}
+
+func (t *transfer) verifyPayload(source *holder, payload []byte) error {
+	piece, err := source.evidence.VerifyPayload(payload)
+	if err == nil {
+		t.result = &Result{Piece: piece, Evidence: source.evidence, Reply: content.Reply{Envelope: source.envelope, Payload: payload}}
+		t.traceStep(source.contact, StepVerified, nil)
+	}
+	return err
+}
+
+func (t *transfer) close() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, source := range t.holders {
+		t.closeRanges(source)
+	}
+	t.fetcher.window.leave(t.progress)
 }

@@ -20,7 +20,7 @@ var errForgedReply = errors.New("a reply failed verification")
 func (n *node) fetchPiece(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	return n.fetcher.Fetch(ctx, n.endpoint, n.streams, request)
+	return n.fetcher.Fetch(ctx, n.endpoint, request)
 }
 
 // tableDirectory implements fetch.Directory on a node's routing table.

@@ -59,6 +59,8 @@ func (h *handler) handleValidated(request *transport.Request) {
 		return
 	}
 	switch message := request.Message.(type) {
+	case *wire.GetRange:
+		h.startTask(h.reads, func() { h.server.SendRange(h.ctx, message, request) })
 	case *wire.Challenge:
 		h.startTask(h.challenges, func() { request.Reply(h.receiver.AnswerChallenge(message)) })
 	case *wire.DialBack:
@@ -128,8 +130,6 @@ func (h *handler) HandleStream(request wire.Request, stream transport.Stream) {
 		}
 	case *wire.GetState:
 		_ = wire.WriteMessage(transport.EnforceProgress(h.ctx, stream, h.uplink.WaitBackground), h.archive.Keeper.BuildReply(message, true))
-	case *wire.GetRange:
-		h.server.StreamPayload(h.ctx, message, stream)
 	default:
 		h.counters.MalformedMessages.Add(1)
 	}

@@ -54,7 +54,7 @@ func (r *Repairer) AuditBlock(ctx context.Context, hash ledger.Hash) {
 		return
 	}
 	key := content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)}
-	block, err := r.Fetch(ctx, fetch.Request{Key: key, IsBulk: true})
+	block, err := r.Fetch(ctx, fetch.Request{Key: key, Purpose: wire.PurposeBulk})
 	if err != nil {
 		r.Counters.MissingCount.Add(1)
 		r.Logger.Warn("the coverage audit found no copy of a committed block", "hash", hash, "error", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -85,7 +86,7 @@ func (r *Repairer) resolveFinalBlock(ctx context.Context, state *commitment.Stat
 		return hash, tileProof, nil
 	}
 	key := content.Key{Kind: content.KindTile, Reference: content.ByNumber(number / commitment.TileSize)}
-	tile, err := r.Fetch(ctx, fetch.Request{Key: key, IsBulk: true})
+	tile, err := r.Fetch(ctx, fetch.Request{Key: key, Purpose: wire.PurposeBulk})
 	if err != nil {
 		return ledger.Hash{}, nil, err
 	}

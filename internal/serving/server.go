@@ -4,7 +4,6 @@
 package serving
 
 import (
-	"context"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -94,14 +93,4 @@ func (s *Server) loadEntry(id content.ID) *cache.Entry {
 	entry := cache.NewEntry(stored)
 	s.readCache.Add(id, entry)
 	return entry
-}
-
-// StreamPayload writes the whole payload that request names to stream.
-func (s *Server) StreamPayload(ctx context.Context, request *wire.GetRange, stream transport.Stream) {
-	if entry := s.findEntry(request.ID); entry != nil {
-		throttle := func(ctx context.Context, byteCount int) error {
-			return s.uplink.Wait(ctx, transport.PriorityInteractive, byteCount)
-		}
-		_ = wire.WriteFrame(transport.EnforceProgress(ctx, stream, throttle), entry.GetPayload(request.Kind))
-	}
 }

@@ -16,6 +16,18 @@ const (
 	MaxRangeChunks = 256
 )
 
+// Purpose tells a node how to treat a read.
+type Purpose uint8
+
+const (
+	// PurposeInteractive is a read that a user waits for. Only these count as demand for caching.
+	PurposeInteractive Purpose = iota
+	// PurposeBulk is part of a scan, and yields to other reads.
+	PurposeBulk
+	// PurposeCache fills another node's cache.
+	PurposeCache
+)
+
 // Get asks a node for a piece, or for what it knows about where to find it.
 type Get struct {
 	Kind content.Kind
@@ -24,9 +36,7 @@ type Get struct {
 	Number uint64
 	// ReferralCount is the number of contacts to return if the node lacks the piece.
 	ReferralCount uint8
-	// IsBulk marks scans and cache fills, which yield to interactive reads and
-	// do not count as demand.
-	IsBulk bool
+	Purpose       Purpose
 }
 
 // NewGet returns the request for key, whose reference is a number or a hash.
@@ -102,13 +112,14 @@ func (m *GetReply) checkLimits() error {
 }
 
 // GetRange asks for consecutive chunks of a payload that a GetReply announced.
+// Each fragment of the reply is one chunk.
 type GetRange struct {
 	Kind       content.Kind
 	ID         content.ID
 	Tag        PayloadTag
 	FirstChunk uint32
 	ChunkCount uint16
-	IsBulk     bool
+	Purpose    Purpose
 }
 
 func (m *GetRange) checkLimits() error {

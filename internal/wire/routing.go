@@ -112,8 +112,6 @@ type GetState struct {
 	// Version and CommittedCount describe the sender's checkpoint.
 	Version        Version
 	CommittedCount uint64
-	// FirstHeader is the number of the first recent header that the sender lacks.
-	FirstHeader uint64
 }
 
 // State answers GetState.
@@ -121,6 +119,4 @@ type State struct {
 	// Delta is an encoded commitment.Delta, or empty if the node has nothing
 	// newer. In a datagram it holds only the newest hashes.
 	Delta []byte
-	// Headers are the canonical RLP of recent headers.
-	Headers [][]byte
 }

@@ -1,0 +1,155 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// One holder is asked for at most holderWindow chunks at a time, which fills
+	// 20 Mbit/s at a 125 ms round trip. They go in several ranges, so that the end
+	// of one prompts the next request before the holder runs dry.
+	holderWindow   = 384
+	maxRangeLength = 128
+	// Each chunk that arrives extends a holder's deadline by chunkAllowance, so
+	// a holder that sends less than 3.3 Mbit/s falls behind and is hedged.
+	chunkAllowance = 3 * time.Millisecond
+	// A holder that has sent nothing for abandonFactor hedge delays has failed.
+	// It is dropped after maxHolderFailures failures.
+	abandonFactor     = 2
+	maxHolderFailures = 2
+)
+
+// holder is a peer that announced the payload. The transfer's mutex guards it.
+type holder struct {
+	contact    wire.Contact
+	evidence   *content.Evidence
+	envelope   content.Envelope
+	download   *download
+	hedgeDelay time.Duration
+
+	ranges []*chunkRange
+	// After deadline the holder is lagging, and others are asked for its chunks too.
+	deadline, lastProgress time.Time
+	isLagging              bool
+	failureCount           int
+}
+
+// chunkRange is one GetRange in flight.
+type chunkRange struct {
+	first, count  int
+	receivedCount int
+	requestTime   time.Time
+	// isEnded is true once the last chunk or a refusal has arrived.
+	isEnded bool
+	call    *transport.Call
+}
+
+func (h *holder) countInFlight() (count int) {
+	for _, requested := range h.ranges {
+		count += requested.count - requested.receivedCount
+	}
+	return count
+}
+
+// getNextDeadline returns when the holder needs attention if nothing arrives.
+func (h *holder) getNextDeadline() time.Time {
+	if h.isLagging {
+		return h.lastProgress.Add(abandonFactor * h.hedgeDelay)
+	}
+	return h.deadline
+}
+
+// requestRange asks a holder for chunks that the caller has taken from the window.
+func (t *transfer) requestRange(source *holder, first, count int, now time.Time) {
+	if len(source.ranges) == 0 {
+		source.deadline, source.lastProgress = now.Add(source.hedgeDelay), now
+	}
+	requested := &chunkRange{first: first, count: count, requestTime: now}
+	source.ranges = append(source.ranges, requested)
+	source.download.setClaimed(first, count, true)
+	request := &wire.GetRange{
+		Kind: t.request.Key.Kind, ID: source.evidence.ID(), Tag: source.download.tag,
+		FirstChunk: uint32(first), ChunkCount: uint16(count), Purpose: t.request.Purpose,
+	}
+	// Start fails only for an invalid key, and this one has already answered.
+	requested.call, _ = t.endpoint.Start(source.contact, request, 0, func(fragment transport.Fragment) {
+		t.receiveFragment(source, requested, fragment)
+	})
+	t.traceStep(source.contact, StepRequested, nil)
+}
+
+// receiveFragment runs on the read goroutine. It wakes the fetch only when there is something to decide.
+func (t *transfer) receiveFragment(source *holder, requested *chunkRange, fragment transport.Fragment) {
+	t.fetcher.PayloadBytes.Add(uint64(len(fragment.Data)))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isValid := fragment.Count == requested.count && source.download.addChunk(requested.first+fragment.Index, fragment.Data, source)
+	if isValid && !requested.isEnded {
+		requested.receivedCount++
+		source.lastProgress = time.Now()
+		source.deadline = getEarlier(source.deadline.Add(t.chunkAllowance), source.lastProgress.Add(source.hedgeDelay))
+	}
+	if !isValid || fragment.Index == requested.count-1 || requested.receivedCount == requested.count || source.download.missingCount == 0 {
+		requested.isEnded = true
+		signal(t.progress)
+	}
+}
+
+// settleRanges retires a holder's ended ranges, so that their lost chunks are
+// requested again, and detects that the holder lags or has failed.
+func (t *transfer) settleRanges(source *holder, now time.Time) {
+	isAbandoned := source.isLagging && !now.Before(source.getNextDeadline())
+	hasFailed := isAbandoned
+	source.ranges = slices.DeleteFunc(source.ranges, func(requested *chunkRange) bool {
+		if !requested.isEnded && !isAbandoned {
+			return false
+		}
+		lostCount := requested.count - requested.receivedCount
+		if requested.receivedCount == 0 && (requested.isEnded || t.request.Purpose != wire.PurposeBulk) || source.download.missingCount == 0 {
+			// A refusal or a dead peer says nothing about the downlink.
+			hasFailed, lostCount = hasFailed || requested.receivedCount == 0, 0
+		}
+		t.closeRange(source, requested, lostCount, now)
+		return true
+	})
+	if hasFailed {
+		source.failureCount++
+	}
+	if len(source.ranges) == 0 {
+		source.isLagging = false
+	} else if !source.isLagging && !now.Before(source.deadline) {
+		source.isLagging = true
+		t.traceStep(source.contact, StepStalled, nil)
+		for _, requested := range source.ranges {
+			source.download.setClaimed(requested.first, requested.count, false)
+		}
+	}
+}
+
+func (t *transfer) closeRange(source *holder, requested *chunkRange, lostCount int, now time.Time) {
+	requested.call.Close()
+	t.fetcher.window.release(requested.count, requested.receivedCount, lostCount, requested.requestTime, now)
+	if !source.isLagging {
+		source.download.setClaimed(requested.first, requested.count, false)
+	}
+}
+
+func (t *transfer) closeRanges(source *holder) {
+	for _, requested := range source.ranges {
+		t.closeRange(source, requested, 0, time.Now())
+	}
+	source.ranges, source.isLagging = nil, false
+}
+
+// getEarlier returns the earlier of two times, where the zero time means never.
+func getEarlier(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,61 @@
+package serving
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// batchSize is the payload that is paced and sent as one unit: 24 datagrams, or 12 ms at 20 Mbit/s.
+	batchSize = 24 * transport.FragmentSize
+	// With more than busyBacklog queued on the uplink, a node redirects new
+	// clients, because another node answers sooner than it could. With more than
+	// maxBacklog it refuses ranges too, so an overload ends as soon as the load does.
+	busyBacklog = 150 * time.Millisecond
+	maxBacklog  = 600 * time.Millisecond
+)
+
+func getPriority(purpose wire.Purpose) transport.Priority {
+	if purpose == wire.PurposeBulk {
+		return transport.PriorityBulk
+	}
+	return transport.PriorityInteractive
+}
+
+// SendRange sends the requested chunks, one in each datagram, at the pace of
+// the uplink. Concurrent ranges take turns. One empty datagram is a refusal.
+func (s *Server) SendRange(ctx context.Context, request *wire.GetRange, replier transport.Replier) {
+	priority := getPriority(request.Purpose)
+	var data []byte
+	if s.uplink.GetBacklog(priority) <= maxBacklog {
+		data = s.findRange(request)
+	}
+	if len(data) == 0 {
+		replier.ReplyFragments(0, 1, nil)
+		return
+	}
+	s.uplink.Enqueue(priority, len(data))
+	index := 0
+	for batch := range slices.Chunk(data, batchSize) {
+		// The limiter accounts for the batch that waits in it.
+		s.uplink.Enqueue(priority, -len(batch))
+		if s.uplink.Wait(ctx, priority, transport.CountReplyBytes(len(batch))) == nil {
+			replier.ReplyFragments(index, transport.CountFragments(len(data)), batch)
+		}
+		index += transport.CountFragments(len(batch))
+	}
+}
+
+func (s *Server) findRange(request *wire.GetRange) []byte {
+	entry := s.findEntry(request.ID)
+	if entry == nil || entry.Tags[request.Kind] != request.Tag {
+		return nil
+	}
+	payload := entry.GetPayload(request.Kind)[:request.Tag.Size]
+	payload = payload[min(uint64(request.FirstChunk)*transport.FragmentSize, uint64(len(payload))):]
+	return payload[:min(int(request.ChunkCount)*transport.FragmentSize, len(payload))]
+}
