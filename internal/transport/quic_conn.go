@@ -24,14 +24,17 @@ var quicPackets = sync.Pool{New: func() any { return new(quicPacket) }}
 
 // quicPacketConn presents an endpoint's QUIC packets to quic-go as a net.PacketConn.
 type quicPacketConn struct {
-	endpoint  *Endpoint
+	coalescer
 	packets   chan *quicPacket
 	closed    chan struct{}
 	closeOnce sync.Once
 }
 
 func newQUICPacketConn(endpoint *Endpoint) *quicPacketConn {
-	conn := &quicPacketConn{endpoint: endpoint, packets: make(chan *quicPacket, quicQueueLength), closed: make(chan struct{})}
+	conn := &quicPacketConn{
+		coalescer: coalescer{endpoint: endpoint, batches: make(map[netip.AddrPort][]byte)},
+		packets:   make(chan *quicPacket, quicQueueLength), closed: make(chan struct{}),
+	}
 	endpoint.quicConn.Store(conn)
 	return conn
 }
@@ -62,7 +65,7 @@ func (c *quicPacketConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (c *quicPacketConn) WriteTo(data []byte, to net.Addr) (int, error) {
-	c.endpoint.sendDatagrams(data, len(data), convertAddress(to))
+	c.sendPacket(data, convertAddress(to))
 	return len(data), nil
 }
 

@@ -76,6 +76,8 @@ func (s *Streams) getProtocolName() string {
 
 func newQUICConfig() *quic.Config {
 	return &quic.Config{
+		InitialPacketSize:          MaxDatagramSize,
+		DisablePathMTUDiscovery:    true,
 		HandshakeIdleTimeout:       handshakeTimeout,
 		MaxIdleTimeout:             connectionIdleTimeout,
 		MaxIncomingStreams:         maxStreamsPerConnection,

@@ -1,3 +1,5 @@
+//go:build !linux
+
 package transport
 
 func newPlatformSocket(socket portableSocket) Socket {
