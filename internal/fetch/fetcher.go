@@ -62,8 +62,6 @@ type Fetcher struct {
 
 	// RejectedCount is the number of replies that failed verification.
 	RejectedCount atomic.Uint64
-	// PayloadBytes is the number of payload bytes received, duplicates included.
-	PayloadBytes atomic.Uint64
 
 	window window
 
@@ -84,6 +82,8 @@ type Request struct {
 	// MaxRounds limits how often all known candidates are asked. With 0, the
 	// fetch continues until its context ends.
 	MaxRounds int
+	// PayloadBytes, if set, counts the payload bytes received, duplicates included.
+	PayloadBytes *atomic.Uint64
 }
 
 // Result is a verified piece.
@@ -107,6 +107,9 @@ func (r *Result) BuildRecord() *record.Record {
 func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, request Request) (*Result, error) {
 	if request.Anchor == nil {
 		request.Anchor = f.Anchor
+	}
+	if request.PayloadBytes == nil {
+		request.PayloadBytes = new(atomic.Uint64)
 	}
 	if request.Key.Reference.IsLatest() {
 		return f.fetchLatest(ctx, endpoint, request)

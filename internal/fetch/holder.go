@@ -85,7 +85,7 @@ func (t *transfer) requestRange(source *holder, first, count int, now time.Time)
 
 // receiveFragment runs on the read goroutine. It wakes the fetch only when there is something to decide.
 func (t *transfer) receiveFragment(source *holder, requested *chunkRange, fragment transport.Fragment) {
-	t.fetcher.PayloadBytes.Add(uint64(len(fragment.Data)))
+	t.request.PayloadBytes.Add(uint64(len(fragment.Data)))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isValid := fragment.Count == requested.count && source.download.addChunk(requested.first+fragment.Index, fragment.Data, source)

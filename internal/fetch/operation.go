@@ -21,6 +21,8 @@ const (
 	replyQueueLength = 32
 	// Only the first wideWaveCount waves of a round ask for long referral lists.
 	wideWaveCount = 3
+	// busyQueueTime is the typical wait in the queue of a holder that says that it is busy.
+	busyQueueTime = 400 * time.Millisecond
 	// The pause between rounds grows by roundPauseStep up to maxRoundPause.
 	roundPauseStep = 250 * time.Millisecond
 	maxRoundPause  = 2 * time.Second
@@ -45,6 +47,16 @@ type queryReply struct {
 	roundTrip time.Duration
 }
 
+// busyHolder is a holder that redirected the fetch. It is used if the
+// redirection finds nothing better within two round trips.
+type busyHolder struct {
+	contact   wire.Contact
+	evidence  *content.Evidence
+	reply     *wire.GetReply
+	roundTrip time.Duration
+	replyTime time.Time
+}
+
 // operation is one fetch in progress.
 type operation struct {
 	*reporter
@@ -57,12 +69,13 @@ type operation struct {
 	// resolution is the first evidence of the block's number and hash.
 	resolution *content.Evidence
 
-	search   *search
-	round    int
-	queries  []*query
-	replies  chan queryReply
-	transfer *transfer
-	verdict  verdict
+	search      *search
+	round       int
+	queries     []*query
+	replies     chan queryReply
+	transfer    *transfer
+	verdict     verdict
+	busyHolders []busyHolder
 	// hasRecruited is true once more holders were sought for a large payload.
 	hasRecruited bool
 }
@@ -121,6 +134,14 @@ func (o *operation) startRound() {
 func (o *operation) advanceSearch(now time.Time) error {
 	if now.Before(o.search.nextWaveTime) {
 		return nil
+	}
+	if len(o.busyHolders) > 0 && now.Sub(o.busyHolders[0].replyTime) > 3*o.busyHolders[0].roundTrip/2 {
+		for _, busy := range o.busyHolders {
+			o.transfer.addHolder(busy.contact, busy.evidence, busy.reply, busy.roundTrip+busyQueueTime)
+		}
+		if o.busyHolders = nil; !o.transfer.needsHolders() {
+			return nil
+		}
 	}
 	if wave := o.search.takeWave(now, computeHedgeDelay(o.fetcher.getRoundTrip())); len(wave) > 0 {
 		o.askPeers(wave)
@@ -198,9 +219,10 @@ func (o *operation) handleReply(received queryReply) {
 		o.search.addPath(reply.Contacts)
 		o.transfer.addHolder(peer.contact, evidence, reply, received.roundTrip)
 		return
-	case isProven && reply.Availability == wire.AvailabilityBusy:
+	case isProven && evidence.IsComplete() && reply.Availability == wire.AvailabilityBusy:
 		o.traceStep(peer.contact, StepBusy, nil)
 		o.verdict.hasHolder = true
+		o.busyHolders = append(o.busyHolders, busyHolder{peer.contact, evidence, reply, received.roundTrip, time.Now()})
 	default:
 		o.traceStep(peer.contact, StepReferred, nil)
 	}

@@ -61,6 +61,7 @@ func newTransfer(reporter *reporter, endpoint *transport.Endpoint, request Reque
 func (t *transfer) addHolder(contact wire.Contact, evidence *content.Evidence, reply *wire.GetReply, roundTrip time.Duration) {
 	added := &holder{contact: contact, evidence: evidence, envelope: reply.Envelope, hedgeDelay: computeHedgeDelay(min(roundTrip, maxRoundTrip))}
 	if len(reply.Payload) >= int(reply.Tag.Size) {
+		t.request.PayloadBytes.Add(uint64(len(reply.Payload)))
 		if err := t.verifyPayload(added, reply.Payload); err != nil {
 			t.rejectPeer(contact, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/cache"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
@@ -22,6 +23,11 @@ import (
 )
 
 const (
+	// The memory cache of records that the node does not own grows with its cap.
+	// It fills only under demand.
+	cacheCapDivisor = 32
+	minCacheSize    = 16 << 20
+	maxCacheSize    = 64 << 20
 	// One public address may send requestsPerSecond requests. A node sees about
 	// 10 per second from 2 million wallets, so no carrier address comes near it.
 	requestsPerSecond = 300
@@ -59,7 +65,8 @@ func (n *node) buildParts() {
 	n.prober = routing.NewProber(n.ctx, n.endpoint, n.table, n)
 	n.syncer = statesync.NewSyncer(n.archive.Keeper, n.endpoint, n.streams, n.table, n.penalties.newRejecter(reasonState))
 	n.receiver = replication.NewReceiver(n.archive, config.Network.ID, n.GetStatus)
-	n.server = serving.NewServer(n.archive, n.table, n.uplink, n.isReconciled)
+	n.filler = cache.NewFiller(n.ctx, int(min(max(config.Cap/cacheCapDivisor, minCacheSize), maxCacheSize)), n.fetchPiece)
+	n.server = serving.NewServer(n.archive, n.table, n.uplink, n.filler, n.isReconciled)
 	n.fetcher = &fetch.Fetcher{
 		Directory: tableDirectory{n}, Anchor: content.TrustSigners(config.Network.Policy()), BlockCountHint: config.Network.BlockCountHint, Now: time.Now,
 	}

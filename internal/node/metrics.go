@@ -32,6 +32,8 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addCounter("nuvola_dropped_requests_total", "Requests dropped by a rate limit or under overload.", n.counters.DroppedRequests.Load)
 	addCounter("nuvola_record_received_bytes_total", "Bytes of records received in offers.", n.receiver.ReceivedBytes.Load)
 	addCounter("nuvola_record_stored_bytes_total", "Bytes of offered records stored.", n.receiver.StoredBytes.Load)
+	addCounter("nuvola_cache_received_bytes_total", "Payload bytes received by cache fills.", n.filler.ReceivedBytes.Load)
+	addCounter("nuvola_cache_stored_bytes_total", "Payload bytes of the records that were cached.", n.filler.StoredBytes.Load)
 	addCounter("nuvola_corrupt_records_total", "Corrupt files found and deleted.", func() uint64 { return n.archive.GetUsage().CorruptCount })
 	addCounter("nuvola_gateway_requests_total", "Requests from browsers.", n.gateway.RequestCount.Load)
 	addCounter("nuvola_gateway_limited_total", "Requests from browsers that a limit refused.", n.gateway.LimitedCount.Load)

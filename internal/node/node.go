@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/cache"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/reachability"
@@ -86,6 +87,7 @@ type node struct {
 	syncer       *statesync.Syncer
 	receiver     *replication.Receiver
 	server       *serving.Server
+	filler       *cache.Filler
 	penalties    *penalties
 	fetcher      *fetch.Fetcher
 	repairer     *repair.Repairer

@@ -14,8 +14,18 @@ type resolution struct {
 	// id is the next record that the client needs: the requested one, or the
 	// tile that resolves the requested number.
 	id content.ID
+	// missingKey fetches the record id, unless it is known not to exist yet.
+	missingKey *content.Key
 	// entry is the requested record, if the node has it and the envelope proves it.
 	entry *cache.Entry
+}
+
+func newBlockResolution(hash ledger.Hash) resolution {
+	return resolution{id: content.BlockID(hash), missingKey: &content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)}}
+}
+
+func newTileResolution(index uint64) resolution {
+	return resolution{id: content.TileID(index), missingKey: &content.Key{Kind: content.KindTile, Reference: content.ByNumber(index)}}
 }
 
 func (r *resolution) setProof(number uint64, proof []ledger.Hash) {
@@ -40,7 +50,7 @@ func (s *Server) resolveKey(key content.Key) (found resolution) {
 }
 
 func (s *Server) resolveTile(state *commitment.State, index uint64) resolution {
-	found := resolution{id: content.TileID(index)}
+	found := newTileResolution(index)
 	proof, err := state.ProveTile(index)
 	if err != nil {
 		return found
@@ -64,10 +74,10 @@ func (s *Server) resolveNumber(state *commitment.State, number uint64) resolutio
 	if state.Checkpoint() != nil && number >= state.FirstRecentNumber() {
 		return resolution{id: content.NumberID(number)}
 	}
-	tileID := content.TileID(number / commitment.TileSize)
-	tile := s.findEntry(tileID)
+	unresolved := newTileResolution(number / commitment.TileSize)
+	tile := s.findEntry(unresolved.id)
 	if tile == nil {
-		return resolution{id: tileID}
+		return unresolved
 	}
 	hashes, offset := commitment.SplitHashes(tile.Payload), int(number%commitment.TileSize)
 	return proveBlock(state, number, hashes[offset], commitment.ProveInTile(hashes, offset), s.findEntry(content.BlockID(hashes[offset])))
@@ -84,14 +94,14 @@ func (s *Server) resolveHash(state *commitment.State, hash ledger.Hash) resoluti
 	}
 	// A record that is neither old nor among the recent hashes is not committed.
 	if entry == nil || entry.Number >= state.FirstRecentNumber() {
-		return resolution{id: id}
+		return newBlockResolution(hash)
 	}
 	return proveBlock(state, entry.Number, hash, entry.TileProof, entry)
 }
 
 // proveBlock builds the resolution of a committed block. entry may be nil.
 func proveBlock(state *commitment.State, number uint64, hash ledger.Hash, tileProof []ledger.Hash, entry *cache.Entry) resolution {
-	found := resolution{id: content.BlockID(hash)}
+	found := newBlockResolution(hash)
 	proof, err := state.ProveBlock(number, tileProof)
 	if err != nil {
 		return found

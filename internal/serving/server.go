@@ -20,6 +20,8 @@ const (
 	readCacheSize = 2 << 20
 	// alternativeCount other holders accompany a payload that needs a transfer.
 	alternativeCount = 6
+	// shuffledHolderCount is the number of live copies that repair keeps at all times.
+	shuffledHolderCount = 12
 	// envelopeFraming bounds the RLP framing and fixed fields of a GetReply.
 	envelopeFraming = 64
 )
@@ -32,11 +34,12 @@ type Server struct {
 	// isReconciled reports whether the node holds everything that it should.
 	isReconciled func() bool
 	readCache    *cache.Cache
+	filler       *cache.Filler
 }
 
 // NewServer returns the server of a node.
-func NewServer(archive *replication.Archive, table *routing.Table, uplink *transport.Uplink, isReconciled func() bool) *Server {
-	return &Server{archive: archive, table: table, uplink: uplink, isReconciled: isReconciled, readCache: cache.New(readCacheSize)}
+func NewServer(archive *replication.Archive, table *routing.Table, uplink *transport.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
+	return &Server{archive: archive, table: table, uplink: uplink, filler: filler, isReconciled: isReconciled, readCache: cache.New(readCacheSize)}
 }
 
 // AnswerGet returns the reply to request. It includes the payload if the reply
@@ -54,11 +57,34 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 			return reply
 		}
 		referralCount = min(referralCount, alternativeCount)
+		if s.uplink.GetBacklog(getPriority(request.Purpose)) > busyBacklog {
+			reply.Availability, reply.Contacts = wire.AvailabilityBusy, s.selectRedirects(found.id, referralCount)
+			return reply
+		}
 	case s.isAbsent(found.id):
 		reply.Availability = wire.AvailabilityAbsent
 	}
-	reply.Contacts = s.table.FindHolders(found.id.Position(), referralCount, time.Now())
+	if found.entry == nil && found.missingKey != nil && request.Purpose == wire.PurposeInteractive {
+		s.filler.ObserveMiss(found.id, *found.missingKey, time.Now())
+	}
+	reply.Contacts = s.selectHolders(found.id, referralCount)
 	return reply
+}
+
+// selectHolders returns count peers to ask for id. Inside the neighborhood the
+// closest ones all own it, so they are shuffled to spread the clients.
+func (s *Server) selectHolders(id content.ID, count int) []wire.Contact {
+	if count > shuffledHolderCount || !s.table.IsNeighbor(id.Position()) {
+		return s.table.FindHolders(id.Position(), count, time.Now())
+	}
+	return routing.SampleSlice(s.table.FindHolders(id.Position(), shuffledHolderCount, time.Now()), count)
+}
+
+// selectRedirects returns the peers that an overloaded node sends a client to:
+// other owners in turn with random nodes. The random ones cache the record if
+// they are asked for it often, which takes the load off the owners' region.
+func (s *Server) selectRedirects(id content.ID, count int) []wire.Contact {
+	return routing.SampleSlice(append(s.selectHolders(id, count/2), s.table.SamplePeers(0, 0, count-count/2, time.Now())...), count)
 }
 
 // BuildReply returns the self-contained reply for key, or nil if the node lacks the piece.
@@ -79,8 +105,11 @@ func (s *Server) isAbsent(id content.ID) bool {
 
 // findEntry returns a record from memory or from the store, or nil.
 func (s *Server) findEntry(id content.ID) *cache.Entry {
-	if entry := s.readCache.Get(id); entry != nil || !s.archive.Has(id) {
+	if entry := s.readCache.Get(id); entry != nil {
 		return entry
+	}
+	if !s.archive.Has(id) {
+		return s.filler.Get(id)
 	}
 	return s.loadEntry(id)
 }
