@@ -30,6 +30,14 @@ goroutine per batch of children waits for SIGCHLD and polls them with `WNOHANG` 
 Once the manifest exists, users kill processes on purpose. A child that exits with an error fails the
 start; one that a signal ended fails it only if publishing stalls.
 
+## Starting many processes
+
+The first version started children one by one, on the wrong guess that this is cheap. On an already
+loaded 32-core machine, 2,000 nodes took 57.5 s until 512 small blocks were saved, and printed
+nothing for the 50 s in which processes started. Children now start 32 at a time, with progress; that
+version has not been timed at this size. At 2,000 nodes, `status` took 0.26 s and `down` 3.0 s, and a
+node had 8.5 threads on average.
+
 ## Addresses
 
 Probing for unused ports cannot see a stopped devnet, and a machine-wide registry needs cleaning up

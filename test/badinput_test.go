@@ -49,6 +49,7 @@ func TestUsageErrors(t *testing.T) {
 		"devnet up --cap 0":                                 "too small",
 		"devnet up --source ftp:x":                          "era:DIRECTORY",
 		"devnet up --confirmations 3":                       "only to an rpc: source",
+		"devnet down --dir=":                                "empty",
 		"fleet up":                                          "--listen-ip",
 		"fleet up --listen-ip 127.0.0.1 --first-port 65530": "--first-port is 65530",
 		"network init --threshold 5":                        "--threshold is 5",

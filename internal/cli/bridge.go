@@ -26,7 +26,7 @@ For a devnet's network file, the source flags default to that devnet's.`,
 	networkFlag, sourceFlags := AddNetworkFlag(command), AddSourceFlags(command)
 	blocks := units.BlockRange{Last: units.NoLastBlock}
 	command.Flags().Var(&blocks, "range", "inclusive range of blocks to publish; A- follows the source from block A")
-	addDirectoryFlag(command, &config.DataDirectory, "data-dir", "", "`DIRECTORY` of the bridge's cursor")
+	addDirectoryFlag(command, &config.DataDirectory, "data-dir", "", "directory of the bridge's cursor")
 	addMetricsFlag(command, &config.MetricsListen, "none")
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

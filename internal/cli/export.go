@@ -28,7 +28,7 @@ Repeating an interrupted export keeps the archives that are complete.`,
 	command.Flags().Var(&blocks, "range", "inclusive range of blocks")
 	format := command.Flags().String("format", "", "archive `FORMAT`: era1 or ere")
 	command.Flags().StringVar(&options.NetworkName, "name", "", "`NAME` that starts each file name (default: that of the chain)")
-	addDirectoryFlag(command, &options.OutputDirectory, "output-dir", "", "`DIRECTORY` of the archives")
+	addDirectoryFlag(command, &options.OutputDirectory, "output-dir", "", "directory of the archives")
 	completeFlag(command, "format", "era1", "ere")
 	RequireFlags(command, "range", "format", "output-dir")
 

@@ -58,8 +58,23 @@ func getDefaultDirectory(name string) string {
 	return filepath.Join(home, ".nuvola", name)
 }
 
+// directoryFlag refuses an empty path, which usually comes from an unset variable.
+type directoryFlag string
+
+func (f *directoryFlag) Set(text string) error {
+	if text == "" {
+		return errors.New("the path is empty")
+	}
+	*f = directoryFlag(text)
+	return nil
+}
+
+func (f *directoryFlag) String() string { return string(*f) }
+func (*directoryFlag) Type() string     { return "DIRECTORY" }
+
 func addDirectoryFlag(command *cobra.Command, directory *string, name, defaultValue, usage string) {
-	command.Flags().StringVar(directory, name, defaultValue, usage)
+	*directory = defaultValue
+	command.Flags().Var((*directoryFlag)(directory), name, usage)
 	cobra.CheckErr(command.MarkFlagDirname(name))
 }
 

@@ -20,7 +20,7 @@ import (
 // This file holds what the two kinds of process group, devnet and fleet, share.
 
 func addGroupDirectoryFlag(command *cobra.Command, directory *string, kind string) {
-	addDirectoryFlag(command, directory, "dir", getDefaultDirectory(kind), "`DIRECTORY` of the "+kind)
+	addDirectoryFlag(command, directory, "dir", getDefaultDirectory(kind), "directory of the "+kind)
 }
 
 func addGroupFlags(command *cobra.Command, kind string, uploadLimit int64) *devnet.Options {

@@ -51,7 +51,7 @@ for each signer: signer-0, signer-1 and so on.`,
 	var signers signerFlags
 	config := &network.Config{SubnetLimits: network.GetDefaultSubnetLimits()}
 	applyChainConfig := addChainConfigFlag(command)
-	addDirectoryFlag(command, &directory, "dir", ".", "`DIRECTORY` of the new files")
+	addDirectoryFlag(command, &directory, "dir", ".", "directory of the new files")
 	flags := command.Flags()
 	flags.IntVar(&signers.count, "signers", defaultSignerCount, "create `N` signers, unless --signer-url or --signer-key gives their number")
 	flags.IntVar(&signers.threshold, "threshold", 0, "require `N` signatures on a checkpoint (default: more than two thirds of the signers, at most 8)")

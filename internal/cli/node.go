@@ -127,7 +127,7 @@ func findProtocolInUse(err error) string {
 }
 
 func addNodeDirectoryFlag(command *cobra.Command, directory *string) {
-	addDirectoryFlag(command, directory, "data-dir", "", "`DIRECTORY` of the node's key and content")
+	addDirectoryFlag(command, directory, "data-dir", "", "directory of the node's key and content")
 	RequireFlags(command, "data-dir")
 }
 

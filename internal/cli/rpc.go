@@ -29,7 +29,7 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 	options := rpc.Options{Version: formatVersion(), Logger: addLogFlag(command)}
 	networkFlag, applyChainConfig := AddNetworkFlag(command), addChainConfigFlag(command)
 	timeout := addTimeoutFlag(command, rpc.DefaultTimeout, "time limit of each fetch from the mesh")
-	addDirectoryFlag(command, &dataDirectory, "data-dir", "", "`DIRECTORY` in which to remember peers between runs")
+	addDirectoryFlag(command, &dataDirectory, "data-dir", "", "directory in which to remember peers between runs")
 	addMetricsFlag(command, &metricsListen, "none")
 	flags := command.Flags()
 	flags.StringVar(&options.Listen, "listen", rpc.DefaultListen, "`HOST:PORT` of the endpoint")

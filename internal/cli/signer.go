@@ -56,7 +56,7 @@ func NewSignerCommand(hooks *Hooks) *cobra.Command {
 }
 
 func addSignerDirectoryFlag(command *cobra.Command, directory *string) {
-	addDirectoryFlag(command, directory, "data-dir", "", "`DIRECTORY` of the signer's key and state")
+	addDirectoryFlag(command, directory, "data-dir", "", "directory of the signer's key and state")
 	RequireFlags(command, "data-dir")
 }
 

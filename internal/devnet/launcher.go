@@ -39,23 +39,24 @@ type launcher struct {
 // start starts each of processes that has the given role and no PID, and sets
 // its PID.
 func (l *launcher) start(ctx context.Context, processes []Process, role string) error {
-	firstNew := len(l.children)
-	defer func() { go reapChildren(slices.Clone(l.children[firstNew:])) }()
-	for index, process := range processes {
+	started := make([]*child, len(processes))
+	reporter := createReporter()
+	err := runConcurrently(ctx, len(processes), func(index int) (err error) {
+		process := &processes[index]
 		if process.Role != role || process.PID != 0 {
-			continue
+			return nil
 		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		started, err := startChild(process)
-		if err != nil {
+		reporter.Do(func() { fmt.Fprintf(l.progress, "starting %s\n", process.Name()) })
+		if started[index], err = startChild(*process); err != nil {
 			return fmt.Errorf("start %s: %w", process.Name(), err)
 		}
-		processes[index].PID = started.PID
-		l.children = append(l.children, started)
-	}
-	return nil
+		process.PID = started[index].PID
+		return nil
+	})
+	started = slices.DeleteFunc(started, func(c *child) bool { return c == nil })
+	l.children = append(l.children, started...)
+	go reapChildren(started)
+	return err
 }
 
 func startChild(process Process) (*child, error) {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
@@ -19,9 +18,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
-
-// initConcurrency lets the file system batch the fsyncs of new data directories.
-const initConcurrency = 32
 
 // group is a devnet or fleet whose files exist and which is about to start.
 type group struct {
@@ -124,22 +120,17 @@ func (s *settings) initNodes(ctx context.Context, isSelected func(index int) boo
 	for index := len(s.Nodes); index < s.Options.NodeCount; index++ {
 		s.Nodes = append(s.Nodes, nodeSettings{CapBytes: s.Options.drawCap(index)})
 	}
-	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.SetLimit(initConcurrency)
-	for index := range s.Nodes {
-		tasks.Go(func() error {
-			if taskContext.Err() != nil || !isSelected(index) {
-				return taskContext.Err()
-			}
-			directory := getDataDirectory(s.Options.Directory, formatName(RoleNode, index))
-			publicKey, err := node.InitDataDirectory(directory, s.NetworkID, s.Nodes[index].CapBytes)
-			if err == nil {
-				s.Nodes[index].PublicKey = ledger.Hash(publicKey)
-			}
-			return err
-		})
-	}
-	return tasks.Wait()
+	return runConcurrently(ctx, len(s.Nodes), func(index int) error {
+		if !isSelected(index) {
+			return nil
+		}
+		directory := getDataDirectory(s.Options.Directory, formatName(RoleNode, index))
+		publicKey, err := node.InitDataDirectory(directory, s.NetworkID, s.Nodes[index].CapBytes)
+		if err == nil {
+			s.Nodes[index].PublicKey = ledger.Hash(publicKey)
+		}
+		return err
+	})
 }
 
 func (o Options) drawCap(nodeIndex int) int64 {

@@ -48,6 +48,9 @@ func readSettings(directory string) (*settings, error) {
 		return nil, fmt.Errorf("%s has version %d, but this program reads version %d", path, stored.Version, settingsVersion)
 	}
 	stored.Options.Directory, stored.Options.Executable = directory, stored.Executable
+	if filepath.Base(stored.Options.Source.HashCacheFile) == hashCacheFileName { // The directory may have moved.
+		stored.Options.Source.HashCacheFile = filepath.Join(directory, hashCacheFileName)
+	}
 	return stored, nil
 }
 

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/internal/bridge"
@@ -25,8 +24,6 @@ const (
 	progressInterval = time.Second
 	// statusTimeout allows for a process that waits for a busy machine's CPU.
 	statusTimeout = 5 * time.Second
-	// statusConcurrency keeps a few paused processes from delaying a poll.
-	statusConcurrency = 16
 	// stallTimeout bounds the time without any progress, not the whole start.
 	stallTimeout = 2 * time.Minute
 	// blockedTimeout is how long the bridge may be stopped, or report that it
@@ -102,16 +99,11 @@ func (g *group) waitUntilReady(ctx context.Context, processes []Process) error {
 // selectUnready returns the processes that are not ready and the first one's reason.
 func (g *group) selectUnready(ctx context.Context, processes []Process) (unready []Process, firstError error) {
 	results := make([]error, len(processes))
-	var checks errgroup.Group
-	checks.SetLimit(statusConcurrency)
-	for index, process := range processes {
-		checks.Go(func() error {
-			results[index] = g.checkReady(ctx, process)
-			return results[index]
-		})
-	}
-	if checks.Wait() == nil {
-		return nil, nil
+	if err := runConcurrently(ctx, len(processes), func(index int) error {
+		results[index] = g.checkReady(ctx, processes[index])
+		return nil
+	}); err != nil {
+		return processes, err
 	}
 	for index, err := range results {
 		if err != nil {
