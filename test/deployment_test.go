@@ -52,7 +52,7 @@ func TestMultiHostDeployment(t *testing.T) {
 		harness.Start(t, append(addNetwork("signer", "--data-dir", filepath.Join(operatorDirectory, fmt.Sprint("signer-", index))), sourceFlags...)...)
 	}
 	singleFlags = append(singleFlags, "--listen", singleAddress)
-	singleNode := harness.Start(t, append([]string{"node", "--cap", "100MB"}, singleFlags...)...)
+	singleNode := harness.Start(t, append([]string{"node", "--cap", "100MB", "--nat", "none"}, singleFlags...)...)
 	waitUntilJoined(t, nodes, nodeCount-1)
 
 	blockRange := fmt.Sprintf("0-%d", blockCount-1)
@@ -69,6 +69,8 @@ func TestMultiHostDeployment(t *testing.T) {
 	if result := singleNode.Wait(t); result.ExitCode != 0 {
 		t.Errorf("got %+v from an interrupted node, expected exit code 0", result)
 	}
+	harness.MustRun(t, append([]string{"drain"}, singleFlags...)...)
+	harness.MustRun(t, addNetwork("audit", "--for-deletion", "--range", blockRange)...)
 	harness.MustRun(t, "fleet", "down", "--dir", fleets[0].Directory)
 	assertNoProcessesIn(t, fleets[0].Directory)
 

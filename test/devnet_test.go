@@ -171,7 +171,7 @@ func TestVolunteerNodesAvoidUsedMetricsPort(t *testing.T) {
 	}
 	formatAddress := func(offset uint16) string { return netip.AddrPortFrom(listen.Addr(), listen.Port()+offset).String() }
 	for offset := range uint16(2) {
-		harness.Start(t, "node", "--network", mesh.NetworkFile, "--data-dir", t.TempDir(), "--cap", "0.1 gb", "--listen", formatAddress(offset))
+		harness.Start(t, "node", "--network", mesh.NetworkFile, "--data-dir", t.TempDir(), "--cap", "0.1 gb", "--nat", "none", "--listen", formatAddress(offset))
 	}
 	for offset := range uint16(2) {
 		harness.WaitUntil(t, "a volunteer node reports its cap", func() bool {
