@@ -13,7 +13,7 @@ func main() {
 	root.AddCommand(
 		newScenarioCommand(), newTraceCommand(), newReplayCommand(), newCheckCommand(),
 		newGroupCommand(cli.NewDevnetCommand), newGroupCommand(cli.NewFleetCommand),
-		newProcessCommand(cli.NewNodeCommand), newProcessCommand(cli.NewBridgeCommand), newProcessCommand(cli.NewSignerCommand),
+		newProcessCommand(newNodeCommand), newProcessCommand(cli.NewBridgeCommand), newProcessCommand(cli.NewSignerCommand),
 		newProcessCommand(cli.NewRPCCommand), newProcessCommand(cli.NewGetCommand))
 	os.Exit(cli.Execute(root))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/cli"
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
 	"github.com/nuvola-mesh/nuvola/internal/lab/control"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
@@ -46,21 +47,26 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 	return command
 }
 
-// newGroupCommand returns the devnet or fleet command of nuvola with --link.
-// Without the flag, an existing group keeps its link.
+// newGroupCommand returns the devnet or fleet command of nuvola with --link and
+// --byzantine. Without either flag, an existing group keeps both settings.
 func newGroupCommand(newCommand func(configure func(*devnet.Options) error) *cobra.Command) *cobra.Command {
 	var linkConfig link.Config
-	var isLinkGiven bool
+	var mix byzantine.Mix
+	var isFaultGiven bool
 	command := newCommand(func(options *devnet.Options) error {
-		if isLinkGiven {
+		if isFaultGiven {
 			scenario.ApplyLink(options, linkConfig)
+			scenario.ApplyByzantine(options, mix)
 		}
 		return nil
 	})
 	for _, subcommand := range command.Commands() {
 		if subcommand.Flag("nodes") != nil {
 			addLinkFlag(subcommand, &linkConfig)
-			subcommand.PreRun = func(*cobra.Command, []string) { isLinkGiven = subcommand.Flags().Changed("link") }
+			mix.AddFlag(subcommand.Flags())
+			subcommand.PreRun = func(*cobra.Command, []string) {
+				isFaultGiven = subcommand.Flags().Changed("link") || subcommand.Flags().Changed("byzantine")
+			}
 		}
 	}
 	return command

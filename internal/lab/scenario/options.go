@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
 	"github.com/nuvola-mesh/nuvola/internal/source/sourceconfig"
@@ -45,8 +46,9 @@ type Options struct {
 	Fill             float64
 	Duration, WarmUp time.Duration
 	// Rate is in fetches per second. 0 selects the peak rate for NodeCount.
-	Rate float64
-	Link link.Config
+	Rate      float64
+	Link      link.Config
+	Byzantine byzantine.Mix
 	// Churn is the fraction of the nodes that is replaced per hour.
 	Churn      float64
 	Directory  string
@@ -75,6 +77,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet, scenario Scenario) {
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "load before --duration that creates the returning clients")
 	flags.Float64Var(&o.Rate, "rate", o.Rate, "fetches per second (default: 1.5 per node)")
 	flags.Var(&o.Link, "link", "link of nodes and clients, or none")
+	o.Byzantine.AddFlag(flags)
 	flags.Var((*churnFlag)(&o.Churn), "churn", "share of the nodes replaced per hour, such as 20% or 0.2")
 	flags.StringVar(&o.Directory, "dir", os.TempDir(), "`DIRECTORY` in which the run creates its own directory")
 	flags.StringVar(&o.ClientProfile, "client-profile", "", "write a CPU profile of the clients to `FILE`")
@@ -104,6 +107,7 @@ func (o Options) buildDevnetOptions() devnet.Options {
 		options.MinCap, options.MaxCap = meanCap/3, meanCap*5/3
 	}
 	ApplyLink(&options, o.Link)
+	ApplyByzantine(&options, o.Byzantine)
 	return options
 }
 

@@ -32,7 +32,7 @@ type Scenario struct {
 // Catalog lists every scenario.
 var Catalog = []Scenario{
 	peakScenario,
-	fillScenario, replaceScenario, replaceFullScenario, outageScenario, pauseScenario, chaosScenario,
+	fillScenario, replaceScenario, replaceFullScenario, outageScenario, pauseScenario, chaosScenario, byzantineScenario,
 	churnScenario, tipScenario, bridgesScenario, hotKeyScenario, overloadScenario,
 	idleScenario, rangeScenario, publishScenario, finalityScenario,
 }

@@ -1,0 +1,112 @@
+package scenario
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/lab/disks"
+	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// recordFileHeaderSize is the length of the store's header, which precedes the encoded record.
+const recordFileHeaderSize = 56
+
+// RecordComparison is the result of CompareRecords.
+type RecordComparison struct {
+	FileCount int
+	// Mismatches has one error for each file that differs from the source.
+	Mismatches []error
+}
+
+// GetRecordPath returns the path of a record file in a node's data directory.
+func GetRecordPath(directory string, id content.ID) string {
+	return filepath.Join(directory, "records", fmt.Sprintf("%x", id[:]))
+}
+
+// CompareRecords compares the decompressed content and the in-tile proof of
+// every record file in the data directories with source. The nodes may be running.
+func CompareRecords(ctx context.Context, source *oracle.Oracle, directories []string) (RecordComparison, error) {
+	var comparison RecordComparison
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, directory := range directories {
+		listing, err := disks.ListDirectory(directory, false)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return RecordComparison{}, errors.Join(err, group.Wait())
+		}
+		for _, listed := range listing.Records {
+			group.Go(func() error {
+				path := GetRecordPath(directory, listed.ID)
+				data, err := os.ReadFile(path)
+				if err != nil {
+					return disks.IgnoreNotExist(err)
+				}
+				mismatch := compareRecord(ctx, source, listed.ID, data[min(recordFileHeaderSize, len(data)):])
+				mutex.Lock()
+				defer mutex.Unlock()
+				if comparison.FileCount++; mismatch != nil {
+					comparison.Mismatches = append(comparison.Mismatches, fmt.Errorf("%s: %w", path, mismatch))
+				}
+				return nil
+			})
+		}
+	}
+	err := group.Wait()
+	return comparison, err
+}
+
+func compareRecord(ctx context.Context, source *oracle.Oracle, id content.ID, encoded []byte) error {
+	stored, err := record.Decode(encoded)
+	switch {
+	case err != nil:
+		return err
+	case stored.ID() != id:
+		return fmt.Errorf("the file holds record %v", stored.ID())
+	case stored.IsTile:
+		return compareWithTile(ctx, source, stored.Number, func(hashes []ledger.Hash) bool {
+			return bytes.Equal(stored.Payload, commitment.AppendHashes(nil, hashes))
+		})
+	}
+	if err := compareBlock(ctx, source, stored); err != nil || len(stored.TileProof) == 0 {
+		return err
+	}
+	return compareWithTile(ctx, source, stored.Number/commitment.TileSize, func(hashes []ledger.Hash) bool {
+		return slices.Equal(stored.TileProof, commitment.ProveInTile(hashes, int(stored.Number%commitment.TileSize)))
+	})
+}
+
+func compareBlock(ctx context.Context, source *oracle.Oracle, stored *record.Record) error {
+	block, err := content.DecodePayload(content.KindBlock, stored.Payload)
+	if err != nil {
+		return err
+	}
+	block.Header = stored.Header
+	expected, _, err := source.ReadDigest(ctx, content.KindBlock, stored.Number, time.Now())
+	if err == nil && oracle.ComputeDigest(&content.Piece{Number: stored.Number, Hash: ledger.HashHeader(block.Header), Block: block}) != expected {
+		return fmt.Errorf("block %d differs from the source", stored.Number)
+	}
+	return err
+}
+
+func compareWithTile(ctx context.Context, source *oracle.Oracle, tileIndex uint64, matches func([]ledger.Hash) bool) error {
+	_, hashes, err := source.ReadHashes(ctx, tileIndex*commitment.TileSize, commitment.TileSize)
+	if err == nil && (len(hashes) != commitment.TileSize || !matches(hashes)) {
+		return fmt.Errorf("the record does not match tile %d of the source", tileIndex)
+	}
+	return err
+}
