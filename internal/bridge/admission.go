@@ -12,10 +12,12 @@ const (
 	// owners of one record, and never more than maxTransferCount.
 	minTransferCount = 32
 	maxTransferCount = 256
-	// Between those counts, the bytes in flight are limited to what was delivered
-	// in the last throughputPeriod. On a slow uplink, more transfers would only
-	// miss their progress deadlines.
+	// Between those counts, the bytes in flight are limited to inFlightFactor times
+	// those delivered in the last throughputPeriod. The limit therefore grows until
+	// a batch takes 12 s, which is 4 times its duration on a long path. On a slow
+	// uplink, more transfers would only miss their progress deadlines.
 	throughputPeriod = 4 * time.Second
+	inFlightFactor   = 3
 	// The transport keeps an idle connection for connectionLinger, so at most
 	// 1,000 idle connections accumulate at maxDialRate handshakes per second.
 	connectionLinger = 2 * time.Second
@@ -39,7 +41,7 @@ func newAdmission() admission {
 // admitTransfer reports whether a transfer to owner may start, and accounts for its handshake.
 func (a *admission) admitTransfer(owner *peer, level priority, now time.Time) bool {
 	count := a.transferCounts[level]
-	if count >= maxTransferCount || count >= minTransferCount && float64(a.byteCount) >= a.deliveredBytes {
+	if count >= maxTransferCount || count >= minTransferCount && float64(a.byteCount) >= inFlightFactor*a.deliveredBytes {
 		return false
 	}
 	return now.Sub(owner.lastTransferTime) < connectionLinger || a.dials.AllowN(now, 1)

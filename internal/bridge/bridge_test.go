@@ -136,14 +136,15 @@ func TestPendingBlocksArePlacedAgainAfterReorganization(t *testing.T) {
 
 func TestNewBlockOvertakesBackfill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 16, synthetic.Config{BlockCount: 2000, BlockInterval: time.Second})
+		const blockCount = 1000 * transfersPerQueue // 8 rounds of full batches.
+		f := newFixture(t, 16, synthetic.Config{BlockCount: blockCount, BlockInterval: time.Second})
 		f.config.Last = units.NoLastBlock
 		f.updateNodes(func(_ int, node *fakeNode) { node.latency = 5 * time.Second })
 		b, _ := f.startBridge(time.Hour)
 		time.Sleep(9 * time.Second)
 		f.commitSource()
 		time.Sleep(12 * time.Second)
-		if ranks, status := f.listHolderRanks(f.getBlockID(2000)), b.getStatus(); len(ranks) != 16 || status.SavedCount > 1500 {
+		if ranks, status := f.listHolderRanks(f.getBlockID(blockCount)), b.getStatus(); len(ranks) != 16 || status.SavedCount > blockCount*3/4 {
 			t.Errorf("the new block has %d copies at status %+v, expected 16 during backfill", len(ranks), status)
 		}
 	})

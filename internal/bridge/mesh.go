@@ -2,8 +2,9 @@ package bridge
 
 import (
 	"context"
+	"math/bits"
 	"net/netip"
-	"runtime"
+	"sync"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	// maxSocketCount sockets send in parallel, because writes to one socket are serialized.
-	maxSocketCount = 16
+	// socketCount sockets send in parallel. Each serializes its writes, and has at
+	// most one connection to a peer.
+	socketCount = 16
 	// A crawl receives about 500 bytes per node, so crawlIntervalPerNode holds
 	// refreshes near 100 kB/s in a large mesh.
 	crawlIntervalPerNode = 5 * time.Millisecond
@@ -40,11 +42,15 @@ type remoteMesh struct {
 	counters  transport.Counters
 	endpoints []*transport.Endpoint
 	senders   []*replication.Sender
+
+	mutex sync.Mutex
+	// busySlots has a bit for each offer in progress to a peer.
+	busySlots map[wire.Contact]uint64
 }
 
 func openRemoteMesh(config *network.Config, wrapSocket func(transport.Socket) transport.Socket) (*remoteMesh, error) {
-	m := &remoteMesh{policy: config.Policy()}
-	for range min(runtime.GOMAXPROCS(0), maxSocketCount) {
+	m := &remoteMesh{policy: config.Policy(), busySlots: map[wire.Contact]uint64{}}
+	for range socketCount {
 		endpoint, err := transport.OpenEndpoint(netip.AddrPort{}, wrapSocket, config.ID, &m.counters)
 		if err != nil {
 			m.closeSockets()
@@ -68,9 +74,28 @@ func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commi
 	return crawl.FetchState(ctx, m.senders[0].Streams, m.policy, nodes)
 }
 
-// OfferItems always reaches a peer through the same socket, so that its offers share a connection.
+// OfferItems gives concurrent offers to a peer separate connections, and consecutive ones the same.
 func (m *remoteMesh) OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error) {
-	return m.senders[peer.Position%uint64(len(m.senders))].Offer(ctx, peer, state, items, true)
+	slot := m.acquireSlot(peer)
+	defer m.releaseSlot(peer, slot)
+	return m.senders[(peer.Position+slot)%socketCount].Offer(ctx, peer, state, items, true)
+}
+
+// acquireSlot returns the lowest free slot of peer.
+func (m *remoteMesh) acquireSlot(peer wire.Contact) uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	slot := uint64(bits.TrailingZeros64(^m.busySlots[peer]))
+	m.busySlots[peer] |= 1 << slot
+	return slot
+}
+
+func (m *remoteMesh) releaseSlot(peer wire.Contact, slot uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.busySlots[peer] &^= 1 << slot; m.busySlots[peer] == 0 {
+		delete(m.busySlots, peer)
+	}
 }
 
 // refreshNodes crawls the mesh periodically. An unreachable mesh has no nodes.

@@ -16,8 +16,9 @@ const (
 	maxSuspension    = 2 * time.Minute
 	// batchDelay is how long backfill waits for more records to share an offer and its fsync.
 	batchDelay = 100 * time.Millisecond
-	// transfersPerQueue overlaps one batch's transmission with another's fsync.
-	transfersPerQueue = 2
+	// transfersPerQueue full batches travel on separate connections, because loss
+	// limits one connection to about 1 MB/s on a long path. A node buffers 8.
+	transfersPerQueue = 6
 )
 
 // assumedStatus stands for a peer's status until a reply shows it.
@@ -40,7 +41,7 @@ type queue struct {
 	copies    []*copyAttempt
 	sizes     []int
 	byteCount int
-	// dueTime is when a partial batch is sent. No batch is sent before retryTime.
+	// dueTime is when a partial backfill batch is sent. No batch is sent before retryTime.
 	dueTime, retryTime time.Time
 	transferCount      int
 	// isListed is whether the peer is in the scheduler's waiting list of this priority.
@@ -48,7 +49,7 @@ type queue struct {
 }
 
 func (q *queue) addCopy(attempt *copyAttempt, now time.Time) {
-	if len(q.copies) == 0 && attempt.task.priority == priorityBackfill {
+	if len(q.copies) == 0 {
 		q.dueTime = now.Add(batchDelay)
 	}
 	attempt.state = copyQueued
@@ -68,7 +69,11 @@ func (q *queue) removeFirst() *copyAttempt {
 
 func (q *queue) isReady(now time.Time) bool {
 	isFull := len(q.copies) >= wire.MaxOfferCount || q.byteCount >= replication.MaxBatchSize
-	return len(q.copies) > 0 && q.transferCount < transfersPerQueue && !now.Before(q.retryTime) && (isFull || !now.Before(q.dueTime))
+	if len(q.copies) == 0 || q.transferCount == transfersPerQueue || now.Before(q.retryTime) {
+		return false
+	}
+	// A partial backfill batch is not worth the handshake of a further connection.
+	return isFull || q.copies[0].task.priority == priorityLive || q.transferCount == 0 && !now.Before(q.dueTime)
 }
 
 // removeBatch returns the copies of the next offer, and discards those that are no longer needed.
