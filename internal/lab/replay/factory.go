@@ -2,7 +2,7 @@ package replay
 
 import (
 	"math/rand/v2"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
@@ -22,9 +22,8 @@ type Factory struct {
 	// MaxClockSkew bounds the random offset of each client's clock, either way.
 	MaxClockSkew time.Duration
 
-	mutex    sync.Mutex
-	network  *network.Config
-	loadedAt time.Time
+	network atomic.Pointer[network.Config]
+	isFresh atomic.Bool
 }
 
 // NewClient returns a client whose link and clock offset are drawn from value.
@@ -42,15 +41,16 @@ func (f *Factory) NewClient(value int64) (*client.Client, error) {
 	return client.New(config, options)
 }
 
+// loadNetwork is on the timed path, so no caller waits for another's reload.
 func (f *Factory) loadNetwork() (*network.Config, error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if time.Since(f.loadedAt) > networkReloadInterval {
-		config, err := network.Load(f.NetworkFile)
-		if err != nil {
-			return nil, err
-		}
-		f.network, f.loadedAt = config, time.Now()
+	if f.isFresh.CompareAndSwap(false, true) {
+		time.AfterFunc(networkReloadInterval, func() { f.isFresh.Store(false) })
+	} else if config := f.network.Load(); config != nil {
+		return config, nil
 	}
-	return f.network, nil
+	config, err := network.Load(f.NetworkFile)
+	if err == nil {
+		f.network.Store(config)
+	}
+	return config, err
 }

@@ -8,6 +8,7 @@ package replay
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,7 +16,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +28,9 @@ import (
 
 // StartedLine is written to Config.Progress at trace time 0.
 const StartedLine = "replay started\n"
+
+// completedQueueLength absorbs a stall of the history file for several seconds.
+const completedQueueLength = 1 << 16
 
 // Config describes a replay.
 type Config struct {
@@ -65,28 +68,30 @@ func (r Report) FormatTable() string {
 type replayer struct {
 	Config
 	comparisons cpuMeter
-
-	// mutex guards the remaining fields.
-	mutex      sync.Mutex
-	encoder    *json.Encoder
-	summarizer *history.Summarizer
+	completed   chan *history.Entry
 }
 
 // Run replays config.Requests. If ctx is cancelled, it sends no further request,
 // completes those in flight, and reports them without an error.
 func Run(ctx context.Context, config Config) (Report, error) {
-	buffered := bufio.NewWriter(config.History)
-	r := &replayer{Config: config, encoder: json.NewEncoder(buffered), summarizer: history.NewSummarizer(config.FaultAt)}
+	ctx, stopSending := context.WithCancel(ctx)
+	defer stopSending()
+	r := &replayer{Config: config, completed: make(chan *history.Entry, completedQueueLength)}
+	summarizer := history.NewSummarizer(config.FaultAt)
+	var recorder errgroup.Group
+	recorder.Go(func() error { return r.recordEntries(summarizer, stopSending) })
 	// Comparisons leave half of the processors to the timed path.
 	r.comparisons.semaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
 	cpuBefore, beforeErr := ReadProcessCPU(os.Getpid())
 	replayErr := r.sendRequests(ctx)
+	close(r.completed)
+	recordErr := recorder.Wait()
 	cpuAfter, afterErr := ReadProcessCPU(os.Getpid())
-	if err := errors.Join(replayErr, buffered.Flush(), beforeErr, afterErr); err != nil {
+	if err := errors.Join(replayErr, recordErr, beforeErr, afterErr); err != nil {
 		return Report{}, err
 	}
-	report := Report{Summary: r.summarizer.ComputeSummary()}
+	report := Report{Summary: summarizer.ComputeSummary()}
 	comparisonCPU, requestCount := time.Duration(r.comparisons.total.Load()), float64(max(report.RequestCount, 1))
 	report.ClientCPUMs = workload.ToMilliseconds(max(cpuAfter-cpuBefore-comparisonCPU, 0)) / requestCount
 	report.ComparisonCPUMs = workload.ToMilliseconds(comparisonCPU) / requestCount
@@ -136,9 +141,17 @@ func (r *replayer) sendRequests(ctx context.Context) error {
 	return errors.Join(err, closers.Wait())
 }
 
-func (r *replayer) recordEntry(entry *history.Entry) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.summarizer.Add(*entry)
-	return r.encoder.Encode(entry)
+// recordEntries consumes r.completed to its end, even after a write error, for
+// which it calls stopSending.
+func (r *replayer) recordEntries(summarizer *history.Summarizer, stopSending func()) error {
+	buffered := bufio.NewWriter(r.History)
+	encoder := json.NewEncoder(buffered)
+	var err error
+	for entry := range r.completed {
+		summarizer.Add(*entry)
+		if err = cmp.Or(err, encoder.Encode(entry)); err != nil {
+			stopSending()
+		}
+	}
+	return cmp.Or(err, buffered.Flush())
 }

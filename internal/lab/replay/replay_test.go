@@ -183,3 +183,32 @@ func TestBlockAboveHeadIsRequestedByDerivedHash(t *testing.T) {
 		t.Errorf("%s has age %v", entry, entry.BlockAgeMs)
 	}
 }
+
+// BenchmarkRun measures the load generator alone: 5,000 requests per second
+// for 5 s, answered by a fake client after 200 ms.
+func BenchmarkRun(b *testing.B) {
+	source, err := oracle.Open(b.Context(), sourceconfig.Config{BlockCount: initialBlockCount})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer source.Close()
+	piece, err := source.ReadPiece(b.Context(), content.KindBody, 10, time.Now())
+	fetch := func(context.Context, *oracle.Oracle, content.Key) (*content.Piece, error) {
+		time.Sleep(200 * time.Millisecond)
+		return piece, err
+	}
+	config := Config{Oracle: source, Timeout: time.Minute, History: io.Discard, Progress: io.Discard}
+	config.NewClient = func(int64) (Client, error) { return &fakeClient{fetch: fetch}, nil }
+	for index := range 25000 {
+		config.Requests = append(config.Requests, newRequest(float64(index)/5, 10))
+		config.Requests[index].Client = int64(index % 5000)
+	}
+	for b.Loop() {
+		report, err := Run(b.Context(), config)
+		if err != nil || report.FailureCount > 0 {
+			b.Fatalf("%d failures, error %v", report.FailureCount, err)
+		}
+		b.ReportMetric(report.ClientCPUMs, "cpu-ms/request")
+		b.ReportMetric(float64(report.SchedulingLagMs.P99), "p99-lag-ms")
+	}
+}

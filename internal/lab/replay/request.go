@@ -42,7 +42,8 @@ func (r *replayer) runRequest(ctx context.Context, current *clientState, entry *
 	if err := errors.Join(err, current.finishRequest(entry)); err != nil {
 		return err
 	}
-	return r.recordEntry(entry)
+	r.completed <- entry
+	return nil
 }
 
 // resolveQuery also sets the entry's number and block age. A behind_head that
