@@ -68,6 +68,7 @@ func deriveCertificate(seed []byte, period int64) (tls.Certificate, error) {
 		Subject:      pkix.Name{CommonName: "nuvola"},
 		NotBefore:    start.Add(-clockSkewMargin),
 		NotAfter:     start.Add(certificatePeriod + clockSkewMargin),
+		KeyUsage:     x509.KeyUsageDigitalSignature, // Chrome rejects a certificate without extensions.
 	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), deterministicSigner{key})
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, err
