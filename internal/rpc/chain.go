@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/big"
-	"runtime"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -45,7 +44,7 @@ func (a *netAPI) Version(ctx context.Context) (string, error) {
 func (a *netAPI) Listening() bool { return true }
 
 func (a *web3API) ClientVersion() string {
-	return fmt.Sprintf("Nuvola/%s/%s-%s/%s", a.version, runtime.GOOS, runtime.GOARCH, runtime.Version())
+	return "Nuvola/" + a.version
 }
 
 func (b *backend) findChainID(ctx context.Context) (*big.Int, error) {
