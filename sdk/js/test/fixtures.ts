@@ -1,9 +1,11 @@
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
-import { existsSync, readFileSync } from 'node:fs';
+import { existsSync, readdirSync, readFileSync } from 'node:fs';
 import { createServer, type RequestListener } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
+
+import { hexToBytes } from '@noble/hashes/utils.js';
 
 export const PACKAGE_DIRECTORY = join(import.meta.dirname, '..');
 export const TESTDATA_DIRECTORY = join(PACKAGE_DIRECTORY, '../../../shared/testdata');
@@ -36,6 +38,15 @@ export function getVector(name: string): Vector {
 
 export function getReply(name: string): Buffer {
   return Buffer.from(getVector(name).reply, 'base64');
+}
+
+export function loadMainnetBlocks(): Record<'header' | 'body' | 'receipts', Uint8Array>[] {
+  const directory = join(TESTDATA_DIRECTORY, 'blocks');
+  return readdirSync(directory).map((name) => {
+    const [header, body, receipts] = readFileSync(join(directory, name), 'utf8').match(/(?<=0x)\w+/g)?.map((digits) => hexToBytes(digits)) ?? [];
+    assert.ok(header && body && receipts, `${name} does not have three pieces`);
+    return { header, body, receipts };
+  });
 }
 
 /** Serves `listener` on loopback, without keeping the process alive, and returns its URL. */

@@ -1,7 +1,5 @@
 import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
-import { readdirSync, readFileSync } from 'node:fs';
-import { join } from 'node:path';
 import { test } from 'node:test';
 
 import { createMPT } from '@ethereumjs/mpt';
@@ -13,7 +11,7 @@ import { parseKind, parseReference } from '../src/key.js';
 import { verifyBody, verifyReceipts } from '../src/verify/ledger.js';
 import { checkInclusion, checkPinnedInclusion, derivePinnedSubtrees, type Inclusion } from '../src/verify/merkle.js';
 import { computeListRoot } from '../src/verify/trie.js';
-import { getReply, getVector, NEEDS_TESTDATA, NETWORK, TESTDATA_DIRECTORY, VECTORS } from './fixtures.js';
+import { getReply, getVector, loadMainnetBlocks, NEEDS_TESTDATA, NETWORK, VECTORS } from './fixtures.js';
 
 const signerAnchor = trustSigners(parseNetwork(NETWORK));
 
@@ -60,11 +58,9 @@ test('a flipped bit in any byte of a reply is rejected or yields the same piece'
 });
 
 test('mainnet bodies and receipts verify, and their mutations do not', NEEDS_TESTDATA, () => {
-  const directory = join(TESTDATA_DIRECTORY, 'blocks');
-  assert.equal(readdirSync(directory).length, 6);
-  for (const name of readdirSync(directory)) {
-    const [header, body, receipts] = [...readFileSync(join(directory, name), 'utf8').matchAll(/0x(\w+)/g)].map(([, digits = '']) => Buffer.from(digits, 'hex'));
-    assert.ok(header && body && receipts);
+  const blocks = loadMainnetBlocks();
+  assert.equal(blocks.length, 6);
+  for (const { header, body, receipts } of blocks) {
     for (const [verifyPiece, piece, otherPiece] of [[verifyBody, body, receipts], [verifyReceipts, receipts, body]] as const) {
       verifyPiece(decodeHeader(header), piece);
       for (const forged of [flipBit(piece, piece.length >> 1), piece.subarray(0, -1), Buffer.concat([piece, Buffer.of(0)]), otherPiece]) {

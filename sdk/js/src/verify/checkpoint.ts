@@ -31,7 +31,7 @@ export interface Checkpoint {
   readonly body: Uint8Array;
 }
 
-/** Parses exactly one checkpoint, without verifying its signatures or retaining `encoded`. */
+/** Parses exactly one checkpoint, without verifying its signatures. */
 export function decodeCheckpoint(encoded: Uint8Array): Checkpoint {
   let offset = 0;
   const readBytes = (size: number): Uint8Array => {

@@ -1,0 +1,41 @@
+// Times the verification of the mainnet blocks in the public test data, of the
+// most expensive forged receipts, and of one trie root against @ethereumjs/mpt.
+import { randomBytes } from 'node:crypto';
+
+import { createMPT } from '@ethereumjs/mpt';
+import { RLP } from '@ethereumjs/rlp';
+
+import { formatBlock } from '../src/provider/block.js';
+import { decodeHeader } from '../src/verify/header.js';
+import { expandReceipt, verifyBody, verifyReceipts } from '../src/verify/ledger.js';
+import { parseItem } from '../src/verify/rlp.js';
+import { computeListRoot } from '../src/verify/trie.js';
+import { loadMainnetBlocks } from '../test/fixtures.js';
+
+async function printMedian(name: string, task: () => unknown, runCount = 7): Promise<void> {
+  const durations: number[] = [];
+  while (durations.length < runCount) {
+    const startTime = performance.now();
+    await task();
+    durations.push(performance.now() - startTime);
+  }
+  console.log(`${name}: ${durations.sort((a, b) => a - b)[runCount >> 1]?.toFixed(1) ?? ''} ms`);
+}
+
+for (const block of loadMainnetBlocks()) {
+  const header = decodeHeader(block.header);
+  const name = `block ${Number(header.number)}`;
+  await printMedian(`${name}, body of ${block.body.length} bytes`, () => verifyBody(header, block.body));
+  await printMedian(`${name}, receipts of ${block.receipts.length} bytes`, () => verifyReceipts(header, block.receipts));
+  await printMedian(`${name}, JSON with ${RLP.decode(block.receipts).length} senders`, () => formatBlock(block, true));
+}
+
+const values = Array.from({ length: 300 }, () => randomBytes(500));
+await printMedian('root of 300 values', () => computeListRoot(values, (value) => value));
+await printMedian('root of 300 values, @ethereumjs/mpt', async () => {
+  const trie = await createMPT();
+  for (const [index, value] of values.entries()) await trie.put(RLP.encode(index), value);
+});
+
+const receipt = parseItem(RLP.encode([0, 1, 1, [[new Uint8Array(20), Array<Uint8Array>(100_000).fill(new Uint8Array(32)), '']]]));
+await printMedian('100,000 topics, a tenth of the piece size limit', () => expandReceipt(receipt), 3);

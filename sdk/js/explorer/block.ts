@@ -1,0 +1,45 @@
+import { RLP } from '@ethereumjs/rlp';
+
+import { type Checkpoint, decodeHeader, type Piece } from '../src/index.js';
+import { createElement, findElement, formatCount } from './dom.js';
+
+function formatTime(milliseconds: number): string {
+  return `${new Date(milliseconds).toLocaleString('sv', { timeZone: 'UTC' })} UTC`; // The Swedish format is that of ISO 8601.
+}
+
+function abbreviateHash(hash: string): string {
+  return `${hash.slice(0, 10)}…`;
+}
+
+function listCommitmentChecks({ finalized, proofLength, number }: Piece, checkpoint: Checkpoint): Record<string, string> {
+  const root = finalized ? `final root ${abbreviateHash(checkpoint.root)}` : `pending root ${abbreviateHash(checkpoint.pendingRoot)}`;
+  return {
+    Checkpoint: `${formatCount(checkpoint.signatures.length, 'signer')} of the network file signed ${formatCount(checkpoint.committedCount, 'block')} at ${formatTime(checkpoint.time)}`,
+    'Inclusion proof': `A path of ${formatCount(proofLength, 'hash', 'hashes')} links block ${number} to the ${root}`,
+  };
+}
+
+export function renderBlock(piece: Piece): void {
+  const header = decodeHeader(piece.header);
+  const transactionCount = RLP.decode(piece.receipts).length;
+  const fields = {
+    Number: String(piece.number),
+    State: piece.finalized ? 'final' : 'pending: a reorganization can replace it',
+    Hash: piece.hash,
+    Parent: header.parentHash,
+    Time: formatTime(1000 * Number(header.timestamp)),
+    Transactions: String(transactionCount),
+    'Gas used': Number(header.gasUsed).toLocaleString('en'),
+    Body: formatCount(piece.body?.length ?? 0, 'byte'),
+    Receipts: formatCount(piece.receipts?.length ?? 0, 'byte'),
+  };
+  const checks = {
+    ...(piece.checkpoint && listCommitmentChecks(piece, piece.checkpoint)),
+    Header: `Its Keccak-256 is the block hash ${abbreviateHash(piece.hash)}`,
+    Body: `${formatCount(transactionCount, 'transaction')}${header.withdrawalsRoot ? ', the withdrawals' : ''} and the ommers match the header`,
+    Receipts: `With recomputed blooms, they match the root ${abbreviateHash(header.receiptsRoot)}`,
+  };
+  findElement('block-fields').replaceChildren(...Object.entries(fields).flatMap(([name, value]) => [createElement('dt', '', name), createElement('dd', '', value)]));
+  findElement('check-list').replaceChildren(...Object.entries(checks).map(([name, text]) => createElement('li', '', createElement('strong', '', name), createElement('p', '', text))));
+  findElement('block').hidden = findElement('checks').hidden = false;
+}
