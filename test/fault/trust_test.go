@@ -1,0 +1,125 @@
+//go:build linux
+
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/network"
+	"github.com/nuvola-mesh/nuvola/test/harness"
+)
+
+// waitForNewBlocks waits until blocks that do not exist yet are saved and retrievable.
+func (m *mesh) waitForNewBlocks() (blockCount uint64) {
+	m.t.Helper()
+	extent, err := m.oracle.GetExtent(m.t.Context())
+	requireNoError(m.t, err)
+	blockCount = extent.BlockCount + 1
+	m.nodes[0].waitForStatus(fmt.Sprintf("has a checkpoint of %d blocks", blockCount), func(s node.Status) bool { return s.BlockCount >= blockCount })
+	m.waitForCopies(m.nodes, blockCount, network.SavedCopies)
+	m.assertRetrievable(m.t.Context(), m.openClient(client.Options{}, m.nodes...), content.KindBlock, blockCount-1)
+	return blockCount
+}
+
+func (m *mesh) killProcess(process *harness.Command) {
+	process.Signal(syscall.SIGKILL)
+	process.Wait(m.t)
+}
+
+func TestPublishingSurvivesSignerRestart(t *testing.T) {
+	t.Parallel()
+	m := createMesh(t, network.SavedCopies)
+	m.startLiveLedger(300 * time.Millisecond)
+	m.waitForNewBlocks()
+
+	t.Log("restart with an intact disk")
+	m.killProcess(m.signer)
+	m.signer = m.startSigner(0)
+	m.waitForNewBlocks()
+
+	t.Log("restart with nothing but the key")
+	m.killProcess(m.signer)
+	directory := m.getSignerDirectory(0)
+	keyFile, backupFile := filepath.Join(directory, devnet.SignerKeyFileName), filepath.Join(m.directory, "backup.key")
+	requireNoError(t, errors.Join(os.Rename(keyFile, backupFile), os.RemoveAll(directory), os.Mkdir(directory, 0o700), os.Rename(backupFile, keyFile)))
+	m.signer = m.startSigner(0)
+	m.waitForNewBlocks()
+	m.assertLedgerRetrievable(m.nodes...)
+}
+
+func TestSignerRotationRetiresOldKey(t *testing.T) {
+	t.Parallel()
+	m := createMesh(t, network.SavedCopies)
+	bridge := m.startLiveLedger(300 * time.Millisecond)
+	m.waitForNewBlocks()
+	m.killProcess(bridge)
+	m.killProcess(m.signer)
+	for _, n := range m.nodes {
+		n.stop()
+	}
+	extent, err := m.oracle.GetExtent(t.Context())
+	requireNoError(t, err)
+	fromSize := extent.BlockCount + 10
+	m.addSignerSet(fromSize)
+	m.startNodes(m.nodes)
+	retired := m.startSigner(0)
+	m.startSigner(1)
+	m.startCommand("bridge", m.source.FormatArguments()...)
+	m.nodes[0].waitForStatus("has a checkpoint of the new set", func(s node.Status) bool { return s.BlockCount > fromSize+m.source.FinalityDepth })
+	m.killProcess(retired)
+	blockCount := m.waitForNewBlocks()
+	m.assertLedgerRetrievable(m.nodes...)
+
+	const forgedCount = 5000
+	forged := m.signState(append(m.readHashes(blockCount), commitmenttest.GenerateHashes(1, forgedCount)...))
+	if _, err := m.openPeer().Offer(t.Context(), m.nodes[0].Contact, forged, nil, true); err == nil || m.nodes[0].readStatus().BlockCount > forgedCount {
+		t.Error("the node adopted a checkpoint of the retired key")
+	}
+	if count := m.nodes[0].readMetric(scenario.MetricRejected + `{reason="offer"}`); count != 1 {
+		t.Errorf("the node counted %g forged offers, expected 1", count)
+	}
+}
+
+func TestPinnedRootAndTrustedHeaderNeedNoSigner(t *testing.T) {
+	t.Parallel()
+	const pinnedSize = 270
+	m := createMesh(t, network.SavedCopies)
+	m.source.BlockCount, m.source.BlockSize = 300, 2000
+	m.startAndPublish(m.nodes)
+	// These clients trust other keys than the one that signed the mesh's checkpoint.
+	m.config.SignerSets = commitmenttest.NewSigners(1).Network.SignerSets
+	pin := client.PinnedRoot{Size: pinnedSize, Root: commitment.ComputeRoot(m.readHashes(pinnedSize))}
+	pinned, unpinned := m.openClient(client.Options{PinnedRoot: &pin}, m.nodes...), m.openClient(client.Options{}, m.nodes...)
+	for _, number := range []uint64{0, commitment.TileSize - 1, commitment.TileSize, pinnedSize - 1} {
+		m.assertRetrievable(t.Context(), pinned, content.KindBlock, number)
+		piece, err := unpinned.FetchForHeader(t.Context(), content.KindBlock, m.readBlock(number).Header)
+		requireNoError(t, err)
+		m.assertEqualsSource(piece, content.KindBlock, number)
+	}
+
+	wrongRoot := m.openClient(client.Options{PinnedRoot: &client.PinnedRoot{Size: pinnedSize + 1, Root: pin.Root}}, m.nodes...)
+	for name, fetcher := range map[string]*client.Client{"a root that ends below it": pinned, "a wrong root": wrongRoot, "other signers": unpinned} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err := fetcher.Fetch(ctx, content.KindBlock, content.ByNumber(pinnedSize))
+		if cancel(); !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, content.ErrOutsideAnchor) {
+			t.Errorf("block %d with %s gives error %v, expected ErrUnavailable or ErrOutsideAnchor", pinnedSize, name, err)
+		}
+	}
+	if count := pinned.GetStats().RejectedCount; count > 0 {
+		t.Errorf("the pinned client rejected %d honest replies", count)
+	}
+}
