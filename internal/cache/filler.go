@@ -87,13 +87,15 @@ func (f *Filler) fill(id content.ID, request fetch.Request) {
 	defer f.endFill(id)
 	ctx, cancel := context.WithTimeout(f.ctx, fillTimeout)
 	defer cancel()
-	request.Purpose, request.MaxRounds, request.PayloadBytes = wire.PurposeCache, 1, &f.ReceivedBytes
+	var receivedBytes atomic.Uint64
+	request.Purpose, request.MaxRounds, request.PayloadBytes = wire.PurposeCache, 1, &receivedBytes
 	if result, err := f.fetch(ctx, request); err == nil {
 		entry := NewEntry(result.BuildRecord())
 		f.Add(id, entry)
 		f.StoredBytes.Add(uint64(len(entry.Payload)))
-		f.budget.ReserveN(time.Now(), min(entry.GetSize(), fillBurst))
 	}
+	f.ReceivedBytes.Add(receivedBytes.Load())
+	f.budget.ReserveN(time.Now(), int(min(receivedBytes.Load(), fillBurst)))
 }
 
 func (f *Filler) beginFill(id content.ID) bool {

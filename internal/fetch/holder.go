@@ -18,8 +18,10 @@ const (
 	// Each chunk that arrives extends a holder's deadline by chunkAllowance, so
 	// a holder that sends less than 3.3 Mbit/s falls behind and is hedged.
 	chunkAllowance = 3 * time.Millisecond
-	// A holder that has sent nothing for abandonFactor hedge delays has failed.
-	// It is dropped after maxHolderFailures failures.
+	// A holder that has sent nothing for abandonFactor hedge delays, or whose range
+	// loses maxLossRatio chunks for each that arrives, has failed. It is dropped
+	// after maxHolderFailures failures.
+	maxLossRatio      = 3
 	abandonFactor     = 2
 	maxHolderFailures = 2
 )
@@ -42,6 +44,7 @@ type holder struct {
 // chunkRange is one GetRange in flight.
 type chunkRange struct {
 	first, count  int
+	isReceived    [maxRangeLength]bool
 	receivedCount int
 	requestTime   time.Time
 	// isEnded is true once the last chunk or a refusal has arrived.
@@ -89,7 +92,8 @@ func (t *transfer) receiveFragment(source *holder, requested *chunkRange, fragme
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isValid := fragment.Count == requested.count && source.download.addChunk(requested.first+fragment.Index, fragment.Data, source)
-	if isValid && !requested.isEnded {
+	if isValid && !requested.isReceived[fragment.Index] {
+		requested.isReceived[fragment.Index] = true
 		requested.receivedCount++
 		source.lastProgress = time.Now()
 		source.deadline = getEarlier(source.deadline.Add(t.chunkAllowance), source.lastProgress.Add(source.hedgeDelay))
@@ -110,9 +114,12 @@ func (t *transfer) settleRanges(source *holder, now time.Time) {
 			return false
 		}
 		lostCount := requested.count - requested.receivedCount
-		if requested.receivedCount == 0 && (requested.isEnded || t.request.Purpose != wire.PurposeBulk) || source.download.missingCount == 0 {
-			// A refusal or a dead peer says nothing about the downlink.
-			hasFailed, lostCount = hasFailed || requested.receivedCount == 0, 0
+		if source.download.missingCount == 0 {
+			lostCount = 0 // Other holders completed the download first.
+		}
+		hasFailed = hasFailed || lostCount > maxLossRatio*requested.receivedCount
+		if requested.receivedCount == 0 && (requested.isEnded || t.request.Purpose != wire.PurposeBulk) {
+			lostCount = 0 // A refusal or a dead peer says nothing about the downlink.
 		}
 		t.closeRange(source, requested, lostCount, now)
 		return true

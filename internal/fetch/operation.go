@@ -21,8 +21,6 @@ const (
 	replyQueueLength = 32
 	// Only the first wideWaveCount waves of a round ask for long referral lists.
 	wideWaveCount = 3
-	// busyQueueTime is the typical wait in the queue of a holder that says that it is busy.
-	busyQueueTime = 400 * time.Millisecond
 	// The pause between rounds grows by roundPauseStep up to maxRoundPause.
 	roundPauseStep = 250 * time.Millisecond
 	maxRoundPause  = 2 * time.Second
@@ -137,7 +135,7 @@ func (o *operation) advanceSearch(now time.Time) error {
 	}
 	if len(o.busyHolders) > 0 && now.Sub(o.busyHolders[0].replyTime) > 3*o.busyHolders[0].roundTrip/2 {
 		for _, busy := range o.busyHolders {
-			o.transfer.addHolder(busy.contact, busy.evidence, busy.reply, busy.roundTrip+busyQueueTime)
+			o.transfer.addHolder(busy.contact, busy.evidence, busy.reply, busy.roundTrip)
 		}
 		if o.busyHolders = nil; !o.transfer.needsHolders() {
 			return nil
@@ -226,7 +224,9 @@ func (o *operation) handleReply(received queryReply) {
 	default:
 		o.traceStep(peer.contact, StepReferred, nil)
 	}
-	if o.transfer.needsHolders() {
+	// A key beyond the checkpoint needs only witnesses, and those are already asked.
+	isBeyond := evidence.Checkpoint != nil && o.verdict.isBeyond(o.fetcher.GetNewestCheckpoint())
+	if o.transfer.needsHolders() && !isBeyond {
 		o.askPeers(o.search.addReferral(peer, reply.Contacts, time.Now(), computeGatherDelay(received.roundTrip)))
 	} else {
 		o.search.addPath(reply.Contacts)

@@ -70,6 +70,11 @@ func (t *transfer) addHolder(contact wire.Contact, evidence *content.Evidence, r
 	if t.request.Purpose != wire.PurposeInteractive {
 		added.hedgeDelay *= bulkTimeoutFactor
 	}
+	maxBacklog := wire.BusyBacklog
+	if reply.Availability == wire.AvailabilityBusy {
+		maxBacklog = wire.MaxBacklog
+	}
+	added.hedgeDelay += min(time.Duration(reply.BacklogMilliseconds)*time.Millisecond, maxBacklog)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, known := range t.holders {

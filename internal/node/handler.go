@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -20,6 +21,13 @@ const (
 	maxConcurrentStreams    = 128
 )
 
+// maxStreamDuration lets the largest record arrive at 3 Mbit/s.
+const maxStreamDuration = 3 * time.Minute
+
+// sheddingBacklog is the uplink backlog beyond which a node answers only pings.
+// Short replies are not paced, so this is what holds them to the upload limit.
+const sheddingBacklog = time.Second
+
 // handler dispatches requests to the parts of a node.
 type handler struct {
 	*node
@@ -35,6 +43,11 @@ func newHandler(n *node) transport.Handler {
 
 // HandleRequest implements transport.Handler.
 func (h *handler) HandleRequest(request *transport.Request) {
+	if _, isPing := request.Message.(*wire.Ping); !isPing && h.uplink.GetBacklog(transport.PriorityInteractive) > sheddingBacklog {
+		h.counters.DroppedRequests.Add(1)
+		return
+	}
+	request.Replier = h.uplink.MeterReplies(request.Replier)
 	switch message := request.Message.(type) {
 	case *wire.Ping:
 		h.handlePing(request, message)
@@ -107,11 +120,17 @@ func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
 		request.Reply(pong)
 		return
 	}
-	request.Reply(pong)
-	if sender := resolveSender(*ping.Sender, request); wire.CanRefer(request.From.Addr(), sender.Address) {
-		h.prober.ObservePing(sender, ping.Status)
-		h.syncer.ObserveVersion(sender, ping.Status.Version)
+	sender := resolveSender(*ping.Sender, request)
+	needsProbe := h.table.NeedsProbe(sender, &ping.Status, time.Now())
+	if !request.IsValidated && (needsProbe || ping.Status.Version.IsNewerThan(h.archive.GetState().Version())) {
+		request.RequireValidation() // Acting on the ping sends more than the amplification limit.
+		return
 	}
+	request.Reply(pong)
+	if needsProbe && wire.CanRefer(request.From.Addr(), sender.Address) {
+		h.prober.Schedule(sender)
+	}
+	h.syncer.ObserveVersion(wire.Contact{PublicKey: sender.PublicKey, Address: request.From, Position: sender.Position}, ping.Status.Version)
 }
 
 // HandleStream implements transport.Handler.
@@ -121,15 +140,17 @@ func (h *handler) HandleStream(request wire.Request, stream transport.Stream) {
 		return
 	}
 	defer h.activeStreams.Release(1)
+	ctx, cancel := context.WithTimeout(h.ctx, maxStreamDuration)
+	defer cancel()
 	switch message := request.(type) {
 	case *wire.Offer:
-		if err := h.receiver.ReceiveOffer(message, transport.EnforceProgress(h.ctx, stream, nil)); errors.Is(err, replication.ErrForged) {
+		if err := h.receiver.ReceiveOffer(message, transport.EnforceProgress(ctx, stream, nil)); errors.Is(err, replication.ErrForged) {
 			h.penalties.rejectSender(stream.RemoteAddress(), err)
 		} else if errors.Is(err, wire.ErrMalformed) {
 			h.counters.MalformedMessages.Add(1)
 		}
 	case *wire.GetState:
-		_ = wire.WriteMessage(transport.EnforceProgress(h.ctx, stream, h.uplink.WaitBackground), h.archive.Keeper.BuildReply(message, true))
+		_ = wire.WriteMessage(transport.EnforceProgress(ctx, stream, h.uplink.WaitBackground), h.archive.Keeper.BuildReply(message, true))
 	default:
 		h.counters.MalformedMessages.Add(1)
 	}

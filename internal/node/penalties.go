@@ -62,24 +62,15 @@ func (p *penalties) newRejecter(reason string) func(wire.Contact, error) {
 // rejectSender bans the validated source address of a forged offer, and any peer at that address.
 func (p *penalties) rejectSender(address netip.AddrPort, err error) {
 	p.countRejection(reasonOffer, address, err)
-	p.banExpiry.Add(getBanKey(address), time.Now().Add(addressBanDuration))
+	p.banExpiry.Add(wire.GetSenderKey(address), time.Now().Add(addressBanDuration))
 	for _, peer := range p.table.ListContacts(func(peer *routing.Peer) bool { return peer.Address == address }) {
 		p.table.Ban(peer, time.Now())
 	}
 }
 
 func (p *penalties) isSenderBanned(address netip.AddrPort) bool {
-	expiry, _ := p.banExpiry.Get(getBanKey(address))
+	expiry, _ := p.banExpiry.Get(wire.GetSenderKey(address))
 	return time.Now().Before(expiry)
-}
-
-// getBanKey ignores the port of a public address, which a sender can change at
-// will. Many nodes may share a private address.
-func getBanKey(address netip.AddrPort) netip.AddrPort {
-	if wire.IsPublic(address.Addr()) {
-		return netip.AddrPortFrom(wire.GetHostPrefix(address.Addr()).Addr(), 0)
-	}
-	return address
 }
 
 func (p *penalties) countRejection(reason string, address netip.AddrPort, err error) {

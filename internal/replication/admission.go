@@ -1,17 +1,20 @@
 package replication
 
 import (
+	"net/netip"
 	"sync"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
-	// maxIncomingBytes bounds the records that a node buffers. One larger record is admitted alone.
-	maxIncomingBytes = 16 << 20
+	// maxIncomingBytes and maxSenderBytes bound the transfers in progress, from
+	// all senders and from one. A claim counts as one batch at most, because an
+	// announced size costs a liar nothing.
+	maxIncomingBytes = 32 << 20
+	maxSenderBytes   = 8 << 20
 	// A transfer keeps other senders of its records waiting for claimGracePeriod
 	// plus the time that its bytes take at claimRate. After that a standby sender
 	// may start too, so a slow sender cannot block a key.
@@ -22,6 +25,7 @@ const (
 // claim is the records that one incoming offer is transferring.
 type claim struct {
 	ids    []content.ID
+	sender netip.AddrPort
 	size   int64
 	expiry time.Time
 }
@@ -38,13 +42,12 @@ type admission struct {
 
 // decide returns the verdicts for an offer, and the claim on the records that
 // it asks for. The caller must release the claim.
-func (a *admission) decide(offer *wire.Offer, flags wire.Flags, now time.Time) ([]wire.Verdict, *claim) {
+func (a *admission) decide(offer *wire.Offer, from netip.AddrPort, flags wire.Flags, now time.Time) ([]wire.Verdict, *claim) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	incomingSize := a.sumIncoming(now)
-	usage := a.archive.GetUsage()
-	fill := placement.Fill{Used: usage.RecordBytes + incomingSize, Capacity: usage.RecordCapacity}
-	granted := &claim{expiry: now.Add(claimGracePeriod)}
+	granted := &claim{sender: wire.GetSenderKey(from), expiry: now.Add(claimGracePeriod)}
+	incomingSize, senderSize := a.sumIncoming(granted.sender, now)
+	fill := a.archive.GetFill()
 	verdicts := make([]wire.Verdict, len(offer.Items))
 	for index, item := range offer.Items {
 		size := granted.size + a.archive.EstimateSize(int(item.Size))
@@ -60,7 +63,7 @@ func (a *admission) decide(offer *wire.Offer, flags wire.Flags, now time.Time) (
 			verdicts[index] = wire.VerdictRetry
 		case !fill.HasRoom(size, offer.IsUrgent):
 			verdicts[index] = wire.VerdictDeclined
-		case incomingSize+size > maxIncomingBytes && incomingSize+granted.size > 0:
+		case incomingSize >= maxIncomingBytes || senderSize >= maxSenderBytes || !fill.HasRoom(incomingSize+size, offer.IsUrgent):
 			verdicts[index] = wire.VerdictRetry
 		default:
 			verdicts[index] = wire.VerdictSend
@@ -73,13 +76,17 @@ func (a *admission) decide(offer *wire.Offer, flags wire.Flags, now time.Time) (
 	return verdicts, granted
 }
 
-func (a *admission) sumIncoming(now time.Time) (size int64) {
+func (a *admission) sumIncoming(sender netip.AddrPort, now time.Time) (totalSize, senderSize int64) {
 	for active := range a.claims {
+		size := min(active.size, MaxBatchSize)
 		if now.Before(active.expiry) {
-			size += active.size
+			totalSize += size
+		}
+		if active.sender == sender {
+			senderSize += size
 		}
 	}
-	return size
+	return totalSize, senderSize
 }
 
 func (a *admission) release(granted *claim) {

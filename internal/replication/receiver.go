@@ -23,11 +23,12 @@ type Receiver struct {
 	// ReceivedBytes and StoredBytes count the header and payload bytes of offered records.
 	ReceivedBytes, StoredBytes atomic.Uint64
 
-	archive   *Archive
-	getStatus func() wire.Status
-	networkID [32]byte
-	admission admission
-	// lastRepairTime is when a neighbor last offered a record that the node lacked, in Unix nanoseconds.
+	archive       *Archive
+	getStatus     func() wire.Status
+	networkID     [32]byte
+	admission     admission
+	bufferedBytes atomic.Int64
+	// lastRepairTime is when a neighbor last sent a record that the node lacked, in Unix nanoseconds.
 	lastRepairTime atomic.Int64
 }
 
@@ -39,7 +40,7 @@ func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Sta
 	}
 }
 
-// GetLastRepairTime returns when a neighbor last offered a record that the node should have had.
+// GetLastRepairTime returns when a neighbor last sent a record that the node should have had.
 func (r *Receiver) GetLastRepairTime() time.Time {
 	return time.Unix(0, r.lastRepairTime.Load())
 }
@@ -47,11 +48,11 @@ func (r *Receiver) GetLastRepairTime() time.Time {
 // ReceiveOffer runs the receiving side of an offer on a stream that enforces progress.
 func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) error {
 	reply := &wire.OfferReply{Status: r.getStatus(), NeedsState: offer.Version.IsNewerThan(r.archive.GetState().Version())}
-	verdicts, granted := r.admission.decide(offer, reply.Status.Flags, time.Now())
+	verdicts, granted := r.admission.decide(offer, stream.RemoteAddress(), reply.Status.Flags, time.Now())
 	defer r.admission.release(granted)
-	if reply.Verdicts = verdicts; !offer.IsUrgent && len(granted.ids) > 0 {
-		r.lastRepairTime.Store(time.Now().UnixNano())
-	}
+	buffered := &bufferedStream{Stream: stream, total: &r.bufferedBytes}
+	defer buffered.releaseBytes()
+	stream, reply.Verdicts = buffered, verdicts
 	if err := wire.WriteMessage(stream, reply); err != nil {
 		return err
 	}
@@ -66,6 +67,9 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	}
 	proofs := make([][]byte, len(offer.Items))
 	records, err := r.receiveRecords(stream, offer, verdicts, proofs)
+	if !offer.IsUrgent && len(records) > 0 {
+		r.lastRepairTime.Store(time.Now().UnixNano())
+	}
 	// What arrived before a failure is verified, and worth keeping.
 	for index, writeErr := range r.archive.WriteRecords(records) {
 		if writeErr == nil {
@@ -158,4 +162,24 @@ func (r *Receiver) AnswerInventory(inventory *wire.Inventory) *wire.InventoryRep
 		reply.IsHeld[index] = isStored && r.archive.Covers(position)
 	}
 	return reply
+}
+
+// bufferedStream counts the bytes that an offer has made the node hold in memory.
+type bufferedStream struct {
+	transport.Stream
+	total *atomic.Int64
+	count int64
+}
+
+func (s *bufferedStream) Read(buffer []byte) (int, error) {
+	const maxBufferedBytes = 2 * wire.MaxRecordSize
+	count, err := s.Stream.Read(buffer)
+	if s.count += int64(count); s.total.Add(int64(count)) > maxBufferedBytes && s.count > MaxBatchSize {
+		return count, errors.New("too many offered bytes are buffered")
+	}
+	return count, err
+}
+
+func (s *bufferedStream) releaseBytes() {
+	s.total.Add(-s.count)
 }

@@ -119,7 +119,10 @@ func (c *ContactCache) searchLearned(position uint64) (int, bool) {
 func (c *ContactCache) ReportSilence(contact wire.Contact) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.silent.add(contact.Position, time.Now().Add(silenceDuration))
+	// A referral may have paired a known key with a wrong address.
+	if slices.Contains(c.learned, contact) || slices.Contains(c.bootnodes, contact) {
+		c.silent.add(contact.Position, time.Now().Add(silenceDuration))
+	}
 }
 
 // Ban excludes a node that sent forged data, for banDuration.

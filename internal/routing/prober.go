@@ -67,13 +67,6 @@ func (p *Prober) ScheduleCandidates(contacts []wire.Contact) {
 	p.enqueue(contacts, true)
 }
 
-// ObservePing probes the sender of a ping if it claims something that the table does not show.
-func (p *Prober) ObservePing(sender wire.Contact, status wire.Status) {
-	if p.table.NeedsProbe(sender, &status, time.Now()) {
-		p.Schedule(sender)
-	}
-}
-
 // CountScheduled returns the number of probes that are waiting, and that are waiting or running.
 func (p *Prober) CountScheduled() (waitingCount, totalCount int) {
 	p.mutex.Lock()
@@ -115,6 +108,10 @@ func (p *Prober) runWorker() {
 
 // Probe pings contact, records the result and reports whether it answered.
 func (p *Prober) Probe(contact wire.Contact) bool {
+	// Anybody can relay pings to a peer, so it moves only if its known address has gone silent.
+	if known, ok := p.table.GetPeer(contact); ok && known.Address != contact.Address && known.DownSince.IsZero() && p.Probe(known.Contact) {
+		return false
+	}
 	self := p.identity.GetContact()
 	var pong wire.Pong
 	err := p.endpoint.Exchange(p.ctx, contact, &wire.Ping{Sender: &self, Status: p.identity.GetStatus()}, &pong)

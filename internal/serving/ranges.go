@@ -3,21 +3,13 @@ package serving
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-const (
-	// batchSize is the payload that is paced and sent as one unit: 24 datagrams, or 12 ms at 20 Mbit/s.
-	batchSize = 24 * transport.FragmentSize
-	// With more than busyBacklog queued on the uplink, a node redirects new
-	// clients, because another node answers sooner than it could. With more than
-	// maxBacklog it refuses ranges too, so an overload ends as soon as the load does.
-	busyBacklog = 150 * time.Millisecond
-	maxBacklog  = 600 * time.Millisecond
-)
+// batchSize is the payload that is paced and sent as one unit: 24 datagrams, or 12 ms at 20 Mbit/s.
+const batchSize = 24 * transport.FragmentSize
 
 func getPriority(purpose wire.Purpose) transport.Priority {
 	if purpose == wire.PurposeBulk {
@@ -31,7 +23,7 @@ func getPriority(purpose wire.Purpose) transport.Priority {
 func (s *Server) SendRange(ctx context.Context, request *wire.GetRange, replier transport.Replier) {
 	priority := getPriority(request.Purpose)
 	var data []byte
-	if s.uplink.GetBacklog(priority) <= maxBacklog {
+	if s.uplink.GetBacklog(priority) <= wire.MaxBacklog {
 		data = s.findRange(request)
 	}
 	if len(data) == 0 {

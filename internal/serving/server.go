@@ -51,14 +51,16 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 	switch {
 	case found.entry != nil:
 		reply.Availability, reply.Tag = wire.AvailabilityHeld, found.entry.Tags[request.Kind]
+		referralCount = min(referralCount, alternativeCount)
+		backlog := s.uplink.GetBacklog(getPriority(request.Purpose))
+		reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
+		if backlog > wire.BusyBacklog && reply.Tag.Size > transport.FragmentSize {
+			reply.Availability, reply.Contacts = wire.AvailabilityBusy, s.selectRedirects(found.id, referralCount)
+			return reply
+		}
 		envelope := &reply.Envelope
 		if int(reply.Tag.Size) <= max(0, replyLimit-envelopeFraming-len(envelope.Checkpoint)-len(envelope.Proof)-len(envelope.Header)) {
 			reply.Payload = found.entry.GetPayload(request.Kind)
-			return reply
-		}
-		referralCount = min(referralCount, alternativeCount)
-		if s.uplink.GetBacklog(getPriority(request.Purpose)) > busyBacklog {
-			reply.Availability, reply.Contacts = wire.AvailabilityBusy, s.selectRedirects(found.id, referralCount)
 			return reply
 		}
 	case s.isAbsent(found.id):

@@ -3,8 +3,11 @@ package statesync
 import (
 	"context"
 	"errors"
+	"net/netip"
+	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -20,7 +23,9 @@ const (
 	// maxConcurrentPulls bounds the pulls that peers who stall can keep open.
 	maxConcurrentPulls = 8
 	pullTimeout        = time.Minute
-	hintQueueLength    = 16
+	// pullRetryDelay is how long a peer that did not deliver the version that it showed is ignored.
+	pullRetryDelay  = 5 * time.Second
+	hintQueueLength = 16
 	// catchUpPeerCount peers that show a newer version are tried. If 30% of all
 	// peers lie about theirs, an honest one is almost surely among them.
 	catchUpPeerCount = 8
@@ -41,36 +46,69 @@ type Syncer struct {
 	streams  *transport.Streams
 	table    *routing.Table
 	reject   func(wire.Contact, error)
-	hints    chan hint
-	pulls    *semaphore.Weighted
+	// Anybody can send hints, so those of strangers have a lane of their own.
+	peerLane, strangerLane lane
+	// retryTimes holds the addresses whose latest pull brought nothing.
+	retryTimes *lru.Cache[netip.AddrPort, time.Time]
+}
+
+// lane follows hints one after another.
+type lane struct {
+	hints chan hint
+	pulls *semaphore.Weighted
+}
+
+func newLane() lane {
+	return lane{make(chan hint, hintQueueLength), semaphore.NewWeighted(maxConcurrentPulls)}
 }
 
 // NewSyncer returns a syncer that calls reject for each peer that sends an invalid state.
 func NewSyncer(keeper *Keeper, endpoint *transport.Endpoint, streams *transport.Streams, table *routing.Table, reject func(wire.Contact, error)) *Syncer {
+	retryTimes, _ := lru.New[netip.AddrPort, time.Time](routing.MaxTableSize)
 	return &Syncer{
 		keeper: keeper, endpoint: endpoint, streams: streams, table: table, reject: reject,
-		hints: make(chan hint, hintQueueLength), pulls: semaphore.NewWeighted(maxConcurrentPulls),
+		peerLane: newLane(), strangerLane: newLane(), retryTimes: retryTimes,
 	}
 }
 
 // ObserveVersion notes the version that a peer shows. It does not block.
 func (s *Syncer) ObserveVersion(peer wire.Contact, version wire.Version) {
-	if version.IsNewerThan(s.keeper.GetState().Version()) {
-		select {
-		case s.hints <- hint{peer, version}:
-		default:
-		}
+	next, target := hint{peer, version}, s.strangerLane
+	if !s.isPromising(next) {
+		return
 	}
+	if known, _ := s.table.GetPeer(peer); known.Contact == peer {
+		target = s.peerLane
+	}
+	select {
+	case target.hints <- next:
+	default:
+	}
+}
+
+func (s *Syncer) isPromising(next hint) bool {
+	if !next.version.IsNewerThan(s.keeper.GetState().Version()) {
+		return false
+	}
+	retryTime, _ := s.retryTimes.Get(next.peer.Address)
+	return !time.Now().Before(retryTime) && !s.table.IsBanned(next.peer, time.Now())
 }
 
 // Run pulls from the peers that ObserveVersion reports, until ctx ends.
 func (s *Syncer) Run(ctx context.Context) {
+	var strangers sync.WaitGroup
+	defer strangers.Wait()
+	strangers.Go(func() { s.runLane(ctx, s.strangerLane) })
+	s.runLane(ctx, s.peerLane)
+}
+
+func (s *Syncer) runLane(ctx context.Context, current lane) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case next := <-s.hints:
-			s.followHint(ctx, next)
+		case next := <-current.hints:
+			s.followHint(ctx, current, next)
 		}
 	}
 }
@@ -86,7 +124,7 @@ func (s *Syncer) CatchUp(ctx context.Context) bool {
 		}
 	}
 	for _, next := range routing.SampleSlice(hints, catchUpPeerCount) {
-		s.followHint(ctx, next)
+		s.followHint(ctx, s.peerLane, next)
 	}
 	aheadCount := 0
 	for _, shown := range hints {
@@ -98,21 +136,25 @@ func (s *Syncer) CatchUp(ctx context.Context) bool {
 }
 
 // followHint starts a pull and waits for it, at most for its hedge delay.
-func (s *Syncer) followHint(ctx context.Context, next hint) {
+func (s *Syncer) followHint(ctx context.Context, current lane, next hint) {
 	state := s.keeper.GetState()
-	if !next.version.IsNewerThan(state.Version()) || s.table.IsBanned(next.peer, time.Now()) || !s.pulls.TryAcquire(1) {
+	if !s.isPromising(next) || !current.pulls.TryAcquire(1) {
 		return
 	}
+	s.retryTimes.Add(next.peer.Address, time.Now().Add(pullRetryDelay))
 	isNear, hedgeDelay := state.Checkpoint() != nil && next.version.Size <= state.Version().Size+maxTipHashes, fullHedgeDelay
 	if isNear {
 		hedgeDelay = tipHedgeDelay
 	}
 	pullCtx, cancel := context.WithTimeout(ctx, pullTimeout)
 	go func() {
-		defer s.pulls.Release(1)
+		defer current.pulls.Release(1)
 		defer cancel()
 		if !isNear || errors.Is(s.pull(pullCtx, next.peer, s.endpoint.Exchange), commitment.ErrIncomplete) {
 			_ = s.pull(pullCtx, next.peer, s.exchangeOnStream)
+		}
+		if !next.version.IsNewerThan(s.keeper.GetState().Version()) {
+			s.retryTimes.Remove(next.peer.Address)
 		}
 	}()
 	select {

@@ -25,13 +25,17 @@ type progressStream struct {
 }
 
 // EnforceProgress returns a view of stream whose reads and writes fail when
-// the peer stalls or trickles. Writes wait for throttle, if it is not nil.
+// the peer stalls or trickles, or ctx ends.
+// Writes wait for throttle, if it is not nil.
 func EnforceProgress(ctx context.Context, stream Stream, throttle Throttle) Stream {
 	return &progressStream{Stream: stream, ctx: ctx, throttle: throttle}
 }
 
 func (s *progressStream) Read(buffer []byte) (int, error) {
 	if s.remaining <= 0 {
+		if err := s.ctx.Err(); err != nil {
+			return 0, err
+		}
 		s.remaining = progressQuantum
 		_ = s.SetDeadline(time.Now().Add(progressTimeout))
 	}

@@ -49,7 +49,10 @@ type Streams struct {
 
 // pooledConnection is an outgoing connection that streams to one peer share.
 type pooledConnection struct {
-	dial        func() (*quic.Conn, error) // Dials once and caches the result.
+	// dialed is closed once conn and err are set.
+	dialed      chan struct{}
+	conn        *quic.Conn
+	err         error
 	streamCount int
 	lingerTimer *time.Timer
 }
@@ -88,17 +91,13 @@ func newQUICConfig() *quic.Config {
 
 // Open sends request on a new stream to peer. The stream fails when ctx ends.
 func (s *Streams) Open(ctx context.Context, peer wire.Contact, request wire.Request) (Stream, error) {
-	pooled := s.acquireConnection(ctx, peer)
-	conn, err := pooled.dial()
-	var opened *quic.Stream
-	if err == nil {
-		opened, err = conn.OpenStream()
-	}
+	pooled := s.acquireConnection(peer)
+	opened, err := pooled.openStream(ctx)
 	if err != nil {
 		s.releaseConnection(peer, pooled, 0)
 		return nil, fmt.Errorf("connect to %v: %w", peer, err)
 	}
-	stream := &quicStream{Stream: opened, conn: conn}
+	stream := &quicStream{Stream: opened, conn: pooled.conn}
 	stopWatching := context.AfterFunc(ctx, func() {
 		opened.CancelRead(0)
 		opened.CancelWrite(0)
@@ -115,14 +114,29 @@ func (s *Streams) Open(ctx context.Context, peer wire.Contact, request wire.Requ
 	return stream, nil
 }
 
-func (s *Streams) acquireConnection(ctx context.Context, peer wire.Contact) *pooledConnection {
+func (p *pooledConnection) openStream(ctx context.Context) (*quic.Stream, error) {
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-p.dialed:
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	return p.conn.OpenStream()
+}
+
+func (s *Streams) acquireConnection(peer wire.Contact) *pooledConnection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	pooled := s.connections[peer]
 	if pooled == nil {
-		pooled = &pooledConnection{dial: sync.OnceValues(func() (*quic.Conn, error) {
-			return s.transport.Dial(ctx, net.UDPAddrFromAddrPort(peer.Address), s.newClientTLSConfig(peer), newQUICConfig())
-		})}
+		pooled = &pooledConnection{dialed: make(chan struct{})}
+		// Several callers share the dial, so it ends by its own timeout and not with a caller's context.
+		go func() {
+			defer close(pooled.dialed)
+			pooled.conn, pooled.err = s.transport.Dial(context.Background(), net.UDPAddrFromAddrPort(peer.Address), s.newClientTLSConfig(peer), newQUICConfig())
+		}()
 		s.connections[peer] = pooled
 	}
 	pooled.streamCount++
@@ -144,8 +158,8 @@ func (s *Streams) releaseConnection(peer wire.Contact, pooled *pooledConnection,
 			delete(s.connections, peer)
 		}
 		s.mutex.Unlock()
-		if conn, err := pooled.dial(); isIdle && err == nil {
-			_ = conn.CloseWithError(0, "")
+		if <-pooled.dialed; isIdle && pooled.err == nil {
+			_ = pooled.conn.CloseWithError(0, "")
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -59,7 +60,8 @@ func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler Handler, secondar
 	config := newQUICConfig()
 	// WebTransport requires these three.
 	config.EnableDatagrams, config.EnableStreamResetPartialDelivery, config.RequireStreamCreditRelease = true, true, true
-	s.transport.ConnContext = (&connectionQuota{countByHost: make(map[netip.Prefix]int)}).admitConnection
+	quota := &connectionQuota{countByHost: make(map[netip.Prefix]int)}
+	s.transport.ConnContext, s.transport.VerifySourceAddress = quota.admitConnection, quota.isHalfUsed
 	listener, err := s.transport.Listen(tlsConfig, config)
 	if err != nil {
 		return fmt.Errorf("listen for QUIC: %w", err)
@@ -113,6 +115,13 @@ type connectionQuota struct {
 	mutex       sync.Mutex
 	count       int
 	countByHost map[netip.Prefix]int
+}
+
+// isHalfUsed keeps the second half of the quota for peers that prove their source address.
+func (q *connectionQuota) isHalfUsed(address net.Addr) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.count >= maxIncomingConnections/2 || q.countByHost[wire.GetHostPrefix(convertAddress(address).Addr())] >= maxConnectionsPerHost/2
 }
 
 func (q *connectionQuota) admitConnection(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {

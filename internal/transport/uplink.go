@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -51,9 +52,22 @@ func NewUplink(bytesPerSecond int64) *Uplink {
 	return &Uplink{bytesPerSecond: bytesPerSecond, total: rate.NewLimiter(total, uplinkBurst), background: rate.NewLimiter(background, uplinkBurst)}
 }
 
-// Charge accounts for a short reply that is sent at once.
-func (u *Uplink) Charge(byteCount int) {
-	u.total.ReserveN(time.Now(), min(byteCount, uplinkBurst))
+// MeterReplies returns a Replier whose whole replies are sent at once, but
+// count against the uplink's rate.
+func (u *Uplink) MeterReplies(replier Replier) Replier {
+	return meteredReplier{replier, u}
+}
+
+type meteredReplier struct {
+	Replier
+	uplink *Uplink
+}
+
+func (r meteredReplier) Reply(message any) {
+	if r.uplink.bytesPerSecond > 0 {
+		r.uplink.total.ReserveN(time.Now(), min(CountReplyBytes(len(wire.Encode(message))), uplinkBurst))
+	}
+	r.Replier.Reply(message)
 }
 
 // Enqueue announces byteCount bytes that will wait for their turn, or with a

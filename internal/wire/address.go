@@ -65,6 +65,16 @@ func GetHostPrefix(address netip.Addr) netip.Prefix {
 	return maskAddress(address, 32, 64)
 }
 
+// GetSenderKey returns what identifies an unauthenticated sender. It ignores the
+// port of a public address, which a sender can change at will. Many nodes may
+// share a private address.
+func GetSenderKey(address netip.AddrPort) netip.AddrPort {
+	if IsPublic(address.Addr()) {
+		return netip.AddrPortFrom(GetHostPrefix(address.Addr()).Addr(), 0)
+	}
+	return address
+}
+
 // GetSubnetPrefix returns the IPv4 /24 or the IPv6 /48 of address.
 func GetSubnetPrefix(address netip.Addr) netip.Prefix {
 	return maskAddress(address, 24, 48)

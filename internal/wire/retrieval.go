@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -14,6 +15,12 @@ const (
 	MaxReferralCount = 128
 	// MaxRangeChunks bounds one GetRange, and so the burst that one request causes.
 	MaxRangeChunks = 256
+	// BusyBacklog is the uplink backlog above which a node redirects new
+	// clients, because another node answers sooner than it could.
+	BusyBacklog = 150 * time.Millisecond
+	// MaxBacklog is the backlog above which a node refuses ranges, so that an
+	// overload ends as soon as the load does.
+	MaxBacklog = 600 * time.Millisecond
 )
 
 // Purpose tells a node how to treat a read.
@@ -95,6 +102,8 @@ type PayloadTag struct {
 // GetReply answers Get.
 type GetReply struct {
 	Availability Availability
+	// BacklogMilliseconds is how long a range would wait for the node's uplink.
+	BacklogMilliseconds uint16
 	// Envelope has an empty checkpoint if the node has none yet.
 	Envelope content.Envelope
 	Tag      PayloadTag
