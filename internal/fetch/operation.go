@@ -93,6 +93,9 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
+		for len(o.replies) > 0 && !o.transfer.isDone() {
+			o.handleReply(<-o.replies) // A reply that has arrived must not be taken for a timeout.
+		}
 		result, deadline := o.transfer.advance(time.Now())
 		if result != nil {
 			return result, nil
@@ -187,7 +190,8 @@ func (o *operation) askPeers(peers []*candidate) {
 
 func (o *operation) handleReply(received queryReply) {
 	peer := received.query.peer
-	received.query.isAnswered, peer.isPending = true, false
+	received.query.isAnswered = true
+	o.search.markAnswered(peer)
 	reply, evidence, err := o.verifyReply(received.data)
 	if err != nil {
 		o.rejectPeer(peer.contact, err)

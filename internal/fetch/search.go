@@ -18,8 +18,15 @@ var waveWidths = map[wire.Purpose][]int{
 	wire.PurposeCache:       {3, 3, 4},
 }
 
-// maxCandidates bounds what lying referrers can make a search remember.
-const maxCandidates = 2048
+const (
+	// maxCandidates bounds what lying referrers can make a search remember.
+	maxCandidates = 2048
+	// Silence can mean overload, which more requests would deepen. After a wave
+	// that nobody answered, the next is at most maxSilentWidth wide and is given
+	// half as long again, up to maxWaveDelay.
+	maxSilentWidth = 8
+	maxWaveDelay   = 2 * time.Second
+)
 
 // candidate is a peer that a search knows of.
 type candidate struct {
@@ -43,6 +50,10 @@ type search struct {
 	nextWaveTime time.Time
 	// isFollowingReferral gives the next wave to the newest path alone.
 	isFollowingReferral bool
+	// referralWave is the latest wave that followed a referral.
+	referralWave int
+	// silentDelay is the time given to the latest wave, or 0 if a peer has answered since.
+	silentDelay time.Duration
 }
 
 func newSearch(purpose wire.Purpose) *search {
@@ -70,13 +81,18 @@ func (s *search) addPath(contacts []wire.Contact) []*candidate {
 	return path
 }
 
+// markAnswered notes that a peer has answered.
+func (s *search) markAnswered(peer *candidate) {
+	peer.isPending, s.silentDelay = false, 0
+}
+
 // addReferral adds the contacts that referrer returned. The first referral of
 // a wave brings the next wave forward. A later one that shares no asked peer
 // with the others is a disjoint path, and its best peer is returned to be asked now.
 func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, now time.Time, gatherDelay time.Duration) []*candidate {
 	path := s.addPath(contacts)
 	hasPending := slices.ContainsFunc(path, func(c *candidate) bool { return c.isPending })
-	if referrer.wave < s.waveCount {
+	if referrer.wave < s.referralWave {
 		if hasPending || len(path) == 0 || path[0].wave != 0 {
 			return nil
 		}
@@ -101,7 +117,13 @@ func (s *search) hasUnasked() bool {
 // takeWave returns the peers to ask now. An empty result ends the round.
 func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate {
 	width := s.widths[min(s.waveCount, len(s.widths)-1)]
-	s.waveCount++
+	if s.waveCount++; s.isFollowingReferral {
+		s.referralWave = s.waveCount
+	}
+	if s.silentDelay > 0 {
+		width = min(width, maxSilentWidth)
+	}
+	s.silentDelay = max(hedgeDelay, min(s.silentDelay*3/2, maxWaveDelay))
 	var wave []*candidate
 	for index := 0; s.isFollowingReferral && index < min(width, s.widths[1]); index++ {
 		wave = s.takeFromPath(len(s.paths)-1, wave)
@@ -112,7 +134,7 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate 
 			wave = s.takeFromPath(index, wave)
 		}
 	}
-	s.nextWaveTime, s.isFollowingReferral = now.Add(hedgeDelay), false
+	s.nextWaveTime, s.isFollowingReferral = now.Add(s.silentDelay), false
 	return wave
 }
 

@@ -112,6 +112,10 @@ func (t *transfer) isRunning() bool {
 	return len(t.holders) > 0
 }
 
+func (t *transfer) isDone() bool {
+	return t.result != nil
+}
+
 // needsHolders reports whether no holder keeps pace.
 func (t *transfer) needsHolders() bool {
 	return !slices.ContainsFunc(t.holders, func(known *holder) bool { return !known.isLagging })
