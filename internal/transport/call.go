@@ -19,10 +19,9 @@ var exchangeTimeouts = []time.Duration{500 * time.Millisecond, time.Second, 1500
 
 // session is a requester's state for one responder. Endpoint.mutex guards the token.
 type session struct {
-	encapsulated encapsulatedKey
-	key          sessionKey
-	token        token
-	tokenExpiry  time.Time
+	key         sessionKey
+	token       token
+	tokenExpiry time.Time
 }
 
 // Call is one request whose reply is awaited.
@@ -67,11 +66,11 @@ func (e *Endpoint) getSession(publicKey [32]byte) (*session, error) {
 	if ok {
 		return cached, nil
 	}
-	encapsulated, key, err := encapsulateKey(publicKey, e.networkID)
+	key, err := e.ephemeral.deriveRequesterKey(publicKey, e.networkID)
 	if err != nil {
 		return nil, err
 	}
-	created := &session{encapsulated: encapsulated, key: key}
+	created := &session{key: key}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.sessions.Add(publicKey, created)
@@ -90,7 +89,7 @@ func (c *Call) send(paddedSize int) {
 	e.lastRequestID++
 	c.requestID = e.lastRequestID
 	e.calls[c.requestID] = c
-	header := requestHeader{networkPrefix(e.networkID[:]), c.session.encapsulated, c.requestID}
+	header := requestHeader{networkPrefix(e.networkID[:]), ephemeralKey(e.ephemeral.public), c.requestID}
 	addressToken := c.session.token
 	if time.Now().Before(c.session.tokenExpiry) {
 		paddedSize = 0

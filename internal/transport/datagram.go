@@ -2,12 +2,13 @@
 // exchanges as encrypted datagrams with no handshake, and bulk data on QUIC
 // streams. Both authenticate the responder by its node key.
 //
-// A requester derives a session key from the responder's public key with HPKE
-// (RFC 9180, export only) and repeats the encapsulated key in every request,
-// so the responder needs no state and caches the key only to save CPU.
+// Every endpoint has one ephemeral X25519 key. A session key is HKDF-SHA256 of
+// its shared secret with the responder's node key, bound to both public keys
+// and the network ID. Every request carries the ephemeral key, so the responder
+// needs no state and caches session keys only to save CPU.
 // Datagrams are sealed with AES-128-GCM; the cleartext is associated data.
 //
-//	request: type (1) | network ID prefix (4) | encapsulated key (32) | request ID (8)
+//	request: type (1) | network ID prefix (4) | ephemeral key (32) | request ID (8)
 //	         sealed: token (8) | body length (2) | body | padding
 //	reply:   type (1) | request ID (8) | nonce (12)
 //	         sealed: token (8) | fragment index (2) | fragment count (2) | data
@@ -38,14 +39,14 @@ const (
 	// amplificationFactor is QUIC's bound on replies to an unvalidated address.
 	amplificationFactor = 3
 
-	networkPrefixSize   = 4
-	encapsulatedKeySize = 32
-	requestIDSize       = 8
-	nonceSize           = 12
-	tokenSize           = 8
-	tagSize             = 16
+	networkPrefixSize = 4
+	ephemeralKeySize  = 32
+	requestIDSize     = 8
+	nonceSize         = 12
+	tokenSize         = 8
+	tagSize           = 16
 
-	requestHeaderSize = 1 + networkPrefixSize + encapsulatedKeySize + requestIDSize
+	requestHeaderSize = 1 + networkPrefixSize + ephemeralKeySize + requestIDSize
 	requestOverhead   = requestHeaderSize + tokenSize + 2 + tagSize
 	replyHeaderSize   = 1 + requestIDSize + nonceSize
 	replyOverhead     = replyHeaderSize + tokenSize + 4 + tagSize
@@ -61,9 +62,9 @@ const (
 )
 
 type (
-	token           [tokenSize]byte
-	encapsulatedKey [encapsulatedKeySize]byte
-	networkPrefix   [networkPrefixSize]byte
+	token         [tokenSize]byte
+	ephemeralKey  [ephemeralKeySize]byte
+	networkPrefix [networkPrefixSize]byte
 )
 
 // Fragment is the content of one reply datagram.
@@ -90,7 +91,7 @@ func computeReplyLimit(requestSize int) int {
 
 type requestHeader struct {
 	network   networkPrefix
-	key       encapsulatedKey
+	key       ephemeralKey
 	requestID uint64
 }
 
@@ -120,7 +121,7 @@ func parseRequestHeader(datagram []byte) (requestHeader, bool) {
 	}
 	return requestHeader{
 		network:   networkPrefix(datagram[1:]),
-		key:       encapsulatedKey(datagram[1+networkPrefixSize:]),
+		key:       ephemeralKey(datagram[1+networkPrefixSize:]),
 		requestID: binary.BigEndian.Uint64(datagram[requestHeaderSize-requestIDSize:]),
 	}, true
 }

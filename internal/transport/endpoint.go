@@ -41,6 +41,7 @@ type Endpoint struct {
 	socket    Socket
 	networkID ledger.Hash
 	counters  *Counters
+	ephemeral *keyPair
 	server    atomic.Pointer[server]
 	quicConn  atomic.Pointer[quicPacketConn]
 
@@ -56,6 +57,7 @@ func NewEndpoint(socket Socket, networkID ledger.Hash, counters *Counters) *Endp
 		socket:        socket,
 		networkID:     networkID,
 		counters:      counters,
+		ephemeral:     generateKeyPair(),
 		lastRequestID: rand.Uint64(),
 		calls:         make(map[uint64]*Call),
 		sessions:      newLRU[[32]byte, *session](sessionCacheSize),

@@ -3,11 +3,11 @@ package transport
 import (
 	"crypto/cipher"
 	"crypto/ed25519"
-	"crypto/hpke"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
+	"errors"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -58,24 +58,20 @@ type Request struct {
 type server struct {
 	endpoint     *Endpoint
 	handler      Handler
-	privateKey   hpke.PrivateKey
+	keys         *keyPair
 	limiter      *AddressLimiter
 	tokenSecret  [16]byte
 	noncePrefix  [nonceSize - 8]byte
 	nonceCounter atomic.Uint64
-	sessions     *simplelru.LRU[encapsulatedKey, sessionKey] // Only the read goroutine uses it.
+	sessions     *simplelru.LRU[ephemeralKey, sessionKey] // Only the read goroutine uses it.
 }
 
 // Serve passes the request datagrams that are encrypted to privateKey, and
 // that limiter admits, to handler.
 func (e *Endpoint) Serve(privateKey ed25519.PrivateKey, limiter *AddressLimiter, handler Handler) error {
-	exchangeKey, err := convertPrivateKey(privateKey)
-	if err != nil {
-		return err
-	}
 	s := &server{
-		endpoint: e, handler: handler, privateKey: exchangeKey, limiter: limiter,
-		sessions: newLRU[encapsulatedKey, sessionKey](sessionCacheSize),
+		endpoint: e, handler: handler, keys: convertPrivateKey(privateKey), limiter: limiter,
+		sessions: newLRU[ephemeralKey, sessionKey](sessionCacheSize),
 	}
 	// A request can be replayed after a restart, so nonces start at a random value.
 	var firstNonce [nonceSize]byte
@@ -83,7 +79,9 @@ func (e *Endpoint) Serve(privateKey ed25519.PrivateKey, limiter *AddressLimiter,
 	_, _ = rand.Read(s.tokenSecret[:])
 	firstNonce[0] |= 1
 	s.nonceCounter.Store(binary.BigEndian.Uint64(firstNonce[copy(s.noncePrefix[:], firstNonce[:]):]))
-	e.server.Store(s)
+	if !e.server.CompareAndSwap(nil, s) {
+		return errors.New("the endpoint already has a handler")
+	}
 	return nil
 }
 
@@ -101,7 +99,7 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 	key, isCached := s.sessions.Get(header.key)
 	if !isCached {
 		var err error
-		if key, err = decapsulateKey(header.key, s.privateKey, s.endpoint.networkID); err != nil {
+		if key, err = s.keys.deriveResponderKey(header.key, s.endpoint.networkID); err != nil {
 			return false
 		}
 	}

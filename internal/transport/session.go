@@ -3,13 +3,15 @@ package transport
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/ecdh"
 	"crypto/ed25519"
-	"crypto/hpke"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
 	"crypto/sha512"
 	"fmt"
 
 	"filippo.io/edwards25519"
+	"github.com/cloudflare/circl/dh/x25519"
 
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -27,41 +29,50 @@ func (k sessionKey) newAEAD() cipher.AEAD {
 	return aead
 }
 
-// encapsulateKey derives a new session key for the node with an Ed25519 public key.
-func encapsulateKey(publicKey [32]byte, networkID ledger.Hash) (encapsulatedKey, sessionKey, error) {
-	point, err := new(edwards25519.Point).SetBytes(publicKey[:])
-	if err != nil {
-		return encapsulatedKey{}, sessionKey{}, fmt.Errorf("invalid node key %x: %w", publicKey, err)
-	}
-	recipient, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(point.BytesMontgomery())
-	if err != nil {
-		return encapsulatedKey{}, sessionKey{}, err
-	}
-	encapsulated, sender, err := hpke.NewSender(recipient, hpke.HKDFSHA256(), hpke.ExportOnly(), networkID[:])
-	if err != nil {
-		return encapsulatedKey{}, sessionKey{}, fmt.Errorf("invalid node key %x: %w", publicKey, err)
-	}
-	key, err := exportKey(sender.Export)
-	return encapsulatedKey(encapsulated), key, err
+// keyPair is an X25519 key pair.
+type keyPair struct {
+	private, public x25519.Key
 }
 
-// convertPrivateKey returns the X25519 key with the same scalar as an Ed25519 key.
-func convertPrivateKey(privateKey ed25519.PrivateKey) (hpke.PrivateKey, error) {
+func newKeyPair(private [x25519.Size]byte) *keyPair {
+	pair := &keyPair{private: private}
+	x25519.KeyGen(&pair.public, &pair.private)
+	return pair
+}
+
+func generateKeyPair() *keyPair {
+	var private [x25519.Size]byte
+	_, _ = rand.Read(private[:])
+	return newKeyPair(private)
+}
+
+// convertPrivateKey returns the X25519 key pair with the same scalar as an Ed25519 key.
+func convertPrivateKey(privateKey ed25519.PrivateKey) *keyPair {
 	digest := sha512.Sum512(privateKey.Seed())
-	return hpke.DHKEM(ecdh.X25519()).NewPrivateKey(digest[:32])
+	return newKeyPair([x25519.Size]byte(digest[:]))
 }
 
-// decapsulateKey recovers the session key that encapsulateKey derived.
-func decapsulateKey(encapsulated encapsulatedKey, privateKey hpke.PrivateKey, networkID ledger.Hash) (sessionKey, error) {
-	recipient, err := hpke.NewRecipient(encapsulated[:], privateKey, hpke.HKDFSHA256(), hpke.ExportOnly(), networkID[:])
+// deriveRequesterKey returns the session key for the node with an Ed25519 public key.
+func (p *keyPair) deriveRequesterKey(nodeKey [32]byte, networkID ledger.Hash) (sessionKey, error) {
+	point, err := new(edwards25519.Point).SetBytes(nodeKey[:])
 	if err != nil {
-		return sessionKey{}, err
+		return sessionKey{}, fmt.Errorf("invalid node key %x: %w", nodeKey, err)
 	}
-	return exportKey(recipient.Export)
+	responder := x25519.Key(point.BytesMontgomery())
+	return p.deriveKey(responder, p.public, responder, networkID)
 }
 
-func exportKey(export func(label string, length int) ([]byte, error)) (sessionKey, error) {
-	key, err := export(sessionKeyLabel, len(sessionKey{}))
+// deriveResponderKey returns the session key that deriveRequesterKey gave the requester.
+func (p *keyPair) deriveResponderKey(requester ephemeralKey, networkID ledger.Hash) (sessionKey, error) {
+	return p.deriveKey(x25519.Key(requester), x25519.Key(requester), p.public, networkID)
+}
+
+func (p *keyPair) deriveKey(peer, requester, responder x25519.Key, networkID ledger.Hash) (sessionKey, error) {
+	var secret x25519.Key
+	if !x25519.Shared(&secret, &p.private, &peer) {
+		return sessionKey{}, fmt.Errorf("invalid key %x: it has low order", peer)
+	}
+	key, err := hkdf.Key(sha256.New, secret[:], networkID[:], sessionKeyLabel+string(requester[:])+string(responder[:]), len(sessionKey{}))
 	if err != nil {
 		return sessionKey{}, err
 	}
