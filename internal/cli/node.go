@@ -29,9 +29,6 @@ const (
 	portAttemptCount = 100
 	// defaultUploadLimit is 20 Mbit/s, the uplink assumed of a volunteer.
 	defaultUploadLimit = 20_000_000 / 8
-	// maxDefaultNodeProcessors keeps a node's threads and memory from growing
-	// with the host's cores, so that thousands of nodes fit on one host.
-	maxDefaultNodeProcessors = 2
 )
 
 // NewNodeCommand returns the node command.
@@ -75,7 +72,8 @@ func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run no
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if os.Getenv("GOMAXPROCS") == "" {
-			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxDefaultNodeProcessors))
+			// A node needs about 1% of a core. A second thread only adds a wakeup to each request.
+			runtime.GOMAXPROCS(1)
 		}
 		if config.Network, err = networkFlag.Load(); err != nil {
 			return err

@@ -74,8 +74,12 @@ func startChild(process Process) (*child, error) {
 	}
 	command := exec.Command(process.Argv[0], process.Argv[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
+	if process.Role == RoleNode {
+		// The node command sets this too, but only after the runtime has allocated for every core.
+		command.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
+	}
 	command.SysProcAttr = createDetachedAttributes()
-	if err := command.Start(); err != nil {
+	if err := startCommand(command); err != nil {
 		return nil, err
 	}
 	process.PID = command.Process.Pid
