@@ -60,8 +60,9 @@ func (h *Harness) observeSaveTimes() map[uint64]time.Duration {
 var finalityScenario = Scenario{
 	Name:    "finality",
 	Summary: "A source that reorganizes, and finalizes only after 15 minutes",
-	// The source reorganizes once in 16 blocks, or 192 s.
-	SetDefaults: func(o *Options) { o.Source.FinalityDepth, o.Duration = 75, 5*time.Minute },
+	// The source reorganizes once per period of 16 blocks, or 192 s. Any 7
+	// minutes contain a whole period.
+	SetDefaults: func(o *Options) { o.Source.FinalityDepth, o.Duration = 75, 7*time.Minute },
 	Script: func(h *Harness) {
 		h.StartLoad()
 		h.RequireP99("pending blocks at least 2 minutes old", h.MeasureRequests(0, func(e history.Entry) bool { return e.IsBelowTip() && !e.IsFinalized }), 2*time.Second)
