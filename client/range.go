@@ -20,6 +20,9 @@ const (
 	minPipelineDepth = 4
 	maxPipelineDepth = 2048
 	maxPipelineBytes = 64 << 20
+	// Each piece that took longer than maxQueueTime shortens the pipeline, so
+	// that fetches do not time out behind each other on a slow downlink.
+	maxQueueTime = 3 * time.Second
 	// rangePieceTimeout is longer than DefaultTimeout, because nodes serve range
 	// requests only when no interactive read is waiting.
 	rangePieceTimeout = 30 * time.Second
@@ -30,7 +33,8 @@ const (
 
 type rangeResult struct {
 	*fetch.Result
-	err error
+	err      error
+	duration time.Duration
 }
 
 // FetchRange yields the pieces of blocks first to last, inclusive and in order,
@@ -115,8 +119,9 @@ func (p *rangePipeline) fetchPiece(ctx context.Context, request fetch.Request) r
 	ctx, cancel := context.WithTimeout(ctx, rangePieceTimeout)
 	defer cancel()
 	request.Purpose = wire.PurposeBulk
+	start := time.Now()
 	result, err := p.client.fetchKey(ctx, request)
-	return rangeResult{result, err}
+	return rangeResult{result, err, time.Since(start)}
 }
 
 // takeResult waits for the oldest fetch, and adapts the depth.
@@ -125,7 +130,10 @@ func (p *rangePipeline) takeResult() rangeResult {
 	p.queue = p.queue[1:]
 	if result.err == nil {
 		p.meanSize += (len(result.Header) + len(result.Body) + len(result.Receipts) - p.meanSize) / min(p.depth, 64)
-		p.depth = max(minPipelineDepth, min(p.depth+1, maxPipelineDepth, maxPipelineBytes/max(p.meanSize, 1)))
+		if p.depth++; result.duration > maxQueueTime {
+			p.depth -= 2
+		}
+		p.depth = max(minPipelineDepth, min(p.depth, maxPipelineDepth, maxPipelineBytes/max(p.meanSize, 1)))
 	}
 	return result
 }

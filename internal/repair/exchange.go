@@ -26,7 +26,7 @@ const (
 	// spotCheckCount of a peer's claimed records are challenged when it first
 	// claims them, and again about every spotCheckInterval. Challenging all of
 	// them would read each disk 15 times over after every restart.
-	spotCheckCount    = 4
+	spotCheckCount    = 2
 	spotCheckInterval = 30 * time.Minute
 	// A peer that answers pings but fails maxFailureCount tasks in a row is banned.
 	maxFailureCount = 4
@@ -188,6 +188,10 @@ func (r *Repairer) spotCheck(ctx context.Context, work *peerWork, epoch uint32, 
 func (r *Repairer) sendOffers(ctx context.Context, work *peerWork) error {
 	defer r.offerCount.Add(-1)
 	for queue, end := work.offers, time.Now().Add(offerTimeSlice); len(queue) > 0 && time.Now().Before(end); {
+		var err error
+		if queue, err = r.dropDelivered(ctx, work, queue); err != nil || len(queue) == 0 {
+			return err
+		}
 		batch, isUrgent := takeBatch(queue), queue[0].isUrgent
 		queue = queue[len(batch):]
 		result, err := r.Sender.Offer(ctx, work.peer, r.Archive.GetState(), r.newItems(batch), isUrgent)
@@ -201,6 +205,22 @@ func (r *Repairer) sendOffers(ctx context.Context, work *peerWork) error {
 		r.recordOutcomes(work, batch, result, refusal)
 	}
 	return nil
+}
+
+// dropDelivered removes the leading records of queue that another holder has
+// delivered since the plan. An inventory costs far less than an offer, which
+// makes both sides read and hash every record.
+func (r *Repairer) dropDelivered(ctx context.Context, work *peerWork, queue []offer) ([]offer, error) {
+	work.inquiries = nil
+	for _, next := range queue[:min(len(queue), wire.MaxInventoryCount)] {
+		work.inquiries = append(work.inquiries, next.entry)
+	}
+	if err := r.inquire(ctx, work); err != nil {
+		return nil, err
+	}
+	r.partners.mutex.Lock()
+	defer r.partners.mutex.Unlock()
+	return slices.DeleteFunc(queue, func(next offer) bool { return work.partner.getHolding(next.entry.ID.Position()) == placement.HoldingHeld }), nil
 }
 
 // takeBatch returns the leading records of queue that fit one offer.
