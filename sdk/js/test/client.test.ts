@@ -94,10 +94,12 @@ test('one slow holder outweighs three fast denials', async () => {
   assert.equal((await client.fetchPiece('block', BLOCK.hash)).number, BLOCK.number);
 });
 
-test('a replayed proof of a replaced pending block is not accepted', async () => {
+test('three fast nodes cannot replay an old checkpoint or a replaced pending block', async () => {
   const replacement = 'pending block after a reorganization';
-  const entries = [serveVector('header 302'), serveVector('header 302'), serveVector(replacement, 200, 200)];
-  const piece = await (await createClient(entries, { now: () => CHECKPOINT_TIME + 60_000 })).fetchPiece('header', 302);
+  const entries = [...Array<RequestListener>(3).fill(serveVector('header 302')), serveVector(replacement, 200, 1000)];
+  const now = (): number => CHECKPOINT_TIME + 60_000;
+  assert.equal((await (await createClient(entries, { now })).fetchCheckpoint()).time, now());
+  const piece = await (await createClient(entries, { now })).fetchPiece('header', 302);
   assert.deepEqual([piece.hash, piece.finalized], [getVector(replacement).expected?.hash, false]);
 });
 

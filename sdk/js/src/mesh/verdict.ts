@@ -15,8 +15,8 @@ const MAX_PENDING_LAG_MS = 15_000;
 export const YOUNG_BLOCK_COUNT = 2;
 /** Every peer is asked this often before a stale checkpoint ends a fetch. */
 const ABSENCE_ROUND_COUNT = 2;
-/** A node that denies a block answers sooner than one that fetches it, so denials wait this long for silent peers. */
-const ABSENCE_DELAY_MS = 4000;
+/** A node that denies or replays answers sooner than one that fetches, so such answers wait this long for silent peers. */
+const SETTLEMENT_DELAY_MS = 4000;
 
 /** How far the requests of one fetch have come. */
 export interface Progress {
@@ -39,17 +39,26 @@ export interface Observations extends Progress {
   now: number;
 }
 
-/** Returns the newest checkpoint once enough peers have shown theirs. */
-export function decideCheckpoint({ witnesses, minWitnessCount, newest }: Observations): Checkpoint | undefined {
-  return witnesses.size >= minWitnessCount ? newest : undefined;
+function hasWitnesses({ witnesses, minWitnessCount }: Observations): boolean {
+  return witnesses.size >= minWitnessCount;
+}
+
+/** Reports whether slower peers have had the time to contradict the witnesses. */
+function isSettled(observations: Observations): boolean {
+  return hasWitnesses(observations) && (observations.isRoundComplete || observations.elapsedMs >= SETTLEMENT_DELAY_MS);
+}
+
+/** Returns the newest checkpoint once enough peers have shown theirs. An old one may be a replay, so it waits for all peers. */
+export function decideCheckpoint(observations: Observations): Checkpoint | undefined {
+  const { newest, now } = observations;
+  return newest && (now - newest.time <= MAX_CHECKPOINT_AGE_MS ? hasWitnesses(observations) : isSettled(observations)) ? newest : undefined;
 }
 
 /** Returns the piece, throws the error that ends the fetch, or returns undefined if the fetch must continue. */
 export function decidePiece({ kind, block }: Key, observations: Observations): Piece | undefined {
-  const { pieces, witnesses, minWitnessCount, roundCount, isRoundComplete, elapsedMs, now } = observations;
+  const { pieces, witnesses, minWitnessCount, roundCount, newest, now } = observations;
   const piece = pieces.find((candidate) => isCurrent(candidate, observations));
-  const newest = decideCheckpoint(observations);
-  if (piece || !newest) return piece;
+  if (piece || !newest || !hasWitnesses(observations)) return piece;
 
   const isFresh = now - newest.time <= MAX_CHECKPOINT_AGE_MS;
   const isByNumber = typeof block === 'number';
@@ -66,7 +75,7 @@ export function decidePiece({ kind, block }: Key, observations: Observations): P
   if (isByNumber && isGrowing && block + YOUNG_BLOCK_COUNT >= newest.committedCount && hasQuorum(STATUS_NOT_YET_AVAILABLE)) {
     throw new NotYetAvailableError(`${kind} ${block}: not yet available: the block is committed but has not reached its owners`);
   }
-  if (!isByNumber && (isRoundComplete || elapsedMs >= ABSENCE_DELAY_MS) && hasQuorum(STATUS_NOT_FOUND)) {
+  if (!isByNumber && isSettled(observations) && hasQuorum(STATUS_NOT_FOUND)) {
     throw new NotFoundError(`${kind} ${block}: unavailable: the owners of the hash answered and none has the block; absence cannot be proven`);
   }
   return undefined;
@@ -77,5 +86,5 @@ function isCurrent({ finalized, checkpoint }: Piece, observations: Observations)
   if (finalized || !checkpoint) return true;
   const { newest = checkpoint, now } = observations;
   const isRecent = now - checkpoint.time <= MAX_PENDING_LAG_MS;
-  return newest.time - checkpoint.time <= MAX_PENDING_LAG_MS && (isRecent || decideCheckpoint(observations) !== undefined);
+  return newest.time - checkpoint.time <= MAX_PENDING_LAG_MS && (isRecent || isSettled(observations));
 }
