@@ -44,9 +44,12 @@ type Filler struct {
 	fetch  FetchFunction
 	budget *rate.Limiter
 
-	mutex   sync.Mutex
-	demands *simplelru.LRU[content.ID, demand]
-	active  map[content.ID]struct{}
+	mutex     sync.Mutex
+	demands   *simplelru.LRU[content.ID, demand]
+	active    map[content.ID]struct{}
+	tipDemand demand
+	// prefetchedCount is the number of committed blocks that PrefetchTip has seen.
+	prefetchedCount uint64
 }
 
 // NewFiller returns a filler with a cache of capacity bytes. Its fills stop when ctx ends.

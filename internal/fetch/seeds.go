@@ -9,6 +9,9 @@ import (
 )
 
 const (
+	// TipBlockCount is the number of newest blocks that any node may have cached in advance.
+	TipBlockCount   = 12
+	tipClosestCount = 1
 	// seedCount contacts of each sort cover the first waves if none answers.
 	seedCount = 12
 	// lateSeedCount random contacts join each later round, in case most known nodes are gone.
@@ -23,7 +26,13 @@ func (f *Fetcher) selectSeeds(key content.Key, round int) []wire.Contact {
 	if round > 0 {
 		sampleCount = lateSeedCount
 	}
-	return slices.Concat(f.Directory.FindClosest(f.computeTarget(key), seedCount), f.Directory.SampleContacts(sampleCount))
+	closest, sample := f.Directory.FindClosest(f.computeTarget(key), seedCount), f.Directory.SampleContacts(sampleCount)
+	if number, ok := key.Reference.Number(); ok && key.Kind != content.KindTile && number >= max(f.estimateBlockCount(), TipBlockCount)-TipBlockCount {
+		// Random nodes spread the tip's load. The closest ones have it even when demand is low.
+		count := min(len(closest), tipClosestCount)
+		return slices.Concat(closest[:count], sample, closest[count:])
+	}
+	return slices.Concat(closest, sample)
 }
 
 // computeTarget returns the position of the nodes that know most about key.

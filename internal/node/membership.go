@@ -44,7 +44,8 @@ func (n *node) joinMesh(ctx context.Context) bool {
 }
 
 // announceState gossips a checkpoint that the node has just adopted.
-func (n *node) announceState(*commitment.State) {
+func (n *node) announceState(state *commitment.State) {
+	n.filler.PrefetchTip(state, n.table, n.archive.Has)
 	n.prober.Schedule(n.table.SelectGossipPeers(time.Now())...)
 }
 

@@ -179,6 +179,11 @@ func (t *Table) GetGeneration() uint64 {
 	return t.generation
 }
 
+// GetPosition returns the position of the table's own node.
+func (t *Table) GetPosition() uint64 {
+	return t.self
+}
+
 // GetDepth returns the length of the neighborhood's prefix.
 func (t *Table) GetDepth() int {
 	t.mutex.RLock()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/cache"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
@@ -46,6 +47,9 @@ func NewServer(archive *replication.Archive, table *routing.Table, uplink *trans
 // then stays within replyLimit bytes. It may read the disk.
 func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 	found := s.resolveKey(request.Key())
+	if request.Purpose == wire.PurposeInteractive {
+		s.countDemand(request.Kind, found)
+	}
 	reply := &wire.GetReply{Envelope: found.envelope}
 	referralCount := int(request.ReferralCount)
 	switch {
@@ -66,11 +70,18 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 	case s.isAbsent(found.id):
 		reply.Availability = wire.AvailabilityAbsent
 	}
-	if found.entry == nil && found.missingKey != nil && request.Purpose == wire.PurposeInteractive {
-		s.filler.ObserveMiss(found.id, *found.missingKey, time.Now())
-	}
 	reply.Contacts = s.selectHolders(found.id, referralCount)
 	return reply
+}
+
+func (s *Server) countDemand(kind content.Kind, found resolution) {
+	if found.entry == nil && found.missingKey != nil {
+		s.filler.ObserveMiss(found.id, *found.missingKey, time.Now())
+	}
+	hasPayload := kind != content.KindHeader && kind != content.KindTile
+	if hasPayload && found.envelope.IsProven && found.envelope.Number+fetch.TipBlockCount >= s.archive.GetState().Checkpoint().CommittedCount() {
+		s.filler.ObserveTipRequest(time.Now())
+	}
 }
 
 // selectHolders returns count peers to ask for id. Inside the neighborhood the
