@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"sync"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -106,13 +105,19 @@ func (p *rangePipeline) prepareTile(ctx context.Context) func() []ledger.Hash {
 	if index >= p.tileCount || p.last-p.next < minBlocksPerTile {
 		return func() []ledger.Hash { return nil }
 	}
-	return sync.OnceValue(func() []ledger.Hash {
-		tile := p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: content.KindTile, Reference: content.ByNumber(index)}, MaxRounds: 2})
-		if tile.err != nil {
-			return nil // Each block is fetched by number, and reports its own error.
+	var hashes []ledger.Hash
+	fetched := make(chan struct{})
+	go func() {
+		defer close(fetched)
+		// Without the tile, each block is fetched by number and reports its own error.
+		if tile := p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: content.KindTile, Reference: content.ByNumber(index)}, MaxRounds: 2}); tile.err == nil {
+			hashes = tile.TileHashes
 		}
-		return tile.TileHashes
-	})
+	}()
+	return func() []ledger.Hash {
+		<-fetched
+		return hashes
+	}
 }
 
 func (p *rangePipeline) fetchPiece(ctx context.Context, request fetch.Request) rangeResult {

@@ -21,6 +21,8 @@ const (
 	replyQueueLength = 32
 	// Only the first wideWaveCount waves of a round ask for long referral lists.
 	wideWaveCount = 3
+	// recruitInterval lets the holders that one wave finds take effect before the next.
+	recruitInterval = 400 * time.Millisecond
 	// The pause between rounds grows by roundPauseStep up to maxRoundPause.
 	roundPauseStep = 250 * time.Millisecond
 	maxRoundPause  = 2 * time.Second
@@ -74,8 +76,8 @@ type operation struct {
 	transfer    *transfer
 	verdict     verdict
 	busyHolders []busyHolder
-	// hasRecruited is true once more holders were sought for a large payload.
-	hasRecruited bool
+	// recruitTime is when more holders were last sought for a large payload.
+	recruitTime time.Time
 }
 
 func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.Endpoint, request Request) *operation {
@@ -104,8 +106,8 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		if err == nil && o.transfer.needsHolders() {
 			err = o.advanceSearch(time.Now())
 			deadline = getEarlier(deadline, o.search.nextWaveTime)
-		} else if !o.hasRecruited && o.transfer.isWorthMoreHolders(time.Now()) {
-			o.hasRecruited = true
+		} else if err == nil && time.Since(o.recruitTime) > recruitInterval && o.transfer.isWorthMoreHolders(time.Now()) {
+			o.recruitTime = time.Now()
 			o.askPeers(o.search.takeWave(time.Now(), computeHedgeDelay(o.fetcher.getRoundTrip())))
 		}
 		if err != nil {

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -52,7 +53,7 @@ type transfer struct {
 func newTransfer(reporter *reporter, endpoint *transport.Endpoint, request Request) *transfer {
 	t := &transfer{reporter: reporter, endpoint: endpoint, request: request, chunkAllowance: chunkAllowance, progress: make(chan struct{}, 1)}
 	if request.Purpose != wire.PurposeInteractive {
-		t.chunkAllowance *= bulkTimeoutFactor * bulkTimeoutFactor
+		t.chunkAllowance *= bulkTimeoutFactor
 	}
 	return t
 }
@@ -121,13 +122,16 @@ func (t *transfer) needsHolders() bool {
 	return !slices.ContainsFunc(t.holders, func(known *holder) bool { return !known.isLagging })
 }
 
-// isWorthMoreHolders reports whether the payload is large for the number of its holders.
+// isWorthMoreHolders reports whether every download is large for the number of
+// its holders. That includes the endless payload that a liar announces.
 func (t *transfer) isWorthMoreHolders(now time.Time) bool {
-	if len(t.holders) == 0 || len(t.holders) == maxHolders {
-		return false
+	threshold := recruitThreshold
+	if t.request.Purpose == wire.PurposeBulk {
+		threshold *= maxHolders
 	}
-	first := t.holders[0].download
-	return !now.Before(first.gatherEnd) && len(first.chunks) > recruitThreshold*len(t.holders)
+	return len(t.holders) < maxHolders && !slices.ContainsFunc(t.holders, func(known *holder) bool {
+		return now.Before(known.download.gatherEnd) || len(known.download.chunks) <= threshold*len(t.holders)
+	})
 }
 
 // advance returns the verified piece, or else requests what is missing and
@@ -240,9 +244,20 @@ func (t *transfer) verifyPayload(source *holder, payload []byte) error {
 	piece, err := source.evidence.VerifyPayload(payload)
 	if err == nil {
 		t.result = &Result{Piece: piece, Evidence: source.evidence, Reply: content.Reply{Envelope: source.envelope, Payload: payload}}
+		t.rejectInflatedSizes(piece)
 		t.traceStep(source.contact, StepVerified, nil)
 	}
 	return err
+}
+
+// rejectInflatedSizes rejects the holders that announced more bytes than any encoder makes of piece.
+func (t *transfer) rejectInflatedSizes(piece *content.Piece) {
+	size := len(piece.Body) + len(piece.Receipts) + len(piece.TileHashes)*len(piece.Hash)
+	for _, other := range t.holders {
+		if announced := int(other.download.tag.Size); other.download.hash == piece.Hash && announced > size+size/128+1024 {
+			t.rejectPeer(other.contact, fmt.Errorf("announced %d bytes for a payload of %d", announced, size))
+		}
+	}
 }
 
 func (t *transfer) close() {

@@ -20,8 +20,8 @@ const (
 	// a view that is commitment.MaxSignerLag old.
 	maxCheckpointAge = time.Minute - commitment.MaxSignerLag
 	// maxPendingLag is how far behind the newest checkpoint the proof of a
-	// pending block may be. It is about one block interval.
-	maxPendingLag = 15 * time.Second
+	// pending block may be. It exceeds the 15 s at which checkpoints are renewed.
+	maxPendingLag = 20 * time.Second
 	// The newest youngBlockCount committed blocks of a growing ledger are under
 	// 2 minutes old, and may still be on their way to their owners.
 	youngBlockCount = 2
@@ -38,7 +38,10 @@ type verdict struct {
 	key   content.Key
 	start time.Time
 	// witnesses are the first peers that showed a valid checkpoint.
-	witnesses       []uint64
+	witnesses []uint64
+	// hasAskedAll is true once a whole round is over. The fastest peers may all
+	// replay an old checkpoint, so only then is one that is not fresh believed.
+	hasAskedAll     bool
 	hasHolder       bool
 	isOutsideAnchor bool
 }
@@ -70,7 +73,7 @@ func (v *verdict) isCurrent(evidence *content.Evidence, newest *commitment.Check
 		return true
 	}
 	return getAge(evidence.Checkpoint, time.UnixMilli(newest.Time)) <= maxPendingLag &&
-		(getAge(evidence.Checkpoint, now) <= maxPendingLag || v.hasWitnesses())
+		(getAge(evidence.Checkpoint, now) <= maxPendingLag || v.hasWitnesses() && v.hasAskedAll)
 }
 
 // isBeyond reports whether checkpoint shows that the key is not committed yet.
@@ -91,7 +94,7 @@ func (v *verdict) isFresh(newest *commitment.Checkpoint, now time.Time) bool {
 
 // checkCommitment returns ErrNotYetAvailable if a fresh checkpoint precedes the key.
 func (v *verdict) checkCommitment(newest *commitment.Checkpoint, now time.Time) error {
-	if v.isFresh(newest, now) && v.isBeyond(newest) || v.hasWitnesses() && v.key == checkpointKey {
+	if v.isFresh(newest, now) && v.isBeyond(newest) || v.hasWitnesses() && v.hasAskedAll && v.key == checkpointKey {
 		return fmt.Errorf("%w: the newest checkpoint commits to %d blocks", ErrNotYetAvailable, newest.CommittedCount())
 	}
 	return nil
@@ -100,7 +103,7 @@ func (v *verdict) checkCommitment(newest *commitment.Checkpoint, now time.Time) 
 // checkExhaustedRound returns the error that ends a fetch after roundCount
 // rounds found no holder, or nil if the fetch should continue.
 func (v *verdict) checkExhaustedRound(roundCount int, exhausted *search, resolution *content.Evidence, newest *commitment.Checkpoint, now time.Time) error {
-	if v.hasHolder || !v.hasWitnesses() {
+	if v.hasAskedAll = true; v.hasHolder || !v.hasWitnesses() || v.key == checkpointKey {
 		return nil
 	}
 	isGrowing := v.isFresh(newest, now) && len(newest.Unconfirmed) > 0

@@ -36,8 +36,9 @@ func (n *node) joinMesh(ctx context.Context) bool {
 			return false
 		}
 	}
-	n.readyTime.Store(new(time.Now()))
 	n.tasks.Go(func() { n.syncer.Run(n.ctx) })
+	n.reachability.Check(ctx)
+	n.readyTime.Store(new(time.Now()))
 	n.logger.Info("joined the mesh", "peers", n.table.CountUsable(time.Now()), "blocks", n.archive.GetState().Version().Size)
 	n.saveMetadata()
 	return true

@@ -27,6 +27,8 @@ const (
 	// unreachable if none does and at least minWitnessCount say so.
 	witnessCount    = 8
 	minWitnessCount = 3
+	// witnessDelay is the head start of the first peer.
+	witnessDelay = 500 * time.Millisecond
 	// dialBackTimeout allows two pings, and an answer before the asker gives up.
 	dialBackTimeout = 1200 * time.Millisecond
 	// A reachable node checks again after recheckInterval, and any other after retryInterval.
@@ -65,8 +67,9 @@ type Monitor struct {
 	// OpenEndpoint opens the temporary endpoint from which the node dials a peer back.
 	OpenEndpoint func() (*transport.Endpoint, error)
 
-	state         atomic.Value
-	mappedAddress atomic.Pointer[netip.AddrPort]
+	state            atomic.Value
+	hasPublicWitness atomic.Bool
+	mappedAddress    atomic.Pointer[netip.AddrPort]
 }
 
 // GetState returns the node's reachability.
@@ -86,7 +89,7 @@ func (m *Monitor) GetContact() wire.Contact {
 	return contact
 }
 
-// Run checks reachability and keeps the port mapped until ctx ends.
+// Run repeats the check and keeps the port mapped until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
 	var mapper sync.WaitGroup
 	defer mapper.Wait()
@@ -98,22 +101,47 @@ func (m *Monitor) Run(ctx context.Context) {
 	if !m.Mapping.IsOnDemand {
 		startMapping()
 	}
-	for interval := time.Duration(0); timing.Sleep(ctx, interval); {
-		state, hasPublicWitness := m.askPeers(ctx, 1)
-		if state != Reachable {
-			state, hasPublicWitness = m.askPeers(ctx, witnessCount)
-		}
-		m.setState(state)
-		if interval = retryInterval; state == Reachable {
+	for {
+		interval := retryInterval
+		if state := m.GetState(); state == Reachable {
 			interval = recheckInterval
-		} else if state == Unreachable && hasPublicWitness {
+		} else if state == Unreachable && m.hasPublicWitness.Load() {
 			startMapping()
 		}
+		if !timing.Sleep(ctx, interval) {
+			return
+		}
+		m.Check(ctx)
+	}
+}
+
+// Check asks peers to dial the node back, and updates the state if they are
+// conclusive. A node calls it once before it accepts content, and then Run.
+func (m *Monitor) Check(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	peers := m.Table.SamplePeers(0, 0, witnessCount, time.Now())
+	verdicts := make(chan State, len(peers))
+	for index, peer := range peers {
+		go func() { verdicts <- m.askPeer(ctx, peer, time.Duration(min(index, 1))*witnessDelay) }()
+	}
+	failureCount := 0
+	for range peers {
+		switch <-verdicts {
+		case Reachable:
+			m.setState(Reachable)
+			return
+		case Unreachable:
+			failureCount++
+		}
+	}
+	if failureCount >= minWitnessCount {
+		m.setState(Unreachable)
 	}
 }
 
 func (m *Monitor) setState(state State) {
-	if state == Unknown || m.state.Swap(state) == state {
+	if m.state.Swap(state) == state {
 		return
 	}
 	if state == Reachable {
@@ -124,34 +152,18 @@ func (m *Monitor) setState(state State) {
 		"open its UDP port in the firewall, forward it on the router, or correct --advertise", "port", m.Endpoint.LocalAddress().Port())
 }
 
-func (m *Monitor) askPeers(ctx context.Context, count int) (state State, hasPublicWitness bool) {
-	peers := m.Table.SamplePeers(0, 0, count, time.Now())
-	results := make([]*wire.DialBackResult, len(peers))
-	var requests sync.WaitGroup
-	for index, peer := range peers {
-		requests.Go(func() {
-			var result wire.DialBackResult
-			if m.Endpoint.Exchange(ctx, peer, &wire.DialBack{Sender: m.GetContact()}, &result) == nil {
-				results[index] = &result
-			}
-		})
+func (m *Monitor) askPeer(ctx context.Context, peer wire.Contact, delay time.Duration) State {
+	var result wire.DialBackResult
+	if !timing.Sleep(ctx, delay) || m.Endpoint.Exchange(ctx, peer, &wire.DialBack{Sender: m.GetContact()}, &result) != nil {
+		return Unknown
 	}
-	requests.Wait()
-	failureCount := 0
-	for index, result := range results {
-		if result == nil {
-			continue
-		}
-		if result.IsReachable {
-			return Reachable, false
-		}
-		failureCount++
-		hasPublicWitness = hasPublicWitness || wire.IsPublic(peers[index].Address.Addr())
+	if result.IsReachable {
+		return Reachable
 	}
-	if failureCount < minWitnessCount {
-		return Unknown, false
+	if wire.IsPublic(peer.Address.Addr()) {
+		m.hasPublicWitness.Store(true)
 	}
-	return Unreachable, hasPublicWitness
+	return Unreachable
 }
 
 // DialBack pings peer from a new socket. It returns nil if it cannot open one.

@@ -114,6 +114,15 @@ func (s *Streams) Open(ctx context.Context, peer wire.Contact, request wire.Requ
 	return stream, nil
 }
 
+func (p *pooledConnection) isClosed() bool {
+	select {
+	case <-p.dialed:
+		return p.err != nil || p.conn.Context().Err() != nil
+	default:
+		return false
+	}
+}
+
 func (p *pooledConnection) openStream(ctx context.Context) (*quic.Stream, error) {
 	select {
 	case <-ctx.Done():
@@ -130,7 +139,7 @@ func (s *Streams) acquireConnection(peer wire.Contact) *pooledConnection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	pooled := s.connections[peer]
-	if pooled == nil {
+	if pooled == nil || pooled.isClosed() {
 		pooled = &pooledConnection{dialed: make(chan struct{})}
 		// Several callers share the dial, so it ends by its own timeout and not with a caller's context.
 		go func() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -60,6 +61,8 @@ func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler Handler, secondar
 	config := newQUICConfig()
 	// WebTransport requires these three.
 	config.EnableDatagrams, config.EnableStreamResetPartialDelivery, config.RequireStreamCreditRelease = true, true, true
+	// A stable key lets a restarted node reset its peers' old connections at once.
+	s.transport.StatelessResetKey = new(quic.StatelessResetKey(sha256.Sum256(append([]byte("nuvola stateless reset"), privateKey.Seed()...))))
 	quota := &connectionQuota{countByHost: make(map[netip.Prefix]int)}
 	s.transport.ConnContext, s.transport.VerifySourceAddress = quota.admitConnection, quota.isHalfUsed
 	listener, err := s.transport.Listen(tlsConfig, config)
