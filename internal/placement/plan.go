@@ -1,6 +1,9 @@
 package placement
 
 import (
+	"slices"
+	"time"
+
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -172,4 +175,25 @@ func (p *Plan) addMember(index int, member *Member, holding Holding, isAlwaysUrg
 		p.Offers = append(p.Offers, index)
 	}
 	return true
+}
+
+// ComputeOfferDelay returns how long the holder at position waits before it
+// makes a plan's offers. The closest holder goes first. The others are
+// standbys, in groups of 4, which usually find that the record has arrived.
+func (v *View) ComputeOfferDelay(plan *Plan, position uint64) time.Duration {
+	const (
+		groupSize    = 4
+		standbyDelay = 20 * time.Second
+		// shortStandbyDelay applies below the copies that repair keeps at all times.
+		shortStandbyDelay = 4 * time.Second
+	)
+	turn := slices.IndexFunc(plan.Holders, func(index int) bool { return v.Members[index].Position == position })
+	if turn < 0 {
+		turn = len(plan.Holders)
+	}
+	group := time.Duration((turn + groupSize - 1) / groupSize)
+	if len(plan.Holders)+len(plan.Inquiries) < v.GetRepairGoal().LiveCopies {
+		return group * shortStandbyDelay
+	}
+	return group * standbyDelay
 }

@@ -27,7 +27,7 @@ const (
 	// claims them, and again about every spotCheckInterval. Challenging all of
 	// them would read each disk 15 times over after every restart.
 	spotCheckCount    = 2
-	spotCheckInterval = 30 * time.Minute
+	spotCheckInterval = 15 * time.Minute
 	// A peer that answers pings but fails maxFailureCount tasks in a row is banned.
 	maxFailureCount = 4
 	failureBackoff  = 2 * time.Second
@@ -63,7 +63,7 @@ func (r *Repairer) dispatchWork(ctx context.Context, current *pass) {
 			routing.SampleSlice(work.offers, 0)
 			slices.SortStableFunc(work.offers, func(a, b offer) int { return cmp.Compare(a.copyCount, b.copyCount) })
 			offering = append(offering, work)
-		case len(known.holdings) > 0 && current.now.After(known.nextSpotCheck):
+		case current.now.After(known.nextSpotCheck) && known.hasClaims():
 			r.startTask(ctx, work, r.recheckClaims)
 		}
 	}
@@ -77,7 +77,6 @@ func (r *Repairer) dispatchWork(ctx context.Context, current *pass) {
 // startTask runs task in the background. The caller holds the partners' mutex.
 func (r *Repairer) startTask(ctx context.Context, work *peerWork, task func(context.Context, *peerWork) error) {
 	work.partner.isBusy = true
-	work.partner.nextSpotCheck = time.Now().Add(spotCheckInterval/2 + rand.N(spotCheckInterval))
 	r.tasks.Go(func() {
 		r.judgeResult(ctx, work, task(ctx, work))
 		r.partners.mutex.Lock()
@@ -169,7 +168,10 @@ func (r *Repairer) recheckClaims(ctx context.Context, work *peerWork) error {
 // An honest peer that has lost one since shows another epoch or a smaller radius.
 func (r *Repairer) spotCheck(ctx context.Context, work *peerWork, epoch uint32, claimed []store.Entry) error {
 	sample := routing.SampleSlice(claimed, spotCheckCount)
-	if len(sample) == 0 {
+	r.partners.mutex.Lock()
+	isDue := epoch != work.partner.epoch || time.Now().After(work.partner.nextSpotCheck)
+	r.partners.mutex.Unlock()
+	if len(sample) == 0 || !isDue {
 		return nil
 	}
 	result, err := replication.Challenge(ctx, r.Endpoint, work.peer, r.newItems(sample))
@@ -180,6 +182,11 @@ func (r *Repairer) spotCheck(ctx context.Context, work *peerWork, epoch uint32, 
 			id.Position()^work.peer.Position <= status.Radius {
 			return fmt.Errorf("%w: the peer claimed record %v and cannot prove it", record.ErrInvalidConfirmation, id)
 		}
+	}
+	if err == nil {
+		r.partners.mutex.Lock()
+		defer r.partners.mutex.Unlock()
+		work.partner.nextSpotCheck = time.Now().Add(spotCheckInterval/2 + rand.N(spotCheckInterval))
 	}
 	return err
 }
@@ -220,7 +227,9 @@ func (r *Repairer) dropDelivered(ctx context.Context, work *peerWork, queue []of
 	}
 	r.partners.mutex.Lock()
 	defer r.partners.mutex.Unlock()
-	return slices.DeleteFunc(queue, func(next offer) bool { return work.partner.getHolding(next.entry.ID.Position()) == placement.HoldingHeld }), nil
+	return slices.DeleteFunc(queue, func(next offer) bool {
+		return work.partner.getHolding(next.entry.ID.Position()) == placement.HoldingHeld
+	}), nil
 }
 
 // takeBatch returns the leading records of queue that fit one offer.

@@ -36,6 +36,15 @@ func (p *partner) getHolding(position uint64) placement.Holding {
 	return p.holdings[position]
 }
 
+func (p *partner) hasClaims() bool {
+	for _, holding := range p.holdings {
+		if holding == placement.HoldingHeld {
+			return true
+		}
+	}
+	return false
+}
+
 // observeStatus forgets what a peer's new status makes doubtful.
 func (p *partner) observeStatus(status wire.Status, now time.Time) {
 	if status.Epoch != p.epoch {

@@ -86,6 +86,8 @@ type recordTimes struct {
 	firstPlan time.Time
 	// nextRemotePlan is when a record outside the neighborhood is planned next.
 	nextRemotePlan time.Time
+	// shortSince is when an owner was first found to lack the record, or zero.
+	shortSince time.Time
 }
 
 // New returns the repairer of a node.
@@ -180,7 +182,7 @@ func (r *Repairer) planRecords(current *pass, regions []*region, entries []store
 		case !isDeparting && current.now.Before(times.firstPlan):
 			current.isSettled = false
 		case home != nil:
-			if r.planRecord(current, home, entry, isDeparting); home != regions[0] {
+			if r.planRecord(current, home, entry, &times, isDeparting); home != regions[0] {
 				times.nextRemotePlan = current.now.Add(remotePlanInterval)
 			}
 		case isDeparting || !current.now.Before(times.nextRemotePlan):
@@ -203,7 +205,7 @@ func isProvable(entry store.Entry, state *commitment.State) bool {
 	return isRecent && content.BlockID(hash) == entry.ID
 }
 
-func (r *Repairer) planRecord(current *pass, home *region, entry store.Entry, isDeparting bool) {
+func (r *Repairer) planRecord(current *pass, home *region, entry store.Entry, times *recordTimes, isDeparting bool) {
 	position, goal, plan := entry.ID.Position(), home.GetRepairGoal(), &home.plan
 	if isDeparting {
 		goal = r.handOff.getGoal(&home.View)
@@ -221,9 +223,16 @@ func (r *Repairer) planRecord(current *pass, home *region, entry store.Entry, is
 	}
 	// An unanswered inquiry may still turn up a copy, which makes an offer less pressing.
 	copyCount := len(plan.Holders) + len(plan.Inquiries)
-	for _, index := range plan.Offers {
-		work := home.getWork(current, index)
-		work.offers = append(work.offers, offer{entry: entry, copyCount: copyCount, isUrgent: plan.IsUrgent})
+	if len(plan.Offers) == 0 {
+		times.shortSince = time.Time{}
+	} else if times.shortSince.IsZero() {
+		times.shortSince = current.now
+	}
+	if isDeparting || current.now.Sub(times.shortSince) >= home.ComputeOfferDelay(plan, r.Self.Position) {
+		for _, index := range plan.Offers {
+			work := home.getWork(current, index)
+			work.offers = append(work.offers, offer{entry: entry, copyCount: copyCount, isUrgent: plan.IsUrgent})
+		}
 	}
 	if isDeparting {
 		r.handOff.judgeDeparture(&current.departures[len(current.departures)-1], home)

@@ -16,7 +16,7 @@ const (
 	// is the longest that a short reply waits behind paced data.
 	uplinkBurst = 32 << 10
 	// backgroundPercent is the share of the uplink that repair and state transfers may use.
-	backgroundPercent = 70
+	backgroundPercent = 40
 	// Lower priorities poll for an idle uplink every yieldInterval, and go ahead
 	// after maxYieldTime, so that client load cannot stop repair.
 	yieldInterval = 5 * time.Millisecond
