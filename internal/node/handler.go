@@ -24,7 +24,7 @@ const (
 // maxStreamDuration lets the largest record arrive at 3 Mbit/s.
 const maxStreamDuration = 3 * time.Minute
 
-// sheddingBacklog is the uplink backlog beyond which a node answers only pings.
+// sheddingBacklog is the uplink backlog beyond which a node drops reads.
 // Short replies are not paced, so this is what holds them to the upload limit.
 const sheddingBacklog = time.Second
 
@@ -43,7 +43,7 @@ func newHandler(n *node) transport.Handler {
 
 // HandleRequest implements transport.Handler.
 func (h *handler) HandleRequest(request *transport.Request) {
-	if _, isPing := request.Message.(*wire.Ping); !isPing && h.uplink.GetBacklog(transport.PriorityInteractive) > sheddingBacklog {
+	if isSheddable(request.Message) && h.uplink.GetBacklog(transport.PriorityInteractive) > sheddingBacklog {
 		h.counters.DroppedRequests.Add(1)
 		return
 	}
@@ -62,6 +62,17 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		h.startTask(h.reads, func() { request.Reply(h.server.AnswerGet(message, request.ReplyLimit)) })
 	default:
 		h.handleValidated(request)
+	}
+}
+
+// isSheddable excludes the requests by which neighbors judge a node, so that
+// flooding it with reads cannot get it banned.
+func isSheddable(message wire.Request) bool {
+	switch message.(type) {
+	case *wire.Get, *wire.GetRange, *wire.FindNodes:
+		return true
+	default:
+		return false
 	}
 }
 

@@ -24,6 +24,7 @@ const (
 	seedCount = 16
 	// probeSettleTime is how long discovery waits for its last probes. Live peers answer within it.
 	probeSettleTime   = 500 * time.Millisecond
+	maxProbeWait      = 4 * time.Second
 	probePollInterval = 25 * time.Millisecond
 )
 
@@ -40,6 +41,8 @@ func (d *Discovery) FindNeighbors(ctx context.Context) {
 	seeds := slices.Concat(table.FindClosest(table.self, seedCount, time.Now()), d.Seeds)
 	// The node may be referred to itself, and its own answer must not count.
 	d.probeLookupResult(ctx, seeds, &wire.FindNodes{Target: table.self, Count: wire.MaxNodeCount}, neighborhoodAnswerCount+1)
+	ctx, cancel := context.WithTimeout(ctx, maxProbeWait)
+	defer cancel()
 	for settleEnd := time.Now().Add(probeSettleTime); time.Now().Before(settleEnd) && timing.Sleep(ctx, probePollInterval); {
 		waitingCount, totalCount := d.Prober.CountScheduled()
 		if totalCount == 0 {

@@ -60,6 +60,20 @@ type nodeLookup struct {
 	target   uint64
 	contacts []wire.Contact // Closest first.
 	states   map[wire.Contact]queryState
+	// referrers has the record of the first answer that named each contact.
+	referrers map[wire.Contact]*referrerRecord
+}
+
+// referrerRecord counts how the contacts of one answer behaved.
+type referrerRecord struct {
+	answeredCount, silentCount int
+}
+
+// isDiscredited reports whether the answer probably consists of invented
+// contacts. With 30% of nodes down, an honest one is misjudged 0.1% of the time.
+func (r *referrerRecord) isDiscredited() bool {
+	const silenceAllowance = 6
+	return r != nil && r.silentCount >= silenceAllowance+2*r.answeredCount
 }
 
 // LookUpNodes walks from seeds toward request.Target until the closest
@@ -68,8 +82,8 @@ type nodeLookup struct {
 func LookUpNodes(ctx context.Context, endpoint *transport.Endpoint, seeds []wire.Contact, request *wire.FindNodes, answerCount int) []wire.Contact {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	lookup := &nodeLookup{target: request.Target, states: make(map[wire.Contact]queryState)}
-	lookup.addContacts(seeds)
+	lookup := &nodeLookup{target: request.Target, states: make(map[wire.Contact]queryState), referrers: make(map[wire.Contact]*referrerRecord)}
+	lookup.addContacts(seeds, nil)
 	results := make(chan queryResult, maxLookupRequests)
 	width, requestCount := answerCount, 0
 	for ctx.Err() == nil {
@@ -92,31 +106,46 @@ func LookUpNodes(ctx context.Context, endpoint *transport.Endpoint, seeds []wire
 			width = min(2*width, maxLookupRequests/4)
 		}
 	}
-	return slices.DeleteFunc(lookup.contacts, func(contact wire.Contact) bool { return lookup.states[contact] == queryFailed })
+	return slices.DeleteFunc(lookup.contacts, func(contact wire.Contact) bool {
+		state := lookup.states[contact]
+		return state == queryFailed || state != queryAnswered && lookup.referrers[contact].isDiscredited()
+	})
 }
 
-func (l *nodeLookup) addContacts(contacts []wire.Contact) {
+func (l *nodeLookup) addContacts(contacts []wire.Contact, referrer *referrerRecord) {
 	for _, contact := range contacts {
 		if _, isKnown := l.states[contact]; !isKnown && len(l.contacts) < maxLookupContacts {
-			l.states[contact] = queryUnsent
+			l.states[contact], l.referrers[contact] = queryUnsent, referrer
 			l.contacts = append(l.contacts, contact)
+		} else if l.referrers[contact].isDiscredited() {
+			l.referrers[contact] = referrer
 		}
 	}
 	SortByDistance(l.contacts, l.target)
 }
 
 func (l *nodeLookup) applyResult(result queryResult) {
-	l.states[result.peer] = queryFailed
-	if result.reply != nil {
-		l.states[result.peer] = queryAnswered
-		l.addContacts(result.reply.Contacts)
+	if result.reply == nil {
+		l.setState(result.peer, queryFailed)
+		return
 	}
+	l.setState(result.peer, queryAnswered)
+	l.addContacts(result.reply.Contacts, new(referrerRecord))
+}
+
+func (l *nodeLookup) setState(contact wire.Contact, state queryState) {
+	if referrer := l.referrers[contact]; referrer != nil && state == queryAnswered {
+		referrer.answeredCount++
+	} else if referrer != nil && l.states[contact] == queryPending {
+		referrer.silentCount++
+	}
+	l.states[contact] = state
 }
 
 func (l *nodeLookup) markOverdue() {
 	for contact, state := range l.states {
 		if state == queryPending {
-			l.states[contact] = queryOverdue
+			l.setState(contact, queryOverdue)
 		}
 	}
 }
@@ -131,6 +160,9 @@ func (l *nodeLookup) selectQueries(answerCount, width int) (unsent []wire.Contac
 			break
 		}
 		state := l.states[contact]
+		if state == queryUnsent && l.referrers[contact].isDiscredited() {
+			continue
+		}
 		if counts[state]++; state == queryUnsent {
 			unsent = append(unsent, contact)
 		}

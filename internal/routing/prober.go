@@ -40,16 +40,15 @@ type Prober struct {
 	table    *Table
 	identity Identity
 
-	mutex       sync.Mutex
-	queue       []probeTask
-	scheduled   map[wire.Contact]struct{}
-	workerCount int
+	mutex     sync.Mutex
+	scheduled map[wire.Contact]struct{}
+	// Candidates come from referrals and may be invented, so they cannot delay other probes.
+	required, candidates probeQueue
 }
 
-type probeTask struct {
-	contact wire.Contact
-	// isCandidate skips the probe if the table no longer needs it when its turn comes.
-	isCandidate bool
+type probeQueue struct {
+	contacts    []wire.Contact
+	workerCount int
 }
 
 // NewProber returns a prober that works until ctx ends.
@@ -59,51 +58,51 @@ func NewProber(ctx context.Context, endpoint *transport.Endpoint, table *Table, 
 
 // Schedule probes contacts in the background. Each probe also tells the peer the node's status.
 func (p *Prober) Schedule(contacts ...wire.Contact) {
-	p.enqueue(contacts, false)
+	p.enqueue(contacts, &p.required)
 }
 
 // ScheduleCandidates probes, in order, those contacts that the table has room for.
 func (p *Prober) ScheduleCandidates(contacts []wire.Contact) {
-	p.enqueue(contacts, true)
+	p.enqueue(contacts, &p.candidates)
 }
 
 // CountScheduled returns the number of probes that are waiting, and that are waiting or running.
 func (p *Prober) CountScheduled() (waitingCount, totalCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return len(p.queue), len(p.scheduled)
+	return len(p.required.contacts) + len(p.candidates.contacts), len(p.scheduled)
 }
 
-func (p *Prober) enqueue(contacts []wire.Contact, isCandidate bool) {
+func (p *Prober) enqueue(contacts []wire.Contact, queue *probeQueue) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, contact := range contacts {
-		if _, isScheduled := p.scheduled[contact]; isScheduled || len(p.queue) >= maxQueuedProbes {
+		if _, isScheduled := p.scheduled[contact]; isScheduled || len(queue.contacts) >= maxQueuedProbes {
 			continue
 		}
 		p.scheduled[contact] = struct{}{}
-		p.queue = append(p.queue, probeTask{contact, isCandidate})
-		if p.workerCount < maxConcurrentProbes {
-			p.workerCount++
-			go p.runWorker()
+		queue.contacts = append(queue.contacts, contact)
+		if queue.workerCount < maxConcurrentProbes {
+			queue.workerCount++
+			go p.runWorker(queue)
 		}
 	}
 }
 
-func (p *Prober) runWorker() {
+func (p *Prober) runWorker(queue *probeQueue) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(p.queue) > 0 && p.ctx.Err() == nil {
-		task := p.queue[0]
-		p.queue = p.queue[1:]
+	for len(queue.contacts) > 0 && p.ctx.Err() == nil {
+		contact := queue.contacts[0]
+		queue.contacts = queue.contacts[1:]
 		p.mutex.Unlock()
-		if !task.isCandidate || p.table.NeedsProbe(task.contact, nil, time.Now()) {
-			p.Probe(task.contact)
+		if queue == &p.required || p.table.NeedsProbe(contact, nil, time.Now()) {
+			p.Probe(contact)
 		}
 		p.mutex.Lock()
-		delete(p.scheduled, task.contact)
+		delete(p.scheduled, contact)
 	}
-	p.workerCount--
+	queue.workerCount--
 }
 
 // Probe pings contact, records the result and reports whether it answered.
