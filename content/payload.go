@@ -22,11 +22,12 @@ const (
 
 // The constructors fail only on invalid options, and these are constants.
 var (
-	getEncoder = sync.OnceValue(func() *zstd.Encoder {
+	// A pool, unlike one shared encoder, frees its 1.4 MB when a node is idle.
+	encoders = sync.Pool{New: func() any {
 		encoder, _ := zstd.NewWriter(nil, zstd.WithWindowSize(compressionWindow),
-			zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true))
+			zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(1))
 		return encoder
-	})
+	}}
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(ledger.MaxPieceSize), zstd.WithDecoderConcurrency(0))
 		return decoder
@@ -38,9 +39,11 @@ var (
 func EncodeBlockPayload(block ledger.Block) []byte {
 	const framingAllowance = 256
 	payload := make([]byte, bodyLengthSize, len(block.Body)+len(block.Receipts)+framingAllowance)
-	payload = getEncoder().EncodeAll(block.Body, payload)
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
+	payload = encoder.EncodeAll(block.Body, payload)
 	binary.BigEndian.PutUint32(payload, uint32(len(payload)-bodyLengthSize))
-	return getEncoder().EncodeAll(block.Receipts, payload)
+	return encoder.EncodeAll(block.Receipts, payload)
 }
 
 // SplitBlockPayload returns the payloads of KindBody and KindReceipts, which

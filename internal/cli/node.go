@@ -84,6 +84,7 @@ func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run no
 				return err
 			}
 		}
+		go node.TrimIdleMemory(command.Context())
 		return runOnUnusedPorts(command.Context(), config, run)
 	}
 }
