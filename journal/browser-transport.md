@@ -8,7 +8,7 @@ The targets were the same verification as in Go, p99 under 2 s with 30% of nodes
 ## Choice
 
 A node fetches for the browser and returns a self-contained reply. The browser keeps three sessions, each from a different referrer, and uses HTTP to entry nodes until they are open or if they fail.
-It asks one peer, and two more whenever an answer takes twice the mean time (150 to 600 ms). In the warm runs below, hedges added 2% to 5% to the requests.
+It asks one peer, and two more whenever an answer takes twice the mean time (150 to 600 ms). In the warm runs below, hedges added 0% to 11% to the requests.
 Dialing holders from the browser was not built or measured.
 
 A node derives its certificates from its key and the 10-day period, and signs them deterministically. The hashes survive a restart and nothing is stored.
