@@ -61,9 +61,9 @@ func (n *member) stopAndCheckRadius() {
 	}
 }
 
-func (n *member) waitForShrink(previousRadius float64) node.Status {
+func (n *member) waitForShrink() {
 	n.t.Helper()
-	return n.waitForStatus("shrinks its radius", func(s node.Status) bool { return len(n.listDisk().Records) > 0 && s.Radius < previousRadius })
+	n.waitForStatus("shrinks its radius", func(s node.Status) bool { return len(n.listDisk().Records) > 0 && s.Radius < 1 })
 }
 
 func TestRadiusIsStableAtCapacityBoundary(t *testing.T) {
@@ -75,7 +75,7 @@ func TestRadiusIsStableAtCapacityBoundary(t *testing.T) {
 		m.publishBlocks(count)
 		small.listDisk()
 	}
-	small.waitForShrink(1)
+	small.waitForShrink()
 	readActivity := func() [3]float64 {
 		small.listDisk()
 		return [3]float64{small.readMetric(scenario.MetricRadiusShrinks), small.readMetric("nuvola_evicted_records_total"), sumMetric(m.nodes, scenario.MetricRecordReceivedBytes)}
@@ -103,7 +103,7 @@ func TestRestartWithAnotherCap(t *testing.T) {
 	t.Parallel()
 	m, resized := startMeshWithSmallNode(t)
 	m.publishBlocks(m.source.BlockCount)
-	resized.waitForShrink(1)
+	resized.waitForShrink()
 	resized.stopAndCheckRadius()
 
 	t.Log("a cap that is too small is refused, and loses nothing")
@@ -130,7 +130,7 @@ func TestRestartWithAnotherCap(t *testing.T) {
 	t.Log("a smaller cap that still holds the directory shrinks the radius")
 	resized.capBytes = resized.listDisk().AllocatedBytes + 800_000
 	resized.start()
-	resized.waitForShrink(1)
+	resized.waitForShrink()
 	resized.stopAndCheckRadius()
 	m.assertSaved(m.nodes[1:])
 }

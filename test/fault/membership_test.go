@@ -15,8 +15,10 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
 	"github.com/nuvola-mesh/nuvola/internal/lab/control"
+	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/reachability"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
@@ -115,4 +117,27 @@ func TestMeshOnIPv6(t *testing.T) {
 	newcomer.waitForStatus("is reachable", func(s node.Status) bool { return s.Reachability == reachability.Reachable })
 	m.assertLedgerRetrievable(newcomer)
 	m.waitForCopies(m.nodes, m.source.BlockCount, len(m.nodes))
+}
+
+// A request to an invented contact ends only by timeout, so the number of
+// requests measures the delay independently of the machine's speed.
+func TestInventedReferralsDoNotDelayJoining(t *testing.T) {
+	t.Parallel()
+	const maxRequestCount = 3 * wire.MaxNodeCount // 3 attempts for each contact of one answer.
+	m := createMesh(t, 10)
+	honest, referrers := m.assignBehaviors(slices.Repeat([]byzantine.Behavior{byzantine.ReferInvented}, 3)...)
+	m.start(honest[1:])
+	for _, n := range referrers {
+		n.start()
+	}
+	for _, n := range honest[1:] {
+		n.waitForPeers(len(m.nodes) - 2)
+	}
+	m.config.Bootnodes = listBootnodes(m.nodes[len(honest)-1:])
+	newcomer := honest[0]
+	m.startNodes(honest[:1])
+	newcomer.waitForPeers(len(m.nodes) - 1)
+	if count := newcomer.readMetric(scenario.MetricRequestsSent); count > maxRequestCount {
+		t.Errorf("the node joined after %g requests and %.0f s, expected at most %d requests", count, newcomer.readStatus().UptimeSeconds, maxRequestCount)
+	}
 }
