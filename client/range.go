@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// The pipeline starts with minPipelineDepth fetches and doubles each round
-	// trip, up to maxPipelineDepth fetches or maxPipelineBytes of results.
-	minPipelineDepth = 4
+	// The pipeline starts with minPipelineDepth fetches and grows by depthStep with
+	// each result, up to maxPipelineDepth fetches or maxPipelineBytes of results.
+	depthStep        = 8
+	minPipelineDepth = 8
 	maxPipelineDepth = 2048
 	maxPipelineBytes = 64 << 20
 	// Each piece that took longer than maxQueueTime shortens the pipeline, so
@@ -135,8 +136,10 @@ func (p *rangePipeline) takeResult() rangeResult {
 	p.queue = p.queue[1:]
 	if result.err == nil {
 		p.meanSize += (len(result.Header) + len(result.Body) + len(result.Receipts) - p.meanSize) / min(p.depth, 64)
-		if p.depth++; result.duration > maxQueueTime {
-			p.depth -= 2
+		if result.duration > maxQueueTime {
+			p.depth--
+		} else if result.duration < maxQueueTime/4 {
+			p.depth += depthStep
 		}
 		p.depth = max(minPipelineDepth, min(p.depth, maxPipelineDepth, maxPipelineBytes/max(p.meanSize, 1)))
 	}

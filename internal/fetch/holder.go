@@ -15,9 +15,13 @@ const (
 	// of one prompts the next request before the holder runs dry.
 	holderWindow   = 384
 	maxRangeLength = 128
+	maxOpenCalls   = 512
 	// Each chunk that arrives extends a holder's deadline by chunkAllowance, so
 	// a holder that sends less than 3.3 Mbit/s falls behind and is hedged.
 	chunkAllowance = 3 * time.Millisecond
+	// Repeated stalls add extraDelayStep to the deadlines, up to maxExtraDelay.
+	extraDelayStep = 150 * time.Millisecond
+	maxExtraDelay  = 1500 * time.Millisecond
 	// A holder that has sent nothing for abandonFactor hedge delays, or whose range
 	// loses maxLossRatio chunks for each that arrives, has failed. It is dropped
 	// after maxHolderFailures failures.
@@ -43,13 +47,13 @@ type holder struct {
 
 // chunkRange is one GetRange in flight.
 type chunkRange struct {
+	download      *download
 	first, count  int
 	isReceived    [maxRangeLength]bool
 	receivedCount int
 	requestTime   time.Time
 	// isEnded is true once the last chunk or a refusal has arrived.
 	isEnded bool
-	call    *transport.Call
 }
 
 func (h *holder) countInFlight() (count int) {
@@ -72,7 +76,7 @@ func (t *transfer) requestRange(source *holder, first, count int, now time.Time)
 	if len(source.ranges) == 0 {
 		source.deadline, source.lastProgress = now.Add(source.hedgeDelay), now
 	}
-	requested := &chunkRange{first: first, count: count, requestTime: now}
+	requested := &chunkRange{download: source.download, first: first, count: count, requestTime: now}
 	source.ranges = append(source.ranges, requested)
 	source.download.setClaimed(first, count, true)
 	request := &wire.GetRange{
@@ -80,9 +84,14 @@ func (t *transfer) requestRange(source *holder, first, count int, now time.Time)
 		FirstChunk: uint32(first), ChunkCount: uint16(count), Purpose: t.request.Purpose,
 	}
 	// Start fails only for an invalid key, and this one has already answered.
-	requested.call, _ = t.endpoint.Start(source.contact, request, 0, func(fragment transport.Fragment) {
+	call, _ := t.endpoint.Start(source.contact, request, 0, func(fragment transport.Fragment) {
 		t.receiveFragment(source, requested, fragment)
 	})
+	// Calls stay open after their range is given up, because late chunks are still useful.
+	if t.calls = append(t.calls, call); len(t.calls) > maxOpenCalls {
+		t.calls[0].Close()
+		t.calls = t.calls[1:]
+	}
 	t.traceStep(source.contact, StepRequested, nil)
 }
 
@@ -91,14 +100,14 @@ func (t *transfer) receiveFragment(source *holder, requested *chunkRange, fragme
 	t.request.PayloadBytes.Add(uint64(len(fragment.Data)))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	isValid := fragment.Count == requested.count && source.download.addChunk(requested.first+fragment.Index, fragment.Data, source)
+	isValid := fragment.Count == requested.count && requested.download.addChunk(requested.first+fragment.Index, fragment.Data, source)
 	if isValid && !requested.isReceived[fragment.Index] {
 		requested.isReceived[fragment.Index] = true
 		requested.receivedCount++
 		source.lastProgress = time.Now()
 		source.deadline = getEarlier(source.deadline.Add(t.chunkAllowance), source.lastProgress.Add(source.hedgeDelay))
 	}
-	if !isValid || fragment.Index == requested.count-1 || requested.receivedCount == requested.count || source.download.missingCount == 0 {
+	if !isValid || fragment.Index == requested.count-1 || requested.receivedCount == requested.count || requested.download.missingCount == 0 {
 		requested.isEnded = true
 		signal(t.progress)
 	}
@@ -132,14 +141,26 @@ func (t *transfer) settleRanges(source *holder, now time.Time) {
 	} else if !source.isLagging && !now.Before(source.deadline) {
 		source.isLagging = true
 		t.traceStep(source.contact, StepStalled, nil)
+		t.backOff()
 		for _, requested := range source.ranges {
 			source.download.setClaimed(requested.first, requested.count, false)
 		}
 	}
 }
 
+// backOff lengthens every holder's deadline from the second stall on. One stall
+// suggests a slow holder, but several suggest overload, which hedges would deepen.
+func (t *transfer) backOff() {
+	if t.stallCount++; t.stallCount == 1 || t.extraDelay >= maxExtraDelay {
+		return
+	}
+	t.extraDelay += extraDelayStep
+	for _, source := range t.holders {
+		source.hedgeDelay += extraDelayStep
+	}
+}
+
 func (t *transfer) closeRange(source *holder, requested *chunkRange, lostCount int, now time.Time) {
-	requested.call.Close()
 	t.fetcher.window.release(requested.count, requested.receivedCount, lostCount, requested.requestTime, now)
 	if !source.isLagging {
 		source.download.setClaimed(requested.first, requested.count, false)

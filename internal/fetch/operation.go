@@ -211,6 +211,9 @@ func (o *operation) handleReply(received queryReply) {
 	isProven := evidence.IsProven && o.verdict.isCurrent(evidence, o.fetcher.GetNewestCheckpoint(), o.fetcher.Now())
 	if isProven && o.resolution == nil {
 		o.adoptResolution(evidence, peer)
+		if !received.query.isByHash && !evidence.IsComplete() {
+			reply.Contacts = o.fetcher.improveReferral(reply.Contacts, evidence.ID().Position())
+		}
 	}
 	if _, isByHash := o.question.Reference.Hash(); isByHash && !received.query.isByHash && !isProven {
 		peer.wave = 0 // It did not know the hash, so it may still hold the block.

@@ -57,3 +57,20 @@ func (f *Fetcher) estimateBlockCount() uint64 {
 	}
 	return f.BlockCountHint
 }
+
+// improveReferral puts the directory's contacts in front of a referral if they
+// are closer to target than most of it. A node that resolves a number may know
+// fewer peers near the block than the client does.
+func (f *Fetcher) improveReferral(referral []wire.Contact, target uint64) []wire.Contact {
+	const maxAddedCount, maxCloserCount = 2, 2
+	added := slices.DeleteFunc(f.Directory.FindClosest(target, maxAddedCount), func(own wire.Contact) bool {
+		closerCount := 0
+		for _, referred := range referral {
+			if referred.Position^target < own.Position^target {
+				closerCount++
+			}
+		}
+		return closerCount > maxCloserCount || slices.Contains(referral, own)
+	})
+	return append(added, referral...)
+}

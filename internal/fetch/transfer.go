@@ -45,6 +45,11 @@ type transfer struct {
 
 	mutex   sync.Mutex
 	holders []*holder
+	// downloads outlive their holders, so that a later holder continues where they stopped.
+	downloads  []*download
+	calls      []*transport.Call
+	stallCount int
+	extraDelay time.Duration
 	// mixedFailure is a download from several holders that failed verification.
 	mixedFailure *download
 	result       *Result
@@ -75,15 +80,15 @@ func (t *transfer) addHolder(contact wire.Contact, evidence *content.Evidence, r
 	if reply.Availability == wire.AvailabilityBusy {
 		maxBacklog = wire.MaxBacklog
 	}
-	added.hedgeDelay += min(time.Duration(reply.BacklogMilliseconds)*time.Millisecond, maxBacklog)
+	added.hedgeDelay += t.extraDelay + min(time.Duration(reply.BacklogMilliseconds)*time.Millisecond, maxBacklog)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, known := range t.holders {
-		if known.contact == contact {
-			return
-		}
-		if t.mixedFailure == nil && known.download.hash == evidence.Hash && known.download.tag == reply.Tag {
-			added.download = known.download
+	if slices.ContainsFunc(t.holders, func(known *holder) bool { return known.contact == contact }) {
+		return
+	}
+	for _, started := range t.downloads {
+		if t.mixedFailure == nil && started.hash == evidence.Hash && started.tag == reply.Tag {
+			added.download = started
 		}
 	}
 	if index := slices.IndexFunc(t.holders, func(known *holder) bool { return known.isLagging }); len(t.holders) == maxHolders {
@@ -98,6 +103,7 @@ func (t *transfer) addHolder(contact wire.Contact, evidence *content.Evidence, r
 			gatherEnd = time.Now().Add(computeGatherDelay(roundTrip))
 		}
 		added.download = newDownload(evidence.Hash, reply.Tag, gatherEnd)
+		t.downloads = append(t.downloads[max(0, len(t.downloads)-maxHolders):], added.download)
 	}
 	t.holders = append(t.holders, added)
 }
@@ -207,6 +213,7 @@ func (t *transfer) computeShare(source *holder, now time.Time) int {
 
 // finishDownload verifies a complete download, and deals with the forgers if it fails.
 func (t *transfer) finishDownload(complete *download) {
+	t.downloads = slices.DeleteFunc(t.downloads, func(started *download) bool { return started == complete })
 	suppliers := complete.listSuppliers(func(int) bool { return true })
 	// A complete download no longer changes, and the read goroutine must not wait for verification.
 	t.mutex.Unlock()
@@ -224,6 +231,7 @@ func (t *transfer) finishDownload(complete *download) {
 		t.rejectPeer(suppliers[0].contact, err)
 		t.removeHolder(suppliers[0])
 		restarted := newDownload(complete.hash, complete.tag, time.Time{})
+		t.downloads = append(t.downloads, restarted)
 		t.replaceDownload(complete, func(*holder) *download { return restarted })
 	default:
 		t.mixedFailure = complete
@@ -265,6 +273,9 @@ func (t *transfer) close() {
 	defer t.mutex.Unlock()
 	for _, source := range t.holders {
 		t.closeRanges(source)
+	}
+	for _, call := range t.calls {
+		call.Close()
 	}
 	t.fetcher.window.leave(t.progress)
 }

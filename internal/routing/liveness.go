@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// The probe intervals add up to about 0.8 probes per second. Partners come
+	// The probe intervals add up to about 0.8 probes per second without churn. Partners come
 	// first, because their failure is what starts repair.
 	partnerProbeInterval  = time.Minute
 	neighborProbeInterval = 15 * time.Minute

@@ -4,7 +4,7 @@
 // neighborhood, which is the smallest ID subtree around the node with at least
 // 128 members, and a few contacts for every other prefix of that length. Any
 // contact in a target's neighborhood knows the target's holders, so a lookup
-// takes one referral, and the table grows as the square root of the network.
+// takes one referral up to about 65,000 nodes, and two in larger networks.
 package routing
 
 import (
