@@ -1,0 +1,62 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// detection is the time from a peer's last answer until a table classifies it
+// as suspected and as dead.
+type detection struct {
+	suspected, dead time.Duration
+}
+
+// detections holds the detection of each class of peer.
+type detections struct {
+	partner, neighbor, far detection
+}
+
+// measureDetections runs a routing.Table's probe schedule against silent peers.
+func measureDetections() detections {
+	// The low byte of a position scales its probe interval, and 0x80 is the factor 1.
+	const nearPosition, farPosition = 0x80, 1<<63 | 0x80
+	return detections{measureDetection(nearPosition, true), measureDetection(nearPosition, false), measureDetection(farPosition, false)}
+}
+
+func measureDetection(position uint64, isPartner bool) (delays detection) {
+	table, silent := routing.NewTable(0, network.SubnetLimits{}), wire.Contact{Position: position}
+	table.RecordAnswer(silent, wire.Status{}, convertTime(0))
+	table.SetPartners(func(wire.Contact) bool { return isPartner })
+	for index := range uint64(routing.MinNeighborhoodSize) {
+		table.RecordAnswer(wire.Contact{Position: (index + 1) << 32}, wire.Status{}, convertTime(0))
+	}
+	for now := time.Duration(0); ; now += time.Second {
+		for _, due := range table.ListDueProbes(convertTime(now)) {
+			if due != silent {
+				table.RecordAnswer(due, wire.Status{}, convertTime(now))
+			} else if table.RecordFailure(silent, convertTime(now+probeTimeout)) {
+				delays.suspected = now + probeTimeout
+			}
+		}
+		if peer, _ := table.GetPeer(silent); peer.GetLiveness(convertTime(now)) == placement.Dead {
+			delays.dead = now + probeTimeout
+			return delays
+		}
+	}
+}
+
+// classifyNode returns the liveness that peers assign to n at now.
+func (d detection) classifyNode(n *node, now time.Duration) placement.Liveness {
+	switch {
+	case now < n.joinTime || now >= n.leaveTime+d.dead:
+		return placement.Dead
+	case now >= n.leaveTime+d.suspected:
+		return placement.Suspected
+	default:
+		return placement.Live
+	}
+}

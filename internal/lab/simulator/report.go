@@ -1,0 +1,116 @@
+package simulator
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// Report is the result of Run. None of its figures is measured.
+type Report struct {
+	IsSimulated bool    `json:"simulated"`
+	Config      Config  `json:"config"`
+	Stages      []Stage `json:"simulated_stages"`
+}
+
+// Stage is the result for one ledger size.
+type Stage struct {
+	Year         int    `json:"year"`
+	LedgerSize   int64  `json:"ledger_bytes"`
+	BlockCount   uint64 `json:"block_count"`
+	TargetCopies int    `json:"target_copies"`
+	// DemandPercent is the share of all caps that TargetCopies of the ledger need.
+	DemandPercent float64 `json:"demand_percent"`
+	RecordCount   int     `json:"sampled_record_count"`
+
+	Published           Copies `json:"copies_published"`
+	BeforeOutage        Copies `json:"copies_before_outage"`
+	AtOutage            Copies `json:"copies_at_outage"`
+	AfterRecovery       Copies `json:"copies_after_recovery"`
+	MinCopiesUnderChurn int    `json:"min_copies_under_churn"`
+	// ExpectedUnreachableBlocks extrapolates BeforeOutage to the whole ledger.
+	ExpectedUnreachableBlocks float64 `json:"expected_unreachable_blocks"`
+	// SecondsToSaved is the time from the outage until every record has
+	// network.SavedCopies live copies, or infinity if the run ends first.
+	SecondsToSaved history.Value `json:"seconds_to_saved"`
+
+	// OutageLookups run before any node has detected the outage.
+	ChurnLookups   []Lookups         `json:"lookups_under_churn"`
+	OutageLookups  []Lookups         `json:"lookups_at_outage"`
+	TableSize      history.Quantiles `json:"table_size"`
+	PingsPerSecond history.Value     `json:"pings_per_second"`
+	Upload         Upload            `json:"upload_kbit_per_second"`
+}
+
+// Copies describes the live copies of the sampled records at one instant.
+type Copies struct {
+	Min              int     `json:"min"`
+	Mean             float64 `json:"mean"`
+	BelowTargetCount int     `json:"below_target_count"`
+	BelowSavedCount  int     `json:"below_saved_count"`
+}
+
+// Lookups describes the round trips until a holder answers.
+type Lookups struct {
+	Class  string `json:"class"`
+	Client string `json:"client"`
+	// A failure is infinite in RoundTrips, and is omitted from MeanRoundTrips.
+	RoundTrips     history.Quantiles `json:"round_trips"`
+	MeanRoundTrips float64           `json:"mean_round_trips"`
+	FailureCount   int               `json:"failure_count"`
+}
+
+// Upload is the mean upload of a node under churn, in kbit/s.
+type Upload struct {
+	Probes    history.Value `json:"probes"`
+	Gossip    history.Value `json:"gossip"`
+	Discovery history.Value `json:"discovery"`
+	Repair    history.Value `json:"repair"`
+}
+
+// FormatReport returns the report as text.
+func (r Report) FormatReport() string {
+	var text strings.Builder
+	table, c := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0), r.Config
+	fmt.Fprintf(table, "Simulated mesh: %d nodes, caps %s to %s, %g%% churn per hour, %g%% outage after %v, seed %d\n",
+		c.NodeCount, units.FormatRoundedSize(c.MinCap), units.FormatRoundedSize(c.MaxCap), c.ChurnPercent, c.OutagePercent, c.Duration, c.Seed)
+	for _, stage := range r.Stages {
+		stage.writeText(table)
+	}
+	table.Flush()
+	return text.String()
+}
+
+func (s Stage) writeText(table io.Writer) {
+	fmt.Fprintf(table, "\nSimulated year %d: %d copies of %s need %.0f%% of the caps; %d sampled records\n",
+		s.Year, s.TargetCopies, units.FormatRoundedSize(s.LedgerSize), s.DemandPercent, s.RecordCount)
+	fmt.Fprintf(table, "  table size\tp50 %g, max %g\n", s.TableSize.P50, s.TableSize.Max)
+	fmt.Fprintf(table, "  upload per node\tprobes %.1f, gossip %.1f, discovery %.1f, repair %.1f kbit/s; %.2f pings/s\n",
+		s.Upload.Probes, s.Upload.Gossip, s.Upload.Discovery, s.Upload.Repair, s.PingsPerSecond)
+	fmt.Fprintf(table, "  minimum copies under churn\t%d\n", s.MinCopiesUnderChurn)
+	fmt.Fprintf(table, "  expected unreachable blocks at the outage\t%.2g of %d\n", s.ExpectedUnreachableBlocks, s.BlockCount)
+	fmt.Fprintf(table, "  time from the outage to %d copies\t%g s\n", network.SavedCopies, s.SecondsToSaved)
+
+	fmt.Fprintf(table, "\n  simulated copies\tmin\tmean\tbelow %d\tbelow %d\n", s.TargetCopies, network.SavedCopies)
+	writeCopies := func(name string, c Copies) {
+		fmt.Fprintf(table, "  %s\t%d\t%.1f\t%d\t%d\n", name, c.Min, c.Mean, c.BelowTargetCount, c.BelowSavedCount)
+	}
+	writeCopies("published", s.Published)
+	writeCopies("before the outage", s.BeforeOutage)
+	writeCopies("at the outage", s.AtOutage)
+	writeCopies(fmt.Sprintf("%g minutes later", recoveryDuration.Minutes()), s.AfterRecovery)
+
+	fmt.Fprint(table, "\n  simulated round trips\tchurn: mean\tp50\tp99\tfailed\toutage: mean\tp50\tp99\tfailed\n")
+	for index, churn := range s.ChurnLookups {
+		fmt.Fprintf(table, "  %s, %s client", churn.Class, churn.Client)
+		for _, l := range []Lookups{churn, s.OutageLookups[index]} {
+			fmt.Fprintf(table, "\t%.2f\t%g\t%g\t%d", l.MeanRoundTrips, l.RoundTrips.P50, l.RoundTrips.P99, l.FailureCount)
+		}
+		fmt.Fprintln(table)
+	}
+}

@@ -1,0 +1,207 @@
+// Package simulator predicts copies, lookups, table sizes and traffic of meshes
+// that are too large to run. It calls the product's routing.Table and placement
+// decisions on a simulated clock, and models only the I/O between them.
+// A Config always yields the same Report. See docs/simulation.md.
+package simulator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// minSliceNodeCount gives each of the slice's 2 subtrees 4 times MaxOwnerRank
+	// nodes, so that every owner lies inside the slice even after maxOutagePercent.
+	minSliceNodeCount = 8 * placement.MaxOwnerRank
+	maxOutagePercent  = 60
+	// maxRecordCount bounds a stage's records at about 2 GB of memory.
+	maxRecordCount = 4_000_000
+	daysPerYear    = 365
+	// Observers start warmUpDuration early, which is longer than any probe interval.
+	observedDuration, warmUpDuration = 2 * time.Hour, 90 * time.Minute
+)
+
+// Config describes the simulated mesh and the sample sizes.
+type Config struct {
+	Seed          uint64 `json:"seed"`
+	NodeCount     int    `json:"node_count"`
+	BootnodeCount int    `json:"bootnode_count"`
+	// Caps are uniform in [MinCap, MaxCap].
+	MinCap int64 `json:"min_cap_bytes"`
+	MaxCap int64 `json:"max_cap_bytes"`
+	// LedgerSize and BlockCount describe year 0.
+	LedgerSize  int64  `json:"ledger_bytes"`
+	BlockCount  uint64 `json:"block_count"`
+	DailyGrowth int64  `json:"daily_growth_bytes"`
+	// Years has one stage for each element, with the ledger grown for that long.
+	Years []int `json:"years"`
+	// ChurnPercent of the nodes are replaced per hour. After Duration, OutagePercent fall silent.
+	ChurnPercent  float64       `json:"churn_percent"`
+	OutagePercent float64       `json:"outage_percent"`
+	Duration      time.Duration `json:"duration_ns"`
+	// SliceNodeCount is the least expected number of nodes whose content is simulated.
+	SliceNodeCount int `json:"slice_node_count"`
+	// RecordsPerNode is the number of distinct sampled records for each node of the slice.
+	RecordsPerNode int `json:"records_per_node"`
+	// LookupCount is the sample size of each class, client and phase.
+	LookupCount int `json:"lookup_count"`
+}
+
+// GetDefaultConfig returns the mesh that the product is designed for.
+func GetDefaultConfig() Config {
+	return Config{
+		Seed: 1, NodeCount: 50_000, BootnodeCount: 512, MinCap: 1e9, MaxCap: 10e9,
+		LedgerSize: 1.4e12, BlockCount: 21e6, DailyGrowth: 8e9, Years: []int{0},
+		ChurnPercent: 20, OutagePercent: 30, Duration: 12 * time.Hour,
+		SliceNodeCount: minSliceNodeCount, RecordsPerNode: 16, LookupCount: 5000,
+	}
+}
+
+func checkRange[T int | int64 | uint64 | float64 | time.Duration](name string, value, minimum, maximum T) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, but must be between %v and %v", name, value, minimum, maximum)
+}
+
+// Validate returns an error that names the flag of each value out of range.
+func (c Config) Validate() error {
+	problems := []error{
+		checkRange("--nodes", c.NodeCount, 100, 5_000_000),
+		checkRange("--bootnodes", c.BootnodeCount, 1, 10_000),
+		checkRange("the lower bound of --cap", c.MinCap, 1, c.MaxCap),
+		checkRange("the upper bound of --cap", c.MaxCap, 1, 1e15),
+		checkRange("--ledger", c.LedgerSize, 1, 1e15),
+		checkRange("--blocks", c.BlockCount, 1, 1e12),
+		checkRange("--daily-growth", c.DailyGrowth, 0, 1e12),
+		checkRange("--churn-percent", c.ChurnPercent, 0, 100),
+		checkRange("--outage-percent", c.OutagePercent, 0, maxOutagePercent),
+		checkRange("--duration", c.Duration, time.Minute, 48*time.Hour),
+		checkRange("--slice-nodes", c.SliceNodeCount, minSliceNodeCount, maxRecordCount/2),
+		checkRange("--records-per-node", c.RecordsPerNode, 1, maxRecordCount/max(min(c.NodeCount, 2*c.SliceNodeCount), 1)),
+		checkRange("--lookups", c.LookupCount, 1, 1_000_000),
+	}
+	for _, year := range c.Years {
+		problems = append(problems, checkRange("--years", year, 0, 100))
+	}
+	return errors.Join(problems...)
+}
+
+// Run simulates the stages of config, in parallel and independently of each other.
+func Run(ctx context.Context, config Config) (Report, error) {
+	if err := config.Validate(); err != nil {
+		return Report{}, err
+	}
+	config.Duration = config.Duration.Truncate(stepInterval)
+	report := Report{IsSimulated: true, Config: config, Stages: make([]Stage, len(config.Years))}
+	var stages errgroup.Group
+	stages.SetLimit(runtime.GOMAXPROCS(0))
+	for index, year := range config.Years {
+		stages.Go(func() error {
+			report.Stages[index] = runStage(ctx, config, year)
+			return ctx.Err()
+		})
+	}
+	return report, stages.Wait()
+}
+
+func runStage(ctx context.Context, config Config, year int) Stage {
+	dayCount := int64(year) * daysPerYear
+	stage := Stage{
+		Year: year, LedgerSize: config.LedgerSize + dayCount*config.DailyGrowth,
+		BlockCount: config.BlockCount + uint64(dayCount)*uint64(24*time.Hour/blockInterval),
+	}
+	m := newMesh(config, stage.LedgerSize, stage.BlockCount)
+	stage.TargetCopies, stage.RecordCount = m.view.TargetCopies, len(m.records)
+	stage.DemandPercent = 100 * float64(stage.LedgerSize) * float64(stage.TargetCopies) / (float64(config.NodeCount) * float64(config.MinCap+config.MaxCap) / 2)
+	m.publishRecords(ctx)
+	stage.Published = m.summarizeCopies(0)
+	m.runChurn(ctx, &stage)
+
+	tables := m.takeSnapshot()
+	stage.ChurnLookups, stage.OutageLookups = tables.measureLookups(ctx, m.now), tables.measureLookups(ctx, m.Duration)
+	stage.BeforeOutage, stage.AtOutage = m.summarizeCopies(m.now), m.summarizeCopies(m.Duration)
+	for _, sampled := range m.records {
+		stage.ExpectedUnreachableBlocks += math.Pow(m.OutagePercent/100, float64(sampled.countCopies(m.now))) * float64(stage.BlockCount) / float64(len(m.records))
+	}
+	m.runRecovery(ctx, &stage)
+	return stage
+}
+
+// runChurn advances to the last step before the outage. It measures traffic in
+// the last observedDuration, when the surplus copies of former owners have accumulated.
+func (m *mesh) runChurn(ctx context.Context, stage *Stage) {
+	stage.MinCopiesUnderChurn = stage.Published.Min
+	advanceUntil := func(endTime time.Duration, observers []*observer) {
+		for m.now+stepInterval < endTime && ctx.Err() == nil {
+			m.now += stepInterval
+			stage.MinCopiesUnderChurn = min(stage.MinCopiesUnderChurn, m.advanceStorage())
+			for _, o := range observers {
+				o.advanceTable()
+			}
+		}
+	}
+	var counters traffic
+	advanceUntil(m.Duration-observedDuration-warmUpDuration, nil)
+	observers := m.selectObservers(&counters)
+	advanceUntil(m.Duration-observedDuration, observers)
+	startTime := m.now
+	counters, m.transferredBytes = traffic{}, 0
+	advanceUntil(m.Duration, observers)
+
+	seconds := (m.now - startTime).Seconds()
+	computeKbit := func(byteCount int64, nodeCount int) history.Value {
+		return history.Value(float64(byteCount) * 8 / 1000 / seconds / float64(nodeCount))
+	}
+	probeBytes, gossipBytes, discoveryBytes := counters.computeBytes()
+	stage.Upload = Upload{
+		Probes: computeKbit(probeBytes, len(observers)), Gossip: computeKbit(gossipBytes, len(observers)),
+		Discovery: computeKbit(discoveryBytes, len(observers)), Repair: computeKbit(m.transferredBytes, m.NodeCount>>m.sliceBits),
+	}
+	stage.PingsPerSecond = history.Value(float64(counters.probeCount+counters.gossipCount) / seconds / float64(len(observers)))
+	var sizes []float64
+	for _, o := range observers {
+		sizes = append(sizes, float64(len(slices.Collect(o.table.All()))))
+	}
+	stage.TableSize = history.ComputeQuantiles(sizes)
+}
+
+func (m *mesh) runRecovery(ctx context.Context, stage *Stage) {
+	stage.SecondsToSaved = history.Value(math.Inf(1))
+	for m.now < m.Duration+recoveryDuration && ctx.Err() == nil {
+		m.now += stepInterval
+		if elapsed := history.Value((m.now - m.Duration).Seconds()); elapsed < stage.SecondsToSaved && m.summarizeCopies(m.now).BelowSavedCount == 0 {
+			stage.SecondsToSaved = elapsed
+		}
+		m.advanceStorage()
+	}
+	stage.AfterRecovery = m.summarizeCopies(m.now)
+}
+
+// summarizeCopies counts the present copies on the nodes that are live at now.
+func (m *mesh) summarizeCopies(now time.Duration) Copies {
+	copies := Copies{Min: math.MaxInt}
+	for _, sampled := range m.records {
+		count := sampled.countCopies(now)
+		copies.Min, copies.Mean = min(copies.Min, count), copies.Mean+float64(count)
+		if count < network.SavedCopies {
+			copies.BelowSavedCount++
+		}
+		if count < m.view.TargetCopies {
+			copies.BelowTargetCount++
+		}
+	}
+	copies.Mean /= float64(len(m.records))
+	return copies
+}

@@ -1,0 +1,160 @@
+package simulator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+)
+
+func getSmallConfig() Config {
+	config := GetDefaultConfig()
+	config.NodeCount, config.BootnodeCount, config.LedgerSize = 150, 20, 3e9
+	config.Duration, config.RecordsPerNode, config.LookupCount = 20*time.Minute, 4, 50
+	return config
+}
+
+func runSimulation(t testing.TB, config Config) Report {
+	t.Helper()
+	report, err := Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func publishMesh(t *testing.T, config Config) *mesh {
+	m := newMesh(config, config.LedgerSize, config.BlockCount)
+	m.publishRecords(t.Context())
+	return m
+}
+
+func assertBetween[T ~int | ~float64](t *testing.T, name string, actual, minimum, maximum T) {
+	t.Helper()
+	if err := checkRange(name, float64(actual), float64(minimum), float64(maximum)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSeedDeterminesReport(t *testing.T) {
+	encodeStages := func(seed uint64) string {
+		config := getSmallConfig()
+		config.Seed = seed
+		encoded, err := json.Marshal(runSimulation(t, config).Stages)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(encoded)
+	}
+	if first := encodeStages(1); first != encodeStages(1) || first == encodeStages(2) {
+		t.Error("expected equal reports for equal seeds only")
+	}
+}
+
+func TestStaticMeshHasTargetCopiesAndNoRepair(t *testing.T) {
+	config := getSmallConfig()
+	config.ChurnPercent, config.OutagePercent = 0, 0
+	stage := runSimulation(t, config).Stages[0]
+	if expected := (Copies{Min: 18, Mean: 18}); stage.AfterRecovery != expected || stage.Upload.Repair != 0 {
+		t.Errorf("copies are %+v and repair is %g kbit/s, expected %+v and 0", stage.AfterRecovery, stage.Upload.Repair, expected)
+	}
+}
+
+func TestOutageRemovesItsShareAndRepairRestoresIt(t *testing.T) {
+	config := getSmallConfig()
+	config.ChurnPercent = 0
+	stage := runSimulation(t, config).Stages[0]
+	assertBetween(t, "mean copies at the outage", stage.AtOutage.Mean, 0.6*18, 0.8*18)
+	assertBetween(t, "minimum copies after recovery", stage.AfterRecovery.Min, 18, 18)
+	assertBetween(t, "unreachable blocks / (21M × 0.3^18)", stage.ExpectedUnreachableBlocks/(21e6*math.Pow(0.3, 18)), 0.999, 1.001)
+}
+
+// Repair replaces at least the copies that churn removes, and at most one more for each join.
+func TestRepairTrafficMatchesChurn(t *testing.T) {
+	config := getSmallConfig()
+	config.Duration = 2 * time.Hour
+	lostKbit := float64(config.LedgerSize) * 18 / float64(config.NodeCount) * 0.2 / 3600 * 8 / 1000
+	assertBetween(t, "repair upload", float64(runSimulation(t, config).Stages[0].Upload.Repair), lostKbit, 2*lostKbit)
+}
+
+func TestNearlyFullMeshKeepsCapsAndQueuesEveryUnsettledRecord(t *testing.T) {
+	config := getSmallConfig()
+	config.LedgerSize = 30e9
+	m := publishMesh(t, config)
+	for m.now < config.Duration+5*time.Minute {
+		m.now += stepInterval
+		m.advanceStorage()
+	}
+	for _, sampled := range m.records {
+		if !sampled.isQueued && !m.planRecord(sampled, m.view.GetRepairGoal()).IsSettled() {
+			t.Fatalf("record %x needs repair and is not queued", sampled.position)
+		}
+	}
+	if slices.ContainsFunc(m.members, func(n *node) bool { return n.store.Used > n.capacity }) {
+		t.Error("a node exceeds its cap")
+	}
+	if !slices.ContainsFunc(m.members, func(n *node) bool { return n.store.Status.Radius < placement.MaxRadius }) {
+		t.Error("expected a shrunk radius")
+	}
+}
+
+func TestLookupTakesOneReferralAndFailsWithoutHolders(t *testing.T) {
+	config := getSmallConfig()
+	config.NodeCount, config.ChurnPercent, config.RecordsPerNode = 1500, 0, 1
+	s := publishMesh(t, config).takeSnapshot()
+	for _, client := range s.clients["new"][:10] {
+		// The bootnode names a node of the neighborhood, which names a holder.
+		assertBetween(t, "round trips by hash", s.runLookup(classHash, client, 0), 1, 3)
+		assertBetween(t, "round trips by old number", s.runLookup(classOldNumber, client, 0), 2, 5)
+	}
+	for _, sampled := range s.records {
+		sampled.holders = nil
+	}
+	if actual := s.runLookup(classHash, s.clients["new"][0], 0); !math.IsInf(actual, 1) {
+		t.Errorf("a lookup without holders took %g round trips, expected a failure", actual)
+	}
+}
+
+func TestDetectionFollowsProbeSchedule(t *testing.T) {
+	d := measureDetections()
+	if d.partner.suspected >= d.neighbor.suspected || d.neighbor.suspected >= d.far.suspected || d.partner.dead-d.partner.suspected < routing.AbsenceGracePeriod {
+		t.Errorf("detections are %+v, expected partners first, far peers last, and a grace period", d)
+	}
+}
+
+func TestInvalidConfigNamesFlag(t *testing.T) {
+	for expected, modify := range map[string]func(*Config){
+		"--nodes is 0":           func(c *Config) { c.NodeCount = 0 },
+		"--churn-percent is NaN": func(c *Config) { c.ChurnPercent = math.NaN() },
+		"--years is -1":          func(c *Config) { c.Years = []int{0, -1} },
+	} {
+		config := getSmallConfig()
+		modify(&config)
+		if _, err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestCanceledRunReturnsError(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := Run(ctx, getSmallConfig()); !errors.Is(err, context.Canceled) {
+		t.Errorf("error is %v, expected cancellation", err)
+	}
+}
+
+func BenchmarkRun(b *testing.B) {
+	config := GetDefaultConfig()
+	config.Duration, config.LookupCount = 30*time.Minute, 500
+	for b.Loop() {
+		b.Log(runSimulation(b, config).FormatReport())
+	}
+}
