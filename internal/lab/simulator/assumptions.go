@@ -31,6 +31,8 @@ const (
 	// learnedContactCount is the capacity of a routing.ContactCache.
 	learnedContactCount = 1024
 	shuffledHolderCount = 12 // serving.shuffledHolderCount
+	ownContactCount     = 2  // maxAddedCount in fetch.improveReferral
+	maxCloserCount      = 2  // maxCloserCount in fetch.improveReferral
 )
 
 var (

@@ -114,7 +114,7 @@ func (s *snapshot) runLookup(class string, client *routing.ContactCache, answerT
 	l := lookup{snapshot: s, client: client, answerTime: answerTime, block: block, needed: block, target: tile.position}
 	switch class {
 	case classHash:
-		l.target = block.position
+		l.target, l.hasHash = block.position, true
 	case classOldNumber:
 		l.needed = tile
 	}
@@ -136,6 +136,7 @@ type lookup struct {
 	block, needed *record
 	// target selects the first contacts. For a lookup by number it is unrelated to the block.
 	target         uint64
+	hasHash        bool
 	roundTripCount int
 }
 
@@ -165,9 +166,23 @@ func (l *lookup) runRound(round int) bool {
 			clear(isAsked)
 		}
 		for _, referrer := range sampleValues(l.random, answering, len(answering)) {
-			candidates = append(l.listReferrals(referrer, referralCounts[round]), candidates...)
+			referral := l.listReferrals(referrer, referralCounts[round])
+			candidates = slices.Concat(l.listOwnContacts(referral), referral, candidates)
 		}
+		l.hasHash = l.hasHash || l.needed == l.block && len(answering) > 0
 	}
+}
+
+// listOwnContacts returns the client's contacts that precede referral if it resolves the number.
+func (l *lookup) listOwnContacts(referral []wire.Contact) []wire.Contact {
+	if l.hasHash || l.needed != l.block {
+		return nil
+	}
+	sorted, position := slices.Clone(referral), l.block.position
+	routing.SortByDistance(sorted, position)
+	return slices.DeleteFunc(l.client.FindClosest(position, ownContactCount), func(own wire.Contact) bool {
+		return len(sorted) > maxCloserCount && sorted[maxCloserCount].Position^position < own.Position^position
+	})
 }
 
 func (l *lookup) listReferrals(referrer *node, count int) []wire.Contact {
