@@ -1,0 +1,119 @@
+package fetch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+func TestNotYetAvailableRequiresFreshCheckpointFromSeveralPeers(t *testing.T) {
+	for name, test := range map[string]struct {
+		witnessCount int
+		age          time.Duration
+		expected     error
+	}{
+		"fresh":             {3, 30 * time.Second, fetch.ErrNotYetAvailable},
+		"stale":             {8, 41 * time.Second, fetch.ErrUnavailable},
+		"too few witnesses": {2, 0, fetch.ErrUnavailable},
+	} {
+		for _, reference := range []content.Reference{content.ByNumber(2), content.ByHash(ledger.Hash{1})} {
+			testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+				f := newFixture(t, mesh, 100)
+				f.addSeeds(test.witnessCount, behavior{state: mesh.Signers.BuildState(t, f.history.Hashes, nil, ledger.Hash{1})})
+				time.Sleep(test.age)
+				f.requireFailure(reference, test.expected)
+			})
+		}
+	}
+}
+
+func TestStaleCheckpointsDoNotHideCommittedBlock(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		stale := mesh.Signers.BuildState(t, nil, nil)
+		time.Sleep(time.Minute)
+		f := newFixture(t, mesh, 100)
+		f.addSeeds(12, behavior{state: stale})
+		f.addSeeds(1, f.newHolder())
+		f.requireBlock(wire.PurposeInteractive, time.Second)
+		f.requireBans(0)
+	})
+}
+
+// checkReplacedBlockIsIgnored lets replayerCount peers answer first, with the
+// hour-old proof of a pending block that a reorganization has replaced.
+func checkReplacedBlockIsIgnored(t *testing.T, replayerCount int) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		f, replaced := newFixture(t, mesh, 100), testmesh.NewBlock(t, 0, 101)
+		expired := mesh.Signers.BuildState(t, nil, []ledger.Hash{ledger.HashHeader(replaced.Header)})
+		f.addSeeds(replayerCount, behavior{state: expired, held: record.FromBlock(0, replaced, nil)})
+		time.Sleep(time.Hour)
+		f.addSeeds(8, behavior{state: mesh.Signers.BuildState(t, nil, f.history.Hashes), held: f.history.Records[0], delay: 5 * time.Millisecond})
+		testmesh.RequireEqual(t, "finality", f.requireBlock(wire.PurposeInteractive, time.Second).Finalized, false)
+	})
+}
+
+func TestExpiredPendingProofIsIgnored(t *testing.T) {
+	checkReplacedBlockIsIgnored(t, 2)
+}
+
+func TestPendingBlockIsServedWhileSignersAreDown(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		f := newFixture(t, mesh, 100)
+		f.addSeeds(8, behavior{state: mesh.Signers.BuildState(t, nil, f.history.Hashes), held: f.history.Records[0]})
+		time.Sleep(time.Hour)
+		testmesh.RequireEqual(t, "finality", f.requireBlock(wire.PurposeInteractive, time.Second).Finalized, false)
+	})
+}
+
+func TestUnknownHashIsNotFoundOnlyIfMostOwnersAnswer(t *testing.T) {
+	for deadCount, expected := range map[int][]error{4: {fetch.ErrUnavailable, fetch.ErrNotFound}, 8: {fetch.ErrUnavailable}, 16: {fetch.ErrUnavailable}} {
+		testmesh.RunSubtest(t, fmt.Sprint(deadCount), func(t *testing.T, mesh *testmesh.Mesh) {
+			f := newFixture(t, mesh, 100)
+			absent := behavior{state: f.history.State, modifyReply: func(reply *wire.GetReply) { reply.Availability = wire.AvailabilityAbsent }}
+			owners := append(f.startPeers(deadCount, behavior{}), f.startPeers(16-deadCount, absent)...)
+			for range 3 {
+				f.addReferrer(0, owners)
+			}
+			f.requireFailure(content.ByHash(ledger.Hash{1}), expected...)
+		})
+	}
+}
+
+func TestOnlyNewestCommittedBlocksAreNotYetAvailable(t *testing.T) {
+	for number, expected := range map[uint64]error{7: fetch.ErrUnavailable, 8: fetch.ErrNotYetAvailable} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			f, hashes := newFixture(t, mesh, 100), commitmenttest.GenerateHashes(1, 11)
+			state := mesh.Signers.BuildState(t, hashes[:5], hashes[5:10], hashes[10])
+			f.addSeeds(16, behavior{state: state, held: &record.Record{Number: number}, modifyReply: func(reply *wire.GetReply) {
+				reply.Availability, reply.Envelope.Hash = wire.AvailabilityAbsent, hashes[number][:]
+			}})
+			f.requireFailure(content.ByHash(hashes[number]), expected)
+			f.requireBans(0)
+		})
+	}
+}
+
+func TestFirstWitnessesCannotReviveReplacedBlock(t *testing.T) {
+	checkReplacedBlockIsIgnored(t, 3)
+}
+
+func TestFirstWitnessesCannotRollBackCheckpoint(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		stale := mesh.Signers.BuildState(t, nil, nil)
+		time.Sleep(time.Hour)
+		f := newFixture(t, mesh, 100)
+		f.addSeeds(3, behavior{state: stale})
+		f.addSeeds(8, behavior{state: f.history.State, delay: 5 * time.Millisecond})
+		checkpoint, err := f.fetcher.FetchCheckpoint(t.Context(), mesh.Requester.Endpoint)
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "version", checkpoint.Version(), f.history.State.Version())
+	})
+}

@@ -1,0 +1,174 @@
+package placement
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/nuvola-mesh/nuvola/internal/testmesh/property"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+func TestWalkClosestMatchesSorting(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		positions, target := rapid.SliceOf(rapid.Uint64()).Draw(t, "positions"), rapid.Uint64().Draw(t, "target")
+		slices.Sort(positions)
+		var expected, actual []int
+		for index := range positions {
+			expected = append(expected, index)
+		}
+		slices.SortStableFunc(expected, func(a, b int) int { return cmp.Compare(positions[a]^target, positions[b]^target) })
+		limit := rapid.IntRange(1, len(positions)+1).Draw(t, "limit")
+		for index := range WalkClosest(len(positions), func(index int) uint64 { return positions[index] }, target) {
+			if actual = append(actual, index); len(actual) == limit {
+				break
+			}
+		}
+		if !slices.Equal(actual, expected[:min(limit, len(expected))]) {
+			t.Fatalf("order is %v, expected the first %d of %v", actual, limit, expected)
+		}
+	})
+}
+
+// newView returns live members whose index is their distance rank from position 0.
+func newView(memberCount int) *View {
+	view := &View{TargetCopies: 16, SubnetLimits: network.SubnetLimits{PerAddress: 1, PerSubnet: 2}}
+	for index := range memberCount {
+		contact := wire.Contact{Position: uint64(index + 1), Address: netip.MustParseAddrPort("10.0.0.1:1")}
+		view.Members = append(view.Members, Member{Contact: contact, Status: wire.Status{Radius: MaxRadius}})
+	}
+	return view
+}
+
+func drawView(t *rapid.T) (*View, []Holding) {
+	random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+	view, subnetCount := newView(random.IntN(100)), 1+random.IntN(40)
+	holdings := make([]Holding, len(view.Members))
+	for index := range view.Members {
+		member := &view.Members[index]
+		member.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(random.IntN(subnetCount)), byte(random.IntN(4))}), 1)
+		member.Status = wire.Status{Radius: random.Uint64N(400), Flags: wire.Flags(random.Uint32() & random.Uint32() & random.Uint32())}
+		member.Liveness, holdings[index] = Liveness(max(0, random.IntN(8)-5)), Holding(random.IntN(5))
+	}
+	return view, holdings
+}
+
+func TestPlanRecordInvariants(t *testing.T) {
+	var plan Plan // Reused, as in a repair pass.
+	property.Check(t, func(t *rapid.T) {
+		view, holdings := drawView(t)
+		position := rapid.Uint64Max(127).Draw(t, "position")
+		for _, goal := range []Goal{view.GetPublishGoal(), view.GetRepairGoal(), view.GetHandOffGoal()} {
+			view.PlanRecord(&plan, position, goal, func(index int) Holding { return holdings[index] })
+			owners, ownerCounts := slices.Concat(plan.Holders, plan.Inquiries, plan.Offers), map[netip.Prefix]int{}
+			for _, index := range owners {
+				member, holding, isOffered := view.Members[index], holdings[index], slices.Contains(plan.Offers, index)
+				flags, host, subnet := member.Status.Flags, wire.GetHostPrefix(member.Address.Addr()), wire.GetSubnetPrefix(member.Address.Addr())
+				ownerCounts[host]++
+				ownerCounts[subnet]++
+				for violation, isViolated := range map[string]bool{
+					"exceeds the target":       len(owners) > view.TargetCopies,
+					"exceeds a subnet limit":   ownerCounts[host] > 1 || ownerCounts[subnet] > 2,
+					"is unavailable":           member.Liveness != Live || flags.Has(wire.FlagLeaving|wire.FlagSyncing),
+					"does not cover it":        member.Position^position > member.Status.Radius,
+					"is misclassified":         slices.Contains(plan.Holders, index) != (holding == HoldingHeld),
+					"is full":                  isOffered && (flags.Has(wire.FlagFull) || holding == HoldingDeclinedUrgent),
+					"needs an urgent offer":    isOffered && !plan.IsUrgent && (flags.Has(wire.FlagNearlyFull) || holding == HoldingDeclined),
+					"must not use its reserve": plan.IsUrgent && goal.UrgentCopies == 0,
+				} {
+					if isViolated {
+						t.Fatalf("goal %+v: owner %d of plan %+v %s", goal, index, plan, violation)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestPlanRecordSelectsClosestEligibleMembers(t *testing.T) {
+	for name, test := range map[string]struct {
+		modifiedCount        int
+		modify               func(*Member)
+		firstOffer, endOffer int
+	}{
+		"healthy":                   {0, nil, 0, 16},
+		"dead owners":               {5, func(m *Member) { m.Liveness = Dead }, 5, 21},
+		"4 suspected are awaited":   {4, func(m *Member) { m.Liveness = Suspected }, 4, 16},
+		"7 suspected leave 12 live": {7, func(m *Member) { m.Liveness = Suspected }, 7, 19},
+		"nearly full":               {200, func(m *Member) { m.Status.Flags = wire.FlagNearlyFull }, 0, 10},
+		"rank limit":                {MaxOwnerRank - 3, func(m *Member) { m.Status.Radius = 0 }, MaxOwnerRank - 3, MaxOwnerRank},
+	} {
+		view := newView(200)
+		for index := range test.modifiedCount {
+			test.modify(&view.Members[index])
+		}
+		var plan Plan
+		view.PlanRecord(&plan, 0, view.GetRepairGoal(), func(index int) Holding {
+			if view.Members[index].Liveness == Suspected {
+				return HoldingHeld
+			}
+			return HoldingMissing
+		})
+		if len(plan.Offers) != test.endOffer-test.firstOffer || plan.Offers[0] != test.firstOffer || slices.Max(plan.Offers) != test.endOffer-1 {
+			t.Errorf("%s: offers are %v, expected %d to %d", name, plan.Offers, test.firstOffer, test.endOffer-1)
+		}
+	}
+}
+
+func TestDecideRadiusInvariants(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		current, desired, isOverdue := rapid.Uint64Max(40).Draw(t, "current"), rapid.Uint64Max(20).Draw(t, "desired"), rapid.Bool().Draw(t, "isOverdue")
+		var departures []Departure
+		// requiredRadius covers every blocked record, and every pending one that is covered now.
+		requiredRadius, distance := min(current, desired), min(current, desired)
+		for _, readiness := range rapid.SliceOf(rapid.SampledFrom([]Readiness{HandOffReady, HandOffPending, HandOffBlocked})).Draw(t, "readiness") {
+			distance += rapid.Uint64Range(1, 5).Draw(t, "gap")
+			departures = append(departures, Departure{distance, readiness})
+			switch {
+			case readiness == HandOffBlocked:
+				requiredRadius = max(requiredRadius, distance)
+			case readiness == HandOffPending:
+				requiredRadius = max(requiredRadius, min(distance, current))
+			}
+		}
+		radius := DecideRadius(current, desired, departures, isOverdue)
+		mayWait := !isOverdue && slices.ContainsFunc(departures, func(d Departure) bool { return d.Readiness == HandOffPending })
+		if radius < requiredRadius || radius > requiredRadius && (!mayWait || radius != current) {
+			t.Fatalf("radius is %d for departures %v, expected %d", radius, departures, requiredRadius)
+		}
+	})
+}
+
+func TestShrunkRadiusIsLargestThatFreesReserve(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		sizes, empty := rapid.SliceOf(rapid.Int64Range(1, 500)).Draw(t, "sizes"), Fill{Capacity: 1000}
+		radius := empty.ComputeShrunkRadius(func(yield func(uint64, int64) bool) {
+			for index, size := range sizes {
+				if !yield(uint64(index+1), size) {
+					return
+				}
+			}
+		})
+		var totalSize int64
+		for index, size := range sizes {
+			if totalSize += size; empty.HasRoom(totalSize, false) != (uint64(index+1) <= radius) {
+				t.Fatalf("radius is %d, and the records up to distance %d have %d bytes", radius, index+1, totalSize)
+			}
+		}
+	})
+}
+
+func TestFillLevelsHaveHysteresis(t *testing.T) {
+	for used := range int64(1001) {
+		fill := Fill{Used: used, Capacity: 1000}
+		if fill.NeedsShrink() && (fill.HasRoom(0, false) || fill.GetFlags() == 0) || fill.CanGrow() && fill.GetFlags() != 0 ||
+			!fill.HasRoom(1000-used, true) || fill.HasRoom(1001-used, true) {
+			t.Fatalf("fill %+v has contradictory levels", fill)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package repair_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// drainNodes drains nodes to capBytes at the same time.
+func drainNodes(t *testing.T, nodes []*testmesh.Node, capBytes int64) error {
+	results := make([]error, len(nodes))
+	var drains sync.WaitGroup
+	for index, drained := range nodes {
+		drained.Stop()
+		config := drained.Config
+		config.Cap = capBytes
+		drains.Go(func() { results[index] = node.Drain(t.Context(), config) })
+	}
+	drains.Wait()
+	return errors.Join(results...)
+}
+
+// countMinStoredCopies stops nodes and returns the copy count of the rarest record.
+func countMinStoredCopies(t *testing.T, nodes []*testmesh.Node, records []*record.Record) int {
+	copyCounts := make([]int, len(records))
+	for _, holder := range nodes {
+		stored := readStoredRecords(t, holder)
+		for index, expected := range records {
+			if bytes.Equal(stored[expected.ID()], expected.Encode()) {
+				copyCounts[index]++
+			}
+		}
+	}
+	return slices.Min(copyCounts)
+}
+
+// Each of the two nodes plans with 8 other holders, of which one is the other node.
+func TestTwoShrinkingNodesDoNotRelyOnEachOther(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		mesh.Config.TargetCopies = network.SavedCopies
+		nodes, history := startHolders(t, mesh, network.SavedCopies+1, 2, 100)
+		// Unlike a cap of 0, a cap of 1 byte does not set FlagLeaving.
+		err := drainNodes(t, nodes[:2], 1)
+		if copyCount := countMinStoredCopies(t, nodes, history.Records); err == nil || copyCount < network.SavedCopies {
+			t.Fatalf("the drains left %d copies with error %v, expected at least 8 and an error", copyCount, err)
+		}
+	})
+}
+
+func TestDrainDeletesOnlyAfterOtherNodesTakeOver(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := startHolders(t, mesh, 2, 3, 100)
+		nodes[0].Stop()
+		nodes[1].Stop()
+		mesh.StartNodes(network.SavedCopies-1, nil)
+		if drainNodes(t, nodes, 0) == nil {
+			t.Fatal("the drains succeeded with 7 other nodes")
+		}
+		testmesh.RequireEqual(t, "copy count on the drained nodes", countMinStoredCopies(t, nodes, history.Records), 2)
+
+		mesh.StartNodes(1, nil)
+		testmesh.RequireNoError(t, drainNodes(t, nodes, 0))
+		testmesh.RequireEqual(t, "record count", len(readStoredRecords(t, nodes[0]))+len(readStoredRecords(t, nodes[1])), 0)
+		testmesh.RequireEqual(t, "copy count", countMinStoredCopies(t, mesh.Nodes, history.Records), network.SavedCopies)
+	})
+}
+
+func TestFullNodeShrinksOnlyWhenOthersCanHoldItsRecords(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		mesh.Config.TargetCopies = network.SavedCopies
+		mesh.StartNodes(network.SavedCopies-1, nil)
+		full := mesh.StartNodes(1, func(config *node.Config) { config.Cap = node.MinCap })[0]
+		history := testmesh.NewLedger(t, mesh.Signers, 60, 60, 30_000)
+		var accepted []*record.Record
+		for _, offered := range history.Records {
+			result, err := mesh.Requester.Offer(t.Context(), full.Contact, history.State, testmesh.NewItems(offered), true)
+			if testmesh.RequireNoError(t, err); result.Outcomes[0] == replication.OutcomeConfirmed {
+				accepted = append(accepted, offered)
+			}
+		}
+		time.Sleep(2 * time.Minute)
+		testmesh.RequireEqual(t, "in-radius copy count with 7 other nodes", slices.Min(testmesh.CountCopies(mesh.Nodes, accepted...)), network.SavedCopies)
+
+		mesh.StartNodes(1, nil)
+		testmesh.WaitUntil(t, 3*time.Minute, "the radius has shrunk and covers all stored records", func() bool {
+			status := full.FetchStatus()
+			return status.Radius < placement.MaxRadius && status.Reach == status.Radius
+		})
+		testmesh.RequireEqual(t, "copy count of an evicted record", countMinStoredCopies(t, mesh.Nodes, accepted), network.SavedCopies)
+	})
+}

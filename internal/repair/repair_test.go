@@ -1,0 +1,160 @@
+package repair_test
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// startHolders starts nodes that all hold every block of a new ledger.
+func startHolders(t *testing.T, mesh *testmesh.Mesh, nodeCount, blockCount, dataSize int) ([]*testmesh.Node, *testmesh.Ledger) {
+	nodes, history := mesh.StartNodes(nodeCount, nil), testmesh.NewLedger(t, mesh.Signers, blockCount, blockCount, dataSize)
+	for _, holder := range nodes {
+		holder.StoreRecords(history.State, history.Records...)
+	}
+	return nodes, history
+}
+
+func waitForCopies(t *testing.T, timeout time.Duration, nodes []*testmesh.Node, copyCount int, records ...*record.Record) {
+	t.Helper()
+	testmesh.WaitUntil(t, timeout, fmt.Sprintf("every record has %d copies", copyCount), func() bool {
+		return slices.Min(testmesh.CountCopies(nodes, records...)) >= copyCount
+	})
+}
+
+// readStoredRecords stops a node and returns the records on its disk, at any distance.
+func readStoredRecords(t *testing.T, holder *testmesh.Node) map[content.ID][]byte {
+	holder.Stop()
+	opened, err := store.Open(store.Options{Directory: holder.Config.DataDirectory, NetworkID: holder.Config.Network.ID, Cap: holder.Config.Cap})
+	testmesh.RequireNoError(t, err)
+	defer opened.Close()
+	records := map[content.ID][]byte{}
+	for _, entry := range opened.List() {
+		records[entry.ID], err = opened.Get(entry.ID)
+		testmesh.RequireNoError(t, err)
+	}
+	return records
+}
+
+func TestRepairFillsClosestNodesAndReplacesDeadOnes(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const targetCopies = 10
+		mesh.Config.TargetCopies = targetCopies
+		nodes, history := mesh.StartNodes(12, nil), testmesh.NewLedger(t, mesh.Signers, 1, 1, 100)
+		block := history.Records[0]
+		slices.SortFunc(nodes, func(a, b *testmesh.Node) int {
+			return cmp.Compare(a.Position^block.ID().Position(), b.Position^block.ID().Position())
+		})
+		nodes[0].StoreRecords(history.State, block)
+		waitForCopies(t, 30*time.Second, nodes[:targetCopies], targetCopies, block)
+		time.Sleep(30 * time.Second)
+
+		nodes[0].Stop()
+		time.Sleep(routing.AbsenceGracePeriod)
+		testmesh.RequireEqual(t, "copy count beyond the owners", testmesh.CountCopies(nodes[targetCopies:], block)[0], 0)
+		waitForCopies(t, 3*time.Minute, nodes[1:targetCopies+1], targetCopies, block)
+		testmesh.RequireEqual(t, "copy count beyond the new owners", testmesh.CountCopies(nodes[targetCopies+1:], block)[0], 0)
+	})
+}
+
+func TestNewNodeReceivesEachRecordOnceAndThenIdles(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const blockCount, dataSize = 8, 50_000
+		_, history := startHolders(t, mesh, 4, blockCount, dataSize)
+		joinDatagrams := mesh.CaptureDatagrams(func() {
+			waitForCopies(t, 30*time.Second, mesh.StartNodes(1, nil), 1, history.Records...)
+			time.Sleep(time.Minute)
+		})
+		idleDatagrams, address := mesh.CaptureDatagrams(func() { time.Sleep(5 * time.Minute) }), mesh.Nodes[4].Address
+		if byteCount := testmesh.CountBytesTo(joinDatagrams, address); byteCount > blockCount*dataSize*3/2 {
+			t.Errorf("the node received %d bytes for %d bytes of records", byteCount, blockCount*dataSize)
+		}
+		if byteCount := testmesh.CountBytesTo(idleDatagrams, address); byteCount > 20_000 {
+			t.Errorf("the idle node received %d bytes in 5 minutes", byteCount)
+		}
+	})
+}
+
+func TestCorruptRecordIsReplaced(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := startHolders(t, mesh, 2, 1, 100)
+		block, corruptedCount := history.Records[0], 0
+		time.Sleep(time.Minute)
+		testmesh.RequireNoError(t, filepath.WalkDir(nodes[0].Config.DataDirectory, func(path string, _ fs.DirEntry, err error) error {
+			if data, _ := os.ReadFile(path); bytes.Contains(data, block.Payload) {
+				data[bytes.Index(data, block.Payload)]++
+				corruptedCount++
+				return os.WriteFile(path, data, 0o600)
+			}
+			return err
+		}))
+		testmesh.RequireEqual(t, "corrupted file count", corruptedCount, 1)
+		time.Sleep(time.Minute)
+		testmesh.RequireEqual(t, "stored record", readStoredRecords(t, nodes[0])[block.ID()], block.Encode())
+	})
+}
+
+func TestFullTileCompletesProofsAndDiscardsReplacedBlock(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		holder, history := mesh.StartNodes(2, nil)[0], testmesh.NewLedger(t, mesh.Signers, commitment.TileSize, 1, 100)
+		replaced := testmesh.NewBlock(t, 1, 100)
+		earlyState := mesh.Signers.BuildState(t, history.Hashes[:1], []ledger.Hash{ledger.HashHeader(replaced.Header)})
+		holder.StoreRecords(earlyState, record.FromBlock(0, history.Blocks[0], nil), record.FromBlock(1, replaced, nil))
+		holder.StoreRecords(history.State)
+		time.Sleep(time.Minute)
+		block, tile := history.Records[0], history.GetTile(0)
+		testmesh.RequireEqual(t, "stored records", readStoredRecords(t, holder), map[content.ID][]byte{block.ID(): block.Encode(), tile.ID(): tile.Encode()})
+	})
+}
+
+func TestFalseInventoryClaimIsBanned(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, _ := startHolders(t, mesh, 2, 1, 100)
+		mesh.StartNodes(1, func(config *node.Config) {
+			config.WrapHandler = interceptRequests(func(request *transport.Request, next transport.Handler) {
+				if _, isInventory := request.Message.(*wire.Inventory); isInventory {
+					request.Replier = falseInventoryReplier{request.Replier}
+				}
+				next.HandleRequest(request)
+			})
+		})
+		for _, expected := range []int{2, 1} {
+			var reply wire.Nodes
+			nodes[0].Exchange(&wire.FindNodes{Count: 8}, &reply)
+			testmesh.RequireEqual(t, "referral count", len(reply.Contacts), expected)
+			testmesh.RequireEqual(t, "referral to the honest node", slices.Contains(reply.Contacts, nodes[1].Contact), true)
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+type falseInventoryReplier struct{ transport.Replier }
+
+func (r falseInventoryReplier) Reply(message any) {
+	message.(*wire.InventoryReply).IsHeld[0] = true
+	r.Replier.Reply(message)
+}
+
+func interceptRequests(intercept func(*transport.Request, transport.Handler)) func(transport.Handler, ed25519.PrivateKey) transport.Handler {
+	return func(next transport.Handler, _ ed25519.PrivateKey) transport.Handler {
+		return testmesh.Script{OnRequest: func(request *transport.Request) { intercept(request, next) }, OnStream: next.HandleStream}
+	}
+}

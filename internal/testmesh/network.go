@@ -1,0 +1,162 @@
+package testmesh
+
+import (
+	"bytes"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+)
+
+const (
+	// RoundTrip is the round-trip time between any two sockets.
+	RoundTrip = 20 * time.Millisecond
+	// socketQueueLength exceeds the initial congestion window of a fetch.
+	socketQueueLength = 2048
+	firstPort         = 9000
+)
+
+// Datagram is one UDP payload in transit.
+type Datagram struct {
+	From, To netip.AddrPort
+	Data     []byte
+}
+
+// Network is an in-memory UDP network. No datagram leaves the process, whatever
+// its address. The zero value is ready to use, and it is safe for concurrent use.
+type Network struct {
+	mutex     sync.Mutex
+	sockets   map[netip.AddrPort]*socket
+	hostCount int
+	filter    func(Datagram) bool
+}
+
+// SetFilter passes each datagram to shouldDeliver when it is sent; nil delivers
+// all. Calls are serialized, and must not use the network.
+func (n *Network) SetFilter(shouldDeliver func(Datagram) bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.filter = shouldDeliver
+}
+
+// CaptureDatagrams returns the datagrams that are sent while action runs. It replaces the filter.
+func (n *Network) CaptureDatagrams(action func()) (captured []Datagram) {
+	n.SetFilter(func(datagram Datagram) bool {
+		captured = append(captured, datagram)
+		return true
+	})
+	action()
+	n.SetFilter(nil)
+	return captured
+}
+
+// CountBytesTo returns the payload bytes of the datagrams that are addressed to destination.
+func CountBytesTo(datagrams []Datagram, destination netip.AddrPort) (byteCount int) {
+	for _, datagram := range datagrams {
+		if datagram.To == destination {
+			byteCount += len(datagram.Data)
+		}
+	}
+	return byteCount
+}
+
+// SendDatagram sends a datagram with any source address.
+func (n *Network) SendDatagram(datagram Datagram) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	datagram.Data = bytes.Clone(datagram.Data)
+	if destination := n.sockets[datagram.To]; (n.filter == nil || n.filter(datagram)) && destination != nil {
+		select {
+		case destination.queue <- &delivery{datagram, time.Now().Add(RoundTrip / 2)}:
+		default:
+		}
+	}
+}
+
+// AllocateHost returns an unused private IP address.
+func (n *Network) AllocateHost() netip.Addr {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.hostCount++
+	return netip.AddrFrom4([4]byte{10, byte(n.hostCount >> 8), byte(n.hostCount), 1})
+}
+
+// OpenSocket binds the lowest free port of host.
+func (n *Network) OpenSocket(host netip.Addr) transport.Socket {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.sockets == nil {
+		n.sockets = make(map[netip.AddrPort]*socket)
+	}
+	address := netip.AddrPortFrom(host, firstPort)
+	for n.sockets[address] != nil {
+		address = netip.AddrPortFrom(host, address.Port()+1)
+	}
+	n.sockets[address] = &socket{network: n, address: address, queue: make(chan *delivery, socketQueueLength), closed: make(chan struct{})}
+	return n.sockets[address]
+}
+
+// NewSocketWrapper returns a WrapSocket hook that replaces each real socket with one on host.
+func (n *Network) NewSocketWrapper(host netip.Addr) func(transport.Socket) transport.Socket {
+	return func(replaced transport.Socket) transport.Socket {
+		_ = replaced.Close()
+		return n.OpenSocket(host)
+	}
+}
+
+// CountSockets returns the number of open sockets.
+func (n *Network) CountSockets() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.sockets)
+}
+
+type delivery struct {
+	Datagram
+	arrivalTime time.Time
+}
+
+type socket struct {
+	network *Network
+	address netip.AddrPort
+	queue   chan *delivery
+	closed  chan struct{}
+}
+
+func (s *socket) ReadSegments(buffer []byte) (int, int, netip.AddrPort, error) {
+	select {
+	case next := <-s.queue:
+		time.Sleep(time.Until(next.arrivalTime))
+		length := copy(buffer, next.Data)
+		return length, length, next.From, nil
+	case <-s.closed:
+		return 0, 0, netip.AddrPort{}, net.ErrClosed
+	}
+}
+
+func (s *socket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {
+	select {
+	case <-s.closed:
+		return net.ErrClosed
+	default:
+	}
+	for segment := range slices.Chunk(data, segmentSize) {
+		s.network.SendDatagram(Datagram{s.address, to, segment})
+	}
+	return nil
+}
+
+func (s *socket) LocalAddress() netip.AddrPort { return s.address }
+
+func (s *socket) Close() error {
+	s.network.mutex.Lock()
+	defer s.network.mutex.Unlock()
+	if s.network.sockets[s.address] == s {
+		delete(s.network.sockets, s.address)
+		close(s.closed)
+	}
+	return nil
+}
