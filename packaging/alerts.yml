@@ -1,0 +1,43 @@
+groups:
+  - name: nuvola-node
+    rules:
+      - alert: NuvolaNodeIsolated
+        expr: nuvola_ready == 0 or nuvola_peers < 7
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The node has too few peers. Check its link and refresh its network file."}
+      - alert: NuvolaNodeUnreachable
+        expr: nuvola_unreachable == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Peers cannot reach the node. Open or forward its UDP port."}
+      - alert: NuvolaCheckpointStale
+        expr: time() - nuvola_checkpoint_timestamp_seconds > 120
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "No new checkpoint arrives. If other nodes agree, check the bridges and signers."}
+      - alert: NuvolaDiskCorruption
+        expr: increase(nuvola_corrupt_records_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Corrupt records were deleted. Neighbors restore them, but the disk may be failing."}
+      - alert: NuvolaRecordsBelowTarget
+        expr: nuvola_records_below_target / nuvola_records > 0.5
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The neighborhood cannot hold the target number of copies. Add capacity."}
+      - alert: NuvolaRecordsBelowSaved
+        expr: nuvola_records_below_saved > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Records have fewer than 8 live copies. Run nuvola audit."}
+      - alert: NuvolaBlockMissing
+        expr: increase(nuvola_audit_missing_blocks_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "No copy of a committed block was found. Run nuvola audit and republish the failing ranges."}
+  - name: nuvola-bridge
+    rules:
+      - alert: NuvolaPublishingBlocked
+        expr: nuvola_bridge_state{state=~"mesh full|too few nodes"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Fewer than 8 nodes accept new blocks. Add nodes."}
