@@ -50,6 +50,8 @@ No forged byte passed verification. All four defects were in behavior that verif
 | A holder that announced 64 MiB and kept pace was never banned if an honest one finished first, and otherwise ended the search | 71 MB read for a 28 kB block after one lost request | `TestClientBansSizeForgerThatLosesTheRace` |
 | Joining waited for a probe of every referred contact | 3,324 requests and 47 s with 3 liars among 10 nodes | `TestInventedReferralsDoNotDelayJoining` |
 
+The first fixes of the last two left most of the cost (commit 6baa15b, same command). Size forgers were rejected 298 times, but clients still moved 13.75 bytes per verified byte. Nodes joined quickly despite invented contacts, but the bridge's start then took the time: 55.7 s to all copies.
+
 ## Test design
 
 - A random mix does not reliably reach each forger: in a 40-node run, a sweep of 316 blocks rejected the bomb forger once. The tests therefore let a new client reach only the forger until its trace shows the rejection.
