@@ -45,7 +45,14 @@ func (l *Link) WrapSocket(inner transport.Socket) transport.Socket {
 	if l.schedule.config == (Config{}) {
 		return inner
 	}
-	return &socket{Socket: inner, link: l}
+	if l.schedule.config.Uplink != 0 {
+		return &socket{Socket: inner, link: l}
+	}
+	// Without an uplink limit the sockets share no state, and one sending
+	// goroutine for all of them would be a bandwidth limit of its own.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return &socket{Socket: inner, link: New(l.schedule.config, l.schedule.random.Uint64())}
 }
 
 // updateTimer requires l.mutex.
