@@ -105,6 +105,17 @@ func New(config *network.Config, options Options) (*Client, error) {
 	return c, nil
 }
 
+// SetBootnodes replaces the bootnodes with those of a newer network file. A
+// client needs them once every node that it knows has left the mesh. Bootnodes
+// are not trusted, so this changes nothing about verification.
+func (c *Client) SetBootnodes(bootnodes []network.Bootnode) error {
+	if len(bootnodes) == 0 {
+		return errors.New("bootnodes is empty, expected at least 1")
+	}
+	c.contacts.SetBootnodes(convertBootnodes(bootnodes))
+	return nil
+}
+
 // Fetch returns one verified piece of a block. Every result has the header;
 // kind selects what else it has.
 func (c *Client) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {

@@ -35,17 +35,23 @@ func ConvertBootnodes(bootnodes []network.Bootnode) []wire.Contact {
 // ContactCache is a client's routing state: the bootnodes, and nodes that have
 // answered it. It sends no traffic of its own, and is safe for concurrent use.
 type ContactCache struct {
-	bootnodes []wire.Contact // Shared and never modified.
-
-	mutex   sync.Mutex
-	learned []wire.Contact // In ascending order of position.
-	silent  expiringSet
-	banned  expiringSet
+	mutex     sync.Mutex
+	bootnodes []wire.Contact // The array is shared and never modified.
+	learned   []wire.Contact // In ascending order of position.
+	silent    expiringSet
+	banned    expiringSet
 }
 
 // NewContactCache returns a cache that starts with the result of ConvertBootnodes.
 func NewContactCache(bootnodes []wire.Contact) *ContactCache {
 	return &ContactCache{bootnodes: bootnodes, silent: expiringSet{}, banned: expiringSet{}}
+}
+
+// SetBootnodes replaces the bootnodes with a result of ConvertBootnodes.
+func (c *ContactCache) SetBootnodes(bootnodes []wire.Contact) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.bootnodes = bootnodes
 }
 
 // FindClosest returns up to count contacts, closest to target first. It omits silent nodes.

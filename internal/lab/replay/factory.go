@@ -27,7 +27,7 @@ type Factory struct {
 }
 
 // NewClient returns a client whose link and clock offset are drawn from value.
-func (f *Factory) NewClient(value int64) (*client.Client, error) {
+func (f *Factory) NewClient(value int64) (*Wallet, error) {
 	config, err := f.loadNetwork()
 	if err != nil {
 		return nil, err
@@ -38,7 +38,13 @@ func (f *Factory) NewClient(value int64) (*client.Client, error) {
 		offset := time.Duration((2*random.Float64() - 1) * float64(f.MaxClockSkew))
 		options.Now = func() time.Time { return time.Now().Add(offset) }
 	}
-	return client.New(config, options)
+	created, err := client.New(config, options)
+	if err != nil {
+		return nil, err
+	}
+	wallet := &Wallet{Client: created, factory: f}
+	wallet.network.Store(config)
+	return wallet, nil
 }
 
 // loadNetwork is on the timed path, so no caller waits for another's reload.
