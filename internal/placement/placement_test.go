@@ -129,10 +129,10 @@ func TestDecideRadiusInvariants(t *testing.T) {
 		for _, readiness := range rapid.SliceOf(rapid.SampledFrom([]Readiness{HandOffReady, HandOffPending, HandOffBlocked})).Draw(t, "readiness") {
 			distance += rapid.Uint64Range(1, 5).Draw(t, "gap")
 			departures = append(departures, Departure{distance, readiness})
-			switch {
-			case readiness == HandOffBlocked:
+			switch readiness {
+			case HandOffBlocked:
 				requiredRadius = max(requiredRadius, distance)
-			case readiness == HandOffPending:
+			case HandOffPending:
 				requiredRadius = max(requiredRadius, min(distance, current))
 			}
 		}
