@@ -1,6 +1,7 @@
 package content
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -38,12 +39,20 @@ var (
 // length of the compressed body, the compressed body and the compressed receipts.
 func EncodeBlockPayload(block ledger.Block) []byte {
 	const framingAllowance = 256
-	payload := make([]byte, bodyLengthSize, len(block.Body)+len(block.Receipts)+framingAllowance)
+	payload := bytes.NewBuffer(make([]byte, bodyLengthSize, len(block.Body)+len(block.Receipts)+framingAllowance))
+	compress(payload, block.Body)
+	binary.BigEndian.PutUint32(payload.Bytes(), uint32(payload.Len()-bodyLengthSize))
+	compress(payload, block.Receipts)
+	return payload.Bytes()
+}
+
+func compress(output *bytes.Buffer, piece []byte) {
 	encoder := encoders.Get().(*zstd.Encoder)
 	defer encoders.Put(encoder)
-	payload = encoder.EncodeAll(block.Body, payload)
-	binary.BigEndian.PutUint32(payload, uint32(len(payload)-bodyLengthSize))
-	return encoder.EncodeAll(block.Receipts, payload)
+	// Writing to a bytes.Buffer cannot fail.
+	encoder.ResetContentSize(output, int64(len(piece)))
+	_, _ = encoder.Write(piece)
+	_ = encoder.Close()
 }
 
 // SplitBlockPayload returns the payloads of KindBody and KindReceipts, which

@@ -8,9 +8,9 @@ import (
 
 const (
 	// coalesceDelay is the longest that a full-size QUIC packet waits for others
-	// to the same peer. quic-go paces packets about 1 ms apart, and each packet
-	// sent alone wakes the receiving process.
-	coalesceDelay = 5 * time.Millisecond
+	// to the same peer. quic-go paces packets milliseconds apart, and each
+	// packet sent alone wakes the receiving process.
+	coalesceDelay = 15 * time.Millisecond
 	// maxOpenBatches bounds the memory of waiting packets to 16 MB.
 	maxOpenBatches = 256
 )

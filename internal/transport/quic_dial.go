@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"time"
 
@@ -104,7 +106,11 @@ func (s *Streams) Open(ctx context.Context, peer wire.Contact, request wire.Requ
 	})
 	stream.onClose = sync.OnceFunc(func() {
 		stopWatching()
-		s.releaseConnection(peer, pooled, connectionLinger)
+		if stream.hasTimedOut {
+			s.releaseConnection(peer, pooled, 0) // The peer may have restarted.
+		} else {
+			s.releaseConnection(peer, pooled, connectionLinger)
+		}
 	})
 	_ = stream.SetDeadline(time.Now().Add(streamRequestTimeout))
 	if err := wire.WriteMessage(stream, request); err != nil {
@@ -191,8 +197,15 @@ func (s *Streams) newClientTLSConfig(peer wire.Contact) *tls.Config {
 
 type quicStream struct {
 	*quic.Stream
-	conn    *quic.Conn
-	onClose func()
+	conn        *quic.Conn
+	onClose     func()
+	hasTimedOut bool
+}
+
+func (s *quicStream) Read(buffer []byte) (int, error) {
+	count, err := s.Stream.Read(buffer)
+	s.hasTimedOut = errors.Is(err, os.ErrDeadlineExceeded)
+	return count, err
 }
 
 func (s *quicStream) RemoteAddress() netip.AddrPort {
