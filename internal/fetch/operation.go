@@ -107,8 +107,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 			err = o.advanceSearch(time.Now())
 			deadline = getEarlier(deadline, o.search.nextWaveTime)
 		} else if err == nil && time.Since(o.recruitTime) > recruitInterval && o.transfer.isWorthMoreHolders(time.Now()) {
-			o.recruitTime = time.Now()
-			o.askPeers(o.search.takeWave(time.Now(), computeHedgeDelay(o.fetcher.getRoundTrip())))
+			o.recruitHolders(time.Now())
 		}
 		if err != nil {
 			return nil, err
@@ -162,6 +161,13 @@ func (o *operation) advanceSearch(now time.Time) error {
 	o.startRound()
 	o.search.nextWaveTime = now.Add(min(time.Duration(o.round-1)*roundPauseStep, maxRoundPause))
 	return nil
+}
+
+func (o *operation) recruitHolders(now time.Time) {
+	if o.recruitTime = now; !o.search.hasUnasked() {
+		o.startRound()
+	}
+	o.askPeers(o.search.takeWave(now, computeHedgeDelay(o.fetcher.getRoundTrip())))
 }
 
 func (o *operation) askPeers(peers []*candidate) {

@@ -14,11 +14,9 @@ import (
 
 const (
 	maxHolders = 8
-	// While more holders are expected, each is asked for 1/expectedHolderCount of
-	// the payload. No share is smaller than minShare chunks, which take 12 ms at
-	// 20 Mbit/s: splitting them would cost more CPU than it saves time.
-	expectedHolderCount = 4
-	minShare            = 24
+	// While more holders are expected, each is asked for minShare chunks. They
+	// take 16 ms at 20 Mbit/s, which keeps the holder busy until the rest is assigned.
+	minShare = 32
 	// Finding another holder takes two round trips, so it pays only if each
 	// present one has more than recruitThreshold chunks to send.
 	recruitThreshold = 256
@@ -196,11 +194,11 @@ func (t *transfer) assignChunks(source *holder, now time.Time) {
 func (t *transfer) computeShare(source *holder, now time.Time) int {
 	_, _, outstandingCount := source.download.findUnassigned()
 	inFlight := source.countInFlight()
-	if source.isLagging || outstandingCount == 0 || inFlight > holderWindow-minShare {
+	if source.isLagging || outstandingCount == 0 || inFlight > holderWindow-minShare || t.isImplausible(source.download) {
 		return 0
 	}
 	if now.Before(source.download.gatherEnd) {
-		return max(minShare, (len(source.download.chunks)+expectedHolderCount-1)/expectedHolderCount) - inFlight
+		return minShare - inFlight
 	}
 	holderCount := 0
 	for _, other := range t.holders {
@@ -209,6 +207,13 @@ func (t *transfer) computeShare(source *holder, now time.Time) int {
 		}
 	}
 	return min((outstandingCount+holderCount-1)/holderCount, holderWindow) - inFlight
+}
+
+// isImplausible reports whether a holder that keeps pace has announced less than
+// half the size of candidate. The smaller payload is tried first, because it is
+// the cheaper one to disprove.
+func (t *transfer) isImplausible(candidate *download) bool {
+	return slices.ContainsFunc(t.holders, func(other *holder) bool { return !other.isLagging && other.download.tag.Size < candidate.tag.Size/2 })
 }
 
 // finishDownload verifies a complete download, and deals with the forgers if it fails.

@@ -8,8 +8,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// batchSize is the payload that is paced and sent as one unit: 24 datagrams, or 12 ms at 20 Mbit/s.
-const batchSize = 24 * transport.FragmentSize
+// batchSize is the payload that is paced and sent as one unit: 32 datagrams, or 17 ms at 20 Mbit/s.
+const batchSize = 32 * transport.FragmentSize
 
 func getPriority(purpose wire.Purpose) transport.Priority {
 	if purpose == wire.PurposeBulk {

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// uplinkBurst is sent without delay. It is 13 ms of a 20 Mbit/s link, which
+	// uplinkBurst is sent without delay. It is 17 ms of a 20 Mbit/s link, which
 	// is the longest that a short reply waits behind paced data.
-	uplinkBurst = 32 << 10
+	uplinkBurst = 42_000
 	// backgroundPercent is the share of the uplink that repair and state transfers may use.
 	backgroundPercent = 40
 	// Lower priorities poll for an idle uplink every yieldInterval, and go ahead
