@@ -11,7 +11,7 @@ import (
 func main() {
 	root := cli.NewRootCommand("nuvola-lab", "Test a mesh under link emulation, load and faults")
 	root.AddCommand(
-		newScenarioCommand(), newTraceCommand(), newReplayCommand(), newCheckCommand(), newSimulateCommand(),
+		newScenarioCommand(), newTraceCommand(), newReplayCommand(), newCheckCommand(), newHostCommand(), newSimulateCommand(),
 		newGroupCommand(cli.NewDevnetCommand), newGroupCommand(cli.NewFleetCommand),
 		newProcessCommand(newNodeCommand), newProcessCommand(cli.NewBridgeCommand), newProcessCommand(cli.NewSignerCommand),
 		newProcessCommand(cli.NewRPCCommand), newProcessCommand(cli.NewGetCommand))

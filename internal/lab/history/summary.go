@@ -51,7 +51,8 @@ var Subclasses = []Subset{
 	{"hot block", func(e Entry) bool { return e.IsHot }},
 }
 
-func listClasses() []Subset {
+// ListClasses returns the classes of a summary, in the order of its rows.
+func ListClasses() []Subset {
 	isOverall := func(e Entry) bool { return !e.IsWarmUp && e.IsBelowTip() }
 	classes := []Subset{{ClassOverall, isOverall}}
 	for _, subclass := range Subclasses {
@@ -63,7 +64,9 @@ func listClasses() []Subset {
 		Subset{ClassWarmUp, func(e Entry) bool { return e.IsWarmUp }})
 }
 
-func listPhases(faultAt time.Duration) []Subset {
+// ListPhases returns the phases of a run with a fault at trace time faultAt, or
+// with no fault if faultAt is 0.
+func ListPhases(faultAt time.Duration) []Subset {
 	phases := []Subset{{PhaseAll, func(Entry) bool { return true }}}
 	if faultAt == 0 {
 		return phases
@@ -108,7 +111,7 @@ type Summarizer struct {
 // NewSummarizer returns a Summarizer for a run with a fault at trace time
 // faultAt, or with no fault if faultAt is 0.
 func NewSummarizer(faultAt time.Duration) *Summarizer {
-	s := &Summarizer{phases: listPhases(faultAt), classes: listClasses()}
+	s := &Summarizer{phases: ListPhases(faultAt), classes: ListClasses()}
 	for range s.phases {
 		s.distributions = append(s.distributions, make([]Distribution, len(s.classes)))
 	}

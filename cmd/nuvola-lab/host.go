@@ -1,0 +1,141 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/internal/cli"
+	"github.com/nuvola-mesh/nuvola/internal/lab/multihost"
+	"github.com/nuvola-mesh/nuvola/internal/source"
+)
+
+func newHostCommand() *cobra.Command {
+	command := &cobra.Command{Use: "host", Short: "Run the steps of a test on many hosts; see scripts/standin.sh"}
+	command.AddCommand(newSplitCommand(), newMonitorCommand(), newChurnCommand(), newSilenceCommand(), newCensusCommand(), newReduceCommand(), newMergeCommand())
+	return command
+}
+
+func addFleetFlag(command *cobra.Command) *string {
+	directory := command.Flags().String("dir", "", "`DIRECTORY` of the fleet")
+	cli.RequireFlags(command, "dir")
+	return directory
+}
+
+// bindLedger makes command call run with the source and its value of --blocks.
+func bindLedger(command *cobra.Command, run func(ledger source.Source, blockCount uint64) error) *cobra.Command {
+	networkFlag, sourceFlags := cli.AddNetworkFlag(command), cli.AddSourceFlags(command)
+	cli.RequireFlags(command, "blocks")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		config, err := sourceFlags.Resolve(networkFlag.GetPath())
+		if err != nil {
+			return err
+		}
+		ledger, err := config.Open(command.Context())
+		if err != nil {
+			return err
+		}
+		defer ledger.Close()
+		return run(ledger, config.BlockCount)
+	}
+	return command
+}
+
+func newSplitCommand() *cobra.Command {
+	command := &cobra.Command{Use: "split", Short: "Print block ranges of similar publishing cost", Args: cobra.NoArgs}
+	rangeCount := command.Flags().Uint64("ranges", 1, "print `N` ranges")
+	return bindLedger(command, func(ledger source.Source, blockCount uint64) error {
+		ranges, err := multihost.SplitLedger(command.Context(), ledger, blockCount, *rangeCount)
+		for _, blockRange := range ranges {
+			fmt.Fprintln(command.OutOrStdout(), blockRange)
+		}
+		return err
+	})
+}
+
+func newCensusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "census", Short: "Print which pieces a fleet's disks hold", Args: cobra.NoArgs}
+	directory := addFleetFlag(command)
+	verifiesChecksums := command.Flags().Bool("verify", false, "read every record, and count only the intact ones")
+	return bindLedger(command, func(ledger source.Source, blockCount uint64) error {
+		census, err := multihost.TakeCensus(command.Context(), *directory, ledger, blockCount, *verifiesChecksums)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(command.OutOrStdout()).Encode(census)
+	})
+}
+
+func newMonitorCommand() *cobra.Command {
+	command := &cobra.Command{Use: "monitor", Short: "Print a fleet's resource use every 10 s, until interrupted", Args: cobra.NoArgs}
+	directory := addFleetFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return multihost.MonitorFleet(command.Context(), *directory, command.OutOrStdout())
+	}
+	return command
+}
+
+func checkShare(share float64) error {
+	if share >= 0 && share <= 1 {
+		return nil
+	}
+	return cli.NewUsageError("--share %g must be between 0 and 1", share)
+}
+
+func newChurnCommand() *cobra.Command {
+	command := &cobra.Command{Use: "churn", Short: "Replace random nodes of a fleet with empty ones, until interrupted", Args: cobra.NoArgs}
+	directory := addFleetFlag(command)
+	share := command.Flags().Float64("share", 0.2, "fraction of the live nodes to replace per hour")
+	command.PreRunE = func(*cobra.Command, []string) error { return checkShare(*share) }
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		replacedCount, err := multihost.ChurnNodes(command.Context(), *directory, *share)
+		command.PrintErrf("replaced %d nodes\n", replacedCount)
+		return err
+	}
+	return command
+}
+
+func newSilenceCommand() *cobra.Command {
+	command := &cobra.Command{Use: "silence", Short: "Pause random nodes of a fleet", Args: cobra.NoArgs}
+	directory := addFleetFlag(command)
+	share := command.Flags().Float64("share", 0.3, "fraction of the live nodes to pause")
+	at := command.Flags().Time("at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `TIME` of the fault (default: at once)")
+	command.PreRunE = func(*cobra.Command, []string) error { return checkShare(*share) }
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		pausedCount, err := multihost.SilenceNodes(command.Context(), *directory, *share, *at)
+		command.PrintErrf("paused %d nodes\n", pausedCount)
+		return err
+	}
+	return command
+}
+
+func newReduceCommand() *cobra.Command {
+	command := &cobra.Command{Use: "reduce HISTORY", Short: "Print a history as mergeable latency histograms", Args: cobra.ExactArgs(1)}
+	startAt := command.Flags().Time("start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `TIME` of trace time 0")
+	cli.RequireFlags(command, "start-at")
+	var faultAt time.Duration
+	addFaultFlag(command, &faultAt)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		latencies, err := multihost.ReduceHistory(arguments[0], *startAt, faultAt)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(command.OutOrStdout()).Encode(latencies)
+	}
+	return command
+}
+
+func newMergeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "merge DIRECTORY...", Short: "Combine the results of one step from all hosts", Args: cobra.MinimumNArgs(1)}
+	isJSON := cli.AddJSONFlag(command)
+	command.RunE = func(command *cobra.Command, directories []string) error {
+		report, err := multihost.Merge(directories)
+		if err != nil {
+			return err
+		}
+		return printResult(command, *isJSON, report, report.FormatReport())
+	}
+	return command
+}

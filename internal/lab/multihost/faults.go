@@ -1,0 +1,80 @@
+package multihost
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/process"
+
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+)
+
+// fleetNode is a node that the fleet runs or has run.
+type fleetNode struct {
+	devnet.Process
+	// handle is nil unless the node is live: running and not paused.
+	handle *process.Process
+}
+
+func listNodes(directory string) ([]fleetNode, error) {
+	manifest, err := devnet.LoadManifest(directory)
+	if err != nil {
+		return nil, err
+	}
+	pids, err := devnet.FindRunning(directory)
+	var nodes []fleetNode
+	for _, entry := range manifest.SelectRole(devnet.RoleNode) {
+		handle := &process.Process{Pid: int32(pids[entry.Name()])}
+		if states, err := handle.Status(); handle.Pid == 0 || err != nil || slices.Contains(states, process.Stop) {
+			handle = nil
+		}
+		nodes = append(nodes, fleetNode{entry, handle})
+	}
+	return nodes, err
+}
+
+func shuffleLiveNodes(directory string) ([]fleetNode, error) {
+	nodes, err := listNodes(directory)
+	nodes = slices.DeleteFunc(nodes, func(node fleetNode) bool { return node.handle == nil })
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes, err
+}
+
+// SilenceNodes pauses a random share of the live nodes of the fleet in
+// directory at the given time, and returns their number.
+func SilenceNodes(ctx context.Context, directory string, share float64, at time.Time) (int, error) {
+	if !timing.Sleep(ctx, time.Until(at)) {
+		return 0, ctx.Err()
+	}
+	nodes, err := shuffleLiveNodes(directory)
+	nodes = nodes[:int(math.Round(share*float64(len(nodes))))]
+	for _, node := range nodes {
+		err = errors.Join(err, node.handle.Suspend())
+	}
+	return len(nodes), err
+}
+
+// ChurnNodes replaces hourlyShare of the live nodes per hour with empty ones, as
+// a Poisson process, until ctx ends. It returns the number of replacements.
+func ChurnNodes(ctx context.Context, directory string, hourlyShare float64) (replacedCount int, err error) {
+	nodes, err := shuffleLiveNodes(directory)
+	for err == nil && len(nodes) > 0 {
+		delay := rand.ExpFloat64() * float64(time.Hour) / (hourlyShare * float64(len(nodes)))
+		if !timing.Sleep(ctx, time.Duration(min(delay, math.MaxInt64/2))) {
+			break
+		}
+		if nodes, err = shuffleLiveNodes(directory); err != nil || len(nodes) == 0 {
+			break
+		}
+		if err = nodes[0].handle.Kill(); err == nil {
+			_, err = devnet.AddNodes(context.WithoutCancel(ctx), directory, 1)
+			replacedCount++
+		}
+	}
+	return replacedCount, err
+}

@@ -1,0 +1,117 @@
+// Package multihost holds the steps of a test that spans many hosts. Each host
+// injects faults into its own fleet and reduces its evidence to a few hundred
+// kilobytes of JSON. Merge combines the files of all hosts. Hosts share nothing
+// but synchronized clocks.
+package multihost
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/jsonlines"
+)
+
+const (
+	// bucketRatio bounds how much a quantile overstates a latency.
+	bucketRatio = 1.02
+	// Interval is the resolution of timelines. Intervals start at multiples of
+	// it in Unix time, so those of all hosts coincide.
+	Interval = 10 * time.Second
+)
+
+// Histogram is a mergeable distribution of latencies.
+type Histogram struct {
+	RequestCount int `json:"request_count"`
+	FailureCount int `json:"failure_count"`
+	// Buckets[i] counts successes in (bucketRatio^(i-1), bucketRatio^i] ms.
+	Buckets map[int]int `json:"buckets"`
+}
+
+func (h *Histogram) addLatency(latencyMs float64, isFailure bool) {
+	h.RequestCount++
+	if isFailure {
+		h.FailureCount++
+		return
+	}
+	h.Buckets[int(math.Ceil(math.Log(max(latencyMs, 1))/math.Log(bucketRatio)))]++
+}
+
+// computePercentile returns the upper bound of the nearest-rank percentile, or
+// NaN without requests. A failure is infinitely slow.
+func (h *Histogram) computePercentile(percent int) history.Value {
+	if h.RequestCount == 0 {
+		return history.Value(math.NaN())
+	}
+	remainingCount := (h.RequestCount*percent + 99) / 100
+	for _, bucket := range slices.Sorted(maps.Keys(h.Buckets)) {
+		if remainingCount -= h.Buckets[bucket]; remainingCount <= 0 {
+			return history.Value(math.Pow(bucketRatio, float64(bucket)))
+		}
+	}
+	return history.Value(math.Inf(1))
+}
+
+// Histograms holds one Histogram for each key.
+type Histograms[Key comparable] map[Key]*Histogram
+
+func (h Histograms[Key]) getHistogram(key Key) *Histogram {
+	if h[key] == nil {
+		h[key] = &Histogram{Buckets: map[int]int{}}
+	}
+	return h[key]
+}
+
+func (h Histograms[Key]) addHistograms(others Histograms[Key]) {
+	for key, other := range others {
+		sum := h.getHistogram(key)
+		sum.RequestCount += other.RequestCount
+		sum.FailureCount += other.FailureCount
+		for bucket, count := range other.Buckets {
+			sum.Buckets[bucket] += count
+		}
+	}
+}
+
+// Latencies is a reduced history.
+type Latencies struct {
+	// Rows is keyed by formatRowName.
+	Rows Histograms[string] `json:"rows"`
+	// Intervals holds history.ClassOverall by the Unix time of each interval.
+	Intervals Histograms[int64] `json:"intervals"`
+}
+
+// lagRowName is the row of the load generator's own delay.
+const lagRowName = "scheduling lag"
+
+func formatRowName(phase, class history.Subset) string { return phase.Name + ": " + class.Name }
+
+func newLatencies() Latencies {
+	return Latencies{Rows: Histograms[string]{}, Intervals: Histograms[int64]{}}
+}
+
+// ReduceHistory reads the history of a replay that started at startAt, with a
+// fault at trace time faultAt unless that is 0.
+func ReduceHistory(path string, startAt time.Time, faultAt time.Duration) (Latencies, error) {
+	latencies, phases, classes := newLatencies(), history.ListPhases(faultAt), history.ListClasses()
+	return latencies, jsonlines.ReadFile(path, func(entry history.Entry) error {
+		latencies.Rows.getHistogram(lagRowName).addLatency(entry.LagMs, false)
+		for _, class := range classes {
+			if !class.Contains(entry) {
+				continue
+			}
+			for _, phase := range phases {
+				if phase.Contains(entry) {
+					latencies.Rows.getHistogram(formatRowName(phase, class)).addLatency(entry.LatencyMs, entry.IsFailure())
+				}
+			}
+			if class.Name == history.ClassOverall {
+				interval := startAt.Add(entry.GetOffset()).Truncate(Interval).Unix()
+				latencies.Intervals.getHistogram(interval).addLatency(entry.LatencyMs, entry.IsFailure())
+			}
+		}
+		return nil
+	})
+}

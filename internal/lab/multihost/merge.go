@@ -1,0 +1,100 @@
+package multihost
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/nuvola-mesh/nuvola/internal/lab/check"
+	"github.com/nuvola-mesh/nuvola/internal/lab/jsonlines"
+)
+
+// merger accumulates the files of all hosts.
+type merger struct {
+	fileCounts               map[string]int
+	latencies                Latencies
+	samples                  map[int64]Sample
+	verdicts                 map[string]check.Verdict
+	liveCopies, storedCopies []int
+}
+
+// Merge combines the result directories of one step, one for each host. It reads
+// the files latencies.json, samples.jsonl, census.json and check.json.
+func Merge(directories []string) (Report, error) {
+	m := &merger{fileCounts: map[string]int{}, latencies: newLatencies(), samples: map[int64]Sample{}, verdicts: map[string]check.Verdict{}}
+	readers := map[string]func(path string) error{
+		"latencies.json": func(path string) error { return visitJSON(path, m.addLatencies) },
+		"census.json":    func(path string) error { return visitJSON(path, m.addCensus) },
+		"check.json":     func(path string) error { return visitJSON(path, m.addVerdicts) },
+		"samples.jsonl":  func(path string) error { return jsonlines.ReadFile(path, m.addSample) },
+	}
+	for _, directory := range directories {
+		entries, err := os.ReadDir(directory)
+		if err != nil {
+			return Report{}, err
+		}
+		for _, entry := range entries {
+			if readFile, isKnown := readers[entry.Name()]; isKnown {
+				if err := readFile(filepath.Join(directory, entry.Name())); err != nil {
+					return Report{}, err
+				}
+				m.fileCounts[entry.Name()]++
+			}
+		}
+	}
+	return m.buildReport(), nil
+}
+
+func visitJSON[T any](path string, visit func(T) error) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var value T
+	if err = json.Unmarshal(data, &value); err == nil {
+		err = visit(value)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func (m *merger) addLatencies(latencies Latencies) error {
+	m.latencies.Rows.addHistograms(latencies.Rows)
+	m.latencies.Intervals.addHistograms(latencies.Intervals)
+	return nil
+}
+
+func (m *merger) addSample(sample Sample) error {
+	m.samples[sample.UnixTime] = sumSamples(m.samples[sample.UnixTime], sample)
+	return nil
+}
+
+func (m *merger) addCensus(census Census) error {
+	if m.liveCopies == nil && census.PieceCount > 0 {
+		m.liveCopies, m.storedCopies = make([]int, census.PieceCount), make([]int, census.PieceCount)
+	}
+	if census.PieceCount != len(m.liveCopies) {
+		return fmt.Errorf("piece_count is %d, but %d on another host", census.PieceCount, len(m.liveCopies))
+	}
+	return errors.Join(addCopies(m.liveCopies, census.LiveDeltas), addCopies(m.storedCopies, census.LiveDeltas), addCopies(m.storedCopies, census.LostDeltas))
+}
+
+// addVerdicts keeps the examples of the first host that has any.
+func (m *merger) addVerdicts(report check.Report) error {
+	for _, verdict := range report.Verdicts {
+		previous := m.verdicts[verdict.Promise]
+		verdict.EvidenceCount += previous.EvidenceCount
+		verdict.ViolationCount += previous.ViolationCount
+		if len(previous.Examples) > 0 {
+			verdict.Examples = previous.Examples
+		}
+		if verdict.EvidenceCount > 0 {
+			m.verdicts[verdict.Promise] = verdict
+		}
+	}
+	return nil
+}

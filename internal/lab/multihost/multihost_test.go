@@ -1,0 +1,113 @@
+package multihost
+
+import (
+	"encoding/json"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
+	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+)
+
+func writeLines[T any](t *testing.T, directory, name string, values ...T) string {
+	t.Helper()
+	var text strings.Builder
+	for _, value := range values {
+		if err := json.NewEncoder(&text).Encode(value); err != nil {
+			t.Fatal(err)
+		}
+	}
+	path := filepath.Join(directory, name)
+	if err := os.WriteFile(path, []byte(text.String()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestMergedQuantilesBoundExactOnes(t *testing.T) {
+	for _, failureShare := range []float64{0, 0.005, 0.05} {
+		random, exact := rand.New(rand.NewPCG(1, 1)), history.NewSummarizer(time.Second)
+		directories := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+		for hostIndex, directory := range directories {
+			entries := make([]history.Entry, 2000)
+			for index := range entries {
+				entries[index] = history.Entry{
+					Request:    workload.Request{AtMs: float64(index), Kind: workload.KindBody, By: workload.ByNumber, Number: new(uint64(1))},
+					BlockAgeMs: new(1e6), Outcome: history.OK, LatencyMs: 80 + 100*float64(hostIndex+1)*random.ExpFloat64(),
+				}
+				if random.Float64() < failureShare {
+					entries[index].Outcome = history.Unavailable
+				}
+				exact.Add(entries[index])
+			}
+			latencies, err := ReduceHistory(writeLines(t, directory, "history.jsonl", entries...), time.Unix(1000, 0), time.Second)
+			if err != nil {
+				t.Fatal(err)
+			}
+			writeLines(t, directory, "latencies.json", latencies)
+		}
+		report, err := Merge(directories)
+		if err != nil {
+			t.Fatal(err)
+		}
+		isBounded := func(merged, exact history.Value) bool { return merged >= exact && merged <= exact*bucketRatio }
+		for index, expected := range exact.ComputeSummary().Rows {
+			if row := report.Rows[index]; row.RequestCount != expected.RequestCount || row.FailureCount != expected.FailureCount ||
+				!isBounded(row.P50Ms, expected.LatencyMs.P50) || !isBounded(row.P99Ms, expected.LatencyMs.P99) {
+				t.Errorf("failure share %g: row is %+v, expected %+v", failureShare, row, expected)
+			}
+		}
+	}
+}
+
+func TestMergeCountsCopiesAndWeighsHostsByNodes(t *testing.T) {
+	first, second := t.TempDir(), t.TempDir()
+	writeLines(t, first, "census.json", Census{4, encodeDeltas([]int{3, 0, 3}), encodeDeltas([]int{1})})
+	writeLines(t, second, "census.json", Census{4, encodeDeltas([]int{3, 0}), nil})
+	writeLines(t, first, "samples.jsonl", Sample{UnixTime: 10, NodeCount: 3, NodeSeconds: 30, CPUSeconds: 3, Maxima: Maxima{MaxCapRatio: 1.5}})
+	writeLines(t, second, "samples.jsonl", Sample{UnixTime: 10, NodeCount: 1, NodeSeconds: 10, CPUSeconds: 5, Maxima: Maxima{MaxCapRatio: 0.5}})
+	report, err := Merge([]string{first, second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !maps.Equal(report.LiveCopies, map[int]int{0: 2, 2: 1, 3: 1}) || !maps.Equal(report.StoredCopies, map[int]int{0: 1, 1: 1, 2: 1, 3: 1}) {
+		t.Errorf("live copies are %v and stored copies %v", report.LiveCopies, report.StoredCopies)
+	}
+	if period := report.Timeline[0]; period.CPUPercent != 20 || period.MaxCapRatio != 1.5 {
+		t.Errorf("period is %+v, expected 20%% CPU and a cap ratio of 1.5", period)
+	}
+	for _, invalid := range []Census{{PieceCount: 5}, {PieceCount: 4, LiveDeltas: []int{4}}} {
+		path := writeLines(t, second, "census.json", invalid)
+		if _, err := Merge([]string{first, second}); err == nil || !strings.Contains(err.Error(), path) {
+			t.Errorf("census %+v: error is %v, expected one that names the file", invalid, err)
+		}
+	}
+}
+
+func TestSplitLedgerCoversEveryBlockOnce(t *testing.T) {
+	const blockCount = 1001
+	ledger, err := synthetic.Open(synthetic.Config{BlockCount: blockCount, BlockSize: 2000, LiveBlockSize: 2000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ledger.Close()
+	for _, rangeCount := range []uint64{1, 7, blockCount} {
+		ranges, err := SplitLedger(t.Context(), ledger, blockCount, rangeCount)
+		var next uint64
+		for _, blockRange := range ranges {
+			if blockRange.First != next || blockRange.Last < next {
+				t.Fatalf("range is %v, expected one from block %d", blockRange, next)
+			}
+			next = blockRange.Last + 1
+		}
+		if err != nil || next != blockCount || uint64(len(ranges)) != rangeCount {
+			t.Errorf("%d of %d ranges end at block %d, with error %v", len(ranges), rangeCount, next, err)
+		}
+	}
+}
