@@ -19,7 +19,7 @@ const (
 	throughputPeriod = 4 * time.Second
 	inFlightFactor   = 3
 	// The transport keeps an idle connection for connectionLinger, so at most
-	// 1,000 idle connections accumulate at maxDialRate handshakes per second.
+	// 1,000 idle connections of a priority accumulate at maxDialRate handshakes per second.
 	connectionLinger = 2 * time.Second
 	maxDialRate      = 500
 )
@@ -31,11 +31,16 @@ type admission struct {
 	// deliveredBytes decays exponentially over throughputPeriod, as of deliveryTime.
 	deliveredBytes float64
 	deliveryTime   time.Time
-	dials          *rate.Limiter
+	// Each priority has its own limiter, so that new blocks cannot starve backfill.
+	dials [priorityCount]*rate.Limiter
 }
 
 func newAdmission() admission {
-	return admission{dials: rate.NewLimiter(maxDialRate, maxTransferCount)}
+	var created admission
+	for level := range created.dials {
+		created.dials[level] = rate.NewLimiter(maxDialRate, maxTransferCount)
+	}
+	return created
 }
 
 // admitTransfer reports whether a transfer to owner may start, and accounts for its handshake.
@@ -44,7 +49,7 @@ func (a *admission) admitTransfer(owner *peer, level priority, now time.Time) bo
 	if count >= maxTransferCount || count >= minTransferCount && float64(a.byteCount) >= inFlightFactor*a.deliveredBytes {
 		return false
 	}
-	return now.Sub(owner.lastTransferTime) < connectionLinger || a.dials.AllowN(now, 1)
+	return now.Sub(owner.lastTransferTime) < connectionLinger || a.dials[level].AllowN(now, 1)
 }
 
 func (a *admission) addTransfer(started *transfer) {

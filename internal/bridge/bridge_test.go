@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
@@ -25,7 +24,7 @@ import (
 
 func runCases[T any](t *testing.T, cases map[string]T, runCase func(*testing.T, T)) {
 	for name, testCase := range cases {
-		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { runCase(t, testCase) }) })
+		t.Run(name, func(t *testing.T) { runInBubble(t, func(t *testing.T) { runCase(t, testCase) }) })
 	}
 }
 
@@ -67,7 +66,7 @@ func TestFaultyOwnersAreReplaced(t *testing.T) {
 }
 
 func TestBackfillSendsEachOwnerAboutOneBatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		f, offerCount := newFixture(t, 2000, synthetic.Config{BlockCount: 1000}), 0
 		f.publishRange(time.Minute)
 		f.updateNodes(func(_ int, node *fakeNode) { offerCount += node.offerCount })
@@ -107,8 +106,34 @@ func TestBlockedPublishingResumes(t *testing.T) {
 	})
 }
 
+func TestFullMeshGivesNewSpaceToOldestBlocks(t *testing.T) {
+	runCases(t, map[string]synthetic.Config{
+		"backfill":   {BlockCount: 1500},
+		"new blocks": {BlockCount: 50, BlockInterval: 50 * time.Millisecond},
+	}, func(t *testing.T, ledgerConfig synthetic.Config) {
+		f := newFixture(t, 8, ledgerConfig)
+		f.config.Last = units.NoLastBlock
+		f.updateNodes(func(_ int, node *fakeNode) { node.capacity = 100 })
+		b, _ := f.startBridge(time.Hour)
+		followSource := func() Status {
+			for range 30 {
+				f.commitSource()
+				time.Sleep(time.Second)
+			}
+			return b.getStatus()
+		}
+		if status := followSource(); status.State != StateMeshFull || status.InFlightCount > minOrderedWindow+1 {
+			t.Errorf("got status %+v, expected a full mesh and at most %d blocks and a tile in flight", status, minOrderedWindow)
+		}
+		f.updateNodes(func(_ int, node *fakeNode) { node.capacity = 400 })
+		if status := followSource(); status.State != StateMeshFull || status.Cursor < 300 {
+			t.Errorf("got status %+v, expected a full mesh that has the oldest 300 blocks among its 400 records", status)
+		}
+	})
+}
+
 func TestPendingBlocksArePlacedAgainAfterReorganization(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, 20, synthetic.Config{BlockCount: 250, BlockInterval: 12 * time.Second, ReorgDepth: 2, ReorgPeriod: 4})
 		f.config.Last = units.NoLastBlock
 		b, _ := f.startBridge(time.Hour)
@@ -135,7 +160,7 @@ func TestPendingBlocksArePlacedAgainAfterReorganization(t *testing.T) {
 }
 
 func TestNewBlockOvertakesBackfill(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		const blockCount = 1000 * transfersPerQueue // 8 rounds of full batches.
 		f := newFixture(t, 16, synthetic.Config{BlockCount: blockCount, BlockInterval: time.Second})
 		f.config.Last = units.NoLastBlock
@@ -198,7 +223,7 @@ func TestUnsuitableSourceIsAnError(t *testing.T) {
 }
 
 func TestCursorResumesOnlyAnUnfinishedRange(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, 20, synthetic.Config{BlockCount: 400})
 		f.config.DataDirectory, f.config.Source = t.TempDir(), faultySource{f.source, 300, failRead}
 		if _, waitForResult := f.startBridge(time.Minute); waitForResult() == nil {

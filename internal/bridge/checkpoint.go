@@ -67,8 +67,12 @@ func (b *bridge) checkRange(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if blockCount := snapshot.Extent().BlockCount; b.Last != units.NoLastBlock && b.Last >= blockCount {
+	blockCount := snapshot.Extent().BlockCount
+	if b.Last != units.NoLastBlock && b.Last >= blockCount {
 		return fmt.Errorf("range %v ends beyond the source, which has %d blocks", b.getRange(), blockCount)
+	}
+	if b.First >= blockCount {
+		b.Logger.Warn("the range starts beyond the source, waiting for the source to reach it", "range", b.getRange(), "source_block_count", blockCount)
 	}
 	return nil
 }

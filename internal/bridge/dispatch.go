@@ -81,6 +81,10 @@ func (d *dispatcher) handleTick(now time.Time) {
 	}
 	d.scheduler.resumeExpiredPeers(now)
 	state := d.scheduler.getBlockedState()
+	if state == StateMeshFull {
+		d.tracker.restrictToOldest(now)
+		d.scheduler.removeRevokedTasks(now)
+	}
 	if previous, _ := d.blockedState.getValue(); state == previous {
 		return
 	}

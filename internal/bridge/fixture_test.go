@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -21,13 +23,14 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
-	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-func TestMain(m *testing.M) {
-	// The shared zstd encoder has a channel, which must not belong to a synctest bubble.
-	content.EncodeBlockPayload(ledger.Block{Body: []byte{0}})
-	m.Run()
+// runInBubble first empties the pool of zstd encoders, whose channels belong to
+// the bubble that created them. That takes two collections.
+func runInBubble(t *testing.T, test func(*testing.T)) {
+	runtime.GC()
+	runtime.GC()
+	synctest.Test(t, test)
 }
 
 type fakeNode struct {
@@ -39,6 +42,8 @@ type fakeNode struct {
 	outcome    replication.Outcome
 	held       map[content.ID]bool
 	offerCount int
+	// capacity, unless it is 0, is the number of records above which the node declines.
+	capacity int
 }
 
 // fixture is an in-memory mesh for use in a synctest bubble. It has no signer
@@ -130,16 +135,21 @@ func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *comm
 	if node.offerCount++; node.err != nil {
 		return replication.Result{}, node.err
 	}
+	result := replication.Result{Status: node.status}
 	for _, item := range items {
 		encoded, _ := item.ReadEncoded()
 		if offered, err := record.Decode(encoded); err != nil || offered.CheckCommitment(state) != nil {
 			f.t.Errorf("record %v was offered with a state that does not commit to it", item.Describe().ID)
 		}
-		if node.outcome == replication.OutcomeConfirmed {
+		outcome := node.outcome
+		if node.capacity > 0 && len(node.held) >= node.capacity && !node.held[item.Describe().ID] {
+			outcome = replication.OutcomeDeclined
+		}
+		if result.Outcomes = append(result.Outcomes, outcome); outcome == replication.OutcomeConfirmed {
 			node.held[item.Describe().ID] = true
 		}
 	}
-	return replication.Result{Status: node.status, Outcomes: slices.Repeat([]replication.Outcome{node.outcome}, len(items))}, nil
+	return result, nil
 }
 
 // startBridge returns a running bridge, and a function that waits for its result.

@@ -21,7 +21,7 @@ const (
 	readRetryDelay  = time.Second
 )
 
-// errSuperseded means that a reorganization may have replaced a claimed block.
+// errSuperseded means that a claim is revoked, or that a reorganization may have replaced its block.
 var errSuperseded = errors.New("the source no longer has the pending block")
 
 // fullTile is shared by the descriptors of a tile and its blocks.
@@ -83,6 +83,9 @@ func (b *bridge) loadTile(cache map[uint64]*fullTile, index uint64) (*fullTile, 
 // loadItem reads a record and verifies it as a node will. It also returns the
 // bytes that the item occupies.
 func (b *bridge) loadItem(ctx context.Context, described descriptor) (item replication.Item, memorySize int, err error) {
+	if described.isRevoked.Load() {
+		return nil, 0, errSuperseded
+	}
 	loaded, canonical, err := b.loadRecord(ctx, described)
 	if err == nil {
 		if err = loaded.CheckCommitment(b.tracker.getState()); err != nil {

@@ -10,8 +10,12 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// statusLifetime is when a peer that was full or had a small radius gets offers again.
-const statusLifetime = 30 * time.Second
+// A peer that was full or had a small radius gets offers again after statusLifetime,
+// or after blockedStatusLifetime while publishing is blocked.
+const (
+	statusLifetime        = 30 * time.Second
+	blockedStatusLifetime = 8 * time.Second
+)
 
 // scheduler decides which records go to which peers. Its methods take the
 // current time and do no I/O.
@@ -127,7 +131,7 @@ func (s *scheduler) getBlockedState() (state string) {
 	return state
 }
 
-// removeRevokedTasks must follow every change of the commitment state.
+// removeRevokedTasks must follow every revocation of claims.
 func (s *scheduler) removeRevokedTasks(now time.Time) {
 	for candidate := range s.tasks {
 		if candidate.isRevoked() {
@@ -153,7 +157,7 @@ func (s *scheduler) setNodes(nodes []crawl.Node, now time.Time) {
 		delete(removed, node.Contact)
 		s.view.Members[index] = *listed.Member
 		listed.Member, s.peers[index] = &s.view.Members[index], listed
-		if isBlocked || now.Sub(listed.statusTime) > statusLifetime {
+		if age := now.Sub(listed.statusTime); age > statusLifetime || isBlocked && age > blockedStatusLifetime {
 			listed.Status = assumedStatus
 		}
 		if isBlocked {
@@ -177,7 +181,7 @@ func (s *scheduler) setNodes(nodes []crawl.Node, now time.Time) {
 // updateStatus records the status of a reply. A syncing node remains an owner:
 // it asks for retries, which are bounded like any others.
 func (s *scheduler) updateStatus(owner *peer, status wire.Status, now time.Time) {
-	status.Flags &= wire.FlagFull | wire.FlagLeaving
+	status.Flags &= wire.FlagNearlyFull | wire.FlagFull | wire.FlagLeaving
 	isChanged := status.Radius != owner.Status.Radius || status.Flags != owner.Status.Flags
 	owner.Status, owner.statusTime = status, now
 	if isChanged {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/units"
@@ -18,6 +19,13 @@ type recordKey struct {
 
 func getTileKey(blockNumber uint64) recordKey {
 	return recordKey{number: blockNumber / commitment.TileSize, isTile: true}
+}
+
+func (k recordKey) getFirstBlock() uint64 {
+	if k.isTile {
+		return k.number * commitment.TileSize
+	}
+	return k.number
 }
 
 // claim is one feeder's exclusive right to publish a record.
@@ -47,6 +55,7 @@ type tracker struct {
 	initialSize   uint64
 	savedCount    uint64
 	inFlightCount int
+	ordering      ordering
 }
 
 func newTracker(blocks units.BlockRange, cursor uint64) *tracker {
@@ -115,7 +124,7 @@ func (t *tracker) claimSpan(first, end uint64) []*claim {
 		}
 	}
 	state := t.getState()
-	end = min(end, state.Checkpoint().CommittedCount())
+	end = min(end, state.Checkpoint().CommittedCount(), t.ordering.computeEnd(t.findOldestUnsaved(), time.Now()))
 	for number := max(first, t.cursor); number < end && number <= t.blocks.Last; number++ {
 		var hash ledger.Hash
 		if isTileFull(state, number) {
@@ -156,17 +165,17 @@ func (t *tracker) finishClaim(claimed *claim) {
 	}
 }
 
-func (t *tracker) advanceCursor() {
-	state := t.getState()
+// isBlockSaved reports whether a block at or above the cursor is saved, and its tile too if that is full.
+func (t *tracker) isBlockSaved(state *commitment.State, number uint64) bool {
 	isSaved := func(key recordKey) bool { return t.claims[key] != nil && t.claims[key].isSaved }
-	for t.cursor < state.Version().Size {
-		block, tile := recordKey{number: t.cursor}, getTileKey(t.cursor)
-		if !isSaved(block) || isTileFull(state, t.cursor) && !isSaved(tile) {
-			return
-		}
-		delete(t.claims, block)
-		if t.cursor++; t.cursor%commitment.TileSize == 0 {
-			delete(t.claims, tile)
+	return isSaved(recordKey{number: number}) && (!isTileFull(state, number) || isSaved(getTileKey(number)))
+}
+
+func (t *tracker) advanceCursor() {
+	for state := t.getState(); t.cursor < state.Version().Size && t.isBlockSaved(state, t.cursor); t.cursor++ {
+		delete(t.claims, recordKey{number: t.cursor})
+		if (t.cursor+1)%commitment.TileSize == 0 {
+			delete(t.claims, getTileKey(t.cursor))
 		}
 	}
 }
