@@ -14,6 +14,11 @@ const (
 	// handOffSlack is the copies above the saved count that an eviction leaves,
 	// so that one failure right after it does not unsave the record.
 	handOffSlack = 2
+	// A view is crowded if 1 in crowdedDivisor of its live members is short of space.
+	crowdedDivisor = 3
+	// In a crowded view only the closest displacingCount nodes displace a holder,
+	// so that the first wave of a lookup still finds the record.
+	displacingCount = network.SavedCopies / 2
 )
 
 // Liveness is what the planning party knows about a node's availability.
@@ -57,6 +62,23 @@ type View struct {
 	Members      []Member
 	TargetCopies int
 	SubnetLimits network.SubnetLimits
+
+	isCrowded bool
+}
+
+// UpdateCrowding decides from the members' status whether space is scarce. If it
+// is, plans prefer existing holders to closer newcomers: a displaced holder keeps
+// its in-radius copy, and such surplus would take the space that repair needs.
+func (v *View) UpdateCrowding() {
+	liveCount, constrainedCount := 0, 0
+	for index := range v.Members {
+		if member := &v.Members[index]; member.Liveness == Live {
+			if liveCount++; member.Status.Flags.Has(wire.FlagNearlyFull) || member.Status.Radius < MaxRadius {
+				constrainedCount++
+			}
+		}
+	}
+	v.isCrowded = constrainedCount*crowdedDivisor >= liveCount
 }
 
 // Plan is what one record needs. Its slices hold indexes into View.Members, closest first.
@@ -65,6 +87,10 @@ type Plan struct {
 	Holders []int
 	// Inquiries are the owners that have not been asked yet.
 	Inquiries []int
+	// Lookahead are unasked members beyond the owners. Once a plan has skipped members
+	// that lack the record, the inquiries probably lack it too, and asking for one
+	// replacement at a time would take a pass for each rank.
+	Lookahead []int
 	// Offers are the owners that lack the record.
 	Offers []int
 	// IsUrgent is true if the offers need the reserve of nearly full nodes.
@@ -72,7 +98,9 @@ type Plan struct {
 	// SuspectedCount is the number of owners whose return is awaited.
 	SuspectedCount int
 
-	reserve []int
+	// deferred members have room, and reserve members are nearly full. Both lack
+	// the record, and become owners only if the walk finds too few others.
+	deferred, reserve []int
 }
 
 // IsSettled reports whether nothing more can be done for the record now.
@@ -88,7 +116,9 @@ func (p *Plan) countProjectedCopies() int {
 type Goal struct {
 	// LiveCopies is the count below which suspected owners are replaced at once.
 	LiveCopies int
-	// UrgentCopies is the count below which nearly full nodes are used.
+	// ClosestCopies of the closest nodes are owners even if they are nearly full.
+	ClosestCopies int
+	// UrgentCopies is the count below which further nearly full nodes are used.
 	UrgentCopies int
 }
 
@@ -98,9 +128,11 @@ func (v *View) GetMinCopies() int {
 	return min(v.TargetCopies, network.SavedCopies+handOffSlack)
 }
 
-// GetPublishGoal returns the goal for new content: every copy, now.
+// GetPublishGoal returns the goal for new content: every copy, now. A nearly
+// full node takes the records closest to it, where lookups start, and hands off
+// its farthest in turn. The other copies go only where there is room.
 func (v *View) GetPublishGoal() Goal {
-	return Goal{LiveCopies: v.TargetCopies, UrgentCopies: v.TargetCopies}
+	return Goal{LiveCopies: v.TargetCopies, ClosestCopies: v.GetMinCopies(), UrgentCopies: v.GetMinCopies()}
 }
 
 // GetRepairGoal returns the goal for stored content. It tolerates short
@@ -110,16 +142,20 @@ func (v *View) GetRepairGoal() Goal {
 }
 
 // GetHandOffGoal returns the goal for content that the planning node wants to
-// evict. It fills no other node's reserve, because that node would evict in turn.
+// evict. A node whose reserve it uses may evict in turn. That chain ends, because
+// each step shrinks a radius, and it frees space where a record has spare copies.
 func (v *View) GetHandOffGoal() Goal {
-	return Goal{LiveCopies: v.TargetCopies}
+	return Goal{LiveCopies: v.TargetCopies, UrgentCopies: v.GetMinCopies()}
 }
 
 // PlanRecord finds the owners of the record at position: the closest nodes
 // within the subnet limits whose radius covers it, and that hold it or have
 // room for it. It overwrites plan and reuses its slices.
 func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding func(memberIndex int) Holding) {
-	*plan = Plan{Holders: plan.Holders[:0], Inquiries: plan.Inquiries[:0], Offers: plan.Offers[:0], reserve: plan.reserve[:0]}
+	*plan = Plan{
+		Holders: plan.Holders[:0], Inquiries: plan.Inquiries[:0], Lookahead: plan.Lookahead[:0], Offers: plan.Offers[:0],
+		deferred: plan.deferred[:0], reserve: plan.reserve[:0],
+	}
 	subnets := SubnetCounter{Limits: v.SubnetLimits}
 	rank := 0
 	for index := range WalkClosest(len(v.Members), v.getPosition, position) {
@@ -133,11 +169,30 @@ func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding fun
 		if member.Position^position > member.Status.Radius || member.Status.Flags.Has(wire.FlagLeaving) {
 			continue
 		}
-		if plan.addMember(index, member, getHolding(index), goal.UrgentCopies >= v.TargetCopies) {
+		if v.isGoalMet(plan, goal) {
+			if member.Liveness == Live && getHolding(index) == HoldingUnknown {
+				plan.Lookahead = append(plan.Lookahead, index)
+			}
+		} else if v.addMember(plan, index, getHolding(index), goal) {
 			subnets.Add(member.Address.Addr())
 		}
-		if projected := plan.countProjectedCopies(); projected >= goal.LiveCopies && projected+plan.SuspectedCount >= v.TargetCopies {
+		needsLookahead := len(plan.Inquiries) > 0 && len(plan.deferred)+len(plan.reserve) > 0 && len(plan.Lookahead) < v.TargetCopies
+		if v.isGoalMet(plan, goal) && !needsLookahead {
 			break
+		}
+	}
+	v.addFallbackOwners(plan, goal, &subnets)
+}
+
+func (v *View) isGoalMet(plan *Plan, goal Goal) bool {
+	projected := plan.countProjectedCopies()
+	return projected >= goal.LiveCopies && projected+plan.SuspectedCount >= v.TargetCopies
+}
+
+func (v *View) addFallbackOwners(plan *Plan, goal Goal, subnets *SubnetCounter) {
+	for _, index := range plan.deferred {
+		if !v.isGoalMet(plan, goal) && subnets.Admit(v.Members[index].Address.Addr()) {
+			plan.Offers = append(plan.Offers, index)
 		}
 	}
 	for _, index := range plan.reserve {
@@ -152,24 +207,30 @@ func (v *View) getPosition(index int) uint64 {
 }
 
 // addMember reports whether a member whose radius covers the record is an owner.
-func (p *Plan) addMember(index int, member *Member, holding Holding, isAlwaysUrgent bool) bool {
-	flags := member.Status.Flags
+func (v *View) addMember(p *Plan, index int, holding Holding, goal Goal) bool {
+	flags := v.Members[index].Status.Flags
 	switch {
-	case member.Liveness == Suspected || flags.Has(wire.FlagSyncing):
+	case v.Members[index].Liveness == Suspected || flags.Has(wire.FlagSyncing):
 		if holding != HoldingHeld && holding != HoldingUnknown {
 			return false
 		}
 		p.SuspectedCount++
 	case holding == HoldingHeld:
 		p.Holders = append(p.Holders, index)
+	case holding == HoldingUnknown && len(p.deferred) >= v.TargetCopies:
+		p.deferred = append(p.deferred, index) // A holder this far out is too unlikely to ask for.
+		return false
 	case holding == HoldingUnknown:
 		p.Inquiries = append(p.Inquiries, index)
 	case holding == HoldingDeclinedUrgent || flags.Has(wire.FlagFull):
 		return false
-	case isAlwaysUrgent:
+	case p.countProjectedCopies() < goal.ClosestCopies:
 		p.Offers, p.IsUrgent = append(p.Offers, index), true
 	case holding == HoldingDeclined || flags.Has(wire.FlagNearlyFull):
 		p.reserve = append(p.reserve, index)
+		return false
+	case v.isCrowded && p.countProjectedCopies() >= displacingCount:
+		p.deferred = append(p.deferred, index)
 		return false
 	default:
 		p.Offers = append(p.Offers, index)

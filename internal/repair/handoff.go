@@ -50,17 +50,8 @@ type departure struct {
 	holders   []*peerWork
 }
 
-// getGoal lets a drain use other nodes' reserves, because it has no alternative.
-func (h *handOff) getGoal(view *placement.View) placement.Goal {
-	goal := view.GetHandOffGoal()
-	if h.isDraining {
-		goal.UrgentCopies = view.GetMinCopies()
-	}
-	return goal
-}
-
 // judgeDeparture fills in a departure from the region's latest plan.
-func (h *handOff) judgeDeparture(judged *departure, home *region) {
+func (h *handOff) judgeDeparture(judged *departure, home *region, isCovered bool) {
 	if !home.plan.IsSettled() {
 		return
 	}
@@ -73,6 +64,9 @@ func (h *handOff) judgeDeparture(judged *departure, home *region) {
 	}
 	if h.isDraining {
 		minCopies = network.SavedCopies
+	} else if !isCovered {
+		// Hysteresis: the radius is not restored because one other holder shrank at the same time.
+		minCopies = max(minCopies-1, network.SavedCopies)
 	}
 	judged.readiness = placement.HandOffBlocked
 	if len(judged.holders) >= minCopies && establishedCount >= minEstablishedCopies {

@@ -65,6 +65,7 @@ func (r *Repairer) buildRegion(table *routing.Table, now time.Time) *region {
 			ages = append(ages, now.Sub(peer.FirstSeen))
 		}
 	}
+	built.UpdateCrowding()
 	slices.Sort(ages)
 	for _, peer := range peers {
 		built.established[peer.Position] = len(ages) > 0 && now.Sub(peer.FirstSeen) >= min(ages[len(ages)/2]/2, maxEstablishmentTime)

@@ -12,6 +12,7 @@ package repair
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -208,7 +209,7 @@ func isProvable(entry store.Entry, state *commitment.State) bool {
 func (r *Repairer) planRecord(current *pass, home *region, entry store.Entry, times *recordTimes, isDeparting bool) {
 	position, goal, plan := entry.ID.Position(), home.GetRepairGoal(), &home.plan
 	if isDeparting {
-		goal = r.handOff.getGoal(&home.View)
+		goal = home.GetHandOffGoal()
 	}
 	home.PlanRecord(plan, position, goal, func(index int) placement.Holding {
 		if home.Members[index].Position == r.Self.Position {
@@ -217,7 +218,7 @@ func (r *Repairer) planRecord(current *pass, home *region, entry store.Entry, ti
 		home.getWork(current, index) // Any peer that a plan depends on is a partner.
 		return home.partners[index].getHolding(position)
 	})
-	for _, index := range plan.Inquiries {
+	for _, index := range slices.Concat(plan.Inquiries, plan.Lookahead) {
 		work := home.getWork(current, index)
 		work.inquiries = append(work.inquiries, entry)
 	}
@@ -235,7 +236,7 @@ func (r *Repairer) planRecord(current *pass, home *region, entry store.Entry, ti
 		}
 	}
 	if isDeparting {
-		r.handOff.judgeDeparture(&current.departures[len(current.departures)-1], home)
+		r.handOff.judgeDeparture(&current.departures[len(current.departures)-1], home, r.Archive.Covers(position))
 		copyCount++
 	}
 	current.isSettled = current.isSettled && plan.IsSettled()

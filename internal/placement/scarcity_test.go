@@ -1,0 +1,66 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+func markNearlyFull(members []Member) {
+	for index := range members {
+		members[index].Status.Flags = wire.FlagNearlyFull
+	}
+}
+
+func TestPublishingUsesOnlyTheClosestReserves(t *testing.T) {
+	view := newView(23)
+	markNearlyFull(view.Members[:20])
+	var plan Plan
+	view.PlanRecord(&plan, 0, view.GetPublishGoal(), func(int) Holding { return HoldingMissing })
+	if expected := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21, 22}; !slices.Equal(plan.Offers, expected) {
+		t.Errorf("offers are %v, expected %v", plan.Offers, expected)
+	}
+}
+
+func TestCrowdedViewCreatesNoSurplusCopies(t *testing.T) {
+	for name, test := range map[string]struct {
+		nearlyFullCount, holderEnd int
+		newcomers, expectedOffers  []int
+	}{
+		"ample space":      {19, 18, []int{6, 9}, []int{6, 9}},
+		"at the target":    {20, 18, []int{6, 9}, nil},
+		"one copy short":   {20, 17, []int{6, 9}, []int{6}},
+		"closest newcomer": {20, 18, []int{3, 9}, []int{3}},
+	} {
+		view := newView(60)
+		markNearlyFull(view.Members[60-test.nearlyFullCount:])
+		view.UpdateCrowding()
+		var plan Plan
+		view.PlanRecord(&plan, 0, view.GetRepairGoal(), func(index int) Holding {
+			if index >= test.holderEnd || slices.Contains(test.newcomers, index) {
+				return HoldingMissing
+			}
+			return HoldingHeld
+		})
+		if !slices.Equal(plan.Offers, test.expectedOffers) {
+			t.Errorf("%s: offers are %v, expected %v", name, plan.Offers, test.expectedOffers)
+		}
+	}
+}
+
+func TestSearchPastNearlyFullMembersTakesFewPasses(t *testing.T) {
+	view, holdings := newView(100), make([]Holding, 100)
+	markNearlyFull(view.Members[:80])
+	copy(holdings, slices.Repeat([]Holding{HoldingHeld}, 15))
+	var plan Plan
+	for range 6 {
+		view.PlanRecord(&plan, 0, view.GetRepairGoal(), func(index int) Holding { return holdings[index] })
+		for _, index := range slices.Concat(plan.Inquiries, plan.Lookahead) {
+			holdings[index] = HoldingMissing
+		}
+	}
+	if !slices.Equal(plan.Offers, []int{80}) {
+		t.Errorf("offers are %v after 6 passes, expected member 80", plan.Offers)
+	}
+}
