@@ -151,6 +151,11 @@ func (r *Receiver) confirm(challenge *wire.Challenge, proofs [][]byte) *wire.Con
 			}
 		}
 	}
+	// The status must explain every missing proof, so it includes a radius or an
+	// epoch that changed during the reads. Otherwise the challenger bans this node.
+	flags := status.Flags
+	status = r.getStatus()
+	status.Flags |= flags & (wire.FlagSyncing | wire.FlagLeaving)
 	return record.SignConfirmation(r.archive.PrivateKey(), r.networkID, status, challenge, proofs)
 }
 
