@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -61,15 +62,25 @@ func (s *subject) getSize() (size int) {
 	return size
 }
 
-// fetchPiece returns nil if the piece is not retrievable.
+// fetchPiece returns nil if the piece is not retrievable. It makes no further
+// attempt if nearly every request was answered and no answer came from a holder.
 func (a *Auditor) fetchPiece(ctx context.Context, kind content.Kind, reference content.Reference) *content.Piece {
 	for _, timeout := range fetchTimeouts {
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		stepCounts := map[fetch.Step]int{}
+		attemptContext, cancel := context.WithTimeout(client.WithTrace(ctx, func(event client.TraceEvent) { stepCounts[event.Step]++ }), timeout)
 		piece, err := a.mesh.Fetch(attemptContext, kind, reference)
 		cancel()
-		if err == nil || errors.Is(err, client.ErrNotFound) {
+		if err == nil || errors.Is(err, client.ErrNotFound) || isSearchConclusive(stepCounts) {
 			return piece
 		}
 	}
 	return nil
+}
+
+func isSearchConclusive(stepCounts map[fetch.Step]int) bool {
+	// Fewer answers than these suggest a saturated link rather than a missing record.
+	const minAnswerCount, minAnswerPercent = 32, 90
+	answerCount := stepCounts[client.StepReferred]
+	return stepCounts[client.StepHolds]+stepCounts[client.StepBusy] == 0 &&
+		answerCount >= minAnswerCount && 100*answerCount >= minAnswerPercent*stepCounts[client.StepAsked]
 }
