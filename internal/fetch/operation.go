@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -73,7 +74,7 @@ type operation struct {
 	round       int
 	queries     []*query
 	replies     chan queryReply
-	transfer    *transfer
+	transfer    payloadTransfer
 	verdict     verdict
 	busyHolders []busyHolder
 	// recruitTime is when more holders were last sought for a large payload.
@@ -86,7 +87,11 @@ func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.End
 		replies: make(chan queryReply, replyQueueLength),
 		verdict: verdict{key: request.Key, start: fetcher.Now()},
 	}
-	o.transfer = newTransfer(o.reporter, endpoint, request)
+	if experiment.UsesQUIC || experiment.UsesTCP {
+		o.transfer = newStreamTransfer(ctx, o.reporter, endpoint, request)
+	} else {
+		o.transfer = newTransfer(o.reporter, endpoint, request)
+	}
 	o.startRound()
 	return o
 }
@@ -118,7 +123,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		select {
 		case reply := <-o.replies:
 			o.handleReply(reply)
-		case <-o.transfer.progress:
+		case <-o.transfer.getProgress():
 		case <-timer.C:
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %s: %w", ErrUnavailable,

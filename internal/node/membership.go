@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -46,7 +47,9 @@ func (n *node) joinMesh(ctx context.Context) bool {
 
 // announceState gossips a checkpoint that the node has just adopted.
 func (n *node) announceState(state *commitment.State) {
-	n.filler.PrefetchTip(state, n.table, n.archive.Has)
+	if !experiment.SkipsPrefetch {
+		n.filler.PrefetchTip(state, n.table, n.archive.Has)
+	}
 	n.prober.Schedule(n.table.SelectGossipPeers(time.Now())...)
 }
 
