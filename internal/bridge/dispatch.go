@@ -6,15 +6,10 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
-	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // tickInterval is the resolution of the batch, retry and hedge delays.
 const tickInterval = 25 * time.Millisecond
-
-// savedCopies is the confirmations that the bridge waits for. With gossip it offers only 4 copies.
-var savedCopies = experiment.SelectValue(experiment.UsesGossip, 4, network.SavedCopies)
 
 // dispatcher connects the scheduler to the clock, the other stages and the mesh.
 type dispatcher struct {
@@ -49,7 +44,6 @@ func (b *bridge) runScheduler(ctx context.Context) error {
 			d.scheduler.setNodes(nodes, time.Now())
 		case added := <-b.tasks:
 			d.refreshState()
-			experiment.LogEvent("queued", added.position)
 			d.scheduler.addTask(added, time.Now())
 			if added.priority == priorityBackfill {
 				continue // It waits for a batch anyway.
@@ -73,7 +67,7 @@ func (b *bridge) runScheduler(ctx context.Context) error {
 func (d *dispatcher) refreshState() {
 	if state := d.tracker.getState(); state != d.state {
 		d.state = state
-		d.scheduler.view.TargetCopies = experiment.SelectValue(experiment.UsesGossip, savedCopies, d.Network.ComputeTargetCopies(state.Version().Size))
+		d.scheduler.view.TargetCopies = d.Network.ComputeTargetCopies(state.Version().Size)
 		d.scheduler.removeRevokedTasks(time.Now())
 	}
 }

@@ -67,11 +67,11 @@ func (s *scheduler) planTask(planned *task, now time.Time) {
 	s.view.PlanRecord(&s.plan, planned.position, s.view.GetPublishGoal(), func(index int) placement.Holding {
 		return planned.getHolding(s.peers[index])
 	})
-	if len(s.plan.Holders)+len(s.plan.Offers) < savedCopies {
+	if len(s.plan.Holders)+len(s.plan.Offers) < network.SavedCopies {
 		s.blocked[planned] = s.diagnoseShortage(planned.position)
 		return
 	}
-	if len(s.plan.Holders) >= savedCopies {
+	if len(s.plan.Holders) >= network.SavedCopies {
 		delete(s.blocked, planned)
 		if !planned.isSaved() {
 			planned.savedTime = now
@@ -113,7 +113,7 @@ func (s *scheduler) diagnoseShortage(position uint64) string {
 	for index := range placement.WalkClosest(len(s.peers), getPosition, position) {
 		node := s.peers[index]
 		if node.Liveness == placement.Live && !node.Status.Flags.Has(wire.FlagLeaving) && subnets.Admit(node.Address.Addr()) {
-			if nodeCount++; nodeCount == savedCopies {
+			if nodeCount++; nodeCount == network.SavedCopies {
 				return StateMeshFull
 			}
 		}

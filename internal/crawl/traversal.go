@@ -134,7 +134,7 @@ func (t *traversal) selectQuery(next query) {
 
 // visitSubtree visits each region of the subtree prefix to prefix|suffixMask.
 func (t *traversal) visitSubtree(members []*candidate, prefix, suffixMask uint64) {
-	if len(members) < routing.SplitSize || suffixMask == 0 {
+	if len(members) < routing.MinNeighborhoodSize || suffixMask == 0 {
 		t.visitRegion(members, prefix, suffixMask)
 		return
 	}

@@ -3,7 +3,6 @@ package devnet
 import (
 	"context"
 	"fmt"
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"io"
 	"os"
 	"os/exec"
@@ -77,7 +76,7 @@ func startChild(process Process) (*child, error) {
 	command.Stdout, command.Stderr = logFile, logFile
 	if process.Role == RoleNode {
 		// The node command sets this too, but only after the runtime has allocated for every core.
-		command.Env = append([]string{experiment.SelectValue(experiment.UsesTwoThreads, "GOMAXPROCS=2", "GOMAXPROCS=1")}, os.Environ()...)
+		command.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
 	}
 	command.SysProcAttr = createDetachedAttributes()
 	if err := startCommand(command); err != nil {

@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"golang.org/x/sys/unix"
 )
 
@@ -16,9 +15,6 @@ const timerSlack = time.Millisecond
 
 // startCommand starts a child that inherits timerSlack from the forking thread.
 func startCommand(command *exec.Cmd) error {
-	if experiment.SkipsTimerSlack {
-		return command.Start()
-	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)

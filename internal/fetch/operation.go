@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -74,7 +73,7 @@ type operation struct {
 	round       int
 	queries     []*query
 	replies     chan queryReply
-	transfer    payloadTransfer
+	transfer    *transfer
 	verdict     verdict
 	busyHolders []busyHolder
 	// recruitTime is when more holders were last sought for a large payload.
@@ -87,11 +86,7 @@ func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.End
 		replies: make(chan queryReply, replyQueueLength),
 		verdict: verdict{key: request.Key, start: fetcher.Now()},
 	}
-	if experiment.UsesQUIC || experiment.UsesTCP {
-		o.transfer = newStreamTransfer(ctx, o.reporter, endpoint, request)
-	} else {
-		o.transfer = newTransfer(o.reporter, endpoint, request)
-	}
+	o.transfer = newTransfer(o.reporter, endpoint, request)
 	o.startRound()
 	return o
 }
@@ -123,7 +118,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		select {
 		case reply := <-o.replies:
 			o.handleReply(reply)
-		case <-o.transfer.getProgress():
+		case <-o.transfer.progress:
 		case <-timer.C:
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %s: %w", ErrUnavailable,

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -14,7 +13,7 @@ import (
 // of nodes down, 5 requests all fail 0.24% of the time and 4 fail 0.81%. A
 // fetch takes at most 3 waves unless something is wrong, so later waves widen.
 var waveWidths = map[wire.Purpose][]int{
-	wire.PurposeInteractive: experiment.SelectValue(experiment.UsesNarrowWaves, []int{4, 3, 3, 6, 12, 24}, []int{5, 4, 4, 6, 12, 24}),
+	wire.PurposeInteractive: {5, 4, 4, 6, 12, 24},
 	wire.PurposeBulk:        {1, 1, 2, 4, 8, 16},
 	wire.PurposeCache:       {3, 3, 4},
 }

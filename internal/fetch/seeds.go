@@ -5,7 +5,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -28,7 +27,7 @@ func (f *Fetcher) selectSeeds(key content.Key, round int) []wire.Contact {
 		sampleCount = lateSeedCount
 	}
 	closest, sample := f.Directory.FindClosest(f.computeTarget(key), seedCount), f.Directory.SampleContacts(sampleCount)
-	if number, ok := key.Reference.Number(); ok && key.Kind != content.KindTile && !experiment.SkipsPrefetch && number >= max(f.estimateBlockCount(), TipBlockCount)-TipBlockCount {
+	if number, ok := key.Reference.Number(); ok && key.Kind != content.KindTile && number >= max(f.estimateBlockCount(), TipBlockCount)-TipBlockCount {
 		// Random nodes spread the tip's load. The closest ones have it even when demand is low.
 		count := min(len(closest), tipClosestCount)
 		return slices.Concat(closest[:count], sample, closest[count:])

@@ -8,7 +8,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/cache"
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
@@ -66,9 +65,6 @@ func (n *node) buildParts() {
 	n.prober = routing.NewProber(n.ctx, n.endpoint, n.table, n)
 	n.syncer = statesync.NewSyncer(n.archive.Keeper, n.endpoint, n.streams, n.table, n.penalties.newRejecter(reasonState))
 	n.receiver = replication.NewReceiver(n.archive, config.Network.ID, n.GetStatus)
-	if experiment.UsesGossip {
-		n.receiver.OnStored = (&gossiper{node: n, queues: map[wire.Contact]chan replication.Item{}}).forwardRecord
-	}
 	n.filler = cache.NewFiller(n.ctx, int(min(max(config.Cap/cacheCapDivisor, minCacheSize), maxCacheSize)), n.fetchPiece)
 	n.server = serving.NewServer(n.archive, n.table, n.uplink, n.filler, n.isReconciled)
 	n.fetcher = &fetch.Fetcher{
@@ -119,11 +115,6 @@ func (n *node) listen() error {
 	}
 	if err := n.streams.Serve(key, handler, n.gateway); err != nil {
 		return err
-	}
-	if experiment.UsesTCP {
-		if err := n.streams.ServeTCP(n.ctx, handler); err != nil {
-			return err
-		}
 	}
 	return n.endpoint.Serve(key, transport.NewAddressLimiter(requestsPerSecond, requestBurst, false), handler)
 }

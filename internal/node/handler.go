@@ -154,8 +154,6 @@ func (h *handler) HandleStream(request wire.Request, stream transport.Stream) {
 	ctx, cancel := context.WithTimeout(h.ctx, maxStreamDuration)
 	defer cancel()
 	switch message := request.(type) {
-	case *wire.GetRange:
-		h.server.StreamPayload(ctx, message, stream)
 	case *wire.Offer:
 		if err := h.receiver.ReceiveOffer(message, transport.EnforceProgress(ctx, stream, nil)); errors.Is(err, replication.ErrForged) {
 			h.penalties.rejectSender(stream.RemoteAddress(), err)

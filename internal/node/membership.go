@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -47,9 +46,7 @@ func (n *node) joinMesh(ctx context.Context) bool {
 
 // announceState gossips a checkpoint that the node has just adopted.
 func (n *node) announceState(state *commitment.State) {
-	if !experiment.SkipsPrefetch {
-		n.filler.PrefetchTip(state, n.table, n.archive.Has)
-	}
+	n.filler.PrefetchTip(state, n.table, n.archive.Has)
 	n.prober.Schedule(n.table.SelectGossipPeers(time.Now())...)
 }
 

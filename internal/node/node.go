@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/cache"
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/reachability"
@@ -110,9 +109,7 @@ func InitDataDirectory(directory string, networkID ledger.Hash, capBytes int64) 
 func Run(ctx context.Context, config Config) error {
 	return runNode(ctx, config, false, func(n *node) error {
 		if n.joinMesh(n.ctx) {
-			if !experiment.SkipsRepair {
-				n.tasks.Go(func() { n.repairer.Run(n.ctx) })
-			}
+			n.tasks.Go(func() { n.repairer.Run(n.ctx) })
 			n.tasks.Go(func() { n.reachability.Run(n.ctx) })
 			timing.Repeat(n.ctx, saveInterval, n.saveMetadata)
 			n.saveMetadata()

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
@@ -23,8 +22,6 @@ var ErrForged = errors.New("forged offer")
 type Receiver struct {
 	// ReceivedBytes and StoredBytes count the header and payload bytes of offered records.
 	ReceivedBytes, StoredBytes atomic.Uint64
-	// OnStored, if set, receives the position of each stored record.
-	OnStored func(position uint64)
 
 	archive       *Archive
 	getStatus     func() wire.Status
@@ -77,10 +74,6 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	for index, writeErr := range r.archive.WriteRecords(records) {
 		if writeErr == nil {
 			r.StoredBytes.Add(uint64(records[index].GetSize()))
-			position := records[index].ID().Position()
-			if experiment.LogEvent("stored", position); r.OnStored != nil {
-				r.OnStored(position)
-			}
 		}
 	}
 	if err != nil {

@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -35,11 +34,6 @@ const (
 	firstLevelBits  = 8
 	secondLevelBits = 6
 )
-
-const classicBucketCapacity = 16
-
-// SplitSize is the number of members at which a subtree becomes the neighborhood.
-var SplitSize = experiment.SelectValue(experiment.UsesClassicBuckets, classicBucketCapacity, MinNeighborhoodSize)
 
 // Peer is a table entry.
 type Peer struct {
@@ -110,9 +104,6 @@ func (t *Table) isNeighbor(position uint64) bool {
 // getBucketBits returns the length of the prefix that defines a position's bucket.
 func (t *Table) getBucketBits(position uint64) int {
 	commonBits := placement.CountCommonBits(t.self, position)
-	if experiment.UsesClassicBuckets {
-		return min(t.depth, commonBits+1)
-	}
 	if commonBits < firstLevelBits {
 		return min(t.depth, firstLevelBits)
 	}
@@ -125,7 +116,7 @@ func (t *Table) getBucket(position uint64) ([]*Peer, int) {
 	if t.isNeighbor(position) {
 		return t.getPrefixPeers(position, bitCount), MaxTableSize
 	}
-	return t.getPrefixPeers(position, bitCount), experiment.SelectValue(experiment.UsesClassicBuckets, classicBucketCapacity, max(minBucketCapacity, farContactBudget>>bitCount))
+	return t.getPrefixPeers(position, bitCount), max(minBucketCapacity, farContactBudget>>bitCount)
 }
 
 // hasRoom reports whether a contact can enter its bucket. Live peers are never
@@ -168,7 +159,7 @@ func (t *Table) insertPeer(peer *Peer) {
 
 func (t *Table) updateDepth() {
 	t.depth = 0
-	for t.depth < 63 && len(t.getPrefixPeers(t.self, t.depth+1)) >= SplitSize {
+	for t.depth < 63 && len(t.getPrefixPeers(t.self, t.depth+1)) >= MinNeighborhoodSize {
 		t.depth++
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/cache"
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -76,7 +75,7 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 }
 
 func (s *Server) countDemand(kind content.Kind, found resolution) {
-	if found.entry == nil && found.missingKey != nil && !experiment.SkipsDemandCache {
+	if found.entry == nil && found.missingKey != nil {
 		s.filler.ObserveMiss(found.id, *found.missingKey, time.Now())
 	}
 	hasPayload := kind != content.KindHeader && kind != content.KindTile

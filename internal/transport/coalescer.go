@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"net/netip"
 	"sync"
 	"time"
@@ -34,8 +33,6 @@ func (c *coalescer) sendPacket(packet []byte, to netip.AddrPort) {
 	batch, isOpen := c.batches[to]
 	const longHeaderBit = 0x80 // Handshake packets are padded to full size.
 	canWait := len(packet) == MaxDatagramSize && packet[0]&longHeaderBit == 0
-	// Coalescing would delay the payloads that a node serves over QUIC.
-	canWait = canWait && !experiment.SkipsOffload && (!experiment.UsesQUIC || c.endpoint.server.Load() == nil)
 	if !isOpen && (!canWait || len(c.batches) == maxOpenBatches) {
 		c.endpoint.sendDatagrams(packet, len(packet), to)
 		return

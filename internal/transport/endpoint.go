@@ -45,11 +45,10 @@ type Endpoint struct {
 	server    atomic.Pointer[server]
 	quicConn  atomic.Pointer[quicPacketConn]
 
-	mutex                 sync.Mutex
-	lastRequestID         uint64
-	streams, ownedStreams *Streams
-	calls                 map[uint64]*Call
-	sessions              *simplelru.LRU[[32]byte, *session]
+	mutex         sync.Mutex
+	lastRequestID uint64
+	calls         map[uint64]*Call
+	sessions      *simplelru.LRU[[32]byte, *session]
 }
 
 // NewEndpoint starts to read socket, and owns it from then on.
@@ -93,12 +92,6 @@ func (e *Endpoint) LocalAddress() netip.AddrPort {
 
 // Close closes the socket. Calls in progress receive nothing more.
 func (e *Endpoint) Close() error {
-	e.mutex.Lock()
-	owned := e.ownedStreams
-	e.mutex.Unlock()
-	if owned != nil {
-		_ = owned.Close()
-	}
 	return e.socket.Close()
 }
 

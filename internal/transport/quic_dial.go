@@ -62,11 +62,10 @@ type pooledConnection struct {
 // NewStreams attaches QUIC to endpoint. Close it before the endpoint.
 func NewStreams(endpoint *Endpoint) *Streams {
 	conn := newQUICPacketConn(endpoint)
-	endpoint.streams = &Streams{
+	return &Streams{
 		endpoint: endpoint, conn: conn, transport: &quic.Transport{Conn: conn},
 		connections: make(map[wire.Contact]*pooledConnection),
 	}
-	return endpoint.streams
 }
 
 // Close ends all connections.

@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"unsafe"
 
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"golang.org/x/sys/unix"
 )
 
@@ -32,12 +31,12 @@ func newPlatformSocket(socket portableSocket) Socket {
 	offload.raw, _ = socket.SyscallConn() // It fails only for a nil connection.
 	_ = offload.raw.Control(func(descriptor uintptr) {
 		// Without GRO, each read returns one datagram.
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, experiment.SelectValue(experiment.SkipsOffload, 0, 1))
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 		domain, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DOMAIN)
 		offload.isIPv4 = domain == unix.AF_INET
 		// A kernel that does not know GSO would send a run as one datagram.
 		_, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_SEGMENT)
-		offload.lacksGSO.Store(err != nil || experiment.SkipsOffload)
+		offload.lacksGSO.Store(err != nil)
 	})
 	return offload
 }
@@ -71,11 +70,7 @@ func (m *message) transfer(await func(func(uintptr) bool) error, call uintptr) (
 		errno  syscall.Errno
 	)
 	err := await(func(descriptor uintptr) bool {
-		if experiment.SkipsRawCalls {
-			length, _, errno = unix.Syscall(call, descriptor, uintptr(unsafe.Pointer(&m.header)), 0)
-		} else {
-			length, _, errno = unix.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&m.header)), 0)
-		}
+		length, _, errno = unix.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&m.header)), 0)
 		return errno != unix.EAGAIN
 	})
 	if err == nil && errno != 0 {

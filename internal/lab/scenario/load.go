@@ -13,7 +13,6 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/experiment"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/jsonlines"
 	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
@@ -60,10 +59,6 @@ func WithReplayArguments(arguments ...string) LoadOption {
 // churn, and returns at the end of the warm-up. Every script calls it once.
 func (h *Harness) StartLoad(options ...LoadOption) {
 	h.WaitUntilPublished()
-	// Gossip continues after the bridge has finished.
-	for previous, stored := -1.0, 0.0; experiment.UsesGossip && h.IsRunning() && stored > previous; h.Sleep(2 * time.Second) {
-		previous, stored = stored, h.ReadCounters().ComputeSum(MetricRecordStoredBytes)
-	}
 	mix := h.Options.buildMix(h.BlockCount)
 	arguments := []string{
 		"replay", "--json", "--network", h.networkFile, "--link", h.Options.Link.String(),
@@ -117,7 +112,6 @@ func (h *Harness) startReplay(ctx context.Context, arguments []string) error {
 		}
 	}()
 	l.initialCounters = h.ReadCounters()
-	experiment.LogEvent("load", 0)
 	return nil
 }
 
@@ -160,11 +154,6 @@ func (h *Harness) WaitForLoad() history.Summary {
 		h.load.isSummarized, h.result.Load = true, h.load.report
 		increase := h.ReadCounters().Subtract(h.load.initialCounters)
 		h.result.NodeCPUMs = history.Value(1000 * increase.ComputeSum(MetricCPUSeconds) / float64(h.load.report.RequestCount))
-		total := h.ReadCounters()
-		h.Report("sent bytes before the load", h.load.initialCounters.ComputeSum(MetricSentBytes))
-		h.Report("received bytes before the load", h.load.initialCounters.ComputeSum(MetricReceivedBytes))
-		h.Report("stored bytes before the load", h.load.initialCounters.ComputeSum(MetricRecordStoredBytes))
-		h.Report("cache bytes", total.ComputeSum(MetricCacheReceivedBytes))
 		h.result.UploadKbit = history.ComputeQuantiles(increase.ListRates(MetricSentBytes, 8.0/1000))
 
 		summarizer := history.NewSummarizer(h.load.faultAt)
