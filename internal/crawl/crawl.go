@@ -5,6 +5,8 @@
 // are smaller than a neighborhood. Every node of a region knows the whole region,
 // so the crawl asks a few of them, and divides again as the replies add contacts.
 // It relies on no peer's claim about how much of the ID space a reply covers.
+// A reply whose contacts stay silent is suspended, so that invented contacts
+// create no regions.
 package crawl
 
 import (
@@ -58,10 +60,10 @@ func (c *Crawler) ListNodes(ctx context.Context) ([]Node, error) {
 	defer cancel()
 	state := newTraversal(rand.Uint64())
 	for _, bootnode := range c.bootnodes {
-		state.addContact(wire.NewContact(bootnode.PublicKey, bootnode.Address))
+		state.addSeed(wire.NewContact(bootnode.PublicKey, bootnode.Address))
 	}
 	for _, node := range c.previous {
-		state.addContact(node.Contact)
+		state.addSeed(node.Contact)
 	}
 	results := make(chan queryResult, maxPendingCount)
 	for {

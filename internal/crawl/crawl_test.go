@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -22,12 +23,18 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
+const bootnodeCount = 8
+
 // simulatedMesh answers FindNodes as routing tables would. Tables still list dead nodes.
 type simulatedMesh struct {
 	nodeCount                 int
 	deadPercent, lyingPercent uint64
-	contacts                  []wire.Contact
-	requestCount              atomic.Int64
+	// isInOutage, if set, selects further dead nodes.
+	isInOutage func(wire.Contact) bool
+	// listFalseContacts, if set, replaces inventContacts.
+	listFalseContacts func(liar wire.Contact) []wire.Contact
+	contacts          []wire.Contact
+	requestCount      atomic.Int64
 }
 
 func newTestContact(index uint64) wire.Contact {
@@ -36,13 +43,16 @@ func newTestContact(index uint64) wire.Contact {
 	return wire.NewContact(key, netip.MustParseAddrPort("127.0.0.1:9000"))
 }
 
-func (m *simulatedMesh) isDead(peer wire.Contact) bool { return peer.Position%100 < m.deadPercent }
+func (m *simulatedMesh) isDead(peer wire.Contact) bool {
+	return peer.Position%100 < m.deadPercent || m.isInOutage != nil && m.isInOutage(peer)
+}
 
 func (m *simulatedMesh) newCrawler() *Crawler {
 	crawler := &Crawler{askForNodes: m.askForNodes}
 	for index := range m.nodeCount {
 		contact := newTestContact(uint64(index))
-		if m.contacts = append(m.contacts, contact); index < 8 {
+		m.contacts = append(m.contacts, contact)
+		if index < bootnodeCount {
 			crawler.bootnodes = append(crawler.bootnodes, network.Bootnode{PublicKey: contact.PublicKey, Address: contact.Address})
 		}
 	}
@@ -58,10 +68,13 @@ func (m *simulatedMesh) askForNodes(ctx context.Context, peer wire.Contact, requ
 	}
 	timing.Sleep(ctx, 160*time.Millisecond)
 	var contacts []wire.Contact
-	if 99-peer.Position%100 < m.lyingPercent {
-		contacts = m.inventContacts(peer)
-	} else {
+	switch {
+	case 99-peer.Position%100 >= m.lyingPercent:
 		contacts = m.buildTable(peer)
+	case m.listFalseContacts != nil:
+		contacts = m.listFalseContacts(peer)
+	default:
+		contacts = m.inventContacts(peer)
 	}
 	routing.SortByDistance(contacts, request.Target)
 	return &wire.Nodes{Contacts: contacts[:min(len(contacts), int(request.Count))]}, nil
@@ -103,6 +116,32 @@ func (m *simulatedMesh) buildTable(peer wire.Contact) []wire.Contact {
 	return table
 }
 
+// checkCrawls requires a first crawl and a refresh to list exactly the live
+// nodes, and returns the longer of their simulated durations.
+func checkCrawls(t *testing.T, mesh *simulatedMesh) (longest time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		crawler := mesh.newCrawler()
+		for _, pass := range []string{"first crawl", "refresh"} {
+			startTime := time.Now()
+			nodes, err := crawler.ListNodes(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Logf("%s: %d requests, %v of simulated time", pass, mesh.requestCount.Swap(0), time.Since(startTime))
+			longest = max(longest, time.Since(startTime))
+			var listed []wire.Contact
+			for _, node := range nodes {
+				listed = append(listed, node.Contact)
+			}
+			listed = slices.DeleteFunc(listed, mesh.isDead)
+			if expected := slices.DeleteFunc(slices.Clone(mesh.contacts), mesh.isDead); !slices.Equal(listed, expected) {
+				t.Errorf("%s listed %d contacts, expected exactly the %d live ones in order", pass, len(listed), len(expected))
+			}
+		}
+	})
+	return longest
+}
+
 func TestListNodesFindsEveryLiveNode(t *testing.T) {
 	for name, mesh := range map[string]*simulatedMesh{
 		"one node":       {nodeCount: 1},
@@ -111,27 +150,43 @@ func TestListNodesFindsEveryLiveNode(t *testing.T) {
 		"30% dead":       {nodeCount: 20_000, deadPercent: 30},
 		"dead and lying": {nodeCount: 2_000, deadPercent: 20, lyingPercent: 10},
 	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				crawler := mesh.newCrawler()
-				for _, pass := range []string{"first crawl", "refresh"} {
-					startTime := time.Now()
-					nodes, err := crawler.ListNodes(t.Context())
-					if err != nil {
-						t.Fatal(err)
+		t.Run(name, func(t *testing.T) { checkCrawls(t, mesh) })
+	}
+}
+
+func TestInventedReferralsDoNotStallCrawl(t *testing.T) {
+	const inventedCount, maxDuration = 4096, 10 * time.Second
+	for _, nodeCount := range []int{40, 800} {
+		for _, isColluding := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d nodes, colluding=%t", nodeCount, isColluding), func(t *testing.T) {
+				mesh := &simulatedMesh{nodeCount: nodeCount, lyingPercent: 30}
+				mesh.listFalseContacts = func(liar wire.Contact) (contacts []wire.Contact) {
+					seed := liar.Position
+					if isColluding {
+						seed = 0
 					}
-					t.Logf("%s: %d requests, %v of simulated time", pass, mesh.requestCount.Swap(0), time.Since(startTime))
-					var listed []wire.Contact
-					for _, node := range nodes {
-						listed = append(listed, node.Contact)
+					random := rand.New(rand.NewPCG(seed, 0))
+					for range inventedCount {
+						contacts = append(contacts, newTestContact(random.Uint64()))
 					}
-					listed = slices.DeleteFunc(listed, mesh.isDead)
-					if expected := slices.DeleteFunc(slices.Clone(mesh.contacts), mesh.isDead); !slices.Equal(listed, expected) {
-						t.Errorf("%s listed %d contacts, expected exactly the %d live ones in order", pass, len(listed), len(expected))
-					}
+					return contacts
+				}
+				if duration := checkCrawls(t, mesh); duration > maxDuration {
+					t.Errorf("a crawl took %v of simulated time, expected at most %v", duration, maxDuration)
 				}
 			})
-		})
+		}
+	}
+}
+
+func TestOutageOfAdjacentNodesDoesNotDiscreditHonestReplies(t *testing.T) {
+	bootnode := newTestContact(0)
+	// The crawl asks around a random position, which must fall inside the outage in some run.
+	for range 20 {
+		checkCrawls(t, &simulatedMesh{nodeCount: 100, isInOutage: func(peer wire.Contact) bool {
+			isOtherBootnode := peer != bootnode && binary.BigEndian.Uint64(peer.PublicKey[:]) < bootnodeCount
+			return isOtherBootnode || (peer.Position^bootnode.Position)>>62 == 3
+		}})
 	}
 }
 

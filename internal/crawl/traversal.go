@@ -15,8 +15,6 @@ import (
 const (
 	// answersPerRegion nodes must all omit a contact to hide it.
 	answersPerRegion = 3
-	// minReferralCount peers must list a contact for it to be accepted unprobed.
-	minReferralCount = 2
 	// hedgeDelay is when an unanswered request stops holding up the crawl. It
 	// covers the two intercontinental round trips of a first exchange.
 	hedgeDelay = 700 * time.Millisecond
@@ -28,12 +26,6 @@ const (
 	maxQueriesPerRegion = 2 * routing.MinNeighborhoodSize
 )
 
-type candidate struct {
-	Node
-	referralCount int
-	lastReferrer  *candidate
-}
-
 type query struct {
 	peer    *candidate
 	request wire.FindNodes
@@ -44,24 +36,18 @@ type queryResult struct {
 	reply *wire.Nodes // nil after a failure
 }
 
-type queryState uint8
-
-const (
-	queryUnsent queryState = iota
-	queryPending
-	queryOverdue
-	queryFailed
-	queryAnswered
-)
-
 // traversal is the state of one crawl. It does no I/O.
 type traversal struct {
 	// suffix selects which nodes of each region are asked.
-	suffix     uint64
-	byContact  map[wire.Contact]*candidate
+	suffix    uint64
+	byContact map[wire.Contact]*candidate
+	known     []*candidate
+	referrals []*referral
+	// candidates are the known contacts by position, without those that only
+	// suspended replies list. isStale is true if they need to be recomputed.
 	candidates []*candidate
-	isSorted   bool
-	states     map[query]queryState
+	isStale    bool
+	states     map[query]routing.QueryState
 	// sendTimes has the pending queries.
 	sendTimes map[query]time.Time
 
@@ -73,31 +59,91 @@ type traversal struct {
 func newTraversal(suffix uint64) *traversal {
 	return &traversal{
 		suffix: suffix, byContact: map[wire.Contact]*candidate{},
-		states: map[query]queryState{}, sendTimes: map[query]time.Time{},
+		states: map[query]routing.QueryState{}, sendTimes: map[query]time.Time{},
 	}
 }
 
 // addContact returns the entry of contact, or nil if there is no room for it.
 func (t *traversal) addContact(contact wire.Contact) *candidate {
 	entry := t.byContact[contact]
-	if entry == nil && len(t.candidates) < maxContactCount {
+	if entry == nil && len(t.known) < maxContactCount {
 		entry = &candidate{Node: Node{Contact: contact}}
-		t.byContact[contact], t.candidates, t.isSorted = entry, append(t.candidates, entry), false
+		t.byContact[contact] = entry
+		t.known = append(t.known, entry)
 	}
+	t.isStale = true
 	return entry
 }
 
+// addSeed adds a contact that needs no referral.
+func (t *traversal) addSeed(contact wire.Contact) {
+	if entry := t.addContact(contact); entry != nil {
+		entry.isSeed = true
+	}
+}
+
 func (t *traversal) applyResult(result queryResult) {
-	delete(t.sendTimes, result.query)
 	if result.reply == nil {
-		t.states[result.query] = queryFailed
+		t.recordSilence(result.query, routing.QueryFailed)
 		return
 	}
-	t.states[result.query], result.peer.Status = queryAnswered, new(result.reply.Status)
+	delete(t.sendTimes, result.query)
+	if result.peer.Status == nil {
+		t.isStale = t.isStale || result.peer.getConfidence() == 0
+		for _, listing := range result.peer.referrals {
+			listing.score.AnsweredCount++
+		}
+	}
+	t.states[result.query], result.peer.Status = routing.QueryAnswered, new(result.reply.Status)
+	listing := &referral{source: result.query}
 	for _, contact := range result.reply.Contacts {
-		if entry := t.addContact(contact); entry != nil && entry.lastReferrer != result.peer {
-			entry.lastReferrer = result.peer
-			entry.referralCount++
+		if entry := t.addContact(contact); entry != nil {
+			listing.addContact(entry)
+		}
+	}
+	if len(listing.contacts) > 0 {
+		t.referrals = append(t.referrals, listing)
+	}
+}
+
+// recordSilence sets the state of an overdue or failed query.
+func (t *traversal) recordSilence(silent query, state routing.QueryState) {
+	delete(t.sendTimes, silent)
+	t.states[silent] = state
+	if !silent.peer.hasOutcome() {
+		silent.peer.isSilent = true
+		for _, listing := range silent.peer.referrals {
+			listing.score.SilentCount++
+		}
+	}
+}
+
+// reviewReferrals probes the samples of suspended replies. Such a reply does
+// not count as an answer for its region.
+func (t *traversal) reviewReferrals() {
+	for _, listing := range t.referrals {
+		if listing.updateSuspension() {
+			t.isStale = true
+			t.states[listing.source] = routing.QueryAnswered
+		}
+		if listing.isSuspended {
+			t.states[listing.source] = routing.QueryFailed
+			for _, entry := range listing.sample {
+				t.selectProbe(entry)
+			}
+		}
+	}
+}
+
+func (t *traversal) refreshCandidates() {
+	if !t.isStale {
+		return
+	}
+	slices.SortFunc(t.known, func(a, b *candidate) int { return cmp.Compare(a.Position, b.Position) })
+	t.candidates, t.isStale = t.candidates[:0], false
+	for _, entry := range t.known {
+		if entry.isSeed || entry.getConfidence() > 0 {
+			t.candidates = append(t.candidates, entry)
 		}
 	}
 }
@@ -106,21 +152,18 @@ func (t *traversal) applyResult(result queryResult) {
 func (t *traversal) selectQueries(now time.Time) (queries []query, isDone bool) {
 	for pending, sendTime := range t.sendTimes {
 		if now.Sub(sendTime) >= hedgeDelay {
-			t.states[pending] = queryOverdue
-			delete(t.sendTimes, pending)
+			t.recordSilence(pending, routing.QueryOverdue)
 		}
 	}
-	if !t.isSorted {
-		slices.SortFunc(t.candidates, func(a, b *candidate) int { return cmp.Compare(a.Position, b.Position) })
-		t.isSorted = true
-	}
 	t.selected, t.isWaiting = nil, false
+	t.reviewReferrals()
+	t.refreshCandidates()
 	t.visitSubtree(t.candidates, 0, math.MaxUint64)
 	if !t.isWaiting {
 		t.selectProbes()
 	}
 	for _, next := range t.selected {
-		t.states[next], t.sendTimes[next] = queryPending, now
+		t.states[next], t.sendTimes[next] = routing.QueryPending, now
 	}
 	return t.selected, !t.isWaiting || len(t.states) > maxQueryCount
 }
@@ -152,18 +195,19 @@ func newRegionQuery(peer *candidate, target uint64) query {
 // answer, the closest other nodes for the region. Each unanswered request is
 // replaced by two, so a run of dead contacts takes logarithmic time.
 func (t *traversal) visitRegion(members []*candidate, prefix, suffixMask uint64) {
-	var counts [queryAnswered + 1]int
+	var counts routing.QueryCounts
 	for _, member := range members {
-		if member.Status != nil && t.states[newRegionQuery(member, member.Position)] == queryAnswered {
-			counts[queryAnswered]++
+		if member.Status != nil && t.states[newRegionQuery(member, member.Position)] == routing.QueryAnswered {
+			counts[routing.QueryAnswered]++
 		}
 	}
 	target, visitedCount := prefix|t.suffix&suffixMask, 0
 	getPosition := func(index int) uint64 { return t.candidates[index].Position }
 	for index := range placement.WalkClosest(len(t.candidates), getPosition, target) {
-		missingCount := answersPerRegion - counts[queryAnswered]
-		width := missingCount + counts[queryOverdue] + counts[queryFailed]
-		if visitedCount++; missingCount <= 0 || counts[queryUnsent]+counts[queryPending] >= width || visitedCount > maxQueriesPerRegion {
+		missingCount := answersPerRegion - counts[routing.QueryAnswered]
+		width := missingCount + counts[routing.QueryOverdue] + counts[routing.QueryFailed]
+		visitedCount++
+		if missingCount <= 0 || counts[routing.QueryUnsent]+counts[routing.QueryPending] >= width || visitedCount > maxQueriesPerRegion {
 			break
 		}
 		next := newRegionQuery(t.candidates[index], target)
@@ -172,15 +216,15 @@ func (t *traversal) visitRegion(members []*candidate, prefix, suffixMask uint64)
 			next.request.Target = next.peer.Position
 		}
 		state := t.states[next]
-		if state == queryUnsent {
+		if state == routing.QueryUnsent {
 			t.selectQuery(next)
 		}
-		if state != queryAnswered || !isMember {
+		if state != routing.QueryAnswered || !isMember {
 			counts[state]++
 		}
 	}
 	// Overdue requests are awaited only while nobody has answered.
-	if counts[queryAnswered] < answersPerRegion && counts[queryPending] > 0 || counts[queryAnswered] == 0 && counts[queryOverdue] > 0 {
+	if counts[routing.QueryAnswered] < answersPerRegion && counts[routing.QueryPending] > 0 || counts[routing.QueryAnswered] == 0 && counts[routing.QueryOverdue] > 0 {
 		t.isWaiting = true
 	}
 }
@@ -188,23 +232,20 @@ func (t *traversal) visitRegion(members []*candidate, prefix, suffixMask uint64)
 // selectProbes checks the contacts that may be invented, gone or newly joined.
 func (t *traversal) selectProbes() {
 	for _, entry := range t.candidates {
-		if entry.getConfidence() >= minReferralCount || t.states[newRegionQuery(entry, entry.Position)] != queryUnsent {
-			continue
-		}
-		if probe := (query{peer: entry}); t.states[probe] == queryUnsent {
-			t.selectQuery(probe)
-		} else if t.states[probe] == queryPending {
-			t.isWaiting = true
+		if entry.getConfidence() < minReferralCount && t.states[newRegionQuery(entry, entry.Position)] == routing.QueryUnsent {
+			t.selectProbe(entry)
 		}
 	}
 }
 
-// getConfidence ranks the node's own answer above any number of referrals.
-func (c *candidate) getConfidence() int {
-	if c.Status != nil {
-		return math.MaxInt
+// selectProbe makes the crawl wait until entry has answered an empty query, or is overdue.
+func (t *traversal) selectProbe(entry *candidate) {
+	switch probe := (query{peer: entry}); t.states[probe] {
+	case routing.QueryUnsent:
+		t.selectQuery(probe)
+	case routing.QueryPending:
+		t.isWaiting = true
 	}
-	return c.referralCount
 }
 
 // listNodes keeps the most credible address of each key.

@@ -40,16 +40,6 @@ func SortByDistance(contacts []wire.Contact, target uint64) {
 	slices.SortFunc(contacts, func(a, b wire.Contact) int { return cmp.Compare(a.Position^target, b.Position^target) })
 }
 
-type queryState uint8
-
-const (
-	queryUnsent queryState = iota
-	queryPending
-	queryOverdue
-	queryFailed
-	queryAnswered
-)
-
 type queryResult struct {
 	peer  wire.Contact
 	reply *wire.Nodes // nil after a failure
@@ -59,21 +49,9 @@ type queryResult struct {
 type nodeLookup struct {
 	target   uint64
 	contacts []wire.Contact // Closest first.
-	states   map[wire.Contact]queryState
-	// referrers has the record of the first answer that named each contact.
-	referrers map[wire.Contact]*referrerRecord
-}
-
-// referrerRecord counts how the contacts of one answer behaved.
-type referrerRecord struct {
-	answeredCount, silentCount int
-}
-
-// isDiscredited reports whether the answer probably consists of invented
-// contacts. With 30% of nodes down, an honest one is misjudged 0.1% of the time.
-func (r *referrerRecord) isDiscredited() bool {
-	const silenceAllowance = 6
-	return r != nil && r.silentCount >= silenceAllowance+2*r.answeredCount
+	states   map[wire.Contact]QueryState
+	// referrers has the score of the first answer that named each contact.
+	referrers map[wire.Contact]*ReferralScore
 }
 
 // LookUpNodes walks from seeds toward request.Target until the closest
@@ -82,17 +60,18 @@ func (r *referrerRecord) isDiscredited() bool {
 func LookUpNodes(ctx context.Context, endpoint *transport.Endpoint, seeds []wire.Contact, request *wire.FindNodes, answerCount int) []wire.Contact {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	lookup := &nodeLookup{target: request.Target, states: make(map[wire.Contact]queryState), referrers: make(map[wire.Contact]*referrerRecord)}
+	lookup := &nodeLookup{target: request.Target, states: make(map[wire.Contact]QueryState), referrers: make(map[wire.Contact]*ReferralScore)}
 	lookup.addContacts(seeds, nil)
 	results := make(chan queryResult, maxLookupRequests)
 	width, requestCount := answerCount, 0
 	for ctx.Err() == nil {
 		unsent, isDone := lookup.selectQueries(answerCount, width)
-		if requestCount += len(unsent); isDone || requestCount > maxLookupRequests {
+		requestCount += len(unsent)
+		if isDone || requestCount > maxLookupRequests {
 			break
 		}
 		for _, peer := range unsent {
-			lookup.states[peer] = queryPending
+			lookup.states[peer] = QueryPending
 			go func() {
 				reply, _ := AskForNodes(ctx, endpoint, peer, request)
 				results <- queryResult{peer, reply}
@@ -108,16 +87,16 @@ func LookUpNodes(ctx context.Context, endpoint *transport.Endpoint, seeds []wire
 	}
 	return slices.DeleteFunc(lookup.contacts, func(contact wire.Contact) bool {
 		state := lookup.states[contact]
-		return state == queryFailed || state != queryAnswered && lookup.referrers[contact].isDiscredited()
+		return state == QueryFailed || state != QueryAnswered && lookup.referrers[contact].IsDiscredited()
 	})
 }
 
-func (l *nodeLookup) addContacts(contacts []wire.Contact, referrer *referrerRecord) {
+func (l *nodeLookup) addContacts(contacts []wire.Contact, referrer *ReferralScore) {
 	for _, contact := range contacts {
 		if _, isKnown := l.states[contact]; !isKnown && len(l.contacts) < maxLookupContacts {
-			l.states[contact], l.referrers[contact] = queryUnsent, referrer
+			l.states[contact], l.referrers[contact] = QueryUnsent, referrer
 			l.contacts = append(l.contacts, contact)
-		} else if l.referrers[contact].isDiscredited() {
+		} else if l.referrers[contact].IsDiscredited() {
 			l.referrers[contact] = referrer
 		}
 	}
@@ -126,26 +105,26 @@ func (l *nodeLookup) addContacts(contacts []wire.Contact, referrer *referrerReco
 
 func (l *nodeLookup) applyResult(result queryResult) {
 	if result.reply == nil {
-		l.setState(result.peer, queryFailed)
+		l.setState(result.peer, QueryFailed)
 		return
 	}
-	l.setState(result.peer, queryAnswered)
-	l.addContacts(result.reply.Contacts, new(referrerRecord))
+	l.setState(result.peer, QueryAnswered)
+	l.addContacts(result.reply.Contacts, new(ReferralScore))
 }
 
-func (l *nodeLookup) setState(contact wire.Contact, state queryState) {
-	if referrer := l.referrers[contact]; referrer != nil && state == queryAnswered {
-		referrer.answeredCount++
-	} else if referrer != nil && l.states[contact] == queryPending {
-		referrer.silentCount++
+func (l *nodeLookup) setState(contact wire.Contact, state QueryState) {
+	if referrer := l.referrers[contact]; referrer != nil && state == QueryAnswered {
+		referrer.AnsweredCount++
+	} else if referrer != nil && l.states[contact] == QueryPending {
+		referrer.SilentCount++
 	}
 	l.states[contact] = state
 }
 
 func (l *nodeLookup) markOverdue() {
 	for contact, state := range l.states {
-		if state == queryPending {
-			l.setState(contact, queryOverdue)
+		if state == QueryPending {
+			l.setState(contact, QueryOverdue)
 		}
 	}
 }
@@ -154,18 +133,19 @@ func (l *nodeLookup) markOverdue() {
 // among those closer than the last needed answer. Overdue requests are awaited
 // only while nobody has answered.
 func (l *nodeLookup) selectQueries(answerCount, width int) (unsent []wire.Contact, isDone bool) {
-	var counts [queryAnswered + 1]int
+	var counts QueryCounts
 	for _, contact := range l.contacts {
-		if counts[queryAnswered] == answerCount || counts[queryPending]+len(unsent) == width {
+		if counts[QueryAnswered] == answerCount || counts[QueryPending]+len(unsent) == width {
 			break
 		}
 		state := l.states[contact]
-		if state == queryUnsent && l.referrers[contact].isDiscredited() {
+		if state == QueryUnsent && l.referrers[contact].IsDiscredited() {
 			continue
 		}
-		if counts[state]++; state == queryUnsent {
+		counts[state]++
+		if state == QueryUnsent {
 			unsent = append(unsent, contact)
 		}
 	}
-	return unsent, counts[queryPending]+len(unsent) == 0 && (counts[queryAnswered] > 0 || counts[queryOverdue] == 0)
+	return unsent, counts[QueryPending]+len(unsent) == 0 && (counts[QueryAnswered] > 0 || counts[QueryOverdue] == 0)
 }
