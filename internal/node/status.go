@@ -25,7 +25,7 @@ func (n *node) GetStatus() wire.Status {
 	status := wire.Status{
 		Radius:  radius,
 		Reach:   max(radius, usage.Reach),
-		Epoch:   n.bootEpoch + uint32(usage.CorruptCount+n.repairer.Counters.GrowCount.Load()),
+		Epoch:   n.bootEpoch + uint32(usage.CorruptCount+usage.UnreadableCount+n.repairer.Counters.GrowCount.Load()),
 		Flags:   n.archive.GetFill().GetFlags(),
 		Version: wire.NewVersion(n.archive.GetState().Version()),
 	}

@@ -114,7 +114,9 @@ func (b budget) computeRecordCapacity() int64 { return b.capBytes - b.computeRes
 func (b budget) canGrowRecords(growth int64, isReplacement bool) bool {
 	available := b.computeRecordCapacity() - b.recordBytes
 	if isReplacement {
-		available = max(0, available+b.blockSize.countBytes(replacementBlocks))
+		// A drain must be able to add a tile proof, or it cannot hand that record off.
+		drainAllowance := b.limitBytes - b.capBytes
+		available = max(0, available+drainAllowance+b.blockSize.countBytes(replacementBlocks))
 	}
 	return growth <= available
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/nuvola-mesh/nuvola/content"
 )
@@ -56,4 +57,9 @@ func (s *Store) removeFile(path string) error {
 // isDataLoss distinguishes a corrupt or missing file from a transient I/O error.
 func isDataLoss(err error) bool {
 	return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+}
+
+// isMediaError reports whether err is what a bad sector causes.
+func isMediaError(err error) bool {
+	return errors.Is(err, syscall.EIO)
 }

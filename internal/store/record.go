@@ -26,16 +26,22 @@ func parseRecordName(name string) (content.ID, bool) {
 
 // Get returns the verified data of record id, or ErrNotFound. A corrupt,
 // truncated or missing file is removed, counted and reported as ErrCorrupt. Any
-// other I/O error is returned unchanged and removes nothing.
+// other I/O error is returned unchanged and removes no file. After two EIO in a
+// row the record leaves the index until the next Open, so that repair replaces it.
 func (s *Store) Get(id content.ID) ([]byte, error) {
 	data, err := s.readRecord(id)
-	if !isDataLoss(err) {
+	if !isDataLoss(err) && !isMediaError(err) {
 		return data, err
 	}
 	// The read can race with a removal or replacement; repeat it under the lock.
 	s.namespaceMutex.Lock()
 	defer s.namespaceMutex.Unlock()
-	if data, err = s.readRecord(id); !isDataLoss(err) {
+	data, err = s.readRecord(id)
+	if isMediaError(err) {
+		s.unreadableCount.Add(1)
+		s.removeFromIndex(id, true)
+	}
+	if !isDataLoss(err) {
 		return data, err
 	}
 	s.corruptCount.Add(1)

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
@@ -121,7 +120,7 @@ func (s *Store) scanRecords() (entries []Entry, obsoletePaths []string, err erro
 				s.corruptCount.Add(1)
 				obsoletePaths = append(obsoletePaths, path)
 				return nil
-			case !errors.Is(err, syscall.EIO): // One bad sector must not stop the node.
+			case !isMediaError(err): // One bad sector must not stop the node.
 				return err
 			}
 		}

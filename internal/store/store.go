@@ -85,10 +85,11 @@ type Usage struct {
 	// RecordCapacity is the value of RecordBytes up to which Put accepts new
 	// records. It decreases as metadata and the directory grow, so RecordBytes
 	// can exceed it. A drain is complete when RecordBytes <= RecordCapacity.
-	RecordCapacity int64
-	RecordCount    int
-	Reach          uint64 // distance of the farthest record; 0 without records
-	CorruptCount   uint64 // corrupt files detected by Open and since
+	RecordCapacity  int64
+	RecordCount     int
+	Reach           uint64 // distance of the farthest record; 0 without records
+	CorruptCount    uint64 // corrupt files detected by Open and since
+	UnreadableCount uint64 // records that left the index after EIO since Open
 }
 
 // Store is an open data directory.
@@ -101,10 +102,11 @@ type Store struct {
 	nodeID           content.ID
 	blockSize        blockSize
 
-	radius       atomic.Uint64 // written under writeLock and namespaceMutex
-	closed       atomic.Bool   // written under writeLock and namespaceMutex
-	corruptCount atomic.Uint64
-	queue        putQueue
+	radius          atomic.Uint64 // written under writeLock and namespaceMutex
+	closed          atomic.Bool   // written under writeLock and namespaceMutex
+	corruptCount    atomic.Uint64
+	unreadableCount atomic.Uint64
+	queue           putQueue
 
 	// writeLock is held by the goroutine that allocates disk space. It is a
 	// channel so that Put can wait for either the lock or its result.
@@ -155,13 +157,14 @@ func (s *Store) GetUsage() Usage {
 	s.stateMutex.RLock()
 	defer s.stateMutex.RUnlock()
 	return Usage{
-		CapBytes:       s.budget.capBytes,
-		UsedBytes:      s.budget.computeUsedBytes(),
-		RecordBytes:    s.budget.recordBytes,
-		RecordCapacity: max(0, s.budget.computeRecordCapacity()),
-		RecordCount:    s.index.entryCount,
-		Reach:          s.index.getReach(),
-		CorruptCount:   s.corruptCount.Load(),
+		CapBytes:        s.budget.capBytes,
+		UsedBytes:       s.budget.computeUsedBytes(),
+		RecordBytes:     s.budget.recordBytes,
+		RecordCapacity:  max(0, s.budget.computeRecordCapacity()),
+		RecordCount:     s.index.entryCount,
+		Reach:           s.index.getReach(),
+		CorruptCount:    s.corruptCount.Load(),
+		UnreadableCount: s.unreadableCount.Load(),
 	}
 }
 

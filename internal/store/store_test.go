@@ -78,6 +78,33 @@ func TestTransientReadErrorRemovesNothing(t *testing.T) {
 	}
 }
 
+func TestRecordWithBadSectorIsNoLongerClaimed(t *testing.T) {
+	f := openFixture(t, MinCap)
+	record := makeRecord(0, 600)
+	requireSuccess(t, f.putRecord(record))
+	f.faults.failOperation("read", syscall.EIO)
+	_, err := f.Get(record.ID)
+	requireError(t, err, syscall.EIO)
+	requireEqual(t, "presence in the index", f.Has(record.ID), false)
+	requireEqual(t, "UnreadableCount", f.GetUsage().UnreadableCount, 1)
+	f.requireExactUsage(t)
+
+	f.faults.injectError = injectNoError
+	requireSuccess(t, f.putRecord(record))
+	f.requireRecords(t, record)
+}
+
+func TestReplacementCanGrowDuringDrain(t *testing.T) {
+	f := openFixture(t, MinCap)
+	requireSuccess(t, f.putRecord(makeRecord(0, 600)))
+	f.options.AllowOverCap, f.options.Cap = true, 0
+	requireSuccess(t, f.reopenStore())
+	grown := makeRecord(0, 600+int(f.blockSize))
+	requireSuccess(t, f.putRecord(grown))
+	f.requireRecords(t, grown)
+	requireError(t, f.putRecord(makeRecord(1, 600)), ErrFull)
+}
+
 func TestMetadataNamesAreValidated(t *testing.T) {
 	f := openFixture(t, MinCap)
 	for _, name := range []string{"", "../state", "a/b", "State", "node.key", strings.Repeat("a", 65)} {
