@@ -141,7 +141,8 @@ func FuzzBlockPayload(f *testing.F) {
 		if err != nil || string(decoded.Body) != string(body) || string(decoded.Receipts) != string(receipts) {
 			t.Errorf("round trip gave error %v or other bytes", err)
 		}
-		if decoded, _ = content.DecodePayload(content.KindBlock, body); max(len(decoded.Body), len(decoded.Receipts)) > ledger.MaxPieceSize {
+		decoded, _ = content.DecodePayload(content.KindBlock, body)
+		if max(len(decoded.Body), len(decoded.Receipts)) > ledger.MaxPieceSize {
 			t.Errorf("decoded %d bytes, limit is %d per piece", decoded.Size(), ledger.MaxPieceSize)
 		}
 	})

@@ -72,7 +72,8 @@ func (h *hasher) hashBody(body []byte) (roots BodyRoots, err error) {
 	if err != nil {
 		return roots, fmt.Errorf("ommers: %w", err)
 	}
-	if roots.HasWithdrawals = len(fields) > 0; roots.HasWithdrawals {
+	roots.HasWithdrawals = len(fields) > 0
+	if roots.HasWithdrawals {
 		if roots.Withdrawals, err = h.hashWithdrawals(fields); err != nil {
 			return roots, fmt.Errorf("withdrawals: %w", err)
 		}

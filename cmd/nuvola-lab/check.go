@@ -32,7 +32,8 @@ data directories are sampled once. The exit code is 1 if a promise is violated.`
 	isJSON := cli.AddJSONFlag(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if input.HistoryFiles = append(input.HistoryFiles, arguments...); len(input.HistoryFiles) == 0 {
+		input.HistoryFiles = append(input.HistoryFiles, arguments...)
+		if len(input.HistoryFiles) == 0 {
 			return cli.NewUsageError("expected at least one history file")
 		}
 		if input.Oracle, err = openOracle(command, networkFlag, sourceFlags); err != nil {

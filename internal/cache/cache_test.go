@@ -36,7 +36,8 @@ func TestCacheKeepsMostRecentEntriesThatFit(t *testing.T) {
 			order = slices.Insert(slices.DeleteFunc(order, func(other byte) bool { return other == key || entries[other] == nil }), 0, key)
 			totalSize := 0
 			for _, other := range order {
-				if totalSize += entries[other].GetSize(); other != key && totalSize > capacityUnits*unit {
+				totalSize += entries[other].GetSize()
+				if other != key && totalSize > capacityUnits*unit {
 					delete(entries, other)
 				}
 			}

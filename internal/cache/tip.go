@@ -44,7 +44,8 @@ func (f *Filler) PrefetchTip(state *commitment.State, table *routing.Table, isSt
 	defer f.mutex.Unlock()
 	committedCount := state.Checkpoint().CommittedCount()
 	first := max(f.prefetchedCount, committedCount-min(committedCount, maxPrefetchCount))
-	if f.prefetchedCount = committedCount; f.tipDemand.getCount(time.Now()) < tipDemandThreshold {
+	f.prefetchedCount = committedCount
+	if f.tipDemand.getCount(time.Now()) < tipDemandThreshold {
 		return
 	}
 	for number := first; number < committedCount; number++ {

@@ -39,7 +39,8 @@ func (d *outputDirectory) writeChecksums(ctx context.Context) error {
 			return err
 		}
 		key := fmt.Sprintf("%s %d %d", info.Name(), info.Size(), info.ModTime().UnixNano())
-		if lines[i] = oldCache[key]; lines[i] == "" {
+		lines[i] = oldCache[key]
+		if lines[i] == "" {
 			if lines[i], err = computeChecksum(path); err != nil {
 				return err
 			}

@@ -191,7 +191,8 @@ func TestRepliesThatAreNotFinalized(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			fetcher, start := rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 3})), time.Now()
 			fetcher.InterceptFetch = func(context.Context, content.Kind, content.Reference) error {
-				if fetcher.FinalCount = 3; time.Since(start) < lag {
+				fetcher.FinalCount = 3
+				if time.Since(start) < lag {
 					fetcher.FinalCount = 2
 				}
 				return nil

@@ -72,7 +72,8 @@ func (l *limits) releaseRequest(client netip.Addr) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.activeCount--
-	if l.activeByHost[host]--; l.activeByHost[host] == 0 {
+	l.activeByHost[host]--
+	if l.activeByHost[host] == 0 {
 		delete(l.activeByHost, host)
 	}
 }

@@ -37,7 +37,8 @@ func TestFalseVersionsDoNotStopGossip(t *testing.T) {
 		state := mesh.Signers.BuildState(t, commitmenttest.GenerateHashes(1, 1), nil)
 		for index := range 60 {
 			sendFalseVersion(t, sender, nodes[1].Contact, wire.NewContact(sender.PublicKey, netip.AddrPortFrom(mesh.AllocateHost(), 1)))
-			if time.Sleep(100 * time.Millisecond); index == 30 {
+			time.Sleep(100 * time.Millisecond)
+			if index == 30 {
 				nodes[0].StoreRecords(state)
 			}
 		}

@@ -26,7 +26,8 @@ type mockRouter struct {
 }
 
 func (r *mockRouter) AddMapping(string, int, int, string, time.Duration) (uint16, error) {
-	if r.addCount.Add(1); r.isFailing.Load() {
+	r.addCount.Add(1)
+	if r.isFailing.Load() {
 		return 0, errors.New("mapping refused")
 	}
 	return externalAddress.Port(), nil

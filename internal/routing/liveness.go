@@ -91,10 +91,12 @@ func (t *Table) RecordFailure(contact wire.Contact, now time.Time) (wasLive bool
 		return false
 	}
 	liveness := peer.GetLiveness(now)
-	if wasLive = peer.DownSince.IsZero(); wasLive {
+	wasLive = peer.DownSince.IsZero()
+	if wasLive {
 		peer.DownSince = now
 	}
-	if peer.LastFailure = now; peer.GetLiveness(now) != liveness {
+	peer.LastFailure = now
+	if peer.GetLiveness(now) != liveness {
 		t.noteChange(peer)
 	}
 	// If nobody answers, the node's own link is down, and it keeps its table.

@@ -57,7 +57,8 @@ func (t *Table) SamplePeers(position uint64, bitCount, count int, now time.Time)
 // CountDown returns how many of the count peers closest to target are down.
 func (t *Table) CountDown(target uint64, count int) (downCount int) {
 	for peer := range t.WalkClosest(target) {
-		if count--; count < 0 {
+		count--
+		if count < 0 {
 			break
 		}
 		if !peer.DownSince.IsZero() {

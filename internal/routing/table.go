@@ -253,7 +253,8 @@ func (t *Table) ListSparseBuckets(now time.Time) []wire.FindNodes {
 		if !t.isNeighbor(prefix) && countUsable(bucket, now) < capacity-capacity/8 {
 			requests = append(requests, wire.FindNodes{Target: prefix | t.self&suffixMask, Count: uint16(capacity + minBucketCapacity)})
 		}
-		if prefix += suffixMask + 1; prefix == 0 {
+		prefix += suffixMask + 1
+		if prefix == 0 {
 			return requests
 		}
 	}

@@ -48,7 +48,8 @@ func TestTableKeepsOrderAndSubnetLimits(t *testing.T) {
 				for _, contact := range table.FindClosest(0, MaxTableSize, now) {
 					host, subnet := wire.GetHostPrefix(contact.Address.Addr()), wire.GetSubnetPrefix(contact.Address.Addr())
 					peerCounts[host]++
-					if peerCounts[subnet]++; peerCounts[host] > 1 || peerCounts[subnet] > 2 || contact.Position <= previousPosition || table.IsBanned(contact, now) {
+					peerCounts[subnet]++
+					if peerCounts[host] > 1 || peerCounts[subnet] > 2 || contact.Position <= previousPosition || table.IsBanned(contact, now) {
 						t.Fatalf("contact %v is banned, out of order or over a subnet limit: %v", contact, peerCounts)
 					}
 					previousPosition = contact.Position
@@ -122,7 +123,8 @@ func TestGenerationAdvancesOnlyForPlacementChanges(t *testing.T) {
 	for expected, status := range []wire.Status{{}, {Radius: 1}, {Radius: 1, Epoch: 1}, {Radius: 1, Epoch: 1, Flags: wire.FlagFull}} {
 		table.RecordAnswer(contact, status, startTime)
 		status.Version.Size++
-		if table.RecordAnswer(contact, status, startTime); table.GetGeneration() != uint64(expected+1) {
+		table.RecordAnswer(contact, status, startTime)
+		if table.GetGeneration() != uint64(expected+1) {
 			t.Fatalf("generation after status %+v is %d, expected %d", status, table.GetGeneration(), expected+1)
 		}
 	}
@@ -135,7 +137,8 @@ func TestBanDoublesAndSurvivesAnswers(t *testing.T) {
 		table.Ban(contact, now)
 		table.Ban(contact, now.Add(time.Second))
 		table.RecordAnswer(contact, wire.Status{}, now)
-		if now = now.Add(banDuration << min(offense, maxBanDoublings)); !table.IsBanned(contact, now.Add(-1)) || table.IsBanned(contact, now) {
+		now = now.Add(banDuration << min(offense, maxBanDoublings))
+		if !table.IsBanned(contact, now.Add(-1)) || table.IsBanned(contact, now) {
 			t.Fatalf("ban %d does not end at %v", offense, now)
 		}
 	}

@@ -55,7 +55,8 @@ func (s *Server) resolveTile(state *commitment.State, index uint64) resolution {
 	if err != nil {
 		return found
 	}
-	if found.entry = s.findEntry(found.id); found.entry == nil {
+	found.entry = s.findEntry(found.id)
+	if found.entry == nil {
 		hashes, isRecent := state.GetTile(index)
 		if !isRecent {
 			return found
@@ -107,7 +108,8 @@ func proveBlock(state *commitment.State, number uint64, hash ledger.Hash, tilePr
 		return found
 	}
 	found.setProof(number, proof)
-	if found.entry = entry; entry != nil {
+	found.entry = entry
+	if entry != nil {
 		found.envelope.Header = entry.Header
 	} else {
 		found.envelope.Hash = hash[:]

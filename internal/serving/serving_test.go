@@ -39,7 +39,8 @@ func TestEveryReplyIsSelfContained(t *testing.T) {
 	for _, hashCount := range []int{1, testmesh.LongLedgerSize} {
 		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 			holder, history := mesh.StartNodes(2, nil)[0], testmesh.NewLedger(t, mesh.Signers, hashCount, 1, 100)
-			if holder.StoreRecords(history.State, history.Records...); hashCount > 1 {
+			holder.StoreRecords(history.State, history.Records...)
+			if hashCount > 1 {
 				testmesh.RequireEqual(t, "referral without the tile", sendGet(holder, content.KindBody, content.ByNumber(0)).Contacts, []wire.Contact{mesh.Nodes[1].Contact})
 				holder.StoreRecords(history.State, history.GetTile(0))
 			}

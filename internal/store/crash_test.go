@@ -127,7 +127,8 @@ func injectAtEveryStep(t *testing.T, injected error, isPermanent bool, verify fu
 				if operation != "stat" || previousOperation != "stat" { // A scan is one step.
 					stepCount++
 				}
-				if previousOperation = operation; operation == "close" {
+				previousOperation = operation
+				if operation == "close" {
 					f.checkCap(t)
 				}
 				if stepCount == failingStep || isPermanent && stepCount > failingStep {

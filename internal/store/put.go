@@ -72,7 +72,8 @@ func (s *Store) writeGroup() {
 		if staged.err == nil {
 			staged.err = staged.file.Sync()
 		}
-		if staged.err = errors.Join(staged.err, staged.file.Close()); staged.err == nil {
+		staged.err = errors.Join(staged.err, staged.file.Close())
+		if staged.err == nil {
 			staged.allocatedSize, staged.err = s.measureFile(staged.path)
 		}
 	}

@@ -41,7 +41,8 @@ func (c *coalescer) sendPacket(packet []byte, to netip.AddrPort) {
 		batch = batchBuffers.Get().(*[batchBufferSize]byte)[:0]
 	}
 	batch = append(batch, packet...)
-	if c.batches[to] = batch; !canWait || len(batch) == maxBatchFragments*MaxDatagramSize {
+	c.batches[to] = batch
+	if !canWait || len(batch) == maxBatchFragments*MaxDatagramSize {
 		c.flushBatch(to)
 	} else if c.timer == nil {
 		c.timer = time.AfterFunc(coalesceDelay, c.flushAll)

@@ -168,7 +168,8 @@ func TestEveryRequestByteIsAuthenticated(t *testing.T) {
 			datagram := bytes.Clone(socket.datagrams[0])
 			datagram[index] ^= mask
 			isAccepted = false
-			if call.endpoint.dispatchDatagram(datagram, testContact.Address); isAccepted != (mask == 0) {
+			call.endpoint.dispatchDatagram(datagram, testContact.Address)
+			if isAccepted != (mask == 0) {
 				t.Fatalf("byte %d with XOR mask %d: isAccepted=%t", index, mask, isAccepted)
 			}
 		}

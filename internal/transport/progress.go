@@ -53,7 +53,8 @@ func (s *progressStream) Write(data []byte) (written int, err error) {
 		}
 		_ = s.SetDeadline(time.Now().Add(progressTimeout))
 		count, err := s.Stream.Write(chunk)
-		if written += count; err != nil {
+		written += count
+		if err != nil {
 			return written, err
 		}
 	}

@@ -173,7 +173,8 @@ func (s *Streams) releaseConnection(peer wire.Contact, pooled *pooledConnection,
 			delete(s.connections, peer)
 		}
 		s.mutex.Unlock()
-		if <-pooled.dialed; isIdle && pooled.err == nil {
+		<-pooled.dialed
+		if isIdle && pooled.err == nil {
 			_ = pooled.conn.CloseWithError(0, "")
 		}
 	})

@@ -141,7 +141,8 @@ func (q *connectionQuota) admitConnection(ctx context.Context, client *quic.Clie
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		q.count--
-		if q.countByHost[host]--; q.countByHost[host] == 0 {
+		q.countByHost[host]--
+		if q.countByHost[host] == 0 {
 			delete(q.countByHost, host)
 		}
 	})

@@ -86,7 +86,8 @@ func (s *offloadSocket) ReadSegments(buffer []byte) (length, segmentSize int, fr
 	if length, err = received.transfer(s.raw.Read, unix.SYS_RECVMSG); err != nil {
 		return 0, 0, netip.AddrPort{}, err
 	}
-	if segmentSize = length; received.control.header.Level == unix.IPPROTO_UDP && received.control.header.Type == unix.UDP_GRO {
+	segmentSize = length
+	if received.control.header.Level == unix.IPPROTO_UDP && received.control.header.Type == unix.UDP_GRO {
 		segmentSize = int(binary.NativeEndian.Uint32(received.control.data[:]))
 	}
 	ip := netip.AddrFrom16([16]byte(received.address[ipv6Offset:])).Unmap()

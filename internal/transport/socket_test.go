@@ -68,7 +68,8 @@ func TestCoalescerPreservesOrderAndBoundaries(t *testing.T) {
 				packet = packet[1+random.IntN(1000):]
 			}
 			conn.sendPacket(packet, testContact.Address)
-			if expected = append(expected, packet); len(packet) < MaxDatagramSize && len(socket.datagrams) != len(expected) {
+			expected = append(expected, packet)
+			if len(packet) < MaxDatagramSize && len(socket.datagrams) != len(expected) {
 				t.Fatalf("short packet %d was delayed", index)
 			}
 		}

@@ -115,7 +115,8 @@ func TestPinnedRootAndTrustedHeaderNeedNoSigner(t *testing.T) {
 	for name, fetcher := range map[string]*client.Client{"a root that ends below it": pinned, "a wrong root": wrongRoot, "other signers": unpinned} {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		_, err := fetcher.Fetch(ctx, content.KindBlock, content.ByNumber(pinnedSize))
-		if cancel(); !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, content.ErrOutsideAnchor) {
+		cancel()
+		if !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, content.ErrOutsideAnchor) {
 			t.Errorf("block %d with %s gives error %v, expected ErrUnavailable or ErrOutsideAnchor", pinnedSize, name, err)
 		}
 	}

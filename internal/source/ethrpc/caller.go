@@ -115,7 +115,8 @@ func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
 			c.batchSize.Store(int64(len(batch) / 2))
 			continue
 		}
-		if failureCount++; class == failurePermanent || class == failureBatchSize || failureCount == c.attemptCount {
+		failureCount++
+		if class == failurePermanent || class == failureBatchSize || failureCount == c.attemptCount {
 			return c.wrapError(failed[0], err)
 		}
 		retryTime := time.Now().Add(computeRetryDelay(err, failureCount))

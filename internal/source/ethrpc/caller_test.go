@@ -133,7 +133,8 @@ func TestRetrySchedule(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
 			err := runEchoCalls(t.Context(), &echoServer{admitRequest: func(int) error {
-				if test.failureCount--; test.failureCount >= 0 {
+				test.failureCount--
+				if test.failureCount >= 0 {
 					return test.failure
 				}
 				return nil

@@ -26,7 +26,8 @@ func (r *headerReply) UnmarshalJSON(data []byte) error {
 	if err := errors.Join(r.header.UnmarshalJSON(data), json.Unmarshal(data, &reported)); err != nil {
 		return err
 	}
-	if r.hash = r.header.Hash(); r.hash != reported.Hash {
+	r.hash = r.header.Hash()
+	if r.hash != reported.Hash {
 		return fmt.Errorf("the header fields hash to %s, but the reported hash is %s", r.hash, reported.Hash)
 	}
 	return nil

@@ -54,7 +54,8 @@ func (v *vectorHasher) tryHashMessages(messages []Message, digests []common.Hash
 			}
 			message := &messages[messageIndexes[lane]]
 			blocks[lane] = message.getBlock(offsets[lane], &v.buffers[lane])
-			if offsets[lane] += blockSize; offsets[lane] > message.Size() {
+			offsets[lane] += blockSize
+			if offsets[lane] > message.Size() {
 				finalMask |= 1 << lane
 			}
 		}
@@ -82,7 +83,8 @@ func (m *Message) getBlock(offset int, buffer *[blockSize]byte) *[blockSize]byte
 	}
 	*buffer = [blockSize]byte{}
 	size := copy(buffer[:], prefix)
-	if size += copy(buffer[size:], suffix); size < blockSize {
+	size += copy(buffer[size:], suffix)
+	if size < blockSize {
 		buffer[size] = 0x01 // The original Keccak padding; SHA-3 uses 0x06.
 		buffer[blockSize-1] |= 0x80
 	}
