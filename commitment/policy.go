@@ -29,7 +29,7 @@ func (s SignerSet) FindKey(key ed25519.PublicKey) (uint8, bool) {
 	return uint8(index), index >= 0
 }
 
-func (s SignerSet) validate() error {
+func (s SignerSet) validateFields() error {
 	if len(s.Keys) == 0 || len(s.Keys) > MaxSignerCount {
 		return fmt.Errorf("has %d keys, expected 1 to %d", len(s.Keys), MaxSignerCount)
 	}
@@ -61,7 +61,7 @@ func (p Policy) Validate() error {
 		return errors.New("at least one signer set is required")
 	}
 	for index, set := range p.SignerSets {
-		if err := set.validate(); err != nil {
+		if err := set.validateFields(); err != nil {
 			return fmt.Errorf("signer set %d: %w", index, err)
 		}
 		if index > 0 && set.FromSize <= p.SignerSets[index-1].FromSize {

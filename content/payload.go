@@ -40,13 +40,13 @@ var (
 func EncodeBlockPayload(block ledger.Block) []byte {
 	const framingAllowance = 256
 	payload := bytes.NewBuffer(make([]byte, bodyLengthSize, len(block.Body)+len(block.Receipts)+framingAllowance))
-	compress(payload, block.Body)
+	compressPiece(payload, block.Body)
 	binary.BigEndian.PutUint32(payload.Bytes(), uint32(payload.Len()-bodyLengthSize))
-	compress(payload, block.Receipts)
+	compressPiece(payload, block.Receipts)
 	return payload.Bytes()
 }
 
-func compress(output *bytes.Buffer, piece []byte) {
+func compressPiece(output *bytes.Buffer, piece []byte) {
 	encoder := encoders.Get().(*zstd.Encoder)
 	defer encoders.Put(encoder)
 	// Writing to a bytes.Buffer cannot fail.
@@ -73,18 +73,18 @@ func SplitBlockPayload(payload []byte) (body, receipts []byte, err error) {
 func DecodePayload(kind Kind, payload []byte) (block ledger.Block, err error) {
 	switch kind {
 	case KindBody:
-		block.Body, err = decompress(payload)
+		block.Body, err = decompressPiece(payload)
 	case KindReceipts:
-		block.Receipts, err = decompress(payload)
+		block.Receipts, err = decompressPiece(payload)
 	case KindBlock:
 		var body, receipts []byte
 		if body, receipts, err = SplitBlockPayload(payload); err != nil {
 			return block, err
 		}
-		if block.Body, err = decompress(body); err != nil {
+		if block.Body, err = decompressPiece(body); err != nil {
 			return block, err
 		}
-		block.Receipts, err = decompress(receipts)
+		block.Receipts, err = decompressPiece(receipts)
 	default:
 		if len(payload) > 0 {
 			err = fmt.Errorf("unexpected payload of %d bytes for a %v", len(payload), kind)
@@ -93,7 +93,7 @@ func DecodePayload(kind Kind, payload []byte) (block ledger.Block, err error) {
 	return block, err
 }
 
-func decompress(compressed []byte) ([]byte, error) {
+func decompressPiece(compressed []byte) ([]byte, error) {
 	piece, err := getDecoder().DecodeAll(compressed, nil)
 	if err != nil {
 		return nil, fmt.Errorf("decompress payload: %w", err)

@@ -31,7 +31,7 @@ type bloomInsertion struct {
 	valueIndex uint16
 }
 
-func (b *bloomBatch) reset() {
+func (b *bloomBatch) resetBatch() {
 	clear(b.values)
 	b.values, b.insertions = b.values[:0], b.insertions[:0]
 }
@@ -107,5 +107,5 @@ func (h *hasher) flushBlooms() {
 			h.blooms.union[byteIndex] |= mask
 		}
 	}
-	h.blooms.reset()
+	h.blooms.resetBatch()
 }

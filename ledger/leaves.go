@@ -23,7 +23,7 @@ type leafBatch struct {
 	valuePrefixes, nodePrefixes []byte
 }
 
-func (b *leafBatch) reset() {
+func (b *leafBatch) resetBatch() {
 	clear(b.nodes)
 	b.nodes, b.valuePrefixes, b.nodePrefixes = b.nodes[:0], b.valuePrefixes[:0], b.nodePrefixes[:0]
 }
@@ -31,7 +31,7 @@ func (b *leafBatch) reset() {
 // hashNextLeaves replaces t.leaves with the next batch.
 func (t *listTrie) hashNextLeaves() error {
 	batch, first := &t.leaves, t.readCount
-	batch.reset()
+	batch.resetBatch()
 	for ; t.readCount < min(first+leafBatchSize, t.itemCount); t.readCount++ {
 		value, rest, err := t.split(t.unreadItems)
 		if err != nil {

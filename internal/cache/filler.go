@@ -78,12 +78,12 @@ func (f *Filler) ObserveMiss(id content.ID, key content.Key, now time.Time) {
 	f.demands.Add(id, counted)
 	f.mutex.Unlock()
 	if isHot {
-		go f.fill(id, fetch.Request{Key: key})
+		go f.cacheRecord(id, fetch.Request{Key: key})
 	}
 }
 
-// fill caches a record, unless its transfer is already running or the budget is spent.
-func (f *Filler) fill(id content.ID, request fetch.Request) {
+// cacheRecord caches a record, unless its transfer is already running or the budget is spent.
+func (f *Filler) cacheRecord(id content.ID, request fetch.Request) {
 	if !f.beginFill(id) {
 		return
 	}

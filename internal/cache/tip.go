@@ -64,7 +64,7 @@ func (f *Filler) prefetchBlock(hash ledger.Hash, table *routing.Table, isStored 
 	delay := publishDelay + time.Duration(level)*levelDelay
 	for attempt := 0; attempt < prefetchAttemptCount && timing.Sleep(f.ctx, delay) && !isStored(id) && f.Get(id) == nil; attempt++ {
 		seeds := table.SamplePeers(id.Position(), commonBits+1, prefetchSeedCount, time.Now())
-		f.fill(id, fetch.Request{Key: content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)}, Seeds: seeds})
+		f.cacheRecord(id, fetch.Request{Key: content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)}, Seeds: seeds})
 		delay = publishDelay
 	}
 }

@@ -2,16 +2,9 @@ package chain
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 )
-
-// ProposeCheckpoint returns the unsigned checkpoint of the whole current chain.
-func (f *Follower) ProposeCheckpoint(now time.Time) (*commitment.Checkpoint, error) {
-	snapshot := f.GetSnapshot()
-	return f.BuildCheckpoint(snapshot, snapshot.Extent(), now.UnixMilli())
-}
 
 // BuildCheckpoint returns the unsigned checkpoint of the largest part of extent
 // that snapshot contains and the format can hold. timestamp is in Unix milliseconds.

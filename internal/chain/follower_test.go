@@ -52,7 +52,7 @@ func expectChain(t *testing.T, follower *Follower, chain chaintest.Chain) {
 	t.Helper()
 	committedCount := max(int(chain.FinalCount), len(chain.Hashes)-5)
 	expected := signers.BuildCheckpoint(chain.Hashes[:chain.FinalCount], chain.Hashes[chain.FinalCount:committedCount], chain.Hashes[committedCount:]...)
-	proposal, err := follower.ProposeCheckpoint(time.UnixMilli(expected.Time))
+	proposal, err := follower.BuildCheckpoint(follower.GetSnapshot(), follower.GetExtent(), expected.Time)
 	requireSuccess(t, err)
 	proposal.Signatures = expected.Signatures
 	_, err = follower.BuildState(signers.Network.Policy(), proposal)
@@ -87,7 +87,7 @@ func TestRandomGrowthReorganizationsAndRestarts(t *testing.T) {
 func TestLookupsAfterRestartNeedNoSource(t *testing.T) {
 	follower := openFollower(t, storeChain(t, longChain), chaintest.NewSource(chaintest.Chain{}))
 	for _, size := range []uint64{1, 256, 300, 9999, 10_000, 700} {
-		hash, hashErr := follower.GetHash(size - 1)
+		hash, hashErr := follower.readHash(follower.GetSnapshot(), size-1)
 		root, rootErr := follower.ComputeRoot(size)
 		_, stateErr := follower.BuildState(signers.Network.Policy(), signers.BuildCheckpoint(hashes[:size-1], hashes[size-1:size]))
 		requireSuccess(t, errors.Join(hashErr, rootErr, stateErr))
@@ -95,7 +95,7 @@ func TestLookupsAfterRestartNeedNoSource(t *testing.T) {
 			t.Errorf("size %d: last hash is %s, root is %s", size, hash, root)
 		}
 	}
-	_, hashErr := follower.GetHash(10_000)
+	_, hashErr := follower.readHash(follower.GetSnapshot(), 10_000)
 	_, tileErr := follower.GetTile(39)
 	_, rootErr := follower.ComputeRoot(10_001)
 	_, stateErr := follower.BuildState(signers.Network.Policy(), signers.BuildCheckpoint(hashes, nil))

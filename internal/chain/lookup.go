@@ -12,11 +12,7 @@ import (
 // repairTimeout bounds reading one corrupt tile again from a remote source.
 const repairTimeout = 30 * time.Second
 
-// GetHash returns the hash of any block, final or not.
-func (f *Follower) GetHash(number uint64) (commitment.Hash, error) {
-	return f.readHash(f.GetSnapshot(), number)
-}
-
+// readHash returns the hash of any block, final or not.
 func (f *Follower) readHash(snapshot *Snapshot, number uint64) (commitment.Hash, error) {
 	if hash, found := snapshot.getRecentHash(number); found {
 		return hash, nil

@@ -64,7 +64,7 @@ for each signer: signer-0, signer-1 and so on.`,
 	flags.BoolVar(&config.SubnetLimits.IncludePrivate, "limit-private-addresses", false, "apply those two limits to private and loopback addresses too")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := signers.resolve(flags.Changed("signers"), flags.Changed("threshold")); err != nil {
+		if err := signers.resolveDefaults(flags.Changed("signers"), flags.Changed("threshold")); err != nil {
 			return usageError{err}
 		}
 		if err := applyChainConfig(&config.ChainConfig); err != nil {
@@ -79,8 +79,8 @@ for each signer: signer-0, signer-1 and so on.`,
 	return command
 }
 
-// resolve applies the defaults that depend on other flags, and validates f.
-func (f *signerFlags) resolve(isCountGiven, isThresholdGiven bool) (err error) {
+// resolveDefaults applies the defaults that depend on other flags, and validates f.
+func (f *signerFlags) resolveDefaults(isCountGiven, isThresholdGiven bool) (err error) {
 	if !isCountGiven {
 		f.count = cmp.Or(len(f.keys), len(f.urls), f.count)
 	}

@@ -32,7 +32,7 @@ type simulatedMesh struct {
 	// isInOutage, if set, selects further dead nodes.
 	isInOutage func(wire.Contact) bool
 	// listFalseContacts, if set, replaces inventContacts.
-	listFalseContacts func(liar wire.Contact) []wire.Contact
+	listFalseContacts func(referrer wire.Contact) []wire.Contact
 	contacts          []wire.Contact
 	requestCount      atomic.Int64
 }
@@ -160,8 +160,8 @@ func TestInventedReferralsDoNotStallCrawl(t *testing.T) {
 		for _, isColluding := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%d nodes, colluding=%t", nodeCount, isColluding), func(t *testing.T) {
 				mesh := &simulatedMesh{nodeCount: nodeCount, lyingPercent: 30}
-				mesh.listFalseContacts = func(liar wire.Contact) (contacts []wire.Contact) {
-					seed := liar.Position
+				mesh.listFalseContacts = func(referrer wire.Contact) (contacts []wire.Contact) {
+					seed := referrer.Position
 					if isColluding {
 						seed = 0
 					}

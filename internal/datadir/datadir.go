@@ -21,10 +21,12 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
 )
 
+const formatVersion = 1
+
+// The files of this package in a data directory.
 const (
-	formatVersion    = 1
-	lockFileName     = "lock"
-	metadataFileName = "directory.json"
+	LockFileName     = "lock"
+	MetadataFileName = "directory.json"
 )
 
 // ErrLocked reports that the directory is already open.
@@ -49,14 +51,14 @@ func Open(directory, role string, networkID common.Hash) (*Directory, error) {
 	if directory == "" {
 		return nil, errors.New("data directory path is empty")
 	}
-	d := &Directory{path: directory, lock: flock.New(filepath.Join(directory, lockFileName))}
-	if err := d.acquire(metadata{Version: formatVersion, Role: role, NetworkID: networkID}); err != nil {
+	d := &Directory{path: directory, lock: flock.New(filepath.Join(directory, LockFileName))}
+	if err := d.acquireLock(metadata{Version: formatVersion, Role: role, NetworkID: networkID}); err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", directory, errors.Join(err, d.Close()))
 	}
 	return d, nil
 }
 
-func (d *Directory) acquire(expected metadata) error {
+func (d *Directory) acquireLock(expected metadata) error {
 	if err := os.MkdirAll(d.path, 0o700); err != nil {
 		return err
 	}
@@ -74,7 +76,7 @@ func (d *Directory) acquire(expected metadata) error {
 }
 
 func (d *Directory) checkMetadata(expected metadata) error {
-	data, err := os.ReadFile(d.JoinPath(metadataFileName))
+	data, err := os.ReadFile(d.JoinPath(MetadataFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.writeMetadata(expected)
 	}
@@ -83,7 +85,7 @@ func (d *Directory) checkMetadata(expected metadata) error {
 	}
 	var actual metadata
 	if err := json.Unmarshal(data, &actual); err != nil {
-		return fmt.Errorf("%s is corrupt: %w", metadataFileName, err)
+		return fmt.Errorf("%s is corrupt: %w", MetadataFileName, err)
 	}
 	switch {
 	case actual.Version != expected.Version:
@@ -101,7 +103,7 @@ func (d *Directory) writeMetadata(content metadata) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(d.JoinPath(metadataFileName), append(data, '\n'), 0o644)
+	return atomicfile.Write(d.JoinPath(MetadataFileName), append(data, '\n'), 0o644)
 }
 
 // JoinPath returns the path of name inside the directory.

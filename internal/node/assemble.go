@@ -34,8 +34,8 @@ const (
 	requestBurst      = 1000
 )
 
-// open opens the store and the socket, and builds the parts on them.
-func (n *node) open() error {
+// openResources opens the store and the socket, and builds the parts on them.
+func (n *node) openResources() error {
 	config := &n.config
 	opened, err := store.Open(store.Options{Directory: config.DataDirectory, NetworkID: config.Network.ID, Cap: config.Cap, AllowOverCap: n.isDraining})
 	if err != nil {
@@ -93,8 +93,8 @@ func (n *node) buildParts() {
 	}
 }
 
-// listen starts to answer peers, browsers and metrics requests.
-func (n *node) listen() error {
+// startListeners starts to answer peers, browsers and metrics requests.
+func (n *node) startListeners() error {
 	if n.config.MetricsListen != "" {
 		metrics, err := httpserver.Start(n.config.MetricsListen, httpserver.NewStatusHandler(n.newRegistry(), func() any { return n.buildReport() }))
 		if err != nil {

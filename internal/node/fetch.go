@@ -5,9 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
-	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -52,28 +50,4 @@ func (d tableDirectory) Ban(contact wire.Contact) {
 // IsBanned also keeps the node from asking itself when a referral names it.
 func (d tableDirectory) IsBanned(contact wire.Contact) bool {
 	return contact.PublicKey == d.self.PublicKey || d.table.IsBanned(contact, time.Now())
-}
-
-// gatewayBackend implements gateway.Backend.
-type gatewayBackend struct {
-	*gateway.Survey
-	node *node
-}
-
-func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key) (*content.Reply, error) {
-	if reply := b.node.server.BuildReply(key); reply != nil {
-		return reply, nil
-	}
-	result, err := b.node.fetchPiece(ctx, fetch.Request{Key: key})
-	if err != nil {
-		return nil, err
-	}
-	return &result.Reply, nil
-}
-
-func (b gatewayBackend) GetCheckpoint() []byte {
-	if checkpoint := b.node.archive.GetState().Checkpoint(); checkpoint != nil {
-		return checkpoint.Encode()
-	}
-	return nil
 }

@@ -50,8 +50,8 @@ func (n *node) announceState(state *commitment.State) {
 	n.prober.Schedule(n.table.SelectGossipPeers(time.Now())...)
 }
 
-// tick starts the probes that are due, and tells the neighbors about a change of status.
-func (n *node) tick() {
+// runTick starts the probes that are due, and tells the neighbors about a change of status.
+func (n *node) runTick() {
 	n.prober.Schedule(n.table.ListDueProbes(time.Now())...)
 	if status := n.GetStatus(); !routing.IsPlacementEqual(status, n.announced) && !status.Flags.Has(wire.FlagSyncing) {
 		n.announced = status

@@ -75,7 +75,7 @@ type node struct {
 	bootEpoch uint32
 	// readyTime is nil while the node is syncing.
 	readyTime atomic.Pointer[time.Time]
-	announced wire.Status // Only tick uses it.
+	announced wire.Status // Only runTick uses it.
 
 	archive      *replication.Archive
 	counters     transport.Counters
@@ -146,14 +146,14 @@ func runNode(ctx context.Context, config Config, isDraining bool, work func(*nod
 			err = errors.Join(err, closer.Close())
 		}
 	}()
-	if err := n.open(); err != nil {
+	if err := n.openResources(); err != nil {
 		return err
 	}
-	if err := n.listen(); err != nil {
+	if err := n.startListeners(); err != nil {
 		return err
 	}
 	n.logger.Info("node started", "node_id", n.self.ID(), "address", n.endpoint.LocalAddress(),
 		"metrics_address", config.MetricsListen, "records", n.archive.GetUsage().RecordCount)
-	n.tasks.Go(func() { timing.Repeat(ctx, tickInterval, n.tick) })
+	n.tasks.Go(func() { timing.Repeat(ctx, tickInterval, n.runTick) })
 	return work(n)
 }

@@ -66,7 +66,7 @@ func (c *ContactCache) FindClosest(target uint64, count int) []wire.Contact {
 			if len(closest) == limit {
 				break
 			}
-			if !c.silent.contains(contacts[index].Position, now) {
+			if !c.silent.hasPosition(contacts[index].Position, now) {
 				closest = append(closest, contacts[index])
 			}
 		}
@@ -105,7 +105,7 @@ func (c *ContactCache) ReportAnswer(contact wire.Contact) {
 	start, end := findPrefixRange(len(c.learned), func(index int) uint64 { return c.learned[index].Position }, contact.Position, cachePrefixBits)
 	if end-start >= contactsPerPrefix {
 		now := time.Now()
-		offset := slices.IndexFunc(c.learned[start:end], func(known wire.Contact) bool { return c.silent.contains(known.Position, now) })
+		offset := slices.IndexFunc(c.learned[start:end], func(known wire.Contact) bool { return c.silent.hasPosition(known.Position, now) })
 		if offset < 0 {
 			offset = rand.IntN(end - start)
 		}
@@ -127,7 +127,7 @@ func (c *ContactCache) ReportSilence(contact wire.Contact) {
 	defer c.mutex.Unlock()
 	// A referral may have paired a known key with a wrong address.
 	if slices.Contains(c.learned, contact) || slices.Contains(c.bootnodes, contact) {
-		c.silent.add(contact.Position, time.Now().Add(silenceDuration))
+		c.silent.addPosition(contact.Position, time.Now().Add(silenceDuration))
 	}
 }
 
@@ -135,14 +135,14 @@ func (c *ContactCache) ReportSilence(contact wire.Contact) {
 func (c *ContactCache) Ban(contact wire.Contact) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.banned.add(contact.Position, time.Now().Add(banDuration))
+	c.banned.addPosition(contact.Position, time.Now().Add(banDuration))
 }
 
 // IsBanned reports whether the node is excluded.
 func (c *ContactCache) IsBanned(contact wire.Contact) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.banned) > 0 && c.banned.contains(contact.Position, time.Now())
+	return len(c.banned) > 0 && c.banned.hasPosition(contact.Position, time.Now())
 }
 
 // ListLearned returns the nodes that have answered, for the client's state file.
@@ -155,7 +155,7 @@ func (c *ContactCache) ListLearned() []wire.Contact {
 // expiringSet maps node positions to expiry times. When it is full, it drops an arbitrary entry.
 type expiringSet map[uint64]time.Time
 
-func (s expiringSet) add(position uint64, expiry time.Time) {
+func (s expiringSet) addPosition(position uint64, expiry time.Time) {
 	for evicted := range s {
 		if len(s) < maxAvoidedCount {
 			break
@@ -165,6 +165,6 @@ func (s expiringSet) add(position uint64, expiry time.Time) {
 	s[position] = expiry
 }
 
-func (s expiringSet) contains(position uint64, now time.Time) bool {
+func (s expiringSet) hasPosition(position uint64, now time.Time) bool {
 	return now.Before(s[position])
 }

@@ -44,7 +44,7 @@ func (d *Discovery) FindNeighbors(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxProbeWait)
 	defer cancel()
 	for settleEnd := time.Now().Add(probeSettleTime); time.Now().Before(settleEnd) && timing.Sleep(ctx, probePollInterval); {
-		waitingCount, totalCount := d.Prober.CountScheduled()
+		waitingCount, totalCount := d.Prober.countScheduled()
 		if totalCount == 0 {
 			break
 		}
@@ -57,7 +57,7 @@ func (d *Discovery) FindNeighbors(ctx context.Context) {
 func (d *Discovery) probeLookupResult(ctx context.Context, seeds []wire.Contact, request *wire.FindNodes, answerCount int) {
 	contacts := LookUpNodes(ctx, d.Prober.endpoint, seeds, request, answerCount)
 	// Each answer can consist of invented contacts, so all of them get their share.
-	d.Prober.ScheduleCandidates(contacts[:min(len(contacts), answerCount*int(request.Count))])
+	d.Prober.scheduleCandidates(contacts[:min(len(contacts), answerCount*int(request.Count))])
 }
 
 // fillBuckets looks up contacts for up to limit random buckets that lack them.

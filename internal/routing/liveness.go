@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// The probe intervals add up to about 0.8 probes per second without churn. Partners come
-	// first, because their failure is what starts repair.
+	// The probe intervals add up to about 0.8 probes per second without churn.
+	// Partners come first, because their failure is what starts repair.
 	partnerProbeInterval  = time.Minute
 	neighborProbeInterval = 15 * time.Minute
 	farProbeInterval      = time.Hour

@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -26,18 +25,6 @@ func AskForNodes(ctx context.Context, endpoint *transport.Endpoint, peer wire.Co
 	}
 	reply.Contacts = FilterReferrals(peer, reply.Contacts)
 	return &reply, nil
-}
-
-// FilterReferrals removes, in place, the contacts that referrer may not direct traffic to.
-func FilterReferrals(referrer wire.Contact, contacts []wire.Contact) []wire.Contact {
-	return slices.DeleteFunc(contacts, func(contact wire.Contact) bool {
-		return !wire.CanRefer(referrer.Address.Addr(), contact.Address)
-	})
-}
-
-// SortByDistance sorts contacts by their distance to target, closest first.
-func SortByDistance(contacts []wire.Contact, target uint64) {
-	slices.SortFunc(contacts, func(a, b wire.Contact) int { return cmp.Compare(a.Position^target, b.Position^target) })
 }
 
 type queryResult struct {

@@ -2,7 +2,6 @@ package routing
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -58,22 +57,22 @@ func NewProber(ctx context.Context, endpoint *transport.Endpoint, table *Table, 
 
 // Schedule probes contacts in the background. Each probe also tells the peer the node's status.
 func (p *Prober) Schedule(contacts ...wire.Contact) {
-	p.enqueue(contacts, &p.required)
+	p.enqueueProbes(contacts, &p.required)
 }
 
-// ScheduleCandidates probes, in order, those contacts that the table has room for.
-func (p *Prober) ScheduleCandidates(contacts []wire.Contact) {
-	p.enqueue(contacts, &p.candidates)
+// scheduleCandidates probes, in order, those contacts that the table has room for.
+func (p *Prober) scheduleCandidates(contacts []wire.Contact) {
+	p.enqueueProbes(contacts, &p.candidates)
 }
 
-// CountScheduled returns the number of probes that are waiting, and that are waiting or running.
-func (p *Prober) CountScheduled() (waitingCount, totalCount int) {
+// countScheduled returns the number of probes that are waiting, and that are waiting or running.
+func (p *Prober) countScheduled() (waitingCount, totalCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.required.contacts) + len(p.candidates.contacts), len(p.scheduled)
 }
 
-func (p *Prober) enqueue(contacts []wire.Contact, queue *probeQueue) {
+func (p *Prober) enqueueProbes(contacts []wire.Contact, queue *probeQueue) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, contact := range contacts {
@@ -121,13 +120,13 @@ func (p *Prober) Probe(contact wire.Contact) bool {
 	previous, _ := p.table.GetPeer(contact)
 	if err != nil || !isOwnAddress(&pong, contact.Address) {
 		if p.table.RecordFailure(contact, now) {
-			p.sweep(previous, func(peer *Peer) bool { return peer.DownSince.IsZero() && now.Sub(peer.LastSeen) > sweepMinAge })
+			p.sweepPeers(previous, func(peer *Peer) bool { return peer.DownSince.IsZero() && now.Sub(peer.LastSeen) > sweepMinAge })
 		}
 		return false
 	}
 	p.table.RecordAnswer(contact, pong.Status, now)
 	if !previous.DownSince.IsZero() {
-		p.sweep(previous, func(peer *Peer) bool { return !peer.DownSince.IsZero() && now.Sub(peer.LastFailure) > sweepMinAge })
+		p.sweepPeers(previous, func(peer *Peer) bool { return !peer.DownSince.IsZero() && now.Sub(peer.LastFailure) > sweepMinAge })
 	}
 	p.identity.ObservePong(contact, &pong)
 	return true
@@ -139,10 +138,10 @@ func isOwnAddress(pong *wire.Pong, address netip.AddrPort) bool {
 	return !pong.Advertised.IsValid() || pong.Advertised.AddrPort == address
 }
 
-// sweep probes more peers after one changed state, because failures and
+// sweepPeers probes more peers after one changed state, because failures and
 // recoveries come in groups: every matching partner if the trigger is a
 // partner, and sweepFanout matching others.
-func (p *Prober) sweep(trigger Peer, matches func(*Peer) bool) {
+func (p *Prober) sweepPeers(trigger Peer, matches func(*Peer) bool) {
 	if trigger.IsPartner {
 		p.Schedule(p.table.ListContacts(func(peer *Peer) bool { return peer.IsPartner && matches(peer) })...)
 	}
@@ -154,10 +153,4 @@ func (p *Prober) sweep(trigger Peer, matches func(*Peer) bool) {
 	})
 	p.mutex.Unlock()
 	p.Schedule(SampleSlice(others, sweepFanout)...)
-}
-
-// SampleSlice shuffles values and returns the first count of them.
-func SampleSlice[T any](values []T, count int) []T {
-	rand.Shuffle(len(values), func(a, b int) { values[a], values[b] = values[b], values[a] })
-	return values[:min(count, len(values))]
 }

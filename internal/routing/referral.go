@@ -12,26 +12,24 @@ import (
 // target, closest first. Inside the neighborhood it omits peers that hold
 // nothing at that distance; outside it, any peer near target can refer further.
 func (t *Table) FindHolders(target uint64, count int, now time.Time) []wire.Contact {
-	contacts := make([]wire.Contact, 0, count)
-	for peer := range t.WalkClosest(target) {
-		if len(contacts) == count {
-			break
-		}
-		if peer.IsUsable(now) && (peer.Position^target <= peer.Status.Reach || !t.isNeighbor(target)) {
-			contacts = append(contacts, peer.Contact)
-		}
-	}
-	return contacts
+	return t.findMatching(target, count, func(peer *Peer) bool {
+		return peer.IsUsable(now) && (peer.Position^target <= peer.Status.Reach || !t.isNeighbor(target))
+	})
 }
 
 // FindClosest returns up to count usable peers, closest to target first.
 func (t *Table) FindClosest(target uint64, count int, now time.Time) []wire.Contact {
+	return t.findMatching(target, count, func(peer *Peer) bool { return peer.IsUsable(now) })
+}
+
+// findMatching returns up to count peers that match, closest to target first.
+func (t *Table) findMatching(target uint64, count int, matches func(*Peer) bool) []wire.Contact {
 	contacts := make([]wire.Contact, 0, count)
 	for peer := range t.WalkClosest(target) {
 		if len(contacts) == count {
 			break
 		}
-		if peer.IsUsable(now) {
+		if matches(peer) {
 			contacts = append(contacts, peer.Contact)
 		}
 	}

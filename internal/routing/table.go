@@ -142,14 +142,14 @@ func (t *Table) hasRoom(contact wire.Contact, now time.Time) bool {
 // for the sake of a neighbor, one outside the neighborhood.
 func (t *Table) insertPeer(peer *Peer) {
 	if len(t.peers) >= MaxTableSize {
-		victim := slices.IndexFunc(t.peers, func(known *Peer) bool { return !known.DownSince.IsZero() })
-		if candidate := rand.IntN(len(t.peers)); victim < 0 && t.isNeighbor(peer.Position) && !t.isNeighbor(t.peers[candidate].Position) {
-			victim = candidate
+		evictionIndex := slices.IndexFunc(t.peers, func(known *Peer) bool { return !known.DownSince.IsZero() })
+		if candidate := rand.IntN(len(t.peers)); evictionIndex < 0 && t.isNeighbor(peer.Position) && !t.isNeighbor(t.peers[candidate].Position) {
+			evictionIndex = candidate
 		}
-		if victim < 0 {
+		if evictionIndex < 0 {
 			return
 		}
-		t.peers = slices.Delete(t.peers, victim, victim+1)
+		t.peers = slices.Delete(t.peers, evictionIndex, evictionIndex+1)
 	}
 	index, _ := findPrefixRange(len(t.peers), t.getPosition, peer.Position, 64)
 	t.peers = slices.Insert(t.peers, index, peer)

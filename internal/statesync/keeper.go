@@ -14,6 +14,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const stateMetadataName = "state"
@@ -47,7 +48,7 @@ func (k *Keeper) Load() error {
 	if err != nil {
 		return err
 	}
-	state, err := k.advance(encoded)
+	state, err := k.applyDelta(encoded)
 	if err == nil {
 		k.durable = state.Checkpoint()
 	}
@@ -61,7 +62,7 @@ func (k *Keeper) GetState() *commitment.State {
 
 // Apply verifies an encoded delta and adopts the result. A delta that is not newer is ignored.
 func (k *Keeper) Apply(encoded []byte) error {
-	state, err := k.advance(encoded)
+	state, err := k.applyDelta(encoded)
 	if errors.Is(err, commitment.ErrStale) {
 		return nil
 	}
@@ -71,7 +72,7 @@ func (k *Keeper) Apply(encoded []byte) error {
 	return err
 }
 
-func (k *Keeper) advance(encoded []byte) (*commitment.State, error) {
+func (k *Keeper) applyDelta(encoded []byte) (*commitment.State, error) {
 	delta, err := commitment.DecodeDelta(encoded)
 	if err != nil {
 		return nil, err
@@ -101,4 +102,20 @@ func (k *Keeper) Persist() error {
 	}
 	k.durable = checkpoint
 	return nil
+}
+
+// BuildReply answers a peer's GetState. On a stream the delta is complete.
+// Otherwise it has only the newest hashes, and the peer falls back to a stream
+// if they do not suffice.
+func (k *Keeper) BuildReply(request *wire.GetState, isStream bool) *wire.State {
+	state := k.GetState()
+	if state.Checkpoint() == nil || request.Version.IsNewerThan(state.Version()) {
+		return new(wire.State)
+	}
+	if isStream {
+		return &wire.State{Delta: state.BuildDelta(request.Version.Size).Encode()}
+	}
+	committedCount := state.Checkpoint().CommittedCount()
+	missingCount := committedCount - min(request.CommittedCount, committedCount)
+	return &wire.State{Delta: state.BuildTipDelta(int(min(missingCount, maxTipHashes))).Encode()}
 }

@@ -46,20 +46,20 @@ type Syncer struct {
 	streams  *transport.Streams
 	table    *routing.Table
 	reject   func(wire.Contact, error)
-	// Anybody can send hints, so those of strangers have a lane of their own.
-	peerLane, strangerLane lane
+	// Anybody can send hints, so those of unknown senders have a queue of their own.
+	peerQueue, unknownSenderQueue hintQueue
 	// retryTimes holds the addresses whose latest pull brought nothing.
 	retryTimes *lru.Cache[netip.AddrPort, time.Time]
 }
 
-// lane follows hints one after another.
-type lane struct {
+// hintQueue holds hints that are followed one after another.
+type hintQueue struct {
 	hints chan hint
 	pulls *semaphore.Weighted
 }
 
-func newLane() lane {
-	return lane{make(chan hint, hintQueueLength), semaphore.NewWeighted(maxConcurrentPulls)}
+func newHintQueue() hintQueue {
+	return hintQueue{make(chan hint, hintQueueLength), semaphore.NewWeighted(maxConcurrentPulls)}
 }
 
 // NewSyncer returns a syncer that calls reject for each peer that sends an invalid state.
@@ -67,18 +67,18 @@ func NewSyncer(keeper *Keeper, endpoint *transport.Endpoint, streams *transport.
 	retryTimes, _ := lru.New[netip.AddrPort, time.Time](routing.MaxTableSize)
 	return &Syncer{
 		keeper: keeper, endpoint: endpoint, streams: streams, table: table, reject: reject,
-		peerLane: newLane(), strangerLane: newLane(), retryTimes: retryTimes,
+		peerQueue: newHintQueue(), unknownSenderQueue: newHintQueue(), retryTimes: retryTimes,
 	}
 }
 
 // ObserveVersion notes the version that a peer shows. It does not block.
 func (s *Syncer) ObserveVersion(peer wire.Contact, version wire.Version) {
-	next, target := hint{peer, version}, s.strangerLane
+	next, target := hint{peer, version}, s.unknownSenderQueue
 	if !s.isPromising(next) {
 		return
 	}
 	if known, _ := s.table.GetPeer(peer); known.Contact == peer {
-		target = s.peerLane
+		target = s.peerQueue
 	}
 	select {
 	case target.hints <- next:
@@ -96,19 +96,19 @@ func (s *Syncer) isPromising(next hint) bool {
 
 // Run pulls from the peers that ObserveVersion reports, until ctx ends.
 func (s *Syncer) Run(ctx context.Context) {
-	var strangers sync.WaitGroup
-	defer strangers.Wait()
-	strangers.Go(func() { s.runLane(ctx, s.strangerLane) })
-	s.runLane(ctx, s.peerLane)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.processHints(ctx, s.unknownSenderQueue) })
+	s.processHints(ctx, s.peerQueue)
 }
 
-func (s *Syncer) runLane(ctx context.Context, current lane) {
+func (s *Syncer) processHints(ctx context.Context, queue hintQueue) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case next := <-current.hints:
-			s.followHint(ctx, current, next)
+		case next := <-queue.hints:
+			s.followHint(ctx, queue, next)
 		}
 	}
 }
@@ -124,7 +124,7 @@ func (s *Syncer) CatchUp(ctx context.Context) bool {
 		}
 	}
 	for _, next := range routing.SampleSlice(hints, catchUpPeerCount) {
-		s.followHint(ctx, s.peerLane, next)
+		s.followHint(ctx, s.peerQueue, next)
 	}
 	aheadCount := 0
 	for _, shown := range hints {
@@ -136,9 +136,9 @@ func (s *Syncer) CatchUp(ctx context.Context) bool {
 }
 
 // followHint starts a pull and waits for it, at most for its hedge delay.
-func (s *Syncer) followHint(ctx context.Context, current lane, next hint) {
+func (s *Syncer) followHint(ctx context.Context, queue hintQueue, next hint) {
 	state := s.keeper.GetState()
-	if !s.isPromising(next) || !current.pulls.TryAcquire(1) {
+	if !s.isPromising(next) || !queue.pulls.TryAcquire(1) {
 		return
 	}
 	s.retryTimes.Add(next.peer.Address, time.Now().Add(pullRetryDelay))
@@ -148,10 +148,10 @@ func (s *Syncer) followHint(ctx context.Context, current lane, next hint) {
 	}
 	pullCtx, cancel := context.WithTimeout(ctx, pullTimeout)
 	go func() {
-		defer current.pulls.Release(1)
+		defer queue.pulls.Release(1)
 		defer cancel()
-		if !isNear || errors.Is(s.pull(pullCtx, next.peer, s.endpoint.Exchange), commitment.ErrIncomplete) {
-			_ = s.pull(pullCtx, next.peer, s.exchangeOnStream)
+		if !isNear || errors.Is(s.pullState(pullCtx, next.peer, s.endpoint.Exchange), commitment.ErrIncomplete) {
+			_ = s.pullState(pullCtx, next.peer, s.exchangeOnStream)
 		}
 		if !next.version.IsNewerThan(s.keeper.GetState().Version()) {
 			s.retryTimes.Remove(next.peer.Address)
@@ -165,7 +165,7 @@ func (s *Syncer) followHint(ctx context.Context, current lane, next hint) {
 
 type exchangeFunction func(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error
 
-func (s *Syncer) pull(ctx context.Context, peer wire.Contact, exchange exchangeFunction) error {
+func (s *Syncer) pullState(ctx context.Context, peer wire.Contact, exchange exchangeFunction) error {
 	state := s.keeper.GetState()
 	request := &wire.GetState{Version: wire.NewVersion(state.Version()), CommittedCount: state.Checkpoint().CommittedCount()}
 	var reply wire.State
@@ -186,20 +186,4 @@ func (s *Syncer) exchangeOnStream(ctx context.Context, peer wire.Contact, reques
 	}
 	defer stream.Close()
 	return wire.ReadMessage(transport.EnforceProgress(ctx, stream, nil), wire.MaxStateSize, reply)
-}
-
-// BuildReply answers a peer's GetState. On a stream the delta is complete.
-// Otherwise it has only the newest hashes, and the peer falls back to a stream
-// if they do not suffice.
-func (k *Keeper) BuildReply(request *wire.GetState, isStream bool) *wire.State {
-	state := k.GetState()
-	if state.Checkpoint() == nil || request.Version.IsNewerThan(state.Version()) {
-		return new(wire.State)
-	}
-	if isStream {
-		return &wire.State{Delta: state.BuildDelta(request.Version.Size).Encode()}
-	}
-	committedCount := state.Checkpoint().CommittedCount()
-	missingCount := committedCount - min(request.CommittedCount, committedCount)
-	return &wire.State{Delta: state.BuildTipDelta(int(min(missingCount, maxTipHashes))).Encode()}
 }

@@ -17,10 +17,6 @@ const (
 	directoryRole = "node"
 	// minBlockSize is one disk sector. Some virtual file systems report less.
 	minBlockSize = 512
-
-	// The files of package datadir.
-	lockFileName       = "lock"
-	descriptorFileName = "directory.json"
 )
 
 // Options configures Open.
@@ -75,13 +71,13 @@ func Open(options Options) (*Store, error) {
 // but lost+found and the files of an interrupted initialization.
 func checkDirectoryContent(fileSystem FS, directory string) error {
 	names, err := fileSystem.ListDirectory(directory)
-	if errors.Is(err, fs.ErrNotExist) || slices.Contains(names, descriptorFileName) {
+	if errors.Is(err, fs.ErrNotExist) || slices.Contains(names, datadir.MetadataFileName) {
 		return nil
 	}
 	for _, name := range names {
-		if name != lockFileName && name != "lost+found" && !strings.HasPrefix(name, "."+descriptorFileName) {
+		if name != datadir.LockFileName && name != "lost+found" && !strings.HasPrefix(name, "."+datadir.MetadataFileName) {
 			return fmt.Errorf("contains %q but no %s: expected an empty directory or a node's data directory",
-				name, descriptorFileName)
+				name, datadir.MetadataFileName)
 		}
 	}
 	return err

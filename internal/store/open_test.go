@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/nuvola-mesh/nuvola/internal/datadir"
 )
 
 func requireMessage(t *testing.T, err error, expected string) {
@@ -48,7 +50,7 @@ func TestOpenRefusesUnusableDirectory(t *testing.T) {
 func TestOpenAcceptsMountPointAndInterruptedInitialization(t *testing.T) {
 	directory := t.TempDir()
 	requireSuccess(t, os.Mkdir(filepath.Join(directory, "lost+found"), 0o700))
-	for _, name := range []string{lockFileName, ".directory.json.1.nuvola-tmp"} {
+	for _, name := range []string{datadir.LockFileName, ".directory.json.1.nuvola-tmp"} {
 		requireSuccess(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
 	}
 	opened, err := Open(Options{Directory: directory, Cap: MinCap})

@@ -55,7 +55,7 @@ func (e *Endpoint) Start(peer wire.Contact, request wire.Request, expectedReplyS
 		return nil, err
 	}
 	call := &Call{endpoint: e, peer: peer, body: body, session: session, aead: session.key.newAEAD(), onFragment: onFragment}
-	call.send((computeWireSize(expectedReplySize) + amplificationFactor - 1) / amplificationFactor)
+	call.sendRequest((computeWireSize(expectedReplySize) + amplificationFactor - 1) / amplificationFactor)
 	return call, nil
 }
 
@@ -77,8 +77,8 @@ func (e *Endpoint) getSession(publicKey [32]byte) (*session, error) {
 	return created, nil
 }
 
-// send transmits the request under a new ID, so that no nonce is used twice.
-func (c *Call) send(paddedSize int) {
+// sendRequest transmits the request under a new ID, so that no nonce is used twice.
+func (c *Call) sendRequest(paddedSize int) {
 	e := c.endpoint
 	e.mutex.Lock()
 	if c.isClosed {
@@ -130,7 +130,7 @@ func (e *Endpoint) receiveReply(datagram []byte) bool {
 		call.session.token, call.session.tokenExpiry = addressToken, time.Now().Add(tokenPeriod)
 		e.mutex.Unlock()
 		if fragment.Count == 0 {
-			call.send(0)
+			call.sendRequest(0)
 			return true
 		}
 	}

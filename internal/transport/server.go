@@ -120,7 +120,7 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 		Replier: &replier{server: s, aead: aead, requestID: header.requestID, token: currentToken, to: from},
 		Message: message, From: from, ReplyLimit: computeReplyLimit(len(datagram)),
 	}
-	if presentedToken.equals(currentToken) || presentedToken.equals(s.computeToken(from, now.Add(-tokenPeriod))) {
+	if presentedToken.isEqual(currentToken) || presentedToken.isEqual(s.computeToken(from, now.Add(-tokenPeriod))) {
 		request.IsValidated, request.ReplyLimit = true, MaxMessageSize
 	} else {
 		request.Replier = &unvalidatedReplier{Replier: request.Replier, limit: request.ReplyLimit}
@@ -130,7 +130,7 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 	return true
 }
 
-func (t token) equals(other token) bool {
+func (t token) isEqual(other token) bool {
 	return subtle.ConstantTimeCompare(t[:], other[:]) == 1
 }
 

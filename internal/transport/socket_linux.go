@@ -57,14 +57,14 @@ type message struct {
 // The offsets of the fields of sockaddr_in and sockaddr_in6.
 const portOffset, ipv4Offset, ipv6Offset = 2, 4, 8
 
-func (m *message) initialize(data []byte) {
+func (m *message) setBuffer(data []byte) {
 	m.vector.Base = unsafe.SliceData(data)
 	m.vector.SetLen(len(data))
 	m.header = unix.Msghdr{Name: &m.address[0], Namelen: uint32(len(m.address)), Iov: &m.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&m.control))}
 }
 
-// transfer makes the system call, waiting with await while the socket is not ready.
-func (m *message) transfer(await func(func(uintptr) bool) error, call uintptr) (int, error) {
+// makeSystemCall makes the system call, waiting with await while the socket is not ready.
+func (m *message) makeSystemCall(await func(func(uintptr) bool) error, call uintptr) (int, error) {
 	var (
 		length uintptr
 		errno  syscall.Errno
@@ -81,9 +81,9 @@ func (m *message) transfer(await func(func(uintptr) bool) error, call uintptr) (
 
 func (s *offloadSocket) ReadSegments(buffer []byte) (length, segmentSize int, from netip.AddrPort, err error) {
 	var received message
-	received.initialize(buffer)
+	received.setBuffer(buffer)
 	received.header.SetControllen(unix.CmsgSpace(4))
-	if length, err = received.transfer(s.raw.Read, unix.SYS_RECVMSG); err != nil {
+	if length, err = received.makeSystemCall(s.raw.Read, unix.SYS_RECVMSG); err != nil {
 		return 0, 0, netip.AddrPort{}, err
 	}
 	segmentSize = length
@@ -116,7 +116,7 @@ func (s *offloadSocket) WriteSegments(data []byte, segmentSize int, to netip.Add
 
 func (s *offloadSocket) sendMessage(data []byte, segmentSize int, to netip.AddrPort) error {
 	var sent message
-	sent.initialize(data)
+	sent.setBuffer(data)
 	binary.BigEndian.PutUint16(sent.address[portOffset:], to.Port())
 	switch ip := to.Addr().Unmap(); {
 	case !s.isIPv4 && ip.IsValid():
@@ -134,6 +134,6 @@ func (s *offloadSocket) sendMessage(data []byte, segmentSize int, to netip.AddrP
 		binary.NativeEndian.PutUint16(sent.control.data[:], uint16(segmentSize))
 		sent.header.SetControllen(unix.CmsgSpace(2))
 	}
-	_, err := sent.transfer(s.raw.Write, unix.SYS_SENDMSG)
+	_, err := sent.makeSystemCall(s.raw.Write, unix.SYS_SENDMSG)
 	return err
 }

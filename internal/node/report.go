@@ -1,0 +1,59 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/reachability"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// Status is the JSON document that a node serves at /status.
+type Status struct {
+	NodeID string `json:"node_id"`
+	// Identity is the node's key and address in the form of a bootnode entry.
+	Identity string `json:"identity"`
+	// Ready is true once the node has peers and their newest checkpoint.
+	Ready         bool               `json:"ready"`
+	Reachability  reachability.State `json:"reachability"`
+	UptimeSeconds float64            `json:"uptime_seconds"`
+	PeerCount     int                `json:"peer_count"`
+	// NetworkSize is an estimate of the number of live nodes.
+	NetworkSize int    `json:"network_size"`
+	BlockCount  uint64 `json:"block_count"`
+	RecordCount int    `json:"record_count"`
+	UsedBytes   int64  `json:"used_bytes"`
+	CapBytes    int64  `json:"cap_bytes"`
+	// Radius is the fraction of the ID space that the node accepts.
+	Radius        float64 `json:"radius"`
+	SentBytes     uint64  `json:"sent_bytes"`
+	ReceivedBytes uint64  `json:"received_bytes"`
+	// UploadLimit is in bytes per second; 0 means none.
+	UploadLimit int64 `json:"upload_limit"`
+}
+
+func (n *node) buildReport() Status {
+	now, usage := time.Now(), n.archive.GetUsage()
+	return Status{
+		NodeID:        n.self.ID().String(),
+		Identity:      network.Bootnode{PublicKey: n.self.PublicKey, Address: cmp.Or(n.GetContact().Address, n.endpoint.LocalAddress())}.String(),
+		Ready:         n.readyTime.Load() != nil,
+		Reachability:  n.reachability.GetState(),
+		UptimeSeconds: now.Sub(n.startTime).Seconds(),
+		PeerCount:     n.table.CountUsable(now),
+		NetworkSize:   n.table.EstimateNetworkSize(now),
+		BlockCount:    n.archive.GetState().Checkpoint().CommittedCount(),
+		RecordCount:   usage.RecordCount,
+		UsedBytes:     usage.UsedBytes,
+		CapBytes:      usage.CapBytes,
+		Radius:        n.getRadiusRatio(),
+		SentBytes:     n.counters.SentBytes.Load(),
+		ReceivedBytes: n.counters.ReceivedBytes.Load(),
+		UploadLimit:   n.config.UploadLimit,
+	}
+}
+
+func (n *node) getRadiusRatio() float64 {
+	return float64(n.archive.Radius()) / placement.MaxRadius
+}
