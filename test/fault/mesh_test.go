@@ -23,6 +23,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
+	// The tests build the executable themselves. This import makes "go test"
+	// discard cached results when its sources change.
+	_ "github.com/nuvola-mesh/nuvola/internal/cli"
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
