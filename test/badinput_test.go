@@ -86,6 +86,7 @@ func TestBadNodeInputLosesNothing(t *testing.T) {
 	assertFailure(t, runNode("--network", otherNetworkFile), 1, "belongs to network")
 	assertFailure(t, runNode("--network", filepath.Join(mesh.Directory, "devnet.json")), 1, "devnet.json")
 	assertFailure(t, runNode("--cap", "1kB"), 1, "cap")
+	assertFailure(t, harness.Run(t, "drain", "--network", mesh.NetworkFile, "--data-dir", t.TempDir()), 1, "not initialized")
 	assertFailure(t, harness.Run(t, "network", "init", "--dir", mesh.Directory), 1, "already exists")
 	assertFailure(t, harness.Run(t, "devnet", "up", "--dir", otherDirectory), 1, "another network")
 	assertFailure(t, harness.Run(t, "signer", "--network", mesh.NetworkFile, "--data-dir", filepath.Join(otherDirectory, "signer-0")), 1, "not a signer")

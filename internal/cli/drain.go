@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/nuvola-mesh/nuvola/internal/datadir"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 )
 
@@ -20,9 +22,9 @@ func newDrainCommand(hooks *Hooks) *cobra.Command {
   nuvola drain --network network.json --data-dir node`,
 	}
 	bindNodeFlags(command, hooks, "size to reach; 0 hands everything off", func(ctx context.Context, config node.Config) error {
-		// A mistyped path would become an empty node, which drains successfully.
-		if _, err := os.Stat(config.DataDirectory); err != nil {
-			return fmt.Errorf("data directory: %w", err)
+		// A mistyped path or an empty mount point would become an empty node, which drains successfully.
+		if _, err := os.Stat(filepath.Join(config.DataDirectory, datadir.MetadataFileName)); err != nil {
+			return fmt.Errorf("data directory %s is not initialized: %w", config.DataDirectory, err)
 		}
 		return node.Drain(ctx, config)
 	})

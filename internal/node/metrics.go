@@ -35,6 +35,7 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addCounter("nuvola_cache_received_bytes_total", "Payload bytes received by cache fills.", n.filler.ReceivedBytes.Load)
 	addCounter("nuvola_cache_stored_bytes_total", "Payload bytes of the records that were cached.", n.filler.StoredBytes.Load)
 	addCounter("nuvola_corrupt_records_total", "Corrupt files found and deleted.", func() uint64 { return n.archive.GetUsage().CorruptCount })
+	addCounter("nuvola_unreadable_records_total", "Records dropped from the index after an I/O error.", func() uint64 { return n.archive.GetUsage().UnreadableCount })
 	addCounter("nuvola_gateway_requests_total", "Requests from browsers.", n.gateway.RequestCount.Load)
 	addCounter("nuvola_gateway_limited_total", "Requests from browsers that a limit refused.", n.gateway.LimitedCount.Load)
 
