@@ -54,7 +54,7 @@ const (
 	// some instant no earlier than Time - MaxSignerLag, it covered every final or
 	// confirmed block of each honest signer's source. The value lets signers that
 	// are one 12-second block apart agree.
-	MaxSignerLag = 20 * time.Second
+	MaxSignerLag = 14 * time.Second
 )
 
 var (

@@ -44,10 +44,10 @@ func (f *Filler) PrefetchTip(state *commitment.State, table *routing.Table, isSt
 	defer f.mutex.Unlock()
 	committedCount := state.Checkpoint().CommittedCount()
 	first := max(f.prefetchedCount, committedCount-min(committedCount, maxPrefetchCount))
-	f.prefetchedCount = committedCount
 	if f.tipDemand.getCount(time.Now()) < tipDemandThreshold {
 		return
 	}
+	f.prefetchedCount = committedCount
 	for number := first; number < committedCount; number++ {
 		hash, _ := state.GetHash(number)
 		go f.prefetchBlock(hash, table, isStored)

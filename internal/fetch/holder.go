@@ -78,6 +78,8 @@ func (t *transfer) requestRange(source *holder, first, count int, now time.Time)
 	}
 	requested := &chunkRange{download: source.download, first: first, count: count, requestTime: now}
 	source.ranges = append(source.ranges, requested)
+	// Each range waits in the holder's queue, and longer ones are worth a longer wait.
+	source.deadline = source.deadline.Add(time.Duration(count) * t.chunkAllowance / 4)
 	source.download.setClaimed(first, count, true)
 	request := &wire.GetRange{
 		Kind: t.request.Key.Kind, ID: source.evidence.ID(), Tag: source.download.tag,
@@ -105,7 +107,7 @@ func (t *transfer) receiveFragment(source *holder, requested *chunkRange, fragme
 		requested.isReceived[fragment.Index] = true
 		requested.receivedCount++
 		source.lastProgress = time.Now()
-		source.deadline = getEarlier(source.deadline.Add(t.chunkAllowance), source.lastProgress.Add(source.hedgeDelay))
+		source.deadline = getEarlier(source.deadline.Add(t.chunkAllowance), source.lastProgress.Add(abandonFactor*source.hedgeDelay))
 	}
 	if !isValid || fragment.Index == requested.count-1 || requested.receivedCount == requested.count || requested.download.missingCount == 0 {
 		requested.isEnded = true
@@ -142,9 +144,20 @@ func (t *transfer) settleRanges(source *holder, now time.Time) {
 		source.isLagging = true
 		t.traceStep(source.contact, StepStalled, nil)
 		t.backOff()
+		if slices.ContainsFunc(t.holders, func(other *holder) bool { return other.download == source.download && !other.isLagging }) {
+			t.cancelRanges(source)
+		}
 		for _, requested := range source.ranges {
 			source.download.setClaimed(requested.first, requested.count, false)
 		}
+	}
+}
+
+// cancelRanges tells a holder to stop sending, which spares its uplink and the client's data plan.
+func (t *transfer) cancelRanges(source *holder) {
+	request := &wire.GetRange{Kind: t.request.Key.Kind, ID: source.evidence.ID()}
+	if call, err := t.endpoint.Start(source.contact, request, 0, func(transport.Fragment) {}); err == nil {
+		call.Close()
 	}
 }
 
@@ -168,6 +181,9 @@ func (t *transfer) closeRange(source *holder, requested *chunkRange, lostCount i
 }
 
 func (t *transfer) closeRanges(source *holder) {
+	if source.countInFlight() > minShare {
+		t.cancelRanges(source)
+	}
 	for _, requested := range source.ranges {
 		t.closeRange(source, requested, 0, time.Now())
 	}

@@ -235,6 +235,7 @@ func (o *operation) handleReply(received queryReply) {
 	case isProven && evidence.IsComplete() && reply.Availability == wire.AvailabilityBusy:
 		o.traceStep(peer.contact, StepBusy, nil)
 		o.verdict.hasHolder = true
+		o.search.markBusy()
 		o.busyHolders = append(o.busyHolders, busyHolder{peer.contact, evidence, reply, received.roundTrip, time.Now()})
 	default:
 		o.traceStep(peer.contact, StepReferred, nil)

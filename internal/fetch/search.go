@@ -26,6 +26,9 @@ const (
 	// half as long again, up to maxWaveDelay.
 	maxSilentWidth = 8
 	maxWaveDelay   = 2 * time.Second
+	// While holders are busy, each wave pauses busyDelayStep longer, up to maxBusySteps times.
+	busyDelayStep = 50 * time.Millisecond
+	maxBusySteps  = 8
 )
 
 // candidate is a peer that a search knows of.
@@ -54,6 +57,8 @@ type search struct {
 	referralWave int
 	// silentDelay is the time given to the latest wave, or 0 if a peer has answered since.
 	silentDelay time.Duration
+	// busyWave is the first wave in which a holder was busy, or 0.
+	busyWave int
 }
 
 func newSearch(purpose wire.Purpose) *search {
@@ -86,6 +91,16 @@ func (s *search) markAnswered(peer *candidate) {
 	peer.isPending, s.silentDelay = false, 0
 }
 
+// markBusy notes that a holder is saturated.
+func (s *search) markBusy() {
+	s.busyWave = cmp.Or(s.busyWave, s.waveCount)
+}
+
+// computeBusyDelay returns the pause before the next wave. The first redirect is followed at once.
+func (s *search) computeBusyDelay() time.Duration {
+	return time.Duration(min(s.waveCount-s.busyWave, maxBusySteps)) * busyDelayStep
+}
+
 // addReferral adds the contacts that referrer returned. The first referral of
 // a wave brings the next wave forward. A later one that shares no asked peer
 // with the others is a disjoint path, and its best peer is returned to be asked now.
@@ -101,6 +116,10 @@ func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, now t
 	// A listed peer that was asked in the same wave is probably about to answer.
 	if hasPending {
 		now = now.Add(gatherDelay)
+	}
+	// Saturated holders need time for other nodes to cache the piece, not more requests.
+	if s.busyWave > 0 {
+		now = now.Add(s.computeBusyDelay())
 	}
 	if s.hasUnasked() && now.Before(s.nextWaveTime) {
 		s.nextWaveTime, s.isFollowingReferral = now, true
@@ -119,6 +138,10 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate 
 	width := s.widths[min(s.waveCount, len(s.widths)-1)]
 	if s.waveCount++; s.isFollowingReferral {
 		s.referralWave = s.waveCount
+	}
+	if s.busyWave > 0 {
+		width = min(width, s.widths[1])
+		hedgeDelay += s.computeBusyDelay()
 	}
 	if s.silentDelay > 0 {
 		width = min(width, maxSilentWidth)

@@ -10,8 +10,10 @@ import (
 
 const (
 	// TipBlockCount is the number of newest blocks that any node may have cached in advance.
-	TipBlockCount   = 12
-	tipClosestCount = 1
+	TipBlockCount = 12
+	// The first wave has this many of the closest contacts, and otherwise random ones.
+	tipClosestCount  = 1
+	hashClosestCount = 4
 	// seedCount contacts of each sort cover the first waves if none answers.
 	seedCount = 12
 	// lateSeedCount random contacts join each later round, in case most known nodes are gone.
@@ -27,6 +29,10 @@ func (f *Fetcher) selectSeeds(key content.Key, round int) []wire.Contact {
 		sampleCount = lateSeedCount
 	}
 	closest, sample := f.Directory.FindClosest(f.computeTarget(key), seedCount), f.Directory.SampleContacts(sampleCount)
+	// A random node in the first wave is the way out when a hot key saturates the closest ones.
+	if _, isByHash := key.Reference.Hash(); isByHash && len(closest) > hashClosestCount && len(sample) > 0 {
+		return slices.Concat(slices.Insert(closest, hashClosestCount, sample[0]), sample)
+	}
 	if number, ok := key.Reference.Number(); ok && key.Kind != content.KindTile && number >= max(f.estimateBlockCount(), TipBlockCount)-TipBlockCount {
 		// Random nodes spread the tip's load. The closest ones have it even when demand is low.
 		count := min(len(closest), tipClosestCount)

@@ -21,7 +21,7 @@ func TestNotYetAvailableRequiresFreshCheckpointFromSeveralPeers(t *testing.T) {
 		expected     error
 	}{
 		"fresh":             {3, 30 * time.Second, fetch.ErrNotYetAvailable},
-		"stale":             {8, 41 * time.Second, fetch.ErrUnavailable},
+		"stale":             {8, 47 * time.Second, fetch.ErrUnavailable},
 		"too few witnesses": {2, 0, fetch.ErrUnavailable},
 	} {
 		for _, reference := range []content.Reference{content.ByNumber(2), content.ByHash(ledger.Hash{1})} {

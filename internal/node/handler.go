@@ -84,7 +84,7 @@ func (h *handler) handleValidated(request *transport.Request) {
 	}
 	switch message := request.Message.(type) {
 	case *wire.GetRange:
-		h.startTask(h.reads, func() { h.server.SendRange(h.ctx, message, request) })
+		h.handleRange(request, message)
 	case *wire.Challenge:
 		h.startTask(h.challenges, func() { request.Reply(h.receiver.AnswerChallenge(message)) })
 	case *wire.DialBack:
@@ -102,6 +102,16 @@ func (h *handler) handleValidated(request *transport.Request) {
 	default:
 		h.counters.MalformedMessages.Add(1)
 	}
+}
+
+func (h *handler) handleRange(request *transport.Request, message *wire.GetRange) {
+	if message.ChunkCount == 0 {
+		h.server.CancelRanges(request.From, message)
+		return
+	}
+	h.startTask(h.reads, func() {
+		h.server.RunCancelable(h.ctx, request.From, message, func(ctx context.Context) { h.server.SendRange(ctx, message, request) })
+	})
 }
 
 // resolveSender fills in the source address for a sender that advertises none.

@@ -52,6 +52,7 @@ func (n *node) announceState(state *commitment.State) {
 
 // runTick starts the probes that are due, and tells the neighbors about a change of status.
 func (n *node) runTick() {
+	n.filler.PrefetchTip(n.archive.GetState(), n.table, n.archive.Has) // Demand may have begun since the checkpoint.
 	n.prober.Schedule(n.table.ListDueProbes(time.Now())...)
 	if status := n.GetStatus(); !routing.IsPlacementEqual(status, n.announced) && !status.Flags.Has(wire.FlagSyncing) {
 		n.announced = status

@@ -11,17 +11,21 @@ import (
 // batchSize is the payload that is paced and sent as one unit: 32 datagrams, or 17 ms at 20 Mbit/s.
 const batchSize = 32 * transport.FragmentSize
 
-func getPriority(purpose wire.Purpose) transport.Priority {
-	if purpose == wire.PurposeBulk {
+func (s *Server) getPriority(purpose wire.Purpose) transport.Priority {
+	switch {
+	case purpose == wire.PurposeBulk:
 		return transport.PriorityBulk
+	case purpose == wire.PurposeCache && s.uplink.GetBacklog(transport.PriorityInteractive) > wire.BusyBacklog:
+		return transport.PriorityRelief
+	default:
+		return transport.PriorityInteractive
 	}
-	return transport.PriorityInteractive
 }
 
 // SendRange sends the requested chunks, one in each datagram, at the pace of
-// the uplink. Concurrent ranges take turns. One empty datagram is a refusal.
+// the uplink, until ctx ends. One empty datagram is a refusal.
 func (s *Server) SendRange(ctx context.Context, request *wire.GetRange, replier transport.Replier) {
-	priority := getPriority(request.Purpose)
+	priority := s.getPriority(request.Purpose)
 	var data []byte
 	if s.uplink.GetBacklog(priority) <= wire.MaxBacklog {
 		data = s.findRange(request)
@@ -31,15 +35,17 @@ func (s *Server) SendRange(ctx context.Context, request *wire.GetRange, replier 
 		return
 	}
 	s.uplink.Enqueue(priority, len(data))
-	index := 0
-	for batch := range slices.Chunk(data, batchSize) {
-		// The limiter accounts for the batch that waits in it.
-		s.uplink.Enqueue(priority, -len(batch))
-		if s.uplink.Wait(ctx, priority, transport.CountReplyBytes(len(batch))) == nil {
-			replier.ReplyFragments(index, transport.CountFragments(len(data)), batch)
+	s.uplink.TakeTurn(priority, func(throttle transport.Throttle) {
+		index := 0
+		for batch := range slices.Chunk(data, batchSize) {
+			// The limiter accounts for the batch that waits in it.
+			s.uplink.Enqueue(priority, -len(batch))
+			if throttle(ctx, transport.CountReplyBytes(len(batch))) == nil {
+				replier.ReplyFragments(index, transport.CountFragments(len(data)), batch)
+			}
+			index += transport.CountFragments(len(batch))
 		}
-		index += transport.CountFragments(len(batch))
-	}
+	})
 }
 
 func (s *Server) findRange(request *wire.GetRange) []byte {

@@ -35,7 +35,8 @@ type Server struct {
 	// isReconciled reports whether the node holds everything that it should.
 	isReconciled func() bool
 	readCache    *cache.Cache
-	filler       *cache.Filler
+	Cancellations
+	filler *cache.Filler
 }
 
 // NewServer returns the server of a node.
@@ -56,7 +57,7 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 	case found.entry != nil:
 		reply.Availability, reply.Tag = wire.AvailabilityHeld, found.entry.Tags[request.Kind]
 		referralCount = min(referralCount, alternativeCount)
-		backlog := s.uplink.GetBacklog(getPriority(request.Purpose))
+		backlog := s.uplink.GetBacklog(s.getPriority(request.Purpose))
 		reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
 		if backlog > wire.BusyBacklog && reply.Tag.Size > transport.FragmentSize {
 			reply.Availability, reply.Contacts = wire.AvailabilityBusy, s.selectRedirects(found.id, referralCount)

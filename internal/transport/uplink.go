@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -17,18 +16,16 @@ const (
 	uplinkBurst = 42_000
 	// backgroundPercent is the share of the uplink that repair and state transfers may use.
 	backgroundPercent = 40
-	// Lower priorities poll for an idle uplink every yieldInterval, and go ahead
-	// after maxYieldTime, so that client load cannot stop repair.
-	yieldInterval = 5 * time.Millisecond
-	maxYieldTime  = 200 * time.Millisecond
 )
 
 // Priority orders the users of an Uplink.
 type Priority uint8
 
 const (
+	// PriorityRelief is for the cache fills that take load off a saturated node.
+	PriorityRelief Priority = iota
 	// PriorityInteractive is for the reads of wallets.
-	PriorityInteractive Priority = iota
+	PriorityInteractive
 	// PriorityBulk is for range downloads.
 	PriorityBulk
 	priorityCount
@@ -40,7 +37,9 @@ type Uplink struct {
 	bytesPerSecond int64
 	total          *rate.Limiter
 	background     *rate.Limiter
-	queuedBytes    [priorityCount]atomic.Int64
+	// lock is held by the sender whose turn it is.
+	lock        priorityLock
+	queuedBytes [priorityCount]atomic.Int64
 }
 
 // NewUplink returns an uplink of the given rate, or an unlimited one for 0.
@@ -89,13 +88,20 @@ func (u *Uplink) GetBacklog(priority Priority) time.Duration {
 }
 
 // Wait blocks until at most uplinkBurst bytes may be sent at priority.
-func (u *Uplink) Wait(ctx context.Context, priority Priority, byteCount int) error {
-	for waited := time.Duration(0); u.bytesPerSecond > 0 && priority != PriorityInteractive && waited < maxYieldTime; waited += yieldInterval {
-		if u.queuedBytes[PriorityInteractive].Load() == 0 || !timing.Sleep(ctx, yieldInterval) {
-			break
-		}
+func (u *Uplink) Wait(ctx context.Context, priority Priority, byteCount int) (err error) {
+	u.TakeTurn(priority, func(throttle Throttle) { err = throttle(ctx, byteCount) })
+	return err
+}
+
+// TakeTurn waits for the senders ahead, and then gives send the uplink to
+// itself. Finishing one transfer after another keeps each at full speed, so its
+// receiver has no reason to hedge.
+func (u *Uplink) TakeTurn(priority Priority, send func(Throttle)) {
+	if u.bytesPerSecond > 0 {
+		u.lock.acquire(priority)
+		defer u.lock.release()
 	}
-	return u.total.WaitN(ctx, byteCount)
+	send(u.total.WaitN)
 }
 
 // WaitBackground is the Throttle of QUIC streams.

@@ -121,7 +121,8 @@ func (m *GetReply) checkLimits() error {
 }
 
 // GetRange asks for consecutive chunks of a payload that a GetReply announced.
-// Each fragment of the reply is one chunk.
+// Each fragment of the reply is one chunk. A ChunkCount of 0 cancels the sender's
+// ranges of that payload, and has no reply.
 type GetRange struct {
 	Kind       content.Kind
 	ID         content.ID

@@ -66,13 +66,13 @@ test('silent, stalling and failing nodes are bypassed without a ban', async () =
 test('the outcome of a denial depends on the signed checkpoint', { concurrency: true }, async (t) => {
   const unconfirmedHash = getVector('unconfirmed block').reference;
   await Promise.all(([
-    [303, 202, 40_000, 'NotYetAvailableError'],
-    [303, 202, 40_001, 'UnavailableError'],
+    [303, 202, 46_000, 'NotYetAvailableError'],
+    [303, 202, 46_001, 'UnavailableError'],
     [301, 202, 0, 'NotYetAvailableError'],
     [300, 202, 0, 'UnavailableError'],
     [7, 404, 0, 'UnavailableError'],
     [unconfirmedHash, 404, 0, 'NotYetAvailableError'],
-    [unconfirmedHash, 404, 40_001, 'UnavailableError'],
+    [unconfirmedHash, 404, 46_001, 'UnavailableError'],
     [BLOCK.hash, 404, 0, 'NotFoundError'],
     [BLOCK.hash, 202, 0, 'UnavailableError'],
     [BLOCK.hash, 504, 0, 'UnavailableError'],

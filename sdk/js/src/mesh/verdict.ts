@@ -7,8 +7,8 @@ import { STATUS_NOT_FOUND, STATUS_NOT_YET_AVAILABLE } from './connection.js';
 
 /** This many peers must show a valid checkpoint before the newest of them is taken as the mesh's. */
 export const MIN_WITNESS_COUNT = 3;
-/** Keeps "not yet available" true for blocks under 2 minutes old only: 60 s of confirmations, 20 s of signer lag and this. */
-const MAX_CHECKPOINT_AGE_MS = 40_000;
+/** Keeps "not yet available" true for blocks under 2 minutes old only: 60 s of confirmations, 14 s of signer lag and this. */
+const MAX_CHECKPOINT_AGE_MS = 46_000;
 /** How far behind the newest checkpoint the proof of a pending block may be: about one block interval. */
 const MAX_PENDING_LAG_MS = 15_000;
 /** The newest committed blocks of a growing ledger may still be on their way to their owners. */

@@ -1,0 +1,70 @@
+package serving
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// transferKey identifies one requester's ranges of one payload.
+type transferKey struct {
+	requester netip.AddrPort
+	id        content.ID
+	kind      content.Kind
+}
+
+type activeTransfer struct {
+	ctx        context.Context
+	cancel     context.CancelFunc
+	rangeCount int
+}
+
+// Cancellations lets a requester stop the ranges that it no longer needs. The
+// zero value is ready to use, and it is safe for concurrent use.
+type Cancellations struct {
+	mutex  sync.Mutex
+	active map[transferKey]*activeTransfer
+}
+
+// RunCancelable calls send with a context that CancelRanges can end.
+func (c *Cancellations) RunCancelable(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, send func(context.Context)) {
+	key := transferKey{requester, request.ID, request.Kind}
+	c.mutex.Lock()
+	if c.active == nil {
+		c.active = make(map[transferKey]*activeTransfer)
+	}
+	transfer := c.active[key]
+	if transfer == nil {
+		transfer = new(activeTransfer)
+		transfer.ctx, transfer.cancel = context.WithCancel(ctx)
+		c.active[key] = transfer
+	}
+	transfer.rangeCount++
+	c.mutex.Unlock()
+
+	send(transfer.ctx)
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	transfer.rangeCount--
+	if transfer.rangeCount == 0 && c.active[key] == transfer {
+		c.endTransfer(key)
+	}
+}
+
+// CancelRanges stops a requester's ranges of the payload that request names.
+func (c *Cancellations) CancelRanges(requester netip.AddrPort, request *wire.GetRange) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.endTransfer(transferKey{requester, request.ID, request.Kind})
+}
+
+func (c *Cancellations) endTransfer(key transferKey) {
+	if transfer := c.active[key]; transfer != nil {
+		transfer.cancel()
+		delete(c.active, key)
+	}
+}
