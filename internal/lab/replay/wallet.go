@@ -12,8 +12,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// staleContactTimeout is the p99 latency target. A wallet that misses it takes
-// the newer network file, if there is one.
+// staleContactTimeout is the p99 latency target. A wallet that hears from no
+// node for that long takes the newer network file, if there is one.
 const staleContactTimeout = time.Second
 
 // Wallet is a client that keeps its network file for as long as that works.
@@ -23,17 +23,15 @@ type Wallet struct {
 	network atomic.Pointer[network.Config]
 }
 
-// Fetch is client.Client.Fetch, with one retry on the current bootnodes if the
-// wallet's are outdated and give no result within staleContactTimeout.
+// Fetch is client.Client.Fetch, except that it starts again on the current
+// bootnodes if the wallet's are outdated and no node at all answers.
 func (w *Wallet) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
 	current, err := w.factory.loadNetwork()
 	if err != nil {
 		return nil, err
 	}
 	if !slices.Equal(current.Bootnodes, w.network.Load().Bootnodes) {
-		attemptContext, cancel := context.WithTimeout(ctx, staleContactTimeout)
-		defer cancel()
-		if piece, err := w.Client.Fetch(attemptContext, kind, reference); !errors.Is(err, context.DeadlineExceeded) {
+		if piece, err := w.fetchUnlessSilent(ctx, kind, reference); !errors.Is(err, context.Canceled) {
 			return piece, err
 		}
 		if err := w.SetBootnodes(current.Bootnodes); err != nil {
@@ -42,4 +40,17 @@ func (w *Wallet) Fetch(ctx context.Context, kind content.Kind, reference content
 		w.network.Store(current)
 	}
 	return w.Client.Fetch(ctx, kind, reference)
+}
+
+// fetchUnlessSilent cancels the fetch if no node answers within staleContactTimeout.
+func (w *Wallet) fetchUnlessSilent(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(staleContactTimeout, cancel)
+	defer silence.Stop()
+	return w.Client.Fetch(client.WithTrace(ctx, func(event client.TraceEvent) {
+		if event.Step != client.StepAsked {
+			silence.Stop()
+		}
+	}), kind, reference)
 }
