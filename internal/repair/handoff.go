@@ -192,6 +192,7 @@ func (r *Repairer) Drain(ctx context.Context) error {
 	defer cancel()
 	r.handOff.isDraining = true
 	r.completeProofs(ctx)
+	r.tasks.Go(func() { timing.Repeat(ctx, tileCheckInterval, func() { r.completeProofs(ctx) }) })
 	progressTime, remaining := time.Now(), r.Archive.GetFill().Used
 	for remaining > r.Archive.GetFill().Capacity {
 		isBlocked := r.runPass(ctx).isSettled
@@ -203,12 +204,22 @@ func (r *Repairer) Drain(ctx context.Context) error {
 		case r.offerCount.Load() > 0:
 			progressTime = time.Now()
 		case idleTime > drainTimeout || isBlocked && idleTime > blockedDrainTimeout:
-			return fmt.Errorf("drain stopped with %d records (%d bytes) kept: fewer than %d other nodes hold or accept the farthest of them; add nodes and retry",
-				usage.RecordCount, remaining, network.SavedCopies)
+			return fmt.Errorf("drain stopped with %d records (%d bytes) kept: %s", usage.RecordCount, remaining, r.explainStoppedDrain())
 		}
 		if !timing.Sleep(ctx, passInterval) {
 			return ctx.Err()
 		}
 	}
 	return nil
+}
+
+func (r *Repairer) explainStoppedDrain() string {
+	state := r.Archive.GetState()
+	for _, entry := range slices.Backward(r.Archive.List()) {
+		if !isProvable(entry, state) {
+			number, _ := replication.GetUnprovenNumber(entry)
+			return fmt.Sprintf("peers cannot verify the stored block %d; retry once that number is final and its tile is published", number)
+		}
+	}
+	return fmt.Sprintf("fewer than %d other nodes hold or accept the farthest of them; add nodes and retry", network.SavedCopies)
 }

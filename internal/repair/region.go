@@ -21,9 +21,6 @@ const (
 	maxRemoteRegions     = 8
 	lookupSeedCount      = 8
 	lookupAnswerCount    = 3
-	// A peer is established once it has been known for half as long as the
-	// median neighbor, or for maxEstablishmentTime.
-	maxEstablishmentTime = 24 * time.Hour
 )
 
 // remoteRegion is the neighborhood of another position.
@@ -48,28 +45,24 @@ func (r *Repairer) buildRegions(now time.Time) []*region {
 	r.regions = slices.DeleteFunc(r.regions, func(remote remoteRegion) bool {
 		return now.After(remote.expiry) && r.offerCount.Load() == 0
 	})
-	regions := []*region{r.buildRegion(r.Table, now)}
+	establishmentTime := computeEstablishmentTime(r.Table.CopyNeighborhood(), now)
+	regions := []*region{r.buildRegion(r.Table, now, func(peer routing.Peer) bool { return !peer.FirstSeen.After(establishmentTime) })}
 	for _, remote := range r.regions {
-		regions = append(regions, r.buildRegion(remote.table, now))
+		regions = append(regions, r.buildRegion(remote.table, now, func(peer routing.Peer) bool {
+			// A drain is a new process with no history, and its copies are about to go either way.
+			return r.handOff.isDraining || !r.remoteHistory[peer.PublicKey].firstSeen.After(establishmentTime)
+		}))
 	}
 	return regions
 }
 
-func (r *Repairer) buildRegion(table *routing.Table, now time.Time) *region {
+func (r *Repairer) buildRegion(table *routing.Table, now time.Time, isEstablished func(routing.Peer) bool) *region {
 	built := &region{View: r.newView(), table: table, established: make(map[uint64]bool)}
-	peers := table.CopyNeighborhood()
-	var ages []time.Duration
-	for _, peer := range peers {
+	for _, peer := range table.CopyNeighborhood() {
 		built.Members = append(built.Members, placement.Member{Contact: peer.Contact, Status: peer.Status, Liveness: peer.GetLiveness(now)})
-		if peer.IsUsable(now) {
-			ages = append(ages, now.Sub(peer.FirstSeen))
-		}
+		built.established[peer.Position] = isEstablished(peer)
 	}
 	built.UpdateCrowding()
-	slices.Sort(ages)
-	for _, peer := range peers {
-		built.established[peer.Position] = len(ages) > 0 && now.Sub(peer.FirstSeen) >= min(ages[len(ages)/2]/2, maxEstablishmentTime)
-	}
 	return built
 }
 
@@ -131,6 +124,7 @@ func (r *Repairer) exploreRegion(ctx context.Context, position uint64) {
 		})
 	}
 	pings.Wait()
+	r.remoteHistory.recordAnswers(table.CopyNeighborhood(), r.Table, time.Now())
 	r.regions = append(r.regions, remoteRegion{table, time.Now().Add(remoteRegionLifetime)})
 }
 

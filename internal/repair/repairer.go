@@ -76,9 +76,10 @@ type Repairer struct {
 	offerCount atomic.Int32
 
 	// Only the goroutine that runs passes uses these.
-	records map[uint64]recordTimes
-	regions []remoteRegion
-	handOff handOff
+	records       map[uint64]recordTimes
+	regions       []remoteRegion
+	remoteHistory remoteHistory
+	handOff       handOff
 }
 
 // recordTimes says when a record needs attention.
@@ -95,7 +96,7 @@ type recordTimes struct {
 func New(node Node) *Repairer {
 	return &Repairer{
 		Node: node, partners: partnerSet{byPosition: make(map[uint64]*partner)},
-		handOff: handOff{desiredRadius: placement.MaxRadius},
+		remoteHistory: remoteHistory{}, handOff: handOff{desiredRadius: placement.MaxRadius},
 	}
 }
 
