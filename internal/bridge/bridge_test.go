@@ -132,6 +132,18 @@ func TestFullMeshGivesNewSpaceToOldestBlocks(t *testing.T) {
 	})
 }
 
+func TestLaterRangePublishesTileThatNodesSkip(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, 20, synthetic.Config{BlockCount: 9000})
+		f.config.First = 8990
+		f.updateNodes(func(index int, node *fakeNode) { node.staleSize = 300 * uint64(min(index, 1)) })
+		f.publishRange(time.Minute)
+		if ranks := f.listHolderRanks(content.TileID(1)); len(ranks) != 16 {
+			t.Errorf("the tile of block 299 is at ranks %v, expected 16 copies", ranks)
+		}
+	})
+}
+
 func TestPendingBlocksArePlacedAgainAfterReorganization(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, 20, synthetic.Config{BlockCount: 250, BlockInterval: 12 * time.Second, ReorgDepth: 2, ReorgPeriod: 4})

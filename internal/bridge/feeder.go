@@ -46,6 +46,9 @@ type feeder struct {
 
 func (b *bridge) feedLive(ctx context.Context) error {
 	return b.runFeeder(ctx, priorityLive, liveMemoryBudget, func(f *feeder) error {
+		if err := f.feedSkippedTile(ctx); err != nil {
+			return err
+		}
 		return f.feedSpan(ctx, b.tracker.getLiveStart(), math.MaxUint64)
 	})
 }
@@ -84,11 +87,39 @@ func (b *bridge) runFeeder(ctx context.Context, level priority, budget int64, fe
 	}
 }
 
-// feedSpan submits the unclaimed records of blocks [first, end) in content ID
-// order, so that the records of one owner are adjacent and share a connection.
+// feedSkippedTile submits the tile that is partial in the nodes' state, if the
+// bridge's state is so far ahead that it omits that tile's hashes. Whatever the
+// bridge's range, the nodes then need the tile to prove the blocks that they hold.
+func (f *feeder) feedSkippedTile(ctx context.Context) error {
+	nodes, _, err := f.nodes.waitForValue(ctx)
+	var sizes []uint64
+	for _, node := range nodes {
+		if node.Status != nil {
+			sizes = append(sizes, node.Status.Version.Size)
+		}
+	}
+	if len(sizes) == 0 {
+		return err
+	}
+	slices.Sort(sizes)
+	size := sizes[len(sizes)/2] // The median ignores a minority of false claims.
+	end := min(f.tracker.getState().FirstRecentNumber(), f.follower.GetExtent().FinalCount)
+	if size%commitment.TileSize == 0 || size/commitment.TileSize >= end/commitment.TileSize {
+		return nil
+	}
+	return f.feedClaims(ctx, f.tracker.claimTile(size))
+}
+
+// feedSpan submits the unclaimed records of blocks [first, end).
 func (f *feeder) feedSpan(ctx context.Context, first, end uint64) error {
 	// A state that came from the mesh can be ahead of the source.
-	descriptors, err := f.describeClaims(f.tracker.claimSpan(first, min(end, f.follower.GetExtent().BlockCount)))
+	return f.feedClaims(ctx, f.tracker.claimSpan(first, min(end, f.follower.GetExtent().BlockCount)))
+}
+
+// feedClaims submits records in content ID order, so that those of one owner are
+// adjacent and share a connection.
+func (f *feeder) feedClaims(ctx context.Context, claims []*claim) error {
+	descriptors, err := f.describeClaims(claims)
 	if err != nil {
 		return err
 	}

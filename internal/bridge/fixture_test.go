@@ -44,6 +44,8 @@ type fakeNode struct {
 	offerCount int
 	// capacity, unless it is 0, is the number of records above which the node declines.
 	capacity int
+	// staleSize, unless it is 0, is the final size that a crawl shows for the node.
+	staleSize uint64
 }
 
 // fixture is an in-memory mesh for use in a synctest bubble. It has no signer
@@ -111,7 +113,9 @@ func (f *fixture) updateNodes(update func(index int, node *fakeNode)) {
 
 func (f *fixture) ListNodes(context.Context) (nodes []crawl.Node, _ error) {
 	f.updateNodes(func(_ int, node *fakeNode) {
-		nodes = append(nodes, crawl.Node{Contact: node.Contact, Status: &wire.Status{Version: wire.NewVersion(f.state.Version())}})
+		version := wire.NewVersion(f.state.Version())
+		version.Size = cmp.Or(node.staleSize, version.Size)
+		nodes = append(nodes, crawl.Node{Contact: node.Contact, Status: &wire.Status{Version: version}})
 	})
 	return nodes, nil
 }

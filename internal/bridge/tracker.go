@@ -117,25 +117,34 @@ func (t *tracker) claimSpan(first, end uint64) []*claim {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var claims []*claim
-	addClaim := func(key recordKey, hash ledger.Hash) {
-		if t.claims[key] == nil {
-			t.claims[key] = &claim{recordKey: key, hash: hash}
-			claims = append(claims, t.claims[key])
-		}
-	}
 	state := t.getState()
 	end = min(end, state.Checkpoint().CommittedCount(), t.ordering.computeEnd(t.findOldestUnsaved(), time.Now()))
 	for number := max(first, t.cursor); number < end && number <= t.blocks.Last; number++ {
 		var hash ledger.Hash
 		if isTileFull(state, number) {
-			addClaim(getTileKey(number), hash)
+			claims = t.appendClaim(claims, getTileKey(number), hash)
 		} else {
 			hash, _ = state.GetHash(number)
 		}
-		addClaim(recordKey{number: number}, hash)
+		claims = t.appendClaim(claims, recordKey{number: number}, hash)
 	}
-	t.inFlightCount += len(claims)
 	return claims
+}
+
+// claimTile is like claimSpan for the full tile of any one block.
+func (t *tracker) claimTile(blockNumber uint64) []*claim {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.appendClaim(nil, getTileKey(blockNumber), ledger.Hash{})
+}
+
+func (t *tracker) appendClaim(claims []*claim, key recordKey, hash ledger.Hash) []*claim {
+	if t.claims[key] != nil {
+		return claims
+	}
+	t.claims[key] = &claim{recordKey: key, hash: hash}
+	t.inFlightCount++
+	return append(claims, t.claims[key])
 }
 
 func isTileFull(state *commitment.State, blockNumber uint64) bool {
