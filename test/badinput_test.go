@@ -19,6 +19,7 @@ import (
 )
 
 func TestUsageErrors(t *testing.T) {
+	t.Parallel()
 	for arguments, expectedText := range map[string]string{
 		"":                  "missing command",
 		"fetch":             `unknown command "fetch"`,
@@ -65,6 +66,7 @@ func TestUsageErrors(t *testing.T) {
 }
 
 func TestMissingFiles(t *testing.T) {
+	t.Parallel()
 	assertFailure(t, harness.Run(t, "get", "header", "1"), 1, "NUVOLA_NETWORK")
 	assertFailure(t, harness.Run(t, "get", "header", "1", "--network", "absent.json"), 1, "absent.json")
 	assertFailure(t, harness.Run(t, "devnet", "down", "--dir", t.TempDir()), 1, "no devnet")
@@ -72,6 +74,7 @@ func TestMissingFiles(t *testing.T) {
 }
 
 func TestBadNodeInputLosesNothing(t *testing.T) {
+	t.Parallel()
 	mesh := harness.StartDevnet(t, formatStaticFlags(8, 10)...)
 	nodes := mesh.LoadManifest(t).SelectRole(devnet.RoleNode)
 	runNode := func(overrides ...string) harness.Result {
@@ -146,6 +149,7 @@ func corruptEntry(archive []byte, entryType byte) []byte {
 }
 
 func TestBadArchiveFailsStart(t *testing.T) {
+	t.Parallel()
 	const headerEntryType, bodyEntryType = 3, 4
 	writeEdited := func(edit func([]byte) []byte) func(*testing.T, string) {
 		return func(t *testing.T, directory string) { editFile(t, writeArchive(t, directory, 1, 0, 50), edit) }

@@ -20,6 +20,7 @@ import (
 // TestMultiHostDeployment follows docs/deployment.md. Each host is a directory
 // and a loopback address outside those that devnets use.
 func TestMultiHostDeployment(t *testing.T) {
+	t.Parallel()
 	const hostCount, nodesPerHost, blockCount = 4, 5, 300
 	const nodeCount = hostCount*nodesPerHost + 1
 	subnet, port := fmt.Sprintf("127.0.%d", 1+rand.IntN(254)), 10000+rand.IntN(20000)

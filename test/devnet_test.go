@@ -23,6 +23,7 @@ import (
 )
 
 func TestManifestHasDocumentedFields(t *testing.T) {
+	t.Parallel()
 	mesh := harness.StartDevnet(t, formatStaticFlags(8, 10)...)
 	data, err := os.ReadFile(filepath.Join(mesh.Directory, "devnet.json"))
 	requireNoError(t, err)
@@ -59,6 +60,7 @@ func TestManifestHasDocumentedFields(t *testing.T) {
 }
 
 func TestDownStopsPausedAndRestartedProcessesOnly(t *testing.T) {
+	t.Parallel()
 	mesh, otherMesh := harness.StartDevnet(t, formatStaticFlags(8, 10)...), harness.StartDevnet(t, formatStaticFlags(8, 10)...)
 	nodes := mesh.LoadManifest(t).SelectRole(devnet.RoleNode)
 	requireNoError(t, syscall.Kill(nodes[0].PID, syscall.SIGSTOP))
@@ -87,6 +89,7 @@ func TestDownStopsPausedAndRestartedProcessesOnly(t *testing.T) {
 }
 
 func TestUpRestartsExistingDirectory(t *testing.T) {
+	t.Parallel()
 	mesh := harness.StartDevnet(t, formatStaticFlags(9, 20)...)
 	expected := mesh.LoadManifest(t)
 	assertFailure(t, harness.Run(t, mesh.FormatUpArguments("--detach")...), 1, "already running")
@@ -109,6 +112,7 @@ func TestUpRestartsExistingDirectory(t *testing.T) {
 }
 
 func TestAddNodesAndRestartProcess(t *testing.T) {
+	t.Parallel()
 	mesh := harness.StartDevnet(t, formatStaticFlags(8, 10)...)
 	lastIndex := len(mesh.LoadManifest(t).Processes) - 1
 	requireNoError(t, syscall.Kill(mesh.LoadManifest(t).Processes[lastIndex].PID, syscall.SIGKILL))
@@ -120,6 +124,7 @@ func TestAddNodesAndRestartProcess(t *testing.T) {
 }
 
 func TestInterruptLeavesNoProcess(t *testing.T) {
+	t.Parallel()
 	for name, awaitedFile := range map[string]string{"starting": "logs/node-0.log", "publishing": "devnet.json"} {
 		t.Run(name, func(t *testing.T) {
 			mesh := harness.CreateDevnet(t)
@@ -133,6 +138,7 @@ func TestInterruptLeavesNoProcess(t *testing.T) {
 }
 
 func TestForegroundDevnetPublishesNewBlocksUntilInterrupted(t *testing.T) {
+	t.Parallel()
 	mesh := harness.CreateDevnet(t)
 	flags := strings.Fields("--nodes 8 --blocks 10 --block-size 3kB --live-block-size 3kB --block-interval 300ms --finality-depth 10000")
 	supervisor := harness.Start(t, mesh.FormatUpArguments(flags...)...)
@@ -154,6 +160,7 @@ func TestForegroundDevnetPublishesNewBlocksUntilInterrupted(t *testing.T) {
 }
 
 func TestFullMeshFailsStartUntilNodesAreAdded(t *testing.T) {
+	t.Parallel()
 	mesh := harness.CreateDevnet(t)
 	flags := strings.Fields("--nodes 8 --cap 20MB --blocks 200 --block-size 150kB --block-interval 0 --detach")
 	assertFailure(t, harness.Run(t, mesh.FormatUpArguments(flags...)...), 1, "(bridge: mesh full); run the command again with a higher --nodes")
@@ -163,6 +170,7 @@ func TestFullMeshFailsStartUntilNodesAreAdded(t *testing.T) {
 }
 
 func TestVolunteerNodesAvoidUsedMetricsPort(t *testing.T) {
+	t.Parallel()
 	mesh := harness.StartDevnet(t, formatStaticFlags(8, 10)...)
 	// The RPC endpoint occupies the TCP port that these metrics would default to.
 	listen := netip.MustParseAddrPort(mesh.LoadManifest(t).SelectRole(devnet.RoleRPC)[0].Address)
@@ -182,6 +190,7 @@ func TestVolunteerNodesAvoidUsedMetricsPort(t *testing.T) {
 }
 
 func TestSecretsAreOnlyInPrivateFiles(t *testing.T) {
+	t.Parallel()
 	const password = "hunter2-password"
 	url := strings.Replace(testgeth.StartNode(t).URL, "://", "://user:"+password+"@", 1)
 	mesh := harness.CreateDevnet(t)

@@ -49,6 +49,7 @@ func killBridgeAndSigners(t *testing.T, mesh *harness.Devnet) {
 }
 
 func TestBlockSurvivesUntilLastHolder(t *testing.T) {
+	t.Parallel()
 	const number, targetCopies = 123, 16
 	mesh := harness.StartDevnet(t, formatStaticFlags(32, 300)...)
 	origin := openDevnetSource(t, mesh)
@@ -82,6 +83,7 @@ func countBootnodes(processes []devnet.Process) (count int) {
 }
 
 func TestNodesAloneRecoverAfterEveryProcessIsKilled(t *testing.T) {
+	t.Parallel()
 	const nodeCount, blockCount = 24, 600
 	mesh := harness.StartDevnet(t, formatStaticFlags(nodeCount, blockCount)...)
 	manifest := mesh.LoadManifest(t)
@@ -108,6 +110,7 @@ func getMainnetArchiveDirectory(t *testing.T) string {
 }
 
 func TestMainnetBlocksAreServedWithoutBridgeAndSigners(t *testing.T) {
+	t.Parallel()
 	const blockCount = 16384
 	mesh := harness.StartDevnet(t, "--source", "era:"+getMainnetArchiveDirectory(t), "--nodes", "64")
 	killBridgeAndSigners(t, mesh)

@@ -18,6 +18,7 @@ import (
 )
 
 func TestGethChainThroughMesh(t *testing.T) {
+	t.Parallel()
 	const secret = "SECRET"
 	geth, mesh := testgeth.StartNode(t), harness.CreateDevnet(t)
 	sourceURL := strings.Replace(geth.URL, "//", "//user:"+secret+"@", 1) + "/?key=" + secret

@@ -29,6 +29,7 @@ func assertEqualArchives(t *testing.T, path, expectedPath string) {
 }
 
 func TestExportMainnetEpochs(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("publishes 262,144 records")
 	}
@@ -60,6 +61,7 @@ func TestExportMainnetEpochs(t *testing.T) {
 }
 
 func TestExportedArchiveSeedsAnotherMesh(t *testing.T) {
+	t.Parallel()
 	first, directory := harness.StartDevnet(t, formatStaticFlags(16, 300)...), t.TempDir()
 	harness.MustRun(t, formatExportArguments(first, "0-299", "ere", directory)...)
 	second := harness.StartDevnet(t, "--nodes", "16", "--source", "era:"+directory)

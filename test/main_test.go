@@ -6,6 +6,7 @@ package test
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,7 +23,11 @@ import (
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) {
+	// Each test runs a mesh that keeps 2 cores busy, and all meshes share one disk.
+	const coresPerTest, maxParallelCount = 2, 4
+	harness.RunTests(m, min(max(runtime.GOMAXPROCS(0)/coresPerTest, 1), maxParallelCount))
+}
 
 // formatStaticFlags returns the flags of a devnet with small blocks and no new ones.
 func formatStaticFlags(nodeCount, blockCount int) []string {

@@ -79,6 +79,7 @@ func startForger(t *testing.T, entryURL string, forge func(*content.Reply)) stri
 }
 
 func TestBrowserClient(t *testing.T) {
+	t.Parallel()
 	prepareSDK(t, cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
 	mesh := harness.StartDevnet(t, formatStaticFlags(20, 300)...)
 	config, err := network.Load(mesh.NetworkFile)
@@ -96,6 +97,7 @@ func TestBrowserClient(t *testing.T) {
 }
 
 func TestProviderEqualsRPCEndpoint(t *testing.T) {
+	t.Parallel()
 	prepareSDK(t)
 	mesh := harness.StartDevnet(t, "--nodes", "20", "--source", "rpc:"+testgeth.StartNode(t).URL, "--confirmations", "0",
 		"--chain-config", testgeth.GetGenesisPath(t))
@@ -103,6 +105,7 @@ func TestProviderEqualsRPCEndpoint(t *testing.T) {
 }
 
 func TestMobileClient(t *testing.T) {
+	t.Parallel()
 	mesh := harness.StartDevnet(t, formatStaticFlags(12, 20)...)
 	networkJSON, err := os.ReadFile(mesh.NetworkFile)
 	requireNoError(t, err)

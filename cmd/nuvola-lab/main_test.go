@@ -19,7 +19,7 @@ import (
 
 const smallMeshFlags = "--nodes 20 --blocks 260 --block-size 3kB --live-block-size 3kB --link rtt=20ms,uplink=20Mbit"
 
-func TestMain(m *testing.M) { harness.RunTests(m) }
+func TestMain(m *testing.M) { harness.RunTests(m, 1) }
 
 // startLab splits words at spaces, and passes each of arguments unchanged.
 func startLab(t *testing.T, words string, arguments ...string) *harness.Command {

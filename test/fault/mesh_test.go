@@ -8,13 +8,11 @@ package fault
 
 import (
 	"crypto/ed25519"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -23,6 +21,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
+
 	// The tests build the executable themselves. This import makes "go test"
 	// discard cached results when its sources change.
 	_ "github.com/nuvola-mesh/nuvola/internal/cli"
@@ -46,10 +45,7 @@ var nodeBudget = semaphore.NewWeighted(maxRunningNodes)
 
 func TestMain(m *testing.M) {
 	// The tests mostly wait for timers, so nodeBudget limits them instead of the core count.
-	if err := flag.Set("test.parallel", strconv.Itoa(maxRunningNodes)); err != nil {
-		panic(err)
-	}
-	harness.RunTests(m)
+	harness.RunTests(m, maxRunningNodes)
 }
 
 // mesh is a network with one signer. Edit config and source before start.

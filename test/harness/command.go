@@ -8,10 +8,12 @@ package harness
 import (
 	"bytes"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -33,9 +35,12 @@ var (
 	builds sync.Map
 )
 
-// RunTests is the body of TestMain.
-func RunTests(m *testing.M) {
-	var err error
+// RunTests is the body of TestMain. parallelCount is the default of -parallel.
+func RunTests(m *testing.M, parallelCount int) {
+	err := flag.Set("test.parallel", strconv.Itoa(parallelCount))
+	if err != nil {
+		panic(err)
+	}
 	if buildDirectory, err = os.MkdirTemp("", "nuvola-test-"); err != nil {
 		panic(err)
 	}
