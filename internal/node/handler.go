@@ -32,13 +32,17 @@ const sheddingBacklog = time.Second
 type handler struct {
 	*node
 	reads, challenges, dialBacks, activeStreams *semaphore.Weighted
+	idleWorker                                  chan func()
 }
 
 func newHandler(n *node) transport.Handler {
-	return &handler{
-		node: n, reads: semaphore.NewWeighted(maxConcurrentReads), dialBacks: semaphore.NewWeighted(maxConcurrentDialBacks),
+	h := &handler{
+		node: n, idleWorker: make(chan func()),
+		reads: semaphore.NewWeighted(maxConcurrentReads), dialBacks: semaphore.NewWeighted(maxConcurrentDialBacks),
 		challenges: semaphore.NewWeighted(maxConcurrentChallenges), activeStreams: semaphore.NewWeighted(maxConcurrentStreams),
 	}
+	n.tasks.Go(h.runWorker)
+	return h
 }
 
 // HandleRequest implements transport.Handler.
@@ -122,16 +126,34 @@ func resolveSender(sender wire.Contact, request *transport.Request) wire.Contact
 	return sender
 }
 
-// startTask runs task on a new goroutine, or drops it if limit is exhausted.
+// startTask runs task in the background, or drops it if limit is exhausted.
 func (h *handler) startTask(limit *semaphore.Weighted, task func()) {
 	if !limit.TryAcquire(1) {
 		h.counters.DroppedRequests.Add(1)
 		return
 	}
-	go func() {
+	run := func() {
 		defer limit.Release(1)
 		task()
-	}()
+	}
+	select {
+	case h.idleWorker <- run:
+	default:
+		go run()
+	}
+}
+
+// runWorker runs tasks on a goroutine whose stack has already grown. Growing a
+// new stack for each request costs a node 5% of its CPU.
+func (h *handler) runWorker() {
+	for {
+		select {
+		case run := <-h.idleWorker:
+			run()
+		case <-h.ctx.Done():
+			return
+		}
+	}
 }
 
 func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {

@@ -24,7 +24,7 @@ const (
 func TrimIdleMemory(ctx context.Context) {
 	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var lastCheck, lastTrim uint64
-	timing.Repeat(ctx, trimCheckInterval, func() {
+	timing.RepeatAligned(ctx, trimCheckInterval, func() {
 		metrics.Read(sample)
 		allocated := sample[0].Value.Uint64()
 		if allocated-lastCheck < idleAllocation && allocated-lastTrim >= trimAllocation {

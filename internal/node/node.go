@@ -154,6 +154,6 @@ func runNode(ctx context.Context, config Config, isDraining bool, work func(*nod
 	}
 	n.logger.Info("node started", "node_id", n.self.ID(), "address", n.endpoint.LocalAddress(),
 		"metrics_address", config.MetricsListen, "records", n.archive.GetUsage().RecordCount)
-	n.tasks.Go(func() { timing.Repeat(ctx, tickInterval, n.runTick) })
+	n.tasks.Go(func() { timing.RepeatAligned(ctx, tickInterval, n.runTick) })
 	return work(n)
 }

@@ -3,6 +3,7 @@ package timing
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 )
 
@@ -16,9 +17,20 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
+// phase keeps the processes of one host from waking together.
+var phase = rand.Int64N(int64(time.Hour))
+
 // Repeat waits for interval and calls action, until ctx ends.
 func Repeat(ctx context.Context, interval time.Duration, action func()) {
 	for Sleep(ctx, interval) {
+		action()
+	}
+}
+
+// RepeatAligned is like Repeat, but waits until the next multiple of interval,
+// so that the periodic tasks of a process share their wakeups.
+func RepeatAligned(ctx context.Context, interval time.Duration, action func()) {
+	for Sleep(ctx, interval-time.Duration(time.Now().UnixNano()+phase)%interval) {
 		action()
 	}
 }

@@ -63,10 +63,9 @@ type meteredReplier struct {
 }
 
 func (r meteredReplier) Reply(message any) {
-	if r.uplink.bytesPerSecond > 0 {
-		r.uplink.total.ReserveN(time.Now(), min(CountReplyBytes(len(wire.Encode(message))), uplinkBurst))
-	}
-	r.Replier.Reply(message)
+	data := wire.Encode(message)
+	r.uplink.total.ReserveN(time.Now(), min(CountReplyBytes(len(data)), uplinkBurst))
+	r.ReplyFragments(0, CountFragments(len(data)), data)
 }
 
 // Enqueue announces byteCount bytes that will wait for their turn, or with a

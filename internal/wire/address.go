@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -18,8 +17,17 @@ type Address struct {
 
 // EncodeRLP implements rlp.Encoder.
 func (a Address) EncodeRLP(writer io.Writer) error {
-	encoded := binary.LittleEndian.AppendUint16(a.Addr().AsSlice(), a.Port())
-	return rlp.Encode(writer, encoded)
+	buffer := rlp.NewEncoderBuffer(writer)
+	a.writeTo(buffer)
+	return buffer.Flush()
+}
+
+// maxAddressSize is an IPv6 address and a port.
+const maxAddressSize = 18
+
+func (a Address) writeTo(buffer rlp.EncoderBuffer) {
+	encoded, _ := netip.AddrPortFrom(a.Addr().WithZone(""), a.Port()).AppendBinary(make([]byte, 0, maxAddressSize))
+	buffer.WriteBytes(encoded)
 }
 
 // DecodeRLP implements rlp.Decoder.

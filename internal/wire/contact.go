@@ -41,7 +41,12 @@ type encodedContact struct {
 
 // EncodeRLP implements rlp.Encoder.
 func (c Contact) EncodeRLP(writer io.Writer) error {
-	return rlp.Encode(writer, &encodedContact{c.PublicKey, Address{c.Address}})
+	buffer := rlp.NewEncoderBuffer(writer)
+	list := buffer.List()
+	buffer.WriteBytes(c.PublicKey[:])
+	Address{c.Address}.writeTo(buffer)
+	buffer.ListEnd(list)
+	return buffer.Flush()
 }
 
 // DecodeRLP implements rlp.Decoder.
