@@ -68,11 +68,11 @@ func (c *Client) FetchRange(ctx context.Context, kind content.Kind, first, last 
 
 // rangePipeline is the fetches in flight of one FetchRange.
 type rangePipeline struct {
-	client     *Client
-	kind       content.Kind
-	next, last uint64
-	isStarted  bool // Every fetch has been started.
-	tileCount  uint64
+	client        *Client
+	kind          content.Kind
+	next, last    uint64
+	areAllStarted bool
+	tileCount     uint64
 	// getTile returns the hashes of the tile of block next, or nil.
 	getTile  func() []ledger.Hash
 	queue    []chan rangeResult
@@ -81,12 +81,12 @@ type rangePipeline struct {
 }
 
 func (p *rangePipeline) startFetches(ctx context.Context) {
-	for ; !p.isStarted && len(p.queue) < p.depth; p.next++ {
+	for ; !p.areAllStarted && len(p.queue) < p.depth; p.next++ {
 		if p.getTile == nil || p.next%commitment.TileSize == 0 {
 			p.getTile = p.prepareTile(ctx)
 		}
 		number, getTile, result := p.next, p.getTile, make(chan rangeResult, 1)
-		p.queue, p.isStarted = append(p.queue, result), number == p.last
+		p.queue, p.areAllStarted = append(p.queue, result), number == p.last
 		go func() {
 			reference := content.ByNumber(number)
 			if hashes := getTile(); hashes != nil {

@@ -70,7 +70,8 @@ func (s *lazySocket) acquire(ctx context.Context) (context.Context, lease, error
 func (s *lazySocket) endLease() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.leaseCount--; s.leaseCount > 0 {
+	s.leaseCount--
+	if s.leaseCount > 0 {
 		return
 	}
 	if s.idleTimer == nil {

@@ -72,7 +72,8 @@ func (d *download) findUnassigned() (first, runLength, totalCount int) {
 		if !current.isUnassigned() {
 			continue
 		}
-		if totalCount++; runLength == 0 {
+		totalCount++
+		if runLength == 0 {
 			first = index
 		}
 		if index == first+runLength {
@@ -99,8 +100,8 @@ func (d *download) listSuppliers(matches func(index int) bool) []*holder {
 	return suppliers
 }
 
-// isolate returns a download that has only the chunks that one holder supplied.
-func (d *download) isolate(supplier *holder) *download {
+// copySupplierChunks returns a download that has only the chunks that one holder supplied.
+func (d *download) copySupplierChunks(supplier *holder) *download {
 	isolated := newDownload(d.hash, d.tag, time.Time{})
 	for index, current := range d.chunks {
 		if current.supplier == supplier {

@@ -90,7 +90,8 @@ func (t *transfer) requestRange(source *holder, first, count int, now time.Time)
 		t.receiveFragment(source, requested, fragment)
 	})
 	// Calls stay open after their range is given up, because late chunks are still useful.
-	if t.calls = append(t.calls, call); len(t.calls) > maxOpenCalls {
+	t.calls = append(t.calls, call)
+	if len(t.calls) > maxOpenCalls {
 		t.calls[0].Close()
 		t.calls = t.calls[1:]
 	}
@@ -111,7 +112,7 @@ func (t *transfer) receiveFragment(source *holder, requested *chunkRange, fragme
 	}
 	if !isValid || fragment.Index == requested.count-1 || requested.receivedCount == requested.count || requested.download.missingCount == 0 {
 		requested.isEnded = true
-		signal(t.progress)
+		sendSignal(t.progress)
 	}
 }
 
@@ -164,7 +165,8 @@ func (t *transfer) cancelRanges(source *holder) {
 // backOff lengthens every holder's deadline from the second stall on. One stall
 // suggests a slow holder, but several suggest overload, which hedges would deepen.
 func (t *transfer) backOff() {
-	if t.stallCount++; t.stallCount == 1 || t.extraDelay >= maxExtraDelay {
+	t.stallCount++
+	if t.stallCount == 1 || t.extraDelay >= maxExtraDelay {
 		return
 	}
 	t.extraDelay += extraDelayStep
@@ -174,7 +176,7 @@ func (t *transfer) backOff() {
 }
 
 func (t *transfer) closeRange(source *holder, requested *chunkRange, lostCount int, now time.Time) {
-	t.fetcher.window.release(requested.count, requested.receivedCount, lostCount, requested.requestTime, now)
+	t.fetcher.window.releaseChunks(requested.count, requested.receivedCount, lostCount, requested.requestTime, now)
 	if !source.isLagging {
 		source.download.setClaimed(requested.first, requested.count, false)
 	}

@@ -98,7 +98,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		for len(o.replies) > 0 && !o.transfer.isDone() {
 			o.handleReply(<-o.replies) // A reply that has arrived must not be taken for a timeout.
 		}
-		result, deadline := o.transfer.advance(time.Now())
+		result, deadline := o.transfer.advanceDownloads(time.Now())
 		if result != nil {
 			return result, nil
 		}
@@ -112,7 +112,8 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		if err != nil {
 			return nil, err
 		}
-		if timer.Stop(); !deadline.IsZero() {
+		timer.Stop()
+		if !deadline.IsZero() {
 			timer.Reset(time.Until(deadline))
 		}
 		select {
@@ -141,7 +142,8 @@ func (o *operation) advanceSearch(now time.Time) error {
 		for _, busy := range o.busyHolders {
 			o.transfer.addHolder(busy.contact, busy.evidence, busy.reply, busy.roundTrip)
 		}
-		if o.busyHolders = nil; !o.transfer.needsHolders() {
+		o.busyHolders = nil
+		if !o.transfer.needsHolders() {
 			return nil
 		}
 	}
@@ -164,7 +166,8 @@ func (o *operation) advanceSearch(now time.Time) error {
 }
 
 func (o *operation) recruitHolders(now time.Time) {
-	if o.recruitTime = now; !o.search.hasUnasked() {
+	o.recruitTime = now
+	if !o.search.hasUnasked() {
 		o.startRound()
 	}
 	o.askPeers(o.search.takeWave(now, computeHedgeDelay(o.fetcher.getRoundTrip())))
@@ -189,7 +192,8 @@ func (o *operation) askPeers(peers []*candidate) {
 			default:
 			}
 		})
-		if peer.isPending = err == nil; peer.isPending {
+		peer.isPending = err == nil
+		if peer.isPending {
 			o.queries = append(o.queries, sent)
 			o.traceStep(peer.contact, StepAsked, nil)
 		}

@@ -136,7 +136,8 @@ func (s *search) hasUnasked() bool {
 // takeWave returns the peers to ask now. An empty result ends the round.
 func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate {
 	width := s.widths[min(s.waveCount, len(s.widths)-1)]
-	if s.waveCount++; s.isFollowingReferral {
+	s.waveCount++
+	if s.isFollowingReferral {
 		s.referralWave = s.waveCount
 	}
 	if s.busyWave > 0 {

@@ -38,7 +38,7 @@ type transfer struct {
 	endpoint       *transport.Endpoint
 	request        Request
 	chunkAllowance time.Duration
-	// progress is signaled when advance has something to do.
+	// progress is signaled when advanceDownloads has something to do.
 	progress chan struct{}
 
 	mutex   sync.Mutex
@@ -138,9 +138,9 @@ func (t *transfer) isWorthMoreHolders(now time.Time) bool {
 	})
 }
 
-// advance returns the verified piece, or else requests what is missing and
+// advanceDownloads returns the verified piece, or else requests what is missing and
 // returns the time of the next decision, which is zero if there is none.
-func (t *transfer) advance(now time.Time) (result *Result, deadline time.Time) {
+func (t *transfer) advanceDownloads(now time.Time) (result *Result, deadline time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, source := range slices.Clone(t.holders) {
@@ -180,7 +180,7 @@ func (t *transfer) assignChunks(source *holder, now time.Time) {
 		if runLength == 0 {
 			return
 		}
-		count := t.fetcher.window.take(min(share, runLength, maxRangeLength), minCount, t.progress)
+		count := t.fetcher.window.reserveChunks(min(share, runLength, maxRangeLength), minCount, t.progress)
 		if count == 0 {
 			return
 		}
@@ -240,7 +240,7 @@ func (t *transfer) finishDownload(complete *download) {
 		t.replaceDownload(complete, func(*holder) *download { return restarted })
 	default:
 		t.mixedFailure = complete
-		t.replaceDownload(complete, complete.isolate)
+		t.replaceDownload(complete, complete.copySupplierChunks)
 	}
 }
 
@@ -282,5 +282,5 @@ func (t *transfer) close() {
 	for _, call := range t.calls {
 		call.Close()
 	}
-	t.fetcher.window.leave(t.progress)
+	t.fetcher.window.removeWaiter(t.progress)
 }

@@ -103,7 +103,8 @@ func (v *verdict) checkCommitment(newest *commitment.Checkpoint, now time.Time) 
 // checkExhaustedRound returns the error that ends a fetch after roundCount
 // rounds found no holder, or nil if the fetch should continue.
 func (v *verdict) checkExhaustedRound(roundCount int, exhausted *search, resolution *content.Evidence, newest *commitment.Checkpoint, now time.Time) error {
-	if v.hasAskedAll = true; v.hasHolder || !v.hasWitnesses() || v.key == checkpointKey {
+	v.hasAskedAll = true
+	if v.hasHolder || !v.hasWitnesses() || v.key == checkpointKey {
 		return nil
 	}
 	isGrowing := v.isFresh(newest, now) && len(newest.Unconfirmed) > 0

@@ -31,9 +31,9 @@ type window struct {
 	waiters          []chan<- struct{}
 }
 
-// take reserves up to chunkCount chunks, and at least minCount. If it returns
+// reserveChunks reserves up to chunkCount chunks, and at least minCount. If it returns
 // 0, wake is signaled when there may be room.
-func (w *window) take(chunkCount, minCount int, wake chan<- struct{}) int {
+func (w *window) reserveChunks(chunkCount, minCount int, wake chan<- struct{}) int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	free := initialWindow + w.growth - w.inFlight
@@ -41,16 +41,17 @@ func (w *window) take(chunkCount, minCount int, wake chan<- struct{}) int {
 		free = 0 // Many tiny ranges would cost more than waiting.
 	}
 	taken := min(chunkCount, max(free, minCount))
-	if w.inFlight += taken; taken == 0 && !slices.Contains(w.waiters, wake) {
+	w.inFlight += taken
+	if taken == 0 && !slices.Contains(w.waiters, wake) {
 		w.waiters = append(w.waiters, wake)
 	}
 	w.wakeWaiter()
 	return taken
 }
 
-// release returns the chunks of a range that was requested at requestTime.
+// releaseChunks returns the chunks of a range that was requested at requestTime.
 // lostCount of them were lost, and receivedCount arrived.
-func (w *window) release(chunkCount, receivedCount, lostCount int, requestTime, now time.Time) {
+func (w *window) releaseChunks(chunkCount, receivedCount, lostCount int, requestTime, now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	size := initialWindow + w.growth
@@ -71,8 +72,8 @@ func (w *window) release(chunkCount, receivedCount, lostCount int, requestTime, 
 	w.wakeWaiter()
 }
 
-// leave removes a waiter whose transfer has ended, and passes its turn on.
-func (w *window) leave(wake chan<- struct{}) {
+// removeWaiter removes a waiter whose transfer has ended, and passes its turn on.
+func (w *window) removeWaiter(wake chan<- struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.waiters = slices.DeleteFunc(w.waiters, func(waiter chan<- struct{}) bool { return waiter == wake })
@@ -81,12 +82,12 @@ func (w *window) leave(wake chan<- struct{}) {
 
 func (w *window) wakeWaiter() {
 	if len(w.waiters) > 0 && initialWindow+w.growth-w.inFlight >= minWindow {
-		signal(w.waiters[0])
+		sendSignal(w.waiters[0])
 		w.waiters = w.waiters[1:]
 	}
 }
 
-func signal(wake chan<- struct{}) {
+func sendSignal(wake chan<- struct{}) {
 	select {
 	case wake <- struct{}{}:
 	default:

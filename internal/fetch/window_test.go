@@ -18,7 +18,7 @@ func TestWindowAccounting(t *testing.T) {
 			"take": func(t *rapid.T) {
 				count, minCount := rapid.IntRange(1, initialWindow).Draw(t, "count"), minWindow*rapid.IntRange(0, 1).Draw(t, "isInteractive")
 				free := initialWindow + w.growth - w.inFlight
-				taken := w.take(count, minCount, nil)
+				taken := w.reserveChunks(count, minCount, nil)
 				if taken > min(count, max(free, minCount)) || taken < min(count, minCount) || taken == 0 && len(reservations) == 0 {
 					t.Fatalf("took %d chunks with %d free", taken, free)
 				}
@@ -33,7 +33,7 @@ func TestWindowAccounting(t *testing.T) {
 				count, previousGrowth := reservations[0], w.growth
 				lostCount := rapid.IntRange(0, count).Draw(t, "lostCount")
 				reservations, now = reservations[1:], now.Add(time.Second)
-				if w.release(count, count-lostCount, lostCount, now, now); lostCount <= 1 && w.growth < previousGrowth {
+				if w.releaseChunks(count, count-lostCount, lostCount, now, now); lostCount <= 1 && w.growth < previousGrowth {
 					t.Fatal("the window shrank without congestion")
 				}
 			},
@@ -53,9 +53,9 @@ func TestWindowAccounting(t *testing.T) {
 func TestWindowShrinksOncePerRoundTrip(t *testing.T) {
 	var w window
 	requestTime := time.Unix(1, 0)
-	count := w.take(initialWindow, 0, nil) / 2
+	count := w.reserveChunks(initialWindow, 0, nil) / 2
 	for range 2 {
-		w.release(count, 0, count, requestTime, requestTime.Add(time.Second))
+		w.releaseChunks(count, 0, count, requestTime, requestTime.Add(time.Second))
 	}
 	if size := initialWindow + w.growth; size != initialWindow*2/3 {
 		t.Fatalf("size is %d, expected %d", size, initialWindow*2/3)
@@ -65,9 +65,9 @@ func TestWindowShrinksOncePerRoundTrip(t *testing.T) {
 func TestLeavingWaiterWakesNext(t *testing.T) {
 	var w window
 	first, second := make(chan struct{}, 1), make(chan struct{}, 1)
-	taken := w.take(initialWindow, 0, nil) + w.take(1, 0, first) + w.take(1, 0, second)
-	w.release(taken, taken, 0, time.Time{}, time.Time{})
-	if w.leave(first); len(first) != 1 || len(second) != 1 {
+	taken := w.reserveChunks(initialWindow, 0, nil) + w.take(1, 0, first) + w.take(1, 0, second)
+	w.releaseChunks(taken, taken, 0, time.Time{}, time.Time{})
+	if w.removeWaiter(first); len(first) != 1 || len(second) != 1 {
 		t.Fatalf("the waiters received %d and %d signals, expected 1 each", len(first), len(second))
 	}
 }
