@@ -3,6 +3,9 @@ export CGO_ENABLED := 0
 GOLANGCI_LINT ?= golangci-lint
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64
 
+# The scenario tests assert latencies on the wall clock, so they run alone.
+SCENARIO_PACKAGE := cmd/nuvola-lab
+
 .PHONY: build bin/nuvola demo test test-go test-js install-js race lint release clean
 
 build:
@@ -17,7 +20,8 @@ demo: bin/nuvola
 test: test-go test-js
 
 test-go:
-	go test -timeout 20m ./...
+	go test -timeout 20m $$(go list -e ./... | grep -v $(SCENARIO_PACKAGE))
+	go test ./$(SCENARIO_PACKAGE)
 	go test -tags purego ./ledger/...
 
 test-js: install-js
@@ -29,7 +33,8 @@ install-js:
 # The race detector needs cgo. The tests in test/ only run other processes, in
 # which it would detect nothing.
 race:
-	CGO_ENABLED=1 go test -race -timeout 20m $$(go list ./... | grep -v -E '/nuvola/test(/|$$)')
+	CGO_ENABLED=1 go test -race -timeout 20m $$(go list -e ./... | grep -v -E '/nuvola/test(/|$$)|$(SCENARIO_PACKAGE)')
+	CGO_ENABLED=1 go test -race ./$(SCENARIO_PACKAGE)
 
 lint: install-js
 	go vet ./...
