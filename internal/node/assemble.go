@@ -116,5 +116,5 @@ func (n *node) startListeners() error {
 	if err := n.streams.Serve(key, handler, n.gateway); err != nil {
 		return err
 	}
-	return n.endpoint.Serve(key, transport.NewAddressLimiter(requestsPerSecond, requestBurst, false), handler)
+	return n.endpoint.Serve(key, transport.NewAddressLimiter(requestsPerSecond, requestBurst, false), meteredHandler{handler, n.uplink})
 }

@@ -45,13 +45,24 @@ func newHandler(n *node) transport.Handler {
 	return h
 }
 
+// meteredHandler charges replies to the uplink. It must be the outermost
+// handler, because a metered reply skips the Reply method of what it wraps.
+type meteredHandler struct {
+	transport.Handler
+	uplink *transport.Uplink
+}
+
+func (h meteredHandler) HandleRequest(request *transport.Request) {
+	request.Replier = h.uplink.MeterReplies(request.Replier)
+	h.Handler.HandleRequest(request)
+}
+
 // HandleRequest implements transport.Handler.
 func (h *handler) HandleRequest(request *transport.Request) {
 	if isSheddable(request.Message) && h.uplink.GetBacklog(transport.PriorityInteractive) > sheddingBacklog {
 		h.counters.DroppedRequests.Add(1)
 		return
 	}
-	request.Replier = h.uplink.MeterReplies(request.Replier)
 	switch message := request.Message.(type) {
 	case *wire.Ping:
 		h.handlePing(request, message)
