@@ -3,6 +3,7 @@ package routing_test
 import (
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,5 +73,31 @@ func TestRelayCannotMoveLivePeer(t *testing.T) {
 		prober.Schedule(wire.NewContact(peer.PublicKey, relay.LocalAddress()))
 		time.Sleep(time.Minute)
 		testmesh.RequireEqual(t, "usable peers", table.FindClosest(0, 2, time.Now()), []wire.Contact{peer.Contact})
+	})
+}
+
+// changingIdentity has a status that changes while a probe is in flight.
+type changingIdentity struct {
+	staticIdentity
+	epoch atomic.Uint32
+}
+
+func (i *changingIdentity) GetStatus() wire.Status { return wire.Status{Epoch: i.epoch.Load()} }
+
+func TestStatusChangeDuringProbeReachesPeer(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		identity := &changingIdentity{staticIdentity: staticIdentity{mesh.Requester.Contact}}
+		prober := routing.NewProber(t.Context(), mesh.Requester.Endpoint, mesh.NewTable(), identity)
+		var receivedEpoch atomic.Uint32
+		peer := mesh.StartPeer(testmesh.Script{OnRequest: func(request *transport.Request) {
+			receivedEpoch.Store(request.Message.(*wire.Ping).Status.Epoch)
+			time.AfterFunc(100*time.Millisecond, func() { request.Reply(new(wire.Pong)) })
+		}})
+		prober.Schedule(peer.Contact)
+		time.Sleep(time.Millisecond)
+		identity.epoch.Store(1)
+		prober.Schedule(peer.Contact)
+		time.Sleep(5 * time.Second)
+		testmesh.RequireEqual(t, "epoch that the peer received", receivedEpoch.Load(), 1)
 	})
 }

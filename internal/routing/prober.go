@@ -95,13 +95,22 @@ func (p *Prober) runWorker(queue *probeQueue) {
 		contact := queue.contacts[0]
 		queue.contacts = queue.contacts[1:]
 		p.mutex.Unlock()
-		if queue == &p.required || p.table.NeedsProbe(contact, nil, time.Now()) {
-			p.Probe(contact)
-		}
+		p.runScheduledProbe(contact, queue == &p.required)
 		p.mutex.Lock()
-		delete(p.scheduled, contact)
 	}
 	queue.workerCount--
+}
+
+func (p *Prober) runScheduledProbe(contact wire.Contact, isRequired bool) {
+	sent := p.identity.GetStatus()
+	hasAnswered := (isRequired || p.table.NeedsProbe(contact, nil, time.Now())) && p.Probe(contact)
+	p.mutex.Lock()
+	delete(p.scheduled, contact)
+	p.mutex.Unlock()
+	// Schedule ignores a contact during its probe, so the peer may have missed an announcement.
+	if current := p.identity.GetStatus(); hasAnswered && (current.Version != sent.Version || !IsPlacementEqual(current, sent)) {
+		p.Schedule(contact)
+	}
 }
 
 // Probe pings contact, records the result and reports whether it answered.
