@@ -65,7 +65,7 @@ func TestWindowShrinksOncePerRoundTrip(t *testing.T) {
 func TestLeavingWaiterWakesNext(t *testing.T) {
 	var w window
 	first, second := make(chan struct{}, 1), make(chan struct{}, 1)
-	taken := w.reserveChunks(initialWindow, 0, nil) + w.take(1, 0, first) + w.take(1, 0, second)
+	taken := w.reserveChunks(initialWindow, 0, nil) + w.reserveChunks(1, 0, first) + w.reserveChunks(1, 0, second)
 	w.releaseChunks(taken, taken, 0, time.Time{}, time.Time{})
 	if w.removeWaiter(first); len(first) != 1 || len(second) != 1 {
 		t.Fatalf("the waiters received %d and %d signals, expected 1 each", len(first), len(second))
