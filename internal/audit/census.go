@@ -101,7 +101,8 @@ func (c *census) selectMembers(counted *subject, surplus int) (unasked []int) {
 			unasked = append(unasked, index)
 		}
 		isFirstRoundFull := len(counted.holdings) == 0 && len(unasked) == c.view.TargetCopies*surplus
-		if rank++; rank == placement.MaxOwnerRank || counted.copyCount == c.view.TargetCopies || isFirstRoundFull {
+		rank++
+		if rank == placement.MaxOwnerRank || counted.copyCount == c.view.TargetCopies || isFirstRoundFull {
 			break
 		}
 	}
@@ -133,7 +134,8 @@ func (c *census) challengeMember(ctx context.Context, index int, subjects []*sub
 func selectBatch(subjects []*subject) (items []replication.Item) {
 	byteCount := 0
 	for _, next := range subjects[:min(len(subjects), wire.MaxChallengeCount)] {
-		if byteCount += next.getSize(); len(items) > 0 && byteCount > replication.MaxBatchSize {
+		byteCount += next.getSize()
+		if len(items) > 0 && byteCount > replication.MaxBatchSize {
 			break
 		}
 		items = append(items, next)

@@ -116,7 +116,8 @@ func (t *tally) addSubject(counted *subject) {
 		t.ReducedTargetCount++
 	}
 	if counted.number >= t.finalCount {
-		if t.NotFinalCount++; t.ForDeletion {
+		t.NotFinalCount++
+		if t.ForDeletion {
 			t.addFailure(block)
 		}
 	}
@@ -142,7 +143,8 @@ func (t *tally) addBlocks(blocks units.BlockRange, copyCount int) {
 }
 
 func (t *tally) addFailure(blocks units.BlockRange) {
-	if t.failing = append(t.failing, blocks); len(t.failing) > 2*t.mergedCount {
+	t.failing = append(t.failing, blocks)
+	if len(t.failing) > 2*t.mergedCount {
 		t.failing = mergeRanges(t.failing)
 		t.mergedCount = len(t.failing)
 	}

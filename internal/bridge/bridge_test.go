@@ -155,7 +155,8 @@ func TestPendingBlocksArePlacedAgainAfterReorganization(t *testing.T) {
 			time.Sleep(11 * time.Second)
 			for number := range checkpoint.CommittedCount() {
 				id := f.getBlockID(number)
-				if placedIDs[id] = true; len(f.listHolderRanks(id)) != 16 {
+				placedIDs[id] = true
+				if len(f.listHolderRanks(id)) != 16 {
 					t.Fatalf("block %d is at ranks %v, expected 16 copies", number, f.listHolderRanks(id))
 				}
 			}
@@ -263,7 +264,8 @@ func TestCursorWaitsForTileAndFinality(t *testing.T) {
 	if cursor := progress.getCursor(); !claims[0].isTile || cursor != 250 {
 		t.Errorf("got cursor %d while the tile is not saved, expected 250", cursor)
 	}
-	if progress.markSaved(claims[0]); progress.getCursor() != 260 {
+	progress.markSaved(claims[0])
+	if progress.getCursor() != 260 {
 		t.Errorf("got cursor %d, expected the final size 260", progress.getCursor())
 	}
 }

@@ -136,7 +136,8 @@ func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *comm
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if node.offerCount++; node.err != nil {
+	node.offerCount++
+	if node.err != nil {
 		return replication.Result{}, node.err
 	}
 	result := replication.Result{Status: node.status}
@@ -149,7 +150,8 @@ func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *comm
 		if node.capacity > 0 && len(node.held) >= node.capacity && !node.held[item.Describe().ID] {
 			outcome = replication.OutcomeDeclined
 		}
-		if result.Outcomes = append(result.Outcomes, outcome); outcome == replication.OutcomeConfirmed {
+		result.Outcomes = append(result.Outcomes, outcome)
+		if outcome == replication.OutcomeConfirmed {
 			node.held[item.Describe().ID] = true
 		}
 	}

@@ -93,7 +93,8 @@ func (m *remoteMesh) acquireSlot(peer wire.Contact) uint64 {
 func (m *remoteMesh) releaseSlot(peer wire.Contact, slot uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.busySlots[peer] &^= 1 << slot; m.busySlots[peer] == 0 {
+	m.busySlots[peer] &^= 1 << slot
+	if m.busySlots[peer] == 0 {
 		delete(m.busySlots, peer)
 	}
 }

@@ -99,7 +99,8 @@ func (s *scheduler) enqueueCopy(planned *task, owner *peer, now time.Time) {
 		attempt = &copyAttempt{task: planned, peer: owner}
 		planned.copies = append(planned.copies, attempt)
 	}
-	if attempt.isOwner = true; attempt.state != copyIdle {
+	attempt.isOwner = true
+	if attempt.state != copyIdle {
 		return
 	}
 	owner.queues[planned.priority].addCopy(attempt, now)
@@ -113,7 +114,8 @@ func (s *scheduler) diagnoseShortage(position uint64) string {
 	for index := range placement.WalkClosest(len(s.peers), getPosition, position) {
 		node := s.peers[index]
 		if node.Liveness == placement.Live && !node.Status.Flags.Has(wire.FlagLeaving) && subnets.Admit(node.Address.Addr()) {
-			if nodeCount++; nodeCount == network.SavedCopies {
+			nodeCount++
+			if nodeCount == network.SavedCopies {
 				return StateMeshFull
 			}
 		}

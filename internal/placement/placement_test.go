@@ -25,7 +25,8 @@ func TestWalkClosestMatchesSorting(t *testing.T) {
 		slices.SortStableFunc(expected, func(a, b int) int { return cmp.Compare(positions[a]^target, positions[b]^target) })
 		limit := rapid.IntRange(1, len(positions)+1).Draw(t, "limit")
 		for index := range WalkClosest(len(positions), func(index int) uint64 { return positions[index] }, target) {
-			if actual = append(actual, index); len(actual) == limit {
+			actual = append(actual, index)
+			if len(actual) == limit {
 				break
 			}
 		}
@@ -156,7 +157,8 @@ func TestShrunkRadiusIsLargestThatFreesReserve(t *testing.T) {
 		})
 		var totalSize int64
 		for index, size := range sizes {
-			if totalSize += size; empty.HasRoom(totalSize, false) != (uint64(index+1) <= radius) {
+			totalSize += size
+			if empty.HasRoom(totalSize, false) != (uint64(index+1) <= radius) {
 				t.Fatalf("radius is %d, and the records up to distance %d have %d bytes", radius, index+1, totalSize)
 			}
 		}

@@ -73,7 +73,8 @@ func (v *View) UpdateCrowding() {
 	liveCount, constrainedCount := 0, 0
 	for index := range v.Members {
 		if member := &v.Members[index]; member.Liveness == Live {
-			if liveCount++; member.Status.Flags.Has(wire.FlagNearlyFull) || member.Status.Radius < MaxRadius {
+			liveCount++
+			if member.Status.Flags.Has(wire.FlagNearlyFull) || member.Status.Radius < MaxRadius {
 				constrainedCount++
 			}
 		}
@@ -163,7 +164,8 @@ func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding fun
 		if member.Liveness == Dead || !subnets.HasRoom(member.Address.Addr()) {
 			continue
 		}
-		if rank++; rank > MaxOwnerRank {
+		rank++
+		if rank > MaxOwnerRank {
 			break
 		}
 		if member.Position^position > member.Status.Radius || member.Status.Flags.Has(wire.FlagLeaving) {

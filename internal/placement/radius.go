@@ -69,7 +69,8 @@ func (f Fill) CanGrow() bool {
 func (f Fill) ComputeShrunkRadius(records iter.Seq2[uint64, int64]) uint64 {
 	remaining := f.getLevel(reservePercent)
 	for distance, size := range records {
-		if remaining -= size; remaining < 0 {
+		remaining -= size
+		if remaining < 0 {
 			return max(distance, 1) - 1
 		}
 	}

@@ -32,7 +32,8 @@ func (r *Repairer) auditCoverage(ctx context.Context) {
 				tileIDs = append(tileIDs, id)
 			}
 		}
-		if cursor++; len(tileIDs) == 0 {
+		cursor++
+		if len(tileIDs) == 0 {
 			continue
 		}
 		if tile, err := r.Archive.ReadRecord(tileIDs[cursor/commitment.TileSize%uint64(len(tileIDs))]); err == nil {

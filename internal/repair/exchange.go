@@ -57,7 +57,7 @@ func (r *Repairer) dispatchWork(ctx context.Context, current *pass) {
 		switch known := work.partner; {
 		case known.isBusy || current.now.Before(known.retryTime):
 		case len(work.inquiries) > 0:
-			r.startTask(ctx, work, r.inquire)
+			r.startTask(ctx, work, r.queryHoldings)
 		case len(work.offers) > 0:
 			// Holders shuffle their offers, so that they send different records at the same time.
 			routing.SampleSlice(work.offers, 0)
@@ -110,8 +110,8 @@ func (r *Repairer) judgeResult(ctx context.Context, work *peerWork, err error) {
 	}
 }
 
-// inquire asks which records the peer holds, and challenges a sample of its claims.
-func (r *Repairer) inquire(ctx context.Context, work *peerWork) error {
+// queryHoldings asks which records the peer holds, and challenges a sample of its claims.
+func (r *Repairer) queryHoldings(ctx context.Context, work *peerWork) error {
 	holdings := make(map[uint64]placement.Holding, len(work.inquiries))
 	var claimed []store.Entry
 	var status wire.Status
@@ -222,7 +222,7 @@ func (r *Repairer) dropDelivered(ctx context.Context, work *peerWork, queue []of
 	for _, next := range queue[:min(len(queue), wire.MaxInventoryCount)] {
 		work.inquiries = append(work.inquiries, next.entry)
 	}
-	if err := r.inquire(ctx, work); err != nil {
+	if err := r.queryHoldings(ctx, work); err != nil {
 		return nil, err
 	}
 	r.partners.mutex.Lock()

@@ -51,14 +51,14 @@ type departure struct {
 }
 
 // judgeDeparture fills in a departure from the region's latest plan.
-func (h *handOff) judgeDeparture(judged *departure, home *region, isCovered bool) {
-	if !home.plan.IsSettled() {
+func (h *handOff) judgeDeparture(judged *departure, neighborhood *region, isCovered bool) {
+	if !neighborhood.plan.IsSettled() {
 		return
 	}
-	establishedCount, minCopies := 0, home.GetMinCopies()
-	for _, index := range home.plan.Holders {
-		judged.holders = append(judged.holders, home.work[index])
-		if home.established[home.Members[index].Position] {
+	establishedCount, minCopies := 0, neighborhood.GetMinCopies()
+	for _, index := range neighborhood.plan.Holders {
+		judged.holders = append(judged.holders, neighborhood.work[index])
+		if neighborhood.established[neighborhood.Members[index].Position] {
 			establishedCount++
 		}
 	}

@@ -84,7 +84,8 @@ func TestFullNodeShrinksOnlyWhenOthersCanHoldItsRecords(t *testing.T) {
 		var accepted []*record.Record
 		for _, offered := range history.Records {
 			result, err := mesh.Requester.Offer(t.Context(), full.Contact, history.State, testmesh.NewItems(offered), true)
-			if testmesh.RequireNoError(t, err); result.Outcomes[0] == replication.OutcomeConfirmed {
+			testmesh.RequireNoError(t, err)
+			if result.Outcomes[0] == replication.OutcomeConfirmed {
 				accepted = append(accepted, offered)
 			}
 		}

@@ -62,16 +62,17 @@ type partnerSet struct {
 	byPosition map[uint64]*partner
 }
 
-// attach gives every region member its partner, and drops the partners of
+// attachRegions gives every region member its partner, and drops the partners of
 // peers that are gone. The caller holds the mutex.
-func (s *partnerSet) attach(regions []*region, now time.Time) {
+func (s *partnerSet) attachRegions(regions []*region, now time.Time) {
 	kept := make(map[uint64]*partner, len(s.byPosition))
 	for _, attached := range regions {
 		attached.work = make([]*peerWork, len(attached.Members))
 		for _, member := range attached.Members {
 			known := kept[member.Position]
 			if known == nil {
-				if known = s.byPosition[member.Position]; known == nil || member.Liveness == placement.Dead {
+				known = s.byPosition[member.Position]
+				if known == nil || member.Liveness == placement.Dead {
 					known = new(partner)
 				}
 				known.observeStatus(member.Status, now)
@@ -82,8 +83,8 @@ func (s *partnerSet) attach(regions []*region, now time.Time) {
 	s.byPosition = kept
 }
 
-// prune forgets the records that the node no longer has. The caller holds the mutex.
-func (s *partnerSet) prune(records map[uint64]recordTimes) {
+// pruneHoldings forgets the records that the node no longer has. The caller holds the mutex.
+func (s *partnerSet) pruneHoldings(records map[uint64]recordTimes) {
 	for _, known := range s.byPosition {
 		if len(known.holdings) > len(records) {
 			maps.DeleteFunc(known.holdings, func(position uint64, _ placement.Holding) bool {

@@ -133,8 +133,8 @@ type pass struct {
 	now        time.Time
 	work       map[wire.Contact]*peerWork
 	departures []departure
-	// stray is a record outside every region that is due for planning, or nil.
-	stray                             *store.Entry
+	// unexplored is a record outside every region that is due for planning, or nil.
+	unexplored                        *store.Entry
 	belowTargetCount, belowSavedCount uint64
 	isSettled                         bool
 }
@@ -153,8 +153,8 @@ func (r *Repairer) runPass(ctx context.Context) *pass {
 	r.Table.SetPartners(func(peer wire.Contact) bool { return current.work[peer] != nil })
 	r.dispatchWork(ctx, current)
 	r.advanceHandOff(ctx, current)
-	if current.stray != nil {
-		r.exploreRegion(ctx, current.stray.ID.Position())
+	if current.unexplored != nil {
+		r.exploreRegion(ctx, current.unexplored.ID.Position())
 	}
 	return current
 }
@@ -166,7 +166,7 @@ func (r *Repairer) planRecords(current *pass, regions []*region, entries []store
 
 	r.partners.mutex.Lock()
 	defer r.partners.mutex.Unlock()
-	r.partners.attach(regions, current.now)
+	r.partners.attachRegions(regions, current.now)
 	state, records := r.Archive.GetState(), make(map[uint64]recordTimes, len(entries))
 	current.isSettled = true
 	for index, entry := range entries {
@@ -179,21 +179,22 @@ func (r *Repairer) planRecords(current *pass, regions []*region, entries []store
 		if isDeparting {
 			current.departures = append(current.departures, departure{entry: entry})
 		}
-		switch home := findRegion(regions, position); {
+		switch neighborhood := findRegion(regions, position); {
 		case !isProvable(entry, state):
 		case !isDeparting && current.now.Before(times.firstPlan):
 			current.isSettled = false
-		case home != nil:
-			if r.planRecord(current, home, entry, &times, isDeparting); home != regions[0] {
+		case neighborhood != nil:
+			r.planRecord(current, neighborhood, entry, &times, isDeparting)
+			if neighborhood != regions[0] {
 				times.nextRemotePlan = current.now.Add(remotePlanInterval)
 			}
 		case isDeparting || !current.now.Before(times.nextRemotePlan):
-			current.stray, current.isSettled = &entries[index], false
+			current.unexplored, current.isSettled = &entries[index], false
 		}
 		records[position] = times
 	}
 	r.records = records
-	r.partners.prune(records)
+	r.partners.pruneHoldings(records)
 }
 
 // isProvable reports whether peers can verify a record. They cannot verify a
@@ -207,20 +208,20 @@ func isProvable(entry store.Entry, state *commitment.State) bool {
 	return isRecent && content.BlockID(hash) == entry.ID
 }
 
-func (r *Repairer) planRecord(current *pass, home *region, entry store.Entry, times *recordTimes, isDeparting bool) {
-	position, goal, plan := entry.ID.Position(), home.GetRepairGoal(), &home.plan
+func (r *Repairer) planRecord(current *pass, neighborhood *region, entry store.Entry, times *recordTimes, isDeparting bool) {
+	position, goal, plan := entry.ID.Position(), neighborhood.GetRepairGoal(), &neighborhood.plan
 	if isDeparting {
-		goal = home.GetHandOffGoal()
+		goal = neighborhood.GetHandOffGoal()
 	}
-	home.PlanRecord(plan, position, goal, func(index int) placement.Holding {
-		if home.Members[index].Position == r.Self.Position {
+	neighborhood.PlanRecord(plan, position, goal, func(index int) placement.Holding {
+		if neighborhood.Members[index].Position == r.Self.Position {
 			return placement.HoldingHeld
 		}
-		home.getWork(current, index) // Any peer that a plan depends on is a partner.
-		return home.partners[index].getHolding(position)
+		neighborhood.getWork(current, index) // Any peer that a plan depends on is a partner.
+		return neighborhood.partners[index].getHolding(position)
 	})
 	for _, index := range slices.Concat(plan.Inquiries, plan.Lookahead) {
-		work := home.getWork(current, index)
+		work := neighborhood.getWork(current, index)
 		work.inquiries = append(work.inquiries, entry)
 	}
 	// An unanswered inquiry may still turn up a copy, which makes an offer less pressing.
@@ -230,18 +231,18 @@ func (r *Repairer) planRecord(current *pass, home *region, entry store.Entry, ti
 	} else if times.shortSince.IsZero() {
 		times.shortSince = current.now
 	}
-	if isDeparting || current.now.Sub(times.shortSince) >= home.ComputeOfferDelay(plan, r.Self.Position) {
+	if isDeparting || current.now.Sub(times.shortSince) >= neighborhood.ComputeOfferDelay(plan, r.Self.Position) {
 		for _, index := range plan.Offers {
-			work := home.getWork(current, index)
+			work := neighborhood.getWork(current, index)
 			work.offers = append(work.offers, offer{entry: entry, copyCount: copyCount, isUrgent: plan.IsUrgent})
 		}
 	}
 	if isDeparting {
-		r.handOff.judgeDeparture(&current.departures[len(current.departures)-1], home, r.Archive.Covers(position))
+		r.handOff.judgeDeparture(&current.departures[len(current.departures)-1], neighborhood, r.Archive.Covers(position))
 		copyCount++
 	}
 	current.isSettled = current.isSettled && plan.IsSettled()
-	if copyCount < home.TargetCopies {
+	if copyCount < neighborhood.TargetCopies {
 		current.belowTargetCount++
 	}
 	if copyCount < network.SavedCopies {

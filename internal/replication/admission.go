@@ -40,9 +40,9 @@ type admission struct {
 	byID   map[content.ID]*claim
 }
 
-// decide returns the verdicts for an offer, and the claim on the records that
+// decideVerdicts returns the verdicts for an offer, and the claim on the records that
 // it asks for. The caller must release the claim.
-func (a *admission) decide(offer *wire.Offer, from netip.AddrPort, flags wire.Flags, now time.Time) ([]wire.Verdict, *claim) {
+func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, flags wire.Flags, now time.Time) ([]wire.Verdict, *claim) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	granted := &claim{sender: wire.GetSenderKey(from), expiry: now.Add(claimGracePeriod)}
@@ -89,7 +89,7 @@ func (a *admission) sumIncoming(sender netip.AddrPort, now time.Time) (totalSize
 	return totalSize, senderSize
 }
 
-func (a *admission) release(granted *claim) {
+func (a *admission) releaseClaim(granted *claim) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	delete(a.claims, granted)

@@ -48,8 +48,8 @@ func (r *Receiver) GetLastRepairTime() time.Time {
 // ReceiveOffer runs the receiving side of an offer on a stream that enforces progress.
 func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) error {
 	reply := &wire.OfferReply{Status: r.getStatus(), NeedsState: offer.Version.IsNewerThan(r.archive.GetState().Version())}
-	verdicts, granted := r.admission.decide(offer, stream.RemoteAddress(), reply.Status.Flags, time.Now())
-	defer r.admission.release(granted)
+	verdicts, granted := r.admission.decideVerdicts(offer, stream.RemoteAddress(), reply.Status.Flags, time.Now())
+	defer r.admission.releaseClaim(granted)
 	buffered := &bufferedStream{Stream: stream, total: &r.bufferedBytes}
 	defer buffered.releaseBytes()
 	stream, reply.Verdicts = buffered, verdicts
@@ -79,7 +79,7 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	if err != nil {
 		return err
 	}
-	return wire.WriteMessage(stream, r.confirm(challenge, proofs))
+	return wire.WriteMessage(stream, r.buildConfirmation(challenge, proofs))
 }
 
 func (r *Receiver) receiveState(stream transport.Stream) error {
@@ -132,14 +132,14 @@ func (r *Receiver) verifyRecord(expectedID content.ID, encoded []byte) (*record.
 
 // AnswerChallenge reads the challenged records from disk and confirms those within the radius.
 func (r *Receiver) AnswerChallenge(challenge *wire.Challenge) *wire.Confirmation {
-	return r.confirm(challenge, make([][]byte, len(challenge.IDs)))
+	return r.buildConfirmation(challenge, make([][]byte, len(challenge.IDs)))
 }
 
-// confirm signs a proof for each record that is durable and within the radius.
+// buildConfirmation signs a proof for each record that is durable and within the radius.
 // proofs holds those that are already computed. A hand-off relies on the radius
 // being checked after the request arrived: a node that has shrunk its radius in
 // order to evict a record must never confirm it.
-func (r *Receiver) confirm(challenge *wire.Challenge, proofs [][]byte) *wire.Confirmation {
+func (r *Receiver) buildConfirmation(challenge *wire.Challenge, proofs [][]byte) *wire.Confirmation {
 	status := r.getStatus()
 	for index, id := range challenge.IDs {
 		switch {
@@ -179,7 +179,8 @@ type bufferedStream struct {
 func (s *bufferedStream) Read(buffer []byte) (int, error) {
 	const maxBufferedBytes = 2 * wire.MaxRecordSize
 	count, err := s.Stream.Read(buffer)
-	if s.count += int64(count); s.total.Add(int64(count)) > maxBufferedBytes && s.count > MaxBatchSize {
+	s.count += int64(count)
+	if s.total.Add(int64(count)) > maxBufferedBytes && s.count > MaxBatchSize {
 		return count, errors.New("too many offered bytes are buffered")
 	}
 	return count, err

@@ -42,7 +42,8 @@ type Verdict struct {
 }
 
 func (v *Verdict) addViolation(format string, arguments ...any) {
-	if v.ViolationCount++; v.ViolationCount <= maxExampleCount {
+	v.ViolationCount++
+	if v.ViolationCount <= maxExampleCount {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, arguments...))
 	}
 }
@@ -98,7 +99,8 @@ func (c *Checker) AddEntry(ctx context.Context, entry history.Entry) error {
 		if err != nil {
 			return err
 		}
-		if isWrong = !isEqual; isWrong {
+		isWrong = !isEqual
+		if isWrong {
 			entry.Outcome, entry.Error = history.Wrong, fmt.Sprintf("recorded as ok, but digest %q is not the source's", entry.Digest)
 		}
 	}

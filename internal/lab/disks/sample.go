@@ -78,7 +78,8 @@ type Sampler struct {
 // their full tiles. A piece that has been saved stays so.
 func (s *Sampler) AddSavedBlocks(ctx context.Context, savedCount uint64) error {
 	extent, err := s.Source.GetExtent(ctx)
-	if savedCount = min(savedCount, extent.FinalCount); err != nil || savedCount <= s.blockCount {
+	savedCount = min(savedCount, extent.FinalCount)
+	if err != nil || savedCount <= s.blockCount {
 		return err
 	}
 	_, hashes, err := s.Source.ReadHashes(ctx, s.blockCount, int(savedCount-s.blockCount))
@@ -87,7 +88,8 @@ func (s *Sampler) AddSavedBlocks(ctx context.Context, savedCount uint64) error {
 	}
 	for _, hash := range hashes {
 		s.addPiece(content.BlockID(hash), content.KindBlock, s.blockCount)
-		if s.blockCount++; s.blockCount%commitment.TileSize == 0 {
+		s.blockCount++
+		if s.blockCount%commitment.TileSize == 0 {
 			tileIndex := s.blockCount/commitment.TileSize - 1
 			s.addPiece(content.TileID(tileIndex), content.KindTile, tileIndex)
 		}
@@ -151,7 +153,8 @@ func (s *Sampler) countCopies(sample *Sample, verifiesChecksums bool) (liveCount
 					continue
 				}
 				lastHolders[index] = nodeIndex
-				if storedCounts[index]++; storedCounts[index] == 1 {
+				storedCounts[index]++
+				if storedCounts[index] == 1 {
 					sample.PieceBytes += record.Size
 				}
 				if node.IsLive && directoryIndex == 0 {

@@ -83,7 +83,8 @@ func encodeDeltas(indexes []int) []int {
 func addCopies(copyCounts []int, deltas []int) error {
 	index := 0
 	for _, delta := range deltas {
-		if index += delta; index < 0 || index >= len(copyCounts) {
+		index += delta
+		if index < 0 || index >= len(copyCounts) {
 			return fmt.Errorf("piece index %d is outside the %d pieces", index, len(copyCounts))
 		}
 		copyCounts[index]++

@@ -47,7 +47,8 @@ func (h *Histogram) computePercentile(percent int) history.Value {
 	}
 	remainingCount := (h.RequestCount*percent + 99) / 100
 	for _, bucket := range slices.Sorted(maps.Keys(h.Buckets)) {
-		if remainingCount -= h.Buckets[bucket]; remainingCount <= 0 {
+		remainingCount -= h.Buckets[bucket]
+		if remainingCount <= 0 {
 			return history.Value(math.Pow(bucketRatio, float64(bucket)))
 		}
 	}

@@ -123,7 +123,8 @@ func MonitorFleet(ctx context.Context, directory string, output io.Writer) error
 			return nil
 		}
 		sample, err := takeSample(context.WithoutCancel(ctx), directory, readings, round)
-		if sample.UnixTime = start.Unix(); err == nil && round > 0 {
+		sample.UnixTime = start.Unix()
+		if err == nil && round > 0 {
 			err = json.NewEncoder(output).Encode(sample)
 		}
 		if err != nil {

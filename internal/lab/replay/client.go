@@ -52,7 +52,8 @@ func (s *clientState) finishRequest(entry *history.Entry) error {
 		s.attributeCounters(entry)
 		s.newest = nil
 	}
-	if s.unfinishedCount--; s.unfinishedCount > 0 {
+	s.unfinishedCount--
+	if s.unfinishedCount > 0 {
 		return nil
 	}
 	return s.closeClient()

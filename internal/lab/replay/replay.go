@@ -126,7 +126,8 @@ func (r *replayer) sendRequests(ctx context.Context) error {
 			current = &clientState{unfinishedCount: unsentCounts[request.Client]}
 			clients[request.Client] = current
 		}
-		if unsentCounts[request.Client]--; unsentCounts[request.Client] == 0 {
+		unsentCounts[request.Client]--
+		if unsentCounts[request.Client] == 0 {
 			delete(clients, request.Client)
 		}
 		group.Go(func() error {

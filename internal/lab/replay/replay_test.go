@@ -33,7 +33,8 @@ type fakeClient struct {
 
 func (c *fakeClient) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
 	piece, err := c.fetch(ctx, c.source, content.Key{Kind: kind, Reference: reference})
-	if c.fetchCount.Add(1); c.closeCount.Load() > 0 {
+	c.fetchCount.Add(1)
+	if c.closeCount.Load() > 0 {
 		return nil, client.ErrClosed
 	}
 	return piece, err

@@ -98,7 +98,8 @@ func (r *replayer) fetchAndCompare(ctx context.Context, fetcher Client, entry *h
 		return nil
 	}
 	repliedAt := time.Now()
-	if readRequestDigest(); requestErr != nil {
+	readRequestDigest()
+	if requestErr != nil {
 		return requestErr
 	}
 	r.comparisons.measure(func() {

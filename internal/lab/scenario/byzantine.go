@@ -116,7 +116,8 @@ func (h *Harness) sweepBatch(ctx context.Context, config *network.Config, first 
 		}
 		fetchCtx, cancel := context.WithTimeout(ctx, sweepTimeout)
 		piece, err := fetcher.Fetch(fetchCtx, content.KindBlock, content.ByNumber(number))
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			h.Logf("block %d: %v", number, err)
 			results.failedCount.Add(1)
 		} else if oracle.ComputeDigest(piece) != expected {

@@ -148,7 +148,8 @@ func (h *Harness) StopLoad() {
 // WaitForLoad waits for the end of the load and returns its summary.
 func (h *Harness) WaitForLoad() history.Summary {
 	h.RunStep("summarize the load", func(context.Context) error {
-		if <-h.load.exited; h.load.isSummarized {
+		<-h.load.exited
+		if h.load.isSummarized {
 			return nil
 		}
 		h.load.isSummarized, h.result.Load = true, h.load.report

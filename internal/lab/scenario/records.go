@@ -46,7 +46,8 @@ func CompareRecords(ctx context.Context, source *oracle.Oracle, directories []st
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, directory := range directories {
 		listing, err := disks.ListDirectory(directory, false)
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		err = errors.Join(err, ctx.Err())
+		if err != nil {
 			return RecordComparison{}, errors.Join(err, group.Wait())
 		}
 		for _, listed := range listing.Records {
@@ -59,7 +60,8 @@ func CompareRecords(ctx context.Context, source *oracle.Oracle, directories []st
 				mismatch := compareRecord(ctx, source, listed.ID, data[min(recordFileHeaderSize, len(data)):])
 				mutex.Lock()
 				defer mutex.Unlock()
-				if comparison.FileCount++; mismatch != nil {
+				comparison.FileCount++
+				if mismatch != nil {
 					comparison.Mismatches = append(comparison.Mismatches, fmt.Errorf("%s: %w", path, mismatch))
 				}
 				return nil

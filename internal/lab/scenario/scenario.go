@@ -56,7 +56,8 @@ func Run(ctx context.Context, scenario Scenario, options Options) (result Result
 
 	h := newHarness(ctx, scenario, options)
 	defer h.close()
-	if h.startMesh(scenario); h.IsRunning() {
+	h.startMesh(scenario)
+	if h.IsRunning() {
 		scenario.Script(h)
 		h.judgeRun()
 	}

@@ -46,7 +46,8 @@ func TestCounterIncreaseSpansReplacedNodes(t *testing.T) {
 	before := Counters{1: newReading(500, time.Second), 2: newReading(100, time.Second)}
 	after := Counters{1: before[1], 2: newReading(300, 5*time.Second), 3: newReading(40, 2*time.Second)}
 	rates := after.Subtract(before).ListRates(MetricSentBytes, 1)
-	if slices.Sort(rates); !slices.Equal(rates, []float64{20, 50}) {
+	slices.Sort(rates)
+	if !slices.Equal(rates, []float64{20, 50}) {
 		t.Errorf("rates are %v, expected 20 and 50", rates)
 	}
 }
