@@ -36,10 +36,26 @@ These are single runs on a 32-core host that other work held at a load average o
 | Up to 6 connections for each peer | 23 MB/s stored (`scenario publish`). In a devnet, 698 blocks saved after 18 s, at 3.1 s a batch |
 | The same, with 3 times the limit on bytes in flight | In a devnet, 661 blocks saved after 18 s, at 5.2 s a batch |
 
-The first guess was that Reno limits each connection to about 1 MB/s at that loss rate. More connections gained nothing.
+The first guess was that Reno limits each connection to about 1 MB/s at that loss rate. More connections seemed to gain nothing.
 The second guess was the limit on bytes in flight: it grew only while a batch took under 4 s, and about 37 batches were
 in flight, near the floor of 32. Raising it put about 58 in flight, and each took longer.
 
-So a third limit held these runs. The bridge used about 1.5 cores, and its profile has no dominant function. CPU
-contention on the host and the link emulator's single sending goroutine are candidates; neither is confirmed.
-Both changes stay, because the limits that they remove follow from arithmetic, but their gain is unmeasured.
+The real limit was the link emulator, which sent the packets of the bridge's 16 sockets from one goroutine. The bridge's
+profile had no dominant function, so it did not show. With one sender for each socket, 800 blocks on 60 nodes went from 18
+to 78 MB/s, and the first 2,000 blocks of `scenario fill --nodes 300` from 99 s to 15 s (single runs). That is a gain in the
+lab, and none in the product. It also ended what had looked like new blocks starving backfill.
+
+The first guess could then be tested. `scenario publish --nodes 50 --blocks 1000 --link reference`, alternating runs:
+
+| Up to 6 batches to a peer, on | MB/s stored |
+| --- | --- |
+| One connection | 36, 42, 44 |
+| Separate connections | 119, 106, 110 |
+
+So the separate connections stay. The gain of the higher limit on bytes in flight is still unmeasured.
+
+## Throughput with no link
+
+`scenario publish --nodes 100 --blocks 5000`, with the stores in memory, publishes 504, 495 and 478 blocks/s. The bridge uses
+10 cores for those 600 MB/s. QUIC's connection and send loops take 67% of that, offers and their storage proofs 11%, and
+loading blocks 8%. Further gains therefore lie in the transport.
