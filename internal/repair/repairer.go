@@ -115,15 +115,16 @@ func (r *Repairer) Run(ctx context.Context) {
 	r.tasks.Go(func() { r.auditCoverage(ctx) })
 	var settled inputs
 	var nextPass time.Time
-	timing.Repeat(ctx, passInterval, func() {
+	timing.RepeatAligned(ctx, passInterval, func() {
 		usage := r.Archive.GetUsage()
 		current := inputs{r.Table.GetGeneration(), usage.RecordCount, usage.RecordBytes}
 		if current == settled && time.Now().Before(nextPass) {
 			return
 		}
 		nextPass = time.Time{}
-		if r.runPass(ctx).isSettled {
-			settled, nextPass = current, time.Now().Add(idlePassInterval)
+		finished := r.runPass(ctx)
+		if finished.isSettled {
+			settled, nextPass = current, finished.nextPassTime
 		}
 	})
 }
@@ -136,11 +137,20 @@ type pass struct {
 	// unexplored is a record outside every region that is due for planning, or nil.
 	unexplored                        *store.Entry
 	belowTargetCount, belowSavedCount uint64
-	isSettled                         bool
+	// isSettled is true if nothing is left to do before nextPassTime.
+	isSettled    bool
+	nextPassTime time.Time
+}
+
+// scheduleNextPass notes that a record needs attention at dueTime.
+func (p *pass) scheduleNextPass(dueTime time.Time) {
+	if dueTime.Before(p.nextPassTime) {
+		p.nextPassTime = dueTime
+	}
 }
 
 func (r *Repairer) runPass(ctx context.Context) *pass {
-	current := &pass{now: time.Now(), work: make(map[wire.Contact]*peerWork)}
+	current := &pass{now: time.Now(), nextPassTime: time.Now().Add(idlePassInterval), work: make(map[wire.Contact]*peerWork)}
 	regions := r.buildRegions(current.now)
 	if regions[0].isMostlySuspected() {
 		return current
@@ -182,7 +192,7 @@ func (r *Repairer) planRecords(current *pass, regions []*region, entries []store
 		switch neighborhood := findRegion(regions, position); {
 		case !isProvable(entry, state):
 		case !isDeparting && current.now.Before(times.firstPlan):
-			current.isSettled = false
+			current.scheduleNextPass(times.firstPlan)
 		case neighborhood != nil:
 			r.planRecord(current, neighborhood, entry, &times, isDeparting)
 			if neighborhood != regions[0] {
@@ -231,7 +241,11 @@ func (r *Repairer) planRecord(current *pass, neighborhood *region, entry store.E
 	} else if times.shortSince.IsZero() {
 		times.shortSince = current.now
 	}
-	if isDeparting || current.now.Sub(times.shortSince) >= neighborhood.ComputeOfferDelay(plan, r.Self.Position) {
+	offerTime := times.shortSince.Add(neighborhood.ComputeOfferDelay(plan, r.Self.Position))
+	isStandingBy := !isDeparting && current.now.Before(offerTime)
+	if isStandingBy {
+		current.scheduleNextPass(offerTime)
+	} else {
 		for _, index := range plan.Offers {
 			work := neighborhood.getWork(current, index)
 			work.offers = append(work.offers, offer{entry: entry, copyCount: copyCount, isUrgent: plan.IsUrgent})
@@ -241,7 +255,7 @@ func (r *Repairer) planRecord(current *pass, neighborhood *region, entry store.E
 		r.handOff.judgeDeparture(&current.departures[len(current.departures)-1], neighborhood, r.Archive.Covers(position))
 		copyCount++
 	}
-	current.isSettled = current.isSettled && plan.IsSettled()
+	current.isSettled = current.isSettled && (plan.IsSettled() || isStandingBy && len(plan.Inquiries) == 0)
 	if copyCount < neighborhood.TargetCopies {
 		current.belowTargetCount++
 	}
