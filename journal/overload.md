@@ -33,6 +33,9 @@ Ranges now take the uplink one after another, by priority, with relieving fills 
 while holders are busy. These were made together and not measured apart. At 200 nodes, client bytes per verified byte were 1.18,
 against 1.36 at 150 nodes before, and warm bursts had a p99 of 0.9 to 1.3 s.
 
+At 800 nodes, 4 of 156,023 fetches still failed, each after about 80 requests. Redirects kept adding candidates, so the round never
+ended and the holders, long idle again, were never asked twice. Every fourth wave now returns to them.
+
 A burst for a block that no node has prefetched remains slow, 4 to 5 s at p99: 16 uplinks carry 40 MB/s, and the serving set
 doubles about every 0.6 s. Prefetching without demand would cost an idle node 17 kB/s, against a budget of 2.
 

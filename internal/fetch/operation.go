@@ -233,12 +233,14 @@ func (o *operation) handleReply(received queryReply) {
 	case isProven && evidence.IsComplete() && reply.Availability == wire.AvailabilityHeld:
 		o.traceStep(peer.contact, StepHolds, nil)
 		o.verdict.hasHolder = true
+		o.search.markHolder(peer)
 		o.search.addPath(reply.Contacts)
 		o.transfer.addHolder(peer.contact, evidence, reply, received.roundTrip)
 		return
 	case isProven && evidence.IsComplete() && reply.Availability == wire.AvailabilityBusy:
 		o.traceStep(peer.contact, StepBusy, nil)
 		o.verdict.hasHolder = true
+		o.search.markHolder(peer)
 		o.search.markBusy()
 		o.busyHolders = append(o.busyHolders, busyHolder{peer.contact, evidence, reply, received.roundTrip, time.Now()})
 	default:

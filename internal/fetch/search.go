@@ -26,6 +26,8 @@ const (
 	// half as long again, up to maxWaveDelay.
 	maxSilentWidth = 8
 	maxWaveDelay   = 2 * time.Second
+	// busyRetryWaves waves take about as long as a saturated holder needs to empty its queue.
+	busyRetryWaves = 4
 	// While holders are busy, each wave pauses busyDelayStep longer, up to maxBusySteps times.
 	busyDelayStep = 50 * time.Millisecond
 	maxBusySteps  = 8
@@ -59,6 +61,8 @@ type search struct {
 	silentDelay time.Duration
 	// busyWave is the first wave in which a holder was busy, or 0.
 	busyWave int
+	// holders are the peers that have said, since the last retry, that they hold the piece.
+	holders []*candidate
 }
 
 func newSearch(purpose wire.Purpose) *search {
@@ -94,6 +98,20 @@ func (s *search) markAnswered(peer *candidate) {
 // markBusy notes that a holder is saturated.
 func (s *search) markBusy() {
 	s.busyWave = cmp.Or(s.busyWave, s.waveCount)
+}
+
+// markHolder notes that a peer holds the piece.
+func (s *search) markHolder(peer *candidate) {
+	s.holders = append(s.holders, peer)
+}
+
+// retryHolders makes the known holders the next peers to ask. Redirects keep
+// adding candidates, so the round may not end before the overload does.
+func (s *search) retryHolders() {
+	for _, known := range s.holders {
+		known.wave = 0
+	}
+	s.paths, s.holders, s.isFollowingReferral = append(s.paths, s.holders), nil, true
 }
 
 // computeBusyDelay returns the pause before the next wave. The first redirect is followed at once.
@@ -143,6 +161,9 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate 
 	if s.busyWave > 0 {
 		width = min(width, s.widths[1])
 		hedgeDelay += s.computeBusyDelay()
+		if (s.waveCount-s.busyWave)%busyRetryWaves == 0 {
+			s.retryHolders()
+		}
 	}
 	if s.silentDelay > 0 {
 		width = min(width, maxSilentWidth)
