@@ -5,13 +5,14 @@ set -euo pipefail
 readonly usage='usage: standin.sh plan PLAN_DIRECTORY HOST_COUNT BLOCK_COUNT BLOCK_SIZE SIGNER_ADDRESS...
        standin.sh STEP PLAN_DIRECTORY WORK_DIRECTORY HOST_INDEX [ARGUMENT...]
 
-steps: init ADDRESS NODE_COUNT | up | publish | status | census NAME [--verify] | down
+steps: init ADDRESS NODES_PER_HOST | up | publish | status | census NAME [--verify] | down
        load NAME START_UNIX_TIME TOTAL_RATE SECONDS [RATE_FACTOR [FAULT_SECOND]]'
 # The warm-up creates the returning clients. It is one interval of the timeline.
 readonly warm_up_seconds=10
 # Bridges run in data centers: the reference link without its uplink limit.
 readonly bridge_link=rtt=80ms,jitter=10ms,loss=0.05%
 # Nodes yield to the load generator, whose scheduling lag counts as latency.
+# This needs kernel.sched_autogroup_enabled=0, because each node calls setsid.
 readonly node_niceness=10
 
 format_time() { TZ=UTC printf '%(%Y-%m-%dT%H:%M:%SZ)T' "$1"; }

@@ -1,0 +1,99 @@
+# 20,000 nodes
+
+## What ran
+
+Commit a3e3e38, by [the documented procedure](../docs/scale-test.md), on 8-core virtual machines joined by a user-space tunnel, whose
+processors vary. MTU 1500, the reference link and mix, caps of 100 to 500 MB, blocks of 75 kB, a new block every 12 s, 20% hourly churn,
+and at most 512 bootnodes. The load lasted 600 s, and 30% of each host's nodes were paused at 300 s. Clients ran on the same hosts, and
+nodes at niceness 10. The three meshes ran at overlapping times on separate hosts. Every figure is from one run.
+
+| Nodes | 200 | 2,000 | 20,000 |
+| --- | --- | --- | --- |
+| Hosts; blocks | 2; 20,000 | 16; 200,000 | 160; 2,000,000 |
+| Fetches per second; requests | 300; 182,933 | 3,000; 1,830,563 | 30,000; 18,296,387 |
+| p50 and p99 before the fault, ms | 179, 312 | 186, 373 | 241, 873 |
+| p50 and p99 after it, ms | 186, 365 | 198, 565 | **8,186, infinite** |
+| Failed before; after | 0; 0 | 0; 0 | 0; **36%** |
+| Wrong answers; crashes | 0; 0 | 0; 0 | 0; 0 |
+| Fewest copies at the fault: on disk, live | 16, 7 | 16, 3 | 16, 4 |
+| Fewest live copies later | 15 after 5 min | 14 after 5 min | 14 after 13 min |
+| Fullest disk, share of its cap | 91.1% | 91.0% | 97.5% |
+| CPU per node before and after, % of a core | 1.16, 4.26 | 1.11, 3.97 | 1.08, 4.32 |
+| Resident MB per node before and after | 49, 64 | 46, 59 | 46, 83 |
+| Upload per node before and after, kbit/s | 644, 1,854 | 675, 2,028 | 740, 2,796 |
+| Download per node before and after, kbit/s | 252, 1,299 | 229, 1,397 | 226, 2,098 |
+| Highest 10 s upload before, Mbit/s | 7.2 | 13.1 | 20.3 |
+| Peers per table before | 200 | 530 | 780 |
+| Host CPU before and after | 27%, 48% | 42%, 69% | 45%, 98% |
+
+Copies were counted for the initial blocks and their tiles, not for new blocks. Only the two smaller meshes had checksums verified.
+
+The mean cost of a node does not grow with the mesh. The mean hid the first bottleneck.
+
+## Bootnodes serve the hot blocks
+
+Before the fault, recent blocks were slower than old ones (p99 945 against 554 ms), although they need one lookup fewer. Two sampled
+bootnodes each uploaded about 18 Mbit/s and took about 900 requests per second. Even a returning client knows mostly bootnodes, so its
+first wave goes to them. They see the misses, cache every hot block, and then serve its payload. A mesh of 2,000 nodes has the same 512
+bootnodes for a tenth of the load, which is why no smaller test showed this.
+
+Two remedies were tried in 30 s steps on the 13,900 surviving nodes, as repair ended. About a third of the listed bootnodes were dead in
+every step. No request failed.
+
+| Bootnodes | Client | Fetches per second | p50 ms | p99 ms | Host CPU |
+| --- | --- | --- | --- | --- | --- |
+| 512 | Unchanged | 30,000 | 236 | 823 | 49% |
+| 512 | Skips first-wave cached payloads | 30,000 | 223 | 464 | 53% |
+| 2,048 | Unchanged | 30,000 | 194 | 454 | 56% |
+| 2,048 | Unchanged | 45,000 | 198 | 565 | 52% |
+| 2,048 | Unchanged | 60,000 | 206 | 703 | 62% |
+| 2,048 | Skips first-wave cached payloads | 60,000 | 202 | 522 | 66% |
+
+The default maximum is now 2,048. That grows the network file from 46 to 182 kB, and moves the limit without removing it.
+
+The client variant followed the referral whenever a first-wave holder was farther from the block than every contact that it listed. It is
+not in the product: it also bypasses the nodes that prefetch the tip, and it was not measured with large new blocks or a hot key.
+
+The steps ended at 60,000 for lack of machine time. The breaking point was not found, and 100,000 was not tried.
+
+## The collapse after the fault
+
+This is unresolved. Repair began 10 s after the fault, the hosts were at 99% CPU from 20 s on, and requests timed out until the load
+ended. Live peers per table fell to 285, where 70% of 780 is 546, so nodes took live peers for dead. They then repaired records that
+needed no repair: 1,542 pieces ended with over 24 live copies, and one with 407. Resident memory rose to 100 MB per node, and was still
+91 MB at the last step.
+
+The mesh recovered without a restart about 7 minutes after the fault. Repair was finishing by then, but the clients had also been replaced
+by those of the two remedies, so the recovery cannot be credited to either.
+
+Three causes are plausible, and the run does not separate them:
+
+- The hosts could give a node only 4.5% of a core, which a volunteer's machine would not impose. The 2,000-node mesh reached 95% host
+  CPU in its second repair wave, and p99 909 ms, but did not collapse.
+- The bootnodes had no spare uplink. That alone is not enough: without repair, the same survivors gave p99 823 ms.
+- Repair limits its bandwidth, but does not slow down when a node lacks CPU. Late replies then cause both more hedged requests and more
+  repair.
+
+The next experiment is the same fault with 2,048 bootnodes, and then with fewer nodes per host. The third cause deserves a fix either way.
+
+## Joining and publishing
+
+All 20,000 nodes started within seconds. On the one host that was watched, all were ready after about 15 s, and tables had 631 to 1,298
+peers after 40 s. The bridges' crawls at 30 s found 19,987 to 20,000 nodes.
+
+160 bridges stored 7.8 GB/s in all, with the hosts at 90% CPU. 145 finished in 264 to 508 s. On the other 15 hosts, which were slow, the
+bridge fell to as little as 2 blocks/s. Those were stopped, and 105 hosts published their ranges again. All was saved after about 10
+minutes, including almost 3 lost to a wrong assumption that the stopped bridges had cursors. A bridge sends a window of 2 blocks per node
+in ID order, so its cursor moves in steps of 40,000 blocks, which exceeded these ranges. Replacing slow owners left 17.8 copies per piece
+instead of 16.
+
+Single nodes reached 678 MB of resident memory before the fault. The cause was not found.
+
+## Niceness had no effect
+
+The 2,000-node rehearsal had p99 5.7 s and 63 timeouts in the 30 s after the fault. The load generator on the worst host lagged by up to
+9.5 s. Every node calls `setsid`, and Linux's autogroup scheduler gives each such group an equal share, whatever its niceness. The process
+that ran all of a host's clients thus got the share of one node.
+
+With autogroup disabled on every second host, a tripled rate and a second fault, those 8 hosts had no failure and p99 595 to 1,160 ms. The
+other 8 had 3,811 failures. It was disabled for all the figures above.
