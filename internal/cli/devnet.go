@@ -37,7 +37,7 @@ flags that created it. A higher --nodes adds nodes.`,
 		Args: cobra.NoArgs,
 	}
 	options := addGroupFlags(command, "devnet", 0)
-	command.Flags().IntVar(&options.BootnodeCount, "bootnodes", 0, "list `N` nodes in the network file (default: a quarter of the nodes, from 4 to 512)")
+	command.Flags().IntVar(&options.BootnodeCount, "bootnodes", 0, "list `N` nodes in the network file (default: a quarter of the nodes, from 4 to 2,048)")
 	options.Source.AddFlags(command.Flags())
 	applyChainConfig := addChainConfigFlag(command)
 	isDetached := command.Flags().Bool("detach", false, "exit once all initial blocks are saved, and leave the processes running")

@@ -53,7 +53,7 @@ func TestUnrelatedArgvDoesNotMatch(t *testing.T) {
 }
 
 func TestDefaultBootnodeCount(t *testing.T) {
-	for nodeCount, expected := range map[int]int{0: 8, 2: 2, 8: 4, 500: 125, 3000: 512} {
+	for nodeCount, expected := range map[int]int{0: 8, 2: 2, 8: 4, 500: 125, 3000: 750, 9000: 2048} {
 		options := Options{NodeCount: nodeCount}
 		if err := options.applyDefaults(); err != nil || options.BootnodeCount != expected {
 			t.Errorf("%d nodes: got %d, %v; expected %d", nodeCount, options.BootnodeCount, err, expected)

@@ -32,8 +32,9 @@ const (
 	nodesPerBootnode        = 4
 	minDefaultBootnodeCount = 4
 	// MaxDefaultBootnodeCount is the most bootnodes that a network file lists
-	// by default.
-	MaxDefaultBootnodeCount = 512
+	// by default. Most fetches start at bootnodes, and 30,000 per second
+	// saturate the uplinks of 512; see journal/scale.md.
+	MaxDefaultBootnodeCount = 2048
 )
 
 // WaitMode says when Up returns.

@@ -71,7 +71,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet, scenario Scenario) {
 	flags.VisitAll(func(flag *pflag.Flag) { flag.DefValue = flag.Value.String() })
 	flags.Lookup("seed").Usage = "seed `N` of the ledger, the caps, the trace and the faults"
 	flags.IntVar(&o.NodeCount, "nodes", o.NodeCount, "run `N` nodes")
-	flags.IntVar(&o.BootnodeCount, "bootnodes", o.BootnodeCount, "list `N` nodes in the network file (default: a quarter of the nodes, from 4 to 512)")
+	flags.IntVar(&o.BootnodeCount, "bootnodes", o.BootnodeCount, "list `N` nodes in the network file (default: a quarter of the nodes, from 4 to 2,048)")
 	flags.Var(units.SizeRange{Min: &o.MinCap, Max: &o.MaxCap}, "cap", "range of the nodes' disk caps; 0 derives it from the size of the ledger")
 	flags.DurationVar(&o.Duration, "duration", o.Duration, "length of the load; the timeout of a scenario that ends on a condition")
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "load before --duration that creates the returning clients")
