@@ -43,6 +43,9 @@ func EncodeBlockPayload(block ledger.Block) []byte {
 	compressPiece(payload, block.Body)
 	binary.BigEndian.PutUint32(payload.Bytes(), uint32(payload.Len()-bodyLengthSize))
 	compressPiece(payload, block.Receipts)
+	if payload.Len() < payload.Cap()*3/4 {
+		return bytes.Clone(payload.Bytes()) // A cache counts the length, and would retain the unused capacity.
+	}
 	return payload.Bytes()
 }
 

@@ -21,7 +21,7 @@ const (
 	// present one has more than recruitThreshold chunks to send.
 	recruitThreshold = 256
 	// bulkTimeoutFactor stretches the deadlines of transfers that yield to others at the holder.
-	bulkTimeoutFactor = 4
+	bulkTimeoutFactor = 2
 )
 
 var errForgedChunk = errors.New("sent a range that differs from the verified payload")

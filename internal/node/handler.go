@@ -68,7 +68,7 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		h.handlePing(request, message)
 	case *wire.FindNodes:
 		contacts := h.table.FindClosest(message.Target, int(message.Count), time.Now())
-		request.Reply(&wire.Nodes{Status: h.GetStatus(), Depth: uint8(h.table.GetDepth()), Contacts: contacts})
+		request.Reply(&wire.Nodes{Status: h.GetStatus(), Contacts: contacts})
 	case *wire.GetState:
 		request.Reply(h.archive.Keeper.BuildReply(message, false))
 	case *wire.Inventory:

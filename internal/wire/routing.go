@@ -95,9 +95,7 @@ func (m *FindNodes) checkLimits() error { return checkCount("node", int(m.Count)
 
 // Nodes answers FindNodes.
 type Nodes struct {
-	Status Status
-	// Depth is the length of the ID prefix under which the node knows every peer.
-	Depth    uint8
+	Status   Status
 	Contacts []Contact
 }
 
