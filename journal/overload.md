@@ -34,7 +34,8 @@ while holders are busy. These were made together and not measured apart. At 200 
 against 1.36 at 150 nodes before, and warm bursts had a p99 of 0.9 to 1.3 s.
 
 At 800 nodes, 4 of 156,023 fetches still failed, each after about 80 requests. Redirects kept adding candidates, so the round never
-ended and the holders, long idle again, were never asked twice. Every fourth wave now returns to them.
+ended and the holders, long idle again, were never asked twice. Every fourth wave now returns to them. The next run had no failure
+after the warm-up, but 19 in its cold first burst, against 3 before. The tip's p99 was 2.17 s before and 2.34 s after, with lags of 1.5 and 2.1 s.
 
 A burst for a block that no node has prefetched remains slow, 4 to 5 s at p99: 16 uplinks carry 40 MB/s, and the serving set
 doubles about every 0.6 s. Prefetching without demand would cost an idle node 17 kB/s, against a budget of 2.
@@ -44,3 +45,14 @@ doubles about every 0.6 s. Prefetching without demand would cost an idle node 17
 `scenario chaos` skews client clocks by up to 30 s. It failed 3 of 65,686 requests: a 12 s old checkpoint looked 42 s old, above
 the limit of 40 s for "not yet available". That limit is 60 s minus the lag that a signer allows itself, so the lag went from 20 to
 14 s. The scenario is unchanged.
+
+## Range downloads
+
+A range download is delivered in order with 64 MiB in flight, so one stalled piece stops the pipeline. With bulk deadlines 4 times the
+interactive ones it reached 48 MB/s on 100 nodes and 46 on 800 with churn. With a factor of 2 it reached 55 MB/s on 150 nodes. The meshes differ, so
+that gain is not established.
+
+## Still open
+
+On a saturated host, `scenario chaos` with 300 nodes on 8 cores failed 4 fetches in one run and 8,214 in the next; on 32 cores it passes. Repair does not
+back off when a node is short of CPU. The 20,000-node run collapsed in a similar way (scale.md).
