@@ -1,0 +1,110 @@
+# Independent check of the promises
+
+The lab's checker shares authors and code with the product, so a reviewer who wrote neither checked commit `52151d4` with
+separate scripts on separate machines. **No violation of P1 to P5 was found.** Four lesser findings are at the end.
+
+## Method
+
+- 13 virtual machines of 4 cores: ext4, MTU 1500, 80 ms round trip, 10 ms jitter, 0.05% loss. Ten ran 36 `nuvola node`
+  processes each, with caps of 2.5 to 22 MB; 75 radii shrank. The other three ran the signers, the bridge and the load, and
+  were never faulted. Nodes on one machine have no delay between them, and network traffic costs the machines' own CPU.
+- Ledger: 9,000 synthetic blocks of 10 kB, and one of 30 kB every 12 s.
+- Load: open loop, 540 fetches/s through the public Go client. Half were headers, a third by hash, a fifth from new clients,
+  and 8% within 20 blocks of the head. Latency counts from the scheduled time. Every answer's SHA-256 was compared with the source's.
+- "Saved" means below the bridge's cursor, which was read every 50 ms.
+- A sampler listed each node's files and summed their allocated sizes about 3 times a second. A census parsed every record
+  file as [storage](../docs/storage.md) describes it, and compared the decompressed bytes with the source.
+- Until the second power loss, a separate process continuously challenged the 24 closest nodes of each record, and logged
+  each valid storage proof.
+- The scripts share the ledger generator, the content IDs and the challenge exchange with the product. They detected a
+  planted wrong answer, lost copy, late "not yet available" and exceeded cap.
+
+## Results
+
+| Promise | Evidence |
+| --- | --- |
+| P1: no wrong piece is returned | 0 of 475,977 answers differed from the source or were labelled final too early. All 240 outputs of `nuvola get --raw` matched. No census found a record file that differed. |
+| P1: forgeries are rejected and counted | On loopback only, at `21224c0`: 9 of 30 nodes forged, each in another way. 4,899 rejections; 0 of 19,525 answers wrong; no saved block failed. |
+| P2: saved means 8 confirmed copies on the closest in-radius nodes | Every saved block and tile had at least 8 intact files in every census. The 8th holder was always among the 16 closest in-radius nodes. |
+| P2: it survives 7 of those 8 | See "Killed holders". |
+| P3: p99 under 2 s with 30% down | p99 of 268 to 279 ms, with no failure, in 168,458 requests for saved blocks. |
+| P4: "not yet available" only under 2 minutes | 12,699 such answers; the oldest block was 94 s old. Without a fresh checkpoint the answer became "unavailable". |
+| P5: no node exceeds its cap | 926,892 samples; the fullest directory was at 90.0% of its cap. |
+| No copy is deleted until 8 others exist | 8,071 deletions; each left at least 15 other files. |
+| A mesh that lost power returns without a bridge | See "Power loss". |
+| After a 30% loss, 8 copies in 2 minutes and the target in 15 | 14 s and 142 s. |
+| A corrupt record is deleted, counted and replaced | On loopback: one bit was flipped in 1,175 files. The nodes counted 1,175, and all records had 16 files again within 45 s. |
+
+As a second opinion, `nuvola audit` passed after the second power loss and at the end, and `nuvola-lab check` passed P1, P3
+and P4 on 4,496 further requests around the destruction. No node crashed.
+
+### Power loss
+
+All ten node machines lost power within 0.15 s, twice, while the bridge was publishing. A control file without fsync lost every
+line on every machine. The bridge and signers were then killed, and the census ran before any node restarted.
+
+| | First | Second |
+| --- | --- | --- |
+| Cursor; records in flight | 2,894; 5,116 | 6,507; 1,393 |
+| Copies confirmed by a challenge (in the last second) | 79,799 (2,833) | 138,499 (2,045) |
+| Of those, absent although inside the node's stored radius | **0** | **0** |
+| Absent and outside it, each with 16 or more other copies | 13 | 1,760 |
+| Fewest copies below the cursor | 8 | 8 |
+| Corrupt record files | 0 of 82,248 | 0 of 138,508 |
+| All nodes ready after their restart | 7 s | 7 s |
+| All saved records at 16 copies, without a bridge | 31 s | 29 s |
+
+The sampler saw all but 42 of the absent copies deleted before a power loss. Those 42 were on one node, which fits a hand-off
+in progress.
+
+While every node was down or starting, 8,656 requests for saved blocks failed as "unavailable". Failures continued for up to
+4 s after the last node was ready, and latencies over 2 s for up to 13 s. The single load generator was out of CPU then, with a
+scheduling lag of up to 10 s, so this run does not show how fast clients recover. All later faults used the same total rate from
+three machines, with a lag p99 of at most 4 ms.
+
+### Partitions and destroyed machines
+
+Each fault hit 3 machines, which is 108 of 360 nodes.
+
+| Fault | Requests for saved blocks | Failed | p50, p99, maximum (ms) |
+| --- | --- | --- | --- |
+| None | 25,175 | 2 (finding 3) | 175, 269, infinite |
+| Two-way partition, 100 s | 52,132 | 0 | 174, 268, 747 |
+| The same, from clients inside the smaller side | 1,913 | 0 | 68, 326, 563 |
+| Outbound traffic dropped, 40 s | 20,926 | 0 | 175, 271, 817 |
+| Inbound traffic dropped, 40 s | 21,097 | 0 | 175, 271, 841 |
+| After the three heals | 55,752 | 1 (finding 3) | 175, at most 271, infinite |
+| Machines destroyed, until repair ended | 74,303 | 0 | 175, 279, 464 |
+
+Each partition left surplus copies, which made the next one easier. The destruction therefore ran on a newly published mesh,
+with a mean of 16.4 copies. It left a minimum of 6, and 311 records below 8. Every record had 8 copies after 14 s, 12 after 19 s
+and 16 after 142 s.
+
+### Killed holders
+
+These followed the destruction, under the same load. Each request for the block came from a new client, starting about 1 s after the kill.
+
+| SIGKILL | Requests, all correct | Slowest | Every record at 8 live copies |
+| --- | --- | --- | --- |
+| The 7 closest of a block's 16 holders | 407 | 410 ms | Throughout |
+| All 16 of another block except the 8th | 927 | 524 ms | After 32 s |
+
+## Findings
+
+1. **Repair waits about 110 s, where the architecture page says 75 s.** No record rose from 12 copies to 16 for that long
+   after the destruction. A peer counts as dead only when a probe fails after the 75 s, and probes back off by half the downtime.
+2. **Partitions leave surplus copies.** After three partitions and two power losses the mean was 27 copies, and the maximum 37.
+   Only a shrinking radius removes them, so disk use overstates the need.
+3. **A saved block can briefly be "not yet available".** It happened 3 times, 0.4 s after a 60 s old block became final and
+   after the cursor had passed it. P4 allows that.
+4. **`records_below_target` lags the disks.** It summed to 66,794 on the 252 nodes about 10 s after every record had 16 files,
+   and took about 100 s more to fall below 10.
+
+## Not checked
+
+- Commits after `52151d4`; more than 360 nodes; large blocks, hot keys, overload, continuous churn and a full mesh.
+- Forging nodes on separate machines; withholding, false confirmations, ID grinding and dishonest signers.
+- Power loss of a signer or a bridge, torn sectors, full or failing disks, old disks, clock skew and `drain`.
+- Pending blocks and deep reorganizations: this ledger finalizes after 5 blocks.
+- Subnet limits, NAT, browsers, JSON-RPC, pinned roots, and other file systems or operating systems.
+- A cap violation shorter than the sampling interval, and a copy confirmed only to the bridge for a block above its cursor.
