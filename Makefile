@@ -33,12 +33,14 @@ install-js:
 # The race detector needs cgo. The tests in test/ only run other processes, in
 # which it would detect nothing. In Go 1.26 the timers of a synctest bubble share
 # one detector context, which crashes if two threads use it (golang/go#78156), so
-# those packages run on one thread. The detector does not depend on parallelism.
+# those packages run on one thread. That exercises fewer interleavings, so the
+# store's concurrency test runs again on several.
 LIST_TEST_IMPORTS = go list -e -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImports}}' ./... | grep -v -E '^[^ ]*(/nuvola/test[/ ]|$(SCENARIO_PACKAGE))'
 SYNCTEST_IMPORTS = testing/synctest|internal/testmesh
 race:
 	CGO_ENABLED=1 go test -race -timeout 20m $$($(LIST_TEST_IMPORTS) | grep -v -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1)
 	CGO_ENABLED=1 go test -race -timeout 20m -cpu 1 $$($(LIST_TEST_IMPORTS) | grep -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1)
+	CGO_ENABLED=1 go test -race -run TestCapHoldsDuringConcurrentChurn ./internal/store
 	CGO_ENABLED=1 go test -race ./$(SCENARIO_PACKAGE)
 
 lint: install-js

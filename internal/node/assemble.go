@@ -82,6 +82,8 @@ func (n *node) buildParts() {
 		Backend:    gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n},
 		PrivateKey: n.archive.PrivateKey(),
 		Throttle: func(ctx context.Context, byteCount int) error {
+			n.uplink.Enqueue(transport.PriorityInteractive, byteCount)
+			defer n.uplink.Enqueue(transport.PriorityInteractive, -byteCount)
 			return n.uplink.Wait(ctx, transport.PriorityInteractive, byteCount)
 		},
 	})

@@ -97,10 +97,23 @@ func (u *Uplink) Wait(ctx context.Context, priority Priority, byteCount int) (er
 // receiver has no reason to hedge.
 func (u *Uplink) TakeTurn(priority Priority, send func(Throttle)) {
 	if u.bytesPerSecond > 0 {
+		u.yieldToInteractive(priority)
 		u.lock.acquire(priority)
 		defer u.lock.release()
 	}
 	send(u.total.WaitN)
+}
+
+// yieldToInteractive delays bulk data while interactive bytes are queued. The
+// lock alone would alternate with a sender that takes one turn after another.
+func (u *Uplink) yieldToInteractive(priority Priority) {
+	const pollInterval, maxYieldTime = 5 * time.Millisecond, 200 * time.Millisecond
+	for waited := time.Duration(0); priority == PriorityBulk && waited < maxYieldTime; waited += pollInterval {
+		if u.queuedBytes[PriorityInteractive].Load() == 0 {
+			return
+		}
+		time.Sleep(pollInterval)
+	}
 }
 
 // WaitBackground is the Throttle of QUIC streams.

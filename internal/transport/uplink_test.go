@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,21 +30,17 @@ func TestUplinkSharesByPriority(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
 			defer cancel()
 			uplink := NewUplink(bytesPerSecond)
+			if hasInteractiveFlow := len(flows) > 1; hasInteractiveFlow {
+				uplink.Enqueue(PriorityInteractive, batchSize)
+			}
 			var senders sync.WaitGroup
 			for index, sender := range flows {
 				senders.Go(func() {
-					// With two requests in flight, a flow always has one waiting.
-					var sentBytes atomic.Int64
-					var requests sync.WaitGroup
-					for range 2 {
-						requests.Go(func() {
-							for sender.wait(uplink, ctx, batchSize) == nil {
-								sentBytes.Add(batchSize)
-							}
-						})
+					sentBytes := 0
+					for sender.wait(uplink, ctx, batchSize) == nil {
+						sentBytes += batchSize
 					}
-					requests.Wait()
-					if percent := int(sentBytes.Load()) / (bytesPerSecond * seconds / 100); percent < sender.minPercent || percent > sender.maxPercent {
+					if percent := sentBytes / (bytesPerSecond * seconds / 100); percent < sender.minPercent || percent > sender.maxPercent {
 						t.Errorf("%s: flow %d used %d%%, expected %d%% to %d%%", name, index, percent, sender.minPercent, sender.maxPercent)
 					}
 				})
