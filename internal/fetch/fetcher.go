@@ -129,7 +129,7 @@ func (f *Fetcher) GetNewestCheckpoint() *commitment.Checkpoint {
 func (f *Fetcher) observeCheckpoint(checkpoint *commitment.Checkpoint) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.newest == nil || checkpoint.Version().Compare(f.newest.Version()) > 0 {
+	if f.newest == nil || checkpoint.Version().IsNewerThan(f.newest.Version()) {
 		f.newest = checkpoint
 	}
 }

@@ -33,7 +33,7 @@ func NewVersion(version commitment.Version) Version {
 
 // IsNewerThan reports whether v is ordered after other.
 func (v Version) IsNewerThan(other commitment.Version) bool {
-	return commitment.Version{Size: v.Size, Time: int64(v.Time)}.Compare(other) > 0
+	return commitment.Version{Size: v.Size, Time: int64(v.Time)}.IsNewerThan(other)
 }
 
 // Status is what a node says about itself in its replies.
