@@ -75,6 +75,9 @@ func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, e
 		return report, err
 	}
 	defer config.Oracle.Close()
+	if err := replay.ReserveHeap(command.Context(), config); err != nil {
+		return report, err
+	}
 	if f.profileFile != "" {
 		profile, err := os.Create(f.profileFile)
 		if err != nil {

@@ -12,9 +12,11 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 )
 
-// createDetachedAttributes makes a child independent of the caller's terminal.
+// createDetachedAttributes keeps the signals of the caller's terminal from a child.
+// The child stays in the caller's session: Linux gives each session an equal share
+// of the CPU, so a session for each node would starve every multithreaded process.
 func createDetachedAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setsid: true}
+	return &syscall.SysProcAttr{Setpgid: true}
 }
 
 // requestExit also resumes the process: a paused one cannot handle SIGTERM.

@@ -1,0 +1,96 @@
+package replay
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/mem"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+)
+
+const (
+	// heapPerRequest is reserved for each request of the trace's busiest second.
+	// A fetch from a new 1.1 MB block allocates about that much.
+	heapPerRequest = 1 << 20
+	// The reservation takes at most 1/maxHeapDivisor of the available memory.
+	maxHeapDivisor = 8
+	// prefaultChunkSize is the memory that one goroutine faults in.
+	prefaultChunkSize = 8 << 20
+	// prefaultMargin lets the last chunks and one collection end before Config.StartAt.
+	prefaultMargin = 500 * time.Millisecond
+	// heapGoalInterval is shorter than the time in which a burst fills the reservation.
+	heapGoalInterval = 100 * time.Millisecond
+	defaultGCPercent = 100
+)
+
+// computeHeapSize returns the bytes to reserve for requests, which are ordered by time.
+func computeHeapSize(requests []workload.Request, availableBytes uint64) uint64 {
+	peakCount, firstIndex := 0, 0
+	for index, request := range requests {
+		for request.GetOffset()-requests[firstIndex].GetOffset() >= time.Second {
+			firstIndex++
+		}
+		peakCount = max(peakCount, index-firstIndex+1)
+	}
+	return min(uint64(peakCount)*heapPerRequest, availableBytes/maxHeapDivisor)
+}
+
+// ReserveHeap makes a heap for the bursts of config.Requests resident, and until
+// ctx ends lets the process fill it between collections. Thousands of clients
+// share this heap, so a page fault or a collection that one causes delays the
+// others, which real clients never do. See journal/cpu-per-fetch.md.
+func ReserveHeap(ctx context.Context, config Config) error {
+	memory, err := mem.VirtualMemory()
+	if err != nil {
+		return err
+	}
+	heapSize := computeHeapSize(config.Requests, memory.Available)
+	runtime.GC()
+	percent := computeGCPercent(heapSize)
+	// A collection during the prefault would count the whole region as live.
+	debug.SetGCPercent(-1)
+	prefaultHeap(heapSize, config.StartAt)
+	debug.SetGCPercent(percent)
+	runtime.GC()
+	go timing.Repeat(ctx, heapGoalInterval, func() {
+		if next := computeGCPercent(heapSize); next != percent {
+			percent = next
+			debug.SetGCPercent(percent)
+		}
+	})
+	return nil
+}
+
+// computeGCPercent returns the GOGC value whose heap goal is heapSize, or the
+// default if that is higher. Unlike a memory limit, it cannot cause thrashing.
+func computeGCPercent(heapSize uint64) int {
+	// The runtime also multiplies its minimum heap by GOGC.
+	const runtimeMinHeap = 4 << 20
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	metrics.Read(samples)
+	liveBytes, stackBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	return max(defaultGCPercent, int(100*(heapSize-min(heapSize, liveBytes))/max(liveBytes+stackBytes, runtimeMinHeap)))
+}
+
+// prefaultHeap leaves up to size bytes of resident garbage for later allocations
+// to reuse. It ends before startAt, unless that is zero.
+func prefaultHeap(size uint64, startAt time.Time) {
+	region := make([]byte, size)
+	adviseHugePages(region)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for chunk := range slices.Chunk(region, prefaultChunkSize) {
+		if !startAt.IsZero() && time.Until(startAt) < prefaultMargin {
+			break
+		}
+		group.Go(func() error { clear(chunk); return nil })
+	}
+	_ = group.Wait()
+}
