@@ -26,8 +26,12 @@ func (a Address) EncodeRLP(writer io.Writer) error {
 const maxAddressSize = 18
 
 func (a Address) writeTo(buffer rlp.EncoderBuffer) {
-	encoded, _ := netip.AddrPortFrom(a.Addr().WithZone(""), a.Port()).AppendBinary(make([]byte, 0, maxAddressSize))
-	buffer.WriteBytes(encoded)
+	buffer.WriteBytes(a.appendBytes(make([]byte, 0, maxAddressSize)))
+}
+
+func (a Address) appendBytes(buffer []byte) []byte {
+	buffer, _ = netip.AddrPortFrom(a.Addr().WithZone(""), a.Port()).AppendBinary(buffer)
+	return buffer
 }
 
 // DecodeRLP implements rlp.Decoder.
@@ -36,6 +40,10 @@ func (a *Address) DecodeRLP(stream *rlp.Stream) error {
 	if err != nil {
 		return err
 	}
+	return a.decodeBytes(encoded)
+}
+
+func (a *Address) decodeBytes(encoded []byte) error {
 	if err := a.UnmarshalBinary(encoded); err != nil {
 		return fmt.Errorf("decode address: %w", err)
 	}

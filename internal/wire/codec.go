@@ -61,19 +61,29 @@ var ErrMalformed = errors.New("malformed message")
 
 // Encode returns the encoding of a pointer to a message of this package.
 func Encode(message any) []byte {
-	var buffer bytes.Buffer
+	prefix := make([]byte, 0, 1)
 	if request, ok := message.(Request); ok {
-		buffer.WriteByte(byte(request.getType()))
+		prefix = append(prefix, byte(request.getType()))
 	}
+	if direct, ok := message.(directMessage); ok {
+		return encodeDirect(direct, prefix)
+	}
+	var buffer bytes.Buffer
+	buffer.Write(prefix)
 	if err := rlp.Encode(&buffer, message); err != nil {
 		panic(fmt.Sprintf("wire: %T is not encodable: %v", message, err))
 	}
 	return buffer.Bytes()
 }
 
-// Decode decodes a reply into message and checks its limits.
-func Decode(encoded []byte, message any) error {
-	err := rlp.DecodeBytes(encoded, message)
+// Decode decodes a reply into message and checks its limits. The byte slices of
+// a GetReply share the memory of encoded.
+func Decode(encoded []byte, message any) (err error) {
+	if direct, ok := message.(directMessage); ok {
+		err = decodeDirect(encoded, direct)
+	} else {
+		err = rlp.DecodeBytes(encoded, message)
+	}
 	if limited, ok := message.(interface{ checkLimits() error }); ok && err == nil {
 		err = limited.checkLimits()
 	}

@@ -1,0 +1,145 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+// directMessage is a message with a codec that needs no reflection. Its encoding
+// is the one that package rlp derives from the struct.
+type directMessage interface {
+	// estimateSize returns an upper bound of the bytes that appendFields adds.
+	estimateSize() int
+	appendFields(buffer []byte) []byte
+	// decodeFields decodes the content of the message's list.
+	decodeFields(fields []byte) error
+}
+
+const (
+	// The first byte of an RLP header is an offset plus a size up to maxShortSize,
+	// or plus maxShortSize and the length of the big-endian size that follows.
+	stringOffset, listOffset = 0x80, 0xc0
+	maxShortSize             = 55
+	// maxScalarSize bounds an encoded integer or header.
+	maxScalarSize = 9
+)
+
+func encodeDirect(message directMessage, prefix []byte) []byte {
+	buffer := append(make([]byte, 0, len(prefix)+maxScalarSize+message.estimateSize()), prefix...)
+	return closeList(message.appendFields(buffer), len(prefix))
+}
+
+func decodeDirect(encoded []byte, message directMessage) error {
+	r := fieldReader{rest: encoded}
+	r.recordError(message.decodeFields(r.readList().rest))
+	return r.checkEnd()
+}
+
+func appendHeader(buffer []byte, offset byte, size int) []byte {
+	if size <= maxShortSize {
+		return append(buffer, offset+byte(size))
+	}
+	sizeLength := (bits.Len(uint(size)) + 7) / 8
+	buffer = append(buffer, offset+maxShortSize+byte(sizeLength))
+	for index := sizeLength - 1; index >= 0; index-- {
+		buffer = append(buffer, byte(size>>(8*index)))
+	}
+	return buffer
+}
+
+// closeList makes buffer[start:] the content of a list.
+func closeList(buffer []byte, start int) []byte {
+	var header [maxScalarSize]byte
+	return slices.Insert(buffer, start, appendHeader(header[:0], listOffset, len(buffer)-start)...)
+}
+
+func appendStrings(buffer []byte, values ...[]byte) []byte {
+	for _, value := range values {
+		if len(value) != 1 || value[0] >= stringOffset {
+			buffer = appendHeader(buffer, stringOffset, len(value))
+		}
+		buffer = append(buffer, value...)
+	}
+	return buffer
+}
+
+func appendIntegers(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = rlp.AppendUint64(buffer, value)
+	}
+	return buffer
+}
+
+func appendBool(buffer []byte, value bool) []byte {
+	if value {
+		return appendIntegers(buffer, 1)
+	}
+	return appendIntegers(buffer, 0)
+}
+
+var errSurplusFields = errors.New("input continues after the last field")
+
+// fieldReader reads consecutive RLP values, and keeps the first error for checkEnd.
+type fieldReader struct {
+	rest []byte
+	err  error
+}
+
+func (r *fieldReader) recordError(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+func (r *fieldReader) hasMore() bool {
+	return r.err == nil && len(r.rest) > 0
+}
+
+func (r *fieldReader) checkEnd() error {
+	if r.hasMore() {
+		return errSurplusFields
+	}
+	return r.err
+}
+
+func (r *fieldReader) readList() fieldReader {
+	fields, rest, err := rlp.SplitList(r.rest)
+	r.rest = rest
+	r.recordError(err)
+	return fieldReader{rest: fields}
+}
+
+// readString returns a subslice of the input.
+func (r *fieldReader) readString() []byte {
+	value, rest, err := rlp.SplitString(r.rest)
+	r.rest = rest
+	r.recordError(err)
+	return slices.Clip(value)
+}
+
+// convertArray converts a result of readString to a hash or a key.
+func (r *fieldReader) convertArray(value []byte) (array [32]byte) {
+	if len(value) != len(array) {
+		r.recordError(fmt.Errorf("field has %d bytes, expected %d", len(value), len(array)))
+	}
+	copy(array[:], value)
+	return array
+}
+
+func (r *fieldReader) readUint64(limit uint64) uint64 {
+	value, rest, err := rlp.SplitUint64(r.rest)
+	if value > limit {
+		err = fmt.Errorf("integer %d exceeds the limit of %d", value, limit)
+	}
+	r.rest = rest
+	r.recordError(err)
+	return value
+}
+
+func readInteger[T ~uint8 | ~uint16 | ~uint32 | ~uint64](r *fieldReader, field *T) {
+	*field = T(r.readUint64(uint64(^T(0))))
+}
