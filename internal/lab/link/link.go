@@ -7,7 +7,7 @@
 // the jitter. Datagrams to one destination keep their order. The datagrams of
 // one WriteSegments call stay one system call, made when the last of them is
 // due, so a datagram can be late by the batch's serialization time but is never
-// early. An idle Link has no goroutine and no running timer.
+// early. An idle Link has no running timer.
 //
 // Link, Filter and their sockets are safe for concurrent use.
 package link
@@ -22,13 +22,18 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 )
 
+// timer is the part of *time.Timer that a Link uses. The result of Reset is ignored.
+type timer interface {
+	Reset(delay time.Duration) bool
+}
+
 // Link is the uplink and path that all sockets of one process or client share.
 type Link struct {
 	epoch time.Time
 
 	mutex    sync.Mutex
 	schedule schedule
-	timer    *time.Timer
+	timer    timer
 	// timerDue is the due time for which timer is running, or 0.
 	timerDue time.Duration
 	// isSending is true while sendDue runs. A single sender preserves order.
@@ -38,6 +43,17 @@ type Link struct {
 // New returns a Link whose loss and jitter are drawn from seed.
 func New(config Config, seed uint64) *Link {
 	return &Link{epoch: time.Now(), schedule: newSchedule(config, seed)}
+}
+
+// NewForProcess is like New, but the Link has a kernel timer and a goroutine for
+// the life of the process. Each expiry of a runtime timer also wakes the runtime's
+// monitor thread, which is a cost that a node on a real link does not have.
+func NewForProcess(config Config, seed uint64) (link *Link, err error) {
+	link = New(config, seed)
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	link.timer, err = newKernelTimer(link.sendDue)
+	return link, err
 }
 
 // WrapSocket returns a socket that sends through l.

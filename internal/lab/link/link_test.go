@@ -85,10 +85,41 @@ func TestSocketsShareUplinkAndDeliverAfterClose(t *testing.T) {
 				t.Errorf("socket %d: writes at %v, isClosed %t; expected one write after %s", index, inner.writeTimes, inner.isClosed, expected)
 			}
 		}
-		if link.timer.Stop() {
+		if link.timer.(*time.Timer).Stop() {
 			t.Error("the timer of an idle link is running")
 		}
 	})
+}
+
+// notifyingSocket reports the time of each write.
+type notifyingSocket struct {
+	fakeSocket
+	writes chan time.Time
+}
+
+func (s *notifyingSocket) WriteSegments([]byte, int, netip.AddrPort) error {
+	s.writes <- time.Now()
+	return nil
+}
+
+func TestKernelTimerDeliversEveryWriteAndNeverEarly(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, 2 * time.Millisecond} {
+		link, err := NewForProcess(Config{RTT: roundTrip, Uplink: 1e9}, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		inner := &notifyingSocket{writes: make(chan time.Time)}
+		wrapped := link.WrapSocket(inner)
+		for index := range 100 {
+			start := time.Now()
+			if err := wrapped.WriteSegments([]byte{1}, 1, firstPeer); err != nil {
+				t.Fatal(err)
+			}
+			if delay := (<-inner.writes).Sub(start); delay < roundTrip/2 {
+				t.Fatalf("write %d arrived after %s, expected at least %s", index, delay, roundTrip/2)
+			}
+		}
+	}
 }
 
 func TestScheduleKeepsOrderAndDelayBounds(t *testing.T) {
