@@ -116,14 +116,19 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 		return false
 	}
 	currentToken := s.computeToken(from, now)
-	request := &Request{
-		Replier: &replier{server: s, aead: aead, requestID: header.requestID, token: currentToken, to: from},
-		Message: message, From: from, ReplyLimit: computeReplyLimit(len(datagram)),
-	}
+	// One allocation holds the request and its repliers.
+	state := &struct {
+		request     Request
+		replier     replier
+		unvalidated unvalidatedReplier
+	}{replier: replier{server: s, aead: aead, requestID: header.requestID, token: currentToken, to: from}}
+	request := &state.request
+	*request = Request{Replier: &state.replier, Message: message, From: from, ReplyLimit: computeReplyLimit(len(datagram))}
 	if presentedToken.isEqual(currentToken) || presentedToken.isEqual(s.computeToken(from, now.Add(-tokenPeriod))) {
 		request.IsValidated, request.ReplyLimit = true, MaxMessageSize
 	} else {
-		request.Replier = &unvalidatedReplier{Replier: request.Replier, limit: request.ReplyLimit}
+		state.unvalidated = unvalidatedReplier{Replier: request.Replier, limit: request.ReplyLimit}
+		request.Replier = &state.unvalidated
 	}
 	s.endpoint.counters.ReceivedRequests.Add(1)
 	s.handler.HandleRequest(request)

@@ -4,10 +4,10 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ed25519"
-	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/sha512"
+	"crypto/subtle"
 	"fmt"
 
 	"filippo.io/edwards25519"
@@ -72,9 +72,29 @@ func (p *keyPair) deriveKey(peer, requester, responder x25519.Key, networkID led
 	if !x25519.Shared(&secret, &p.private, &peer) {
 		return sessionKey{}, fmt.Errorf("invalid key %x: it has low order", peer)
 	}
-	key, err := hkdf.Key(sha256.New, secret[:], networkID[:], sessionKeyLabel+string(requester[:])+string(responder[:]), len(sessionKey{}))
-	if err != nil {
-		return sessionKey{}, err
+	// HKDF (RFC 5869) with one output block, whose index ends the message.
+	info := append(make([]byte, 0, maxHMACMessageSize), sessionKeyLabel...)
+	info = append(append(info, requester[:]...), responder[:]...)
+	block := computeHMAC(computeHMAC(networkID, secret[:]), append(info, 1))
+	return sessionKey(block[:]), nil
+}
+
+// maxHMACMessageSize is the longest message that computeHMAC keeps on the stack.
+const maxHMACMessageSize = len(sessionKeyLabel) + 2*x25519.Size + 1
+
+// computeHMAC returns HMAC-SHA256 (RFC 2104). The allocations of crypto/hkdf and
+// crypto/hmac would cost a node a third as much as the key agreement.
+func computeHMAC(key [sha256.Size]byte, message []byte) [sha256.Size]byte {
+	const innerPad, outerPad = 0x36, 0x5c
+	inner := hashWithPaddedKey(key, innerPad, message)
+	return hashWithPaddedKey(key, outerPad, inner[:])
+}
+
+func hashWithPaddedKey(key [sha256.Size]byte, pad byte, message []byte) [sha256.Size]byte {
+	input := make([]byte, sha256.BlockSize, sha256.BlockSize+maxHMACMessageSize)
+	for index := range input {
+		input[index] = pad
 	}
-	return sessionKey(key), nil
+	subtle.XORBytes(input, input, key[:])
+	return sha256.Sum256(append(input, message...))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -24,10 +25,17 @@ type offloadSocket struct {
 	isIPv4 bool
 	// lacksGSO is set once the network device has refused GSO.
 	lacksGSO atomic.Bool
+
+	received message // Only the read goroutine uses it.
+	// sendMutex guards sent. Package net serializes the writes of a socket anyway.
+	sendMutex sync.Mutex
+	sent      message
 }
 
 func newPlatformSocket(socket portableSocket) Socket {
 	offload := &offloadSocket{portableSocket: socket}
+	offload.received.bindSystemCall(unix.SYS_RECVMSG)
+	offload.sent.bindSystemCall(unix.SYS_SENDMSG)
 	offload.raw, _ = socket.SyscallConn() // It fails only for a nil connection.
 	_ = offload.raw.Control(func(descriptor uintptr) {
 		// Without GRO, each read returns one datagram.
@@ -41,7 +49,8 @@ func newPlatformSocket(socket portableSocket) Socket {
 	return offload
 }
 
-// message is the memory of one sendmsg or recvmsg call.
+// message is the memory of a sendmsg or recvmsg call. It is reused, so that a
+// call allocates nothing.
 type message struct {
 	header unix.Msghdr
 	vector unix.Iovec
@@ -52,38 +61,45 @@ type message struct {
 	}
 	// address is a sockaddr_in or a sockaddr_in6.
 	address [unix.SizeofSockaddrInet6]byte
+
+	// attempt makes the call and sets length and errno. It reports whether the socket was ready.
+	attempt func(descriptor uintptr) bool
+	length  uintptr
+	errno   syscall.Errno
 }
 
 // The offsets of the fields of sockaddr_in and sockaddr_in6.
 const portOffset, ipv4Offset, ipv6Offset = 2, 4, 8
 
+func (m *message) bindSystemCall(number uintptr) {
+	m.attempt = func(descriptor uintptr) bool {
+		m.length, _, m.errno = unix.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(&m.header)), 0)
+		return m.errno != unix.EAGAIN
+	}
+}
+
+// setBuffer also clears what the previous call left.
 func (m *message) setBuffer(data []byte) {
+	*m = message{attempt: m.attempt}
 	m.vector.Base = unsafe.SliceData(data)
 	m.vector.SetLen(len(data))
 	m.header = unix.Msghdr{Name: &m.address[0], Namelen: uint32(len(m.address)), Iov: &m.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&m.control))}
 }
 
 // makeSystemCall makes the system call, waiting with await while the socket is not ready.
-func (m *message) makeSystemCall(await func(func(uintptr) bool) error, call uintptr) (int, error) {
-	var (
-		length uintptr
-		errno  syscall.Errno
-	)
-	err := await(func(descriptor uintptr) bool {
-		length, _, errno = unix.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&m.header)), 0)
-		return errno != unix.EAGAIN
-	})
-	if err == nil && errno != 0 {
-		err = errno
+func (m *message) makeSystemCall(await func(func(uintptr) bool) error) (int, error) {
+	err := await(m.attempt)
+	if err == nil && m.errno != 0 {
+		err = m.errno
 	}
-	return int(length), err
+	return int(m.length), err
 }
 
 func (s *offloadSocket) ReadSegments(buffer []byte) (length, segmentSize int, from netip.AddrPort, err error) {
-	var received message
+	received := &s.received
 	received.setBuffer(buffer)
 	received.header.SetControllen(unix.CmsgSpace(4))
-	if length, err = received.makeSystemCall(s.raw.Read, unix.SYS_RECVMSG); err != nil {
+	if length, err = received.makeSystemCall(s.raw.Read); err != nil {
 		return 0, 0, netip.AddrPort{}, err
 	}
 	segmentSize = length
@@ -115,7 +131,9 @@ func (s *offloadSocket) WriteSegments(data []byte, segmentSize int, to netip.Add
 }
 
 func (s *offloadSocket) sendMessage(data []byte, segmentSize int, to netip.AddrPort) error {
-	var sent message
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	sent := &s.sent
 	sent.setBuffer(data)
 	binary.BigEndian.PutUint16(sent.address[portOffset:], to.Port())
 	switch ip := to.Addr().Unmap(); {
@@ -134,6 +152,6 @@ func (s *offloadSocket) sendMessage(data []byte, segmentSize int, to netip.AddrP
 		binary.NativeEndian.PutUint16(sent.control.data[:], uint16(segmentSize))
 		sent.header.SetControllen(unix.CmsgSpace(2))
 	}
-	_, err := sent.makeSystemCall(s.raw.Write, unix.SYS_SENDMSG)
+	_, err := sent.makeSystemCall(s.raw.Write)
 	return err
 }
