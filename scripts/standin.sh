@@ -12,7 +12,6 @@ readonly warm_up_seconds=10
 # Bridges run in data centers: the reference link without its uplink limit.
 readonly bridge_link=rtt=80ms,jitter=10ms,loss=0.05%
 # Nodes yield to the load generator, whose scheduling lag counts as latency.
-# This needs kernel.sched_autogroup_enabled=0, because each node calls setsid.
 readonly node_niceness=10
 
 format_time() { TZ=UTC printf '%(%Y-%m-%dT%H:%M:%SZ)T' "$1"; }

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -55,8 +56,12 @@ func (f *Factory) loadNetwork() (*network.Config, error) {
 		return config, nil
 	}
 	config, err := network.Load(f.NetworkFile)
-	if err == nil {
+	if err != nil {
+		return nil, err
+	}
+	// An unchanged file keeps its pointer, which spares each fetch a comparison of all bootnodes.
+	if !reflect.DeepEqual(config, f.network.Load()) {
 		f.network.Store(config)
 	}
-	return config, err
+	return f.network.Load(), nil
 }

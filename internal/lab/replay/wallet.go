@@ -30,7 +30,7 @@ func (w *Wallet) Fetch(ctx context.Context, kind content.Kind, reference content
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Equal(current.Bootnodes, w.network.Load().Bootnodes) {
+	if own := w.network.Load(); own != current && !slices.Equal(current.Bootnodes, own.Bootnodes) {
 		if piece, err := w.fetchUnlessSilent(ctx, kind, reference); !errors.Is(err, context.Canceled) {
 			return piece, err
 		}
