@@ -3,7 +3,6 @@ package routing
 import (
 	"context"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,15 +11,10 @@ import (
 )
 
 const (
-	// maxConcurrentProbes lets a sweep of a neighborhood with 30% dead peers finish in one timeout.
+	// maxConcurrentProbes lets a node probe a neighborhood with 30% dead peers in one timeout.
 	maxConcurrentProbes = 64
 	// maxQueuedProbes bounds the work that unauthenticated pings can cause.
 	maxQueuedProbes = MaxTableSize
-	// A peer that fails or returns makes the node probe sweepFanout more. If
-	// more than 1 in sweepFanout has changed, this spreads over the whole table.
-	sweepFanout = 6
-	// sweepMinAge keeps a sweep from probing a peer twice.
-	sweepMinAge = 10 * time.Second
 )
 
 // Identity tells a Prober about the local node.
@@ -43,6 +37,9 @@ type Prober struct {
 	scheduled map[wire.Contact]struct{}
 	// Candidates come from referrals and may be invented, so they cannot delay other probes.
 	required, candidates probeQueue
+	failures, recoveries sweep
+	referralCount        int
+	isSweepTimerSet      bool
 }
 
 type probeQueue struct {
@@ -52,7 +49,10 @@ type probeQueue struct {
 
 // NewProber returns a prober that works until ctx ends.
 func NewProber(ctx context.Context, endpoint *transport.Endpoint, table *Table, identity Identity) *Prober {
-	return &Prober{ctx: ctx, endpoint: endpoint, table: table, identity: identity, scheduled: make(map[wire.Contact]struct{})}
+	return &Prober{
+		ctx: ctx, endpoint: endpoint, table: table, identity: identity,
+		scheduled: make(map[wire.Contact]struct{}), failures: sweep{isOfLivePeers: true},
+	}
 }
 
 // Schedule probes contacts in the background. Each probe also tells the peer the node's status.
@@ -76,15 +76,20 @@ func (p *Prober) enqueueProbes(contacts []wire.Contact, queue *probeQueue) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, contact := range contacts {
-		if _, isScheduled := p.scheduled[contact]; isScheduled || len(queue.contacts) >= maxQueuedProbes {
-			continue
-		}
-		p.scheduled[contact] = struct{}{}
-		queue.contacts = append(queue.contacts, contact)
-		if queue.workerCount < maxConcurrentProbes {
-			queue.workerCount++
-			go p.runWorker(queue)
-		}
+		p.enqueueProbe(contact, queue)
+	}
+}
+
+// enqueueProbe requires p.mutex.
+func (p *Prober) enqueueProbe(contact wire.Contact, queue *probeQueue) {
+	if _, isScheduled := p.scheduled[contact]; isScheduled || len(queue.contacts) >= maxQueuedProbes {
+		return
+	}
+	p.scheduled[contact] = struct{}{}
+	queue.contacts = append(queue.contacts, contact)
+	if queue.workerCount < maxConcurrentProbes {
+		queue.workerCount++
+		go p.runWorker(queue)
 	}
 }
 
@@ -129,13 +134,13 @@ func (p *Prober) Probe(contact wire.Contact) bool {
 	previous, _ := p.table.GetPeer(contact)
 	if err != nil || !isOwnAddress(&pong, contact.Address) {
 		if p.table.RecordFailure(contact, now) {
-			p.sweepPeers(previous, func(peer *Peer) bool { return peer.DownSince.IsZero() && now.Sub(peer.LastSeen) > sweepMinAge })
+			p.extendSweep(&p.failures, previous, now)
 		}
 		return false
 	}
 	p.table.RecordAnswer(contact, pong.Status, now)
 	if !previous.DownSince.IsZero() {
-		p.sweepPeers(previous, func(peer *Peer) bool { return !peer.DownSince.IsZero() && now.Sub(peer.LastFailure) > sweepMinAge })
+		p.extendSweep(&p.recoveries, previous, now)
 	}
 	p.identity.ObservePong(contact, &pong)
 	return true
@@ -145,21 +150,4 @@ func (p *Prober) Probe(contact wire.Contact) bool {
 // than the one that the node advertises.
 func isOwnAddress(pong *wire.Pong, address netip.AddrPort) bool {
 	return !pong.Advertised.IsValid() || pong.Advertised.AddrPort == address
-}
-
-// sweepPeers probes more peers after one changed state, because failures and
-// recoveries come in groups: every matching partner if the trigger is a
-// partner, and sweepFanout matching others.
-func (p *Prober) sweepPeers(trigger Peer, matches func(*Peer) bool) {
-	if trigger.IsPartner {
-		p.Schedule(p.table.ListContacts(func(peer *Peer) bool { return peer.IsPartner && matches(peer) })...)
-	}
-	others := p.table.ListContacts(matches)
-	p.mutex.Lock()
-	others = slices.DeleteFunc(others, func(contact wire.Contact) bool {
-		_, isScheduled := p.scheduled[contact]
-		return isScheduled
-	})
-	p.mutex.Unlock()
-	p.Schedule(SampleSlice(others, sweepFanout)...)
 }
