@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -19,9 +20,11 @@ const (
 	// much to fetch as 4 reads of the reference mix; a tile costs 8 kB.
 	blockDemandThreshold = 8
 	tileDemandThreshold  = 1
-	trackedRecordCount   = 2048
-	maxConcurrentFills   = 8
-	fillTimeout          = 10 * time.Second
+	// demandHalfLife is about how long a recent block keeps its popularity rank.
+	demandHalfLife     = time.Minute
+	trackedRecordCount = 2048
+	maxConcurrentFills = 8
+	fillTimeout        = 10 * time.Second
 	// Fills may download fillRate bytes per second, twice the growth of a ledger
 	// of 1.1 MB blocks, so requests cannot make a node download without bound.
 	fillRate  = 200_000
@@ -45,9 +48,9 @@ type Filler struct {
 	budget *rate.Limiter
 
 	mutex     sync.Mutex
-	demands   *simplelru.LRU[content.ID, demand]
+	demands   *simplelru.LRU[content.ID, timing.DecayingSum]
 	active    map[content.ID]struct{}
-	tipDemand demand
+	tipDemand timing.DecayingSum
 	// prefetchedCount is the number of committed blocks that PrefetchTip has seen.
 	prefetchedCount uint64
 }
@@ -55,10 +58,10 @@ type Filler struct {
 // NewFiller returns a filler with a cache of capacity bytes. Its fills stop when ctx ends.
 func NewFiller(ctx context.Context, capacity int, fetchPiece FetchFunction) *Filler {
 	filler := &Filler{
-		Cache: New(capacity), ctx: ctx, fetch: fetchPiece,
+		Cache: New(capacity), ctx: ctx, fetch: fetchPiece, tipDemand: timing.DecayingSum{HalfLife: demandHalfLife},
 		budget: rate.NewLimiter(fillRate, fillBurst), active: make(map[content.ID]struct{}),
 	}
-	filler.demands, _ = simplelru.NewLRU[content.ID, demand](trackedRecordCount, nil)
+	filler.demands, _ = simplelru.NewLRU[content.ID, timing.DecayingSum](trackedRecordCount, nil)
 	return filler
 }
 
@@ -69,17 +72,16 @@ func (f *Filler) ObserveMiss(id content.ID, key content.Key, now time.Time) {
 		threshold = tileDemandThreshold
 	}
 	f.mutex.Lock()
-	counted, _ := f.demands.Get(id)
-	counted.addRequest(now)
-	isHot := counted.count >= threshold
-	if isHot {
-		counted.count = 0
+	defer f.mutex.Unlock()
+	demand, _ := f.demands.Get(id)
+	demand.HalfLife = demandHalfLife
+	demand.AddValue(1, now)
+	if demand.GetValue(now) < threshold {
+		f.demands.Add(id, demand)
+		return
 	}
-	f.demands.Add(id, counted)
-	f.mutex.Unlock()
-	if isHot {
-		go f.cacheRecord(id, fetch.Request{Key: key})
-	}
+	f.demands.Remove(id)
+	go f.cacheRecord(id, fetch.Request{Key: key})
 }
 
 // cacheRecord caches a record, unless its transfer is already running or the budget is spent.

@@ -33,7 +33,7 @@ const (
 func (f *Filler) ObserveTipRequest(now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.tipDemand.addRequest(now)
+	f.tipDemand.AddValue(1, now)
 }
 
 // PrefetchTip caches the newest blocks of state before anybody asks for them,
@@ -44,7 +44,7 @@ func (f *Filler) PrefetchTip(state *commitment.State, table *routing.Table, isSt
 	defer f.mutex.Unlock()
 	committedCount := state.Checkpoint().CommittedCount()
 	first := max(f.prefetchedCount, committedCount-min(committedCount, maxPrefetchCount))
-	if f.tipDemand.getCount(time.Now()) < tipDemandThreshold {
+	if f.tipDemand.GetValue(time.Now()) < tipDemandThreshold {
 		return
 	}
 	f.prefetchedCount = committedCount

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// tickInterval is the resolution of probes and status announcements.
+	// tickInterval is the resolution of status announcements.
 	tickInterval = time.Second
+	// probeCheckInterval is the resolution of routine probes. Those of one check share a wakeup.
+	probeCheckInterval = 5 * time.Second
 	// saveInterval bounds the age of the stored peers and state after a crash.
 	saveInterval = 10 * time.Minute
 	// catchUpRetryInterval is how often a syncing node checks whether it has caught up.
@@ -50,10 +52,13 @@ func (n *node) announceState(state *commitment.State) {
 	n.prober.Schedule(n.table.SelectGossipPeers(time.Now())...)
 }
 
-// runTick starts the probes that are due, and tells the neighbors about a change of status.
+func (n *node) startDueProbes() {
+	n.prober.Schedule(n.table.ListDueProbes(time.Now().Add(probeCheckInterval / 2))...)
+}
+
+// runTick follows the demand for the tip, and tells the neighbors about a change of status.
 func (n *node) runTick() {
 	n.filler.PrefetchTip(n.archive.GetState(), n.table, n.archive.Has) // Demand may have begun since the checkpoint.
-	n.prober.Schedule(n.table.ListDueProbes(time.Now())...)
 	if status := n.GetStatus(); !routing.IsPlacementEqual(status, n.announced) && !status.Flags.Has(wire.FlagSyncing) {
 		n.announced = status
 		n.prober.Schedule(n.table.ListNeighbors()...)

@@ -75,7 +75,9 @@ type node struct {
 	bootEpoch uint32
 	// readyTime is nil while the node is syncing.
 	readyTime atomic.Pointer[time.Time]
-	announced wire.Status // Only runTick uses it.
+	// catchUpTime is when a neighbor last sent what the node missed before its start, or nil.
+	catchUpTime atomic.Pointer[time.Time]
+	announced   wire.Status // Only runTick uses it.
 
 	archive      *replication.Archive
 	counters     transport.Counters
@@ -155,5 +157,6 @@ func runNode(ctx context.Context, config Config, isDraining bool, work func(*nod
 	n.logger.Info("node started", "node_id", n.self.ID(), "address", n.endpoint.LocalAddress(),
 		"metrics_address", config.MetricsListen, "records", n.archive.GetUsage().RecordCount)
 	n.tasks.Go(func() { timing.RepeatAligned(ctx, tickInterval, n.runTick) })
+	n.tasks.Go(func() { timing.RepeatAligned(ctx, probeCheckInterval, n.startDueProbes) })
 	return work(n)
 }

@@ -1,15 +1,20 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/reachability"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// reconcileQuietTime exceeds the time that neighbors take to notice what a node
-// lacks. A node that has been offered nothing for that long is reconciled.
-const reconcileQuietTime = 4 * time.Second
+const (
+	// firstOfferDelay exceeds the time that neighbors take to notice what a new node lacks.
+	firstOfferDelay = 4 * time.Second
+	// catchUpQuietTime exceeds the pause between a neighbor's batches. A node that
+	// has been sent nothing for that long has caught up.
+	catchUpQuietTime = 40 * time.Second
+)
 
 // GetContact implements routing.Identity.
 func (n *node) GetContact() wire.Contact {
@@ -40,8 +45,16 @@ func (n *node) ObservePong(peer wire.Contact, pong *wire.Pong) {
 	n.syncer.ObserveVersion(peer, pong.Status.Version)
 }
 
+// observeRepair extends the node's catch-up, unless that has ended.
+func (n *node) observeRepair() {
+	if latest := cmp.Or(n.catchUpTime.Load(), n.readyTime.Load()); latest != nil && time.Since(*latest) < catchUpQuietTime {
+		n.catchUpTime.Store(new(time.Now()))
+	}
+}
+
 func (n *node) isReconciled() bool {
-	readyTime := n.readyTime.Load()
-	return readyTime != nil && min(time.Since(*readyTime), time.Since(n.receiver.GetLastRepairTime())) >= reconcileQuietTime &&
+	readyTime, catchUpTime := n.readyTime.Load(), n.catchUpTime.Load()
+	return readyTime != nil && time.Since(*readyTime) >= firstOfferDelay &&
+		(catchUpTime == nil || time.Since(*catchUpTime) >= catchUpQuietTime) &&
 		!n.GetStatus().Flags.Has(wire.FlagFull|wire.FlagLeaving)
 }

@@ -110,7 +110,7 @@ func (p *Plan) IsSettled() bool {
 }
 
 func (p *Plan) countProjectedCopies() int {
-	return len(p.Holders) + len(p.Inquiries) + len(p.Offers)
+	return p.CountCopies() + len(p.Offers)
 }
 
 // Goal is how hard a plan tries.
@@ -255,7 +255,7 @@ func (v *View) ComputeOfferDelay(plan *Plan, position uint64) time.Duration {
 		turn = len(plan.Holders)
 	}
 	group := time.Duration((turn + groupSize - 1) / groupSize)
-	if len(plan.Holders)+len(plan.Inquiries) < v.GetRepairGoal().LiveCopies {
+	if plan.CountCopies() < v.GetRepairGoal().LiveCopies {
 		return group * shortStandbyDelay
 	}
 	return group * standbyDelay

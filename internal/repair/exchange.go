@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,10 +18,6 @@ import (
 )
 
 const (
-	// maxConcurrentOffers peers are offered records at once, which fills the repair share of an uplink.
-	maxConcurrentOffers = 6
-	// offerTimeSlice is how long one peer is served before priorities are decided again.
-	offerTimeSlice = 5 * time.Second
 	// spotCheckCount of a peer's claimed records are challenged when it first
 	// claims them, and again about every spotCheckInterval. Challenging all of
 	// them would read each disk 15 times over after every restart.
@@ -33,12 +28,6 @@ const (
 	failureBackoff  = 2 * time.Second
 )
 
-type offer struct {
-	entry     store.Entry
-	copyCount int
-	isUrgent  bool
-}
-
 // peerWork is what one pass wants from one peer.
 type peerWork struct {
 	peer      wire.Contact
@@ -48,30 +37,26 @@ type peerWork struct {
 	offers    []offer
 }
 
-// dispatchWork starts a task for each idle peer that has work, fewest copies first.
+// dispatchWork starts a task for each idle peer that has work.
 func (r *Repairer) dispatchWork(ctx context.Context, current *pass) {
 	r.partners.mutex.Lock()
 	defer r.partners.mutex.Unlock()
 	var offering []*peerWork
 	for _, work := range current.work {
+		if len(work.offers) > 0 {
+			current.scheduleNextPass(r.pacer.getNextBatchTime())
+		}
 		switch known := work.partner; {
 		case known.isBusy || current.now.Before(known.retryTime):
 		case len(work.inquiries) > 0:
 			r.startTask(ctx, work, r.queryHoldings)
 		case len(work.offers) > 0:
-			// Holders shuffle their offers, so that they send different records at the same time.
-			routing.SampleSlice(work.offers, 0)
-			slices.SortStableFunc(work.offers, func(a, b offer) int { return cmp.Compare(a.copyCount, b.copyCount) })
 			offering = append(offering, work)
 		case current.now.After(known.nextSpotCheck) && known.hasClaims():
 			r.startTask(ctx, work, r.recheckClaims)
 		}
 	}
-	slices.SortFunc(offering, func(a, b *peerWork) int { return cmp.Compare(a.offers[0].copyCount, b.offers[0].copyCount) })
-	for _, work := range offering[:min(len(offering), maxConcurrentOffers-int(r.offerCount.Load()))] {
-		r.offerCount.Add(1)
-		r.startTask(ctx, work, r.sendOffers)
-	}
+	r.dispatchOffers(ctx, current, offering)
 }
 
 // startTask runs task in the background. The caller holds the partners' mutex.
@@ -116,11 +101,13 @@ func (r *Repairer) queryHoldings(ctx context.Context, work *peerWork) error {
 	var claimed []store.Entry
 	var status wire.Status
 	for batch := range slices.Chunk(work.inquiries, wire.MaxInventoryCount) {
+		start := time.Now()
 		reply, err := r.askInventory(ctx, work.peer, batch)
 		if err != nil || len(holdings) > 0 && reply.Status.Epoch != status.Epoch {
 			return err
 		}
 		status = reply.Status
+		work.partner.path.observeRoundTrip(time.Since(start))
 		for index, entry := range batch {
 			holdings[entry.ID.Position()] = placement.HoldingMissing
 			if reply.IsHeld[index] {
@@ -189,60 +176,6 @@ func (r *Repairer) spotCheck(ctx context.Context, work *peerWork, epoch uint32, 
 		work.partner.nextSpotCheck = time.Now().Add(spotCheckInterval/2 + rand.N(spotCheckInterval))
 	}
 	return err
-}
-
-// sendOffers offers the peer its records in batches, for one time slice.
-func (r *Repairer) sendOffers(ctx context.Context, work *peerWork) error {
-	defer r.offerCount.Add(-1)
-	for queue, end := work.offers, time.Now().Add(offerTimeSlice); len(queue) > 0 && time.Now().Before(end); {
-		var err error
-		if queue, err = r.dropDelivered(ctx, work, queue); err != nil || len(queue) == 0 {
-			return err
-		}
-		batch, isUrgent := takeBatch(queue), queue[0].isUrgent
-		queue = queue[len(batch):]
-		result, err := r.Sender.Offer(ctx, work.peer, r.Archive.GetState(), r.newItems(batch), isUrgent)
-		if err != nil {
-			return err
-		}
-		refusal := placement.HoldingDeclined
-		if isUrgent {
-			refusal = placement.HoldingDeclinedUrgent
-		}
-		r.recordOutcomes(work, batch, result, refusal)
-	}
-	return nil
-}
-
-// dropDelivered removes the leading records of queue that another holder has
-// delivered since the plan. An inventory costs far less than an offer, which
-// makes both sides read and hash every record.
-func (r *Repairer) dropDelivered(ctx context.Context, work *peerWork, queue []offer) ([]offer, error) {
-	work.inquiries = nil
-	for _, next := range queue[:min(len(queue), wire.MaxInventoryCount)] {
-		work.inquiries = append(work.inquiries, next.entry)
-	}
-	if err := r.queryHoldings(ctx, work); err != nil {
-		return nil, err
-	}
-	r.partners.mutex.Lock()
-	defer r.partners.mutex.Unlock()
-	return slices.DeleteFunc(queue, func(next offer) bool {
-		return work.partner.getHolding(next.entry.ID.Position()) == placement.HoldingHeld
-	}), nil
-}
-
-// takeBatch returns the leading records of queue that fit one offer.
-func takeBatch(queue []offer) (batch []store.Entry) {
-	var size int64
-	for _, next := range queue {
-		size += next.entry.Size
-		if len(batch) > 0 && (size > replication.MaxBatchSize || len(batch) == wire.MaxOfferCount || next.isUrgent != queue[0].isUrgent) {
-			break
-		}
-		batch = append(batch, next.entry)
-	}
-	return batch
 }
 
 func (r *Repairer) newItems(entries []store.Entry) []replication.Item {

@@ -30,6 +30,8 @@ type partner struct {
 	failureCount int
 	// nextSpotCheck is when the peer's claims are challenged again.
 	nextSpotCheck time.Time
+	// Only the task that talks to the peer uses path, and it needs no mutex.
+	path pathDelay
 }
 
 func (p *partner) getHolding(position uint64) placement.Holding {

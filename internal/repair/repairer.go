@@ -12,6 +12,7 @@ package repair
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -74,6 +75,7 @@ type Repairer struct {
 	tasks      sync.WaitGroup
 	partners   partnerSet
 	offerCount atomic.Int32
+	pacer      pacer
 
 	// Only the goroutine that runs passes uses these.
 	records       map[uint64]recordTimes
@@ -96,6 +98,7 @@ type recordTimes struct {
 func New(node Node) *Repairer {
 	return &Repairer{
 		Node: node, partners: partnerSet{byPosition: make(map[uint64]*partner)},
+		pacer:         pacer{phase: rand.N(maxRepairPhase)},
 		remoteHistory: remoteHistory{}, handOff: handOff{desiredRadius: placement.MaxRadius},
 	}
 }
@@ -137,6 +140,8 @@ type pass struct {
 	// unexplored is a record outside every region that is due for planning, or nil.
 	unexplored                        *store.Entry
 	belowTargetCount, belowSavedCount uint64
+	// repairRate is the bytes per second that complete the paced offers in time.
+	repairRate float64
 	// isSettled is true if nothing is left to do before nextPassTime.
 	isSettled    bool
 	nextPassTime time.Time
@@ -151,11 +156,10 @@ func (p *pass) scheduleNextPass(dueTime time.Time) {
 
 func (r *Repairer) runPass(ctx context.Context) *pass {
 	current := &pass{now: time.Now(), nextPassTime: time.Now().Add(idlePassInterval), work: make(map[wire.Contact]*peerWork)}
-	regions := r.buildRegions(current.now)
-	if regions[0].isMostlySuspected() {
+	if isMostlySuspected(r.Table.CopyNeighborhood(), current.now) {
 		return current
 	}
-	entries := r.Archive.List()
+	regions, entries := r.buildRegions(current.now), r.Archive.List()
 	r.updateDesiredRadius(entries, current.now)
 	r.planRecords(current, regions, entries)
 	r.Counters.BelowTargetCount.Store(current.belowTargetCount)
@@ -234,32 +238,46 @@ func (r *Repairer) planRecord(current *pass, neighborhood *region, entry store.E
 		work := neighborhood.getWork(current, index)
 		work.inquiries = append(work.inquiries, entry)
 	}
-	// An unanswered inquiry may still turn up a copy, which makes an offer less pressing.
-	copyCount := len(plan.Holders) + len(plan.Inquiries)
-	if len(plan.Offers) == 0 {
-		times.shortSince = time.Time{}
-	} else if times.shortSince.IsZero() {
-		times.shortSince = current.now
-	}
-	offerTime := times.shortSince.Add(neighborhood.ComputeOfferDelay(plan, r.Self.Position))
-	isStandingBy := !isDeparting && current.now.Before(offerTime)
-	if isStandingBy {
-		current.scheduleNextPass(offerTime)
-	} else {
-		for _, index := range plan.Offers {
-			work := neighborhood.getWork(current, index)
-			work.offers = append(work.offers, offer{entry: entry, copyCount: copyCount, isUrgent: plan.IsUrgent})
-		}
-	}
+	r.planOffers(current, neighborhood, entry, times, isDeparting)
+	copyCount := plan.CountCopies()
 	if isDeparting {
 		r.handOff.judgeDeparture(&current.departures[len(current.departures)-1], neighborhood, r.Archive.Covers(position))
 		copyCount++
 	}
-	current.isSettled = current.isSettled && (plan.IsSettled() || isStandingBy && len(plan.Inquiries) == 0)
+	current.isSettled = current.isSettled && len(plan.Inquiries) == 0
 	if copyCount < neighborhood.TargetCopies {
 		current.belowTargetCount++
 	}
 	if copyCount < network.SavedCopies {
 		current.belowSavedCount++
+	}
+}
+
+// planOffers adds the offers of the region's latest plan to the pass, once they are due.
+func (r *Repairer) planOffers(current *pass, neighborhood *region, entry store.Entry, times *recordTimes, isDeparting bool) {
+	plan := &neighborhood.plan
+	if len(plan.Offers) == 0 {
+		times.shortSince = time.Time{}
+		return
+	}
+	if times.shortSince.IsZero() {
+		times.shortSince = current.now
+	}
+	isPaced := plan.IsPaced() && !isDeparting
+	offerTime := times.shortSince.Add(neighborhood.ComputeOfferDelay(plan, r.Self.Position))
+	if isPaced {
+		current.repairRate += neighborhood.ComputeRepairRate(plan, entry.Size, current.now.Sub(times.shortSince))
+		if len(plan.Offers)+plan.SuspectedCount > 1 {
+			offerTime = offerTime.Add(r.pacer.phase)
+		}
+	}
+	if !isDeparting && current.now.Before(offerTime) {
+		current.scheduleNextPass(offerTime)
+		return
+	}
+	current.isSettled = current.isSettled && isPaced
+	for _, index := range plan.Offers {
+		work := neighborhood.getWork(current, index)
+		work.offers = append(work.offers, offer{entry: entry, copyCount: plan.CountCopies(), isUrgent: plan.IsUrgent, isPaced: isPaced})
 	}
 }

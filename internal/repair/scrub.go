@@ -12,20 +12,21 @@ import (
 const (
 	// The scrub reads one batch every scrubInterval. The first sweep after a start
 	// is fast (4 MB/s), because a crash or an old disk is the likely cause of
-	// damage. Later sweeps (200 kB/s) cover 10 GB in 14 hours.
+	// damage. Later sweeps take laterSweepDuration, and a small store less.
 	scrubInterval       = 5 * time.Second
 	firstSweepBatchSize = 20_000_000
-	laterSweepBatchSize = 1_000_000
+	laterSweepDuration  = 14 * time.Hour
+	minBatchSize        = 100_000
 )
 
 // scrubRecords reads every record in turn until ctx ends. The store deletes a
 // corrupt record, which changes the node's epoch, and the neighbors then offer it again.
 func (r *Repairer) scrubRecords(ctx context.Context) {
-	for batchSize := int64(firstSweepBatchSize); ; batchSize = laterSweepBatchSize {
+	for batchSize := int64(firstSweepBatchSize); ; batchSize = max(minBatchSize, r.Archive.GetUsage().RecordBytes/int64(laterSweepDuration/scrubInterval)) {
 		budget := batchSize
 		for _, entry := range r.Archive.List() {
 			for ; budget <= 0; budget += batchSize {
-				if !timing.Sleep(ctx, scrubInterval) {
+				if !timing.SleepAligned(ctx, scrubInterval) {
 					return
 				}
 			}
@@ -34,7 +35,7 @@ func (r *Repairer) scrubRecords(ctx context.Context) {
 				r.Logger.Warn("scrub found an unreadable record", "content_id", entry.ID, "error", err)
 			}
 		}
-		if !timing.Sleep(ctx, scrubInterval) {
+		if !timing.SleepAligned(ctx, scrubInterval) {
 			return
 		}
 	}

@@ -28,6 +28,12 @@ type claim struct {
 	sender netip.AddrPort
 	size   int64
 	expiry time.Time
+	// isReceived is true while the records wait for the node's own disk.
+	isReceived bool
+}
+
+func (c *claim) isActive(now time.Time) bool {
+	return c.isReceived || now.Before(c.expiry)
 }
 
 // admission gives each offered record a verdict, and keeps one transfer per
@@ -59,7 +65,7 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, flags
 			verdicts[index] = wire.VerdictDeclined
 		case a.archive.Has(item.ID):
 			verdicts[index] = wire.VerdictHeld
-		case other != nil && now.Before(other.expiry):
+		case other != nil && other.isActive(now):
 			verdicts[index] = wire.VerdictRetry
 		case !fill.HasRoom(size, offer.IsUrgent):
 			verdicts[index] = wire.VerdictDeclined
@@ -79,7 +85,7 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, flags
 func (a *admission) sumIncoming(sender netip.AddrPort, now time.Time) (totalSize, senderSize int64) {
 	for active := range a.claims {
 		size := min(active.size, MaxBatchSize)
-		if now.Before(active.expiry) {
+		if active.isActive(now) {
 			totalSize += size
 		}
 		if active.sender == sender {
@@ -87,6 +93,14 @@ func (a *admission) sumIncoming(sender netip.AddrPort, now time.Time) (totalSize
 		}
 	}
 	return totalSize, senderSize
+}
+
+// retainClaim keeps a claim from expiring once its records have arrived.
+// Otherwise a stalled disk would let further batches accumulate in memory.
+func (a *admission) retainClaim(granted *claim) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	granted.isReceived = true
 }
 
 func (a *admission) releaseClaim(granted *claim) {

@@ -43,7 +43,7 @@ func newFixture(t *testing.T, mesh *testmesh.Mesh, capBytes int64, blockCount in
 	}
 	receiver := replication.NewReceiver(f.archive, mesh.Config.ID, func() wire.Status {
 		return wire.Status{Flags: wire.Flags(f.flags.Load()), Version: wire.NewVersion(f.archive.GetState().Version())}
-	})
+	}, func() {})
 	f.contact = mesh.StartPeer(testmesh.Script{
 		PrivateKey: f.archive.PrivateKey(),
 		OnRequest: func(request *transport.Request) {

@@ -28,21 +28,16 @@ type Receiver struct {
 	networkID     [32]byte
 	admission     admission
 	bufferedBytes atomic.Int64
-	// lastRepairTime is when a neighbor last sent a record that the node lacked, in Unix nanoseconds.
-	lastRepairTime atomic.Int64
+	// onRepair is called when a neighbor has sent records that the node lacked.
+	onRepair func()
 }
 
 // NewReceiver returns the receiver of the node with the given archive and status.
-func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Status) *Receiver {
+func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Status, onRepair func()) *Receiver {
 	return &Receiver{
-		archive: archive, getStatus: getStatus, networkID: networkID,
+		archive: archive, getStatus: getStatus, networkID: networkID, onRepair: onRepair,
 		admission: admission{archive: archive, claims: make(map[*claim]struct{}), byID: make(map[content.ID]*claim)},
 	}
-}
-
-// GetLastRepairTime returns when a neighbor last sent a record that the node should have had.
-func (r *Receiver) GetLastRepairTime() time.Time {
-	return time.Unix(0, r.lastRepairTime.Load())
 }
 
 // ReceiveOffer runs the receiving side of an offer on a stream that enforces progress.
@@ -68,8 +63,9 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	proofs := make([][]byte, len(offer.Items))
 	records, err := r.receiveRecords(stream, offer, verdicts, proofs)
 	if !offer.IsUrgent && len(records) > 0 {
-		r.lastRepairTime.Store(time.Now().UnixNano())
+		r.onRepair()
 	}
+	r.admission.retainClaim(granted)
 	// What arrived before a failure is verified, and worth keeping.
 	for index, writeErr := range r.archive.WriteRecords(records) {
 		if writeErr == nil {

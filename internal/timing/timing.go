@@ -1,4 +1,4 @@
-// Package timing has waits that end with a context.
+// Package timing has waits that end with a context, and sums that decay over time.
 package timing
 
 import (
@@ -27,10 +27,15 @@ func Repeat(ctx context.Context, interval time.Duration, action func()) {
 	}
 }
 
-// RepeatAligned is like Repeat, but waits until the next multiple of interval,
-// so that the periodic tasks of a process share their wakeups.
+// SleepAligned is like Sleep, but waits until the next multiple of interval, so
+// that the periodic tasks of a process share their wakeups.
+func SleepAligned(ctx context.Context, interval time.Duration) bool {
+	return Sleep(ctx, interval-time.Duration(time.Now().UnixNano()+phase)%interval)
+}
+
+// RepeatAligned is like Repeat, but waits with SleepAligned.
 func RepeatAligned(ctx context.Context, interval time.Duration, action func()) {
-	for Sleep(ctx, interval-time.Duration(time.Now().UnixNano()+phase)%interval) {
+	for SleepAligned(ctx, interval) {
 		action()
 	}
 }

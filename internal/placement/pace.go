@@ -1,0 +1,42 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// Repair of a saved record is spread over a period, so that an outage, which
+// starts it on all nodes at once, adds little to their load. See journal/outage-response.md.
+const (
+	// shortRepairPeriod applies to the copies that repair keeps at all times.
+	shortRepairPeriod = 3 * time.Minute
+	// longRepairPeriod restores the target within 15 minutes of an outage, with the
+	// grace period of silent peers and time to spare.
+	longRepairPeriod = 9 * time.Minute
+	// overdueRepairPeriod is the least time over which the rest is spread.
+	overdueRepairPeriod = 30 * time.Second
+	// MinRepairRate, in bytes per second, finishes a small backlog early.
+	MinRepairRate = 64_000
+)
+
+// CountCopies returns the owners that hold the record or have yet to be asked.
+func (p *Plan) CountCopies() int {
+	return len(p.Holders) + len(p.Inquiries)
+}
+
+// IsPaced reports whether the record is saved, so that its offers can wait.
+func (p *Plan) IsPaced() bool {
+	return p.CountCopies() >= network.SavedCopies
+}
+
+// ComputeRepairRate returns the bytes per second that each holder of a paced
+// record must send to complete the plan's offers in time. The record has size
+// bytes, and has lacked copies for elapsed.
+func (v *View) ComputeRepairRate(plan *Plan, size int64, elapsed time.Duration) float64 {
+	computeCopyRate := func(period time.Duration) float64 {
+		return float64(size) / float64(plan.CountCopies()) / max(period-elapsed, overdueRepairPeriod).Seconds()
+	}
+	shortCount := min(len(plan.Offers), max(0, v.GetRepairGoal().LiveCopies-plan.CountCopies()))
+	return float64(shortCount)*computeCopyRate(shortRepairPeriod) + float64(len(plan.Offers)-shortCount)*computeCopyRate(longRepairPeriod)
+}
