@@ -74,7 +74,7 @@ func (h *handler) HandleRequest(request *transport.Request) {
 	case *wire.Inventory:
 		request.Reply(h.receiver.AnswerInventory(message))
 	case *wire.Get:
-		h.startTask(h.reads, func() { request.Reply(h.server.AnswerGet(message, request.ReplyLimit)) })
+		h.startTask(h.reads, func() { h.handleGet(request, message) })
 	default:
 		h.handleValidated(request)
 	}
@@ -116,6 +116,18 @@ func (h *handler) handleValidated(request *transport.Request) {
 		}
 	default:
 		h.counters.MalformedMessages.Add(1)
+	}
+}
+
+func (h *handler) handleGet(request *transport.Request, message *wire.Get) {
+	reply := h.server.AnswerGet(message, request.ReplyLimit)
+	if reply == nil {
+		h.counters.DroppedRequests.Add(1)
+		return
+	}
+	request.Reply(reply)
+	if reply.Availability != wire.AvailabilityHeld {
+		h.prober.ObserveReferral()
 	}
 }
 

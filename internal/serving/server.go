@@ -6,6 +6,8 @@ package serving
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/cache"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
@@ -23,6 +25,12 @@ const (
 	alternativeCount = 6
 	// shuffledHolderCount is the number of live copies that repair keeps at all times.
 	shuffledHolderCount = 12
+	// Above maxCacheUtilization of its uplink, a node sends the clients of a record
+	// that it only caches to its peers closest to the record, which cache it in turn.
+	// Bootnodes see every hot key first, and would otherwise serve them all.
+	maxCacheUtilization = 0.4
+	// redirectsPerSecond take 8% of 20 Mbit/s. More would displace the cache fills that end an overload.
+	redirectsPerSecond = 100
 	// envelopeFraming bounds the RLP framing and fixed fields of a GetReply.
 	envelopeFraming = 64
 )
@@ -36,16 +44,21 @@ type Server struct {
 	isReconciled func() bool
 	readCache    *cache.Cache
 	Cancellations
-	filler *cache.Filler
+	filler    *cache.Filler
+	redirects *rate.Limiter
 }
 
 // NewServer returns the server of a node.
 func NewServer(archive *replication.Archive, table *routing.Table, uplink *transport.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
-	return &Server{archive: archive, table: table, uplink: uplink, filler: filler, isReconciled: isReconciled, readCache: cache.New(readCacheSize)}
+	return &Server{
+		archive: archive, table: table, uplink: uplink, filler: filler, isReconciled: isReconciled,
+		readCache: cache.New(readCacheSize), redirects: rate.NewLimiter(redirectsPerSecond, redirectsPerSecond),
+	}
 }
 
 // AnswerGet returns the reply to request. It includes the payload if the reply
-// then stays within replyLimit bytes. It may read the disk.
+// then stays within replyLimit bytes. It may read the disk. It returns nil if
+// the node is saturated and has too many clients to redirect.
 func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 	found := s.resolveKey(request.Key())
 	if request.Purpose == wire.PurposeInteractive {
@@ -60,6 +73,9 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 		backlog := s.uplink.GetBacklog(s.getPriority(request.Purpose))
 		reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
 		if backlog > wire.BusyBacklog && reply.Tag.Size > transport.FragmentSize {
+			if request.Purpose == wire.PurposeInteractive && !s.redirects.Allow() {
+				return nil
+			}
 			reply.Availability, reply.Contacts = wire.AvailabilityBusy, s.selectRedirects(found.id, referralCount)
 			return reply
 		}
@@ -67,6 +83,9 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 		if int(reply.Tag.Size) <= max(0, replyLimit-envelopeFraming-len(envelope.Checkpoint)-len(envelope.Proof)-len(envelope.Header)) {
 			reply.Payload = found.entry.GetPayload(request.Kind)
 			return reply
+		}
+		if s.uplink.GetUtilization() > maxCacheUtilization && !s.archive.Has(found.id) && request.Purpose != wire.PurposeCache {
+			reply.Availability = wire.AvailabilityBusy
 		}
 	case s.isAbsent(found.id):
 		reply.Availability = wire.AvailabilityAbsent

@@ -2,11 +2,12 @@ package transport
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -16,6 +17,8 @@ const (
 	uplinkBurst = 42_000
 	// backgroundPercent is the share of the uplink that repair and state transfers may use.
 	backgroundPercent = 40
+	// usageHalfLife tells a sustained load from the burst after a new block.
+	usageHalfLife = 8 * time.Second
 )
 
 // Priority orders the users of an Uplink.
@@ -37,9 +40,11 @@ type Uplink struct {
 	bytesPerSecond int64
 	total          *rate.Limiter
 	background     *rate.Limiter
-	// lock is held by the sender whose turn it is.
-	lock        priorityLock
-	queuedBytes [priorityCount]atomic.Int64
+	scheduler
+
+	usageMutex sync.Mutex
+	// usage is the bytes recently sent at a priority above bulk.
+	usage timing.DecayingSum
 }
 
 // NewUplink returns an uplink of the given rate, or an unlimited one for 0.
@@ -48,7 +53,10 @@ func NewUplink(bytesPerSecond int64) *Uplink {
 	if bytesPerSecond > 0 {
 		total, background = rate.Limit(bytesPerSecond), rate.Limit(bytesPerSecond)*backgroundPercent/100
 	}
-	return &Uplink{bytesPerSecond: bytesPerSecond, total: rate.NewLimiter(total, uplinkBurst), background: rate.NewLimiter(background, uplinkBurst)}
+	return &Uplink{
+		bytesPerSecond: bytesPerSecond, total: rate.NewLimiter(total, uplinkBurst), background: rate.NewLimiter(background, uplinkBurst),
+		usage: timing.DecayingSum{HalfLife: usageHalfLife},
+	}
 }
 
 // MeterReplies returns a Replier whose whole replies are sent at once, but
@@ -64,14 +72,23 @@ type meteredReplier struct {
 
 func (r meteredReplier) Reply(message any) {
 	data := wire.Encode(message)
-	r.uplink.total.ReserveN(time.Now(), min(CountReplyBytes(len(data)), uplinkBurst))
+	byteCount := CountReplyBytes(len(data))
+	r.uplink.total.ReserveN(time.Now(), min(byteCount, uplinkBurst))
+	r.uplink.addUsage(byteCount)
 	r.ReplyFragments(0, CountFragments(len(data)), data)
 }
 
-// Enqueue announces byteCount bytes that will wait for their turn, or with a
-// negative count, that they no longer wait.
-func (u *Uplink) Enqueue(priority Priority, byteCount int) {
-	u.queuedBytes[priority].Add(int64(byteCount))
+func (u *Uplink) addUsage(byteCount int) {
+	u.usageMutex.Lock()
+	defer u.usageMutex.Unlock()
+	u.usage.AddValue(float64(byteCount), time.Now())
+}
+
+// GetUtilization returns the fraction of the rate that data other than bulk has recently taken.
+func (u *Uplink) GetUtilization() float64 {
+	u.usageMutex.Lock()
+	defer u.usageMutex.Unlock()
+	return u.usage.GetRate(time.Now()) / float64(u.total.Limit())
 }
 
 // GetBacklog returns the time needed to send what is queued at priority or above.
@@ -79,10 +96,7 @@ func (u *Uplink) GetBacklog(priority Priority) time.Duration {
 	if u.bytesPerSecond == 0 {
 		return 0
 	}
-	byteCount := int64(max(0, -u.total.Tokens()))
-	for level := range priority + 1 {
-		byteCount += u.queuedBytes[level].Load()
-	}
+	byteCount := int64(max(0, -u.total.Tokens())) + int64(u.sumQueuedBytes(priority))
 	return time.Duration(byteCount * int64(time.Second) / u.bytesPerSecond)
 }
 
@@ -97,23 +111,16 @@ func (u *Uplink) Wait(ctx context.Context, priority Priority, byteCount int) (er
 // receiver has no reason to hedge.
 func (u *Uplink) TakeTurn(priority Priority, send func(Throttle)) {
 	if u.bytesPerSecond > 0 {
-		u.yieldToInteractive(priority)
-		u.lock.acquire(priority)
-		defer u.lock.release()
+		u.beginTurn(priority)
+		defer u.endTurn()
 	}
-	send(u.total.WaitN)
-}
-
-// yieldToInteractive delays bulk data while interactive bytes are queued. The
-// lock alone would alternate with a sender that takes one turn after another.
-func (u *Uplink) yieldToInteractive(priority Priority) {
-	const pollInterval, maxYieldTime = 5 * time.Millisecond, 200 * time.Millisecond
-	for waited := time.Duration(0); priority == PriorityBulk && waited < maxYieldTime; waited += pollInterval {
-		if u.queuedBytes[PriorityInteractive].Load() == 0 {
-			return
+	send(func(ctx context.Context, byteCount int) error {
+		err := u.total.WaitN(ctx, byteCount)
+		if err == nil && priority != PriorityBulk {
+			u.addUsage(byteCount)
 		}
-		time.Sleep(pollInterval)
-	}
+		return err
+	})
 }
 
 // WaitBackground is the Throttle of QUIC streams.
