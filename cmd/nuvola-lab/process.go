@@ -33,10 +33,7 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		uplink, err := link.NewForProcess(linkConfig, rand.Uint64())
-		if err != nil {
-			return err
-		}
+		uplink := link.New(linkConfig, rand.Uint64())
 		hooks.WrapSocket = func(socket transport.Socket) transport.Socket { return uplink.WrapSocket(injector.WrapSocket(socket)) }
 		if command.Flags().Changed("data-dir") {
 			server, err := injector.StartServer(command.Flag("data-dir").Value.String())

@@ -2,9 +2,4 @@
 
 package link
 
-import "time"
-
-// newKernelTimer returns a runtime timer, because only Linux has timerfd.
-func newKernelTimer(onExpiry func()) (timer, error) {
-	return time.AfterFunc(0, onExpiry), nil
-}
+var newPlatformTimer = newRuntimeTimer
