@@ -33,7 +33,10 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		uplink := link.New(linkConfig, rand.Uint64())
+		uplink, err := link.NewForProcess(linkConfig, rand.Uint64())
+		if err != nil {
+			return err
+		}
 		hooks.WrapSocket = func(socket transport.Socket) transport.Socket { return uplink.WrapSocket(injector.WrapSocket(socket)) }
 		if command.Flags().Changed("data-dir") {
 			server, err := injector.StartServer(command.Flag("data-dir").Value.String())

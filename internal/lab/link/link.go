@@ -13,7 +13,6 @@
 package link
 
 import (
-	"math"
 	"net"
 	"net/netip"
 	"sync"
@@ -23,31 +22,18 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 )
 
-// timer calls a function once after each delay that is set.
+// timer is the part of *time.Timer that a Link uses. The result of Reset is ignored.
 type timer interface {
-	setDelay(delay time.Duration)
-	close()
+	Reset(delay time.Duration) bool
 }
-
-type runtimeTimer struct{ *time.Timer }
-
-func newRuntimeTimer(onExpiry func()) (timer, error) {
-	return runtimeTimer{time.AfterFunc(math.MaxInt64, onExpiry)}, nil
-}
-
-func (t runtimeTimer) setDelay(delay time.Duration) { t.Reset(delay) }
-func (t runtimeTimer) close()                       { t.Stop() }
 
 // Link is the uplink and path that all sockets of one process or client share.
 type Link struct {
-	epoch    time.Time
-	newTimer func(onExpiry func()) (timer, error)
+	epoch time.Time
 
 	mutex    sync.Mutex
 	schedule schedule
-	// timer exists from the first write until no socket is open.
-	timer       timer
-	socketCount int
+	timer    timer
 	// timerDue is the due time for which timer is running, or 0.
 	timerDue time.Duration
 	// isSending is true while sendDue runs. A single sender preserves order.
@@ -56,7 +42,18 @@ type Link struct {
 
 // New returns a Link whose loss and jitter are drawn from seed.
 func New(config Config, seed uint64) *Link {
-	return &Link{epoch: time.Now(), newTimer: newPlatformTimer, schedule: newSchedule(config, seed)}
+	return &Link{epoch: time.Now(), schedule: newSchedule(config, seed)}
+}
+
+// NewForProcess is like New, but the Link has a kernel timer and a goroutine for
+// the life of the process. Each expiry of a runtime timer also wakes the runtime's
+// monitor thread, which is a cost that a node on a real link does not have.
+func NewForProcess(config Config, seed uint64) (link *Link, err error) {
+	link = New(config, seed)
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	link.timer, err = newKernelTimer(link.sendDue)
+	return link, err
 }
 
 // WrapSocket returns a socket that sends through l.
@@ -65,29 +62,13 @@ func (l *Link) WrapSocket(inner transport.Socket) transport.Socket {
 		return inner
 	}
 	if l.schedule.config.Uplink != 0 {
-		return l.addSocket(inner)
+		return &socket{Socket: inner, link: l}
 	}
 	// Without an uplink limit the sockets share no state, and one sending
 	// goroutine for all of them would be a bandwidth limit of its own.
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return New(l.schedule.config, l.schedule.random.Uint64()).addSocket(inner)
-}
-
-func (l *Link) addSocket(inner transport.Socket) *socket {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.socketCount++
-	return &socket{Socket: inner, link: l}
-}
-
-func (l *Link) removeSocket() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.socketCount--; l.socketCount == 0 && l.timer != nil {
-		l.timer.close()
-		l.timer = nil
-	}
+	return &socket{Socket: inner, link: New(l.schedule.config, l.schedule.random.Uint64())}
 }
 
 // updateTimer requires l.mutex.
@@ -96,7 +77,12 @@ func (l *Link) updateTimer() {
 		return
 	}
 	l.timerDue = l.schedule.queue[0].due
-	l.timer.setDelay(l.timerDue - time.Since(l.epoch))
+	delay := l.timerDue - time.Since(l.epoch)
+	if l.timer == nil {
+		l.timer = time.AfterFunc(delay, l.sendDue)
+	} else {
+		l.timer.Reset(delay)
+	}
 }
 
 func (l *Link) sendDue() {
@@ -140,13 +126,6 @@ func (s *socket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) 
 	if s.isClosed {
 		return net.ErrClosed
 	}
-	if s.link.timer == nil {
-		created, err := s.link.newTimer(s.link.sendDue)
-		if err != nil {
-			return err
-		}
-		s.link.timer = created
-	}
 	write := batch{data: data, segmentSize: segmentSize, to: to, socket: s}
 	s.referenceCount.Add(int64(s.link.schedule.addWrite(time.Since(s.link.epoch), write)))
 	s.link.updateTimer()
@@ -168,7 +147,6 @@ func (s *socket) Close() error {
 
 func (s *socket) releaseReference() error {
 	if s.referenceCount.Add(-1) < 0 {
-		s.link.removeSocket()
 		return s.Socket.Close()
 	}
 	return nil

@@ -66,7 +66,6 @@ func drainSchedule(s *schedule) (batches []*batch, byteCount int) {
 func TestSocketsShareUplinkAndDeliverAfterClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link, start := New(Config{RTT: 80 * time.Millisecond, Uplink: 1e6}, 1), time.Now()
-		link.newTimer = newRuntimeTimer
 		inners := []*fakeSocket{{}, {}}
 		for _, inner := range inners {
 			// 10 datagrams of 1,000 bytes with headers occupy the uplink for 10 ms.
@@ -86,8 +85,8 @@ func TestSocketsShareUplinkAndDeliverAfterClose(t *testing.T) {
 				t.Errorf("socket %d: writes at %v, isClosed %t; expected one write after %s", index, inner.writeTimes, inner.isClosed, expected)
 			}
 		}
-		if link.timer != nil {
-			t.Error("a link without sockets has a timer")
+		if link.timer.(*time.Timer).Stop() {
+			t.Error("the timer of an idle link is running")
 		}
 	})
 }
@@ -105,7 +104,10 @@ func (s *notifyingSocket) WriteSegments([]byte, int, netip.AddrPort) error {
 
 func TestKernelTimerDeliversEveryWriteAndNeverEarly(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, 2 * time.Millisecond} {
-		link := New(Config{RTT: roundTrip, Uplink: 1e9}, 1)
+		link, err := NewForProcess(Config{RTT: roundTrip, Uplink: 1e9}, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
 		inner := &notifyingSocket{writes: make(chan time.Time)}
 		wrapped := link.WrapSocket(inner)
 		for index := range 100 {
