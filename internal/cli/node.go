@@ -84,7 +84,7 @@ func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run no
 				return err
 			}
 		}
-		go node.TrimIdleMemory(command.Context())
+		node.ManageMemory(command.Context(), &config)
 		return runOnUnusedPorts(command.Context(), config, run)
 	}
 }

@@ -2,36 +2,94 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/heapgoal"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
-	trimCheckInterval = 5 * time.Second
-	// The process is idle if it allocated less than idleAllocation since the
-	// last check, and worth trimming once it has allocated trimAllocation since the last trim.
-	idleAllocation = 256 << 10
-	trimAllocation = 2 << 20
+	memoryCheckInterval = 5 * time.Second
+	// A node is serving for servingCheckCount checks after an interval with
+	// servingReadCount reads, so that uneven demand does not alternate the modes.
+	servingReadCount  = 5
+	servingCheckCount = 4
+	// servingHeapSize makes collections of a small live heap 5 times rarer.
+	servingHeapSize = 16 << 20
+	// busyAllocation in one interval exceeds what the scrub and a new block allocate.
+	busyAllocation = 8 << 20
+	// trimAllocation since the last trim is worth the 3 ms of another.
+	trimAllocation = 1 << 20
 )
 
-// TrimIdleMemory returns unused memory to the operating system whenever the
-// process goes idle, until ctx ends. The runtime would keep the buffers of a
-// burst for several minutes.
-func TrimIdleMemory(ctx context.Context) {
+// memoryPolicy decides between CPU and memory at each check.
+type memoryPolicy struct {
+	remainingServingChecks            int
+	allocatedAtCheck, allocatedAtTrim uint64
+}
+
+// planCheck takes the reads since the last check and the cumulative bytes allocated.
+func (p *memoryPolicy) planCheck(readCount, allocated uint64) (minHeapSize uint64, shouldTrim bool) {
+	isBusy := allocated-p.allocatedAtCheck >= busyAllocation
+	p.allocatedAtCheck = allocated
+	if readCount >= servingReadCount {
+		p.remainingServingChecks = servingCheckCount
+	}
+	if p.remainingServingChecks > 0 {
+		p.remainingServingChecks--
+		return servingHeapSize, false
+	}
+	if isBusy || allocated-p.allocatedAtTrim < trimAllocation {
+		return 0, false
+	}
+	p.allocatedAtTrim = allocated
+	return 0, true
+}
+
+// readCounter counts the reads of clients.
+type readCounter struct {
+	transport.Handler
+	count atomic.Uint64
+}
+
+func (c *readCounter) HandleRequest(request *transport.Request) {
+	if get, ok := request.Message.(*wire.Get); ok && get.Purpose == wire.PurposeInteractive {
+		c.count.Add(1)
+	}
+	c.Handler.HandleRequest(request)
+}
+
+// ManageMemory controls the garbage collector, until ctx ends, of a process that
+// runs only the node of config. While the node serves clients, it collects less
+// often. While the node is idle, it returns unused memory to the operating
+// system, which the runtime would do only after minutes.
+func ManageMemory(ctx context.Context, config *Config) {
+	var current atomic.Pointer[readCounter]
+	current.Store(new(readCounter))
+	wrap := config.WrapHandler
+	config.WrapHandler = func(handler transport.Handler, key ed25519.PrivateKey) transport.Handler {
+		if wrap != nil {
+			handler = wrap(handler, key)
+		}
+		current.Store(&readCounter{Handler: handler})
+		return current.Load()
+	}
+	var policy memoryPolicy
 	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	var lastCheck, lastTrim uint64
-	timing.RepeatAligned(ctx, trimCheckInterval, func() {
+	go timing.RepeatAligned(ctx, memoryCheckInterval, func() {
 		metrics.Read(sample)
-		allocated := sample[0].Value.Uint64()
-		if allocated-lastCheck < idleAllocation && allocated-lastTrim >= trimAllocation {
+		minHeapSize, shouldTrim := policy.planCheck(current.Load().count.Swap(0), sample[0].Value.Uint64())
+		heapgoal.SetMinimum(minHeapSize)
+		if shouldTrim {
 			runtime.GC() // A sync.Pool drops its content in the second collection.
 			debug.FreeOSMemory()
-			lastTrim = allocated
 		}
-		lastCheck = allocated
 	})
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"slices"
 	"time"
 
 	"github.com/shirou/gopsutil/v4/mem"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nuvola-mesh/nuvola/internal/heapgoal"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
@@ -27,7 +27,6 @@ const (
 	prefaultMargin = 500 * time.Millisecond
 	// heapGoalInterval is shorter than the time in which a burst fills the reservation.
 	heapGoalInterval = 100 * time.Millisecond
-	defaultGCPercent = 100
 )
 
 // computeHeapSize returns the bytes to reserve for requests, which are ordered by time.
@@ -53,30 +52,14 @@ func ReserveHeap(ctx context.Context, config Config) error {
 	}
 	heapSize := computeHeapSize(config.Requests, memory.Available)
 	runtime.GC()
-	percent := computeGCPercent(heapSize)
+	heapgoal.SetMinimum(heapSize)
 	// A collection during the prefault would count the whole region as live.
-	debug.SetGCPercent(-1)
+	percent := debug.SetGCPercent(-1)
 	prefaultHeap(heapSize, config.StartAt)
 	debug.SetGCPercent(percent)
 	runtime.GC()
-	go timing.Repeat(ctx, heapGoalInterval, func() {
-		if next := computeGCPercent(heapSize); next != percent {
-			percent = next
-			debug.SetGCPercent(percent)
-		}
-	})
+	go timing.Repeat(ctx, heapGoalInterval, func() { heapgoal.SetMinimum(heapSize) })
 	return nil
-}
-
-// computeGCPercent returns the GOGC value whose heap goal is heapSize, or the
-// default if that is higher. Unlike a memory limit, it cannot cause thrashing.
-func computeGCPercent(heapSize uint64) int {
-	// The runtime also multiplies its minimum heap by GOGC.
-	const runtimeMinHeap = 4 << 20
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	metrics.Read(samples)
-	liveBytes, stackBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-	return max(defaultGCPercent, int(100*(heapSize-min(heapSize, liveBytes))/max(liveBytes+stackBytes, runtimeMinHeap)))
 }
 
 // prefaultHeap leaves up to size bytes of resident garbage for later allocations

@@ -13,7 +13,4 @@ func TestHeapSizeFollowsBusiestSecondWithinAvailableMemory(t *testing.T) {
 			t.Errorf("heap size is %d with %d bytes available, expected %d", actual, availableBytes, expected)
 		}
 	}
-	if percent := computeGCPercent(1); percent != defaultGCPercent {
-		t.Errorf("GOGC is %d for a reservation below the live heap, expected %d", percent, defaultGCPercent)
-	}
 }
