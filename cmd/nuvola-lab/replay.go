@@ -20,6 +20,7 @@ type replayFlags struct {
 	factory                             replay.Factory
 	shard                               workload.Shard
 	traceFile, historyFile, profileFile string
+	usesAllThreads                      bool
 	network                             *cli.NetworkFlag
 	source                              *cli.SourceFlags
 }
@@ -45,6 +46,9 @@ check command judges them. Ctrl-C completes the requests in flight.`,
 	flags.TimeVar(&f.config.StartAt, "start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `TIME` of trace time 0 (default: at once)")
 	flags.DurationVar(&f.factory.MaxClockSkew, "clock-skew", 0, "largest random offset of a client's clock")
 	flags.StringVar(&f.profileFile, "cpu-profile", "", "write a CPU profile to `FILE`")
+	// This lowers the p99 by about 10 ms on a saturated host, and is off because it adds a
+	// fifth to the client's CPU. Use it to measure latency alone. See journal/cpu-per-fetch.md.
+	flags.BoolVar(&f.usesAllThreads, "all-threads", false, "run on a thread for each core, even when fewer keep up")
 	addFaultFlag(command, &f.config.FaultAt)
 	addLinkFlag(command, &f.factory.Link)
 	cli.RequireFlags(command, "trace", "history")
@@ -77,6 +81,9 @@ func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, e
 	defer config.Oracle.Close()
 	if err := replay.ReserveHeap(command.Context(), config); err != nil {
 		return report, err
+	}
+	if !f.usesAllThreads {
+		go replay.AdaptThreadCount(command.Context(), config)
 	}
 	if f.profileFile != "" {
 		profile, err := os.Create(f.profileFile)
