@@ -75,6 +75,9 @@ func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run no
 			// A node needs about 1% of a core. A second thread only adds a wakeup to each request.
 			runtime.GOMAXPROCS(1)
 		}
+		if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
+			runtime.MemProfileRate = 0 // The heap profiler's table takes 0.5 MB.
+		}
 		if config.Network, err = networkFlag.Load(); err != nil {
 			return err
 		}
