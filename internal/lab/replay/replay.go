@@ -1,7 +1,7 @@
 // Package replay sends the requests of a trace, open loop, and records a
 // history.
 //
-// One goroutine follows the schedule and starts a goroutine for each request, so
+// One goroutine follows the schedule and gives each request a goroutine, so
 // a slow reply delays no later request. Latency counts from the scheduled time.
 // An answer is compared with the source after its latency has been taken.
 package replay
@@ -116,6 +116,7 @@ func (r *replayer) sendRequests(ctx context.Context) error {
 
 	group, scheduleContext := errgroup.WithContext(ctx)
 	requestContext := context.WithoutCancel(ctx)
+	workers := workerPool{group: group, idle: make(chan func() error)}
 	clients := map[int64]*clientState{}
 	for _, request := range r.Requests {
 		if !timing.Sleep(scheduleContext, request.GetOffset()-time.Since(r.StartAt)) {
@@ -130,11 +131,11 @@ func (r *replayer) sendRequests(ctx context.Context) error {
 		if unsentCounts[request.Client] == 0 {
 			delete(clients, request.Client)
 		}
-		group.Go(func() error {
+		workers.startTask(func() error {
 			return r.runRequest(requestContext, current, &history.Entry{Request: request, IsNewClient: !isReturning})
 		})
 	}
-	err := group.Wait()
+	err := workers.wait()
 	var closers errgroup.Group
 	for _, interrupted := range clients {
 		closers.Go(interrupted.closeClient)
