@@ -10,7 +10,7 @@ import (
 	"crypto/subtle"
 	"fmt"
 
-	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 	"github.com/cloudflare/circl/dh/x25519"
 
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -52,13 +52,37 @@ func convertPrivateKey(privateKey ed25519.PrivateKey) *keyPair {
 	return newKeyPair([x25519.Size]byte(digest[:]))
 }
 
+// edwardsD is the curve constant -121665/121666.
+var edwardsD = func() *field.Element {
+	one := new(field.Element).One()
+	d := new(field.Element).Invert(new(field.Element).Mult32(one, 121666))
+	return d.Negate(d.Mult32(d, 121665))
+}()
+
+// convertPublicKey returns the X25519 form u = (1+y)/(1-y) of an Ed25519 key.
+//
+// The key is on the curve if w = (y²-1)(dy²+1) is a square. One exponentiation
+// tests that and gives 1/w, and so u = -(1+y)²(dy²+1)/w. Decoding the point first
+// would take two. w is 0 only for the low-order points y = ±1, which are invalid.
+func convertPublicKey(key [32]byte) (converted x25519.Key, isValid bool) {
+	var one, y, ySquared, denominator, w, u field.Element
+	one.One()
+	_, _ = y.SetBytes(key[:]) // It fails only for another length.
+	ySquared.Square(&y)
+	denominator.Add(denominator.Multiply(edwardsD, &ySquared), &one)
+	w.Multiply(w.Subtract(&ySquared, &one), &denominator)
+	inverseRoot, isSquare := new(field.Element).SqrtRatio(&one, &w)
+	u.Square(u.Multiply(u.Add(&one, &y), inverseRoot))
+	u.Negate(u.Multiply(&u, &denominator))
+	return x25519.Key(u.Bytes()), isSquare == 1
+}
+
 // deriveRequesterKey returns the session key for the node with an Ed25519 public key.
 func (p *keyPair) deriveRequesterKey(nodeKey [32]byte, networkID ledger.Hash) (sessionKey, error) {
-	point, err := new(edwards25519.Point).SetBytes(nodeKey[:])
-	if err != nil {
-		return sessionKey{}, fmt.Errorf("invalid node key %x: %w", nodeKey, err)
+	responder, isValid := convertPublicKey(nodeKey)
+	if !isValid {
+		return sessionKey{}, fmt.Errorf("invalid node key %x: it is not on the curve or has low order", nodeKey)
 	}
-	responder := x25519.Key(point.BytesMontgomery())
 	return p.deriveKey(responder, p.public, responder, networkID)
 }
 
