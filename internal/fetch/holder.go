@@ -85,6 +85,9 @@ func (t *transfer) requestRange(source *holder, first, count int, now time.Time)
 		Kind: t.request.Key.Kind, ID: source.evidence.ID(), Tag: source.download.tag,
 		FirstChunk: uint32(first), ChunkCount: uint16(count), Purpose: t.request.Purpose,
 	}
+	if request.Purpose == wire.PurposeCache {
+		request.CacheKey = t.fetcher.NodeKey
+	}
 	// Start fails only for an invalid key, and this one has already answered.
 	call, _ := t.endpoint.Start(source.contact, request, 0, func(fragment transport.Fragment) {
 		t.receiveFragment(source, requested, fragment)

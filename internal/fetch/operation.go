@@ -23,6 +23,8 @@ const (
 	wideWaveCount = 3
 	// recruitInterval lets the holders that one wave finds take effect before the next.
 	recruitInterval = 400 * time.Millisecond
+	// fillFallbackDelay lets the cache fills that holders admitted first complete.
+	fillFallbackDelay = 5 * time.Second
 	// The pause between rounds grows by roundPauseStep up to maxRoundPause.
 	roundPauseStep = 250 * time.Millisecond
 	maxRoundPause  = 2 * time.Second
@@ -48,13 +50,13 @@ type queryReply struct {
 }
 
 // busyHolder is a holder that redirected the fetch. It is used if the
-// redirection finds nothing better within two round trips.
+// redirection finds nothing better by fallbackTime.
 type busyHolder struct {
-	contact   wire.Contact
-	evidence  *content.Evidence
-	reply     *wire.GetReply
-	roundTrip time.Duration
-	replyTime time.Time
+	contact      wire.Contact
+	evidence     *content.Evidence
+	reply        *wire.GetReply
+	roundTrip    time.Duration
+	fallbackTime time.Time
 }
 
 // operation is one fetch in progress.
@@ -138,7 +140,7 @@ func (o *operation) advanceSearch(now time.Time) error {
 	if now.Before(o.search.nextWaveTime) {
 		return nil
 	}
-	if len(o.busyHolders) > 0 && now.Sub(o.busyHolders[0].replyTime) > 3*o.busyHolders[0].roundTrip/2 {
+	if len(o.busyHolders) > 0 && now.After(o.busyHolders[0].fallbackTime) {
 		for _, busy := range o.busyHolders {
 			o.transfer.addHolder(busy.contact, busy.evidence, busy.reply, busy.roundTrip)
 		}
@@ -156,7 +158,7 @@ func (o *operation) advanceSearch(now time.Time) error {
 	if err := o.verdict.checkExhaustedRound(o.round, o.search, o.resolution, newest, o.fetcher.Now()); err != nil {
 		return err
 	}
-	if o.request.MaxRounds > 0 && o.round >= o.request.MaxRounds && !o.transfer.isRunning() {
+	if o.request.MaxRounds > 0 && o.round >= o.request.MaxRounds && !o.transfer.isRunning() && len(o.busyHolders) == 0 {
 		return fmt.Errorf("%w: %s", ErrUnavailable, o.verdict.explainFailure(newest, o.fetcher.Now()))
 	}
 	o.closeQueries(maxRoundPause)
@@ -242,7 +244,11 @@ func (o *operation) handleReply(received queryReply) {
 		o.verdict.hasHolder = true
 		o.search.markHolder(peer)
 		o.search.markBusy()
-		o.busyHolders = append(o.busyHolders, busyHolder{peer.contact, evidence, reply, received.roundTrip, time.Now()})
+		fallbackDelay := 3 * received.roundTrip / 2
+		if o.request.Purpose == wire.PurposeCache {
+			fallbackDelay = fillFallbackDelay
+		}
+		o.busyHolders = append(o.busyHolders, busyHolder{peer.contact, evidence, reply, received.roundTrip, time.Now().Add(fallbackDelay)})
 	default:
 		o.traceStep(peer.contact, StepReferred, nil)
 	}

@@ -69,6 +69,7 @@ func (n *node) buildParts() {
 	n.server = serving.NewServer(n.archive, n.table, n.uplink, n.filler, n.isReconciled)
 	n.fetcher = &fetch.Fetcher{
 		Directory: tableDirectory{n}, Anchor: content.TrustSigners(config.Network.Policy()), BlockCountHint: config.Network.BlockCountHint, Now: time.Now,
+		NodeKey: &n.self.PublicKey,
 	}
 	if config.Now != nil {
 		n.fetcher.Now = config.Now

@@ -136,9 +136,7 @@ func (h *handler) handleRange(request *transport.Request, message *wire.GetRange
 		h.server.CancelRanges(request.From, message)
 		return
 	}
-	h.startTask(h.reads, func() {
-		h.server.RunCancelable(h.ctx, request.From, message, func(ctx context.Context) { h.server.SendRange(ctx, message, request) })
-	})
+	h.startTask(h.reads, func() { h.server.SendRange(h.ctx, request.From, message, request) })
 }
 
 // resolveSender fills in the source address for a sender that advertises none.

@@ -29,8 +29,8 @@ type Cancellations struct {
 	active map[transferKey]*activeTransfer
 }
 
-// RunCancelable calls send with a context that CancelRanges can end.
-func (c *Cancellations) RunCancelable(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, send func(context.Context)) {
+// runCancelable calls send with a context that CancelRanges can end.
+func (c *Cancellations) runCancelable(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, send func(context.Context)) {
 	key := transferKey{requester, request.ID, request.Kind}
 	c.mutex.Lock()
 	if c.active == nil {

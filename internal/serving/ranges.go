@@ -2,6 +2,7 @@ package serving
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/internal/transport"
@@ -22,9 +23,17 @@ func (s *Server) getPriority(purpose wire.Purpose) transport.Priority {
 	}
 }
 
-// SendRange sends the requested chunks, one in each datagram, at the pace of
-// the uplink, until ctx ends. One empty datagram is a refusal.
-func (s *Server) SendRange(ctx context.Context, request *wire.GetRange, replier transport.Replier) {
+// SendRange sends the requested chunks, one in each datagram, at the pace of the
+// uplink, until ctx ends or the requester cancels them. One empty datagram is a
+// refusal. The address requester must be validated.
+func (s *Server) SendRange(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, replier transport.Replier) {
+	s.runCancelable(ctx, requester, request, func(ctx context.Context) { s.sendChunks(ctx, request, replier) })
+	if request.CacheKey != nil {
+		s.fills.addCache(request.ID, wire.NewContact(*request.CacheKey, requester))
+	}
+}
+
+func (s *Server) sendChunks(ctx context.Context, request *wire.GetRange, replier transport.Replier) {
 	priority := s.getPriority(request.Purpose)
 	var data []byte
 	if s.uplink.GetBacklog(priority) <= wire.MaxBacklog {

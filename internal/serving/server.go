@@ -4,6 +4,7 @@
 package serving
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,8 +30,8 @@ const (
 	// that it only caches to its peers closest to the record, which cache it in turn.
 	// Bootnodes see every hot key first, and would otherwise serve them all.
 	maxCacheUtilization = 0.4
-	// redirectsPerSecond take 8% of 20 Mbit/s. More would displace the cache fills that end an overload.
-	redirectsPerSecond = 100
+	// redirectsPerSecond take 16% of 20 Mbit/s. More would displace the cache fills that end an overload.
+	redirectsPerSecond = 200
 	// envelopeFraming bounds the RLP framing and fixed fields of a GetReply.
 	envelopeFraming = 64
 )
@@ -46,13 +47,14 @@ type Server struct {
 	Cancellations
 	filler    *cache.Filler
 	redirects *rate.Limiter
+	fills     *fillTracker
 }
 
 // NewServer returns the server of a node.
 func NewServer(archive *replication.Archive, table *routing.Table, uplink *transport.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
 	return &Server{
 		archive: archive, table: table, uplink: uplink, filler: filler, isReconciled: isReconciled,
-		readCache: cache.New(readCacheSize), redirects: rate.NewLimiter(redirectsPerSecond, redirectsPerSecond),
+		readCache: cache.New(readCacheSize), redirects: rate.NewLimiter(redirectsPerSecond, redirectsPerSecond/2), fills: newFillTracker(),
 	}
 }
 
@@ -72,7 +74,7 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 		referralCount = min(referralCount, alternativeCount)
 		backlog := s.uplink.GetBacklog(s.getPriority(request.Purpose))
 		reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
-		if backlog > wire.BusyBacklog && reply.Tag.Size > transport.FragmentSize {
+		if reply.Tag.Size > transport.FragmentSize && (backlog > wire.BusyBacklog || !s.admitRead(request.Purpose, reply.Tag)) {
 			if request.Purpose == wire.PurposeInteractive && !s.redirects.Allow() {
 				return nil
 			}
@@ -94,6 +96,10 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 	return reply
 }
 
+func (s *Server) admitRead(purpose wire.Purpose, tag wire.PayloadTag) bool {
+	return purpose != wire.PurposeCache || s.fills.admitFill(s.uplink.ComputeSendTime(int(tag.Size)), time.Now())
+}
+
 func (s *Server) countDemand(kind content.Kind, found resolution) {
 	if found.entry == nil && found.missingKey != nil {
 		s.filler.ObserveMiss(found.id, *found.missingKey, time.Now())
@@ -113,11 +119,13 @@ func (s *Server) selectHolders(id content.ID, count int) []wire.Contact {
 	return routing.SampleSlice(s.table.FindHolders(id.Position(), shuffledHolderCount, time.Now()), count)
 }
 
-// selectRedirects returns the peers that an overloaded node sends a client to:
-// other owners in turn with random nodes. The random ones cache the record if
-// they are asked for it often, which takes the load off the owners' region.
+// selectRedirects returns the peers that an overloaded node sends a client to.
+// Half are known caches, or else other owners. The rest are random nodes, which
+// cache the record if they are asked for it often.
 func (s *Server) selectRedirects(id content.ID, count int) []wire.Contact {
-	return routing.SampleSlice(append(s.selectHolders(id, count/2), s.table.SamplePeers(0, 0, count-count/2, time.Now())...), count)
+	caches := s.fills.sampleCaches(id, count/2)
+	others := s.table.SamplePeers(0, 0, count-count/2, time.Now())
+	return routing.SampleSlice(slices.Concat(caches, s.selectHolders(id, count/2-len(caches)), others), count)
 }
 
 // BuildReply returns the self-contained reply for key, or nil if the node lacks the piece.

@@ -93,11 +93,15 @@ func (u *Uplink) GetUtilization() float64 {
 
 // GetBacklog returns the time needed to send what is queued at priority or above.
 func (u *Uplink) GetBacklog(priority Priority) time.Duration {
+	return u.ComputeSendTime(int(max(0, -u.total.Tokens())) + u.sumQueuedBytes(priority))
+}
+
+// ComputeSendTime returns the time that byteCount bytes occupy the uplink.
+func (u *Uplink) ComputeSendTime(byteCount int) time.Duration {
 	if u.bytesPerSecond == 0 {
 		return 0
 	}
-	byteCount := int64(max(0, -u.total.Tokens())) + int64(u.sumQueuedBytes(priority))
-	return time.Duration(byteCount * int64(time.Second) / u.bytesPerSecond)
+	return time.Duration(int64(byteCount) * int64(time.Second) / u.bytesPerSecond)
 }
 
 // Wait blocks until at most uplinkBurst bytes may be sent at priority.

@@ -130,6 +130,9 @@ type GetRange struct {
 	FirstChunk uint32
 	ChunkCount uint16
 	Purpose    Purpose
+	// CacheKey is the public key of a node that fills its cache, and otherwise
+	// nil. A saturated holder redirects clients to that node.
+	CacheKey *[32]byte `rlp:"nil"`
 }
 
 func (m *GetRange) checkLimits() error {

@@ -43,7 +43,11 @@ func (m *GetRange) appendFields(buffer []byte) []byte {
 	buffer = appendIntegers(buffer, uint64(m.Kind))
 	buffer = appendStrings(buffer, m.ID[:])
 	buffer = appendTag(buffer, m.Tag)
-	return appendIntegers(buffer, uint64(m.FirstChunk), uint64(m.ChunkCount), uint64(m.Purpose))
+	buffer = appendIntegers(buffer, uint64(m.FirstChunk), uint64(m.ChunkCount), uint64(m.Purpose))
+	if m.CacheKey == nil {
+		return appendStrings(buffer, nil)
+	}
+	return appendStrings(buffer, m.CacheKey[:])
 }
 
 func (m *GetRange) decodeFields(fields []byte) error {
@@ -54,6 +58,10 @@ func (m *GetRange) decodeFields(fields []byte) error {
 	readInteger(&r, &m.FirstChunk)
 	readInteger(&r, &m.ChunkCount)
 	readInteger(&r, &m.Purpose)
+	m.CacheKey = nil
+	if key := r.readString(); len(key) > 0 {
+		m.CacheKey = new(r.convertArray(key))
+	}
 	return r.checkEnd()
 }
 

@@ -1,0 +1,68 @@
+package serving
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// The latest maxCachesPerRecord fills of trackedRecordCount records are remembered.
+	trackedRecordCount = 64
+	maxCachesPerRecord = 16
+	// A fill usually reads from sourcesPerFill holders.
+	sourcesPerFill = 2
+)
+
+// fillTracker follows the nodes that fill their caches from this one. It does
+// no I/O and is safe for concurrent use.
+type fillTracker struct {
+	mutex sync.Mutex
+	// busyUntil is when the admitted fills will have ended.
+	busyUntil time.Time
+	caches    *simplelru.LRU[content.ID, []wire.Contact]
+}
+
+func newFillTracker() *fillTracker {
+	caches, _ := simplelru.NewLRU[content.ID, []wire.Contact](trackedRecordCount, nil)
+	return &fillTracker{caches: caches}
+}
+
+// admitFill reports whether to serve a fill whose payload occupies the uplink
+// for sendTime. A few fills that complete soon become sources for the others, so
+// the copies double. Many at once would all complete late.
+func (t *fillTracker) admitFill(sendTime time.Duration, now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	backlog := max(0, t.busyUntil.Sub(now))
+	if backlog > wire.BusyBacklog {
+		return false
+	}
+	t.busyUntil = now.Add(backlog + sendTime/sourcesPerFill)
+	return true
+}
+
+// addCache notes that a node is caching the record id.
+func (t *fillTracker) addCache(id content.ID, added wire.Contact) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	caches, _ := t.caches.Get(id)
+	caches = slices.DeleteFunc(caches, func(known wire.Contact) bool {
+		return wire.GetSenderKey(known.Address) == wire.GetSenderKey(added.Address)
+	})
+	t.caches.Add(id, append(caches[max(0, len(caches)+1-maxCachesPerRecord):], added))
+}
+
+// sampleCaches returns up to count random nodes that cache the record id.
+func (t *fillTracker) sampleCaches(id content.ID, count int) []wire.Contact {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	caches, _ := t.caches.Get(id)
+	return routing.SampleSlice(slices.Clone(caches), count)
+}
