@@ -24,7 +24,7 @@ const (
 	// recruitInterval lets the holders that one wave finds take effect before the next.
 	recruitInterval = 400 * time.Millisecond
 	// fillFallbackDelay lets the cache fills that holders admitted first complete.
-	fillFallbackDelay = 5 * time.Second
+	fillFallbackDelay = 7 * time.Second
 	// The pause between rounds grows by roundPauseStep up to maxRoundPause.
 	roundPauseStep = 250 * time.Millisecond
 	maxRoundPause  = 2 * time.Second
@@ -239,16 +239,13 @@ func (o *operation) handleReply(received queryReply) {
 		o.search.addPath(reply.Contacts)
 		o.transfer.addHolder(peer.contact, evidence, reply, received.roundTrip)
 		return
-	case isProven && evidence.IsComplete() && reply.Availability == wire.AvailabilityBusy:
+	case reply.Availability == wire.AvailabilityBusy:
 		o.traceStep(peer.contact, StepBusy, nil)
-		o.verdict.hasHolder = true
 		o.search.markHolder(peer)
 		o.search.markBusy()
-		fallbackDelay := 3 * received.roundTrip / 2
-		if o.request.Purpose == wire.PurposeCache {
-			fallbackDelay = fillFallbackDelay
+		if isProven && evidence.IsComplete() {
+			o.addBusyHolder(busyHolder{contact: peer.contact, evidence: evidence, reply: reply, roundTrip: received.roundTrip})
 		}
-		o.busyHolders = append(o.busyHolders, busyHolder{peer.contact, evidence, reply, received.roundTrip, time.Now().Add(fallbackDelay)})
 	default:
 		o.traceStep(peer.contact, StepReferred, nil)
 	}
@@ -259,6 +256,14 @@ func (o *operation) handleReply(received queryReply) {
 	} else {
 		o.search.addPath(reply.Contacts)
 	}
+}
+
+func (o *operation) addBusyHolder(busy busyHolder) {
+	busy.fallbackTime = time.Now().Add(3 * busy.roundTrip / 2)
+	if o.request.Purpose == wire.PurposeCache {
+		busy.fallbackTime = time.Now().Add(fillFallbackDelay)
+	}
+	o.verdict.hasHolder, o.busyHolders = true, append(o.busyHolders, busy)
 }
 
 // verifyReply decodes a reply and verifies its envelope. A reply with nothing

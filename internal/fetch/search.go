@@ -48,6 +48,7 @@ type candidate struct {
 // Every referrer's list is a separate path, and paths take turns, so that a
 // liar who invents contacts next to the target cannot crowd out honest lists.
 type search struct {
+	maxBusySteps int
 	widths       []int
 	candidates   map[wire.Contact]*candidate
 	paths        [][]*candidate // Oldest first; each is best first.
@@ -66,7 +67,11 @@ type search struct {
 }
 
 func newSearch(purpose wire.Purpose) *search {
-	return &search{widths: waveWidths[purpose], candidates: make(map[wire.Contact]*candidate)}
+	created := &search{widths: waveWidths[purpose], maxBusySteps: maxBusySteps, candidates: make(map[wire.Contact]*candidate)}
+	if purpose == wire.PurposeCache {
+		created.maxBusySteps = 2 // Fills are few, and they are what ends the overload.
+	}
+	return created
 }
 
 // addPath adds contacts, best first, to be asked in later waves.
@@ -116,7 +121,7 @@ func (s *search) retryHolders() {
 
 // computeBusyDelay returns the pause before the next wave. The first redirect is followed at once.
 func (s *search) computeBusyDelay() time.Duration {
-	return time.Duration(min(s.waveCount-s.busyWave, maxBusySteps)) * busyDelayStep
+	return time.Duration(min(s.waveCount-s.busyWave, s.maxBusySteps)) * busyDelayStep
 }
 
 // addReferral adds the contacts that referrer returned. The first referral of

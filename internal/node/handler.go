@@ -121,10 +121,6 @@ func (h *handler) handleValidated(request *transport.Request) {
 
 func (h *handler) handleGet(request *transport.Request, message *wire.Get) {
 	reply := h.server.AnswerGet(message, request.ReplyLimit)
-	if reply == nil {
-		h.counters.DroppedRequests.Add(1)
-		return
-	}
 	request.Reply(reply)
 	if reply.Availability != wire.AvailabilityHeld {
 		h.prober.ObserveReferral()

@@ -15,7 +15,7 @@ import (
 const (
 	// The latest maxCachesPerRecord fills of trackedRecordCount records are remembered.
 	trackedRecordCount = 64
-	maxCachesPerRecord = 16
+	maxCachesPerRecord = 6
 	// A fill usually reads from sourcesPerFill holders.
 	sourcesPerFill = 2
 )

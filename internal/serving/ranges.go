@@ -16,7 +16,7 @@ func (s *Server) getPriority(purpose wire.Purpose) transport.Priority {
 	switch {
 	case purpose == wire.PurposeBulk:
 		return transport.PriorityBulk
-	case purpose == wire.PurposeCache && s.uplink.GetBacklog(transport.PriorityInteractive) > wire.BusyBacklog:
+	case purpose == wire.PurposeCache && s.uplink.GetBacklog(transport.PriorityInteractive) > wire.BusyBacklog/3:
 		return transport.PriorityRelief
 	default:
 		return transport.PriorityInteractive

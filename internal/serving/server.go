@@ -30,8 +30,9 @@ const (
 	// that it only caches to its peers closest to the record, which cache it in turn.
 	// Bootnodes see every hot key first, and would otherwise serve them all.
 	maxCacheUtilization = 0.4
-	// redirectsPerSecond take 16% of 20 Mbit/s. More would displace the cache fills that end an overload.
-	redirectsPerSecond = 200
+	// Only provenRedirectRate redirects per second carry the envelope, which is 80% of
+	// their size. More would displace the cache fills that end an overload.
+	provenRedirectRate = 20
 	// envelopeFraming bounds the RLP framing and fixed fields of a GetReply.
 	envelopeFraming = 64
 )
@@ -45,22 +46,21 @@ type Server struct {
 	isReconciled func() bool
 	readCache    *cache.Cache
 	Cancellations
-	filler    *cache.Filler
-	redirects *rate.Limiter
-	fills     *fillTracker
+	filler          *cache.Filler
+	provenRedirects *rate.Limiter
+	fills           *fillTracker
 }
 
 // NewServer returns the server of a node.
 func NewServer(archive *replication.Archive, table *routing.Table, uplink *transport.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
 	return &Server{
 		archive: archive, table: table, uplink: uplink, filler: filler, isReconciled: isReconciled,
-		readCache: cache.New(readCacheSize), redirects: rate.NewLimiter(redirectsPerSecond, redirectsPerSecond/2), fills: newFillTracker(),
+		readCache: cache.New(readCacheSize), provenRedirects: rate.NewLimiter(provenRedirectRate, provenRedirectRate), fills: newFillTracker(),
 	}
 }
 
 // AnswerGet returns the reply to request. It includes the payload if the reply
-// then stays within replyLimit bytes. It may read the disk. It returns nil if
-// the node is saturated and has too many clients to redirect.
+// then stays within replyLimit bytes. It may read the disk.
 func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 	found := s.resolveKey(request.Key())
 	if request.Purpose == wire.PurposeInteractive {
@@ -75,8 +75,8 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 		backlog := s.uplink.GetBacklog(s.getPriority(request.Purpose))
 		reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
 		if reply.Tag.Size > transport.FragmentSize && (backlog > wire.BusyBacklog || !s.admitRead(request.Purpose, reply.Tag)) {
-			if request.Purpose == wire.PurposeInteractive && !s.redirects.Allow() {
-				return nil
+			if !s.provenRedirects.Allow() {
+				reply.Envelope = content.Envelope{}
 			}
 			reply.Availability, reply.Contacts = wire.AvailabilityBusy, s.selectRedirects(found.id, referralCount)
 			return reply
