@@ -16,8 +16,9 @@ const (
 	// The latest maxCachesPerRecord fills of trackedRecordCount records are remembered.
 	trackedRecordCount = 64
 	maxCachesPerRecord = 6
-	// A fill usually reads from sourcesPerFill holders.
-	sourcesPerFill = 2
+	// maxReservation outlasts the gap between two ranges of a fill. The fill may read
+	// most of its payload elsewhere, so no more is reserved at once.
+	maxReservation = 2 * wire.BusyBacklog
 )
 
 // fillTracker follows the nodes that fill their caches from this one. It does
@@ -44,14 +45,15 @@ func (t *fillTracker) admitFill(sendTime time.Duration, now time.Time) bool {
 	if backlog > wire.BusyBacklog {
 		return false
 	}
-	t.busyUntil = now.Add(backlog + sendTime/sourcesPerFill)
+	t.busyUntil = now.Add(backlog + min(sendTime, maxReservation))
 	return true
 }
 
-// addCache notes that a node is caching the record id.
-func (t *fillTracker) addCache(id content.ID, added wire.Contact) {
+// continueFill notes that a node has requested a range of the record id.
+func (t *fillTracker) continueFill(id content.ID, added wire.Contact, sendTime time.Duration, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.busyUntil = now.Add(max(t.busyUntil.Sub(now), min(sendTime, maxReservation)))
 	caches, _ := t.caches.Get(id)
 	caches = slices.DeleteFunc(caches, func(known wire.Contact) bool {
 		return wire.GetSenderKey(known.Address) == wire.GetSenderKey(added.Address)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -27,13 +28,6 @@ func (s *Server) getPriority(purpose wire.Purpose) transport.Priority {
 // uplink, until ctx ends or the requester cancels them. One empty datagram is a
 // refusal. The address requester must be validated.
 func (s *Server) SendRange(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, replier transport.Replier) {
-	s.runCancelable(ctx, requester, request, func(ctx context.Context) { s.sendChunks(ctx, request, replier) })
-	if request.CacheKey != nil {
-		s.fills.addCache(request.ID, wire.NewContact(*request.CacheKey, requester))
-	}
-}
-
-func (s *Server) sendChunks(ctx context.Context, request *wire.GetRange, replier transport.Replier) {
 	priority := s.getPriority(request.Purpose)
 	var data []byte
 	if s.uplink.GetBacklog(priority) <= wire.MaxBacklog {
@@ -43,6 +37,13 @@ func (s *Server) sendChunks(ctx context.Context, request *wire.GetRange, replier
 		replier.ReplyFragments(0, 1, nil)
 		return
 	}
+	if request.CacheKey != nil {
+		s.fills.continueFill(request.ID, wire.NewContact(*request.CacheKey, requester), s.uplink.ComputeSendTime(int(request.Tag.Size)), time.Now())
+	}
+	s.runCancelable(ctx, requester, request, func(ctx context.Context) { s.sendChunks(ctx, data, priority, replier) })
+}
+
+func (s *Server) sendChunks(ctx context.Context, data []byte, priority transport.Priority, replier transport.Replier) {
 	s.uplink.Enqueue(priority, len(data))
 	s.uplink.TakeTurn(priority, func(throttle transport.Throttle) {
 		index := 0
