@@ -12,10 +12,13 @@ const (
 	// holder paces its share, and a slower client shrinks the window after one loss.
 	initialWindow = 512
 	minWindow     = 16
-	maxWindow     = 16384
+	maxWindow     = 32768
 	// Losing more than 1 in congestionLossRatio chunks of a range means
 	// congestion. Less is the random loss of a radio link.
 	congestionLossRatio = 8
+	// Such losses must also add up to 1 in windowLossRatio chunks of the window. One
+	// lost request loses a whole range, which is no sign of congestion in a large window.
+	windowLossRatio = 32
 	// After the first congestion, the window grows by 1/growthDivisor per round trip.
 	growthDivisor = 16
 )
@@ -27,8 +30,10 @@ type window struct {
 	mutex sync.Mutex
 	// growth is the size minus initialWindow.
 	growth, inFlight int
-	lastShrink       time.Time
-	waiters          []chan<- struct{}
+	// lostCount of the latest releasedCount chunks were lost. Both restart after a whole window.
+	lostCount, releasedCount int
+	lastShrink               time.Time
+	waiters                  []chan<- struct{}
 }
 
 // reserveChunks reserves up to chunkCount chunks, and at least minCount. If it returns
@@ -59,7 +64,10 @@ func (w *window) releaseChunks(chunkCount, receivedCount, lostCount int, request
 	case lostCount > 1 && lostCount*congestionLossRatio > chunkCount:
 		// A range requested before the last shrink tells nothing new.
 		if requestTime.After(w.lastShrink) {
-			size, w.lastShrink = min(size, w.inFlight)*2/3, now
+			w.lostCount += lostCount
+		}
+		if w.lostCount*windowLossRatio > size {
+			size, w.lastShrink, w.lostCount = min(size, w.inFlight)*2/3, now, 0
 		}
 	case w.inFlight < size/2:
 	case w.lastShrink.IsZero():
@@ -69,6 +77,10 @@ func (w *window) releaseChunks(chunkCount, receivedCount, lostCount int, request
 	}
 	w.growth = min(max(size, minWindow), maxWindow) - initialWindow
 	w.inFlight -= chunkCount
+	w.releasedCount += chunkCount
+	if w.releasedCount > size {
+		w.lostCount, w.releasedCount = 0, 0
+	}
 	w.wakeWaiter()
 }
 

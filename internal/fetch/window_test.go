@@ -71,3 +71,12 @@ func TestLeavingWaiterWakesNext(t *testing.T) {
 		t.Fatalf("the waiters received %d and %d signals, expected 1 each", len(first), len(second))
 	}
 }
+
+func TestLargeWindowSurvivesOneLostRequest(t *testing.T) {
+	w, now := window{growth: maxWindow - initialWindow}, time.Unix(1, 0)
+	count := w.reserveChunks(maxRangeLength, 0, nil)
+	w.releaseChunks(count, 0, count, now, now)
+	if size := initialWindow + w.growth; size != maxWindow {
+		t.Fatalf("size is %d, expected %d", size, maxWindow)
+	}
+}
