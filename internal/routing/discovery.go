@@ -14,6 +14,9 @@ const (
 	// that start together find each other. Later arrivals introduce themselves.
 	minDiscoveryInterval = 500 * time.Millisecond
 	maxDiscoveryInterval = 15 * time.Minute
+	// The interval grows faster after a lookup that adds nothing to a complete neighborhood.
+	discoveryGrowthFactor time.Duration = 3
+	settledGrowthFactor   time.Duration = 9
 	// isolatedDiscoveryInterval bounds the interval while no peer answers.
 	isolatedDiscoveryInterval = 5 * time.Second
 	// bucketRefreshInterval is the pace at which churn in far buckets is repaired.
@@ -79,11 +82,15 @@ func (d *Discovery) Run(ctx context.Context) {
 		now := time.Now()
 		switch {
 		case now.Sub(lastDiscovery) >= interval || table.CountUsable(now) == 0 || table.GetDepth() < depth:
+			neighborCount, growthFactor := len(table.CopyNeighborhood()), settledGrowthFactor
 			d.FindNeighbors(ctx)
+			if len(table.CopyNeighborhood()) != neighborCount || neighborCount < MinNeighborhoodSize {
+				growthFactor = discoveryGrowthFactor
+			}
 			if table.CountUsable(time.Now()) > 0 {
 				d.fillBuckets(ctx, MaxTableSize)
 			}
-			interval, lastDiscovery = min(3*interval, maxDiscoveryInterval), time.Now()
+			interval, lastDiscovery = min(growthFactor*interval, maxDiscoveryInterval), time.Now()
 		case now.Sub(lastRefresh) >= bucketRefreshInterval:
 			d.fillBuckets(ctx, 1)
 			lastRefresh = now
