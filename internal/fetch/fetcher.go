@@ -29,8 +29,8 @@ var (
 )
 
 const (
-	// initialRoundTrip is assumed until a peer has answered.
-	initialRoundTrip = 100 * time.Millisecond
+	// InitialRoundTrip is assumed until a peer has answered.
+	InitialRoundTrip = 100 * time.Millisecond
 	// hedgeMargin covers a disk read and scheduling delay at the peer.
 	hedgeMargin = 25 * time.Millisecond
 	// maxRoundTrip keeps a peer that answers late on purpose from slowing the hedges.
@@ -150,18 +150,18 @@ func (f *Fetcher) getRoundTrip() time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.roundTrip == 0 {
-		return initialRoundTrip
+		return InitialRoundTrip
 	}
 	return f.roundTrip
 }
 
-// computeHedgeDelay returns how long a request may stay unanswered before others are sent.
-func computeHedgeDelay(roundTrip time.Duration) time.Duration {
+// ComputeHedgeDelay returns how long a request may stay unanswered before others are sent.
+func ComputeHedgeDelay(roundTrip time.Duration) time.Duration {
 	return roundTrip*5/4 + hedgeMargin
 }
 
-// computeGatherDelay returns how long after the first answer to simultaneous
+// ComputeGatherDelay returns how long after the first answer to simultaneous
 // requests the others usually arrive.
-func computeGatherDelay(roundTrip time.Duration) time.Duration {
+func ComputeGatherDelay(roundTrip time.Duration) time.Duration {
 	return roundTrip/10 + time.Millisecond
 }

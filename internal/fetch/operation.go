@@ -19,8 +19,8 @@ const (
 	expectedReplySize = 2 * transport.FragmentSize
 	// replyQueueLength exceeds the widest wave. A reply that finds the queue full counts as lost.
 	replyQueueLength = 32
-	// Only the first wideWaveCount waves of a round ask for long referral lists.
-	wideWaveCount = 3
+	// Only the first WideWaveCount waves of a round ask for long referral lists.
+	WideWaveCount = 3
 	// recruitInterval lets the holders that one wave finds take effect before the next.
 	recruitInterval = 400 * time.Millisecond
 	// fillFallbackDelay lets the cache fills that holders admitted first complete.
@@ -30,13 +30,13 @@ const (
 	maxRoundPause  = 2 * time.Second
 )
 
-// referralCounts is the referral length by round; the last entry repeats. Later
+// ReferralCounts is the referral length by round; the last entry repeats. Later
 // rounds go past the owners, to former owners that kept their copies.
-var referralCounts = []uint8{10, 48, wire.MaxReferralCount}
+var ReferralCounts = []uint8{10, 48, wire.MaxReferralCount}
 
 // query is one Get in flight.
 type query struct {
-	peer       *candidate
+	peer       *Candidate
 	call       *transport.Call
 	sentAt     time.Time
 	isByHash   bool
@@ -71,7 +71,7 @@ type operation struct {
 	// resolution is the first evidence of the block's number and hash.
 	resolution *content.Evidence
 
-	search      *search
+	search      *Search
 	round       int
 	queries     []*query
 	replies     chan queryReply
@@ -107,7 +107,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		err := o.verdict.checkCommitment(o.fetcher.GetNewestCheckpoint(), o.fetcher.Now())
 		if err == nil && o.transfer.needsHolders() {
 			err = o.advanceSearch(time.Now())
-			deadline = getEarlier(deadline, o.search.nextWaveTime)
+			deadline = getEarlier(deadline, o.search.NextWaveTime)
 		} else if err == nil && time.Since(o.recruitTime) > recruitInterval && o.transfer.isWorthMoreHolders(time.Now()) {
 			o.recruitHolders(time.Now())
 		}
@@ -132,12 +132,12 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 
 // startRound forgets whom the previous round asked, and starts again from the directory.
 func (o *operation) startRound() {
-	o.search = newSearch(o.request.Purpose)
-	o.search.addPath(slices.Concat(o.request.Seeds, o.fetcher.selectSeeds(o.question, o.round)))
+	o.search = NewSearch(o.request.Purpose)
+	o.search.AddPath(slices.Concat(o.request.Seeds, o.fetcher.SelectSeeds(o.question, o.round)))
 }
 
 func (o *operation) advanceSearch(now time.Time) error {
-	if now.Before(o.search.nextWaveTime) {
+	if now.Before(o.search.NextWaveTime) {
 		return nil
 	}
 	if len(o.busyHolders) > 0 && now.After(o.busyHolders[0].fallbackTime) {
@@ -149,7 +149,7 @@ func (o *operation) advanceSearch(now time.Time) error {
 			return nil
 		}
 	}
-	if wave := o.search.takeWave(now, computeHedgeDelay(o.fetcher.getRoundTrip())); len(wave) > 0 {
+	if wave := o.search.TakeWave(now, ComputeHedgeDelay(o.fetcher.getRoundTrip())); len(wave) > 0 {
 		o.askPeers(wave)
 		return nil
 	}
@@ -163,7 +163,7 @@ func (o *operation) advanceSearch(now time.Time) error {
 	}
 	o.closeQueries(maxRoundPause)
 	o.startRound()
-	o.search.nextWaveTime = now.Add(min(time.Duration(o.round-1)*roundPauseStep, maxRoundPause))
+	o.search.NextWaveTime = now.Add(min(time.Duration(o.round-1)*roundPauseStep, maxRoundPause))
 	return nil
 }
 
@@ -172,32 +172,32 @@ func (o *operation) recruitHolders(now time.Time) {
 	if !o.search.hasUnasked() {
 		o.startRound()
 	}
-	o.askPeers(o.search.takeWave(now, computeHedgeDelay(o.fetcher.getRoundTrip())))
+	o.askPeers(o.search.TakeWave(now, ComputeHedgeDelay(o.fetcher.getRoundTrip())))
 }
 
-func (o *operation) askPeers(peers []*candidate) {
+func (o *operation) askPeers(peers []*Candidate) {
 	get := wire.NewGet(o.question)
-	get.Purpose, get.ReferralCount = o.request.Purpose, referralCounts[0]
-	if o.search.waveCount <= wideWaveCount {
-		get.ReferralCount = referralCounts[min(o.round, len(referralCounts)-1)]
+	get.Purpose, get.ReferralCount = o.request.Purpose, ReferralCounts[0]
+	if o.search.waveCount <= WideWaveCount {
+		get.ReferralCount = ReferralCounts[min(o.round, len(ReferralCounts)-1)]
 	}
 	for _, peer := range peers {
-		if o.fetcher.Directory.IsBanned(peer.contact) {
-			peer.isPending = false
+		if o.fetcher.Directory.IsBanned(peer.Contact) {
+			peer.IsPending = false
 			continue
 		}
 		sent := &query{peer: peer, sentAt: time.Now(), isByHash: get.Hash != nil}
 		var err error
-		sent.call, err = o.endpoint.StartMessage(peer.contact, get, expectedReplySize, func(data []byte) {
+		sent.call, err = o.endpoint.StartMessage(peer.Contact, get, expectedReplySize, func(data []byte) {
 			select {
 			case o.replies <- queryReply{sent, data, time.Since(sent.sentAt)}:
 			default:
 			}
 		})
-		peer.isPending = err == nil
-		if peer.isPending {
+		peer.IsPending = err == nil
+		if peer.IsPending {
 			o.queries = append(o.queries, sent)
-			o.traceStep(peer.contact, StepAsked, nil)
+			o.traceStep(peer.Contact, StepAsked, nil)
 		}
 	}
 }
@@ -205,18 +205,18 @@ func (o *operation) askPeers(peers []*candidate) {
 func (o *operation) handleReply(received queryReply) {
 	peer := received.query.peer
 	received.query.isAnswered = true
-	o.search.markAnswered(peer)
+	o.search.MarkAnswered(peer)
 	reply, evidence, err := o.verifyReply(received.data)
 	if err != nil {
-		o.rejectPeer(peer.contact, err)
+		o.rejectPeer(peer.Contact, err)
 		return
 	}
-	reply.Contacts = routing.FilterReferrals(peer.contact, reply.Contacts)
-	o.fetcher.Directory.ReportAnswer(peer.contact)
+	reply.Contacts = routing.FilterReferrals(peer.Contact, reply.Contacts)
+	o.fetcher.Directory.ReportAnswer(peer.Contact)
 	o.fetcher.observeRoundTrip(received.roundTrip)
 	if evidence.Checkpoint != nil {
 		o.fetcher.observeCheckpoint(evidence.Checkpoint)
-		o.verdict.addWitness(peer.contact)
+		o.verdict.addWitness(peer.Contact)
 	}
 	peer.isAbsent = reply.Availability == wire.AvailabilityAbsent
 
@@ -224,37 +224,37 @@ func (o *operation) handleReply(received queryReply) {
 	if isProven && o.resolution == nil {
 		o.adoptResolution(evidence, peer)
 		if !received.query.isByHash && !evidence.IsComplete() {
-			reply.Contacts = o.fetcher.improveReferral(reply.Contacts, evidence.ID().Position())
+			reply.Contacts = o.fetcher.ImproveReferral(reply.Contacts, evidence.ID().Position())
 		}
 	}
 	if _, isByHash := o.question.Reference.Hash(); isByHash && !received.query.isByHash && !isProven {
-		peer.wave = 0 // It did not know the hash, so it may still hold the block.
+		peer.Wave = 0 // It did not know the hash, so it may still hold the block.
 		return
 	}
 	switch {
 	case isProven && evidence.IsComplete() && reply.Availability == wire.AvailabilityHeld:
-		o.traceStep(peer.contact, StepHolds, nil)
+		o.traceStep(peer.Contact, StepHolds, nil)
 		o.verdict.hasHolder = true
 		o.search.markHolder(peer)
-		o.search.addPath(reply.Contacts)
-		o.transfer.addHolder(peer.contact, evidence, reply, received.roundTrip)
+		o.search.AddPath(reply.Contacts)
+		o.transfer.addHolder(peer.Contact, evidence, reply, received.roundTrip)
 		return
 	case reply.Availability == wire.AvailabilityBusy:
-		o.traceStep(peer.contact, StepBusy, nil)
+		o.traceStep(peer.Contact, StepBusy, nil)
 		o.search.markHolder(peer)
 		o.search.markBusy()
 		if isProven && evidence.IsComplete() {
-			o.addBusyHolder(busyHolder{contact: peer.contact, evidence: evidence, reply: reply, roundTrip: received.roundTrip})
+			o.addBusyHolder(busyHolder{contact: peer.Contact, evidence: evidence, reply: reply, roundTrip: received.roundTrip})
 		}
 	default:
-		o.traceStep(peer.contact, StepReferred, nil)
+		o.traceStep(peer.Contact, StepReferred, nil)
 	}
 	// A key beyond the checkpoint needs only witnesses, and those are already asked.
 	isBeyond := evidence.Checkpoint != nil && o.verdict.isBeyond(o.fetcher.GetNewestCheckpoint())
 	if o.transfer.needsHolders() && !isBeyond {
-		o.askPeers(o.search.addReferral(peer, reply.Contacts, time.Now(), computeGatherDelay(received.roundTrip)))
+		o.askPeers(o.search.AddReferral(peer, reply.Contacts, time.Now(), ComputeGatherDelay(received.roundTrip)))
 	} else {
-		o.search.addPath(reply.Contacts)
+		o.search.AddPath(reply.Contacts)
 	}
 }
 
@@ -285,24 +285,24 @@ func (o *operation) verifyReply(data []byte) (*wire.GetReply, *content.Evidence,
 }
 
 // adoptResolution redirects a search by number to the holders of the proven hash.
-func (o *operation) adoptResolution(evidence *content.Evidence, resolver *candidate) {
+func (o *operation) adoptResolution(evidence *content.Evidence, resolver *Candidate) {
 	o.resolution = evidence
 	if _, isByNumber := o.question.Reference.Number(); !isByNumber || o.question.Kind == content.KindTile || isRecent(evidence) {
 		return
 	}
 	o.question.Reference = content.ByHash(evidence.Hash)
-	for _, known := range o.search.candidates {
-		if !known.isPending && known != resolver {
-			known.wave = 0
+	for _, known := range o.search.Candidates {
+		if !known.IsPending && known != resolver {
+			known.Wave = 0
 		}
 	}
-	o.search.paths = nil
-	o.search.addPath(o.fetcher.selectSeeds(o.question, o.round))
+	o.search.Paths = nil
+	o.search.AddPath(o.fetcher.SelectSeeds(o.question, o.round))
 }
 
 // closeQueries stops waiting for the queries older than minAge, and reports the silent peers among them.
 func (o *operation) closeQueries(minAge time.Duration) {
-	hedgeDelay := computeHedgeDelay(o.fetcher.getRoundTrip())
+	hedgeDelay := ComputeHedgeDelay(o.fetcher.getRoundTrip())
 	o.queries = slices.DeleteFunc(o.queries, func(sent *query) bool {
 		age := time.Since(sent.sentAt)
 		if age < minAge {
@@ -310,7 +310,7 @@ func (o *operation) closeQueries(minAge time.Duration) {
 		}
 		sent.call.Close()
 		if !sent.isAnswered && age > hedgeDelay {
-			o.fetcher.Directory.ReportSilence(sent.peer.contact)
+			o.fetcher.Directory.ReportSilence(sent.peer.Contact)
 		}
 		return true
 	})

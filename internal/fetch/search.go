@@ -33,27 +33,27 @@ const (
 	maxBusySteps  = 8
 )
 
-// candidate is a peer that a search knows of.
-type candidate struct {
-	contact wire.Contact
-	// wave is the 1-based wave of the current round that asked the peer, or 0.
-	wave         int
-	isPending    bool
+// Candidate is a peer that a search knows of.
+type Candidate struct {
+	Contact wire.Contact
+	// Wave is the 1-based wave of the current round that asked the peer, or 0.
+	Wave         int
+	IsPending    bool
 	isAbsent     bool // It said that it would hold the piece and does not.
 	mentionCount int
 }
 
-// search decides whom to ask and when. It does no I/O.
+// Search decides whom to ask and when. It does no I/O.
 //
 // Every referrer's list is a separate path, and paths take turns, so that a
 // liar who invents contacts next to the target cannot crowd out honest lists.
-type search struct {
+type Search struct {
 	maxBusySteps int
 	widths       []int
-	candidates   map[wire.Contact]*candidate
-	paths        [][]*candidate // Oldest first; each is best first.
+	Candidates   map[wire.Contact]*Candidate
+	Paths        [][]*Candidate // Oldest first; each is best first.
 	waveCount    int
-	nextWaveTime time.Time
+	NextWaveTime time.Time
 	// isFollowingReferral gives the next wave to the newest path alone.
 	isFollowingReferral bool
 	// referralWave is the latest wave that followed a referral.
@@ -63,78 +63,79 @@ type search struct {
 	// busyWave is the first wave in which a holder was busy, or 0.
 	busyWave int
 	// holders are the peers that have said, since the last retry, that they hold the piece.
-	holders []*candidate
+	holders []*Candidate
 }
 
-func newSearch(purpose wire.Purpose) *search {
-	created := &search{widths: waveWidths[purpose], maxBusySteps: maxBusySteps, candidates: make(map[wire.Contact]*candidate)}
+// NewSearch returns a search without candidates.
+func NewSearch(purpose wire.Purpose) *Search {
+	created := &Search{widths: waveWidths[purpose], maxBusySteps: maxBusySteps, Candidates: make(map[wire.Contact]*Candidate)}
 	if purpose == wire.PurposeCache {
 		created.maxBusySteps = 2 // Fills are few, and they are what ends the overload.
 	}
 	return created
 }
 
-// addPath adds contacts, best first, to be asked in later waves.
-func (s *search) addPath(contacts []wire.Contact) []*candidate {
-	path := make([]*candidate, 0, len(contacts))
+// AddPath adds contacts, best first, to be asked in later waves.
+func (s *Search) AddPath(contacts []wire.Contact) []*Candidate {
+	path := make([]*Candidate, 0, len(contacts))
 	for _, contact := range contacts {
-		known := s.candidates[contact]
+		known := s.Candidates[contact]
 		if known == nil {
-			if len(s.candidates) >= maxCandidates {
+			if len(s.Candidates) >= maxCandidates {
 				continue
 			}
-			known = &candidate{contact: contact}
-			s.candidates[contact] = known
+			known = &Candidate{Contact: contact}
+			s.Candidates[contact] = known
 		}
 		if !slices.Contains(path, known) {
 			known.mentionCount++
 			path = append(path, known)
 		}
 	}
-	s.paths = append(s.paths, path)
+	s.Paths = append(s.Paths, path)
 	return path
 }
 
-// markAnswered notes that a peer has answered.
-func (s *search) markAnswered(peer *candidate) {
-	peer.isPending, s.silentDelay = false, 0
+// MarkAnswered notes that a peer has answered.
+func (s *Search) MarkAnswered(peer *Candidate) {
+	peer.IsPending, s.silentDelay = false, 0
 }
 
 // markBusy notes that a holder is saturated.
-func (s *search) markBusy() {
+func (s *Search) markBusy() {
 	s.busyWave = cmp.Or(s.busyWave, s.waveCount)
 }
 
 // markHolder notes that a peer holds the piece.
-func (s *search) markHolder(peer *candidate) {
+func (s *Search) markHolder(peer *Candidate) {
 	s.holders = append(s.holders, peer)
 }
 
 // retryHolders makes the known holders the next peers to ask. Redirects keep
 // adding candidates, so the round may not end before the overload does.
-func (s *search) retryHolders() {
+func (s *Search) retryHolders() {
 	for _, known := range s.holders {
-		known.wave = 0
+		known.Wave = 0
 	}
-	s.paths, s.holders, s.isFollowingReferral = append(s.paths, s.holders), nil, true
+	s.Paths, s.holders, s.isFollowingReferral = append(s.Paths, s.holders), nil, true
 }
 
 // computeBusyDelay returns the pause before the next wave. The first redirect is followed at once.
-func (s *search) computeBusyDelay() time.Duration {
+func (s *Search) computeBusyDelay() time.Duration {
 	return time.Duration(min(s.waveCount-s.busyWave, s.maxBusySteps)) * busyDelayStep
 }
 
-// addReferral adds the contacts that referrer returned. The first referral of
+// AddReferral adds the contacts that referrer returned. The first referral of
 // a wave brings the next wave forward. A later one that shares no asked peer
 // with the others is a disjoint path, and its best peer is returned to be asked now.
-func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, now time.Time, gatherDelay time.Duration) []*candidate {
-	path := s.addPath(contacts)
-	hasPending := slices.ContainsFunc(path, func(c *candidate) bool { return c.isPending })
-	if referrer.wave < s.referralWave {
-		if hasPending || len(path) == 0 || path[0].wave != 0 {
+func (s *Search) AddReferral(referrer *Candidate, contacts []wire.Contact, now time.Time, gatherDelay time.Duration) []*Candidate {
+	path := s.AddPath(contacts)
+	hasPending := slices.ContainsFunc(path, func(c *Candidate) bool { return c.IsPending })
+	if referrer.Wave < s.referralWave {
+		if hasPending || len(path) == 0 || path[0].Wave != 0 {
 			return nil
 		}
-		return s.takeFromPath(len(s.paths)-1, nil)
+		return s.takeFromPath(len(s.Paths)-1, nil)
 	}
 	// A listed peer that was asked in the same wave is probably about to answer.
 	if hasPending {
@@ -144,20 +145,20 @@ func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, now t
 	if s.busyWave > 0 {
 		now = now.Add(s.computeBusyDelay())
 	}
-	if s.hasUnasked() && now.Before(s.nextWaveTime) {
-		s.nextWaveTime, s.isFollowingReferral = now, true
+	if s.hasUnasked() && now.Before(s.NextWaveTime) {
+		s.NextWaveTime, s.isFollowingReferral = now, true
 	}
 	return nil
 }
 
-func (s *search) hasUnasked() bool {
-	return slices.ContainsFunc(s.paths, func(path []*candidate) bool {
-		return slices.ContainsFunc(path, func(c *candidate) bool { return c.wave == 0 })
+func (s *Search) hasUnasked() bool {
+	return slices.ContainsFunc(s.Paths, func(path []*Candidate) bool {
+		return slices.ContainsFunc(path, func(c *Candidate) bool { return c.Wave == 0 })
 	})
 }
 
-// takeWave returns the peers to ask now. An empty result ends the round.
-func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate {
+// TakeWave returns the peers to ask now. An empty result ends the round.
+func (s *Search) TakeWave(now time.Time, hedgeDelay time.Duration) []*Candidate {
 	width := s.widths[min(s.waveCount, len(s.widths)-1)]
 	s.waveCount++
 	if s.isFollowingReferral {
@@ -174,25 +175,25 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate 
 		width = min(width, maxSilentWidth)
 	}
 	s.silentDelay = max(hedgeDelay, min(s.silentDelay*3/2, maxWaveDelay))
-	var wave []*candidate
+	var wave []*Candidate
 	for index := 0; s.isFollowingReferral && index < min(width, s.widths[1]); index++ {
-		wave = s.takeFromPath(len(s.paths)-1, wave)
+		wave = s.takeFromPath(len(s.Paths)-1, wave)
 	}
 	for previousLength := -1; len(wave) > previousLength; {
 		previousLength = len(wave)
-		for index := len(s.paths) - 1; index >= 0 && len(wave) < width; index-- {
+		for index := len(s.Paths) - 1; index >= 0 && len(wave) < width; index-- {
 			wave = s.takeFromPath(index, wave)
 		}
 	}
-	s.nextWaveTime, s.isFollowingReferral = now.Add(s.silentDelay), false
+	s.NextWaveTime, s.isFollowingReferral = now.Add(s.silentDelay), false
 	return wave
 }
 
 // takeFromPath appends the best unasked peer of a path to wave, if there is one.
-func (s *search) takeFromPath(index int, wave []*candidate) []*candidate {
-	for _, next := range s.paths[index] {
-		if next.wave == 0 {
-			next.wave, next.isPending = s.waveCount, true
+func (s *Search) takeFromPath(index int, wave []*Candidate) []*Candidate {
+	for _, next := range s.Paths[index] {
+		if next.Wave == 0 {
+			next.Wave, next.IsPending = s.waveCount, true
 			return append(wave, next)
 		}
 	}
@@ -202,9 +203,9 @@ func (s *search) takeFromPath(index int, wave []*candidate) []*candidate {
 // isAbsentAtOwners reports whether most of the ownerCount closest peers to
 // target said that they would hold the piece and do not. Peers that only one
 // list names may be invented, and are ignored.
-func (s *search) isAbsentAtOwners(target uint64, ownerCount, minAbsentCount int) bool {
-	owners := slices.DeleteFunc(slices.Collect(maps.Values(s.candidates)), func(c *candidate) bool { return c.mentionCount < 2 })
-	slices.SortFunc(owners, func(a, b *candidate) int { return cmp.Compare(a.contact.Position^target, b.contact.Position^target) })
+func (s *Search) isAbsentAtOwners(target uint64, ownerCount, minAbsentCount int) bool {
+	owners := slices.DeleteFunc(slices.Collect(maps.Values(s.Candidates)), func(c *Candidate) bool { return c.mentionCount < 2 })
+	slices.SortFunc(owners, func(a, b *Candidate) int { return cmp.Compare(a.Contact.Position^target, b.Contact.Position^target) })
 	owners = owners[:min(len(owners), ownerCount)]
 	absentCount := 0
 	for _, owner := range owners {

@@ -9,21 +9,21 @@ import (
 )
 
 func TestBusyHolderIsAskedAgainWhileRedirectsContinue(t *testing.T) {
-	now, s := time.Now(), newSearch(wire.PurposeInteractive)
-	s.addPath([]wire.Contact{{Position: 0}})
-	busy := s.takeWave(now, time.Second)[0]
-	s.markAnswered(busy)
+	now, s := time.Now(), NewSearch(wire.PurposeInteractive)
+	s.AddPath([]wire.Contact{{Position: 0}})
+	busy := s.TakeWave(now, time.Second)[0]
+	s.MarkAnswered(busy)
 	s.markHolder(busy)
 	s.markBusy()
 	referrer := busy
 	for position := uint64(1); s.waveCount <= busyRetryWaves; position += 4 {
-		s.addReferral(referrer, []wire.Contact{{Position: position}, {Position: position + 1}, {Position: position + 2}, {Position: position + 3}}, now, 0)
-		wave := s.takeWave(now, time.Second)
+		s.AddReferral(referrer, []wire.Contact{{Position: position}, {Position: position + 1}, {Position: position + 2}, {Position: position + 3}}, now, 0)
+		wave := s.TakeWave(now, time.Second)
 		if slices.Contains(wave, busy) {
 			return
 		}
 		referrer = wave[0]
-		s.markAnswered(referrer)
+		s.MarkAnswered(referrer)
 	}
 	t.Errorf("the busy holder was not asked again in %d waves", s.waveCount)
 }

@@ -22,8 +22,8 @@ const (
 	recentBlockCount = commitment.RecentTileCount * commitment.TileSize
 )
 
-// selectSeeds returns the directory's contacts for a key, best first.
-func (f *Fetcher) selectSeeds(key content.Key, round int) []wire.Contact {
+// SelectSeeds returns the directory's contacts for a key, best first.
+func (f *Fetcher) SelectSeeds(key content.Key, round int) []wire.Contact {
 	sampleCount := seedCount
 	if round > 0 {
 		sampleCount = lateSeedCount
@@ -64,10 +64,10 @@ func (f *Fetcher) estimateBlockCount() uint64 {
 	return f.BlockCountHint
 }
 
-// improveReferral puts the directory's contacts in front of a referral if they
+// ImproveReferral puts the directory's contacts in front of a referral if they
 // are closer to target than most of it. A node that resolves a number may know
 // fewer peers near the block than the client does.
-func (f *Fetcher) improveReferral(referral []wire.Contact, target uint64) []wire.Contact {
+func (f *Fetcher) ImproveReferral(referral []wire.Contact, target uint64) []wire.Contact {
 	const maxAddedCount, maxCloserCount = 2, 2
 	added := slices.DeleteFunc(f.Directory.FindClosest(target, maxAddedCount), func(own wire.Contact) bool {
 		closerCount := 0

@@ -63,7 +63,7 @@ func newTransfer(reporter *reporter, endpoint *transport.Endpoint, request Reque
 
 // addHolder takes a reply that announces the payload, or that contains it.
 func (t *transfer) addHolder(contact wire.Contact, evidence *content.Evidence, reply *wire.GetReply, roundTrip time.Duration) {
-	added := &holder{contact: contact, evidence: evidence, envelope: reply.Envelope, hedgeDelay: computeHedgeDelay(min(roundTrip, maxRoundTrip))}
+	added := &holder{contact: contact, evidence: evidence, envelope: reply.Envelope, hedgeDelay: ComputeHedgeDelay(min(roundTrip, maxRoundTrip))}
 	if len(reply.Payload) >= int(reply.Tag.Size) {
 		t.request.PayloadBytes.Add(uint64(len(reply.Payload)))
 		if err := t.verifyPayload(added, reply.Payload); err != nil {
@@ -98,7 +98,7 @@ func (t *transfer) addHolder(contact wire.Contact, evidence *content.Evidence, r
 	if added.download == nil {
 		var gatherEnd time.Time
 		if t.request.Purpose != wire.PurposeBulk {
-			gatherEnd = time.Now().Add(computeGatherDelay(roundTrip))
+			gatherEnd = time.Now().Add(ComputeGatherDelay(roundTrip))
 		}
 		added.download = newDownload(evidence.Hash, reply.Tag, gatherEnd)
 		t.downloads = append(t.downloads[max(0, len(t.downloads)-maxHolders):], added.download)

@@ -102,7 +102,7 @@ func (v *verdict) checkCommitment(newest *commitment.Checkpoint, now time.Time) 
 
 // checkExhaustedRound returns the error that ends a fetch after roundCount
 // rounds found no holder, or nil if the fetch should continue.
-func (v *verdict) checkExhaustedRound(roundCount int, exhausted *search, resolution *content.Evidence, newest *commitment.Checkpoint, now time.Time) error {
+func (v *verdict) checkExhaustedRound(roundCount int, exhausted *Search, resolution *content.Evidence, newest *commitment.Checkpoint, now time.Time) error {
 	v.hasAskedAll = true
 	if v.hasHolder || !v.hasWitnesses() || v.key == checkpointKey {
 		return nil

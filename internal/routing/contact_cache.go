@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// A client keeps contactsPerPrefix nodes for each 8-bit prefix, 1,024 in all.
-	contactsPerPrefix = 4
-	cachePrefixBits   = 8
+	// A client keeps ContactsPerPrefix nodes for each 8-bit prefix, 1,024 in all.
+	ContactsPerPrefix = 4
+	CachePrefixBits   = 8
 	// silenceDuration is how long a client avoids a node that did not answer.
 	silenceDuration = 2 * time.Minute
 	// maxAvoidedCount bounds the sets of silent and banned nodes.
@@ -102,8 +102,8 @@ func (c *ContactCache) ReportAnswer(contact wire.Contact) {
 		c.learned[index] = contact
 		return
 	}
-	start, end := findPrefixRange(len(c.learned), func(index int) uint64 { return c.learned[index].Position }, contact.Position, cachePrefixBits)
-	if end-start >= contactsPerPrefix {
+	start, end := findPrefixRange(len(c.learned), func(index int) uint64 { return c.learned[index].Position }, contact.Position, CachePrefixBits)
+	if end-start >= ContactsPerPrefix {
 		now := time.Now()
 		offset := slices.IndexFunc(c.learned[start:end], func(known wire.Contact) bool { return c.silent.hasPosition(known.Position, now) })
 		if offset < 0 {

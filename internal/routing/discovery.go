@@ -12,17 +12,17 @@ import (
 const (
 	// The neighborhood is looked up again at growing intervals, so that nodes
 	// that start together find each other. Later arrivals introduce themselves.
-	minDiscoveryInterval = 500 * time.Millisecond
-	maxDiscoveryInterval = 15 * time.Minute
+	MinDiscoveryInterval = 500 * time.Millisecond
+	MaxDiscoveryInterval = 15 * time.Minute
 	// The interval grows faster after a lookup that adds nothing to a complete neighborhood.
 	discoveryGrowthFactor time.Duration = 3
-	settledGrowthFactor   time.Duration = 9
+	SettledGrowthFactor   time.Duration = 9
 	// isolatedDiscoveryInterval bounds the interval while no peer answers.
 	isolatedDiscoveryInterval = 5 * time.Second
-	// bucketRefreshInterval is the pace at which churn in far buckets is repaired.
-	bucketRefreshInterval = 20 * time.Second
-	// neighborhoodAnswerCount independent answers make it unlikely that all lie.
-	neighborhoodAnswerCount = 3
+	// BucketRefreshInterval is the pace at which churn in far buckets is repaired.
+	BucketRefreshInterval = 20 * time.Second
+	// NeighborhoodAnswerCount independent answers make it unlikely that all lie.
+	NeighborhoodAnswerCount = 3
 	// seedCount is the number of table entries that start a lookup.
 	seedCount = 16
 	// probeSettleTime is how long discovery waits for its last probes. Live peers answer within it.
@@ -43,7 +43,7 @@ func (d *Discovery) FindNeighbors(ctx context.Context) {
 	table := d.Prober.table
 	seeds := slices.Concat(table.FindClosest(table.self, seedCount, time.Now()), d.Seeds)
 	// The node may be referred to itself, and its own answer must not count.
-	d.probeLookupResult(ctx, seeds, &wire.FindNodes{Target: table.self, Count: wire.MaxNodeCount}, neighborhoodAnswerCount+1)
+	d.probeLookupResult(ctx, seeds, &wire.FindNodes{Target: table.self, Count: wire.MaxNodeCount}, NeighborhoodAnswerCount+1)
 	ctx, cancel := context.WithTimeout(ctx, maxProbeWait)
 	defer cancel()
 	for settleEnd := time.Now().Add(probeSettleTime); time.Now().Before(settleEnd) && timing.Sleep(ctx, probePollInterval); {
@@ -76,13 +76,13 @@ func (d *Discovery) fillBuckets(ctx context.Context, limit int) {
 // Run repeats discovery until ctx ends.
 func (d *Discovery) Run(ctx context.Context) {
 	table := d.Prober.table
-	interval, depth, lastDiscovery := minDiscoveryInterval, table.GetDepth(), time.Now()
+	interval, depth, lastDiscovery := MinDiscoveryInterval, table.GetDepth(), time.Now()
 	lastRefresh := lastDiscovery
 	for timing.Sleep(ctx, min(interval, isolatedDiscoveryInterval)) {
 		now := time.Now()
 		switch {
 		case now.Sub(lastDiscovery) >= interval || table.CountUsable(now) == 0 || table.GetDepth() < depth:
-			neighborCount, growthFactor := len(table.CopyNeighborhood()), settledGrowthFactor
+			neighborCount, growthFactor := len(table.CopyNeighborhood()), SettledGrowthFactor
 			d.FindNeighbors(ctx)
 			if len(table.CopyNeighborhood()) != neighborCount || neighborCount < MinNeighborhoodSize {
 				growthFactor = discoveryGrowthFactor
@@ -90,8 +90,8 @@ func (d *Discovery) Run(ctx context.Context) {
 			if table.CountUsable(time.Now()) > 0 {
 				d.fillBuckets(ctx, MaxTableSize)
 			}
-			interval, lastDiscovery = min(growthFactor*interval, maxDiscoveryInterval), time.Now()
-		case now.Sub(lastRefresh) >= bucketRefreshInterval:
+			interval, lastDiscovery = min(growthFactor*interval, MaxDiscoveryInterval), time.Now()
+		case now.Sub(lastRefresh) >= BucketRefreshInterval:
 			d.fillBuckets(ctx, 1)
 			lastRefresh = now
 		}

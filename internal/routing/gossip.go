@@ -11,7 +11,7 @@ import (
 // network, and the partners double as the liveness probes that are due next.
 const (
 	randomGossipCount  = 3
-	partnerGossipCount = 2
+	PartnerGossipCount = 2
 )
 
 // SelectGossipPeers returns the peers to tell about a new checkpoint.
@@ -23,8 +23,8 @@ func (t *Table) SelectGossipPeers(now time.Time) []wire.Contact {
 		}
 	}
 	slices.SortFunc(partners, func(a, b Peer) int { return a.LastSeen.Compare(b.LastSeen) })
-	partners = partners[:min(len(partners), partnerGossipCount)]
-	contacts := t.SamplePeers(0, 0, randomGossipCount+partnerGossipCount-len(partners), now)
+	partners = partners[:min(len(partners), PartnerGossipCount)]
+	contacts := t.SamplePeers(0, 0, randomGossipCount+PartnerGossipCount-len(partners), now)
 	for _, partner := range partners {
 		contacts = append(contacts, partner.Contact)
 	}

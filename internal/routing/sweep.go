@@ -11,10 +11,10 @@ import (
 // outage every node sweeps at once, and probes that overload live peers fail
 // too. See journal/outage-response.md.
 const (
-	// Each change adds SweepFanout probes to the sweep, up to maxSweepBacklog. If
+	// Each change adds SweepFanout probes to the sweep, up to MaxSweepBacklog. If
 	// more than 1 in SweepFanout peers has changed, the sweep covers the whole table.
 	SweepFanout     = 6
-	maxSweepBacklog = 8 * SweepFanout
+	MaxSweepBacklog = 8 * SweepFanout
 	// SweepMinAge is how long a sweep relies on the result of an earlier probe.
 	SweepMinAge = 10 * time.Second
 	// A sweep makes one probe every SweepInterval, and one more for every
@@ -55,7 +55,7 @@ func (p *Prober) extendSweep(extended *sweep, trigger Peer, now time.Time) {
 	if extended.remainingCount == 0 {
 		extended.cutoff = fresh.cutoff
 	}
-	extended.remainingCount = min(extended.remainingCount+SweepFanout, maxSweepBacklog)
+	extended.remainingCount = min(extended.remainingCount+SweepFanout, MaxSweepBacklog)
 	p.setSweepTimer()
 }
 

@@ -152,7 +152,7 @@ func TestContactCacheIsBoundedAndPenaltiesExpire(t *testing.T) {
 			contacts.ReportAnswer(newContactAt(random.Uint64()))
 			contacts.Ban(newContactAt(random.Uint64()))
 		}
-		if learnedCount := len(contacts.ListLearned()); learnedCount != contactsPerPrefix<<cachePrefixBits || len(contacts.banned) > maxAvoidedCount {
+		if learnedCount := len(contacts.ListLearned()); learnedCount != ContactsPerPrefix<<CachePrefixBits || len(contacts.banned) > maxAvoidedCount {
 			t.Fatalf("the cache has %d learned and %d banned contacts", learnedCount, len(contacts.banned))
 		}
 		contacts.ReportSilence(bootnode)

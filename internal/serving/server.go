@@ -24,8 +24,8 @@ const (
 	readCacheSize = 2 << 20
 	// alternativeCount other holders accompany a payload that needs a transfer.
 	alternativeCount = 6
-	// shuffledHolderCount is the number of live copies that repair keeps at all times.
-	shuffledHolderCount = 12
+	// ShuffledHolderCount is the number of live copies that repair keeps at all times.
+	ShuffledHolderCount = 12
 	// Above maxCacheUtilization of its uplink, a node sends the clients of a record
 	// that it only caches to its peers closest to the record, which cache it in turn.
 	// Bootnodes see every hot key first, and would otherwise serve them all.
@@ -113,10 +113,10 @@ func (s *Server) countDemand(kind content.Kind, found resolution) {
 // selectHolders returns count peers to ask for id. Inside the neighborhood the
 // closest ones all own it, so they are shuffled to spread the clients.
 func (s *Server) selectHolders(id content.ID, count int) []wire.Contact {
-	if count > shuffledHolderCount || !s.table.IsNeighbor(id.Position()) {
+	if count > ShuffledHolderCount || !s.table.IsNeighbor(id.Position()) {
 		return s.table.FindHolders(id.Position(), count, time.Now())
 	}
-	return routing.SampleSlice(s.table.FindHolders(id.Position(), shuffledHolderCount, time.Now()), count)
+	return routing.SampleSlice(s.table.FindHolders(id.Position(), ShuffledHolderCount, time.Now()), count)
 }
 
 // selectRedirects returns the peers that an overloaded node sends a client to.

@@ -13,9 +13,9 @@ import (
 // ErrTimeout means that a peer answered none of the attempts of an Exchange.
 var ErrTimeout = errors.New("peer did not answer")
 
-// exchangeTimeouts are the waits after each attempt. The first exceeds an
+// ExchangeTimeouts are the waits after each attempt. The first exceeds an
 // intercontinental round trip, and their sum a scheduling stall on a busy host.
-var exchangeTimeouts = []time.Duration{500 * time.Millisecond, time.Second, 1500 * time.Millisecond}
+var ExchangeTimeouts = []time.Duration{500 * time.Millisecond, time.Second, 1500 * time.Millisecond}
 
 // session is a requester's state for one responder. Endpoint.mutex guards the token.
 type session struct {
@@ -154,8 +154,8 @@ func (e *Endpoint) StartMessage(peer wire.Contact, request wire.Request, expecte
 // Exchange sends request until the peer answers or the attempts run out, and
 // decodes the answer into reply.
 func (e *Endpoint) Exchange(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error {
-	replies := make(chan []byte, len(exchangeTimeouts))
-	for _, timeout := range exchangeTimeouts {
+	replies := make(chan []byte, len(ExchangeTimeouts))
+	for _, timeout := range ExchangeTimeouts {
 		call, err := e.StartMessage(peer, request, 0, func(data []byte) { replies <- data })
 		if err != nil {
 			return err

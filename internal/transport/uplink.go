@@ -15,8 +15,8 @@ const (
 	// uplinkBurst is sent without delay. It is 17 ms of a 20 Mbit/s link, which
 	// is the longest that a short reply waits behind paced data.
 	uplinkBurst = 42_000
-	// backgroundPercent is the share of the uplink that repair and state transfers may use.
-	backgroundPercent = 40
+	// BackgroundPercent is the share of the uplink that repair and state transfers may use.
+	BackgroundPercent = 40
 	// usageHalfLife tells a sustained load from the burst after a new block.
 	usageHalfLife = 8 * time.Second
 )
@@ -51,7 +51,7 @@ type Uplink struct {
 func NewUplink(bytesPerSecond int64) *Uplink {
 	total, background := rate.Inf, rate.Inf
 	if bytesPerSecond > 0 {
-		total, background = rate.Limit(bytesPerSecond), rate.Limit(bytesPerSecond)*backgroundPercent/100
+		total, background = rate.Limit(bytesPerSecond), rate.Limit(bytesPerSecond)*BackgroundPercent/100
 	}
 	return &Uplink{
 		bytesPerSecond: bytesPerSecond, total: rate.NewLimiter(total, uplinkBurst), background: rate.NewLimiter(background, uplinkBurst),

@@ -22,7 +22,7 @@ func TestUplinkSharesByPriority(t *testing.T) {
 	}
 	for name, flows := range map[string][]flow{
 		"bulk alone":        {{waitBulk, 99, 100}},
-		"background alone":  {{(*Uplink).WaitBackground, backgroundPercent * 9 / 10, backgroundPercent}},
+		"background alone":  {{(*Uplink).WaitBackground, BackgroundPercent * 9 / 10, BackgroundPercent}},
 		"bulk yields":       {{waitInteractive, 90, 98}, {waitBulk, 2, 10}},
 		"background yields": {{waitInteractive, 90, 98}, {(*Uplink).WaitBackground, 2, 10}},
 	} {
