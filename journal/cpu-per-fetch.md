@@ -51,3 +51,82 @@ From `scripts/experiment.py transfer`, on the same scenario:
 | 4, 3, 3 | 7.54, 7.48, 7.16 | 330, 349, 360 | 415, 408, 423 | 1.21, 1.20, 1.21 |
 
 Narrow waves save 7 to 17% of the CPU, and add 19 to 49 ms to the p99 of bodies.
+
+## The fixed cost of a request
+
+With 800 nodes on one host, a fetch cost 6.3 ms in nodes and 2.9 ms in the client. Its 9 requests reach mostly idle processes with
+cold caches and TLBs, so wakeups and allocations cost more than instructions.
+
+`scenario peak --nodes 400 --churn 20% --blocks 1000 --duration 20s`, at b8ae196 with and without the changes of this section.
+The two meshes ran concurrently on an otherwise idle 32-core virtual machine, 3 times, with no failure.
+
+| Variant | Node, ms | Client, ms | p99, ms |
+| --- | --- | --- | --- |
+| Without | 5.21, 4.67, 4.56 | 2.97, 2.74, 2.68 | 352, 360, 345 |
+| With | 4.21, 3.97, 4.03 | 1.97, 1.93, 1.97 | 360, 339, 414 |
+
+One run of 800 nodes alone gave 3.50 and 1.63 ms. **Most of the client's gain is in the load generator, not in the client library.**
+
+### Nodes
+
+Concurrent meshes of 115 nodes could not separate the changes: they differ by about 5% through their node IDs alone. So one mesh of
+798 nodes ran all 6 binaries, and replayed one trace 6 times while the binaries rotated over the nodes. There was no fault.
+
+| Variant | Belongs to | Mean ms per fetch | Range of the rounds | Gain by itself |
+| --- | --- | --- | --- | --- |
+| All changes | | 3.17 | 3.01 to 3.55 | |
+| No 16 MiB heap goal while serving (13777d2), heap profiler on (e603b44) | Product | 3.33 | 3.08 to 3.67 | 5% |
+| RLP by reflection (da4f138) | Product | 3.31 | 3.20 to 3.44 | 4% |
+| Allocations in HKDF, system calls and repliers (a1747b8) | Product | 3.24 | 2.98 to 3.46 | 2% |
+| Runtime timers instead of a timerfd (5fac841) | Emulator | 3.29 | 2.98 to 3.51 | 4% |
+| None of them | | 3.63 | 3.40 to 3.91 | 13% |
+
+The aim was 25%. What remains is mostly the kernel and cryptography: 21% in the network poller's sleep and wakeup, 14% in `sendmsg`,
+which on loopback includes waking the receiver, and 11% in X25519.
+
+### Clients
+
+Each row compares concurrent replays that differ in that change alone. The first two are at 170 fetches/s, and the others at 1,000
+fetches/s on a shared host.
+
+| Change | Belongs to | Without, ms | With, ms |
+| --- | --- | --- | --- |
+| No reflection (da4f138) | Product | 2.65, 2.64 | 2.62, 2.53 |
+| Reserved heap (4ca401a) | Load generator | 2.69, 2.72 | 2.62, 2.53 |
+| Key conversion with one exponentiation (b8ae196) | Product | 1.62, 1.61, 1.65 | 1.56, 1.60, 1.57 |
+| As few threads as keep up (a202bd3) | Load generator | 1.90, 2.02 | 1.52, 1.69 |
+| Reused goroutines (4edfcbe) | Load generator | 1.72, 1.68, 1.61 | 1.62, 1.61, 1.65 |
+
+a1747b8 showed no gain in the client. ba07b4b skips the load generator's comparison of bootnodes, and was not measured alone. The heap
+is faulted in before trace time 0, so like the rest of the start-up it is outside the measured CPU time. Fewer threads raised the p99
+by 9 and 16 ms on a saturated host; `replay --all-threads` turns that off.
+
+What failed or was left out:
+
+- A timerfd for each client's link (f7bf753, removed by 3d301ea): 3.84 ms against 3.55. It is created and closed for each fetch.
+- A fixed `GOMAXPROCS`: 8 gained 1% and 4 gained 15%. 3 gained 23%, with a p99 scheduling lag of 707 ms.
+- A wrong guess: that trimming memory ran under light load. Turning it off gave 6.75 ms against 6.71.
+- Not built, because each is at most 1.4% of a profile: caching expanded AES keys, and avoiding the `recvmsg` that returns `EAGAIN`.
+- Consecutive runs on a contended host: the same binary gave 3.5 to 5.4 ms. Only concurrent runs were comparable.
+
+### Bursts
+
+In `scenario tip` the load generator lagged by seconds. The suspects were GC assists and the comparison with the source, which took
+1.5% and 0.5% of its CPU. The causes were these:
+
+- Each node called `setsid`, and Linux's autogroup scheduler gives each session an equal share. In one run the replay lagged 10 s on
+  3.5 cores while 10 to 25% of the host was idle. Nodes now get only their own process group. In two concurrent comparisons of
+  `scenario peak`, that alone took the p99 lag from 30 and 60 ms to 3 ms. Its effect on node CPU was within the noise.
+- Page faults on fresh memory took 11 to 14%, much of it in TLB shootdowns. A larger heap goal alone raised that to 27%, even with huge
+  pages. Faulting the heap in beforehand leaves 3 to 5%.
+
+Single runs of `scenario tip --nodes 800 --blocks 300 --duration 14s`:
+
+| State | p99 lag, ms | Failures in the warm-up | Failures after it |
+| --- | --- | --- | --- |
+| 21449ae | 10,692 | 4,187 | 369 |
+| ba07b4b | 1,035 | 2,424 | 0 |
+| b8ae196, which also has changes to probing, repair and serving | 90 | 2,126 | 0 |
+| The same with `--all-threads` | 49 | 1,932 | 0 |
+
+The failures in the warm-up outlast the lag, so the load generator's schedule is not their cause.
