@@ -19,7 +19,7 @@ const (
 	expectedReplySize = 2 * transport.FragmentSize
 	// replyQueueLength exceeds the widest wave. A reply that finds the queue full counts as lost.
 	replyQueueLength = 32
-	// Only the first WideWaveCount waves of a round ask for long referral lists.
+	// WideWaveCount waves at the start of a round ask for long referral lists.
 	WideWaveCount = 3
 	// recruitInterval lets the holders that one wave finds take effect before the next.
 	recruitInterval = 400 * time.Millisecond

@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// A client keeps ContactsPerPrefix nodes for each 8-bit prefix, 1,024 in all.
+	// ContactsPerPrefix nodes are kept for each prefix, 1,024 in all.
 	ContactsPerPrefix = 4
-	CachePrefixBits   = 8
+	// CachePrefixBits is the length of those prefixes.
+	CachePrefixBits = 8
 	// silenceDuration is how long a client avoids a node that did not answer.
 	silenceDuration = 2 * time.Minute
 	// maxAvoidedCount bounds the sets of silent and banned nodes.

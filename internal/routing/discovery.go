@@ -10,13 +10,15 @@ import (
 )
 
 const (
-	// The neighborhood is looked up again at growing intervals, so that nodes
-	// that start together find each other. Later arrivals introduce themselves.
+	// MinDiscoveryInterval is the first of the growing intervals between lookups
+	// of the neighborhood, so that nodes that start together find each other.
 	MinDiscoveryInterval = 500 * time.Millisecond
+	// MaxDiscoveryInterval can be long, because later arrivals introduce themselves.
 	MaxDiscoveryInterval = 15 * time.Minute
-	// The interval grows faster after a lookup that adds nothing to a complete neighborhood.
+	// discoveryGrowthFactor multiplies the interval while the neighborhood changes.
 	discoveryGrowthFactor time.Duration = 3
-	SettledGrowthFactor   time.Duration = 9
+	// SettledGrowthFactor applies after a lookup that adds nothing to a complete neighborhood.
+	SettledGrowthFactor time.Duration = 9
 	// isolatedDiscoveryInterval bounds the interval while no peer answers.
 	isolatedDiscoveryInterval = 5 * time.Second
 	// BucketRefreshInterval is the pace at which churn in far buckets is repaired.

@@ -11,9 +11,10 @@ import (
 // outage every node sweeps at once, and probes that overload live peers fail
 // too. See journal/outage-response.md.
 const (
-	// Each change adds SweepFanout probes to the sweep, up to MaxSweepBacklog. If
+	// SweepFanout probes are added to the sweep by each change. If
 	// more than 1 in SweepFanout peers has changed, the sweep covers the whole table.
-	SweepFanout     = 6
+	SweepFanout = 6
+	// MaxSweepBacklog bounds the probes that a sweep has left.
 	MaxSweepBacklog = 8 * SweepFanout
 	// SweepMinAge is how long a sweep relies on the result of an earlier probe.
 	SweepMinAge = 10 * time.Second
