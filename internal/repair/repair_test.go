@@ -22,6 +22,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // startHolders starts nodes that all hold every block of a new ledger.
@@ -156,5 +157,26 @@ func (r falseInventoryReplier) Reply(message any) {
 func interceptRequests(intercept func(*transport.Request, transport.Handler)) func(transport.Handler, ed25519.PrivateKey) transport.Handler {
 	return func(next transport.Handler, _ ed25519.PrivateKey) transport.Handler {
 		return testmesh.Script{OnRequest: func(request *transport.Request) { intercept(request, next) }, OnStream: next.HandleStream}
+	}
+}
+
+func TestOnlySavedRecordsAreRepairedAtLimitedPace(t *testing.T) {
+	const blockCount, dataSize = 20, 1_100_000
+	for holderCount, isPaced := range map[int]bool{network.SavedCopies - 1: false, network.SavedCopies: true} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			_, history := startHolders(t, mesh, holderCount, blockCount, dataSize)
+			time.Sleep(time.Minute)
+			added := mesh.StartNodes(1, nil)
+			time.Sleep(15 * time.Second)
+			testmesh.RequireEqual(t, "absence of a record after 15 s", slices.Contains(testmesh.CountCopies(added, history.Records...), 0), isPaced)
+
+			var reply wire.GetReply
+			added[0].Exchange(&wire.Get{Hash: new(ledger.Hash)}, &reply)
+			testmesh.RequireEqual(t, "availability during the catch-up", reply.Availability, wire.AvailabilityUnknown)
+			waitForCopies(t, 2*time.Minute, added, 1, history.Records...)
+			time.Sleep(time.Minute)
+			added[0].Exchange(&wire.Get{Hash: new(ledger.Hash)}, &reply)
+			testmesh.RequireEqual(t, "availability after the catch-up", reply.Availability, wire.AvailabilityAbsent)
+		})
 	}
 }

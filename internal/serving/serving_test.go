@@ -24,9 +24,9 @@ func sendGet(asked *testmesh.Node, kind content.Kind, reference content.Referenc
 }
 
 // readRange returns the bytes of a range that arrive within timeout.
-func readRange(t *testing.T, mesh *testmesh.Mesh, request wire.GetRange, timeout time.Duration) (data []byte) {
+func readRange(t *testing.T, mesh *testmesh.Mesh, holder *testmesh.Node, request wire.GetRange, timeout time.Duration) (data []byte) {
 	chunks := make(chan []byte, wire.MaxRangeChunks)
-	call, err := mesh.Requester.Endpoint.Start(mesh.Nodes[0].Contact, &request, 0, func(fragment transport.Fragment) { chunks <- bytes.Clone(fragment.Data) })
+	call, err := mesh.Requester.Endpoint.Start(holder.Contact, &request, 0, func(fragment transport.Fragment) { chunks <- bytes.Clone(fragment.Data) })
 	testmesh.RequireNoError(t, err)
 	defer call.Close()
 	for time.Sleep(timeout); len(chunks) > 0; {
@@ -99,7 +99,7 @@ func TestRangesAreExactAndBounded(t *testing.T) {
 			{Tag: wire.PayloadTag{Size: tag.Size}, ChunkCount: 1}: nil,
 		} {
 			request.Kind, request.ID = content.KindBody, history.Records[0].ID()
-			testmesh.RequireEqual(t, fmt.Sprintf("range %+v", request), readRange(t, mesh, request, time.Second), expected)
+			testmesh.RequireEqual(t, fmt.Sprintf("range %+v", request), readRange(t, mesh, holder, request, time.Second), expected)
 		}
 	})
 }
@@ -118,7 +118,7 @@ func TestSaturatedNodePacesRedirectsAndRecovers(t *testing.T) {
 		holder, id := startLimitedHolder(t, mesh, uploadLimit)
 		getBody := func() *wire.GetReply { return sendGet(holder, content.KindBody, content.ByNumber(0)) }
 		request := wire.GetRange{Kind: content.KindBody, ID: id, Tag: getBody().Tag, ChunkCount: wire.MaxRangeChunks}
-		if byteCount := len(readRange(t, mesh, request, 400*time.Millisecond)); byteCount == 0 || byteCount > uploadLimit*3/4 {
+		if byteCount := len(readRange(t, mesh, holder, request, 400*time.Millisecond)); byteCount == 0 || byteCount > uploadLimit*3/4 {
 			t.Errorf("%d bytes arrived in 400 ms at a limit of %d bytes/s", byteCount, uploadLimit)
 		}
 		testmesh.RequireEqual(t, "availability under load", getBody().Availability, wire.AvailabilityBusy)
