@@ -10,14 +10,10 @@ import (
 
 func main() {
 	root := cli.NewRootCommand("nuvola-lab", "Test a mesh under link emulation, load and faults")
-	root.AddCommand(newProcessCommand(newNodeCommand))
-	// A node's resident memory is measured, so it does not build the other commands.
-	if len(os.Args) < 2 || os.Args[1] != "node" {
-		root.AddCommand(
-			newScenarioCommand(), newTraceCommand(), newReplayCommand(), newCheckCommand(), newHostCommand(), newSimulateCommand(),
-			newGroupCommand(cli.NewDevnetCommand), newGroupCommand(cli.NewFleetCommand),
-			newProcessCommand(cli.NewBridgeCommand), newProcessCommand(cli.NewSignerCommand),
-			newProcessCommand(cli.NewRPCCommand), newProcessCommand(cli.NewGetCommand))
-	}
+	root.AddCommand(
+		newScenarioCommand(), newTraceCommand(), newReplayCommand(), newCheckCommand(), newHostCommand(), newSimulateCommand(),
+		newGroupCommand(cli.NewDevnetCommand), newGroupCommand(cli.NewFleetCommand),
+		newProcessCommand(newNodeCommand), newProcessCommand(cli.NewBridgeCommand), newProcessCommand(cli.NewSignerCommand),
+		newProcessCommand(cli.NewRPCCommand), newProcessCommand(cli.NewGetCommand))
 	os.Exit(cli.Execute(root))
 }

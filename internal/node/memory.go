@@ -17,8 +17,6 @@ import (
 
 const (
 	memoryCheckInterval = 5 * time.Second
-	// trimDelay lets the tasks that share the check's wakeup finish, so that their garbage is trimmed too.
-	trimDelay = 100 * time.Millisecond
 	// A node is serving for servingCheckCount checks after an interval with
 	// servingReadCount reads, so that uneven demand does not alternate the modes.
 	servingReadCount  = 5
@@ -86,9 +84,6 @@ func ManageMemory(ctx context.Context, config *Config) {
 	var policy memoryPolicy
 	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	go timing.RepeatAligned(ctx, memoryCheckInterval, func() {
-		if policy.remainingServingChecks == 0 {
-			timing.Sleep(ctx, trimDelay)
-		}
 		metrics.Read(sample)
 		minHeapSize, shouldTrim := policy.planCheck(current.Load().count.Swap(0), sample[0].Value.Uint64())
 		heapgoal.SetMinimum(minHeapSize)
