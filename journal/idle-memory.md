@@ -1,0 +1,49 @@
+# Memory of an idle node
+
+## Problem
+
+An idle node must stay under 30 MB resident, and the goal is 15. `scenario idle` showed 31 MB. **With its default 10,000 blocks it
+still misses, at 30.8 MB**; with 3,000 blocks it passes. All figures are means over the nodes, on a shared 32-core virtual machine.
+
+| Part, with 10,000 blocks | MB |
+| --- | --- |
+| The executable, which all nodes of a host share | 21.7 |
+| Heap and stacks, of which 2.5 to 2.9 are live | About 5.5 |
+| Runtime metadata, after a heap of 37 to 58 MB during publishing | About 3 |
+
+The kernel maps a file in windows of 64 KiB, and a node touches 85% of the executable's windows. Package initializers allocate under
+1 MB in all. The largest live item is the maps of `placement.Holding`, at 0.7 to 0.8 MB.
+
+## Changes
+
+A wrong assumption: a node trimmed its memory once it allocated under 256 KiB in 5 s. The scrub alone read 1 MB in that time, so a
+sampled node had never been trimmed. A node now counts as idle when clients do not read from it.
+
+The variants of a row ran concurrently.
+
+| Change | Mesh | Without, MB | With, MB |
+| --- | --- | --- | --- |
+| Trim unless clients read (13777d2), against no trim | 40 nodes, 600 blocks | 34.1 | 30.0 |
+| No heap profiler (e603b44) | The same | 30.0 | 29.4 |
+| Both, against the old trim with a slower scrub | 100 nodes, 3,000 blocks | 30.4, 30.5, 30.5 | 29.2, 29.3, 29.7 |
+| Trim after 256 KiB instead of 1 MiB (b02cf43) | The same | 29.2, 29.1 | 29.0, 28.8 |
+
+The last change raises idle CPU from 0.13% to 0.16% of a core; the limit is 0.3%.
+
+## What did not suffice
+
+Single runs with 10,000 blocks, against 30.8 MB in an earlier run:
+
+- Trimming 100 ms after the other periodic tasks, and building only the `node` command (82a00d5, removed by 83f2e83): 30.6 MB.
+- The same with `GOGC` at 25 while no client reads: 30.3 MB. Its cost in publishing and repair was not measured.
+
+What remains is the size of the executable. Single nodes in one mesh had this much of it resident:
+
+| Executable | MB |
+| --- | --- |
+| `nuvola-lab`, which the scenario measures | 21.1 |
+| `nuvola`, on ext4 or tmpfs | 19.8 |
+| A trial with only the `node` command | 17.4 |
+
+go-ethereum's RPC server and `text/template` look methods up by reflection, so the linker keeps every exported method of a reachable
+type. Unmapping the executable's pages after the start would lower the figure and free nothing, and was not tried.
