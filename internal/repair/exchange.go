@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -139,15 +138,11 @@ func (r *Repairer) askInventory(ctx context.Context, peer wire.Contact, entries 
 
 // recheckClaims challenges a sample of the records that the peer is believed to hold.
 func (r *Repairer) recheckClaims(ctx context.Context, work *peerWork) error {
+	entries := r.Archive.List()
 	r.partners.mutex.Lock()
-	epoch, holdings := work.partner.epoch, maps.Clone(work.partner.holdings)
+	epoch := work.partner.epoch
+	claimed := slices.DeleteFunc(entries, func(entry store.Entry) bool { return !r.partners.isHeldBy(work.partner, entry) })
 	r.partners.mutex.Unlock()
-	var claimed []store.Entry
-	for position, holding := range holdings {
-		if entry, isStored := r.Archive.Find(position); isStored && holding == placement.HoldingHeld {
-			claimed = append(claimed, entry)
-		}
-	}
 	return r.spotCheck(ctx, work, epoch, claimed)
 }
 

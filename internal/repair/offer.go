@@ -102,9 +102,7 @@ func (r *Repairer) dropDelivered(ctx context.Context, work *peerWork, queue []of
 	}
 	r.partners.mutex.Lock()
 	defer r.partners.mutex.Unlock()
-	return slices.DeleteFunc(queue, func(next offer) bool {
-		return work.partner.getHolding(next.entry.ID.Position()) == placement.HoldingHeld
-	}), nil
+	return slices.DeleteFunc(queue, func(next offer) bool { return r.partners.isHeldBy(work.partner, next.entry) }), nil
 }
 
 // takeBatch returns the leading records of queue that fit one offer, and their size.

@@ -1,11 +1,12 @@
 package repair
 
 import (
-	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -21,7 +22,7 @@ const (
 type partner struct {
 	epoch          uint32
 	flags          wire.Flags
-	holdings       map[uint64]placement.Holding // By record position.
+	holdings       []placement.Holding // By recordState.slot.
 	postponedSince map[uint64]time.Time
 	refusalExpiry  time.Time
 	// isBusy is true while a task talks to the peer. The next one starts no earlier than retryTime.
@@ -34,17 +35,22 @@ type partner struct {
 	path pathDelay
 }
 
-func (p *partner) getHolding(position uint64) placement.Holding {
-	return p.holdings[position]
+func (p *partner) getHolding(slot int) placement.Holding {
+	if slot >= len(p.holdings) {
+		return placement.HoldingUnknown
+	}
+	return p.holdings[slot]
+}
+
+func (p *partner) setHolding(slot int, holding placement.Holding) {
+	if p.getHolding(slot) != holding {
+		p.holdings = append(p.holdings, make([]placement.Holding, max(0, slot+1-len(p.holdings)))...)
+		p.holdings[slot] = holding
+	}
 }
 
 func (p *partner) hasClaims() bool {
-	for _, holding := range p.holdings {
-		if holding == placement.HoldingHeld {
-			return true
-		}
-	}
-	return false
+	return slices.Contains(p.holdings, placement.HoldingHeld)
 }
 
 // observeStatus forgets what a peer's new status makes doubtful.
@@ -54,14 +60,36 @@ func (p *partner) observeStatus(status wire.Status, now time.Time) {
 	}
 	if status.Flags != p.flags || now.After(p.refusalExpiry) {
 		p.flags, p.refusalExpiry, p.postponedSince = status.Flags, now.Add(refusalLifetime), nil
-		maps.DeleteFunc(p.holdings, func(_ uint64, holding placement.Holding) bool { return holding != placement.HoldingHeld })
+		for slot, holding := range p.holdings {
+			if holding != placement.HoldingHeld {
+				p.holdings[slot] = placement.HoldingUnknown
+			}
+		}
 	}
 }
 
-// partnerSet holds a partner for every peer of the current regions. Its mutex guards all of them.
+// recordState says when a record needs attention.
+type recordState struct {
+	// slot is the record's index in each partner's holdings.
+	slot int
+	// passCount identifies the latest pass that found the record in the store.
+	passCount uint64
+	// firstPlan is when a new record is planned first.
+	firstPlan time.Time
+	// nextRemotePlan is when a record outside the neighborhood is planned next.
+	nextRemotePlan time.Time
+	// shortSince is when an owner was first found to lack the record, or zero.
+	shortSince time.Time
+}
+
+// partnerSet holds a partner for every peer of the current regions, and a state
+// for every record. Its mutex guards all of them.
 type partnerSet struct {
 	mutex      sync.Mutex
 	byPosition map[uint64]*partner
+	records    map[uint64]*recordState
+	freeSlots  []int
+	passCount  uint64
 }
 
 // attachRegions gives every region member its partner, and drops the partners of
@@ -85,16 +113,37 @@ func (s *partnerSet) attachRegions(regions []*region, now time.Time) {
 	s.byPosition = kept
 }
 
-// pruneHoldings forgets the records that the node no longer has. The caller holds the mutex.
-func (s *partnerSet) pruneHoldings(records map[uint64]recordTimes) {
-	for _, known := range s.byPosition {
-		if len(known.holdings) > len(records) {
-			maps.DeleteFunc(known.holdings, func(position uint64, _ placement.Holding) bool {
-				_, isStored := records[position]
-				return !isStored
-			})
+// trackRecords gives each of entries a state, and forgets the records that the
+// node no longer has. The caller holds the mutex.
+func (s *partnerSet) trackRecords(entries []store.Entry, now time.Time) {
+	s.passCount++
+	for _, entry := range entries {
+		state := s.records[entry.ID.Position()]
+		if state == nil {
+			state = &recordState{slot: len(s.records), firstPlan: now.Add(newRecordDelay)}
+			if last := len(s.freeSlots) - 1; last >= 0 {
+				state.slot, s.freeSlots = s.freeSlots[last], s.freeSlots[:last]
+			}
+			s.records[entry.ID.Position()] = state
+		}
+		state.passCount = s.passCount
+	}
+	for position, state := range s.records {
+		if state.passCount == s.passCount {
+			continue
+		}
+		delete(s.records, position)
+		s.freeSlots = append(s.freeSlots, state.slot)
+		for _, known := range s.byPosition {
+			known.setHolding(state.slot, placement.HoldingUnknown)
 		}
 	}
+}
+
+// isHeldBy reports whether a peer is believed to hold a record. The caller holds the mutex.
+func (s *partnerSet) isHeldBy(known *partner, entry store.Entry) bool {
+	state := s.records[entry.ID.Position()]
+	return state != nil && known.getHolding(state.slot) == placement.HoldingHeld
 }
 
 // recordHoldings stores what a reply with the given status established.
@@ -102,10 +151,11 @@ func (s *partnerSet) recordHoldings(known *partner, status wire.Status, holdings
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	known.observeStatus(status, time.Now())
-	if known.holdings == nil {
-		known.holdings = make(map[uint64]placement.Holding)
+	for position, holding := range holdings {
+		if state := s.records[position]; state != nil {
+			known.setHolding(state.slot, holding)
+		}
 	}
-	maps.Copy(known.holdings, holdings)
 }
 
 // isStalling notes that the peer postponed the record at position, and reports

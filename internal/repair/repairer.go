@@ -78,26 +78,15 @@ type Repairer struct {
 	pacer      pacer
 
 	// Only the goroutine that runs passes uses these.
-	records       map[uint64]recordTimes
 	regions       []remoteRegion
 	remoteHistory remoteHistory
 	handOff       handOff
 }
 
-// recordTimes says when a record needs attention.
-type recordTimes struct {
-	// firstPlan is when a new record is planned first.
-	firstPlan time.Time
-	// nextRemotePlan is when a record outside the neighborhood is planned next.
-	nextRemotePlan time.Time
-	// shortSince is when an owner was first found to lack the record, or zero.
-	shortSince time.Time
-}
-
 // New returns the repairer of a node.
 func New(node Node) *Repairer {
 	return &Repairer{
-		Node: node, partners: partnerSet{byPosition: make(map[uint64]*partner)},
+		Node: node, partners: partnerSet{byPosition: make(map[uint64]*partner), records: make(map[uint64]*recordState)},
 		pacer:         pacer{phase: rand.N(maxRepairPhase)},
 		remoteHistory: remoteHistory{}, handOff: handOff{desiredRadius: placement.MaxRadius},
 	}
@@ -181,34 +170,29 @@ func (r *Repairer) planRecords(current *pass, regions []*region, entries []store
 	r.partners.mutex.Lock()
 	defer r.partners.mutex.Unlock()
 	r.partners.attachRegions(regions, current.now)
-	state, records := r.Archive.GetState(), make(map[uint64]recordTimes, len(entries))
+	r.partners.trackRecords(entries, current.now)
+	state := r.Archive.GetState()
 	current.isSettled = true
 	for index, entry := range entries {
 		position := entry.ID.Position()
-		times, isKnown := r.records[position]
-		if !isKnown {
-			times.firstPlan = current.now.Add(newRecordDelay)
-		}
+		tracked := r.partners.records[position]
 		isDeparting := r.Archive.GetDistance(position) > self.Status.Radius
 		if isDeparting {
 			current.departures = append(current.departures, departure{entry: entry})
 		}
 		switch neighborhood := findRegion(regions, position); {
 		case !isProvable(entry, state):
-		case !isDeparting && current.now.Before(times.firstPlan):
-			current.scheduleNextPass(times.firstPlan)
+		case !isDeparting && current.now.Before(tracked.firstPlan):
+			current.scheduleNextPass(tracked.firstPlan)
 		case neighborhood != nil:
-			r.planRecord(current, neighborhood, entry, &times, isDeparting)
+			r.planRecord(current, neighborhood, entry, tracked, isDeparting)
 			if neighborhood != regions[0] {
-				times.nextRemotePlan = current.now.Add(remotePlanInterval)
+				tracked.nextRemotePlan = current.now.Add(remotePlanInterval)
 			}
-		case isDeparting || !current.now.Before(times.nextRemotePlan):
+		case isDeparting || !current.now.Before(tracked.nextRemotePlan):
 			current.unexplored, current.isSettled = &entries[index], false
 		}
-		records[position] = times
 	}
-	r.records = records
-	r.partners.pruneHoldings(records)
 }
 
 // isProvable reports whether peers can verify a record. They cannot verify a
@@ -222,7 +206,7 @@ func isProvable(entry store.Entry, state *commitment.State) bool {
 	return isRecent && content.BlockID(hash) == entry.ID
 }
 
-func (r *Repairer) planRecord(current *pass, neighborhood *region, entry store.Entry, times *recordTimes, isDeparting bool) {
+func (r *Repairer) planRecord(current *pass, neighborhood *region, entry store.Entry, tracked *recordState, isDeparting bool) {
 	position, goal, plan := entry.ID.Position(), neighborhood.GetRepairGoal(), &neighborhood.plan
 	if isDeparting {
 		goal = neighborhood.GetHandOffGoal()
@@ -232,13 +216,13 @@ func (r *Repairer) planRecord(current *pass, neighborhood *region, entry store.E
 			return placement.HoldingHeld
 		}
 		neighborhood.getWork(current, index) // Any peer that a plan depends on is a partner.
-		return neighborhood.partners[index].getHolding(position)
+		return neighborhood.partners[index].getHolding(tracked.slot)
 	})
 	for _, index := range slices.Concat(plan.Inquiries, plan.Lookahead) {
 		work := neighborhood.getWork(current, index)
 		work.inquiries = append(work.inquiries, entry)
 	}
-	r.planOffers(current, neighborhood, entry, times, isDeparting)
+	r.planOffers(current, neighborhood, entry, tracked, isDeparting)
 	copyCount := plan.CountCopies()
 	if isDeparting {
 		r.handOff.judgeDeparture(&current.departures[len(current.departures)-1], neighborhood, r.Archive.Covers(position))
@@ -254,19 +238,19 @@ func (r *Repairer) planRecord(current *pass, neighborhood *region, entry store.E
 }
 
 // planOffers adds the offers of the region's latest plan to the pass, once they are due.
-func (r *Repairer) planOffers(current *pass, neighborhood *region, entry store.Entry, times *recordTimes, isDeparting bool) {
+func (r *Repairer) planOffers(current *pass, neighborhood *region, entry store.Entry, tracked *recordState, isDeparting bool) {
 	plan := &neighborhood.plan
 	if len(plan.Offers) == 0 {
-		times.shortSince = time.Time{}
+		tracked.shortSince = time.Time{}
 		return
 	}
-	if times.shortSince.IsZero() {
-		times.shortSince = current.now
+	if tracked.shortSince.IsZero() {
+		tracked.shortSince = current.now
 	}
 	isPaced := plan.IsPaced() && !isDeparting
-	offerTime := times.shortSince.Add(neighborhood.ComputeOfferDelay(plan, r.Self.Position))
+	offerTime := tracked.shortSince.Add(neighborhood.ComputeOfferDelay(plan, r.Self.Position))
 	if isPaced {
-		current.repairRate += neighborhood.ComputeRepairRate(plan, entry.Size, current.now.Sub(times.shortSince))
+		current.repairRate += neighborhood.ComputeRepairRate(plan, entry.Size, current.now.Sub(tracked.shortSince))
 		if len(plan.Offers)+plan.SuspectedCount > 1 {
 			offerTime = offerTime.Add(r.pacer.phase)
 		}
