@@ -5,6 +5,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -18,13 +19,28 @@ type detection struct {
 // detections holds the detection of each class of peer.
 type detections struct {
 	partner, neighbor, far detection
+	// swept is for a partner that fails in the outage. Some probe of a partner
+	// is always about to fail then, and the sweep probes the others at once.
+	swept detection
+}
+
+// computeProbeTimeout returns the time that a probe of a silent peer takes.
+func computeProbeTimeout() (total time.Duration) {
+	for _, timeout := range transport.ExchangeTimeouts {
+		total += timeout
+	}
+	return total
 }
 
 // measureDetections runs a routing.Table's probe schedule against silent peers.
 func measureDetections() detections {
 	// The low byte of a position scales its probe interval, and 0x80 is the factor 1.
 	const nearPosition, farPosition = 0x80, 1<<63 | 0x80
-	return detections{measureDetection(nearPosition, true), measureDetection(nearPosition, false), measureDetection(farPosition, false)}
+	partner, sweepDelay := measureDetection(nearPosition, true), 2*computeProbeTimeout()
+	return detections{
+		partner: partner, neighbor: measureDetection(nearPosition, false), far: measureDetection(farPosition, false),
+		swept: detection{suspected: sweepDelay, dead: sweepDelay + partner.dead - partner.suspected},
+	}
 }
 
 func measureDetection(position uint64, isPartner bool) (delays detection) {
@@ -34,6 +50,7 @@ func measureDetection(position uint64, isPartner bool) (delays detection) {
 	for index := range uint64(routing.MinNeighborhoodSize) {
 		table.RecordAnswer(wire.Contact{Position: (index + 1) << 32}, wire.Status{}, convertTime(0))
 	}
+	probeTimeout := computeProbeTimeout()
 	for now := time.Duration(0); ; now += time.Second {
 		for _, due := range table.ListDueProbes(convertTime(now)) {
 			if due != silent {

@@ -24,6 +24,8 @@ type record struct {
 	isQueued     bool
 	// copyCount is the number of live copies at the start of the latest step that had the record queued.
 	copyCount int
+	// shortSince is when an owner was first found to lack the record, or 0.
+	shortSince time.Duration
 }
 
 func (r *record) countCopies(now time.Duration) (count int) {
@@ -42,6 +44,10 @@ type store struct {
 	records []*record
 	// The repair transfers so far occupy the node's links until these times.
 	uplinkIdleTime, downlinkIdleTime time.Duration
+	// repairRate is the bytes per second that this step's paced offers need.
+	repairRate float64
+	// nextBatchTime is the end of the pause after the latest paced transfer.
+	nextBatchTime time.Duration
 }
 
 // mesh is the state of one run. Routing covers every node. Content is limited
@@ -76,7 +82,7 @@ func newMesh(config Config, ledgerSize int64, blockCount uint64) *mesh {
 	sliceMask := 1<<63 | uint64(placement.MaxRadius)>>(m.sliceBits+1)
 	for _, n := range m.nodes {
 		if n.Position&^sliceMask == 0 {
-			member := &placement.Member{Contact: n.Contact, Status: n.getStatus(), Liveness: m.detections.partner.classifyNode(n, 0)}
+			member := &placement.Member{Contact: n.Contact, Status: n.getStatus(), Liveness: m.classifyNode(n)}
 			n.store, m.sliceNodes = &store{Member: member, Fill: placement.Fill{Capacity: n.capacity}}, append(m.sliceNodes, n)
 		}
 	}
@@ -88,6 +94,14 @@ func newMesh(config Config, ledgerSize int64, blockCount uint64) *mesh {
 	}
 	sortByDistance(m.records, 0)
 	return m
+}
+
+// classifyNode returns the liveness that the partners of n assign to it.
+func (m *mesh) classifyNode(n *node) placement.Liveness {
+	if n.leaveTime == m.Duration {
+		return m.detections.swept.classifyNode(n, m.now)
+	}
+	return m.detections.partner.classifyNode(n, m.now)
 }
 
 // rebuildView omits the nodes that stay dead for the next viewInterval, which

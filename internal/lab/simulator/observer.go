@@ -1,52 +1,26 @@
 package simulator
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
-	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// observerCount nodes are enough for a mean, because tables differ little.
+// observerCount nodes give the mean traffic. Maintaining their tables is a large part of a run.
 const observerCount = 8
 
-// traffic counts the exchanges that observers start.
-type traffic struct {
-	probeCount, gossipCount, stateCount, bucketCount int
-}
-
-// computeBytes returns the bytes of both directions. Every node answers as many
-// exchanges as it starts, so this is also what it uploads.
-func (t traffic) computeBytes() (probeBytes, gossipBytes, discoveryBytes int64) {
-	const overhead = 2*(packetHeaderSize+transport.MaxDatagramSize) - transport.MaxRequestSize - transport.FragmentSize
-	// A bucket lookup takes about 2 exchanges of 8 contacts, and a checkpoint has 3 signatures.
-	const bucketExchangeCount, bucketContactCount, signatureCount = 2, 8, 3
-	sumBytes := func(count int, request, reply any) int64 {
-		return int64(count) * int64(overhead+len(wire.Encode(request))+len(wire.Encode(reply)))
-	}
-	contact := wire.Contact{Address: netip.MustParseAddrPort("192.0.2.1:9000")}
-	status := wire.Status{Radius: placement.MaxRadius, Reach: placement.MaxRadius, Epoch: 1 << 31, Version: wire.Version{Size: 1 << 24, Time: 1 << 40}}
-	checkpoint := commitment.Checkpoint{Unconfirmed: make([][8]byte, commitment.PendingConfirmations), Signatures: make([]commitment.Signature, signatureCount)}
-	state := &wire.State{Delta: commitment.AppendHashes(checkpoint.Encode(), make([]ledger.Hash, 1))}
-	ping, pong := &wire.Ping{Sender: &contact, Status: status}, &wire.Pong{Status: status, Advertised: wire.Address{AddrPort: contact.Address}}
-	nodes := &wire.Nodes{Status: status, Contacts: slices.Repeat([]wire.Contact{contact}, bucketContactCount)}
-	return sumBytes(t.probeCount, ping, pong),
-		sumBytes(t.gossipCount, ping, pong) + sumBytes(t.stateCount, &wire.GetState{Version: status.Version}, state),
-		sumBytes(t.bucketCount*bucketExchangeCount, &wire.FindNodes{Target: placement.MaxRadius}, nodes)
-}
-
-// observer is a node whose routing.Table is maintained step by step, for its size and traffic.
+// observer is a node whose routing.Table is maintained step by step, for its traffic.
 type observer struct {
 	*mesh
 	*traffic
 	self  *node
 	table *routing.Table
+	// The sweep has sweepBacklog probes left, for the peers last seen before sweepCutoff.
+	sweepBacklog int
+	sweepCutoff  time.Time
 }
 
 // selectObservers returns random nodes of the slice that are live from now until the outage.
@@ -63,27 +37,81 @@ func (o *observer) advanceTable() {
 	if o.now%time.Minute == 0 {
 		partners := o.self.listPartners()
 		o.table.SetPartners(func(contact wire.Contact) bool { return partners[contact.Position] })
-		o.bucketCount += o.discoverPeers(o.self, o.table, func(n *node) bool { return n.isLive(o.now) }, func(n *node) {
-			if o.table.NeedsProbe(n.Contact, nil, now) {
-				o.probeCount += 2 // A ping from an unknown node is answered with a probe.
-				o.probePeer(n.Contact)
-			}
-		})
+		// New neighbors introduce themselves. Their pings count as traffic of joins.
+		for _, n := range o.findAdmissible(o.self.Position, wire.MaxNodeCount) {
+			o.table.RecordAnswer(n.Contact, n.getStatus(), now)
+		}
 	}
+	o.advanceDiscovery()
 	o.stateCount++
 	peers := o.table.SelectGossipPeers(now)
 	// The leading peers come from an unseeded generator, so they are drawn again.
 	partners := o.table.ListContacts(func(peer *routing.Peer) bool { return peer.IsPartner && peer.IsUsable(now) })
-	randomCount := len(peers) - min(len(partners), partnerGossipCount)
-	copy(peers, o.samplePeers(randomCount, func(peer *routing.Peer) bool { return peer.IsUsable(now) }))
+	randomCount := len(peers) - min(len(partners), routing.PartnerGossipCount)
+	copy(peers, sampleValues(o.random, o.table.ListContacts(func(peer *routing.Peer) bool { return peer.IsUsable(now) }), randomCount))
 	for _, contact := range peers {
 		o.gossipCount += o.probePeer(contact)
 	}
 	o.probePeers(o.table.ListDueProbes(now))
+	o.advanceSweep()
 }
 
-func (o *observer) samplePeers(count int, matches func(*routing.Peer) bool) []wire.Contact {
-	return sampleValues(o.random, o.table.ListContacts(matches), count)
+// findAdmissible returns those of the count live nodes closest to target that the table has room for.
+func (o *observer) findAdmissible(target uint64, count int) []*node {
+	closest := o.nodes.findClosest(target, count, func(n *node) bool { return n.isLive(o.now) })
+	return slices.DeleteFunc(closest, func(n *node) bool { return !o.table.NeedsProbe(n.Contact, nil, convertTime(o.now)) })
+}
+
+// advanceDiscovery follows the schedule of routing.Discovery on a node that joined long ago.
+func (o *observer) advanceDiscovery() {
+	now, bucketLimit := convertTime(o.now), 1
+	if o.now%routing.MaxDiscoveryInterval < stepInterval {
+		o.neighborhoodCount++
+		bucketLimit = routing.MaxTableSize
+	} else if o.now%routing.BucketRefreshInterval >= stepInterval {
+		return
+	}
+	for _, request := range sampleValues(o.random, o.table.ListSparseBuckets(now), bucketLimit) {
+		o.bucketCount++
+		o.bucketContactCount += int(request.Count)
+		for _, n := range o.findAdmissible(request.Target, int(request.Count)) {
+			if o.table.NeedsProbe(n.Contact, nil, now) {
+				o.probeCount += o.probePeer(n.Contact)
+			}
+		}
+	}
+}
+
+// extendSweep reacts to the failure of a live peer.
+func (o *observer) extendSweep(isPartner bool) {
+	cutoff := convertTime(o.now - routing.SweepMinAge)
+	if o.sweepBacklog == 0 {
+		o.sweepCutoff = cutoff
+	}
+	o.sweepBacklog = min(o.sweepBacklog+routing.SweepFanout, routing.MaxSweepBacklog)
+	if isPartner {
+		o.probePeers(o.table.ListContacts(func(peer *routing.Peer) bool { return peer.IsPartner && isStale(peer, cutoff) }))
+	}
+}
+
+// advanceSweep makes one step's paced probes, closest peer first.
+func (o *observer) advanceSweep() {
+	count := min(o.sweepBacklog, int(stepInterval/routing.SweepInterval))
+	o.sweepBacklog -= count
+	var contacts []wire.Contact
+	for peer := range o.table.WalkClosest(o.self.Position) {
+		if len(contacts) == count {
+			break
+		}
+		if isStale(peer, o.sweepCutoff) {
+			contacts = append(contacts, peer.Contact)
+		}
+	}
+	o.probePeers(contacts)
+}
+
+func isStale(peer *routing.Peer, cutoff time.Time) bool {
+	return peer.DownSince.IsZero() && peer.LastSeen.Before(cutoff)
 }
 
 // probePeers skips the peers that a nested sweep has probed in this step.
@@ -105,11 +133,7 @@ func (o *observer) probePeer(contact wire.Contact) (pingCount int) {
 		return 1
 	}
 	if failed, _ := o.table.GetPeer(contact); o.table.RecordFailure(contact, now) {
-		isStale := func(peer *routing.Peer) bool { return peer.DownSince.IsZero() && now.Sub(peer.LastSeen) > sweepMinAge }
-		if failed.IsPartner {
-			o.probePeers(o.table.ListContacts(func(peer *routing.Peer) bool { return peer.IsPartner && isStale(peer) }))
-		}
-		o.probePeers(o.samplePeers(sweepFanout, isStale))
+		o.extendSweep(failed.IsPartner)
 	}
-	return probeAttemptCount
+	return len(transport.ExchangeTimeouts)
 }

@@ -90,31 +90,6 @@ func (m *mesh) queueDependents(n *node) {
 	}
 }
 
-// findSender returns the live holder whose uplink is idle first, or nil if none is idle before deadline.
-func (m *mesh) findSender(sent *record, deadline time.Duration) (sender *store) {
-	for _, holder := range sent.holders {
-		if holder.isLive(m.now) && holder.store.uplinkIdleTime < deadline {
-			sender, deadline = holder.store, holder.store.uplinkIdleTime
-		}
-	}
-	return sender
-}
-
-// transferRecord copies a record to owner, if the transfer can start before deadline.
-func (m *mesh) transferRecord(sent *record, owner *node, deadline time.Duration) {
-	sender := m.findSender(sent, deadline)
-	if sender == nil || !owner.isLive(m.now) || owner.store.downlinkIdleTime >= deadline {
-		return
-	}
-	occupyLink := func(idleTime *time.Duration, rate float64) {
-		*idleTime = max(*idleTime, m.now) + time.Duration(float64(m.recordSize)/rate*float64(time.Second))
-	}
-	occupyLink(&sender.uplinkIdleTime, repairRate)
-	occupyLink(&owner.store.downlinkIdleTime, downlinkRate)
-	m.transferredBytes += m.recordSize
-	m.addCopy(sent, owner)
-}
-
 // advanceStorage applies one step's joins, failures, hand-offs and repair. It
 // returns the fewest live copies among the records that the step affected.
 func (m *mesh) advanceStorage() (minCopies int) {
@@ -122,7 +97,8 @@ func (m *mesh) advanceStorage() (minCopies int) {
 		m.rebuildView()
 	}
 	for _, n := range m.members {
-		liveness := m.detections.partner.classifyNode(n, m.now)
+		n.store.repairRate = 0
+		liveness := m.classifyNode(n)
 		if liveness != n.store.Liveness || n.isLive(m.now) != n.isLive(m.now-stepInterval) {
 			if n.store.Liveness = liveness; liveness == placement.Dead {
 				m.dropRecords(n, 0)
@@ -139,17 +115,16 @@ func (m *mesh) advanceStorage() (minCopies int) {
 		minCopies = min(minCopies, queued.copyCount)
 	}
 	slices.SortFunc(m.queue, func(a, b *record) int { return a.copyCount - b.copyCount })
+	var offers []offer
 	m.queue = slices.DeleteFunc(m.queue, func(queued *record) bool {
-		if queued.copyCount > 0 && m.findSender(queued, m.now+stepInterval) == nil {
-			return false
+		if m.planRecord(queued, m.view.GetRepairGoal()).IsSettled() || queued.copyCount == 0 {
+			queued.isQueued, queued.shortSince = false, 0
+			return true
 		}
-		plan := m.planRecord(queued, m.view.GetRepairGoal())
-		for _, index := range plan.Offers {
-			m.transferRecord(queued, m.members[index], m.now+stepInterval)
-		}
-		queued.isQueued = !plan.IsSettled() && queued.copyCount > 0
-		return !queued.isQueued
+		offers = append(offers, m.planOffer(queued))
+		return false
 	})
+	m.sendOffers(offers)
 	return minCopies
 }
 
@@ -187,8 +162,9 @@ func (m *mesh) adjustRadius(n *node) {
 }
 
 func (m *mesh) handOffRecord(departing *record) placement.Readiness {
-	for _, index := range m.planRecord(departing, m.view.GetHandOffGoal()).Offers {
-		m.transferRecord(departing, m.members[index], maxTime)
+	plan := m.planRecord(departing, m.view.GetHandOffGoal())
+	for _, index := range plan.Offers {
+		m.transferRecord(offer{record: departing, senders: departing.holders, isUrgent: plan.IsUrgent}, m.members[index], maxTime)
 	}
 	if otherCount := departing.countCopies(m.now) - 1; otherCount < m.view.GetMinCopies() {
 		return placement.HandOffBlocked

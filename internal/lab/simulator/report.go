@@ -31,13 +31,17 @@ type Stage struct {
 	Published           Copies `json:"copies_published"`
 	BeforeOutage        Copies `json:"copies_before_outage"`
 	AtOutage            Copies `json:"copies_at_outage"`
-	AfterRecovery       Copies `json:"copies_after_recovery"`
 	MinCopiesUnderChurn int    `json:"min_copies_under_churn"`
 	// ExpectedUnreachableBlocks extrapolates BeforeOutage to the whole ledger.
 	ExpectedUnreachableBlocks float64 `json:"expected_unreachable_blocks"`
 	// SecondsToSaved is the time from the outage until every record has
 	// network.SavedCopies live copies, or infinity if the run ends first.
 	SecondsToSaved history.Value `json:"seconds_to_saved"`
+	// SecondsToMaintained is the same for MaintainedCopies, which repair keeps at all times.
+	SecondsToMaintained history.Value `json:"seconds_to_maintained"`
+	MaintainedCopies    int           `json:"maintained_copies"`
+	// Recovery has one element for each minute after the outage.
+	Recovery []RecoveryMinute `json:"recovery"`
 
 	// OutageLookups run before any node has detected the outage.
 	ChurnLookups   []Lookups         `json:"lookups_under_churn"`
@@ -55,11 +59,20 @@ type Copies struct {
 	BelowSavedCount  int     `json:"below_saved_count"`
 }
 
-// Lookups describes the round trips until a holder answers.
+// RecoveryMinute has the copies at the end of one minute after the outage.
+type RecoveryMinute struct {
+	Copies
+	// RepairUpload is the mean of a live node during the minute, in kbit/s.
+	RepairUpload history.Value `json:"repair_kbit_per_second"`
+}
+
+// Lookups describes the time until a holder answers.
 type Lookups struct {
-	Class  string `json:"class"`
-	Client string `json:"client"`
-	// A failure is infinite in RoundTrips, and is omitted from MeanRoundTrips.
+	Class     string            `json:"class"`
+	Client    string            `json:"client"`
+	LatencyMs history.Quantiles `json:"latency_ms"`
+	// RoundTrips is the latency in whole round trips, so it includes hedge delays.
+	// A failure is infinite in both, and is omitted from MeanRoundTrips.
 	RoundTrips     history.Quantiles `json:"round_trips"`
 	MeanRoundTrips float64           `json:"mean_round_trips"`
 	FailureCount   int               `json:"failure_count"`
@@ -70,6 +83,7 @@ type Upload struct {
 	Probes    history.Value `json:"probes"`
 	Gossip    history.Value `json:"gossip"`
 	Discovery history.Value `json:"discovery"`
+	Joins     history.Value `json:"joins"`
 	Repair    history.Value `json:"repair"`
 }
 
@@ -89,27 +103,30 @@ func (r Report) FormatReport() string {
 func (s Stage) writeText(table io.Writer) {
 	fmt.Fprintf(table, "\nSimulated year %d: %d copies of %s need %.0f%% of the caps; %d sampled records\n",
 		s.Year, s.TargetCopies, units.FormatRoundedSize(s.LedgerSize), s.DemandPercent, s.RecordCount)
-	fmt.Fprintf(table, "  table size\tp50 %g, max %g\n", s.TableSize.P50, s.TableSize.Max)
-	fmt.Fprintf(table, "  upload per node\tprobes %.1f, gossip %.1f, discovery %.1f, repair %.1f kbit/s; %.2f pings/s\n",
-		s.Upload.Probes, s.Upload.Gossip, s.Upload.Discovery, s.Upload.Repair, s.PingsPerSecond)
+	fmt.Fprintf(table, "  live peers per table\tp50 %g, max %g\n", s.TableSize.P50, s.TableSize.Max)
+	fmt.Fprintf(table, "  upload per node\tprobes %.1f, gossip %.1f, discovery %.1f, joins %.1f, repair %.1f kbit/s; %.2f pings/s\n",
+		s.Upload.Probes, s.Upload.Gossip, s.Upload.Discovery, s.Upload.Joins, s.Upload.Repair, s.PingsPerSecond)
 	fmt.Fprintf(table, "  minimum copies under churn\t%d\n", s.MinCopiesUnderChurn)
 	fmt.Fprintf(table, "  expected unreachable blocks at the outage\t%.2g of %d\n", s.ExpectedUnreachableBlocks, s.BlockCount)
 	fmt.Fprintf(table, "  time from the outage to %d copies\t%g s\n", network.SavedCopies, s.SecondsToSaved)
+	fmt.Fprintf(table, "  time from the outage to %d copies\t%g s\n", s.MaintainedCopies, s.SecondsToMaintained)
 
-	fmt.Fprintf(table, "\n  simulated copies\tmin\tmean\tbelow %d\tbelow %d\n", s.TargetCopies, network.SavedCopies)
-	writeCopies := func(name string, c Copies) {
-		fmt.Fprintf(table, "  %s\t%d\t%.1f\t%d\t%d\n", name, c.Min, c.Mean, c.BelowTargetCount, c.BelowSavedCount)
+	fmt.Fprintf(table, "\n  simulated copies\tmin\tmean\tbelow %d\tbelow %d\trepair kbit/s\n", s.TargetCopies, network.SavedCopies)
+	writeCopies := func(name string, c Copies, repairUpload history.Value) {
+		fmt.Fprintf(table, "  %s\t%d\t%.1f\t%d\t%d\t%.0f\n", name, c.Min, c.Mean, c.BelowTargetCount, c.BelowSavedCount, repairUpload)
 	}
-	writeCopies("published", s.Published)
-	writeCopies("before the outage", s.BeforeOutage)
-	writeCopies("at the outage", s.AtOutage)
-	writeCopies(fmt.Sprintf("%g minutes later", recoveryDuration.Minutes()), s.AfterRecovery)
+	writeCopies("published", s.Published, 0)
+	writeCopies("before the outage", s.BeforeOutage, s.Upload.Repair)
+	writeCopies("at the outage", s.AtOutage, s.Upload.Repair)
+	for _, minute := range []int{1, 2, 3, 5, 10, 15, len(s.Recovery)} {
+		writeCopies(fmt.Sprintf("%d min later", minute), s.Recovery[minute-1].Copies, s.Recovery[minute-1].RepairUpload)
+	}
 
-	fmt.Fprint(table, "\n  simulated round trips\tchurn: mean\tp50\tp99\tfailed\toutage: mean\tp50\tp99\tfailed\n")
+	fmt.Fprint(table, "\n  simulated round trips\tchurn: mean\tp50\tp99\tp99 ms\tfailed\toutage: mean\tp50\tp99\tp99 ms\tfailed\n")
 	for index, churn := range s.ChurnLookups {
 		fmt.Fprintf(table, "  %s, %s client", churn.Class, churn.Client)
 		for _, l := range []Lookups{churn, s.OutageLookups[index]} {
-			fmt.Fprintf(table, "\t%.2f\t%g\t%g\t%d", l.MeanRoundTrips, l.RoundTrips.P50, l.RoundTrips.P99, l.FailureCount)
+			fmt.Fprintf(table, "\t%.2f\t%g\t%g\t%.0f\t%d", l.MeanRoundTrips, l.RoundTrips.P50, l.RoundTrips.P99, l.LatencyMs.P99, l.FailureCount)
 		}
 		fmt.Fprintln(table)
 	}

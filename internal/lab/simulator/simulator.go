@@ -1,6 +1,6 @@
 // Package simulator predicts copies, lookups, table sizes and traffic of meshes
-// that are too large to run. It calls the product's routing.Table and placement
-// decisions on a simulated clock, and models only the I/O between them.
+// that are too large to run. It calls the product's routing.Table, fetch.Search and
+// placement decisions on a simulated clock, and models only the I/O between them.
 // A Config always yields the same Report. See docs/simulation.md.
 package simulator
 
@@ -10,11 +10,11 @@ import (
 	"fmt"
 	"math"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -61,7 +61,7 @@ type Config struct {
 // GetDefaultConfig returns the mesh that the product is designed for.
 func GetDefaultConfig() Config {
 	return Config{
-		Seed: 1, NodeCount: 50_000, BootnodeCount: 512, MinCap: 1e9, MaxCap: 10e9,
+		Seed: 1, NodeCount: 50_000, BootnodeCount: devnet.MaxDefaultBootnodeCount, MinCap: 1e9, MaxCap: 10e9,
 		LedgerSize: 1.4e12, BlockCount: 21e6, DailyGrowth: 8e9, Years: []int{0},
 		ChurnPercent: 20, OutagePercent: 30, Duration: 12 * time.Hour,
 		SliceNodeCount: minSliceNodeCount, RecordsPerNode: 16, LookupCount: 5000,
@@ -120,7 +120,7 @@ func runStage(ctx context.Context, config Config, year int) Stage {
 	dayCount := int64(year) * daysPerYear
 	stage := Stage{
 		Year: year, LedgerSize: config.LedgerSize + dayCount*config.DailyGrowth,
-		BlockCount: config.BlockCount + uint64(dayCount)*uint64(24*time.Hour/blockInterval),
+		BlockCount: config.BlockCount + uint64(dayCount)*uint64(24*time.Hour/stepInterval),
 	}
 	m := newMesh(config, stage.LedgerSize, stage.BlockCount)
 	stage.TargetCopies, stage.RecordCount = m.view.TargetCopies, len(m.records)
@@ -130,6 +130,7 @@ func runStage(ctx context.Context, config Config, year int) Stage {
 	m.runChurn(ctx, &stage)
 
 	tables := m.takeSnapshot()
+	stage.TableSize = tables.measureTableSize()
 	stage.ChurnLookups, stage.OutageLookups = tables.measureLookups(ctx, m.now), tables.measureLookups(ctx, m.Duration)
 	stage.BeforeOutage, stage.AtOutage = m.summarizeCopies(m.now), m.summarizeCopies(m.Duration)
 	for _, sampled := range m.records {
@@ -160,33 +161,43 @@ func (m *mesh) runChurn(ctx context.Context, stage *Stage) {
 	counters, m.transferredBytes = traffic{}, 0
 	advanceUntil(m.Duration, observers)
 
-	seconds := (m.now - startTime).Seconds()
-	computeKbit := func(byteCount int64, nodeCount int) history.Value {
-		return history.Value(float64(byteCount) * 8 / 1000 / seconds / float64(nodeCount))
+	elapsed := m.now - startTime
+	observedTime := elapsed * time.Duration(len(observers))
+	stage.PingsPerSecond = history.Value(float64(counters.probeCount+counters.gossipCount) / observedTime.Seconds())
+	var joinBytes int64
+	for _, o := range observers {
+		joinBytes += o.computeJoinBytes(stage.BlockCount)
 	}
 	probeBytes, gossipBytes, discoveryBytes := counters.computeBytes()
 	stage.Upload = Upload{
-		Probes: computeKbit(probeBytes, len(observers)), Gossip: computeKbit(gossipBytes, len(observers)),
-		Discovery: computeKbit(discoveryBytes, len(observers)), Repair: computeKbit(m.transferredBytes, m.NodeCount>>m.sliceBits),
+		Probes:    computeKbitRate(probeBytes, elapsed, len(observers)),
+		Gossip:    computeKbitRate(gossipBytes, elapsed, len(observers)),
+		Discovery: computeKbitRate(discoveryBytes, elapsed, len(observers)),
+		Joins:     computeKbitRate(joinBytes, time.Hour, len(observers)) * history.Value(m.ChurnPercent/100),
+		Repair:    computeKbitRate(m.transferredBytes, elapsed, m.NodeCount>>m.sliceBits),
 	}
-	stage.PingsPerSecond = history.Value(float64(counters.probeCount+counters.gossipCount) / seconds / float64(len(observers)))
-	var sizes []float64
-	for _, o := range observers {
-		sizes = append(sizes, float64(len(slices.Collect(o.table.All()))))
-	}
-	stage.TableSize = history.ComputeQuantiles(sizes)
 }
 
 func (m *mesh) runRecovery(ctx context.Context, stage *Stage) {
-	stage.SecondsToSaved = history.Value(math.Inf(1))
+	stage.MaintainedCopies = m.view.GetRepairGoal().LiveCopies
+	stage.SecondsToSaved, stage.SecondsToMaintained = history.Value(math.Inf(1)), history.Value(math.Inf(1))
+	survivorCount := int(float64(m.NodeCount>>m.sliceBits) * (1 - m.OutagePercent/100))
+	m.transferredBytes = 0
 	for m.now < m.Duration+recoveryDuration && ctx.Err() == nil {
 		m.now += stepInterval
-		if elapsed := history.Value((m.now - m.Duration).Seconds()); elapsed < stage.SecondsToSaved && m.summarizeCopies(m.now).BelowSavedCount == 0 {
-			stage.SecondsToSaved = elapsed
+		elapsed, copies := m.now-m.Duration, m.summarizeCopies(m.now)
+		if copies.Min >= network.SavedCopies {
+			stage.SecondsToSaved = min(stage.SecondsToSaved, history.Value(elapsed.Seconds()))
+		}
+		if copies.Min >= stage.MaintainedCopies {
+			stage.SecondsToMaintained = min(stage.SecondsToMaintained, history.Value(elapsed.Seconds()))
+		}
+		if elapsed > 0 && elapsed%time.Minute == 0 {
+			stage.Recovery = append(stage.Recovery, RecoveryMinute{copies, computeKbitRate(m.transferredBytes, time.Minute, survivorCount)})
+			m.transferredBytes = 0
 		}
 		m.advanceStorage()
 	}
-	stage.AfterRecovery = m.summarizeCopies(m.now)
 }
 
 // summarizeCopies counts the present copies on the nodes that are live at now.

@@ -62,8 +62,8 @@ func TestStaticMeshHasTargetCopiesAndNoRepair(t *testing.T) {
 	config := getSmallConfig()
 	config.ChurnPercent, config.OutagePercent = 0, 0
 	stage := runSimulation(t, config).Stages[0]
-	if expected := (Copies{Min: 18, Mean: 18}); stage.AfterRecovery != expected || stage.Upload.Repair != 0 {
-		t.Errorf("copies are %+v and repair is %g kbit/s, expected %+v and 0", stage.AfterRecovery, stage.Upload.Repair, expected)
+	if expected := (Copies{Min: 18, Mean: 18}); stage.Recovery[29].Copies != expected || stage.Upload.Repair != 0 {
+		t.Errorf("copies are %+v and repair is %g kbit/s, expected %+v and 0", stage.Recovery[29], stage.Upload.Repair, expected)
 	}
 }
 
@@ -72,8 +72,18 @@ func TestOutageRemovesItsShareAndRepairRestoresIt(t *testing.T) {
 	config.ChurnPercent = 0
 	stage := runSimulation(t, config).Stages[0]
 	assertBetween(t, "mean copies at the outage", stage.AtOutage.Mean, 0.6*18, 0.8*18)
-	assertBetween(t, "minimum copies after recovery", stage.AfterRecovery.Min, 18, 18)
+	assertBetween(t, "minimum copies after 15 minutes", stage.Recovery[14].Min, 18, 18)
 	assertBetween(t, "unreachable blocks / (21M × 0.3^18)", stage.ExpectedUnreachableBlocks/(21e6*math.Pow(0.3, 18)), 0.999, 1.001)
+}
+
+// The uplinks could replace the lost copies in 3 minutes.
+func TestRepairOfSavedRecordsIsPaced(t *testing.T) {
+	config := getSmallConfig()
+	config.ChurnPercent, config.RecordsPerNode = 0, 16
+	stage := runSimulation(t, config).Stages[0]
+	assertBetween(t, "seconds to the maintained copies", stage.SecondsToMaintained, 12, 240)
+	assertBetween(t, "mean copies after 5 minutes", stage.Recovery[4].Mean, stage.AtOutage.Mean+1, 17)
+	assertBetween(t, "minimum copies after 15 minutes", stage.Recovery[14].Min, 18, 18)
 }
 
 // Repair replaces at least the copies that churn removes, and at most one more for each join.
@@ -111,15 +121,23 @@ func TestLookupTakesOneReferralAndFailsWithoutHolders(t *testing.T) {
 	s := publishMesh(t, config).takeSnapshot()
 	for _, client := range s.clients["new"][:10] {
 		// The bootnode names a node of the neighborhood, which names a holder.
-		assertBetween(t, "round trips by hash", s.runLookup(classHash, client, 0), 1, 3)
-		assertBetween(t, "round trips by old number", s.runLookup(classOldNumber, client, 0), 2, 5)
+		assertBetween(t, "round trips by hash", countRoundTrips(s.runLookup(classHash, client, 0)), 1, 3)
+		assertBetween(t, "round trips by old number", countRoundTrips(s.runLookup(classOldNumber, client, 0)), 2, 5)
 	}
 	for _, sampled := range s.records {
 		sampled.holders = nil
 	}
 	if actual := s.runLookup(classHash, s.clients["new"][0], 0); !math.IsInf(actual, 1) {
-		t.Errorf("a lookup without holders took %g round trips, expected a failure", actual)
+		t.Errorf("a lookup without holders took %g ms, expected a failure", actual)
 	}
+}
+
+func TestLookupHedgesAfterSilentWave(t *testing.T) {
+	config := getSmallConfig()
+	config.ChurnPercent, config.OutagePercent, config.BootnodeCount, config.LookupCount = 0, maxOutagePercent, config.NodeCount, 500
+	stage := runSimulation(t, config).Stages[0]
+	assertBetween(t, "highest latency by hash with all nodes live", stage.ChurnLookups[0].LatencyMs.Max, 80, 90)
+	assertBetween(t, "highest latency by hash at the outage", stage.OutageLookups[0].LatencyMs.Max, 200, 1000)
 }
 
 func TestDetectionFollowsProbeSchedule(t *testing.T) {

@@ -1,0 +1,144 @@
+package simulator
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/link"
+	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/serving"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// clientCount contact lists are shared by the lookups, which bounds the tables to build.
+	clientCount = 64
+	// tableSampleCount is large because sizes have two modes, by the depth of the neighborhood.
+	tableSampleCount = 200
+	// learnedContactCount is the capacity of a routing.ContactCache.
+	learnedContactCount = routing.ContactsPerPrefix << routing.CachePrefixBits
+)
+
+// The lookup classes.
+const (
+	classHash         = "hash"
+	classRecentNumber = "recent number"
+	classOldNumber    = "old number"
+)
+
+// buildTable returns the table of self at the current time. A node that left
+// stays in it for a random fraction of its probe interval.
+func (m *mesh) buildTable(self *node) *routing.Table {
+	table, partners := routing.NewTable(self.Position, network.SubnetLimits{}), self.listPartners()
+	isListed := func(n *node) bool {
+		if m.now < n.leaveTime {
+			return n.isLive(m.now)
+		}
+		delays := m.detections.far
+		if partners[n.Position] {
+			delays = m.detections.partner
+		} else if table.IsNeighbor(n.Position) {
+			delays = m.detections.neighbor
+		}
+		return n.isLive(max(m.now-time.Duration(m.random.Int64N(int64(delays.suspected))), 0))
+	}
+	addClosest := func(target uint64, count int) {
+		for _, n := range m.nodes.findClosest(target, count, isListed) {
+			table.RecordAnswer(n.Contact, n.getStatus(), convertTime(m.now))
+		}
+	}
+	addClosest(self.Position, wire.MaxNodeCount)
+	for _, request := range table.ListSparseBuckets(convertTime(m.now)) {
+		addClosest(request.Target, int(request.Count))
+	}
+	return table
+}
+
+// snapshot runs lookups against the tables of one instant, which it builds on first use.
+type snapshot struct {
+	*mesh
+	tables map[*node]*routing.Table
+	// clients holds the contact caches of "new" clients, which know only the bootnodes, and of "warm" ones.
+	clients map[string][]*routing.ContactCache
+}
+
+func (m *mesh) takeSnapshot() *snapshot {
+	s := &snapshot{mesh: m, tables: make(map[*node]*routing.Table), clients: make(map[string][]*routing.ContactCache)}
+	var contacts []wire.Contact
+	for _, n := range m.nodes {
+		if n.isLive(max(m.now-contactAge, 0)) {
+			contacts = append(contacts, n.Contact)
+		}
+	}
+	addClient := func(name string, contactCount int) {
+		known := slices.Clone(sampleValues(m.random, contacts, contactCount))
+		routing.SortByDistance(known, 0)
+		s.clients[name] = append(s.clients[name], routing.NewContactCache(known))
+	}
+	for range clientCount {
+		addClient("new", m.BootnodeCount)
+		addClient("warm", m.BootnodeCount+learnedContactCount)
+	}
+	return s
+}
+
+// measureTableSize returns the distribution of the peers that a node takes for live.
+func (s *snapshot) measureTableSize() history.Quantiles {
+	liveNodes := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.isLive(s.now) })
+	var sizes []float64
+	for _, n := range sampleValues(s.random, liveNodes, tableSampleCount) {
+		sizes = append(sizes, float64(s.buildTable(n).CountUsable(convertTime(s.now))))
+	}
+	return history.ComputeQuantiles(sizes)
+}
+
+// measureLookups runs every class of lookup. The nodes that are live at answerTime answer.
+func (s *snapshot) measureLookups(ctx context.Context, answerTime time.Duration) (results []Lookups) {
+	for _, class := range []string{classHash, classRecentNumber, classOldNumber} {
+		for _, client := range []string{"new", "warm"} {
+			var latencies []float64
+			for index := 0; index < s.LookupCount && ctx.Err() == nil; index++ {
+				latencies = append(latencies, s.runLookup(class, s.clients[client][index%clientCount], answerTime))
+			}
+			results = append(results, summarizeLookups(class, client, latencies))
+		}
+	}
+	return results
+}
+
+// countRoundTrips converts a latency in milliseconds to the nearest number of mean round trips.
+func countRoundTrips(latency float64) float64 {
+	return math.Round(latency / workload.ToMilliseconds(link.Reference.RTT+link.Reference.Jitter/2))
+}
+
+func summarizeLookups(class, client string, latencies []float64) Lookups {
+	result := Lookups{Class: class, Client: client}
+	var roundTrips []float64
+	for _, latency := range latencies {
+		count := countRoundTrips(latency)
+		if roundTrips = append(roundTrips, count); math.IsInf(count, 1) {
+			result.FailureCount++
+		} else {
+			result.MeanRoundTrips += (count - result.MeanRoundTrips) / float64(len(roundTrips)-result.FailureCount)
+		}
+	}
+	result.RoundTrips, result.LatencyMs = history.ComputeQuantiles(roundTrips), history.ComputeQuantiles(latencies)
+	return result
+}
+
+// listReferrals returns the count contacts that referrer names for the record at position.
+func (s *snapshot) listReferrals(referrer *node, position uint64, count int) []wire.Contact {
+	if s.tables[referrer] == nil {
+		s.tables[referrer] = s.buildTable(referrer)
+	}
+	table := s.tables[referrer]
+	if count > serving.ShuffledHolderCount || !table.IsNeighbor(position) {
+		return table.FindHolders(position, count, convertTime(s.now))
+	}
+	return sampleValues(s.random, table.FindHolders(position, serving.ShuffledHolderCount, convertTime(s.now)), count)
+}

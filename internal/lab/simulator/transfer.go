@@ -1,0 +1,79 @@
+package simulator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/lab/link"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+)
+
+// offer is a record that any of senders may transfer to each of owners.
+type offer struct {
+	record            *record
+	senders, owners   []*node
+	isPaced, isUrgent bool
+}
+
+// planOffer converts the latest plan, which is that of planned, and adds its share to the holders' repair rates.
+func (m *mesh) planOffer(planned *record) offer {
+	planned.shortSince = cmp.Or(planned.shortSince, m.now)
+	result, elapsed := offer{record: planned, isPaced: m.plan.IsPaced(), isUrgent: m.plan.IsUrgent}, m.now-planned.shortSince
+	for _, index := range m.plan.Offers {
+		result.owners = append(result.owners, m.members[index])
+	}
+	for _, holder := range planned.holders {
+		if result.isPaced {
+			holder.store.repairRate += m.view.ComputeRepairRate(&m.plan, m.recordSize, elapsed)
+		}
+		if m.view.ComputeOfferDelay(&m.plan, holder.Position) < elapsed+stepInterval {
+			result.senders = append(result.senders, holder)
+		}
+	}
+	return result
+}
+
+// sendOffers makes the transfers that can start in this step. Records take turns, in the order of offers.
+func (m *mesh) sendOffers(offers []offer) {
+	for index := 0; len(offers) > 0; index++ {
+		offers = slices.DeleteFunc(offers, func(next offer) bool {
+			return index == len(next.owners) || !m.transferRecord(next, next.owners[index], m.now+stepInterval)
+		})
+	}
+}
+
+// findSender returns the live sender that is ready first, or nil if none is ready before deadline.
+func (m *mesh) findSender(sent offer, deadline time.Duration) (sender *store) {
+	for _, holder := range sent.senders {
+		readyTime := holder.store.uplinkIdleTime
+		if sent.isPaced {
+			readyTime = max(readyTime, holder.store.nextBatchTime)
+		}
+		if holder.isLive(m.now) && readyTime < deadline {
+			sender, deadline = holder.store, readyTime
+		}
+	}
+	return sender
+}
+
+// transferRecord copies a record to owner, if owner accepts it and the transfer
+// can start before deadline. It reports whether a sender was ready.
+func (m *mesh) transferRecord(sent offer, owner *node, deadline time.Duration) (hasSender bool) {
+	sender := m.findSender(sent, deadline)
+	if sender == nil || !owner.isLive(m.now) || owner.store.downlinkIdleTime >= deadline || !owner.store.HasRoom(m.recordSize, sent.isUrgent) {
+		return sender != nil
+	}
+	chargeRecord := func(idleTime *time.Duration, bytesPerSecond float64) {
+		*idleTime = max(*idleTime, m.now) + time.Duration(float64(m.recordSize)/bytesPerSecond*float64(time.Second))
+	}
+	chargeRecord(&sender.uplinkIdleTime, float64(link.Reference.Uplink)*transport.BackgroundPercent/100)
+	chargeRecord(&owner.store.downlinkIdleTime, downlinkRate)
+	if sent.isPaced {
+		chargeRecord(&sender.nextBatchTime, max(sender.repairRate, placement.MinRepairRate))
+	}
+	m.transferredBytes += m.recordSize
+	m.addCopy(sent.record, owner)
+	return true
+}
