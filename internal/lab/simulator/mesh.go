@@ -22,7 +22,7 @@ type record struct {
 	// planDistance bounds the distance of the members that the latest plan depends on.
 	planDistance uint64
 	isQueued     bool
-	// copyCount is the number of live copies at the start of the latest step that had the record queued.
+	// copyCount is the number of live copies in the latest step that had the record queued.
 	copyCount int
 	// shortSince is when an owner was first found to lack the record, or 0.
 	shortSince time.Duration

@@ -114,8 +114,7 @@ func (m *mesh) advanceStorage() (minCopies int) {
 		queued.copyCount = queued.countCopies(m.now)
 		minCopies = min(minCopies, queued.copyCount)
 	}
-	slices.SortFunc(m.queue, func(a, b *record) int { return a.copyCount - b.copyCount })
-	var offers []offer
+	var offers []*offer
 	m.queue = slices.DeleteFunc(m.queue, func(queued *record) bool {
 		if m.planRecord(queued, m.view.GetRepairGoal()).IsSettled() || queued.copyCount == 0 {
 			queued.isQueued, queued.shortSince = false, 0
@@ -164,7 +163,7 @@ func (m *mesh) adjustRadius(n *node) {
 func (m *mesh) handOffRecord(departing *record) placement.Readiness {
 	plan := m.planRecord(departing, m.view.GetHandOffGoal())
 	for _, index := range plan.Offers {
-		m.transferRecord(offer{record: departing, senders: departing.holders, isUrgent: plan.IsUrgent}, m.members[index], maxTime)
+		m.transferRecord(&offer{record: departing, senders: departing.holders, isUrgent: plan.IsUrgent}, m.members[index], maxTime)
 	}
 	if otherCount := departing.countCopies(m.now) - 1; otherCount < m.view.GetMinCopies() {
 		return placement.HandOffBlocked

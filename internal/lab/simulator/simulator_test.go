@@ -86,6 +86,19 @@ func TestRepairOfSavedRecordsIsPaced(t *testing.T) {
 	assertBetween(t, "minimum copies after 15 minutes", stage.Recovery[14].Min, 18, 18)
 }
 
+func TestSaturatedSenderServesFewestCopiesFirst(t *testing.T) {
+	config := getSmallConfig()
+	config.ChurnPercent = 0
+	m := newMesh(config, config.LedgerSize, config.BlockCount)
+	saved, unsaved := &record{copyCount: 12}, &record{copyCount: 1}
+	senders, owners := m.members[:1], m.members[1:8]
+	m.sendOffers([]*offer{{record: saved, senders: senders, owners: owners}, {record: unsaved, senders: senders, owners: owners}})
+	// At 40% of 20 Mbit/s, 3 transfers of 5 MB start within one step.
+	if len(saved.holders) != 0 || len(unsaved.holders) != 3 {
+		t.Errorf("the saved record got %d copies and the unsaved one %d, expected 0 and 3", len(saved.holders), len(unsaved.holders))
+	}
+}
+
 // Repair replaces at least the copies that churn removes, and at most one more for each join.
 func TestRepairTrafficMatchesChurn(t *testing.T) {
 	config := getSmallConfig()

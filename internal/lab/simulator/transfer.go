@@ -18,9 +18,9 @@ type offer struct {
 }
 
 // planOffer converts the latest plan, which is that of planned, and adds its share to the holders' repair rates.
-func (m *mesh) planOffer(planned *record) offer {
+func (m *mesh) planOffer(planned *record) *offer {
 	planned.shortSince = cmp.Or(planned.shortSince, m.now)
-	result, elapsed := offer{record: planned, isPaced: m.plan.IsPaced(), isUrgent: m.plan.IsUrgent}, m.now-planned.shortSince
+	result, elapsed := &offer{record: planned, isPaced: m.plan.IsPaced(), isUrgent: m.plan.IsUrgent}, m.now-planned.shortSince
 	for _, index := range m.plan.Offers {
 		result.owners = append(result.owners, m.members[index])
 	}
@@ -35,17 +35,23 @@ func (m *mesh) planOffer(planned *record) offer {
 	return result
 }
 
-// sendOffers makes the transfers that can start in this step. Records take turns, in the order of offers.
-func (m *mesh) sendOffers(offers []offer) {
-	for index := 0; len(offers) > 0; index++ {
-		offers = slices.DeleteFunc(offers, func(next offer) bool {
-			return index == len(next.owners) || !m.transferRecord(next, next.owners[index], m.now+stepInterval)
+// sendOffers makes the transfers that can start in this step. A record gets its
+// next copy only after every record with fewer copies has had its turn.
+func (m *mesh) sendOffers(offers []*offer) {
+	for copyCount := 0; len(offers) > 0; copyCount++ {
+		offers = slices.DeleteFunc(offers, func(next *offer) bool {
+			for ; next.record.copyCount <= copyCount; next.owners = next.owners[1:] {
+				if len(next.owners) == 0 || !m.transferRecord(next, next.owners[0], m.now+stepInterval) {
+					return true
+				}
+			}
+			return false
 		})
 	}
 }
 
 // findSender returns the live sender that is ready first, or nil if none is ready before deadline.
-func (m *mesh) findSender(sent offer, deadline time.Duration) (sender *store) {
+func (m *mesh) findSender(sent *offer, deadline time.Duration) (sender *store) {
 	for _, holder := range sent.senders {
 		readyTime := holder.store.uplinkIdleTime
 		if sent.isPaced {
@@ -60,7 +66,7 @@ func (m *mesh) findSender(sent offer, deadline time.Duration) (sender *store) {
 
 // transferRecord copies a record to owner, if owner accepts it and the transfer
 // can start before deadline. It reports whether a sender was ready.
-func (m *mesh) transferRecord(sent offer, owner *node, deadline time.Duration) (hasSender bool) {
+func (m *mesh) transferRecord(sent *offer, owner *node, deadline time.Duration) (hasSender bool) {
 	sender := m.findSender(sent, deadline)
 	if sender == nil || !owner.isLive(m.now) || owner.store.downlinkIdleTime >= deadline || !owner.store.HasRoom(m.recordSize, sent.isUrgent) {
 		return sender != nil
@@ -74,6 +80,7 @@ func (m *mesh) transferRecord(sent offer, owner *node, deadline time.Duration) (
 		chargeRecord(&sender.nextBatchTime, max(sender.repairRate, placement.MinRepairRate))
 	}
 	m.transferredBytes += m.recordSize
+	sent.record.copyCount++
 	m.addCopy(sent.record, owner)
 	return true
 }
