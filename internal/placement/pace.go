@@ -15,7 +15,7 @@ const (
 	// grace period of silent peers and time to spare.
 	longRepairPeriod = 9 * time.Minute
 	// overdueRepairPeriod is the least time over which the rest is spread.
-	overdueRepairPeriod = 30 * time.Second
+	overdueRepairPeriod = time.Minute
 	// MinRepairRate, in bytes per second, finishes a small backlog early.
 	MinRepairRate = 64_000
 )
