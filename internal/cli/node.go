@@ -59,7 +59,7 @@ Peers must be able to reach its UDP port. The data directory never exceeds --cap
 type nodeFunction func(context.Context, node.Config) error
 
 func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run nodeFunction) {
-	config := node.Config{UploadLimit: defaultUploadLimit, Logger: addLogFlag(command)}
+	config := node.Config{UploadLimit: defaultUploadLimit, Logger: addLogFlag(command), OwnsProcess: true}
 	networkFlag := AddNetworkFlag(command)
 	addNodeDirectoryFlag(command, &config.DataDirectory)
 	addMetricsFlag(command, &config.MetricsListen, "loopback, with the port number of --listen")
@@ -87,7 +87,6 @@ func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run no
 				return err
 			}
 		}
-		node.ManageMemory(command.Context(), &config)
 		return runOnUnusedPorts(command.Context(), config, run)
 	}
 }

@@ -23,6 +23,8 @@ const (
 	WideWaveCount = 3
 	// recruitInterval lets the holders that one wave finds take effect before the next.
 	recruitInterval = 400 * time.Millisecond
+	// A busy reply without an envelope proves nothing, so it extends a fetch by at most maxUnprovenBusyRounds.
+	maxUnprovenBusyRounds = 2
 	// fillFallbackDelay lets the cache fills that holders admitted first complete.
 	fillFallbackDelay = 7 * time.Second
 	// The pause between rounds grows by roundPauseStep up to maxRoundPause.
@@ -154,16 +156,28 @@ func (o *operation) advanceSearch(now time.Time) error {
 		return nil
 	}
 	o.round++
-	newest := o.fetcher.GetNewestCheckpoint()
-	if err := o.verdict.checkExhaustedRound(o.round, o.search, o.resolution, newest, o.fetcher.Now()); err != nil {
+	if err := o.checkRoundEnd(); err != nil {
 		return err
-	}
-	if o.request.MaxRounds > 0 && o.round >= o.request.MaxRounds && !o.transfer.isRunning() && len(o.busyHolders) == 0 {
-		return fmt.Errorf("%w: %s", ErrUnavailable, o.verdict.explainFailure(newest, o.fetcher.Now()))
 	}
 	o.closeQueries(maxRoundPause)
 	o.startRound()
 	o.search.NextWaveTime = now.Add(min(time.Duration(o.round-1)*roundPauseStep, maxRoundPause))
+	return nil
+}
+
+// checkRoundEnd returns the error that ends the fetch after a round, or nil if it continues.
+func (o *operation) checkRoundEnd() error {
+	if len(o.busyHolders) > 0 || o.search.busyWave > 0 && o.round <= maxUnprovenBusyRounds {
+		o.verdict.hasAskedAll = true
+		return nil
+	}
+	newest := o.fetcher.GetNewestCheckpoint()
+	if err := o.verdict.checkExhaustedRound(o.round, o.search, o.resolution, newest, o.fetcher.Now()); err != nil {
+		return err
+	}
+	if o.request.MaxRounds > 0 && o.round >= o.request.MaxRounds && !o.transfer.isRunning() {
+		return fmt.Errorf("%w: %s", ErrUnavailable, o.verdict.explainFailure(newest, o.fetcher.Now()))
+	}
 	return nil
 }
 
@@ -259,7 +273,7 @@ func (o *operation) handleReply(received queryReply) {
 }
 
 func (o *operation) addBusyHolder(busy busyHolder) {
-	busy.fallbackTime = time.Now().Add(3 * busy.roundTrip / 2)
+	busy.fallbackTime = time.Now().Add(3 * busy.roundTrip / 2) // The redirect has been answered by then.
 	if o.request.Purpose == wire.PurposeCache {
 		busy.fallbackTime = time.Now().Add(fillFallbackDelay)
 	}

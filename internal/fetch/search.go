@@ -31,6 +31,8 @@ const (
 	// While holders are busy, each wave pauses busyDelayStep longer, up to maxBusySteps times.
 	busyDelayStep = 50 * time.Millisecond
 	maxBusySteps  = 8
+	// Cache fills pause less: they are few, and they are what ends the overload.
+	maxFillBusySteps = 2
 )
 
 // Candidate is a peer that a search knows of.
@@ -70,7 +72,7 @@ type Search struct {
 func NewSearch(purpose wire.Purpose) *Search {
 	created := &Search{widths: waveWidths[purpose], maxBusySteps: maxBusySteps, Candidates: make(map[wire.Contact]*Candidate)}
 	if purpose == wire.PurposeCache {
-		created.maxBusySteps = 2 // Fills are few, and they are what ends the overload.
+		created.maxBusySteps = maxFillBusySteps
 	}
 	return created
 }

@@ -67,7 +67,8 @@ func (w *window) releaseChunks(chunkCount, receivedCount, lostCount int, request
 			w.lostCount += lostCount
 		}
 		if w.lostCount*windowLossRatio > size {
-			size, w.lastShrink, w.lostCount = min(size, w.inFlight)*2/3, now, 0
+			// A loss is often noticed when little remains in flight.
+			size, w.lastShrink, w.lostCount = min(size, max(w.inFlight, size/2))*2/3, now, 0
 		}
 	case w.inFlight < size/2:
 	case w.lastShrink.IsZero():

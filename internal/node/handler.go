@@ -120,6 +120,9 @@ func (h *handler) handleValidated(request *transport.Request) {
 }
 
 func (h *handler) handleGet(request *transport.Request, message *wire.Get) {
+	if message.Purpose == wire.PurposeInteractive {
+		h.walletReadCount.Add(1)
+	}
 	reply := h.server.AnswerGet(message, request.ReplyLimit)
 	request.Reply(reply)
 	if reply.Availability != wire.AvailabilityHeld {

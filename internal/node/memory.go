@@ -1,18 +1,13 @@
 package node
 
 import (
-	"context"
-	"crypto/ed25519"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/heapgoal"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -53,39 +48,16 @@ func (p *memoryPolicy) planCheck(readCount, allocated uint64) (minHeapSize uint6
 	return 0, true
 }
 
-// readCounter counts the reads of clients.
-type readCounter struct {
-	transport.Handler
-	count atomic.Uint64
-}
-
-func (c *readCounter) HandleRequest(request *transport.Request) {
-	if get, ok := request.Message.(*wire.Get); ok && get.Purpose == wire.PurposeInteractive {
-		c.count.Add(1)
-	}
-	c.Handler.HandleRequest(request)
-}
-
-// ManageMemory controls the garbage collector, until ctx ends, of a process that
-// runs only the node of config. While the node serves clients, it collects less
-// often. While the node is idle, it returns unused memory to the operating
-// system, which the runtime would do only after minutes.
-func ManageMemory(ctx context.Context, config *Config) {
-	var current atomic.Pointer[readCounter]
-	current.Store(new(readCounter))
-	wrap := config.WrapHandler
-	config.WrapHandler = func(handler transport.Handler, key ed25519.PrivateKey) transport.Handler {
-		if wrap != nil {
-			handler = wrap(handler, key)
-		}
-		current.Store(&readCounter{Handler: handler})
-		return current.Load()
-	}
+// manageMemory controls the process's garbage collector until the node stops.
+// While the node serves clients, it collects less often. While the node is idle,
+// it returns unused memory to the operating system, which the runtime would do
+// only after minutes.
+func (n *node) manageMemory() {
 	var policy memoryPolicy
 	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	go timing.RepeatAligned(ctx, memoryCheckInterval, func() {
+	timing.RepeatAligned(n.ctx, memoryCheckInterval, func() {
 		metrics.Read(sample)
-		minHeapSize, shouldTrim := policy.planCheck(current.Load().count.Swap(0), sample[0].Value.Uint64())
+		minHeapSize, shouldTrim := policy.planCheck(n.walletReadCount.Swap(0), sample[0].Value.Uint64())
 		heapgoal.SetMinimum(minHeapSize)
 		if shouldTrim {
 			runtime.GC() // A sync.Pool drops its content in the second collection.

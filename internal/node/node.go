@@ -53,6 +53,8 @@ type Config struct {
 	HTTPListen  string
 	PortMapping reachability.PortMapping
 	Logger      *slog.Logger
+	// OwnsProcess lets the node tune the garbage collector.
+	OwnsProcess bool
 
 	// WrapSocket, WrapHandler and Now are optional, and let tests inject faults.
 	WrapSocket  func(transport.Socket) transport.Socket
@@ -79,22 +81,23 @@ type node struct {
 	catchUpTime atomic.Pointer[time.Time]
 	announced   wire.Status // Only runTick uses it.
 
-	archive      *replication.Archive
-	counters     transport.Counters
-	endpoint     *transport.Endpoint
-	streams      *transport.Streams
-	uplink       *transport.Uplink
-	table        *routing.Table
-	prober       *routing.Prober
-	syncer       *statesync.Syncer
-	receiver     *replication.Receiver
-	server       *serving.Server
-	filler       *cache.Filler
-	penalties    *penalties
-	fetcher      *fetch.Fetcher
-	repairer     *repair.Repairer
-	gateway      *gateway.Gateway
-	reachability *reachability.Monitor
+	archive         *replication.Archive
+	counters        transport.Counters
+	walletReadCount atomic.Uint64
+	endpoint        *transport.Endpoint
+	streams         *transport.Streams
+	uplink          *transport.Uplink
+	table           *routing.Table
+	prober          *routing.Prober
+	syncer          *statesync.Syncer
+	receiver        *replication.Receiver
+	server          *serving.Server
+	filler          *cache.Filler
+	penalties       *penalties
+	fetcher         *fetch.Fetcher
+	repairer        *repair.Repairer
+	gateway         *gateway.Gateway
+	reachability    *reachability.Monitor
 }
 
 // InitDataDirectory creates a node's data directory and key, unless they
@@ -158,5 +161,8 @@ func runNode(ctx context.Context, config Config, isDraining bool, work func(*nod
 		"metrics_address", config.MetricsListen, "records", n.archive.GetUsage().RecordCount)
 	n.tasks.Go(func() { timing.RepeatAligned(ctx, tickInterval, n.runTick) })
 	n.tasks.Go(func() { timing.RepeatAligned(ctx, probeCheckInterval, n.startDueProbes) })
+	if config.OwnsProcess {
+		n.tasks.Go(n.manageMemory)
+	}
 	return work(n)
 }

@@ -9,11 +9,11 @@ import (
 // Repair of a saved record is spread over a period, so that an outage, which
 // starts it on all nodes at once, adds little to their load. See journal/outage-response.md.
 const (
-	// shortRepairPeriod applies to the copies that repair keeps at all times.
-	shortRepairPeriod = 3 * time.Minute
-	// longRepairPeriod restores the target within 15 minutes of an outage, with the
+	// earlyRepairPeriod applies to the copies that repair keeps at all times.
+	earlyRepairPeriod = 3 * time.Minute
+	// fullRepairPeriod restores the target within 15 minutes of an outage, with the
 	// grace period of silent peers and time to spare.
-	longRepairPeriod = 9 * time.Minute
+	fullRepairPeriod = 9 * time.Minute
 	// overdueRepairPeriod is the least time over which the rest is spread.
 	overdueRepairPeriod = time.Minute
 	// MinRepairRate, in bytes per second, finishes a small backlog early.
@@ -37,6 +37,6 @@ func (v *View) ComputeRepairRate(plan *Plan, size int64, elapsed time.Duration) 
 	computeCopyRate := func(period time.Duration) float64 {
 		return float64(size) / float64(plan.CountCopies()) / max(period-elapsed, overdueRepairPeriod).Seconds()
 	}
-	shortCount := min(len(plan.Offers), max(0, v.GetRepairGoal().LiveCopies-plan.CountCopies()))
-	return float64(shortCount)*computeCopyRate(shortRepairPeriod) + float64(len(plan.Offers)-shortCount)*computeCopyRate(longRepairPeriod)
+	earlyCount := min(len(plan.Offers), max(0, v.GetRepairGoal().LiveCopies-plan.CountCopies()))
+	return float64(earlyCount)*computeCopyRate(earlyRepairPeriod) + float64(len(plan.Offers)-earlyCount)*computeCopyRate(fullRepairPeriod)
 }

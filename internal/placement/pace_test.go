@@ -16,9 +16,9 @@ func TestRepairRateMeetsEachDeadline(t *testing.T) {
 		// copiesPerSecond is what all holders send together.
 		copiesPerSecond float64
 	}{
-		{7, 0, false, 5/shortRepairPeriod.Seconds() + 4/longRepairPeriod.Seconds()},
-		{8, 0, true, 4/shortRepairPeriod.Seconds() + 4/longRepairPeriod.Seconds()},
-		{12, longRepairPeriod / 2, true, 8 / longRepairPeriod.Seconds()},
+		{7, 0, false, 5/earlyRepairPeriod.Seconds() + 4/fullRepairPeriod.Seconds()},
+		{8, 0, true, 4/earlyRepairPeriod.Seconds() + 4/fullRepairPeriod.Seconds()},
+		{12, fullRepairPeriod / 2, true, 8 / fullRepairPeriod.Seconds()},
 		{15, time.Hour, true, 1 / overdueRepairPeriod.Seconds()},
 	} {
 		var plan Plan

@@ -16,6 +16,8 @@ import (
 const (
 	// maxConcurrentOffers peers are offered records at once, which fills the repair share of an uplink.
 	maxConcurrentOffers = 6
+	// refusalBackoff gives other peers their turn after a paced batch that stored nothing.
+	refusalBackoff = 4 * time.Second
 	// offerTimeSlice is how long one peer is served before priorities are decided again.
 	offerTimeSlice = 5 * time.Second
 )
@@ -72,11 +74,16 @@ func (r *Repairer) sendOffers(ctx context.Context, work *peerWork, repairRate fl
 			continue
 		}
 		first := missing[0]
+		var refund func()
 		if first.isPaced {
-			r.pacer.chargeBatch(size, repairRate, work.partner.path.isCongested(), time.Now())
-			queue = nil
+			refund, queue = r.pacer.chargeBatch(size, repairRate, &work.partner.path, time.Now()), nil
 		}
 		result, err := r.Sender.Offer(ctx, work.peer, r.Archive.GetState(), r.newItems(batch), first.isUrgent)
+		if first.isPaced && !slices.Contains(result.Outcomes, replication.OutcomeConfirmed) {
+			// A peer that takes nothing must not delay the others.
+			refund()
+			r.partners.postponeTasks(work.partner, refusalBackoff)
+		}
 		if err != nil {
 			return err
 		}

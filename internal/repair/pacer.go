@@ -1,7 +1,7 @@
 package repair
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
@@ -21,24 +21,40 @@ const (
 type pacer struct {
 	// phase delays this node's offers of a record that lacks several copies.
 	phase time.Duration
-	// nextBatchTime is nil before the first batch.
-	nextBatchTime atomic.Pointer[time.Time]
+
+	mutex         sync.Mutex
+	nextBatchTime time.Time
+	// congestedPath is the path of the previous batch if it was congested, or nil.
+	congestedPath *pathDelay
 }
 
 func (p *pacer) getNextBatchTime() time.Time {
-	if next := p.nextBatchTime.Load(); next != nil {
-		return *next
-	}
-	return time.Time{}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.nextBatchTime
 }
 
 // chargeBatch starts the pause that holds a batch of size bytes to bytesPerSecond.
-func (p *pacer) chargeBatch(size int64, bytesPerSecond float64, isCongested bool, now time.Time) {
+// Congestion counts only on two paths in a row, so one peer cannot feign it.
+// The result cancels the pause.
+func (p *pacer) chargeBatch(size int64, bytesPerSecond float64, path *pathDelay, now time.Time) (refund func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	seconds := float64(min(size, replication.MaxBatchSize)) / max(bytesPerSecond, placement.MinRepairRate)
-	if isCongested {
+	if !path.isCongested() {
+		path = nil
+	} else if p.congestedPath != nil && p.congestedPath != path {
 		seconds *= congestionFactor
 	}
-	p.nextBatchTime.Store(new(now.Add(time.Duration(seconds * float64(time.Second)))))
+	end := now.Add(time.Duration(seconds * float64(time.Second)))
+	p.nextBatchTime, p.congestedPath = end, path
+	return func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.nextBatchTime.Equal(end) {
+			p.nextBatchTime = now
+		}
+	}
 }
 
 // pathDelay holds the shortest and the latest round trip to a peer.

@@ -7,25 +7,28 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 )
 
-func TestPauseFollowsRateAndRoundTrip(t *testing.T) {
-	const shortest = 80 * time.Millisecond
-	now := time.Unix(1, 0)
-	for _, test := range []struct {
-		rate                float64
-		roundTrip, expected time.Duration
-	}{
-		{0, shortest, 10 * time.Second},
-		{5 * placement.MinRepairRate, shortest + congestionDelay, 2 * time.Second},
-		{5 * placement.MinRepairRate, shortest + 2*congestionDelay, congestionFactor * 2 * time.Second},
-	} {
-		var paced pacer
-		var path pathDelay
-		for _, roundTrip := range []time.Duration{time.Second, shortest, test.roundTrip} {
+func TestPauseFollowsRateAndCongestionOnTwoPaths(t *testing.T) {
+	newPath := func(excess time.Duration) *pathDelay {
+		path := new(pathDelay)
+		for _, roundTrip := range []time.Duration{time.Second, time.Millisecond, time.Millisecond + excess} {
 			path.observeRoundTrip(roundTrip)
 		}
-		paced.chargeBatch(10*placement.MinRepairRate, test.rate, path.isCongested(), now)
-		if pause := paced.getNextBatchTime().Sub(now); pause != test.expected {
-			t.Errorf("%+v: the pause is %v", test, pause)
+		return path
+	}
+	const highRate = 5 * placement.MinRepairRate
+	now, idle, first, second := time.Unix(1, 0), newPath(congestionDelay), newPath(2*congestionDelay), newPath(2*congestionDelay)
+	var paced pacer
+	for index, step := range []struct {
+		rate    float64
+		path    *pathDelay
+		seconds float64
+	}{{0, idle, 10}, {highRate, first, 2}, {highRate, first, 2}, {highRate, second, 2 * congestionFactor}, {highRate, idle, 2}, {highRate, first, 2}} {
+		refund := paced.chargeBatch(10*placement.MinRepairRate, step.rate, step.path, now)
+		if pause := paced.getNextBatchTime().Sub(now); pause.Seconds() != step.seconds {
+			t.Errorf("step %d: the pause is %v, expected %g s", index, pause, step.seconds)
+		}
+		if refund(); paced.getNextBatchTime().After(now) {
+			t.Errorf("step %d: the pause outlasts its refund", index)
 		}
 	}
 }

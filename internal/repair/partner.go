@@ -78,8 +78,8 @@ type recordState struct {
 	firstPlan time.Time
 	// nextRemotePlan is when a record outside the neighborhood is planned next.
 	nextRemotePlan time.Time
-	// shortSince is when an owner was first found to lack the record, or zero.
-	shortSince time.Time
+	// belowTargetSince is when an owner was first found to lack the record, or zero.
+	belowTargetSince time.Time
 }
 
 // partnerSet holds a partner for every peer of the current regions, and a state
@@ -170,4 +170,10 @@ func (s *partnerSet) isStalling(known *partner, position uint64) bool {
 		known.postponedSince[position] = time.Now()
 	}
 	return time.Since(known.postponedSince[position]) > maxPostponement
+}
+
+func (s *partnerSet) postponeTasks(known *partner, delay time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	known.retryTime = time.Now().Add(delay)
 }

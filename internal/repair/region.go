@@ -78,21 +78,15 @@ func (g *region) addMember(member placement.Member) {
 	g.Members = slices.Insert(g.Members, index, member)
 }
 
-// isMostlySuspected reports whether most neighbors, or nearly all partners, went
-// silent just now. Then the node itself is probably cut off, or the whole mesh is
-// restarting, and repair waits for the grace period.
-func isMostlySuspected(neighbors []routing.Peer, now time.Time) bool {
-	const suspectedPerLivePartner = 3
-	var counts, partnerCounts [placement.Dead + 1]int
-	for index := range neighbors {
-		liveness := neighbors[index].GetLiveness(now)
-		counts[liveness]++
-		if neighbors[index].IsPartner {
-			partnerCounts[liveness]++
-		}
+// isMostlySuspected reports whether most neighbors went silent just now. Then
+// the node itself is probably cut off, or the whole mesh is restarting, and
+// repair waits for the grace period.
+func (g *region) isMostlySuspected() bool {
+	var counts [placement.Dead + 1]int
+	for _, member := range g.Members {
+		counts[member.Liveness]++
 	}
-	return counts[placement.Live] == 0 || counts[placement.Suspected] > counts[placement.Live] ||
-		partnerCounts[placement.Suspected] > suspectedPerLivePartner*partnerCounts[placement.Live]
+	return counts[placement.Live] == 0 || counts[placement.Suspected] > counts[placement.Live]
 }
 
 func (g *region) getWork(current *pass, index int) *peerWork {

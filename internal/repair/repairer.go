@@ -94,9 +94,10 @@ func New(node Node) *Repairer {
 
 // inputs summarizes what a pass depends on, so that an idle node skips passes.
 type inputs struct {
-	generation  uint64
-	recordCount int
-	recordBytes int64
+	generation    uint64
+	recordCount   int
+	recordBytes   int64
+	nextBatchTime time.Time
 }
 
 // Run works until ctx ends.
@@ -109,7 +110,7 @@ func (r *Repairer) Run(ctx context.Context) {
 	var nextPass time.Time
 	timing.RepeatAligned(ctx, passInterval, func() {
 		usage := r.Archive.GetUsage()
-		current := inputs{r.Table.GetGeneration(), usage.RecordCount, usage.RecordBytes}
+		current := inputs{r.Table.GetGeneration(), usage.RecordCount, usage.RecordBytes, r.pacer.getNextBatchTime()}
 		if current == settled && time.Now().Before(nextPass) {
 			return
 		}
@@ -145,10 +146,11 @@ func (p *pass) scheduleNextPass(dueTime time.Time) {
 
 func (r *Repairer) runPass(ctx context.Context) *pass {
 	current := &pass{now: time.Now(), nextPassTime: time.Now().Add(idlePassInterval), work: make(map[wire.Contact]*peerWork)}
-	if isMostlySuspected(r.Table.CopyNeighborhood(), current.now) {
+	regions := r.buildRegions(current.now)
+	if regions[0].isMostlySuspected() {
 		return current
 	}
-	regions, entries := r.buildRegions(current.now), r.Archive.List()
+	entries := r.Archive.List()
 	r.updateDesiredRadius(entries, current.now)
 	r.planRecords(current, regions, entries)
 	r.Counters.BelowTargetCount.Store(current.belowTargetCount)
@@ -186,7 +188,7 @@ func (r *Repairer) planRecords(current *pass, regions []*region, entries []store
 			current.scheduleNextPass(tracked.firstPlan)
 		case neighborhood != nil:
 			r.planRecord(current, neighborhood, entry, tracked, isDeparting)
-			if neighborhood != regions[0] {
+			if neighborhood != regions[0] && neighborhood.plan.IsSettled() {
 				tracked.nextRemotePlan = current.now.Add(remotePlanInterval)
 			}
 		case isDeparting || !current.now.Before(tracked.nextRemotePlan):
@@ -241,16 +243,16 @@ func (r *Repairer) planRecord(current *pass, neighborhood *region, entry store.E
 func (r *Repairer) planOffers(current *pass, neighborhood *region, entry store.Entry, tracked *recordState, isDeparting bool) {
 	plan := &neighborhood.plan
 	if len(plan.Offers) == 0 {
-		tracked.shortSince = time.Time{}
+		tracked.belowTargetSince = time.Time{}
 		return
 	}
-	if tracked.shortSince.IsZero() {
-		tracked.shortSince = current.now
+	if tracked.belowTargetSince.IsZero() {
+		tracked.belowTargetSince = current.now
 	}
 	isPaced := plan.IsPaced() && !isDeparting
-	offerTime := tracked.shortSince.Add(neighborhood.ComputeOfferDelay(plan, r.Self.Position))
+	offerTime := tracked.belowTargetSince.Add(neighborhood.ComputeOfferDelay(plan, r.Self.Position))
 	if isPaced {
-		current.repairRate += neighborhood.ComputeRepairRate(plan, entry.Size, current.now.Sub(tracked.shortSince))
+		current.repairRate += neighborhood.ComputeRepairRate(plan, entry.Size, current.now.Sub(tracked.belowTargetSince))
 		if len(plan.Offers)+plan.SuspectedCount > 1 {
 			offerTime = offerTime.Add(r.pacer.phase)
 		}

@@ -37,7 +37,7 @@ type Prober struct {
 	scheduled map[wire.Contact]struct{}
 	// Candidates come from referrals and may be invented, so they cannot delay other probes.
 	required, candidates probeQueue
-	failures, recoveries sweep
+	sweeps               []*sweep // Oldest first.
 	referralCount        int
 	isSweepTimerSet      bool
 }
@@ -51,7 +51,7 @@ type probeQueue struct {
 func NewProber(ctx context.Context, endpoint *transport.Endpoint, table *Table, identity Identity) *Prober {
 	return &Prober{
 		ctx: ctx, endpoint: endpoint, table: table, identity: identity,
-		scheduled: make(map[wire.Contact]struct{}), failures: sweep{isOfLivePeers: true},
+		scheduled: make(map[wire.Contact]struct{}),
 	}
 }
 
@@ -134,13 +134,13 @@ func (p *Prober) Probe(contact wire.Contact) bool {
 	previous, _ := p.table.GetPeer(contact)
 	if err != nil || !isOwnAddress(&pong, contact.Address) {
 		if p.table.RecordFailure(contact, now) {
-			p.extendSweep(&p.failures, previous, now)
+			p.extendSweep(previous, now)
 		}
 		return false
 	}
 	p.table.RecordAnswer(contact, pong.Status, now)
 	if !previous.DownSince.IsZero() {
-		p.extendSweep(&p.recoveries, previous, now)
+		p.extendSweep(previous, now)
 	}
 	p.identity.ObservePong(contact, &pong)
 	return true

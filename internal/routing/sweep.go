@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -16,6 +17,8 @@ const (
 	SweepFanout = 6
 	// MaxSweepBacklog bounds the probes that a sweep has left.
 	MaxSweepBacklog = 8 * SweepFanout
+	// maxSweepCount bounds the sweeps that wait for newer ones to end.
+	maxSweepCount = 8
 	// SweepMinAge is how long a sweep relies on the result of an earlier probe.
 	SweepMinAge = 10 * time.Second
 	// A sweep makes one probe every SweepInterval, and one more for every
@@ -44,25 +47,30 @@ func (s *sweep) includes(peer *Peer) bool {
 	return peer.DownSince.IsZero() == s.isOfLivePeers && peer.getLastProbeTime().Before(s.cutoff)
 }
 
-// extendSweep reacts to a change of trigger. Repair depends on the partners, so
-// if trigger is one, the others are probed at once.
-func (p *Prober) extendSweep(extended *sweep, trigger Peer, now time.Time) {
-	fresh := sweep{isOfLivePeers: extended.isOfLivePeers, cutoff: now.Add(-SweepMinAge)}
+// extendSweep reacts to a change of a peer whose previous state is trigger. Repair
+// depends on the partners, so if trigger is one, the others are probed at once.
+func (p *Prober) extendSweep(trigger Peer, now time.Time) {
+	fresh := &sweep{isOfLivePeers: trigger.DownSince.IsZero(), cutoff: now.Add(-SweepMinAge)}
 	if trigger.IsPartner {
 		p.Schedule(p.table.ListContacts(func(peer *Peer) bool { return peer.IsPartner && fresh.includes(peer) })...)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if extended.remainingCount == 0 {
-		extended.cutoff = fresh.cutoff
+	// A peer that changed after a sweep probed it shows a further event, which needs its own sweep.
+	index := slices.IndexFunc(p.sweeps, func(running *sweep) bool {
+		return running.includes(&trigger) || running.isOfLivePeers == fresh.isOfLivePeers && fresh.cutoff.Sub(running.cutoff) < SweepMinAge
+	})
+	if index < 0 {
+		p.sweeps = append(p.sweeps[max(0, len(p.sweeps)+1-maxSweepCount):], fresh)
+		index = len(p.sweeps) - 1
 	}
-	extended.remainingCount = min(extended.remainingCount+SweepFanout, MaxSweepBacklog)
+	p.sweeps[index].remainingCount = min(p.sweeps[index].remainingCount+SweepFanout, MaxSweepBacklog)
 	p.setSweepTimer()
 }
 
 // setSweepTimer requires p.mutex.
 func (p *Prober) setSweepTimer() {
-	if p.isSweepTimerSet || p.failures.remainingCount+p.recoveries.remainingCount == 0 || p.ctx.Err() != nil {
+	if p.isSweepTimerSet || len(p.sweeps) == 0 || p.ctx.Err() != nil {
 		return
 	}
 	p.isSweepTimerSet = true
@@ -70,7 +78,7 @@ func (p *Prober) setSweepTimer() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.isSweepTimerSet = false
-		p.advanceSweeps()
+		p.advanceSweep()
 		p.setSweepTimer()
 	})
 }
@@ -81,20 +89,23 @@ func (p *Prober) ObserveReferral() {
 	defer p.mutex.Unlock()
 	p.referralCount++
 	if p.referralCount%ReferralsPerSweepProbe == 0 {
-		p.advanceSweeps()
+		p.advanceSweep()
 	}
 }
 
-// advanceSweeps starts the next probe of each running sweep. It requires p.mutex.
-func (p *Prober) advanceSweeps() {
-	for _, running := range []*sweep{&p.failures, &p.recoveries} {
-		if running.remainingCount == 0 {
-			continue
-		}
-		running.remainingCount--
-		if next, ok := p.findSweepPeer(running); ok {
-			p.enqueueProbe(next, &p.required)
-		}
+// advanceSweep starts the next probe of a sweep, if there is one. It requires p.mutex.
+func (p *Prober) advanceSweep() {
+	if len(p.sweeps) == 0 {
+		return
+	}
+	newest := p.sweeps[len(p.sweeps)-1]
+	next, ok := p.findSweepPeer(newest)
+	if ok {
+		p.enqueueProbe(next, &p.required)
+	}
+	newest.remainingCount--
+	if newest.remainingCount == 0 || !ok {
+		p.sweeps = p.sweeps[:len(p.sweeps)-1]
 	}
 }
 

@@ -2,6 +2,7 @@ package routing_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -29,6 +30,7 @@ func TestOneFailedProbeDetectsGroupOutage(t *testing.T) {
 	}{
 		"partners":           {true, 0, 20},
 		"peers of busy node": {false, 20, 20},
+		"peers at peak load": {false, 6, 45},
 		"peers of idle node": {false, 0, deadPeerCount + 10},
 	} {
 		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
@@ -39,6 +41,7 @@ func TestOneFailedProbeDetectsGroupOutage(t *testing.T) {
 				}
 				time.Sleep(time.Second)
 			}
+			synctest.Wait()
 			testmesh.RequireEqual(t, "usable "+name, table.FindClosest(0, deadPeerCount+1, time.Now()), []wire.Contact{live})
 		})
 	}
@@ -53,4 +56,28 @@ func TestSweepOfIdleNodeIsPaced(t *testing.T) {
 			t.Errorf("%d peers were probed in %d intervals", downCount, intervalCount)
 		}
 	})
+}
+
+func TestSecondOutageDuringSweepIsDetected(t *testing.T) {
+	for _, delay := range []time.Duration{50 * time.Second, 115 * time.Second} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			contacts, peers := testmesh.GenerateContacts(40), make([]*testmesh.Peer, 60)
+			for index := range peers {
+				peers[index] = mesh.StartPeer(testmesh.NewReplyScript(new(wire.Pong)))
+				contacts = append(contacts, peers[index].Contact)
+			}
+			table := mesh.NewTable(contacts...)
+			time.Sleep(time.Minute)
+			prober := routing.NewProber(t.Context(), mesh.Requester.Endpoint, table, staticIdentity{mesh.Requester.Contact})
+			prober.Schedule(append(contacts[:8:8], peers[1].Contact)...)
+			time.Sleep(delay)
+			for _, peer := range peers[1:] {
+				peer.Stop()
+			}
+			time.Sleep(routing.SweepMinAge)
+			prober.Schedule(peers[1].Contact)
+			time.Sleep(3 * time.Minute)
+			testmesh.RequireEqual(t, "usable peer count", table.CountUsable(time.Now()), 1)
+		})
+	}
 }

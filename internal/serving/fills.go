@@ -26,8 +26,9 @@ const (
 type fillTracker struct {
 	mutex sync.Mutex
 	// busyUntil is when the admitted fills will have ended.
-	busyUntil time.Time
-	caches    *simplelru.LRU[content.ID, []wire.Contact]
+	busyUntil           time.Time
+	nextAdmissionCharge time.Time
+	caches              *simplelru.LRU[content.ID, []wire.Contact]
 }
 
 func newFillTracker() *fillTracker {
@@ -41,24 +42,32 @@ func newFillTracker() *fillTracker {
 func (t *fillTracker) admitFill(sendTime time.Duration, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	backlog := max(0, t.busyUntil.Sub(now))
-	if backlog > wire.BusyBacklog {
+	if t.busyUntil.Sub(now) > wire.BusyBacklog {
 		return false
 	}
-	t.busyUntil = now.Add(backlog + min(sendTime, maxReservation))
+	// The request may be forged, so admissions alone reserve at most half of the time.
+	if reserved := min(sendTime, maxReservation); !now.Before(t.nextAdmissionCharge) {
+		t.nextAdmissionCharge = now.Add(2 * reserved)
+		t.reserveTime(reserved, now)
+	}
 	return true
 }
 
-// continueFill notes that a node has requested a range of the record id.
-func (t *fillTracker) continueFill(id content.ID, added wire.Contact, sendTime time.Duration, now time.Time) {
+// reserveTime requires t.mutex.
+func (t *fillTracker) reserveTime(duration time.Duration, now time.Time) {
+	t.busyUntil = now.Add(min(max(0, t.busyUntil.Sub(now))+duration, maxReservation))
+}
+
+// continueFill notes that a node has requested a range of the record id, which occupies the uplink for sendTime.
+func (t *fillTracker) continueFill(id content.ID, cacheContact wire.Contact, sendTime time.Duration, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.busyUntil = now.Add(max(t.busyUntil.Sub(now), min(sendTime, maxReservation)))
+	t.reserveTime(2*sendTime, now) // Other traffic may take half of the uplink.
 	caches, _ := t.caches.Get(id)
 	caches = slices.DeleteFunc(caches, func(known wire.Contact) bool {
-		return wire.GetSenderKey(known.Address) == wire.GetSenderKey(added.Address)
+		return wire.GetSenderKey(known.Address) == wire.GetSenderKey(cacheContact.Address)
 	})
-	t.caches.Add(id, append(caches[max(0, len(caches)+1-maxCachesPerRecord):], added))
+	t.caches.Add(id, append(caches[max(0, len(caches)+1-maxCachesPerRecord):], cacheContact))
 }
 
 // sampleCaches returns up to count random nodes that cache the record id.

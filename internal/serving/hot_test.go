@@ -24,7 +24,7 @@ func TestSecondLargeFillIsRedirectedToFirst(t *testing.T) {
 		testmesh.RequireEqual(t, "availability for the first fill", first.Availability, wire.AvailabilityHeld)
 		request := wire.GetRange{Kind: content.KindBlock, ID: id, Tag: first.Tag, ChunkCount: 1, Purpose: wire.PurposeCache, CacheKey: &mesh.Requester.PublicKey}
 		for range 20 {
-			readRange(t, mesh, holder, request, 20*time.Millisecond)
+			readRange(t, mesh, holder, request, 15*time.Millisecond)
 		}
 		second := sendFill()
 		testmesh.RequireEqual(t, "availability for the second fill", second.Availability, wire.AvailabilityBusy)
@@ -82,6 +82,25 @@ func TestSustainedLoadLeavesCachesButNotOwners(t *testing.T) {
 			testmesh.RequireEqual(t, "availability at 65% of the uplink", getBody().Availability, expected)
 			time.Sleep(time.Minute)
 			testmesh.RequireEqual(t, "availability after the load", getBody().Availability, wire.AvailabilityHeld)
+		}
+	})
+}
+
+func TestRequestsAloneCannotBlockMostFills(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const requestCount = 300
+		holder, _ := startLimitedHolder(t, mesh, uploadLimit)
+		admittedCount := 0
+		for range requestCount {
+			var reply wire.GetReply
+			holder.Exchange(&wire.Get{Kind: content.KindBlock, Purpose: wire.PurposeCache}, &reply)
+			if reply.Availability == wire.AvailabilityHeld {
+				admittedCount++
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		if admittedCount < requestCount*2/3 {
+			t.Errorf("%d of %d fills were admitted", admittedCount, requestCount)
 		}
 	})
 }

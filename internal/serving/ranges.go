@@ -13,11 +13,14 @@ import (
 // batchSize is the payload that is paced and sent as one unit: 32 datagrams, or 17 ms at 20 Mbit/s.
 const batchSize = 32 * transport.FragmentSize
 
+// reliefBacklog is the backlog of wallet reads above which cache fills go first.
+const reliefBacklog = 50 * time.Millisecond
+
 func (s *Server) getPriority(purpose wire.Purpose) transport.Priority {
 	switch {
 	case purpose == wire.PurposeBulk:
 		return transport.PriorityBulk
-	case purpose == wire.PurposeCache && s.uplink.GetBacklog(transport.PriorityInteractive) > wire.BusyBacklog/3:
+	case purpose == wire.PurposeCache && s.uplink.GetBacklog(transport.PriorityInteractive) > reliefBacklog:
 		return transport.PriorityRelief
 	default:
 		return transport.PriorityInteractive
@@ -38,7 +41,7 @@ func (s *Server) SendRange(ctx context.Context, requester netip.AddrPort, reques
 		return
 	}
 	if request.CacheKey != nil {
-		s.fills.continueFill(request.ID, wire.NewContact(*request.CacheKey, requester), s.uplink.ComputeSendTime(int(request.Tag.Size)), time.Now())
+		s.fills.continueFill(request.ID, wire.NewContact(*request.CacheKey, requester), s.uplink.ComputeSendTime(len(data)), time.Now())
 	}
 	s.runCancelable(ctx, requester, request, func(ctx context.Context) { s.sendChunks(ctx, data, priority, replier) })
 }

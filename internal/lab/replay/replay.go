@@ -135,7 +135,7 @@ func (r *replayer) sendRequests(ctx context.Context) error {
 			return r.runRequest(requestContext, current, &history.Entry{Request: request, IsNewClient: !isReturning})
 		})
 	}
-	err := workers.wait()
+	err := workers.waitForTasks()
 	var closers errgroup.Group
 	for _, interrupted := range clients {
 		closers.Go(interrupted.closeClient)

@@ -27,8 +27,8 @@ func (p workerPool) runTasks(first func() error) error {
 	return nil
 }
 
-// wait returns the first error once all tasks have ended. No task may start afterwards.
-func (p workerPool) wait() error {
+// waitForTasks returns the first error once all tasks have ended. No task may start afterwards.
+func (p workerPool) waitForTasks() error {
 	close(p.idle)
 	return p.group.Wait()
 }
