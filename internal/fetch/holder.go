@@ -19,6 +19,10 @@ const (
 	// Each chunk that arrives extends a holder's deadline by chunkAllowance, so
 	// a holder that sends less than 3.3 Mbit/s falls behind and is hedged.
 	chunkAllowance = 3 * time.Millisecond
+	// Up to maxTailLoss overdue chunks of each range are taken for packet loss, and are
+	// requested again maxLossRetries times since the holder's last chunk. The rest is a stall.
+	maxTailLoss    = 4
+	maxLossRetries = 3
 	// Repeated stalls add extraDelayStep to the deadlines, up to maxExtraDelay.
 	extraDelayStep = 150 * time.Millisecond
 	maxExtraDelay  = 1500 * time.Millisecond
@@ -43,6 +47,7 @@ type holder struct {
 	deadline, lastProgress time.Time
 	isLagging              bool
 	failureCount           int
+	retryAllowance         int
 }
 
 // chunkRange is one GetRange in flight.
@@ -61,6 +66,13 @@ func (h *holder) countInFlight() (count int) {
 		count += requested.count - requested.receivedCount
 	}
 	return count
+}
+
+// hasOnlyPacketLoss reports whether lost datagrams explain the holder's open ranges.
+func (h *holder) hasOnlyPacketLoss() bool {
+	return h.retryAllowance > 0 && len(h.ranges) > 0 && !slices.ContainsFunc(h.ranges, func(requested *chunkRange) bool {
+		return requested.count-requested.receivedCount > maxTailLoss
+	})
 }
 
 // getNextDeadline returns when the holder needs attention if nothing arrives.
@@ -110,7 +122,7 @@ func (t *transfer) receiveFragment(source *holder, requested *chunkRange, fragme
 	if isValid && !requested.isReceived[fragment.Index] {
 		requested.isReceived[fragment.Index] = true
 		requested.receivedCount++
-		source.lastProgress = time.Now()
+		source.lastProgress, source.retryAllowance = time.Now(), maxLossRetries
 		source.deadline = getEarlier(source.deadline.Add(t.chunkAllowance), source.lastProgress.Add(abandonFactor*source.hedgeDelay))
 	}
 	if !isValid || fragment.Index == requested.count-1 || requested.receivedCount == requested.count || requested.download.missingCount == 0 {
@@ -124,15 +136,19 @@ func (t *transfer) receiveFragment(source *holder, requested *chunkRange, fragme
 func (t *transfer) settleRanges(source *holder, now time.Time) {
 	isAbandoned := source.isLagging && !now.Before(source.getNextDeadline())
 	hasFailed := isAbandoned
+	isRetried := !source.isLagging && !now.Before(source.deadline) && source.hasOnlyPacketLoss()
+	if isRetried {
+		source.retryAllowance--
+	}
 	source.ranges = slices.DeleteFunc(source.ranges, func(requested *chunkRange) bool {
-		if !requested.isEnded && !isAbandoned {
+		if !requested.isEnded && !isAbandoned && !isRetried {
 			return false
 		}
 		lostCount := requested.count - requested.receivedCount
 		if source.download.missingCount == 0 {
 			lostCount = 0 // Other holders completed the download first.
 		}
-		hasFailed = hasFailed || lostCount > maxLossRatio*requested.receivedCount
+		hasFailed = hasFailed || requested.isEnded && lostCount > maxLossRatio*requested.receivedCount
 		if requested.receivedCount == 0 && (requested.isEnded || t.request.Purpose != wire.PurposeBulk) {
 			lostCount = 0 // A refusal or a dead peer says nothing about the downlink.
 		}
