@@ -134,7 +134,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 
 // startRound forgets whom the previous round asked, and starts again from the directory.
 func (o *operation) startRound() {
-	o.search = NewSearch(o.request.Purpose)
+	o.search = NewSearch(o.request.Purpose, o.question.Kind)
 	o.search.AddPath(slices.Concat(o.request.Seeds, o.fetcher.SelectSeeds(o.question, o.round)))
 }
 

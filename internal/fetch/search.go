@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -17,6 +18,9 @@ var waveWidths = map[wire.Purpose][]int{
 	wire.PurposeBulk:        {1, 1, 2, 4, 8, 16},
 	wire.PurposeCache:       {3, 3, 4},
 }
+
+// A header needs no transfer, so even after a silent wave it arrives about as soon as a body.
+var headerWaveWidths = []int{4, 3, 4, 6, 12, 24}
 
 const (
 	// maxCandidates bounds what lying referrers can make a search remember.
@@ -69,10 +73,13 @@ type Search struct {
 }
 
 // NewSearch returns a search without candidates.
-func NewSearch(purpose wire.Purpose) *Search {
+func NewSearch(purpose wire.Purpose, kind content.Kind) *Search {
 	created := &Search{widths: waveWidths[purpose], maxBusySteps: maxBusySteps, Candidates: make(map[wire.Contact]*Candidate)}
 	if purpose == wire.PurposeCache {
 		created.maxBusySteps = maxFillBusySteps
+	}
+	if purpose == wire.PurposeInteractive && kind == content.KindHeader {
+		created.widths = headerWaveWidths
 	}
 	return created
 }

@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 func TestBusyHolderIsAskedAgainWhileRedirectsContinue(t *testing.T) {
-	now, s := time.Now(), NewSearch(wire.PurposeInteractive)
+	now, s := time.Now(), NewSearch(wire.PurposeInteractive, content.KindBody)
 	s.AddPath([]wire.Contact{{Position: 0}})
 	busy := s.TakeWave(now, time.Second)[0]
 	s.MarkAnswered(busy)

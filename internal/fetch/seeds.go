@@ -11,9 +11,9 @@ import (
 const (
 	// TipBlockCount is the number of newest blocks that any node may have cached in advance.
 	TipBlockCount = 12
-	// The first wave has this many of the closest contacts, and otherwise random ones.
+	// The first wave has this many of the closest contacts before a random one.
 	tipClosestCount  = 1
-	hashClosestCount = 4
+	hashClosestCount = 3
 	// seedCount contacts of each sort cover the first waves if none answers.
 	seedCount = 12
 	// lateSeedCount random contacts join each later round, in case most known nodes are gone.

@@ -92,7 +92,7 @@ func (l *lookup) addSeeds() {
 
 // runRound reports whether a holder answers before the search runs out of candidates.
 func (l *lookup) runRound() bool {
-	l.search = fetch.NewSearch(wire.PurposeInteractive)
+	l.search = fetch.NewSearch(wire.PurposeInteractive, content.KindBody)
 	l.search.NextWaveTime = l.now
 	l.addSeeds()
 	for {
