@@ -80,6 +80,9 @@ func (b behavior) answerRequest(request *transport.Request) {
 	case *wire.Get:
 		request.Reply(b.buildReply())
 	case *wire.GetRange:
+		if message.ChunkCount == 0 {
+			return // A cancellation has no reply.
+		}
 		offset := int(message.FirstChunk) * transport.FragmentSize
 		data := make([]byte, min(int(message.ChunkCount)*transport.FragmentSize, int(message.Tag.Size)-offset))
 		copy(data, b.held.Payload[min(offset, len(b.held.Payload)):])
