@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/nuvola-mesh/nuvola/internal/rlpprefix"
 	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
 
@@ -55,9 +56,9 @@ func (h *hasher) splitReceipt(items []byte) (keccak.Message, []byte, error) {
 		output = append(output, receiptType)
 	}
 	var emptyBloom types.Bloom
-	output = appendPrefix(output, listTag, len(statusAndGas)+int(rlp.BytesSize(emptyBloom[:]))+len(logs))
+	output = rlpprefix.Append(output, listTag, len(statusAndGas)+int(rlp.BytesSize(emptyBloom[:]))+len(logs))
 	output = append(output, statusAndGas...)
-	output = append(appendPrefix(output, stringTag, len(emptyBloom)), emptyBloom[:]...)
+	output = append(rlpprefix.Append(output, stringTag, len(emptyBloom)), emptyBloom[:]...)
 	h.leaves.valuePrefixes = output
 	bloom := (*types.Bloom)(output[len(output)-len(emptyBloom):])
 	return keccak.Message{Prefix: output[start:], Suffix: logs}, rest, h.addLogsToBloom(bloom, logs)

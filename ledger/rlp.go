@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"math/bits"
 
 	"github.com/ethereum/go-ethereum/rlp"
 )
@@ -46,18 +45,3 @@ const (
 	stringTag = 0x80
 	listTag   = 0xc0
 )
-
-// appendPrefix appends the prefix of a string or list with size content bytes.
-// The rlp package cannot write a prefix without copying the content.
-func appendPrefix(output []byte, tag byte, size int) []byte {
-	const maxShortSize = 55
-	if size <= maxShortSize {
-		return append(output, tag+byte(size))
-	}
-	byteCount := (bits.Len(uint(size)) + 7) / 8
-	output = append(output, tag+maxShortSize+byte(byteCount))
-	for index := byteCount - 1; index >= 0; index-- {
-		output = append(output, byte(size>>(8*index)))
-	}
-	return output
-}

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/nuvola-mesh/nuvola/internal/rlpprefix"
 	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
 
@@ -53,7 +54,7 @@ func (k trieKey) appendPath(output []byte, flags byte, start, end int) []byte {
 		start++
 	}
 	if start < end {
-		output = appendPrefix(output, stringTag, 1+(end-start)/2)
+		output = rlpprefix.Append(output, stringTag, 1+(end-start)/2)
 	}
 	output = append(output, flags)
 	for ; start < end; start += 2 {
@@ -189,7 +190,7 @@ func (t *listTrie) pushLeaf(index int) error {
 // finishNode replaces the node content in nodeStack[offset:] with its reference.
 func (h *hasher) finishNode(offset int) {
 	content := h.nodeStack[offset:]
-	h.encodedNode = append(appendPrefix(h.encodedNode[:0], listTag, len(content)), content...)
+	h.encodedNode = append(rlpprefix.Append(h.encodedNode[:0], listTag, len(content)), content...)
 	node := keccak.Message{Suffix: h.encodedNode}
 	h.nodeStack = appendReference(h.nodeStack[:offset], node, h.keccak.HashMessage(node))
 }
@@ -199,5 +200,5 @@ func appendReference(output []byte, node keccak.Message, digest Hash) []byte {
 	if node.Size() < common.HashLength {
 		return append(append(output, node.Prefix...), node.Suffix...)
 	}
-	return append(appendPrefix(output, stringTag, len(digest)), digest[:]...)
+	return append(rlpprefix.Append(output, stringTag, len(digest)), digest[:]...)
 }

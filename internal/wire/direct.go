@@ -3,10 +3,11 @@ package wire
 import (
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/internal/rlpprefix"
 )
 
 // directMessage is a message with a codec that needs no reflection. Its encoding
@@ -20,10 +21,7 @@ type directMessage interface {
 }
 
 const (
-	// The first byte of an RLP header is an offset plus a size up to maxShortSize,
-	// or plus maxShortSize and the length of the big-endian size that follows.
 	stringOffset, listOffset = 0x80, 0xc0
-	maxShortSize             = 55
 	// maxScalarSize bounds an encoded integer or header.
 	maxScalarSize = 9
 )
@@ -39,28 +37,16 @@ func decodeDirect(encoded []byte, message directMessage) error {
 	return r.checkEnd()
 }
 
-func appendHeader(buffer []byte, offset byte, size int) []byte {
-	if size <= maxShortSize {
-		return append(buffer, offset+byte(size))
-	}
-	sizeLength := (bits.Len(uint(size)) + 7) / 8
-	buffer = append(buffer, offset+maxShortSize+byte(sizeLength))
-	for index := sizeLength - 1; index >= 0; index-- {
-		buffer = append(buffer, byte(size>>(8*index)))
-	}
-	return buffer
-}
-
 // closeList makes buffer[start:] the content of a list.
 func closeList(buffer []byte, start int) []byte {
 	var header [maxScalarSize]byte
-	return slices.Insert(buffer, start, appendHeader(header[:0], listOffset, len(buffer)-start)...)
+	return slices.Insert(buffer, start, rlpprefix.Append(header[:0], listOffset, len(buffer)-start)...)
 }
 
 func appendStrings(buffer []byte, values ...[]byte) []byte {
 	for _, value := range values {
 		if len(value) != 1 || value[0] >= stringOffset {
-			buffer = appendHeader(buffer, stringOffset, len(value))
+			buffer = rlpprefix.Append(buffer, stringOffset, len(value))
 		}
 		buffer = append(buffer, value...)
 	}

@@ -1,0 +1,19 @@
+// Package rlpprefix writes RLP length prefixes, which package rlp does not export.
+package rlpprefix
+
+import "math/bits"
+
+// Append appends the prefix of a value with size bytes of content. tag is 0x80
+// for a string and 0xc0 for a list.
+func Append(output []byte, tag byte, size int) []byte {
+	const maxShortSize = 55
+	if size <= maxShortSize {
+		return append(output, tag+byte(size))
+	}
+	byteCount := (bits.Len(uint(size)) + 7) / 8
+	output = append(output, tag+maxShortSize+byte(byteCount))
+	for index := byteCount - 1; index >= 0; index-- {
+		output = append(output, byte(size>>(8*index)))
+	}
+	return output
+}
