@@ -130,3 +130,12 @@ Single runs of `scenario tip --nodes 800 --blocks 300 --duration 14s`:
 | The same with `--all-threads` | 49 | 1,932 | 0 |
 
 The failures in the warm-up outlast the lag, so the load generator's schedule is not their cause.
+
+## Afterwards
+
+The own HKDF and key conversion of a1747b8 and b8ae196 were removed again: 2% each does not justify them in security code.
+
+Headers now race 4 and then 3 peers (978cf82). In consecutive single runs on 800 nodes that took 5.91 ms to 5.73, which is within the noise of that
+host. Headers stay faster than payloads at the p99. The rest of the nodes' gain is the [paced response to an outage](outage-response.md).
+
+The measure depends on the host. The same code took 4.9 to 5.2 ms on an idle machine, and 7.2 ms while the hypervisor took up to a third of the CPU time.

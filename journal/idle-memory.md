@@ -2,8 +2,8 @@
 
 ## Problem
 
-An idle node must stay under 30 MB resident, and the goal is 15. `scenario idle` showed 31 MB. **With its default 10,000 blocks it
-still misses, at 30.8 MB**; with 3,000 blocks it passes. All figures are means over the nodes, on a shared 32-core virtual machine.
+An idle node must stay under 30 MB resident, and the goal is 15. `scenario idle` showed 31 MB. The first changes below
+left 30.8 MB with its default 10,000 blocks. All figures are means over the nodes, on a shared 32-core virtual machine.
 
 | Part, with 10,000 blocks | MB |
 | --- | --- |
@@ -47,3 +47,11 @@ What remains is the size of the executable. Single nodes in one mesh had this mu
 
 go-ethereum's RPC server and `text/template` look methods up by reflection, so the linker keeps every exported method of a reachable
 type. Unmapping the executable's pages after the start would lower the figure and free nothing, and was not tried.
+
+## Holdings and traffic
+
+A partner's holdings are now one byte for each record instead of a map (251af6f). One run of 100 nodes with 10,000 blocks of 30 kB then gave
+29.2 MB; its smaller blocks may account for part of that.
+
+A new node sent 2.01 kB/s, much of it in repeated lookups of its neighborhood. Their interval now grows 9 times after a lookup that adds nothing
+(067ecd7). The same measurement then gave 0.37 kB/s, partly because no lookup falls into its minute any more.

@@ -52,7 +52,13 @@ A range download is delivered in order with 64 MiB in flight, so one stalled pie
 interactive ones it reached 48 MB/s on 100 nodes and 46 on 800 with churn. With a factor of 2 it reached 55 MB/s on 150 nodes. The meshes differ, so
 that gain is not established.
 
-## Still open
+Tracing a download on 800 nodes found the larger fault. One lost request counted as congestion, and shrank the window to what was still in
+flight behind the stalled piece: nothing arrived for 6 s. Losses must now add up to 1/32 of the window, which may also be twice as large
+(676f202). That took 44 and 78 MB/s to 83 to 86 in four runs. A 256 MiB buffer gave 102 and 112 MB/s, which is not worth that memory on a phone.
 
-On a saturated host, `scenario chaos` with 300 nodes on 8 cores failed 4 fetches in one run and 8,214 in the next; on 32 cores it passes. Repair does not
-back off when a node is short of CPU. The 20,000-node run collapsed in a similar way (scale.md).
+## Packet loss taken for stalls
+
+At 10% loss, 14 of 100 fetches of 600 kB took over 2 s in virtual time. Scattered losses make many one-chunk requests, and each lost one counted as a stall and
+lengthened every deadline. Retrying a holder's last 4 chunks left 9 of 1,440. Retrying up to 4 chunks of each range left none in 600.
+
+The overload that repair and probes cause is in [outage-response.md](outage-response.md).

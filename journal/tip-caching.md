@@ -44,3 +44,33 @@ Pre-positioning. It gains nothing measurable on the reference mix, but without i
 It was not sufficient: the 2 s target was met only at e73a4ee, which adds the [overload](overload.md) changes of a739d9e.
 Reactive caching was not measured again after them. The remaining failures lie outside the measured classes, which
 points to the warm-up, when no node has seen demand for the tip yet.
+
+## A burst for a block that nobody has cached
+
+The first burst of `scenario tip --nodes 800 --blocks 2000 --block-size 10kB` is 2,408 payload requests in 2 s for a 2.0 MB block that only
+its 16 owners have. If copies doubled at the uplinks' speed, all would be served after about 7.5 s; the timeout is 10 s. Single runs, each
+with the kept changes above it, on a host that these bursts nearly saturate:
+
+| Change | Failed of 2,408 | Kept |
+| --- | --- | --- |
+| A saturated holder drops requests beyond 100 redirects per second | 2,363 | No |
+| It admits few cache fills at a time, and redirects to the nodes that it has filled (012f8f0) | 1,264; 1,034 | Yes |
+| Fills poll without a pause | 1,191 | No |
+| Most redirects omit the envelope, fills pause less and take priority earlier (a005c77) | 98 | Yes |
+| Wallet ranges are refused while fills wait, and prefetching yields to bursts | 271 | No |
+| A holder is reserved only while a fill reads from it (72a0dc0) | 160 | Yes, without a measured gain |
+| Waiting clients narrow their waves to 2 | 481; 220 | No |
+
+Four more runs of the last four rows failed 293 to 1,754 requests, with the load generator seconds behind its schedule. So **this case is
+improved, not solved**. With a 1 MB block the first burst went from 242 failures to none, at a p99 of 5.4 s.
+
+Logging each fill showed why the first version stalled: 250 fills shared 16 uplinks, and redirects of 1.9 kB took much of the rest. It also showed
+hundreds of fills for unconfirmed hashes, which cannot succeed and are no longer started.
+
+A review then blocked 95% of a holder's fills with bare requests. Those now reserve at most half of the time, and a range only what it sends.
+
+## Sustained load on bootnodes
+
+A node whose uplink is over 40% used now redirects the clients of records that it only caches (cb0508e). Its closest peers to a record are always
+the same, so they cache it in turn. With only 20 bootnodes among 800 nodes, `scenario peak` had a p99 of 409 ms, and no node uploaded over 9.9 Mbit/s.
+That run has no counterpart without the change. It replaces the client variant of [scale.md](scale.md), which also bypassed idle caches.

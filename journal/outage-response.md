@@ -1,0 +1,51 @@
+# The response to a large outage
+
+## Problem
+
+When 30% of 20,000 nodes went silent, the survivors saturated their hosts within 20 s, took live peers for dead, and failed 36% of
+fetches ([scale.md](scale.md)). The first guess was repair. A profile of 800 nodes after the same fault showed a second cause: probes.
+
+- Each failed probe started 6 more, so every node probed its whole table within seconds. For 14,000 tables of 780 peers that is
+  11 million exchanges, as many as 40 s of the client load. Each probe that overload made fail, and each recovery, started 6 more.
+- Repair ran at 40% of the uplink, which moves the lost 720 GB in about a minute. Only the 2.6% of records below 8 copies need that speed.
+
+## Changes
+
+| Change | Commit | Rule |
+| --- | --- | --- |
+| Paced sweeps | 041fa7f | Partners at once; others at 1 per second, plus 1 for every 3 referrals. Bootnodes give most referrals, so the tables that matter are corrected first. |
+| Paced repair | cf744a8 | Each holder sends its share at the rate that reaches 12 copies in 3 minutes and the target in 9. It sends a quarter of that while round trips are 100 ms above their minimum. |
+
+They were measured together, and with a slower scrub and the redirects of [tip-caching.md](tip-caching.md). Single runs:
+
+| | Before | After |
+| --- | --- | --- |
+| 800 nodes: node CPU per fetch, ms | 6.3, and 6.8 under a profiler | 4.5 |
+| 800 nodes: p99 in the 30 s after the fault, ms | 386, and 566 under a profiler | 364 |
+| 2,000 nodes on 16 hosts: p99 after the fault, ms | 565 | 396 |
+| The same: highest mean host CPU | 95% | 57% |
+| The same: fewest live copies later | 14 after 5 min | 12 after 7 min, 15 after 11, 16 after 13 |
+
+The 2,000-node runs also differ in the [CPU work](cpu-per-fetch.md), and in 512 against 205 bootnodes. The slowdown under congestion has
+no measurement of its own.
+
+**The price is time.** Records stay below the target for about 11 minutes instead of 3 to 5. An idle node needs 110 s instead of 20 to find 100
+dead peers that share no record with it. `TestOneFailedProbeDetectsGroupOutage` was relaxed for that case on purpose. An independent review
+confirmed that the new test is weaker there, and that no promise names that time; the outage runs are the evidence that fetches do not suffer.
+
+## What the review found
+
+| First version | Failure | Now |
+| --- | --- | --- |
+| One sweep, with a fixed start time | A second outage during it left 59 dead peers of 60 usable | A peer that changes after its probe starts another sweep |
+| No repair while over 75% of partners are silent | In 2 of 63 runs, 8 copies took 91 and 114 s | Only a silent majority of the neighborhood suspends repair |
+| The pause was charged before the peer's verdict | One stalling peer slowed repair towards others by up to 2 times | It is refunded, and congestion needs two paths |
+
+## Left as it is
+
+- A holder learns late that another has delivered a record, so its rate peaked at twice what the deadlines need. The shortest period went from
+  30 to 60 s for that, without a measurement of its own.
+- `scenario chaos` with 300 nodes on 8 cores, and `outage` on 4, still failed at 067ecd7, with the load generator 10 s behind its schedule.
+  The clients alone need most of those cores.
+- A fetch of a committed block that nobody holds searches until its deadline. Load that started before publishing had ended, with 17% such
+  fetches, saturated two hosts until the blocks arrived.
