@@ -34,6 +34,7 @@ type sweep struct {
 	// cutoff excludes the peers that were probed since the sweep began.
 	cutoff         time.Time
 	remainingCount int
+	isClosestTurn  bool
 }
 
 func (p *Peer) getLastProbeTime() time.Time {
@@ -109,16 +110,23 @@ func (p *Prober) advanceSweep() {
 	}
 }
 
-// findSweepPeer returns the closest peer that the sweep has yet to probe.
-// Neighbors thus come first, and they are the holders that referrals name.
-func (p *Prober) findSweepPeer(running *sweep) (wire.Contact, bool) {
+// findSweepPeer returns a peer that the sweep has yet to probe. It alternates
+// between the closest, because referrals name neighbors as holders, and the one
+// with the oldest probe, so that repeated failures cannot starve the far buckets.
+func (p *Prober) findSweepPeer(running *sweep) (next wire.Contact, isFound bool) {
+	running.isClosestTurn = !running.isClosestTurn
+	oldestTime := running.cutoff
 	for peer := range p.table.WalkClosest(p.table.self) {
-		if !running.includes(peer) {
+		if !running.includes(peer) || !peer.getLastProbeTime().Before(oldestTime) {
 			continue
 		}
-		if _, isScheduled := p.scheduled[peer.Contact]; !isScheduled {
-			return peer.Contact, true
+		if _, isScheduled := p.scheduled[peer.Contact]; isScheduled {
+			continue
+		}
+		next, isFound, oldestTime = peer.Contact, true, peer.getLastProbeTime()
+		if running.isClosestTurn {
+			break
 		}
 	}
-	return wire.Contact{}, false
+	return next, isFound
 }

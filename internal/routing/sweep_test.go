@@ -81,3 +81,29 @@ func TestSecondOutageDuringSweepIsDetected(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedSweepsReachDistantPeers(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const peerCount, failureCount = 60, 10
+		peers, table := map[wire.Contact]*testmesh.Peer{}, mesh.NewTable()
+		for range peerCount {
+			peer := mesh.StartPeer(testmesh.NewReplyScript(new(wire.Pong)))
+			peers[peer.Contact] = peer
+			table.RecordAnswer(peer.Contact, wire.Status{}, time.Now())
+		}
+		contacts := table.FindClosest(table.GetPosition(), peerCount, time.Now())
+		for _, distant := range contacts[peerCount-failureCount:] {
+			peers[distant].Stop()
+		}
+		time.Sleep(time.Minute)
+		prober := routing.NewProber(t.Context(), mesh.Requester.Endpoint, table, staticIdentity{mesh.Requester.Contact})
+		prober.Schedule(contacts[:peerCount-failureCount]...)
+		for _, neighbor := range contacts[:failureCount] {
+			time.Sleep(30 * time.Second)
+			peers[neighbor].Stop()
+			prober.Schedule(neighbor)
+		}
+		time.Sleep(30 * time.Second)
+		testmesh.RequireEqual(t, "usable peer count", table.CountUsable(time.Now()), peerCount-2*failureCount)
+	})
+}
