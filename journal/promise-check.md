@@ -1,9 +1,13 @@
-# Independent check of the promises
+# Independent checks of the promises
 
-The lab's checker shares authors and code with the product, so a reviewer who wrote neither checked commit `52151d4` with
-separate scripts on separate machines. **No violation of P1 to P5 was found.** Four lesser findings are at the end.
+The lab's checker shares authors and code with the product, so the promises were checked twice with separate scripts on separate
+machines, each time by a model that wrote none of the code. **Neither check found a wrong answer, a lost piece, a late "not yet
+available" or an exceeded cap.** P3 held too, with one exception that [guarantees](../docs/guarantees.md) lists: in the second
+check, a sudden burst for an uncached 1.1 MB block exceeded 2 s for up to 10 s.
 
-## Method
+## First check: commit `52151d4`
+
+### Method
 
 - 13 virtual machines of 4 cores: ext4, MTU 1500, 80 ms round trip, 10 ms jitter, 0.05% loss. Ten ran 36 `nuvola node`
   processes each, with caps of 2.5 to 22 MB; 75 radii shrank. The other three ran the signers, the bridge and the load, and
@@ -19,7 +23,7 @@ separate scripts on separate machines. **No violation of P1 to P5 was found.** F
 - The scripts share the ledger generator, the content IDs and the challenge exchange with the product. They detected a
   planted wrong answer, lost copy, late "not yet available" and exceeded cap.
 
-## Results
+### Results
 
 | Promise | Evidence |
 | --- | --- |
@@ -38,7 +42,7 @@ separate scripts on separate machines. **No violation of P1 to P5 was found.** F
 As a second opinion, `nuvola audit` passed after the second power loss and at the end, and `nuvola-lab check` passed P1, P3
 and P4 on 4,496 further requests around the destruction. No node crashed.
 
-### Power loss
+#### Power loss
 
 All ten node machines lost power within 0.15 s, twice, while the bridge was publishing. A control file without fsync lost every
 line on every machine. The bridge and signers were then killed, and the census ran before any node restarted.
@@ -62,7 +66,7 @@ While every node was down or starting, 8,656 requests for saved blocks failed as
 scheduling lag of up to 10 s, so this run does not show how fast clients recover. All later faults used the same total rate from
 three machines, with a lag p99 of at most 4 ms.
 
-### Partitions and destroyed machines
+#### Partitions and destroyed machines
 
 Each fault hit 3 machines, which is 108 of 360 nodes.
 
@@ -80,7 +84,7 @@ Each partition left surplus copies, which made the next one easier. The destruct
 with a mean of 16.4 copies. It left a minimum of 6, and 311 records below 8. Every record had 8 copies after 14 s, 12 after 19 s
 and 16 after 142 s.
 
-### Killed holders
+#### Killed holders
 
 These followed the destruction, under the same load. Each request for the block came from a new client, starting about 1 s after the kill.
 
@@ -89,7 +93,7 @@ These followed the destruction, under the same load. Each request for the block 
 | The 7 closest of a block's 16 holders | 407 | 410 ms | Throughout |
 | All 16 of another block except the 8th | 927 | 524 ms | After 32 s |
 
-## Findings
+### Findings
 
 1. **Repair waits about 110 s, where the architecture page says 75 s.** No record rose from 12 copies to 16 for that long
    after the destruction. A peer counts as dead only when a probe fails after the 75 s, and probes back off by half the downtime.
@@ -100,7 +104,7 @@ These followed the destruction, under the same load. Each request for the block 
 4. **`records_below_target` lags the disks.** It summed to 66,794 on the 252 nodes about 10 s after every record had 16 files,
    and took about 100 s more to fall below 10.
 
-## Not checked
+### Not checked
 
 - Commits after `52151d4`; more than 360 nodes; large blocks, hot keys, overload, continuous churn and a full mesh.
 - Forging nodes on separate machines; withholding, false confirmations, ID grinding and dishonest signers.
@@ -108,3 +112,71 @@ These followed the destruction, under the same load. Each request for the block 
 - Pending blocks and deep reorganizations: this ledger finalizes after 5 blocks.
 - Subnet limits, NAT, browsers, JSON-RPC, pinned roots, and other file systems or operating systems.
 - A cap violation shorter than the sampling interval, and a copy confirmed only to the bridge for a block above its cursor.
+
+## Second check: commit `c61e9fc`
+
+Since the first check, repair and failure sweeps had become paced, cache fills were admitted one at a time, and the codec, busy
+replies and lost-chunk retries had changed. This check therefore added larger stores, hot blocks and a second loss during repair.
+
+### Method
+
+The scripts were the first check's, extended, and again detected the four planted violations. There was one run, with these differences:
+
+- 14 virtual machines of 4 cores in two regions, with the same link between all of them. Ten ran 36 nodes each, with caps of 30
+  to 300 MB. Their processors vary, and also carry the network traffic.
+- Ledger: 9,000 blocks of 100 kB, and one of 200 kB every 12 s, or about 45 MB per node. Fourteen bridges published the first
+  8,550 blocks in parallel, and one the rest.
+- Load: open loop, 400 fetches/s from four machines, plus the hot blocks. The scheduling lag's p99 was 1 ms.
+- The faults ran in the order of the table, on one mesh.
+
+### Results
+
+| Phase | Requests for saved blocks, without hot ones | Failed | p50, p99, maximum (ms) |
+| --- | --- | --- | --- |
+| All node machines lose power while publishing, until all nodes are ready 27 s later | 10,255 | 2,050, all scheduled before the restart | 1,529, infinite, infinite |
+| The next 13 s, without a bridge or signers | 4,651 | 0 | 176, 325, 512 |
+| No fault | 10,064 | 0 | 176, 349, 1,080 |
+| A region with 30% of the nodes is partitioned for 45 s | 13,386 | 0 | 178, 347, 716 |
+| The same, from clients inside that region | 4,249 | 0 | 267, 895, 3,337 |
+| After the heal | 22,886 | 0 | 176, 309, 867 |
+| 30% of the node machines are destroyed | 22,400 | 0 | 178, 441, 3,641 |
+| Another 20% are destroyed 58 s later, until repair ends | 139,332 | 0 | 179, 422, 2,742 |
+| Afterwards, including SIGKILL of 15 of a block's 16 holders | 70,542 | 0 | 178, 411, 1,437 |
+| That block, from new clients, starting 1 s after the kill | 900 | 0 | 183, 517, 1,009 |
+
+| Promise | Evidence |
+| --- | --- |
+| P1 | 0 of 311,772 answers were wrong or labelled final too early. All 120 outputs of `nuvola get --raw` matched. On loopback, at `926efce`, 9 of 30 nodes forged: 4,706 rejections, and 0 of 8,421 answers wrong. |
+| P2 | After the power loss, all 159,075 record files were intact, and every saved record had at least 11. Of 8,135 confirmed copies, 569 in the last second, none was absent inside its node's radius. The control file lost every line. The 8th holder was always among the 13 closest in-radius nodes. Each of 2,415 deletions left at least 16 copies. |
+| P3 | See the other tables. With the hot block included, the p99 with 30% destroyed was 1,651 ms over the 58 s, but **2,716 ms over the first 30 s**. |
+| P4 | 8,108 answers of "not yet available"; the oldest block was 94 s old. |
+| P5 | 616,500 samples; the fullest directory was at 93.9% of its cap. |
+
+No node crashed. After repair, `nuvola audit` found 16 copies of each of 300 sampled blocks.
+
+| Hot 1.1 MB block | Requests, none failed | p99 in seconds 0 to 5, 5 to 10, 10 to 20, and later (ms) |
+| --- | --- | --- |
+| 40 per second for 150 s, from the first destruction | 5,848 | **7,062, 3,198**, 1,538, 1,396 |
+| Another block, 60 per second for 60 s, during repair on the remaining 180 nodes | 3,682 | **5,475**, 1,803, 1,628, 1,498 |
+
+| Loss | Fewest live copies; records below 8 | Seconds until every record had 8, 12 and 16 copies |
+| --- | --- | --- |
+| 30% | 6; 82 | 33; then the second loss came |
+| Another 20% | 5; 1,000 | 56, 225, 359 |
+| 15 holders of one block | 1; 559 | 74; the run ended after 99 s, at 10 copies |
+
+### Findings
+
+1. **Repair below 8 copies is within its 2 minutes, but is not immediate.** It took 33 to 74 s, against 14 and 32 s in the first
+   check, whose records were a tenth of the size. After the 15 kills, some records had a single live copy for 56 s. Two loopback
+   runs of the second loss, with 40 nodes on a busy host, took 48 and 56 s. In the former, every dead peer was detected after 20 s, but
+   `records_below_saved` peaked only after 35 s. The cause was not isolated. A wrong guess was that repair waited for the hot block's
+   load to end: it also finished while that load continued.
+2. **Surplus copies made the destruction milder.** The mean was 17.7 after the parallel publishing and about 20 after the partition,
+   and the partitioned region survived. A mesh at exactly 16 copies would fall lower.
+
+### Not checked
+
+- Commits after `c61e9fc`, including the change to sweeps in `ae16b58`.
+- More than 360 nodes, so nothing here shows whether pacing prevents the overload at 20,000.
+- Everything else that the first check omitted, except large blocks and hot keys. One-way partitions and corrupt files were not repeated.
