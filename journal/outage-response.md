@@ -41,8 +41,20 @@ confirmed that the new test is weaker there, and that no promise names that time
 | No repair while over 75% of partners are silent | In 2 of 63 runs, 8 copies took 91 and 114 s | Only a silent majority of the neighborhood suspends repair |
 | The pause was charged before the peer's verdict | One stalling peer slowed repair towards others by up to 2 times | It is refunded, and congestion needs two paths |
 
+## A failure that pacing introduced
+
+`scenario replace` then failed 1 of 270,001 requests: a client with an outdated network file reached one old node, and no holder after it. The probable
+cause is that each of the ten rounds restarted the sweep at the closest peers, so the far buckets filled with dead ones.
+`TestRepeatedSweepsReachDistantPeers` reproduces that starvation. Every second probe now goes to the peer that was probed longest ago (ae16b58).
+The next run failed none of 222,189.
+
+`replace-full` reached 16 copies before that fix, and not after it. There the random IDs left 140 of 300 nodes in one half of the ID space, at 80% of
+their caps. 27 records of that half stayed at 15 copies, and their holders reported it, until the run was stopped about 10 minutes after its last round.
+That is the designed fallback, and a miss of the scenario. It was not rerun.
+
 ## Left as it is
 
+- After repeated losses, records below 8 copies took 48 to 74 s to reach 8 ([promise-check.md](promise-check.md)). The cause was not isolated.
 - A holder learns late that another has delivered a record, so its rate peaked at twice what the deadlines need. The shortest period went from
   30 to 60 s for that, without a measurement of its own.
 - `scenario chaos` with 300 nodes on 8 cores, and `outage` on 4, still failed at 067ecd7, with the load generator 10 s behind its schedule.

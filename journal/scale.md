@@ -1,6 +1,8 @@
 # 20,000 nodes
 
-## What ran
+The first run collapsed after its fault. [The second](#the-second-run) met the requirements.
+
+## The first run
 
 Commit a3e3e38, by [the documented procedure](../docs/scale-test.md), on 8-core virtual machines joined by a user-space tunnel, whose
 processors vary. MTU 1500, the reference link and mix, caps of 100 to 500 MB, blocks of 75 kB, a new block every 12 s, 20% hourly churn,
@@ -58,7 +60,7 @@ The steps ended at 60,000 for lack of machine time. The breaking point was not f
 
 ## The collapse after the fault
 
-This is unresolved. Repair began 10 s after the fault, the hosts were at 99% CPU from 20 s on, and requests timed out until the load
+Repair began 10 s after the fault, the hosts were at 99% CPU from 20 s on, and requests timed out until the load
 ended. Live peers per table fell to 285, where 70% of 780 is 546, so nodes took live peers for dead. They then repaired records that
 needed no repair: 1,542 pieces ended with over 24 live copies, and one with 407. Resident memory rose to 100 MB per node, and was still
 91 MB at the last step.
@@ -74,7 +76,7 @@ Three causes are plausible, and the run does not separate them:
 - Repair limits its bandwidth, but does not slow down when a node lacks CPU. Late replies then cause both more hedged requests and more
   repair.
 
-The next experiment is the same fault with 2,048 bootnodes, and then with fewer nodes per host. The third cause deserves a fix either way.
+A fourth cause, a storm of probes, was found later: see [outage-response.md](outage-response.md).
 
 ## Joining and publishing
 
@@ -97,3 +99,23 @@ that ran all of a host's clients thus got the share of one node.
 
 With autogroup disabled on every second host, a tripled rate and a second fault, those 8 hosts had no failure and p99 595 to 1,160 ms. The
 other 8 had 3,811 failures. It was disabled for all the figures above.
+
+## The second run
+
+Commit 978cf82, with paced probes and repair, 2,048 bootnodes and caches that shed sustained load. The figures are in
+[performance](../docs/performance.md#many-machines); its 2,000-node run was at 067ecd7. 160 hosts were not available, so 128 ran 157 nodes
+each, with a fifth less CPU per node than before. The p99 after the fault went from infinite to 437 ms, and mean host CPU peaked at 68%
+instead of 99%. The run does not separate the changes.
+
+**The next bottleneck is host CPU.** At 100,000 fetches/s during repair the hosts saturated and half of the requests failed. Unlike the first
+collapse, that ended with the load: tables lost 8% of their peers instead of half, and 80 s later 30,000 fetches/s had a p99 of 437 ms. After repair,
+every failure at that rate came from 4 hosts whose load generators were 4 to 12 s late. The last step moved the clients off 20 hosts that were
+chosen by that lag, and kept their nodes. It is a different experiment, not a pass of the previous one.
+
+The bridges on 16 slow hosts were again stopped, and 64 others published their ranges.
+
+**The 678 MB nodes** were probably receiving while their disks stalled: a batch stopped counting against the 32 MB limit when its claim expired,
+so up to 128 could wait in memory. A received batch now counts until it is stored, and the largest node had 272 MB. The cause was not reproduced in isolation.
+
+A 250-node rehearsal on 2 hosts failed 3,981 requests, because its load began 2 minutes before publishing ended. It was discarded, and the 200-node
+run used one host.

@@ -44,15 +44,11 @@ def main():
         plot_report(panels, path)
     for panel, title in zip(panels, PANELS.values()):
         panel.set_title(title, loc="left")
-        if "latency" in title:
-            panel.set(yscale="log", ylim=(100, 15_000))
-            panel.yaxis.set_major_formatter("{x:,.0f}")
-        else:
-            panel.set_ylim(bottom=0)
+        panel.set_ylim(bottom=0)
         panel.axvline(0, color="gray", linestyle=":")
         panel.grid(alpha=0.25)
     figure.supxlabel("Seconds since 30% of the nodes were silenced. A triangle marks a percentile at which requests failed.", fontsize=9)
-    figure.legend(*panels[0].get_legend_handles_labels(), loc="outside upper center", ncols=3, frameon=False)
+    panels[0].legend(loc="lower left", frameon=False)
     figure.savefig(arguments.output_file)
 
 

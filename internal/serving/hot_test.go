@@ -24,7 +24,7 @@ func TestSecondLargeFillIsRedirectedToFirst(t *testing.T) {
 		testmesh.RequireEqual(t, "availability for the first fill", first.Availability, wire.AvailabilityHeld)
 		request := wire.GetRange{Kind: content.KindBlock, ID: id, Tag: first.Tag, ChunkCount: 1, Purpose: wire.PurposeCache, CacheKey: &mesh.Requester.PublicKey}
 		for range 20 {
-			readRange(t, mesh, holder, request, 15*time.Millisecond)
+			readRange(t, mesh, holder, request, 20*time.Millisecond)
 		}
 		second := sendFill()
 		testmesh.RequireEqual(t, "availability for the second fill", second.Availability, wire.AvailabilityBusy)
