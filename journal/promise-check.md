@@ -180,3 +180,10 @@ No node crashed. After repair, `nuvola audit` found 16 copies of each of 300 sam
 - Commits after `c61e9fc`, including the change to sweeps in `ae16b58`.
 - More than 360 nodes, so nothing here shows whether pacing prevents the overload at 20,000.
 - Everything else that the first check omitted, except large blocks and hot keys. One-way partitions and corrupt files were not repeated.
+
+## After the last fix
+
+`ae16b58` changed the order of sweeps after the second check, so another model that wrote none of the code repeated it on one machine: 150 nodes,
+225 fetches/s, and 30% of the nodes killed, then more until 52% were down. None of 102,971 requests for saved blocks failed (p99 268 ms), no answer
+was wrong, no record was lost and no cap was exceeded. Every record had 8 copies 15 s after the second kill, and 16 copies 199 s after the third.
+It covered no forger, partition or power loss.
