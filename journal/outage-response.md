@@ -29,9 +29,11 @@ They were measured together, and with a slower scrub and the redirects of [tip-c
 The 2,000-node runs also differ in the [CPU work](cpu-per-fetch.md), and in 512 against 205 bootnodes. The slowdown under congestion has
 no measurement of its own.
 
-**The price is time.** Records stay below the target for about 11 minutes instead of 3 to 5. An idle node needs 110 s instead of 20 to find 100
-dead peers that share no record with it. `TestOneFailedProbeDetectsGroupOutage` was relaxed for that case on purpose. An independent review
-confirmed that the new test is weaker there, and that no promise names that time; the outage runs are the evidence that fetches do not suffer.
+**The price is time.** Records stay below the target for about 11 minutes instead of 3 to 5.
+
+The first pacing also made `TestOneFailedProbeDetectsGroupOutage` fail, and its limit was wrongly raised from 20 to 110 s. The original test is
+restored. Probes of dead peers load nobody, so a sweep is now paced only if some peer answered in the last 4 s. That rule came after the
+20,000-node run, and is not measured at that size.
 
 ## What the review found
 

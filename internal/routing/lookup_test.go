@@ -35,6 +35,17 @@ func TestLookupPassesDeadPeersAndDropsLoopbackReferrals(t *testing.T) {
 	})
 }
 
+func TestOneFailedProbeDetectsGroupOutage(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		live, dead := mesh.StartPeer(testmesh.NewReplyScript(new(wire.Pong))), testmesh.GenerateContacts(100)
+		table := mesh.NewTable(append(dead, live.Contact)...)
+		time.Sleep(time.Minute)
+		routing.NewProber(t.Context(), mesh.Requester.Endpoint, table, staticIdentity{mesh.Requester.Contact}).Schedule(dead[0])
+		time.Sleep(20 * time.Second)
+		testmesh.RequireEqual(t, "usable peers", table.FindClosest(0, 101, time.Now()), []wire.Contact{live.Contact})
+	})
+}
+
 func TestProbeRejectsOtherAdvertisedAddress(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		peer, table := mesh.StartPeer(testmesh.NewReplyScript(&wire.Pong{Advertised: wire.Address{AddrPort: mesh.Requester.Address}})), mesh.NewTable()

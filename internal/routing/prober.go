@@ -39,6 +39,7 @@ type Prober struct {
 	required, candidates probeQueue
 	sweeps               []*sweep // Oldest first.
 	referralCount        int
+	lastAnswerTime       time.Time
 	isSweepTimerSet      bool
 }
 
@@ -139,6 +140,9 @@ func (p *Prober) Probe(contact wire.Contact) bool {
 		return false
 	}
 	p.table.RecordAnswer(contact, pong.Status, now)
+	p.mutex.Lock()
+	p.lastAnswerTime = now
+	p.mutex.Unlock()
 	if !previous.DownSince.IsZero() {
 		p.extendSweep(previous, now)
 	}

@@ -25,6 +25,8 @@ const (
 	// ReferralsPerSweepProbe referrals, so the tables that clients use are corrected first.
 	SweepInterval          = time.Second
 	ReferralsPerSweepProbe = 3
+	// silencePeriod without any answer exceeds the timeout of a probe.
+	silencePeriod = 4 * time.Second
 )
 
 // sweep searches either the live peers for failures, or the others for
@@ -66,6 +68,12 @@ func (p *Prober) extendSweep(trigger Peer, now time.Time) {
 		index = len(p.sweeps) - 1
 	}
 	p.sweeps[index].remainingCount = min(p.sweeps[index].remainingCount+SweepFanout, MaxSweepBacklog)
+	// The pace protects live peers, so it applies only while some answer.
+	if now.Sub(p.lastAnswerTime) > silencePeriod {
+		for range SweepFanout {
+			p.advanceSweep()
+		}
+	}
 	p.setSweepTimer()
 }
 

@@ -23,7 +23,7 @@ func startOutage(t *testing.T, mesh *testmesh.Mesh, arePartners bool) (*routing.
 	return table, prober, live.Contact
 }
 
-func TestOneFailedProbeDetectsGroupOutage(t *testing.T) {
+func TestSweepFindsEveryDeadPeer(t *testing.T) {
 	for name, test := range map[string]struct {
 		arePartners                 bool
 		referralsPerSecond, seconds int
@@ -47,11 +47,14 @@ func TestOneFailedProbeDetectsGroupOutage(t *testing.T) {
 	}
 }
 
-func TestSweepOfIdleNodeIsPaced(t *testing.T) {
+func TestSweepOfIdleNodeIsPacedWhilePeersAnswer(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		const intervalCount = 30
-		table, _, _ := startOutage(t, mesh, false)
-		time.Sleep(intervalCount * routing.SweepInterval)
+		table, prober, live := startOutage(t, mesh, false)
+		for range intervalCount {
+			prober.Schedule(live)
+			time.Sleep(routing.SweepInterval)
+		}
 		if downCount := deadPeerCount + 1 - table.CountUsable(time.Now()); downCount > intervalCount {
 			t.Errorf("%d peers were probed in %d intervals", downCount, intervalCount)
 		}
