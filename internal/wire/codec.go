@@ -3,6 +3,9 @@
 // A request is one type byte followed by the RLP list of its fields. A reply
 // is the RLP list alone. On a stream, each message follows its big-endian
 // uint32 length. The transport adds the protocol version and the network ID.
+//
+// A decoder ignores the items after the last field that it knows, in a message
+// and in every struct within it. A later version can therefore append fields.
 package wire
 
 import (
@@ -82,7 +85,7 @@ func Decode(encoded []byte, message any) (err error) {
 	if direct, ok := message.(directMessage); ok {
 		err = decodeDirect(encoded, direct)
 	} else {
-		err = rlp.DecodeBytes(encoded, message)
+		err = decodeKnownFields(encoded, message)
 	}
 	if limited, ok := message.(interface{ checkLimits() error }); ok && err == nil {
 		err = limited.checkLimits()

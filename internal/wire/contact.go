@@ -16,7 +16,7 @@ type Contact struct {
 	PublicKey [32]byte
 	Address   netip.AddrPort
 	// Position is derived from PublicKey by NewContact, and is not encoded.
-	Position uint64
+	Position uint64 `rlp:"-"`
 }
 
 // NewContact returns the contact of the node with publicKey at address.

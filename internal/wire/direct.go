@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -16,7 +15,7 @@ type directMessage interface {
 	// estimateSize returns an upper bound of the bytes that appendFields adds.
 	estimateSize() int
 	appendFields(buffer []byte) []byte
-	// decodeFields decodes the content of the message's list.
+	// decodeFields decodes the content of the message's list, and ignores unknown trailing fields.
 	decodeFields(fields []byte) error
 }
 
@@ -34,7 +33,10 @@ func encodeDirect(message directMessage, prefix []byte) []byte {
 func decodeDirect(encoded []byte, message directMessage) error {
 	r := fieldReader{rest: encoded}
 	r.recordError(message.decodeFields(r.readList().rest))
-	return r.checkEnd()
+	if r.hasMore() {
+		return rlp.ErrMoreThanOneValue
+	}
+	return r.err
 }
 
 // closeList makes buffer[start:] the content of a list.
@@ -67,9 +69,7 @@ func appendBool(buffer []byte, value bool) []byte {
 	return appendIntegers(buffer, 0)
 }
 
-var errSurplusFields = errors.New("input continues after the last field")
-
-// fieldReader reads consecutive RLP values, and keeps the first error for checkEnd.
+// fieldReader reads consecutive RLP values, and keeps the first error.
 type fieldReader struct {
 	rest []byte
 	err  error
@@ -83,13 +83,6 @@ func (r *fieldReader) recordError(err error) {
 
 func (r *fieldReader) hasMore() bool {
 	return r.err == nil && len(r.rest) > 0
-}
-
-func (r *fieldReader) checkEnd() error {
-	if r.hasMore() {
-		return errSurplusFields
-	}
-	return r.err
 }
 
 func (r *fieldReader) readList() fieldReader {

@@ -34,7 +34,7 @@ func (m *Get) decodeFields(fields []byte) error {
 	readInteger(&r, &m.Number)
 	readInteger(&r, &m.ReferralCount)
 	readInteger(&r, &m.Purpose)
-	return r.checkEnd()
+	return r.err
 }
 
 func (*GetRange) estimateSize() int { return maxFixedSize }
@@ -62,7 +62,7 @@ func (m *GetRange) decodeFields(fields []byte) error {
 	if key := r.readString(); len(key) > 0 {
 		m.CacheKey = new(r.convertArray(key))
 	}
-	return r.checkEnd()
+	return r.err
 }
 
 func (m *GetReply) estimateSize() int {
@@ -93,10 +93,10 @@ func (m *GetReply) decodeFields(fields []byte) error {
 	e.Checkpoint, e.IsProven = list.readString(), list.readUint64(1) == 1
 	readInteger(&list, &e.Number)
 	e.Proof, e.Hash, e.Header = list.readString(), list.readString(), list.readString()
-	r.recordError(list.checkEnd())
+	r.recordError(list.err)
 
 	m.Tag, m.Payload, m.Contacts = r.readTag(), r.readString(), r.readContacts()
-	return r.checkEnd()
+	return r.err
 }
 
 func appendTag(buffer []byte, tag PayloadTag) []byte {
@@ -107,7 +107,7 @@ func (r *fieldReader) readTag() (tag PayloadTag) {
 	list := r.readList()
 	readInteger(&list, &tag.Size)
 	readInteger(&list, &tag.Checksum)
-	r.recordError(list.checkEnd())
+	r.recordError(list.err)
 	return tag
 }
 
@@ -129,7 +129,7 @@ func (r *fieldReader) readContacts() []Contact {
 		publicKey := fields.convertArray(fields.readString())
 		var address Address
 		fields.recordError(address.decodeBytes(fields.readString()))
-		list.recordError(fields.checkEnd())
+		list.recordError(fields.err)
 		contacts = append(contacts, NewContact(publicKey, address.AddrPort))
 	}
 	r.recordError(list.err)

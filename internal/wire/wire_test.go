@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/rlp"
+
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -82,9 +84,26 @@ func FuzzDecodeReply(f *testing.F) {
 	})
 }
 
-// checkCanonical requires that input is either malformed or the only encoding of decoded.
+// isExtensionOf reports whether the values of input are those of known, apart from trailing list items.
+func isExtensionOf(input, known []byte) bool {
+	for len(known) > 0 {
+		knownKind, knownContent, knownRest, _ := rlp.Split(known)
+		kind, inputContent, rest, err := rlp.Split(input)
+		isMatch := bytes.Equal
+		if kind == rlp.List {
+			isMatch = isExtensionOf
+		}
+		if err != nil || kind != knownKind || !isMatch(inputContent, knownContent) {
+			return false
+		}
+		input, known = rest, knownRest
+	}
+	return true
+}
+
+// checkCanonical requires that input is either malformed or the only encoding of decoded, apart from unknown fields.
 func checkCanonical(t *testing.T, input []byte, decoded any, err error) {
-	if err != nil && !errors.Is(err, ErrMalformed) || err == nil && !bytes.Equal(Encode(decoded), input) {
+	if err != nil && !errors.Is(err, ErrMalformed) || err == nil && !isExtensionOf(input, Encode(decoded)) {
 		t.Fatalf("input %x decodes as %+v with error %v", input, decoded, err)
 	}
 }

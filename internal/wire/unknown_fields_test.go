@@ -1,0 +1,64 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+// appendUnknownFields adds an integer and a list to the list at the index path within value.
+func appendUnknownFields(value any, path []int) any {
+	items := value.([]any)
+	if len(path) == 0 {
+		return append(items, uint(7), []any{[]byte("newer")})
+	}
+	items[path[0]] = appendUnknownFields(items[path[0]], path[1:])
+	return items
+}
+
+// listStructPaths returns the index path of every struct of value that is encoded as a list.
+func listStructPaths(value reflect.Value, encoded any, path []int) (paths [][]int) {
+	value = reflect.Indirect(value)
+	items, isList := encoded.([]any)
+	if isList && value.Kind() == reflect.Struct {
+		paths = append(paths, path)
+	}
+	for index, item := range items {
+		getChild := value.Index
+		if value.Kind() == reflect.Struct {
+			getChild = value.Field
+		}
+		paths = append(paths, listStructPaths(getChild(index), item, append(path[:len(path):len(path)], index))...)
+	}
+	return paths
+}
+
+func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
+	contacts := []Contact{testContact, testContact}
+	for _, message := range []any{
+		&Ping{Sender: &testContact}, new(Ping), new(Pong), &DialBack{Sender: testContact}, new(DialBackResult), &FindNodes{Count: 3},
+		&Nodes{Contacts: contacts}, new(GetState), &State{Delta: []byte{1, 2}}, &Get{Number: 5}, new(GetRange), &GetReply{Contacts: contacts},
+		&Inventory{Positions: []uint64{1}}, new(InventoryReply), new(Challenge), new(Confirmation), &Offer{Items: make([]OfferItem, 2)}, new(OfferReply),
+	} {
+		original, _ := rlp.EncodeToBytes(message)
+		decodeTree := func() (tree any) {
+			if err := rlp.DecodeBytes(original, &tree); err != nil {
+				t.Fatal(err)
+			}
+			return tree
+		}
+		for _, path := range listStructPaths(reflect.ValueOf(message), decodeTree(), nil) {
+			extended, _ := rlp.EncodeToBytes(appendUnknownFields(decodeTree(), path))
+			decoded := reflect.New(reflect.TypeOf(message).Elem()).Interface()
+			if err := Decode(extended, decoded); err != nil || !bytes.Equal(Encode(decoded), Encode(message)) {
+				t.Errorf("%T with unknown fields at %v decodes as %+v with error %v", message, path, decoded, err)
+			}
+			if err := Decode(append(extended, 1), decoded); !errors.Is(err, ErrMalformed) {
+				t.Errorf("%T with a byte after its list: error is %v, expected ErrMalformed", message, err)
+			}
+		}
+	}
+}
