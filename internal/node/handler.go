@@ -5,20 +5,17 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// The numbers of requests that may be in progress. Further ones are dropped,
-// and their senders turn to other nodes or retry.
+// The numbers of requests that may be in progress, from all senders and from
+// one. Further ones get a busy reply, and their senders turn to other nodes or retry.
 const (
-	maxConcurrentReads      = 512
-	maxConcurrentChallenges = 32
-	maxConcurrentDialBacks  = 8
-	maxConcurrentStreams    = 128
+	maxConcurrentReads, maxReadsPerSender           = 512, 128
+	maxConcurrentChallenges, maxChallengesPerSender = 32, 16
+	maxConcurrentDialBacks, maxDialBacksPerSender   = 8, 2
 )
 
 // maxStreamDuration lets the largest record arrive at 3 Mbit/s.
@@ -31,15 +28,16 @@ const sheddingBacklog = time.Second
 // handler dispatches requests to the parts of a node.
 type handler struct {
 	*node
-	reads, challenges, dialBacks, activeStreams *semaphore.Weighted
-	idleWorker                                  chan func()
+	reads, challenges, dialBacks *transport.Quota
+	idleWorker                   chan func()
 }
 
 func newHandler(n *node) transport.Handler {
 	h := &handler{
 		node: n, idleWorker: make(chan func()),
-		reads: semaphore.NewWeighted(maxConcurrentReads), dialBacks: semaphore.NewWeighted(maxConcurrentDialBacks),
-		challenges: semaphore.NewWeighted(maxConcurrentChallenges), activeStreams: semaphore.NewWeighted(maxConcurrentStreams),
+		reads:      transport.NewQuota(maxConcurrentReads, maxReadsPerSender),
+		challenges: transport.NewQuota(maxConcurrentChallenges, maxChallengesPerSender),
+		dialBacks:  transport.NewQuota(maxConcurrentDialBacks, maxDialBacksPerSender),
 	}
 	n.tasks.Go(h.runWorker)
 	return h
@@ -74,7 +72,7 @@ func (h *handler) HandleRequest(request *transport.Request) {
 	case *wire.Inventory:
 		request.Reply(h.receiver.AnswerInventory(message))
 	case *wire.Get:
-		h.startTask(h.reads, func() { h.handleGet(request, message) })
+		h.startTask(h.reads, request, func() { h.handleGet(request, message) })
 	default:
 		h.handleValidated(request)
 	}
@@ -101,11 +99,11 @@ func (h *handler) handleValidated(request *transport.Request) {
 	case *wire.GetRange:
 		h.handleRange(request, message)
 	case *wire.Challenge:
-		h.startTask(h.challenges, func() { request.Reply(h.receiver.AnswerChallenge(message)) })
+		h.startTask(h.challenges, request, func() { request.Reply(h.receiver.AnswerChallenge(message)) })
 	case *wire.DialBack:
 		// Only the requester's own host is pinged, so that nobody can aim the node at a third party.
 		if sender := resolveSender(message.Sender, request); sender.Address.Addr() == request.From.Addr() {
-			h.startTask(h.dialBacks, func() {
+			h.startTask(h.dialBacks, request, func() {
 				if result := h.reachability.DialBack(h.ctx, sender); result != nil {
 					request.Reply(result)
 				}
@@ -135,7 +133,7 @@ func (h *handler) handleRange(request *transport.Request, message *wire.GetRange
 		h.server.CancelRanges(request.From, message)
 		return
 	}
-	h.startTask(h.reads, func() { h.server.SendRange(h.ctx, request.From, message, request) })
+	h.startTask(h.reads, request, func() { h.server.SendRange(h.ctx, request.From, message, request) })
 }
 
 // resolveSender fills in the source address for a sender that advertises none.
@@ -146,14 +144,15 @@ func resolveSender(sender wire.Contact, request *transport.Request) wire.Contact
 	return sender
 }
 
-// startTask runs task in the background, or drops it if limit is exhausted.
-func (h *handler) startTask(limit *semaphore.Weighted, task func()) {
-	if !limit.TryAcquire(1) {
+// startTask runs task in the background, or refuses request if its sender has no share of quota left.
+func (h *handler) startTask(quota *transport.Quota, request *transport.Request, task func()) {
+	if !quota.TryAcquire(request.From) {
 		h.counters.DroppedRequests.Add(1)
+		request.ReplyBusy()
 		return
 	}
 	run := func() {
-		defer limit.Release(1)
+		defer quota.Release(request.From)
 		task()
 	}
 	select {
@@ -198,11 +197,10 @@ func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
 
 // HandleStream implements transport.Handler.
 func (h *handler) HandleStream(request wire.Request, stream transport.Stream) {
-	if h.penalties.isSenderBanned(stream.RemoteAddress()) || !h.activeStreams.TryAcquire(1) {
+	if h.penalties.isSenderBanned(stream.RemoteAddress()) {
 		h.counters.DroppedRequests.Add(1)
 		return
 	}
-	defer h.activeStreams.Release(1)
 	ctx, cancel := context.WithTimeout(h.ctx, maxStreamDuration)
 	defer cancel()
 	switch message := request.(type) {

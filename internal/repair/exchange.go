@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -74,6 +75,10 @@ func (r *Repairer) judgeResult(ctx context.Context, work *peerWork, err error) {
 	if ctx.Err() != nil {
 		return
 	}
+	if errors.Is(err, transport.ErrBusy) {
+		r.partners.recordBusyReply(work.partner, work.inquiries, time.Now())
+		return
+	}
 	hasLied := errors.Is(err, record.ErrInvalidConfirmation) || errors.Is(err, wire.ErrMalformed)
 	if err != nil && !hasLied && !r.Prober.Probe(work.peer) {
 		work.table.RecordFailure(work.peer, time.Now())
@@ -83,7 +88,7 @@ func (r *Repairer) judgeResult(ctx context.Context, work *peerWork, err error) {
 	defer r.partners.mutex.Unlock()
 	known := work.partner
 	if err == nil {
-		known.failureCount = 0
+		known.failureCount, known.busyReplyCount = 0, 0
 		return
 	}
 	known.failureCount++

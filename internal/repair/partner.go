@@ -16,6 +16,8 @@ const (
 	refusalLifetime = 10 * time.Minute
 	// maxPostponement is how long a peer may answer an offer with "retry" before that counts as declining.
 	maxPostponement = time.Minute
+	// busyBackoff is the pause after a busy reply.
+	busyBackoff = 5 * time.Second
 )
 
 // partner is what the node knows about one peer's copies of the node's records.
@@ -29,6 +31,8 @@ type partner struct {
 	isBusy       bool
 	retryTime    time.Time
 	failureCount int
+	// busyReplyCount is the number of busy replies since the last successful task.
+	busyReplyCount int
 	// nextSpotCheck is when the peer's claims are challenged again.
 	nextSpotCheck time.Time
 	// Only the task that talks to the peer uses path, and it needs no mutex.
@@ -170,6 +174,27 @@ func (s *partnerSet) isStalling(known *partner, position uint64) bool {
 		known.postponedSince[position] = time.Now()
 	}
 	return time.Since(known.postponedSince[position]) > maxPostponement
+}
+
+// recordBusyReply postpones the tasks of a peer that had no capacity for one about entries.
+// After maxPostponement it counts as declining them, so that other peers get the copies.
+// A task without entries was to check the peer's claims, which are then forgotten.
+func (s *partnerSet) recordBusyReply(known *partner, entries []store.Entry, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	known.busyReplyCount++
+	known.retryTime = now.Add(busyBackoff)
+	if time.Duration(known.busyReplyCount)*busyBackoff <= maxPostponement {
+		return
+	}
+	if len(entries) == 0 {
+		known.holdings = nil
+	}
+	for _, entry := range entries {
+		if state := s.records[entry.ID.Position()]; state != nil {
+			known.setHolding(state.slot, placement.HoldingDeclinedUrgent)
+		}
+	}
 }
 
 func (s *partnerSet) postponeTasks(known *partner, delay time.Duration) {

@@ -28,7 +28,8 @@ type Sender struct {
 
 // Offer places at most wire.MaxOfferCount items on peer. state must commit to
 // them; the peer receives it if its own is older, so an offer of no items
-// delivers a checkpoint. A wrong proof gives record.ErrInvalidConfirmation.
+// delivers a checkpoint. A wrong proof gives record.ErrInvalidConfirmation, and
+// a peer without capacity for the offer gives transport.ErrBusy.
 func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment.State, items []Item, isUrgent bool) (Result, error) {
 	challenge := newChallenge(items)
 	offer := &wire.Offer{Nonce: challenge.Nonce, Version: wire.NewVersion(state.Version()), IsUrgent: isUrgent}

@@ -5,6 +5,8 @@ import (
 	"crypto/cipher"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -32,6 +34,7 @@ type Call struct {
 	session    *session
 	aead       cipher.AEAD
 	onFragment func(Fragment)
+	isPeerBusy atomic.Bool
 
 	// Endpoint.mutex guards these.
 	requestID uint64
@@ -124,6 +127,10 @@ func (e *Endpoint) receiveReply(datagram []byte) bool {
 	if !ok {
 		return false
 	}
+	if fragment.isBusy() {
+		call.isPeerBusy.Store(true)
+		return true
+	}
 	if !call.hasToken {
 		call.hasToken = true
 		e.mutex.Lock()
@@ -152,15 +159,18 @@ func (e *Endpoint) StartMessage(peer wire.Contact, request wire.Request, expecte
 }
 
 // Exchange sends request until the peer answers or the attempts run out, and
-// decodes the answer into reply.
+// decodes the answer into reply. An attempt that gets a busy reply waits for its
+// timeout too, and the error is then ErrBusy instead of ErrTimeout.
 func (e *Endpoint) Exchange(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error {
 	replies := make(chan []byte, len(ExchangeTimeouts))
+	var calls []*Call
 	for _, timeout := range ExchangeTimeouts {
 		call, err := e.StartMessage(peer, request, 0, func(data []byte) { replies <- data })
 		if err != nil {
 			return err
 		}
 		defer call.Close()
+		calls = append(calls, call)
 		select {
 		case data := <-replies:
 			return wire.Decode(data, reply)
@@ -168,6 +178,9 @@ func (e *Endpoint) Exchange(ctx context.Context, peer wire.Contact, request wire
 			return ctx.Err()
 		case <-time.After(timeout):
 		}
+	}
+	if slices.ContainsFunc(calls, func(call *Call) bool { return call.isPeerBusy.Load() }) {
+		return ErrBusy
 	}
 	return ErrTimeout
 }

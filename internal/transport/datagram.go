@@ -21,6 +21,8 @@
 // request. A longer reply is replaced by one with a fragment count of 0, and
 // the requester repeats the request with the token. Requests can be replayed,
 // so handlers must be idempotent.
+//
+// A reply with a fragment count of 0 and an index of 1 means that the responder is busy.
 package transport
 
 import (
@@ -71,6 +73,13 @@ type (
 type Fragment struct {
 	Index, Count int
 	Data         []byte
+}
+
+// busyIndex is the fragment index of a busy reply, whose fragment count is 0.
+const busyIndex = 1
+
+func (f Fragment) isBusy() bool {
+	return f.Count == 0 && f.Index == busyIndex
 }
 
 // CountFragments returns the number of datagrams that carry a reply of size bytes.

@@ -29,6 +29,8 @@ const (
 	maxStreamsPerConnection = 32
 	// maxReceiveWindow fills 200 Mbit/s at an 80 ms round trip.
 	maxReceiveWindow = 2 << 20
+	// streamErrorBusy resets a stream that exceeds its sender's share.
+	streamErrorBusy quic.StreamErrorCode = 1
 )
 
 // Stream is one reliable exchange with a peer.
@@ -92,12 +94,13 @@ func newQUICConfig() *quic.Config {
 }
 
 // Open sends request on a new stream to peer. The stream fails when ctx ends.
+// If peer has no capacity for it, Open or the stream returns ErrBusy.
 func (s *Streams) Open(ctx context.Context, peer wire.Contact, request wire.Request) (Stream, error) {
 	pooled := s.acquireConnection(peer)
 	opened, err := pooled.openStream(ctx)
 	if err != nil {
 		s.releaseConnection(peer, pooled, 0)
-		return nil, fmt.Errorf("connect to %v: %w", peer, err)
+		return nil, fmt.Errorf("connect to %v: %w", peer, convertBusyError(err))
 	}
 	stream := &quicStream{Stream: opened, conn: pooled.conn}
 	stopWatching := context.AfterFunc(ctx, func() {
@@ -206,7 +209,29 @@ type quicStream struct {
 func (s *quicStream) Read(buffer []byte) (int, error) {
 	count, err := s.Stream.Read(buffer)
 	s.hasTimedOut = errors.Is(err, os.ErrDeadlineExceeded)
-	return count, err
+	return count, convertBusyError(err)
+}
+
+func (s *quicStream) Write(data []byte) (int, error) {
+	count, err := s.Stream.Write(data)
+	return count, convertBusyError(err)
+}
+
+// convertBusyError returns ErrBusy if err reports a peer's limit on streams or connections, and otherwise err.
+func convertBusyError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if _, isAtLimit := errors.AsType[*quic.StreamLimitReachedError](err); isAtLimit {
+		return ErrBusy
+	}
+	if reset, ok := errors.AsType[*quic.StreamError](err); ok && reset.ErrorCode == streamErrorBusy {
+		return ErrBusy
+	}
+	if closed, ok := errors.AsType[*quic.TransportError](err); ok && closed.ErrorCode == quic.ConnectionRefused {
+		return ErrBusy
+	}
+	return err
 }
 
 func (s *quicStream) RemoteAddress() netip.AddrPort {

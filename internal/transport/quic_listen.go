@@ -11,9 +11,7 @@ import (
 	"fmt"
 	"math/big"
 	"net"
-	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -29,6 +27,9 @@ const (
 	// maxConnectionsPerHost leaves room for others, and still admits many
 	// browsers behind one carrier address.
 	maxConnectionsPerHost = 64
+	// maxIncomingStreams bounds the streams that a node serves at once. One host
+	// may use as many as one connection carries.
+	maxIncomingStreams = 128
 )
 
 // SecondaryProtocol serves QUIC connections of another application protocol on the node's port.
@@ -63,8 +64,8 @@ func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler Handler, secondar
 	config.EnableDatagrams, config.EnableStreamResetPartialDelivery, config.RequireStreamCreditRelease = true, true, true
 	// A stable key lets a restarted node reset its peers' old connections at once.
 	s.transport.StatelessResetKey = new(quic.StatelessResetKey(sha256.Sum256(append([]byte("nuvola stateless reset"), privateKey.Seed()...))))
-	quota := &connectionQuota{countByHost: make(map[netip.Prefix]int)}
-	s.transport.ConnContext, s.transport.VerifySourceAddress = quota.admitConnection, quota.isHalfUsed
+	s.limitConnections(NewQuota(maxIncomingConnections, maxConnectionsPerHost))
+	streamQuota := NewQuota(maxIncomingStreams, maxStreamsPerConnection)
 	listener, err := s.transport.Listen(tlsConfig, config)
 	if err != nil {
 		return fmt.Errorf("listen for QUIC: %w", err)
@@ -76,7 +77,7 @@ func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler Handler, secondar
 			case err != nil:
 				return
 			case conn.ConnectionState().TLS.NegotiatedProtocol == protocolName:
-				go s.acceptStreams(conn, handler)
+				go s.acceptStreams(conn, streamQuota, handler)
 			default:
 				go secondary.ServeConnection(conn)
 			}
@@ -85,14 +86,24 @@ func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler Handler, secondar
 	return nil
 }
 
-func (s *Streams) acceptStreams(conn *quic.Conn, handler Handler) {
+func (s *Streams) acceptStreams(conn *quic.Conn, quota *Quota, handler Handler) {
 	for {
 		accepted, err := conn.AcceptStream(context.Background())
 		if err != nil {
 			return
 		}
 		accepted.ReleaseStreamCredit() // It takes effect when the stream completes.
-		go s.serveStream(&quicStream{Stream: accepted, conn: conn}, handler)
+		from := convertAddress(conn.RemoteAddr())
+		if !quota.TryAcquire(from) {
+			s.endpoint.counters.DroppedRequests.Add(1)
+			accepted.CancelRead(streamErrorBusy)
+			accepted.CancelWrite(streamErrorBusy)
+			continue
+		}
+		go func() {
+			defer quota.Release(from)
+			s.serveStream(&quicStream{Stream: accepted, conn: conn}, handler)
+		}()
 	}
 }
 
@@ -113,38 +124,17 @@ func (s *Streams) serveStream(stream Stream, handler Handler) {
 	}
 }
 
-// connectionQuota counts incoming connections, from their first packet until they close.
-type connectionQuota struct {
-	mutex       sync.Mutex
-	count       int
-	countByHost map[netip.Prefix]int
-}
-
-// isHalfUsed keeps the second half of the quota for peers that prove their source address.
-func (q *connectionQuota) isHalfUsed(address net.Addr) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.count >= maxIncomingConnections/2 || q.countByHost[wire.GetHostPrefix(convertAddress(address).Addr())] >= maxConnectionsPerHost/2
-}
-
-func (q *connectionQuota) admitConnection(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-	address := convertAddress(client.RemoteAddr).Addr()
-	host := wire.GetHostPrefix(address)
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.count >= maxIncomingConnections || wire.IsPublic(address) && q.countByHost[host] >= maxConnectionsPerHost {
-		return nil, errors.New("too many connections")
-	}
-	q.count++
-	q.countByHost[host]++
-	context.AfterFunc(ctx, func() {
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		q.count--
-		q.countByHost[host]--
-		if q.countByHost[host] == 0 {
-			delete(q.countByHost, host)
+// limitConnections charges incoming connections to quota, from their first packet until they close.
+func (s *Streams) limitConnections(quota *Quota) {
+	// The second half of the quota is for peers that prove their source address.
+	s.transport.VerifySourceAddress = func(address net.Addr) bool { return quota.isHalfUsed(convertAddress(address)) }
+	s.transport.ConnContext = func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
+		from := convertAddress(client.RemoteAddr)
+		if !quota.TryAcquire(from) {
+			s.endpoint.counters.DroppedRequests.Add(1)
+			return nil, ErrBusy // quic-go sends CONNECTION_REFUSED.
 		}
-	})
-	return ctx, nil
+		context.AfterFunc(ctx, func() { quota.Release(from) })
+		return ctx, nil
+	}
 }

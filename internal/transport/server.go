@@ -55,6 +55,12 @@ type Request struct {
 	ReplyLimit int
 }
 
+// ReplyBusy tells the requester that the node has no capacity for the request.
+// A requester without a valid token is asked for one instead.
+func (r *Request) ReplyBusy() {
+	r.ReplyFragments(busyIndex, 0, nil)
+}
+
 type server struct {
 	endpoint     *Endpoint
 	handler      Handler
