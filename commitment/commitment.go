@@ -41,9 +41,12 @@ const (
 	// RecentTileCount is the number of full tiles whose hashes every node keeps:
 	// 27 hours of 12-second blocks.
 	RecentTileCount = 32
-	// PendingConfirmations is the number of descendants that a non-final block
-	// needs to enter a checkpoint. It also limits Checkpoint.Unconfirmed.
+	// PendingConfirmations is the number of descendants that confirm a non-final
+	// block, so that it enters a checkpoint. It also limits Checkpoint.Unconfirmed.
 	PendingConfirmations = 5
+	// PendingAge is the age that confirms a block with fewer descendants. It is
+	// the time that PendingConfirmations take with 12-second blocks.
+	PendingAge = time.Minute
 	// MaxPendingCount bounds a node's memory while the ledger does not finalize.
 	// A Tree of this size retains all of its hashes.
 	MaxPendingCount = RecentTileCount * TileSize

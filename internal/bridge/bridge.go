@@ -112,7 +112,7 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 	}
 	b := &bridge{Config: config, mesh: destination, closeDirectory: closeDirectory, tasks: make(chan *task, loaderCount)}
 	if b.cursor, err = loadCursor(directory, b.getRange()); err == nil {
-		b.follower, err = chain.Open(chain.Config{Directory: directory, Source: b.Source, Logger: b.Logger})
+		b.follower, err = chain.Open(chain.Config{Directory: directory, Source: b.Source, Logger: b.Logger, PendingDelay: pendingDelay})
 	}
 	if err != nil {
 		closeDirectory()

@@ -19,8 +19,13 @@ import (
 
 const (
 	// renewalInterval keeps the checkpoint of a static ledger fresh enough for
-	// clients to answer "not yet available".
+	// clients to resolve the latest block and to report a block as absent.
 	renewalInterval = 15 * time.Second
+	// pendingDelay is how long after commitment.PendingAge a bridge proposes a block
+	// that lacks confirmations. It is the middle of the period in which signers accept
+	// proposals with and without the block. On a regular chain the fifth descendant
+	// arrives first, so a block causes one checkpoint, not two.
+	pendingDelay = commitment.MaxSignerLag / 2
 	// checkpointRetryDelay follows a failed collection or delivery.
 	checkpointRetryDelay = 500 * time.Millisecond
 	// A checkpoint goes to deliveryFanout more random nodes every

@@ -66,6 +66,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Now is the clock of Snapshot.PollTime. It defaults to time.Now.
 	Now func() time.Time
+	// PendingDelay is added to commitment.PendingAge.
+	PendingDelay time.Duration
 }
 
 // Follower tracks the canonical block hashes of a source.
@@ -97,6 +99,10 @@ func Open(config Config) (*Follower, error) {
 	if err != nil {
 		return nil, err
 	}
+	blockTimes, err := lru.New[commitment.Hash, time.Time](commitment.PendingConfirmations)
+	if err != nil {
+		return nil, err
+	}
 	files, err := openStore(config.Directory)
 	if err != nil {
 		return nil, fmt.Errorf("open chain: %w", err)
@@ -115,7 +121,10 @@ func Open(config Config) (*Follower, error) {
 		return nil, fmt.Errorf("open chain: %w", errors.Join(err, f.Close()))
 	}
 	size := final.Size()
-	f.poller = poller{source: f.source, logger: f.logger, store: files, now: config.Now, readHash: f.readHash, final: final, batchSize: maxBatchSize}
+	f.poller = poller{
+		source: f.source, logger: f.logger, store: files, now: config.Now, readHash: f.readHash, final: final, batchSize: maxBatchSize,
+		pendingAge: commitment.PendingAge + config.PendingDelay, blockTimes: blockTimes,
+	}
 	f.snapshot = &Snapshot{final: final, current: observation{extent: Extent{size, size, size}}}
 	return f, nil
 }

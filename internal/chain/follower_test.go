@@ -199,3 +199,27 @@ func TestStalledFinalityIsNotCurrent(t *testing.T) {
 		t.Errorf("extent %+v: expected it to be truncated and not current", extent)
 	}
 }
+
+func TestReplacementOfBlockConfirmedByAgeStartsUnconfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 7 * time.Second
+		blockTimes := map[commitment.Hash]time.Time{hashes[3]: time.Now(), otherHashes[3]: time.Now().Add(time.Minute)}
+		source := chaintest.NewSource(chaintest.Chain{Hashes: hashes[:4], FinalCount: 3, BlockTimes: blockTimes})
+		follower, err := Open(Config{Directory: t.TempDir(), Source: source, PendingDelay: delay})
+		requireSuccess(t, err)
+		defer follower.Close()
+		expectCommittedCountAfter := func(duration time.Duration, expected uint64) {
+			t.Helper()
+			time.Sleep(duration)
+			requireSuccess(t, follower.Poll(t.Context()))
+			if actual := follower.GetExtent().CommittedCount; actual != expected {
+				t.Fatalf("committed count is %d, expected %d", actual, expected)
+			}
+		}
+		expectCommittedCountAfter(commitment.PendingAge, 3)
+		expectCommittedCountAfter(delay, 4)
+		source.SetChain(chaintest.Chain{Hashes: slices.Concat(hashes[:3], otherHashes[3:4]), FinalCount: 3, BlockTimes: blockTimes})
+		expectCommittedCountAfter(headCheckInterval, 3)
+		expectCommittedCountAfter(time.Minute, 4)
+	})
+}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/source"
 )
@@ -33,6 +35,8 @@ type poller struct {
 	final         *commitment.Tree
 	batchSize     uint64
 	headCheckTime time.Time
+	pendingAge    time.Duration
+	blockTimes    *lru.Cache[commitment.Hash, time.Time]
 }
 
 func wrapSourceError(err error) error { return fmt.Errorf("%w: %w", ErrSourceUnavailable, err) }
@@ -45,24 +49,53 @@ func (p *poller) readSnapshot(ctx context.Context, previous *Snapshot) (*Snapsho
 		return nil, err
 	}
 	next := &Snapshot{final: previous.final, nonFinal: previous.nonFinal, current: observation{extent, startTime}}
-	next.history = previous.buildHistory(next.current)
-	if extent == previous.current.extent && startTime.Sub(p.headCheckTime).Abs() < headCheckInterval {
-		return next, nil
-	}
-	if err := p.extendFinal(ctx, extent.FinalCount); err != nil {
-		return nil, err
-	}
-	next.final = p.final
-	if next.nonFinal, err = p.readNonFinal(ctx, previous.getDescendants(p.final), next.Extent().BlockCount); err != nil {
-		return nil, err
-	}
-	if next.final != previous.final {
-		if err := p.store.commitTree(next.final); err != nil {
+	isResized := extent.FinalCount != previous.current.extent.FinalCount || extent.BlockCount != previous.current.extent.BlockCount
+	if isResized || startTime.Sub(p.headCheckTime).Abs() >= headCheckInterval {
+		if err := p.updateHashes(ctx, previous, next); err != nil {
 			return nil, err
 		}
+		p.headCheckTime = startTime
 	}
-	p.headCheckTime = startTime
+	if err := p.confirmByAge(ctx, next); err != nil {
+		p.headCheckTime = time.Time{} // The hashes of next are discarded.
+		return nil, err
+	}
+	next.history = previous.buildHistory(next.current)
 	return next, nil
+}
+
+// updateHashes reads the hashes of the extent of next.
+func (p *poller) updateHashes(ctx context.Context, previous, next *Snapshot) (err error) {
+	if err := p.extendFinal(ctx, next.Extent().FinalCount); err != nil {
+		return err
+	}
+	next.final = p.final
+	next.nonFinal, err = p.readNonFinal(ctx, previous.getDescendants(p.final), next.Extent().BlockCount)
+	if err != nil || next.final == previous.final {
+		return err
+	}
+	return p.store.commitTree(next.final)
+}
+
+// confirmByAge makes the unconfirmed blocks of next pending that have reached
+// pendingAge. The age counts from the block's own time, not from its first poll,
+// so followers agree on it even after a restart or a source outage.
+func (p *poller) confirmByAge(ctx context.Context, next *Snapshot) error {
+	for extent := &next.current.extent; extent.CommittedCount < next.Extent().BlockCount; extent.CommittedCount++ {
+		hash, _ := next.getRecentHash(extent.CommittedCount)
+		blockTime, found := p.blockTimes.Get(hash)
+		if !found {
+			var err error
+			if blockTime, err = p.source.ReadBlockTime(ctx, extent.CommittedCount); err != nil {
+				return wrapSourceError(err)
+			}
+			p.blockTimes.Add(hash, blockTime)
+		}
+		if next.PollTime().Sub(blockTime) < p.pendingAge {
+			break
+		}
+	}
+	return nil
 }
 
 // readExtent never reports fewer final blocks than were stored: a restarted full

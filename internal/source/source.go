@@ -4,6 +4,7 @@ package source
 
 import (
 	"context"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -27,6 +28,8 @@ type Source interface {
 	// ReadHashes returns the hashes of count blocks starting at first, and the
 	// parent hash of block first. It checks the parent links inside the range.
 	ReadHashes(ctx context.Context, first uint64, count int) (parent ledger.Hash, hashes []ledger.Hash, err error)
+	// ReadBlockTime returns when a block was produced.
+	ReadBlockTime(ctx context.Context, number uint64) (time.Time, error)
 	// ReadBlock returns the canonical bytes of one block.
 	ReadBlock(ctx context.Context, number uint64) (ledger.Block, error)
 	// Close releases the source's files and connections.

@@ -3,11 +3,13 @@
 package chaintest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/source"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -19,6 +21,8 @@ type Chain struct {
 	Hashes []ledger.Hash
 	// FinalCount is the number of final blocks.
 	FinalCount uint64
+	// BlockTimes are production times by hash. Other blocks never reach any age.
+	BlockTimes map[ledger.Hash]time.Time
 	// BrokenLinkNumber, unless 0, is a block with a wrong parent hash.
 	BrokenLinkNumber uint64
 	// MissingCount is the number of reported blocks that follow Hashes.
@@ -57,6 +61,15 @@ func (s *Source) ReadHashes(_ context.Context, first uint64, count int) (parent 
 		parent = chain.Hashes[first-1]
 	}
 	return parent, slices.Clone(chain.Hashes[first:end]), nil
+}
+
+// ReadBlockTime implements source.Source.
+func (s *Source) ReadBlockTime(ctx context.Context, number uint64) (time.Time, error) {
+	_, hashes, err := s.ReadHashes(ctx, number, 1)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return cmp.Or(s.chain.Load().BlockTimes[hashes[0]], time.Now().AddDate(1, 0, 0)), nil
 }
 
 // ReadBlock returns errors.ErrUnsupported.

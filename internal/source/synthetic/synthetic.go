@@ -106,6 +106,12 @@ func (s *Source) ReadHashes(ctx context.Context, first uint64, count int) (ledge
 	return s.readHashes(ctx, s.getView(s.getBlockCount()), first, count)
 }
 
+// ReadBlockTime implements source.Source. It differs from the header's
+// timestamp, which must not depend on Config.StartTime.
+func (s *Source) ReadBlockTime(_ context.Context, number uint64) (time.Time, error) {
+	return s.GetPublishTime(number), nil
+}
+
 // ReadBlock implements source.Source.
 func (s *Source) ReadBlock(ctx context.Context, number uint64) (ledger.Block, error) {
 	return s.readBlock(ctx, s.getView(s.getBlockCount()), number, AllParts)
