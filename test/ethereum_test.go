@@ -45,7 +45,7 @@ func TestGethChainThroughMesh(t *testing.T) {
 			rpctest.FormatCall("eth_getBlockByNumber", `"0x3e8",false`),
 			rpctest.FormatCall("eth_getBlockByHash", `"0x%064x",false`, 1),
 		}, ",")+"]")
-		if strings.Count(reply, `"code":-32002`) != 3 {
+		if strings.Count(reply, `"code":-32603`) != 3 {
 			t.Errorf("got %s, expected 3 errors", reply)
 		}
 	})

@@ -71,7 +71,7 @@ func (h batchHandler) executeCalls(request *http.Request, calls []json.RawMessag
 func writeSizeError(output io.Writer, call json.RawMessage) {
 	var fields struct{ ID json.RawMessage }
 	if json.Unmarshal(call, &fields) == nil && fields.ID != nil {
-		fmt.Fprintf(output, `[{"jsonrpc":"2.0","id":%s,"error":{"code":%d,"message":"response too large"}}]`, fields.ID, codeResponseTooLarge)
+		fmt.Fprintf(output, `[{"jsonrpc":"2.0","id":%s,"error":{"code":%d,"message":"response too large: send this call in another batch"}}]`, fields.ID, codeLimitExceeded)
 	}
 }
 

@@ -1,12 +1,14 @@
 package rpc
 
-// JSON-RPC error codes of EIP-1474 and geth. Other errors get -32000.
+// JSON-RPC error codes of EIP-1474. Other errors get -32000. viem retries only
+// codeInternalError and codeLimitExceeded, so those mark exactly the conditions
+// that a retry may resolve. geth's -32002 and -32003 are not used: viem retries
+// neither, and after -32003 it does not try its fallback transports.
 const (
-	codeMethodNotFound      = -32601
-	codeInvalidParams       = -32602
-	codeResourceUnavailable = -32002
-	codeResponseTooLarge    = -32003
-	codeLimitExceeded       = -32005
+	codeMethodNotFound = -32601
+	codeInvalidParams  = -32602
+	codeInternalError  = -32603
+	codeLimitExceeded  = -32005
 )
 
 // codedError is an error with a JSON-RPC error code.
@@ -23,5 +25,5 @@ func wrapFetchError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return codedError{codeResourceUnavailable, err.Error()}
+	return codedError{codeInternalError, err.Error()}
 }

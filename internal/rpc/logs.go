@@ -132,7 +132,7 @@ func checkLogRange(first, last, head uint64) error {
 	case last > head:
 		return codedError{codeInvalidParams, "block range extends beyond current head block"}
 	case last-first >= maxLogRange:
-		return codedError{codeLimitExceeded, fmt.Sprintf("block range %d-%d exceeds the limit of %d blocks", first, last, maxLogRange)}
+		return codedError{codeInvalidParams, fmt.Sprintf("block range %d-%d exceeds the limit of %d blocks", first, last, maxLogRange)}
 	}
 	return nil
 }
@@ -161,7 +161,7 @@ func (q *logQuery) addLogs(logs []*types.Log) error {
 		q.responseSize += logJSONSize + 2*len(log.Data)
 	}
 	if q.responseSize > maxResponseSize {
-		return codedError{codeLimitExceeded, fmt.Sprintf("the logs exceed the limit of %d bytes: narrow the block range or the filter", maxResponseSize)}
+		return codedError{codeInvalidParams, fmt.Sprintf("the logs exceed the limit of %d bytes: narrow the block range or the filter", maxResponseSize)}
 	}
 	q.logs = append(q.logs, logs...)
 	return nil

@@ -86,12 +86,12 @@ func TestTimeoutIsAnError(t *testing.T) {
 				"eth_getTransactionByBlock*AndIndex": `,"0x0"`, "eth_getUncleByBlock*AndIndex": `,"0x0"`,
 				"eth_getBlockReceipts": "", "debug_getRawHeader": "", "debug_getRawBlock": "", "debug_getRawReceipts": "",
 			} {
-				assertReply(t, fetcher, strings.Replace(method, "*", selectorKind, 1), selected+extraParameters, `"code":-32002`)
+				assertReply(t, fetcher, strings.Replace(method, "*", selectorKind, 1), selected+extraParameters, `"code":-32603`)
 			}
 		}
-		assertReply(t, fetcher, "eth_blockNumber", "", `"code":-32002`)
-		assertReply(t, fetcher, "eth_getLogs", "{}", `"code":-32002`)
-		assertReply(t, fetcher, "eth_getLogs", `{"blockHash":`+hash+`}`, `"code":-32002`)
+		assertReply(t, fetcher, "eth_blockNumber", "", `"code":-32603`)
+		assertReply(t, fetcher, "eth_getLogs", "{}", `"code":-32603`)
+		assertReply(t, fetcher, "eth_getLogs", `{"blockHash":`+hash+`}`, `"code":-32603`)
 	})
 }
 
@@ -104,8 +104,8 @@ func TestBlockBelowHeadIsNeverNull(t *testing.T) {
 			}
 			return nil
 		}
-		assertReply(t, fetcher, "eth_getBlockByNumber", `"0x3",false`, `"code":-32002`)
-		assertReply(t, fetcher, "eth_getLogs", `{"fromBlock":"0x0"}`, `"code":-32002`)
+		assertReply(t, fetcher, "eth_getBlockByNumber", `"0x3",false`, `"code":-32603`)
+		assertReply(t, fetcher, "eth_getLogs", `{"fromBlock":"0x0"}`, `"code":-32603`)
 		assertReply(t, fetcher, "eth_getBlockByNumber", `"0xa",false`, `"result":null`)
 	}
 }
@@ -153,7 +153,7 @@ func TestLogsFetchOnlyBloomMatches(t *testing.T) {
 		return nil
 	}
 	assertReply(t, fetcher, "eth_getLogs", fmt.Sprintf(`{"fromBlock":"0x0","address":%q}`, common.Address{1}), `"result":[]`)
-	assertReply(t, fetcher, "eth_getLogs", fmt.Sprintf(`{"fromBlock":"0x0","address":%q}`, common.Address{}), `"code":-32002`)
+	assertReply(t, fetcher, "eth_getLogs", fmt.Sprintf(`{"fromBlock":"0x0","address":%q}`, common.Address{}), `"code":-32603`)
 }
 
 func TestLogsNeverMixForks(t *testing.T) {
@@ -212,7 +212,7 @@ func TestBatchStopsAtResponseSizeLimit(t *testing.T) {
 		calls[i] = fmt.Appendf(nil, `{"id":%d}`, i)
 	}
 	last := handler.executeCalls(createRequest(""), calls)[99].String()
-	if callCount.Load() > 50+maxConcurrentFetches || !strings.Contains(last, `"id":99,"error":{"code":-32003`) {
+	if callCount.Load() > 50+maxConcurrentFetches || !strings.Contains(last, `"id":99,"error":{"code":-32005`) {
 		t.Errorf("%d calls ran, the last reply is %.100q", callCount.Load(), last)
 	}
 }

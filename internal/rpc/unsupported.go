@@ -2,7 +2,9 @@ package rpc
 
 import "encoding/json"
 
-const unsupportedPrefix = "method not supported: Nuvola serves block history only, and this method needs "
+// unsupportedPrefix matches the pattern by which ethers recognizes an
+// unsupported method, "the method .* does not exist". ethers ignores the code.
+const unsupportedPrefix = "the method requested does not exist here: Nuvola serves block history only, and this method needs "
 
 var (
 	errNeedsState            = codedError{codeMethodNotFound, unsupportedPrefix + "account state; use a full node"}

@@ -133,9 +133,9 @@ test('a signal and close end running and queued fetches', async () => {
 test('the provider reports a timeout as an error, never as null', async () => {
   const provider = new NuvolaProvider(await createClient([serveStatus(504)], SHORT_TIMEOUT));
   await Promise.all([
-    assert.rejects(provider.request({ method: 'eth_getBlockByNumber', params: ['0x1', false] }), { code: -32002 }),
-    assert.rejects(provider.request({ method: 'eth_getBlockReceipts', params: [BLOCK.hash] }), { code: -32002 }),
-    assert.rejects(provider.request({ method: 'eth_getLogs', params: [{ blockHash: BLOCK.hash }] }), { code: -32002 }),
+    assert.rejects(provider.request({ method: 'eth_getBlockByNumber', params: ['0x1', false] }), { code: -32603 }),
+    assert.rejects(provider.request({ method: 'eth_getBlockReceipts', params: [BLOCK.hash] }), { code: -32603 }),
+    assert.rejects(provider.request({ method: 'eth_getLogs', params: [{ blockHash: BLOCK.hash }] }), { code: -32603 }),
     assert.rejects(provider.request({ method: 'eth_getBalance' }), { code: -32601, message: /full node/ }),
     assert.rejects(provider.request({ method: 'constructor' }), { code: -32601 }),
   ]);

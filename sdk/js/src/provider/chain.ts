@@ -1,10 +1,7 @@
 import type { Hex } from '../bytes.js';
-import { parseInteger, parseObject } from '../network.js';
 import type { Header } from '../verify/header.js';
 
-/** The forks that can change the blob schedule, oldest first. */
-const BLOB_FORKS = ['cancun', 'prague', 'bpo1', 'bpo2', 'bpo3', 'bpo4', 'bpo5'];
-/** The update fraction of each of those forks on the public chains. */
+/** The update fractions of Cancun, Prague, BPO1 and BPO2 on the public chains. */
 const PUBLIC_UPDATE_FRACTIONS = [3338477, 5007716, 8346193, 11684671];
 /** Bounds the input of the blob fee's power series, whose running time grows with it. */
 const MAX_EXCESS_BLOB_GAS = 2 ** 34;
@@ -25,19 +22,6 @@ export const PUBLIC_CHAINS: Record<Hex, Chain> = {
   '0x25a5cc106eea7138acab33231d7160d69cb777ee0c2c553fcddf5138993e6dd9': createPublicChain(11155111, [1706655072, 1741159776, 1761017184, 1761607008]),
   '0xbbe312868b376a3001692a646dd2d7d1e4406380dfd86b98aa8a34d1557c971b': createPublicChain(560048, [0, 1742999832, 1762365720, 1762955544]),
 };
-
-/** Parses a geth genesis file, or its `config` object alone. */
-export function parseChainConfig(value: unknown): Chain {
-  const fields = parseObject('chain config', parseObject('chain config', value).config ?? value);
-  const schedule = parseObject('blobSchedule', fields.blobschedule ?? {});
-  return {
-    id: parseInteger('chainId', fields.chainid, 1),
-    blobSchedule: BLOB_FORKS.filter((fork) => fields[`${fork}time`] != null && schedule[fork] != null).map((fork) => ({
-      time: parseInteger(`${fork}Time`, fields[`${fork}time`], 0),
-      updateFraction: parseInteger(`${fork}.baseFeeUpdateFraction`, parseObject(fork, schedule[fork]).basefeeupdatefraction, 1),
-    })),
-  };
-}
 
 /** Returns the blob base fee of EIP-4844, or undefined if the schedule of the chain with `chainId` is unknown. */
 export function computeBlobGasPrice(header: Header, chainId: number, configured: Chain | undefined): bigint | undefined {

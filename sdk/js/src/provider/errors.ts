@@ -1,12 +1,11 @@
 import { describeError, InvalidInputError, NotYetAvailableError, NuvolaError, UnavailableError } from '../errors.js';
 
-/** The codes of EIP-1474 that `nuvola rpc` uses too. */
+/** The codes of EIP-1474 that `nuvola rpc` uses too. viem retries only `internal`, so it marks what a retry may resolve. */
 export const ERROR_CODES = {
   server: -32000,
-  resourceUnavailable: -32002,
-  limitExceeded: -32005,
   methodNotFound: -32601,
   invalidParams: -32602,
+  internal: -32603,
 } as const;
 
 /** The error of EIP-1193. */
@@ -22,6 +21,6 @@ export function convertError(error: unknown): ProviderRpcError {
   if (error instanceof ProviderRpcError) return error;
   let code: number = ERROR_CODES.server;
   if (error instanceof InvalidInputError) code = ERROR_CODES.invalidParams;
-  if (error instanceof UnavailableError || error instanceof NotYetAvailableError) code = ERROR_CODES.resourceUnavailable;
+  if (error instanceof UnavailableError || error instanceof NotYetAvailableError) code = ERROR_CODES.internal;
   return new ProviderRpcError(code, describeError(error), { cause: error });
 }

@@ -8,7 +8,6 @@ import { type BloomBits, computeBloomBits, hasBloomBits } from '../verify/bloom.
 import { decodeHeader, type Header } from '../verify/header.js';
 import type { Backend } from './backend.js';
 import { formatLogs, type Log } from './block.js';
-import { ERROR_CODES, ProviderRpcError } from './errors.js';
 import { type NumberOrTag, parseBlockHash, parseData, parseNumberOrTag } from './parameters.js';
 
 /** Each block costs one request, and a node accepts 50 per second from one address. */
@@ -66,7 +65,7 @@ class LogQuery {
     if (first > last || (from === 'latest' && to !== from)) throw new InvalidInputError('invalid block range params');
     if (last > head.number) throw new InvalidInputError('block range extends beyond current head block');
     if (last - first >= MAX_LOG_RANGE) {
-      throw new ProviderRpcError(ERROR_CODES.limitExceeded, `block range ${first}-${last} exceeds the limit of ${MAX_LOG_RANGE} blocks`);
+      throw new InvalidInputError(`block range ${first}-${last} exceeds the limit of ${MAX_LOG_RANGE} blocks`);
     }
     return Array.from({ length: last - first + 1 }, (_, index) => first + index);
   }
@@ -77,7 +76,7 @@ class LogQuery {
     const logs = formatLogs(block).filter((log) => this.#matchLog(log));
     for (const { data } of logs) this.#resultSize += LOG_JSON_SIZE + data.length;
     if (this.#resultSize > MAX_RESULT_SIZE) {
-      throw new ProviderRpcError(ERROR_CODES.limitExceeded, `the logs exceed the limit of ${MAX_RESULT_SIZE} bytes: narrow the block range or the filter`);
+      throw new InvalidInputError(`the logs exceed the limit of ${MAX_RESULT_SIZE} bytes: narrow the block range or the filter`);
     }
     return logs;
   }

@@ -1,8 +1,10 @@
-import { HASH_SIZE, type Hex } from '../bytes.js';
+import { formatQuantity, HASH_SIZE, type Hex } from '../bytes.js';
 import { InvalidInputError } from '../errors.js';
 import { parseObject, rejectValue } from '../network.js';
 
 const TAGS = ['latest', 'safe', 'finalized', 'pending'] as const;
+/** geth stores a block number as a signed 64-bit integer. */
+const MAX_BLOCK_NUMBER = 2n ** 63n - 1n;
 
 export type NumberOrTag = number | (typeof TAGS)[number];
 export type Selector = NumberOrTag | Hex;
@@ -26,8 +28,13 @@ export function parseQuantity(name: string, value: unknown): number {
   return isValid ? Math.min(Number(value), Number.MAX_SAFE_INTEGER) : rejectValue(name, value, '0x and 1 to 16 hexadecimal digits without leading zeros');
 }
 
+function parseBlockNumber(value: unknown): number {
+  const number = parseQuantity('block number', value);
+  return BigInt(value as Hex) <= MAX_BLOCK_NUMBER ? number : rejectValue('block number', value, `at most ${formatQuantity(MAX_BLOCK_NUMBER)}`);
+}
+
 export function parseNumberOrTag(value: unknown): NumberOrTag {
-  return value === 'earliest' ? 0 : (TAGS.find((tag) => tag === value) ?? parseQuantity('block number', value));
+  return value === 'earliest' ? 0 : (TAGS.find((tag) => tag === value) ?? parseBlockNumber(value));
 }
 
 /** Parses a number, tag or hash, or the object of EIP-1898. */

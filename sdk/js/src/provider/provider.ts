@@ -3,7 +3,7 @@ import type { NuvolaClient } from '../client.js';
 import { quoteValue } from '../errors.js';
 import { parseArray, rejectValue } from '../network.js';
 import { Backend } from './backend.js';
-import { parseChainConfig } from './chain.js';
+import { parseChainConfig } from './config.js';
 import { convertError, ERROR_CODES, ProviderRpcError } from './errors.js';
 import { METHODS } from './methods.js';
 
@@ -29,7 +29,8 @@ export class NuvolaProvider {
   async request({ method, params }: { method: string; params?: unknown }): Promise<unknown> {
     const runMethod = METHODS.get(method);
     if (!runMethod) {
-      const message = `method not supported: Nuvola serves block history only, without account state or a transaction index; send ${quoteValue(method)} to a full node`;
+      // ethers ignores the code. It replaces filters by polling only if the message matches "the method .* does not exist".
+      const message = `the method ${quoteValue(method)} does not exist here: Nuvola serves block history only, without account state or a transaction index; use a full node`;
       throw new ProviderRpcError(ERROR_CODES.methodNotFound, message);
     }
     try {
