@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -16,7 +17,11 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-const stateVersion = 1
+const (
+	stateVersion = 1
+	// maxStateSize is 8 times the size of a full contact cache with IPv6 addresses.
+	maxStateSize = 1 << 20
+)
 
 // stateFile is the JSON content of Options.StateFile.
 type stateFile struct {
@@ -39,10 +44,8 @@ func (c *Client) loadState() error {
 	}
 	defer file.Close()
 	// Close overwrites the file, so anything that is not a state file is refused.
-	var state stateFile
-	decoder := json.NewDecoder(file)
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&state); err != nil {
+	state, err := decodeState(file)
+	if err != nil {
 		return fmt.Errorf("%s is not a client state file: %w", path, err)
 	}
 	if state.Version != stateVersion || state.NetworkID != c.networkID {
@@ -53,6 +56,25 @@ func (c *Client) loadState() error {
 		c.contacts.ReportAnswer(contact)
 	}
 	return nil
+}
+
+func decodeState(file io.Reader) (state stateFile, err error) {
+	limited := &io.LimitedReader{R: file, N: maxStateSize + 1}
+	decoder := json.NewDecoder(limited)
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(&state)
+	_, trailingErr := decoder.Token()
+	switch {
+	case limited.N == 0:
+		return state, fmt.Errorf("its size exceeds %d bytes", maxStateSize)
+	case err != nil:
+		return state, err
+	case !errors.Is(trailingErr, io.EOF):
+		return state, errors.New("data follows the JSON object")
+	case slices.Contains(state.Contacts, network.Bootnode{}):
+		return state, errors.New("a contact is null")
+	}
+	return state, nil
 }
 
 func (c *Client) saveState() error {
