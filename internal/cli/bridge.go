@@ -33,7 +33,7 @@ For a devnet's network file, the source flags default to that devnet's.`,
 		if config.Network, err = networkFlag.Load(); err != nil {
 			return err
 		}
-		if config.Source, err = sourceFlags.Open(networkFlag.GetPath()); err != nil {
+		if config.Source, err = sourceFlags.openWithRetry(networkFlag.GetPath(), config.Logger); err != nil {
 			return err
 		}
 		defer config.Source.Close()

@@ -3,8 +3,10 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"net/url"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +29,7 @@ func NewSignerCommand(hooks *Hooks) *cobra.Command {
 	networkFlag, sourceFlags := AddNetworkFlag(command), AddSourceFlags(command)
 	addSignerDirectoryFlag(command, &config.DataDirectory)
 	command.Flags().StringVar(&config.KeyFile, "key", "", "private key `FILE` (default: "+devnet.SignerKeyFileName+" in the data directory)")
-	command.Flags().StringVar(&config.Listen, "listen", "", "`HOST:PORT` for bridges, /metrics and /status (default: that of this signer's URL in the network file)")
+	command.Flags().StringVar(&config.Listen, "listen", "", "`HOST:PORT` for bridges, /metrics and /status (default: that of a signer URL of this host in the network file)")
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if config.Network, err = networkFlag.Load(); err != nil {
@@ -39,7 +41,7 @@ func NewSignerCommand(hooks *Hooks) *cobra.Command {
 				return err
 			}
 		}
-		if config.Source, err = sourceFlags.Open(networkFlag.GetPath()); err != nil {
+		if config.Source, err = sourceFlags.openWithRetry(networkFlag.GetPath(), config.Logger); err != nil {
 			return err
 		}
 		defer config.Source.Close()
@@ -60,23 +62,47 @@ func addSignerDirectoryFlag(command *cobra.Command, directory *string) {
 	RequireFlags(command, "data-dir")
 }
 
-// findSignerAddress relies on "network init" listing URLs in the order of keys.
+// findSignerAddress returns the address of a signer URL on which this host can
+// listen. Any such URL works, because bridges identify a signer by its signature.
+// The search starts at the key's own index, since "network init" lists URLs in
+// the order of keys; that also separates the signers of one host.
 func findSignerAddress(config *network.Config, keyFile string) (string, error) {
 	publicKey, err := devnet.LoadSignerPublicKey(keyFile)
 	if err != nil {
 		return "", err
 	}
-	set := config.SignerSets[0]
-	index, isListed := set.FindKey(publicKey)
-	if !isListed && len(config.SignerSets) == 1 {
+	keyIndex := slices.Index(listDistinctKeys(config), string(publicKey))
+	if keyIndex < 0 {
 		return "", fmt.Errorf("the key in %s is not a signer of network %s", keyFile, config.ID)
 	}
-	if isListed && len(config.SignerURLs) == len(set.Keys) {
-		if parsed, err := url.Parse(config.SignerURLs[index]); err == nil && parsed.Scheme == "http" && parsed.Port() != "" {
-			return parsed.Host, nil
+	var listenErr error
+	for offset := range config.SignerURLs {
+		parsed, err := url.Parse(config.SignerURLs[(keyIndex+offset)%len(config.SignerURLs)])
+		if err != nil || parsed.Scheme != "http" || parsed.Port() == "" {
+			continue
+		}
+		listener, err := net.Listen("tcp", parsed.Host)
+		if err == nil {
+			return parsed.Host, listener.Close()
+		}
+		listenErr = cmp.Or(listenErr, err)
+	}
+	if listenErr != nil {
+		return "", fmt.Errorf("no signer URL of the network file has a free address of this host; pass --listen: %w", listenErr)
+	}
+	return "", NewUsageError("--listen is required: the network file has no signer URL of the form http://HOST:PORT")
+}
+
+// listDistinctKeys returns the keys of all signer sets, in order of first appearance.
+func listDistinctKeys(config *network.Config) (keys []string) {
+	for _, set := range config.SignerSets {
+		for _, key := range set.Keys {
+			if !slices.Contains(keys, string(key)) {
+				keys = append(keys, string(key))
+			}
 		}
 	}
-	return "", NewUsageError("--listen is required: the network file has no URL of the form http://HOST:PORT for the key in %s", keyFile)
+	return keys
 }
 
 func newSignerInitCommand() *cobra.Command {

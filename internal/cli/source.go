@@ -3,13 +3,24 @@ package cli
 import (
 	"errors"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/source"
 	"github.com/nuvola-mesh/nuvola/internal/source/sourceconfig"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+)
+
+const (
+	// sourceRetryDelay is a small part of a block interval.
+	sourceRetryDelay = time.Second
+	// sourceWarningInterval keeps a long outage from filling the log.
+	sourceWarningInterval = 30 * time.Second
 )
 
 // SourceFlags are --source and its related flags.
@@ -60,4 +71,20 @@ func (f *SourceFlags) Open(networkFile string) (source.Source, error) {
 		return nil, err
 	}
 	return config.Open(f.command.Context())
+}
+
+// openWithRetry repeats Open after each transient failure, so that a service can
+// start before its full node does.
+func (f *SourceFlags) openWithRetry(networkFile string, logger *slog.Logger) (source.Source, error) {
+	warnings := rate.Sometimes{Interval: sourceWarningInterval}
+	for ctx := f.command.Context(); ; {
+		opened, err := f.Open(networkFile)
+		if !errors.Is(err, source.ErrTransient) {
+			return opened, err
+		}
+		warnings.Do(func() { logger.Warn("source is unavailable, retrying", "error", err) })
+		if !timing.Sleep(ctx, sourceRetryDelay) {
+			return nil, ctx.Err()
+		}
+	}
 }

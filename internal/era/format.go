@@ -38,6 +38,9 @@ const (
 	FormatEre  Format = "ere"
 )
 
+// formerEreExtension is the first name of ere, under which archives are still published.
+const formerEreExtension = "erae"
+
 // ParseFormat parses a format name, ignoring letter case and surrounding space.
 func ParseFormat(text string) (Format, error) {
 	format := Format(strings.ToLower(strings.TrimSpace(text)))
@@ -51,9 +54,15 @@ func ParseFormat(text string) (Format, error) {
 // false for other extensions and for hidden files, such as the "._" metadata
 // files that macOS puts beside copies.
 func DetectFormat(path string) (Format, bool) {
-	format, err := ParseFormat(strings.TrimPrefix(filepath.Ext(path), "."))
-	return format, err == nil && !strings.HasPrefix(filepath.Base(path), ".")
+	extension := strings.TrimPrefix(filepath.Ext(path), ".")
+	if strings.EqualFold(extension, formerEreExtension) {
+		extension = string(FormatEre)
+	}
+	format, err := ParseFormat(extension)
+	return format, err == nil && !isHidden(path)
 }
+
+func isHidden(path string) bool { return strings.HasPrefix(filepath.Base(path), ".") }
 
 // FormatFileName returns the conventional name of the archive that summary
 // describes.

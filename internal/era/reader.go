@@ -25,7 +25,7 @@ type Reader struct {
 func Open(path string) (*Reader, error) {
 	format, ok := DetectFormat(path)
 	if !ok {
-		return nil, fmt.Errorf("archive %s: expected the extension .era1 or .ere", path)
+		return nil, fmt.Errorf("archive %s: expected the extension .era1, .ere or .erae", path)
 	}
 	info, err := os.Stat(path)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -52,7 +53,7 @@ func (d *outputDirectory) listArchives(format era.Format) error {
 		return err
 	}
 	for _, path := range paths {
-		if found, _ := era.DetectFormat(path); found != format {
+		if !strings.EqualFold(filepath.Ext(path), "."+string(format)) {
 			return fmt.Errorf("cannot write %s files beside %s: geth refuses mixed formats; use another output directory", format, path)
 		}
 		epoch, err := era.ParseEpoch(path)

@@ -4,10 +4,15 @@ package source
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
+
+// ErrTransient marks a failure that can end without a change of configuration,
+// such as that of a full node that is restarting.
+var ErrTransient = errors.New("a later attempt may succeed")
 
 // Extent is the range of blocks that a source has at one moment.
 type Extent struct {

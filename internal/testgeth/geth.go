@@ -49,6 +49,13 @@ func GetGenesisPath(t testing.TB) string {
 // InitNode returns a stopped node that has only the genesis block.
 func InitNode(t testing.TB) *Node {
 	t.Helper()
+	node := createNode(t)
+	node.RunCommand(t, "init", GetGenesisPath(t))
+	return node
+}
+
+func createNode(t testing.TB) *Node {
+	t.Helper()
 	executable, err := exec.LookPath("geth")
 	if err != nil {
 		const message = "geth is not on PATH: go install github.com/ethereum/go-ethereum/cmd/geth@v1.17.10"
@@ -62,7 +69,6 @@ func InitNode(t testing.TB) *Node {
 	if err := os.WriteFile(node.configPath, []byte("[Node.P2P]\nListenAddr = \"\"\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	node.RunCommand(t, "init", GetGenesisPath(t))
 	return node
 }
 

@@ -43,7 +43,7 @@ func scanDirectory(directory string) ([]*archiveFile, error) {
 			return nil, err
 		}
 	}
-	return files, nil
+	return files, era.CheckNoLaterFile(directory, files[len(files)-1].lastNumber/era.EpochSize)
 }
 
 func scanFile(path string) (*archiveFile, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nuvola-mesh/nuvola/internal/source"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
@@ -79,6 +80,9 @@ func (c *caller) closeConnections() {
 
 // executeCalls completes all calls and decodes their results.
 func (c *caller) executeCalls(ctx context.Context, calls ...*call) error {
+	if len(calls) == 0 {
+		return nil
+	}
 	if err := c.requestTokens.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -116,8 +120,11 @@ func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
 			continue
 		}
 		failureCount++
-		if class == failurePermanent || class == failureBatchSize || failureCount == c.attemptCount {
+		if class == failurePermanent || class == failureBatchSize {
 			return c.wrapError(failed[0], err)
+		}
+		if failureCount == c.attemptCount {
+			return fmt.Errorf("%w (%w)", c.wrapError(failed[0], err), source.ErrTransient)
 		}
 		retryTime := time.Now().Add(computeRetryDelay(err, failureCount))
 		if class == failureRateLimit {

@@ -2,11 +2,13 @@ package ethrpc
 
 import (
 	"bytes"
+	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
@@ -37,7 +39,7 @@ func (r *headerReply) UnmarshalJSON(data []byte) error {
 type blockReply struct {
 	headerReply
 	body struct {
-		Transactions types.Transactions
+		Transactions []transactionReply
 		Uncles       []ledger.Hash
 		Withdrawals  types.Withdrawals
 	}
@@ -47,16 +49,14 @@ func (r *blockReply) UnmarshalJSON(data []byte) error {
 	if err := errors.Join(r.headerReply.UnmarshalJSON(data), json.Unmarshal(data, &r.body)); err != nil {
 		return err
 	}
-	if slices.Contains(r.body.Transactions, nil) || slices.Contains(r.body.Withdrawals, nil) {
-		return errors.New("a transaction or withdrawal is null")
+	if slices.Contains(r.body.Withdrawals, nil) {
+		return errors.New("a withdrawal is null")
 	}
 	return nil
 }
 
-// rawBlockReply is a block as a string of hexadecimal RLP.
-type rawBlockReply struct{ block types.Block }
-
-func (r *rawBlockReply) UnmarshalJSON(data []byte) error {
+// decodeHexString passes the bytes of a hexadecimal JSON string to decode.
+func decodeHexString(data []byte, decode func([]byte) error) error {
 	var encoded hexutil.Bytes
 	if err := encoded.UnmarshalJSON(data); err != nil {
 		return err
@@ -64,25 +64,61 @@ func (r *rawBlockReply) UnmarshalJSON(data []byte) error {
 	if len(encoded) == 0 {
 		return errNullResult
 	}
-	return rlp.DecodeBytes(encoded, &r.block)
+	return decode(encoded)
 }
 
-// receiptReply is a receipt as a JSON object or as a hexadecimal string.
+// decodeEnvelope decodes a transaction or receipt of EIP-2718 from a hexadecimal
+// JSON string. Some clients wrap a typed one in an RLP string, as in a block.
+func decodeEnvelope(data []byte, value encoding.BinaryUnmarshaler) error {
+	return decodeHexString(data, func(encoded []byte) error {
+		if content, rest, err := rlp.SplitString(encoded); err == nil && len(rest) == 0 {
+			encoded = content
+		}
+		return value.UnmarshalBinary(encoded)
+	})
+}
+
+// rawBlockReply is a block as a string of hexadecimal RLP.
+type rawBlockReply struct{ block types.Block }
+
+func (r *rawBlockReply) UnmarshalJSON(data []byte) error {
+	return decodeHexString(data, func(encoded []byte) error { return rlp.DecodeBytes(encoded, &r.block) })
+}
+
+// rawTransactionReply is a transaction as a hexadecimal string.
+type rawTransactionReply struct{ transaction types.Transaction }
+
+func (r *rawTransactionReply) UnmarshalJSON(data []byte) error {
+	return decodeEnvelope(data, &r.transaction)
+}
+
+// receiptReply is a receipt as a JSON object or as a hexadecimal string. Of an
+// object it reads only consensus fields, and not the type, which is the transaction's.
 type receiptReply struct{ receipt types.Receipt }
 
 func (r *receiptReply) UnmarshalJSON(data []byte) error {
 	if bytes.HasPrefix(data, []byte(`"`)) {
-		var encoded hexutil.Bytes
-		if err := encoded.UnmarshalJSON(data); err != nil {
-			return err
-		}
-		return r.receipt.UnmarshalBinary(encoded)
+		return decodeEnvelope(data, &r.receipt)
 	}
-	if err := r.receipt.UnmarshalJSON(data); err != nil {
+	var fields struct {
+		Root                      *hexutil.Bytes
+		Status, CumulativeGasUsed quantity
+		Logs                      []struct {
+			Address common.Address
+			Topics  []ledger.Hash
+			Data    hexutil.Bytes
+		}
+	}
+	if err := json.Unmarshal(data, &fields); err != nil {
 		return err
 	}
-	if slices.Contains(r.receipt.Logs, nil) {
-		return errors.New("a log is null")
+	r.receipt = types.Receipt{Status: fields.Status.value.Uint64(), CumulativeGasUsed: fields.CumulativeGasUsed.value.Uint64()}
+	// Some clients send both a root and a status, of which one is a placeholder.
+	if root := fields.Root; root != nil && len(*root) == common.HashLength && ledger.Hash(*root) != (ledger.Hash{}) {
+		r.receipt.PostState = *root
+	}
+	for _, log := range fields.Logs {
+		r.receipt.Logs = append(r.receipt.Logs, &types.Log{Address: log.Address, Topics: log.Topics, Data: log.Data})
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"regexp"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
@@ -20,14 +21,33 @@ const (
 	maxRetryDelay = time.Minute
 )
 
-// JSON-RPC error codes of EIP-1474 and geth.
-const (
-	codeInvalidRequest   = -32600
-	codeInternalError    = -32603
-	codeTimeout          = -32002
-	codeResponseTooLarge = -32003
-	codeLimitExceeded    = -32005
-)
+// codeServerError is the code of every error that has none of its own.
+const codeServerError = -32000
+
+// transientMessagePattern finds the transient errors among those with codeServerError.
+var transientMessagePattern = regexp.MustCompile(`(?i)time(d )?out|deadline exceeded|rate limit|too many requests|busy|try again`)
+
+// classesByCode has the JSON-RPC error codes that are not failureTransient. Codes
+// for timeouts and overload differ among servers, so an unknown one is retried.
+var classesByCode = map[int]failureClass{
+	-32700:                     failurePermanent, // parse error
+	-32601:                     failurePermanent, // method not found
+	-32602:                     failurePermanent, // invalid parameters
+	-32604:                     failurePermanent, // Besu: method not enabled
+	-32001:                     failurePermanent, // EIP-1474: resource not found
+	-32004:                     failurePermanent, // EIP-1474: method not supported
+	-39001:                     failurePermanent, // Besu, Nethermind: no finalized block
+	-40100:                     failurePermanent, // Besu: unauthorized
+	4444:                       failurePermanent, // pruned history
+	-32005:                     failureRateLimit, // EIP-1474: limit exceeded
+	-32007:                     failureRateLimit, // QuickNode: request limit; reth: request too large
+	-32009:                     failureRateLimit, // reth: busy
+	http.StatusTooManyRequests: failureRateLimit, // Alchemy
+	-32600:                     failureBatchSize, // geth, Erigon: too many calls
+	-32003:                     failureBatchSize, // geth: response too large
+	-32010:                     failureBatchSize, // reth: too many calls
+	-32011:                     failureBatchSize, // reth: batch response too large
+}
 
 // failureClass says how to react to a failed request.
 type failureClass int
@@ -48,7 +68,7 @@ func classifyFailure(err error) failureClass {
 		return classifyStatus(status.code)
 	}
 	if reply, ok := errors.AsType[rpc.Error](err); ok {
-		return classifyErrorCode(reply.ErrorCode())
+		return classifyErrorReply(reply)
 	}
 	// A server that refuses a batch sends one object in place of an array.
 	_, isWrongType := errors.AsType[*json.UnmarshalTypeError](err)
@@ -71,16 +91,14 @@ func classifyStatus(code int) failureClass {
 	return failurePermanent
 }
 
-func classifyErrorCode(code int) failureClass {
-	switch code {
-	case codeLimitExceeded, http.StatusTooManyRequests:
-		return failureRateLimit
-	case codeInvalidRequest, codeResponseTooLarge:
-		return failureBatchSize
-	case codeInternalError, codeTimeout:
-		return failureTransient
+func classifyErrorReply(reply rpc.Error) failureClass {
+	if class, isListed := classesByCode[reply.ErrorCode()]; isListed {
+		return class
 	}
-	return failurePermanent
+	if reply.ErrorCode() == codeServerError && !transientMessagePattern.MatchString(reply.Error()) {
+		return failurePermanent
+	}
+	return failureTransient
 }
 
 // computeRetryDelay returns the delay after failureCount consecutive failures,
