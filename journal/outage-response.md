@@ -35,6 +35,31 @@ The first pacing also made `TestOneFailedProbeDetectsGroupOutage` fail, and its 
 restored. Probes of dead peers load nobody, so a sweep is now paced only if some peer answered in the last 4 s. That rule came after the
 20,000-node run, and is not measured at that size.
 
+## One budget for all probes
+
+The unpaced sweep assumed that silence means death. With 430 live peers whose replies took 3.5 s, no probe was answered within its fixed 3 s, so
+the sweep ran at full speed and marked the whole table as down. A node that is short of CPU sees the same.
+
+`internal/liveness` now schedules every probe. Pings in the 30 s after one probe, and usable peers of 430, in virtual time
+(`TestSlowPeersStayUsableAndCauseFewPings`):
+
+| Replies take | 6ec52d7 | Now |
+| --- | --- | --- |
+| 3.5 s from the start | 1,290; 2 | 15; 430 |
+| 3.5 s, after 20 ms | 1,290; 2 | 44; 430 |
+| 8 s, after 20 ms | 1,290; 3 | 150; 430 |
+
+That gain comes from late replies, which restore the peer and lengthen the timeouts of running probes. The budget is not reached there. It bounds
+the cases in which no reply ever comes: a dead link, invented contacts, a crowd of partners that vanishes. These were chosen by reasoning, not measured:
+
+| Option | Why not |
+| --- | --- |
+| Every ping costs the same | A join needs over 1,000 probes, so the burst would be as large as the fault. An answer refunds 90% instead. |
+| Strict priority between causes | 512 remembered peers, mostly gone, would delay the probes of the true neighbors by 40 s. The causes share the budget by recent cost. |
+| A smoothed mean of all round trips | One slow peer could lengthen every timeout. The median of 8 hosts needs 4. |
+
+`TestSweepFindsEveryDeadPeer` still allowed 110 s for an idle node and 45 s at peak load, from the first pacing. Both are now 20 s.
+
 ## What the review found
 
 | First version | Failure | Now |

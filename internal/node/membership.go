@@ -29,7 +29,7 @@ func (n *node) joinMesh(ctx context.Context) bool {
 	for _, peer := range n.loadPeers() {
 		discovery.Seeds = append(discovery.Seeds, peer.Contact)
 		n.table.RestorePeer(peer.Contact, time.Unix(int64(peer.FirstSeen), 0), time.Now())
-		n.prober.Schedule(peer.Contact)
+		n.prober.ScheduleRoutine(peer.Contact)
 	}
 	discovery.FindNeighbors(ctx)
 	n.tasks.Go(func() { discovery.Run(n.ctx) })
@@ -53,7 +53,7 @@ func (n *node) announceState(state *commitment.State) {
 }
 
 func (n *node) startDueProbes() {
-	n.prober.Schedule(n.table.ListDueProbes(time.Now().Add(probeCheckInterval / 2))...)
+	n.prober.ScheduleRoutine(n.table.ListDueProbes(time.Now().Add(probeCheckInterval / 2))...)
 }
 
 // runTick follows the demand for the tip, and tells the neighbors about a change of status.

@@ -49,8 +49,8 @@ func (d *Discovery) FindNeighbors(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxProbeWait)
 	defer cancel()
 	for settleEnd := time.Now().Add(probeSettleTime); time.Now().Before(settleEnd) && timing.Sleep(ctx, probePollInterval); {
-		waitingCount, totalCount := d.Prober.countScheduled()
-		if totalCount == 0 {
+		waitingCount, runningCount := d.Prober.countCandidates()
+		if waitingCount+runningCount == 0 {
 			break
 		}
 		if waitingCount > 0 {

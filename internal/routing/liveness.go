@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -82,6 +83,14 @@ func (t *Table) RecordAnswer(contact wire.Contact, status wire.Status, now time.
 	peer.DownSince, peer.LastFailure = time.Time{}, time.Time{}
 }
 
+func (t *Table) recordRoundTrip(contact wire.Contact, sample time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if peer := t.findPeer(contact); peer != nil {
+		peer.RoundTrip = liveness.UpdateRoundTrip(peer.RoundTrip, sample)
+	}
+}
+
 // RecordFailure notes a failed probe, and reports whether the peer was live before.
 func (t *Table) RecordFailure(contact wire.Contact, now time.Time) (wasLive bool) {
 	t.mutex.Lock()
@@ -90,13 +99,13 @@ func (t *Table) RecordFailure(contact wire.Contact, now time.Time) (wasLive bool
 	if peer == nil || peer.Address != contact.Address {
 		return false
 	}
-	liveness := peer.GetLiveness(now)
+	previous := peer.GetLiveness(now)
 	wasLive = peer.DownSince.IsZero()
 	if wasLive {
 		peer.DownSince = now
 	}
 	peer.LastFailure = now
-	if peer.GetLiveness(now) != liveness {
+	if peer.GetLiveness(now) != previous {
 		t.noteChange(peer)
 	}
 	// If nobody answers, the node's own link is down, and it keeps its table.

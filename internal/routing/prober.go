@@ -6,15 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
-)
-
-const (
-	// maxConcurrentProbes lets a node probe a neighborhood with 30% dead peers in one timeout.
-	maxConcurrentProbes = 64
-	// maxQueuedProbes bounds the work that unauthenticated pings can cause.
-	maxQueuedProbes = MaxTableSize
 )
 
 // Identity tells a Prober about the local node.
@@ -22,132 +16,237 @@ type Identity interface {
 	// GetContact returns the node's key, and its address if it knows one.
 	GetContact() wire.Contact
 	GetStatus() wire.Status
-	// ObservePong receives every authenticated Pong.
+	// ObservePong receives every authenticated Pong. It must not block.
 	ObservePong(peer wire.Contact, pong *wire.Pong)
 }
 
-// Prober pings peers and records the results in a table. It is safe for concurrent use.
+// Prober sends the pings that a liveness.Scheduler asks for, and records the
+// replies in a table. It is safe for concurrent use.
 type Prober struct {
 	ctx      context.Context
 	endpoint *transport.Endpoint
 	table    *Table
 	identity Identity
+	wakeup   chan struct{}
 
 	mutex     sync.Mutex
-	scheduled map[wire.Contact]struct{}
-	// Candidates come from referrals and may be invented, so they cannot delay other probes.
-	required, candidates probeQueue
-	sweeps               []*sweep // Oldest first.
-	referralCount        int
-	lastAnswerTime       time.Time
-	isSweepTimerSet      bool
+	scheduler *liveness.Scheduler
+	replies   []pingReply
+	waiters   map[wire.Contact][]chan<- bool
+
+	// Only the goroutine of runLoop uses the rest.
+	calls map[wire.Contact][]*transport.Call
+	// moves maps a peer's known contact to one at another address that has answered.
+	moves map[wire.Contact]wire.Contact
 }
 
-type probeQueue struct {
-	contacts    []wire.Contact
-	workerCount int
+type pingReply struct {
+	contact               wire.Contact
+	sentStatus            wire.Status
+	sendTime, receiveTime time.Time
+	pong                  wire.Pong
 }
 
 // NewProber returns a prober that works until ctx ends.
 func NewProber(ctx context.Context, endpoint *transport.Endpoint, table *Table, identity Identity) *Prober {
-	return &Prober{
-		ctx: ctx, endpoint: endpoint, table: table, identity: identity,
-		scheduled: make(map[wire.Contact]struct{}),
+	prober := &Prober{
+		ctx: ctx, endpoint: endpoint, table: table, identity: identity, wakeup: make(chan struct{}, 1),
+		scheduler: liveness.NewScheduler(livenessView{table}), waiters: make(map[wire.Contact][]chan<- bool),
+		calls: make(map[wire.Contact][]*transport.Call), moves: make(map[wire.Contact]wire.Contact),
 	}
+	go prober.runLoop()
+	return prober
 }
 
-// Schedule probes contacts in the background. Each probe also tells the peer the node's status.
+// Schedule probes, in the background, contacts that are expected to answer.
+// Each probe also tells the peer the node's status.
 func (p *Prober) Schedule(contacts ...wire.Contact) {
-	p.enqueueProbes(contacts, &p.required)
+	p.enqueueProbes(contacts, liveness.ClassIntroduced)
+}
+
+// ScheduleRoutine is like Schedule, for table entries that may have been down for long.
+func (p *Prober) ScheduleRoutine(contacts ...wire.Contact) {
+	p.enqueueProbes(contacts, liveness.ClassDown)
 }
 
 // scheduleCandidates probes, in order, those contacts that the table has room for.
 func (p *Prober) scheduleCandidates(contacts []wire.Contact) {
-	p.enqueueProbes(contacts, &p.candidates)
-}
-
-// countScheduled returns the number of probes that are waiting, and that are waiting or running.
-func (p *Prober) countScheduled() (waitingCount, totalCount int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.required.contacts) + len(p.candidates.contacts), len(p.scheduled)
-}
-
-func (p *Prober) enqueueProbes(contacts []wire.Contact, queue *probeQueue) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, contact := range contacts {
-		p.enqueueProbe(contact, queue)
+		p.scheduler.EnqueueProbe(contact, liveness.ClassReferred)
 	}
+	p.wakeLoop()
 }
 
-// enqueueProbe requires p.mutex.
-func (p *Prober) enqueueProbe(contact wire.Contact, queue *probeQueue) {
-	if _, isScheduled := p.scheduled[contact]; isScheduled || len(queue.contacts) >= maxQueuedProbes {
-		return
-	}
-	p.scheduled[contact] = struct{}{}
-	queue.contacts = append(queue.contacts, contact)
-	if queue.workerCount < maxConcurrentProbes {
-		queue.workerCount++
-		go p.runWorker(queue)
-	}
-}
-
-func (p *Prober) runWorker(queue *probeQueue) {
+// countCandidates returns the numbers of waiting and running probes of scheduleCandidates.
+func (p *Prober) countCandidates() (waitingCount, runningCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(queue.contacts) > 0 && p.ctx.Err() == nil {
-		contact := queue.contacts[0]
-		queue.contacts = queue.contacts[1:]
-		p.mutex.Unlock()
-		p.runScheduledProbe(contact, queue == &p.required)
-		p.mutex.Lock()
-	}
-	queue.workerCount--
+	return p.scheduler.CountProbes(liveness.ClassReferred)
 }
 
-func (p *Prober) runScheduledProbe(contact wire.Contact, isRequired bool) {
-	sent := p.identity.GetStatus()
-	hasAnswered := (isRequired || p.table.NeedsProbe(contact, nil, time.Now())) && p.Probe(contact)
+// Probe is like Schedule, but waits, and reports whether contact answered before the timeout.
+func (p *Prober) Probe(contact wire.Contact) bool {
+	result := make(chan bool, 1)
 	p.mutex.Lock()
-	delete(p.scheduled, contact)
+	if p.enqueueProbe(contact, liveness.ClassIntroduced) {
+		p.waiters[contact] = append(p.waiters[contact], result)
+	} else {
+		result <- false
+	}
 	p.mutex.Unlock()
+	select {
+	case hasAnswered := <-result:
+		return hasAnswered
+	case <-p.ctx.Done():
+		return false
+	}
+}
+
+// ObserveReferral notes that the node referred a client to other peers.
+func (p *Prober) ObserveReferral() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.scheduler.RecordReferral() {
+		p.wakeLoop()
+	}
+}
+
+func (p *Prober) enqueueProbes(contacts []wire.Contact, class liveness.Class) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, contact := range contacts {
+		p.enqueueProbe(contact, class)
+	}
+}
+
+// enqueueProbe uses class unless contact is a live peer. It requires p.mutex.
+func (p *Prober) enqueueProbe(contact wire.Contact, class liveness.Class) bool {
+	if peer, _ := (livenessView{p.table}).GetPeer(contact); peer.IsLive {
+		class = liveness.ClassLive
+	}
+	p.wakeLoop()
+	return p.scheduler.EnqueueProbe(contact, class)
+}
+
+func (p *Prober) wakeLoop() {
+	select {
+	case p.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (p *Prober) runLoop() {
+	for p.ctx.Err() == nil {
+		var timeout <-chan time.Time
+		if deadline := p.runStep(); !deadline.IsZero() {
+			timeout = time.After(time.Until(deadline))
+		}
+		select {
+		case <-p.wakeup:
+		case <-timeout:
+		case <-p.ctx.Done():
+		}
+	}
+}
+
+// runStep applies the replies before the timeouts, and returns the scheduler's next deadline.
+func (p *Prober) runStep() time.Time {
+	p.mutex.Lock()
+	replies := p.replies
+	p.replies = nil
+	p.mutex.Unlock()
+	for index := range replies {
+		p.applyReply(&replies[index])
+	}
+	p.mutex.Lock()
+	actions := p.scheduler.Step(time.Now())
+	for _, contact := range actions.Timeouts {
+		p.notifyWaiters(contact, false)
+	}
+	p.mutex.Unlock()
+	for _, contact := range actions.Timeouts {
+		p.applyTimeout(contact)
+	}
+	for _, contact := range actions.Pings {
+		p.sendPing(contact)
+	}
+	return actions.Deadline
+}
+
+// sendPing treats an invalid key or reply as silence, so that it costs the same budget.
+func (p *Prober) sendPing(contact wire.Contact) {
+	self := p.identity.GetContact()
+	reply := pingReply{contact: contact, sentStatus: p.identity.GetStatus(), sendTime: time.Now()}
+	call, err := p.endpoint.StartMessage(contact, &wire.Ping{Sender: &self, Status: reply.sentStatus}, 0, func(data []byte) {
+		reply.receiveTime = time.Now()
+		if wire.Decode(data, &reply.pong) != nil || !isOwnAddress(&reply.pong, contact.Address) {
+			return
+		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.replies = append(p.replies, reply)
+		p.wakeLoop()
+	})
+	if err == nil {
+		p.calls[contact] = append(p.calls[contact], call)
+	}
+}
+
+func (p *Prober) applyReply(reply *pingReply) {
+	contact, now, roundTrip := reply.contact, time.Now(), reply.receiveTime.Sub(reply.sendTime)
+	closeCalls(p.calls[contact])
+	delete(p.calls, contact)
+	delete(p.moves, contact)
+	known, isKnown := p.table.GetPeer(contact)
+	// Anybody can relay pings to a peer, so it moves only if its known address has gone silent.
+	mayBeRelayed := isKnown && known.Address != contact.Address && known.DownSince.IsZero()
+	if known.LastSeen.After(reply.sendTime) {
+		reply.pong.Status = known.Status // This reply may have been overtaken by a newer one.
+	}
+	p.mutex.Lock()
+	p.scheduler.RecordAnswer(contact, roundTrip, now)
+	if !mayBeRelayed {
+		p.table.RecordAnswer(contact, reply.pong.Status, now)
+		p.table.recordRoundTrip(contact, roundTrip)
+	}
+	p.notifyWaiters(contact, !mayBeRelayed)
+	p.mutex.Unlock()
+	if mayBeRelayed {
+		p.moves[known.Contact] = contact
+		p.Schedule(known.Contact)
+		return
+	}
+	p.identity.ObservePong(contact, &reply.pong)
 	// Schedule ignores a contact during its probe, so the peer may have missed an announcement.
-	if current := p.identity.GetStatus(); hasAnswered && (current.Version != sent.Version || !IsPlacementEqual(current, sent)) {
+	if current := p.identity.GetStatus(); current.Version != reply.sentStatus.Version || !IsPlacementEqual(current, reply.sentStatus) {
 		p.Schedule(contact)
 	}
 }
 
-// Probe pings contact, records the result and reports whether it answered.
-func (p *Prober) Probe(contact wire.Contact) bool {
-	// Anybody can relay pings to a peer, so it moves only if its known address has gone silent.
-	if known, ok := p.table.GetPeer(contact); ok && known.Address != contact.Address && known.DownSince.IsZero() && p.Probe(known.Contact) {
-		return false
+func (p *Prober) applyTimeout(contact wire.Contact) {
+	calls := p.calls[contact]
+	delete(p.calls, contact)
+	time.AfterFunc(liveness.LateReplyWindow, func() { closeCalls(calls) })
+	if moved, hasMoved := p.moves[contact]; hasMoved {
+		delete(p.moves, contact)
+		p.Schedule(moved)
 	}
-	self := p.identity.GetContact()
-	var pong wire.Pong
-	err := p.endpoint.Exchange(p.ctx, contact, &wire.Ping{Sender: &self, Status: p.identity.GetStatus()}, &pong)
-	if p.ctx.Err() != nil {
-		return false
+}
+
+// notifyWaiters requires p.mutex.
+func (p *Prober) notifyWaiters(contact wire.Contact, hasAnswered bool) {
+	for _, result := range p.waiters[contact] {
+		result <- hasAnswered
 	}
-	now := time.Now()
-	previous, _ := p.table.GetPeer(contact)
-	if err != nil || !isOwnAddress(&pong, contact.Address) {
-		if p.table.RecordFailure(contact, now) {
-			p.extendSweep(previous, now)
-		}
-		return false
+	delete(p.waiters, contact)
+}
+
+func closeCalls(calls []*transport.Call) {
+	for _, call := range calls {
+		call.Close()
 	}
-	p.table.RecordAnswer(contact, pong.Status, now)
-	p.mutex.Lock()
-	p.lastAnswerTime = now
-	p.mutex.Unlock()
-	if !previous.DownSince.IsZero() {
-		p.extendSweep(previous, now)
-	}
-	p.identity.ObservePong(contact, &pong)
-	return true
 }
 
 // isOwnAddress rejects an answer that somebody relayed from another address

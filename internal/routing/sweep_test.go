@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -30,8 +31,8 @@ func TestSweepFindsEveryDeadPeer(t *testing.T) {
 	}{
 		"partners":           {true, 0, 20},
 		"peers of busy node": {false, 20, 20},
-		"peers at peak load": {false, 6, 45},
-		"peers of idle node": {false, 0, deadPeerCount + 10},
+		"peers at peak load": {false, 6, 20},
+		"peers of idle node": {false, 0, 20},
 	} {
 		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 			table, prober, live := startOutage(t, mesh, test.arePartners)
@@ -53,7 +54,7 @@ func TestSweepOfIdleNodeIsPacedWhilePeersAnswer(t *testing.T) {
 		table, prober, live := startOutage(t, mesh, false)
 		for range intervalCount {
 			prober.Schedule(live)
-			time.Sleep(routing.SweepInterval)
+			time.Sleep(liveness.SweepInterval)
 		}
 		if downCount := deadPeerCount + 1 - table.CountUsable(time.Now()); downCount > intervalCount {
 			t.Errorf("%d peers were probed in %d intervals", downCount, intervalCount)
@@ -77,7 +78,7 @@ func TestSecondOutageDuringSweepIsDetected(t *testing.T) {
 			for _, peer := range peers[1:] {
 				peer.Stop()
 			}
-			time.Sleep(routing.SweepMinAge)
+			time.Sleep(liveness.SweepMinAge)
 			prober.Schedule(peers[1].Contact)
 			time.Sleep(3 * time.Minute)
 			testmesh.RequireEqual(t, "usable peer count", table.CountUsable(time.Now()), 1)

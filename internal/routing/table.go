@@ -45,6 +45,8 @@ type Peer struct {
 	// LastSeen. They are zero for a live peer.
 	DownSince, LastFailure time.Time
 	BannedUntil            time.Time
+	// RoundTrip is a high estimate of the time that the peer takes to answer a ping.
+	RoundTrip time.Duration
 	// IsPartner marks a peer that shares records with this node.
 	IsPartner bool
 	banCount  uint8

@@ -3,9 +3,9 @@ package simulator
 import (
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -24,19 +24,11 @@ type detections struct {
 	swept detection
 }
 
-// computeProbeTimeout returns the time that a probe of a silent peer takes.
-func computeProbeTimeout() (total time.Duration) {
-	for _, timeout := range transport.ExchangeTimeouts {
-		total += timeout
-	}
-	return total
-}
-
 // measureDetections runs a routing.Table's probe schedule against silent peers.
 func measureDetections() detections {
 	// The low byte of a position scales its probe interval, and 0x80 is the factor 1.
 	const nearPosition, farPosition = 0x80, 1<<63 | 0x80
-	partner, sweepDelay := measureDetection(nearPosition, true), 2*computeProbeTimeout()
+	partner, sweepDelay := measureDetection(nearPosition, true), 2*liveness.MinProbeTimeout
 	return detections{
 		partner: partner, neighbor: measureDetection(nearPosition, false), far: measureDetection(farPosition, false),
 		swept: detection{suspected: sweepDelay, dead: sweepDelay + partner.dead - partner.suspected},
@@ -50,17 +42,16 @@ func measureDetection(position uint64, isPartner bool) (delays detection) {
 	for index := range uint64(routing.MinNeighborhoodSize) {
 		table.RecordAnswer(wire.Contact{Position: (index + 1) << 32}, wire.Status{}, convertTime(0))
 	}
-	probeTimeout := computeProbeTimeout()
 	for now := time.Duration(0); ; now += time.Second {
 		for _, due := range table.ListDueProbes(convertTime(now)) {
 			if due != silent {
 				table.RecordAnswer(due, wire.Status{}, convertTime(now))
-			} else if table.RecordFailure(silent, convertTime(now+probeTimeout)) {
-				delays.suspected = now + probeTimeout
+			} else if table.RecordFailure(silent, convertTime(now+liveness.MinProbeTimeout)) {
+				delays.suspected = now + liveness.MinProbeTimeout
 			}
 		}
 		if peer, _ := table.GetPeer(silent); peer.GetLiveness(convertTime(now)) == placement.Dead {
-			delays.dead = now + probeTimeout
+			delays.dead = now + liveness.MinProbeTimeout
 			return delays
 		}
 	}

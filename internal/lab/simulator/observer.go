@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -84,11 +84,11 @@ func (o *observer) advanceDiscovery() {
 
 // extendSweep reacts to the failure of a live peer.
 func (o *observer) extendSweep(isPartner bool) {
-	cutoff := convertTime(o.now - routing.SweepMinAge)
+	cutoff := convertTime(o.now - liveness.SweepMinAge)
 	if o.sweepBacklog == 0 {
 		o.sweepCutoff = cutoff
 	}
-	o.sweepBacklog = min(o.sweepBacklog+routing.SweepFanout, routing.MaxSweepBacklog)
+	o.sweepBacklog = min(o.sweepBacklog+liveness.SweepFanout, liveness.MaxSweepBacklog)
 	if isPartner {
 		o.probePeers(o.table.ListContacts(func(peer *routing.Peer) bool { return peer.IsPartner && isStale(peer, cutoff) }))
 	}
@@ -96,7 +96,7 @@ func (o *observer) extendSweep(isPartner bool) {
 
 // advanceSweep makes one step's paced probes, closest peer first.
 func (o *observer) advanceSweep() {
-	count := min(o.sweepBacklog, int(stepInterval/routing.SweepInterval))
+	count := min(o.sweepBacklog, int(stepInterval/liveness.SweepInterval))
 	o.sweepBacklog -= count
 	var contacts []wire.Contact
 	for peer := range o.table.WalkClosest(o.self.Position) {
@@ -135,5 +135,5 @@ func (o *observer) probePeer(contact wire.Contact) (pingCount int) {
 	if failed, _ := o.table.GetPeer(contact); o.table.RecordFailure(contact, now) {
 		o.extendSweep(failed.IsPartner)
 	}
-	return len(transport.ExchangeTimeouts)
+	return liveness.PingsPerProbe
 }

@@ -1,0 +1,41 @@
+package liveness
+
+import "time"
+
+// The budget is a token bucket, in probes. In t seconds a node starts at most
+// BudgetBurst + t*BudgetRate probes that time out, and 1/answeredPingCost times
+// as many that are answered.
+const (
+	// BudgetBurst covers the dead peers among all partners and neighbors after a 30% outage, twice.
+	BudgetBurst = 192
+	// BudgetRate, per second, is ten times a node's routine probes. It costs at most 10 kB/s.
+	BudgetRate = 8
+	// answeredPingCost is what remains of the charge after an answer, per ping
+	// sent. It lets a joining node fill its table from one burst.
+	answeredPingCost = 0.1
+	// budgetReserve is available only to ClassLive, so that gossip and the
+	// detection of a partner's failure never wait for other probes.
+	budgetReserve = 32
+)
+
+// budget holds the time at which the bucket is full. The zero value is full.
+type budget struct {
+	fullTime time.Time
+}
+
+func computeRefillTime(tokenCount float64) time.Duration {
+	return time.Duration(tokenCount * float64(time.Second) / BudgetRate)
+}
+
+// getAvailableTime returns the earliest time at which the bucket holds tokenCount tokens.
+func (b *budget) getAvailableTime(tokenCount float64) time.Time {
+	return b.fullTime.Add(-computeRefillTime(BudgetBurst - tokenCount))
+}
+
+// chargeTokens removes tokenCount tokens, or refunds them if it is negative.
+func (b *budget) chargeTokens(tokenCount float64, now time.Time) {
+	if b.fullTime.Before(now) {
+		b.fullTime = now
+	}
+	b.fullTime = b.fullTime.Add(computeRefillTime(tokenCount))
+}

@@ -1,0 +1,257 @@
+// Package liveness decides when a node pings which peer, and when a silent peer
+// counts as down. It does no I/O and reads no clock.
+//
+// A probe is up to PingsPerProbe pings, whose timeouts follow the measured round
+// trips. Every probe, whatever its cause, is paid from one budget.
+package liveness
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// maxTimerDelay is how late Step may run before the node counts as stalled.
+const maxTimerDelay = 100 * time.Millisecond
+
+// Peer is what the scheduler needs to know about a table entry.
+type Peer struct {
+	wire.Contact
+	IsLive bool
+	// IsPartner marks a peer that shares records with this node.
+	IsPartner bool
+	// LastProbeTime is when the latest probe was answered or failed.
+	LastProbeTime time.Time
+	// RoundTrip is the estimate of UpdateRoundTrip.
+	RoundTrip time.Duration
+}
+
+// Table is the scheduler's view of a routing table.
+type Table interface {
+	// GetPeer returns the entry with contact's key and address.
+	GetPeer(contact wire.Contact) (Peer, bool)
+	// WalkPeers yields the entries, closest to the node first.
+	WalkPeers() iter.Seq[Peer]
+	// NeedsContact reports whether an answer from contact would add or move an entry.
+	NeedsContact(contact wire.Contact, now time.Time) bool
+	// RecordFailure marks contact as down, and reports whether it was live.
+	RecordFailure(contact wire.Contact, now time.Time) bool
+}
+
+// Actions is what the caller of Step must do.
+type Actions struct {
+	// Pings are the contacts to send one ping to.
+	Pings []wire.Contact
+	// Timeouts are the contacts whose probe has failed. They precede Pings.
+	Timeouts []wire.Contact
+	// Deadline is when to call Step again. It is zero if there is nothing to wait for.
+	Deadline time.Time
+}
+
+func (a *Actions) addDeadline(deadline time.Time) {
+	if a.Deadline.IsZero() || deadline.Before(a.Deadline) {
+		a.Deadline = deadline
+	}
+}
+
+type probe struct {
+	contact   wire.Contact
+	class     Class
+	roundTrip time.Duration
+	pingCount int
+	// waitStart is when the current timeout began.
+	waitStart  time.Time
+	isExtended bool
+}
+
+// Scheduler holds a node's waiting and running probes. Step must follow each
+// change. It is not safe for concurrent use.
+type Scheduler struct {
+	table          Table
+	budget         budget
+	queues         [classCount]classQueue
+	running        []*probe
+	sweeper        sweeper
+	roundTrips     recentRoundTrips
+	lastAnswerTime time.Time
+}
+
+// NewScheduler returns a scheduler with a full budget.
+func NewScheduler(table Table) *Scheduler {
+	scheduler := &Scheduler{table: table}
+	for class := range classCount {
+		scheduler.queues[class].recentCost.HalfLife = costHalfLife
+	}
+	return scheduler
+}
+
+// EnqueueProbe adds a probe of contact, unless one is running. It returns false if the queue of class is full.
+func (s *Scheduler) EnqueueProbe(contact wire.Contact, class Class) bool {
+	return s.findRunning(contact) >= 0 || s.queues[class].pushContact(contact)
+}
+
+// CountProbes returns the numbers of waiting and running probes of class.
+func (s *Scheduler) CountProbes(class Class) (waitingCount, runningCount int) {
+	return len(s.queues[class].waiting), s.queues[class].runningCount
+}
+
+// RecordAnswer notes a reply that came roundTrip after its ping, in time or late.
+// The caller updates the table afterwards.
+func (s *Scheduler) RecordAnswer(contact wire.Contact, roundTrip time.Duration, now time.Time) {
+	s.lastAnswerTime = now
+	s.roundTrips.addSample(contact.Address.Addr(), roundTrip)
+	index := s.findRunning(contact)
+	if index < 0 {
+		return // A late reply shows that the peer never left, so no other is expected to return.
+	}
+	answered := s.running[index]
+	s.running = slices.Delete(s.running, index, index+1)
+	s.queues[answered.class].runningCount--
+	s.chargeClass(answered.class, float64(answered.pingCount)*answeredPingCost-1, now)
+	if peer, isKnown := s.table.GetPeer(contact); isKnown && !peer.IsLive {
+		s.startSweep(peer, now)
+	}
+}
+
+// RecordReferral notes that the node referred a client to other peers, and reports whether Step is due.
+func (s *Scheduler) RecordReferral() bool {
+	return s.sweeper.recordReferral()
+}
+
+// Step fails, repeats and starts the probes that are due at now.
+func (s *Scheduler) Step(now time.Time) (actions Actions) {
+	for _, failed := range s.advanceRunning(&actions, now) {
+		s.failProbe(failed, now)
+		actions.Timeouts = append(actions.Timeouts, failed.contact)
+	}
+	s.sweeper.advancePace(now)
+	for class, ok := s.selectClass(now); ok; class, ok = s.selectClass(now) {
+		if contact, isNeeded := s.takeContact(class, now); isNeeded {
+			s.startProbe(contact, class, now)
+			actions.Pings = append(actions.Pings, contact)
+		}
+	}
+	for _, running := range s.running {
+		actions.addDeadline(s.getDeadline(running))
+	}
+	for class := range classCount {
+		if startTime, isReady := s.getStartTime(class); isReady {
+			actions.addDeadline(startTime)
+		}
+	}
+	if len(s.sweeper.sweeps) > 0 {
+		actions.addDeadline(s.sweeper.nextCreditTime)
+	}
+	return actions
+}
+
+func (s *Scheduler) findRunning(contact wire.Contact) int {
+	return slices.IndexFunc(s.running, func(running *probe) bool { return running.contact == contact })
+}
+
+// getDeadline uses the current median, so late replies extend the probes that are already running.
+func (s *Scheduler) getDeadline(running *probe) time.Time {
+	return running.waitStart.Add(computePingTimeout(running.pingCount, max(running.roundTrip, s.roundTrips.median)))
+}
+
+// advanceRunning repeats the pings that have timed out, and removes and returns the probes that have none left.
+func (s *Scheduler) advanceRunning(actions *Actions, now time.Time) (failed []*probe) {
+	s.running = slices.DeleteFunc(s.running, func(running *probe) bool {
+		switch delay := now.Sub(s.getDeadline(running)); {
+		case delay < 0:
+		case running.pingCount < PingsPerProbe:
+			running.pingCount, running.waitStart = running.pingCount+1, now
+			actions.Pings = append(actions.Pings, running.contact)
+		case delay > maxTimerDelay && !running.isExtended:
+			// The node itself has stalled, and the reply may be in its socket buffer.
+			running.isExtended, running.waitStart = true, now
+		default:
+			failed = append(failed, running)
+			return true
+		}
+		return false
+	})
+	return failed
+}
+
+func (s *Scheduler) failProbe(failed *probe, now time.Time) {
+	s.queues[failed.class].runningCount--
+	// A partner that failed earlier in this step has queued the contact again.
+	s.queues[ClassLive].removeContact(failed.contact)
+	peer, _ := s.table.GetPeer(failed.contact)
+	if !s.table.RecordFailure(failed.contact, now) {
+		return
+	}
+	s.startSweep(peer, now)
+	// The sweep's pace protects live peers. While none answers, only the budget applies.
+	if now.Sub(s.lastAnswerTime) > MinProbeTimeout {
+		s.sweeper.addCredits(SweepFanout)
+	}
+}
+
+// startSweep reacts to a change of a peer whose previous state is trigger. Repair
+// depends on the partners, so if trigger is one, the others do not wait for the sweep's pace.
+func (s *Scheduler) startSweep(trigger Peer, now time.Time) {
+	fresh := newSweep(trigger, now)
+	s.sweeper.extendSweep(fresh, trigger, now)
+	if !trigger.IsPartner {
+		return
+	}
+	class := ClassDown
+	if trigger.IsLive {
+		class = ClassLive
+	}
+	for peer := range s.table.WalkPeers() {
+		if peer.IsPartner && peer.Contact != trigger.Contact && fresh.includes(peer) {
+			s.EnqueueProbe(peer.Contact, class)
+		}
+	}
+}
+
+// getStartTime returns when the budget allows a probe of class, and whether one waits only for that.
+func (s *Scheduler) getStartTime(class Class) (startTime time.Time, isReady bool) {
+	queue, tokenCount := &s.queues[class], 1.0
+	if class != ClassLive {
+		tokenCount += budgetReserve
+	}
+	isWaiting := len(queue.waiting) > 0 || class == classSweep && s.sweeper.creditCount > 0
+	return s.budget.getAvailableTime(tokenCount), isWaiting && queue.runningCount < maxRunningPerClass
+}
+
+// selectClass returns the class with the lowest recent cost among those that can start a probe.
+func (s *Scheduler) selectClass(now time.Time) (selected Class, isFound bool) {
+	for class := range classCount {
+		if startTime, isReady := s.getStartTime(class); !isReady || startTime.After(now) {
+			continue
+		}
+		if !isFound || s.queues[class].recentCost.GetValue(now) < s.queues[selected].recentCost.GetValue(now) {
+			selected, isFound = class, true
+		}
+	}
+	return selected, isFound
+}
+
+func (s *Scheduler) takeContact(class Class, now time.Time) (contact wire.Contact, isNeeded bool) {
+	if class == classSweep {
+		return s.sweeper.takeContact(s.table, func(contact wire.Contact) bool { return s.findRunning(contact) >= 0 })
+	}
+	contact = s.queues[class].popContact()
+	return contact, class != ClassReferred || s.table.NeedsContact(contact, now)
+}
+
+func (s *Scheduler) startProbe(contact wire.Contact, class Class, now time.Time) {
+	for other := range classCount {
+		s.queues[other].removeContact(contact)
+	}
+	peer, _ := s.table.GetPeer(contact)
+	s.running = append(s.running, &probe{contact: contact, class: class, roundTrip: peer.RoundTrip, pingCount: 1, waitStart: now})
+	s.queues[class].runningCount++
+	s.chargeClass(class, 1, now)
+}
+
+func (s *Scheduler) chargeClass(class Class, tokenCount float64, now time.Time) {
+	s.budget.chargeTokens(tokenCount, now)
+	s.queues[class].recentCost.AddValue(tokenCount, now)
+}

@@ -1,0 +1,202 @@
+package liveness
+
+import (
+	"iter"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/nuvola-mesh/nuvola/internal/testmesh/property"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const fastRoundTrip = 80 * time.Millisecond
+
+var startTime = time.Unix(1_800_000_000, 0)
+
+func newContact(index int) wire.Contact {
+	return wire.Contact{Position: uint64(index), Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 8), byte(index), 1}), 1)}
+}
+
+type pendingReply struct {
+	contact               wire.Contact
+	sendTime, arrivalTime time.Time
+}
+
+// simulation is a Table, and drives a Scheduler on a simulated clock.
+type simulation struct {
+	*Scheduler
+	now   time.Time
+	peers []Peer
+	// getRoundTrip returns 0 for a contact that does not answer.
+	getRoundTrip            func(index int) time.Duration
+	replies                 []pendingReply
+	pingCount, timeoutCount int
+	answerCount             int
+}
+
+func newSimulation(peerCount int, getRoundTrip func(int) time.Duration) *simulation {
+	s := &simulation{now: startTime, getRoundTrip: getRoundTrip}
+	for index := range peerCount {
+		s.peers = append(s.peers, Peer{Contact: newContact(index), IsLive: true, LastProbeTime: startTime.Add(-time.Minute)})
+	}
+	s.Scheduler = NewScheduler(s)
+	return s
+}
+
+func answerRange(start, end int) func(int) time.Duration {
+	return func(index int) time.Duration {
+		if index < start || index >= end {
+			return 0
+		}
+		return fastRoundTrip
+	}
+}
+
+func (s *simulation) GetPeer(contact wire.Contact) (Peer, bool) {
+	if contact.Position >= uint64(len(s.peers)) {
+		return Peer{}, false
+	}
+	return s.peers[contact.Position], true
+}
+
+func (s *simulation) WalkPeers() iter.Seq[Peer]               { return slices.Values(s.peers) }
+func (*simulation) NeedsContact(wire.Contact, time.Time) bool { return true }
+
+func (s *simulation) RecordFailure(contact wire.Contact, _ time.Time) bool {
+	return s.setLiveness(contact, false)
+}
+
+func (s *simulation) setLiveness(contact wire.Contact, isLive bool) (wasLive bool) {
+	peer, isKnown := s.GetPeer(contact)
+	if isKnown {
+		s.peers[contact.Position].IsLive, s.peers[contact.Position].LastProbeTime = isLive, s.now
+	}
+	return peer.IsLive
+}
+
+func (s *simulation) enqueueRange(start, end int, class Class) {
+	for index := start; index < end; index++ {
+		s.EnqueueProbe(newContact(index), class)
+	}
+}
+
+func (s *simulation) advanceClock(duration time.Duration) {
+	for end := s.now.Add(duration); s.now.Before(end); {
+		s.replies = slices.DeleteFunc(s.replies, func(reply pendingReply) bool {
+			if reply.arrivalTime.After(s.now) {
+				return false
+			}
+			s.RecordAnswer(reply.contact, s.now.Sub(reply.sendTime), s.now)
+			s.setLiveness(reply.contact, true)
+			s.answerCount++
+			return true
+		})
+		actions := s.Step(s.now)
+		s.pingCount += len(actions.Pings)
+		s.timeoutCount += len(actions.Timeouts)
+		for _, contact := range actions.Pings {
+			if roundTrip := s.getRoundTrip(int(contact.Position)); roundTrip > 0 {
+				s.replies = append(s.replies, pendingReply{contact, s.now, s.now.Add(roundTrip)})
+			}
+		}
+		for _, reply := range s.replies {
+			actions.addDeadline(reply.arrivalTime)
+		}
+		actions.addDeadline(end)
+		s.now = actions.Deadline
+	}
+}
+
+func TestNoWorkloadExceedsBudget(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		var roundTrips []time.Duration
+		s := newSimulation(300, func(index int) time.Duration { return roundTrips[index%len(roundTrips)] })
+		for index := range rapid.IntRange(0, len(s.peers)).Draw(t, "partnerCount") {
+			s.peers[index].IsPartner = true
+		}
+		for range 6 {
+			roundTrips = rapid.SliceOfN(rapid.SampledFrom([]time.Duration{0, fastRoundTrip, 4 * time.Second, 29 * time.Second}), 1, 4).Draw(t, "roundTrips")
+			s.enqueueRange(0, rapid.IntRange(0, 600).Draw(t, "contactCount"), Class(rapid.IntRange(0, int(ClassDown)).Draw(t, "class")))
+			for range rapid.IntRange(0, 500).Draw(t, "referralCount") {
+				s.RecordReferral()
+			}
+			s.advanceClock(time.Duration(rapid.IntRange(1, 30).Draw(t, "seconds")) * time.Second)
+			limit := BudgetBurst + BudgetRate*s.now.Sub(startTime).Seconds()
+			if float64(s.timeoutCount) > limit || float64(s.pingCount)*answeredPingCost > limit {
+				t.Fatalf("%d pings and %d timeouts exceed a budget of %g", s.pingCount, s.timeoutCount, limit)
+			}
+		}
+	})
+}
+
+func TestGroupOutageIsDetectedAtAnyIndexOfLivePeer(t *testing.T) {
+	const deadCount = 100
+	for liveIndex := range deadCount {
+		s := newSimulation(deadCount+1, answerRange(liveIndex, liveIndex+1))
+		s.EnqueueProbe(newContact(deadCount), ClassLive)
+		s.advanceClock(20 * time.Second)
+		if s.timeoutCount != deadCount {
+			t.Errorf("liveIndex=%d: %d probes failed, expected %d", liveIndex, s.timeoutCount, deadCount)
+		}
+	}
+}
+
+func TestLossOfOwnLinkStaysWithinBudgetAndEnds(t *testing.T) {
+	s := newSimulation(1000, answerRange(0, 0))
+	s.EnqueueProbe(newContact(0), ClassLive)
+	s.advanceClock(time.Minute)
+	if limit := PingsPerProbe * (BudgetBurst + 60*BudgetRate); s.pingCount > limit {
+		t.Errorf("%d pings in a minute, expected at most %d", s.pingCount, limit)
+	}
+	s.advanceClock(2 * time.Minute)
+	if deadline := s.Step(s.now).Deadline; s.timeoutCount != len(s.peers) || !deadline.IsZero() {
+		t.Errorf("%d probes failed and the deadline is %v, expected %d and none", s.timeoutCount, deadline, len(s.peers))
+	}
+}
+
+func TestSilentContactsDoNotStarveOtherClasses(t *testing.T) {
+	for class, timeout := range map[Class]time.Duration{ClassLive: time.Second / 2, ClassIntroduced: 4 * time.Second, ClassReferred: 4 * time.Second} {
+		const liveCount = 100
+		s := newSimulation(0, answerRange(0, liveCount))
+		for _, other := range []Class{ClassIntroduced, ClassReferred, ClassDown} {
+			if other != class {
+				s.enqueueRange(5000*int(other), 5000*int(other+1), other)
+			}
+		}
+		s.advanceClock(time.Minute)
+		s.enqueueRange(0, liveCount, class)
+		s.advanceClock(timeout)
+		if waitingCount, _ := s.CountProbes(ClassDown); s.answerCount != liveCount || waitingCount > maxQueuedPerClass {
+			t.Errorf("class %d: %d of %d answers after %v, and %d waiting probes", class, s.answerCount, liveCount, timeout, waitingCount)
+		}
+	}
+}
+
+func TestStalledNodeWaitsForBufferedReply(t *testing.T) {
+	s := newSimulation(1, answerRange(0, 0))
+	s.EnqueueProbe(newContact(0), ClassLive)
+	s.advanceClock(2 * time.Second)
+	for stallCount := range 2 {
+		s.now = s.now.Add(time.Minute)
+		if timeouts := s.Step(s.now).Timeouts; len(timeouts) != stallCount {
+			t.Errorf("%d timeouts after stall %d, expected %d", len(timeouts), stallCount+1, stallCount)
+		}
+	}
+}
+
+func TestOneHostCannotRaiseCommonRoundTrip(t *testing.T) {
+	var recent recentRoundTrips
+	for index := range recentHostCount {
+		recent.addSample(newContact(index).Address.Addr(), fastRoundTrip)
+	}
+	for range 100 {
+		recent.addSample(newContact(0).Address.Addr(), time.Minute)
+	}
+	if recent.median != fastRoundTrip {
+		t.Errorf("the median is %v, expected %v", recent.median, fastRoundTrip)
+	}
+}
