@@ -60,8 +60,11 @@ var reachabilityTexts = map[reachability.State]string{
 
 func formatNodeRows(status node.Status) [][]string {
 	const percent = 100
-	state := "joining"
-	if status.Ready {
+	state, writes := "joining", "ok"
+	if fault := status.WriteFault; fault != nil {
+		state = "NOT READY"
+		writes = fmt.Sprintf("FAILING since %s, so it declines offers: %s (%s)", fault.Since.Format(time.RFC3339), fault.Advice, fault.Error)
+	} else if status.Ready {
 		state = "ready"
 	}
 	return [][]string{
@@ -69,6 +72,7 @@ func formatNodeRows(status node.Status) [][]string {
 		{"State:", fmt.Sprintf("%s, up for %s, knows %d blocks", state, time.Duration(status.UptimeSeconds)*time.Second, status.BlockCount)},
 		{"Reachability:", reachabilityTexts[status.Reachability]},
 		{"Disk:", fmt.Sprintf("%s of %s, %d records", units.FormatRoundedSize(status.UsedBytes), units.FormatRoundedSize(status.CapBytes), status.RecordCount)},
+		{"Writes:", writes},
 		{"Radius:", fmt.Sprintf("%.3g%% of the ID space", percent*status.Radius)},
 		{"Peers:", fmt.Sprintf("%d, in a mesh of about %d nodes", status.PeerCount, status.NetworkSize)},
 		{"Traffic:", fmt.Sprintf("%s sent, %s received, upload limit %s",

@@ -54,7 +54,16 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addGauge("nuvola_unreachable", "1 if peers cannot reach the node's UDP port.", func() float64 {
 		return convertBool(n.reachability.GetState() == reachability.Unreachable)
 	})
-	addGauge("nuvola_ready", "1 once the node has peers and their newest checkpoint.", func() float64 { return convertBool(n.readyTime.Load() != nil) })
+	addGauge("nuvola_ready", "1 while the node has joined the mesh and can write to its disk.", func() float64 { return convertBool(n.isReady()) })
+	addCounter("nuvola_failed_writes_total", "Failed writes to the data directory.", func() uint64 { return n.archive.GetUsage().FailedWriteCount })
+	for _, kind := range writeFaultKinds {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "nuvola_write_fault", Help: "1 while the node declines offers because writes fail.", ConstLabels: prometheus.Labels{"reason": kind.reason},
+		}, func() float64 {
+			fault := n.getWriteFault()
+			return convertBool(fault != nil && fault.Reason == kind.reason)
+		})
+	}
 	addGauge("nuvola_radius_ratio", "Fraction of the ID space that the node accepts.", n.getRadiusRatio)
 	addGauge("nuvola_records", "Stored blocks and tiles.", func() float64 { return float64(n.archive.GetUsage().RecordCount) })
 	addGauge("nuvola_disk_used_bytes", "Size of the data directory.", func() float64 { return float64(n.archive.GetUsage().UsedBytes) })

@@ -161,6 +161,7 @@ func runNode(ctx context.Context, config Config, isDraining bool, work func(*nod
 		"metrics_address", config.MetricsListen, "records", n.archive.GetUsage().RecordCount)
 	n.tasks.Go(func() { timing.RepeatAligned(ctx, tickInterval, n.runTick) })
 	n.tasks.Go(func() { timing.RepeatAligned(ctx, probeCheckInterval, n.startDueProbes) })
+	n.tasks.Go(n.monitorWrites)
 	if config.OwnsProcess {
 		n.tasks.Go(n.manageMemory)
 	}

@@ -14,8 +14,9 @@ type Status struct {
 	NodeID string `json:"node_id"`
 	// Identity is the node's key and address in the form of a bootnode entry.
 	Identity string `json:"identity"`
-	// Ready is true once the node has peers and their newest checkpoint.
+	// Ready is true once the node has peers and their newest checkpoint, unless it has a WriteFault.
 	Ready         bool               `json:"ready"`
+	WriteFault    *WriteFault        `json:"write_fault,omitempty"`
 	Reachability  reachability.State `json:"reachability"`
 	UptimeSeconds float64            `json:"uptime_seconds"`
 	PeerCount     int                `json:"peer_count"`
@@ -38,7 +39,8 @@ func (n *node) buildReport() Status {
 	return Status{
 		NodeID:        n.self.ID().String(),
 		Identity:      network.Bootnode{PublicKey: n.self.PublicKey, Address: cmp.Or(n.GetContact().Address, n.endpoint.LocalAddress())}.String(),
-		Ready:         n.readyTime.Load() != nil,
+		Ready:         n.isReady(),
+		WriteFault:    n.getWriteFault(),
 		Reachability:  n.reachability.GetState(),
 		UptimeSeconds: now.Sub(n.startTime).Seconds(),
 		PeerCount:     n.table.CountUsable(now),

@@ -34,10 +34,18 @@ func (n *node) GetStatus() wire.Status {
 	if n.readyTime.Load() == nil {
 		status.Flags |= wire.FlagSyncing
 	}
+	if usage.WriteFault != nil {
+		status.Flags |= wire.FlagNearlyFull | wire.FlagFull
+	}
 	if n.isDraining && n.config.Cap == 0 || n.reachability.GetState() == reachability.Unreachable {
 		status.Flags |= wire.FlagLeaving
 	}
 	return status
+}
+
+// isReady reports whether the node has joined the mesh and can store records.
+func (n *node) isReady() bool {
+	return n.readyTime.Load() != nil && n.archive.GetUsage().WriteFault == nil
 }
 
 // ObservePong implements routing.Identity.

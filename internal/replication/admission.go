@@ -53,7 +53,7 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, flags
 	defer a.mutex.Unlock()
 	granted := &claim{sender: wire.GetSenderKey(from), expiry: now.Add(claimGracePeriod)}
 	incomingSize, senderSize := a.sumIncoming(granted.sender, now)
-	fill := a.archive.GetFill()
+	fill, hasWriteFault := a.archive.GetFill(), a.archive.GetUsage().WriteFault != nil
 	verdicts := make([]wire.Verdict, len(offer.Items))
 	for index, item := range offer.Items {
 		size := granted.size + a.archive.EstimateSize(int(item.Size))
@@ -67,7 +67,7 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, flags
 			verdicts[index] = wire.VerdictHeld
 		case other != nil && other.isActive(now):
 			verdicts[index] = wire.VerdictRetry
-		case !fill.HasRoom(size, offer.IsUrgent):
+		case hasWriteFault || !fill.HasRoom(size, offer.IsUrgent):
 			verdicts[index] = wire.VerdictDeclined
 		case incomingSize >= maxIncomingBytes || senderSize >= maxSenderBytes || !fill.HasRoom(incomingSize+size, offer.IsUrgent):
 			verdicts[index] = wire.VerdictRetry

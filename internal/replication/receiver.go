@@ -66,7 +66,8 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 		r.onRepair()
 	}
 	r.admission.retainClaim(granted)
-	// What arrived before a failure is verified, and worth keeping.
+	// What arrived before a failure is verified, and worth keeping. A failed write
+	// starts a write fault in the store, during which admission declines offers.
 	for index, writeErr := range r.archive.WriteRecords(records) {
 		if writeErr == nil {
 			r.StoredBytes.Add(uint64(records[index].GetSize()))
@@ -137,6 +138,7 @@ func (r *Receiver) AnswerChallenge(challenge *wire.Challenge) *wire.Confirmation
 // order to evict a record must never confirm it.
 func (r *Receiver) buildConfirmation(challenge *wire.Challenge, proofs [][]byte) *wire.Confirmation {
 	status := r.getStatus()
+	flags := status.Flags
 	for index, id := range challenge.IDs {
 		switch {
 		case status.Flags.Has(wire.FlagSyncing|wire.FlagLeaving) || !r.archive.Covers(id.Position()) || !r.archive.Has(id):
@@ -144,12 +146,14 @@ func (r *Receiver) buildConfirmation(challenge *wire.Challenge, proofs [][]byte)
 		case proofs[index] == nil && slices.Index(challenge.IDs, id) == index:
 			if canonical, err := r.archive.NewItem(store.Entry{ID: id}).ReadCanonical(); err == nil {
 				proofs[index] = canonical.ProveStorage(challenge.Nonce, r.archive.NodeID())
+			} else if r.archive.Has(id) {
+				// A transient error such as EMFILE leaves the epoch unchanged. This flag asks for a retry.
+				flags |= wire.FlagSyncing
 			}
 		}
 	}
 	// The status must explain every missing proof, so it includes a radius or an
 	// epoch that changed during the reads. Otherwise the challenger bans this node.
-	flags := status.Flags
 	status = r.getStatus()
 	status.Flags |= flags & (wire.FlagSyncing | wire.FlagLeaving)
 	return record.SignConfirmation(r.archive.PrivateKey(), r.networkID, status, challenge, proofs)

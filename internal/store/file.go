@@ -26,7 +26,11 @@ func isTemporaryName(name string) bool {
 // allocateTemporaryPath returns an unused path in directory. It requires writeLock.
 func (s *Store) allocateTemporaryPath(directory string) string {
 	s.temporaryCount++
-	return filepath.Join(directory, temporaryPrefix+strconv.FormatUint(s.temporaryCount, 10))
+	return getTemporaryPath(directory, s.temporaryCount)
+}
+
+func getTemporaryPath(directory string, number uint64) string {
+	return filepath.Join(directory, temporaryPrefix+strconv.FormatUint(number, 10))
 }
 
 // readFile returns the verified payload of the file at path.

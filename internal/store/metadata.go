@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"strings"
+	"time"
 )
 
 const (
@@ -39,13 +41,28 @@ func (s *Store) WriteMetadata(name string, data []byte) error {
 	if s.closed.Load() {
 		return ErrClosed
 	}
+	err := s.writeBlob(name, data)
+	if err != nil { // ErrFull is a fault too: no record can be stored without the state.
+		s.updateState(func() { s.breaker.recordFailure(err, int64(headerSize+len(data)), time.Now()) })
+	}
+	return err
+}
+
+func (s *Store) writeBlob(name string, data []byte) error {
 	if err := s.measureRoot(); err != nil {
 		return err
 	}
-	if err := s.ensureFreeSpace(s.EstimateSize(len(data))); err != nil {
-		return fmt.Errorf("write metadata %q of %d bytes: %w", name, len(data), err)
+	if err := s.ensureBlobSpace(int64(headerSize + len(data))); err != nil {
+		return err
 	}
 	return s.writeRootFile(name+metadataSuffix, data)
+}
+
+func (s *Store) ensureBlobSpace(length int64) error {
+	if err := s.ensureFreeSpace(s.blockSize.estimateAllocation(length)); err != nil {
+		return fmt.Errorf("allocate %d bytes for metadata: %w", length, err)
+	}
+	return nil
 }
 
 // ReadMetadata returns the blob name. It returns ErrNotFound if there is none and
@@ -71,10 +88,10 @@ func (s *Store) SetRadius(radius uint64) error {
 	}
 	// The slack covers one temporary file, so leftovers must be removed first.
 	if err := s.measureRoot(); err != nil {
-		return err
+		return s.observeWrite(err)
 	}
 	if err := s.writeRootFile(radiusFileName, encodeRadius(radius)); err != nil {
-		return err
+		return s.observeWrite(err)
 	}
 	s.namespaceMutex.Lock()
 	defer s.namespaceMutex.Unlock()
@@ -110,23 +127,31 @@ func (s *Store) readRootFile(name string) ([]byte, error) {
 // writeRootFile atomically and durably replaces the file name. It requires
 // writeLock and free space for the file.
 func (s *Store) writeRootFile(name string, data []byte) error {
-	path := s.allocateTemporaryPath(s.directory)
-	file, err := s.fileSystem.Create(path)
-	if err != nil {
-		return err
-	}
-	s.updateState(func() { s.budget.rootWriteBytes += s.EstimateSize(len(data)) })
-	// measureRoot removes the temporary file after a failure. If it fails itself,
-	// the estimate stays charged until its next call.
 	defer func() { _ = s.measureRoot() }()
-	if err = writeRecord(file, Record{ID: sha256.Sum256([]byte(name)), Data: data}); err == nil {
-		err = file.Sync()
-	}
-	if err := errors.Join(err, file.Close()); err != nil {
+	path, err := s.writeTemporaryFile(int64(headerSize+len(data)), func(file io.Writer) error {
+		return writeRecord(file, Record{ID: sha256.Sum256([]byte(name)), Data: data})
+	})
+	if err != nil {
 		return err
 	}
 	if err := s.fileSystem.Rename(path, s.getRootPath(name)); err != nil {
 		return err
 	}
 	return s.fileSystem.SyncDirectory(s.directory)
+}
+
+// writeTemporaryFile creates and syncs a file of length bytes outside the records
+// directory. It requires writeLock. The file and its charge remain, also after an
+// error, until measureRoot succeeds.
+func (s *Store) writeTemporaryFile(length int64, write func(io.Writer) error) (string, error) {
+	path := s.allocateTemporaryPath(s.directory)
+	file, err := s.fileSystem.Create(path)
+	if err != nil {
+		return "", err
+	}
+	s.updateState(func() { s.budget.rootWriteBytes += s.blockSize.estimateAllocation(length) })
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	return path, errors.Join(err, file.Close())
 }

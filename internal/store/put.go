@@ -39,7 +39,7 @@ func (s *Store) Put(records []Record) []error {
 	s.queue.pushRequests(requests)
 	results := make([]error, len(records))
 	for i, request := range requests {
-		results[i] = s.awaitRequest(request)
+		results[i] = s.observeWrite(s.awaitRequest(request))
 	}
 	return results
 }
@@ -95,8 +95,8 @@ func (s *Store) stageGroup() []*stagedRecord {
 			break
 		}
 		staged, err := s.stageRecord(request, groupGrowth)
-		if errors.Is(err, ErrFull) && len(group) > 0 {
-			break // The commit releases space; retry request in the next group.
+		if err != nil && len(group) > 0 {
+			break // The commit releases space and file descriptors; retry request in the next group.
 		}
 		s.queue.popRequest()
 		if err != nil {

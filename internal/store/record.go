@@ -87,7 +87,7 @@ func (s *Store) removeRecord(id content.ID) error {
 		return ErrNotFound
 	}
 	if err := s.removeFile(s.getRecordPath(id)); err != nil {
-		return err
+		return s.observeWrite(err)
 	}
 	s.removeFromIndex(id, false)
 	return nil

@@ -85,11 +85,15 @@ type Usage struct {
 	// RecordCapacity is the value of RecordBytes up to which Put accepts new
 	// records. It decreases as metadata and the directory grow, so RecordBytes
 	// can exceed it. A drain is complete when RecordBytes <= RecordCapacity.
-	RecordCapacity  int64
-	RecordCount     int
-	Reach           uint64 // distance of the farthest record; 0 without records
-	CorruptCount    uint64 // corrupt files detected by Open and since
-	UnreadableCount uint64 // records that left the index after EIO since Open
+	RecordCapacity   int64
+	RecordCount      int
+	Reach            uint64 // distance of the farthest record; 0 without records
+	CorruptCount     uint64 // corrupt files detected by Open and since
+	UnreadableCount  uint64 // records that left the index after EIO since Open
+	FailedWriteCount uint64 // failed writes, removals and probes since Open
+	// WriteFault is non-nil from a failed write until ProbeWrites succeeds. Writes
+	// are still attempted, but callers should not download records for them.
+	WriteFault *WriteFault
 }
 
 // Store is an open data directory.
@@ -120,6 +124,7 @@ type Store struct {
 	stateMutex sync.RWMutex
 	index      index
 	budget     budget
+	breaker    writeBreaker
 }
 
 // PrivateKey returns the node's key.
@@ -157,14 +162,16 @@ func (s *Store) GetUsage() Usage {
 	s.stateMutex.RLock()
 	defer s.stateMutex.RUnlock()
 	return Usage{
-		CapBytes:        s.budget.capBytes,
-		UsedBytes:       s.budget.computeUsedBytes(),
-		RecordBytes:     s.budget.recordBytes,
-		RecordCapacity:  max(0, s.budget.computeRecordCapacity()),
-		RecordCount:     s.index.entryCount,
-		Reach:           s.index.getReach(),
-		CorruptCount:    s.corruptCount.Load(),
-		UnreadableCount: s.unreadableCount.Load(),
+		CapBytes:         s.budget.capBytes,
+		UsedBytes:        s.budget.computeUsedBytes(),
+		RecordBytes:      s.budget.recordBytes,
+		RecordCapacity:   max(0, s.budget.computeRecordCapacity()),
+		RecordCount:      s.index.entryCount,
+		Reach:            s.index.getReach(),
+		CorruptCount:     s.corruptCount.Load(),
+		UnreadableCount:  s.unreadableCount.Load(),
+		FailedWriteCount: s.breaker.failureCount,
+		WriteFault:       s.breaker.fault,
 	}
 }
 
