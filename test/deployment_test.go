@@ -57,8 +57,9 @@ func TestMultiHostDeployment(t *testing.T) {
 	waitUntilJoined(t, nodes, nodeCount-1)
 
 	blockRange := fmt.Sprintf("0-%d", blockCount-1)
+	auditArguments := append(addNetwork("audit", "--for-deletion", "--rehearsal", "--range", blockRange), sourceFlags...)
 	harness.MustRun(t, append(addNetwork("bridge", "--range", blockRange), sourceFlags...)...)
-	harness.MustRun(t, addNetwork("audit", "--for-deletion", "--range", blockRange)...)
+	harness.MustRun(t, auditArguments...)
 	harness.MustRun(t, addNetwork("network", "refresh")...)
 	config, err := network.Load(networkFile)
 	requireNoError(t, err)
@@ -71,7 +72,7 @@ func TestMultiHostDeployment(t *testing.T) {
 		t.Errorf("got %+v from an interrupted node, expected exit code 0", result)
 	}
 	harness.MustRun(t, append([]string{"drain"}, singleFlags...)...)
-	harness.MustRun(t, addNetwork("audit", "--for-deletion", "--range", blockRange)...)
+	harness.MustRun(t, auditArguments...)
 	harness.MustRun(t, "fleet", "down", "--dir", fleets[0].Directory)
 	assertNoProcessesIn(t, fleets[0].Directory)
 

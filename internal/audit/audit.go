@@ -86,11 +86,23 @@ func (a *Auditor) prepareScan(ctx context.Context, request Request) (*scan, erro
 	if err := request.checkFields(); err != nil {
 		return nil, err
 	}
+	report := Report{NetworkID: a.network.ID, StartTime: time.Now().UTC().Truncate(time.Second), ForDeletion: request.ForDeletion, Rehearsal: request.IsRehearsal}
+	var expectedFinalCount uint64
+	if request.ForDeletion {
+		last, hash, err := request.readLastBlock(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if request.Last == units.NoLastBlock {
+			expectedFinalCount = last + 1
+		}
+		request.Last, report.LastHash = last, hash
+	}
 	nodes, err := a.Crawl(ctx)
 	if err != nil {
 		return nil, err
 	}
-	state, err := a.mesh.FetchState(ctx, nodes)
+	state, err := a.fetchState(ctx, nodes, expectedFinalCount)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +118,8 @@ func (a *Auditor) prepareScan(ctx context.Context, request Request) (*scan, erro
 	targetCopies := a.network.ComputeTargetCopies(checkpoint.Size)
 	return &scan{
 		Auditor: a, request: request, state: state, end: end, startTime: time.Now(), progressTime: time.Now(),
-		census: a.newCensus(nodes, targetCopies), tally: newTally(blocks, checkpoint.Size, targetCopies, request.ForDeletion),
+		census: a.newCensus(nodes, targetCopies, selectIndependence(request, a.network.SubnetLimits)),
+		tally:  newTally(report, blocks, checkpoint.Size, targetCopies),
 	}, nil
 }
 
@@ -142,6 +155,11 @@ func (s *scan) fetchWindow(ctx context.Context, numbers []uint64, fetched chan<-
 			hash = tiles[offset][number%commitment.TileSize]
 		}
 		blocks[index] = newBlockSubject(number, hash)
+	}
+	if s.request.ForDeletion {
+		if err := s.compareWithSource(ctx, blocks); err != nil {
+			return err
+		}
 	}
 	slices.SortFunc(blocks, func(a, b *subject) int { return cmp.Compare(a.id.Position(), b.id.Position()) })
 	return runConcurrently(ctx, len(blocks), func(index int) error {
@@ -199,7 +217,7 @@ func (s *scan) checkChunks(ctx context.Context, chunks <-chan []*subject) error 
 			if err != nil {
 				return err
 			}
-			s.census = s.newCensus(nodes, s.tally.TargetCopies)
+			s.census = s.newCensus(nodes, s.tally.TargetCopies, s.census.independence)
 		}
 		if err := s.census.countCopies(ctx, chunk); err != nil {
 			return err

@@ -116,6 +116,7 @@ func (m *fakeMesh) ChallengeNode(_ context.Context, peer wire.Contact, items []r
 func (m *fakeMesh) Close() error { return nil }
 
 func (m *fakeMesh) runAudit(t *testing.T, request Request) (report Report) {
+	request.Source = fakeSource{hashes: m.hashes, finalCount: finalCount}
 	synctest.Test(t, func(t *testing.T) {
 		var err error
 		if report, err = m.Audit(t.Context(), request); err != nil {
@@ -139,16 +140,16 @@ func TestAuditCountsCopies(t *testing.T) {
 		prepare  func(*fakeMesh)
 		expected summary
 	}{
-		"healthy":        {Request{Last: 1299, ForDeletion: true}, nil, summary{1300, 6, 0, 0, 0, 16, ""}},
+		"healthy":        {Request{Last: 1299, ForDeletion: true, IsRehearsal: true}, nil, summary{1300, 6, 0, 0, 0, 16, ""}},
 		"sample":         {Request{Last: 255, SampleCount: 40}, nil, summary{40, 1, 0, 0, 0, 16, ""}},
 		"large sample":   {Request{Last: 9, SampleCount: 40}, nil, summary{10, 1, 0, 0, 0, 16, ""}},
 		"8 copies":       {Request{Last: 9}, moveBlock(0, 8), summary{10, 1, 0, 0, 0, 8, ""}},
 		"7 copies":       {Request{Last: 9}, moveBlock(0, 7), summary{10, 1, 0, 1, 0, 7, "5-5"}},
-		"15 to delete":   {Request{Last: 9, ForDeletion: true}, moveBlock(0, 15), summary{10, 1, 0, 0, 0, 15, "5-5"}},
+		"15 to delete":   {Request{Last: 9, ForDeletion: true, IsRehearsal: true}, moveBlock(0, 15), summary{10, 1, 0, 0, 0, 15, "5-5"}},
 		"distant owners": {Request{Last: 9}, moveBlock(118, 134), summary{10, 1, 0, 0, 0, 10, ""}},
 		"pending":        {Request{First: 8998, Last: math.MaxUint64}, nil, summary{6, 0, 0, 0, 0, 16, ""}},
-		"delete final":   {Request{First: 8998, Last: math.MaxUint64, ForDeletion: true}, nil, summary{2, 0, 0, 0, 0, 16, ""}},
-		"delete pending": {Request{First: 8998, Last: 9001, ForDeletion: true}, nil, summary{4, 0, 0, 0, 0, 16, "9000-9001"}},
+		"delete final":   {Request{First: 8998, Last: math.MaxUint64, ForDeletion: true, IsRehearsal: true}, nil, summary{2, 0, 0, 0, 0, 16, ""}},
+		"delete pending": {Request{First: 8998, Last: 9001, ForDeletion: true, IsRehearsal: true}, nil, summary{4, 0, 0, 0, 0, 16, "9000-9001"}},
 		"uncommitted":    {Request{First: 9000, Last: 9009}, nil, summary{10, 0, 6, 6, 0, 0, "9004-9009"}},
 		"full nodes": {Request{Last: 9}, func(m *fakeMesh) {
 			m.flags = wire.FlagNearlyFull | wire.FlagFull
@@ -193,7 +194,7 @@ func TestFailedNodeIsChallengedOnceAndNotCounted(t *testing.T) {
 
 func TestAuditRefusesInvalidRequests(t *testing.T) {
 	m := newFakeMesh(t)
-	for _, request := range []Request{{First: 1}, {SampleCount: -1}, {SampleCount: 1, ForDeletion: true}, {First: 10_000, Last: math.MaxUint64}} {
+	for _, request := range []Request{{First: 1}, {SampleCount: -1}, {ForDeletion: true}, {SampleCount: 1, ForDeletion: true}, {First: 10_000, Last: math.MaxUint64}} {
 		if report, err := m.Audit(t.Context(), request); err == nil || report.Passed {
 			t.Errorf("request %+v was accepted", request)
 		}

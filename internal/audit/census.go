@@ -26,17 +26,18 @@ const (
 
 // census challenges the nodes of one crawl. A node that fails is not asked again.
 type census struct {
-	mesh      mesh
-	view      placement.View
-	crawlTime time.Time
+	mesh         mesh
+	view         placement.View
+	independence independence
+	crawlTime    time.Time
 	// hasAnswered is parallel to view.Members.
 	hasAnswered []bool
 	// mutex guards the holdings of all subjects during a round of challenges.
 	mutex sync.Mutex
 }
 
-func (a *Auditor) newCensus(nodes []crawl.Node, targetCopies int) *census {
-	c := &census{mesh: a.mesh, crawlTime: time.Now(), hasAnswered: make([]bool, len(nodes))}
+func (a *Auditor) newCensus(nodes []crawl.Node, targetCopies int, rule independence) *census {
+	c := &census{mesh: a.mesh, independence: rule, crawlTime: time.Now(), hasAnswered: make([]bool, len(nodes))}
 	c.view = placement.View{TargetCopies: targetCopies, SubnetLimits: a.network.SubnetLimits}
 	for _, node := range nodes {
 		c.view.Members = append(c.view.Members, placement.Member{Contact: node.Contact})
@@ -83,29 +84,11 @@ func (c *census) walkClosest(located *subject) iter.Seq[int] {
 
 // selectMembers updates a subject's copyCount, and returns the closest unasked
 // members: surplus of them for each copy that is lacking.
-func (c *census) selectMembers(counted *subject, surplus int) (unasked []int) {
+func (c *census) selectMembers(counted *subject, surplus int) []int {
 	if counted.canonical == nil || counted.copyCount == c.view.TargetCopies {
 		return nil
 	}
-	subnets, rank := placement.SubnetCounter{Limits: c.view.SubnetLimits}, 0
-	counted.copyCount = 0
-	for index := range c.walkClosest(counted) {
-		member := &c.view.Members[index]
-		if member.Liveness == placement.Dead || !subnets.HasRoom(member.Address.Addr()) {
-			continue
-		}
-		if holding := counted.holdings[index]; holding == placement.HoldingHeld {
-			subnets.Add(member.Address.Addr())
-			counted.copyCount++
-		} else if holding == placement.HoldingUnknown {
-			unasked = append(unasked, index)
-		}
-		isFirstRoundFull := len(counted.holdings) == 0 && len(unasked) == c.view.TargetCopies*surplus
-		rank++
-		if rank == placement.MaxOwnerRank || counted.copyCount == c.view.TargetCopies || isFirstRoundFull {
-			break
-		}
-	}
+	unasked := c.countHolders(counted, c.view.TargetCopies*surplus)
 	return unasked[:min(len(unasked), (c.view.TargetCopies-counted.copyCount)*surplus)]
 }
 

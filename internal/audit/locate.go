@@ -43,20 +43,19 @@ func (a *Auditor) Locate(ctx context.Context, reference content.Reference) (Loca
 	block := newBlockSubject(piece.Number, piece.Hash)
 	block.canonical = record.GetCanonicalBlock(piece.Block)
 	// With this target and these limits, the search skips no node within reach.
-	holders := a.newCensus(nodes, placement.MaxOwnerRank)
-	holders.view.SubnetLimits = network.SubnetLimits{PerAddress: placement.MaxOwnerRank, PerSubnet: placement.MaxOwnerRank}
+	noLimits := network.SubnetLimits{PerAddress: placement.MaxOwnerRank, PerSubnet: placement.MaxOwnerRank}
+	holders := a.newCensus(nodes, placement.MaxOwnerRank, independence{limits: noLimits})
 	if err := holders.countCopies(ctx, []*subject{block}); err != nil {
 		return Location{}, err
 	}
 	location := Location{ContentID: block.id, Number: piece.Number, Hash: piece.Hash, Finalized: piece.Finalized, Holders: []Holder{}}
-	subnets := placement.SubnetCounter{Limits: a.network.SubnetLimits}
 	for index := range holders.walkClosest(block) {
 		if member := &holders.view.Members[index]; block.holdings[index] == placement.HoldingHeld {
 			location.Holders = append(location.Holders, Holder{member.ID(), member.Address})
-			if subnets.Admit(member.Address.Addr()) {
-				location.CopyCount++
-			}
 		}
 	}
+	holders.independence.limits = a.network.SubnetLimits
+	holders.countHolders(block, placement.MaxOwnerRank)
+	location.CopyCount = block.copyCount
 	return location, nil
 }

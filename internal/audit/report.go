@@ -6,9 +6,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -21,6 +23,13 @@ type Report struct {
 	Passed      bool   `json:"passed"`
 	Range       string `json:"range"`
 	ForDeletion bool   `json:"for_deletion"`
+	// Rehearsal means that the copies of a deletion audit need not be independent.
+	Rehearsal bool        `json:"rehearsal"`
+	NetworkID ledger.Hash `json:"network_id"`
+	// LastHash is the source's hash of the range's last block, in a deletion audit.
+	LastHash ledger.Hash `json:"last_hash,omitzero"`
+	// StartTime precedes every storage proof that the audit counted.
+	StartTime time.Time `json:"start_time"`
 	// RequiredCopies is TargetCopies for a deletion audit, and otherwise the saved count.
 	RequiredCopies int    `json:"required_copies"`
 	TargetCopies   int    `json:"target_copies"`
@@ -35,6 +44,9 @@ type Report struct {
 	// ReducedTargetCount is the saved blocks that are below the target because no
 	// further node within reach has room.
 	ReducedTargetCount uint64 `json:"reduced_target_count"`
+	// DependentCount is the blocks below the target that have further copies,
+	// which do not count because they share a host or subnet with others.
+	DependentCount uint64 `json:"dependent_count"`
 	// UncommittedCount is the blocks beyond the checkpoint. They count as missing.
 	UncommittedCount uint64 `json:"uncommitted_count"`
 	// NotFinalCount is the pending blocks. They fail a deletion audit.
@@ -54,6 +66,10 @@ type Report struct {
 // String returns a summary of several lines.
 func (r Report) String() string {
 	var text strings.Builder
+	fmt.Fprintf(&text, "network %v at %s\n", r.NetworkID, r.StartTime.Format(time.RFC3339))
+	if r.ForDeletion {
+		fmt.Fprintf(&text, "last hash of the range in the source: %v\n", r.LastHash)
+	}
 	fmt.Fprintf(&text, "range %s: checked %d blocks and %d tiles on %d nodes, of which %d failed\n",
 		r.Range, r.BlocksChecked, r.TilesChecked, r.NodeCount, r.FailedNodeCount)
 	for _, copyCount := range slices.Sorted(maps.Keys(r.CopiesHistogram)) {
@@ -65,12 +81,16 @@ func (r Report) String() string {
 	}{
 		{r.MissingCount, "missing blocks"}, {r.BelowSavedCount, "blocks that are not saved"},
 		{r.ReducedTargetCount, "blocks whose target is reduced for lack of capacity"},
+		{r.DependentCount, "blocks with further copies that share a host, a subnet or private addresses"},
 		{r.UncommittedCount, "blocks beyond the checkpoint"}, {r.NotFinalCount, "blocks that are not final"},
 		{r.FailingTileCount, "tiles with too few copies"},
 	} {
 		if line.count > 0 {
 			fmt.Fprintf(&text, "%s: %d\n", line.label, line.count)
 		}
+	}
+	if r.Rehearsal {
+		text.WriteString("rehearsal: the copies may all be on one host, so this does not make deletion safe\n")
 	}
 	if r.Passed {
 		return fmt.Sprintf("%spassed: every checked block and tile has at least %d copies", &text, r.RequiredCopies)
@@ -90,12 +110,11 @@ type tally struct {
 	mergedCount int
 }
 
-func newTally(blocks units.BlockRange, finalCount uint64, targetCopies int, isForDeletion bool) *tally {
-	report := Report{
-		Range: blocks.String(), ForDeletion: isForDeletion, RequiredCopies: network.SavedCopies,
-		TargetCopies: targetCopies, MinCopies: targetCopies, CopiesHistogram: map[int]uint64{}, FailingRanges: []string{},
-	}
-	if isForDeletion {
+// newTally starts from a report that identifies the audit.
+func newTally(report Report, blocks units.BlockRange, finalCount uint64, targetCopies int) *tally {
+	report.Range, report.CopiesHistogram, report.FailingRanges = blocks.String(), map[int]uint64{}, []string{}
+	report.RequiredCopies, report.TargetCopies, report.MinCopies = network.SavedCopies, targetCopies, targetCopies
+	if report.ForDeletion {
 		report.RequiredCopies = targetCopies
 	}
 	return &tally{Report: report, blocks: blocks, finalCount: finalCount}
@@ -114,6 +133,9 @@ func (t *tally) addSubject(counted *subject) {
 	t.addBlocks(block, counted.copyCount)
 	if counted.isReduced && counted.copyCount >= network.SavedCopies {
 		t.ReducedTargetCount++
+	}
+	if counted.hasDependentCopies && counted.copyCount < t.TargetCopies {
+		t.DependentCount++
 	}
 	if counted.number >= t.finalCount {
 		t.NotFinalCount++

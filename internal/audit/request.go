@@ -8,18 +8,25 @@ import (
 	"math/rand/v2"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/source"
 	"github.com/nuvola-mesh/nuvola/internal/units"
 )
 
 // Request selects the blocks of an audit. Their full tiles are checked with them.
 type Request struct {
 	// First and Last are inclusive. If Last is math.MaxUint64, the range ends at
-	// the newest committed block or, for deletion, at the newest final one.
+	// the newest committed block or, for deletion, at the source's newest final one.
 	First, Last uint64
 	// SampleCount is the number of random blocks to check, or 0 for all.
 	SampleCount int
-	// ForDeletion requires the target count of copies, and final blocks.
+	// ForDeletion requires the target count of independent copies, and final
+	// blocks whose hashes are those of Source.
 	ForDeletion bool
+	// Source is the ledger from which the blocks are to be deleted.
+	Source source.Source
+	// IsRehearsal makes a deletion audit count copies by the network's own subnet
+	// limits, which may allow all of them on one host.
+	IsRehearsal bool
 	// Progress, if set, receives progress lines.
 	Progress io.Writer
 }
@@ -32,6 +39,8 @@ func (r Request) checkFields() error {
 		return fmt.Errorf("sample count %d is negative", r.SampleCount)
 	case r.ForDeletion && r.SampleCount > 0:
 		return errors.New("a deletion audit checks every block and takes no sample count")
+	case r.ForDeletion && r.Source == nil:
+		return errors.New("a deletion audit needs a source")
 	}
 	return nil
 }
@@ -42,9 +51,6 @@ func (r Request) resolveRange(checkpoint *commitment.Checkpoint) (units.BlockRan
 		return units.BlockRange{First: r.First, Last: r.Last}, nil
 	}
 	end := checkpoint.CommittedCount()
-	if r.ForDeletion {
-		end = checkpoint.Size
-	}
 	if r.First >= end {
 		return units.BlockRange{}, fmt.Errorf("no block to audit from %d on: the checkpoint has %d final and %d pending blocks",
 			r.First, checkpoint.Size, checkpoint.PendingCount)

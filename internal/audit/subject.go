@@ -31,8 +31,10 @@ type subject struct {
 	canonical record.Canonical
 	// holdings has the result of each challenge, by index into the view's members.
 	holdings map[int]placement.Holding
-	// copyCount is the confirmed holders within the subnet limits.
+	// copyCount is the confirmed holders that are independent.
 	copyCount int
+	// hasDependentCopies means that further confirmed holders are not.
+	hasDependentCopies bool
 	// isReduced means that no node within reach has room for a further copy.
 	isReduced bool
 }

@@ -17,9 +17,13 @@ func newAuditCommand(hooks *Hooks) *cobra.Command {
 		Long: `Count the copies of blocks with storage challenges.
 
 The exit code is 0 only if every checked block is saved. The report lists failing
-ranges in the form that 'nuvola bridge --range' takes.`,
+ranges in the form that 'nuvola bridge --range' takes.
+
+--for-deletion checks that a full node can delete the range. Every block must be
+final, have the hash that --source has, and have the target count of independent
+copies: 1 per public address, 2 per subnet, and 1 on all private addresses together.`,
 		Example: `  nuvola audit --sample 1000
-  nuvola audit --range 0-8191 --for-deletion --json`,
+  nuvola audit --range 0-8191 --for-deletion --source rpc:http://127.0.0.1:8545 --json`,
 		Args: cobra.NoArgs,
 	}
 	var request audit.Request
@@ -28,22 +32,41 @@ ranges in the form that 'nuvola bridge --range' takes.`,
 	flags := command.Flags()
 	flags.Var(&blocks, "range", "inclusive range of blocks; A- ends at the newest one")
 	flags.IntVar(&request.SampleCount, "sample", 0, "check only `N` random blocks of the range")
-	flags.BoolVar(&request.ForDeletion, "for-deletion", false, "require every block to be final and at the target count, so that a full node can delete it")
+	flags.BoolVar(&request.ForDeletion, "for-deletion", false, "check that the range can be deleted from --source, which it requires")
+	flags.BoolVar(&request.IsRehearsal, "rehearsal", false, "with --for-deletion: count copies that are not independent, as on a devnet")
+	sourceFlags := AddSourceFlags(command)
+	sourceFlag := flags.Lookup("source")
+	sourceFlag.DefValue = ""
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		// An empty value, as from an unset variable, would select the synthetic ledger.
+		hasSource := sourceFlag.Changed && sourceFlag.Value.String() != ""
 		switch isSampled := flags.Changed("sample"); {
 		case isSampled && request.ForDeletion:
 			return NewUsageError("--for-deletion must check every block, so it refuses --sample")
 		case isSampled && request.SampleCount < 1:
 			return NewUsageError("--sample is %d, but must be at least 1", request.SampleCount)
+		case request.ForDeletion && !hasSource:
+			return NewUsageError("--for-deletion requires --source: the rpc:URL or era:DIRECTORY from which the blocks are to be deleted")
+		case !request.ForDeletion && (sourceFlag.Changed || request.IsRehearsal):
+			return NewUsageError("--source and --rehearsal apply only with --for-deletion")
 		}
 		auditor, err := openAuditor(command, networkFlag, hooks)
 		if err != nil {
 			return err
 		}
 		defer auditor.Close()
+		if request.ForDeletion {
+			if request.Source, err = sourceFlags.Open(networkFlag.GetPath()); err != nil {
+				return err
+			}
+			defer request.Source.Close()
+		}
 		request.First, request.Last, request.Progress = blocks.First, blocks.Last, command.ErrOrStderr()
 		report, err := auditor.Audit(command.Context(), request)
+		if errors.Is(err, audit.ErrOtherChain) {
+			return fmt.Errorf("audit failed: %w; the network file is %s", err, networkFlag.GetPath())
+		}
 		if err != nil {
 			return err
 		}
@@ -53,11 +76,18 @@ ranges in the form that 'nuvola bridge --range' takes.`,
 			_, err = fmt.Fprintln(command.OutOrStdout(), report)
 		}
 		if err == nil && !report.Passed {
-			return errors.New("audit failed: republish each failing range with 'nuvola bridge --range'")
+			return explainFailedAudit(report)
 		}
 		return err
 	}
 	return command
+}
+
+func explainFailedAudit(report audit.Report) error {
+	if report.ForDeletion && !report.Rehearsal && report.DependentCount > 0 {
+		return fmt.Errorf("audit failed: %d blocks have copies that are not independent: add nodes in other public subnets, or pass --rehearsal for a test mesh", report.DependentCount)
+	}
+	return errors.New("audit failed: republish each failing range with 'nuvola bridge --range'")
 }
 
 func openAuditor(command *cobra.Command, networkFlag *NetworkFlag, hooks *Hooks) (*audit.Auditor, error) {
