@@ -105,11 +105,11 @@ func (f *faultFS) Stat(path string) (vfs.Info, error) {
 	return f.OS.Stat(path)
 }
 
-func (f *faultFS) ListDirectory(path string) ([]string, error) {
+func (f *faultFS) ListDirectory(path string, visit func(string) error) error {
 	if err := f.injectError("list", path); err != nil {
-		return nil, err
+		return err
 	}
-	return f.OS.ListDirectory(path)
+	return f.OS.ListDirectory(path, visit)
 }
 
 func (f *faultFS) Open(path string) (io.ReadCloser, error) {

@@ -52,10 +52,14 @@ func (s *Store) readFile(path string, id content.ID) ([]byte, error) {
 
 // removeFile succeeds if path does not exist afterwards.
 func (s *Store) removeFile(path string) error {
-	if err := s.fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	return ignoreNotExist(s.fileSystem.Remove(path))
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // isDataLoss distinguishes a corrupt or missing file from a transient I/O error.

@@ -1,103 +1,140 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/content"
 )
 
-// index is the in-memory set of durable records.
+const (
+	// maxPageLength bounds the bytes that one insertion or removal moves to 12 kB.
+	maxPageLength = 256
+	// pageSlack is the spare capacity of a reallocated page. The doubling of
+	// append would waste a third of the index's memory.
+	pageSlack = 16
+)
+
+// index is the in-memory set of durable records: a sequence in the order of
+// compareID, cut into pages. It takes about 53 bytes per record, and the garbage
+// collector does not scan its pages.
 type index struct {
-	origin     uint64             // the node's position
-	byPosition map[uint64]Entry   // the first entry at each position
-	collisions map[uint64][]Entry // further entries at a position; normally empty
-	distances  []uint64           // one for each key of byPosition, ascending
+	origin     uint64    // the node's position
+	pages      [][]Entry // none is empty
 	entryCount int
 }
 
-// buildIndex sorts entries in place, so that every insertion is an append.
-func buildIndex(origin uint64, entries []Entry) index {
-	slices.SortFunc(entries, func(a, b Entry) int {
-		return cmp.Compare(a.ID.Position()^origin, b.ID.Position()^origin)
-	})
-	result := index{
-		origin:     origin,
-		byPosition: make(map[uint64]Entry, len(entries)),
-		collisions: make(map[uint64][]Entry),
+// compareID orders by distance, and IDs of one position by their remaining bytes.
+func (x *index) compareID(entry Entry, id content.ID) int {
+	if order := cmp.Compare(entry.ID.Position()^x.origin, id.Position()^x.origin); order != 0 {
+		return order
 	}
-	for _, entry := range entries {
-		result.setEntry(entry)
-	}
-	return result
+	return bytes.Compare(entry.ID[:], id[:])
 }
 
-func (x *index) findCollision(id content.ID) int {
-	return slices.IndexFunc(x.collisions[id.Position()], func(entry Entry) bool { return entry.ID == id })
+// searchID locates the first entry that is not ordered before id. If there is
+// none, pageIndex is len(x.pages).
+func (x *index) searchID(id content.ID) (pageIndex, offset int, found bool) {
+	pageIndex, _ = slices.BinarySearchFunc(x.pages, id, func(page []Entry, id content.ID) int {
+		return x.compareID(page[len(page)-1], id)
+	})
+	if pageIndex < len(x.pages) {
+		offset, found = slices.BinarySearchFunc(x.pages[pageIndex], id, x.compareID)
+	}
+	return pageIndex, offset, found
+}
+
+// searchDistance is searchID for the smallest ID at distance.
+func (x *index) searchDistance(distance uint64) (pageIndex, offset int) {
+	var id content.ID
+	binary.BigEndian.PutUint64(id[:], distance^x.origin)
+	pageIndex, offset, _ = x.searchID(id)
+	return pageIndex, offset
 }
 
 func (x *index) getEntry(id content.ID) (Entry, bool) {
-	if entry, found := x.byPosition[id.Position()]; !found || entry.ID == id {
-		return entry, found
+	if pageIndex, offset, found := x.searchID(id); found {
+		return x.pages[pageIndex][offset], true
 	}
-	if i := x.findCollision(id); i >= 0 {
-		return x.collisions[id.Position()][i], true
+	return Entry{}, false
+}
+
+func (x *index) findPosition(position uint64) (Entry, bool) {
+	pageIndex, offset := x.searchDistance(position ^ x.origin)
+	if pageIndex < len(x.pages) && x.pages[pageIndex][offset].ID.Position() == position {
+		return x.pages[pageIndex][offset], true
 	}
 	return Entry{}, false
 }
 
 // setEntry inserts entry, or replaces the entry with the same ID.
 func (x *index) setEntry(entry Entry) {
-	position := entry.ID.Position()
-	first, occupied := x.byPosition[position]
-	collisionIndex := x.findCollision(entry.ID)
-	switch {
-	case !occupied:
-		i, _ := slices.BinarySearch(x.distances, position^x.origin)
-		x.distances = slices.Insert(x.distances, i, position^x.origin)
-		x.byPosition[position] = entry
-		x.entryCount++
-	case first.ID == entry.ID:
-		x.byPosition[position] = entry
-	case collisionIndex >= 0:
-		x.collisions[position][collisionIndex] = entry
-	default:
-		x.collisions[position] = append(x.collisions[position], entry)
-		x.entryCount++
-	}
-}
-
-// removeEntry removes id, which must be in the index.
-func (x *index) removeEntry(id content.ID) {
-	x.entryCount--
-	position := id.Position()
-	others := x.collisions[position]
-	if len(others) == 0 {
-		i, _ := slices.BinarySearch(x.distances, position^x.origin)
-		x.distances = slices.Delete(x.distances, i, i+1)
-		delete(x.byPosition, position)
-		delete(x.collisions, position)
+	pageIndex, offset, found := x.searchID(entry.ID)
+	if found {
+		x.pages[pageIndex][offset] = entry
 		return
 	}
-	i := x.findCollision(id)
-	if i < 0 {
-		x.byPosition[position], i = others[0], 0
+	x.entryCount++
+	if len(x.pages) == 0 {
+		x.pages = [][]Entry{nil}
+	} else if pageIndex == len(x.pages) {
+		pageIndex, offset = pageIndex-1, len(x.pages[pageIndex-1])
 	}
-	x.collisions[position] = slices.Delete(others, i, i+1)
+	page := x.pages[pageIndex]
+	if len(page) == cap(page) {
+		page = copyPage(page)
+	}
+	page = slices.Insert(page, offset, entry)
+	x.pages[pageIndex] = page
+	if half := len(page) / 2; len(page) > maxPageLength {
+		x.pages = slices.Replace(x.pages, pageIndex, pageIndex+1, copyPage(page[:half]), copyPage(page[half:]))
+	}
 }
 
-func (x *index) listEntries() []Entry {
-	entries := make([]Entry, 0, x.entryCount)
-	for _, distance := range x.distances {
-		entries = append(entries, x.byPosition[distance^x.origin])
-		entries = append(entries, x.collisions[distance^x.origin]...)
+// removeEntry does nothing if id is not in the index.
+func (x *index) removeEntry(id content.ID) {
+	pageIndex, offset, found := x.searchID(id)
+	if !found {
+		return
+	}
+	x.entryCount--
+	switch page := slices.Delete(x.pages[pageIndex], offset, offset+1); {
+	case len(page) == 0:
+		x.pages = slices.Delete(x.pages, pageIndex, pageIndex+1)
+	case cap(page)-len(page) > 2*pageSlack:
+		x.pages[pageIndex] = copyPage(page)
+	default:
+		x.pages[pageIndex] = page
+	}
+}
+
+func copyPage(page []Entry) []Entry {
+	return append(make([]Entry, 0, len(page)+pageSlack), page...)
+}
+
+// listEntries implements Store.ListFrom.
+func (x *index) listEntries(firstDistance uint64, limit int) []Entry {
+	if limit <= 0 {
+		return nil
+	}
+	entries := make([]Entry, 0, min(limit, x.entryCount))
+	for pageIndex, offset := x.searchDistance(firstDistance); pageIndex < len(x.pages); pageIndex, offset = pageIndex+1, 0 {
+		for _, entry := range x.pages[pageIndex][offset:] {
+			if len(entries) >= limit && entry.ID.Position() != entries[limit-1].ID.Position() {
+				return entries
+			}
+			entries = append(entries, entry)
+		}
 	}
 	return entries
 }
 
 func (x *index) getReach() uint64 {
-	if len(x.distances) == 0 {
+	if len(x.pages) == 0 {
 		return 0
 	}
-	return x.distances[len(x.distances)-1]
+	page := x.pages[len(x.pages)-1]
+	return page[len(page)-1].ID.Position() ^ x.origin
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/nuvola-mesh/nuvola/internal/datadir"
@@ -70,17 +69,16 @@ func Open(options Options) (*Store, error) {
 // checkDirectoryContent refuses an uninitialized directory that contains anything
 // but lost+found and the files of an interrupted initialization.
 func checkDirectoryContent(fileSystem FS, directory string) error {
-	names, err := fileSystem.ListDirectory(directory)
-	if errors.Is(err, fs.ErrNotExist) || slices.Contains(names, datadir.MetadataFileName) {
-		return nil
+	if _, err := fileSystem.Stat(filepath.Join(directory, datadir.MetadataFileName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	for _, name := range names {
-		if name != datadir.LockFileName && name != "lost+found" && !strings.HasPrefix(name, "."+datadir.MetadataFileName) {
-			return fmt.Errorf("contains %q but no %s: expected an empty directory or a node's data directory",
-				name, datadir.MetadataFileName)
+	return ignoreNotExist(fileSystem.ListDirectory(directory, func(name string) error {
+		if name == datadir.LockFileName || name == "lost+found" || strings.HasPrefix(name, "."+datadir.MetadataFileName) {
+			return nil
 		}
-	}
-	return err
+		return fmt.Errorf("contains %q but no %s: expected an empty directory or a node's data directory",
+			name, datadir.MetadataFileName)
+	}))
 }
 
 // findBlockSize queries path, or its nearest ancestor if path does not exist yet.
@@ -108,11 +106,11 @@ func (s *Store) loadDirectory(options Options) (err error) {
 	if s.budget.root, _, err = s.scanRoot(); err != nil {
 		return err
 	}
-	entries, obsoletePaths, err := s.scanRecords()
+	s.index.origin = s.nodeID.Position()
+	obsoletePaths, err := s.scanRecords()
 	if err != nil {
 		return err
 	}
-	s.index = buildIndex(s.nodeID.Position(), entries)
 	// The repairs and the temporary file of SetRadius need one block each.
 	requiredBytes := s.budget.computeUsedBytes() + s.blockSize.countBytes(int64(len(repairs))+1)
 	if options.AllowOverCap {

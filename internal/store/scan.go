@@ -12,21 +12,14 @@ import (
 
 // visitDirectory calls visit for each entry of directory, which may be absent.
 func (s *Store) visitDirectory(directory string, visit func(path string, info vfs.Info) error) error {
-	names, err := s.fileSystem.ListDirectory(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for _, name := range names {
+	return ignoreNotExist(s.fileSystem.ListDirectory(directory, func(name string) error {
 		path := filepath.Join(directory, name)
 		info, err := s.fileSystem.Stat(path)
 		if err == nil {
 			err = visit(path, info)
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
+		return ignoreNotExist(err)
+	}))
 }
 
 func (s *Store) measureFile(path string) (int64, error) {
@@ -100,9 +93,9 @@ func (s *Store) removeFiles(paths []string) error {
 	return nil
 }
 
-// scanRecords fills in the budget of the records directory during Open. It
-// returns the valid records and, uncounted, the paths that Open must remove.
-func (s *Store) scanRecords() (entries []Entry, obsoletePaths []string, err error) {
+// scanRecords fills in the index and the budget of the records directory during
+// Open. It returns, uncounted, the paths that Open must remove.
+func (s *Store) scanRecords() (obsoletePaths []string, err error) {
 	hasUnindexedFiles := false
 	err = s.visitDirectory(s.recordsDirectory, func(path string, info vfs.Info) error {
 		name := filepath.Base(path)
@@ -113,7 +106,7 @@ func (s *Store) scanRecords() (entries []Entry, obsoletePaths []string, err erro
 		if id, isRecord := parseRecordName(name); isRecord && info.Mode.IsRegular() {
 			switch entry, err := s.readEntry(id, info); {
 			case err == nil:
-				entries = append(entries, entry)
+				s.index.setEntry(entry)
 				s.budget.recordBytes += entry.Size
 				return nil
 			case errors.Is(err, ErrCorrupt):
@@ -128,19 +121,19 @@ func (s *Store) scanRecords() (entries []Entry, obsoletePaths []string, err erro
 		return s.addTreeSize(&s.budget.unindexedBytes, path, info)
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	info, err := s.fileSystem.Stat(s.recordsDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, err
+		return nil, err
 	}
 	s.budget.directoryBytes = max(s.blockSize.computeCharge(info), int64(s.blockSize))
-	if len(entries) == 0 && !hasUnindexedFiles && s.budget.directoryBytes > int64(s.blockSize) {
+	if s.index.entryCount == 0 && !hasUnindexedFiles && s.budget.directoryBytes > int64(s.blockSize) {
 		// An ext4 directory never shrinks, so an empty one is recreated.
 		s.budget.directoryBytes = int64(s.blockSize)
 		obsoletePaths = append(obsoletePaths, s.recordsDirectory)
 	}
-	return entries, obsoletePaths, nil
+	return obsoletePaths, nil
 }
 
 // readEntry verifies the header and length of a record file, but not its payload.

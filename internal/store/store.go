@@ -32,12 +32,13 @@
 // All methods are safe for concurrent use. One goroutine writes at a time, and
 // commits the records of all waiting callers together. The lock order is
 // writeLock, namespaceMutex, stateMutex. No I/O occurs under stateMutex, the only
-// lock of GetUsage, Radius, Has, Find and List.
+// lock of GetUsage, Radius, Has, Find and ListFrom.
 package store
 
 import (
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -146,15 +147,19 @@ func (s *Store) Has(id content.ID) bool {
 func (s *Store) Find(position uint64) (Entry, bool) {
 	s.stateMutex.RLock()
 	defer s.stateMutex.RUnlock()
-	entry, found := s.index.byPosition[position]
-	return entry, found
+	return s.index.findPosition(position)
 }
 
-// List returns all records, nearest first.
-func (s *Store) List() []Entry {
+// List copies all records, nearest first. ListFrom needs bounded memory.
+func (s *Store) List() []Entry { return s.ListFrom(0, math.MaxInt) }
+
+// ListFrom returns the limit nearest records at firstDistance or beyond, nearest
+// first. It exceeds limit only to include every record at the last distance, so
+// that a caller can continue from that distance plus 1.
+func (s *Store) ListFrom(firstDistance uint64, limit int) []Entry {
 	s.stateMutex.RLock()
 	defer s.stateMutex.RUnlock()
-	return s.index.listEntries()
+	return s.index.listEntries(firstDistance, limit)
 }
 
 // GetUsage returns the store's counters in constant time.

@@ -4,6 +4,7 @@
 package vfs
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -17,6 +18,9 @@ const (
 	directoryMode = 0o700
 )
 
+// listBatchLength record names take 80 kB.
+const listBatchLength = 1024
+
 // FS is the set of file system operations that the store performs.
 type FS interface {
 	// Create creates a file with mode 0600 and fails if path exists.
@@ -29,8 +33,9 @@ type FS interface {
 	Remove(path string) error
 	// MakeDirectory creates a directory with mode 0700 unless it exists.
 	MakeDirectory(path string) error
-	// ListDirectory returns the entry names of a directory in any order.
-	ListDirectory(path string) ([]string, error)
+	// ListDirectory calls visit with each entry name of a directory, in any
+	// order and in bounded memory, until visit returns an error.
+	ListDirectory(path string, visit func(name string) error) error
 	// SyncDirectory makes the creations, renames and removals in path durable.
 	SyncDirectory(path string) error
 	// Stat describes path without following a symbolic link.
@@ -83,13 +88,24 @@ func (OS) Remove(path string) error { return os.Remove(path) }
 func (OS) MakeDirectory(path string) error { return os.MkdirAll(path, directoryMode) }
 
 // ListDirectory implements FS.
-func (OS) ListDirectory(path string) ([]string, error) {
+func (OS) ListDirectory(path string, visit func(name string) error) error {
 	directory, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer directory.Close()
-	return directory.Readdirnames(0)
+	for {
+		names, err := directory.Readdirnames(listBatchLength)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		for index := 0; index < len(names) && err == nil; index++ {
+			err = visit(names[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // SyncDirectory implements FS.
