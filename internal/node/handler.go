@@ -101,20 +101,26 @@ func (h *handler) handleValidated(request *transport.Request) {
 	case *wire.Challenge:
 		h.startTask(h.challenges, request, func() { request.Reply(h.receiver.AnswerChallenge(message)) })
 	case *wire.DialBack:
-		// Only the requester's own host is pinged, so that nobody can aim the node at a third party.
-		if sender := resolveSender(message.Sender, request); sender.Address.Addr() == request.From.Addr() {
-			h.startTask(h.dialBacks, request, func() {
-				if result := h.reachability.DialBack(h.ctx, sender); result != nil {
-					request.Reply(result)
-				}
-			})
-		} else {
-			peer, _ := h.table.GetPeer(sender)
-			request.Reply(&wire.DialBackResult{IsReachable: peer.Contact == sender && peer.DownSince.IsZero()})
-		}
+		h.handleDialBack(request, resolveSender(message.Sender, request))
 	default:
 		h.counters.MalformedMessages.Add(1)
 	}
+}
+
+// handleDialBack pings only the requester's own host, or an address at which the
+// sender's key has answered before, so that nobody can aim the node at a third party.
+func (h *handler) handleDialBack(request *transport.Request, sender wire.Contact) {
+	if peer, _ := h.table.GetPeer(sender); sender.Address.Addr() != request.From.Addr() && peer.Contact != sender {
+		request.Reply(&wire.DialBackResult{IsReachable: false})
+		return
+	}
+	h.startTask(h.dialBacks, request, func() {
+		if result := h.reachability.DialBack(h.ctx, sender); result != nil {
+			request.Reply(result)
+		} else {
+			request.ReplyBusy()
+		}
+	})
 }
 
 func (h *handler) handleGet(request *transport.Request, message *wire.Get) {

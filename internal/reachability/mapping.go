@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/p2p/nat"
-
-	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 const (
@@ -19,14 +17,19 @@ const (
 )
 
 // maintainMapping keeps the node's port mapped on the router until ctx ends, and then removes the mapping.
-func (m *Monitor) maintainMapping(ctx context.Context) {
+// A value on renewals renews the mapping early.
+func (m *Monitor) maintainMapping(ctx context.Context, renewals <-chan struct{}) {
 	localPort := int(m.Endpoint.LocalAddress().Port())
 	externalPort := localPort
-	for isRunning := true; isRunning; isRunning = timing.Sleep(ctx, mappingLifetime/2) {
-		mapped, err := m.addMapping(externalPort, localPort)
+	var router nat.Interface
+	for isRunning := true; isRunning; isRunning = waitForRenewal(ctx, renewals) {
+		if m.mappedAddress.Load() == nil {
+			router = m.Mapping.NewRouter() // A nat.Interface runs its discovery only once.
+		}
+		mapped, err := addMapping(router, externalPort, localPort)
 		if err != nil {
 			m.mappedAddress.Store(nil)
-			m.Logger.Warn("port mapping failed", "router", m.Mapping.Router.String(), "error", err)
+			m.Logger.Warn("port mapping failed", "router", router.String(), "error", err)
 			continue
 		}
 		if previous := m.mappedAddress.Swap(&mapped); previous == nil || *previous != mapped {
@@ -35,16 +38,26 @@ func (m *Monitor) maintainMapping(ctx context.Context) {
 		externalPort = int(mapped.Port())
 	}
 	if m.mappedAddress.Load() != nil {
-		_ = m.Mapping.Router.DeleteMapping(mappingProtocol, externalPort, localPort) // It expires anyway.
+		_ = router.DeleteMapping(mappingProtocol, externalPort, localPort) // It expires anyway.
 	}
 }
 
-func (m *Monitor) addMapping(externalPort, localPort int) (netip.AddrPort, error) {
-	grantedPort, err := m.Mapping.Router.AddMapping(mappingProtocol, externalPort, localPort, "nuvola", mappingLifetime)
+// waitForRenewal returns false if ctx ended first.
+func waitForRenewal(ctx context.Context, renewals <-chan struct{}) bool {
+	select {
+	case <-ctx.Done():
+	case <-renewals:
+	case <-time.After(mappingLifetime / 2):
+	}
+	return ctx.Err() == nil
+}
+
+func addMapping(router nat.Interface, externalPort, localPort int) (netip.AddrPort, error) {
+	grantedPort, err := router.AddMapping(mappingProtocol, externalPort, localPort, "nuvola", mappingLifetime)
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
-	externalIP, err := m.Mapping.Router.ExternalIP()
+	externalIP, err := router.ExternalIP()
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
@@ -60,10 +73,15 @@ func ParsePortMapping(text string) (PortMapping, error) {
 	text = strings.ToLower(strings.TrimSpace(text))
 	switch method, _, _ := strings.Cut(text, ":"); method {
 	case "auto":
-		return PortMapping{Router: nat.Any(), IsOnDemand: true}, nil
+		return PortMapping{NewRouter: nat.Any, IsOnDemand: true}, nil
 	case "none", "upnp", "pmp":
-		router, err := nat.Parse(text)
-		return PortMapping{Router: router}, err
+		if router, err := nat.Parse(text); router == nil {
+			return PortMapping{}, err
+		}
+		return PortMapping{NewRouter: func() nat.Interface {
+			router, _ := nat.Parse(text)
+			return router
+		}}, nil
 	default:
 		return PortMapping{}, fmt.Errorf("unknown method %q: expected auto, none, upnp, pmp or pmp:ROUTER_IP", text)
 	}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,12 +32,16 @@ const (
 	witnessDelay = 500 * time.Millisecond
 	// dialBackTimeout allows two pings, and an answer before the asker gives up.
 	dialBackTimeout = 1200 * time.Millisecond
-	// A reachable node checks again after recheckInterval, and any other after retryInterval.
-	recheckInterval = 30 * time.Minute
+	// maxFailureDelay bounds the time that a report of failure may take. On a
+	// slower path, a round trip may exceed dialBackTimeout although the port is open.
+	maxFailureDelay = 2 * dialBackTimeout
+	// A reachable node checks again after recheckInterval, and any other after
+	// retryInterval. A node that loses its address thus knows it within 2 minutes.
+	recheckInterval = time.Minute
 	retryInterval   = 15 * time.Second
 )
 
-// State is the result of the latest conclusive check.
+// State is a node's reachability, or the result of one check.
 type State string
 
 // The values of State.
@@ -46,10 +51,24 @@ const (
 	Unreachable State = "unreachable"
 )
 
+// applyResult returns the state after a check. Only the latest check supports
+// Reachable. A reachable node must fail twice to become Unreachable, because
+// its neighbors then replace all its copies.
+func (s State) applyResult(result State) State {
+	switch {
+	case s == Reachable && result != Reachable:
+		return Unknown
+	case result == Unknown:
+		return s
+	default:
+		return result
+	}
+}
+
 // PortMapping selects how a node maps its port.
 type PortMapping struct {
-	// Router is nil if the node never maps its port.
-	Router nat.Interface
+	// NewRouter returns a router that is yet to be discovered. It is nil if the node never maps its port.
+	NewRouter func() nat.Interface
 	// IsOnDemand waits until peers on the Internet fail to reach the node, so
 	// that a node that needs no mapping sends nothing to its local network.
 	IsOnDemand bool
@@ -93,17 +112,18 @@ func (m *Monitor) GetContact() wire.Contact {
 func (m *Monitor) Run(ctx context.Context) {
 	var mapper sync.WaitGroup
 	defer mapper.Wait()
+	renewals := make(chan struct{}, 1)
 	startMapping := sync.OnceFunc(func() {
-		if m.Mapping.Router != nil {
-			mapper.Go(func() { m.maintainMapping(ctx) })
+		if m.Mapping.NewRouter != nil {
+			mapper.Go(func() { m.maintainMapping(ctx, renewals) })
 		}
 	})
 	if !m.Mapping.IsOnDemand {
 		startMapping()
 	}
 	for {
-		interval := retryInterval
-		if state := m.GetState(); state == Reachable {
+		state, interval := m.GetState(), retryInterval
+		if state == Reachable {
 			interval = recheckInterval
 		} else if state == Unreachable && m.hasPublicWitness.Load() {
 			startMapping()
@@ -112,15 +132,38 @@ func (m *Monitor) Run(ctx context.Context) {
 			return
 		}
 		m.Check(ctx)
+		if state != Unreachable && m.GetState() == Unreachable && m.mappedAddress.Load() != nil {
+			// The router may have restarted, or have a new external address.
+			select {
+			case renewals <- struct{}{}:
+			default:
+			}
+		}
 	}
 }
 
-// Check asks peers to dial the node back, and updates the state if they are
-// conclusive. A node calls it once before it accepts content, and then Run.
+// Check asks neighbors to dial the node back, and updates the state. A node
+// calls it once before it accepts content, and then Run.
 func (m *Monitor) Check(ctx context.Context) {
+	if result := m.askWitnesses(ctx); ctx.Err() == nil {
+		m.setState(m.GetState().applyResult(result))
+	}
+}
+
+// selectWitnesses samples the neighbors. Other peers may not have the node in
+// their tables, and then ping no other host than the source of the request.
+func (m *Monitor) selectWitnesses(now time.Time) []wire.Contact {
+	return routing.SampleSlice(slices.DeleteFunc(m.Table.ListNeighbors(), func(neighbor wire.Contact) bool {
+		peer, _ := m.Table.GetPeer(neighbor)
+		return !peer.IsUsable(now)
+	}), witnessCount)
+}
+
+// askWitnesses returns Unknown if the answers are inconclusive.
+func (m *Monitor) askWitnesses(ctx context.Context) State {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peers := m.Table.SamplePeers(0, 0, witnessCount, time.Now())
+	peers := m.selectWitnesses(time.Now())
 	verdicts := make(chan State, len(peers))
 	for index, peer := range peers {
 		go func() { verdicts <- m.askPeer(ctx, peer, time.Duration(min(index, 1))*witnessDelay) }()
@@ -129,36 +172,44 @@ func (m *Monitor) Check(ctx context.Context) {
 	for range peers {
 		switch <-verdicts {
 		case Reachable:
-			m.setState(Reachable)
-			return
+			return Reachable
 		case Unreachable:
 			failureCount++
 		}
 	}
 	if failureCount >= minWitnessCount {
-		m.setState(Unreachable)
+		return Unreachable
 	}
+	return Unknown
 }
 
 func (m *Monitor) setState(state State) {
-	if m.state.Swap(state) == state {
+	if m.GetState() == state {
 		return
 	}
-	if state == Reachable {
+	m.state.Store(state)
+	switch state {
+	case Reachable:
 		m.Logger.Info("the node is reachable")
-		return
+	case Unknown:
+		m.Logger.Info("no peer has confirmed that the node is still reachable")
+	case Unreachable:
+		m.Logger.Warn("the node is unreachable, so it accepts no content and does not count as a holder: "+
+			"open its UDP port in the firewall, forward it on the router, or correct --advertise", "port", m.Endpoint.LocalAddress().Port())
 	}
-	m.Logger.Warn("the node is unreachable, so it accepts no content and does not count as a holder: "+
-		"open its UDP port in the firewall, forward it on the router, or correct --advertise", "port", m.Endpoint.LocalAddress().Port())
 }
 
 func (m *Monitor) askPeer(ctx context.Context, peer wire.Contact, delay time.Duration) State {
 	var result wire.DialBackResult
+	sendTime := time.Now().Add(delay)
 	if !timing.Sleep(ctx, delay) || m.Endpoint.Exchange(ctx, peer, &wire.DialBack{Sender: m.GetContact()}, &result) != nil {
 		return Unknown
 	}
 	if result.IsReachable {
 		return Reachable
+	}
+	if time.Since(sendTime) >= maxFailureDelay {
+		return Unknown
 	}
 	if wire.IsPublic(peer.Address.Addr()) {
 		m.hasPublicWitness.Store(true)

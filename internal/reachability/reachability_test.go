@@ -12,8 +12,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/p2p/nat"
+
 	"github.com/nuvola-mesh/nuvola/internal/reachability"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -43,6 +46,8 @@ func (*mockRouter) ExternalIP() (net.IP, error) {
 }
 func (*mockRouter) String() string { return "mock" }
 
+func (r *mockRouter) getInterface() nat.Interface { return r }
+
 func startMonitor(ctx context.Context, mesh *testmesh.Mesh, mapping reachability.PortMapping, witnesses ...wire.Contact) *reachability.Monitor {
 	monitor := &reachability.Monitor{Endpoint: mesh.Requester.Endpoint, Table: mesh.NewTable(witnesses...), Mapping: mapping, Logger: slog.New(slog.DiscardHandler)}
 	go monitor.Run(ctx)
@@ -54,7 +59,7 @@ func TestMappingIsRenewedWithdrawnAndDeleted(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		ctx, cancel := context.WithCancel(t.Context())
 		router := new(mockRouter)
-		monitor := startMonitor(ctx, mesh, reachability.PortMapping{Router: router})
+		monitor := startMonitor(ctx, mesh, reachability.PortMapping{NewRouter: router.getInterface})
 		for _, expected := range []netip.AddrPort{externalAddress, {}, externalAddress} {
 			router.isFailing.Store(!expected.IsValid())
 			time.Sleep(10 * time.Minute)
@@ -87,8 +92,58 @@ func TestOnDemandMappingRequiresFailureFromPublicWitnesses(t *testing.T) {
 				witnesses = append(witnesses, mesh.StartPeerAt(netip.MustParseAddr(fmt.Sprintf(test.hostFormat, index)), script).Contact)
 			}
 			router := new(mockRouter)
-			monitor := startMonitor(t.Context(), mesh, reachability.PortMapping{Router: router, IsOnDemand: true}, witnesses...)
+			monitor := startMonitor(t.Context(), mesh, reachability.PortMapping{NewRouter: router.getInterface, IsOnDemand: true}, witnesses...)
 			testmesh.RequireEqual(t, "state", monitor.GetState(), test.expected)
+			testmesh.RequireEqual(t, "mapping request count", router.addCount.Load(), test.mappingCount)
+		})
+	}
+}
+
+func TestRouterIsDiscoveredAgainAfterFailure(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		routerStart := time.Now().Add(time.Minute)
+		monitor := startMonitor(t.Context(), mesh, reachability.PortMapping{NewRouter: func() nat.Interface {
+			router := new(mockRouter)
+			router.isFailing.Store(time.Now().Before(routerStart))
+			return router
+		}})
+		time.Sleep(10 * time.Minute)
+		testmesh.RequireEqual(t, "advertised address", monitor.GetContact().Address, externalAddress)
+	})
+}
+
+func TestStateFollowsCurrentEvidence(t *testing.T) {
+	reportFailure := func(request *transport.Request) { request.Reply(new(wire.DialBackResult)) }
+	for name, test := range map[string]struct {
+		answerLater  func(*transport.Request)
+		expected     reachability.State
+		mappingCount int32
+	}{
+		"failure": {reportFailure, reachability.Unreachable, 2},
+		"silence": {func(*transport.Request) {}, reachability.Unknown, 1},
+		"busy":    {(*transport.Request).ReplyBusy, reachability.Unknown, 1},
+		"failure on a slow path": {func(request *transport.Request) {
+			time.AfterFunc(2500*time.Millisecond, func() { reportFailure(request) })
+		}, reachability.Unknown, 1},
+	} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			changeTime := time.Now().Add(2 * time.Minute)
+			var witnesses []wire.Contact
+			for range 3 {
+				witnesses = append(witnesses, mesh.StartPeer(testmesh.Script{OnRequest: func(request *transport.Request) {
+					if time.Now().Before(changeTime) {
+						request.Reply(&wire.DialBackResult{IsReachable: true})
+					} else {
+						test.answerLater(request)
+					}
+				}}).Contact)
+			}
+			router := new(mockRouter)
+			monitor := startMonitor(t.Context(), mesh, reachability.PortMapping{NewRouter: router.getInterface}, witnesses...)
+			testmesh.RequireEqual(t, "state before the change", monitor.GetState(), reachability.Reachable)
+			testmesh.WaitUntil(t, 70*time.Second, "one check has failed", func() bool { return monitor.GetState() == reachability.Unknown })
+			time.Sleep(30 * time.Second)
+			testmesh.RequireEqual(t, "state after the change", monitor.GetState(), test.expected)
 			testmesh.RequireEqual(t, "mapping request count", router.addCount.Load(), test.mappingCount)
 		})
 	}
@@ -117,7 +172,7 @@ func TestNodeBehindStatefulFirewallIsNotAHolder(t *testing.T) {
 // Only inputs that select no router are parsed, so that no test can reach a real one.
 func TestParsePortMappingWithoutRouter(t *testing.T) {
 	for text, isValid := range map[string]bool{" None\r\n": true, "": false, "unknown": false, "pmp:router": false} {
-		if mapping, err := reachability.ParsePortMapping(text); (err == nil) != isValid || mapping.Router != nil {
+		if mapping, err := reachability.ParsePortMapping(text); (err == nil) != isValid || mapping.NewRouter != nil {
 			t.Errorf("ParsePortMapping(%q) returned error %v, expected isValid=%t and no router", text, err, isValid)
 		}
 	}
