@@ -5,7 +5,7 @@
 // Every endpoint has one ephemeral X25519 key. A session key is HKDF-SHA256 of
 // its shared secret with the responder's node key, bound to both public keys
 // and the network ID. Every request carries the ephemeral key, so the responder
-// needs no state and caches session keys only to save CPU.
+// can answer it without having cached the session.
 // Datagrams are sealed with AES-128-GCM; the cleartext is associated data.
 //
 //	request: type (1) | network ID prefix (4) | ephemeral key (32) | request ID (8)
@@ -19,8 +19,9 @@
 // The token proves that the requester receives datagrams at its source
 // address. Without a valid one, a reply is at most 3 times the size of the
 // request. A longer reply is replaced by one with a fragment count of 0, and
-// the requester repeats the request with the token. Requests can be replayed,
-// so handlers must be idempotent.
+// the requester repeats the request with the token. A token counts once per
+// request ID, and only while the responder caches the session. A replayed
+// request may be handled as one without a token, so handlers must be idempotent.
 //
 // A reply with a fragment count of 0 and an index of 1 means that the responder is busy.
 package transport

@@ -52,7 +52,7 @@ func TestReplayedRequestIsNotAmplifiedAndReusesNoNonce(t *testing.T) {
 			return testmesh.CountBytesTo(replayed, source)
 		}
 		for _, source := range []netip.AddrPort{validated.From, netip.AddrPortFrom(validated.From.Addr(), 1), netip.AddrPortFrom(mesh.AllocateHost(), validated.From.Port())} {
-			if replySize := replayFrom(source); (replySize > 3*len(validated.Data)) != (source == validated.From) {
+			if replySize := replayFrom(source); replySize > 3*len(validated.Data) {
 				t.Errorf("replay from %v of a request from %v caused %d reply bytes", source, validated.From, replySize)
 			}
 		}

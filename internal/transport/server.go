@@ -49,7 +49,8 @@ type Request struct {
 	Replier
 	Message wire.Request
 	From    netip.AddrPort
-	// IsValidated is true if the requester has shown that it receives at From.
+	// IsValidated is true if the requester has shown that it receives at From,
+	// and the request is no replay.
 	IsValidated bool
 	// ReplyLimit is the largest reply that needs no further round trip.
 	ReplyLimit int
@@ -69,7 +70,18 @@ type server struct {
 	tokenSecret  [16]byte
 	noncePrefix  [nonceSize - 8]byte
 	nonceCounter atomic.Uint64
-	sessions     *simplelru.LRU[ephemeralKey, sessionKey] // Only the read goroutine uses it.
+
+	// Only the read goroutine uses these.
+	sessions     *simplelru.LRU[ephemeralKey, *responderSession]
+	sessionCount uint64
+}
+
+// responderSession is a responder's state for one requester.
+type responderSession struct {
+	key sessionKey
+	// serial is part of the session's tokens, so they become invalid when usedIDs is evicted.
+	serial  uint64
+	usedIDs replayWindow
 }
 
 // Serve passes the request datagrams that are encrypted to privateKey, and
@@ -77,7 +89,7 @@ type server struct {
 func (e *Endpoint) Serve(privateKey ed25519.PrivateKey, limiter *AddressLimiter, handler Handler) error {
 	s := &server{
 		endpoint: e, handler: handler, keys: convertPrivateKey(privateKey), limiter: limiter,
-		sessions: newLRU[ephemeralKey, sessionKey](sessionCacheSize),
+		sessions: newLRU[ephemeralKey, *responderSession](sessionCacheSize),
 	}
 	// A request can be replayed after a restart, so nonces start at a random value.
 	var firstNonce [nonceSize]byte
@@ -102,26 +114,32 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 		s.endpoint.counters.DroppedRequests.Add(1)
 		return true
 	}
-	key, isCached := s.sessions.Get(header.key)
+	session, isCached := s.sessions.Get(header.key)
 	if !isCached {
-		var err error
-		if key, err = s.keys.deriveResponderKey(header.key, s.endpoint.networkID); err != nil {
+		key, err := s.keys.deriveResponderKey(header.key, s.endpoint.networkID)
+		if err != nil {
 			return false
 		}
+		s.sessionCount++
+		session = &responderSession{key: key, serial: s.sessionCount}
 	}
-	aead := key.newAEAD()
+	aead := session.key.newAEAD()
 	presentedToken, body, ok := openRequest(aead, header, datagram)
 	if !ok {
 		return false
 	}
 	if !isCached {
-		s.sessions.Add(header.key, key)
+		s.sessions.Add(header.key, session)
 	}
 	message, err := wire.DecodeRequest(body)
 	if err != nil {
 		return false
 	}
-	currentToken := s.computeToken(from, now)
+	currentToken := s.computeToken(session, from, now)
+	hasValidToken := presentedToken.isEqual(currentToken) || presentedToken.isEqual(s.computeToken(session, from, now.Add(-tokenPeriod)))
+	if hasValidToken && session.usedIDs.containsID(header.requestID) {
+		return true // A reply to a duplicate would make the requester abandon the original.
+	}
 	// One allocation holds the request and its repliers.
 	state := &struct {
 		request     Request
@@ -130,7 +148,7 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 	}{replier: replier{server: s, aead: aead, requestID: header.requestID, token: currentToken, to: from}}
 	request := &state.request
 	*request = Request{Replier: &state.replier, Message: message, From: from, ReplyLimit: computeReplyLimit(len(datagram))}
-	if presentedToken.isEqual(currentToken) || presentedToken.isEqual(s.computeToken(from, now.Add(-tokenPeriod))) {
+	if hasValidToken && session.usedIDs.addID(header.requestID) {
 		request.IsValidated, request.ReplyLimit = true, MaxMessageSize
 	} else {
 		state.unvalidated = unvalidatedReplier{Replier: request.Replier, limit: request.ReplyLimit}
@@ -146,9 +164,10 @@ func (t token) isEqual(other token) bool {
 }
 
 // computeToken hashes a fixed-length input, so a keyed SHA-256 is a sound MAC.
-func (s *server) computeToken(address netip.AddrPort, now time.Time) token {
+func (s *server) computeToken(session *responderSession, address netip.AddrPort, now time.Time) token {
 	ip := address.Addr().As16()
 	input := append(make([]byte, 0, sha256.BlockSize), s.tokenSecret[:]...)
+	input = binary.BigEndian.AppendUint64(input, session.serial)
 	input = append(input, ip[:]...)
 	input = binary.BigEndian.AppendUint16(input, address.Port())
 	input = binary.BigEndian.AppendUint64(input, uint64(now.UnixNano()/int64(tokenPeriod)))
