@@ -153,7 +153,7 @@ func (c *Client) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, e
 	defer lease.release()
 	checkpoint, err := c.fetcher.FetchCheckpoint(ctx, lease.endpoint)
 	if err != nil {
-		return nil, fmt.Errorf("checkpoint: %w", err)
+		return nil, fmt.Errorf("checkpoint: %w", lease.explainError(err))
 	}
 	return checkpoint.Clone(), nil
 }
@@ -191,7 +191,7 @@ func (c *Client) runRequest(ctx context.Context, request fetch.Request) (*fetch.
 	defer lease.release()
 	result, err := c.fetcher.Fetch(ctx, lease.endpoint, request)
 	if err != nil {
-		return nil, fmt.Errorf("%v: %w", request.Key, err)
+		return nil, fmt.Errorf("%v: %w", request.Key, lease.explainError(err))
 	}
 	return result, nil
 }

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/netip"
 	"sync"
 	"time"
@@ -10,11 +12,15 @@ import (
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
+// ErrLocalNetwork means that the device could not send or receive datagrams,
+// as in airplane mode. Such an error also matches ErrUnavailable.
+var ErrLocalNetwork = transport.ErrLocalNetwork
+
 // socketIdleTimeout keeps session keys and address tokens for a burst of
 // fetches, and then frees the socket.
 const socketIdleTimeout = 500 * time.Millisecond
 
-// lazySocket opens an endpoint on demand and closes it when no fetch uses it.
+// lazySocket opens an endpoint on demand and closes it when no fetch uses it or it fails.
 type lazySocket struct {
 	networkID ledger.Hash
 	wrap      func(Socket) Socket
@@ -23,15 +29,31 @@ type lazySocket struct {
 	cancel    context.CancelFunc
 
 	mutex      sync.Mutex
-	endpoint   *transport.Endpoint
+	shared     *sharedEndpoint
 	leaseCount int
 	idleTimer  *time.Timer
 }
 
+// sharedEndpoint is an open endpoint.
+type sharedEndpoint struct {
+	endpoint *transport.Endpoint
+	// lifetime ends with the endpoint or the client. After a local failure, that is its cause.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+}
+
 // lease is one fetch's use of the endpoint.
 type lease struct {
-	endpoint *transport.Endpoint
-	release  func()
+	*sharedEndpoint
+	release func()
+}
+
+// explainError returns the local failure that ended the lease, or else err.
+func (l lease) explainError(err error) error {
+	if cause := context.Cause(l.lifetime); errors.Is(cause, ErrLocalNetwork) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, cause)
+	}
+	return err
 }
 
 func (s *lazySocket) initialize(networkID ledger.Hash, wrap func(Socket) Socket) {
@@ -39,19 +61,18 @@ func (s *lazySocket) initialize(networkID ledger.Hash, wrap func(Socket) Socket)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 }
 
-// acquire returns a lease, and a context that has a deadline and ends when the client closes.
+// acquire returns a lease, and a context that has a deadline and ends
+// when the client closes or the endpoint fails.
 func (s *lazySocket) acquire(ctx context.Context) (context.Context, lease, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.lifetime.Err() != nil {
 		return nil, lease{}, ErrClosed
 	}
-	if s.endpoint == nil {
-		endpoint, err := transport.OpenEndpoint(netip.AddrPort{}, s.wrap, s.networkID, &s.counters)
-		if err != nil {
+	if s.shared == nil || s.shared.lifetime.Err() != nil {
+		if err := s.openEndpoint(); err != nil {
 			return nil, lease{}, err
 		}
-		s.endpoint = endpoint
 	}
 	s.leaseCount++
 	deadline, hasDeadline := ctx.Deadline()
@@ -59,12 +80,34 @@ func (s *lazySocket) acquire(ctx context.Context) (context.Context, lease, error
 		deadline = time.Now().Add(DefaultTimeout)
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
-	stopWatching := context.AfterFunc(s.lifetime, cancel)
-	return ctx, lease{s.endpoint, func() {
+	stopWatching := context.AfterFunc(s.shared.lifetime, cancel)
+	return ctx, lease{s.shared, func() {
 		stopWatching()
 		cancel()
 		s.endLease()
 	}}, nil
+}
+
+// openEndpoint requires s.mutex.
+func (s *lazySocket) openEndpoint() error {
+	s.closeEndpoint()
+	endpoint, err := transport.OpenEndpoint(netip.AddrPort{}, s.wrap, s.networkID, &s.counters)
+	if err != nil {
+		return fmt.Errorf("%w: %w: %w", ErrUnavailable, ErrLocalNetwork, err)
+	}
+	lifetime, cancel := context.WithCancelCause(s.lifetime)
+	endpoint.SetFailureHandler(cancel)
+	s.shared = &sharedEndpoint{endpoint, lifetime, cancel}
+	return nil
+}
+
+// closeEndpoint requires s.mutex.
+func (s *lazySocket) closeEndpoint() {
+	if s.shared != nil {
+		s.shared.cancel(nil)
+		_ = s.shared.endpoint.Close()
+		s.shared = nil
+	}
 }
 
 func (s *lazySocket) endLease() {
@@ -84,9 +127,8 @@ func (s *lazySocket) endLease() {
 func (s *lazySocket) closeIfIdle() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.leaseCount == 0 && s.endpoint != nil {
-		_ = s.endpoint.Close()
-		s.endpoint = nil
+	if s.leaseCount == 0 {
+		s.closeEndpoint()
 	}
 }
 

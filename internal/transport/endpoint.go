@@ -1,9 +1,7 @@
 package transport
 
 import (
-	"errors"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -51,7 +49,7 @@ type Endpoint struct {
 	sessions      *simplelru.LRU[[32]byte, *session]
 }
 
-// NewEndpoint starts to read socket, and owns it from then on.
+// NewEndpoint owns socket from then on, and reads it until the first error.
 func NewEndpoint(socket Socket, networkID ledger.Hash, counters *Counters) *Endpoint {
 	endpoint := &Endpoint{
 		socket:        socket,
@@ -67,8 +65,9 @@ func NewEndpoint(socket Socket, networkID ledger.Hash, counters *Counters) *Endp
 }
 
 // OpenEndpoint returns an endpoint on a new socket, as OpenSocket opens it.
+// The endpoint replaces the socket if every read fails.
 func OpenEndpoint(address netip.AddrPort, wrap func(Socket) Socket, networkID ledger.Hash, counters *Counters) (*Endpoint, error) {
-	socket, err := OpenSocket(address, wrap)
+	socket, err := openRecoveringSocket(address, wrap)
 	if err != nil {
 		return nil, err
 	}
@@ -100,11 +99,10 @@ func (e *Endpoint) readDatagrams() {
 	defer batchBuffers.Put(buffer)
 	for {
 		length, segmentSize, from, err := e.socket.ReadSegments(buffer[:])
-		if errors.Is(err, net.ErrClosed) {
+		if err != nil {
 			return
 		}
-		// Other errors concern one datagram: Windows reports ICMP messages here.
-		if err != nil || length == 0 {
+		if length == 0 {
 			continue
 		}
 		e.counters.ReceivedBytes.Add(countWireBytes(length, segmentSize))

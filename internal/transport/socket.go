@@ -28,7 +28,9 @@ type Socket interface {
 }
 
 // OpenSocket binds a UDP socket to address and applies wrap, if it is not nil.
-// The zero address selects all interfaces and any port.
+// The zero address selects all interfaces and any port, for a client. With any
+// other wildcard address, a Linux socket sends to each peer from the address to
+// which that peer last sent.
 func OpenSocket(address netip.AddrPort, wrap func(Socket) Socket) (Socket, error) {
 	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
 	if err != nil {
@@ -37,10 +39,18 @@ func OpenSocket(address netip.AddrPort, wrap func(Socket) Socket) (Socket, error
 	// A smaller buffer than requested only costs retransmissions.
 	_ = conn.SetReadBuffer(socketBufferSize)
 	socket := newPlatformSocket(portableSocket{conn})
-	if wrap != nil {
-		socket = wrap(socket)
+	// A client's source address must follow its route when the device changes networks.
+	if address != (netip.AddrPort{}) && socket.LocalAddress().Addr().IsUnspecified() {
+		socket.trackDestinations()
 	}
-	return socket, nil
+	return applyWrapper(socket, wrap), nil
+}
+
+func applyWrapper(socket Socket, wrap func(Socket) Socket) Socket {
+	if wrap == nil {
+		return socket
+	}
+	return wrap(socket)
 }
 
 // portableSocket moves one datagram per system call.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net/netip"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -25,6 +27,8 @@ type offloadSocket struct {
 	isIPv4 bool
 	// lacksGSO is set once the network device has refused GSO.
 	lacksGSO atomic.Bool
+	// sources is nil unless the socket tracks destinations.
+	sources *sourceTable
 
 	received message // Only the read goroutine uses it.
 	// sendMutex guards sent. Package net serializes the writes of a socket anyway.
@@ -32,7 +36,7 @@ type offloadSocket struct {
 	sent      message
 }
 
-func newPlatformSocket(socket portableSocket) Socket {
+func newPlatformSocket(socket portableSocket) *offloadSocket {
 	offload := &offloadSocket{portableSocket: socket}
 	offload.received.bindSystemCall(unix.SYS_RECVMSG)
 	offload.sent.bindSystemCall(unix.SYS_SENDMSG)
@@ -49,16 +53,26 @@ func newPlatformSocket(socket portableSocket) Socket {
 	return offload
 }
 
+// trackDestinations makes a wildcard socket send from the address to which each peer last sent.
+func (s *offloadSocket) trackDestinations() {
+	s.sources = newSourceTable()
+	_ = s.raw.Control(func(descriptor uintptr) {
+		// A dual-stack socket needs both options, and an IPv4 socket refuses the second.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
+	})
+}
+
+// controlBufferSize holds a segment size, an in_pktinfo and an in6_pktinfo with their headers.
+const controlBufferSize = 96
+
 // message is the memory of a sendmsg or recvmsg call. It is reused, so that a
 // call allocates nothing.
 type message struct {
 	header unix.Msghdr
 	vector unix.Iovec
-	// control is one control message with a segment size.
-	control struct {
-		header unix.Cmsghdr
-		data   [8]byte
-	}
+	// control follows a field with a pointer, so it is aligned for a cmsghdr.
+	control [controlBufferSize]byte
 	// address is a sockaddr_in or a sockaddr_in6.
 	address [unix.SizeofSockaddrInet6]byte
 
@@ -67,6 +81,9 @@ type message struct {
 	length  uintptr
 	errno   syscall.Errno
 }
+
+// packetInfoSourceOffset is the offset of ipi_spec_dst in in_pktinfo. An in6_pktinfo starts with its address.
+const packetInfoSourceOffset = 4
 
 // The offsets of the fields of sockaddr_in and sockaddr_in6.
 const portOffset, ipv4Offset, ipv6Offset = 2, 4, 8
@@ -83,7 +100,34 @@ func (m *message) setBuffer(data []byte) {
 	*m = message{attempt: m.attempt}
 	m.vector.Base = unsafe.SliceData(data)
 	m.vector.SetLen(len(data))
-	m.header = unix.Msghdr{Name: &m.address[0], Namelen: uint32(len(m.address)), Iov: &m.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&m.control))}
+	m.header = unix.Msghdr{Name: &m.address[0], Namelen: uint32(len(m.address)), Iov: &m.vector, Iovlen: 1, Control: &m.control[0]}
+}
+
+// appendControl adds a control message, and returns its zeroed data of size bytes.
+func (m *message) appendControl(level, messageType int32, size int) []byte {
+	offset := int(m.header.Controllen)
+	header := (*unix.Cmsghdr)(unsafe.Pointer(&m.control[offset]))
+	header.Level, header.Type = level, messageType
+	header.SetLen(unix.CmsgLen(size))
+	m.header.SetControllen(offset + unix.CmsgSpace(size))
+	return m.control[offset+unix.CmsgLen(0):][:size]
+}
+
+// parseControl returns what the control messages of a received packet state, or zero values.
+func (m *message) parseControl() (segmentSize int, destination netip.Addr) {
+	for remaining := m.control[:m.header.Controllen]; len(remaining) > 0; {
+		header, data, next, _ := unix.ParseOneSocketControlMessage(remaining) // After an error, next is empty.
+		switch {
+		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO:
+			segmentSize = int(binary.NativeEndian.Uint32(data))
+		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO:
+			destination = netip.AddrFrom4([4]byte(data[packetInfoSourceOffset:]))
+		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO:
+			destination = netip.AddrFrom16([16]byte(data)).Unmap()
+		}
+		remaining = next
+	}
+	return segmentSize, destination
 }
 
 // makeSystemCall makes the system call, waiting with await while the socket is not ready.
@@ -98,24 +142,36 @@ func (m *message) makeSystemCall(await func(func(uintptr) bool) error) (int, err
 func (s *offloadSocket) ReadSegments(buffer []byte) (length, segmentSize int, from netip.AddrPort, err error) {
 	received := &s.received
 	received.setBuffer(buffer)
-	received.header.SetControllen(unix.CmsgSpace(4))
+	received.header.SetControllen(controlBufferSize)
 	if length, err = received.makeSystemCall(s.raw.Read); err != nil {
 		return 0, 0, netip.AddrPort{}, err
-	}
-	segmentSize = length
-	if received.control.header.Level == unix.IPPROTO_UDP && received.control.header.Type == unix.UDP_GRO {
-		segmentSize = int(binary.NativeEndian.Uint32(received.control.data[:]))
 	}
 	ip := netip.AddrFrom16([16]byte(received.address[ipv6Offset:])).Unmap()
 	if s.isIPv4 {
 		ip = netip.AddrFrom4([4]byte(received.address[ipv4Offset:]))
 	}
-	return length, segmentSize, netip.AddrPortFrom(ip, binary.BigEndian.Uint16(received.address[portOffset:])), nil
+	from = netip.AddrPortFrom(ip, binary.BigEndian.Uint16(received.address[portOffset:]))
+	segmentSize, destination := received.parseControl()
+	if destination.IsValid() {
+		s.sources.setSource(from, destination, time.Now())
+	}
+	return length, cmp.Or(segmentSize, length), from, nil
 }
 
 func (s *offloadSocket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {
+	if s.sources != nil {
+		// The write fails if the host has lost the address, and the kernel then selects another.
+		if source := s.sources.getSource(to, time.Now()); source.IsValid() && s.sendSegments(data, segmentSize, source, to) == nil {
+			return nil
+		}
+	}
+	return s.sendSegments(data, segmentSize, netip.Addr{}, to)
+}
+
+// sendSegments lets the kernel select the source address if source is zero.
+func (s *offloadSocket) sendSegments(data []byte, segmentSize int, source netip.Addr, to netip.AddrPort) error {
 	if len(data) > segmentSize && !s.lacksGSO.Load() {
-		err := s.sendMessage(data, segmentSize, to)
+		err := s.sendMessage(data, segmentSize, source, to)
 		if err == nil {
 			return nil
 		}
@@ -123,14 +179,14 @@ func (s *offloadSocket) WriteSegments(data []byte, segmentSize int, to netip.Add
 		s.lacksGSO.Store(errors.Is(err, unix.EIO))
 	}
 	for datagram := range slices.Chunk(data, segmentSize) {
-		if err := s.sendMessage(datagram, segmentSize, to); err != nil {
+		if err := s.sendMessage(datagram, segmentSize, source, to); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *offloadSocket) sendMessage(data []byte, segmentSize int, to netip.AddrPort) error {
+func (s *offloadSocket) sendMessage(data []byte, segmentSize int, source netip.Addr, to netip.AddrPort) error {
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
 	sent := &s.sent
@@ -147,10 +203,12 @@ func (s *offloadSocket) sendMessage(data []byte, segmentSize int, to netip.AddrP
 		return errors.ErrUnsupported
 	}
 	if len(data) > segmentSize {
-		sent.control.header.Level, sent.control.header.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-		sent.control.header.SetLen(unix.CmsgLen(2))
-		binary.NativeEndian.PutUint16(sent.control.data[:], uint16(segmentSize))
-		sent.header.SetControllen(unix.CmsgSpace(2))
+		binary.NativeEndian.PutUint16(sent.appendControl(unix.IPPROTO_UDP, unix.UDP_SEGMENT, 2), uint16(segmentSize))
+	}
+	if source.Is4() {
+		*(*[4]byte)(sent.appendControl(unix.IPPROTO_IP, unix.IP_PKTINFO, unix.SizeofInet4Pktinfo)[packetInfoSourceOffset:]) = source.As4()
+	} else if source.Is6() {
+		*(*[16]byte)(sent.appendControl(unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.SizeofInet6Pktinfo)) = source.As16()
 	}
 	_, err := sent.makeSystemCall(s.raw.Write)
 	return err
