@@ -85,11 +85,38 @@ func checkUnused(address netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
+	return errors.Join(checkUnusedTCP(address), socket.Close())
+}
+
+func checkUnusedTCP(address netip.AddrPort) error {
 	listener, err := net.Listen("tcp", address.String())
-	if err == nil {
-		err = listener.Close()
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, socket.Close())
+	return listener.Close()
+}
+
+// reassignMetricsAddresses gives each selected node of a fleet another metrics
+// address if its own is in use. Fleets on different IP addresses can use the
+// same UDP ports, but share the loopback address of their metrics.
+func (s *settings) reassignMetricsAddresses(isSelected func(index int) bool) error {
+	var indexes []int
+	for index := range s.Nodes {
+		if s.Options.Fleet != nil && isSelected(index) && checkUnusedTCP(s.getMetricsAddress(index)) != nil {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) == 0 {
+		return nil
+	}
+	block, err := chooseAddressBlock(len(indexes))
+	if err != nil {
+		return err
+	}
+	for slot, index := range indexes {
+		s.Nodes[index].MetricsAddress = block.getAddress(slot)
+	}
+	return s.save()
 }
 
 // DeriveMetricsAddress returns the default TCP address of the metrics of a node

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -49,7 +50,7 @@ func (s *settings) planServices() []Process {
 func (s *settings) planNode(index int) Process {
 	capBytes, identity := s.Nodes[index].CapBytes, s.getIdentity(index)
 	listen := s.getListenAddress(index)
-	metricsAddress := DeriveMetricsAddress(listen)
+	metricsAddress := s.getMetricsAddress(index)
 	arguments := []string{
 		"--cap", units.FormatSize(capBytes), "--listen", listen.String(),
 		"--metrics-listen", metricsAddress.String(), "--upload-limit", units.FormatRate(s.Options.UploadLimit), "--nat", "none",
@@ -89,6 +90,10 @@ func (s *settings) getListenAddress(nodeIndex int) netip.AddrPort {
 		return addressBlock{First: netip.AddrPortFrom(fleet.ListenIP, fleet.FirstPort)}.getAddress(nodeIndex)
 	}
 	return s.Addresses.getAddress(serviceSlotCount + nodeIndex)
+}
+
+func (s *settings) getMetricsAddress(nodeIndex int) netip.AddrPort {
+	return cmp.Or(s.Nodes[nodeIndex].MetricsAddress, DeriveMetricsAddress(s.getListenAddress(nodeIndex)))
 }
 
 // getIdentity returns a node's key and the address at which peers reach it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -36,6 +37,8 @@ type settings struct {
 type nodeSettings struct {
 	PublicKey ledger.Hash `json:"public_key"`
 	CapBytes  int64       `json:"cap_bytes"`
+	// MetricsAddress is set for a fleet's node whose default address was in use.
+	MetricsAddress netip.AddrPort `json:"metrics_address,omitzero"`
 }
 
 func readSettings(directory string) (*settings, error) {

@@ -56,6 +56,9 @@ func withGroup(ctx context.Context, options Options, use func(*group) error) err
 }
 
 func (g *group) start(ctx context.Context) (*Manifest, error) {
+	if err := g.reassignMetricsAddresses(g.isNodeStopped); err != nil {
+		return nil, err
+	}
 	manifest := g.planManifest()
 	manifest.markBootnodes(g.network.Bootnodes)
 	stoppedCount := 0
@@ -101,7 +104,11 @@ func AddNodes(ctx context.Context, directory string, count int) (added []Process
 			return fmt.Errorf("count is %d, but must be between 0 and %d", count, maxNodeCount-firstNode)
 		}
 		stored.Options.NodeCount = firstNode + count
-		if err := stored.initNodes(ctx, func(index int) bool { return index >= firstNode }); err != nil {
+		isAdded := func(index int) bool { return index >= firstNode }
+		if err := stored.initNodes(ctx, isAdded); err != nil {
+			return err
+		}
+		if err := stored.reassignMetricsAddresses(isAdded); err != nil {
 			return err
 		}
 		if err := stored.save(); err != nil {

@@ -57,14 +57,17 @@ func FetchStatus(ctx context.Context, url string, status any) error {
 // checkReady requires only an answer from a fleet's node, because the hosts of
 // its bootnodes may start later.
 func (g *group) checkReady(ctx context.Context, process Process) error {
-	if process.Role != RoleNode || g.Options.Fleet != nil {
+	if process.Role != RoleNode {
 		return FetchStatus(ctx, process.StatusURL(), new(json.RawMessage))
 	}
 	var status node.Status
 	if err := FetchStatus(ctx, process.StatusURL(), &status); err != nil {
 		return err
 	}
-	if !status.Ready || status.PeerCount == 0 {
+	if status.NodeID != process.NodeID {
+		return fmt.Errorf("another process answers at %s", process.StatusURL())
+	}
+	if g.Options.Fleet == nil && (!status.Ready || status.PeerCount == 0) {
 		return fmt.Errorf("it is still joining, with %d peers", status.PeerCount)
 	}
 	return nil

@@ -1,0 +1,45 @@
+//go:build linux
+
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/test/harness"
+)
+
+func TestFleetAvoidsMetricsAddressOfAnotherFleet(t *testing.T) {
+	t.Parallel()
+	// This server has the role of a node with the same UDP port on another IP address.
+	otherNode := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, `{"node_id": "other"}`) }))
+	defer otherNode.Close()
+	port := netip.MustParseAddrPort(otherNode.Listener.Addr().String()).Port()
+	networkFile := strings.TrimSpace(harness.MustRun(t, "network", "init", "--dir", t.TempDir()).Stdout)
+	fleet := harness.CreateDevnet(t)
+	identity := harness.MustRun(t, "fleet", "init", "--dir", fleet.Directory, "--network", networkFile,
+		"--nodes", "1", "--listen-ip", "127.0.0.1", "--first-port", fmt.Sprint(port)).Stdout
+	harness.MustRun(t, "network", "add-bootnodes", "--network", networkFile, strings.TrimSpace(identity))
+
+	startFleet := func() (metricsURL string) {
+		harness.MustRun(t, "fleet", "up", "--dir", fleet.Directory)
+		entry := fleet.LoadManifest(t).Processes[0]
+		var status node.Status
+		harness.MustRun(t, "status", entry.MetricsURL, "--json").DecodeJSON(t, &status)
+		if status.NodeID != entry.NodeID {
+			t.Fatalf("node %s answers at %s, expected %s", status.NodeID, entry.MetricsURL, entry.NodeID)
+		}
+		return entry.MetricsURL
+	}
+	firstURL := startFleet()
+	harness.MustRun(t, "fleet", "down", "--dir", fleet.Directory)
+	otherNode.Close()
+	if secondURL := startFleet(); secondURL != firstURL {
+		t.Errorf("a restart moved the metrics from %s to %s", firstURL, secondURL)
+	}
+}
