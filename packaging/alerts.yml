@@ -1,6 +1,12 @@
+# docs/deployment.md names the scrape jobs that the Down alerts expect.
 groups:
   - name: nuvola-node
     rules:
+      - alert: NuvolaNodeDown
+        expr: up{job="nuvola-node"} == 0 or (up == 0 and on (job, instance) last_over_time(nuvola_ready[7d]))
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The node does not answer. Check its process and log."}
       - alert: NuvolaNodeIsolated
         expr: nuvola_ready == 0 or nuvola_peers < 7
         for: 10m
@@ -36,8 +42,25 @@ groups:
         annotations: {summary: "No copy of a committed block was found. Run nuvola audit and republish the failing ranges."}
   - name: nuvola-bridge
     rules:
+      - alert: NuvolaBridgeDown
+        expr: up{job="nuvola-bridge"} == 0 or (up == 0 and on (job, instance) last_over_time(nuvola_bridge_cursor[7d]))
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The bridge does not answer. Without a bridge, no block is published."}
       - alert: NuvolaPublishingBlocked
         expr: nuvola_bridge_state{state=~"mesh full|too few nodes"} == 1
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Fewer than 8 nodes accept new blocks. Add nodes."}
+  - name: nuvola-signer
+    rules:
+      - alert: NuvolaSignerDown
+        expr: up{job="nuvola-signer"} == 0 or (up == 0 and on (job, instance) last_over_time(nuvola_signer_final_blocks[7d]))
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The signer does not answer. Below the threshold, no block is published."}
+      - alert: NuvolaSignerSourceStale
+        expr: time() - nuvola_signer_last_poll_timestamp_seconds > 60
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The signer is not current with its source, so it signs nothing. Check the source."}
