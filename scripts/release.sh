@@ -11,18 +11,14 @@ linker_flags="-s -w -X $(go list -m)/internal/cli.releaseVersion=$version"
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 
-go mod download github.com/ethereum/go-ethereum
-go_ethereum_directory=$(go list -m -f '{{.Dir}}' github.com/ethereum/go-ethereum)
-
 for platform in "$@"; do
 	os=${platform%/*}
 	architecture=${platform#*/}
 	name=nuvola-$version-$os-$architecture
-	mkdir -p "$staging_directory/$name/licenses/go-ethereum"
-	install -m 644 "$go_ethereum_directory"/COPYING* "$staging_directory/$name/licenses/go-ethereum"
-	CGO_ENABLED=0 GOOS=$os GOARCH=$architecture \
-		go build -trimpath -ldflags "$linker_flags" -o "$staging_directory/$name/" ./cmd/nuvola
-	cp -R LICENSE README.md docs packaging "$staging_directory/$name/"
+	export CGO_ENABLED=0 GOOS="$os" GOARCH="$architecture"
+	go build -trimpath -ldflags "$linker_flags" -o "$staging_directory/$name/" ./cmd/nuvola
+	scripts/copy-manual.sh "$staging_directory/$name"
+	scripts/copy-licenses.sh ./cmd/nuvola "$staging_directory/$name/licenses"
 	if [ "$os" = windows ]; then
 		(cd "$staging_directory" && zip -q -r -FS "$output_directory/$name.zip" "$name")
 	else

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { execFile } from 'node:child_process';
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test } from 'node:test';
@@ -15,7 +15,7 @@ async function runCommand(directory: string, command: string, ...commandArgument
   return (await promisify(execFile)(command, commandArguments, { cwd: directory })).stdout.trim();
 }
 
-test('the tarball type-checks and fetches in a new project, and its bundle is under 100 kB gzipped', async (t) => {
+test('the tarball type-checks and fetches in a new project, and its bundle has every license and is under 100 kB gzipped', async (t) => {
   const directory = mkdtempSync(join(tmpdir(), 'nuvola-package-'));
   t.after(() => rmSync(directory, { recursive: true }));
   const entryUrl = await startServer((_, response) => response.setHeader('Content-Type', 'application/vnd.nuvola.reply').end(getReply('block by hash')));
@@ -34,7 +34,12 @@ test('the tarball type-checks and fetches in a new project, and its bundle is un
   await runCommand(directory, join(PACKAGE_DIRECTORY, 'node_modules/.bin/tsc'), '--strict', '--module', 'nodenext', 'main.ts');
   assert.equal(await runCommand(directory, process.execPath, 'main.js'), `${reference}\n${reference}`);
 
-  const size = gzipSync(readFileSync(join(directory, 'node_modules/@nuvola-mesh/client/dist/nuvola.min.js'))).length;
+  const bundle = readFileSync(join(directory, 'node_modules/@nuvola-mesh/client/dist/nuvola.min.js'), 'utf8');
+  const licensePaths = readdirSync(directory, { recursive: true, encoding: 'utf8' }).filter((path) => /^node_modules\/(@[^/]+\/)?[^/]+\/license$/i.test(path));
+  assert.ok(licensePaths.length > 1);
+  for (const path of licensePaths) assert.ok(bundle.includes(readFileSync(join(directory, path), 'utf8')), `the bundle lacks the text of ${path}`);
+
+  const size = gzipSync(bundle).length;
   t.diagnostic(`gzipped bundle: ${size} bytes`);
   assert.ok(size < MAX_GZIPPED_SIZE, `the bundle has ${size} bytes gzipped`);
 });
