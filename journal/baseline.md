@@ -1,12 +1,12 @@
 # The baseline
 
-The tag `baseline`, commit 18d297ef28f9a6ef4d10d1019eff64f4cd72f41f, reads payloads over QUIC and has no demand cache.
+The baseline, commit 18d297ef28f9a6ef4d10d1019eff64f4cd72f41f, reads payloads over QUIC and has no demand cache.
 Tuning is judged against it. Each cell lists 3 alternating runs of `CGO_ENABLED=0` builds on an otherwise idle 32-core
 AMD EPYC virtual machine, with data on tmpfs: reference link and mix, 750 fetches/s, 30% of nodes silenced midway, no churn.
 
     nuvola-lab scenario peak --nodes 500 --blocks 1000 --duration 30s --dir /dev/shm
 
-| | `baseline` | c8000ff |
+| | 18d297e | c8000ff |
 | --- | --- | --- |
 | p50, ms | 186, 178, 180 | 176, 175, 175 |
 | p99, ms | 595, 586, 590 | 317, 318, 322 |
