@@ -1,12 +1,15 @@
 export CGO_ENABLED := 0
 
+TOOL_DIRECTORY ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/nuvola-tools
+export PATH := $(TOOL_DIRECTORY):$(PATH)
+
 GOLANGCI_LINT ?= golangci-lint
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64
 
 # The scenario tests assert latencies on the wall clock, so they run alone.
 SCENARIO_PACKAGE := cmd/nuvola-lab
 
-.PHONY: build bin/nuvola demo test test-go test-js install-js race lint release clean
+.PHONY: build bin/nuvola demo test test-go test-js install-js install-tools race lint release clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -17,15 +20,21 @@ bin/nuvola:
 demo: bin/nuvola
 	@scripts/demo.sh bin/nuvola
 
-test: test-go test-js
+test:
+	@scripts/report-skipped.sh $(MAKE) test-go test-js
 
-test-go:
-	go test -timeout 20m $$(go list -e ./... | grep -v $(SCENARIO_PACKAGE))
-	go test ./$(SCENARIO_PACKAGE)
-	go test -tags purego ./ledger/...
+# gotestsum runs "go test", and also prints the reason of each skipped test.
+GO_TEST = "$(TOOL_DIRECTORY)/gotestsum" --format pkgname --format-hide-empty-pkg --no-color --
+test-go: install-tools install-js
+	$(GO_TEST) -timeout 20m $$(go list -e ./... | grep -v $(SCENARIO_PACKAGE))
+	$(GO_TEST) ./$(SCENARIO_PACKAGE)
+	$(GO_TEST) -tags purego ./ledger/...
 
 test-js: install-js
 	cd sdk/js && npm test
+
+install-tools:
+	scripts/install-test-tools.sh "$(TOOL_DIRECTORY)"
 
 install-js:
 	cd sdk/js && npm ci
@@ -37,7 +46,7 @@ install-js:
 # store's concurrency test runs again on several.
 LIST_TEST_IMPORTS = go list -e -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImports}}' ./... | grep -v -E '^[^ ]*(/nuvola/test[/ ]|$(SCENARIO_PACKAGE))'
 SYNCTEST_IMPORTS = testing/synctest|internal/testmesh
-race:
+race: install-tools
 	CGO_ENABLED=1 go test -race -timeout 20m $$($(LIST_TEST_IMPORTS) | grep -v -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1)
 	CGO_ENABLED=1 go test -race -timeout 20m -cpu 1 $$($(LIST_TEST_IMPORTS) | grep -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1)
 	CGO_ENABLED=1 go test -race -run TestCapHoldsDuringConcurrentChurn ./internal/store

@@ -56,14 +56,7 @@ func InitNode(t testing.TB) *Node {
 
 func createNode(t testing.TB) *Node {
 	t.Helper()
-	executable, err := exec.LookPath("geth")
-	if err != nil {
-		const message = "geth is not on PATH: go install github.com/ethereum/go-ethereum/cmd/geth@v1.17.10"
-		if os.Getenv("CI") == "true" {
-			t.Fatal(message)
-		}
-		t.Skip(message)
-	}
+	executable := testfixture.FindProgram(t, "geth")
 	node := &Node{DataDirectory: t.TempDir(), executable: executable, configPath: filepath.Join(t.TempDir(), "geth.toml")}
 	// No flag disables the peer listener, which binds all interfaces.
 	if err := os.WriteFile(node.configPath, []byte("[Node.P2P]\nListenAddr = \"\"\n"), 0o600); err != nil {

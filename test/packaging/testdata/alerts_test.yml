@@ -1,0 +1,33 @@
+rule_files: [../../../packaging/alerts.yml]
+tests:
+  - name: dead processes alert, by job name or by their earlier metrics
+    interval: 1m
+    input_series:
+      - {series: 'up{job="nuvola-node", instance="never-started"}', values: 0+0x60}
+      - {series: 'up{job="nuvola-node", instance="restarted"}', values: 1+0x57 0 0 0}
+      - {series: 'up{job="nuvola-signer", instance="alive"}', values: 1+0x60}
+      - {series: 'up{job="mesh", instance="another-program"}', values: 1 0+0x59}
+      - {series: 'up{job="mesh", instance="node"}', values: 1 0+0x59}
+      - {series: 'up{job="mesh", instance="bridge"}', values: 1 0+0x59}
+      - {series: 'up{job="mesh", instance="signer"}', values: 1 0+0x59}
+      - {series: 'nuvola_ready{job="mesh", instance="node"}', values: 1 stale}
+      - {series: 'nuvola_bridge_cursor{job="mesh", instance="bridge"}', values: 0 stale}
+      - {series: 'nuvola_signer_final_blocks{job="mesh", instance="signer"}', values: 0 stale}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1h
+        exp_samples:
+          - {labels: '{alertname="NuvolaNodeDown", instance="never-started"}', value: 1}
+          - {labels: '{alertname="NuvolaNodeDown", instance="node"}', value: 1}
+          - {labels: '{alertname="NuvolaBridgeDown", instance="bridge"}', value: 1}
+          - {labels: '{alertname="NuvolaSignerDown", instance="signer"}', value: 1}
+  - name: a signer that cannot poll its source alerts
+    interval: 1m
+    input_series:
+      - {series: 'nuvola_signer_last_poll_timestamp_seconds{instance="current"}', values: 0+60x10}
+      - {series: 'nuvola_signer_last_poll_timestamp_seconds{instance="stale"}', values: 0+0x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="NuvolaSignerSourceStale", instance="stale"}', value: 1}
