@@ -98,8 +98,8 @@ func TestRangeIsOrderedAndStopsAtFirstError(t *testing.T) {
 
 func TestLatestIsNewestRetrievableBlock(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		history := testmesh.NewLedger(t, mesh.Signers, 4, 2, 100)
-		mesh.StartNodes(3, nil)[0].StoreRecords(mesh.Signers.BuildState(t, history.Hashes[:1], history.Hashes[1:]), history.Records...)
+		history := testmesh.NewLedger(t, mesh.Signers, 4+commitment.PendingConfirmations, 2, 100)
+		mesh.StartNodes(3, nil)[0].StoreRecords(mesh.Signers.BuildState(t, history.Hashes[:1], history.Hashes[1:4], history.Hashes[4:]...), history.Records...)
 		piece, err := newClient(t, mesh, client.Options{}).Fetch(t.Context(), content.KindBlock, content.Latest())
 		testmesh.RequireNoError(t, err)
 		testmesh.RequireEqual(t, "piece", piece, &content.Piece{Number: 1, Hash: history.Hashes[1], Block: history.Blocks[1]})

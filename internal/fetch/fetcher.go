@@ -67,9 +67,11 @@ type Fetcher struct {
 
 	window window
 
-	mutex     sync.Mutex
-	newest    *commitment.Checkpoint
-	roundTrip time.Duration
+	mutex  sync.Mutex
+	newest *commitment.Checkpoint
+	// newestSignedBy is an instant of the monotonic clock by which newest had been signed.
+	newestSignedBy time.Time
+	roundTrip      time.Duration
 }
 
 // Request describes one fetch.
@@ -119,21 +121,6 @@ func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, reque
 	operation := newOperation(ctx, f, endpoint, request)
 	defer operation.close()
 	return operation.run(ctx)
-}
-
-// GetNewestCheckpoint returns the newest valid checkpoint that any peer has shown, or nil.
-func (f *Fetcher) GetNewestCheckpoint() *commitment.Checkpoint {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.newest
-}
-
-func (f *Fetcher) observeCheckpoint(checkpoint *commitment.Checkpoint) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.newest == nil || checkpoint.Version().IsNewerThan(f.newest.Version()) {
-		f.newest = checkpoint
-	}
 }
 
 func (f *Fetcher) observeRoundTrip(sample time.Duration) {

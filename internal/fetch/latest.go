@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -10,11 +11,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 )
 
-// maxLatestLag is the number of committed blocks that FetchLatest skips
-// because they have not reached their owners.
-const maxLatestLag = 8
-
-// FetchCheckpoint returns the newest valid checkpoint that several peers show.
+// FetchCheckpoint returns the newest valid checkpoint that several peers show, of any age.
 func (f *Fetcher) FetchCheckpoint(ctx context.Context, endpoint *transport.Endpoint) (*commitment.Checkpoint, error) {
 	// Every reply carries a checkpoint, so it suffices to ask for a block that cannot exist.
 	_, err := f.Fetch(ctx, endpoint, Request{Key: checkpointKey, Seeds: f.Directory.SampleContacts(seedCount)})
@@ -26,20 +23,20 @@ func (f *Fetcher) FetchCheckpoint(ctx context.Context, endpoint *transport.Endpo
 
 var checkpointKey = content.Key{Kind: content.KindHeader, Reference: content.ByNumber(math.MaxUint64)}
 
-// fetchLatest returns the piece of the newest retrievable block.
+// fetchLatest returns the piece of the newest retrievable block. It requires a fresh
+// checkpoint and skips only blocks that are not yet available, so every block
+// above the result is under 2 minutes old.
 func (f *Fetcher) fetchLatest(ctx context.Context, endpoint *transport.Endpoint, request Request) (*Result, error) {
-	checkpoint, err := f.FetchCheckpoint(ctx, endpoint)
-	if err != nil {
+	if _, err := f.FetchCheckpoint(ctx, endpoint); err != nil {
 		return nil, err
 	}
-	number := max(checkpoint.CommittedCount(), 1) - 1
-	for lag := 0; ; lag, number = lag+1, number-1 {
-		isLastAttempt := lag == maxLatestLag || number == 0
-		request.Key.Reference, request.MaxRounds = content.ByNumber(number), absenceRoundCount
-		if isLastAttempt {
-			request.MaxRounds = 0
-		}
-		if result, err := f.Fetch(ctx, endpoint, request); err == nil || isLastAttempt || ctx.Err() != nil {
+	newest := f.getView()
+	if !newest.isFresh() {
+		return nil, fmt.Errorf("%w: %s", ErrUnavailable, newest.explainStaleness())
+	}
+	for number := max(newest.CommittedCount(), 1) - 1; ; number-- {
+		request.Key.Reference = content.ByNumber(number)
+		if result, err := f.Fetch(ctx, endpoint, request); !errors.Is(err, ErrNotYetAvailable) || number == 0 {
 			return result, err
 		}
 	}

@@ -106,7 +106,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		if result != nil {
 			return result, nil
 		}
-		err := o.verdict.checkCommitment(o.fetcher.GetNewestCheckpoint(), o.fetcher.Now())
+		err := o.verdict.checkCommitment(o.fetcher.getView())
 		if err == nil && o.transfer.needsHolders() {
 			err = o.advanceSearch(time.Now())
 			deadline = getEarlier(deadline, o.search.NextWaveTime)
@@ -127,7 +127,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		case <-timer.C:
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %s: %w", ErrUnavailable,
-				o.verdict.explainFailure(o.fetcher.GetNewestCheckpoint(), o.fetcher.Now()), ctx.Err())
+				o.verdict.explainFailure(o.fetcher.getView()), ctx.Err())
 		}
 	}
 }
@@ -171,12 +171,12 @@ func (o *operation) checkRoundEnd() error {
 		o.verdict.hasAskedAll = true
 		return nil
 	}
-	newest := o.fetcher.GetNewestCheckpoint()
-	if err := o.verdict.checkExhaustedRound(o.round, o.search, o.resolution, newest, o.fetcher.Now()); err != nil {
+	newest := o.fetcher.getView()
+	if err := o.verdict.checkExhaustedRound(o.round, o.search, o.resolution, newest); err != nil {
 		return err
 	}
 	if o.request.MaxRounds > 0 && o.round >= o.request.MaxRounds && !o.transfer.isRunning() {
-		return fmt.Errorf("%w: %s", ErrUnavailable, o.verdict.explainFailure(newest, o.fetcher.Now()))
+		return fmt.Errorf("%w: %s", ErrUnavailable, o.verdict.explainFailure(newest))
 	}
 	return nil
 }
@@ -232,9 +232,11 @@ func (o *operation) handleReply(received queryReply) {
 		o.fetcher.observeCheckpoint(evidence.Checkpoint)
 		o.verdict.addWitness(peer.Contact)
 	}
-	peer.isAbsent = reply.Availability == wire.AvailabilityAbsent
+	if reply.Availability == wire.AvailabilityAbsent {
+		peer.denial = evidence.Checkpoint
+	}
 
-	isProven := evidence.IsProven && o.verdict.isCurrent(evidence, o.fetcher.GetNewestCheckpoint(), o.fetcher.Now())
+	isProven := evidence.IsProven && o.verdict.isCurrent(evidence, o.fetcher.getView())
 	if isProven && o.resolution == nil {
 		o.adoptResolution(evidence, peer)
 		if !received.query.isByHash && !evidence.IsComplete() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -43,9 +44,10 @@ const (
 type Candidate struct {
 	Contact wire.Contact
 	// Wave is the 1-based wave of the current round that asked the peer, or 0.
-	Wave         int
-	IsPending    bool
-	isAbsent     bool // It said that it would hold the piece and does not.
+	Wave      int
+	IsPending bool
+	// denial is the checkpoint with which it said that it would hold the piece and does not, or nil.
+	denial       *commitment.Checkpoint
 	mentionCount int
 }
 
@@ -210,15 +212,15 @@ func (s *Search) takeFromPath(index int, wave []*Candidate) []*Candidate {
 }
 
 // isAbsentAtOwners reports whether most of the ownerCount closest peers to
-// target said that they would hold the piece and do not. Peers that only one
-// list names may be invented, and are ignored.
-func (s *Search) isAbsentAtOwners(target uint64, ownerCount, minAbsentCount int) bool {
+// target said that they would hold the piece and do not, with a checkpoint that
+// isCounted accepts. Peers that only one list names may be invented, and are ignored.
+func (s *Search) isAbsentAtOwners(target uint64, ownerCount, minAbsentCount int, isCounted func(*commitment.Checkpoint) bool) bool {
 	owners := slices.DeleteFunc(slices.Collect(maps.Values(s.Candidates)), func(c *Candidate) bool { return c.mentionCount < 2 })
 	slices.SortFunc(owners, func(a, b *Candidate) int { return cmp.Compare(a.Contact.Position^target, b.Contact.Position^target) })
 	owners = owners[:min(len(owners), ownerCount)]
 	absentCount := 0
 	for _, owner := range owners {
-		if owner.isAbsent {
+		if owner.denial != nil && isCounted(owner.denial) {
 			absentCount++
 		}
 	}

@@ -15,16 +15,9 @@ const (
 	// minWitnessCount peers must show a valid checkpoint before the newest of
 	// them is taken as the mesh's.
 	minWitnessCount = 3
-	// maxCheckpointAge keeps "not yet available" true for blocks under 2 minutes
-	// old only: a block waits 60 s for its confirmations, and a signer may sign
-	// a view that is commitment.MaxSignerLag old.
-	maxCheckpointAge = time.Minute - commitment.MaxSignerLag
 	// maxPendingLag is how far behind the newest checkpoint the proof of a
 	// pending block may be. It exceeds the 15 s at which checkpoints are renewed.
 	maxPendingLag = 20 * time.Second
-	// The newest youngBlockCount committed blocks of a growing ledger are under
-	// 2 minutes old, and may still be on their way to their owners.
-	youngBlockCount = 2
 	// checkpointDelay is how long a new block's hash takes to reach every node in a checkpoint.
 	checkpointDelay = 2 * time.Second
 	// An unknown hash is judged by its absenceOwnerCount closest peers, after
@@ -56,10 +49,6 @@ func (v *verdict) hasWitnesses() bool {
 	return len(v.witnesses) >= minWitnessCount
 }
 
-func getAge(checkpoint *commitment.Checkpoint, now time.Time) time.Duration {
-	return now.Sub(time.UnixMilli(checkpoint.Time))
-}
-
 // isRecent reports whether every node can resolve the block's number itself.
 func isRecent(evidence *content.Evidence) bool {
 	return evidence.Checkpoint != nil &&
@@ -68,12 +57,19 @@ func isRecent(evidence *content.Evidence) bool {
 
 // isCurrent reports whether evidence may be used. The proof of a pending block
 // expires, because a later checkpoint may have replaced the block.
-func (v *verdict) isCurrent(evidence *content.Evidence, newest *commitment.Checkpoint, now time.Time) bool {
+func (v *verdict) isCurrent(evidence *content.Evidence, newest view) bool {
 	if evidence.IsFinalized() {
 		return true
 	}
-	return getAge(evidence.Checkpoint, time.UnixMilli(newest.Time)) <= maxPendingLag &&
-		(getAge(evidence.Checkpoint, now) <= maxPendingLag || v.hasWitnesses() && v.hasAskedAll)
+	return newest.getLag(evidence.Checkpoint) <= maxPendingLag && !isRevoked(evidence, newest.Checkpoint) &&
+		(newest.isWithinAge(evidence.Checkpoint, maxPendingLag) || v.hasWitnesses() && v.hasAskedAll)
+}
+
+// isRevoked reports whether newest shows a reorganization of the pending blocks of evidence.
+func isRevoked(evidence *content.Evidence, newest *commitment.Checkpoint) bool {
+	older := evidence.Checkpoint
+	return evidence.Number >= newest.CommittedCount() ||
+		older.Size == newest.Size && older.PendingCount == newest.PendingCount && older.PendingRoot != newest.PendingRoot
 }
 
 // isBeyond reports whether checkpoint shows that the key is not committed yet.
@@ -88,13 +84,9 @@ func (v *verdict) isBeyond(checkpoint *commitment.Checkpoint) bool {
 	return number >= checkpoint.CommittedCount()
 }
 
-func (v *verdict) isFresh(newest *commitment.Checkpoint, now time.Time) bool {
-	return v.hasWitnesses() && getAge(newest, now) <= maxCheckpointAge
-}
-
 // checkCommitment returns ErrNotYetAvailable if a fresh checkpoint precedes the key.
-func (v *verdict) checkCommitment(newest *commitment.Checkpoint, now time.Time) error {
-	if v.isFresh(newest, now) && v.isBeyond(newest) || v.hasWitnesses() && v.hasAskedAll && v.key == checkpointKey {
+func (v *verdict) checkCommitment(newest view) error {
+	if v.hasWitnesses() && (newest.isFresh() && v.isBeyond(newest.Checkpoint) || v.hasAskedAll && v.key == checkpointKey) {
 		return fmt.Errorf("%w: the newest checkpoint commits to %d blocks", ErrNotYetAvailable, newest.CommittedCount())
 	}
 	return nil
@@ -102,27 +94,37 @@ func (v *verdict) checkCommitment(newest *commitment.Checkpoint, now time.Time) 
 
 // checkExhaustedRound returns the error that ends a fetch after roundCount
 // rounds found no holder, or nil if the fetch should continue.
-func (v *verdict) checkExhaustedRound(roundCount int, exhausted *Search, resolution *content.Evidence, newest *commitment.Checkpoint, now time.Time) error {
+func (v *verdict) checkExhaustedRound(roundCount int, exhausted *Search, resolution *content.Evidence, newest view) error {
 	v.hasAskedAll = true
 	if v.hasHolder || !v.hasWitnesses() || v.key == checkpointKey {
 		return nil
 	}
-	isGrowing := v.isFresh(newest, now) && len(newest.Unconfirmed) > 0
 	if resolution != nil {
-		if isGrowing && v.key.Kind != content.KindTile && resolution.Number+youngBlockCount >= newest.CommittedCount() {
+		if v.key.Kind != content.KindTile && newest.isYoung(resolution.Number) {
 			return fmt.Errorf("%w: the block is committed but has not reached its owners", ErrNotYetAvailable)
 		}
 		return nil
 	}
+	if roundCount < absenceRoundCount {
+		return nil
+	}
+	return v.checkAbsence(exhausted, newest)
+}
+
+// checkAbsence returns the error for a key that no peer has proven, or nil if the fetch should continue.
+func (v *verdict) checkAbsence(exhausted *Search, newest view) error {
 	hash, isByHash := v.key.Reference.Hash()
+	// An owner with a stale checkpoint may never have been offered the block, so its
+	// denial can end a fetch only as unavailable.
+	isCounted := func(shown *commitment.Checkpoint) bool {
+		return !newest.isFresh() || newest.isWithinAge(shown, maxCheckpointAge)
+	}
+	isDenied := isByHash && exhausted.isAbsentAtOwners(content.BlockID(hash).Position(), absenceOwnerCount, network.SavedCopies, isCounted)
+	isGrowing := newest.PendingCount > 0 || len(newest.Unconfirmed) > 0
 	switch {
-	case roundCount < absenceRoundCount:
-		return nil
-	case v.isBeyond(newest):
-		return fmt.Errorf("%w: %s", ErrUnavailable, v.explainFailure(newest, now))
-	case !isByHash || isGrowing && now.Sub(v.start) < checkpointDelay:
-		return nil
-	case exhausted.isAbsentAtOwners(content.BlockID(hash).Position(), absenceOwnerCount, network.SavedCopies):
+	case !newest.isFresh() && (isDenied || v.isBeyond(newest.Checkpoint)):
+		return fmt.Errorf("%w: %s", ErrUnavailable, v.explainFailure(newest))
+	case isDenied && (!isGrowing || newest.now.Sub(v.start) >= checkpointDelay):
 		return fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)
 	default:
 		return nil
@@ -130,7 +132,8 @@ func (v *verdict) checkExhaustedRound(roundCount int, exhausted *Search, resolut
 }
 
 // explainFailure names the most likely reason why the piece is unavailable.
-func (v *verdict) explainFailure(newest *commitment.Checkpoint, now time.Time) string {
+func (v *verdict) explainFailure(newest view) string {
+	_, isByHash := v.key.Reference.Hash()
 	switch {
 	case v.hasHolder:
 		return "no holder delivered a payload that verifies"
@@ -138,9 +141,10 @@ func (v *verdict) explainFailure(newest *commitment.Checkpoint, now time.Time) s
 		return content.ErrOutsideAnchor.Error()
 	case len(v.witnesses) == 0:
 		return "no node answered with a valid checkpoint or proof"
-	case v.isBeyond(newest):
-		return fmt.Sprintf("the newest checkpoint commits to %d blocks and is %v old, so it cannot tell whether the block exists by now",
-			newest.CommittedCount(), getAge(newest, now).Round(time.Second))
+	case !newest.isFresh() && (isByHash || v.isBeyond(newest.Checkpoint)):
+		return "the block may exist: " + newest.explainStaleness()
+	case v.isBeyond(newest.Checkpoint):
+		return fmt.Sprintf("%d nodes showed a valid checkpoint, expected at least %d", len(v.witnesses), minWitnessCount)
 	default:
 		return "no node that answered holds it"
 	}

@@ -90,8 +90,8 @@ func TestUnknownHashIsNotFoundOnlyIfMostOwnersAnswer(t *testing.T) {
 func TestOnlyNewestCommittedBlocksAreNotYetAvailable(t *testing.T) {
 	for number, expected := range map[uint64]error{7: fetch.ErrUnavailable, 8: fetch.ErrNotYetAvailable} {
 		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-			f, hashes := newFixture(t, mesh, 100), commitmenttest.GenerateHashes(1, 11)
-			state := mesh.Signers.BuildState(t, hashes[:5], hashes[5:10], hashes[10])
+			f, hashes := newFixture(t, mesh, 100), commitmenttest.GenerateHashes(1, 15)
+			state := mesh.Signers.BuildState(t, hashes[:5], hashes[5:10], hashes[10:]...)
 			f.addSeeds(16, behavior{state: state, held: &record.Record{Number: number}, modifyReply: func(reply *wire.GetReply) {
 				reply.Availability, reply.Envelope.Hash = wire.AvailabilityAbsent, hashes[number][:]
 			}})

@@ -112,6 +112,16 @@ func (b *backend) fetchHeadNumber(ctx context.Context) (uint64, error) {
 	return head.Number, nil
 }
 
+// clampToHead returns the lower of number and the head's number. For a retrievable
+// block it does not resolve the head, which needs a fresh checkpoint.
+func (b *backend) clampToHead(ctx context.Context, number uint64) (uint64, error) {
+	if _, err := b.fetchPiece(ctx, content.KindHeader, content.ByNumber(number)); !errors.Is(err, client.ErrNotYetAvailable) {
+		return number, wrapFetchError(err)
+	}
+	head, err := b.fetchHeadNumber(ctx)
+	return min(number, head), err
+}
+
 // fetchFinalizedNumber never exceeds the head: a checkpoint arrives before its
 // blocks do.
 func (b *backend) fetchFinalizedNumber(ctx context.Context, tag gethrpc.BlockNumber) (uint64, error) {

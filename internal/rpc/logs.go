@@ -115,14 +115,21 @@ func (q *logQuery) resolveRange(ctx context.Context) (first, last uint64, err er
 	}
 	// Each distinct tag is resolved once, so that the bounds are consistent.
 	numbers := map[gethrpc.BlockNumber]uint64{}
-	for _, tag := range []gethrpc.BlockNumber{from, to, gethrpc.LatestBlockNumber} {
+	for _, tag := range []gethrpc.BlockNumber{from, to} {
 		if _, ok := numbers[tag]; !ok {
 			if numbers[tag], err = q.backend.resolveTag(ctx, tag); err != nil {
 				return 0, 0, err
 			}
 		}
 	}
-	return numbers[from], numbers[to], checkLogRange(numbers[from], numbers[to], numbers[gethrpc.LatestBlockNumber])
+	first, last = numbers[from], numbers[to]
+	head := last
+	if to >= 0 && first <= last {
+		if head, err = q.backend.clampToHead(ctx, last); err != nil {
+			return 0, 0, err
+		}
+	}
+	return first, last, checkLogRange(first, last, head)
 }
 
 func checkLogRange(first, last, head uint64) error {

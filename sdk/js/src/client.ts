@@ -9,10 +9,11 @@ import { type Copy, fetchCopies } from './mesh/directory.js';
 import { Operation, type Query, type TraceEvent } from './mesh/operation.js';
 import { Pool, type Stats } from './mesh/pool.js';
 import { runWithTimeout } from './mesh/timeout.js';
-import { decideCheckpoint, decidePiece, MIN_WITNESS_COUNT, type Observations, YOUNG_BLOCK_COUNT } from './mesh/verdict.js';
+import { decideCheckpoint, decideFreshCheckpoint, decidePiece, MIN_WITNESS_COUNT, type Observations } from './mesh/verdict.js';
+import { CheckpointTracker } from './mesh/view.js';
 import { type Network, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
 import { type Anchor, type PinnedRoot, trustHash, trustRoot, trustSigners } from './verify/anchor.js';
-import { type Checkpoint, isNewer } from './verify/checkpoint.js';
+import type { Checkpoint } from './verify/checkpoint.js';
 import { MAX_REPLY_SIZE, type Piece, verifyCheckpointReply, verifyReply } from './verify/reply.js';
 
 /** Five times the promised p99 latency of a fetch. */
@@ -66,12 +67,11 @@ export class NuvolaClient {
   readonly #anchor: Anchor;
   readonly #pool: Pool;
   readonly #timeoutMs: number;
-  readonly #now: () => number;
+  readonly #checkpoints: CheckpointTracker;
   readonly #limitConcurrency = pLimit(MAX_CONCURRENT_FETCHES);
   readonly #controllers = new Set<AbortController>();
   #isClosed = false;
   #isAnchorReady = false;
-  #newest: Checkpoint | undefined;
   #latencyMs = INITIAL_LATENCY_MS;
 
   /** `networkFile` is the file's text, or the result of parsing it as JSON. */
@@ -85,7 +85,7 @@ export class NuvolaClient {
     this.#anchor = pinnedRoot ? trustRoot(pinnedRoot) : trustSigners(this.network);
     this.#pool = new Pool(this.network.entryUrls, hasWebTransport ? transport : 'http');
     this.#timeoutMs = parseInteger('timeoutMs', timeoutMs, 1, MAX_TIMEOUT_MS);
-    this.#now = now;
+    this.#checkpoints = new CheckpointTracker(now);
   }
 
   /** Returns one verified piece, or rejects with `NotYetAvailableError`, `NotFoundError` or `UnavailableError`. */
@@ -101,7 +101,7 @@ export class NuvolaClient {
     return this.#fetchKey(trustHash(hash), { kind: parseKind(kind), block: encodeHex(parseHash('hash', hash)) }, options);
   }
 
-  /** Returns the newest valid checkpoint that several nodes show. */
+  /** Returns the newest valid checkpoint that several nodes show, of any age. */
   async fetchCheckpoint(options: FetchOptions = {}): Promise<Checkpoint> {
     if (!this.#anchor.trustsSigners) throw new InvalidInputError('a client with pinnedRoot accepts no checkpoint');
     return this.#runQuery(this.#buildQuery(this.#anchor, undefined, decideCheckpoint, options), options.signal);
@@ -133,13 +133,14 @@ export class NuvolaClient {
     this.#pool.close();
   }
 
+  /** Requires a fresh checkpoint and skips only blocks that are not yet available, so every block above the result is under 2 minutes old. */
   async #fetchLatest(kind: Kind, options: FetchOptions): Promise<Piece> {
-    const { committedCount } = await this.fetchCheckpoint(options);
+    const { committedCount } = await this.#runQuery(this.#buildQuery(this.#anchor, undefined, decideFreshCheckpoint, options), options.signal);
     for (let block = Math.max(committedCount - 1, 0); ; block--) {
       try {
         return await this.#fetchKey(this.#anchor, { kind, block }, options);
       } catch (error) {
-        if (!(error instanceof NotYetAvailableError) || block === 0 || block + YOUNG_BLOCK_COUNT < committedCount) throw error;
+        if (!(error instanceof NotYetAvailableError) || block === 0) throw error;
       }
     }
   }
@@ -157,7 +158,7 @@ export class NuvolaClient {
 
   /** Builds the query for `key`, or for the checkpoint alone. */
   #buildQuery<T>(anchor: Anchor, key: Key | undefined, decide: (observations: Observations) => T | undefined, { onTrace }: FetchOptions): Query<T> {
-    const witnesses = new Map<string, number>();
+    const witnesses: Observations['witnesses'] = new Map();
     const pieces: Piece[] = [];
     // Fewer entry nodes choose all other peers, so more witnesses would add no assurance.
     const minWitnessCount = Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length);
@@ -177,10 +178,10 @@ export class NuvolaClient {
           this.#latencyMs += (Math.min(latencyMs, MAX_HEDGE_DELAY_MS) - this.#latencyMs) / 8;
         }
         if (!checkpoint) return;
-        witnesses.set(url, status);
-        if (!this.#newest || isNewer(checkpoint, this.#newest)) this.#newest = checkpoint;
+        witnesses.set(url, { status, checkpoint });
+        this.#checkpoints.observeCheckpoint(checkpoint);
       },
-      decideResult: (progress) => decide({ ...progress, witnesses, minWitnessCount, pieces, newest: this.#newest, now: this.#now() }),
+      decideResult: (progress) => decide({ ...progress, witnesses, minWitnessCount, pieces, newest: this.#checkpoints.getView() }),
       onTrace,
     };
   }

@@ -68,7 +68,7 @@ test('the outcome of a denial depends on the signed checkpoint', { concurrency: 
   await Promise.all(([
     [303, 202, 46_000, 'NotYetAvailableError'],
     [303, 202, 46_001, 'UnavailableError'],
-    [301, 202, 0, 'NotYetAvailableError'],
+    [301, 202, 0, 'UnavailableError'],
     [300, 202, 0, 'UnavailableError'],
     [7, 404, 0, 'UnavailableError'],
     [unconfirmedHash, 404, 0, 'NotYetAvailableError'],
@@ -101,11 +101,6 @@ test('three fast nodes cannot replay an old checkpoint or a replaced pending blo
   assert.equal((await (await createClient(entries, { now })).fetchCheckpoint()).time, now());
   const piece = await (await createClient(entries, { now })).fetchPiece('header', 302);
   assert.deepEqual([piece.hash, piece.finalized], [getVector(replacement).expected?.hash, false]);
-});
-
-test('latest skips blocks that have not reached their owners', async () => {
-  const client = await createClient([(request, response) => (request.url === '/v1/header/300' ? serveVector('header 300') : serveStatus(202))(request, response)]);
-  assert.equal((await client.fetchPiece('header', 'latest')).number, 300);
 });
 
 test('a pinned root and a trusted hash do not rely on the signers', async () => {

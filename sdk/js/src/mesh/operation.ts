@@ -56,6 +56,8 @@ export class Operation<T> {
   readonly #attempts = new Map<Peer, Attempt>();
   /** The peers asked in this round. */
   readonly #asked = new Set<Peer>();
+  /** The peers that have answered or failed in any round. */
+  readonly #finished = new Set<Peer>();
   /** The peers that have searched the mesh without finding the hash. They are not asked again. */
   readonly #exhausted = new Set<Peer>();
   readonly #events: TraceEvent[] = [];
@@ -78,7 +80,7 @@ export class Operation<T> {
     this.pool.sessionListeners.add(resume);
     try {
       for (;;) {
-        const isRoundComplete = this.#attempts.size === 0 && this.#listCandidates().length === 0;
+        const isRoundComplete = [...this.pool.rankPeers(), ...this.#attempts.keys()].every((peer) => this.#finished.has(peer));
         const result = this.query.decideResult({ roundCount: this.#roundCount, isRoundComplete, elapsedMs: performance.now() - this.#startTime });
         if (result !== undefined) return result;
         if (this.pool.isExhausted()) this.#failureReason = 'every known node is banned for sending forged data';
@@ -150,6 +152,7 @@ export class Operation<T> {
     }
     peer.activeCount--;
     this.#attempts.delete(peer);
+    this.#finished.add(peer);
     this.#resume?.();
   }
 

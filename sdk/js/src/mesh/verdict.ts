@@ -4,15 +4,12 @@ import type { Key } from '../key.js';
 import type { Checkpoint } from '../verify/checkpoint.js';
 import type { Piece } from '../verify/reply.js';
 import { STATUS_NOT_FOUND, STATUS_NOT_YET_AVAILABLE } from './connection.js';
+import type { View } from './view.js';
 
 /** This many peers must show a valid checkpoint before the newest of them is taken as the mesh's. */
 export const MIN_WITNESS_COUNT = 3;
-/** Keeps "not yet available" true for blocks under 2 minutes old only: 60 s of confirmations, 14 s of signer lag and this. */
-const MAX_CHECKPOINT_AGE_MS = 46_000;
-/** How far behind the newest checkpoint the proof of a pending block may be: about one block interval. */
-const MAX_PENDING_LAG_MS = 15_000;
-/** The newest committed blocks of a growing ledger may still be on their way to their owners. */
-export const YOUNG_BLOCK_COUNT = 2;
+/** How far behind the newest checkpoint the proof of a pending block may be. It exceeds the 15 s at which checkpoints are renewed. */
+const MAX_PENDING_LAG_MS = 20_000;
 /** Every peer is asked this often before a stale checkpoint ends a fetch. */
 const ABSENCE_ROUND_COUNT = 2;
 /** A node that denies or replays answers sooner than one that fetches, so such answers wait this long for silent peers. */
@@ -22,21 +19,19 @@ const SETTLEMENT_DELAY_MS = 4000;
 export interface Progress {
   /** How often every peer has been asked. */
   roundCount: number;
-  /** Whether every peer has answered or failed in this round. */
+  /** Whether every peer has answered or failed at least once. */
   isRoundComplete: boolean;
   elapsedMs: number;
 }
 
 /** What the peers of one fetch have shown so far. */
 export interface Observations extends Progress {
-  /** The status of the last response of each peer whose checkpoint was valid, by URL. */
-  witnesses: Map<string, number>;
+  /** The last response of each peer whose checkpoint was valid, by URL. */
+  witnesses: Map<string, { status: number; checkpoint: Checkpoint }>;
   minWitnessCount: number;
   pieces: Piece[];
   /** The newest valid checkpoint that the client has seen in any fetch. */
-  newest: Checkpoint | undefined;
-  /** The wall clock, in Unix milliseconds. */
-  now: number;
+  newest: View | undefined;
 }
 
 function hasWitnesses({ witnesses, minWitnessCount }: Observations): boolean {
@@ -50,29 +45,44 @@ function isSettled(observations: Observations): boolean {
 
 /** Returns the newest checkpoint once enough peers have shown theirs. An old one may be a replay, so it waits for all peers. */
 export function decideCheckpoint(observations: Observations): Checkpoint | undefined {
-  const { newest, now } = observations;
-  return newest && (now - newest.time <= MAX_CHECKPOINT_AGE_MS ? hasWitnesses(observations) : isSettled(observations)) ? newest : undefined;
+  const { newest } = observations;
+  return (newest?.isFresh() ? hasWitnesses(observations) : isSettled(observations)) ? newest?.checkpoint : undefined;
+}
+
+/** Reports whether enough peers have been asked to end a fetch for lack of a fresh checkpoint. */
+function isStalenessConfirmed(observations: Observations): boolean {
+  return isSettled(observations) || observations.roundCount >= ABSENCE_ROUND_COUNT;
+}
+
+/** Returns a checkpoint that can tell which block is the latest, or throws once the peers have shown none. */
+export function decideFreshCheckpoint(observations: Observations): Checkpoint | undefined {
+  const { newest } = observations;
+  if (!newest || !hasWitnesses(observations)) return undefined;
+  if (newest.isFresh()) return newest.checkpoint;
+  if (isStalenessConfirmed(observations)) throw new UnavailableError(`latest block: unavailable: ${newest.explainStaleness()}`);
+  return undefined;
 }
 
 /** Returns the piece, throws the error that ends the fetch, or returns undefined if the fetch must continue. */
 export function decidePiece({ kind, block }: Key, observations: Observations): Piece | undefined {
-  const { pieces, witnesses, minWitnessCount, roundCount, newest, now } = observations;
+  const { pieces, witnesses, minWitnessCount, newest } = observations;
   const piece = pieces.find((candidate) => isCurrent(candidate, observations));
   if (piece || !newest || !hasWitnesses(observations)) return piece;
 
-  const isFresh = now - newest.time <= MAX_CHECKPOINT_AGE_MS;
   const isByNumber = typeof block === 'number';
-  if (isByNumber ? block >= newest.committedCount : newest.unconfirmed.some((prefix) => block.startsWith(prefix))) {
-    const reason = `the newest checkpoint commits to ${newest.committedCount} blocks`;
-    if (isFresh) throw new NotYetAvailableError(`${kind} ${block}: not yet available: ${reason}`);
-    if (roundCount < ABSENCE_ROUND_COUNT) return undefined;
-    const ageSeconds = Math.round((now - newest.time) / 1000);
-    throw new UnavailableError(`${kind} ${block}: unavailable: ${reason} and is ${ageSeconds} s old, so it cannot tell whether the block exists by now`);
+  const { committedCount, unconfirmed } = newest.checkpoint;
+  const isBeyond = isByNumber ? block >= committedCount : unconfirmed.some((prefix) => block.startsWith(prefix));
+  if (!newest.isFresh()) {
+    const isEnded = isBeyond ? isStalenessConfirmed(observations) : !isByNumber && isSettled(observations);
+    if (isEnded) throw new UnavailableError(`${kind} ${block}: unavailable: the block may exist: ${newest.explainStaleness()}`);
+    return undefined;
   }
+  if (isBeyond) throw new NotYetAvailableError(`${kind} ${block}: not yet available: the newest checkpoint commits to ${committedCount} blocks`);
+  // A peer with a stale checkpoint may be cut off from the block's owners.
+  const statuses = [...witnesses.values()].filter(({ checkpoint }) => newest.isFresh(checkpoint)).map(({ status }) => status);
   const hasQuorum = (expected: number): boolean =>
-    pieces.length === 0 && [...witnesses.values()].filter((status) => status === expected).length >= Math.max(minWitnessCount, witnesses.size / 2);
-  const isGrowing = isFresh && newest.unconfirmed.length > 0;
-  if (isByNumber && isGrowing && block + YOUNG_BLOCK_COUNT >= newest.committedCount && hasQuorum(STATUS_NOT_YET_AVAILABLE)) {
+    pieces.length === 0 && statuses.filter((status) => status === expected).length >= Math.max(minWitnessCount, witnesses.size / 2);
+  if (isByNumber && newest.isYoung(block) && hasQuorum(STATUS_NOT_YET_AVAILABLE)) {
     throw new NotYetAvailableError(`${kind} ${block}: not yet available: the block is committed but has not reached its owners`);
   }
   if (!isByNumber && isSettled(observations) && hasQuorum(STATUS_NOT_FOUND)) {
@@ -82,9 +92,15 @@ export function decidePiece({ kind, block }: Key, observations: Observations): P
 }
 
 /** The proof of a pending block expires, because a later checkpoint may have replaced the block. */
-function isCurrent({ finalized, checkpoint }: Piece, observations: Observations): boolean {
-  if (finalized || !checkpoint) return true;
-  const { newest = checkpoint, now } = observations;
-  const isRecent = now - checkpoint.time <= MAX_PENDING_LAG_MS;
-  return newest.time - checkpoint.time <= MAX_PENDING_LAG_MS && (isRecent || isSettled(observations));
+function isCurrent({ finalized, number, checkpoint }: Piece, observations: Observations): boolean {
+  const { newest } = observations;
+  if (finalized || !checkpoint || !newest) return true;
+  return newest.getLagMs(checkpoint) <= MAX_PENDING_LAG_MS && !isRevoked(number, checkpoint, newest.checkpoint)
+    && (newest.isWithinAge(checkpoint, MAX_PENDING_LAG_MS) || isSettled(observations));
+}
+
+/** Reports whether `newest` shows a reorganization of the pending blocks of `older`, which include block `number`. */
+function isRevoked(number: number, older: Checkpoint, newest: Checkpoint): boolean {
+  return number >= newest.committedCount
+    || (older.size === newest.size && older.committedCount === newest.committedCount && older.pendingRoot !== newest.pendingRoot);
 }

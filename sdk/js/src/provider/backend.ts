@@ -1,5 +1,5 @@
 import type { NuvolaClient } from '../client.js';
-import { NotFoundError, NotYetAvailableError } from '../errors.js';
+import { NotFoundError, NotYetAvailableError, OutsideAnchorError } from '../errors.js';
 import type { Kind } from '../key.js';
 import type { Piece } from '../verify/reply.js';
 import { type Chain, PUBLIC_CHAINS } from './chain.js';
@@ -30,6 +30,16 @@ export class Backend {
     if (tag === 'latest' || !checkpoint) return number;
     if (checkpoint.size === 0) throw new Error(`${tag} block not found`);
     return Math.min(checkpoint.size - 1, number);
+  }
+
+  /** Returns the lower of `number` and the head's number. For a retrievable block it does not resolve the head, which needs a fresh checkpoint. */
+  async clampToHead(number: number): Promise<number> {
+    try {
+      return (await this.client.fetchPiece('header', number)).number;
+    } catch (error) {
+      if (!(error instanceof NotYetAvailableError || error instanceof OutsideAnchorError)) throw error;
+      return Math.min(number, await this.resolveTag('latest'));
+    }
   }
 
   async findChainId(): Promise<number> {

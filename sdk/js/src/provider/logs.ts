@@ -59,11 +59,11 @@ class LogQuery {
 
   async #listNumbers(from: NumberOrTag, to: NumberOrTag): Promise<number[]> {
     if (from === 'pending' || to === 'pending') throw new InvalidInputError('pending logs are not supported');
-    const head = await this.backend.client.fetchPiece('header', 'latest');
+    const head = typeof from === 'number' && typeof to === 'number' ? undefined : await this.backend.client.fetchPiece('header', 'latest');
     const first = await this.backend.resolveTag(from, head);
     const last = await this.backend.resolveTag(to, head);
     if (first > last || (from === 'latest' && to !== from)) throw new InvalidInputError('invalid block range params');
-    if (last > head.number) throw new InvalidInputError('block range extends beyond current head block');
+    if (last > (head?.number ?? (await this.backend.clampToHead(last)))) throw new InvalidInputError('block range extends beyond current head block');
     if (last - first >= MAX_LOG_RANGE) {
       throw new InvalidInputError(`block range ${first}-${last} exceeds the limit of ${MAX_LOG_RANGE} blocks`);
     }
