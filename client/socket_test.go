@@ -1,14 +1,17 @@
 package client_test
 
 import (
+	"log/slog"
 	"net"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 )
 
@@ -82,6 +85,21 @@ func TestNodeReplacesBrokenSocket(t *testing.T) {
 		faults.brokenCount.Store(1)
 		holder.FetchStatus() // It completes the read in progress.
 		holder.StoreRecords(history.State, history.Records...)
+	})
+}
+
+func TestNodeLogsPersistentSocketError(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		mesh.StartNodes(4, nil)
+		var faults socketFaults
+		var log strings.Builder
+		offline := mesh.StartNodes(1, func(config *node.Config) {
+			config.WrapSocket, config.Logger = faults.newWrapper(config.WrapSocket), slog.New(slog.NewTextHandler(&log, nil))
+		})[0]
+		faults.isOffline.Store(true)
+		time.Sleep(65 * time.Second)
+		offline.Stop()
+		testmesh.RequireEqual(t, "warning count", strings.Count(log.String(), syscall.ENETUNREACH.Error()), 1)
 	})
 }
 

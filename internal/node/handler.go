@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -25,6 +27,9 @@ const maxStreamDuration = 3 * time.Minute
 // Short replies are not paced, so this is what holds them to the upload limit.
 const sheddingBacklog = time.Second
 
+// failureLogInterval limits the warnings about a failed socket.
+const failureLogInterval = time.Minute
+
 // handler dispatches requests to the parts of a node.
 type handler struct {
 	*node
@@ -40,6 +45,12 @@ func newHandler(n *node) transport.Handler {
 		dialBacks:  transport.NewQuota(maxConcurrentDialBacks, maxDialBacksPerSender),
 	}
 	n.tasks.Go(h.runWorker)
+	failureLogLimiter := &rate.Sometimes{Interval: failureLogInterval}
+	n.endpoint.SetFailureHandler(func(err error) {
+		failureLogLimiter.Do(func() {
+			n.logger.Warn("the node cannot serve: check this host's network connection and firewall", "error", err)
+		})
+	})
 	return h
 }
 

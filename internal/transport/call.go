@@ -35,6 +35,8 @@ type Call struct {
 	aead       cipher.AEAD
 	onFragment func(Fragment)
 	isPeerBusy atomic.Bool
+	// sendError is that of the first transmission.
+	sendError error
 
 	// Endpoint.mutex guards these.
 	requestID uint64
@@ -58,7 +60,7 @@ func (e *Endpoint) Start(peer wire.Contact, request wire.Request, expectedReplyS
 		return nil, err
 	}
 	call := &Call{endpoint: e, peer: peer, body: body, session: session, aead: session.key.newAEAD(), onFragment: onFragment}
-	call.sendRequest((computeWireSize(expectedReplySize) + amplificationFactor - 1) / amplificationFactor)
+	call.sendError = call.sendRequest((computeWireSize(expectedReplySize) + amplificationFactor - 1) / amplificationFactor)
 	return call, nil
 }
 
@@ -81,12 +83,12 @@ func (e *Endpoint) getSession(publicKey [32]byte) (*session, error) {
 }
 
 // sendRequest transmits the request under a new ID, so that no nonce is used twice.
-func (c *Call) sendRequest(paddedSize int) {
+func (c *Call) sendRequest(paddedSize int) error {
 	e := c.endpoint
 	e.mutex.Lock()
 	if c.isClosed {
 		e.mutex.Unlock()
-		return
+		return nil
 	}
 	delete(e.calls, c.requestID)
 	e.lastRequestID++
@@ -101,7 +103,7 @@ func (c *Call) sendRequest(paddedSize int) {
 
 	datagram := sealRequest(c.aead, header, addressToken, c.body, paddedSize)
 	e.counters.SentRequests.Add(1)
-	e.sendDatagrams(datagram, len(datagram), c.peer.Address)
+	return e.sendDatagrams(datagram, len(datagram), c.peer.Address)
 }
 
 // Close stops waiting for the reply. A callback that has started may still complete.
@@ -137,7 +139,7 @@ func (e *Endpoint) receiveReply(datagram []byte) bool {
 		call.session.token, call.session.tokenExpiry = addressToken, time.Now().Add(tokenPeriod)
 		e.mutex.Unlock()
 		if fragment.Count == 0 {
-			call.sendRequest(0)
+			_ = call.sendRequest(0)
 			return true
 		}
 	}
@@ -160,7 +162,8 @@ func (e *Endpoint) StartMessage(peer wire.Contact, request wire.Request, expecte
 
 // Exchange sends request until the peer answers or the attempts run out, and
 // decodes the answer into reply. An attempt that gets a busy reply waits for its
-// timeout too, and the error is then ErrBusy instead of ErrTimeout.
+// timeout too, and the error is then ErrBusy instead of ErrTimeout. If no attempt
+// could be sent, it is ErrLocalNetwork.
 func (e *Endpoint) Exchange(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error {
 	replies := make(chan []byte, len(ExchangeTimeouts))
 	var calls []*Call
@@ -181,6 +184,9 @@ func (e *Endpoint) Exchange(ctx context.Context, peer wire.Contact, request wire
 	}
 	if slices.ContainsFunc(calls, func(call *Call) bool { return call.isPeerBusy.Load() }) {
 		return ErrBusy
+	}
+	if !slices.ContainsFunc(calls, func(call *Call) bool { return call.sendError == nil }) {
+		return fmt.Errorf("%w: cannot send to %v: %w", ErrLocalNetwork, peer.Address, calls[0].sendError)
 	}
 	return ErrTimeout
 }

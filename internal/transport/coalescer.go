@@ -34,7 +34,7 @@ func (c *coalescer) sendPacket(packet []byte, to netip.AddrPort) {
 	const longHeaderBit = 0x80 // Handshake packets are padded to full size.
 	canWait := len(packet) == MaxDatagramSize && packet[0]&longHeaderBit == 0
 	if !isOpen && (!canWait || len(c.batches) == maxOpenBatches) {
-		c.endpoint.sendDatagrams(packet, len(packet), to)
+		_ = c.endpoint.sendDatagrams(packet, len(packet), to)
 		return
 	}
 	if !isOpen {
@@ -52,7 +52,7 @@ func (c *coalescer) sendPacket(packet []byte, to netip.AddrPort) {
 func (c *coalescer) flushBatch(to netip.AddrPort) {
 	batch := c.batches[to]
 	delete(c.batches, to)
-	c.endpoint.sendDatagrams(batch, MaxDatagramSize, to)
+	_ = c.endpoint.sendDatagrams(batch, MaxDatagramSize, to)
 	batchBuffers.Put((*[batchBufferSize]byte)(batch[:batchBufferSize]))
 }
 

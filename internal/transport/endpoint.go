@@ -132,11 +132,13 @@ func (e *Endpoint) dispatchDatagram(datagram []byte, from netip.AddrPort) bool {
 	}
 }
 
-// sendDatagrams treats a send error as packet loss, which callers handle anyway.
-func (e *Endpoint) sendDatagrams(data []byte, segmentSize int, to netip.AddrPort) {
-	if e.socket.WriteSegments(data, segmentSize, to) == nil {
+// sendDatagrams returns an error that callers may treat as packet loss, which they handle anyway.
+func (e *Endpoint) sendDatagrams(data []byte, segmentSize int, to netip.AddrPort) error {
+	err := e.socket.WriteSegments(data, segmentSize, to)
+	if err == nil {
 		e.counters.SentBytes.Add(countWireBytes(len(data), segmentSize))
 	}
+	return err
 }
 
 func countWireBytes(length, segmentSize int) uint64 {

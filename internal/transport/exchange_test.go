@@ -90,6 +90,14 @@ func TestOtherNetworkOrKeyGetsNoAnswer(t *testing.T) {
 	}
 }
 
+func TestExchangeReportsSendErrorAsLocal(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		peer := mesh.StartPeer(testmesh.NewReplyScript(new(wire.Pong)))
+		mesh.Requester.Stop()
+		testmesh.RequireError(t, mesh.Requester.Endpoint.Exchange(t.Context(), peer.Contact, new(wire.Ping), new(wire.Pong)), transport.ErrLocalNetwork)
+	})
+}
+
 func TestOversizedMessagesAreCounted(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		peer := mesh.StartPeer(testmesh.Script{})

@@ -209,7 +209,7 @@ func (r *replier) ReplyFragments(firstIndex, fragmentCount int, data []byte) {
 		fragment := Fragment{firstIndex + index, fragmentCount, data[index*FragmentSize : min(len(data), (index+1)*FragmentSize)]}
 		batch = appendReply(batch, r.aead, r.requestID, r.server.takeNonce(), r.token, fragment)
 		if index == count-1 || len(batch) == maxBatchFragments*MaxDatagramSize {
-			r.server.endpoint.sendDatagrams(batch, MaxDatagramSize, r.to)
+			_ = r.server.endpoint.sendDatagrams(batch, MaxDatagramSize, r.to)
 			batch = buffer[:0]
 		}
 	}
