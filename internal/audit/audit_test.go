@@ -192,6 +192,15 @@ func TestFailedNodeIsChallengedOnceAndNotCounted(t *testing.T) {
 	}
 }
 
+func TestBusyNodeIsChallengedAgain(t *testing.T) {
+	m := newFakeMesh(t)
+	busy := m.getHolders(m.getBlockID(0))[0]
+	m.failures[busy] = transport.ErrBusy
+	if m.runAudit(t, Request{}); m.challengeCounts[busy] != 2 {
+		t.Errorf("the busy node got %d challenges, expected 2", m.challengeCounts[busy])
+	}
+}
+
 func TestAuditRefusesInvalidRequests(t *testing.T) {
 	m := newFakeMesh(t)
 	for _, request := range []Request{{First: 1}, {SampleCount: -1}, {ForDeletion: true}, {SampleCount: 1, ForDeletion: true}, {First: 10_000, Last: math.MaxUint64}} {

@@ -98,7 +98,7 @@ func (c *census) challengeMember(ctx context.Context, index int, subjects []*sub
 	for len(subjects) > 0 {
 		items := selectBatch(subjects)
 		result, err := c.mesh.ChallengeNode(ctx, member.Contact, items)
-		if errors.Is(err, transport.ErrTimeout) && c.hasAnswered[index] {
+		if errors.Is(err, transport.ErrBusy) || errors.Is(err, transport.ErrTimeout) && c.hasAnswered[index] {
 			// It may only be busy, and excluding it would fail all its other records.
 			result, err = c.mesh.ChallengeNode(ctx, member.Contact, items)
 		}

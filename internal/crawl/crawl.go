@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -65,6 +66,7 @@ func (c *Crawler) ListNodes(ctx context.Context) ([]Node, error) {
 	for _, node := range c.previous {
 		state.addSeed(node.Contact)
 	}
+	var localFailure atomic.Pointer[error]
 	results := make(chan queryResult, maxPendingCount)
 	for {
 		queries, isDone := state.selectQueries(time.Now())
@@ -72,7 +74,7 @@ func (c *Crawler) ListNodes(ctx context.Context) ([]Node, error) {
 			break
 		}
 		for _, next := range queries {
-			go c.sendQuery(ctx, next, results)
+			go c.sendQuery(ctx, next, results, &localFailure)
 		}
 		select {
 		case <-ctx.Done():
@@ -86,6 +88,9 @@ func (c *Crawler) ListNodes(ctx context.Context) ([]Node, error) {
 		}
 	}
 	nodes := state.listNodes()
+	if failure := localFailure.Load(); len(nodes) == 0 && failure != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, *failure)
+	}
 	if len(nodes) == 0 {
 		return nil, fmt.Errorf("%w: none of the %d bootnodes answered", ErrUnreachable, len(c.bootnodes))
 	}
@@ -93,8 +98,11 @@ func (c *Crawler) ListNodes(ctx context.Context) ([]Node, error) {
 	return nodes, nil
 }
 
-func (c *Crawler) sendQuery(ctx context.Context, sent query, results chan<- queryResult) {
-	reply, _ := c.askForNodes(ctx, sent.peer.Contact, &sent.request)
+func (c *Crawler) sendQuery(ctx context.Context, sent query, results chan<- queryResult, localFailure *atomic.Pointer[error]) {
+	reply, err := c.askForNodes(ctx, sent.peer.Contact, &sent.request)
+	if errors.Is(err, transport.ErrLocalNetwork) {
+		localFailure.Store(&err)
+	}
 	select {
 	case results <- queryResult{sent, reply}:
 	case <-ctx.Done():
