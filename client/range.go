@@ -39,7 +39,8 @@ type rangeResult struct {
 
 // FetchRange yields the pieces of blocks first to last, inclusive and in order,
 // with many fetches in flight. After an error it stops. Each piece has its own
-// timeout, so ctx needs no deadline.
+// timeout, so ctx needs no deadline. The pieces belong to one chain: a
+// reorganization during the range ends it with ErrUnavailable.
 func (c *Client) FetchRange(ctx context.Context, kind content.Kind, first, last uint64) iter.Seq2[*content.Piece, error] {
 	return func(yield func(*content.Piece, error) bool) {
 		if first > last || kind >= content.KindTile {
@@ -57,13 +58,29 @@ func (c *Client) FetchRange(ctx context.Context, kind content.Kind, first, last 
 		if c.options.PinnedRoot == nil {
 			pipeline.tileCount = checkpoint.Size / commitment.TileSize
 		}
+		var previous *content.Piece
 		for pipeline.startFetches(ctx); len(pipeline.queue) > 0; pipeline.startFetches(ctx) {
 			result := pipeline.takeResult()
+			if result.err == nil {
+				previous, result.err = result.Piece, checkParent(result.Piece, previous)
+			}
 			if !yield(getPiece(result.Result, result.err)) || result.err != nil {
 				return
 			}
 		}
 	}
+}
+
+// checkParent detects a reorganization between the fetches of two consecutive pieces.
+func checkParent(piece, previous *content.Piece) error {
+	if previous == nil || previous.Finalized {
+		return nil
+	}
+	header, err := ledger.DecodeHeader(piece.Header)
+	if err == nil && header.ParentHash != previous.Hash {
+		return fmt.Errorf("range stopped at block %d: %w: the chain was reorganized", piece.Number, ErrUnavailable)
+	}
+	return err
 }
 
 // rangePipeline is the fetches in flight of one FetchRange.

@@ -48,7 +48,7 @@ func (p *poller) readSnapshot(ctx context.Context, previous *Snapshot) (*Snapsho
 	if err != nil {
 		return nil, err
 	}
-	next := &Snapshot{final: previous.final, nonFinal: previous.nonFinal, current: observation{extent, startTime}}
+	next := &Snapshot{final: previous.final, nonFinal: previous.nonFinal, current: observation{classifyBlocks(extent), startTime, extent.IsSyncing}}
 	isResized := extent.FinalCount != previous.current.extent.FinalCount || extent.BlockCount != previous.current.extent.BlockCount
 	if isResized || startTime.Sub(p.headCheckTime).Abs() >= headCheckInterval {
 		if err := p.updateHashes(ctx, previous, next); err != nil {
@@ -100,21 +100,21 @@ func (p *poller) confirmByAge(ctx context.Context, next *Snapshot) error {
 
 // readExtent never reports fewer final blocks than were stored: a restarted full
 // node can temporarily report an older finalized block.
-func (p *poller) readExtent(ctx context.Context) (Extent, error) {
+func (p *poller) readExtent(ctx context.Context) (source.Extent, error) {
 	extent, err := p.source.GetExtent(ctx)
 	switch {
 	case err != nil:
-		return Extent{}, wrapSourceError(err)
+		return source.Extent{}, wrapSourceError(err)
 	case extent.FinalCount > extent.BlockCount || extent.BlockCount > commitment.MaxSize:
-		return Extent{}, fmt.Errorf("%w: source reports %d final blocks of %d", ErrInvalidChain, extent.FinalCount, extent.BlockCount)
+		return source.Extent{}, fmt.Errorf("%w: source reports %d final blocks of %d", ErrInvalidChain, extent.FinalCount, extent.BlockCount)
 	case extent.BlockCount < p.final.Size():
 		if err := p.checkFinalPrefix(ctx, extent.FinalCount); err != nil {
-			return Extent{}, err
+			return source.Extent{}, err
 		}
-		return Extent{}, fmt.Errorf("%w: it has %d blocks, fewer than the %d stored final blocks", ErrSourceUnavailable, extent.BlockCount, p.final.Size())
+		return source.Extent{}, fmt.Errorf("%w: it has %d blocks, fewer than the %d stored final blocks", ErrSourceUnavailable, extent.BlockCount, p.final.Size())
 	}
 	extent.FinalCount = max(extent.FinalCount, p.final.Size())
-	return classifyBlocks(extent), nil
+	return extent, nil
 }
 
 // readHashes returns exactly the hashes in [first, end), and their parent.

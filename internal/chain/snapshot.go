@@ -54,6 +54,8 @@ func (e Extent) applyFormatLimits() Extent {
 type observation struct {
 	extent Extent
 	time   time.Time
+	// isSyncing is source.Extent.IsSyncing.
+	isSyncing bool
 }
 
 // Snapshot is the immutable result of one successful poll.
@@ -71,18 +73,21 @@ func (s *Snapshot) Extent() Extent { return s.current.extent.applyFormatLimits()
 // PollTime returns when the poll started, or the zero time before the first poll.
 func (s *Snapshot) PollTime() time.Time { return s.current.time }
 
+// IsSyncing reports whether the source knew that it lacked newer blocks.
+func (s *Snapshot) IsSyncing() bool { return s.current.isSyncing }
+
 // WasCurrentSince reports whether a poll that started at or after since found no
-// final or pending block beyond extent.
+// final or pending block beyond extent, in a source that was not syncing.
 func (s *Snapshot) WasCurrentSince(extent Extent, since time.Time) bool {
 	isCovered := func(o observation) bool {
-		return !o.time.Before(since) && extent.FinalCount >= o.extent.FinalCount && extent.CommittedCount >= o.extent.CommittedCount
+		return !o.isSyncing && !o.time.Before(since) && extent.FinalCount >= o.extent.FinalCount && extent.CommittedCount >= o.extent.CommittedCount
 	}
 	return isCovered(s.current) || slices.ContainsFunc(s.history, isCovered)
 }
 
 // buildHistory returns the history of the snapshot that follows s.
 func (s *Snapshot) buildHistory(next observation) []observation {
-	if next.extent == s.current.extent {
+	if next.extent == s.current.extent && next.isSyncing == s.current.isSyncing {
 		return s.history
 	}
 	return slices.DeleteFunc(append(slices.Clone(s.history), s.current), func(o observation) bool {

@@ -129,6 +129,10 @@ func (e *exporter) checkFinality(ctx context.Context) error {
 		return fmt.Errorf("fetch checkpoint: %w", err)
 	}
 	if e.Last >= checkpoint.Size {
+		// The latest block resolves only while the checkpoint is fresh enough to tell what is final.
+		if _, err := e.fetcher.Fetch(ctx, content.KindHeader, content.Latest()); err != nil {
+			return fmt.Errorf("check finality of block %d: %w", e.Last, err)
+		}
 		return fmt.Errorf("block %d is %w for export: only blocks below %d are finalized", e.Last, client.ErrNotYetAvailable, checkpoint.Size)
 	}
 	return nil

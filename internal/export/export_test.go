@@ -203,3 +203,17 @@ func TestRepliesThatAreNotFinalized(t *testing.T) {
 		})
 	}
 }
+
+func TestStaleCheckpointCannotShowThatBlockIsNotFinal(t *testing.T) {
+	fetcher := rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 3}))
+	fetcher.FinalCount = 1
+	fetcher.InterceptFetch = func(_ context.Context, _ content.Kind, reference content.Reference) error {
+		if reference.IsLatest() {
+			return client.ErrUnavailable
+		}
+		return nil
+	}
+	if _, err := Run(t.Context(), fetcher, Options{Last: 2, Format: era.FormatEre, OutputDirectory: t.TempDir()}); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("error = %v, expected %v", err, client.ErrUnavailable)
+	}
+}

@@ -142,7 +142,7 @@ func (s *service) followSource(ctx context.Context) error {
 func (s *service) getStatus() Status {
 	snapshot := s.follower.GetSnapshot()
 	return Status{
-		Ready:      s.openCheckCount.Load() == 0 && s.now().Sub(snapshot.PollTime()) < commitment.MaxSignerLag,
+		Ready:      s.openCheckCount.Load() == 0 && !snapshot.IsSyncing() && s.now().Sub(snapshot.PollTime()) < commitment.MaxSignerLag,
 		PublicKey:  hex.EncodeToString(s.publicKey),
 		SignedSize: s.signedSize.Load(),
 		Extent:     snapshot.Extent(),

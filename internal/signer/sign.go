@@ -33,13 +33,16 @@ var (
 // checkExtent decides whether a signer with snapshot may sign the counts of
 // proposal. Requiring a recent poll that found nothing beyond them stops a bridge
 // from renewing an old prefix, which would make clients report old blocks as not
-// yet available. It also stops a signer that is cut off from its source.
+// yet available. It also stops a signer whose source is unreachable or syncing.
 func checkExtent(snapshot *chain.Snapshot, proposal *commitment.Checkpoint) error {
 	extent, timestamp := chain.GetCheckpointExtent(proposal), time.UnixMilli(proposal.Time)
 	if !snapshot.Extent().Contains(extent) {
 		return fmt.Errorf("%w: proposed %+v, signer has %+v", errBehind, extent, snapshot.Extent())
 	}
 	if !snapshot.WasCurrentSince(extent, timestamp.Add(-commitment.MaxSignerLag)) {
+		if snapshot.IsSyncing() {
+			return fmt.Errorf("%w: the signer's source is syncing, and has %d blocks", errOutdated, snapshot.Extent().BlockCount)
+		}
 		return fmt.Errorf("%w: proposed %+v, signer had %+v at %s", errOutdated, extent, snapshot.Extent(), snapshot.PollTime().Format(time.RFC3339))
 	}
 	return nil

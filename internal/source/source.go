@@ -21,6 +21,8 @@ type Extent struct {
 	// FinalCount is the number of blocks that can no longer be reorganized.
 	// It never exceeds BlockCount.
 	FinalCount uint64
+	// IsSyncing is true if the source knows that the ledger is longer than BlockCount.
+	IsSyncing bool
 }
 
 // Source yields the canonical blocks of a ledger, starting at block 0. Results

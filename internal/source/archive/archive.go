@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"sort"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
@@ -105,6 +106,19 @@ func (s *Source) ReadBlock(ctx context.Context, number uint64) (block ledger.Blo
 		return err
 	})
 	return block, err
+}
+
+// ReadBlockTime implements source.Source.
+func (s *Source) ReadBlockTime(ctx context.Context, number uint64) (time.Time, error) {
+	block, err := s.ReadBlock(ctx, number)
+	if err != nil {
+		return time.Time{}, err
+	}
+	header, err := ledger.DecodeHeader(block.Header)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.Unix(int64(header.Time), 0), nil
 }
 
 // Close implements source.Source. No file is open between reads.

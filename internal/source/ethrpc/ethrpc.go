@@ -19,7 +19,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// extentLifetime limits polling to one request a second, a small part of a 12 s
+// extentLifetime limits polling to once a second, a small part of a 12 s
 // block interval and of a provider's quota.
 const extentLifetime = time.Second
 
@@ -35,7 +35,7 @@ type Source struct {
 	caller  *caller
 	options Options
 	// Optional methods, probed once by Open.
-	hasDebugAPI, hasBlockReceipts, hasHeaderMethod bool
+	hasDebugAPI, hasBlockReceipts, hasHeaderMethod, hasSyncStatus bool
 
 	extentMutex  sync.Mutex
 	extent       source.Extent
@@ -61,6 +61,8 @@ func Open(ctx context.Context, url string, options Options) (*Source, error) {
 	s.hasDebugAPI = s.probeMethod(ctx, "debug_getRawBlock") && s.probeMethod(ctx, "debug_getRawReceipts")
 	s.hasBlockReceipts = !s.hasDebugAPI && s.probeMethod(ctx, "eth_getBlockReceipts")
 	s.hasHeaderMethod = s.probeMethod(ctx, "eth_getHeaderByNumber")
+	s.hasSyncStatus = s.caller.executeCalls(ctx, newCall(new(syncReply), "eth_syncing")) == nil
+	s.extentExpiry = time.Time{} // The cached extent lacks the sync status.
 	s.caller.attemptCount = readAttemptCount
 	return s, nil
 }
@@ -91,19 +93,27 @@ func (s *Source) GetExtent(ctx context.Context) (source.Extent, error) {
 }
 
 func (s *Source) fetchExtent(ctx context.Context) (source.Extent, error) {
+	var status syncReply
+	if s.hasSyncStatus {
+		if err := s.caller.executeCalls(ctx, newCall(&status, "eth_syncing")); err != nil {
+			return source.Extent{}, err
+		}
+	}
 	var head hexutil.Uint64
 	if err := s.caller.executeCalls(ctx, newCall(&head, "eth_blockNumber")); err != nil {
 		return source.Extent{}, err
 	}
 	blockCount := uint64(head) + 1
+	// Some clients report the import of each new block as syncing, so one missing block is tolerated.
+	isSyncing := uint64(status.HighestBlock) > blockCount
 	if s.options.Confirmations != nil {
-		return source.Extent{BlockCount: blockCount, FinalCount: blockCount - min(*s.options.Confirmations, blockCount)}, nil
+		return source.Extent{BlockCount: blockCount, FinalCount: blockCount - min(*s.options.Confirmations, blockCount), IsSyncing: isSyncing}, nil
 	}
 	var finalized headerReply
 	if err := s.caller.executeCalls(ctx, newCall(&finalized, "eth_getBlockByNumber", "finalized", false)); err != nil {
 		return source.Extent{}, fmt.Errorf("%w; if the endpoint has no finalized block, pass --confirmations N to treat blocks at least N below the head as final", err)
 	}
-	return source.Extent{BlockCount: blockCount, FinalCount: min(finalized.header.Number.Uint64()+1, blockCount)}, nil
+	return source.Extent{BlockCount: blockCount, FinalCount: min(finalized.header.Number.Uint64()+1, blockCount), IsSyncing: isSyncing}, nil
 }
 
 // ReadHashes implements source.Source.
@@ -127,6 +137,15 @@ func (s *Source) ReadHashes(ctx context.Context, first uint64, count int) (paren
 		}
 	}
 	return parent, hashes, nil
+}
+
+// ReadBlockTime implements source.Source.
+func (s *Source) ReadBlockTime(ctx context.Context, number uint64) (time.Time, error) {
+	replies, err := s.readHeaders(ctx, number, 1)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.Unix(int64(replies[0].header.Time), 0), nil
 }
 
 // readHeaders prefers eth_getHeaderByNumber, which geth answers without reading

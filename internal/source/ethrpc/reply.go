@@ -35,6 +35,17 @@ func (r *headerReply) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
+// syncReply is the result of eth_syncing: an object, or false.
+type syncReply struct{ HighestBlock hexutil.Uint64 }
+
+func (r *syncReply) UnmarshalJSON(data []byte) error {
+	if string(data) == "false" {
+		return nil
+	}
+	type fields syncReply
+	return json.Unmarshal(data, (*fields)(r))
+}
+
 // blockReply is a JSON block with full transactions.
 type blockReply struct {
 	headerReply
