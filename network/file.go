@@ -58,19 +58,20 @@ func Load(path string) (*Config, error) {
 	return config, nil
 }
 
-// Parse validates the content of a network file and applies defaults.
+// Parse validates the content of a network file and applies defaults. It ignores
+// unknown fields, unless one looks like a misspelling of an absent known field.
 func Parse(data []byte) (*Config, error) {
 	if len(data) > MaxFileSize {
 		return nil, fmt.Errorf("size exceeds the limit of %d bytes", MaxFileSize)
 	}
-	content, err := decodeDocument(data)
+	content, unknownFields, err := decodeDocument(data)
 	if err != nil {
 		return nil, err
 	}
 	if err := content.checkRanges(); err != nil {
 		return nil, err
 	}
-	return content.buildConfig()
+	return content.buildConfig(unknownFields)
 }
 
 func (d *document) checkRanges() error {
@@ -87,8 +88,8 @@ func (d *document) checkRanges() error {
 	return nil
 }
 
-func (d *document) buildConfig() (config *Config, err error) {
-	config = &Config{BlockCountHint: d.BlockCountHint, TargetCopies: d.TargetCopies, SubnetLimits: d.SubnetLimits}
+func (d *document) buildConfig(unknownFields []string) (config *Config, err error) {
+	config = &Config{BlockCountHint: d.BlockCountHint, TargetCopies: d.TargetCopies, SubnetLimits: d.SubnetLimits, unknownFields: unknownFields}
 	if config.ID, err = ParseHex32(d.NetworkID); err != nil {
 		return nil, fmt.Errorf("network_id: %w", err)
 	}
@@ -136,8 +137,11 @@ func parseChainConfig(value json.RawMessage) (json.RawMessage, error) {
 }
 
 // Encode returns the content of the network file. It fails if Parse would reject
-// that content.
+// that content, or if it would lack a field that Parse ignored.
 func (c *Config) Encode() ([]byte, error) {
+	if len(c.unknownFields) > 0 {
+		return nil, fmt.Errorf("rewriting the file would drop the unknown field %.200q: upgrade this program, or remove the field", c.unknownFields[0])
+	}
 	content := document{
 		Version: FormatVersion, NetworkID: hex.EncodeToString(c.ID[:]),
 		SignerURLs: c.SignerURLs, Bootnodes: []string{}, EntryURLs: c.EntryURLs,

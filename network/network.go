@@ -47,6 +47,9 @@ type Config struct {
 	SubnetLimits SubnetLimits
 	// ChainConfig is an optional JSON object with the chain ID and fork rules.
 	ChainConfig json.RawMessage
+
+	// unknownFields are the paths of the fields that Parse ignored.
+	unknownFields []string
 }
 
 // SubnetLimits limits how many owners of a piece share an address or a subnet.

@@ -147,6 +147,9 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		encoded, err := config.Encode()
+		if err != nil && strings.Contains(err.Error(), "would drop the unknown field") {
+			return
+		}
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -4,6 +4,8 @@ import { describeError, InvalidInputError, quoteValue } from './errors.js';
 export const MAX_TREE_SIZE = 2 ** 40;
 export const MAX_SIGNATURE_COUNT = 8;
 const MAX_SIGNER_COUNT = 15;
+/** The edit distance of two swapped letters. */
+const MAX_TYPO_DISTANCE = 2;
 
 /** A group of signers, and the lowest committed block count that it may sign. */
 export interface SignerSet {
@@ -20,10 +22,11 @@ export interface Network {
   chainConfig: unknown;
 }
 
-/** Parses a network file, given as its text or as the result of `JSON.parse`. Other fields are ignored. */
+/** Parses a network file, given as its text or as the result of `JSON.parse`. Other fields are ignored, unless they look misspelled. */
 export function parseNetwork(file: unknown): Network {
   const fields = parseObject('network file', typeof file === 'string' ? parseJson(file) : file);
   if (fields.version !== 1) rejectValue('version', fields.version, '1');
+  checkSpelling('', fields, ['network_id', 'signer_sets', 'entry_urls', 'chain_config']);
   const signerSets = parseArray('signer_sets', fields.signer_sets, parseSignerSet);
   if (signerSets.length === 0) throw new InvalidInputError('signer_sets is empty');
   signerSets.forEach((set, index) => {
@@ -55,6 +58,22 @@ export function parseObject(name: string, value: unknown): Record<string, unknow
   return Object.fromEntries(Object.entries(value).map(([key, field]) => [key.toLowerCase(), field]));
 }
 
+/** Rejects a field that resembles an absent known one, because ignoring it would silently select that one's default. */
+function checkSpelling(pathPrefix: string, fields: Record<string, unknown>, knownNames: string[]): void {
+  for (const absentName of knownNames.filter((name) => !(name in fields))) {
+    const misspelled = Object.keys(fields).find((name) => isWithinEditDistance(name, absentName, MAX_TYPO_DISTANCE));
+    if (misspelled) throw new InvalidInputError(`unknown field ${quoteValue(pathPrefix + misspelled)}, expected "${pathPrefix}${absentName}"`);
+  }
+}
+
+/** Reports whether the Levenshtein distance of `a` and `b` is at most `limit`. */
+function isWithinEditDistance(a: string, b: string, limit: number): boolean {
+  if (!a || !b) return a.length + b.length <= limit;
+  const [restA, restB] = [a.slice(1), b.slice(1)];
+  if (a.charCodeAt(0) === b.charCodeAt(0)) return isWithinEditDistance(restA, restB, limit);
+  return limit > 0 && (isWithinEditDistance(restA, b, limit - 1) || isWithinEditDistance(a, restB, limit - 1) || isWithinEditDistance(restA, restB, limit - 1));
+}
+
 export function parseArray<T>(name: string, value: unknown, parseElement: (name: string, value: unknown) => T): T[] {
   if (!Array.isArray(value)) rejectValue(name, value, 'an array');
   return value.map((element, index) => parseElement(`${name}[${index}]`, element));
@@ -76,6 +95,7 @@ export function parseChoice<T extends string>(name: string, value: unknown, choi
 
 function parseSignerSet(name: string, value: unknown): SignerSet {
   const fields = parseObject(name, value);
+  checkSpelling(`${name}.`, fields, ['from_size', 'threshold', 'keys']);
   const keys = parseArray(`${name}.keys`, fields.keys, parseHash);
   parseInteger(`${name}.keys.length`, keys.length, 1, MAX_SIGNER_COUNT);
   if (new Set(keys.map(String)).size < keys.length) throw new InvalidInputError(`${name}.keys has a duplicate key`);

@@ -31,6 +31,8 @@ test('an invalid network file or option is refused with the name of the field', 
     [{ signer_sets: [{ ...set, keys: [DIGITS, DIGITS] }] }, /duplicate/],
     [{ signer_sets: [set, set] }, /signer_sets\[1\].from_size/],
     [{ entry_urls: ['ftp://entry.example'] }, /entry_urls\[0\]/],
+    [{ signer_sets: [{ ...set, form_size: 5 }] }, /unknown field "signer_sets\[0\].form_size", expected "signer_sets\[0\].from_size"/],
+    [{ chainConfig: {} }, /expected "chain_config"/],
     [{ entry_urls: [] }, /no entry_urls/],
   ] as const) {
     assert.throws(() => new NuvolaClient({ ...NETWORK, ...fields }), { name: 'InvalidInputError', message });
