@@ -36,6 +36,9 @@ var (
 	// block. That is their word and not a proof, so such an error also matches
 	// ErrUnavailable.
 	ErrNotFound = fetch.ErrNotFound
+	// ErrUpgradeRequired means that the block is committed, but is of a fork that
+	// this version cannot verify or decode. Other blocks are unaffected.
+	ErrUpgradeRequired = ledger.ErrUpgradeRequired
 	// ErrClosed means that the client is closed.
 	ErrClosed = errors.New("client is closed")
 )

@@ -75,6 +75,7 @@ var (
 	ErrIncomplete = errors.New("delta is incomplete")
 	// ErrMalformed reports an encoding or a field outside the format's limits.
 	ErrMalformed = errors.New("malformed encoding")
-	// ErrSignature reports signatures that do not satisfy the policy.
-	ErrSignature = errors.New("invalid checkpoint signatures")
+	// ErrSignature reports signatures that do not satisfy the policy. Those of a
+	// signer set that the policy lacks cannot be told from forged ones.
+	ErrSignature = errors.New("signatures do not match the network file, which may lack a newer signer set")
 )

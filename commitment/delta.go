@@ -49,8 +49,8 @@ func collectHashes(first, end uint64, getHash func(uint64) (Hash, bool)) []Hash 
 	return hashes
 }
 
-// Apply verifies an untrusted delta and returns the resulting state. Errors other
-// than ErrStale and ErrIncomplete mean that the delta is invalid.
+// Apply verifies an untrusted delta and returns the resulting state. Only
+// ErrMismatch proves that the delta is forged.
 //
 // The new final tree is built by extending the old one, so a matching root proves
 // both the supplied hashes and consistency. One case rests on the signatures

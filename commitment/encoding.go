@@ -46,7 +46,7 @@ func (c *Checkpoint) Encode() []byte {
 // or retaining data. Errors match ErrMalformed.
 func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	if len(data) > 0 && data[0] != formatVersion {
-		return nil, fmt.Errorf("%w: checkpoint format version %d, expected %d", ErrMalformed, data[0], formatVersion)
+		return nil, fmt.Errorf("%w: checkpoint format version %d, expected %d: this program may need an upgrade", ErrMalformed, data[0], formatVersion)
 	}
 	input := cryptobyte.String(data)
 	c := new(Checkpoint)

@@ -25,6 +25,9 @@ type Anchor interface {
 // not at fault.
 var ErrOutsideAnchor = errors.New("block is outside the pinned tree")
 
+// errUnconfirmedRoot marks a mismatch with a pinned root that no proof has matched yet.
+var errUnconfirmedRoot = errors.New("the pinned root or size may be wrong")
+
 // verifiedCheckpointCount covers the checkpoints that circulate at one time.
 const verifiedCheckpointCount = 4
 
@@ -122,8 +125,9 @@ func (a *rootAnchor) checkInclusion(checkpoint *commitment.Checkpoint, number ui
 		return fmt.Errorf("%w: verify block %d first", ErrOutsideAnchor, a.size-1)
 	}
 	tree, err := commitment.NewPinnedTree(a.size, a.root, hash, proof, checkpoint.Size)
-	if err == nil {
-		a.tree.Store(tree)
+	if err != nil {
+		return fmt.Errorf("%w; %w", err, errUnconfirmedRoot)
 	}
-	return err
+	a.tree.Store(tree)
+	return nil
 }

@@ -2,9 +2,11 @@ package content_test
 
 import (
 	"bytes"
+	"math/big"
 	"math/bits"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -27,9 +29,10 @@ func requireNoError(t testing.TB, err error) {
 
 func getBlockNumber(t testing.TB, block ledger.Block) uint64 {
 	t.Helper()
-	header, err := ledger.DecodeHeader(block.Header)
-	requireNoError(t, err)
-	return header.Number.Uint64()
+	const numberFieldIndex = 8
+	var fields [][]byte
+	requireNoError(t, rlp.DecodeBytes(block.Header, &fields))
+	return new(big.Int).SetBytes(fields[numberFieldIndex]).Uint64()
 }
 
 // signedLedger is a signed commitment to some blocks among arbitrary hashes.

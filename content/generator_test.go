@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -62,6 +63,7 @@ func generateVectors(t *testing.T) vectorFile {
 	g.addCheckpointForgeries()
 	g.addEncodingForgeries()
 	g.addAnchorVectors()
+	g.addNewerVersionVectors()
 
 	config, nextSet := *g.signers.Network, g.nextSigners.Network.SignerSets[0]
 	nextSet.FromSize = rotationSize
@@ -77,9 +79,16 @@ func (g *generator) getReply(kind content.Kind, number uint64) *content.Reply {
 	return g.buildReply(kind, number, g.blocks[number])
 }
 
+// inconclusiveErrors are the errors that prove nothing about the sender.
+var inconclusiveErrors = []string{
+	"decode reply", "invalid checkpoint", "no proven header", "outside the pinned tree",
+	"pinned root or size may be wrong", "unknown receipt layout", "upgrade required",
+}
+
 // addForged adds a request for the reply's own number, which must fail with errorText.
 func (g *generator) addForged(name, errorText string, kind content.Kind, reply *content.Reply) *vector {
-	g.vectors[name] = &vector{Kind: kind.String(), Reference: fmt.Sprint(reply.Envelope.Number), Error: errorText, Reply: reply.Encode()}
+	isForged := errorText != "" && !slices.Contains(inconclusiveErrors, errorText)
+	g.vectors[name] = &vector{Kind: kind.String(), Reference: fmt.Sprint(reply.Envelope.Number), Error: errorText, IsForged: isForged, Reply: reply.Encode()}
 	return g.vectors[name]
 }
 
@@ -152,7 +161,7 @@ func (g *generator) addSubstitutions() {
 	other := g.getReply(kind, g.subject+1)
 	g.addForged("another number", "reply is for number", kind, other).Reference = fmt.Sprint(g.subject)
 	g.addForged("another hash", "reply is for hash", kind, other).Reference = g.hashes[g.subject].Hex()
-	g.addEdited("another block's header", "header has number", kind, func(r *content.Reply) { r.Envelope.Header = other.Envelope.Header })
+	g.addEdited("another block's header", "invalid proof", kind, func(r *content.Reply) { r.Envelope.Header = other.Envelope.Header })
 	g.addEdited("another block's proof", "invalid proof", kind, func(r *content.Reply) { r.Envelope.Proof = other.Envelope.Proof })
 	g.addEdited("another chain's header", "invalid proof", kind, func(r *content.Reply) {
 		r.Envelope.Header = g.editHeader(g.blocks[g.subject], func(header *types.Header) { header.ParentHash = ledger.Hash{1} }).Header
@@ -180,14 +189,11 @@ func (g *generator) addSubstitutions() {
 func (g *generator) addByteMutations() {
 	block := g.blocks[g.subject]
 	for name, mutate := range byteMutations {
-		headerError := "malformed header"
-		if name == "flipped bit" {
-			headerError = "invalid proof"
-		} else {
+		if name != "flipped bit" {
 			framed := g.addForged("reply: "+name, "decode reply", content.KindHeader, g.getReply(content.KindHeader, g.subject))
 			framed.Reply = mutate(framed.Reply)
 		}
-		g.addEdited("header: "+name, headerError, content.KindHeader, func(r *content.Reply) { r.Envelope.Header = mutate(block.Header) })
+		g.addEdited("header: "+name, "invalid proof", content.KindHeader, func(r *content.Reply) { r.Envelope.Header = mutate(block.Header) })
 		g.addEdited("checkpoint: "+name, "invalid checkpoint", content.KindHeader, func(r *content.Reply) { r.Envelope.Checkpoint = mutate(r.Envelope.Checkpoint) })
 		g.addEdited("proof: "+name, "invalid proof", content.KindHeader, func(r *content.Reply) { r.Envelope.Proof = mutate(r.Envelope.Proof) })
 		g.addEdited("compressed payload: "+name, "invalid block", content.KindBlock, func(r *content.Reply) { r.Payload = mutate(r.Payload) })
@@ -296,7 +302,7 @@ func (g *generator) addAnchorVectors() {
 	g.addForged("pinned root: before the last block", outside, kind, g.getReply(kind, g.subject)).PinnedRoot = unprepared
 	g.addForged("pinned root: newer block", outside, kind, g.getReply(kind, pinnedSize)).PinnedRoot = prepared
 	g.addForged("pinned root: smaller tree", outside, kind, buildSparseReply(g.t, g.signers, kind, g.blocks[0])).PinnedRoot = prepared
-	g.addForged("pinned root: another root", "invalid proof", kind, g.getReply(kind, pinnedSize-1)).PinnedRoot = &pinnedRoot{Size: pinnedSize, Root: ledger.Hash{1}}
+	g.addForged("pinned root: another root", "pinned root or size may be wrong", kind, g.getReply(kind, pinnedSize-1)).PinnedRoot = &pinnedRoot{Size: pinnedSize, Root: ledger.Hash{1}}
 
 	// Compromised signers commit to another block, which only the other anchors can detect.
 	forged, hashes := g.editHeader(g.blocks[g.subject], func(header *types.Header) { header.Time++ }), slices.Clone(g.hashes)
@@ -304,6 +310,48 @@ func (g *generator) addAnchorVectors() {
 	reply := signLedger(g.t, g.signers, hashes, checkpointTime).buildReply(kind, g.subject, forged)
 	g.addForged("pinned root: compromised signers", "invalid proof", kind, reply).PinnedRoot = prepared
 	g.addForged("trusted hash: compromised signers", "not the trusted hash", kind, reply).TrustedHash = &g.hashes[g.subject]
+	renumbered := g.getReply(kind, g.subject)
+	renumbered.Envelope.Number++
+	g.addForged("trusted hash: another number", "header has number", kind, renumbered).TrustedHash = &g.hashes[g.subject]
 	unsigned := buildSparseReply(g.t, g.nextSigners, content.KindBlock, g.blocks[g.subject])
 	g.addValid("trusted hash: unknown signers", content.KindBlock, unsigned, g.blocks[g.subject]).TrustedHash = &g.hashes[g.subject]
+}
+
+// addNewerVersionVectors adds what an honest node of a later version may send.
+func (g *generator) addNewerVersionVectors() {
+	extended := g.addValidNumber("reply with unknown fields", content.KindBlock, g.subject)
+	extended.Reply = g.editList(extended.Reply, func(fields []any) []any {
+		fields[0] = append(fields[0].([]any), []any{uint(1)})
+		return append(fields, "newer")
+	})
+	g.addEdited("checkpoint: unknown format", "invalid checkpoint", content.KindHeader, func(r *content.Reply) { r.Envelope.Checkpoint[0] = 0xff })
+
+	blocks := testmesh.NewForkedLedger(g.t, g.signers).Blocks
+	for name, test := range map[string]struct {
+		kind      content.Kind
+		number    int
+		errorText string
+	}{
+		"every known header field":         {content.KindBlock, testmesh.KnownForkNumber, ""},
+		"unknown transaction type":         {content.KindBlock, testmesh.UnknownTypeNumber, ""},
+		"unknown receipt layout: block":    {content.KindBlock, testmesh.UnknownReceiptLayoutNumber, "upgrade required"},
+		"unknown receipt layout: receipts": {content.KindReceipts, testmesh.UnknownReceiptLayoutNumber, "unknown receipt layout"},
+		"unknown header format":            {content.KindHeader, testmesh.UnknownHeaderFormatNumber, "upgrade required"},
+		"unknown header field: header":     {content.KindHeader, testmesh.UnknownHeaderFieldNumber, "upgrade required"},
+		"unknown header field: block":      {content.KindBlock, testmesh.UnknownHeaderFieldNumber, "upgrade required"},
+	} {
+		if reply := buildSparseReply(g.t, g.signers, test.kind, blocks[test.number]); test.errorText == "" {
+			g.addValid(name, test.kind, reply, blocks[test.number])
+		} else {
+			g.addForged(name, test.errorText, test.kind, reply)
+		}
+	}
+	unknownFork := blocks[testmesh.UnknownHeaderFieldNumber]
+	g.addEdited("unknown header field: not committed", "invalid proof", content.KindHeader, func(r *content.Reply) { r.Envelope.Header = unknownFork.Header })
+	const last = committedCount - 1
+	forked := signLedger(g.t, g.signers, append(slices.Clone(g.hashes[:last]), ledger.HashHeader(unknownFork.Header)), checkpointTime)
+	g.addForged("unknown header field: pending", "upgrade required", content.KindHeader, forked.buildReply(content.KindHeader, last, unknownFork))
+	known := blocks[testmesh.KnownForkNumber]
+	known.Receipts = blocks[testmesh.UnknownReceiptLayoutNumber].Receipts
+	g.addForged("unknown receipt layout: known transaction", "unknown receipt layout", content.KindBlock, buildSparseReply(g.t, g.signers, content.KindBlock, known))
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/internal/rlpfields"
 )
 
 // Envelope ties a block or a tile to a checkpoint. A node fills in as much as
@@ -36,10 +38,11 @@ func (r *Reply) Encode() []byte {
 	return encoded
 }
 
-// DecodeReply is the inverse of Reply.Encode. It does not verify the reply.
+// DecodeReply is the inverse of Reply.Encode. It ignores unknown trailing fields
+// of the reply and of its envelope, and does not verify the reply.
 func DecodeReply(encoded []byte) (*Reply, error) {
 	reply := new(Reply)
-	if err := rlp.DecodeBytes(encoded, reply); err != nil {
+	if err := rlpfields.DecodeKnown(encoded, reply); err != nil {
 		return nil, fmt.Errorf("decode reply: %w", err)
 	}
 	return reply, nil

@@ -3,6 +3,7 @@ package content_test
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"flag"
 	"maps"
 	"os"
@@ -35,7 +36,9 @@ type vector struct {
 	// Either Expected is the result, or Error is part of the error message.
 	Expected *pieceSummary `json:"expected,omitempty"`
 	Error    string        `json:"error,omitempty"`
-	Reply    []byte        `json:"reply"`
+	// IsForged is true if the error proves that the sender forged the reply.
+	IsForged bool   `json:"is_forged,omitempty"`
+	Reply    []byte `json:"reply"`
 }
 
 type pinnedRoot struct {
@@ -107,8 +110,8 @@ func runVectors(t *testing.T, vectors map[string]*vector, config *network.Config
 		}
 		switch piece, err := verifyEncoded(anchor, v.parseKey(t), v.Reply); {
 		case v.Expected == nil:
-			if err == nil || !strings.Contains(err.Error(), v.Error) {
-				t.Errorf("%s: got error %v, expected %q", name, err, v.Error)
+			if err == nil || !strings.Contains(err.Error(), v.Error) || errors.Is(err, content.ErrForged) != v.IsForged {
+				t.Errorf("%s: got error %v, expected %q with IsForged=%t", name, err, v.Error, v.IsForged)
 			}
 		case err != nil:
 			t.Errorf("%s: %v", name, err)

@@ -1,14 +1,21 @@
 package content
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
+
+// ErrForged marks data that contradicts the anchor, which no honest peer of any
+// version sends. No other verification error proves anything about the sender. In
+// particular, a checkpoint with invalid signatures may be that of a newer signer set.
+var ErrForged = errors.New("forged data")
 
 // Evidence is what an envelope proves about a requested key.
 type Evidence struct {
@@ -24,6 +31,7 @@ type Evidence struct {
 	kind      Kind
 	proof     []ledger.Hash
 	header    *types.Header
+	headerErr error
 	rawHeader []byte
 }
 
@@ -49,46 +57,57 @@ func VerifyEnvelope(anchor Anchor, key Key, envelope *Envelope) (*Evidence, erro
 	if !envelope.IsProven {
 		return evidence, nil
 	}
-	evidence.IsProven, evidence.Number = true, envelope.Number
-	if number, ok := key.Reference.Number(); ok && number != envelope.Number {
-		return nil, fmt.Errorf("reply is for number %d, expected %d", envelope.Number, number)
-	}
-	if evidence.proof, err = DecodeHashes(envelope.Proof); err != nil {
-		return nil, fmt.Errorf("invalid proof: %w", err)
-	}
-	if key.Kind == KindTile {
-		return evidence, nil
-	}
-	if err := evidence.identifyBlock(envelope); err != nil {
-		return nil, err
-	}
-	if hash, ok := key.Reference.Hash(); ok && hash != evidence.Hash {
-		return nil, fmt.Errorf("reply is for hash %v, expected %v", evidence.Hash, hash)
-	}
-	if err := anchor.checkInclusion(checkpoint, evidence.Number, evidence.Hash, evidence.proof); err != nil {
-		return nil, fmt.Errorf("invalid proof of block %d: %w", evidence.Number, err)
+	if err := evidence.proveKey(anchor, checkpoint, key, envelope); err != nil {
+		return nil, markForged(err, ErrOutsideAnchor, errUnconfirmedRoot)
 	}
 	return evidence, nil
 }
 
-// identifyBlock sets the block hash, from the header if the envelope has one.
-func (e *Evidence) identifyBlock(envelope *Envelope) error {
-	if len(envelope.Header) == 0 && len(envelope.Hash) == len(e.Hash) {
-		e.Hash = ledger.Hash(envelope.Hash)
+// proveKey checks the fields of a proven envelope. It decodes the header only
+// after the inclusion proof of its bytes has verified.
+func (e *Evidence) proveKey(anchor Anchor, checkpoint *commitment.Checkpoint, key Key, envelope *Envelope) (err error) {
+	e.IsProven, e.Number = true, envelope.Number
+	if number, ok := key.Reference.Number(); ok && number != e.Number {
+		return fmt.Errorf("reply is for number %d, expected %d", e.Number, number)
+	}
+	if e.proof, err = DecodeHashes(envelope.Proof); err != nil {
+		return fmt.Errorf("invalid proof: %w", err)
+	}
+	if key.Kind == KindTile {
 		return nil
 	}
-	if len(envelope.Hash) != 0 {
-		return errors.New("envelope must have either a header or a 32-byte hash")
-	}
-	header, err := ledger.DecodeHeader(envelope.Header)
-	if err != nil {
+	if e.Hash, err = envelope.computeBlockHash(); err != nil {
 		return err
 	}
-	if !header.Number.IsUint64() || header.Number.Uint64() != envelope.Number {
-		return fmt.Errorf("header has number %v, expected %d", header.Number, envelope.Number)
+	if hash, ok := key.Reference.Hash(); ok && hash != e.Hash {
+		return fmt.Errorf("reply is for hash %v, expected %v", e.Hash, hash)
 	}
-	e.Hash, e.header, e.rawHeader = ledger.HashHeader(envelope.Header), header, envelope.Header
+	if err := anchor.checkInclusion(checkpoint, e.Number, e.Hash, e.proof); err != nil {
+		return fmt.Errorf("invalid proof of block %d: %w", e.Number, err)
+	}
+	if e.rawHeader = envelope.Header; len(e.rawHeader) > 0 {
+		e.header, e.headerErr = ledger.DecodeCommittedHeader(e.rawHeader)
+	}
+	if e.header != nil && e.header.Number.Uint64() != e.Number {
+		return fmt.Errorf("header has number %v, expected %d", e.header.Number, e.Number)
+	}
 	return nil
+}
+
+func (e *Envelope) computeBlockHash() (ledger.Hash, error) {
+	switch {
+	case len(e.Header) > 0 && len(e.Hash) == 0:
+		return ledger.HashHeader(e.Header), nil
+	case len(e.Header) == 0 && len(e.Hash) == len(ledger.Hash{}):
+		return ledger.Hash(e.Hash), nil
+	default:
+		return ledger.Hash{}, errors.New("envelope must have either a header or a 32-byte hash")
+	}
+}
+
+// CheckFork returns ledger.ErrUpgradeRequired if the proven header is of an unknown fork.
+func (e *Evidence) CheckFork() error {
+	return e.headerErr
 }
 
 // ID returns the content ID of the proven block or tile.
@@ -124,37 +143,56 @@ func (e *Evidence) TileProof() []ledger.Hash {
 // VerifyPayload decompresses payload and checks it against the evidence.
 func (e *Evidence) VerifyPayload(payload []byte) (*Piece, error) {
 	if !e.IsComplete() {
-		return nil, errors.New("reply has no proven header")
+		return nil, cmp.Or(e.headerErr, errors.New("reply has no proven header"))
 	}
 	piece := &Piece{Number: e.Number, Hash: e.Hash, Finalized: e.IsFinalized()}
 	var err error
 	if e.kind == KindTile {
 		piece.TileHashes, err = e.verifyTile(payload)
 	} else {
-		piece.Block, err = e.verifyBlock(payload)
+		piece.Block, err = VerifyBlockPayload(e.header, e.kind, payload)
+		piece.Header = e.rawHeader
+	}
+	if errors.Is(err, ErrForged) {
+		err = fmt.Errorf("invalid %v %d: %w", e.kind, e.Number, err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("invalid %v %d: %w", e.kind, e.Number, err)
+		return nil, err
 	}
 	return piece, nil
 }
 
 func (e *Evidence) verifyTile(payload []byte) ([]ledger.Hash, error) {
 	hashes, err := DecodeHashes(payload)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = e.Checkpoint.CheckTile(e.Number, hashes, e.proof)
 	}
-	return hashes, e.Checkpoint.CheckTile(e.Number, hashes, e.proof)
+	return hashes, markForged(err)
 }
 
-func (e *Evidence) verifyBlock(payload []byte) (ledger.Block, error) {
-	block, err := DecodePayload(e.kind, payload)
-	if err == nil && (e.kind == KindBody || e.kind == KindBlock) {
-		err = ledger.VerifyBody(e.header, block.Body)
+// VerifyBlockPayload decompresses the pieces in a payload of the given kind, and
+// checks them against an authenticated header. The result has no Header.
+func VerifyBlockPayload(header *types.Header, kind Kind, payload []byte) (ledger.Block, error) {
+	block, err := DecodePayload(kind, payload)
+	switch {
+	case err != nil:
+	case kind == KindBody:
+		err = ledger.VerifyBody(header, block.Body)
+	case kind == KindReceipts:
+		err = ledger.VerifyReceipts(header, block.Receipts)
+	case kind == KindBlock:
+		err = ledger.VerifyBodyAndReceipts(header, block)
 	}
-	if err == nil && (e.kind == KindReceipts || e.kind == KindBlock) {
-		err = ledger.VerifyReceipts(e.header, block.Receipts)
+	if err != nil {
+		return ledger.Block{}, markForged(err, ledger.ErrUpgradeRequired, ledger.ErrUnknownLayout)
 	}
-	block.Header = e.rawHeader
-	return block, err
+	return block, nil
+}
+
+// markForged wraps err in ErrForged, unless it is nil or matches one of honestCauses.
+func markForged(err error, honestCauses ...error) error {
+	if err == nil || slices.ContainsFunc(honestCauses, func(cause error) bool { return errors.Is(err, cause) }) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrForged, err)
 }

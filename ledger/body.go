@@ -14,6 +14,11 @@ import (
 // RLP prefixes, which would make typed and legacy encodings ambiguous.
 const maxTransactionType = 0x7f
 
+// isUnknownType reports whether a later fork may define the transaction and receipt type.
+func isUnknownType(transactionType uint64) bool {
+	return transactionType > types.SetCodeTxType && transactionType <= maxTransactionType
+}
+
 // BodyRoots holds the header fields that commit to a body.
 type BodyRoots struct {
 	Transactions, Ommers Hash

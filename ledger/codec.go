@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -51,7 +52,11 @@ func EncodeReceipts(receipts types.Receipts) ([]byte, error) {
 // be many times larger than the encoding.
 func DecodeBody(encoded []byte) (*types.Body, error) {
 	body := new(types.Body)
-	if err := decodeWithLimit(encoded, MaxPieceSize, body); err != nil {
+	err := decodeWithLimit(encoded, MaxPieceSize, body)
+	if errors.Is(err, types.ErrTxTypeNotSupported) {
+		return nil, fmt.Errorf("%w: %w", ErrUpgradeRequired, err)
+	}
+	if err != nil {
 		return nil, wrapMalformed("body", err)
 	}
 	return body, nil
@@ -67,6 +72,9 @@ func DecodeReceipts(encoded []byte) (types.Receipts, error) {
 	}
 	receipts := make(types.Receipts, len(slimReceipts))
 	for index, slimReceipt := range slimReceipts {
+		if isUnknownType(uint64(slimReceipt.Type)) {
+			return nil, fmt.Errorf("%w: receipt %d has the unknown type %#x", ErrUpgradeRequired, index, slimReceipt.Type)
+		}
 		receipts[index] = (*types.Receipt)(slimReceipt)
 		receipts[index].Bloom = types.CreateBloom(receipts[index])
 	}

@@ -2,7 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
-	"slices"
+	"errors"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -66,11 +66,13 @@ func FuzzReceipts(f *testing.F) {
 	fuzzPiece(f, pieceKinds[1], func(t *testing.T, input []byte) {
 		receipts, decodeErr := ledger.DecodeReceipts(input)
 		root, bloom, err := ledger.ComputeReceiptsRoot(input)
+		if errors.Is(decodeErr, ledger.ErrUpgradeRequired) {
+			return // go-ethereum cannot compute the root of receipt types that it does not support.
+		}
 		if (err == nil) != (decodeErr == nil) {
 			t.Fatalf("ComputeReceiptsRoot returns %v, DecodeReceipts returns %v", err, decodeErr)
 		}
-		// go-ethereum cannot compute the root of receipt types that it does not support.
-		if err != nil || slices.ContainsFunc(receipts, func(r *types.Receipt) bool { return r.Type > types.SetCodeTxType }) {
+		if err != nil {
 			return
 		}
 		encoded, err := ledger.EncodeReceipts(receipts)

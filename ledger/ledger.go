@@ -17,16 +17,18 @@
 // Exactly one byte string verifies as the body of a header, and exactly one as
 // its receipts. Verification proves that the header commits to the bytes. It
 // does not execute transactions, and the caller must authenticate the header's
-// hash. Transactions are opaque to the verifier, so it accepts transaction
-// types that DecodeBody does not support.
+// hash. Roots are computed from the encoded items, so transactions and receipts
+// of unknown types verify. Decoding them gives ErrUpgradeRequired.
 //
 // All functions are safe for concurrent use, and none modifies or retains its
 // arguments.
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -54,6 +56,13 @@ var (
 	ErrMalformed = errors.New("malformed")
 	// ErrMismatch reports well-formed bytes to which the header does not commit.
 	ErrMismatch = errors.New("header mismatch")
+	// ErrUpgradeRequired reports a block of a fork that this version does not
+	// know: it has an unknown header field, transaction type or receipt type.
+	ErrUpgradeRequired = errors.New("upgrade required")
+	// ErrUnknownLayout reports a receipt of an unknown type whose fields are not
+	// those of the known types, so that its root cannot be computed. A later fork
+	// and a forger can both produce one. Such an error also matches ErrMalformed.
+	ErrUnknownLayout = errors.New("unknown receipt layout, which may need an upgrade")
 )
 
 // Hash is a 32-byte digest.
@@ -78,12 +87,31 @@ func HashHeader(header []byte) Hash {
 func DecodeHeader(encoded []byte) (*types.Header, error) {
 	header := new(types.Header)
 	if err := decodeWithLimit(encoded, MaxHeaderSize, header); err != nil {
-		return nil, wrapMalformed("header", err)
+		return nil, cmp.Or(checkHeaderFieldCount(encoded), wrapMalformed("header", err))
 	}
 	if !header.Number.IsUint64() {
 		return nil, wrapMalformed("header", fmt.Errorf("block number has %d bits, limit is 64", header.Number.BitLen()))
 	}
 	return header, nil
+}
+
+func checkHeaderFieldCount(encoded []byte) error {
+	fields, _ := unwrapList(encoded) // Invalid RLP has no fields.
+	knownCount := reflect.TypeFor[types.Header]().NumField()
+	if count, err := rlp.CountValues(fields); err == nil && count > knownCount {
+		return fmt.Errorf("%w: header has %d fields, this version knows %d", ErrUpgradeRequired, count, knownCount)
+	}
+	return nil
+}
+
+// DecodeCommittedHeader is DecodeHeader for a header whose hash the caller has
+// authenticated. Consensus accepted those bytes, so every error matches ErrUpgradeRequired.
+func DecodeCommittedHeader(encoded []byte) (*types.Header, error) {
+	header, err := DecodeHeader(encoded)
+	if errors.Is(err, ErrMalformed) {
+		return nil, fmt.Errorf("%w: header has an unknown format: %s", ErrUpgradeRequired, err.Error())
+	}
+	return header, err
 }
 
 // VerifyBlock decodes block.Header and verifies the body and the receipts
@@ -93,13 +121,25 @@ func VerifyBlock(block Block) (*types.Header, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := VerifyBody(header, block.Body); err != nil {
-		return nil, err
-	}
-	if err := VerifyReceipts(header, block.Receipts); err != nil {
+	if err := VerifyBodyAndReceipts(header, block); err != nil {
 		return nil, err
 	}
 	return header, nil
+}
+
+// VerifyBodyAndReceipts verifies both pieces against header. ErrUnknownLayout
+// becomes ErrUpgradeRequired if the verified body shows an unknown fork too.
+func VerifyBodyAndReceipts(header *types.Header, block Block) error {
+	if err := VerifyBody(header, block.Body); err != nil {
+		return err
+	}
+	err := VerifyReceipts(header, block.Receipts)
+	if errors.Is(err, ErrUnknownLayout) {
+		if _, bodyErr := DecodeBody(block.Body); errors.Is(bodyErr, ErrUpgradeRequired) {
+			return bodyErr
+		}
+	}
+	return err
 }
 
 func decodeWithLimit(encoded []byte, limit int, value any) error {

@@ -38,10 +38,22 @@ func ComputeReceiptsRoot(receipts []byte) (Hash, types.Bloom, error) {
 	return root, h.blooms.union, nil
 }
 
-// splitReceipt implements splitFunc. The trie value is the consensus encoding:
+// splitReceipt implements splitFunc.
+func (h *hasher) splitReceipt(items []byte) (keccak.Message, []byte, error) {
+	value, rest, err := h.expandReceipt(items)
+	if err != nil {
+		fields, _, _ := rlp.SplitList(items)
+		if receiptType, _, _ := rlp.SplitUint64(fields); isUnknownType(receiptType) { // Invalid RLP yields type 0.
+			err = fmt.Errorf("type %#x: %w: %w", receiptType, ErrUnknownLayout, err)
+		}
+	}
+	return value, rest, err
+}
+
+// expandReceipt returns the consensus encoding of the first receipt of items:
 // the type unless it is 0, then [status, cumulative-gas, bloom, logs]. Its
 // bloom is complete after the next flushBlooms.
-func (h *hasher) splitReceipt(items []byte) (keccak.Message, []byte, error) {
+func (h *hasher) expandReceipt(items []byte) (keccak.Message, []byte, error) {
 	fields, rest, err := rlp.SplitList(items)
 	if err != nil {
 		return keccak.Message{}, nil, err

@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -28,6 +29,9 @@ const (
 	CodeNotFound = "NOT_FOUND"
 	// CodeUnavailable means that no verified reply arrived in time.
 	CodeUnavailable = "UNAVAILABLE"
+	// CodeUpgradeRequired means that the block is of a fork that this version cannot
+	// decode. Other blocks are unaffected. The Format methods of Piece return it too.
+	CodeUpgradeRequired = "UPGRADE_REQUIRED"
 	// CodeCanceled means that the request was canceled or the client was closed.
 	CodeCanceled = "CANCELED"
 	// CodeInvalidArgument means that a retry with the same arguments cannot succeed.
@@ -168,6 +172,8 @@ func classifyError(err error) string {
 		return CodeNotYetAvailable
 	case errors.Is(err, client.ErrNotFound):
 		return CodeNotFound
+	case errors.Is(err, ledger.ErrUpgradeRequired):
+		return CodeUpgradeRequired
 	case errors.Is(err, content.ErrOutsideAnchor):
 		return CodeInvalidArgument
 	default:

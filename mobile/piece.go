@@ -3,11 +3,13 @@ package mobile
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // Piece is verified content.
@@ -56,6 +58,9 @@ func (p *Piece) FormatReceipts() (string, error) {
 }
 
 func encodeJSON(value any, err error) (string, error) {
+	if errors.Is(err, ledger.ErrUpgradeRequired) {
+		return "", fmt.Errorf("%s: %w", CodeUpgradeRequired, err)
+	}
 	if err != nil {
 		return "", err
 	}

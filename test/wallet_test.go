@@ -94,6 +94,7 @@ func TestBrowserClient(t *testing.T) {
 		forgerURLs = append(forgerURLs, startForger(t, config.EntryURLs[0], forge))
 	}
 	runSDKTests(t, "browser.test.ts", mesh, "NUVOLA_FORGER_URLS="+strings.Join(forgerURLs, ","))
+	runSDKTests(t, "policy.test.ts", mesh)
 }
 
 func TestProviderEqualsRPCEndpoint(t *testing.T) {

@@ -43,6 +43,8 @@ type holder struct {
 	hedgeDelay time.Duration
 
 	ranges []*chunkRange
+	// expectedEnd is when the holder alone should have sent the whole payload. It is zero until the first request.
+	expectedEnd time.Time
 	// After deadline the holder is lagging, and others are asked for its chunks too.
 	deadline, lastProgress time.Time
 	isLagging              bool
@@ -85,6 +87,9 @@ func (h *holder) getNextDeadline() time.Time {
 
 // requestRange asks a holder for chunks that the caller has taken from the window.
 func (t *transfer) requestRange(source *holder, first, count int, now time.Time) {
+	if source.expectedEnd.IsZero() {
+		source.expectedEnd = now.Add(source.hedgeDelay + time.Duration(source.download.missingCount)*t.chunkAllowance)
+	}
 	if len(source.ranges) == 0 {
 		source.deadline, source.lastProgress = now.Add(source.hedgeDelay), now
 	}

@@ -103,8 +103,8 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 			o.handleReply(<-o.replies) // A reply that has arrived must not be taken for a timeout.
 		}
 		result, deadline := o.transfer.advanceDownloads(time.Now())
-		if result != nil {
-			return result, nil
+		if o.transfer.isDone() {
+			return result, o.transfer.upgradeErr
 		}
 		err := o.verdict.checkCommitment(o.fetcher.getView())
 		if err == nil && o.transfer.needsHolders() {
@@ -114,7 +114,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 			o.recruitHolders(time.Now())
 		}
 		if err != nil {
-			return nil, err
+			return nil, o.explainRejections(err)
 		}
 		timer.Stop()
 		if !deadline.IsZero() {
@@ -126,8 +126,8 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		case <-o.transfer.progress:
 		case <-timer.C:
 		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: %s: %w", ErrUnavailable,
-				o.verdict.explainFailure(o.fetcher.getView()), ctx.Err())
+			return nil, o.explainRejections(fmt.Errorf("%w: %s: %w", ErrUnavailable,
+				o.verdict.explainFailure(o.fetcher.getView()), ctx.Err()))
 		}
 	}
 }
@@ -196,7 +196,7 @@ func (o *operation) askPeers(peers []*Candidate) {
 		get.ReferralCount = ReferralCounts[min(o.round, len(ReferralCounts)-1)]
 	}
 	for _, peer := range peers {
-		if o.fetcher.Directory.IsBanned(peer.Contact) {
+		if o.isExcluded(peer.Contact) {
 			peer.IsPending = false
 			continue
 		}
@@ -237,6 +237,10 @@ func (o *operation) handleReply(received queryReply) {
 	}
 
 	isProven := evidence.IsProven && o.verdict.isCurrent(evidence, o.fetcher.getView())
+	if err := evidence.CheckFork(); isProven && err != nil {
+		o.transfer.upgradeErr = &UpgradeError{Envelope: reply.Envelope, cause: err}
+		return
+	}
 	if isProven && o.resolution == nil {
 		o.adoptResolution(evidence, peer)
 		if !received.query.isByHash && !evidence.IsComplete() {

@@ -57,6 +57,10 @@ type reporter struct {
 	fetcher *Fetcher
 	observe func(TraceEvent)
 	start   time.Time
+	// rejectedKeys are the public keys of the peers whose reply failed verification.
+	rejectedKeys [][32]byte
+	// unverifiableErr is the latest such failure that is no proof of forgery.
+	unverifiableErr error
 }
 
 func newReporter(ctx context.Context, fetcher *Fetcher) *reporter {
@@ -68,11 +72,4 @@ func (r *reporter) traceStep(peer wire.Contact, step Step, err error) {
 	if r.observe != nil {
 		r.observe(TraceEvent{Elapsed: time.Since(r.start), NodeID: peer.ID(), Address: peer.Address, Step: step, Err: err})
 	}
-}
-
-// rejectPeer counts a reply that failed verification and bans its sender.
-func (r *reporter) rejectPeer(peer wire.Contact, err error) {
-	r.fetcher.RejectedCount.Add(1)
-	r.fetcher.Directory.Ban(peer)
-	r.traceStep(peer, StepRejected, err)
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 	bulkTimeoutFactor = 2
 )
 
-var errForgedChunk = errors.New("sent a range that differs from the verified payload")
+var errForgedChunk = fmt.Errorf("%w: sent a range that differs from the verified payload", content.ErrForged)
 
 // transfer reads a payload as ranges of datagrams from several holders at
 // once. It needs no handshake and has no slow start, so a payload within the
@@ -50,7 +52,9 @@ type transfer struct {
 	extraDelay time.Duration
 	// mixedFailure is a download from several holders that failed verification.
 	mixedFailure *download
-	result       *Result
+	// At most one of result and upgradeErr is set, and either ends the fetch.
+	result     *Result
+	upgradeErr error
 }
 
 func newTransfer(reporter *reporter, endpoint *transport.Endpoint, request Request) *transfer {
@@ -63,6 +67,9 @@ func newTransfer(reporter *reporter, endpoint *transport.Endpoint, request Reque
 
 // addHolder takes a reply that announces the payload, or that contains it.
 func (t *transfer) addHolder(contact wire.Contact, evidence *content.Evidence, reply *wire.GetReply, roundTrip time.Duration) {
+	if t.isDone() || t.isExcluded(contact) {
+		return
+	}
 	added := &holder{contact: contact, evidence: evidence, envelope: reply.Envelope, hedgeDelay: ComputeHedgeDelay(min(roundTrip, maxRoundTrip))}
 	if len(reply.Payload) >= int(reply.Tag.Size) {
 		t.request.PayloadBytes.Add(uint64(len(reply.Payload)))
@@ -118,7 +125,7 @@ func (t *transfer) isRunning() bool {
 }
 
 func (t *transfer) isDone() bool {
-	return t.result != nil
+	return t.result != nil || t.upgradeErr != nil
 }
 
 // needsHolders reports whether no holder keeps pace.
@@ -127,8 +134,12 @@ func (t *transfer) needsHolders() bool {
 }
 
 // isWorthMoreHolders reports whether every download is large for the number of
-// its holders. That includes the endless payload that a liar announces.
+// its holders. That includes the endless payload that a liar announces. It is also
+// true if the only holder is overdue, because one can trickle without ever lagging.
 func (t *transfer) isWorthMoreHolders(now time.Time) bool {
+	if len(t.holders) == 1 && len(t.holders[0].ranges) > 0 && now.After(t.holders[0].expectedEnd) {
+		return true
+	}
 	threshold := recruitThreshold
 	if t.request.Purpose == wire.PurposeBulk {
 		threshold *= maxHolders
@@ -145,14 +156,14 @@ func (t *transfer) advanceDownloads(now time.Time) (result *Result, deadline tim
 	defer t.mutex.Unlock()
 	for _, source := range slices.Clone(t.holders) {
 		t.settleRanges(source, now)
-		if t.result == nil && source.download.missingCount == 0 {
+		if !t.isDone() && source.download.missingCount == 0 {
 			t.finishDownload(source.download)
 		}
 		if source.failureCount >= maxHolderFailures {
 			t.removeHolder(source)
 		}
 	}
-	if t.result != nil {
+	if t.isDone() {
 		return t.result, time.Time{}
 	}
 	for _, source := range t.holders {
@@ -194,7 +205,7 @@ func (t *transfer) assignChunks(source *holder, now time.Time) {
 func (t *transfer) computeShare(source *holder, now time.Time) int {
 	_, _, outstandingCount := source.download.findUnassigned()
 	inFlight := source.countInFlight()
-	if source.isLagging || outstandingCount == 0 || inFlight > holderWindow-minShare || t.isImplausible(source.download) {
+	if source.isLagging || outstandingCount == 0 || inFlight > holderWindow-minShare {
 		return 0
 	}
 	if now.Before(source.download.gatherEnd) {
@@ -209,13 +220,6 @@ func (t *transfer) computeShare(source *holder, now time.Time) int {
 	return min((outstandingCount+holderCount-1)/holderCount, holderWindow) - inFlight
 }
 
-// isImplausible reports whether a holder that keeps pace has announced less than
-// half the size of candidate. The smaller payload is tried first, because it is
-// the cheaper one to disprove.
-func (t *transfer) isImplausible(candidate *download) bool {
-	return slices.ContainsFunc(t.holders, func(other *holder) bool { return !other.isLagging && other.download.tag.Size < candidate.tag.Size/2 })
-}
-
 // finishDownload verifies a complete download, and deals with the forgers if it fails.
 func (t *transfer) finishDownload(complete *download) {
 	t.downloads = slices.DeleteFunc(t.downloads, func(started *download) bool { return started == complete })
@@ -225,7 +229,7 @@ func (t *transfer) finishDownload(complete *download) {
 	err := t.verifyPayload(suppliers[0], complete.data)
 	t.mutex.Lock()
 	switch {
-	case err == nil && t.mixedFailure != nil:
+	case t.result != nil && t.mixedFailure != nil && t.hasOwnEncoding():
 		for _, forger := range t.mixedFailure.findForgers(complete) {
 			if slices.Contains(t.holders, forger) {
 				t.rejectPeer(forger.contact, errForgedChunk)
@@ -244,6 +248,13 @@ func (t *transfer) finishDownload(complete *download) {
 	}
 }
 
+// hasOwnEncoding reports whether the verified payload is what this program's
+// encoder makes of the piece. A forger can pad another valid encoding until it has
+// an honest holder's tag, and a comparison with that one would blame the honest holder.
+func (t *transfer) hasOwnEncoding() bool {
+	return bytes.Equal(t.result.Reply.Payload, t.result.BuildRecord().GetPayload(t.request.Key.Kind))
+}
+
 func (t *transfer) replaceDownload(failed *download, getReplacement func(*holder) *download) {
 	for _, source := range t.holders {
 		if source.download == failed {
@@ -253,8 +264,13 @@ func (t *transfer) replaceDownload(failed *download, getReplacement func(*holder
 	}
 }
 
+// verifyPayload ends the fetch, or returns the reason to reject payload.
 func (t *transfer) verifyPayload(source *holder, payload []byte) error {
 	piece, err := source.evidence.VerifyPayload(payload)
+	if errors.Is(err, ledger.ErrUpgradeRequired) {
+		t.upgradeErr = &UpgradeError{Envelope: source.envelope, cause: err}
+		return nil
+	}
 	if err == nil {
 		t.result = &Result{Piece: piece, Evidence: source.evidence, Reply: content.Reply{Envelope: source.envelope, Payload: payload}}
 		t.rejectInflatedSizes(piece)
@@ -268,7 +284,7 @@ func (t *transfer) rejectInflatedSizes(piece *content.Piece) {
 	size := len(piece.Body) + len(piece.Receipts) + len(piece.TileHashes)*len(piece.Hash)
 	for _, other := range t.holders {
 		if announced := int(other.download.tag.Size); other.download.hash == piece.Hash && announced > size+size/128+1024 {
-			t.rejectPeer(other.contact, fmt.Errorf("announced %d bytes for a payload of %d", announced, size))
+			t.rejectPeer(other.contact, fmt.Errorf("%w: announced %d bytes for a payload of %d", content.ErrForged, announced, size))
 		}
 	}
 }

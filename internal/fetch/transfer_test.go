@@ -2,7 +2,6 @@ package fetch_test
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -79,9 +78,7 @@ func TestForgersInStripedTransferAreIdentified(t *testing.T) {
 
 func TestForgedReplyIsRejectedAndCounted(t *testing.T) {
 	for name, forge := range map[string]func(*wire.GetReply, *fixture){
-		"checkpoint": func(reply *wire.GetReply, _ *fixture) { reply.Envelope.Checkpoint[20]++ },
-		"proof":      func(reply *wire.GetReply, _ *fixture) { reply.Envelope.Proof[0]++ },
-		"size":       func(reply *wire.GetReply, _ *fixture) { reply.Tag.Size = math.MaxUint32 },
+		"proof": func(reply *wire.GetReply, _ *fixture) { reply.Envelope.Proof[0]++ },
 		"payload": func(reply *wire.GetReply, f *fixture) {
 			reply.Payload, reply.Tag.Size = f.history.Records[1].Payload, 1
 		},

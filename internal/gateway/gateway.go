@@ -12,8 +12,9 @@
 //	/v1/copies/0xHASH                  JSON: a list of Copy
 //
 // A fetch that yields no piece has status 202 (not yet available), 404 (the owners
-// lack the hash) or 504 (unavailable), and the body of /v1/checkpoint. The
-// statuses 400 and 429 have a text body.
+// lack the hash) or 504 (unavailable), and the body of /v1/checkpoint. For a block
+// of a fork that the node does not know, the body of status 504 also has the proven
+// header. The statuses 400 and 429 have a text body.
 //
 // Over HTTP a request is a GET. A WebTransport session is opened at SessionPath,
 // and each request takes one bidirectional stream. Integers are big-endian:
@@ -176,9 +177,12 @@ func (g *Gateway) fetchPiece(ctx context.Context, key content.Key) response {
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
+	var upgrade *fetch.UpgradeError
 	switch reply, err := g.config.Backend.FetchReply(ctx, key); {
 	case err == nil:
 		return response{http.StatusOK, replyContentType, reply.Encode()}
+	case errors.As(err, &upgrade):
+		return response{http.StatusGatewayTimeout, replyContentType, (&content.Reply{Envelope: upgrade.Envelope}).Encode()}
 	case errors.Is(err, fetch.ErrNotYetAvailable):
 		return g.newCheckpointResponse(http.StatusAccepted)
 	case errors.Is(err, fetch.ErrNotFound):

@@ -63,7 +63,7 @@ func (n *node) buildParts() {
 	n.table = routing.NewTable(n.self.Position, config.Network.SubnetLimits)
 	n.penalties = newPenalties(n.table, n.logger)
 	n.prober = routing.NewProber(n.ctx, n.endpoint, n.table, n)
-	n.syncer = statesync.NewSyncer(n.archive.Keeper, n.endpoint, n.streams, n.table, n.penalties.newRejecter(reasonState))
+	n.syncer = statesync.NewSyncer(n.archive.Keeper, n.endpoint, n.streams, n.table, n.penalties.rejectState)
 	n.receiver = replication.NewReceiver(n.archive, config.Network.ID, n.GetStatus, n.observeRepair)
 	n.filler = cache.NewFiller(n.ctx, int(min(max(config.Cap/cacheCapDivisor, minCacheSize), maxCacheSize)), n.fetchPiece)
 	n.server = serving.NewServer(n.archive, n.table, n.uplink, n.filler, n.isReconciled)

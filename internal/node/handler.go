@@ -222,7 +222,7 @@ func (h *handler) HandleStream(request wire.Request, stream transport.Stream) {
 	defer cancel()
 	switch message := request.(type) {
 	case *wire.Offer:
-		if err := h.receiver.ReceiveOffer(message, transport.EnforceProgress(ctx, stream, nil)); errors.Is(err, replication.ErrForged) {
+		if err := h.receiver.ReceiveOffer(message, transport.EnforceProgress(ctx, stream, nil)); errors.Is(err, replication.ErrRejected) {
 			h.penalties.rejectSender(stream.RemoteAddress(), err)
 		} else if errors.Is(err, wire.ErrMalformed) {
 			h.counters.MalformedMessages.Add(1)

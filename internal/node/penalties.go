@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"net/netip"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -30,7 +32,7 @@ const (
 	rejectionLogInterval = time.Second
 )
 
-// penalties counts and bans misbehaving peers. It is safe for concurrent use.
+// penalties counts the data that fails verification, and bans proven forgers. It is safe for concurrent use.
 type penalties struct {
 	table      *routing.Table
 	logger     *slog.Logger
@@ -54,14 +56,28 @@ func newPenalties(table *routing.Table, logger *slog.Logger) *penalties {
 // newRejecter returns a function that counts a peer's offense under reason and bans the peer.
 func (p *penalties) newRejecter(reason string) func(wire.Contact, error) {
 	return func(peer wire.Contact, err error) {
-		p.countRejection(reason, peer.Address, err)
+		p.countRejection(reason, peer.Address, true, err)
 		p.table.Ban(peer, time.Now())
 	}
 }
 
-// rejectSender bans the validated source address of a forged offer, and any peer at that address.
+// rejectState counts a state that failed verification, and bans its sender if err proves forgery.
+func (p *penalties) rejectState(peer wire.Contact, err error) {
+	isForged := errors.Is(err, content.ErrForged)
+	p.countRejection(reasonState, peer.Address, isForged, err)
+	if isForged {
+		p.table.Ban(peer, time.Now())
+	}
+}
+
+// rejectSender counts an offer that failed verification. If err proves forgery, it
+// bans the offer's validated source address, and any peer at that address.
 func (p *penalties) rejectSender(address netip.AddrPort, err error) {
-	p.countRejection(reasonOffer, address, err)
+	isForged := errors.Is(err, content.ErrForged)
+	p.countRejection(reasonOffer, address, isForged, err)
+	if !isForged {
+		return
+	}
 	p.banExpiry.Add(wire.GetSenderKey(address), time.Now().Add(addressBanDuration))
 	for _, peer := range p.table.ListContacts(func(peer *routing.Peer) bool { return peer.Address == address }) {
 		p.table.Ban(peer, time.Now())
@@ -73,7 +89,9 @@ func (p *penalties) isSenderBanned(address netip.AddrPort) bool {
 	return time.Now().Before(expiry)
 }
 
-func (p *penalties) countRejection(reason string, address netip.AddrPort, err error) {
+func (p *penalties) countRejection(reason string, address netip.AddrPort, isBanned bool, err error) {
 	p.rejections.WithLabelValues(reason).Inc()
-	p.logLimiter.Do(func() { p.logger.Warn("banned a peer", "address", address, "reason", reason, "error", err) })
+	p.logLimiter.Do(func() {
+		p.logger.Warn("rejected a peer's data", "address", address, "reason", reason, "is_banned", isBanned, "error", err)
+	})
 }

@@ -27,9 +27,10 @@ func (c Canonical) ProveStorage(nonce wire.Nonce, holder content.ID) []byte {
 	return hasher.Sum(nil)
 }
 
-// encodeStatement returns the bytes that a confirmation's signature covers.
+// encodeStatement returns the bytes that a confirmation's signature covers. It
+// lists the fields of challenge, because a holder ignores any that it does not know.
 func encodeStatement(networkID ledger.Hash, challenge *wire.Challenge, proofs [][]byte) []byte {
-	return wire.Encode([]any{confirmationDomain, networkID, challenge, proofs})
+	return wire.Encode([]any{confirmationDomain, networkID, []any{challenge.Nonce, challenge.IDs}, proofs})
 }
 
 // SignConfirmation returns the answer to challenge. proofs has one entry for each of its IDs.

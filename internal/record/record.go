@@ -130,14 +130,9 @@ func (r *Record) Decompress() (Canonical, error) {
 	if r.IsTile {
 		return Canonical{r.Payload}, nil
 	}
-	block, err := r.decodeBlock()
-	return GetCanonicalBlock(block), err
-}
-
-func (r *Record) decodeBlock() (ledger.Block, error) {
 	block, err := content.DecodePayload(content.KindBlock, r.Payload)
 	block.Header = r.Header
-	return block, err
+	return GetCanonicalBlock(block), err
 }
 
 // ErrUncommitted marks a block that a state does not commit to but that an
@@ -156,11 +151,18 @@ func (r *Record) CheckCommitment(state *commitment.State) error {
 	if errors.Is(err, commitment.ErrNotCommitted) || err != nil && !r.IsTile && len(r.TileProof) == 0 {
 		return fmt.Errorf("%w: %w", ErrUncommitted, err)
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%w: %w", content.ErrForged, err)
+	}
+	return nil
 }
 
 // Verify checks a record from a peer against state. It returns an equivalent
 // record made of verified bytes only, because a zstd stream can carry padding.
+//
+// A block whose header is of an unknown fork gives ledger.ErrUpgradeRequired, even
+// if the known roots match. A new header field may commit to a new part of the
+// body, and a node that stored the block could not tell that a peer had removed it.
 func (r *Record) Verify(state *commitment.State) (*Record, Canonical, error) {
 	if err := r.CheckCommitment(state); err != nil {
 		return nil, nil, err
@@ -168,9 +170,11 @@ func (r *Record) Verify(state *commitment.State) (*Record, Canonical, error) {
 	if r.IsTile {
 		return r, Canonical{r.Payload}, nil
 	}
-	block, err := r.decodeBlock()
+	header, err := ledger.DecodeCommittedHeader(r.Header)
+	var block ledger.Block
 	if err == nil {
-		_, err = ledger.VerifyBlock(block)
+		block, err = content.VerifyBlockPayload(header, content.KindBlock, r.Payload)
+		block.Header = r.Header
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("block %d: %w", r.Number, err)

@@ -117,11 +117,11 @@ func TestForgedOfferKeepsOnlyVerifiedRecords(t *testing.T) {
 			if _, err := mesh.Requester.Offer(t.Context(), f.contact, f.history.State, []replication.Item{items[2], replacedItem{items[1], forged}}, true); err == nil {
 				t.Error("a forged offer was confirmed")
 			}
-			testmesh.RequireError(t, <-f.results, replication.ErrForged)
+			testmesh.RequireError(t, <-f.results, replication.ErrRejected)
 			f.checkChallenge(declined, declined, confirmed)
 		}
 		_, _ = mesh.Requester.Offer(t.Context(), f.contact, commitmenttest.NewSigners(2).BuildState(t, f.history.Hashes, nil), nil, true)
-		testmesh.RequireError(t, <-f.results, replication.ErrForged)
+		testmesh.RequireError(t, <-f.results, replication.ErrRejected)
 		testmesh.RequireEqual(t, "version", f.archive.GetState().Version(), f.history.State.Version())
 	})
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,10 +14,12 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// ErrForged means that the sender of an offer sent a record or a state that fails verification.
-var ErrForged = errors.New("forged offer")
+// ErrRejected means that the sender of an offer sent a record or a state that fails verification.
+// It is proof of forgery only if the error also matches content.ErrForged.
+var ErrRejected = errors.New("rejected offer")
 
 // Receiver answers offers, challenges and inventories for a node. It is safe for concurrent use.
 type Receiver struct {
@@ -73,10 +76,10 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 			r.StoredBytes.Add(uint64(records[index].GetSize()))
 		}
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, ledger.ErrUpgradeRequired) {
 		return err
 	}
-	return wire.WriteMessage(stream, r.buildConfirmation(challenge, proofs))
+	return cmp.Or(wire.WriteMessage(stream, r.buildConfirmation(challenge, proofs)), err)
 }
 
 func (r *Receiver) receiveState(stream transport.Stream) error {
@@ -85,13 +88,14 @@ func (r *Receiver) receiveState(stream transport.Stream) error {
 		return err
 	}
 	if err = r.archive.Keeper.Apply(delta); err != nil && !errors.Is(err, commitment.ErrIncomplete) {
-		return fmt.Errorf("%w: %w", ErrForged, err)
+		return fmt.Errorf("%w: %w", ErrRejected, err)
 	}
 	return err
 }
 
 // receiveRecords reads and verifies the requested records, and fills in their storage proofs.
-func (r *Receiver) receiveRecords(stream transport.Stream, offer *wire.Offer, verdicts []wire.Verdict, proofs [][]byte) (records []*record.Record, err error) {
+// It skips a block of an unknown fork, and returns its ledger.ErrUpgradeRequired after the other records.
+func (r *Receiver) receiveRecords(stream transport.Stream, offer *wire.Offer, verdicts []wire.Verdict, proofs [][]byte) (records []*record.Record, upgradeErr error) {
 	for index, item := range offer.Items {
 		if verdicts[index] != wire.VerdictSend {
 			continue
@@ -107,12 +111,16 @@ func (r *Receiver) receiveRecords(stream transport.Stream, offer *wire.Offer, ve
 		if errors.Is(err, record.ErrUncommitted) {
 			continue
 		}
+		if errors.Is(err, ledger.ErrUpgradeRequired) {
+			upgradeErr = fmt.Errorf("%w: %w", ErrRejected, err)
+			continue
+		}
 		if err != nil {
-			return records, fmt.Errorf("%w: %w", ErrForged, err)
+			return records, fmt.Errorf("%w: %w", ErrRejected, err)
 		}
 		records, proofs[index] = append(records, verified), canonical.ProveStorage(offer.Nonce, r.archive.NodeID())
 	}
-	return records, nil
+	return records, upgradeErr
 }
 
 func (r *Receiver) verifyRecord(expectedID content.ID, encoded []byte) (*record.Record, record.Canonical, error) {
@@ -122,7 +130,7 @@ func (r *Receiver) verifyRecord(expectedID content.ID, encoded []byte) (*record.
 	}
 	r.ReceivedBytes.Add(uint64(received.GetSize()))
 	if id := received.ID(); id != expectedID {
-		return nil, nil, fmt.Errorf("record has ID %v, expected %v", id, expectedID)
+		return nil, nil, fmt.Errorf("%w: record has ID %v, expected %v", content.ErrForged, id, expectedID)
 	}
 	return received.Verify(r.archive.GetState())
 }

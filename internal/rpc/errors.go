@@ -1,5 +1,11 @@
 package rpc
 
+import (
+	"errors"
+
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
 // JSON-RPC error codes of EIP-1474. Other errors get -32000. viem retries only
 // codeInternalError and codeLimitExceeded, so those mark exactly the conditions
 // that a retry may resolve. geth's -32002 and -32003 are not used: viem retries
@@ -20,10 +26,10 @@ type codedError struct {
 func (e codedError) Error() string  { return e.message }
 func (e codedError) ErrorCode() int { return e.code }
 
-// wrapFetchError marks a failed fetch as a condition that a retry may resolve.
+// wrapFetchError marks a failed fetch as a condition that a retry may resolve, unless it needs an upgrade.
 func wrapFetchError(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, ledger.ErrUpgradeRequired) {
+		return err
 	}
 	return codedError{codeInternalError, err.Error()}
 }

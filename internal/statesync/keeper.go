@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -61,10 +62,14 @@ func (k *Keeper) GetState() *commitment.State {
 }
 
 // Apply verifies an encoded delta and adopts the result. A delta that is not newer is ignored.
+// Hashes that contradict a validly signed checkpoint give content.ErrForged.
 func (k *Keeper) Apply(encoded []byte) error {
 	state, err := k.applyDelta(encoded)
 	if errors.Is(err, commitment.ErrStale) {
 		return nil
+	}
+	if errors.Is(err, commitment.ErrMismatch) {
+		return fmt.Errorf("%w: %w", content.ErrForged, err)
 	}
 	if err == nil {
 		k.onChange(state)

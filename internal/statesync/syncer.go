@@ -24,8 +24,11 @@ const (
 	maxConcurrentPulls = 8
 	pullTimeout        = time.Minute
 	// pullRetryDelay is how long a peer that did not deliver the version that it showed is ignored.
-	pullRetryDelay  = 5 * time.Second
-	hintQueueLength = 16
+	pullRetryDelay = 5 * time.Second
+	// rejectionRetryDelay replaces pullRetryDelay after a state that failed
+	// verification. With an outdated network file, that is every peer's state.
+	rejectionRetryDelay = 2 * time.Minute
+	hintQueueLength     = 16
 	// catchUpPeerCount peers that show a newer version are tried. If 30% of all
 	// peers lie about theirs, an honest one is almost surely among them.
 	catchUpPeerCount = 8
@@ -48,8 +51,15 @@ type Syncer struct {
 	reject   func(wire.Contact, error)
 	// Anybody can send hints, so those of unknown senders have a queue of their own.
 	peerQueue, unknownSenderQueue hintQueue
-	// retryTimes holds the addresses whose latest pull brought nothing.
-	retryTimes *lru.Cache[netip.AddrPort, time.Time]
+	// failures holds the addresses whose latest pull brought nothing.
+	failures *lru.Cache[netip.AddrPort, pullFailure]
+}
+
+type pullFailure struct {
+	retryTime time.Time
+	// isRejected means that the peer's state failed verification. It must show a
+	// valid checkpoint in a datagram before a stream, which can carry megabytes, is opened.
+	isRejected bool
 }
 
 // hintQueue holds hints that are followed one after another.
@@ -62,12 +72,12 @@ func newHintQueue() hintQueue {
 	return hintQueue{make(chan hint, hintQueueLength), semaphore.NewWeighted(maxConcurrentPulls)}
 }
 
-// NewSyncer returns a syncer that calls reject for each peer that sends an invalid state.
+// NewSyncer returns a syncer that calls reject for each state that fails verification.
 func NewSyncer(keeper *Keeper, endpoint *transport.Endpoint, streams *transport.Streams, table *routing.Table, reject func(wire.Contact, error)) *Syncer {
-	retryTimes, _ := lru.New[netip.AddrPort, time.Time](routing.MaxTableSize)
+	failures, _ := lru.New[netip.AddrPort, pullFailure](routing.MaxTableSize)
 	return &Syncer{
 		keeper: keeper, endpoint: endpoint, streams: streams, table: table, reject: reject,
-		peerQueue: newHintQueue(), unknownSenderQueue: newHintQueue(), retryTimes: retryTimes,
+		peerQueue: newHintQueue(), unknownSenderQueue: newHintQueue(), failures: failures,
 	}
 }
 
@@ -90,8 +100,8 @@ func (s *Syncer) isPromising(next hint) bool {
 	if !next.version.IsNewerThan(s.keeper.GetState().Version()) {
 		return false
 	}
-	retryTime, _ := s.retryTimes.Get(next.peer.Address)
-	return !time.Now().Before(retryTime) && !s.table.IsBanned(next.peer, time.Now())
+	failure, _ := s.failures.Get(next.peer.Address)
+	return !time.Now().Before(failure.retryTime) && !s.table.IsBanned(next.peer, time.Now())
 }
 
 // Run pulls from the peers that ObserveVersion reports, until ctx ends.
@@ -141,20 +151,22 @@ func (s *Syncer) followHint(ctx context.Context, queue hintQueue, next hint) {
 	if !s.isPromising(next) || !queue.pulls.TryAcquire(1) {
 		return
 	}
-	s.retryTimes.Add(next.peer.Address, time.Now().Add(pullRetryDelay))
-	isNear, hedgeDelay := state.Checkpoint() != nil && next.version.Size <= state.Version().Size+maxTipHashes, fullHedgeDelay
-	if isNear {
+	failure, _ := s.failures.Get(next.peer.Address)
+	failure.retryTime = time.Now().Add(pullRetryDelay)
+	s.failures.Add(next.peer.Address, failure)
+	startsWithTip, hedgeDelay := failure.isRejected || state.Checkpoint() != nil && next.version.Size <= state.Version().Size+maxTipHashes, fullHedgeDelay
+	if startsWithTip {
 		hedgeDelay = tipHedgeDelay
 	}
 	pullCtx, cancel := context.WithTimeout(ctx, pullTimeout)
 	go func() {
 		defer queue.pulls.Release(1)
 		defer cancel()
-		if !isNear || errors.Is(s.pullState(pullCtx, next.peer, s.endpoint.Exchange), commitment.ErrIncomplete) {
+		if !startsWithTip || errors.Is(s.pullState(pullCtx, next.peer, s.endpoint.Exchange), commitment.ErrIncomplete) {
 			_ = s.pullState(pullCtx, next.peer, s.exchangeOnStream)
 		}
 		if !next.version.IsNewerThan(s.keeper.GetState().Version()) {
-			s.retryTimes.Remove(next.peer.Address)
+			s.failures.Remove(next.peer.Address)
 		}
 	}()
 	select {
@@ -174,6 +186,7 @@ func (s *Syncer) pullState(ctx context.Context, peer wire.Contact, exchange exch
 	}
 	err := s.keeper.Apply(reply.Delta)
 	if err != nil && !errors.Is(err, commitment.ErrIncomplete) {
+		s.failures.Add(peer.Address, pullFailure{retryTime: time.Now().Add(rejectionRetryDelay), isRejected: true})
 		s.reject(peer, err)
 	}
 	return err

@@ -16,6 +16,8 @@ import (
 	"io"
 
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/internal/rlpfields"
 )
 
 // Request is a message that opens an exchange.
@@ -85,7 +87,7 @@ func Decode(encoded []byte, message any) (err error) {
 	if direct, ok := message.(directMessage); ok {
 		err = decodeDirect(encoded, direct)
 	} else {
-		err = decodeKnownFields(encoded, message)
+		err = rlpfields.DecodeKnown(encoded, message)
 	}
 	if limited, ok := message.(interface{ checkLimits() error }); ok && err == nil {
 		err = limited.checkLimits()

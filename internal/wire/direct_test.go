@@ -9,6 +9,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 	"pgregory.net/rapid"
+
+	"github.com/nuvola-mesh/nuvola/internal/rlpfields"
 )
 
 var directMessages = rapid.Custom(func(t *rapid.T) directMessage {
@@ -27,7 +29,7 @@ var directMessages = rapid.Custom(func(t *rapid.T) directMessage {
 // compareDecoders requires that both decoders reject encoded, or give the same message.
 func compareDecoders(t rapid.TB, encoded []byte) {
 	for _, pair := range [][2]directMessage{{new(Get), new(Get)}, {new(GetRange), new(GetRange)}, {new(GetReply), new(GetReply)}} {
-		actualErr, expectedErr := decodeDirect(encoded, pair[0]), decodeKnownFields(encoded, pair[1])
+		actualErr, expectedErr := decodeDirect(encoded, pair[0]), rlpfields.DecodeKnown(encoded, pair[1])
 		if (actualErr == nil) != (expectedErr == nil) || actualErr == nil && !reflect.DeepEqual(pair[0], pair[1]) {
 			t.Fatalf("%x decodes as %+v with error %v, expected %+v with error %v", encoded, pair[0], actualErr, pair[1], expectedErr)
 		}

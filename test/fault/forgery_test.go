@@ -45,10 +45,9 @@ func (m *mesh) fetchThroughNode(first *member, releaseStep fetch.Step, kind cont
 
 func TestClientCountsAndBansEveryForger(t *testing.T) {
 	t.Parallel()
-	m := createMesh(t, 11)
+	m := createMesh(t, 10)
 	_, forgers := m.assignBehaviors(byzantine.ForgePayload, byzantine.ForgeRange, byzantine.ForgeBlock, byzantine.ForgeKind,
-		byzantine.ForgeHeader, byzantine.ForgeProof, byzantine.ForgeBomb, byzantine.ForgeSize, byzantine.ForgedCheckpoint)
-	// Nodes ban the last forger, so it receives no blocks. It forges replies without them.
+		byzantine.ForgeHeader, byzantine.ForgeProof, byzantine.ForgeBomb, byzantine.ForgeSize)
 	m.startAndPublish(m.nodes)
 	number := m.findLargestBlock()
 	for _, forger := range forgers {
@@ -63,6 +62,20 @@ func TestClientCountsAndBansEveryForger(t *testing.T) {
 					t.Errorf("%s, %v: the client contacted the forger again: %v", forger.behavior, kind, event)
 				}
 			}), fetcher, kind, number)
+		}
+	}
+}
+
+// Such a checkpoint is no proof of forgery, so its sender is not banned.
+func TestClientRejectsCheckpointOfUnknownSigners(t *testing.T) {
+	t.Parallel()
+	m := createMesh(t, 8)
+	_, forgers := m.assignBehaviors(byzantine.ForgedCheckpoint)
+	m.startAndPublish(m.nodes)
+	for _, kind := range []content.Kind{content.KindBody, content.KindReceipts, content.KindBlock} {
+		fetcher, rejected := m.fetchThroughNode(forgers[0], fetch.StepRejected, kind, m.findLargestBlock())
+		if count := fetcher.GetStats().RejectedCount; count == 0 || !slices.Equal(rejected, slices.Repeat([]netip.AddrPort{forgers[0].Address}, int(count))) {
+			t.Errorf("%v: the client counted %d rejections of %v, expected only %v", kind, count, rejected, forgers[0].Address)
 		}
 	}
 }
@@ -119,10 +132,12 @@ func TestNodesCountAndBanForgers(t *testing.T) {
 		harness.WaitUntil(t, series+" is at least 3", func() bool { return sumMetric(honest, series) >= 3 })
 	}
 	observer := m.openPeer()
-	for _, forger := range forgers[1:] {
-		harness.WaitUntil(t, fmt.Sprintf("3 nodes ban the %s node", forger.behavior), func() bool {
-			return observer.countReferrers(honest, forger.Contact) <= len(honest)-3
-		})
+	harness.WaitUntil(t, "3 nodes ban the node that confirms falsely", func() bool {
+		return observer.countReferrers(honest, forgers[1].Contact) <= len(honest)-3
+	})
+	// Its signatures could be those of a newer signer set.
+	if count := observer.countReferrers(honest, forgers[2].Contact); count != len(honest) {
+		t.Errorf("%d nodes refer to the node that forges checkpoints, expected %d", count, len(honest))
 	}
 	for _, n := range honest {
 		if count := observer.countReferrers(honest, n.Contact); count != len(honest)-1 {

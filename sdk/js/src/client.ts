@@ -14,7 +14,8 @@ import { CheckpointTracker } from './mesh/view.js';
 import { type Network, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
 import { type Anchor, type PinnedRoot, trustHash, trustRoot, trustSigners } from './verify/anchor.js';
 import type { Checkpoint } from './verify/checkpoint.js';
-import { MAX_REPLY_SIZE, type Piece, verifyCheckpointReply, verifyReply } from './verify/reply.js';
+import { loadDecoder } from './verify/decoder.js';
+import { MAX_REPLY_SIZE, type Piece, requireKnownFork, verifyResponse } from './verify/reply.js';
 
 /** Five times the promised p99 latency of a fetch. */
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -88,7 +89,7 @@ export class NuvolaClient {
     this.#checkpoints = new CheckpointTracker(now);
   }
 
-  /** Returns one verified piece, or rejects with `NotYetAvailableError`, `NotFoundError` or `UnavailableError`. */
+  /** Returns one verified piece, or rejects with `NotYetAvailableError`, `NotFoundError`, `UnavailableError`, `UpgradeRequiredError` or `UnsupportedEnvironmentError`. */
   async fetchPiece(kind: Kind, reference: BlockReference, options: FetchOptions = {}): Promise<Piece> {
     parseKind(kind);
     const block = parseReference(reference);
@@ -152,8 +153,9 @@ export class NuvolaClient {
     return this.#fetchKey(this.#anchor, key, options);
   }
 
-  #fetchKey(anchor: Anchor, key: Key, options: FetchOptions): Promise<Piece> {
-    return this.#runQuery(this.#buildQuery(anchor, key, (observations) => decidePiece(key, observations), options), options.signal);
+  async #fetchKey(anchor: Anchor, key: Key, options: FetchOptions): Promise<Piece> {
+    await loadDecoder(key.kind); // No node is asked for a payload that cannot be decompressed here.
+    return requireKnownFork(await this.#runQuery(this.#buildQuery(anchor, key, (observations) => decidePiece(key, observations), options), options.signal));
   }
 
   /** Builds the query for `key`, or for the checkpoint alone. */
@@ -171,8 +173,7 @@ export class NuvolaClient {
       witnessCount: minWitnessCount,
       hedgeDelayMs: Math.min(Math.max(2 * this.#latencyMs, MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS),
       acceptResponse: async (url, { status, body }, latencyMs) => {
-        const piece = key && status === STATUS_OK ? await verifyReply(anchor, key, body) : undefined;
-        const checkpoint = piece ? piece.checkpoint : verifyCheckpointReply(anchor, body);
+        const { piece, checkpoint } = await verifyResponse(anchor, key, status === STATUS_OK, body);
         if (piece) {
           pieces.push(piece);
           this.#latencyMs += (Math.min(latencyMs, MAX_HEDGE_DELAY_MS) - this.#latencyMs) / 8;

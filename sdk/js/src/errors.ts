@@ -8,9 +8,31 @@ export class InvalidInputError extends NuvolaError {
   override name = 'InvalidInputError';
 }
 
-/** A reply is malformed or forged. A client handles it by asking another node. */
+/** A reply is forged or cannot be verified. A client handles it by asking another node. */
 export class VerificationError extends NuvolaError {
   override name = 'VerificationError';
+  /**
+   * Whether the reply contradicts the anchor, as no honest node's of any version does.
+   * Invalid signatures do not: they may be those of a newer signer set.
+   */
+  isForged = false;
+}
+
+/** A contradiction that an honest node can cause, so that `markForged` leaves it unmarked. */
+export class InconclusiveError extends VerificationError {}
+
+/** The block is committed, but is of a fork that this version cannot decode. Other blocks are unaffected. */
+export class UpgradeRequiredError extends NuvolaError {
+  override name = 'UpgradeRequiredError';
+
+  constructor(reason: string) {
+    super(`upgrade required: ${reason}`);
+  }
+}
+
+/** The page or runtime forbids something that the SDK needs. No node is at fault, and a retry cannot help. */
+export class UnsupportedEnvironmentError extends NuvolaError {
+  override name = 'UnsupportedEnvironmentError';
 }
 
 /** A fresh signed checkpoint shows that the block does not exist yet or is under 2 minutes old. */
@@ -38,13 +60,23 @@ export function assertValid(condition: boolean, message: string): asserts condit
   if (!condition) throw new VerificationError(message);
 }
 
-/** Runs `verify`, and prefixes the message of its `VerificationError` with `context`. */
-export function addErrorContext<T>(context: string, verify: () => T): T {
+/** Runs `verify`, and replaces its `VerificationError` with the result of `convert`. */
+export function convertFailure<T>(verify: () => T, convert: (error: VerificationError) => Error): T {
   try {
     return verify();
   } catch (error) {
-    throw error instanceof VerificationError ? new VerificationError(`${context}: ${error.message}`) : error;
+    throw error instanceof VerificationError ? convert(error) : error;
   }
+}
+
+/** Runs `verify`, and prefixes the message of its `VerificationError` with `context`. */
+export function addErrorContext<T>(context: string, verify: () => T): T {
+  return convertFailure(verify, (error) => Object.assign(error, { message: `${context}: ${error.message}` }));
+}
+
+/** Runs a comparison with trusted data, whose `VerificationError` therefore proves forgery. */
+export function markForged<T>(verify: () => T): T {
+  return convertFailure(verify, (error) => Object.assign(error, { isForged: !(error instanceof InconclusiveError) }));
 }
 
 export function describeError(error: unknown): string {
@@ -54,5 +86,7 @@ export function describeError(error: unknown): string {
 /** Formats an invalid input for an error message. */
 export function quoteValue(value: unknown): string {
   const maxLength = 80;
+  // Converting an object to a string can throw.
+  if (typeof value === 'object' && value !== null) return Array.isArray(value) ? 'an array' : 'an object';
   return typeof value === 'string' ? JSON.stringify(value.slice(0, maxLength)) : String(value).slice(0, maxLength);
 }

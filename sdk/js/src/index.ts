@@ -1,6 +1,9 @@
 export type { Hex } from './bytes.js';
 export { type ClientOptions, type CopyReport, type FetchOptions, NuvolaClient } from './client.js';
-export { InvalidInputError, NotFoundError, NotYetAvailableError, NuvolaError, OutsideAnchorError, UnavailableError, VerificationError } from './errors.js';
+export {
+  InvalidInputError, NotFoundError, NotYetAvailableError, NuvolaError, OutsideAnchorError, UnavailableError, UnsupportedEnvironmentError,
+  UpgradeRequiredError, VerificationError,
+} from './errors.js';
 export type { BlockReference, Key, Kind } from './key.js';
 export type { Transport } from './mesh/connection.js';
 export type { Copy } from './mesh/directory.js';

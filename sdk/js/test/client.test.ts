@@ -2,30 +2,18 @@ import assert from 'node:assert/strict';
 import type { RequestListener } from 'node:http';
 import { test } from 'node:test';
 
-import { type ClientOptions, NuvolaClient, NuvolaProvider, type TraceEvent } from '../src/index.js';
-import { getReply, getVector, NETWORK, startServer } from './fixtures.js';
+import { type NuvolaClient, NuvolaProvider, type TraceEvent } from '../src/index.js';
+import { BLOCK, CHECKPOINT_TIME, createClient, getVector, REPLY_HEADERS, serveVector, startServer } from './fixtures.js';
 
-/** The vectors' checkpoint has this time, and commits to 300 final and 3 pending blocks. */
-const CHECKPOINT_TIME = 1_800_000_000_000;
-const REPLY_HEADERS = { 'Content-Type': 'application/vnd.nuvola.reply' };
-const BLOCK = getVector('block by number').expected ?? assert.fail();
 /** For fetches that must not succeed. */
 const SHORT_TIMEOUT = { timeoutMs: 700 };
 
-const serveVector = (name: string, status = 200, delayMs = 0): RequestListener => (_, response) => {
-  setTimeout(() => response.writeHead(status, REPLY_HEADERS).end(getReply(name)), delayMs);
-};
-/** Only the checkpoint is read from a reply with another status than 200. */
+/** Only the checkpoint is read from an unproven envelope. */
 const serveStatus = (status: number): RequestListener => serveVector('unproven envelope', status);
 const ignoreRequest: RequestListener = (request) => request.resume();
 
-async function createClient(entries: RequestListener[], options: ClientOptions = {}): Promise<NuvolaClient> {
-  const network = { ...NETWORK, entry_urls: await Promise.all(entries.map(startServer)) };
-  return new NuvolaClient(network, { now: () => CHECKPOINT_TIME, timeoutMs: 60_000, ...options });
-}
-
 test('forgers are counted, banned and not asked again', async () => {
-  const forgers = ["another block's block payload", 'checkpoint: too few signatures', 'reply: truncation'].map((name) => serveVector(name));
+  const forgers = ["another block's block payload", 'proof: flipped bit', 'header: truncation'].map((name) => serveVector(name));
   const serveAfterForgers: RequestListener = (request, response) => {
     (client.getStats().rejectedCount < forgers.length ? serveStatus(504) : serveVector('block by number'))(request, response);
   };

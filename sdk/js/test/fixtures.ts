@@ -7,6 +7,8 @@ import { join } from 'node:path';
 
 import { hexToBytes } from '@noble/hashes/utils.js';
 
+import { type ClientOptions, NuvolaClient } from '../src/index.js';
+
 export const PACKAGE_DIRECTORY = join(import.meta.dirname, '..');
 export const TESTDATA_DIRECTORY = join(PACKAGE_DIRECTORY, '../../../shared/testdata');
 /** The options of a test that needs the public test data. */
@@ -21,6 +23,7 @@ export interface Vector {
   pinned_root?: { size: number; root: string; after?: string };
   expected?: { number: number; hash: string; finalized: boolean; digest: string };
   error?: string;
+  is_forged?: boolean;
 }
 
 export function readJson(...path: string[]): unknown {
@@ -54,4 +57,18 @@ export async function startServer(listener: RequestListener): Promise<string> {
   const server = createServer(listener).on('connection', (socket) => socket.unref()).listen(0, '127.0.0.1');
   await once(server, 'listening');
   return `http://127.0.0.1:${(server.unref().address() as AddressInfo).port}`;
+}
+
+/** The vectors' checkpoint has this time, and commits to 300 final and 3 pending blocks. */
+export const CHECKPOINT_TIME = 1_800_000_000_000;
+export const REPLY_HEADERS = { 'Content-Type': 'application/vnd.nuvola.reply' };
+export const BLOCK = getVector('block by number').expected ?? assert.fail();
+
+export const serveVector = (name: string, status = 200, delayMs = 0): RequestListener => (_, response) => {
+  setTimeout(() => response.writeHead(status, REPLY_HEADERS).end(getReply(name)), delayMs);
+};
+
+export async function createClient(entries: RequestListener[], options: ClientOptions = {}): Promise<NuvolaClient> {
+  const network = { ...NETWORK, entry_urls: await Promise.all(entries.map(startServer)) };
+  return new NuvolaClient(network, { now: () => CHECKPOINT_TIME, timeoutMs: 60_000, ...options });
 }

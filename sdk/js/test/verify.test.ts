@@ -6,7 +6,7 @@ import { createMPT } from '@ethereumjs/mpt';
 import { RLP } from '@ethereumjs/rlp';
 
 import { encodeHex } from '../src/bytes.js';
-import { type Anchor, decodeHeader, OutsideAnchorError, parseNetwork, type Piece, trustHash, trustRoot, trustSigners, VerificationError, verifyReply } from '../src/index.js';
+import { type Anchor, decodeHeader, parseNetwork, type Piece, trustHash, trustRoot, trustSigners, VerificationError, verifyReply } from '../src/index.js';
 import { parseKind, parseReference } from '../src/key.js';
 import { verifyBody, verifyReceipts } from '../src/verify/ledger.js';
 import { checkInclusion, checkPinnedInclusion, derivePinnedSubtrees, type Inclusion } from '../src/verify/merkle.js';
@@ -31,13 +31,13 @@ function flipBit(bytes: Uint8Array, byteIndex: number): Buffer {
   return flipped;
 }
 
-for (const [name, { trusted_hash: trustedHash, pinned_root: pinnedRoot, expected, error = '' }] of Object.entries(VECTORS)) {
+for (const [name, { trusted_hash: trustedHash, pinned_root: pinnedRoot, expected, error = '', is_forged: isForged = false }] of Object.entries(VECTORS)) {
   test(`vector: ${name}`, async () => {
     const anchor = trustedHash ? trustHash(trustedHash) : pinnedRoot ? trustRoot(pinnedRoot) : signerAnchor;
     if (pinnedRoot?.after) await verifyVector(anchor, pinnedRoot.after);
     if (!expected) {
-      const errorClass = error.includes('outside') ? OutsideAnchorError : VerificationError;
-      return assert.rejects(verifyVector(anchor, name), { name: errorClass.name, message: new RegExp(error) });
+      const otherName = { 'outside the pinned tree': 'OutsideAnchorError', 'upgrade required': 'UpgradeRequiredError' }[error];
+      return assert.rejects(verifyVector(anchor, name), { message: new RegExp(error), ...(otherName ? { name: otherName } : { name: 'VerificationError', isForged }) });
     }
     const { number, hash, finalized, header, body, receipts } = await verifyVector(anchor, name);
     assert.deepEqual({ number, hash, finalized, digest: encodeHex(hashValues(header, body, receipts)) }, expected);

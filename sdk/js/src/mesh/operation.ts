@@ -60,6 +60,8 @@ export class Operation<T> {
   readonly #finished = new Set<Peer>();
   /** The peers that have searched the mesh without finding the hash. They are not asked again. */
   readonly #exhausted = new Set<Peer>();
+  /** The peers whose response failed verification. They are not asked again. */
+  readonly #rejected = new Set<Peer>();
   readonly #events: TraceEvent[] = [];
   #roundCount = 0;
   #answerCount = 0;
@@ -83,8 +85,9 @@ export class Operation<T> {
         const isRoundComplete = [...this.pool.rankPeers(), ...this.#attempts.keys()].every((peer) => this.#finished.has(peer));
         const result = this.query.decideResult({ roundCount: this.#roundCount, isRoundComplete, elapsedMs: performance.now() - this.#startTime });
         if (result !== undefined) return result;
-        if (this.pool.isExhausted()) this.#failureReason = 'every known node is banned for sending forged data';
-        if (this.signal.aborted || this.pool.isExhausted()) throw new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
+        const isExhausted = this.pool.isExhausted(this.#rejected);
+        if (isExhausted) this.#failureReason = `every known node is banned for forgery or sent a reply that cannot be verified: ${this.#failureReason}`;
+        if (this.signal.aborted || isExhausted) throw new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
         const resumed = new Promise<void>((resolve) => (this.#resume = resolve));
         this.#advanceRequests(performance.now());
         this.#flushTrace();
@@ -128,7 +131,7 @@ export class Operation<T> {
   }
 
   #listCandidates(): Peer[] {
-    return this.pool.rankPeers().filter((peer) => !this.#asked.has(peer) && !this.#attempts.has(peer) && !this.#exhausted.has(peer));
+    return this.pool.rankPeers().filter((peer) => ![this.#asked, this.#attempts, this.#exhausted, this.#rejected].some((peers) => peers.has(peer)));
   }
 
   /** Returns the number of peers asked. */
@@ -172,13 +175,18 @@ export class Operation<T> {
     this.#traceStep(peer, response.status === STATUS_OK ? 'verified' : 'answered');
   }
 
+  /** Only proof of forgery bans a peer. Any other failure demotes it. */
   #handleError(peer: Peer, error: unknown): void {
-    const isForged = error instanceof VerificationError;
-    if (isForged) this.pool.banPeer(peer);
+    const isRejected = error instanceof VerificationError;
+    if (isRejected) {
+      this.pool.stats.rejectedCount++;
+      this.#rejected.add(peer);
+    }
+    if (isRejected && error.isForged) this.pool.banPeer(peer);
     else if (this.signal.aborted) return;
     else if (!(error instanceof OutsideAnchorError)) peer.recordFailure();
     this.#failureReason = `${peer.connection.url}: ${describeError(error)}`;
-    this.#traceStep(peer, isForged ? 'rejected' : 'failed', describeError(error));
+    this.#traceStep(peer, isRejected ? 'rejected' : 'failed', describeError(error));
   }
 
   #traceStep({ connection: { url, transport } }: Peer, step: TraceEvent['step'], detail?: string): void {

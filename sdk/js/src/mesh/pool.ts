@@ -80,13 +80,12 @@ export class Pool {
     return this.#rankAll().filter(({ connection }) => this.transport === 'auto' || connection.transport === this.transport);
   }
 
-  /** Reports whether every known peer is banned, so that waiting cannot help. */
-  isExhausted(): boolean {
-    return this.#openingCount === 0 && this.#rankAll().length === 0;
+  /** Reports whether every known peer is banned or in `rejected`, so that waiting cannot help. */
+  isExhausted(rejected: ReadonlySet<Peer>): boolean {
+    return this.#openingCount === 0 && this.#rankAll().every((peer) => rejected.has(peer));
   }
 
   banPeer({ connection }: Peer): void {
-    this.stats.rejectedCount++;
     for (const url of this.#banEndTimes.keys()) if (!this.#isBanned(url)) this.#banEndTimes.delete(url);
     this.#banEndTimes.set(connection.url, performance.now() + BAN_MS);
     if (connection instanceof Session) connection.close();

@@ -4,6 +4,7 @@ import { secp256k1 } from '@noble/curves/secp256k1.js';
 import { keccak_256 } from '@noble/hashes/sha3.js';
 
 import { ADDRESS_SIZE, concatBytes, EMPTY_BYTES, encodeHex, formatQuantity, type Hex } from '../bytes.js';
+import { UpgradeRequiredError } from '../errors.js';
 import type { Header } from '../verify/header.js';
 
 const CALL_FIELDS = ['gas', 'to', 'value', 'input'];
@@ -75,7 +76,7 @@ export function formatTransaction(header: Header, encoded: Uint8Array, index: nu
   const typePrefix = (encoded[0] ?? 0) < 0x80 ? encoded.subarray(0, 1) : EMPTY_BYTES;
   const type = typePrefix[0] ?? 0;
   const names = FIELDS_BY_TYPE[type];
-  if (!names) throw new Error(`transaction type ${type} is not supported`);
+  if (!names) throw new UpgradeRequiredError(`transaction type ${type} is not supported`);
   const values = RLP.decode(encoded.subarray(typePrefix.length)) as Value[];
   const transaction = formatRecord([...names, 'v', 'r', 's'], values) as unknown as Transaction;
   const signedValues: Input[] = values.slice(0, names.length);

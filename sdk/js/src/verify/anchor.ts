@@ -1,5 +1,5 @@
 import { encodeHex, equalBytes } from '../bytes.js';
-import { assertValid, OutsideAnchorError } from '../errors.js';
+import { addErrorContext, assertValid, convertFailure, InconclusiveError, OutsideAnchorError } from '../errors.js';
 import { MAX_TREE_SIZE, type Network, parseHash, parseInteger } from '../network.js';
 import { type Checkpoint, decodeCheckpoint, verifySignatures } from './checkpoint.js';
 import { checkInclusion, checkPinnedInclusion, derivePinnedSubtrees, type Inclusion, type Subtree } from './merkle.js';
@@ -31,7 +31,7 @@ export function trustSigners(network: Network): Anchor {
       const cached = verified.find((entry) => equalBytes(entry.encoded, encoded));
       if (cached) return cached.checkpoint;
       const checkpoint = decodeCheckpoint(encoded);
-      verifySignatures(network, checkpoint);
+      addErrorContext('signatures do not match the network file, which may lack a newer signer set', () => verifySignatures(network, checkpoint));
       verified = [{ encoded: Uint8Array.from(encoded), checkpoint }, ...verified].slice(0, VERIFIED_CHECKPOINT_COUNT);
       return checkpoint;
     },
@@ -57,13 +57,15 @@ export function trustRoot(pinned: PinnedRoot): Anchor {
   const size = parseInteger('pinnedRoot.size', pinned.size, 1, MAX_TREE_SIZE);
   const root = encodeHex(parseHash('pinnedRoot.root', pinned.root));
   let subtrees: Subtree[] | undefined;
+  const confirmRoot = (lastLeaf: Inclusion): Subtree[] =>
+    convertFailure(() => derivePinnedSubtrees(lastLeaf, root), ({ message }) => new InconclusiveError(`${message}; the pinned root or size may be wrong`));
   return {
     trustsSigners: false,
     openCheckpoint: decodeCheckpoint,
     checkBlock(inclusion) {
       if (inclusion.index >= size || inclusion.size < size) throw new OutsideAnchorError('block is outside the pinned tree');
       if (subtrees) checkPinnedInclusion(inclusion, subtrees);
-      else if (inclusion.index === size - 1) subtrees = derivePinnedSubtrees(inclusion, root);
+      else if (inclusion.index === size - 1) subtrees = confirmRoot(inclusion);
       else throw new OutsideAnchorError(`block is outside the pinned tree: verify block ${size - 1} first`);
     },
   };

@@ -44,7 +44,7 @@ export function decodeCheckpoint(encoded: Uint8Array): Checkpoint {
     return Number(value);
   };
   const version = readNumber('format version', 1);
-  assertValid(version === FORMAT_VERSION, `format version is ${version}, expected ${FORMAT_VERSION}`);
+  assertValid(version === FORMAT_VERSION, `format version is ${version}, expected ${FORMAT_VERSION}: this program may need an upgrade`);
   const size = readNumber('size', 8, MAX_TREE_SIZE);
   const root = encodeHex(readBytes(HASH_SIZE));
   const time = readNumber('time', 8, MAX_TIME);

@@ -1,11 +1,11 @@
 import { keccak_256 } from '@noble/hashes/sha3.js';
 
 import { ADDRESS_SIZE, encodeHex, formatQuantity, HASH_SIZE, type Hex } from '../bytes.js';
-import { addErrorContext, assertValid } from '../errors.js';
+import { addErrorContext, assertValid, convertFailure, UpgradeRequiredError } from '../errors.js';
 import { BLOOM_SIZE } from './bloom.js';
-import { type Item, parseItem, readInteger, readList, readString } from './rlp.js';
+import { type Item, iterateList, parseItem, readInteger, readString } from './rlp.js';
 
-const MAX_HEADER_SIZE = 16 << 10;
+export const MAX_HEADER_SIZE = 16 << 10;
 
 type FieldReader = (item: Item | undefined) => Hex;
 
@@ -47,13 +47,23 @@ const FIELDS = Object.entries({ ...REQUIRED_FIELDS, ...OPTIONAL_FIELDS });
 /** A block header in the form of `eth_getHeaderByNumber`. */
 export type Header = Record<keyof typeof REQUIRED_FIELDS | 'hash', Hex> & Partial<Record<keyof typeof OPTIONAL_FIELDS, Hex>>;
 
-/** Decodes the canonical RLP of a header of any fork. */
+export function hashHeader(encoded: Uint8Array): Hex {
+  return encodeHex(keccak_256(encoded));
+}
+
+/** Decodes the canonical RLP of a header of any known fork. One with more fields gives `UpgradeRequiredError`. */
 export function decodeHeader(encoded: Uint8Array): Header {
   return addErrorContext('malformed header', () => {
     assertValid(encoded.length <= MAX_HEADER_SIZE, `size is ${encoded.length} bytes, limit is ${MAX_HEADER_SIZE}`);
-    const items = readList(parseItem(encoded), FIELDS.length);
+    const items = [...iterateList(parseItem(encoded))];
+    if (items.length > FIELDS.length) throw new UpgradeRequiredError(`header has ${items.length} fields, this version knows ${FIELDS.length}`);
     const present = FIELDS.filter(([name], index) => index < items.length || name in REQUIRED_FIELDS);
     const fields = Object.fromEntries(present.map(([name, readField], index) => [name, readField(items[index])]));
-    return { ...fields, hash: encodeHex(keccak_256(encoded)) } as Header;
+    return { ...fields, hash: hashHeader(encoded) } as Header;
   });
+}
+
+/** Decodes a header whose hash is authenticated. Consensus accepted those bytes, so every error is an `UpgradeRequiredError`. */
+export function decodeCommittedHeader(encoded: Uint8Array): Header {
+  return convertFailure(() => decodeHeader(encoded), ({ message }) => new UpgradeRequiredError(`header has an unknown format: ${message}`));
 }

@@ -4,7 +4,7 @@ import { RLP } from '@ethereumjs/rlp';
 import { keccak_256 } from '@noble/hashes/sha3.js';
 
 import { ADDRESS_SIZE, concatBytes, encodeHex, HASH_SIZE, type Hex } from '../bytes.js';
-import { assertValid } from '../errors.js';
+import { assertValid, convertFailure, InconclusiveError, UpgradeRequiredError } from '../errors.js';
 import { addToBloom, BLOOM_SIZE } from './bloom.js';
 import type { Header } from './header.js';
 import { encodeListPrefix, type Item, iterateList, parseItem, readInteger, readList, readString, requireList } from './rlp.js';
@@ -14,6 +14,8 @@ import { computeListRoot } from './trie.js';
 const MAX_ITEM_COUNT = 1 << 18;
 /** The largest type of EIP-2718. */
 const MAX_TRANSACTION_TYPE = 0x7f;
+/** The type of EIP-7702. */
+const MAX_KNOWN_TYPE = 4;
 
 export function verifyBody(header: Header, body: Uint8Array): void {
   const [transactions, ommers, withdrawals] = readList(parseItem(body), 3);
@@ -23,9 +25,22 @@ export function verifyBody(header: Header, body: Uint8Array): void {
   checkRoot('transactions root', computeListRoot(readList(transactions, MAX_ITEM_COUNT), unwrapTransaction), header.transactionsRoot);
 }
 
-export function verifyReceipts(header: Header, receipts: Uint8Array): void {
-  const root = computeListRoot(splitReceipts(receipts), (item) => expandReceipt(item).encoded);
-  checkRoot('receipts root', root, header.receiptsRoot);
+export function verifyReceipts(header: Header, receipts: Uint8Array, verifiedBody?: Uint8Array): void {
+  const encodeReceipt = (item: Item): Uint8Array => convertFailure(() => expandReceipt(item).encoded, (error) => explainReceiptLayout(item, verifiedBody) ?? error);
+  checkRoot('receipts root', computeListRoot(splitReceipts(receipts), encodeReceipt), header.receiptsRoot);
+}
+
+function isUnknownType(type = 0): boolean {
+  return type > MAX_KNOWN_TYPE && type <= MAX_TRANSACTION_TYPE;
+}
+
+/** A later fork and a forger can both give a receipt of an unknown type other fields. Only a verified body proves the fork. */
+function explainReceiptLayout(receipt: Item, verifiedBody: Uint8Array | undefined): Error | undefined {
+  const [typeItem] = iterateList(receipt);
+  if (!isUnknownType(readInteger(typeItem, 1)[0])) return undefined;
+  const [transactions] = verifiedBody ? iterateList(parseItem(verifiedBody)) : [];
+  const isUnknownFork = transactions && [...iterateList(transactions)].some((item) => isUnknownType(unwrapTransaction(item)[0]));
+  return isUnknownFork ? new UpgradeRequiredError('transaction type not supported') : new InconclusiveError('unknown receipt layout, which may need an upgrade');
 }
 
 export function splitReceipts(receipts: Uint8Array): Item[] {

@@ -1,14 +1,16 @@
 // A reply is the RLP list [[checkpoint, is proven, number, proof, hash, header], payload].
-import { ZSTDDecoder } from 'zstddec';
+// Unknown trailing fields of both lists are ignored.
+import type { ZSTDDecoder } from 'zstddec';
 
 import { decodeInteger, HASH_SIZE, type Hex, splitBytes } from '../bytes.js';
-import { addErrorContext, assertValid } from '../errors.js';
+import { addErrorContext, assertValid, markForged, UpgradeRequiredError } from '../errors.js';
 import type { Key, Kind } from '../key.js';
 import type { Anchor } from './anchor.js';
 import type { Checkpoint } from './checkpoint.js';
-import { decodeHeader, type Header } from './header.js';
+import { loadDecoder } from './decoder.js';
+import { decodeCommittedHeader, hashHeader, type Header, MAX_HEADER_SIZE } from './header.js';
 import { verifyBody, verifyReceipts } from './ledger.js';
-import { parseItem, readInteger, readList, readString } from './rlp.js';
+import { iterateList, parseItem, readInteger, readString } from './rlp.js';
 
 /** Limits a decompressed body or receipt list. */
 const MAX_PIECE_SIZE = 32 << 20;
@@ -42,8 +44,8 @@ interface Reply extends Record<'checkpoint' | 'proof' | 'hash' | 'header' | 'pay
 
 function decodeReply(encoded: Uint8Array): Reply {
   return addErrorContext('decode reply', () => {
-    const [envelope, payload] = readList(parseItem(encoded), 2);
-    const [checkpoint, isProven, number, proof, hash, header] = readList(envelope, 6);
+    const [envelope, payload] = iterateList(parseItem(encoded));
+    const [checkpoint, isProven, number, proof, hash, header] = iterateList(envelope);
     const flag = decodeInteger(readInteger(isProven));
     assertValid(flag <= 1, `boolean is ${flag}, expected 0 or 1`);
     return {
@@ -62,44 +64,70 @@ function openCheckpoint(anchor: Anchor, reply: Reply): Checkpoint {
   return addErrorContext('invalid checkpoint', () => anchor.openCheckpoint(reply.checkpoint));
 }
 
-/** Returns the checkpoint of a reply without a piece, if the node has one and `anchor` vouches for it. */
-export function verifyCheckpointReply(anchor: Anchor, encoded: Uint8Array): Checkpoint | undefined {
-  const reply = decodeReply(encoded);
-  return anchor.trustsSigners && reply.checkpoint.length > 0 ? openCheckpoint(anchor, reply) : undefined;
+/** A block whose inclusion is proven. With `upgradeError` it has only its encoded header, and must not reach the caller. */
+export type ProvenPiece = Piece & { upgradeError?: UpgradeRequiredError };
+
+export function requireKnownFork(piece: ProvenPiece): Piece {
+  if (piece.upgradeError) throw piece.upgradeError;
+  return piece;
 }
 
-/** Checks a self-contained reply against the requested key. Rejects with `VerificationError` or `OutsideAnchorError`. */
+/**
+ * Checks a self-contained reply against the requested key. Rejects with `VerificationError`,
+ * `OutsideAnchorError`, `UpgradeRequiredError` or `UnsupportedEnvironmentError`.
+ */
 export async function verifyReply(anchor: Anchor, key: Key, encoded: Uint8Array): Promise<Piece> {
+  return requireKnownFork(await provePiece(anchor, key, decodeReply(encoded)));
+}
+
+/** Returns what a gateway's response proves. `hasPiece` is the claim of its status. */
+export async function verifyResponse(anchor: Anchor, key: Key | undefined, hasPiece: boolean, encoded: Uint8Array): Promise<{ piece?: ProvenPiece; checkpoint?: Checkpoint }> {
   const reply = decodeReply(encoded);
+  if (!key || (!hasPiece && !reply.isProven)) return anchor.trustsSigners && reply.checkpoint.length > 0 ? { checkpoint: openCheckpoint(anchor, reply) } : {};
+  // A node that does not know a block's fork sends only the proven header.
+  const piece = await provePiece(anchor, hasPiece ? key : { ...key, kind: 'header' }, reply);
+  return { checkpoint: piece.checkpoint, ...((hasPiece || piece.upgradeError) && { piece }) };
+}
+
+async function provePiece(anchor: Anchor, key: Key, reply: Reply): Promise<ProvenPiece> {
   const checkpoint = openCheckpoint(anchor, reply);
-  const header = identifyBlock(reply, key);
+  assertValid(reply.isProven && reply.header.length > 0, 'reply has no proven header');
+  // Hashing a header of MAX_REPLY_SIZE would block the page for seconds.
+  assertValid(reply.header.length <= MAX_HEADER_SIZE, `header has ${reply.header.length} bytes, limit is ${MAX_HEADER_SIZE}`);
+  const piece = markForged(() => proveInclusion(anchor, key, reply, checkpoint));
+  try {
+    const header = decodeCommittedHeader(piece.header);
+    const decoder = await loadDecoder(key.kind);
+    return markForged(() => {
+      assertValid(BigInt(header.number) === reply.number, `header has number ${BigInt(header.number)}, expected ${reply.number}`);
+      return { ...piece, ...addErrorContext(`invalid ${key.kind} ${piece.number}`, () => verifyPayload(decoder, key.kind, header, reply.payload)) };
+    });
+  } catch (error) {
+    if (error instanceof UpgradeRequiredError) return { ...piece, upgradeError: error };
+    throw error;
+  }
+}
+
+/** Checks the inclusion proof of the header's bytes, without decoding them. */
+function proveInclusion(anchor: Anchor, { block }: Key, reply: Reply, checkpoint: Checkpoint): Piece {
+  assertValid(reply.hash.length === 0, 'envelope must have either a header or a 32-byte hash');
+  const hash = hashHeader(reply.header);
+  if (typeof block === 'number') assertValid(reply.number === BigInt(block), `reply is for number ${reply.number}, expected ${block}`);
+  else assertValid(hash === block.toLowerCase(), `reply is for hash ${hash}, expected ${block}`);
   const number = Number(reply.number);
   const proofLength = reply.proof.length / HASH_SIZE;
   addErrorContext(`invalid proof of block ${number}`, () => {
     assertValid(Number.isInteger(proofLength) && proofLength <= MAX_PROOF_LENGTH, `size is ${reply.proof.length} bytes`);
-    anchor.checkBlock({ index: number, size: checkpoint.size, hash: header.hash, proof: splitBytes(reply.proof, HASH_SIZE) }, checkpoint);
+    anchor.checkBlock({ index: number, size: checkpoint.size, hash, proof: splitBytes(reply.proof, HASH_SIZE) }, checkpoint);
   });
-  const decoder = new ZSTDDecoder();
-  if (key.kind !== 'header') await decoder.init();
   return {
     number,
-    hash: header.hash,
+    hash,
     finalized: !anchor.trustsSigners || number < checkpoint.size,
     header: Uint8Array.from(reply.header),
-    ...addErrorContext(`invalid ${key.kind} ${number}`, () => verifyPayload(decoder, key.kind, header, reply.payload)),
     ...(anchor.trustsSigners && { checkpoint }),
     proofLength,
   };
-}
-
-function identifyBlock(reply: Reply, { block }: Key): Header {
-  assertValid(reply.isProven && reply.header.length > 0, 'reply has no proven header');
-  assertValid(reply.hash.length === 0, 'envelope must have either a header or a 32-byte hash');
-  const header = decodeHeader(reply.header);
-  if (typeof block === 'number') assertValid(reply.number === BigInt(block), `reply is for number ${reply.number}, expected ${block}`);
-  else assertValid(header.hash === block.toLowerCase(), `reply is for hash ${header.hash}, expected ${block}`);
-  assertValid(BigInt(header.number) === reply.number, `header has number ${BigInt(header.number)}, expected ${reply.number}`);
-  return header;
 }
 
 type Parts = Pick<Piece, 'body' | 'receipts'>;
@@ -122,7 +150,7 @@ function verifyPayload(decoder: ZSTDDecoder, kind: Kind, header: Header, payload
     // The second argument is the output capacity. The decoder returns no bytes on any error.
     parts[name] = decoder.decode(parts[name], MAX_PIECE_SIZE);
     assertValid(parts[name].length > 0, `decompress payload: invalid Zstandard data, or more than ${MAX_PIECE_SIZE} bytes`);
-    verifyPart(header, parts[name]);
+    verifyPart(header, parts[name], parts.body);
   }
   return parts;
 }

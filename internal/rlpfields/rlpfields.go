@@ -1,14 +1,18 @@
-package wire
+// Package rlpfields decodes RLP structs to which a later version may have appended fields.
+package rlpfields
 
 import (
 	"reflect"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/internal/rlpprefix"
 )
 
-// decodeKnownFields is rlp.DecodeBytes, except that it ignores the items that
+// DecodeKnown is rlp.DecodeBytes, except that it ignores the items that
 // follow the last known field of a struct, at any depth.
-func decodeKnownFields(encoded []byte, message any) error {
+func DecodeKnown(encoded []byte, message any) error {
 	// A message of this version needs no trimmed copy.
 	if rlp.DecodeBytes(encoded, message) == nil {
 		return nil
@@ -48,5 +52,6 @@ func appendKnownFields(buffer, encoded []byte, valueType reflect.Type) (extended
 	if err != nil {
 		return nil, nil, err
 	}
-	return closeList(buffer, start), rest, nil
+	const listOffset = 0xc0
+	return slices.Insert(buffer, start, rlpprefix.Append(nil, listOffset, len(buffer)-start)...), rest, nil
 }
