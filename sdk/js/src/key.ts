@@ -21,7 +21,7 @@ export function parseKind(kind: unknown): Kind {
 
 /** Parses a reference by the rules of `nuvola get`, except that numbers end at 2^53 - 1. */
 export function parseReference(reference: BlockReference): number | Hex | 'latest' {
-  const text = String(reference).trim().toLowerCase();
+  const text = typeof reference === 'object' ? '' : String(reference).trim().toLowerCase();
   if (text === 'latest') return text;
   if (/^(0x)?[\da-f]{64}$/.test(text) && /\D/.test(text)) return `0x${text.slice(-64)}`;
   if (/^(0x[\da-f]{1,16}|\d{1,20})$/.test(text) && Number.isSafeInteger(Number(text))) return Number(text);
