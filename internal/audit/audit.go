@@ -166,7 +166,9 @@ func (s *scan) fetchWindow(ctx context.Context, numbers []uint64, fetched chan<-
 		block := blocks[index]
 		blocks[index] = nil // Only its chunk may keep the fetched bytes reachable.
 		if block.hash != (ledger.Hash{}) {
-			if piece := s.fetchPiece(ctx, content.KindBlock, content.ByHash(block.hash)); piece != nil {
+			if piece, err := s.fetchPiece(ctx, content.KindBlock, content.ByHash(block.hash)); err != nil {
+				return err
+			} else if piece != nil {
 				block.canonical = record.GetCanonicalBlock(piece.Block)
 			}
 		}
@@ -187,7 +189,9 @@ func (s *scan) fetchTiles(ctx context.Context, numbers []uint64, fetched chan<- 
 	return indexes, tiles, runConcurrently(ctx, len(indexes), func(offset int) error {
 		if hashes, isRecent := s.state.GetTile(indexes[offset]); isRecent {
 			tiles[offset] = hashes
-		} else if piece := s.fetchPiece(ctx, content.KindTile, content.ByNumber(indexes[offset])); piece != nil {
+		} else if piece, err := s.fetchPiece(ctx, content.KindTile, content.ByNumber(indexes[offset])); err != nil {
+			return err
+		} else if piece != nil {
 			tiles[offset] = piece.TileHashes
 		}
 		return sendValue(ctx, fetched, newTileSubject(indexes[offset], tiles[offset]))

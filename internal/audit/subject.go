@@ -66,17 +66,21 @@ func (s *subject) getSize() (size int) {
 
 // fetchPiece returns nil if the piece is not retrievable. It makes no further
 // attempt if nearly every request was answered and no answer came from a holder.
-func (a *Auditor) fetchPiece(ctx context.Context, kind content.Kind, reference content.Reference) *content.Piece {
+// Its only error is client.ErrUpgradeRequired.
+func (a *Auditor) fetchPiece(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
 	for _, timeout := range fetchTimeouts {
 		stepCounts := map[fetch.Step]int{}
 		attemptContext, cancel := context.WithTimeout(client.WithTrace(ctx, func(event client.TraceEvent) { stepCounts[event.Step]++ }), timeout)
 		piece, err := a.mesh.Fetch(attemptContext, kind, reference)
 		cancel()
+		if errors.Is(err, client.ErrUpgradeRequired) {
+			return nil, err
+		}
 		if err == nil || errors.Is(err, client.ErrNotFound) || isSearchConclusive(stepCounts) {
-			return piece
+			return piece, nil
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 func isSearchConclusive(stepCounts map[fetch.Step]int) bool {
