@@ -25,6 +25,9 @@ const (
 	periodSeconds     = int64(certificatePeriod / time.Second)
 )
 
+// serialNumberSize makes collisions negligible, within the 20 bytes of RFC 5280.
+const serialNumberSize = 16
+
 // certificateCache holds the certificates of one period and of the next. They
 // are a function of the seed and the period, so a restart does not change them.
 type certificateCache struct {
@@ -62,9 +65,15 @@ func deriveCertificate(seed []byte, period int64) (tls.Certificate, error) {
 	if err != nil {
 		return tls.Certificate{}, err
 	}
+	publicKey, err := key.PublicKey.Bytes()
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	// Firefox refuses a certificate with the issuer and serial number of another one.
+	keyHash := sha256.Sum256(publicKey)
 	start := time.Unix(period*periodSeconds, 0)
 	template := &x509.Certificate{
-		SerialNumber: big.NewInt(period + 1),
+		SerialNumber: new(big.Int).SetBytes(keyHash[:serialNumberSize]),
 		Subject:      pkix.Name{CommonName: "nuvola"},
 		NotBefore:    start.Add(-clockSkewMargin),
 		NotAfter:     start.Add(certificatePeriod + clockSkewMargin),

@@ -35,6 +35,23 @@ func TestCertificatesRotateAndSurviveRestarts(t *testing.T) {
 	}
 }
 
+func TestSerialNumbersDifferAmongNodesAndPeriods(t *testing.T) {
+	isUsed := map[string]bool{}
+	for seed := range byte(20) {
+		certificates, _ := createGateway(seed).certificates.getCertificates(time.Unix(1_800_000_000, 0))
+		for _, certificate := range certificates {
+			parsed, err := x509.ParseCertificate(certificate.Certificate[0])
+			if err != nil {
+				t.Fatal(err)
+			}
+			isUsed[parsed.SerialNumber.String()] = true
+		}
+	}
+	if len(isUsed) != 40 {
+		t.Errorf("40 certificates have %d serial numbers", len(isUsed))
+	}
+}
+
 func BenchmarkNewGateway(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {

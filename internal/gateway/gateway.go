@@ -135,6 +135,9 @@ func (g *Gateway) refuseRequest() response {
 }
 
 func (g *Gateway) routeRequest(ctx context.Context, path string) response {
+	if len(path) > maxPathSize {
+		return newTextResponse(http.StatusBadRequest, fmt.Sprintf("path has %d bytes, limit is %d", len(path), maxPathSize))
+	}
 	resource, hasVersion := strings.CutPrefix(path, "/v1/")
 	name, argument, hasArgument := strings.Cut(resource, "/")
 	switch {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/netip"
@@ -20,7 +21,7 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header.Set("Cache-Control", "no-store") // Each reply has the node's current checkpoint.
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		header.Set("Allow", "GET, HEAD")
-		http.Error(writer, "method is "+request.Method+", expected GET", http.StatusMethodNotAllowed)
+		http.Error(writer, fmt.Sprintf("method is %.20s, expected GET", request.Method), http.StatusMethodNotAllowed)
 		return
 	}
 	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // A TCP listener always sets it.

@@ -64,7 +64,7 @@ test('every method equals nuvola rpc on every block', async (t) => {
 
 test('tags, absent blocks and invalid parameters equal nuvola rpc', async (t) => {
   const blocks = [
-    'latest', 'earliest', 'safe', 'finalized', 'pending', '0x3d', '0x7fffffffffffffff', UNKNOWN_HASH, '0x01', '0x', '0X1A', 'Latest', '2', -1, '',
+    'latest', 'earliest', 'safe', 'finalized', 'pending', '0x3d', '0x7fffffffffffffff', '0x8000000000000000', UNKNOWN_HASH, '0x01', '0x', '0X1A', 'Latest', '2', -1, '',
     { blockNumber: '0x3' }, { blockHash: UNKNOWN_HASH }, { blockNumber: '0x3', blockHash: UNKNOWN_HASH },
   ];
   const calls = blocks.flatMap((block) => [...listBlockCalls('Number', block), ...listBlockCalls('Hash', block)]);

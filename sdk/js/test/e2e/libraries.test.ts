@@ -1,0 +1,86 @@
+// The devnet produces blocks.
+import assert from 'node:assert/strict';
+import { after, describe, test } from 'node:test';
+
+import { BrowserProvider, type JsonRpcApiProvider, JsonRpcProvider, type Log } from 'ethers';
+import { createPublicClient, custom, fallback, http, type Transport } from 'viem';
+
+import { NuvolaClient, NuvolaProvider } from '../../src/index.js';
+import { startServer } from '../fixtures.js';
+import { callEndpoint, DEVNET_NETWORK, MANIFEST } from './devnet.js';
+
+/** A `nuvola rpc` whose fetches all time out. */
+const UNAVAILABLE_RPC_URL = process.env.NUVOLA_UNAVAILABLE_RPC_URL ?? assert.fail('NUVOLA_UNAVAILABLE_RPC_URL is not set');
+const POLLING_INTERVAL_MS = 200;
+const SUBSCRIPTION_OPTIONS = { timeout: 60_000 };
+
+const client = new NuvolaClient(DEVNET_NETWORK, { timeoutMs: 30_000 });
+const unavailableClient = new NuvolaClient({ ...DEVNET_NETWORK, entry_urls: [await startServer((_, response) => response.writeHead(504).end())] }, { timeoutMs: 100 });
+after(() => client.close());
+
+interface Target {
+  /** `onRequest` is called for each request that viem sends. */
+  createTransport: (isAvailable: boolean, onRequest?: () => void) => Transport;
+  createEthersProvider: () => JsonRpcApiProvider;
+}
+
+const TARGETS: Record<string, Target> = {
+  NuvolaProvider: {
+    createTransport: (isAvailable, onRequest) => custom({
+      request: (call: { method: string }) => {
+        onRequest?.();
+        return new NuvolaProvider(isAvailable ? client : unavailableClient).request(call);
+      },
+    }),
+    createEthersProvider: () => new BrowserProvider(new NuvolaProvider(client), undefined, { pollingInterval: POLLING_INTERVAL_MS }),
+  },
+  'nuvola rpc': {
+    createTransport: (isAvailable, onRequest) => http(isAvailable ? MANIFEST.rpc_url : UNAVAILABLE_RPC_URL, { onFetchRequest: onRequest }),
+    createEthersProvider: () => new JsonRpcProvider(MANIFEST.rpc_url, undefined, { pollingInterval: POLLING_INTERVAL_MS }),
+  },
+};
+
+/** Collects events until a third block begins, and requires exactly the logs of the blocks before it. */
+async function assertEvents(subscribe: (emit: (blockNumber: number, logIndex: number) => void) => unknown): Promise<void> {
+  const events: [number, number][] = [];
+  const endNumber = await new Promise<number>((resolve) => subscribe((blockNumber, logIndex) => {
+    events.push([blockNumber, logIndex]);
+    if (new Set(events.map(([number]) => number)).size === 3) resolve(blockNumber);
+  }));
+  const { result } = await callEndpoint('eth_getLogs', { fromBlock: `0x${(events[0]?.[0] ?? 0).toString(16)}`, toBlock: `0x${(endNumber - 1).toString(16)}` });
+  const expected = (result as { blockNumber: string; logIndex: string }[]).map(({ blockNumber, logIndex }) => [Number(blockNumber), Number(logIndex)]);
+  assert.deepEqual(events.filter(([number]) => number < endNumber), expected);
+}
+
+for (const [name, { createTransport, createEthersProvider }] of Object.entries(TARGETS)) {
+  await describe(name, { concurrency: true }, () => {
+    test('ethers delivers the events of a filter', SUBSCRIPTION_OPTIONS, async (t) => {
+      const provider = createEthersProvider();
+      t.after(() => provider.removeAllListeners());
+      await assertEvents((emit) => provider.on({ topics: [] }, (log: Log) => emit(log.blockNumber, log.index)));
+    });
+
+    test('viem delivers the events of a filter', SUBSCRIPTION_OPTIONS, async (t) => {
+      const viem = createPublicClient({ transport: createTransport(true), pollingInterval: POLLING_INTERVAL_MS });
+      await assertEvents((emit) => t.after(viem.watchEvent({ onLogs: (logs) => logs.forEach((log) => emit(Number(log.blockNumber), log.logIndex)) })));
+    });
+
+    test('ethers recognizes unsupported methods', async () => {
+      await assert.rejects(createEthersProvider().getBalance(`0x${'00'.repeat(20)}`), { code: 'UNSUPPORTED_OPERATION' });
+    });
+
+    test('viem retries an unavailable block, and then falls back', async () => {
+      let requestCount = 0;
+      const unavailable = createTransport(false, () => { requestCount++; });
+      await assert.rejects(createPublicClient({ transport: unavailable }).getBlock({ blockNumber: 1n }), /unavailable/);
+      assert.equal(requestCount, 4);
+      assert.equal((await createPublicClient({ transport: fallback([unavailable, createTransport(true)]) }).getBlock({ blockNumber: 1n })).number, 1n);
+    });
+
+    test('viem does not retry a log query that exceeds a limit', async () => {
+      let requestCount = 0;
+      await assert.rejects(createPublicClient({ transport: createTransport(true, () => { requestCount++; }) }).getLogs({ fromBlock: 0n, toBlock: 10_000n }), /exceeds the limit/);
+      assert.equal(requestCount, 1);
+    });
+  });
+}
