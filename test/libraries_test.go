@@ -4,11 +4,17 @@ package test
 
 import (
 	"cmp"
-	"net"
+	"context"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/era/eratest"
+	"github.com/nuvola-mesh/nuvola/internal/rpc"
+	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 
@@ -23,16 +29,18 @@ func TestWalletLibraries(t *testing.T) {
 	prepareSDK(t)
 	configPath := filepath.Join(t.TempDir(), "config.json")
 	requireNoError(t, os.WriteFile(configPath, []byte(`{"chainId": 7}`), 0o644))
-	mesh := harness.StartDevnet(t, "--nodes", "10", "--blocks", "10", "--block-size", "1kB", "--live-block-size", "10kB", "--block-interval", "1s", "--chain-config", configPath)
+	mesh := harness.StartDevnet(t, "--nodes", "10", "--blocks", "1010", "--block-size", "1kB", "--live-block-size", "10kB", "--block-interval", "1s", "--chain-config", configPath)
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	headerFetcher := rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 10_001}))
+	headerFetcher.InterceptFetch = func(_ context.Context, kind content.Kind, _ content.Reference) error {
+		if kind != content.KindHeader {
+			return client.ErrUnavailable
+		}
+		return nil
+	}
+	handler, err := rpc.NewHandler(headerFetcher, rpc.Options{})
 	requireNoError(t, err)
-	address := listener.Addr().String()
-	requireNoError(t, listener.Close())
-	harness.Start(t, "rpc", "--network", mesh.NetworkFile, "--listen", address, "--timeout", "1us")
-	harness.WaitUntil(t, "the endpoint listens", func() bool {
-		connection, err := net.Dial("tcp", address)
-		return err == nil && connection.Close() == nil
-	})
-	runSDKTests(t, "libraries.test.ts", mesh, "NUVOLA_UNAVAILABLE_RPC_URL=http://"+address)
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	runSDKTests(t, "libraries.test.ts", mesh, "NUVOLA_HEADER_ONLY_RPC_URL="+server.URL)
 }

@@ -3,6 +3,7 @@
 package test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
@@ -35,6 +36,21 @@ func TestExtremeTransactionsArePublished(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestChainOfAnotherClientIsPublished(t *testing.T) {
+	t.Parallel()
+	geth := testgeth.StartNode(t)
+	refuseJSONReceipts := testgeth.RefuseMethods(-32604, "eth_getBlockReceipts", "eth_getTransactionReceipt")
+	limitRate, timeOut := testgeth.RefusePeriodically(-32007, 41), testgeth.RefusePeriodically(-32016, 53)
+	sourceURL := geth.StartProxy(t, testgeth.Dialect{
+		RewriteRawReceipt: testgeth.WrapTypedReceipt,
+		RefuseCall:        func(method string) int { return cmp.Or(refuseJSONReceipts(method), limitRate(method), timeOut(method)) },
+	})
+	mesh := harness.StartDevnet(t, "--nodes", "10", "--source", "rpc:"+sourceURL, "--confirmations", "0")
+	assertAllSaved(t, mesh.NetworkFile, testgeth.BlockCount)
+	assertFailure(t, harness.Run(t, "bridge", "--network", mesh.NetworkFile, "--range", "0-8",
+		"--source", "rpc:"+geth.StartProxy(t, testgeth.DialectWithoutStateRoots), "--confirmations", "0"), 1, "era1 files")
 }
 
 // signerHosts is a network file with 4 signers, each on its own loopback address.

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 
@@ -31,9 +33,13 @@ const (
 type batchHandler struct{ server http.Handler }
 
 func (h batchHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestSize))
+	body, err := readRequestBody(request.Context(), http.MaxBytesReader(writer, request.Body, maxRequestSize))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		http.Error(writer, fmt.Sprintf("the request exceeds the limit of %d bytes", maxRequestSize), http.StatusRequestEntityTooLarge)
+		return
+	} else if errors.Is(err, errBusy) || errors.Is(err, os.ErrDeadlineExceeded) {
+		// The read timeout can expire while the request waits for memory.
+		http.Error(writer, err.Error(), http.StatusTooManyRequests)
 		return
 	} else if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
@@ -76,23 +82,36 @@ func writeSizeError(output io.Writer, call json.RawMessage) {
 }
 
 func writeBatchResponse(writer http.ResponseWriter, responses []*responseBuffer) {
-	var elements [][]byte
-	for _, response := range responses {
-		array := bytes.TrimSpace(response.Bytes())
+	arrays := make([][]byte, len(responses))
+	for i, response := range responses {
+		arrays[i] = bytes.TrimSpace(response.Bytes())
 		if response.statusCode != http.StatusOK {
-			http.Error(writer, string(array), response.statusCode)
+			http.Error(writer, string(arrays[i]), response.statusCode)
 			return
-		}
-		// A notification has no response.
-		if len(array) > 0 {
-			elements = append(elements, array[1:len(array)-1])
 		}
 	}
 	writer.Header().Set("Content-Type", "application/json")
-	if len(elements) > 0 {
-		// An error means that the client disconnected.
-		_, _ = writer.Write(slices.Concat([]byte("["), bytes.Join(elements, []byte(",")), []byte("]")))
+	// A notification has no response.
+	if slices.ContainsFunc(arrays, func(array []byte) bool { return len(array) > 0 }) {
+		parts := joinArrays(arrays)
+		_, _ = parts.WriteTo(writer) // An error means that the client disconnected.
 	}
+}
+
+// joinArrays returns the parts of one JSON array with the elements of arrays,
+// without copying them. Each of arrays is compact JSON, or has no bytes.
+func joinArrays(arrays [][]byte) net.Buffers {
+	parts := net.Buffers{[]byte("[")}
+	for _, array := range arrays {
+		if len(array) <= len("[]") {
+			continue
+		}
+		if len(parts) > 1 {
+			parts = append(parts, []byte(","))
+		}
+		parts = append(parts, array[1:len(array)-1])
+	}
+	return append(parts, []byte("]"))
 }
 
 func replaceBody(request *http.Request, body []byte) *http.Request {

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"encoding/json"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -27,54 +28,54 @@ func (a *blockAPI) GetHeaderByHash(ctx context.Context, hash ledger.Hash) (ethjs
 	return fetchAndFormat(ctx, a.backend, content.KindHeader, selectHash(hash), ethjson.FormatHeader)
 }
 
-func (a *blockAPI) GetBlockByNumber(ctx context.Context, number gethrpc.BlockNumber, fullTransactions bool) (ethjson.Object, error) {
+func (a *blockAPI) GetBlockByNumber(ctx context.Context, number gethrpc.BlockNumber, fullTransactions bool) (json.RawMessage, error) {
 	return a.fetchBlock(ctx, selectNumber(number), fullTransactions)
 }
 
-func (a *blockAPI) GetBlockByHash(ctx context.Context, hash ledger.Hash, fullTransactions bool) (ethjson.Object, error) {
+func (a *blockAPI) GetBlockByHash(ctx context.Context, hash ledger.Hash, fullTransactions bool) (json.RawMessage, error) {
 	return a.fetchBlock(ctx, selectHash(hash), fullTransactions)
 }
 
-func (a *blockAPI) GetBlockReceipts(ctx context.Context, selected selector) ([]ethjson.Object, error) {
-	return fetchAndFormat(ctx, a.backend, content.KindBlock, selected, func(block ledger.Block) ([]ethjson.Object, error) {
+func (a *blockAPI) GetBlockReceipts(ctx context.Context, selected selector) (json.RawMessage, error) {
+	return findAndEncode(ctx, a.backend, content.KindBlock, selected, func(block ledger.Block) ([]ethjson.Object, error) {
 		return ethjson.FormatReceipts(block, a.backend.chainConfig.Load())
 	})
 }
 
-func (a *blockAPI) GetBlockTransactionCountByNumber(ctx context.Context, number gethrpc.BlockNumber) (any, error) {
+func (a *blockAPI) GetBlockTransactionCountByNumber(ctx context.Context, number gethrpc.BlockNumber) (json.RawMessage, error) {
 	return a.queryBody(ctx, selectNumber(number), countTransactions)
 }
 
-func (a *blockAPI) GetBlockTransactionCountByHash(ctx context.Context, hash ledger.Hash) (any, error) {
+func (a *blockAPI) GetBlockTransactionCountByHash(ctx context.Context, hash ledger.Hash) (json.RawMessage, error) {
 	return a.queryBody(ctx, selectHash(hash), countTransactions)
 }
 
-func (a *blockAPI) GetTransactionByBlockNumberAndIndex(ctx context.Context, number gethrpc.BlockNumber, index hexutil.Uint) (any, error) {
+func (a *blockAPI) GetTransactionByBlockNumberAndIndex(ctx context.Context, number gethrpc.BlockNumber, index hexutil.Uint) (json.RawMessage, error) {
 	return a.queryBody(ctx, selectNumber(number), selectTransaction(index))
 }
 
-func (a *blockAPI) GetTransactionByBlockHashAndIndex(ctx context.Context, hash ledger.Hash, index hexutil.Uint) (any, error) {
+func (a *blockAPI) GetTransactionByBlockHashAndIndex(ctx context.Context, hash ledger.Hash, index hexutil.Uint) (json.RawMessage, error) {
 	return a.queryBody(ctx, selectHash(hash), selectTransaction(index))
 }
 
-func (a *blockAPI) GetUncleCountByBlockNumber(ctx context.Context, number gethrpc.BlockNumber) (any, error) {
+func (a *blockAPI) GetUncleCountByBlockNumber(ctx context.Context, number gethrpc.BlockNumber) (json.RawMessage, error) {
 	return a.queryBody(ctx, selectNumber(number), countUncles)
 }
 
-func (a *blockAPI) GetUncleCountByBlockHash(ctx context.Context, hash ledger.Hash) (any, error) {
+func (a *blockAPI) GetUncleCountByBlockHash(ctx context.Context, hash ledger.Hash) (json.RawMessage, error) {
 	return a.queryBody(ctx, selectHash(hash), countUncles)
 }
 
-func (a *blockAPI) GetUncleByBlockNumberAndIndex(ctx context.Context, number gethrpc.BlockNumber, index hexutil.Uint) (any, error) {
+func (a *blockAPI) GetUncleByBlockNumberAndIndex(ctx context.Context, number gethrpc.BlockNumber, index hexutil.Uint) (json.RawMessage, error) {
 	return a.queryBody(ctx, selectNumber(number), selectUncle(index))
 }
 
-func (a *blockAPI) GetUncleByBlockHashAndIndex(ctx context.Context, hash ledger.Hash, index hexutil.Uint) (any, error) {
+func (a *blockAPI) GetUncleByBlockHashAndIndex(ctx context.Context, hash ledger.Hash, index hexutil.Uint) (json.RawMessage, error) {
 	return a.queryBody(ctx, selectHash(hash), selectUncle(index))
 }
 
-func (a *blockAPI) fetchBlock(ctx context.Context, selected selector, fullTransactions bool) (ethjson.Object, error) {
-	return fetchAndFormat(ctx, a.backend, content.KindBody, selected, func(block ledger.Block) (ethjson.Object, error) {
+func (a *blockAPI) fetchBlock(ctx context.Context, selected selector, fullTransactions bool) (json.RawMessage, error) {
+	return findAndEncode(ctx, a.backend, content.KindBody, selected, func(block ledger.Block) (ethjson.Object, error) {
 		return ethjson.FormatBlock(block, fullTransactions)
 	})
 }
@@ -82,8 +83,8 @@ func (a *blockAPI) fetchBlock(ctx context.Context, selected selector, fullTransa
 // bodyQuery extracts a result from a block. nil is encoded as null.
 type bodyQuery func(*types.Block) any
 
-func (a *blockAPI) queryBody(ctx context.Context, selected selector, query bodyQuery) (any, error) {
-	return fetchAndFormat(ctx, a.backend, content.KindBody, selected, func(block ledger.Block) (any, error) {
+func (a *blockAPI) queryBody(ctx context.Context, selected selector, query bodyQuery) (json.RawMessage, error) {
+	return findAndEncode(ctx, a.backend, content.KindBody, selected, func(block ledger.Block) (any, error) {
 		decoded, err := ethjson.DecodeBlock(block)
 		if err != nil {
 			return nil, err

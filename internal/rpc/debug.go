@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -16,35 +17,38 @@ import (
 // an absent block differ by method and selector, as geth's do.
 type debugAPI struct{ backend *backend }
 
-func (a *debugAPI) GetRawHeader(ctx context.Context, selected selector) (hexutil.Bytes, error) {
-	return a.fetchEncoding(ctx, content.KindHeader, "header", selected, func(block ledger.Block) ([]byte, error) {
+func (a *debugAPI) GetRawHeader(ctx context.Context, selected selector) (json.RawMessage, error) {
+	return a.fetchEncoding(ctx, content.KindHeader, "header", selected, func(block ledger.Block) (hexutil.Bytes, error) {
 		return block.Header, nil
 	})
 }
 
-func (a *debugAPI) GetRawBlock(ctx context.Context, selected selector) (hexutil.Bytes, error) {
+func (a *debugAPI) GetRawBlock(ctx context.Context, selected selector) (json.RawMessage, error) {
 	return a.fetchEncoding(ctx, content.KindBody, "block", selected, encodeBlock)
 }
 
-func (a *debugAPI) GetRawReceipts(ctx context.Context, selected selector) ([]hexutil.Bytes, error) {
-	receipts, err := fetchAndFormat(ctx, a.backend, content.KindReceipts, selected, encodeReceipts)
+func (a *debugAPI) GetRawReceipts(ctx context.Context, selected selector) (json.RawMessage, error) {
+	receipts, err := findAndEncode(ctx, a.backend, content.KindReceipts, selected, encodeReceipts)
 	if receipts == nil && err == nil && selected.BlockHash != nil {
-		return []hexutil.Bytes{}, nil
+		return json.RawMessage("[]"), nil
 	}
 	return receipts, err
 }
 
 func (a *debugAPI) GetRawTransaction(ignored) error { return errNeedsTransactionIndex }
 
-func (a *debugAPI) fetchEncoding(ctx context.Context, kind content.Kind, name string, selected selector, encode func(ledger.Block) ([]byte, error)) ([]byte, error) {
-	encoded, err := fetchAndFormat(ctx, a.backend, kind, selected, encode)
-	if encoded == nil && err == nil && selected.BlockHash != nil {
+func (a *debugAPI) fetchEncoding(ctx context.Context, kind content.Kind, name string, selected selector, encode func(ledger.Block) (hexutil.Bytes, error)) (json.RawMessage, error) {
+	encoded, err := findAndEncode(ctx, a.backend, kind, selected, encode)
+	if encoded != nil || err != nil {
+		return encoded, err
+	}
+	if selected.BlockHash != nil {
 		return nil, fmt.Errorf("%s #%d not found", name, *selected.BlockHash)
 	}
-	return encoded, err
+	return json.RawMessage(`"0x"`), nil
 }
 
-func encodeBlock(block ledger.Block) ([]byte, error) {
+func encodeBlock(block ledger.Block) (hexutil.Bytes, error) {
 	decoded, err := ethjson.DecodeBlock(block)
 	if err != nil {
 		return nil, err

@@ -3,8 +3,10 @@ package rpc
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -24,9 +26,6 @@ const (
 	maxLogRange = 10_000
 	// logQueryTimeout ends a query before the HTTP server's write timeout does.
 	logQueryTimeout = 4 * time.Minute
-	// logJSONSize is the size of a log's JSON with 4 topics and no data,
-	// rounded up.
-	logJSONSize = 640
 )
 
 var errInvalidRange = codedError{codeInvalidParams, "invalid block range params"}
@@ -34,13 +33,13 @@ var errInvalidRange = codedError{codeInvalidParams, "invalid block range params"
 // logAPI has eth_getLogs.
 type logAPI struct{ backend *backend }
 
-func (a *logAPI) GetLogs(ctx context.Context, filter logFilter) ([]*types.Log, error) {
+func (a *logAPI) GetLogs(ctx context.Context, filter logFilter) (json.RawMessage, error) {
 	if err := filter.checkAlternativeCounts(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, logQueryTimeout)
 	defer cancel()
-	query := &logQuery{backend: a.backend, filter: &filter, logs: []*types.Log{}}
+	query := &logQuery{backend: a.backend, filter: &filter, logsByNumber: map[uint64][]byte{}}
 	query.group, ctx = errgroup.WithContext(ctx)
 	query.group.SetLimit(1 + maxConcurrentFetches)
 	query.group.Go(func() error {
@@ -52,10 +51,11 @@ func (a *logAPI) GetLogs(ctx context.Context, filter logFilter) ([]*types.Log, e
 	if err := query.group.Wait(); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(query.logs, func(a, b *types.Log) int {
-		return cmp.Or(cmp.Compare(a.BlockNumber, b.BlockNumber), cmp.Compare(a.Index, b.Index))
-	})
-	return query.logs, nil
+	var arrays [][]byte
+	for _, number := range slices.Sorted(maps.Keys(query.logsByNumber)) {
+		arrays = append(arrays, query.logsByNumber[number])
+	}
+	return slices.Concat(joinArrays(arrays)...), nil
 }
 
 // logQuery scans headers in one goroutine of group, which starts another for
@@ -66,8 +66,9 @@ type logQuery struct {
 	filter  *logFilter
 	group   *errgroup.Group
 
-	mutex        sync.Mutex
-	logs         []*types.Log
+	mutex sync.Mutex
+	// logsByNumber holds the matching logs of each block as a JSON array.
+	logsByNumber map[uint64][]byte
 	responseSize int
 }
 
@@ -149,27 +150,29 @@ func (q *logQuery) scanBlock(ctx context.Context, hash ledger.Hash, header *type
 		return
 	}
 	q.group.Go(func() error {
-		piece, err := q.backend.requirePiece(ctx, content.KindBlock, content.ByHash(hash))
+		fetchBlock := func() (*content.Piece, error) {
+			return q.backend.requirePiece(ctx, content.KindBlock, content.ByHash(hash))
+		}
+		encoded, err := fetchAndEncode(ctx, fetchBlock, q.selectLogs)
 		if err != nil {
 			return err
 		}
-		logs, err := ethjson.DecodeLogs(piece.Block)
-		if err != nil {
-			return err
-		}
-		return q.addLogs(slices.DeleteFunc(logs, func(log *types.Log) bool { return !q.filter.matchLog(log) }))
+		return q.addLogs(header.Number.Uint64(), encoded)
 	})
 }
 
-func (q *logQuery) addLogs(logs []*types.Log) error {
+func (q *logQuery) selectLogs(block ledger.Block) ([]*types.Log, error) {
+	logs, err := ethjson.DecodeLogs(block)
+	return append([]*types.Log{}, slices.DeleteFunc(logs, func(log *types.Log) bool { return !q.filter.matchLog(log) })...), err
+}
+
+func (q *logQuery) addLogs(number uint64, encoded []byte) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, log := range logs {
-		q.responseSize += logJSONSize + 2*len(log.Data)
-	}
+	q.responseSize += len(encoded)
 	if q.responseSize > maxResponseSize {
 		return codedError{codeInvalidParams, fmt.Sprintf("the logs exceed the limit of %d bytes: narrow the block range or the filter", maxResponseSize)}
 	}
-	q.logs = append(q.logs, logs...)
+	q.logsByNumber[number] = encoded
 	return nil
 }

@@ -169,8 +169,8 @@ func TestLogLimits(t *testing.T) {
 	if err := checkLogRange(0, maxLogRange, maxLogRange); err == nil || !strings.Contains(err.Error(), "10000 blocks") {
 		t.Errorf("range above the limit: error = %v", err)
 	}
-	query := &logQuery{responseSize: maxResponseSize - logJSONSize}
-	if query.addLogs([]*types.Log{{}}) != nil || query.addLogs([]*types.Log{{}}) == nil {
+	query := &logQuery{responseSize: maxResponseSize - len("[{}]"), logsByNumber: map[uint64][]byte{}}
+	if query.addLogs(0, []byte("[{}]")) != nil || query.addLogs(1, []byte("[{}]")) == nil {
 		t.Error("expected only the second log to exceed the response size")
 	}
 }

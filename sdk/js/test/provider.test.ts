@@ -1,8 +1,9 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setImmediate } from 'node:timers/promises';
 
 import { InvalidInputError, NuvolaClient, NuvolaProvider } from '../src/index.js';
-import { NETWORK, PACKAGE_DIRECTORY, readJson, startServer } from './fixtures.js';
+import { loadMainnetBlocks, NEEDS_TESTDATA, NETWORK, PACKAGE_DIRECTORY, readJson, startServer } from './fixtures.js';
 
 const entryUrl = await startServer((_, response) => response.writeHead(504).end());
 const client = new NuvolaClient({ ...NETWORK, entry_urls: [entryUrl] }, { timeoutMs: 100 });
@@ -22,4 +23,22 @@ test('a block number above 2^63 - 1 is an invalid parameter', async () => {
     await assert.rejects(provider.request({ method: 'eth_getBlockReceipts', params: [{ blockNumber: number }] }), { code: -32602 });
     await assert.rejects(provider.request({ method: 'eth_getLogs', params: [{ fromBlock: '0x0', toBlock: number }] }), { code: -32602 });
   }
+});
+
+test('long log queries finish in order instead of all holding partial results, and a short one passes them', NEEDS_TESTDATA, async (t) => {
+  const [block] = loadMainnetBlocks();
+  let scannedCount = 0;
+  t.mock.method(client, 'fetchPiece', async (_: string, reference: unknown) => {
+    if (typeof reference === 'number') scannedCount++;
+    return setImmediate({ ...block, number: 1000 });
+  });
+  const provider = new NuvolaProvider(client);
+  // All numbers have the same header, so each query ends by reporting a reorganization.
+  const countScansUntilEnd = async (toBlock: string): Promise<number> => {
+    const topics = [1, 2, 3, 4].map((digit) => `0x${String(digit).repeat(64)}`);
+    await assert.rejects(provider.request({ method: 'eth_getLogs', params: [{ fromBlock: '0x1', toBlock, topics }] }), /reorganized/);
+    return scannedCount;
+  };
+  const counts = await Promise.all([...Array<string>(10).fill('0x100'), '0x2'].map(countScansUntilEnd));
+  assert.deepEqual(counts.map((count) => Math.floor(count / 0x100)), [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 0]);
 });

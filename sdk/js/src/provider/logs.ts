@@ -1,4 +1,4 @@
-import pLimit from 'p-limit';
+import pLimit, { type LimitFunction } from 'p-limit';
 
 import { ADDRESS_SIZE, decodeHex, HASH_SIZE, type Hex } from '../bytes.js';
 import { MAX_CONCURRENT_FETCHES } from '../client.js';
@@ -18,6 +18,21 @@ const MAX_ALTERNATIVE_COUNT = 1000;
 /** Bounds the memory of one result. A log counts as LOG_JSON_SIZE plus its data. */
 const MAX_RESULT_SIZE = 100_000_000;
 const LOG_JSON_SIZE = 640;
+
+/** Covers the 60 blocks that an ethers subscription polls. */
+const MAX_SHORT_RANGE = 64;
+
+const scanQueues = new WeakMap<Backend, Record<'short' | 'long', LimitFunction>>();
+
+/**
+ * The queries of a provider share a queue, so they finish in order and only those at its head hold partial results.
+ * It also keeps them from filling the client's queue ahead of other requests. Short ones have their own, so that polling never waits for a long scan.
+ */
+function getScanQueue(backend: Backend, blockCount: number): LimitFunction {
+  const queues = scanQueues.get(backend) ?? { short: pLimit(MAX_CONCURRENT_FETCHES), long: pLimit(MAX_CONCURRENT_FETCHES) };
+  scanQueues.set(backend, queues);
+  return blockCount <= MAX_SHORT_RANGE ? queues.short : queues.long;
+}
 
 /** The accepted values of one position. An empty map accepts all. */
 type Alternatives = Map<Hex, BloomBits>;
@@ -47,8 +62,8 @@ class LogQuery {
   }
 
   async scanRange(from: NumberOrTag, to: NumberOrTag): Promise<Log[]> {
-    // Without its own limit, a query would fill the client's queue ahead of other requests.
-    const blocks = await pLimit(MAX_CONCURRENT_FETCHES).map(await this.#listNumbers(from, to), async (number) => {
+    const numbers = await this.#listNumbers(from, to);
+    const blocks = await getScanQueue(this.backend, numbers.length).map(numbers, async (number) => {
       const header = decodeHeader((await this.backend.client.fetchPiece('header', number, { signal: this.signal })).header);
       return { header, logs: await this.#scanBlock(header) };
     });

@@ -62,10 +62,12 @@ test('Firefox opens sessions to several nodes and fetches through them', async (
   const outcome = await runInFirefox(`
     const client = new nuvola.NuvolaClient(network, { transport: 'webtransport', timeoutMs: 30_000 });
     for (;;) {
-      const result = await new nuvola.NuvolaProvider(client).request({ method: 'eth_getBlockReceipts', params: ['0x1'] });
+      const result = await new nuvola.NuvolaProvider(client).request({ method: 'eth_getLogs', params: [{ fromBlock: '0x0' }] });
       const { openedSessionCount, failedHandshakeCount, requestCount } = client.getStats();
       if (openedSessionCount + failedHandshakeCount >= 3) return { result, failedHandshakeCount, httpRequestCount: requestCount.http };
     }
   `);
-  assert.deepEqual(outcome, { ...(await callEndpoint('eth_getBlockReceipts', '0x1')), failedHandshakeCount: 0, httpRequestCount: 0 });
+  const { result } = await callEndpoint('eth_getLogs', { fromBlock: '0x0' });
+  assert.ok(Array.isArray(result) && result.length > 0);
+  assert.deepEqual(outcome, { result, failedHandshakeCount: 0, httpRequestCount: 0 });
 });

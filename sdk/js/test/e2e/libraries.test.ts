@@ -1,4 +1,4 @@
-// The devnet produces blocks.
+// The devnet produces blocks, and has more than the provider's log queries may cover.
 import assert from 'node:assert/strict';
 import { after, describe, test } from 'node:test';
 
@@ -9,8 +9,8 @@ import { NuvolaClient, NuvolaProvider } from '../../src/index.js';
 import { startServer } from '../fixtures.js';
 import { callEndpoint, DEVNET_NETWORK, MANIFEST } from './devnet.js';
 
-/** A `nuvola rpc` whose fetches all time out. */
-const UNAVAILABLE_RPC_URL = process.env.NUVOLA_UNAVAILABLE_RPC_URL ?? assert.fail('NUVOLA_UNAVAILABLE_RPC_URL is not set');
+/** The handler of `nuvola rpc`, with more blocks than its log queries may cover, and no available body. */
+const HEADER_ONLY_RPC_URL = process.env.NUVOLA_HEADER_ONLY_RPC_URL ?? assert.fail('NUVOLA_HEADER_ONLY_RPC_URL is not set');
 const POLLING_INTERVAL_MS = 200;
 const SUBSCRIPTION_OPTIONS = { timeout: 60_000 };
 
@@ -20,22 +20,22 @@ after(() => client.close());
 
 interface Target {
   /** `onRequest` is called for each request that viem sends. */
-  createTransport: (isAvailable: boolean, onRequest?: () => void) => Transport;
+  createTransport: (ledger: 'live' | 'long' | 'unavailable', onRequest?: () => void) => Transport;
   createEthersProvider: () => JsonRpcApiProvider;
 }
 
 const TARGETS: Record<string, Target> = {
   NuvolaProvider: {
-    createTransport: (isAvailable, onRequest) => custom({
+    createTransport: (ledger, onRequest) => custom({
       request: (call: { method: string }) => {
         onRequest?.();
-        return new NuvolaProvider(isAvailable ? client : unavailableClient).request(call);
+        return new NuvolaProvider(ledger === 'unavailable' ? unavailableClient : client).request(call);
       },
     }),
     createEthersProvider: () => new BrowserProvider(new NuvolaProvider(client), undefined, { pollingInterval: POLLING_INTERVAL_MS }),
   },
   'nuvola rpc': {
-    createTransport: (isAvailable, onRequest) => http(isAvailable ? MANIFEST.rpc_url : UNAVAILABLE_RPC_URL, { onFetchRequest: onRequest }),
+    createTransport: (ledger, onRequest) => http(ledger === 'live' ? MANIFEST.rpc_url : HEADER_ONLY_RPC_URL, { onFetchRequest: onRequest }),
     createEthersProvider: () => new JsonRpcProvider(MANIFEST.rpc_url, undefined, { pollingInterval: POLLING_INTERVAL_MS }),
   },
 };
@@ -61,7 +61,7 @@ for (const [name, { createTransport, createEthersProvider }] of Object.entries(T
     });
 
     test('viem delivers the events of a filter', SUBSCRIPTION_OPTIONS, async (t) => {
-      const viem = createPublicClient({ transport: createTransport(true), pollingInterval: POLLING_INTERVAL_MS });
+      const viem = createPublicClient({ transport: createTransport('live'), pollingInterval: POLLING_INTERVAL_MS });
       await assertEvents((emit) => t.after(viem.watchEvent({ onLogs: (logs) => logs.forEach((log) => emit(Number(log.blockNumber), log.logIndex)) })));
     });
 
@@ -71,15 +71,15 @@ for (const [name, { createTransport, createEthersProvider }] of Object.entries(T
 
     test('viem retries an unavailable block, and then falls back', async () => {
       let requestCount = 0;
-      const unavailable = createTransport(false, () => { requestCount++; });
+      const unavailable = createTransport('unavailable', () => { requestCount++; });
       await assert.rejects(createPublicClient({ transport: unavailable }).getBlock({ blockNumber: 1n }), /unavailable/);
       assert.equal(requestCount, 4);
-      assert.equal((await createPublicClient({ transport: fallback([unavailable, createTransport(true)]) }).getBlock({ blockNumber: 1n })).number, 1n);
+      assert.equal((await createPublicClient({ transport: fallback([unavailable, createTransport('live')]) }).getBlock({ blockNumber: 1n })).number, 1n);
     });
 
     test('viem does not retry a log query that exceeds a limit', async () => {
       let requestCount = 0;
-      await assert.rejects(createPublicClient({ transport: createTransport(true, () => { requestCount++; }) }).getLogs({ fromBlock: 0n, toBlock: 10_000n }), /exceeds the limit/);
+      await assert.rejects(createPublicClient({ transport: createTransport('long', () => { requestCount++; }) }).getLogs({ fromBlock: 0n }), /exceeds the limit/);
       assert.equal(requestCount, 1);
     });
   });
