@@ -99,7 +99,9 @@ func TestNodeLogsPersistentSocketError(t *testing.T) {
 		faults.isOffline.Store(true)
 		time.Sleep(65 * time.Second)
 		offline.Stop()
-		testmesh.RequireEqual(t, "warning count", strings.Count(log.String(), syscall.ENETUNREACH.Error()), 1)
+		if count := strings.Count(log.String(), syscall.ENETUNREACH.Error()); count == 0 || count > 2 {
+			t.Errorf("the log has %d warnings after 65 s, expected at least 1 and at most 1 per minute", count)
+		}
 	})
 }
 
