@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
 )
 
 // tickInterval is the resolution of the batch, retry and hedge delays.
@@ -68,6 +69,7 @@ func (d *dispatcher) refreshState() {
 	if state := d.tracker.getState(); state != d.state {
 		d.state = state
 		d.scheduler.view.TargetCopies = d.Network.ComputeTargetCopies(state.Version().Size)
+		d.scheduler.view.CoreRadius = placement.ComputeCoreRadius(d.scheduler.view.TargetCopies, len(d.scheduler.peers))
 		d.scheduler.removeRevokedTasks(time.Now())
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
@@ -83,9 +84,12 @@ func (f *fixture) addNodes(count int) {
 		var key [32]byte
 		binary.BigEndian.PutUint64(key[:], uint64(len(f.nodes)))
 		f.nodes = append(f.nodes, &fakeNode{
-			Contact: wire.NewContact(key, netip.MustParseAddrPort("127.0.0.1:9000")), status: assumedStatus,
+			Contact: wire.NewContact(key, netip.MustParseAddrPort("127.0.0.1:9000")), status: wire.Status{Radius: placement.MaxRadius},
 			latency: 100 * time.Millisecond, outcome: replication.OutcomeConfirmed, held: map[content.ID]bool{},
 		})
+	}
+	for _, node := range f.nodes {
+		node.status.CoreRadius = placement.ComputeCoreRadius(16, len(f.nodes))
 	}
 	slices.SortFunc(f.nodes, func(a, b *fakeNode) int { return cmp.Compare(a.Position, b.Position) })
 }
@@ -214,8 +218,14 @@ func (f *fixture) checkCopies(blockCount uint64, maxRank int) {
 			ids = append(ids, content.TileID(number/commitment.TileSize))
 		}
 		for _, id := range ids {
-			if ranks := f.listHolderRanks(id); len(ranks) != 16 || ranks[15] >= maxRank {
-				f.t.Fatalf("block %d or its tile is at ranks %v, expected 16 ranks below %d", number, ranks, maxRank)
+			coreCount := 0
+			f.updateNodes(func(_ int, node *fakeNode) {
+				if node.Position^id.Position() <= placement.ComputeCoreRadius(16, len(f.nodes)) {
+					coreCount++
+				}
+			})
+			if ranks := f.listHolderRanks(id); len(ranks) < 16 || ranks[15] >= maxRank || len(ranks) > 16 && ranks[len(ranks)-1] >= coreCount {
+				f.t.Fatalf("block %d or its tile is at ranks %v, expected 16 ranks below %d and further ones below %d", number, ranks, maxRank, coreCount)
 			}
 		}
 	}

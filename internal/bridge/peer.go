@@ -21,9 +21,6 @@ const (
 	transfersPerQueue = 6
 )
 
-// assumedStatus stands for a peer's status until a reply shows it.
-var assumedStatus = wire.Status{Radius: placement.MaxRadius}
-
 // peer is the scheduler's state for one node.
 type peer struct {
 	// Member points into the scheduler's view while the node is listed.

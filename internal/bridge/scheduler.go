@@ -81,8 +81,8 @@ func (s *scheduler) planTask(planned *task, now time.Time) {
 	if s.plan.IsSettled() {
 		s.finishTask(planned)
 	}
-	for _, index := range s.plan.Offers {
-		s.enqueueCopy(planned, s.peers[index], now)
+	for offerIndex, index := range s.plan.Offers {
+		s.enqueueCopy(planned, s.peers[index], s.plan.OfferRanks[offerIndex], now)
 	}
 }
 
@@ -93,13 +93,13 @@ func (s *scheduler) finishTask(finished *task) {
 	finished.onFinished()
 }
 
-func (s *scheduler) enqueueCopy(planned *task, owner *peer, now time.Time) {
+func (s *scheduler) enqueueCopy(planned *task, owner *peer, rank uint8, now time.Time) {
 	attempt := planned.findCopy(owner)
 	if attempt == nil {
 		attempt = &copyAttempt{task: planned, peer: owner}
 		planned.copies = append(planned.copies, attempt)
 	}
-	attempt.isOwner = true
+	attempt.isOwner, attempt.rank = true, rank
 	if attempt.state != copyIdle {
 		return
 	}
@@ -150,6 +150,7 @@ func (s *scheduler) setNodes(nodes []crawl.Node, now time.Time) {
 	for _, known := range s.peers {
 		removed[known.Contact] = known
 	}
+	s.view.CoreRadius = placement.ComputeCoreRadius(s.view.TargetCopies, len(nodes))
 	s.view.Members, s.peers = make([]placement.Member, len(nodes)), make([]*peer, len(nodes))
 	for index, node := range nodes {
 		listed := removed[node.Contact]
@@ -160,7 +161,8 @@ func (s *scheduler) setNodes(nodes []crawl.Node, now time.Time) {
 		s.view.Members[index] = *listed.Member
 		listed.Member, s.peers[index] = &s.view.Members[index], listed
 		if age := now.Sub(listed.statusTime); age > statusLifetime || isBlocked && age > blockedStatusLifetime {
-			listed.Status = assumedStatus
+			// This stands for the peer's status until a reply shows it.
+			listed.Status = wire.Status{Radius: placement.MaxRadius, CoreRadius: s.view.CoreRadius}
 		}
 		if isBlocked {
 			s.resumePeer(listed)
@@ -184,7 +186,7 @@ func (s *scheduler) setNodes(nodes []crawl.Node, now time.Time) {
 // it asks for retries, which are bounded like any others.
 func (s *scheduler) updateStatus(owner *peer, status wire.Status, now time.Time) {
 	status.Flags &= wire.FlagNearlyFull | wire.FlagFull | wire.FlagLeaving
-	isChanged := status.Radius != owner.Status.Radius || status.Flags != owner.Status.Flags
+	isChanged := status.Radius != owner.Status.Radius || status.Flags != owner.Status.Flags || status.RankLimit != owner.Status.RankLimit
 	owner.Status, owner.statusTime = status, now
 	if isChanged {
 		s.replanPeer(owner, now)

@@ -48,6 +48,8 @@ type copyAttempt struct {
 	state copyState
 	// isOwner is whether the task's latest plan has an offer for the peer.
 	isOwner bool
+	// rank is that of the plan's offer.
+	rank uint8
 	// firstRetryTime is when the peer first asked for a later offer.
 	firstRetryTime time.Time
 }
@@ -72,7 +74,7 @@ func (t *task) getHolding(owner *peer) placement.Holding {
 	case attempt != nil && attempt.state == copyConfirmed:
 		return placement.HoldingHeld
 	case attempt != nil && attempt.state == copyDeclined:
-		return placement.HoldingDeclinedUrgent
+		return placement.HoldingDeclined
 	default:
 		return placement.HoldingMissing
 	}

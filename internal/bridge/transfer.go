@@ -78,7 +78,7 @@ func (s *scheduler) startTransfer(owner *peer, level priority, now time.Time) *t
 	}
 	started := &transfer{peer: owner, priority: level, copies: copies, byteCount: byteCount, startTime: now}
 	for _, attempt := range copies {
-		started.items = append(started.items, attempt.task.item)
+		started.items = append(started.items, replication.RankItem(attempt.task.item, attempt.rank))
 	}
 	owner.queues[level].transferCount++
 	owner.lastTransferTime = now

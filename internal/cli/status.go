@@ -67,14 +67,21 @@ func formatNodeRows(status node.Status) [][]string {
 	} else if status.Ready {
 		state = "ready"
 	}
+	radius, peers := fmt.Sprintf("%.3g%% of the ID space", percent*status.Radius), fmt.Sprintf("%d, in a mesh of about %d nodes", status.PeerCount, status.NetworkSize)
+	if status.ProbationEnd != nil {
+		radius += ": the mesh has room, so this new node only routes and caches until about " + status.ProbationEnd.Format(time.RFC3339)
+	}
+	if status.IsCutOff {
+		peers += "; CUT OFF from most of the nodes that it knew"
+	}
 	return [][]string{
 		{"Identity:", status.Identity},
 		{"State:", fmt.Sprintf("%s, up for %s, knows %d blocks", state, time.Duration(status.UptimeSeconds)*time.Second, status.BlockCount)},
 		{"Reachability:", reachabilityTexts[status.Reachability]},
 		{"Disk:", fmt.Sprintf("%s of %s, %d records", units.FormatRoundedSize(status.UsedBytes), units.FormatRoundedSize(status.CapBytes), status.RecordCount)},
 		{"Writes:", writes},
-		{"Radius:", fmt.Sprintf("%.3g%% of the ID space", percent*status.Radius)},
-		{"Peers:", fmt.Sprintf("%d, in a mesh of about %d nodes", status.PeerCount, status.NetworkSize)},
+		{"Radius:", radius},
+		{"Peers:", peers},
 		{"Traffic:", fmt.Sprintf("%s sent, %s received, upload limit %s",
 			units.FormatRoundedSize(int64(status.SentBytes)), units.FormatRoundedSize(int64(status.ReceivedBytes)), units.FormatRate(status.UploadLimit))},
 	}

@@ -11,8 +11,10 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/node/handoff"
+	"github.com/nuvola-mesh/nuvola/internal/node/repair"
+	"github.com/nuvola-mesh/nuvola/internal/node/tiles"
 	"github.com/nuvola-mesh/nuvola/internal/reachability"
-	"github.com/nuvola-mesh/nuvola/internal/repair"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/serving"
@@ -74,11 +76,7 @@ func (n *node) buildParts() {
 	if config.Now != nil {
 		n.fetcher.Now = config.Now
 	}
-	n.repairer = repair.New(repair.Node{
-		Self: n.self, Network: config.Network, Archive: n.archive, Table: n.table, Prober: n.prober, Endpoint: n.endpoint, Logger: n.logger,
-		Sender:    &replication.Sender{Streams: n.streams, NetworkID: config.Network.ID, Throttle: n.uplink.WaitBackground},
-		GetStatus: n.GetStatus, Fetch: n.fetchPiece, Reject: n.penalties.newRejecter(reasonStorage),
-	})
+	n.buildMaintenance()
 	n.gateway = gateway.New(gateway.Config{
 		Backend:    gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n},
 		PrivateKey: n.archive.PrivateKey(),
@@ -94,6 +92,19 @@ func (n *node) buildParts() {
 			return transport.OpenEndpoint(netip.AddrPortFrom(config.Listen.Addr(), 0), config.WrapSocket, config.Network.ID, &n.counters)
 		},
 	}
+}
+
+// buildMaintenance builds the parts that keep the stored records complete and within the cap.
+func (n *node) buildMaintenance() {
+	sender := &replication.Sender{Streams: n.streams, NetworkID: n.config.Network.ID, Throttle: n.uplink.WaitBackground}
+	n.repairer = repair.New(repair.Node{
+		Self: n.self, Network: n.config.Network, Archive: n.archive, Table: n.table, Prober: n.prober, Endpoint: n.endpoint, Logger: n.logger,
+		Sender: sender, GetStatus: n.GetStatus, LookUpPeers: n.lookUpPeers, Reject: n.penalties.newRejecter(reasonStorage),
+	})
+	n.controller = &handoff.Controller{Archive: n.archive, Repairer: n.repairer, Logger: n.logger, StartTime: n.startTime}
+	parts := tiles.Node{Network: n.config.Network, Archive: n.archive, Table: n.table, Logger: n.logger, Fetch: n.fetchPiece}
+	n.tileFollower = &tiles.Follower{Node: parts, IsDraining: n.isDraining}
+	n.auditor = &tiles.Auditor{Node: parts, Endpoint: n.endpoint, Sender: sender, LookUpPeers: n.lookUpPeers}
 }
 
 // startListeners starts to answer peers, browsers and metrics requests.

@@ -40,6 +40,8 @@ func (n *node) joinMesh(ctx context.Context) bool {
 	}
 	n.tasks.Go(func() { n.syncer.Run(n.ctx) })
 	n.reachability.Check(ctx)
+	n.repairer.RunPass(n.ctx)
+	n.controller.UpdateLimits()
 	n.readyTime.Store(new(time.Now()))
 	n.logger.Info("joined the mesh", "peers", n.table.CountUsable(time.Now()), "blocks", n.archive.GetState().Version().Size)
 	n.saveMetadata()

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/reachability"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 )
@@ -39,17 +40,21 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addCounter("nuvola_gateway_requests_total", "Requests from browsers.", n.gateway.RequestCount.Load)
 	addCounter("nuvola_gateway_limited_total", "Requests from browsers that a limit refused.", n.gateway.LimitedCount.Load)
 
-	repairs := &n.repairer.Counters
-	for direction, count := range map[string]*atomic.Uint64{"shrink": &repairs.ShrinkCount, "grow": &repairs.GrowCount} {
+	for direction, count := range map[string]*atomic.Uint64{"shrink": &n.controller.ShrinkCount, "grow": &n.controller.GrowCount} {
 		factory.NewCounterFunc(prometheus.CounterOpts{
 			Name: "nuvola_radius_changes_total", Help: "Changes of the radius.", ConstLabels: prometheus.Labels{"direction": direction},
 		}, func() float64 { return float64(count.Load()) })
 	}
-	addCounter("nuvola_evicted_records_total", "Records deleted after a hand-off.", repairs.EvictedCount.Load)
-	addCounter("nuvola_audited_blocks_total", "Blocks that the coverage audit checked.", repairs.AuditedCount.Load)
-	addCounter("nuvola_audit_missing_blocks_total", "Committed blocks of which the coverage audit found no copy.", repairs.MissingCount.Load)
-	addGauge("nuvola_records_below_target", "Stored records with fewer live copies than the target.", func() float64 { return float64(repairs.BelowTargetCount.Load()) })
-	addGauge("nuvola_records_below_saved", "Stored records with fewer than 8 live copies.", func() float64 { return float64(repairs.BelowSavedCount.Load()) })
+	addCounter("nuvola_evicted_records_total", "Records deleted after a hand-off.", n.controller.EvictedCount.Load)
+	addCounter("nuvola_trimmed_records_total", "Copies deleted inside the radius, as surplus or for space.", n.controller.TrimmedCount.Load)
+	addGauge("nuvola_cut_off", "1 while the node reaches only a minority of the mesh that it knew.", func() float64 { return convertBool(n.repairer.GetSummary().IsCutOff) })
+	addGauge("nuvola_core_radius_ratio", "Fraction of the ID space of which the node keeps every record.", func() float64 {
+		return float64(min(n.archive.CoreRadius.Load(), n.archive.Radius())) / placement.MaxRadius
+	})
+	addCounter("nuvola_audited_blocks_total", "Blocks that the coverage audit checked.", n.auditor.AuditedCount.Load)
+	addCounter("nuvola_audit_missing_blocks_total", "Committed blocks of which the coverage audit found no copy.", n.auditor.MissingCount.Load)
+	addGauge("nuvola_records_below_target", "Stored records with fewer live copies than the target.", func() float64 { return float64(n.repairer.GetSummary().BelowTargetCount) })
+	addGauge("nuvola_records_below_saved", "Stored records with fewer than 8 live copies.", func() float64 { return float64(n.repairer.GetSummary().BelowSavedCount) })
 
 	addGauge("nuvola_unreachable", "1 if peers cannot reach the node's UDP port.", func() float64 {
 		return convertBool(n.reachability.GetState() == reachability.Unreachable)

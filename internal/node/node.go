@@ -20,8 +20,11 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/cache"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
+	"github.com/nuvola-mesh/nuvola/internal/node/handoff"
+	"github.com/nuvola-mesh/nuvola/internal/node/repair"
+	"github.com/nuvola-mesh/nuvola/internal/node/scrub"
+	"github.com/nuvola-mesh/nuvola/internal/node/tiles"
 	"github.com/nuvola-mesh/nuvola/internal/reachability"
-	"github.com/nuvola-mesh/nuvola/internal/repair"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/serving"
@@ -60,6 +63,8 @@ type Config struct {
 	WrapSocket  func(transport.Socket) transport.Socket
 	WrapHandler func(transport.Handler, ed25519.PrivateKey) transport.Handler
 	Now         func() time.Time
+	// InitialUptime lets a test start a mesh that has been running for a while.
+	InitialUptime time.Duration
 }
 
 // node is a running node.
@@ -96,6 +101,9 @@ type node struct {
 	penalties       *penalties
 	fetcher         *fetch.Fetcher
 	repairer        *repair.Repairer
+	controller      *handoff.Controller
+	tileFollower    *tiles.Follower
+	auditor         *tiles.Auditor
 	gateway         *gateway.Gateway
 	reachability    *reachability.Monitor
 }
@@ -114,7 +122,10 @@ func InitDataDirectory(directory string, networkID ledger.Hash, capBytes int64) 
 func Run(ctx context.Context, config Config) error {
 	return runNode(ctx, config, false, func(n *node) error {
 		if n.joinMesh(n.ctx) {
-			n.tasks.Go(func() { n.repairer.Run(n.ctx) })
+			n.startRepair()
+			n.tasks.Go(func() { n.controller.Run(n.ctx) })
+			n.tasks.Go(func() { n.auditor.Run(n.ctx) })
+			n.tasks.Go(func() { scrub.Run(n.ctx, n.archive.Store, n.logger) })
 			n.tasks.Go(func() { n.reachability.Run(n.ctx) })
 			timing.Repeat(n.ctx, saveInterval, n.saveMetadata)
 			n.saveMetadata()
@@ -136,14 +147,20 @@ func Drain(ctx context.Context, config Config) error {
 		if !n.joinMesh(joinCtx) {
 			return fmt.Errorf("nothing was handed off, because no other node answered: %w", joinCtx.Err())
 		}
-		return n.repairer.Drain(n.ctx)
+		n.startRepair()
+		return n.controller.Drain(n.ctx)
 	})
+}
+
+func (n *node) startRepair() {
+	n.tasks.Go(func() { n.repairer.Run(n.ctx) })
+	n.tasks.Go(func() { n.tileFollower.Run(n.ctx) })
 }
 
 // runNode starts a node, calls work, and stops the node.
 func runNode(ctx context.Context, config Config, isDraining bool, work func(*node) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	n := &node{config: config, isDraining: isDraining, logger: cmp.Or(config.Logger, slog.Default()), ctx: ctx, startTime: time.Now(), bootEpoch: rand.Uint32()}
+	n := &node{config: config, isDraining: isDraining, logger: cmp.Or(config.Logger, slog.Default()), ctx: ctx, startTime: time.Now().Add(-config.InitialUptime), bootEpoch: rand.Uint32()}
 	defer func() {
 		cancel()
 		n.tasks.Wait()

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -47,4 +50,13 @@ func (n *node) savePeers() error {
 		return nil // The node's own link is down, and the stored list is its way back.
 	}
 	return n.archive.WriteMetadata(peersMetadataName, wire.Encode(peers))
+}
+
+// lookUpPeers returns up to count other nodes, closest to position first.
+func (n *node) lookUpPeers(ctx context.Context, position uint64, count int) []wire.Contact {
+	const seedCount, answerCount = 8, 3
+	seeds := n.table.FindClosest(position, seedCount, time.Now())
+	peers := routing.LookUpNodes(ctx, n.endpoint, seeds, &wire.FindNodes{Target: position, Count: uint16(count)}, answerCount)
+	peers = slices.DeleteFunc(peers, func(peer wire.Contact) bool { return peer.PublicKey == n.self.PublicKey })
+	return peers[:min(len(peers), count)]
 }

@@ -30,6 +30,10 @@ type Status struct {
 	Radius        float64 `json:"radius"`
 	SentBytes     uint64  `json:"sent_bytes"`
 	ReceivedBytes uint64  `json:"received_bytes"`
+	// ProbationEnd is when a new node expects to begin storing records.
+	ProbationEnd *time.Time `json:"probation_end,omitempty"`
+	// IsCutOff is true while the node reaches only a minority of the mesh that it knew.
+	IsCutOff bool `json:"is_cut_off"`
 	// UploadLimit is in bytes per second; 0 means none.
 	UploadLimit int64 `json:"upload_limit"`
 }
@@ -52,6 +56,8 @@ func (n *node) buildReport() Status {
 		Radius:        n.getRadiusRatio(),
 		SentBytes:     n.counters.SentBytes.Load(),
 		ReceivedBytes: n.counters.ReceivedBytes.Load(),
+		ProbationEnd:  n.controller.GetProbationEnd(),
+		IsCutOff:      n.repairer.GetSummary().IsCutOff,
 		UploadLimit:   n.config.UploadLimit,
 	}
 }

@@ -25,11 +25,17 @@ func (n *node) GetContact() wire.Contact {
 func (n *node) GetStatus() wire.Status {
 	radius, usage := n.archive.Radius(), n.archive.GetUsage()
 	status := wire.Status{
-		Radius:  radius,
-		Reach:   max(radius, usage.Reach),
-		Epoch:   n.bootEpoch + uint32(usage.CorruptCount+usage.UnreadableCount+n.repairer.Counters.GrowCount.Load()),
-		Flags:   n.archive.GetFill().GetFlags(),
-		Version: wire.NewVersion(n.archive.GetState().Version()),
+		Radius:     radius,
+		Reach:      max(radius, usage.Reach),
+		Epoch:      n.bootEpoch + uint32(usage.CorruptCount+usage.UnreadableCount+n.controller.GrowCount.Load()) + n.archive.GetWithdrawalEpoch(),
+		Flags:      n.archive.GetFill().GetFlags(),
+		Version:    wire.NewVersion(n.archive.GetState().Version()),
+		CoreRadius: n.archive.CoreRadius.Load(),
+		RankLimit:  uint8(n.archive.RankLimit.Load()),
+		Uptime:     uint32(time.Since(n.startTime).Seconds()),
+	}
+	if n.repairer.GetSummary().IsCutOff {
+		status.Flags |= wire.FlagCutOff
 	}
 	if n.readyTime.Load() == nil {
 		status.Flags |= wire.FlagSyncing

@@ -1,6 +1,10 @@
 package placement
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/nuvola-mesh/nuvola/network"
+)
 
 // Readiness is how far the hand-off of one record has come.
 type Readiness uint8
@@ -13,6 +17,18 @@ const (
 	// HandOffBlocked means that too few other nodes hold the record or can take it.
 	HandOffBlocked
 )
+
+// GetReadiness returns the state of a hand-off, from a plan that excludes the evicting node.
+func (p *Plan) GetReadiness() Readiness {
+	switch {
+	case !p.IsSettled():
+		return HandOffPending
+	case len(p.Holders) >= network.SavedCopies:
+		return HandOffReady
+	default:
+		return HandOffBlocked
+	}
+}
 
 // Departure is a record that a node wants to evict.
 type Departure struct {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/network"
@@ -13,17 +14,12 @@ const (
 	earlyRepairPeriod = 3 * time.Minute
 	// fullRepairPeriod restores the target within 15 minutes of an outage, with the
 	// grace period of silent peers and time to spare.
-	fullRepairPeriod = 9 * time.Minute
+	fullRepairPeriod = 5 * time.Minute
 	// overdueRepairPeriod is the least time over which the rest is spread.
 	overdueRepairPeriod = time.Minute
 	// MinRepairRate, in bytes per second, finishes a small backlog early.
 	MinRepairRate = 64_000
 )
-
-// CountCopies returns the owners that hold the record or have yet to be asked.
-func (p *Plan) CountCopies() int {
-	return len(p.Holders) + len(p.Inquiries)
-}
 
 // IsPaced reports whether the record is saved, so that its offers can wait.
 func (p *Plan) IsPaced() bool {
@@ -39,4 +35,27 @@ func (v *View) ComputeRepairRate(plan *Plan, size int64, elapsed time.Duration) 
 	}
 	earlyCount := min(len(plan.Offers), max(0, v.GetRepairGoal().LiveCopies-plan.CountCopies()))
 	return float64(earlyCount)*computeCopyRate(earlyRepairPeriod) + float64(len(plan.Offers)-earlyCount)*computeCopyRate(fullRepairPeriod)
+}
+
+// ComputeOfferDelay returns how long the holder at position waits before it
+// makes a plan's offers. The closest holder goes first. The others are
+// standbys, in groups of 4, which usually find that the record has arrived.
+func (v *View) ComputeOfferDelay(plan *Plan, position uint64) time.Duration {
+	const (
+		groupSize    = 4
+		standbyDelay = 20 * time.Second
+		// maxGroup bounds the wait behind closer holders that never offer.
+		maxGroup = 4
+		// shortStandbyDelay applies below the copies that repair keeps at all times.
+		shortStandbyDelay = 4 * time.Second
+	)
+	turn := slices.IndexFunc(plan.Holders, func(index int) bool { return v.Members[index].Position == position })
+	if turn < 0 {
+		turn = len(plan.Holders)
+	}
+	group := time.Duration(min((turn+groupSize-1)/groupSize, maxGroup))
+	if plan.CountCopies() < v.GetRepairGoal().LiveCopies {
+		return group * shortStandbyDelay
+	}
+	return group * standbyDelay
 }

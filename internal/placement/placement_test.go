@@ -49,12 +49,14 @@ func newView(memberCount int) *View {
 func drawView(t *rapid.T) (*View, []Holding) {
 	random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 	view, subnetCount := newView(random.IntN(100)), 1+random.IntN(40)
+	view.CoreRadius = random.Uint64N(40)
 	holdings := make([]Holding, len(view.Members))
 	for index := range view.Members {
 		member := &view.Members[index]
 		member.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(random.IntN(subnetCount)), byte(random.IntN(4))}), 1)
 		member.Status = wire.Status{Radius: random.Uint64N(400), Flags: wire.Flags(random.Uint32() & random.Uint32() & random.Uint32())}
-		member.Liveness, holdings[index] = Liveness(max(0, random.IntN(8)-5)), Holding(random.IntN(5))
+		member.Status.CoreRadius, member.Status.RankLimit = random.Uint64N(60), uint8(random.IntN(20))
+		member.Liveness, holdings[index] = Liveness(max(0, random.IntN(8)-5)), Holding(random.IntN(4))
 	}
 	return view, holdings
 }
@@ -64,23 +66,26 @@ func TestPlanRecordInvariants(t *testing.T) {
 	property.Check(t, func(t *rapid.T) {
 		view, holdings := drawView(t)
 		position := rapid.Uint64Max(127).Draw(t, "position")
-		for _, goal := range []Goal{view.GetPublishGoal(), view.GetRepairGoal(), view.GetHandOffGoal()} {
+		for _, goal := range []Goal{view.GetPublishGoal(), view.GetRepairGoal(), view.GetCutOffGoal()} {
 			view.PlanRecord(&plan, position, goal, func(index int) Holding { return holdings[index] })
 			owners, ownerCounts := slices.Concat(plan.Holders, plan.Inquiries, plan.Offers), map[netip.Prefix]int{}
 			for _, index := range owners {
 				member, holding, isOffered := view.Members[index], holdings[index], slices.Contains(plan.Offers, index)
 				flags, host, subnet := member.Status.Flags, wire.GetHostPrefix(member.Address.Addr()), wire.GetSubnetPrefix(member.Address.Addr())
+				isCore, rank := member.Position^position <= min(member.Status.CoreRadius, view.CoreRadius*3/2), 0
+				if isOffered {
+					rank = int(plan.OfferRanks[slices.Index(plan.Offers, index)])
+				}
 				ownerCounts[host]++
 				ownerCounts[subnet]++
 				for violation, isViolated := range map[string]bool{
-					"exceeds the target":       len(owners) > view.TargetCopies,
+					"exceeds the target":       !isCore && rank >= goal.Copies,
 					"exceeds a subnet limit":   ownerCounts[host] > 1 || ownerCounts[subnet] > 2,
 					"is unavailable":           member.Liveness != Live || flags.Has(wire.FlagLeaving|wire.FlagSyncing),
 					"does not cover it":        member.Position^position > member.Status.Radius,
 					"is misclassified":         slices.Contains(plan.Holders, index) != (holding == HoldingHeld),
-					"is full":                  isOffered && (flags.Has(wire.FlagFull) || holding == HoldingDeclinedUrgent),
-					"needs an urgent offer":    isOffered && !plan.IsUrgent && (flags.Has(wire.FlagNearlyFull) || holding == HoldingDeclined),
-					"must not use its reserve": plan.IsUrgent && goal.UrgentCopies == 0,
+					"is full":                  isOffered && (flags.Has(wire.FlagFull) || holding == HoldingDeclined),
+					"must not use its reserve": !isCore && flags.Has(wire.FlagNearlyFull) && rank >= max(8, int(member.Status.RankLimit)),
 				} {
 					if isViolated {
 						t.Fatalf("goal %+v: owner %d of plan %+v %s", goal, index, plan, violation)
@@ -101,8 +106,9 @@ func TestPlanRecordSelectsClosestEligibleMembers(t *testing.T) {
 		"dead owners":               {5, func(m *Member) { m.Liveness = Dead }, 5, 21},
 		"4 suspected are awaited":   {4, func(m *Member) { m.Liveness = Suspected }, 4, 16},
 		"7 suspected leave 12 live": {7, func(m *Member) { m.Liveness = Suspected }, 7, 19},
-		"nearly full":               {200, func(m *Member) { m.Status.Flags = wire.FlagNearlyFull }, 0, 10},
-		"rank limit":                {MaxOwnerRank - 3, func(m *Member) { m.Status.Radius = 0 }, MaxOwnerRank - 3, MaxOwnerRank},
+		"nearly full":               {200, func(m *Member) { m.Status.Flags = wire.FlagNearlyFull }, 0, 8},
+		"rank limit of 11":          {200, func(m *Member) { m.Status.Flags, m.Status.RankLimit = wire.FlagNearlyFull, 11 }, 0, 11},
+		"beyond a lookup":           {MaxOwnerRank - 3, func(m *Member) { m.Status.Radius = 0 }, MaxOwnerRank - 3, MaxOwnerRank},
 	} {
 		view := newView(200)
 		for index := range test.modifiedCount {
@@ -147,19 +153,15 @@ func TestDecideRadiusInvariants(t *testing.T) {
 
 func TestShrunkRadiusIsLargestThatFreesReserve(t *testing.T) {
 	property.Check(t, func(t *rapid.T) {
-		sizes, empty := rapid.SliceOf(rapid.Int64Range(1, 500)).Draw(t, "sizes"), Fill{Capacity: 1000}
-		radius := empty.ComputeShrunkRadius(func(yield func(uint64, int64) bool) {
-			for index, size := range sizes {
-				if !yield(uint64(index+1), size) {
-					return
-				}
-			}
-		})
+		var copies []Copy
+		for index, size := range rapid.SliceOf(rapid.Int64Range(1, 500)).Draw(t, "sizes") {
+			copies = append(copies, Copy{Distance: uint64(index + 1), Size: size})
+		}
+		radius := Fill{Capacity: 1000}.ComputeShrunkRadius(slices.Values(copies))
 		var totalSize int64
-		for index, size := range sizes {
-			totalSize += size
-			if empty.HasRoom(totalSize, false) != (uint64(index+1) <= radius) {
-				t.Fatalf("radius is %d, and the records up to distance %d have %d bytes", radius, index+1, totalSize)
+		for _, held := range copies {
+			if totalSize += held.Size; totalSize <= 10*releasePercent != (held.Distance <= radius) {
+				t.Fatalf("radius is %d, and the records up to distance %d have %d bytes", radius, held.Distance, totalSize)
 			}
 		}
 	})
@@ -168,8 +170,8 @@ func TestShrunkRadiusIsLargestThatFreesReserve(t *testing.T) {
 func TestFillLevelsHaveHysteresis(t *testing.T) {
 	for used := range int64(1001) {
 		fill := Fill{Used: used, Capacity: 1000}
-		if fill.NeedsShrink() && (fill.HasRoom(0, false) || fill.GetFlags() == 0) || fill.CanGrow() && fill.GetFlags() != 0 ||
-			!fill.HasRoom(1000-used, true) || fill.HasRoom(1001-used, true) {
+		if used >= 10*releasePercent && (fill.HasRoom(0, PriorityOptional) || fill.GetFlags() == 0) || fill.CanGrow() && fill.GetFlags() != 0 ||
+			used <= 10*releasePercent && fill.NeedsSpace() || !fill.HasRoom(1000-used, PriorityEssential) || fill.HasRoom(1001-used, PriorityEssential) {
 			t.Fatalf("fill %+v has contradictory levels", fill)
 		}
 	}

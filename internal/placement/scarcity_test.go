@@ -18,24 +18,21 @@ func TestPublishingUsesOnlyTheClosestReserves(t *testing.T) {
 	markNearlyFull(view.Members[:20])
 	var plan Plan
 	view.PlanRecord(&plan, 0, view.GetPublishGoal(), func(int) Holding { return HoldingMissing })
-	if expected := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21, 22}; !slices.Equal(plan.Offers, expected) {
+	if expected := []int{0, 1, 2, 3, 4, 5, 6, 7, 20, 21, 22}; !slices.Equal(plan.Offers, expected) {
 		t.Errorf("offers are %v, expected %v", plan.Offers, expected)
 	}
 }
 
-func TestCrowdedViewCreatesNoSurplusCopies(t *testing.T) {
+func TestNewcomerDisplacesNoHolderUnlessClosest(t *testing.T) {
 	for name, test := range map[string]struct {
-		nearlyFullCount, holderEnd int
-		newcomers, expectedOffers  []int
+		holderEnd                 int
+		newcomers, expectedOffers []int
 	}{
-		"ample space":      {19, 18, []int{6, 9}, []int{6, 9}},
-		"at the target":    {20, 18, []int{6, 9}, nil},
-		"one copy short":   {20, 17, []int{6, 9}, []int{6}},
-		"closest newcomer": {20, 18, []int{3, 9}, []int{3}},
+		"at the target":    {18, []int{8, 11}, nil},
+		"one copy short":   {17, []int{8, 11}, []int{8}},
+		"closest newcomer": {18, []int{7, 11}, []int{7}},
 	} {
 		view := newView(60)
-		markNearlyFull(view.Members[60-test.nearlyFullCount:])
-		view.UpdateCrowding()
 		var plan Plan
 		view.PlanRecord(&plan, 0, view.GetRepairGoal(), func(index int) Holding {
 			if index >= test.holderEnd || slices.Contains(test.newcomers, index) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -48,7 +49,7 @@ type admission struct {
 
 // decideVerdicts returns the verdicts for an offer, and the claim on the records that
 // it asks for. The caller must release the claim.
-func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, flags wire.Flags, now time.Time) ([]wire.Verdict, *claim) {
+func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, status wire.Status, now time.Time) ([]wire.Verdict, *claim) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	granted := &claim{sender: wire.GetSenderKey(from), expiry: now.Add(claimGracePeriod)}
@@ -58,18 +59,19 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, flags
 	for index, item := range offer.Items {
 		size := granted.size + a.archive.EstimateSize(int(item.Size))
 		other := a.byID[item.ID]
+		priority := placement.PrioritizeCopy(status, a.archive.GetDistance(item.ID.Position()), int(item.Rank))
 		switch {
-		case flags.Has(wire.FlagSyncing):
+		case status.Flags.Has(wire.FlagSyncing):
 			verdicts[index] = wire.VerdictRetry
-		case flags.Has(wire.FlagLeaving) || !a.archive.Covers(item.ID.Position()):
+		case status.Flags.Has(wire.FlagLeaving) || !a.archive.Covers(item.ID.Position()):
 			verdicts[index] = wire.VerdictDeclined
 		case a.archive.Has(item.ID):
 			verdicts[index] = wire.VerdictHeld
 		case other != nil && other.isActive(now):
 			verdicts[index] = wire.VerdictRetry
-		case hasWriteFault || !fill.HasRoom(size, offer.IsUrgent):
+		case hasWriteFault || !fill.HasRoom(size, priority):
 			verdicts[index] = wire.VerdictDeclined
-		case incomingSize >= maxIncomingBytes || senderSize >= maxSenderBytes || !fill.HasRoom(incomingSize+size, offer.IsUrgent):
+		case incomingSize >= maxIncomingBytes || senderSize >= maxSenderBytes || !fill.HasRoom(incomingSize+size, priority):
 			verdicts[index] = wire.VerdictRetry
 		default:
 			verdicts[index] = wire.VerdictSend

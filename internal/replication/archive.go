@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
@@ -17,6 +18,11 @@ import (
 type Archive struct {
 	*store.Store
 	Keeper *statesync.Keeper
+	// CoreRadius and RankLimit are those of the node's wire.Status. Package handoff sets them.
+	CoreRadius atomic.Uint64
+	RankLimit  atomic.Uint32
+
+	withdrawals withdrawals
 }
 
 // GetState returns the node's commitment state.

@@ -42,6 +42,22 @@ func (m *memoryItem) Describe() wire.OfferItem {
 func (m *memoryItem) ReadEncoded() ([]byte, error)             { return m.encoded, nil }
 func (m *memoryItem) ReadCanonical() (record.Canonical, error) { return m.canonical, nil }
 
+type rankedItem struct {
+	Item
+	rank uint8
+}
+
+// RankItem returns item with the given wire.OfferItem.Rank in place of 0.
+func RankItem(item Item, rank uint8) Item {
+	return rankedItem{item, rank}
+}
+
+func (r rankedItem) Describe() wire.OfferItem {
+	description := r.Item.Describe()
+	description.Rank = r.rank
+	return description
+}
+
 // Outcome is what an offer or a challenge established about one record.
 type Outcome uint8
 

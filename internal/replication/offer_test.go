@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/statesync"
@@ -56,9 +57,9 @@ func newFixture(t *testing.T, mesh *testmesh.Mesh, capBytes int64, blockCount in
 	return f
 }
 
-func (f *fixture) offerItems(isUrgent bool, items []replication.Item) []replication.Outcome {
+func (f *fixture) offerItems(isPublished bool, items []replication.Item) []replication.Outcome {
 	f.t.Helper()
-	result, err := f.mesh.Requester.Offer(f.t.Context(), f.contact, f.history.State, items, isUrgent)
+	result, err := f.mesh.Requester.Offer(f.t.Context(), f.contact, f.history.State, items, isPublished)
 	testmesh.RequireNoError(f.t, err)
 	return result.Outcomes
 }
@@ -146,14 +147,18 @@ func TestHeldRecordIsNotConfirmedWhileSyncingLeavingOrOutsideRadius(t *testing.T
 	})
 }
 
-func TestOnlyUrgentOffersUseReserve(t *testing.T) {
+func TestOnlyLowRanksUseReserve(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		f := newFixture(t, mesh, store.MinCap, 100)
-		for _, isUrgent := range []bool{false, true} {
-			outcomes := f.offerItems(isUrgent, testmesh.NewItems(f.history.Records...))
+		for _, rank := range []uint8{8, 7} {
+			items := testmesh.NewItems(f.history.Records...)
+			for index, item := range items {
+				items[index] = replication.RankItem(item, rank)
+			}
+			outcomes := f.offerItems(true, items)
 			testmesh.RequireEqual(t, "index of the first declined record", slices.Index(outcomes, declined), f.archive.GetUsage().RecordCount)
-			if fill := f.archive.GetFill(); fill.Used == 0 || fill.Used > fill.Capacity || fill.HasRoom(0, false) == isUrgent {
-				t.Fatalf("fill is %+v after an offer with isUrgent=%t", fill, isUrgent)
+			if fill := f.archive.GetFill(); fill.Used == 0 || fill.Used > fill.Capacity || fill.HasRoom(0, placement.PriorityOptional) != (rank == 8) {
+				t.Fatalf("fill is %+v after an offer of rank %d", fill, rank)
 			}
 		}
 	})

@@ -46,7 +46,7 @@ func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Sta
 // ReceiveOffer runs the receiving side of an offer on a stream that enforces progress.
 func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) error {
 	reply := &wire.OfferReply{Status: r.getStatus(), NeedsState: offer.Version.IsNewerThan(r.archive.GetState().Version())}
-	verdicts, granted := r.admission.decideVerdicts(offer, stream.RemoteAddress(), reply.Status.Flags, time.Now())
+	verdicts, granted := r.admission.decideVerdicts(offer, stream.RemoteAddress(), reply.Status, time.Now())
 	defer r.admission.releaseClaim(granted)
 	buffered := &bufferedStream{Stream: stream, total: &r.bufferedBytes}
 	defer buffered.releaseBytes()
@@ -65,7 +65,7 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	}
 	proofs := make([][]byte, len(offer.Items))
 	records, err := r.receiveRecords(stream, offer, verdicts, proofs)
-	if !offer.IsUrgent && len(records) > 0 {
+	if !offer.IsPublished && len(records) > 0 {
 		r.onRepair()
 	}
 	r.admission.retainClaim(granted)
@@ -149,7 +149,7 @@ func (r *Receiver) buildConfirmation(challenge *wire.Challenge, proofs [][]byte)
 	flags := status.Flags
 	for index, id := range challenge.IDs {
 		switch {
-		case status.Flags.Has(wire.FlagSyncing|wire.FlagLeaving) || !r.archive.Covers(id.Position()) || !r.archive.Has(id):
+		case status.Flags.Has(wire.FlagSyncing|wire.FlagLeaving) || !r.archive.IsConfirmable(id):
 			proofs[index] = nil
 		case proofs[index] == nil && slices.Index(challenge.IDs, id) == index:
 			if canonical, err := r.archive.NewItem(store.Entry{ID: id}).ReadCanonical(); err == nil {
@@ -171,8 +171,8 @@ func (r *Receiver) buildConfirmation(challenge *wire.Challenge, proofs [][]byte)
 func (r *Receiver) AnswerInventory(inventory *wire.Inventory) *wire.InventoryReply {
 	reply := &wire.InventoryReply{Status: r.getStatus(), IsHeld: make([]bool, len(inventory.Positions))}
 	for index, position := range inventory.Positions {
-		_, isStored := r.archive.Find(position)
-		reply.IsHeld[index] = isStored && r.archive.Covers(position)
+		entry, isStored := r.archive.Find(position)
+		reply.IsHeld[index] = isStored && r.archive.IsConfirmable(entry.ID)
 	}
 	return reply
 }

@@ -30,9 +30,9 @@ type Sender struct {
 // them; the peer receives it if its own is older, so an offer of no items
 // delivers a checkpoint. A wrong proof gives record.ErrInvalidConfirmation, and
 // a peer without capacity for the offer gives transport.ErrBusy.
-func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment.State, items []Item, isUrgent bool) (Result, error) {
+func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment.State, items []Item, isPublished bool) (Result, error) {
 	challenge := newChallenge(items)
-	offer := &wire.Offer{Nonce: challenge.Nonce, Version: wire.NewVersion(state.Version()), IsUrgent: isUrgent}
+	offer := &wire.Offer{Nonce: challenge.Nonce, Version: wire.NewVersion(state.Version()), IsPublished: isPublished}
 	for _, item := range items {
 		offer.Items = append(offer.Items, item.Describe())
 	}

@@ -18,9 +18,11 @@ const (
 	// A peer that is down is probed again after half its downtime, within these bounds.
 	minRetryInterval = 10 * time.Second
 	maxRetryInterval = 5 * time.Minute
+	// minFarRetryInterval applies to a peer that is no partner.
+	minFarRetryInterval = 75 * time.Second
 	// AbsenceGracePeriod is how long repair waits for a silent peer. It outlasts
-	// a reboot or a 60-second pause.
-	AbsenceGracePeriod = 75 * time.Second
+	// a reboot or a partition of minutes, and leaves paced repair its time within 15 minutes.
+	AbsenceGracePeriod = 330 * time.Second
 	// removalDelay is how long a peer is down before it leaves the table.
 	removalDelay = 15 * time.Minute
 	// banDuration doubles with each further offense, up to maxBanDoublings times.
@@ -42,7 +44,7 @@ func (p *Peer) GetLiveness(now time.Time) placement.Liveness {
 
 // IsPlacementEqual compares the fields of a status that placement depends on.
 func IsPlacementEqual(a, b wire.Status) bool {
-	return a.Radius == b.Radius && a.Epoch == b.Epoch && a.Flags == b.Flags
+	return a.Radius == b.Radius && a.Epoch == b.Epoch && a.Flags == b.Flags && a.CoreRadius == b.CoreRadius && a.RankLimit == b.RankLimit
 }
 
 // NeedsProbe reports whether an answer from contact would change the table.
@@ -180,9 +182,13 @@ func (t *Table) getProbeTime(peer *Peer) time.Time {
 	interval := farProbeInterval
 	switch downtime := peer.LastFailure.Sub(peer.DownSince); {
 	case !peer.DownSince.IsZero() && peer.IsPartner:
-		return peer.LastFailure.Add(min(max(downtime/2, minRetryInterval), maxRetryInterval))
+		interval = min(max(downtime/2, minRetryInterval), maxRetryInterval)
+		if downtime < AbsenceGracePeriod {
+			interval = min(interval, AbsenceGracePeriod-downtime)
+		}
+		return peer.LastFailure.Add(interval)
 	case !peer.DownSince.IsZero():
-		return peer.LastFailure.Add(min(max(2*downtime, AbsenceGracePeriod), maxRetryInterval))
+		return peer.LastFailure.Add(min(max(2*downtime, minFarRetryInterval), maxRetryInterval))
 	case peer.Status.Flags.Has(wire.FlagSyncing) && peer.IsPartner:
 		interval = minRetryInterval
 	case peer.IsPartner:

@@ -65,14 +65,14 @@ func TestMostRedirectsOfBurstOmitEnvelope(t *testing.T) {
 func TestSustainedLoadLeavesCachesButNotOwners(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		mesh.Config.TargetCopies = network.SavedCopies
-		nodes := mesh.StartNodes(network.SavedCopies+1, func(config *node.Config) { config.UploadLimit = uploadLimit })
+		nodes := mesh.StartNodes(3*network.SavedCopies, func(config *node.Config) { config.UploadLimit = uploadLimit })
 		history := testmesh.NewLedger(t, mesh.Signers, 1, 1, uploadLimit/2)
 		id := history.Records[0].ID()
 		slices.SortFunc(nodes, func(a, b *testmesh.Node) int { return cmp.Compare(a.Position^id.Position(), b.Position^id.Position()) })
 		for _, owner := range nodes[:network.SavedCopies] {
 			owner.StoreRecords(history.State, history.Records...)
 		}
-		for asked, expected := range map[*testmesh.Node]wire.Availability{nodes[0]: wire.AvailabilityHeld, nodes[network.SavedCopies]: wire.AvailabilityBusy} {
+		for asked, expected := range map[*testmesh.Node]wire.Availability{nodes[0]: wire.AvailabilityHeld, nodes[len(nodes)-1]: wire.AvailabilityBusy} {
 			getBody := func() *wire.GetReply { return sendGet(asked, content.KindBody, content.ByNumber(0)) }
 			testmesh.WaitUntil(t, time.Minute, "the node serves the body", func() bool { return getBody().Availability == wire.AvailabilityHeld })
 			request := wire.GetRange{Kind: content.KindBody, ID: id, Tag: getBody().Tag, ChunkCount: 10}

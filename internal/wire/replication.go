@@ -59,6 +59,9 @@ type OfferItem struct {
 	ID content.ID
 	// Size is an upper bound of the length of the encoded record.
 	Size uint32
+	// Rank is the number of copies that take precedence over the offered one.
+	// It decides how much of its reserve a nearly full node uses.
+	Rank uint8
 }
 
 // Offer opens a stream that places records on a node:
@@ -72,10 +75,9 @@ type Offer struct {
 	Nonce Nonce
 	// Version is that of the sender's checkpoint, which commits to the records.
 	Version Version
-	// IsUrgent marks new content and records with few copies, which may use a
-	// node's reserve.
-	IsUrgent bool
-	Items    []OfferItem
+	// IsPublished is false for repair, which shows the receiver that it is catching up.
+	IsPublished bool
+	Items       []OfferItem
 }
 
 func (m *Offer) checkLimits() error {

@@ -9,13 +9,16 @@ const (
 	// FlagSyncing means that the node has not yet adopted its peers' newest
 	// checkpoint. It confirms nothing and never reports content as absent.
 	FlagSyncing Flags = 1 << iota
-	// FlagNearlyFull means that the node accepts only urgent offers.
+	// FlagNearlyFull means that the node accepts only the copies that
+	// Status.CoreRadius and Status.RankLimit describe.
 	FlagNearlyFull
 	// FlagFull means that the node accepts no offers.
 	FlagFull
 	// FlagLeaving means that the node still serves what it holds but never
 	// counts as a holder, because it is draining or is unreachable from outside.
 	FlagLeaving
+	// FlagCutOff means that the node reaches only a minority of the mesh that it knew.
+	FlagCutOff
 )
 
 // Has reports whether any flag of mask is set.
@@ -47,6 +50,12 @@ type Status struct {
 	Epoch   uint32
 	Flags   Flags
 	Version Version
+	// CoreRadius is the distance within which the node keeps every record, however many copies exist.
+	CoreRadius uint64
+	// RankLimit is the copy count below which a nearly full node makes room for a record.
+	RankLimit uint8
+	// Uptime is the seconds since the node started.
+	Uptime uint32
 }
 
 // Ping asks for a Pong. A node also introduces itself with it, and announces

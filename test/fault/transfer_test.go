@@ -64,7 +64,7 @@ func TestStalledSenderDoesNotBlockKey(t *testing.T) {
 			t.Parallel()
 			m := createMesh(t, 2)
 			m.start(m.nodes)
-			offer := &wire.Offer{IsUrgent: true, Items: []wire.OfferItem{{ID: m.readBlockID(1), Size: announcedSize}}}
+			offer := &wire.Offer{IsPublished: true, Items: []wire.OfferItem{{ID: m.readBlockID(1), Size: announcedSize}}}
 			stream, err := m.openPeer().Streams.Open(t.Context(), m.nodes[0].Contact, offer)
 			requireNoError(t, err)
 			var reply wire.OfferReply

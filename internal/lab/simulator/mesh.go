@@ -114,7 +114,6 @@ func (m *mesh) rebuildView() {
 	for index, n := range m.members {
 		m.view.Members[index], n.store.Member = *n.store.Member, &m.view.Members[index]
 	}
-	m.view.UpdateCrowding()
 }
 
 // computePrefixBits returns the length of the longest prefix that is expected to have nodeCount nodes.

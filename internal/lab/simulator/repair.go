@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // publishRecords places every record, in random order, before simulated time starts.
@@ -36,9 +37,7 @@ func (m *mesh) planRecord(planned *record, goal placement.Goal) *placement.Plan 
 		switch {
 		case slices.Contains(planned.holders, n):
 			return placement.HoldingHeld
-		case !n.store.HasRoom(m.recordSize, true):
-			return placement.HoldingDeclinedUrgent
-		case !n.store.HasRoom(m.recordSize, false):
+		case !n.store.HasRoom(m.recordSize, placement.PriorityEssential):
 			return placement.HoldingDeclined
 		default:
 			return placement.HoldingMissing
@@ -131,16 +130,16 @@ func (m *mesh) advanceStorage() (minCopies int) {
 // transfers delay later repair.
 func (m *mesh) adjustRadius(n *node) {
 	s := n.store
-	if !s.NeedsShrink() {
+	if !s.NeedsSpace() {
 		return
 	}
 	sortByDistance(s.records, n.Position)
 	countWithin := func(radius uint64) int {
 		return sort.Search(len(s.records), func(index int) bool { return s.records[index].position^n.Position > radius })
 	}
-	current, desired := s.Status.Radius, s.ComputeShrunkRadius(func(yield func(uint64, int64) bool) {
+	current, desired := s.Status.Radius, s.ComputeShrunkRadius(func(yield func(placement.Copy) bool) {
 		for _, held := range s.records {
-			if !yield(held.position^n.Position, m.recordSize) {
+			if !yield(placement.Copy{Distance: held.position ^ n.Position, Size: m.recordSize}) {
 				return
 			}
 		}
@@ -161,11 +160,11 @@ func (m *mesh) adjustRadius(n *node) {
 }
 
 func (m *mesh) handOffRecord(departing *record) placement.Readiness {
-	plan := m.planRecord(departing, m.view.GetHandOffGoal())
+	plan := m.planRecord(departing, m.view.GetRepairGoal())
 	for _, index := range plan.Offers {
-		m.transferRecord(&offer{record: departing, senders: departing.holders, isUrgent: plan.IsUrgent}, m.members[index], maxTime)
+		m.transferRecord(&offer{record: departing, senders: departing.holders}, m.members[index], maxTime)
 	}
-	if otherCount := departing.countCopies(m.now) - 1; otherCount < m.view.GetMinCopies() {
+	if otherCount := departing.countCopies(m.now) - 1; otherCount < network.SavedCopies {
 		return placement.HandOffBlocked
 	}
 	return placement.HandOffReady

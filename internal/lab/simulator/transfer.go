@@ -12,15 +12,15 @@ import (
 
 // offer is a record that any of senders may transfer to each of owners.
 type offer struct {
-	record            *record
-	senders, owners   []*node
-	isPaced, isUrgent bool
+	record          *record
+	senders, owners []*node
+	isPaced         bool
 }
 
 // planOffer converts the latest plan, which is that of planned, and adds its share to the holders' repair rates.
 func (m *mesh) planOffer(planned *record) *offer {
 	planned.shortSince = cmp.Or(planned.shortSince, m.now)
-	result, elapsed := &offer{record: planned, isPaced: m.plan.IsPaced(), isUrgent: m.plan.IsUrgent}, m.now-planned.shortSince
+	result, elapsed := &offer{record: planned, isPaced: m.plan.IsPaced()}, m.now-planned.shortSince
 	for _, index := range m.plan.Offers {
 		result.owners = append(result.owners, m.members[index])
 	}
@@ -68,7 +68,7 @@ func (m *mesh) findSender(sent *offer, deadline time.Duration) (sender *store) {
 // can start before deadline. It reports whether a sender was ready.
 func (m *mesh) transferRecord(sent *offer, owner *node, deadline time.Duration) (hasSender bool) {
 	sender := m.findSender(sent, deadline)
-	if sender == nil || !owner.isLive(m.now) || owner.store.downlinkIdleTime >= deadline || !owner.store.HasRoom(m.recordSize, sent.isUrgent) {
+	if sender == nil || !owner.isLive(m.now) || owner.store.downlinkIdleTime >= deadline || !owner.store.HasRoom(m.recordSize, placement.PriorityEssential) {
 		return sender != nil
 	}
 	chargeRecord := func(idleTime *time.Duration, bytesPerSecond float64) {

@@ -17,22 +17,12 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
-	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
-
-// startHolders starts nodes that all hold every block of a new ledger.
-func startHolders(t *testing.T, mesh *testmesh.Mesh, nodeCount, blockCount, dataSize int) ([]*testmesh.Node, *testmesh.Ledger) {
-	nodes, history := mesh.StartNodes(nodeCount, nil), testmesh.NewLedger(t, mesh.Signers, blockCount, blockCount, dataSize)
-	for _, holder := range nodes {
-		holder.StoreRecords(history.State, history.Records...)
-	}
-	return nodes, history
-}
 
 func waitForCopies(t *testing.T, timeout time.Duration, nodes []*testmesh.Node, copyCount int, records ...*record.Record) {
 	t.Helper()
@@ -41,26 +31,26 @@ func waitForCopies(t *testing.T, timeout time.Duration, nodes []*testmesh.Node, 
 	})
 }
 
-// readStoredRecords stops a node and returns the records on its disk, at any distance.
-func readStoredRecords(t *testing.T, holder *testmesh.Node) map[content.ID][]byte {
-	holder.Stop()
-	opened, err := store.Open(store.Options{Directory: holder.Config.DataDirectory, NetworkID: holder.Config.Network.ID, Cap: holder.Config.Cap})
-	testmesh.RequireNoError(t, err)
-	defer opened.Close()
-	records := map[content.ID][]byte{}
-	for _, entry := range opened.List() {
-		records[entry.ID], err = opened.Get(entry.ID)
-		testmesh.RequireNoError(t, err)
+// findRankDistance returns the distance from block to the node that has rank closer ones.
+func findRankDistance(nodes []*testmesh.Node, block *record.Record, rank int) uint64 {
+	var distances []uint64
+	for _, ranked := range nodes {
+		distances = append(distances, ranked.Position^block.ID().Position())
 	}
-	return records
+	slices.Sort(distances)
+	return distances[rank]
 }
 
 func TestRepairFillsClosestNodesAndReplacesDeadOnes(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		const targetCopies = 10
 		mesh.Config.TargetCopies = targetCopies
-		nodes, history := mesh.StartNodes(12, nil), testmesh.NewLedger(t, mesh.Signers, 1, 1, 100)
-		block := history.Records[0]
+		nodes, history := mesh.StartNodes(40, nil), testmesh.NewLedger(t, mesh.Signers, 200, 200, 100)
+		time.Sleep(10 * time.Second)
+		// Where few cores cover a block, the target alone decides its owners.
+		block := slices.MinFunc(history.Records, func(a, b *record.Record) int {
+			return cmp.Compare(findRankDistance(nodes, b, targetCopies), findRankDistance(nodes, a, targetCopies))
+		})
 		slices.SortFunc(nodes, func(a, b *testmesh.Node) int {
 			return cmp.Compare(a.Position^block.ID().Position(), b.Position^block.ID().Position())
 		})
@@ -79,7 +69,7 @@ func TestRepairFillsClosestNodesAndReplacesDeadOnes(t *testing.T) {
 func TestNewNodeReceivesEachRecordOnceAndThenIdles(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		const blockCount, dataSize = 8, 50_000
-		_, history := startHolders(t, mesh, 4, blockCount, dataSize)
+		_, history := mesh.StartHolders(4, blockCount, dataSize)
 		joinDatagrams := mesh.CaptureDatagrams(func() {
 			waitForCopies(t, 30*time.Second, mesh.StartNodes(1, nil), 1, history.Records...)
 			time.Sleep(time.Minute)
@@ -96,7 +86,7 @@ func TestNewNodeReceivesEachRecordOnceAndThenIdles(t *testing.T) {
 
 func TestCorruptRecordIsReplaced(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, history := startHolders(t, mesh, 2, 1, 100)
+		nodes, history := mesh.StartHolders(2, 1, 100)
 		block, corruptedCount := history.Records[0], 0
 		time.Sleep(time.Minute)
 		testmesh.RequireNoError(t, filepath.WalkDir(nodes[0].Config.DataDirectory, func(path string, _ fs.DirEntry, err error) error {
@@ -109,7 +99,7 @@ func TestCorruptRecordIsReplaced(t *testing.T) {
 		}))
 		testmesh.RequireEqual(t, "corrupted file count", corruptedCount, 1)
 		time.Sleep(time.Minute)
-		testmesh.RequireEqual(t, "stored record", readStoredRecords(t, nodes[0])[block.ID()], block.Encode())
+		testmesh.RequireEqual(t, "stored record", nodes[0].ReadStoredRecords()[block.ID()], block.Encode())
 	})
 }
 
@@ -122,13 +112,13 @@ func TestFullTileCompletesProofsAndDiscardsReplacedBlock(t *testing.T) {
 		holder.StoreRecords(history.State)
 		time.Sleep(time.Minute)
 		block, tile := history.Records[0], history.GetTile(0)
-		testmesh.RequireEqual(t, "stored records", readStoredRecords(t, holder), map[content.ID][]byte{block.ID(): block.Encode(), tile.ID(): tile.Encode()})
+		testmesh.RequireEqual(t, "stored records", holder.ReadStoredRecords(), map[content.ID][]byte{block.ID(): block.Encode(), tile.ID(): tile.Encode()})
 	})
 }
 
 func TestFalseInventoryClaimIsBanned(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, _ := startHolders(t, mesh, 2, 1, 100)
+		nodes, _ := mesh.StartHolders(2, 1, 100)
 		mesh.StartNodes(1, func(config *node.Config) {
 			config.WrapHandler = interceptRequests(func(request *transport.Request, next transport.Handler) {
 				if _, isInventory := request.Message.(*wire.Inventory); isInventory {
@@ -164,7 +154,7 @@ func TestOnlySavedRecordsAreRepairedAtLimitedPace(t *testing.T) {
 	const blockCount, dataSize = 20, 1_100_000
 	for holderCount, isPaced := range map[int]bool{network.SavedCopies - 1: false, network.SavedCopies: true} {
 		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-			_, history := startHolders(t, mesh, holderCount, blockCount, dataSize)
+			_, history := mesh.StartHolders(holderCount, blockCount, dataSize)
 			time.Sleep(time.Minute)
 			added := mesh.StartNodes(1, nil)
 			time.Sleep(15 * time.Second)

@@ -1,4 +1,4 @@
-package repair_test
+package handoff_test
 
 import (
 	"bytes"
@@ -34,7 +34,7 @@ func drainNodes(t *testing.T, nodes []*testmesh.Node, capBytes int64) error {
 func countMinStoredCopies(t *testing.T, nodes []*testmesh.Node, records []*record.Record) int {
 	copyCounts := make([]int, len(records))
 	for _, holder := range nodes {
-		stored := readStoredRecords(t, holder)
+		stored := holder.ReadStoredRecords()
 		for index, expected := range records {
 			if bytes.Equal(stored[expected.ID()], expected.Encode()) {
 				copyCounts[index]++
@@ -48,7 +48,7 @@ func countMinStoredCopies(t *testing.T, nodes []*testmesh.Node, records []*recor
 func TestTwoShrinkingNodesDoNotRelyOnEachOther(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		mesh.Config.TargetCopies = network.SavedCopies
-		nodes, history := startHolders(t, mesh, network.SavedCopies+1, 2, 100)
+		nodes, history := mesh.StartHolders(network.SavedCopies+1, 2, 100)
 		// Unlike a cap of 0, a cap of 1 byte does not set FlagLeaving.
 		err := drainNodes(t, nodes[:2], 1)
 		if copyCount := countMinStoredCopies(t, nodes, history.Records); err == nil || copyCount < network.SavedCopies {
@@ -59,7 +59,7 @@ func TestTwoShrinkingNodesDoNotRelyOnEachOther(t *testing.T) {
 
 func TestDrainDeletesOnlyAfterOtherNodesTakeOver(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, history := startHolders(t, mesh, 2, 3, 100)
+		nodes, history := mesh.StartHolders(2, 3, 100)
 		nodes[0].Stop()
 		nodes[1].Stop()
 		mesh.StartNodes(network.SavedCopies-1, nil)
@@ -70,7 +70,7 @@ func TestDrainDeletesOnlyAfterOtherNodesTakeOver(t *testing.T) {
 
 		mesh.StartNodes(1, nil)
 		testmesh.RequireNoError(t, drainNodes(t, nodes, 0))
-		testmesh.RequireEqual(t, "record count", len(readStoredRecords(t, nodes[0]))+len(readStoredRecords(t, nodes[1])), 0)
+		testmesh.RequireEqual(t, "record count", len(nodes[0].ReadStoredRecords())+len(nodes[1].ReadStoredRecords()), 0)
 		testmesh.RequireEqual(t, "copy count", countMinStoredCopies(t, mesh.Nodes, history.Records), network.SavedCopies)
 	})
 }

@@ -1,8 +1,10 @@
-package repair
+// Package scrub finds corrupt records by reading all of them in turn.
+package scrub
 
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/store"
@@ -19,20 +21,20 @@ const (
 	minBatchSize        = 100_000
 )
 
-// scrubRecords reads every record in turn until ctx ends. The store deletes a
+// Run reads every record in turn until ctx ends. The store deletes a
 // corrupt record, which changes the node's epoch, and the neighbors then offer it again.
-func (r *Repairer) scrubRecords(ctx context.Context) {
-	for batchSize := int64(firstSweepBatchSize); ; batchSize = max(minBatchSize, r.Archive.GetUsage().RecordBytes/int64(laterSweepDuration/scrubInterval)) {
+func Run(ctx context.Context, records *store.Store, logger *slog.Logger) {
+	for batchSize := int64(firstSweepBatchSize); ; batchSize = max(minBatchSize, records.GetUsage().RecordBytes/int64(laterSweepDuration/scrubInterval)) {
 		budget := batchSize
-		for _, entry := range r.Archive.List() {
+		for entry := range records.All() {
 			for ; budget <= 0; budget += batchSize {
 				if !timing.SleepAligned(ctx, scrubInterval) {
 					return
 				}
 			}
 			budget -= entry.Size
-			if _, err := r.Archive.Get(entry.ID); err != nil && !errors.Is(err, store.ErrNotFound) {
-				r.Logger.Warn("scrub found an unreadable record", "content_id", entry.ID, "error", err)
+			if _, err := records.Get(entry.ID); err != nil && !errors.Is(err, store.ErrNotFound) {
+				logger.Warn("scrub found an unreadable record", "content_id", entry.ID, "error", err)
 			}
 		}
 		if !timing.SleepAligned(ctx, scrubInterval) {

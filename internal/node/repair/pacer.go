@@ -46,13 +46,17 @@ func (p *pacer) chargeBatch(size int64, bytesPerSecond float64, path *pathDelay,
 	} else if p.congestedPath != nil && p.congestedPath != path {
 		seconds *= congestionFactor
 	}
-	end := now.Add(time.Duration(seconds * float64(time.Second)))
+	start := now
+	if p.nextBatchTime.After(now) {
+		start = p.nextBatchTime
+	}
+	end := start.Add(time.Duration(seconds * float64(time.Second)))
 	p.nextBatchTime, p.congestedPath = end, path
 	return func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if p.nextBatchTime.Equal(end) {
-			p.nextBatchTime = now
+			p.nextBatchTime = start
 		}
 	}
 }

@@ -1,0 +1,110 @@
+// Package handoff keeps a node within its capacity. It sets the radius, the core
+// radius and the rank limit, and is the only package that deletes committed records.
+//
+// Every deletion takes the same steps, in an order that keeps two nodes from each
+// relying on the other: stop confirming the record, collect network.SavedCopies
+// fresh confirmations, delete. A hand-off stops confirming by persisting a smaller
+// radius, and a trim by withdrawing the record. Of all nodes that delete one
+// record, the last to stop confirming got its confirmations from nodes that keep it.
+package handoff
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/node/repair"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+)
+
+const (
+	// stepInterval is that of repair's passes, whose results a step acts on.
+	stepInterval = time.Second
+	// One step deletes at most maxDeletionCount records and about maxDeletionBytes,
+	// which bounds the reads that its challenges cause.
+	maxDeletionCount = 2048
+	maxDeletionBytes = 16 << 20
+)
+
+// Controller runs a node's hand-offs and trims.
+type Controller struct {
+	Archive  *replication.Archive
+	Repairer *repair.Repairer
+	Logger   *slog.Logger
+	// StartTime is when the node's uptime began.
+	StartTime time.Time
+
+	// GrowCount is part of the node's epoch.
+	ShrinkCount, GrowCount, EvictedCount, TrimmedCount atomic.Uint64
+
+	probationEnd atomic.Pointer[time.Time]
+
+	// Only the goroutine that runs the steps uses these.
+	handOff    handOff
+	trim       trim
+	isDraining bool
+}
+
+// Run works until ctx ends.
+func (c *Controller) Run(ctx context.Context) {
+	var latest repair.Summary
+	timing.RepeatAligned(ctx, stepInterval, func() {
+		summary := c.Repairer.GetSummary()
+		if summary != latest || c.Archive.GetFill().NeedsSpace() || c.handOff.hasDepartures || !c.trim.surplusTime.IsZero() {
+			latest = summary
+			c.runStep(ctx, summary)
+		}
+	})
+}
+
+func (c *Controller) runStep(ctx context.Context, summary repair.Summary) {
+	trimmer := c.UpdateLimits()
+	if summary.IsCutOff {
+		return
+	}
+	isMakingSpace := !c.isDraining && c.trimCopies(ctx, trimmer)
+	c.advanceHandOff(ctx, isMakingSpace)
+}
+
+// UpdateLimits sets what the node accepts from the latest pass of repair. Call it
+// once before the node becomes ready, and not during Run.
+func (c *Controller) UpdateLimits() placement.Trimmer {
+	view, fill := c.Repairer.GetSummary().Neighborhood, c.Archive.GetFill()
+	c.updateProbation(view, time.Now())
+	desired := view.CoreRadius
+	if !fill.CanGrow() {
+		desired = min(desired, fill.ComputeMaxCoreRadius(c.listStoredCopies()))
+	}
+	trimmer := placement.Trimmer{View: view, Fill: fill, Copies: c.Repairer.ListCopies()}
+	trimmer.CoreRadius = placement.AdjustCoreRadius(c.Archive.CoreRadius.Load(), desired)
+	c.Archive.CoreRadius.Store(trimmer.CoreRadius)
+	c.Archive.RankLimit.Store(uint32(trimmer.ComputeRankLimit()))
+	return trimmer
+}
+
+// listStoredCopies yields the distances and sizes of the store, which repair may not have listed yet.
+func (c *Controller) listStoredCopies() iter.Seq[placement.Copy] {
+	return func(yield func(placement.Copy) bool) {
+		for entry := range c.Archive.All() {
+			if !yield(placement.Copy{Distance: c.Archive.GetDistance(entry.ID.Position()), Size: entry.Size}) {
+				return
+			}
+		}
+	}
+}
+
+// takeDeletions returns the distances of the leading copies that one step may delete.
+func takeDeletions(copies iter.Seq[placement.Copy]) (distances []uint64) {
+	var byteCount int64
+	for held := range copies {
+		distances, byteCount = append(distances, held.Distance), byteCount+held.Size
+		if len(distances) == maxDeletionCount || byteCount >= maxDeletionBytes {
+			break
+		}
+	}
+	return distances
+}

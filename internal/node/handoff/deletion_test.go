@@ -1,0 +1,133 @@
+package handoff_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/lab/disks"
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+var seedCount = flag.Int("seeds", 3, "number of seeds of the deletion property")
+
+// countDiskCopies returns the copies of each record on all disks, at one instant.
+func countDiskCopies(t *testing.T, nodes []*testmesh.Node) map[content.ID]int {
+	synctest.Wait()
+	counts := map[content.ID]int{}
+	for _, holder := range nodes {
+		listing, err := disks.ListDirectory(holder.Config.DataDirectory, false)
+		testmesh.RequireNoError(t, err)
+		for _, stored := range listing.Records {
+			counts[stored.ID]++
+		}
+	}
+	return counts
+}
+
+func sumCopies(counts map[content.ID]int) (total int) {
+	for _, count := range counts {
+		total += count
+	}
+	return total
+}
+
+// startDrain replaces a node's process with a drain, which its Stop interrupts.
+func startDrain(t *testing.T, drained *testmesh.Node) {
+	drained.Stop()
+	ctx, cancel := context.WithCancel(t.Context())
+	config, done := drained.Config, make(chan struct{})
+	config.Cap = 1 // Unlike a cap of 0, it does not set FlagLeaving.
+	go func() {
+		defer close(done)
+		_ = node.Drain(ctx, config)
+	}()
+	drained.Stop = func() { cancel(); <-done }
+	t.Cleanup(drained.Stop)
+}
+
+func TestNoDeletionLeavesFewerThanSavedCopies(t *testing.T) {
+	const nodeCount, blockCount, dataSize, sampleInterval = 13, 70, 20_000, 500 * time.Millisecond
+	for seed := range uint64(*seedCount) {
+		testmesh.RunSubtest(t, fmt.Sprint("seed ", seed), func(t *testing.T, mesh *testmesh.Mesh) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			mesh.Config.TargetCopies = network.SavedCopies + 2*int(seed%3)
+			nodes := mesh.StartNodes(nodeCount, func(config *node.Config) { config.Cap = node.MinCap + random.Int64N(node.MinCap/2) })
+			history := testmesh.NewLedger(t, mesh.Signers, blockCount, blockCount, dataSize)
+			previous, deletedCount := map[content.ID]int{}, 0
+			for _, offered := range history.Records {
+				for _, receiver := range nodes {
+					go func() {
+						_, _ = mesh.Requester.Offer(t.Context(), receiver.Contact, history.State, testmesh.NewItems(offered), true)
+					}()
+				}
+				random.Shuffle(nodeCount, func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+				switch affected := nodes[:1+random.IntN(4)]; random.IntN(10) {
+				case 0:
+					mesh.PartitionNodes(affected)
+				case 1, 2:
+					mesh.PartitionNodes(nil)
+				case 3:
+					for _, drained := range affected {
+						startDrain(t, drained)
+					}
+				case 4, 5:
+					for _, restarted := range affected {
+						restarted.Stop()
+						restarted.Start()
+					}
+				}
+				for range 1 + random.IntN(20) {
+					time.Sleep(time.Duration(random.Int64N(int64(sampleInterval))) + sampleInterval/2)
+					current := countDiskCopies(t, nodes)
+					for id, count := range previous {
+						deletedCount += max(0, count-current[id])
+						if current[id] < min(count, network.SavedCopies) {
+							t.Fatalf("a deletion reduced the copies of %v from %d to %d", id, count, current[id])
+						}
+					}
+					previous = current
+				}
+			}
+			if t.Logf("%d deletions", deletedCount); deletedCount < blockCount/2 {
+				t.Errorf("only %d copies were deleted, so the property was hardly tested", deletedCount)
+			}
+		})
+	}
+}
+
+func TestPartitionLeavesNoSurplus(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartNodes(40, nil), testmesh.NewLedger(t, mesh.Signers, 100, 100, 100)
+		nodes[0].StoreRecords(history.State, history.Records...)
+		time.Sleep(8 * time.Minute)
+		before := countDiskCopies(t, nodes)
+		testmesh.RequireEqual(t, "target reached", slices.Min(slices.Collect(maps.Values(before))) >= 16, true)
+
+		mesh.PartitionNodes(nodes[:12])
+		time.Sleep(5 * time.Minute)
+		for index, asked := range nodes {
+			testmesh.RequireEqual(t, fmt.Sprint("FlagCutOff of node ", index), asked.FetchStatus().Flags.Has(wire.FlagCutOff), index < 12)
+		}
+		mesh.PartitionNodes(nil)
+		for range 20 {
+			time.Sleep(30 * time.Second)
+			if total := sumCopies(countDiskCopies(t, nodes)); total*10 > sumCopies(before)*11 {
+				t.Fatalf("the copies rose from %d to %d", sumCopies(before), total)
+			}
+		}
+		if total := sumCopies(countDiskCopies(t, nodes)); total > sumCopies(before) {
+			t.Errorf("%d copies remain, expected at most the %d before the partition", total, sumCopies(before))
+		}
+	})
+}

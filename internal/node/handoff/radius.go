@@ -1,0 +1,110 @@
+package handoff
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+)
+
+const (
+	// After handOffTimeout the radius shrinks as far as the ready records allow.
+	handOffTimeout = 30 * time.Second
+	// restoreBackoff is the longest random wait after a failed hand-off. It
+	// separates two nodes that each counted on the other.
+	restoreBackoff = time.Minute
+	// blockedBackoff bounds the planning that a hand-off repeats while no other node has room.
+	blockedBackoff = 5 * time.Second
+	// growDelay is the least time from a shrink to a growth, so that a store whose
+	// few large records jump across the fill levels does not oscillate.
+	growDelay = time.Hour
+)
+
+// handOff is the state of the node's radius control.
+type handOff struct {
+	// desiredRadius is valid while isRunning.
+	desiredRadius                  uint64
+	startTime, retryTime, growTime time.Time
+	isRunning, hasDepartures       bool
+	// isBlocked is true if the store needs space and the latest hand-off met a record that too few other nodes take.
+	isBlocked bool
+}
+
+// advanceHandOff starts a hand-off if the store needs space that no trim is freeing,
+// and takes its next step: persist the smaller radius, collect confirmations, delete.
+func (c *Controller) advanceHandOff(ctx context.Context, isMakingSpace bool) {
+	state, fill, now := &c.handOff, c.Archive.GetFill(), time.Now()
+	switch {
+	case state.isRunning || isMakingSpace || now.Before(state.retryTime):
+	case fill.NeedsSpace():
+		state.isRunning, state.startTime, state.desiredRadius = true, now, fill.ComputeShrunkRadius(c.listStoredCopies())
+	case fill.CanGrow() && !c.isDraining && !now.Before(state.growTime) && c.GetProbationEnd() == nil:
+		c.setRadius(placement.MaxRadius)
+	}
+	previous := c.Archive.Radius()
+	desired := previous
+	if state.isRunning {
+		desired = min(previous, state.desiredRadius)
+	}
+	departures := c.Repairer.PlanHandOff(desired)
+	hasReadiness := func(readiness placement.Readiness) bool {
+		return slices.ContainsFunc(departures, func(departure placement.Departure) bool { return departure.Readiness == readiness })
+	}
+	isOverdue := now.Sub(state.startTime) > handOffTimeout
+	// Repair lists a large store over several passes, and an unlisted record is not ready.
+	if reach := c.Archive.GetUsage().Reach; reach > desired && (len(departures) == 0 || departures[len(departures)-1].Distance < reach) {
+		departures = append(departures, placement.Departure{Distance: reach})
+	}
+	c.setRadius(placement.DecideRadius(previous, desired, departures, isOverdue))
+	state.hasDepartures = len(departures) > 0
+	state.isBlocked = state.isBlocked && fill.NeedsSpace()
+	if state.isRunning && (isOverdue || !hasReadiness(placement.HandOffPending)) {
+		state.isRunning, state.isBlocked = false, hasReadiness(placement.HandOffBlocked)
+		if state.isBlocked {
+			state.retryTime = now.Add(blockedBackoff)
+		}
+	}
+	if c.Archive.Radius() > previous && !c.isDraining {
+		state.retryTime = now.Add(rand.N(restoreBackoff))
+	}
+	c.evictRecords(ctx, departures)
+}
+
+func (c *Controller) setRadius(radius uint64) {
+	previous := c.Archive.Radius()
+	if radius == previous {
+		return
+	}
+	// GrowCount is part of the node's epoch, so it changes before the radius covers evicted records.
+	if radius > previous {
+		c.GrowCount.Add(1)
+	} else {
+		c.ShrinkCount.Add(1)
+		c.handOff.growTime = time.Now().Add(growDelay)
+	}
+	if err := c.Archive.SetRadius(radius); err != nil {
+		c.Logger.Warn("changing the radius failed", "error", err)
+		return
+	}
+	c.Logger.Info("radius changed", "radius_ratio", float64(radius)/placement.MaxRadius)
+}
+
+// evictRecords deletes one batch of the ready records outside the radius, farthest first.
+func (c *Controller) evictRecords(ctx context.Context, departures []placement.Departure) {
+	distances := takeDeletions(func(yield func(placement.Copy) bool) {
+		for _, departure := range slices.Backward(departures) {
+			entry, isStored := c.Archive.Find(c.Archive.NodeID().Position() ^ departure.Distance)
+			isEvictable := isStored && departure.Readiness == placement.HandOffReady && departure.Distance > c.Archive.Radius()
+			if isEvictable && !yield(placement.Copy{Distance: departure.Distance, Size: entry.Size}) {
+				return
+			}
+		}
+	})
+	for _, id := range c.Repairer.PlanHolderCheck(distances).CollectConfirmations(ctx) {
+		if c.Archive.Evict(id) == nil {
+			c.EvictedCount.Add(1)
+		}
+	}
+}

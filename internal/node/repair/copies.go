@@ -1,0 +1,136 @@
+package repair
+
+import (
+	"context"
+	"iter"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// This file tells package handoff about the node's copies and their other holders.
+
+// ListCopies yields the node's copies as last planned, nearest first. The loop body must not call the Repairer.
+func (r *Repairer) ListCopies() iter.Seq[placement.Copy] {
+	return func(yield func(placement.Copy) bool) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		now := time.Now()
+		for tracked := range r.pages.listRecords() {
+			held := placement.Copy{Distance: tracked.distance, Size: int64(tracked.size), Rank: int(tracked.rank), Age: math.MaxInt64}
+			if !tracked.isInherited {
+				held.Age = now.Sub(r.pages.decodeTime(tracked.arrivalTime))
+			}
+			if !yield(held) {
+				return
+			}
+		}
+	}
+}
+
+// PlanHandOff makes repair give the records beyond radius to other owners, at once
+// and as if the node were gone. It returns how far that has come, nearest first.
+func (r *Repairer) PlanHandOff(radius uint64) (departures []placement.Departure) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.handOffRadius = radius
+	if r.Archive.GetUsage().Reach <= radius {
+		return nil
+	}
+	for tracked := range r.pages.listRecords() {
+		if tracked.distance > radius {
+			if _, isStored := r.Archive.Find(r.Self.Position ^ tracked.distance); isStored {
+				departures = append(departures, placement.Departure{Distance: tracked.distance, Readiness: tracked.readiness})
+			}
+		}
+	}
+	return departures
+}
+
+// HolderCheck is the challenges that show whether records are saved without the node.
+type HolderCheck struct {
+	// IDs are the records that enough other nodes are believed to hold.
+	IDs []content.ID
+
+	repairer      *Repairer
+	itemsByHolder map[recipient][]replication.Item
+}
+
+// PlanHolderCheck selects the network.SavedCopies closest other holders of each record at distances.
+func (r *Repairer) PlanHolderCheck(distances []uint64) *HolderCheck {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	check := &HolderCheck{repairer: r, itemsByHolder: make(map[recipient][]replication.Item)}
+	for _, distance := range distances {
+		entry, isStored := r.Archive.Find(r.Self.Position ^ distance)
+		if holders := r.listOtherHolders(distance); isStored && len(holders) >= network.SavedCopies {
+			check.IDs = append(check.IDs, entry.ID)
+			for _, holder := range holders[:network.SavedCopies] {
+				check.itemsByHolder[holder] = append(check.itemsByHolder[holder], r.Archive.NewItem(entry))
+			}
+		}
+	}
+	return check
+}
+
+func (r *Repairer) listOtherHolders(distance uint64) (holders []recipient) {
+	neighborhood := r.replanRecord(distance)
+	if neighborhood == nil {
+		// The next pass explores the record's region again.
+		if found, slot := r.pages.findRecord(distance); slot >= 0 {
+			found.records[slot].remotePlanTime, found.dueTime, r.nextPassTime = 0, time.Time{}, time.Time{}
+		}
+		return nil
+	}
+	for _, index := range neighborhood.plan.Holders {
+		if known := neighborhood.partners[index]; known != nil {
+			holders = append(holders, known.getRecipient())
+		}
+	}
+	return holders
+}
+
+// CollectConfirmations returns the records for which all selected holders sign a storage proof now.
+func (c *HolderCheck) CollectConfirmations(ctx context.Context) []content.ID {
+	var (
+		challenges      sync.WaitGroup
+		mutex           sync.Mutex
+		confirmedCounts = make(map[content.ID]int)
+	)
+	for holder, items := range c.itemsByHolder {
+		challenges.Go(func() {
+			confirmed, err := c.repairer.challengeHolder(ctx, holder, items)
+			c.repairer.recordResult(ctx, holder, err)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, id := range confirmed {
+				confirmedCounts[id]++
+			}
+		})
+	}
+	challenges.Wait()
+	return slices.DeleteFunc(slices.Clone(c.IDs), func(id content.ID) bool { return confirmedCounts[id] < network.SavedCopies })
+}
+
+func (r *Repairer) challengeHolder(ctx context.Context, holder recipient, items []replication.Item) (confirmed []content.ID, err error) {
+	for batch := range slices.Chunk(items, wire.MaxChallengeCount) {
+		result, err := replication.Challenge(ctx, r.Endpoint, holder.Contact, batch)
+		if err != nil {
+			return confirmed, err
+		}
+		r.recordOutcomes(holder, batch, result, placement.HoldingMissing, placement.HoldingUnknown)
+		for index, outcome := range result.Outcomes {
+			if outcome == replication.OutcomeConfirmed {
+				confirmed = append(confirmed, batch[index].Describe().ID)
+			}
+		}
+	}
+	return confirmed, nil
+}

@@ -1,0 +1,168 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// maxTaskSize bounds the records of one task, and so its memory and duration.
+	maxTaskSize = 4096
+	// A peer that answers pings but fails maxFailureCount tasks in a row owns nothing
+	// for exclusionDuration. That is no ban: it proves nothing, and the peer still serves reads.
+	maxFailureCount   = 4
+	failureBackoff    = 2 * time.Second
+	exclusionDuration = 10 * time.Minute
+	// A busy reply comes at once, so it takes more of them to last about a minute.
+	maxBusyCount = 8
+)
+
+// recipient is a partner as a task sees it without the mutex.
+type recipient struct {
+	wire.Contact
+	table   *routing.Table
+	partner *partner
+}
+
+func (p *partner) getRecipient() recipient {
+	return recipient{p.Contact, p.table, p}
+}
+
+// demand is what all pages need from one partner.
+type demand struct {
+	hasClaims, hasInquiries bool
+	// offerOrder is the lowest getOfferOrder of its offers, or noOffer.
+	offerOrder int
+}
+
+const noOffer = math.MaxInt
+
+// sumDemands returns the demand on each partner that shares records with the node.
+func (r *Repairer) sumDemands() map[*partner]*demand {
+	demands := make(map[*partner]*demand)
+	for _, listed := range r.pages.pages {
+		for index := range listed.holdings {
+			known := &listed.holdings[index]
+			if known.held|known.inquiries|known.offers == 0 && known.known != 0 {
+				continue
+			}
+			sum := demands[known.partner]
+			if sum == nil {
+				sum = &demand{offerOrder: noOffer}
+				demands[known.partner] = sum
+			}
+			sum.hasClaims, sum.hasInquiries = sum.hasClaims || known.held != 0, sum.hasInquiries || known.inquiries != 0
+			for slot := range known.offers.listSlots() {
+				sum.offerOrder = min(sum.offerOrder, listed.getOfferOrder(slot))
+			}
+		}
+	}
+	return demands
+}
+
+// dispatchTasks starts a task for each idle partner that has work. The caller holds the mutex.
+func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
+	demands := r.sumDemands()
+	var offering []*partner
+	for _, known := range r.partners {
+		sum := demands[known]
+		known.sharesRecords = sum != nil
+		switch {
+		case sum == nil || known.hasTask || known.Liveness != placement.Live:
+		case current.now.Before(known.retryTime):
+			advanceDeadline(&current.nextTime, known.retryTime)
+		// Inquiries and offers take turns, so that a status that keeps changing starves neither.
+		case sum.hasInquiries && (sum.offerOrder == noOffer || !known.isOfferNext):
+			known.isOfferNext = true
+			distances := r.selectRecords(known, func(_ *page, h *holdings) slotSet { return h.inquiries })
+			r.startTask(ctx, known, func(peer recipient) error { return r.queryHoldings(ctx, peer, distances) })
+		case sum.offerOrder != noOffer:
+			known.isOfferNext, offering = false, append(offering, known)
+			if sum.hasInquiries {
+				advanceDeadline(&current.nextTime, current.now)
+			}
+		case sum.hasClaims && current.now.After(known.nextSpotCheck):
+			distances := r.selectRecords(known, func(_ *page, h *holdings) slotSet { return h.held })
+			r.startTask(ctx, known, func(peer recipient) error {
+				return r.queryHoldings(ctx, peer, routing.SampleSlice(distances, spotCheckCount))
+			})
+		}
+	}
+	r.Table.SetPartners(func(peer wire.Contact) bool { return demands[r.partners[peer.Position]] != nil })
+	// Among equals the least served peer goes first, so peers that keep losing their records cannot starve the others.
+	slices.SortFunc(offering, func(a, b *partner) int {
+		return cmp.Or(cmp.Compare(demands[a].offerOrder, demands[b].offerOrder), cmp.Compare(a.sentBytes.GetValue(current.now), b.sentBytes.GetValue(current.now)))
+	})
+	r.dispatchOffers(ctx, current, offering, demands)
+}
+
+// selectRecords returns the distances of about maxTaskSize records that getSlots
+// selects for known. It starts at a random page, so that holders pick different records.
+func (r *Repairer) selectRecords(known *partner, getSlots func(*page, *holdings) slotSet) (distances []uint64) {
+	pages := r.pages.pages
+	for offset, start := 0, rand.IntN(len(pages)); offset < len(pages) && len(distances) < maxTaskSize; offset++ {
+		listed := pages[(start+offset)%len(pages)]
+		if found := listed.findHoldings(known); found != nil {
+			for slot := range getSlots(listed, found).listSlots() {
+				distances = append(distances, listed.records[slot].distance)
+			}
+		}
+	}
+	return distances
+}
+
+// startTask runs task in the background. The caller holds the mutex.
+func (r *Repairer) startTask(ctx context.Context, known *partner, task func(recipient) error) {
+	known.hasTask = true
+	peer := known.getRecipient()
+	r.tasks.Go(func() {
+		r.recordResult(ctx, peer, task(peer))
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		known.hasTask, r.nextPassTime = false, time.Time{}
+	})
+}
+
+// recordResult bans a peer that signed a false statement, and otherwise backs off after an error.
+func (r *Repairer) recordResult(ctx context.Context, peer recipient, err error) {
+	failureLimit := maxFailureCount
+	switch {
+	case ctx.Err() != nil:
+		return
+	case errors.Is(err, record.ErrInvalidConfirmation):
+		r.Reject(peer.Contact, err)
+		failureLimit = 0 // The peer may be in no table but that of a remote region.
+	case errors.Is(err, transport.ErrBusy):
+		failureLimit = maxBusyCount
+	case err != nil && !r.Prober.Probe(peer.Contact):
+		peer.table.RecordFailure(peer.Contact, time.Now())
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.invalidatePlans()
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	known := peer.partner
+	if err == nil {
+		known.failureCount = 0
+		return
+	}
+	known.failureCount++
+	known.retryTime = time.Now().Add(failureBackoff * time.Duration(known.failureCount))
+	if known.failureCount >= failureLimit {
+		known.failureCount, known.excludedUntil = 0, time.Now().Add(exclusionDuration)
+		r.invalidatePlans()
+	}
+}

@@ -1,0 +1,91 @@
+package repair
+
+import "github.com/nuvola-mesh/nuvola/internal/placement"
+
+// holdings is what the node knows about one partner's copies of the records of
+// one page, and what the latest plans need from that partner.
+type holdings struct {
+	partner *partner
+	// held and declined are disjoint subsets of known.
+	known, held, declined slotSet
+	// stale slots are asked for again. Their last answer counts meanwhile, so that ranks stay steady.
+	stale             slotSet
+	inquiries, offers slotSet
+	// versions are those of the partner when stale was last extended.
+	versions answerVersions
+	// isConsulted is true if one of the latest plans depends on the partner.
+	isConsulted bool
+}
+
+// consultHolding returns the holding of slot for a plan, and schedules an inquiry if it is stale.
+func (h *holdings) consultHolding(slot int) placement.Holding {
+	h.isConsulted = true
+	h.inquiries |= h.stale & (1 << slot)
+	return h.getHolding(slot)
+}
+
+func (h *holdings) getHolding(slot int) placement.Holding {
+	switch {
+	case h == nil || !h.known.hasSlot(slot):
+		return placement.HoldingUnknown
+	case h.held.hasSlot(slot):
+		return placement.HoldingHeld
+	case h.declined.hasSlot(slot):
+		return placement.HoldingDeclined
+	default:
+		return placement.HoldingMissing
+	}
+}
+
+func (h *holdings) setHolding(slot int, holding placement.Holding) {
+	h.markStaleSlots()
+	h.forgetSlots(1 << slot)
+	h.known |= 1 << slot
+	switch holding {
+	case placement.HoldingHeld:
+		h.held |= 1 << slot
+	case placement.HoldingDeclined:
+		h.declined |= 1 << slot
+	}
+}
+
+func (h *holdings) forgetSlots(slots slotSet) {
+	for _, set := range []*slotSet{&h.known, &h.held, &h.declined, &h.stale, &h.inquiries, &h.offers} {
+		*set &^= slots
+	}
+}
+
+// markStaleSlots applies what the partner's status has made doubtful since the last call.
+func (h *holdings) markStaleSlots() {
+	if h.versions.held != h.partner.versions.held {
+		h.stale |= h.held
+	}
+	if h.versions.missing != h.partner.versions.missing {
+		h.stale |= h.known &^ h.held
+	}
+	h.versions = h.partner.versions
+}
+
+// findHoldings returns the page's entry for known, or nil.
+func (p *page) findHoldings(known *partner) *holdings {
+	// Consecutive calls are for the same page.
+	if known.holdingsIndex < len(p.holdings) && p.holdings[known.holdingsIndex].partner == known {
+		return &p.holdings[known.holdingsIndex]
+	}
+	for index := range p.holdings {
+		if p.holdings[index].partner == known {
+			known.holdingsIndex = index
+			return &p.holdings[index]
+		}
+	}
+	return nil
+}
+
+// ensureHoldings returns the page's entry for known. It is valid until the next call.
+func (p *page) ensureHoldings(known *partner) *holdings {
+	if found := p.findHoldings(known); found != nil {
+		return found
+	}
+	p.holdings = append(p.holdings, holdings{partner: known, versions: known.versions})
+	return &p.holdings[len(p.holdings)-1]
+}

@@ -1,0 +1,166 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// maxConcurrentOffers peers are offered records at once, which fills the repair share of an uplink.
+	maxConcurrentOffers = 6
+	// refusalBackoff gives other peers their turn after a paced batch that stored nothing.
+	refusalBackoff = 4 * time.Second
+	// offerTimeSlice is how long one peer is served before priorities are decided again.
+	offerTimeSlice = 5 * time.Second
+	// maxPostponement is how long a peer may answer offers with "retry" alone before that counts as declining.
+	maxPostponement = time.Minute
+	// firstPacedOrder puts paced offers after all others.
+	firstPacedOrder = math.MaxUint8 + 1
+)
+
+// getOfferOrder returns the sort key of a record's offers: unpaced ones first, and then the fewest copies.
+func (p *page) getOfferOrder(slot int) int {
+	if p.unpaced.hasSlot(slot) {
+		return int(p.records[slot].copyCount)
+	}
+	return firstPacedOrder + int(p.records[slot].copyCount)
+}
+
+// dispatchOffers starts the offers that the limits allow, in the given order. The caller holds the mutex.
+func (r *Repairer) dispatchOffers(ctx context.Context, current *pass, offering []*partner, demands map[*partner]*demand) {
+	for _, known := range offering {
+		isPaced := demands[known].offerOrder >= firstPacedOrder
+		if batchTime := r.pacer.getNextBatchTime(); isPaced && current.now.Before(batchTime) {
+			advanceDeadline(&current.nextTime, batchTime)
+			return
+		}
+		if r.offerCount.Load() == maxConcurrentOffers {
+			return
+		}
+		r.offerCount.Add(1)
+		queue := r.queueOffers(known, demands[known].offerOrder)
+		r.startTask(ctx, known, func(peer recipient) error {
+			defer r.offerCount.Add(-1)
+			return r.sendOffers(ctx, peer, queue, isPaced, current.repairRate)
+		})
+		if isPaced {
+			return
+		}
+	}
+}
+
+// queueOffers returns the distances of the records to offer to known, from
+// firstOrder on. They are all paced or all unpaced. The caller holds the mutex.
+func (r *Repairer) queueOffers(known *partner, firstOrder int) (queue []uint64) {
+	orders := make(map[uint64]int)
+	// A selection is bounded, so the neediest records get their own.
+	for _, isFirst := range []bool{true, false} {
+		queue = append(queue, r.selectRecords(known, func(listed *page, h *holdings) (selected slotSet) {
+			for slot := range h.offers.listSlots() {
+				if order := listed.getOfferOrder(slot); (order == firstOrder) == isFirst && order/firstPacedOrder == firstOrder/firstPacedOrder {
+					selected, orders[listed.records[slot].distance] = selected|1<<slot, order
+				}
+			}
+			return selected
+		})...)
+	}
+	// Holders shuffle their offers, so that they send different records at the same time.
+	routing.SampleSlice(queue, 0)
+	slices.SortFunc(queue, func(a, b uint64) int { return cmp.Compare(orders[a], orders[b]) })
+	return queue
+}
+
+// sendOffers offers the peer the records of queue in batches, for one time slice.
+// Paced batches are charged at repairRate, and end once they are a pass ahead of it.
+func (r *Repairer) sendOffers(ctx context.Context, peer recipient, queue []uint64, isPaced bool, repairRate float64) error {
+	for end := time.Now().Add(offerTimeSlice); len(queue) > 0 && time.Now().Before(end); {
+		// Another holder may have delivered them. An inventory costs far less than
+		// an offer, which makes both sides read and hash every record.
+		checked := queue[:min(len(queue), wire.MaxInventoryCount, wire.MaxOfferCount)]
+		if err := r.queryHoldings(ctx, peer, checked); err != nil {
+			return err
+		}
+		items, size, takenCount := r.takeBatch(peer, checked)
+		if queue = queue[takenCount:]; len(items) == 0 {
+			continue
+		}
+		refund := func() {}
+		if isPaced {
+			refund = r.pacer.chargeBatch(size, repairRate, &peer.partner.path, time.Now())
+		}
+		result, err := r.Sender.Offer(ctx, peer.Contact, r.Archive.GetState(), items, false)
+		isAccepted := slices.Contains(result.Outcomes, replication.OutcomeConfirmed)
+		if !isAccepted {
+			refund() // A peer that takes nothing must not delay the others.
+		}
+		if err != nil {
+			return err
+		}
+		r.recordOutcomes(peer, items, result, placement.HoldingDeclined, r.recordBatch(peer.partner, size, result, isPaced))
+		if isPaced && (!isAccepted || time.Until(r.pacer.getNextBatchTime()) > passInterval) {
+			break
+		}
+	}
+	return nil
+}
+
+// takeBatch returns the leading records of queue that the peer is still due and
+// that fit one offer, their size, and how much of queue that used.
+func (r *Repairer) takeBatch(peer recipient, queue []uint64) (items []replication.Item, size int64, takenCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for queueIndex, distance := range queue {
+		entry, isStored := r.Archive.Find(r.Self.Position ^ distance)
+		neighborhood := r.replanRecord(distance)
+		if !isStored || neighborhood == nil {
+			continue
+		}
+		offerIndex := slices.IndexFunc(neighborhood.plan.Offers, func(index int) bool { return neighborhood.partners[index] == peer.partner })
+		if offerIndex < 0 {
+			continue
+		}
+		if len(items) > 0 && size+entry.Size > replication.MaxBatchSize {
+			return items, size, queueIndex
+		}
+		items, size = append(items, replication.RankItem(r.Archive.NewItem(entry), neighborhood.plan.OfferRanks[offerIndex])), size+entry.Size
+	}
+	return items, size, len(queue)
+}
+
+// recordBatch accounts for an answered offer of size bytes, and returns the holding of the records that the peer postponed.
+func (r *Repairer) recordBatch(known *partner, size int64, result replication.Result, isPaced bool) placement.Holding {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now, isAccepted := time.Now(), slices.Contains(result.Outcomes, replication.OutcomeConfirmed)
+	if isAccepted {
+		known.sentBytes.AddValue(float64(size), now)
+	} else if isPaced {
+		known.retryTime = now.Add(refusalBackoff)
+	}
+	if isAccepted || !slices.Contains(result.Outcomes, replication.OutcomeRetry) {
+		known.postponedSince = time.Time{}
+	} else if known.postponedSince = cmp.Or(known.postponedSince, now); now.Sub(known.postponedSince) > maxPostponement {
+		return placement.HoldingDeclined
+	}
+	return placement.HoldingUnknown
+}
+
+// recordOutcomes stores the result of an offer or a challenge, with the given holdings for declined and postponed records.
+func (r *Repairer) recordOutcomes(peer recipient, items []replication.Item, result replication.Result, declined, postponed placement.Holding) {
+	distances := make([]uint64, len(items))
+	for index, item := range items {
+		distances[index] = r.Self.Position ^ item.Describe().ID.Position()
+	}
+	byOutcome := [...]placement.Holding{
+		replication.OutcomeRetry: postponed, replication.OutcomeConfirmed: placement.HoldingHeld, replication.OutcomeDeclined: declined,
+	}
+	r.recordHoldings(peer, result.Status, distances, func(index int) placement.Holding { return byOutcome[result.Outcomes[index]] })
+}

@@ -1,0 +1,90 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// refusalLifetime is how long the node believes that a peer with room lacks or
+	// declines a record. The peer may have received it from another holder since.
+	refusalLifetime = 10 * time.Minute
+	// A nearly full peer stores little without a change of its status, so its refusals last longer.
+	fullRefusalLifetime = 6 * time.Hour
+	// minRefusalLifetime bounds the inventories that a peer's changes of status cause.
+	minRefusalLifetime = 10 * time.Second
+	// sentBytesHalfLife is how long the bytes sent to a peer lower its precedence.
+	sentBytesHalfLife = time.Hour
+)
+
+// answerVersions advance whenever a partner's answers of each kind may have become outdated.
+type answerVersions struct{ held, missing uint16 }
+
+// partner is the node's state for one peer of its regions.
+type partner struct {
+	placement.Member
+	table    *routing.Table
+	versions answerVersions
+	// refusalTime is when versions.missing last advanced. hasNewStatus is true if the status has changed since.
+	refusalTime  time.Time
+	hasNewStatus bool
+	// sharesRecords is true if the latest pass found the peer to hold or to be due one of the node's records.
+	sharesRecords bool
+	// holdingsIndex is the peer's index in the page that was searched last.
+	holdingsIndex int
+
+	// hasTask is true while a task talks to the peer. The next one starts no earlier than retryTime.
+	hasTask      bool
+	retryTime    time.Time
+	failureCount int
+	// isOfferNext is true if the latest task was an inquiry.
+	isOfferNext bool
+	// postponedSince is when the peer began to answer offers with "retry" and no confirmation, or zero.
+	postponedSince time.Time
+	// Until excludedUntil the peer owns nothing, because it answers pings but fails every task.
+	excludedUntil time.Time
+	// nextSpotCheck is when the peer's claims are challenged again.
+	nextSpotCheck time.Time
+	sentBytes     timing.DecayingSum
+	// Only the task that talks to the peer uses path, and it needs no mutex.
+	path pathDelay
+}
+
+// observeStatus advances the versions of the answers that status or their age makes doubtful.
+func (p *partner) observeStatus(status wire.Status, now time.Time) {
+	if status.Epoch != p.Status.Epoch {
+		p.versions.held++
+	}
+	p.hasNewStatus = p.hasNewStatus || !routing.IsPlacementEqual(status, p.Status)
+	p.Status = status
+	lifetime := refusalLifetime
+	if p.hasNewStatus {
+		lifetime = minRefusalLifetime
+	} else if status.Flags.Has(wire.FlagNearlyFull) {
+		lifetime = fullRefusalLifetime
+	}
+	if now.Sub(p.refusalTime) >= lifetime {
+		p.versions.missing++
+		p.refusalTime, p.hasNewStatus = now, false
+	}
+}
+
+// recordHoldings stores what a reply with the given status established about the records at distances.
+func (r *Repairer) recordHoldings(peer recipient, status wire.Status, distances []uint64, getHolding func(index int) placement.Holding) {
+	now := time.Now()
+	peer.table.RecordAnswer(peer.Contact, status, now)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	peer.partner.observeStatus(status, now)
+	for index, distance := range distances {
+		found, slot := r.pages.findRecord(distance)
+		if holding := getHolding(index); slot >= 0 && holding != placement.HoldingUnknown {
+			found.ensureHoldings(peer.partner).setHolding(slot, holding)
+			found.dueTime, r.nextPassTime = time.Time{}, time.Time{}
+		}
+	}
+}

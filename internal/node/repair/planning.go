@@ -1,0 +1,187 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// newRecordDelay leaves the bridge time to reach a new record's other owners.
+const newRecordDelay = 10 * time.Second
+
+// pass is one round of planning and dispatching. Its methods run under the Repairer's mutex.
+type pass struct {
+	Summary
+	now   time.Time
+	state *commitment.State
+	// radius is the distance beyond which the node is handing records off.
+	radius uint64
+	// unexplored is the position of a record outside every region that is due for planning, or nil.
+	unexplored *uint64
+	// repairRate is the sum of the pages' rates.
+	repairRate float64
+	// nextTime is when the next pass is needed.
+	nextTime time.Time
+}
+
+// advanceDeadline moves deadline forward to instant, if that is earlier.
+func advanceDeadline(deadline *time.Time, instant time.Time) {
+	if instant.Before(*deadline) {
+		*deadline = instant
+	}
+}
+
+// planPages plans the due pages in rotation, and sums the results of all pages.
+func (r *Repairer) planPages(current *pass) {
+	list := &r.pages
+	for visitedCount, plannedCount := 0, 0; visitedCount < len(list.pages) && plannedCount < maxPagesPerPass; visitedCount++ {
+		if !current.now.Before(list.pages[list.cursor].dueTime) {
+			r.planPage(current, list.cursor)
+			plannedCount++
+		}
+		list.cursor = (list.cursor + 1) % len(list.pages)
+	}
+	for _, planned := range list.pages {
+		current.BelowTargetCount += planned.belowTargetCount
+		current.BelowSavedCount += planned.belowSavedCount
+		current.repairRate += planned.repairRate
+		advanceDeadline(&current.nextTime, planned.dueTime)
+	}
+}
+
+func (r *Repairer) planPage(current *pass, index int) {
+	entries := r.pages.refreshPage(index, current.now)
+	planned := r.pages.pages[index]
+	planned.dueTime = current.now.Add(idlePassInterval)
+	planned.belowTargetCount, planned.belowSavedCount, planned.unpaced, planned.repairRate = 0, 0, 0, 0
+	for index := range planned.holdings {
+		known := &planned.holdings[index]
+		known.markStaleSlots()
+		known.inquiries, known.offers, known.isConsulted = 0, 0, false
+	}
+	for slot := range planned.used.listSlots() {
+		tracked, position := &planned.records[slot], entries[slot].ID.Position()
+		tracked.readiness = placement.HandOffPending
+		isDeparting := tracked.distance > current.radius
+		firstPlanTime := r.pages.decodeTime(tracked.arrivalTime).Add(newRecordDelay)
+		isRemotePlanDue := tracked.remotePlanTime == 0 || current.now.Sub(r.pages.decodeTime(tracked.remotePlanTime)) > remotePlanInterval
+		switch neighborhood := r.findRegion(position); {
+		case !IsProvable(entries[slot], current.state):
+		case !isDeparting && current.now.Before(firstPlanTime):
+			advanceDeadline(&planned.dueTime, firstPlanTime)
+		case neighborhood != nil:
+			r.planRecord(current, neighborhood, planned, slot)
+			if neighborhood != r.regions[0] && neighborhood.plan.IsSettled() && !current.IsCutOff {
+				tracked.remotePlanTime = r.pages.encodeTime(current.now)
+			}
+		case (isDeparting || isRemotePlanDue) && !current.IsCutOff:
+			current.unexplored, planned.dueTime = new(position), current.now
+		}
+	}
+	planned.holdings = slices.DeleteFunc(planned.holdings, func(known holdings) bool { return !known.isConsulted })
+	if len(planned.holdings) < cap(planned.holdings)/2 {
+		planned.holdings = slices.Clone(planned.holdings)
+	}
+}
+
+// IsProvable reports whether peers can verify a record. They cannot verify a
+// block that a reorganization replaced, or an old one that lacks its tile proof.
+func IsProvable(entry store.Entry, state *commitment.State) bool {
+	number, isUnproven := replication.GetUnprovenNumber(entry)
+	if !isUnproven {
+		return true
+	}
+	hash, isRecent := state.GetHash(number)
+	return isRecent && content.BlockID(hash) == entry.ID
+}
+
+// findOwners plans the record at distance from the node, into the region's plan.
+func (r *Repairer) findOwners(neighborhood *region, distance uint64, isCutOff bool, getHolding func(*partner) placement.Holding) *placement.Plan {
+	goal := neighborhood.GetRepairGoal()
+	if isCutOff {
+		goal = neighborhood.GetCutOffGoal()
+	}
+	goal.RankedDistance = distance
+	neighborhood.PlanRecord(&neighborhood.plan, r.Self.Position^distance, goal, func(index int) placement.Holding {
+		if known := neighborhood.partners[index]; known != nil {
+			return getHolding(known)
+		}
+		return placement.HoldingHeld
+	})
+	return &neighborhood.plan
+}
+
+// replanRecord plans one record between passes, with no effect on its page. The result is nil if no region or page has it.
+func (r *Repairer) replanRecord(distance uint64) *region {
+	found, slot := r.pages.findRecord(distance)
+	neighborhood := r.findRegion(r.Self.Position ^ distance)
+	if slot < 0 || neighborhood == nil {
+		return nil
+	}
+	r.findOwners(neighborhood, distance, r.GetSummary().IsCutOff, func(known *partner) placement.Holding { return found.findHoldings(known).getHolding(slot) })
+	return neighborhood
+}
+
+func (r *Repairer) planRecord(current *pass, neighborhood *region, planned *page, slot int) {
+	tracked := &planned.records[slot]
+	plan := r.findOwners(neighborhood, tracked.distance, current.IsCutOff, func(known *partner) placement.Holding {
+		return planned.ensureHoldings(known).consultHolding(slot)
+	})
+	for _, members := range [][]int{plan.Inquiries, plan.Lookahead} {
+		for _, index := range members {
+			planned.ensureHoldings(neighborhood.partners[index]).inquiries |= 1 << slot
+		}
+	}
+	r.planOffers(current, neighborhood, planned, slot)
+	copyCount := plan.CountCopies()
+	if tracked.distance > current.radius {
+		tracked.readiness = plan.GetReadiness()
+		copyCount++
+	}
+	tracked.rank = uint8(neighborhood.ComputeRank(plan, r.Self.Position^tracked.distance, tracked.distance))
+	// A crowd of holders must not lower a record's precedence.
+	tracked.copyCount = uint8(min(copyCount, neighborhood.TargetCopies))
+	if copyCount < neighborhood.TargetCopies {
+		planned.belowTargetCount++
+	}
+	if copyCount < network.SavedCopies {
+		planned.belowSavedCount++
+	}
+}
+
+// planOffers schedules the offers of the region's latest plan, once they are due.
+func (r *Repairer) planOffers(current *pass, neighborhood *region, planned *page, slot int) {
+	plan, tracked := &neighborhood.plan, &planned.records[slot]
+	if len(plan.Offers) == 0 {
+		if plan.IsSettled() {
+			tracked.deficitTime = 0
+		}
+		return
+	}
+	if tracked.deficitTime == 0 {
+		tracked.deficitTime = r.pages.encodeTime(current.now)
+	}
+	deficitTime, isDeparting := r.pages.decodeTime(tracked.deficitTime), tracked.distance > current.radius
+	offerTime := deficitTime.Add(neighborhood.ComputeOfferDelay(plan, r.Self.Position))
+	if plan.IsPaced() && !isDeparting {
+		planned.repairRate += neighborhood.ComputeRepairRate(plan, int64(tracked.size), current.now.Sub(deficitTime))
+		if plan.CountCopies() < neighborhood.TargetCopies && len(plan.Offers)+plan.SuspectedCount > 1 {
+			offerTime = offerTime.Add(r.pacer.phase)
+		}
+	} else {
+		planned.unpaced |= 1 << slot
+	}
+	if !isDeparting && current.now.Before(offerTime) {
+		advanceDeadline(&planned.dueTime, offerTime)
+		return
+	}
+	for _, index := range plan.Offers {
+		planned.ensureHoldings(neighborhood.partners[index]).offers |= 1 << slot
+	}
+}

@@ -1,0 +1,152 @@
+// Package repair keeps every record that a node holds on all of its owners. It
+// needs no bridge, and deletes nothing.
+//
+// The node remembers which of its records each nearby peer holds. A pass plans
+// the records with package placement, and then asks owners that were never
+// asked, and offers records to owners that lack them. The receiver of an offer
+// picks the records to transfer, so that many holders can offer one record and
+// only one sends it. A mesh in which nothing changes sends no records.
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// passInterval is the pace of passes while there is work.
+	passInterval = time.Second
+	// idlePassInterval catches what changes by time alone, such as an expired ban.
+	idlePassInterval = 2 * time.Minute
+	// maxPagesPerPass bounds planning to about a tenth of a core.
+	maxPagesPerPass = 512
+	// partitionWindow is how long a loss of most nodes is taken for a partition.
+	partitionWindow = 15 * time.Minute
+)
+
+// Node is the parts of a node that repair works with.
+type Node struct {
+	Self      wire.Contact
+	Network   *network.Config
+	Archive   *replication.Archive
+	Table     *routing.Table
+	Prober    *routing.Prober
+	Endpoint  *transport.Endpoint
+	Sender    *replication.Sender
+	Logger    *slog.Logger
+	GetStatus func() wire.Status
+	// LookUpPeers returns up to count other nodes, closest to position first.
+	LookUpPeers func(ctx context.Context, position uint64, count int) []wire.Contact
+	// Reject counts and bans a peer that has signed a false statement.
+	Reject func(wire.Contact, error)
+}
+
+// Summary is the outcome of the latest pass.
+type Summary struct {
+	// Neighborhood includes the node itself.
+	Neighborhood *placement.View
+	// IsCutOff is true while the node reaches only a minority of the mesh that it knew.
+	IsCutOff bool
+	// BelowTargetCount and BelowSavedCount are the records with fewer live copies than that.
+	BelowTargetCount, BelowSavedCount int
+}
+
+// Repairer runs a node's repair. It is safe for concurrent use.
+type Repairer struct {
+	Node
+
+	summary    atomic.Pointer[Summary]
+	tasks      sync.WaitGroup
+	offerCount atomic.Int32
+	pacer      pacer
+
+	// mutex guards the fields below, and all pages, regions and partners. No I/O occurs under it.
+	mutex         sync.Mutex
+	pages         pageList
+	partners      map[uint64]*partner // By position.
+	regions       []*region           // The node's own neighborhood first.
+	remoteTables  []remoteTable
+	nodeCount     placement.PeakCount
+	handOffRadius uint64
+	planned       inputs
+	nextPassTime  time.Time
+}
+
+// New returns the repairer of a node.
+func New(node Node) *Repairer {
+	r := &Repairer{
+		Node: node, pacer: pacer{phase: rand.N(maxRepairPhase)}, pages: newPageList(node.Archive, time.Now()),
+		nodeCount: placement.PeakCount{Window: partitionWindow}, handOffRadius: placement.MaxRadius,
+	}
+	r.summary.Store(new(Summary))
+	return r
+}
+
+// inputs summarizes what every plan depends on, so that an idle node skips passes.
+type inputs struct {
+	generation, handOffRadius, radius, coreRadius uint64
+	recordCount                                   int
+	recordBytes                                   int64
+}
+
+// GetSummary returns the outcome of the latest pass.
+func (r *Repairer) GetSummary() Summary {
+	return *r.summary.Load()
+}
+
+// IsSending reports whether an offer is in progress.
+func (r *Repairer) IsSending() bool {
+	return r.offerCount.Load() > 0
+}
+
+// Run works until ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	defer r.tasks.Wait()
+	timing.RepeatAligned(ctx, passInterval, func() { r.RunPass(ctx) })
+}
+
+// RunPass plans the pages that are due, and starts the exchanges that they need.
+func (r *Repairer) RunPass(ctx context.Context) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now, usage, status := time.Now(), r.Archive.GetUsage(), r.GetStatus()
+	if current := (inputs{r.Table.GetGeneration(), r.handOffRadius, status.Radius, status.CoreRadius, usage.RecordCount, usage.RecordBytes}); current != r.planned {
+		r.planned = current
+		r.invalidatePlans()
+	}
+	if now.Before(r.nextPassTime) {
+		return
+	}
+	current := &pass{now: now, state: r.Archive.GetState(), nextTime: now.Add(idlePassInterval)}
+	r.buildRegions(current, status)
+	r.planPages(current)
+	r.dispatchTasks(ctx, current)
+	if current.unexplored != nil {
+		r.exploreRegion(ctx, *current.unexplored)
+	}
+	r.nextPassTime = current.nextTime
+	if previous := r.summary.Swap(&current.Summary); previous.IsCutOff != current.IsCutOff {
+		r.Logger.Info("the node's quorum changed; without one it deletes nothing and limits repair", "has_quorum", !current.IsCutOff)
+		r.invalidatePlans()
+	}
+}
+
+// invalidatePlans makes every page due. The caller holds the mutex.
+func (r *Repairer) invalidatePlans() {
+	r.nextPassTime = time.Time{}
+	for _, listed := range r.pages.pages {
+		listed.dueTime = time.Time{}
+	}
+}

@@ -1,0 +1,37 @@
+package placement
+
+import (
+	"slices"
+	"time"
+)
+
+// quorumPercent exceeds a half by more than the error of an estimated node
+// count, so that at most one side of a partition has a quorum.
+const quorumPercent = 60
+
+// HasQuorum reports whether a party that reaches reachedCount of knownCount nodes is on the larger side of any partition.
+func HasQuorum(reachedCount, knownCount int) bool {
+	return reachedCount*100 >= knownCount*quorumPercent
+}
+
+// PeakCount is the largest node count of the latest Window. A loss that lasts
+// longer is no longer taken for a partition.
+type PeakCount struct {
+	Window time.Duration
+	// samples have ascending times and descending counts.
+	samples []countSample
+}
+
+type countSample struct {
+	count int
+	time  time.Time
+}
+
+// ObserveCount adds the count at now, and returns the peak.
+func (p *PeakCount) ObserveCount(count int, now time.Time) int {
+	p.samples = slices.DeleteFunc(p.samples, func(sample countSample) bool {
+		return sample.count <= count || now.Sub(sample.time) > p.Window
+	})
+	p.samples = append(p.samples, countSample{count, now})
+	return p.samples[0].count
+}
