@@ -2,6 +2,7 @@ package main
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,12 +25,16 @@ func addLinkFlag(command *cobra.Command, config *link.Config) {
 func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Command {
 	var linkConfig link.Config
 	var injector control.Injector
+	var initialUptime time.Duration
 	hooks := &cli.Hooks{Now: injector.Now, ConfigureNode: func(config *node.Config) error {
-		config.Now = injector.Now
+		config.Now, config.InitialUptime = injector.Now, initialUptime
 		return nil
 	}}
 	command := newCommand(hooks)
 	addLinkFlag(command, &linkConfig)
+	if command.Name() == devnet.RoleNode {
+		command.Flags().DurationVar(&initialUptime, scenario.InitialUptimeFlag, 0, "uptime with which the node first starts")
+	}
 
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -39,7 +44,11 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 		}
 		hooks.WrapSocket = func(socket transport.Socket) transport.Socket { return uplink.WrapSocket(injector.WrapSocket(socket)) }
 		if command.Flags().Changed("data-dir") {
-			server, err := injector.StartServer(command.Flag("data-dir").Value.String())
+			dataDirectory := command.Flag("data-dir").Value.String()
+			if control.HasRun(dataDirectory) {
+				initialUptime = 0
+			}
+			server, err := injector.StartServer(dataDirectory)
 			if err != nil {
 				return err
 			}

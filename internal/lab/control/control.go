@@ -107,3 +107,9 @@ func SetFaults(ctx context.Context, dataDirectory string, faults Faults) error {
 	}
 	return nil
 }
+
+// HasRun reports whether a process with dataDirectory has started a control listener before.
+func HasRun(dataDirectory string) bool {
+	_, err := os.Stat(getURLFile(dataDirectory))
+	return err == nil
+}

@@ -50,6 +50,9 @@ type Sample struct {
 	PieceBytes int64 `json:"piece_bytes"`
 	// Live counts the copies on live nodes.
 	Live Minimum `json:"live"`
+	// MeanLiveCopies and MaxLiveCopies are over the same pieces.
+	MeanLiveCopies float64 `json:"mean_live_copies"`
+	MaxLiveCopies  int     `json:"max_live_copies"`
 	// Stored also counts the copies that a fault has made unreachable or has
 	// destroyed. Only the mesh itself can lower it.
 	Stored Minimum `json:"stored"`
@@ -125,6 +128,10 @@ func (s *Sampler) TakeSample(verifiesChecksums bool) (Sample, error) {
 		}
 	}
 	sample.Live, sample.Stored = s.findMinimum(liveCounts), s.findMinimum(storedCounts)
+	sample.MaxLiveCopies = slices.Max(liveCounts)
+	for _, count := range liveCounts {
+		sample.MeanLiveCopies += float64(count) / float64(len(liveCounts))
+	}
 	return sample, nil
 }
 

@@ -82,6 +82,9 @@ func (o *Options) AddFlags(flags *pflag.FlagSet, scenario Scenario) {
 	flags.StringVar(&o.Directory, "dir", os.TempDir(), "`DIRECTORY` in which the run creates its own directory")
 	flags.StringVar(&o.ClientProfile, "client-profile", "", "write a CPU profile of the clients to `FILE`")
 	flags.BoolVar(&o.KeepsFiles, "keep", false, "keep the logs, the history and the data directories")
+	if scenario.AddFlags != nil {
+		scenario.AddFlags(flags)
+	}
 }
 
 // Validate reports the first invalid flag.

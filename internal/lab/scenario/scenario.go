@@ -15,6 +15,8 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/spf13/pflag"
+
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 )
 
@@ -23,6 +25,8 @@ type Scenario struct {
 	Name, Summary string
 	// SetDefaults, if set, changes the defaults of the flags.
 	SetDefaults func(*Options)
+	// AddFlags, if set, adds the scenario's own flags.
+	AddFlags func(*pflag.FlagSet)
 	// ConfigureDevnet, if set, edits the devnet before it starts.
 	ConfigureDevnet func(*devnet.Options)
 	// Script runs once every process has started, while the bridge publishes.
@@ -35,6 +39,7 @@ var Catalog = []Scenario{
 	fillScenario, replaceScenario, replaceFullScenario, outageScenario, pauseScenario, chaosScenario, byzantineScenario,
 	churnScenario, tipScenario, bridgesScenario, hotKeyScenario, overloadScenario,
 	idleScenario, rangeScenario, publishScenario, finalityScenario,
+	newCapacityScenario(), newTurnoverScenario(),
 }
 
 // Run runs scenario. A missed requirement is part of the result; an error means

@@ -11,18 +11,29 @@ func (c *Controller) GetProbationEnd() *time.Time {
 	return c.probationEnd.Load()
 }
 
-// updateProbation gives a node that starts empty a radius of 0 until its uptime
-// suffices. The radius then grows like that of any node with room.
-func (c *Controller) updateProbation(view *placement.View, now time.Time) {
-	isStarting := c.Archive.CoreRadius.Load() == 0
-	if c.Archive.GetUsage().RecordCount > 0 || !isStarting && c.GetProbationEnd() == nil {
+// updateProbation gives an empty node a radius of 0 until its uptime suffices.
+// The radius then grows like that of any node with room.
+func (c *Controller) updateProbation(neighborhood *placement.View, now time.Time) {
+	if c.Archive.GetUsage().RecordCount > 0 {
 		c.probationEnd.Store(nil)
 		return
 	}
-	end := c.StartTime.Add(view.ComputeProbation())
-	if !now.Before(end) || isStarting && c.Archive.SetRadius(0) != nil {
+	end := c.StartTime.Add(c.computeProbation(neighborhood, now))
+	if !now.Before(end) || c.Archive.Radius() > 0 && c.Archive.SetRadius(0) != nil {
 		c.probationEnd.Store(nil)
 	} else if c.probationEnd.Swap(&end) == nil {
 		c.Logger.Info("the mesh has room, so the node stores records only after a probation", "expected_end", end)
 	}
+}
+
+// computeProbation lets distant peers shorten the probation, so that a crowd in
+// the neighborhood cannot keep new nodes from storing.
+func (c *Controller) computeProbation(neighborhood *placement.View, now time.Time) time.Duration {
+	distant, depth := placement.View{TargetCopies: neighborhood.TargetCopies}, c.Repairer.Table.GetDepth()
+	for peer := range c.Repairer.Table.All() {
+		if depth == 0 || placement.CountCommonBits(peer.Position, c.Repairer.Self.Position) < depth {
+			distant.Members = append(distant.Members, placement.Member{Contact: peer.Contact, Status: peer.Status, Liveness: peer.GetLiveness(now)})
+		}
+	}
+	return min(neighborhood.ComputeProbation(), distant.ComputeProbation())
 }
