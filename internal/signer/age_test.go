@@ -18,7 +18,7 @@ const maxOmittedAge = 74 * time.Second
 // openSpacedLedger returns 10 final blocks, and one more per interval, each of which appears lag late.
 func openSpacedLedger(t *testing.T, start time.Time, interval, lag time.Duration) *synthetic.Source {
 	opened, err := synthetic.Open(synthetic.Config{
-		BlockCount: 10, BlockSize: 2000, LiveBlockSize: 2000, BlockInterval: interval, StartTime: start,
+		BlockCount: 10, BlockSize: 2000, LiveBlockSize: 2000, BlockInterval: interval, StartTime: start, ReorgPeriod: 4,
 		Now: func() time.Time { return time.Now().Add(-lag) },
 	})
 	expectError(t, err, nil)
