@@ -2,8 +2,11 @@ package replication
 
 import (
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
@@ -21,6 +24,10 @@ const (
 	// may start too, so a slow sender cannot block a key.
 	claimGracePeriod = 5 * time.Second
 	claimRate        = 100_000 // Bytes per second.
+	// After a claim ends without its records, its sender's claims keep nobody
+	// waiting for claimSuspension. Otherwise it could renew a claim forever.
+	claimSuspension     = 10 * time.Minute
+	maxSuspendedSenders = 1024
 )
 
 // claim is the records that one incoming offer is transferring.
@@ -28,6 +35,7 @@ type claim struct {
 	ids    []content.ID
 	sender netip.AddrPort
 	size   int64
+	// expiry is zero if the sender is suspended.
 	expiry time.Time
 	// isReceived is true while the records wait for the node's own disk.
 	isReceived bool
@@ -45,6 +53,8 @@ type admission struct {
 	mutex  sync.Mutex
 	claims map[*claim]struct{}
 	byID   map[content.ID]*claim
+	// suspensionEnds is keyed by claim.sender.
+	suspensionEnds *simplelru.LRU[netip.AddrPort, time.Time]
 }
 
 // decideVerdicts returns the verdicts for an offer, and the claim on the records that
@@ -80,8 +90,22 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 		}
 	}
 	granted.expiry = granted.expiry.Add(time.Duration(min(granted.size, MaxBatchSize)) * time.Second / claimRate)
+	if a.isSuspended(granted.sender, now) {
+		granted.expiry = time.Time{}
+	}
 	a.claims[granted] = struct{}{}
 	return verdicts, granted
+}
+
+// isSuspended reports whether sender has an overdue claim, or has recently failed to deliver one.
+func (a *admission) isSuspended(sender netip.AddrPort, now time.Time) bool {
+	for other := range a.claims {
+		if other.sender == sender && !other.expiry.IsZero() && !other.isActive(now) {
+			return true
+		}
+	}
+	end, _ := a.suspensionEnds.Get(sender)
+	return now.Before(end)
 }
 
 func (a *admission) sumIncoming(sender netip.AddrPort, now time.Time) (totalSize, senderSize int64) {
@@ -105,10 +129,13 @@ func (a *admission) retainClaim(granted *claim) {
 	granted.isReceived = true
 }
 
-func (a *admission) releaseClaim(granted *claim) {
+func (a *admission) releaseClaim(granted *claim, now time.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	delete(a.claims, granted)
+	if slices.ContainsFunc(granted.ids, func(id content.ID) bool { return !a.archive.Has(id) }) {
+		a.suspensionEnds.Add(granted.sender, now.Add(claimSuspension))
+	}
 	for _, id := range granted.ids {
 		if a.byID[id] == granted {
 			delete(a.byID, id)

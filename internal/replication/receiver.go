@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
@@ -37,9 +41,10 @@ type Receiver struct {
 
 // NewReceiver returns the receiver of the node with the given archive and status.
 func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Status, onRepair func()) *Receiver {
+	suspensionEnds, _ := simplelru.NewLRU[netip.AddrPort, time.Time](maxSuspendedSenders, nil)
 	return &Receiver{
 		archive: archive, getStatus: getStatus, networkID: networkID, onRepair: onRepair,
-		admission: admission{archive: archive, claims: make(map[*claim]struct{}), byID: make(map[content.ID]*claim)},
+		admission: admission{archive: archive, claims: make(map[*claim]struct{}), byID: make(map[content.ID]*claim), suspensionEnds: suspensionEnds},
 	}
 }
 
@@ -47,7 +52,8 @@ func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Sta
 func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) error {
 	reply := &wire.OfferReply{Status: r.getStatus(), NeedsState: offer.Version.IsNewerThan(r.archive.GetState().Version())}
 	verdicts, granted := r.admission.decideVerdicts(offer, stream.RemoteAddress(), reply.Status, time.Now())
-	defer r.admission.releaseClaim(granted)
+	releaseClaim := sync.OnceFunc(func() { r.admission.releaseClaim(granted, time.Now()) })
+	defer releaseClaim()
 	buffered := &bufferedStream{Stream: stream, total: &r.bufferedBytes}
 	defer buffered.releaseBytes()
 	stream, reply.Verdicts = buffered, verdicts
@@ -76,6 +82,7 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 			r.StoredBytes.Add(uint64(records[index].GetSize()))
 		}
 	}
+	releaseClaim() // The sender can delay the confirmation.
 	if err != nil && !errors.Is(err, ledger.ErrUpgradeRequired) {
 		return err
 	}
