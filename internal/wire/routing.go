@@ -82,7 +82,7 @@ type Pong struct {
 // DialBack asks a node to ping the sender from a new socket. The answer is a DialBackResult.
 type DialBack struct {
 	// Sender is as in Ping. If its IP address is not the source of the request,
-	// the node answers from its routing table and sends no ping.
+	// the node pings it only if its routing table has the key at that address.
 	Sender Contact
 }
 
