@@ -107,3 +107,20 @@ func TestQuorumReturnsAfterLastingLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestDecliningCrowdDoesNotHideNodesWithinCoreRadius(t *testing.T) {
+	view := View{TargetCopies: 16, CoreRadius: 1000}
+	for position := range uint64(300) {
+		view.Members = append(view.Members, Member{Contact: wire.Contact{Position: position + 1}, Status: wire.Status{Radius: MaxRadius}})
+	}
+	var plan Plan
+	view.PlanRecord(&plan, 0, view.GetPublishGoal(), func(index int) Holding {
+		if index < 200 {
+			return HoldingDeclined
+		}
+		return HoldingMissing
+	})
+	if len(plan.Offers) != 16 {
+		t.Errorf("the offers are %v, expected 16 beyond the crowd", plan.Offers)
+	}
+}

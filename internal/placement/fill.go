@@ -3,6 +3,7 @@ package placement
 import (
 	"iter"
 	"math"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -10,6 +11,10 @@ import (
 
 // MaxRadius covers the whole ID space.
 const MaxRadius = math.MaxUint64
+
+// GrowDelay is the least time from a shrink to a growth, so that a store whose
+// few large records jump across the fill levels does not oscillate.
+const GrowDelay = time.Hour
 
 // The fill levels of a store, in percent of its record capacity. The gaps
 // between them are the hysteresis that keeps a radius from oscillating.

@@ -17,6 +17,8 @@ const (
 	fullRepairPeriod = 5 * time.Minute
 	// overdueRepairPeriod is the least time over which the rest is spread.
 	overdueRepairPeriod = time.Minute
+	// overdueEarlyPeriod is shorter, because during the grace period no other copies add to the rate.
+	overdueEarlyPeriod = 20 * time.Second
 	// MinRepairRate, in bytes per second, finishes a small backlog early.
 	MinRepairRate = 64_000
 )
@@ -30,11 +32,12 @@ func (p *Plan) IsPaced() bool {
 // record must send to complete the plan's offers in time. The record has size
 // bytes, and has lacked copies for elapsed.
 func (v *View) ComputeRepairRate(plan *Plan, size int64, elapsed time.Duration) float64 {
-	computeCopyRate := func(period time.Duration) float64 {
-		return float64(size) / float64(plan.CountCopies()) / max(period-elapsed, overdueRepairPeriod).Seconds()
+	computeCopyRate := func(period, overduePeriod time.Duration) float64 {
+		return float64(size) / float64(plan.CountCopies()) / max(period-elapsed, overduePeriod).Seconds()
 	}
 	earlyCount := min(len(plan.Offers), max(0, v.GetRepairGoal().LiveCopies-plan.CountCopies()))
-	return float64(earlyCount)*computeCopyRate(earlyRepairPeriod) + float64(len(plan.Offers)-earlyCount)*computeCopyRate(fullRepairPeriod)
+	return float64(earlyCount)*computeCopyRate(earlyRepairPeriod, overdueEarlyPeriod) +
+		float64(len(plan.Offers)-earlyCount)*computeCopyRate(fullRepairPeriod, overdueRepairPeriod)
 }
 
 // ComputeOfferDelay returns how long the holder at position waits before it

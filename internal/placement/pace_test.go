@@ -20,6 +20,7 @@ func TestRepairRateMeetsEachDeadline(t *testing.T) {
 		{8, 0, true, 4/earlyRepairPeriod.Seconds() + 4/fullRepairPeriod.Seconds()},
 		{12, fullRepairPeriod / 2, true, 8 / fullRepairPeriod.Seconds()},
 		{15, time.Hour, true, 1 / overdueRepairPeriod.Seconds()},
+		{11, time.Hour, true, 1/overdueEarlyPeriod.Seconds() + 4/overdueRepairPeriod.Seconds()},
 	} {
 		var plan Plan
 		view.PlanRecord(&plan, 0, view.GetRepairGoal(), func(index int) Holding {

@@ -114,7 +114,8 @@ func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding fun
 		distance := member.Position ^ position
 		isSearching := !plan.meetsGoal(goal) || distance <= goal.RankedDistance && plan.CountCopies() < v.getMaxRank()
 		needsLookahead := len(plan.Inquiries) > 0 && len(plan.candidates) > 0 && len(plan.Lookahead) < v.TargetCopies
-		if distanceRank >= MaxOwnerRank {
+		// A crowd that declines the record cannot end the search within the distance of a core.
+		if distanceRank >= MaxOwnerRank && distance > v.CoreRadius {
 			isSearching, needsLookahead = false, false
 		}
 		if !isSearching && !needsLookahead && distance > coreLimit {

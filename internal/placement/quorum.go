@@ -9,6 +9,9 @@ import (
 // count, so that at most one side of a partition has a quorum.
 const quorumPercent = 60
 
+// PartitionWindow is how long a node takes the loss of most nodes for a partition.
+const PartitionWindow = 15 * time.Minute
+
 // HasQuorum reports whether a party that reaches reachedCount of knownCount nodes is on the larger side of any partition.
 func HasQuorum(reachedCount, knownCount int) bool {
 	return reachedCount*100 >= knownCount*quorumPercent

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -11,7 +12,7 @@ import (
 // such as the owners of a record.
 type SubnetCounter struct {
 	Limits    network.SubnetLimits
-	addresses []netip.Addr
+	addresses []netip.Addr // In ascending order, because a crowded record has hundreds of owners.
 }
 
 // IsLimited reports whether the limits apply to address.
@@ -26,12 +27,14 @@ func (c *SubnetCounter) HasRoom(address netip.Addr) bool {
 	}
 	host, subnet := wire.GetHostPrefix(address), wire.GetSubnetPrefix(address)
 	hostCount, subnetCount := 0, 0
-	for _, member := range c.addresses {
-		if subnet.Contains(member) {
-			subnetCount++
-			if host.Contains(member) {
-				hostCount++
-			}
+	start, _ := slices.BinarySearchFunc(c.addresses, subnet.Addr(), netip.Addr.Compare)
+	for _, member := range c.addresses[start:] {
+		if !subnet.Contains(member) {
+			break
+		}
+		subnetCount++
+		if host.Contains(member) {
+			hostCount++
 		}
 	}
 	return hostCount < c.Limits.PerAddress && subnetCount < c.Limits.PerSubnet
@@ -40,7 +43,8 @@ func (c *SubnetCounter) HasRoom(address netip.Addr) bool {
 // Add puts a node at address in the set.
 func (c *SubnetCounter) Add(address netip.Addr) {
 	if c.IsLimited(address) {
-		c.addresses = append(c.addresses, address)
+		index, _ := slices.BinarySearchFunc(c.addresses, address, netip.Addr.Compare)
+		c.addresses = slices.Insert(c.addresses, index, address)
 	}
 }
 

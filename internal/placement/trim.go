@@ -8,11 +8,12 @@ import (
 )
 
 const (
-	// spareCopies above the target stay while there is room, because each saves a later repair.
-	spareCopies = 3
-	// minSpareAge excludes the copies that replaced a briefly absent holder, so
-	// that a partition leaves no surplus.
-	minSpareAge = time.Hour
+	// spareCopies above the target stay while there is room, because each saves a later
+	// repair. With only 3, churn causes a quarter more repair. See journal/placement.md.
+	spareCopies = 9
+	// minSpareAge excludes the copies that replaced a briefly absent holder, so that
+	// a short partition leaves no surplus. Each further 20 minutes cost 4% more repair.
+	minSpareAge = 20 * time.Minute
 )
 
 // Copy is a node's own copy of a record.

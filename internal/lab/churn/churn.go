@@ -22,8 +22,8 @@ const (
 
 // Model describes the churn of a mesh.
 type Model struct {
-	// Percent is the departures per hour, as a percentage of the live nodes.
-	Percent float64 `json:"churn_percent"`
+	// ChurnPercent is the departures per hour, as a percentage of the live nodes.
+	ChurnPercent float64 `json:"churn_percent"`
 	// UptimeShape is the Weibull shape of uptimes: 1 is exponential, and a lower value has a heavier tail.
 	UptimeShape float64 `json:"uptime_shape"`
 	// ReturnPercent of the departures are followed by a return with the same key and disk.
@@ -32,7 +32,7 @@ type Model struct {
 
 // GetReferenceModel returns the churn that the product is designed for.
 func GetReferenceModel() Model {
-	return Model{Percent: 20, UptimeShape: kadUptimeShape, ReturnPercent: 50}
+	return Model{ChurnPercent: 20, UptimeShape: kadUptimeShape, ReturnPercent: 50}
 }
 
 // Session is an interval [Start, End) in which a node is live. Times are relative to the start of the schedule.
@@ -65,7 +65,7 @@ func (s Sessions) IsLive(now time.Duration) bool {
 // A node that is between two sessions at time 0 has a first session that ends before 0.
 // ReturnPercent must be below 100.
 func (m Model) GenerateSchedule(random *rand.Rand, nodeCount int, duration time.Duration) (nodes []Sessions) {
-	if m.Percent == 0 {
+	if m.ChurnPercent == 0 {
 		for range nodeCount {
 			nodes = append(nodes, Sessions{{End: Never}})
 		}
@@ -73,13 +73,13 @@ func (m Model) GenerateSchedule(random *rand.Rand, nodeCount int, duration time.
 	}
 	g := generator{
 		random: random, endHour: duration.Hours(), returnShare: m.ReturnPercent / 100,
-		uptime:   weibull{shape: m.UptimeShape, scale: 100 / m.Percent / weibull{shape: m.UptimeShape, scale: 1}.computeMean()},
+		uptime:   weibull{shape: m.UptimeShape, scale: 100 / m.ChurnPercent / weibull{shape: m.UptimeShape, scale: 1}.computeMean()},
 		downtime: weibull{shape: kadDowntimeShape, scale: kadDowntimeScaleHour},
 	}
 	for range nodeCount {
 		nodes = append(nodes, g.drawSessions(g.uptime.drawCurrentInterval(random)))
 	}
-	departuresPerHour := float64(nodeCount) * m.Percent / 100
+	departuresPerHour := float64(nodeCount) * m.ChurnPercent / 100
 	for range int(departuresPerHour * g.returnShare * g.downtime.computeMean()) {
 		if leaveHour, returnHour := g.downtime.drawCurrentInterval(random); returnHour < g.endHour {
 			previous := Session{Start: g.convertHour(leaveHour - g.uptime.drawLength(random)), End: g.convertHour(leaveHour)}

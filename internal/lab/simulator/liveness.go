@@ -59,10 +59,10 @@ func measureDetection(position uint64, isPartner bool) (delays detection) {
 
 // classifyNode returns the liveness that peers assign to n at now.
 func (d detection) classifyNode(n *node, now time.Duration) placement.Liveness {
-	switch {
-	case now < n.joinTime || now >= n.leaveTime+d.dead:
+	switch latest, hasStarted := n.sessions.FindLatest(now); {
+	case !hasStarted || now >= latest.End+d.dead:
 		return placement.Dead
-	case now >= n.leaveTime+d.suspected:
+	case now >= latest.End+d.suspected:
 		return placement.Suspected
 	default:
 		return placement.Live

@@ -136,10 +136,10 @@ func (l *lookup) handleReply(received reply) bool {
 	l.search.MarkAnswered(received.peer)
 	l.roundTrip = received.roundTrip
 	needed := l.block
-	if !received.isByHash && l.tile != nil && !slices.Contains(l.tile.holders, received.sender) {
+	if !received.isByHash && l.tile != nil && !l.tile.hasHolder(received.sender) {
 		needed = l.tile
 	}
-	if needed == l.block && slices.Contains(l.block.holders, received.sender) {
+	if needed == l.block && l.block.hasHolder(received.sender) {
 		return true
 	}
 	if needed == l.tile && l.isByHash {

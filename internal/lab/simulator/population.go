@@ -3,29 +3,48 @@ package simulator
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/lab/churn"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// maxTime is the leave time of a node that outlives the run.
-const maxTime = time.Duration(math.MaxInt64 / 2)
-
-// node is one simulated node. It answers in [joinTime, leaveTime).
+// node is one simulated node. It answers during its sessions.
 type node struct {
 	wire.Contact
-	joinTime, leaveTime time.Duration
-	capacity            int64
+	sessions churn.Sessions
+	capacity int64
+	// isHostile nodes confirm every record, but never offer or serve one.
+	isHostile bool
 	// store is nil outside the simulated slice of the ID space.
 	store *store
 }
 
+// newNode derives the key from the position, because the simulation verifies no signatures.
+func newNode(position uint64, sessions churn.Sessions) *node {
+	n := &node{Contact: wire.Contact{Position: position}, sessions: sessions}
+	binary.BigEndian.PutUint64(n.PublicKey[:], position)
+	return n
+}
+
 func (n *node) isLive(now time.Duration) bool {
-	return n.joinTime <= now && now < n.leaveTime
+	return n.sessions.IsLive(now)
+}
+
+// getUptime is valid while n is live.
+func (n *node) getUptime(now time.Duration) time.Duration {
+	latest, _ := n.sessions.FindLatest(now)
+	return now - latest.Start
+}
+
+// hasTransition reports whether a session of n starts or ends in [startTime, endTime].
+func (n *node) hasTransition(startTime, endTime time.Duration) bool {
+	return slices.ContainsFunc(n.sessions, func(session churn.Session) bool {
+		return startTime <= session.Start && session.Start <= endTime || startTime <= session.End && session.End <= endTime
+	})
 }
 
 func (n *node) getStatus() wire.Status {
@@ -43,26 +62,28 @@ func convertTime(now time.Duration) time.Time {
 // population is every node that exists at any time of a run, in ascending order of position.
 type population []*node
 
-// generatePopulation draws exponential lifetimes. A new node with a new key and
-// an empty store replaces each one that churns, but none that the outage silences.
-func generatePopulation(config Config, random *rand.Rand) (nodes population) {
-	for range config.NodeCount {
-		endTime := maxTime
-		if 100*random.Float64() < config.OutagePercent {
-			endTime = config.Duration
+// generateNodes returns the nodes that keep nodeCount of them live from startTime on, at
+// positions from drawPosition. No node replaces one that the outage silences.
+func (m *mesh) generateNodes(nodeCount int, startTime time.Duration, drawPosition func() uint64) (nodes population) {
+	for _, sessions := range m.GenerateSchedule(m.random, nodeCount, m.Duration+recoveryDuration+stepInterval-startTime) {
+		added := newNode(drawPosition(), nil)
+		added.capacity = m.MinCap + m.random.Int64N(m.MaxCap-m.MinCap+1)
+		endTime := churn.Never
+		if 100*m.random.Float64() < m.OutagePercent {
+			endTime = m.Duration
 		}
-		for joinTime := time.Duration(0); joinTime < endTime; {
-			added := &node{joinTime: joinTime, leaveTime: endTime, capacity: config.MinCap + random.Int64N(config.MaxCap-config.MinCap+1)}
-			binary.BigEndian.PutUint64(added.PublicKey[:], random.Uint64())
-			added.Contact = wire.NewContact(added.PublicKey, added.Address)
-			if hours := random.ExpFloat64() * 100 / config.ChurnPercent; hours < (config.Duration + recoveryDuration - joinTime).Hours() {
-				added.leaveTime = min(endTime, joinTime+time.Duration(hours*float64(time.Hour)))
+		for _, session := range sessions {
+			if startTime+session.Start < endTime {
+				added.sessions = append(added.sessions, churn.Session{Start: startTime + session.Start, End: min(startTime+session.End, endTime)})
 			}
-			nodes, joinTime = append(nodes, added), added.leaveTime
 		}
+		nodes = append(nodes, added)
 	}
-	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(a.Position, b.Position) })
 	return nodes
+}
+
+func (p population) sortByPosition() {
+	slices.SortFunc(p, func(a, b *node) int { return cmp.Compare(a.Position, b.Position) })
 }
 
 func (p population) findNode(contact wire.Contact) *node {

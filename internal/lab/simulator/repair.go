@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -10,63 +11,40 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// publishRecords places every record, in random order, before simulated time starts.
-func (m *mesh) publishRecords(ctx context.Context) {
-	for _, index := range m.random.Perm(len(m.records)) {
-		if ctx.Err() != nil {
-			return
-		}
-		published := m.records[index]
-		for _, ownerIndex := range m.planRecord(published, m.view.GetPublishGoal()).Offers {
-			m.addCopy(published, m.members[ownerIndex])
-		}
-		for _, owner := range slices.Clone(published.holders) {
-			m.adjustRadius(owner)
-		}
-	}
-	for _, n := range m.members {
-		n.store.uplinkIdleTime, n.store.downlinkIdleTime = 0, 0
-	}
-}
-
-// planRecord runs View.PlanRecord with every inquiry and refusal already answered.
+// planRecord runs View.PlanRecord with every inquiry and refusal already answered, and ranks the holders.
 func (m *mesh) planRecord(planned *record, goal placement.Goal) *placement.Plan {
+	m.planCount++
+	for _, holder := range planned.holders {
+		holder.store.heldPlan, goal.RankedDistance = m.planCount, max(goal.RankedDistance, holder.distance)
+	}
+	// No honest core is twice as large as the view's.
+	planned.planDistance = min(m.view.CoreRadius, placement.MaxRadius/2) * 2
+	planned.isDeclined = false
+	heldCount := 0
 	m.view.PlanRecord(&m.plan, planned.position, goal, func(index int) placement.Holding {
 		n := m.members[index]
-		planned.planDistance = n.Position ^ planned.position
+		distance := n.Position ^ planned.position
+		if heldCount <= m.view.TargetCopies {
+			planned.planDistance = max(planned.planDistance, distance)
+		}
 		switch {
-		case slices.Contains(planned.holders, n):
+		case n.isHostile || n.store.heldPlan == m.planCount:
+			heldCount++
 			return placement.HoldingHeld
-		case !n.store.HasRoom(m.recordSize, placement.PriorityEssential):
+		case !n.store.HasRoom(m.recordSize, placement.PrioritizeCopy(n.store.Status, distance, m.plan.CountCopies()+len(m.plan.Offers))):
+			planned.isDeclined = planned.isDeclined || distance <= n.store.Status.CoreRadius || heldCount < network.SavedCopies
 			return placement.HoldingDeclined
 		default:
 			return placement.HoldingMissing
 		}
 	})
-	if len(m.plan.Holders)+len(m.plan.Offers)+m.plan.SuspectedCount < m.view.TargetCopies {
-		// Any of the MaxOwnerRank closest nodes matters. Their subtree is at most 4 times the expected size.
-		planned.planDistance = placement.MaxRadius >> m.computePrefixBits(4*placement.MaxOwnerRank)
+	for _, holder := range planned.holders {
+		if rank := m.view.ComputeRank(&m.plan, planned.position, holder.distance); rank != holder.rank {
+			holder.rank = rank
+			holder.store.isChanged = holder.store.isChanged || holder.distance > holder.store.Status.CoreRadius
+		}
 	}
 	return &m.plan
-}
-
-func (m *mesh) addCopy(added *record, owner *node) {
-	added.holders = append(added.holders, owner)
-	m.setRecords(owner.store, append(owner.store.records, added))
-}
-
-func (m *mesh) setRecords(s *store, records []*record) {
-	s.records, s.Used = records, int64(len(records))*m.recordSize
-	s.Status.Flags = s.GetFlags()
-}
-
-// dropRecords removes the records of n from index keptCount on.
-func (m *mesh) dropRecords(n *node, keptCount int) {
-	for _, dropped := range n.store.records[keptCount:] {
-		dropped.holders = slices.DeleteFunc(dropped.holders, func(holder *node) bool { return holder == n })
-		m.queueRecord(dropped)
-	}
-	m.setRecords(n.store, n.store.records[:keptCount])
 }
 
 func (m *mesh) queueRecord(queued *record) {
@@ -77,45 +55,85 @@ func (m *mesh) queueRecord(queued *record) {
 
 // queueDependents queues the records whose plan depends on n.
 func (m *mesh) queueDependents(n *node) {
+	for _, held := range n.store.replicas {
+		m.queueRecord(held.record)
+	}
+	// The subtree of a record's MaxOwnerRank closest nodes is at most 4 times the expected size.
 	suffixMask := uint64(placement.MaxRadius) >> m.computePrefixBits(4*placement.MaxOwnerRank)
 	start := sort.Search(len(m.records), func(index int) bool { return m.records[index].position >= n.Position&^suffixMask })
 	for _, nearby := range m.records[start:] {
 		if nearby.position > n.Position|suffixMask {
 			return
 		}
-		if nearby.position^n.Position <= nearby.planDistance {
+		if nearby.position^n.Position <= min(nearby.planDistance, n.store.Status.Radius) {
 			m.queueRecord(nearby)
 		}
 	}
 }
 
-// advanceStorage applies one step's joins, failures, hand-offs and repair. It
+// queueScarceRecords queues the records whose plan can change with any neighbor's fill or radius.
+func (m *mesh) queueScarceRecords() {
+	for _, sampled := range m.records {
+		if sampled.copyCount < m.view.TargetCopies || sampled.isDeclined {
+			m.queueRecord(sampled)
+		}
+	}
+}
+
+// advanceUntil runs steps up to and including that at endTime. It returns the fewest live copies of any affected record.
+func (m *mesh) advanceUntil(ctx context.Context, endTime time.Duration) (minCopies int) {
+	for minCopies = math.MaxInt; m.now < endTime && ctx.Err() == nil; {
+		m.now += stepInterval
+		minCopies = min(minCopies, m.advanceStorage())
+	}
+	return minCopies
+}
+
+// advanceStorage applies one step's joins, failures, deletions and repair. It
 // returns the fewest live copies among the records that the step affected.
 func (m *mesh) advanceStorage() (minCopies int) {
 	if m.now%viewInterval == 0 {
 		m.rebuildView()
 	}
-	for _, n := range m.members {
-		n.store.repairRate = 0
-		liveness := m.classifyNode(n)
-		if liveness != n.store.Liveness || n.isLive(m.now) != n.isLive(m.now-stepInterval) {
-			if n.store.Liveness = liveness; liveness == placement.Dead {
-				m.dropRecords(n, 0)
-			}
-			m.queueDependents(n)
-		}
-		if m.now%time.Minute == 0 && n.isLive(m.now) {
-			m.adjustRadius(n)
+	for _, n := range m.changingMembers {
+		m.updateLiveness(n)
+	}
+	if m.now%maintenanceInterval == 0 {
+		m.maintainNodes()
+	} else if m.now == m.Duration+stepInterval {
+		m.observeNodeCount() // The sweep of partners shows a mass failure at once.
+	}
+	return m.repairRecords()
+}
+
+func (m *mesh) updateLiveness(n *node) {
+	previous, liveness := n.store.Liveness, m.classifyNode(n)
+	if liveness == previous && n.isLive(m.now) == n.isLive(m.now-stepInterval) {
+		return
+	}
+	for _, held := range n.store.replicas {
+		if liveness == placement.Dead {
+			m.forgetHolder(held)
+			held.rank = 0
+		} else if previous == placement.Dead {
+			held.record.holders = append(held.record.holders, held)
 		}
 	}
-	minCopies = m.view.TargetCopies
-	for _, queued := range m.queue {
-		queued.copyCount = queued.countCopies(m.now)
-		minCopies = min(minCopies, queued.copyCount)
+	if n.store.Liveness = liveness; n.store.Status.Radius > 0 {
+		m.queueDependents(n)
+	}
+}
+
+func (m *mesh) repairRecords() (minCopies int) {
+	goal, minCopies := m.view.GetRepairGoal(), math.MaxInt
+	if m.isCutOff {
+		goal = m.view.GetCutOffGoal()
 	}
 	var offers []*offer
 	m.queue = slices.DeleteFunc(m.queue, func(queued *record) bool {
-		if m.planRecord(queued, m.view.GetRepairGoal()).IsSettled() || queued.copyCount == 0 {
+		queued.copyCount = queued.countCopies(m.now)
+		minCopies = min(minCopies, queued.copyCount)
+		if m.planRecord(queued, goal).IsSettled() || queued.copyCount == 0 {
 			queued.isQueued, queued.shortSince = false, 0
 			return true
 		}
@@ -123,49 +141,10 @@ func (m *mesh) advanceStorage() (minCopies int) {
 		return false
 	})
 	m.sendOffers(offers)
+	for _, queued := range m.queue {
+		for _, holder := range queued.holders {
+			holder.store.repairRate = 0
+		}
+	}
 	return minCopies
-}
-
-// adjustRadius runs a whole hand-off within one step, if n needs one. Its
-// transfers delay later repair.
-func (m *mesh) adjustRadius(n *node) {
-	s := n.store
-	if !s.NeedsSpace() {
-		return
-	}
-	sortByDistance(s.records, n.Position)
-	countWithin := func(radius uint64) int {
-		return sort.Search(len(s.records), func(index int) bool { return s.records[index].position^n.Position > radius })
-	}
-	current, desired := s.Status.Radius, s.ComputeShrunkRadius(func(yield func(placement.Copy) bool) {
-		for _, held := range s.records {
-			if !yield(placement.Copy{Distance: held.position ^ n.Position, Size: m.recordSize}) {
-				return
-			}
-		}
-	})
-	s.Status.Radius = min(current, desired)
-	// Farthest first, because no record can be evicted past a blocked one.
-	var departures []placement.Departure
-	for _, departing := range slices.Backward(s.records[countWithin(s.Status.Radius):]) {
-		readiness := m.handOffRecord(departing)
-		departures = slices.Insert(departures, 0, placement.Departure{Distance: departing.position ^ n.Position, Readiness: readiness})
-		if readiness == placement.HandOffBlocked {
-			break
-		}
-	}
-	s.Status.Radius = placement.DecideRadius(current, desired, departures, false)
-	s.Status.Reach = s.Status.Radius
-	m.dropRecords(n, countWithin(s.Status.Radius))
-}
-
-func (m *mesh) handOffRecord(departing *record) placement.Readiness {
-	plan := m.planRecord(departing, m.view.GetRepairGoal())
-	for _, index := range plan.Offers {
-		m.transferRecord(&offer{record: departing, senders: departing.holders}, m.members[index], maxTime)
-	}
-	if otherCount := departing.countCopies(m.now) - 1; otherCount < network.SavedCopies {
-		return placement.HandOffBlocked
-	}
-	return placement.HandOffReady
 }

@@ -11,11 +11,35 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// Report is the result of Run. None of its figures is measured.
+// Header starts every report. None of a report's figures is measured.
+type Header struct {
+	IsSimulated bool   `json:"simulated"`
+	Config      Config `json:"config"`
+}
+
+func newHeader(config Config) Header {
+	return Header{IsSimulated: true, Config: config}
+}
+
+// formatTable returns a title that includes subject, and the aligned output of writeRows.
+func (h Header) formatTable(subject string, writeRows func(table io.Writer)) string {
+	var text strings.Builder
+	table, c := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0), h.Config
+	fmt.Fprintf(table, "Simulated mesh: %d nodes, caps %s to %s, %s, seed %d\n",
+		c.NodeCount, units.FormatRoundedSize(c.MinCap), units.FormatRoundedSize(c.MaxCap), subject, c.Seed)
+	writeRows(table)
+	table.Flush()
+	return text.String()
+}
+
+func computePercent[T int | int64 | float64](part, whole T) float64 {
+	return 100 * float64(part) / float64(whole)
+}
+
+// Report is the result of Run.
 type Report struct {
-	IsSimulated bool    `json:"simulated"`
-	Config      Config  `json:"config"`
-	Stages      []Stage `json:"simulated_stages"`
+	Header
+	Stages []Stage `json:"simulated_stages"`
 }
 
 // Stage is the result for one ledger size.
@@ -26,7 +50,9 @@ type Stage struct {
 	TargetCopies int    `json:"target_copies"`
 	// DemandPercent is the share of all caps that TargetCopies of the ledger need.
 	DemandPercent float64 `json:"demand_percent"`
-	RecordCount   int     `json:"sampled_record_count"`
+	// StoringPercent of the nodes are past their probation before the outage.
+	StoringPercent float64 `json:"storing_percent"`
+	RecordCount    int     `json:"sampled_record_count"`
 
 	Published           Copies `json:"copies_published"`
 	BeforeOutage        Copies `json:"copies_before_outage"`
@@ -53,10 +79,16 @@ type Stage struct {
 
 // Copies describes the live copies of the sampled records at one instant.
 type Copies struct {
-	Min              int     `json:"min"`
-	Mean             float64 `json:"mean"`
-	BelowTargetCount int     `json:"below_target_count"`
-	BelowSavedCount  int     `json:"below_saved_count"`
+	Min               int     `json:"min"`
+	Max               int     `json:"max"`
+	Mean              float64 `json:"mean"`
+	StandardDeviation float64 `json:"standard_deviation"`
+	BelowTargetCount  int     `json:"below_target_count"`
+	BelowSavedCount   int     `json:"below_saved_count"`
+}
+
+func (c Copies) String() string {
+	return fmt.Sprintf("mean %.2f, standard deviation %.1f, %d to %d", c.Mean, c.StandardDeviation, c.Min, c.Max)
 }
 
 // RecoveryMinute has the copies at the end of one minute after the outage.
@@ -89,15 +121,12 @@ type Upload struct {
 
 // FormatReport returns the report as text.
 func (r Report) FormatReport() string {
-	var text strings.Builder
-	table, c := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0), r.Config
-	fmt.Fprintf(table, "Simulated mesh: %d nodes, caps %s to %s, %g%% churn per hour, %g%% outage after %v, seed %d\n",
-		c.NodeCount, units.FormatRoundedSize(c.MinCap), units.FormatRoundedSize(c.MaxCap), c.ChurnPercent, c.OutagePercent, c.Duration, c.Seed)
-	for _, stage := range r.Stages {
-		stage.writeText(table)
-	}
-	table.Flush()
-	return text.String()
+	subject := fmt.Sprintf("%g%% churn per hour, %g%% outage after %v", r.Config.ChurnPercent, r.Config.OutagePercent, r.Config.Duration)
+	return r.formatTable(subject, func(table io.Writer) {
+		for _, stage := range r.Stages {
+			stage.writeText(table)
+		}
+	})
 }
 
 func (s Stage) writeText(table io.Writer) {
@@ -106,6 +135,7 @@ func (s Stage) writeText(table io.Writer) {
 	fmt.Fprintf(table, "  live peers per table\tp50 %g, max %g\n", s.TableSize.P50, s.TableSize.Max)
 	fmt.Fprintf(table, "  upload per node\tprobes %.1f, gossip %.1f, discovery %.1f, joins %.1f, repair %.1f kbit/s; %.2f pings/s\n",
 		s.Upload.Probes, s.Upload.Gossip, s.Upload.Discovery, s.Upload.Joins, s.Upload.Repair, s.PingsPerSecond)
+	fmt.Fprintf(table, "  nodes that store records\t%.0f%%\n", s.StoringPercent)
 	fmt.Fprintf(table, "  minimum copies under churn\t%d\n", s.MinCopiesUnderChurn)
 	fmt.Fprintf(table, "  expected unreachable blocks at the outage\t%.2g of %d\n", s.ExpectedUnreachableBlocks, s.BlockCount)
 	fmt.Fprintf(table, "  time from the outage to %d copies\t%g s\n", network.SavedCopies, s.SecondsToSaved)

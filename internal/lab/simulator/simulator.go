@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/lab/churn"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -46,14 +47,16 @@ type Config struct {
 	DailyGrowth int64  `json:"daily_growth_bytes"`
 	// Years has one stage for each element, with the ledger grown for that long.
 	Years []int `json:"years"`
-	// ChurnPercent of the nodes are replaced per hour. After Duration, OutagePercent fall silent.
-	ChurnPercent  float64       `json:"churn_percent"`
+	churn.Model
+	// After Duration, OutagePercent of the nodes fall silent.
 	OutagePercent float64       `json:"outage_percent"`
 	Duration      time.Duration `json:"duration_ns"`
 	// SliceNodeCount is the least expected number of nodes whose content is simulated.
 	SliceNodeCount int `json:"slice_node_count"`
 	// RecordsPerNode is the number of distinct sampled records for each node of the slice.
 	RecordsPerNode int `json:"records_per_node"`
+	// BatchPercent is the share of all caps that 8 copies of the blocks of one round of publishing need.
+	BatchPercent float64 `json:"batch_percent"`
 	// LookupCount is the sample size of each class, client and phase.
 	LookupCount int `json:"lookup_count"`
 }
@@ -63,9 +66,14 @@ func GetDefaultConfig() Config {
 	return Config{
 		Seed: 1, NodeCount: 50_000, BootnodeCount: devnet.MaxDefaultBootnodeCount, MinCap: 1e9, MaxCap: 10e9,
 		LedgerSize: 1.4e12, BlockCount: 21e6, DailyGrowth: 8e9, Years: []int{0},
-		ChurnPercent: 20, OutagePercent: 30, Duration: 12 * time.Hour,
-		SliceNodeCount: minSliceNodeCount, RecordsPerNode: 16, LookupCount: 5000,
+		Model: churn.GetReferenceModel(), OutagePercent: 30, Duration: 12 * time.Hour,
+		SliceNodeCount: minSliceNodeCount, RecordsPerNode: 16, BatchPercent: 0.5, LookupCount: 5000,
 	}
+}
+
+// computeSharePercent returns the share of all caps that network.SavedCopies of byteCount bytes need.
+func (c Config) computeSharePercent(byteCount int64) float64 {
+	return 100 * network.SavedCopies * float64(byteCount) / (float64(c.NodeCount) * float64(c.MinCap+c.MaxCap) / 2)
 }
 
 func checkRange[T int | int64 | uint64 | float64 | time.Duration](name string, value, minimum, maximum T) error {
@@ -86,16 +94,29 @@ func (c Config) Validate() error {
 		checkRange("--blocks", c.BlockCount, 1, 1e12),
 		checkRange("--daily-growth", c.DailyGrowth, 0, 1e12),
 		checkRange("--churn-percent", c.ChurnPercent, 0, 100),
+		checkRange("--uptime-shape", c.UptimeShape, 0.25, 4),
+		checkRange("--return-percent", c.ReturnPercent, 0, 95),
 		checkRange("--outage-percent", c.OutagePercent, 0, maxOutagePercent),
-		checkRange("--duration", c.Duration, time.Minute, 48*time.Hour),
+		checkRange("--duration", c.Duration, time.Minute, 30*24*time.Hour),
 		checkRange("--slice-nodes", c.SliceNodeCount, minSliceNodeCount, maxRecordCount/2),
 		checkRange("--records-per-node", c.RecordsPerNode, 1, maxRecordCount/max(min(c.NodeCount, 2*c.SliceNodeCount), 1)),
+		checkRange("--batch-percent", c.BatchPercent, 0.01, 100),
 		checkRange("--lookups", c.LookupCount, 1, 1_000_000),
 	}
 	for _, year := range c.Years {
 		problems = append(problems, checkRange("--years", year, 0, 100))
 	}
-	return errors.Join(problems...)
+	return joinProblems(problems)
+}
+
+// ErrInvalidConfig is wrapped by the error of every invalid Config or Adversary.
+var ErrInvalidConfig = errors.New("invalid simulation")
+
+func joinProblems(problems []error) error {
+	if err := errors.Join(problems...); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	return nil
 }
 
 // Run simulates the stages of config, in parallel and independently of each other.
@@ -104,16 +125,24 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		return Report{}, err
 	}
 	config.Duration = config.Duration.Truncate(stepInterval)
-	report := Report{IsSimulated: true, Config: config, Stages: make([]Stage, len(config.Years))}
-	var stages errgroup.Group
-	stages.SetLimit(runtime.GOMAXPROCS(0))
-	for index, year := range config.Years {
-		stages.Go(func() error {
-			report.Stages[index] = runStage(ctx, config, year)
+	stages, err := runParallel(ctx, len(config.Years), func(index int) Stage { return runStage(ctx, config, config.Years[index]) })
+	return Report{Header: newHeader(config), Stages: stages}, err
+}
+
+// runParallel returns the results of run for the indexes 0 to count-1. They are incomplete if ctx is canceled.
+func runParallel[T any](ctx context.Context, count int, run func(index int) T) ([]T, error) {
+	results := make([]T, count)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range results {
+		group.Go(func() error {
+			if ctx.Err() == nil {
+				results[index] = run(index)
+			}
 			return ctx.Err()
 		})
 	}
-	return report, stages.Wait()
+	return results, group.Wait()
 }
 
 func runStage(ctx context.Context, config Config, year int) Stage {
@@ -122,10 +151,11 @@ func runStage(ctx context.Context, config Config, year int) Stage {
 		Year: year, LedgerSize: config.LedgerSize + dayCount*config.DailyGrowth,
 		BlockCount: config.BlockCount + uint64(dayCount)*uint64(24*time.Hour/stepInterval),
 	}
-	m := newMesh(config, stage.LedgerSize, stage.BlockCount)
+	config.LedgerSize, config.BlockCount = stage.LedgerSize, stage.BlockCount
+	m := publishLedger(ctx, config)
+	m.addRoutingNodes(m.Duration - observedDuration - warmUpDuration)
 	stage.TargetCopies, stage.RecordCount = m.view.TargetCopies, len(m.records)
-	stage.DemandPercent = 100 * float64(stage.LedgerSize) * float64(stage.TargetCopies) / (float64(config.NodeCount) * float64(config.MinCap+config.MaxCap) / 2)
-	m.publishRecords(ctx)
+	stage.DemandPercent = config.computeSharePercent(stage.LedgerSize) * float64(stage.TargetCopies) / network.SavedCopies
 	stage.Published = m.summarizeCopies(0)
 	m.runChurn(ctx, &stage)
 
@@ -140,12 +170,15 @@ func runStage(ctx context.Context, config Config, year int) Stage {
 	return stage
 }
 
-// runChurn advances to the last step before the outage. It measures traffic in
-// the last observedDuration, when the surplus copies of former owners have accumulated.
+// runChurn advances to the last step before the outage. It measures repair in the second
+// half, when spare copies and absent disks have accumulated, and other traffic in the last observedDuration.
 func (m *mesh) runChurn(ctx context.Context, stage *Stage) {
 	stage.MinCopiesUnderChurn = stage.Published.Min
 	advanceUntil := func(endTime time.Duration, observers []*observer) {
 		for m.now+stepInterval < endTime && ctx.Err() == nil {
+			if m.now <= m.Duration/2 {
+				m.transferredBytes = 0
+			}
 			m.now += stepInterval
 			stage.MinCopiesUnderChurn = min(stage.MinCopiesUnderChurn, m.advanceStorage())
 			for _, o := range observers {
@@ -158,7 +191,7 @@ func (m *mesh) runChurn(ctx context.Context, stage *Stage) {
 	observers := m.selectObservers(&counters)
 	advanceUntil(m.Duration-observedDuration, observers)
 	startTime := m.now
-	counters, m.transferredBytes = traffic{}, 0
+	counters = traffic{}
 	advanceUntil(m.Duration, observers)
 
 	elapsed := m.now - startTime
@@ -174,8 +207,9 @@ func (m *mesh) runChurn(ctx context.Context, stage *Stage) {
 		Gossip:    computeKbitRate(gossipBytes, elapsed, len(observers)),
 		Discovery: computeKbitRate(discoveryBytes, elapsed, len(observers)),
 		Joins:     computeKbitRate(joinBytes, time.Hour, len(observers)) * history.Value(m.ChurnPercent/100),
-		Repair:    computeKbitRate(m.transferredBytes, elapsed, m.NodeCount>>m.sliceBits),
+		Repair:    computeKbitRate(m.transferredBytes, m.Duration/2, m.NodeCount>>m.sliceBits),
 	}
+	stage.StoringPercent = 100 * float64(m.countStoringNodes()) / float64(m.NodeCount)
 }
 
 func (m *mesh) runRecovery(ctx context.Context, stage *Stage) {
@@ -202,10 +236,14 @@ func (m *mesh) runRecovery(ctx context.Context, stage *Stage) {
 
 // summarizeCopies counts the present copies on the nodes that are live at now.
 func (m *mesh) summarizeCopies(now time.Duration) Copies {
-	copies := Copies{Min: math.MaxInt}
+	if len(m.records) == 0 {
+		return Copies{}
+	}
+	copies, squareSum := Copies{Min: math.MaxInt}, 0
 	for _, sampled := range m.records {
 		count := sampled.countCopies(now)
-		copies.Min, copies.Mean = min(copies.Min, count), copies.Mean+float64(count)
+		copies.Min, copies.Max, copies.Mean = min(copies.Min, count), max(copies.Max, count), copies.Mean+float64(count)
+		squareSum += count * count
 		if count < network.SavedCopies {
 			copies.BelowSavedCount++
 		}
@@ -214,5 +252,6 @@ func (m *mesh) summarizeCopies(now time.Duration) Copies {
 		}
 	}
 	copies.Mean /= float64(len(m.records))
+	copies.StandardDeviation = math.Sqrt(max(float64(squareSum)/float64(len(m.records))-copies.Mean*copies.Mean, 0))
 	return copies
 }

@@ -30,12 +30,6 @@ func runSimulation(t testing.TB, config Config) Report {
 	return report
 }
 
-func publishMesh(t *testing.T, config Config) *mesh {
-	m := newMesh(config, config.LedgerSize, config.BlockCount)
-	m.publishRecords(t.Context())
-	return m
-}
-
 func assertBetween[T ~int | ~float64](t *testing.T, name string, actual, minimum, maximum T) {
 	t.Helper()
 	if err := checkRange(name, float64(actual), float64(minimum), float64(maximum)); err != nil {
@@ -62,18 +56,19 @@ func TestStaticMeshHasTargetCopiesAndNoRepair(t *testing.T) {
 	config := getSmallConfig()
 	config.ChurnPercent, config.OutagePercent = 0, 0
 	stage := runSimulation(t, config).Stages[0]
-	if expected := (Copies{Min: 18, Mean: 18}); stage.Recovery[29].Copies != expected || stage.Upload.Repair != 0 {
-		t.Errorf("copies are %+v and repair is %g kbit/s, expected %+v and 0", stage.Recovery[29], stage.Upload.Repair, expected)
+	if final := stage.Recovery[29].Copies; final != stage.Published || final.Min != 18 || stage.Upload.Repair != 0 {
+		t.Errorf("copies are %v and repair is %g kbit/s, expected %v, at least 18, and 0", final, stage.Upload.Repair, stage.Published)
 	}
+	assertBetween(t, "mean copies", stage.Published.Mean, 18, 1.15*18)
 }
 
 func TestOutageRemovesItsShareAndRepairRestoresIt(t *testing.T) {
 	config := getSmallConfig()
 	config.ChurnPercent = 0
 	stage := runSimulation(t, config).Stages[0]
-	assertBetween(t, "mean copies at the outage", stage.AtOutage.Mean, 0.6*18, 0.8*18)
+	assertBetween(t, "mean copies at the outage", stage.AtOutage.Mean, 0.6*stage.Published.Mean, 0.8*stage.Published.Mean)
 	assertBetween(t, "minimum copies after 15 minutes", stage.Recovery[14].Min, 18, 18)
-	assertBetween(t, "unreachable blocks / (21M × 0.3^18)", stage.ExpectedUnreachableBlocks/(21e6*math.Pow(0.3, 18)), 0.999, 1.001)
+	assertBetween(t, "unreachable blocks / (21M × 0.3^18)", stage.ExpectedUnreachableBlocks/(21e6*math.Pow(0.3, 18)), 0.4, 1)
 }
 
 // The uplinks could replace the lost copies in 3 minutes.
@@ -89,28 +84,39 @@ func TestRepairOfSavedRecordsIsPaced(t *testing.T) {
 func TestSaturatedSenderServesFewestCopiesFirst(t *testing.T) {
 	config := getSmallConfig()
 	config.ChurnPercent = 0
-	m := newMesh(config, config.LedgerSize, config.BlockCount)
+	m := newMesh(config, 0)
+	m.recordSize = 5e6
 	saved, unsaved := &record{copyCount: 12}, &record{copyCount: 1}
-	senders, owners := m.members[:1], m.members[1:8]
-	m.sendOffers([]*offer{{record: saved, senders: senders, owners: owners}, {record: unsaved, senders: senders, owners: owners}})
+	senders, owners, ranks := m.members[:1], m.members[1:8], make([]uint8, 7)
+	m.sendOffers([]*offer{{record: saved, senders: senders, owners: owners, ranks: ranks}, {record: unsaved, senders: senders, owners: owners, ranks: ranks}})
 	// At 40% of 20 Mbit/s, 3 transfers of 5 MB start within one step.
 	if len(saved.holders) != 0 || len(unsaved.holders) != 3 {
 		t.Errorf("the saved record got %d copies and the unsaved one %d, expected 0 and 3", len(saved.holders), len(unsaved.holders))
 	}
 }
 
-// Repair replaces at least the copies that churn removes, and at most one more for each join.
+// With exponential uptimes and no returns, repair replaces about the copies that churn removes.
 func TestRepairTrafficMatchesChurn(t *testing.T) {
 	config := getSmallConfig()
-	config.Duration = 2 * time.Hour
+	config.Duration, config.UptimeShape, config.ReturnPercent = 8*time.Hour, 1, 0
 	lostKbit := float64(config.LedgerSize) * 18 / float64(config.NodeCount) * 0.2 / 3600 * 8 / 1000
-	assertBetween(t, "repair upload", float64(runSimulation(t, config).Stages[0].Upload.Repair), lostKbit, 2*lostKbit)
+	assertBetween(t, "repair upload", float64(runSimulation(t, config).Stages[0].Upload.Repair), lostKbit, 1.6*lostKbit)
+}
+
+// Returning disks alone would halve the traffic of 18 copies. Probation must more than pay for the core's extra copies.
+func TestProbationLowersRepairTraffic(t *testing.T) {
+	config := getSmallConfig()
+	config.NodeCount, config.Duration, config.RecordsPerNode = 200, 96*time.Hour, 1
+	stage := runSimulation(t, config).Stages[0]
+	lostKbit := float64(config.LedgerSize) * 18 / float64(config.NodeCount) * 0.1 / 3600 * 8 / 1000
+	assertBetween(t, "repair upload", float64(stage.Upload.Repair), 0.6*lostKbit, lostKbit)
+	assertBetween(t, "minimum copies under churn", stage.MinCopiesUnderChurn, 12, 18)
 }
 
 func TestNearlyFullMeshKeepsCapsAndQueuesEveryUnsettledRecord(t *testing.T) {
 	config := getSmallConfig()
 	config.LedgerSize = 30e9
-	m := publishMesh(t, config)
+	m := publishLedger(t.Context(), config)
 	for m.now < config.Duration+5*time.Minute {
 		m.now += stepInterval
 		m.advanceStorage()
@@ -131,7 +137,7 @@ func TestNearlyFullMeshKeepsCapsAndQueuesEveryUnsettledRecord(t *testing.T) {
 func TestLookupTakesOneReferralAndFailsWithoutHolders(t *testing.T) {
 	config := getSmallConfig()
 	config.NodeCount, config.ChurnPercent, config.RecordsPerNode = 1500, 0, 1
-	s := publishMesh(t, config).takeSnapshot()
+	s := publishLedger(t.Context(), config).takeSnapshot()
 	for _, client := range s.clients["new"][:10] {
 		// The bootnode names a node of the neighborhood, which names a holder.
 		assertBetween(t, "round trips by hash", countRoundTrips(s.runLookup(classHash, client, 0)), 1, 3)

@@ -31,13 +31,15 @@ const (
 	classOldNumber    = "old number"
 )
 
+var lookupClasses = []string{classHash, classRecentNumber, classOldNumber}
+
 // buildTable returns the table of self at the current time. A node that left
 // stays in it for a random fraction of its probe interval.
 func (m *mesh) buildTable(self *node) *routing.Table {
 	table, partners := routing.NewTable(self.Position, network.SubnetLimits{}), self.listPartners()
 	isListed := func(n *node) bool {
-		if m.now < n.leaveTime {
-			return n.isLive(m.now)
+		if latest, hasStarted := n.sessions.FindLatest(m.now); !hasStarted || m.now < latest.End {
+			return hasStarted
 		}
 		delays := m.detections.far
 		if partners[n.Position] {
@@ -99,16 +101,19 @@ func (s *snapshot) measureTableSize() history.Quantiles {
 
 // measureLookups runs every class of lookup. The nodes that are live at answerTime answer.
 func (s *snapshot) measureLookups(ctx context.Context, answerTime time.Duration) (results []Lookups) {
-	for _, class := range []string{classHash, classRecentNumber, classOldNumber} {
+	for _, class := range lookupClasses {
 		for _, client := range []string{"new", "warm"} {
-			var latencies []float64
-			for index := 0; index < s.LookupCount && ctx.Err() == nil; index++ {
-				latencies = append(latencies, s.runLookup(class, s.clients[client][index%clientCount], answerTime))
-			}
-			results = append(results, summarizeLookups(class, client, latencies))
+			results = append(results, summarizeLookups(class, client, s.runLookups(ctx, class, client, answerTime)))
 		}
 	}
 	return results
+}
+
+func (s *snapshot) runLookups(ctx context.Context, class, client string, answerTime time.Duration) (latencies []float64) {
+	for index := 0; index < s.LookupCount && ctx.Err() == nil; index++ {
+		latencies = append(latencies, s.runLookup(class, s.clients[client][index%clientCount], answerTime))
+	}
+	return latencies
 }
 
 // countRoundTrips converts a latency in milliseconds to the nearest number of mean round trips.
@@ -133,6 +138,9 @@ func summarizeLookups(class, client string, latencies []float64) Lookups {
 
 // listReferrals returns the count contacts that referrer names for the record at position.
 func (s *snapshot) listReferrals(referrer *node, position uint64, count int) []wire.Contact {
+	if referrer.isHostile {
+		return s.listHostileReferrals(position, count)
+	}
 	if s.tables[referrer] == nil {
 		s.tables[referrer] = s.buildTable(referrer)
 	}

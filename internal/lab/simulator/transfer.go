@@ -14,22 +14,29 @@ import (
 type offer struct {
 	record          *record
 	senders, owners []*node
-	isPaced         bool
+	// ranks is parallel to owners.
+	ranks   []uint8
+	isPaced bool
+}
+
+// listOfferedNodes returns the owners that lack the record of the latest plan.
+func (m *mesh) listOfferedNodes() (owners []*node) {
+	for _, index := range m.plan.Offers {
+		owners = append(owners, m.members[index])
+	}
+	return owners
 }
 
 // planOffer converts the latest plan, which is that of planned, and adds its share to the holders' repair rates.
 func (m *mesh) planOffer(planned *record) *offer {
 	planned.shortSince = cmp.Or(planned.shortSince, m.now)
-	result, elapsed := &offer{record: planned, isPaced: m.plan.IsPaced()}, m.now-planned.shortSince
-	for _, index := range m.plan.Offers {
-		result.owners = append(result.owners, m.members[index])
-	}
+	result, elapsed := &offer{record: planned, owners: m.listOfferedNodes(), isPaced: m.plan.IsPaced(), ranks: slices.Clone(m.plan.OfferRanks)}, m.now-planned.shortSince
 	for _, holder := range planned.holders {
 		if result.isPaced {
 			holder.store.repairRate += m.view.ComputeRepairRate(&m.plan, m.recordSize, elapsed)
 		}
 		if m.view.ComputeOfferDelay(&m.plan, holder.Position) < elapsed+stepInterval {
-			result.senders = append(result.senders, holder)
+			result.senders = append(result.senders, holder.node)
 		}
 	}
 	return result
@@ -40,8 +47,8 @@ func (m *mesh) planOffer(planned *record) *offer {
 func (m *mesh) sendOffers(offers []*offer) {
 	for copyCount := 0; len(offers) > 0; copyCount++ {
 		offers = slices.DeleteFunc(offers, func(next *offer) bool {
-			for ; next.record.copyCount <= copyCount; next.owners = next.owners[1:] {
-				if len(next.owners) == 0 || !m.transferRecord(next, next.owners[0], m.now+stepInterval) {
+			for ; next.record.copyCount <= copyCount; next.owners, next.ranks = next.owners[1:], next.ranks[1:] {
+				if len(next.owners) == 0 || !m.transferRecord(next, 0, m.now+stepInterval) {
 					return true
 				}
 			}
@@ -64,12 +71,17 @@ func (m *mesh) findSender(sent *offer, deadline time.Duration) (sender *store) {
 	return sender
 }
 
-// transferRecord copies a record to owner, if owner accepts it and the transfer
+// transferRecord copies a record to sent.owners[index], if that accepts it and the transfer
 // can start before deadline. It reports whether a sender was ready.
-func (m *mesh) transferRecord(sent *offer, owner *node, deadline time.Duration) (hasSender bool) {
-	sender := m.findSender(sent, deadline)
-	if sender == nil || !owner.isLive(m.now) || owner.store.downlinkIdleTime >= deadline || !owner.store.HasRoom(m.recordSize, placement.PriorityEssential) {
+func (m *mesh) transferRecord(sent *offer, index int, deadline time.Duration) (hasSender bool) {
+	sender, owner := m.findSender(sent, deadline), sent.owners[index]
+	if sender == nil || owner.store.downlinkIdleTime >= deadline || !m.storeCopy(sent.record, owner, sent.ranks[index]) {
 		return sender != nil
+	}
+	m.transferredBytes += m.recordSize
+	sent.record.copyCount++
+	if m.isPublishing {
+		return true
 	}
 	chargeRecord := func(idleTime *time.Duration, bytesPerSecond float64) {
 		*idleTime = max(*idleTime, m.now) + time.Duration(float64(m.recordSize)/bytesPerSecond*float64(time.Second))
@@ -79,8 +91,5 @@ func (m *mesh) transferRecord(sent *offer, owner *node, deadline time.Duration) 
 	if sent.isPaced {
 		chargeRecord(&sender.nextBatchTime, max(sender.repairRate, placement.MinRepairRate))
 	}
-	m.transferredBytes += m.recordSize
-	sent.record.copyCount++
-	m.addCopy(sent.record, owner)
 	return true
 }

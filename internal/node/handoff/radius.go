@@ -17,9 +17,6 @@ const (
 	restoreBackoff = time.Minute
 	// blockedBackoff bounds the planning that a hand-off repeats while no other node has room.
 	blockedBackoff = 5 * time.Second
-	// growDelay is the least time from a shrink to a growth, so that a store whose
-	// few large records jump across the fill levels does not oscillate.
-	growDelay = time.Hour
 )
 
 // handOff is the state of the node's radius control.
@@ -82,7 +79,7 @@ func (c *Controller) setRadius(radius uint64) {
 		c.GrowCount.Add(1)
 	} else {
 		c.ShrinkCount.Add(1)
-		c.handOff.growTime = time.Now().Add(growDelay)
+		c.handOff.growTime = time.Now().Add(placement.GrowDelay)
 	}
 	if err := c.Archive.SetRadius(radius); err != nil {
 		c.Logger.Warn("changing the radius failed", "error", err)

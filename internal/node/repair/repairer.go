@@ -32,8 +32,6 @@ const (
 	idlePassInterval = 2 * time.Minute
 	// maxPagesPerPass bounds planning to about a tenth of a core.
 	maxPagesPerPass = 512
-	// partitionWindow is how long a loss of most nodes is taken for a partition.
-	partitionWindow = 15 * time.Minute
 )
 
 // Node is the parts of a node that repair works with.
@@ -88,7 +86,7 @@ type Repairer struct {
 func New(node Node) *Repairer {
 	r := &Repairer{
 		Node: node, pacer: pacer{phase: rand.N(maxRepairPhase)}, pages: newPageList(node.Archive, time.Now()),
-		nodeCount: placement.PeakCount{Window: partitionWindow}, handOffRadius: placement.MaxRadius,
+		nodeCount: placement.PeakCount{Window: placement.PartitionWindow}, handOffRadius: placement.MaxRadius,
 	}
 	r.summary.Store(new(Summary))
 	return r
