@@ -148,6 +148,24 @@ func TestUnderstatedSizeDelaysNoOtherDownload(t *testing.T) {
 	}
 }
 
+func TestDisputedSizeWastesLessThanThePayload(t *testing.T) {
+	const dataSize = 30_000
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		f := newFixture(t, mesh, dataSize)
+		var wastedBytes atomic.Int64
+		liar := f.newHolder()
+		liar.modifyReply = func(reply *wire.GetReply) { reply.Tag.Size = content.MaxPayloadSize }
+		liar.sendRange = func(_ transport.Replier, chunks [][]byte) { wastedBytes.Add(int64(len(slices.Concat(chunks...)))) }
+		liar.delay = time.Millisecond
+		f.addSeeds(1, liar)
+		f.addSeeds(4, f.newHolder())
+		f.requireBlock(wire.PurposeInteractive, 3*testmesh.RoundTrip)
+		if wastedBytes.Load() > dataSize {
+			t.Errorf("the liar was asked for %d bytes, expected at most %d", wastedBytes.Load(), dataSize)
+		}
+	})
+}
+
 func TestValidEncodingWithAnotherHoldersTagBansNoHonestHolder(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		f := newFixture(t, mesh, 200_000)

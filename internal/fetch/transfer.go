@@ -208,8 +208,9 @@ func (t *transfer) computeShare(source *holder, now time.Time) int {
 	if source.isLagging || outstandingCount == 0 || inFlight > holderWindow-minShare {
 		return 0
 	}
+	windowSize := t.computeHolderWindow(source.download)
 	if now.Before(source.download.gatherEnd) {
-		return minShare - inFlight
+		return min(minShare, windowSize) - inFlight
 	}
 	holderCount := 0
 	for _, other := range t.holders {
@@ -217,7 +218,26 @@ func (t *transfer) computeShare(source *holder, now time.Time) int {
 			holderCount, outstandingCount = holderCount+1, outstandingCount+other.countInFlight()
 		}
 	}
-	return min((outstandingCount+holderCount-1)/holderCount, holderWindow) - inFlight
+	return min((outstandingCount+holderCount-1)/holderCount, windowSize) - inFlight
+}
+
+// computeHolderWindow returns the most chunks that one holder of a download may
+// have in flight. If other holders announced less than half its size, either side
+// may be lying. The window then starts in proportion to the download's support,
+// and grows with each chunk: an inflated size wastes little, and no download waits.
+func (t *transfer) computeHolderWindow(candidate *download) int {
+	supporterCount, opponentCount := 0, 0
+	for _, other := range t.holders {
+		if other.download.tag.Size < candidate.tag.Size/2 {
+			opponentCount++
+		} else {
+			supporterCount++
+		}
+	}
+	if opponentCount == 0 {
+		return holderWindow
+	}
+	return min(minShare*supporterCount/opponentCount+len(candidate.chunks)-candidate.missingCount, holderWindow)
 }
 
 // finishDownload verifies a complete download, and deals with the forgers if it fails.
