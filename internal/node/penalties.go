@@ -20,7 +20,7 @@ const (
 	reasonState = "state"
 	reasonOffer = "offer"
 	reasonReply = "reply"
-	// reasonStorage is a wrong storage proof, or a peer that answers pings only.
+	// reasonStorage is a wrong storage proof.
 	reasonStorage = "storage"
 )
 
