@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -49,6 +50,28 @@ func rewriteJSON(markerName string, rewrite func(testgeth.Object)) testgeth.Dial
 	}}
 }
 
+// readSmallBlocks returns the test chain without block 2, whose receipts are 21 MB of
+// JSON. The tests in geth_test.go read that block.
+func readSmallBlocks(t *testing.T, url string) (blocks []ledger.Block) {
+	const largeBlockNumber = 2
+	opened := openSource(t, url, new(uint64(0)))
+	_, hashes, err := opened.ReadHashes(t.Context(), 0, testgeth.BlockCount)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for number, hash := range hashes {
+		if number == largeBlockNumber {
+			continue
+		}
+		block, err := opened.ReadBlock(t.Context(), uint64(number))
+		if err != nil || ledger.HashHeader(block.Header) != hash {
+			t.Fatalf("block %d: hash differs, error = %v", number, err)
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks
+}
+
 func TestEveryDialectYieldsTheSameChain(t *testing.T) {
 	t.Parallel()
 	node := testgeth.StartNode(t)
@@ -74,10 +97,13 @@ func TestEveryDialectYieldsTheSameChain(t *testing.T) {
 	for _, code := range []int{-32002, -32005, -32007, -32008, -32009, -32016, -32017, -32603, 429, -31999} {
 		dialects[fmt.Sprint("occasional error ", code)] = testgeth.Dialect{RefuseCall: testgeth.RefusePeriodically(code, 60)}
 	}
+	expected := readSmallBlocks(t, node.URL)
 	for name, dialect := range dialects {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			assertTestChain(t, openSource(t, node.StartProxy(t, dialect), new(uint64(0))))
+			if !reflect.DeepEqual(readSmallBlocks(t, node.StartProxy(t, dialect)), expected) {
+				t.Error("the blocks differ from geth's")
+			}
 		})
 	}
 	t.Run("missing state roots are named", func(t *testing.T) {
