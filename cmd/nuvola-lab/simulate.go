@@ -23,7 +23,6 @@ func configureSimulation[Report interface{ FormatReport() string }](
 	flags.Var(units.SizeRange{Min: &config.MinCap, Max: &config.MaxCap}, "cap", "range of the nodes' caps")
 	flags.Uint64Var(&config.BlockCount, "blocks", config.BlockCount, "number of blocks in year 0, which sets the target copies")
 	flags.IntVar(&config.SliceNodeCount, "slice-nodes", config.SliceNodeCount, "simulate the content of `N` to 2N nodes")
-	flags.BoolVar(&config.IsAddressBound, "address-bound", false, "bind positions to subnets instead of keeping cores")
 	isJSON := cli.AddJSONFlag(command)
 
 	command.Args = cobra.NoArgs
@@ -115,7 +114,6 @@ func newSimulateSurroundCommand() *cobra.Command {
 	flags.DurationVar(&config.Duration, "duration", 7*24*time.Hour, "simulated time of the attack")
 	flags.IntVar(&adversary.AddressCount, "addresses", adversary.AddressCount, "hostile nodes around each target, one per address")
 	flags.IntVar(&adversary.SubnetCount, "subnets", adversary.SubnetCount, "subnets of those addresses")
-	flags.IntVar(&adversary.PoolSize, "subnet-pool", 0, "with --address-bound, pick the best subnets of this many")
 	flags.StringVar(&adversary.Spread, "spread", adversary.Spread, "region of the hostile IDs: "+strings.Join(simulator.Spreads, ", "))
 	flags.BoolVar(&adversary.JoinsFirst, "join-first", false, "join before the targets are published")
 	flags.BoolVar(&adversary.IsLying, "lie", false, "claim the largest core and uptime, and inflate the node count")

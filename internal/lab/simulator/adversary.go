@@ -30,8 +30,6 @@ var Spreads = []string{spreadKey, spreadCore, spreadNeighborhood}
 type Adversary struct {
 	AddressCount int `json:"address_count"`
 	SubnetCount  int `json:"subnet_count"`
-	// PoolSize is the number of subnets from which the adversary picks SubnetCount, if positions are bound to them.
-	PoolSize int `json:"pool_size"`
 	// Spread is the region around the target over which the IDs lie evenly.
 	Spread string `json:"spread"`
 	// JoinsFirst is true if the nodes join before the target is published.
@@ -54,7 +52,6 @@ func (a Adversary) Validate() error {
 	problems := []error{
 		checkRange("--subnets", a.SubnetCount, 1, maxAddressCount),
 		checkRange("--addresses", a.AddressCount, 0, min(maxAddressCount, maxSubnetSize*a.SubnetCount)),
-		checkRange("--subnet-pool", a.PoolSize, 0, 1<<24),
 		checkRange("--targets", a.TargetCount, 1, 100_000),
 	}
 	if !slices.Contains(Spreads, a.Spread) {
@@ -65,9 +62,6 @@ func (a Adversary) Validate() error {
 
 // generateCrowd returns the adversary's nodes around target.
 func (m *mesh) generateCrowd(adversary Adversary, target uint64) (crowd population) {
-	if m.IsAddressBound {
-		return m.generateAddressBoundCrowd(adversary, target)
-	}
 	radius := map[string]uint64{
 		spreadKey:          math.MaxUint32,
 		spreadCore:         m.view.CoreRadius,

@@ -28,9 +28,6 @@ func (m *mesh) observeNodeCount() {
 	nodeCount := m.countStoringNodes() + m.forgedNodeCount
 	peakCount := m.peakCount.ObserveCount(nodeCount, convertTime(m.now))
 	m.view.CoreRadius, m.isCutOff = placement.ComputeCoreRadius(m.view.TargetCopies, peakCount), !placement.HasQuorum(nodeCount, peakCount)
-	if m.IsAddressBound {
-		m.view.CoreRadius = 0
-	}
 }
 
 // splitNeighborhoods yields the view and the members of each neighborhood.

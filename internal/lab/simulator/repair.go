@@ -14,9 +14,6 @@ import (
 // planRecord runs View.PlanRecord with every inquiry and refusal already answered, and ranks the holders.
 func (m *mesh) planRecord(planned *record, goal placement.Goal) *placement.Plan {
 	m.planCount++
-	if m.IsAddressBound {
-		goal = goal.BindToRank()
-	}
 	for _, holder := range planned.holders {
 		holder.store.heldPlan, goal.RankedDistance = m.planCount, max(goal.RankedDistance, holder.distance)
 	}

@@ -55,8 +55,6 @@ type Config struct {
 	SliceNodeCount int `json:"slice_node_count"`
 	// RecordsPerNode is the number of distinct sampled records for each node of the slice.
 	RecordsPerNode int `json:"records_per_node"`
-	// IsAddressBound replaces cores with positions that are bound to subnets.
-	IsAddressBound bool `json:"address_bound"`
 	// BatchPercent is the share of all caps that 8 copies of the blocks of one round of publishing need.
 	BatchPercent float64 `json:"batch_percent"`
 	// LookupCount is the sample size of each class, client and phase.
