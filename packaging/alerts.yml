@@ -52,6 +52,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Fewer than 8 nodes accept new blocks. Add nodes."}
+      - alert: NuvolaBridgeCutOff
+        expr: nuvola_bridge_state{state="cut off"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The bridge is cut off from most of the mesh. Restore its network, or restart it with --expected-nodes if the nodes are permanently lost."}
   - name: nuvola-signer
     rules:
       - alert: NuvolaSignerDown

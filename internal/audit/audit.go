@@ -118,7 +118,7 @@ func (a *Auditor) prepareScan(ctx context.Context, request Request) (*scan, erro
 	targetCopies := a.network.ComputeTargetCopies(checkpoint.Size)
 	return &scan{
 		Auditor: a, request: request, state: state, end: end, startTime: time.Now(), progressTime: time.Now(),
-		census: a.newCensus(nodes, targetCopies, selectIndependence(request, a.network.SubnetLimits)),
+		census: a.newCensus(ctx, nodes, targetCopies, selectIndependence(request, a.network.SubnetLimits)),
 		tally:  newTally(report, blocks, checkpoint.Size, targetCopies),
 	}, nil
 }
@@ -217,11 +217,12 @@ func collectChunks(ctx context.Context, fetched <-chan *subject, chunks chan<- [
 func (s *scan) checkChunks(ctx context.Context, chunks <-chan []*subject) error {
 	for chunk := range chunks {
 		if time.Since(s.census.crawlTime) > crawlLifetime {
+			s.checkQuorum(ctx)
 			nodes, err := s.Crawl(ctx)
 			if err != nil {
 				return err
 			}
-			s.census = s.newCensus(nodes, s.tally.TargetCopies, s.census.independence)
+			s.census = s.newCensus(ctx, nodes, s.tally.TargetCopies, s.census.independence)
 		}
 		if err := s.census.countCopies(ctx, chunk); err != nil {
 			return err
@@ -231,7 +232,12 @@ func (s *scan) checkChunks(ctx context.Context, chunks <-chan []*subject) error 
 		}
 		s.reportProgress()
 	}
+	s.checkQuorum(ctx)
 	return nil
+}
+
+func (s *scan) checkQuorum(ctx context.Context) {
+	s.tally.CutOff = s.tally.CutOff || !s.census.checkQuorum(ctx)
 }
 
 func (s *scan) reportProgress() {

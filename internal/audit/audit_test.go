@@ -31,11 +31,12 @@ const finalCount, pendingCount = 9000, 4
 // fakeMesh has 200 nodes. By default the 16 closest hold each record.
 type fakeMesh struct {
 	*Auditor
-	contacts []wire.Contact
-	hashes   []ledger.Hash
-	state    *commitment.State
-	flags    wire.Flags
-	failures map[wire.Contact]error
+	contacts   []wire.Contact
+	hashes     []ledger.Hash
+	state      *commitment.State
+	flags      wire.Flags
+	coreRadius uint64
+	failures   map[wire.Contact]error
 
 	mutex           sync.Mutex
 	holders         map[content.ID][]wire.Contact
@@ -98,8 +99,16 @@ func (m *fakeMesh) Fetch(_ context.Context, kind content.Kind, reference content
 	return piece, nil
 }
 
+func (m *fakeMesh) getStatus() wire.Status {
+	return wire.Status{Radius: placement.MaxRadius, CoreRadius: m.coreRadius, Flags: m.flags}
+}
+
+func (m *fakeMesh) PingNode(_ context.Context, peer wire.Contact) (wire.Status, error) {
+	return m.getStatus(), m.failures[peer]
+}
+
 func (m *fakeMesh) ChallengeNode(_ context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error) {
-	result := replication.Result{Status: wire.Status{Radius: placement.MaxRadius, Flags: m.flags}}
+	result := replication.Result{Status: m.getStatus()}
 	for _, item := range items {
 		outcome := replication.OutcomeDeclined
 		if slices.Contains(m.getHolders(item.Describe().ID), peer) {

@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -28,6 +29,7 @@ type Options struct {
 
 // mesh is all the I/O between an auditor and the nodes.
 type mesh interface {
+	population.Pinger
 	ListNodes(ctx context.Context) ([]crawl.Node, error)
 	FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error)
 	Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error)
@@ -53,7 +55,7 @@ func New(_ context.Context, config *network.Config, options Options) (*Auditor, 
 	}
 	return &Auditor{config, &remoteMesh{
 		Client: fetcher, Crawler: crawl.New(endpoint, config.Bootnodes),
-		policy: config.Policy(), endpoint: endpoint, streams: transport.NewStreams(endpoint),
+		policy: config.Policy(), EndpointPinger: population.EndpointPinger{Endpoint: endpoint}, streams: transport.NewStreams(endpoint),
 	}}, nil
 }
 
@@ -71,9 +73,9 @@ func (a *Auditor) Close() error {
 type remoteMesh struct {
 	*client.Client
 	*crawl.Crawler
-	policy   commitment.Policy
-	endpoint *transport.Endpoint
-	streams  *transport.Streams
+	population.EndpointPinger
+	policy  commitment.Policy
+	streams *transport.Streams
 }
 
 func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error) {
@@ -81,9 +83,9 @@ func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commi
 }
 
 func (m *remoteMesh) ChallengeNode(ctx context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error) {
-	return replication.Challenge(ctx, m.endpoint, peer, items)
+	return replication.Challenge(ctx, m.Endpoint, peer, items)
 }
 
 func (m *remoteMesh) Close() error {
-	return errors.Join(m.Client.Close(), m.streams.Close(), m.endpoint.Close())
+	return errors.Join(m.Client.Close(), m.streams.Close(), m.Endpoint.Close())
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -22,6 +23,8 @@ const (
 	maxConcurrentNodes = 1024
 	// searchFactor widens the search for a record that is short of copies.
 	searchFactor = 3
+	// coreLimitPercent of the expected core radius is the most that placement honors.
+	coreLimitPercent = 150
 )
 
 // census challenges the nodes of one crawl. A node that fails is not asked again.
@@ -30,19 +33,32 @@ type census struct {
 	view         placement.View
 	independence independence
 	crawlTime    time.Time
+	// poll followed the crawl.
+	poll population.Poll
+	// All nodes within coreLimit of a record are challenged, if independence.excludesCrowds.
+	coreLimit uint64
 	// hasAnswered is parallel to view.Members.
 	hasAnswered []bool
 	// mutex guards the holdings of all subjects during a round of challenges.
 	mutex sync.Mutex
 }
 
-func (a *Auditor) newCensus(nodes []crawl.Node, targetCopies int, rule independence) *census {
+func (a *Auditor) newCensus(ctx context.Context, nodes []crawl.Node, targetCopies int, rule independence) *census {
 	c := &census{mesh: a.mesh, independence: rule, crawlTime: time.Now(), hasAnswered: make([]bool, len(nodes))}
 	c.view = placement.View{TargetCopies: targetCopies, SubnetLimits: a.network.SubnetLimits}
+	c.poll = population.SelectPanel(nodes).PollAll(ctx, a.mesh)
+	storingCount, _ := c.poll.MeasureStorage()
+	c.coreLimit = placement.ComputeCoreRadius(targetCopies*coreLimitPercent/100, storingCount)
 	for _, node := range nodes {
 		c.view.Members = append(c.view.Members, placement.Member{Contact: node.Contact})
 	}
 	return c
+}
+
+// checkQuorum reports whether the auditor was on the larger side of any partition at the crawl, and still is.
+func (c *census) checkQuorum(ctx context.Context) bool {
+	hasQuorum := func(poll population.Poll) bool { return poll.HasQuorum(c.poll.ListedCount) }
+	return hasQuorum(c.poll) && hasQuorum(c.poll.PollUntil(ctx, c.mesh, hasQuorum))
 }
 
 // countCopies sets copyCount and isReduced of each fetched subject. It starts
@@ -82,11 +98,17 @@ func (c *census) walkClosest(located *subject) iter.Seq[int] {
 	return placement.WalkClosest(len(c.view.Members), getPosition, located.id.Position())
 }
 
-// selectMembers updates a subject's copyCount, and returns the closest unasked
-// members: surplus of them for each copy that is lacking.
+// selectMembers updates a subject's counts, and returns the unasked members that
+// may be in its core, or else the closest ones: surplus for each copy that is lacking.
 func (c *census) selectMembers(counted *subject, surplus int) []int {
 	if counted.canonical == nil || counted.copyCount == c.view.TargetCopies {
 		return nil
+	}
+	counted.crowdRadius = population.FindCrowdRadius(c.view.Members, counted.id.Position(), c.poll.ListedCount)
+	if c.independence.excludesCrowds {
+		if unasked := c.inspectCore(counted); len(unasked) > 0 {
+			return unasked
+		}
 	}
 	unasked := c.countHolders(counted, c.view.TargetCopies*surplus)
 	return unasked[:min(len(unasked), (c.view.TargetCopies-counted.copyCount)*surplus)]

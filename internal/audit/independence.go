@@ -8,23 +8,58 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
+// Too few chosen IDs to be a crowd can still be a record's only holders. The other
+// nodes of its core then lack it, so at most 1/lackingDivisor of a core may, or
+// toleratedLackingCount nodes, which allows for newcomers and faulty nodes.
+const (
+	lackingDivisor        = 4
+	toleratedLackingCount = 2
+)
+
 // independence says which holders are unlikely to fail together.
 type independence struct {
 	limits network.SubnetLimits
 	// mergesPrivate treats all loopback and private addresses as one host,
 	// because one host can have any number of them.
 	mergesPrivate bool
+	// excludesCrowds counts only the copies that would remain if chosen IDs vanished.
+	excludesCrowds bool
 }
 
 // selectIndependence ignores the network's limits for a real deletion: a network
 // file can relax them until one host holds every copy.
 func selectIndependence(request Request, networkLimits network.SubnetLimits) independence {
 	if !request.ForDeletion || request.IsRehearsal {
-		return independence{limits: networkLimits}
+		return independence{limits: networkLimits, excludesCrowds: request.ForDeletion}
 	}
 	limits := network.GetDefaultSubnetLimits()
 	limits.PerSubnet, limits.IncludePrivate = min(limits.PerSubnet, networkLimits.PerSubnet), true
-	return independence{limits: limits, mergesPrivate: true}
+	return independence{limits: limits, mergesPrivate: true, excludesCrowds: true}
+}
+
+// inspectCore sets isCoreIncomplete, and returns the unasked members whose core may cover the subject.
+func (c *census) inspectCore(inspected *subject) (unasked []int) {
+	subnets, coreCount, lackingCount := placement.SubnetCounter{Limits: c.view.SubnetLimits}, 0, 0
+	for index := range c.walkClosest(inspected) {
+		member, holding := &c.view.Members[index], inspected.holdings[index]
+		distance := member.Position ^ inspected.id.Position()
+		if distance > c.coreLimit {
+			break
+		}
+		switch {
+		case member.Liveness == placement.Dead:
+		case holding == placement.HoldingUnknown:
+			unasked = append(unasked, index)
+		case distance < inspected.crowdRadius || distance > min(member.Status.CoreRadius, member.Status.Radius):
+		case !subnets.Admit(member.Address.Addr()): // Placement skips it.
+		case holding == placement.HoldingHeld:
+			coreCount++
+		case !member.Status.Flags.Has(wire.FlagSyncing | wire.FlagFull | wire.FlagLeaving):
+			coreCount, lackingCount = coreCount+1, lackingCount+1
+		}
+	}
+	inspected.isCoreIncomplete = lackingCount > max(toleratedLackingCount, coreCount/lackingDivisor)
+	return unasked
 }
 
 // countHolders alone decides which holders count. It sets copyCount and
@@ -40,8 +75,9 @@ func (c *census) countHolders(counted *subject, firstRoundSize int) (unasked []i
 		if c.independence.mergesPrivate && !wire.IsPublic(address) {
 			address = netip.IPv6Loopback()
 		}
+		isInCrowd := member.Position^counted.id.Position() < counted.crowdRadius
 		switch {
-		case member.Liveness == placement.Dead:
+		case member.Liveness == placement.Dead || isInCrowd && c.independence.excludesCrowds:
 			continue
 		case !subnets.HasRoom(address):
 			counted.hasDependentCopies = counted.hasDependentCopies || holding == placement.HoldingHeld
@@ -53,7 +89,9 @@ func (c *census) countHolders(counted *subject, firstRoundSize int) (unasked []i
 			unasked = append(unasked, index)
 		}
 		isFirstRoundFull := len(counted.holdings) == 0 && len(unasked) == firstRoundSize
-		rank++
+		if !isInCrowd {
+			rank++
+		}
 		if rank == placement.MaxOwnerRank || counted.copyCount == c.view.TargetCopies || isFirstRoundFull {
 			break
 		}

@@ -27,6 +27,8 @@ type Location struct {
 	Holders []Holder `json:"holders"`
 	// CopyCount is the number of holders within the subnet limits.
 	CopyCount int `json:"copy_count"`
+	// CrowdedHolderCount is the number of leading Holders that are in a crowd of chosen IDs.
+	CrowdedHolderCount int `json:"crowded_holder_count"`
 }
 
 // Locate challenges every node that can own a block. If the block cannot be
@@ -43,8 +45,8 @@ func (a *Auditor) Locate(ctx context.Context, reference content.Reference) (Loca
 	block := newBlockSubject(piece.Number, piece.Hash)
 	block.canonical = record.GetCanonicalBlock(piece.Block)
 	// With this target and these limits, the search skips no node within reach.
-	noLimits := network.SubnetLimits{PerAddress: placement.MaxOwnerRank, PerSubnet: placement.MaxOwnerRank}
-	holders := a.newCensus(nodes, placement.MaxOwnerRank, independence{limits: noLimits})
+	noLimits := network.SubnetLimits{PerAddress: len(nodes), PerSubnet: len(nodes)}
+	holders := a.newCensus(ctx, nodes, len(nodes), independence{limits: noLimits})
 	if err := holders.countCopies(ctx, []*subject{block}); err != nil {
 		return Location{}, err
 	}
@@ -52,6 +54,9 @@ func (a *Auditor) Locate(ctx context.Context, reference content.Reference) (Loca
 	for index := range holders.walkClosest(block) {
 		if member := &holders.view.Members[index]; block.holdings[index] == placement.HoldingHeld {
 			location.Holders = append(location.Holders, Holder{member.ID(), member.Address})
+			if member.Position^block.id.Position() < block.crowdRadius {
+				location.CrowdedHolderCount++
+			}
 		}
 	}
 	holders.independence.limits = a.network.SubnetLimits

@@ -19,7 +19,7 @@ const maxPrintedRanges = 20
 
 // Report is the result of an audit. Copies are counted up to TargetCopies.
 type Report struct {
-	// Passed is true if every checked block and tile has RequiredCopies.
+	// Passed is true if every checked block and tile has RequiredCopies, and CutOff is false.
 	Passed      bool   `json:"passed"`
 	Range       string `json:"range"`
 	ForDeletion bool   `json:"for_deletion"`
@@ -47,6 +47,14 @@ type Report struct {
 	// DependentCount is the blocks below the target that have further copies,
 	// which do not count because they share a host or subnet with others.
 	DependentCount uint64 `json:"dependent_count"`
+	// CrowdedCount is the blocks and tiles that more nodes surround than random IDs
+	// explain. A deletion audit counts no copy in such a crowd.
+	CrowdedCount uint64 `json:"crowded_count"`
+	// IncompleteCoreCount is the blocks and tiles that fail a deletion audit because
+	// many of the nodes that must keep them lack them.
+	IncompleteCoreCount uint64 `json:"incomplete_core_count"`
+	// CutOff means that the auditor may have been on the smaller side of a partition.
+	CutOff bool `json:"cut_off"`
 	// UncommittedCount is the blocks beyond the checkpoint. They count as missing.
 	UncommittedCount uint64 `json:"uncommitted_count"`
 	// NotFinalCount is the pending blocks. They fail a deletion audit.
@@ -82,6 +90,8 @@ func (r Report) String() string {
 		{r.MissingCount, "missing blocks"}, {r.BelowSavedCount, "blocks that are not saved"},
 		{r.ReducedTargetCount, "blocks whose target is reduced for lack of capacity"},
 		{r.DependentCount, "blocks with further copies that share a host, a subnet or private addresses"},
+		{r.CrowdedCount, "blocks and tiles in a crowd of chosen IDs, whose copies do not count for deletion"},
+		{r.IncompleteCoreCount, "blocks and tiles that many nodes of their core lack"},
 		{r.UncommittedCount, "blocks beyond the checkpoint"}, {r.NotFinalCount, "blocks that are not final"},
 		{r.FailingTileCount, "tiles with too few copies"},
 	} {
@@ -91,6 +101,9 @@ func (r Report) String() string {
 	}
 	if r.Rehearsal {
 		text.WriteString("rehearsal: the copies may all be on one host, so this does not make deletion safe\n")
+	}
+	if r.CutOff {
+		return text.String() + "FAILED: cut off from most of the mesh, by a partition or a recent loss of nodes"
 	}
 	if r.Passed {
 		return fmt.Sprintf("%spassed: every checked block and tile has at least %d copies", &text, r.RequiredCopies)
@@ -121,9 +134,15 @@ func newTally(report Report, blocks units.BlockRange, finalCount uint64, targetC
 }
 
 func (t *tally) addSubject(counted *subject) {
+	if counted.crowdRadius > 0 {
+		t.CrowdedCount++
+	}
+	if counted.isCoreIncomplete {
+		t.IncompleteCoreCount++
+	}
 	if counted.isTile {
 		t.TilesChecked++
-		if number := max(counted.number*commitment.TileSize, t.blocks.First); counted.copyCount < t.RequiredCopies {
+		if number := max(counted.number*commitment.TileSize, t.blocks.First); counted.copyCount < t.RequiredCopies || counted.isCoreIncomplete {
 			t.FailingTileCount++
 			t.addFailure(units.BlockRange{First: number, Last: number})
 		}
@@ -131,6 +150,9 @@ func (t *tally) addSubject(counted *subject) {
 	}
 	block := units.BlockRange{First: counted.number, Last: counted.number}
 	t.addBlocks(block, counted.copyCount)
+	if counted.isCoreIncomplete {
+		t.addFailure(block)
+	}
 	if counted.isReduced && counted.copyCount >= network.SavedCopies {
 		t.ReducedTargetCount++
 	}
@@ -188,7 +210,7 @@ func mergeRanges(ranges []units.BlockRange) []units.BlockRange {
 
 func (t *tally) buildReport() Report {
 	report := t.Report
-	report.Passed = len(t.failing) == 0
+	report.Passed = len(t.failing) == 0 && !t.CutOff
 	for _, blocks := range mergeRanges(t.failing) {
 		report.FailingRanges = append(report.FailingRanges, blocks.String())
 	}

@@ -35,6 +35,10 @@ type subject struct {
 	copyCount int
 	// hasDependentCopies means that further confirmed holders are not.
 	hasDependentCopies bool
+	// crowdRadius is the result of population.FindCrowdRadius.
+	crowdRadius uint64
+	// isCoreIncomplete means that too many nodes whose core covers the record lack it.
+	isCoreIncomplete bool
 	// isReduced means that no node within reach has room for a further copy.
 	isReduced bool
 }

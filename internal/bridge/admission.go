@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/nuvola-mesh/nuvola/internal/replication"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	// uplink, more transfers would only miss their progress deadlines.
 	throughputPeriod = 4 * time.Second
 	inFlightFactor   = 3
+	// Transfers to crowds may all stall, so they have a fixed budget: that of minTransferCount full batches.
+	maxCrowdBytes = minTransferCount * replication.MaxBatchSize
 	// The transport keeps an idle connection for connectionLinger, so at most
 	// 1,000 idle connections of a priority accumulate at maxDialRate handshakes per second.
 	connectionLinger = 2 * time.Second
@@ -27,7 +31,7 @@ const (
 // admission bounds the transfers, bytes and connections in flight.
 type admission struct {
 	transferCounts [priorityCount]int
-	byteCount      int
+	byteCounts     [priorityCount]int
 	// deliveredBytes decays exponentially over throughputPeriod, as of deliveryTime.
 	deliveredBytes float64
 	deliveryTime   time.Time
@@ -46,20 +50,27 @@ func newAdmission() admission {
 // admitTransfer reports whether a transfer to owner may start, and accounts for its handshake.
 func (a *admission) admitTransfer(owner *peer, level priority, now time.Time) bool {
 	count := a.transferCounts[level]
-	if count >= maxTransferCount || count >= minTransferCount && float64(a.byteCount) >= inFlightFactor*a.deliveredBytes {
+	if count >= maxTransferCount || count >= minTransferCount && a.isByteLimitReached(level) {
 		return false
 	}
 	return now.Sub(owner.lastTransferTime) < connectionLinger || a.dials[level].AllowN(now, 1)
 }
 
+func (a *admission) isByteLimitReached(level priority) bool {
+	if level == priorityCrowd {
+		return a.byteCounts[level] >= maxCrowdBytes
+	}
+	return float64(a.byteCounts[priorityLive]+a.byteCounts[priorityBackfill]) >= inFlightFactor*a.deliveredBytes
+}
+
 func (a *admission) addTransfer(started *transfer) {
 	a.transferCounts[started.priority]++
-	a.byteCount += started.byteCount
+	a.byteCounts[started.priority] += started.byteCount
 }
 
 func (a *admission) removeTransfer(finished *transfer, isDelivered bool, now time.Time) {
 	a.transferCounts[finished.priority]--
-	a.byteCount -= finished.byteCount
+	a.byteCounts[finished.priority] -= finished.byteCount
 	a.deliveredBytes *= math.Exp(-now.Sub(a.deliveryTime).Seconds() / throughputPeriod.Seconds())
 	a.deliveryTime = now
 	if isDelivered {

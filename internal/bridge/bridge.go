@@ -16,6 +16,7 @@
 //
 // Beside the files of package chain, the data directory has one cursor for each
 // unfinished range, in cursor-FIRST-LAST.json: {"version": 1, "next_block": N}.
+// The known size of the mesh is in mesh-size.json: {"version": 1, "node_count": N}.
 package bridge
 
 import (
@@ -26,13 +27,14 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/internal/chain"
-	"github.com/nuvola-mesh/nuvola/internal/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/datadir"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/source"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/units"
@@ -51,6 +53,9 @@ type Config struct {
 	// First and Last are the inclusive range to publish. If Last is
 	// math.MaxUint64, the bridge follows the source.
 	First, Last uint64
+	// ExpectedNodeCount, unless it is 0, replaces the size of the mesh that the
+	// bridge and the nodes remember. It ends StateCutOff after a lasting loss.
+	ExpectedNodeCount int
 	// MetricsListen is the TCP address of /metrics and /status, or empty.
 	MetricsListen string
 	// Progress, if set, receives progress lines.
@@ -66,14 +71,17 @@ var errRangePublished = errors.New("range is published")
 
 type bridge struct {
 	Config
-	mesh     mesh
-	follower *chain.Follower
-	tracker  *tracker
-	cursor   *cursorFile
-	metrics  *metrics
-	tasks    chan *task
-	nodes    observable[[]crawl.Node]
-	// blockedState is StateMeshFull, StateTooFewNodes or empty.
+	mesh       mesh
+	follower   *chain.Follower
+	tracker    *tracker
+	cursor     *cursorFile
+	metrics    *metrics
+	tasks      chan *task
+	membership observable[membership]
+	// Only the goroutine of refreshMembership uses size and sizeFile.
+	size     meshSize
+	sizeFile *sizeFile
+	// blockedState is StateCutOff, StateMeshFull, StateTooFewNodes or empty.
 	blockedState   observable[string]
 	closeDirectory func()
 }
@@ -112,11 +120,18 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 	}
 	b := &bridge{Config: config, mesh: destination, closeDirectory: closeDirectory, tasks: make(chan *task, loaderCount)}
 	if b.cursor, err = loadCursor(directory, b.getRange()); err == nil {
+		b.sizeFile, err = loadSizeFile(directory)
+	}
+	if err == nil {
 		b.follower, err = chain.Open(chain.Config{Directory: directory, Source: b.Source, Logger: b.Logger, PendingDelay: pendingDelay})
 	}
 	if err != nil {
 		closeDirectory()
 		return nil, err
+	}
+	b.size.knownCount = b.sizeFile.nodeCount
+	if b.ExpectedNodeCount > 0 {
+		b.size = meshSize{knownCount: b.ExpectedNodeCount, overrideEnd: time.Now().Add(placement.PartitionWindow)}
 	}
 	b.tracker = newTracker(b.getRange(), b.cursor.nextBlock)
 	b.metrics = newMetrics(b.getStatus, traffic)
@@ -145,7 +160,7 @@ func (b *bridge) getRange() units.BlockRange {
 func (b *bridge) runStages(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, runStage := range []func(context.Context) error{
-		b.follower.Run, b.collectCheckpoints, b.deliverCheckpoints, b.refreshNodes,
+		b.follower.Run, b.collectCheckpoints, b.deliverCheckpoints, b.refreshMembership,
 		b.feedLive, b.feedBackfill, b.runScheduler, b.persistCursor, b.reportProgress,
 	} {
 		group.Go(func() error {

@@ -138,9 +138,7 @@ func TestLaterRangePublishesTileThatNodesSkip(t *testing.T) {
 		f.config.First = 8990
 		f.updateNodes(func(index int, node *fakeNode) { node.staleSize = 300 * uint64(min(index, 1)) })
 		f.publishRange(time.Minute)
-		if ranks := f.listHolderRanks(content.TileID(1)); len(ranks) != 16 {
-			t.Errorf("the tile of block 299 is at ranks %v, expected 16 copies", ranks)
-		}
+		f.checkRecord(content.TileID(1), 16)
 	})
 }
 
@@ -156,9 +154,7 @@ func TestPendingBlocksArePlacedAgainAfterReorganization(t *testing.T) {
 			for number := range checkpoint.CommittedCount() {
 				id := f.getBlockID(number)
 				placedIDs[id] = true
-				if len(f.listHolderRanks(id)) != 16 {
-					t.Fatalf("block %d is at ranks %v, expected 16 copies", number, f.listHolderRanks(id))
-				}
+				f.checkRecord(id, 16)
 			}
 			if status := b.getStatus(); status.State != StateFollowing || status.Cursor != checkpoint.Size || status.SavedCount != checkpoint.CommittedCount() {
 				t.Fatalf("got status %+v for %d final and %d pending blocks", status, checkpoint.Size, checkpoint.PendingCount)

@@ -97,7 +97,7 @@ func (b *bridge) collectCheckpoint(ctx context.Context, collector *signer.Collec
 // adoptMeshState takes the nodes' state if the last crawl showed a newer one.
 // The loader checks every record against it.
 func (b *bridge) adoptMeshState(ctx context.Context) error {
-	nodes, _, err := b.nodes.waitForValue(ctx)
+	nodes, err := b.waitForNodes(ctx)
 	version := b.tracker.getState().Version()
 	isNewer := func(node crawl.Node) bool { return node.Status != nil && node.Status.Version.IsNewerThan(version) }
 	if err != nil || !slices.ContainsFunc(nodes, isNewer) {
@@ -129,7 +129,7 @@ func (b *bridge) deliverCheckpoints(ctx context.Context) error {
 
 // deliverCheckpoint reports whether any node took state. Slower offers continue in offers.
 func (b *bridge) deliverCheckpoint(ctx context.Context, state *commitment.State, offers *sync.WaitGroup) bool {
-	nodes, _, _ := b.nodes.waitForValue(ctx)
+	nodes, _ := b.waitForNodes(ctx)
 	var acceptedCount atomic.Int64
 	quorum, quorumReached := int64(min(deliveryQuorum, len(nodes))), make(chan struct{})
 	for indexes := range slices.Chunk(rand.Perm(len(nodes))[:min(len(nodes), maxDeliveryCount)], deliveryFanout) {

@@ -2,24 +2,17 @@ package bridge
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/units"
 )
 
-const (
-	cursorVersion = 1
-	// cursorInterval bounds the progress that a crash loses.
-	cursorInterval = time.Second
-)
+// cursorInterval bounds the progress that a crash loses.
+const cursorInterval = time.Second
 
 type cursorDocument struct {
 	Version   int    `json:"version"`
@@ -36,16 +29,10 @@ type cursorFile struct {
 
 func loadCursor(directory string, blocks units.BlockRange) (*cursorFile, error) {
 	path := filepath.Join(directory, fmt.Sprintf("cursor-%v.json", blocks))
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return &cursorFile{path, blocks.First}, nil
-	}
 	var document cursorDocument
-	if err == nil {
-		err = json.Unmarshal(data, &document)
-	}
-	if err == nil && document.Version != cursorVersion {
-		err = fmt.Errorf("format version is %d, expected %d", document.Version, cursorVersion)
+	exists, err := readDocument(path, &document, &document.Version)
+	if !exists {
+		return &cursorFile{path, blocks.First}, nil
 	}
 	if next := document.NextBlock; err == nil && (next < blocks.First || max(next, 1)-1 > blocks.Last) {
 		err = fmt.Errorf("next_block %d is outside the range %v", next, blocks)
@@ -60,11 +47,7 @@ func (c *cursorFile) saveNextBlock(nextBlock uint64) error {
 	if nextBlock == c.nextBlock {
 		return nil
 	}
-	data, err := json.Marshal(cursorDocument{cursorVersion, nextBlock})
-	if err == nil {
-		err = atomicfile.Write(c.path, append(data, '\n'), 0o644)
-	}
-	if err != nil {
+	if err := writeDocument(c.path, cursorDocument{documentVersion, nextBlock}); err != nil {
 		return fmt.Errorf("save cursor: %w", err)
 	}
 	c.nextBlock = nextBlock

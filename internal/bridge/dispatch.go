@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // tickInterval is the resolution of the batch, retry and hedge delays.
@@ -15,34 +15,45 @@ const tickInterval = 25 * time.Millisecond
 // dispatcher connects the scheduler to the clock, the other stages and the mesh.
 type dispatcher struct {
 	*bridge
-	scheduler *scheduler
-	state     *commitment.State
-	results   chan transferResult
-	offers    sync.WaitGroup
+	scheduler    *scheduler
+	state        *commitment.State
+	targetCopies int
+	results      chan transferResult
+	// current is the membership that the scheduler has.
+	current membership
+	// pollTime is the start of the latest poll, whose result arrives on pollResults while isPolling.
+	pollTime    time.Time
+	isPolling   bool
+	pollResults chan bool
+	requests    sync.WaitGroup
 }
 
 // runScheduler returns errRangePublished once a finite range is complete.
 func (b *bridge) runScheduler(ctx context.Context) error {
-	nodes, nodesChanged, err := b.nodes.waitForValue(ctx)
+	current, membershipChanged, err := b.membership.waitForValue(ctx)
 	if err != nil {
 		return err
 	}
 	d := &dispatcher{
 		bridge: b, scheduler: newScheduler(b.Network.SubnetLimits),
 		results: make(chan transferResult, maxTransferCount*int(priorityCount)),
+		current: current, pollResults: make(chan bool, 1),
 	}
-	defer d.offers.Wait()
+	defer d.requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d.scheduler.setNodes(nodes, time.Now())
+	d.refreshState()
 	ticks := time.Tick(tickInterval)
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-nodesChanged:
-			nodes, nodesChanged, _ = b.nodes.waitForValue(ctx)
-			d.scheduler.setNodes(nodes, time.Now())
+		case <-membershipChanged:
+			d.current, membershipChanged, _ = b.membership.waitForValue(ctx)
+			d.scheduler.setMembership(d.current, d.targetCopies, time.Now())
+		case hasQuorum := <-d.pollResults:
+			d.isPolling = false
+			d.scheduler.finishPoll(d.pollTime, hasQuorum, time.Now())
 		case added := <-b.tasks:
 			d.refreshState()
 			d.scheduler.addTask(added, time.Now())
@@ -61,6 +72,7 @@ func (b *bridge) runScheduler(ctx context.Context) error {
 		}
 		d.refreshState()
 		d.sendOffers(ctx)
+		d.startPoll(ctx, time.Now())
 	}
 }
 
@@ -68,8 +80,10 @@ func (b *bridge) runScheduler(ctx context.Context) error {
 func (d *dispatcher) refreshState() {
 	if state := d.tracker.getState(); state != d.state {
 		d.state = state
-		d.scheduler.view.TargetCopies = d.Network.ComputeTargetCopies(state.Version().Size)
-		d.scheduler.view.CoreRadius = placement.ComputeCoreRadius(d.scheduler.view.TargetCopies, len(d.scheduler.peers))
+		if targetCopies := d.Network.ComputeTargetCopies(state.Version().Size); targetCopies != d.targetCopies {
+			d.targetCopies = targetCopies
+			d.scheduler.setMembership(d.current, targetCopies, time.Now())
+		}
 		d.scheduler.removeRevokedTasks(time.Now())
 	}
 }
@@ -83,6 +97,9 @@ func (d *dispatcher) handleTick(now time.Time) {
 	}
 	d.scheduler.resumeExpiredPeers(now)
 	state := d.scheduler.getBlockedState()
+	if state == StateCutOff && d.current.rule.knownCount < network.SavedCopies {
+		state = StateTooFewNodes
+	}
 	if state == StateMeshFull {
 		d.tracker.restrictToOldest(now)
 		d.scheduler.removeRevokedTasks(now)
@@ -91,11 +108,24 @@ func (d *dispatcher) handleTick(now time.Time) {
 		return
 	}
 	d.blockedState.setValue(state)
-	if state == "" {
+	switch state {
+	case "":
 		d.Logger.Info("publishing resumed")
-	} else {
+	case StateCutOff:
+		d.Logger.Warn("the bridge is cut off from most of the mesh, and saves nothing; if those nodes are permanently lost, restart it with --expected-nodes",
+			"known_node_count", d.current.rule.knownCount)
+	default:
 		d.Logger.Warn("publishing is blocked until nodes join", "reason", state, "node_count", len(d.scheduler.peers))
 	}
+}
+
+func (d *dispatcher) startPoll(ctx context.Context, now time.Time) {
+	if d.isPolling || now.Sub(d.pollTime) < pollInterval || !d.scheduler.needsPoll() {
+		return
+	}
+	d.isPolling, d.pollTime = true, now
+	panel, rule := d.current.poll.Panel, d.current.rule
+	d.requests.Go(func() { d.pollResults <- rule.isMetBy(panel.PollUntil(ctx, d.mesh, rule.isMetBy)) })
 }
 
 func (d *dispatcher) sendOffers(ctx context.Context) {
@@ -103,7 +133,7 @@ func (d *dispatcher) sendOffers(ctx context.Context) {
 		offerContext, cancel := context.WithCancel(ctx)
 		started.cancel = cancel
 		contact, state := started.peer.Contact, d.state
-		d.offers.Go(func() {
+		d.requests.Go(func() {
 			defer cancel()
 			result, err := d.mesh.OfferItems(offerContext, contact, state, started.items)
 			if err != nil {

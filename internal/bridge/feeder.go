@@ -57,7 +57,7 @@ func (b *bridge) feedBackfill(ctx context.Context) error {
 	return b.runFeeder(ctx, priorityBackfill, backfillMemoryBudget, func(f *feeder) error {
 		liveStart := b.tracker.getLiveStart()
 		for first := b.tracker.getCursor(); first < min(liveStart, b.tracker.getCursor()+maxCursorLag) && first <= b.Last; {
-			nodes, _, err := b.nodes.waitForValue(ctx)
+			nodes, err := b.waitForNodes(ctx)
 			if err != nil {
 				return err
 			}
@@ -91,7 +91,7 @@ func (b *bridge) runFeeder(ctx context.Context, level priority, budget int64, fe
 // bridge's state is so far ahead that it omits that tile's hashes. Whatever the
 // bridge's range, the nodes then need the tile to prove the blocks that they hold.
 func (f *feeder) feedSkippedTile(ctx context.Context) error {
-	nodes, _, err := f.nodes.waitForValue(ctx)
+	nodes, err := f.waitForNodes(ctx)
 	var sizes []uint64
 	for _, node := range nodes {
 		if node.Status != nil {

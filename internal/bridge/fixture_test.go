@@ -47,6 +47,8 @@ type fakeNode struct {
 	capacity int
 	// staleSize, unless it is 0, is the final size that a crawl shows for the node.
 	staleSize uint64
+	// An unreachable node times out, and an unlisted one is in no crawl.
+	isUnreachable, isUnlisted bool
 }
 
 // fixture is an in-memory mesh for use in a synctest bubble. It has no signer
@@ -119,9 +121,31 @@ func (f *fixture) ListNodes(context.Context) (nodes []crawl.Node, _ error) {
 	f.updateNodes(func(_ int, node *fakeNode) {
 		version := wire.NewVersion(f.state.Version())
 		version.Size = cmp.Or(node.staleSize, version.Size)
-		nodes = append(nodes, crawl.Node{Contact: node.Contact, Status: &wire.Status{Version: version}})
+		if !node.isUnlisted {
+			nodes = append(nodes, crawl.Node{Contact: node.Contact, Status: &wire.Status{Version: version}})
+		}
 	})
 	return nodes, nil
+}
+
+// findNode requires the mutex.
+func (f *fixture) findNode(peer wire.Contact) *fakeNode {
+	index, _ := slices.BinarySearchFunc(f.nodes, peer.Position, func(node *fakeNode, position uint64) int { return cmp.Compare(node.Position, position) })
+	return f.nodes[index]
+}
+
+func (f *fixture) PingNode(ctx context.Context, peer wire.Contact) (wire.Status, error) {
+	for _, timeout := range transport.ExchangeTimeouts {
+		f.mutex.Lock()
+		node := *f.findNode(peer)
+		f.mutex.Unlock()
+		if !node.isUnreachable {
+			timing.Sleep(ctx, 10*time.Millisecond)
+			return node.status, nil
+		}
+		timing.Sleep(ctx, timeout)
+	}
+	return wire.Status{}, transport.ErrTimeout
 }
 
 func (f *fixture) FetchState(context.Context, []crawl.Node) (*commitment.State, error) {
@@ -132,8 +156,11 @@ func (f *fixture) FetchState(context.Context, []crawl.Node) (*commitment.State, 
 
 func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error) {
 	f.mutex.Lock()
-	node := f.nodes[slices.IndexFunc(f.nodes, func(node *fakeNode) bool { return node.Position == peer.Position })]
-	latency := max(node.latency, time.Until(f.resumeTime))
+	node := f.findNode(peer)
+	latency, wasUnreachable := max(node.latency, time.Until(f.resumeTime)), node.isUnreachable
+	if wasUnreachable {
+		latency = 3 * time.Second
+	}
 	f.mutex.Unlock()
 	if !timing.Sleep(ctx, latency) {
 		return replication.Result{}, ctx.Err()
@@ -141,6 +168,9 @@ func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *comm
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	node.offerCount++
+	if wasUnreachable || node.isUnreachable {
+		return replication.Result{}, transport.ErrTimeout
+	}
 	if node.err != nil {
 		return replication.Result{}, node.err
 	}
@@ -209,24 +239,27 @@ func (f *fixture) listHolderRanks(id content.ID) (ranks []int) {
 	return ranks
 }
 
-// checkCopies requires 16 copies below maxRank of each block and full tile under blockCount.
+// checkCopies calls checkRecord for each block and full tile under blockCount.
 func (f *fixture) checkCopies(blockCount uint64, maxRank int) {
 	f.t.Helper()
 	for number := range blockCount {
-		ids := []content.ID{f.getBlockID(number)}
+		f.checkRecord(f.getBlockID(number), maxRank)
 		if (number+1)%commitment.TileSize == 0 {
-			ids = append(ids, content.TileID(number/commitment.TileSize))
+			f.checkRecord(content.TileID(number/commitment.TileSize), maxRank)
 		}
-		for _, id := range ids {
-			coreCount := 0
-			f.updateNodes(func(_ int, node *fakeNode) {
-				if node.Position^id.Position() <= placement.ComputeCoreRadius(16, len(f.nodes)) {
-					coreCount++
-				}
-			})
-			if ranks := f.listHolderRanks(id); len(ranks) < 16 || ranks[15] >= maxRank || len(ranks) > 16 && ranks[len(ranks)-1] >= coreCount {
-				f.t.Fatalf("block %d or its tile is at ranks %v, expected 16 ranks below %d and further ones below %d", number, ranks, maxRank, coreCount)
-			}
+	}
+}
+
+// checkRecord requires 16 copies below maxRank, and further ones only in the core.
+func (f *fixture) checkRecord(id content.ID, maxRank int) {
+	f.t.Helper()
+	coreCount := 0
+	f.updateNodes(func(_ int, node *fakeNode) {
+		if node.Position^id.Position() <= placement.ComputeCoreRadius(16, len(f.nodes)) {
+			coreCount++
 		}
+	})
+	if ranks := f.listHolderRanks(id); len(ranks) < 16 || ranks[15] >= maxRank || len(ranks) > 16 && ranks[len(ranks)-1] >= coreCount {
+		f.t.Fatalf("record %v is at ranks %v, expected 16 ranks below %d and further ones below %d", id, ranks, maxRank, coreCount)
 	}
 }

@@ -40,11 +40,11 @@ func (h *hedging) computeDelay() time.Duration {
 
 // selectOverdue returns the transfers that have lasted the hedge delay, not
 // counting a stall of the whole mesh, and twice as long as other owners needed
-// to save one of their records.
+// to confirm one of their records.
 func (h *hedging) selectOverdue(transfers map[*transfer]struct{}, now time.Time) (overdue []*transfer) {
 	if now.Sub(h.lastCompletionTime) > minHedgeDelay/2 {
 		for active := range transfers {
-			if !active.isStalled && active.containsTask(func(carried *task) bool { return !carried.isSaved() && !carried.isFinished() }) {
+			if !active.isStalled && active.containsTask(func(carried *task) bool { return !carried.isConfirmed() && !carried.isFinished() }) {
 				h.lastMeshStallTime = now
 				break
 			}
@@ -53,11 +53,11 @@ func (h *hedging) selectOverdue(transfers map[*transfer]struct{}, now time.Time)
 	delay := h.computeDelay()
 	for active := range transfers {
 		age := now.Sub(active.startTime)
-		if active.isStalled || age < delay {
+		if active.isStalled || active.isDiscarded || age < delay {
 			continue
 		}
-		isSavedElsewhere := func(carried *task) bool { return carried.isSaved() && now.Sub(carried.savedTime) >= age/2 }
-		if age >= maxTransferAge || now.Sub(h.lastMeshStallTime) >= minHedgeDelay && active.containsTask(isSavedElsewhere) {
+		isConfirmedElsewhere := func(carried *task) bool { return carried.isConfirmed() && now.Sub(carried.confirmedTime) >= age/2 }
+		if age >= maxTransferAge || now.Sub(h.lastMeshStallTime) >= minHedgeDelay && active.containsTask(isConfirmedElsewhere) {
 			overdue = append(overdue, active)
 		}
 	}

@@ -5,31 +5,23 @@ import (
 	"math/bits"
 	"net/netip"
 	"sync"
-	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-const (
-	// socketCount sockets send in parallel. Each serializes its writes, and has at
-	// most one connection to a peer.
-	socketCount = 16
-	// A crawl receives about 500 bytes per node, so crawlIntervalPerNode holds
-	// refreshes near 100 kB/s in a large mesh.
-	crawlIntervalPerNode = 5 * time.Millisecond
-	minCrawlInterval     = 5 * time.Second
-	// blockedCrawlSpeedup divides the interval while publishing is blocked.
-	blockedCrawlSpeedup = 5
-)
+// socketCount sockets send in parallel. Each serializes its writes, and has at
+// most one connection to a peer.
+const socketCount = 16
 
 // mesh is all the I/O between a bridge and the nodes.
 type mesh interface {
+	population.Pinger
 	ListNodes(ctx context.Context) ([]crawl.Node, error)
 	FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error)
 	OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error)
@@ -38,6 +30,7 @@ type mesh interface {
 // remoteMesh implements mesh on UDP sockets.
 type remoteMesh struct {
 	*crawl.Crawler
+	population.EndpointPinger
 	policy    commitment.Policy
 	counters  transport.Counters
 	endpoints []*transport.Endpoint
@@ -59,7 +52,7 @@ func openRemoteMesh(config *network.Config, wrapSocket func(transport.Socket) tr
 		m.endpoints = append(m.endpoints, endpoint)
 		m.senders = append(m.senders, &replication.Sender{Streams: transport.NewStreams(endpoint), NetworkID: config.ID})
 	}
-	m.Crawler = crawl.New(m.endpoints[0], config.Bootnodes)
+	m.Crawler, m.Endpoint = crawl.New(m.endpoints[0], config.Bootnodes), m.endpoints[0]
 	return m, nil
 }
 
@@ -97,27 +90,4 @@ func (m *remoteMesh) releaseSlot(peer wire.Contact, slot uint64) {
 	if m.busySlots[peer] == 0 {
 		delete(m.busySlots, peer)
 	}
-}
-
-// refreshNodes crawls the mesh periodically. An unreachable mesh has no nodes.
-func (b *bridge) refreshNodes(ctx context.Context) error {
-	warnings := newWarningLimiter()
-	for ctx.Err() == nil {
-		nodes, err := b.mesh.ListNodes(ctx)
-		if ctx.Err() != nil {
-			break
-		}
-		if err != nil {
-			warnings.Do(func() { b.Logger.Warn("crawl failed, retrying", "error", err) })
-		}
-		b.nodes.setValue(nodes)
-		interval := max(minCrawlInterval, time.Duration(len(nodes))*crawlIntervalPerNode)
-		for range blockedCrawlSpeedup {
-			timing.Sleep(ctx, interval/blockedCrawlSpeedup)
-			if state, _ := b.blockedState.getValue(); state != "" || len(nodes) < network.SavedCopies {
-				break
-			}
-		}
-	}
-	return ctx.Err()
 }

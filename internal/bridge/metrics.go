@@ -51,10 +51,12 @@ func registerStatusGauges(factory promauto.Factory, getStatus func() Status) {
 	addGauge("saved_blocks", "Saved blocks of the range.", nil, func(s Status) float64 { return float64(s.SavedCount) })
 	addGauge("committed_blocks", "Committed blocks of the range.", nil, func(s Status) float64 { return float64(s.CommittedCount) })
 	addGauge("in_flight_records", "Records being read or sent.", nil, func(s Status) float64 { return float64(s.InFlightCount) })
-	addGauge("nodes", "Nodes in the latest crawl.", nil, func(s Status) float64 { return float64(s.NodeCount) })
+	addGauge("nodes", "Nodes on the bridge's list.", nil, func(s Status) float64 { return float64(s.NodeCount) })
+	addGauge("reached_nodes", "Estimated nodes that answer, without crowds.", nil, func(s Status) float64 { return float64(s.ReachedNodeCount) })
+	addGauge("known_nodes", "Size of the mesh of which the bridge needs a quorum.", nil, func(s Status) float64 { return float64(s.KnownNodeCount) })
 	addGauge("cursor", "Block at which a restart resumes.", nil, func(s Status) float64 { return float64(s.Cursor) })
 	addGauge("checkpoint_timestamp_seconds", "Unix time of the newest checkpoint.", nil, func(s Status) float64 { return float64(s.CheckpointTime) / 1e3 })
-	for _, state := range []string{StateStarting, StatePublishing, StateFollowing, StateMeshFull, StateTooFewNodes} {
+	for _, state := range []string{StateStarting, StatePublishing, StateFollowing, StateMeshFull, StateTooFewNodes, StateCutOff} {
 		addGauge("state", "1 for the current state.", prometheus.Labels{"state": state}, func(s Status) float64 {
 			if s.State == state {
 				return 1

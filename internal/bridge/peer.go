@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
@@ -31,6 +32,10 @@ type peer struct {
 	suspension time.Duration
 	// lastTransferTime is when a transfer last started or ended.
 	lastTransferTime time.Time
+}
+
+func (p *peer) hasTransfers() bool {
+	return slices.ContainsFunc(p.queues[:], func(pending queue) bool { return pending.transferCount > 0 })
 }
 
 // queue holds the copies of one priority that await an offer to one peer.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -20,10 +21,13 @@ const (
 // scheduler decides which records go to which peers. Its methods take the
 // current time and do no I/O.
 //
-// Invariant: every unfinished task is blocked, or has a copy in a queue or in a
-// transfer, and whatever removes that copy plans the task again.
+// Invariant: every unfinished task is blocked, awaits a poll, or has a copy in a
+// queue or in a transfer, and whatever removes that copy plans the task again.
 type scheduler struct {
+	saving
 	view placement.View
+	// listedCount is the number of members without crowds.
+	listedCount int
 	// peers is parallel to view.Members.
 	peers     []*peer
 	suspended map[*peer]time.Time
@@ -41,14 +45,20 @@ type scheduler struct {
 
 func newScheduler(limits network.SubnetLimits) *scheduler {
 	return &scheduler{
-		view: placement.View{SubnetLimits: limits}, admission: newAdmission(),
+		view: placement.View{SubnetLimits: limits}, admission: newAdmission(), saving: saving{awaiting: map[*task]struct{}{}},
 		suspended: map[*peer]time.Time{}, tasks: map[*task]struct{}{}, blocked: map[*task]string{}, transfers: map[*transfer]struct{}{},
 	}
 }
 
 func (s *scheduler) addTask(added *task, now time.Time) {
 	s.tasks[added] = struct{}{}
+	added.copies = map[*peer]*copyAttempt{}
+	s.findCrowd(added)
 	s.planTask(added, now)
+}
+
+func (s *scheduler) findCrowd(located *task) {
+	located.crowdRadius = population.FindCrowdRadius(s.view.Members, located.position, s.listedCount)
 }
 
 // planTask queues a task for the owners that lack it, and notes when it is
@@ -67,18 +77,15 @@ func (s *scheduler) planTask(planned *task, now time.Time) {
 	s.view.PlanRecord(&s.plan, planned.position, s.view.GetPublishGoal(), func(index int) placement.Holding {
 		return planned.getHolding(s.peers[index])
 	})
-	if len(s.plan.Holders)+len(s.plan.Offers) < network.SavedCopies {
-		s.blocked[planned] = s.diagnoseShortage(planned.position)
+	s.updateSaved(planned, now)
+	if !planned.isSaved && len(s.plan.Holders)+len(s.plan.Offers) < network.SavedCopies {
+		s.blocked[planned] = s.diagnoseShortage(planned)
 		return
 	}
 	if len(s.plan.Holders) >= network.SavedCopies {
 		delete(s.blocked, planned)
-		if !planned.isSaved() {
-			planned.savedTime = now
-			planned.onSaved()
-		}
 	}
-	if s.plan.IsSettled() {
+	if s.plan.IsSettled() && planned.isSaved {
 		s.finishTask(planned)
 	}
 	for offerIndex, index := range s.plan.Offers {
@@ -89,30 +96,38 @@ func (s *scheduler) planTask(planned *task, now time.Time) {
 func (s *scheduler) finishTask(finished *task) {
 	delete(s.tasks, finished)
 	delete(s.blocked, finished)
+	delete(s.awaiting, finished)
 	finished.item, finished.copies = nil, nil
 	finished.onFinished()
 }
 
 func (s *scheduler) enqueueCopy(planned *task, owner *peer, rank uint8, now time.Time) {
-	attempt := planned.findCopy(owner)
+	attempt := planned.copies[owner]
 	if attempt == nil {
 		attempt = &copyAttempt{task: planned, peer: owner}
-		planned.copies = append(planned.copies, attempt)
+		planned.copies[owner] = attempt
 	}
 	attempt.isOwner, attempt.rank = true, rank
 	if attempt.state != copyIdle {
 		return
 	}
-	owner.queues[planned.priority].addCopy(attempt, now)
-	s.listWaitingPeer(owner, planned.priority)
+	level := planned.priority
+	if owner.Position^planned.position < planned.crowdRadius {
+		level = priorityCrowd
+	}
+	owner.queues[level].addCopy(attempt, now)
+	s.listWaitingPeer(owner, level)
 }
 
 // diagnoseShortage tells whether a record lacks nodes or lacks space on them.
-func (s *scheduler) diagnoseShortage(position uint64) string {
+func (s *scheduler) diagnoseShortage(blocked *task) string {
 	subnets, nodeCount := placement.SubnetCounter{Limits: s.view.SubnetLimits}, 0
 	getPosition := func(index int) uint64 { return s.peers[index].Position }
-	for index := range placement.WalkClosest(len(s.peers), getPosition, position) {
+	for index := range placement.WalkClosest(len(s.peers), getPosition, blocked.position) {
 		node := s.peers[index]
+		if attempt := blocked.copies[node]; attempt != nil && attempt.hasFailed {
+			continue
+		}
 		if node.Liveness == placement.Live && !node.Status.Flags.Has(wire.FlagLeaving) && subnets.Admit(node.Address.Addr()) {
 			nodeCount++
 			if nodeCount == network.SavedCopies {
@@ -125,6 +140,9 @@ func (s *scheduler) diagnoseShortage(position uint64) string {
 
 // getBlockedState returns why publishing is blocked, or "".
 func (s *scheduler) getBlockedState() (state string) {
+	if s.isCutOff() {
+		return StateCutOff
+	}
 	for _, state = range s.blocked {
 		if state == StateTooFewNodes {
 			break
@@ -142,15 +160,36 @@ func (s *scheduler) removeRevokedTasks(now time.Time) {
 	}
 }
 
-// setNodes replaces the view with a crawl's result. While publishing is blocked
-// it also discards refusals and suspensions, so that every node is tried again.
-func (s *scheduler) setNodes(nodes []crawl.Node, now time.Time) {
+// setMembership applies a crawl and its poll. Only this ends a cut-off, because
+// the node list from before it may be outdated.
+func (s *scheduler) setMembership(current membership, targetCopies int, now time.Time) {
+	if !current.rule.isMetBy(current.poll) {
+		s.finishPoll(current.pollTime, false, now)
+		return
+	}
+	storingCount, medianCoreRadius := current.poll.MeasureStorage()
+	s.listedCount = current.poll.ListedCount
+	s.view.TargetCopies, s.view.CoreRadius = targetCopies, placement.ComputeCoreRadius(targetCopies, storingCount)
+	// Cores are smaller than the count implies on full nodes, and soon after a loss of nodes.
+	s.setNodes(current.nodes, min(s.view.CoreRadius, medianCoreRadius), now)
+	if s.isCutOff() && current.pollTime.After(s.cutOffTime) {
+		s.resumePublishing()
+	}
+	for planned := range s.tasks {
+		s.findCrowd(planned)
+		s.planTask(planned, now)
+	}
+	s.finishPoll(current.pollTime, true, now)
+}
+
+// setNodes replaces the members of the view. While publishing is blocked it also
+// discards refusals and suspensions, so that every node is tried again.
+func (s *scheduler) setNodes(nodes []crawl.Node, coreRadius uint64, now time.Time) {
 	isBlocked := len(s.blocked) > 0
 	removed := make(map[wire.Contact]*peer, len(s.peers))
 	for _, known := range s.peers {
 		removed[known.Contact] = known
 	}
-	s.view.CoreRadius = placement.ComputeCoreRadius(s.view.TargetCopies, len(nodes))
 	s.view.Members, s.peers = make([]placement.Member, len(nodes)), make([]*peer, len(nodes))
 	for index, node := range nodes {
 		listed := removed[node.Contact]
@@ -162,7 +201,7 @@ func (s *scheduler) setNodes(nodes []crawl.Node, now time.Time) {
 		listed.Member, s.peers[index] = &s.view.Members[index], listed
 		if age := now.Sub(listed.statusTime); age > statusLifetime || isBlocked && age > blockedStatusLifetime {
 			// This stands for the peer's status until a reply shows it.
-			listed.Status = wire.Status{Radius: placement.MaxRadius, CoreRadius: s.view.CoreRadius}
+			listed.Status = wire.Status{Radius: placement.MaxRadius, CoreRadius: coreRadius}
 		}
 		if isBlocked {
 			s.resumePeer(listed)
@@ -173,12 +212,7 @@ func (s *scheduler) setNodes(nodes []crawl.Node, now time.Time) {
 		delete(s.suspended, unlisted)
 	}
 	for retried := range s.blocked {
-		retried.copies = slices.DeleteFunc(retried.copies, func(attempt *copyAttempt) bool {
-			return attempt.state == copyDeclined || attempt.state == copyIdle
-		})
-	}
-	for planned := range s.tasks {
-		s.planTask(planned, now)
+		retried.resetCopies(copyDeclined)
 	}
 }
 
@@ -211,7 +245,7 @@ func (s *scheduler) resumePeer(owner *peer) {
 // resumeExpiredPeers keeps a peer suspended while its stalled transfers last.
 func (s *scheduler) resumeExpiredPeers(now time.Time) {
 	for owner, expiry := range s.suspended {
-		if !now.Before(expiry) && owner.queues[priorityLive].transferCount+owner.queues[priorityBackfill].transferCount == 0 {
+		if !now.Before(expiry) && !owner.hasTransfers() {
 			s.resumePeer(owner)
 		}
 	}
@@ -219,7 +253,7 @@ func (s *scheduler) resumeExpiredPeers(now time.Time) {
 
 // replanPeer plans every task that is queued for owner or in transfer to it.
 func (s *scheduler) replanPeer(owner *peer, now time.Time) {
-	attempts := slices.Concat(owner.queues[priorityLive].copies, owner.queues[priorityBackfill].copies)
+	attempts := slices.Concat(owner.queues[priorityLive].copies, owner.queues[priorityBackfill].copies, owner.queues[priorityCrowd].copies)
 	for active := range s.transfers {
 		if active.peer == owner {
 			attempts = append(attempts, active.copies...)

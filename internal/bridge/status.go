@@ -22,6 +22,8 @@ const (
 	StateMeshFull = "mesh full"
 	// StateTooFewNodes means that fewer than 8 nodes within the subnet limits answer.
 	StateTooFewNodes = "too few nodes"
+	// StateCutOff means that the bridge may be on the smaller side of a partition.
+	StateCutOff = "cut off"
 )
 
 const (
@@ -40,8 +42,10 @@ type Status struct {
 	SavedCount, CommittedCount uint64
 	// InFlightCount is the blocks and tiles that are being read or sent, saved or not.
 	InFlightCount int
-	// NodeCount is the size of the latest crawl.
+	// NodeCount is the number of nodes on the bridge's list.
 	NodeCount int
+	// ReachedNodeCount of KnownNodeCount nodes answered after the latest crawl. Both are estimates without crowds.
+	ReachedNodeCount, KnownNodeCount int
 	// Cursor is the block at which a restart would resume.
 	Cursor uint64
 	// CheckpointTime is the newest checkpoint's timestamp in Unix milliseconds, or 0.
@@ -54,8 +58,8 @@ func newWarningLimiter() *rate.Sometimes {
 
 func (b *bridge) getStatus() Status {
 	status := b.tracker.getStatus()
-	nodes, isCrawled := b.nodes.getValue()
-	status.NodeCount = len(nodes)
+	current, isCrawled := b.membership.getValue()
+	status.NodeCount, status.ReachedNodeCount, status.KnownNodeCount = len(current.nodes), current.poll.CountReached(), current.rule.knownCount
 	switch blockedState, _ := b.blockedState.getValue(); {
 	case blockedState != "":
 		status.State = blockedState

@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
@@ -13,6 +12,9 @@ type priority uint8
 const (
 	priorityLive priority = iota
 	priorityBackfill
+	// priorityCrowd is that of any copy for a node in a crowd, so that chosen IDs
+	// that stall cannot occupy the transfers of other nodes.
+	priorityCrowd
 	priorityCount
 )
 
@@ -27,8 +29,14 @@ type task struct {
 	// onSaved and onFinished are each called at most once, in that order.
 	onSaved, onFinished func()
 
-	copies    []*copyAttempt
-	savedTime time.Time
+	copies map[*peer]*copyAttempt
+	// crowdRadius is the result of population.FindCrowdRadius.
+	crowdRadius uint64
+	// confirmedTime is when network.SavedCopies owners had first confirmed the record.
+	confirmedTime time.Time
+	// readyTime is since when the record has lacked only a poll to be saved.
+	readyTime time.Time
+	isSaved   bool
 }
 
 type copyState uint8
@@ -48,6 +56,9 @@ type copyAttempt struct {
 	state copyState
 	// isOwner is whether the task's latest plan has an offer for the peer.
 	isOwner bool
+	// hasFailed is whether an offer failed or stalled. Only a blocked task repeats
+	// it, so that a task ends however many of its owners are faulty.
+	hasFailed bool
 	// rank is that of the plan's offer.
 	rank uint8
 	// firstRetryTime is when the peer first asked for a later offer.
@@ -56,24 +67,25 @@ type copyAttempt struct {
 
 func (t *task) isFinished() bool { return t.item == nil }
 
-func (t *task) isSaved() bool { return !t.savedTime.IsZero() }
+func (t *task) isConfirmed() bool { return !t.confirmedTime.IsZero() }
 
 func (t *task) getSize() int { return int(t.item.Describe().Size) }
 
-// findCopy returns nil if the task was never queued for owner.
-func (t *task) findCopy(owner *peer) *copyAttempt {
-	if index := slices.IndexFunc(t.copies, func(attempt *copyAttempt) bool { return attempt.peer == owner }); index >= 0 {
-		return t.copies[index]
+// resetCopies lets the task be offered again to the peers that failed, and to those in state.
+func (t *task) resetCopies(state copyState) {
+	for _, attempt := range t.copies {
+		if attempt.hasFailed = false; attempt.state == state || attempt.state == copyIdle {
+			delete(t.copies, attempt.peer)
+		}
 	}
-	return nil
 }
 
 // getHolding treats an unasked peer as lacking the record, because an offer also asks.
 func (t *task) getHolding(owner *peer) placement.Holding {
-	switch attempt := t.findCopy(owner); {
+	switch attempt := t.copies[owner]; {
 	case attempt != nil && attempt.state == copyConfirmed:
 		return placement.HoldingHeld
-	case attempt != nil && attempt.state == copyDeclined:
+	case attempt != nil && (attempt.state == copyDeclined || attempt.hasFailed):
 		return placement.HoldingDeclined
 	default:
 		return placement.HoldingMissing

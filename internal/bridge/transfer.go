@@ -27,6 +27,8 @@ type transfer struct {
 	startTime time.Time
 	// isStalled is set once the records were given to other owners.
 	isStalled bool
+	// isDiscarded is set if the transfer overlapped a partition, so that its result proves nothing.
+	isDiscarded bool
 	// cancel is set by the caller of startTransfers.
 	cancel func()
 }
@@ -41,6 +43,9 @@ type transferResult struct {
 // startTransfers returns the offers to send now, new blocks first. The caller
 // must pass the outcome of each to finishTransfer.
 func (s *scheduler) startTransfers(now time.Time) []*transfer {
+	if s.isCutOff() {
+		return nil // The copies would be surplus once the partition heals.
+	}
 	var started []*transfer
 	for level := range priorityCount {
 		s.waiting[level] = slices.DeleteFunc(s.waiting[level], func(owner *peer) bool {
@@ -94,9 +99,10 @@ func (s *scheduler) finishTransfer(result transferResult, now time.Time) {
 	owner.lastTransferTime = now
 	s.admission.removeTransfer(result.transfer, result.err == nil, now)
 	for _, attempt := range result.copies {
-		attempt.state = copyIdle
+		attempt.state, attempt.hasFailed = copyIdle, result.err != nil && !result.isDiscarded
 	}
 	switch {
+	case result.isDiscarded:
 	case errors.Is(result.err, record.ErrInvalidConfirmation):
 		s.suspendPeer(owner, maxSuspension, now)
 	case result.err != nil:
@@ -137,15 +143,19 @@ func (s *scheduler) applyOutcomes(result transferResult, now time.Time) {
 	}
 }
 
-// hedgeTransfers suspends the peers of overdue transfers. It returns the stalled
-// transfers whose records are all placed elsewhere, for the caller to cancel.
+// hedgeTransfers suspends the peers of overdue transfers. It returns those for the
+// caller to cancel: discarded ones, and stalled ones to a crowd or whose records are all placed elsewhere.
 func (s *scheduler) hedgeTransfers(now time.Time) (obsolete []*transfer) {
 	for _, overdue := range s.hedging.selectOverdue(s.transfers, now) {
 		overdue.isStalled = true
+		for _, attempt := range overdue.copies {
+			attempt.hasFailed = true
+		}
 		s.suspendPeer(overdue.peer, minSuspension, now)
 	}
+	isUnfinished := func(carried *task) bool { return !carried.isFinished() }
 	for active := range s.transfers {
-		if active.isStalled && !active.containsTask(func(carried *task) bool { return !carried.isFinished() }) {
+		if active.isDiscarded || active.isStalled && (active.priority == priorityCrowd || !active.containsTask(isUnfinished)) {
 			obsolete = append(obsolete, active)
 		}
 	}

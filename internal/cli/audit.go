@@ -84,8 +84,13 @@ copies: 1 per public address, 2 per subnet, and 1 on all private addresses toget
 }
 
 func explainFailedAudit(report audit.Report) error {
-	if report.ForDeletion && !report.Rehearsal && report.DependentCount > 0 {
+	switch {
+	case report.CutOff:
+		return errors.New("audit failed: this host is cut off from most of the mesh; repeat it once the partition has healed, or 15 minutes after a loss of nodes")
+	case report.ForDeletion && !report.Rehearsal && report.DependentCount > 0:
 		return fmt.Errorf("audit failed: %d blocks have copies that are not independent: add nodes in other public subnets, or pass --rehearsal for a test mesh", report.DependentCount)
+	case report.ForDeletion && report.CrowdedCount > 0:
+		return fmt.Errorf("audit failed: chosen IDs surround %d blocks or tiles, and their copies do not count; keep the ranges that still fail after 'nuvola bridge --range'", report.CrowdedCount)
 	}
 	return errors.New("audit failed: republish each failing range with 'nuvola bridge --range'")
 }

@@ -5,7 +5,11 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/bridge"
 	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/network"
 )
+
+// maxExpectedNodeCount exceeds what a crawl can list.
+const maxExpectedNodeCount = 1_000_000
 
 // NewBridgeCommand returns the bridge command.
 func NewBridgeCommand(hooks *Hooks) *cobra.Command {
@@ -17,7 +21,10 @@ func NewBridgeCommand(hooks *Hooks) *cobra.Command {
 With --range A-B the bridge exits once those blocks are saved; otherwise it
 follows the source. With --data-dir it resumes where it stopped; otherwise it
 offers every block again, and nodes accept those that they lack.
-For a devnet's network file, the source flags default to that devnet's.`,
+For a devnet's network file, the source flags default to that devnet's.
+
+A bridge that reaches under 60% of the mesh is cut off, and saves nothing. With at
+least 40% it resumes after 15 minutes; with fewer it needs --expected-nodes.`,
 		Example: `  nuvola bridge --network network.json --source rpc:http://127.0.0.1:8545 --data-dir bridge
   nuvola bridge --network network.json --source era:./era1 --range 8192-16383`,
 		Args: cobra.NoArgs,
@@ -27,9 +34,13 @@ For a devnet's network file, the source flags default to that devnet's.`,
 	blocks := units.BlockRange{Last: units.NoLastBlock}
 	command.Flags().Var(&blocks, "range", "inclusive range of blocks to publish; A- follows the source from block A")
 	addDirectoryFlag(command, &config.DataDirectory, "data-dir", "", "directory of the bridge's cursor")
+	command.Flags().IntVar(&config.ExpectedNodeCount, "expected-nodes", 0, "after a permanent loss of most nodes, take `N` for the size of the mesh; pass it for one start only")
 	addMetricsFlag(command, &config.MetricsListen, "none")
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if command.Flags().Changed("expected-nodes") && (config.ExpectedNodeCount < network.SavedCopies || config.ExpectedNodeCount > maxExpectedNodeCount) {
+			return NewUsageError("--expected-nodes is %d, but must be between %d and %d", config.ExpectedNodeCount, network.SavedCopies, maxExpectedNodeCount)
+		}
 		if config.Network, err = networkFlag.Load(); err != nil {
 			return err
 		}

@@ -1,0 +1,111 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/population"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// A crawl receives about 500 bytes per node, so crawlIntervalPerNode holds
+	// refreshes near 100 kB/s in a large mesh.
+	crawlIntervalPerNode = 5 * time.Millisecond
+	minCrawlInterval     = 5 * time.Second
+	// blockedCrawlSpeedup divides the interval while publishing is blocked.
+	blockedCrawlSpeedup = 5
+	// maxPingCount keeps simultaneous pongs within the socket buffer.
+	maxPingCount = 1024
+)
+
+// membership is what the bridge knows about the mesh after a crawl.
+type membership struct {
+	// nodes is in ascending order of position.
+	nodes []crawl.Node
+	// poll began at pollTime.
+	poll     population.Poll
+	pollTime time.Time
+	rule     quorumRule
+}
+
+func (b *bridge) waitForNodes(ctx context.Context) ([]crawl.Node, error) {
+	current, _, err := b.membership.waitForValue(ctx)
+	return current.nodes, err
+}
+
+// refreshMembership crawls and polls the mesh periodically.
+func (b *bridge) refreshMembership(ctx context.Context) error {
+	warnings := newWarningLimiter()
+	var established []crawl.Node // As of the latest quorum.
+	for {
+		listed, err := b.mesh.ListNodes(ctx)
+		current := b.pollNodes(ctx, listed, established)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err != nil {
+			warnings.Do(func() { b.Logger.Warn("crawl failed, retrying", "error", err) })
+		}
+		if err := b.sizeFile.saveNodeCount(current.rule.knownCount); err != nil {
+			return err
+		}
+		if current.rule.isMetBy(current.poll) {
+			established = current.nodes
+		}
+		b.membership.setValue(current)
+		interval := max(minCrawlInterval, time.Duration(len(listed))*crawlIntervalPerNode)
+		for range blockedCrawlSpeedup {
+			timing.Sleep(ctx, interval/blockedCrawlSpeedup)
+			if state, _ := b.blockedState.getValue(); state != "" || len(listed) < network.SavedCopies {
+				break
+			}
+		}
+	}
+}
+
+// pollNodes combines a crawl with the established nodes. During a partition and just
+// after it, a crawl omits live nodes. An omitted node is therefore removed only if
+// it is silent while a quorum answers.
+func (b *bridge) pollNodes(ctx context.Context, listed, established []crawl.Node) membership {
+	nodes, omitted := mergeNodes(listed, established)
+	for {
+		batch, isSilent := omitted[:min(len(omitted), maxPingCount)], map[wire.Contact]bool{}
+		for _, contact := range batch {
+			isSilent[contact] = true
+		}
+		var pings sync.WaitGroup
+		pings.Go(func() {
+			for contact := range population.PingNodes(ctx, b.mesh, batch) {
+				delete(isSilent, contact)
+			}
+		})
+		current := membership{nodes: nodes, pollTime: time.Now()}
+		current.poll = population.SelectPanel(nodes).PollAll(ctx, b.mesh)
+		current.rule = b.size.observePoll(current.poll, time.Now())
+		pings.Wait()
+		if !current.rule.isMetBy(current.poll) || len(batch) == 0 {
+			return current
+		}
+		nodes, omitted = slices.DeleteFunc(nodes, func(node crawl.Node) bool { return isSilent[node.Contact] }), omitted[len(batch):]
+	}
+}
+
+// mergeNodes returns listed with the established nodes whose keys it omits, and the contacts of those.
+func mergeNodes(listed, established []crawl.Node) (merged []crawl.Node, omitted []wire.Contact) {
+	comparePositions := func(a, b crawl.Node) int { return cmp.Compare(a.Position, b.Position) }
+	merged = slices.Clone(listed)
+	for _, node := range established {
+		if _, isListed := slices.BinarySearchFunc(listed, node, comparePositions); !isListed {
+			merged, omitted = append(merged, crawl.Node{Contact: node.Contact}), append(omitted, node.Contact)
+		}
+	}
+	slices.SortFunc(merged, comparePositions)
+	return merged, omitted
+}

@@ -1,0 +1,140 @@
+package bridge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+func newGrowingFixture(t *testing.T, blockInterval time.Duration) *fixture {
+	f := newFixture(t, 200, synthetic.Config{BlockCount: 10, BlockInterval: blockInterval})
+	f.config.Last = units.NoLastBlock
+	return f
+}
+
+// keepReachable cuts the bridge off from all but percent of the nodes.
+func (f *fixture) keepReachable(percent int) {
+	f.updateNodes(func(index int, node *fakeNode) { node.isUnreachable = index*37%100 >= percent })
+}
+
+// updateListing makes crawls show the current partition.
+func (f *fixture) updateListing() {
+	f.updateNodes(func(_ int, node *fakeNode) { node.isUnlisted = node.isUnreachable })
+}
+
+func (f *fixture) setFlags(flags wire.Flags) {
+	f.updateNodes(func(_ int, node *fakeNode) { node.status.Flags = flags })
+}
+
+// followSource commits the source 20 times over duration.
+func (f *fixture) followSource(duration time.Duration) {
+	for range 20 {
+		f.commitSource()
+		time.Sleep(duration / 20)
+	}
+}
+
+func assertCutOff(t *testing.T, b *bridge, expectedSavedCount uint64) {
+	t.Helper()
+	if status := b.getStatus(); status.State != StateCutOff || status.SavedCount != expectedSavedCount || status.CommittedCount <= expectedSavedCount {
+		t.Fatalf("got status %+v, expected a cut-off bridge with %d saved blocks and further committed ones", status, expectedSavedCount)
+	}
+}
+
+func assertAllSaved(t *testing.T, b *bridge) {
+	t.Helper()
+	time.Sleep(10 * time.Second)
+	if status := b.getStatus(); status.State != StateFollowing {
+		t.Fatalf("got status %+v, expected every block to be saved", status)
+	}
+}
+
+func TestMinoritySavesNothingAndHealsOntoClosestNodes(t *testing.T) {
+	type partition struct {
+		percent  int
+		duration time.Duration
+	}
+	runCases(t, map[string]partition{
+		"5%": {5, time.Minute}, "30%": {30, time.Minute}, "45%": {45, time.Minute}, "30% briefly": {30, 4 * time.Second},
+	}, func(t *testing.T, testCase partition) {
+		f := newGrowingFixture(t, time.Second)
+		b, _ := f.startBridge(time.Hour)
+		assertAllSaved(t, b)
+		savedCount := b.getStatus().SavedCount
+		f.keepReachable(testCase.percent)
+		f.followSource(testCase.duration / 2)
+		f.updateListing()
+		f.followSource(testCase.duration / 2)
+		assertCutOff(t, b, savedCount)
+
+		f.keepReachable(100) // Crawls still list only the minority.
+		assertAllSaved(t, b)
+		f.checkCopies(b.getStatus().SavedCount, 16)
+	})
+}
+
+func TestMajorityKeepsPublishing(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newGrowingFixture(t, time.Second)
+		b, _ := f.startBridge(time.Hour)
+		assertAllSaved(t, b)
+		f.keepReachable(70)
+		f.followSource(20 * time.Second)
+		f.updateListing()
+		assertAllSaved(t, b)
+		if status := b.getStatus(); status.NodeCount != 140 || status.ReachedNodeCount != 140 || status.KnownNodeCount != 200 {
+			t.Errorf("got status %+v, expected 140 listed and reached nodes of 200", status)
+		}
+	})
+}
+
+func TestOnlyLargeRemainderResumesWithTime(t *testing.T) {
+	runCases(t, map[string]int{"half": 50, "30%": 30}, func(t *testing.T, percent int) {
+		f := newGrowingFixture(t, time.Minute)
+		b, _ := f.startBridge(time.Hour)
+		assertAllSaved(t, b)
+		savedCount := b.getStatus().SavedCount
+		f.keepReachable(percent)
+		f.updateListing()
+		f.followSource(14 * time.Minute)
+		assertCutOff(t, b, savedCount)
+		if f.followSource(2 * time.Minute); percent == 50 {
+			assertAllSaved(t, b)
+		} else {
+			assertCutOff(t, b, savedCount)
+		}
+	})
+}
+
+func TestBridgeThatStartsInMinorityNeedsOperator(t *testing.T) {
+	runCases(t, map[string]func(*fixture){
+		"before the nodes notice": func(f *fixture) { f.keepReachable(10) },
+		"after the nodes notice": func(f *fixture) {
+			f.keepReachable(10)
+			f.updateListing()
+			f.setFlags(wire.FlagCutOff)
+		},
+		"restart after the nodes forget": func(f *fixture) {
+			f.publishRange(time.Minute)
+			f.keepReachable(10)
+			f.updateListing()
+		},
+	}, func(t *testing.T, cutMesh func(*fixture)) {
+		f := newFixture(t, 200, synthetic.Config{BlockCount: 10})
+		f.config.DataDirectory = t.TempDir()
+		cutMesh(f)
+		f.updateNodes(func(_ int, node *fakeNode) { clear(node.held) })
+		b, waitForResult := f.startBridge(time.Minute)
+		if err := waitForResult(); err == nil || slices.ContainsFunc(f.nodes, func(node *fakeNode) bool { return len(node.held) > 0 }) {
+			t.Fatalf("got error %v, expected an incomplete range and no copies", err)
+		}
+		assertCutOff(t, b, 0)
+		f.updateListing()
+		f.config.ExpectedNodeCount = 20
+		f.publishRange(time.Minute)
+	})
+}

@@ -1,0 +1,59 @@
+package bridge
+
+import (
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/population"
+)
+
+const (
+	// minSurvivorPercent is below a half by 3 standard deviations of a poll. No wait
+	// turns a smaller share of the known nodes into the whole mesh.
+	minSurvivorPercent = 40
+)
+
+// quorumRule judges polls.
+type quorumRule struct {
+	// knownCount is the size of the whole mesh, or 0 until a node has answered.
+	knownCount int
+	// ignoresFlags is set while the operator's count overrules the nodes' own.
+	ignoresFlags bool
+}
+
+func (r quorumRule) isMetBy(poll population.Poll) bool {
+	return poll.HasQuorum(r.knownCount) || r.ignoresFlags && placement.HasQuorum(poll.CountReached(), r.knownCount)
+}
+
+// meshSize follows the size of the mesh through growth, churn and lasting losses, but not through partitions.
+type meshSize struct {
+	// knownCount starts as the stored or the operator's count.
+	knownCount int
+	// overrideEnd is when the nodes have forgotten a loss that the operator has confirmed.
+	overrideEnd time.Time
+	// peak is nil until a node has answered.
+	peak *placement.PeakCount
+	// lossTime is since when every poll has reached minSurvivorPercent but no quorum, or zero.
+	lossTime time.Time
+}
+
+// observePoll adds a complete poll, and returns the rule that applies until the next.
+func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
+	reachedCount, isOverridden := poll.CountReached(), now.Before(s.overrideEnd)
+	if s.peak == nil && reachedCount > 0 {
+		if !isOverridden {
+			s.knownCount = max(s.knownCount, poll.ListedCount)
+		}
+		s.peak = &placement.PeakCount{Window: placement.PartitionWindow}
+		s.peak.ObserveCount(s.knownCount, now)
+	}
+	switch {
+	case reachedCount == 0 || reachedCount*100 < s.knownCount*minSurvivorPercent:
+		s.lossTime = time.Time{}
+	case placement.HasQuorum(reachedCount, s.knownCount) || !s.lossTime.IsZero() && now.Sub(s.lossTime) > placement.PartitionWindow:
+		s.knownCount, s.lossTime = s.peak.ObserveCount(reachedCount, now), time.Time{}
+	case s.lossTime.IsZero():
+		s.lossTime = now
+	}
+	return quorumRule{knownCount: s.knownCount, ignoresFlags: isOverridden}
+}

@@ -1,0 +1,137 @@
+package population
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// panelSize measures a share of the mesh with a standard deviation of at most 3 points.
+const panelSize = 256
+
+// Pinger asks nodes for their status.
+type Pinger interface {
+	PingNode(ctx context.Context, peer wire.Contact) (wire.Status, error)
+}
+
+// EndpointPinger implements Pinger on a socket.
+type EndpointPinger struct {
+	Endpoint *transport.Endpoint
+}
+
+// PingNode implements Pinger.
+func (p EndpointPinger) PingNode(ctx context.Context, peer wire.Contact) (wire.Status, error) {
+	var pong wire.Pong
+	err := p.Endpoint.Exchange(ctx, peer, new(wire.Ping), &pong)
+	return pong.Status, err
+}
+
+// PingNodes pings all peers at once, and yields those that answer.
+func PingNodes(ctx context.Context, pinger Pinger, peers []wire.Contact) iter.Seq2[wire.Contact, wire.Status] {
+	return func(yield func(wire.Contact, wire.Status) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		results := make(chan crawl.Node, len(peers))
+		for _, peer := range peers {
+			go func() {
+				result := crawl.Node{Contact: peer}
+				if status, err := pinger.PingNode(ctx, peer); err == nil {
+					result.Status = &status
+				}
+				results <- result
+			}()
+		}
+		for range peers {
+			if result := <-results; result.Status != nil && !yield(result.Contact, *result.Status) {
+				return
+			}
+		}
+	}
+}
+
+// Panel is a random sample of a node list. Crowds are neither sampled nor counted,
+// so nothing that they do or claim changes a Poll.
+type Panel struct {
+	// ListedCount is the length of the list, had it no crowds.
+	ListedCount int
+	members     []wire.Contact
+}
+
+// SelectPanel draws a panel from nodes.
+func SelectPanel(nodes []crawl.Node) Panel {
+	contacts, nodeCount := excludeCrowds(nodes)
+	return Panel{ListedCount: nodeCount, members: routing.SampleSlice(contacts, panelSize)}
+}
+
+// PollAll waits until every member has answered or timed out.
+func (p Panel) PollAll(ctx context.Context, pinger Pinger) Poll {
+	return p.PollUntil(ctx, pinger, func(Poll) bool { return false })
+}
+
+// PollUntil is like PollAll, but returns as soon as the answers so far satisfy isSufficient.
+func (p Panel) PollUntil(ctx context.Context, pinger Pinger, isSufficient func(Poll) bool) Poll {
+	poll := Poll{Panel: p}
+	for _, status := range PingNodes(ctx, pinger, p.members) {
+		if poll.answers = append(poll.answers, status); isSufficient(poll) {
+			break
+		}
+	}
+	return poll
+}
+
+// Poll is the answers of a panel at one moment.
+type Poll struct {
+	Panel
+	answers []wire.Status
+}
+
+func (p Poll) extrapolateCount(answerCount int) int {
+	return p.ListedCount * answerCount / max(len(p.members), 1)
+}
+
+// CountReached estimates the number of nodes that the observer reaches.
+func (p Poll) CountReached() int {
+	return p.extrapolateCount(len(p.answers))
+}
+
+// MeasureStorage estimates the number of reached nodes that are not on probation, and their median core radius.
+func (p Poll) MeasureStorage() (storingCount int, coreRadius uint64) {
+	var radii []uint64
+	for _, status := range p.answers {
+		if status.Radius > 0 {
+			radii = append(radii, status.CoreRadius)
+		}
+	}
+	return p.extrapolateCount(len(radii)), computeMedian(radii)
+}
+
+// IsCutOffReported reports whether most answers have wire.FlagCutOff.
+func (p Poll) IsCutOffReported() bool {
+	flaggedCount := 0
+	for _, status := range p.answers {
+		if status.Flags.Has(wire.FlagCutOff) {
+			flaggedCount++
+		}
+	}
+	return 2*flaggedCount > len(p.answers)
+}
+
+// HasQuorum reports whether the observer is on the larger side of any partition of knownCount nodes.
+func (p Poll) HasQuorum(knownCount int) bool {
+	return placement.HasQuorum(p.CountReached(), max(knownCount, 1)) && !p.IsCutOffReported()
+}
+
+// computeMedian sorts values, and returns 0 if there are none.
+func computeMedian(values []uint64) uint64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
