@@ -100,7 +100,7 @@ func (t *transfer) requestRange(source *holder, first, count int, now time.Time)
 	source.download.setClaimed(first, count, true)
 	request := &wire.GetRange{
 		Kind: t.request.Key.Kind, ID: source.evidence.ID(), Tag: source.download.tag,
-		FirstChunk: uint32(first), ChunkCount: uint16(count), Purpose: t.request.Purpose,
+		FirstChunk: uint32(first), ChunkCount: uint16(count), Purpose: t.request.Purpose, TransferID: t.id,
 	}
 	if request.Purpose == wire.PurposeCache {
 		request.CacheKey = t.fetcher.NodeKey
@@ -180,7 +180,7 @@ func (t *transfer) settleRanges(source *holder, now time.Time) {
 
 // cancelRanges tells a holder to stop sending, which spares its uplink and the client's data plan.
 func (t *transfer) cancelRanges(source *holder) {
-	request := &wire.GetRange{Kind: t.request.Key.Kind, ID: source.evidence.ID()}
+	request := &wire.GetRange{Kind: t.request.Key.Kind, ID: source.evidence.ID(), TransferID: t.id}
 	if call, err := t.endpoint.Start(source.contact, request, 0, func(transport.Fragment) {}); err == nil {
 		call.Close()
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -37,6 +38,7 @@ var errForgedChunk = fmt.Errorf("%w: sent a range that differs from the verified
 // exposes the forger.
 type transfer struct {
 	*reporter
+	id             uint32
 	endpoint       *transport.Endpoint
 	request        Request
 	chunkAllowance time.Duration
@@ -58,7 +60,7 @@ type transfer struct {
 }
 
 func newTransfer(reporter *reporter, endpoint *transport.Endpoint, request Request) *transfer {
-	t := &transfer{reporter: reporter, endpoint: endpoint, request: request, chunkAllowance: chunkAllowance, progress: make(chan struct{}, 1)}
+	t := &transfer{reporter: reporter, id: rand.Uint32(), endpoint: endpoint, request: request, chunkAllowance: chunkAllowance, progress: make(chan struct{}, 1)}
 	if request.Purpose != wire.PurposeInteractive {
 		t.chunkAllowance *= bulkTimeoutFactor
 	}

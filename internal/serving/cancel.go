@@ -9,11 +9,12 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// transferKey identifies one requester's ranges of one payload.
+// transferKey identifies the ranges of one fetch.
 type transferKey struct {
-	requester netip.AddrPort
-	id        content.ID
-	kind      content.Kind
+	requester  netip.AddrPort
+	id         content.ID
+	kind       content.Kind
+	transferID uint32
 }
 
 type activeTransfer struct {
@@ -31,7 +32,7 @@ type Cancellations struct {
 
 // runCancelable calls send with a context that CancelRanges can end.
 func (c *Cancellations) runCancelable(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, send func(context.Context)) {
-	key := transferKey{requester, request.ID, request.Kind}
+	key := transferKey{requester, request.ID, request.Kind, request.TransferID}
 	c.mutex.Lock()
 	if c.active == nil {
 		c.active = make(map[transferKey]*activeTransfer)
@@ -59,7 +60,7 @@ func (c *Cancellations) runCancelable(ctx context.Context, requester netip.AddrP
 func (c *Cancellations) CancelRanges(requester netip.AddrPort, request *wire.GetRange) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.endTransfer(transferKey{requester, request.ID, request.Kind})
+	c.endTransfer(transferKey{requester, request.ID, request.Kind, request.TransferID})
 }
 
 func (c *Cancellations) endTransfer(key transferKey) {

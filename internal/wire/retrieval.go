@@ -122,7 +122,7 @@ func (m *GetReply) checkLimits() error {
 
 // GetRange asks for consecutive chunks of a payload that a GetReply announced.
 // Each fragment of the reply is one chunk. A ChunkCount of 0 cancels the sender's
-// ranges of that payload, and has no reply.
+// ranges of that payload and TransferID, and has no reply.
 type GetRange struct {
 	Kind       content.Kind
 	ID         content.ID
@@ -130,6 +130,8 @@ type GetRange struct {
 	FirstChunk uint32
 	ChunkCount uint16
 	Purpose    Purpose
+	// TransferID distinguishes the sender's concurrent fetches of one payload.
+	TransferID uint32
 	// CacheKey is the public key of a node that fills its cache, and otherwise
 	// nil. A saturated holder redirects clients to that node.
 	CacheKey *[32]byte `rlp:"nil"`

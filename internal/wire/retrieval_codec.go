@@ -43,7 +43,7 @@ func (m *GetRange) appendFields(buffer []byte) []byte {
 	buffer = appendIntegers(buffer, uint64(m.Kind))
 	buffer = appendStrings(buffer, m.ID[:])
 	buffer = appendTag(buffer, m.Tag)
-	buffer = appendIntegers(buffer, uint64(m.FirstChunk), uint64(m.ChunkCount), uint64(m.Purpose))
+	buffer = appendIntegers(buffer, uint64(m.FirstChunk), uint64(m.ChunkCount), uint64(m.Purpose), uint64(m.TransferID))
 	if m.CacheKey == nil {
 		return appendStrings(buffer, nil)
 	}
@@ -58,6 +58,7 @@ func (m *GetRange) decodeFields(fields []byte) error {
 	readInteger(&r, &m.FirstChunk)
 	readInteger(&r, &m.ChunkCount)
 	readInteger(&r, &m.Purpose)
+	readInteger(&r, &m.TransferID)
 	m.CacheKey = nil
 	if key := r.readString(); len(key) > 0 {
 		m.CacheKey = new(r.convertArray(key))
