@@ -28,6 +28,7 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 	var initialUptime time.Duration
 	hooks := &cli.Hooks{Now: injector.Now, ConfigureNode: func(config *node.Config) error {
 		config.Now, config.InitialUptime = injector.Now, initialUptime
+		byzantine.EnableCensorship(config, injector.GetAccomplices)
 		return nil
 	}}
 	command := newCommand(hooks)

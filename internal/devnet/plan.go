@@ -89,7 +89,7 @@ func (s *settings) getListenAddress(nodeIndex int) netip.AddrPort {
 	if fleet := s.Options.Fleet; fleet != nil {
 		return addressBlock{First: netip.AddrPortFrom(fleet.ListenIP, fleet.FirstPort)}.getAddress(nodeIndex)
 	}
-	return s.Addresses.getAddress(serviceSlotCount + nodeIndex)
+	return cmp.Or(s.Nodes[nodeIndex].Address, s.Addresses.getAddress(serviceSlotCount+nodeIndex))
 }
 
 func (s *settings) getMetricsAddress(nodeIndex int) netip.AddrPort {

@@ -37,6 +37,8 @@ type settings struct {
 type nodeSettings struct {
 	PublicKey ledger.Hash `json:"public_key"`
 	CapBytes  int64       `json:"cap_bytes"`
+	// Address is that of a NodeTemplate.
+	Address netip.AddrPort `json:"address,omitzero"`
 	// MetricsAddress is set for a fleet's node whose default address was in use.
 	MetricsAddress netip.AddrPort `json:"metrics_address,omitzero"`
 }

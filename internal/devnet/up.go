@@ -2,10 +2,13 @@ package devnet
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
+	"path/filepath"
 
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -93,17 +96,46 @@ func (g *group) start(ctx context.Context) (*Manifest, error) {
 
 // AddNodes adds count empty nodes to the devnet or fleet in directory and returns
 // their entries once they have started. Stopped processes stay stopped.
-func AddNodes(ctx context.Context, directory string, count int) (added []Process, err error) {
+func AddNodes(ctx context.Context, directory string, count int) ([]Process, error) {
+	if count < 0 || count > maxNodeCount {
+		return nil, fmt.Errorf("count is %d, but must be between 0 and %d", count, maxNodeCount)
+	}
+	return AddCustomNodes(ctx, directory, make([]NodeTemplate, count))
+}
+
+// NodeTemplate describes a node to add. A field that is not set gets its default.
+type NodeTemplate struct {
+	Key ed25519.PrivateKey
+	// Address applies only to a devnet.
+	Address netip.AddrPort
+}
+
+func (t NodeTemplate) writeKey(dataDirectory string) error {
+	if t.Key == nil {
+		return nil
+	}
+	return errors.Join(os.MkdirAll(dataDirectory, 0o700), os.WriteFile(filepath.Join(dataDirectory, "node.key"), t.Key.Seed(), 0o600))
+}
+
+// AddCustomNodes is like AddNodes, with one node for each template.
+func AddCustomNodes(ctx context.Context, directory string, templates []NodeTemplate) (added []Process, err error) {
+	count := len(templates)
 	err = updateManifest(directory, func(directory string, manifest *Manifest, started *launcher) error {
 		stored, err := readSettings(directory)
 		if err != nil {
 			return err
 		}
 		firstNode, firstProcess := len(stored.Nodes), len(manifest.Processes)
-		if count < 0 || firstNode+count > maxNodeCount {
+		if firstNode+count > maxNodeCount {
 			return fmt.Errorf("count is %d, but must be between 0 and %d", count, maxNodeCount-firstNode)
 		}
 		stored.Options.NodeCount = firstNode + count
+		for _, template := range templates {
+			if err := template.writeKey(getDataDirectory(directory, formatName(RoleNode, len(stored.Nodes)))); err != nil {
+				return err
+			}
+			stored.Nodes = append(stored.Nodes, nodeSettings{CapBytes: stored.Options.drawCap(len(stored.Nodes)), Address: template.Address})
+		}
 		isAdded := func(index int) bool { return index >= firstNode }
 		if err := stored.initNodes(ctx, isAdded); err != nil {
 			return err

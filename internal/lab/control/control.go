@@ -17,12 +17,14 @@ import (
 	"net/http/pprof"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -38,6 +40,8 @@ type Faults struct {
 	link.Partition
 	// ClockOffset is added to the process's wall clock.
 	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`
+	// Accomplices, if there are any, make a node withhold content and refer only to them.
+	Accomplices []wire.Contact `json:"accomplices,omitempty"`
 }
 
 // Injector holds the current faults of this process. The zero value has none.
@@ -45,10 +49,19 @@ type Faults struct {
 type Injector struct {
 	link.Filter
 	clockOffset atomic.Int64
+	accomplices atomic.Pointer[[]wire.Contact]
 }
 
 // Now returns the skewed time.
 func (i *Injector) Now() time.Time { return time.Now().Add(time.Duration(i.clockOffset.Load())) }
+
+// GetAccomplices returns a copy of Faults.Accomplices.
+func (i *Injector) GetAccomplices() []wire.Contact {
+	if contacts := i.accomplices.Load(); contacts != nil {
+		return slices.Clone(*contacts)
+	}
+	return nil
+}
 
 func getURLFile(dataDirectory string) string { return filepath.Clean(dataDirectory) + ".control" }
 
@@ -79,6 +92,7 @@ func (i *Injector) handleFaults(writer http.ResponseWriter, request *http.Reques
 		return
 	}
 	i.SetPartition(faults.Partition)
+	i.accomplices.Store(&faults.Accomplices)
 	i.clockOffset.Store(int64(faults.ClockOffset))
 }
 

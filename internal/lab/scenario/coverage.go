@@ -101,14 +101,18 @@ func (h *Harness) TakeSample(verifiesChecksums bool) (sample disks.Sample) {
 	return sample
 }
 
+func (h *Harness) getLastSample() disks.Sample {
+	h.sampleMutex.Lock()
+	defer h.sampleMutex.Unlock()
+	return h.lastSample
+}
+
 // WaitForCopies waits until every saved piece is on at least copies live nodes.
 // It returns the seconds from since, or +Inf once timeout has passed since then.
 func (h *Harness) WaitForCopies(copies int, since time.Time, timeout time.Duration) float64 {
 	calledAt := time.Now()
 	isReached := h.WaitUntil(timeout-time.Since(since), func() (bool, string) {
-		h.sampleMutex.Lock()
-		defer h.sampleMutex.Unlock()
-		sample := h.lastSample
+		sample := h.getLastSample()
 		return sample.Time.After(calledAt) && sample.Live.Copies >= copies,
 			fmt.Sprintf("the fewest live copies are %d of %d (%s)", sample.Live.Copies, copies, sample.Live.Piece)
 	})

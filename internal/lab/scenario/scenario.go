@@ -39,7 +39,7 @@ var Catalog = []Scenario{
 	fillScenario, replaceScenario, replaceFullScenario, outageScenario, pauseScenario, chaosScenario, byzantineScenario,
 	churnScenario, tipScenario, bridgesScenario, hotKeyScenario, overloadScenario,
 	idleScenario, rangeScenario, publishScenario, finalityScenario,
-	newCapacityScenario(), newTurnoverScenario(),
+	newCapacityScenario(), newTurnoverScenario(), newChosenIDScenario(), newPartitionScenario(),
 }
 
 // Run runs scenario. A missed requirement is part of the result; an error means
