@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -110,11 +111,17 @@ type NodeTemplate struct {
 	Address netip.AddrPort
 }
 
-func (t NodeTemplate) writeKey(dataDirectory string) error {
-	if t.Key == nil {
+func (s *settings) appendNode(template NodeTemplate) error {
+	directory, capBytes := getDataDirectory(s.Options.Directory, formatName(RoleNode, len(s.Nodes))), s.Options.drawCap(len(s.Nodes))
+	s.Nodes = append(s.Nodes, nodeSettings{CapBytes: capBytes, Address: template.Address})
+	if template.Key == nil {
 		return nil
 	}
-	return errors.Join(os.MkdirAll(dataDirectory, 0o700), os.WriteFile(filepath.Join(dataDirectory, "node.key"), t.Key.Seed(), 0o600))
+	_, err := node.InitDataDirectory(directory, s.NetworkID, capBytes)
+	for _, name := range []string{"node.key", "node.key.backup"} {
+		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), template.Key.Seed(), 0o600))
+	}
+	return err
 }
 
 // AddCustomNodes is like AddNodes, with one node for each template.
@@ -131,10 +138,9 @@ func AddCustomNodes(ctx context.Context, directory string, templates []NodeTempl
 		}
 		stored.Options.NodeCount = firstNode + count
 		for _, template := range templates {
-			if err := template.writeKey(getDataDirectory(directory, formatName(RoleNode, len(stored.Nodes)))); err != nil {
+			if err := stored.appendNode(template); err != nil {
 				return err
 			}
-			stored.Nodes = append(stored.Nodes, nodeSettings{CapBytes: stored.Options.drawCap(len(stored.Nodes)), Address: template.Address})
 		}
 		isAdded := func(index int) bool { return index >= firstNode }
 		if err := stored.initNodes(ctx, isAdded); err != nil {
