@@ -83,11 +83,14 @@ type budget struct {
 	// removedBytes is free space that a power loss could allocate again, because
 	// the removals are not yet durable.
 	removedBytes int64
+	// packOverheadBytes is the allocated size of all packs minus their live records.
+	packOverheadBytes int64
+	hasPacks          bool
 }
 
 func (b budget) computeUsedBytes() int64 {
 	return b.root.blobBytes + b.root.otherBytes + b.rootWriteBytes +
-		b.recordBytes + b.directoryBytes + b.unindexedBytes + b.stagedBytes
+		b.recordBytes + b.packOverheadBytes + b.directoryBytes + b.unindexedBytes + b.stagedBytes
 }
 
 // computeFreeBytes returns the size of the largest file that may be created now.
@@ -97,14 +100,22 @@ func (b budget) computeFreeBytes() int64 {
 
 // computeReservedBytes returns the part of the cap that new records cannot use.
 // The largest blob counts twice, because its old and new versions coexist during
-// a rewrite. Between rewrites, record replacements use the second reservation.
+// a rewrite. Between rewrites, records and packs are rewritten in the second reservation.
 func (b budget) computeReservedBytes() int64 {
 	largestBlob := max(minBlobReservation, min(b.capBytes/blobCapDivisor, maxBlobReservation),
 		b.root.largestBlobBytes+blobGrowthMargin)
 	smallBlobs := max(smallBlobsReservation, b.root.blobBytes-b.root.largestBlobBytes)
 	return 2*b.blockSize.estimateAllocation(largestBlob) + smallBlobs +
-		b.root.otherBytes + b.directoryBytes + b.unindexedBytes +
+		b.root.otherBytes + b.packOverheadBytes + b.directoryBytes + b.unindexedBytes +
 		b.blockSize.countBytes(slackBlocks+replacementBlocks)
+}
+
+// computeRemovalHeadroom returns the free bytes that removing a record may need.
+func (b budget) computeRemovalHeadroom() int64 {
+	if !b.hasPacks {
+		return 0
+	}
+	return b.blockSize.estimateAllocation(maxPackLength)
 }
 
 // computeRecordCapacity is negative if the reservations exceed the cap.

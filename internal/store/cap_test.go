@@ -75,7 +75,7 @@ func TestReplacementsCannotUseMetadataReservation(t *testing.T) {
 func TestDirectoryGrowthIsCountedAndReclaimed(t *testing.T) {
 	f := openFixture(t, 4*MinCap)
 	initial := f.GetUsage()
-	records := f.fillStore(t, 1)
+	records := f.fillStore(t, unpackedSize, 1)
 	f.requireExactUsage(t)
 	for _, record := range records {
 		requireSuccess(t, f.Discard(record.ID))
@@ -107,6 +107,9 @@ func TestBlockSizeComesFromFileSystem(t *testing.T) {
 	f.options.FS = largeBlockFS{f.faults}
 	requireError(t, f.reopenStore(), ErrCapTooSmall)
 	f.options.Cap = minCapBlocks * largeBlockSize
-	requireSuccess(t, f.reopenStore(), f.putRecord(makeRecord(0, 1)))
-	requireEqual(t, "RecordBytes", f.GetUsage().RecordBytes, largeBlockSize)
+	requireSuccess(t, f.reopenStore(), f.putRecord(makeRecord(0, unpackedSize)))
+	before := f.GetUsage()
+	requireEqual(t, "RecordBytes", before.RecordBytes, largeBlockSize)
+	requireSuccess(t, f.putRecord(makeRecord(1, 1)))
+	requireEqual(t, "UsedBytes with a pack", f.GetUsage().UsedBytes, before.UsedBytes+largeBlockSize)
 }

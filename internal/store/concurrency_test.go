@@ -137,8 +137,8 @@ func TestRadiusAppliesOnlyOnceDurable(t *testing.T) {
 func TestReplacementDoesNotRestoreEvictedRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := openFixture(t, MinCap)
-		replacement := makeRecord(0, 900)
-		requireSuccess(t, f.putRecord(makeRecord(0, 600)), f.SetRadius(0))
+		replacement := makeRecord(0, unpackedSize+300)
+		requireSuccess(t, f.putRecord(makeRecord(0, unpackedSize)), f.SetRadius(0))
 		release, _ := f.blockOperation("sync")
 		result := make(chan error)
 		go func() { result <- f.putRecord(replacement) }()

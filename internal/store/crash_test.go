@@ -31,7 +31,7 @@ func describeData(data []byte, tag uint64, err error) string {
 	return fmt.Sprintf("length %d, tag %d, checksum %x, error %v", len(data), tag, computeChecksum(data), err)
 }
 
-const workloadRecordCount = 5
+const workloadRecordCount = 7
 
 func getItemName(record Record) string { return fmt.Sprintf("record %x", record.ID[:4]) }
 
@@ -62,6 +62,14 @@ func runWorkload(f *fixture) allowedValues {
 	}
 	evicted, discarded := makeRecord(0, 900_000), makeRecord(1, 600)
 	writeState(300_000)
+	// A pack is created and refilled, one record outgrows it, and it is emptied.
+	refilled, outgrown := makeRecord(5, 800), makeRecord(6, unpackedSize)
+	putRecords(makeRecord(6, 700))
+	putRecords(refilled, outgrown)
+	for range 2 { // Retry after an injected error, because the later records need this space.
+		removeRecord(outgrown, f.Discard(outgrown.ID))
+	}
+	removeRecord(refilled, f.Discard(refilled.ID))
 	putRecords(evicted, discarded, makeRecord(2, 5000))
 	putRecords(makeRecord(2, 9000), makeRecord(3, 0))
 	allowed.recordWrite("radius", "0", f.SetRadius(0))

@@ -28,6 +28,7 @@ const (
 
 // header is a decoded file header.
 type header struct {
+	id              content.ID
 	tag             uint64
 	payloadLength   uint32
 	payloadChecksum uint32
@@ -42,6 +43,16 @@ func checkDataSize(data []byte) error {
 		return fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrTooLarge, len(data), MaxDataSize)
 	}
 	return nil
+}
+
+// getLength returns the length of the record with its header.
+func (r Record) getLength() int64 { return int64(headerSize + len(r.Data)) }
+
+func sumLengths(records []Record) (total int64) {
+	for _, record := range records {
+		total += record.getLength()
+	}
+	return total
 }
 
 func encodeHeader(record Record) []byte {
@@ -72,11 +83,20 @@ func fillBuffer(reader io.Reader, buffer []byte) error {
 
 // readHeader reads a header and verifies that it belongs to id.
 func readHeader(reader io.Reader, id content.ID) (header, error) {
+	decoded, err := readAnyHeader(reader)
+	if err == nil && decoded.id != id {
+		return header{}, fmt.Errorf("%w: header has ID %v, expected %v", ErrCorrupt, decoded.id, id)
+	}
+	return decoded, err
+}
+
+func readAnyHeader(reader io.Reader) (header, error) {
 	encoded := make([]byte, headerSize)
 	if err := fillBuffer(reader, encoded); err != nil {
 		return header{}, err
 	}
 	decoded := header{
+		id:              content.ID(encoded[idOffset:tagOffset]),
 		tag:             binary.BigEndian.Uint64(encoded[tagOffset:]),
 		payloadLength:   binary.BigEndian.Uint32(encoded[lengthOffset:]),
 		payloadChecksum: binary.BigEndian.Uint32(encoded[payloadChecksumOffset:]),
@@ -86,12 +106,22 @@ func readHeader(reader io.Reader, id content.ID) (header, error) {
 		return header{}, fmt.Errorf("%w: header checksum mismatch", ErrCorrupt)
 	case string(encoded[:idOffset]) != fileMagic:
 		return header{}, fmt.Errorf("%w: magic is %q, expected %q", ErrCorrupt, encoded[:idOffset], fileMagic)
-	case content.ID(encoded[idOffset:tagOffset]) != id:
-		return header{}, fmt.Errorf("%w: header has ID %x, expected %x", ErrCorrupt, encoded[idOffset:tagOffset], id[:])
 	case decoded.payloadLength > MaxDataSize:
 		return header{}, fmt.Errorf("%w: payload length %d exceeds %d", ErrCorrupt, decoded.payloadLength, MaxDataSize)
 	}
 	return decoded, nil
+}
+
+// readCheckedPayload reads and verifies the payload that follows the header decoded.
+func readCheckedPayload(reader io.Reader, decoded header) ([]byte, error) {
+	payload := make([]byte, decoded.payloadLength)
+	if err := fillBuffer(reader, payload); err != nil {
+		return nil, err
+	}
+	if computeChecksum(payload) != decoded.payloadChecksum {
+		return nil, fmt.Errorf("%w: payload checksum mismatch", ErrCorrupt)
+	}
+	return payload, nil
 }
 
 // readPayload reads and verifies a whole file.
@@ -100,12 +130,9 @@ func readPayload(reader io.Reader, id content.ID) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	payload := make([]byte, decoded.payloadLength)
-	if err := fillBuffer(reader, payload); err != nil {
+	payload, err := readCheckedPayload(reader, decoded)
+	if err != nil {
 		return nil, err
-	}
-	if computeChecksum(payload) != decoded.payloadChecksum {
-		return nil, fmt.Errorf("%w: payload checksum mismatch", ErrCorrupt)
 	}
 	if length, _ := reader.Read(make([]byte, 1)); length > 0 {
 		return nil, fmt.Errorf("%w: trailing data after %d payload bytes", ErrCorrupt, len(payload))

@@ -17,27 +17,37 @@ const (
 	pageSlack = 16
 )
 
+// indexEntry is an Entry and its location in 48 bytes.
+type indexEntry struct {
+	id   content.ID
+	tag  uint64
+	size uint32
+	pack packNumber
+}
+
+func (e indexEntry) convertToEntry() Entry { return Entry{ID: e.id, Size: int64(e.size), Tag: e.tag} }
+
 // index is the in-memory set of durable records: a sequence in the order of
 // compareID, cut into pages. It takes about 53 bytes per record, and the garbage
 // collector does not scan its pages.
 type index struct {
-	origin     uint64    // the node's position
-	pages      [][]Entry // none is empty
+	origin     uint64         // the node's position
+	pages      [][]indexEntry // none is empty
 	entryCount int
 }
 
 // compareID orders by distance, and IDs of one position by their remaining bytes.
-func (x *index) compareID(entry Entry, id content.ID) int {
-	if order := cmp.Compare(entry.ID.Position()^x.origin, id.Position()^x.origin); order != 0 {
+func (x *index) compareID(entry indexEntry, id content.ID) int {
+	if order := cmp.Compare(entry.id.Position()^x.origin, id.Position()^x.origin); order != 0 {
 		return order
 	}
-	return bytes.Compare(entry.ID[:], id[:])
+	return bytes.Compare(entry.id[:], id[:])
 }
 
 // searchID locates the first entry that is not ordered before id. If there is
 // none, pageIndex is len(x.pages).
 func (x *index) searchID(id content.ID) (pageIndex, offset int, found bool) {
-	pageIndex, _ = slices.BinarySearchFunc(x.pages, id, func(page []Entry, id content.ID) int {
+	pageIndex, _ = slices.BinarySearchFunc(x.pages, id, func(page []indexEntry, id content.ID) int {
 		return x.compareID(page[len(page)-1], id)
 	})
 	if pageIndex < len(x.pages) {
@@ -54,31 +64,31 @@ func (x *index) searchDistance(distance uint64) (pageIndex, offset int) {
 	return pageIndex, offset
 }
 
-func (x *index) getEntry(id content.ID) (Entry, bool) {
+func (x *index) getEntry(id content.ID) (indexEntry, bool) {
 	if pageIndex, offset, found := x.searchID(id); found {
 		return x.pages[pageIndex][offset], true
 	}
-	return Entry{}, false
+	return indexEntry{}, false
 }
 
-func (x *index) findPosition(position uint64) (Entry, bool) {
+func (x *index) findPosition(position uint64) (indexEntry, bool) {
 	pageIndex, offset := x.searchDistance(position ^ x.origin)
-	if pageIndex < len(x.pages) && x.pages[pageIndex][offset].ID.Position() == position {
+	if pageIndex < len(x.pages) && x.pages[pageIndex][offset].id.Position() == position {
 		return x.pages[pageIndex][offset], true
 	}
-	return Entry{}, false
+	return indexEntry{}, false
 }
 
 // setEntry inserts entry, or replaces the entry with the same ID.
-func (x *index) setEntry(entry Entry) {
-	pageIndex, offset, found := x.searchID(entry.ID)
+func (x *index) setEntry(entry indexEntry) {
+	pageIndex, offset, found := x.searchID(entry.id)
 	if found {
 		x.pages[pageIndex][offset] = entry
 		return
 	}
 	x.entryCount++
 	if len(x.pages) == 0 {
-		x.pages = [][]Entry{nil}
+		x.pages = [][]indexEntry{nil}
 	} else if pageIndex == len(x.pages) {
 		pageIndex, offset = pageIndex-1, len(x.pages[pageIndex-1])
 	}
@@ -110,8 +120,8 @@ func (x *index) removeEntry(id content.ID) {
 	}
 }
 
-func copyPage(page []Entry) []Entry {
-	return append(make([]Entry, 0, len(page)+pageSlack), page...)
+func copyPage(page []indexEntry) []indexEntry {
+	return append(make([]indexEntry, 0, len(page)+pageSlack), page...)
 }
 
 // listEntries implements Store.ListFrom.
@@ -122,13 +132,25 @@ func (x *index) listEntries(firstDistance uint64, limit int) []Entry {
 	entries := make([]Entry, 0, min(limit, x.entryCount))
 	for pageIndex, offset := x.searchDistance(firstDistance); pageIndex < len(x.pages); pageIndex, offset = pageIndex+1, 0 {
 		for _, entry := range x.pages[pageIndex][offset:] {
-			if len(entries) >= limit && entry.ID.Position() != entries[limit-1].ID.Position() {
+			if len(entries) >= limit && entry.id.Position() != entries[limit-1].ID.Position() {
 				return entries
 			}
-			entries = append(entries, entry)
+			entries = append(entries, entry.convertToEntry())
 		}
 	}
 	return entries
+}
+
+// listPackMembers scans the whole index, so it is only for damaged packs.
+func (x *index) listPackMembers(number packNumber) (ids []content.ID) {
+	for _, page := range x.pages {
+		for _, entry := range page {
+			if entry.pack == number {
+				ids = append(ids, entry.id)
+			}
+		}
+	}
+	return ids
 }
 
 func (x *index) getReach() uint64 {
@@ -136,5 +158,5 @@ func (x *index) getReach() uint64 {
 		return 0
 	}
 	page := x.pages[len(x.pages)-1]
-	return page[len(page)-1].ID.Position() ^ x.origin
+	return page[len(page)-1].id.Position() ^ x.origin
 }

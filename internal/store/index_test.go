@@ -48,12 +48,12 @@ func TestIndexMatchesMapWhileGrowingAndShrinking(t *testing.T) {
 			sibling := id
 			sibling[31] ^= 1
 			entry, _ := actual.getEntry(id)
-			requireEqual(t, "entry", entry, expected[id])
+			requireEqual(t, "entry", entry.convertToEntry(), expected[id])
 			_, found := actual.findPosition(id.Position())
 			requireEqual(t, "presence of the position", found, expected[id].Size+expected[sibling].Size > 0)
 			if random.Float64() < insertShare {
 				expected[id] = Entry{ID: id, Size: 1, Tag: random.Uint64()}
-				actual.setEntry(expected[id])
+				actual.setEntry(indexEntry{id: id, size: 1, tag: expected[id].Tag})
 			} else {
 				delete(expected, id)
 				actual.removeEntry(id)

@@ -41,18 +41,21 @@ func (s *Store) WriteMetadata(name string, data []byte) error {
 	if s.closed.Load() {
 		return ErrClosed
 	}
-	err := s.writeBlob(name, data)
+	// Whatever the previous version does not release must remain free for removals.
+	previousSize, _ := s.measureFile(s.getRootPath(name + metadataSuffix))
+	requiredLength := int64(headerSize+len(data)) + max(0, s.getBudget().computeRemovalHeadroom()-previousSize)
+	err := s.writeBlob(name, data, requiredLength)
 	if err != nil { // ErrFull is a fault too: no record can be stored without the state.
-		s.updateState(func() { s.breaker.recordFailure(err, int64(headerSize+len(data)), time.Now()) })
+		s.updateState(func() { s.breaker.recordFailure(err, requiredLength, time.Now()) })
 	}
 	return err
 }
 
-func (s *Store) writeBlob(name string, data []byte) error {
+func (s *Store) writeBlob(name string, data []byte, requiredLength int64) error {
 	if err := s.measureRoot(); err != nil {
 		return err
 	}
-	if err := s.ensureBlobSpace(int64(headerSize + len(data))); err != nil {
+	if err := s.ensureBlobSpace(requiredLength); err != nil {
 		return err
 	}
 	return s.writeRootFile(name+metadataSuffix, data)

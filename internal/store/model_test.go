@@ -25,7 +25,7 @@ type model struct {
 var distanceGenerator = rapid.SampledFrom([]uint64{0, 1, 2, 1 << 40, math.MaxUint64})
 
 func (m *model) drawRecord(t *rapid.T) Record {
-	size := rapid.SampledFrom([]int{600, 150_000, 0, 4040, 4041, 330_000}).Draw(t, "size")
+	size := rapid.SampledFrom([]int{600, 150_000, 0, 4040, 4041, 330_000, maxPackedLength - headerSize, maxPackedLength - headerSize + 1}).Draw(t, "size")
 	return m.store.moveToDistance(makeRecord(rapid.IntRange(0, 2).Draw(t, "number"), size), distanceGenerator.Draw(t, "distance"))
 }
 

@@ -58,7 +58,10 @@ func Open(options Options) (*Store, error) {
 		directoryLock: lock,
 		blockSize:     size,
 		writeLock:     make(chan struct{}, 1),
-		budget:        budget{blockSize: size, capBytes: options.Cap, limitBytes: options.Cap},
+		catalog: catalog{
+			packs:  packTable{byNumber: make(map[packNumber]pack)},
+			budget: budget{blockSize: size, capBytes: options.Cap, limitBytes: options.Cap},
+		},
 	}
 	if err := s.loadDirectory(options); err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -107,12 +110,15 @@ func (s *Store) loadDirectory(options Options) (err error) {
 		return err
 	}
 	s.index.origin = s.nodeID.Position()
-	obsoletePaths, err := s.scanRecords()
+	scan, err := s.scanRecords()
 	if err != nil {
 		return err
 	}
 	// The repairs and the temporary file of SetRadius need one block each.
 	requiredBytes := s.budget.computeUsedBytes() + s.blockSize.countBytes(int64(len(repairs))+1)
+	if s.budget.hasPacks {
+		requiredBytes = s.budget.computeUsedBytes() + s.budget.computeRemovalHeadroom() + s.blockSize.countBytes(slackBlocks)
+	}
 	if options.AllowOverCap {
 		s.budget.limitBytes = max(options.Cap, s.budget.recordBytes+s.budget.computeReservedBytes())
 	} else if requiredBytes > options.Cap {
@@ -120,7 +126,11 @@ func (s *Store) loadDirectory(options Options) (err error) {
 			"with `nuvola drain --network FILE --data-dir %[2]s --cap %[4]dB`",
 			ErrOverCap, options.Directory, requiredBytes, options.Cap)
 	}
-	return s.repairDirectory(obsoletePaths, repairs)
+	if err := s.repairDirectory(scan.obsoletePaths, repairs); err != nil {
+		return err
+	}
+	s.purgePacks(scan.dirtyPacks...)
+	return nil
 }
 
 // fileRepair is the content for a missing or corrupt key or radius file.

@@ -107,7 +107,7 @@ func TestKeyIsRecoveredFromEitherCopy(t *testing.T) {
 
 func TestOpenToleratesCorruptFiles(t *testing.T) {
 	f := openFixture(t, MinCap)
-	intact, truncated, unreadable := makeRecord(0, 600), makeRecord(1, 600), makeRecord(2, 600)
+	intact, truncated, unreadable := makeRecord(0, 600), makeRecord(1, unpackedSize), makeRecord(2, unpackedSize)
 	requireSuccess(t, f.Put([]Record{intact, truncated, unreadable})...)
 	requireSuccess(t, f.SetRadius(5), f.WriteMetadata("state", []byte("first")))
 	modifyFile(t, f.getRootPath(radiusFileName), flipLastBit)

@@ -1,10 +1,9 @@
 package store
 
 import (
-	"errors"
 	"slices"
 
-	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
+	"github.com/nuvola-mesh/nuvola/content"
 )
 
 const (
@@ -15,15 +14,16 @@ const (
 	maxGroupBytes = 16 << 20
 )
 
-// stagedRecord is a request whose file exists and is counted in stagedBytes.
-type stagedRecord struct {
-	*putRequest
-	file          vfs.File
-	path          string // the temporary path; the final path once renamed
-	renamed       bool
-	estimatedSize int64
-	allocatedSize int64
-	growth        int64 // the expected change of recordBytes
+// group is the staged files of one commit.
+type group struct {
+	files []*stagedFile
+	// openPack is the file that takes further small records, or nil.
+	openPack *stagedFile
+	ids      map[content.ID]bool
+	// vacatedPacks hold the previous versions of records that move to their own files.
+	vacatedPacks []packNumber
+	stagedBytes  int64
+	growth       int64 // the expected increase of the allocated size
 }
 
 // Put stores records in order and returns one result for each; nil means that
@@ -64,96 +64,151 @@ func (s *Store) awaitRequest(request *putRequest) error {
 // writeGroup commits a prefix of the queue with one directory fsync. It requires
 // writeLock. journal/store.md compares this order of system calls with others.
 func (s *Store) writeGroup() {
-	group := s.stageGroup()
-	if len(group) == 0 {
+	current := s.stageGroup()
+	if len(current.files) == 0 {
 		return
 	}
-	for _, staged := range group {
-		if staged.err == nil {
-			staged.err = staged.file.Sync()
-		}
-		staged.err = errors.Join(staged.err, staged.file.Close())
-		if staged.err == nil {
-			staged.allocatedSize, staged.err = s.measureFile(staged.path)
-		}
+	for _, staged := range current.files {
+		s.syncStagedFile(staged)
 	}
-	s.commitGroup(group)
-	for _, staged := range group {
-		close(staged.done)
+	s.commitGroup(current.files)
+	s.purgePacks(current.vacatedPacks...)
+	for _, staged := range current.files {
+		for _, request := range staged.requests {
+			request.err = staged.err
+			close(request.done)
+		}
 	}
 }
 
 // stageGroup writes queued records to temporary files. It completes the requests
-// that fail before their file exists.
-func (s *Store) stageGroup() []*stagedRecord {
-	var group []*stagedRecord
-	var groupBytes, groupGrowth int64
-	for len(group) < maxGroupCount && groupBytes < maxGroupBytes {
+// that fail before they are in a file.
+func (s *Store) stageGroup() *group {
+	current := &group{ids: make(map[content.ID]bool)}
+	for len(current.files) < maxGroupCount && current.stagedBytes < maxGroupBytes {
 		request := s.queue.peekRequest()
-		hasSameID := func(staged *stagedRecord) bool { return staged.record.ID == request.record.ID }
-		if request == nil || slices.ContainsFunc(group, hasSameID) {
+		if request == nil || s.conflictsWithGroup(current, request.record.ID) {
 			break
 		}
-		staged, err := s.stageRecord(request, groupGrowth)
-		if err != nil && len(group) > 0 {
+		err := s.stageRecord(current, request)
+		if err != nil && len(current.files) > 0 {
 			break // The commit releases space and file descriptors; retry request in the next group.
 		}
 		s.queue.popRequest()
 		if err != nil {
 			request.err = err
 			close(request.done)
-			continue
 		}
-		group = append(group, staged)
-		groupBytes += staged.estimatedSize
-		groupGrowth += max(0, staged.growth)
 	}
-	return group
+	return current
 }
 
-// admitRecord checks record against the radius and the record capacity, of which
-// the group already claims groupGrowth. It returns the change of recordBytes.
-func (s *Store) admitRecord(record Record, groupGrowth int64) (int64, error) {
+// conflictsWithGroup reports whether current already writes record id or its pack.
+func (s *Store) conflictsWithGroup(current *group, id content.ID) bool {
+	previous, _ := s.getEntry(id)
+	return current.ids[id] || previous.pack != noPack && current.hasPack(previous.pack)
+}
+
+// stageRecord returns an error only if it wrote nothing. It stores a write error
+// in the staged file. A record never moves between packs or into one, so when Open
+// finds two versions, the one in its own file is the newer.
+func (s *Store) stageRecord(current *group, request *putRequest) error {
+	record, length := request.record, request.record.getLength()
+	previous, isReplacement := s.getEntry(record.ID)
+	packLength := s.getPack(previous.pack).length
+	newPackLength := packLength - int64(previous.size) + length
+	isPacked := length <= maxPackedLength && (!isReplacement || previous.pack != noPack && newPackLength <= maxPackLength)
+
+	// Replacements omit the worst-case extent blocks, so that an equal length is no growth.
+	growth := s.blockSize.estimateAllocation(length)
+	if isReplacement && isPacked {
+		growth = s.blockSize.roundUp(newPackLength) - s.blockSize.roundUp(packLength)
+	} else if isReplacement {
+		growth = s.blockSize.roundUp(length) - int64(previous.size)
+	}
+	if err := s.admitRecord(record, current.growth+growth, isReplacement); err != nil {
+		return err
+	}
+
+	var staged *stagedFile
+	var err error
+	switch {
+	case !isPacked:
+		staged, err = s.createStagedFile(noPack, length)
+	case isReplacement:
+		staged, err = s.stageExistingPack(previous.pack, &record.ID)
+	default:
+		staged, err = s.stageOpenPack(current)
+	}
+	if err != nil {
+		return err
+	}
+	current.addRequest(staged, request, growth)
+	if !isPacked && previous.pack != noPack {
+		current.vacatedPacks = append(current.vacatedPacks, previous.pack)
+	}
+	return nil
+}
+
+// admitRecord checks record against the radius, and growth against the record capacity.
+func (s *Store) admitRecord(record Record, growth int64, isReplacement bool) error {
 	if s.closed.Load() {
-		return 0, ErrClosed
+		return ErrClosed
 	}
 	if err := checkDataSize(record.Data); err != nil {
-		return 0, err
+		return err
 	}
-	growth := s.EstimateSize(len(record.Data))
-	previous, isReplacement := s.getEntry(record.ID)
-	if isReplacement {
-		// Omit the worst-case extent blocks, so that an equal length is no growth.
-		growth = s.blockSize.roundUp(int64(headerSize+len(record.Data))) - previous.Size
-	} else if !s.isInRadius(record.ID) {
-		return 0, ErrOutsideRadius
+	if !isReplacement && !s.isInRadius(record.ID) {
+		return ErrOutsideRadius
 	}
-	if !s.getBudget().canGrowRecords(groupGrowth+growth, isReplacement) {
-		return 0, ErrFull
+	if !s.getBudget().canGrowRecords(growth, isReplacement) {
+		return ErrFull
 	}
-	return growth, nil
+	return nil
 }
 
-// stageRecord returns an error only if it created no file. It stores a write
-// error in request.
-func (s *Store) stageRecord(request *putRequest, groupGrowth int64) (*stagedRecord, error) {
-	growth, err := s.admitRecord(request.record, groupGrowth)
+func (s *Store) stageExistingPack(number packNumber, omittedID *content.ID) (*stagedFile, error) {
+	records, err := s.loadLiveRecords(number, omittedID)
 	if err != nil {
 		return nil, err
 	}
-	size := s.EstimateSize(len(request.record.Data))
-	if err := s.ensureFreeSpace(size); err != nil {
-		return nil, err
+	return s.stagePack(number, records)
+}
+
+// stageOpenPack returns a staged pack with room. It prefers refilling a pack to a new one.
+func (s *Store) stageOpenPack(current *group) (staged *stagedFile, err error) {
+	if current.openPack != nil && current.openPack.hasRoom() {
+		return current.openPack, nil
 	}
-	path := s.allocateTemporaryPath(s.recordsDirectory)
-	file, err := s.fileSystem.Create(path)
-	if err != nil {
-		return nil, err
+	var number packNumber
+	s.updateState(func() { number = s.packs.takeRefillable() })
+	if number != noPack && !current.hasPack(number) {
+		staged, _ = s.stageExistingPack(number, nil) // An unreadable pack must not fail a new record.
 	}
-	s.updateState(func() { s.budget.stagedBytes += size })
-	request.err = writeRecord(file, request.record)
-	file.StartWriteback()
-	return &stagedRecord{putRequest: request, file: file, path: path, estimatedSize: size, growth: growth}, nil
+	if staged == nil {
+		s.updateState(func() { number = s.packs.allocateNumber() })
+		staged, err = s.stagePack(number, nil)
+	}
+	current.openPack = staged
+	return staged, err
+}
+
+func (g *group) hasPack(number packNumber) bool {
+	return slices.ContainsFunc(g.files, func(staged *stagedFile) bool { return staged.number == number })
+}
+
+func (g *group) addRequest(staged *stagedFile, request *putRequest, growth int64) {
+	if len(staged.requests) == 0 {
+		g.files = append(g.files, staged)
+		g.stagedBytes += staged.estimatedSize
+	}
+	g.ids[request.record.ID] = true
+	g.growth += max(0, growth)
+	staged.requests = append(staged.requests, request)
+	staged.appendRecord(request.record)
+	if staged != g.openPack || !staged.hasRoom() {
+		staged.file.StartWriteback()
+	}
 }
 
 // checkFreeSpace returns ErrFull unless one directory entry and size bytes fit
@@ -183,64 +238,33 @@ func (s *Store) ensureFreeSpace(size int64) error {
 }
 
 // commitGroup renames the synced files, syncs the directory and updates the index.
-func (s *Store) commitGroup(group []*stagedRecord) {
+func (s *Store) commitGroup(files []*stagedFile) {
 	s.namespaceMutex.Lock()
 	defer s.namespaceMutex.Unlock()
-	for _, staged := range group {
-		if staged.err == nil {
-			staged.err = s.renameRecord(staged)
-		}
+	for _, staged := range files {
+		s.renameStagedFile(staged)
 	}
 	syncError := s.syncRecordsDirectory()
-	for _, staged := range group {
+	for _, staged := range files {
 		if staged.renamed {
 			staged.err = syncError
 		}
-		// A renamed replacement is the only copy, and one of its versions is
-		// durable, so it stays even if the directory fsync failed.
-		if staged.renamed && (syncError == nil || s.Has(staged.record.ID)) {
-			s.publishRecord(staged)
+		// A file that replaced another is the only copy, and one of its versions
+		// is durable, so it stays even if the directory fsync failed.
+		if staged.renamed && (syncError == nil || s.replacesFile(staged)) {
+			s.updateState(func() { s.publishStagedFile(staged) })
 		} else {
-			s.abortRecord(staged)
+			s.abortStagedFile(staged)
 		}
 	}
 	_ = s.measureRecordsDirectory() // Only for GetUsage: every write measures again.
 }
 
-func (s *Store) renameRecord(staged *stagedRecord) error {
-	if !s.isInRadius(staged.record.ID) && !s.Has(staged.record.ID) {
-		return ErrOutsideRadius // The previous version was evicted during staging.
+// replacesFile reports whether the catalog has a file with the final name of staged.
+func (s *Store) replacesFile(staged *stagedFile) bool {
+	if staged.number != noPack {
+		return s.getPack(staged.number).allocatedSize > 0
 	}
-	if err := s.checkFreeSpace(0); err != nil {
-		return err
-	}
-	path := s.getRecordPath(staged.record.ID)
-	if err := s.fileSystem.Rename(staged.path, path); err != nil {
-		return err
-	}
-	staged.path, staged.renamed, s.recordsDirty = path, true, true
-	return nil
-}
-
-func (s *Store) publishRecord(staged *stagedRecord) {
-	s.updateState(func() {
-		previous, _ := s.index.getEntry(staged.record.ID)
-		s.index.setEntry(Entry{ID: staged.record.ID, Size: staged.allocatedSize, Tag: staged.record.Tag})
-		s.budget.recordBytes += staged.allocatedSize - previous.Size
-		s.budget.removedBytes += previous.Size
-		s.budget.stagedBytes -= staged.estimatedSize
-	})
-}
-
-// abortRecord removes a staged file. If that fails, the file counts against the
-// cap until the next Open.
-func (s *Store) abortRecord(staged *stagedRecord) {
-	err := s.removeFile(staged.path)
-	s.recordsDirty = true
-	s.updateState(func() {
-		s.budget.stagedBytes -= staged.estimatedSize
-		if err != nil {
-			s.budget.unindexedBytes += staged.estimatedSize
-		}
-	})
+	previous, found := s.getEntry(staged.requests[0].record.ID)
+	return found && previous.pack == noPack
 }

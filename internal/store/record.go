@@ -25,7 +25,7 @@ func parseRecordName(name string) (content.ID, bool) {
 }
 
 // Get returns the verified data of record id, or ErrNotFound. A corrupt,
-// truncated or missing file is removed, counted and reported as ErrCorrupt. Any
+// truncated or missing record is removed, counted and reported as ErrCorrupt. Any
 // other I/O error is returned unchanged and removes no file. After two EIO in a
 // row the record leaves the index until the next Open, so that repair replaces it.
 func (s *Store) Get(id content.ID) ([]byte, error) {
@@ -33,77 +33,102 @@ func (s *Store) Get(id content.ID) ([]byte, error) {
 	if !isDataLoss(err) && !isMediaError(err) {
 		return data, err
 	}
-	// The read can race with a removal or replacement; repeat it under the lock.
+	data, damagedPack, err := s.rereadRecord(id)
+	if damagedPack != noPack {
+		s.lockWriter()
+		defer s.unlockWriter()
+		s.purgePacks(damagedPack)
+	}
+	return data, err
+}
+
+// rereadRecord repeats, under namespaceMutex, a read that may have raced with a
+// removal or replacement. If it fails again, the record leaves the index.
+func (s *Store) rereadRecord(id content.ID) (data []byte, damagedPack packNumber, err error) {
 	s.namespaceMutex.Lock()
 	defer s.namespaceMutex.Unlock()
+	entry, _ := s.getEntry(id)
 	data, err = s.readRecord(id)
 	if isMediaError(err) {
 		s.unreadableCount.Add(1)
-		s.removeFromIndex(id, true)
+		s.removeFromIndex(entry, entry.pack == noPack)
 	}
 	if !isDataLoss(err) {
-		return data, err
+		return data, noPack, err
 	}
 	s.corruptCount.Add(1)
-	s.removeFromIndex(id, s.removeFile(s.getRecordPath(id)) != nil)
+	s.removeFromIndex(entry, entry.pack == noPack && s.removeFile(s.getRecordPath(id)) != nil)
 	if !errors.Is(err, ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	return nil, err
+	return nil, entry.pack, err
 }
 
 func (s *Store) readRecord(id content.ID) ([]byte, error) {
-	if !s.Has(id) {
+	switch entry, found := s.getEntry(id); {
+	case !found:
 		return nil, ErrNotFound
+	case entry.pack != noPack:
+		return s.readPackedRecord(entry.pack, id)
+	default:
+		return s.readFile(s.getRecordPath(id), id)
 	}
-	return s.readFile(s.getRecordPath(id), id)
 }
 
 // Evict removes a record that is outside the radius. It returns ErrInsideRadius
 // or ErrNotFound otherwise, and is atomic with respect to SetRadius. A removal
-// becomes durable with the next stored record or with Close.
-func (s *Store) Evict(id content.ID) error {
-	s.namespaceMutex.Lock()
-	defer s.namespaceMutex.Unlock()
-	if s.Has(id) && s.isInRadius(id) {
-		return ErrInsideRadius
-	}
-	return s.removeRecord(id)
-}
+// becomes durable with the next stored record or with Close. Removing a packed
+// record waits for the write in progress, and rewrites the pack.
+func (s *Store) Evict(id content.ID) error { return s.removeRecord(id, true) }
 
 // Discard is like Evict, but removes a record at any distance.
-func (s *Store) Discard(id content.ID) error {
+func (s *Store) Discard(id content.ID) error { return s.removeRecord(id, false) }
+
+func (s *Store) removeRecord(id content.ID, checksRadius bool) error {
+	if number, err := s.removeUnlessPacked(id, checksRadius); number == noPack {
+		return err
+	}
+	s.lockWriter()
+	defer s.unlockWriter()
+	// The record and the radius may have changed before writeLock, but cannot under it.
+	number, err := s.removeUnlessPacked(id, checksRadius)
+	if number == noPack {
+		return err
+	}
+	return s.observeWrite(s.rewritePack(number, &id))
+}
+
+// removeUnlessPacked returns the pack of a removable packed record and changes
+// nothing. In every other case it returns noPack and the result of the removal.
+func (s *Store) removeUnlessPacked(id content.ID, checksRadius bool) (packNumber, error) {
 	s.namespaceMutex.Lock()
 	defer s.namespaceMutex.Unlock()
-	return s.removeRecord(id)
-}
-
-// removeRecord requires namespaceMutex.
-func (s *Store) removeRecord(id content.ID) error {
-	if s.closed.Load() {
-		return ErrClosed
-	}
-	if !s.Has(id) {
-		return ErrNotFound
+	entry, found := s.getEntry(id)
+	switch {
+	case s.closed.Load():
+		return noPack, ErrClosed
+	case !found:
+		return noPack, ErrNotFound
+	case checksRadius && s.isInRadius(id):
+		return noPack, ErrInsideRadius
+	case entry.pack != noPack:
+		return entry.pack, nil
 	}
 	if err := s.removeFile(s.getRecordPath(id)); err != nil {
-		return s.observeWrite(err)
+		return noPack, s.observeWrite(err)
 	}
-	s.removeFromIndex(id, false)
-	return nil
+	s.removeFromIndex(entry, false)
+	return noPack, nil
 }
 
-// removeFromIndex requires namespaceMutex. If fileRemains is true, the file
-// counts against the cap until the next Open.
-func (s *Store) removeFromIndex(id content.ID, fileRemains bool) {
+// removeFromIndex requires namespaceMutex. If ownFileRemains is true, the record's
+// file counts against the cap until the next Open.
+func (s *Store) removeFromIndex(entry indexEntry, ownFileRemains bool) {
 	s.recordsDirty = true
 	s.updateState(func() {
-		entry, _ := s.index.getEntry(id)
-		s.index.removeEntry(id)
-		s.budget.recordBytes -= entry.Size
-		s.budget.removedBytes += entry.Size
-		if fileRemains {
-			s.budget.unindexedBytes += entry.Size
+		s.dropEntry(entry.id)
+		if ownFileRemains {
+			s.budget.unindexedBytes += int64(entry.size)
 		}
 	})
 }

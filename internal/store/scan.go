@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"strings"
 
@@ -93,28 +94,28 @@ func (s *Store) removeFiles(paths []string) error {
 	return nil
 }
 
-// scanRecords fills in the index and the budget of the records directory during
-// Open. It returns, uncounted, the paths that Open must remove.
-func (s *Store) scanRecords() (obsoletePaths []string, err error) {
-	hasUnindexedFiles := false
-	err = s.visitDirectory(s.recordsDirectory, func(path string, info vfs.Info) error {
-		name := filepath.Base(path)
-		if info.Mode.IsRegular() && isTemporaryName(name) {
-			obsoletePaths = append(obsoletePaths, path)
-			return nil
-		}
-		if id, isRecord := parseRecordName(name); isRecord && info.Mode.IsRegular() {
-			switch entry, err := s.readEntry(id, info); {
-			case err == nil:
-				s.index.setEntry(entry)
-				s.budget.recordBytes += entry.Size
+// recordScan is the work that scanRecords leaves to Open.
+type recordScan struct {
+	obsoletePaths []string     // not counted in the budget
+	dirtyPacks    []packNumber // have dead or corrupt records
+}
+
+// scanRecords fills in the catalog of the records directory during Open.
+func (s *Store) scanRecords() (*recordScan, error) {
+	scan, hasUnindexedFiles := new(recordScan), false
+	err := s.visitDirectory(s.recordsDirectory, func(path string, info vfs.Info) error {
+		if info.Mode.IsRegular() && s.blockSize.computeCharge(info) <= math.MaxUint32 {
+			name := filepath.Base(path)
+			if isTemporaryName(name) {
+				scan.obsoletePaths = append(scan.obsoletePaths, path)
 				return nil
-			case errors.Is(err, ErrCorrupt):
-				s.corruptCount.Add(1)
-				obsoletePaths = append(obsoletePaths, path)
-				return nil
-			case !isMediaError(err): // One bad sector must not stop the node.
-				return err
+			}
+			if id, isRecord := parseRecordName(name); isRecord {
+				if err := s.scanRecordFile(scan, id, info); !isMediaError(err) { // One bad sector must not stop the node.
+					return err
+				}
+			} else if number, isPack := parsePackName(name); isPack {
+				return s.scanPack(scan, number, info)
 			}
 		}
 		hasUnindexedFiles = true
@@ -123,32 +124,65 @@ func (s *Store) scanRecords() (obsoletePaths []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	info, err := s.fileSystem.Stat(s.recordsDirectory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	size, err := s.measureFile(s.recordsDirectory)
+	if ignoreNotExist(err) != nil {
 		return nil, err
 	}
-	s.budget.directoryBytes = max(s.blockSize.computeCharge(info), int64(s.blockSize))
-	if s.index.entryCount == 0 && !hasUnindexedFiles && s.budget.directoryBytes > int64(s.blockSize) {
+	s.budget.directoryBytes = max(size, int64(s.blockSize))
+	if s.index.entryCount == 0 && !hasUnindexedFiles && !s.budget.hasPacks && size > int64(s.blockSize) {
 		// An ext4 directory never shrinks, so an empty one is recreated.
 		s.budget.directoryBytes = int64(s.blockSize)
-		obsoletePaths = append(obsoletePaths, s.recordsDirectory)
+		scan.obsoletePaths = append(scan.obsoletePaths, s.recordsDirectory)
 	}
-	return obsoletePaths, nil
+	return scan, nil
 }
 
-// readEntry verifies the header and length of a record file, but not its payload.
-func (s *Store) readEntry(id content.ID, info vfs.Info) (Entry, error) {
-	file, err := s.fileSystem.Open(s.getRecordPath(id))
+// scanRecordFile verifies the header and length of a record's own file, but not
+// its payload. The file takes precedence over a packed version of the record.
+func (s *Store) scanRecordFile(scan *recordScan, id content.ID, info vfs.Info) error {
+	path := s.getRecordPath(id)
+	file, err := s.fileSystem.Open(path)
 	if err != nil {
-		return Entry{}, err
+		return err
 	}
 	defer file.Close()
 	decoded, err := readHeader(file, id)
-	if err != nil {
-		return Entry{}, err
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
 	}
-	if info.ApparentSize != headerSize+int64(decoded.payloadLength) {
-		return Entry{}, ErrCorrupt
+	if err != nil || info.ApparentSize != headerSize+int64(decoded.payloadLength) {
+		s.corruptCount.Add(1)
+		scan.obsoletePaths = append(scan.obsoletePaths, path)
+		return nil
 	}
-	return Entry{ID: id, Size: s.blockSize.computeCharge(info), Tag: decoded.tag}, nil
+	if packed, found := s.index.getEntry(id); found {
+		scan.dirtyPacks = append(scan.dirtyPacks, packed.pack)
+	}
+	s.setEntry(indexEntry{id: id, tag: decoded.tag, size: uint32(s.blockSize.computeCharge(info))})
+	return nil
+}
+
+// scanPack indexes the intact records of a pack that the index lacks. It verifies
+// payloads too, so that a corrupt dead record cannot hide its replacement.
+func (s *Store) scanPack(scan *recordScan, number packNumber, info vfs.Info) error {
+	records, corruptCount, err := s.readPack(number, nil)
+	if err != nil && !isMediaError(err) {
+		return err
+	}
+	if err == nil && len(records) == 0 {
+		s.corruptCount.Add(uint64(max(corruptCount, 1)))
+		scan.obsoletePaths = append(scan.obsoletePaths, s.getPackPath(number))
+		return nil
+	}
+	s.corruptCount.Add(uint64(corruptCount))
+	for _, record := range records {
+		if _, isDuplicate := s.index.getEntry(record.ID); !isDuplicate {
+			s.setEntry(indexEntry{id: record.ID, tag: record.Tag, size: uint32(record.getLength()), pack: number})
+		}
+	}
+	s.setPackFile(number, s.blockSize.computeCharge(info))
+	if s.packs.byNumber[number].recordCount < len(records)+corruptCount {
+		scan.dirtyPacks = append(scan.dirtyPacks, number)
+	}
+	return nil
 }

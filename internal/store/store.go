@@ -8,9 +8,11 @@
 //	radius                      the radius, 8 bytes big-endian
 //	NAME.metadata               one metadata blob
 //	records/ID                  one record; ID is 64 lowercase hex digits
+//	records/pack-N              up to 32 records of at most 32 KiB, concatenated
 //	.nuvola-tmp-N               an unfinished write, in either directory
 //
-// Each file is immutable and starts with this header (integers are big-endian):
+// Each file is immutable, so a change of a pack replaces the whole file. Each
+// record and each other file starts with this header (integers are big-endian):
 //
 //	offset  size  field
 //	0       4     "NVS" and the format version, 1
@@ -74,7 +76,7 @@ type Record struct {
 // Entry describes a stored record.
 type Entry struct {
 	ID   content.ID
-	Size int64 // allocated bytes
+	Size int64 // allocated bytes; for a packed record, its length with the header
 	Tag  uint64
 }
 
@@ -123,9 +125,8 @@ type Store struct {
 	recordsDirty   bool // recordsDirectory has changes that are not yet durable
 
 	stateMutex sync.RWMutex
-	index      index
-	budget     budget
-	breaker    writeBreaker
+	catalog
+	breaker writeBreaker
 }
 
 // PrivateKey returns the node's key.
@@ -147,7 +148,8 @@ func (s *Store) Has(id content.ID) bool {
 func (s *Store) Find(position uint64) (Entry, bool) {
 	s.stateMutex.RLock()
 	defer s.stateMutex.RUnlock()
-	return s.index.findPosition(position)
+	entry, found := s.index.findPosition(position)
+	return entry.convertToEntry(), found
 }
 
 // List copies all records, nearest first. ListFrom needs bounded memory.
@@ -208,7 +210,7 @@ func (s *Store) isInRadius(id content.ID) bool {
 	return id.Position()^s.nodeID.Position() <= s.Radius()
 }
 
-func (s *Store) getEntry(id content.ID) (Entry, bool) {
+func (s *Store) getEntry(id content.ID) (indexEntry, bool) {
 	s.stateMutex.RLock()
 	defer s.stateMutex.RUnlock()
 	return s.index.getEntry(id)

@@ -32,14 +32,16 @@ func TestPutReportsOneResultPerRecord(t *testing.T) {
 
 func TestGetRemovesCorruptRecord(t *testing.T) {
 	f := openFixture(t, MinCap)
-	record, other := makeRecord(0, 20), makeRecord(1, 20)
+	record, other := makeRecord(0, unpackedSize), makeRecord(1, unpackedSize)
 	path := f.getRecordPath(record.ID)
 	modifications := []func([]byte) []byte{
 		nil, // The file is deleted.
+		flipLastBit,
+		func(data []byte) []byte { return data[:len(data)-1] },
 		func(data []byte) []byte { return append(data, 0) },
 		func([]byte) []byte { return append(encodeHeader(other), other.Data...) },
 	}
-	for offset := range headerSize + len(record.Data) {
+	for offset := range headerSize + 20 {
 		modifications = append(modifications,
 			func(data []byte) []byte { return data[:offset] },
 			func(data []byte) []byte { data[offset] ^= 0x80; return data })

@@ -5,6 +5,7 @@ package fault
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
+	"github.com/nuvola-mesh/nuvola/internal/lab/disks"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
@@ -24,6 +25,7 @@ import (
 func TestCorruptRecordsAreScrubbedAndFetchedAgain(t *testing.T) {
 	t.Parallel()
 	m := createMesh(t, 2)
+	m.source.BlockSize = 40_000 // Some records are packed, and the others have their own files.
 	m.start(m.nodes)
 	damaged, sender, state := m.nodes[0], m.openPeer(), m.signState(m.readHashes(m.source.BlockCount))
 	for number := range m.source.BlockCount {
@@ -36,11 +38,20 @@ func TestCorruptRecordsAreScrubbedAndFetchedAgain(t *testing.T) {
 		func([]byte) []byte { return nil },
 	}
 	damaged.process.Signal(syscall.SIGSTOP)
+	paths, packed := []string(nil), disks.Record{}
+	for _, stored := range damaged.listDisk().Records {
+		if filepath.Base(stored.Path) == stored.ID.String() {
+			paths = append(paths, stored.Path)
+		} else if stored.Offset > 0 {
+			packed = stored
+		}
+	}
+	paths = append(paths[:len(corruptions)], packed.Path)
+	corruptions = append(corruptions, func(data []byte) []byte { data[packed.Offset+packed.Size/2] ^= 1; return data })
 	for index, corrupt := range corruptions {
-		path := scenario.GetRecordPath(damaged.directory, m.readBlockID(uint64(index)))
-		data, err := os.ReadFile(path)
+		data, err := os.ReadFile(paths[index])
 		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(path, corrupt(data), 0o600))
+		requireNoError(t, os.WriteFile(paths[index], corrupt(data), 0o600))
 	}
 	if mismatches := m.compareDisks(m.nodes).Mismatches; len(mismatches) != len(corruptions) {
 		t.Errorf("the comparison with the source found %v, expected %d mismatches", mismatches, len(corruptions))

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,7 +17,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
 	"github.com/nuvola-mesh/nuvola/internal/lab/disks"
-	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/units"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -130,6 +129,7 @@ func (n *member) listDisk() disks.Listing {
 }
 
 func (n *member) hasRecord(id content.ID) bool {
-	_, err := os.Stat(scenario.GetRecordPath(n.directory, id))
-	return err == nil
+	listing, err := disks.ListDirectory(n.directory, false)
+	requireNoError(n.t, err)
+	return slices.ContainsFunc(listing.Records, func(stored disks.Record) bool { return stored.ID == id })
 }

@@ -255,7 +255,7 @@ func (m *mesh) compareDisks(nodes []*member) scenario.RecordComparison {
 
 func (m *mesh) assertDisksEqualSource(nodes []*member) {
 	m.t.Helper()
-	if comparison := m.compareDisks(nodes); comparison.FileCount == 0 || len(comparison.Mismatches) > 0 {
-		m.t.Errorf("of %d record files, these differ from the source: %v", comparison.FileCount, comparison.Mismatches)
+	if comparison := m.compareDisks(nodes); comparison.RecordCount == 0 || len(comparison.Mismatches) > 0 {
+		m.t.Errorf("of %d records, these differ from the source: %v", comparison.RecordCount, comparison.Mismatches)
 	}
 }

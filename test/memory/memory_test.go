@@ -51,10 +51,8 @@ const (
 
 var (
 	blockCount = flag.Int("records", 150_000, "blocks on each node; their tiles come on top")
-	executable = flag.String("executable", "", "absolute path of the nuvola executable to measure (default: this tree's)")
 	settleTime = flag.Duration("settle", 2*time.Minute, "time before the failure; its last quarter counts as settled")
 	repairTime = flag.Duration("repair", 5*time.Minute, "longest time for which repair is observed")
-	maxCopies  = flag.Int("max-copies", 1_400_000, "new copies at which the run ends; each takes 4 KiB of $TMPDIR")
 )
 
 func TestMain(m *testing.M) { harness.RunTests(m, 1) }
@@ -77,19 +75,6 @@ func createMembers(b *testing.B, config *network.Config) (members []*member) {
 	return members
 }
 
-// unsyncedFS omits the fsync of files, which would dominate the setup.
-type unsyncedFS struct{ vfs.OS }
-
-type unsyncedFile struct{ vfs.File }
-
-func (f unsyncedFS) Create(path string) (vfs.File, error) {
-	file, err := f.OS.Create(path)
-	return unsyncedFile{file}, err
-}
-
-func (unsyncedFile) StartWriteback() {}
-func (unsyncedFile) Sync() error     { return nil }
-
 // fillDirectories gives each holder the state and all records of a new ledger.
 func fillDirectories(b *testing.B, signers *commitmenttest.Signers, holders []*member) (recordCount int) {
 	history := testmesh.NewLedger(b, signers, *blockCount, *blockCount, transactionDataSize)
@@ -97,7 +82,7 @@ func fillDirectories(b *testing.B, signers *commitmenttest.Signers, holders []*m
 	for index := range *blockCount / commitment.TileSize {
 		records = append(records, history.GetTile(uint64(index)))
 	}
-	opened, err := store.Open(store.Options{Directory: source, NetworkID: signers.Network.ID, Cap: capBytes, FS: unsyncedFS{}})
+	opened, err := store.Open(store.Options{Directory: source, NetworkID: signers.Network.ID, Cap: capBytes})
 	testmesh.RequireNoError(b, err)
 	defer opened.Close()
 	archive := &replication.Archive{Store: opened, Keeper: statesync.NewKeeper(signers.Network.Policy(), opened, func(*commitment.State) {})}
@@ -129,7 +114,7 @@ func (m *member) fetchStatus(b *testing.B) (status node.Status, err error) {
 // startMembers waits until each member is ready and has at least recordCount records.
 func startMembers(b *testing.B, networkFile string, members []*member, recordCount int) {
 	for _, m := range members {
-		m.process = harness.StartArgv(b, *executable, "node", "--network", networkFile, "--data-dir", m.directory,
+		m.process = harness.Start(b, "node", "--network", networkFile, "--data-dir", m.directory,
 			"--cap", units.FormatSize(capBytes), "--listen", m.Address.String(), "--nat", "none")
 	}
 	for _, m := range members {
@@ -184,9 +169,6 @@ func observeRepair(b *testing.B, newcomers []*member, expectedCount int) (copyCo
 }
 
 func BenchmarkNodeMemory(b *testing.B) {
-	if *executable == "" {
-		*executable = harness.BuildExecutable(b, "nuvola")
-	}
 	signers, networkFile := commitmenttest.NewSigners(1), filepath.Join(b.TempDir(), devnet.NetworkFileName)
 	members := createMembers(b, signers.Network)
 	survivors, holders, newcomers := members[:survivorCount], members[:holderCount], members[holderCount:]
@@ -196,6 +178,7 @@ func BenchmarkNodeMemory(b *testing.B) {
 	testmesh.RequireNoError(b, signers.Network.Save(networkFile))
 	recordCount := fillDirectories(b, signers, holders)
 
+	harness.BuildExecutable(b, "nuvola")
 	startTime := time.Now()
 	startMembers(b, networkFile, holders, recordCount)
 	b.ReportMetric(time.Since(startTime).Seconds(), "start-s")
@@ -215,7 +198,7 @@ func BenchmarkNodeMemory(b *testing.B) {
 	failureTime := time.Now()
 	b.ReportMetric(measureCPUPercent(b, survivors, func() {
 		startMembers(b, networkFile, newcomers, 0)
-		copyCount := observeRepair(b, newcomers, min(newcomerCount*recordCount, *maxCopies))
+		copyCount := observeRepair(b, newcomers, newcomerCount*recordCount)
 		b.ReportMetric(float64(copyCount)/float64(recordCount), "new-copies/record")
 	}), "repair-CPU-%")
 	b.ReportMetric(time.Since(failureTime).Seconds(), "repair-s")

@@ -3,6 +3,7 @@ package check
 import (
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -63,30 +64,24 @@ func createEvidence(t *testing.T) *evidence {
 	return e
 }
 
-// storeRecords writes the first disk with the real store, and links the others.
+// storeRecords writes each disk with the real store. It packs the blocks, but not the tile.
 func (e *evidence) storeRecords() {
 	_, hashes, err := e.input.Oracle.ReadHashes(e.Context(), 0, commitment.TileSize)
 	e.requireSuccess(err)
 	e.blockID = content.BlockID(hashes[7])
-	records := []store.Record{{ID: content.TileID(0), Data: []byte("tile")}}
+	records := []store.Record{{ID: content.TileID(0), Data: make([]byte, 40_000)}}
 	for _, hash := range hashes {
 		records = append(records, store.Record{ID: content.BlockID(hash), Data: []byte("block")})
 	}
-	opened, err := store.Open(store.Options{Directory: e.nodes[0].DataDirectory, Cap: capBytes})
-	e.requireSuccess(err)
-	defer opened.Close()
-	for index, err := range opened.Put(records) {
-		e.requireSuccess(err)
-		for nodeIndex := 1; nodeIndex < len(e.nodes); nodeIndex++ {
-			path := e.getRecordPath(nodeIndex, records[index].ID)
-			e.requireSuccess(os.MkdirAll(filepath.Dir(path), 0o700))
-			e.requireSuccess(os.Link(e.getRecordPath(0, records[index].ID), path))
-		}
+	for nodeIndex := range e.nodes {
+		e.updateStore(nodeIndex, func(opened *store.Store) error { return errors.Join(opened.Put(records)...) })
 	}
 }
 
-func (e *evidence) getRecordPath(nodeIndex int, id content.ID) string {
-	return filepath.Join(e.nodes[nodeIndex].DataDirectory, "records", id.String())
+func (e *evidence) updateStore(nodeIndex int, update func(*store.Store) error) {
+	opened, err := store.Open(store.Options{Directory: e.nodes[nodeIndex].DataDirectory, Cap: capBytes})
+	e.requireSuccess(err)
+	e.requireSuccess(errors.Join(update(opened), opened.Close()))
 }
 
 func writeLines[T any](e *evidence, name string, values ...T) string {
@@ -115,16 +110,19 @@ func (e *evidence) recordSample(liveCount int) {
 	e.input.SampleFiles = []string{writeLines(e, "samples", sample)}
 }
 
-func (e *evidence) corruptRecord() {
-	path := e.getRecordPath(3, e.blockID)
-	data, err := os.ReadFile(path)
+func (e *evidence) corruptRecord(id content.ID) {
+	listing, err := disks.ListDirectory(e.nodes[3].DataDirectory, false)
 	e.requireSuccess(err)
-	data[len(data)-1] ^= 1
-	e.requireSuccess(os.Remove(path))
-	e.requireSuccess(os.WriteFile(path, data, 0o600))
+	stored := listing.Records[slices.IndexFunc(listing.Records, func(stored disks.Record) bool { return stored.ID == id })]
+	data, err := os.ReadFile(stored.Path)
+	e.requireSuccess(err)
+	data[stored.Offset+stored.Size-1] ^= 1
+	e.requireSuccess(os.WriteFile(stored.Path, data, 0o600))
 }
 
-func (e *evidence) removeRecord(id content.ID) { e.requireSuccess(os.Remove(e.getRecordPath(3, id))) }
+func (e *evidence) removeRecord(id content.ID) {
+	e.updateStore(3, func(opened *store.Store) error { return opened.Discard(id) })
+}
 
 func (e *evidence) replaceAnswer(isFinalized bool) {
 	e.entries[0].Digest, e.entries[0].SourceDigests, e.entries[0].IsFinalized = "ab", []string{"ab"}, isFinalized
@@ -147,7 +145,8 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		"answer for nonexistent block":  {"P1 P4", func(e *evidence) { e.entries[0].Number, e.entries[0].BlockAgeMs = new(uint64(999)), nil }},
 		"seven copies of a block":       {"P2", func(e *evidence) { e.removeRecord(e.blockID) }},
 		"seven copies of a tile":        {"P2", func(e *evidence) { e.removeRecord(content.TileID(0)); e.recordSample(8) }},
-		"corrupt eighth copy":           {"P2", (*evidence).corruptRecord},
+		"corrupt eighth copy":           {"P2", func(e *evidence) { e.corruptRecord(e.blockID) }},
+		"corrupt eighth copy of a tile": {"P2", func(e *evidence) { e.corruptRecord(content.TileID(0)) }},
 		"no live copy":                  {"P2", func(e *evidence) { e.recordSample(0) }},
 		"saved block unavailable":       {"P3", func(e *evidence) { e.entries[0].Outcome = history.Unavailable }},
 		"slow p99":                      {"P3", func(e *evidence) { e.entries[0].LatencyMs, e.entries[99].LatencyMs = 2000, 2000 }},

@@ -153,7 +153,7 @@ func (h *Harness) compareHonestDisks(ctx context.Context) error {
 	for _, mismatch := range comparison.Mismatches {
 		h.Logf("%v", mismatch)
 	}
-	h.Require("record files on honest disks", float64(comparison.FileCount), AtLeast(float64(h.BlockCount)))
+	h.Require("record files on honest disks", float64(comparison.RecordCount), AtLeast(float64(h.BlockCount)))
 	h.Require("record files on honest disks that differ from the source", float64(len(comparison.Mismatches)), AtMost(0))
 	return err
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -27,23 +25,27 @@ const recordFileHeaderSize = 56
 
 // RecordComparison is the result of CompareRecords.
 type RecordComparison struct {
-	FileCount int
-	// Mismatches has one error for each file that differs from the source.
+	RecordCount int
+	// Mismatches has one error for each record that differs from the source.
 	Mismatches []error
 }
 
-// GetRecordPath returns the path of a record file in a node's data directory.
-func GetRecordPath(directory string, id content.ID) string {
-	return filepath.Join(directory, "records", fmt.Sprintf("%x", id[:]))
-}
-
 // CompareRecords compares the decompressed content and the in-tile proof of
-// every record file in the data directories with source. The nodes may be running.
+// every record in the data directories with source. The nodes may be running.
 func CompareRecords(ctx context.Context, source *oracle.Oracle, directories []string) (RecordComparison, error) {
 	var comparison RecordComparison
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
+	compareStored := func(stored disks.Record, data []byte) {
+		mismatch := compareRecord(ctx, source, stored.ID, data[min(recordFileHeaderSize, len(data)):])
+		mutex.Lock()
+		defer mutex.Unlock()
+		comparison.RecordCount++
+		if mismatch != nil {
+			comparison.Mismatches = append(comparison.Mismatches, fmt.Errorf("%s at offset %d: %w", stored.Path, stored.Offset, mismatch))
+		}
+	}
 	for _, directory := range directories {
 		listing, err := disks.ListDirectory(directory, false)
 		err = errors.Join(err, ctx.Err())
@@ -51,21 +53,10 @@ func CompareRecords(ctx context.Context, source *oracle.Oracle, directories []st
 			return RecordComparison{}, errors.Join(err, group.Wait())
 		}
 		for _, listed := range listing.Records {
-			group.Go(func() error {
-				path := GetRecordPath(directory, listed.ID)
-				data, err := os.ReadFile(path)
-				if err != nil {
-					return disks.IgnoreNotExist(err)
-				}
-				mismatch := compareRecord(ctx, source, listed.ID, data[min(recordFileHeaderSize, len(data)):])
-				mutex.Lock()
-				defer mutex.Unlock()
-				comparison.FileCount++
-				if mismatch != nil {
-					comparison.Mismatches = append(comparison.Mismatches, fmt.Errorf("%s: %w", path, mismatch))
-				}
-				return nil
-			})
+			if listed.Offset > 0 {
+				continue // ReadRecords visits the whole pack.
+			}
+			group.Go(func() error { return disks.IgnoreNotExist(disks.ReadRecords(listed.Path, compareStored)) })
 		}
 	}
 	err := group.Wait()

@@ -1,0 +1,162 @@
+package store
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/nuvola-mesh/nuvola/content"
+)
+
+var packReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxPackedLength) }}
+
+func (s *Store) getPackPath(number packNumber) string {
+	return filepath.Join(s.recordsDirectory, number.getFileName())
+}
+
+func (s *Store) getPack(number packNumber) pack {
+	s.stateMutex.RLock()
+	defer s.stateMutex.RUnlock()
+	return s.packs.byNumber[number]
+}
+
+// decodePack returns the intact records of a pack, or if onlyID is not nil just
+// that record. It skips a record whose payload is corrupt, but stops at a corrupt
+// header: a search for the next one could find a forged header inside a payload.
+func decodePack(reader *bufio.Reader, onlyID *content.ID) (records []Record, corruptCount int, err error) {
+	for onlyID == nil || len(records) == 0 {
+		if _, err = reader.Peek(1); errors.Is(err, io.EOF) {
+			break
+		}
+		var decoded header
+		if err == nil {
+			decoded, err = readAnyHeader(reader)
+		}
+		if errors.Is(err, ErrCorrupt) || headerSize+decoded.payloadLength > maxPackedLength {
+			return records, corruptCount + 1, nil
+		}
+		var payload []byte
+		switch {
+		case err != nil:
+		case onlyID != nil && decoded.id != *onlyID:
+			_, err = reader.Discard(int(decoded.payloadLength))
+		default:
+			if payload, err = readCheckedPayload(reader, decoded); err == nil {
+				records = append(records, Record{ID: decoded.id, Tag: decoded.tag, Data: payload})
+			}
+		}
+		if errors.Is(err, ErrCorrupt) || errors.Is(err, io.EOF) {
+			corruptCount++
+		} else if err != nil {
+			return nil, 0, err
+		}
+	}
+	return records, corruptCount, nil
+}
+
+// readPack is decodePack for a file.
+func (s *Store) readPack(number packNumber, onlyID *content.ID) (records []Record, corruptCount int, err error) {
+	if s.closed.Load() {
+		return nil, 0, ErrClosed
+	}
+	file, err := s.fileSystem.Open(s.getPackPath(number))
+	if err != nil {
+		return nil, 0, err
+	}
+	defer file.Close()
+	reader := packReaders.Get().(*bufio.Reader)
+	defer packReaders.Put(reader)
+	reader.Reset(file)
+	return decodePack(reader, onlyID)
+}
+
+func (s *Store) readPackedRecord(number packNumber, id content.ID) ([]byte, error) {
+	records, _, err := s.readPack(number, &id)
+	if err != nil {
+		return nil, err
+	}
+	if len(records) == 0 {
+		return nil, fmt.Errorf("%s: %w: it has no intact record %v", s.getPackPath(number), ErrCorrupt, id)
+	}
+	return records[0].Data, nil
+}
+
+// loadLiveRecords returns the live records of a pack other than omittedID, and
+// removes from the index those that the file has lost. It requires writeLock.
+func (s *Store) loadLiveRecords(number packNumber, omittedID *content.ID) ([]Record, error) {
+	records, _, err := s.readPack(number, nil)
+	if ignoreNotExist(err) != nil {
+		return nil, err
+	}
+	s.namespaceMutex.Lock()
+	defer s.namespaceMutex.Unlock()
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	isIntact := make(map[content.ID]bool, len(records))
+	records = slices.DeleteFunc(records, func(record Record) bool {
+		if entry, _ := s.index.getEntry(record.ID); entry.pack != number || isIntact[record.ID] {
+			return true
+		}
+		isIntact[record.ID] = true
+		return omittedID != nil && record.ID == *omittedID
+	})
+	if len(isIntact) < s.packs.byNumber[number].recordCount {
+		for _, id := range s.index.listPackMembers(number) {
+			if !isIntact[id] {
+				s.corruptCount.Add(1)
+				s.dropEntry(id)
+			}
+		}
+	}
+	return records, nil
+}
+
+// purgePacks durably drops the dead records of packs, so that an old version
+// cannot return once its successor is removed. After a failure, the next rewrite
+// or Open drops them. It requires writeLock.
+func (s *Store) purgePacks(numbers ...packNumber) {
+	for _, number := range numbers {
+		_ = s.rewritePack(number, nil)
+		s.namespaceMutex.Lock()
+		_ = s.syncRecordsDirectory()
+		s.namespaceMutex.Unlock()
+	}
+}
+
+// rewritePack atomically drops a pack's dead records, and removedID unless it is
+// nil. It removes a pack that would be empty. It requires writeLock.
+func (s *Store) rewritePack(number packNumber, removedID *content.ID) error {
+	records, err := s.loadLiveRecords(number, removedID)
+	if err != nil {
+		return err
+	}
+	staged := &stagedFile{number: number}
+	if len(records) > 0 {
+		if staged, err = s.stagePack(number, records); err != nil {
+			return err
+		}
+		s.syncStagedFile(staged)
+	}
+	s.namespaceMutex.Lock()
+	defer s.namespaceMutex.Unlock()
+	if len(records) == 0 {
+		staged.err = s.removeFile(s.getPackPath(number))
+	} else if s.renameStagedFile(staged); staged.err != nil {
+		s.abortStagedFile(staged)
+	}
+	if staged.err != nil {
+		return staged.err
+	}
+	s.recordsDirty = true
+	s.updateState(func() {
+		if removedID != nil {
+			s.dropEntry(*removedID)
+		}
+		s.publishStagedFile(staged)
+	})
+	return nil
+}
