@@ -61,10 +61,22 @@ func BenchmarkPut(b *testing.B) {
 func BenchmarkGet(b *testing.B) {
 	for _, size := range []int{600, 75_000, 1_000_000} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			f, id := openBenchmarkStore(b, 1, size), makeRecord(0, 0).ID
+			f, id := openBenchmarkStore(b, 32, size), makeRecord(16, 0).ID
 			for b.Loop() {
 				_, err := f.Get(id)
 				requireSuccess(b, err)
+			}
+		})
+	}
+}
+
+func BenchmarkDiscard(b *testing.B) {
+	for _, size := range []int{600, 20_000, 75_000} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			f := openBenchmarkStore(b, b.N, size)
+			b.ResetTimer()
+			for _, entry := range f.List() {
+				requireSuccess(b, f.Discard(entry.ID))
 			}
 		})
 	}

@@ -17,15 +17,14 @@ const (
 	// 256 bytes of proof for each of the 256 blocks of a tile, at 4 KiB a block.
 	replacementBlocks = 16
 
-	// The largest metadata blob has a reservation of 1/blobCapDivisor of the cap,
-	// between minBlobReservation (a 300 kB state) and maxBlobReservation (the
-	// 3 MB state of 21M blocks, which a cap of 100 MB covers).
-	blobCapDivisor     = 32
+	// minBlobReservation is for the largest metadata blob: a state of 300 kB.
 	minBlobReservation = 384 << 10
-	maxBlobReservation = 3 << 20
-	// blobGrowthMargin keeps the reservation ahead of a blob that outgrows it, by
-	// the tile roots of 524,288 blocks, so the node has time to hand records off.
-	blobGrowthMargin = 64 << 10
+	// The reservation exceeds that blob by 1/blobMarginDivisor of the cap, so that
+	// the node has time to hand records off as the state grows. The bounds are the
+	// tile roots of half a million and of 25 million blocks.
+	blobMarginDivisor = 512
+	minBlobMargin     = 64 << 10
+	maxBlobMargin     = 3 << 20
 	// smallBlobsReservation covers all other blobs: a peer table of 100 kB.
 	smallBlobsReservation = 128 << 10
 
@@ -83,6 +82,9 @@ type budget struct {
 	// removedBytes is free space that a power loss could allocate again, because
 	// the removals are not yet durable.
 	removedBytes int64
+	// refusedBlobBytes is the largest blob that did not fit. Its reservation lowers
+	// the record capacity, so that the node hands records off until it fits.
+	refusedBlobBytes int64
 	// packOverheadBytes is the allocated size of all packs minus their live records.
 	packOverheadBytes int64
 	hasPacks          bool
@@ -102,8 +104,8 @@ func (b budget) computeFreeBytes() int64 {
 // The largest blob counts twice, because its old and new versions coexist during
 // a rewrite. Between rewrites, records and packs are rewritten in the second reservation.
 func (b budget) computeReservedBytes() int64 {
-	largestBlob := max(minBlobReservation, min(b.capBytes/blobCapDivisor, maxBlobReservation),
-		b.root.largestBlobBytes+blobGrowthMargin)
+	margin := min(max(b.capBytes/blobMarginDivisor, minBlobMargin), maxBlobMargin)
+	largestBlob := max(minBlobReservation, max(b.root.largestBlobBytes, b.refusedBlobBytes)+margin)
 	smallBlobs := max(smallBlobsReservation, b.root.blobBytes-b.root.largestBlobBytes)
 	return 2*b.blockSize.estimateAllocation(largestBlob) + smallBlobs +
 		b.root.otherBytes + b.packOverheadBytes + b.directoryBytes + b.unindexedBytes +

@@ -21,6 +21,9 @@ func TestFullStoreAcceptsMetadataRadiusAndReplacements(t *testing.T) {
 	for capBytes, finalStateSize := range map[int64]int{MinCap: 390_000, 100_000_000: 3_000_000} {
 		t.Run(fmt.Sprint(capBytes), func(t *testing.T) {
 			f := openFixture(t, capBytes)
+			if capBytes > MinCap { // A node stores its state before its first record.
+				requireSuccess(t, f.WriteMetadata("state", make([]byte, finalStateSize-180_000)))
+			}
 			records := f.fillStore(t, int(capBytes/100), int(f.blockSize)-headerSize)
 			f.checkCapAtEveryPeak(t)
 			requireSuccess(t, f.SetRadius(0))
@@ -40,6 +43,21 @@ func TestFullStoreAcceptsMetadataRadiusAndReplacements(t *testing.T) {
 			f.requireExactUsage(t)
 		})
 	}
+}
+
+func TestStateThatOutgrowsFullStoreLowersRecordCapacityUntilItFits(t *testing.T) {
+	const capBytes = 100_000_000
+	f, state := openFixture(t, capBytes), make([]byte, 3_000_000)
+	requireSuccess(t, f.WriteMetadata("state", make([]byte, 520_000)))
+	requireEqual(t, "RecordCapacity > 98% of the cap", f.GetUsage().RecordCapacity > capBytes*98/100, true)
+	records := f.fillStore(t, 1_000_000, 20_000)
+	f.checkCapAtEveryPeak(t)
+	requireError(t, f.WriteMetadata("state", state), ErrFull)
+	requireSuccess(t, f.SetRadius(0))
+	for ; f.GetUsage().RecordBytes > f.GetUsage().RecordCapacity; records = records[:len(records)-1] {
+		requireSuccess(t, f.Evict(records[len(records)-1].ID))
+	}
+	requireSuccess(t, f.WriteMetadata("state", state), f.WriteMetadata("state", state))
 }
 
 func TestSetRadiusFitsAfterMetadataUsedAllFreeSpace(t *testing.T) {

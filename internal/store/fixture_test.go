@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
@@ -87,6 +88,8 @@ func (f *fixture) killProcess() {
 	f.closeStore()
 	f.faults.injectError = injectNoError
 }
+
+func (f *fixture) List() []Entry { return slices.Collect(f.All()) }
 
 func (f *fixture) putRecord(record Record) error { return f.Put([]Record{record})[0] }
 

@@ -31,7 +31,8 @@ func checkMetadataName(name string) error {
 
 // WriteMetadata atomically and durably replaces the blob name. Space for it is
 // reserved in a full store (see docs/storage.md). A blob that exceeds both its
-// reservation and the free space gives ErrFull and keeps its previous version.
+// reservation and the free space gives ErrFull, keeps its previous version and
+// lowers RecordCapacity until it fits.
 func (s *Store) WriteMetadata(name string, data []byte) error {
 	if err := errors.Join(checkMetadataName(name), checkDataSize(data)); err != nil {
 		return err
@@ -45,6 +46,9 @@ func (s *Store) WriteMetadata(name string, data []byte) error {
 	previousSize, _ := s.measureFile(s.getRootPath(name + metadataSuffix))
 	requiredLength := int64(headerSize+len(data)) + max(0, s.getBudget().computeRemovalHeadroom()-previousSize)
 	err := s.writeBlob(name, data, requiredLength)
+	if errors.Is(err, ErrFull) {
+		s.updateState(func() { s.budget.refusedBlobBytes = max(s.budget.refusedBlobBytes, s.EstimateSize(len(data))) })
+	}
 	if err != nil { // ErrFull is a fault too: no record can be stored without the state.
 		s.updateState(func() { s.breaker.recordFailure(err, requiredLength, time.Now()) })
 	}

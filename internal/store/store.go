@@ -40,7 +40,6 @@ package store
 import (
 	"crypto/ed25519"
 	"errors"
-	"math"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -86,8 +85,9 @@ type Usage struct {
 	UsedBytes   int64 // the whole directory, including writes in progress
 	RecordBytes int64 // the sum of Entry.Size
 	// RecordCapacity is the value of RecordBytes up to which Put accepts new
-	// records. It decreases as metadata and the directory grow, so RecordBytes
-	// can exceed it. A drain is complete when RecordBytes <= RecordCapacity.
+	// records. It decreases as metadata, the directory and the padding of packs
+	// grow, so RecordBytes can exceed it.
+	// A drain is complete when RecordBytes <= RecordCapacity.
 	RecordCapacity   int64
 	RecordCount      int
 	Reach            uint64 // distance of the farthest record; 0 without records
@@ -151,9 +151,6 @@ func (s *Store) Find(position uint64) (Entry, bool) {
 	entry, found := s.index.findPosition(position)
 	return entry.convertToEntry(), found
 }
-
-// List copies all records, nearest first. ListFrom needs bounded memory.
-func (s *Store) List() []Entry { return s.ListFrom(0, math.MaxInt) }
 
 // ListFrom returns the limit nearest records at firstDistance or beyond, nearest
 // first. It exceeds limit only to include every record at the last distance, so
