@@ -124,12 +124,12 @@ func copyPage(page []indexEntry) []indexEntry {
 	return append(make([]indexEntry, 0, len(page)+pageSlack), page...)
 }
 
-// listEntries implements Store.ListFrom.
-func (x *index) listEntries(firstDistance uint64, limit int) []Entry {
+// listEntries implements Store.ListFrom. It overwrites buffer if that is large enough.
+func (x *index) listEntries(buffer []Entry, firstDistance uint64, limit int) []Entry {
 	if limit <= 0 {
 		return nil
 	}
-	entries := make([]Entry, 0, min(limit, x.entryCount))
+	entries := slices.Grow(buffer[:0], min(limit, x.entryCount))
 	for pageIndex, offset := x.searchDistance(firstDistance); pageIndex < len(x.pages); pageIndex, offset = pageIndex+1, 0 {
 		for _, entry := range x.pages[pageIndex][offset:] {
 			if len(entries) >= limit && entry.id.Position() != entries[limit-1].ID.Position() {

@@ -22,12 +22,12 @@ func requireIndex(t *testing.T, actual *index, expected map[content.ID]Entry, ba
 	sorted := slices.SortedFunc(maps.Values(expected), func(a, b Entry) int { return strings.Compare(getSortKey(a.ID), getSortKey(b.ID)) })
 	var listed []Entry
 	var reach uint64
-	for batch := actual.listEntries(0, batchLength); len(batch) > 0; batch = actual.listEntries(reach+1, batchLength) {
+	for batch := actual.listEntries(nil, 0, batchLength); len(batch) > 0; batch = actual.listEntries(nil, reach+1, batchLength) {
 		listed, reach = append(listed, batch...), batch[len(batch)-1].ID.Position()^actual.origin
 		requireEqual(t, "distance at the limit", batch[min(len(batch), batchLength)-1].ID.Position()^actual.origin, reach)
 	}
 	requireEqual(t, "equality of the batches", slices.Equal(listed, sorted), true)
-	requireEqual(t, "equality of the whole list", slices.Equal(actual.listEntries(0, math.MaxInt), sorted), true)
+	requireEqual(t, "equality of the whole list", slices.Equal(actual.listEntries(nil, 0, math.MaxInt), sorted), true)
 	requireEqual(t, "entryCount", actual.entryCount, len(expected))
 	requireEqual(t, "reach", actual.getReach(), reach)
 	for _, page := range actual.pages {

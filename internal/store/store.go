@@ -152,15 +152,6 @@ func (s *Store) Find(position uint64) (Entry, bool) {
 	return entry.convertToEntry(), found
 }
 
-// ListFrom returns the limit nearest records at firstDistance or beyond, nearest
-// first. It exceeds limit only to include every record at the last distance, so
-// that a caller can continue from that distance plus 1.
-func (s *Store) ListFrom(firstDistance uint64, limit int) []Entry {
-	s.stateMutex.RLock()
-	defer s.stateMutex.RUnlock()
-	return s.index.listEntries(firstDistance, limit)
-}
-
 // GetUsage returns the store's counters in constant time.
 func (s *Store) GetUsage() Usage {
 	s.stateMutex.RLock()
