@@ -62,3 +62,23 @@ replacements use it too. `records/` is flat, so a batch needs one directory fsyn
 - `Open` first required all 8 slack blocks to be free. A running store may use some of them, and then refused to restart with an
   unchanged cap. This came from a mutation check: of 13 planted faults (omitted fsyncs, reservations and checks), the tests caught 12. The test
   added for the last one, zero slack, exposed the restart bug. `Open` now requires only the blocks that it and `SetRadius` write.
+
+## Failed writes
+
+A node with a 100 MB cap on a 3 MB tmpfs stayed "ready", and its neighbors kept sending what it could not write. Checking the free space
+would cover only that cause, and letting real offers test the disk would waste transfers. So any failed write opens a circuit breaker,
+and only a local test write closes it. Old and new nodes ran together in a devnet of 10 nodes with 300 blocks:
+
+| Case | Before | After |
+| --- | --- | --- |
+| 3 MB tmpfs: bytes received from 30 to 60 s after the start | 11.7 MB | 18 kB |
+| 2 spare descriptors: bytes stored of those received in 60 s | 3.2 of 26.1 MB | 19.5 of 21.6 MB |
+
+The second row is not the breaker's gain. A group commit held up to 64 descriptors, and now ends early when it cannot get another.
+
+## The state's reservation
+
+Each of the state's two versions had 1/32 of the cap, so a 100 MB node lost 6.5% whatever the ledger's length. The reservation now follows
+the stored state, which a node writes before its first record. With 2 million blocks that node loses 1.7%. With 21 million it still
+loses 6.5%, of which 5.8 points are two copies of the state; only an incremental state file would lower that.
+The price is that a full node cannot at once store a state that jumps by millions of blocks. It declines offers and hands records off until it can.

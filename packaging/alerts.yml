@@ -8,7 +8,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The node does not answer. Check its process and log."}
       - alert: NuvolaNodeIsolated
-        expr: nuvola_ready == 0 or nuvola_peers < 7
+        expr: (nuvola_ready == 0 unless ignoring (reason) nuvola_write_fault == 1) or nuvola_peers < 7
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The node has too few peers. Check its link and refresh its network file."}
@@ -22,6 +22,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "No new checkpoint arrives. If other nodes agree, check the bridges and signers."}
+      - alert: NuvolaWriteFault
+        expr: nuvola_write_fault == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The node cannot write to its data directory and declines offers. Run nuvola status."}
       - alert: NuvolaDiskCorruption
         expr: increase(nuvola_corrupt_records_total[1h]) > 0
         labels: {severity: warning}
