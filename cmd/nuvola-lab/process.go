@@ -1,7 +1,9 @@
 package main
 
 import (
+	"crypto/sha256"
 	"math/rand/v2"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,18 +14,19 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/control"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 )
 
-func addLinkFlag(command *cobra.Command, config *link.Config) {
-	command.Flags().Var(config, "link", "emulated link, such as rtt=80ms,jitter=10ms,loss=0.1%,uplink=20Mbit, or reference")
+func addLinkFlag(command *cobra.Command, config *netsim.Config) {
+	command.Flags().Var(config, "link", "emulated link, such as rtt=80ms,jitter=10ms,loss=0.1%,uplink=20Mbit, reference, field, wifi, cellular or weak,queue=1s")
 }
 
 // newProcessCommand returns a command of nuvola with --link. A process with a
 // data directory also gets a control listener.
 func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Command {
-	var linkConfig link.Config
+	var linkConfig netsim.Config
 	var injector control.Injector
 	var initialUptime time.Duration
 	hooks := &cli.Hooks{Now: injector.Now, ConfigureNode: func(config *node.Config) error {
@@ -39,7 +42,7 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		uplink, err := link.NewForProcess(linkConfig, rand.Uint64())
+		uplink, err := link.NewForProcess(drawProcessLink(command, linkConfig), rand.Uint64())
 		if err != nil {
 			return err
 		}
@@ -60,10 +63,20 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 	return command
 }
 
+// drawProcessLink gives a node the same link at each start, drawn from the name of its data directory.
+func drawProcessLink(command *cobra.Command, config netsim.Config) netsim.Config {
+	if command.Name() == devnet.RoleNode {
+		name := filepath.Base(command.Flag("data-dir").Value.String())
+		return config.DrawNodeLink(rand.New(rand.NewChaCha8(sha256.Sum256([]byte(name)))))
+	}
+	config, _ = config.DrawClientLink(rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	return config
+}
+
 // newGroupCommand returns the devnet or fleet command of nuvola with --link and
 // --byzantine. Without either flag, an existing group keeps both settings.
 func newGroupCommand(newCommand func(configure func(*devnet.Options) error) *cobra.Command) *cobra.Command {
-	var linkConfig link.Config
+	var linkConfig netsim.Config
 	var mix byzantine.Mix
 	var isFaultGiven bool
 	command := newCommand(func(options *devnet.Options) error {

@@ -8,11 +8,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 )
 
 const (
-	// RoundTrip is the round-trip time between any two sockets.
+	// RoundTrip is the round-trip time between hosts that have the default link.
 	RoundTrip = 20 * time.Millisecond
 	// socketQueueLength exceeds the initial congestion window of a fetch.
 	socketQueueLength = 2048
@@ -32,6 +33,42 @@ type Network struct {
 	sockets   map[netip.AddrPort]*socket
 	hostCount int
 	filter    func(Datagram) bool
+
+	links netsim.Network[delivery]
+	epoch time.Time
+	timer *time.Timer
+	// timerDue is the time for which timer is running, or -1.
+	timerDue time.Duration
+}
+
+// SetLink replaces the link of host, which by default adds half of RoundTrip to
+// what it sends and has no other limit. It resets the host's counters.
+func (n *Network) SetLink(host netip.Addr, config netsim.Config) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.links.SetLink(n.readClock(), host, config)
+}
+
+// GetLinkCounters returns the counters of the link of host.
+func (n *Network) GetLinkCounters(host netip.Addr) (uplink, downlink netsim.Counters) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.initializeLinks()
+	return n.links.GetCounters(host)
+}
+
+// initializeLinks requires n.mutex.
+func (n *Network) initializeLinks() {
+	if n.epoch.IsZero() {
+		n.epoch, n.timerDue, n.links.DefaultLink = time.Now(), -1, netsim.Config{RTT: RoundTrip}
+		n.timer = time.AfterFunc(0, n.deliverDue)
+	}
+}
+
+// readClock requires n.mutex.
+func (n *Network) readClock() time.Duration {
+	n.initializeLinks()
+	return time.Since(n.epoch)
 }
 
 // SetFilter passes each datagram to shouldDeliver when it is sent; nil delivers
@@ -69,11 +106,33 @@ func (n *Network) SendDatagram(datagram Datagram) {
 	defer n.mutex.Unlock()
 	datagram.Data = bytes.Clone(datagram.Data)
 	if destination := n.sockets[datagram.To]; (n.filter == nil || n.filter(datagram)) && destination != nil {
+		n.links.Send(n.readClock(), netsim.Datagram[delivery]{
+			From: datagram.From, To: datagram.To, Size: len(datagram.Data), Payload: delivery{&datagram, destination},
+		})
+		n.updateTimer()
+	}
+}
+
+// updateTimer requires n.mutex.
+func (n *Network) updateTimer() {
+	if due, exists := n.links.GetNextTime(); exists && due != n.timerDue {
+		n.timerDue = due
+		n.timer.Reset(due - n.readClock())
+	}
+}
+
+func (n *Network) deliverDue() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	now := n.readClock()
+	for next, hasArrived := n.links.Receive(now); hasArrived; next, hasArrived = n.links.Receive(now) {
 		select {
-		case destination.queue <- &delivery{datagram, time.Now().Add(RoundTrip / 2)}:
+		case next.Payload.destination.queue <- next.Payload.datagram:
 		default:
 		}
 	}
+	n.timerDue = -1
+	n.updateTimer()
 }
 
 // AllocateHost returns an unused private IP address.
@@ -95,7 +154,7 @@ func (n *Network) OpenSocket(host netip.Addr) transport.Socket {
 	for n.sockets[address] != nil {
 		address = netip.AddrPortFrom(host, address.Port()+1)
 	}
-	n.sockets[address] = &socket{network: n, address: address, queue: make(chan *delivery, socketQueueLength), closed: make(chan struct{})}
+	n.sockets[address] = &socket{network: n, address: address, queue: make(chan *Datagram, socketQueueLength), closed: make(chan struct{})}
 	return n.sockets[address]
 }
 
@@ -115,21 +174,20 @@ func (n *Network) CountSockets() int {
 }
 
 type delivery struct {
-	Datagram
-	arrivalTime time.Time
+	datagram    *Datagram
+	destination *socket
 }
 
 type socket struct {
 	network *Network
 	address netip.AddrPort
-	queue   chan *delivery
+	queue   chan *Datagram
 	closed  chan struct{}
 }
 
 func (s *socket) ReadSegments(buffer []byte) (int, int, netip.AddrPort, error) {
 	select {
 	case next := <-s.queue:
-		time.Sleep(time.Until(next.arrivalTime))
 		length := copy(buffer, next.Data)
 		return length, length, next.From, nil
 	case <-s.closed:

@@ -1,153 +1,160 @@
-// Package link emulates a wide-area link and network partitions on real
-// sockets, by wrapping a transport.Socket.
+// Package link applies the link model of package netsim, and network partitions,
+// to real sockets in real time, by wrapping a transport.Socket.
 //
-// A Link acts on what its sockets send. A datagram waits for the shared uplink
-// in a tail-drop queue, occupies it for its size plus the IP and UDP headers,
-// may be lost, and is then delayed by half the round-trip time plus up to half
-// the jitter. Datagrams to one destination keep their order. The datagrams of
-// one WriteSegments call stay one system call, made when the last of them is
-// due, so a datagram can be late by the batch's serialization time but is never
-// early. An idle Link has no running timer.
+// The datagrams of one system call stay one system call, made when the last of
+// them is due, so a datagram can be late by the batch's serialization time but is
+// never early. A link that sets a queue, a downlink or an access network limits
+// that error to maxBatchSpan. An idle Link has no running timer.
 //
 // Link, Filter and their sockets are safe for concurrent use.
 package link
 
 import (
-	"net"
+	"math"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
 )
+
+// maxBatchSpan is small beside the shortest queue and round trip of the field profile.
+const maxBatchSpan = 2 * time.Millisecond
 
 // timer is the part of *time.Timer that a Link uses. The result of Reset is ignored.
 type timer interface {
 	Reset(delay time.Duration) bool
 }
 
-// Link is the uplink and path that all sockets of one process or client share.
+// Link is the link that all sockets of one process or client share.
 type Link struct {
-	epoch time.Time
+	config    netsim.Config
+	epoch     time.Time
+	batchSpan time.Duration
 
-	mutex    sync.Mutex
-	schedule schedule
-	timer    timer
-	// timerDue is the due time for which timer is running, or 0.
+	mutex   sync.Mutex
+	host    *netsim.Host
+	seeds   rand.PCG
+	batches netsim.Timeline[*batch]
+	// queuedBytes is the size of batches.
+	queuedBytes int
+	timer       timer
+	// timerDue is the due time for which timer is running, or -1.
 	timerDue time.Duration
-	// isSending is true while sendDue runs. A single sender preserves order.
-	isSending bool
+	// isDelivering is true while deliverDue runs. A single goroutine preserves order.
+	isDelivering bool
 }
 
-// New returns a Link whose loss and jitter are drawn from seed.
-func New(config Config, seed uint64) *Link {
-	return &Link{epoch: time.Now(), schedule: newSchedule(config, seed)}
+// New returns a Link whose random draws follow from seed.
+func New(config netsim.Config, seed uint64) *Link {
+	link := &Link{config: config, epoch: time.Now(), batchSpan: math.MaxInt64, host: netsim.NewHost(config, seed), timerDue: -1}
+	link.seeds.Seed(seed, 1)
+	if config.Queue != 0 || config.ShapesIngress() {
+		link.batchSpan = maxBatchSpan
+	}
+	return link
 }
 
 // NewForProcess is like New, but the Link has a kernel timer and a goroutine for
 // the life of the process. Each expiry of a runtime timer also wakes the runtime's
 // monitor thread, which is a cost that a node on a real link does not have.
-func NewForProcess(config Config, seed uint64) (link *Link, err error) {
+func NewForProcess(config netsim.Config, seed uint64) (link *Link, err error) {
 	link = New(config, seed)
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	link.timer, err = newKernelTimer(link.sendDue)
+	link.timer, err = newKernelTimer(link.deliverDue)
 	return link, err
 }
 
-// WrapSocket returns a socket that sends through l.
-func (l *Link) WrapSocket(inner transport.Socket) transport.Socket {
-	if l.schedule.config == (Config{}) {
-		return inner
-	}
-	if l.schedule.config.Uplink != 0 {
-		return &socket{Socket: inner, link: l}
-	}
-	// Without an uplink limit the sockets share no state, and one sending
-	// goroutine for all of them would be a bandwidth limit of its own.
+// GetCounters returns the counters of both directions. The downlink counts the
+// datagrams of sockets only if the link's Config.ShapesIngress.
+func (l *Link) GetCounters() (uplink, downlink netsim.Counters) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return &socket{Socket: inner, link: New(l.schedule.config, l.schedule.random.Uint64())}
+	return l.host.GetCounters()
+}
+
+// ForwardPacket passes a copy of an IP packet through the uplink of l and the
+// downlink of destination, and then to deliver, which must not block or retain it.
+// The addresses from and to select the regions.
+func (l *Link) ForwardPacket(packet []byte, from, to netip.Addr, destination *Link, deliver func([]byte)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sendBatch(from, batch{data: packet, segmentSize: len(packet), peer: netip.AddrPortFrom(to, 0), deliver: func(sent *batch) {
+		sent.deliver = func(received *batch) {
+			deliver(received.data)
+			received.free()
+		}
+		destination.receiveBatch(*sent)
+		sent.free()
+	}})
+}
+
+// sendBatch returns how often b.deliver will be called. It requires l.mutex.
+func (l *Link) sendBatch(from netip.Addr, b batch) (runCount int) {
+	now := time.Since(l.epoch)
+	return l.scheduleBatch(b, func(size int) (time.Duration, bool) { return l.host.Send(now, size, from, b.peer) })
+}
+
+func (l *Link) receiveBatch(b batch) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Since(l.epoch)
+	l.scheduleBatch(b, func(size int) (time.Duration, bool) { return l.host.Receive(now, size) })
+}
+
+// maxQueuedBytes bounds the memory of a link that has no rate limit. It permits
+// 25 Gbit/s at a one-way delay of 40 ms.
+const maxQueuedBytes = 128 << 20
+
+// scheduleBatch requires l.mutex.
+func (l *Link) scheduleBatch(b batch, pass func(size int) (time.Duration, bool)) (runCount int) {
+	if l.queuedBytes >= maxQueuedBytes {
+		return 0
+	}
+	if b.segmentSize <= 0 {
+		b.segmentSize = len(b.data)
+	}
+	defer l.updateTimer()
+	return b.splitIntoRuns(l.batchSpan, pass, func(due time.Duration, run *batch) {
+		l.queuedBytes += len(run.data)
+		l.batches.Add(due, run)
+	})
 }
 
 // updateTimer requires l.mutex.
 func (l *Link) updateTimer() {
-	if l.isSending || len(l.schedule.queue) == 0 || l.schedule.queue[0].due == l.timerDue {
+	due, exists := l.batches.GetNextTime()
+	if l.isDelivering || !exists || due == l.timerDue {
 		return
 	}
-	l.timerDue = l.schedule.queue[0].due
-	delay := l.timerDue - time.Since(l.epoch)
+	l.timerDue = due
+	delay := due - time.Since(l.epoch)
 	if l.timer == nil {
-		l.timer = time.AfterFunc(delay, l.sendDue)
+		l.timer = time.AfterFunc(delay, l.deliverDue)
 	} else {
 		l.timer.Reset(delay)
 	}
 }
 
-func (l *Link) sendDue() {
+func (l *Link) deliverDue() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isSending {
+	if l.isDelivering {
 		return
 	}
-	l.isSending, l.timerDue = true, 0
+	l.isDelivering, l.timerDue = true, -1
 	for {
-		due := l.schedule.popDue(time.Since(l.epoch))
-		if due == nil {
+		next, isDue := l.batches.PopDue(time.Since(l.epoch))
+		if !isDue {
 			break
 		}
+		l.queuedBytes -= len(next.data)
 		l.mutex.Unlock()
-		// The writer has returned, so an error is equivalent to loss on the path.
-		_ = due.socket.Socket.WriteSegments(due.data, due.segmentSize, due.to)
-		_ = due.socket.releaseReference()
-		due.free()
+		next.deliver(next)
 		l.mutex.Lock()
 	}
-	l.isSending = false
+	l.isDelivering = false
 	l.updateTimer()
-}
-
-type socket struct {
-	transport.Socket
-	link *Link
-	// isClosed is guarded by link.mutex.
-	isClosed bool
-	// referenceCount is the number of queued batches, minus 1 after Close.
-	referenceCount atomic.Int64
-}
-
-func (s *socket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {
-	if segmentSize <= 0 {
-		segmentSize = len(data)
-	}
-	s.link.mutex.Lock()
-	defer s.link.mutex.Unlock()
-	if s.isClosed {
-		return net.ErrClosed
-	}
-	write := batch{data: data, segmentSize: segmentSize, to: to, socket: s}
-	s.referenceCount.Add(int64(s.link.schedule.addWrite(time.Since(s.link.epoch), write)))
-	s.link.updateTimer()
-	return nil
-}
-
-// Close returns at once. As on a real path, datagrams in flight still arrive:
-// the inner socket closes, and unblocks its reader, after the last of them.
-func (s *socket) Close() error {
-	s.link.mutex.Lock()
-	wasClosed := s.isClosed
-	s.isClosed = true
-	s.link.mutex.Unlock()
-	if wasClosed {
-		return net.ErrClosed
-	}
-	return s.releaseReference()
-}
-
-func (s *socket) releaseReference() error {
-	if s.referenceCount.Add(-1) < 0 {
-		return s.Socket.Close()
-	}
-	return nil
 }

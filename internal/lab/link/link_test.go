@@ -5,13 +5,13 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"strings"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"pgregory.net/rapid"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
 )
 
 var (
@@ -55,17 +55,9 @@ func (s *fakeSocket) Close() error {
 	return nil
 }
 
-func drainSchedule(s *schedule) (batches []*batch, byteCount int) {
-	for due := s.popDue(time.Hour); due != nil; due = s.popDue(time.Hour) {
-		batches = append(batches, due)
-		byteCount += len(due.data)
-	}
-	return batches, byteCount
-}
-
 func TestSocketsShareUplinkAndDeliverAfterClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link, start := New(Config{RTT: 80 * time.Millisecond, Uplink: 1e6}, 1), time.Now()
+		link, start := New(netsim.Config{RTT: 80 * time.Millisecond, Uplink: 1e6}, 1), time.Now()
 		inners := []*fakeSocket{{}, {}}
 		for _, inner := range inners {
 			// 10 datagrams of 1,000 bytes with headers occupy the uplink for 10 ms.
@@ -104,7 +96,7 @@ func (s *notifyingSocket) WriteSegments([]byte, int, netip.AddrPort) error {
 
 func TestKernelTimerDeliversEveryWriteAndNeverEarly(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, 2 * time.Millisecond} {
-		link, err := NewForProcess(Config{RTT: roundTrip, Uplink: 1e9}, 1)
+		link, err := NewForProcess(netsim.Config{RTT: roundTrip, Uplink: 1e9}, 1)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -119,65 +111,6 @@ func TestKernelTimerDeliversEveryWriteAndNeverEarly(t *testing.T) {
 				t.Fatalf("write %d arrived after %s, expected at least %s", index, delay, roundTrip/2)
 			}
 		}
-	}
-}
-
-func TestScheduleKeepsOrderAndDelayBounds(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		s := newSchedule(Config{RTT: 80 * time.Millisecond, Jitter: 10 * time.Millisecond}, rapid.Uint64().Draw(t, "seed"))
-		var now time.Duration
-		var writeTimes []time.Duration
-		for index, gap := range rapid.SliceOfN(rapid.IntRange(0, 3000), 1, 200).Draw(t, "gaps") {
-			now += time.Duration(gap) * time.Microsecond
-			writeTimes = append(writeTimes, now)
-			s.addWrite(now, batch{data: []byte{byte(index)}, segmentSize: 1, to: []netip.AddrPort{firstPeer, secondPeer}[gap%2]})
-		}
-		batches, _ := drainSchedule(&s)
-		if len(batches) != len(writeTimes) || len(s.lastDue) != 0 || s.queuedBytes != 0 {
-			t.Fatalf("%d of %d writes arrived; lastDue %v, queuedBytes %d", len(batches), len(writeTimes), s.lastDue, s.queuedBytes)
-		}
-		lastIndex := map[netip.AddrPort]byte{}
-		for _, b := range batches {
-			index := b.data[0]
-			delay := b.due - writeTimes[index]
-			if index < lastIndex[b.to] || delay < 40*time.Millisecond || delay > 45*time.Millisecond+time.Microsecond {
-				t.Fatalf("write %d arrived after write %d with delay %s", index, lastIndex[b.to], delay)
-			}
-			lastIndex[b.to] = index
-		}
-	})
-}
-
-func TestLossSplitsBatchOnlyAroundLostDatagrams(t *testing.T) {
-	s := newSchedule(Config{LossPercent: 10}, 1)
-	var data []byte
-	for index := range byte(100) {
-		data = append(data, index, index)
-	}
-	deliveredCount := 0
-	for range 200 {
-		s.addWrite(0, batch{data: data, segmentSize: 2, to: firstPeer})
-		batches, byteCount := drainSchedule(&s)
-		deliveredCount += byteCount / 2
-		previousEnd := -1
-		for _, b := range batches {
-			start := 2 * int(b.data[0])
-			if start <= previousEnd || !bytes.HasPrefix(data[start:], b.data) {
-				t.Fatalf("batch %v follows a batch that ends at offset %d", b.data, previousEnd)
-			}
-			previousEnd = start + len(b.data)
-		}
-	}
-	if deliveredCount < 17800 || deliveredCount > 18200 {
-		t.Errorf("%d of 20000 datagrams arrived, expected about 18000", deliveredCount)
-	}
-}
-
-func TestFullQueueDropsTail(t *testing.T) {
-	s := newSchedule(Config{Uplink: 1e6}, 1)
-	s.addWrite(0, batch{data: make([]byte, 972*1000), segmentSize: 972, to: firstPeer})
-	if _, byteCount := drainSchedule(&s); byteCount != 972*251 {
-		t.Errorf("%d datagrams of 1 ms arrived, expected 251", byteCount/972)
 	}
 }
 
@@ -207,43 +140,92 @@ func TestPartitionDirections(t *testing.T) {
 	}
 }
 
-func TestParse(t *testing.T) {
-	for _, text := range []string{"reference", Reference.String(), " RTT = 80 ms, jitter=10MS, loss=0.05 %, uplink=20Mbit\r\n"} {
-		if config, err := Parse(text); err != nil || config != Reference {
-			t.Errorf("Parse(%q) = %v, %v", text, config, err)
-		}
+func TestLossSplitsBatchOnlyAroundLostDatagrams(t *testing.T) {
+	host := netsim.NewHost(netsim.Config{LossPercent: 10}, 1)
+	pass := func(size int) (time.Duration, bool) { return host.Send(0, size, netip.Addr{}, firstPeer) }
+	var data []byte
+	for index := range byte(100) {
+		data = append(data, index, index)
 	}
-	for _, text := range []string{"rtt", "rtt=80", "rtt=-1ms", "jitter=1h", "loss=0.1", "loss=101%", "loss=NaN%", "uplink=fast", "delay=1ms"} {
-		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), text) {
-			t.Errorf("Parse(%q) returned %v, expected an error that names the value", text, err)
-		}
+	deliveredCount := 0
+	for range 200 {
+		previousEnd := -1
+		batch{data: data, segmentSize: 2}.splitIntoRuns(time.Hour, pass, func(_ time.Duration, run *batch) {
+			start := 2 * int(run.data[0])
+			if start <= previousEnd || !bytes.HasPrefix(data[start:], run.data) {
+				t.Fatalf("batch %v follows a batch that ends at offset %d", run.data, previousEnd)
+			}
+			previousEnd = start + len(run.data)
+			deliveredCount += len(run.data) / 2
+		})
+	}
+	if deliveredCount < 17800 || deliveredCount > 18200 {
+		t.Errorf("%d of 20000 datagrams arrived, expected about 18000", deliveredCount)
 	}
 }
 
-func FuzzParse(f *testing.F) {
-	f.Add(Reference.String())
-	f.Fuzz(func(t *testing.T, text string) {
-		config, err := Parse(text)
-		if err != nil {
-			return
+// burstSocket reads 20 datagrams of 1,000 bytes with headers for each value in bursts.
+type burstSocket struct {
+	fakeSocket
+	bursts chan struct{}
+}
+
+func (s *burstSocket) ReadSegments([]byte) (int, int, netip.AddrPort, error) {
+	if _, isOpen := <-s.bursts; !isOpen {
+		return 0, 0, netip.AddrPort{}, net.ErrClosed
+	}
+	return 20 * 972, 972, firstPeer, nil
+}
+
+func (s *burstSocket) Close() error {
+	close(s.bursts)
+	return nil
+}
+
+func TestDownlinkPacesDropsAndCountsAfterClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, start := New(netsim.MustParse("downlink=8Mbit,queue=5ms,access-rtt=20ms"), 1), time.Now()
+		inner := &burstSocket{bursts: make(chan struct{})}
+		wrapped, buffer := link.WrapSocket(inner), make([]byte, 1<<16)
+		inner.bursts <- struct{}{}
+		for _, expected := range []time.Duration{13 * time.Millisecond, 16 * time.Millisecond} {
+			if length, _, from, err := wrapped.ReadSegments(buffer); err != nil || from != firstPeer || length != 3*972 || time.Since(start) != expected {
+				t.Errorf("read %d bytes from %s after %s, error %v; expected 3 datagrams after %s", length, from, time.Since(start), err, expected)
+			}
 		}
-		s := newSchedule(config, 1)
-		s.addWrite(0, batch{data: []byte{1}, segmentSize: 1, to: firstPeer})
-		if s.popDue(config.RTT/2-1) != nil {
-			t.Errorf("link %q delivers early", text)
+		time.AfterFunc(time.Second, func() { _ = wrapped.Close() })
+		if _, _, _, err := wrapped.ReadSegments(buffer); !errors.Is(err, net.ErrClosed) {
+			t.Errorf("a read beyond the queue's capacity returned %v", err)
+		}
+		inner.bursts <- struct{}{}
+		time.Sleep(2 * LingerTime)
+		if _, downlink := link.GetCounters(); downlink.OfferedBytes != 40_000 || downlink.DroppedBytes != 28_000 {
+			t.Errorf("the downlink's counters are %+v", downlink)
+		}
+	})
+}
+
+func TestForwardPacketPassesBothLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, destination := New(netsim.MustParse("rtt=80ms,uplink=8Mbit"), 1), New(netsim.MustParse("downlink=800kbit"), 1)
+		packet, delivered, start := bytes.Repeat([]byte{7}, 1000), make(chan []byte), time.Now()
+		source.ForwardPacket(packet, firstPeer.Addr(), secondPeer.Addr(), destination, func(data []byte) { delivered <- slices.Clone(data) })
+		if data := <-delivered; !bytes.Equal(data, packet) || time.Since(start) != 51*time.Millisecond {
+			t.Errorf("%d bytes arrived after %s, expected the packet after 51ms", len(data), time.Since(start))
 		}
 	})
 }
 
 func BenchmarkScheduleBatch(b *testing.B) {
-	s := newSchedule(Reference, 1)
-	write := batch{data: make([]byte, 16*1280), segmentSize: 1280, to: firstPeer}
+	host, write := netsim.NewHost(netsim.Reference, 1), batch{data: make([]byte, 16*1280), segmentSize: 1280}
+	var batches netsim.Timeline[*batch]
 	var now time.Duration
+	pass := func(size int) (time.Duration, bool) { return host.Send(now, size, netip.Addr{}, firstPeer) }
 	b.ReportAllocs()
 	for b.Loop() {
 		now += 10 * time.Millisecond
-		s.addWrite(now, write)
-		for due := s.popDue(now); due != nil; due = s.popDue(now) {
+		write.splitIntoRuns(time.Hour, pass, batches.Add)
+		for due, isDue := batches.PopDue(now); isDue; due, isDue = batches.PopDue(now) {
 			due.free()
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -19,7 +20,7 @@ const networkReloadInterval = time.Second
 // has its own link. A Factory is safe for concurrent use.
 type Factory struct {
 	NetworkFile string
-	Link        link.Config
+	Link        netsim.Config
 	// MaxClockSkew bounds the random offset of each client's clock, either way.
 	MaxClockSkew time.Duration
 
@@ -34,7 +35,8 @@ func (f *Factory) NewClient(value int64) (*Wallet, error) {
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(uint64(value), 1))
-	options := client.Options{WrapSocket: link.New(f.Link, random.Uint64()).WrapSocket}
+	linkConfig, _ := f.Link.DrawClientLink(random)
+	options := client.Options{WrapSocket: link.New(linkConfig, random.Uint64()).WrapSocket}
 	if f.MaxClockSkew != 0 {
 		offset := time.Duration((2*random.Float64() - 1) * float64(f.MaxClockSkew))
 		options.Now = func() time.Time { return time.Now().Add(offset) }

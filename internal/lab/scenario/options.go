@@ -12,10 +12,11 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/nuvola-mesh/nuvola/internal/cli"
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
-	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/source/sourceconfig"
 	"github.com/nuvola-mesh/nuvola/internal/units"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -47,7 +48,7 @@ type Options struct {
 	Duration, WarmUp time.Duration
 	// Rate is in fetches per second. 0 selects the peak rate for NodeCount.
 	Rate      float64
-	Link      link.Config
+	Link      netsim.Config
 	Byzantine byzantine.Mix
 	// Churn is the fraction of the nodes that is replaced per hour.
 	Churn      float64
@@ -62,7 +63,7 @@ type Options struct {
 
 // AddFlags sets o to the defaults of scenario and binds it to flags.
 func (o *Options) AddFlags(flags *pflag.FlagSet, scenario Scenario) {
-	*o = Options{NodeCount: 100, Duration: time.Minute, WarmUp: 10 * time.Second, Link: link.Reference}
+	*o = Options{NodeCount: 100, Duration: time.Minute, WarmUp: 10 * time.Second, Link: netsim.Reference}
 	o.Source.AddFlags(flags)
 	o.Source.BlockCount = workload.NewReferenceMix().BlockCount
 	if scenario.SetDefaults != nil {
@@ -124,17 +125,27 @@ func (o Options) computeMeanCap() int64 {
 }
 
 // ApplyLink makes the processes of a devnet or fleet run under config. Only
-// nodes get its uplink, which is also their upload limit: the other roles run in
-// data centers.
-func ApplyLink(options *devnet.Options, config link.Config) {
-	options.UploadLimit = cmp.Or(config.Uplink, options.UploadLimit)
+// nodes get its rates: the other roles run in data centers. The uplink is also
+// the nodes' upload limit, except in the field profile, where they keep the default.
+func ApplyLink(options *devnet.Options, config netsim.Config) {
+	if config.IsField {
+		options.UploadLimit = cmp.Or(options.UploadLimit, getDefaultUploadLimit())
+	} else {
+		options.UploadLimit = cmp.Or(config.Uplink, options.UploadLimit)
+	}
 	AddArguments(options, func(role string, _ int) []string {
 		roleConfig := config
 		if role != devnet.RoleNode {
-			roleConfig.Uplink = 0
+			roleConfig.Uplink, roleConfig.Downlink, roleConfig.IsField = 0, 0, false
 		}
 		return []string{"--link", roleConfig.String()}
 	})
+}
+
+// getDefaultUploadLimit returns the limit of a node that runs with default flags.
+func getDefaultUploadLimit() int64 {
+	limit, _ := units.ParseRate(cli.NewNodeCommand(new(cli.Hooks)).Flag("upload-limit").DefValue) // A default always parses.
+	return limit
 }
 
 // AddArguments appends the results of getArguments to options.ExtraArguments.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
-	"github.com/nuvola-mesh/nuvola/internal/lab/link"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
 )
 
 func TestDefaultsOfEveryScenarioAreValid(t *testing.T) {
@@ -25,15 +25,15 @@ func TestDefaultsOfEveryScenarioAreValid(t *testing.T) {
 
 func TestOnlyNodesGetTheUplink(t *testing.T) {
 	var options devnet.Options
-	ApplyLink(&options, link.Reference)
-	unlimited := link.Reference
+	ApplyLink(&options, netsim.Reference)
+	unlimited := netsim.Reference
 	unlimited.Uplink = 0
-	for role, expected := range map[string]link.Config{devnet.RoleNode: link.Reference, devnet.RoleBridge: unlimited} {
-		if actual, err := link.Parse(options.ExtraArguments(role, 0)[1]); err != nil || actual != expected {
+	for role, expected := range map[string]netsim.Config{devnet.RoleNode: netsim.Reference, devnet.RoleBridge: unlimited} {
+		if actual, err := netsim.Parse(options.ExtraArguments(role, 0)[1]); err != nil || actual != expected {
 			t.Errorf("%s has link %s, error %v; expected %s", role, actual, err, expected)
 		}
 	}
-	if options.UploadLimit != link.Reference.Uplink {
+	if options.UploadLimit != netsim.Reference.Uplink {
 		t.Errorf("upload limit is %d, expected the uplink", options.UploadLimit)
 	}
 }

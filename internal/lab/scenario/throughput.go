@@ -11,9 +11,9 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
 	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
 )
 
 // This file holds the scenarios about throughput and resource use.
@@ -29,7 +29,7 @@ var publishScenario = Scenario{
 	Name:    "publish",
 	Summary: "One bridge publishes the ledger with no link limit",
 	SetDefaults: func(o *Options) {
-		o.Link, o.Source.BlockInterval, o.WarmUp, o.Duration = link.Config{}, 0, 0, verificationLoadDuration
+		o.Link, o.Source.BlockInterval, o.WarmUp, o.Duration = netsim.Config{}, 0, 0, verificationLoadDuration
 	},
 	Script: func(h *Harness) {
 		h.WaitUntilPublished()

@@ -1,0 +1,6 @@
+package link
+
+import "github.com/nuvola-mesh/nuvola/internal/netsim"
+
+// Reference is the link of the simulator.
+var Reference = netsim.Reference
