@@ -61,6 +61,7 @@ func (n *node) openResources() error {
 
 func (n *node) buildParts() {
 	config := &n.config
+	n.announcer = newAnnouncer()
 	n.uplink = transport.NewUplink(config.UploadLimit)
 	n.table = routing.NewTable(n.self.Position, config.Network.SubnetLimits)
 	n.penalties = newPenalties(n.table, n.logger)

@@ -8,7 +8,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -61,10 +60,7 @@ func (n *node) startDueProbes() {
 // runTick follows the demand for the tip, and tells the neighbors about a change of status.
 func (n *node) runTick() {
 	n.filler.PrefetchTip(n.archive.GetState(), n.table, n.archive.Has) // Demand may have begun since the checkpoint.
-	if status := n.GetStatus(); !routing.IsPlacementEqual(status, n.announced) && !status.Flags.Has(wire.FlagSyncing) {
-		n.announced = status
-		n.prober.Schedule(n.table.ListNeighbors()...)
-	}
+	n.announceStatus()
 }
 
 func (n *node) saveMetadata() {

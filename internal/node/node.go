@@ -84,7 +84,7 @@ type node struct {
 	readyTime atomic.Pointer[time.Time]
 	// catchUpTime is when a neighbor last sent what the node missed before its start, or nil.
 	catchUpTime atomic.Pointer[time.Time]
-	announced   wire.Status // Only runTick uses it.
+	announcer   announcer
 
 	archive         *replication.Archive
 	counters        transport.Counters

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -61,4 +62,15 @@ func (v *View) ComputeOfferDelay(plan *Plan, position uint64) time.Duration {
 		return group * shortStandbyDelay
 	}
 	return group * standbyDelay
+}
+
+// ComputeExchangeDelay returns how much longer the offer to the member at index waits.
+// A nearly full member deletes another copy for it, which is wasted work while
+// the counts of a filling region are still falling.
+func (v *View) ComputeExchangeDelay(plan *Plan, index int) time.Duration {
+	const exchangeDelay = 2 * time.Minute
+	if plan.IsPaced() && v.Members[index].Status.Flags.Has(wire.FlagNearlyFull) {
+		return exchangeDelay
+	}
+	return 0
 }

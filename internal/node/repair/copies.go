@@ -11,11 +11,13 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // This file tells package handoff about the node's copies and their other holders.
+
+// challengeSize records are read from a slow disk before a request is repeated.
+const challengeSize = 8
 
 // ListCopies yields the node's copies as last planned, nearest first. The loop body must not call the Repairer.
 func (r *Repairer) ListCopies() iter.Seq[placement.Copy] {
@@ -120,7 +122,7 @@ func (c *HolderCheck) CollectConfirmations(ctx context.Context) []content.ID {
 }
 
 func (r *Repairer) challengeHolder(ctx context.Context, holder recipient, items []replication.Item) (confirmed []content.ID, err error) {
-	for batch := range slices.Chunk(items, wire.MaxChallengeCount) {
+	for batch := range slices.Chunk(items, challengeSize) {
 		result, err := replication.Challenge(ctx, r.Endpoint, holder.Contact, batch)
 		if err != nil {
 			return confirmed, err

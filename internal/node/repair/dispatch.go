@@ -136,33 +136,34 @@ func (r *Repairer) startTask(ctx context.Context, known *partner, task func(reci
 
 // recordResult bans a peer that signed a false statement, and otherwise backs off after an error.
 func (r *Repairer) recordResult(ctx context.Context, peer recipient, err error) {
-	failureLimit := maxFailureCount
+	failureLimit, isSilent := maxFailureCount, false
 	switch {
 	case ctx.Err() != nil:
 		return
 	case errors.Is(err, record.ErrInvalidConfirmation):
 		r.Reject(peer.Contact, err)
-		failureLimit = 0 // The peer may be in no table but that of a remote region.
+		failureLimit = 1 // A ban applies only to the node's own table.
 	case errors.Is(err, transport.ErrBusy):
 		failureLimit = maxBusyCount
-	case err != nil && !r.Prober.Probe(peer.Contact):
-		peer.table.RecordFailure(peer.Contact, time.Now())
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.invalidatePlans()
-		return
+	case err != nil:
+		isSilent = !r.Prober.Probe(peer.Contact)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	known := peer.partner
-	if err == nil {
+	known, now := peer.partner, time.Now()
+	switch {
+	case err == nil:
 		known.failureCount = 0
-		return
-	}
-	known.failureCount++
-	known.retryTime = time.Now().Add(failureBackoff * time.Duration(known.failureCount))
-	if known.failureCount >= failureLimit {
-		known.failureCount, known.excludedUntil = 0, time.Now().Add(exclusionDuration)
+	case isSilent && peer.table == r.Table:
+		known.retryTime = now.Add(failureBackoff) // The prober decides when the peer is down.
+	case isSilent:
+		peer.table.RecordFailure(peer.Contact, now)
+		r.invalidatePlans()
+	case known.failureCount+1 < failureLimit:
+		known.failureCount++
+		known.retryTime = now.Add(failureBackoff * time.Duration(known.failureCount))
+	default:
+		known.failureCount, known.excludedUntil = 0, now.Add(exclusionDuration)
 		r.invalidatePlans()
 	}
 }

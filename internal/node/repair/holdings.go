@@ -37,8 +37,13 @@ func (h *holdings) getHolding(slot int) placement.Holding {
 	}
 }
 
-func (h *holdings) setHolding(slot int, holding placement.Holding) {
+// setHolding records a fresh answer, and reports whether it differs from the previous one.
+func (h *holdings) setHolding(slot int, holding placement.Holding) (isChanged bool) {
 	h.markStaleSlots()
+	if holding == h.getHolding(slot) {
+		h.stale, h.inquiries = h.stale&^(1<<slot), h.inquiries&^(1<<slot)
+		return false
+	}
 	h.forgetSlots(1 << slot)
 	h.known |= 1 << slot
 	switch holding {
@@ -47,6 +52,7 @@ func (h *holdings) setHolding(slot int, holding placement.Holding) {
 	case placement.HoldingDeclined:
 		h.declined |= 1 << slot
 	}
+	return true
 }
 
 func (h *holdings) forgetSlots(slots slotSet) {

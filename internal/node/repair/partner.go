@@ -16,7 +16,7 @@ const (
 	// A nearly full peer stores little without a change of its status, so its refusals last longer.
 	fullRefusalLifetime = 6 * time.Hour
 	// minRefusalLifetime bounds the inventories that a peer's changes of status cause.
-	minRefusalLifetime = 10 * time.Second
+	minRefusalLifetime = 30 * time.Second
 	// sentBytesHalfLife is how long the bytes sent to a peer lower its precedence.
 	sentBytesHalfLife = time.Hour
 )
@@ -82,8 +82,7 @@ func (r *Repairer) recordHoldings(peer recipient, status wire.Status, distances 
 	peer.partner.observeStatus(status, now)
 	for index, distance := range distances {
 		found, slot := r.pages.findRecord(distance)
-		if holding := getHolding(index); slot >= 0 && holding != placement.HoldingUnknown {
-			found.ensureHoldings(peer.partner).setHolding(slot, holding)
+		if holding := getHolding(index); slot >= 0 && holding != placement.HoldingUnknown && found.ensureHoldings(peer.partner).setHolding(slot, holding) {
 			found.dueTime, r.nextPassTime = time.Time{}, time.Time{}
 		}
 	}

@@ -177,11 +177,12 @@ func (r *Repairer) planOffers(current *pass, neighborhood *region, planned *page
 	} else {
 		planned.unpaced |= 1 << slot
 	}
-	if !isDeparting && current.now.Before(offerTime) {
-		advanceDeadline(&planned.dueTime, offerTime)
-		return
-	}
 	for _, index := range plan.Offers {
-		planned.ensureHoldings(neighborhood.partners[index]).offers |= 1 << slot
+		dueTime := offerTime.Add(neighborhood.ComputeExchangeDelay(plan, index))
+		if !isDeparting && current.now.Before(dueTime) {
+			advanceDeadline(&planned.dueTime, dueTime)
+		} else {
+			planned.ensureHoldings(neighborhood.partners[index]).offers |= 1 << slot
+		}
 	}
 }

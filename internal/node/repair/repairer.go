@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -30,6 +32,10 @@ const (
 	passInterval = time.Second
 	// idlePassInterval catches what changes by time alone, such as an expired ban.
 	idlePassInterval = 2 * time.Minute
+	// Where the inputs keep changing, as in a filling region, all records are planned
+	// again every replanInterval, after a burst of replanBurst times.
+	replanInterval = 8 * time.Second
+	replanBurst    = 8
 	// maxPagesPerPass bounds planning to about a tenth of a core.
 	maxPagesPerPass = 512
 )
@@ -79,6 +85,7 @@ type Repairer struct {
 	nodeCount     placement.PeakCount
 	handOffRadius uint64
 	planned       inputs
+	replans       *rate.Limiter
 	nextPassTime  time.Time
 }
 
@@ -87,6 +94,7 @@ func New(node Node) *Repairer {
 	r := &Repairer{
 		Node: node, pacer: pacer{phase: rand.N(maxRepairPhase)}, pages: newPageList(node.Archive, time.Now()),
 		nodeCount: placement.PeakCount{Window: placement.PartitionWindow}, handOffRadius: placement.MaxRadius,
+		replans: rate.NewLimiter(rate.Every(replanInterval), replanBurst),
 	}
 	r.summary.Store(new(Summary))
 	return r
@@ -120,8 +128,9 @@ func (r *Repairer) RunPass(ctx context.Context) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now, usage, status := time.Now(), r.Archive.GetUsage(), r.GetStatus()
-	if current := (inputs{r.Table.GetGeneration(), r.handOffRadius, status.Radius, status.CoreRadius, usage.RecordCount, usage.RecordBytes}); current != r.planned {
-		r.planned = current
+	latest := inputs{r.Table.GetGeneration(), r.handOffRadius, status.Radius, status.CoreRadius, usage.RecordCount, usage.RecordBytes}
+	if latest != r.planned && r.replans.AllowN(now, 1) {
+		r.planned = latest
 		r.invalidatePlans()
 	}
 	if now.Before(r.nextPassTime) {
