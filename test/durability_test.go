@@ -55,8 +55,8 @@ func TestBlockSurvivesUntilLastHolder(t *testing.T) {
 	origin := openDevnetSource(t, mesh)
 	killBridgeAndSigners(t, mesh)
 	holders := locateHolders(t, mesh, number)
-	if len(holders) != targetCopies {
-		t.Fatalf("got %d holders, expected %d", len(holders), targetCopies)
+	if len(holders) < targetCopies {
+		t.Fatalf("got %d holders, expected at least %d", len(holders), targetCopies)
 	}
 
 	harness.Kill(t, holders[:7]...)

@@ -30,7 +30,12 @@ func Repeat(ctx context.Context, interval time.Duration, action func()) {
 // SleepAligned is like Sleep, but waits until the next multiple of interval, so
 // that the periodic tasks of a process share their wakeups.
 func SleepAligned(ctx context.Context, interval time.Duration) bool {
-	return Sleep(ctx, interval-time.Duration(time.Now().UnixNano()+phase)%interval)
+	return Sleep(ctx, interval-GetLateness(interval))
+}
+
+// GetLateness returns the time since SleepAligned last was due to return.
+func GetLateness(interval time.Duration) time.Duration {
+	return time.Duration(time.Now().UnixNano()+phase) % interval
 }
 
 // RepeatAligned is like Repeat, but waits with SleepAligned.

@@ -30,6 +30,12 @@ import (
 const (
 	// passInterval is the pace of passes while there is work.
 	passInterval = time.Second
+	// Timers that fire late show that the host is short of CPU. Unless a record is
+	// unsaved, passes are then latenessFactor times the mean lateness apart, so that
+	// repair leaves the processor to reads. It takes 2 ms to have an effect.
+	latenessFactor      = 500
+	latenessSampleCount = 8
+	maxPassInterval     = 20 * time.Second
 	// idlePassInterval catches what changes by time alone, such as an expired ban.
 	idlePassInterval = 2 * time.Minute
 	// Where the inputs keep changing, as in a filling region, all records are planned
@@ -120,7 +126,15 @@ func (r *Repairer) IsSending() bool {
 // Run works until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
 	defer r.tasks.Wait()
-	timing.RepeatAligned(ctx, passInterval, func() { r.RunPass(ctx) })
+	var lateness time.Duration
+	var passTime time.Time
+	timing.RepeatAligned(ctx, passInterval, func() {
+		lateness += (timing.GetLateness(passInterval) - lateness) / latenessSampleCount
+		if r.GetSummary().BelowSavedCount > 0 || time.Since(passTime) >= min(lateness*latenessFactor, maxPassInterval) {
+			passTime = time.Now()
+			r.RunPass(ctx)
+		}
+	})
 }
 
 // RunPass plans the pages that are due, and starts the exchanges that they need.
