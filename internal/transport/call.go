@@ -46,7 +46,7 @@ type Call struct {
 }
 
 // Start sends request once, and calls onFragment for each authentic reply
-// datagram until Close. onFragment runs on the read goroutine: it must not
+// datagram, a busy one included, until Close. onFragment runs on the read goroutine: it must not
 // block or retain the data. If the peer has not validated this endpoint's
 // address, the request is padded to allow a reply of expectedReplySize bytes;
 // a longer reply costs another round trip.
@@ -129,8 +129,9 @@ func (e *Endpoint) receiveReply(datagram []byte) bool {
 	if !ok {
 		return false
 	}
-	if fragment.isBusy() {
+	if fragment.IsBusy() {
 		call.isPeerBusy.Store(true)
+		call.onFragment(fragment)
 		return true
 	}
 	if !call.hasToken {

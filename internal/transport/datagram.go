@@ -79,7 +79,8 @@ type Fragment struct {
 // busyIndex is the fragment index of a busy reply, whose fragment count is 0.
 const busyIndex = 1
 
-func (f Fragment) isBusy() bool {
+// IsBusy reports whether the responder refused the request for lack of capacity.
+func (f Fragment) IsBusy() bool {
 	return f.Count == 0 && f.Index == busyIndex
 }
 
