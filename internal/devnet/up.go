@@ -8,9 +8,8 @@ import (
 	"io"
 	"net/netip"
 	"os"
-	"path/filepath"
 
-	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -117,11 +116,7 @@ func (s *settings) appendNode(template NodeTemplate) error {
 	if template.Key == nil {
 		return nil
 	}
-	_, err := node.InitDataDirectory(directory, s.NetworkID, capBytes)
-	for _, name := range []string{"node.key", "node.key.backup"} {
-		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), template.Key.Seed(), 0o600))
-	}
-	return err
+	return store.CreateWithKey(store.Options{Directory: directory, NetworkID: s.NetworkID, Cap: capBytes}, template.Key)
 }
 
 // AddCustomNodes is like AddNodes, with one node for each template.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 
 	"github.com/nuvola-mesh/nuvola/content"
 )
@@ -15,6 +16,18 @@ const (
 	keyFileName       = "node.key"
 	backupKeyFileName = "node.key.backup"
 )
+
+// CreateWithKey creates a store with a chosen key. options.Directory must not exist.
+func CreateWithKey(options Options, key ed25519.PrivateKey) error {
+	if err := os.Mkdir(options.Directory, 0o700); err != nil {
+		return err
+	}
+	s, err := Open(options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.writeRootFile(keyFileName, key.Seed()), s.writeRootFile(backupKeyFileName, key.Seed()), s.Close())
+}
 
 // loadKey reads the node's key from either copy, or generates one if neither
 // exists. It writes nothing and returns the names of the copies to be written.
