@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -19,6 +20,9 @@ import (
 const checkpointTime = 1_800_000_000_000
 
 var allKinds = []content.Kind{content.KindHeader, content.KindBody, content.KindReceipts, content.KindBlock}
+
+// otherEncoder gives other bytes than the encoder of package content.
+var otherEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()

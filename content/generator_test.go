@@ -205,7 +205,8 @@ func (g *generator) addByteMutations() {
 // addPayload adds the subject's envelope with piece as its correctly compressed body or receipts.
 func (g *generator) addPayload(name string, kind content.Kind, piece []byte) {
 	g.addEdited(name, "invalid "+kind.String(), kind, func(r *content.Reply) {
-		r.Payload = encodePayload(g.t, content.KindBody, ledger.Block{Body: piece})
+		compressed := otherEncoder.EncodeAll(piece, nil)
+		r.Payload = append(testmesh.EncodeWholeManifest(len(compressed), len(piece)), compressed...)
 	})
 }
 
@@ -251,9 +252,9 @@ func (g *generator) addEncodingForgeries() {
 	g.addPayload("body: size with a leading zero", content.KindBody, slices.Concat([]byte{block.Body[0] + 1, 0}, block.Body[1:]))
 	g.addPayload("body: empty", content.KindBody, nil)
 	g.addPayload("body: exceeds the size limit", content.KindBody, make([]byte, ledger.MaxPieceSize+1))
-	g.vectors["body: exceeds the size limit"].Error = "decompress payload"
+	g.vectors["body: exceeds the size limit"].Error = "decoded size"
 	g.addPayload("receipts: millions of items", content.KindReceipts, g.encodeValue([]rlp.RawValue{bytes.Repeat([]byte{0xc0}, 30<<20)}))
-	g.addEdited("block: body length exceeds the payload", "body length", content.KindBlock, func(r *content.Reply) { r.Payload[0] = 0xff })
+	g.addEdited("block: manifest length exceeds the payload", "ends inside its manifest", content.KindBlock, func(r *content.Reply) { r.Payload[0] = 0xff })
 
 	for name, edit := range map[string]func(fields []any) []any{
 		"extra field":              func(fields []any) []any { return append(fields, uint(0)) },

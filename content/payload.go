@@ -2,106 +2,87 @@ package content
 
 import (
 	"bytes"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
+	"slices"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-const (
-	// MaxPayloadSize bounds a compressed payload: two incompressible pieces and their framing.
-	MaxPayloadSize = 2*ledger.MaxPieceSize + 1<<16
-	// compressionWindow covers a typical piece, and bounds an encoder's memory.
-	compressionWindow = 256 << 10
-	bodyLengthSize    = 4
-)
+// MaxPayloadSize bounds a payload: two incompressible pieces and their manifests.
+const MaxPayloadSize = 2 * (MaxManifestSize + ledger.MaxPieceSize + ledger.MaxPieceSize/expansionDivisor + ledger.MaxSegmentCount*frameAllowance)
 
-// The constructors fail only on invalid options, and these are constants.
-var (
-	// A pool, unlike one shared encoder, frees its 1.4 MB when a node is idle.
-	encoders = sync.Pool{New: func() any {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithWindowSize(compressionWindow),
-			zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(1))
-		return encoder
-	}}
-	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(ledger.MaxPieceSize), zstd.WithDecoderConcurrency(0))
-		return decoder
-	})
-)
-
-// EncodeBlockPayload returns the payload of KindBlock: the big-endian uint32
-// length of the compressed body, the compressed body and the compressed receipts.
+// EncodeBlockPayload returns the payload of KindBlock: the manifests of the body
+// and of the receipts, then the segments of each.
 func EncodeBlockPayload(block ledger.Block) []byte {
-	const framingAllowance = 256
-	payload := bytes.NewBuffer(make([]byte, bodyLengthSize, len(block.Body)+len(block.Receipts)+framingAllowance))
-	compressPiece(payload, block.Body)
-	binary.BigEndian.PutUint32(payload.Bytes(), uint32(payload.Len()-bodyLengthSize))
-	compressPiece(payload, block.Receipts)
-	if payload.Len() < payload.Cap()*3/4 {
-		return bytes.Clone(payload.Bytes()) // A cache counts the length, and would retain the unused capacity.
+	segments := bytes.NewBuffer(make([]byte, 0, computeMaxCompressedSize(len(block.Body)+len(block.Receipts))))
+	bodyManifest := compressPiece(segments, ledger.Transactions, block.Body)
+	receiptsManifest := compressPiece(segments, ledger.Receipts, block.Receipts)
+	return slices.Concat(bodyManifest, receiptsManifest, segments.Bytes())
+}
+
+// compressPiece writes the segments of piece to output, and returns its manifest.
+func compressPiece(output *bytes.Buffer, list ledger.List, piece []byte) []byte {
+	outline, segments := list.SplitPiece(piece)
+	entries := make([]manifestEntry, len(segments))
+	for index, segment := range segments {
+		offset := output.Len()
+		compressSegment(output, segment)
+		entries[index] = manifestEntry{uint64(output.Len() - offset), uint64(len(segment)), uint64(outline.ItemCounts[index])}
 	}
-	return payload.Bytes()
+	return encodePieceManifest(entries, outline.References)
 }
 
-func compressPiece(output *bytes.Buffer, piece []byte) {
-	encoder := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(encoder)
-	// Writing to a bytes.Buffer cannot fail.
-	encoder.ResetContentSize(output, int64(len(piece)))
-	_, _ = encoder.Write(piece)
-	_ = encoder.Close()
+// SliceBlockPayload returns the two subslices of a KindBlock payload whose
+// concatenation is the payload of kind. It allocates nothing.
+func SliceBlockPayload(kind Kind, payload []byte) (manifest, segments []byte, err error) {
+	pieces, segments, err := splitManifests(KindBlock, payload)
+	if err != nil {
+		return nil, nil, describeTruncation(err, payload)
+	}
+	bodySize, err := sumSegmentSizes(pieces[0])
+	if err != nil {
+		return nil, nil, err
+	}
+	if bodySize > len(segments) {
+		return nil, nil, fmt.Errorf("body segments have %d bytes, which exceeds the payload of %d", bodySize, len(payload))
+	}
+	switch kind {
+	case KindBody:
+		return pieces[0], segments[:bodySize], nil
+	case KindReceipts:
+		return pieces[1], segments[bodySize:], nil
+	case KindBlock:
+		return payload[:len(payload)-len(segments)], segments, nil
+	default:
+		return nil, nil, nil
+	}
 }
 
-// SplitBlockPayload returns the payloads of KindBody and KindReceipts, which
-// are subslices of a KindBlock payload.
+// SplitBlockPayload copies the payloads of KindBody and KindReceipts out of a KindBlock payload.
 func SplitBlockPayload(payload []byte) (body, receipts []byte, err error) {
-	if len(payload) < bodyLengthSize {
-		return nil, nil, errors.New("block payload is shorter than its length field")
-	}
-	bodyLength, pieces := binary.BigEndian.Uint32(payload), payload[bodyLengthSize:]
-	if uint64(bodyLength) > uint64(len(pieces)) {
-		return nil, nil, fmt.Errorf("body length %d exceeds the block payload of %d bytes", bodyLength, len(payload))
-	}
-	return pieces[:bodyLength], pieces[bodyLength:], nil
+	bodyManifest, bodySegments, _ := SliceBlockPayload(KindBody, payload) // The error does not depend on the kind.
+	receiptsManifest, receiptsSegments, err := SliceBlockPayload(KindReceipts, payload)
+	return slices.Concat(bodyManifest, bodySegments), slices.Concat(receiptsManifest, receiptsSegments), err
 }
 
 // DecodePayload decompresses the pieces in the payload of a header, body,
 // receipt list or block. It does not verify them.
-func DecodePayload(kind Kind, payload []byte) (block ledger.Block, err error) {
-	switch kind {
-	case KindBody:
-		block.Body, err = decompressPiece(payload)
-	case KindReceipts:
-		block.Receipts, err = decompressPiece(payload)
-	case KindBlock:
-		var body, receipts []byte
-		if body, receipts, err = SplitBlockPayload(payload); err != nil {
-			return block, err
-		}
-		if block.Body, err = decompressPiece(body); err != nil {
-			return block, err
-		}
-		block.Receipts, err = decompressPiece(receipts)
-	default:
-		if len(payload) > 0 {
-			err = fmt.Errorf("unexpected payload of %d bytes for a %v", len(payload), kind)
-		}
+func DecodePayload(kind Kind, payload []byte) (ledger.Block, error) {
+	if kind >= KindTile {
+		return ledger.Block{}, fmt.Errorf("the payload of a %v has no pieces", kind)
 	}
-	return block, err
-}
-
-func decompressPiece(compressed []byte) ([]byte, error) {
-	piece, err := getDecoder().DecodeAll(compressed, nil)
+	manifest, err := parseWholePayload(kind, payload)
 	if err != nil {
-		return nil, fmt.Errorf("decompress payload: %w", err)
+		return ledger.Block{}, err
 	}
-	return piece, nil
+	segments := make([][]byte, len(manifest.Segments))
+	for index, segment := range manifest.Segments {
+		if segments[index], err = decompressSegment(segment.slicePayload(payload), segment.DecodedSize); err != nil {
+			return ledger.Block{}, err
+		}
+	}
+	return manifest.joinSegments(segments), nil
 }
 
 // DecodeHashes splits concatenated hashes: a proof, or the payload of KindTile.

@@ -140,53 +140,70 @@ func (e *Evidence) TileProof() []ledger.Hash {
 	return e.proof[:commitment.TileHeight]
 }
 
-// VerifyPayload decompresses payload and checks it against the evidence.
-func (e *Evidence) VerifyPayload(payload []byte) (*Piece, error) {
+// VerifyManifest checks the manifest at the start of a payload, of which prefix
+// may be any leading part. It returns ErrShortPrefix, in constant time, until
+// prefix has the whole manifest. It does not retain prefix.
+func (e *Evidence) VerifyManifest(prefix []byte) (*Manifest, error) {
 	if !e.IsComplete() {
-		return nil, cmp.Or(e.headerErr, errors.New("reply has no proven header"))
+		return nil, e.explainMissingHeader()
 	}
-	piece := &Piece{Number: e.Number, Hash: e.Hash, Finalized: e.IsFinalized()}
-	var err error
-	if e.kind == KindTile {
-		piece.TileHashes, err = e.verifyTile(payload)
-	} else {
-		piece.Block, err = VerifyBlockPayload(e.header, e.kind, payload)
-		piece.Header = e.rawHeader
-	}
-	if errors.Is(err, ErrForged) {
-		err = fmt.Errorf("invalid %v %d: %w", e.kind, e.Number, err)
+	manifest, err := parseManifest(e.ID(), e.kind, prefix)
+	if err == nil {
+		err = manifest.bindEvidence(e)
 	}
 	if err != nil {
-		return nil, err
+		return nil, e.markInvalid(err)
 	}
-	return piece, nil
+	return manifest, nil
 }
 
-func (e *Evidence) verifyTile(payload []byte) ([]ledger.Hash, error) {
-	hashes, err := DecodeHashes(payload)
-	if err == nil {
-		err = e.Checkpoint.CheckTile(e.Number, hashes, e.proof)
+// VerifyPayload decompresses a whole payload and checks it against the evidence.
+func (e *Evidence) VerifyPayload(payload []byte) (*Piece, error) {
+	if !e.IsComplete() {
+		return nil, e.explainMissingHeader()
 	}
-	return hashes, markForged(err)
+	manifest, err := parseWholePayload(e.kind, payload)
+	if err == nil {
+		err = manifest.bindEvidence(e)
+	}
+	if err != nil {
+		return nil, e.markInvalid(err)
+	}
+	var set SegmentSet
+	for index, segment := range manifest.Segments {
+		verified, err := manifest.VerifySegment(index, segment.slicePayload(payload))
+		if err != nil {
+			return nil, set.ExplainError(err)
+		}
+		set.Add(verified)
+	}
+	return manifest.AssemblePiece(&set)
 }
 
 // VerifyBlockPayload decompresses the pieces in a payload of the given kind, and
 // checks them against an authenticated header. The result has no Header.
 func VerifyBlockPayload(header *types.Header, kind Kind, payload []byte) (ledger.Block, error) {
-	block, err := DecodePayload(kind, payload)
-	switch {
-	case err != nil:
-	case kind == KindBody:
-		err = ledger.VerifyBody(header, block.Body)
-	case kind == KindReceipts:
-		err = ledger.VerifyReceipts(header, block.Receipts)
-	case kind == KindBlock:
-		err = ledger.VerifyBodyAndReceipts(header, block)
+	evidence := Evidence{kind: kind, header: header}
+	if header.Number != nil {
+		evidence.Number = header.Number.Uint64()
 	}
+	piece, err := evidence.VerifyPayload(payload)
 	if err != nil {
-		return ledger.Block{}, markForged(err, ledger.ErrUpgradeRequired, ledger.ErrUnknownLayout)
+		return ledger.Block{}, err
 	}
-	return block, nil
+	return piece.Block, nil
+}
+
+func (e *Evidence) explainMissingHeader() error {
+	return cmp.Or(e.headerErr, errors.New("reply has no proven header"))
+}
+
+// markInvalid marks an error in a payload as forgery, unless an honest peer can cause it.
+func (e *Evidence) markInvalid(err error) error {
+	if err = markForged(err, ErrShortPrefix, ledger.ErrUnknownLayout); errors.Is(err, ErrForged) {
+		return fmt.Errorf("invalid %v %d: %w", e.kind, e.Number, err)
+	}
+	return err
 }
 
 // markForged wraps err in ErrForged, unless it is nil or matches one of honestCauses.

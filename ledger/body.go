@@ -38,6 +38,11 @@ func VerifyBody(header *types.Header, body []byte) error {
 	if err := checkRoot("transactions root", roots.Transactions, header.TxHash); err != nil {
 		return err
 	}
+	return roots.checkTrailer(header)
+}
+
+// checkTrailer compares the roots of the fields after the transactions with header.
+func (roots *BodyRoots) checkTrailer(header *types.Header) error {
 	if err := checkRoot("ommers hash", roots.Ommers, header.UncleHash); err != nil {
 		return err
 	}
@@ -65,26 +70,30 @@ func ComputeBodyRoots(body []byte) (BodyRoots, error) {
 }
 
 func (h *hasher) hashBody(body []byte) (roots BodyRoots, err error) {
-	fields, err := unwrapPiece(body)
+	transactions, trailer, err := Transactions.unwrapItems(body)
 	if err != nil {
 		return roots, err
 	}
-	transactions, fields, err := rlp.SplitList(fields)
-	if err != nil {
+	if roots, err = h.hashTrailer(trailer); err != nil {
+		return roots, err
+	}
+	if roots.Transactions, err = h.hashList(transactions, splitTransaction, nil); err != nil {
 		return roots, fmt.Errorf("transactions: %w", err)
 	}
-	ommers, fields, err := splitEncodedList(fields)
+	return roots, nil
+}
+
+// hashTrailer returns the roots of the fields after the transactions.
+func (h *hasher) hashTrailer(trailer []byte) (roots BodyRoots, err error) {
+	ommers, withdrawals, err := splitEncodedList(trailer)
 	if err != nil {
 		return roots, fmt.Errorf("ommers: %w", err)
 	}
-	roots.HasWithdrawals = len(fields) > 0
+	roots.HasWithdrawals = len(withdrawals) > 0
 	if roots.HasWithdrawals {
-		if roots.Withdrawals, err = h.hashWithdrawals(fields); err != nil {
+		if roots.Withdrawals, err = h.hashWithdrawals(withdrawals); err != nil {
 			return roots, fmt.Errorf("withdrawals: %w", err)
 		}
-	}
-	if roots.Transactions, err = h.hashList(transactions, splitTransaction); err != nil {
-		return roots, fmt.Errorf("transactions: %w", err)
 	}
 	roots.Ommers = h.keccak.HashMessage(keccak.Message{Suffix: ommers})
 	return roots, nil
@@ -95,7 +104,7 @@ func (h *hasher) hashWithdrawals(encoded []byte) (Hash, error) {
 	if err != nil {
 		return Hash{}, err
 	}
-	return h.hashList(withdrawals, splitWithdrawal)
+	return h.hashList(withdrawals, splitWithdrawal, nil)
 }
 
 // splitTransaction implements splitFunc. The trie does not commit to the string

@@ -21,6 +21,7 @@ var hasherPool = sync.Pool{New: func() any { return &hasher{keccak: keccak.NewHa
 
 // releaseHasher returns h to the pool without references to the caller's input.
 func releaseHasher(h *hasher) {
+	h.nodeStack = h.nodeStack[:0]
 	h.leaves.resetBatch()
 	h.blooms.resetBatch()
 	hasherPool.Put(h)

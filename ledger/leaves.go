@@ -33,7 +33,7 @@ func (b *leafBatch) resetBatch() {
 func (t *listTrie) hashNextLeaves() error {
 	batch, first := &t.leaves, t.readCount
 	batch.resetBatch()
-	for ; t.readCount < min(first+leafBatchSize, t.itemCount); t.readCount++ {
+	for ; t.readCount < min(first+leafBatchSize, t.itemCount-t.omittedCount); t.readCount++ {
 		value, rest, err := t.split(t.unreadItems)
 		if err != nil {
 			return fmt.Errorf("item %d: %w", t.readCount, err)

@@ -20,8 +20,10 @@
 // hash. Roots are computed from the encoded items, so transactions and receipts
 // of unknown types verify. Decoding them gives ErrUpgradeRequired.
 //
-// All functions are safe for concurrent use, and none modifies or retains its
-// arguments.
+// A Layout verifies a piece one segment at a time, and VerifyItems one item at a time.
+//
+// All functions are safe for concurrent use, and none modifies its arguments or,
+// unless it says so, retains them.
 package ledger
 
 import (

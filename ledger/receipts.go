@@ -31,7 +31,7 @@ func ComputeReceiptsRoot(receipts []byte) (Hash, types.Bloom, error) {
 	h := hasherPool.Get().(*hasher)
 	defer releaseHasher(h)
 	h.blooms.union = types.Bloom{}
-	root, err := h.hashList(items, h.splitReceipt)
+	root, err := h.hashList(items, h.splitReceipt, nil)
 	if err != nil {
 		return Hash{}, types.Bloom{}, wrapMalformed("receipts", err)
 	}

@@ -23,6 +23,27 @@ func unwrapList(encoded []byte) ([]byte, error) {
 	return content, err
 }
 
+// countItems returns the number of concatenated RLP values in items.
+func countItems(items []byte) (count int, err error) {
+	for ; len(items) > 0; count++ {
+		if count == MaxItemCount {
+			return 0, fmt.Errorf("item count exceeds the limit of %d", MaxItemCount)
+		}
+		if _, _, items, err = rlp.Split(items); err != nil {
+			return 0, fmt.Errorf("item %d: %w", count, err)
+		}
+	}
+	return count, nil
+}
+
+// skipItems returns what follows the first count RLP values of items, which must be valid.
+func skipItems(items []byte, count int) []byte {
+	for range count {
+		_, _, items, _ = rlp.Split(items)
+	}
+	return items
+}
+
 // splitEncodedList is rlp.SplitList, except that the list keeps its prefix.
 func splitEncodedList(input []byte) (encoded, rest []byte, err error) {
 	if _, rest, err = rlp.SplitList(input); err != nil {

@@ -1,16 +1,21 @@
 package ledger
 
 import (
-	"fmt"
 	"math/bits"
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/nuvola-mesh/nuvola/internal/rlpprefix"
 	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
+)
+
+const (
+	// branchWidth is the number of children of a branch node.
+	branchWidth = 16
+	// maxReferenceSize is that of a hash in an RLP string. An embedded node is shorter.
+	maxReferenceSize = 1 + common.HashLength
 )
 
 // trieKey is the RLP encoding of an item index, aligned to the high bits.
@@ -72,34 +77,42 @@ type listTrie struct {
 	*hasher
 	split     splitFunc
 	itemCount int
-	// unreadItems holds the items from index readCount on.
-	unreadItems []byte
-	readCount   int
+	// unreadItems holds the items from index readCount on, without the last omittedCount.
+	unreadItems             []byte
+	readCount, omittedCount int
+	// proof, if not nil, collects the nodes that are pushed.
+	proof *proofBuilder
 }
 
-// hashList returns the trie root of the concatenated RLP values in items.
-func (h *hasher) hashList(items []byte, split splitFunc) (Hash, error) {
-	trie := listTrie{hasher: h, split: split, unreadItems: items}
-	for rest := items; len(rest) > 0; trie.itemCount++ {
-		if trie.itemCount == MaxItemCount {
-			return Hash{}, fmt.Errorf("item count exceeds the limit of %d", MaxItemCount)
-		}
-		var err error
-		if _, _, rest, err = rlp.Split(rest); err != nil {
-			return Hash{}, fmt.Errorf("item %d: %w", trie.itemCount, err)
-		}
+// trieNode is the node that holds ranks [start, end), whose keys share their first depth nibbles.
+type trieNode struct{ start, end, depth int }
+
+// hashList returns the trie root of the concatenated RLP values in items. proof may be nil.
+func (h *hasher) hashList(items []byte, split splitFunc, proof *proofBuilder) (Hash, error) {
+	itemCount, err := countItems(items)
+	if err != nil || itemCount == 0 {
+		return types.EmptyRootHash, err
 	}
-	if trie.itemCount == 0 {
-		return types.EmptyRootHash, nil
-	}
-	h.nodeStack = h.nodeStack[:0]
-	if err := trie.pushNode(0, trie.itemCount, 0); err != nil {
+	trie := listTrie{hasher: h, split: split, itemCount: itemCount, unreadItems: items, proof: proof}
+	if err := trie.pushNode(trieNode{end: itemCount}); err != nil {
 		return Hash{}, err
 	}
-	if reference := h.nodeStack; len(reference) < common.HashLength {
-		return h.keccak.HashMessage(keccak.Message{Suffix: reference}), nil // A root is hashed however short it is.
+	return h.popRoot(), nil
+}
+
+// popRoot empties nodeStack, which holds one reference, and returns the hash of that node.
+func (h *hasher) popRoot() Hash {
+	reference := h.popReference()
+	if len(reference) < common.HashLength {
+		return h.keccak.HashMessage(keccak.Message{Suffix: reference}) // A root is hashed however short it is.
 	}
-	return Hash(h.nodeStack[1:]), nil
+	return Hash(reference[1:])
+}
+
+// popReference empties nodeStack, which holds one reference. The result is valid until the next push.
+func (h *hasher) popReference() (reference []byte) {
+	reference, h.nodeStack = h.nodeStack, h.nodeStack[:0]
+	return reference
 }
 
 func (t *listTrie) getRank(index int) int {
@@ -140,65 +153,75 @@ func (t *listTrie) getLeafDepth(index int) (depth int) {
 	return depth
 }
 
-// pushNode pushes the reference to the node that holds ranks [start, end), whose
-// keys share their first depth nibbles.
-func (t *listTrie) pushNode(start, end, depth int) error {
-	if end-start == 1 {
-		return t.pushLeaf(t.getIndex(start))
+// pushNode computes the reference to node from its items, and pushes it.
+func (t *listTrie) pushNode(node trieNode) error {
+	if node.end-node.start == 1 {
+		return t.pushLeaf(node)
 	}
-	key := t.getKey(start)
-	branchDepth := key.countCommonNibbles(t.getKey(end - 1))
-	if branchDepth == depth {
-		return t.pushBranch(start, end, depth)
+	return t.pushParent(node, t.pushNode)
+}
+
+// pushParent pushes the reference to a branch, or to an extension above a branch.
+func (t *listTrie) pushParent(node trieNode, pushChild func(trieNode) error) error {
+	key := t.getKey(node.start)
+	branchDepth := key.countCommonNibbles(t.getKey(node.end - 1))
+	if branchDepth == node.depth {
+		return t.pushBranch(node, pushChild)
 	}
 	offset := len(t.nodeStack)
-	t.nodeStack = key.appendPath(t.nodeStack, extensionFlag, depth, branchDepth)
-	if err := t.pushBranch(start, end, branchDepth); err != nil {
+	t.nodeStack = key.appendPath(t.nodeStack, extensionFlag, node.depth, branchDepth)
+	if err := t.pushBranch(trieNode{node.start, node.end, branchDepth}, pushChild); err != nil {
 		return err
 	}
-	t.finishNode(offset)
+	t.finishNode(node, offset)
 	return nil
 }
 
-func (t *listTrie) pushBranch(start, end, depth int) error {
-	offset := len(t.nodeStack)
-	for nibble := range byte(16) {
-		leafCount := sort.Search(end-start, func(i int) bool { return t.getKey(start+i).getNibble(depth) > nibble })
+func (t *listTrie) pushBranch(node trieNode, pushChild func(trieNode) error) error {
+	offset, start := len(t.nodeStack), node.start
+	for nibble := range byte(branchWidth) {
+		leafCount := sort.Search(node.end-start, func(i int) bool { return t.getKey(start+i).getNibble(node.depth) > nibble })
 		if leafCount == 0 {
 			t.nodeStack = append(t.nodeStack, stringTag)
-		} else if err := t.pushNode(start, start+leafCount, depth+1); err != nil {
+		} else if err := pushChild(trieNode{start, start + leafCount, node.depth + 1}); err != nil {
 			return err
 		}
 		start += leafCount
 	}
 	t.nodeStack = append(t.nodeStack, stringTag) // No key is a prefix of another, so a branch has no value.
-	t.finishNode(offset)
+	t.finishNode(node, offset)
 	return nil
 }
 
-func (t *listTrie) pushLeaf(index int) error {
+func (t *listTrie) pushLeaf(node trieNode) error {
+	index := t.getIndex(node.start)
 	if index >= t.readCount {
 		if err := t.hashNextLeaves(); err != nil {
 			return err
 		}
 	}
-	offset := index % leafBatchSize
-	t.nodeStack = appendReference(t.nodeStack, t.leaves.nodes[offset], t.leaves.digests[offset])
+	offset := index - (t.readCount - len(t.leaves.nodes))
+	t.pushReference(node, t.leaves.nodes[offset], t.leaves.digests[offset])
 	return nil
 }
 
-// finishNode replaces the node content in nodeStack[offset:] with its reference.
-func (h *hasher) finishNode(offset int) {
-	content := h.nodeStack[offset:]
-	h.encodedNode = append(rlpprefix.Append(h.encodedNode[:0], listTag, len(content)), content...)
-	node := keccak.Message{Suffix: h.encodedNode}
-	h.nodeStack = appendReference(h.nodeStack[:offset], node, h.keccak.HashMessage(node))
+// finishNode replaces the content of node in nodeStack[offset:] with its reference.
+func (t *listTrie) finishNode(node trieNode, offset int) {
+	content := t.nodeStack[offset:]
+	t.encodedNode = append(rlpprefix.Append(t.encodedNode[:0], listTag, len(content)), content...)
+	encoded := keccak.Message{Suffix: t.encodedNode}
+	t.nodeStack = t.nodeStack[:offset]
+	t.pushReference(node, encoded, t.keccak.HashMessage(encoded))
 }
 
-// appendReference appends node if it is under 32 bytes, otherwise its digest.
-func appendReference(output []byte, node keccak.Message, digest Hash) []byte {
-	if node.Size() < common.HashLength {
-		return append(append(output, node.Prefix...), node.Suffix...)
+// pushReference pushes encoded if it is under 32 bytes, otherwise its digest.
+func (t *listTrie) pushReference(node trieNode, encoded keccak.Message, digest Hash) {
+	if t.proof != nil {
+		t.proof.addNode(t.getKey(node.start), node.depth, encoded)
 	}
-	return append(rlpprefix.Append(output, stringTag, len(digest)), digest[:]...)
+	if encoded.Size() < common.HashLength {
+		t.nodeStack = append(append(t.nodeStack, encoded.Prefix...), encoded.Suffix...)
+	} else {
+		t.nodeStack = append(rlpprefix.Append(t.nodeStack, stringTag, len(digest)), digest[:]...)
+	}
 }

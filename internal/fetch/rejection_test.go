@@ -1,7 +1,6 @@
 package fetch_test
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -169,12 +168,12 @@ func TestDisputedSizeWastesLessThanThePayload(t *testing.T) {
 func TestValidEncodingWithAnotherHoldersTagBansNoHonestHolder(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		f := newFixture(t, mesh, 200_000)
-		body, receipts, err := content.SplitBlockPayload(f.history.Records[0].Payload)
-		testmesh.RequireNoError(t, err)
+		_, body := f.history.Records[0].SplitPayload(content.KindBody)
+		receiptsManifest, receipts := f.history.Records[0].SplitPayload(content.KindReceipts)
 		newPaddedHolder := func(paddedBody []byte) behavior {
 			script := f.newHolder()
 			script.held = new(*script.held)
-			script.held.Payload = slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(paddedBody))), paddedBody, receipts)
+			script.held.Payload = slices.Concat(testmesh.EncodeWholeManifest(len(paddedBody), len(f.history.Blocks[0].Body)), receiptsManifest, paddedBody, receipts)
 			return script
 		}
 		emptySkippableFrame := []byte{0x50, 0x2a, 0x4d, 0x18, 0, 0, 0, 0}

@@ -3,9 +3,10 @@
 //
 //	format (1) | number (8) | proof count (1) | header length (4) | proof | header | payload
 //
-// Format 1 is a block: the proof is its 0 or 8 in-tile hashes, and the payload
+// Format 3 is a block: the proof is its 0 or 8 in-tile hashes, and the payload
 // is that of content.KindBlock. Format 2 is a tile: the number is its index,
 // the payload is its hashes, and it has no proof or header. Integers are big-endian.
+// Format 1, a block without segments, occurs only on disk; see DecodeStored.
 package record
 
 import (
@@ -22,9 +23,11 @@ import (
 )
 
 const (
-	formatBlock = 1
-	formatTile  = 2
-	hashSize    = len(ledger.Hash{})
+	formatUnsegmentedBlock = 1
+	formatTile             = 2
+	formatBlock            = 3
+
+	hashSize = len(ledger.Hash{})
 )
 
 // Record is a block or a tile in compressed form. Its slices are never modified.
@@ -63,17 +66,39 @@ func (r *Record) GetSize() int {
 
 // Encode returns the record in the layout of the package comment.
 func (r *Record) Encode() []byte {
-	prefix := []byte{formatBlock}
 	if r.IsTile {
-		prefix[0] = formatTile
+		return r.encodeFields(formatTile)
 	}
-	prefix = append(binary.BigEndian.AppendUint64(prefix, r.Number), byte(len(r.TileProof)))
+	return r.encodeFields(formatBlock)
+}
+
+func (r *Record) encodeFields(format uint8) []byte {
+	prefix := append(binary.BigEndian.AppendUint64([]byte{format}, r.Number), byte(len(r.TileProof)))
 	prefix = binary.BigEndian.AppendUint32(prefix, uint32(len(r.Header)))
 	return slices.Concat(commitment.AppendHashes(prefix, r.TileProof), r.Header, r.Payload)
 }
 
-// Decode parses a record without verifying it. The result shares memory with encoded.
+// Decode parses a record from a peer without verifying it. The result shares memory with encoded.
 func Decode(encoded []byte) (*Record, error) {
+	decoded, format, err := decodeFields(encoded)
+	if err != nil {
+		return nil, err
+	}
+	switch proofCount := len(decoded.TileProof); {
+	case format == formatTile && proofCount == 0 && len(decoded.Header) == 0 && len(decoded.Payload) == commitment.TileSize*hashSize:
+		return decoded, nil
+	case format == formatBlock && (proofCount == 0 || proofCount == commitment.TileHeight):
+		if _, _, err := content.SliceBlockPayload(content.KindBlock, decoded.Payload); err != nil {
+			return nil, err
+		}
+		return decoded, nil
+	default:
+		return nil, fmt.Errorf("invalid record: format %d with %d proof hashes and %d payload bytes", format, proofCount, len(decoded.Payload))
+	}
+}
+
+// decodeFields is the inverse of encodeFields.
+func decodeFields(encoded []byte) (*Record, uint8, error) {
 	var (
 		input              = cryptobyte.String(encoded)
 		decoded            Record
@@ -84,35 +109,45 @@ func Decode(encoded []byte) (*Record, error) {
 	if !input.ReadUint8(&format) || !input.ReadUint64(&decoded.Number) || !input.ReadUint8(&proofCount) ||
 		!input.ReadUint32(&headerLength) || !input.ReadBytes(&proof, int(proofCount)*hashSize) ||
 		!input.ReadBytes(&decoded.Header, int(headerLength)) {
-		return nil, fmt.Errorf("record of %d bytes is truncated", len(encoded))
+		return nil, 0, fmt.Errorf("record of %d bytes is truncated", len(encoded))
 	}
 	decoded.IsTile, decoded.TileProof, decoded.Payload = format == formatTile, commitment.SplitHashes(proof), input
-	switch {
-	case format == formatTile && proofCount == 0 && headerLength == 0 && len(input) == commitment.TileSize*hashSize:
-		return &decoded, nil
-	case format == formatBlock && (proofCount == 0 || proofCount == commitment.TileHeight):
-		if _, _, err := content.SplitBlockPayload(input); err != nil {
-			return nil, err
-		}
-		return &decoded, nil
-	default:
-		return nil, fmt.Errorf("invalid record: format %d with %d proof hashes and %d payload bytes", format, proofCount, len(input))
-	}
+	return &decoded, format, nil
 }
 
-// GetPayload returns the payload that answers a request of the given kind.
+// SplitPayload returns the two subslices of Payload whose concatenation answers a request of the given kind.
+func (r *Record) SplitPayload(kind content.Kind) (manifest, segments []byte) {
+	switch {
+	case !r.IsTile:
+		manifest, segments, _ = content.SliceBlockPayload(kind, r.Payload) // Decode has checked the payload.
+	case kind == content.KindTile:
+		segments = r.Payload
+	}
+	return manifest, segments
+}
+
+// GetPayload returns the payload that answers a request of the given kind. That of a body or of receipts is a copy.
 func (r *Record) GetPayload(kind content.Kind) []byte {
 	if kind == content.KindBlock || kind == content.KindTile {
 		return r.Payload
 	}
-	body, receipts, _ := content.SplitBlockPayload(r.Payload) // A tile yields nothing.
-	switch kind {
-	case content.KindBody:
-		return body
-	case content.KindReceipts:
-		return receipts
-	default:
+	return slices.Concat(r.SplitPayload(kind))
+}
+
+// GetPayloadRange returns the bytes of GetPayload at offsets [start, end), as far as
+// they exist. It copies only a range that spans the end of the manifest.
+func (r *Record) GetPayloadRange(kind content.Kind, start, end int) []byte {
+	manifest, segments := r.SplitPayload(kind)
+	start, end = max(start, 0), min(end, len(manifest)+len(segments))
+	switch {
+	case start >= end:
 		return nil
+	case end <= len(manifest):
+		return manifest[start:end]
+	case start >= len(manifest):
+		return segments[start-len(manifest) : end-len(manifest)]
+	default:
+		return slices.Concat(manifest[start:], segments[:end-len(manifest)])
 	}
 }
 

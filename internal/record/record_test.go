@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -51,7 +52,12 @@ func TestVerifyYieldsOnlyTheOriginal(t *testing.T) {
 			return err
 		}
 		const skippableZstdFrame = "\x50\x2a\x4d\x18\x03\x00\x00\x00pad"
-		testmesh.RequireNoError(t, verifyEncoded(append(bytes.Clone(original), skippableZstdFrame...)))
+		padded := *history.Records[1]
+		bodyManifest, body := padded.SplitPayload(content.KindBody)
+		_, receipts := padded.SplitPayload(content.KindReceipts)
+		receipts = append(bytes.Clone(receipts), skippableZstdFrame...)
+		padded.Payload = slices.Concat(bodyManifest, testmesh.EncodeWholeManifest(len(receipts), len(history.Blocks[1].Receipts)), body, receipts)
+		testmesh.RequireNoError(t, verifyEncoded(padded.Encode()))
 		for index := range original {
 			mutated := bytes.Clone(original)
 			mutated[index] ^= 1

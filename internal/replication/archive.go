@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -23,6 +24,8 @@ type Archive struct {
 	RankLimit  atomic.Uint32
 
 	withdrawals withdrawals
+	// rewriteMutex keeps two rewrites of a record from undoing each other.
+	rewriteMutex sync.Mutex
 }
 
 // GetState returns the node's commitment state.
@@ -46,13 +49,13 @@ func (a *Archive) Covers(position uint64) bool {
 	return a.GetDistance(position) <= a.Radius()
 }
 
-// ReadRecord returns a stored record.
+// ReadRecord returns a stored record in the current format.
 func (a *Archive) ReadRecord(id content.ID) (*record.Record, error) {
 	encoded, err := a.Get(id)
 	if err != nil {
 		return nil, err
 	}
-	return record.Decode(encoded)
+	return record.DecodeStored(encoded)
 }
 
 // WriteRecords durably stores verified records, after the state that proves
@@ -66,23 +69,63 @@ func (a *Archive) WriteRecords(records []*record.Record) []error {
 	}
 	batch := make([]store.Record, len(records))
 	for index, verified := range records {
-		batch[index] = store.Record{ID: verified.ID(), Data: verified.Encode()}
-		if !verified.IsTile && len(verified.TileProof) == 0 {
-			batch[index].Tag = verified.Number + 1
-		}
+		batch[index] = encodeRecord(verified)
 	}
 	return a.Put(batch)
 }
 
-// GetUnprovenNumber returns the number of a stored block that has no in-tile
-// proof yet. Its store tag is that number plus 1, and any other record's is 0.
-func GetUnprovenNumber(entry store.Entry) (uint64, bool) {
-	return entry.Tag - 1, entry.Tag != 0
+// currentFormatTag is set in the store tag of each record that is known to have the current
+// format. The other bits are 0, or the number plus 1 of a block without its in-tile proof.
+const currentFormatTag = 1 << 63
+
+func encodeRecord(verified *record.Record) store.Record {
+	encoded := store.Record{ID: verified.ID(), Tag: currentFormatTag, Data: verified.Encode()}
+	if !verified.IsTile && len(verified.TileProof) == 0 {
+		encoded.Tag |= verified.Number + 1
+	}
+	return encoded
 }
 
-// NewItem returns the Item of a stored record, which reads the disk on demand.
+// GetUnprovenNumber returns the number of a stored block that has no in-tile proof yet.
+func GetUnprovenNumber(entry store.Entry) (uint64, bool) {
+	tag := entry.Tag &^ currentFormatTag
+	return tag - 1, tag != 0
+}
+
+// NeedsMigration reports whether an earlier release wrote the record.
+func NeedsMigration(entry store.Entry) bool {
+	return entry.Tag&currentFormatTag == 0
+}
+
+// NewItem returns the Item of a stored record for a challenge. It reads the disk on demand.
 func (a *Archive) NewItem(entry store.Entry) Item {
 	return storedItem{a, entry}
+}
+
+// NewOfferItem is NewItem for an offer, which states the size of the current format.
+func (a *Archive) NewOfferItem(entry store.Entry) Item {
+	item := storedItem{a, entry}
+	if !NeedsMigration(entry) {
+		return item
+	}
+	return convertedItem{item, sync.OnceValues(item.ReadEncoded)}
+}
+
+// convertedItem is a record whose current format may be larger than its file.
+type convertedItem struct {
+	storedItem
+	readOnce func() ([]byte, error)
+}
+
+func (c convertedItem) Describe() wire.OfferItem {
+	encoded, _ := c.readOnce() // The sender gets the error from ReadEncoded.
+	description := c.storedItem.Describe()
+	description.Size = max(description.Size, uint32(len(encoded)))
+	return description
+}
+
+func (c convertedItem) ReadEncoded() ([]byte, error) {
+	return c.readOnce()
 }
 
 type storedItem struct {
@@ -95,7 +138,11 @@ func (s storedItem) Describe() wire.OfferItem {
 }
 
 func (s storedItem) ReadEncoded() ([]byte, error) {
-	return s.archive.Get(s.entry.ID)
+	stored, err := s.archive.ReadRecord(s.entry.ID)
+	if err != nil {
+		return nil, err
+	}
+	return stored.Encode(), nil
 }
 
 func (s storedItem) ReadCanonical() (record.Canonical, error) {

@@ -66,7 +66,6 @@ func (s *Server) findRange(request *wire.GetRange) []byte {
 	if entry == nil || entry.Tags[request.Kind] != request.Tag {
 		return nil
 	}
-	payload := entry.GetPayload(request.Kind)[:request.Tag.Size]
-	payload = payload[min(uint64(request.FirstChunk)*transport.FragmentSize, uint64(len(payload))):]
-	return payload[:min(int(request.ChunkCount)*transport.FragmentSize, len(payload))]
+	start := int(request.FirstChunk) * transport.FragmentSize
+	return entry.GetPayloadRange(request.Kind, start, start+int(request.ChunkCount)*transport.FragmentSize)
 }

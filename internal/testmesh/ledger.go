@@ -30,10 +30,23 @@ type Ledger struct {
 // NewBlock returns a valid block whose body has dataSize incompressible bytes.
 // Blocks that differ in number or dataSize have different hashes.
 func NewBlock(t testing.TB, number, dataSize int) ledger.Block {
-	data := make([]byte, dataSize)
-	_, _ = rand.NewChaCha8([32]byte{byte(number), byte(number >> 8)}).Read(data)
-	body := &types.Body{Transactions: types.Transactions{types.NewTx(&types.LegacyTx{Data: data})}}
-	receipts := types.Receipts{{Status: types.ReceiptStatusSuccessful, CumulativeGasUsed: uint64(number)}}
+	return buildBlock(t, number, dataSize, 1)
+}
+
+// NewSegmentedBlock is NewBlock with one transaction per 1,000 bytes, so that a large body has many segments.
+func NewSegmentedBlock(t testing.TB, number, dataSize int) ledger.Block {
+	return buildBlock(t, number, dataSize, max(1, dataSize/1000))
+}
+
+func buildBlock(t testing.TB, number, dataSize, transactionCount int) ledger.Block {
+	random := rand.NewChaCha8([32]byte{byte(number), byte(number >> 8)})
+	body, receipts := new(types.Body), types.Receipts{}
+	for range transactionCount {
+		data := make([]byte, dataSize/transactionCount)
+		_, _ = random.Read(data)
+		body.Transactions = append(body.Transactions, types.NewTx(&types.LegacyTx{Data: data}))
+		receipts = append(receipts, &types.Receipt{Status: types.ReceiptStatusSuccessful, CumulativeGasUsed: uint64(number)})
+	}
 	header := &types.Header{Number: big.NewInt(int64(number)), Difficulty: big.NewInt(1)}
 	block, err := ledger.EncodeBlock(types.NewBlock(header, body, receipts, trie.NewStackTrie(nil)), receipts)
 	RequireNoError(t, err)
@@ -42,9 +55,19 @@ func NewBlock(t testing.TB, number, dataSize int) ledger.Block {
 
 // NewLedger returns a ledger of hashCount hashes whose first blockCount blocks have dataSize bytes each.
 func NewLedger(t testing.TB, signers *commitmenttest.Signers, hashCount, blockCount, dataSize int) *Ledger {
+	return BuildLedger(t, signers, hashCount, blockCount, func(number int) ledger.Block { return NewBlock(t, number, dataSize) })
+}
+
+// NewSegmentedLedger is NewLedger with the blocks of NewSegmentedBlock.
+func NewSegmentedLedger(t testing.TB, signers *commitmenttest.Signers, hashCount, blockCount, dataSize int) *Ledger {
+	return BuildLedger(t, signers, hashCount, blockCount, func(number int) ledger.Block { return NewSegmentedBlock(t, number, dataSize) })
+}
+
+// BuildLedger returns a ledger of hashCount hashes whose first blockCount blocks come from newBlock.
+func BuildLedger(t testing.TB, signers *commitmenttest.Signers, hashCount, blockCount int, newBlock func(number int) ledger.Block) *Ledger {
 	built := &Ledger{Hashes: commitmenttest.GenerateHashes(1, hashCount)}
 	for number := range blockCount {
-		built.Blocks = append(built.Blocks, NewBlock(t, number, dataSize))
+		built.Blocks = append(built.Blocks, newBlock(number))
 		built.Hashes[number] = ledger.HashHeader(built.Blocks[number].Header)
 	}
 	for number, block := range built.Blocks {

@@ -26,7 +26,7 @@ const (
 
 func init() {
 	// The shared zstd decoder has a channel, which must not belong to a synctest bubble.
-	_, _ = content.DecodePayload(content.KindBlock, content.EncodeBlockPayload(ledger.Block{Body: []byte{0}}))
+	_, _ = content.DecodePayload(content.KindBlock, content.EncodeBlockPayload(ledger.Block{Body: []byte{0}, Receipts: []byte{0}}))
 }
 
 // Mesh is one test's network. Only the test's goroutine may start nodes and peers.

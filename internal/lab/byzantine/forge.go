@@ -2,7 +2,6 @@ package byzantine
 
 import (
 	"bytes"
-	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -123,11 +122,12 @@ var getBomb = sync.OnceValue(func() []byte {
 	return frame.Bytes()
 })
 
-// substituteBomb sends a decompression bomb.
+// substituteBomb sends a decompression bomb as the only segment of each piece, under the largest valid size.
 func substituteBomb(_ *handler, get *wire.Get, reply *wire.GetReply) {
 	bomb := getBomb()
-	if reply.Payload = bomb; get.Kind == content.KindBlock {
-		reply.Payload = slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(bomb))), bomb, bomb)
+	manifest, _ := rlp.EncodeToBytes([][][]uint{{{uint(len(bomb)), ledger.MaxPieceSize, 0}}, {}})
+	if reply.Payload = slices.Concat(manifest, bomb); get.Kind == content.KindBlock {
+		reply.Payload = slices.Concat(manifest, manifest, bomb, bomb)
 	}
 }
 

@@ -64,7 +64,7 @@ func CompareRecords(ctx context.Context, source *oracle.Oracle, directories []st
 }
 
 func compareRecord(ctx context.Context, source *oracle.Oracle, id content.ID, encoded []byte) error {
-	stored, err := record.Decode(encoded)
+	stored, err := record.DecodeStored(encoded)
 	switch {
 	case err != nil:
 		return err

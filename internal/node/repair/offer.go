@@ -130,7 +130,7 @@ func (r *Repairer) takeBatch(peer recipient, queue []uint64) (items []replicatio
 		if len(items) > 0 && size+entry.Size > replication.MaxBatchSize {
 			return items, size, queueIndex
 		}
-		items, size = append(items, replication.RankItem(r.Archive.NewItem(entry), neighborhood.plan.OfferRanks[offerIndex])), size+entry.Size
+		items, size = append(items, replication.RankItem(r.Archive.NewOfferItem(entry), neighborhood.plan.OfferRanks[offerIndex])), size+entry.Size
 	}
 	return items, size, len(queue)
 }

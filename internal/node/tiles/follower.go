@@ -93,12 +93,7 @@ func (f *Follower) completeProof(ctx context.Context, state *commitment.State, i
 	case tileProof == nil:
 		return nil
 	}
-	stored, err := f.Archive.ReadRecord(id)
-	if err != nil {
-		return err
-	}
-	stored.TileProof = tileProof
-	return f.Archive.WriteRecords([]*record.Record{stored})[0]
+	return f.Archive.AddTileProof(id, tileProof)
 }
 
 // resolveFinalBlock returns the hash of a final block, and its in-tile proof if the tile is full.

@@ -88,8 +88,8 @@ for (const [name, verifyPart] of [['body', verifyBody], ['receipts', verifyRecei
   test(`exactly one encoding verifies as the ${name} of a header`, () => {
     const [header, original] = [decodeHeader(PIECE.header), PIECE[name] ?? assert.fail()];
     fc.assert(fc.property(mutateEncoding(original), (input) => {
-      if (encodeHex(input) === encodeHex(original)) verifyPart(header, input, PIECE.body);
-      else assert.throws(() => verifyPart(header, input, PIECE.body), VerificationError);
+      if (encodeHex(input) === encodeHex(original)) verifyPart(header, input);
+      else assert.throws(() => verifyPart(header, input), VerificationError);
     }));
   });
 }

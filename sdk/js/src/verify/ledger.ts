@@ -11,43 +11,55 @@ import { encodeListPrefix, type Item, iterateList, parseItem, readInteger, readL
 import { computeListRoot } from './trie.js';
 
 /** Bounds the time spent on a forged list of tiny items. */
-const MAX_ITEM_COUNT = 1 << 18;
+export const MAX_ITEM_COUNT = 1 << 18;
 /** The largest type of EIP-2718. */
 const MAX_TRANSACTION_TYPE = 0x7f;
 /** The type of EIP-7702. */
 const MAX_KNOWN_TYPE = 4;
 
-export function verifyBody(header: Header, body: Uint8Array): void {
-  const [transactions, ommers, withdrawals] = readList(parseItem(body), 3);
+/** Returns the verified transactions. */
+export function verifyBody(header: Header, body: Uint8Array): Item[] {
+  const [transactionList, ...trailer] = readList(parseItem(body), 3);
+  verifyTrailer(header, trailer);
+  const transactions = readList(transactionList, MAX_ITEM_COUNT);
+  checkRoot('transactions root', computeListRoot(transactions, unwrapTransaction), header.transactionsRoot);
+  return transactions;
+}
+
+/** Checks the fields of a body that follow its transactions. */
+export function verifyTrailer(header: Header, [ommers, withdrawals]: Item[]): void {
   checkRoot('ommers hash', encodeHex(keccak_256(requireList(ommers).encoded)), header.sha3Uncles);
   const withdrawalsRoot = withdrawals && computeListRoot(readList(withdrawals, MAX_ITEM_COUNT), (item) => requireList(item).encoded);
   checkRoot('withdrawals root', withdrawalsRoot, header.withdrawalsRoot);
-  checkRoot('transactions root', computeListRoot(readList(transactions, MAX_ITEM_COUNT), unwrapTransaction), header.transactionsRoot);
 }
 
-export function verifyReceipts(header: Header, receipts: Uint8Array, verifiedBody?: Uint8Array): void {
-  const encodeReceipt = (item: Item): Uint8Array => convertFailure(() => expandReceipt(item).encoded, (error) => explainReceiptLayout(item, verifiedBody) ?? error);
-  checkRoot('receipts root', computeListRoot(splitReceipts(receipts), encodeReceipt), header.receiptsRoot);
+/** `isUnknownFork` is true if a verified transaction of the block has an unknown type. */
+export function verifyReceipts(header: Header, receipts: Uint8Array, isUnknownFork = false): void {
+  checkRoot('receipts root', computeListRoot(splitReceipts(receipts), (item) => encodeReceipt(item, isUnknownFork)), header.receiptsRoot);
 }
 
 function isUnknownType(type = 0): boolean {
   return type > MAX_KNOWN_TYPE && type <= MAX_TRANSACTION_TYPE;
 }
 
-/** A later fork and a forger can both give a receipt of an unknown type other fields. Only a verified body proves the fork. */
-function explainReceiptLayout(receipt: Item, verifiedBody: Uint8Array | undefined): Error | undefined {
-  const [typeItem] = iterateList(receipt);
-  if (!isUnknownType(readInteger(typeItem, 1)[0])) return undefined;
-  const [transactions] = verifiedBody ? iterateList(parseItem(verifiedBody)) : [];
-  const isUnknownFork = transactions && [...iterateList(transactions)].some((item) => isUnknownType(unwrapTransaction(item)[0]));
-  return isUnknownFork ? new UpgradeRequiredError('transaction type not supported') : new InconclusiveError('unknown receipt layout, which may need an upgrade');
+export function hasUnknownType(transaction: Item): boolean {
+  return isUnknownType(unwrapTransaction(transaction)[0]);
+}
+
+/** A later fork and a forger can both give a receipt of an unknown type other fields. Only a verified transaction proves the fork. */
+export function encodeReceipt(receipt: Item, isUnknownFork: boolean): Uint8Array {
+  return convertFailure(() => expandReceipt(receipt).encoded, (error) => {
+    const [typeItem] = iterateList(receipt);
+    if (!isUnknownType(readInteger(typeItem, 1)[0])) return error;
+    return isUnknownFork ? new UpgradeRequiredError('transaction type not supported') : new InconclusiveError('unknown receipt layout, which may need an upgrade');
+  });
 }
 
 export function splitReceipts(receipts: Uint8Array): Item[] {
   return readList(parseItem(receipts), MAX_ITEM_COUNT);
 }
 
-function checkRoot(name: string, computed: Hex | undefined, expected: Hex | undefined): void {
+export function checkRoot(name: string, computed: Hex | undefined, expected: Hex | undefined): void {
   assertValid(computed === expected, `${name} is ${computed ?? 'absent'}, expected ${expected ?? 'none'}`);
 }
 

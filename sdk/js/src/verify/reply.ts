@@ -1,7 +1,5 @@
 // A reply is the RLP list [[checkpoint, is proven, number, proof, hash, header], payload].
 // Unknown trailing fields of both lists are ignored.
-import type { ZSTDDecoder } from 'zstddec';
-
 import { decodeInteger, HASH_SIZE, type Hex, splitBytes } from '../bytes.js';
 import { addErrorContext, assertValid, markForged, UpgradeRequiredError } from '../errors.js';
 import type { Key, Kind } from '../key.js';
@@ -9,14 +7,11 @@ import type { Anchor } from './anchor.js';
 import type { Checkpoint } from './checkpoint.js';
 import { loadDecoder } from './decoder.js';
 import { decodeCommittedHeader, hashHeader, type Header, MAX_HEADER_SIZE } from './header.js';
-import { verifyBody, verifyReceipts } from './ledger.js';
+import { MAX_PAYLOAD_SIZE, type Parts, type SegmentSet, verifyWholeManifest } from './manifest.js';
 import { iterateList, parseItem, readInteger, readString } from './rlp.js';
 
-/** Limits a decompressed body or receipt list. */
-const MAX_PIECE_SIZE = 32 << 20;
-/** Holds two incompressible pieces and an envelope. */
-export const MAX_REPLY_SIZE = 2 * MAX_PIECE_SIZE + (1 << 17);
-const BODY_LENGTH_SIZE = 4;
+/** Holds the largest payload and an envelope. */
+export const MAX_REPLY_SIZE = MAX_PAYLOAD_SIZE + (1 << 16);
 /** The height of the largest tree. */
 const MAX_PROOF_LENGTH = 40;
 
@@ -97,11 +92,8 @@ async function provePiece(anchor: Anchor, key: Key, reply: Reply): Promise<Prove
   const piece = markForged(() => proveInclusion(anchor, key, reply, checkpoint));
   try {
     const header = decodeCommittedHeader(piece.header);
-    const decoder = await loadDecoder(key.kind);
-    return markForged(() => {
-      assertValid(BigInt(header.number) === reply.number, `header has number ${BigInt(header.number)}, expected ${reply.number}`);
-      return { ...piece, ...addErrorContext(`invalid ${key.kind} ${piece.number}`, () => verifyPayload(decoder, key.kind, header, reply.payload)) };
-    });
+    markForged(() => assertValid(BigInt(header.number) === reply.number, `header has number ${BigInt(header.number)}, expected ${reply.number}`));
+    return { ...piece, ...(await verifyPayload(key.kind, header, reply.payload)) };
   } catch (error) {
     if (error instanceof UpgradeRequiredError) return { ...piece, upgradeError: error };
     throw error;
@@ -130,27 +122,10 @@ function proveInclusion(anchor: Anchor, { block }: Key, reply: Reply, checkpoint
   };
 }
 
-type Parts = Pick<Piece, 'body' | 'receipts'>;
-
-function splitPayload(kind: Kind, payload: Uint8Array): Parts {
-  if (kind === 'header') {
-    assertValid(payload.length === 0, `unexpected payload of ${payload.length} bytes`);
-    return {};
-  }
-  if (kind !== 'block') return { [kind]: payload };
-  const bodyEnd = BODY_LENGTH_SIZE + Number(decodeInteger(payload.subarray(0, BODY_LENGTH_SIZE)));
-  assertValid(bodyEnd <= payload.length, `body length exceeds the block payload of ${payload.length} bytes`);
-  return { body: payload.subarray(BODY_LENGTH_SIZE, bodyEnd), receipts: payload.subarray(bodyEnd) };
-}
-
-function verifyPayload(decoder: ZSTDDecoder, kind: Kind, header: Header, payload: Uint8Array): Parts {
-  const parts = splitPayload(kind, payload);
-  for (const [name, verifyPart] of [['body', verifyBody], ['receipts', verifyReceipts]] as const) {
-    if (!parts[name]) continue;
-    // The second argument is the output capacity. The decoder returns no bytes on any error.
-    parts[name] = decoder.decode(parts[name], MAX_PIECE_SIZE);
-    assertValid(parts[name].length > 0, `decompress payload: invalid Zstandard data, or more than ${MAX_PIECE_SIZE} bytes`);
-    verifyPart(header, parts[name], parts.body);
-  }
-  return parts;
+async function verifyPayload(kind: Kind, header: Header, payload: Uint8Array): Promise<Parts> {
+  const decoder = await loadDecoder(kind);
+  const manifest = verifyWholeManifest(header, kind, payload);
+  const verified: SegmentSet = new Map();
+  for (const [index, { offset, size }] of manifest.segments.entries()) manifest.verifySegment(decoder, index, payload.subarray(offset, offset + size), verified);
+  return manifest.assembleParts(verified);
 }

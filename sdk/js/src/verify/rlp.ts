@@ -1,5 +1,6 @@
 // Reads untrusted RLP one item at a time. A full decoder would allocate millions
 // of objects for a forged piece that compresses to a kilobyte.
+import { concatBytes } from '../bytes.js';
 import { assertValid } from '../errors.js';
 
 const STRING_TAG = 0x80;
@@ -13,7 +14,8 @@ export interface Item {
   encoded: Uint8Array;
 }
 
-function readItem(input: Uint8Array, offset: number): Item {
+/** Decodes the prefix at `offset`. The value ends at `start + size`, which exceeds the length of a truncated `input`. */
+export function readPrefix(input: Uint8Array, offset: number): { isList: boolean; start: number; size: number } {
   const first = input[offset];
   assertValid(first !== undefined, 'RLP value is empty');
   const isList = first >= LIST_TAG;
@@ -22,11 +24,28 @@ function readItem(input: Uint8Array, offset: number): Item {
   if (size > MAX_SHORT_SIZE) {
     start += size - MAX_SHORT_SIZE;
     size = input.subarray(offset + 1, start).reduce((sum, byte) => sum * 256 + byte, 0);
-    assertValid(input[offset + 1] !== 0 && size > MAX_SHORT_SIZE, 'RLP size is not canonical');
+    assertValid(start > input.length || (input[offset + 1] !== 0 && size > MAX_SHORT_SIZE), 'RLP size is not canonical');
   }
+  return { isList, start, size };
+}
+
+function readItem(input: Uint8Array, offset: number): Item {
+  const { isList, start, size } = readPrefix(input, offset);
   assertValid(start + size <= input.length, 'RLP value is truncated');
-  assertValid(first !== STRING_TAG + 1 || (input[start] ?? 0) >= STRING_TAG, 'RLP byte has a redundant prefix');
+  assertValid(input[offset] !== STRING_TAG + 1 || (input[start] ?? 0) >= STRING_TAG, 'RLP byte has a redundant prefix');
   return { isList, content: input.subarray(start, start + size), encoded: input.subarray(offset, start + size) };
+}
+
+/** Returns the first `count` of the concatenated values in `input`, and the bytes after them. */
+export function splitItems(input: Uint8Array, count: number): { items: Item[]; rest: Uint8Array } {
+  const items: Item[] = [];
+  let offset = 0;
+  while (items.length < count) {
+    const item = readItem(input, offset);
+    offset += item.encoded.length;
+    items.push(item);
+  }
+  return { items, rest: input.subarray(offset) };
 }
 
 /** Returns the value that spans all of `input`. */
@@ -77,4 +96,9 @@ export function encodeListPrefix(size: number): Uint8Array {
   const digits: number[] = [];
   for (let rest = size; rest > 0; rest >>>= 8) digits.unshift(rest & 0xff);
   return Uint8Array.of(LIST_TAG + MAX_SHORT_SIZE + digits.length, ...digits);
+}
+
+/** Returns the list whose content is the concatenation of `parts`. */
+export function encodeList(parts: Uint8Array[]): Uint8Array {
+  return concatBytes(encodeListPrefix(parts.reduce((size, part) => size + part.length, 0)), ...parts);
 }

@@ -1,43 +1,99 @@
-import { type Input, RLP } from '@ethereumjs/rlp';
+// The Merkle Patricia trie that maps the RLP of each index to a list item. Its shape
+// follows from the list's length. No key is a prefix of another.
+import { RLP } from '@ethereumjs/rlp';
 import { keccak_256 } from '@noble/hashes/sha3.js';
 
 import { decodeHex, EMPTY_BYTES, encodeHex, HASH_SIZE, type Hex } from '../bytes.js';
+import { encodeList } from './rlp.js';
 
 // The first nibble of a hex-prefix path (Yellow Paper, appendix C).
 const EXTENSION_FLAG = 0;
+const ODD_LENGTH_FLAG = 1;
 const LEAF_FLAG = 2;
+export const BRANCH_WIDTH = 16;
+/** The first index whose key has a length prefix. The key of index 0 sorts just before it. */
+const FIRST_LONG_INDEX = 128;
+const EMPTY_NODE = RLP.encode(EMPTY_BYTES);
 
-interface Leaf {
-  /** One hexadecimal digit per nibble. */
-  key: string;
-  getValue: () => Uint8Array;
+/** Holds the items from `start` to before `end` in key order. Their keys share `depth` nibbles. */
+export interface TrieNode {
+  start: number;
+  end: number;
+  depth: number;
 }
 
-/** Returns the root of the Merkle Patricia trie that maps the RLP of each index to `encodeValue(item)`. */
+/** Returns one hexadecimal digit per nibble. */
+export function encodeKey(index: number): string {
+  return encodeHex(RLP.encode(index)).slice(2);
+}
+
+export class ListTrie {
+  constructor(private readonly length: number) {}
+
+  /** Returns the index of the item at position `rank` in key order. */
+  getIndex(rank: number): number {
+    const shortKeyCount = Math.min(this.length, FIRST_LONG_INDEX);
+    return rank < shortKeyCount ? (rank + 1) % shortKeyCount : rank;
+  }
+
+  /** Returns the RLP of `node`, computed from the values of its items. */
+  encodeNode(node: TrieNode, getValue: (index: number) => Uint8Array): Uint8Array {
+    if (node.end - node.start > 1) return this.encodeParent(node, (child) => encodeReference(this.encodeNode(child, getValue)));
+    return RLP.encode([encodePath(LEAF_FLAG, this.getKey(node.start).slice(node.depth)), getValue(this.getIndex(node.start))]);
+  }
+
+  /** Returns the RLP of a branch, or of an extension above a branch. It asks for the references to the children in key order. */
+  encodeParent(node: TrieNode, getReference: (child: TrieNode) => Uint8Array): Uint8Array {
+    const [firstKey, lastKey] = [this.getKey(node.start), this.getKey(node.end - 1)];
+    let depth = node.depth;
+    while (firstKey[depth] === lastKey[depth]) depth++;
+    const fields = Array<Uint8Array>(BRANCH_WIDTH + 1).fill(EMPTY_NODE);
+    for (let start = node.start; start < node.end; ) {
+      const path = this.getKey(start).slice(0, depth + 1);
+      const end = this.findPathEnd(path, start, node.end);
+      fields[parseInt(path.charAt(depth), 16)] = getReference({ start, end, depth: depth + 1 });
+      start = end;
+    }
+    const branch = encodeList(fields);
+    return depth === node.depth ? branch : encodeList([RLP.encode(encodePath(EXTENSION_FLAG, firstKey.slice(node.depth, depth))), encodeReference(branch)]);
+  }
+
+  private getKey(rank: number): string {
+    return encodeKey(this.getIndex(rank));
+  }
+
+  /** Returns the first rank after `start` whose key does not begin with `path`, or `end`. */
+  private findPathEnd(path: string, start: number, end: number): number {
+    if (this.getKey(start) === path) return start + 1;
+    while (end - start > 1) {
+      const middle = (start + end) >> 1;
+      if (this.getKey(middle).startsWith(path)) start = middle;
+      else end = middle;
+    }
+    return end;
+  }
+}
+
+/** Returns the root of the trie whose values are `encodeValue(item)`. */
 export function computeListRoot<T>(items: T[], encodeValue: (item: T) => Uint8Array): Hex {
-  const leaves = items.map((item, index) => ({ key: encodeHex(RLP.encode(index)).slice(2), getValue: () => encodeValue(item) }));
-  return encodeHex(keccak_256(RLP.encode(buildNode(leaves, 0))));
+  const root = { start: 0, end: items.length, depth: 0 };
+  return hashNode(items.length > 0 ? new ListTrie(items.length).encodeNode(root, (index) => encodeValue(items[index] as T)) : EMPTY_NODE);
 }
 
-/** Builds the node above `leaves`, whose keys share `depth` nibbles. No key is a prefix of another. */
-function buildNode(leaves: Leaf[], depth: number): Input {
-  const [first] = leaves;
-  if (!first) return EMPTY_BYTES;
-  if (leaves.length === 1) return [encodePath(LEAF_FLAG, first.key.slice(depth)), first.getValue()];
-  let branchDepth = depth;
-  while (leaves.every((leaf) => leaf.key[branchDepth] === first.key[branchDepth])) branchDepth++;
-  if (branchDepth > depth) return [encodePath(EXTENSION_FLAG, first.key.slice(depth, branchDepth)), buildReference(leaves, branchDepth)];
-  const children = Array.from({ length: 16 }, (): Leaf[] => []);
-  for (const leaf of leaves) children[parseInt(leaf.key.charAt(depth), 16)]?.push(leaf);
-  return [...children.map((child) => buildReference(child, depth + 1)), EMPTY_BYTES];
+export function hashNode(encoded: Uint8Array): Hex {
+  return encodeHex(keccak_256(encoded));
 }
 
-function buildReference(leaves: Leaf[], depth: number): Input {
-  const node = buildNode(leaves, depth);
-  const encoded = RLP.encode(node);
-  return encoded.length < HASH_SIZE ? node : keccak_256(encoded);
+/** Returns the RLP by which a parent refers to a node: the node itself if it is short, otherwise its hash. */
+export function encodeReference(encoded: Uint8Array): Uint8Array {
+  return encoded.length < HASH_SIZE ? encoded : RLP.encode(keccak_256(encoded));
 }
 
 function encodePath(flag: number, nibbles: string): Uint8Array {
-  return decodeHex(nibbles.length % 2 ? `0x${flag + 1}${nibbles}` : `0x${flag}0${nibbles}`);
+  return decodeHex(nibbles.length % 2 ? `0x${flag + ODD_LENGTH_FLAG}${nibbles}` : `0x${flag}0${nibbles}`);
+}
+
+export function decodePath(path: Uint8Array): { isLeaf: boolean; nibbles: string } {
+  const flags = (path[0] ?? 0) >> 4;
+  return { isLeaf: (flags & LEAF_FLAG) > 0, nibbles: encodeHex(path).slice(flags & ODD_LENGTH_FLAG ? 3 : 4) };
 }

@@ -1,0 +1,208 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/internal/rlpprefix"
+	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
+)
+
+// maxPathLength bounds the nodes from the root to a leaf: a key has at most 8 nibbles.
+const maxPathLength = 9
+
+// encodeProofKey returns the key that decides whether index exists. A list has no
+// gaps, so the absence of MaxItemCount proves that of every larger index.
+func encodeProofKey(index uint64) trieKey {
+	return encodeKey(int(min(index, MaxItemCount)))
+}
+
+// proofBuilder collects the nodes on the paths to some keys.
+type proofBuilder struct {
+	// paths has every prefix of every key.
+	paths map[trieKey]bool
+	nodes []byte
+}
+
+func newProofBuilder(indexes []uint64) *proofBuilder {
+	builder := &proofBuilder{paths: make(map[trieKey]bool)}
+	for _, index := range indexes {
+		key := encodeProofKey(index)
+		for depth := range key.nibbleCount + 1 {
+			builder.paths[key.getPrefix(depth)] = true
+		}
+	}
+	return builder
+}
+
+// addNode adds the node at the first depth nibbles of key, if it is on a path and not embedded in its parent.
+func (b *proofBuilder) addNode(key trieKey, depth int, encoded keccak.Message) {
+	if b.paths[key.getPrefix(depth)] && (depth == 0 || encoded.Size() >= common.HashLength) {
+		b.nodes = append(append(b.nodes, encoded.Prefix...), encoded.Suffix...)
+	}
+}
+
+// ProveItems returns the RLP list of the trie nodes that prove the value or the
+// absence of each index. It calls readSegment only for the segments on those paths.
+func (l *Layout) ProveItems(indexes []uint64, readSegment func(index int) ([]byte, error)) ([]byte, error) {
+	builder, collectNodes := newProofBuilder(indexes), l.collectSegmentNodes
+	if l.spans[0].isWhole() {
+		collectNodes = l.collectPieceNodes
+	}
+	h := hasherPool.Get().(*hasher)
+	defer releaseHasher(h)
+	if err := collectNodes(h, builder, readSegment); err != nil {
+		return nil, err
+	}
+	return append(rlpprefix.Append(nil, listTag, len(builder.nodes)), builder.nodes...), nil
+}
+
+func (l *Layout) collectPieceNodes(h *hasher, builder *proofBuilder, readSegment func(int) ([]byte, error)) error {
+	piece, err := readSegment(0)
+	if err != nil {
+		return err
+	}
+	items, _, err := l.list.unwrapItems(piece)
+	if err == nil {
+		_, err = h.hashList(items, l.list.getSplitFunc(h), builder)
+	}
+	return err
+}
+
+func (l *Layout) collectSegmentNodes(h *hasher, builder *proofBuilder, readSegment func(int) ([]byte, error)) error {
+	if _, _, err := l.hashReferences(builder); err != nil {
+		return err
+	}
+	trie := listTrie{itemCount: l.spans[0].ListLength}
+	isOnPath := func(s subtree) bool { return builder.paths[trie.getKey(s.node.start).getPrefix(s.node.depth)] }
+	for index, subtrees := range l.subtrees {
+		if !slices.ContainsFunc(subtrees, isOnPath) {
+			continue
+		}
+		segment, err := readSegment(index)
+		if err != nil {
+			return err
+		}
+		if _, err := l.checkSubtrees(h, index, segment, builder); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifyItems checks a result of ProveItems against header. For each index it returns
+// the consensus encoding of the transaction or receipt, which is a subslice of proof,
+// or nil if the list has no such index. The error matches ErrMalformed or ErrMismatch.
+func (l List) VerifyItems(header *types.Header, indexes []uint64, proof []byte) ([][]byte, error) {
+	nodes, err := parseProof(proof, len(indexes)*maxPathLength)
+	if err != nil {
+		return nil, wrapMalformed("proof", err)
+	}
+	values := make([][]byte, len(indexes))
+	for position, index := range indexes {
+		values[position], err = nodes.findValue(l.getRoot(header), encodeProofKey(index))
+		if err == nil && index >= MaxItemCount && values[position] != nil {
+			err = fmt.Errorf("item count exceeds the limit of %d", MaxItemCount)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: proof of item %d: %w", ErrMismatch, index, err)
+		}
+	}
+	return values, nil
+}
+
+// proofNodes maps the hash of each node to its concatenated fields.
+type proofNodes map[Hash][]byte
+
+func parseProof(proof []byte, maxNodeCount int) (proofNodes, error) {
+	unread, err := unwrapPiece(proof)
+	if err != nil {
+		return nil, err
+	}
+	nodes := make(proofNodes)
+	for nodeCount := 0; len(unread) > 0; nodeCount++ {
+		if nodeCount == maxNodeCount {
+			return nil, fmt.Errorf("node count exceeds the limit of %d", maxNodeCount)
+		}
+		fields, rest, err := rlp.SplitList(unread)
+		if err != nil {
+			return nil, fmt.Errorf("node %d: %w", nodeCount, err)
+		}
+		nodes[crypto.Keccak256Hash(unread[:len(unread)-len(rest)])], unread = fields, rest
+	}
+	return nodes, nil
+}
+
+// findValue returns the value at key, or nil if the nodes show that there is none.
+func (n proofNodes) findValue(root Hash, key trieKey) ([]byte, error) {
+	if root == types.EmptyRootHash {
+		return nil, nil
+	}
+	kind, content := rlp.String, root[:]
+	for depth := 0; len(content) > 0; {
+		fields, err := n.resolveNode(kind, content)
+		if err != nil {
+			return nil, err
+		}
+		child, isValue := rlp.EmptyString, false
+		switch {
+		case len(fields) == branchWidth+1 && depth < key.nibbleCount:
+			child, depth = fields[key.getNibble(depth)], depth+1
+		case len(fields) != 2:
+			return nil, fmt.Errorf("node at depth %d has %d fields", depth, len(fields))
+		case bytes.Equal(fields[0], key.appendPath(nil, leafFlag, depth, key.nibbleCount)):
+			child, isValue = fields[1], true
+		default:
+			if end, isMatch := key.matchExtension(fields[0], depth); isMatch {
+				child, depth = fields[1], end
+			}
+		}
+		if kind, content, _, err = rlp.Split(child); err != nil || isValue {
+			return content, err
+		}
+	}
+	return nil, nil
+}
+
+// resolveNode returns the encoded fields of an embedded node, or of the node whose hash is content.
+func (n proofNodes) resolveNode(kind rlp.Kind, content []byte) (fields [][]byte, err error) {
+	if kind != rlp.List {
+		if len(content) != common.HashLength {
+			return nil, errors.New("reference is neither a node nor a hash")
+		}
+		hash := Hash(content)
+		if content = n[hash]; content == nil {
+			return nil, fmt.Errorf("node %s is missing", hash)
+		}
+	}
+	for len(content) > 0 && len(fields) <= branchWidth+1 {
+		_, _, rest, err := rlp.Split(content)
+		if err != nil {
+			return nil, err
+		}
+		fields, content = append(fields, content[:len(content)-len(rest)]), rest
+	}
+	return fields, nil
+}
+
+// matchExtension returns the depth after an extension whose path continues k from depth on.
+func (k trieKey) matchExtension(path []byte, depth int) (end int, isMatch bool) {
+	for end = depth + 1; end <= k.nibbleCount; end++ {
+		if bytes.Equal(path, k.appendPath(nil, extensionFlag, depth, end)) {
+			return end, true
+		}
+	}
+	return 0, false
+}
+
+// getPrefix returns the first depth nibbles of k.
+func (k trieKey) getPrefix(depth int) trieKey {
+	return trieKey{k.nibbles &^ (^uint32(0) >> (4 * depth)), depth}
+}

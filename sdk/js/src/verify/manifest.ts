@@ -1,0 +1,139 @@
+// A payload is one manifest per piece, then the compressed segments of those pieces.
+// A manifest is the RLP of [[[size, decoded size, item count], ...], [reference, ...]].
+import type { ZSTDDecoder } from 'zstddec';
+
+import { decodeInteger } from '../bytes.js';
+import { addErrorContext, assertValid, InvalidInputError, markForged } from '../errors.js';
+import type { Kind } from '../key.js';
+import type { Header } from './header.js';
+import { joinSegments, type PartName, type Span, verifyBodySegment, verifyLayout, verifyReceiptsSegment } from './layout.js';
+import { type Item, iterateList, parseItem, readInteger, readList, readPrefix } from './rlp.js';
+
+// These three limits apply to each piece.
+export const MAX_PIECE_SIZE = 32 << 20;
+const MAX_MANIFEST_SIZE = 1 << 20;
+const MAX_SEGMENT_COUNT = 2048;
+// Compression may grow a segment by this share plus this many bytes. More would be padding.
+const EXPANSION_DIVISOR = 256;
+const FRAME_ALLOWANCE = 64;
+export const MAX_PAYLOAD_SIZE = 2 * (MAX_MANIFEST_SIZE + MAX_PIECE_SIZE + MAX_PIECE_SIZE / EXPANSION_DIVISOR + MAX_SEGMENT_COUNT * FRAME_ALLOWANCE);
+
+const PARTS_BY_KIND: Record<Kind, PartName[]> = { header: [], body: ['body'], receipts: ['receipts'], block: ['body', 'receipts'] };
+
+export type Parts = Partial<Record<PartName, Uint8Array>>;
+
+/** A part of a payload that verifies alone. */
+export interface Segment extends Span {
+  /** Segments with equal IDs are interchangeable, whichever manifests they verified with. */
+  id: string;
+  /** `offset` and `size` locate the compressed bytes in the payload. */
+  offset: number;
+  size: number;
+  decodedSize: number;
+}
+
+/** Verified segments by ID, from any number of manifests. Only `Manifest.verifySegment` may add to it. */
+export type SegmentSet = Map<string, { data: Uint8Array; isUnknownFork: boolean }>;
+
+/** Locates the segments of one holder's payload. Its sizes and boundaries are claims, which only a verified segment confirms. */
+export class Manifest {
+  readonly payloadSize: number;
+
+  /** `size` is the length of the manifest, and so the offset of the first segment. */
+  constructor(private readonly header: Header, private readonly kind: Kind, readonly size: number, readonly segments: readonly Segment[]) {
+    this.payloadSize = segments.reduce((sum, segment) => sum + segment.size, size);
+  }
+
+  /** Decompresses and checks `segments[index]`, and adds it to `verified`. */
+  verifySegment(decoder: ZSTDDecoder, index: number, compressed: Uint8Array, verified: SegmentSet): void {
+    const segment = this.segments[index];
+    if (!segment) throw new InvalidInputError(`segment index is ${index}, expected less than ${this.segments.length}`);
+    checkPayload(this.header, this.kind, () => addErrorContext(`segment ${index}`, () => {
+      assertValid(compressed.length === segment.size, `size is ${compressed.length} bytes, expected ${segment.size}`);
+      const data = decompressSegment(decoder, compressed, segment.decodedSize);
+      const isUnknownFork = segment.part === 'body' && verifyBodySegment(this.header, segment, data);
+      if (segment.part === 'receipts') verifyReceiptsSegment(this.header, segment, data, [...verified.values()].some((other) => other.isUnknownFork));
+      verified.set(segment.id, { data, isUnknownFork });
+    }));
+  }
+
+  /** Joins the manifest's segments, all of which must be in `verified`. */
+  assembleParts(verified: SegmentSet): Parts {
+    const segments = this.segments.map((span, index) => {
+      const data = verified.get(span.id)?.data;
+      if (!data) throw new InvalidInputError(`segment ${index} of the manifest is missing`);
+      return { span, data };
+    });
+    return Object.fromEntries(PARTS_BY_KIND[this.kind].map((part) => [part, joinSegments(segments.filter(({ span }) => span.part === part))]));
+  }
+}
+
+function checkPayload<T>(header: Header, kind: Kind, verify: () => T): T {
+  return markForged(() => addErrorContext(`invalid ${kind} ${BigInt(header.number)}`, verify));
+}
+
+function decompressSegment(decoder: ZSTDDecoder, compressed: Uint8Array, decodedSize: number): Uint8Array {
+  // The second argument is the output capacity. The decoder returns no bytes on any error.
+  const data = decoder.decode(compressed, decodedSize);
+  assertValid(data.length === decodedSize, `decompress segment: expected Zstandard data of ${decodedSize} bytes`);
+  return data;
+}
+
+/** Checks the manifest at the start of a payload against an authenticated header. Returns undefined until `prefix` has all of it. */
+export function verifyManifest(header: Header, kind: Kind, prefix: Uint8Array): Manifest | undefined {
+  return checkPayload(header, kind, () => readManifest(header, kind, prefix));
+}
+
+/** Like `verifyManifest`, and checks that `payload` is neither truncated nor extended. */
+export function verifyWholeManifest(header: Header, kind: Kind, payload: Uint8Array): Manifest {
+  return checkPayload(header, kind, () => {
+    const manifest = readManifest(header, kind, payload);
+    assertValid(manifest !== undefined, `payload of ${payload.length} bytes ends inside its manifest`);
+    assertValid(payload.length === manifest.payloadSize, `payload has ${payload.length} bytes, expected ${manifest.payloadSize}`);
+    return manifest;
+  });
+}
+
+function readManifest(header: Header, kind: Kind, prefix: Uint8Array): Manifest | undefined {
+  const pieces = new Map<PartName, Item>();
+  let size = 0;
+  for (const part of PARTS_BY_KIND[kind]) {
+    const encoded = slicePieceManifest(prefix.subarray(size, size + MAX_MANIFEST_SIZE));
+    if (!encoded) return undefined;
+    pieces.set(part, parseItem(encoded));
+    size += encoded.length;
+  }
+  const segments: Segment[] = [];
+  let offset = size;
+  for (const [part, piece] of pieces) {
+    const [entries, references] = iterateList(piece);
+    for (const span of verifyLayout(header, part, readEntries(entries), references)) {
+      segments.push({ ...span, offset, id: [header.hash, part, span.first, span.itemCount, span.listLength].join('/') });
+      offset += span.size;
+    }
+  }
+  return new Manifest(header, kind, size, segments);
+}
+
+function slicePieceManifest(prefix: Uint8Array): Uint8Array | undefined {
+  if (prefix.length === 0) return undefined;
+  const { isList, start, size } = readPrefix(prefix, 0);
+  assertValid(isList, 'manifest is not an RLP list');
+  if (start + size <= prefix.length) return prefix.subarray(0, start + size);
+  assertValid(prefix.length < MAX_MANIFEST_SIZE, `manifest exceeds the limit of ${MAX_MANIFEST_SIZE} bytes`);
+  return undefined;
+}
+
+function readEntries(entries: Item | undefined): Pick<Segment, 'size' | 'decodedSize' | 'itemCount'>[] {
+  const readNumber = (item: Item | undefined): number => Number(decodeInteger(readInteger(item)));
+  let remainingSize = MAX_PIECE_SIZE;
+  return readList(entries, MAX_SEGMENT_COUNT).map((entry) => {
+    const [sizeItem, decodedSizeItem, itemCountItem] = iterateList(entry);
+    const [size, decodedSize, itemCount] = [readNumber(sizeItem), readNumber(decodedSizeItem), readNumber(itemCountItem)];
+    assertValid(decodedSize > 0 && decodedSize <= remainingSize, `decoded size is ${decodedSize} bytes, expected 1 to ${remainingSize}`);
+    assertValid(size > 0 && size <= decodedSize + decodedSize / EXPANSION_DIVISOR + FRAME_ALLOWANCE, `compressed size is ${size} bytes for ${decodedSize} decoded bytes`);
+    assertValid(itemCount <= decodedSize, `item count is ${itemCount} for ${decodedSize} decoded bytes`);
+    remainingSize -= decodedSize;
+    return { size, decodedSize, itemCount };
+  });
+}
