@@ -22,6 +22,8 @@ const (
 	busyAllocation = 8 << 20
 	// trimAllocation since the last trim is worth the two collections of another.
 	trimAllocation = 256 << 10
+	// recordStateSize is a lower bound of the heap that the index and repair keep for one record.
+	recordStateSize = 90
 )
 
 // memoryPolicy decides between CPU and memory at each check.
@@ -58,7 +60,7 @@ func (n *node) manageMemory() {
 	timing.RepeatAligned(n.ctx, memoryCheckInterval, func() {
 		metrics.Read(sample)
 		minHeapSize, shouldTrim := policy.planCheck(n.walletReadCount.Swap(0), sample[0].Value.Uint64())
-		heapgoal.SetMinimum(minHeapSize)
+		heapgoal.SetMinimum(minHeapSize, uint64(n.archive.GetUsage().RecordCount)*recordStateSize)
 		if shouldTrim {
 			runtime.GC() // A sync.Pool drops its content in the second collection.
 			debug.FreeOSMemory()

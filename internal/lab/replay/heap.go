@@ -52,13 +52,13 @@ func ReserveHeap(ctx context.Context, config Config) error {
 	}
 	heapSize := computeHeapSize(config.Requests, memory.Available)
 	runtime.GC()
-	heapgoal.SetMinimum(heapSize)
+	heapgoal.SetMinimum(heapSize, 0)
 	// A collection during the prefault would count the whole region as live.
 	percent := debug.SetGCPercent(-1)
 	prefaultHeap(heapSize, config.StartAt)
 	debug.SetGCPercent(percent)
 	runtime.GC()
-	go timing.Repeat(ctx, heapGoalInterval, func() { heapgoal.SetMinimum(heapSize) })
+	go timing.Repeat(ctx, heapGoalInterval, func() { heapgoal.SetMinimum(heapSize, 0) })
 	return nil
 }
 

@@ -31,3 +31,16 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="NuvolaSignerSourceStale", instance="stale"}', value: 1}
+  - name: a write fault alerts as itself, not as isolation
+    interval: 1m
+    input_series:
+      - {series: 'nuvola_ready{instance="full"}', values: 0+0x20}
+      - {series: 'nuvola_write_fault{instance="full", reason="no_space"}', values: 1+0x20}
+      - {series: 'nuvola_ready{instance="isolated"}', values: 0+0x20}
+      - {series: 'nuvola_write_fault{instance="isolated", reason="no_space"}', values: 0+0x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="NuvolaWriteFault", instance="full"}', value: 1}
+          - {labels: '{alertname="NuvolaNodeIsolated", instance="isolated"}', value: 1}
