@@ -4,26 +4,21 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
-	// answersPerRegion nodes must all omit a contact to hide it.
-	answersPerRegion = 3
 	// hedgeDelay is when an unanswered request stops holding up the crawl. It
 	// covers the two intercontinental round trips of a first exchange.
 	hedgeDelay = 700 * time.Millisecond
 	// maxPendingCount keeps simultaneous replies of 14 kB within the socket buffer.
 	maxPendingCount = 256
 	// These bound what lying peers can make a crawl store and send.
-	maxContactCount     = 200_000
-	maxQueryCount       = 50_000
-	maxQueriesPerRegion = 2 * routing.MinNeighborhoodSize
+	maxContactCount = 200_000
+	maxQueryCount   = 50_000
 )
 
 type query struct {
@@ -129,7 +124,7 @@ func (t *traversal) reviewReferrals() {
 		if listing.isSuspended {
 			t.states[listing.source] = routing.QueryFailed
 			for _, entry := range listing.sample {
-				t.selectProbe(entry)
+				t.awaitQuery(query{peer: entry})
 			}
 		}
 	}
@@ -158,7 +153,7 @@ func (t *traversal) selectQueries(now time.Time) (queries []query, isDone bool) 
 	t.selected, t.isWaiting = nil, false
 	t.reviewReferrals()
 	t.refreshCandidates()
-	t.visitSubtree(t.candidates, 0, math.MaxUint64)
+	t.visitRegions(appendRegions(nil, region{t.candidates, 0, math.MaxUint64}))
 	if !t.isWaiting {
 		t.selectProbes()
 	}
@@ -175,77 +170,23 @@ func (t *traversal) selectQuery(next query) {
 	}
 }
 
-// visitSubtree visits each region of the subtree prefix to prefix|suffixMask.
-func (t *traversal) visitSubtree(members []*candidate, prefix, suffixMask uint64) {
-	if len(members) < routing.MinNeighborhoodSize || suffixMask == 0 {
-		t.visitRegion(members, prefix, suffixMask)
-		return
-	}
-	upperPrefix := prefix + suffixMask>>1 + 1
-	middle := sort.Search(len(members), func(index int) bool { return members[index].Position >= upperPrefix })
-	t.visitSubtree(members[:middle], prefix, suffixMask>>1)
-	t.visitSubtree(members[middle:], upperPrefix, suffixMask>>1)
-}
-
-func newRegionQuery(peer *candidate, target uint64) query {
-	return query{peer, wire.FindNodes{Target: target, Count: wire.MaxNodeCount}}
-}
-
-// visitRegion asks members for their own neighborhoods and, if too few of them
-// answer, the closest other nodes for the region. Each unanswered request is
-// replaced by two, so a run of dead contacts takes logarithmic time.
-func (t *traversal) visitRegion(members []*candidate, prefix, suffixMask uint64) {
-	var counts routing.QueryCounts
-	for _, member := range members {
-		if member.Status != nil && t.states[newRegionQuery(member, member.Position)] == routing.QueryAnswered {
-			counts[routing.QueryAnswered]++
-		}
-	}
-	target, visitedCount := prefix|t.suffix&suffixMask, 0
-	getPosition := func(index int) uint64 { return t.candidates[index].Position }
-	for index := range placement.WalkClosest(len(t.candidates), getPosition, target) {
-		missingCount := answersPerRegion - counts[routing.QueryAnswered]
-		width := missingCount + counts[routing.QueryOverdue] + counts[routing.QueryFailed]
-		visitedCount++
-		if missingCount <= 0 || counts[routing.QueryUnsent]+counts[routing.QueryPending] >= width || visitedCount > maxQueriesPerRegion {
-			break
-		}
-		next := newRegionQuery(t.candidates[index], target)
-		isMember := visitedCount <= len(members)
-		if isMember {
-			next.request.Target = next.peer.Position
-		}
-		state := t.states[next]
-		if state == routing.QueryUnsent {
-			t.selectQuery(next)
-		}
-		if state != routing.QueryAnswered || !isMember {
-			counts[state]++
-		}
-	}
-	// Overdue requests are awaited only while nobody has answered.
-	if counts[routing.QueryAnswered] < answersPerRegion && counts[routing.QueryPending] > 0 || counts[routing.QueryAnswered] == 0 && counts[routing.QueryOverdue] > 0 {
-		t.isWaiting = true
-	}
-}
-
 // selectProbes checks the contacts that may be invented, gone or newly joined.
 func (t *traversal) selectProbes() {
 	for _, entry := range t.candidates {
 		if entry.getConfidence() < minReferralCount && t.states[newRegionQuery(entry, entry.Position)] == routing.QueryUnsent {
-			t.selectProbe(entry)
+			t.awaitQuery(query{peer: entry})
 		}
 	}
 }
 
-// selectProbe makes the crawl wait until entry has answered an empty query, or is overdue.
-func (t *traversal) selectProbe(entry *candidate) {
-	switch probe := (query{peer: entry}); t.states[probe] {
-	case routing.QueryUnsent:
-		t.selectQuery(probe)
-	case routing.QueryPending:
-		t.isWaiting = true
+// awaitQuery makes the crawl wait until awaited is answered or overdue, and returns its state.
+func (t *traversal) awaitQuery(awaited query) routing.QueryState {
+	state := t.states[awaited]
+	if state == routing.QueryUnsent {
+		t.selectQuery(awaited)
 	}
+	t.isWaiting = t.isWaiting || state == routing.QueryPending
+	return state
 }
 
 // listNodes keeps the most credible address of each key.

@@ -46,10 +46,10 @@ type holder struct {
 	// expectedEnd is when the holder alone should have sent the whole payload. It is zero until the first request.
 	expectedEnd time.Time
 	// After deadline the holder is lagging, and others are asked for its chunks too.
-	deadline, lastProgress time.Time
-	isLagging              bool
-	failureCount           int
-	retryAllowance         int
+	deadline, lastProgress  time.Time
+	isLagging, hasDelivered bool
+	failureCount            int
+	retryAllowance          int
 }
 
 // chunkRange is one GetRange in flight.
@@ -127,7 +127,7 @@ func (t *transfer) receiveFragment(source *holder, requested *chunkRange, fragme
 	if isValid && !requested.isReceived[fragment.Index] {
 		requested.isReceived[fragment.Index] = true
 		requested.receivedCount++
-		source.lastProgress, source.retryAllowance = time.Now(), maxLossRetries
+		source.lastProgress, source.retryAllowance, source.hasDelivered = time.Now(), maxLossRetries, true
 		source.deadline = getEarlier(source.deadline.Add(t.chunkAllowance), source.lastProgress.Add(abandonFactor*source.hedgeDelay))
 	}
 	if !isValid || fragment.Index == requested.count-1 || requested.receivedCount == requested.count || requested.download.missingCount == 0 {

@@ -18,7 +18,7 @@ const (
 	// header and the first round's referrals.
 	expectedReplySize = 2 * transport.FragmentSize
 	// replyQueueLength exceeds the widest wave. A reply that finds the queue full counts as lost.
-	replyQueueLength = 32
+	replyQueueLength = 128
 	// WideWaveCount waves at the start of a round ask for long referral lists.
 	WideWaveCount = 3
 	// recruitInterval lets the holders that one wave finds take effect before the next.
@@ -54,10 +54,7 @@ type queryReply struct {
 // busyHolder is a holder that redirected the fetch. It is used if the
 // redirection finds nothing better by fallbackTime.
 type busyHolder struct {
-	contact      wire.Contact
-	evidence     *content.Evidence
-	reply        *wire.GetReply
-	roundTrip    time.Duration
+	announcement
 	fallbackTime time.Time
 }
 
@@ -78,6 +75,7 @@ type operation struct {
 	queries     []*query
 	replies     chan queryReply
 	transfer    *transfer
+	screening   screening
 	verdict     verdict
 	busyHolders []busyHolder
 	// recruitTime is when more holders were last sought for a large payload.
@@ -91,6 +89,7 @@ func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.End
 		verdict: verdict{key: request.Key, start: fetcher.Now()},
 	}
 	o.transfer = newTransfer(o.reporter, endpoint, request)
+	o.screening = screening{endpoint: endpoint, request: request}
 	o.startRound()
 	return o
 }
@@ -107,7 +106,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 			return result, o.transfer.upgradeErr
 		}
 		err := o.verdict.checkCommitment(o.fetcher.getView())
-		if err == nil && o.transfer.needsHolders() {
+		if err == nil && o.needsHolders() {
 			err = o.advanceSearch(time.Now())
 			deadline = getEarlier(deadline, o.search.NextWaveTime)
 		} else if err == nil && time.Since(o.recruitTime) > recruitInterval && o.transfer.isWorthMoreHolders(time.Now()) {
@@ -123,6 +122,8 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		select {
 		case reply := <-o.replies:
 			o.handleReply(reply)
+		case claim := <-o.screening.passed:
+			o.transfer.addScreenedHolder(claim)
 		case <-o.transfer.progress:
 		case <-timer.C:
 		case <-ctx.Done():
@@ -144,13 +145,14 @@ func (o *operation) advanceSearch(now time.Time) error {
 	}
 	if len(o.busyHolders) > 0 && now.After(o.busyHolders[0].fallbackTime) {
 		for _, busy := range o.busyHolders {
-			o.transfer.addHolder(busy.contact, busy.evidence, busy.reply, busy.roundTrip)
+			o.admitHolder(busy.announcement)
 		}
 		o.busyHolders = nil
-		if !o.transfer.needsHolders() {
+		if !o.needsHolders() {
 			return nil
 		}
 	}
+	o.search.isOverloadFalse = o.transfer.countSilentStalls() >= minFalseHolderCount
 	if wave := o.search.TakeWave(now, ComputeHedgeDelay(o.fetcher.getRoundTrip())); len(wave) > 0 {
 		o.askPeers(wave)
 		return nil
@@ -256,25 +258,39 @@ func (o *operation) handleReply(received queryReply) {
 		o.traceStep(peer.Contact, StepHolds, nil)
 		o.verdict.hasHolder = true
 		o.search.markHolder(peer)
-		o.search.AddPath(reply.Contacts)
-		o.transfer.addHolder(peer.Contact, evidence, reply, received.roundTrip)
+		o.search.addContacts(peer, reply.Contacts, reply.ReferralKind)
+		o.admitHolder(announcement{peer.Contact, evidence, reply, received.roundTrip})
 		return
 	case reply.Availability == wire.AvailabilityBusy:
 		o.traceStep(peer.Contact, StepBusy, nil)
 		o.search.markHolder(peer)
 		o.search.markBusy()
 		if isProven && evidence.IsComplete() {
-			o.addBusyHolder(busyHolder{contact: peer.Contact, evidence: evidence, reply: reply, roundTrip: received.roundTrip})
+			o.addBusyHolder(busyHolder{announcement: announcement{peer.Contact, evidence, reply, received.roundTrip}})
 		}
 	default:
 		o.traceStep(peer.Contact, StepReferred, nil)
 	}
 	// A key beyond the checkpoint needs only witnesses, and those are already asked.
 	isBeyond := evidence.Checkpoint != nil && o.verdict.isBeyond(o.fetcher.GetNewestCheckpoint())
-	if o.transfer.needsHolders() && !isBeyond {
-		o.askPeers(o.search.AddReferral(peer, reply.Contacts, time.Now(), ComputeGatherDelay(received.roundTrip)))
+	if o.needsHolders() && !isBeyond {
+		o.askPeers(o.search.AddReferral(peer, reply.Contacts, reply.ReferralKind, time.Now(), ComputeGatherDelay(received.roundTrip)))
 	} else {
-		o.search.AddPath(reply.Contacts)
+		o.search.addContacts(peer, reply.Contacts, reply.ReferralKind)
+	}
+}
+
+// needsHolders reports whether the search must continue.
+func (o *operation) needsHolders() bool {
+	return o.transfer.needsHolders() || o.transfer.countSilentStalls() > 0
+}
+
+// admitHolder adds a holder to the transfer. Where false claims are likely, it screens the holder first.
+func (o *operation) admitHolder(claim announcement) {
+	if len(claim.reply.Payload) < int(claim.reply.Tag.Size) && (o.search.isCrowded || o.transfer.countSilentStalls() > 0) {
+		o.screening.screenHolder(claim)
+	} else {
+		o.transfer.addHolder(claim.contact, claim.evidence, claim.reply, claim.roundTrip)
 	}
 }
 
@@ -311,13 +327,7 @@ func (o *operation) adoptResolution(evidence *content.Evidence, resolver *Candid
 		return
 	}
 	o.question.Reference = content.ByHash(evidence.Hash)
-	for _, known := range o.search.Candidates {
-		if !known.IsPending && known != resolver {
-			known.Wave = 0
-		}
-	}
-	o.search.Paths = nil
-	o.search.AddPath(o.fetcher.SelectSeeds(o.question, o.round))
+	o.search.Retarget(resolver, o.fetcher.SelectSeeds(o.question, o.round))
 }
 
 // closeQueries stops waiting for the queries older than minAge, and reports the silent peers among them.
@@ -338,5 +348,6 @@ func (o *operation) closeQueries(minAge time.Duration) {
 
 func (o *operation) close() {
 	o.closeQueries(0)
+	o.screening.close()
 	o.transfer.close()
 }

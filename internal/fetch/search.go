@@ -24,8 +24,18 @@ var waveWidths = map[wire.Purpose][]int{
 var headerWaveWidths = []int{4, 3, 4, 6, 12, 24}
 
 const (
-	// maxCandidates bounds what lying referrers can make a search remember.
-	maxCandidates = 2048
+	// maxRoundQueries bounds what lying referrers can make a round send and remember. It is 7
+	// times the queries that find one of 16 holders among 256 liars with 99% probability.
+	maxRoundQueries = 512
+	// Beyond maxCandidates, a search ignores redirects, and keeps shortListLength contacts of a route.
+	maxCandidates   = 2048
+	shortListLength = 10
+	// One request in routePeriod looks for a further list of owners, because all known ones may be false.
+	routePeriod = 2
+	// Most owners in a crowd are false. After ordinaryWaveCount waves, its
+	// waves are crowdWidthFactor times the widest, whatever those owners do.
+	ordinaryWaveCount = 3
+	crowdWidthFactor  = 2
 	// Silence can mean overload, which more requests would deepen. After a wave
 	// that nobody answered, the next is at most maxSilentWidth wide and is given
 	// half as long again, up to maxWaveDelay.
@@ -44,11 +54,14 @@ const (
 type Candidate struct {
 	Contact wire.Contact
 	// Wave is the 1-based wave of the current round that asked the peer, or 0.
-	Wave      int
-	IsPending bool
+	Wave        int
+	IsPending   bool
+	hasAnswered bool
 	// denial is the checkpoint with which it said that it would hold the piece and does not, or nil.
 	denial       *commitment.Checkpoint
 	mentionCount int
+	// source is the path from which it was last asked.
+	source *path
 }
 
 // Search decides whom to ask and when. It does no I/O.
@@ -56,14 +69,20 @@ type Candidate struct {
 // Every referrer's list is a separate path, and paths take turns, so that a
 // liar who invents contacts next to the target cannot crowd out honest lists.
 type Search struct {
-	maxBusySteps int
-	widths       []int
-	Candidates   map[wire.Contact]*Candidate
-	Paths        [][]*Candidate // Oldest first; each is best first.
-	waveCount    int
-	NextWaveTime time.Time
-	// isFollowingReferral gives the next wave to the newest path alone.
+	maxBusySteps                          int
+	widths                                []int
+	Candidates                            map[wire.Contact]*Candidate
+	paths                                 []*path // Oldest first.
+	waveCount, queryCount, selectionCount int
+	NextWaveTime                          time.Time
+	// isFollowingReferral is true if a referral has brought the next wave forward.
 	isFollowingReferral bool
+	// followed is the path that starts the next wave, or nil.
+	followed *path
+	// isCrowded is true once a referrer has reported a crowd of owners.
+	isCrowded bool
+	// isOverloadFalse is true once the holders that claimed to be saturated have sent nothing at all.
+	isOverloadFalse bool
 	// referralWave is the latest wave that followed a referral.
 	referralWave int
 	// silentDelay is the time given to the latest wave, or 0 if a peer has answered since.
@@ -86,30 +105,58 @@ func NewSearch(purpose wire.Purpose, kind content.Kind) *Search {
 	return created
 }
 
-// AddPath adds contacts, best first, to be asked in later waves.
-func (s *Search) AddPath(contacts []wire.Contact) []*Candidate {
-	path := make([]*Candidate, 0, len(contacts))
+// AddPath adds seeds, best first, to be asked in later waves.
+func (s *Search) AddPath(seeds []wire.Contact) {
+	s.fillPath(&path{class: classRoute}, seeds)
+}
+
+// Retarget turns the search from a tile to the block that resolver has found in
+// it. Peers can be asked again, and those already asked share the weight of one seed.
+func (s *Search) Retarget(resolver *Candidate, seeds []wire.Contact) {
+	s.paths, s.followed, s.queryCount = nil, nil, 0
+	s.AddPath(seeds)
+	previous := newChildPath(s.paths[0], wire.ReferralRoute)
+	for _, known := range s.Candidates {
+		known.source = previous
+		if !known.IsPending && known != resolver {
+			known.Wave = 0
+		}
+	}
+}
+
+// addContacts adds the contacts that referrer returned, to be asked in later waves.
+func (s *Search) addContacts(referrer *Candidate, contacts []wire.Contact, kind wire.ReferralKind) *path {
+	s.isCrowded = s.isCrowded || kind == wire.ReferralCrowd
+	added := newChildPath(referrer.source, kind)
+	if len(s.Candidates) >= maxCandidates && added.class == classRedirect {
+		return added
+	}
+	if len(s.Candidates) >= maxCandidates && added.class == classRoute {
+		contacts = contacts[:min(len(contacts), shortListLength)]
+	}
+	s.fillPath(added, contacts)
+	return added
+}
+
+func (s *Search) fillPath(added *path, contacts []wire.Contact) {
+	added.candidates = make([]*Candidate, 0, len(contacts))
 	for _, contact := range contacts {
 		known := s.Candidates[contact]
 		if known == nil {
-			if len(s.Candidates) >= maxCandidates {
-				continue
-			}
 			known = &Candidate{Contact: contact}
 			s.Candidates[contact] = known
 		}
-		if !slices.Contains(path, known) {
+		if !slices.Contains(added.candidates, known) {
 			known.mentionCount++
-			path = append(path, known)
+			added.candidates = append(added.candidates, known)
 		}
 	}
-	s.Paths = append(s.Paths, path)
-	return path
+	s.paths = append(s.paths, added)
 }
 
 // MarkAnswered notes that a peer has answered.
 func (s *Search) MarkAnswered(peer *Candidate) {
-	peer.IsPending, s.silentDelay = false, 0
+	peer.IsPending, peer.hasAnswered, s.silentDelay = false, true, 0
 }
 
 // markBusy notes that a holder is saturated.
@@ -122,13 +169,14 @@ func (s *Search) markHolder(peer *Candidate) {
 	s.holders = append(s.holders, peer)
 }
 
-// retryHolders makes the known holders the next peers to ask. Redirects keep
+// retryHolders makes up to maxCount known holders the next peers to ask. Redirects keep
 // adding candidates, so the round may not end before the overload does.
-func (s *Search) retryHolders() {
-	for _, known := range s.holders {
+func (s *Search) retryHolders(maxCount int) {
+	count := min(maxCount, len(s.holders))
+	s.followed, s.holders = &path{candidates: s.holders[:count], class: classOwners}, s.holders[count:]
+	for _, known := range s.followed.candidates {
 		known.Wave = 0
 	}
-	s.Paths, s.holders, s.isFollowingReferral = append(s.Paths, s.holders), nil, true
 }
 
 // computeBusyDelay returns the pause before the next wave. The first redirect is followed at once.
@@ -139,33 +187,41 @@ func (s *Search) computeBusyDelay() time.Duration {
 // AddReferral adds the contacts that referrer returned. The first referral of
 // a wave brings the next wave forward. A later one that shares no asked peer
 // with the others is a disjoint path, and its best peer is returned to be asked now.
-func (s *Search) AddReferral(referrer *Candidate, contacts []wire.Contact, now time.Time, gatherDelay time.Duration) []*Candidate {
-	path := s.AddPath(contacts)
-	hasPending := slices.ContainsFunc(path, func(c *Candidate) bool { return c.IsPending })
+func (s *Search) AddReferral(referrer *Candidate, contacts []wire.Contact, kind wire.ReferralKind, now time.Time, gatherDelay time.Duration) []*Candidate {
+	added := s.addContacts(referrer, contacts, kind)
+	hasPending := slices.ContainsFunc(added.candidates, func(c *Candidate) bool { return c.IsPending })
+	// Only a saturated holder has a reason to send a client elsewhere.
+	isFollowed := added.class != classRedirect || s.isOverloaded()
 	if referrer.Wave < s.referralWave {
-		if hasPending || len(path) == 0 || path[0].Wave != 0 {
+		if !isFollowed || hasPending || len(added.candidates) == 0 || added.candidates[0].Wave != 0 {
 			return nil
 		}
-		return s.takeFromPath(len(s.Paths)-1, nil)
+		return s.takeFromPath(added, nil)
 	}
 	// A listed peer that was asked in the same wave is probably about to answer.
 	if hasPending {
 		now = now.Add(gatherDelay)
 	}
 	// Saturated holders need time for other nodes to cache the piece, not more requests.
-	if s.busyWave > 0 {
+	if s.isOverloaded() {
 		now = now.Add(s.computeBusyDelay())
 	}
 	if s.hasUnasked() && now.Before(s.NextWaveTime) {
 		s.NextWaveTime, s.isFollowingReferral = now, true
 	}
+	if s.isFollowingReferral && isFollowed {
+		s.followed = added
+	}
 	return nil
 }
 
+// isOverloaded reports whether a holder is saturated. In a crowd that claim is probably false.
+func (s *Search) isOverloaded() bool {
+	return s.busyWave > 0 && !s.isCrowded && !s.isOverloadFalse
+}
+
 func (s *Search) hasUnasked() bool {
-	return slices.ContainsFunc(s.Paths, func(path []*Candidate) bool {
-		return slices.ContainsFunc(path, func(c *Candidate) bool { return c.Wave == 0 })
-	})
+	return s.queryCount < maxRoundQueries && slices.ContainsFunc(s.paths, func(next *path) bool { return next.findUnasked() != nil })
 }
 
 // TakeWave returns the peers to ask now. An empty result ends the round.
@@ -175,40 +231,61 @@ func (s *Search) TakeWave(now time.Time, hedgeDelay time.Duration) []*Candidate 
 	if s.isFollowingReferral {
 		s.referralWave = s.waveCount
 	}
-	if s.busyWave > 0 {
+	if s.isOverloaded() {
 		width = min(width, s.widths[1])
 		hedgeDelay += s.computeBusyDelay()
 		if (s.waveCount-s.busyWave)%busyRetryWaves == 0 {
-			s.retryHolders()
+			s.retryHolders(width)
 		}
+	}
+	if s.isCrowded && s.waveCount > ordinaryWaveCount {
+		width, s.silentDelay = crowdWidthFactor*s.widths[len(s.widths)-1], 0
 	}
 	if s.silentDelay > 0 {
 		width = min(width, maxSilentWidth)
 	}
 	s.silentDelay = max(hedgeDelay, min(s.silentDelay*3/2, maxWaveDelay))
-	var wave []*Candidate
-	for index := 0; s.isFollowingReferral && index < min(width, s.widths[1]); index++ {
-		wave = s.takeFromPath(len(s.Paths)-1, wave)
-	}
-	for previousLength := -1; len(wave) > previousLength; {
-		previousLength = len(wave)
-		for index := len(s.Paths) - 1; index >= 0 && len(wave) < width; index-- {
-			wave = s.takeFromPath(index, wave)
+	wave := s.takeFromFollowed(min(width, s.widths[1]))
+	for len(wave) < width && s.hasUnasked() {
+		preferred := classOwners
+		if s.selectionCount++; s.selectionCount%routePeriod == 0 {
+			preferred = classRoute
 		}
+		wave = s.takeFromPath(selectPath(s.paths, preferred), wave)
 	}
-	s.NextWaveTime, s.isFollowingReferral = now.Add(s.silentDelay), false
+	s.NextWaveTime, s.isFollowingReferral, s.followed = now.Add(s.silentDelay), false, nil
 	return wave
 }
 
-// takeFromPath appends the best unasked peer of a path to wave, if there is one.
-func (s *Search) takeFromPath(index int, wave []*Candidate) []*Candidate {
-	for _, next := range s.Paths[index] {
-		if next.Wave == 0 {
-			next.Wave, next.IsPending = s.waveCount, true
-			return append(wave, next)
-		}
+// takeFromFollowed starts a wave. A redirect gets half of count, so that a chain of them cannot capture the search.
+func (s *Search) takeFromFollowed(count int) (wave []*Candidate) {
+	if s.followed == nil {
+		return nil
+	}
+	if s.followed.class == classRedirect {
+		count = (count + s.waveCount%2) / 2
+	}
+	for range count {
+		wave = s.takeFromPath(s.followed, wave)
 	}
 	return wave
+}
+
+// takeFromPath appends the best unasked peer of source to wave, if there is one.
+func (s *Search) takeFromPath(source *path, wave []*Candidate) []*Candidate {
+	next := source.findUnasked()
+	if next == nil || s.queryCount == maxRoundQueries {
+		return wave
+	}
+	next.Wave, next.IsPending, next.source = s.waveCount, true, source
+	source.takenCount++
+	s.queryCount++
+	return append(wave, next)
+}
+
+// hasAskedOwners reports whether the round has asked every listed owner. A crowd is listed only in samples.
+func (s *Search) hasAskedOwners() bool {
+	return !s.isCrowded && !slices.ContainsFunc(s.paths, func(next *path) bool { return next.class == classOwners && next.findUnasked() != nil })
 }
 
 // isAbsentAtOwners reports whether most of the ownerCount closest peers to
@@ -218,11 +295,13 @@ func (s *Search) isAbsentAtOwners(target uint64, ownerCount, minAbsentCount int,
 	owners := slices.DeleteFunc(slices.Collect(maps.Values(s.Candidates)), func(c *Candidate) bool { return c.mentionCount < 2 })
 	slices.SortFunc(owners, func(a, b *Candidate) int { return cmp.Compare(a.Contact.Position^target, b.Contact.Position^target) })
 	owners = owners[:min(len(owners), ownerCount)]
-	absentCount := 0
+	absentCount, neutralCount := 0, 0
 	for _, owner := range owners {
 		if owner.denial != nil && isCounted(owner.denial) {
 			absentCount++
+		} else if owner.denial == nil && owner.hasAnswered {
+			neutralCount++ // A node outside the core need not hold the piece.
 		}
 	}
-	return absentCount >= minAbsentCount && 2*absentCount > len(owners)
+	return s.hasAskedOwners() && absentCount >= minAbsentCount && 2*absentCount > len(owners)-neutralCount
 }

@@ -18,7 +18,7 @@ func TestBusyHolderIsAskedAgainWhileRedirectsContinue(t *testing.T) {
 	s.markBusy()
 	referrer := busy
 	for position := uint64(1); s.waveCount <= busyRetryWaves; position += 4 {
-		s.AddReferral(referrer, []wire.Contact{{Position: position}, {Position: position + 1}, {Position: position + 2}, {Position: position + 3}}, now, 0)
+		s.AddReferral(referrer, []wire.Contact{{Position: position}, {Position: position + 1}, {Position: position + 2}, {Position: position + 3}}, wire.ReferralRoute, now, 0)
 		wave := s.TakeWave(now, time.Second)
 		if slices.Contains(wave, busy) {
 			return

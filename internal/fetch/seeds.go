@@ -12,8 +12,9 @@ const (
 	// TipBlockCount is the number of newest blocks that any node may have cached in advance.
 	TipBlockCount = 12
 	// The first wave has this many of the closest contacts before a random one.
-	tipClosestCount  = 1
-	hashClosestCount = 3
+	tipClosestCount    = 1
+	hashClosestCount   = 3
+	numberClosestCount = 5
 	// seedCount contacts of each sort cover the first waves if none answers.
 	seedCount = 12
 	// lateSeedCount random contacts join each later round, in case most known nodes are gone.
@@ -30,15 +31,27 @@ func (f *Fetcher) SelectSeeds(key content.Key, round int) []wire.Contact {
 	}
 	closest, sample := f.Directory.FindClosest(f.computeTarget(key), seedCount), f.Directory.SampleContacts(sampleCount)
 	// A random node in the first wave is the way out when a hot key saturates the closest ones.
-	if _, isByHash := key.Reference.Hash(); isByHash && len(closest) > hashClosestCount && len(sample) > 0 {
-		return slices.Concat(slices.Insert(closest, hashClosestCount, sample[0]), sample)
+	if _, isByHash := key.Reference.Hash(); isByHash {
+		return interleaveSeeds(closest, sample, hashClosestCount)
 	}
 	if number, ok := key.Reference.Number(); ok && key.Kind != content.KindTile && number >= max(f.estimateBlockCount(), TipBlockCount)-TipBlockCount {
 		// Random nodes spread the tip's load. The closest ones have it even when demand is low.
 		count := min(len(closest), tipClosestCount)
 		return slices.Concat(closest[:count], sample, closest[count:])
 	}
-	return slices.Concat(closest, sample)
+	return interleaveSeeds(closest, sample, numberClosestCount)
+}
+
+// interleaveSeeds returns leadingCount of closest, and then sample and the rest
+// in turn, because the closest contacts may all be colluding.
+func interleaveSeeds(closest, sample []wire.Contact, leadingCount int) (seeds []wire.Contact) {
+	for index, contact := range closest {
+		if index >= leadingCount && len(sample) > 0 {
+			seeds, sample = append(seeds, sample[0]), sample[1:]
+		}
+		seeds = append(seeds, contact)
+	}
+	return append(seeds, sample...)
 }
 
 // computeTarget returns the position of the nodes that know most about key.

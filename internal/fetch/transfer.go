@@ -207,7 +207,7 @@ func (t *transfer) assignChunks(source *holder, now time.Time) {
 func (t *transfer) computeShare(source *holder, now time.Time) int {
 	_, _, outstandingCount := source.download.findUnassigned()
 	inFlight := source.countInFlight()
-	if source.isLagging || outstandingCount == 0 || inFlight > holderWindow-minShare {
+	if source.isLagging || t.isDoubtful(source) || outstandingCount == 0 || inFlight > holderWindow-minShare {
 		return 0
 	}
 	windowSize := t.computeHolderWindow(source.download)
@@ -216,7 +216,7 @@ func (t *transfer) computeShare(source *holder, now time.Time) int {
 	}
 	holderCount := 0
 	for _, other := range t.holders {
-		if other.download == source.download && !other.isLagging {
+		if other.download == source.download && !other.isLagging && !t.isDoubtful(other) {
 			holderCount, outstandingCount = holderCount+1, outstandingCount+other.countInFlight()
 		}
 	}

@@ -57,9 +57,10 @@ func (n *node) startDueProbes() {
 	n.prober.ScheduleRoutine(n.table.ListDueProbes(time.Now().Add(probeCheckInterval / 2))...)
 }
 
-// runTick follows the demand for the tip, and tells the neighbors about a change of status.
+// runTick follows the demand for the tip and the size of the mesh, and tells the neighbors about a change of status.
 func (n *node) runTick() {
 	n.filler.PrefetchTip(n.archive.GetState(), n.table, n.archive.Has) // Demand may have begun since the checkpoint.
+	n.prober.Schedule(n.table.UpdateDensity(n.config.Network.ComputeTargetCopies(n.archive.GetState().Version().Size), time.Now())...)
 	n.announceStatus()
 }
 

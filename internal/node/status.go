@@ -33,6 +33,7 @@ func (n *node) GetStatus() wire.Status {
 		CoreRadius: n.archive.CoreRadius.Load(),
 		RankLimit:  uint8(n.archive.RankLimit.Load()),
 		Uptime:     uint32(time.Since(n.startTime).Seconds()),
+		Density:    n.table.MeasureDensity(time.Now()),
 	}
 	if n.repairer.GetSummary().IsCutOff {
 		status.Flags |= wire.FlagCutOff

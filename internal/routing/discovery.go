@@ -44,8 +44,12 @@ type Discovery struct {
 func (d *Discovery) FindNeighbors(ctx context.Context) {
 	table := d.Prober.table
 	seeds := slices.Concat(table.FindClosest(table.self, seedCount, time.Now()), d.Seeds)
+	isJoining := table.CountUsable(time.Now()) == 0
 	// The node may be referred to itself, and its own answer must not count.
-	d.probeLookupResult(ctx, seeds, &wire.FindNodes{Target: table.self, Count: wire.MaxNodeCount}, NeighborhoodAnswerCount+1)
+	contacts := d.probeLookupResult(ctx, seeds, &wire.FindNodes{Target: table.self, Count: wire.MaxNodeCount}, NeighborhoodAnswerCount+1)
+	if !isJoining { // A survey needs the depth.
+		d.Prober.scheduleCandidates(SurveyNeighborhood(ctx, d.Prober.endpoint, table, table.self, contacts))
+	}
 	ctx, cancel := context.WithTimeout(ctx, maxProbeWait)
 	defer cancel()
 	for settleEnd := time.Now().Add(probeSettleTime); time.Now().Before(settleEnd) && timing.Sleep(ctx, probePollInterval); {
@@ -59,10 +63,12 @@ func (d *Discovery) FindNeighbors(ctx context.Context) {
 	}
 }
 
-func (d *Discovery) probeLookupResult(ctx context.Context, seeds []wire.Contact, request *wire.FindNodes, answerCount int) {
+func (d *Discovery) probeLookupResult(ctx context.Context, seeds []wire.Contact, request *wire.FindNodes, answerCount int) []wire.Contact {
 	contacts := LookUpNodes(ctx, d.Prober.endpoint, seeds, request, answerCount)
 	// Each answer can consist of invented contacts, so all of them get their share.
-	d.Prober.scheduleCandidates(contacts[:min(len(contacts), answerCount*int(request.Count))])
+	contacts = contacts[:min(len(contacts), answerCount*int(request.Count))]
+	d.Prober.scheduleCandidates(contacts)
+	return contacts
 }
 
 // fillBuckets looks up contacts for up to limit random buckets that lack them.
@@ -81,9 +87,10 @@ func (d *Discovery) Run(ctx context.Context) {
 	interval, depth, lastDiscovery := MinDiscoveryInterval, table.GetDepth(), time.Now()
 	lastRefresh := lastDiscovery
 	for timing.Sleep(ctx, min(interval, isolatedDiscoveryInterval)) {
-		now := time.Now()
+		now, previousDepth := time.Now(), depth
+		depth = table.GetDepth()
 		switch {
-		case now.Sub(lastDiscovery) >= interval || table.CountUsable(now) == 0 || table.GetDepth() < depth:
+		case now.Sub(lastDiscovery) >= interval || table.CountUsable(now) == 0 || depth < previousDepth:
 			neighborCount, growthFactor := len(table.CopyNeighborhood()), SettledGrowthFactor
 			d.FindNeighbors(ctx)
 			if len(table.CopyNeighborhood()) != neighborCount || neighborCount < MinNeighborhoodSize {
@@ -93,10 +100,11 @@ func (d *Discovery) Run(ctx context.Context) {
 				d.fillBuckets(ctx, MaxTableSize)
 			}
 			interval, lastDiscovery = min(growthFactor*interval, MaxDiscoveryInterval), time.Now()
+		case depth > previousDepth:
+			d.fillBuckets(ctx, MaxTableSize)
 		case now.Sub(lastRefresh) >= BucketRefreshInterval:
 			d.fillBuckets(ctx, 1)
 			lastRefresh = now
 		}
-		depth = table.GetDepth()
 	}
 }

@@ -74,7 +74,9 @@ func (p *Prober) scheduleCandidates(contacts []wire.Contact) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, contact := range contacts {
-		p.scheduler.EnqueueProbe(contact, liveness.ClassReferred)
+		if p.table.NeedsProbe(contact, nil, time.Now()) {
+			p.scheduler.EnqueueProbe(contact, liveness.ClassReferred)
+		}
 	}
 	p.wakeLoop()
 }

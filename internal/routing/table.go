@@ -2,7 +2,7 @@
 //
 // A node's Table is Kademlia with wide buckets. It holds the whole
 // neighborhood, which is the smallest ID subtree around the node with at least
-// 128 members, and a few contacts for every other prefix of that length. Any
+// 128 members at the mesh's usual density, and a few contacts for every other prefix of that length. Any
 // contact in a target's neighborhood knows the target's holders, so a lookup
 // takes one referral up to about 65,000 nodes, and two in larger networks.
 package routing
@@ -33,6 +33,8 @@ const (
 	// of secondLevelBits bits inside the node's own prefix keeps the table bounded.
 	firstLevelBits  = 8
 	secondLevelBits = 6
+	// maxMeshDepth is the depth of a mesh of 4 million nodes.
+	maxMeshDepth = 15
 )
 
 // Peer is a table entry.
@@ -61,16 +63,27 @@ func (p *Peer) IsUsable(now time.Time) bool {
 type Table struct {
 	self   uint64
 	limits network.SubnetLimits
+	// secret selects the voters, so that nobody can choose an ID that becomes one.
+	secret uint64
 
-	mutex      sync.RWMutex
-	peers      []*Peer // In ascending order of position.
-	depth      int
-	generation uint64
+	mutex sync.RWMutex
+	peers []*Peer // In ascending order of position.
+	// localDepth is the depth that the nearby IDs suggest, and depth is that within the voters' limit.
+	localDepth, depth int
+	density           densityState
+	generation        uint64
 }
 
 // NewTable returns the empty table of the node at position self.
 func NewTable(self uint64, limits network.SubnetLimits) *Table {
-	return &Table{self: self, limits: limits}
+	return &Table{self: self, limits: limits, secret: rand.Uint64(), density: densityState{maxDepth: maxMeshDepth, maxOwnerCount: MaxTableSize}}
+}
+
+// NewRemoteTable returns an empty table for another position, whose neighborhood is at least as wide as this one's.
+func (t *Table) NewRemoteTable(position uint64) *Table {
+	remote := NewTable(position, t.limits)
+	remote.density.maxDepth = t.GetDepth()
+	return remote
 }
 
 // findPrefixRange returns the range of ascending positions that share their first bitCount bits with position.
@@ -137,20 +150,42 @@ func (t *Table) hasRoom(contact wire.Contact, now time.Time) bool {
 			subnets.Add(peer.Address.Addr())
 		}
 	}
-	return contact.Position != t.self && capacity > 0 && subnets.HasRoom(contact.Address.Addr())
+	return contact.Position != t.self && capacity > 0 && subnets.HasRoom(contact.Address.Addr()) &&
+		(len(t.peers) < MaxTableSize || t.findPeer(contact) != nil || t.findEviction(contact.Position) >= 0)
 }
 
-// insertPeer adds a peer. A full table first drops a peer that is down or,
-// for the sake of a neighbor, one outside the neighborhood.
+// findEviction returns the entry that a full table drops for a peer at
+// position, or -1: one that is down, or else the newest of the densest run of
+// entries, if position lies in a run that is at least twice as wide. A crowd
+// therefore displaces only its own members.
+func (t *Table) findEviction(position uint64) int {
+	const runLength = 8
+	if index := slices.IndexFunc(t.peers, func(known *Peer) bool { return !known.DownSince.IsZero() }); index >= 0 {
+		return index
+	}
+	getWidth := func(start int) uint64 { return t.peers[start+runLength-1].Position - t.peers[start].Position }
+	densest, lastStart := 0, len(t.peers)-runLength
+	for start := range lastStart + 1 {
+		if getWidth(start) < getWidth(densest) {
+			densest = start
+		}
+	}
+	index, _ := findPrefixRange(len(t.peers), t.getPosition, position, 64)
+	start := min(max(index-runLength/2, 0), lastStart)
+	if width := max(t.peers[start+runLength-1].Position, position) - min(t.peers[start].Position, position); width/2 < getWidth(densest) {
+		return -1
+	}
+	run := t.peers[densest : densest+runLength]
+	return densest + slices.Index(run, slices.MaxFunc(run, func(a, b *Peer) int { return a.FirstSeen.Compare(b.FirstSeen) }))
+}
+
 func (t *Table) insertPeer(peer *Peer) {
 	if len(t.peers) >= MaxTableSize {
-		evictionIndex := slices.IndexFunc(t.peers, func(known *Peer) bool { return !known.DownSince.IsZero() })
-		if candidate := rand.IntN(len(t.peers)); evictionIndex < 0 && t.isNeighbor(peer.Position) && !t.isNeighbor(t.peers[candidate].Position) {
-			evictionIndex = candidate
-		}
+		evictionIndex := t.findEviction(peer.Position)
 		if evictionIndex < 0 {
 			return
 		}
+		t.noteChange(t.peers[evictionIndex])
 		t.peers = slices.Delete(t.peers, evictionIndex, evictionIndex+1)
 	}
 	index, _ := findPrefixRange(len(t.peers), t.getPosition, peer.Position, 64)
@@ -160,9 +195,13 @@ func (t *Table) insertPeer(peer *Peer) {
 }
 
 func (t *Table) updateDepth() {
-	t.depth = 0
-	for t.depth < 63 && len(t.getPrefixPeers(t.self, t.depth+1)) >= MinNeighborhoodSize {
-		t.depth++
+	t.localDepth = 0
+	for t.localDepth < 63 && len(t.getPrefixPeers(t.self, t.localDepth+1)) >= MinNeighborhoodSize {
+		t.localDepth++
+	}
+	if depth := min(t.localDepth, t.density.maxDepth); depth != t.depth {
+		t.depth = depth
+		t.generation++
 	}
 }
 
@@ -233,8 +272,15 @@ func (t *Table) WalkClosest(target uint64) iter.Seq[*Peer] {
 	return func(yield func(*Peer) bool) {
 		t.mutex.RLock()
 		defer t.mutex.RUnlock()
-		for index := range placement.WalkClosest(len(t.peers), t.getPosition, target) {
-			if !yield(t.peers[index]) {
+		walkClosest(t.peers, target)(yield)
+	}
+}
+
+// walkClosest yields peers, which are in ascending order of position, in order of distance to target.
+func walkClosest(peers []*Peer, target uint64) iter.Seq[*Peer] {
+	return func(yield func(*Peer) bool) {
+		for index := range placement.WalkClosest(len(peers), func(index int) uint64 { return peers[index].Position }, target) {
+			if !yield(peers[index]) {
 				return
 			}
 		}

@@ -24,8 +24,6 @@ const (
 	readCacheSize = 2 << 20
 	// alternativeCount other holders accompany a payload that needs a transfer.
 	alternativeCount = 6
-	// ShuffledHolderCount is the number of live copies that repair keeps at all times.
-	ShuffledHolderCount = 12
 	// Above maxCacheUtilization of its uplink, a node sends the clients of a record
 	// that it only caches to its peers closest to the record, which cache it in turn.
 	// Bootnodes see every hot key first, and would otherwise serve them all.
@@ -67,7 +65,9 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 		s.countDemand(request.Kind, found)
 	}
 	reply := &wire.GetReply{Envelope: found.envelope}
-	referralCount := int(request.ReferralCount)
+	envelope := &reply.Envelope
+	freeSize := max(0, replyLimit-envelopeFraming-len(envelope.Checkpoint)-len(envelope.Proof)-len(envelope.Hash)-len(envelope.Header))
+	referralCount, maxReferralCount := int(request.ReferralCount), min(freeSize/wire.MaxContactSize, wire.MaxReferralCount)
 	switch {
 	case found.entry != nil:
 		reply.Availability, reply.Tag = wire.AvailabilityHeld, found.entry.Tags[request.Kind]
@@ -81,18 +81,18 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 			reply.Availability, reply.Contacts = wire.AvailabilityBusy, s.selectRedirects(found.id, referralCount)
 			return reply
 		}
-		envelope := &reply.Envelope
-		if int(reply.Tag.Size) <= max(0, replyLimit-envelopeFraming-len(envelope.Checkpoint)-len(envelope.Proof)-len(envelope.Header)) {
+		if int(reply.Tag.Size) <= freeSize {
 			reply.Payload = found.entry.GetPayload(request.Kind)
 			return reply
 		}
 		if s.uplink.GetUtilization() > maxCacheUtilization && !s.archive.Has(found.id) && request.Purpose != wire.PurposeCache {
 			reply.Availability = wire.AvailabilityBusy
 		}
+		maxReferralCount = referralCount
 	case s.isAbsent(found.id):
 		reply.Availability = wire.AvailabilityAbsent
 	}
-	reply.Contacts = s.selectHolders(found.id, referralCount)
+	reply.Contacts, reply.ReferralKind = s.table.SelectReferral(found.id.Position(), referralCount, maxReferralCount, routing.SharedRandom, time.Now())
 	return reply
 }
 
@@ -110,22 +110,14 @@ func (s *Server) countDemand(kind content.Kind, found resolution) {
 	}
 }
 
-// selectHolders returns count peers to ask for id. Inside the neighborhood the
-// closest ones all own it, so they are shuffled to spread the clients.
-func (s *Server) selectHolders(id content.ID, count int) []wire.Contact {
-	if count > ShuffledHolderCount || !s.table.IsNeighbor(id.Position()) {
-		return s.table.FindHolders(id.Position(), count, time.Now())
-	}
-	return routing.SampleSlice(s.table.FindHolders(id.Position(), ShuffledHolderCount, time.Now()), count)
-}
-
 // selectRedirects returns the peers that an overloaded node sends a client to.
 // Half are known caches, or else other owners. The rest are random nodes, which
 // cache the record if they are asked for it often.
 func (s *Server) selectRedirects(id content.ID, count int) []wire.Contact {
 	caches := s.fills.sampleCaches(id, count/2)
 	others := s.table.SamplePeers(0, 0, count-count/2, time.Now())
-	return routing.SampleSlice(slices.Concat(caches, s.selectHolders(id, count/2-len(caches)), others), count)
+	owners, _ := s.table.SelectReferral(id.Position(), count/2-len(caches), 0, routing.SharedRandom, time.Now())
+	return routing.SampleSlice(slices.Concat(caches, owners, others), count)
 }
 
 // BuildReply returns the self-contained reply for key, or nil if the node lacks the piece.
@@ -138,10 +130,13 @@ func (s *Server) BuildReply(key content.Key) *content.Reply {
 }
 
 // isAbsent reports whether the node can say that it would hold the record if
-// it were saved. It cannot while enough nodes to hold every copy are down.
+// it were saved, which only its core and the closest nodes must. It cannot
+// while enough nodes to hold every copy are down.
 func (s *Server) isAbsent(id content.ID) bool {
-	return s.isReconciled() && s.archive.Covers(id.Position()) && !s.archive.Has(id) &&
-		s.table.CountDown(id.Position(), 2*network.SavedCopies) < network.SavedCopies
+	position := id.Position()
+	return s.isReconciled() && s.archive.Covers(position) && !s.archive.Has(id) &&
+		(position^s.table.GetPosition() <= s.archive.CoreRadius.Load() || s.table.IsAmongClosest(position, network.SavedCopies, time.Now())) &&
+		s.table.CountDown(position, 2*network.SavedCopies) < network.SavedCopies
 }
 
 // findEntry returns a record from memory or from the store, or nil.

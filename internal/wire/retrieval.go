@@ -91,6 +91,19 @@ const (
 	AvailabilityBusy
 )
 
+// ReferralKind says what the contacts of a GetReply are.
+type ReferralKind uint8
+
+const (
+	// ReferralRoute names nodes that know more about the record's neighborhood.
+	ReferralRoute ReferralKind = iota
+	// ReferralOwners names the owners. The sender is in the record's neighborhood.
+	ReferralOwners
+	// ReferralCrowd is a sample of far more owners than the mesh's density
+	// explains. It may be longer than Get.ReferralCount.
+	ReferralCrowd
+)
+
 // PayloadTag identifies the compressed bytes of a payload. Ranges from holders
 // that report the same tag can be combined.
 type PayloadTag struct {
@@ -110,7 +123,8 @@ type GetReply struct {
 	// Payload is the whole payload if it fits the reply, and otherwise empty.
 	Payload []byte
 	// Contacts are the nodes to ask next, best first.
-	Contacts []Contact
+	Contacts     []Contact
+	ReferralKind ReferralKind
 }
 
 func (m *GetReply) checkLimits() error {

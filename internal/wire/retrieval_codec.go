@@ -8,8 +8,8 @@ import "github.com/nuvola-mesh/nuvola/ledger"
 const (
 	// maxFixedSize bounds the headers, integers and hashes of each message here.
 	maxFixedSize = 96
-	// maxContactSize is three one-byte headers, a key and an address.
-	maxContactSize = 3 + 32 + maxAddressSize
+	// MaxContactSize is three one-byte headers, a key and an address.
+	MaxContactSize = 3 + 32 + maxAddressSize
 )
 
 func (*Get) estimateSize() int { return maxFixedSize }
@@ -68,7 +68,7 @@ func (m *GetRange) decodeFields(fields []byte) error {
 
 func (m *GetReply) estimateSize() int {
 	e := &m.Envelope
-	return maxFixedSize + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(m.Payload) + len(m.Contacts)*maxContactSize
+	return maxFixedSize + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(m.Payload) + len(m.Contacts)*MaxContactSize
 }
 
 func (m *GetReply) appendFields(buffer []byte) []byte {
@@ -82,7 +82,7 @@ func (m *GetReply) appendFields(buffer []byte) []byte {
 
 	buffer = appendTag(buffer, m.Tag)
 	buffer = appendStrings(buffer, m.Payload)
-	return appendContacts(buffer, m.Contacts)
+	return appendIntegers(appendContacts(buffer, m.Contacts), uint64(m.ReferralKind))
 }
 
 func (m *GetReply) decodeFields(fields []byte) error {
@@ -97,6 +97,7 @@ func (m *GetReply) decodeFields(fields []byte) error {
 	r.recordError(list.err)
 
 	m.Tag, m.Payload, m.Contacts = r.readTag(), r.readString(), r.readContacts()
+	readInteger(&r, &m.ReferralKind)
 	return r.err
 }
 
@@ -122,7 +123,7 @@ func appendContacts(buffer []byte, contacts []Contact) []byte {
 }
 
 func (r *fieldReader) readContacts() []Contact {
-	const ipv4ContactSize = maxContactSize - 12
+	const ipv4ContactSize = MaxContactSize - 12
 	list := r.readList()
 	contacts := make([]Contact, 0, min(len(list.rest)/ipv4ContactSize, MaxReferralCount))
 	for list.hasMore() {

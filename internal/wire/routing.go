@@ -55,7 +55,16 @@ type Status struct {
 	// RankLimit is the copy count below which a nearly full node makes room for a record.
 	RankLimit uint8
 	// Uptime is the seconds since the node started.
-	Uptime uint32
+	Uptime  uint32
+	Density Density
+}
+
+// Density is what a node's own neighborhood suggests about the whole mesh.
+type Density struct {
+	// Depth is the length of the longest prefix that the node shares with 128 peers.
+	Depth uint8
+	// StoringNodeCount extrapolates the number of live nodes with a radius above 0. It is 0 if unknown.
+	StoringNodeCount uint32
 }
 
 // Ping asks for a Pong. A node also introduces itself with it, and announces

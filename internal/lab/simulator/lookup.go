@@ -82,19 +82,19 @@ func (l *lookup) SampleContacts(count int) (sample []wire.Contact) {
 	return sample
 }
 
-func (l *lookup) addSeeds() {
+func (l *lookup) selectSeeds() []wire.Contact {
 	key := content.Key{Kind: content.KindHeader, Reference: content.ByNumber(0)}
 	if l.isByHash {
 		key.Reference = content.ByHash(ledger.Hash{})
 	}
-	l.search.AddPath(l.fetcher.SelectSeeds(key, l.round))
+	return l.fetcher.SelectSeeds(key, l.round)
 }
 
 // runRound reports whether a holder answers before the search runs out of candidates.
 func (l *lookup) runRound() bool {
 	l.search = fetch.NewSearch(wire.PurposeInteractive, content.KindBody)
 	l.search.NextWaveTime = l.now
-	l.addSeeds()
+	l.search.AddPath(l.selectSeeds())
 	for {
 		for len(l.replies) > 0 && l.replies[0].arrivalTime.Before(l.search.NextWaveTime) {
 			received := l.replies[0]
@@ -146,12 +146,12 @@ func (l *lookup) handleReply(received reply) bool {
 		received.peer.Wave = 0 // It can be asked again, by hash.
 		return false
 	}
-	contacts := l.snapshot.listReferrals(received.sender, needed.position, received.referralCount)
+	contacts, kind := l.snapshot.listReferrals(received.sender, needed.position, received.referralCount)
 	if needed == l.block && !l.isResolved {
 		l.adoptResolution(received.peer)
 		contacts = l.fetcher.ImproveReferral(contacts, l.target)
 	}
-	l.askPeers(l.search.AddReferral(received.peer, contacts, l.now, fetch.ComputeGatherDelay(received.roundTrip)))
+	l.askPeers(l.search.AddReferral(received.peer, contacts, kind, l.now, fetch.ComputeGatherDelay(received.roundTrip)))
 	return false
 }
 
@@ -161,11 +161,6 @@ func (l *lookup) adoptResolution(resolver *fetch.Candidate) {
 	if l.tile == nil {
 		return
 	}
-	for _, known := range l.search.Candidates {
-		if !known.IsPending && known != resolver {
-			known.Wave = 0
-		}
-	}
-	l.isByHash, l.search.Paths = true, nil
-	l.addSeeds()
+	l.isByHash = true
+	l.search.Retarget(resolver, l.selectSeeds())
 }

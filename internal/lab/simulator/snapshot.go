@@ -10,9 +10,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
-	"github.com/nuvola-mesh/nuvola/internal/serving"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
-	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const (
@@ -22,6 +20,8 @@ const (
 	tableSampleCount = 200
 	// learnedContactCount is the capacity of a routing.ContactCache.
 	learnedContactCount = routing.ContactsPerPrefix << routing.CachePrefixBits
+	// crowdReferralCount contacts fit the first reply to a new client, beside a proof.
+	crowdReferralCount = 24
 )
 
 // The lookup classes.
@@ -36,7 +36,7 @@ var lookupClasses = []string{classHash, classRecentNumber, classOldNumber}
 // buildTable returns the table of self at the current time. A node that left
 // stays in it for a random fraction of its probe interval.
 func (m *mesh) buildTable(self *node) *routing.Table {
-	table, partners := routing.NewTable(self.Position, network.SubnetLimits{}), self.listPartners()
+	table, partners := routing.NewTable(self.Position, m.view.SubnetLimits), self.listPartners()
 	isListed := func(n *node) bool {
 		if latest, hasStarted := n.sessions.FindLatest(m.now); !hasStarted || m.now < latest.End {
 			return hasStarted
@@ -49,14 +49,26 @@ func (m *mesh) buildTable(self *node) *routing.Table {
 		}
 		return n.isLive(max(m.now-time.Duration(m.random.Int64N(int64(delays.suspected))), 0))
 	}
+	// The slice's crowds fill a minority of the ID space, so they do not change the median vote.
+	density := wire.Density{Depth: uint8(m.computePrefixBits(routing.MinNeighborhoodSize)), StoringNodeCount: uint32(m.NodeCount)}
 	addClosest := func(target uint64, count int) {
 		for _, n := range m.nodes.findClosest(target, count, isListed) {
-			table.RecordAnswer(n.Contact, n.getStatus(), convertTime(m.now))
+			status := n.getStatus()
+			status.Density = density
+			table.RecordAnswer(n.Contact, status, convertTime(m.now))
 		}
 	}
 	addClosest(self.Position, wire.MaxNodeCount)
 	for _, request := range table.ListSparseBuckets(convertTime(m.now)) {
 		addClosest(request.Target, int(request.Count))
+	}
+	table.UpdateDensity(m.view.TargetCopies, convertTime(m.now))
+	// A survey finds the neighbors that a crowd has displaced from the lookup.
+	for position, crowd := range m.crowds {
+		if table.IsNeighbor(position) {
+			addClosest(self.Position, wire.MaxNodeCount+len(crowd))
+			table.UpdateDensity(m.view.TargetCopies, convertTime(m.now))
+		}
 	}
 	return table
 }
@@ -136,17 +148,13 @@ func summarizeLookups(class, client string, latencies []float64) Lookups {
 	return result
 }
 
-// listReferrals returns the count contacts that referrer names for the record at position.
-func (s *snapshot) listReferrals(referrer *node, position uint64, count int) []wire.Contact {
+// listReferrals returns referrer's answer to a request for count contacts for the record at position.
+func (s *snapshot) listReferrals(referrer *node, position uint64, count int) ([]wire.Contact, wire.ReferralKind) {
 	if referrer.isHostile {
-		return s.listHostileReferrals(position, count)
+		return s.listHostileReferrals(position, max(count, crowdReferralCount)), wire.ReferralOwners
 	}
 	if s.tables[referrer] == nil {
 		s.tables[referrer] = s.buildTable(referrer)
 	}
-	table := s.tables[referrer]
-	if count > serving.ShuffledHolderCount || !table.IsNeighbor(position) {
-		return table.FindHolders(position, count, convertTime(s.now))
-	}
-	return sampleValues(s.random, table.FindHolders(position, serving.ShuffledHolderCount, convertTime(s.now)), count)
+	return s.tables[referrer].SelectReferral(position, count, crowdReferralCount, s.random, convertTime(s.now))
 }

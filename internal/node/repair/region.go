@@ -120,7 +120,7 @@ func (r *Repairer) exploreRegion(ctx context.Context, position uint64) {
 	}
 	r.remoteTables = append(r.remoteTables, remoteTable{})
 	r.tasks.Go(func() {
-		table := routing.NewTable(position, r.Network.SubnetLimits)
+		table := r.Table.NewRemoteTable(position)
 		var pings sync.WaitGroup
 		for _, peer := range r.LookUpPeers(ctx, position, wire.MaxNodeCount) {
 			pings.Go(func() {
