@@ -85,7 +85,7 @@ func (c *census) countCopies(ctx context.Context, subjects []*subject) error {
 	}
 	var plan placement.Plan
 	for _, counted := range subjects {
-		if counted.canonical != nil && counted.copyCount < c.view.TargetCopies {
+		if counted.canonical != nil && counted.copyCount < c.view.TargetCopies && counted.crowdRadius == 0 {
 			c.view.PlanRecord(&plan, counted.id.Position(), c.view.GetRepairGoal(), func(index int) placement.Holding { return counted.holdings[index] })
 			counted.isReduced = len(plan.Offers) == 0
 		}

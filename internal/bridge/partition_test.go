@@ -92,6 +92,21 @@ func TestMajorityKeepsPublishing(t *testing.T) {
 	})
 }
 
+func TestFlagsStopOnlyNewBridge(t *testing.T) {
+	runCases(t, map[string]time.Duration{"new": 0, "established": flagPeriod}, func(t *testing.T, age time.Duration) {
+		f := newGrowingFixture(t, time.Second)
+		b, _ := f.startBridge(time.Hour)
+		time.Sleep(age)
+		assertAllSaved(t, b)
+		f.setFlags(wire.FlagCutOff)
+		if f.followSource(20 * time.Second); age == 0 {
+			assertCutOff(t, b, 10)
+		} else {
+			assertAllSaved(t, b)
+		}
+	})
+}
+
 func TestOnlyLargeRemainderResumesWithTime(t *testing.T) {
 	runCases(t, map[string]int{"half": 50, "30%": 30}, func(t *testing.T, percent int) {
 		f := newGrowingFixture(t, time.Minute)

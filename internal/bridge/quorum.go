@@ -11,13 +11,16 @@ const (
 	// minSurvivorPercent is below a half by 3 standard deviations of a poll. No wait
 	// turns a smaller share of the known nodes into the whole mesh.
 	minSurvivorPercent = 40
+	// Nodes notice a partition within flagPeriod. A bridge that has had a quorum
+	// for that long did not start in a minority, and relies on its own count.
+	flagPeriod = time.Minute
 )
 
 // quorumRule judges polls.
 type quorumRule struct {
 	// knownCount is the size of the whole mesh, or 0 until a node has answered.
 	knownCount int
-	// ignoresFlags is set while the operator's count overrules the nodes' own.
+	// ignoresFlags means that knownCount overrules the nodes' wire.FlagCutOff.
 	ignoresFlags bool
 }
 
@@ -35,6 +38,9 @@ type meshSize struct {
 	peak *placement.PeakCount
 	// lossTime is since when every poll has reached minSurvivorPercent but no quorum, or zero.
 	lossTime time.Time
+	// quorumTime is since when every poll has had a quorum, or zero. After flagPeriod it sets isVerified.
+	quorumTime time.Time
+	isVerified bool
 }
 
 // observePoll adds a complete poll, and returns the rule that applies until the next.
@@ -55,5 +61,13 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 	case s.lossTime.IsZero():
 		s.lossTime = now
 	}
-	return quorumRule{knownCount: s.knownCount, ignoresFlags: isOverridden}
+	switch {
+	case !poll.HasQuorum(s.knownCount):
+		s.quorumTime = time.Time{}
+	case s.quorumTime.IsZero():
+		s.quorumTime = now
+	case now.Sub(s.quorumTime) >= flagPeriod:
+		s.isVerified = true
+	}
+	return quorumRule{knownCount: s.knownCount, ignoresFlags: isOverridden || s.isVerified}
 }
