@@ -17,6 +17,8 @@ const (
 	// is at least the reference encoder's bound. More would be padding.
 	expansionDivisor = 256
 	frameAllowance   = 64
+	// maxCompressionRatio is that of a Zstandard block that repeats one byte: 128 KiB in 4 bytes.
+	maxCompressionRatio = 32 << 10
 	// decoderSlack is the spare output capacity with which the decoder copies 16 bytes at a time.
 	decoderSlack = 16
 )
@@ -51,6 +53,9 @@ func compressSegment(output *bytes.Buffer, segment []byte) {
 
 // decompressSegment stops as soon as the output exceeds decodedSize.
 func decompressSegment(compressed []byte, decodedSize int) ([]byte, error) {
+	if decodedSize/maxCompressionRatio > len(compressed) {
+		return nil, fmt.Errorf("decompress segment: %d bytes cannot encode %d", len(compressed), decodedSize)
+	}
 	segment, err := getDecoder().DecodeAll(compressed, make([]byte, 0, decodedSize+decoderSlack))
 	if err != nil {
 		return nil, fmt.Errorf("decompress segment: %w", err)

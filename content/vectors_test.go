@@ -19,7 +19,7 @@ import (
 // vectorsPath holds the vectors that this package and sdk/js both run.
 const vectorsPath = "testdata/vectors.json"
 
-var shouldUpdate = flag.Bool("update", false, "regenerate "+vectorsPath)
+var shouldUpdate = flag.Bool("update", false, "regenerate the vectors in testdata")
 
 type vectorFile struct {
 	Network json.RawMessage    `json:"network"`
@@ -78,13 +78,17 @@ func (v *vector) parseKey(t testing.TB) content.Key {
 	return content.Key{Kind: kind, Reference: reference}
 }
 
-func TestVectors(t *testing.T) {
-	generated := generateVectors(t)
+func updateVectors(t *testing.T, path string, generated any) {
 	if *shouldUpdate {
 		data, err := json.MarshalIndent(generated, "", " ")
 		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(vectorsPath, append(data, '\n'), 0o644))
+		requireNoError(t, os.WriteFile(path, append(data, '\n'), 0o644))
 	}
+}
+
+func TestVectors(t *testing.T) {
+	generated := generateVectors(t)
+	updateVectors(t, vectorsPath, generated)
 	stored, config := loadVectors(t)
 	// The bytes are not compared, because they depend on the compressor's version.
 	if !slices.Equal(slices.Sorted(maps.Keys(stored)), slices.Sorted(maps.Keys(generated.Vectors))) {

@@ -12,8 +12,7 @@ import { type Checkpoint, decodeCheckpoint } from '../src/verify/checkpoint.js';
 import { verifyBody, verifyReceipts } from '../src/verify/ledger.js';
 import { type Item, iterateList, parseItem } from '../src/verify/rlp.js';
 import { BLOCK, getReply, NETWORK } from './fixtures.js';
-
-fc.configureGlobal({ seed: Number(process.env.FUZZ_SEED ?? 1), numRuns: Number(process.env.FUZZ_RUN_COUNT ?? 1000) });
+import { shortStrings, spliceBytes } from './mutations.js';
 
 type Tree = Uint8Array | NestedUint8Array;
 
@@ -22,18 +21,9 @@ const KEY = { kind: 'block', block: BLOCK.number } as const;
 const REPLY = Uint8Array.from(getReply('block by number'));
 const PIECE = await verifyReply(anchor, KEY, REPLY);
 
-/** Favors the bytes at which RLP changes its form. */
-const bytes = fc.oneof(fc.nat(0xff), fc.constantFrom(0, 1, 0x37, 0x38, 0x7f, 0x80, 0x81, 0xb7, 0xb8, 0xbf, 0xc0, 0xc1, 0xf7, 0xf8, 0xff));
-const shortStrings = fc.array(bytes, { maxLength: 4 }).map((values): Uint8Array => Uint8Array.from(values));
 const { trees } = fc.letrec<{ trees: Tree }>((tie) => ({
   trees: fc.oneof({ maxDepth: 4 }, shortStrings, fc.uint8Array({ maxLength: 300, size: 'max' }), fc.array(tie('trees'), { maxLength: 4 })),
 }));
-
-/** Generates copies of `original` in which up to 4 bytes are replaced with up to 4 others. */
-function spliceBytes(original: Uint8Array): fc.Arbitrary<Uint8Array> {
-  return fc.tuple(fc.nat(original.length), fc.option(fc.nat(4), { freq: 2 }), shortStrings).map(([offset, removedCount, inserted]) =>
-    concatBytes(original.subarray(0, offset), inserted, original.subarray(offset + (removedCount ?? inserted.length))));
-}
 
 /** Replaces the element that `path` selects with `inserted`, in nested arrays and plain objects. */
 function spliceValue(value: unknown, [step = 0, ...path]: number[], inserted: unknown[]): unknown {

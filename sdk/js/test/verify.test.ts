@@ -12,6 +12,7 @@ import { verifyBody, verifyReceipts } from '../src/verify/ledger.js';
 import { checkInclusion, checkPinnedInclusion, derivePinnedSubtrees, type Inclusion } from '../src/verify/merkle.js';
 import { computeListRoot } from '../src/verify/trie.js';
 import { getReply, getVector, loadMainnetBlocks, NEEDS_TESTDATA, NETWORK, VECTORS } from './fixtures.js';
+import { flipBit } from './mutations.js';
 
 const signerAnchor = trustSigners(parseNetwork(NETWORK));
 
@@ -23,12 +24,6 @@ function verifyVector(anchor: Anchor, name: string, reply = getReply(name)): Pro
   const block = parseReference(getVector(name).reference);
   assert.ok(block !== 'latest');
   return verifyReply(anchor, { kind: parseKind(getVector(name).kind), block }, reply);
-}
-
-function flipBit(bytes: Uint8Array, byteIndex: number): Buffer {
-  const flipped = Buffer.from(bytes);
-  flipped.writeUInt8(flipped.readUInt8(byteIndex) ^ (1 << byteIndex % 8), byteIndex);
-  return flipped;
 }
 
 for (const [name, { trusted_hash: trustedHash, pinned_root: pinnedRoot, expected, error = '', is_forged: isForged = false }] of Object.entries(VECTORS)) {
