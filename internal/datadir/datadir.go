@@ -21,7 +21,11 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
 )
 
-const formatVersion = 1
+const firstVersion = 1
+
+// latestVersions has the roles whose format has changed. Version 2 of a node's
+// directory may contain packs and segmented records.
+var latestVersions = map[string]int{"node": 2}
 
 // The files of this package in a data directory.
 const (
@@ -35,8 +39,9 @@ var ErrLocked = errors.New("locked by another process")
 // Directory is a locked data directory. Keep it reachable until Close: garbage
 // collection would release the lock.
 type Directory struct {
-	path string
-	lock *flock.Flock
+	path     string
+	lock     *flock.Flock
+	metadata metadata
 }
 
 type metadata struct {
@@ -52,7 +57,7 @@ func Open(directory, role string, networkID common.Hash) (*Directory, error) {
 		return nil, errors.New("data directory path is empty")
 	}
 	d := &Directory{path: directory, lock: flock.New(filepath.Join(directory, LockFileName))}
-	if err := d.acquireLock(metadata{Version: formatVersion, Role: role, NetworkID: networkID}); err != nil {
+	if err := d.acquireLock(metadata{Version: firstVersion, Role: role, NetworkID: networkID}); err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", directory, errors.Join(err, d.Close()))
 	}
 	return d, nil
@@ -88,13 +93,14 @@ func (d *Directory) checkMetadata(expected metadata) error {
 		return fmt.Errorf("%s is corrupt: %w", MetadataFileName, err)
 	}
 	switch {
-	case actual.Version != expected.Version:
-		return fmt.Errorf("has format version %d, this program supports version %d", actual.Version, expected.Version)
+	case actual.Version < firstVersion || actual.Version > actual.getLatestVersion():
+		return fmt.Errorf("has format version %d, this program supports version %d", actual.Version, actual.getLatestVersion())
 	case actual.Role != expected.Role:
 		return fmt.Errorf("belongs to role %q, expected %q", actual.Role, expected.Role)
 	case actual.NetworkID != expected.NetworkID:
 		return fmt.Errorf("belongs to network %s, but the network file is for %s", actual.NetworkID, expected.NetworkID)
 	}
+	d.metadata = actual
 	return nil
 }
 
@@ -103,7 +109,22 @@ func (d *Directory) writeMetadata(content metadata) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(d.JoinPath(MetadataFileName), append(data, '\n'), 0o644)
+	if err := atomicfile.Write(d.JoinPath(MetadataFileName), append(data, '\n'), 0o644); err != nil {
+		return err
+	}
+	d.metadata = content
+	return nil
+}
+
+func (m metadata) getLatestVersion() int { return max(firstVersion, latestVersions[m.Role]) }
+
+// RaiseVersion makes programs that do not know the role's latest format refuse the directory.
+func (d *Directory) RaiseVersion() error {
+	raised := d.metadata
+	if raised.Version = raised.getLatestVersion(); raised == d.metadata {
+		return nil
+	}
+	return d.writeMetadata(raised)
 }
 
 // JoinPath returns the path of name inside the directory.

@@ -71,6 +71,7 @@ func (n *node) newRegistry() *prometheus.Registry {
 	}
 	addGauge("nuvola_radius_ratio", "Fraction of the ID space that the node accepts.", n.getRadiusRatio)
 	addGauge("nuvola_records", "Stored blocks and tiles.", func() float64 { return float64(n.archive.GetUsage().RecordCount) })
+	addGauge("nuvola_unmigrated_records", "Stored records that still have the format of an earlier release.", func() float64 { return float64(n.migrator.CountRemaining()) })
 	addGauge("nuvola_disk_used_bytes", "Size of the data directory.", func() float64 { return float64(n.archive.GetUsage().UsedBytes) })
 	addGauge("nuvola_disk_cap_bytes", "Cap of the data directory.", func() float64 { return float64(n.config.Cap) })
 	addGauge("nuvola_peers", "Live peers in the routing table.", func() float64 { return float64(n.table.CountUsable(time.Now())) })

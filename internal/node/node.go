@@ -21,6 +21,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/node/handoff"
+	"github.com/nuvola-mesh/nuvola/internal/node/migration"
 	"github.com/nuvola-mesh/nuvola/internal/node/repair"
 	"github.com/nuvola-mesh/nuvola/internal/node/scrub"
 	"github.com/nuvola-mesh/nuvola/internal/node/tiles"
@@ -104,6 +105,7 @@ type node struct {
 	controller      *handoff.Controller
 	tileFollower    *tiles.Follower
 	auditor         *tiles.Auditor
+	migrator        *migration.Migrator
 	gateway         *gateway.Gateway
 	reachability    *reachability.Monitor
 }
@@ -121,6 +123,7 @@ func InitDataDirectory(directory string, networkID ledger.Hash, capBytes int64) 
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, config Config) error {
 	return runNode(ctx, config, false, func(n *node) error {
+		n.tasks.Go(func() { n.migrator.Run(n.ctx) })
 		if n.joinMesh(n.ctx) {
 			n.startRepair()
 			n.tasks.Go(func() { n.controller.Run(n.ctx) })

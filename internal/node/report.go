@@ -26,6 +26,8 @@ type Status struct {
 	RecordCount int    `json:"record_count"`
 	UsedBytes   int64  `json:"used_bytes"`
 	CapBytes    int64  `json:"cap_bytes"`
+	// UnmigratedRecordCount records still have the format of an earlier release.
+	UnmigratedRecordCount int `json:"unmigrated_record_count"`
 	// Radius is the fraction of the ID space that the node accepts.
 	Radius        float64 `json:"radius"`
 	SentBytes     uint64  `json:"sent_bytes"`
@@ -41,24 +43,25 @@ type Status struct {
 func (n *node) buildReport() Status {
 	now, usage := time.Now(), n.archive.GetUsage()
 	return Status{
-		NodeID:        n.self.ID().String(),
-		Identity:      network.Bootnode{PublicKey: n.self.PublicKey, Address: cmp.Or(n.GetContact().Address, n.endpoint.LocalAddress())}.String(),
-		Ready:         n.isReady(),
-		WriteFault:    n.getWriteFault(),
-		Reachability:  n.reachability.GetState(),
-		UptimeSeconds: now.Sub(n.startTime).Seconds(),
-		PeerCount:     n.table.CountUsable(now),
-		NetworkSize:   n.table.EstimateNetworkSize(now),
-		BlockCount:    n.archive.GetState().Checkpoint().CommittedCount(),
-		RecordCount:   usage.RecordCount,
-		UsedBytes:     usage.UsedBytes,
-		CapBytes:      usage.CapBytes,
-		Radius:        n.getRadiusRatio(),
-		SentBytes:     n.counters.SentBytes.Load(),
-		ReceivedBytes: n.counters.ReceivedBytes.Load(),
-		ProbationEnd:  n.controller.GetProbationEnd(),
-		IsCutOff:      n.repairer.GetSummary().IsCutOff,
-		UploadLimit:   n.config.UploadLimit,
+		NodeID:                n.self.ID().String(),
+		Identity:              network.Bootnode{PublicKey: n.self.PublicKey, Address: cmp.Or(n.GetContact().Address, n.endpoint.LocalAddress())}.String(),
+		Ready:                 n.isReady(),
+		WriteFault:            n.getWriteFault(),
+		Reachability:          n.reachability.GetState(),
+		UptimeSeconds:         now.Sub(n.startTime).Seconds(),
+		PeerCount:             n.table.CountUsable(now),
+		NetworkSize:           n.table.EstimateNetworkSize(now),
+		BlockCount:            n.archive.GetState().Checkpoint().CommittedCount(),
+		RecordCount:           usage.RecordCount,
+		UnmigratedRecordCount: n.migrator.CountRemaining(),
+		UsedBytes:             usage.UsedBytes,
+		CapBytes:              usage.CapBytes,
+		Radius:                n.getRadiusRatio(),
+		SentBytes:             n.counters.SentBytes.Load(),
+		ReceivedBytes:         n.counters.ReceivedBytes.Load(),
+		ProbationEnd:          n.controller.GetProbationEnd(),
+		IsCutOff:              n.repairer.GetSummary().IsCutOff,
+		UploadLimit:           n.config.UploadLimit,
 	}
 }
 

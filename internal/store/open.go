@@ -129,6 +129,7 @@ func (s *Store) loadDirectory(options Options) (err error) {
 	if err := s.repairDirectory(scan.obsoletePaths, repairs); err != nil {
 		return err
 	}
+	_ = s.directoryLock.RaiseVersion() // A node that cannot write must still serve. The next Open retries.
 	s.purgePacks(scan.dirtyPacks...)
 	return nil
 }

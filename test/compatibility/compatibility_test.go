@@ -95,6 +95,7 @@ func TestNodeDirectoryKeepsKeyStatePeersAndRecords(t *testing.T) {
 			testmesh.RequireNoError(t, err)
 			assertContent(t, reader, stored)
 			testmesh.RequireNoError(t, reader.Close())
+			waitForStatus(t, holder, holderAddress, func(status node.Status) bool { return status.UnmigratedRecordCount == 0 })
 		})
 	}
 }
