@@ -74,14 +74,14 @@ func (t Trimmer) findCutoff(byteCount int64, minRank int) (rank int, partialByte
 }
 
 // ComputeRankLimit returns the node's wire.Status.RankLimit. A record below the
-// limit ends with fewer copies than the one that is trimmed for it had, so
-// exchanges even the counts out and come to an end.
+// limit ends with fewer copies than the one that is trimmed for it, so exchanges
+// even the counts out, and a rank that is outdated by one causes none.
 func (t Trimmer) ComputeRankLimit() uint8 {
 	if t.Fill.GetFlags() == 0 {
 		return 0
 	}
 	rank, _ := t.findCutoff(t.Fill.getLevel(shrinkPercent-releasePercent), network.SavedCopies)
-	return uint8(rank)
+	return uint8(rank - 1)
 }
 
 // SelectSurplus yields the copies that the node deletes even if it has room.
