@@ -62,7 +62,7 @@ func (r *Repairer) buildRegions(current *pass, status wire.Status) {
 	status.Radius = min(status.Radius, r.handOffRadius)
 	own.insertSelf(placement.Member{Contact: r.Self, Status: status})
 	current.radius, current.Neighborhood = status.Radius, &own.View
-	current.IsCutOff = !placement.HasQuorum(reachedCount, knownCount) || r.areMostPartnersSuspected()
+	current.IsCutOff = !placement.HasQuorum(reachedCount, knownCount) || r.hasMajorityGoneSilent(now)
 }
 
 func (r *Repairer) buildRegion(view placement.View, table *routing.Table, previous map[uint64]*partner, now time.Time) *region {
@@ -89,18 +89,6 @@ func (r *Repairer) buildRegion(view placement.View, table *routing.Table, previo
 func (g *region) insertSelf(self placement.Member) {
 	index, _ := slices.BinarySearchFunc(g.Members, self, func(a, b placement.Member) int { return cmp.Compare(a.Position, b.Position) })
 	g.Members, g.partners = slices.Insert(g.Members, index, self), slices.Insert(g.partners, index, nil)
-}
-
-// areMostPartnersSuspected shows a partition within seconds, because partners are
-// probed together. The rest of the table, and so the node count, follows later.
-func (r *Repairer) areMostPartnersSuspected() bool {
-	var counts [placement.Dead + 1]int
-	for _, known := range r.partners {
-		if known.sharesRecords {
-			counts[known.Liveness]++
-		}
-	}
-	return counts[placement.Suspected] > counts[placement.Live]
 }
 
 // findRegion returns the first region that knows every node near position, or nil.
