@@ -16,8 +16,7 @@ import (
 // as in airplane mode. Such an error also matches ErrUnavailable.
 var ErrLocalNetwork = transport.ErrLocalNetwork
 
-// socketIdleTimeout keeps session keys and address tokens for a burst of
-// fetches, and then frees the socket.
+// socketIdleTimeout keeps the socket for a burst of fetches.
 const socketIdleTimeout = 500 * time.Millisecond
 
 // lazySocket opens an endpoint on demand and closes it when no fetch uses it or it fails.
@@ -25,6 +24,7 @@ type lazySocket struct {
 	networkID ledger.Hash
 	wrap      func(Socket) Socket
 	counters  transport.Counters
+	sessions  transport.Sessions
 	lifetime  context.Context
 	cancel    context.CancelFunc
 
@@ -97,6 +97,7 @@ func (s *lazySocket) openEndpoint() error {
 	}
 	lifetime, cancel := context.WithCancelCause(s.lifetime)
 	endpoint.SetFailureHandler(cancel)
+	endpoint.SetSessions(&s.sessions)
 	s.shared = &sharedEndpoint{endpoint, lifetime, cancel}
 	return nil
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/cipher"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,12 +18,9 @@ var ErrTimeout = errors.New("peer did not answer")
 // intercontinental round trip, and their sum a scheduling stall on a busy host.
 var ExchangeTimeouts = []time.Duration{500 * time.Millisecond, time.Second, 1500 * time.Millisecond}
 
-// session is a requester's state for one responder. Endpoint.mutex guards the token.
-type session struct {
-	key         sessionKey
-	token       token
-	tokenExpiry time.Time
-}
+// tokenTrustTime is how long after a token's arrival a request is not padded.
+// Later, the token may have been revoked, or the requester's address may have changed.
+const tokenTrustTime = 5 * time.Minute
 
 // Call is one request whose reply is awaited.
 type Call struct {
@@ -32,17 +28,16 @@ type Call struct {
 	peer       wire.Contact
 	body       []byte
 	session    *session
-	aead       cipher.AEAD
 	onFragment func(Fragment)
 	isPeerBusy atomic.Bool
 	// sendError is that of the first transmission.
 	sendError error
 
 	// Endpoint.mutex guards these.
-	requestID uint64
-	isClosed  bool
-	// Only the read goroutine uses this.
-	hasToken bool
+	cipher   replyCipher
+	isClosed bool
+	// isAnswered keeps a replayed request from causing a retry. Only the read goroutine uses it.
+	isAnswered bool
 }
 
 // Start sends request once, and calls onFragment for each authentic reply
@@ -55,34 +50,16 @@ func (e *Endpoint) Start(peer wire.Contact, request wire.Request, expectedReplyS
 	if len(body) > MaxRequestSize {
 		return nil, fmt.Errorf("request of %d bytes exceeds the limit of %d", len(body), MaxRequestSize)
 	}
-	session, err := e.getSession(peer.PublicKey)
+	session, err := e.sessions.getSession(peer.PublicKey, e.networkID)
 	if err != nil {
 		return nil, err
 	}
-	call := &Call{endpoint: e, peer: peer, body: body, session: session, aead: session.key.newAEAD(), onFragment: onFragment}
+	call := &Call{endpoint: e, peer: peer, body: body, session: session, cipher: replyCipher{aead: session.keys.reply.newAEAD()}, onFragment: onFragment}
 	call.sendError = call.sendRequest((computeWireSize(expectedReplySize) + amplificationFactor - 1) / amplificationFactor)
 	return call, nil
 }
 
-func (e *Endpoint) getSession(publicKey [32]byte) (*session, error) {
-	e.mutex.Lock()
-	cached, ok := e.sessions.Get(publicKey)
-	e.mutex.Unlock()
-	if ok {
-		return cached, nil
-	}
-	key, err := e.ephemeral.deriveRequesterKey(publicKey, e.networkID)
-	if err != nil {
-		return nil, err
-	}
-	created := &session{key: key}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.sessions.Add(publicKey, created)
-	return created, nil
-}
-
-// sendRequest transmits the request under a new ID, so that no nonce is used twice.
+// sendRequest transmits the request under a new ID and sequence number, so that no nonce is used twice.
 func (c *Call) sendRequest(paddedSize int) error {
 	e := c.endpoint
 	e.mutex.Lock()
@@ -90,18 +67,18 @@ func (c *Call) sendRequest(paddedSize int) error {
 		e.mutex.Unlock()
 		return nil
 	}
-	delete(e.calls, c.requestID)
+	c.unregister()
 	e.lastRequestID++
-	c.requestID = e.lastRequestID
-	e.calls[c.requestID] = c
-	header := requestHeader{networkPrefix(e.networkID[:]), ephemeralKey(e.ephemeral.public), c.requestID}
-	addressToken := c.session.token
-	if time.Now().Before(c.session.tokenExpiry) {
-		paddedSize = 0
-	}
+	header := requestHeader{networkPrefix(e.networkID[:]), c.session.ephemeral, e.lastRequestID, c.session.lastSequence.Add(1)}
+	c.cipher.requestID, c.cipher.sequence = header.requestID, header.sequence
+	e.calls[header.requestID] = c
 	e.mutex.Unlock()
 
-	datagram := sealRequest(c.aead, header, addressToken, c.body, paddedSize)
+	state := e.sessions.getState(c.peer.PublicKey)
+	if time.Since(state.tokenTime) < tokenTrustTime {
+		paddedSize = 0
+	}
+	datagram := sealRequest(c.session.keys.request.newAEAD(), header, state.token, c.body, paddedSize)
 	e.counters.SentRequests.Add(1)
 	return e.sendDatagrams(datagram, len(datagram), c.peer.Address)
 }
@@ -111,7 +88,14 @@ func (c *Call) Close() {
 	c.endpoint.mutex.Lock()
 	defer c.endpoint.mutex.Unlock()
 	c.isClosed = true
-	delete(c.endpoint.calls, c.requestID)
+	c.unregister()
+}
+
+// unregister requires Endpoint.mutex.
+func (c *Call) unregister() {
+	if c.endpoint.calls[c.cipher.requestID] == c {
+		delete(c.endpoint.calls, c.cipher.requestID)
+	}
 }
 
 func (e *Endpoint) receiveReply(datagram []byte) bool {
@@ -121,33 +105,33 @@ func (e *Endpoint) receiveReply(datagram []byte) bool {
 	}
 	e.mutex.Lock()
 	call := e.calls[requestID]
-	e.mutex.Unlock()
 	if call == nil {
+		e.mutex.Unlock()
 		return true // A late reply to a closed call.
 	}
-	addressToken, fragment, ok := openReply(call.aead, datagram)
-	if !ok {
+	cipher := call.cipher
+	e.mutex.Unlock()
+	addressToken, fragment, ok := cipher.openReply(datagram)
+	if addressToken != nil {
+		e.sessions.setToken(call.peer.PublicKey, *addressToken, time.Now())
+	}
+	return ok && call.receiveFragment(fragment)
+}
+
+// receiveFragment reports whether fragment was well formed. Unknown signals are ignored.
+func (c *Call) receiveFragment(fragment Fragment) bool {
+	switch {
+	case fragment.IsBusy():
+		c.isPeerBusy.Store(true)
+		c.onFragment(fragment)
+	case fragment.Index < fragment.Count:
+		c.onFragment(fragment)
+	case fragment.Count > 0:
 		return false
+	case fragment.Index == retryIndex && !c.isAnswered:
+		_ = c.sendRequest(0)
 	}
-	if fragment.IsBusy() {
-		call.isPeerBusy.Store(true)
-		call.onFragment(fragment)
-		return true
-	}
-	if !call.hasToken {
-		call.hasToken = true
-		e.mutex.Lock()
-		call.session.token, call.session.tokenExpiry = addressToken, time.Now().Add(tokenPeriod)
-		e.mutex.Unlock()
-		if fragment.Count == 0 {
-			_ = call.sendRequest(0)
-			return true
-		}
-	}
-	if fragment.Index >= fragment.Count {
-		return false
-	}
-	call.onFragment(fragment)
+	c.isAnswered = true
 	return true
 }
 

@@ -1,29 +1,28 @@
 // Package transport carries requests between peers over one UDP port: short
-// exchanges as encrypted datagrams with no handshake, and bulk data on QUIC
-// streams. Both authenticate the responder by its node key.
+// exchanges as encrypted datagrams with no extra round trip, and bulk data on
+// QUIC streams. Both authenticate the responder by its node key.
 //
-// Every endpoint has one ephemeral X25519 key. A session key is HKDF-SHA256 of
-// its shared secret with the responder's node key, bound to both public keys
-// and the network ID. Every request carries the ephemeral key, so the responder
-// can answer it without having cached the session.
+// A session is an HPKE context (RFC 9180) to the responder's node key, from which
+// one key for each direction is exported. Every request carries the ephemeral
+// key, so the responder can answer it without having cached the session.
 // Datagrams are sealed with AES-128-GCM; the cleartext is associated data.
 //
-//	request: type (1) | network ID prefix (4) | ephemeral key (32) | request ID (8)
-//	         sealed: token (8) | body length (2) | body | padding
-//	reply:   type (1) | request ID (8) | nonce (12)
-//	         sealed: token (8) | fragment index (2) | fragment count (2) | data
+//	request: type (1) | network ID prefix (4) | ephemeral key (32) | request ID (4) | sequence (4)
+//	         sealed: token (16) | body length (2) | body | padding
+//	reply:   type (1) | request ID (4) | counter (8)
+//	         sealed: token flag and fragment index (2) | fragment count (2) | token (0 or 16) | data
 //
 // The type byte holds the protocol version. Its top two bits are zero, which
-// tells it apart from QUIC.
+// tells it apart from QUIC. A nonce is the request's sequence number and the
+// counter, which is 0 for a request.
 //
-// The token proves that the requester receives datagrams at its source
-// address. Without a valid one, a reply is at most 3 times the size of the
-// request. A longer reply is replaced by one with a fragment count of 0, and
-// the requester repeats the request with the token. A token counts once per
-// request ID, and only while the responder caches the session. A replayed
-// request may be handled as one without a token, so handlers must be idempotent.
+// The token proves that the requester receives datagrams at its IP address.
+// Without a valid one, a reply is at most 3 times the size of the request. A
+// longer reply is replaced by a retry signal, and the requester repeats the
+// request with the token. A replayed request may be handled as one without a
+// token, so handlers must be idempotent.
 //
-// A reply with a fragment count of 0 and an index of 1 means that the responder is busy.
+// A reply with a fragment count of 0 is a signal, which its index names.
 package transport
 
 import (
@@ -32,27 +31,33 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	typeRequest     = protocolVersion << 1
 	typeReply       = protocolVersion<<1 | 1
 	quicHeaderMask  = 0xc0
 
 	// MaxDatagramSize is the largest UDP payload that an endpoint sends or accepts.
-	MaxDatagramSize = 1280
+	// It is the least that QUIC requires of a path, and fits an MTU of 1,280 with IPv6 headers.
+	MaxDatagramSize = 1200
 	// amplificationFactor is QUIC's bound on replies to an unvalidated address.
 	amplificationFactor = 3
 
 	networkPrefixSize = 4
 	ephemeralKeySize  = 32
-	requestIDSize     = 8
-	nonceSize         = 12
-	tokenSize         = 8
-	tagSize           = 16
+	requestIDSize     = 4
+	sequenceSize      = 4
+	counterSize       = 8
+	tokenSize         = 16
+	// tagSize is the shortest that NIST SP 800-38D approves for general use.
+	tagSize = 12
+	// tokenFlag is set in the fragment index of a reply datagram that has a token.
+	tokenFlag = 0x8000
 
-	requestHeaderSize = 1 + networkPrefixSize + ephemeralKeySize + requestIDSize
-	requestOverhead   = requestHeaderSize + tokenSize + 2 + tagSize
-	replyHeaderSize   = 1 + requestIDSize + nonceSize
-	replyOverhead     = replyHeaderSize + tokenSize + 4 + tagSize
+	requestHeaderSize  = 1 + networkPrefixSize + ephemeralKeySize + requestIDSize + sequenceSize
+	requestOverhead    = requestHeaderSize + tokenSize + 2 + tagSize
+	replyHeaderSize    = 1 + requestIDSize + counterSize
+	fragmentHeaderSize = 4
+	replyOverhead      = replyHeaderSize + fragmentHeaderSize + tagSize
 
 	// MaxRequestSize is the largest request body.
 	MaxRequestSize = MaxDatagramSize - requestOverhead
@@ -65,7 +70,6 @@ const (
 )
 
 type (
-	token         [tokenSize]byte
 	ephemeralKey  [ephemeralKeySize]byte
 	networkPrefix [networkPrefixSize]byte
 )
@@ -76,8 +80,13 @@ type Fragment struct {
 	Data         []byte
 }
 
-// busyIndex is the fragment index of a busy reply, whose fragment count is 0.
-const busyIndex = 1
+// The fragment indexes of the signals, whose fragment count is 0.
+const (
+	retryIndex = iota
+	busyIndex
+	// tokenIndex delivers a token that did not fit the last fragment.
+	tokenIndex
+)
 
 // IsBusy reports whether the responder refused the request for lack of capacity.
 func (f Fragment) IsBusy() bool {
@@ -89,26 +98,26 @@ func CountFragments(size int) int {
 	return max(1, (size+FragmentSize-1)/FragmentSize)
 }
 
-// computeWireSize returns the UDP payload bytes of a reply of size bytes.
+// computeWireSize returns the UDP payload bytes of a reply of size bytes and its token.
 func computeWireSize(size int) int {
-	return size + CountFragments(size)*replyOverhead
+	return size + tokenSize + CountFragments(size+tokenSize)*replyOverhead
 }
 
 // computeReplyLimit returns the largest reply to an unvalidated request datagram of requestSize bytes.
 func computeReplyLimit(requestSize int) int {
 	budget := amplificationFactor * requestSize
-	return budget - (budget+MaxDatagramSize-1)/MaxDatagramSize*replyOverhead
+	return budget - tokenSize - (budget+MaxDatagramSize-1)/MaxDatagramSize*replyOverhead
 }
 
 type requestHeader struct {
-	network   networkPrefix
-	key       ephemeralKey
-	requestID uint64
+	network networkPrefix
+	key     ephemeralKey
+	// requestID identifies the call at its endpoint, and sequence the request in its session.
+	requestID, sequence uint32
 }
 
-// makeRequestNonce starts with a zero byte, and reply nonces never do.
-func makeRequestNonce(requestID uint64) []byte {
-	return binary.BigEndian.AppendUint64(make([]byte, nonceSize-requestIDSize, nonceSize), requestID)
+func makeNonce(sequence uint32, counter uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(make([]byte, 0, sequenceSize+counterSize), sequence), counter)
 }
 
 // sealRequest returns a request datagram, padded to at least minSize bytes.
@@ -117,12 +126,13 @@ func sealRequest(aead cipher.AEAD, header requestHeader, addressToken token, bod
 	datagram := append(make([]byte, 0, size), typeRequest)
 	datagram = append(datagram, header.network[:]...)
 	datagram = append(datagram, header.key[:]...)
-	datagram = binary.BigEndian.AppendUint64(datagram, header.requestID)
+	datagram = binary.BigEndian.AppendUint32(datagram, header.requestID)
+	datagram = binary.BigEndian.AppendUint32(datagram, header.sequence)
 	datagram = append(datagram, addressToken[:]...)
 	datagram = binary.BigEndian.AppendUint16(datagram, uint16(len(body)))
 	datagram = append(datagram, body...)[:size]
 	plaintext := datagram[requestHeaderSize : size-tagSize]
-	aead.Seal(plaintext[:0], makeRequestNonce(header.requestID), plaintext, datagram[:requestHeaderSize])
+	aead.Seal(plaintext[:0], makeNonce(header.sequence, 0), plaintext, datagram[:requestHeaderSize])
 	return datagram
 }
 
@@ -133,14 +143,15 @@ func parseRequestHeader(datagram []byte) (requestHeader, bool) {
 	return requestHeader{
 		network:   networkPrefix(datagram[1:]),
 		key:       ephemeralKey(datagram[1+networkPrefixSize:]),
-		requestID: binary.BigEndian.Uint64(datagram[requestHeaderSize-requestIDSize:]),
+		requestID: binary.BigEndian.Uint32(datagram[requestHeaderSize-sequenceSize-requestIDSize:]),
+		sequence:  binary.BigEndian.Uint32(datagram[requestHeaderSize-sequenceSize:]),
 	}, true
 }
 
 // openRequest decrypts, in place, a datagram that parseRequestHeader accepted.
 func openRequest(aead cipher.AEAD, header requestHeader, datagram []byte) (addressToken token, body []byte, ok bool) {
 	sealed := datagram[requestHeaderSize:]
-	plaintext, err := aead.Open(sealed[:0], makeRequestNonce(header.requestID), sealed, datagram[:requestHeaderSize])
+	plaintext, err := aead.Open(sealed[:0], makeNonce(header.sequence, 0), sealed, datagram[:requestHeaderSize])
 	if err != nil {
 		return token{}, nil, false
 	}
@@ -151,38 +162,51 @@ func openRequest(aead cipher.AEAD, header requestHeader, datagram []byte) (addre
 	return token(plaintext), padded[:bodyLength], true
 }
 
+// replyCipher seals and opens the replies to one request.
+type replyCipher struct {
+	aead                cipher.AEAD
+	requestID, sequence uint32
+}
+
 // appendReply appends one reply datagram to buffer, which must have the capacity for it.
-func appendReply(buffer []byte, aead cipher.AEAD, requestID uint64, nonce [nonceSize]byte, addressToken token, fragment Fragment) []byte {
-	start := len(buffer)
+// addressToken may be nil.
+func (c replyCipher) appendReply(buffer []byte, counter uint64, addressToken *token, fragment Fragment) []byte {
+	start, index := len(buffer), uint16(fragment.Index)
+	var tokenBytes []byte
+	if addressToken != nil {
+		index, tokenBytes = index|tokenFlag, addressToken[:]
+	}
 	buffer = append(buffer, typeReply)
-	buffer = binary.BigEndian.AppendUint64(buffer, requestID)
-	buffer = append(buffer, nonce[:]...)
-	buffer = append(buffer, addressToken[:]...)
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(fragment.Index))
+	buffer = binary.BigEndian.AppendUint32(buffer, c.requestID)
+	buffer = binary.BigEndian.AppendUint64(buffer, counter)
+	buffer = binary.BigEndian.AppendUint16(buffer, index)
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(fragment.Count))
-	buffer = append(buffer, fragment.Data...)
+	buffer = append(append(buffer, tokenBytes...), fragment.Data...)
 	header, plaintext := buffer[start:start+replyHeaderSize], buffer[start+replyHeaderSize:]
-	aead.Seal(plaintext[:0], header[1+requestIDSize:], plaintext, header)
+	c.aead.Seal(plaintext[:0], makeNonce(c.sequence, counter), plaintext, header)
 	return buffer[:len(buffer)+tagSize]
 }
 
-func parseReplyRequestID(datagram []byte) (uint64, bool) {
+func parseReplyRequestID(datagram []byte) (uint32, bool) {
 	if len(datagram) < replyOverhead {
 		return 0, false
 	}
-	return binary.BigEndian.Uint64(datagram[1:]), true
+	return binary.BigEndian.Uint32(datagram[1:]), true
 }
 
-// openReply decrypts, in place, a datagram that parseReplyRequestID accepted.
-func openReply(aead cipher.AEAD, datagram []byte) (token, Fragment, bool) {
+// openReply decrypts, in place, a datagram that parseReplyRequestID accepted. addressToken may be nil.
+func (c replyCipher) openReply(datagram []byte) (addressToken *token, fragment Fragment, ok bool) {
 	header, sealed := datagram[:replyHeaderSize], datagram[replyHeaderSize:]
-	plaintext, err := aead.Open(sealed[:0], header[1+requestIDSize:], sealed, header)
+	plaintext, err := c.aead.Open(sealed[:0], makeNonce(c.sequence, binary.BigEndian.Uint64(header[1+requestIDSize:])), sealed, header)
 	if err != nil {
-		return token{}, Fragment{}, false
+		return nil, Fragment{}, false
 	}
-	return token(plaintext), Fragment{
-		Index: int(binary.BigEndian.Uint16(plaintext[tokenSize:])),
-		Count: int(binary.BigEndian.Uint16(plaintext[tokenSize+2:])),
-		Data:  plaintext[tokenSize+4:],
-	}, true
+	index, data := binary.BigEndian.Uint16(plaintext), plaintext[fragmentHeaderSize:]
+	if index&tokenFlag != 0 {
+		if len(data) < tokenSize {
+			return nil, Fragment{}, false
+		}
+		addressToken, data = (*token)(data), data[tokenSize:]
+	}
+	return addressToken, Fragment{Index: int(index &^ tokenFlag), Count: int(binary.BigEndian.Uint16(plaintext[2:])), Data: data}, true
 }

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -58,7 +59,7 @@ func FuzzDispatchDatagram(f *testing.F) {
 	callbackCount := 0
 	call, socket := startRecordedCall(f, func(*Request) { callbackCount++ }, func(Fragment) { callbackCount++ })
 	f.Add(append(socket.datagrams[0], 0))
-	f.Add(append(binary.BigEndian.AppendUint64([]byte{typeReply}, call.requestID), make([]byte, replyOverhead)...))
+	f.Add(append(binary.BigEndian.AppendUint32([]byte{typeReply}, call.cipher.requestID), make([]byte, replyOverhead)...))
 	f.Add([]byte{typeRequest})
 	f.Add([]byte{typeReply})
 	f.Fuzz(func(t *testing.T, datagram []byte) {
@@ -80,12 +81,12 @@ func FuzzAmplificationLimit(f *testing.F) {
 		request.ReplyFragments(0, CountFragments(len(data)), data)
 		request.ReplyFragments(0, CountFragments(len(data)), data)
 	}, nil)
-	for _, paddedSize := range []uint16{0, 426, 427, 440, 853, 854, MaxDatagramSize} {
+	for _, paddedSize := range []uint16{0, 400, 401, 410, 415, 800, 801, MaxDatagramSize} {
 		f.Add(wire.Encode(new(wire.FindNodes)), paddedSize, int16(0))
 		f.Add(wire.Encode(new(wire.Ping)), paddedSize, int16(1))
 	}
 	f.Fuzz(func(t *testing.T, body []byte, paddedSize uint16, replyExcess int16) {
-		datagram := sealRequest(call.aead, requestHeader{key: ephemeralKey(call.endpoint.ephemeral.public)}, token{}, body, int(paddedSize))
+		datagram := sealRequest(call.session.keys.request.newAEAD(), requestHeader{key: call.session.ephemeral}, token{}, body, int(paddedSize))
 		excess, socket.datagrams = int(replyExcess), nil
 		call.endpoint.dispatchDatagram(datagram, testContact.Address)
 		_, err := wire.DecodeRequest(body)
@@ -99,10 +100,10 @@ func FuzzAmplificationLimit(f *testing.F) {
 func FuzzOpenRequest(f *testing.F) {
 	f.Add(uint16(3), []byte("abc"))
 	f.Add(uint16(4), []byte("abc"))
-	aead := sessionKey{}.newAEAD()
+	aead := trafficKey{}.newAEAD()
 	f.Fuzz(func(t *testing.T, bodyLength uint16, padded []byte) {
 		plaintext := append(binary.BigEndian.AppendUint16(make([]byte, tokenSize), bodyLength), padded...)
-		datagram := aead.Seal(make([]byte, requestHeaderSize), makeRequestNonce(0), plaintext, make([]byte, requestHeaderSize))
+		datagram := aead.Seal(make([]byte, requestHeaderSize), makeNonce(0, 0), plaintext, make([]byte, requestHeaderSize))
 		_, body, ok := openRequest(aead, requestHeader{}, datagram)
 		if ok != (int(bodyLength) <= len(padded)) || ok && !bytes.Equal(body, padded[:bodyLength]) {
 			t.Fatalf("length %d and data %x give body %x, ok=%t", bodyLength, padded, body, ok)
@@ -125,7 +126,7 @@ func FuzzReplyFragments(f *testing.F) {
 		message, replies = reassembly{}, nil
 		for ; len(script) >= 3; script = script[3:] {
 			fragment := Fragment{int(script[0]), int(script[1]), bytes.Repeat(script[:1], FragmentSize-int(script[2]))}
-			datagram := appendReply(make([]byte, 0, MaxDatagramSize), call.aead, call.requestID, [nonceSize]byte{1}, token{}, fragment)
+			datagram := call.cipher.appendReply(make([]byte, 0, MaxDatagramSize), 1, nil, fragment)
 			call.endpoint.dispatchDatagram(datagram, testContact.Address)
 		}
 		if len(replies) > 1 || len(message.data) > MaxMessageSize {
@@ -177,33 +178,79 @@ func TestEveryRequestByteIsAuthenticated(t *testing.T) {
 }
 
 func TestLowOrderKeysAreRefused(t *testing.T) {
-	if _, err := generateKeyPair().deriveRequesterKey([32]byte{1}, ledger.Hash{}); err == nil {
-		t.Error("deriveRequesterKey accepted the identity point")
+	if _, _, err := initiateHandshake([32]byte{1}, ledger.Hash{}); err == nil {
+		t.Error("initiateHandshake accepted the identity point")
 	}
-	if _, err := generateKeyPair().deriveResponderKey(ephemeralKey{}, ledger.Hash{}); err == nil {
-		t.Error("deriveResponderKey accepted the zero key")
+	privateKey, _ := convertPrivateKey(testKey)
+	if _, err := acceptHandshake(privateKey, ephemeralKey{}, ledger.Hash{}); err == nil {
+		t.Error("acceptHandshake accepted the zero key")
 	}
 }
 
-func BenchmarkKeyAgreement(b *testing.B) {
-	requester, responder := generateKeyPair(), convertPrivateKey(testKey)
-	expected, _ := requester.deriveRequesterKey(testContact.PublicKey, ledger.Hash{})
-	runDerivation := func(name string, deriveKey func() (sessionKey, error)) {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				if key, err := deriveKey(); err != nil || key != expected {
-					b.Fatalf("key is %x with error %v, expected %x", key, err, expected)
-				}
-			}
-		})
+func TestReplyIsBoundToItsDirectionAndRequest(t *testing.T) {
+	call, _ := startRecordedCall(t, nil, func(Fragment) {})
+	reflected, earlier := call.cipher, call.cipher
+	reflected.aead = call.session.keys.request.newAEAD()
+	earlier.sequence--
+	for name, cipher := range map[string]replyCipher{"valid": call.cipher, "request key": reflected, "earlier request": earlier} {
+		datagram := cipher.appendReply(make([]byte, 0, MaxDatagramSize), 0, nil, Fragment{Count: 1})
+		if isAccepted := call.endpoint.dispatchDatagram(datagram, testContact.Address); isAccepted != (name == "valid") {
+			t.Errorf("%s: isAccepted=%t", name, isAccepted)
+		}
 	}
-	runDerivation("requester", func() (sessionKey, error) { return requester.deriveRequesterKey(testContact.PublicKey, ledger.Hash{}) })
-	runDerivation("responder", func() (sessionKey, error) {
-		return responder.deriveResponderKey(ephemeralKey(requester.public), ledger.Hash{})
+}
+
+func TestNoRequestIsValidatedTwice(t *testing.T) {
+	type request struct {
+		key      ephemeralKey
+		sequence uint32
+		token    token
+	}
+	property.Check(t, func(t *rapid.T) {
+		v, host, now := newValidator(), testContact.Address.Addr(), time.Now()
+		v.sessions.Resize(2)
+		validate := func(r request) bool {
+			session, isCached := v.sessions.Get(r.key)
+			if !isCached {
+				session = new(responderSession)
+				v.addSession(r.key, session)
+			}
+			isValidated, _ := v.validateRequest(session, r.sequence, r.token, host, now)
+			return isValidated
+		}
+		var sent []request
+		tokens, sequence := []token{{}}, uint32(0)
+		for range 100 {
+			sequence += rapid.Uint32Range(2, 40).Draw(t, "gap")
+			first := request{ephemeralKey{rapid.ByteMax(4).Draw(t, "session")}, sequence, rapid.SampledFrom(tokens).Draw(t, "token")}
+			validate(first)
+			retry := request{first.key, sequence - 1, v.issueToken(host, now)}
+			if !validate(retry) {
+				t.Fatal("a reordered request with a new token was not validated")
+			}
+			sent, tokens = append(sent, first, retry), append(tokens, retry.token)
+			if validate(rapid.SampledFrom(sent).Draw(t, "replay")) {
+				t.Fatal("a replay was validated")
+			}
+		}
 	})
-	b.Run("endpoint", func(b *testing.B) {
+}
+
+func BenchmarkHandshake(b *testing.B) {
+	privateKey, _ := convertPrivateKey(testKey)
+	ephemeral, expected, _ := initiateHandshake(testContact.PublicKey, ledger.Hash{})
+	b.Run("requester", func(b *testing.B) {
 		for b.Loop() {
-			generateKeyPair()
+			if _, _, err := initiateHandshake(testContact.PublicKey, ledger.Hash{}); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+	b.Run("responder", func(b *testing.B) {
+		for b.Loop() {
+			if keys, err := acceptHandshake(privateKey, ephemeral, ledger.Hash{}); err != nil || keys != expected {
+				b.Fatalf("keys are %x with error %v, expected %x", keys, err, expected)
+			}
 		}
 	})
 }

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -17,8 +19,6 @@ const (
 	batchBufferSize = 64 << 10
 	// udpOverhead is the IPv4 and UDP headers, which traffic counters include.
 	udpOverhead = 28
-	// sessionCacheSize covers a full routing table.
-	sessionCacheSize = 2048
 )
 
 var batchBuffers = sync.Pool{New: func() any { return new([batchBufferSize]byte) }}
@@ -39,14 +39,13 @@ type Endpoint struct {
 	socket    Socket
 	networkID ledger.Hash
 	counters  *Counters
-	ephemeral *keyPair
+	sessions  *Sessions
 	server    atomic.Pointer[server]
 	quicConn  atomic.Pointer[quicPacketConn]
 
 	mutex         sync.Mutex
-	lastRequestID uint64
-	calls         map[uint64]*Call
-	sessions      *simplelru.LRU[[32]byte, *session]
+	lastRequestID uint32
+	calls         map[uint32]*Call
 }
 
 // NewEndpoint owns socket from then on, and reads it until the first error.
@@ -55,10 +54,9 @@ func NewEndpoint(socket Socket, networkID ledger.Hash, counters *Counters) *Endp
 		socket:        socket,
 		networkID:     networkID,
 		counters:      counters,
-		ephemeral:     generateKeyPair(),
-		lastRequestID: rand.Uint64(),
-		calls:         make(map[uint64]*Call),
-		sessions:      newLRU[[32]byte, *session](sessionCacheSize),
+		lastRequestID: rand.Uint32(),
+		calls:         make(map[uint32]*Call),
+		sessions:      new(Sessions),
 	}
 	go endpoint.readDatagrams()
 	return endpoint
@@ -77,6 +75,17 @@ func OpenEndpoint(address netip.AddrPort, wrap func(Socket) Socket, networkID le
 func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
 	cache, _ := simplelru.NewLRU[K, V](size, nil) // It fails only if size is not positive.
 	return cache
+}
+
+// SetSessions makes the endpoint use sessions in place of its own. Call it before the first request.
+func (e *Endpoint) SetSessions(sessions *Sessions) {
+	e.sessions = sessions
+}
+
+// HasToken reports whether the endpoint has an unexpired token of peer, so that
+// its next request is likely to be validated.
+func (e *Endpoint) HasToken(peer wire.Contact) bool {
+	return time.Since(e.sessions.getState(peer.PublicKey).tokenTime) < tokenPeriod
 }
 
 // NetworkID returns the network that the endpoint belongs to.
@@ -147,5 +156,5 @@ func countWireBytes(length, segmentSize int) uint64 {
 
 // CountReplyBytes returns the bytes that a reply of size bytes takes on the uplink.
 func CountReplyBytes(size int) int {
-	return int(countWireBytes(computeWireSize(size), MaxDatagramSize))
+	return size + CountFragments(size)*(replyOverhead+udpOverhead)
 }

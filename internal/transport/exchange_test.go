@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"math"
 	"net/netip"
 	"slices"
@@ -35,6 +36,40 @@ func TestTokenSavesRoundTripUntilItIsInvalid(t *testing.T) {
 	})
 }
 
+func TestTokenOutlivesSocketAndRestart(t *testing.T) {
+	// The second size leaves no room for the token in the last fragment.
+	for _, firstReplySize := range []int{10, transport.FragmentSize - 10} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			reply := &wire.State{Delta: make([]byte, firstReplySize)}
+			peer, host := mesh.StartPeer(testmesh.NewReplyScript(reply)), mesh.AllocateHost()
+			countRoundTrips := func(host netip.Addr, sessions *transport.Sessions) int {
+				// The earlier sockets stay open, so each has another port.
+				endpoint := transport.NewEndpoint(mesh.OpenSocket(host), mesh.Config.ID, new(transport.Counters))
+				t.Cleanup(func() { _ = endpoint.Close() })
+				endpoint.SetSessions(sessions)
+				start, replied := time.Now(), make(chan struct{})
+				call, err := endpoint.StartMessage(peer.Contact, new(wire.GetState), 2*transport.FragmentSize, func([]byte) { close(replied) })
+				testmesh.RequireNoError(t, err)
+				defer call.Close()
+				<-replied
+				testmesh.RequireEqual(t, "HasToken", endpoint.HasToken(peer.Contact), true)
+				return int(time.Since(start) / testmesh.RoundTrip)
+			}
+			var sessions, restored transport.Sessions
+			testmesh.RequireEqual(t, "round trip count of a short reply", countRoundTrips(host, &sessions), 1)
+			reply.Delta = make([]byte, 20_000)
+			stored, err := json.Marshal(append(sessions.ExportTokens(), transport.SavedToken{Token: []byte("malformed")}))
+			testmesh.RequireNoError(t, err)
+			testmesh.RequireEqual(t, "round trip count on a new socket", countRoundTrips(host, &sessions), 1)
+			var saved []transport.SavedToken
+			testmesh.RequireNoError(t, json.Unmarshal(stored, &saved))
+			restored.ImportTokens(saved)
+			testmesh.RequireEqual(t, "round trip count after a restart", countRoundTrips(host, &restored), 1)
+			testmesh.RequireEqual(t, "round trip count from another address", countRoundTrips(mesh.AllocateHost(), &restored), 2)
+		})
+	}
+}
+
 func TestReplayedRequestIsNotAmplifiedAndReusesNoNonce(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		script := testmesh.NewReplyScript(&wire.State{Delta: make([]byte, 10_000)})
@@ -61,7 +96,7 @@ func TestReplayedRequestIsNotAmplifiedAndReusesNoNonce(t *testing.T) {
 		replayFrom(validated.From)
 		isUsed := map[string]bool{}
 		for _, datagram := range datagrams {
-			if nonce := string(datagram.Data[9:21]); datagram.From == peer.Address {
+			if nonce := string(datagram.Data[5:13]); datagram.From == peer.Address {
 				testmesh.RequireEqual(t, "nonce reuse", isUsed[nonce], false)
 				isUsed[nonce] = true
 			}
@@ -101,7 +136,7 @@ func TestExchangeReportsSendErrorAsLocal(t *testing.T) {
 func TestOversizedMessagesAreCounted(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		peer := mesh.StartPeer(testmesh.Script{})
-		for _, firstByte := range []byte{2, 3, 0x40} { // A request, a reply and a QUIC packet.
+		for _, firstByte := range []byte{4, 5, 0x40} { // A request, a reply and a QUIC packet.
 			mesh.SendDatagram(testmesh.Datagram{From: mesh.Requester.Address, To: peer.Address, Data: bytes.Repeat([]byte{firstByte}, 2000)})
 		}
 		oversized := &wire.Challenge{IDs: make([]content.ID, 1000)}

@@ -1,26 +1,28 @@
 package transport
 
-import "slices"
-
 // replayWindowSize is the number of later requests that must overtake a
 // request before it is taken for a replay, which costs it one round trip.
-const replayWindowSize = 8
+const replayWindowSize = 64
 
-// replayWindow holds the highest request IDs that a session has used with a
-// valid token, in ascending order. A bitmap would not do, because a requester
-// draws the IDs for all its peers from one counter.
-type replayWindow [replayWindowSize]uint64
-
-func (w *replayWindow) containsID(requestID uint64) bool {
-	return slices.Contains(w[:], requestID)
+// replayWindow holds the highest sequence numbers that a session has used.
+type replayWindow struct {
+	highest uint32
+	// Bit i is set once highest-i has been used.
+	used uint64
 }
 
-// addID reports whether requestID is certainly new.
-func (w *replayWindow) addID(requestID uint64) bool {
-	if requestID < w[0] || w.containsID(requestID) {
+func (w *replayWindow) containsSequence(sequence uint32) bool {
+	return sequence <= w.highest && w.used>>(w.highest-sequence)&1 != 0
+}
+
+// addSequence reports whether sequence is certainly new.
+func (w *replayWindow) addSequence(sequence uint32) bool {
+	if sequence > w.highest {
+		w.highest, w.used = sequence, w.used<<(sequence-w.highest)
+	}
+	if w.highest-sequence >= replayWindowSize || w.containsSequence(sequence) {
 		return false
 	}
-	w[0] = requestID
-	slices.Sort(w[:])
+	w.used |= 1 << (w.highest - sequence)
 	return true
 }

@@ -1,28 +1,21 @@
 package transport
 
 import (
-	"crypto/cipher"
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"net/netip"
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/cloudflare/circl/kem"
 
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-const (
-	// tokenPeriod is how often tokens change. A token is valid in its own period and the next.
-	tokenPeriod = 30 * time.Minute
-	// maxBatchFragments keeps a batch below the size of one UDP packet, as segmentation offload requires.
-	maxBatchFragments = 48
-)
+// maxBatchFragments keeps a batch below the size of one UDP packet, as segmentation offload requires.
+const maxBatchFragments = 48
 
 // Handler answers the requests that reach a node.
 type Handler interface {
@@ -49,7 +42,7 @@ type Request struct {
 	Replier
 	Message wire.Request
 	From    netip.AddrPort
-	// IsValidated is true if the requester has shown that it receives at From,
+	// IsValidated is true if the requester has shown that it receives at the IP address of From,
 	// and the request is no replay.
 	IsValidated bool
 	// ReplyLimit is the largest reply that needs no further round trip.
@@ -65,38 +58,25 @@ func (r *Request) ReplyBusy() {
 type server struct {
 	endpoint     *Endpoint
 	handler      Handler
-	keys         *keyPair
+	privateKey   kem.PrivateKey
 	limiter      *AddressLimiter
-	tokenSecret  [16]byte
-	noncePrefix  [nonceSize - 8]byte
 	nonceCounter atomic.Uint64
-
-	// Only the read goroutine uses these.
-	sessions     *simplelru.LRU[ephemeralKey, *responderSession]
-	sessionCount uint64
-}
-
-// responderSession is a responder's state for one requester.
-type responderSession struct {
-	key sessionKey
-	// serial is part of the session's tokens, so they become invalid when usedIDs is evicted.
-	serial  uint64
-	usedIDs replayWindow
+	// Only the read goroutine uses validator.
+	validator *validator
 }
 
 // Serve passes the request datagrams that are encrypted to privateKey, and
 // that limiter admits, to handler.
 func (e *Endpoint) Serve(privateKey ed25519.PrivateKey, limiter *AddressLimiter, handler Handler) error {
-	s := &server{
-		endpoint: e, handler: handler, keys: convertPrivateKey(privateKey), limiter: limiter,
-		sessions: newLRU[ephemeralKey, *responderSession](sessionCacheSize),
+	converted, err := convertPrivateKey(privateKey)
+	if err != nil {
+		return err
 	}
-	// A request can be replayed after a restart, so nonces start at a random value.
-	var firstNonce [nonceSize]byte
-	_, _ = rand.Read(firstNonce[:])
-	_, _ = rand.Read(s.tokenSecret[:])
-	firstNonce[0] |= 1
-	s.nonceCounter.Store(binary.BigEndian.Uint64(firstNonce[copy(s.noncePrefix[:], firstNonce[:]):]))
+	s := &server{endpoint: e, handler: handler, privateKey: converted, limiter: limiter, validator: newValidator()}
+	// A request can be replayed after a restart, so the counter starts at a random value.
+	var firstCounter [counterSize]byte
+	_, _ = rand.Read(firstCounter[:])
+	s.nonceCounter.Store(binary.BigEndian.Uint64(firstCounter[:]))
 	if !e.server.CompareAndSwap(nil, s) {
 		return errors.New("the endpoint already has a handler")
 	}
@@ -114,30 +94,27 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 		s.endpoint.counters.DroppedRequests.Add(1)
 		return true
 	}
-	session, isCached := s.sessions.Get(header.key)
+	session, isCached := s.validator.sessions.Get(header.key)
 	if !isCached {
-		key, err := s.keys.deriveResponderKey(header.key, s.endpoint.networkID)
+		keys, err := acceptHandshake(s.privateKey, header.key, s.endpoint.networkID)
 		if err != nil {
 			return false
 		}
-		s.sessionCount++
-		session = &responderSession{key: key, serial: s.sessionCount}
+		session = &responderSession{keys: keys}
 	}
-	aead := session.key.newAEAD()
-	presentedToken, body, ok := openRequest(aead, header, datagram)
+	presentedToken, body, ok := openRequest(session.keys.request.newAEAD(), header, datagram)
 	if !ok {
 		return false
 	}
 	if !isCached {
-		s.sessions.Add(header.key, session)
+		s.validator.addSession(header.key, session)
 	}
 	message, err := wire.DecodeRequest(body)
 	if err != nil {
 		return false
 	}
-	currentToken := s.computeToken(session, from, now)
-	hasValidToken := presentedToken.isEqual(currentToken) || presentedToken.isEqual(s.computeToken(session, from, now.Add(-tokenPeriod)))
-	if hasValidToken && session.usedIDs.containsID(header.requestID) {
+	isValidated, isDuplicate := s.validator.validateRequest(session, header.sequence, presentedToken, from.Addr(), now)
+	if isDuplicate {
 		return true // A reply to a duplicate would make the requester abandon the original.
 	}
 	// One allocation holds the request and its repliers.
@@ -145,12 +122,14 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 		request     Request
 		replier     replier
 		unvalidated unvalidatedReplier
-	}{replier: replier{server: s, aead: aead, requestID: header.requestID, token: currentToken, to: from}}
+	}{replier: replier{
+		server: s, cipher: replyCipher{session.keys.reply.newAEAD(), header.requestID, header.sequence},
+		token: s.validator.issueToken(from.Addr(), now), needsToken: !isValidated, to: from,
+	}}
 	request := &state.request
-	*request = Request{Replier: &state.replier, Message: message, From: from, ReplyLimit: computeReplyLimit(len(datagram))}
-	if hasValidToken && session.usedIDs.addID(header.requestID) {
-		request.IsValidated, request.ReplyLimit = true, MaxMessageSize
-	} else {
+	*request = Request{Replier: &state.replier, Message: message, From: from, IsValidated: isValidated, ReplyLimit: MaxMessageSize}
+	if !isValidated {
+		request.ReplyLimit = computeReplyLimit(len(datagram))
 		state.unvalidated = unvalidatedReplier{Replier: request.Replier, limit: request.ReplyLimit}
 		request.Replier = &state.unvalidated
 	}
@@ -159,33 +138,14 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 	return true
 }
 
-func (t token) isEqual(other token) bool {
-	return subtle.ConstantTimeCompare(t[:], other[:]) == 1
-}
-
-// computeToken hashes a fixed-length input, so a keyed SHA-256 is a sound MAC.
-func (s *server) computeToken(session *responderSession, address netip.AddrPort, now time.Time) token {
-	ip := address.Addr().As16()
-	input := append(make([]byte, 0, sha256.BlockSize), s.tokenSecret[:]...)
-	input = binary.BigEndian.AppendUint64(input, session.serial)
-	input = append(input, ip[:]...)
-	input = binary.BigEndian.AppendUint16(input, address.Port())
-	input = binary.BigEndian.AppendUint64(input, uint64(now.UnixNano()/int64(tokenPeriod)))
-	digest := sha256.Sum256(input)
-	return token(digest[:])
-}
-
-func (s *server) takeNonce() (nonce [nonceSize]byte) {
-	binary.BigEndian.PutUint64(nonce[copy(nonce[:], s.noncePrefix[:]):], s.nonceCounter.Add(1))
-	return nonce
-}
-
 type replier struct {
-	server    *server
-	aead      cipher.AEAD
-	requestID uint64
-	token     token
-	to        netip.AddrPort
+	server *server
+	cipher replyCipher
+	to     netip.AddrPort
+	// token travels in the last fragment if that has room. If not, and needsToken
+	// is set, it takes a datagram of its own.
+	token      token
+	needsToken bool
 }
 
 func (r *replier) Reply(message any) {
@@ -202,12 +162,20 @@ func (r *replier) RequireValidation() {
 }
 
 func (r *replier) ReplyFragments(firstIndex, fragmentCount int, data []byte) {
+	hasTokenRoom := CountFragments(len(data)+tokenSize) == CountFragments(len(data))
+	if r.needsToken && !hasTokenRoom {
+		r.ReplyFragments(tokenIndex, 0, nil) // It goes first, because the last fragment ends the call.
+	}
 	buffer := batchBuffers.Get().(*[batchBufferSize]byte)
 	defer batchBuffers.Put(buffer)
 	batch := buffer[:0]
 	for index, count := 0, CountFragments(len(data)); index < count; index++ {
 		fragment := Fragment{firstIndex + index, fragmentCount, data[index*FragmentSize : min(len(data), (index+1)*FragmentSize)]}
-		batch = appendReply(batch, r.aead, r.requestID, r.server.takeNonce(), r.token, fragment)
+		var addressToken *token
+		if hasTokenRoom && fragment.Index >= fragmentCount-1 && index == count-1 {
+			addressToken = &r.token
+		}
+		batch = r.cipher.appendReply(batch, r.server.nonceCounter.Add(1), addressToken, fragment)
 		if index == count-1 || len(batch) == maxBatchFragments*MaxDatagramSize {
 			_ = r.server.endpoint.sendDatagrams(batch, MaxDatagramSize, r.to)
 			batch = buffer[:0]

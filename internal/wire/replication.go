@@ -9,7 +9,7 @@ import (
 
 const (
 	// MaxInventoryCount and MaxChallengeCount make the request fit one datagram.
-	MaxInventoryCount = 128
+	MaxInventoryCount = 120
 	// MaxChallengeCount bounds the IDs of one Challenge.
 	MaxChallengeCount = 32
 	// MaxOfferCount bounds the records of one Offer, which share their fsync calls.
