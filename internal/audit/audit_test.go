@@ -224,7 +224,9 @@ func TestLocateListsEveryHolderClosestFirst(t *testing.T) {
 	m.network.SubnetLimits.IncludePrivate = true
 	expected := m.placeRecord(m.getBlockID(7), 3, 40)
 	location, err := m.Locate(t.Context(), content.ByHash(m.hashes[7]))
-	isSameNode := func(holder Holder, contact wire.Contact) bool { return holder == Holder{contact.ID(), contact.Address} }
+	isSameNode := func(holder Holder, contact wire.Contact) bool {
+		return holder == Holder{contact.ID(), contact.Address, false}
+	}
 	if err != nil || !slices.EqualFunc(location.Holders, expected, isSameNode) || location.CopyCount != 6 {
 		t.Fatalf("got %+v and error %v, expected 6 copies and the holders %v", location, err, expected)
 	}

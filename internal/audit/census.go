@@ -37,8 +37,8 @@ type census struct {
 	poll population.Poll
 	// All nodes within coreLimit of a record are challenged, if independence.excludesCrowds.
 	coreLimit uint64
-	// hasAnswered is parallel to view.Members.
-	hasAnswered []bool
+	// hasAnswered and isInCrowd are parallel to view.Members.
+	hasAnswered, isInCrowd []bool
 	// mutex guards the holdings of all subjects during a round of challenges.
 	mutex sync.Mutex
 }
@@ -47,6 +47,7 @@ func (a *Auditor) newCensus(ctx context.Context, nodes []crawl.Node, targetCopie
 	c := &census{mesh: a.mesh, independence: rule, crawlTime: time.Now(), hasAnswered: make([]bool, len(nodes))}
 	c.view = placement.View{TargetCopies: targetCopies, SubnetLimits: a.network.SubnetLimits}
 	c.poll = population.SelectPanel(nodes).PollAll(ctx, a.mesh)
+	c.isInCrowd = population.MarkCrowds(nodes, c.poll.ListedCount)
 	storingCount, _ := c.poll.MeasureStorage()
 	c.coreLimit = placement.ComputeCoreRadius(targetCopies*coreLimitPercent/100, storingCount)
 	for _, node := range nodes {
@@ -57,7 +58,8 @@ func (a *Auditor) newCensus(ctx context.Context, nodes []crawl.Node, targetCopie
 
 // checkQuorum reports whether the auditor was on the larger side of any partition at the crawl, and still is.
 func (c *census) checkQuorum(ctx context.Context) bool {
-	hasQuorum := func(poll population.Poll) bool { return poll.HasQuorum(c.poll.ListedCount) }
+	knownCount := c.poll.EstimateMeshSize()
+	hasQuorum := func(poll population.Poll) bool { return poll.HasQuorum(knownCount) }
 	return hasQuorum(c.poll) && hasQuorum(c.poll.PollUntil(ctx, c.mesh, hasQuorum))
 }
 
@@ -85,7 +87,7 @@ func (c *census) countCopies(ctx context.Context, subjects []*subject) error {
 	}
 	var plan placement.Plan
 	for _, counted := range subjects {
-		if counted.canonical != nil && counted.copyCount < c.view.TargetCopies && counted.crowdRadius == 0 {
+		if counted.canonical != nil && counted.copyCount < c.view.TargetCopies && !counted.isCrowded {
 			c.view.PlanRecord(&plan, counted.id.Position(), c.view.GetRepairGoal(), func(index int) placement.Holding { return counted.holdings[index] })
 			counted.isReduced = len(plan.Offers) == 0
 		}
@@ -104,7 +106,6 @@ func (c *census) selectMembers(counted *subject, surplus int) []int {
 	if counted.canonical == nil || counted.copyCount == c.view.TargetCopies {
 		return nil
 	}
-	counted.crowdRadius = population.FindCrowdRadius(c.view.Members, counted.id.Position(), c.poll.ListedCount)
 	if c.independence.excludesCrowds {
 		if unasked := c.inspectCore(counted); len(unasked) > 0 {
 			return unasked

@@ -73,6 +73,16 @@ func TestDeletionAuditFailsIfOnlyInconspicuousIDsHoldBlock(t *testing.T) {
 	}
 }
 
+func TestDeletionAuditDiscountsOnlyTheCrowdOfAnotherKey(t *testing.T) {
+	m := newFakeMesh(t)
+	id, otherID := m.getBlockID(5), m.getBlockID(5)
+	otherID[0] ^= 8
+	m.holders[id] = slices.Concat(m.placeRecord(id, 0, 11), m.addChosenIDs(otherID, 15, 1<<48))
+	if report := m.runAudit(t, deletionOfBlock); report.MinCopies != 11 {
+		t.Errorf("expected 11 copies; report:\n%v", report)
+	}
+}
+
 func TestHoldersAreFoundBehindCrowd(t *testing.T) {
 	m := newFakeMesh(t)
 	id := m.getBlockID(5)
@@ -80,7 +90,7 @@ func TestHoldersAreFoundBehindCrowd(t *testing.T) {
 	if report := m.runAudit(t, Request{First: 5, Last: 5}); report.MinCopies != 16 {
 		t.Errorf("expected 16 copies; report:\n%v", report)
 	}
-	if location, err := m.Locate(t.Context(), content.ByHash(m.hashes[5])); err != nil || len(location.Holders) != 19 || location.CrowdedHolderCount != 3 {
+	if location, err := m.Locate(t.Context(), content.ByHash(m.hashes[5])); err != nil || len(location.Holders) != 19 || !location.Holders[2].InCrowd || location.Holders[3].InCrowd {
 		t.Errorf("got %+v and error %v, expected 19 holders, of which 3 are in a crowd", location, err)
 	}
 }

@@ -50,7 +50,7 @@ func (c *census) inspectCore(inspected *subject) (unasked []int) {
 		case member.Liveness == placement.Dead:
 		case holding == placement.HoldingUnknown:
 			unasked = append(unasked, index)
-		case distance < inspected.crowdRadius || distance > min(member.Status.CoreRadius, member.Status.Radius):
+		case c.isInCrowd[index] || distance > min(member.Status.CoreRadius, member.Status.Radius):
 		case !subnets.Admit(member.Address.Addr()): // Placement skips it.
 		case holding == placement.HoldingHeld:
 			coreCount++
@@ -75,7 +75,8 @@ func (c *census) countHolders(counted *subject, firstRoundSize int) (unasked []i
 		if c.independence.mergesPrivate && !wire.IsPublic(address) {
 			address = netip.IPv6Loopback()
 		}
-		isInCrowd := member.Position^counted.id.Position() < counted.crowdRadius
+		isInCrowd := c.isInCrowd[index]
+		counted.isCrowded = counted.isCrowded || isInCrowd
 		switch {
 		case member.Liveness == placement.Dead || isInCrowd && c.independence.excludesCrowds:
 			continue

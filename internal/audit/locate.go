@@ -15,6 +15,8 @@ import (
 type Holder struct {
 	NodeID  content.ID     `json:"node_id"`
 	Address netip.AddrPort `json:"address"`
+	// InCrowd means that the node is in a crowd of chosen IDs.
+	InCrowd bool `json:"in_crowd"`
 }
 
 // Location lists the holders of one block.
@@ -27,8 +29,6 @@ type Location struct {
 	Holders []Holder `json:"holders"`
 	// CopyCount is the number of holders within the subnet limits.
 	CopyCount int `json:"copy_count"`
-	// CrowdedHolderCount is the number of leading Holders that are in a crowd of chosen IDs.
-	CrowdedHolderCount int `json:"crowded_holder_count"`
 }
 
 // Locate challenges every node that can own a block. If the block cannot be
@@ -53,10 +53,7 @@ func (a *Auditor) Locate(ctx context.Context, reference content.Reference) (Loca
 	location := Location{ContentID: block.id, Number: piece.Number, Hash: piece.Hash, Finalized: piece.Finalized, Holders: []Holder{}}
 	for index := range holders.walkClosest(block) {
 		if member := &holders.view.Members[index]; block.holdings[index] == placement.HoldingHeld {
-			location.Holders = append(location.Holders, Holder{member.ID(), member.Address})
-			if member.Position^block.id.Position() < block.crowdRadius {
-				location.CrowdedHolderCount++
-			}
+			location.Holders = append(location.Holders, Holder{member.ID(), member.Address, holders.isInCrowd[index]})
 		}
 	}
 	holders.independence.limits = a.network.SubnetLimits

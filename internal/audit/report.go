@@ -134,7 +134,7 @@ func newTally(report Report, blocks units.BlockRange, finalCount uint64, targetC
 }
 
 func (t *tally) addSubject(counted *subject) {
-	if counted.crowdRadius > 0 {
+	if counted.isCrowded {
 		t.CrowdedCount++
 	}
 	if counted.isCoreIncomplete {

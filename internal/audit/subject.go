@@ -35,8 +35,8 @@ type subject struct {
 	copyCount int
 	// hasDependentCopies means that further confirmed holders are not.
 	hasDependentCopies bool
-	// crowdRadius is the result of population.FindCrowdRadius.
-	crowdRadius uint64
+	// isCrowded means that nodes of a crowd are among the record's closest.
+	isCrowded bool
 	// isCoreIncomplete means that too many nodes whose core covers the record lack it.
 	isCoreIncomplete bool
 	// isReduced means that no node within reach has room for a further copy.

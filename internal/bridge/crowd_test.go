@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // addCrowd adds 300 nodes within radius of id, which answer before any other.
@@ -29,6 +30,12 @@ func (f *fixture) addCrowd(id content.ID, radius uint64, configureNode func(*fak
 		f.nodes = append(f.nodes, node)
 	}
 	slices.SortFunc(f.nodes, func(a, b *fakeNode) int { return cmp.Compare(a.Position, b.Position) })
+}
+
+func (f *fixture) countHolders(nodes []*fakeNode, id content.ID) int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(node *fakeNode) bool { return !node.held[id] }))
 }
 
 func (f *fixture) assertCoresHold(nodes []*fakeNode, id content.ID) {
@@ -59,11 +66,19 @@ func TestSurroundedRecordIsSavedOnEveryHonestCoreNode(t *testing.T) {
 				for _, id := range ids {
 					f.addCrowd(id, radius, configureNode)
 				}
-				b, _ := f.startBridge(time.Hour)
+				b, waitForResult := f.startBridge(5 * maxTransferAge)
 				for deadline := time.Now().Add(4 * maxTransferAge); b.getStatus().Cursor == 7; time.Sleep(tickInterval) {
 					if time.Now().After(deadline) {
 						t.Fatalf("got status %+v, expected a saved block", b.getStatus())
 					}
+				}
+				for _, id := range ids {
+					if holderCount := f.countHolders(honest, id); holderCount < network.SavedCopies {
+						t.Errorf("record %v is saved with %d honest copies", id, holderCount)
+					}
+				}
+				if err := waitForResult(); err != nil {
+					t.Fatal(err)
 				}
 				for _, id := range ids {
 					f.assertCoresHold(honest, id)

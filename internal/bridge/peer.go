@@ -27,6 +27,7 @@ type peer struct {
 	// Member points into the scheduler's view while the node is listed.
 	*placement.Member
 	statusTime time.Time
+	isInCrowd  bool
 	queues     [priorityCount]queue
 	// suspension is the length of the latest suspension, or 0 after a timely confirmation.
 	suspension time.Duration

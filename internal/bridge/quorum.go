@@ -48,7 +48,7 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 	reachedCount, isOverridden := poll.CountReached(), now.Before(s.overrideEnd)
 	if s.peak == nil && reachedCount > 0 {
 		if !isOverridden {
-			s.knownCount = max(s.knownCount, poll.ListedCount)
+			s.knownCount = max(s.knownCount, poll.EstimateMeshSize())
 		}
 		s.peak = &placement.PeakCount{Window: placement.PartitionWindow}
 		s.peak.ObserveCount(s.knownCount, now)

@@ -40,7 +40,7 @@ func (s *scheduler) updateSaved(planned *task, now time.Time) {
 	switch {
 	case planned.isSaved:
 	// In a crowd, the first confirmations may all come from chosen IDs.
-	case !isConfirmed || planned.crowdRadius > 0 && !s.plan.IsSettled():
+	case !isConfirmed || !s.plan.IsSettled() && s.countHoldersOutsideCrowds() < network.SavedCopies:
 		planned.readyTime = time.Time{}
 	case planned.readyTime.IsZero():
 		planned.readyTime, s.awaiting[planned] = now, struct{}{}
@@ -50,6 +50,15 @@ func (s *scheduler) updateSaved(planned *task, now time.Time) {
 		planned.isSaved = true
 		planned.onSaved()
 	}
+}
+
+func (s *scheduler) countHoldersOutsideCrowds() (holderCount int) {
+	for _, index := range s.plan.Holders {
+		if !s.peers[index].isInCrowd {
+			holderCount++
+		}
+	}
+	return holderCount
 }
 
 // finishPoll applies the result of a poll that began at startTime.

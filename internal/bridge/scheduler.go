@@ -26,8 +26,6 @@ const (
 type scheduler struct {
 	saving
 	view placement.View
-	// listedCount is the number of members without crowds.
-	listedCount int
 	// peers is parallel to view.Members.
 	peers     []*peer
 	suspended map[*peer]time.Time
@@ -53,12 +51,7 @@ func newScheduler(limits network.SubnetLimits) *scheduler {
 func (s *scheduler) addTask(added *task, now time.Time) {
 	s.tasks[added] = struct{}{}
 	added.copies = map[*peer]*copyAttempt{}
-	s.findCrowd(added)
 	s.planTask(added, now)
-}
-
-func (s *scheduler) findCrowd(located *task) {
-	located.crowdRadius = population.FindCrowdRadius(s.view.Members, located.position, s.listedCount)
 }
 
 // planTask queues a task for the owners that lack it, and notes when it is
@@ -112,7 +105,7 @@ func (s *scheduler) enqueueCopy(planned *task, owner *peer, rank uint8, now time
 		return
 	}
 	level := planned.priority
-	if owner.Position^planned.position < planned.crowdRadius {
+	if owner.isInCrowd {
 		level = priorityCrowd
 	}
 	owner.queues[level].addCopy(attempt, now)
@@ -168,15 +161,16 @@ func (s *scheduler) setMembership(current membership, targetCopies int, now time
 		return
 	}
 	storingCount, medianCoreRadius := current.poll.MeasureStorage()
-	s.listedCount = current.poll.ListedCount
 	s.view.TargetCopies, s.view.CoreRadius = targetCopies, placement.ComputeCoreRadius(targetCopies, storingCount)
 	// Cores are smaller than the count implies on full nodes, and soon after a loss of nodes.
 	s.setNodes(current.nodes, min(s.view.CoreRadius, medianCoreRadius), now)
+	for index, isInCrowd := range population.MarkCrowds(current.nodes, current.poll.ListedCount) {
+		s.peers[index].isInCrowd = isInCrowd
+	}
 	if s.isCutOff() && current.pollTime.After(s.cutOffTime) {
 		s.resumePublishing()
 	}
 	for planned := range s.tasks {
-		s.findCrowd(planned)
 		s.planTask(planned, now)
 	}
 	s.finishPoll(current.pollTime, true, now)

@@ -30,8 +30,6 @@ type task struct {
 	onSaved, onFinished func()
 
 	copies map[*peer]*copyAttempt
-	// crowdRadius is the result of population.FindCrowdRadius.
-	crowdRadius uint64
 	// confirmedTime is when network.SavedCopies owners had first confirmed the record.
 	confirmedTime time.Time
 	// readyTime is since when the record has lacked only a poll to be saved.

@@ -4,12 +4,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/internal/bridge"
+	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/units"
 	"github.com/nuvola-mesh/nuvola/network"
 )
-
-// maxExpectedNodeCount exceeds what a crawl can list.
-const maxExpectedNodeCount = 1_000_000
 
 // NewBridgeCommand returns the bridge command.
 func NewBridgeCommand(hooks *Hooks) *cobra.Command {
@@ -38,8 +36,8 @@ least 40% it resumes after 15 minutes; with fewer it needs --expected-nodes.`,
 	addMetricsFlag(command, &config.MetricsListen, "none")
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if command.Flags().Changed("expected-nodes") && (config.ExpectedNodeCount < network.SavedCopies || config.ExpectedNodeCount > maxExpectedNodeCount) {
-			return NewUsageError("--expected-nodes is %d, but must be between %d and %d", config.ExpectedNodeCount, network.SavedCopies, maxExpectedNodeCount)
+		if command.Flags().Changed("expected-nodes") && (config.ExpectedNodeCount < network.SavedCopies || config.ExpectedNodeCount > population.MaxNodeCount) {
+			return NewUsageError("--expected-nodes is %d, but must be between %d and %d", config.ExpectedNodeCount, network.SavedCopies, population.MaxNodeCount)
 		}
 		if config.Network, err = networkFlag.Load(); err != nil {
 			return err

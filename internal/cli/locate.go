@@ -36,13 +36,14 @@ func newLocateCommand(hooks *Hooks) *cobra.Command {
 		}
 		rows := [][]string{
 			{fmt.Sprintf("Block %d has content ID %s and %d holders.", location.Number, location.ContentID, len(location.Holders))},
+			{"NODE ID", "ADDRESS"},
 		}
-		if location.CrowdedHolderCount > 0 {
-			rows = append(rows, []string{fmt.Sprintf("The first %d are in a crowd of chosen IDs, and do not count for deletion.", location.CrowdedHolderCount)})
-		}
-		rows = append(rows, []string{"NODE ID", "ADDRESS"})
 		for _, holder := range location.Holders {
-			rows = append(rows, []string{holder.NodeID.String(), holder.Address.String()})
+			row := []string{holder.NodeID.String(), holder.Address.String()}
+			if holder.InCrowd {
+				row = append(row, "in a crowd of chosen IDs")
+			}
+			rows = append(rows, row)
 		}
 		return printTable(command, rows)
 	}

@@ -6,6 +6,7 @@ package population
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
@@ -18,8 +19,10 @@ const (
 	minCellCount = 8
 	// About 1 in 30,000 cells of random IDs exceeds maxCellSurprisal, and omitting one is harmless.
 	maxCellSurprisal = 8
-	// Random IDs exceed maxBallSurprisal around fewer than 1 in 10^9 keys.
-	maxBallSurprisal = 25
+	// Some subtree of 50,000 random IDs exceeds maxSubtreeSurprisal in under 1 of 10,000 meshes.
+	maxSubtreeSurprisal = 22
+	// Next to a proven crowd, less evidence suffices.
+	maxSiblingSurprisal = 3
 )
 
 // computeSurprisal returns the Chernoff exponent of a Poisson count: it is at
@@ -66,36 +69,73 @@ func excludeCrowds(nodes []crawl.Node) (contacts []wire.Contact, nodeCount int) 
 	return contacts, sum * len(counts) / len(included)
 }
 
-// FindCrowdRadius returns the distance from position below which the members that
-// are not dead are too dense for nodeCount random IDs, or 0. members are those of a placement.View.
+// MarkCrowds reports, for each of nodes, whether its part of the ID space is too dense for
+// nodeCount random IDs. nodes must be in ascending order of position.
 //
-// It takes the least plausible ball and doubles it, because a crowd's edge is
-// uncertain. It repeats that beyond the ball, so that a dense crowd cannot hide a wider one.
-func FindCrowdRadius(members []placement.Member, position uint64, nodeCount int) (radius uint64) {
-	density := float64(nodeCount) / placement.MaxRadius
-	getPosition := func(index int) uint64 { return members[index].Position }
+// It widens each implausible subtree, because a crowd's edge is uncertain.
+// It repeats that without the marked nodes, so that a dense crowd cannot hide a wider one.
+func MarkCrowds(nodes []crawl.Node, nodeCount int) []bool {
+	isMarked := make([]bool, len(nodes))
 	for {
-		count, edge, maxSurprisal := 0, uint64(0), 0.0
-		for index := range placement.WalkClosest(len(members), getPosition, position) {
-			distance := members[index].Position ^ position
-			if distance < radius || members[index].Liveness == placement.Dead {
-				continue
-			}
-			mean := density * (float64(distance-radius) + 1)
-			if mean > placement.MaxOwnerRank {
-				break
-			}
-			count++
-			if surprisal := computeSurprisal(count, mean); surprisal > maxSurprisal {
-				edge, maxSurprisal = distance, surprisal
+		var positions []uint64
+		for index, node := range nodes {
+			if !isMarked[index] {
+				positions = append(positions, node.Position)
 			}
 		}
-		if maxSurprisal <= maxBallSurprisal {
-			return radius
+		crowds, _ := findCrowds(positions, placement.MaxRadius, float64(nodeCount))
+		if len(crowds) == 0 {
+			return isMarked
 		}
-		if edge >= placement.MaxRadius/2 {
-			return placement.MaxRadius
+		for _, crowd := range crowds {
+			crowd = widenCrowd(crowd, positions, nodeCount)
+			index := sort.Search(len(nodes), func(index int) bool { return nodes[index].Position >= crowd.prefix })
+			for ; index < len(nodes) && nodes[index].Position <= crowd.prefix|crowd.suffixMask; index++ {
+				isMarked[index] = true
+			}
 		}
-		radius = 2*edge + 1
 	}
+}
+
+// subtree is the positions from prefix to prefix|suffixMask.
+type subtree struct {
+	prefix, suffixMask uint64
+}
+
+func (s subtree) getParent() subtree {
+	parentMask := s.suffixMask<<1 | 1
+	return subtree{s.prefix &^ parentMask, parentMask}
+}
+
+// widenCrowd returns the crowd's parent, or a higher ancestor for as long as that adds a dense sibling.
+func widenCrowd(crowd subtree, positions []uint64, nodeCount int) subtree {
+	for crowd = crowd.getParent(); crowd.suffixMask < placement.MaxRadius; crowd = crowd.getParent() {
+		siblingPrefix := crowd.prefix ^ (crowd.suffixMask + 1)
+		start, _ := slices.BinarySearch(positions, siblingPrefix)
+		end := sort.Search(len(positions), func(index int) bool { return positions[index] > siblingPrefix|crowd.suffixMask })
+		if computeSurprisal(end-start, float64(nodeCount)*float64(crowd.suffixMask)/placement.MaxRadius) <= maxSiblingSurprisal {
+			break
+		}
+	}
+	return crowd
+}
+
+// findCrowds returns the disjoint subtrees that together exceed
+// maxSubtreeSurprisal by the most. positions are those of one subtree, which should have mean of them.
+func findCrowds(positions []uint64, suffixMask uint64, mean float64) (crowds []subtree, excess float64) {
+	if len(positions) < 2 {
+		return nil, 0
+	}
+	if suffixMask > 0 {
+		middle, _ := slices.BinarySearch(positions, positions[0]&^suffixMask+suffixMask>>1+1)
+		for _, half := range [][]uint64{positions[:middle], positions[middle:]} {
+			halfCrowds, halfExcess := findCrowds(half, suffixMask>>1, mean/2)
+			crowds, excess = append(crowds, halfCrowds...), excess+halfExcess
+		}
+	}
+	// One node is not counted, because every node lies in arbitrarily small subtrees.
+	if wholeExcess := computeSurprisal(len(positions)-1, mean) - maxSubtreeSurprisal; wholeExcess > excess {
+		return []subtree{{positions[0] &^ suffixMask, suffixMask}}, wholeExcess
+	}
+	return crowds, excess
 }

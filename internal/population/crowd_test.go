@@ -17,27 +17,28 @@ func drawPositions(random *rand.Rand, count int, center, radius uint64) (positio
 	return positions
 }
 
-func measurePositions(positions []uint64) (members []placement.Member, nodeCount int) {
+// measurePositions returns the positions that are in no crowd.
+func measurePositions(positions []uint64) (unmarked []uint64, nodeCount int) {
 	var nodes []crawl.Node
 	for _, position := range slices.Sorted(slices.Values(positions)) {
-		contact := wire.Contact{Position: position}
-		nodes, members = append(nodes, crawl.Node{Contact: contact}), append(members, placement.Member{Contact: contact})
+		nodes = append(nodes, crawl.Node{Contact: wire.Contact{Position: position}})
 	}
-	return members, SelectPanel(nodes).ListedCount
+	nodeCount = SelectPanel(nodes).ListedCount
+	for index, isMarked := range MarkCrowds(nodes, nodeCount) {
+		if !isMarked {
+			unmarked = append(unmarked, nodes[index].Position)
+		}
+	}
+	return unmarked, nodeCount
 }
 
 func TestRandomIDsAreCountedAndFormNoCrowd(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, honestCount := range []int{0, 1, 8, 20, 300, 50_000} {
-		for range min(500, 50_000/max(honestCount, 1)) {
-			members, nodeCount := measurePositions(drawPositions(random, honestCount, 0, placement.MaxRadius))
-			if nodeCount > honestCount || nodeCount < honestCount*9/10 {
-				t.Fatalf("counted %d of %d random IDs", nodeCount, honestCount)
-			}
-			for range honestCount {
-				if radius := FindCrowdRadius(members, random.Uint64(), nodeCount); radius > 0 {
-					t.Fatalf("found a crowd of radius %x among %d random IDs", radius, honestCount)
-				}
+		for range min(500, 500_000/max(honestCount, 1)) {
+			unmarked, nodeCount := measurePositions(drawPositions(random, honestCount, 0, placement.MaxRadius))
+			if nodeCount > honestCount || nodeCount < honestCount*9/10 || len(unmarked) != honestCount {
+				t.Fatalf("counted %d of %d random IDs, of which %d are in no crowd", nodeCount, honestCount, len(unmarked))
 			}
 		}
 	}
@@ -53,10 +54,14 @@ func TestCrowdsAreEnclosedAndNotCounted(t *testing.T) {
 			for range 50 {
 				key := random.Uint64()
 				chosen := slices.Concat(drawPositions(random, counts.clumped, key, core/64), drawPositions(random, counts.spread, key, core))
-				members, nodeCount := measurePositions(append(drawPositions(random, honestCount, 0, placement.MaxRadius), chosen...))
-				radius := FindCrowdRadius(members, key, nodeCount)
-				if nodeCount > honestCount*6/5 || slices.ContainsFunc(chosen, func(position uint64) bool { return position^key >= radius }) {
-					t.Fatalf("%s: counted %d of %d nodes, and a crowd radius of %.2f cores", name, nodeCount, honestCount, float64(radius)/float64(core))
+				unmarked, nodeCount := measurePositions(append(drawPositions(random, honestCount, 0, placement.MaxRadius), chosen...))
+				isMissed := func(position uint64) bool { _, isFound := slices.BinarySearch(unmarked, position); return isFound }
+				maxMarkedCount := 5
+				if counts.spread > 0 {
+					maxMarkedCount = 100
+				}
+				if nodeCount > honestCount*6/5 || slices.ContainsFunc(chosen, isMissed) || len(unmarked) < honestCount-maxMarkedCount {
+					t.Fatalf("%s: counted %d of %d nodes, and %d in no crowd; expected all chosen IDs and at most %d others in one", name, nodeCount, honestCount, len(unmarked), maxMarkedCount)
 				}
 			}
 		}

@@ -12,6 +12,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
+// MaxNodeCount exceeds what a crawl can list.
+const MaxNodeCount = 1_000_000
+
 // panelSize measures a share of the mesh with a standard deviation of at most 3 points.
 const panelSize = 256
 
@@ -109,6 +112,16 @@ func (p Poll) MeasureStorage() (storingCount int, coreRadius uint64) {
 		}
 	}
 	return p.extrapolateCount(len(radii)), computeMedian(radii)
+}
+
+// EstimateMeshSize returns the size of the mesh for an observer without a history. In the
+// first seconds of a partition, the nodes still count peers that a crawl finds silent and omits.
+func (p Poll) EstimateMeshSize() int {
+	var reportedCounts []uint64
+	for _, status := range p.answers {
+		reportedCounts = append(reportedCounts, uint64(status.Density.StoringNodeCount))
+	}
+	return max(p.ListedCount, int(min(computeMedian(reportedCounts), MaxNodeCount)))
 }
 
 // IsCutOffReported reports whether most answers have wire.FlagCutOff.
