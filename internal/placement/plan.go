@@ -164,17 +164,40 @@ func (v *View) addMember(p *Plan, index int, holding Holding, isCore bool, goal 
 	return true
 }
 
-// addCandidates offers the record to nodes with room, and then to nearly full
-// nodes that would delete a copy of a record with more copies for it.
+// spaceCost is what a node must do to accept a copy, in ascending order of cost.
+type spaceCost uint8
+
+const (
+	costNone spaceCost = iota
+	// costTrim is the deletion of a copy of a record with more copies.
+	costTrim
+	// costHandOff is a further transfer, because the node has few copies that it may delete.
+	costHandOff
+	costDeclined
+)
+
+func classifySpaceCost(status *wire.Status, rank int) spaceCost {
+	switch {
+	case !status.Flags.Has(wire.FlagNearlyFull):
+		return costNone
+	case prioritizeRank(status.RankLimit, rank) == PriorityOptional:
+		return costDeclined
+	case status.RankLimit > network.SavedCopies:
+		return costTrim
+	default:
+		return costHandOff
+	}
+}
+
+// addCandidates offers the record to the closest candidates of the lowest cost.
 func (v *View) addCandidates(plan *Plan, goal Goal, subnets *SubnetCounter) {
-	for _, isNearlyFull := range []bool{false, true} {
+	for cost := range costDeclined {
 		for _, index := range plan.candidates {
 			if plan.meetsGoal(goal) {
 				return
 			}
 			member := &v.Members[index]
-			isAccepted := !isNearlyFull || prioritizeRank(member.Status.RankLimit, plan.countProjectedCopies()) > PriorityOptional
-			if member.Status.Flags.Has(wire.FlagNearlyFull) == isNearlyFull && isAccepted && subnets.Admit(member.Address.Addr()) {
+			if classifySpaceCost(&member.Status, plan.countProjectedCopies()) == cost && subnets.Admit(member.Address.Addr()) {
 				plan.addOffer(index)
 			}
 		}

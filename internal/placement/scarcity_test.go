@@ -61,3 +61,21 @@ func TestSearchPastNearlyFullMembersTakesFewPasses(t *testing.T) {
 		t.Errorf("offers are %v after 6 passes, expected member 80", plan.Offers)
 	}
 }
+
+func TestPlanPrefersNodeThatTrimsToNodeThatHandsOff(t *testing.T) {
+	view := newView(16)
+	for index := range view.Members {
+		view.Members[index].Status.Flags, view.Members[index].Status.RankLimit = wire.FlagNearlyFull, 8
+	}
+	view.Members[12].Status.RankLimit = 9
+	var plan Plan
+	view.PlanRecord(&plan, 0, Goal{Copies: 8, LiveCopies: 8}, func(index int) Holding {
+		if index < 7 {
+			return HoldingHeld
+		}
+		return HoldingMissing
+	})
+	if len(plan.Offers) != 1 || plan.Offers[0] != 12 {
+		t.Errorf("the offers are %v, expected member 12", plan.Offers)
+	}
+}

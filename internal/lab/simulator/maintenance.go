@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/lab/churn"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -161,20 +160,20 @@ func (m *mesh) trimCopies(s *store, selected iter.Seq[placement.Copy]) {
 	}
 }
 
-// shrinkRadius runs a whole hand-off within one step. Its transfers delay later repair.
+// shrinkRadius runs as much of a hand-off as the uplink allows until the next maintenance. Its transfers delay repair.
 func (m *mesh) shrinkRadius(s *store) {
 	current, desired := s.Status.Radius, s.ComputeShrunkRadius(m.listCopies(s))
 	s.Status.Radius = min(current, desired)
-	// Farthest first, because no record can be evicted past a blocked one.
+	// Farthest first, because no record can be evicted past one that is not ready.
 	var departures []placement.Departure
 	for _, held := range slices.Backward(s.replicas[s.countWithin(s.Status.Radius):]) {
 		readiness := m.handOffCopy(held)
 		departures = slices.Insert(departures, 0, placement.Departure{Distance: held.distance, Readiness: readiness})
-		if readiness == placement.HandOffBlocked {
+		if readiness != placement.HandOffReady {
 			break
 		}
 	}
-	s.Status.Radius = placement.DecideRadius(current, desired, departures, false)
+	s.Status.Radius = placement.DecideRadius(current, desired, departures, true)
 	s.Status.Reach, s.shrinkTime = s.Status.Radius, m.now
 	for _, held := range slices.Backward(s.replicas[s.countWithin(s.Status.Radius):]) {
 		m.deleteCopy(held)
@@ -185,7 +184,9 @@ func (m *mesh) handOffCopy(held *replica) placement.Readiness {
 	m.planRecord(held.record, m.view.GetPublishGoal())
 	sent := &offer{record: held.record, senders: []*node{held.node}, owners: m.listOfferedNodes(), ranks: m.plan.OfferRanks}
 	for index := range sent.owners {
-		m.transferRecord(sent, index, churn.Never)
+		if !m.transferRecord(sent, index, m.now+maintenanceInterval) {
+			return placement.HandOffPending
+		}
 	}
 	if m.countConfirmations(held) < network.SavedCopies {
 		return placement.HandOffBlocked

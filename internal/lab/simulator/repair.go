@@ -80,13 +80,12 @@ func (m *mesh) queueScarceRecords() {
 	}
 }
 
-// advanceUntil runs steps up to and including that at endTime. It returns the fewest live copies of any affected record.
-func (m *mesh) advanceUntil(ctx context.Context, endTime time.Duration) (minCopies int) {
-	for minCopies = math.MaxInt; m.now < endTime && ctx.Err() == nil; {
+// advanceUntil runs steps up to and including that at endTime.
+func (m *mesh) advanceUntil(ctx context.Context, endTime time.Duration) {
+	for m.now < endTime && ctx.Err() == nil {
 		m.now += stepInterval
-		minCopies = min(minCopies, m.advanceStorage())
+		m.advanceStorage()
 	}
-	return minCopies
 }
 
 // advanceStorage applies one step's joins, failures, deletions and repair. It

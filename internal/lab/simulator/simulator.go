@@ -66,8 +66,8 @@ func GetDefaultConfig() Config {
 	return Config{
 		Seed: 1, NodeCount: 50_000, BootnodeCount: devnet.MaxDefaultBootnodeCount, MinCap: 1e9, MaxCap: 10e9,
 		LedgerSize: 1.4e12, BlockCount: 21e6, DailyGrowth: 8e9, Years: []int{0},
-		Model: churn.GetReferenceModel(), OutagePercent: 30, Duration: 12 * time.Hour,
-		SliceNodeCount: minSliceNodeCount, RecordsPerNode: 16, BatchPercent: 0.5, LookupCount: 5000,
+		Model: churn.GetReferenceModel(), OutagePercent: 30, Duration: 96 * time.Hour,
+		SliceNodeCount: minSliceNodeCount, RecordsPerNode: 4, BatchPercent: 0.5, LookupCount: 5000,
 	}
 }
 
