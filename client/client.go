@@ -7,6 +7,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// DefaultTimeout bounds a fetch whose context has no deadline.
+// DefaultTimeout bounds a fetch whose context has no deadline. It starts again
+// for as long as the piece keeps arriving at 26 kbit/s or more.
 const DefaultTimeout = 10 * time.Second
 
 // Match the errors of a fetch with errors.Is.
@@ -154,7 +156,7 @@ func (c *Client) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, e
 		return nil, err
 	}
 	defer lease.release()
-	checkpoint, err := c.fetcher.FetchCheckpoint(ctx, lease.endpoint)
+	checkpoint, err := c.fetcher.FetchCheckpoint(ctx, lease.endpoint, selectTimeout(ctx))
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint: %w", lease.explainError(err))
 	}
@@ -192,11 +194,20 @@ func (c *Client) runRequest(ctx context.Context, request fetch.Request) (*fetch.
 		return nil, err
 	}
 	defer lease.release()
+	request.ProgressTimeout = cmp.Or(request.ProgressTimeout, selectTimeout(ctx))
 	result, err := c.fetcher.Fetch(ctx, lease.endpoint, request)
 	if err != nil {
 		return nil, fmt.Errorf("%v: %w", request.Key, lease.explainError(err))
 	}
 	return result, nil
+}
+
+// selectTimeout returns the fetch.Request.ProgressTimeout for ctx.
+func selectTimeout(ctx context.Context) time.Duration {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return 0
+	}
+	return DefaultTimeout
 }
 
 // GetStats returns the client's counters.

@@ -139,9 +139,7 @@ func (p *rangePipeline) prepareTile(ctx context.Context) func() []ledger.Hash {
 }
 
 func (p *rangePipeline) fetchPiece(ctx context.Context, request fetch.Request) rangeResult {
-	ctx, cancel := context.WithTimeout(ctx, rangePieceTimeout)
-	defer cancel()
-	request.Purpose = wire.PurposeBulk
+	request.Purpose, request.ProgressTimeout = wire.PurposeBulk, rangePieceTimeout
 	start := time.Now()
 	result, err := p.client.fetchKey(ctx, request)
 	return rangeResult{result, err, time.Since(start)}

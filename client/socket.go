@@ -61,8 +61,7 @@ func (s *lazySocket) initialize(networkID ledger.Hash, wrap func(Socket) Socket)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 }
 
-// acquire returns a lease, and a context that has a deadline and ends
-// when the client closes or the endpoint fails.
+// acquire returns a lease, and a context that ends when the client closes or the endpoint fails.
 func (s *lazySocket) acquire(ctx context.Context) (context.Context, lease, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -75,11 +74,7 @@ func (s *lazySocket) acquire(ctx context.Context) (context.Context, lease, error
 		}
 	}
 	s.leaseCount++
-	deadline, hasDeadline := ctx.Deadline()
-	if !hasDeadline {
-		deadline = time.Now().Add(DefaultTimeout)
-	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	ctx, cancel := context.WithCancel(ctx)
 	stopWatching := context.AfterFunc(s.shared.lifetime, cancel)
 	return ctx, lease{s.shared, func() {
 		stopWatching()

@@ -106,13 +106,13 @@ func convertOptions(options *Options) (converted client.Options, err error) {
 	return converted, nil
 }
 
-// Fetch runs a new request with a timeout of 10 s.
+// Fetch runs a new request with a timeout of 10 s, which starts again while the piece keeps arriving.
 func (c *Client) Fetch(kind, reference string) (*Piece, error) {
 	request, err := NewRequest(c, kind, reference, client.DefaultTimeout.Milliseconds())
 	if err != nil {
 		return nil, err
 	}
-	return request.Fetch()
+	return request.fetchPiece(request.ctx)
 }
 
 // GetStats returns the client's counters.
@@ -154,6 +154,10 @@ func NewRequest(owner *Client, kind, reference string, timeoutMilliseconds int64
 func (r *Request) Fetch() (*Piece, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, r.timeout)
 	defer cancel()
+	return r.fetchPiece(ctx)
+}
+
+func (r *Request) fetchPiece(ctx context.Context) (*Piece, error) {
 	piece, err := r.client.mesh.Fetch(ctx, r.key.Kind, r.key.Reference)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", classifyError(errors.Join(err, r.ctx.Err())), err)

@@ -23,20 +23,23 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // Entry is a verified record that is ready to be served. It is immutable.
 type Entry struct {
 	*record.Record
-	// Tags identifies the payload of each kind.
-	Tags [content.KindTile + 1]wire.PayloadTag
+	// Checksum is the CRC-32C of the record's payload.
+	Checksum uint32
 }
 
-// NewEntry computes the payload tags of a record.
+// NewEntry returns the entry of a record.
 func NewEntry(verified *record.Record) *Entry {
-	entry := &Entry{Record: verified}
-	for kind := range content.KindTile + 1 {
-		if verified.IsTile == (kind == content.KindTile) {
-			payload := verified.GetPayload(kind)
-			entry.Tags[kind] = wire.PayloadTag{Size: uint32(len(payload)), Checksum: crc32.Checksum(payload, checksumTable)}
-		}
+	return &Entry{Record: verified, Checksum: crc32.Checksum(verified.Payload, checksumTable)}
+}
+
+// BuildLayout returns the layout of the payload of the given kind.
+func (e *Entry) BuildLayout(kind content.Kind) (layout wire.PayloadLayout) {
+	encoded, _ := e.SplitPayload(kind)
+	if manifest, err := content.ParseManifest(kind, encoded); err == nil { // That of a verified record always parses.
+		layout = wire.NewPayloadLayout(manifest, encoded)
 	}
-	return entry
+	layout.Checksum = e.Checksum
+	return layout
 }
 
 // Cache is a least-recently-used set of entries with a bound in bytes. It is

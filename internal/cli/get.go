@@ -32,7 +32,7 @@ arrived before the timeout.`,
 		ValidArgsFunction: completeGetArguments,
 	}
 	networkFlag := AddNetworkFlag(command)
-	timeout := addTimeoutFlag(command, client.DefaultTimeout, "time limit of the fetch")
+	timeout := addTimeoutFlag(command, client.DefaultTimeout, "time limit of the fetch; the default starts again while the piece keeps arriving")
 	isRaw := command.Flags().Bool("raw", false, "print the uncompressed RLP bytes of a header, body or receipt list")
 	isTraced := command.Flags().Bool("trace", false, "show each peer contacted, with timings, on standard error")
 
@@ -54,8 +54,12 @@ arrived before the timeout.`,
 			return err
 		}
 		defer meshClient.Close()
-		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
-		defer cancel()
+		ctx := command.Context()
+		if command.Flags().Changed("timeout") {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, *timeout)
+			defer cancel()
+		}
 		if *isTraced {
 			ctx = client.WithTrace(ctx, func(event client.TraceEvent) { command.PrintErrln(event) })
 		}

@@ -1,121 +1,229 @@
 package fetch
 
 import (
-	"bytes"
-	"slices"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/lookup"
+	"github.com/nuvola-mesh/nuvola/internal/transfer"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
-	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// chunkSize is the payload bytes in one datagram.
-const chunkSize = transport.FragmentSize
-
-type chunk struct {
-	// supplier is the holder that sent the chunk, or nil while it is missing.
-	supplier *holder
-	// isClaimed is true while a holder that keeps pace is asked for the chunk.
-	isClaimed bool
+// sharedEngine runs a transfer.Engine in real time. The zero value is ready to use.
+type sharedEngine struct {
+	mutex     sync.Mutex
+	engine    *transfer.Engine
+	downloads map[*transfer.Download]*download
+	timer     *time.Timer
+	// deadline is the time for which timer is running, or zero.
+	deadline time.Time
 }
 
-func (c chunk) isUnassigned() bool {
-	return c.supplier == nil && !c.isClaimed
+func (s *sharedEngine) applyEvent(event transfer.Event) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.step(event)
 }
 
-// download assembles one payload from the holders that announced the same
-// bytes. It does no I/O. Its buffer grows with the chunks requested, so
-// announcing a huge payload costs a liar's victim little.
+// step requires s.mutex, which also keeps the credits in order.
+func (s *sharedEngine) step(event transfer.Event) {
+	if s.engine == nil {
+		s.engine, s.downloads = transfer.NewEngine(transport.FragmentSize), make(map[*transfer.Download]*download)
+	}
+	actions, deadline := s.engine.Step(time.Now(), event)
+	for _, action := range actions {
+		s.downloads[action.GetDownload()].performAction(action)
+	}
+	switch {
+	case deadline.Equal(s.deadline):
+	case deadline.IsZero():
+		s.timer.Stop()
+	case s.timer == nil:
+		s.timer = time.AfterFunc(time.Until(deadline), func() { s.applyEvent(transfer.Timeout{}) })
+	default:
+		s.timer.Reset(time.Until(deadline))
+	}
+	s.deadline = deadline
+}
+
+func (s *sharedEngine) getFirstCredit() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.engine == nil {
+		return 0
+	}
+	return s.engine.GetFirstCredit()
+}
+
+// download connects one fetch to the shared engine. Other goroutines reach the
+// fetch only by posting tasks.
 type download struct {
-	hash ledger.Hash
-	tag  wire.PayloadTag
-	// Until gatherEnd, more holders are expected, so each gets only a share.
-	gatherEnd    time.Time
-	data         []byte
-	chunks       []chunk
-	missingCount int
+	transfer.Download
+	engine    *sharedEngine
+	operation *operation
+	id        uint32
+	// receivedSize counts the bytes of chunks.
+	receivedSize atomic.Int64
+	// wake is signaled when a task is posted.
+	wake chan struct{}
+
+	// The engine's mutex guards these.
+	holders map[*transfer.Holder]*holder
+	calls   map[*transfer.Credit]*transport.Call
+	tasks   []func()
 }
 
-func newDownload(hash ledger.Hash, tag wire.PayloadTag, gatherEnd time.Time) *download {
-	const initialCapacity = initialWindow * chunkSize
-	count := transport.CountFragments(int(tag.Size))
+// holder is a peer that has announced the payload.
+type holder struct {
+	transfer.Holder
+	*exchange
+	variant *variant
+}
+
+func newDownload(o *operation) *download {
 	return &download{
-		hash: hash, tag: tag, gatherEnd: gatherEnd,
-		data: make([]byte, 0, min(tag.Size, initialCapacity)), chunks: make([]chunk, count), missingCount: count,
+		Download: transfer.Download{Priority: priorities[o.request.Purpose]},
+		engine:   &o.fetcher.engine, operation: o, id: rand.Uint32(), wake: make(chan struct{}, 1),
+		holders: make(map[*transfer.Holder]*holder), calls: make(map[*transfer.Credit]*transport.Call),
 	}
 }
 
-// getChunkData returns the bytes of a chunk, and extends the buffer to hold them.
-func (d *download) getChunkData(index int) []byte {
-	end := min((index+1)*chunkSize, int(d.tag.Size))
-	if end > len(d.data) {
-		d.data = slices.Grow(d.data, end-len(d.data))[:end]
+// postTask makes the fetching goroutine call run. It requires the engine's mutex.
+func (d *download) postTask(run func()) {
+	d.tasks = append(d.tasks, run)
+	select {
+	case d.wake <- struct{}{}:
+	default:
 	}
-	return d.data[index*chunkSize : end]
 }
 
-// addChunk stores a chunk unless it is present. It reports whether data has the right length.
-func (d *download) addChunk(index int, data []byte, supplier *holder) bool {
-	destination := d.getChunkData(index)
-	if len(data) == len(destination) && d.chunks[index].supplier == nil {
-		copy(destination, data)
-		d.chunks[index].supplier = supplier
-		d.missingCount--
-	}
-	return len(data) == len(destination)
+func (d *download) takeTasks() (tasks []func()) {
+	d.engine.mutex.Lock()
+	defer d.engine.mutex.Unlock()
+	tasks, d.tasks = d.tasks, nil
+	return tasks
 }
 
-// findUnassigned returns the first run of chunks that nobody is asked for, and their total number.
-func (d *download) findUnassigned() (first, runLength, totalCount int) {
-	for index, current := range d.chunks {
-		if !current.isUnassigned() {
-			continue
+func (d *download) isQueued() bool {
+	d.engine.mutex.Lock()
+	defer d.engine.mutex.Unlock()
+	return len(d.holders) > 0 && d.engine.engine.IsQueued(&d.Download)
+}
+
+func (d *download) startHolder(added *holder) {
+	reply, maxBacklog := &added.reply, wire.BusyBacklog
+	if reply.Availability == wire.AvailabilityBusy {
+		maxBacklog = wire.MaxBacklog
+	}
+	found := transfer.HolderFound{
+		Download: &d.Download, Holder: &added.Holder, ID: added.evidence.ID(), Layout: reply.Layout, Timing: added.timing,
+		Backlog: min(time.Duration(reply.BacklogMilliseconds)*time.Millisecond, maxBacklog), Prefix: reply.Payload,
+	}
+	if reply.PushedSize > 0 {
+		found.Pushed, found.PushedSize = new(transfer.Credit), int(reply.PushedSize)
+	}
+	d.engine.mutex.Lock()
+	defer d.engine.mutex.Unlock()
+	d.engine.downloads[&d.Download], d.holders[&added.Holder] = d, added
+	if d.engine.step(found); found.Pushed != nil {
+		added.forwardChunks(found.Pushed)
+	}
+}
+
+// performAction requires the engine's mutex.
+func (d *download) performAction(action transfer.Action) {
+	o := d.operation
+	switch action := action.(type) {
+	case transfer.SendCredit:
+		d.sendCredit(action.Credit)
+	case transfer.CloseCredit:
+		if call := d.calls[action.Credit]; call != nil {
+			call.Close()
+			delete(d.calls, action.Credit)
 		}
-		totalCount++
-		if runLength == 0 {
-			first = index
+	case transfer.CancelCredits:
+		if call := d.requestRange(d.holders[action.Holder], nil, func(transport.Fragment) {}); call != nil {
+			call.Close()
 		}
-		if index == first+runLength {
-			runLength++
-		}
+	case transfer.VerifyPart:
+		part := receivedPart{d.holders[action.Holder], action.Index, action.Data}
+		d.postTask(func() { o.verifyPart(part) })
+	case transfer.ReportStall:
+		stalled := d.holders[action.Holder]
+		d.postTask(func() {
+			o.traceStep(stalled.query.Contact, StepStalled, nil)
+			o.stepLookup(lookup.HolderStalled{HasProgress: o.hasSegment})
+		})
+	case transfer.ReportRemoval:
+		delete(d.holders, action.Holder)
+	case transfer.SetDemand:
+		d.postTask(func() { o.stepLookup(lookup.DemandChanged{Demand: action.Demand}) })
 	}
-	return first, runLength, totalCount
 }
 
-func (d *download) setClaimed(first, count int, isClaimed bool) {
-	for index := range count {
-		d.chunks[first+index].isClaimed = isClaimed
-	}
-}
-
-// listSuppliers returns the distinct suppliers of the chunks that match.
-func (d *download) listSuppliers(matches func(index int) bool) []*holder {
-	var suppliers []*holder
-	for index, current := range d.chunks {
-		if !slices.Contains(suppliers, current.supplier) && matches(index) {
-			suppliers = append(suppliers, current.supplier)
+// findHolder returns the holder that the transfer has for peer, or nil.
+func (d *download) findHolder(peer wire.Contact) *holder {
+	d.engine.mutex.Lock()
+	defer d.engine.mutex.Unlock()
+	for _, known := range d.holders {
+		if known.query.Contact.PublicKey == peer.PublicKey {
+			return known
 		}
 	}
-	return suppliers
+	return nil
 }
 
-// copySupplierChunks returns a download that has only the chunks that one holder supplied.
-func (d *download) copySupplierChunks(supplier *holder) *download {
-	isolated := newDownload(d.hash, d.tag, time.Time{})
-	for index, current := range d.chunks {
-		if current.supplier == supplier {
-			isolated.addChunk(index, d.getChunkData(index), supplier)
+func (d *download) sendCredit(credit *transfer.Credit) {
+	source := d.holders[credit.Holder]
+	call := d.requestRange(source, credit.ListSpans(), func(fragment transport.Fragment) {
+		d.engine.mutex.Lock()
+		defer d.engine.mutex.Unlock()
+		if len(fragment.Data) == 0 {
+			d.engine.step(transfer.CreditRefused{Credit: credit})
+		} else {
+			d.receiveChunk(credit, fragment.Index, fragment.Data)
 		}
+	})
+	if call != nil {
+		d.calls[credit] = call
 	}
-	return isolated
+	if o := d.operation; o.observe != nil {
+		d.postTask(func() { o.traceStep(source.query.Contact, StepRequested, nil) })
+	}
 }
 
-// findForgers returns the suppliers of the chunks that differ from a verified
-// download of the same announced bytes.
-func (d *download) findForgers(verified *download) []*holder {
-	if d.hash != verified.hash || d.tag != verified.tag {
-		return nil
+// requestRange returns nil if the request could not be sent, which has the effect of its loss.
+func (d *download) requestRange(source *holder, spans []wire.Span, onFragment func(transport.Fragment)) *transport.Call {
+	o := d.operation
+	request := &wire.GetRange{
+		Kind: o.request.Key.Kind, ID: source.evidence.ID(), Checksum: source.reply.Layout.Checksum,
+		Spans: spans, Purpose: o.request.Purpose, TransferID: d.id,
 	}
-	return d.listSuppliers(func(index int) bool { return !bytes.Equal(d.getChunkData(index), verified.getChunkData(index)) })
+	if request.Purpose == wire.PurposeCache {
+		request.CacheKey = o.fetcher.NodeKey
+	}
+	call, _ := o.endpoint.Start(source.query.Contact, request, 0, onFragment)
+	return call
+}
+
+// receiveChunk requires the engine's mutex.
+func (d *download) receiveChunk(credit *transfer.Credit, index int, data []byte) {
+	d.receivedSize.Add(int64(len(data)))
+	d.operation.request.PayloadBytes.Add(uint64(len(data)))
+	d.engine.step(transfer.ChunkReceived{Credit: credit, Index: index, Data: data})
+}
+
+func (d *download) close() {
+	d.engine.mutex.Lock()
+	defer d.engine.mutex.Unlock()
+	if d.engine.downloads[&d.Download] != nil {
+		d.engine.step(transfer.DownloadClosed{Download: &d.Download})
+		delete(d.engine.downloads, &d.Download)
+	}
+	for _, call := range d.calls {
+		call.Close()
+	}
 }

@@ -1,48 +1,33 @@
 // Package fetch finds a piece in the mesh, transfers it and verifies it. The
 // public client and nodes both use it.
 //
-// One fetch is one goroutine. It asks several peers at once and acts on the
-// first useful answer, so it never waits out a dead peer. The search type
-// decides whom to ask, the transfer type moves the payload, and the operation
-// type connects them to the network.
+// Packages lookup and transfer make the decisions, and this one connects them to
+// the network and the clock. A fetch runs its lookup and all verification on the
+// caller's goroutine. The transfer engine, which all fetches of a Fetcher share,
+// runs under a mutex on whichever goroutine has an event for it.
 package fetch
 
 import (
 	"context"
-	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 // The outcomes of a fetch that returns no piece. Package client documents them.
 var (
-	ErrNotYetAvailable = errors.New("not yet available")
-	ErrUnavailable     = errors.New("unavailable")
-	ErrNotFound        = errors.New("the owners of the hash answered and none has the block; absence cannot be proven")
-)
-
-const (
-	// InitialRoundTrip is assumed until a peer has answered.
-	InitialRoundTrip = 100 * time.Millisecond
-	// hedgeMargin covers a disk read and scheduling delay at the peer.
-	hedgeMargin = 25 * time.Millisecond
-	// maxRoundTrip keeps a peer that answers late on purpose from slowing the hedges.
-	maxRoundTrip = time.Second
+	ErrNotYetAvailable = lookup.ErrNotYetAvailable
+	ErrUnavailable     = lookup.ErrUnavailable
+	ErrNotFound        = lookup.ErrNotFound
 )
 
 // Directory is the peers that a Fetcher starts from.
 type Directory interface {
-	// FindClosest returns up to count contacts, closest to target first.
-	FindClosest(target uint64, count int) []wire.Contact
-	// SampleContacts returns up to count random contacts.
-	SampleContacts(count int) []wire.Contact
+	lookup.Directory
 	ReportAnswer(contact wire.Contact)
 	ReportSilence(contact wire.Contact)
 	// Ban reports a peer that sent forged data.
@@ -50,8 +35,8 @@ type Directory interface {
 	IsBanned(contact wire.Contact) bool
 }
 
-// Fetcher holds what consecutive fetches share. Set the exported fields before
-// the first fetch; after that it is safe for concurrent use.
+// Fetcher holds what the fetches over one downlink share. Set the exported
+// fields before the first fetch; after that it is safe for concurrent use.
 type Fetcher struct {
 	Directory Directory
 	Anchor    content.Anchor
@@ -65,13 +50,9 @@ type Fetcher struct {
 	// RejectedCount is the number of replies that failed verification.
 	RejectedCount atomic.Uint64
 
-	window window
-
-	mutex  sync.Mutex
-	newest *commitment.Checkpoint
-	// newestSignedBy is an instant of the monotonic clock by which newest had been signed.
-	newestSignedBy time.Time
-	roundTrip      time.Duration
+	lookup.Memory
+	engine       sharedEngine
+	runningCount atomic.Int32
 }
 
 // Request describes one fetch.
@@ -81,29 +62,19 @@ type Request struct {
 	Anchor content.Anchor
 	// Seeds are asked before the directory's contacts.
 	Seeds []wire.Contact
-	// Purpose selects how many peers are raced, and the priority at the holders.
+	// Purpose selects how many peers are raced, and the priority at the holders and on the downlink.
 	Purpose wire.Purpose
 	// MaxRounds limits how often all known candidates are asked. With 0, the
 	// fetch continues until its context ends.
 	MaxRounds int
+	// ProgressTimeout, if set, ends the fetch with context.DeadlineExceeded after
+	// the first period of that length in which its transfer made no progress.
+	ProgressTimeout time.Duration
 	// PayloadBytes, if set, counts the payload bytes received, duplicates included.
 	PayloadBytes *atomic.Uint64
-}
-
-// Result is a verified piece.
-type Result struct {
-	*content.Piece
-	Evidence *content.Evidence
-	// Reply is the self-contained reply that verified.
-	Reply content.Reply
-}
-
-// BuildRecord returns the record of a result of KindBlock or KindTile.
-func (r *Result) BuildRecord() *record.Record {
-	if r.TileHashes != nil {
-		return record.FromTile(r.Number, r.TileHashes)
-	}
-	return record.FromBlock(r.Number, r.Block, r.Evidence.TileProof())
+	// OnSegment, if set, is called on the fetching goroutine with each segment
+	// that verifies. They come roughly in order.
+	OnSegment func(Segment)
 }
 
 // Fetch returns the requested piece, or an error that matches
@@ -118,37 +89,9 @@ func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, reque
 	if request.Key.Reference.IsLatest() {
 		return f.fetchLatest(ctx, endpoint, request)
 	}
+	f.runningCount.Add(1)
+	defer f.runningCount.Add(-1)
 	operation := newOperation(ctx, f, endpoint, request)
 	defer operation.close()
 	return operation.run(ctx)
-}
-
-func (f *Fetcher) observeRoundTrip(sample time.Duration) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	sample = min(sample, maxRoundTrip)
-	if f.roundTrip == 0 {
-		f.roundTrip = sample
-	}
-	f.roundTrip += (sample - f.roundTrip) / 8
-}
-
-func (f *Fetcher) getRoundTrip() time.Duration {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.roundTrip == 0 {
-		return InitialRoundTrip
-	}
-	return f.roundTrip
-}
-
-// ComputeHedgeDelay returns how long a request may stay unanswered before others are sent.
-func ComputeHedgeDelay(roundTrip time.Duration) time.Duration {
-	return roundTrip*5/4 + hedgeMargin
-}
-
-// ComputeGatherDelay returns how long after the first answer to simultaneous
-// requests the others usually arrive.
-func ComputeGatherDelay(roundTrip time.Duration) time.Duration {
-	return roundTrip/10 + time.Millisecond
 }

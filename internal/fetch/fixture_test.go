@@ -10,7 +10,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/cache"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -32,7 +31,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, mesh *testmesh.Mesh, dataSize int) *fixture {
-	f := &fixture{ContactCache: routing.NewContactCache(nil), t: t, mesh: mesh, history: testmesh.NewLedger(t, mesh.Signers, 2, 2, dataSize)}
+	f := &fixture{ContactCache: routing.NewContactCache(nil), t: t, mesh: mesh, history: testmesh.NewSegmentedLedger(t, mesh.Signers, 2, 2, dataSize)}
 	f.fetcher = &fetch.Fetcher{Directory: f, Anchor: content.TrustSigners(mesh.Config.Policy()), Now: time.Now}
 	return f
 }
@@ -54,6 +53,15 @@ func (f *fixture) newHolder() behavior {
 	return behavior{state: f.history.State, held: f.history.Records[0], sendRange: sendChunks}
 }
 
+// newSizeForger returns a holder with a valid manifest that claims one body segment of size bytes.
+func (f *fixture) newSizeForger(size int) behavior {
+	forger := f.newHolder()
+	receiptsManifest, _ := forger.held.SplitPayload(content.KindReceipts)
+	forger.held = new(*forger.held)
+	forger.held.Payload = slices.Concat(testmesh.EncodeWholeManifest(size, size), receiptsManifest)
+	return forger
+}
+
 func sendChunks(replier transport.Replier, chunks [][]byte) {
 	replier.ReplyFragments(0, len(chunks), slices.Concat(chunks...))
 }
@@ -63,8 +71,8 @@ func (b behavior) buildReply() *wire.GetReply {
 	if envelope := &reply.Envelope; b.held != nil {
 		proof, _ := b.state.ProveBlock(b.held.Number, nil)
 		envelope.IsProven, envelope.Number, envelope.Header, envelope.Proof = true, b.held.Number, b.held.Header, commitment.AppendHashes(nil, proof)
-		reply.Availability, reply.Tag = wire.AvailabilityHeld, cache.NewEntry(b.held).Tags[content.KindBlock]
-		if reply.Tag.Size < transport.FragmentSize {
+		reply.Availability, reply.Layout = wire.AvailabilityHeld, buildLayout(b.held)
+		if reply.Layout.GetSize() < transport.FragmentSize {
 			reply.Payload = b.held.Payload
 		}
 	}
@@ -74,18 +82,30 @@ func (b behavior) buildReply() *wire.GetReply {
 	return reply
 }
 
+func buildLayout(source *record.Record) wire.PayloadLayout {
+	manifest, err := content.ParseManifest(content.KindBlock, source.Payload)
+	if err != nil {
+		return wire.PayloadLayout{}
+	}
+	return wire.NewPayloadLayout(manifest, source.Payload)
+}
+
+func includePayload(reply *wire.GetReply, source *record.Record) {
+	reply.Layout, reply.Payload = buildLayout(source), source.Payload
+}
+
 func (b behavior) answerRequest(request *transport.Request) {
 	time.Sleep(b.delay)
 	switch message := request.Message.(type) {
 	case *wire.Get:
 		request.Reply(b.buildReply())
 	case *wire.GetRange:
-		if message.ChunkCount == 0 {
+		if len(message.Spans) == 0 {
 			return // A cancellation has no reply.
 		}
-		offset := int(message.FirstChunk) * transport.FragmentSize
-		data := make([]byte, min(int(message.ChunkCount)*transport.FragmentSize, int(message.Tag.Size)-offset))
-		copy(data, b.held.Payload[min(offset, len(b.held.Payload)):])
+		data := message.JoinSpans(func(start, end int) []byte {
+			return slices.Concat(b.held.Payload[min(start, len(b.held.Payload)):], make([]byte, end-start))[:end-start]
+		})
 		b.sendRange(request, slices.Collect(slices.Chunk(data, transport.FragmentSize)))
 	}
 }

@@ -3,36 +3,34 @@ package fetch
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 )
 
 // FetchCheckpoint returns the newest valid checkpoint that several peers show, of any age.
-func (f *Fetcher) FetchCheckpoint(ctx context.Context, endpoint *transport.Endpoint) (*commitment.Checkpoint, error) {
-	// Every reply carries a checkpoint, so it suffices to ask for a block that cannot exist.
-	_, err := f.Fetch(ctx, endpoint, Request{Key: checkpointKey, Seeds: f.Directory.SampleContacts(seedCount)})
+// A timeout of 0 leaves the limit to ctx.
+func (f *Fetcher) FetchCheckpoint(ctx context.Context, endpoint *transport.Endpoint, timeout time.Duration) (*commitment.Checkpoint, error) {
+	_, err := f.Fetch(ctx, endpoint, Request{Key: lookup.CheckpointKey, ProgressTimeout: timeout})
 	if errors.Is(err, ErrNotYetAvailable) {
 		return f.GetNewestCheckpoint(), nil
 	}
 	return nil, err
 }
 
-var checkpointKey = content.Key{Kind: content.KindHeader, Reference: content.ByNumber(math.MaxUint64)}
-
 // fetchLatest returns the piece of the newest retrievable block. It requires a fresh
 // checkpoint and skips only blocks that are not yet available, so every block
 // above the result is under 2 minutes old.
 func (f *Fetcher) fetchLatest(ctx context.Context, endpoint *transport.Endpoint, request Request) (*Result, error) {
-	if _, err := f.FetchCheckpoint(ctx, endpoint); err != nil {
+	if _, err := f.FetchCheckpoint(ctx, endpoint, request.ProgressTimeout); err != nil {
 		return nil, err
 	}
-	newest := f.getView()
-	if !newest.isFresh() {
-		return nil, fmt.Errorf("%w: %s", ErrUnavailable, newest.explainStaleness())
+	newest, err := f.GetFreshCheckpoint(time.Now(), f.Now())
+	if err != nil {
+		return nil, err
 	}
 	for number := max(newest.CommittedCount(), 1) - 1; ; number-- {
 		request.Key.Reference = content.ByNumber(number)

@@ -15,9 +15,11 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 func (f *fixture) requireNoBan() {
@@ -51,7 +53,7 @@ func TestUnverifiableReplyIsRejectedWithoutBan(t *testing.T) {
 		},
 		"signatures do not match": func(reply *wire.GetReply, _ *fixture) { reply.Envelope.Checkpoint[20]++ },
 		"may need an upgrade":     func(reply *wire.GetReply, _ *fixture) { reply.Envelope.Checkpoint[0] = math.MaxUint8 },
-		"exceeds the limit":       func(reply *wire.GetReply, _ *fixture) { reply.Tag.Size = math.MaxUint32 },
+		"exceeds the limit":       func(reply *wire.GetReply, _ *fixture) { reply.Layout.PartSizes[1] = math.MaxUint32 },
 	} {
 		testmesh.RunSubtest(t, expectedCause, func(t *testing.T, mesh *testmesh.Mesh) {
 			f := newFixture(t, mesh, 100)
@@ -109,7 +111,7 @@ func TestForgerCannotClaimUnknownFork(t *testing.T) {
 		receiptForger.modifyReply = func(reply *wire.GetReply) {
 			block := f.history.Blocks[0]
 			block.Receipts = f.history.Blocks[testmesh.UnknownReceiptLayoutNumber].Receipts
-			reply.Payload, reply.Tag.Size = content.EncodeBlockPayload(block), 1
+			includePayload(reply, record.FromBlock(0, block, nil))
 		}
 		honest.delay = time.Millisecond
 		for _, script := range []behavior{headerForger, receiptForger, honest} {
@@ -127,8 +129,8 @@ func TestUnderstatedSizeDelaysNoOtherDownload(t *testing.T) {
 		testmesh.RunSubtest(t, fmt.Sprint("purpose ", purpose), func(t *testing.T, mesh *testmesh.Mesh) {
 			f := newFixture(t, mesh, 200_000)
 			var tailCount atomic.Int32
-			liar := f.newHolder()
-			liar.modifyReply = func(reply *wire.GetReply) { reply.Tag.Size, reply.BacklogMilliseconds = 32*transport.FragmentSize, 150 }
+			liar := f.newSizeForger(32 * transport.FragmentSize)
+			liar.modifyReply = func(reply *wire.GetReply) { reply.BacklogMilliseconds = 150 }
 			// It sends the least that still resembles packet loss: a quarter of each range, just before the deadline.
 			liar.sendRange = func(replier transport.Replier, chunks [][]byte) {
 				if len(chunks) > 4 || tailCount.Add(1)%4 == 0 {
@@ -152,8 +154,7 @@ func TestDisputedSizeWastesLessThanThePayload(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		f := newFixture(t, mesh, dataSize)
 		var wastedBytes atomic.Int64
-		liar := f.newHolder()
-		liar.modifyReply = func(reply *wire.GetReply) { reply.Tag.Size = content.MaxPayloadSize }
+		liar := f.newSizeForger(ledger.MaxPieceSize)
 		liar.sendRange = func(_ transport.Replier, chunks [][]byte) { wastedBytes.Add(int64(len(slices.Concat(chunks...)))) }
 		liar.delay = time.Millisecond
 		f.addSeeds(1, liar)
@@ -167,7 +168,8 @@ func TestDisputedSizeWastesLessThanThePayload(t *testing.T) {
 
 func TestValidEncodingWithAnotherHoldersTagBansNoHonestHolder(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		f := newFixture(t, mesh, 200_000)
+		f := newFixture(t, mesh, 0)
+		f.history = testmesh.NewLedger(t, mesh.Signers, 1, 1, 200_000)
 		_, body := f.history.Records[0].SplitPayload(content.KindBody)
 		receiptsManifest, receipts := f.history.Records[0].SplitPayload(content.KindReceipts)
 		newPaddedHolder := func(paddedBody []byte) behavior {
@@ -179,7 +181,7 @@ func TestValidEncodingWithAnotherHoldersTagBansNoHonestHolder(t *testing.T) {
 		emptySkippableFrame := []byte{0x50, 0x2a, 0x4d, 0x18, 0, 0, 0, 0}
 		honest, attacker := newPaddedHolder(slices.Concat(body, emptySkippableFrame)), newPaddedHolder(slices.Concat(emptySkippableFrame, body))
 		honest.delay = time.Millisecond
-		attacker.modifyReply = func(reply *wire.GetReply) { reply.Tag = honest.buildReply().Tag }
+		attacker.modifyReply = func(reply *wire.GetReply) { reply.Layout = honest.buildReply().Layout }
 		f.addSeeds(1, honest)
 		f.addSeeds(1, attacker)
 		f.requireBlock(wire.PurposeInteractive, time.Second)

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 func TestDeadPeersInAWaveCostNoRoundTrip(t *testing.T) {
@@ -80,7 +81,7 @@ func TestForgedReplyIsRejectedAndCounted(t *testing.T) {
 	for name, forge := range map[string]func(*wire.GetReply, *fixture){
 		"proof": func(reply *wire.GetReply, _ *fixture) { reply.Envelope.Proof[0]++ },
 		"payload": func(reply *wire.GetReply, f *fixture) {
-			reply.Payload, reply.Tag.Size = f.history.Records[1].Payload, 1
+			includePayload(reply, f.history.Records[1])
 		},
 		"other block": func(reply *wire.GetReply, f *fixture) {
 			*reply = *behavior{state: f.history.State, held: f.history.Records[1]}.buildReply()
@@ -159,8 +160,8 @@ func TestFetchSurvivesMisbehavingFirstHolder(t *testing.T) {
 func TestInflatedSizeIsBypassedAndBanned(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		f := newFixture(t, mesh, 100_000)
-		liar, honest := f.newHolder(), f.startPeers(1, f.newHolder())
-		liar.modifyReply = func(reply *wire.GetReply) { reply.Tag.Size, reply.Contacts = content.MaxPayloadSize, honest }
+		liar, honest := f.newSizeForger(ledger.MaxPieceSize), f.startPeers(1, f.newHolder())
+		liar.modifyReply = func(reply *wire.GetReply) { reply.Contacts = honest }
 		f.addSeeds(1, liar)
 		f.requireBlock(wire.PurposeBulk, time.Second)
 		f.requireBans(1)

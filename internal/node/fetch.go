@@ -9,15 +9,14 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// fetchTimeout bounds a node's own fetches.
+// fetchTimeout bounds a node's own fetches while they make no progress.
 const fetchTimeout = 10 * time.Second
 
 var errForgedReply = errors.New("a reply failed verification")
 
 // fetchPiece fetches a verified piece from other nodes.
 func (n *node) fetchPiece(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
+	request.ProgressTimeout = fetchTimeout
 	return n.fetcher.Fetch(ctx, n.endpoint, request)
 }
 

@@ -22,7 +22,7 @@ func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key) (*conte
 	if err != nil {
 		return nil, err
 	}
-	return &result.Reply, nil
+	return result.BuildReply(key.Kind), nil
 }
 
 func (b gatewayBackend) GetCheckpoint() []byte {

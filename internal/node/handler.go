@@ -138,15 +138,13 @@ func (h *handler) handleGet(request *transport.Request, message *wire.Get) {
 	if message.Purpose == wire.PurposeInteractive {
 		h.walletReadCount.Add(1)
 	}
-	reply := h.server.AnswerGet(message, request.ReplyLimit)
-	request.Reply(reply)
-	if reply.Availability != wire.AvailabilityHeld {
+	if h.server.ServeGet(h.ctx, request, message).Availability != wire.AvailabilityHeld {
 		h.prober.ObserveReferral()
 	}
 }
 
 func (h *handler) handleRange(request *transport.Request, message *wire.GetRange) {
-	if message.ChunkCount == 0 {
+	if len(message.Spans) == 0 {
 		h.server.CancelRanges(request.From, message)
 		return
 	}

@@ -88,7 +88,8 @@ func FuzzHandleRequest(f *testing.F) {
 	block := history.Records[0]
 	for _, request := range []wire.Request{
 		&wire.Get{Kind: content.KindTile, Number: math.MaxUint64, Purpose: 255},
-		&wire.GetRange{Kind: content.KindBody, ID: block.ID(), Tag: cache.NewEntry(block).Tags[content.KindBody], FirstChunk: math.MaxUint32, ChunkCount: 1},
+		&wire.GetRange{Kind: content.KindBody, ID: block.ID(), Checksum: cache.NewEntry(block).Checksum, Spans: []wire.Span{{Size: 1}, {Offset: math.MaxUint32, Size: 1}}},
+		&wire.Get{Kind: content.KindBody, Credit: wire.MaxCreditSize},
 		&wire.GetState{Version: wire.Version{Size: 1, Time: math.MaxUint64}, CommittedCount: math.MaxUint64},
 		&wire.Challenge{IDs: []content.ID{block.ID(), block.ID(), {}}},
 		&wire.Offer{Version: wire.Version{Size: math.MaxUint64}, Items: make([]wire.OfferItem, 2)},

@@ -20,7 +20,8 @@ func TestReplayedRequestEarnsAtMostThreeTimesItsSize(t *testing.T) {
 		held := history.Records[0]
 		var requests []testmesh.Datagram
 		for _, request := range []wire.Request{
-			&wire.GetRange{Kind: content.KindBlock, ID: held.ID(), Tag: cache.NewEntry(held).Tags[content.KindBlock], ChunkCount: 128},
+			&wire.GetRange{Kind: content.KindBlock, ID: held.ID(), Checksum: cache.NewEntry(held).Checksum, Spans: []wire.Span{{Size: 150_000}}},
+			&wire.Get{Kind: content.KindBlock, Credit: 150_000},
 			&wire.Get{Kind: content.KindHeader},
 			new(wire.GetState),
 		} {

@@ -22,7 +22,7 @@ func TestSecondLargeFillIsRedirectedToFirst(t *testing.T) {
 		}
 		first := sendFill()
 		testmesh.RequireEqual(t, "availability for the first fill", first.Availability, wire.AvailabilityHeld)
-		request := wire.GetRange{Kind: content.KindBlock, ID: id, Tag: first.Tag, ChunkCount: 1, Purpose: wire.PurposeCache, CacheKey: &mesh.Requester.PublicKey}
+		request := wire.GetRange{Kind: content.KindBlock, ID: id, Checksum: first.Layout.Checksum, Spans: []wire.Span{{Size: 1231}}, Purpose: wire.PurposeCache, CacheKey: &mesh.Requester.PublicKey}
 		for range 20 {
 			readRange(t, mesh, holder, request, 20*time.Millisecond)
 		}
@@ -75,7 +75,7 @@ func TestSustainedLoadLeavesCachesButNotOwners(t *testing.T) {
 		for asked, expected := range map[*testmesh.Node]wire.Availability{nodes[0]: wire.AvailabilityHeld, nodes[len(nodes)-1]: wire.AvailabilityBusy} {
 			getBody := func() *wire.GetReply { return sendGet(asked, content.KindBody, content.ByNumber(0)) }
 			testmesh.WaitUntil(t, time.Minute, "the node serves the body", func() bool { return getBody().Availability == wire.AvailabilityHeld })
-			request := wire.GetRange{Kind: content.KindBody, ID: id, Tag: getBody().Tag, ChunkCount: 10}
+			request := wire.GetRange{Kind: content.KindBody, ID: id, Checksum: getBody().Layout.Checksum, Spans: []wire.Span{{Size: 12_310}}}
 			for range 150 {
 				readRange(t, mesh, asked, request, 200*time.Millisecond)
 			}

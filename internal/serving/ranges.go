@@ -27,7 +27,7 @@ func (s *Server) getPriority(purpose wire.Purpose) transport.Priority {
 	}
 }
 
-// SendRange sends the requested chunks, one in each datagram, at the pace of the
+// SendRange sends the requested bytes at the pace of the
 // uplink, until ctx ends or the requester cancels them. One empty datagram is a
 // refusal. The address requester must be validated.
 func (s *Server) SendRange(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, replier transport.Replier) {
@@ -43,29 +43,30 @@ func (s *Server) SendRange(ctx context.Context, requester netip.AddrPort, reques
 	if request.CacheKey != nil {
 		s.fills.continueFill(request.ID, wire.NewContact(*request.CacheKey, requester), s.uplink.ComputeSendTime(len(data)), time.Now())
 	}
-	s.runCancelable(ctx, requester, request, func(ctx context.Context) { s.sendChunks(ctx, data, priority, replier) })
+	s.runCancelable(ctx, requester, request, func(ctx context.Context) {
+		s.sendChunks(ctx, 0, transport.CountFragments(len(data)), data, priority, replier)
+	})
 }
 
-func (s *Server) sendChunks(ctx context.Context, data []byte, priority transport.Priority, replier transport.Replier) {
+func (s *Server) sendChunks(ctx context.Context, index, fragmentCount int, data []byte, priority transport.Priority, replier transport.Replier) {
 	s.uplink.Enqueue(priority, len(data))
 	s.uplink.TakeTurn(priority, func(throttle transport.Throttle) {
-		index := 0
 		for batch := range slices.Chunk(data, batchSize) {
 			// The limiter accounts for the batch that waits in it.
 			s.uplink.Enqueue(priority, -len(batch))
 			if throttle(ctx, transport.CountReplyBytes(len(batch))) == nil {
-				replier.ReplyFragments(index, transport.CountFragments(len(data)), batch)
+				replier.ReplyFragments(index, fragmentCount, batch)
 			}
 			index += transport.CountFragments(len(batch))
 		}
 	})
 }
 
+// findRange returns nil unless the node has all requested bytes.
 func (s *Server) findRange(request *wire.GetRange) []byte {
 	entry := s.findEntry(request.ID)
-	if entry == nil || entry.Tags[request.Kind] != request.Tag {
+	if entry == nil || entry.Checksum != request.Checksum {
 		return nil
 	}
-	start := int(request.FirstChunk) * transport.FragmentSize
-	return entry.GetPayloadRange(request.Kind, start, start+int(request.ChunkCount)*transport.FragmentSize)
+	return request.JoinSpans(func(start, end int) []byte { return entry.GetPayloadRange(request.Kind, start, end) })
 }

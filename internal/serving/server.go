@@ -4,6 +4,7 @@
 package serving
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/cache"
-	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
@@ -31,8 +32,12 @@ const (
 	// Only provenRedirectRate redirects per second carry the envelope, which is 80% of
 	// their size. More would displace the cache fills that end an overload.
 	provenRedirectRate = 20
-	// envelopeFraming bounds the RLP framing and fixed fields of a GetReply.
-	envelopeFraming = 64
+	// A holder fills its reply up to pairSize with the start of the payload. The
+	// gap between the two datagrams gives the client a first estimate of its downlink.
+	pairSize = 2 * transport.FragmentSize
+	// maxInlineSize bounds a reply that has the whole payload. Every holder that is
+	// asked sends it, and one lost fragment loses all of it.
+	maxInlineSize = 4 * transport.FragmentSize
 )
 
 // Server answers Get and GetRange. It is safe for concurrent use.
@@ -57,47 +62,81 @@ func NewServer(archive *replication.Archive, table *routing.Table, uplink *trans
 	}
 }
 
-// AnswerGet returns the reply to request. It includes the payload if the reply
-// then stays within replyLimit bytes. It may read the disk.
+// ServeGet answers message, which is that of request, and returns the reply. It may read the disk.
+func (s *Server) ServeGet(ctx context.Context, request *transport.Request, message *wire.Get) *wire.GetReply {
+	found := s.resolveKey(message.Key())
+	reply := s.buildGetReply(message, found, request.ReplyLimit)
+	start := len(reply.Payload)
+	if !request.IsValidated || message.Credit == 0 || reply.Availability != wire.AvailabilityHeld || start == reply.Layout.GetSize() {
+		request.Reply(reply)
+		return reply
+	}
+	pushed := found.entry.GetPayloadRange(message.Kind, start, start+int(message.Credit))
+	reply.PushedSize = uint32(len(pushed))
+	encoded, priority := wire.Encode(reply), s.getPriority(message.Purpose)
+	firstIndex := transport.CountFragments(len(encoded))
+	fragmentCount := firstIndex + transport.CountFragments(len(pushed))
+	s.sendChunks(ctx, 0, fragmentCount, encoded, priority, request)
+	s.sendChunks(ctx, firstIndex, fragmentCount, pushed, priority, request)
+	return reply
+}
+
+// AnswerGet returns the reply to a request without a credit. A replyLimit above
+// transport.MaxMessageSize is that of a local caller, and includes any payload that fits.
 func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
-	found := s.resolveKey(request.Key())
+	return s.buildGetReply(request, s.resolveKey(request.Key()), replyLimit)
+}
+
+func (s *Server) buildGetReply(request *wire.Get, found resolution, replyLimit int) *wire.GetReply {
 	if request.Purpose == wire.PurposeInteractive {
 		s.countDemand(request.Kind, found)
 	}
 	reply := &wire.GetReply{Envelope: found.envelope}
-	envelope := &reply.Envelope
-	freeSize := max(0, replyLimit-envelopeFraming-len(envelope.Checkpoint)-len(envelope.Proof)-len(envelope.Hash)-len(envelope.Header))
-	referralCount, maxReferralCount := int(request.ReferralCount), min(freeSize/wire.MaxContactSize, wire.MaxReferralCount)
-	switch {
-	case found.entry != nil:
-		reply.Availability, reply.Tag = wire.AvailabilityHeld, found.entry.Tags[request.Kind]
-		referralCount = min(referralCount, alternativeCount)
-		backlog := s.uplink.GetBacklog(s.getPriority(request.Purpose))
-		reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
-		if reply.Tag.Size > transport.FragmentSize && (backlog > wire.BusyBacklog || !s.admitRead(request.Purpose, reply.Tag)) {
-			if !s.provenRedirects.Allow() {
-				reply.Envelope = content.Envelope{}
-			}
-			reply.Availability, reply.Contacts = wire.AvailabilityBusy, s.selectRedirects(found.id, referralCount)
-			return reply
-		}
-		if int(reply.Tag.Size) <= freeSize {
-			reply.Payload = found.entry.GetPayload(request.Kind)
-			return reply
-		}
-		if s.uplink.GetUtilization() > maxCacheUtilization && !s.archive.Has(found.id) && request.Purpose != wire.PurposeCache {
-			reply.Availability = wire.AvailabilityBusy
-		}
-		maxReferralCount = referralCount
-	case s.isAbsent(found.id):
+	if request.KnownCheckpoint == wire.ComputeDigest(reply.Envelope.Checkpoint) {
+		reply.Envelope.Checkpoint, reply.OmitsCheckpoint = nil, true
+	}
+	if found.entry != nil {
+		s.announcePayload(reply, request, found, replyLimit)
+		return reply
+	}
+	if s.isAbsent(found.id) {
 		reply.Availability = wire.AvailabilityAbsent
 	}
-	reply.Contacts, reply.ReferralKind = s.table.SelectReferral(found.id.Position(), referralCount, maxReferralCount, routing.SharedRandom, time.Now())
+	maxCount := min(max(0, replyLimit-reply.BoundSize())/wire.MaxContactSize, wire.MaxReferralCount)
+	reply.Contacts, reply.ReferralKind = s.table.SelectReferral(found.id.Position(), int(request.ReferralCount), maxCount, routing.SharedRandom, time.Now())
 	return reply
 }
 
-func (s *Server) admitRead(purpose wire.Purpose, tag wire.PayloadTag) bool {
-	return purpose != wire.PurposeCache || s.fills.admitFill(s.uplink.ComputeSendTime(int(tag.Size)), time.Now())
+// announcePayload completes the reply of a holder.
+func (s *Server) announcePayload(reply *wire.GetReply, request *wire.Get, found resolution, replyLimit int) {
+	reply.Availability, reply.Layout = wire.AvailabilityHeld, found.entry.BuildLayout(request.Kind)
+	size, referralCount := reply.Layout.GetSize(), min(int(request.ReferralCount), alternativeCount)
+	backlog := s.uplink.GetBacklog(s.getPriority(request.Purpose))
+	reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
+	if size > transport.FragmentSize && (backlog > wire.BusyBacklog || !s.admitRead(request.Purpose, size)) {
+		if !s.provenRedirects.Allow() {
+			*reply = wire.GetReply{}
+		}
+		reply.Availability, reply.Contacts = wire.AvailabilityBusy, s.selectRedirects(found.id, referralCount)
+		return
+	}
+	if replyLimit <= transport.MaxMessageSize {
+		replyLimit = min(replyLimit, maxInlineSize)
+	}
+	if size <= max(0, replyLimit-reply.BoundSize()) {
+		reply.Payload = found.entry.GetPayload(request.Kind)
+		return
+	}
+	reply.Contacts, reply.ReferralKind = s.table.SelectReferral(found.id.Position(), referralCount, referralCount, routing.SharedRandom, time.Now())
+	if s.uplink.GetUtilization() > maxCacheUtilization && !s.archive.Has(found.id) && request.Purpose != wire.PurposeCache {
+		reply.Availability = wire.AvailabilityBusy
+		return
+	}
+	reply.Payload = found.entry.GetPayloadRange(request.Kind, 0, min(replyLimit, pairSize)-reply.BoundSize())
+}
+
+func (s *Server) admitRead(purpose wire.Purpose, size int) bool {
+	return purpose != wire.PurposeCache || s.fills.admitFill(s.uplink.ComputeSendTime(size), time.Now())
 }
 
 func (s *Server) countDemand(kind content.Kind, found resolution) {
@@ -105,7 +144,7 @@ func (s *Server) countDemand(kind content.Kind, found resolution) {
 		s.filler.ObserveMiss(found.id, *found.missingKey, time.Now())
 	}
 	hasPayload := kind != content.KindHeader && kind != content.KindTile
-	if hasPayload && found.envelope.IsProven && found.envelope.Number+fetch.TipBlockCount >= s.archive.GetState().Checkpoint().CommittedCount() {
+	if hasPayload && found.envelope.IsProven && found.envelope.Number+lookup.TipBlockCount >= s.archive.GetState().Checkpoint().CommittedCount() {
 		s.filler.ObserveTipRequest(time.Now())
 	}
 }

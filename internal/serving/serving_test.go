@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func sendGet(asked *testmesh.Node, kind content.Kind, reference content.Referenc
 
 // readRange returns the bytes of a range that arrive within timeout.
 func readRange(t *testing.T, mesh *testmesh.Mesh, holder *testmesh.Node, request wire.GetRange, timeout time.Duration) (data []byte) {
-	chunks := make(chan []byte, wire.MaxRangeChunks)
+	chunks := make(chan []byte, transport.CountFragments(wire.MaxCreditSize))
 	call, err := mesh.Requester.Endpoint.Start(holder.Contact, &request, 0, func(fragment transport.Fragment) { chunks <- bytes.Clone(fragment.Data) })
 	testmesh.RequireNoError(t, err)
 	defer call.Close()
@@ -91,15 +92,16 @@ func TestRangesAreExactAndBounded(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		holder, history := mesh.StartNodes(2, nil)[0], testmesh.NewLedger(t, mesh.Signers, 1, 1, 100_000)
 		holder.StoreRecords(history.State, history.Records...)
-		tag, body := sendGet(holder, content.KindBody, content.ByNumber(0)).Tag, history.Records[0].GetPayload(content.KindBody)
-		for request, expected := range map[wire.GetRange][]byte{
-			{Tag: tag, ChunkCount: wire.MaxRangeChunks}:           body,
-			{Tag: tag, FirstChunk: 3, ChunkCount: 30}:             body[3*transport.FragmentSize : 33*transport.FragmentSize],
-			{Tag: tag, FirstChunk: math.MaxUint32, ChunkCount: 1}: nil,
-			{Tag: wire.PayloadTag{Size: tag.Size}, ChunkCount: 1}: nil,
+		checksum, body := sendGet(holder, content.KindBody, content.ByNumber(0)).Layout.Checksum, history.Records[0].GetPayload(content.KindBody)
+		for request, expected := range map[*wire.GetRange][]byte{
+			{Checksum: checksum, Spans: []wire.Span{{Size: uint32(len(body))}}}:                        body,
+			{Checksum: checksum, Spans: []wire.Span{{Offset: 3, Size: 3000}, {Offset: 5000, Size: 7}}}: slices.Concat(body[3:3003], body[5000:5007]),
+			{Checksum: checksum, Spans: []wire.Span{{Offset: 1, Size: uint32(len(body))}}}:             nil,
+			{Checksum: checksum, Spans: []wire.Span{{Offset: math.MaxUint32, Size: 1}}}:                nil,
+			{Checksum: checksum + 1, Spans: []wire.Span{{Size: 1}}}:                                    nil,
 		} {
 			request.Kind, request.ID = content.KindBody, history.Records[0].ID()
-			testmesh.RequireEqual(t, fmt.Sprintf("range %+v", request), readRange(t, mesh, holder, request, time.Second), expected)
+			testmesh.RequireEqual(t, fmt.Sprintf("range %+v", request), readRange(t, mesh, holder, *request, time.Second), expected)
 		}
 	})
 }
@@ -117,7 +119,7 @@ func TestSaturatedNodePacesRedirectsAndRecovers(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		holder, id := startLimitedHolder(t, mesh, uploadLimit)
 		getBody := func() *wire.GetReply { return sendGet(holder, content.KindBody, content.ByNumber(0)) }
-		request := wire.GetRange{Kind: content.KindBody, ID: id, Tag: getBody().Tag, ChunkCount: wire.MaxRangeChunks}
+		request := wire.GetRange{Kind: content.KindBody, ID: id, Checksum: getBody().Layout.Checksum, Spans: []wire.Span{{Size: uploadLimit}}}
 		if byteCount := len(readRange(t, mesh, holder, request, 400*time.Millisecond)); byteCount == 0 || byteCount > uploadLimit*3/4 {
 			t.Errorf("%d bytes arrived in 400 ms at a limit of %d bytes/s", byteCount, uploadLimit)
 		}
@@ -133,7 +135,7 @@ func TestInlinePayloadsRespectUploadLimit(t *testing.T) {
 		holder, _ := startLimitedHolder(t, mesh, 20_000)
 		byteCount := testmesh.CountBytesTo(mesh.CaptureDatagrams(func() {
 			for range seconds * requestsPerSecond {
-				_, err := mesh.Requester.Endpoint.Start(holder.Contact, &wire.Get{Kind: content.KindBody}, 0, func(transport.Fragment) {})
+				_, err := mesh.Requester.Endpoint.Start(holder.Contact, &wire.Get{Kind: content.KindBody, Credit: wire.MaxCreditSize}, 0, func(transport.Fragment) {})
 				testmesh.RequireNoError(t, err)
 				time.Sleep(time.Second / requestsPerSecond)
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/cache"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -105,7 +106,7 @@ func (l *Ledger) AnswerGet(request *transport.Request) {
 		envelope, held := &reply.Envelope, l.Records[number]
 		envelope.IsProven, envelope.Number, envelope.Header, envelope.Proof = true, number, held.Header, commitment.AppendHashes(nil, proof)
 		reply.Availability, reply.Payload = wire.AvailabilityHeld, held.GetPayload(get.Kind)
-		reply.Tag.Size = uint32(len(reply.Payload))
+		reply.Layout = cache.NewEntry(held).BuildLayout(get.Kind)
 	}
 	request.Reply(reply)
 }

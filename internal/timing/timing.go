@@ -44,3 +44,11 @@ func RepeatAligned(ctx context.Context, interval time.Duration, action func()) {
 		action()
 	}
 }
+
+// GetEarlier returns the earlier of two deadlines, where the zero time means never.
+func GetEarlier(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}

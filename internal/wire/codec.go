@@ -98,6 +98,12 @@ func Decode(encoded []byte, message any) (err error) {
 	return nil
 }
 
+// IsTruncated reports whether encoded ends inside a reply.
+func IsTruncated(encoded []byte) bool {
+	_, _, err := rlp.SplitList(encoded)
+	return errors.Is(err, rlp.ErrValueTooLarge)
+}
+
 // DecodeRequest decodes a request of any type and checks its limits.
 func DecodeRequest(encoded []byte) (Request, error) {
 	if len(encoded) == 0 {

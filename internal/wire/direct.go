@@ -102,11 +102,26 @@ func (r *fieldReader) readString() []byte {
 
 // convertArray converts a result of readString to a hash or a key.
 func (r *fieldReader) convertArray(value []byte) (array [32]byte) {
+	r.copyArray(array[:], value)
+	return array
+}
+
+func (r *fieldReader) copyArray(array, value []byte) {
 	if len(value) != len(array) {
 		r.recordError(fmt.Errorf("field has %d bytes, expected %d", len(value), len(array)))
 	}
-	copy(array[:], value)
-	return array
+	copy(array, value)
+}
+
+// readItems reads a list, and each of its items with readItem.
+func readItems[T any](r *fieldReader, readItem func(*fieldReader, *T)) []T {
+	list, items := r.readList(), []T{}
+	for list.hasMore() {
+		items = append(items, *new(T))
+		readItem(&list, &items[len(items)-1])
+	}
+	r.recordError(list.err)
+	return items
 }
 
 func (r *fieldReader) readUint64(limit uint64) uint64 {

@@ -13,8 +13,8 @@ const (
 	// MaxReferralCount bounds the contacts of a GetReply. It is also the
 	// greatest distance rank at which a record is placed.
 	MaxReferralCount = 128
-	// MaxRangeChunks bounds one GetRange, and so the burst that one request causes.
-	MaxRangeChunks = 256
+	// MaxCreditSize bounds the payload bytes, and so the burst, that one request causes.
+	MaxCreditSize = 256 << 10
 	// BusyBacklog is the uplink backlog above which a node redirects new
 	// clients, because another node answers sooner than it could.
 	BusyBacklog = 150 * time.Millisecond
@@ -44,6 +44,10 @@ type Get struct {
 	// ReferralCount is the number of contacts to return if the node lacks the piece.
 	ReferralCount uint8
 	Purpose       Purpose
+	// KnownCheckpoint is the digest of an encoded checkpoint that the sender has, or zero.
+	KnownCheckpoint Digest
+	// Credit is the number of payload bytes that a holder may send after its reply.
+	Credit uint32
 }
 
 // NewGet returns the request for key, whose reference is a number or a hash.
@@ -67,7 +71,14 @@ func (m *Get) checkLimits() error {
 	if m.Kind == content.KindTile && m.Hash != nil {
 		return errors.New("a tile is requested by index, not by hash")
 	}
-	return errors.Join(checkKind(m.Kind), checkCount("referral", int(m.ReferralCount), MaxReferralCount))
+	return errors.Join(checkKind(m.Kind), checkCount("referral", int(m.ReferralCount), MaxReferralCount), checkCredit(uint64(m.Credit)))
+}
+
+func checkCredit(size uint64) error {
+	if size > MaxCreditSize {
+		return fmt.Errorf("credit of %d bytes exceeds the limit of %d", size, MaxCreditSize)
+	}
+	return nil
 }
 
 func checkKind(kind content.Kind) error {
@@ -104,14 +115,6 @@ const (
 	ReferralCrowd
 )
 
-// PayloadTag identifies the compressed bytes of a payload. Ranges from holders
-// that report the same tag can be combined.
-type PayloadTag struct {
-	Size uint32
-	// Checksum is CRC-32C. It tells encoders apart; verification detects forgery.
-	Checksum uint32
-}
-
 // GetReply answers Get.
 type GetReply struct {
 	Availability Availability
@@ -119,31 +122,35 @@ type GetReply struct {
 	BacklogMilliseconds uint16
 	// Envelope has an empty checkpoint if the node has none yet.
 	Envelope content.Envelope
-	Tag      PayloadTag
-	// Payload is the whole payload if it fits the reply, and otherwise empty.
+	Layout   PayloadLayout
+	// Payload is the first bytes of the payload, or all of a short one.
 	Payload []byte
 	// Contacts are the nodes to ask next, best first.
 	Contacts     []Contact
 	ReferralKind ReferralKind
+	// OmitsCheckpoint is true if the envelope's checkpoint is Get.KnownCheckpoint.
+	OmitsCheckpoint bool
+	// PushedSize further bytes of the payload follow this message, in fragments of their own.
+	PushedSize uint32
 }
 
 func (m *GetReply) checkLimits() error {
-	if m.Tag.Size > content.MaxPayloadSize {
-		return fmt.Errorf("payload size %d exceeds the limit of %d", m.Tag.Size, content.MaxPayloadSize)
+	if size := m.Layout.GetSize(); uint64(len(m.Payload))+uint64(m.PushedSize) > uint64(size) {
+		return fmt.Errorf("%d included and %d pushed bytes exceed the payload size of %d", len(m.Payload), m.PushedSize, size)
 	}
-	return checkCount("contact", len(m.Contacts), MaxReferralCount)
+	return errors.Join(m.Layout.checkLimits(), checkCount("contact", len(m.Contacts), MaxReferralCount))
 }
 
-// GetRange asks for consecutive chunks of a payload that a GetReply announced.
-// Each fragment of the reply is one chunk. A ChunkCount of 0 cancels the sender's
-// ranges of that payload and TransferID, and has no reply.
+// GetRange asks for bytes of a payload that a GetReply announced. The reply is
+// the concatenation of Spans. Without spans it cancels the sender's ranges of
+// that payload and TransferID, and has no reply.
 type GetRange struct {
-	Kind       content.Kind
-	ID         content.ID
-	Tag        PayloadTag
-	FirstChunk uint32
-	ChunkCount uint16
-	Purpose    Purpose
+	Kind content.Kind
+	ID   content.ID
+	// Checksum is that of the announced layout.
+	Checksum uint32
+	Spans    []Span
+	Purpose  Purpose
 	// TransferID distinguishes the sender's concurrent fetches of one payload.
 	TransferID uint32
 	// CacheKey is the public key of a node that fills its cache, and otherwise
@@ -151,6 +158,26 @@ type GetRange struct {
 	CacheKey *[32]byte `rlp:"nil"`
 }
 
+// JoinSpans returns the reply to m, or nil if readRange lacks a byte of it. It does not copy a single span.
+func (m *GetRange) JoinSpans(readRange func(start, end int) []byte) (joined []byte) {
+	for _, span := range m.Spans {
+		start := int(min(span.Offset, content.MaxPayloadSize))
+		switch data := readRange(start, start+int(span.Size)); {
+		case len(data) != int(span.Size):
+			return nil
+		case len(m.Spans) == 1:
+			return data
+		default:
+			joined = append(joined, data...)
+		}
+	}
+	return joined
+}
+
 func (m *GetRange) checkLimits() error {
-	return errors.Join(checkKind(m.Kind), checkCount("chunk", int(m.ChunkCount), MaxRangeChunks))
+	var size uint64
+	for _, span := range m.Spans {
+		size += uint64(span.Size)
+	}
+	return errors.Join(checkKind(m.Kind), checkCount("span", len(m.Spans), MaxSpanCount), checkCredit(size))
 }

@@ -7,7 +7,8 @@ import "github.com/nuvola-mesh/nuvola/ledger"
 
 const (
 	// maxFixedSize bounds the headers, integers and hashes of each message here.
-	maxFixedSize = 96
+	maxFixedSize  = 96
+	maxUint32Size = 5
 	// MaxContactSize is three one-byte headers, a key and an address.
 	MaxContactSize = 3 + 32 + maxAddressSize
 )
@@ -21,7 +22,8 @@ func (m *Get) appendFields(buffer []byte) []byte {
 	}
 	buffer = appendIntegers(buffer, uint64(m.Kind))
 	buffer = appendStrings(buffer, hash)
-	return appendIntegers(buffer, m.Number, uint64(m.ReferralCount), uint64(m.Purpose))
+	buffer = appendIntegers(buffer, m.Number, uint64(m.ReferralCount), uint64(m.Purpose))
+	return appendIntegers(appendStrings(buffer, m.KnownCheckpoint[:]), uint64(m.Credit))
 }
 
 func (m *Get) decodeFields(fields []byte) error {
@@ -34,16 +36,18 @@ func (m *Get) decodeFields(fields []byte) error {
 	readInteger(&r, &m.Number)
 	readInteger(&r, &m.ReferralCount)
 	readInteger(&r, &m.Purpose)
+	r.copyArray(m.KnownCheckpoint[:], r.readString())
+	readInteger(&r, &m.Credit)
 	return r.err
 }
 
-func (*GetRange) estimateSize() int { return maxFixedSize }
+func (m *GetRange) estimateSize() int { return maxFixedSize + len(m.Spans)*(1+2*maxUint32Size) }
 
 func (m *GetRange) appendFields(buffer []byte) []byte {
 	buffer = appendIntegers(buffer, uint64(m.Kind))
 	buffer = appendStrings(buffer, m.ID[:])
-	buffer = appendTag(buffer, m.Tag)
-	buffer = appendIntegers(buffer, uint64(m.FirstChunk), uint64(m.ChunkCount), uint64(m.Purpose), uint64(m.TransferID))
+	buffer = appendSpans(appendIntegers(buffer, uint64(m.Checksum)), m.Spans)
+	buffer = appendIntegers(buffer, uint64(m.Purpose), uint64(m.TransferID))
 	if m.CacheKey == nil {
 		return appendStrings(buffer, nil)
 	}
@@ -54,9 +58,8 @@ func (m *GetRange) decodeFields(fields []byte) error {
 	r := fieldReader{rest: fields}
 	readInteger(&r, &m.Kind)
 	m.ID = r.convertArray(r.readString())
-	m.Tag = r.readTag()
-	readInteger(&r, &m.FirstChunk)
-	readInteger(&r, &m.ChunkCount)
+	readInteger(&r, &m.Checksum)
+	m.Spans = r.readSpans()
 	readInteger(&r, &m.Purpose)
 	readInteger(&r, &m.TransferID)
 	m.CacheKey = nil
@@ -68,8 +71,12 @@ func (m *GetRange) decodeFields(fields []byte) error {
 
 func (m *GetReply) estimateSize() int {
 	e := &m.Envelope
-	return maxFixedSize + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(m.Payload) + len(m.Contacts)*MaxContactSize
+	return maxFixedSize + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(m.Payload) +
+		len(m.Contacts)*MaxContactSize + len(m.Layout.PartSizes)*maxUint32Size
 }
+
+// BoundSize returns an upper bound of the reply's encoded size.
+func (m *GetReply) BoundSize() int { return maxScalarSize + m.estimateSize() }
 
 func (m *GetReply) appendFields(buffer []byte) []byte {
 	buffer = appendIntegers(buffer, uint64(m.Availability), uint64(m.BacklogMilliseconds))
@@ -80,9 +87,10 @@ func (m *GetReply) appendFields(buffer []byte) []byte {
 	buffer = appendIntegers(buffer, e.Number)
 	buffer = closeList(appendStrings(buffer, e.Proof, e.Hash, e.Header), envelopeStart)
 
-	buffer = appendTag(buffer, m.Tag)
+	buffer = appendLayout(buffer, m.Layout)
 	buffer = appendStrings(buffer, m.Payload)
-	return appendIntegers(appendContacts(buffer, m.Contacts), uint64(m.ReferralKind))
+	buffer = appendIntegers(appendContacts(buffer, m.Contacts), uint64(m.ReferralKind))
+	return appendIntegers(appendBool(buffer, m.OmitsCheckpoint), uint64(m.PushedSize))
 }
 
 func (m *GetReply) decodeFields(fields []byte) error {
@@ -96,21 +104,47 @@ func (m *GetReply) decodeFields(fields []byte) error {
 	e.Proof, e.Hash, e.Header = list.readString(), list.readString(), list.readString()
 	r.recordError(list.err)
 
-	m.Tag, m.Payload, m.Contacts = r.readTag(), r.readString(), r.readContacts()
+	m.Layout, m.Payload, m.Contacts = r.readLayout(), r.readString(), r.readContacts()
 	readInteger(&r, &m.ReferralKind)
+	m.OmitsCheckpoint = r.readUint64(1) == 1
+	readInteger(&r, &m.PushedSize)
 	return r.err
 }
 
-func appendTag(buffer []byte, tag PayloadTag) []byte {
-	return closeList(appendIntegers(buffer, uint64(tag.Size), uint64(tag.Checksum)), len(buffer))
+func appendLayout(buffer []byte, layout PayloadLayout) []byte {
+	start := len(buffer)
+	buffer = appendIntegers(appendStrings(buffer, layout.ManifestDigest[:]), uint64(layout.Checksum))
+	sizesStart := len(buffer)
+	for _, size := range layout.PartSizes {
+		buffer = appendIntegers(buffer, uint64(size))
+	}
+	return closeList(closeList(buffer, sizesStart), start)
 }
 
-func (r *fieldReader) readTag() (tag PayloadTag) {
+func (r *fieldReader) readLayout() (layout PayloadLayout) {
 	list := r.readList()
-	readInteger(&list, &tag.Size)
-	readInteger(&list, &tag.Checksum)
+	list.copyArray(layout.ManifestDigest[:], list.readString())
+	readInteger(&list, &layout.Checksum)
+	layout.PartSizes = readItems(&list, readInteger[uint32])
 	r.recordError(list.err)
-	return tag
+	return layout
+}
+
+func appendSpans(buffer []byte, spans []Span) []byte {
+	start := len(buffer)
+	for _, span := range spans {
+		buffer = closeList(appendIntegers(buffer, uint64(span.Offset), uint64(span.Size)), len(buffer))
+	}
+	return closeList(buffer, start)
+}
+
+func (r *fieldReader) readSpans() []Span {
+	return readItems(r, func(list *fieldReader, span *Span) {
+		fields := list.readList()
+		readInteger(&fields, &span.Offset)
+		readInteger(&fields, &span.Size)
+		list.recordError(fields.err)
+	})
 }
 
 func appendContacts(buffer []byte, contacts []Contact) []byte {

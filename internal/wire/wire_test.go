@@ -24,7 +24,9 @@ func listLimitedMessages(excess int) []any {
 		&Get{ReferralCount: uint8(MaxReferralCount + excess)},
 		&Get{Kind: content.KindTile + content.Kind(excess)},
 		&Get{Kind: content.KindBlock + content.Kind(excess), Hash: &ledger.Hash{1}},
-		&GetRange{ChunkCount: uint16(MaxRangeChunks + excess)},
+		&GetRange{Spans: []Span{{Size: MaxCreditSize}, {Size: uint32(excess)}}},
+		&GetRange{Spans: make([]Span, MaxSpanCount+excess)},
+		&Get{Credit: uint32(MaxCreditSize + excess)},
 		&GetRange{Kind: content.KindTile + content.Kind(excess)},
 		&Inventory{Positions: make([]uint64, MaxInventoryCount+excess)},
 		&Challenge{IDs: make([]content.ID, MaxChallengeCount+excess)},
@@ -32,7 +34,10 @@ func listLimitedMessages(excess int) []any {
 		&Offer{Items: []OfferItem{{Size: uint32(MaxRecordSize + excess)}}},
 		&Nodes{Contacts: slices.Repeat([]Contact{testContact}, MaxNodeCount+excess)},
 		&GetReply{Contacts: slices.Repeat([]Contact{testContact}, MaxReferralCount+excess)},
-		&GetReply{Tag: PayloadTag{Size: uint32(content.MaxPayloadSize + excess)}},
+		&GetReply{Layout: PayloadLayout{PartSizes: []uint32{uint32(excess), content.MaxPayloadSize}}},
+		&GetReply{Layout: PayloadLayout{PartSizes: []uint32{0, uint32(1 - excess)}}},
+		&GetReply{Layout: PayloadLayout{PartSizes: slices.Repeat([]uint32{1}, 1+2*ledger.MaxSegmentCount+excess)}},
+		&GetReply{Layout: PayloadLayout{PartSizes: []uint32{1, 2}}, Payload: []byte{1}, PushedSize: uint32(2 + excess)},
 	}
 }
 

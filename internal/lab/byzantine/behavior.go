@@ -51,7 +51,7 @@ var installers = map[Behavior]func(*handler){
 	ForgeHeader:      installForger(forgeHeader),
 	ForgeProof:       installForger(forgeProof),
 	ForgeBomb:        installForger(substituteBomb),
-	ForgeSize:        installSizeForger,
+	ForgeSize:        installForger(inflateSize),
 	ForgeOffer:       installOfferForger,
 	WithholdPayload:  installWithholder,
 	ClaimAbsence:     installAbsenceClaimer,

@@ -25,38 +25,43 @@ const (
 )
 
 // installForger returns the installer that applies forge to the complete reply
-// for each piece that the node holds. The tag matches the forged payload, so
+// for each piece that the node holds. The layout matches the forged payload, so
 // only verification can detect it.
 func installForger(forge func(*handler, *wire.Get, *wire.GetReply)) func(*handler) {
 	return func(h *handler) {
-		payloads, _ := lru.New[wire.PayloadTag, []byte](announcedPayloadCount)
+		payloads, _ := lru.New[uint32, []byte](announcedPayloadCount)
 		editReplies(h, func(get *wire.Get, reply *wire.GetReply) {
 			if reply.Availability < wire.AvailabilityHeld {
 				return
 			}
 			forged := queryHonestHandler[wire.GetReply](h, get)
 			forge(h, get, forged)
-			reply.Envelope = forged.Envelope
-			reply.Tag = wire.PayloadTag{Size: uint32(len(forged.Payload)), Checksum: crc32.Checksum(forged.Payload, crc32.MakeTable(crc32.Castagnoli))}
-			payloads.Add(reply.Tag, forged.Payload)
+			reply.Envelope, reply.Layout = forged.Envelope, buildLayout(get.Kind, forged.Payload)
+			payloads.Add(reply.Layout.Checksum, forged.Payload)
 			if reply.Payload = nil; len(forged.Payload) <= transport.FragmentSize {
 				reply.Payload = forged.Payload
 			}
 		})
-		serveRanges(h, func(tag wire.PayloadTag, start, end int) []byte {
-			payload, _ := payloads.Get(tag)
-			return payload[min(start, len(payload)):min(end, len(payload))]
+		interceptRequests(h, func(message *wire.GetRange, request *transport.Request) {
+			payload, _ := payloads.Get(message.Checksum)
+			data := message.JoinSpans(func(start, end int) []byte {
+				padded := make([]byte, end-start)
+				copy(padded, payload[min(start, len(payload)):])
+				return padded
+			})
+			request.ReplyFragments(0, transport.CountFragments(len(data)), data)
 		})
 	}
 }
 
-// serveRanges answers each GetRange with the result of readRange for its byte offsets.
-func serveRanges(h *handler, readRange func(tag wire.PayloadTag, start, end int) []byte) {
-	interceptRequests(h, func(message *wire.GetRange, request *transport.Request) {
-		getOffset := func(chunkIndex int) int { return min(chunkIndex*transport.FragmentSize, int(message.Tag.Size)) }
-		data := readRange(message.Tag, getOffset(int(message.FirstChunk)), getOffset(int(message.FirstChunk)+int(message.ChunkCount)))
-		request.ReplyFragments(0, transport.CountFragments(len(data)), data)
-	})
+// buildLayout returns the layout that payload claims. One without a manifest of kind is a single part.
+func buildLayout(kind content.Kind, payload []byte) wire.PayloadLayout {
+	layout := wire.PayloadLayout{ManifestDigest: wire.ComputeDigest(payload), PartSizes: []uint32{uint32(len(payload))}}
+	if manifest, err := content.ParseManifest(kind, payload); err == nil && manifest.PayloadSize >= len(payload) {
+		layout = wire.NewPayloadLayout(manifest, payload)
+	}
+	layout.Checksum = crc32.ChecksumIEEE(payload)
+	return layout
 }
 
 // forgePayload changes one bit of the uncompressed piece, so that the payload still decompresses.
@@ -124,15 +129,11 @@ var getBomb = sync.OnceValue(func() []byte {
 
 // substituteBomb sends a decompression bomb as the only segment of each piece, under the largest valid size.
 func substituteBomb(_ *handler, get *wire.Get, reply *wire.GetReply) {
-	bomb := getBomb()
-	manifest, _ := rlp.EncodeToBytes([][][]uint{{{uint(len(bomb)), ledger.MaxPieceSize, 0}}, {}})
-	if reply.Payload = slices.Concat(manifest, bomb); get.Kind == content.KindBlock {
-		reply.Payload = slices.Concat(manifest, manifest, bomb, bomb)
-	}
+	reply.Payload = slices.Concat(buildWholeManifest(get.Kind, len(getBomb())), repeatForPieces(get.Kind, getBomb()))
 }
 
-// installRangeForger announces the honest tag, so that a client combines the
-// node's chunks with those of honest holders, and changes one bit in each batch.
+// installRangeForger announces the honest layout, so that a client combines the
+// node's segments with those of honest holders, and changes one bit in each batch.
 func installRangeForger(h *handler) {
 	editReplies(h, removeInlinePayload)
 	editRanges(h, func(replier transport.Replier, firstIndex, fragmentCount int, data []byte) {
@@ -140,12 +141,22 @@ func installRangeForger(h *handler) {
 	})
 }
 
-// installSizeForger announces the largest valid payload, and sends zeros at full speed.
-func installSizeForger(h *handler) {
-	editReplies(h, func(_ *wire.Get, reply *wire.GetReply) {
-		if reply.Availability >= wire.AvailabilityHeld {
-			reply.Tag.Size, reply.Payload = content.MaxPayloadSize, nil
-		}
-	})
-	serveRanges(h, func(_ wire.PayloadTag, start, end int) []byte { return make([]byte, end-start) })
+// inflateSize sends a valid manifest that claims one segment of the largest size for each piece. Zeros follow it.
+func inflateSize(_ *handler, get *wire.Get, reply *wire.GetReply) {
+	if get.Kind != content.KindHeader {
+		reply.Payload = buildWholeManifest(get.Kind, ledger.MaxPieceSize)
+	}
+}
+
+// buildWholeManifest returns the manifest of pieces that are one segment of compressedSize bytes each.
+func buildWholeManifest(kind content.Kind, compressedSize int) []byte {
+	manifest, _ := rlp.EncodeToBytes([][][]uint{{{uint(compressedSize), ledger.MaxPieceSize, 0}}, {}})
+	return repeatForPieces(kind, manifest)
+}
+
+func repeatForPieces(kind content.Kind, data []byte) []byte {
+	if kind == content.KindBlock {
+		return slices.Concat(data, data)
+	}
+	return data
 }

@@ -1,4 +1,4 @@
-package fetch
+package lookup
 
 import (
 	"cmp"
@@ -50,12 +50,12 @@ const (
 	maxFillBusySteps = 2
 )
 
-// Candidate is a peer that a search knows of.
-type Candidate struct {
-	Contact wire.Contact
-	// Wave is the 1-based wave of the current round that asked the peer, or 0.
-	Wave        int
-	IsPending   bool
+// candidate is a peer that a search knows of.
+type candidate struct {
+	contact wire.Contact
+	// wave is the 1-based wave of the current round that asked the peer, or 0.
+	wave        int
+	isPending   bool
 	hasAnswered bool
 	// denial is the checkpoint with which it said that it would hold the piece and does not, or nil.
 	denial       *commitment.Checkpoint
@@ -64,17 +64,17 @@ type Candidate struct {
 	source *path
 }
 
-// Search decides whom to ask and when. It does no I/O.
+// search decides whom to ask and when.
 //
 // Every referrer's list is a separate path, and paths take turns, so that a
 // liar who invents contacts next to the target cannot crowd out honest lists.
-type Search struct {
+type search struct {
 	maxBusySteps                          int
 	widths                                []int
-	Candidates                            map[wire.Contact]*Candidate
+	candidates                            map[wire.Contact]*candidate
 	paths                                 []*path // Oldest first.
 	waveCount, queryCount, selectionCount int
-	NextWaveTime                          time.Time
+	nextWaveTime                          time.Time
 	// isFollowingReferral is true if a referral has brought the next wave forward.
 	isFollowingReferral bool
 	// followed is the path that starts the next wave, or nil.
@@ -90,12 +90,12 @@ type Search struct {
 	// busyWave is the first wave in which a holder was busy, or 0.
 	busyWave int
 	// holders are the peers that have said, since the last retry, that they hold the piece.
-	holders []*Candidate
+	holders []*candidate
 }
 
-// NewSearch returns a search without candidates.
-func NewSearch(purpose wire.Purpose, kind content.Kind) *Search {
-	created := &Search{widths: waveWidths[purpose], maxBusySteps: maxBusySteps, Candidates: make(map[wire.Contact]*Candidate)}
+// newSearch returns a search without candidates.
+func newSearch(purpose wire.Purpose, kind content.Kind) *search {
+	created := &search{widths: waveWidths[purpose], maxBusySteps: maxBusySteps, candidates: make(map[wire.Contact]*candidate)}
 	if purpose == wire.PurposeCache {
 		created.maxBusySteps = maxFillBusySteps
 	}
@@ -105,46 +105,46 @@ func NewSearch(purpose wire.Purpose, kind content.Kind) *Search {
 	return created
 }
 
-// AddPath adds seeds, best first, to be asked in later waves.
-func (s *Search) AddPath(seeds []wire.Contact) {
+// addPath adds seeds, best first, to be asked in later waves.
+func (s *search) addPath(seeds []wire.Contact) {
 	s.fillPath(&path{class: classRoute}, seeds)
 }
 
-// Retarget turns the search from a tile to the block that resolver has found in
+// retarget turns the search from a tile to the block that resolver has found in
 // it. Peers can be asked again, and those already asked share the weight of one seed.
-func (s *Search) Retarget(resolver *Candidate, seeds []wire.Contact) {
+func (s *search) retarget(resolver *candidate, seeds []wire.Contact) {
 	s.paths, s.followed, s.queryCount = nil, nil, 0
-	s.AddPath(seeds)
+	s.addPath(seeds)
 	previous := newChildPath(s.paths[0], wire.ReferralRoute)
-	for _, known := range s.Candidates {
+	for _, known := range s.candidates {
 		known.source = previous
-		if !known.IsPending && known != resolver {
-			known.Wave = 0
+		if !known.isPending && known != resolver {
+			known.wave = 0
 		}
 	}
 }
 
 // addContacts adds the contacts that referrer returned, to be asked in later waves.
-func (s *Search) addContacts(referrer *Candidate, contacts []wire.Contact, kind wire.ReferralKind) *path {
+func (s *search) addContacts(referrer *candidate, contacts []wire.Contact, kind wire.ReferralKind) *path {
 	s.isCrowded = s.isCrowded || kind == wire.ReferralCrowd
 	added := newChildPath(referrer.source, kind)
-	if len(s.Candidates) >= maxCandidates && added.class == classRedirect {
+	if len(s.candidates) >= maxCandidates && added.class == classRedirect {
 		return added
 	}
-	if len(s.Candidates) >= maxCandidates && added.class == classRoute {
+	if len(s.candidates) >= maxCandidates && added.class == classRoute {
 		contacts = contacts[:min(len(contacts), shortListLength)]
 	}
 	s.fillPath(added, contacts)
 	return added
 }
 
-func (s *Search) fillPath(added *path, contacts []wire.Contact) {
-	added.candidates = make([]*Candidate, 0, len(contacts))
+func (s *search) fillPath(added *path, contacts []wire.Contact) {
+	added.candidates = make([]*candidate, 0, len(contacts))
 	for _, contact := range contacts {
-		known := s.Candidates[contact]
+		known := s.candidates[contact]
 		if known == nil {
-			known = &Candidate{Contact: contact}
-			s.Candidates[contact] = known
+			known = &candidate{contact: contact}
+			s.candidates[contact] = known
 		}
 		if !slices.Contains(added.candidates, known) {
 			known.mentionCount++
@@ -154,46 +154,46 @@ func (s *Search) fillPath(added *path, contacts []wire.Contact) {
 	s.paths = append(s.paths, added)
 }
 
-// MarkAnswered notes that a peer has answered.
-func (s *Search) MarkAnswered(peer *Candidate) {
-	peer.IsPending, peer.hasAnswered, s.silentDelay = false, true, 0
+// markAnswered notes that a peer has answered.
+func (s *search) markAnswered(peer *candidate) {
+	peer.isPending, peer.hasAnswered, s.silentDelay = false, true, 0
 }
 
 // markBusy notes that a holder is saturated.
-func (s *Search) markBusy() {
+func (s *search) markBusy() {
 	s.busyWave = cmp.Or(s.busyWave, s.waveCount)
 }
 
 // markHolder notes that a peer holds the piece.
-func (s *Search) markHolder(peer *Candidate) {
+func (s *search) markHolder(peer *candidate) {
 	s.holders = append(s.holders, peer)
 }
 
 // retryHolders makes up to maxCount known holders the next peers to ask. Redirects keep
 // adding candidates, so the round may not end before the overload does.
-func (s *Search) retryHolders(maxCount int) {
+func (s *search) retryHolders(maxCount int) {
 	count := min(maxCount, len(s.holders))
 	s.followed, s.holders = &path{candidates: s.holders[:count], class: classOwners}, s.holders[count:]
 	for _, known := range s.followed.candidates {
-		known.Wave = 0
+		known.wave = 0
 	}
 }
 
 // computeBusyDelay returns the pause before the next wave. The first redirect is followed at once.
-func (s *Search) computeBusyDelay() time.Duration {
+func (s *search) computeBusyDelay() time.Duration {
 	return time.Duration(min(s.waveCount-s.busyWave, s.maxBusySteps)) * busyDelayStep
 }
 
-// AddReferral adds the contacts that referrer returned. The first referral of
+// addReferral adds the contacts that referrer returned. The first referral of
 // a wave brings the next wave forward. A later one that shares no asked peer
 // with the others is a disjoint path, and its best peer is returned to be asked now.
-func (s *Search) AddReferral(referrer *Candidate, contacts []wire.Contact, kind wire.ReferralKind, now time.Time, gatherDelay time.Duration) []*Candidate {
+func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, kind wire.ReferralKind, now time.Time, gatherDelay time.Duration) []*candidate {
 	added := s.addContacts(referrer, contacts, kind)
-	hasPending := slices.ContainsFunc(added.candidates, func(c *Candidate) bool { return c.IsPending })
+	hasPending := slices.ContainsFunc(added.candidates, func(c *candidate) bool { return c.isPending })
 	// Only a saturated holder has a reason to send a client elsewhere.
 	isFollowed := added.class != classRedirect || s.isOverloaded()
-	if referrer.Wave < s.referralWave {
-		if !isFollowed || hasPending || len(added.candidates) == 0 || added.candidates[0].Wave != 0 {
+	if referrer.wave < s.referralWave {
+		if !isFollowed || hasPending || len(added.candidates) == 0 || added.candidates[0].wave != 0 {
 			return nil
 		}
 		return s.takeFromPath(added, nil)
@@ -206,8 +206,8 @@ func (s *Search) AddReferral(referrer *Candidate, contacts []wire.Contact, kind 
 	if s.isOverloaded() {
 		now = now.Add(s.computeBusyDelay())
 	}
-	if s.hasUnasked() && now.Before(s.NextWaveTime) {
-		s.NextWaveTime, s.isFollowingReferral = now, true
+	if s.hasUnasked() && now.Before(s.nextWaveTime) {
+		s.nextWaveTime, s.isFollowingReferral = now, true
 	}
 	if s.isFollowingReferral && isFollowed {
 		s.followed = added
@@ -216,16 +216,16 @@ func (s *Search) AddReferral(referrer *Candidate, contacts []wire.Contact, kind 
 }
 
 // isOverloaded reports whether a holder is saturated. In a crowd that claim is probably false.
-func (s *Search) isOverloaded() bool {
+func (s *search) isOverloaded() bool {
 	return s.busyWave > 0 && !s.isCrowded && !s.isOverloadFalse
 }
 
-func (s *Search) hasUnasked() bool {
+func (s *search) hasUnasked() bool {
 	return s.queryCount < maxRoundQueries && slices.ContainsFunc(s.paths, func(next *path) bool { return next.findUnasked() != nil })
 }
 
-// TakeWave returns the peers to ask now. An empty result ends the round.
-func (s *Search) TakeWave(now time.Time, hedgeDelay time.Duration) []*Candidate {
+// takeWave returns the peers to ask now. An empty result ends the round.
+func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate {
 	width := s.widths[min(s.waveCount, len(s.widths)-1)]
 	s.waveCount++
 	if s.isFollowingReferral {
@@ -253,12 +253,12 @@ func (s *Search) TakeWave(now time.Time, hedgeDelay time.Duration) []*Candidate 
 		}
 		wave = s.takeFromPath(selectPath(s.paths, preferred), wave)
 	}
-	s.NextWaveTime, s.isFollowingReferral, s.followed = now.Add(s.silentDelay), false, nil
+	s.nextWaveTime, s.isFollowingReferral, s.followed = now.Add(s.silentDelay), false, nil
 	return wave
 }
 
 // takeFromFollowed starts a wave. A redirect gets half of count, so that a chain of them cannot capture the search.
-func (s *Search) takeFromFollowed(count int) (wave []*Candidate) {
+func (s *search) takeFromFollowed(count int) (wave []*candidate) {
 	if s.followed == nil {
 		return nil
 	}
@@ -272,28 +272,28 @@ func (s *Search) takeFromFollowed(count int) (wave []*Candidate) {
 }
 
 // takeFromPath appends the best unasked peer of source to wave, if there is one.
-func (s *Search) takeFromPath(source *path, wave []*Candidate) []*Candidate {
+func (s *search) takeFromPath(source *path, wave []*candidate) []*candidate {
 	next := source.findUnasked()
 	if next == nil || s.queryCount == maxRoundQueries {
 		return wave
 	}
-	next.Wave, next.IsPending, next.source = s.waveCount, true, source
+	next.wave, next.isPending, next.source = s.waveCount, true, source
 	source.takenCount++
 	s.queryCount++
 	return append(wave, next)
 }
 
 // hasAskedOwners reports whether the round has asked every listed owner. A crowd is listed only in samples.
-func (s *Search) hasAskedOwners() bool {
+func (s *search) hasAskedOwners() bool {
 	return !s.isCrowded && !slices.ContainsFunc(s.paths, func(next *path) bool { return next.class == classOwners && next.findUnasked() != nil })
 }
 
 // isAbsentAtOwners reports whether most of the ownerCount closest peers to
 // target said that they would hold the piece and do not, with a checkpoint that
 // isCounted accepts. Peers that only one list names may be invented, and are ignored.
-func (s *Search) isAbsentAtOwners(target uint64, ownerCount, minAbsentCount int, isCounted func(*commitment.Checkpoint) bool) bool {
-	owners := slices.DeleteFunc(slices.Collect(maps.Values(s.Candidates)), func(c *Candidate) bool { return c.mentionCount < 2 })
-	slices.SortFunc(owners, func(a, b *Candidate) int { return cmp.Compare(a.Contact.Position^target, b.Contact.Position^target) })
+func (s *search) isAbsentAtOwners(target uint64, ownerCount, minAbsentCount int, isCounted func(*commitment.Checkpoint) bool) bool {
+	owners := slices.DeleteFunc(slices.Collect(maps.Values(s.candidates)), func(c *candidate) bool { return c.mentionCount < 2 })
+	slices.SortFunc(owners, func(a, b *candidate) int { return cmp.Compare(a.contact.Position^target, b.contact.Position^target) })
 	owners = owners[:min(len(owners), ownerCount)]
 	absentCount, neutralCount := 0, 0
 	for _, owner := range owners {

@@ -1,4 +1,4 @@
-package fetch
+package lookup
 
 import (
 	"slices"
@@ -30,7 +30,7 @@ const (
 // in which siblings divide their parent's share of the requests. A liar's
 // referrals therefore use only the liar's own share, however many there are.
 type path struct {
-	candidates             []*Candidate // Best first.
+	candidates             []*candidate // Best first.
 	class                  pathClass
 	parent                 *path
 	childCount, takenCount int
@@ -52,8 +52,8 @@ func newChildPath(parent *path, kind wire.ReferralKind) *path {
 }
 
 // findUnasked returns the best peer that has not been asked, or nil.
-func (p *path) findUnasked() *Candidate {
-	if index := slices.IndexFunc(p.candidates, func(c *Candidate) bool { return c.Wave == 0 }); index >= 0 {
+func (p *path) findUnasked() *candidate {
+	if index := slices.IndexFunc(p.candidates, func(c *candidate) bool { return c.wave == 0 }); index >= 0 {
 		return p.candidates[index]
 	}
 	return nil

@@ -1,7 +1,9 @@
-package fetch
+package lookup
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -10,6 +12,16 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
+
+// The outcomes of a lookup that yields no piece.
+var (
+	ErrNotYetAvailable = errors.New("not yet available")
+	ErrUnavailable     = errors.New("unavailable")
+	ErrNotFound        = errors.New("the owners of the hash answered and none has the block; absence cannot be proven")
+)
+
+// CheckpointKey names a block that cannot exist. Every reply carries a checkpoint, so a lookup for it collects those alone.
+var CheckpointKey = content.Key{Kind: content.KindHeader, Reference: content.ByNumber(math.MaxUint64)}
 
 const (
 	// minWitnessCount peers must show a valid checkpoint before the newest of
@@ -26,7 +38,7 @@ const (
 	absenceRoundCount = 2
 )
 
-// verdict decides when a fetch ends without a piece. It does no I/O.
+// verdict decides when a fetch ends without a piece.
 type verdict struct {
 	key   content.Key
 	start time.Time
@@ -86,7 +98,7 @@ func (v *verdict) isBeyond(checkpoint *commitment.Checkpoint) bool {
 
 // checkCommitment returns ErrNotYetAvailable if a fresh checkpoint precedes the key.
 func (v *verdict) checkCommitment(newest view) error {
-	if v.hasWitnesses() && (newest.isFresh() && v.isBeyond(newest.Checkpoint) || v.hasAskedAll && v.key == checkpointKey) {
+	if v.hasWitnesses() && (newest.isFresh() && v.isBeyond(newest.Checkpoint) || v.hasAskedAll && v.key == CheckpointKey) {
 		return fmt.Errorf("%w: the newest checkpoint commits to %d blocks", ErrNotYetAvailable, newest.CommittedCount())
 	}
 	return nil
@@ -94,9 +106,9 @@ func (v *verdict) checkCommitment(newest view) error {
 
 // checkExhaustedRound returns the error that ends a fetch after roundCount
 // rounds found no holder, or nil if the fetch should continue.
-func (v *verdict) checkExhaustedRound(roundCount int, exhausted *Search, resolution *content.Evidence, newest view) error {
+func (v *verdict) checkExhaustedRound(roundCount int, exhausted *search, resolution *content.Evidence, newest view) error {
 	v.hasAskedAll = true
-	if v.hasHolder || !v.hasWitnesses() || v.key == checkpointKey {
+	if v.hasHolder || !v.hasWitnesses() || v.key == CheckpointKey {
 		return nil
 	}
 	if resolution != nil {
@@ -112,7 +124,7 @@ func (v *verdict) checkExhaustedRound(roundCount int, exhausted *Search, resolut
 }
 
 // checkAbsence returns the error for a key that no peer has proven, or nil if the fetch should continue.
-func (v *verdict) checkAbsence(exhausted *Search, newest view) error {
+func (v *verdict) checkAbsence(exhausted *search, newest view) error {
 	hash, isByHash := v.key.Reference.Hash()
 	// An owner with a stale checkpoint may never have been offered the block, so its
 	// denial can end a fetch only as unavailable.

@@ -1,4 +1,4 @@
-package fetch
+package lookup
 
 import (
 	"fmt"
@@ -19,7 +19,7 @@ const (
 	driftDivisor = 100
 )
 
-// view is the newest checkpoint that a Fetcher has seen, with the evidence of its
+// view is the newest checkpoint of a Memory, with the evidence of its
 // age at one instant. Its methods require a checkpoint.
 type view struct {
 	*commitment.Checkpoint
@@ -64,30 +64,5 @@ func (v view) explainStaleness() string {
 	default:
 		return fmt.Sprintf("the newest checkpoint is %.0f s old, above the limit of %.0f s: publishing has stopped after %d blocks, or this device's clock is fast",
 			age.Seconds(), maxCheckpointAge.Seconds(), v.CommittedCount())
-	}
-}
-
-// GetNewestCheckpoint returns the newest valid checkpoint that any peer has shown, or nil.
-func (f *Fetcher) GetNewestCheckpoint() *commitment.Checkpoint {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.newest
-}
-
-func (f *Fetcher) getView() view {
-	now := f.Now()
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return view{f.newest, now, time.Since(f.newestSignedBy)}
-}
-
-func (f *Fetcher) observeCheckpoint(checkpoint *commitment.Checkpoint) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.newest == nil {
-		f.newest, f.newestSignedBy = checkpoint, time.Now()
-	} else if checkpoint.Version().IsNewerThan(f.newest.Version()) {
-		interval := view{Checkpoint: checkpoint}.getLag(f.newest)
-		f.newest, f.newestSignedBy = checkpoint, getEarlier(time.Now(), f.newestSignedBy.Add(interval).Add(interval/driftDivisor))
 	}
 }

@@ -1,4 +1,4 @@
-package fetch
+package lookup
 
 import (
 	"slices"
@@ -23,18 +23,21 @@ const (
 	recentBlockCount = commitment.RecentTileCount * commitment.TileSize
 )
 
-// SelectSeeds returns the directory's contacts for a key, best first.
-func (f *Fetcher) SelectSeeds(key content.Key, round int) []wire.Contact {
-	sampleCount := seedCount
-	if round > 0 {
+// selectSeeds returns the directory's contacts for the question, best first.
+func (l *Lookup) selectSeeds() []wire.Contact {
+	key, sampleCount := l.question, seedCount
+	if l.round > 0 {
 		sampleCount = lateSeedCount
 	}
-	closest, sample := f.Directory.FindClosest(f.computeTarget(key), seedCount), f.Directory.SampleContacts(sampleCount)
+	closest, sample := l.config.Directory.FindClosest(l.computeTarget(key), seedCount), l.config.Directory.SampleContacts(sampleCount)
+	if key == CheckpointKey {
+		return slices.Concat(sample, closest)
+	}
 	// A random node in the first wave is the way out when a hot key saturates the closest ones.
 	if _, isByHash := key.Reference.Hash(); isByHash {
 		return interleaveSeeds(closest, sample, hashClosestCount)
 	}
-	if number, ok := key.Reference.Number(); ok && key.Kind != content.KindTile && number >= max(f.estimateBlockCount(), TipBlockCount)-TipBlockCount {
+	if number, ok := key.Reference.Number(); ok && key.Kind != content.KindTile && number >= max(l.estimateBlockCount(), TipBlockCount)-TipBlockCount {
 		// Random nodes spread the tip's load. The closest ones have it even when demand is low.
 		count := min(len(closest), tipClosestCount)
 		return slices.Concat(closest[:count], sample, closest[count:])
@@ -55,12 +58,12 @@ func interleaveSeeds(closest, sample []wire.Contact, leadingCount int) (seeds []
 }
 
 // computeTarget returns the position of the nodes that know most about key.
-func (f *Fetcher) computeTarget(key content.Key) uint64 {
+func (l *Lookup) computeTarget(key content.Key) uint64 {
 	if hash, ok := key.Reference.Hash(); ok {
 		return content.BlockID(hash).Position()
 	}
 	number, _ := key.Reference.Number()
-	switch blockCount := f.estimateBlockCount(); {
+	switch blockCount := l.estimateBlockCount(); {
 	case key.Kind == content.KindTile:
 		return content.TileID(number).Position()
 	case number < blockCount && blockCount-number > recentBlockCount:
@@ -70,19 +73,19 @@ func (f *Fetcher) computeTarget(key content.Key) uint64 {
 	}
 }
 
-func (f *Fetcher) estimateBlockCount() uint64 {
-	if newest := f.GetNewestCheckpoint(); newest != nil {
+func (l *Lookup) estimateBlockCount() uint64 {
+	if newest := l.config.Memory.GetNewestCheckpoint(); newest != nil {
 		return newest.CommittedCount()
 	}
-	return f.BlockCountHint
+	return l.config.BlockCountHint
 }
 
-// ImproveReferral puts the directory's contacts in front of a referral if they
+// improveReferral puts the directory's contacts in front of a referral if they
 // are closer to target than most of it. A node that resolves a number may know
 // fewer peers near the block than the client does.
-func (f *Fetcher) ImproveReferral(referral []wire.Contact, target uint64) []wire.Contact {
+func (l *Lookup) improveReferral(referral []wire.Contact, target uint64) []wire.Contact {
 	const maxAddedCount, maxCloserCount = 2, 2
-	added := slices.DeleteFunc(f.Directory.FindClosest(target, maxAddedCount), func(own wire.Contact) bool {
+	added := slices.DeleteFunc(l.config.Directory.FindClosest(target, maxAddedCount), func(own wire.Contact) bool {
 		closerCount := 0
 		for _, referred := range referral {
 			if referred.Position^target < own.Position^target {

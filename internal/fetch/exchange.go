@@ -1,0 +1,119 @@
+package fetch
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/lookup"
+	"github.com/nuvola-mesh/nuvola/internal/transfer"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// expectedReplySize holds a checkpoint, a proof in a tree of 2^26 blocks, a
+// header, a payload's layout and the first round's referrals.
+const expectedReplySize = 2 * transport.FragmentSize
+
+// exchange is one Get. Its reply is the fragments of a GetReply, and then those of the request's credit.
+type exchange struct {
+	download *download
+	query    *lookup.Query
+	call     *transport.Call
+	// knownCheckpoint is the checkpoint that the peer may omit.
+	knownCheckpoint []byte
+
+	// The engine's mutex guards these. Those up to isBusy no longer change once hasMessage is true.
+	message            []byte
+	timing             transfer.Timing
+	hasMessage, isBusy bool
+	firstArrival       time.Time
+	// messageCount fragments are in message, and early has those that cannot be used yet, by index.
+	messageCount int
+	early        map[int][]byte
+	// credit is set once the transfer uses the holder, if that has accepted the request's credit.
+	credit *transfer.Credit
+
+	// verifyReply sets these.
+	reply    wire.GetReply
+	evidence *content.Evidence
+}
+
+// start sends the request. onReply runs on the fetching goroutine.
+func (e *exchange) start(endpoint *transport.Endpoint, onReply func(*exchange)) (err error) {
+	sendTime := time.Now()
+	e.call, err = endpoint.Start(e.query.Contact, &e.query.Request, expectedReplySize, func(fragment transport.Fragment) {
+		now := time.Now()
+		e.download.engine.mutex.Lock()
+		defer e.download.engine.mutex.Unlock()
+		if e.credit != nil {
+			e.download.receiveChunk(e.credit, fragment.Index-e.messageCount, fragment.Data)
+		} else if e.addFragment(fragment, now) {
+			e.timing.Peer, e.timing.RoundTrip = e.query.Contact.Position, e.firstArrival.Sub(sendTime)
+			e.download.postTask(func() { onReply(e) })
+		}
+	})
+	return err
+}
+
+// addFragment reports whether fragment completed the message.
+func (e *exchange) addFragment(fragment transport.Fragment, now time.Time) bool {
+	maxCount := transport.CountFragments(transport.MaxMessageSize + int(e.query.Request.Credit))
+	if fragment.Count > maxCount || fragment.Index < e.messageCount || e.early[fragment.Index] != nil {
+		return false
+	}
+	if e.early == nil {
+		e.early, e.firstArrival = make(map[int][]byte), now
+	} else if !e.hasMessage {
+		e.timing.TrainSize, e.timing.TrainDuration = e.timing.TrainSize+len(fragment.Data), now.Sub(e.firstArrival)
+	}
+	if e.early[fragment.Index] = bytes.Clone(fragment.Data); e.hasMessage {
+		return false
+	}
+	e.hasMessage, e.isBusy = fragment.IsBusy(), fragment.IsBusy()
+	for !e.hasMessage && e.early[e.messageCount] != nil {
+		e.message = append(e.message, e.early[e.messageCount]...)
+		delete(e.early, e.messageCount)
+		e.messageCount++
+		e.hasMessage = e.messageCount == fragment.Count || !wire.IsTruncated(e.message)
+	}
+	return e.hasMessage
+}
+
+// forwardChunks passes the fragments after the message to credit. It requires the engine's mutex.
+func (e *exchange) forwardChunks(credit *transfer.Credit) {
+	for index := range credit.CountChunks() {
+		if data := e.early[e.messageCount+index]; data != nil {
+			e.download.receiveChunk(credit, index, data)
+		}
+	}
+	e.credit, e.early = credit, nil
+}
+
+// verifyReply decodes the message and verifies its envelope. A reply with
+// nothing that anchor can check yields empty evidence.
+func (e *exchange) verifyReply(anchor content.Anchor, key content.Key) error {
+	reply := &e.reply
+	if e.evidence = new(content.Evidence); e.isBusy {
+		reply.Availability = wire.AvailabilityBusy
+		return nil
+	}
+	if err := wire.Decode(e.message, reply); err != nil {
+		return err
+	}
+	if reply.PushedSize > e.query.Request.Credit {
+		return fmt.Errorf("%w: %d bytes follow the reply, above the credit of %d", wire.ErrMalformed, reply.PushedSize, e.query.Request.Credit)
+	}
+	if reply.OmitsCheckpoint {
+		reply.Envelope.Checkpoint = e.knownCheckpoint
+	}
+	if len(reply.Envelope.Checkpoint) == 0 {
+		return nil
+	}
+	evidence, err := content.VerifyEnvelope(anchor, key, &reply.Envelope)
+	if err == nil {
+		e.evidence = evidence
+	}
+	return err
+}

@@ -1,0 +1,52 @@
+package fetch
+
+import (
+	"slices"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+)
+
+// Result is a verified piece.
+type Result struct {
+	*content.Piece
+	Evidence *content.Evidence
+
+	envelope content.Envelope
+	// parts is the payload that verified. It is nil if the segments came from different encodings.
+	parts [][]byte
+}
+
+// BuildRecord returns the record of a result of KindBlock or KindTile.
+func (r *Result) BuildRecord() *record.Record {
+	if r.TileHashes != nil {
+		return record.FromTile(r.Number, r.TileHashes)
+	}
+	return record.FromBlock(r.Number, r.Block, r.Evidence.TileProof())
+}
+
+// BuildReply returns a self-contained reply for the result, whose kind is given.
+func (r *Result) BuildReply(kind content.Kind) *content.Reply {
+	if r.parts == nil && kind != content.KindHeader {
+		return &content.Reply{Envelope: r.envelope, Payload: r.BuildRecord().GetPayload(kind)}
+	}
+	return &content.Reply{Envelope: r.envelope, Payload: slices.Concat(r.parts...)}
+}
+
+// Encoding is the verified start of one encoding of a payload. A fetch meets
+// several if its holders' compressors differ, or if one lies about sizes. It is immutable.
+type Encoding struct {
+	Envelope content.Envelope
+	Evidence *content.Evidence
+	Manifest *content.Manifest
+	// EncodedManifest is the payload's bytes before the first segment.
+	EncodedManifest []byte
+}
+
+// Segment is a segment that has verified, while the rest of its piece may still be missing.
+type Segment struct {
+	*Encoding
+	// Compressed is the bytes of Manifest.Segments[Index]. It must not be modified.
+	Index      int
+	Compressed []byte
+}

@@ -1,0 +1,86 @@
+package lookup
+
+import (
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
+	query, evidence := answer.Query, answer.Evidence
+	query.isAnswered = true
+	l.search.markAnswered(query.peer)
+	l.config.Memory.observeRoundTrip(query.Contact, answer.RoundTrip)
+	l.verdict.isOutsideAnchor = l.verdict.isOutsideAnchor || answer.IsOutsideAnchor
+	if evidence.Checkpoint != nil {
+		l.config.Memory.observeCheckpoint(now, evidence.Checkpoint)
+		l.verdict.addWitness(query.Contact)
+	}
+	if answer.Availability == wire.AvailabilityAbsent {
+		query.peer.denial = evidence.Checkpoint
+	}
+
+	isProven, wasByHash := evidence.IsProven && l.verdict.isCurrent(evidence, l.getView(now)), query.Request.Hash != nil
+	if err := evidence.CheckFork(); isProven && err != nil {
+		l.actions = append(l.actions, Fail{Err: err, Proof: query})
+		return
+	}
+	if isProven && l.resolution == nil {
+		l.adoptResolution(evidence, query.peer)
+		if !wasByHash && !answer.IsComplete {
+			answer.Contacts = l.improveReferral(answer.Contacts, answer.Position)
+		}
+	}
+	if _, isByHash := l.question.Reference.Hash(); isByHash && !wasByHash && !isProven {
+		query.peer.wave = 0 // It did not know the hash, so it may still hold the block.
+		return
+	}
+	l.classifyPeer(now, answer, isProven && answer.IsComplete)
+}
+
+// classifyPeer acts on the availability in an answer. isUsable is true if its evidence can verify a payload.
+func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
+	query := answer.Query
+	switch {
+	case isUsable && answer.Availability == wire.AvailabilityHeld:
+		l.actions = append(l.actions, Classify{query, RoleHolder}, UseHolder{query})
+		l.verdict.hasHolder = true
+		l.search.markHolder(query.peer)
+		l.search.addContacts(query.peer, answer.Contacts, answer.ReferralKind)
+		return
+	case answer.Availability == wire.AvailabilityBusy:
+		l.actions = append(l.actions, Classify{query, RoleBusy})
+		l.search.markHolder(query.peer)
+		l.search.markBusy()
+		if isUsable {
+			l.addBusyHolder(now, answer)
+		}
+	default:
+		l.actions = append(l.actions, Classify{query, RoleReferrer})
+	}
+	// A key beyond the checkpoint needs only witnesses, and those are already asked.
+	isBeyond := answer.Evidence.Checkpoint != nil && l.verdict.isBeyond(l.config.Memory.GetNewestCheckpoint())
+	if l.needsHolder() && !isBeyond {
+		l.askPeers(now, l.search.addReferral(query.peer, answer.Contacts, answer.ReferralKind, now, computeGatherDelay(answer.RoundTrip)))
+	} else {
+		l.search.addContacts(query.peer, answer.Contacts, answer.ReferralKind)
+	}
+}
+
+func (l *Lookup) addBusyHolder(now time.Time, answer Answered) {
+	delay := 3 * answer.RoundTrip / 2 // The redirect has been answered by then.
+	if l.config.Purpose == wire.PurposeCache {
+		delay = fillFallbackDelay
+	}
+	l.verdict.hasHolder, l.busyHolders = true, append(l.busyHolders, busyHolder{answer.Query, now.Add(delay)})
+}
+
+// adoptResolution redirects a search by number to the holders of the proven hash.
+func (l *Lookup) adoptResolution(evidence *content.Evidence, resolver *candidate) {
+	l.resolution = evidence
+	if _, isByNumber := l.question.Reference.Number(); isByNumber && l.question.Kind != content.KindTile && !isRecent(evidence) {
+		l.question.Reference = content.ByHash(evidence.Hash)
+		l.search.retarget(resolver, l.selectSeeds())
+	}
+}

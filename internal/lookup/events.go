@@ -1,0 +1,103 @@
+package lookup
+
+import (
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/transfer"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// Event is an input of Lookup.Step.
+type Event interface{ isEvent() }
+
+// Answered reports a reply that has verified.
+type Answered struct {
+	Query        *Query
+	RoundTrip    time.Duration
+	Availability wire.Availability
+	Contacts     []wire.Contact
+	ReferralKind wire.ReferralKind
+	// Evidence is empty, not nil, if the reply proves nothing.
+	Evidence *content.Evidence
+	// IsComplete is true if Evidence suffices to verify a payload.
+	IsComplete bool
+	// Position is that of the record that Evidence proves.
+	Position uint64
+	// IsOutsideAnchor is true if the reply concerns a block that the anchor cannot check.
+	IsOutsideAnchor bool
+}
+
+// Discarded reports a query that could not be sent, or whose reply failed verification.
+type Discarded struct{ Query *Query }
+
+// DemandChanged reports the transfer's need for holders.
+type DemandChanged struct{ Demand transfer.Demand }
+
+// HolderStalled reports that a holder has failed to deliver.
+type HolderStalled struct {
+	// HasProgress is true if any holder has delivered a segment.
+	HasProgress bool
+}
+
+// Timeout reports that the deadline has passed. An early one is harmless.
+type Timeout struct{}
+
+// Closed ends the lookup.
+type Closed struct{}
+
+func (Answered) isEvent()      {}
+func (Discarded) isEvent()     {}
+func (DemandChanged) isEvent() {}
+func (HolderStalled) isEvent() {}
+func (Timeout) isEvent()       {}
+func (Closed) isEvent()        {}
+
+// Action is an output of Lookup.Step.
+type Action interface{ isAction() }
+
+// Ask sends a query.
+type Ask struct {
+	Query *Query
+	// IsNearest marks at most one query of a wave: that to the nearest peer that has answered before.
+	IsNearest bool
+}
+
+// CloseQuery stops waiting for a reply.
+type CloseQuery struct {
+	Query *Query
+	// IsSilent is true if the peer should have answered by now, and has not.
+	IsSilent bool
+}
+
+// Role is what a peer's answer has shown it to be.
+type Role uint8
+
+// The roles.
+const (
+	RoleReferrer Role = iota
+	RoleHolder
+	RoleBusy
+)
+
+// Classify reports the role of a peer.
+type Classify struct {
+	Query *Query
+	Role  Role
+}
+
+// UseHolder passes the reply to a query to the transfer.
+type UseHolder struct{ Query *Query }
+
+// Fail ends the fetch.
+type Fail struct {
+	Err error
+	// Proof is the query whose reply proves a block of an unknown fork, or nil.
+	Proof *Query
+}
+
+func (Ask) isAction()        {}
+func (CloseQuery) isAction() {}
+func (Classify) isAction()   {}
+func (UseHolder) isAction()  {}
+func (Fail) isAction()       {}

@@ -1,0 +1,128 @@
+package lookup
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// initialRoundTrip is assumed until a peer has answered.
+	initialRoundTrip = 100 * time.Millisecond
+	// hedgeMargin covers a disk read and scheduling delay at the peer.
+	hedgeMargin = 25 * time.Millisecond
+	// maxRoundTrip keeps a peer that answers late on purpose from slowing the hedges.
+	maxRoundTrip = time.Second
+	// maxPeerCount is the size of a client's directory.
+	maxPeerCount = 1024
+)
+
+// Memory is what consecutive lookups share. The zero value is ready to use, and
+// it is safe for concurrent use.
+type Memory struct {
+	mutex  sync.Mutex
+	newest *commitment.Checkpoint
+	// newestSignedBy is an instant of the monotonic clock by which newest had been signed.
+	newestSignedBy time.Time
+	// roundTrip is smoothed over all peers.
+	roundTrip      time.Duration
+	peerRoundTrips *simplelru.LRU[wire.Contact, time.Duration]
+}
+
+// GetNewestCheckpoint returns the newest valid checkpoint that any peer has shown, or nil.
+func (m *Memory) GetNewestCheckpoint() *commitment.Checkpoint {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.newest
+}
+
+// GetFreshCheckpoint returns the newest checkpoint, which must exist, or ErrUnavailable if it cannot tell which blocks exist.
+func (m *Memory) GetFreshCheckpoint(now, wallClock time.Time) (*commitment.Checkpoint, error) {
+	newest := m.getView(now, wallClock)
+	if !newest.isFresh() {
+		return nil, fmt.Errorf("%w: %s", ErrUnavailable, newest.explainStaleness())
+	}
+	return newest.Checkpoint, nil
+}
+
+func (m *Memory) getView(now, wallClock time.Time) view {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return view{m.newest, wallClock, now.Sub(m.newestSignedBy)}
+}
+
+func (m *Memory) observeCheckpoint(now time.Time, checkpoint *commitment.Checkpoint) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.newest == nil {
+		m.newest, m.newestSignedBy = checkpoint, now
+	} else if checkpoint.Version().IsNewerThan(m.newest.Version()) {
+		interval := view{Checkpoint: checkpoint}.getLag(m.newest)
+		m.newest, m.newestSignedBy = checkpoint, timing.GetEarlier(now, m.newestSignedBy.Add(interval).Add(interval/driftDivisor))
+	}
+}
+
+func (m *Memory) observeRoundTrip(peer wire.Contact, sample time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	sample = min(sample, maxRoundTrip)
+	if m.peerRoundTrips == nil {
+		m.peerRoundTrips, _ = simplelru.NewLRU[wire.Contact, time.Duration](maxPeerCount, nil) // It fails only if the size is not positive.
+		m.roundTrip = sample
+	}
+	m.roundTrip += (sample - m.roundTrip) / 8
+	m.peerRoundTrips.Add(peer, sample)
+}
+
+// findPeerRoundTrip requires m.mutex.
+func (m *Memory) findPeerRoundTrip(peer wire.Contact) (roundTrip time.Duration, isKnown bool) {
+	if m.peerRoundTrips == nil {
+		return 0, false
+	}
+	return m.peerRoundTrips.Peek(peer)
+}
+
+// findNearest returns the peer with the shortest known round trip, or nil.
+func (m *Memory) findNearest(peers []*candidate) (nearest *candidate) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	minRoundTrip := maxRoundTrip
+	for _, peer := range peers {
+		if roundTrip, isKnown := m.findPeerRoundTrip(peer.contact); isKnown && roundTrip < minRoundTrip {
+			nearest, minRoundTrip = peer, roundTrip-computeGatherDelay(roundTrip) // Among equals, the best candidate stays.
+		}
+	}
+	return nearest
+}
+
+// getHedgeDelay returns how long a wave may stay unanswered before the next is sent.
+func (m *Memory) getHedgeDelay() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return computeReplyTimeout(cmp.Or(m.roundTrip, initialRoundTrip))
+}
+
+// getSilenceDelay returns how long a query may stay unanswered before its peer counts as silent.
+func (m *Memory) getSilenceDelay(peer wire.Contact) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	roundTrip, _ := m.findPeerRoundTrip(peer)
+	return computeReplyTimeout(max(roundTrip, cmp.Or(m.roundTrip, initialRoundTrip)))
+}
+
+func computeReplyTimeout(roundTrip time.Duration) time.Duration {
+	return roundTrip*5/4 + hedgeMargin
+}
+
+// computeGatherDelay returns how long after the first answer to simultaneous
+// requests those of equally near peers usually arrive.
+func computeGatherDelay(roundTrip time.Duration) time.Duration {
+	return roundTrip/10 + time.Millisecond
+}

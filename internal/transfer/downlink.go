@@ -1,0 +1,139 @@
+package transfer
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	bytesPerMegabit = 125_000
+	// assumedDownlinkRate is the first estimate for a downlink that is too fast for a packet pair.
+	assumedDownlinkRate = 48 * bytesPerMegabit
+	// maxPairRate is the highest rate at which the gap between two datagrams is measurable.
+	maxPairRate = 16 * bytesPerMegabit
+	// A packet pair is wrong by at most the factor maxPairError. The lower bound that
+	// follows keeps a holder that fakes congestion from slowing the others down.
+	maxPairError = 4
+	// maxQueueDelay is the buffer of a bloated link. After as long a silence, the
+	// device may also be on another network.
+	maxQueueDelay = time.Second
+	// minReorderWindow is RFC 9002's timer granularity.
+	minReorderWindow = time.Millisecond
+	// maxTrackedPeers covers a client's contacts.
+	maxTrackedPeers = 2048
+)
+
+// downlink is the state of the receiver's own link, which all holders share.
+type downlink struct {
+	controller
+	// rememberedRate bounds the estimate with which a transfer starts. It is the
+	// rate at which the link last overflowed, or any higher one since.
+	rememberedRate float64
+	isMeasured     bool
+	// hasCurrentPair is true if a packet pair has set the rate since the last credit or silence.
+	hasCurrentPair bool
+
+	lastArrival time.Time
+	// Whatever reached the link before drainedTime has arrived or is lost, because its queue is FIFO.
+	drainedTime time.Time
+	// reorderWindow is how long a chunk may arrive after a later one. It grows with each false loss.
+	reorderWindow time.Duration
+
+	// baseRoundTrips has the round trip of recent peers without the link's queue, by position.
+	baseRoundTrips           map[uint64]time.Duration
+	minRoundTrip, queueDelay time.Duration
+}
+
+func newDownlink(chunkSize int) downlink {
+	return downlink{controller: newController(chunkSize, assumedDownlinkRate), rememberedRate: assumedDownlinkRate, reorderWindow: minReorderWindow}
+}
+
+// computePairRate returns the rate of the slowest link that a reply has crossed.
+// It is infinite if that is too high to measure, and 0 if the reply is too short.
+func (t Timing) computePairRate(chunkSize int) float64 {
+	if t.TrainSize < chunkSize/2 {
+		return 0
+	}
+	if rate := float64(t.TrainSize) / min(t.TrainDuration, 2*queueTarget).Seconds(); rate <= maxPairRate {
+		return rate
+	}
+	return math.Inf(1)
+}
+
+// observeReply takes the first rate of a transfer from its lookup. The fastest
+// reply counts, because the others may show the uplinks of their senders.
+func (d *downlink) observeReply(now time.Time, timing Timing) {
+	if d.inFlight == 0 && now.Sub(d.lastArrival) > maxQueueDelay {
+		d.hasCurrentPair, d.baseRoundTrips = false, nil
+	}
+	d.markArrival(now, time.Time{})
+	d.observeRoundTrip(timing)
+	rate := min(timing.computePairRate(d.chunkSize), d.rememberedRate)
+	switch {
+	case rate == 0:
+		return
+	case d.inFlight == 0 && !d.hasCurrentPair:
+		d.controller, d.hasCurrentPair, d.isMeasured = newController(d.chunkSize, rate), true, true
+	case d.isStarting:
+		d.rate = max(d.rate, rate)
+	}
+	d.minRate = min(rate, maxPairRate) / maxPairError
+	d.rate = max(d.rate, d.minRate)
+}
+
+// observeRoundTrip measures the link's queue with the peers that have answered
+// before, and subtracts it for new ones. Otherwise each generation of holders of
+// a long download would add its queueTarget to the queue of the previous one.
+func (d *downlink) observeRoundTrip(timing Timing) {
+	if d.baseRoundTrips == nil {
+		d.baseRoundTrips, d.minRoundTrip, d.queueDelay = make(map[uint64]time.Duration), timing.RoundTrip, 0
+	}
+	d.minRoundTrip = min(d.minRoundTrip, timing.RoundTrip)
+	base := d.getBaseRoundTrip(timing)
+	_, isKnown := d.baseRoundTrips[timing.Peer]
+	if isKnown {
+		d.observeQueueDelay(timing.RoundTrip - base)
+	}
+	if isKnown || len(d.baseRoundTrips) < maxTrackedPeers {
+		d.baseRoundTrips[timing.Peer] = base
+	}
+}
+
+func (d *downlink) observeQueueDelay(delay time.Duration) {
+	d.queueDelay = (d.queueDelay + delay) / 2
+}
+
+func (d *downlink) getBaseRoundTrip(timing Timing) time.Duration {
+	if base, isKnown := d.baseRoundTrips[timing.Peer]; isKnown {
+		return min(base, timing.RoundTrip)
+	}
+	return min(max(timing.RoundTrip-d.queueDelay, d.minRoundTrip), timing.RoundTrip)
+}
+
+// markArrival notes a datagram that cannot have reached the link before entryTime.
+func (d *downlink) markArrival(now, entryTime time.Time) {
+	if idleTime := d.getIdleTime(); now.After(idleTime) {
+		d.drainedTime = now.Add(-idleTime.Sub(d.lastArrival))
+	}
+	if entryTime.After(d.drainedTime) {
+		d.drainedTime = entryTime
+	}
+	d.lastArrival = now
+}
+
+// getIdleTime returns when the queue is known to be empty, if nothing more arrives.
+func (d *downlink) getIdleTime() time.Time {
+	return d.lastArrival.Add(d.computeDuration(d.getCreditSize()))
+}
+
+func (d *downlink) observeChunk(now, entryTime time.Time, size int, delay time.Duration) {
+	d.markArrival(now, entryTime)
+	d.observeArrival(now, size, delay)
+	d.rememberedRate = max(d.rememberedRate, d.rate)
+}
+
+func (d *downlink) observeLostChunk(size int) {
+	if d.observeLoss(size) {
+		d.rememberedRate = max(d.rate, maxPairRate/maxPairError)
+	}
+}

@@ -1,0 +1,170 @@
+package transfer
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// Finding a holder takes two round trips, and its first credit a third. That pays
+	// if the transfer still needs recruitRoundTrips round trips for each present holder.
+	recruitRoundTrips = 3
+	// sufficientHolderCount typical uplinks fill any downlink that a wallet has.
+	sufficientHolderCount = 8
+)
+
+// Priority orders the downloads of an Engine. A lower value goes first.
+type Priority uint8
+
+// The priorities.
+const (
+	PriorityInteractive Priority = iota
+	PriorityCache
+	PriorityBulk
+)
+
+// Demand is a download's need for holders.
+type Demand uint8
+
+const (
+	// DemandFirst means that it has no holder.
+	DemandFirst Demand = iota
+	// DemandReplacement means that its holders have stalled or are doubtful.
+	DemandReplacement
+	// DemandMore means that it progresses, but another holder would probably shorten it.
+	DemandMore
+	// DemandNone means that its holders suffice.
+	DemandNone
+)
+
+// Download is the transfer of one payload. Create it with only Priority set.
+type Download struct {
+	Priority Priority
+
+	sequence uint64
+	holders  []*Holder
+	// layouts outlive their holders, so that a later holder continues where they stopped.
+	layouts []*layout
+	demand  Demand
+	// advanceTime is when the engine last made decisions, and deadline when it must next.
+	advanceTime, deadline time.Time
+	// provenCount holders have delivered a segment, and the others have failed falseCount times.
+	provenCount, falseCount int
+	isClosed                bool
+}
+
+// layout is the payload as one group of holders has announced it. Honest
+// holders differ only if their compressors do.
+type layout struct {
+	id        content.ID
+	announced wire.PayloadLayout
+	parts     []part
+	holders   []*Holder
+	// No part before firstUnassigned is unassigned.
+	firstUnassigned int
+	grantedSize     int
+	startTime       time.Time
+}
+
+// part is the manifest or a segment.
+type part struct {
+	span
+	// assignee is the holder that is asked for it, or nil.
+	assignee *Holder
+	// suppliers have sent all of it, and await its verification.
+	suppliers  []*Holder
+	isVerified bool
+}
+
+func (p *part) isUnassigned() bool {
+	return p.assignee == nil && len(p.suppliers) == 0 && !p.isVerified
+}
+
+func (p *part) unassign() {
+	if p.assignee != nil {
+		p.assignee.assignedSize -= p.getSize()
+		p.assignee.unrequested.removeSpan(p.span)
+		p.assignee = nil
+	}
+}
+
+// getYield returns by how much the download shortens the downlink's queueTarget.
+// A range download lasts, and so leaves most of a short buffer to the device's other traffic.
+func (d *Download) getYield() time.Duration {
+	if d.Priority == PriorityBulk {
+		return queueTarget / 3
+	}
+	return 0
+}
+
+func (d *Download) findLayout(id content.ID, announced wire.PayloadLayout) *layout {
+	for _, known := range d.layouts {
+		if known.id == id && known.announced.HasSameParts(announced) {
+			return known
+		}
+	}
+	added, offset := &layout{id: id, announced: announced, parts: make([]part, len(announced.PartSizes))}, 0
+	for index, size := range announced.PartSizes {
+		added.parts[index] = part{span: span{offset, offset + int(size)}, isVerified: size == 0}
+		offset += int(size)
+	}
+	d.layouts = append(d.layouts, added)
+	return added
+}
+
+func (l *layout) getSize() int { return l.parts[len(l.parts)-1].end }
+
+// splitSpan yields the index of each part that overlaps whole, and the overlap.
+func (l *layout) splitSpan(whole span) iter.Seq2[int, span] {
+	return func(yield func(int, span) bool) {
+		index, _ := slices.BinarySearchFunc(l.parts, whole.start+1, func(candidate part, end int) int { return candidate.end - end })
+		for index < len(l.parts) && l.parts[index].start < whole.end && yield(index, l.parts[index].intersect(whole)) {
+			index++
+		}
+	}
+}
+
+func (l *layout) countReliableHolders() (count int) {
+	for _, holder := range l.holders {
+		if holder.isReliable() {
+			count++
+		}
+	}
+	return count
+}
+
+// computeDemand returns the need of the layout that is closest to completion.
+func (d *Download) computeDemand(downlinkRate float64) Demand {
+	demand := DemandFirst
+	for _, candidate := range d.layouts {
+		if len(candidate.holders) > 0 {
+			demand = max(demand, candidate.computeDemand(downlinkRate, d.provenCount > 0))
+		}
+	}
+	return demand
+}
+
+// computeDemand counts no number of holders as sufficient until isProven, because all may have announced an endless segment.
+func (l *layout) computeDemand(downlinkRate float64, isProven bool) Demand {
+	var rate float64
+	var latencySum time.Duration
+	for _, holder := range l.holders {
+		if holder.isReliable() {
+			rate, latencySum = rate+holder.rate, latencySum+holder.roundTrip.base+maxReplyDelay
+		}
+	}
+	switch {
+	case rate == 0:
+		return DemandReplacement
+	case isProven && l.countReliableHolders() >= sufficientHolderCount:
+		return DemandNone
+	case float64(l.getSize()-l.grantedSize) > min(rate, downlinkRate)*recruitRoundTrips*latencySum.Seconds():
+		return DemandMore
+	default:
+		return DemandNone
+	}
+}

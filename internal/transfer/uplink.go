@@ -1,0 +1,30 @@
+package transfer
+
+import "cmp"
+
+// assumedUplinkRate is that of a typical volunteer.
+const assumedUplinkRate = 20 * bytesPerMegabit
+
+// uplink is the state of one peer's link, which all downloads from that peer share.
+type uplink struct {
+	controller
+	peer        uint64
+	holderCount int
+}
+
+func (e *Engine) acquireUplink(timing Timing) *uplink {
+	shared := e.uplinks[timing.Peer]
+	if shared == nil {
+		rate := min(cmp.Or(timing.computePairRate(e.chunkSize), assumedUplinkRate), assumedUplinkRate)
+		shared = &uplink{controller: newController(e.chunkSize, rate), peer: timing.Peer}
+		e.uplinks[timing.Peer] = shared
+	}
+	shared.holderCount++
+	return shared
+}
+
+func (e *Engine) releaseUplink(shared *uplink) {
+	if shared.holderCount--; shared.holderCount == 0 {
+		delete(e.uplinks, shared.peer)
+	}
+}
