@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"runtime/pprof"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,6 +51,10 @@ check command judges them. Ctrl-C completes the requests in flight.`,
 	// This lowers the p99 by about 10 ms on a saturated host, and is off because it adds a
 	// fifth to the client's CPU. Use it to measure latency alone. See journal/cpu-per-fetch.md.
 	flags.BoolVar(&f.usesAllThreads, "all-threads", false, "run on a thread for each core, even when fewer keep up")
+	flags.StringVar(&f.factory.ClientType, "client-type", "",
+		"`TYPE` of all clients: "+strings.Join(replay.ClientTypes, ", ")+" (default: a mix on the field link, and native on others)")
+	flags.StringVar(&f.factory.SDKBundle, "sdk-bundle", "sdk/js/dist/nuvola.min.js", "`FILE` of the SDK for chromium and firefox")
+	flags.IntVar(&f.factory.BrowserProcessCount, "browser-processes", 5, "run `N` chromium or firefox processes, each with one client at a time")
 	addFaultFlag(command, &f.config.FaultAt)
 	addLinkFlag(command, &f.factory.Link)
 	cli.RequireFlags(command, "trace", "history")
@@ -69,6 +75,12 @@ func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, e
 	if config.Timeout <= 0 {
 		return report, cli.NewUsageError("--timeout %s must be positive", config.Timeout)
 	}
+	if f.factory.ClientType != "" && !slices.Contains(replay.ClientTypes, f.factory.ClientType) {
+		return report, cli.NewUsageError("--client-type %q is not one of %s", f.factory.ClientType, strings.Join(replay.ClientTypes, ", "))
+	}
+	if f.factory.BrowserProcessCount < 1 {
+		return report, cli.NewUsageError("--browser-processes %d must be positive", f.factory.BrowserProcessCount)
+	}
 	if isSameFile(f.traceFile, f.historyFile) {
 		return report, cli.NewUsageError("--history %s would overwrite the trace", f.historyFile)
 	}
@@ -79,6 +91,11 @@ func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, e
 		return report, err
 	}
 	defer config.Oracle.Close()
+	f.factory.NetworkFile, config.NewClient = f.network.GetPath(), f.factory.NewClient
+	defer func() { err = errors.Join(err, f.factory.Close()) }()
+	if err := f.factory.Start(); err != nil {
+		return report, err
+	}
 	if err := replay.ReserveHeap(command.Context(), config); err != nil {
 		return report, err
 	}
@@ -100,8 +117,6 @@ func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, e
 	if err != nil {
 		return report, err
 	}
-	f.factory.NetworkFile = f.network.GetPath()
-	config.NewClient = func(value int64) (replay.Client, error) { return f.factory.NewClient(value) }
 	config.History, config.Progress = historyFile, command.ErrOrStderr()
 	report, err = replay.Run(command.Context(), config)
 	return report, errors.Join(err, historyFile.Close())

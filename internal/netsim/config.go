@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,6 +64,29 @@ type RateChange struct {
 // ShapesIngress reports whether Host.Receive can delay or drop a packet that fits the MTU.
 func (c Config) ShapesIngress() bool {
 	return c.Downlink != 0 || c.AccessRTT != 0 || c.AccessLossPercent != 0 || c.ReorderPercent != 0
+}
+
+// GetPath returns the link of a host in a data center at the other end of c's path.
+func (c Config) GetPath() Config {
+	return Config{RTT: c.RTT, Jitter: c.Jitter, LossPercent: c.LossPercent, HasRegions: c.HasRegions, MTU: c.MTU, Burst: c.Burst}
+}
+
+// GetLocalRoundTrip returns the round-trip time of the path inside one region.
+func (c Config) GetLocalRoundTrip() time.Duration { return c.getRoundTrip(netip.Addr{}, netip.Addr{}) }
+
+func (c Config) getRoundTrip(from, to netip.Addr) time.Duration {
+	if !c.HasRegions {
+		return c.RTT
+	}
+	return c.RTT + GetRegion(from).GetRoundTrip(GetRegion(to))
+}
+
+// ComputeDownloadTime returns the time for which byteCount bytes occupy the downlink.
+func (c Config) ComputeDownloadTime(byteCount int64) time.Duration {
+	if c.Downlink == 0 {
+		return 0
+	}
+	return time.Duration(byteCount) * time.Second / time.Duration(c.Downlink)
 }
 
 // parameter binds a name in the text form to a field of a Config.

@@ -73,7 +73,7 @@ type Host struct {
 
 // flow describes the last packet to one destination.
 type flow struct {
-	sentAt, jitter, arrivesAt time.Duration
+	sentAt, pathDelay, arrivesAt time.Duration
 }
 
 // NewHost returns an idle link whose loss, jitter and reordering are drawn from seed.
@@ -105,13 +105,10 @@ func (h *Host) Send(now time.Duration, size int, from netip.Addr, to netip.AddrP
 		h.pruneFlows(now)
 	}
 	if !isKnown || current.sentAt != now {
-		current.sentAt, current.jitter = now, time.Duration(h.random.Int64N(int64(h.config.Jitter/2)+1))
+		jitter := time.Duration(h.random.Int64N(int64(h.config.Jitter/2) + 1))
+		current.sentAt, current.pathDelay = now, h.config.getRoundTrip(from, to.Addr())/2+jitter
 	}
-	roundTrip := h.config.RTT
-	if h.config.HasRegions {
-		roundTrip += GetRegion(from).GetRoundTrip(GetRegion(to.Addr()))
-	}
-	current.arrivesAt = max(current.arrivesAt, leavesAt+roundTrip/2+current.jitter)
+	current.arrivesAt = max(current.arrivesAt, leavesAt+current.pathDelay)
 	h.flows[to] = current
 	return current.arrivesAt + h.drawReorderDelay(), true
 }

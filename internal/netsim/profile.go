@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
-// Mbit is 1 Mbit/s in bytes per second.
-const Mbit = 1_000_000 / 8
+const (
+	// Mbit is 1 Mbit/s in bytes per second.
+	Mbit = 1_000_000 / 8
+	// StableUplink is that of the seeds and entry nodes of the field profile.
+	StableUplink = 100 * Mbit
+)
 
 var (
 	// Reference is a volunteer's link, with one round-trip time to every peer.

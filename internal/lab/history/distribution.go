@@ -48,12 +48,22 @@ type Statistics struct {
 	FailureCount         int       `json:"failure_count"`
 	NotYetAvailableCount int       `json:"not_yet_available_count"`
 	LatencyMs            Quantiles `json:"latency_ms"`
+	// FloorMs and InboundRatio cover the entries that have a floor.
+	FloorMs Quantiles `json:"floor_ms,omitzero"`
+	// InboundRatio is the inbound bytes per verified byte of the pieces over
+	// inboundPieceSize, failed ones included, or 0 if there are none.
+	InboundRatio Value `json:"inbound_bytes_per_verified_byte,omitempty"`
 }
+
+// inboundPieceSize is the size above which replies other than the payload should
+// be a small part of what crosses a client's downlink.
+const inboundPieceSize = 50_000
 
 // Distribution accumulates Statistics. A failure is infinitely slow.
 type Distribution struct {
-	statistics Statistics
-	latencies  []float64
+	statistics                  Statistics
+	latencies, floors           []float64
+	inboundBytes, verifiedBytes uint64
 }
 
 // Add counts one request.
@@ -67,10 +77,19 @@ func (d *Distribution) Add(entry Entry) {
 		entry.LatencyMs = math.Inf(1)
 	}
 	d.latencies = append(d.latencies, entry.LatencyMs)
+	if entry.FloorMs > 0 {
+		d.floors = append(d.floors, entry.FloorMs)
+	}
+	if entry.InboundBytes > 0 && entry.GetPieceBytes() > inboundPieceSize {
+		d.inboundBytes, d.verifiedBytes = d.inboundBytes+entry.InboundBytes, d.verifiedBytes+entry.VerifiedBytes
+	}
 }
 
 // ComputeStatistics describes the requests added so far.
 func (d *Distribution) ComputeStatistics() Statistics {
-	d.statistics.LatencyMs = ComputeQuantiles(d.latencies)
+	d.statistics.LatencyMs, d.statistics.FloorMs = ComputeQuantiles(d.latencies), ComputeQuantiles(d.floors)
+	if d.inboundBytes > 0 {
+		d.statistics.InboundRatio = Value(d.inboundBytes) / Value(d.verifiedBytes)
+	}
 	return d.statistics
 }

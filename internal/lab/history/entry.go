@@ -31,6 +31,7 @@ const (
 // Entry is one line of a history. Request.Number is always set.
 type Entry struct {
 	workload.Request
+	Profile
 	// BlockAgeMs is the block's age at AtMs, or nil if it did not exist.
 	BlockAgeMs *float64 `json:"block_age_ms"`
 	// LatencyMs counts from AtMs, so it includes LagMs.
@@ -53,7 +54,17 @@ type Entry struct {
 	VerifiedBytes uint64 `json:"verified_bytes"`
 	// TransferredBytes is what the client sent and received for the request.
 	TransferredBytes uint64 `json:"transferred_bytes"`
+	// InboundBytes is what reached the client's downlink, before its queue dropped any.
+	// It and FloorMs are set only behind a downlink or an access network.
+	InboundBytes uint64 `json:"inbound_bytes,omitempty"`
+	// FloorMs is the computed latency without loss, failure or distant nodes.
+	FloorMs float64 `json:"floor_ms,omitempty"`
+	// MissedBytes is the size of the source's piece, if the outcome is Unavailable.
+	MissedBytes uint64 `json:"missed_bytes,omitempty"`
 }
+
+// GetPieceBytes returns the size of the piece that the client got or failed to get.
+func (e Entry) GetPieceBytes() uint64 { return e.VerifiedBytes + e.MissedBytes }
 
 // Validate reports the first invalid field.
 func (e Entry) Validate() error {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,7 +56,7 @@ var Subclasses = []Subset{
 func ListClasses() []Subset {
 	isOverall := func(e Entry) bool { return !e.IsWarmUp && e.IsBelowTip() }
 	classes := []Subset{{ClassOverall, isOverall}}
-	for _, subclass := range Subclasses {
+	for _, subclass := range slices.Concat(Subclasses, listProfileClasses()) {
 		classes = append(classes, Subset{subclass.Name, func(e Entry) bool { return isOverall(e) && subclass.Contains(e) }})
 	}
 	return append(classes,
@@ -133,9 +134,12 @@ func (s *Summarizer) Add(entry Entry) {
 		s.transferredBytes += entry.TransferredBytes
 		s.verifiedBytes += entry.VerifiedBytes
 	}
-	for phaseIndex, phase := range s.phases {
-		for classIndex, class := range s.classes {
-			if phase.Contains(entry) && class.Contains(entry) {
+	for classIndex, class := range s.classes {
+		if !class.Contains(entry) {
+			continue
+		}
+		for phaseIndex, phase := range s.phases {
+			if phase.Contains(entry) {
 				s.distributions[phaseIndex][classIndex].Add(entry)
 			}
 		}
@@ -174,10 +178,21 @@ func (s Summary) FormatTable() string {
 	for _, row := range s.Rows {
 		if row.Phase != phase {
 			phase = row.Phase
-			fmt.Fprintf(&text, "%-20s %9s %8s %8s %9s %8s\n", phase, "requests", "p50 ms", "p99 ms", "failures", "not yet")
+			fmt.Fprintf(&text, "%-20s %9s %8s %8s %9s %8s", phase, "requests", "p50 ms", "p99 ms", "failures", "not yet")
+			if row.FloorMs.Max > 0 {
+				fmt.Fprintf(&text, " %10s %10s %13s", "floor p50", "floor p99", "inbound/byte")
+			}
+			text.WriteString("\n")
 		}
-		fmt.Fprintf(&text, "  %-18s %9d %8.1f %8.1f %9d %8d\n",
+		fmt.Fprintf(&text, "  %-18s %9d %8.1f %8.1f %9d %8d",
 			row.Class, row.RequestCount, row.LatencyMs.P50, row.LatencyMs.P99, row.FailureCount, row.NotYetAvailableCount)
+		if row.FloorMs.Max > 0 {
+			fmt.Fprintf(&text, " %10.0f %10.0f", row.FloorMs.P50, row.FloorMs.P99)
+		}
+		if row.InboundRatio > 0 {
+			fmt.Fprintf(&text, " %13.2f", row.InboundRatio)
+		}
+		text.WriteString("\n")
 	}
 	fmt.Fprintf(&text, "rejected replies: %d\n", s.RejectedCount)
 	if s.BytesPerVerifiedByte > 0 {

@@ -26,11 +26,11 @@ func TestSummarySeparatesPhasesAndCountsFailuresAsInfinite(t *testing.T) {
 
 	infinity := Value(math.Inf(1))
 	for _, expected := range []Row{
-		{PhaseBeforeFault, ClassOverall, Statistics{100, 0, 0, Quantiles{50, 99, 100}}},
-		{PhaseAll, ClassOverall, Statistics{102, 2, 1, Quantiles{51, infinity, infinity}}},
-		{PhaseAfterFault, ClassTip, Statistics{2, 1, 1, Quantiles{7, infinity, infinity}}},
-		{PhaseEarlyFault, ClassOverall, Statistics{1, 1, 1, Quantiles{infinity, infinity, infinity}}},
-		{PhaseAll, "old block", Statistics{1, 1, 0, Quantiles{infinity, infinity, infinity}}},
+		{PhaseBeforeFault, ClassOverall, Statistics{100, 0, 0, Quantiles{50, 99, 100}, Quantiles{}, 0}},
+		{PhaseAll, ClassOverall, Statistics{102, 2, 1, Quantiles{51, infinity, infinity}, Quantiles{}, 0}},
+		{PhaseAfterFault, ClassTip, Statistics{2, 1, 1, Quantiles{7, infinity, infinity}, Quantiles{}, 0}},
+		{PhaseEarlyFault, ClassOverall, Statistics{1, 1, 1, Quantiles{infinity, infinity, infinity}, Quantiles{}, 0}},
+		{PhaseAll, "old block", Statistics{1, 1, 0, Quantiles{infinity, infinity, infinity}, Quantiles{}, 0}},
 	} {
 		if actual := summary.GetStatistics(expected.Phase, expected.Class); actual != expected.Statistics {
 			t.Errorf("statistics are %+v, expected %+v", actual, expected)
@@ -56,5 +56,26 @@ func TestBytesPerVerifiedByteIgnoresSmallPieces(t *testing.T) {
 	summarizer.Add(Entry{VerifiedBytes: 40000, TransferredBytes: 50000})
 	if ratio := summarizer.ComputeSummary().BytesPerVerifiedByte; ratio != 1.25 {
 		t.Errorf("ratio is %g, expected 1.25", ratio)
+	}
+}
+
+func TestFieldClassesCountFailedPiecesAndBlockedClients(t *testing.T) {
+	summarizer := NewSummarizer(0)
+	for clientType, entry := range map[string]Entry{
+		TypeNative:     {Outcome: OK, VerifiedBytes: 100_000, InboundBytes: 110_000},
+		TypeUDPBlocked: {Outcome: Unavailable, MissedBytes: 100_000, InboundBytes: 40_000},
+		TypeBrowser:    {Outcome: OK, VerifiedBytes: 50_000, InboundBytes: 900_000},
+	} {
+		entry.Profile, entry.BlockAgeMs, entry.FloorMs = Profile{ClientType: clientType, LinkClass: "weak"}, new(1e6), 360
+		summarizer.Add(entry)
+	}
+	for class, expected := range map[string][4]Value{
+		"all weak": {3, 1, 360, 1.5}, "native weak": {2, 1, 360, 1.5}, "with UDP weak": {1, 0, 360, 1.1},
+		"open page weak": {1, 0, 360, 0}, "new page weak": {}, "all wifi": {},
+	} {
+		row := summarizer.ComputeSummary().GetStatistics(PhaseAll, class)
+		if actual := [4]Value{Value(row.RequestCount), Value(row.FailureCount), row.FloorMs.P50, row.InboundRatio}; actual != expected {
+			t.Errorf("%s has requests, failures, floor and ratio %v, expected %v", class, actual, expected)
+		}
 	}
 }

@@ -13,13 +13,14 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
 )
 
 // trailingReplyWindow is how long after a fetch the client's traffic still
 // counts toward it. Replies to hedged requests arrive within one round trip
-// plus a full uplink queue.
+// plus a full uplink queue. A phone's link takes link.LingerTime instead.
 const trailingReplyWindow = 400 * time.Millisecond
 
 // query is a request resolved against the source.
@@ -38,7 +39,12 @@ func (r *replayer) runRequest(ctx context.Context, current *clientState, entry *
 	if err = r.fetchAndCompare(ctx, fetcher, entry); err != nil {
 		err = fmt.Errorf("read the source for the request at %g ms: %w", entry.AtMs, err)
 	}
-	time.Sleep(trailingReplyWindow)
+	if shaped := findShapedDevice(fetcher); shaped != nil {
+		entry.Profile, entry.FloorMs = shaped.Profile, workload.ToMilliseconds(shaped.computeFloor(entry))
+		time.Sleep(link.LingerTime)
+	} else {
+		time.Sleep(trailingReplyWindow)
+	}
 	if err := errors.Join(err, current.finishRequest(entry)); err != nil {
 		return err
 	}
@@ -95,6 +101,7 @@ func (r *replayer) fetchAndCompare(ctx context.Context, fetcher Client, entry *h
 	}
 	piece := r.fetchPiece(ctx, fetcher, q, entry)
 	if piece == nil {
+		r.measureMissedPiece(ctx, q, entry)
 		return nil
 	}
 	repliedAt := time.Now()
@@ -109,6 +116,19 @@ func (r *replayer) fetchAndCompare(ctx context.Context, fetcher Client, entry *h
 		q.judgeAnswer(entry, piece, slices.Compact([]string{requestDigest, replyDigest}), isFinalAtReply)
 	})
 	return err
+}
+
+// measureMissedPiece lets the figures by piece size include failed requests.
+func (r *replayer) measureMissedPiece(ctx context.Context, q query, entry *history.Entry) {
+	if entry.Outcome != history.Unavailable || entry.IsNonexistent() {
+		return
+	}
+	r.comparisons.measure(func() {
+		// A reorganization can have removed the block.
+		if piece, err := r.Oracle.ReadPiece(ctx, q.Kind, q.number, q.scheduledAt); err == nil {
+			entry.MissedBytes = oracle.CountBytes(piece.Block)
+		}
+	})
 }
 
 // fetchPiece is the timed path. It returns nil, and sets the outcome, if the

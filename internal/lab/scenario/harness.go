@@ -57,6 +57,8 @@ type Harness struct {
 	faultMutex   sync.Mutex
 	processMutex sync.Mutex
 	processes    []*Process
+	// stableNodes are exempt from churn. They are set before the load starts.
+	stableNodes []*Process
 
 	// counterMutex guards counters, the last reading of each node process.
 	counterMutex sync.Mutex

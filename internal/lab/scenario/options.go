@@ -136,7 +136,7 @@ func ApplyLink(options *devnet.Options, config netsim.Config) {
 	AddArguments(options, func(role string, _ int) []string {
 		roleConfig := config
 		if role != devnet.RoleNode {
-			roleConfig.Uplink, roleConfig.Downlink, roleConfig.IsField = 0, 0, false
+			roleConfig = config.GetPath()
 		}
 		return []string{"--link", roleConfig.String()}
 	})

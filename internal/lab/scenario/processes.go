@@ -201,11 +201,7 @@ func (h *Harness) RefreshBootnodes() {
 		nodes := h.PickNodes(1)
 		config.Bootnodes = config.Bootnodes[:min(len(config.Bootnodes), len(nodes))]
 		for index := range config.Bootnodes {
-			var status node.Status
-			if err := devnet.FetchStatus(ctx, nodes[index].StatusURL(), &status); err != nil {
-				return err
-			}
-			if config.Bootnodes[index], err = network.ParseBootnode(status.Identity); err != nil {
+			if config.Bootnodes[index], err = fetchIdentity(ctx, nodes[index]); err != nil {
 				return err
 			}
 		}
@@ -213,12 +209,21 @@ func (h *Harness) RefreshBootnodes() {
 	})
 }
 
+func fetchIdentity(ctx context.Context, p *Process) (network.Bootnode, error) {
+	var status node.Status
+	if err := devnet.FetchStatus(ctx, p.StatusURL(), &status); err != nil {
+		return network.Bootnode{}, err
+	}
+	return network.ParseBootnode(status.Identity)
+}
+
 // churnContinuously replaces random nodes with empty ones, at even intervals.
 func (h *Harness) churnContinuously() {
 	random := rand.New(rand.NewPCG(h.Options.Source.Seed, 2))
 	interval := time.Duration(min(float64(time.Hour)/(h.Options.Churn*float64(h.Options.NodeCount)), math.MaxInt64/2))
 	for next := time.Now().Add(interval / 2); timing.Sleep(h.backgroundContext, time.Until(next)); next = next.Add(interval) {
-		if nodes := h.ListLive(devnet.RoleNode); len(nodes) > 0 {
+		nodes := slices.DeleteFunc(h.ListLive(devnet.RoleNode), func(p *Process) bool { return slices.Contains(h.stableNodes, p) })
+		if len(nodes) > 0 {
 			h.KillProcesses([]*Process{nodes[random.IntN(len(nodes))]})
 			h.AddNodes(1)
 		}

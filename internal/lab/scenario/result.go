@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"strings"
+	"text/tabwriter"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/check"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
@@ -51,6 +52,27 @@ func (h *Harness) Require(name string, value float64, bound Bound) {
 		Measurement{Name: name, Value: history.Value(value), Required: bound.description, IsMissed: !bound.isSatisfied(value)})
 }
 
+// Table is a row of headings, followed by rows of formatted values.
+type Table [][]string
+
+// AddRow appends the cells that tabs separate in format.
+func (t *Table) AddRow(format string, arguments ...any) {
+	*t = append(*t, strings.Split(fmt.Sprintf(format, arguments...), "\t"))
+}
+
+func (t Table) formatText() string {
+	var text strings.Builder
+	writer := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, row := range t {
+		fmt.Fprintln(writer, strings.Join(row, "\t"))
+	}
+	_ = writer.Flush() // A strings.Builder accepts every write.
+	return text.String()
+}
+
+// ReportTable adds a table to the result.
+func (h *Harness) ReportTable(table Table) { h.result.Tables = append(h.result.Tables, table) }
+
 // Result describes a completed run.
 type Result struct {
 	Scenario  string        `json:"scenario"`
@@ -62,6 +84,7 @@ type Result struct {
 	NodeCPUMs history.Value `json:"node_cpu_ms_per_fetch"`
 	// UploadKbit is the distribution of the nodes' mean upload during the load.
 	UploadKbit   history.Quantiles `json:"node_upload_kbit_per_second"`
+	Tables       []Table           `json:"tables,omitempty"`
 	Measurements []Measurement     `json:"measurements"`
 	Verdicts     check.Verdicts    `json:"promises"`
 	// Misses names the violated promises and the missed requirements.
@@ -87,6 +110,9 @@ func (r Result) FormatReport() string {
 	text.WriteString(r.Load.FormatTable())
 	fmt.Fprintf(&text, "node CPU per fetch: %.3f ms\n", r.NodeCPUMs)
 	fmt.Fprintf(&text, "volunteer upload: p50 %.0f kbit/s, p99 %.0f kbit/s, max %.0f kbit/s\n\n", r.UploadKbit.P50, r.UploadKbit.P99, r.UploadKbit.Max)
+	for _, table := range r.Tables {
+		fmt.Fprintln(&text, table.formatText())
+	}
 	for _, measurement := range r.Measurements {
 		fmt.Fprintf(&text, "%s: %.5g", measurement.Name, measurement.Value)
 		if measurement.Required != "" {

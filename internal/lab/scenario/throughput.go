@@ -126,7 +126,7 @@ var rangeScenario = Scenario{
 
 // downloadRange hashes each block as it arrives, and compares afterwards.
 func (h *Harness) downloadRange(ctx context.Context) error {
-	downloader, err := (&replay.Factory{NetworkFile: h.networkFile, Link: h.Options.Link}).NewClient(0)
+	downloader, err := (&replay.Factory{NetworkFile: h.networkFile, Link: h.Options.Link}).NewWallet(0)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,84 @@
+// Package gatewayclient sends requests to the gateways of nodes, whose protocol
+// package gateway documents. It ranks and hedges peers as the TypeScript SDK
+// does, and leaves verification to its caller. It does not import QUIC, so a
+// caller that wants WebTransport adds its own Connection to a Pool.
+//
+// A Pool is safe for concurrent use, and runs no goroutine or timer while idle.
+package gatewayclient
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+const (
+	// MaxControlSize bounds a response without a payload: a header, a checkpoint or a list of nodes.
+	MaxControlSize = 64 << 10
+
+	replyContentType = "application/vnd.nuvola.reply"
+	listContentType  = "application/json"
+)
+
+// Request asks for one resource.
+type Request struct {
+	Path      string
+	SizeLimit int64
+	// OnProgress, if set, receives the size of each part of the response body.
+	OnProgress func(byteCount int)
+}
+
+// Response is a gateway's unverified answer.
+type Response struct {
+	Status int
+	Body   []byte
+}
+
+// Connection is the channel to one gateway.
+type Connection interface {
+	SendRequest(context.Context, Request) (Response, error)
+}
+
+// ReadBody reads the body of the response to r, within r.SizeLimit.
+func (r Request) ReadBody(reader io.Reader) ([]byte, error) {
+	if r.OnProgress != nil {
+		reader = io.TeeReader(reader, progressWriter(r.OnProgress))
+	}
+	body, err := io.ReadAll(io.LimitReader(reader, r.SizeLimit+1))
+	if int64(len(body)) > r.SizeLimit {
+		return nil, fmt.Errorf("response exceeds the limit of %d bytes", r.SizeLimit)
+	}
+	return body, err
+}
+
+type progressWriter func(byteCount int)
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	w(len(data))
+	return len(data), nil
+}
+
+type httpConnection struct {
+	client *http.Client
+	url    string
+}
+
+func (c httpConnection) SendRequest(ctx context.Context, request Request) (Response, error) {
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+request.Path, nil)
+	if err != nil {
+		return Response{}, err
+	}
+	response, err := c.client.Do(httpRequest)
+	if err != nil {
+		return Response{}, err
+	}
+	defer response.Body.Close()
+	// The error page of a proxy or captive portal is a failure, not a forgery.
+	contentType := response.Header.Get("Content-Type")
+	if contentType != replyContentType && (contentType != listContentType || response.StatusCode != http.StatusOK) {
+		return Response{}, fmt.Errorf("status %d without a gateway response", response.StatusCode)
+	}
+	body, err := request.ReadBody(response.Body)
+	return Response{response.StatusCode, body}, err
+}

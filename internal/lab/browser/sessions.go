@@ -1,0 +1,137 @@
+package browser
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"github.com/nuvola-mesh/nuvola/internal/gateway"
+	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+)
+
+// These are the constants of sdk/js/src/mesh/pool.ts, which gives their reasons.
+const (
+	sessionCount            = 3
+	maxFailureCount         = 3
+	discoveryTimeout        = 2 * time.Second
+	discoveryInterval       = 5 * time.Second
+	handshakePenalty        = 5 * time.Minute
+	maxFailedHandshakeCount = 4
+)
+
+// sessionSet keeps WebTransport sessions in a pool.
+type sessionSet struct {
+	pool      *gatewayclient.Pool
+	transport *quic.Transport
+	lifetime  context.Context
+	cancel    context.CancelFunc
+	tasks     sync.WaitGroup
+
+	mutex sync.Mutex
+	// sessions has a nil value during a handshake.
+	sessions              map[netip.AddrPort]*gatewayclient.Peer
+	nextDiscoveryTimes    map[*gatewayclient.Peer]time.Time
+	handshakeFailureTimes []time.Time
+	openingCount          int
+}
+
+func newSessionSet(pool *gatewayclient.Pool, socket transport.Socket) *sessionSet {
+	s := &sessionSet{
+		pool: pool, transport: &quic.Transport{Conn: newPacketConn(socket)},
+		sessions: map[netip.AddrPort]*gatewayclient.Peer{}, nextDiscoveryTimes: map[*gatewayclient.Peer]time.Time{},
+	}
+	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// openMissing starts to open the missing sessions, each through another referrer.
+func (s *sessionSet) openMissing() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now, missingCount := time.Now(), sessionCount
+	for _, peer := range s.sessions {
+		if peer != nil && s.pool.GetFailureCount(peer) < maxFailureCount {
+			missingCount--
+		}
+	}
+	s.handshakeFailureTimes = slices.DeleteFunc(s.handshakeFailureTimes, func(failedAt time.Time) bool { return now.Sub(failedAt) >= handshakePenalty })
+	allowedCount := min(missingCount, maxFailedHandshakeCount-len(s.handshakeFailureTimes))
+	for _, referrer := range s.pool.RankPeers() {
+		if s.openingCount < allowedCount && !now.Before(s.nextDiscoveryTimes[referrer]) {
+			s.nextDiscoveryTimes[referrer] = now.Add(discoveryInterval)
+			s.openingCount++
+			s.tasks.Go(func() {
+				s.openSession(referrer)
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				s.openingCount--
+			})
+		}
+	}
+}
+
+func (s *sessionSet) openSession(referrer *gatewayclient.Peer) {
+	referrals, err := s.fetchReferrals(referrer)
+	if err != nil {
+		s.pool.RecordFailure(referrer)
+		return
+	}
+	referral, isReserved := s.reserveReferral(referrals)
+	if !isReserved {
+		return
+	}
+	opened, err := dialSession(s.lifetime, s.transport, referral)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil {
+		delete(s.sessions, referral.Address)
+		s.handshakeFailureTimes = append(s.handshakeFailureTimes, time.Now())
+		s.nextDiscoveryTimes[referrer] = time.Now().Add(handshakePenalty)
+		return
+	}
+	s.sessions[referral.Address] = s.pool.AddSession("https://"+referral.Address.String(), opened)
+	s.tasks.Go(func() {
+		opened.waitAndClose(s.lifetime)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.pool.RemoveSession(s.sessions[referral.Address])
+		delete(s.sessions, referral.Address)
+	})
+}
+
+func (s *sessionSet) fetchReferrals(referrer *gatewayclient.Peer) (referrals []gateway.Peer, err error) {
+	ctx, cancel := context.WithTimeout(s.lifetime, discoveryTimeout)
+	defer cancel()
+	response, err := referrer.SendRequest(ctx, gatewayclient.Request{Path: "/v1/peers", SizeLimit: gatewayclient.MaxControlSize})
+	if err == nil {
+		err = json.Unmarshal(response.Body, &referrals)
+	}
+	return referrals, err
+}
+
+// reserveReferral picks a random node that has no session yet.
+func (s *sessionSet) reserveReferral(referrals []gateway.Peer) (referral gateway.Peer, isReserved bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, index := range rand.Perm(len(referrals)) {
+		if _, exists := s.sessions[referrals[index].Address]; !exists {
+			s.sessions[referrals[index].Address] = nil
+			return referrals[index], true
+		}
+	}
+	return referral, false
+}
+
+func (s *sessionSet) close() error {
+	s.cancel()
+	s.tasks.Wait()
+	// The transport ends when its read fails.
+	return s.transport.Conn.Close()
+}

@@ -1,0 +1,132 @@
+package replay
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/kernelnet"
+	"github.com/nuvola-mesh/nuvola/internal/lab/link"
+	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+)
+
+const (
+	// In the field profile, browserShare of the clients are browsers, and udpBlockedShare of the others have no UDP.
+	browserShare, udpBlockedShare = 0.3, 0.05
+	// hostsPerSubnet is a whole number of cycles of the regions.
+	hostsPerSubnet = 240
+)
+
+// device is the machine and the link of one client.
+type device struct {
+	history.Profile
+	kernelnet.Attachment
+	linkConfig  netsim.Config
+	clockOffset time.Duration
+	// host and httpClient are nil unless the factory has entry proxies.
+	host       *kernelnet.Host
+	httpClient *http.Client
+}
+
+// drawDevice gives a device on a link with regions its own address, if isOnLoopback.
+func drawDevice(random *rand.Rand, config netsim.Config, clientType string, isOnLoopback bool) *device {
+	d := &device{Profile: history.Profile{ClientType: clientType}}
+	seed := random.Uint64()
+	d.linkConfig, d.LinkClass = config.DrawClientLink(random)
+	d.Link = link.New(d.linkConfig, seed)
+	if config.HasRegions && isOnLoopback {
+		// No devnet uses 127.255.0.0/16.
+		d.PublicAddress = netip.AddrFrom4([4]byte{127, 255, byte(random.Uint32()), byte(1 + random.IntN(hostsPerSubnet))})
+		d.Region = string(netsim.GetRegion(d.PublicAddress))
+	}
+	if clientType == "" && config.IsField {
+		d.ClientType = drawClientType(random)
+	}
+	d.QueueMs = d.linkConfig.Queue.Milliseconds()
+	return d
+}
+
+func drawClientType(random *rand.Rand) string {
+	if random.Float64() < browserShare {
+		return history.TypeBrowser
+	}
+	if random.Float64() < udpBlockedShare {
+		return history.TypeUDPBlocked
+	}
+	return history.TypeNative
+}
+
+// wrapSocket moves a wildcard socket to the device's address, and behind its link.
+func (d *device) wrapSocket(socket transport.Socket) transport.Socket {
+	if d.PublicAddress.IsValid() {
+		// Where only 127.0.0.1 exists, as on macOS, all clients and nodes are in one region.
+		if bound, err := transport.OpenSocket(netip.AddrPortFrom(d.PublicAddress, 0), nil); err == nil {
+			_ = socket.Close()
+			socket = bound
+		}
+	}
+	if d.ClientType == history.TypeUDPBlocked {
+		var firewall link.Filter
+		firewall.SetPartition(link.Partition{DropAll: true})
+		socket = firewall.WrapSocket(socket)
+	}
+	return d.Link.WrapSocket(socket)
+}
+
+// computeFloor returns the latency of entry without loss, failure or computation,
+// if every node that it needs is in the client's region.
+func (d *device) computeFloor(entry *history.Entry) time.Duration {
+	// A lookup takes a referral and a reply, and a payload one more exchange.
+	meshRoundTrips := time.Duration(3)
+	if entry.Kind == workload.KindHeader {
+		meshRoundTrips = 2
+	}
+	pathRoundTrips, accessRoundTrips := meshRoundTrips, meshRoundTrips
+	if d.IsBrowser() {
+		// The page asks a gateway, after the TCP and TLS handshakes if it is new.
+		if accessRoundTrips = 1; entry.IsNewClient {
+			accessRoundTrips = 3
+		}
+		pathRoundTrips += accessRoundTrips
+	}
+	config := d.linkConfig
+	return pathRoundTrips*config.GetLocalRoundTrip() + accessRoundTrips*config.AccessRTT + config.ComputeDownloadTime(int64(entry.GetPieceBytes()))
+}
+
+// deviceClient is a client on a device.
+type deviceClient struct {
+	Client
+	device *device
+}
+
+// findShapedDevice returns the device of fetcher if its link acts on received packets, or else nil.
+func findShapedDevice(fetcher Client) *device {
+	if c, hasDevice := fetcher.(deviceClient); hasDevice && c.device.linkConfig.ShapesIngress() {
+		return c.device
+	}
+	return nil
+}
+
+// GetStats prefers the counters of the link, which include TCP and dropped packets.
+func (c deviceClient) GetStats() client.Stats {
+	stats := c.Client.GetStats()
+	if c.device.linkConfig.ShapesIngress() {
+		uplink, downlink := c.device.Link.GetCounters()
+		stats.SentBytes, stats.ReceivedBytes = uplink.OfferedBytes, downlink.OfferedBytes
+	}
+	return stats
+}
+
+func (c deviceClient) Close() error {
+	err := c.Client.Close()
+	if c.device.host != nil {
+		c.device.httpClient.CloseIdleConnections()
+		time.AfterFunc(link.LingerTime, c.device.host.Close)
+	}
+	return err
+}

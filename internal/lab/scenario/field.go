@@ -1,0 +1,144 @@
+package scenario
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/lab/churn"
+	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// The first entryCount nodes are entry nodes, and the next seedCount are seeds.
+	entryCount, seedCount = 8, 8
+	stableNodeCount       = entryCount + seedCount
+	agedNetworkFileName   = "aged-network.json"
+	// maxInboundRatio bounds the bytes sent toward a client per verified byte.
+	maxInboundRatio = 1.3
+)
+
+// fieldLimits are the required p99 latencies.
+var fieldLimits = []struct {
+	class string
+	limit time.Duration
+}{
+	{history.ClassOverall, 1800 * time.Millisecond},
+	{"native wifi", 700 * time.Millisecond}, {"native cellular", 1100 * time.Millisecond}, {"native weak", 3 * time.Second},
+	{"open page wifi", 1300 * time.Millisecond}, {"open page cellular", 1300 * time.Millisecond},
+	{"new page wifi", 2 * time.Second}, {"new page cellular", 2 * time.Second},
+}
+
+func newFieldScenario() Scenario {
+	var sdkBundle string
+	return Scenario{
+		Name:        "field",
+		Summary:     "Phones and browsers in four regions with a month-old network file, under churn, with 30% of the nodes silenced midway",
+		SetDefaults: func(o *Options) { o.Link, o.Churn = netsim.Field, churn.GetReferenceModel().ChurnPercent/100 },
+		AddFlags: func(flags *pflag.FlagSet) {
+			flags.StringVar(&sdkBundle, "sdk-bundle", "", "also run a sample of Chromium and Firefox pages with this `FILE`, such as sdk/js/dist/nuvola.min.js")
+		},
+		ConfigureDevnet: configureStableNodes,
+		Script:          func(h *Harness) { h.runField(sdkBundle) },
+	}
+}
+
+func configureStableNodes(options *devnet.Options) {
+	options.ConfigureNetwork = func(config *network.Config) { config.EntryURLs = config.EntryURLs[:entryCount] }
+	getArguments := options.ExtraArguments
+	options.ExtraArguments = func(role string, index int) []string {
+		arguments := getArguments(role, index)
+		if role == devnet.RoleNode && index < stableNodeCount {
+			text := &arguments[slices.Index(arguments, "--link")+1]
+			config := netsim.MustParse(*text)
+			config.Uplink = netsim.StableUplink
+			*text = config.String()
+		}
+		return arguments
+	}
+}
+
+func (h *Harness) runField(sdkBundle string) {
+	nodes := h.ListLive(devnet.RoleNode)
+	if len(nodes) <= stableNodeCount {
+		h.cancel(fmt.Errorf("--nodes is %d, but must exceed the %d seeds and entry nodes", len(nodes), stableNodeCount))
+		return
+	}
+	h.stableNodes = nodes[:stableNodeCount]
+	h.WaitUntilPublished()
+	h.RunStep("age the network file", func(ctx context.Context) error { return h.ageNetworkFile(ctx, h.stableNodes[entryCount:]) })
+	clientArguments := append(h.Options.Source.FormatArguments(), "--network", h.getPath(agedNetworkFileName))
+	reportSample := func() {}
+	if sdkBundle != "" {
+		reportSample = h.startBrowserSample(slices.Concat(clientArguments, []string{"--sdk-bundle", sdkBundle}))
+	}
+	h.StartLoad(WithReplayArguments(clientArguments...))
+	h.SleepUntilLoadTime(h.Options.Duration / 2)
+	h.PauseProcesses(h.pickFieldOutage())
+	h.MarkFault()
+	summary := h.WaitForLoad()
+	for _, required := range fieldLimits {
+		for _, phase := range []string{history.PhaseAll, history.PhaseEarlyFault} {
+			h.RequireP99(required.class+", "+phase, summary.GetStatistics(phase, required.class), required.limit)
+		}
+	}
+	for _, class := range history.LinkClasses {
+		h.Require("inbound bytes per verified byte, pieces over 50 kB, "+class,
+			float64(summary.GetStatistics(history.PhaseAll, "all "+class).InboundRatio), AtMost(maxInboundRatio))
+	}
+	reportSample()
+}
+
+// pickFieldOutage draws the entry nodes, the seeds and the volunteers separately,
+// and rounds up, so that no run spares the first two by chance.
+func (h *Harness) pickFieldOutage() (picked []*Process) {
+	groups := map[int][]*Process{}
+	for _, node := range h.PickNodes(1) {
+		group := slices.Index(h.stableNodes, node)
+		if group >= 0 {
+			group /= entryCount
+		}
+		groups[group] = append(groups[group], node)
+	}
+	for _, nodes := range groups {
+		picked = append(picked, nodes[:int(math.Ceil(outageFraction*float64(len(nodes))))]...)
+	}
+	return picked
+}
+
+// ageNetworkFile writes the clients' file, in which every bootnode is replaced by
+// a volunteer that has left. Only the seeds and the entry nodes still exist.
+func (h *Harness) ageNetworkFile(ctx context.Context, seeds []*Process) error {
+	config, err := network.Load(h.networkFile)
+	if err != nil {
+		return err
+	}
+	// The upper half of a devnet's /16 is beyond its largest node count.
+	first := config.Bootnodes[0].Address
+	address := netip.AddrFrom4([4]byte{127, first.Addr().As4()[1], 128, 0})
+	for index := range config.Bootnodes {
+		publicKey, _, err := ed25519.GenerateKey(nil)
+		if err != nil {
+			return err
+		}
+		address = address.Next()
+		config.Bootnodes[index] = network.Bootnode{PublicKey: [32]byte(publicKey), Address: netip.AddrPortFrom(address, first.Port())}
+	}
+	for _, seed := range seeds {
+		identity, err := fetchIdentity(ctx, seed)
+		if err != nil {
+			return err
+		}
+		config.Bootnodes = slices.Insert(config.Bootnodes, h.random.IntN(len(config.Bootnodes)), identity)
+	}
+	return config.Save(h.getPath(agedNetworkFileName))
+}
