@@ -49,5 +49,6 @@ install_go_program gotest.tools/gotestsum v1.13.0 || exit
 install_go_program github.com/ethereum/go-ethereum/cmd/geth v1.17.10 || echo "could not install geth" >&2 &
 provide_program install_debian_package chromium chromium
 provide_program install_debian_package firefox-esr firefox-esr
+provide_program install_debian_package ip iproute2
 provide_program extract_debian_program promtool prometheus
 wait

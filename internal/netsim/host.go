@@ -93,6 +93,11 @@ func (h *Host) GetCounters() (uplink, downlink Counters) {
 	return h.uplink.Counters, h.downlink.Counters
 }
 
+// GetQueueDelays returns how long a packet would wait for each direction at now.
+func (h *Host) GetQueueDelays(now time.Duration) (uplink, downlink time.Duration) {
+	return max(h.uplink.freeAt-now, 0), max(h.downlink.freeAt-now, 0)
+}
+
 // Send returns when an IP packet of size bytes reaches the link of its
 // destination. Packets that are sent at one time to one destination share their jitter.
 func (h *Host) Send(now time.Duration, size int, from netip.Addr, to netip.AddrPort) (arrivesAt time.Duration, isDelivered bool) {

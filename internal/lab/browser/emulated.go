@@ -17,6 +17,12 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
+// Page is an *EmulatedPage or a *RealPage.
+type Page interface {
+	// CountOpenedSessions returns the number of WebTransport handshakes that have succeeded.
+	CountOpenedSessions() uint64
+}
+
 // witnessCount peers must call a block not yet available.
 const witnessCount = 3
 
@@ -76,6 +82,9 @@ func (p *EmulatedPage) verifyResponse(key content.Key, response gatewayclient.Re
 func (p *EmulatedPage) GetStats() client.Stats {
 	return client.Stats{RejectedCount: p.rejectedCount.Load()}
 }
+
+// CountOpenedSessions implements Page.
+func (p *EmulatedPage) CountOpenedSessions() uint64 { return p.sessions.openedCount.Load() }
 
 // Close ends the page's sessions.
 func (p *EmulatedPage) Close() error { return p.sessions.close() }

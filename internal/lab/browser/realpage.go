@@ -24,8 +24,9 @@ type RealPage struct {
 	commands chan command
 	closed   chan struct{}
 	// results maps the ID of a command to a chan fetchResult.
-	results                      sync.Map
-	lastCommandID, rejectedCount atomic.Uint64
+	results                     sync.Map
+	lastCommandID               atomic.Uint64
+	rejectedCount, sessionCount atomic.Uint64
 }
 
 // command is a fetch, or the order to load the next page.
@@ -37,10 +38,11 @@ type command struct {
 }
 
 type fetchResult struct {
-	ID, Number, RejectedCount    uint64
-	Hash                         common.Hash
-	Finalized, IsNotYetAvailable bool
-	Error                        string
+	ID, Number                        uint64
+	RejectedCount, OpenedSessionCount uint64
+	Hash                              common.Hash
+	Finalized, IsNotYetAvailable      bool
+	Error                             string
 	// PartSizes divides the posted bytes into the header, body and receipts of block.
 	PartSizes [3]int64
 	block     ledger.Block
@@ -96,6 +98,7 @@ func (p *RealPage) receiveResult(_ http.ResponseWriter, request *http.Request) {
 		result.Error = "read the page's result: " + err.Error()
 	}
 	p.rejectedCount.Store(max(result.RejectedCount, p.rejectedCount.Load()))
+	p.sessionCount.Store(result.OpenedSessionCount)
 	if results, exists := p.results.LoadAndDelete(result.ID); exists {
 		results.(chan fetchResult) <- result
 	}
@@ -105,6 +108,9 @@ func (p *RealPage) receiveResult(_ http.ResponseWriter, request *http.Request) {
 func (p *RealPage) GetStats() client.Stats {
 	return client.Stats{RejectedCount: p.rejectedCount.Load()}
 }
+
+// CountOpenedSessions implements Page.
+func (p *RealPage) CountOpenedSessions() uint64 { return p.sessionCount.Load() }
 
 // Close makes the browser load its next page. Call it once.
 func (p *RealPage) Close() error {

@@ -7,13 +7,14 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go"
 
-	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // These are the constants of sdk/js/src/mesh/pool.ts, which gives their reasons.
@@ -26,13 +27,20 @@ const (
 	maxFailedHandshakeCount = 4
 )
 
+// referredNode is the part of a gateway.Peer that a session needs.
+type referredNode struct {
+	Address           netip.AddrPort `json:"address"`
+	CertificateHashes []ledger.Hash  `json:"certificate_hashes"`
+}
+
 // sessionSet keeps WebTransport sessions in a pool.
 type sessionSet struct {
-	pool      *gatewayclient.Pool
-	transport *quic.Transport
-	lifetime  context.Context
-	cancel    context.CancelFunc
-	tasks     sync.WaitGroup
+	pool        *gatewayclient.Pool
+	transport   *quic.Transport
+	lifetime    context.Context
+	cancel      context.CancelFunc
+	tasks       sync.WaitGroup
+	openedCount atomic.Uint64
 
 	mutex sync.Mutex
 	// sessions has a nil value during a handshake.
@@ -96,6 +104,7 @@ func (s *sessionSet) openSession(referrer *gatewayclient.Peer) {
 		s.nextDiscoveryTimes[referrer] = time.Now().Add(handshakePenalty)
 		return
 	}
+	s.openedCount.Add(1)
 	s.sessions[referral.Address] = s.pool.AddSession("https://"+referral.Address.String(), opened)
 	s.tasks.Go(func() {
 		opened.waitAndClose(s.lifetime)
@@ -106,7 +115,7 @@ func (s *sessionSet) openSession(referrer *gatewayclient.Peer) {
 	})
 }
 
-func (s *sessionSet) fetchReferrals(referrer *gatewayclient.Peer) (referrals []gateway.Peer, err error) {
+func (s *sessionSet) fetchReferrals(referrer *gatewayclient.Peer) (referrals []referredNode, err error) {
 	ctx, cancel := context.WithTimeout(s.lifetime, discoveryTimeout)
 	defer cancel()
 	response, err := referrer.SendRequest(ctx, gatewayclient.Request{Path: "/v1/peers", SizeLimit: gatewayclient.MaxControlSize})
@@ -117,7 +126,7 @@ func (s *sessionSet) fetchReferrals(referrer *gatewayclient.Peer) (referrals []g
 }
 
 // reserveReferral picks a random node that has no session yet.
-func (s *sessionSet) reserveReferral(referrals []gateway.Peer) (referral gateway.Peer, isReserved bool) {
+func (s *sessionSet) reserveReferral(referrals []referredNode) (referral referredNode, isReserved bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, index := range rand.Perm(len(referrals)) {

@@ -32,7 +32,7 @@ type session struct {
 	conn *quic.Conn
 }
 
-func dialSession(ctx context.Context, quicTransport *quic.Transport, referral gateway.Peer) (opened session, err error) {
+func dialSession(ctx context.Context, quicTransport *quic.Transport, referral referredNode) (opened session, err error) {
 	dialer := webtransport.Transport{
 		QUICConfig: quicConfig,
 		// As with a browser's serverCertificateHashes, the hash replaces the chain of trust.

@@ -51,13 +51,13 @@ type Statistics struct {
 	// FloorMs and InboundRatio cover the entries that have a floor.
 	FloorMs Quantiles `json:"floor_ms,omitzero"`
 	// InboundRatio is the inbound bytes per verified byte of the pieces over
-	// inboundPieceSize, failed ones included, or 0 if there are none.
+	// InboundPieceSize, failed ones included, or 0 if there are none.
 	InboundRatio Value `json:"inbound_bytes_per_verified_byte,omitempty"`
 }
 
-// inboundPieceSize is the size above which replies other than the payload should
+// InboundPieceSize is the size above which replies other than the payload should
 // be a small part of what crosses a client's downlink.
-const inboundPieceSize = 50_000
+const InboundPieceSize = 50_000
 
 // Distribution accumulates Statistics. A failure is infinitely slow.
 type Distribution struct {
@@ -80,7 +80,7 @@ func (d *Distribution) Add(entry Entry) {
 	if entry.FloorMs > 0 {
 		d.floors = append(d.floors, entry.FloorMs)
 	}
-	if entry.InboundBytes > 0 && entry.GetPieceBytes() > inboundPieceSize {
+	if entry.InboundBytes > 0 && entry.GetPieceBytes() > InboundPieceSize {
 		d.inboundBytes, d.verifiedBytes = d.inboundBytes+entry.InboundBytes, d.verifiedBytes+entry.VerifiedBytes
 	}
 }

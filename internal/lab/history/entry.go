@@ -59,6 +59,8 @@ type Entry struct {
 	InboundBytes uint64 `json:"inbound_bytes,omitempty"`
 	// FloorMs is the computed latency without loss, failure or distant nodes.
 	FloorMs float64 `json:"floor_ms,omitempty"`
+	// SessionCount is the number of WebTransport sessions that a page had opened by the result.
+	SessionCount uint64 `json:"session_count,omitempty"`
 	// MissedBytes is the size of the source's piece, if the outcome is Unavailable.
 	MissedBytes uint64 `json:"missed_bytes,omitempty"`
 }

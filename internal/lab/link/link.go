@@ -75,6 +75,13 @@ func (l *Link) GetCounters() (uplink, downlink netsim.Counters) {
 	return l.host.GetCounters()
 }
 
+// GetQueueDelays returns how long a packet would now wait for each direction.
+func (l *Link) GetQueueDelays() (uplink, downlink time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.host.GetQueueDelays(time.Since(l.epoch))
+}
+
 // ForwardPacket passes a copy of an IP packet through the uplink of l and the
 // downlink of destination, and then to deliver, which must not block or retain it.
 // The addresses from and to select the regions.

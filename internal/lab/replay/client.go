@@ -63,7 +63,7 @@ func (s *clientState) attributeCounters(entry *history.Entry) {
 	stats := s.client.GetStats()
 	entry.RejectedCount += stats.RejectedCount - s.attributed.RejectedCount
 	entry.TransferredBytes += stats.SentBytes + stats.ReceivedBytes - s.attributed.SentBytes - s.attributed.ReceivedBytes
-	if findShapedDevice(s.client) != nil {
+	if hasDownlink(s.client) {
 		entry.InboundBytes += stats.ReceivedBytes - s.attributed.ReceivedBytes
 	}
 	s.attributed = stats

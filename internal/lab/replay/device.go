@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/internal/lab/browser"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/kernelnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
@@ -104,18 +105,27 @@ type deviceClient struct {
 	device *device
 }
 
-// findShapedDevice returns the device of fetcher if its link acts on received packets, or else nil.
-func findShapedDevice(fetcher Client) *device {
-	if c, hasDevice := fetcher.(deviceClient); hasDevice && c.device.linkConfig.ShapesIngress() {
-		return c.device
+// hasDownlink reports whether the link of fetcher acts on received packets, and so counts them.
+func hasDownlink(fetcher Client) bool {
+	c, hasDevice := fetcher.(deviceClient)
+	return hasDevice && c.device.linkConfig.ShapesIngress()
+}
+
+// describeClient sets the fields of a completed entry that depend on the device.
+func (c deviceClient) describeClient(entry *history.Entry) {
+	entry.Profile = c.device.Profile
+	if hasDownlink(c) {
+		entry.FloorMs = workload.ToMilliseconds(c.device.computeFloor(entry))
 	}
-	return nil
+	if page, isPage := c.Client.(browser.Page); isPage {
+		entry.SessionCount = page.CountOpenedSessions()
+	}
 }
 
 // GetStats prefers the counters of the link, which include TCP and dropped packets.
 func (c deviceClient) GetStats() client.Stats {
 	stats := c.Client.GetStats()
-	if c.device.linkConfig.ShapesIngress() {
+	if hasDownlink(c) {
 		uplink, downlink := c.device.Link.GetCounters()
 		stats.SentBytes, stats.ReceivedBytes = uplink.OfferedBytes, downlink.OfferedBytes
 	}

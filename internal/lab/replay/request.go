@@ -39,8 +39,10 @@ func (r *replayer) runRequest(ctx context.Context, current *clientState, entry *
 	if err = r.fetchAndCompare(ctx, fetcher, entry); err != nil {
 		err = fmt.Errorf("read the source for the request at %g ms: %w", entry.AtMs, err)
 	}
-	if shaped := findShapedDevice(fetcher); shaped != nil {
-		entry.Profile, entry.FloorMs = shaped.Profile, workload.ToMilliseconds(shaped.computeFloor(entry))
+	if onDevice, hasDevice := fetcher.(deviceClient); hasDevice {
+		onDevice.describeClient(entry)
+	}
+	if hasDownlink(fetcher) {
 		time.Sleep(link.LingerTime)
 	} else {
 		time.Sleep(trailingReplyWindow)

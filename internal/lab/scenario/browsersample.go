@@ -92,7 +92,7 @@ func (h *Harness) writeSampleTrace() error {
 }
 
 func (h *Harness) reportBrowserSample() error {
-	table := Table{{"browser sample", "requests", "p50 ms", "max ms", "failures", "p50 ms over emulated", "max lag ms"}}
+	table := Table{{"browser sample", "requests", "p50 ms", "max ms", "failures", "p50 ms over emulated", "sessions p50", "max lag ms"}}
 	type requestKey struct {
 		client int64
 		atMs   float64
@@ -101,7 +101,7 @@ func (h *Harness) reportBrowserSample() error {
 	for _, page := range []string{"new page", "open page"} {
 		for _, clientType := range sampleTypes {
 			var distribution history.Distribution
-			var differences, lags []float64
+			var differences, sessionCounts, lags []float64
 			err := jsonlines.ReadFile(h.getSampleHistoryPath(clientType), func(entry history.Entry) error {
 				key := requestKey{entry.Client, entry.AtMs}
 				if clientType == history.TypeBrowser {
@@ -110,6 +110,7 @@ func (h *Harness) reportBrowserSample() error {
 				if entry.IsNewClient == (page == "new page") {
 					distribution.Add(entry)
 					differences, lags = append(differences, entry.LatencyMs-emulatedLatencies[key]), append(lags, entry.LagMs)
+					sessionCounts = append(sessionCounts, float64(entry.SessionCount))
 				}
 				return nil
 			})
@@ -118,9 +119,9 @@ func (h *Harness) reportBrowserSample() error {
 			}
 			statistics := distribution.ComputeStatistics()
 			failureCount += statistics.FailureCount
-			table.AddRow("%s, %s\t%d\t%.0f\t%.0f\t%d\t%.0f\t%.0f", page, strings.Replace(clientType, history.TypeBrowser, "emulated", 1),
+			table.AddRow("%s, %s\t%d\t%.0f\t%.0f\t%d\t%.0f\t%.0f\t%.0f", page, strings.Replace(clientType, history.TypeBrowser, "emulated", 1),
 				statistics.RequestCount, statistics.LatencyMs.P50, statistics.LatencyMs.Max, statistics.FailureCount,
-				history.ComputeQuantiles(differences).P50, history.ComputeQuantiles(lags).Max)
+				history.ComputeQuantiles(differences).P50, history.ComputeQuantiles(sessionCounts).P50, history.ComputeQuantiles(lags).Max)
 		}
 	}
 	h.ReportTable(table)

@@ -1,0 +1,42 @@
+package replay
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
+)
+
+func TestFieldDevicesHaveTheSharesOfTheProfile(t *testing.T) {
+	const deviceCount = 20_000
+	percents := map[string]float64{}
+	for value := range uint64(deviceCount) {
+		drawn := drawDevice(rand.New(rand.NewPCG(value, 1)), netsim.Field, "", true)
+		percents[drawn.ClientType] += 100.0 / deviceCount
+		percents[drawn.Region] += 100.0 / deviceCount
+	}
+	for name, expected := range map[string]float64{"browser": 30, "udp-blocked": 3.5, "native": 66.5, "A": 40, "B": 30, "C": 25, "D": 5} {
+		if math.Abs(percents[name]-expected) > 1 {
+			t.Errorf("%.1f%% of the devices are %s, expected %g%%", percents[name], name, expected)
+		}
+	}
+}
+
+func TestFloorCountsRoundTripsAndBytes(t *testing.T) {
+	config := netsim.MustParse("cellular,rtt=0s,regions=true")
+	for _, test := range []struct {
+		clientType string
+		isNew      bool
+		expected   time.Duration
+	}{{history.TypeNative, true, 3*80 + 100}, {history.TypeBrowser, false, 80 + 3*30 + 100}, {history.TypeBrowser, true, 3*80 + 3*30 + 100}} {
+		phone := device{Profile: history.Profile{ClientType: test.clientType}, linkConfig: config}
+		entry := history.Entry{Request: workload.Request{Kind: workload.KindBody}, IsNewClient: test.isNew, VerifiedBytes: 100_000}
+		if floor := phone.computeFloor(&entry); floor != test.expected*time.Millisecond {
+			t.Errorf("the floor of %+v is %s", test, floor)
+		}
+	}
+}
