@@ -82,3 +82,17 @@ Each of the state's two versions had 1/32 of the cap, so a 100 MB node lost 6.5%
 the stored state, which a node writes before its first record. With 2 million blocks that node loses 1.7%. With 21 million it still
 loses 6.5%, of which 5.8 points are two copies of the state; only an incremental state file would lower that.
 The price is that a full node cannot at once store a state that jumps by millions of blocks. It declines offers and hands records off until it can.
+
+## Memory
+
+The largest node's resident MB in `test/memory`, with 150,000 records. Each figure is one run on a busy machine, and each row includes those above it.
+
+| Version | Settled | Peak |
+| --- | --- | --- |
+| 6ec52d7 | 109 | 1,100 |
+| Sorted pages instead of a map, and a streaming directory scan | 100 | 1,050 |
+| Repair in bounded batches, and packs | 49 | 81 |
+| The per-record state does not count toward the heap's growth | 49, 57 | 66, 63 |
+
+The index was the first suspect, and explained 5% of the peak. With 1 million records 6ec52d7 reached 7.2 GB, and that run was stopped
+because it exhausted the host's memory.
