@@ -51,12 +51,13 @@ func compressSegment(output *bytes.Buffer, segment []byte) {
 	_ = encoder.Close()
 }
 
-// decompressSegment stops as soon as the output exceeds decodedSize.
-func decompressSegment(compressed []byte, decodedSize int) ([]byte, error) {
-	if decodedSize/maxCompressionRatio > len(compressed) {
-		return nil, fmt.Errorf("decompress segment: %d bytes cannot encode %d", len(compressed), decodedSize)
+// decompressSegment stops as soon as the result exceeds decodedSize. It uses the capacity of output if that suffices.
+func decompressSegment(output, compressed []byte, decodedSize int) ([]byte, error) {
+	capacity := decodedSize + decoderSlack
+	if cap(output) < capacity {
+		output = make([]byte, capacity)
 	}
-	segment, err := getDecoder().DecodeAll(compressed, make([]byte, 0, decodedSize+decoderSlack))
+	segment, err := getDecoder().DecodeAll(compressed, output[:0:capacity])
 	if err != nil {
 		return nil, fmt.Errorf("decompress segment: %w", err)
 	}

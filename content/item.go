@@ -33,7 +33,7 @@ func BuildItemProof(kind Kind, blockPayload []byte, indexes []uint64) ([]byte, e
 	}
 	return manifest.layouts[0].ProveItems(indexes, func(index int) ([]byte, error) {
 		segment := manifest.Segments[index]
-		return decompressSegment(segments[segment.Offset-manifest.Size:][:segment.Size], segment.DecodedSize)
+		return decompressSegment(nil, segments[segment.Offset-manifest.Size:][:segment.Size], segment.DecodedSize)
 	})
 }
 

@@ -210,6 +210,8 @@ func splitManifestEntry(entries []byte, maxDecodedSize uint64) (entry manifestEn
 		err = fmt.Errorf("decoded size is %d bytes, limit is %d", entry.DecodedSize, maxDecodedSize)
 	case entry.Size > uint64(computeMaxCompressedSize(int(entry.DecodedSize))):
 		err = fmt.Errorf("compressed size is %d bytes for %d decoded bytes", entry.Size, entry.DecodedSize)
+	case entry.DecodedSize/maxCompressionRatio > entry.Size:
+		err = fmt.Errorf("decoded size is %d bytes, more than %d compressed bytes can encode", entry.DecodedSize, entry.Size)
 	case entry.ItemCount > entry.DecodedSize:
 		err = fmt.Errorf("item count is %d for %d decoded bytes", entry.ItemCount, entry.DecodedSize)
 	}

@@ -15,15 +15,31 @@ const MaxPayloadSize = 2 * (MaxManifestSize + ledger.MaxPieceSize + ledger.MaxPi
 // EncodeBlockPayload returns the payload of KindBlock: the manifests of the body
 // and of the receipts, then the segments of each.
 func EncodeBlockPayload(block ledger.Block) []byte {
+	return encodePieces(block, ledger.Transactions.SplitPiece, ledger.Receipts.SplitPiece)
+}
+
+// ReencodeBlockPayload returns the result of EncodeBlockPayload, faster, for the
+// block that the verification of a KindBlock payload has yielded.
+func ReencodeBlockPayload(block ledger.Block, verifiedPayload []byte) ([]byte, error) {
+	manifest, err := ParseManifest(KindBlock, verifiedPayload)
+	if err != nil {
+		return nil, err
+	}
+	return encodePieces(block, manifest.layouts[0].SplitVerifiedPiece, manifest.layouts[1].SplitVerifiedPiece), nil
+}
+
+type splitFunc func(piece []byte) (ledger.Outline, [][]byte)
+
+func encodePieces(block ledger.Block, splitBody, splitReceipts splitFunc) []byte {
 	segments := bytes.NewBuffer(make([]byte, 0, computeMaxCompressedSize(len(block.Body)+len(block.Receipts))))
-	bodyManifest := compressPiece(segments, ledger.Transactions, block.Body)
-	receiptsManifest := compressPiece(segments, ledger.Receipts, block.Receipts)
-	return slices.Concat(bodyManifest, receiptsManifest, segments.Bytes())
+	bodyManifest := compressPiece(segments, splitBody, block.Body)
+	receiptsManifest := compressPiece(segments, splitReceipts, block.Receipts)
+	return bytes.Join([][]byte{bodyManifest, receiptsManifest, segments.Bytes()}, nil)
 }
 
 // compressPiece writes the segments of piece to output, and returns its manifest.
-func compressPiece(output *bytes.Buffer, list ledger.List, piece []byte) []byte {
-	outline, segments := list.SplitPiece(piece)
+func compressPiece(output *bytes.Buffer, split splitFunc, piece []byte) []byte {
+	outline, segments := split(piece)
 	entries := make([]manifestEntry, len(segments))
 	for index, segment := range segments {
 		offset := output.Len()
@@ -76,13 +92,40 @@ func DecodePayload(kind Kind, payload []byte) (ledger.Block, error) {
 	if err != nil {
 		return ledger.Block{}, err
 	}
-	segments := make([][]byte, len(manifest.Segments))
-	for index, segment := range manifest.Segments {
-		if segments[index], err = decompressSegment(segment.slicePayload(payload), segment.DecodedSize); err != nil {
-			return ledger.Block{}, err
+	return manifest.decodePieces(func(index int, output []byte) ([]byte, error) {
+		segment := &manifest.Segments[index]
+		return decompressSegment(output, segment.slicePayload(payload), segment.DecodedSize)
+	})
+}
+
+// decodePieces gives decodeSegment consecutive parts of one buffer per piece, which saves joining them.
+func (m *Manifest) decodePieces(decodeSegment func(index int, output []byte) ([]byte, error)) (block ledger.Block, err error) {
+	first := 0
+	for _, layout := range m.layouts {
+		segments, size := make([][]byte, layout.CountSegments()), 0
+		for index := range segments {
+			size += m.Segments[first+index].DecodedSize
 		}
+		buffer := make([]byte, ledger.MaxPrefixSize, ledger.MaxPrefixSize+size+decoderSlack)
+		for index := range segments {
+			if segments[index], err = decodeSegment(first+index, buffer[len(buffer):]); err != nil {
+				return ledger.Block{}, err
+			}
+			buffer = append(buffer, segments[index]...) // This moves nothing if the decoder wrote to output.
+		}
+		prefix := layout.EncodePrefix(segments)
+		buffer = buffer[ledger.MaxPrefixSize-len(prefix):]
+		copy(buffer, prefix)
+		*selectPiece(&block, layout), first = buffer, first+len(segments)
 	}
-	return manifest.joinSegments(segments), nil
+	return block, nil
+}
+
+func selectPiece(block *ledger.Block, layout *ledger.Layout) *[]byte {
+	if layout.GetSpan(0).List == ledger.Receipts {
+		return &block.Receipts
+	}
+	return &block.Body
 }
 
 // DecodeHashes splits concatenated hashes: a proof, or the payload of KindTile.

@@ -74,22 +74,26 @@ func (m *Manifest) VerifySegment(index int, compressed []byte) (*VerifiedSegment
 	if m.evidence == nil {
 		return nil, errUnverified
 	}
+	return m.verifySegmentInto(nil, index, compressed)
+}
+
+func (m *Manifest) verifySegmentInto(output []byte, index int, compressed []byte) (*VerifiedSegment, error) {
 	segment := &m.Segments[index]
-	data, err := segment.verifyData(m.evidence, compressed)
+	data, err := segment.verifyData(m.evidence, output, compressed)
 	if err != nil {
 		return nil, m.evidence.markInvalid(fmt.Errorf("segment %d: %w", index, err))
 	}
 	return &VerifiedSegment{segment.ID, data}, nil
 }
 
-func (s *Segment) verifyData(evidence *Evidence, compressed []byte) ([]byte, error) {
+func (s *Segment) verifyData(evidence *Evidence, output, compressed []byte) ([]byte, error) {
 	if len(compressed) != s.Size {
 		return nil, fmt.Errorf("size is %d bytes, expected %d", len(compressed), s.Size)
 	}
 	if s.ID.isTile {
 		return bytes.Clone(compressed), evidence.Checkpoint.CheckTile(evidence.Number, commitment.SplitHashes(compressed), evidence.proof)
 	}
-	data, err := decompressSegment(compressed, s.DecodedSize)
+	data, err := decompressSegment(output, compressed, s.DecodedSize)
 	if err != nil {
 		return nil, err
 	}
@@ -108,21 +112,40 @@ func (m *Manifest) AssemblePiece(set *SegmentSet) (*Piece, error) {
 			return nil, ErrMissingSegment
 		}
 	}
-	piece := &Piece{Number: m.evidence.Number, Hash: m.evidence.Hash, Finalized: m.evidence.IsFinalized(), Block: m.joinSegments(segments)}
-	piece.Header = m.evidence.rawHeader
+	piece := m.evidence.newPiece(ledger.Block{})
 	if m.evidence.kind == KindTile {
 		piece.TileHashes = commitment.SplitHashes(segments[0])
+	}
+	for _, layout := range m.layouts {
+		count, joined := layout.CountSegments(), segments[0]
+		if count > 1 {
+			joined = bytes.Join(append([][]byte{layout.EncodePrefix(segments[:count])}, segments[:count]...), nil)
+		}
+		*selectPiece(&piece.Block, layout), segments = joined, segments[count:]
 	}
 	return piece, nil
 }
 
-func (m *Manifest) joinSegments(segments [][]byte) (block ledger.Block) {
-	for _, layout := range m.layouts {
-		piece := &block.Body
-		if layout.GetSpan(0).List == ledger.Receipts {
-			piece = &block.Receipts
+// verifyWholePayload checks every segment of a payload of m.PayloadSize bytes.
+func (m *Manifest) verifyWholePayload(payload []byte) (*Piece, error) {
+	var set SegmentSet
+	addSegment := func(index int, output []byte) ([]byte, error) {
+		verified, err := m.verifySegmentInto(output, index, m.Segments[index].slicePayload(payload))
+		if err != nil {
+			return nil, set.ExplainError(err)
 		}
-		*piece, segments = layout.JoinSegments(segments[:layout.CountSegments()]), segments[layout.CountSegments():]
+		set.Add(verified)
+		return verified.data, nil
 	}
-	return block
+	if m.evidence.kind == KindTile {
+		if _, err := addSegment(0, nil); err != nil {
+			return nil, err
+		}
+		return m.AssemblePiece(&set)
+	}
+	block, err := m.decodePieces(addSegment)
+	if err != nil {
+		return nil, err
+	}
+	return m.evidence.newPiece(block), nil
 }

@@ -85,6 +85,14 @@ func TestSegmentsOfDifferentCompressorsCombine(t *testing.T) {
 	}
 }
 
+func TestReencodingRestoresTheCanonicalBoundaries(t *testing.T) {
+	block := buildOpaqueBlock(t, slices.Repeat([]int{700}, 300)).Block
+	received := encodePieces(t, newWholePiece(block.Body), newEditablePiece(t, ledger.Receipts, block.Receipts))
+	if payload, err := content.ReencodeBlockPayload(block, received); err != nil || !bytes.Equal(payload, content.EncodeBlockPayload(block)) {
+		t.Errorf("got error %v or other bytes than those of EncodeBlockPayload", err)
+	}
+}
+
 func TestEveryCorruptByteFailsOnlyItsOwnSegment(t *testing.T) {
 	block := buildOpaqueBlock(t, slices.Repeat([]int{2100}, 32)).Block
 	evidence, payload := proveHeader(t, content.KindBlock, block.Header), content.EncodeBlockPayload(block)

@@ -169,15 +169,12 @@ func (e *Evidence) VerifyPayload(payload []byte) (*Piece, error) {
 	if err != nil {
 		return nil, e.markInvalid(err)
 	}
-	var set SegmentSet
-	for index, segment := range manifest.Segments {
-		verified, err := manifest.VerifySegment(index, segment.slicePayload(payload))
-		if err != nil {
-			return nil, set.ExplainError(err)
-		}
-		set.Add(verified)
-	}
-	return manifest.AssemblePiece(&set)
+	return manifest.verifyWholePayload(payload)
+}
+
+func (e *Evidence) newPiece(block ledger.Block) *Piece {
+	block.Header = e.rawHeader
+	return &Piece{Number: e.Number, Hash: e.Hash, Finalized: e.IsFinalized(), Block: block}
 }
 
 // VerifyBlockPayload decompresses the pieces in a payload of the given kind, and

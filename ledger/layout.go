@@ -187,11 +187,14 @@ func (l *Layout) checkSubtrees(h *hasher, index int, segment []byte, proof *proo
 	return trie.unreadItems, nil
 }
 
-// JoinSegments is the inverse of SplitPiece. The result may share memory with segments.
-func (l *Layout) JoinSegments(segments [][]byte) []byte {
+// MaxPrefixSize bounds the result of EncodePrefix: two RLP prefixes with sizes of 4 bytes.
+const MaxPrefixSize = 2 * 5
+
+// EncodePrefix returns the bytes that precede the concatenation of all segments in the piece.
+func (l *Layout) EncodePrefix(segments [][]byte) []byte {
 	last := len(l.spans) - 1
 	if l.spans[last].isWhole() {
-		return segments[last]
+		return nil
 	}
 	size := 0
 	for _, segment := range segments {
@@ -201,8 +204,7 @@ func (l *Layout) JoinSegments(segments [][]byte) []byte {
 	if l.list == Transactions {
 		innerPrefix = rlpprefix.Append(nil, listTag, size-len(skipItems(segments[last], l.spans[last].ItemCount)))
 	}
-	outerPrefix := rlpprefix.Append(nil, listTag, len(innerPrefix)+size)
-	return bytes.Join(append([][]byte{outerPrefix, innerPrefix}, segments...), nil)
+	return append(rlpprefix.Append(nil, listTag, len(innerPrefix)+size), innerPrefix...)
 }
 
 // CheckTypes returns ErrUpgradeRequired if a verified segment has a transaction of an unknown type.

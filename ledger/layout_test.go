@@ -91,7 +91,7 @@ func verifySegments(list ledger.List, header *types.Header, outline ledger.Outli
 			return nil, err
 		}
 	}
-	return layout.JoinSegments(segments), nil
+	return append(layout.EncodePrefix(segments), slices.Concat(segments...)...), nil
 }
 
 func (b *segmentedBody) verifySegments() ([]byte, error) {

@@ -1,5 +1,10 @@
 package ledger
 
+import (
+	"bytes"
+	"slices"
+)
+
 // Holders must choose equal boundaries, or their segments do not combine.
 // journal/segments.md has the cost of other values.
 const (
@@ -27,13 +32,23 @@ type Outline struct {
 // of piece. Each is a run of encoded items, and the last one of a body includes the
 // ommers and withdrawals. A short piece, or one whose root cannot be computed, stays whole.
 func (l List) SplitPiece(piece []byte) (Outline, [][]byte) {
-	if outline, segments, err := l.splitItems(piece); err == nil && len(segments) > 1 {
+	return l.splitPiece(piece, new(Layout))
+}
+
+// SplitVerifiedPiece returns the result of SplitPiece for a piece whose segments
+// have all verified with l. It hashes nothing if l has the same boundaries.
+func (l *Layout) SplitVerifiedPiece(piece []byte) (Outline, [][]byte) {
+	return l.list.splitPiece(piece, l)
+}
+
+func (l List) splitPiece(piece []byte, verified *Layout) (Outline, [][]byte) {
+	if outline, segments, err := l.splitItems(piece, verified); err == nil && len(segments) > 1 {
 		return outline, segments
 	}
 	return Outline{ItemCounts: []int{0}}, [][]byte{piece}
 }
 
-func (l List) splitItems(piece []byte) (outline Outline, segments [][]byte, err error) {
+func (l List) splitItems(piece []byte, verified *Layout) (outline Outline, segments [][]byte, err error) {
 	items, trailer, err := l.unwrapItems(piece)
 	if err != nil {
 		return outline, nil, err
@@ -50,7 +65,9 @@ func (l List) splitItems(piece []byte) (outline Outline, segments [][]byte, err 
 		outline.ItemCounts, segments = append(outline.ItemCounts, itemCount), append(segments, segment)
 		rest, first = rest[size:], first+itemCount
 	}
-	if len(segments) > 1 {
+	if slices.EqualFunc(verified.spans, outline.ItemCounts, func(span Span, itemCount int) bool { return span.ItemCount == itemCount }) {
+		outline.References = bytes.Clone(verified.references)
+	} else if len(segments) > 1 {
 		outline.References, err = l.computeReferences(items, outline.ItemCounts)
 	}
 	return outline, segments, err

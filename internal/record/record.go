@@ -193,7 +193,7 @@ func (r *Record) CheckCommitment(state *commitment.State) error {
 }
 
 // Verify checks a record from a peer against state. It returns an equivalent
-// record made of verified bytes only, because a zstd stream can carry padding.
+// record made of verified bytes only, because a payload can carry padding or other boundaries.
 //
 // A block whose header is of an unknown fork gives ledger.ErrUpgradeRequired, even
 // if the known roots match. A new header field may commit to a new part of the
@@ -211,13 +211,16 @@ func (r *Record) Verify(state *commitment.State) (*Record, Canonical, error) {
 		block, err = content.VerifyBlockPayload(header, content.KindBlock, r.Payload)
 		block.Header = r.Header
 	}
+	verified := *r
+	if err == nil {
+		verified.Payload, err = content.ReencodeBlockPayload(block, r.Payload)
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("block %d: %w", r.Number, err)
 	}
-	tileProof := r.TileProof
 	if r.Number >= state.FirstRecentNumber() {
 		// The state checked a recent block by its hash, not by the peer's proof.
-		tileProof, _ = state.GetTileProof(r.Number)
+		verified.TileProof, _ = state.GetTileProof(r.Number)
 	}
-	return FromBlock(r.Number, block, tileProof), GetCanonicalBlock(block), nil
+	return &verified, GetCanonicalBlock(block), nil
 }
