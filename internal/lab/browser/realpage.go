@@ -9,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
@@ -40,7 +38,7 @@ type command struct {
 type fetchResult struct {
 	ID, Number                        uint64
 	RejectedCount, OpenedSessionCount uint64
-	Hash                              common.Hash
+	Hash                              ledger.Hash
 	Finalized, IsNotYetAvailable      bool
 	Error                             string
 	// PartSizes divides the posted bytes into the header, body and receipts of block.
@@ -73,7 +71,7 @@ func (r fetchResult) buildPiece() (*content.Piece, error) {
 	case r.Error != "":
 		return nil, fmt.Errorf("%w: %s", client.ErrUnavailable, r.Error)
 	}
-	return &content.Piece{Number: r.Number, Hash: ledger.Hash(r.Hash), Finalized: r.Finalized, Block: r.block}, nil
+	return &content.Piece{Number: r.Number, Hash: r.Hash, Finalized: r.Finalized, Block: r.block}, nil
 }
 
 func (p *RealPage) serveCommand(writer http.ResponseWriter, request *http.Request) {

@@ -189,7 +189,7 @@ func (h *Harness) close() {
 	h.cancel(nil)
 	h.stopBackground()
 	if h.load != nil {
-		<-h.load.exited
+		h.load.running.Wait()
 	}
 	if h.oracle != nil {
 		h.oracle.Close()

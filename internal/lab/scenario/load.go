@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"sync"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
@@ -24,16 +25,19 @@ const (
 	historyFileName = "history.jsonl"
 	// replayStartMargin lets a replay read its trace before a fixed start time.
 	replayStartMargin = 3 * time.Second
+	// shardStartMargin also lets the shards create their network namespaces.
+	shardStartMargin = 10 * time.Second
+	// At fieldRatePerShard fetches per second, the pages of one process hold about 10,000 sockets.
+	fieldRatePerShard = 150
 )
 
-// load is a replay. It runs as its own process, so that its CPU time and file
-// descriptors exclude those of the harness.
+// load is a replay. Each shard runs as its own process, so that its CPU time and
+// file descriptors exclude those of the harness.
 type load struct {
-	command *exec.Cmd
-	output  bytes.Buffer
-	// exited is closed once the process has exited and report is set.
-	exited chan struct{}
-	report replay.Report
+	commands []*exec.Cmd
+	// running ends once every process has exited and has set its element of reports.
+	running sync.WaitGroup
+	reports []replay.Report
 
 	// startedAt is trace time 0.
 	startedAt       time.Time
@@ -62,7 +66,7 @@ func (h *Harness) StartLoad(options ...LoadOption) {
 	mix := h.Options.buildMix(h.BlockCount)
 	arguments := []string{
 		"replay", "--json", "--network", h.networkFile, "--link", h.Options.Link.String(),
-		"--trace", h.getPath(traceFileName), "--history", h.getPath(historyFileName), "--cpu-profile", h.Options.ClientProfile,
+		"--trace", h.getPath(traceFileName),
 	}
 	for _, apply := range options {
 		apply(&mix, &arguments)
@@ -75,12 +79,18 @@ func (h *Harness) StartLoad(options ...LoadOption) {
 		return errors.Join(workload.Write(file, mix), file.Close())
 	})
 	h.RunStep("start the load", func(ctx context.Context) error {
+		shardCount := 1
+		if h.Options.Link.IsField {
+			shardCount = int(math.Ceil(mix.Rate / fieldRatePerShard))
+		}
 		if mix.BunchShare > 0 {
 			// Trace time 0 must be the time of a new block.
 			sinceStart := time.Since(h.Options.Source.StartTime) + replayStartMargin + mix.BlockInterval
 			arguments = append(arguments, "--start-at", h.Options.Source.StartTime.Add(sinceStart.Truncate(mix.BlockInterval)).Format(time.RFC3339Nano))
+		} else if shardCount > 1 {
+			arguments = append(arguments, "--start-at", time.Now().Add(shardStartMargin).Format(time.RFC3339Nano))
 		}
-		return h.startReplay(ctx, arguments)
+		return h.startReplay(ctx, arguments, shardCount)
 	})
 	h.Logf("load started: %g fetches/s on link %s", mix.Rate, h.Options.Link)
 	if h.Options.Churn > 0 {
@@ -90,29 +100,62 @@ func (h *Harness) StartLoad(options ...LoadOption) {
 }
 
 // startReplay returns at trace time 0.
-func (h *Harness) startReplay(ctx context.Context, arguments []string) error {
-	l := &load{command: exec.CommandContext(ctx, h.Options.Executable, arguments...), exited: make(chan struct{})}
-	l.command.Stdout = &l.output
-	pipe, err := l.command.StderrPipe()
-	if err != nil {
-		return err
-	}
-	if err := l.command.Start(); err != nil {
-		return err
-	}
-	messages := bufio.NewReader(pipe)
-	firstLine, _ := messages.ReadString('\n') // Without the line there is no report, which is an error below.
-	l.startedAt, h.load = time.Now(), l
-	go func() {
-		defer close(l.exited)
-		rest, _ := io.ReadAll(messages)
-		// An interrupted replay has a failure exit code, but a complete report.
-		if err := l.command.Wait(); json.Unmarshal(l.output.Bytes(), &l.report) != nil {
-			h.cancel(fmt.Errorf("replay gave no report (%w): %s%s", err, firstLine, rest))
+func (h *Harness) startReplay(ctx context.Context, arguments []string, shardCount int) error {
+	l := &load{reports: make([]replay.Report, shardCount)}
+	h.load = l
+	var starting sync.WaitGroup
+	for index := range shardCount {
+		command := exec.CommandContext(ctx, h.Options.Executable, arguments...)
+		command.Args = append(command.Args, "--shard", fmt.Sprint(index, "/", shardCount), "--history", h.getHistoryPath(index))
+		if index == 0 {
+			command.Args = append(command.Args, "--cpu-profile", h.Options.ClientProfile)
 		}
-	}()
+		var output bytes.Buffer
+		command.Stdout = &output
+		pipe, err := command.StderrPipe()
+		if err != nil {
+			return err
+		}
+		if err := command.Start(); err != nil {
+			return err
+		}
+		l.commands = append(l.commands, command)
+		starting.Add(1)
+		l.running.Go(func() {
+			messages := bufio.NewReader(pipe)
+			firstLine, _ := messages.ReadString('\n') // Without the line there is no report, which is an error below.
+			starting.Done()
+			rest, _ := io.ReadAll(messages)
+			// An interrupted replay has a failure exit code, but a complete report.
+			if err := command.Wait(); json.Unmarshal(output.Bytes(), &l.reports[index]) != nil {
+				h.cancel(fmt.Errorf("replay gave no report (%w): %s%s", err, firstLine, rest))
+			}
+		})
+	}
+	starting.Wait()
+	l.startedAt = time.Now()
 	l.initialCounters = h.ReadCounters()
 	return nil
+}
+
+func (h *Harness) getHistoryPath(shardIndex int) string {
+	if shardIndex == 0 {
+		return h.getPath(historyFileName)
+	}
+	return h.getPath(fmt.Sprintf("history-%d.jsonl", shardIndex))
+}
+
+// mergeReports returns the request count and the CPU times of all shards.
+func (l *load) mergeReports() (merged replay.Report) {
+	for _, report := range l.reports {
+		merged.RequestCount += report.RequestCount
+	}
+	for _, report := range l.reports {
+		share := float64(report.RequestCount) / float64(max(merged.RequestCount, 1))
+		merged.ClientCPUMs += share * report.ClientCPUMs
+		merged.ComparisonCPUMs += share * report.ComparisonCPUMs
+	}
+	return merged
 }
 
 // SleepUntilLoadTime waits until offset after the end of the warm-up.
@@ -137,8 +180,10 @@ func (h *Harness) MarkFault() {
 // StopLoad ends the load before the end of its trace.
 func (h *Harness) StopLoad() {
 	h.RunStep("stop the load", func(context.Context) error {
-		if err := h.load.command.Process.Signal(os.Interrupt); !errors.Is(err, os.ErrProcessDone) {
-			return err
+		for _, command := range h.load.commands {
+			if err := command.Process.Signal(os.Interrupt); err != nil && !errors.Is(err, os.ErrProcessDone) {
+				return err
+			}
 		}
 		return nil
 	})
@@ -148,13 +193,13 @@ func (h *Harness) StopLoad() {
 // WaitForLoad waits for the end of the load and returns its summary.
 func (h *Harness) WaitForLoad() history.Summary {
 	h.RunStep("summarize the load", func(context.Context) error {
-		<-h.load.exited
+		h.load.running.Wait()
 		if h.load.isSummarized {
 			return nil
 		}
-		h.load.isSummarized, h.result.Load = true, h.load.report
+		h.load.isSummarized, h.result.Load = true, h.load.mergeReports()
 		increase := h.ReadCounters().Subtract(h.load.initialCounters)
-		h.result.NodeCPUMs = history.Value(1000 * increase.ComputeSum(MetricCPUSeconds) / float64(h.load.report.RequestCount))
+		h.result.NodeCPUMs = history.Value(1000 * increase.ComputeSum(MetricCPUSeconds) / float64(h.result.Load.RequestCount))
 		h.result.UploadKbit = history.ComputeQuantiles(increase.ListRates(MetricSentBytes, 8.0/1000))
 
 		summarizer := history.NewSummarizer(h.load.faultAt)
@@ -166,7 +211,12 @@ func (h *Harness) WaitForLoad() history.Summary {
 }
 
 func (h *Harness) readHistory(visit func(history.Entry) error) error {
-	return jsonlines.ReadFile(h.getPath(historyFileName), visit)
+	for index := range h.load.reports {
+		if err := jsonlines.ReadFile(h.getHistoryPath(index), visit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // MeasureRequests waits for the end of the load, and describes the selected
