@@ -182,7 +182,7 @@ func classifySpaceCost(status *wire.Status, rank int) spaceCost {
 		return costNone
 	case prioritizeRank(status.RankLimit, rank) == PriorityOptional:
 		return costDeclined
-	case status.RankLimit > network.SavedCopies:
+	case status.RankLimit >= network.SavedCopies:
 		return costTrim
 	default:
 		return costHandOff

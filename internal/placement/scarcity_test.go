@@ -65,9 +65,9 @@ func TestSearchPastNearlyFullMembersTakesFewPasses(t *testing.T) {
 func TestPlanPrefersNodeThatTrimsToNodeThatHandsOff(t *testing.T) {
 	view := newView(16)
 	for index := range view.Members {
-		view.Members[index].Status.Flags, view.Members[index].Status.RankLimit = wire.FlagNearlyFull, 8
+		view.Members[index].Status.Flags, view.Members[index].Status.RankLimit = wire.FlagNearlyFull, 7
 	}
-	view.Members[12].Status.RankLimit = 9
+	view.Members[12].Status.RankLimit = 8
 	var plan Plan
 	view.PlanRecord(&plan, 0, Goal{Copies: 8, LiveCopies: 8}, func(index int) Holding {
 		if index < 7 {

@@ -30,7 +30,12 @@ func (m *mesh) listOfferedNodes() (owners []*node) {
 // planOffer converts the latest plan, which is that of planned, and adds its share to the holders' repair rates.
 func (m *mesh) planOffer(planned *record) *offer {
 	planned.shortSince = cmp.Or(planned.shortSince, m.now)
-	result, elapsed := &offer{record: planned, owners: m.listOfferedNodes(), isPaced: m.plan.IsPaced(), ranks: slices.Clone(m.plan.OfferRanks)}, m.now-planned.shortSince
+	result, elapsed := &offer{record: planned, isPaced: m.plan.IsPaced()}, m.now-planned.shortSince
+	for offerIndex, index := range m.plan.Offers {
+		if m.isPublishing || m.view.ComputeExchangeDelay(&m.plan, index) <= elapsed {
+			result.owners, result.ranks = append(result.owners, m.members[index]), append(result.ranks, m.plan.OfferRanks[offerIndex])
+		}
+	}
 	for _, holder := range planned.holders {
 		if result.isPaced {
 			holder.store.repairRate += m.view.ComputeRepairRate(&m.plan, m.recordSize, elapsed)
