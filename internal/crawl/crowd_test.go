@@ -2,6 +2,7 @@ package crawl
 
 import (
 	"context"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -32,7 +33,7 @@ func TestCrawlListsHonestNodesInsideCrowd(t *testing.T) {
 					return askCrowdedMesh(ctx, mesh, crowd, peer, request), nil
 				}
 				nodes, err := crawler.ListNodes(t.Context())
-				listed := slices.DeleteFunc(nodes, func(node Node) bool { return slices.Contains(crowd, node.Contact) })
+				listed := slices.DeleteFunc(nodes, func(node Node) bool { return isCrowdMember(mesh, node.Contact) })
 				if requestCount := mesh.requestCount.Load(); err != nil || len(listed) != honestCount || requestCount > maxRequestCount {
 					t.Errorf("%d requests listed %d of %d honest nodes, with error %v", requestCount, len(listed), honestCount, err)
 				}
@@ -41,10 +42,14 @@ func TestCrawlListsHonestNodesInsideCrowd(t *testing.T) {
 	}
 }
 
+func isCrowdMember(mesh *simulatedMesh, peer wire.Contact) bool {
+	return binary.BigEndian.Uint64(peer.PublicKey[:]) >= uint64(mesh.nodeCount)
+}
+
 // askCrowdedMesh lets the crowd name only its members. An honest neighbor knows 2 members in each of 256 subnets.
 func askCrowdedMesh(ctx context.Context, mesh *simulatedMesh, crowd []wire.Contact, peer wire.Contact, request *wire.FindNodes) *wire.Nodes {
 	const depth, admittedCount = 4, 512
-	isMember := slices.Contains(crowd, peer)
+	isMember := isCrowdMember(mesh, peer)
 	if isMember {
 		peer = mesh.contacts[0]
 	}
