@@ -59,7 +59,7 @@ func (o *operation) addHolder(announcement *exchange) {
 	}
 	added.variant = o.findVariant(added)
 	added.variant.holders = append(added.variant.holders, added)
-	if o.download.startHolder(added); reply.Layout.PartSizes[0] == 0 {
+	if o.download.startHolder(added, o.getFirstCreditTime(announcement)); reply.Layout.PartSizes[0] == 0 {
 		o.verifyPart(receivedPart{sender: added})
 	}
 }

@@ -113,14 +113,14 @@ func (d *download) isQueued() bool {
 	return len(d.holders) > 0 && d.engine.engine.IsQueued(&d.Download)
 }
 
-func (d *download) startHolder(added *holder) {
+func (d *download) startHolder(added *holder, notBefore time.Time) {
 	reply, maxBacklog := &added.reply, wire.BusyBacklog
 	if reply.Availability == wire.AvailabilityBusy {
 		maxBacklog = wire.MaxBacklog
 	}
 	found := transfer.HolderFound{
 		Download: &d.Download, Holder: &added.Holder, ID: added.evidence.ID(), Layout: reply.Layout, Timing: added.timing,
-		Backlog: min(time.Duration(reply.BacklogMilliseconds)*time.Millisecond, maxBacklog), Prefix: reply.Payload,
+		Backlog: min(time.Duration(reply.BacklogMilliseconds)*time.Millisecond, maxBacklog), Prefix: reply.Payload, NotBefore: notBefore,
 	}
 	if reply.PushedSize > 0 {
 		found.Pushed, found.PushedSize = new(transfer.Credit), int(reply.PushedSize)
@@ -145,7 +145,7 @@ func (d *download) performAction(action transfer.Action) {
 			delete(d.calls, action.Credit)
 		}
 	case transfer.CancelCredits:
-		if call := d.requestRange(d.holders[action.Holder], nil, func(transport.Fragment) {}); call != nil {
+		if call := d.requestRange(d.holders[action.Holder], nil, 0, func(transport.Fragment) {}); call != nil {
 			call.Close()
 		}
 	case transfer.VerifyPart:
@@ -178,7 +178,7 @@ func (d *download) findHolder(peer wire.Contact) *holder {
 
 func (d *download) sendCredit(credit *transfer.Credit) {
 	source := d.holders[credit.Holder]
-	call := d.requestRange(source, credit.ListSpans(), func(fragment transport.Fragment) {
+	call := d.requestRange(source, credit.ListSpans(), credit.GetParitySize(), func(fragment transport.Fragment) {
 		d.engine.mutex.Lock()
 		defer d.engine.mutex.Unlock()
 		if len(fragment.Data) == 0 {
@@ -196,11 +196,11 @@ func (d *download) sendCredit(credit *transfer.Credit) {
 }
 
 // requestRange returns nil if the request could not be sent, which has the effect of its loss.
-func (d *download) requestRange(source *holder, spans []wire.Span, onFragment func(transport.Fragment)) *transport.Call {
+func (d *download) requestRange(source *holder, spans []wire.Span, paritySize int, onFragment func(transport.Fragment)) *transport.Call {
 	o := d.operation
 	request := &wire.GetRange{
 		Kind: o.request.Key.Kind, ID: source.evidence.ID(), Checksum: source.reply.Layout.Checksum,
-		Spans: spans, Purpose: o.request.Purpose, TransferID: d.id,
+		Spans: spans, Purpose: o.request.Purpose, TransferID: d.id, ParitySize: uint16(paritySize),
 	}
 	if request.Purpose == wire.PurposeCache {
 		request.CacheKey = o.fetcher.NodeKey

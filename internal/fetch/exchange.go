@@ -21,6 +21,7 @@ type exchange struct {
 	download *download
 	query    *lookup.Query
 	call     *transport.Call
+	sendTime time.Time
 	// knownCheckpoint is the checkpoint that the peer may omit.
 	knownCheckpoint []byte
 
@@ -42,7 +43,7 @@ type exchange struct {
 
 // start sends the request. onReply runs on the fetching goroutine.
 func (e *exchange) start(endpoint *transport.Endpoint, onReply func(*exchange)) (err error) {
-	sendTime := time.Now()
+	e.sendTime = time.Now()
 	e.call, err = endpoint.Start(e.query.Contact, &e.query.Request, expectedReplySize, func(fragment transport.Fragment) {
 		now := time.Now()
 		e.download.engine.mutex.Lock()
@@ -50,7 +51,7 @@ func (e *exchange) start(endpoint *transport.Endpoint, onReply func(*exchange)) 
 		if e.credit != nil {
 			e.download.receiveChunk(e.credit, fragment.Index-e.messageCount, fragment.Data)
 		} else if e.addFragment(fragment, now) {
-			e.timing.Peer, e.timing.RoundTrip = e.query.Contact.Position, e.firstArrival.Sub(sendTime)
+			e.timing.Peer, e.timing.RoundTrip = e.query.Contact.Position, e.firstArrival.Sub(e.sendTime)
 			e.download.postTask(func() { onReply(e) })
 		}
 	})

@@ -30,7 +30,9 @@ type operation struct {
 	request   Request
 	lookup    *lookup.Lookup
 	exchanges map[*lookup.Query]*exchange
-	download  *download
+	// credited is the latest exchange that carries a credit, or nil.
+	credited *exchange
+	download *download
 	assembly
 
 	// progressTime is when receivedSize must next have grown beyond checkedSize, or zero.
@@ -136,8 +138,8 @@ func (o *operation) sendQuery(ask lookup.Ask) {
 		get.KnownCheckpoint = wire.ComputeDigest(sent.knownCheckpoint)
 	}
 	// A peer that has answered before has issued the token that a long reply needs.
-	if ask.IsNearest && get.Purpose == wire.PurposeInteractive && get.Kind != content.KindHeader && len(o.variants) == 0 && o.fetcher.runningCount.Load() == 1 {
-		get.Credit = uint32(o.fetcher.engine.getFirstCredit())
+	if ask.IsPreferred && get.Purpose == wire.PurposeInteractive && get.Kind != content.KindHeader && len(o.variants) == 0 && o.fetcher.runningCount.Load() == 1 {
+		get.Credit, o.credited = uint32(o.fetcher.engine.getFirstCredit()), sent
 	}
 	if err := sent.start(o.endpoint, o.handleReply); err != nil {
 		o.stepLookup(lookup.Discarded{Query: ask.Query})
@@ -145,6 +147,15 @@ func (o *operation) sendQuery(ask lookup.Ask) {
 	}
 	o.exchanges[ask.Query] = sent
 	o.traceStep(ask.Query.Contact, StepAsked, nil)
+}
+
+// getFirstCreditTime lets the holder that sent announcement wait for an equally
+// near one that has a credit already. Both would otherwise send the same segments.
+func (o *operation) getFirstCreditTime(announcement *exchange) time.Time {
+	if o.credited == nil || o.credited.evidence != nil {
+		return time.Time{}
+	}
+	return o.credited.sendTime.Add(announcement.timing.RoundTrip + lookup.ComputeGatherDelay(announcement.timing.RoundTrip))
 }
 
 func (o *operation) closeQuery(closed lookup.CloseQuery) {

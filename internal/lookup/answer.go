@@ -62,7 +62,7 @@ func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
 	// A key beyond the checkpoint needs only witnesses, and those are already asked.
 	isBeyond := answer.Evidence.Checkpoint != nil && l.verdict.isBeyond(l.config.Memory.GetNewestCheckpoint())
 	if l.needsHolder() && !isBeyond {
-		l.askPeers(now, l.search.addReferral(query.peer, answer.Contacts, answer.ReferralKind, now, computeGatherDelay(answer.RoundTrip)))
+		l.askPeers(now, l.search.addReferral(query.peer, answer.Contacts, answer.ReferralKind, now, ComputeGatherDelay(answer.RoundTrip)))
 	} else {
 		l.search.addContacts(query.peer, answer.Contacts, answer.ReferralKind)
 	}

@@ -59,8 +59,8 @@ type Action interface{ isAction() }
 // Ask sends a query.
 type Ask struct {
 	Query *Query
-	// IsNearest marks at most one query of a wave: that to the nearest peer that has answered before.
-	IsNearest bool
+	// IsPreferred marks at most one query of a wave: that to the best near peer that has answered before.
+	IsPreferred bool
 }
 
 // CloseQuery stops waiting for a reply.

@@ -230,11 +230,12 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
 	if l.search.waveCount <= wideWaveCount {
 		get.ReferralCount = referralCounts[min(l.round, len(referralCounts)-1)]
 	}
-	nearest := l.config.Memory.findNearest(peers)
-	for _, peer := range peers {
+	nearIndex := slices.IndexFunc(peers, func(peer *candidate) bool { return l.config.Memory.isNear(peer.contact) })
+	for index, peer := range peers {
 		if peer.isPending = !l.config.IsExcluded(peer.contact); peer.isPending {
+			l.config.Memory.markAsked(peer.contact)
 			query := &Query{Contact: peer.contact, Request: *get, peer: peer, sendTime: now}
-			l.queries, l.actions = append(l.queries, query), append(l.actions, Ask{query, peer == nearest})
+			l.queries, l.actions = append(l.queries, query), append(l.actions, Ask{query, index == nearIndex})
 		}
 	}
 }

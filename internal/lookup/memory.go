@@ -3,12 +3,14 @@ package lookup
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -22,6 +24,8 @@ const (
 	maxRoundTrip = time.Second
 	// maxPeerCount is the size of a client's directory.
 	maxPeerCount = 1024
+	// The latest nearPeerCount near peers are probably still alive.
+	nearPeerCount = 16
 )
 
 // Memory is what consecutive lookups share. The zero value is ready to use, and
@@ -31,9 +35,11 @@ type Memory struct {
 	newest *commitment.Checkpoint
 	// newestSignedBy is an instant of the monotonic clock by which newest had been signed.
 	newestSignedBy time.Time
-	// roundTrip is smoothed over all peers.
-	roundTrip      time.Duration
-	peerRoundTrips *simplelru.LRU[wire.Contact, time.Duration]
+	// roundTrip is smoothed over all peers. nearRoundTrip follows the shortest ones.
+	roundTrip, nearRoundTrip time.Duration
+	peerRoundTrips           *simplelru.LRU[wire.Contact, time.Duration]
+	// nearPeers have answered recently, and have not been asked since. Oldest first.
+	nearPeers []wire.Contact
 }
 
 // GetNewestCheckpoint returns the newest valid checkpoint that any peer has shown, or nil.
@@ -75,10 +81,31 @@ func (m *Memory) observeRoundTrip(peer wire.Contact, sample time.Duration) {
 	sample = min(sample, maxRoundTrip)
 	if m.peerRoundTrips == nil {
 		m.peerRoundTrips, _ = simplelru.NewLRU[wire.Contact, time.Duration](maxPeerCount, nil) // It fails only if the size is not positive.
-		m.roundTrip = sample
+		m.roundTrip, m.nearRoundTrip = sample, sample
 	}
 	m.roundTrip += (sample - m.roundTrip) / 8
+	m.nearRoundTrip = min(sample, m.nearRoundTrip+m.nearRoundTrip/16)
 	m.peerRoundTrips.Add(peer, sample)
+	if sample <= computeReplyTimeout(m.nearRoundTrip) && !slices.Contains(m.nearPeers, peer) {
+		m.nearPeers = append(m.nearPeers[max(0, len(m.nearPeers)+1-nearPeerCount):], peer)
+	}
+}
+
+// markAsked keeps peer out of the near peers until it answers.
+func (m *Memory) markAsked(peer wire.Contact) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.nearPeers = slices.DeleteFunc(m.nearPeers, func(near wire.Contact) bool { return near == peer })
+}
+
+// listNearPeers returns up to count near peers, closest to target first.
+func (m *Memory) listNearPeers(target uint64, count int) []wire.Contact {
+	m.mutex.Lock()
+	peers := slices.Clone(m.nearPeers)
+	m.mutex.Unlock()
+	peers = slices.DeleteFunc(peers, func(peer wire.Contact) bool { return !m.isNear(peer) })
+	routing.SortByDistance(peers, target)
+	return peers[:min(count, len(peers))]
 }
 
 // findPeerRoundTrip requires m.mutex.
@@ -89,17 +116,12 @@ func (m *Memory) findPeerRoundTrip(peer wire.Contact) (roundTrip time.Duration, 
 	return m.peerRoundTrips.Peek(peer)
 }
 
-// findNearest returns the peer with the shortest known round trip, or nil.
-func (m *Memory) findNearest(peers []*candidate) (nearest *candidate) {
+// isNear reports whether peer has answered about as fast as the nearest peers.
+func (m *Memory) isNear(peer wire.Contact) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	minRoundTrip := maxRoundTrip
-	for _, peer := range peers {
-		if roundTrip, isKnown := m.findPeerRoundTrip(peer.contact); isKnown && roundTrip < minRoundTrip {
-			nearest, minRoundTrip = peer, roundTrip-computeGatherDelay(roundTrip) // Among equals, the best candidate stays.
-		}
-	}
-	return nearest
+	roundTrip, isKnown := m.findPeerRoundTrip(peer)
+	return isKnown && roundTrip <= computeReplyTimeout(m.nearRoundTrip)
 }
 
 // getHedgeDelay returns how long a wave may stay unanswered before the next is sent.
@@ -121,8 +143,8 @@ func computeReplyTimeout(roundTrip time.Duration) time.Duration {
 	return roundTrip*5/4 + hedgeMargin
 }
 
-// computeGatherDelay returns how long after the first answer to simultaneous
+// ComputeGatherDelay returns how long after the first answer to simultaneous
 // requests those of equally near peers usually arrive.
-func computeGatherDelay(roundTrip time.Duration) time.Duration {
+func ComputeGatherDelay(roundTrip time.Duration) time.Duration {
 	return roundTrip/10 + time.Millisecond
 }

@@ -15,6 +15,9 @@ const (
 	tipClosestCount    = 1
 	hashClosestCount   = 3
 	numberClosestCount = 5
+	// It has nearSeedCount near peers after nearSeedIndex of those.
+	nearSeedIndex = 2
+	nearSeedCount = 2
 	// seedCount contacts of each sort cover the first waves if none answers.
 	seedCount = 12
 	// lateSeedCount random contacts join each later round, in case most known nodes are gone.
@@ -23,8 +26,18 @@ const (
 	recentBlockCount = commitment.RecentTileCount * commitment.TileSize
 )
 
-// selectSeeds returns the directory's contacts for the question, best first.
+// selectSeeds returns the peers to start from, best first. Across regions, a
+// near peer and the near holders that it names answer sooner than a far holder.
 func (l *Lookup) selectSeeds() []wire.Contact {
+	seeds := l.selectContacts()
+	if l.config.Purpose != wire.PurposeInteractive || l.question == CheckpointKey {
+		return seeds
+	}
+	return slices.Insert(seeds, min(len(seeds), nearSeedIndex), l.config.Memory.listNearPeers(l.computeTarget(l.question), nearSeedCount)...)
+}
+
+// selectContacts returns the directory's contacts for the question, best first.
+func (l *Lookup) selectContacts() []wire.Contact {
 	key, sampleCount := l.question, seedCount
 	if l.round > 0 {
 		sampleCount = lateSeedCount

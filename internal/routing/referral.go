@@ -20,10 +20,14 @@ const (
 	// A crowded core is sampled in distanceBandCount bands, which hold 3 honest
 	// nodes each. Narrower ones would let a crowd take those that are empty.
 	distanceBandCount = 8
+	// A referral starts with up to nearOwnerCount owners whose round trips are within
+	// nearMargin of the shortest, which is the spread within a region.
+	nearOwnerCount = 3
+	nearMargin     = 40 * time.Millisecond
 )
 
 // SelectReferral returns up to count peers to ask for the content at target,
-// best first. Owners come in random order, which spreads the clients and gives
+// best first. Owners come in random order, near ones first, which spreads the clients and gives
 // the closest IDs no advantage. Of a crowd of owners it returns up to maxCount.
 func (t *Table) SelectReferral(target uint64, count, maxCount int, random *rand.Rand, now time.Time) ([]wire.Contact, wire.ReferralKind) {
 	t.mutex.RLock()
@@ -36,6 +40,7 @@ func (t *Table) SelectReferral(target uint64, count, maxCount int, random *rand.
 		t.sortCrowd(owners, target)
 		return listContacts(append(owners, others...), max(count, maxCount)), wire.ReferralCrowd
 	case isNeighbor:
+		promoteNearPeers(owners)
 		return listContacts(append(owners, others...), count), wire.ReferralOwners
 	}
 	route := listContacts(append(owners, others...), count-count/detourDivisor)
@@ -43,6 +48,21 @@ func (t *Table) SelectReferral(target uint64, count, maxCount int, random *rand.
 		route = t.appendSample(nil, target, t.getBucketBits(target), len(route), random, now)
 	}
 	return t.appendSample(route, 0, 0, count, random, now), wire.ReferralRoute
+}
+
+// promoteNearPeers moves up to nearOwnerCount of the peers that are about as near as
+// the nearest to the front. A client follows its nearest referrer, so they are near it too.
+func promoteNearPeers(peers []*Peer) {
+	if len(peers) == 0 {
+		return
+	}
+	nearest := slices.MinFunc(peers, func(a, b *Peer) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
+	for index, count := 0, 0; index < len(peers) && count < nearOwnerCount; index++ {
+		if peers[index].RoundTrip <= nearest.RoundTrip+nearMargin {
+			peers[count], peers[index] = peers[index], peers[count]
+			count++
+		}
+	}
 }
 
 // findOwners returns the usable peers that should hold target, and enough of the closest others to make count.

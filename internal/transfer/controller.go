@@ -78,7 +78,7 @@ func (c *controller) computeDuration(size int) time.Duration {
 }
 
 func (c *controller) getCreditSize() int {
-	return min(max(c.computeSize(creditDuration)/c.chunkSize, minCreditChunks), wire.MaxCreditSize/c.chunkSize) * c.chunkSize
+	return min(max(c.computeSize(creditDuration)/c.chunkSize, minCreditChunks), wire.MaxCreditSize/c.chunkSize-1) * c.chunkSize
 }
 
 func (c *controller) getWindow() int {

@@ -29,6 +29,7 @@ type Credit struct {
 	// overtakenTime is when a chunk in flight was last overtaken.
 	overtakenTime time.Time
 	hasArrival    bool
+	parity        parity
 }
 
 // ListSpans returns the requested bytes.
@@ -48,16 +49,23 @@ func (c *Credit) appendChunkSpans(result spanSet, index int) spanSet {
 	return c.spans.appendSlice(result, index*chunkSize, chunkSize)
 }
 
-// openCredit accounts for spans as requested from holder at sendTime.
-func (e *Engine) openCredit(credit *Credit, holder *Holder, spans spanSet, sendTime time.Time) {
-	size := spans.getSize()
+// openCredit accounts for spans as granted to holder at grantTime.
+func (e *Engine) openCredit(credit *Credit, holder *Holder, spans spanSet, grantTime time.Time) {
+	size, delay, yield := spans.getSize(), time.Duration(0), time.Duration(0)
+	if holder.Download.Priority == PriorityBulk {
+		delay, yield = e.bulk.addCredit(grantTime, size, holder.roundTrip.base, &e.downlink), bulkYield
+	}
+	if len(holder.credits) > 0 {
+		delay = max(delay, holder.credits[len(holder.credits)-1].sendTime.Sub(grantTime))
+	}
+	sendTime := grantTime.Add(delay)
 	*credit = Credit{Holder: holder, spans: spans, sendTime: sendTime, size: size, openSize: size, chunks: make([]chunkState, (size+e.chunkSize-1)/e.chunkSize)}
 	for _, requested := range spans {
 		holder.unrequested.removeSpan(requested)
 	}
 	holder.credits, holder.openSize = append(holder.credits, credit), holder.openSize+size
-	holder.addCredit(sendTime, size, holder.roundTrip.base)
-	e.downlink.addCredit(sendTime, size, max(0, holder.roundTrip.base-holder.Download.getYield()))
+	holder.addCredit(grantTime, size, holder.roundTrip.base+delay)
+	e.downlink.addCredit(grantTime, size, max(0, holder.roundTrip.base+delay-yield))
 	if holder.layout.grantedSize == 0 {
 		holder.layout.startTime = sendTime
 	}
@@ -101,12 +109,16 @@ func (e *Engine) measureChunk(now time.Time, credit *Credit, index, size int) {
 		holder.roundTrip.addSample(elapsed)
 	}
 	delay := elapsed - holder.roundTrip.base - holder.computeDuration(index*e.chunkSize)
-	if index == 0 && holder.isStarting {
-		e.downlink.observeQueueDelay(delay)
+	if holder.isStarting {
+		e.downlink.observeQueueDelay(max(0, delay))
 	}
 	holder.lastArrival = now
 	holder.observeArrival(now, size, delay-max(0, e.downlink.previous.minDelay)) // The rest is common to all holders.
-	e.downlink.observeChunk(now, credit.sendTime.Add(holder.roundTrip.base), size, delay+holder.Download.getYield())
+	if holder.Download.Priority == PriorityBulk {
+		e.bulk.observeChunk(now)
+		delay += bulkYield
+	}
+	e.downlink.observeChunk(now, credit.sendTime.Add(holder.roundTrip.base), size, delay)
 }
 
 // settleBytes takes size bytes of a credit out of flight.

@@ -92,15 +92,6 @@ func (p *part) unassign() {
 	}
 }
 
-// getYield returns by how much the download shortens the downlink's queueTarget.
-// A range download lasts, and so leaves most of a short buffer to the device's other traffic.
-func (d *Download) getYield() time.Duration {
-	if d.Priority == PriorityBulk {
-		return queueTarget / 3
-	}
-	return 0
-}
-
 func (d *Download) findLayout(id content.ID, announced wire.PayloadLayout) *layout {
 	for _, known := range d.layouts {
 		if known.id == id && known.announced.HasSameParts(announced) {

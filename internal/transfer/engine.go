@@ -24,6 +24,7 @@ const advanceInterval = 500 * time.Microsecond
 type Engine struct {
 	chunkSize int
 	downlink  downlink
+	bulk      bulkPolicy
 	uplinks   map[uint64]*uplink
 	// downloads have a holder, and waiting may be able to use a credit. Both are in order of priority.
 	downloads, waiting []*Download
@@ -46,7 +47,7 @@ func (e *Engine) Step(now time.Time, event Event) (actions []Action, deadline ti
 	if changed := e.applyEvent(now, event); changed != nil && !changed.isClosed {
 		e.advanceDownload(changed, now)
 	}
-	grantTime := e.grantCredits(now)
+	grantTime := timing.GetEarlier(e.grantCredits(now), e.sendDueCredits(now))
 	return e.actions, timing.GetEarlier(e.deadline, grantTime)
 }
 
@@ -60,7 +61,7 @@ func (e *Engine) applyEvent(now time.Time, event Event) *Download {
 		return event.Download
 	case ChunkReceived:
 		download := event.Credit.Holder.Download
-		if e.receiveChunk(now, event) || now.Sub(download.advanceTime) >= advanceInterval {
+		if e.receiveDatagram(now, event) || now.Sub(download.advanceTime) >= advanceInterval {
 			return download
 		}
 	case CreditRefused:
@@ -123,6 +124,9 @@ func (e *Engine) scheduleAdvance(d *Download, deadline time.Time) {
 // full. It returns when pacing allows the next credit, or zero if that awaits an event.
 func (e *Engine) grantCredits(now time.Time) time.Time {
 	for len(e.waiting) > 0 {
+		if e.waiting[0].Priority == PriorityBulk && now.Before(e.bulk.pacedUntil) {
+			return e.bulk.pacedUntil
+		}
 		next, exists := e.planCredit(e.waiting[0], now)
 		if !exists {
 			e.waiting = slices.Delete(e.waiting, 0, 1)

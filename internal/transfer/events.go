@@ -35,6 +35,8 @@ type HolderFound struct {
 	Timing Timing
 	// Backlog is the time that the holder expects a credit to wait for its uplink.
 	Backlog time.Duration
+	// NotBefore delays the holder's first credit.
+	NotBefore time.Time
 	// Prefix is the first bytes of the payload.
 	Prefix []byte
 	// Pushed is a new zero value, which identifies the PushedSize bytes after

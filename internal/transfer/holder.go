@@ -26,6 +26,8 @@ type Holder struct {
 	// missing is what has not arrived from this holder. unrequested is the
 	// subset that lies in its assigned parts and is not in flight.
 	missing, unrequested spanSet
+	// lostSize of the unrequested bytes were requested before.
+	lostSize int
 	// buffers has the incomplete parts by index. They grow as bytes arrive, because sizes are claims.
 	buffers map[int][]byte
 	// assignedSize is the size of the parts that it is expected to complete.
@@ -42,7 +44,7 @@ type Holder struct {
 	isStalled bool
 	// isProven is true once a segment from it has verified.
 	isProven, isRemoved bool
-	// retryTime ends the pause after a refusal.
+	// retryTime is the earliest for its next credit.
 	retryTime time.Time
 }
 
@@ -57,7 +59,7 @@ func (e *Engine) addHolder(now time.Time, found HolderFound) {
 		e.removeHolder(slices.MaxFunc(d.holders, func(a, b *Holder) int { return a.getRank() - b.getRank() }))
 	}
 	*h = Holder{
-		Download: d, layout: d.findLayout(found.ID, found.Layout), backlog: found.Backlog, buffers: make(map[int][]byte),
+		Download: d, layout: d.findLayout(found.ID, found.Layout), backlog: found.Backlog, retryTime: found.NotBefore, buffers: make(map[int][]byte),
 		uplink:    e.acquireUplink(found.Timing),
 		roundTrip: newRoundTripEstimator(e.downlink.getBaseRoundTrip(found.Timing), found.Timing.RoundTrip),
 	}

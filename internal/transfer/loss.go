@@ -88,14 +88,14 @@ func (e *Engine) detectLosses(h *Holder, now time.Time) {
 			e.scheduleAdvance(h.Download, deadline)
 			break
 		}
-		e.reportLoss(h, e.abandonChunks(oldest.credit, oldest.first, oldest.end))
+		e.reportLoss(now, h, e.abandonChunks(oldest.credit, oldest.first, oldest.end))
 	}
 	for len(h.credits) > 0 {
 		if deadline := e.computeTimeout(h); now.Before(deadline) {
 			e.scheduleAdvance(h.Download, deadline)
 			break
 		}
-		e.reportLoss(h, e.abandonChunks(h.credits[0], 0, len(h.credits[0].chunks)))
+		e.reportLoss(now, h, e.abandonChunks(h.credits[0], 0, len(h.credits[0].chunks)))
 	}
 	if h.lostCreditCount >= maxLostCreditCount || h.lostCreditCount > 0 && (!h.isReliable() || h.lastArrival.IsZero()) {
 		e.failHolder(h)
@@ -130,18 +130,22 @@ func (e *Engine) abandonChunks(credit *Credit, first, end int) (size int) {
 	}
 	if size > 0 {
 		credit.lostSize += size
+		credit.Holder.lostSize += size
 		e.settleBytes(credit, size)
 	}
 	return size
 }
 
 // reportLoss informs the controllers. A holder that has never sent a chunk says nothing
-// about any link, and an unreliable one nothing about the downlink.
-func (e *Engine) reportLoss(h *Holder, size int) {
+// about any link, and a stalled one nothing about the downlink.
+func (e *Engine) reportLoss(now time.Time, h *Holder, size int) {
 	if size == 0 || h.lastArrival.IsZero() {
 		return
 	}
-	if h.observeLoss(size); h.isReliable() {
-		e.downlink.observeLostChunk(size)
+	if h.observeLoss(size); h.isStalled {
+		return
+	}
+	if e.downlink.observeLostChunk(size); h.Download.Priority == PriorityBulk {
+		e.bulk.observeLoss(now, &e.downlink)
 	}
 }

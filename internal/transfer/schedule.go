@@ -187,5 +187,9 @@ func (e *Engine) grantCredit(plan creditPlan, now time.Time) {
 		spans = limitSpans(holder.unrequested, plan.size)
 	}
 	e.openCredit(credit, holder, spans, now)
-	e.addAction(SendCredit{credit})
+	if e.needsParity(credit, holder.lostSize > 0) {
+		credit.parity.sum = make([]byte, e.chunkSize)
+	}
+	holder.lostSize = 0
+	e.sendCredit(credit)
 }

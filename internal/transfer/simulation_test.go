@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	chunkSize, datagramOverhead, requestSize = 1160, 40, 130
+	chunkSize, datagramOverhead, requestSize = 1171, 29, 130
 	manifestSize, segmentSize                = 600, 25_000
 	maxSimulatedTime                         = 5 * time.Minute
 )
@@ -155,10 +155,8 @@ func (s *simulation) answerCredit(credit *Credit) {
 		s.sendDatagram(peer.address, clientAddress, datagramOverhead, func() { s.step(CreditRefused{credit}) })
 		return
 	}
-	var data []byte
-	for _, requested := range credit.ListSpans() {
-		data = append(data, payload[requested.Offset:][:requested.Size]...)
-	}
+	request := wire.GetRange{Spans: credit.ListSpans(), ParitySize: uint16(credit.GetParitySize())}
+	data := request.JoinSpans(func(start, end int) []byte { return payload[start:end] })
 	for index, chunk := range slices.Collect(slices.Chunk(data, chunkSize)) {
 		sendChunk := func() {
 			peer.sentSize += len(chunk)

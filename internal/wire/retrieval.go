@@ -1,8 +1,10 @@
 package wire
 
 import (
+	"crypto/subtle"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -156,26 +158,34 @@ type GetRange struct {
 	// CacheKey is the public key of a node that fills its cache, and otherwise
 	// nil. A saturated holder redirects clients to that node.
 	CacheKey *[32]byte `rlp:"nil"`
+	// ParitySize, unless it is 0, makes the reply start with the XOR of its other blocks of that size.
+	ParitySize uint16
 }
 
-// JoinSpans returns the reply to m, or nil if readRange lacks a byte of it. It does not copy a single span.
-func (m *GetRange) JoinSpans(readRange func(start, end int) []byte) (joined []byte) {
+// JoinSpans returns the reply to m, or nil if readRange lacks a byte of it. The result may be that of readRange.
+func (m *GetRange) JoinSpans(readRange func(start, end int) []byte) []byte {
+	joined := make([]byte, m.ParitySize)
 	for _, span := range m.Spans {
 		start := int(min(span.Offset, content.MaxPayloadSize))
 		switch data := readRange(start, start+int(span.Size)); {
 		case len(data) != int(span.Size):
 			return nil
-		case len(m.Spans) == 1:
+		case len(m.Spans) == 1 && m.ParitySize == 0:
 			return data
 		default:
 			joined = append(joined, data...)
+		}
+	}
+	if parity := joined[:m.ParitySize]; len(parity) > 0 {
+		for block := range slices.Chunk(joined[len(parity):], len(parity)) {
+			subtle.XORBytes(parity, parity, block)
 		}
 	}
 	return joined
 }
 
 func (m *GetRange) checkLimits() error {
-	var size uint64
+	size := uint64(m.ParitySize)
 	for _, span := range m.Spans {
 		size += uint64(span.Size)
 	}

@@ -48,10 +48,11 @@ func (m *GetRange) appendFields(buffer []byte) []byte {
 	buffer = appendStrings(buffer, m.ID[:])
 	buffer = appendSpans(appendIntegers(buffer, uint64(m.Checksum)), m.Spans)
 	buffer = appendIntegers(buffer, uint64(m.Purpose), uint64(m.TransferID))
-	if m.CacheKey == nil {
-		return appendStrings(buffer, nil)
+	var key []byte
+	if m.CacheKey != nil {
+		key = m.CacheKey[:]
 	}
-	return appendStrings(buffer, m.CacheKey[:])
+	return appendIntegers(appendStrings(buffer, key), uint64(m.ParitySize))
 }
 
 func (m *GetRange) decodeFields(fields []byte) error {
@@ -66,6 +67,7 @@ func (m *GetRange) decodeFields(fields []byte) error {
 	if key := r.readString(); len(key) > 0 {
 		m.CacheKey = new(r.convertArray(key))
 	}
+	readInteger(&r, &m.ParitySize)
 	return r.err
 }
 
