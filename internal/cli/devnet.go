@@ -36,7 +36,7 @@ flags that created it. A higher --nodes adds nodes.`,
   nuvola devnet up --dir dev --source rpc:http://127.0.0.1:8545 --confirmations 0 --chain-config genesis.json`,
 		Args: cobra.NoArgs,
 	}
-	options := addGroupFlags(command, "devnet", 0)
+	options := addGroupFlags(command, "devnet")
 	command.Flags().IntVar(&options.BootnodeCount, "bootnodes", 0, "list `N` nodes in the network file (default: a quarter of the nodes, from 4 to 2,048)")
 	options.Source.AddFlags(command.Flags())
 	applyChainConfig := addChainConfigFlag(command)

@@ -38,7 +38,7 @@ A higher --nodes adds nodes.`,
 
 func bindFleetFlags(command *cobra.Command, configure func(*devnet.Options) error, run func(*cobra.Command, devnet.Options) error) *cobra.Command {
 	var given devnet.FleetOptions
-	options := addGroupFlags(command, "fleet", defaultUploadLimit)
+	options := addGroupFlags(command, "fleet")
 	options.Fleet = &devnet.FleetOptions{FirstPort: defaultNodePort}
 	networkFlag := AddNetworkFlag(command)
 	flags := command.Flags()

@@ -23,8 +23,8 @@ func addGroupDirectoryFlag(command *cobra.Command, directory *string, kind strin
 	addDirectoryFlag(command, directory, "dir", getDefaultDirectory(kind), "directory of the "+kind)
 }
 
-func addGroupFlags(command *cobra.Command, kind string, uploadLimit int64) *devnet.Options {
-	options := &devnet.Options{MinCap: devnet.DefaultMinCap, MaxCap: devnet.DefaultMaxCap, UploadLimit: uploadLimit}
+func addGroupFlags(command *cobra.Command, kind string) *devnet.Options {
+	options := &devnet.Options{MinCap: devnet.DefaultMinCap, MaxCap: devnet.DefaultMaxCap}
 	flags := command.Flags()
 	addGroupDirectoryFlag(command, &options.Directory, kind)
 	flags.IntVar(&options.NodeCount, "nodes", devnet.DefaultNodeCount, "run `N` nodes")

@@ -27,8 +27,6 @@ const (
 	// portAttemptCount bounds the search for an unused default port. Larger
 	// numbers of nodes on one host are a fleet.
 	portAttemptCount = 100
-	// defaultUploadLimit is 20 Mbit/s, the uplink assumed of a volunteer.
-	defaultUploadLimit = 20_000_000 / 8
 )
 
 // NewNodeCommand returns the node command.
@@ -59,7 +57,7 @@ Peers must be able to reach its UDP port. The data directory never exceeds --cap
 type nodeFunction func(context.Context, node.Config) error
 
 func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run nodeFunction) {
-	config := node.Config{UploadLimit: defaultUploadLimit, Logger: addLogFlag(command), OwnsProcess: true}
+	config := node.Config{Logger: addLogFlag(command), OwnsProcess: true}
 	networkFlag := AddNetworkFlag(command)
 	addNodeDirectoryFlag(command, &config.DataDirectory)
 	addMetricsFlag(command, &config.MetricsListen, "loopback, with the port number of --listen")
@@ -67,7 +65,7 @@ func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run no
 	flags.Var((*units.Size)(&config.Cap), "cap", capUsage)
 	flags.Var((*addressFlag)(&config.Listen), "listen", fmt.Sprintf("UDP address (default: all interfaces, on the first unused port from %d)", defaultNodePort))
 	flags.Var((*addressFlag)(&config.Advertise), "advertise", "UDP address at which peers reach this node, if it differs from --listen")
-	flags.Var((*units.Rate)(&config.UploadLimit), "upload-limit", "most upload bandwidth to use, such as 20Mbit, 2MB/s or none")
+	flags.Var((*units.Rate)(&config.UploadLimit), "upload-limit", "ceiling of the upload rate, which the node learns, such as 20Mbit, 2MB/s or none")
 
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

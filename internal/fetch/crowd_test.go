@@ -25,6 +25,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/serving"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -136,7 +137,7 @@ func (m *crowdedMesh) startServer(host netip.Addr, key ed25519.PrivateKey, answe
 }
 
 func (m *crowdedMesh) newServer(archive *replication.Archive, table *routing.Table) *serving.Server {
-	return serving.NewServer(archive, table, transport.NewUplink(uplinkRate), m.filler, func() bool { return true })
+	return serving.NewServer(archive, table, uplink.New(uplinkRate, nil, func() []wire.Contact { return nil }), m.filler, func() bool { return true })
 }
 
 func (m *crowdedMesh) startHonestNode() (self wire.Contact) {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -89,7 +90,10 @@ func TestBothTransportsGiveTheSameResponses(t *testing.T) {
 			var throttledBytes atomic.Int64
 			server := (&gatewaytest.Server{
 				Checkpoint: []byte("signed"),
-				Throttle:   func(_ context.Context, byteCount int) error { throttledBytes.Add(int64(byteCount)); return nil },
+				Throttle: func(_ context.Context, _ netip.AddrPort, byteCount int) (int, error) {
+					throttledBytes.Add(int64(byteCount))
+					return byteCount, nil
+				},
 				Fetch: func(_ context.Context, key content.Key) (*content.Reply, error) {
 					return &content.Reply{Payload: append([]byte(key.String()), payload...)}, failures[key.Reference]
 				},

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"crypto/ed25519"
 	"net/netip"
 	"time"
@@ -22,6 +21,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/statesync"
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -35,6 +35,8 @@ const (
 	// 10 per second from 2 million wallets, so no carrier address comes near it.
 	requestsPerSecond = 300
 	requestBurst      = 1000
+	// reflectorCandidateCount random peers include three in distinct public subnets, even if most peers are local.
+	reflectorCandidateCount = 16
 )
 
 // openResources opens the store and the socket, and builds the parts on them.
@@ -63,7 +65,7 @@ func (n *node) openResources() error {
 func (n *node) buildParts() {
 	config := &n.config
 	n.announcer = newAnnouncer()
-	n.uplink = transport.NewUplink(config.UploadLimit)
+	n.uplink = uplink.New(config.UploadLimit, n.endpoint, func() []wire.Contact { return n.table.SamplePeers(0, 0, reflectorCandidateCount, time.Now()) })
 	n.table = routing.NewTable(n.self.Position, config.Network.SubnetLimits)
 	n.penalties = newPenalties(n.table, n.logger)
 	n.prober = routing.NewProber(n.ctx, n.endpoint, n.table, n)
@@ -82,11 +84,7 @@ func (n *node) buildParts() {
 	n.gateway = gateway.New(gateway.Config{
 		Backend:    gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n},
 		PrivateKey: n.archive.PrivateKey(),
-		Throttle: func(ctx context.Context, byteCount int) error {
-			n.uplink.Enqueue(transport.PriorityInteractive, byteCount)
-			defer n.uplink.Enqueue(transport.PriorityInteractive, -byteCount)
-			return n.uplink.Wait(ctx, transport.PriorityInteractive, byteCount)
-		},
+		Throttle:   n.uplink.NewThrottle(uplink.PriorityInteractive),
 	})
 	n.reachability = &reachability.Monitor{
 		Self: n.self, Endpoint: n.endpoint, Table: n.table, Mapping: config.PortMapping, Logger: n.logger,
@@ -98,7 +96,7 @@ func (n *node) buildParts() {
 
 // buildMaintenance builds the parts that keep the stored records complete and within the cap.
 func (n *node) buildMaintenance() {
-	sender := &replication.Sender{Streams: n.streams, NetworkID: n.config.Network.ID, Throttle: n.uplink.WaitBackground}
+	sender := &replication.Sender{Streams: n.streams, NetworkID: n.config.Network.ID, Throttle: n.uplink.NewThrottle(uplink.PriorityBackground)}
 	n.repairer = repair.New(repair.Node{
 		Self: n.self, Network: n.config.Network, Archive: n.archive, Table: n.table, Prober: n.prober, Endpoint: n.endpoint, Logger: n.logger,
 		Sender: sender, GetStatus: n.GetStatus, LookUpPeers: n.lookUpPeers, Reject: n.penalties.newRejecter(reasonStorage),
@@ -133,5 +131,5 @@ func (n *node) startListeners() error {
 	if err := n.streams.Serve(key, handler, n.gateway); err != nil {
 		return err
 	}
-	return n.endpoint.Serve(key, transport.NewAddressLimiter(requestsPerSecond, requestBurst, false), meteredHandler{handler, n.uplink})
+	return n.endpoint.Serve(key, transport.NewAddressLimiter(requestsPerSecond, requestBurst, false), scheduledHandler{handler, n.uplink})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -23,8 +24,7 @@ const (
 // maxStreamDuration lets the largest record arrive at 3 Mbit/s.
 const maxStreamDuration = 3 * time.Minute
 
-// sheddingBacklog is the uplink backlog beyond which a node drops reads.
-// Short replies are not paced, so this is what holds them to the upload limit.
+// sheddingBacklog is the uplink backlog of a host beyond which a node drops its reads.
 const sheddingBacklog = time.Second
 
 // failureLogInterval limits the warnings about a failed socket.
@@ -54,21 +54,21 @@ func newHandler(n *node) transport.Handler {
 	return h
 }
 
-// meteredHandler charges replies to the uplink. It must be the outermost
-// handler, because a metered reply skips the Reply method of what it wraps.
-type meteredHandler struct {
+// scheduledHandler sends replies through the uplink. It must be the outermost
+// handler, because a scheduled reply skips the Reply method of what it wraps.
+type scheduledHandler struct {
 	transport.Handler
-	uplink *transport.Uplink
+	uplink *uplink.Uplink
 }
 
-func (h meteredHandler) HandleRequest(request *transport.Request) {
-	request.Replier = h.uplink.MeterReplies(request.Replier)
+func (h scheduledHandler) HandleRequest(request *transport.Request) {
+	h.uplink.ScheduleReplies(request)
 	h.Handler.HandleRequest(request)
 }
 
 // HandleRequest implements transport.Handler.
 func (h *handler) HandleRequest(request *transport.Request) {
-	if isSheddable(request.Message) && h.uplink.GetBacklog(transport.PriorityInteractive) > sheddingBacklog {
+	if isSheddable(request.Message) && h.uplink.GetBacklog(request.From, uplink.PriorityInteractive) > sheddingBacklog {
 		h.counters.DroppedRequests.Add(1)
 		return
 	}
@@ -226,7 +226,7 @@ func (h *handler) HandleStream(request wire.Request, stream transport.Stream) {
 			h.counters.MalformedMessages.Add(1)
 		}
 	case *wire.GetState:
-		_ = wire.WriteMessage(transport.EnforceProgress(ctx, stream, h.uplink.WaitBackground), h.archive.Keeper.BuildReply(message, true))
+		_ = wire.WriteMessage(transport.EnforceProgress(ctx, stream, h.uplink.NewThrottle(uplink.PriorityBackground)), h.archive.Keeper.BuildReply(message, true))
 	default:
 		h.counters.MalformedMessages.Add(1)
 	}

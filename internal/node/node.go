@@ -33,6 +33,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -49,7 +50,7 @@ type Config struct {
 	Cap int64
 	// Listen is the UDP address to bind. Advertise, if valid, is the address at which peers reach it.
 	Listen, Advertise netip.AddrPort
-	// UploadLimit is in bytes per second; 0 means none.
+	// UploadLimit is the ceiling of the learned rate, in bytes per second; 0 means none.
 	UploadLimit int64
 	// MetricsListen is the TCP address of /metrics and /status; empty means none.
 	MetricsListen string
@@ -92,7 +93,7 @@ type node struct {
 	walletReadCount atomic.Uint64
 	endpoint        *transport.Endpoint
 	streams         *transport.Streams
-	uplink          *transport.Uplink
+	uplink          *uplink.Uplink
 	table           *routing.Table
 	prober          *routing.Prober
 	syncer          *statesync.Syncer

@@ -3,27 +3,24 @@ package serving
 import (
 	"context"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
-
-// batchSize is the payload that is paced and sent as one unit: 32 datagrams, or 17 ms at 20 Mbit/s.
-const batchSize = 32 * transport.FragmentSize
 
 // reliefBacklog is the backlog of wallet reads above which cache fills go first.
 const reliefBacklog = 50 * time.Millisecond
 
-func (s *Server) getPriority(purpose wire.Purpose) transport.Priority {
+func (s *Server) getPriority(requester netip.AddrPort, purpose wire.Purpose) uplink.Priority {
 	switch {
 	case purpose == wire.PurposeBulk:
-		return transport.PriorityBulk
-	case purpose == wire.PurposeCache && s.uplink.GetBacklog(transport.PriorityInteractive) > reliefBacklog:
-		return transport.PriorityRelief
+		return uplink.PriorityBulk
+	case purpose == wire.PurposeCache && s.uplink.GetBacklog(requester, uplink.PriorityInteractive) > reliefBacklog:
+		return uplink.PriorityRelief
 	default:
-		return transport.PriorityInteractive
+		return uplink.PriorityInteractive
 	}
 }
 
@@ -31,9 +28,9 @@ func (s *Server) getPriority(purpose wire.Purpose) transport.Priority {
 // uplink, until ctx ends or the requester cancels them. One empty datagram is a
 // refusal. The address requester must be validated.
 func (s *Server) SendRange(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, replier transport.Replier) {
-	priority := s.getPriority(request.Purpose)
+	priority := s.getPriority(requester, request.Purpose)
 	var data []byte
-	if s.uplink.GetBacklog(priority) <= wire.MaxBacklog {
+	if s.uplink.GetBacklog(requester, priority) <= wire.MaxBacklog {
 		data = s.findRange(request)
 	}
 	if len(data) == 0 {
@@ -44,21 +41,7 @@ func (s *Server) SendRange(ctx context.Context, requester netip.AddrPort, reques
 		s.fills.continueFill(request.ID, wire.NewContact(*request.CacheKey, requester), s.uplink.ComputeSendTime(len(data)), time.Now())
 	}
 	s.runCancelable(ctx, requester, request, func(ctx context.Context) {
-		s.sendChunks(ctx, 0, transport.CountFragments(len(data)), data, priority, replier)
-	})
-}
-
-func (s *Server) sendChunks(ctx context.Context, index, fragmentCount int, data []byte, priority transport.Priority, replier transport.Replier) {
-	s.uplink.Enqueue(priority, len(data))
-	s.uplink.TakeTurn(priority, func(throttle transport.Throttle) {
-		for batch := range slices.Chunk(data, batchSize) {
-			// The limiter accounts for the batch that waits in it.
-			s.uplink.Enqueue(priority, -len(batch))
-			if throttle(ctx, transport.CountReplyBytes(len(batch))) == nil {
-				replier.ReplyFragments(index, fragmentCount, batch)
-			}
-			index += transport.CountFragments(len(batch))
-		}
+		<-s.uplink.SendFragments(ctx, requester, priority, replier, 0, transport.CountFragments(len(data)), data)
 	})
 }
 

@@ -5,6 +5,7 @@ package serving
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -44,7 +46,7 @@ const (
 type Server struct {
 	archive *replication.Archive
 	table   *routing.Table
-	uplink  *transport.Uplink
+	uplink  *uplink.Uplink
 	// isReconciled reports whether the node holds everything that it should.
 	isReconciled func() bool
 	readCache    *cache.Cache
@@ -55,9 +57,9 @@ type Server struct {
 }
 
 // NewServer returns the server of a node.
-func NewServer(archive *replication.Archive, table *routing.Table, uplink *transport.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
+func NewServer(archive *replication.Archive, table *routing.Table, sender *uplink.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
 	return &Server{
-		archive: archive, table: table, uplink: uplink, filler: filler, isReconciled: isReconciled,
+		archive: archive, table: table, uplink: sender, filler: filler, isReconciled: isReconciled,
 		readCache: cache.New(readCacheSize), provenRedirects: rate.NewLimiter(provenRedirectRate, provenRedirectRate), fills: newFillTracker(),
 	}
 }
@@ -65,7 +67,7 @@ func NewServer(archive *replication.Archive, table *routing.Table, uplink *trans
 // ServeGet answers message, which is that of request, and returns the reply. It may read the disk.
 func (s *Server) ServeGet(ctx context.Context, request *transport.Request, message *wire.Get) *wire.GetReply {
 	found := s.resolveKey(message.Key())
-	reply := s.buildGetReply(message, found, request.ReplyLimit)
+	reply := s.buildGetReply(request.From, message, found, request.ReplyLimit)
 	start := len(reply.Payload)
 	if !request.IsValidated || message.Credit == 0 || reply.Availability != wire.AvailabilityHeld || start == reply.Layout.GetSize() {
 		request.Reply(reply)
@@ -73,21 +75,21 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 	}
 	pushed := found.entry.GetPayloadRange(message.Kind, start, start+int(message.Credit))
 	reply.PushedSize = uint32(len(pushed))
-	encoded, priority := wire.Encode(reply), s.getPriority(message.Purpose)
+	encoded, priority := wire.Encode(reply), s.getPriority(request.From, message.Purpose)
 	firstIndex := transport.CountFragments(len(encoded))
 	fragmentCount := firstIndex + transport.CountFragments(len(pushed))
-	s.sendChunks(ctx, 0, fragmentCount, encoded, priority, request)
-	s.sendChunks(ctx, firstIndex, fragmentCount, pushed, priority, request)
+	s.uplink.SendFragments(ctx, request.From, priority, request, 0, fragmentCount, encoded)
+	<-s.uplink.SendFragments(ctx, request.From, priority, request, firstIndex, fragmentCount, pushed)
 	return reply
 }
 
 // AnswerGet returns the reply to a request without a credit. A replyLimit above
 // transport.MaxMessageSize is that of a local caller, and includes any payload that fits.
 func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
-	return s.buildGetReply(request, s.resolveKey(request.Key()), replyLimit)
+	return s.buildGetReply(netip.AddrPort{}, request, s.resolveKey(request.Key()), replyLimit)
 }
 
-func (s *Server) buildGetReply(request *wire.Get, found resolution, replyLimit int) *wire.GetReply {
+func (s *Server) buildGetReply(requester netip.AddrPort, request *wire.Get, found resolution, replyLimit int) *wire.GetReply {
 	if request.Purpose == wire.PurposeInteractive {
 		s.countDemand(request.Kind, found)
 	}
@@ -96,7 +98,7 @@ func (s *Server) buildGetReply(request *wire.Get, found resolution, replyLimit i
 		reply.Envelope.Checkpoint, reply.OmitsCheckpoint = nil, true
 	}
 	if found.entry != nil {
-		s.announcePayload(reply, request, found, replyLimit)
+		s.announcePayload(reply, requester, request, found, replyLimit)
 		return reply
 	}
 	if s.isAbsent(found.id) {
@@ -108,10 +110,10 @@ func (s *Server) buildGetReply(request *wire.Get, found resolution, replyLimit i
 }
 
 // announcePayload completes the reply of a holder.
-func (s *Server) announcePayload(reply *wire.GetReply, request *wire.Get, found resolution, replyLimit int) {
+func (s *Server) announcePayload(reply *wire.GetReply, requester netip.AddrPort, request *wire.Get, found resolution, replyLimit int) {
 	reply.Availability, reply.Layout = wire.AvailabilityHeld, found.entry.BuildLayout(request.Kind)
 	size, referralCount := reply.Layout.GetSize(), min(int(request.ReferralCount), alternativeCount)
-	backlog := s.uplink.GetBacklog(s.getPriority(request.Purpose))
+	backlog := s.uplink.GetBacklog(requester, s.getPriority(requester, request.Purpose))
 	reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
 	if size > transport.FragmentSize && (backlog > wire.BusyBacklog || !s.admitRead(request.Purpose, size)) {
 		if !s.provenRedirects.Allow() {

@@ -46,7 +46,10 @@ type Call struct {
 // address, the request is padded to allow a reply of expectedReplySize bytes;
 // a longer reply costs another round trip.
 func (e *Endpoint) Start(peer wire.Contact, request wire.Request, expectedReplySize int, onFragment func(Fragment)) (*Call, error) {
-	body := wire.Encode(request)
+	return e.startCall(peer, wire.Encode(request), expectedReplySize, onFragment)
+}
+
+func (e *Endpoint) startCall(peer wire.Contact, body []byte, expectedReplySize int, onFragment func(Fragment)) (*Call, error) {
 	if len(body) > MaxRequestSize {
 		return nil, fmt.Errorf("request of %d bytes exceeds the limit of %d", len(body), MaxRequestSize)
 	}

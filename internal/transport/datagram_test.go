@@ -90,7 +90,7 @@ func FuzzAmplificationLimit(f *testing.F) {
 		excess, socket.datagrams = int(replyExcess), nil
 		call.endpoint.dispatchDatagram(datagram, testContact.Address)
 		_, err := wire.DecodeRequest(body)
-		isValid := err == nil && len(body) <= MaxRequestSize
+		isValid := (err == nil || len(body) == 0) && len(body) <= MaxRequestSize
 		if replySize := len(slices.Concat(socket.datagrams...)); replySize > 3*len(datagram) || isValid != (replySize > 0) {
 			t.Fatalf("request of %d bytes (isValid=%t) caused %d reply bytes", len(datagram), isValid, replySize)
 		}

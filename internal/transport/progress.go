@@ -2,7 +2,7 @@ package transport
 
 import (
 	"context"
-	"slices"
+	"net/netip"
 	"time"
 )
 
@@ -13,8 +13,8 @@ const (
 	progressTimeout = 5 * time.Second
 )
 
-// Throttle blocks until byteCount more bytes may be sent.
-type Throttle func(ctx context.Context, byteCount int) error
+// Throttle blocks until some of byteCount bytes may be sent to the peer at to, and returns their number.
+type Throttle func(ctx context.Context, to netip.AddrPort, byteCount int) (grantedCount int, err error)
 
 type progressStream struct {
 	Stream
@@ -45,15 +45,26 @@ func (s *progressStream) Read(buffer []byte) (int, error) {
 }
 
 func (s *progressStream) Write(data []byte) (written int, err error) {
-	for chunk := range slices.Chunk(data, progressQuantum) {
-		if s.throttle != nil {
-			if err := s.throttle(s.ctx, len(chunk)); err != nil {
+	// Only the time in which the peer blocks a write counts against it.
+	grantedEnd, quantumEnd, timeLeft := 0, 0, time.Duration(0)
+	if s.throttle == nil {
+		grantedEnd = len(data)
+	}
+	for written < len(data) {
+		if written == grantedEnd {
+			grantedCount, err := s.throttle(s.ctx, s.RemoteAddress(), len(data)-written)
+			if err != nil {
 				return written, err
 			}
+			grantedEnd += grantedCount
 		}
-		_ = s.SetDeadline(time.Now().Add(progressTimeout))
-		count, err := s.Stream.Write(chunk)
-		written += count
+		if written == quantumEnd {
+			quantumEnd, timeLeft = written+progressQuantum, progressTimeout
+		}
+		deadline := time.Now().Add(timeLeft)
+		_ = s.SetDeadline(deadline)
+		count, err := s.Stream.Write(data[written:min(grantedEnd, quantumEnd)])
+		written, timeLeft = written+count, time.Until(deadline)
 		if err != nil {
 			return written, err
 		}

@@ -60,6 +60,7 @@ type server struct {
 	handler      Handler
 	privateKey   kem.PrivateKey
 	limiter      *AddressLimiter
+	startTime    time.Time
 	nonceCounter atomic.Uint64
 	// Only the read goroutine uses validator.
 	validator *validator
@@ -72,7 +73,7 @@ func (e *Endpoint) Serve(privateKey ed25519.PrivateKey, limiter *AddressLimiter,
 	if err != nil {
 		return err
 	}
-	s := &server{endpoint: e, handler: handler, privateKey: converted, limiter: limiter, validator: newValidator()}
+	s := &server{endpoint: e, handler: handler, privateKey: converted, limiter: limiter, startTime: time.Now(), validator: newValidator()}
 	// A request can be replayed after a restart, so the counter starts at a random value.
 	var firstCounter [counterSize]byte
 	_, _ = rand.Read(firstCounter[:])
@@ -94,23 +95,12 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 		s.endpoint.counters.DroppedRequests.Add(1)
 		return true
 	}
-	session, isCached := s.validator.sessions.Get(header.key)
-	if !isCached {
-		keys, err := acceptHandshake(s.privateKey, header.key, s.endpoint.networkID)
-		if err != nil {
-			return false
-		}
-		session = &responderSession{keys: keys}
-	}
-	presentedToken, body, ok := openRequest(session.keys.request.newAEAD(), header, datagram)
-	if !ok {
+	session, presentedToken, body := s.decryptRequest(header, datagram)
+	if session == nil {
 		return false
 	}
-	if !isCached {
-		s.validator.addSession(header.key, session)
-	}
 	message, err := wire.DecodeRequest(body)
-	if err != nil {
+	if err != nil && len(body) > 0 {
 		return false
 	}
 	isValidated, isDuplicate := s.validator.validateRequest(session, header.sequence, presentedToken, from.Addr(), now)
@@ -134,8 +124,32 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 		request.Replier = &state.unvalidated
 	}
 	s.endpoint.counters.ReceivedRequests.Add(1)
-	s.handler.HandleRequest(request)
+	if len(body) == 0 {
+		s.replyTime(request, now)
+	} else {
+		s.handler.HandleRequest(request)
+	}
 	return true
+}
+
+// decryptRequest returns a nil session unless the datagram is authentic. Only then does it cache a new session.
+func (s *server) decryptRequest(header requestHeader, datagram []byte) (_ *responderSession, _ token, body []byte) {
+	session, isCached := s.validator.sessions.Get(header.key)
+	if !isCached {
+		keys, err := acceptHandshake(s.privateKey, header.key, s.endpoint.networkID)
+		if err != nil {
+			return nil, token{}, nil
+		}
+		session = &responderSession{keys: keys}
+	}
+	presentedToken, body, ok := openRequest(session.keys.request.newAEAD(), header, datagram)
+	if !ok {
+		return nil, token{}, nil
+	}
+	if !isCached {
+		s.validator.addSession(header.key, session)
+	}
+	return session, presentedToken, body
 }
 
 type replier struct {

@@ -59,11 +59,14 @@ func installPingOnly(h *handler) {
 func installTrickler(h *handler) {
 	editReplies(h, removeInlinePayload)
 	editRanges(h, func(replier transport.Replier, index, fragmentCount int, data []byte) {
-		for chunk := range slices.Chunk(data, transport.FragmentSize) {
-			timing.Sleep(h.ctx, trickleInterval)
-			replier.ReplyFragments(index, fragmentCount, chunk)
-			index++
-		}
+		go func() { // The uplink's sender must not block.
+			timing.Sleep(h.ctx, time.Duration(index)*trickleInterval)
+			for chunk := range slices.Chunk(data, transport.FragmentSize) {
+				timing.Sleep(h.ctx, trickleInterval)
+				replier.ReplyFragments(index, fragmentCount, chunk)
+				index++
+			}
+		}()
 	})
 	h.onStream = func(request wire.Request, stream transport.Stream) {
 		_ = stream.SetDeadline(time.Now().Add(stallDuration))

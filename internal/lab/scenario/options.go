@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/nuvola-mesh/nuvola/internal/cli"
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
@@ -128,9 +127,7 @@ func (o Options) computeMeanCap() int64 {
 // nodes get its rates: the other roles run in data centers. The uplink is also
 // the nodes' upload limit, except in the field profile, where they keep the default.
 func ApplyLink(options *devnet.Options, config netsim.Config) {
-	if config.IsField {
-		options.UploadLimit = cmp.Or(options.UploadLimit, getDefaultUploadLimit())
-	} else {
+	if !config.IsField {
 		options.UploadLimit = cmp.Or(config.Uplink, options.UploadLimit)
 	}
 	AddArguments(options, func(role string, _ int) []string {
@@ -140,12 +137,6 @@ func ApplyLink(options *devnet.Options, config netsim.Config) {
 		}
 		return []string{"--link", roleConfig.String()}
 	})
-}
-
-// getDefaultUploadLimit returns the limit of a node that runs with default flags.
-func getDefaultUploadLimit() int64 {
-	limit, _ := units.ParseRate(cli.NewNodeCommand(new(cli.Hooks)).Flag("upload-limit").DefValue) // A default always parses.
-	return limit
 }
 
 // AddArguments appends the results of getArguments to options.ExtraArguments.

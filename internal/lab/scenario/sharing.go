@@ -158,7 +158,7 @@ func (h *Harness) runNode(ctx context.Context, p *Process, nodeLink *link.Link) 
 	}
 	return node.Run(ctx, node.Config{
 		Network: config, DataDirectory: p.DataDirectory, Cap: p.CapBytes, Listen: netip.MustParseAddrPort(p.Address),
-		UploadLimit: getDefaultUploadLimit(), Logger: slog.New(slog.DiscardHandler), WrapSocket: nodeLink.WrapSocket,
+		Logger: slog.New(slog.DiscardHandler), WrapSocket: nodeLink.WrapSocket,
 	})
 }
 
