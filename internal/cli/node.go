@@ -42,11 +42,13 @@ Peers must be able to reach its UDP port. The data directory never exceeds --cap
 	}
 	httpListen := command.Flags().String("http-listen", "", "TCP `ADDRESS` at which to serve browsers over HTTP, as an entry node (default: none)")
 	mapping := command.Flags().String("nat", "auto", "port mapping `METHOD`: auto (only if peers on the Internet cannot reach the node), none, upnp, pmp or pmp:ROUTER_IP")
+	var monthlyUpload units.Size
+	command.Flags().Var(&monthlyUpload, "monthly-upload", "most bytes to send per calendar month (UTC), such as 300GB; 0 for no bound")
 	bindNodeFlags(command, hooks, "most disk space that the data directory may use", func(ctx context.Context, config node.Config) (err error) {
 		if config.PortMapping, err = reachability.ParsePortMapping(*mapping); err != nil {
 			return NewUsageError("--nat: %w", err)
 		}
-		config.HTTPListen = strings.TrimSpace(*httpListen)
+		config.HTTPListen, config.MonthlyUpload = strings.TrimSpace(*httpListen), int64(monthlyUpload)
 		return node.Run(ctx, config)
 	})
 	RequireFlags(command, "cap")

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/reachability"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/units"
 )
 
@@ -59,7 +60,7 @@ var reachabilityTexts = map[reachability.State]string{
 }
 
 func formatNodeRows(status node.Status) [][]string {
-	const percent = 100
+	const percent, bytesPerMegabit = 100, 125_000
 	state, writes := "joining", "ok"
 	if fault := status.WriteFault; fault != nil {
 		state = "NOT READY"
@@ -82,7 +83,23 @@ func formatNodeRows(status node.Status) [][]string {
 		{"Writes:", writes},
 		{"Radius:", radius},
 		{"Peers:", peers},
-		{"Traffic:", fmt.Sprintf("%s sent, %s received, upload limit %s",
-			units.FormatRoundedSize(int64(status.SentBytes)), units.FormatRoundedSize(int64(status.ReceivedBytes)), units.FormatRate(status.UploadLimit))},
+		{"Traffic:", fmt.Sprintf("%s sent, %s received, uplink of about %.1f Mbit/s, upload limit %s",
+			units.FormatRoundedSize(int64(status.SentBytes)), units.FormatRoundedSize(int64(status.ReceivedBytes)),
+			float64(status.UploadRate)/bytesPerMegabit, units.FormatRate(status.UploadLimit))},
+		{"Monthly upload:", formatMonthlyUpload(status.MonthlyUpload)},
 	}
+}
+
+var serviceTexts = map[uplink.Service]string{
+	uplink.ServiceReduced:   "; ahead of the budget's pace, so it caches nothing and rations range downloads",
+	uplink.ServiceRationed:  "; ahead of the budget's pace, so it rations all reads",
+	uplink.ServiceWithdrawn: "; WITHDRAWN, so it holds nothing for the mesh until the budget catches up: raise --monthly-upload or lower --cap",
+}
+
+func formatMonthlyUpload(upload node.MonthlyUpload) string {
+	text := fmt.Sprintf("about %s expected", units.FormatRoundedSize(upload.ExpectedBytes))
+	if upload.LimitBytes == 0 {
+		return text + ", no budget"
+	}
+	return fmt.Sprintf("%s, %s of %s used%s", text, units.FormatRoundedSize(upload.SentBytes), units.FormatRoundedSize(upload.LimitBytes), serviceTexts[upload.Service])
 }

@@ -40,6 +40,11 @@ type Server struct {
 // Start listens on the TCP address, where port 0 selects a free port, and serves
 // handler in the background.
 func Start(address string, handler http.Handler) (*Server, error) {
+	return StartWrapped(address, func(listener net.Listener) net.Listener { return listener }, handler)
+}
+
+// StartWrapped is like Start, but accepts connections through wrapListener.
+func StartWrapped(address string, wrapListener func(net.Listener) net.Listener, handler http.Handler) (*Server, error) {
 	if address == "" {
 		return nil, errors.New("HTTP listen address is empty, expected host:port")
 	}
@@ -55,7 +60,7 @@ func Start(address string, handler http.Handler) (*Server, error) {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
 	}}
-	s.serving.Go(func() error { return s.server.Serve(listener) })
+	s.serving.Go(func() error { return s.server.Serve(wrapListener(listener)) })
 	return s, nil
 }
 

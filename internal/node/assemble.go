@@ -47,7 +47,8 @@ func (n *node) openResources() error {
 		return err
 	}
 	n.closers = append(n.closers, opened)
-	if n.endpoint, err = transport.OpenEndpoint(config.Listen, config.WrapSocket, config.Network.ID, &n.counters); err != nil {
+	n.openMeter(opened)
+	if n.endpoint, err = transport.OpenEndpoint(config.Listen, n.wrapSocket, config.Network.ID, &n.counters); err != nil {
 		return err
 	}
 	n.streams = transport.NewStreams(n.endpoint)
@@ -71,7 +72,7 @@ func (n *node) buildParts() {
 	n.prober = routing.NewProber(n.ctx, n.endpoint, n.table, n)
 	n.syncer = statesync.NewSyncer(n.archive.Keeper, n.endpoint, n.streams, n.table, n.penalties.rejectState)
 	n.receiver = replication.NewReceiver(n.archive, config.Network.ID, n.GetStatus, n.observeRepair)
-	n.filler = cache.NewFiller(n.ctx, int(min(max(config.Cap/cacheCapDivisor, minCacheSize), maxCacheSize)), n.fetchPiece)
+	n.filler = cache.NewFiller(n.ctx, int(min(max(config.Cap/cacheCapDivisor, minCacheSize), maxCacheSize)), n.fetchForCache)
 	n.server = serving.NewServer(n.archive, n.table, n.uplink, n.filler, n.isReconciled)
 	n.fetcher = &fetch.Fetcher{
 		Directory: tableDirectory{n}, Anchor: content.TrustSigners(config.Network.Policy()), BlockCountHint: config.Network.BlockCountHint, Now: time.Now,
@@ -89,7 +90,7 @@ func (n *node) buildParts() {
 	n.reachability = &reachability.Monitor{
 		Self: n.self, Endpoint: n.endpoint, Table: n.table, Mapping: config.PortMapping, Logger: n.logger,
 		OpenEndpoint: func() (*transport.Endpoint, error) {
-			return transport.OpenEndpoint(netip.AddrPortFrom(config.Listen.Addr(), 0), config.WrapSocket, config.Network.ID, &n.counters)
+			return transport.OpenEndpoint(netip.AddrPortFrom(config.Listen.Addr(), 0), n.wrapSocket, config.Network.ID, &n.counters)
 		},
 	}
 }
@@ -118,7 +119,7 @@ func (n *node) startListeners() error {
 		n.closers = append(n.closers, metrics)
 	}
 	if n.config.HTTPListen != "" {
-		entry, err := httpserver.Start(n.config.HTTPListen, n.gateway)
+		entry, err := httpserver.StartWrapped(n.config.HTTPListen, n.meter.WrapListener, n.gateway)
 		if err != nil {
 			return err
 		}
@@ -131,5 +132,5 @@ func (n *node) startListeners() error {
 	if err := n.streams.Serve(key, handler, n.gateway); err != nil {
 		return err
 	}
-	return n.endpoint.Serve(key, transport.NewAddressLimiter(requestsPerSecond, requestBurst, false), scheduledHandler{handler, n.uplink})
+	return n.endpoint.Serve(key, transport.NewAddressLimiter(requestsPerSecond, requestBurst, false), scheduledHandler{handler, n.uplink, n.meter})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 )
 
 // gatewayBackend implements gateway.Backend.
@@ -15,10 +16,14 @@ type gatewayBackend struct {
 }
 
 func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key) (*content.Reply, error) {
+	if !b.node.meter.AdmitRead(true) {
+		return nil, uplink.ErrBudgetSpent
+	}
 	if reply := b.node.server.BuildReply(key); reply != nil {
+		b.node.meter.ChargeRead(true, len(reply.Envelope.Header)+len(reply.Envelope.Checkpoint)+len(reply.Envelope.Proof)+len(reply.Payload))
 		return reply, nil
 	}
-	result, err := b.node.fetchPiece(ctx, fetch.Request{Key: key})
+	result, err := b.node.fetchForCache(ctx, fetch.Request{Key: key})
 	if err != nil {
 		return nil, err
 	}

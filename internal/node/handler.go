@@ -47,6 +47,9 @@ func newHandler(n *node) transport.Handler {
 	n.tasks.Go(h.runWorker)
 	failureLogLimiter := &rate.Sometimes{Interval: failureLogInterval}
 	n.endpoint.SetFailureHandler(func(err error) {
+		if errors.Is(err, uplink.ErrBudgetSpent) {
+			return // monitorBudget reports it.
+		}
 		failureLogLimiter.Do(func() {
 			n.logger.Warn("the node cannot serve: check this host's network connection and firewall", "error", err)
 		})
@@ -54,14 +57,19 @@ func newHandler(n *node) transport.Handler {
 	return h
 }
 
-// scheduledHandler sends replies through the uplink. It must be the outermost
+// scheduledHandler sends replies through the uplink, within the monthly budget. It must be the outermost
 // handler, because a scheduled reply skips the Reply method of what it wraps.
 type scheduledHandler struct {
 	transport.Handler
 	uplink *uplink.Uplink
+	meter  *uplink.Meter
 }
 
 func (h scheduledHandler) HandleRequest(request *transport.Request) {
+	if !h.meter.AdmitRequest(request) {
+		request.ReplyBusy()
+		return
+	}
 	h.uplink.ScheduleReplies(request)
 	h.Handler.HandleRequest(request)
 }

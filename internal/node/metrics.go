@@ -69,6 +69,8 @@ func (n *node) newRegistry() *prometheus.Registry {
 			return convertBool(fault != nil && fault.Reason == kind.reason)
 		})
 	}
+	addGauge("nuvola_uplink_bytes_per_second", "Learned rate of the uplink.", n.uplink.GetRate)
+	addGauge("nuvola_monthly_upload_bytes", "Bytes counted against --monthly-upload in this calendar month.", func() float64 { return float64(n.meter.GetSentBytes()) })
 	addGauge("nuvola_radius_ratio", "Fraction of the ID space that the node accepts.", n.getRadiusRatio)
 	addGauge("nuvola_records", "Stored blocks and tiles.", func() float64 { return float64(n.archive.GetUsage().RecordCount) })
 	addGauge("nuvola_unmigrated_records", "Stored records that still have the format of an earlier release.", func() float64 { return float64(n.migrator.CountRemaining()) })

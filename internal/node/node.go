@@ -52,6 +52,8 @@ type Config struct {
 	Listen, Advertise netip.AddrPort
 	// UploadLimit is the ceiling of the learned rate, in bytes per second; 0 means none.
 	UploadLimit int64
+	// MonthlyUpload bounds the bytes sent per calendar month; 0 means no bound.
+	MonthlyUpload int64
 	// MetricsListen is the TCP address of /metrics and /status; empty means none.
 	MetricsListen string
 	// HTTPListen is the TCP address at which the node serves browsers; empty means none.
@@ -94,6 +96,7 @@ type node struct {
 	endpoint        *transport.Endpoint
 	streams         *transport.Streams
 	uplink          *uplink.Uplink
+	meter           *uplink.Meter
 	table           *routing.Table
 	prober          *routing.Prober
 	syncer          *statesync.Syncer

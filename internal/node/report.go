@@ -38,6 +38,9 @@ type Status struct {
 	IsCutOff bool `json:"is_cut_off"`
 	// UploadLimit is in bytes per second; 0 means none.
 	UploadLimit int64 `json:"upload_limit"`
+	// UploadRate is the learned rate of the uplink, in bytes per second.
+	UploadRate    int64         `json:"upload_rate"`
+	MonthlyUpload MonthlyUpload `json:"monthly_upload"`
 }
 
 func (n *node) buildReport() Status {
@@ -62,6 +65,8 @@ func (n *node) buildReport() Status {
 		ProbationEnd:          n.controller.GetProbationEnd(),
 		IsCutOff:              n.repairer.GetSummary().IsCutOff,
 		UploadLimit:           n.config.UploadLimit,
+		UploadRate:            int64(n.uplink.GetRate()),
+		MonthlyUpload:         n.buildMonthlyUpload(now),
 	}
 }
 

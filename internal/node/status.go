@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/reachability"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (n *node) GetStatus() wire.Status {
 	if usage.WriteFault != nil {
 		status.Flags |= wire.FlagNearlyFull | wire.FlagFull
 	}
-	if n.isDraining && n.config.Cap == 0 || n.reachability.GetState() == reachability.Unreachable {
+	if n.isDraining && n.config.Cap == 0 || n.reachability.GetState() == reachability.Unreachable || n.meter.GetService() == uplink.ServiceWithdrawn {
 		status.Flags |= wire.FlagLeaving
 	}
 	return status

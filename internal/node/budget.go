@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	uploadMetadataName = "upload"
+	// projectionTime is the month of the expected upload.
+	projectionTime = 30 * 24 * time.Hour
+)
+
+// openMeter continues the month's count in opened, if the node has a monthly budget.
+func (n *node) openMeter(opened *store.Store) {
+	if n.config.MonthlyUpload == 0 {
+		return
+	}
+	var stored uplink.Usage
+	encoded, err := opened.ReadMetadata(uploadMetadataName)
+	if err == nil {
+		err = wire.Decode(encoded, &stored)
+	}
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		n.logger.Warn("the stored upload count is unusable; assuming that the budget up to now is spent", "error", err)
+		stored = uplink.ComputeMaxUsage(n.config.MonthlyUpload, time.Now())
+	}
+	n.meter = uplink.NewMeter(n.config.MonthlyUpload, stored, func(usage uplink.Usage) {
+		// A node whose disk refuses writes still has copies to serve, so it counts in memory.
+		if err := opened.WriteMetadata(uploadMetadataName, wire.Encode(&usage)); err != nil {
+			n.logger.Warn("saving the upload count failed; a restart would forget the latest traffic", "error", err)
+		}
+	})
+	n.closers = append(n.closers, n.meter)
+	n.tasks.Go(n.monitorBudget)
+}
+
+// monitorBudget keeps the stored count ahead, and logs a withdrawal, until the node stops.
+func (n *node) monitorBudget() {
+	wasWithdrawn := false
+	timing.RepeatAligned(n.ctx, tickInterval, func() {
+		n.meter.RenewLease()
+		if isWithdrawn := n.meter.GetService() == uplink.ServiceWithdrawn; isWithdrawn != wasWithdrawn {
+			wasWithdrawn = isWithdrawn
+			n.logger.Warn("--monthly-upload changed whether the node serves reads and counts as a holder", "is_holder", !isWithdrawn)
+		}
+	})
+}
+
+func (n *node) wrapSocket(socket transport.Socket) transport.Socket {
+	if n.config.WrapSocket != nil {
+		socket = n.config.WrapSocket(socket)
+	}
+	return n.meter.WrapSocket(socket)
+}
+
+// fetchForCache is fetchPiece for records that the node does not own, and would only upload again.
+func (n *node) fetchForCache(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
+	if n.meter.GetService() != uplink.ServiceFull {
+		return nil, uplink.ErrBudgetSpent
+	}
+	return n.fetchPiece(ctx, request)
+}
+
+// MonthlyUpload is the part of Status about a month's traffic.
+type MonthlyUpload struct {
+	// ExpectedBytes is 30 days of UDP traffic at the mean rate since the node started, at most LimitBytes.
+	ExpectedBytes int64 `json:"expected_bytes"`
+	// LimitBytes is 0 without a budget. SentBytes is the calendar month's count, which is kept only with one.
+	LimitBytes int64          `json:"limit_bytes"`
+	SentBytes  int64          `json:"sent_bytes"`
+	Service    uplink.Service `json:"service"`
+}
+
+func (n *node) buildMonthlyUpload(now time.Time) MonthlyUpload {
+	report := MonthlyUpload{
+		ExpectedBytes: int64(float64(n.counters.SentBytes.Load()) * projectionTime.Seconds() / max(now.Sub(n.startTime), time.Second).Seconds()),
+		LimitBytes:    n.config.MonthlyUpload, SentBytes: int64(n.meter.GetSentBytes()), Service: n.meter.GetService(),
+	}
+	if report.LimitBytes > 0 {
+		report.ExpectedBytes = min(report.ExpectedBytes, report.LimitBytes)
+	}
+	return report
+}

@@ -1,0 +1,103 @@
+package uplink
+
+import "time"
+
+// Service is what a node does within its monthly budget.
+type Service string
+
+const (
+	// ServiceFull has no restriction.
+	ServiceFull Service = "full"
+	// ServiceReduced caches nothing, and rations the reads that are not a wallet's.
+	ServiceReduced Service = "reduced"
+	// ServiceRationed rations all reads. Repair continues.
+	ServiceRationed Service = "rationed"
+	// ServiceWithdrawn serves no reads, so the node must not count as a holder.
+	ServiceWithdrawn Service = "withdrawn"
+)
+
+const (
+	// pacedShare of the budget becomes available evenly over the month, and the rest at its start.
+	pacedShare = 0.88
+	// Each service begins when the available bytes fall below its share of the budget.
+	// A node that has withdrawn returns at rationedShare, because each change makes its neighbors repair.
+	reducedShare, rationedShare, withdrawnShare = 0.08, 0.04, 0.02
+	// rationShare of the pace goes to rationed reads, so that reads alone cannot make a node withdraw.
+	rationShare = 0.5
+	// maxRationTime is for how long an unused ration accumulates.
+	maxRationTime = time.Minute
+)
+
+// Usage is the bytes that a node has sent in a calendar month, in UTC.
+type Usage struct {
+	// MonthStart is in Unix seconds.
+	MonthStart, SentBytes uint64
+}
+
+func getMonthStart(now time.Time) time.Time {
+	year, month, _ := now.UTC().Date()
+	return time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)
+}
+
+// budget paces limit bytes over each calendar month.
+type budget struct {
+	limit       float64
+	usage       Usage
+	isWithdrawn bool
+	// The ration has been spent up to rationTime.
+	rationTime time.Time
+}
+
+// advanceMonth returns the bytes that may be sent at now, and the bytes per second by
+// which that number grows. A clock that goes back never starts a new month.
+func (b *budget) advanceMonth(now time.Time) (availableBytes, pace float64) {
+	if start := uint64(max(0, getMonthStart(now).Unix())); start > b.usage.MonthStart {
+		b.usage = Usage{MonthStart: start}
+	}
+	start := time.Unix(int64(b.usage.MonthStart), 0).UTC()
+	end := start.AddDate(0, 1, 0)
+	pace = pacedShare * b.limit / end.Sub(start).Seconds()
+	return b.limit - float64(b.usage.SentBytes) - pace*min(end.Sub(now), end.Sub(start)).Seconds(), pace
+}
+
+func (b *budget) chargeBytes(now time.Time, byteCount int) bool {
+	if availableBytes, _ := b.advanceMonth(now); float64(byteCount) > availableBytes {
+		return false
+	}
+	b.usage.SentBytes += uint64(byteCount)
+	return true
+}
+
+func (b *budget) updateService(now time.Time) Service {
+	availableBytes, _ := b.advanceMonth(now)
+	share := availableBytes / b.limit
+	b.isWithdrawn = share < withdrawnShare || b.isWithdrawn && share < rationedShare
+	switch {
+	case b.isWithdrawn:
+		return ServiceWithdrawn
+	case share < rationedShare:
+		return ServiceRationed
+	case share < reducedShare:
+		return ServiceReduced
+	default:
+		return ServiceFull
+	}
+}
+
+func (s Service) isRationed(isWalletRead bool) bool {
+	return s != ServiceFull && (s != ServiceReduced || !isWalletRead)
+}
+
+func (b *budget) admitRead(now time.Time, isWalletRead bool) bool {
+	service, savedTime := b.updateService(now), now.Sub(b.rationTime)
+	// Other reads get only what wallets leave of the ration.
+	hasRation := savedTime >= maxRationTime/2 || isWalletRead && savedTime >= 0
+	return !service.isRationed(isWalletRead) || hasRation && service != ServiceWithdrawn
+}
+
+func (b *budget) chargeRation(now time.Time, isWalletRead bool, byteCount int) {
+	if b.updateService(now).isRationed(isWalletRead) {
+		_, pace := b.advanceMonth(now)
+		b.rationTime = now.Add(computeSendTime(byteCount, rationShare*pace) - min(now.Sub(b.rationTime), maxRationTime))
+	}
+}

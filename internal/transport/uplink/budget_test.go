@@ -1,0 +1,101 @@
+package uplink
+
+import (
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const testLimit = 100e9
+
+var february = time.Date(2028, time.February, 1, 0, 0, 0, 0, time.UTC)
+
+func TestOverloadedBudgetServesAndRepairsEveryDay(t *testing.T) {
+	const readSize, upkeepSize, repairSize = 200_000, 5000, 300_000_000
+	b := budget{limit: testLimit}
+	for day := range 29 {
+		readCounts := map[bool]int{}
+		for start, step := february.AddDate(0, 0, day), 0; step < 8640; step++ {
+			now := start.Add(time.Duration(step) * 10 * time.Second)
+			if !b.chargeBytes(now, upkeepSize) || step%2160 == 0 && !b.chargeBytes(now, repairSize) || b.updateService(now) == ServiceWithdrawn {
+				t.Fatalf("%v: upkeep or repair was refused, service is %s", now, b.updateService(now))
+			}
+			for index := range 20 { // Ten times the budget.
+				if isWalletRead := index%2 == 1; b.admitRead(now, isWalletRead) && b.chargeBytes(now, readSize) {
+					b.chargeRation(now, isWalletRead, readSize)
+					readCounts[isWalletRead]++
+				}
+			}
+		}
+		if readCounts[true] < 5000 || day > 0 && readCounts[false] > readCounts[true]/10 {
+			t.Fatalf("day %d: %d wallet reads and %d others were served", day, readCounts[true], readCounts[false])
+		}
+	}
+	if sentBytes := float64(b.usage.SentBytes); sentBytes > testLimit || sentBytes < 0.9*testLimit {
+		t.Errorf("%.0f bytes were sent", sentBytes)
+	}
+	if service := b.updateService(february.AddDate(0, 1, 0)); service != ServiceFull || b.usage.SentBytes != 0 {
+		t.Errorf("in March, service is %s and usage %+v", service, b.usage)
+	}
+}
+
+func TestWithdrawnBudgetReturnsOnlyWithMargin(t *testing.T) {
+	now := february.AddDate(0, 0, 10)
+	b := budget{limit: testLimit, usage: ComputeMaxUsage(testLimit, now)}
+	if b.chargeBytes(now, 100) || b.chargeBytes(time.Unix(0, 0), 100) || b.chargeBytes(now, 100) {
+		t.Fatal("a spent budget allowed bytes, before or after a reset of the clock")
+	}
+	for _, step := range []struct {
+		hours    time.Duration
+		expected Service
+	}{{1, ServiceWithdrawn}, {24, ServiceWithdrawn}, {36, ServiceReduced}, {72, ServiceFull}} {
+		later := now.Add(step.hours * time.Hour)
+		if service := b.updateService(later); service != step.expected || b.admitRead(later, true) == (service == ServiceWithdrawn) {
+			t.Errorf("after %d hours: service is %s, expected %s", step.hours, service, step.expected)
+		}
+	}
+}
+
+func TestMeterKeepsBoundAcrossCrashes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, packetSize = 1_000_000_000, 50_000
+		var stored Usage
+		var sentBytes uint64
+		for range 30 * 24 { // The clock starts on 1 January.
+			meter := NewMeter(limit, stored, func(usage Usage) { stored = usage })
+			for meter.chargePackets(packetSize, packetSize, 0) {
+				if sentBytes += packetSize; sentBytes > min(stored.SentBytes, limit) {
+					t.Fatalf("%d bytes were sent, and %d stored", sentBytes, stored.SentBytes)
+				}
+			}
+			time.Sleep(time.Hour)
+		}
+		if sentBytes < limit*3/4 {
+			t.Errorf("only %d bytes were sent", sentBytes)
+		}
+	})
+}
+
+func TestMeterBoundsTCPWrites(t *testing.T) {
+	meter := NewMeter(1_000_000, Usage{}, func(Usage) {})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, dialErr := net.Dial("tcp", listener.Addr().String())
+	server, err := meter.WrapListener(listener).Accept()
+	if err = errors.Join(dialErr, err); err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	defer server.Close()
+	if _, err := server.Write(make([]byte, 1000)); err != nil || meter.GetSentBytes() <= 1000 {
+		t.Errorf("a small write gives error %v and a usage of %d", err, meter.GetSentBytes())
+	}
+	if _, err := server.Write(make([]byte, 1_000_000)); !errors.Is(err, ErrBudgetSpent) {
+		t.Errorf("a write beyond the budget gives error %v", err)
+	}
+}

@@ -1,0 +1,252 @@
+package uplink
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// ErrBudgetSpent means that the monthly budget does not allow a transfer now.
+var ErrBudgetSpent = errors.New("the monthly upload budget is spent for now")
+
+const (
+	// The stored usage is up to 1/leaseDivisor of the budget ahead of the real one, which is
+	// what a crash costs. That is a write every 5 minutes at the budget's pace.
+	leaseDivisor = 4096
+	// minLease keeps a small budget from causing a write for each batch.
+	minLease = 256 << 10
+	// A TCP segment has tcpHeaderSize bytes of IPv6 and TCP headers, and at an MTU of 1,280 the rest is data.
+	tcpHeaderSize  = 72
+	tcpSegmentSize = 1280 - tcpHeaderSize
+	// tcpControlSegmentCount segments open and close a connection.
+	tcpControlSegmentCount = 4
+	// A datagram has IP and UDP headers of these sizes.
+	udp4HeaderSize, udp6HeaderSize = 28, 48
+)
+
+// Meter holds a node's traffic to a monthly budget. Bytes are stored as used before
+// they are sent, so the bound survives a crash. A nil *Meter allows everything. It
+// is safe for concurrent use.
+type Meter struct {
+	lease     uint64
+	saveUsage func(Usage)
+	// saveMutex is held during saveUsage, which does not delay senders that the stored usage covers.
+	saveMutex sync.Mutex
+
+	mutex    sync.Mutex
+	budget   budget
+	stored   Usage
+	isClosed bool
+}
+
+// NewMeter returns a meter of limit bytes per month. saveUsage must store its argument
+// durably, and stored is the last such value.
+func NewMeter(limit int64, stored Usage, saveUsage func(Usage)) *Meter {
+	return &Meter{
+		lease: uint64(max(limit/leaseDivisor, minLease)), saveUsage: saveUsage,
+		budget: budget{limit: float64(limit), usage: stored}, stored: stored,
+	}
+}
+
+// ComputeMaxUsage returns the most that a meter of limit can have counted by now, to replace a lost Usage.
+func ComputeMaxUsage(limit int64, now time.Time) Usage {
+	unused := budget{limit: float64(limit)}
+	availableBytes, _ := unused.advanceMonth(now)
+	return Usage{unused.usage.MonthStart, uint64(availableBytes)}
+}
+
+// GetService returns the current service.
+func (m *Meter) GetService() Service {
+	if m == nil {
+		return ServiceFull
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.budget.updateService(time.Now())
+}
+
+// GetSentBytes returns the usage of the current month.
+func (m *Meter) GetSentBytes() uint64 {
+	if m == nil {
+		return 0
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.budget.advanceMonth(time.Now())
+	return m.budget.usage.SentBytes
+}
+
+// AdmitRead reports whether to serve a read. Pass the size of its reply to ChargeRead.
+func (m *Meter) AdmitRead(isWalletRead bool) bool {
+	if m == nil {
+		return true
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.budget.admitRead(time.Now(), isWalletRead)
+}
+
+// ChargeRead counts a reply of size bytes against the ration, if that applies to the read.
+func (m *Meter) ChargeRead(isWalletRead bool, size int) {
+	if m == nil {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.budget.chargeRation(time.Now(), isWalletRead, transport.CountReplyBytes(size))
+}
+
+// AdmitRequest applies AdmitRead and ChargeRead to request, if it is a read. It admits
+// all others, because pings, challenges and repair keep the node's copies counted.
+func (m *Meter) AdmitRequest(request *transport.Request) bool {
+	if m == nil {
+		return true
+	}
+	var purpose wire.Purpose
+	switch message := request.Message.(type) {
+	case *wire.Get:
+		purpose = message.Purpose
+	case *wire.GetRange:
+		if isCancellation := len(message.Spans) == 0; isCancellation {
+			return true
+		}
+		purpose = message.Purpose
+	default:
+		return true
+	}
+	if !m.AdmitRead(purpose == wire.PurposeInteractive) {
+		return false
+	}
+	request.Replier = rationedReplier{request.Replier, m, purpose == wire.PurposeInteractive}
+	return true
+}
+
+// rationedReplier sees whole replies too, because Uplink.ScheduleReplies sends them as fragments.
+type rationedReplier struct {
+	transport.Replier
+	meter        *Meter
+	isWalletRead bool
+}
+
+func (r rationedReplier) ReplyFragments(firstIndex, fragmentCount int, data []byte) {
+	r.meter.ChargeRead(r.isWalletRead, len(data))
+	r.Replier.ReplyFragments(firstIndex, fragmentCount, data)
+}
+
+// RenewLease stores the usage early. Called regularly, it spares senders the wait for the disk.
+func (m *Meter) RenewLease() {
+	m.storeUsage(m.lease / 2)
+}
+
+// isStored requires m.mutex.
+func (m *Meter) isStored(margin uint64) bool {
+	return m.stored.MonthStart == m.budget.usage.MonthStart && m.stored.SentBytes >= m.budget.usage.SentBytes+margin
+}
+
+// storeUsage returns once the stored usage is at least margin ahead of the real one.
+func (m *Meter) storeUsage(margin uint64) {
+	m.saveMutex.Lock()
+	defer m.saveMutex.Unlock()
+	m.mutex.Lock()
+	isStored, leased := m.isStored(margin), m.budget.usage
+	m.mutex.Unlock()
+	if !isStored {
+		leased.SentBytes += m.lease
+		m.writeUsage(leased)
+	}
+}
+
+// writeUsage requires m.saveMutex.
+func (m *Meter) writeUsage(usage Usage) {
+	m.saveUsage(usage)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.stored = usage
+}
+
+// Close stores the exact usage. The meter allows no traffic afterwards.
+func (m *Meter) Close() error {
+	m.saveMutex.Lock()
+	defer m.saveMutex.Unlock()
+	m.mutex.Lock()
+	usage := m.budget.usage
+	m.isClosed = true
+	m.mutex.Unlock()
+	m.writeUsage(usage)
+	return nil
+}
+
+// chargePackets reports whether size bytes may be sent, in packets of segmentSize.
+func (m *Meter) chargePackets(size, segmentSize, headerSize int) bool {
+	m.mutex.Lock()
+	isAllowed := !m.isClosed && m.budget.chargeBytes(time.Now(), size+(size+segmentSize-1)/segmentSize*headerSize)
+	isStored := m.isStored(0)
+	m.mutex.Unlock()
+	if isAllowed && !isStored {
+		m.storeUsage(0)
+	}
+	return isAllowed
+}
+
+// WrapSocket returns a socket whose writes are charged, or fail with ErrBudgetSpent.
+func (m *Meter) WrapSocket(socket transport.Socket) transport.Socket {
+	if m == nil {
+		return socket
+	}
+	return meteredSocket{socket, m}
+}
+
+type meteredSocket struct {
+	transport.Socket
+	meter *Meter
+}
+
+func (s meteredSocket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {
+	headerSize := udp6HeaderSize
+	if to.Addr().Is4() {
+		headerSize = udp4HeaderSize
+	}
+	if !s.meter.chargePackets(len(data), segmentSize, headerSize) {
+		return ErrBudgetSpent
+	}
+	return s.Socket.WriteSegments(data, segmentSize, to)
+}
+
+// WrapListener is like WrapSocket for TCP. Headers are estimated, and retransmissions are not counted.
+func (m *Meter) WrapListener(listener net.Listener) net.Listener {
+	if m == nil {
+		return listener
+	}
+	return meteredListener{listener, m}
+}
+
+type meteredListener struct {
+	net.Listener
+	meter *Meter
+}
+
+func (l meteredListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.meter.chargePackets(tcpControlSegmentCount, 1, tcpHeaderSize) // If it is refused, so is the first write.
+	return meteredConn{conn, l.meter}, nil
+}
+
+type meteredConn struct {
+	net.Conn
+	meter *Meter
+}
+
+func (c meteredConn) Write(data []byte) (int, error) {
+	if !c.meter.chargePackets(len(data), tcpSegmentSize, tcpHeaderSize) {
+		return 0, ErrBudgetSpent
+	}
+	return c.Conn.Write(data)
+}
