@@ -35,7 +35,7 @@ func runScenario(t *testing.T, words string) (result scenario.Result) {
 }
 
 func TestFieldScenarioReportsEveryClientType(t *testing.T) {
-	result := runScenario(t, "field --duration 4s --warm-up 1s "+smallMeshFlags+" --link field,mtu=1500")
+	result := runScenario(t, "field --duration 4s --warm-up 1s "+smallMeshFlags+" --link field")
 	for _, class := range []string{"with UDP wifi", "with UDP cellular", "open page wifi", "new page wifi"} {
 		if row := result.Load.GetStatistics(history.PhaseAll, class); row.FailureCount == row.RequestCount || row.FloorMs.P50 == 0 || result.Load.WrongCount > 0 {
 			t.Fatalf("class %q has no result:\n%s", class, result.FormatReport())

@@ -2,6 +2,7 @@ package kernelnet
 
 import (
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -19,26 +20,19 @@ var namespaceSettings = map[string]string{
 	"tcp_no_metrics_save": "1",
 }
 
-// namespace is a network namespace with a TUN device.
+// namespace is a network namespace with a TUN device, and the one thread that runs in it.
 type namespace struct {
-	handle, device *os.File
-}
-
-// runOnOwnThread calls action on a thread that ends afterwards, so no other goroutine runs in its namespace.
-func runOnOwnThread(action func() error) error {
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		result <- action()
-	}()
-	return <-result
+	device *os.File
+	tasks  chan func()
+	closed chan struct{}
 }
 
 // createNamespace returns a namespace that owns the addresses of local.
 func createNamespace(local netip.Prefix, config Config) (*namespace, error) {
-	n := new(namespace)
-	err := runOnOwnThread(func() (err error) {
-		if n.handle, err = enterNewNamespace(); err != nil {
+	n := &namespace{tasks: make(chan func()), closed: make(chan struct{})}
+	go n.runTasks()
+	err := n.run(func() (err error) {
+		if err := enterNewNamespace(); err != nil {
 			return err
 		}
 		if n.device, err = openDevice(); err != nil {
@@ -51,6 +45,19 @@ func createNamespace(local netip.Prefix, config Config) (*namespace, error) {
 		return nil, err
 	}
 	return n, nil
+}
+
+// runTasks never unlocks its thread, so the thread ends with it and runs no other goroutine.
+func (n *namespace) runTasks() {
+	runtime.LockOSThread()
+	for {
+		select {
+		case task := <-n.tasks:
+			task()
+		case <-n.closed:
+			return
+		}
+	}
 }
 
 func configureNamespace(local netip.Prefix, config Config) error {
@@ -80,12 +87,13 @@ route add default dev %[1]s`, deviceName, local, local.Addr(), config.MTU)
 }
 
 func (n *namespace) run(action func() error) error {
-	return runOnOwnThread(func() error {
-		if err := enterNamespace(n.handle); err != nil {
-			return err
-		}
-		return action()
-	})
+	result := make(chan error, 1)
+	select {
+	case n.tasks <- func() { result <- action() }:
+		return <-result
+	case <-n.closed:
+		return net.ErrClosed
+	}
 }
 
 // writePacket loses the packet if the namespace is closed.
@@ -93,5 +101,5 @@ func (n *namespace) writePacket(packet []byte) { _, _ = n.device.Write(packet) }
 
 func (n *namespace) close() {
 	_ = n.device.Close()
-	_ = n.handle.Close()
+	close(n.closed)
 }

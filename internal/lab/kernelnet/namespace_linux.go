@@ -6,20 +6,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func enterNewNamespace() (handle *os.File, err error) {
-	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
-		return nil, os.NewSyscallError("unshare", err)
-	}
-	return os.Open("/proc/thread-self/ns/net")
-}
+func enterNewNamespace() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWNET)) }
 
-func enterNamespace(handle *os.File) error {
-	raw, _ := handle.SyscallConn() // It fails only for a nil file.
-	var enterErr error
-	if err := raw.Control(func(descriptor uintptr) { enterErr = unix.Setns(int(descriptor), unix.CLONE_NEWNET) }); err != nil {
-		return err
+// replaceSocket makes descriptor a new TCP socket of the thread's namespace.
+func replaceSocket(descriptor uintptr) error {
+	created, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("socket", err)
 	}
-	return os.NewSyscallError("setns", enterErr)
+	defer unix.Close(created)
+	return os.NewSyscallError("dup3", unix.Dup3(created, int(descriptor), unix.O_CLOEXEC))
 }
 
 func openDevice() (*os.File, error) {

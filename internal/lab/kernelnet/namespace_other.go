@@ -7,8 +7,8 @@ import (
 	"os"
 )
 
-func enterNewNamespace() (handle *os.File, err error) { return nil, errors.ErrUnsupported }
+func enterNewNamespace() error { return errors.ErrUnsupported }
 
-func enterNamespace(*os.File) error { return errors.ErrUnsupported }
+func replaceSocket(uintptr) error { return errors.ErrUnsupported }
 
 func openDevice() (*os.File, error) { return nil, errors.ErrUnsupported }

@@ -17,6 +17,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 )
@@ -176,17 +177,21 @@ func (h *Host) Close() {
 	}
 }
 
-// RunInNamespace calls action on a thread whose new sockets and processes belong to the host's namespace.
+// RunInNamespace calls action on a thread whose new sockets and processes belong to
+// the host's namespace. All of its hosts share that thread, so action must not block.
 func (h *Host) RunInNamespace(action func() error) error { return h.namespace.run(action) }
 
 // DialContext opens a TCP connection to an IP address and port.
-func (h *Host) DialContext(ctx context.Context, _, address string) (conn net.Conn, err error) {
+func (h *Host) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: h.Address.AsSlice()}, KeepAlive: -1}
-	err = h.RunInNamespace(func() (err error) {
-		conn, err = dialer.DialContext(ctx, "tcp4", address)
-		return err
-	})
-	return conn, err
+	// The socket is replaced before it is bound, so the handshake needs no thread in the namespace.
+	dialer.Control = func(_, _ string, raw syscall.RawConn) (replaceErr error) {
+		controlErr := raw.Control(func(descriptor uintptr) {
+			replaceErr = h.RunInNamespace(func() error { return replaceSocket(descriptor) })
+		})
+		return cmp.Or(controlErr, replaceErr)
+	}
+	return dialer.DialContext(ctx, "tcp4", address)
 }
 
 // Listen accepts TCP connections at any port of the host's address.

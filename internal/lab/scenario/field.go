@@ -25,6 +25,8 @@ const (
 	agedNetworkFileName   = "aged-network.json"
 	// maxInboundRatio bounds the bytes sent toward a client per verified byte.
 	maxInboundRatio = 1.3
+	// Above maxSchedulingLagMs, the shortest round trip, a run measures the host's lack of CPU.
+	maxSchedulingLagMs = 30
 )
 
 // fieldLimits are the required p99 latencies.
@@ -95,6 +97,7 @@ func (h *Harness) runField(sdkBundle string) {
 		h.Require("inbound bytes per verified byte, pieces over 50 kB, "+class,
 			float64(summary.GetStatistics(history.PhaseAll, "all "+class).InboundRatio), AtMost(maxInboundRatio))
 	}
+	h.Require("scheduling lag of the replay, p99 ms", float64(summary.SchedulingLagMs.P99), Below(maxSchedulingLagMs))
 	reportSample()
 }
 
