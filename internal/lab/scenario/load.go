@@ -27,8 +27,8 @@ const (
 	replayStartMargin = 3 * time.Second
 	// shardStartMargin also lets the shards create their network namespaces.
 	shardStartMargin = 10 * time.Second
-	// At fieldRatePerShard fetches per second, the pages of one process hold about 10,000 sockets.
-	fieldRatePerShard = 150
+	// At fieldRatePerShard fetches per second, the pages of one process hold up to about 15,000 sockets.
+	fieldRatePerShard = 75
 )
 
 // load is a replay. Each shard runs as its own process, so that its CPU time and
