@@ -79,6 +79,7 @@ func (s *scheduler) finishPoll(startTime time.Time, hasQuorum bool, now time.Tim
 // the transfers in progress, and the confirmations of unsaved records. The caller plans all tasks.
 func (s *scheduler) resumePublishing() {
 	s.cutOffTime = time.Time{}
+	clear(s.blocked)
 	for _, listed := range s.peers {
 		listed.suspension = 0
 		s.resumePeer(listed)
