@@ -55,9 +55,9 @@ type simulatedPeer struct {
 	// getChunkDelay, if set, returns when the peer sends a chunk of a credit, or a negative value for never.
 	getChunkDelay func(index, count int) time.Duration
 	// claimedSize, if set, replaces the payload's size, and makes every part invalid.
-	claimedSize            int
-	isForger, isRefusing   bool
-	sentSize, stalledCount int
+	claimedSize          int
+	isForger, isRefusing bool
+	sentSize             int
 }
 
 type simulatedFetch struct {
@@ -143,8 +143,10 @@ func (s *simulation) step(event Event) {
 			s.sendDatagram(clientAddress, s.peers[action.Credit.Holder].address, requestSize, func() { s.answerCredit(action.Credit) })
 		case VerifyPart:
 			s.timers.Add(s.now, func() { s.verifyPart(action) })
-		case ReportStall:
-			s.peers[action.Holder].stalledCount++
+		case ReportRemoval:
+			if peer := s.peers[action.Holder]; !peer.isForger && peer.claimedSize == 0 {
+				s.askPeer(s.fetches[action.GetDownload()], peer, new(bool))
+			}
 		}
 	}
 }
