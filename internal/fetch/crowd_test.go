@@ -155,7 +155,7 @@ func (m *crowdedMesh) startHonestNode() (self wire.Contact) {
 		case *wire.Get:
 			request.Reply(getServer().AnswerGet(message, request.ReplyLimit))
 		case *wire.GetRange:
-			getServer().SendRange(m.t.Context(), request.From, message, request)
+			getServer().QueueRange(m.t.Context(), request.From, message, request)()
 		}
 	})
 }

@@ -28,6 +28,13 @@ func (s *sharedEngine) applyEvent(event transfer.Event) {
 	s.step(event)
 }
 
+func (s *sharedEngine) handleTimer() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deadline = time.Time{}
+	s.step(transfer.Timeout{})
+}
+
 // step requires s.mutex, which also keeps the credits in order.
 func (s *sharedEngine) step(event transfer.Event) {
 	if s.engine == nil {
@@ -42,7 +49,7 @@ func (s *sharedEngine) step(event transfer.Event) {
 	case deadline.IsZero():
 		s.timer.Stop()
 	case s.timer == nil:
-		s.timer = time.AfterFunc(time.Until(deadline), func() { s.applyEvent(transfer.Timeout{}) })
+		s.timer = time.AfterFunc(time.Until(deadline), s.handleTimer)
 	default:
 		s.timer.Reset(time.Until(deadline))
 	}

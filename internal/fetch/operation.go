@@ -137,8 +137,8 @@ func (o *operation) sendQuery(ask lookup.Ask) {
 		sent.knownCheckpoint = known.Encode()
 		get.KnownCheckpoint = wire.ComputeDigest(sent.knownCheckpoint)
 	}
-	// A peer that has answered before has issued the token that a long reply needs.
-	if ask.IsPreferred && get.Purpose == wire.PurposeInteractive && get.Kind != content.KindHeader && len(o.variants) == 0 && o.fetcher.runningCount.Load() == 1 {
+	isDownlinkIdle := len(o.variants) == 0 && o.fetcher.runningCount.Load() == 1
+	if ask.IsPreferred && get.Purpose == wire.PurposeInteractive && get.Kind != content.KindHeader && isDownlinkIdle && o.endpoint.HasToken(ask.Query.Contact) {
 		get.Credit, o.credited = uint32(o.fetcher.engine.getFirstCredit()), sent
 	}
 	if err := sent.start(o.endpoint, o.handleReply); err != nil {

@@ -233,7 +233,6 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
 	nearIndex := slices.IndexFunc(peers, func(peer *candidate) bool { return l.config.Memory.isNear(peer.contact) })
 	for index, peer := range peers {
 		if peer.isPending = !l.config.IsExcluded(peer.contact); peer.isPending {
-			l.config.Memory.markAsked(peer.contact)
 			query := &Query{Contact: peer.contact, Request: *get, peer: peer, sendTime: now}
 			l.queries, l.actions = append(l.queries, query), append(l.actions, Ask{query, index == nearIndex})
 		}
@@ -245,7 +244,10 @@ func (l *Lookup) closeQueries(now time.Time, minAge time.Duration) {
 	l.queries = slices.DeleteFunc(l.queries, func(query *Query) bool {
 		age := now.Sub(query.sendTime)
 		if age >= minAge {
-			l.actions = append(l.actions, CloseQuery{query, !query.isAnswered && age > l.config.Memory.getSilenceDelay(query.Contact)})
+			isSilent := !query.isAnswered && age > l.config.Memory.getSilenceDelay(query.Contact)
+			if l.actions = append(l.actions, CloseQuery{query, isSilent}); isSilent {
+				l.config.Memory.markSilent(query.Contact)
+			}
 		}
 		return age >= minAge
 	})

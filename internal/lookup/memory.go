@@ -38,7 +38,7 @@ type Memory struct {
 	// roundTrip is smoothed over all peers. nearRoundTrip follows the shortest ones.
 	roundTrip, nearRoundTrip time.Duration
 	peerRoundTrips           *simplelru.LRU[wire.Contact, time.Duration]
-	// nearPeers have answered recently, and have not been asked since. Oldest first.
+	// nearPeers have answered recently. Oldest first.
 	nearPeers []wire.Contact
 }
 
@@ -84,15 +84,15 @@ func (m *Memory) observeRoundTrip(peer wire.Contact, sample time.Duration) {
 		m.roundTrip, m.nearRoundTrip = sample, sample
 	}
 	m.roundTrip += (sample - m.roundTrip) / 8
-	m.nearRoundTrip = min(sample, m.nearRoundTrip+m.nearRoundTrip/16)
+	m.nearRoundTrip = min(sample, m.nearRoundTrip+routing.NearMargin/8)
 	m.peerRoundTrips.Add(peer, sample)
-	if sample <= computeReplyTimeout(m.nearRoundTrip) && !slices.Contains(m.nearPeers, peer) {
+	if sample <= m.nearRoundTrip+routing.NearMargin && !slices.Contains(m.nearPeers, peer) {
 		m.nearPeers = append(m.nearPeers[max(0, len(m.nearPeers)+1-nearPeerCount):], peer)
 	}
 }
 
-// markAsked keeps peer out of the near peers until it answers.
-func (m *Memory) markAsked(peer wire.Contact) {
+// markSilent keeps peer out of the near peers until it answers.
+func (m *Memory) markSilent(peer wire.Contact) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.nearPeers = slices.DeleteFunc(m.nearPeers, func(near wire.Contact) bool { return near == peer })
@@ -121,7 +121,7 @@ func (m *Memory) isNear(peer wire.Contact) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	roundTrip, isKnown := m.findPeerRoundTrip(peer)
-	return isKnown && roundTrip <= computeReplyTimeout(m.nearRoundTrip)
+	return isKnown && roundTrip <= m.nearRoundTrip+routing.NearMargin
 }
 
 // getHedgeDelay returns how long a wave may stay unanswered before the next is sent.
@@ -136,7 +136,7 @@ func (m *Memory) getSilenceDelay(peer wire.Contact) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	roundTrip, _ := m.findPeerRoundTrip(peer)
-	return computeReplyTimeout(max(roundTrip, cmp.Or(m.roundTrip, initialRoundTrip)))
+	return computeReplyTimeout(cmp.Or(roundTrip, m.roundTrip, initialRoundTrip))
 }
 
 func computeReplyTimeout(roundTrip time.Duration) time.Duration {
@@ -146,5 +146,5 @@ func computeReplyTimeout(roundTrip time.Duration) time.Duration {
 // ComputeGatherDelay returns how long after the first answer to simultaneous
 // requests those of equally near peers usually arrive.
 func ComputeGatherDelay(roundTrip time.Duration) time.Duration {
-	return roundTrip/10 + time.Millisecond
+	return min(roundTrip, initialRoundTrip)/10 + time.Millisecond
 }

@@ -156,7 +156,12 @@ func (h *handler) handleRange(request *transport.Request, message *wire.GetRange
 		h.server.CancelRanges(request.From, message)
 		return
 	}
-	h.startTask(h.reads, request, func() { h.server.SendRange(h.ctx, request.From, message, request) })
+	queueRange := func() (waitUntilSent func()) { return h.server.QueueRange(h.ctx, request.From, message, request) }
+	if !h.server.IsInMemory(message.ID) {
+		h.startTask(h.reads, request, func() { queueRange()() })
+	} else if h.acquireSlot(h.reads, request) {
+		h.runInSlot(h.reads, request, queueRange())
+	}
 }
 
 // resolveSender fills in the source address for a sender that advertises none.
@@ -169,11 +174,22 @@ func resolveSender(sender wire.Contact, request *transport.Request) wire.Contact
 
 // startTask runs task in the background, or refuses request if its sender has no share of quota left.
 func (h *handler) startTask(quota *transport.Quota, request *transport.Request, task func()) {
-	if !quota.TryAcquire(request.From) {
+	if h.acquireSlot(quota, request) {
+		h.runInSlot(quota, request, task)
+	}
+}
+
+func (h *handler) acquireSlot(quota *transport.Quota, request *transport.Request) bool {
+	isAcquired := quota.TryAcquire(request.From)
+	if !isAcquired {
 		h.counters.DroppedRequests.Add(1)
 		request.ReplyBusy()
-		return
 	}
+	return isAcquired
+}
+
+// runInSlot runs task in the background, and then releases the slot of request.
+func (h *handler) runInSlot(quota *transport.Quota, request *transport.Request, task func()) {
 	run := func() {
 		defer quota.Release(request.From)
 		task()

@@ -21,9 +21,9 @@ const (
 	// nodes each. Narrower ones would let a crowd take those that are empty.
 	distanceBandCount = 8
 	// A referral starts with up to nearOwnerCount owners whose round trips are within
-	// nearMargin of the shortest, which is the spread within a region.
+	// NearMargin of the shortest, which is the spread within a region.
 	nearOwnerCount = 3
-	nearMargin     = 40 * time.Millisecond
+	NearMargin     = 40 * time.Millisecond
 )
 
 // SelectReferral returns up to count peers to ask for the content at target,
@@ -58,7 +58,7 @@ func promoteNearPeers(peers []*Peer) {
 	}
 	nearest := slices.MinFunc(peers, func(a, b *Peer) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
 	for index, count := 0, 0; index < len(peers) && count < nearOwnerCount; index++ {
-		if peers[index].RoundTrip <= nearest.RoundTrip+nearMargin {
+		if peers[index].RoundTrip <= nearest.RoundTrip+NearMargin {
 			peers[count], peers[index] = peers[index], peers[count]
 			count++
 		}

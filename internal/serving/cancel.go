@@ -30,10 +30,11 @@ type Cancellations struct {
 	active map[transferKey]*activeTransfer
 }
 
-// runCancelable calls send with a context that CancelRanges can end.
-func (c *Cancellations) runCancelable(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, send func(context.Context)) {
+// beginRange returns a context that CancelRanges can end until endRange is called.
+func (c *Cancellations) beginRange(ctx context.Context, requester netip.AddrPort, request *wire.GetRange) (_ context.Context, endRange func()) {
 	key := transferKey{requester, request.ID, request.Kind, request.TransferID}
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.active == nil {
 		c.active = make(map[transferKey]*activeTransfer)
 	}
@@ -44,15 +45,13 @@ func (c *Cancellations) runCancelable(ctx context.Context, requester netip.AddrP
 		c.active[key] = transfer
 	}
 	transfer.rangeCount++
-	c.mutex.Unlock()
-
-	send(transfer.ctx)
-
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	transfer.rangeCount--
-	if transfer.rangeCount == 0 && c.active[key] == transfer {
-		c.endTransfer(key)
+	return transfer.ctx, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		transfer.rangeCount--
+		if transfer.rangeCount == 0 && c.active[key] == transfer {
+			c.endTransfer(key)
+		}
 	}
 }
 

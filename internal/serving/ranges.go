@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -24,10 +25,13 @@ func (s *Server) getPriority(requester netip.AddrPort, purpose wire.Purpose) upl
 	}
 }
 
-// SendRange sends the requested bytes at the pace of the
-// uplink, until ctx ends or the requester cancels them. One empty datagram is a
-// refusal. The address requester must be validated.
-func (s *Server) SendRange(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, replier transport.Replier) {
+// QueueRange passes the requested bytes to the uplink, which sends them unless ctx
+// ends or the requester cancels them. The caller must then call waitUntilSent. One
+// empty datagram is a refusal. The address requester must be validated.
+//
+// Requesters take a range that is overtaken for lost, so calls should be in the
+// order of arrival. A call blocks only if the record is not IsInMemory.
+func (s *Server) QueueRange(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, replier transport.Replier) (waitUntilSent func()) {
 	priority := s.getPriority(requester, request.Purpose)
 	var data []byte
 	if s.uplink.GetBacklog(requester, priority) <= wire.MaxBacklog {
@@ -35,14 +39,22 @@ func (s *Server) SendRange(ctx context.Context, requester netip.AddrPort, reques
 	}
 	if len(data) == 0 {
 		replier.ReplyFragments(0, 1, nil)
-		return
+		return func() {}
 	}
 	if request.CacheKey != nil {
 		s.fills.continueFill(request.ID, wire.NewContact(*request.CacheKey, requester), s.uplink.ComputeSendTime(len(data)), time.Now())
 	}
-	s.runCancelable(ctx, requester, request, func(ctx context.Context) {
-		<-s.uplink.SendFragments(ctx, requester, priority, replier, 0, transport.CountFragments(len(data)), data)
-	})
+	ctx, endRange := s.beginRange(ctx, requester, request)
+	sent := s.uplink.SendFragments(ctx, requester, priority, replier, 0, transport.CountFragments(len(data)), data)
+	return func() {
+		<-sent
+		endRange()
+	}
+}
+
+// IsInMemory reports whether the record id can be served without a disk read.
+func (s *Server) IsInMemory(id content.ID) bool {
+	return s.readCache.Get(id) != nil || s.filler.Get(id) != nil && !s.archive.Has(id)
 }
 
 // findRange returns nil unless the node has all requested bytes.

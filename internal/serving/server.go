@@ -40,6 +40,8 @@ const (
 	// maxInlineSize bounds a reply that has the whole payload. Every holder that is
 	// asked sends it, and one lost fragment loses all of it.
 	maxInlineSize = 4 * transport.FragmentSize
+	// A holder uses the credit of a Get for at most maxPushTime. One round trip later, others can help.
+	maxPushTime = 80 * time.Millisecond
 )
 
 // Server answers Get and GetRange. It is safe for concurrent use.
@@ -73,12 +75,12 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 		request.Reply(reply)
 		return reply
 	}
-	pushed := found.entry.GetPayloadRange(message.Kind, start, start+int(message.Credit))
+	pushed := found.entry.GetPayloadRange(message.Kind, start, start+min(int(message.Credit), int(s.uplink.GetRate()*maxPushTime.Seconds())+1))
 	reply.PushedSize = uint32(len(pushed))
 	encoded, priority := wire.Encode(reply), s.getPriority(request.From, message.Purpose)
 	firstIndex := transport.CountFragments(len(encoded))
 	fragmentCount := firstIndex + transport.CountFragments(len(pushed))
-	s.uplink.SendFragments(ctx, request.From, priority, request, 0, fragmentCount, encoded)
+	s.uplink.SendFragments(ctx, request.From, uplink.PriorityReply, request, 0, fragmentCount, encoded)
 	<-s.uplink.SendFragments(ctx, request.From, priority, request, firstIndex, fragmentCount, pushed)
 	return reply
 }

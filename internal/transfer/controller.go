@@ -60,6 +60,7 @@ type interval struct {
 	start                 time.Time
 	arrivedSize, lostSize int
 	minDelay              time.Duration
+	hasOverflow           bool
 	startRate, peakRate   float64
 }
 
@@ -148,7 +149,7 @@ func (c *controller) getPeakRate() float64 {
 
 // observeLoss counts size lost bytes, and reports whether a queue overflows. The
 // datagrams that pass such a queue arrive at the bottleneck's rate.
-func (c *controller) observeLoss(size int) (isOverflow bool) {
+func (c *controller) observeLoss(now time.Time, size int) (isOverflow bool) {
 	current, minCreditSize := &c.interval, minCreditChunks*c.chunkSize
 	if current.lostSize == 0 {
 		c.renoWindow = max(c.renoWindow/2, float64(minCreditSize))
@@ -157,6 +158,10 @@ func (c *controller) observeLoss(size int) (isOverflow bool) {
 	if (current.lostSize-minCreditSize)*overflowLossRatio <= current.lostSize+current.arrivedSize || c.getPeakRate() == 0 {
 		return false
 	}
+	if !current.hasOverflow && c.rate < c.getPeakRate()*rateTolerance {
+		c.pacedUntil = now.Add(max(0, c.pacedUntil.Sub(now)) + creditDuration) // The buffer has no room for the headroom.
+	}
+	current.hasOverflow = true
 	c.rate, c.headroom, c.isStarting = max(min(c.rate, c.getPeakRate()), c.minRate), queueTarget, false
 	return true
 }

@@ -132,9 +132,13 @@ func (e *Engine) settleBytes(credit *Credit, size int) {
 		return
 	}
 	holder.credits = slices.DeleteFunc(holder.credits, func(open *Credit) bool { return open == credit })
-	if 2*credit.lostSize > credit.size {
-		holder.lostCreditCount++
-	} else {
+	for _, blocked := range holder.blocked {
+		e.waiting = insertDownload(e.waiting, blocked)
+	}
+	holder.blocked = holder.blocked[:0]
+	if 2*credit.lostSize <= credit.size {
 		holder.lostCreditCount, holder.isStalled = 0, false
+	} else if !credit.sendTime.Before(e.downlink.overshootTime) {
+		holder.lostCreditCount++
 	}
 }

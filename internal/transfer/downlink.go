@@ -33,6 +33,9 @@ type downlink struct {
 	// hasCurrentPair is true if a packet pair has set the rate since the last credit or silence.
 	hasCurrentPair bool
 
+	// The credits before overshootTime exceeded the link by far, so their loss is not their holders' fault.
+	overshootTime time.Time
+
 	lastArrival time.Time
 	// Whatever reached the link before drainedTime has arrived or is lost, because its queue is FIFO.
 	drainedTime time.Time
@@ -132,8 +135,12 @@ func (d *downlink) observeChunk(now, entryTime time.Time, size int, delay time.D
 	d.rememberedRate = max(d.rememberedRate, d.rate)
 }
 
-func (d *downlink) observeLostChunk(size int) {
-	if d.observeLoss(size) {
+func (d *downlink) observeLostChunk(now time.Time, size int) (isOvershoot bool) {
+	if previousRate := d.rate; d.observeLoss(now, size) {
+		if isOvershoot = previousRate > 2*d.rate; isOvershoot {
+			d.overshootTime = now
+		}
 		d.rememberedRate = max(d.rate, maxPairRate/maxPairError)
 	}
+	return isOvershoot
 }

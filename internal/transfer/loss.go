@@ -142,10 +142,13 @@ func (e *Engine) reportLoss(now time.Time, h *Holder, size int) {
 	if size == 0 || h.lastArrival.IsZero() {
 		return
 	}
-	if h.observeLoss(size); h.isStalled {
+	if h.observeLoss(now, size); h.isStalled {
 		return
 	}
-	if e.downlink.observeLostChunk(size); h.Download.Priority == PriorityBulk {
+	if e.downlink.observeLostChunk(now, size) {
+		h.lostCreditCount = 0
+	}
+	if h.Download.Priority == PriorityBulk {
 		e.bulk.observeLoss(now, &e.downlink)
 	}
 }

@@ -113,6 +113,9 @@ func (e *Engine) isHolderReady(h *Holder, size int, now time.Time) bool {
 		e.scheduleAdvance(h.Download, grantTime)
 		return false
 	}
+	if !hasRoom {
+		h.blocked = insertDownload(h.blocked, h.Download)
+	}
 	return hasRoom
 }
 

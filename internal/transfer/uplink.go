@@ -10,6 +10,8 @@ type uplink struct {
 	controller
 	peer        uint64
 	holderCount int
+	// blocked are the downloads that found the window full.
+	blocked []*Download
 }
 
 func (e *Engine) acquireUplink(timing Timing) *uplink {
