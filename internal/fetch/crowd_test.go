@@ -72,8 +72,13 @@ var crowdBehaviors = map[string]crowdBehavior{
 	"false routes":    newDenial(wire.ReferralRoute, 0),
 	"invented owners": newDenial(wire.ReferralOwners, 1),
 	"withhold":        newWithholder(wire.AvailabilityHeld),
+	"one chunk":       newWithholder(wire.AvailabilityHeld),
+	"forge":           newWithholder(wire.AvailabilityHeld),
 	"claim overload":  newWithholder(wire.AvailabilityBusy),
 }
+
+// crowdRangeSizes extends the withholders: they send zeros for the ranges of up to that many bytes.
+var crowdRangeSizes = map[string]int{"one chunk": transport.FragmentSize, "forge": wire.MaxCreditSize}
 
 // crowdedMesh has real servers and routing tables. Every table has met the
 // crowd before any honest node, and never learns that a peer is silent.
@@ -90,6 +95,7 @@ type crowdedMesh struct {
 	// all is in ascending order of position.
 	honest, crowd, all []wire.Contact
 	behavior           atomic.Value
+	maxRangeSize       atomic.Int64
 }
 
 func startCrowdedMesh(t *testing.T, mesh *testmesh.Mesh, layout crowdLayout) *crowdedMesh {
@@ -185,6 +191,11 @@ func (m *crowdedMesh) buildTable(position uint64) *routing.Table {
 }
 
 func (m *crowdedMesh) answerFalsely(request *transport.Request, holder *serving.Server, members []wire.Contact) {
+	if message, isRange := request.Message.(*wire.GetRange); isRange {
+		if data := message.JoinSpans(func(start, end int) []byte { return make([]byte, end-start) }); len(data) > 0 && len(data) <= int(m.maxRangeSize.Load()) {
+			request.ReplyFragments(0, transport.CountFragments(len(data)), data)
+		}
+	}
 	if get, isGet := request.Message.(*wire.Get); isGet {
 		accomplices := routing.SampleSlice(slices.Clone(members), min(request.ReplyLimit/wire.MaxContactSize-8, wire.MaxReferralCount))
 		if reply := m.behavior.Load().(crowdBehavior)(holder.AnswerGet(get, 0), accomplices); reply != nil {
@@ -221,6 +232,7 @@ func TestNewClientFetchesCrowdedBlock(t *testing.T) {
 			m := startCrowdedMesh(t, mesh, layout)
 			for _, name := range slices.Sorted(maps.Keys(crowdBehaviors)) {
 				m.behavior.Store(crowdBehaviors[name])
+				m.maxRangeSize.Store(int64(crowdRangeSizes[name]))
 				m.checkLatency(name+", by hash", content.ByHash(m.history.Hashes[0]))
 				m.checkLatency(name+", by number", content.ByNumber(0))
 			}
