@@ -19,6 +19,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway/gatewaytest"
 	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
 	"github.com/nuvola-mesh/nuvola/internal/testgeth"
@@ -63,7 +64,7 @@ func runSDKTests(t *testing.T, name string, mesh *harness.Devnet, environment ..
 
 // startForger runs a gateway that relays the replies of entryURL after forge has changed them.
 func startForger(t *testing.T, entryURL string, forge func(*content.Reply)) string {
-	return (&gatewaytest.Server{Fetch: func(_ context.Context, key content.Key) (*content.Reply, error) {
+	return (&gatewaytest.Server{Fetch: func(_ context.Context, key content.Key, _ func(fetch.Segment)) (*content.Reply, error) {
 		response, err := http.Get(fmt.Sprintf("%s/v1/%v/%v", entryURL, key.Kind, key.Reference))
 		if err != nil {
 			return nil, err

@@ -7,17 +7,29 @@
 // A request is a path, and a response is a status code and a body:
 //
 //	/v1/KIND/NUMBER, /v1/KIND/0xHASH   an encoded content.Reply
+//	/v1/KIND/BLOCK/from/INDEX          the same, without the segments before INDEX
 //	/v1/checkpoint                     a content.Reply with only the checkpoint
+//	/v1/head/TIME                      a content.Reply with the last committed header
+//	/v1/ping                           an empty body
 //	/v1/peers                          JSON: a list of Peer
 //	/v1/copies/0xHASH                  JSON: a list of Copy
 //
 // A fetch that yields no piece has status 202 (not yet available), 404 (the owners
 // lack the hash) or 504 (unavailable), and the body of /v1/checkpoint. For a block
 // of a fork that the node does not know, the body of status 504 also has the proven
-// header. The statuses 400 and 429 have a text body.
+// header. The statuses 400 and 429 have a text body. Segments are sent as the node
+// verifies them, so a fetch that fails midway leaves the body shorter than its length.
 //
-// Over HTTP a request is a GET. A WebTransport session is opened at SessionPath,
-// and each request takes one bidirectional stream. Integers are big-endian:
+// /v1/head is a long poll. It waits for a checkpoint that is dated after TIME, in
+// Unix milliseconds, and has status 202 after 25 s without one. All clients that
+// follow the head send the same path, so a cache can merge their requests.
+//
+// Over HTTP a request is a GET. A final block may be cached for a day, and a pending
+// block, the checkpoint, the head and the ping for a second. Appending /nonce/TEXT
+// to any path bypasses caches, even those that ignore headers and query strings.
+//
+// A WebTransport session is opened at SessionPath, and each request takes one
+// bidirectional stream. Integers are big-endian:
 //
 //	client: path length u32 | path
 //	server: status u16 | body length u32 | body
@@ -30,11 +42,10 @@ package gateway
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -42,26 +53,20 @@ import (
 
 	"github.com/quic-go/webtransport-go"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
-)
-
-const (
-	// fetchTimeout covers the rounds after which a hash counts as absent, and a
-	// piece of several megabytes from slow holders.
-	fetchTimeout = 20 * time.Second
-
-	replyContentType = "application/vnd.nuvola.reply"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 )
 
 // Backend is what a node provides to its gateway. Survey implements the last two methods.
 type Backend interface {
-	// FetchReply returns the reply for key, whose reference is a number or a hash.
-	// Its errors are those of package fetch.
-	FetchReply(ctx context.Context, key content.Key) (*content.Reply, error)
-	// GetCheckpoint returns the node's encoded checkpoint, or nil if it has none.
-	GetCheckpoint() []byte
+	// FetchReply returns the reply for key, whose reference is a number or a hash. It may
+	// call onSegment as fetch.Request describes, and its errors are those of package fetch.
+	FetchReply(ctx context.Context, key content.Key, onSegment func(fetch.Segment)) (*content.Reply, error)
+	// GetState returns the node's commitment state.
+	GetState() *commitment.State
 	// ListPeers returns some other nodes that accept WebTransport sessions.
 	ListPeers(ctx context.Context) []Peer
 	// ListCopies returns what the nodes closest to id say about holding it.
@@ -75,6 +80,10 @@ type Config struct {
 	PrivateKey ed25519.PrivateKey
 	// Throttle paces responses. It may be nil.
 	Throttle transport.Throttle
+	// Meter rations responses as wallet reads. It may be nil.
+	Meter *uplink.Meter
+	// IsEntry selects the larger cache of a node that serves HTTP.
+	IsEntry bool
 }
 
 // Gateway implements http.Handler and transport.SecondaryProtocol.
@@ -84,6 +93,8 @@ type Gateway struct {
 
 	config       Config
 	limits       *limits
+	pieces       *pieceSource
+	heads        *headFeed
 	certificates certificateCache
 	getServer    func() *webtransport.Server
 }
@@ -91,41 +102,32 @@ type Gateway struct {
 // New returns a gateway. Its sessions end when their QUIC transport closes.
 func New(config Config) *Gateway {
 	g := &Gateway{config: config, limits: newLimits()}
+	g.pieces = newPieceSource(&g.config, g.limits)
+	g.heads = newHeadFeed(g.pieces)
 	g.certificates.seed = config.PrivateKey.Seed()
 	g.getServer = sync.OnceValue(g.newWebTransportServer)
 	return g
 }
 
-type response struct {
-	status      int
-	contentType string
-	body        []byte
-}
-
-func newTextResponse(status int, text string) response {
-	return response{status, "text/plain; charset=utf-8", []byte(text + "\n")}
-}
-
-func newJSONResponse[T any](values []T) response {
-	body, _ := json.Marshal(append([]T{}, values...)) // Peer and Copy always encode.
-	return response{http.StatusOK, "application/json", body}
-}
-
 // serveRequest answers path within the limits, and passes the response to send.
 func (g *Gateway) serveRequest(ctx context.Context, client netip.Addr, path string, send func(response)) {
 	g.RequestCount.Add(1)
-	if !g.limits.admitRequest(client, time.Now()) {
+	if !g.config.Meter.AdmitRead(true) || !g.limits.openRequest(client, time.Now()) {
 		send(g.refuseRequest())
 		return
 	}
-	defer g.limits.releaseRequest(client)
-	result := g.routeRequest(ctx, path)
-	size := min(int64(len(result.body)), maxReservedBytes)
-	if !g.limits.bufferedBytes.TryAcquire(size) {
-		send(g.refuseRequest())
-		return
+	defer g.limits.openRequests.release(client, 1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := g.routeRequest(ctx, client, path)
+	if size := computeReservation(result.size); size > 0 {
+		if !g.limits.bufferedBytes.tryAcquire(client, size) {
+			send(g.refuseRequest())
+			return
+		}
+		defer g.limits.bufferedBytes.release(client, size)
 	}
-	defer g.limits.bufferedBytes.Release(size)
+	g.config.Meter.ChargeRead(true, result.size)
 	send(result)
 }
 
@@ -134,68 +136,77 @@ func (g *Gateway) refuseRequest() response {
 	return newTextResponse(http.StatusTooManyRequests, "request limit exceeded: retry later or use another node")
 }
 
-func (g *Gateway) routeRequest(ctx context.Context, path string) response {
+func (g *Gateway) routeRequest(ctx context.Context, client netip.Addr, path string) response {
 	if len(path) > maxPathSize {
 		return newTextResponse(http.StatusBadRequest, fmt.Sprintf("path has %d bytes, limit is %d", len(path), maxPathSize))
 	}
+	path, _, hasNonce := strings.Cut(path, "/nonce/")
+	result, err := g.findResource(ctx, client, path)
+	if err != nil {
+		return newTextResponse(http.StatusBadRequest, err.Error())
+	}
+	if hasNonce {
+		result.cacheControl = cacheNever
+	}
+	return result
+}
+
+// findResource returns an error if path is malformed.
+func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path string) (response, error) {
 	resource, hasVersion := strings.CutPrefix(path, "/v1/")
 	name, argument, hasArgument := strings.Cut(resource, "/")
 	switch {
-	case hasVersion && resource == "checkpoint":
-		return g.newCheckpointResponse(http.StatusOK)
-	case hasVersion && resource == "peers":
-		return newJSONResponse(g.config.Backend.ListPeers(ctx))
+	case path == "/v1/ping":
+		return newResponse(http.StatusOK, replyContentType, cacheBriefly, nil), nil
+	case path == "/v1/checkpoint":
+		return g.newCheckpointResponse(http.StatusOK, cacheBriefly), nil
+	case path == "/v1/peers":
+		return newJSONResponse(g.config.Backend.ListPeers(ctx)), nil
 	case !hasVersion || !hasArgument:
-		return newTextResponse(http.StatusBadRequest, fmt.Sprintf(
-			"unknown path %.80q: expected /v1/KIND/BLOCK, /v1/checkpoint, /v1/peers or /v1/copies/HASH", path))
+		return response{}, fmt.Errorf("unknown path %.80q: expected /v1/KIND/BLOCK, /v1/checkpoint, /v1/head/TIME, /v1/ping, /v1/peers or /v1/copies/HASH", path)
+	case name == "head":
+		return g.waitForHead(ctx, argument)
+	case name == "copies":
+		return g.listCopies(ctx, argument)
 	}
-	reference, err := content.ParseReference(argument)
+	key, firstIndex, err := parsePiecePath(name, argument)
 	if err != nil {
-		return newTextResponse(http.StatusBadRequest, err.Error())
+		return response{}, err
 	}
-	if name == "copies" {
-		return g.listCopies(ctx, reference)
-	}
-	kind, err := content.ParseKind(name)
-	if err != nil {
-		return newTextResponse(http.StatusBadRequest, err.Error())
-	}
-	return g.fetchPiece(ctx, content.Key{Kind: kind, Reference: reference})
+	return g.fetchPiece(ctx, client, key, firstIndex), nil
 }
 
-func (g *Gateway) listCopies(ctx context.Context, reference content.Reference) response {
+func parsePiecePath(kind, argument string) (key content.Key, firstIndex int, err error) {
+	block, index, hasIndex := strings.Cut(argument, "/from/")
+	if firstIndex, err = strconv.Atoi(index); hasIndex && (err != nil || firstIndex < 0) {
+		return key, 0, fmt.Errorf("segment index is %q, expected an integer of at least 0", index)
+	}
+	if key.Reference, err = content.ParseReference(block); err != nil {
+		return key, 0, err
+	}
+	if key.Reference.IsLatest() {
+		return key, 0, fmt.Errorf("one node cannot prove which block is %v: compare /v1/checkpoint of several nodes", key.Reference)
+	}
+	key.Kind, err = content.ParseKind(kind)
+	return key, firstIndex, err
+}
+
+func (g *Gateway) listCopies(ctx context.Context, block string) (response, error) {
+	reference, err := content.ParseReference(block)
 	hash, isByHash := reference.Hash()
-	if !isByHash {
-		return newTextResponse(http.StatusBadRequest, fmt.Sprintf("block reference is %v, expected a hash", reference))
+	if err != nil || !isByHash {
+		return response{}, fmt.Errorf("block reference is %q, expected a hash", block)
 	}
 	if !g.limits.surveys.Allow() {
-		return g.refuseRequest()
+		return g.refuseRequest(), nil
 	}
-	return newJSONResponse(g.config.Backend.ListCopies(ctx, content.BlockID(hash)))
+	return newJSONResponse(g.config.Backend.ListCopies(ctx, content.BlockID(hash))), nil
 }
 
-func (g *Gateway) fetchPiece(ctx context.Context, key content.Key) response {
-	if key.Reference.IsLatest() {
-		return newTextResponse(http.StatusBadRequest, "one node cannot prove which block is latest: compare /v1/checkpoint of several nodes")
+func (g *Gateway) newCheckpointResponse(status int, cacheControl string) response {
+	var reply content.Reply
+	if checkpoint := g.config.Backend.GetState().Checkpoint(); checkpoint != nil {
+		reply.Envelope.Checkpoint = checkpoint.Encode()
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	var upgrade *fetch.UpgradeError
-	switch reply, err := g.config.Backend.FetchReply(ctx, key); {
-	case err == nil:
-		return response{http.StatusOK, replyContentType, reply.Encode()}
-	case errors.As(err, &upgrade):
-		return response{http.StatusGatewayTimeout, replyContentType, (&content.Reply{Envelope: upgrade.Envelope}).Encode()}
-	case errors.Is(err, fetch.ErrNotYetAvailable):
-		return g.newCheckpointResponse(http.StatusAccepted)
-	case errors.Is(err, fetch.ErrNotFound):
-		return g.newCheckpointResponse(http.StatusNotFound)
-	default:
-		return g.newCheckpointResponse(http.StatusGatewayTimeout)
-	}
-}
-
-func (g *Gateway) newCheckpointResponse(status int) response {
-	reply := content.Reply{Envelope: content.Envelope{Checkpoint: g.config.Backend.GetCheckpoint()}}
-	return response{status, replyContentType, reply.Encode()}
+	return newResponse(status, replyContentType, cacheControl, reply.Encode())
 }

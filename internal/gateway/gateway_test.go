@@ -17,6 +17,7 @@ import (
 
 	"github.com/quic-go/webtransport-go"
 
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
@@ -81,6 +82,8 @@ func connectWebTransport(t *testing.T, server *gatewaytest.Server) requester {
 
 func TestBothTransportsGiveTheSameResponses(t *testing.T) {
 	hash, payload := ledger.Hash{1}, bytes.Repeat([]byte("payload"), 20_000)
+	state := commitmenttest.NewSigners(1).BuildState(t, commitmenttest.GenerateHashes(1, 1), nil)
+	checkpoint := string(state.Checkpoint().Encode())
 	failures := map[content.Reference]error{
 		content.ByNumber(8): fetch.ErrNotYetAvailable, content.ByNumber(9): fetch.ErrUnavailable,
 		content.ByHash(hash): errors.Join(fetch.ErrUnavailable, fetch.ErrNotFound),
@@ -89,15 +92,15 @@ func TestBothTransportsGiveTheSameResponses(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var throttledBytes atomic.Int64
 			server := (&gatewaytest.Server{
-				Checkpoint: []byte("signed"),
 				Throttle: func(_ context.Context, _ netip.AddrPort, byteCount int) (int, error) {
 					throttledBytes.Add(int64(byteCount))
 					return byteCount, nil
 				},
-				Fetch: func(_ context.Context, key content.Key) (*content.Reply, error) {
+				Fetch: func(_ context.Context, key content.Key, _ func(fetch.Segment)) (*content.Reply, error) {
 					return &content.Reply{Payload: append([]byte(key.String()), payload...)}, failures[key.Reference]
 				},
 			}).Start(t)
+			server.SetState(state)
 			request := connect(t, server)
 			// The repetitions exceed the streams that a connection may have open at once.
 			for _, expected := range slices.Repeat([]struct {
@@ -106,10 +109,14 @@ func TestBothTransportsGiveTheSameResponses(t *testing.T) {
 				text   string
 			}{
 				{"/v1/receipts/7", http.StatusOK, "receipts 7" + string(payload)},
-				{"/v1/header/8", http.StatusAccepted, "signed"},
-				{"/v1/body/9", http.StatusGatewayTimeout, "signed"},
-				{"/v1/block/" + hash.Hex(), http.StatusNotFound, "signed"},
-				{"/v1/checkpoint", http.StatusOK, "signed"},
+				{"/v1/header/8", http.StatusAccepted, checkpoint},
+				{"/v1/body/9", http.StatusGatewayTimeout, checkpoint},
+				{"/v1/block/" + hash.Hex(), http.StatusNotFound, checkpoint},
+				{"/v1/checkpoint", http.StatusOK, checkpoint},
+				{"/v1/checkpoint/nonce/1a2b", http.StatusOK, checkpoint},
+				{"/v1/ping", http.StatusOK, ""},
+				{"/v1/head/now", http.StatusBadRequest, `"now"`},
+				{"/v1/body/7/from/-1", http.StatusBadRequest, "segment index"},
 				{"/v1/peers", http.StatusOK, server.Peer.CertificateHashes[1].Hex()},
 				{"/v1/copies/" + hash.Hex(), http.StatusOK, `"state":"held"`},
 				{"/v1/copies/7", http.StatusBadRequest, "expected a hash"},
@@ -134,7 +141,7 @@ func TestCanceledRequestEndsTheFetch(t *testing.T) {
 	for name, connect := range connectors {
 		ctx, cancel := context.WithCancel(t.Context())
 		fetchErrors := make(chan error, 1)
-		server := (&gatewaytest.Server{Fetch: func(fetchContext context.Context, _ content.Key) (*content.Reply, error) {
+		server := (&gatewaytest.Server{Fetch: func(fetchContext context.Context, _ content.Key, _ func(fetch.Segment)) (*content.Reply, error) {
 			cancel()
 			<-fetchContext.Done()
 			fetchErrors <- fetchContext.Err()

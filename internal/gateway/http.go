@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -18,19 +17,19 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	header.Set("Access-Control-Allow-Origin", "*")
 	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Cache-Control", "no-store") // Each reply has the node's current checkpoint.
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		header.Set("Allow", "GET, HEAD")
 		http.Error(writer, fmt.Sprintf("method is %.20s, expected GET", request.Method), http.StatusMethodNotAllowed)
 		return
 	}
 	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // A TCP listener always sets it.
-	g.serveRequest(request.Context(), findClientAddress(remote.Addr(), request.Header), request.URL.Path, func(result response) {
+	client := netip.AddrPortFrom(findClientAddress(remote.Addr(), request.Header), remote.Port())
+	g.serveRequest(request.Context(), client.Addr(), request.URL.Path, func(result response) {
+		header.Set("Cache-Control", result.cacheControl)
 		header.Set("Content-Type", result.contentType)
-		header.Set("Content-Length", strconv.Itoa(len(result.body)))
+		header.Set("Content-Length", strconv.Itoa(result.size))
 		writer.WriteHeader(result.status)
-		// After an error the body is shorter than Content-Length, which the client detects.
-		_, _ = transport.EnforceProgress(request.Context(), httpStream{writer, request.Body, remote}, g.config.Throttle).Write(result.body)
+		g.writeBody(request.Context(), httpStream{writer, request.Body, client}, result)
 	})
 }
 
@@ -50,6 +49,15 @@ type httpStream struct {
 	http.ResponseWriter
 	io.ReadCloser
 	remote netip.AddrPort
+}
+
+// Write flushes, because the next segment may be a round trip away.
+func (s httpStream) Write(data []byte) (int, error) {
+	count, err := s.ResponseWriter.Write(data)
+	if err == nil {
+		err = http.NewResponseController(s.ResponseWriter).Flush()
+	}
+	return count, err
 }
 
 func (s httpStream) SetDeadline(deadline time.Time) error {

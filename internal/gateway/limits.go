@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/netip"
 	"sync"
 	"time"
@@ -13,18 +14,30 @@ import (
 )
 
 const (
-	// totalRequestsPerSecond is about what a 20 Mbit/s uplink carries in typical pieces.
-	totalRequestsPerSecond = 200
-	// hostShare leaves three quarters of each request limit to other hosts.
+	// fetchesPerSecond is about what a 20 Mbit/s link carries in typical pieces. A
+	// request counts as a fetch unless it hits the cache or joins another fetch.
+	fetchesPerSecond = 200
+	// maxFetchCount bounds the fetches that browsers can make a node run at once.
+	maxFetchCount = 128
+	// hostShare leaves three quarters of the fetches and buffers to other hosts.
 	hostShare = 4
 	// burstSeconds admits the requests of a page load at once.
 	burstSeconds = 4
-	// maxActiveRequests bounds the fetches that browsers can make a node run.
-	maxActiveRequests = 128
+	// maxOpenRequests bounds the memory of long polls. Only an entry node can reach it,
+	// because maxConnections sessions carry under 8,000 requests.
+	maxOpenRequests = 100_000
+	// These two admit a few hundred tabs behind one carrier address.
+	maxOpenRequestsPerHost = 512
+	hostRequestsPerSecond  = 200
 	// maxBufferedBytes bounds the responses that wait for the uplink. One response
 	// reserves at most maxReservedBytes, so that the largest piece can be served.
 	maxBufferedBytes = 24 << 20
 	maxReservedBytes = 16 << 20
+	// A response of up to maxUnreservedSize is smaller than its connection's own buffers.
+	maxUnreservedSize = 4 << 10
+	// maxQueuedBroadcasts heads are 7 ms of a 100 Mbit/s uplink. The others wait outside
+	// its queue, so that a new block does not delay the pieces behind it.
+	maxQueuedBroadcasts = 64
 	// A survey of copies sends about 60 datagrams, so it has its own limit.
 	surveysPerSecond = 2
 	// maxConnections leaves half of the node's QUIC connections to other nodes.
@@ -33,47 +46,93 @@ const (
 
 // limits bounds the work of a gateway. The limits per host apply to public addresses only.
 type limits struct {
-	hostRate                   *transport.AddressLimiter
-	totalRate, surveys         *rate.Limiter
-	bufferedBytes, connections *semaphore.Weighted
-
-	mutex        sync.Mutex
-	activeCount  int
-	activeByHost map[netip.Prefix]int
+	hostRequestRate, hostFetchRate       *transport.AddressLimiter
+	fetchRate, surveys                   *rate.Limiter
+	openRequests, fetches, bufferedBytes *budget
+	connections, broadcasts              *semaphore.Weighted
 }
 
 func newLimits() *limits {
 	return &limits{
-		hostRate:      transport.NewAddressLimiter(totalRequestsPerSecond/hostShare, burstSeconds*totalRequestsPerSecond/hostShare, false),
-		totalRate:     rate.NewLimiter(totalRequestsPerSecond, burstSeconds*totalRequestsPerSecond),
-		surveys:       rate.NewLimiter(surveysPerSecond, burstSeconds*surveysPerSecond),
-		bufferedBytes: semaphore.NewWeighted(maxBufferedBytes),
-		connections:   semaphore.NewWeighted(maxConnections),
-		activeByHost:  make(map[netip.Prefix]int),
+		hostRequestRate: transport.NewAddressLimiter(hostRequestsPerSecond, burstSeconds*hostRequestsPerSecond, false),
+		hostFetchRate:   transport.NewAddressLimiter(fetchesPerSecond/hostShare, burstSeconds*fetchesPerSecond/hostShare, false),
+		fetchRate:       rate.NewLimiter(fetchesPerSecond, burstSeconds*fetchesPerSecond),
+		surveys:         rate.NewLimiter(surveysPerSecond, burstSeconds*surveysPerSecond),
+		openRequests:    newBudget(maxOpenRequests, maxOpenRequestsPerHost),
+		fetches:         newBudget(maxFetchCount, maxFetchCount/hostShare),
+		bufferedBytes:   newBudget(maxBufferedBytes, maxBufferedBytes/hostShare),
+		connections:     semaphore.NewWeighted(maxConnections),
+		broadcasts:      semaphore.NewWeighted(maxQueuedBroadcasts),
 	}
 }
 
-// admitRequest reports whether client may start a request. If so, call releaseRequest after it.
-func (l *limits) admitRequest(client netip.Addr, now time.Time) bool {
-	host := wire.GetHostPrefix(client)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.activeCount >= maxActiveRequests || wire.IsPublic(client) && l.activeByHost[host] >= maxActiveRequests/hostShare ||
-		!l.hostRate.Allow(client, now) || !l.totalRate.AllowN(now, 1) {
+// openRequest reports whether client may send a request. If so, release l.openRequests after it.
+func (l *limits) openRequest(client netip.Addr, now time.Time) bool {
+	return l.hostRequestRate.Allow(client, now) && l.openRequests.tryAcquire(client, 1)
+}
+
+// admitFetch reports whether client may start a fetch. If so, release l.fetches after it.
+func (l *limits) admitFetch(client netip.Addr, now time.Time) bool {
+	if !l.fetches.tryAcquire(client, 1) {
 		return false
 	}
-	l.activeCount++
-	l.activeByHost[host]++
+	if !l.hostFetchRate.Allow(client, now) || !l.fetchRate.AllowN(now, 1) {
+		l.fetches.release(client, 1)
+		return false
+	}
 	return true
 }
 
-func (l *limits) releaseRequest(client netip.Addr) {
+// computeReservation returns the part of limits.bufferedBytes that a response takes.
+func computeReservation(responseSize int) int {
+	if responseSize <= maxUnreservedSize {
+		return 0
+	}
+	return min(responseSize, maxReservedBytes)
+}
+
+// limitBroadcast lets at most maxQueuedBroadcasts callers wait for throttle at once.
+func (l *limits) limitBroadcast(throttle transport.Throttle) transport.Throttle {
+	return func(ctx context.Context, to netip.AddrPort, byteCount int) (int, error) {
+		if err := l.broadcasts.Acquire(ctx, 1); err != nil {
+			return 0, err
+		}
+		defer l.broadcasts.Release(1)
+		return throttle(ctx, to, byteCount)
+	}
+}
+
+// budget is an amount of which a public host may hold hostLimit, or else one acquisition.
+type budget struct {
+	capacity, hostLimit int
+
+	mutex      sync.Mutex
+	used       int
+	usedByHost map[netip.Prefix]int
+}
+
+func newBudget(capacity, hostLimit int) *budget {
+	return &budget{capacity: capacity, hostLimit: hostLimit, usedByHost: make(map[netip.Prefix]int)}
+}
+
+func (b *budget) tryAcquire(client netip.Addr, amount int) bool {
 	host := wire.GetHostPrefix(client)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.activeCount--
-	l.activeByHost[host]--
-	if l.activeByHost[host] == 0 {
-		delete(l.activeByHost, host)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if held := b.usedByHost[host]; b.used+amount > b.capacity || wire.IsPublic(client) && held > 0 && held+amount > b.hostLimit {
+		return false
+	}
+	b.used += amount
+	b.usedByHost[host] += amount
+	return true
+}
+
+func (b *budget) release(client netip.Addr, amount int) {
+	host := wire.GetHostPrefix(client)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.used -= amount
+	if b.usedByHost[host] -= amount; b.usedByHost[host] == 0 {
+		delete(b.usedByHost, host)
 	}
 }

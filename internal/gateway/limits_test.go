@@ -13,23 +13,23 @@ func getPublicAddress(index int) netip.Addr {
 }
 
 func countAdmitted(l *limits, client netip.Addr, now time.Time, shouldRelease bool) (count int) {
-	for ; l.admitRequest(client, now); count++ {
+	for ; l.admitFetch(client, now); count++ {
 		if shouldRelease {
-			l.releaseRequest(client)
+			l.fetches.release(client, 1)
 		}
 	}
 	return count
 }
 
 func TestEachHostGetsAShareOfTheLimits(t *testing.T) {
-	for shouldRelease, total := range map[bool]int{true: burstSeconds * totalRequestsPerSecond, false: maxActiveRequests} {
+	for shouldRelease, total := range map[bool]int{true: burstSeconds * fetchesPerSecond, false: maxFetchCount} {
 		l, now := newLimits(), time.Now()
 		for index := range hostShare {
 			if count := countAdmitted(l, getPublicAddress(index), now, shouldRelease); count != total/hostShare {
 				t.Errorf("host %d got %d requests, expected %d", index, count, total/hostShare)
 			}
 		}
-		if l.admitRequest(getPublicAddress(hostShare), now) {
+		if l.admitFetch(getPublicAddress(hostShare), now) {
 			t.Errorf("admitted more than %d requests in total", total)
 		}
 		if count := countAdmitted(newLimits(), netip.IPv6Loopback(), now, shouldRelease); count != total {
@@ -41,8 +41,8 @@ func TestEachHostGetsAShareOfTheLimits(t *testing.T) {
 func TestRateLimitRefills(t *testing.T) {
 	l, now := newLimits(), time.Now()
 	countAdmitted(l, getPublicAddress(1), now, true)
-	if count := countAdmitted(l, getPublicAddress(1), now.Add(time.Second), true); count != totalRequestsPerSecond/hostShare || len(l.activeByHost) > 0 {
-		t.Errorf("got %d requests in 1 s and %d tracked hosts, expected %d and 0", count, len(l.activeByHost), totalRequestsPerSecond/hostShare)
+	if count := countAdmitted(l, getPublicAddress(1), now.Add(time.Second), true); count != fetchesPerSecond/hostShare || len(l.fetches.usedByHost) > 0 {
+		t.Errorf("got %d requests in 1 s and %d tracked hosts, expected %d and 0", count, len(l.fetches.usedByHost), fetchesPerSecond/hostShare)
 	}
 }
 
@@ -56,5 +56,20 @@ func TestOnlyALocalProxyCanNameTheClient(t *testing.T) {
 		if actual != expected {
 			t.Errorf("got client %v, expected %v", actual, expected)
 		}
+	}
+}
+
+func TestOneHostCannotTakeAllBuffersOrOpenRequests(t *testing.T) {
+	l, now := newLimits(), time.Now()
+	if !l.bufferedBytes.tryAcquire(getPublicAddress(1), maxReservedBytes) || l.bufferedBytes.tryAcquire(getPublicAddress(1), 1) ||
+		!l.bufferedBytes.tryAcquire(getPublicAddress(2), maxBufferedBytes/hostShare) {
+		t.Error("expected the largest piece and nothing more for one host, and a share for another")
+	}
+	openCount := 0
+	for l.openRequest(getPublicAddress(1), now.Add(time.Duration(openCount)*time.Second)) {
+		openCount++
+	}
+	if openCount != maxOpenRequestsPerHost || !l.openRequest(getPublicAddress(2), now) {
+		t.Errorf("one host opened %d requests, expected %d and room for another host", openCount, maxOpenRequestsPerHost)
 	}
 }

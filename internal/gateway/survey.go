@@ -19,6 +19,8 @@ const (
 	sampledPeerCount = 12
 	// peerListLifetime is short because Chrome penalizes each handshake with a dead node.
 	peerListLifetime = 5 * time.Second
+	// maxPeerListUses spreads the sessions of a crowd of new pages over many nodes.
+	maxPeerListUses = 2 * sampledPeerCount
 	// answerTimeout admits one round trip across the world.
 	answerTimeout = 500 * time.Millisecond
 	// surveyedNodeCount covers the owners of a record and the former owners beyond them.
@@ -34,6 +36,8 @@ type Peer struct {
 	NodeID            content.ID     `json:"node_id"`
 	Address           netip.AddrPort `json:"address"`
 	CertificateHashes []ledger.Hash  `json:"certificate_hashes"`
+	// RoundTripMilliseconds is measured by the node that lists the peer.
+	RoundTripMilliseconds int64 `json:"round_trip_ms"`
 }
 
 // Copy is a node's unproven statement about holding a record.
@@ -52,31 +56,49 @@ type Survey struct {
 
 	mutex      sync.Mutex
 	peers      []Peer
-	expiryTime time.Time
+	surveyTime time.Time
+	useCount   int
+	// renewed is closed when the running survey of peers ends. It is nil if none runs.
+	renewed chan struct{}
 }
 
 // ListPeers returns random peers that have answered a ping within peerListLifetime.
+// Under steady demand it renews the list in the background, and does not block.
 func (s *Survey) ListPeers(ctx context.Context) []Peer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if time.Now().Before(s.expiryTime) {
-		return s.peers
+	age := time.Since(s.surveyTime)
+	if s.useCount++; s.renewed == nil && (age > peerListLifetime/2 || s.useCount > maxPeerListUses) {
+		s.renewed = make(chan struct{})
+		go s.renewPeers(context.WithoutCancel(ctx)) // Other requests share the result.
 	}
-	// Other requests share the result, so it must not depend on this caller's cancellation.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerTimeout)
+	if renewed := s.renewed; age > peerListLifetime {
+		s.mutex.Unlock()
+		<-renewed
+		s.mutex.Lock()
+	}
+	return s.peers
+}
+
+func (s *Survey) renewPeers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
+	startTime := time.Now()
 	peers := queryContacts(s.Table.SamplePeers(0, 0, sampledPeerCount, time.Now()), func(contact wire.Contact) Peer {
 		peer, pong := Peer{NodeID: contact.ID(), Address: contact.Address}, new(wire.Pong)
 		if s.Endpoint.Exchange(ctx, contact, new(wire.Ping), pong) == nil {
+			peer.RoundTripMilliseconds = time.Since(startTime).Milliseconds()
 			for _, hash := range pong.CertificateHashes[:min(2, len(pong.CertificateHashes))] {
 				peer.CertificateHashes = append(peer.CertificateHashes, hash)
 			}
 		}
 		return peer
 	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.peers = slices.DeleteFunc(peers, func(peer Peer) bool { return peer.CertificateHashes == nil })
-	s.expiryTime = time.Now().Add(peerListLifetime)
-	return s.peers
+	close(s.renewed)
+	s.surveyTime, s.useCount, s.renewed = time.Now(), 0, nil
 }
 
 // ListCopies asks the nodes closest to id whether they hold it, closest first.

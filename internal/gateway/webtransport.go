@@ -20,7 +20,7 @@ import (
 const SessionPath = "/v1/session"
 
 const (
-	// maxPathSize holds the longest kind and a hash.
+	// maxPathSize holds the longest kind, a hash, a segment index and a nonce.
 	maxPathSize = 128
 	// maxHeaderSize holds a browser's CONNECT request.
 	maxHeaderSize = 8 << 10
@@ -97,17 +97,15 @@ func (g *Gateway) serveSession(writer http.ResponseWriter, request *http.Request
 // serveStream answers one request. The stream's context ends when the browser cancels it.
 func (g *Gateway) serveStream(stream sessionStream) {
 	defer stream.Close()
-	paced := transport.EnforceProgress(stream.Context(), stream, g.config.Throttle)
-	path, err := wire.ReadFrame(paced, maxPathSize)
+	path, err := wire.ReadFrame(transport.EnforceProgress(stream.Context(), stream, nil), maxPathSize)
 	stream.CancelRead(0)
 	if err != nil {
 		return
 	}
 	g.serveRequest(stream.Context(), stream.remote.Addr(), string(path), func(result response) {
-		// After an error the response is shorter than its length field, which the client detects.
-		if _, err := paced.Write(binary.BigEndian.AppendUint16(nil, uint16(result.status))); err == nil {
-			_ = wire.WriteFrame(paced, result.body)
-		}
+		header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(nil, uint16(result.status)), uint32(result.size))
+		result.prefix = append(header, result.prefix...)
+		g.writeBody(stream.Context(), stream, result)
 	})
 }
 

@@ -55,7 +55,7 @@ func (n *node) openResources() error {
 	n.closers = append(n.closers, n.endpoint, n.streams)
 
 	n.self = wire.NewContact([32]byte(opened.PrivateKey().Public().(ed25519.PublicKey)), config.Advertise)
-	n.archive = &replication.Archive{Store: opened, Keeper: statesync.NewKeeper(config.Network.Policy(), opened, n.announceState)}
+	n.archive = &replication.Archive{Store: opened, Keeper: statesync.NewKeeper(config.Network.Policy(), opened, n.handleStateChange)}
 	if err := n.archive.Keeper.Load(); err != nil {
 		n.logger.Warn("stored commitment state is unusable; fetching it from peers", "error", err)
 	}
@@ -85,6 +85,8 @@ func (n *node) buildParts() {
 	n.gateway = gateway.New(gateway.Config{
 		Backend:    gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n},
 		PrivateKey: n.archive.PrivateKey(),
+		Meter:      n.meter,
+		IsEntry:    config.HTTPListen != "",
 		Throttle:   n.uplink.NewThrottle(uplink.PriorityInteractive),
 	})
 	n.reachability = &reachability.Monitor{

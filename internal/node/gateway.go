@@ -2,12 +2,16 @@ package node
 
 import (
 	"context"
+	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
-	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 )
+
+// gatewaySeedCount holders include a live one in all but 0.1% of cases when 30% of the nodes are down.
+const gatewaySeedCount = 6
 
 // gatewayBackend implements gateway.Backend.
 type gatewayBackend struct {
@@ -15,24 +19,28 @@ type gatewayBackend struct {
 	node *node
 }
 
-func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key) (*content.Reply, error) {
-	if !b.node.meter.AdmitRead(true) {
-		return nil, uplink.ErrBudgetSpent
-	}
+func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key, onSegment func(fetch.Segment)) (*content.Reply, error) {
 	if reply := b.node.server.BuildReply(key); reply != nil {
-		b.node.meter.ChargeRead(true, len(reply.Envelope.Header)+len(reply.Envelope.Checkpoint)+len(reply.Envelope.Proof)+len(reply.Payload))
 		return reply, nil
 	}
-	result, err := b.node.fetchForCache(ctx, fetch.Request{Key: key})
+	request := fetch.Request{Key: key, OnSegment: onSegment}
+	// The node knows the hash of a recent number, which saves the round trip that resolves it.
+	if number, isByNumber := key.Reference.Number(); isByNumber {
+		if hash, isRecent := b.GetState().GetHash(number); isRecent {
+			request.Seeds = b.node.table.FindHolders(content.BlockID(hash).Position(), gatewaySeedCount, time.Now())
+		}
+	}
+	result, err := b.node.fetchForCache(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	return result.BuildReply(key.Kind), nil
 }
 
-func (b gatewayBackend) GetCheckpoint() []byte {
-	if checkpoint := b.node.archive.GetState().Checkpoint(); checkpoint != nil {
-		return checkpoint.Encode()
-	}
-	return nil
+func (b gatewayBackend) GetState() *commitment.State { return b.node.archive.GetState() }
+
+// handleStateChange passes a new state on to peers and to the browsers that follow the head.
+func (n *node) handleStateChange(state *commitment.State) {
+	n.announceState(state)
+	n.gateway.AnnounceState()
 }

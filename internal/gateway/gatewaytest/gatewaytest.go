@@ -7,10 +7,13 @@ import (
 	"errors"
 	"net/http/httptest"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -18,14 +21,23 @@ import (
 
 // Server is a gateway without a node. It names itself as the only peer and holder.
 type Server struct {
-	// Fetch, Checkpoint and Throttle are inputs of Start. The last two are optional.
-	Fetch      func(context.Context, content.Key) (*content.Reply, error)
-	Checkpoint []byte
-	Throttle   transport.Throttle
+	// Fetch and Throttle are inputs of Start. Throttle is optional.
+	Fetch    func(context.Context, content.Key, func(fetch.Segment)) (*content.Reply, error)
+	Throttle transport.Throttle
 
 	// URL is the HTTP address and Peer is the WebTransport address, both set by Start.
 	URL  string
 	Peer gateway.Peer
+	// Gateway is set by Start.
+	Gateway *gateway.Gateway
+
+	state atomic.Pointer[commitment.State]
+}
+
+// SetState replaces the commitment state of a started server, which is empty at first.
+func (s *Server) SetState(state *commitment.State) {
+	s.state.Store(state)
+	s.Gateway.AnnounceState()
 }
 
 // Start serves both transports until the end of the test, and returns s.
@@ -37,6 +49,8 @@ func (s *Server) Start(t testing.TB) *Server {
 		t.Fatal(err)
 	}
 	served := gateway.New(gateway.Config{Backend: backend{s}, PrivateKey: privateKey, Throttle: s.Throttle})
+	s.Gateway = served
+	s.SetState(new(commitment.State))
 	s.Peer = gateway.Peer{NodeID: content.NodeID([32]byte(publicKey)), Address: endpoint.LocalAddress()}
 	for _, hash := range served.GetCertificateHashes(time.Now()) {
 		s.Peer.CertificateHashes = append(s.Peer.CertificateHashes, hash)
@@ -57,11 +71,11 @@ func (s *Server) Start(t testing.TB) *Server {
 
 type backend struct{ *Server }
 
-func (b backend) FetchReply(ctx context.Context, key content.Key) (*content.Reply, error) {
-	return b.Fetch(ctx, key)
+func (b backend) FetchReply(ctx context.Context, key content.Key, onSegment func(fetch.Segment)) (*content.Reply, error) {
+	return b.Fetch(ctx, key, onSegment)
 }
 
-func (b backend) GetCheckpoint() []byte { return b.Checkpoint }
+func (b backend) GetState() *commitment.State { return b.state.Load() }
 
 func (b backend) ListPeers(context.Context) []gateway.Peer { return []gateway.Peer{b.Peer} }
 
