@@ -9,6 +9,7 @@ import { formatBlock } from '../src/provider/block.js';
 import { decodeHeader } from '../src/verify/header.js';
 import { expandReceipt, verifyBody, verifyReceipts } from '../src/verify/ledger.js';
 import { parseItem } from '../src/verify/rlp.js';
+import { runToEnd } from '../src/verify/task.js';
 import { computeListRoot } from '../src/verify/trie.js';
 import { loadMainnetBlocks } from '../test/fixtures.js';
 
@@ -25,17 +26,17 @@ async function printMedian(name: string, task: () => unknown, runCount = 7): Pro
 for (const block of loadMainnetBlocks()) {
   const header = decodeHeader(block.header);
   const name = `block ${Number(header.number)}`;
-  await printMedian(`${name}, body of ${block.body.length} bytes`, () => verifyBody(header, block.body));
-  await printMedian(`${name}, receipts of ${block.receipts.length} bytes`, () => verifyReceipts(header, block.receipts));
+  await printMedian(`${name}, body of ${block.body.length} bytes`, () => runToEnd(verifyBody(header, block.body)));
+  await printMedian(`${name}, receipts of ${block.receipts.length} bytes`, () => runToEnd(verifyReceipts(header, block.receipts)));
   await printMedian(`${name}, JSON with ${RLP.decode(block.receipts).length} senders`, () => formatBlock(block, true));
 }
 
 const values = Array.from({ length: 300 }, () => randomBytes(500));
-await printMedian('root of 300 values', () => computeListRoot(values, (value) => value));
+await printMedian('root of 300 values', () => runToEnd(computeListRoot(values, (value) => value)));
 await printMedian('root of 300 values, @ethereumjs/mpt', async () => {
   const trie = await createMPT();
   for (const [index, value] of values.entries()) await trie.put(RLP.encode(index), value);
 });
 
 const receipt = parseItem(RLP.encode([0, 1, 1, [[new Uint8Array(20), Array<Uint8Array>(100_000).fill(new Uint8Array(32)), '']]]));
-await printMedian('100,000 topics, a tenth of the piece size limit', () => expandReceipt(receipt), 3);
+await printMedian('100,000 topics, a tenth of the piece size limit', () => runToEnd(expandReceipt(receipt)), 3);

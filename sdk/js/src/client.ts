@@ -3,19 +3,22 @@ import pLimit from 'p-limit';
 
 import { encodeHex, type Hex } from './bytes.js';
 import { describeError, InvalidInputError, NotYetAvailableError, NuvolaError, OutsideAnchorError, UnavailableError } from './errors.js';
+import { HeadFollower, type SubscriptionOptions } from './heads.js';
 import { type BlockReference, type Key, type Kind, parseKind, parseReference } from './key.js';
-import { MAX_CONTROL_SIZE, STATUS_OK, type Transport } from './mesh/connection.js';
+import type { Transport } from './mesh/connection.js';
 import { type Copy, fetchCopies } from './mesh/directory.js';
 import { Operation, type Query, type TraceEvent } from './mesh/operation.js';
 import { Pool, type Stats } from './mesh/pool.js';
+import { QueryBuilder } from './mesh/query.js';
 import { runWithTimeout } from './mesh/timeout.js';
-import { decideCheckpoint, decideFreshCheckpoint, decidePiece, MIN_WITNESS_COUNT, type Observations } from './mesh/verdict.js';
+import { decideCheckpoint, decideFreshCheckpoint, MIN_WITNESS_COUNT } from './mesh/verdict.js';
 import { CheckpointTracker } from './mesh/view.js';
 import { type Network, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
+import { SavedState, type StateStorage } from './storage.js';
 import { type Anchor, type PinnedRoot, trustHash, trustRoot, trustSigners } from './verify/anchor.js';
 import type { Checkpoint } from './verify/checkpoint.js';
 import { loadDecoder } from './verify/decoder.js';
-import { MAX_REPLY_SIZE, type Piece, requireKnownFork, verifyResponse } from './verify/reply.js';
+import { type Piece, requireKnownFork } from './verify/reply.js';
 
 /** Five times the promised p99 latency of a fetch. */
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -23,11 +26,6 @@ const DEFAULT_TIMEOUT_MS = 10_000;
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 /** Stays below the streams that a node accepts on one session. Further fetches wait. */
 export const MAX_CONCURRENT_FETCHES = 24;
-/** The time to the first byte until a peer has answered: about three round trips. */
-const INITIAL_LATENCY_MS = 250;
-/** A hedge follows after twice the mean latency. The upper bound leaves time for two hedges within 2 s. */
-const MIN_HEDGE_DELAY_MS = 150;
-const MAX_HEDGE_DELAY_MS = 600;
 
 /** Configures a `NuvolaClient`. */
 export interface ClientOptions {
@@ -36,12 +34,14 @@ export interface ClientOptions {
    * `webtransport` uses HTTP only to learn the addresses of nodes.
    */
   transport?: Transport | 'auto';
-  /** Bounds each request to the mesh, from the end of its wait for one of the 24 slots. The default is 10,000. */
+  /** Ends a request to the mesh after this long without progress, not counting its wait for one of the 24 slots. The default is 10,000. */
   timeoutMs?: number;
   /** Replaces the network's signers as the source of trust. Only the blocks under it can be fetched. */
   pinnedRoot?: PinnedRoot;
   /** Replaces `Date.now` as the clock that judges the age of checkpoints. */
   now?: () => number;
+  /** Where the client keeps what it learns. The default is `localStorage` in a page, and none elsewhere. Null saves nothing. */
+  storage?: StateStorage | null;
 }
 
 /** Configures one fetch. */
@@ -59,7 +59,7 @@ export interface CopyReport {
   copies: Copy[];
 }
 
-/** Fetches headers, bodies and receipts, and verifies them. It does no I/O until the first fetch. */
+/** Fetches headers, bodies and receipts, and verifies them. It sends nothing until the first fetch. */
 export class NuvolaClient {
   readonly network: Network;
   /** The number of blocks under the pinned root, if the client has one. */
@@ -69,14 +69,18 @@ export class NuvolaClient {
   readonly #pool: Pool;
   readonly #timeoutMs: number;
   readonly #checkpoints: CheckpointTracker;
+  readonly #state: SavedState;
+  /** Resolves once the saved state is in use. */
+  readonly #restored: Promise<unknown>;
+  readonly #queries: QueryBuilder;
+  readonly #heads: HeadFollower;
   readonly #limitConcurrency = pLimit(MAX_CONCURRENT_FETCHES);
   readonly #controllers = new Set<AbortController>();
   #isClosed = false;
   #isAnchorReady = false;
-  #latencyMs = INITIAL_LATENCY_MS;
 
   /** `networkFile` is the file's text, or the result of parsing it as JSON. */
-  constructor(networkFile: unknown, { transport = 'auto', timeoutMs = DEFAULT_TIMEOUT_MS, pinnedRoot, now = Date.now }: ClientOptions = {}) {
+  constructor(networkFile: unknown, { transport = 'auto', timeoutMs = DEFAULT_TIMEOUT_MS, pinnedRoot, now = Date.now, storage }: ClientOptions = {}) {
     this.network = parseNetwork(networkFile);
     if (this.network.entryUrls.length === 0) throw new InvalidInputError('the network file has no entry_urls');
     parseChoice('transport', transport, ['auto', 'http', 'webtransport']);
@@ -84,9 +88,19 @@ export class NuvolaClient {
     if (transport === 'webtransport' && !hasWebTransport) throw new InvalidInputError('transport is "webtransport", which this runtime lacks');
     this.pinnedSize = pinnedRoot?.size;
     this.#anchor = pinnedRoot ? trustRoot(pinnedRoot) : trustSigners(this.network);
-    this.#pool = new Pool(this.network.entryUrls, hasWebTransport ? transport : 'http');
+    this.#state = new SavedState(this.network.id, storage);
+    this.#pool = new Pool(this.network.entryUrls, hasWebTransport ? transport : 'http', this.#state);
     this.#timeoutMs = parseInteger('timeoutMs', timeoutMs, 1, MAX_TIMEOUT_MS);
     this.#checkpoints = new CheckpointTracker(now);
+    this.#restored = this.#pool.restoreState();
+    // Fewer entry nodes choose all other peers, so more witnesses would add no assurance.
+    this.#queries = new QueryBuilder(this.#pool, this.#checkpoints, Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length), this.#timeoutMs);
+    this.#heads = new HeadFollower({
+      getView: () => this.#checkpoints.getView(),
+      fetchHeader: (block, signal) => (block === 'latest' ? this.#fetchLatest('header', { signal }) : this.#fetchKey(this.#anchor, { kind: 'header', block }, { signal })),
+      // A long poll takes none of the slots of fetches.
+      waitForHead: async (knownTime, signal) => requireKnownFork(await new Operation(this.#pool, this.#queries.buildHeadQuery(this.#anchor, knownTime), signal).run()),
+    });
   }
 
   /** Returns one verified piece, or rejects with `NotYetAvailableError`, `NotFoundError`, `UnavailableError`, `UpgradeRequiredError` or `UnsupportedEnvironmentError`. */
@@ -94,7 +108,21 @@ export class NuvolaClient {
     parseKind(kind);
     const block = parseReference(reference);
     if (this.pinnedSize !== undefined) return this.#fetchPinned({ kind, block: block === 'latest' ? this.pinnedSize - 1 : block }, this.pinnedSize, options);
-    return block === 'latest' ? this.#fetchLatest(kind, options) : this.#fetchKey(this.#anchor, { kind, block }, options);
+    if (block !== 'latest') return this.#fetchKey(this.#anchor, { kind, block }, options);
+    this.#throwIfCanceled(options.signal);
+    const head = this.#heads.recordPoll();
+    if (!head) return this.#fetchLatest(kind, options);
+    return kind === 'header' ? head : this.#heads.getPiece(kind, head, () => this.#fetchNewest(kind, head.number, options));
+  }
+
+  /**
+   * Calls `onHead` with the verified header of the latest block, and then with each new one, in order. After a
+   * reorganization it continues with the first replacement. Returns the function that ends the subscription.
+   */
+  subscribeHeads(onHead: (head: Piece) => void, { onError }: SubscriptionOptions = {}): () => void {
+    if (!this.#anchor.trustsSigners) throw new InvalidInputError('a client with pinnedRoot has no new heads');
+    this.#throwIfCanceled(undefined);
+    return this.#heads.addSubscriber({ onHead, onError });
   }
 
   /** Returns a piece of a block whose header the caller already trusts. It relies on no signer, and is always marked finalized. */
@@ -105,21 +133,21 @@ export class NuvolaClient {
   /** Returns the newest valid checkpoint that several nodes show, of any age. */
   async fetchCheckpoint(options: FetchOptions = {}): Promise<Checkpoint> {
     if (!this.#anchor.trustsSigners) throw new InvalidInputError('a client with pinnedRoot accepts no checkpoint');
-    return this.#runQuery(this.#buildQuery(this.#anchor, undefined, decideCheckpoint, options), options.signal);
+    return this.#runQuery(this.#queries.buildCheckpointQuery(this.#anchor, decideCheckpoint, options.onTrace), options.signal);
   }
 
   /** Asks one node which nodes hold a block. The report is that node's word: nothing in it is verified. */
   async listCopies(hash: string, { signal }: Pick<FetchOptions, 'signal'> = {}): Promise<CopyReport> {
     const hashBytes = parseHash('hash', hash);
     const contentId = encodeHex(sha256(hashBytes).fill(0, -1));
-    return this.#runTask(signal, async (taskSignal) => {
+    return this.#runTask(signal, (parent) => runWithTimeout(this.#timeoutMs, [parent], async (taskSignal) => {
       const reports = this.#pool.rankPeers().slice(0, MIN_WITNESS_COUNT).map(async ({ connection }) => (
         { contentId, reporterUrl: connection.url, copies: await fetchCopies(connection, encodeHex(hashBytes), taskSignal) }
       ));
       return Promise.any(reports).catch((error: unknown) => {
         throw new UnavailableError(`copies of ${hash}: unavailable: ${(error as AggregateError).errors.map(describeError).join('; ')}`);
       });
-    });
+    }));
   }
 
   /** Returns a snapshot of the client's counters. */
@@ -131,13 +159,19 @@ export class NuvolaClient {
   close(): void {
     this.#isClosed = true;
     for (const controller of this.#controllers) controller.abort();
+    this.#heads.close();
     this.#pool.close();
   }
 
   /** Requires a fresh checkpoint and skips only blocks that are not yet available, so every block above the result is under 2 minutes old. */
   async #fetchLatest(kind: Kind, options: FetchOptions): Promise<Piece> {
-    const { committedCount } = await this.#runQuery(this.#buildQuery(this.#anchor, undefined, decideFreshCheckpoint, options), options.signal);
-    for (let block = Math.max(committedCount - 1, 0); ; block--) {
+    const { committedCount } = await this.#runQuery(this.#queries.buildCheckpointQuery(this.#anchor, decideFreshCheckpoint, options.onTrace), options.signal);
+    return this.#fetchNewest(kind, Math.max(committedCount - 1, 0), options);
+  }
+
+  /** Returns the piece of the highest available block up to `lastNumber`. */
+  async #fetchNewest(kind: Kind, lastNumber: number, options: FetchOptions): Promise<Piece> {
+    for (let block = lastNumber; ; block--) {
       try {
         return await this.#fetchKey(this.#anchor, { kind, block }, options);
       } catch (error) {
@@ -155,59 +189,35 @@ export class NuvolaClient {
 
   async #fetchKey(anchor: Anchor, key: Key, options: FetchOptions): Promise<Piece> {
     await loadDecoder(key.kind); // No node is asked for a payload that cannot be decompressed here.
-    return requireKnownFork(await this.#runQuery(this.#buildQuery(anchor, key, (observations) => decidePiece(key, observations), options), options.signal));
-  }
-
-  /** Builds the query for `key`, or for the checkpoint alone. */
-  #buildQuery<T>(anchor: Anchor, key: Key | undefined, decide: (observations: Observations) => T | undefined, { onTrace }: FetchOptions): Query<T> {
-    const witnesses: Observations['witnesses'] = new Map();
-    const pieces: Piece[] = [];
-    // Fewer entry nodes choose all other peers, so more witnesses would add no assurance.
-    const minWitnessCount = Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length);
-    return {
-      description: key ? `${key.kind} ${key.block}` : 'checkpoint',
-      path: key ? `/v1/${key.kind}/${key.block}` : '/v1/checkpoint',
-      sizeLimit: key && key.kind !== 'header' ? MAX_REPLY_SIZE : MAX_CONTROL_SIZE,
-      // A checkpoint is small, so two spare peers are asked at once.
-      initialWidth: key ? 1 : minWitnessCount + 2,
-      witnessCount: minWitnessCount,
-      hedgeDelayMs: Math.min(Math.max(2 * this.#latencyMs, MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS),
-      acceptResponse: async (url, { status, body }, latencyMs) => {
-        const { piece, checkpoint } = await verifyResponse(anchor, key, status === STATUS_OK, body);
-        if (piece) {
-          pieces.push(piece);
-          this.#latencyMs += (Math.min(latencyMs, MAX_HEDGE_DELAY_MS) - this.#latencyMs) / 8;
-        }
-        if (!checkpoint) return;
-        witnesses.set(url, { status, checkpoint });
-        this.#checkpoints.observeCheckpoint(checkpoint);
-      },
-      decideResult: (progress) => decide({ ...progress, witnesses, minWitnessCount, pieces, newest: this.#checkpoints.getView() }),
-      onTrace,
-    };
+    return requireKnownFork(await this.#runQuery(this.#queries.buildPieceQuery(anchor, key, options.onTrace), options.signal));
   }
 
   #runQuery<T>(query: Query<T>, signal: AbortSignal | undefined): Promise<T> {
     return this.#runTask(signal, (taskSignal) => new Operation(this.#pool, query, taskSignal).run());
   }
 
-  /** Runs `task` within the concurrency limit and the timeout. */
+  #throwIfCanceled(signal: AbortSignal | undefined): void {
+    signal?.throwIfAborted();
+    if (this.#isClosed) throw new NuvolaError('the client is closed');
+  }
+
+  /** Runs `task` within the concurrency limit. */
   #runTask<T>(signal: AbortSignal | undefined, task: (signal: AbortSignal) => Promise<T>): Promise<T> {
-    const throwIfCanceled = (): void => {
-      signal?.throwIfAborted();
-      if (this.#isClosed) throw new NuvolaError('the client is closed');
-    };
     return this.#limitConcurrency(async () => {
-      throwIfCanceled();
+      await this.#restored;
+      this.#throwIfCanceled(signal);
       const controller = new AbortController();
+      const abortTask = (): void => controller.abort();
       this.#controllers.add(controller);
+      signal?.addEventListener('abort', abortTask);
       try {
-        return await runWithTimeout(this.#timeoutMs, [signal, controller.signal], task);
+        return await task(controller.signal);
       } catch (error) {
-        throwIfCanceled();
+        this.#throwIfCanceled(signal);
         throw error;
       } finally {
         this.#controllers.delete(controller);
+        signal?.removeEventListener('abort', abortTask);
       }
     });
   }

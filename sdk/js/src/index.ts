@@ -4,6 +4,7 @@ export {
   InvalidInputError, NotFoundError, NotYetAvailableError, NuvolaError, OutsideAnchorError, UnavailableError, UnsupportedEnvironmentError,
   UpgradeRequiredError, VerificationError,
 } from './errors.js';
+export type { SubscriptionOptions } from './heads.js';
 export type { BlockReference, Key, Kind } from './key.js';
 export type { Transport } from './mesh/connection.js';
 export type { Copy } from './mesh/directory.js';
@@ -11,7 +12,8 @@ export type { TraceEvent } from './mesh/operation.js';
 export type { Stats } from './mesh/pool.js';
 export { type Network, parseNetwork, type SignerSet } from './network.js';
 export { ProviderRpcError } from './provider/errors.js';
-export { NuvolaProvider, type ProviderOptions } from './provider/provider.js';
+export { NuvolaProvider, type ProviderMessage, type ProviderOptions } from './provider/provider.js';
+export type { StateStorage } from './storage.js';
 export { type Anchor, type PinnedRoot, trustHash, trustRoot, trustSigners } from './verify/anchor.js';
 export type { Checkpoint } from './verify/checkpoint.js';
 export { decodeHeader, type Header } from './verify/header.js';

@@ -11,6 +11,7 @@ import { parseKind, parseReference } from '../src/key.js';
 import { type Checkpoint, decodeCheckpoint } from '../src/verify/checkpoint.js';
 import { verifyBody, verifyReceipts } from '../src/verify/ledger.js';
 import { type Item, iterateList, parseItem } from '../src/verify/rlp.js';
+import { runToEnd } from '../src/verify/task.js';
 import { BLOCK, getReply, NETWORK } from './fixtures.js';
 import { shortStrings, spliceBytes } from './mutations.js';
 
@@ -78,8 +79,8 @@ for (const [name, verifyPart] of [['body', verifyBody], ['receipts', verifyRecei
   test(`exactly one encoding verifies as the ${name} of a header`, () => {
     const [header, original] = [decodeHeader(PIECE.header), PIECE[name] ?? assert.fail()];
     fc.assert(fc.property(mutateEncoding(original), (input) => {
-      if (encodeHex(input) === encodeHex(original)) verifyPart(header, input);
-      else assert.throws(() => verifyPart(header, input), VerificationError);
+      if (encodeHex(input) === encodeHex(original)) runToEnd<unknown>(verifyPart(header, input));
+      else assert.throws(() => runToEnd<unknown>(verifyPart(header, input)), VerificationError);
     }));
   });
 }

@@ -9,6 +9,7 @@ import { decodeHeader, InvalidInputError, VerificationError } from '../src/index
 import { loadDecoder } from '../src/verify/decoder.js';
 import { type Manifest, type SegmentSet, verifyManifest, verifyWholeManifest } from '../src/verify/manifest.js';
 import { verifyItemProof } from '../src/verify/proof.js';
+import { runToEnd } from '../src/verify/task.js';
 import { PACKAGE_DIRECTORY, readJson } from './fixtures.js';
 import { flipBit, spliceBytes } from './mutations.js';
 
@@ -37,7 +38,7 @@ function hashValues(values: (Uint8Array | undefined)[]): (string | null)[] {
 
 function addSegment(manifest: Manifest, index: number, payload: Uint8Array, verified: SegmentSet): void {
   const { offset, size } = manifest.segments[index] ?? assert.fail();
-  manifest.verifySegment(decoder, index, payload.subarray(offset, offset + size), verified);
+  runToEnd(manifest.checkSegment(decoder, index, payload.subarray(offset, offset + size), verified));
 }
 
 function verifyVector({ header, kind, indexes, data }: ReturnType<typeof loadVector>, input: Uint8Array = data): (string | null)[] {

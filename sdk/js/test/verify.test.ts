@@ -10,6 +10,7 @@ import { type Anchor, decodeHeader, parseNetwork, type Piece, trustHash, trustRo
 import { parseKind, parseReference } from '../src/key.js';
 import { verifyBody, verifyReceipts } from '../src/verify/ledger.js';
 import { checkInclusion, checkPinnedInclusion, derivePinnedSubtrees, type Inclusion } from '../src/verify/merkle.js';
+import { runToEnd } from '../src/verify/task.js';
 import { computeListRoot } from '../src/verify/trie.js';
 import { getReply, getVector, loadMainnetBlocks, NEEDS_TESTDATA, NETWORK, VECTORS } from './fixtures.js';
 import { flipBit } from './mutations.js';
@@ -57,9 +58,9 @@ test('mainnet bodies and receipts verify, and their mutations do not', NEEDS_TES
   assert.equal(blocks.length, 6);
   for (const { header, body, receipts } of blocks) {
     for (const [verifyPiece, piece, otherPiece] of [[verifyBody, body, receipts], [verifyReceipts, receipts, body]] as const) {
-      verifyPiece(decodeHeader(header), piece);
+      runToEnd<unknown>(verifyPiece(decodeHeader(header), piece));
       for (const forged of [flipBit(piece, piece.length >> 1), piece.subarray(0, -1), Buffer.concat([piece, Buffer.of(0)]), otherPiece]) {
-        assert.throws(() => verifyPiece(decodeHeader(header), forged), VerificationError);
+        assert.throws(() => runToEnd<unknown>(verifyPiece(decodeHeader(header), forged)), VerificationError);
       }
     }
   }
@@ -70,7 +71,7 @@ test('list roots equal those of @ethereumjs/mpt at every length', async () => {
     const trie = await createMPT();
     const values: Uint8Array[] = [];
     for (let index = 0; index < 275; index++) {
-      assert.equal(computeListRoot(values, (value) => value), encodeHex(trie.root()), `${index} values`);
+      assert.equal(runToEnd(computeListRoot(values, (value) => value)), encodeHex(trie.root()), `${index} values`);
       const value = hashValues(String(index)).subarray(0, 1 + (index % maxValueSize));
       values.push(value);
       await trie.put(RLP.encode(index), value);

@@ -1,6 +1,5 @@
 // The Go package gateway documents the protocol.
-import { EMPTY_BYTES } from '../bytes.js';
-import { assertValid } from '../errors.js';
+import { Body } from './body.js';
 
 export const STATUS_OK = 200;
 export const STATUS_NOT_YET_AVAILABLE = 202;
@@ -12,6 +11,8 @@ export const REPLY_STATUSES = [STATUS_OK, STATUS_NOT_YET_AVAILABLE, STATUS_NOT_F
 export const MAX_CONTROL_SIZE = 64 << 10;
 
 const CONTENT_TYPES = ['application/vnd.nuvola.reply', 'application/json'];
+/** A cache cannot compute a lifetime without one of these (RFC 9111, section 4.2). Every gateway sends the first. */
+const CACHE_HEADERS = ['Cache-Control', 'Expires', 'Last-Modified'];
 
 /** The protocol that reaches a node. */
 export type Transport = 'http' | 'webtransport';
@@ -19,13 +20,17 @@ export type Transport = 'http' | 'webtransport';
 export interface GatewayRequest {
   path: string;
   sizeLimit: number;
+  /** Cancels the request. It must also abort after the response has been read. */
   signal: AbortSignal;
+  bypassesCaches?: boolean;
   onProgress?: (byteCount: number) => void;
 }
 
 export interface GatewayResponse {
   status: number;
-  body: Uint8Array;
+  /** Whether a cache, and not the node, may be the source. */
+  mayBeCached: boolean;
+  body: Body;
 }
 
 /** The channel to one node's gateway. */
@@ -35,41 +40,22 @@ export interface Connection {
   sendRequest: (request: GatewayRequest) => Promise<GatewayResponse>;
 }
 
-/** Reads `stream` to its end, and cancels it if the request is aborted or its size limit is exceeded. */
-export async function readResponse(stream: ReadableStream<Uint8Array>, { sizeLimit, signal, onProgress }: GatewayRequest): Promise<Uint8Array> {
-  let buffer = EMPTY_BYTES;
-  let size = 0;
-  const write = (chunk: Uint8Array): void => {
-    assertValid(size + chunk.length <= sizeLimit, `response exceeds the limit of ${sizeLimit} bytes`);
-    if (size + chunk.length > buffer.length) {
-      const previous = buffer;
-      buffer = new Uint8Array(Math.min(2 * (size + chunk.length), sizeLimit));
-      buffer.set(previous);
-    }
-    buffer.set(chunk, size);
-    size += chunk.length;
-    onProgress?.(chunk.length);
-  };
-  await stream.pipeTo(new WritableStream({ write }), { signal });
-  return buffer.subarray(0, size);
-}
-
 export function createHttpConnection(url: string): Connection {
   return {
     url,
     transport: 'http',
-    async sendRequest(request) {
+    async sendRequest({ path, sizeLimit, signal, bypassesCaches, onProgress }) {
+      const nonce = bypassesCaches ? `/nonce/${Math.random().toString(36).slice(2)}` : '';
       // A redirect would let an entry node aim the browser at any other host.
-      const response = await fetch(url + request.path, {
-        signal: request.signal, redirect: 'error', cache: 'no-store', credentials: 'omit', referrerPolicy: 'no-referrer',
-      });
+      const response = await fetch(url + path + nonce, { signal, redirect: 'error', credentials: 'omit', referrerPolicy: 'no-referrer' });
       // The error page of a proxy or captive portal is a failure, not a forgery.
       const acceptedTypes = response.ok ? CONTENT_TYPES : CONTENT_TYPES.slice(0, 1);
       if (!response.body || !acceptedTypes.includes(response.headers.get('Content-Type') ?? '')) {
         await response.body?.cancel();
         throw new Error(`status ${response.status} without a gateway response`);
       }
-      return { status: response.status, body: await readResponse(response.body, request) };
+      const mayBeCached = !bypassesCaches && CACHE_HEADERS.some((name) => response.headers.has(name));
+      return { status: response.status, mayBeCached, body: new Body(response.body, sizeLimit, signal, onProgress) };
     },
   };
 }

@@ -1,9 +1,11 @@
 // Parses the lists of nodes that a gateway returns. Nothing in them is verified.
 import { encodeHex, type Hex } from '../bytes.js';
-import { parseArray, parseChoice, parseHash, parseObject, rejectValue } from '../network.js';
+import { parseArray, parseChoice, parseHash, parseInteger, parseObject, rejectValue } from '../network.js';
 import { type Connection, MAX_CONTROL_SIZE, STATUS_OK } from './connection.js';
 
 const COPY_STATES = ['held', 'absent', 'unreachable'] as const;
+/** A node has a current and a next certificate. */
+const MAX_CERTIFICATE_COUNT = 2;
 
 // Host names in the form that the URL parser normalizes them to, by ascending reach.
 // Unspecified, IPv4-mapped, link-local and multicast addresses are never dialed.
@@ -16,8 +18,13 @@ const HOST_SCOPES = [
 
 /** A node that accepts WebTransport sessions. */
 export interface Referral {
+  address: string;
   url: string;
   certificateHashes: Uint8Array[];
+  /** The referrer's round trip to the node. */
+  roundTripMs: number;
+  /** When the client got the referral, in Unix milliseconds. */
+  time: number;
 }
 
 /** A node's unproven statement about holding a block, relayed by a gateway. */
@@ -33,11 +40,28 @@ export function canRefer(referrerUrl: string, targetUrl: string): boolean {
   return !UNUSABLE_HOST.test(new URL(targetUrl).hostname) && getScope(targetUrl) >= getScope(referrerUrl);
 }
 
+function parseReferral(fields: Record<string, unknown>): Referral {
+  const address = parseAddress(fields.address);
+  return {
+    address,
+    url: new URL(`https://${address}`).origin,
+    certificateHashes: parseArray('certificate_hashes', fields.certificate_hashes, parseHash).slice(0, MAX_CERTIFICATE_COUNT),
+    roundTripMs: parseInteger('round_trip_ms', fields.round_trip_ms ?? 0, 0),
+    time: parseInteger('time', fields.time, 0),
+  };
+}
+
+/** Returns the JSON value that `decodeReferrals` accepts in an array. */
+export function encodeReferral({ address, certificateHashes, time }: Referral): object {
+  return { address, certificate_hashes: certificateHashes.map(encodeHex), time };
+}
+
+export function decodeReferrals(saved: unknown): Referral[] {
+  return parseArray('referrals', saved, parseObject).map(parseReferral);
+}
+
 export async function fetchReferrals(connection: Connection, signal: AbortSignal): Promise<Referral[]> {
-  const referrals = (await fetchObjects(connection, '/v1/peers', signal)).map((fields) => ({
-    url: new URL(`https://${parseAddress(fields.address)}`).origin,
-    certificateHashes: parseArray('certificate_hashes', fields.certificate_hashes, parseHash),
-  }));
+  const referrals = (await fetchObjects(connection, '/v1/peers', signal)).map((fields) => parseReferral({ ...fields, time: Date.now() }));
   return referrals.filter(({ url, certificateHashes }) => certificateHashes.length > 0 && canRefer(connection.url, url));
 }
 
@@ -49,10 +73,11 @@ export async function fetchCopies(connection: Connection, hash: Hex, signal: Abo
   }));
 }
 
+/** Bypasses caches, because a cached list would name the same nodes to every page, long after they have left. */
 async function fetchObjects(connection: Connection, path: string, signal: AbortSignal): Promise<Record<string, unknown>[]> {
-  const { status, body } = await connection.sendRequest({ path, signal, sizeLimit: MAX_CONTROL_SIZE });
+  const { status, body } = await connection.sendRequest({ path, signal, sizeLimit: MAX_CONTROL_SIZE, bypassesCaches: true });
   if (status !== STATUS_OK) throw new Error(`${path} has status ${status}`);
-  return parseArray(path, JSON.parse(new TextDecoder().decode(body)), parseObject);
+  return parseArray(path, JSON.parse(new TextDecoder().decode(await body.peekBytes())), parseObject);
 }
 
 function parseAddress(value: unknown): string {

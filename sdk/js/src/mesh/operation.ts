@@ -1,17 +1,22 @@
 import { describeError, OutsideAnchorError, UnavailableError, VerificationError } from '../errors.js';
+import { Attempt } from './attempt.js';
 import { type GatewayResponse, REPLY_STATUSES, STATUS_NOT_FOUND, STATUS_OK, type Transport } from './connection.js';
-import type { Peer, Pool } from './pool.js';
+import type { Peer } from './peer.js';
+import { type Pool, SILENCE_TIMEOUT_MS } from './pool.js';
 import type { Progress } from './verdict.js';
 
 /** With 30% of nodes down, both peers of a hedge are down in 9% of cases. */
 const HEDGE_WIDTH = 2;
+/** The spare peers that are probed beside a request, and their number if none is known to be near or live. */
+const PROBE_WIDTH = 2;
+const WIDE_PROBE_WIDTH = 4;
 /** Each hedge waits longer than the last, so that a slow mesh is not asked ever more. */
 const HEDGE_BACKOFF = 1.25;
-const MAX_WAVE_INTERVAL_MS = 2000;
-/** A response that delivers this much between two hedge times defers the hedge. */
-const MIN_PROGRESS_BYTES = 16 << 10;
-/** Bounds the delay that a peer can cause by sending an endless response. */
-const MAX_DEFERRAL_MS = 1500;
+const MAX_HEDGE_DELAY_MS = 2000;
+/** A response restarts the timeout each time that it has grown by this much. At the default, that is 13 kbit/s. */
+const MIN_PROGRESS_SIZE = 16 << 10;
+/** A timer that is this late shows that the page was suspended. */
+const SUSPENSION_MS = 2000;
 
 /** One step of a fetch. */
 export interface TraceEvent {
@@ -26,167 +31,264 @@ export interface TraceEvent {
   detail?: string;
 }
 
+/** A valid response that may come from a cache and is too old to decide anything. */
+export class StaleResponseError extends Error {}
+
 /** A question that any peer can answer. */
 export interface Query<T> {
   description: string;
   path: string;
   sizeLimit: number;
+  /** Ends the query after this long without progress. Time in suspension does not count. */
+  timeoutMs: number;
   /** The number of peers to ask at once, before and after the first inconclusive answer. */
   initialWidth: number;
   witnessCount: number;
-  hedgeDelayMs: number;
-  /** Verifies and records a response, whose first byte took `latencyMs`. */
-  acceptResponse: (url: string, response: GatewayResponse, latencyMs: number) => Promise<void>;
+  /** Makes the query a long poll, whose answer is due after this long. It keeps at most `witnessCount` requests open. */
+  holdMs?: number;
+  /** Returns the number of leading segments that the peer at `url` need not send. */
+  findFirstMissing?: (url: string) => number;
+  /** Reads, verifies and records a response. It calls `onVerified` after each part of a payload. */
+  acceptResponse: (url: string, response: GatewayResponse, firstIndex: number, onVerified: (replySize: number) => void) => Promise<void>;
   /** Returns the result, throws the final error, or returns undefined to continue. */
   decideResult: (progress: Progress) => T | undefined;
   onTrace: ((event: TraceEvent) => void) | undefined;
 }
 
-interface Attempt {
-  startTime: number;
-  firstByteTime?: number;
-  /** The bytes received since the last hedge time. */
-  recentBytes: number;
-  isOverdue: boolean;
-}
-
-/** Runs one query. It asks more peers while answers are overdue, so it never waits for a dead one. */
+/**
+ * Runs one query. It asks one peer and probes the next ones, so that a live one replaces
+ * a dead one after a round trip, and the downlink still carries one copy of the payload.
+ */
 export class Operation<T> {
   readonly #startTime = performance.now();
   readonly #attempts = new Map<Peer, Attempt>();
   /** The peers asked in this round. */
   readonly #asked = new Set<Peer>();
+  readonly #probed = new Set<Peer>();
   /** The peers that have answered or failed in any round. */
   readonly #finished = new Set<Peer>();
   /** The peers that have searched the mesh without finding the hash. They are not asked again. */
   readonly #exhausted = new Set<Peer>();
   /** The peers whose response failed verification. They are not asked again. */
   readonly #rejected = new Set<Peer>();
+  /** The peers whose first response did not end the query. Further requests bypass their caches. */
+  readonly #retried = new Set<Peer>();
+  /** By the index of the first segment: the size of a response when it last restarted the timeout. */
+  readonly #progressSizes = new Map<number, number>();
   readonly #events: TraceEvent[] = [];
   #roundCount = 0;
   #answerCount = 0;
-  #waveCount = 0;
-  #lastWaveTime = this.#startTime;
-  #nextWaveTime: number;
+  #hedgeCount = 0;
+  #deadline: number;
+  #suspendedMs = 0;
+  /** When peers are asked although none has answered a probe. */
+  #nextWaveTime = 0;
   #failureReason = 'no node answered';
   #resume: (() => void) | undefined;
 
   constructor(readonly pool: Pool, readonly query: Query<T>, readonly signal: AbortSignal) {
-    this.#nextWaveTime = this.#startTime + query.hedgeDelayMs;
+    this.#deadline = this.#startTime + query.timeoutMs;
   }
 
-  /** Rejects with `UnavailableError` when the signal aborts. The caller aborts it afterward in any case. */
+  /** Rejects with `UnavailableError` at the timeout, or when the signal aborts. */
   async run(): Promise<T> {
     const resume = (): void => this.#resume?.();
-    this.signal.addEventListener('abort', resume, { once: true });
-    this.pool.sessionListeners.add(resume);
+    this.signal.addEventListener('abort', resume);
+    this.pool.listeners.add(resume);
     try {
       for (;;) {
-        const isRoundComplete = [...this.pool.rankPeers(), ...this.#attempts.keys()].every((peer) => this.#finished.has(peer));
-        const result = this.query.decideResult({ roundCount: this.#roundCount, isRoundComplete, elapsedMs: performance.now() - this.#startTime });
+        const result = this.#decideResult(performance.now());
         if (result !== undefined) return result;
-        const isExhausted = this.pool.isExhausted(this.#rejected);
-        if (isExhausted) this.#failureReason = `every known node is banned for forgery or sent a reply that cannot be verified: ${this.#failureReason}`;
-        if (this.signal.aborted || isExhausted) throw new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
         const resumed = new Promise<void>((resolve) => (this.#resume = resolve));
-        this.#advanceRequests(performance.now());
+        const now = performance.now();
+        this.#advanceRequests(now);
         this.#flushTrace();
-        const timer = setTimeout(resume, Math.ceil(this.#nextWaveTime - performance.now()));
+        const [delayMs, wallTime] = [Math.ceil(this.#findNextCheckTime(now) - now), Date.now()];
+        const timer = setTimeout(resume, delayMs);
         await resumed;
         clearTimeout(timer);
+        // On some systems only the wall clock advances while the device sleeps.
+        const latenessMs = performance.now() - now - delayMs;
+        if (Math.max(latenessMs, Date.now() - wallTime - delayMs) >= SUSPENSION_MS) this.#recoverFromSuspension(latenessMs);
       }
     } finally {
-      this.pool.sessionListeners.delete(resume);
-      for (const [peer, attempt] of this.#attempts) {
-        if (attempt.isOverdue) peer.recordFailure();
-        this.#traceStep(peer, 'canceled');
-      }
+      this.signal.removeEventListener('abort', resume);
+      this.pool.listeners.delete(resume);
+      for (const attempt of this.#attempts.values()) this.#cancelAttempt(attempt);
       this.#flushTrace();
     }
   }
 
-  #advanceRequests(now: number): void {
-    this.pool.maintainSessions();
-    if (now >= this.#nextWaveTime) this.#startWave(now);
-    const width = this.#answerCount === 0 ? this.query.initialWidth : Math.max(this.query.witnessCount - this.#answerCount, HEDGE_WIDTH);
-    this.#askPeers(width - [...this.#attempts.values()].filter(({ isOverdue }) => !isOverdue).length);
+  #decideResult(now: number): T | undefined {
+    const isRoundComplete = [...this.pool.rankPeers(), ...this.#attempts.keys()].every((peer) => this.#finished.has(peer));
+    const result = this.query.decideResult({ roundCount: this.#roundCount, isRoundComplete, elapsedMs: now - this.#startTime - this.#suspendedMs });
+    if (result !== undefined) return result;
+    const isExhausted = this.pool.isExhausted(this.#rejected);
+    if (isExhausted) this.#failureReason = `every known node is banned for forgery or sent a reply that cannot be verified: ${this.#failureReason}`;
+    if (this.signal.aborted || now >= this.#deadline || isExhausted) throw new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
+    return undefined;
   }
 
-  #startWave(now: number): void {
-    const attempts = [...this.#attempts.values()];
-    const isDeferred = now - this.#lastWaveTime < MAX_DEFERRAL_MS && attempts.some(({ recentBytes }) => recentBytes >= MIN_PROGRESS_BYTES);
-    for (const attempt of attempts) {
-      attempt.recentBytes = 0;
-      attempt.isOverdue ||= !isDeferred && now - attempt.startTime >= this.query.hedgeDelayMs / 2;
+  /** The connections may be gone, and no peer is to blame for the silence. */
+  #recoverFromSuspension(latenessMs: number): void {
+    this.#deadline += Math.max(latenessMs, 0);
+    this.#suspendedMs += Math.max(latenessMs, 0);
+    for (const attempt of this.#attempts.values()) {
+      attempt.isOverdue = false;
+      attempt.peer.lastReceiveTime = -Infinity;
+      this.#cancelAttempt(attempt);
     }
-    if (!isDeferred) {
-      if (this.#asked.size > 0 && this.#listCandidates().length === 0) {
-        this.#roundCount++;
-        this.#asked.clear();
-      }
-      if (this.#askPeers(HEDGE_WIDTH) > 0) this.#waveCount++;
-      this.#lastWaveTime = now;
+    this.#probed.clear();
+  }
+
+  #findNextCheckTime(now: number): number {
+    const checkTimes = [...this.#attempts.values()].map((attempt) => attempt.getCheckTime());
+    const probeDeadlines = [...this.#probed].map((peer) => peer.probeDeadline ?? 0);
+    return Math.min(this.#deadline, now + MAX_HEDGE_DELAY_MS, ...[this.#nextWaveTime, ...checkTimes, ...probeDeadlines].filter((time) => time > now));
+  }
+
+  #advanceRequests(now: number): void {
+    this.pool.sessions.maintainSessions();
+    this.#reviewAttempts(now);
+    const { initialWidth, witnessCount, holdMs } = this.query;
+    const overdueCount = [...this.#attempts.values()].filter(({ isOverdue }) => isOverdue).length;
+    const width = this.#answerCount === 0 ? Math.max(initialWidth, Math.min(overdueCount, HEDGE_WIDTH)) : Math.max(witnessCount - this.#answerCount, HEDGE_WIDTH);
+    const missingCount = Math.min(width + overdueCount, holdMs === undefined ? Infinity : witnessCount) - this.#attempts.size;
+    if (missingCount <= 0) return;
+    const isWaveDue = now >= this.#nextWaveTime;
+    if (isWaveDue && this.#asked.size > 0 && this.#listCandidates().length === 0) {
+      this.#roundCount++;
+      this.#asked.clear();
     }
-    this.#nextWaveTime = now + Math.min(this.query.hedgeDelayMs * HEDGE_BACKOFF ** this.#waveCount, MAX_WAVE_INTERVAL_MS);
+    const candidates = this.#listCandidates();
+    const live = candidates.filter((peer) => peer.isLive(this.#startTime) && !peer.isSilent(now));
+    const selected = (overdueCount === 0 ? candidates : [...new Set([...live, ...(isWaveDue ? candidates : [])])]).slice(0, missingCount);
+    if (selected.length > 0 && (overdueCount > 0 || (isWaveDue && this.#roundCount > 0))) this.#hedgeCount++;
+    const dueTime = Math.max(now, this.#startTime + (holdMs ?? 0));
+    for (const peer of selected) void this.#askPeer(peer, dueTime);
+    if (selected.length > 0 || isWaveDue) this.#nextWaveTime = now + this.#getHedgeDelayMs();
+    const spares = candidates.filter((peer) => !selected.includes(peer));
+    if (selected.length < missingCount) this.#probeSpares(spares, WIDE_PROBE_WIDTH, now);
+    else if (width === 1 && dueTime === now) this.#probeSpares(spares, spares[0]?.roundTripMs === undefined ? WIDE_PROBE_WIDTH : PROBE_WIDTH, now);
+  }
+
+  #reviewAttempts(now: number): void {
+    const hasLiveAlternative = this.#listCandidates().some((peer) => peer.lastReceiveTime > this.#startTime);
+    for (const attempt of this.#attempts.values()) {
+      attempt.checkProgress(now, hasLiveAlternative);
+      // The connection may have broken, for example with a change of address. The next round makes a new one.
+      if (attempt.isOverdue && now - (attempt.getSilenceStartTime() ?? now) >= SILENCE_TIMEOUT_MS) this.#cancelAttempt(attempt);
+    }
+    for (const attempt of Attempt.selectDuplicates([...this.#attempts.values()])) this.#cancelAttempt(attempt);
+  }
+
+  /** Probes up to `count` of `spares`, unless one is live or can still answer in time. */
+  #probeSpares(spares: Peer[], count: number, now: number): void {
+    const unfailed = spares.filter((peer) => !peer.isSilent(now));
+    if (unfailed.some((peer) => peer.isLive(this.#startTime) || (this.#probed.has(peer) && peer.probeDeadline !== undefined))) return;
+    for (const peer of unfailed.filter((spare) => !this.#probed.has(spare)).slice(0, count)) {
+      this.#probed.add(peer);
+      this.pool.probePeer(peer, this.#startTime);
+    }
+  }
+
+  #getHedgeDelayMs(): number {
+    return Math.min(this.pool.downlink.getHedgeDelayMs() * HEDGE_BACKOFF ** this.#hedgeCount, MAX_HEDGE_DELAY_MS);
   }
 
   #listCandidates(): Peer[] {
     return this.pool.rankPeers().filter((peer) => ![this.#asked, this.#attempts, this.#exhausted, this.#rejected].some((peers) => peers.has(peer)));
   }
 
-  /** Returns the number of peers asked. */
-  #askPeers(maxCount: number): number {
-    const peers = this.#listCandidates().slice(0, Math.max(0, maxCount));
-    for (const peer of peers) void this.#askPeer(peer);
-    return peers.length;
-  }
-
-  async #askPeer(peer: Peer): Promise<void> {
-    const attempt: Attempt = { startTime: performance.now(), recentBytes: 0, isOverdue: false };
+  async #askPeer(peer: Peer, dueTime: number): Promise<void> {
+    const attempt = new Attempt(peer, dueTime, this.#getHedgeDelayMs(), this.pool.downlink);
     this.#asked.add(peer);
     this.#attempts.set(peer, attempt);
-    peer.activeCount++;
+    if (this.query.holdMs === undefined) peer.activeCount++;
     this.pool.stats.requestCount[peer.connection.transport]++;
     this.#traceStep(peer, 'asked');
+    const firstIndex = this.query.findFirstMissing?.(peer.connection.url) ?? 0;
+    let response: GatewayResponse | undefined;
     try {
-      await this.#exchangeMessages(peer, attempt);
+      const sent = this.#sendRequest(attempt, firstIndex);
+      if (dueTime <= performance.now()) this.pool.probePeer(peer, dueTime);
+      response = await sent;
+      await this.query.acceptResponse(peer.connection.url, response, firstIndex, (replySize) => {
+        attempt.recordVerification(replySize, performance.now());
+        this.#resume?.();
+      });
+      if (this.#endAttempt(attempt)) this.#handleAnswer(attempt, response.status);
     } catch (error) {
-      this.#handleError(peer, error);
+      this.#handleError(attempt, error, response);
     }
-    peer.activeCount--;
-    this.#attempts.delete(peer);
-    this.#finished.add(peer);
     this.#resume?.();
   }
 
-  async #exchangeMessages(peer: Peer, attempt: Attempt): Promise<void> {
+  async #sendRequest(attempt: Attempt, firstIndex: number): Promise<GatewayResponse> {
+    const { peer, controller: { signal } } = attempt;
     const onProgress = (byteCount: number): void => {
-      attempt.firstByteTime ??= performance.now();
-      attempt.recentBytes += byteCount;
+      const now = (peer.lastReceiveTime = performance.now());
+      attempt.recordBytes(byteCount, now);
       this.pool.stats.receivedBytes += byteCount;
+      // Sending the same bytes again is no progress.
+      if (attempt.receivedSize < (this.#progressSizes.get(firstIndex) ?? 0) + MIN_PROGRESS_SIZE) return;
+      this.#progressSizes.set(firstIndex, attempt.receivedSize);
+      this.#deadline = now + this.query.timeoutMs;
     };
-    const response = await peer.connection.sendRequest({ path: this.query.path, sizeLimit: this.query.sizeLimit, signal: this.signal, onProgress });
+    const path = firstIndex > 0 ? `${this.query.path}/from/${firstIndex}` : this.query.path;
+    const response = await peer.connection.sendRequest({ path, sizeLimit: this.query.sizeLimit, signal, bypassesCaches: this.#retried.has(peer), onProgress });
     if (!REPLY_STATUSES.includes(response.status)) throw new Error(`status ${response.status}`);
-    await this.query.acceptResponse(peer.connection.url, response, (attempt.firstByteTime ?? performance.now()) - attempt.startTime);
-    if (response.status === STATUS_NOT_FOUND) this.#exhausted.add(peer);
+    return response;
+  }
+
+  /** Returns false if the attempt has already ended. */
+  #endAttempt({ peer, controller, firstByteTime }: Attempt): boolean {
+    if (controller.signal.aborted) return false;
+    controller.abort();
+    this.#attempts.delete(peer);
+    if (this.query.holdMs === undefined) peer.activeCount--;
+    if (firstByteTime !== undefined) this.pool.downlink.streamCount--;
+    return true;
+  }
+
+  #cancelAttempt(attempt: Attempt): void {
+    const { peer, isOverdue, startTime } = attempt;
+    this.#endAttempt(attempt);
+    // A peer that has not answered its probe may only be far away. The probe's timeout judges it.
+    if (!isOverdue) this.#asked.delete(peer);
+    else if (peer.isLive(startTime) || peer.probeDeadline === undefined) peer.recordFailure();
+    this.#traceStep(peer, 'canceled');
+  }
+
+  #handleAnswer({ peer, startTime, firstByteTime = startTime }: Attempt, status: number): void {
+    if (status === STATUS_NOT_FOUND) this.#exhausted.add(peer);
+    if (status === STATUS_OK && this.query.findFirstMissing) this.pool.downlink.recordLatency(firstByteTime - startTime);
+    this.#finished.add(peer);
+    this.#retried.add(peer);
     this.#answerCount++;
     this.#failureReason = `${this.#answerCount} valid answers did not include a current result`;
     peer.recordAnswer();
-    this.#traceStep(peer, response.status === STATUS_OK ? 'verified' : 'answered');
+    this.#traceStep(peer, status === STATUS_OK ? 'verified' : 'answered');
   }
 
-  /** Only proof of forgery bans a peer. Any other failure demotes it. */
-  #handleError(peer: Peer, error: unknown): void {
+  /** Only proof of forgery from the peer itself bans it. Any other failure demotes it. */
+  #handleError(attempt: Attempt, error: unknown, response: GatewayResponse | undefined): void {
+    const { peer } = attempt;
     const isRejected = error instanceof VerificationError;
-    if (isRejected) {
-      this.pool.stats.rejectedCount++;
+    if (isRejected) this.pool.stats.rejectedCount++;
+    if (isRejected && !response?.mayBeCached) {
       this.#rejected.add(peer);
+      if (error.isForged) this.pool.banPeer(peer);
     }
-    if (isRejected && error.isForged) this.pool.banPeer(peer);
-    else if (this.signal.aborted) return;
-    else if (!(error instanceof OutsideAnchorError)) peer.recordFailure();
+    if (!this.#endAttempt(attempt)) return;
+    if (!(error instanceof OutsideAnchorError || error instanceof StaleResponseError)) peer.recordFailure();
     this.#failureReason = `${peer.connection.url}: ${describeError(error)}`;
     this.#traceStep(peer, isRejected ? 'rejected' : 'failed', describeError(error));
+    // The cause may be a cache, or a holder that failed while the node was relaying its segments.
+    const shouldRetry = response && (response.mayBeCached || (!isRejected && attempt.hasManifest())) && !this.#retried.has(peer);
+    this.#retried.add(peer);
+    if (shouldRetry) void this.#askPeer(peer, Math.max(performance.now(), attempt.startTime));
+    else this.#finished.add(peer);
   }
 
   #traceStep({ connection: { url, transport } }: Peer, step: TraceEvent['step'], detail?: string): void {

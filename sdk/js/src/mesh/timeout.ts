@@ -12,3 +12,8 @@ export async function runWithTimeout<T>(timeoutMs: number, parents: (AbortSignal
     controller.abort();
   }
 }
+
+/** Resolves after `delayMs`, or when `signal` aborts. */
+export async function waitForDelay(delayMs: number, signal: AbortSignal): Promise<void> {
+  await runWithTimeout(delayMs, [signal], async (ended) => ended.aborted || new Promise((resolve) => ended.addEventListener('abort', resolve, { once: true })));
+}

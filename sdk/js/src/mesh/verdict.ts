@@ -1,7 +1,7 @@
 // Decides how a fetch ends, by the rules of the Go package fetch. It does no I/O.
 import { NotFoundError, NotYetAvailableError, UnavailableError } from '../errors.js';
 import type { Key } from '../key.js';
-import type { Checkpoint } from '../verify/checkpoint.js';
+import { type Checkpoint, isNewer } from '../verify/checkpoint.js';
 import type { Piece } from '../verify/reply.js';
 import { STATUS_NOT_FOUND, STATUS_NOT_YET_AVAILABLE } from './connection.js';
 import type { View } from './view.js';
@@ -9,7 +9,7 @@ import type { View } from './view.js';
 /** This many peers must show a valid checkpoint before the newest of them is taken as the mesh's. */
 export const MIN_WITNESS_COUNT = 3;
 /** How far behind the newest checkpoint the proof of a pending block may be. It exceeds the 15 s at which checkpoints are renewed. */
-const MAX_PENDING_LAG_MS = 20_000;
+export const MAX_PENDING_LAG_MS = 20_000;
 /** Every peer is asked this often before a stale checkpoint ends a fetch. */
 const ABSENCE_ROUND_COUNT = 2;
 /** A node that denies or replays answers sooner than one that fetches, so such answers wait this long for silent peers. */
@@ -61,6 +61,12 @@ export function decideFreshCheckpoint(observations: Observations): Checkpoint | 
   if (newest.isFresh()) return newest.checkpoint;
   if (isStalenessConfirmed(observations)) throw new UnavailableError(`latest block: unavailable: ${newest.explainStaleness()}`);
   return undefined;
+}
+
+/** Returns the last header of a checkpoint that is dated after `knownTime`, is fresh, and is the newest that the client has seen. */
+export function decideHead(knownTime: number, { pieces, newest }: Observations): Piece | undefined {
+  return pieces.find(({ checkpoint, number }) =>
+    checkpoint?.committedCount === number + 1 && checkpoint.time > knownTime && newest?.isFresh() && !isNewer(newest.checkpoint, checkpoint));
 }
 
 /** Returns the piece, throws the error that ends the fetch, or returns undefined if the fetch must continue. */

@@ -6,6 +6,7 @@ import { decodeHeader, type Header } from '../verify/header.js';
 import { expandReceipt, splitReceipts, unwrapTransaction } from '../verify/ledger.js';
 import type { Piece } from '../verify/reply.js';
 import { encodeListPrefix, type Item, iterateList, parseItem, readString, requireList } from '../verify/rlp.js';
+import { runToEnd } from '../verify/task.js';
 import { type Chain, computeBlobGasPrice } from './chain.js';
 import { deriveAddress, formatPosition, formatRecords, formatTransaction, hashTransaction, type Transaction } from './transaction.js';
 
@@ -41,7 +42,7 @@ export function encodeBlock({ header, body = EMPTY_BYTES }: EncodedBlock): Uint8
 }
 
 export function encodeReceipts({ receipts = EMPTY_BYTES }: EncodedBlock): Hex[] {
-  return splitReceipts(receipts).map((receipt) => encodeHex(expandReceipt(receipt).encoded));
+  return splitReceipts(receipts).map((receipt) => encodeHex(runToEnd(expandReceipt(receipt)).encoded));
 }
 
 export function formatBlock(block: EncodedBlock, hasFullTransactions: boolean): object {
@@ -97,7 +98,7 @@ export function formatReceipts(block: EncodedBlock, chain: Chain | undefined): o
       cumulativeGasUsed: formatQuantity(cumulativeGas),
       gasUsed: formatQuantity(gasUsed),
       effectiveGasPrice: transaction.gasPrice,
-      logsBloom: encodeHex(expandReceipt(receipt).bloom),
+      logsBloom: encodeHex(runToEnd(expandReceipt(receipt)).bloom),
       ...(status.length === HASH_SIZE ? { root: encodeHex(status) } : { status: formatQuantity(status) }),
       ...formatBlobFields(header, transaction, chain),
     };

@@ -10,7 +10,7 @@ import { isHash, parseBlockHash, parseNumberOrTag, parseQuantity, parseSelector,
 import { formatTransaction } from './transaction.js';
 
 /** A JSON-RPC method. The function's length after `backend` is its parameter count. */
-type Method = (backend: Backend, first: unknown, second: unknown) => unknown;
+export type Method = (backend: Backend, first: unknown, second: unknown) => unknown;
 type Formatter = (piece: Piece) => unknown;
 
 async function formatPiece(backend: Backend, kind: Kind, selector: Selector, format: Formatter): Promise<unknown> {

@@ -1,11 +1,13 @@
-import { formatQuantity } from '../bytes.js';
+import { formatQuantity, type Hex } from '../bytes.js';
 import type { NuvolaClient } from '../client.js';
 import { quoteValue } from '../errors.js';
 import { parseArray, rejectValue } from '../network.js';
+import type { Header } from '../verify/header.js';
 import { Backend } from './backend.js';
 import { parseChainConfig } from './config.js';
 import { convertError, ERROR_CODES, ProviderRpcError } from './errors.js';
 import { METHODS } from './methods.js';
+import { createSubscriptionMethods } from './subscriptions.js';
 
 /** Configures a `NuvolaProvider`. */
 export interface ProviderOptions {
@@ -13,21 +15,29 @@ export interface ProviderOptions {
   chainConfig?: unknown;
 }
 
-type Listener = (info: { chainId: string }) => void;
+/** The argument of the `message` event. */
+export interface ProviderMessage {
+  type: 'eth_subscription';
+  data: { subscription: Hex; result: Header };
+}
+
+type Listener<Event> = (value: Event extends 'message' ? ProviderMessage : { chainId: string }) => void;
 
 /** An EIP-1193 provider for the history methods. Every result is derived from verified pieces. */
 export class NuvolaProvider {
   readonly #backend: Backend;
-  readonly #connectListeners = new Set<Listener>();
+  readonly #methods: typeof METHODS;
+  readonly #listeners = new Map<string, Set<(value: never) => void>>([['connect', new Set()], ['message', new Set()]]);
   #isConnected = false;
 
   constructor(client: NuvolaClient, { chainConfig = client.network.chainConfig }: ProviderOptions = {}) {
     this.#backend = new Backend(client, chainConfig == null ? undefined : parseChainConfig(chainConfig));
+    this.#methods = new Map([...METHODS, ...createSubscriptionMethods(client, (data) => this.#emitEvent('message', { type: 'eth_subscription', data }))]);
   }
 
   /** Runs one JSON-RPC method. Rejects with `ProviderRpcError`. */
   async request({ method, params }: { method: string; params?: unknown }): Promise<unknown> {
-    const runMethod = METHODS.get(method);
+    const runMethod = this.#methods.get(method);
     if (!runMethod) {
       // ethers ignores the code. It replaces filters by polling only if the message matches "the method .* does not exist".
       const message = `the method ${quoteValue(method)} does not exist here: Nuvola serves block history only, without account state or a transaction index; use a full node`;
@@ -44,22 +54,28 @@ export class NuvolaProvider {
     }
   }
 
-  /** `connect` follows the first successful request once the chain is known. The chain and accounts never change, so no other event occurs. */
-  on(event: string, listener: Listener): this {
-    if (event === 'connect') this.#connectListeners.add(listener);
+  /**
+   * `connect` follows the first successful request once the chain is known, and `message` carries the
+   * results of `eth_subscribe`. The chain and accounts never change, so no other event occurs.
+   */
+  on<Event extends string>(event: Event, listener: Listener<Event>): this {
+    this.#listeners.get(event)?.add(listener);
     return this;
   }
 
   /** Removes a listener that `on` added. */
-  removeListener(event: string, listener: Listener): this {
-    if (event === 'connect') this.#connectListeners.delete(listener);
+  removeListener<Event extends string>(event: Event, listener: Listener<Event>): this {
+    this.#listeners.get(event)?.delete(listener);
     return this;
+  }
+
+  #emitEvent<Event extends string>(event: Event, value: Parameters<Listener<Event>>[0]): void {
+    for (const listener of this.#listeners.get(event) ?? []) queueMicrotask(() => listener(value as never));
   }
 
   #announceConnection(): void {
     if (this.#isConnected || !this.#backend.chain) return;
     this.#isConnected = true;
-    const chainId = formatQuantity(this.#backend.chain.id);
-    for (const listener of this.#connectListeners) queueMicrotask(() => listener({ chainId }));
+    this.#emitEvent('connect', { chainId: formatQuantity(this.#backend.chain.id) });
   }
 }

@@ -4,7 +4,8 @@ import { assertValid } from '../errors.js';
 import type { Header } from './header.js';
 import { checkRoot, encodeReceipt, hasUnknownType, MAX_ITEM_COUNT, unwrapTransaction, verifyBody, verifyReceipts, verifyTrailer } from './ledger.js';
 import { encodeList, type Item, iterateList, parseItem, readList, splitItems } from './rlp.js';
-import { encodeReference, hashNode, ListTrie, type TrieNode } from './trie.js';
+import { runToEnd, type Task } from './task.js';
+import { encodeReference, hashNode, ListTrie, type TrieNode, type Value } from './trie.js';
 
 export type PartName = 'body' | 'receipts';
 
@@ -33,16 +34,16 @@ export function verifyLayout<T extends { itemCount: number }>(header: Header, pa
   const spans = entries.map((entry): T & Span => ({ ...entry, part, first: (end += entry.itemCount) - entry.itemCount, listLength, subtrees: [] }));
   const unread = iterateList(references);
   const trie = new ListTrie(listLength);
-  const getReference = (node: TrieNode): Uint8Array => {
+  const getReference = function* (node: TrieNode): Task<Uint8Array> {
     // Below the root, key order is index order.
     const span = findSpan(spans, trie.getIndex(node.start));
-    if (!span || trie.getIndex(node.end - 1) >= span.first + span.itemCount) return encodeReference(trie.encodeParent(node, getReference));
+    if (!span || trie.getIndex(node.end - 1) >= span.first + span.itemCount) return yield* encodeReference(yield* trie.encodeParent(node, getReference));
     const next = unread.next();
     assertValid(!next.done && next.value.encoded.length <= 1 + HASH_SIZE, 'a reference is missing or too long');
     span.subtrees.push({ node, reference: Uint8Array.from(next.value.encoded) });
     return next.value.encoded;
   };
-  const root = isWhole ? undefined : hashNode(trie.encodeParent({ start: 0, end: listLength, depth: 0 }, getReference));
+  const root = isWhole ? undefined : hashNode(runToEnd(trie.encodeParent({ start: 0, end: listLength, depth: 0 }, getReference)));
   assertValid(unread.next().done === true, 'trailing bytes after the last reference');
   if (root) checkRoot('root of the manifest', root, getListRoot(header, part));
   return spans;
@@ -59,33 +60,33 @@ function findSpan(spans: Span[], index: number): Span | undefined {
 }
 
 /** Checks a segment of a body, and returns whether one of its transactions has an unknown type. */
-export function verifyBodySegment(header: Header, span: Span, data: Uint8Array): boolean {
-  if (span.listLength === 0) return verifyBody(header, data).some(hasUnknownType);
-  const { items, rest } = checkSubtrees(span, data, unwrapTransaction);
-  if (span.first + span.itemCount === span.listLength) verifyTrailer(header, readList(parseItem(encodeList([rest])), 2));
+export function* verifyBodySegment(header: Header, span: Span, data: Uint8Array): Task<boolean> {
+  if (span.listLength === 0) return (yield* verifyBody(header, data)).some(hasUnknownType);
+  const { items, rest } = yield* checkSubtrees(span, data, unwrapTransaction);
+  if (span.first + span.itemCount === span.listLength) yield* verifyTrailer(header, readList(parseItem(encodeList([rest])), 2));
   else requireEnd(rest);
   return items.some(hasUnknownType);
 }
 
-export function verifyReceiptsSegment(header: Header, span: Span, data: Uint8Array, isUnknownFork: boolean): void {
-  if (span.listLength === 0) verifyReceipts(header, data, isUnknownFork);
-  else requireEnd(checkSubtrees(span, data, (item) => encodeReceipt(item, isUnknownFork)).rest);
+export function* verifyReceiptsSegment(header: Header, span: Span, data: Uint8Array, isUnknownFork: boolean): Task {
+  if (span.listLength === 0) yield* verifyReceipts(header, data, isUnknownFork);
+  else requireEnd((yield* checkSubtrees(span, data, (item) => encodeReceipt(item, isUnknownFork))).rest);
 }
 
 function requireEnd(rest: Uint8Array): void {
   assertValid(rest.length === 0, `${rest.length} trailing bytes after the last item`);
 }
 
-function checkSubtrees(span: Span, data: Uint8Array, encodeValue: (item: Item) => Uint8Array): { items: Item[]; rest: Uint8Array } {
+function* checkSubtrees(span: Span, data: Uint8Array, encodeValue: (item: Item) => Value): Task<{ items: Item[]; rest: Uint8Array }> {
   const split = splitItems(data, span.itemCount);
-  const getValue = (index: number): Uint8Array => {
+  const getValue = (index: number): Value => {
     const item = split.items[index - span.first];
     assertValid(item !== undefined, 'subtree is outside its segment');
     return encodeValue(item);
   };
   const trie = new ListTrie(span.listLength);
   for (const { node, reference } of span.subtrees) {
-    assertValid(equalBytes(encodeReference(trie.encodeNode(node, getValue)), reference), `subtree at item ${trie.getIndex(node.start)} differs from the manifest`);
+    assertValid(equalBytes(yield* trie.encodeReference(node, getValue), reference), `subtree at item ${trie.getIndex(node.start)} differs from the manifest`);
   }
   return split;
 }

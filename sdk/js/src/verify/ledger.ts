@@ -1,14 +1,14 @@
 // Exactly one byte string verifies as the body of a header, and exactly one as
 // its receipts. The Go package ledger documents the encodings.
 import { RLP } from '@ethereumjs/rlp';
-import { keccak_256 } from '@noble/hashes/sha3.js';
 
 import { ADDRESS_SIZE, concatBytes, encodeHex, HASH_SIZE, type Hex } from '../bytes.js';
-import { assertValid, convertFailure, InconclusiveError, UpgradeRequiredError } from '../errors.js';
+import { assertValid, InconclusiveError, UpgradeRequiredError, VerificationError } from '../errors.js';
 import { addToBloom, BLOOM_SIZE } from './bloom.js';
 import type { Header } from './header.js';
 import { encodeListPrefix, type Item, iterateList, parseItem, readInteger, readList, readString, requireList } from './rlp.js';
-import { computeListRoot } from './trie.js';
+import type { Task } from './task.js';
+import { computeListRoot, hashBytes } from './trie.js';
 
 /** Bounds the time spent on a forged list of tiny items. */
 export const MAX_ITEM_COUNT = 1 << 18;
@@ -16,26 +16,28 @@ export const MAX_ITEM_COUNT = 1 << 18;
 const MAX_TRANSACTION_TYPE = 0x7f;
 /** The type of EIP-7702. */
 const MAX_KNOWN_TYPE = 4;
+/** Adding this many values to a bloom takes about a millisecond. */
+const BLOOM_STEP_COUNT = 256;
 
 /** Returns the verified transactions. */
-export function verifyBody(header: Header, body: Uint8Array): Item[] {
+export function* verifyBody(header: Header, body: Uint8Array): Task<Item[]> {
   const [transactionList, ...trailer] = readList(parseItem(body), 3);
-  verifyTrailer(header, trailer);
+  yield* verifyTrailer(header, trailer);
   const transactions = readList(transactionList, MAX_ITEM_COUNT);
-  checkRoot('transactions root', computeListRoot(transactions, unwrapTransaction), header.transactionsRoot);
+  checkRoot('transactions root', yield* computeListRoot(transactions, unwrapTransaction), header.transactionsRoot);
   return transactions;
 }
 
 /** Checks the fields of a body that follow its transactions. */
-export function verifyTrailer(header: Header, [ommers, withdrawals]: Item[]): void {
-  checkRoot('ommers hash', encodeHex(keccak_256(requireList(ommers).encoded)), header.sha3Uncles);
-  const withdrawalsRoot = withdrawals && computeListRoot(readList(withdrawals, MAX_ITEM_COUNT), (item) => requireList(item).encoded);
+export function* verifyTrailer(header: Header, [ommers, withdrawals]: Item[]): Task {
+  checkRoot('ommers hash', encodeHex(yield* hashBytes(requireList(ommers).encoded)), header.sha3Uncles);
+  const withdrawalsRoot = withdrawals && (yield* computeListRoot(readList(withdrawals, MAX_ITEM_COUNT), (item) => requireList(item).encoded));
   checkRoot('withdrawals root', withdrawalsRoot, header.withdrawalsRoot);
 }
 
 /** `isUnknownFork` is true if a verified transaction of the block has an unknown type. */
-export function verifyReceipts(header: Header, receipts: Uint8Array, isUnknownFork = false): void {
-  checkRoot('receipts root', computeListRoot(splitReceipts(receipts), (item) => encodeReceipt(item, isUnknownFork)), header.receiptsRoot);
+export function* verifyReceipts(header: Header, receipts: Uint8Array, isUnknownFork = false): Task {
+  checkRoot('receipts root', yield* computeListRoot(splitReceipts(receipts), (item) => encodeReceipt(item, isUnknownFork)), header.receiptsRoot);
 }
 
 function isUnknownType(type = 0): boolean {
@@ -47,12 +49,14 @@ export function hasUnknownType(transaction: Item): boolean {
 }
 
 /** A later fork and a forger can both give a receipt of an unknown type other fields. Only a verified transaction proves the fork. */
-export function encodeReceipt(receipt: Item, isUnknownFork: boolean): Uint8Array {
-  return convertFailure(() => expandReceipt(receipt).encoded, (error) => {
+export function* encodeReceipt(receipt: Item, isUnknownFork: boolean): Task<Uint8Array> {
+  try {
+    return (yield* expandReceipt(receipt)).encoded;
+  } catch (error) {
     const [typeItem] = iterateList(receipt);
-    if (!isUnknownType(readInteger(typeItem, 1)[0])) return error;
-    return isUnknownFork ? new UpgradeRequiredError('transaction type not supported') : new InconclusiveError('unknown receipt layout, which may need an upgrade');
-  });
+    if (!(error instanceof VerificationError && isUnknownType(readInteger(typeItem, 1)[0]))) throw error;
+    throw isUnknownFork ? new UpgradeRequiredError('transaction type not supported') : new InconclusiveError('unknown receipt layout, which may need an upgrade');
+  }
 }
 
 export function splitReceipts(receipts: Uint8Array): Item[] {
@@ -73,7 +77,7 @@ export function unwrapTransaction(item: Item): Uint8Array {
 }
 
 /** Checks the structure of a receipt, and computes its bloom and its consensus encoding. */
-export function expandReceipt(item: Item): { bloom: Uint8Array; encoded: Uint8Array } {
+export function* expandReceipt(item: Item): Task<{ bloom: Uint8Array; encoded: Uint8Array }> {
   const [typeItem, statusItem, gasItem, logs] = readList(item, 4);
   const type = readInteger(typeItem, 1);
   const status = readString(statusItem);
@@ -81,10 +85,15 @@ export function expandReceipt(item: Item): { bloom: Uint8Array; encoded: Uint8Ar
   const isStatusCode = status.length === 0 || (status.length === 1 && status[0] === 1);
   assertValid(isStatusCode || status.length === HASH_SIZE, 'status is not 0, 1 or a 32-byte state root');
   const bloom = new Uint8Array(BLOOM_SIZE);
+  let hashCount = 0;
   for (const log of iterateList(logs)) {
     const [address, topics, data] = readList(log, 3);
     addToBloom(bloom, readString(address, ADDRESS_SIZE));
-    for (const topic of iterateList(topics)) addToBloom(bloom, readString(topic, HASH_SIZE));
+    for (const topic of iterateList(topics)) {
+      addToBloom(bloom, readString(topic, HASH_SIZE));
+      if (++hashCount % BLOOM_STEP_COUNT === 0) yield;
+    }
+    if (++hashCount % BLOOM_STEP_COUNT === 0) yield;
     readString(data);
   }
   const fields = concatBytes(RLP.encode(status), RLP.encode(readInteger(gasItem)), RLP.encode(bloom), requireList(logs).encoded);

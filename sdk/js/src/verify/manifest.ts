@@ -8,6 +8,7 @@ import type { Kind } from '../key.js';
 import type { Header } from './header.js';
 import { joinSegments, type PartName, type Span, verifyBodySegment, verifyLayout, verifyReceiptsSegment } from './layout.js';
 import { type Item, iterateList, parseItem, readInteger, readList, readPrefix } from './rlp.js';
+import type { Task } from './task.js';
 
 // These three limits apply to each piece.
 export const MAX_PIECE_SIZE = 32 << 20;
@@ -32,7 +33,7 @@ export interface Segment extends Span {
   decodedSize: number;
 }
 
-/** Verified segments by ID, from any number of manifests. Only `Manifest.verifySegment` may add to it. */
+/** Verified segments by ID, from any number of manifests. Only `Manifest.checkSegment` may add to it. */
 export type SegmentSet = Map<string, { data: Uint8Array; isUnknownFork: boolean }>;
 
 /** Locates the segments of one holder's payload. Its sizes and boundaries are claims, which only a verified segment confirms. */
@@ -44,17 +45,27 @@ export class Manifest {
     this.payloadSize = segments.reduce((sum, segment) => sum + segment.size, size);
   }
 
+  /** Requires the size of the payload without its first `omittedCount` segments. */
+  checkPayloadSize(size: number, omittedCount = 0): void {
+    const expectedSize = this.size + this.payloadSize - (this.segments[omittedCount]?.offset ?? this.payloadSize);
+    checkPayload(this.header, this.kind, () => assertValid(size === expectedSize, `payload has ${size} bytes, expected ${expectedSize}`));
+  }
+
   /** Decompresses and checks `segments[index]`, and adds it to `verified`. */
-  verifySegment(decoder: ZSTDDecoder, index: number, compressed: Uint8Array, verified: SegmentSet): void {
+  *checkSegment(decoder: ZSTDDecoder, index: number, compressed: Uint8Array, verified: SegmentSet): Task {
     const segment = this.segments[index];
     if (!segment) throw new InvalidInputError(`segment index is ${index}, expected less than ${this.segments.length}`);
-    checkPayload(this.header, this.kind, () => addErrorContext(`segment ${index}`, () => {
-      assertValid(compressed.length === segment.size, `size is ${compressed.length} bytes, expected ${segment.size}`);
-      const data = decompressSegment(decoder, compressed, segment.decodedSize);
-      const isUnknownFork = segment.part === 'body' && verifyBodySegment(this.header, segment, data);
-      if (segment.part === 'receipts') verifyReceiptsSegment(this.header, segment, data, [...verified.values()].some((other) => other.isUnknownFork));
-      verified.set(segment.id, { data, isUnknownFork });
-    }));
+    const task = this.addSegment(decoder, segment, compressed, verified);
+    while (!checkPayload(this.header, this.kind, () => addErrorContext(`segment ${index}`, () => task.next().done))) yield;
+  }
+
+  private *addSegment(decoder: ZSTDDecoder, segment: Segment, compressed: Uint8Array, verified: SegmentSet): Task {
+    assertValid(compressed.length === segment.size, `size is ${compressed.length} bytes, expected ${segment.size}`);
+    const data = decompressSegment(decoder, compressed, segment.decodedSize);
+    yield;
+    const isUnknownFork = segment.part === 'body' && (yield* verifyBodySegment(this.header, segment, data));
+    if (segment.part === 'receipts') yield* verifyReceiptsSegment(this.header, segment, data, [...verified.values()].some((other) => other.isUnknownFork));
+    verified.set(segment.id, { data, isUnknownFork });
   }
 
   /** Joins the manifest's segments, all of which must be in `verified`. */
@@ -86,12 +97,13 @@ export function verifyManifest(header: Header, kind: Kind, prefix: Uint8Array): 
 
 /** Like `verifyManifest`, and checks that `payload` is neither truncated nor extended. */
 export function verifyWholeManifest(header: Header, kind: Kind, payload: Uint8Array): Manifest {
-  return checkPayload(header, kind, () => {
-    const manifest = readManifest(header, kind, payload);
-    assertValid(manifest !== undefined, `payload of ${payload.length} bytes ends inside its manifest`);
-    assertValid(payload.length === manifest.payloadSize, `payload has ${payload.length} bytes, expected ${manifest.payloadSize}`);
-    return manifest;
+  const manifest = checkPayload(header, kind, () => {
+    const complete = readManifest(header, kind, payload);
+    assertValid(complete !== undefined, `payload of ${payload.length} bytes ends inside its manifest`);
+    return complete;
   });
+  manifest.checkPayloadSize(payload.length);
+  return manifest;
 }
 
 function readManifest(header: Header, kind: Kind, prefix: Uint8Array): Manifest | undefined {

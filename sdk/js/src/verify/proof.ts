@@ -6,11 +6,12 @@ import { getListRoot, type PartName } from './layout.js';
 import { MAX_ITEM_COUNT } from './ledger.js';
 import { MAX_PIECE_SIZE } from './manifest.js';
 import { type Item, parseItem, readList, readString, requireList } from './rlp.js';
+import { runToEnd } from './task.js';
 import { BRANCH_WIDTH, computeListRoot, decodePath, encodeKey, hashNode } from './trie.js';
 
 /** Bounds the nodes from the root to a leaf: a key has at most 8 nibbles. */
 const MAX_PATH_LENGTH = 9;
-const EMPTY_ROOT = computeListRoot<Uint8Array>([], (value) => value);
+const EMPTY_ROOT = runToEnd(computeListRoot<Uint8Array>([], (value) => value));
 
 /**
  * Checks `proof` against an authenticated header. For each index it returns the consensus

@@ -8,7 +8,8 @@ import type { Checkpoint } from './checkpoint.js';
 import { loadDecoder } from './decoder.js';
 import { decodeCommittedHeader, hashHeader, type Header, MAX_HEADER_SIZE } from './header.js';
 import { MAX_PAYLOAD_SIZE, type Parts, type SegmentSet, verifyWholeManifest } from './manifest.js';
-import { iterateList, parseItem, readInteger, readString } from './rlp.js';
+import { type Item, iterateList, parseItem, readInteger, readString } from './rlp.js';
+import { runInSlices } from './task.js';
 
 /** Holds the largest payload and an envelope. */
 export const MAX_REPLY_SIZE = MAX_PAYLOAD_SIZE + (1 << 16);
@@ -32,30 +33,33 @@ export interface Piece {
   proofLength: number;
 }
 
-interface Reply extends Record<'checkpoint' | 'proof' | 'hash' | 'header' | 'payload', Uint8Array> {
+interface Envelope extends Record<'checkpoint' | 'proof' | 'hash' | 'header', Uint8Array> {
   isProven: boolean;
   number: bigint;
 }
 
-function decodeReply(encoded: Uint8Array): Reply {
+export function decodeEnvelope(envelope: Item | undefined): Envelope {
+  const [checkpoint, isProven, number, proof, hash, header] = iterateList(envelope);
+  const flag = decodeInteger(readInteger(isProven));
+  assertValid(flag <= 1, `boolean is ${flag}, expected 0 or 1`);
+  return {
+    checkpoint: readString(checkpoint),
+    isProven: flag === 1n,
+    number: decodeInteger(readInteger(number)),
+    proof: readString(proof),
+    hash: readString(hash),
+    header: readString(header),
+  };
+}
+
+function decodeReply(encoded: Uint8Array): Envelope & { payload: Uint8Array } {
   return addErrorContext('decode reply', () => {
     const [envelope, payload] = iterateList(parseItem(encoded));
-    const [checkpoint, isProven, number, proof, hash, header] = iterateList(envelope);
-    const flag = decodeInteger(readInteger(isProven));
-    assertValid(flag <= 1, `boolean is ${flag}, expected 0 or 1`);
-    return {
-      checkpoint: readString(checkpoint),
-      isProven: flag === 1n,
-      number: decodeInteger(readInteger(number)),
-      proof: readString(proof),
-      hash: readString(hash),
-      header: readString(header),
-      payload: readString(payload),
-    };
+    return { ...decodeEnvelope(envelope), payload: readString(payload) };
   });
 }
 
-function openCheckpoint(anchor: Anchor, reply: Reply): Checkpoint {
+function openCheckpoint(anchor: Anchor, reply: Envelope): Checkpoint {
   return addErrorContext('invalid checkpoint', () => anchor.openCheckpoint(reply.checkpoint));
 }
 
@@ -72,19 +76,24 @@ export function requireKnownFork(piece: ProvenPiece): Piece {
  * `OutsideAnchorError`, `UpgradeRequiredError` or `UnsupportedEnvironmentError`.
  */
 export async function verifyReply(anchor: Anchor, key: Key, encoded: Uint8Array): Promise<Piece> {
-  return requireKnownFork(await provePiece(anchor, key, decodeReply(encoded)));
+  const reply = decodeReply(encoded);
+  return requireKnownFork(await provePiece(anchor, key, reply, (header) => verifyPayload(key.kind, header, reply.payload)));
 }
 
-/** Returns what a gateway's response proves. `hasPiece` is the claim of its status. */
-export async function verifyResponse(anchor: Anchor, key: Key | undefined, hasPiece: boolean, encoded: Uint8Array): Promise<{ piece?: ProvenPiece; checkpoint?: Checkpoint }> {
+/** Returns what a response without a payload proves. The subject `head` is whichever header it has, and `hasPiece` is the claim of its status. */
+export async function verifyResponse(
+  anchor: Anchor, subject: Key | 'head' | undefined, hasPiece: boolean, encoded: Uint8Array,
+): Promise<{ piece?: ProvenPiece; checkpoint?: Checkpoint }> {
   const reply = decodeReply(encoded);
-  if (!key || (!hasPiece && !reply.isProven)) return anchor.trustsSigners && reply.checkpoint.length > 0 ? { checkpoint: openCheckpoint(anchor, reply) } : {};
+  if (!subject || (!hasPiece && !reply.isProven)) return anchor.trustsSigners && reply.checkpoint.length > 0 ? { checkpoint: openCheckpoint(anchor, reply) } : {};
+  const block = subject === 'head' ? Number(reply.number) : subject.block;
   // A node that does not know a block's fork sends only the proven header.
-  const piece = await provePiece(anchor, hasPiece ? key : { ...key, kind: 'header' }, reply);
+  const piece = await provePiece(anchor, { kind: 'header', block }, reply, (header) => verifyPayload('header', header, reply.payload));
   return { checkpoint: piece.checkpoint, ...((hasPiece || piece.upgradeError) && { piece }) };
 }
 
-async function provePiece(anchor: Anchor, key: Key, reply: Reply): Promise<ProvenPiece> {
+/** Checks an envelope, and passes its header to `readPayload`, which returns the verified parts. */
+export async function provePiece(anchor: Anchor, key: Key, reply: Envelope, readPayload: (header: Header) => Promise<Parts>): Promise<ProvenPiece> {
   const checkpoint = openCheckpoint(anchor, reply);
   assertValid(reply.isProven && reply.header.length > 0, 'reply has no proven header');
   // Hashing a header of MAX_REPLY_SIZE would block the page for seconds.
@@ -93,7 +102,7 @@ async function provePiece(anchor: Anchor, key: Key, reply: Reply): Promise<Prove
   try {
     const header = decodeCommittedHeader(piece.header);
     markForged(() => assertValid(BigInt(header.number) === reply.number, `header has number ${BigInt(header.number)}, expected ${reply.number}`));
-    return { ...piece, ...(await verifyPayload(key.kind, header, reply.payload)) };
+    return { ...piece, ...(await readPayload(header)) };
   } catch (error) {
     if (error instanceof UpgradeRequiredError) return { ...piece, upgradeError: error };
     throw error;
@@ -101,7 +110,7 @@ async function provePiece(anchor: Anchor, key: Key, reply: Reply): Promise<Prove
 }
 
 /** Checks the inclusion proof of the header's bytes, without decoding them. */
-function proveInclusion(anchor: Anchor, { block }: Key, reply: Reply, checkpoint: Checkpoint): Piece {
+function proveInclusion(anchor: Anchor, { block }: Key, reply: Envelope, checkpoint: Checkpoint): Piece {
   assertValid(reply.hash.length === 0, 'envelope must have either a header or a 32-byte hash');
   const hash = hashHeader(reply.header);
   if (typeof block === 'number') assertValid(reply.number === BigInt(block), `reply is for number ${reply.number}, expected ${block}`);
@@ -126,6 +135,8 @@ async function verifyPayload(kind: Kind, header: Header, payload: Uint8Array): P
   const decoder = await loadDecoder(kind);
   const manifest = verifyWholeManifest(header, kind, payload);
   const verified: SegmentSet = new Map();
-  for (const [index, { offset, size }] of manifest.segments.entries()) manifest.verifySegment(decoder, index, payload.subarray(offset, offset + size), verified);
+  for (const [index, { offset, size }] of manifest.segments.entries()) {
+    await runInSlices(manifest.checkSegment(decoder, index, payload.subarray(offset, offset + size), verified));
+  }
   return manifest.assembleParts(verified);
 }

@@ -5,6 +5,7 @@ import { keccak_256 } from '@noble/hashes/sha3.js';
 
 import { decodeHex, EMPTY_BYTES, encodeHex, HASH_SIZE, type Hex } from '../bytes.js';
 import { encodeList } from './rlp.js';
+import type { Task } from './task.js';
 
 // The first nibble of a hex-prefix path (Yellow Paper, appendix C).
 const EXTENSION_FLAG = 0;
@@ -14,6 +15,11 @@ export const BRANCH_WIDTH = 16;
 /** The first index whose key has a length prefix. The key of index 0 sorts just before it. */
 const FIRST_LONG_INDEX = 128;
 const EMPTY_NODE = RLP.encode(EMPTY_BYTES);
+/** Hashing this many bytes takes about a millisecond. */
+const HASH_STEP_SIZE = 64 << 10;
+
+/** The bytes of an item, or the task that computes them. */
+export type Value = Uint8Array | Task<Uint8Array>;
 
 /** Holds the items from `start` to before `end` in key order. Their keys share `depth` nibbles. */
 export interface TrieNode {
@@ -37,13 +43,17 @@ export class ListTrie {
   }
 
   /** Returns the RLP of `node`, computed from the values of its items. */
-  encodeNode(node: TrieNode, getValue: (index: number) => Uint8Array): Uint8Array {
-    if (node.end - node.start > 1) return this.encodeParent(node, (child) => encodeReference(this.encodeNode(child, getValue)));
-    return RLP.encode([encodePath(LEAF_FLAG, this.getKey(node.start).slice(node.depth)), getValue(this.getIndex(node.start))]);
+  *encodeNode(node: TrieNode, getValue: (index: number) => Value): Task<Uint8Array> {
+    if (node.end - node.start > 1) return yield* this.encodeParent(node, (child) => this.encodeReference(child, getValue));
+    return RLP.encode([encodePath(LEAF_FLAG, this.getKey(node.start).slice(node.depth)), yield* resolveValue(getValue(this.getIndex(node.start)))]);
+  }
+
+  *encodeReference(node: TrieNode, getValue: (index: number) => Value): Task<Uint8Array> {
+    return yield* encodeReference(yield* this.encodeNode(node, getValue));
   }
 
   /** Returns the RLP of a branch, or of an extension above a branch. It asks for the references to the children in key order. */
-  encodeParent(node: TrieNode, getReference: (child: TrieNode) => Uint8Array): Uint8Array {
+  *encodeParent(node: TrieNode, getReference: (child: TrieNode) => Task<Uint8Array>): Task<Uint8Array> {
     const [firstKey, lastKey] = [this.getKey(node.start), this.getKey(node.end - 1)];
     let depth = node.depth;
     while (firstKey[depth] === lastKey[depth]) depth++;
@@ -51,11 +61,11 @@ export class ListTrie {
     for (let start = node.start; start < node.end; ) {
       const path = this.getKey(start).slice(0, depth + 1);
       const end = this.findPathEnd(path, start, node.end);
-      fields[parseInt(path.charAt(depth), 16)] = getReference({ start, end, depth: depth + 1 });
+      fields[parseInt(path.charAt(depth), 16)] = yield* getReference({ start, end, depth: depth + 1 });
       start = end;
     }
     const branch = encodeList(fields);
-    return depth === node.depth ? branch : encodeList([RLP.encode(encodePath(EXTENSION_FLAG, firstKey.slice(node.depth, depth))), encodeReference(branch)]);
+    return depth === node.depth ? branch : encodeList([RLP.encode(encodePath(EXTENSION_FLAG, firstKey.slice(node.depth, depth))), yield* encodeReference(branch)]);
   }
 
   private getKey(rank: number): string {
@@ -75,9 +85,23 @@ export class ListTrie {
 }
 
 /** Returns the root of the trie whose values are `encodeValue(item)`. */
-export function computeListRoot<T>(items: T[], encodeValue: (item: T) => Uint8Array): Hex {
+export function* computeListRoot<T>(items: T[], encodeValue: (item: T) => Value): Task<Hex> {
   const root = { start: 0, end: items.length, depth: 0 };
-  return hashNode(items.length > 0 ? new ListTrie(items.length).encodeNode(root, (index) => encodeValue(items[index] as T)) : EMPTY_NODE);
+  return encodeHex(yield* hashBytes(items.length > 0 ? yield* new ListTrie(items.length).encodeNode(root, (index) => encodeValue(items[index] as T)) : EMPTY_NODE));
+}
+
+function* resolveValue(value: Value): Task<Uint8Array> {
+  return 'next' in value ? yield* value : value;
+}
+
+/** Returns Keccak-256 of `bytes`. */
+export function* hashBytes(bytes: Uint8Array): Task<Uint8Array> {
+  const hash = keccak_256.create();
+  for (let offset = 0; offset < bytes.length; offset += HASH_STEP_SIZE) {
+    yield;
+    hash.update(bytes.subarray(offset, offset + HASH_STEP_SIZE));
+  }
+  return hash.digest();
 }
 
 export function hashNode(encoded: Uint8Array): Hex {
@@ -85,8 +109,8 @@ export function hashNode(encoded: Uint8Array): Hex {
 }
 
 /** Returns the RLP by which a parent refers to a node: the node itself if it is short, otherwise its hash. */
-export function encodeReference(encoded: Uint8Array): Uint8Array {
-  return encoded.length < HASH_SIZE ? encoded : RLP.encode(keccak_256(encoded));
+export function* encodeReference(encoded: Uint8Array): Task<Uint8Array> {
+  return encoded.length < HASH_SIZE ? encoded : RLP.encode(yield* hashBytes(encoded));
 }
 
 function encodePath(flag: number, nibbles: string): Uint8Array {

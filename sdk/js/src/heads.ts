@@ -1,0 +1,163 @@
+import type { Hex } from './bytes.js';
+import type { Kind } from './key.js';
+import { waitForDelay } from './mesh/timeout.js';
+import { MAX_PENDING_LAG_MS } from './mesh/verdict.js';
+import type { View } from './mesh/view.js';
+import { isNewer } from './verify/checkpoint.js';
+import { decodeHeader } from './verify/header.js';
+import type { Piece } from './verify/reply.js';
+
+/** Requests for the latest block that are at most this far apart are polling, which costs more than following the head. */
+const MAX_POLL_INTERVAL_MS = 30_000;
+/** Closer requests belong to one poll. */
+const MIN_POLL_INTERVAL_MS = 100;
+/** The client stops following after this many poll intervals without a poll. */
+const MISSED_POLL_COUNT = 3;
+/** The most blocks that are delivered before one head. It covers a reorganization of two epochs. */
+const MAX_BACKFILL_COUNT = 64;
+/** After a failure the next attempt waits between one and two times this long, so that tabs do not retry together. */
+const RETRY_DELAY_MS = 1000;
+
+/** Configures a head subscription. */
+export interface SubscriptionOptions {
+  /** Called when the head cannot be determined. The subscription continues. */
+  onError?: (error: unknown) => void;
+}
+
+/** The verified fetches that a `HeadFollower` runs. */
+export interface HeadSource {
+  getView: () => View | undefined;
+  fetchHeader: (block: Hex | 'latest', signal: AbortSignal) => Promise<Piece>;
+  /** Returns the last header of a fresh checkpoint that is dated after `knownTime`. */
+  waitForHead: (knownTime: number, signal: AbortSignal) => Promise<Piece>;
+}
+
+interface Subscriber extends SubscriptionOptions {
+  onHead: (head: Piece) => void;
+}
+
+/** Follows the latest block while it has subscribers or the app polls for it. */
+export class HeadFollower {
+  readonly #subscribers = new Set<Subscriber>();
+  /** The recently delivered headers, each the parent of the next. */
+  #chain: Piece[] = [];
+  #head: Piece | undefined;
+  /** The pieces of the head that polls have fetched. */
+  readonly #pieces = new Map<Kind, Piece>();
+  /** Set while the follower runs. */
+  #controller: AbortController | undefined;
+  #lastPollTime = -Infinity;
+  #polling: { endTime: number; timer: ReturnType<typeof setTimeout> } | undefined;
+
+  constructor(private readonly source: HeadSource) {}
+
+  addSubscriber(subscriber: Subscriber): () => void {
+    this.#subscribers.add(subscriber);
+    for (const head of this.#chain.slice(-1)) this.#notifySubscribers([subscriber], ({ onHead }) => onHead(structuredClone(head)));
+    this.#updateActivity();
+    return () => {
+      this.#subscribers.delete(subscriber);
+      this.#updateActivity();
+    };
+  }
+
+  /** Notes a request for the latest block. Returns the header that answers it, if the follower is up to date. */
+  recordPoll(): Piece | undefined {
+    const now = performance.now();
+    const intervalMs = now - this.#lastPollTime;
+    if (intervalMs >= MIN_POLL_INTERVAL_MS) {
+      this.#lastPollTime = now;
+      if (intervalMs <= MAX_POLL_INTERVAL_MS) this.#extendPolling(now, MISSED_POLL_COUNT * intervalMs);
+    }
+    const [view, checkpoint] = [this.source.getView(), this.#head?.checkpoint];
+    return checkpoint && view?.isFresh() && view.minAgeMs <= MAX_PENDING_LAG_MS && !isNewer(view.checkpoint, checkpoint) ? structuredClone(this.#head) : undefined;
+  }
+
+  /** Returns a piece of `head`, and calls `fetchPiece` only for the first poll of each block. */
+  async getPiece(kind: Kind, head: Piece, fetchPiece: () => Promise<Piece>): Promise<Piece> {
+    const cached = this.#pieces.get(kind);
+    if (cached?.hash === head.hash) return { ...structuredClone(cached), ...head };
+    const piece = await fetchPiece();
+    if (this.#controller) this.#pieces.set(kind, structuredClone(piece));
+    return piece;
+  }
+
+  close(): void {
+    this.#subscribers.clear();
+    this.#endPolling();
+  }
+
+  #extendPolling(now: number, durationMs: number): void {
+    if (now + durationMs <= (this.#polling?.endTime ?? 0)) return;
+    clearTimeout(this.#polling?.timer);
+    this.#polling = { endTime: now + durationMs, timer: setTimeout(() => this.#endPolling(), durationMs) };
+    this.#updateActivity();
+  }
+
+  #endPolling(): void {
+    clearTimeout(this.#polling?.timer);
+    this.#polling = undefined;
+    this.#updateActivity();
+  }
+
+  #updateActivity(): void {
+    if (this.#subscribers.size === 0 && !this.#polling) {
+      this.#controller?.abort();
+      this.#controller = this.#head = undefined;
+      this.#chain = [];
+      this.#pieces.clear();
+    } else if (!this.#controller) {
+      this.#controller = new AbortController();
+      void this.#followHeads(this.#controller.signal);
+    }
+  }
+
+  /** When a long poll brings nothing, all peers are asked for the latest block, which also explains the failure. */
+  async #followHeads(signal: AbortSignal): Promise<void> {
+    const reportError = (error: unknown): void => {
+      if (!signal.aborted) this.#notifySubscribers(this.#subscribers, ({ onError }) => onError?.(error));
+    };
+    while (!signal.aborted) {
+      await this.source.fetchHeader('latest', signal).then((head) => this.#adoptHead(head, signal)).catch(reportError);
+      for (;;) {
+        const head = await this.source.waitForHead(this.#getKnownTime(), signal).catch(() => undefined);
+        if (!head) break;
+        await this.#adoptHead(head, signal).catch(reportError);
+      }
+      await waitForDelay(RETRY_DELAY_MS * (1 + Math.random()), signal);
+    }
+  }
+
+  /** Returns the time of the newest checkpoint whose last header is known. */
+  #getKnownTime(): number {
+    const { checkpoint, number } = this.#head ?? {};
+    return checkpoint ? checkpoint.time - Number(number !== checkpoint.committedCount - 1) : 0;
+  }
+
+  /** Delivers `head`, after those of its ancestors that the subscribers lack. */
+  async #adoptHead(head: Piece, signal: AbortSignal): Promise<void> {
+    signal.throwIfAborted();
+    this.#head = head;
+    if (this.#subscribers.size === 0) this.#chain = [head];
+    if (this.#chain.some(({ hash }) => hash === head.hash)) return;
+    if (head.number > (this.#chain.at(-1)?.number ?? 0) + MAX_BACKFILL_COUNT) this.#chain = [];
+    const branch = [head];
+    for (let first = head; first.number > (this.#chain[0]?.number ?? Infinity); branch.unshift(first)) {
+      const { parentHash } = decodeHeader(first.header);
+      if (this.#chain.some(({ hash }) => hash === parentHash)) break;
+      first = await this.source.fetchHeader(parentHash, signal);
+      signal.throwIfAborted();
+    }
+    this.#chain = [...this.#chain.filter(({ number }) => number <= head.number - branch.length), ...branch].slice(-MAX_BACKFILL_COUNT);
+    for (const block of branch) this.#notifySubscribers(this.#subscribers, ({ onHead }) => onHead(structuredClone(block)));
+  }
+
+  /** An exception of one subscriber is reported like that of an event listener, and affects no other. */
+  #notifySubscribers(subscribers: Iterable<Subscriber>, notify: (subscriber: Subscriber) => void): void {
+    for (const subscriber of subscribers) {
+      queueMicrotask(() => {
+        if (this.#subscribers.has(subscriber)) notify(subscriber);
+      });
+    }
+  }
+}

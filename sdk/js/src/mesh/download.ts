@@ -1,0 +1,97 @@
+import { addErrorContext, assertValid } from '../errors.js';
+import type { Key } from '../key.js';
+import type { Anchor } from '../verify/anchor.js';
+import { loadDecoder } from '../verify/decoder.js';
+import type { Header } from '../verify/header.js';
+import { type Manifest, type Parts, type SegmentSet, verifyManifest, verifyWholeManifest } from '../verify/manifest.js';
+import { decodeEnvelope, type ProvenPiece, provePiece } from '../verify/reply.js';
+import { parseItem, readPrefix } from '../verify/rlp.js';
+import { runInSlices, yieldToEventLoop } from '../verify/task.js';
+import type { Body } from './body.js';
+
+const MAX_RLP_PREFIX_SIZE = 9;
+
+/** Verifies the replies of one fetch while they arrive, and keeps their segments for the next peer. */
+export class Download {
+  readonly #verified: SegmentSet = new Map();
+  /** By the URL of the peer. Honest peers agree on the segments, but only a peer's own manifest is certain to. */
+  readonly #manifests = new Map<string, Manifest>();
+
+  constructor(private readonly anchor: Anchor, private readonly key: Key) {}
+
+  /** Returns the index of the first segment to request from the peer at `url`. */
+  findFirstMissing(url: string): number {
+    const own = this.#manifests.get(url);
+    return Math.max(0, ...(own ? [own] : [...this.#manifests.values()]).map(({ segments }) => {
+      const index = segments.findIndex(({ id }) => !this.#verified.has(id));
+      return index < 0 ? segments.length : index;
+    }));
+  }
+
+  /** Reads a reply that may omit the segments before `firstIndex`. `onVerified` follows the manifest and each segment, with the reply's claimed size. */
+  async readReply(url: string, body: Body, firstIndex: number, onVerified: (replySize: number) => void): Promise<ProvenPiece> {
+    const reply = await peekValue(body, true);
+    const replyEnd = body.consumedSize + reply.start + reply.size;
+    body.consumeBytes(reply.start);
+    const { start, size } = await peekValue(body, true);
+    const encodedEnvelope = await readBytes(body, start + size);
+    const envelope = addErrorContext('decode reply', () => decodeEnvelope(parseItem(encodedEnvelope)));
+    const payload = await peekValue(body, false);
+    body.consumeBytes(payload.start);
+    const payloadEnd = body.consumedSize + payload.size;
+    assertValid(payloadEnd <= replyEnd, 'decode reply: RLP value is truncated');
+    const piece = await provePiece(this.anchor, this.key, envelope, async (header) => {
+      const manifest = await this.#readManifest(header, body, payload.size);
+      this.#manifests.set(url, manifest);
+      // A peer may ignore `firstIndex`.
+      const omittedCount = payload.size === manifest.payloadSize ? 0 : Math.min(firstIndex, manifest.segments.length);
+      manifest.checkPayloadSize(payload.size, omittedCount);
+      if (this.findFirstMissing(url) < omittedCount) throw new Error('the peer divides the piece into other segments');
+      return this.#readSegments(manifest, body, omittedCount, () => onVerified(payloadEnd));
+    });
+    // Canceling a response before its end closes an HTTP/1.1 connection. An honest peer's end is already here.
+    if (body.consumedSize === replyEnd) await Promise.race([Promise.allSettled([body.peekBytes(1)]), yieldToEventLoop()]);
+    return piece;
+  }
+
+  async #readManifest(header: Header, body: Body, payloadSize: number): Promise<Manifest> {
+    for (let minSize = 1; ; ) {
+      const prefix = (await requireBytes(body, Math.min(minSize, payloadSize))).subarray(0, payloadSize);
+      const manifest = verifyManifest(header, this.key.kind, prefix) ?? (prefix.length === payloadSize && verifyWholeManifest(header, this.key.kind, prefix));
+      if (manifest) return manifest;
+      minSize = prefix.length + 1;
+    }
+  }
+
+  async #readSegments(manifest: Manifest, body: Body, omittedCount: number, onVerified: () => void): Promise<Parts> {
+    const decoder = await loadDecoder(this.key.kind);
+    body.consumeBytes(manifest.size);
+    for (const [index, { id, size }] of [...manifest.segments.entries()].slice(omittedCount)) {
+      onVerified();
+      const compressed = await readBytes(body, size);
+      if (!this.#verified.has(id)) await runInSlices(manifest.checkSegment(decoder, index, compressed, this.#verified), body.signal);
+    }
+    return manifest.assembleParts(this.#verified);
+  }
+}
+
+async function requireBytes(body: Body, minSize: number): Promise<Uint8Array> {
+  const bytes = await body.peekBytes(minSize);
+  assertValid(bytes.length >= minSize, 'decode reply: RLP value is truncated');
+  return bytes;
+}
+
+async function readBytes(body: Body, size: number): Promise<Uint8Array> {
+  const bytes = await requireBytes(body, size);
+  body.consumeBytes(size);
+  return bytes.subarray(0, size);
+}
+
+async function peekValue(body: Body, isList: boolean): Promise<{ start: number; size: number }> {
+  const bytes = await body.peekBytes(MAX_RLP_PREFIX_SIZE);
+  return addErrorContext('decode reply', () => {
+    const prefix = readPrefix(bytes, 0);
+    assertValid(prefix.isList === isList && prefix.start <= bytes.length, `expected an RLP ${isList ? 'list' : 'string'}`);
+    return prefix;
+  });
+}

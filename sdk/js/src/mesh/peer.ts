@@ -1,0 +1,67 @@
+import type { Connection } from './connection.js';
+
+/** A failed peer is asked last for this long, which is about the QUIC idle timeout. */
+const DEMOTION_MS = 30_000;
+/** A peer that has sent anything this shortly before a request counts as live, and is not probed. */
+const LIVENESS_MS = 1000;
+/** TCP, TLS and the request take one round trip each. */
+const NEW_CONNECTION_ROUND_TRIPS = 3;
+/** Proxies close an idle connection after 60 to 75 s. */
+const KEEP_ALIVE_MS = 60_000;
+/** An answer is late after this many round trips, plus the jitter of a radio link and of the event loop. */
+const TIMEOUT_FACTOR = 1.25;
+const TIMEOUT_MARGIN_MS = 30;
+/** The timeout of a peer whose round-trip time is unknown. It admits a new connection within a continent. */
+const INITIAL_TIMEOUT_MS = 500;
+/** A longer sample is mostly queueing or loss, so it has this weight. A shorter one replaces the estimate. */
+const ROUND_TRIP_GAIN = 1 / 8;
+
+/** A connection and its recent behavior. Times are values of `performance.now()`. */
+export class Peer<C extends Connection = Connection> {
+  activeCount = 0;
+  failureCount = 0;
+  demotionEndTime = 0;
+  /** When the peer may next be asked for referrals, and be probed for that purpose. */
+  nextDiscoveryTime = 0;
+  nextProbeTime = 0;
+  lastReceiveTime = -Infinity;
+  roundTripMs: number | undefined;
+  /** When the probe in progress becomes late. */
+  probeDeadline: number | undefined;
+
+  constructor(readonly connection: C) {}
+
+  /** Reports whether the peer has shown that it can answer a request of `startTime`. */
+  isLive(startTime: number): boolean {
+    return this.lastReceiveTime >= startTime - LIVENESS_MS;
+  }
+
+  isSilent(now: number): boolean {
+    return now >= (this.probeDeadline ?? Infinity);
+  }
+
+  /** Returns the round trips that a request takes. */
+  countRoundTrips(now: number): number {
+    return this.connection.transport === 'http' && now - this.lastReceiveTime > KEEP_ALIVE_MS ? NEW_CONNECTION_ROUND_TRIPS : 1;
+  }
+
+  /** Returns the time after which the answer to a probe is late. */
+  getTimeoutMs(now: number): number {
+    return this.roundTripMs === undefined ? INITIAL_TIMEOUT_MS : TIMEOUT_FACTOR * this.roundTripMs * this.countRoundTrips(now) + TIMEOUT_MARGIN_MS;
+  }
+
+  recordRoundTrip(sampleMs: number): void {
+    const previousMs = this.roundTripMs ?? sampleMs;
+    this.roundTripMs = Math.min(sampleMs, previousMs + ROUND_TRIP_GAIN * (sampleMs - previousMs));
+  }
+
+  recordAnswer(): void {
+    this.failureCount = this.demotionEndTime = 0;
+  }
+
+  recordFailure(): void {
+    // Concurrent requests that fail together count once.
+    if (this.demotionEndTime <= performance.now()) this.failureCount++;
+    this.demotionEndTime = performance.now() + DEMOTION_MS;
+  }
+}
