@@ -4,6 +4,7 @@ import { existsSync, readdirSync, readFileSync } from 'node:fs';
 import { createServer, type RequestListener } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
+import { scheduler } from 'node:timers/promises';
 
 import { hexToBytes } from '@noble/hashes/utils.js';
 
@@ -71,4 +72,9 @@ export const serveVector = (name: string, status = 200, delayMs = 0): RequestLis
 export async function createClient(entries: RequestListener[], options: ClientOptions = {}): Promise<NuvolaClient> {
   const network = { ...NETWORK, entry_urls: await Promise.all(entries.map(startServer)) };
   return new NuvolaClient(network, { now: () => CHECKPOINT_TIME, timeoutMs: 60_000, ...options });
+}
+
+export async function waitUntil(isSatisfied: () => boolean): Promise<void> {
+  const timeout = AbortSignal.timeout(60_000);
+  while (!isSatisfied()) await scheduler.wait(5, { signal: timeout });
 }

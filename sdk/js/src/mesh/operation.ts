@@ -69,7 +69,8 @@ export class Operation<T> {
   readonly #finished = new Set<Peer>();
   /** The peers that have searched the mesh without finding the hash. They are not asked again. */
   readonly #exhausted = new Set<Peer>();
-  /** The peers whose response failed verification. They are not asked again. */
+  /** The peers whose response failed verification, and those of them that have no cache to blame. The latter are not asked again. */
+  readonly #suspected = new Set<Peer>();
   readonly #rejected = new Set<Peer>();
   /** The peers whose first response did not end the query. Further requests bypass their caches. */
   readonly #retried = new Set<Peer>();
@@ -275,7 +276,10 @@ export class Operation<T> {
   #handleError(attempt: Attempt, error: unknown, response: GatewayResponse | undefined): void {
     const { peer } = attempt;
     const isRejected = error instanceof VerificationError;
-    if (isRejected) this.pool.stats.rejectedCount++;
+    if (isRejected && !this.#suspected.has(peer)) {
+      this.#suspected.add(peer);
+      this.pool.stats.rejectedCount++;
+    }
     if (isRejected && !response?.mayBeCached) {
       this.#rejected.add(peer);
       if (error.isForged) this.pool.banPeer(peer);

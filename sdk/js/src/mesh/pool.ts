@@ -15,7 +15,7 @@ const SAVE_INTERVAL_MS = 60_000;
 
 /** A client's cumulative counters. */
 export interface Stats {
-  /** Replies that failed verification. */
+  /** Replies that failed verification, at most one for each node and fetch. */
   rejectedCount: number;
   /** Requests for pieces, checkpoints and heads, hedges included. */
   requestCount: Record<Transport, number>;

@@ -1,0 +1,124 @@
+import assert from 'node:assert/strict';
+import type { RequestListener } from 'node:http';
+import { test, type TestContext } from 'node:test';
+import { scheduler } from 'node:timers/promises';
+
+import { type NuvolaClient, NuvolaProvider, type ProviderMessage } from '../src/index.js';
+import { waitUntil } from './fixtures.js';
+import { computeBlockHash, createClient, createGateway, TRUE_TIME } from './gateways.js';
+
+/** A ledger whose gateways hold long polls until its next checkpoint. */
+class Ledger {
+  time = TRUE_TIME;
+  readonly waiters = new Set<() => void>();
+  #gateway!: RequestListener;
+  #headNumber = 0;
+
+  constructor() {
+    this.publishHead(5);
+  }
+
+  publishHead(number: number, forkNumber?: number): void {
+    this.time += 10_000;
+    this.#headNumber = number;
+    this.#gateway = createGateway({ count: 1, age_ms: TRUE_TIME - this.time, final: 2, pending: number - 1, unconfirmed: 0, fork_number: forkNumber });
+    for (const answerRequest of [...this.waiters]) answerRequest();
+  }
+
+  readonly serveRequest: RequestListener = (request, response) => {
+    const [, , name = '', knownTime] = request.url?.split('/') ?? [];
+    const answerRequest = (): void => {
+      this.waiters.delete(answerRequest);
+      this.#gateway(Object.assign(request, name === 'head' && { url: `/v1/header/${this.#headNumber}` }), response);
+    };
+    response.on('close', () => this.waiters.delete(answerRequest));
+    if (name === 'head' && Number(knownTime) >= this.time) this.waiters.add(answerRequest);
+    else answerRequest();
+  };
+}
+
+async function connectClient(t: TestContext, ledger: Ledger, gateways = Array<RequestListener>(3).fill(ledger.serveRequest)): Promise<NuvolaClient> {
+  const client = await createClient(gateways, { now: () => ledger.time });
+  t.after(() => client.close());
+  return client;
+}
+
+test('a subscription delivers every block once, in order, across a renewal, a gap and a reorganization', async (t) => {
+  const ledger = new Ledger();
+  const hashes: string[] = [];
+  const unsubscribe = (await connectClient(t, ledger)).subscribeHeads(({ hash }) => hashes.push(hash));
+  for (const [number, forkNumber] of [[6], [6], [9], [10, 8]] as const) {
+    await waitUntil(() => ledger.waiters.size > 0);
+    ledger.publishHead(number, forkNumber);
+  }
+  await waitUntil(() => hashes.length >= 8 && ledger.waiters.size === 1);
+  assert.deepEqual(hashes, [...[5, 6, 7, 8, 9].map((number) => computeBlockHash(number)), ...[8, 9, 10].map((number) => computeBlockHash(number, 8))]);
+  unsubscribe();
+  await waitUntil(() => ledger.waiters.size === 0);
+});
+
+test('a node cannot pass an older block off as the head', async (t) => {
+  const ledger = new Ledger();
+  let hasLied = false;
+  const lieOnce: RequestListener = (request, response) => {
+    if (!hasLied && request.url?.startsWith('/v1/head/')) {
+      hasLied = true;
+      ledger.publishHead(100);
+      request.url = '/v1/header/6';
+    }
+    ledger.serveRequest(request, response);
+  };
+  const numbers: number[] = [];
+  (await connectClient(t, ledger, [lieOnce, lieOnce, lieOnce])).subscribeHeads(({ number }) => numbers.push(number));
+  await waitUntil(() => numbers.length >= 2);
+  assert.deepEqual(numbers, [5, 100]);
+});
+
+test('a subscription reports a stale checkpoint, and continues when publishing resumes', async (t) => {
+  const ledger = new Ledger();
+  ledger.time += 180_000;
+  const events: unknown[] = [];
+  (await connectClient(t, ledger)).subscribeHeads(({ number }) => events.push(number), { onError: (error) => events.push(error) });
+  await waitUntil(() => events.length > 0);
+  ledger.publishHead(6);
+  await waitUntil(() => events.length > 1);
+  assert.match(String(events[0]), /^UnavailableError.*180 s old/);
+  assert.deepEqual(events.slice(1), [6]);
+});
+
+test('polling for the latest block becomes one long poll, which ends with the polling and never outlives freshness', async (t) => {
+  const ledger = new Ledger();
+  const client = await connectClient(t, ledger);
+  await client.fetchPiece('header', 'latest');
+  await scheduler.wait(1000);
+  await client.fetchPiece('header', 'latest');
+  await waitUntil(() => ledger.waiters.size > 0);
+  ledger.publishHead(6);
+  await waitUntil(() => ledger.waiters.size > 0);
+  const { requestCount } = client.getStats();
+  for (let count = 0; count < 10; count++) {
+    const head = await client.fetchPiece('header', 'latest');
+    assert.deepEqual([head.hash, head.header[0]], [computeBlockHash(6), 0xf9]);
+    head.header.fill(0);
+  }
+  assert.deepEqual(client.getStats().requestCount, requestCount);
+  ledger.time += 47_000;
+  await assert.rejects(client.fetchPiece('header', 'latest'), /47 s old/);
+  await waitUntil(() => ledger.waiters.size === 0);
+});
+
+test('eth_subscribe emits new heads until eth_unsubscribe', async (t) => {
+  const ledger = new Ledger();
+  const provider = new NuvolaProvider(await connectClient(t, ledger));
+  const subscription = await provider.request({ method: 'eth_subscribe', params: ['newHeads'] });
+  const messages: ProviderMessage[] = [];
+  provider.on('message', (message) => messages.push(message));
+  await waitUntil(() => ledger.waiters.size > 0);
+  ledger.publishHead(6);
+  await waitUntil(() => messages.length === 2);
+  const result = await provider.request({ method: 'eth_getHeaderByNumber', params: ['0x6'] });
+  assert.deepEqual(messages[1], { type: 'eth_subscription', data: { subscription, result } });
+  for (const expected of [true, false]) assert.equal(await provider.request({ method: 'eth_unsubscribe', params: [subscription] }), expected);
+  await waitUntil(() => ledger.waiters.size === 0);
+  await assert.rejects(provider.request({ method: 'eth_subscribe', params: ['newPendingTransactions'] }), { code: -32602, message: /newHeads/ });
+});

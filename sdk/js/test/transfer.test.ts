@@ -1,0 +1,201 @@
+import assert from 'node:assert/strict';
+import { randomBytes } from 'node:crypto';
+import type { RequestListener, ServerResponse } from 'node:http';
+import { test } from 'node:test';
+import { scheduler } from 'node:timers/promises';
+
+import { RLP } from '@ethereumjs/rlp';
+import { keccak_256 } from '@noble/hashes/sha3.js';
+
+import { decodeHex, encodeHex } from '../src/bytes.js';
+import { type ClientOptions, NuvolaClient, parseNetwork, type StateStorage, trustHash, trustSigners, verifyReply } from '../src/index.js';
+import { type Key, parseKind, parseReference } from '../src/key.js';
+import { Body } from '../src/mesh/body.js';
+import { Download } from '../src/mesh/download.js';
+import { requireKnownFork } from '../src/verify/reply.js';
+import { runToEnd, type Task } from '../src/verify/task.js';
+import { computeListRoot, encodeReference, ListTrie, type TrieNode } from '../src/verify/trie.js';
+import { BLOCK, CHECKPOINT_TIME, createClient, getReply, NETWORK, REPLY_HEADERS, serveVector, startServer, VECTORS, waitUntil } from './fixtures.js';
+
+const TRANSACTIONS = Array.from({ length: 128 }, () => RLP.encode([randomBytes(2000)]));
+const EMPTY_LIST = RLP.encode([]);
+const HEADER = RLP.encode([
+  new Uint8Array(32), keccak_256(EMPTY_LIST), new Uint8Array(20), new Uint8Array(32), decodeHex(runToEnd(computeListRoot(TRANSACTIONS, (value) => value))),
+  new Uint8Array(32), new Uint8Array(256), 1, 1, 0, 0, 0, '', new Uint8Array(32), new Uint8Array(8),
+]);
+const HASH = encodeHex(keccak_256(HEADER));
+const BODY = RLP.encode([TRANSACTIONS.map((encoded) => RLP.decode(encoded)), []]);
+const [[CHECKPOINT]] = RLP.decode(getReply('block by hash')) as [[Uint8Array]];
+
+/** Returns a Zstandard frame of one raw block. */
+function encodeFrame(data: Uint8Array): Buffer {
+  const prefix = Buffer.from('28b52ffd0038000000', 'hex');
+  prefix.writeUIntLE(8 * data.length + 1, 6, 3);
+  return Buffer.concat([prefix, data]);
+}
+
+/** Returns the reply for the body, in segments of `itemCount` transactions. */
+function encodeReply(firstIndex: number, itemCount = 16): Uint8Array {
+  const runs = Array.from({ length: TRANSACTIONS.length / itemCount }, (_, index) =>
+    Buffer.concat([...TRANSACTIONS, EMPTY_LIST].slice(index * itemCount, (index + 1) * itemCount % TRANSACTIONS.length || undefined)));
+  const [trie, references] = [new ListTrie(TRANSACTIONS.length), [] as Uint8Array[]];
+  function* collectReferences(node: TrieNode): Task<Uint8Array> {
+    if (node.end - node.start > 16) return yield* encodeReference(yield* trie.encodeParent(node, collectReferences));
+    const reference = yield* trie.encodeReference(node, (index) => TRANSACTIONS[index] ?? assert.fail());
+    references.push(reference.subarray(1));
+    return reference;
+  }
+  runToEnd(collectReferences({ start: 0, end: TRANSACTIONS.length, depth: 0 }));
+  const manifest = RLP.encode([runs.map((run) => [encodeFrame(run).length, run.length, itemCount]), references]);
+  return RLP.encode([[CHECKPOINT, 1, 1, '', '', HEADER], Buffer.concat([manifest, ...runs.slice(firstIndex).map(encodeFrame)])]);
+}
+
+type Sender = (response: ServerResponse, firstIndex: number) => unknown;
+
+const sendAll: Sender = (response, firstIndex) => response.end(encodeReply(firstIndex));
+/** Ends inside segment 3. */
+const PARTIAL_SIZE = 110_000;
+
+/** Fetches the body from 4 entry nodes. The nth request, to whichever node, gets the nth sender or else the last. */
+async function fetchBody(senders: Sender[], options?: ClientOptions): Promise<{ firstIndexes: number[]; bytesPerByte: number; rejectedCount: number }> {
+  const firstIndexes: number[] = [];
+  const serveRequest: RequestListener = ({ url = '' }, response) => {
+    const firstIndex = Number(/from\/(\d+)/.exec(url)?.[1] ?? 0);
+    response.writeHead(200, REPLY_HEADERS);
+    if (url === '/v1/ping') response.end();
+    else senders[Math.min(firstIndexes.push(firstIndex), senders.length) - 1]?.(response, firstIndex);
+  };
+  const client = await createClient(Array<RequestListener>(4).fill(serveRequest), options);
+  assert.deepEqual((await client.fetchForTrustedHash('body', HASH)).body, BODY);
+  const { receivedBytes, rejectedCount } = client.getStats();
+  return { firstIndexes, bytesPerByte: receivedBytes / BODY.length, rejectedCount };
+}
+
+/** Returns a sender whose responses share one link of `chunkSize` bytes per 20 ms. */
+function createLinkSender(chunkSize: number): Sender {
+  let link = Promise.resolve();
+  return async (response, firstIndex) => {
+    const reply = encodeReply(firstIndex);
+    for (let offset = 0; offset < reply.length && !response.destroyed; offset += chunkSize) {
+      await (link = link.then(() => scheduler.wait(20)));
+      response.write(reply.subarray(offset, offset + chunkSize));
+    }
+    response.end();
+  };
+}
+
+for (const [name, expectedRejections, sendPart] of [
+  ['stalls', 0, (response) => response.write(encodeReply(0).subarray(0, PARTIAL_SIZE))],
+  ['trickles', 0, async (response) => {
+    const reply = encodeReply(0);
+    response.write(reply.subarray(0, PARTIAL_SIZE));
+    for (let offset = PARTIAL_SIZE; !response.destroyed; await scheduler.wait(20)) response.write(reply.subarray(offset, ++offset));
+  }],
+  ['forges a segment', 1, (response) => response.write(encodeReply(0).fill(0, PARTIAL_SIZE).subarray(0, -1))],
+] satisfies [string, number, Sender][]) {
+  test(`verified segments are kept when their sender ${name}`, async () => {
+    const { firstIndexes, rejectedCount } = await fetchBody([(response, firstIndex) => (firstIndex === 0 ? sendPart(response) : sendAll(response, firstIndex))]);
+    assert.deepEqual([firstIndexes.at(-1), Math.min(rejectedCount, 1)], [3, expectedRejections]);
+  });
+}
+
+test('segments of other boundaries do not keep an honest reply from completing', async () => {
+  const { rejectedCount } = await fetchBody([(response) => response.write(encodeReply(0, 32).subarray(0, PARTIAL_SIZE)), sendAll]);
+  assert.equal(rejectedCount, 0);
+});
+
+test('a slow link is not flooded, and its fetch outlasts the timeout', async () => {
+  const startTime = performance.now();
+  const { bytesPerByte } = await fetchBody([createLinkSender(800)], { timeoutMs: 3000 });
+  assert.ok(performance.now() - startTime > 6000 && bytesPerByte < 1.3, `${bytesPerByte} bytes per byte`);
+});
+
+test('a peer that repeats the same bytes cannot prevent the timeout', async () => {
+  const sendPrefix: Sender = (response) => response.write(encodeReply(0).subarray(0, 30_000), () => response.destroy());
+  await assert.rejects(fetchBody([sendPrefix], { timeoutMs: 1000 }), { name: 'UnavailableError' });
+});
+
+test('a fetch survives a suspension that breaks its connections and exceeds its timeout', async (t) => {
+  const readClock = performance.now.bind(performance);
+  let suspendedMs = 0;
+  t.mock.method(performance, 'now', () => readClock() + suspendedMs);
+  const client = await createClient([(request, response) => {
+    if (suspendedMs > 0) serveVector('block by hash')(request, response);
+    else if (request.url !== '/v1/ping') suspendedMs = 3_600_000;
+  }]);
+  assert.equal((await client.fetchPiece('block', BLOCK.hash)).number, BLOCK.number);
+});
+
+test('a request on a connection that a change of address has broken is sent again', async () => {
+  let brokenCount = 2; // The request and its probe.
+  const client = await createClient([(request, response) => brokenCount-- > 0 || serveVector('block by hash')(request, response)]);
+  assert.equal((await client.fetchPiece('block', BLOCK.hash)).number, BLOCK.number);
+});
+
+/** Serves `cached` unless the request bypasses caches. */
+const serveThroughCache = (cached: RequestListener, origin: RequestListener): RequestListener => (request, response) =>
+  (request.url?.includes('/nonce/') ? origin : cached)(request, response.setHeader('Cache-Control', 'max-age=86400'));
+
+for (const name of ['proof: flipped bit', "another block's block payload", 'next signer set too early', 'reply: truncation']) {
+  test(`a bad cached reply neither bans the only entry node nor blocks the client: ${name}`, async () => {
+    const client = await createClient([serveThroughCache(serveVector(name), serveVector('block by number'))]);
+    for (let count = 0; count < 2; count++) assert.equal((await client.fetchPiece('block', BLOCK.number)).hash, BLOCK.hash);
+  });
+}
+
+test('a node that forges behind its cache is banned', async () => {
+  const client = await createClient([serveThroughCache(serveVector('proof: flipped bit'), serveVector('proof: flipped bit'))]);
+  for (let count = 0; count < 2; count++) await assert.rejects(client.fetchPiece('block', BLOCK.number), /banned/);
+  assert.equal(client.getStats().requestCount.http, 2);
+});
+
+test('a cache that keeps checkpoints and pending blocks cannot make them look current or stale', async () => {
+  const now = (): number => CHECKPOINT_TIME + 60_000;
+  const entries = [serveThroughCache(serveVector('header 302'), serveVector('pending block after a reorganization'))];
+  assert.equal((await (await createClient(entries, { now })).fetchCheckpoint()).time, now());
+  assert.equal((await (await createClient(entries, { now })).fetchPiece('header', 302)).checkpoint?.time, now());
+});
+
+test('a reply in chunks has the outcome of the whole reply, for every vector with a payload', async () => {
+  const anchor = trustSigners(parseNetwork(NETWORK));
+  const describeFailure = (error: unknown): unknown => [(error as Error).name, (error as { isForged?: boolean }).isForged];
+  for (const [name, { kind, reference, error = '' }] of Object.entries(VECTORS)) {
+    // A stream ends with its last segment, so it never sees bytes after the reply.
+    if (kind === 'header' || (name.startsWith('reply:') && /trailing|extension/.test(name + error))) continue;
+    const [key, reply] = [{ kind: parseKind(kind), block: parseReference(reference) } as Key, getReply(name)];
+    const stream = new ReadableStream<Uint8Array>({
+      start(controller) {
+        for (let offset = 0; offset < reply.length; offset += 7) controller.enqueue(reply.subarray(offset, offset + 7));
+        controller.close();
+      },
+    });
+    const streamed = new Download(anchor, key).readReply('', new Body(stream, reply.length, new AbortController().signal), 0, () => undefined);
+    assert.deepEqual(await streamed.then(requireKnownFork).catch(describeFailure), await verifyReply(anchor, key, reply).catch(describeFailure), name);
+  }
+});
+
+test('verification lets other tasks run inside a segment', async (t) => {
+  let clockMs = 1e9;
+  t.mock.method(performance, 'now', () => clockMs++);
+  const { mock } = t.mock.method(MessagePort.prototype, 'postMessage');
+  await verifyReply(trustHash(HASH), { kind: 'body', block: HASH }, encodeReply(0));
+  assert.ok(mock.callCount() >= 16, `${mock.callCount()} pauses in 8 segments`);
+});
+
+test('a new client starts with the nearest entry node of an earlier one, and ignores damaged or failing storage', async () => {
+  const values = new Map<string, string>();
+  const storage: StateStorage = { getItem: (key) => Promise.resolve(values.get(key)), setItem: (key, value) => values.set(key, value) };
+  const entryUrls = await Promise.all([serveVector('block by hash'), ...Array<RequestListener>(7).fill((_, response) => response.destroy())].map(startServer));
+  const findFirstAsked = async (options: ClientOptions): Promise<string | undefined> => {
+    const urls: string[] = [];
+    await new NuvolaClient({ ...NETWORK, entry_urls: entryUrls }, options).fetchPiece('block', BLOCK.hash, { onTrace: ({ url }) => urls.push(url) });
+    return urls[0];
+  };
+  await findFirstAsked({ storage });
+  await waitUntil(() => values.size > 0);
+  for (let count = 0; count < 5; count++) assert.equal(await findFirstAsked({ storage }), entryUrls[0]);
+  for (const text of ['', 'null', '{', '[{}]', '"text"', JSON.stringify({ [entryUrls[0] ?? '']: -1 })]) {
+    await findFirstAsked({ storage: { getItem: () => text, setItem: () => Promise.reject(new Error('quota exceeded')) } });
+  }
+  await findFirstAsked({ storage: { getItem: () => assert.fail('forbidden'), setItem: () => assert.fail('forbidden') } });
+});
