@@ -21,6 +21,8 @@ const (
 	certificatePadding = 2100
 	// idleTimeout is the default of nginx.
 	idleTimeout = 75 * time.Second
+	// maxConnectionsPerHost is that of browsers. Without it, each request during a slow handshake starts another.
+	maxConnectionsPerHost = 6
 )
 
 // paddingExtension is under the enterprise number that RFC 5612 reserves for examples.
@@ -84,6 +86,6 @@ func CollectCertificates(servers ...*HTTPSServer) *x509.CertPool {
 func (h *Host) NewHTTPClient(roots *x509.CertPool) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialContext: h.DialContext, TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true,
-		TLSHandshakeTimeout: idleTimeout, IdleConnTimeout: idleTimeout,
+		TLSHandshakeTimeout: idleTimeout, IdleConnTimeout: idleTimeout, MaxConnsPerHost: maxConnectionsPerHost,
 	}}
 }

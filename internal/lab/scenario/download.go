@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
-	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -20,7 +17,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
-	"github.com/nuvola-mesh/nuvola/internal/lab/kernelnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
@@ -101,6 +97,7 @@ type downloadCell struct {
 	link          netsim.Config
 	requestedSize int64
 	pieceIndex    int
+	server        webServer
 	samples       [methodCount][]downloadSample
 }
 
@@ -108,10 +105,7 @@ type downloadComparison struct {
 	*Harness
 	downloadFlags
 	// pieces is ordered by compressed size.
-	pieces   []testPiece
-	network  *kernelnet.Network
-	https    *kernelnet.HTTPSServer
-	plainURL string
+	pieces []testPiece
 }
 
 func (c *downloadComparison) run(ctx context.Context) error {
@@ -119,37 +113,18 @@ func (c *downloadComparison) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.network, err = kernelnet.New(kernelnet.Config{MTU: findSmallestMTU(c.links, c.Options.Link), CongestionControl: c.congestionControl}); err != nil {
-		return err
+	for _, cell := range cells {
+		defer cell.server.close()
+		if err := cell.server.start(c.pieces[cell.pieceIndex].compressed, c.Options.Link.GetPath(), cell.link, c.congestionControl); err != nil {
+			return err
+		}
 	}
-	defer c.network.Close()
-	server := c.network.AddServer(newAttachment(c.Options.Link.GetPath()))
-	if c.https, err = server.StartHTTPSServer(c); err != nil {
-		return err
-	}
-	defer c.https.Close()
-	listener, err := server.Listen()
-	if err != nil {
-		return err
-	}
-	plain := &http.Server{Handler: c}
-	defer plain.Close()
-	go func() { _ = plain.Serve(listener) }()
-	c.plainURL = "http://" + listener.Addr().String()
-
 	c.Logf("measuring %d cells", len(cells))
 	if err := c.measureCells(ctx, cells); err != nil {
 		return err
 	}
 	c.reportCells(cells)
 	return nil
-}
-
-// ServeHTTP sends the piece whose index is the query.
-func (c *downloadComparison) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	index, _ := strconv.Atoi(request.URL.RawQuery) // Only downloadURL can reach the server.
-	writer.Header().Set("Content-Length", strconv.Itoa(len(c.pieces[index].compressed)))
-	_, _ = writer.Write(c.pieces[index].compressed)
 }
 
 func (c *downloadComparison) loadPieces(ctx context.Context) error {
@@ -231,9 +206,9 @@ func (c *downloadComparison) measureDownload(ctx context.Context, cell *download
 	attachment, timeout := newAttachment(cell.link), baseTimeout+timeoutFactor*c.computeLineTime(cell)
 	switch method {
 	case methodTCP:
-		return c.downloadURL(ctx, attachment, fmt.Sprint(c.plainURL, "?", cell.pieceIndex), timeout), nil
+		return cell.server.downloadURL(ctx, attachment, cell.server.plainURL, timeout), nil
 	case methodHTTPS:
-		return c.downloadURL(ctx, attachment, fmt.Sprint(c.https.URL, "?", cell.pieceIndex), timeout), nil
+		return cell.server.downloadURL(ctx, attachment, cell.server.https.URL.String(), timeout), nil
 	}
 	wallet, err := c.newMeshClient(attachment)
 	if err != nil {
@@ -261,21 +236,6 @@ func timeDownload(ctx context.Context, timeout time.Duration, download func(cont
 		return math.Inf(1)
 	}
 	return workload.ToMilliseconds(time.Since(startedAt))
-}
-
-func (c *downloadComparison) downloadURL(ctx context.Context, attachment kernelnet.Attachment, url string, timeout time.Duration) downloadSample {
-	httpClient := c.network.AddClient(attachment).NewHTTPClient(kernelnet.CollectCertificates(c.https))
-	defer httpClient.CloseIdleConnections()
-	return downloadSample{elapsedMs: timeDownload(ctx, timeout, func(ctx context.Context) error {
-		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil) // The URL is valid.
-		response, err := httpClient.Do(request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		_, err = io.Copy(io.Discard, response.Body)
-		return err
-	})}
 }
 
 // fetchTestPiece returns once late replies have been counted, by when the client

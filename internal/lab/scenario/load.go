@@ -27,7 +27,8 @@ const (
 	replayStartMargin = 3 * time.Second
 	// shardStartMargin also lets the shards create their network namespaces.
 	shardStartMargin = 10 * time.Second
-	// At fieldRatePerShard fetches per second, the pages of one process hold up to about 15,000 sockets.
+	// At fieldRatePerShard fetches per second, the pages of one process hold about 3,000
+	// sockets, and several times that while hedges pile up.
 	fieldRatePerShard = 75
 )
 

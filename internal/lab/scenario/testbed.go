@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"cmp"
 	"errors"
 	"math/rand/v2"
 	"strings"
@@ -65,15 +64,6 @@ func (l linkList) orGrid(path netsim.Config, ratesMbit []int64, lossPercents ...
 		}
 	}
 	return l
-}
-
-// findSmallestMTU returns 0 if no link has a limit.
-func findSmallestMTU(links []netsim.Config, path netsim.Config) int {
-	smallest := path.MTU
-	for _, config := range links {
-		smallest = min(cmp.Or(smallest, config.MTU), cmp.Or(config.MTU, smallest))
-	}
-	return smallest
 }
 
 // formatClientLink omits the path that all links of the run have.
