@@ -24,3 +24,32 @@ Node records were to be signed. A record is only ever used after the node has an
 authenticated by the node key, so a signature would add a verification per admission and 64 bytes per referral entry (now 43) for nothing.
 A review found the gap in that argument: anybody can relay pings and so move a live peer's entry to their own address. A peer
 now moves only after its old address has gone silent.
+
+## Protocol 2: a library handshake
+
+The construction above used one key in both directions and was nobody's reviewed protocol. The first comparison was also unfair to
+the libraries, because only the last option had CIRCL's X25519. Repeated in a scratch program, 3 alternating runs on a loaded host:
+
+| Option | Responder, µs | Both sides, µs |
+| --- | --- | --- |
+| Protocol 1 | 27–37 | 54–74 |
+| Noise NK (flynn/noise) on CIRCL's X25519 | 81–111 | 157–216 |
+| HPKE, standard library | 43–64 | 124–182 |
+| HPKE, CIRCL | 35–49 | 88–125 |
+
+At 9 new sessions per fetch, NK adds 0.5 ms of node CPU by calculation, a fifth of the 2.5 ms goal, and HPKE 0.07 ms. NK also keeps its drawback for
+fragments. Noise N would cost what HPKE does, but it is a one-way pattern. HPKE defines the export of a reply key, so CIRCL's HPKE was chosen.
+The record layer is still ours, because HPKE's own needs ordered delivery.
+
+The reply overhead fell from 49 to 29 bytes: a token only in the last fragment, a 4-byte request ID, the request's sequence number as an implicit
+part of the nonce, and a 12-byte tag. With IP and UDP headers that is 4.6% of a full packet; TCP with timestamps takes 4.1% at the same MTU.
+
+## Tokens that outlive a socket
+
+A token was bound to the port and the session, so a client lost it after 500 ms of idleness. Saving the session would risk nonce reuse after a crash.
+A token is therefore bound to the IP address alone, and works in a new session. That reopened replays: once a session's window is evicted, a captured
+request looks new. Tokens now carry a serial number, and an eviction revokes those up to the newest that the session presented.
+A timestamp would not do as the serial, because a flood could then revoke tokens in the second of their issue.
+
+The existing replay test caught a mistake in the first version. An old replay is answered with *retry*, and a requester whose call was still open
+obeyed it, which fetched 154 kB again. A call now retries only if nothing else has arrived.
