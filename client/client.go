@@ -3,7 +3,8 @@
 // never returns a piece that fails verification.
 //
 // A Client is cheap: it does no I/O until the first fetch, sends no background
-// traffic, and closes its socket when it is idle.
+// traffic, and closes its socket when it is idle. Where UDP is blocked, it
+// fetches from the network's entry nodes over HTTPS.
 package client
 
 import (
@@ -11,11 +12,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/bootstrap"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
@@ -48,6 +52,9 @@ var (
 // Socket is the UDP socket that Options.WrapSocket intercepts.
 type Socket = transport.Socket
 
+// Resolver resolves the names of seeds. A *net.Resolver implements it.
+type Resolver = bootstrap.Resolver
+
 // PinnedRoot is the Merkle root of the first Size block hashes.
 type PinnedRoot struct {
 	Size uint64
@@ -56,12 +63,16 @@ type PinnedRoot struct {
 
 // Options configures a Client. The zero value is ready to use.
 type Options struct {
-	// StateFile, if set, keeps the addresses of responsive nodes between runs.
-	// It is read by New and written by Close.
+	// StateFile, if set, keeps what the client has learned between runs. It is
+	// read by New, and written after fetches and by Close.
 	StateFile string
 	// PinnedRoot, if set, replaces the network's signers as the source of
 	// trust. Only the blocks under it can be fetched.
 	PinnedRoot *PinnedRoot
+	// HTTPClient, if set, sends the requests to entry nodes.
+	HTTPClient *http.Client
+	// Resolver, if set, replaces net.DefaultResolver for the names of seeds.
+	Resolver Resolver
 	// WrapSocket, if set, wraps every socket that the client opens.
 	WrapSocket func(Socket) Socket
 	// Now, if set, replaces the clock that judges the age of checkpoints.
@@ -72,7 +83,7 @@ type Options struct {
 type Stats struct {
 	// RejectedCount is the number of replies that failed verification.
 	RejectedCount uint64
-	// SentBytes and ReceivedBytes include IP and UDP headers.
+	// SentBytes and ReceivedBytes include IP and UDP headers. Of HTTPS, only response bodies count.
 	SentBytes, ReceivedBytes uint64
 }
 
@@ -83,13 +94,21 @@ type Client struct {
 	contacts     *routing.ContactCache
 	fetcher      fetch.Fetcher
 	socket       lazySocket
+	finder       bootstrap.Finder
+	fallback     fallback
+	writer       stateWriter
 	isPinChecked atomic.Bool
 }
 
 // New returns a client of the given network.
 func New(config *network.Config, options Options) (*Client, error) {
-	c := &Client{options: options, networkID: config.ID, contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes))}
+	c := &Client{options: options, networkID: config.ID, contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
 	c.socket.initialize(config.ID, options.WrapSocket)
+	c.fallback.initialize(config.EntryURLs, options.HTTPClient)
+	c.finder = bootstrap.Finder{Seeds: config.Seeds, Resolver: options.Resolver, Entries: c.fallback.entries}
+	if options.Resolver == nil {
+		c.finder.Resolver = net.DefaultResolver
+	}
 	c.fetcher.Directory, c.fetcher.BlockCountHint = c.contacts, config.BlockCountHint
 	c.fetcher.Anchor, c.fetcher.Now = content.TrustSigners(config.Policy()), time.Now
 	if options.Now != nil {
@@ -104,21 +123,10 @@ func New(config *network.Config, options Options) (*Client, error) {
 	if err := c.loadState(); err != nil {
 		return nil, err
 	}
-	if len(c.contacts.SampleContacts(1)) == 0 {
-		return nil, errors.New("the network file lists no bootnodes")
+	if len(c.contacts.SampleContacts(1))+len(config.Seeds)+len(config.EntryURLs) == 0 {
+		return nil, errors.New("the network file lists no bootnodes, seeds or entry URLs")
 	}
 	return c, nil
-}
-
-// SetBootnodes replaces the bootnodes with those of a newer network file. A
-// client needs them once every node that it knows has left the mesh. Bootnodes
-// are not trusted, so this changes nothing about verification.
-func (c *Client) SetBootnodes(bootnodes []network.Bootnode) error {
-	if len(bootnodes) == 0 {
-		return errors.New("bootnodes is empty, expected at least 1")
-	}
-	c.contacts.SetBootnodes(convertBootnodes(bootnodes))
-	return nil
 }
 
 // Fetch returns one verified piece of a block. Every result has the header;
@@ -151,14 +159,9 @@ func (c *Client) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, e
 	if pin := c.options.PinnedRoot; pin != nil {
 		return &commitment.Checkpoint{Size: pin.Size, Root: pin.Root}, nil
 	}
-	ctx, lease, err := c.socket.acquire(ctx)
+	checkpoint, err := c.fetcher.FetchCheckpoint(c.bindRoute(ctx), selectTimeout(ctx))
 	if err != nil {
-		return nil, err
-	}
-	defer lease.release()
-	checkpoint, err := c.fetcher.FetchCheckpoint(ctx, lease.endpoint, selectTimeout(ctx))
-	if err != nil {
-		return nil, fmt.Errorf("checkpoint: %w", lease.explainError(err))
+		return nil, fmt.Errorf("checkpoint: %w", err)
 	}
 	return checkpoint.Clone(), nil
 }
@@ -185,21 +188,34 @@ func (c *Client) fetchKey(ctx context.Context, request fetch.Request) (*fetch.Re
 	return c.runRequest(ctx, request)
 }
 
-func (c *Client) runRequest(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
+func (c *Client) runRequest(ctx context.Context, request fetch.Request) (result *fetch.Result, err error) {
 	if _, isByNumber := request.Key.Reference.Number(); request.Key.Kind > content.KindTile || request.Key.Kind == content.KindTile && !isByNumber {
 		return nil, fmt.Errorf("invalid key: %v", request.Key)
 	}
-	ctx, lease, err := c.socket.acquire(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer lease.release()
 	request.ProgressTimeout = cmp.Or(request.ProgressTimeout, selectTimeout(ctx))
-	result, err := c.fetcher.Fetch(ctx, lease.endpoint, request)
+	if route := c.bindRoute(ctx); request.Key.Reference.IsLatest() {
+		result, err = c.fetcher.FetchLatest(route, request)
+	} else {
+		result, err = route(request)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%v: %w", request.Key, lease.explainError(err))
+		return nil, fmt.Errorf("%v: %w", request.Key, err)
 	}
 	return result, nil
+}
+
+// bindRoute returns the route of requests that end with ctx or the client.
+func (c *Client) bindRoute(ctx context.Context) fetch.Route {
+	return func(request fetch.Request) (*fetch.Result, error) {
+		if c.socket.lifetime.Err() != nil {
+			return nil, ErrClosed
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(c.socket.lifetime, cancel)()
+		defer c.scheduleSave()
+		return c.fetchOnAnyRoute(ctx, request)
+	}
 }
 
 // selectTimeout returns the fetch.Request.ProgressTimeout for ctx.
@@ -215,12 +231,13 @@ func (c *Client) GetStats() Stats {
 	return Stats{
 		RejectedCount: c.fetcher.RejectedCount.Load(),
 		SentBytes:     c.socket.counters.SentBytes.Load(),
-		ReceivedBytes: c.socket.counters.ReceivedBytes.Load(),
+		ReceivedBytes: c.socket.counters.ReceivedBytes.Load() + c.fallback.countReceivedBytes(),
 	}
 }
 
 // Close cancels the fetches in progress, closes the socket and writes the state file.
 func (c *Client) Close() error {
 	c.socket.close()
-	return c.saveState()
+	c.fallback.closeConnections()
+	return c.saveState(true)
 }

@@ -120,7 +120,8 @@ func (p *rangePipeline) startFetches(ctx context.Context) {
 
 func (p *rangePipeline) prepareTile(ctx context.Context) func() []ledger.Hash {
 	index := p.next / commitment.TileSize
-	if index >= p.tileCount || p.last-p.next < minBlocksPerTile {
+	// Entry nodes serve no tiles.
+	if index >= p.tileCount || p.last-p.next < minBlocksPerTile || p.client.fallback.isPreferred.Load() {
 		return func() []ledger.Hash { return nil }
 	}
 	var hashes []ledger.Hash

@@ -8,12 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// ErrLocalNetwork means that the device could not send or receive datagrams,
-// as in airplane mode. Such an error also matches ErrUnavailable.
+// ErrLocalNetwork means that the device could not send or receive datagrams, nor
+// reach an entry node, as in airplane mode. Such an error also matches ErrUnavailable.
 var ErrLocalNetwork = transport.ErrLocalNetwork
 
 // socketIdleTimeout keeps the socket for a burst of fetches.
@@ -54,6 +55,19 @@ func (l lease) explainError(err error) error {
 		return fmt.Errorf("%w: %w", ErrUnavailable, cause)
 	}
 	return err
+}
+
+func (c *Client) fetchOverUDP(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
+	ctx, lease, err := c.socket.acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer lease.release()
+	result, err := c.fetcher.Fetch(ctx, lease.endpoint, request)
+	if err != nil {
+		return nil, lease.explainError(err)
+	}
+	return result, nil
 }
 
 func (s *lazySocket) initialize(networkID ledger.Hash, wrap func(Socket) Socket) {

@@ -8,26 +8,57 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const (
-	stateVersion = 1
-	// maxStateSize is 8 times the size of a full contact cache with IPv6 addresses.
-	maxStateSize = 1 << 20
+	// stateVersion 1 had only the list Contacts. Readers ignore unknown fields.
+	stateVersion = 2
+	// maxStateSize is over twice the size with full lists of contacts, tokens and rotations.
+	maxStateSize = 8 << 20
+	// saveDelay lets the fetches of one screen share a write.
+	saveDelay = time.Second
+	// saveInterval is the least time between two writes, to spare a phone's flash memory.
+	saveInterval = time.Minute
 )
 
 // stateFile is the JSON content of Options.StateFile.
 type stateFile struct {
-	Version   int                `json:"version"`
-	NetworkID ledger.Hash        `json:"network_id"`
-	Contacts  []network.Bootnode `json:"contacts"`
+	Version   int         `json:"version"`
+	NetworkID ledger.Hash `json:"network_id"`
+	// Contacts is read from version 1, and not written.
+	Contacts     []network.Bootnode     `json:"contacts,omitempty"`
+	Nodes        []savedNode            `json:"nodes"`
+	Tokens       []transport.SavedToken `json:"address_tokens"`
+	Link         fetch.LinkEstimates    `json:"link"`
+	IsUDPBlocked bool                   `json:"udp_blocked"`
+}
+
+type savedNode struct {
+	Identity network.Bootnode `json:"identity"`
+	// SeenTime is in Unix seconds.
+	SeenTime    uint32 `json:"seen_time"`
+	HasAnswered bool   `json:"answered"`
+}
+
+// stateWriter orders the writes of the state file.
+type stateWriter struct {
+	isScheduled atomic.Bool
+
+	mutex    sync.Mutex
+	lastTime time.Time
+	isClosed bool
 }
 
 func (c *Client) loadState() error {
@@ -43,68 +74,80 @@ func (c *Client) loadState() error {
 		return fmt.Errorf("read client state: %w", err)
 	}
 	defer file.Close()
-	// Close overwrites the file, so anything that is not a state file is refused.
+	// The client overwrites the file, so anything that is not a state file is refused.
 	state, err := decodeState(file)
 	if err != nil {
 		return fmt.Errorf("%s is not a client state file: %w", path, err)
 	}
-	if state.Version != stateVersion || state.NetworkID != c.networkID {
-		return fmt.Errorf("client state %s has version %d and network %v, expected version %d and network %v",
+	if state.Version < 1 || state.Version > stateVersion || state.NetworkID != c.networkID {
+		return fmt.Errorf("client state %s has version %d and network %v, expected version 1 to %d and network %v",
 			path, state.Version, state.NetworkID, stateVersion, c.networkID)
 	}
-	for _, contact := range routing.ConvertBootnodes(state.Contacts) {
-		c.contacts.ReportAnswer(contact)
+	for _, node := range state.Nodes {
+		contact := wire.NewContact(node.Identity.PublicKey, node.Identity.Address)
+		c.contacts.RestoreContact(routing.LearnedContact{Contact: contact, SeenTime: node.SeenTime, HasAnswered: node.HasAnswered})
 	}
+	c.socket.sessions.ImportTokens(slices.DeleteFunc(state.Tokens, func(token transport.SavedToken) bool { return token.ReceivedAt.After(time.Now()) }))
+	c.fetcher.RestoreLinkEstimates(state.Link)
+	c.fallback.isPreferred.Store(state.IsUDPBlocked)
 	return nil
 }
 
 func decodeState(file io.Reader) (state stateFile, err error) {
-	limited := &io.LimitedReader{R: file, N: maxStateSize + 1}
-	decoder := json.NewDecoder(limited)
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(&state)
-	_, trailingErr := decoder.Token()
-	switch {
-	case limited.N == 0:
-		return state, fmt.Errorf("its size exceeds %d bytes", maxStateSize)
-	case err != nil:
+	data, err := io.ReadAll(io.LimitReader(file, maxStateSize+1))
+	if err != nil {
 		return state, err
-	case !errors.Is(trailingErr, io.EOF):
-		return state, errors.New("data follows the JSON object")
-	case slices.Contains(state.Contacts, network.Bootnode{}):
+	}
+	if len(data) > maxStateSize {
+		return state, fmt.Errorf("its size exceeds %d bytes", maxStateSize)
+	}
+	if err := json.Unmarshal(data, &state); err != nil {
+		return state, err
+	}
+	for _, contact := range state.Contacts {
+		state.Nodes = append(state.Nodes, savedNode{Identity: contact, HasAnswered: true})
+	}
+	if slices.ContainsFunc(state.Nodes, func(node savedNode) bool { return !node.Identity.Address.IsValid() }) {
 		return state, errors.New("a contact is null")
 	}
 	return state, nil
 }
 
-func (c *Client) saveState() error {
-	if c.options.StateFile == "" {
+// scheduleSave writes the state file soon, because a phone ends an app without notice.
+func (c *Client) scheduleSave() {
+	if c.options.StateFile == "" || !c.writer.isScheduled.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		c.writer.mutex.Lock()
+		delay := max(saveDelay, saveInterval-time.Since(c.writer.lastTime.Round(0)).Abs())
+		c.writer.mutex.Unlock()
+		if timing.Sleep(c.socket.lifetime, delay) {
+			c.writer.isScheduled.Store(false)
+			_ = c.saveState(false) // The next fetch tries again, and Close reports a lasting error.
+		}
+	}()
+}
+
+// saveState does nothing after a call with isFinal, because another client may own the file by then.
+func (c *Client) saveState(isFinal bool) error {
+	c.writer.mutex.Lock()
+	defer c.writer.mutex.Unlock()
+	if c.options.StateFile == "" || c.writer.isClosed {
 		return nil
 	}
-	state := stateFile{Version: stateVersion, NetworkID: c.networkID}
-	for _, contact := range c.contacts.ListLearned() {
-		state.Contacts = append(state.Contacts, network.Bootnode{PublicKey: contact.PublicKey, Address: contact.Address})
+	c.writer.lastTime, c.writer.isClosed = time.Now(), isFinal
+	state := stateFile{
+		Version: stateVersion, NetworkID: c.networkID, Tokens: c.socket.sessions.ExportTokens(),
+		Link: c.fetcher.GetLinkEstimates(), IsUDPBlocked: c.fallback.isPreferred.Load(),
+	}
+	for _, learned := range c.contacts.ListLearned() {
+		identity := network.Bootnode{PublicKey: learned.PublicKey, Address: learned.Address}
+		state.Nodes = append(state.Nodes, savedNode{identity, learned.SeenTime, learned.HasAnswered})
 	}
 	encoded, err := json.Marshal(state)
 	if err != nil {
 		return err
 	}
 	return atomicfile.Write(c.options.StateFile, encoded, 0o600)
-}
-
-type convertedBootnodes struct {
-	bootnodes []network.Bootnode
-	contacts  []wire.Contact
-}
-
-// lastConversion lets the clients of one process share one immutable copy of the bootnodes.
-var lastConversion atomic.Pointer[convertedBootnodes]
-
-func convertBootnodes(bootnodes []network.Bootnode) []wire.Contact {
-	converted := lastConversion.Load()
-	if converted == nil || !slices.Equal(converted.bootnodes, bootnodes) {
-		converted = &convertedBootnodes{slices.Clone(bootnodes), routing.ConvertBootnodes(bootnodes)}
-		lastConversion.Store(converted)
-	}
-	return converted.contacts
 }

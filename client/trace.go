@@ -7,7 +7,8 @@ import (
 )
 
 // TraceEvent is one step of a fetch: its Elapsed time, the peer's NodeID and
-// Address, the Step, and Err for a rejection. String formats it as one line.
+// Address or its EntryURL, the Step, and Err for a rejection.
+// String formats it as one line.
 type TraceEvent = fetch.TraceEvent
 
 // The values of TraceEvent.Step.
@@ -31,7 +32,7 @@ const (
 )
 
 // WithTrace returns a context whose fetches call observe for each step.
-// FetchRange calls it from several goroutines.
+// The calls come from other goroutines, one at a time.
 func WithTrace(ctx context.Context, observe func(TraceEvent)) context.Context {
 	return fetch.WithTrace(ctx, observe)
 }

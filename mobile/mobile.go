@@ -49,7 +49,8 @@ func GetErrorCode(message string) string {
 
 // Options configures a Client. The zero value and nil are valid.
 type Options struct {
-	// StateFile is a path in the app's storage that keeps the addresses of responsive nodes between runs.
+	// StateFile is a path in the app's storage that keeps what the client has learned
+	// between runs. It is written after fetches, so the app need not call Close.
 	StateFile string
 	// PinnedRoot, if set, is the hexadecimal Merkle root of the first PinnedSize
 	// block hashes. It replaces the network's signers as the source of trust.
@@ -61,7 +62,7 @@ type Options struct {
 type Stats struct {
 	// RejectedCount is the number of replies that failed verification.
 	RejectedCount int64
-	// SentBytes and ReceivedBytes include IP and UDP headers.
+	// SentBytes and ReceivedBytes include IP and UDP headers. Of HTTPS, only response bodies count.
 	SentBytes, ReceivedBytes int64
 }
 

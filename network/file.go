@@ -18,6 +18,8 @@ const (
 	// MaxFileSize admits thousands of bootnodes, and rejects an unrelated large
 	// file before it is parsed.
 	MaxFileSize = 1 << 20
+	// MaxSeedCount bounds the DNS queries of a new client, which resolves all seeds at once.
+	MaxSeedCount = 32
 )
 
 // document is the JSON form of a Config.
@@ -26,6 +28,7 @@ type document struct {
 	NetworkID      string              `json:"network_id"`
 	SignerSets     []signerSetDocument `json:"signer_sets"`
 	SignerURLs     []string            `json:"signer_urls,omitempty"`
+	Seeds          []string            `json:"seeds,omitempty"`
 	Bootnodes      []string            `json:"bootnodes"`
 	EntryURLs      []string            `json:"entry_urls,omitempty"`
 	BlockCountHint uint64              `json:"block_count_hint,omitempty"`
@@ -80,6 +83,8 @@ func (d *document) checkRanges() error {
 		return fmt.Errorf("block_count_hint is %d, expected at most %d", d.BlockCountHint, commitment.MaxSize)
 	case d.TargetCopies != 0 && (d.TargetCopies < SavedCopies || d.TargetCopies > MaxTargetCopies):
 		return fmt.Errorf("target_copies is %d, expected %d to %d, or 0 for automatic", d.TargetCopies, SavedCopies, MaxTargetCopies)
+	case len(d.Seeds) > MaxSeedCount:
+		return fmt.Errorf("seeds has %d elements, expected at most %d", len(d.Seeds), MaxSeedCount)
 	case d.SubnetLimits.PerAddress < 1:
 		return fmt.Errorf("subnet_limits.per_address is %d, expected at least 1", d.SubnetLimits.PerAddress)
 	case d.SubnetLimits.PerSubnet < 1:
@@ -100,6 +105,9 @@ func (d *document) buildConfig(unknownFields []string) (config *Config, err erro
 		return nil, fmt.Errorf("signer_sets: %w", err)
 	}
 	if config.SignerURLs, err = parseList("signer_urls", d.SignerURLs, ParseURL); err != nil {
+		return nil, err
+	}
+	if config.Seeds, err = parseList("seeds", d.Seeds, ParseSeed); err != nil {
 		return nil, err
 	}
 	if config.Bootnodes, err = parseList("bootnodes", d.Bootnodes, ParseBootnode); err != nil {
@@ -154,6 +162,9 @@ func (c *Config) Encode() ([]byte, error) {
 			encoded.Keys = append(encoded.Keys, hex.EncodeToString(key))
 		}
 		content.SignerSets = append(content.SignerSets, encoded)
+	}
+	for _, seed := range c.Seeds {
+		content.Seeds = append(content.Seeds, seed.String())
 	}
 	for _, bootnode := range c.Bootnodes {
 		content.Bootnodes = append(content.Bootnodes, bootnode.String())

@@ -35,9 +35,12 @@ type Config struct {
 	SignerSets []commitment.SignerSet
 	// SignerURLs are the HTTP(S) endpoints that bridges ask for signatures.
 	SignerURLs []string
-	// Bootnodes are the first contacts of a new node or client.
+	// Seeds are a few stable nodes, through which a program with an old file finds the mesh.
+	Seeds []Seed
+	// Bootnodes are a snapshot of volunteers. They save a new client a round trip for as long as they are live.
 	Bootnodes []Bootnode
-	// EntryURLs are the HTTP(S) entry nodes for browsers.
+	// EntryURLs are the HTTP(S) entry nodes. They serve browsers and clients
+	// without UDP, and list live nodes if no seed answers.
 	EntryURLs []string
 	// BlockCountHint is a lower bound of the ledger's length.
 	BlockCountHint uint64

@@ -31,10 +31,14 @@ func ParseBootnode(text string) (Bootnode, error) {
 		return Bootnode{}, fmt.Errorf("bootnode address %.200q is not IP:PORT or [IPv6]:PORT", addressText)
 	}
 	ip := address.Addr().Unmap()
-	if address.Port() == 0 || ip.IsUnspecified() || ip.IsMulticast() || ip.Zone() != "" {
+	if address.Port() == 0 || !isUnicast(ip) {
 		return Bootnode{}, fmt.Errorf("bootnode address %.200q needs a unicast IP address without a zone and a nonzero port", addressText)
 	}
 	return Bootnode{PublicKey: key, Address: netip.AddrPortFrom(ip, address.Port())}, nil
+}
+
+func isUnicast(ip netip.Addr) bool {
+	return !ip.IsUnspecified() && !ip.IsMulticast() && ip.Zone() == ""
 }
 
 // String returns the text form.

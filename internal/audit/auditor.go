@@ -54,7 +54,7 @@ func New(_ context.Context, config *network.Config, options Options) (*Auditor, 
 		return nil, errors.Join(err, fetcher.Close())
 	}
 	return &Auditor{config, &remoteMesh{
-		Client: fetcher, Crawler: crawl.New(endpoint, config.Bootnodes),
+		Client: fetcher, Crawler: crawl.New(endpoint, config),
 		policy: config.Policy(), EndpointPinger: population.EndpointPinger{Endpoint: endpoint}, streams: transport.NewStreams(endpoint),
 	}}, nil
 }

@@ -52,7 +52,7 @@ func openRemoteMesh(config *network.Config, wrapSocket func(transport.Socket) tr
 		m.endpoints = append(m.endpoints, endpoint)
 		m.senders = append(m.senders, &replication.Sender{Streams: transport.NewStreams(endpoint), NetworkID: config.ID})
 	}
-	m.Crawler, m.Endpoint = crawl.New(m.endpoints[0], config.Bootnodes), m.endpoints[0]
+	m.Crawler, m.Endpoint = crawl.New(m.endpoints[0], config), m.endpoints[0]
 	return m, nil
 }
 

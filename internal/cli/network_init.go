@@ -50,14 +50,14 @@ for each signer: signer-0, signer-1 and so on.`,
 	var directory string
 	var signers signerFlags
 	config := &network.Config{SubnetLimits: network.GetDefaultSubnetLimits()}
-	applyChainConfig := addChainConfigFlag(command)
+	applyChainConfig, applySeeds := addChainConfigFlag(command), addSeedFlag(command)
 	addDirectoryFlag(command, &directory, "dir", ".", "directory of the new files")
 	flags := command.Flags()
 	flags.IntVar(&signers.count, "signers", defaultSignerCount, "create `N` signers, unless --signer-url or --signer-key gives their number")
 	flags.IntVar(&signers.threshold, "threshold", 0, "require `N` signatures on a checkpoint (default: more than two thirds of the signers, at most 8)")
 	flags.StringSliceVar(&signers.urls, "signer-url", nil, fmt.Sprintf("each signer's `URL`, in order (default: http://127.0.0.1:%d and the following ports)", firstDefaultSignerPort))
 	flags.StringSliceVar(&signers.keys, "signer-key", nil, "each signer's public `KEY` from 'nuvola signer init', in order")
-	flags.StringSliceVar(&config.EntryURLs, "entry-url", nil, "`URL` of an entry node for browsers")
+	flags.StringSliceVar(&config.EntryURLs, "entry-url", nil, "`URL` of an entry node for browsers and for clients without UDP")
 	flags.IntVar(&config.TargetCopies, "target-copies", 0, "maintain `N` copies of each block (default: 16, rising with the ledger's length)")
 	flags.IntVar(&config.SubnetLimits.PerAddress, "copies-per-address", config.SubnetLimits.PerAddress, "place at most `N` copies at one public IP address")
 	flags.IntVar(&config.SubnetLimits.PerSubnet, "copies-per-subnet", config.SubnetLimits.PerSubnet, "place at most `N` copies in one public /24 or IPv6 /48")
@@ -68,6 +68,9 @@ for each signer: signer-0, signer-1 and so on.`,
 			return usageError{err}
 		}
 		if err := applyChainConfig(&config.ChainConfig); err != nil {
+			return err
+		}
+		if err := applySeeds(config); err != nil {
 			return err
 		}
 		path, err := createNetwork(directory, config, signers)

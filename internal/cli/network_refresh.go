@@ -16,14 +16,20 @@ func newRefreshCommand(hooks *Hooks) *cobra.Command {
 		Use:   "refresh",
 		Short: "Update the network file's bootnodes and block count from a crawl",
 		Long: `Crawl the mesh, replace the network file's bootnodes with live nodes spread over the
-ID space, and record the ledger's length. Both save a new client round trips.`,
+ID space, and record the ledger's length. Both save a new client round trips.
+The seeds stay unless --seed-node is given. Each one that the crawl missed is reported.`,
 		Example: "  nuvola network refresh --network network.json",
 		Args:    cobra.NoArgs,
 	}
+	applySeeds := addSeedFlag(command)
 	bindBootnodeUpdate(command, func(config *network.Config, _ []string) error {
+		if err := applySeeds(config); err != nil {
+			return err
+		}
 		if err := refreshBootnodes(command.Context(), config, hooks); err != nil {
 			return err
 		}
+		warnAboutSeeds(command, config)
 		return refreshBlockCountHint(command, config, hooks)
 	})
 	return command

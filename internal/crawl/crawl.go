@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/bootstrap"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -26,7 +27,7 @@ import (
 // overdueCheckInterval is the resolution of hedgeDelay.
 const overdueCheckInterval = 50 * time.Millisecond
 
-// ErrUnreachable means that no bootnode and no previously listed node answered.
+// ErrUnreachable means that no bootnode, no seed and no previously listed node answered.
 var ErrUnreachable = errors.New("the mesh is unreachable")
 
 // Node is a node that answered, or that at least two peers list as live.
@@ -41,27 +42,35 @@ type askFunc func(context.Context, wire.Contact, *wire.FindNodes) (*wire.Nodes, 
 // Crawler lists the nodes of one mesh. It is not safe for concurrent use.
 type Crawler struct {
 	askForNodes askFunc
-	bootnodes   []network.Bootnode
+	// selectSeeds sets seeds before the first crawl, and after one that failed.
+	selectSeeds func(context.Context) []wire.Contact
+	seeds       []wire.Contact
 	previous    []Node
 }
 
 // New returns a crawler that sends its requests from endpoint.
-func New(endpoint *transport.Endpoint, bootnodes []network.Bootnode) *Crawler {
+func New(endpoint *transport.Endpoint, config *network.Config) *Crawler {
 	askForNodes := func(ctx context.Context, peer wire.Contact, request *wire.FindNodes) (*wire.Nodes, error) {
 		return routing.AskForNodes(ctx, endpoint, peer, request)
 	}
-	return &Crawler{askForNodes: askForNodes, bootnodes: bootnodes}
+	finder, bootnodes := bootstrap.NewFinder(config), routing.ConvertBootnodes(config.Bootnodes)
+	return &Crawler{askForNodes: askForNodes, selectSeeds: func(ctx context.Context) []wire.Contact {
+		return finder.SelectContacts(ctx, endpoint, [32]byte{}, bootnodes)
+	}}
 }
 
 // ListNodes returns the nodes in ascending order of position, one for each key.
-// It starts from the bootnodes and the previous result, so a refresh usually
+// It starts from the network file and the previous result, so a refresh usually
 // takes one round of requests. The caller must not modify the result.
 func (c *Crawler) ListNodes(ctx context.Context) ([]Node, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	state := newTraversal(rand.Uint64())
-	for _, bootnode := range c.bootnodes {
-		state.addSeed(wire.NewContact(bootnode.PublicKey, bootnode.Address))
+	if c.seeds == nil {
+		c.seeds = c.selectSeeds(ctx)
+	}
+	for _, seed := range c.seeds {
+		state.addSeed(seed)
 	}
 	for _, node := range c.previous {
 		state.addSeed(node.Contact)
@@ -87,12 +96,15 @@ func (c *Crawler) ListNodes(ctx context.Context) ([]Node, error) {
 			}
 		}
 	}
-	nodes := state.listNodes()
+	nodes, seedCount := state.listNodes(), len(c.seeds)
+	if len(nodes) == 0 {
+		c.seeds = nil
+	}
 	if failure := localFailure.Load(); len(nodes) == 0 && failure != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, *failure)
 	}
 	if len(nodes) == 0 {
-		return nil, fmt.Errorf("%w: none of the %d bootnodes answered", ErrUnreachable, len(c.bootnodes))
+		return nil, fmt.Errorf("%w: none of the %d bootnodes and seeds answered", ErrUnreachable, seedCount)
 	}
 	c.previous = nodes
 	return nodes, nil

@@ -20,7 +20,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
-	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const bootnodeCount = 8
@@ -48,12 +47,13 @@ func (m *simulatedMesh) isDead(peer wire.Contact) bool {
 }
 
 func (m *simulatedMesh) newCrawler() *Crawler {
-	crawler := &Crawler{askForNodes: m.askForNodes}
+	var seeds []wire.Contact
+	crawler := &Crawler{askForNodes: m.askForNodes, selectSeeds: func(context.Context) []wire.Contact { return seeds }}
 	for index := range m.nodeCount {
 		contact := newTestContact(uint64(index))
 		m.contacts = append(m.contacts, contact)
 		if index < bootnodeCount {
-			crawler.bootnodes = append(crawler.bootnodes, network.Bootnode{PublicKey: contact.PublicKey, Address: contact.Address})
+			seeds = append(seeds, contact)
 		}
 	}
 	routing.SortByDistance(m.contacts, 0)

@@ -19,6 +19,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
+// The first seedCount bootnodes of a devnet are its seeds too. They have no names, so they are listed by address.
+const seedCount = 8
+
 // group is a devnet or fleet whose files exist and which is about to start.
 type group struct {
 	*settings
@@ -186,6 +189,9 @@ func (g *group) createNetworkFile() (err error) {
 		if g.network.ChainConfig, err = json.Marshal(g.sourceChainConfig); err != nil {
 			return err
 		}
+	}
+	for _, bootnode := range g.network.Bootnodes[:min(seedCount, len(g.network.Bootnodes))] {
+		g.network.Seeds = append(g.network.Seeds, bootnode.ConvertToSeed())
 	}
 	for index := range min(entryNodeCount, g.Options.NodeCount) {
 		g.network.EntryURLs = append(g.network.EntryURLs, formatURL(g.Addresses.getAddress(firstEntrySlot+index)))

@@ -29,6 +29,8 @@ var (
 type Directory interface {
 	lookup.Directory
 	ReportAnswer(contact wire.Contact)
+	// ReportReferral reports the contacts in a valid reply. It must not retain them.
+	ReportReferral(contacts []wire.Contact)
 	ReportSilence(contact wire.Contact)
 	// Ban reports a peer that sent forged data.
 	Ban(contact wire.Contact)
@@ -62,6 +64,8 @@ type Request struct {
 	Anchor content.Anchor
 	// Seeds are asked before the directory's contacts.
 	Seeds []wire.Contact
+	// LateSeeds, if set, delivers further contacts while the fetch runs.
+	LateSeeds <-chan []wire.Contact
 	// Purpose selects how many peers are raced, and the priority at the holders and on the downlink.
 	Purpose wire.Purpose
 	// MaxRounds limits how often all known candidates are asked. With 0, the
@@ -87,7 +91,7 @@ func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, reque
 		request.PayloadBytes = new(atomic.Uint64)
 	}
 	if request.Key.Reference.IsLatest() {
-		return f.fetchLatest(ctx, endpoint, request)
+		return f.FetchLatest(f.BindEndpoint(ctx, endpoint), request)
 	}
 	f.runningCount.Add(1)
 	defer f.runningCount.Add(-1)

@@ -167,3 +167,5 @@ func (f *fixture) requireBans(bannedCount int) {
 	}
 	testmesh.RequireEqual(f.t, "rejected count", f.fetcher.RejectedCount.Load(), uint64(bannedCount))
 }
+
+func (*fixture) ReportReferral([]wire.Contact) {}

@@ -69,6 +69,8 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		}
 		select {
 		case <-o.download.wake:
+		case contacts := <-o.request.LateSeeds:
+			o.stepLookup(lookup.SeedsFound{Contacts: contacts})
 		case <-timer.C:
 		case <-ctx.Done():
 			o.abortFetch(ctx.Err())
@@ -181,11 +183,13 @@ func (o *operation) handleReply(received *exchange) {
 		o.stepLookup(lookup.Discarded{Query: received.query})
 		return
 	}
+	contacts := routing.FilterReferrals(peer, reply.Contacts)
 	o.fetcher.Directory.ReportAnswer(peer)
+	o.fetcher.Directory.ReportReferral(contacts)
 	o.fetcher.engine.applyEvent(transfer.ReplyReceived(received.timing))
 	o.stepLookup(lookup.Answered{
 		Query: received.query, RoundTrip: received.timing.RoundTrip, Availability: reply.Availability,
-		Contacts: routing.FilterReferrals(peer, reply.Contacts), ReferralKind: reply.ReferralKind,
+		Contacts: contacts, ReferralKind: reply.ReferralKind,
 		Evidence: received.evidence, IsComplete: received.evidence.IsComplete(), Position: received.evidence.ID().Position(), IsOutsideAnchor: isOutsideAnchor,
 	})
 }

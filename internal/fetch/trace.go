@@ -1,9 +1,11 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -31,14 +33,17 @@ type TraceEvent struct {
 	Elapsed time.Duration
 	NodeID  content.ID
 	Address netip.AddrPort
-	Step    Step
+	// EntryURL replaces NodeID and Address for an answer over HTTPS. Elapsed then counts from the start of that route.
+	EntryURL string
+	Step     Step
 	// Err is the verification failure of StepRejected.
 	Err error
 }
 
 // String formats the event as one line.
 func (e TraceEvent) String() string {
-	line := fmt.Sprintf("%8.1f ms  %x  %-21v  %s", e.Elapsed.Seconds()*1000, e.NodeID[:8], e.Address, e.Step)
+	peer := cmp.Or(e.EntryURL, fmt.Sprintf("%x  %v", e.NodeID[:8], e.Address))
+	line := fmt.Sprintf("%8.1f ms  %-39s  %s", e.Elapsed.Seconds()*1000, peer, e.Step)
 	if e.Err != nil {
 		line += fmt.Sprintf(": %q", e.Err)
 	}
@@ -47,9 +52,14 @@ func (e TraceEvent) String() string {
 
 type traceKey struct{}
 
-// WithTrace returns a context whose fetches call observe for each step, on the fetching goroutine.
+// WithTrace returns a context whose fetches call observe for each step, one call at a time.
 func WithTrace(ctx context.Context, observe func(TraceEvent)) context.Context {
-	return context.WithValue(ctx, traceKey{}, observe)
+	var mutex sync.Mutex
+	return context.WithValue(ctx, traceKey{}, func(event TraceEvent) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		observe(event)
+	})
 }
 
 // reporter tells the tracer and the directory what the peers of one fetch did.

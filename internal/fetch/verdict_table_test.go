@@ -146,7 +146,7 @@ func TestVerdictTable(t *testing.T) {
 				return start.Add(time.Duration(test.ClockOffsetMs)*time.Millisecond + time.Since(start).Truncate(3*time.Second))
 			}
 			if test.HasCheckpoint {
-				_, err := f.fetcher.FetchCheckpoint(t.Context(), mesh.Requester.Endpoint, 0)
+				_, err := f.fetcher.FetchCheckpoint(f.fetcher.BindEndpoint(t.Context(), mesh.Requester.Endpoint), 0)
 				testmesh.RequireNoError(t, err)
 			}
 			f.requireVerdict(test)

@@ -34,6 +34,7 @@ const (
 // Peer is a node that accepts WebTransport sessions.
 type Peer struct {
 	NodeID            content.ID     `json:"node_id"`
+	PublicKey         ledger.Hash    `json:"public_key"`
 	Address           netip.AddrPort `json:"address"`
 	CertificateHashes []ledger.Hash  `json:"certificate_hashes"`
 	// RoundTripMilliseconds is measured by the node that lists the peer.
@@ -85,7 +86,7 @@ func (s *Survey) renewPeers(ctx context.Context) {
 	defer cancel()
 	startTime := time.Now()
 	peers := queryContacts(s.Table.SamplePeers(0, 0, sampledPeerCount, time.Now()), func(contact wire.Contact) Peer {
-		peer, pong := Peer{NodeID: contact.ID(), Address: contact.Address}, new(wire.Pong)
+		peer, pong := Peer{NodeID: contact.ID(), PublicKey: contact.PublicKey, Address: contact.Address}, new(wire.Pong)
 		if s.Endpoint.Exchange(ctx, contact, new(wire.Ping), pong) == nil {
 			peer.RoundTripMilliseconds = time.Since(startTime).Milliseconds()
 			for _, hash := range pong.CertificateHashes[:min(2, len(pong.CertificateHashes))] {

@@ -8,14 +8,24 @@ package gatewayclient
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"time"
 )
 
 const (
 	// MaxControlSize bounds a response without a payload: a header, a checkpoint or a list of nodes.
 	MaxControlSize = 64 << 10
+
+	// idleConnectionTimeout exceeds the mean time between a wallet's fetches, and is below the timeouts of carrier NATs.
+	idleConnectionTimeout = 90 * time.Second
+	// connectTimeout ends a handshake that outlives its request.
+	connectTimeout = 10 * time.Second
+	// maxIdleConnections per entry node serve the pipeline of a range.
+	maxIdleConnections = 16
 
 	replyContentType = "application/vnd.nuvola.reply"
 	listContentType  = "application/json"
@@ -57,6 +67,21 @@ type progressWriter func(byteCount int)
 func (w progressWriter) Write(data []byte) (int, error) {
 	w(len(data))
 	return len(data), nil
+}
+
+// NewHTTPClient returns a client that sends nothing while idle. It uses HTTP/1.1,
+// where a canceled request closes its connection, so one that a change of the
+// device's address has broken is not used twice.
+func NewHTTPClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		Proxy:                  http.ProxyFromEnvironment,
+		DialContext:            (&net.Dialer{Timeout: connectTimeout, KeepAlive: -1}).DialContext,
+		TLSClientConfig:        &tls.Config{ClientSessionCache: tls.NewLRUClientSessionCache(0)},
+		TLSHandshakeTimeout:    connectTimeout,
+		IdleConnTimeout:        idleConnectionTimeout,
+		MaxIdleConnsPerHost:    maxIdleConnections,
+		MaxResponseHeaderBytes: MaxControlSize,
+	}}
 }
 
 type httpConnection struct {

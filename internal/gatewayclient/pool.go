@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -41,6 +42,9 @@ type Peer struct {
 
 // Pool holds the entry nodes and sessions of one client.
 type Pool struct {
+	// ReceivedBytes counts the bodies of all responses.
+	ReceivedBytes atomic.Uint64
+
 	mutex       sync.Mutex
 	peers       []*Peer
 	bannedUntil map[string]time.Time
@@ -89,6 +93,19 @@ func (p *Pool) RankPeers() []*Peer {
 		return cmp.Or(cmp.Compare(max(a.demotedUntil.Sub(now), 0), max(b.demotedUntil.Sub(now), 0)), a.tier-b.tier, a.activeCount-b.activeCount)
 	})
 	return ranked
+}
+
+// CountPeers returns the number of entry nodes and sessions, banned ones included.
+func (p *Pool) CountPeers() (count int) {
+	p.update(func() { count = len(p.peers) })
+	return count
+}
+
+// IsUnreachable reports whether the latest request to every peer has failed, and none is in progress.
+func (p *Pool) IsUnreachable() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !slices.ContainsFunc(p.peers, func(peer *Peer) bool { return peer.failureCount == 0 || peer.activeCount > 0 })
 }
 
 // GetFailureCount returns the number of consecutive failures of peer.

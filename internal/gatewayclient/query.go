@@ -37,6 +37,17 @@ type Query struct {
 	Accept func(url string, response Response) (isFinal bool, err error)
 	// OnStep, if set, is called before each decision about whom to ask.
 	OnStep func()
+	// ReceivedSize, if set, counts the bytes of the responses as they arrive.
+	ReceivedSize *atomic.Int64
+}
+
+// NewPieceQuery returns the query for key, without Accept.
+func NewPieceQuery(key content.Key) Query {
+	query := Query{Path: fmt.Sprintf("/v1/%v/%v", key.Kind, key.Reference), SizeLimit: MaxControlSize}
+	if key.Kind != content.KindHeader {
+		query.SizeLimit += content.MaxPayloadSize
+	}
+	return query
 }
 
 type attempt struct {
@@ -165,6 +176,10 @@ func (o *operation) runAttempt(ctx context.Context, a *attempt) {
 			a.firstByteLatency = time.Since(a.startedAt)
 		}
 		a.recentBytes.Add(int64(byteCount))
+		o.pool.ReceivedBytes.Add(uint64(byteCount))
+		if o.ReceivedSize != nil {
+			o.ReceivedSize.Add(int64(byteCount))
+		}
 	}})
 	o.pool.update(func() { a.peer.activeCount-- })
 	select {

@@ -87,6 +87,8 @@ type Lookup struct {
 	question content.Key
 	// resolution is the first evidence of the block's number and hash.
 	resolution *content.Evidence
+	// foundSeeds are the contacts of all SeedsFound events.
+	foundSeeds []wire.Contact
 
 	search      *search
 	round       int
@@ -120,6 +122,8 @@ func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline ti
 	case Discarded:
 		event.Query.isAnswered = true
 		l.search.markAnswered(event.Query.peer)
+	case SeedsFound:
+		l.addFoundSeeds(now, event.Contacts)
 	case DemandChanged:
 		if !l.needsHolder() {
 			l.search.nextWaveTime = now
@@ -170,6 +174,7 @@ func (l *Lookup) advance(now time.Time) (deadline time.Time, err error) {
 func (l *Lookup) startRound() {
 	l.search = newSearch(l.config.Purpose, l.question.Kind)
 	l.search.addPath(slices.Concat(l.config.Seeds, l.selectSeeds()))
+	l.search.addPath(l.foundSeeds)
 }
 
 func (l *Lookup) advanceSearch(now time.Time) error {
@@ -184,7 +189,7 @@ func (l *Lookup) advanceSearch(now time.Time) error {
 		return nil
 	}
 	l.search.isOverloadFalse = l.falseHolderCount >= minFalseHolderCount
-	if wave := l.search.takeWave(now, l.config.Memory.getHedgeDelay()); len(wave) > 0 {
+	if wave := l.search.takeWave(now, l.config.Memory.GetHedgeDelay()); len(wave) > 0 {
 		l.askPeers(now, wave)
 		return nil
 	}
@@ -215,7 +220,7 @@ func (l *Lookup) checkRoundEnd(now time.Time) error {
 
 // recruitHolders asks one more wave. The pause after it lets new holders take effect, and grows in case there are none.
 func (l *Lookup) recruitHolders(now time.Time) {
-	hedgeDelay := l.config.Memory.getHedgeDelay()
+	hedgeDelay := l.config.Memory.GetHedgeDelay()
 	l.recruitCount++
 	l.recruitTime = now.Add(hedgeDelay * time.Duration(1+l.recruitCount*l.recruitCount))
 	if !l.search.hasUnasked() {

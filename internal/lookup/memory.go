@@ -124,8 +124,8 @@ func (m *Memory) isNear(peer wire.Contact) bool {
 	return isKnown && roundTrip <= m.nearRoundTrip+routing.NearMargin
 }
 
-// getHedgeDelay returns how long a wave may stay unanswered before the next is sent.
-func (m *Memory) getHedgeDelay() time.Duration {
+// GetHedgeDelay returns how long a wave may stay unanswered before the next is sent.
+func (m *Memory) GetHedgeDelay() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return computeReplyTimeout(cmp.Or(m.roundTrip, initialRoundTrip))

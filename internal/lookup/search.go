@@ -106,8 +106,10 @@ func newSearch(purpose wire.Purpose, kind content.Kind) *search {
 }
 
 // addPath adds seeds, best first, to be asked in later waves.
-func (s *search) addPath(seeds []wire.Contact) {
-	s.fillPath(&path{class: classRoute}, seeds)
+func (s *search) addPath(seeds []wire.Contact) *path {
+	added := &path{class: classRoute}
+	s.fillPath(added, seeds)
+	return added
 }
 
 // retarget turns the search from a tile to the block that resolver has found in

@@ -44,6 +44,8 @@ type verdict struct {
 	start time.Time
 	// witnesses are the first peers that showed a valid checkpoint.
 	witnesses []uint64
+	// waivedWitnessCount lowers minWitnessCount.
+	waivedWitnessCount int
 	// hasAskedAll is true once a whole round is over. The fastest peers may all
 	// replay an old checkpoint, so only then is one that is not fresh believed.
 	hasAskedAll     bool
@@ -58,7 +60,7 @@ func (v *verdict) addWitness(peer wire.Contact) {
 }
 
 func (v *verdict) hasWitnesses() bool {
-	return len(v.witnesses) >= minWitnessCount
+	return len(v.witnesses)+v.waivedWitnessCount >= minWitnessCount
 }
 
 // isRecent reports whether every node can resolve the block's number itself.

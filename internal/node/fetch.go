@@ -36,6 +36,8 @@ func (d tableDirectory) SampleContacts(count int) []wire.Contact {
 // ReportAnswer does nothing, because only a probe admits a peer.
 func (tableDirectory) ReportAnswer(wire.Contact) {}
 
+func (tableDirectory) ReportReferral([]wire.Contact) {}
+
 func (d tableDirectory) ReportSilence(contact wire.Contact) {
 	if peer, isKnown := d.table.GetPeer(contact); isKnown && peer.DownSince.IsZero() {
 		d.prober.Schedule(peer.Contact)

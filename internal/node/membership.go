@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/bootstrap"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -24,12 +26,15 @@ const (
 // joinMesh finds the node's neighbors and adopts their newest checkpoint. It
 // returns false if ctx ended first.
 func (n *node) joinMesh(ctx context.Context) bool {
-	discovery := &routing.Discovery{Prober: n.prober, Seeds: routing.ConvertBootnodes(n.config.Network.Bootnodes)}
+	known, finder := routing.ConvertBootnodes(n.config.Network.Bootnodes), bootstrap.NewFinder(n.config.Network)
 	for _, peer := range n.loadPeers() {
-		discovery.Seeds = append(discovery.Seeds, peer.Contact)
+		known = append(known, peer.Contact)
 		n.table.RestorePeer(peer.Contact, time.Unix(int64(peer.FirstSeen), 0), time.Now())
 		n.prober.ScheduleRoutine(peer.Contact)
 	}
+	discovery := &routing.Discovery{Prober: n.prober, SelectSeeds: func(ctx context.Context) []wire.Contact {
+		return finder.SelectContacts(ctx, n.endpoint, n.self.PublicKey, known)
+	}}
 	discovery.FindNeighbors(ctx)
 	n.tasks.Go(func() { discovery.Run(n.ctx) })
 	for !n.syncer.CatchUp(ctx) {

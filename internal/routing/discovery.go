@@ -38,13 +38,18 @@ type Discovery struct {
 	Prober *Prober
 	// Seeds are the bootnodes and the peers of the previous run.
 	Seeds []wire.Contact
+	// SelectSeeds, if set, replaces Seeds before the first lookup, and whenever the table has no usable peer.
+	SelectSeeds func(context.Context) []wire.Contact
 }
 
 // FindNeighbors looks up the node's own position and probes the nodes around it.
 func (d *Discovery) FindNeighbors(ctx context.Context) {
 	table := d.Prober.table
-	seeds := slices.Concat(table.FindClosest(table.self, seedCount, time.Now()), d.Seeds)
 	isJoining := table.CountUsable(time.Now()) == 0
+	if d.SelectSeeds != nil && (isJoining || d.Seeds == nil) {
+		d.Seeds = d.SelectSeeds(ctx)
+	}
+	seeds := slices.Concat(table.FindClosest(table.self, seedCount, time.Now()), d.Seeds)
 	// The node may be referred to itself, and its own answer must not count.
 	contacts := d.probeLookupResult(ctx, seeds, &wire.FindNodes{Target: table.self, Count: wire.MaxNodeCount}, NeighborhoodAnswerCount+1)
 	if !isJoining { // A survey needs the depth.

@@ -155,6 +155,7 @@ func TestContactCacheIsBoundedAndPenaltiesExpire(t *testing.T) {
 		if learnedCount := len(contacts.ListLearned()); learnedCount != ContactsPerPrefix<<CachePrefixBits || len(contacts.banned) > maxAvoidedCount {
 			t.Fatalf("the cache has %d learned and %d banned contacts", learnedCount, len(contacts.banned))
 		}
+		contacts.ReportAnswer(bootnode)
 		contacts.ReportSilence(bootnode)
 		contacts.Ban(bootnode)
 		for start := time.Now(); time.Since(start) <= banDuration; time.Sleep(time.Minute) {

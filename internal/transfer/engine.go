@@ -56,6 +56,8 @@ func (e *Engine) applyEvent(now time.Time, event Event) *Download {
 	switch event := event.(type) {
 	case ReplyReceived:
 		e.downlink.observeReply(now, Timing(event))
+	case RateRestored:
+		e.downlink.restoreRate(event)
 	case HolderFound:
 		e.addHolder(now, event)
 		return event.Download

@@ -75,7 +75,7 @@ func openRecoveringSocket(address netip.AddrPort, wrap func(Socket) Socket) (*re
 		if address != (netip.AddrPort{}) {
 			address = netip.AddrPortFrom(address.Addr(), socket.LocalAddress().Port())
 		}
-		return applyWrapper(socket, wrap), nil
+		return applyWrapper(nat64Socket{socket}, wrap), nil
 	}}
 	var err error
 	if s.current, err = s.openSocket(); err != nil {

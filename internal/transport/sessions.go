@@ -81,8 +81,9 @@ func (s *Sessions) getSession(nodeKey [32]byte, networkID ledger.Hash) (*session
 	return created, nil
 }
 
+// setToken drops the monotonic reading of receivedAt, because that clock stops during a suspension.
 func (s *Sessions) setToken(nodeKey [32]byte, addressToken token, receivedAt time.Time) {
-	s.accessState(nodeKey, func(state *responderState) { state.token, state.tokenTime = addressToken, receivedAt })
+	s.accessState(nodeKey, func(state *responderState) { state.token, state.tokenTime = addressToken, receivedAt.UTC() })
 }
 
 // ExportTokens returns the tokens that have not expired. Session keys are never

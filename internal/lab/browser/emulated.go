@@ -43,10 +43,8 @@ func NewEmulatedPage(config *network.Config, httpClient *http.Client, socket tra
 
 // Fetch returns one verified piece, by number or hash.
 func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (piece *content.Piece, err error) {
-	query := gatewayclient.Query{Path: fmt.Sprintf("/v1/%v/%v", kind, reference), SizeLimit: gatewayclient.MaxControlSize, OnStep: p.sessions.openMissing}
-	if kind != content.KindHeader {
-		query.SizeLimit += content.MaxPayloadSize
-	}
+	query := gatewayclient.NewPieceQuery(content.Key{Kind: kind, Reference: reference})
+	query.OnStep = p.sessions.openMissing
 	witnesses := map[string]bool{}
 	query.Accept = func(url string, response gatewayclient.Response) (isFinal bool, err error) {
 		if piece, err = p.verifyResponse(content.Key{Kind: kind, Reference: reference}, response); err != nil {

@@ -123,7 +123,7 @@ func (f *Factory) prepareDevice(value int64) (*network.Config, *device, error) {
 }
 
 func (f *Factory) newWallet(config *network.Config, d *device) (*Wallet, error) {
-	options := client.Options{WrapSocket: d.wrapSocket}
+	options := client.Options{WrapSocket: d.wrapSocket, HTTPClient: d.httpClient, Resolver: d}
 	if d.clockOffset != 0 {
 		options.Now = func() time.Time { return time.Now().Add(d.clockOffset) }
 	}

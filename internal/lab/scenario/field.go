@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/churn"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -136,12 +137,15 @@ func (h *Harness) ageNetworkFile(ctx context.Context, seeds []*Process) error {
 		address = address.Next()
 		config.Bootnodes[index] = network.Bootnode{PublicKey: [32]byte(publicKey), Address: netip.AddrPortFrom(address, first.Port())}
 	}
+	config.Seeds = nil
 	for _, seed := range seeds {
 		identity, err := fetchIdentity(ctx, seed)
 		if err != nil {
 			return err
 		}
-		config.Bootnodes = slices.Insert(config.Bootnodes, h.random.IntN(len(config.Bootnodes)), identity)
+		named := identity.ConvertToSeed()
+		named.Host += replay.SeedDomain
+		config.Seeds = append(config.Seeds, named)
 	}
 	return config.Save(h.getPath(agedNetworkFileName))
 }

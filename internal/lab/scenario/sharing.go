@@ -168,7 +168,7 @@ func (h *Harness) saturateNode(ctx context.Context, target network.Bootnode, ver
 	if err != nil {
 		return err
 	}
-	config.Bootnodes, config.EntryURLs = []network.Bootnode{target}, nil
+	config.Bootnodes, config.Seeds, config.EntryURLs = []network.Bootnode{target}, nil, nil
 	var others []netip.AddrPort
 	for _, other := range h.selectProcesses(func(p *Process) bool { return p.Address != target.Address.String() }) {
 		others = append(others, netip.MustParseAddrPort(other.Address))

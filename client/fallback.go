@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// retryInterval is how often a client that prefers HTTPS races UDP from the
+	// start of a fetch, and how often any client asks an entry node for contacts.
+	retryInterval = time.Minute
+	// maxBulkFetchCount is half of the concurrent requests that a gateway admits from one host.
+	maxBulkFetchCount = 16
+)
+
+// fallback is the state of a client's HTTPS route.
+type fallback struct {
+	// entries is nil if the network has no entry nodes.
+	entries *gatewayclient.Pool
+	// ownHTTPClient is nil if the caller has supplied one.
+	ownHTTPClient *http.Client
+	bulkFetches   *semaphore.Weighted
+	// isPreferred is true while UDP appears to be blocked.
+	isPreferred           atomic.Bool
+	udpRetries, peerQuery intervalGate
+}
+
+// intervalGate opens once per retryInterval of the wall clock, which advances during a suspension.
+type intervalGate struct {
+	lastUnixTime atomic.Int64
+}
+
+func (g *intervalGate) claimTurn() bool {
+	last := g.lastUnixTime.Load()
+	return time.Since(time.Unix(last, 0)).Abs() >= retryInterval && g.lastUnixTime.CompareAndSwap(last, time.Now().Unix())
+}
+
+func (f *fallback) initialize(entryURLs []string, httpClient *http.Client) {
+	if len(entryURLs) == 0 {
+		return
+	}
+	if httpClient == nil {
+		httpClient = gatewayclient.NewHTTPClient()
+		f.ownHTTPClient = httpClient
+	}
+	f.entries, f.bulkFetches = gatewayclient.NewPool(entryURLs, httpClient), semaphore.NewWeighted(maxBulkFetchCount)
+}
+
+func (f *fallback) countReceivedBytes() uint64 {
+	if f.entries == nil {
+		return 0
+	}
+	return f.entries.ReceivedBytes.Load()
+}
+
+// completePeerQuery lets the next fetch try the new contacts, or else ask again.
+func (f *fallback) completePeerQuery(hasContacts bool) {
+	if hasContacts {
+		f.udpRetries.lastUnixTime.Store(0)
+	} else {
+		f.peerQuery.lastUnixTime.Store(0)
+	}
+}
+
+func (f *fallback) closeConnections() {
+	if f.ownHTTPClient != nil {
+		f.ownHTTPClient.CloseIdleConnections()
+	}
+}
+
+func (c *Client) fetchOverHTTPS(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
+	if request.Purpose == wire.PurposeBulk {
+		if err := c.fallback.bulkFetches.Acquire(ctx, 1); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		defer c.fallback.bulkFetches.Release(1)
+	}
+	return c.fetcher.FetchFromEntries(ctx, c.fallback.entries, request)
+}

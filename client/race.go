@@ -1,0 +1,218 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+const (
+	// minFallbackDelay is the silence after which a fetch also tries the seeds and
+	// its other route. It covers two waves of requests, and is near the 250 ms of RFC 8305.
+	minFallbackDelay = 300 * time.Millisecond
+	// stallDelay replaces it once the route has worked. It exceeds the longest pause of a lookup.
+	stallDelay = 2500 * time.Millisecond
+	// A timer that is late by suspensionDelay shows that the process was suspended.
+	suspensionDelay = 2 * time.Second
+	// maxOutcomeCount is one unread outcome for each route, and one of an attempt that ended as it was abandoned.
+	maxOutcomeCount = 3
+)
+
+// route is one way to the mesh, UDP or HTTPS, during one fetch.
+type route struct {
+	// fetchPiece is nil if the route cannot serve the request.
+	fetchPiece func(context.Context, fetch.Request) (*fetch.Result, error)
+	// countReceived covers all fetches of the client, so a lack of answers to one does not discredit the route.
+	countReceived func() uint64
+
+	// cancel is nil unless the route is running.
+	cancel        context.CancelFunc
+	receivedCount uint64
+	// lastReceipt is zero until something has arrived.
+	lastReceipt time.Time
+	// err is set once the route has failed.
+	err error
+}
+
+func (r *route) observeReceipts(now time.Time) {
+	if count := r.countReceived(); count != r.receivedCount {
+		r.receivedCount, r.lastReceipt = count, now
+	}
+}
+
+func (r *route) isLive(now time.Time) bool {
+	return r.err == nil && now.Sub(r.lastReceipt) < stallDelay
+}
+
+type outcome struct {
+	route  *route
+	result *fetch.Result
+	err    error
+}
+
+// race is one fetch. It starts on the route that worked last, and adds the other one while that is silent.
+type race struct {
+	client     *Client
+	request    fetch.Request
+	udp, https route
+	outcomes   chan outcome
+	tasks      sync.WaitGroup
+
+	foundSeeds                        chan []wire.Contact
+	hasResolvedSeeds, hasAskedEntries bool
+	wasSuspended                      bool
+}
+
+// fetchOnAnyRoute repeats a fetch whose time ran out while the process was suspended.
+func (c *Client) fetchOnAnyRoute(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
+	for {
+		// The channel holds both addresses of each seed, and an entry node's list.
+		r := &race{client: c, request: request, outcomes: make(chan outcome, maxOutcomeCount), foundSeeds: make(chan []wire.Contact, 2*len(c.finder.Seeds)+1)}
+		r.request.LateSeeds = r.foundSeeds
+		r.udp = route{fetchPiece: c.fetchOverUDP, countReceived: c.socket.counters.ReceivedBytes.Load}
+		r.https = route{countReceived: c.fallback.countReceivedBytes}
+		if c.finder.Entries != nil && request.Key.Kind != content.KindTile {
+			r.https.fetchPiece = c.fetchOverHTTPS
+		}
+		result, err := r.run(ctx)
+		if !r.wasSuspended || !isRouteFailure(err) || ctx.Err() != nil {
+			return result, err
+		}
+	}
+}
+
+// isRouteFailure reports whether another route could succeed after err.
+func isRouteFailure(err error) bool {
+	return errors.Is(err, ErrLocalNetwork) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
+}
+
+func (r *race) run(ctx context.Context) (*fetch.Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer r.tasks.Wait() // No trace event may follow the fetch.
+	defer cancel()
+	r.startPreferredRoutes(ctx)
+	checkInterval := max(minFallbackDelay, 2*r.client.fetcher.GetHedgeDelay())
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for now := time.Now(); !r.hasFailed(now); r.adjustRoutes(ctx, now) {
+		var ended outcome
+		select {
+		case ended = <-r.outcomes:
+		case <-ticker.C:
+		}
+		// The wall clock, unlike the monotonic one, advances while a device sleeps.
+		r.wasSuspended = r.wasSuspended || time.Since(now.Round(0)) > checkInterval+suspensionDelay
+		now = time.Now()
+		r.udp.observeReceipts(now)
+		r.https.observeReceipts(now)
+		if ended.route != nil && !isRouteFailure(ended.err) {
+			r.client.fallback.isPreferred.Store(ended.route == &r.https && !r.udp.isLive(now))
+			return ended.result, ended.err
+		} else if ended.route != nil {
+			ended.route.cancel, ended.route.err = nil, ended.err
+		}
+	}
+	return nil, r.explainFailure()
+}
+
+func (r *race) startPreferredRoutes(ctx context.Context) {
+	r.udp.receivedCount, r.https.receivedCount = r.udp.countReceived(), r.https.countReceived()
+	if r.client.fallback.isPreferred.Load() {
+		r.startRoute(ctx, &r.https)
+	}
+	if r.https.cancel != nil && !r.client.fallback.udpRetries.claimTurn() {
+		r.https.lastReceipt = time.Now() // UDP has failed recently, so it waits for stallDelay.
+	} else if r.startRoute(ctx, &r.udp); r.client.contacts.NeedsSeeds() {
+		r.resolveSeeds(ctx)
+	}
+}
+
+// startRoute does nothing if the route is running, has failed or does not apply.
+func (r *race) startRoute(ctx context.Context, started *route) {
+	if started.fetchPiece == nil || started.cancel != nil || started.err != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	abandoned := make(chan struct{})
+	started.cancel = func() {
+		close(abandoned)
+		cancel()
+	}
+	r.tasks.Go(func() {
+		defer cancel()
+		result, err := started.fetchPiece(ctx, r.request)
+		select {
+		case <-abandoned:
+		default:
+			r.outcomes <- outcome{started, result, err}
+		}
+	})
+}
+
+func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
+	switch {
+	case r.hasFailed(now):
+	case r.udp.isLive(now):
+		// Entry nodes are few, so a slow first answer over UDP must not cost them a transfer.
+		if r.startRoute(ctx, &r.udp); r.https.cancel != nil && !r.https.isLive(now) {
+			r.https.cancel()
+			r.https.cancel = nil
+		}
+		if r.client.contacts.NeedsSeeds() {
+			r.resolveSeeds(ctx)
+		}
+	case r.https.cancel == nil || !r.https.isLive(now):
+		r.startRoute(ctx, &r.https)
+		r.startRoute(ctx, &r.udp)
+		r.resolveSeeds(ctx)
+		r.askEntryNodes()
+	}
+}
+
+// hasFailed reports whether a route has failed and the other is not worth waiting for.
+func (r *race) hasFailed(now time.Time) bool {
+	switch {
+	case errors.Is(r.udp.err, ErrLocalNetwork):
+		return r.https.fetchPiece == nil || r.https.err != nil || r.https.cancel != nil && r.client.finder.Entries.IsUnreachable()
+	case r.udp.err != nil:
+		return r.https.cancel == nil || !r.https.isLive(now)
+	default:
+		return r.https.err != nil && (r.udp.cancel == nil || !r.udp.isLive(now))
+	}
+}
+
+func (r *race) explainFailure() error {
+	if r.udp.err != nil && r.https.err != nil {
+		return fmt.Errorf("%w; over HTTPS: %w", r.udp.err, r.https.err)
+	}
+	return errors.Join(r.udp.err, r.https.err)
+}
+
+// resolveSeeds skips the pieces of a range, which follow a fetch of the checkpoint and are thousands.
+func (r *race) resolveSeeds(ctx context.Context) {
+	if !r.hasResolvedSeeds && r.request.Purpose != wire.PurposeBulk {
+		r.hasResolvedSeeds = true
+		go r.client.finder.ResolveSeeds(ctx, func(seed wire.Contact) { r.foundSeeds <- []wire.Contact{seed} })
+	}
+}
+
+// askEntryNodes outlives the fetch, so that the next one can use UDP even if HTTPS wins this one.
+func (r *race) askEntryNodes() {
+	c := r.client
+	if r.hasAskedEntries || c.finder.Entries == nil || !c.fallback.peerQuery.claimTurn() {
+		return
+	}
+	r.hasAskedEntries = true
+	go func() {
+		contacts := c.finder.AskEntryNodes(c.socket.lifetime)
+		c.contacts.ReportReferral(contacts)
+		c.fallback.completePeerQuery(len(contacts) > 0)
+		r.foundSeeds <- contacts
+	}()
+}

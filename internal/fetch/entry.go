@@ -1,0 +1,98 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
+	"github.com/nuvola-mesh/nuvola/internal/lookup"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+)
+
+var statusClaims = map[int]lookup.Claim{http.StatusAccepted: lookup.ClaimNotYetAvailable, http.StatusNotFound: lookup.ClaimNotFound}
+
+// entryOperation is one fetch through entry nodes.
+type entryOperation struct {
+	*reporter
+	request Request
+	relay   *lookup.Relay
+
+	// Either of result and err ends the fetch.
+	result *Result
+	err    error
+}
+
+// FetchFromEntries is like Fetch, over the HTTP gateways of entries. The key must
+// name a block by number or hash, or be the checkpoint's.
+func (f *Fetcher) FetchFromEntries(ctx context.Context, entries *gatewayclient.Pool, request Request) (*Result, error) {
+	if request.Anchor == nil {
+		request.Anchor = f.Anchor
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	o := &entryOperation{reporter: newReporter(ctx, f), request: request, relay: lookup.NewRelay(request.Key, entries.CountPeers(), &f.Memory, f.Now)}
+	query := gatewayclient.NewPieceQuery(request.Key)
+	if request.Key == lookup.CheckpointKey {
+		query.Path = "/v1/checkpoint"
+	}
+	query.Accept, query.ReceivedSize = o.acceptResponse, new(atomic.Int64)
+	if request.ProgressTimeout > 0 {
+		go cancelWithoutProgress(ctx, cancel, query.ReceivedSize, request.ProgressTimeout)
+	}
+	if err := entries.RunQuery(ctx, query); err != nil {
+		return nil, fmt.Errorf("%w: entry nodes: %s: %w", ErrUnavailable, err.Error(), context.Cause(ctx))
+	}
+	return o.result, o.err
+}
+
+func cancelWithoutProgress(ctx context.Context, cancel context.CancelCauseFunc, receivedSize *atomic.Int64, timeout time.Duration) {
+	for timing.Sleep(ctx, timeout) {
+		if float64(receivedSize.Swap(0)) < minProgressRate*timeout.Seconds() {
+			cancel(context.DeadlineExceeded)
+		}
+	}
+}
+
+func (o *entryOperation) acceptResponse(url string, response gatewayclient.Response) (isFinal bool, err error) {
+	step := StepReferred
+	if err = o.verifyResponse(url, response); o.result != nil {
+		step = StepVerified
+	} else if err != nil && !errors.Is(err, content.ErrOutsideAnchor) {
+		step = StepRejected
+		o.fetcher.RejectedCount.Add(1)
+	}
+	if o.observe != nil {
+		o.observe(TraceEvent{Elapsed: time.Since(o.start), EntryURL: url, Step: step, Err: err})
+	}
+	return o.result != nil || o.err != nil, err
+}
+
+func (o *entryOperation) verifyResponse(url string, response gatewayclient.Response) error {
+	reply, err := content.DecodeReply(response.Body)
+	if err != nil {
+		return err
+	}
+	evidence, err := content.VerifyEnvelope(o.request.Anchor, o.request.Key, &reply.Envelope)
+	if err != nil {
+		return err
+	}
+	var isCurrent bool
+	if isCurrent, o.err = o.relay.ObserveAnswer(time.Now(), url, evidence, statusClaims[response.Status]); !isCurrent {
+		return nil
+	}
+	if err := evidence.CheckFork(); err != nil {
+		o.err = &UpgradeError{Envelope: reply.Envelope, cause: err}
+	} else if response.Status == http.StatusOK {
+		piece, err := evidence.VerifyPayload(reply.Payload)
+		if err != nil {
+			return err
+		}
+		o.result = &Result{Piece: piece, Evidence: evidence, envelope: reply.Envelope, parts: [][]byte{reply.Payload}}
+	}
+	return nil
+}
