@@ -44,3 +44,6 @@ The cost: beside a bulk upload the node keeps little more than 1 Mbit/s. And it 
 A hard stop at the limit would silence a busy node for the rest of the month, and many nodes on the same days. A rate limit of budget per month, 38 kB/s for 100 GB, would
 make every transfer slow. The budget therefore accrues evenly, transfers run at full speed, and reads are refused. Refusing all reads below a threshold
 would leave a holder that does not serve for hours after one repair burst, so half of the pace stays reserved for them.
+
+On a devnet of 12 nodes at MTU 1,280, one bootnode had 100 MB on the 8th of a month, when 33 MB were available. Under 150 fetches/s for 25 s it sent 30 MB and rationed its reads.
+None of 3,728 fetches failed. After SIGKILL it still counted 30 MB, and an audit found 12 copies of every checked block.
