@@ -114,10 +114,11 @@ func (d *download) takeTasks() (tasks []func()) {
 	return tasks
 }
 
-func (d *download) isQueued() bool {
+// wasQueuedSince reports whether other fetches have occupied the downlink after start.
+func (d *download) wasQueuedSince(start time.Time) bool {
 	d.engine.mutex.Lock()
 	defer d.engine.mutex.Unlock()
-	return len(d.holders) > 0 && d.engine.engine.IsQueued(&d.Download)
+	return len(d.holders) > 0 && d.engine.engine.GetQueueExitTime(time.Now(), &d.Download).After(start)
 }
 
 func (d *download) startHolder(added *holder, notBefore time.Time) {

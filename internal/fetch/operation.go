@@ -102,7 +102,7 @@ func (o *operation) checkProgress() {
 		return
 	}
 	receivedSize := o.download.receivedSize.Load()
-	if float64(receivedSize-o.checkedSize) < minProgressRate*o.request.ProgressTimeout.Seconds() && !o.download.isQueued() {
+	if float64(receivedSize-o.checkedSize) < minProgressRate*o.request.ProgressTimeout.Seconds() && !o.download.wasQueuedSince(o.progressTime.Add(-o.request.ProgressTimeout)) {
 		o.abortFetch(context.DeadlineExceeded)
 	}
 	o.progressTime, o.checkedSize = time.Now().Add(o.request.ProgressTimeout), receivedSize

@@ -118,6 +118,7 @@ func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline ti
 	l.actions, deadline = nil, now
 	switch event := event.(type) {
 	case Answered:
+		l.recruitTime = now.Add(max(l.recruitTime.Sub(now), hedgeMargin)) // The same wave may find more holders.
 		l.handleAnswer(now, event)
 	case Discarded:
 		event.Query.isAnswered = true

@@ -26,6 +26,12 @@ const (
 	// Losing over 1 in overflowLossRatio bytes, and more than a minimal credit,
 	// means that a queue overflows. Less is the random loss of a radio link.
 	overflowLossRatio = 8
+	// A queue under emptyQueueDelay is jitter. The headroom grows once minClearCount
+	// intervals, which span the time from a grant to its effect, have had no other.
+	emptyQueueDelay = 2 * time.Millisecond
+	minClearCount   = 3
+	// minGrowthFactor exceeds the error of the mean rate of an interval.
+	minGrowthFactor = 1.05
 	// lowestRate, in bytes per second, is below that of any usable link.
 	lowestRate = 2500
 )
@@ -46,6 +52,8 @@ type controller struct {
 	renoWindow float64
 	// isStarting is true until the first sign of congestion.
 	isStarting bool
+	// clearCount consecutive intervals were limited by the controller, and yet had no queue.
+	clearCount int
 
 	inFlight int
 	// pacedUntil is when the granted bytes are paid for at the pacing rate.
@@ -59,9 +67,11 @@ type controller struct {
 type interval struct {
 	start                 time.Time
 	arrivedSize, lostSize int
-	minDelay              time.Duration
-	hasOverflow           bool
-	startRate, peakRate   float64
+	// minDelay includes the yield of its datagram.
+	minDelay, minYield time.Duration
+	// wasLimiting is true if the controller has held a credit back.
+	wasLimiting, hasOverflow bool
+	peakRate                 float64
 }
 
 func newController(chunkSize int, rate float64) controller {
@@ -92,11 +102,12 @@ func (c *controller) computePacingDelay(size int) time.Duration {
 }
 
 // getGrantTime returns when pacing allows a credit of size bytes, unless the window is full.
-func (c *controller) getGrantTime(size int) (grantTime time.Time, hasRoom bool) {
-	if c.inFlight > 0 && c.inFlight+size > c.getWindow() {
-		return time.Time{}, false
+func (c *controller) getGrantTime(now time.Time, size int) (grantTime time.Time, hasRoom bool) {
+	if hasRoom = c.inFlight == 0 || c.inFlight+size <= c.getWindow(); hasRoom {
+		grantTime = c.pacedUntil.Add(-c.computePacingDelay(c.getCreditSize()*3/2 - size))
 	}
-	return c.pacedUntil.Add(-c.computePacingDelay(c.getCreditSize()*3/2 - size)), true
+	c.interval.wasLimiting = c.interval.wasLimiting || !hasRoom || now.Before(grantTime)
+	return grantTime, hasRoom
 }
 
 func (c *controller) addCredit(now time.Time, size int, roundTrip time.Duration) {
@@ -105,8 +116,9 @@ func (c *controller) addCredit(now time.Time, size int, roundTrip time.Duration)
 	c.pacedUntil = now.Add(max(0, c.pacedUntil.Sub(now)) + c.computePacingDelay(size))
 }
 
-// observeArrival measures a datagram of size bytes that has waited for delay in queues.
-func (c *controller) observeArrival(now time.Time, size int, delay time.Duration) {
+// observeArrival measures a datagram of size bytes that has waited for delay in
+// queues, and whose download aims at a queue that is shorter by yield.
+func (c *controller) observeArrival(now time.Time, size int, delay, yield time.Duration) {
 	if c.inFlight+2*c.getCreditSize() >= int(c.renoWindow) {
 		c.renoWindow += float64(size*c.chunkSize) / float64(c.getWindow())
 	}
@@ -115,31 +127,38 @@ func (c *controller) observeArrival(now time.Time, size int, delay time.Duration
 	if c.isStarting && current.peakRate > c.rate*rateTolerance {
 		c.rate = current.peakRate
 	}
-	current.arrivedSize, current.minDelay = current.arrivedSize+size, min(current.minDelay, delay)
+	current.arrivedSize, current.minDelay = current.arrivedSize+size, min(current.minDelay, delay+yield)
+	current.minYield = min(current.minYield, yield)
 	if !current.start.IsZero() {
 		elapsed := now.Sub(current.start)
 		if elapsed < max(minInterval, c.roundTrip/2) {
 			return
 		}
-		c.updateRate(float64(current.arrivedSize)/elapsed.Seconds(), delay)
+		c.updateRate(float64(current.arrivedSize) / elapsed.Seconds())
 	}
-	c.previous, c.interval = c.interval, interval{start: now, minDelay: math.MaxInt64, startRate: c.rate}
+	c.previous, c.interval = c.interval, interval{start: now, minDelay: math.MaxInt64, minYield: math.MaxInt64}
 }
 
-// updateRate ends an interval. A low arrivalRate without a lasting queue shows only a lack of demand.
-func (c *controller) updateRate(arrivalRate float64, lastDelay time.Duration) {
+// updateRate ends an interval. A low arrivalRate without a lasting queue shows
+// only a lack of demand, or delays elsewhere that the headroom must cover.
+func (c *controller) updateRate(arrivalRate float64) {
 	if c.isStarting {
 		c.renoWindow = max(c.renoWindow, arrivalRate*c.roundTrip.Seconds()/2)
 	}
-	if c.interval.minDelay > queueTarget-creditDuration {
-		c.rate, c.isStarting = arrivalRate, false
+	switch excessDelay := c.interval.minDelay - (queueTarget - creditDuration); {
+	case excessDelay > 0:
+		c.rate, c.isStarting, c.clearCount = arrivalRate, false, 0
+		c.headroom = max(c.headroom*7/8-excessDelay, queueTarget)
+	case !c.interval.wasLimiting || c.interval.hasOverflow || c.interval.minDelay > c.interval.minYield+emptyQueueDelay:
+		c.clearCount = 0
+	case arrivalRate*rateTolerance > c.interval.peakRate && arrivalRate < c.rate*minGrowthFactor:
+		c.headroom = max(c.headroom*7/8, queueTarget) // The link is never idle, so the round trips hide a queue.
+	default:
+		if c.clearCount++; c.clearCount >= minClearCount {
+			c.headroom = min(c.headroom*3/2, c.roundTrip+queueTarget)
+		}
 	}
 	c.rate = max(c.rate, arrivalRate, c.minRate)
-	if lastDelay > queueTarget-creditDuration {
-		c.headroom = queueTarget
-	} else if growth := c.rate/c.interval.startRate - 1; growth*c.roundTrip.Seconds() > (c.headroom-creditDuration).Seconds()/2 {
-		c.headroom = max(min(2*c.headroom, c.roundTrip), queueTarget)
-	}
 }
 
 // getPeakRate returns the rate of the fastest recent train of datagrams, or 0.

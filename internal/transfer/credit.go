@@ -65,6 +65,7 @@ func (e *Engine) openCredit(credit *Credit, holder *Holder, spans spanSet, grant
 	}
 	holder.credits, holder.openSize = append(holder.credits, credit), holder.openSize+size
 	holder.addCredit(grantTime, size, holder.roundTrip.base+delay)
+	delay += holder.backlog + max(0, holder.computeDuration(size)-e.downlink.computeDuration(size))/2
 	e.downlink.addCredit(grantTime, size, max(0, holder.roundTrip.base+delay-yield))
 	if holder.layout.grantedSize == 0 {
 		holder.layout.startTime = sendTime
@@ -113,12 +114,13 @@ func (e *Engine) measureChunk(now time.Time, credit *Credit, index, size int) {
 		e.downlink.observeQueueDelay(max(0, delay))
 	}
 	holder.lastArrival = now
-	holder.observeArrival(now, size, delay-max(0, e.downlink.previous.minDelay)) // The rest is common to all holders.
+	holder.observeArrival(now, size, delay-max(0, e.downlink.previous.minDelay), 0) // The rest is common to all holders.
+	var yield time.Duration
 	if holder.Download.Priority == PriorityBulk {
 		e.bulk.observeChunk(now)
-		delay += bulkYield
+		yield = bulkYield
 	}
-	e.downlink.observeChunk(now, credit.sendTime.Add(holder.roundTrip.base), size, delay)
+	e.downlink.observeChunk(now, credit.sendTime, size, delay, yield)
 }
 
 // settleBytes takes size bytes of a credit out of flight.
@@ -138,7 +140,10 @@ func (e *Engine) settleBytes(credit *Credit, size int) {
 	holder.blocked = holder.blocked[:0]
 	if 2*credit.lostSize <= credit.size {
 		holder.lostCreditCount, holder.isStalled = 0, false
-	} else if !credit.sendTime.Before(e.downlink.overshootTime) {
-		holder.lostCreditCount++
+		return
 	}
+	if holder.lostCreditCount++; holder.lostCreditCount == 1 {
+		holder.firstLossTime = credit.sendTime
+	}
+	holder.lastLossTime = credit.sendTime
 }

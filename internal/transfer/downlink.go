@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -14,6 +15,8 @@ const (
 	// A packet pair is wrong by at most the factor maxPairError. The lower bound that
 	// follows keeps a holder that fakes congestion from slowing the others down.
 	maxPairError = 4
+	// pairCount replies answer the widest ordinary wave.
+	pairCount = 5
 	// maxQueueDelay is the buffer of a bloated link. After as long a silence, the
 	// device may also be on another network.
 	maxQueueDelay = time.Second
@@ -30,11 +33,10 @@ type downlink struct {
 	// rate at which the link last overflowed, or any higher one since.
 	rememberedRate float64
 	isMeasured     bool
-	// hasCurrentPair is true if a packet pair has set the rate since the last credit or silence.
-	hasCurrentPair bool
-
-	// The credits before overshootTime exceeded the link by far, so their loss is not their holders' fault.
-	overshootTime time.Time
+	// provenRate is the highest at which chunks have arrived since then.
+	provenRate float64
+	// pairRates are the latest results of computePairRate, oldest first.
+	pairRates []float64
 
 	lastArrival time.Time
 	// Whatever reached the link before drainedTime has arrived or is lost, because its queue is FIFO.
@@ -63,24 +65,28 @@ func (t Timing) computePairRate(chunkSize int) float64 {
 	return math.Inf(1)
 }
 
-// observeReply takes the first rate of a transfer from its lookup. The fastest
-// reply counts, because the others may show the uplinks of their senders.
+// observeReply takes the first rate of a transfer from its lookup.
 func (d *downlink) observeReply(now time.Time, timing Timing) {
 	if d.inFlight == 0 && now.Sub(d.lastArrival) > maxQueueDelay {
-		d.hasCurrentPair, d.baseRoundTrips = false, nil
+		d.controller, d.pairRates, d.baseRoundTrips = newController(d.chunkSize, d.rate), nil, nil
 	}
 	d.markArrival(now, time.Time{})
 	d.observeRoundTrip(timing)
-	rate := min(timing.computePairRate(d.chunkSize), d.rememberedRate)
-	switch {
-	case rate == 0:
+	sample := timing.computePairRate(d.chunkSize)
+	if sample == 0 {
 		return
-	case d.inFlight == 0 && !d.hasCurrentPair:
-		d.controller, d.hasCurrentPair, d.isMeasured = newController(d.chunkSize, rate), true, true
-	case d.isStarting:
-		d.rate = max(d.rate, rate)
 	}
-	d.minRate = min(rate, maxPairRate) / maxPairError
+	d.pairRates, d.isMeasured = append(d.pairRates[max(0, len(d.pairRates)+1-pairCount):], sample), true
+	// A slow pair may show its sender's uplink, and a fast one a descheduled reader.
+	sorted := slices.Sorted(slices.Values(d.pairRates))
+	median := sorted[len(sorted)/2]
+	if d.inFlight == 0 {
+		d.controller = newController(d.chunkSize, 0)
+	}
+	if d.interval.start.IsZero() {
+		d.rate = min(slices.Max(sorted), max(2*median, d.provenRate), d.rememberedRate)
+	}
+	d.minRate = min(median, maxPairRate) / maxPairError
 	d.rate = max(d.rate, d.minRate)
 }
 
@@ -129,18 +135,15 @@ func (d *downlink) getIdleTime() time.Time {
 	return d.lastArrival.Add(d.computeDuration(d.getCreditSize()))
 }
 
-func (d *downlink) observeChunk(now, entryTime time.Time, size int, delay time.Duration) {
-	d.markArrival(now, entryTime)
-	d.observeArrival(now, size, delay)
-	d.rememberedRate = max(d.rememberedRate, d.rate)
+// observeChunk measures a chunk of a credit that was sent at sendTime.
+func (d *downlink) observeChunk(now, sendTime time.Time, size int, delay, yield time.Duration) {
+	d.markArrival(now, sendTime.Add(d.minRoundTrip))
+	d.observeArrival(now, size, delay, yield)
+	d.rememberedRate, d.provenRate = max(d.rememberedRate, d.rate), max(d.provenRate, d.getPeakRate())
 }
 
-func (d *downlink) observeLostChunk(now time.Time, size int) (isOvershoot bool) {
-	if previousRate := d.rate; d.observeLoss(now, size) {
-		if isOvershoot = previousRate > 2*d.rate; isOvershoot {
-			d.overshootTime = now
-		}
-		d.rememberedRate = max(d.rate, maxPairRate/maxPairError)
+func (d *downlink) observeLostChunk(now time.Time, size int) {
+	if d.observeLoss(now, size) {
+		d.rememberedRate, d.provenRate = max(d.rate, maxPairRate/maxPairError), d.rate
 	}
-	return isOvershoot
 }

@@ -52,6 +52,8 @@ type Download struct {
 	demand  Demand
 	// advanceTime is when the engine last made decisions, and deadline when it must next.
 	advanceTime, deadline time.Time
+	// queueExitTime is that of the latest credit for which it had to wait long.
+	queueExitTime time.Time
 	// provenCount holders have delivered a segment, and the others have failed falseCount times.
 	provenCount, falseCount int
 	isClosed                bool
@@ -139,7 +141,7 @@ func (d *Download) computeDemand(downlinkRate float64) Demand {
 	return demand
 }
 
-// computeDemand counts no number of holders as sufficient until isProven, because all may have announced an endless segment.
+// computeDemand does not rely on a layout until isProven, because all its holders may have announced an endless segment.
 func (l *layout) computeDemand(downlinkRate float64, isProven bool) Demand {
 	var rate float64
 	var latencySum time.Duration
@@ -148,12 +150,17 @@ func (l *layout) computeDemand(downlinkRate float64, isProven bool) Demand {
 			rate, latencySum = rate+holder.rate, latencySum+holder.roundTrip.base+maxReplyDelay
 		}
 	}
+	count, minDuration := l.countReliableHolders(), recruitRoundTrips*latencySum.Seconds()
+	if rate*rateTolerance >= downlinkRate && downlinkRate < maxPairRate {
+		// The downlink is the more certainly the limit, the more holders share it. Replies would only add to its load.
+		minDuration *= float64(count * count)
+	}
 	switch {
-	case rate == 0:
+	case count == 0:
 		return DemandReplacement
-	case isProven && l.countReliableHolders() >= sufficientHolderCount:
-		return DemandNone
-	case float64(l.getSize()-l.grantedSize) > min(rate, downlinkRate)*recruitRoundTrips*latencySum.Seconds():
+	case !isProven && l.grantedSize > sufficientHolderCount*wire.MaxCreditSize:
+		return DemandMore
+	case count < sufficientHolderCount && float64(l.getSize()-l.grantedSize) > min(rate, downlinkRate)*minDuration:
 		return DemandMore
 	default:
 		return DemandNone

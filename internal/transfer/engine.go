@@ -134,8 +134,11 @@ func (e *Engine) grantCredits(now time.Time) time.Time {
 			e.waiting = slices.Delete(e.waiting, 0, 1)
 			continue
 		}
-		if grantTime, hasRoom := e.downlink.getGrantTime(next.size); !hasRoom || now.Before(grantTime) {
+		if grantTime, hasRoom := e.downlink.getGrantTime(now, next.size); !hasRoom || now.Before(grantTime) {
 			return grantTime
+		}
+		if d := e.waiting[0]; now.Sub(d.advanceTime) > maxQueueDelay {
+			d.queueExitTime = now
 		}
 		e.grantCredit(next, now)
 	}
@@ -160,9 +163,12 @@ func (e *Engine) GetFirstCredit() int {
 	return min(e.downlink.computeSize(queueTarget), wire.MaxCreditSize)
 }
 
-// IsQueued reports whether d waits for downloads that are ahead of it on the downlink.
-func (e *Engine) IsQueued(d *Download) bool {
-	return slices.Index(e.waiting, d) > 0
+// GetQueueExitTime returns until when d has waited for downloads that are ahead of it on the downlink, or zero.
+func (e *Engine) GetQueueExitTime(now time.Time, d *Download) time.Time {
+	if slices.Index(e.waiting, d) > 0 {
+		return now
+	}
+	return d.queueExitTime
 }
 
 // compareDownloads serves downloads one after another, which gives a lower

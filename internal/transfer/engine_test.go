@@ -42,19 +42,16 @@ func measureMedians(t *testing.T, clientLink string, measure func(*simulation) (
 }
 
 func TestNewClientStaysNearTheFloor(t *testing.T) {
-	for _, test := range []struct{ client, holder string }{
-		{"wifi", ""}, {"cellular", ""}, {"weak", ""}, {"weak,downlink=0.5Mbit", ""}, {"wifi", ",uplink=2Mbit"},
-		{"cellular,access-rtt=550ms", ""}, {"cellular,reorder=5%", ""}, {"cellular,access-loss=3%", ""}, {"cellular,access-loss=2%,burst=20ms", ""},
+	for _, text := range []string{
+		"wifi", "cellular", "weak", "weak,downlink=0.5Mbit",
+		"cellular,access-rtt=550ms", "cellular,reorder=5%", "cellular,access-loss=3%", "cellular,access-loss=2%,burst=20ms",
 	} {
 		for _, queue := range []string{",queue=50ms", ",queue=1s"} {
 			for _, size := range []int{200_000, 1_000_000} {
-				t.Run(fmt.Sprint(test, queue, ",", size), func(t *testing.T) {
-					link, holderLink := netsim.MustParse(test.client), "reference"+test.holder+queue
-					latency, byteRatio := measureMedians(t, test.client+queue, func(s *simulation) (time.Duration, float64) {
-						return s.measureFetch(size, s.addPeers(3, holderLink))
-					})
-					floor := computeFloor(link, size, min(link.Downlink, 3*netsim.MustParse(holderLink).Uplink))
-					requireAtMost(t, "latency", latency, floor*120/100+link.RTT+link.AccessRTT)
+				t.Run(fmt.Sprint(text, queue, ",", size), func(t *testing.T) {
+					link := netsim.MustParse(text)
+					latency, byteRatio := measureMedians(t, text+queue, newFetch(size, "reference"+queue))
+					requireAtMost(t, "latency", latency, computeFloor(link, size, link.Downlink)*120/100+link.RTT+link.AccessRTT)
 					requireAtMost(t, "byte ratio", byteRatio, 1.2)
 				})
 			}
@@ -62,11 +59,23 @@ func TestNewClientStaysNearTheFloor(t *testing.T) {
 	}
 }
 
+// newFetch returns the measurement of one fetch from three holders.
+func newFetch(size int, holderLink string) func(*simulation) (time.Duration, float64) {
+	return func(s *simulation) (time.Duration, float64) { return s.measureFetch(size, s.addPeers(3, holderLink)) }
+}
+
+func TestSlowUplinksAddUp(t *testing.T) {
+	const size = 1_000_000
+	latency, byteRatio := measureMedians(t, "wifi", newFetch(size, "reference,uplink=2Mbit,queue=50ms"))
+	requireAtMost(t, "latency", latency, computeFloor(netsim.Wifi, size, 6*netsim.Mbit)*120/100)
+	requireAtMost(t, "byte ratio", byteRatio, 1.1)
+}
+
 func TestRateFollowsTheLink(t *testing.T) {
 	const size = 4_000_000
 	for _, text := range []string{"cellular,queue=50ms,rate-change=0.25@1s", "cellular,queue=1s,rate-change=0.25@1s", "cellular,queue=50ms,rate-change=4@1s"} {
 		link := netsim.MustParse(text)
-		latency, byteRatio := measureMedians(t, text, func(s *simulation) (time.Duration, float64) { return s.measureFetch(size, s.addPeers(3, "reference")) })
+		latency, byteRatio := measureMedians(t, text, newFetch(size, "reference"))
 		floor := link.RateChange.At + time.Duration(float64(computeFloor(link, size, link.Downlink)-link.RateChange.At)/link.RateChange.Factor)
 		requireAtMost(t, text+": latency", latency, floor+time.Second)
 		requireAtMost(t, text+": byte ratio", byteRatio, 1.15)

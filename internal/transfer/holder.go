@@ -38,7 +38,8 @@ type Holder struct {
 	gaps        []gap     // Oldest first.
 	lastArrival time.Time
 
-	// lostCreditCount consecutive credits have lost most of their bytes.
+	// The latest lostCreditCount credits, sent from firstLossTime to lastLossTime, have lost most of their bytes.
+	firstLossTime, lastLossTime   time.Time
 	lostCreditCount, failureCount int
 	// isStalled is true from a failure until a credit arrives.
 	isStalled bool
@@ -89,7 +90,7 @@ func (h *Holder) getRank() int {
 
 // isDoubtful reports whether the holder is unproven, in a download where most such holders were false.
 func (h *Holder) isDoubtful() bool {
-	return !h.isProven && h.Download.falseCount > h.Download.provenCount
+	return !h.isProven && h.Download.falseCount > h.Download.provenCount+1
 }
 
 func (h *Holder) isReliable() bool {
@@ -160,7 +161,11 @@ func (h *Holder) completePart(index int) {
 
 // isOutpaced reports whether an idle holder would deliver this one's parts much sooner.
 func (h *Holder) isOutpaced(downlink *controller) bool {
-	remainingTime := h.computeDuration(min(h.openSize+h.unrequested.getSize(), h.assignedSize))
+	remainingSize := min(h.openSize+h.unrequested.getSize(), h.assignedSize)
+	if 2*h.inFlight < downlink.inFlight && h.rate*sufficientHolderCount > downlink.rate {
+		return false // Its rate may be its share of the downlink.
+	}
+	remainingTime := h.computeDuration(remainingSize)
 	return slices.ContainsFunc(h.layout.holders, func(other *Holder) bool {
 		sendTime := other.computeDuration(h.assignedSize)
 		// The downlink's rate may be low only because of h.

@@ -12,8 +12,8 @@ const (
 	// takes 3 round trips. A fetch has few samples, and a false timeout costs only
 	// duplicates, so it starts at 1/initialVariationDivisor.
 	initialVariationDivisor = 16
-	// One lost request loses a whole credit, so only maxLostCreditCount in a row are the holder's fault.
-	maxLostCreditCount = 3
+	// At 3% loss, minLostCreditCount requests in a row are lost once in 37,000.
+	minLostCreditCount = 3
 )
 
 // roundTripEstimator is that of RFC 9002, section 5.
@@ -97,19 +97,30 @@ func (e *Engine) detectLosses(h *Holder, now time.Time) {
 		}
 		e.reportLoss(now, h, e.abandonChunks(h.credits[0], 0, len(h.credits[0].chunks)))
 	}
-	if h.lostCreditCount >= maxLostCreditCount || h.lostCreditCount > 0 && (!h.isReliable() || h.lastArrival.IsZero()) {
+	if h.hasPersistentLoss() {
 		e.failHolder(h)
 	}
+}
+
+// hasPersistentLoss follows RFC 9002's persistent congestion: one lost request or
+// overflow cannot span a round trip. A holder that has shown nothing gets only one chance.
+func (h *Holder) hasPersistentLoss() bool {
+	if h.lostCreditCount == 0 {
+		return false
+	}
+	duration := h.lastLossTime.Sub(h.firstLossTime)
+	return h.lostCreditCount >= minLostCreditCount && duration >= h.roundTrip.base ||
+		(!h.isReliable() || h.lastArrival.IsZero()) && (len(h.credits) == 0 || duration >= queueTarget)
 }
 
 // computeTimeout returns when the oldest credit of h times out. That waits while
 // its chunks may be in the downlink's queue, behind those of other holders.
 func (e *Engine) computeTimeout(h *Holder) time.Time {
+	dueTime, margin := h.getDueTime(), h.computeMargin()
 	if h.isStalled && slices.ContainsFunc(h.Download.holders, func(other *Holder) bool { return other.failureCount == 0 }) {
-		return h.credits[0].sendTime.Add(h.roundTrip.base + creditDuration + maxReplyDelay) // It was asked again only for lack of another.
+		dueTime, margin = h.credits[0].sendTime.Add(h.roundTrip.base), creditDuration+maxReplyDelay // It was asked again only for lack of another.
 	}
-	dueTime := h.getDueTime()
-	timeout := dueTime.Add(h.computeMargin())
+	timeout := dueTime.Add(margin)
 	if e.downlink.drainedTime.After(dueTime) {
 		return timeout
 	}
@@ -145,9 +156,7 @@ func (e *Engine) reportLoss(now time.Time, h *Holder, size int) {
 	if h.observeLoss(now, size); h.isStalled {
 		return
 	}
-	if e.downlink.observeLostChunk(now, size) {
-		h.lostCreditCount = 0
-	}
+	e.downlink.observeLostChunk(now, size)
 	if h.Download.Priority == PriorityBulk {
 		e.bulk.observeLoss(now, &e.downlink)
 	}

@@ -105,7 +105,7 @@ func limitSpans(spans spanSet, maxSize int) spanSet {
 }
 
 func (e *Engine) isHolderReady(h *Holder, size int, now time.Time) bool {
-	grantTime, hasRoom := h.getGrantTime(size)
+	grantTime, hasRoom := h.getGrantTime(now, size)
 	if h.retryTime.After(grantTime) {
 		grantTime = h.retryTime
 	}
@@ -121,23 +121,21 @@ func (e *Engine) isHolderReady(h *Holder, size int, now time.Time) bool {
 
 // selectActiveHolders sorts the holders, best first, and returns those that get
 // new parts: the nearest ones of the best rank that together fill the downlink.
-// Chunks from a farther one would only arrive later, and collide with theirs. A
-// long transfer takes one more, because the downlink may only seem full.
+// Chunks from a farther one would only arrive later, and collide with theirs. The downlink
+// may only seem full, so one more joins if it is equally near or the transfer is long.
 func (l *layout) selectActiveHolders(downlink *controller) []*Holder {
 	slices.SortStableFunc(l.holders, func(a, b *Holder) int {
 		return cmp.Or(a.getRank()-b.getRank(), cmp.Compare(a.getLatency(), b.getLatency()))
 	})
 	var rate, previousRate float64
-	var maxLatency time.Duration
 	remainingTime := downlink.computeDuration(l.getSize() - l.grantedSize)
 	for index, holder := range l.holders {
-		if rate*rateTolerance < downlink.rate || previousRate*rateTolerance < downlink.rate && remainingTime > recruitRoundTrips*holder.getLatency() {
-			maxLatency = holder.getLatency() + creditDuration
-		}
-		if index == sufficientHolderCount || holder.getRank() > l.holders[0].getRank() || holder.getLatency() > maxLatency {
+		isUseful := rate*rateTolerance < downlink.rate || previousRate*rateTolerance < downlink.rate &&
+			(holder.getLatency() < l.holders[index-1].getLatency()+creditDuration || remainingTime > recruitRoundTrips*holder.getLatency())
+		if !isUseful || index == sufficientHolderCount || holder.getRank() > l.holders[0].getRank() {
 			return l.holders[:index]
 		}
-		rate, previousRate = rate+holder.rate, rate
+		rate, previousRate = rate+max(holder.rate, holder.pairRate), rate
 	}
 	return l.holders
 }

@@ -55,9 +55,9 @@ type simulatedPeer struct {
 	// getChunkDelay, if set, returns when the peer sends a chunk of a credit, or a negative value for never.
 	getChunkDelay func(index, count int) time.Duration
 	// claimedSize, if set, replaces the payload's size, and makes every part invalid.
-	claimedSize          int
-	isForger, isRefusing bool
-	sentSize             int
+	claimedSize           int
+	isForger, isRefusing  bool
+	sentSize, cancelCount int
 }
 
 type simulatedFetch struct {
@@ -143,6 +143,9 @@ func (s *simulation) step(event Event) {
 			s.sendDatagram(clientAddress, s.peers[action.Credit.Holder].address, requestSize, func() { s.answerCredit(action.Credit) })
 		case VerifyPart:
 			s.timers.Add(s.now, func() { s.verifyPart(action) })
+		case CancelCredits:
+			peer := s.peers[action.Holder]
+			s.sendDatagram(clientAddress, peer.address, requestSize, func() { peer.cancelCount++ })
 		case ReportRemoval:
 			if peer := s.peers[action.Holder]; !peer.isForger && peer.claimedSize == 0 {
 				s.askPeer(s.fetches[action.GetDownload()], peer, new(bool))
@@ -160,7 +163,11 @@ func (s *simulation) answerCredit(credit *Credit) {
 	request := wire.GetRange{Spans: credit.ListSpans(), ParitySize: uint16(credit.GetParitySize())}
 	data := request.JoinSpans(func(start, end int) []byte { return payload[start:end] })
 	for index, chunk := range slices.Collect(slices.Chunk(data, chunkSize)) {
+		cancelCount := peer.cancelCount
 		sendChunk := func() {
+			if peer.cancelCount > cancelCount {
+				return
+			}
 			peer.sentSize += len(chunk)
 			s.sendDatagram(peer.address, clientAddress, len(chunk)+datagramOverhead, func() { s.step(ChunkReceived{credit, index, chunk}) })
 		}

@@ -10,6 +10,8 @@ type uplink struct {
 	controller
 	peer        uint64
 	holderCount int
+	// pairRate is what the peer can send if it has the downlink to itself, or 0 if that was not measurable.
+	pairRate float64
 	// blocked are the downloads that found the window full.
 	blocked []*Download
 }
@@ -19,6 +21,9 @@ func (e *Engine) acquireUplink(timing Timing) *uplink {
 	if shared == nil {
 		rate := min(cmp.Or(timing.computePairRate(e.chunkSize), assumedUplinkRate), assumedUplinkRate)
 		shared = &uplink{controller: newController(e.chunkSize, rate), peer: timing.Peer}
+		if rate <= maxPairRate {
+			shared.pairRate = rate
+		}
 		e.uplinks[timing.Peer] = shared
 	}
 	shared.holderCount++

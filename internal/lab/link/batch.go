@@ -41,6 +41,9 @@ func (b *batch) free() {
 // each run of delivered packets whose due times ascend and differ by at most
 // maxSpan. A run is due when its last packet is.
 func (b batch) splitIntoRuns(maxSpan time.Duration, pass func(size int) (time.Duration, bool), emit func(time.Duration, *batch)) (runCount int) {
+	if maxSpan == maxBatchSpan && len(b.data) <= maxShortBatchCount*b.segmentSize {
+		maxSpan = maxShortBatchSpan
+	}
 	var start int
 	var firstDue, lastDue time.Duration
 	endRun := func(end int) {

@@ -19,8 +19,13 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 )
 
-// maxBatchSpan is small beside the shortest queue and round trip of the field profile.
-const maxBatchSpan = 2 * time.Millisecond
+const (
+	// maxBatchSpan is small beside the shortest queue and round trip of the field profile.
+	maxBatchSpan = 2 * time.Millisecond
+	// A batch of up to maxShortBatchCount packets is a reply whose spacing the receiver measures.
+	maxShortBatchCount = 4
+	maxShortBatchSpan  = 500 * time.Microsecond
+)
 
 // timer is the part of *time.Timer that a Link uses. The result of Reset is ignored.
 type timer interface {

@@ -1,0 +1,49 @@
+package fetch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// On a narrow link, the replies of one more wave can overflow the queue, and so cause the next.
+func TestLookupDoesNotCongestNarrowDownlink(t *testing.T) {
+	const fetchCount = 7
+	for _, dataSize := range []int{200_000, 800_000} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			f := newFixture(t, mesh, dataSize)
+			holder := f.newHolder()
+			holder.modifyReply = func(reply *wire.GetReply) {
+				reply.Payload = holder.held.Payload[:2*transport.FragmentSize-reply.BoundSize()]
+			}
+			for range 16 {
+				f.seeds = append(f.seeds, mesh.StartPeer(testmesh.Script{OnRequest: holder.answerRequest}).Contact)
+			}
+			for _, rate := range []string{"downlink=1Mbit", "downlink=5Mbit"} {
+				for _, rest := range []string{",queue=50ms", ",queue=1s", ",queue=50ms,access-loss=3%", ",queue=1s,access-loss=3%"} {
+					link := netsim.MustParse("rtt=140ms,jitter=10ms,uplink=1Mbit," + rate + rest)
+					latencies, inboundSize := make([]time.Duration, fetchCount), 0
+					for index := range latencies {
+						client, start := mesh.StartPeer(testmesh.Script{}), time.Now()
+						mesh.SetLink(client.Address.Addr(), link)
+						_, err := (&fetch.Fetcher{Directory: f, Anchor: f.fetcher.Anchor, Now: time.Now}).Fetch(t.Context(), client.Endpoint, fetch.Request{Key: blockKey})
+						testmesh.RequireNoError(t, err)
+						_, downlink := mesh.GetLinkCounters(client.Address.Addr())
+						latencies[index], inboundSize = time.Since(start), inboundSize+int(downlink.OfferedBytes)/fetchCount
+					}
+					slices.Sort(latencies)
+					size, median := len(holder.held.Payload), latencies[fetchCount/2]
+					if limit := link.ComputeDownloadTime(int64(size))*12/10 + 400*time.Millisecond; median > limit || inboundSize > size*13/10 {
+						t.Errorf("%s: %d bytes took %v and %d inbound bytes, expected at most %v and 30%% more", rate+rest, size, median, inboundSize, limit)
+					}
+				}
+			}
+		})
+	}
+}
