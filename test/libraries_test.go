@@ -44,3 +44,11 @@ func TestWalletLibraries(t *testing.T) {
 	defer server.Close()
 	runSDKTests(t, "libraries.test.ts", mesh, "NUVOLA_HEADER_ONLY_RPC_URL="+server.URL)
 }
+
+func TestBrowsersFollowTheHeadAndUseCaches(t *testing.T) {
+	t.Parallel()
+	prepareSDK(t, cmp.Or(os.Getenv("CHROMIUM"), "chromium"), "nginx")
+	mesh := harness.StartDevnet(t, "--nodes", "12", "--blocks", "30", "--live-block-size", "50kB", "--block-interval", "2s")
+	runSDKTests(t, "heads.test.ts", mesh)
+	runSDKTests(t, "nginx.test.ts", mesh)
+}

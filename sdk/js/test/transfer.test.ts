@@ -89,7 +89,10 @@ for (const [name, expectedRejections, sendPart] of [
   ['trickles', 0, async (response) => {
     const reply = encodeReply(0);
     response.write(reply.subarray(0, PARTIAL_SIZE));
-    for (let offset = PARTIAL_SIZE; !response.destroyed; await scheduler.wait(20)) response.write(reply.subarray(offset, ++offset));
+    for (let offset = PARTIAL_SIZE; !response.destroyed; offset++) {
+      response.write(reply.subarray(offset, offset + 1));
+      await scheduler.wait(20);
+    }
   }],
   ['forges a segment', 1, (response) => response.write(encodeReply(0).fill(0, PARTIAL_SIZE).subarray(0, -1))],
 ] satisfies [string, number, Sender][]) {

@@ -23,11 +23,11 @@ export function launchChromium(): Promise<Browser> {
   });
 }
 
-/** Serves the explorer at /index.html, the SDK at /sdk.js and an empty page at every other path. */
-export async function serveSite(): Promise<string> {
+/** Serves the explorer at /index.html, the SDK at /sdk.js, each of `modules` at /NAME.js, and an empty page at every other path. */
+export async function serveSite(modules: Record<string, string> = {}): Promise<string> {
   const { outputFiles } = await build({
     absWorkingDir: PACKAGE_DIRECTORY,
-    entryPoints: { sdk: 'src/index.ts', main: 'explorer/main.ts', index: 'explorer/index.html', style: 'explorer/style.css' },
+    entryPoints: { ...modules, sdk: 'src/index.ts', main: 'explorer/main.ts', index: 'explorer/index.html', style: 'explorer/style.css' },
     loader: { '.html': 'copy' }, bundle: true, minify: true, format: 'esm', outdir: 'build', write: false,
   });
   return startServer(({ url = '' }, response) => {
