@@ -35,7 +35,7 @@ type Scenario struct {
 
 // Catalog lists every scenario.
 var Catalog = []Scenario{
-	peakScenario, newFieldScenario(), newDownloadScenario(), newSharingScenario(),
+	peakScenario, newFieldScenario(), newDownloadScenario(), newSharingScenario(), newTabsScenario(),
 	fillScenario, replaceScenario, replaceFullScenario, outageScenario, pauseScenario, chaosScenario, byzantineScenario,
 	churnScenario, tipScenario, bridgesScenario, hotKeyScenario, overloadScenario,
 	idleScenario, rangeScenario, publishScenario, finalityScenario,
