@@ -1,6 +1,7 @@
 // Package gatewayclient sends requests to the gateways of nodes, whose protocol
 // package gateway documents. It ranks and hedges peers as the TypeScript SDK
-// does, and leaves verification to its caller. It does not import QUIC, so a
+// does. It leaves verification to its caller, so unlike the SDK it does not resume
+// at a segment when it changes peers. It does not import QUIC, so a
 // caller that wants WebTransport adds its own Connection to a Pool.
 //
 // A Pool is safe for concurrent use, and runs no goroutine or timer while idle.
@@ -11,8 +12,10 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -33,16 +36,19 @@ const (
 
 // Request asks for one resource.
 type Request struct {
-	Path      string
-	SizeLimit int64
-	// OnProgress, if set, receives the size of each part of the response body.
-	OnProgress func(byteCount int)
+	Path           string
+	SizeLimit      int64
+	BypassesCaches bool
+	// OnProgress, if set, receives the size of each part of the response body, and the body's announced size or -1.
+	OnProgress func(byteCount int, size int64)
 }
 
 // Response is a gateway's unverified answer.
 type Response struct {
 	Status int
 	Body   []byte
+	// MayBeCached is true if a cache, and not the node, may be the source.
+	MayBeCached bool
 }
 
 // Connection is the channel to one gateway.
@@ -50,10 +56,10 @@ type Connection interface {
 	SendRequest(context.Context, Request) (Response, error)
 }
 
-// ReadBody reads the body of the response to r, within r.SizeLimit.
-func (r Request) ReadBody(reader io.Reader) ([]byte, error) {
+// ReadBody reads the body of the response to r, which has announced size bytes, within r.SizeLimit.
+func (r Request) ReadBody(reader io.Reader, size int64) ([]byte, error) {
 	if r.OnProgress != nil {
-		reader = io.TeeReader(reader, progressWriter(r.OnProgress))
+		reader = io.TeeReader(reader, progressWriter(func(byteCount int) { r.OnProgress(byteCount, size) }))
 	}
 	body, err := io.ReadAll(io.LimitReader(reader, r.SizeLimit+1))
 	if int64(len(body)) > r.SizeLimit {
@@ -90,6 +96,9 @@ type httpConnection struct {
 }
 
 func (c httpConnection) SendRequest(ctx context.Context, request Request) (Response, error) {
+	if request.BypassesCaches {
+		request.Path += fmt.Sprintf("/nonce/%x", rand.Uint64())
+	}
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+request.Path, nil)
 	if err != nil {
 		return Response{}, err
@@ -104,6 +113,8 @@ func (c httpConnection) SendRequest(ctx context.Context, request Request) (Respo
 	if contentType != replyContentType && (contentType != listContentType || response.StatusCode != http.StatusOK) {
 		return Response{}, fmt.Errorf("status %d without a gateway response", response.StatusCode)
 	}
-	body, err := request.ReadBody(response.Body)
-	return Response{response.StatusCode, body}, err
+	body, err := request.ReadBody(response.Body, response.ContentLength)
+	// A cache cannot compute a lifetime without one of these headers. Every gateway sends the first.
+	hasLifetime := slices.ContainsFunc([]string{"Cache-Control", "Expires", "Last-Modified"}, func(name string) bool { return response.Header.Get(name) != "" })
+	return Response{response.StatusCode, body, hasLifetime && !request.BypassesCaches}, err
 }

@@ -2,6 +2,7 @@ package gatewayclient
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -11,46 +12,27 @@ import (
 )
 
 const (
-	// demotionTime is how long a failed peer is asked last. It is about the QUIC idle timeout.
-	demotionTime = 30 * time.Second
 	// banTime outlasts a visit, and still lets a repaired entry node return.
 	banTime = time.Hour
-	// initialLatency is the assumed time to the first byte: about three round trips.
-	initialLatency = 250 * time.Millisecond
-	// A hedge follows after twice the mean latency. The upper bound leaves time for two hedges within 2 s.
-	minHedgeDelay, maxHedgeDelay = 150 * time.Millisecond, 600 * time.Millisecond
-	// latencySampleCount is the memory of the mean latency, as in RFC 6298.
-	latencySampleCount = 8
+	// A connection that delivers nothing for silenceTimeout is broken. That covers a full queue of 1 s and two retransmissions.
+	silenceTimeout = 4 * time.Second
 )
-
-// The tiers of peers, best first. Sessions precede entry nodes, which all clients share.
-const (
-	tierSession = iota
-	tierAnsweredEntry
-	tierUntriedEntry
-)
-
-// Peer is a connection and its recent behavior.
-type Peer struct {
-	Connection
-	URL string
-
-	// The mutex of the pool guards these fields.
-	tier, activeCount, failureCount int
-	demotedUntil                    time.Time
-}
 
 // Pool holds the entry nodes and sessions of one client.
 type Pool struct {
 	// ReceivedBytes counts the bodies of all responses.
 	ReceivedBytes atomic.Uint64
+	// Lifetime, if set, lets probes outlive their query, so that far and dead peers are measured too.
+	Lifetime context.Context
+	// OnProbe, if set, is called after each probe.
+	OnProbe func(peer *Peer, isLive bool)
 
 	mutex       sync.Mutex
 	peers       []*Peer
 	bannedUntil map[string]time.Time
-	latency     time.Duration
-	// sessionAdded is closed and replaced by AddSession.
-	sessionAdded chan struct{}
+	downlink    downlink
+	// changed is closed and replaced when a session is added or a probe ends.
+	changed chan struct{}
 }
 
 // NewPool returns a pool that reaches entryURLs through client.
@@ -58,9 +40,9 @@ func NewPool(entryURLs []string, client *http.Client) *Pool {
 	// A redirect would let an entry node aim the client at any other host.
 	client = new(*client)
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	pool := &Pool{bannedUntil: map[string]time.Time{}, latency: initialLatency, sessionAdded: make(chan struct{})}
+	pool := &Pool{bannedUntil: map[string]time.Time{}, downlink: downlink{latency: initialLatency, bytesPerSecond: initialBytesPerSecond}, changed: make(chan struct{})}
 	for _, index := range rand.Perm(len(entryURLs)) {
-		pool.peers = append(pool.peers, &Peer{Connection: httpConnection{client, entryURLs[index]}, URL: entryURLs[index], tier: tierUntriedEntry})
+		pool.peers = append(pool.peers, &Peer{Connection: httpConnection{client, entryURLs[index]}, URL: entryURLs[index]})
 	}
 	return pool
 }
@@ -69,10 +51,9 @@ func NewPool(entryURLs []string, client *http.Client) *Pool {
 func (p *Pool) AddSession(url string, connection Connection) *Peer {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	peer := &Peer{Connection: connection, URL: url, tier: tierSession}
+	peer := &Peer{Connection: connection, URL: url, isSession: true}
 	p.peers = append(p.peers, peer)
-	close(p.sessionAdded)
-	p.sessionAdded = make(chan struct{})
+	p.notifyQueries()
 	return peer
 }
 
@@ -84,13 +65,27 @@ func (p *Pool) RemoveSession(session *Peer) {
 }
 
 // RankPeers returns the peers that are not banned, best first.
-func (p *Pool) RankPeers() []*Peer {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now := time.Now()
+func (p *Pool) RankPeers() (ranked []*Peer) {
+	p.update(func() { ranked = p.rankPeers(time.Now()) })
+	return ranked
+}
+
+// rankPeers requires p.mutex. Sessions precede entry nodes, which all clients share.
+func (p *Pool) rankPeers(now time.Time) []*Peer {
+	listCriteria := func(peer *Peer) (criteria [4]time.Duration) {
+		if peer.isSilent(now) {
+			criteria[0] = 1
+		}
+		if !peer.isSession {
+			criteria[2] = 1
+		}
+		criteria[1], criteria[3] = max(peer.demotedUntil.Sub(now), 0), cmp.Or(peer.roundTrip, silenceTimeout)*time.Duration(1+peer.activeCount)
+		return criteria
+	}
 	ranked := slices.DeleteFunc(slices.Clone(p.peers), func(peer *Peer) bool { return p.bannedUntil[peer.URL].After(now) })
 	slices.SortStableFunc(ranked, func(a, b *Peer) int {
-		return cmp.Or(cmp.Compare(max(a.demotedUntil.Sub(now), 0), max(b.demotedUntil.Sub(now), 0)), a.tier-b.tier, a.activeCount-b.activeCount)
+		criteriaA, criteriaB := listCriteria(a), listCriteria(b)
+		return slices.Compare(criteriaA[:], criteriaB[:])
 	})
 	return ranked
 }
@@ -108,30 +103,61 @@ func (p *Pool) IsUnreachable() bool {
 	return !slices.ContainsFunc(p.peers, func(peer *Peer) bool { return peer.failureCount == 0 || peer.activeCount > 0 })
 }
 
-// GetFailureCount returns the number of consecutive failures of peer.
-func (p *Pool) GetFailureCount(peer *Peer) int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return peer.failureCount
+// PeerStatus is a snapshot of a peer's recent behavior.
+type PeerStatus struct {
+	// FailureCount counts consecutive failures.
+	FailureCount int
+	// RoundTrip is 0 until it has been measured.
+	RoundTrip time.Duration
+	IsLive    bool
 }
 
-// RecordFailure demotes peer. Concurrent requests that fail together count once.
-func (p *Pool) RecordFailure(peer *Peer) {
-	p.update(func() {
-		if time.Now().After(peer.demotedUntil) {
-			peer.failureCount++
-		}
-		peer.demotedUntil = time.Now().Add(demotionTime)
-	})
+// GetStatus returns the status of peer.
+func (p *Pool) GetStatus(peer *Peer) (status PeerStatus) {
+	p.update(func() { status = PeerStatus{peer.failureCount, peer.roundTrip, peer.isLive(time.Now())} })
+	return status
 }
 
-func (p *Pool) recordAnswer(peer *Peer, status int, latency time.Duration) {
+// RecordFailure demotes peer.
+func (p *Pool) RecordFailure(peer *Peer) { p.update(peer.recordFailure) }
+
+// ProbePeer starts to measure the round trip to peer, unless it is known to be live.
+func (p *Pool) ProbePeer(ctx context.Context, peer *Peer) {
+	p.update(func() { p.probePeer(ctx, peer, time.Now()) })
+}
+
+// probePeer requires p.mutex. A probe tells a dead peer from one that is fetching.
+func (p *Pool) probePeer(ctx context.Context, peer *Peer, startTime time.Time) {
+	if now := time.Now(); !peer.isProbed() && !peer.isLive(startTime) {
+		peer.probeDeadline = now.Add(peer.getTimeout(now))
+		go p.runProbe(cmp.Or(p.Lifetime, ctx), peer, now, peer.countRoundTrips(now))
+	}
+}
+
+func (p *Pool) runProbe(parent context.Context, peer *Peer, startTime time.Time, roundTripCount float64) {
+	ctx, cancel := context.WithTimeout(parent, silenceTimeout)
+	defer cancel()
+	_, err := peer.SendRequest(ctx, Request{Path: "/v1/ping", SizeLimit: MaxControlSize})
+	isLive := false
 	p.update(func() {
-		peer.tier, peer.failureCount, peer.demotedUntil = min(peer.tier, tierAnsweredEntry), 0, time.Time{}
-		if status == http.StatusOK {
-			p.latency += (min(latency, maxHedgeDelay) - p.latency) / latencySampleCount
+		if now := time.Now(); err == nil {
+			peer.lastReceived = now
+			peer.recordRoundTrip(scaleDuration(now.Sub(startTime), 1/roundTripCount))
+		} else if parent.Err() == nil || peer.isSilent(now) && !peer.isLive(startTime) {
+			peer.recordFailure()
 		}
+		peer.probeDeadline, isLive = time.Time{}, peer.isLive(startTime)
+		p.notifyQueries()
 	})
+	if p.OnProbe != nil && parent.Err() == nil {
+		p.OnProbe(peer, isLive)
+	}
+}
+
+// notifyQueries requires p.mutex.
+func (p *Pool) notifyQueries() {
+	close(p.changed)
+	p.changed = make(chan struct{})
 }
 
 func (p *Pool) update(action func()) {

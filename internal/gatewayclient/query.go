@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -13,16 +14,12 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 )
 
+// These are the constants of sdk/js/src/mesh/operation.ts, which gives their reasons.
 const (
-	// hedgeWidth peers are all down in 9% of cases when 30% of the nodes are.
-	hedgeWidth = 2
-	// Each hedge waits longer than the last, so that a slow mesh is not asked ever more.
-	hedgeBackoff    = 1.25
-	maxWaveInterval = 2 * time.Second
-	// A response that delivers minProgressBytes between two hedge times defers the
-	// hedge. maxDeferral bounds the delay that an endless response can cause.
-	minProgressBytes = 16 << 10
-	maxDeferral      = 1500 * time.Millisecond
+	hedgeWidth                 = 2
+	probeWidth, wideProbeWidth = 2, 4
+	hedgeBackoff               = 1.25
+	maxWaveInterval            = 2 * time.Second
 )
 
 // replyStatuses are the statuses whose body is an encoded content.Reply.
@@ -33,7 +30,8 @@ type Query struct {
 	Path      string
 	SizeLimit int64
 	// Accept verifies a response, and reports whether it ends the query. After an
-	// error the peer is not asked again, and content.ErrForged bans it.
+	// error the peer is not asked again, and content.ErrForged bans it. If the
+	// response may be cached, the peer is first asked once more, past its caches.
 	Accept func(url string, response Response) (isFinal bool, err error)
 	// OnStep, if set, is called before each decision about whom to ask.
 	OnStep func()
@@ -50,162 +48,241 @@ func NewPieceQuery(key content.Key) Query {
 	return query
 }
 
-type attempt struct {
-	peer      *Peer
-	startedAt time.Time
-	isOverdue bool
-	// recentBytes counts since the last hedge time.
-	recentBytes atomic.Int64
-
-	// The request's goroutine sets these fields before it sends the attempt to operation.completed.
-	firstByteLatency time.Duration
-	response         Response
-	err              error
+// peerHistory is what one query has done with one peer.
+type peerHistory struct {
+	// wasAsked covers the current round. After hasResponded, requests bypass caches.
+	wasAsked, wasProbed, hasResponded, isExcluded bool
 }
 
-// operation is the state of one query. It belongs to the goroutine of RunQuery.
+// operation is the state of one query. It belongs to the goroutine of RunQuery,
+// which holds the pool's mutex in all methods but finishAttempt.
 type operation struct {
 	Query
 	pool      *Pool
 	attempts  map[*Peer]*attempt
+	histories map[*Peer]*peerHistory
+	// started receives a signal when a response begins to arrive.
+	started   chan struct{}
 	completed chan *attempt
-	// wasAsked covers the current round, and isExcluded the whole query.
-	wasAsked, isExcluded   map[*Peer]bool
-	width, waveCount       int
-	hedgeDelay             time.Duration
-	lastWaveAt, nextWaveAt time.Time
+
+	hasAnswer, isRepeating bool
+	hedgeCount             int
+	startedAt, nextWaveAt  time.Time
 	lastErr                error
 }
 
-// RunQuery asks more peers while answers are overdue, until query.Accept ends the
-// query. If ctx ends first, it returns the last failure. It calls the functions of
-// query from the caller's goroutine.
+// RunQuery asks one peer, probes the next ones, and asks a live one whenever an answer
+// is overdue, until query.Accept ends the query. If ctx ends first, it returns the
+// last failure. It calls the functions of query from the caller's goroutine.
 func (p *Pool) RunQuery(ctx context.Context, query Query) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	o := &operation{
-		Query: query, pool: p, attempts: map[*Peer]*attempt{}, completed: make(chan *attempt), width: 1,
-		wasAsked: map[*Peer]bool{}, isExcluded: map[*Peer]bool{}, lastWaveAt: time.Now(), lastErr: errors.New("no node answered"),
+		Query: query, pool: p, attempts: map[*Peer]*attempt{}, histories: map[*Peer]*peerHistory{},
+		started: make(chan struct{}, 1), completed: make(chan *attempt), startedAt: time.Now(), lastErr: errors.New("no node answered"),
 	}
-	p.update(func() { o.hedgeDelay = min(max(2*p.latency, minHedgeDelay), maxHedgeDelay) })
-	o.nextWaveAt = o.lastWaveAt.Add(o.hedgeDelay)
-	defer o.demoteOverduePeers()
+	defer p.update(func() { o.cancelAttempts(o.listAttempts()) })
 	for ctx.Err() == nil {
-		var sessionAdded chan struct{}
-		p.update(func() { sessionAdded = p.sessionAdded })
-		o.advanceRequests(ctx, time.Now())
+		if o.OnStep != nil {
+			o.OnStep()
+		}
+		p.mutex.Lock()
+		now := time.Now()
+		o.reviewAttempts(now)
+		o.advanceRequests(ctx, now)
+		changed, checkTime := p.changed, o.findNextCheckTime(now)
+		p.mutex.Unlock()
 		select {
 		case finished := <-o.completed:
-			if ctx.Err() == nil && o.finishAttempt(finished) {
+			if ctx.Err() == nil && o.attempts[finished.peer] == finished && o.finishAttempt(ctx, finished) {
 				return nil
 			}
-		case <-time.After(time.Until(o.nextWaveAt)):
-		case <-sessionAdded:
+		case <-time.After(time.Until(checkTime)):
+		case <-changed:
+		case <-o.started:
 		case <-ctx.Done():
 		}
 	}
 	return o.lastErr
 }
 
-func (o *operation) demoteOverduePeers() {
-	for peer, current := range o.attempts {
-		if current.isOverdue {
-			o.pool.RecordFailure(peer)
-		}
+func (o *operation) listAttempts() []*attempt { return slices.Collect(maps.Values(o.attempts)) }
+
+func (o *operation) getHistory(peer *Peer) *peerHistory {
+	if o.histories[peer] == nil {
+		o.histories[peer] = new(peerHistory)
 	}
+	return o.histories[peer]
 }
 
-func (o *operation) advanceRequests(ctx context.Context, now time.Time) {
-	if o.OnStep != nil {
-		o.OnStep()
-	}
-	if !now.Before(o.nextWaveAt) {
-		o.startWave(ctx, now)
-		o.nextWaveAt = now.Add(time.Duration(min(float64(o.hedgeDelay)*math.Pow(hedgeBackoff, float64(o.waveCount)), float64(maxWaveInterval))))
-	}
-	missingCount := o.width
-	for _, current := range o.attempts {
-		if !current.isOverdue {
-			missingCount--
-		}
-	}
-	o.askPeers(ctx, missingCount)
+func (o *operation) getHedgeDelay() time.Duration {
+	delay := min(max(2*o.pool.downlink.latency, minHedgeDelay), maxHedgeDelay)
+	return time.Duration(min(float64(delay)*math.Pow(hedgeBackoff, float64(o.hedgeCount)), float64(maxWaveInterval)))
 }
 
-func (o *operation) startWave(ctx context.Context, now time.Time) {
-	hasProgress := false
-	for _, current := range o.attempts {
-		hasProgress = current.recentBytes.Swap(0) >= minProgressBytes || hasProgress
-	}
-	if hasProgress && now.Sub(o.lastWaveAt) < maxDeferral {
-		return
+func (o *operation) findNextCheckTime(now time.Time) time.Time {
+	times := []time.Time{now.Add(maxWaveInterval), o.nextWaveAt}
+	for peer := range o.histories {
+		times = append(times, peer.probeDeadline)
 	}
 	for _, current := range o.attempts {
-		current.isOverdue = now.Sub(current.startedAt) >= o.hedgeDelay/2
+		times = append(times, current.getCheckTime())
 	}
-	if len(o.listCandidates()) == 0 {
-		clear(o.wasAsked)
-	}
-	if o.askPeers(ctx, hedgeWidth) > 0 {
-		o.waveCount++
-	}
-	o.lastWaveAt = now
+	return slices.MinFunc(slices.DeleteFunc(times, func(due time.Time) bool { return !due.After(now) }), time.Time.Compare)
 }
 
-func (o *operation) listCandidates() []*Peer {
-	return slices.DeleteFunc(o.pool.RankPeers(), func(peer *Peer) bool {
-		return o.wasAsked[peer] || o.isExcluded[peer] || o.attempts[peer] != nil
+func (o *operation) listCandidates(now time.Time) []*Peer {
+	return slices.DeleteFunc(o.pool.rankPeers(now), func(peer *Peer) bool {
+		return o.getHistory(peer).wasAsked || o.getHistory(peer).isExcluded || o.attempts[peer] != nil
 	})
 }
 
-func (o *operation) askPeers(ctx context.Context, maxCount int) (askedCount int) {
-	candidates := o.listCandidates()
-	askedCount = min(max(maxCount, 0), len(candidates))
-	for _, peer := range candidates[:askedCount] {
-		started := &attempt{peer: peer, startedAt: time.Now()}
-		o.wasAsked[peer], o.attempts[peer] = true, started
-		o.pool.update(func() { peer.activeCount++ })
-		go o.runAttempt(ctx, started)
+func (o *operation) reviewAttempts(now time.Time) {
+	hasLiveAlternative := slices.ContainsFunc(o.listCandidates(now), func(peer *Peer) bool { return peer.lastReceived.After(o.startedAt) })
+	for _, current := range o.attempts {
+		current.checkProgress(now, hasLiveAlternative)
 	}
-	return askedCount
+	o.cancelAttempts(slices.DeleteFunc(o.listAttempts(), func(a *attempt) bool { return !a.isOverdue || !a.isBroken(now) }))
+	o.cancelAttempts(selectDuplicates(o.listAttempts()))
 }
 
-func (o *operation) runAttempt(ctx context.Context, a *attempt) {
-	a.response, a.err = a.peer.SendRequest(ctx, Request{o.Path, o.SizeLimit, func(byteCount int) {
-		if a.firstByteLatency == 0 {
-			a.firstByteLatency = time.Since(a.startedAt)
+func (o *operation) advanceRequests(ctx context.Context, now time.Time) {
+	overdueCount := len(slices.DeleteFunc(o.listAttempts(), func(a *attempt) bool { return !a.isOverdue }))
+	width := min(max(overdueCount, 1), hedgeWidth)
+	if o.hasAnswer {
+		width = hedgeWidth
+	}
+	missingCount, isWaveDue := width+overdueCount-len(o.attempts), !now.Before(o.nextWaveAt)
+	if missingCount <= 0 {
+		return
+	}
+	if isWaveDue && len(o.listCandidates(now)) == 0 {
+		for _, history := range o.histories {
+			history.wasAsked, o.isRepeating = false, true
 		}
-		a.recentBytes.Add(int64(byteCount))
-		o.pool.ReceivedBytes.Add(uint64(byteCount))
-		if o.ReceivedSize != nil {
-			o.ReceivedSize.Add(int64(byteCount))
+	}
+	candidates := o.listCandidates(now)
+	selected := slices.Clone(candidates)
+	if overdueCount > 0 {
+		isUnconfirmed := func(peer *Peer) bool { return !peer.isLive(o.startedAt) || peer.isSilent(now) }
+		selected = slices.DeleteFunc(selected, isUnconfirmed)
+		for _, peer := range candidates {
+			if isWaveDue && isUnconfirmed(peer) {
+				selected = append(selected, peer)
+			}
 		}
-	}})
-	o.pool.update(func() { a.peer.activeCount-- })
-	select {
-	case o.completed <- a:
-	case <-ctx.Done():
+	}
+	selected = selected[:min(missingCount, len(selected))]
+	if len(selected) > 0 && (overdueCount > 0 || isWaveDue && o.isRepeating) {
+		o.hedgeCount++
+	}
+	for _, peer := range selected {
+		o.askPeer(ctx, peer, now)
+	}
+	if len(selected) > 0 || isWaveDue {
+		o.nextWaveAt = now.Add(o.getHedgeDelay())
+	}
+	if len(selected) < missingCount || width == 1 {
+		o.probeSpares(ctx, len(selected) < missingCount, now)
 	}
 }
 
-func (o *operation) finishAttempt(a *attempt) (isFinal bool) {
+// probeSpares probes some candidates, unless one is live or can still answer in time.
+func (o *operation) probeSpares(ctx context.Context, isUrgent bool, now time.Time) {
+	spares := slices.DeleteFunc(o.listCandidates(now), func(peer *Peer) bool { return peer.isSilent(now) })
+	if slices.ContainsFunc(spares, func(peer *Peer) bool {
+		return peer.isLive(o.startedAt) || o.getHistory(peer).wasProbed && peer.isProbed()
+	}) {
+		return
+	}
+	spares = slices.DeleteFunc(spares, func(peer *Peer) bool { return o.getHistory(peer).wasProbed })
+	count := probeWidth
+	if isUrgent || len(spares) > 0 && spares[0].roundTrip == 0 {
+		count = wideProbeWidth
+	}
+	for _, peer := range spares[:min(count, len(spares))] {
+		o.getHistory(peer).wasProbed = true
+		o.pool.probePeer(ctx, peer, o.startedAt)
+	}
+}
+
+func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
+	ctx, cancel := context.WithCancel(parent)
+	a := &attempt{peer: peer, downlink: &o.pool.downlink, cancel: cancel, hedgeDelay: o.getHedgeDelay(), startedAt: now, answerDeadline: now.Add(peer.getTimeout(now))}
+	o.getHistory(peer).wasAsked, o.attempts[peer] = true, a
+	peer.activeCount++
+	request := Request{Path: o.Path, SizeLimit: o.SizeLimit, BypassesCaches: o.getHistory(peer).hasResponded}
+	request.OnProgress = func(byteCount int, size int64) { o.pool.update(func() { o.recordBytes(ctx, a, byteCount, size) }) }
+	go func() {
+		a.response, a.err = peer.SendRequest(ctx, request)
+		select {
+		case o.completed <- a:
+		case <-ctx.Done():
+		}
+	}()
+	o.pool.probePeer(parent, peer, now)
+}
+
+// recordBytes runs on the goroutine of the request, whose context is ctx.
+func (o *operation) recordBytes(ctx context.Context, a *attempt, byteCount int, size int64) {
+	o.pool.ReceivedBytes.Add(uint64(byteCount))
+	if ctx.Err() != nil {
+		return
+	}
+	if o.ReceivedSize != nil {
+		o.ReceivedSize.Add(int64(byteCount))
+	}
+	if !a.isStreaming() && len(o.started) == 0 {
+		o.started <- struct{}{}
+	}
+	a.recordBytes(byteCount, size, time.Now())
+}
+
+func (o *operation) endAttempt(a *attempt) {
+	a.cancel()
 	delete(o.attempts, a.peer)
-	status, err := a.response.Status, a.err
-	if err == nil && !slices.Contains(replyStatuses, status) {
-		err = fmt.Errorf("status %d", status)
-	} else if err == nil {
-		isFinal, err = o.Accept(a.peer.URL, a.response)
-		o.isExcluded[a.peer] = err != nil || status == http.StatusNotFound
+	if a.peer.activeCount--; a.isStreaming() {
+		a.downlink.streamCount--
 	}
+}
+
+func (o *operation) cancelAttempts(attempts []*attempt) {
+	for _, a := range attempts {
+		o.endAttempt(a)
+		o.getHistory(a.peer).wasAsked = a.isOverdue
+		// A peer that has not answered its probe may only be far away. The probe judges it.
+		if a.isOverdue && (a.peer.isLive(a.startedAt) || !a.peer.isProbed()) {
+			a.peer.recordFailure()
+		}
+	}
+}
+
+func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool) {
+	peer, response, err, isRejected := a.peer, a.response, a.err, false
+	if err == nil && !slices.Contains(replyStatuses, response.Status) {
+		err = fmt.Errorf("status %d", response.Status)
+	} else if err == nil {
+		isFinal, err = o.Accept(peer.URL, response)
+		isRejected = err != nil && !response.MayBeCached
+	}
+	o.pool.mutex.Lock()
+	defer o.pool.mutex.Unlock()
+	o.endAttempt(a)
+	history := o.getHistory(peer)
+	history.hasResponded, history.isExcluded = true, isRejected || err == nil && response.Status == http.StatusNotFound
 	if err == nil {
-		o.width, o.lastErr = hedgeWidth, errors.New("no valid answer included a result")
-		o.pool.recordAnswer(a.peer, status, a.firstByteLatency)
+		o.hasAnswer, o.lastErr = true, errors.New("no valid answer included a result")
+		peer.failureCount, peer.demotedUntil = 0, time.Time{}
+		if response.Status == http.StatusOK && o.SizeLimit > MaxControlSize && a.isStreaming() {
+			a.downlink.latency += (min(a.firstByteAt.Sub(a.startedAt), maxHedgeDelay) - a.downlink.latency) / latencySampleCount
+		}
 		return isFinal
 	}
-	o.lastErr = fmt.Errorf("%s: %w", a.peer.URL, err)
-	o.pool.RecordFailure(a.peer)
-	if errors.Is(err, content.ErrForged) {
-		o.pool.update(func() { o.pool.bannedUntil[a.peer.URL] = time.Now().Add(banTime) })
+	o.lastErr = fmt.Errorf("%s: %w", peer.URL, err)
+	if peer.recordFailure(); response.MayBeCached {
+		o.askPeer(ctx, peer, time.Now())
+	} else if errors.Is(err, content.ErrForged) {
+		o.pool.bannedUntil[peer.URL] = time.Now().Add(banTime)
 	}
 	return false
 }

@@ -13,20 +13,31 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
-// scriptedConnection reports bytesPerStep every 100 ms, and answers after stepCount steps.
+// scriptedConnection answers a probe after 50 ms, or 60 ms if it is the second peer. For another request it reports bytesPerStep
+// every 100 ms, and answers after stepCount steps. With no steps it is dead.
 type scriptedConnection struct {
 	stepCount, bytesPerStep int
 	body                    string
 }
 
+var secondConnection = scriptedConnection{1, 1, "valid"}
+
 func (c scriptedConnection) SendRequest(ctx context.Context, request Request) (Response, error) {
-	for range c.stepCount {
-		if !timing.Sleep(ctx, 100*time.Millisecond) {
-			return Response{}, ctx.Err()
-		}
-		request.OnProgress(c.bytesPerStep)
+	if c.stepCount == 0 {
+		<-ctx.Done()
 	}
-	return Response{http.StatusOK, []byte(c.body)}, nil
+	if request.Path == "/v1/ping" {
+		if timing.Sleep(ctx, 50*time.Millisecond); c == secondConnection {
+			timing.Sleep(ctx, 10*time.Millisecond)
+		}
+		return Response{}, ctx.Err()
+	}
+	for step := 0; step < c.stepCount && timing.Sleep(ctx, 100*time.Millisecond); step++ {
+		if c.bytesPerStep > 0 {
+			request.OnProgress(c.bytesPerStep, int64(c.stepCount*c.bytesPerStep))
+		}
+	}
+	return Response{Status: http.StatusOK, Body: []byte(c.body)}, ctx.Err()
 }
 
 func acceptValid(_ string, response Response) (bool, error) {
@@ -42,15 +53,17 @@ func TestQueryHedgesDemotesAndBans(t *testing.T) {
 		expectedLatency time.Duration
 		expectedRanking string
 	}{
-		"silent":      {scriptedConnection{100, 0, "valid"}, 600 * time.Millisecond, "second first"},
+		"dead":        {scriptedConnection{}, 160 * time.Millisecond, "second first"},
+		"silent":      {scriptedConnection{100, 0, "valid"}, 550 * time.Millisecond, "second first"},
+		"trickling":   {scriptedConnection{100, 1000, "valid"}, 600 * time.Millisecond, "second first"},
 		"progressing": {scriptedConnection{12, 8000, "valid"}, 1200 * time.Millisecond, "first second"},
-		"endless":     {scriptedConnection{100, 8000, "valid"}, 1600 * time.Millisecond, "second first"},
+		"endless":     {scriptedConnection{100, 8000, "valid"}, 1400 * time.Millisecond, "second first"},
 		"forging":     {scriptedConnection{1, 1, "forged"}, 200 * time.Millisecond, "second"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			pool, start := NewPool(nil, http.DefaultClient), time.Now()
 			pool.AddSession("first", test.first)
-			pool.AddSession("second", scriptedConnection{1, 1, "valid"})
+			pool.AddSession("second", secondConnection)
 			err := pool.RunQuery(t.Context(), Query{Accept: acceptValid})
 			var ranking []string
 			for _, peer := range pool.RankPeers() {
@@ -78,5 +91,50 @@ func TestHTTPRefusesRedirectsForeignPagesAndOversizedBodies(t *testing.T) {
 		if _, err := peer.SendRequest(t.Context(), Request{Path: path, SizeLimit: 6}); (err == nil) != isValid {
 			t.Errorf("%s returned the error %v", path, err)
 		}
+	}
+}
+
+// slowConnection delivers slowResponseSize bytes through a link of 30 kB/s, which all holders of the channel share.
+type slowConnection chan struct{}
+
+const slowResponseSize = 300_000
+
+func (link slowConnection) SendRequest(ctx context.Context, request Request) (Response, error) {
+	for sentSize := 0; request.Path != "/v1/ping" && sentSize < slowResponseSize && ctx.Err() == nil; sentSize += 1000 {
+		link <- struct{}{}
+		timing.Sleep(ctx, time.Second/30)
+		<-link
+		request.OnProgress(1000, slowResponseSize)
+	}
+	return Response{Status: http.StatusOK, Body: []byte("valid")}, ctx.Err()
+}
+
+func TestHedgesDoNotFloodASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, link := NewPool(nil, http.DefaultClient), make(slowConnection, 1)
+		for _, url := range []string{"first", "second", "third"} {
+			pool.AddSession(url, link)
+		}
+		err := pool.RunQuery(t.Context(), Query{Accept: acceptValid})
+		if ratio := float64(pool.ReceivedBytes.Load()) / slowResponseSize; err != nil || ratio > 1.3 {
+			t.Errorf("got error %v and %.2f bytes per byte", err, ratio)
+		}
+	})
+}
+
+func TestBadCachedResponseIsBypassedWithoutABan(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", replyContentType)
+		writer.Header().Set("Cache-Control", "max-age=86400")
+		if strings.HasPrefix(request.URL.Path, "/piece/nonce/") {
+			_, _ = writer.Write([]byte("valid"))
+		}
+	}))
+	defer server.Close()
+	pool := NewPool([]string{server.URL}, server.Client())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := pool.RunQuery(ctx, Query{Path: "/piece", SizeLimit: MaxControlSize, Accept: acceptValid}); err != nil || len(pool.RankPeers()) != 1 {
+		t.Errorf("got error %v and %d usable peers, expected none and 1", err, len(pool.RankPeers()))
 	}
 }

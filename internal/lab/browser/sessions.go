@@ -1,6 +1,7 @@
 package browser
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"math/rand/v2"
@@ -17,20 +18,22 @@ import (
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// These are the constants of sdk/js/src/mesh/pool.ts, which gives their reasons.
+// These are the constants of sdk/js/src/mesh/sessions.ts, which gives their reasons.
 const (
 	sessionCount            = 3
 	maxFailureCount         = 3
-	discoveryTimeout        = 2 * time.Second
+	discoveryTimeout        = 4 * time.Second
 	discoveryInterval       = 5 * time.Second
 	handshakePenalty        = 5 * time.Minute
 	maxFailedHandshakeCount = 4
+	distanceJitter          = 20 * time.Millisecond
 )
 
 // referredNode is the part of a gateway.Peer that a session needs.
 type referredNode struct {
 	Address           netip.AddrPort `json:"address"`
 	CertificateHashes []ledger.Hash  `json:"certificate_hashes"`
+	RoundTripMs       int64          `json:"round_trip_ms"`
 }
 
 // sessionSet keeps WebTransport sessions in a pool.
@@ -56,7 +59,15 @@ func newSessionSet(pool *gatewayclient.Pool, socket transport.Socket) *sessionSe
 		sessions: map[netip.AddrPort]*gatewayclient.Peer{}, nextDiscoveryTimes: map[*gatewayclient.Peer]time.Time{},
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	pool.Lifetime, pool.OnProbe = s.lifetime, s.handleProbe
 	return s
+}
+
+func (s *sessionSet) handleProbe(peer *gatewayclient.Peer, isLive bool) {
+	if opened, isSession := peer.Connection.(session); isSession && !isLive {
+		opened.closeConnection()
+	}
+	s.openMissing()
 }
 
 // openMissing starts to open the missing sessions, each through another referrer.
@@ -65,14 +76,14 @@ func (s *sessionSet) openMissing() {
 	defer s.mutex.Unlock()
 	now, missingCount := time.Now(), sessionCount
 	for _, peer := range s.sessions {
-		if peer != nil && s.pool.GetFailureCount(peer) < maxFailureCount {
+		if peer != nil && s.pool.GetStatus(peer).FailureCount < maxFailureCount {
 			missingCount--
 		}
 	}
 	s.handshakeFailureTimes = slices.DeleteFunc(s.handshakeFailureTimes, func(failedAt time.Time) bool { return now.Sub(failedAt) >= handshakePenalty })
 	allowedCount := min(missingCount, maxFailedHandshakeCount-len(s.handshakeFailureTimes))
 	for _, referrer := range s.pool.RankPeers() {
-		if s.openingCount < allowedCount && !now.Before(s.nextDiscoveryTimes[referrer]) {
+		if s.openingCount < allowedCount && !now.Before(s.nextDiscoveryTimes[referrer]) && s.pool.GetStatus(referrer).IsLive && s.lifetime.Err() == nil {
 			s.nextDiscoveryTimes[referrer] = now.Add(discoveryInterval)
 			s.openingCount++
 			s.tasks.Go(func() {
@@ -91,7 +102,7 @@ func (s *sessionSet) openSession(referrer *gatewayclient.Peer) {
 		s.pool.RecordFailure(referrer)
 		return
 	}
-	referral, isReserved := s.reserveReferral(referrals)
+	referral, isReserved := s.reserveReferral(referrer, referrals)
 	if !isReserved {
 		return
 	}
@@ -106,6 +117,8 @@ func (s *sessionSet) openSession(referrer *gatewayclient.Peer) {
 	}
 	s.openedCount.Add(1)
 	s.sessions[referral.Address] = s.pool.AddSession("https://"+referral.Address.String(), opened)
+	s.nextDiscoveryTimes[s.sessions[referral.Address]] = time.Now().Add(discoveryInterval)
+	s.pool.ProbePeer(s.lifetime, s.sessions[referral.Address])
 	s.tasks.Go(func() {
 		opened.waitAndClose(s.lifetime)
 		s.mutex.Lock()
@@ -125,21 +138,36 @@ func (s *sessionSet) fetchReferrals(referrer *gatewayclient.Peer) (referrals []r
 	return referrals, err
 }
 
-// reserveReferral picks a random node that has no session yet.
-func (s *sessionSet) reserveReferral(referrals []referredNode) (referral referredNode, isReserved bool) {
+// reserveReferral picks the node without a session that is about as far from referrer as the page is.
+func (s *sessionSet) reserveReferral(referrer *gatewayclient.Peer, referrals []referredNode) (nearest referredNode, isReserved bool) {
+	if len(referrals) == 0 {
+		return nearest, false
+	}
+	roundTrip := s.pool.GetStatus(referrer).RoundTrip
+	shortest := roundTrip
+	for _, peer := range s.pool.RankPeers() {
+		shortest = min(shortest, cmp.Or(s.pool.GetStatus(peer).RoundTrip, shortest))
+	}
+	neighbor := slices.MinFunc(referrals, func(a, b referredNode) int { return cmp.Compare(a.RoundTripMs, b.RoundTripMs) })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, index := range rand.Perm(len(referrals)) {
-		if _, exists := s.sessions[referrals[index].Address]; !exists {
-			s.sessions[referrals[index].Address] = nil
-			return referrals[index], true
+	var minDistance time.Duration
+	for _, referral := range referrals {
+		distance := (time.Duration(referral.RoundTripMs-neighbor.RoundTripMs)*time.Millisecond - (roundTrip - shortest)).Abs() + rand.N(distanceJitter)
+		if _, exists := s.sessions[referral.Address]; !exists && (!isReserved || distance < minDistance) {
+			nearest, minDistance, isReserved = referral, distance, true
 		}
 	}
-	return referral, false
+	if isReserved {
+		s.sessions[nearest.Address] = nil
+	}
+	return nearest, isReserved
 }
 
 func (s *sessionSet) close() error {
+	s.mutex.Lock()
 	s.cancel()
+	s.mutex.Unlock()
 	s.tasks.Wait()
 	// The transport ends when its read fails.
 	return s.transport.Conn.Close()

@@ -57,6 +57,10 @@ func (s session) waitAndClose(ctx context.Context) {
 	case <-ctx.Done():
 	case <-s.Context().Done():
 	}
+	s.closeConnection()
+}
+
+func (s session) closeConnection() {
 	_ = s.conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeNoError), "")
 }
 
@@ -76,7 +80,7 @@ func (s session) SendRequest(ctx context.Context, request gatewayclient.Request)
 	if err := binary.Read(stream, binary.BigEndian, &header); err != nil {
 		return response, err
 	}
-	body, err := request.ReadBody(stream)
+	body, err := request.ReadBody(stream, int64(header.Length))
 	if err == nil && len(body) != int(header.Length) {
 		err = fmt.Errorf("response has %d bytes, expected %d", len(body), header.Length)
 	}

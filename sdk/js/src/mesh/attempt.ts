@@ -17,7 +17,7 @@ const MIN_RATE_FRACTION = 1 / 4;
 /** A rate is measured over at least this many timeouts, which outlasts the recovery of a lost packet. */
 const WINDOW_TIMEOUT_COUNT = 2;
 /** Bounds the delay that a peer can cause with bytes that do not verify, or with answers to other requests. */
-const MAX_DEFERRAL_MS = 1500;
+const MAX_DEFERRAL_MS = 1200;
 /** The rest of a response this short is already in flight, so canceling its duplicates saves nothing. */
 const IN_FLIGHT_SIZE = 16 << 10;
 
@@ -58,6 +58,8 @@ export class Attempt {
   #rate: number | undefined;
   #window = { startTime: 0, startSize: 0 };
   #backoff = 1;
+  /** True from an overdue window until the attempt beats another. */
+  #isChallenged = false;
 
   /** No answer is expected before `startTime`, which is in the future for a long poll. */
   constructor(readonly peer: Peer, readonly startTime: number, private readonly hedgeDelayMs: number, private readonly downlink: Downlink) {
@@ -70,6 +72,7 @@ export class Attempt {
     if (this.firstByteTime !== undefined) return;
     this.firstByteTime = this.#verifiedTime = now;
     this.#window = { startTime: now, startSize: this.receivedSize };
+    this.isOverdue = false;
     this.downlink.streamCount++;
   }
 
@@ -108,26 +111,28 @@ export class Attempt {
       this.#rate = windowSize / (now - this.#window.startTime);
       this.#window = { startTime: now, startSize: this.receivedSize };
       const isSlow = this.#rate * downlink.streamCount < MIN_RATE_FRACTION * downlink.rate && this.#size - this.receivedSize > windowSize;
-      this.isOverdue = isSlow || now - this.#verifiedTime >= this.#backoff * downlink.streamCount * MAX_DEFERRAL_MS;
+      this.isOverdue = isSlow || Math.min(now - this.#verifiedTime, this.#estimateRemainingMs()) >= this.#backoff * downlink.streamCount * MAX_DEFERRAL_MS;
+      this.#isChallenged ||= this.isOverdue;
       if (windowSize > 0) downlink.recordStreamRate(this.#rate);
     }
   }
 
   /** Returns the attempts that would only duplicate the bytes of the one that is expected to finish first. */
   static selectDuplicates(attempts: Attempt[]): Attempt[] {
-    const sized = attempts.filter((attempt) => attempt.hasManifest());
-    const [leader, ...slower] = sized.sort((a, b) => a.#estimateRemainingMs() - b.#estimateRemainingMs());
+    const [leader] = attempts.filter((attempt) => attempt.hasManifest()).sort((a, b) => a.#estimateRemainingMs() - b.#estimateRemainingMs());
     if (!leader || leader.#size - leader.receivedSize <= IN_FLIGHT_SIZE) return [];
-    if (!leader.isOverdue) return attempts.filter((attempt) => attempt !== leader);
-    if (slower.length > 0) {
+    // An assumed rate does not beat a measured one, and an overdue attempt beats only measured ones.
+    const duplicates = attempts.filter((attempt) => attempt !== leader && (attempt.#rate === undefined ? !leader.isOverdue : leader.#rate !== undefined));
+    if (leader.#isChallenged && duplicates.length > 0 && leader.#rate) {
       // The hedge was no faster, so the downlink is the limit.
-      leader.isOverdue = false;
+      leader.isOverdue = leader.#isChallenged = false;
       leader.#backoff *= 2;
+      leader.downlink.rate = leader.#rate * leader.downlink.streamCount;
     }
-    return slower;
+    return duplicates;
   }
 
   #estimateRemainingMs(): number {
-    return (this.#size - this.receivedSize) / (this.#rate ?? this.downlink.rate);
+    return Math.max(this.#size - this.receivedSize, 1) / (this.#rate ?? this.downlink.rate);
   }
 }

@@ -1,0 +1,127 @@
+package gatewayclient
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+)
+
+// These are the constants of sdk/js/src/mesh/attempt.ts, which gives their reasons.
+const (
+	initialLatency               = 200 * time.Millisecond
+	minHedgeDelay, maxHedgeDelay = 150 * time.Millisecond, 600 * time.Millisecond
+	latencySampleCount           = 8
+	initialBytesPerSecond        = 200_000
+	rateDecay                    = 0.75
+	minRateFraction              = 0.25
+	windowTimeoutCount           = 2
+	maxDeferral                  = 1200 * time.Millisecond
+	inFlightSize                 = 16 << 10
+)
+
+// downlink is what the queries of one pool have measured.
+type downlink struct {
+	latency time.Duration
+	// bytesPerSecond is the recent peak of all streamCount arriving responses together.
+	bytesPerSecond, streamCount float64
+}
+
+// attempt is one request of a query. The mutex of the pool guards it.
+type attempt struct {
+	peer       *Peer
+	downlink   *downlink
+	cancel     context.CancelFunc
+	hedgeDelay time.Duration
+	// isChallenged is true from an overdue window until the attempt beats another.
+	isOverdue, isMeasured, isChallenged bool
+
+	startedAt, answerDeadline, firstByteAt, lastByteAt time.Time
+	// size is the peer's claim, or 0.
+	receivedSize, size int64
+	windowStartedAt    time.Time
+	windowStartSize    int64
+	// bytesPerSecond is the rate of the last window, or else that of the downlink.
+	bytesPerSecond, backoff float64
+
+	// The request's goroutine sets these fields before it sends the attempt to operation.completed.
+	response Response
+	err      error
+}
+
+func (a *attempt) isStreaming() bool { return !a.firstByteAt.IsZero() }
+
+func (a *attempt) recordBytes(byteCount int, size int64, now time.Time) {
+	a.receivedSize += int64(byteCount)
+	a.size, a.lastByteAt, a.peer.lastReceived = max(size, 0), now, now
+	if !a.isStreaming() {
+		a.firstByteAt, a.windowStartedAt, a.windowStartSize, a.isOverdue = now, now, a.receivedSize, false
+		a.bytesPerSecond, a.backoff = a.downlink.bytesPerSecond, 1
+		a.downlink.streamCount++
+	}
+}
+
+// getCheckTime returns when checkProgress is due.
+func (a *attempt) getCheckTime() time.Time {
+	switch {
+	case a.isStreaming():
+		return a.windowStartedAt.Add(scaleDuration(max(a.hedgeDelay, windowTimeoutCount*a.peer.getTimeout(a.firstByteAt)), a.backoff))
+	case !a.peer.isLive(a.startedAt):
+		return a.answerDeadline
+	}
+	return a.startedAt.Add(min(max(a.peer.lastReceived.Sub(a.startedAt), 0), maxDeferral) + a.hedgeDelay)
+}
+
+// checkProgress updates isOverdue. A peer of unknown distance is late as soon as an alternative has answered.
+func (a *attempt) checkProgress(now time.Time, hasLiveAlternative bool) {
+	isDue := !now.Before(a.getCheckTime())
+	if !a.isStreaming() {
+		a.isOverdue = isDue || hasLiveAlternative && a.peer.roundTrip == 0 && !a.peer.isLive(a.startedAt)
+	} else if isDue {
+		link, windowSize := a.downlink, a.receivedSize-a.windowStartSize
+		a.bytesPerSecond = float64(windowSize) / now.Sub(a.windowStartedAt).Seconds()
+		a.windowStartedAt, a.windowStartSize, a.isMeasured = now, a.receivedSize, true
+		isSlow := a.bytesPerSecond*link.streamCount < minRateFraction*link.bytesPerSecond && (a.size == 0 || a.size-a.receivedSize > windowSize)
+		a.isOverdue = isSlow || min(now.Sub(a.firstByteAt).Seconds(), a.estimateRemainingSeconds()) >= maxDeferral.Seconds()*a.backoff*link.streamCount
+		if a.isChallenged = a.isChallenged || a.isOverdue; windowSize > 0 {
+			link.bytesPerSecond = max(a.bytesPerSecond*link.streamCount, link.bytesPerSecond*rateDecay)
+		}
+	}
+}
+
+// isBroken reports whether the connection has been silent for longer than a fetch of the peer can explain.
+func (a *attempt) isBroken(now time.Time) bool {
+	if a.isStreaming() {
+		return now.Sub(a.lastByteAt) >= silenceTimeout
+	}
+	return !a.peer.isLive(a.startedAt) && now.Sub(a.startedAt) >= silenceTimeout
+}
+
+func (a *attempt) estimateRemainingSeconds() float64 {
+	if a.size == 0 {
+		return math.Inf(1)
+	}
+	return float64(max(a.size-a.receivedSize, 1)) / a.bytesPerSecond
+}
+
+// selectDuplicates returns the attempts that would only duplicate the bytes of the one that is expected to finish first.
+func selectDuplicates(attempts []*attempt) []*attempt {
+	sized := slices.DeleteFunc(slices.Clone(attempts), func(a *attempt) bool { return a.size == 0 })
+	slices.SortFunc(sized, func(a, b *attempt) int {
+		return cmp.Compare(a.estimateRemainingSeconds(), b.estimateRemainingSeconds())
+	})
+	if len(sized) == 0 || sized[0].size-sized[0].receivedSize <= inFlightSize {
+		return nil
+	}
+	// An assumed rate does not beat a measured one, and an overdue attempt beats only measured ones.
+	leader := sized[0]
+	duplicates := slices.DeleteFunc(attempts, func(a *attempt) bool {
+		return a == leader || a.isMeasured && !leader.isMeasured || !a.isMeasured && leader.isOverdue
+	})
+	if leader.isChallenged && len(duplicates) > 0 && leader.bytesPerSecond > 0 { // The hedge was no faster, so the downlink is the limit.
+		leader.isOverdue, leader.isChallenged, leader.backoff = false, false, 2*leader.backoff
+		leader.downlink.bytesPerSecond = leader.bytesPerSecond * leader.downlink.streamCount
+	}
+	return duplicates
+}

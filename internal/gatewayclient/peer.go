@@ -1,0 +1,73 @@
+package gatewayclient
+
+import "time"
+
+// These are the constants of sdk/js/src/mesh/peer.ts, which gives their reasons.
+const (
+	demotionTime            = 30 * time.Second
+	livenessTime            = time.Second
+	newConnectionRoundTrips = 3
+	keepAliveTime           = time.Minute
+	timeoutFactor           = 1.25
+	timeoutMargin           = 30 * time.Millisecond
+	initialTimeout          = 500 * time.Millisecond
+	roundTripSampleCount    = 8
+)
+
+// Peer is a connection and its recent behavior.
+type Peer struct {
+	Connection
+	URL       string
+	isSession bool
+
+	// The mutex of the pool guards these fields, and the methods require it.
+	activeCount, failureCount  int
+	demotedUntil, lastReceived time.Time
+	// roundTrip is 0 until it has been measured.
+	roundTrip time.Duration
+	// probeDeadline is when the probe in progress becomes late. It is zero without one.
+	probeDeadline time.Time
+}
+
+// isLive reports whether the peer has shown that it can answer a request of startTime.
+func (p *Peer) isLive(startTime time.Time) bool {
+	return startTime.Sub(p.lastReceived) <= livenessTime
+}
+
+func (p *Peer) isProbed() bool { return !p.probeDeadline.IsZero() }
+
+func (p *Peer) isSilent(now time.Time) bool { return p.isProbed() && !now.Before(p.probeDeadline) }
+
+func (p *Peer) countRoundTrips(now time.Time) float64 {
+	if !p.isSession && now.Sub(p.lastReceived) > keepAliveTime {
+		return newConnectionRoundTrips
+	}
+	return 1
+}
+
+// getTimeout returns the time after which the answer to a probe is late.
+func (p *Peer) getTimeout(now time.Time) time.Duration {
+	if p.roundTrip == 0 {
+		return initialTimeout
+	}
+	return scaleDuration(p.roundTrip, timeoutFactor*p.countRoundTrips(now)) + timeoutMargin
+}
+
+func (p *Peer) recordRoundTrip(sample time.Duration) {
+	if p.roundTrip == 0 {
+		p.roundTrip = sample
+	}
+	p.roundTrip = min(sample, p.roundTrip+(sample-p.roundTrip)/roundTripSampleCount)
+}
+
+// recordFailure demotes the peer. Concurrent requests that fail together count once.
+func (p *Peer) recordFailure() {
+	if time.Now().After(p.demotedUntil) {
+		p.failureCount++
+	}
+	p.demotedUntil = time.Now().Add(demotionTime)
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
