@@ -70,7 +70,7 @@ func (a *attempt) getCheckTime() time.Time {
 	case !a.peer.isLive(a.startedAt):
 		return a.answerDeadline
 	}
-	return a.startedAt.Add(min(max(a.peer.lastReceived.Sub(a.startedAt), 0), maxDeferral) + a.hedgeDelay)
+	return a.startedAt.Add(min(max(a.peer.lastReceived.Sub(a.startedAt), a.peer.roundTrip), maxDeferral) + a.hedgeDelay)
 }
 
 // checkProgress updates isOverdue. A peer of unknown distance is late as soon as an alternative has answered.

@@ -10,7 +10,7 @@ const (
 	keepAliveTime           = time.Minute
 	timeoutFactor           = 1.25
 	timeoutMargin           = 30 * time.Millisecond
-	initialTimeout          = 500 * time.Millisecond
+	initialTimeout          = time.Second
 	roundTripSampleCount    = 8
 )
 

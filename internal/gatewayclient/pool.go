@@ -109,12 +109,16 @@ type PeerStatus struct {
 	FailureCount int
 	// RoundTrip is 0 until it has been measured.
 	RoundTrip time.Duration
-	IsLive    bool
+	// IsConnected is true if the peer answers on an open connection.
+	IsConnected bool
 }
 
 // GetStatus returns the status of peer.
 func (p *Pool) GetStatus(peer *Peer) (status PeerStatus) {
-	p.update(func() { status = PeerStatus{peer.failureCount, peer.roundTrip, peer.isLive(time.Now())} })
+	now := time.Now()
+	p.update(func() {
+		status = PeerStatus{peer.failureCount, peer.roundTrip, peer.countRoundTrips(now) == 1 && !peer.isSilent(now)}
+	})
 	return status
 }
 

@@ -19,7 +19,7 @@ const (
 	hedgeWidth                 = 2
 	probeWidth, wideProbeWidth = 2, 4
 	hedgeBackoff               = 1.25
-	maxWaveInterval            = 2 * time.Second
+	maxRoundInterval           = 2 * time.Second
 )
 
 // replyStatuses are the statuses whose body is an encoded content.Reply.
@@ -67,7 +67,7 @@ type operation struct {
 
 	hasAnswer, isRepeating bool
 	hedgeCount             int
-	startedAt, nextWaveAt  time.Time
+	startedAt, nextRoundAt time.Time
 	lastErr                error
 }
 
@@ -117,11 +117,11 @@ func (o *operation) getHistory(peer *Peer) *peerHistory {
 
 func (o *operation) getHedgeDelay() time.Duration {
 	delay := min(max(2*o.pool.downlink.latency, minHedgeDelay), maxHedgeDelay)
-	return time.Duration(min(float64(delay)*math.Pow(hedgeBackoff, float64(o.hedgeCount)), float64(maxWaveInterval)))
+	return time.Duration(min(float64(delay)*math.Pow(hedgeBackoff, float64(o.hedgeCount)), float64(maxRoundInterval)))
 }
 
 func (o *operation) findNextCheckTime(now time.Time) time.Time {
-	times := []time.Time{now.Add(maxWaveInterval), o.nextWaveAt}
+	times := []time.Time{now.Add(maxRoundInterval), o.nextRoundAt}
 	for peer := range o.histories {
 		times = append(times, peer.probeDeadline)
 	}
@@ -152,39 +152,43 @@ func (o *operation) advanceRequests(ctx context.Context, now time.Time) {
 	if o.hasAnswer {
 		width = hedgeWidth
 	}
-	missingCount, isWaveDue := width+overdueCount-len(o.attempts), !now.Before(o.nextWaveAt)
+	missingCount, isRoundDue := width+overdueCount-len(o.attempts), !now.Before(o.nextRoundAt)
 	if missingCount <= 0 {
 		return
 	}
-	if isWaveDue && len(o.listCandidates(now)) == 0 {
+	if isRoundDue && len(o.listCandidates(now)) == 0 {
 		for _, history := range o.histories {
 			history.wasAsked, o.isRepeating = false, true
 		}
 	}
-	candidates := o.listCandidates(now)
-	selected := slices.Clone(candidates)
-	if overdueCount > 0 {
-		isUnconfirmed := func(peer *Peer) bool { return !peer.isLive(o.startedAt) || peer.isSilent(now) }
-		selected = slices.DeleteFunc(selected, isUnconfirmed)
-		for _, peer := range candidates {
-			if isWaveDue && isUnconfirmed(peer) {
-				selected = append(selected, peer)
-			}
-		}
-	}
+	selected := o.selectPeers(overdueCount > 0, now)
 	selected = selected[:min(missingCount, len(selected))]
-	if len(selected) > 0 && (overdueCount > 0 || isWaveDue && o.isRepeating) {
+	if len(selected) > 0 && (overdueCount > 0 || isRoundDue && o.isRepeating) {
 		o.hedgeCount++
 	}
 	for _, peer := range selected {
 		o.askPeer(ctx, peer, now)
 	}
-	if len(selected) > 0 || isWaveDue {
-		o.nextWaveAt = now.Add(o.getHedgeDelay())
+	if len(selected) > 0 || isRoundDue {
+		o.nextRoundAt = now.Add(o.getHedgeDelay())
 	}
 	if len(selected) < missingCount || width == 1 {
 		o.probeSpares(ctx, len(selected) < missingCount, now)
 	}
+}
+
+// selectPeers returns the candidates that may be asked now, best first. A hedge prefers live ones.
+// A payload is not requested from a peer that may be dead or far until a probe has ended.
+func (o *operation) selectPeers(isHedge bool, now time.Time) (selected []*Peer) {
+	var unconfirmed []*Peer
+	for _, peer := range o.listCandidates(now) {
+		if !peer.isSilent(now) && (peer.isLive(o.startedAt) || !isHedge && peer.roundTrip > 0) {
+			selected = append(selected, peer)
+		} else if o.SizeLimit <= MaxControlSize || o.hasAnswer || o.getHistory(peer).wasProbed && !peer.isProbed() {
+			unconfirmed = append(unconfirmed, peer)
+		}
+	}
+	return append(selected, unconfirmed...)
 }
 
 // probeSpares probes some candidates, unless one is live or can still answer in time.

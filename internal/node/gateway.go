@@ -10,8 +10,12 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 )
 
-// gatewaySeedCount holders include a live one in all but 0.1% of cases when 30% of the nodes are down.
-const gatewaySeedCount = 6
+const (
+	// gatewaySeedCount holders include a live one in all but 0.1% of cases when 30% of the nodes are down.
+	gatewaySeedCount = 6
+	// A checkpoint is renewed within maxCurrentAge, so a node with an older one may have missed its successor.
+	maxCurrentAge = 16 * time.Second
+)
 
 // gatewayBackend implements gateway.Backend.
 type gatewayBackend struct {
@@ -22,6 +26,9 @@ type gatewayBackend struct {
 func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key, onSegment func(fetch.Segment)) (*content.Reply, error) {
 	if reply := b.node.server.BuildReply(key); reply != nil {
 		return reply, nil
+	}
+	if isBeyondCurrentCheckpoint(b.GetState().Checkpoint(), key.Reference, b.node.fetcher.Now()) {
+		return nil, fetch.ErrNotYetAvailable
 	}
 	request := fetch.Request{Key: key, OnSegment: onSegment}
 	// The node knows the hash of a recent number, which saves the round trip that resolves it.
@@ -35,6 +42,19 @@ func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key, onSegme
 		return nil, err
 	}
 	return result.BuildReply(key.Kind), nil
+}
+
+// isBeyondCurrentCheckpoint reports whether the node can deny a block without a lookup.
+// The browser compares the checkpoints of several nodes itself.
+func isBeyondCurrentCheckpoint(checkpoint *commitment.Checkpoint, reference content.Reference, now time.Time) bool {
+	if checkpoint == nil || now.Sub(time.UnixMilli(checkpoint.Time)).Abs() > maxCurrentAge {
+		return false
+	}
+	if hash, isByHash := reference.Hash(); isByHash {
+		return checkpoint.IsUnconfirmed(hash)
+	}
+	number, _ := reference.Number()
+	return number >= checkpoint.CommittedCount()
 }
 
 func (b gatewayBackend) GetState() *commitment.State { return b.node.archive.GetState() }

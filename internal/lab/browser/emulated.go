@@ -45,6 +45,8 @@ func NewEmulatedPage(config *network.Config, httpClient *http.Client, socket tra
 func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (piece *content.Piece, err error) {
 	query := gatewayclient.NewPieceQuery(content.Key{Kind: kind, Reference: reference})
 	query.OnStep = p.sessions.openMissing
+	defer p.sessions.openMissing()
+	defer p.sessions.hasEndedQuery.Store(true)
 	witnesses := map[string]bool{}
 	query.Accept = func(url string, response gatewayclient.Response) (isFinal bool, err error) {
 		if piece, err = p.verifyResponse(content.Key{Kind: kind, Reference: reference}, response); err != nil {

@@ -44,6 +44,8 @@ type sessionSet struct {
 	cancel      context.CancelFunc
 	tasks       sync.WaitGroup
 	openedCount atomic.Uint64
+	// Sessions open only after hasEndedQuery, so that they do not compete with a new page's first fetch.
+	hasEndedQuery atomic.Bool
 
 	mutex sync.Mutex
 	// sessions has a nil value during a handshake.
@@ -83,7 +85,7 @@ func (s *sessionSet) openMissing() {
 	s.handshakeFailureTimes = slices.DeleteFunc(s.handshakeFailureTimes, func(failedAt time.Time) bool { return now.Sub(failedAt) >= handshakePenalty })
 	allowedCount := min(missingCount, maxFailedHandshakeCount-len(s.handshakeFailureTimes))
 	for _, referrer := range s.pool.RankPeers() {
-		if s.openingCount < allowedCount && !now.Before(s.nextDiscoveryTimes[referrer]) && s.pool.GetStatus(referrer).IsLive && s.lifetime.Err() == nil {
+		if s.openingCount < allowedCount && !now.Before(s.nextDiscoveryTimes[referrer]) && s.pool.GetStatus(referrer).IsConnected && s.hasEndedQuery.Load() && s.lifetime.Err() == nil {
 			s.nextDiscoveryTimes[referrer] = now.Add(discoveryInterval)
 			s.openingCount++
 			s.tasks.Go(func() {

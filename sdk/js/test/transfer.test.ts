@@ -131,8 +131,8 @@ test('a fetch survives a suspension that breaks its connections and exceeds its 
 
 test('a request on a connection that a change of address has broken is sent again', async () => {
   let brokenCount = 2; // The request and its probe.
-  const client = await createClient([(request, response) => brokenCount-- > 0 || serveVector('block by hash')(request, response)]);
-  assert.equal((await client.fetchPiece('block', BLOCK.hash)).number, BLOCK.number);
+  const client = await createClient([(request, response) => brokenCount-- > 0 || serveVector('header 302')(request, response)]);
+  assert.equal((await client.fetchPiece('header', 302)).number, 302);
 });
 
 /** Serves `cached` unless the request bypasses caches. */

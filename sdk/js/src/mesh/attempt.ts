@@ -98,7 +98,7 @@ export class Attempt {
       return this.#window.startTime + this.#backoff * Math.max(hedgeDelayMs, WINDOW_TIMEOUT_COUNT * peer.getTimeoutMs(this.firstByteTime));
     }
     if (!peer.isLive(startTime)) return this.#answerDeadline;
-    return Math.min(Math.max(startTime, peer.lastReceiveTime), startTime + MAX_DEFERRAL_MS) + hedgeDelayMs;
+    return Math.min(Math.max(startTime + (peer.roundTripMs ?? 0), peer.lastReceiveTime), startTime + MAX_DEFERRAL_MS) + hedgeDelayMs;
   }
 
   /** Updates `isOverdue`. A peer of unknown distance is late as soon as an alternative has answered. */

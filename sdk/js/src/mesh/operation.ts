@@ -44,7 +44,7 @@ export interface Query<T> {
   /** The number of peers to ask at once, before and after the first inconclusive answer. */
   initialWidth: number;
   witnessCount: number;
-  /** Makes the query a long poll, whose answer is due after this long. It keeps at most `witnessCount` requests open. */
+  /** Makes the query a long poll, whose answer is due after this long. It waits at no more than `witnessCount` live peers. */
   holdMs?: number;
   /** Returns the number of leading segments that the peer at `url` need not send. */
   findFirstMissing?: (url: string) => number;
@@ -80,14 +80,17 @@ export class Operation<T> {
   #roundCount = 0;
   #answerCount = 0;
   #hedgeCount = 0;
+  /** When the answer is expected: at the start, unless the query is a long poll. */
+  readonly #dueTime: number;
   #deadline: number;
   #suspendedMs = 0;
-  /** When peers are asked although none has answered a probe. */
-  #nextWaveTime = 0;
+  /** When the next round may start. */
+  #nextRoundTime = 0;
   #failureReason = 'no node answered';
   #resume: (() => void) | undefined;
 
   constructor(readonly pool: Pool, readonly query: Query<T>, readonly signal: AbortSignal) {
+    this.#dueTime = this.#startTime + (query.holdMs ?? 0);
     this.#deadline = this.#startTime + query.timeoutMs;
   }
 
@@ -96,9 +99,10 @@ export class Operation<T> {
     const resume = (): void => this.#resume?.();
     this.signal.addEventListener('abort', resume);
     this.pool.listeners.add(resume);
+    let result: T | undefined;
     try {
       for (;;) {
-        const result = this.#decideResult(performance.now());
+        result = this.#decideResult(performance.now());
         if (result !== undefined) return result;
         const resumed = new Promise<void>((resolve) => (this.#resume = resolve));
         const now = performance.now();
@@ -115,7 +119,13 @@ export class Operation<T> {
     } finally {
       this.signal.removeEventListener('abort', resume);
       this.pool.listeners.delete(resume);
-      for (const attempt of this.#attempts.values()) this.#cancelAttempt(attempt);
+      for (const attempt of this.#attempts.values()) {
+        // A long poll was late only if another peer had the answer.
+        attempt.isOverdue &&= result !== undefined || this.query.holdMs === undefined;
+        this.#cancelAttempt(attempt);
+      }
+      this.pool.sessions.isDiscoveryAllowed = true;
+      this.pool.sessions.maintainSessions();
       this.#flushTrace();
     }
   }
@@ -145,37 +155,47 @@ export class Operation<T> {
   #findNextCheckTime(now: number): number {
     const checkTimes = [...this.#attempts.values()].map((attempt) => attempt.getCheckTime());
     const probeDeadlines = [...this.#probed].map((peer) => peer.probeDeadline ?? 0);
-    return Math.min(this.#deadline, now + MAX_HEDGE_DELAY_MS, ...[this.#nextWaveTime, ...checkTimes, ...probeDeadlines].filter((time) => time > now));
+    return Math.min(this.#deadline, now + MAX_HEDGE_DELAY_MS, ...[this.#dueTime, this.#nextRoundTime, ...checkTimes, ...probeDeadlines].filter((time) => time > now));
   }
 
   #advanceRequests(now: number): void {
     this.pool.sessions.maintainSessions();
     this.#reviewAttempts(now);
     const { initialWidth, witnessCount, holdMs } = this.query;
-    const overdueCount = [...this.#attempts.values()].filter(({ isOverdue }) => isOverdue).length;
+    const attempts = [...this.#attempts.values()];
+    const overdueCount = attempts.filter(({ isOverdue }) => isOverdue).length;
     const width = this.#answerCount === 0 ? Math.max(initialWidth, Math.min(overdueCount, HEDGE_WIDTH)) : Math.max(witnessCount - this.#answerCount, HEDGE_WIDTH);
-    const missingCount = Math.min(width + overdueCount, holdMs === undefined ? Infinity : witnessCount) - this.#attempts.size;
+    // A late checkpoint must not send every tab to the entry nodes.
+    const freeCount = holdMs === undefined ? Infinity : witnessCount - attempts.filter(({ isOverdue, peer }) => !isOverdue || peer.isLive(this.#dueTime)).length;
+    const missingCount = Math.min(width + overdueCount - attempts.length, freeCount);
     if (missingCount <= 0) return;
-    const isWaveDue = now >= this.#nextWaveTime;
-    if (isWaveDue && this.#asked.size > 0 && this.#listCandidates().length === 0) {
+    const isRoundDue = now >= this.#nextRoundTime;
+    if (isRoundDue && this.#asked.size > 0 && this.#listCandidates().length === 0) {
       this.#roundCount++;
       this.#asked.clear();
     }
-    const candidates = this.#listCandidates();
-    const live = candidates.filter((peer) => peer.isLive(this.#startTime) && !peer.isSilent(now));
-    const selected = (overdueCount === 0 ? candidates : [...new Set([...live, ...(isWaveDue ? candidates : [])])]).slice(0, missingCount);
-    if (selected.length > 0 && (overdueCount > 0 || (isWaveDue && this.#roundCount > 0))) this.#hedgeCount++;
-    const dueTime = Math.max(now, this.#startTime + (holdMs ?? 0));
+    const selected = this.#selectPeers(overdueCount > 0, now).slice(0, missingCount);
+    if (selected.length > 0 && (overdueCount > 0 || (isRoundDue && this.#roundCount > 0))) this.#hedgeCount++;
+    const dueTime = Math.max(now, this.#dueTime);
     for (const peer of selected) void this.#askPeer(peer, dueTime);
-    if (selected.length > 0 || isWaveDue) this.#nextWaveTime = now + this.#getHedgeDelayMs();
-    const spares = candidates.filter((peer) => !selected.includes(peer));
+    if (selected.length > 0 || isRoundDue) this.#nextRoundTime = now + this.#getHedgeDelayMs();
+    const spares = this.#listCandidates();
     if (selected.length < missingCount) this.#probeSpares(spares, WIDE_PROBE_WIDTH, now);
     else if (width === 1 && dueTime === now) this.#probeSpares(spares, spares[0]?.roundTripMs === undefined ? WIDE_PROBE_WIDTH : PROBE_WIDTH, now);
+  }
+
+  /** Returns the candidates that may be asked now. A hedge prefers live ones, and a payload waits for the probe of a peer that may be dead or far. */
+  #selectPeers(isHedge: boolean, now: number): Peer[] {
+    const candidates = this.#listCandidates();
+    const confirmed = candidates.filter((peer) => !peer.isSilent(now) && (peer.isLive(this.#dueTime) || (!isHedge && peer.roundTripMs !== undefined)));
+    const expectsPayload = this.query.findFirstMissing !== undefined && this.#answerCount === 0;
+    return [...new Set([...confirmed, ...candidates.filter((peer) => !expectsPayload || (this.#probed.has(peer) && peer.probeDeadline === undefined))])];
   }
 
   #reviewAttempts(now: number): void {
     const hasLiveAlternative = this.#listCandidates().some((peer) => peer.lastReceiveTime > this.#startTime);
     for (const attempt of this.#attempts.values()) {
+      if (now >= attempt.startTime) this.#probePeer(attempt.peer, attempt.startTime);
       attempt.checkProgress(now, hasLiveAlternative);
       // The connection may have broken, for example with a change of address. The next round makes a new one.
       if (attempt.isOverdue && now - (attempt.getSilenceStartTime() ?? now) >= SILENCE_TIMEOUT_MS) this.#cancelAttempt(attempt);
@@ -187,10 +207,12 @@ export class Operation<T> {
   #probeSpares(spares: Peer[], count: number, now: number): void {
     const unfailed = spares.filter((peer) => !peer.isSilent(now));
     if (unfailed.some((peer) => peer.isLive(this.#startTime) || (this.#probed.has(peer) && peer.probeDeadline !== undefined))) return;
-    for (const peer of unfailed.filter((spare) => !this.#probed.has(spare)).slice(0, count)) {
-      this.#probed.add(peer);
-      this.pool.probePeer(peer, this.#startTime);
-    }
+    for (const peer of unfailed.filter((spare) => !this.#probed.has(spare)).slice(0, count)) this.#probePeer(peer, this.#startTime);
+  }
+
+  #probePeer(peer: Peer, startTime: number): void {
+    if (!this.#probed.has(peer)) this.pool.probePeer(peer, startTime);
+    this.#probed.add(peer);
   }
 
   #getHedgeDelayMs(): number {

@@ -11,8 +11,8 @@ const KEEP_ALIVE_MS = 60_000;
 /** An answer is late after this many round trips, plus the jitter of a radio link and of the event loop. */
 const TIMEOUT_FACTOR = 1.25;
 const TIMEOUT_MARGIN_MS = 30;
-/** The timeout of a peer whose round-trip time is unknown. It admits a new connection within a continent. */
-const INITIAL_TIMEOUT_MS = 500;
+/** The timeout of a peer whose round-trip time is unknown. It admits a new connection across the world. */
+const INITIAL_TIMEOUT_MS = 1000;
 /** A longer sample is mostly queueing or loss, so it has this weight. A shorter one replaces the estimate. */
 const ROUND_TRIP_GAIN = 1 / 8;
 

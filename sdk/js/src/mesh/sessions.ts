@@ -27,6 +27,8 @@ const REFERRAL_SLOT = 'sessions';
 export class SessionSet {
   readonly peers = new Set<Peer<Session>>();
   openingCount = 0;
+  /** False until a query has ended, so that lists and handshakes do not compete with a new page's first fetch. */
+  isDiscoveryAllowed: boolean;
 
   /** The URLs of sessions that are opening, open or retired but not closed yet. */
   readonly #urls = new Set<string>();
@@ -35,7 +37,9 @@ export class SessionSet {
   #saved: Referral[] = [];
   #restored: Referral[] = [];
 
-  constructor(private readonly pool: Pool) {}
+  constructor(private readonly pool: Pool) {
+    this.isDiscoveryAllowed = pool.transport === 'webtransport';
+  }
 
   async restoreState(): Promise<void> {
     this.#saved = await this.pool.state.readSlot(REFERRAL_SLOT).then(decodeReferrals).catch(() => []);
@@ -88,7 +92,7 @@ export class SessionSet {
       return this.#isAvailable(restored) ? this.#dialReferral(restored) : this.#startOpening(now);
     }
     // Each session comes from a different referrer, so one node cannot choose all of them.
-    const referrer = peers.find((peer) => peer.isLive(now) && now >= peer.nextDiscoveryTime);
+    const referrer = peers.find((peer) => this.isDiscoveryAllowed && peer.countRoundTrips(now) === 1 && !peer.isSilent(now) && now >= peer.nextDiscoveryTime);
     if (referrer) referrer.nextDiscoveryTime = now + DISCOVERY_INTERVAL_MS;
     return referrer && this.#askReferrer(referrer).catch(() => referrer.recordFailure());
   }
