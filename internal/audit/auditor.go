@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -55,7 +56,7 @@ func New(_ context.Context, config *network.Config, options Options) (*Auditor, 
 	}
 	return &Auditor{config, &remoteMesh{
 		Client: fetcher, Crawler: crawl.New(endpoint, config),
-		policy: config.Policy(), EndpointPinger: population.EndpointPinger{Endpoint: endpoint}, streams: transport.NewStreams(endpoint),
+		policy: config.Policy(), EndpointPinger: population.EndpointPinger{Endpoint: endpoint}, streams: quicstream.NewStreams(endpoint),
 	}}, nil
 }
 
@@ -75,7 +76,7 @@ type remoteMesh struct {
 	*crawl.Crawler
 	population.EndpointPinger
 	policy  commitment.Policy
-	streams *transport.Streams
+	streams *quicstream.Streams
 }
 
 func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error) {

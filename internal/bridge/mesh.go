@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -50,7 +51,7 @@ func openRemoteMesh(config *network.Config, wrapSocket func(transport.Socket) tr
 			return nil, err
 		}
 		m.endpoints = append(m.endpoints, endpoint)
-		m.senders = append(m.senders, &replication.Sender{Streams: transport.NewStreams(endpoint), NetworkID: config.ID})
+		m.senders = append(m.senders, &replication.Sender{Streams: quicstream.NewStreams(endpoint), NetworkID: config.ID})
 	}
 	m.Crawler, m.Endpoint = crawl.New(m.endpoints[0], config), m.endpoints[0]
 	return m, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -25,7 +26,7 @@ var ErrNoCheckpoint = errors.New("no node supplied a valid checkpoint")
 // FetchState returns the newest verified state among the nodes that answered a
 // crawl. It asks them in descending order of the version that they claim, and
 // adds the next one after a failure, a false claim or the hedge delay.
-func FetchState(ctx context.Context, streams *transport.Streams, policy commitment.Policy, nodes []Node) (*commitment.State, error) {
+func FetchState(ctx context.Context, streams *quicstream.Streams, policy commitment.Policy, nodes []Node) (*commitment.State, error) {
 	state := selectNewestState(ctx, nodes, func(ctx context.Context, peer wire.Contact) (*commitment.State, error) {
 		return requestState(ctx, streams, policy, peer)
 	})
@@ -81,7 +82,7 @@ func sortByVersion(nodes []Node) []Node {
 	return sorted
 }
 
-func requestState(ctx context.Context, streams *transport.Streams, policy commitment.Policy, peer wire.Contact) (*commitment.State, error) {
+func requestState(ctx context.Context, streams *quicstream.Streams, policy commitment.Policy, peer wire.Contact) (*commitment.State, error) {
 	stream, err := streams.Open(ctx, peer, new(wire.GetState))
 	if err != nil {
 		return nil, err

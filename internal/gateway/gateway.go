@@ -86,7 +86,7 @@ type Config struct {
 	IsEntry bool
 }
 
-// Gateway implements http.Handler and transport.SecondaryProtocol.
+// Gateway implements http.Handler and quicstream.SecondaryProtocol.
 type Gateway struct {
 	// RequestCount counts all requests, and LimitedCount those that a limit refused.
 	RequestCount, LimitedCount atomic.Uint64

@@ -33,7 +33,7 @@ const (
 // Safari refuses a server that announces no session limits (quic-go/webtransport-go#355).
 var sessionLimits = webtransport.Config{MaxIncomingStreams: 31, MaxIncomingUniStreams: 1, MaxIncomingData: 1 << 20}
 
-// GetTLSConfig implements transport.SecondaryProtocol.
+// GetTLSConfig implements quicstream.SecondaryProtocol.
 func (g *Gateway) GetTLSConfig() *tls.Config {
 	return &tls.Config{
 		NextProtos:             []string{http3.NextProtoH3},
@@ -49,7 +49,7 @@ func (g *Gateway) GetTLSConfig() *tls.Config {
 	}
 }
 
-// ServeConnection implements transport.SecondaryProtocol.
+// ServeConnection implements quicstream.SecondaryProtocol.
 func (g *Gateway) ServeConnection(conn *quic.Conn) {
 	closeConnection := func(code http3.ErrCode, reason string) {
 		_ = conn.CloseWithError(quic.ApplicationErrorCode(code), reason)

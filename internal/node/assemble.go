@@ -21,6 +21,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/statesync"
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -51,7 +52,7 @@ func (n *node) openResources() error {
 	if n.endpoint, err = transport.OpenEndpoint(config.Listen, n.wrapSocket, config.Network.ID, &n.counters); err != nil {
 		return err
 	}
-	n.streams = transport.NewStreams(n.endpoint)
+	n.streams = quicstream.NewStreams(n.endpoint)
 	n.closers = append(n.closers, n.endpoint, n.streams)
 
 	n.self = wire.NewContact([32]byte(opened.PrivateKey().Public().(ed25519.PublicKey)), config.Advertise)

@@ -33,6 +33,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -94,7 +95,7 @@ type node struct {
 	counters        transport.Counters
 	walletReadCount atomic.Uint64
 	endpoint        *transport.Endpoint
-	streams         *transport.Streams
+	streams         *quicstream.Streams
 	uplink          *uplink.Uplink
 	meter           *uplink.Meter
 	table           *routing.Table

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -20,7 +21,7 @@ const (
 
 // Sender offers records to nodes. It is safe for concurrent use.
 type Sender struct {
-	Streams   *transport.Streams
+	Streams   *quicstream.Streams
 	NetworkID ledger.Hash
 	// Throttle, if set, blocks until byteCount more bytes may be sent.
 	Throttle transport.Throttle

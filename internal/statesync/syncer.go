@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -46,7 +47,7 @@ type hint struct {
 type Syncer struct {
 	keeper   *Keeper
 	endpoint *transport.Endpoint
-	streams  *transport.Streams
+	streams  *quicstream.Streams
 	table    *routing.Table
 	reject   func(wire.Contact, error)
 	// Anybody can send hints, so those of unknown senders have a queue of their own.
@@ -73,7 +74,7 @@ func newHintQueue() hintQueue {
 }
 
 // NewSyncer returns a syncer that calls reject for each state that fails verification.
-func NewSyncer(keeper *Keeper, endpoint *transport.Endpoint, streams *transport.Streams, table *routing.Table, reject func(wire.Contact, error)) *Syncer {
+func NewSyncer(keeper *Keeper, endpoint *transport.Endpoint, streams *quicstream.Streams, table *routing.Table, reject func(wire.Contact, error)) *Syncer {
 	failures, _ := lru.New[netip.AddrPort, pullFailure](routing.MaxTableSize)
 	return &Syncer{
 		keeper: keeper, endpoint: endpoint, streams: streams, table: table, reject: reject,

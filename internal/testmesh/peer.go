@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -64,7 +65,7 @@ func (m *Mesh) StartPeerAt(host netip.Addr, script Script) *Peer {
 	}
 	peer.Contact = wire.NewContact([32]byte(peer.PrivateKey.Public().(ed25519.PublicKey)), socket.LocalAddress())
 	peer.Endpoint = transport.NewEndpoint(socket, m.Config.ID, &peer.Counters)
-	peer.Streams, peer.NetworkID = transport.NewStreams(peer.Endpoint), m.Config.ID
+	peer.Streams, peer.NetworkID = quicstream.NewStreams(peer.Endpoint), m.Config.ID
 	m.t.Cleanup(peer.Stop)
 	RequireNoError(m.t, peer.Streams.Serve(peer.PrivateKey, script, nil))
 	RequireNoError(m.t, peer.Endpoint.Serve(peer.PrivateKey, transport.NewAddressLimiter(0, PeerRequestBurst, false), script))

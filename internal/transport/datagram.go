@@ -31,9 +31,10 @@ import (
 )
 
 const (
-	protocolVersion = 2
-	typeRequest     = protocolVersion << 1
-	typeReply       = protocolVersion<<1 | 1
+	// ProtocolVersion is part of every datagram and QUIC handshake.
+	ProtocolVersion = 2
+	typeRequest     = ProtocolVersion << 1
+	typeReply       = ProtocolVersion<<1 | 1
 	quicHeaderMask  = 0xc0
 
 	// MaxDatagramSize is the largest UDP payload that an endpoint sends or accepts.

@@ -93,6 +93,11 @@ func (e *Endpoint) NetworkID() ledger.Hash {
 	return e.networkID
 }
 
+// Counters returns the counters of the endpoint.
+func (e *Endpoint) Counters() *Counters {
+	return e.counters
+}
+
 // LocalAddress returns the address of the socket.
 func (e *Endpoint) LocalAddress() netip.AddrPort {
 	return e.socket.LocalAddress()

@@ -30,12 +30,13 @@ type quicPacketConn struct {
 	closeOnce sync.Once
 }
 
-func newQUICPacketConn(endpoint *Endpoint) *quicPacketConn {
+// OpenQUICConn returns the connection that carries the endpoint's QUIC packets from then on.
+func (e *Endpoint) OpenQUICConn() net.PacketConn {
 	conn := &quicPacketConn{
-		coalescer: coalescer{endpoint: endpoint, batches: make(map[netip.AddrPort][]byte)},
+		coalescer: coalescer{endpoint: e, batches: make(map[netip.AddrPort][]byte)},
 		packets:   make(chan *quicPacket, quicQueueLength), closed: make(chan struct{}),
 	}
-	endpoint.quicConn.Store(conn)
+	e.quicConn.Store(conn)
 	return conn
 }
 
@@ -65,7 +66,7 @@ func (c *quicPacketConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (c *quicPacketConn) WriteTo(data []byte, to net.Addr) (int, error) {
-	c.sendPacket(data, convertAddress(to))
+	c.sendPacket(data, ConvertAddress(to))
 	return len(data), nil
 }
 

@@ -77,8 +77,8 @@ func decrementCount[K comparable](counts map[K]int, key K) {
 	}
 }
 
-// isHalfUsed reports whether half of the capacity, or of the limit of the sender at from, is in use.
-func (q *Quota) isHalfUsed(from netip.AddrPort) bool {
+// IsHalfUsed reports whether half of the capacity, or of the limit of the sender at from, is in use.
+func (q *Quota) IsHalfUsed(from netip.AddrPort) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.usedCount >= q.capacity/2 || q.countBySender[wire.GetSenderKey(from)] >= q.senderLimit/2

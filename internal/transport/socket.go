@@ -73,10 +73,11 @@ func (s portableSocket) WriteSegments(data []byte, segmentSize int, to netip.Add
 }
 
 func (s portableSocket) LocalAddress() netip.AddrPort {
-	return convertAddress(s.LocalAddr())
+	return ConvertAddress(s.LocalAddr())
 }
 
-func convertAddress(address net.Addr) netip.AddrPort {
+// ConvertAddress converts a *net.UDPAddr.
+func ConvertAddress(address net.Addr) netip.AddrPort {
 	return unmapAddress(address.(*net.UDPAddr).AddrPort())
 }
 

@@ -60,7 +60,7 @@ func TestSocketsPreserveDatagramBoundaries(t *testing.T) {
 func TestCoalescerPreservesOrderAndBoundaries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		socket, random := new(recordingSocket), rand.New(rand.NewPCG(1, 1))
-		conn := newQUICPacketConn(NewEndpoint(socket, ledger.Hash{}, new(Counters)))
+		conn := NewEndpoint(socket, ledger.Hash{}, new(Counters)).OpenQUICConn().(*quicPacketConn)
 		var expected [][]byte
 		for index := range 1000 {
 			packet := binary.BigEndian.AppendUint16(make([]byte, MaxDatagramSize-2), uint16(index))

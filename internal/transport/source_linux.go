@@ -11,7 +11,7 @@ import (
 const (
 	// sourceLifetime outlasts an idle QUIC connection. After it, the routing
 	// table selects the source again, because routes change.
-	sourceLifetime = 2 * connectionIdleTimeout
+	sourceLifetime = 2 * ConnectionIdleTimeout
 	// maxSourceCount bounds memory. It exceeds the peers whose datagrams arrive
 	// between a request and its reply.
 	maxSourceCount = 4096

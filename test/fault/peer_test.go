@@ -22,6 +22,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/signer"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/test/harness"
@@ -46,7 +47,7 @@ func (m *mesh) openEndpoint(address netip.AddrPort) *transport.Endpoint {
 
 func (m *mesh) openPeer() *peer {
 	endpoint := m.openEndpoint(netip.AddrPortFrom(m.getAddress(0, 100).Addr(), 0))
-	streams := transport.NewStreams(endpoint)
+	streams := quicstream.NewStreams(endpoint)
 	m.t.Cleanup(func() { streams.Close() })
 	return &peer{Sender: replication.Sender{Streams: streams, NetworkID: m.config.ID}, t: m.t, endpoint: endpoint}
 }

@@ -7,6 +7,7 @@ import (
 	"go/token"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"regexp"
 	"slices"
@@ -94,5 +95,12 @@ func TestNuvolaLinksNothingFromLab(t *testing.T) {
 		if strings.HasPrefix(fileName, "internal/lab/") && table.findRow(path.Dir(fileName)) >= table.findRow("cmd/nuvola") {
 			t.Errorf("the package of %s is not above cmd/nuvola in docs/architecture.md", fileName)
 		}
+	}
+}
+
+func TestPublicClientsDoNotLinkQUIC(t *testing.T) {
+	output, err := exec.Command("go", "list", "-deps", modulePrefix+"client", modulePrefix+"mobile").Output()
+	if err != nil || strings.Contains(string(output), "quic") {
+		t.Errorf("got error %v and the dependencies:\n%s", err, output)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -55,7 +56,7 @@ func (s *Server) Start(t testing.TB) *Server {
 	for _, hash := range served.GetCertificateHashes(time.Now()) {
 		s.Peer.CertificateHashes = append(s.Peer.CertificateHashes, hash)
 	}
-	streams, httpServer := transport.NewStreams(endpoint), httptest.NewServer(served)
+	streams, httpServer := quicstream.NewStreams(endpoint), httptest.NewServer(served)
 	s.URL = httpServer.URL
 	t.Cleanup(func() {
 		httpServer.Close()

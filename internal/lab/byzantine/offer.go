@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (h *handler) offerRecord(peer wire.Contact, forged *record.Record) {
 		return
 	}
 	defer endpoint.Close()
-	sender := replication.Sender{Streams: transport.NewStreams(endpoint), NetworkID: networkID}
+	sender := replication.Sender{Streams: quicstream.NewStreams(endpoint), NetworkID: networkID}
 	defer sender.Streams.Close()
 	ctx, cancel := context.WithTimeout(h.ctx, forgedOfferInterval)
 	defer cancel()

@@ -1,4 +1,6 @@
-package transport
+// Package quicstream carries reliable streams over QUIC, on the socket of a
+// transport.Endpoint. Clients need only datagrams, so they do not link it.
+package quicstream
 
 import (
 	"context"
@@ -6,7 +8,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -15,14 +16,13 @@ import (
 
 	"github.com/quic-go/quic-go"
 
+	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
 	// handshakeTimeout allows three transmissions of the first packet.
 	handshakeTimeout = 3 * time.Second
-	// connectionIdleTimeout outlasts the slowest fsync of a batch.
-	connectionIdleTimeout = 30 * time.Second
 	// connectionLinger keeps a connection for the next batch to the same peer.
 	connectionLinger = 2 * time.Second
 	// maxStreamsPerConnection bounds what one connection can make a node buffer.
@@ -33,18 +33,11 @@ const (
 	streamErrorBusy quic.StreamErrorCode = 1
 )
 
-// Stream is one reliable exchange with a peer.
-type Stream interface {
-	io.ReadWriteCloser
-	SetDeadline(deadline time.Time) error
-	RemoteAddress() netip.AddrPort
-}
-
 // Streams opens and accepts QUIC streams on an endpoint's socket. It is safe
 // for concurrent use.
 type Streams struct {
-	endpoint  *Endpoint
-	conn      *quicPacketConn
+	endpoint  *transport.Endpoint
+	conn      net.PacketConn
 	transport *quic.Transport
 
 	mutex       sync.Mutex
@@ -62,8 +55,8 @@ type pooledConnection struct {
 }
 
 // NewStreams attaches QUIC to endpoint. Close it before the endpoint.
-func NewStreams(endpoint *Endpoint) *Streams {
-	conn := newQUICPacketConn(endpoint)
+func NewStreams(endpoint *transport.Endpoint) *Streams {
+	conn := endpoint.OpenQUICConn()
 	return &Streams{
 		endpoint: endpoint, conn: conn, transport: &quic.Transport{Conn: conn},
 		connections: make(map[wire.Contact]*pooledConnection),
@@ -78,15 +71,15 @@ func (s *Streams) Close() error {
 
 // getProtocolName returns the ALPN name, which binds a connection to the version and the network.
 func (s *Streams) getProtocolName() string {
-	return fmt.Sprintf("nuvola/%d/%x", protocolVersion, s.endpoint.networkID[:])
+	return fmt.Sprintf("nuvola/%d/%x", transport.ProtocolVersion, s.endpoint.NetworkID().Bytes())
 }
 
 func newQUICConfig() *quic.Config {
 	return &quic.Config{
-		InitialPacketSize:          MaxDatagramSize,
+		InitialPacketSize:          transport.MaxDatagramSize,
 		DisablePathMTUDiscovery:    true,
 		HandshakeIdleTimeout:       handshakeTimeout,
-		MaxIdleTimeout:             connectionIdleTimeout,
+		MaxIdleTimeout:             transport.ConnectionIdleTimeout,
 		MaxIncomingStreams:         maxStreamsPerConnection,
 		MaxStreamReceiveWindow:     maxReceiveWindow,
 		MaxConnectionReceiveWindow: maxReceiveWindow,
@@ -95,7 +88,7 @@ func newQUICConfig() *quic.Config {
 
 // Open sends request on a new stream to peer. The stream fails when ctx ends.
 // If peer has no capacity for it, Open or the stream returns ErrBusy.
-func (s *Streams) Open(ctx context.Context, peer wire.Contact, request wire.Request) (Stream, error) {
+func (s *Streams) Open(ctx context.Context, peer wire.Contact, request wire.Request) (transport.Stream, error) {
 	pooled := s.acquireConnection(peer)
 	opened, err := pooled.openStream(ctx)
 	if err != nil {
@@ -223,19 +216,19 @@ func convertBusyError(err error) error {
 		return nil
 	}
 	if _, isAtLimit := errors.AsType[*quic.StreamLimitReachedError](err); isAtLimit {
-		return ErrBusy
+		return transport.ErrBusy
 	}
 	if reset, ok := errors.AsType[*quic.StreamError](err); ok && reset.ErrorCode == streamErrorBusy {
-		return ErrBusy
+		return transport.ErrBusy
 	}
 	if closed, ok := errors.AsType[*quic.TransportError](err); ok && closed.ErrorCode == quic.ConnectionRefused {
-		return ErrBusy
+		return transport.ErrBusy
 	}
 	return err
 }
 
 func (s *quicStream) RemoteAddress() netip.AddrPort {
-	return convertAddress(s.conn.RemoteAddr())
+	return transport.ConvertAddress(s.conn.RemoteAddr())
 }
 
 // Close delivers what was written and discards what was not read.

@@ -1,4 +1,4 @@
-package transport
+package quicstream
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 
 	"github.com/quic-go/quic-go"
 
+	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -41,7 +42,7 @@ type SecondaryProtocol interface {
 // Serve accepts connections as the node with privateKey and passes their
 // streams to handler. Other protocols go to secondary, which may be nil. Call
 // it before Open.
-func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler Handler, secondary SecondaryProtocol) error {
+func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler transport.Handler, secondary SecondaryProtocol) error {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	if err != nil {
@@ -64,8 +65,8 @@ func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler Handler, secondar
 	config.EnableDatagrams, config.EnableStreamResetPartialDelivery, config.RequireStreamCreditRelease = true, true, true
 	// A stable key lets a restarted node reset its peers' old connections at once.
 	s.transport.StatelessResetKey = new(quic.StatelessResetKey(sha256.Sum256(append([]byte("nuvola stateless reset"), privateKey.Seed()...))))
-	s.limitConnections(NewQuota(maxIncomingConnections, maxConnectionsPerHost))
-	streamQuota := NewQuota(maxIncomingStreams, maxStreamsPerConnection)
+	s.limitConnections(transport.NewQuota(maxIncomingConnections, maxConnectionsPerHost))
+	streamQuota := transport.NewQuota(maxIncomingStreams, maxStreamsPerConnection)
 	listener, err := s.transport.Listen(tlsConfig, config)
 	if err != nil {
 		return fmt.Errorf("listen for QUIC: %w", err)
@@ -86,16 +87,16 @@ func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler Handler, secondar
 	return nil
 }
 
-func (s *Streams) acceptStreams(conn *quic.Conn, quota *Quota, handler Handler) {
+func (s *Streams) acceptStreams(conn *quic.Conn, quota *transport.Quota, handler transport.Handler) {
 	for {
 		accepted, err := conn.AcceptStream(context.Background())
 		if err != nil {
 			return
 		}
 		accepted.ReleaseStreamCredit() // It takes effect when the stream completes.
-		from := convertAddress(conn.RemoteAddr())
+		from := transport.ConvertAddress(conn.RemoteAddr())
 		if !quota.TryAcquire(from) {
-			s.endpoint.counters.DroppedRequests.Add(1)
+			s.endpoint.Counters().DroppedRequests.Add(1)
 			accepted.CancelRead(streamErrorBusy)
 			accepted.CancelWrite(streamErrorBusy)
 			continue
@@ -107,7 +108,7 @@ func (s *Streams) acceptStreams(conn *quic.Conn, quota *Quota, handler Handler) 
 	}
 }
 
-func (s *Streams) serveStream(stream Stream, handler Handler) {
+func (s *Streams) serveStream(stream transport.Stream, handler transport.Handler) {
 	defer stream.Close()
 	_ = stream.SetDeadline(time.Now().Add(streamRequestTimeout))
 	frame, err := wire.ReadFrame(stream, wire.MaxControlFrameSize)
@@ -116,23 +117,23 @@ func (s *Streams) serveStream(stream Stream, handler Handler) {
 		request, err = wire.DecodeRequest(frame)
 	}
 	if errors.Is(err, wire.ErrMalformed) {
-		s.endpoint.counters.MalformedMessages.Add(1)
+		s.endpoint.Counters().MalformedMessages.Add(1)
 	}
 	if err == nil {
-		s.endpoint.counters.ReceivedRequests.Add(1)
+		s.endpoint.Counters().ReceivedRequests.Add(1)
 		handler.HandleStream(request, stream)
 	}
 }
 
 // limitConnections charges incoming connections to quota, from their first packet until they close.
-func (s *Streams) limitConnections(quota *Quota) {
+func (s *Streams) limitConnections(quota *transport.Quota) {
 	// The second half of the quota is for peers that prove their source address.
-	s.transport.VerifySourceAddress = func(address net.Addr) bool { return quota.isHalfUsed(convertAddress(address)) }
+	s.transport.VerifySourceAddress = func(address net.Addr) bool { return quota.IsHalfUsed(transport.ConvertAddress(address)) }
 	s.transport.ConnContext = func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-		from := convertAddress(client.RemoteAddr)
+		from := transport.ConvertAddress(client.RemoteAddr)
 		if !quota.TryAcquire(from) {
-			s.endpoint.counters.DroppedRequests.Add(1)
-			return nil, ErrBusy // quic-go sends CONNECTION_REFUSED.
+			s.endpoint.Counters().DroppedRequests.Add(1)
+			return nil, transport.ErrBusy // quic-go sends CONNECTION_REFUSED.
 		}
 		context.AfterFunc(ctx, func() { quota.Release(from) })
 		return ctx, nil
