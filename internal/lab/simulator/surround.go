@@ -119,6 +119,8 @@ func runSurroundSeed(ctx context.Context, config Config, adversary Adversary) su
 		}
 	}
 	m.addRoutingNodes(m.now)
+	// Lookups use one target in each half of the ID space, because the tables around each take about 0.5 GB.
+	m.records = []*record{targets[0], targets[len(targets)-1]}
 	tables := m.takeSnapshot()
 	for _, class := range lookupClasses {
 		result.latencies[class] = tables.runLookups(ctx, class, "new", m.now)
