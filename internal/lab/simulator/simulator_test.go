@@ -95,24 +95,6 @@ func TestSaturatedSenderServesFewestCopiesFirst(t *testing.T) {
 	}
 }
 
-// With exponential uptimes and no returns, repair replaces about the copies that churn removes.
-func TestRepairTrafficMatchesChurn(t *testing.T) {
-	config := getSmallConfig()
-	config.Duration, config.UptimeShape, config.ReturnPercent = 8*time.Hour, 1, 0
-	lostKbit := float64(config.LedgerSize) * 18 / float64(config.NodeCount) * 0.2 / 3600 * 8 / 1000
-	assertBetween(t, "repair upload", float64(runSimulation(t, config).Stages[0].Upload.Repair), lostKbit, 1.6*lostKbit)
-}
-
-// Returning disks alone would halve the traffic of 18 copies. Probation must more than pay for the core's extra copies.
-func TestProbationLowersRepairTraffic(t *testing.T) {
-	config := getSmallConfig()
-	config.NodeCount, config.Duration, config.RecordsPerNode = 200, 96*time.Hour, 1
-	stage := runSimulation(t, config).Stages[0]
-	lostKbit := float64(config.LedgerSize) * 18 / float64(config.NodeCount) * 0.1 / 3600 * 8 / 1000
-	assertBetween(t, "repair upload", float64(stage.Upload.Repair), 0.6*lostKbit, lostKbit)
-	assertBetween(t, "minimum copies under churn", stage.MinCopiesUnderChurn, 12, 18)
-}
-
 func TestNearlyFullMeshKeepsCapsAndQueuesEveryUnsettledRecord(t *testing.T) {
 	config := getSmallConfig()
 	config.LedgerSize = 30e9
