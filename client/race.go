@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -16,7 +17,9 @@ const (
 	// minFallbackDelay is the silence after which a fetch also tries the seeds and
 	// its other route. It covers two waves of requests, and is near the 250 ms of RFC 8305.
 	minFallbackDelay = 300 * time.Millisecond
-	// stallDelay replaces it once the route has worked. It exceeds the longest pause of a lookup.
+	// seedCheckCount such delays exceed the longest ordinary lookup, and end before a verdict of "not found".
+	seedCheckCount = 3
+	// stallDelay replaces minFallbackDelay once the route has worked. It exceeds the longest pause of a lookup.
 	stallDelay = 2500 * time.Millisecond
 	// A timer that is late by suspensionDelay shows that the process was suspended.
 	suspensionDelay = 2 * time.Second
@@ -64,6 +67,9 @@ type race struct {
 	outcomes   chan outcome
 	tasks      sync.WaitGroup
 
+	// The seeds are asked at seedTime unless the payload counter has passed initialPayloadBytes.
+	seedTime                          time.Time
+	initialPayloadBytes               uint64
 	foundSeeds                        chan []wire.Contact
 	hasResolvedSeeds, hasAskedEntries bool
 	wasSuspended                      bool
@@ -96,8 +102,13 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer r.tasks.Wait() // No trace event may follow the fetch.
 	defer cancel()
+	if r.request.PayloadBytes == nil {
+		r.request.PayloadBytes = new(atomic.Uint64)
+	}
+	r.initialPayloadBytes = r.request.PayloadBytes.Load()
 	r.startPreferredRoutes(ctx)
 	checkInterval := max(minFallbackDelay, 2*r.client.fetcher.GetHedgeDelay())
+	r.seedTime = time.Now().Add(seedCheckCount * checkInterval)
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	for now := time.Now(); !r.hasFailed(now); r.adjustRoutes(ctx, now) {
@@ -164,7 +175,8 @@ func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
 			r.https.cancel()
 			r.https.cancel = nil
 		}
-		if r.client.contacts.NeedsSeeds() {
+		// Contacts that answer may all be colluding, so a lack of payload also needs the seeds.
+		if r.client.contacts.NeedsSeeds() || !now.Before(r.seedTime) && r.request.PayloadBytes.Load() == r.initialPayloadBytes {
 			r.resolveSeeds(ctx)
 		}
 	case r.https.cancel == nil || !r.https.isLive(now):

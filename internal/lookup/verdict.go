@@ -134,11 +134,11 @@ func (v *verdict) checkAbsence(exhausted *search, newest view) error {
 		return !newest.isFresh() || newest.isWithinAge(shown, maxCheckpointAge)
 	}
 	isDenied := isByHash && exhausted.isAbsentAtOwners(content.BlockID(hash).Position(), absenceOwnerCount, network.SavedCopies, isCounted)
-	isGrowing := newest.PendingCount > 0 || len(newest.Unconfirmed) > 0
 	switch {
 	case !newest.isFresh() && (isDenied || v.isBeyond(newest.Checkpoint)):
 		return fmt.Errorf("%w: %s", ErrUnavailable, v.explainFailure(newest))
-	case isDenied && (!isGrowing || newest.now.Sub(v.start) >= checkpointDelay):
+	// The delay also lets a client whose contacts all collude reach its seeds.
+	case isDenied && newest.now.Sub(v.start) >= checkpointDelay:
 		return fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)
 	default:
 		return nil
