@@ -11,9 +11,9 @@ import (
 
 const (
 	// bulkYield shortens the downlink's queueTarget, which leaves most of a short buffer to others.
-	bulkYield = queueTarget * 2 / 5
+	bulkYield = queueTarget / 2
 	// Below minBackoffLossRate, that suffices.
-	minBackoffLossRate = 0.003
+	minBackoffLossRate = 0.002
 	// A loss rate is measured over lossSampleCount losses. It counts as higher than
 	// another beyond the factor lossRateTolerance, which chance exceeds in under 1% of measurements.
 	lossSampleCount   = 12

@@ -15,7 +15,7 @@ const (
 	// creditDuration. Shorter ones would cost more requests.
 	creditDuration  = queueTarget / 2
 	minCreditChunks = 2
-	// minInterval makes a measurement span several credits.
+	// minInterval makes a measurement span several credits. A slow link gets up to four, to collect minTrainCount chunks.
 	minInterval = 3 * creditDuration
 	// A train exceeds the granularity of timers and of receive offload. It has
 	// minTrainCount datagrams, unless they take longer than a credit.
@@ -28,7 +28,7 @@ const (
 	overflowLossRatio = 8
 	// A queue under emptyQueueDelay is jitter. The headroom grows once minClearCount
 	// intervals, which span the time from a grant to its effect, have had no other.
-	emptyQueueDelay = 2 * time.Millisecond
+	emptyQueueDelay = 5 * time.Millisecond
 	minClearCount   = 3
 	// minGrowthFactor exceeds the error of the mean rate of an interval.
 	minGrowthFactor = 1.05
@@ -67,8 +67,7 @@ type controller struct {
 type interval struct {
 	start                 time.Time
 	arrivedSize, lostSize int
-	// minDelay includes the yield of its datagram.
-	minDelay, minYield time.Duration
+	minDelay              time.Duration
 	// wasLimiting is true if the controller has held a credit back.
 	wasLimiting, hasOverflow bool
 	peakRate                 float64
@@ -116,9 +115,8 @@ func (c *controller) addCredit(now time.Time, size int, roundTrip time.Duration)
 	c.pacedUntil = now.Add(max(0, c.pacedUntil.Sub(now)) + c.computePacingDelay(size))
 }
 
-// observeArrival measures a datagram of size bytes that has waited for delay in
-// queues, and whose download aims at a queue that is shorter by yield.
-func (c *controller) observeArrival(now time.Time, size int, delay, yield time.Duration) {
+// observeArrival measures a datagram of size bytes that has waited for delay in queues.
+func (c *controller) observeArrival(now time.Time, size int, delay time.Duration) {
 	if c.inFlight+2*c.getCreditSize() >= int(c.renoWindow) {
 		c.renoWindow += float64(size*c.chunkSize) / float64(c.getWindow())
 	}
@@ -127,16 +125,15 @@ func (c *controller) observeArrival(now time.Time, size int, delay, yield time.D
 	if c.isStarting && current.peakRate > c.rate*rateTolerance {
 		c.rate = current.peakRate
 	}
-	current.arrivedSize, current.minDelay = current.arrivedSize+size, min(current.minDelay, delay+yield)
-	current.minYield = min(current.minYield, yield)
+	current.arrivedSize, current.minDelay = current.arrivedSize+size, min(current.minDelay, delay)
 	if !current.start.IsZero() {
 		elapsed := now.Sub(current.start)
-		if elapsed < max(minInterval, c.roundTrip/2) {
+		if elapsed < max(minInterval, c.roundTrip/2) || elapsed < 4*minInterval && current.arrivedSize < minTrainCount*c.chunkSize {
 			return
 		}
 		c.updateRate(float64(current.arrivedSize) / elapsed.Seconds())
 	}
-	c.previous, c.interval = c.interval, interval{start: now, minDelay: math.MaxInt64, minYield: math.MaxInt64}
+	c.previous, c.interval = c.interval, interval{start: now, minDelay: math.MaxInt64}
 }
 
 // updateRate ends an interval. A low arrivalRate without a lasting queue shows
@@ -149,7 +146,7 @@ func (c *controller) updateRate(arrivalRate float64) {
 	case excessDelay > 0:
 		c.rate, c.isStarting, c.clearCount = arrivalRate, false, 0
 		c.headroom = max(c.headroom*7/8-excessDelay, queueTarget)
-	case !c.interval.wasLimiting || c.interval.hasOverflow || c.interval.minDelay > c.interval.minYield+emptyQueueDelay:
+	case !c.interval.wasLimiting || c.interval.hasOverflow || c.interval.minDelay > emptyQueueDelay:
 		c.clearCount = 0
 	case arrivalRate*rateTolerance > c.interval.peakRate && arrivalRate < c.rate*minGrowthFactor:
 		c.headroom = max(c.headroom*7/8, queueTarget) // The link is never idle, so the round trips hide a queue.

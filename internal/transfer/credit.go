@@ -114,13 +114,11 @@ func (e *Engine) measureChunk(now time.Time, credit *Credit, index, size int) {
 		e.downlink.observeQueueDelay(max(0, delay))
 	}
 	holder.lastArrival = now
-	holder.observeArrival(now, size, delay-max(0, e.downlink.previous.minDelay), 0) // The rest is common to all holders.
-	var yield time.Duration
+	holder.observeArrival(now, size, delay-max(0, e.downlink.previous.minDelay)) // The rest is common to all holders.
 	if holder.Download.Priority == PriorityBulk {
 		e.bulk.observeChunk(now)
-		yield = bulkYield
 	}
-	e.downlink.observeChunk(now, credit.sendTime, size, delay, yield)
+	e.downlink.observeChunk(now, credit.sendTime, size, delay)
 }
 
 // settleBytes takes size bytes of a credit out of flight.

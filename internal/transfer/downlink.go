@@ -9,7 +9,7 @@ import (
 const (
 	bytesPerMegabit = 125_000
 	// assumedDownlinkRate is the first estimate for a downlink that is too fast for a packet pair.
-	assumedDownlinkRate = 48 * bytesPerMegabit
+	assumedDownlinkRate = 30 * bytesPerMegabit
 	// maxPairRate is the highest rate at which the gap between two datagrams is measurable.
 	maxPairRate = 16 * bytesPerMegabit
 	// A packet pair is wrong by at most the factor maxPairError. The lower bound that
@@ -136,9 +136,9 @@ func (d *downlink) getIdleTime() time.Time {
 }
 
 // observeChunk measures a chunk of a credit that was sent at sendTime.
-func (d *downlink) observeChunk(now, sendTime time.Time, size int, delay, yield time.Duration) {
+func (d *downlink) observeChunk(now, sendTime time.Time, size int, delay time.Duration) {
 	d.markArrival(now, sendTime.Add(d.minRoundTrip))
-	d.observeArrival(now, size, delay, yield)
+	d.observeArrival(now, size, delay)
 	d.rememberedRate, d.provenRate = max(d.rememberedRate, d.rate), max(d.provenRate, d.getPeakRate())
 }
 

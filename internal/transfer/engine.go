@@ -31,6 +31,9 @@ type Engine struct {
 	downloadCount      uint64
 	// deadline is not after that of any download.
 	deadline time.Time
+	// wakeTime is the latest result of Step. A much later call shows that the process did not
+	// run, so nothing times out until catchUpEnd, while it reads the datagrams of that time.
+	wakeTime, catchUpEnd time.Time
 	actions  []Action
 }
 
@@ -44,11 +47,15 @@ func NewEngine(chunkSize int) *Engine {
 func (e *Engine) Step(now time.Time, event Event) (actions []Action, deadline time.Time) {
 	clear(e.actions)
 	e.actions = e.actions[:0]
+	if lateness := now.Sub(e.wakeTime); !e.wakeTime.IsZero() && lateness > minTrainDuration && now.Sub(e.catchUpEnd) > lateness {
+		e.catchUpEnd = now.Add(min(lateness, queueTarget))
+	}
 	if changed := e.applyEvent(now, event); changed != nil && !changed.isClosed {
 		e.advanceDownload(changed, now)
 	}
 	grantTime := timing.GetEarlier(e.grantCredits(now), e.sendDueCredits(now))
-	return e.actions, timing.GetEarlier(e.deadline, grantTime)
+	e.wakeTime = timing.GetEarlier(e.deadline, grantTime)
+	return e.actions, e.wakeTime
 }
 
 // applyEvent returns the download that needs new decisions, or nil.

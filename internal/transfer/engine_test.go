@@ -71,6 +71,32 @@ func TestSlowUplinksAddUp(t *testing.T) {
 	requireAtMost(t, "byte ratio", byteRatio, 1.1)
 }
 
+// suspendPeriodically keeps a process off the processor for 70 of every 190 ms.
+func suspendPeriodically(due time.Duration) time.Duration {
+	const period, pause = 190 * time.Millisecond, 70 * time.Millisecond
+	return max(due, due.Truncate(period)+pause)
+}
+
+func TestDescheduledClientKeepsItsHolders(t *testing.T) {
+	for _, text := range []string{"reference,downlink=1Mbit,queue=1s", "reference,downlink=5Mbit,queue=1s", "wifi"} {
+		link := netsim.MustParse(text)
+		size := int(link.Downlink) * 2
+		latency, byteRatio := measureMedians(t, text, func(s *simulation) (time.Duration, float64) {
+			s.getWakeTime = suspendPeriodically
+			return newFetch(size, "reference")(s)
+		})
+		requireAtMost(t, text+": latency", latency, 2*computeFloor(link, size, link.Downlink))
+		requireAtMost(t, text+": byte ratio", byteRatio, 1.12)
+	}
+}
+
+func TestRangeDownloadReachesHighRateQuickly(t *testing.T) {
+	s := newSimulation(t, "reference,downlink=400Mbit", 1)
+	completedSize := s.startRange(300, s.addPeers(100, "reference"))
+	s.runUntil(func() bool { return *completedSize > 50_000_000 })
+	requireAtMost(t, "duration", s.now, 2*time.Second)
+}
+
 func TestRateFollowsTheLink(t *testing.T) {
 	const size = 4_000_000
 	for _, text := range []string{"cellular,queue=50ms,rate-change=0.25@1s", "cellular,queue=1s,rate-change=0.25@1s", "cellular,queue=50ms,rate-change=4@1s"} {
@@ -159,7 +185,7 @@ func TestConcurrentFetchesShareOneController(t *testing.T) {
 func TestInteractiveFetchOvertakesRangeDownload(t *testing.T) {
 	const size = 200_000
 	s := newSimulation(t, "cellular,access-loss=0%,queue=1s", 1)
-	s.startRange(16, 75_000, s.addPeers(400, "reference"))
+	s.startRange(16, s.addPeers(400, "reference"))
 	s.runFor(10 * time.Second)
 	f := s.startFetch(size, PriorityInteractive, s.addPeers(2, "reference"))
 	s.runUntil(func() bool { return f.end != 0 })
@@ -177,13 +203,13 @@ func TestRangeDownloadFillsAndSharesTheDownlink(t *testing.T) {
 				return float64(*size) / duration.Seconds() / float64(netsim.MustParse(text).Downlink)
 			}
 			s := newSimulation(t, "reference,"+text, 1)
-			requireAtMost(t, "unused share", 1-measureShare(s, s.startRange(16, 75_000, s.addPeers(400, "reference"))), 0.3)
-			requireAtMost(t, "share denied to a later flow", 1-measureShare(s, s.startCubicFlow("rtt=80ms")), 2./3)
+			requireAtMost(t, "unused share", 1-measureShare(s, s.startRange(16, s.addPeers(400, "reference"))), 0.3)
+			requireAtMost(t, "share denied to a later flow", 1-measureShare(s, s.startCubicFlow()), 2./3)
 
 			s = newSimulation(t, "reference,"+text, 1)
-			flowSize := s.startCubicFlow("rtt=80ms")
+			flowSize := s.startCubicFlow()
 			s.runFor(3 * time.Second)
-			s.startRange(16, 75_000, s.addPeers(400, "reference"))
+			s.startRange(16, s.addPeers(400, "reference"))
 			requireAtMost(t, "share denied to an earlier flow", 1-measureShare(s, flowSize), 2./3)
 		})
 	}

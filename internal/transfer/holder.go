@@ -162,10 +162,11 @@ func (h *Holder) completePart(index int) {
 // isOutpaced reports whether an idle holder would deliver this one's parts much sooner.
 func (h *Holder) isOutpaced(downlink *controller) bool {
 	remainingSize := min(h.openSize+h.unrequested.getSize(), h.assignedSize)
-	if 2*h.inFlight < downlink.inFlight && h.rate*sufficientHolderCount > downlink.rate {
-		return false // Its rate may be its share of the downlink.
+	rate := max(h.rate, h.getPeakRate())
+	if rate*sufficientHolderCount > downlink.rate {
+		rate *= float64(max(downlink.inFlight, 1)) / float64(max(h.inFlight, 1)) // It may be only its share of the downlink.
 	}
-	remainingTime := h.computeDuration(remainingSize)
+	remainingTime := time.Duration(float64(remainingSize) / rate * float64(time.Second))
 	return slices.ContainsFunc(h.layout.holders, func(other *Holder) bool {
 		sendTime := other.computeDuration(h.assignedSize)
 		// The downlink's rate may be low only because of h.

@@ -120,7 +120,7 @@ func (e *Engine) computeTimeout(h *Holder) time.Time {
 	if h.isStalled && slices.ContainsFunc(h.Download.holders, func(other *Holder) bool { return other.failureCount == 0 }) {
 		dueTime, margin = h.credits[0].sendTime.Add(h.roundTrip.base), creditDuration+maxReplyDelay // It was asked again only for lack of another.
 	}
-	timeout := dueTime.Add(margin)
+	timeout := dueTime.Add(max(margin, e.catchUpEnd.Sub(dueTime)))
 	if e.downlink.drainedTime.After(dueTime) {
 		return timeout
 	}

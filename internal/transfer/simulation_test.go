@@ -42,8 +42,8 @@ type simulation struct {
 	timers   netsim.Timeline[func()]
 	now      time.Duration
 	deadline time.Time
-	// readInterval, if set, makes the client read its socket only that often.
-	readInterval time.Duration
+	// getWakeTime, if set, returns when the client's process next runs. Its timer then precedes its datagrams.
+	getWakeTime  func(time.Duration) time.Duration
 	hostCount    int
 	fetches      map[*Download]*simulatedFetch
 	peers        map[*Holder]*simulatedPeer
@@ -85,8 +85,8 @@ func (s *simulation) addPeers(count int, link string) (peers []*simulatedPeer) {
 }
 
 func (s *simulation) sendDatagram(from, to netip.AddrPort, size int, onArrival func()) {
-	if deliver := onArrival; to == clientAddress && s.readInterval > 0 {
-		onArrival = func() { s.timers.Add(s.now.Truncate(s.readInterval)+s.readInterval, deliver) }
+	if deliver := onArrival; to == clientAddress && s.getWakeTime != nil {
+		onArrival = func() { s.timers.Add(s.getWakeTime(s.now)+time.Microsecond, deliver) }
 	}
 	s.network.Send(s.now, netsim.Datagram[func()]{From: from, To: to, Size: size, Payload: onArrival})
 }
@@ -136,6 +136,9 @@ func (s *simulation) askPeer(f *simulatedFetch, peer *simulatedPeer, hasAnswered
 func (s *simulation) step(event Event) {
 	var actions []Action
 	actions, s.deadline = s.engine.Step(epoch.Add(s.now), event)
+	if s.getWakeTime != nil && !s.deadline.IsZero() {
+		s.deadline = epoch.Add(s.getWakeTime(s.deadline.Sub(epoch)))
+	}
 	for _, action := range slices.Clone(actions) {
 		switch action := action.(type) {
 		case SendCredit:
@@ -247,8 +250,9 @@ func (s *simulation) measureFetch(size int, peers []*simulatedPeer) (latency tim
 	return f.end - f.start, float64(s.getDownlinkCounters().OfferedBytes-previousSize) / float64(size)
 }
 
-// startRange keeps depth fetches of size bytes running, each from a random peer, and counts their bytes.
-func (s *simulation) startRange(depth, size int, peers []*simulatedPeer) (completedSize *int) {
+// startRange keeps depth fetches running, each from a random peer, and counts their bytes.
+func (s *simulation) startRange(depth int, peers []*simulatedPeer) (completedSize *int) {
+	const size = 75_000
 	completedSize, random := new(int), rand.New(rand.NewPCG(s.network.Seed, 0))
 	var startNext func()
 	startNext = func() {
@@ -264,9 +268,9 @@ func (s *simulation) startRange(depth, size int, peers []*simulatedPeer) (comple
 }
 
 // startCubicFlow sends to the client with the window of RFC 9438, and counts the bytes that arrive.
-func (s *simulation) startCubicFlow(link string) (arrivedSize *int) {
+func (s *simulation) startCubicFlow() (arrivedSize *int) {
 	const packetSize, beta, scale = 1200, 0.7, 0.4
-	server, arrivedSize := s.addPeers(1, link)[0].address, new(int)
+	server, arrivedSize := s.addPeers(1, "rtt=80ms")[0].address, new(int)
 	var sentCount, ackedCount, recoveryCount int
 	var lossTime time.Duration
 	window, maxWindow := 10.0, 0.0
