@@ -13,7 +13,7 @@ const (
 	// bulkYield shortens the downlink's queueTarget, which leaves most of a short buffer to others.
 	bulkYield = queueTarget / 2
 	// Below minBackoffLossRate, that suffices.
-	minBackoffLossRate = 0.002
+	minBackoffLossRate = 0.003
 	// A loss rate is measured over lossSampleCount losses. It counts as higher than
 	// another beyond the factor lossRateTolerance, which chance exceeds in under 1% of measurements.
 	lossSampleCount   = 12

@@ -147,7 +147,7 @@ func (l *layout) computeDemand(downlinkRate float64, isProven bool) Demand {
 	var latencySum time.Duration
 	for _, holder := range l.holders {
 		if holder.isReliable() {
-			rate, latencySum = rate+holder.rate, latencySum+holder.roundTrip.base+maxReplyDelay
+			rate, latencySum = rate+holder.rate/float64(holder.holderCount), latencySum+holder.roundTrip.base+maxReplyDelay
 		}
 	}
 	count, minDuration := l.countReliableHolders(), recruitRoundTrips*latencySum.Seconds()

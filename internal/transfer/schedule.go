@@ -175,7 +175,8 @@ func (h *Holder) estimateBusyTime() time.Duration {
 	for _, credit := range h.credits {
 		busyTime = max(busyTime, credit.sendTime.Add(h.getLatency()).Sub(h.Download.advanceTime)) + h.computeDuration(credit.openSize)
 	}
-	return max(busyTime, h.getLatency()) + h.computeDuration(h.unrequested.getSize())
+	otherSize := (h.holderCount - 1) * h.getCreditSize() // Each other download from this peer needs a credit or more.
+	return max(busyTime, h.getLatency()) + h.computeDuration(h.unrequested.getSize()+otherSize)
 }
 
 func (e *Engine) grantCredit(plan creditPlan, now time.Time) {
