@@ -13,7 +13,7 @@ const (
 	// bulkYield shortens the downlink's queueTarget, which leaves most of a short buffer to others.
 	bulkYield = queueTarget / 2
 	// Below minBackoffLossRate, that suffices.
-	minBackoffLossRate = 0.003
+	minBackoffLossRate = 0.0015
 	// A loss rate is measured over lossSampleCount losses. It counts as higher than
 	// another beyond the factor lossRateTolerance, which chance exceeds in under 1% of measurements.
 	lossSampleCount   = 12
@@ -54,6 +54,9 @@ func (p *bulkPolicy) observeChunk(now time.Time) {
 }
 
 func (p *bulkPolicy) observeLoss(now time.Time, link *downlink) {
+	if p.backoffEnd.IsZero() && link.headroom > 2*queueTarget {
+		p.measureTime = now.Add(2 * (p.roundTrip + link.headroom)) // The controller overshoots once as it finds the rate.
+	}
 	if now.After(p.measureTime) {
 		p.lossCount++
 	}

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -70,8 +72,17 @@ func (d *downlink) observeReply(now time.Time, timing Timing) {
 	if d.inFlight == 0 && now.Sub(d.lastArrival) > maxQueueDelay {
 		d.controller, d.pairRates, d.baseRoundTrips = newController(d.chunkSize, d.rate), nil, nil
 	}
+	if gap := now.Sub(d.lastArrival); d.interval.start.IsZero() {
+		// Before the first chunk, a reply that directly follows another has waited for it.
+		if d.queueDelay += gap; gap > 3*timing.TrainDuration {
+			d.queueDelay = 0
+		}
+	}
 	d.markArrival(now, time.Time{})
 	d.observeRoundTrip(timing)
+	if !d.isMeasured && d.interval.start.IsZero() {
+		d.rate = d.getMaxStartRate()
+	}
 	sample := timing.computePairRate(d.chunkSize)
 	if sample == 0 {
 		return
@@ -84,10 +95,18 @@ func (d *downlink) observeReply(now time.Time, timing Timing) {
 		d.controller = newController(d.chunkSize, 0)
 	}
 	if d.interval.start.IsZero() {
-		d.rate = min(slices.Max(sorted), max(2*median, d.provenRate), d.rememberedRate)
+		d.rate = min(slices.Max(sorted), max(2*median, d.provenRate), d.getMaxStartRate())
 	}
 	d.minRate = min(median, maxPairRate) / maxPairError
 	d.rate = max(d.rate, d.minRate)
+}
+
+// getMaxStartRate lets the first window hold a typical block also on a short path, unless the link has overflowed.
+func (d *downlink) getMaxStartRate() float64 {
+	if d.rememberedRate < assumedDownlinkRate {
+		return d.rememberedRate
+	}
+	return max(d.rememberedRate, wire.MaxCreditSize/(d.minRoundTrip+queueTarget).Seconds())
 }
 
 // observeRoundTrip measures the link's queue with the peers that have answered

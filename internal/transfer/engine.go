@@ -34,7 +34,7 @@ type Engine struct {
 	// wakeTime is the latest result of Step. A much later call shows that the process did not
 	// run, so nothing times out until catchUpEnd, while it reads the datagrams of that time.
 	wakeTime, catchUpEnd time.Time
-	actions  []Action
+	actions              []Action
 }
 
 // NewEngine returns an engine for datagrams that carry chunkSize bytes of a payload.
