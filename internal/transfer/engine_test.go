@@ -90,6 +90,26 @@ func TestDescheduledClientKeepsItsHolders(t *testing.T) {
 	}
 }
 
+func TestWrongFirstSamplesAreCorrected(t *testing.T) {
+	const text, size = "reference,downlink=1Mbit,queue=1s", 1_000_000
+	floor := computeFloor(netsim.MustParse(text), size, netsim.Mbit)
+	for _, trainDuration := range []time.Duration{0, 3 * time.Millisecond, 10 * time.Millisecond, 60 * time.Millisecond} {
+		for _, extraDelay := range []time.Duration{0, 70 * time.Millisecond} {
+			latency, byteRatio := measureMedians(t, text, func(s *simulation) (time.Duration, float64) {
+				peers := s.addPeers(7, "reference")
+				for index, peer := range peers {
+					peer.distortTiming = func(timing *Timing) {
+						timing.TrainDuration, timing.RoundTrip = trainDuration, timing.RoundTrip+extraDelay*time.Duration(index%2)
+					}
+				}
+				return s.measureFetch(size, peers)
+			})
+			requireAtMost(t, fmt.Sprint("latency with ", trainDuration, " and ", extraDelay), latency, floor*112/100)
+			requireAtMost(t, "byte ratio", byteRatio, 1.7) // A first window for 30 Mbit/s overflows even this queue.
+		}
+	}
+}
+
 func TestRangeDownloadReachesHighRateQuickly(t *testing.T) {
 	s := newSimulation(t, "reference,downlink=400Mbit", 1)
 	completedSize := s.startRange(300, s.addPeers(100, "reference"))

@@ -54,6 +54,7 @@ type simulatedPeer struct {
 	address netip.AddrPort
 	// getChunkDelay, if set, returns when the peer sends a chunk of a credit, or a negative value for never.
 	getChunkDelay func(index, count int) time.Duration
+	distortTiming func(*Timing)
 	// claimedSize, if set, replaces the payload's size, and makes every part invalid.
 	claimedSize           int
 	isForger, isRefusing  bool
@@ -122,6 +123,9 @@ func (s *simulation) askPeer(f *simulatedFetch, peer *simulatedPeer, hasAnswered
 		}
 		ip, holder := peer.address.Addr().As4(), new(Holder)
 		timing := Timing{Peer: uint64(ip[2])<<8 | uint64(ip[3]), RoundTrip: firstTime - sendTime, TrainSize: chunkSize, TrainDuration: s.now - firstTime}
+		if peer.distortTiming != nil {
+			peer.distortTiming(&timing)
+		}
 		*hasAnswered, s.peers[holder] = true, peer
 		s.step(ReplyReceived(timing))
 		s.step(HolderFound{Download: &f.download, Holder: holder, Timing: timing, Layout: newLayout(cmp.Or(peer.claimedSize, f.layout.GetSize()))})
