@@ -110,7 +110,10 @@ func New(config *network.Config, options Options) (*Client, error) {
 		c.finder.Resolver = net.DefaultResolver
 	}
 	c.fetcher.Directory, c.fetcher.BlockCountHint = c.contacts, config.BlockCountHint
-	c.fetcher.Anchor, c.fetcher.Now = content.TrustSigners(config.Policy()), time.Now
+	c.fetcher.Signers = commitment.NewPolicyTracker(config.Policy(), func(commitment.Policy) {
+		_ = c.saveState(false) // The save after the fetch tries again.
+	})
+	c.fetcher.Anchor, c.fetcher.Now = content.TrustRotatingSigners(c.fetcher.Signers), time.Now
 	if options.Now != nil {
 		c.fetcher.Now = options.Now
 	}
@@ -126,6 +129,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 	if len(c.contacts.SampleContacts(1))+len(config.Seeds)+len(config.EntryURLs) == 0 {
 		return nil, errors.New("the network file lists no bootnodes, seeds or entry URLs")
 	}
+	c.writer.isOpen = options.StateFile != ""
 	return c, nil
 }
 
@@ -224,6 +228,11 @@ func selectTimeout(ctx context.Context) time.Duration {
 		return 0
 	}
 	return DefaultTimeout
+}
+
+// GetPolicy returns the network file's signers, after the rotations that the client has seen.
+func (c *Client) GetPolicy() commitment.Policy {
+	return c.fetcher.Signers.GetPolicy()
 }
 
 // GetStats returns the client's counters.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -43,6 +44,8 @@ type stateFile struct {
 	Tokens       []transport.SavedToken `json:"address_tokens"`
 	Link         fetch.LinkEstimates    `json:"link"`
 	IsUDPBlocked bool                   `json:"udp_blocked"`
+	// Rotations are verified again when they are read.
+	Rotations []byte `json:"signer_rotations"`
 }
 
 type savedNode struct {
@@ -58,7 +61,8 @@ type stateWriter struct {
 
 	mutex    sync.Mutex
 	lastTime time.Time
-	isClosed bool
+	// isOpen is true from the end of loadState until Close.
+	isOpen bool
 }
 
 func (c *Client) loadState() error {
@@ -82,6 +86,9 @@ func (c *Client) loadState() error {
 	if state.Version < 1 || state.Version > stateVersion || state.NetworkID != c.networkID {
 		return fmt.Errorf("client state %s has version %d and network %v, expected version 1 to %d and network %v",
 			path, state.Version, state.NetworkID, stateVersion, c.networkID)
+	}
+	if err := c.fetcher.Signers.ExtendEncoded(state.Rotations); err != nil {
+		return fmt.Errorf("client state %s: %w", path, err)
 	}
 	for _, node := range state.Nodes {
 		contact := wire.NewContact(node.Identity.PublicKey, node.Identity.Address)
@@ -133,13 +140,14 @@ func (c *Client) scheduleSave() {
 func (c *Client) saveState(isFinal bool) error {
 	c.writer.mutex.Lock()
 	defer c.writer.mutex.Unlock()
-	if c.options.StateFile == "" || c.writer.isClosed {
+	if !c.writer.isOpen {
 		return nil
 	}
-	c.writer.lastTime, c.writer.isClosed = time.Now(), isFinal
+	c.writer.lastTime, c.writer.isOpen = time.Now(), !isFinal
 	state := stateFile{
 		Version: stateVersion, NetworkID: c.networkID, Tokens: c.socket.sessions.ExportTokens(),
 		Link: c.fetcher.GetLinkEstimates(), IsUDPBlocked: c.fallback.isPreferred.Load(),
+		Rotations: commitment.EncodeRotations(c.GetPolicy().Rotations...),
 	}
 	for _, learned := range c.contacts.ListLearned() {
 		identity := network.Bootnode{PublicKey: learned.PublicKey, Address: learned.Address}

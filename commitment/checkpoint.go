@@ -36,7 +36,7 @@ type Checkpoint struct {
 	Signatures []Signature
 }
 
-// Signature is one signer's signature of a checkpoint.
+// Signature is one signer's signature of a checkpoint or a rotation.
 type Signature struct {
 	// SignerIndex is an index into SignerSet.Keys.
 	SignerIndex uint8
@@ -91,14 +91,18 @@ func (c *Checkpoint) Clone() *Checkpoint {
 }
 
 // Sign returns the signature of the signer with signerIndex and key. It does not
-// add it to c.Signatures.
-func (c *Checkpoint) Sign(networkID Hash, signerIndex uint8, key ed25519.PrivateKey) Signature {
-	signature := ed25519.Sign(key, c.buildSignedMessage(networkID))
+// add it to c.Signatures. signingID is the result of Policy.ComputeSigningID.
+func (c *Checkpoint) Sign(signingID Hash, signerIndex uint8, key ed25519.PrivateKey) Signature {
+	return signMessage(c.buildSignedMessage(signingID), signerIndex, key)
+}
+
+func signMessage(message []byte, signerIndex uint8, key ed25519.PrivateKey) Signature {
+	signature := ed25519.Sign(key, message)
 	return Signature{SignerIndex: signerIndex, Bytes: [ed25519.SignatureSize]byte(signature)}
 }
 
-func (c *Checkpoint) buildSignedMessage(networkID Hash) []byte {
-	return c.appendBody(append([]byte(signatureDomain), networkID[:]...))
+func (c *Checkpoint) buildSignedMessage(signingID Hash) []byte {
+	return c.appendBody(append([]byte(signatureDomain), signingID[:]...))
 }
 
 func (c *Checkpoint) checkLimits() error {

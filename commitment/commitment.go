@@ -13,7 +13,15 @@
 // A signature covers "nuvola checkpoint\n" | network ID [32] | body. A delta is:
 //
 //	checkpoint length u16 | checkpoint | tile root count u32 | tile root [32]... |
-//	hash count u16 | block hash [32]...
+//	hash count u16 | block hash [32]... | rotation...
+//
+// A rotation is a body followed by signatures, which cover "nuvola rotation\n" | network ID [32] | body:
+//
+//	body:  version=1 u8 | retired set ID [32] | set | URL count u8 | (length u8 | URL)...
+//	set:   threshold u8 | key count u8 | Ed25519 key [32]...
+//
+// A set's ID is SHA-256 of "nuvola signer set\n" | network ID [32] | set. In the checkpoint
+// signatures of a set that a rotation has installed, it takes the place of the network ID.
 //
 // # Concurrency
 //
@@ -75,6 +83,9 @@ var (
 	ErrIncomplete = errors.New("delta is incomplete")
 	// ErrMalformed reports an encoding or a field outside the format's limits.
 	ErrMalformed = errors.New("malformed encoding")
+	// ErrRetiredSigners reports a checkpoint of the set that the latest rotation
+	// retired. An honest node shows one until the new set's first checkpoint reaches it.
+	ErrRetiredSigners = errors.New("signed by a retired signer set")
 	// ErrSignature reports signatures that do not satisfy the policy. Those of a
 	// signer set that the policy lacks cannot be told from forged ones.
 	ErrSignature = errors.New("signatures do not match the network file, which may lack a newer signer set")

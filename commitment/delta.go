@@ -1,6 +1,10 @@
 package commitment
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
 
 // Delta carries a checkpoint and the hashes that advance a State to it. Both lists
 // are suffixes, so the checkpoint determines their positions.
@@ -13,6 +17,8 @@ type Delta struct {
 	// Hashes are the newest committed block hashes, final and then pending, in
 	// ascending order. None precedes the first recent tile.
 	Hashes []Hash
+	// Rotations lead to the checkpoint's signers.
+	Rotations []*Rotation
 }
 
 // BuildDelta returns everything that a state with fromSize final blocks needs to
@@ -26,11 +32,12 @@ func (s *State) BuildDelta(fromSize uint64) *Delta {
 		Checkpoint: s.checkpoint,
 		TileRoots:  collectHashes(fromSize/TileSize, s.FirstRecentNumber()/TileSize, s.final.GetTileRoot),
 		Hashes:     collectHashes(firstNumber, s.checkpoint.CommittedCount(), s.GetHash),
+		Rotations:  s.rotations,
 	}
 }
 
 // BuildTipDelta returns the checkpoint and at most the newest hashCount committed
-// hashes, or nil if s is empty. The receiver supplies the other hashes itself.
+// hashes, or nil if s is empty. The receiver supplies the other hashes, and the rotations.
 func (s *State) BuildTipDelta(hashCount int) *Delta {
 	if s.checkpoint == nil {
 		return nil
@@ -56,13 +63,32 @@ func collectHashes(first, end uint64, getHash func(uint64) (Hash, bool)) []Hash 
 // both the supplied hashes and consistency. One case rests on the signatures
 // alone: if the old partial tile is no longer recent, only the root of its
 // completion is known, and its hashes are discarded without comparison.
+//
+// A state of retired signers has no authority, so a complete delta replaces it even if it is larger or differs.
 func (s *State) Apply(policy Policy, delta *Delta) (*State, error) {
-	if delta == nil || s.checkpoint != nil && !delta.Checkpoint.Version().IsNewerThan(s.Version()) {
+	if delta == nil {
+		return nil, ErrStale
+	}
+	policy, err := policy.Extend(slices.Concat(s.rotations, delta.Rotations))
+	if err != nil {
+		return nil, err
+	}
+	isRetired := len(policy.Rotations) > len(s.rotations)
+	if s.checkpoint != nil && !isRetired && !delta.Checkpoint.Version().IsNewerThan(s.Version()) {
 		return nil, ErrStale
 	}
 	if err := policy.Verify(delta.Checkpoint); err != nil {
 		return nil, err
 	}
+	if delta.Checkpoint.Size >= s.final.size {
+		if next, err := s.extendTrees(delta, policy.Rotations); !isRetired || !errors.Is(err, ErrMismatch) {
+			return next, err
+		}
+	}
+	return new(State).extendTrees(delta, policy.Rotations)
+}
+
+func (s *State) extendTrees(delta *Delta, rotations []*Rotation) (*State, error) {
 	checkpoint := delta.Checkpoint.Clone()
 	base, err := s.applyTileRoots(delta)
 	if err != nil {
@@ -73,7 +99,7 @@ func (s *State) Apply(policy Policy, delta *Delta) (*State, error) {
 		return nil, err
 	}
 	finalCount := checkpoint.Size - base.size
-	next := &State{checkpoint, *base.Append(hashes[:finalCount]), *new(Tree).Append(hashes[finalCount:])}
+	next := &State{checkpoint, *base.Append(hashes[:finalCount]), *new(Tree).Append(hashes[finalCount:]), rotations}
 	switch {
 	case next.final.Root() == checkpoint.Root && (checkpoint.PendingCount == 0 || next.pending.Root() == checkpoint.PendingRoot):
 		return next, nil

@@ -35,11 +35,16 @@ func (c *Checkpoint) appendBody(data []byte) []byte {
 
 // Encode returns the binary form of the checkpoint.
 func (c *Checkpoint) Encode() []byte {
-	data := append(c.appendBody(make([]byte, 0, MaxCheckpointSize)), byte(len(c.Signatures)))
-	for _, signature := range c.Signatures {
+	data := appendSignatures(c.appendBody(make([]byte, 0, MaxCheckpointSize)), c.Signatures)
+	return data[:len(data):len(data)]
+}
+
+func appendSignatures(data []byte, signatures []Signature) []byte {
+	data = append(data, byte(len(signatures)))
+	for _, signature := range signatures {
 		data = append(append(data, signature.SignerIndex), signature.Bytes[:]...)
 	}
-	return data[:len(data):len(data)]
+	return data
 }
 
 // DecodeCheckpoint parses exactly one checkpoint, without verifying signatures
@@ -50,7 +55,7 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	}
 	input := cryptobyte.String(data)
 	c := new(Checkpoint)
-	if !input.Skip(1) || !c.readBody(&input) || !c.readSignatures(&input) || !input.Empty() {
+	if !input.Skip(1) || !c.readBody(&input) || !readSignatures(&input, &c.Signatures) || !input.Empty() {
 		return nil, fmt.Errorf("%w: checkpoint of %d bytes is truncated or has trailing bytes", ErrMalformed, len(data))
 	}
 	if err := c.checkLimits(); err != nil {
@@ -73,13 +78,13 @@ func (c *Checkpoint) readBody(input *cryptobyte.String) bool {
 	return ok
 }
 
-func (c *Checkpoint) readSignatures(input *cryptobyte.String) bool {
+func readSignatures(input *cryptobyte.String, signatures *[]Signature) bool {
 	var count uint8
 	ok := input.ReadUint8(&count)
 	for ; ok && count > 0; count-- {
 		var signature Signature
 		ok = input.ReadUint8(&signature.SignerIndex) && input.CopyBytes(signature.Bytes[:])
-		c.Signatures = append(c.Signatures, signature)
+		*signatures = append(*signatures, signature)
 	}
 	return ok
 }
@@ -93,7 +98,8 @@ func (d *Delta) Encode() []byte {
 	data := make([]byte, 0, 2+len(checkpoint)+4+2+hashSize*(len(d.TileRoots)+len(d.Hashes)))
 	data = append(binary.BigEndian.AppendUint16(data, uint16(len(checkpoint))), checkpoint...)
 	data = AppendHashes(binary.BigEndian.AppendUint32(data, uint32(len(d.TileRoots))), d.TileRoots)
-	return AppendHashes(binary.BigEndian.AppendUint16(data, uint16(len(d.Hashes))), d.Hashes)
+	data = AppendHashes(binary.BigEndian.AppendUint16(data, uint16(len(d.Hashes))), d.Hashes)
+	return append(data, EncodeRotations(d.Rotations...)...)
 }
 
 // DecodeDelta parses exactly one delta, without verifying it or retaining data.
@@ -110,8 +116,11 @@ func DecodeDelta(data []byte) (*Delta, error) {
 	ok := input.ReadUint16LengthPrefixed(&checkpoint) &&
 		input.ReadUint32(&rootCount) && readHashes(&input, uint64(rootCount), &delta.TileRoots) &&
 		input.ReadUint16(&hashCount) && readHashes(&input, uint64(hashCount), &delta.Hashes)
-	if !ok || !input.Empty() {
-		return nil, fmt.Errorf("%w: delta of %d bytes is truncated or has trailing bytes", ErrMalformed, len(data))
+	if !ok {
+		return nil, fmt.Errorf("%w: delta of %d bytes is truncated", ErrMalformed, len(data))
+	}
+	if delta.Rotations, err = DecodeRotations(input); err != nil {
+		return nil, err
 	}
 	if delta.Checkpoint, err = DecodeCheckpoint(checkpoint); err != nil {
 		return nil, err

@@ -53,6 +53,8 @@ type Policy struct {
 	NetworkID Hash
 	// SignerSets is in ascending order of FromSize.
 	SignerSets []SignerSet
+	// Rotations is the verified chain that Extend builds. The first one retires all of SignerSets.
+	Rotations []*Rotation
 }
 
 // Validate checks the signer sets and their order.
@@ -77,6 +79,9 @@ func (p Policy) SelectSignerSet(checkpoint *Checkpoint) (SignerSet, error) {
 	if err := p.Validate(); err != nil {
 		return SignerSet{}, err
 	}
+	if len(p.Rotations) > 0 {
+		return p.GetCurrentSet(), nil
+	}
 	for _, set := range slices.Backward(p.SignerSets) {
 		if set.FromSize <= checkpoint.CommittedCount() {
 			return set, nil
@@ -95,24 +100,24 @@ func (p Policy) Verify(checkpoint *Checkpoint) error {
 	if err := checkpoint.checkLimits(); err != nil {
 		return err
 	}
+	err := p.verifyThreshold(checkpoint)
+	if err != nil && len(p.Rotations) > 0 {
+		if p.Rotations = p.Rotations[:len(p.Rotations)-1]; p.verifyThreshold(checkpoint) == nil {
+			return ErrRetiredSigners
+		}
+	}
+	return err
+}
+
+func (p Policy) verifyThreshold(checkpoint *Checkpoint) error {
 	set, err := p.SelectSignerSet(checkpoint)
 	if err != nil {
 		return err
 	}
-	if len(checkpoint.Signatures) < set.Threshold {
-		return fmt.Errorf("%w: %d signatures, threshold is %d", ErrSignature, len(checkpoint.Signatures), set.Threshold)
+	if err = set.checkThreshold(checkpoint.Signatures); err == nil {
+		err = set.verifySignatures(checkpoint.buildSignedMessage(p.ComputeSigningID()), checkpoint.Signatures...)
 	}
-	var hasSigned [1 << 8]bool
-	for _, signature := range checkpoint.Signatures {
-		if hasSigned[signature.SignerIndex] {
-			return fmt.Errorf("%w: duplicate signer index %d", ErrSignature, signature.SignerIndex)
-		}
-		hasSigned[signature.SignerIndex] = true
-		if err := p.VerifySignature(checkpoint, signature); err != nil {
-			return err
-		}
-	}
-	return nil
+	return p.wrapSignatureError(err)
 }
 
 // VerifySignature checks one signature of checkpoint.
@@ -121,11 +126,36 @@ func (p Policy) VerifySignature(checkpoint *Checkpoint, signature Signature) err
 	if err != nil {
 		return err
 	}
-	if int(signature.SignerIndex) >= len(set.Keys) {
-		return fmt.Errorf("%w: signer index %d in a set of %d keys", ErrSignature, signature.SignerIndex, len(set.Keys))
+	return p.wrapSignatureError(set.verifySignatures(checkpoint.buildSignedMessage(p.ComputeSigningID()), signature))
+}
+
+func (p Policy) wrapSignatureError(err error) error {
+	if err == nil {
+		return nil
 	}
-	if !ed25519.Verify(set.Keys[signature.SignerIndex], checkpoint.buildSignedMessage(p.NetworkID), signature.Bytes[:]) {
-		return fmt.Errorf("%w: signature of signer %d does not verify for network %s", ErrSignature, signature.SignerIndex, p.NetworkID)
+	return fmt.Errorf("%w: %w for network %s", ErrSignature, err, p.NetworkID)
+}
+
+func (s SignerSet) checkThreshold(signatures []Signature) error {
+	if len(signatures) < s.Threshold {
+		return fmt.Errorf("%d signatures, threshold is %d", len(signatures), s.Threshold)
+	}
+	return nil
+}
+
+// verifySignatures checks that all signatures are of message, and from distinct members.
+func (s SignerSet) verifySignatures(message []byte, signatures ...Signature) error {
+	var hasSigned [1 << 8]bool
+	for _, signature := range signatures {
+		switch index := signature.SignerIndex; {
+		case hasSigned[index]:
+			return fmt.Errorf("duplicate signer index %d", index)
+		case int(index) >= len(s.Keys):
+			return fmt.Errorf("signer index %d in a set of %d keys", index, len(s.Keys))
+		case !ed25519.Verify(s.Keys[index], message, signature.Bytes[:]):
+			return fmt.Errorf("signature of signer %d does not verify", index)
+		}
+		hasSigned[signature.SignerIndex] = true
 	}
 	return nil
 }

@@ -9,7 +9,11 @@ type State struct {
 	checkpoint *Checkpoint
 	final      Tree
 	pending    Tree
+	rotations  []*Rotation
 }
+
+// Rotations returns the chain that leads to the checkpoint's signers. The caller must not modify it.
+func (s *State) Rotations() []*Rotation { return s.rotations }
 
 // Checkpoint returns the verified checkpoint, or nil for the empty state. The
 // caller must not modify it.

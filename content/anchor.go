@@ -14,9 +14,9 @@ import (
 // Anchor is what a verifier trusts: a signer threshold, a pinned root or one
 // block hash. Anchors are safe for concurrent use.
 type Anchor interface {
-	// openCheckpoint decodes a checkpoint and reports whether the anchor
-	// vouches for it.
-	openCheckpoint(encoded []byte) (checkpoint *commitment.Checkpoint, isTrusted bool, err error)
+	// openCheckpoint decodes a checkpoint, and returns Evidence.SignerGeneration,
+	// which is 0 unless the anchor vouches for it.
+	openCheckpoint(encoded []byte) (checkpoint *commitment.Checkpoint, generation int, err error)
 	checkInclusion(checkpoint *commitment.Checkpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error
 }
 
@@ -34,10 +34,11 @@ const verifiedCheckpointCount = 4
 type verifiedCheckpoint struct {
 	encoded    []byte
 	checkpoint *commitment.Checkpoint
+	generation int
 }
 
 type signerAnchor struct {
-	policy commitment.Policy
+	signers *commitment.PolicyTracker
 
 	mutex    sync.Mutex
 	verified [verifiedCheckpointCount]verifiedCheckpoint // Newest insertion first.
@@ -45,30 +46,37 @@ type signerAnchor struct {
 
 // TrustSigners returns the anchor that accepts checkpoints signed under policy.
 func TrustSigners(policy commitment.Policy) Anchor {
-	return &signerAnchor{policy: policy}
+	return TrustRotatingSigners(commitment.NewPolicyTracker(policy, nil))
 }
 
-func (a *signerAnchor) openCheckpoint(encoded []byte) (*commitment.Checkpoint, bool, error) {
+// TrustRotatingSigners is like TrustSigners, with the policy that signers has at the time of each check.
+func TrustRotatingSigners(signers *commitment.PolicyTracker) Anchor {
+	return &signerAnchor{signers: signers}
+}
+
+func (a *signerAnchor) openCheckpoint(encoded []byte) (*commitment.Checkpoint, int, error) {
+	policy := a.signers.GetPolicy()
+	generation := 1 + len(policy.Rotations)
 	a.mutex.Lock()
 	verified := a.verified
 	a.mutex.Unlock()
 	for _, entry := range verified {
-		if entry.checkpoint != nil && bytes.Equal(entry.encoded, encoded) {
-			return entry.checkpoint, true, nil
+		if entry.generation == generation && bytes.Equal(entry.encoded, encoded) {
+			return entry.checkpoint, generation, nil
 		}
 	}
 	checkpoint, err := commitment.DecodeCheckpoint(encoded)
 	if err != nil {
-		return nil, false, err
+		return nil, 0, err
 	}
-	if err := a.policy.Verify(checkpoint); err != nil {
-		return nil, false, err
+	if err := policy.Verify(checkpoint); err != nil {
+		return nil, 0, err
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	copy(a.verified[1:], a.verified[:])
-	a.verified[0] = verifiedCheckpoint{bytes.Clone(encoded), checkpoint}
-	return checkpoint, true, nil
+	a.verified[0] = verifiedCheckpoint{bytes.Clone(encoded), checkpoint, generation}
+	return checkpoint, generation, nil
 }
 
 func (*signerAnchor) checkInclusion(checkpoint *commitment.Checkpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error {
@@ -78,9 +86,9 @@ func (*signerAnchor) checkInclusion(checkpoint *commitment.Checkpoint, number ui
 // unsignedAnchor reads a checkpoint only for the shape of its tree.
 type unsignedAnchor struct{}
 
-func (unsignedAnchor) openCheckpoint(encoded []byte) (*commitment.Checkpoint, bool, error) {
+func (unsignedAnchor) openCheckpoint(encoded []byte) (*commitment.Checkpoint, int, error) {
 	checkpoint, err := commitment.DecodeCheckpoint(encoded)
-	return checkpoint, false, err
+	return checkpoint, 0, err
 }
 
 type hashAnchor struct {

@@ -21,6 +21,9 @@ var ErrForged = errors.New("forged data")
 type Evidence struct {
 	// Checkpoint is nil if the anchor trusts no signer.
 	Checkpoint *commitment.Checkpoint
+	// SignerGeneration is 1 for the signers of the network file's signer_sets, and grows
+	// with each rotation. A checkpoint supersedes all those of earlier generations.
+	SignerGeneration int
 	// IsProven is true if Number and Hash are committed and match the key. For
 	// a tile it means only that the index matches, because a tile's proof is
 	// checked together with its payload.
@@ -46,13 +49,13 @@ func VerifyReply(anchor Anchor, key Key, reply *Reply) (*Piece, error) {
 
 // VerifyEnvelope checks everything that envelope states, and binds it to key.
 func VerifyEnvelope(anchor Anchor, key Key, envelope *Envelope) (*Evidence, error) {
-	checkpoint, isTrusted, err := anchor.openCheckpoint(envelope.Checkpoint)
+	checkpoint, generation, err := anchor.openCheckpoint(envelope.Checkpoint)
 	if err != nil {
 		return nil, fmt.Errorf("invalid checkpoint: %w", err)
 	}
 	evidence := &Evidence{kind: key.Kind}
-	if isTrusted {
-		evidence.Checkpoint = checkpoint
+	if generation > 0 {
+		evidence.Checkpoint, evidence.SignerGeneration = checkpoint, generation
 	}
 	if !envelope.IsProven {
 		return evidence, nil

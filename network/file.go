@@ -24,17 +24,18 @@ const (
 
 // document is the JSON form of a Config.
 type document struct {
-	Version        int                 `json:"version"`
-	NetworkID      string              `json:"network_id"`
-	SignerSets     []signerSetDocument `json:"signer_sets"`
-	SignerURLs     []string            `json:"signer_urls,omitempty"`
-	Seeds          []string            `json:"seeds,omitempty"`
-	Bootnodes      []string            `json:"bootnodes"`
-	EntryURLs      []string            `json:"entry_urls,omitempty"`
-	BlockCountHint uint64              `json:"block_count_hint,omitempty"`
-	TargetCopies   int                 `json:"target_copies,omitempty"`
-	SubnetLimits   SubnetLimits        `json:"subnet_limits,omitzero"`
-	ChainConfig    json.RawMessage     `json:"chain_config,omitempty"`
+	Version         int                 `json:"version"`
+	NetworkID       string              `json:"network_id"`
+	SignerSets      []signerSetDocument `json:"signer_sets"`
+	SignerRotations []string            `json:"signer_rotations,omitempty"`
+	SignerURLs      []string            `json:"signer_urls,omitempty"`
+	Seeds           []string            `json:"seeds,omitempty"`
+	Bootnodes       []string            `json:"bootnodes"`
+	EntryURLs       []string            `json:"entry_urls,omitempty"`
+	BlockCountHint  uint64              `json:"block_count_hint,omitempty"`
+	TargetCopies    int                 `json:"target_copies,omitempty"`
+	SubnetLimits    SubnetLimits        `json:"subnet_limits,omitzero"`
+	ChainConfig     json.RawMessage     `json:"chain_config,omitempty"`
 }
 
 type signerSetDocument struct {
@@ -45,29 +46,31 @@ type signerSetDocument struct {
 
 // Load reads and validates the network file at path.
 func Load(path string) (*Config, error) {
+	return loadFile("network file", path, Parse)
+}
+
+func loadFile[Content any](fileKind, path string, parse func([]byte) (*Content, error)) (*Content, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, fmt.Errorf("network file: %w", err)
+		return nil, fmt.Errorf("%s: %w", fileKind, err)
 	}
 	defer file.Close()
 	data, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
 	if err != nil {
-		return nil, fmt.Errorf("network file: %w", err)
+		return nil, fmt.Errorf("%s: %w", fileKind, err)
 	}
-	config, err := Parse(data)
+	content, err := parse(data)
 	if err != nil {
-		return nil, fmt.Errorf("network file %s: %w", path, err)
+		return nil, fmt.Errorf("%s %s: %w", fileKind, path, err)
 	}
-	return config, nil
+	return content, nil
 }
 
 // Parse validates the content of a network file and applies defaults. It ignores
 // unknown fields, unless one looks like a misspelling of an absent known field.
 func Parse(data []byte) (*Config, error) {
-	if len(data) > MaxFileSize {
-		return nil, fmt.Errorf("size exceeds the limit of %d bytes", MaxFileSize)
-	}
-	content, unknownFields, err := decodeDocument(data)
+	content := &document{SubnetLimits: GetDefaultSubnetLimits()}
+	unknownFields, err := decodeDocument("network file", data, content)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +107,9 @@ func (d *document) buildConfig(unknownFields []string) (config *Config, err erro
 	if err = config.Policy().Validate(); err != nil {
 		return nil, fmt.Errorf("signer_sets: %w", err)
 	}
+	if _, err = parseList("signer_rotations", d.SignerRotations, config.appendRotation); err != nil {
+		return nil, err
+	}
 	if config.SignerURLs, err = parseList("signer_urls", d.SignerURLs, ParseURL); err != nil {
 		return nil, err
 	}
@@ -130,6 +136,13 @@ func parseSignerSet(set signerSetDocument) (commitment.SignerSet, error) {
 	return commitment.SignerSet{FromSize: set.FromSize, Threshold: set.Threshold, Keys: keys}, err
 }
 
+func formatKeys(set commitment.SignerSet) (texts []string) {
+	for _, key := range set.Keys {
+		texts = append(texts, hex.EncodeToString(key))
+	}
+	return texts
+}
+
 // parseChainConfig removes white space, so that the result does not depend on the
 // file's formatting.
 func parseChainConfig(value json.RawMessage) (json.RawMessage, error) {
@@ -151,17 +164,13 @@ func (c *Config) Encode() ([]byte, error) {
 		return nil, fmt.Errorf("rewriting the file would drop the unknown field %.200q: upgrade this program, or remove the field", c.unknownFields[0])
 	}
 	content := document{
-		Version: FormatVersion, NetworkID: hex.EncodeToString(c.ID[:]),
+		Version: FormatVersion, NetworkID: hex.EncodeToString(c.ID[:]), SignerRotations: formatRotations(c.SignerRotations),
 		SignerURLs: c.SignerURLs, Bootnodes: []string{}, EntryURLs: c.EntryURLs,
 		BlockCountHint: c.BlockCountHint, TargetCopies: c.TargetCopies,
 		SubnetLimits: c.SubnetLimits, ChainConfig: c.ChainConfig,
 	}
 	for _, set := range c.SignerSets {
-		encoded := signerSetDocument{FromSize: set.FromSize, Threshold: set.Threshold}
-		for _, key := range set.Keys {
-			encoded.Keys = append(encoded.Keys, hex.EncodeToString(key))
-		}
-		content.SignerSets = append(content.SignerSets, encoded)
+		content.SignerSets = append(content.SignerSets, signerSetDocument{set.FromSize, set.Threshold, formatKeys(set)})
 	}
 	for _, seed := range c.Seeds {
 		content.Seeds = append(content.Seeds, seed.String())

@@ -15,37 +15,38 @@ import (
 
 // decodeDocument checks syntax, version and field names, in that order, so that a
 // file of a later version is reported as such and not by its first new field.
-func decodeDocument(data []byte) (content *document, unknownFields []string, err error) {
+func decodeDocument[Document any](fileKind string, data []byte, content *Document) (unknownFields []string, err error) {
+	if len(data) > MaxFileSize {
+		return nil, fmt.Errorf("size exceeds the limit of %d bytes", MaxFileSize)
+	}
 	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	var header struct {
 		Version *int `json:"version"`
 	}
 	if err := json.Unmarshal(text, &header); err != nil {
-		return nil, nil, describeJSONError(text, err)
+		return nil, describeJSONError(text, err)
 	}
 	if header.Version == nil {
-		return nil, nil, errors.New(`field "version" is missing, so this is not a network file`)
+		return nil, fmt.Errorf(`field "version" is missing, so this is not a %s`, fileKind)
 	}
 	if *header.Version != FormatVersion {
-		return nil, nil, fmt.Errorf("version is %d, this program supports version %d", *header.Version, FormatVersion)
+		return nil, fmt.Errorf("version is %d, this program supports version %d", *header.Version, FormatVersion)
 	}
 	tokens := json.NewDecoder(bytes.NewReader(text))
 	tokens.UseNumber()
 	if err := checkUniqueFields(tokens); err != nil {
-		return nil, nil, fmt.Errorf("line %d: %w", findLineNumber(text, tokens.InputOffset()), err)
+		return nil, fmt.Errorf("line %d: %w", findLineNumber(text, tokens.InputOffset()), err)
 	}
-	content = &document{SubnetLimits: GetDefaultSubnetLimits()}
 	var tree any
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
 	if err := cmp.Or(json.Unmarshal(text, content), decoder.Decode(&tree)); err != nil {
-		return nil, nil, describeJSONError(text, err)
+		return nil, describeJSONError(text, err)
 	}
-	unknownFields, err = listUnknownFields("", tree, reflect.TypeFor[document]())
-	return content, unknownFields, err
+	return listUnknownFields("", tree, reflect.TypeFor[Document]())
 }
 
 // checkUniqueFields consumes one valid JSON value. A repeated field is an error

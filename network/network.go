@@ -33,6 +33,8 @@ type Config struct {
 	ID commitment.Hash
 	// SignerSets lists the signers, in ascending order of FromSize.
 	SignerSets []commitment.SignerSet
+	// SignerRotations is the verified chain from the last of SignerSets to the signers at the time of writing.
+	SignerRotations []*commitment.Rotation
 	// SignerURLs are the HTTP(S) endpoints that bridges ask for signatures.
 	SignerURLs []string
 	// Seeds are a few stable nodes, through which a program with an old file finds the mesh.
@@ -71,7 +73,7 @@ func GetDefaultSubnetLimits() SubnetLimits { return SubnetLimits{PerAddress: 1, 
 
 // Policy returns the policy that verifies this network's checkpoints.
 func (c *Config) Policy() commitment.Policy {
-	return commitment.Policy{NetworkID: c.ID, SignerSets: c.SignerSets}
+	return commitment.Policy{NetworkID: c.ID, SignerSets: c.SignerSets, Rotations: c.SignerRotations}
 }
 
 // ComputeTargetCopies returns TargetCopies if it is set. Otherwise it returns the

@@ -56,11 +56,15 @@ func (b *Bootnode) UnmarshalText(text []byte) (err error) {
 // ParseHex32 parses 64 hexadecimal digits in either letter case, with an optional
 // 0x prefix and surrounding white space.
 func ParseHex32(text string) ([32]byte, error) {
-	data, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(text)), "0x"))
+	data, err := decodeHex(text)
 	if err != nil || len(data) != 32 {
 		return [32]byte{}, fmt.Errorf("%.200q is not 64 hexadecimal digits", text)
 	}
 	return [32]byte(data), nil
+}
+
+func decodeHex(text string) ([]byte, error) {
+	return hex.DecodeString(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(text)), "0x"))
 }
 
 func parsePublicKey(text string) (ed25519.PublicKey, error) {

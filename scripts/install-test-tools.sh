@@ -50,6 +50,7 @@ install_go_program github.com/ethereum/go-ethereum/cmd/geth v1.17.10 || echo "co
 provide_program install_debian_package chromium chromium
 provide_program install_debian_package firefox-esr firefox-esr
 provide_program install_debian_package ip iproute2
+provide_program install_debian_package nft nftables
 provide_program extract_debian_program nginx nginx
 provide_program extract_debian_program promtool prometheus
 wait

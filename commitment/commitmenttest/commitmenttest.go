@@ -74,8 +74,26 @@ func NewSigners(seed uint64) *Signers {
 func (s *Signers) Sign(checkpoint *commitment.Checkpoint) {
 	checkpoint.Signatures = nil
 	for index, key := range s.Keys[:threshold] {
-		checkpoint.Signatures = append(checkpoint.Signatures, checkpoint.Sign(s.Network.ID, uint8(index), key))
+		checkpoint.Signatures = append(checkpoint.Signatures, checkpoint.Sign(s.Network.Policy().ComputeSigningID(), uint8(index), key))
 	}
+}
+
+// SignRotation replaces the signatures of rotation with a threshold of valid ones.
+func (s *Signers) SignRotation(rotation *commitment.Rotation) {
+	rotation.Signatures = nil
+	for index, key := range s.Keys[:threshold] {
+		rotation.Signatures = append(rotation.Signatures, rotation.Sign(s.Network.ID, uint8(index), key))
+	}
+}
+
+// Rotate returns the successors whose keys derive from seed. Their Network is a copy with the rotation.
+func (s *Signers) Rotate(seed uint64) *Signers {
+	next := NewSigners(seed)
+	rotation := &commitment.Rotation{RetiredID: s.Network.Policy().ComputeCurrentID(), Successor: next.Network.SignerSets[0]}
+	s.SignRotation(rotation)
+	*next.Network, next.lastTime = *s.Network, s.advanceTime()
+	next.Network.SignerRotations = append(slices.Clip(s.Network.SignerRotations), rotation)
+	return next
 }
 
 // BuildCheckpoint returns a signed checkpoint. Its timestamp is the current time,

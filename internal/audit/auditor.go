@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -21,6 +22,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
+
+// rotationTimeout admits two round trips across the world.
+const rotationTimeout = time.Second
 
 // Options configures an Auditor.
 type Options struct {
@@ -56,7 +60,7 @@ func New(_ context.Context, config *network.Config, options Options) (*Auditor, 
 	}
 	return &Auditor{config, &remoteMesh{
 		Client: fetcher, Crawler: crawl.New(endpoint, config),
-		policy: config.Policy(), EndpointPinger: population.EndpointPinger{Endpoint: endpoint}, streams: quicstream.NewStreams(endpoint),
+		EndpointPinger: population.EndpointPinger{Endpoint: endpoint}, streams: quicstream.NewStreams(endpoint),
 	}}, nil
 }
 
@@ -75,12 +79,15 @@ type remoteMesh struct {
 	*client.Client
 	*crawl.Crawler
 	population.EndpointPinger
-	policy  commitment.Policy
 	streams *quicstream.Streams
 }
 
 func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error) {
-	return crawl.FetchState(ctx, m.streams, m.policy, nodes)
+	// One node supplies the state, so others must first get the chance to show a rotation.
+	rotationContext, cancel := context.WithTimeout(ctx, rotationTimeout)
+	defer cancel()
+	_, _ = m.FetchCheckpoint(rotationContext)
+	return crawl.FetchState(ctx, m.streams, m.GetPolicy(), nodes)
 }
 
 func (m *remoteMesh) ChallengeNode(ctx context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error) {

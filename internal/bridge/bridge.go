@@ -31,10 +31,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/chain"
 	"github.com/nuvola-mesh/nuvola/internal/datadir"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/signer"
 	"github.com/nuvola-mesh/nuvola/internal/source"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/units"
@@ -73,6 +75,7 @@ type bridge struct {
 	Config
 	mesh       mesh
 	follower   *chain.Follower
+	signers    *commitment.PolicyTracker
 	tracker    *tracker
 	cursor     *cursorFile
 	metrics    *metrics
@@ -121,6 +124,9 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 	b := &bridge{Config: config, mesh: destination, closeDirectory: closeDirectory, tasks: make(chan *task, loaderCount)}
 	if b.cursor, err = loadCursor(directory, b.getRange()); err == nil {
 		b.sizeFile, err = loadSizeFile(directory)
+	}
+	if err == nil {
+		b.signers, err = signer.OpenPolicyTracker(config.Network.Policy(), directory, config.Logger)
 	}
 	if err == nil {
 		b.follower, err = chain.Open(chain.Config{Directory: directory, Source: b.Source, Logger: b.Logger, PendingDelay: pendingDelay})

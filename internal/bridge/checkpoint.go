@@ -50,7 +50,7 @@ func (b *bridge) collectCheckpoints(ctx context.Context) error {
 	if len(signerURLs) == 0 {
 		signerURLs = b.Network.SignerURLs
 	}
-	collector, warnings := signer.NewCollector(b.Network.Policy(), signerURLs, b.follower), newWarningLimiter()
+	collector, warnings := signer.NewCollector(b.signers, signerURLs, b.follower), newWarningLimiter()
 	for ctx.Err() == nil && b.tracker.getState().Version().Size <= b.Last {
 		changed, delay := b.follower.WatchChanges(), renewalInterval
 		if err := b.collectCheckpoint(ctx, collector); err != nil && ctx.Err() == nil {
@@ -87,7 +87,7 @@ func (b *bridge) collectCheckpoint(ctx context.Context, collector *signer.Collec
 	if err != nil {
 		return err
 	}
-	state, err := b.follower.BuildState(b.Network.Policy(), checkpoint)
+	state, err := b.follower.BuildState(b.signers.GetPolicy(), checkpoint)
 	if err == nil {
 		b.tracker.advanceState(state)
 	}
@@ -104,6 +104,9 @@ func (b *bridge) adoptMeshState(ctx context.Context) error {
 		return err
 	}
 	state, err := b.mesh.FetchState(ctx, nodes)
+	if err == nil {
+		err = errors.Join(b.signers.Extend(state.Rotations()), b.signers.GetPolicy().Verify(state.Checkpoint()))
+	}
 	if err == nil {
 		b.tracker.advanceState(state)
 	}

@@ -25,7 +25,7 @@ const (
 
 func newNetworkCommand(hooks *Hooks) *cobra.Command {
 	command := &cobra.Command{Use: "network", Short: "Create and maintain a network file"}
-	command.AddCommand(newNetworkInitCommand(), newAddBootnodesCommand(), newRefreshCommand(hooks))
+	command.AddCommand(newNetworkInitCommand(), newAddBootnodesCommand(), newRefreshCommand(hooks), newRotateSignersCommand(hooks))
 	return command
 }
 
@@ -83,7 +83,7 @@ for each signer: signer-0, signer-1 and so on.`,
 }
 
 // resolveDefaults applies the defaults that depend on other flags, and validates f.
-func (f *signerFlags) resolveDefaults(isCountGiven, isThresholdGiven bool) (err error) {
+func (f *signerFlags) resolveDefaults(isCountGiven, isThresholdGiven bool) error {
 	if !isCountGiven {
 		f.count = cmp.Or(len(f.keys), len(f.urls), f.count)
 	}
@@ -98,13 +98,20 @@ func (f *signerFlags) resolveDefaults(isCountGiven, isThresholdGiven bool) (err 
 	case cmp.Or(len(f.keys), f.count) != f.count || cmp.Or(len(f.urls), f.count) != f.count:
 		return fmt.Errorf("there are %d signers, but %d values of --signer-key and %d of --signer-url", f.count, len(f.keys), len(f.urls))
 	}
-	for index, url := range f.urls {
-		if f.urls[index], err = network.ParseURL(url); err != nil {
-			return fmt.Errorf("--signer-url: %w", err)
-		}
+	if err := normalizeSignerURLs(f.urls); err != nil {
+		return err
 	}
 	for index := len(f.urls); index < f.count; index++ {
 		f.urls = append(f.urls, fmt.Sprintf("http://127.0.0.1:%d", firstDefaultSignerPort+index))
+	}
+	return nil
+}
+
+func normalizeSignerURLs(urls []string) (err error) {
+	for index, url := range urls {
+		if urls[index], err = network.ParseURL(url); err != nil {
+			return fmt.Errorf("--signer-url: %w", err)
+		}
 	}
 	return nil
 }

@@ -16,7 +16,9 @@ func newRefreshCommand(hooks *Hooks) *cobra.Command {
 		Use:   "refresh",
 		Short: "Update the network file's bootnodes and block count from a crawl",
 		Long: `Crawl the mesh, replace the network file's bootnodes with live nodes spread over the
-ID space, and record the ledger's length. Both save a new client round trips.
+ID space, and record the ledger's length and any signer rotations. Each saves a new
+client round trips.
+
 The seeds stay unless --seed-node is given. Each one that the crawl missed is reported.`,
 		Example: "  nuvola network refresh --network network.json",
 		Args:    cobra.NoArgs,
@@ -30,7 +32,7 @@ The seeds stay unless --seed-node is given. Each one that the crawl missed is re
 			return err
 		}
 		warnAboutSeeds(command, config)
-		return refreshBlockCountHint(command, config, hooks)
+		return refreshCommitment(command, config, hooks)
 	})
 	return command
 }
@@ -55,8 +57,8 @@ func refreshBootnodes(ctx context.Context, config *network.Config, hooks *Hooks)
 	return nil
 }
 
-// refreshBlockCountHint accepts a mesh to which nothing has been published yet.
-func refreshBlockCountHint(command *cobra.Command, config *network.Config, hooks *Hooks) error {
+// refreshCommitment accepts a mesh to which nothing has been published yet.
+func refreshCommitment(command *cobra.Command, config *network.Config, hooks *Hooks) error {
 	meshClient, err := client.New(new(*config), client.Options{WrapSocket: hooks.WrapSocket})
 	if err != nil {
 		return err
@@ -68,5 +70,6 @@ func refreshBlockCountHint(command *cobra.Command, config *network.Config, hooks
 		return command.Context().Err()
 	}
 	config.BlockCountHint = max(config.BlockCountHint, checkpoint.Size)
+	recordRotations(config, meshClient.GetPolicy())
 	return nil
 }

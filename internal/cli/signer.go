@@ -30,6 +30,7 @@ func NewSignerCommand(hooks *Hooks) *cobra.Command {
 	addSignerDirectoryFlag(command, &config.DataDirectory)
 	command.Flags().StringVar(&config.KeyFile, "key", "", "private key `FILE` (default: "+devnet.SignerKeyFileName+" in the data directory)")
 	command.Flags().StringVar(&config.Listen, "listen", "", "`HOST:PORT` for bridges, /metrics and /status (default: that of a signer URL of this host in the network file)")
+	command.Flags().BoolVar(&config.IsStandby, "standby", false, "start although the network file lacks the key, and sign once a rotation adds it")
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if config.Network, err = networkFlag.Load(); err != nil {
@@ -50,7 +51,7 @@ func NewSignerCommand(hooks *Hooks) *cobra.Command {
 			return err
 		}
 		defer meshClient.Close()
-		config.FetchMeshCheckpoint, config.Now = meshClient.FetchCheckpoint, hooks.Now
+		config.FetchMeshCheckpoint, config.GetMeshPolicy, config.Now = meshClient.FetchCheckpoint, meshClient.GetPolicy, hooks.Now
 		return signer.Run(command.Context(), config)
 	}
 	command.AddCommand(newSignerInitCommand())
@@ -71,9 +72,9 @@ func findSignerAddress(config *network.Config, keyFile string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	keyIndex := slices.Index(listDistinctKeys(config), string(publicKey))
+	keyIndex := slices.Index(signer.ListKeys(config.Policy()), string(publicKey))
 	if keyIndex < 0 {
-		return "", fmt.Errorf("the key in %s is not a signer of network %s", keyFile, config.ID)
+		return "", fmt.Errorf("the key in %s is not a signer of network %s; to wait for a rotation, pass --standby and --listen", keyFile, config.ID)
 	}
 	var listenErr error
 	for offset := range config.SignerURLs {
@@ -91,18 +92,6 @@ func findSignerAddress(config *network.Config, keyFile string) (string, error) {
 		return "", fmt.Errorf("no signer URL of the network file has a free address of this host; pass --listen: %w", listenErr)
 	}
 	return "", NewUsageError("--listen is required: the network file has no signer URL of the form http://HOST:PORT")
-}
-
-// listDistinctKeys returns the keys of all signer sets, in order of first appearance.
-func listDistinctKeys(config *network.Config) (keys []string) {
-	for _, set := range config.SignerSets {
-		for _, key := range set.Keys {
-			if !slices.Contains(keys, string(key)) {
-				keys = append(keys, string(key))
-			}
-		}
-	}
-	return keys
 }
 
 func newSignerInitCommand() *cobra.Command {

@@ -59,7 +59,7 @@ func selectNewestState(ctx context.Context, nodes []Node, request func(context.C
 		case <-time.After(hedgeDelay * time.Duration(pendingCount)):
 		case result := <-results:
 			pendingCount--
-			if result.state != nil && result.state.Version().Compare(newest.Version()) > 0 {
+			if result.state != nil && cmp.Or(len(result.state.Rotations())-len(newest.Rotations()), result.state.Version().Compare(newest.Version())) > 0 {
 				newest = result.state
 			}
 			if !result.claimed.IsNewerThan(newest.Version()) {

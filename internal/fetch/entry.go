@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
 	"github.com/nuvola-mesh/nuvola/internal/lookup"
@@ -16,11 +17,16 @@ import (
 
 var statusClaims = map[int]lookup.Claim{http.StatusAccepted: lookup.ClaimNotYetAvailable, http.StatusNotFound: lookup.ClaimNotFound}
 
+// errStaleCache makes the pool ask the entry node again, past its cache.
+var errStaleCache = errors.New("a cache may have supplied the outdated checkpoint")
+
 // entryOperation is one fetch through entry nodes.
 type entryOperation struct {
 	*reporter
 	request Request
 	relay   *lookup.Relay
+	// fetchRotations calls Fetcher.fetchEntryRotations.
+	fetchRotations func(url string, setID commitment.Hash) bool
 
 	// Either of result and err ends the fetch.
 	result *Result
@@ -28,7 +34,7 @@ type entryOperation struct {
 }
 
 // FetchFromEntries is like Fetch, over the HTTP gateways of entries. The key must
-// name a block by number or hash, or be the checkpoint's.
+// name a block by number or hash, or be the checkpoint's. It requires f.Signers.
 func (f *Fetcher) FetchFromEntries(ctx context.Context, entries *gatewayclient.Pool, request Request) (*Result, error) {
 	if request.Anchor == nil {
 		request.Anchor = f.Anchor
@@ -36,6 +42,7 @@ func (f *Fetcher) FetchFromEntries(ctx context.Context, entries *gatewayclient.P
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	o := &entryOperation{reporter: newReporter(ctx, f), request: request, relay: lookup.NewRelay(request.Key, entries.CountPeers(), &f.Memory, f.Now)}
+	o.fetchRotations = func(url string, setID commitment.Hash) bool { return f.fetchEntryRotations(ctx, entries, url, setID) }
 	query := gatewayclient.NewPieceQuery(request.Key)
 	if request.Key == lookup.CheckpointKey {
 		query.Path = "/v1/checkpoint"
@@ -62,7 +69,7 @@ func (o *entryOperation) acceptResponse(url string, response gatewayclient.Respo
 	step := StepReferred
 	if err = o.verifyResponse(url, response); o.result != nil {
 		step = StepVerified
-	} else if err != nil && !errors.Is(err, content.ErrOutsideAnchor) {
+	} else if err != nil && !errors.Is(err, content.ErrOutsideAnchor) && !errors.Is(err, errStaleCache) {
 		step = StepRejected
 		o.fetcher.RejectedCount.Add(1)
 	}
@@ -77,8 +84,13 @@ func (o *entryOperation) verifyResponse(url string, response gatewayclient.Respo
 	if err != nil {
 		return err
 	}
-	evidence, err := content.VerifyEnvelope(o.request.Anchor, o.request.Key, &reply.Envelope)
-	if err != nil {
+	evidence, err := o.verifyEnvelope(url, &reply.Envelope)
+	switch isRetired := errors.Is(err, commitment.ErrRetiredSigners); {
+	case response.MayBeCached && (isRetired || err == nil && o.relay.IsOutdated(time.Now(), evidence)):
+		return errStaleCache
+	case isRetired:
+		return nil // A later round asks the entry node again.
+	case err != nil:
 		return err
 	}
 	var isCurrent bool
@@ -95,4 +107,14 @@ func (o *entryOperation) verifyResponse(url string, response gatewayclient.Respo
 		o.result = &Result{Piece: piece, Evidence: evidence, envelope: reply.Envelope, parts: [][]byte{reply.Payload}}
 	}
 	return nil
+}
+
+func (o *entryOperation) verifyEnvelope(url string, envelope *content.Envelope) (*content.Evidence, error) {
+	for {
+		setID := o.fetcher.Signers.GetPolicy().ComputeCurrentID()
+		evidence, err := content.VerifyEnvelope(o.request.Anchor, o.request.Key, envelope)
+		if !o.fetcher.isOfUnknownSigners(err) || !o.fetchRotations(url, setID) {
+			return evidence, err
+		}
+	}
 }

@@ -2,9 +2,11 @@ package fetch
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/transfer"
@@ -96,6 +98,7 @@ func (e *exchange) forwardChunks(credit *transfer.Credit) {
 // nothing that anchor can check yields empty evidence.
 func (e *exchange) verifyReply(anchor content.Anchor, key content.Key) error {
 	reply := &e.reply
+	*reply = wire.GetReply{}
 	if e.evidence = new(content.Evidence); e.isBusy {
 		reply.Availability = wire.AvailabilityBusy
 		return nil
@@ -115,6 +118,8 @@ func (e *exchange) verifyReply(anchor content.Anchor, key content.Key) error {
 	evidence, err := content.VerifyEnvelope(anchor, key, &reply.Envelope)
 	if err == nil {
 		e.evidence = evidence
+	} else if errors.Is(err, commitment.ErrRetiredSigners) {
+		return nil // A later round asks the peer again.
 	}
 	return err
 }

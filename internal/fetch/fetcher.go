@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
@@ -42,6 +43,8 @@ type Directory interface {
 type Fetcher struct {
 	Directory Directory
 	Anchor    content.Anchor
+	// Signers, if set, is the tracker behind Anchor. It gets the rotations of peers whose checkpoints do not verify.
+	Signers *commitment.PolicyTracker
 	// BlockCountHint is a lower bound of the ledger's length.
 	BlockCountHint uint64
 	// Now is the wall clock that checkpoint timestamps are compared with.

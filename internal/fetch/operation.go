@@ -34,6 +34,8 @@ type operation struct {
 	credited *exchange
 	download *download
 	assembly
+	// rotationRequests has the latest request for each reply of unknown signers.
+	rotationRequests map[*exchange]*rotationRequest
 
 	// progressTime is when receivedSize must next have grown beyond checkedSize, or zero.
 	progressTime time.Time
@@ -76,7 +78,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 			o.abortFetch(ctx.Err())
 		}
 	}
-	if o.result != nil {
+	if o.closeRotationRequests(); o.result != nil {
 		return o.result, nil
 	}
 	return nil, o.explainRejections(o.err)
@@ -177,6 +179,9 @@ func (o *operation) handleReply(received *exchange) {
 	}
 	peer, reply := received.query.Contact, &received.reply
 	err := received.verifyReply(o.request.Anchor, o.request.Key)
+	if o.fetcher.isOfUnknownSigners(err) && o.requestRotations(received) {
+		return
+	}
 	isOutsideAnchor := errors.Is(err, content.ErrOutsideAnchor)
 	if err != nil && !isOutsideAnchor {
 		o.rejectPeer(peer, err)

@@ -10,6 +10,7 @@
 //	/v1/KIND/BLOCK/from/INDEX          the same, without the segments before INDEX
 //	/v1/checkpoint                     a content.Reply with only the checkpoint
 //	/v1/head/TIME                      a content.Reply with the last committed header
+//	/v1/rotations/0xSET_ID             the encoded rotations from that signer set on
 //	/v1/ping                           an empty body
 //	/v1/peers                          JSON: a list of Peer
 //	/v1/copies/0xHASH                  JSON: a list of Copy
@@ -78,6 +79,8 @@ type Config struct {
 	Backend Backend
 	// PrivateKey is the node key, from which the certificates are derived.
 	PrivateKey ed25519.PrivateKey
+	// Signers has the rotations to serve. It may be nil.
+	Signers *commitment.PolicyTracker
 	// Throttle paces responses. It may be nil.
 	Throttle transport.Throttle
 	// Meter rations responses as wallet reads. It may be nil.
@@ -163,9 +166,11 @@ func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path stri
 	case path == "/v1/peers":
 		return newJSONResponse(g.config.Backend.ListPeers(ctx)), nil
 	case !hasVersion || !hasArgument:
-		return response{}, fmt.Errorf("unknown path %.80q: expected /v1/KIND/BLOCK, /v1/checkpoint, /v1/head/TIME, /v1/ping, /v1/peers or /v1/copies/HASH", path)
+		return response{}, fmt.Errorf("unknown path %.80q: expected /v1/KIND/BLOCK, /v1/checkpoint, /v1/head/TIME, /v1/rotations/SET_ID, /v1/ping, /v1/peers or /v1/copies/HASH", path)
 	case name == "head":
 		return g.waitForHead(ctx, argument)
+	case name == "rotations":
+		return g.listRotations(argument)
 	case name == "copies":
 		return g.listCopies(ctx, argument)
 	}

@@ -14,7 +14,7 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 	l.config.Memory.observeRoundTrip(query.Contact, answer.RoundTrip)
 	l.verdict.isOutsideAnchor = l.verdict.isOutsideAnchor || answer.IsOutsideAnchor
 	if evidence.Checkpoint != nil {
-		l.config.Memory.observeCheckpoint(now, evidence.Checkpoint)
+		l.config.Memory.observeCheckpoint(now, evidence)
 		l.verdict.addWitness(query.Contact)
 	}
 	if answer.Availability == wire.AvailabilityAbsent {

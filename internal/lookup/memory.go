@@ -10,6 +10,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -33,6 +34,8 @@ const (
 type Memory struct {
 	mutex  sync.Mutex
 	newest *commitment.Checkpoint
+	// signerGeneration is that of the evidence with newest.
+	signerGeneration int
 	// newestSignedBy is an instant of the monotonic clock by which newest had been signed.
 	newestSignedBy time.Time
 	// roundTrip is smoothed over all peers. nearRoundTrip follows the shortest ones.
@@ -64,12 +67,12 @@ func (m *Memory) getView(now, wallClock time.Time) view {
 	return view{m.newest, wallClock, now.Sub(m.newestSignedBy)}
 }
 
-func (m *Memory) observeCheckpoint(now time.Time, checkpoint *commitment.Checkpoint) {
+func (m *Memory) observeCheckpoint(now time.Time, evidence *content.Evidence) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.newest == nil {
-		m.newest, m.newestSignedBy = checkpoint, now
-	} else if checkpoint.Version().IsNewerThan(m.newest.Version()) {
+	if checkpoint := evidence.Checkpoint; m.newest == nil || evidence.SignerGeneration > m.signerGeneration {
+		m.newest, m.newestSignedBy, m.signerGeneration = checkpoint, now, evidence.SignerGeneration
+	} else if evidence.SignerGeneration == m.signerGeneration && checkpoint.Version().IsNewerThan(m.newest.Version()) {
 		interval := view{Checkpoint: checkpoint}.getLag(m.newest)
 		m.newest, m.newestSignedBy = checkpoint, timing.GetEarlier(now, m.newestSignedBy.Add(interval).Add(interval/driftDivisor))
 	}

@@ -34,12 +34,21 @@ func NewRelay(key content.Key, gatewayCount int, memory *Memory, readWallClock f
 	return &Relay{memory, readWallClock, verdict{key: key, start: readWallClock(), waivedWitnessCount: minWitnessCount - quorum}, map[string]Claim{}}
 }
 
+// IsOutdated reports whether evidence has neither a final block nor a fresh checkpoint.
+func (r *Relay) IsOutdated(now time.Time, evidence *content.Evidence) bool {
+	if evidence.Checkpoint == nil || evidence.IsProven && evidence.IsFinalized() {
+		return false
+	}
+	r.memory.observeCheckpoint(now, evidence)
+	return !r.memory.getView(now, r.readWallClock()).isWithinAge(evidence.Checkpoint, maxCheckpointAge)
+}
+
 // ObserveAnswer reports whether the proof in evidence may be used, or returns the error that ends the fetch.
 func (r *Relay) ObserveAnswer(now time.Time, gateway string, evidence *content.Evidence, claim Claim) (isCurrent bool, err error) {
 	if evidence.Checkpoint == nil {
 		return evidence.IsProven, nil
 	}
-	r.memory.observeCheckpoint(now, evidence.Checkpoint)
+	r.memory.observeCheckpoint(now, evidence)
 	newest := r.memory.getView(now, r.readWallClock())
 	if _, hasAnswered := r.claims[gateway]; hasAnswered {
 		r.verdict.hasAskedAll = true // A gateway is asked again only after all others.

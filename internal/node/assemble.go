@@ -76,8 +76,8 @@ func (n *node) buildParts() {
 	n.filler = cache.NewFiller(n.ctx, int(min(max(config.Cap/cacheCapDivisor, minCacheSize), maxCacheSize)), n.fetchForCache)
 	n.server = serving.NewServer(n.archive, n.table, n.uplink, n.filler, n.isReconciled)
 	n.fetcher = &fetch.Fetcher{
-		Directory: tableDirectory{n}, Anchor: content.TrustSigners(config.Network.Policy()), BlockCountHint: config.Network.BlockCountHint, Now: time.Now,
-		NodeKey: &n.self.PublicKey,
+		Directory: tableDirectory{n}, Anchor: content.TrustRotatingSigners(n.archive.Keeper.Signers), BlockCountHint: config.Network.BlockCountHint, Now: time.Now,
+		NodeKey: &n.self.PublicKey, Signers: n.archive.Keeper.Signers,
 	}
 	if config.Now != nil {
 		n.fetcher.Now = config.Now
@@ -85,6 +85,7 @@ func (n *node) buildParts() {
 	n.buildMaintenance()
 	n.gateway = gateway.New(gateway.Config{
 		Backend:    gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n},
+		Signers:    n.archive.Keeper.Signers,
 		PrivateKey: n.archive.PrivateKey(),
 		Meter:      n.meter,
 		IsEntry:    config.HTTPListen != "",

@@ -88,6 +88,8 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		request.Reply(&wire.Nodes{Status: h.GetStatus(), Contacts: contacts})
 	case *wire.GetState:
 		request.Reply(h.archive.Keeper.BuildReply(message, false))
+	case *wire.GetRotations:
+		request.Reply(h.archive.Keeper.ListRotations(message))
 	case *wire.Inventory:
 		request.Reply(h.receiver.AnswerInventory(message))
 	case *wire.Get:
@@ -101,7 +103,7 @@ func (h *handler) HandleRequest(request *transport.Request) {
 // flooding it with reads cannot get it banned.
 func isSheddable(message wire.Request) bool {
 	switch message.(type) {
-	case *wire.Get, *wire.GetRange, *wire.FindNodes:
+	case *wire.Get, *wire.GetRange, *wire.GetRotations, *wire.FindNodes:
 		return true
 	default:
 		return false

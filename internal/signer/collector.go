@@ -28,20 +28,23 @@ const (
 // should try again later.
 var ErrBelowThreshold = errors.New("too few signers signed the checkpoint")
 
+var errRotated = errors.New("the signer set changed during the collection")
+
 // Collector obtains threshold-signed checkpoints of a follower's chain.
 type Collector struct {
-	policy     commitment.Policy
-	signerURLs []string
-	follower   *chain.Follower
-	httpClient *http.Client
+	signers        *commitment.PolicyTracker
+	configuredURLs []string
+	follower       *chain.Follower
+	httpClient     *http.Client
 	// lastTime is the timestamp of the last collected checkpoint.
 	lastTime atomic.Int64
 }
 
 // NewCollector returns a collector that asks the signers at signerURLs, which may
-// be in any order and belong to any signer set. The caller runs follower.
-func NewCollector(policy commitment.Policy, signerURLs []string, follower *chain.Follower) *Collector {
-	return &Collector{policy: policy, signerURLs: slices.Clone(signerURLs), follower: follower, httpClient: &http.Client{
+// be in any order and belong to any signer set, and those of the latest rotation.
+// It exchanges rotations between them and signers. The caller runs follower.
+func NewCollector(signers *commitment.PolicyTracker, signerURLs []string, follower *chain.Follower) *Collector {
+	return &Collector{signers: signers, configuredURLs: slices.Clone(signerURLs), follower: follower, httpClient: &http.Client{
 		// A signer must not be able to direct the bridge's requests to another host.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
@@ -50,16 +53,26 @@ func NewCollector(policy commitment.Policy, signerURLs []string, follower *chain
 // CollectCheckpoint proposes the follower's current chain to all signers at once,
 // and returns as soon as a threshold has signed. After refusals it also proposes
 // the prefixes that those signers have, largest first. It waits for the follower's
-// first poll, and then for at most 5 seconds.
+// first poll, and then for at most 5 seconds per signer set.
 func (c *Collector) CollectCheckpoint(ctx context.Context) (*commitment.Checkpoint, error) {
 	snapshot, err := c.follower.WaitUntil(ctx, func(s *chain.Snapshot) bool { return !s.PollTime().IsZero() })
 	if err != nil {
 		return nil, err
 	}
+	for {
+		if checkpoint, err := c.collectFromCurrentSet(ctx, snapshot); !errors.Is(err, errRotated) {
+			return checkpoint, err
+		}
+	}
+}
+
+func (c *Collector) collectFromCurrentSet(ctx context.Context, snapshot *chain.Snapshot) (*commitment.Checkpoint, error) {
+	policy := c.signers.GetPolicy()
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
 	attempt := collection{
 		Collector: c, snapshot: snapshot, results: make(chan requestResult), outcomes: map[string]error{},
+		policy: policy, signerURLs: ListURLs(policy, c.configuredURLs),
 		queue: newCandidateQueue(candidate{snapshot.Extent(), max(time.Now().UnixMilli(), c.lastTime.Load()+1)}),
 	}
 	checkpoint, err := attempt.runRounds(ctx)
@@ -72,6 +85,8 @@ func (c *Collector) CollectCheckpoint(ctx context.Context) (*commitment.Checkpoi
 // collection is the state of one CollectCheckpoint call, owned by its goroutine.
 type collection struct {
 	*Collector
+	policy        commitment.Policy
+	signerURLs    []string
 	snapshot      *chain.Snapshot
 	queue         *candidateQueue
 	results       chan requestResult
@@ -112,6 +127,9 @@ func (c *collection) runRounds(ctx context.Context) (*commitment.Checkpoint, err
 			// A lying signer can name a prefix for which no proposal can be built.
 			_ = c.startRound(ctx)
 		case result := <-c.results:
+			if len(c.signers.GetPolicy().Rotations) > len(c.policy.Rotations) {
+				return nil, errRotated
+			}
 			if checkpoint := c.recordResult(result); checkpoint != nil {
 				return checkpoint, nil
 			}

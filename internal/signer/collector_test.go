@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/chain"
 	"github.com/nuvola-mesh/nuvola/internal/chain/chaintest"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
@@ -77,7 +78,7 @@ func createCollector(t *testing.T, config Config, signerURLs []string) *Collecto
 	expectError(t, err, nil)
 	t.Cleanup(func() { follower.Close() })
 	expectError(t, follower.Poll(t.Context()), nil)
-	return NewCollector(config.Network.Policy(), signerURLs, follower)
+	return NewCollector(commitment.NewPolicyTracker(config.Network.Policy(), nil), signerURLs, follower)
 }
 
 func connectSigners(t *testing.T, factories ...signerFactory) *Collector {
@@ -118,7 +119,7 @@ func TestCollectorFindsLargestAgreedPrefix(t *testing.T) {
 				collector, startTime := connectSigners(t, test.signers...), time.Now()
 				checkpoint, err := collector.CollectCheckpoint(t.Context())
 				expectError(t, err, nil)
-				_, err = collector.follower.BuildState(collector.policy, checkpoint)
+				_, err = collector.follower.BuildState(collector.signers.GetPolicy(), checkpoint)
 				expectError(t, err, nil)
 				if extent := chain.GetCheckpointExtent(checkpoint); extent != test.expected || time.Since(startTime) > test.maxDuration {
 					t.Errorf("collected %+v in %s, expected %+v within %s", extent, time.Since(startTime), test.expected, test.maxDuration)
@@ -139,7 +140,7 @@ func advanceTo(size uint64) signerFactory {
 func TestCollectorCountsDistinctKeysAndNamesFailures(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		collector := connectSigners(t, followSize(300), followSize(300), createPausedSigner, followSize(350))
-		collector.signerURLs = append(collector.signerURLs, collector.signerURLs[0]+"/")
+		collector.configuredURLs = append(collector.configuredURLs, collector.signerURLs[0]+"/")
 		_, err := collector.CollectCheckpoint(t.Context())
 		expectError(t, err, ErrBelowThreshold)
 		for _, expected := range []string{"signer1.test: signed", "signer2.test: ", "signer3.test: HTTP status 410"} {

@@ -25,7 +25,7 @@ func createFuzzSigner(f *testing.F) (http.Handler, commitment.Policy, *commitmen
 	extent := s.follower.GetExtent()
 	proposal := buildProposal(hashes[:extent.FinalCount], hashes[extent.FinalCount:extent.CommittedCount], hashes[extent.CommittedCount:extent.BlockCount]...)
 	proposal.Time = now.UnixMilli()
-	return newHandler(s), s.policy, proposal
+	return newHandler(s), s.signers.GetPolicy(), proposal
 }
 
 // postProposal uses a canceled context, so that a refusal does not wait for the source.
@@ -72,12 +72,12 @@ func FuzzSignResponse(f *testing.F) {
 	f.Add(uint8(0), validBody)
 	f.Add(uint8(209), postProposal(handler, nil).Body.Bytes())
 	f.Fuzz(func(t *testing.T, statusOffset uint8, body []byte) {
-		collector := NewCollector(policy, nil, nil)
+		collector := NewCollector(commitment.NewPolicyTracker(policy, nil), nil, nil)
 		collector.httpClient.Transport = handlerTransport{"signer.test": http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.WriteHeader(http.StatusOK + int(statusOffset))
 			_, _ = writer.Write(body)
 		})}
-		signature, err := collector.requestSignature(t.Context(), "http://signer.test", proposal)
+		signature, err := (&collection{Collector: collector, policy: policy}).requestSignature(t.Context(), "http://signer.test", proposal)
 		if err == nil && !bytes.Equal(signature.Bytes[:], valid.Signature) || err != nil && statusOffset == 0 && bytes.Equal(body, validBody) {
 			t.Fatalf("got signature %x and error %v", signature.Bytes, err)
 		}

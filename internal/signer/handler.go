@@ -44,10 +44,11 @@ func newHandler(s *service) http.Handler {
 	requestCounts := registerMetrics(registry, s)
 	mux := httpserver.NewStatusHandler(registry, func() any { return s.getStatus() })
 	mux.HandleFunc("POST "+signPath, func(writer http.ResponseWriter, request *http.Request) {
+		setID := s.signers.GetPolicy().ComputeCurrentID()
 		signature, err := s.signRequest(request)
 		label, statusCode := classifyOutcome(err)
 		requestCounts.WithLabelValues(label).Inc()
-		response := signResponse{Time: s.now().UnixMilli(), Extent: s.follower.GetExtent()}
+		response := signResponse{Time: s.now().UnixMilli(), Extent: s.follower.GetExtent(), SetID: setID}
 		switch statusCode {
 		case http.StatusOK:
 			response.SignerIndex, response.Signature = signature.SignerIndex, signature.Bytes[:]
@@ -60,6 +61,7 @@ func newHandler(s *service) http.Handler {
 		}
 		httpserver.WriteJSON(writer, statusCode, response)
 	})
+	mux.HandleFunc("POST "+rotationsPath, s.serveRotations)
 	return mux
 }
 

@@ -9,10 +9,16 @@
 // Requests are served concurrently, and a Collector is safe for concurrent use.
 package signer
 
-import "github.com/nuvola-mesh/nuvola/internal/chain"
+import (
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/chain"
+)
 
 const (
 	signPath = "/v1/sign"
+	// rotationsPath takes all rotations that the caller knows, and returns all that the signer knows.
+	rotationsPath     = "/v1/rotations"
+	binaryContentType = "application/octet-stream"
 	// maxResponseSize is several times the longest valid response.
 	maxResponseSize = 4 << 10
 )
@@ -25,6 +31,8 @@ type signResponse struct {
 	// Time is the signer's clock in Unix milliseconds.
 	Time   int64        `json:"time"`
 	Extent chain.Extent `json:"extent"`
+	// SetID is that of the signer's current set.
+	SetID commitment.Hash `json:"signer_set"`
 }
 
 // Status is the JSON body of /status.
@@ -32,7 +40,10 @@ type Status struct {
 	// Ready reports that the start-up checks passed and the source is responding.
 	Ready bool `json:"ready"`
 	// PublicKey is the signer's key in hexadecimal.
-	PublicKey string `json:"public_key"`
+	PublicKey string          `json:"public_key"`
+	NetworkID commitment.Hash `json:"network_id"`
+	// SetID is that of the signer's current set.
+	SetID commitment.Hash `json:"signer_set"`
 	// SignedSize is the largest final tree that the signer has signed.
 	SignedSize uint64 `json:"signed_size"`
 	chain.Extent

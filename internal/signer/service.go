@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,8 +27,10 @@ const signedFileName = "signed.json"
 
 // Config configures a signer.
 type Config struct {
-	// Network must list the signer's public key in a signer set.
+	// Network must list the signer's public key in a signer set, unless IsStandby is set.
 	Network *network.Config
+	// IsStandby lets a signer follow its source until a rotation makes it a member.
+	IsStandby bool
 	// DataDirectory holds the final hashes and the last signed tree.
 	DataDirectory string
 	// KeyFile is the path of a file from GenerateKeyFile.
@@ -43,10 +46,12 @@ type Config struct {
 	// FetchMeshCheckpoint returns the mesh's newest checkpoint, and must return
 	// when ctx ends. If it is nil, the signer skips the comparison with the mesh.
 	FetchMeshCheckpoint func(ctx context.Context) (*commitment.Checkpoint, error)
+	// GetMeshPolicy, if set, returns the policy under which that checkpoint has verified.
+	GetMeshPolicy func() commitment.Policy
 }
 
 type service struct {
-	policy    commitment.Policy
+	signers   *commitment.PolicyTracker
 	key       ed25519.PrivateKey
 	publicKey ed25519.PublicKey
 	logger    *slog.Logger
@@ -55,6 +60,7 @@ type service struct {
 	follower  *chain.Follower
 
 	fetchMeshCheckpoint func(context.Context) (*commitment.Checkpoint, error)
+	getMeshPolicy       func() commitment.Policy
 	// openCheckCount counts the checks of startup.go that have not passed. The
 	// service signs only while it is zero.
 	openCheckCount atomic.Int32
@@ -91,12 +97,15 @@ func openService(config Config) (*service, error) {
 		config.Now = time.Now
 	}
 	s := &service{
-		policy: config.Network.Policy(), key: key, publicKey: key.Public().(ed25519.PublicKey),
+		key: key, publicKey: key.Public().(ed25519.PublicKey), getMeshPolicy: config.GetMeshPolicy,
 		logger: cmp.Or(config.Logger, slog.Default()), now: config.Now, fetchMeshCheckpoint: config.FetchMeshCheckpoint,
 	}
 	s.openCheckCount.Store(1)
-	if !s.isListed() {
-		return nil, fmt.Errorf("public key %x of %s is in no signer set of the network file", s.publicKey, config.KeyFile)
+	if s.signers, err = OpenPolicyTracker(config.Network.Policy(), config.DataDirectory, s.logger); err != nil {
+		return nil, err
+	}
+	if !config.IsStandby && !slices.Contains(ListKeys(s.signers.GetPolicy()), string(s.publicKey)) {
+		return nil, fmt.Errorf("public key %x of %s is in no signer set of the network file; to wait for a rotation, pass --standby", s.publicKey, config.KeyFile)
 	}
 	if s.directory, err = datadir.Open(config.DataDirectory, "signer", config.Network.ID); err != nil {
 		return nil, err
@@ -113,13 +122,20 @@ func openService(config Config) (*service, error) {
 	return s, nil
 }
 
-func (s *service) isListed() bool {
-	for _, set := range s.policy.SignerSets {
-		if _, found := set.FindKey(s.publicKey); found {
-			return true
+// ListKeys returns the distinct keys of all past and present signer sets, in order of first appearance.
+func ListKeys(policy commitment.Policy) (keys []string) {
+	sets := slices.Clone(policy.SignerSets)
+	for _, rotation := range policy.Rotations {
+		sets = append(sets, rotation.Successor)
+	}
+	for _, set := range sets {
+		for _, key := range set.Keys {
+			if !slices.Contains(keys, string(key)) {
+				keys = append(keys, string(key))
+			}
 		}
 	}
-	return false
+	return keys
 }
 
 // closeFiles ignores errors because all needed writes were synced.
@@ -140,8 +156,10 @@ func (s *service) followSource(ctx context.Context) error {
 }
 
 func (s *service) getStatus() Status {
-	snapshot := s.follower.GetSnapshot()
+	snapshot, policy := s.follower.GetSnapshot(), s.signers.GetPolicy()
 	return Status{
+		NetworkID:  policy.NetworkID,
+		SetID:      policy.ComputeCurrentID(),
 		Ready:      s.openCheckCount.Load() == 0 && !snapshot.IsSyncing() && s.now().Sub(snapshot.PollTime()) < commitment.MaxSignerLag,
 		PublicKey:  hex.EncodeToString(s.publicKey),
 		SignedSize: s.signedSize.Load(),

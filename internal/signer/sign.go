@@ -56,7 +56,8 @@ func isClockSkewed(timestamp, clock int64) bool {
 // signProposal signs proposal only if it equals the checkpoint that the signer
 // builds from its own chain for the same counts and timestamp.
 func (s *service) signProposal(ctx context.Context, proposal *commitment.Checkpoint) (commitment.Signature, error) {
-	set, err := s.policy.SelectSignerSet(proposal)
+	policy := s.signers.GetPolicy()
+	set, err := policy.SelectSignerSet(proposal)
 	signerIndex, isMember := set.FindKey(s.publicKey)
 	if err != nil || !isMember {
 		return commitment.Signature{}, fmt.Errorf("%w for %d committed blocks", errNotMember, proposal.CommittedCount())
@@ -79,7 +80,7 @@ func (s *service) signProposal(ctx context.Context, proposal *commitment.Checkpo
 	if err := s.recordSignedPrefix(chain.Prefix{Size: expected.Size, Root: expected.Root}); err != nil {
 		return commitment.Signature{}, err
 	}
-	return expected.Sign(s.policy.NetworkID, signerIndex, s.key), nil
+	return expected.Sign(policy.ComputeSigningID(), signerIndex, s.key), nil
 }
 
 // waitForExtent returns a snapshot that passes checkExtent, or the reason for which

@@ -47,8 +47,11 @@ func (s *service) checkMesh(ctx context.Context, timeout time.Duration) (bool, e
 	fetchContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	checkpoint, err := s.fetchMeshCheckpoint(fetchContext)
+	if err == nil && s.getMeshPolicy != nil {
+		err = s.signers.Extend(s.getMeshPolicy().Rotations)
+	}
 	if err == nil {
-		err = s.policy.Verify(checkpoint)
+		err = s.signers.GetPolicy().Verify(checkpoint)
 	}
 	if err != nil {
 		s.logger.Debug("mesh has no valid checkpoint", "error", err)

@@ -22,7 +22,9 @@ const stateMetadataName = "state"
 
 // Keeper holds the newest verified state. It is safe for concurrent use.
 type Keeper struct {
-	policy   commitment.Policy
+	// Signers can be ahead of the state, with which its rotations are stored.
+	Signers *commitment.PolicyTracker
+
 	store    *store.Store
 	onChange func(*commitment.State)
 
@@ -30,12 +32,22 @@ type Keeper struct {
 	current    atomic.Pointer[commitment.State]
 
 	persistMutex sync.Mutex
-	durable      *commitment.Checkpoint
+	durable      stateSummary
+}
+
+// stateSummary is what must not differ between the current state and the durable one.
+type stateSummary struct {
+	root, pendingRoot commitment.Hash
+	rotationCount     int
+}
+
+func summarizeState(state *commitment.State) stateSummary {
+	return stateSummary{state.Checkpoint().Root, state.Checkpoint().PendingRoot, len(state.Rotations())}
 }
 
 // NewKeeper returns a keeper with the empty state. It calls onChange after each Apply that succeeds.
 func NewKeeper(policy commitment.Policy, nodeStore *store.Store, onChange func(*commitment.State)) *Keeper {
-	keeper := &Keeper{policy: policy, store: nodeStore, onChange: onChange}
+	keeper := &Keeper{Signers: commitment.NewPolicyTracker(policy, nil), store: nodeStore, onChange: onChange}
 	keeper.current.Store(new(commitment.State))
 	return keeper
 }
@@ -51,7 +63,7 @@ func (k *Keeper) Load() error {
 	}
 	state, err := k.applyDelta(encoded)
 	if err == nil {
-		k.durable = state.Checkpoint()
+		k.durable = summarizeState(state)
 	}
 	return err
 }
@@ -64,6 +76,7 @@ func (k *Keeper) GetState() *commitment.State {
 // Apply verifies an encoded delta and adopts the result. A delta that is not newer is ignored.
 // Hashes that contradict a validly signed checkpoint give content.ErrForged.
 func (k *Keeper) Apply(encoded []byte) error {
+	previous := k.GetState()
 	state, err := k.applyDelta(encoded)
 	if errors.Is(err, commitment.ErrStale) {
 		return nil
@@ -71,10 +84,13 @@ func (k *Keeper) Apply(encoded []byte) error {
 	if errors.Is(err, commitment.ErrMismatch) {
 		return fmt.Errorf("%w: %w", content.ErrForged, err)
 	}
-	if err == nil {
-		k.onChange(state)
+	if err != nil {
+		return err
 	}
-	return err
+	if k.onChange(state); len(state.Rotations()) > len(previous.Rotations()) {
+		_ = k.Persist() // The sender is not at fault, and the next call reports the error.
+	}
+	return nil
 }
 
 func (k *Keeper) applyDelta(encoded []byte) (*commitment.State, error) {
@@ -84,28 +100,36 @@ func (k *Keeper) applyDelta(encoded []byte) (*commitment.State, error) {
 	}
 	k.applyMutex.Lock()
 	defer k.applyMutex.Unlock()
-	state, err := k.GetState().Apply(k.policy, delta)
+	knownCount := len(k.Signers.GetPolicy().Rotations)
+	if err := k.Signers.Extend(delta.Rotations); err != nil {
+		return nil, err
+	}
+	policy := k.Signers.GetPolicy()
+	state, err := k.GetState().Apply(policy, delta)
 	if err == nil {
 		k.current.Store(state)
+	}
+	// An honest sender may lack the latest rotation, or have more than fit in a datagram.
+	if errors.Is(err, commitment.ErrRetiredSigners) || errors.Is(err, commitment.ErrSignature) && len(policy.Rotations) > knownCount {
+		return nil, fmt.Errorf("%w: %w", commitment.ErrIncomplete, err)
 	}
 	return state, err
 }
 
 // Persist makes the current state durable, unless the durable one commits to
-// the same blocks. A node calls it before it stores a record, so that it can
+// the same blocks and signers. A node calls it before it stores a record, so that it can
 // prove the record after a restart with no bridge or signer.
 func (k *Keeper) Persist() error {
 	k.persistMutex.Lock()
 	defer k.persistMutex.Unlock()
 	state := k.GetState()
-	checkpoint := state.Checkpoint()
-	if checkpoint == nil || k.durable != nil && k.durable.Root == checkpoint.Root && k.durable.PendingRoot == checkpoint.PendingRoot {
+	if state.Checkpoint() == nil || k.durable == summarizeState(state) {
 		return nil
 	}
 	if err := k.store.WriteMetadata(stateMetadataName, state.BuildDelta(0).Encode()); err != nil {
 		return fmt.Errorf("persist commitment state: %w", err)
 	}
-	k.durable = checkpoint
+	k.durable = summarizeState(state)
 	return nil
 }
 
@@ -114,13 +138,33 @@ func (k *Keeper) Persist() error {
 // if they do not suffice.
 func (k *Keeper) BuildReply(request *wire.GetState, isStream bool) *wire.State {
 	state := k.GetState()
-	if state.Checkpoint() == nil || request.Version.IsNewerThan(state.Version()) {
+	// The version of a peer with retired signers means nothing, because their keys may have leaked.
+	missingRotations := commitment.Policy{Rotations: state.Rotations()}.ListRotationsFrom(request.SetID)
+	switch isRetired := len(missingRotations) > 0; {
+	case state.Checkpoint() == nil || !isRetired && request.Version.IsNewerThan(state.Version()):
 		return new(wire.State)
-	}
-	if isStream {
+	case isStream && isRetired:
+		return &wire.State{Delta: state.BuildDelta(0).Encode()}
+	case isStream:
 		return &wire.State{Delta: state.BuildDelta(request.Version.Size).Encode()}
 	}
 	committedCount := state.Checkpoint().CommittedCount()
 	missingCount := committedCount - min(request.CommittedCount, committedCount)
-	return &wire.State{Delta: state.BuildTipDelta(int(min(missingCount, maxTipHashes))).Encode()}
+	delta := state.BuildTipDelta(int(min(missingCount, maxTipHashes)))
+	delta.Rotations = missingRotations
+	return &wire.State{Delta: delta.Encode()}
+}
+
+// buildRequest describes the current state, whose signers Signers may have retired.
+func (k *Keeper) buildRequest() *wire.GetState {
+	state, policy := k.GetState(), k.Signers.GetPolicy()
+	if state.Checkpoint() != nil {
+		policy.Rotations = state.Rotations()
+	}
+	return &wire.GetState{Version: wire.NewVersion(state.Version()), CommittedCount: state.Checkpoint().CommittedCount(), SetID: policy.ComputeCurrentID()}
+}
+
+// ListRotations answers a client's GetRotations.
+func (k *Keeper) ListRotations(request *wire.GetRotations) *wire.Rotations {
+	return &wire.Rotations{Encoded: commitment.EncodeRotations(k.Signers.GetPolicy().ListRotationsFrom(request.SetID)...)}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -35,6 +36,8 @@ const (
 	catchUpPeerCount = 8
 	// maxTipHashes is the largest lag, in blocks, that a datagram delta covers.
 	maxTipHashes = 16
+	// rotationCheckInterval bounds how long a node keeps a state that leaked keys of a retired set have signed.
+	rotationCheckInterval = 5 * time.Minute
 )
 
 // hint is a peer's claim to have a checkpoint.
@@ -110,7 +113,30 @@ func (s *Syncer) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.processHints(ctx, s.unknownSenderQueue) })
+	tasks.Go(func() {
+		s.checkForRotation(ctx)
+		timing.Repeat(ctx, rotationCheckInterval, func() { s.checkForRotation(ctx) })
+	})
 	s.processHints(ctx, s.peerQueue)
+}
+
+// checkForRotation pulls from a peer that shows an older version, since hints cover only newer ones.
+func (s *Syncer) checkForRotation(ctx context.Context) {
+	now, version := time.Now(), s.keeper.GetState().Version()
+	behind := s.table.ListContacts(func(peer *routing.Peer) bool {
+		return peer.IsUsable(now) && peer.Status.Version != wire.NewVersion(version) && !peer.Status.Version.IsNewerThan(version)
+	})
+	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
+	defer cancel()
+	for _, peer := range routing.SampleSlice(behind, 1) {
+		s.pullFromPeer(ctx, peer, true)
+	}
+}
+
+func (s *Syncer) pullFromPeer(ctx context.Context, peer wire.Contact, startsWithTip bool) {
+	if !startsWithTip || errors.Is(s.pullState(ctx, peer, s.endpoint.Exchange), commitment.ErrIncomplete) {
+		_ = s.pullState(ctx, peer, s.exchangeOnStream)
+	}
 }
 
 func (s *Syncer) processHints(ctx context.Context, queue hintQueue) {
@@ -163,9 +189,7 @@ func (s *Syncer) followHint(ctx context.Context, queue hintQueue, next hint) {
 	go func() {
 		defer queue.pulls.Release(1)
 		defer cancel()
-		if !startsWithTip || errors.Is(s.pullState(pullCtx, next.peer, s.endpoint.Exchange), commitment.ErrIncomplete) {
-			_ = s.pullState(pullCtx, next.peer, s.exchangeOnStream)
-		}
+		s.pullFromPeer(pullCtx, next.peer, startsWithTip)
 		if !next.version.IsNewerThan(s.keeper.GetState().Version()) {
 			s.failures.Remove(next.peer.Address)
 		}
@@ -179,10 +203,8 @@ func (s *Syncer) followHint(ctx context.Context, queue hintQueue, next hint) {
 type exchangeFunction func(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error
 
 func (s *Syncer) pullState(ctx context.Context, peer wire.Contact, exchange exchangeFunction) error {
-	state := s.keeper.GetState()
-	request := &wire.GetState{Version: wire.NewVersion(state.Version()), CommittedCount: state.Checkpoint().CommittedCount()}
 	var reply wire.State
-	if err := exchange(ctx, peer, request, &reply); err != nil || len(reply.Delta) == 0 {
+	if err := exchange(ctx, peer, s.keeper.buildRequest(), &reply); err != nil || len(reply.Delta) == 0 {
 		return err
 	}
 	err := s.keeper.Apply(reply.Delta)

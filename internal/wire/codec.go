@@ -37,28 +37,31 @@ const (
 	typeChallenge
 	typeOffer
 	typeDialBack
+	typeGetRotations
 )
 
-func (*Ping) getType() requestType      { return typePing }
-func (*FindNodes) getType() requestType { return typeFindNodes }
-func (*Get) getType() requestType       { return typeGet }
-func (*GetRange) getType() requestType  { return typeGetRange }
-func (*GetState) getType() requestType  { return typeGetState }
-func (*Inventory) getType() requestType { return typeInventory }
-func (*Challenge) getType() requestType { return typeChallenge }
-func (*Offer) getType() requestType     { return typeOffer }
-func (*DialBack) getType() requestType  { return typeDialBack }
+func (*Ping) getType() requestType         { return typePing }
+func (*FindNodes) getType() requestType    { return typeFindNodes }
+func (*Get) getType() requestType          { return typeGet }
+func (*GetRange) getType() requestType     { return typeGetRange }
+func (*GetState) getType() requestType     { return typeGetState }
+func (*Inventory) getType() requestType    { return typeInventory }
+func (*Challenge) getType() requestType    { return typeChallenge }
+func (*Offer) getType() requestType        { return typeOffer }
+func (*DialBack) getType() requestType     { return typeDialBack }
+func (*GetRotations) getType() requestType { return typeGetRotations }
 
 var requestConstructors = map[requestType]func() Request{
-	typePing:      func() Request { return new(Ping) },
-	typeFindNodes: func() Request { return new(FindNodes) },
-	typeGet:       func() Request { return new(Get) },
-	typeGetRange:  func() Request { return new(GetRange) },
-	typeGetState:  func() Request { return new(GetState) },
-	typeInventory: func() Request { return new(Inventory) },
-	typeChallenge: func() Request { return new(Challenge) },
-	typeOffer:     func() Request { return new(Offer) },
-	typeDialBack:  func() Request { return new(DialBack) },
+	typePing:         func() Request { return new(Ping) },
+	typeFindNodes:    func() Request { return new(FindNodes) },
+	typeGet:          func() Request { return new(Get) },
+	typeGetRange:     func() Request { return new(GetRange) },
+	typeGetState:     func() Request { return new(GetState) },
+	typeInventory:    func() Request { return new(Inventory) },
+	typeChallenge:    func() Request { return new(Challenge) },
+	typeOffer:        func() Request { return new(Offer) },
+	typeDialBack:     func() Request { return new(DialBack) },
+	typeGetRotations: func() Request { return new(GetRotations) },
 }
 
 // ErrMalformed marks a message that does not decode or that exceeds a limit.

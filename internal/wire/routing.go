@@ -128,6 +128,8 @@ type GetState struct {
 	// Version and CommittedCount describe the sender's checkpoint.
 	Version        Version
 	CommittedCount uint64
+	// SetID is that of the checkpoint's signer set.
+	SetID commitment.Hash
 }
 
 // State answers GetState.
@@ -135,4 +137,15 @@ type State struct {
 	// Delta is an encoded commitment.Delta, or empty if the node has nothing
 	// newer. In a datagram it holds only the newest hashes.
 	Delta []byte
+}
+
+// GetRotations asks for the rotation that retires the signer set with SetID, and later ones.
+type GetRotations struct {
+	SetID commitment.Hash
+}
+
+// Rotations answers GetRotations.
+type Rotations struct {
+	// Encoded is the encoded result of commitment.Policy.ListRotationsFrom.
+	Encoded []byte
 }

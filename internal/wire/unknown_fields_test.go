@@ -40,7 +40,7 @@ func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
 	contacts := []Contact{testContact, testContact}
 	for _, message := range []any{
 		&Ping{Sender: &testContact}, new(Ping), new(Pong), &DialBack{Sender: testContact}, new(DialBackResult), &FindNodes{Count: 3},
-		&Nodes{Contacts: contacts}, new(GetState), &State{Delta: []byte{1, 2}}, &Get{Number: 5}, new(GetRange), &GetReply{Contacts: contacts},
+		&Nodes{Contacts: contacts}, new(GetRotations), new(Rotations), new(GetState), &State{Delta: []byte{1, 2}}, &Get{Number: 5}, new(GetRange), &GetReply{Contacts: contacts},
 		&Inventory{Positions: []uint64{1}}, new(InventoryReply), new(Challenge), new(Confirmation), &Offer{Items: make([]OfferItem, 2)}, new(OfferReply),
 	} {
 		original, _ := rlp.EncodeToBytes(message)

@@ -56,7 +56,7 @@ func TestLimitsAreExact(t *testing.T) {
 }
 
 func TestRequestTypeBytesAreStable(t *testing.T) {
-	for index, request := range []Request{new(Ping), new(FindNodes), new(Get), new(GetRange), new(GetState), new(Inventory), new(Challenge), new(Offer), new(DialBack)} {
+	for index, request := range []Request{new(Ping), new(FindNodes), new(Get), new(GetRange), new(GetState), new(Inventory), new(Challenge), new(Offer), new(DialBack), new(GetRotations)} {
 		encoded := Encode(request)
 		if decoded, err := DecodeRequest(encoded); err != nil || int(encoded[0]) != index+1 || reflect.TypeOf(decoded) != reflect.TypeOf(request) {
 			t.Errorf("%T has type byte %d, expected %d, and decodes as %T with error %v", request, encoded[0], index+1, decoded, err)

@@ -10,15 +10,17 @@ import { type Copy, fetchCopies } from './mesh/directory.js';
 import { Operation, type Query, type TraceEvent } from './mesh/operation.js';
 import { Pool, type Stats } from './mesh/pool.js';
 import { QueryBuilder } from './mesh/query.js';
+import { RotationFollower } from './mesh/rotations.js';
 import { runWithTimeout } from './mesh/timeout.js';
 import { decideCheckpoint, decideFreshCheckpoint, MIN_WITNESS_COUNT } from './mesh/verdict.js';
 import { CheckpointTracker } from './mesh/view.js';
 import { type Network, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
 import { SavedState, type StateStorage } from './storage.js';
-import { type Anchor, type PinnedRoot, trustHash, trustRoot, trustSigners } from './verify/anchor.js';
+import { type Anchor, type PinnedRoot, trustHash, trustRoot, trustRotatingSigners } from './verify/anchor.js';
 import type { Checkpoint } from './verify/checkpoint.js';
 import { loadDecoder } from './verify/decoder.js';
 import { type Piece, requireKnownFork } from './verify/reply.js';
+import { SignerChain } from './verify/rotation.js';
 
 /** Five times the promised p99 latency of a fetch. */
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -87,14 +89,15 @@ export class NuvolaClient {
     const hasWebTransport = 'WebTransport' in globalThis;
     if (transport === 'webtransport' && !hasWebTransport) throw new InvalidInputError('transport is "webtransport", which this runtime lacks');
     this.pinnedSize = pinnedRoot?.size;
-    this.#anchor = pinnedRoot ? trustRoot(pinnedRoot) : trustSigners(this.network);
     this.#state = new SavedState(this.network.id, storage);
+    const rotations = new RotationFollower(new SignerChain(this.network), this.#state);
+    this.#anchor = pinnedRoot ? trustRoot(pinnedRoot) : trustRotatingSigners(rotations.chain);
     this.#pool = new Pool(this.network.entryUrls, hasWebTransport ? transport : 'http', this.#state);
     this.#timeoutMs = parseInteger('timeoutMs', timeoutMs, 1, MAX_TIMEOUT_MS);
     this.#checkpoints = new CheckpointTracker(now);
-    this.#restored = this.#pool.restoreState();
+    this.#restored = Promise.all([this.#pool.restoreState(), rotations.restoreState()]);
     // Fewer entry nodes choose all other peers, so more witnesses would add no assurance.
-    this.#queries = new QueryBuilder(this.#pool, this.#checkpoints, Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length), this.#timeoutMs);
+    this.#queries = new QueryBuilder(this.#pool, this.#checkpoints, rotations, Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length), this.#timeoutMs);
     this.#heads = new HeadFollower({
       getView: () => this.#checkpoints.getView(),
       fetchHeader: (block, signal) => (block === 'latest' ? this.#fetchLatest('header', { signal }) : this.#fetchKey(this.#anchor, { kind: 'header', block }, { signal })),

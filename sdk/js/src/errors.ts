@@ -21,6 +21,16 @@ export class VerificationError extends NuvolaError {
 /** A contradiction that an honest node can cause, so that `markForged` leaves it unmarked. */
 export class InconclusiveError extends VerificationError {}
 
+/** Signatures that are not those of the client's current signer set, which has the ID `setId`. */
+export class UnknownSignersError extends VerificationError {
+  constructor(reason: string, readonly setId: string) {
+    super(`signatures do not match the network file, which may lack a newer signer set: ${reason}`);
+  }
+}
+
+/** Signatures of the set that the latest rotation retired. An honest node shows them until the new set's first checkpoint reaches it. */
+export class RetiredSignersError extends VerificationError {}
+
 /** The block is committed, but is of a fork that this version cannot decode. Other blocks are unaffected. */
 export class UpgradeRequiredError extends NuvolaError {
   override name = 'UpgradeRequiredError';

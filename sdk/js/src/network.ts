@@ -3,7 +3,7 @@ import { describeError, InvalidInputError, quoteValue } from './errors.js';
 
 export const MAX_TREE_SIZE = 2 ** 40;
 export const MAX_SIGNATURE_COUNT = 8;
-const MAX_SIGNER_COUNT = 15;
+export const MAX_SIGNER_COUNT = 15;
 /** The edit distance of two swapped letters. */
 const MAX_TYPO_DISTANCE = 2;
 
@@ -18,6 +18,8 @@ export interface SignerSet {
 export interface Network {
   id: Uint8Array;
   signerSets: SignerSet[];
+  /** The encoded rotations from the last of `signerSets` on. Clients and `trustSigners` verify them. */
+  signerRotations?: Uint8Array[];
   entryUrls: string[];
   chainConfig: unknown;
 }
@@ -26,7 +28,7 @@ export interface Network {
 export function parseNetwork(file: unknown): Network {
   const fields = parseObject('network file', typeof file === 'string' ? parseJson(file) : file);
   if (fields.version !== 1) rejectValue('version', fields.version, '1');
-  checkSpelling('', fields, ['network_id', 'signer_sets', 'entry_urls', 'chain_config']);
+  checkSpelling('', fields, ['network_id', 'signer_sets', 'signer_rotations', 'entry_urls', 'chain_config']);
   const signerSets = parseArray('signer_sets', fields.signer_sets, parseSignerSet);
   if (signerSets.length === 0) throw new InvalidInputError('signer_sets is empty');
   signerSets.forEach((set, index) => {
@@ -35,6 +37,7 @@ export function parseNetwork(file: unknown): Network {
   return {
     id: parseHash('network_id', fields.network_id),
     signerSets,
+    signerRotations: parseArray('signer_rotations', fields.signer_rotations ?? [], parseBytes),
     entryUrls: [...new Set(parseArray('entry_urls', fields.entry_urls ?? [], parseEntryUrl))],
     chainConfig: fields.chain_config,
   };
@@ -87,6 +90,11 @@ export function parseInteger(name: string, value: unknown, min: number, max = Nu
 export function parseHash(name: string, value: unknown): Uint8Array {
   const digits = typeof value === 'string' ? /^(?:0x)?([\da-f]{64})$/i.exec(value.trim())?.[1] : undefined;
   return digits ? decodeHex(`0x${digits}`) : rejectValue(name, value, '64 hexadecimal digits');
+}
+
+export function parseBytes(name: string, value: unknown): Uint8Array {
+  const digits = typeof value === 'string' ? /^(?:0x)?([\da-f]+)$/i.exec(value.trim())?.[1] : undefined;
+  return digits && digits.length % 2 === 0 ? decodeHex(`0x${digits}`) : rejectValue(name, value, 'an even number of hexadecimal digits');
 }
 
 export function parseChoice<T extends string>(name: string, value: unknown, choices: readonly T[]): T {

@@ -1,8 +1,9 @@
-import { describeError, OutsideAnchorError, UnavailableError, VerificationError } from '../errors.js';
+import { describeError, OutsideAnchorError, RetiredSignersError, UnavailableError, UnknownSignersError, VerificationError } from '../errors.js';
 import { Attempt } from './attempt.js';
 import { type GatewayResponse, REPLY_STATUSES, STATUS_NOT_FOUND, STATUS_OK, type Transport } from './connection.js';
 import type { Peer } from './peer.js';
 import { type Pool, SILENCE_TIMEOUT_MS } from './pool.js';
+import type { RotationFollower } from './rotations.js';
 import type { Progress } from './verdict.js';
 
 /** With 30% of nodes down, both peers of a hedge are down in 9% of cases. */
@@ -50,6 +51,7 @@ export interface Query<T> {
   findFirstMissing?: (url: string) => number;
   /** Reads, verifies and records a response. It calls `onVerified` after each part of a payload. */
   acceptResponse: (url: string, response: GatewayResponse, firstIndex: number, onVerified: (replySize: number) => void) => Promise<void>;
+  rotations: RotationFollower;
   /** Returns the result, throws the final error, or returns undefined to continue. */
   decideResult: (progress: Progress) => T | undefined;
   onTrace: ((event: TraceEvent) => void) | undefined;
@@ -242,7 +244,11 @@ export class Operation<T> {
       });
       if (this.#endAttempt(attempt)) this.#handleAnswer(attempt, response.status);
     } catch (error) {
-      this.#handleError(attempt, error, response);
+      if (error instanceof UnknownSignersError && await this.query.rotations.fetchRotations(peer.connection, error.setId, attempt.controller.signal)) {
+        if (this.#endAttempt(attempt)) void this.#askPeer(peer, performance.now());
+      } else {
+        this.#handleError(attempt, error instanceof RetiredSignersError ? new StaleResponseError(error.message) : error, response);
+      }
     }
     this.#resume?.();
   }

@@ -5,6 +5,7 @@ import { MAX_CONTROL_SIZE, STATUS_OK } from './connection.js';
 import { Download } from './download.js';
 import { type Query, StaleResponseError } from './operation.js';
 import type { Pool } from './pool.js';
+import type { RotationFollower } from './rotations.js';
 import { decideHead, decidePiece, type Observations } from './verdict.js';
 import type { CheckpointTracker } from './view.js';
 
@@ -19,7 +20,10 @@ type Observer = Query<unknown>['onTrace'];
 
 /** Builds the queries of one client, which share what they see of checkpoints. */
 export class QueryBuilder {
-  constructor(private readonly pool: Pool, private readonly checkpoints: CheckpointTracker, private readonly minWitnessCount: number, private readonly timeoutMs: number) {}
+  constructor(
+    private readonly pool: Pool, private readonly checkpoints: CheckpointTracker, private readonly rotations: RotationFollower,
+    private readonly minWitnessCount: number, private readonly timeoutMs: number,
+  ) {}
 
   buildPieceQuery(anchor: Anchor, key: Key, onTrace: Observer): Query<ProvenPiece> {
     return {
@@ -53,6 +57,7 @@ export class QueryBuilder {
     return {
       sizeLimit: download ? MAX_REPLY_SIZE : MAX_CONTROL_SIZE,
       timeoutMs,
+      rotations: this.rotations,
       witnessCount: minWitnessCount,
       ...(download && { findFirstMissing: (url) => download.findFirstMissing(url) }),
       acceptResponse: async (url, { status, body, mayBeCached }, firstIndex, onVerified) => {

@@ -65,7 +65,7 @@ export class CheckpointTracker {
   observeCheckpoint(checkpoint: Checkpoint): void {
     const previous = this.#newest;
     if (previous && !isNewer(checkpoint, previous.checkpoint)) return;
-    const inherited = previous ? previous.signedBy + (checkpoint.time - previous.checkpoint.time) * MAX_CLOCK_RATE : Infinity;
+    const inherited = previous?.checkpoint.rotationCount === checkpoint.rotationCount ? previous.signedBy + (checkpoint.time - previous.checkpoint.time) * MAX_CLOCK_RATE : Infinity;
     this.#newest = { checkpoint, signedBy: Math.min(performance.now(), inherited) };
   }
 

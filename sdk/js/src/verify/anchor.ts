@@ -1,8 +1,9 @@
 import { encodeHex, equalBytes } from '../bytes.js';
-import { addErrorContext, assertValid, convertFailure, InconclusiveError, OutsideAnchorError } from '../errors.js';
+import { assertValid, convertFailure, InconclusiveError, OutsideAnchorError } from '../errors.js';
 import { MAX_TREE_SIZE, type Network, parseHash, parseInteger } from '../network.js';
-import { type Checkpoint, decodeCheckpoint, verifySignatures } from './checkpoint.js';
+import { type Checkpoint, decodeCheckpoint } from './checkpoint.js';
 import { checkInclusion, checkPinnedInclusion, derivePinnedSubtrees, type Inclusion, type Subtree } from './merkle.js';
+import { SignerChain } from './rotation.js';
 
 /** Covers the checkpoints that circulate at one time. */
 const VERIFIED_CHECKPOINT_COUNT = 4;
@@ -24,14 +25,19 @@ export interface PinnedRoot {
 
 /** Returns the anchor that accepts checkpoints from the network's signers. */
 export function trustSigners(network: Network): Anchor {
+  return trustRotatingSigners(new SignerChain(network));
+}
+
+/** Returns the anchor that accepts checkpoints from the signers that `chain` has at the time of each check. */
+export function trustRotatingSigners(chain: SignerChain): Anchor {
   let verified: { encoded: Uint8Array; checkpoint: Checkpoint }[] = [];
   return {
     trustsSigners: true,
     openCheckpoint(encoded) {
       const cached = verified.find((entry) => equalBytes(entry.encoded, encoded));
-      if (cached) return cached.checkpoint;
-      const checkpoint = decodeCheckpoint(encoded);
-      addErrorContext('signatures do not match the network file, which may lack a newer signer set', () => verifySignatures(network, checkpoint));
+      if (cached?.checkpoint.rotationCount === chain.rotationCount) return cached.checkpoint;
+      const checkpoint = { ...decodeCheckpoint(encoded), rotationCount: chain.rotationCount };
+      chain.verifyCheckpoint(checkpoint);
       verified = [{ encoded: Uint8Array.from(encoded), checkpoint }, ...verified].slice(0, VERIFIED_CHECKPOINT_COUNT);
       return checkpoint;
     },

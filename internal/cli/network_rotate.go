@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/rotation"
+	"github.com/nuvola-mesh/nuvola/internal/signer"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// defaultPublishTimeout is several times the interval at which bridges collect checkpoints.
+const defaultPublishTimeout = time.Minute
+
+// rotateFlags are the options of "network rotate-signers".
+type rotateFlags struct {
+	path, keyFile                  string
+	addedKeys, removedKeys, urls   []string
+	threshold                      int
+	dataDirectories                []string
+	shouldReplace, skipsPublishing bool
+}
+
+func newRotateSignersCommand(hooks *Hooks) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rotate-signers",
+		Short: "Sign and publish a change of the signer set",
+		Long: `Replace the signer set. Running nodes, bridges and shipped wallets follow without
+a restart or a new network file, and never accept the retired set again.
+
+Each run takes the rotation file as far as it can:
+
+  1. If the file does not exist, create it from --add-key, --remove-key,
+     --threshold and --signer-url.
+  2. Add the signature of the signer in each --data-dir. Pass the file on until a
+     threshold of the current set has signed.
+  3. Once a threshold of the new set is running, publish the rotation, wait until
+     the mesh follows it, and record it in the network file.
+
+Start each new signer first, with "nuvola signer --standby".`,
+		Example: `  nuvola network rotate-signers --remove-key LOST_KEY --add-key NEW_KEY --data-dir signer-0
+  nuvola network rotate-signers --data-dir signer-1
+  nuvola network rotate-signers --data-dir signer-2`,
+		Args: cobra.NoArgs,
+	}
+	var f rotateFlags
+	networkFlag, flags := AddNetworkFlag(command), command.Flags()
+	timeout := addTimeoutFlag(command, defaultPublishTimeout, "time limit of publishing")
+	flags.StringVar(&f.path, "rotation", "rotation.json", "`FILE` that collects the signatures")
+	flags.StringSliceVar(&f.addedKeys, "add-key", nil, "public `KEY` of a new signer, from 'nuvola signer init'")
+	flags.StringSliceVar(&f.removedKeys, "remove-key", nil, "public `KEY` of a signer that leaves")
+	flags.IntVar(&f.threshold, "threshold", 0, "require `N` signatures of the new set (default: unchanged)")
+	flags.StringSliceVar(&f.urls, "signer-url", nil, "`URL` of every signer of the new set (default: unchanged)")
+	flags.StringArrayVar(&f.dataDirectories, "data-dir", nil, "`DIRECTORY` of a current signer that signs; repeatable")
+	flags.StringVar(&f.keyFile, "key", "", "private key `FILE` of the one --data-dir (default: "+devnet.SignerKeyFileName+" in it)")
+	flags.BoolVar(&f.shouldReplace, "replace-signed", false, "sign although the key has signed another successor, of which every copy must be deleted first")
+	flags.BoolVar(&f.skipsPublishing, "no-publish", false, "stop after signing, as on an offline machine")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		config, err := networkFlag.Load()
+		if err != nil {
+			return err
+		}
+		target := rotation.Network{Config: config, ClientOptions: client.Options{WrapSocket: hooks.WrapSocket}}
+		proposal, err := f.openProposal(command, target)
+		if err != nil {
+			return err
+		}
+		if err := f.signProposal(proposal); err != nil {
+			return err
+		}
+		if printProposal(command, proposal); proposal.CountMissingSignatures() > 0 || f.skipsPublishing {
+			command.PrintErrf("not published: run this command with %s again; missing signatures: %d\n", f.path, proposal.CountMissingSignatures())
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		policy, err := target.Publish(ctx, proposal)
+		if err != nil {
+			return err
+		}
+		command.PrintErrln("published: the mesh has a checkpoint of the new set, and the retired signers can stop")
+		recordRotations(config, policy)
+		return config.Save(networkFlag.GetPath())
+	}
+	return command
+}
+
+// recordRotations spares the programs that start from config the search for its current signers.
+func recordRotations(config *network.Config, policy commitment.Policy) {
+	if len(policy.Rotations) > len(config.SignerRotations) {
+		config.SignerRotations, config.SignerURLs = policy.Rotations, signer.ListURLs(policy, nil)
+	}
+}
+
+// openProposal accepts the flags that created the file again, so that a failed command can be repeated.
+func (f *rotateFlags) openProposal(command *cobra.Command, target rotation.Network) (*rotation.Proposal, error) {
+	hasChange := slices.ContainsFunc([]string{"add-key", "remove-key", "threshold", "signer-url"}, command.Flags().Changed)
+	change, err := f.parseChange(command.Flags().Changed("threshold"))
+	if err != nil {
+		return nil, usageError{err}
+	}
+	file, err := network.LoadRotationFile(f.path)
+	switch isMissing := errors.Is(err, fs.ErrNotExist); {
+	case isMissing && hasChange:
+		return rotation.Propose(target.FetchPolicy(command.Context()), target.Config.SignerURLs, change)
+	case isMissing:
+		return nil, NewUsageError("%s does not exist: create it with --add-key, --remove-key or --threshold", f.path)
+	case err != nil:
+		return nil, err
+	}
+	proposal, err := rotation.Open(target.Config.Policy(), file)
+	if err != nil || !hasChange {
+		return proposal, err
+	}
+	expected, err := rotation.Propose(proposal.Before, file.Rotation.SignerURLs, change)
+	if err != nil || expected.ComputeSuccessorID() != proposal.ComputeSuccessorID() || !slices.Equal(expected.Rotation.SignerURLs, file.Rotation.SignerURLs) {
+		return nil, NewUsageError("%s holds another change than the flags describe: choose a new file with --rotation", f.path)
+	}
+	return proposal, nil
+}
+
+func (f *rotateFlags) parseChange(isThresholdGiven bool) (change rotation.Change, err error) {
+	if change.Threshold = f.threshold; isThresholdGiven && f.threshold < 1 {
+		return change, fmt.Errorf("--threshold is %d, but must be at least 1", f.threshold)
+	}
+	if f.keyFile != "" && len(f.dataDirectories) != 1 {
+		return change, fmt.Errorf("--key needs exactly one --data-dir, but there are %d", len(f.dataDirectories))
+	}
+	if change.AddedKeys, err = parseKeys("add-key", f.addedKeys); err != nil {
+		return change, err
+	}
+	if change.RemovedKeys, err = parseKeys("remove-key", f.removedKeys); err != nil {
+		return change, err
+	}
+	change.SignerURLs = f.urls
+	return change, normalizeSignerURLs(f.urls)
+}
+
+func parseKeys(flagName string, texts []string) (keys []ed25519.PublicKey, err error) {
+	for _, text := range texts {
+		key, err := network.ParseHex32(text)
+		if err != nil {
+			return nil, fmt.Errorf("--%s %w", flagName, err)
+		}
+		keys = append(keys, key[:])
+	}
+	return keys, nil
+}
+
+func (f *rotateFlags) signProposal(proposal *rotation.Proposal) error {
+	for _, directory := range f.dataDirectories {
+		key, err := signer.LoadKeyFile(cmp.Or(f.keyFile, filepath.Join(directory, devnet.SignerKeyFileName)))
+		if err == nil {
+			err = proposal.Sign(key, directory, f.shouldReplace)
+		}
+		if errors.Is(err, rotation.ErrSignedAnother) {
+			return fmt.Errorf("%w: if that rotation is abandoned, delete every copy of it and pass --replace-signed", err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return proposal.Save(f.path)
+}
+
+func printProposal(command *cobra.Command, proposal *rotation.Proposal) {
+	output, retired, successor := command.OutOrStdout(), proposal.Before.GetCurrentSet(), proposal.Rotation.Successor
+	fmt.Fprintf(output, "signer set  %v\nthreshold   %d of %d\n", proposal.ComputeSuccessorID(), successor.Threshold, len(successor.Keys))
+	for _, key := range retired.Keys {
+		if _, isKept := successor.FindKey(key); !isKept {
+			fmt.Fprintf(output, "removed     %x\n", key)
+		}
+	}
+	for _, key := range successor.Keys {
+		if _, isKept := retired.FindKey(key); !isKept {
+			fmt.Fprintf(output, "added       %x\n", key)
+		}
+	}
+	for _, url := range proposal.Rotation.SignerURLs {
+		fmt.Fprintf(output, "URL         %s\n", url)
+	}
+	fmt.Fprintf(output, "signatures  %d of %d\n", len(proposal.Rotation.Signatures), retired.Threshold)
+}

@@ -1,0 +1,110 @@
+package signer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// rotationsFileName holds the encoded rotations that a signer or bridge has seen.
+	rotationsFileName = "rotations"
+	// exchangeTimeout bounds a request to a signer outside a collection.
+	exchangeTimeout = 5 * time.Second
+)
+
+// LoadPolicy returns policy after the rotations in the data directory of a signer or bridge.
+func LoadPolicy(policy commitment.Policy, directory string) (commitment.Policy, error) {
+	path, signers := filepath.Join(directory, rotationsFileName), commitment.NewPolicyTracker(policy, nil)
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = signers.ExtendEncoded(encoded)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return policy, fmt.Errorf("load %s: %w", path, err)
+	}
+	return signers.GetPolicy(), nil
+}
+
+// OpenPolicyTracker returns a tracker that starts from LoadPolicy, and stores each rotation in directory.
+func OpenPolicyTracker(policy commitment.Policy, directory string, logger *slog.Logger) (*commitment.PolicyTracker, error) {
+	policy, err := LoadPolicy(policy, directory)
+	return commitment.NewPolicyTracker(policy, func(rotated commitment.Policy) {
+		logger.Info("adopted a signer rotation", "signer_set", rotated.ComputeCurrentID())
+		if err := atomicfile.Write(filepath.Join(directory, rotationsFileName), commitment.EncodeRotations(rotated.Rotations...), 0o644); err != nil {
+			logger.Error("storing the rotation failed", "error", err)
+		}
+	}), err
+}
+
+// ListURLs returns configured, and the other valid URLs of the policy's latest rotation.
+func ListURLs(policy commitment.Policy, configured []string) []string {
+	urls := slices.Clone(configured)
+	for _, rotation := range policy.Rotations[max(len(policy.Rotations)-1, 0):] {
+		for _, text := range rotation.SignerURLs {
+			if url, err := network.ParseURL(text); err == nil && !slices.Contains(urls, url) {
+				urls = append(urls, url)
+			}
+		}
+	}
+	return urls
+}
+
+func postRequest(ctx context.Context, httpClient *http.Client, signerURL, path string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimRight(signerURL, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", binaryContentType)
+	// A nil value is not sent, but lets net/http retry on a stale idle connection.
+	request.Header["Idempotency-Key"] = nil
+	return httpClient.Do(request)
+}
+
+// ExchangeRotations gives the signer at signerURL the collector's rotations, and adopts those that it has.
+// It needs no follower.
+func (c *Collector) ExchangeRotations(ctx context.Context, signerURL string) error {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	response, err := postRequest(ctx, c.httpClient, signerURL, rotationsPath, commitment.EncodeRotations(c.signers.GetPolicy().Rotations...))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s has HTTP status %d", rotationsPath, response.StatusCode)
+	}
+	return readRotations(response.Body, c.signers)
+}
+
+func readRotations(body io.Reader, signers *commitment.PolicyTracker) error {
+	encoded, err := io.ReadAll(io.LimitReader(body, int64(commitment.MaxRotationChainSize)))
+	if err != nil {
+		return err
+	}
+	return signers.ExtendEncoded(encoded)
+}
+
+// serveRotations needs no authentication, because a rotation carries its own.
+func (s *service) serveRotations(writer http.ResponseWriter, request *http.Request) {
+	if err := readRotations(request.Body, s.signers); err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	writer.Header().Set("Content-Type", binaryContentType)
+	_, _ = writer.Write(commitment.EncodeRotations(s.signers.GetPolicy().Rotations...))
+}
