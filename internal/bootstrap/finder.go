@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
+	"github.com/nuvola-mesh/nuvola/internal/nat64"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -51,7 +52,7 @@ func NewFinder(config *network.Config) *Finder {
 
 // ResolveSeeds calls onFound concurrently with each seed as soon as its name
 // resolves, so that a slow name server delays no other seed. The IPv6 address of
-// a seed that also has an IPv4 address comes last, because DNS64 may have synthesized it.
+// a seed that also has an IPv4 address comes last.
 func (f *Finder) ResolveSeeds(ctx context.Context, onFound func(wire.Contact)) {
 	alternates := make([]wire.Contact, len(f.Seeds))
 	var lookups sync.WaitGroup
@@ -72,9 +73,11 @@ func (f *Finder) ResolveSeeds(ctx context.Context, onFound func(wire.Contact)) {
 	}
 }
 
-// resolveSeed returns at most one contact for each address family, IPv4 first.
+// resolveSeed returns at most one contact for each address family, IPv4 first. It omits
+// addresses that DNS64 has synthesized, which would make all seeds look like one host.
 func (f *Finder) resolveSeed(ctx context.Context, seed network.Seed) (contacts []wire.Contact) {
-	addresses := f.resolveHost(ctx, seed.Host)
+	resolved := f.resolveHost(ctx, seed.Host)
+	addresses := slices.DeleteFunc(slices.Clone(resolved), func(address netip.Addr) bool { return nat64.FindPrefix(resolved, address).IsValid() })
 	for _, isOfFamily := range []func(netip.Addr) bool{netip.Addr.Is4, netip.Addr.Is6} {
 		if index := slices.IndexFunc(addresses, isOfFamily); index >= 0 {
 			contacts = append(contacts, wire.NewContact(seed.PublicKey, netip.AddrPortFrom(addresses[index], seed.Port)))

@@ -41,7 +41,7 @@ An identity replaces a listed one with the same key or address.`,
 // bindBootnodeUpdate makes command rewrite the network file with the changes of
 // update, which may add any number of bootnodes.
 func bindBootnodeUpdate(command *cobra.Command, update func(config *network.Config, arguments []string) error) {
-	networkFlag := AddNetworkFlag(command)
+	networkFlag, applySeeds := AddNetworkFlag(command), addSeedFlag(command)
 	maxCount := command.Flags().Int("bootnodes", devnet.MaxDefaultBootnodeCount, "keep at most `N` bootnodes, spread over the ID space")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *maxCount < 1 {
@@ -49,6 +49,9 @@ func bindBootnodeUpdate(command *cobra.Command, update func(config *network.Conf
 		}
 		config, err := networkFlag.Load()
 		if err != nil {
+			return err
+		}
+		if err := applySeeds(config); err != nil {
 			return err
 		}
 		if err := update(config, arguments); err != nil {

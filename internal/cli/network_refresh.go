@@ -23,11 +23,7 @@ The seeds stay unless --seed-node is given. Each one that the crawl missed is re
 		Example: "  nuvola network refresh --network network.json",
 		Args:    cobra.NoArgs,
 	}
-	applySeeds := addSeedFlag(command)
 	bindBootnodeUpdate(command, func(config *network.Config, _ []string) error {
-		if err := applySeeds(config); err != nil {
-			return err
-		}
 		if err := refreshBootnodes(command.Context(), config, hooks); err != nil {
 			return err
 		}

@@ -68,7 +68,7 @@ func (d *Discovery) refreshPrefix() {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
 	addresses, _ := d.LookUp(ctx, "ip6", wellKnownName)
-	prefix, interval := findPrefix(addresses), retryInterval
+	prefix, interval := FindPrefix(wellKnownAddresses, addresses...), retryInterval
 
 	d.mutex.Lock()
 	waiters, isNew := d.waiters, prefix.IsValid() && prefix != d.GetPrefix()

@@ -51,14 +51,15 @@ func ExtractAddress(prefix netip.Prefix, address netip.Addr) netip.Addr {
 	return address
 }
 
-// findPrefix returns the prefix of the first synthesized address of wellKnownName, or the zero Prefix.
-func findPrefix(addresses []netip.Addr) netip.Prefix {
+// FindPrefix returns the prefix of the first of addresses that embeds one of originals, or the zero Prefix.
+func FindPrefix(originals []netip.Addr, addresses ...netip.Addr) netip.Prefix {
 	for _, address := range addresses {
 		if address.Unmap().Is4() {
 			continue
 		}
 		for _, length := range prefixLengths {
-			if prefix := netip.PrefixFrom(address, length).Masked(); slices.Contains(wellKnownAddresses, ExtractAddress(prefix, address)) {
+			prefix := netip.PrefixFrom(address, length).Masked()
+			if embedded := ExtractAddress(prefix, address); embedded.Is4() && slices.Contains(originals, embedded) {
 				return prefix
 			}
 		}

@@ -1,0 +1,23 @@
+package bootstrap
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// A public entry node can name only public addresses.
+func FuzzParsePeers(f *testing.F) {
+	for _, address := range []string{"192.0.2.7:9000", "127.0.0.1:22", "[::ffff:10.0.0.1]:53", "[fe80::1%eth0]:1", "224.0.0.1:1", ""} {
+		f.Add(fmt.Appendf(nil, `[null, {"public_key": "0x%064d", "address": %q}]`, 1, address))
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		contacts, _ := parsePeers(body, netip.MustParseAddr("192.0.2.1"))
+		if len(contacts) > maxEntryContacts || slices.ContainsFunc(contacts, func(contact wire.Contact) bool { return !wire.IsPublic(contact.Address.Addr()) }) {
+			t.Errorf("the contacts are %v", contacts)
+		}
+	})
+}
