@@ -140,7 +140,7 @@ func advanceTo(size uint64) signerFactory {
 func TestCollectorCountsDistinctKeysAndNamesFailures(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		collector := connectSigners(t, followSize(300), followSize(300), createPausedSigner, followSize(350))
-		collector.configuredURLs = append(collector.configuredURLs, collector.signerURLs[0]+"/")
+		collector.configuredURLs = append(collector.configuredURLs, collector.configuredURLs[0]+"/")
 		_, err := collector.CollectCheckpoint(t.Context())
 		expectError(t, err, ErrBelowThreshold)
 		for _, expected := range []string{"signer1.test: signed", "signer2.test: ", "signer3.test: HTTP status 410"} {
@@ -178,4 +178,31 @@ func TestCollectorOverHTTPIgnoresRedirects(t *testing.T) {
 	signerURLs[0] = startServer(http.RedirectHandler(signerURLs[0]+signPath, http.StatusTemporaryRedirect))
 	_, err = createCollector(t, configs[0], signerURLs).CollectCheckpoint(t.Context())
 	expectError(t, err, ErrBelowThreshold)
+}
+
+func TestCollectorSpreadsRotationThatOneSignerHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signers, configs := createConfigs(t)
+		policy, transport := signers.Network.Policy(), handlerTransport{}
+		rotation := &commitment.Rotation{RetiredID: policy.ComputeCurrentID(), Successor: commitment.SignerSet{Threshold: 4, Keys: policy.GetCurrentSet().Keys}}
+		for index, config := range configs {
+			host := fmt.Sprintf("signer%d.test", index)
+			transport[host], rotation.SignerURLs = followSize(300)(t, config), append(rotation.SignerURLs, "http://"+host)
+		}
+		signers.SignRotation(rotation)
+		publisher, collector := createCollector(t, configs[0], nil), createCollector(t, configs[0], rotation.SignerURLs[:1])
+		publisher.httpClient.Transport, collector.httpClient.Transport = transport, transport
+		expectError(t, publisher.signers.Extend([]*commitment.Rotation{rotation}), nil)
+		expectError(t, publisher.ExchangeRotations(t.Context(), rotation.SignerURLs[0]), nil)
+		synctest.Wait()
+
+		checkpoint, err := collector.CollectCheckpoint(t.Context())
+		expectError(t, err, nil)
+		for _, config := range configs {
+			stored, err := LoadPolicy(policy, config.DataDirectory)
+			expectError(t, err, nil)
+			expectError(t, stored.Verify(checkpoint), nil)
+		}
+		expectError(t, policy.Verify(checkpoint), commitment.ErrSignature)
+	})
 }
