@@ -33,8 +33,16 @@ No fetch failed. The worst cases take 350 requests instead of 28.
 More addresses do not always help an attacker: a referral ranks nodes that share a subnet last, so one ID per subnet is stronger in the core.
 
 Without an attacker, `nuvola-lab simulate --duration 10m` gives the same p99 within 2 ms in all 6 classes, and 0 to 19 ms less after a 30% outage.
-Three alternating runs of `scenario peak --nodes 300` gave a p99 of 309, 1,125 and 318 ms before, and 375, 429 and 1,118 ms after.
-Other work held the machine's load average near 300, so those runs show neither a cost nor its absence.
+Three alternating runs of `scenario peak --nodes 300 --bootnodes 16 --rate 200 --blocks 600 --block-size 30kB --duration 20s`, on a shared machine:
+
+| | Before bd5a3fb | After |
+| --- | --- | --- |
+| p50, ms | 177, 177, 176 | 178, 176, 177 |
+| p99, ms | 289, 292, 286 | 292, 315, 306 |
+| CPU per fetch, ms | 11.5, 13.9, 12.1 | 13.3, 15.0, 15.3 |
+
+The CPU cost was not profiled. These runs cover a mesh's first minute and an outage, when voters are probed most often and discovery surveys most.
+Earlier runs at a load average near 300 gave a p99 of 309, 1,125 and 318 ms before, and 375, 429 and 1,118 ms after.
 
 ## What each part gained
 
@@ -44,6 +52,7 @@ Other work held the machine's load average near 300, so those runs show neither 
 | Busy claims are ignored after 3 stalls without a chunk, and the search goes on | 20 false busy holders: p99 5.8 s | 1.06 s |
 | After a stall, silent holders get no share of the chunks | 20 withholders: p99 2.2 s | 0.7 s |
 | Every second request looks for another list of owners | Neighborhood spread: 2,953 ms at 1 in 4, 2,655 at 1 in 3 | 1,620 ms |
+| Seeds are asked after 0.9 s without payload, and "not found" waits 2 s | A client that knows only censors times out, or reports "not found" | 980 ms |
 | Witnesses around a crowded region of a crawl | 4 of 30 crawls missed honest nodes; 11 of 480 with witnesses from one region only | 0 of 480 |
 
 ## Wrong guesses
