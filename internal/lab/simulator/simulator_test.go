@@ -85,11 +85,11 @@ func TestSaturatedSenderServesFewestCopiesFirst(t *testing.T) {
 	config := getSmallConfig()
 	config.ChurnPercent = 0
 	m := newMesh(config, 0)
-	m.recordSize = 5e6
+	m.recordSize = 10e6
 	saved, unsaved := &record{copyCount: 12}, &record{copyCount: 1}
 	senders, owners, ranks := m.members[:1], m.members[1:8], make([]uint8, 7)
 	m.sendOffers([]*offer{{record: saved, senders: senders, owners: owners, ranks: ranks}, {record: unsaved, senders: senders, owners: owners, ranks: ranks}})
-	// At 40% of 20 Mbit/s, 3 transfers of 5 MB start within one step.
+	// At 80% of 20 Mbit/s, 3 transfers of 10 MB start within one step.
 	if len(saved.holders) != 0 || len(unsaved.holders) != 3 {
 		t.Errorf("the saved record got %d copies and the unsaved one %d, expected 0 and 3", len(saved.holders), len(unsaved.holders))
 	}

@@ -32,7 +32,7 @@ var weights = [priorityCount]float64{PriorityReply: 48, PriorityRelief: 192, Pri
 
 const (
 	// BackgroundPercent is the largest share of the ceiling for PriorityBackground.
-	BackgroundPercent = 40
+	BackgroundPercent = 80
 	// batchTime is the length of one host's turn, and of the burst that an idle
 	// uplink saves up. Shorter turns cost more system calls and wakeups.
 	batchTime = 8 * time.Millisecond
