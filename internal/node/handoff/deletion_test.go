@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -21,17 +22,25 @@ import (
 
 var seedCount = flag.Int("seeds", 3, "number of seeds of the deletion property")
 
-// countDiskCopies returns the copies of each record on all disks, at one instant.
-func countDiskCopies(t *testing.T, nodes []*testmesh.Node) map[content.ID]int {
+// listDiskCopies returns the copies on all disks at one instant, and their number for each record.
+func listDiskCopies(t *testing.T, nodes []*testmesh.Node) (copies map[copyKey]bool, counts map[content.ID]int) {
 	synctest.Wait()
-	counts := map[content.ID]int{}
+	copies, counts = map[copyKey]bool{}, map[content.ID]int{}
 	for _, holder := range nodes {
 		listing, err := disks.ListDirectory(holder.Config.DataDirectory, false)
 		testmesh.RequireNoError(t, err)
 		for _, stored := range listing.Records {
-			counts[stored.ID]++
+			copies[copyKey{holder.Address, stored.ID}] = true
 		}
 	}
+	for key := range copies {
+		counts[key.id]++
+	}
+	return copies, counts
+}
+
+func countDiskCopies(t *testing.T, nodes []*testmesh.Node) map[content.ID]int {
+	_, counts := listDiskCopies(t, nodes)
 	return counts
 }
 
@@ -56,47 +65,93 @@ func startDrain(t *testing.T, drained *testmesh.Node) {
 	t.Cleanup(drained.Stop)
 }
 
+// crashNode stops a node or its drain, and discards what it writes while it stops.
+// Package store tests the crashes inside one write.
+func crashNode(t *testing.T, crashed *testmesh.Node) {
+	synctest.Wait()
+	snapshot := t.TempDir()
+	testmesh.RequireNoError(t, os.CopyFS(snapshot, os.DirFS(crashed.Config.DataDirectory)))
+	crashed.Stop()
+	testmesh.RequireNoError(t, os.RemoveAll(crashed.Config.DataDirectory))
+	crashed.Config.DataDirectory = snapshot
+}
+
+// crashChallenger restarts the next node that collects confirmations, before or just after it has them all.
+func crashChallenger(t *testing.T, log *confirmationLog, random *rand.Rand) {
+	delay := time.Duration(random.Int64N(int64(2 * maxConfirmationDelay)))
+	select {
+	case address := <-log.challengers:
+		time.Sleep(delay)
+		nodes := log.mesh.Nodes
+		crashed := nodes[slices.IndexFunc(nodes, func(listed *testmesh.Node) bool { return listed.Address == address })]
+		crashNode(t, crashed)
+		crashed.Start()
+	case <-time.After(2 * time.Second):
+	}
+}
+
+func injectFault(t *testing.T, mesh *testmesh.Mesh, random *rand.Rand) {
+	nodes := slices.Clone(mesh.Nodes)
+	random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	switch affected := nodes[:1+random.IntN(4)]; random.IntN(10) {
+	case 0:
+		mesh.PartitionNodes(affected)
+	case 1, 2:
+		mesh.PartitionNodes(nil)
+	case 3:
+		for _, drained := range affected {
+			startDrain(t, drained)
+		}
+	case 4, 5:
+		for _, restarted := range affected {
+			crashNode(t, restarted)
+			restarted.Start()
+		}
+	}
+}
+
+// Few schedules turn a deletion in the wrong order into a missing copy, so the test also
+// checks the order: 8 nodes confirm a deleted copy after its holder last confirmed it.
 func TestNoDeletionLeavesFewerThanSavedCopies(t *testing.T) {
 	const nodeCount, blockCount, dataSize, sampleInterval = 13, 70, 20_000, 500 * time.Millisecond
 	for seed := range uint64(*seedCount) {
 		testmesh.RunSubtest(t, fmt.Sprint("seed ", seed), func(t *testing.T, mesh *testmesh.Mesh) {
-			random := rand.New(rand.NewPCG(seed, 0))
+			random, log := rand.New(rand.NewPCG(seed, 0)), newConfirmationLog(t, mesh, seed)
 			mesh.Config.TargetCopies = network.SavedCopies + 2*int(seed%3)
-			nodes := mesh.StartNodes(nodeCount, func(config *node.Config) { config.Cap = node.MinCap + random.Int64N(node.MinCap/2) })
+			nodes := mesh.StartNodes(nodeCount, func(config *node.Config) {
+				config.Cap, config.WrapHandler = node.MinCap+random.Int64N(node.MinCap/2), log.wrapHandler
+			})
 			history := testmesh.NewLedger(t, mesh.Signers, blockCount, blockCount, dataSize)
-			previous, deletedCount := map[content.ID]int{}, 0
+			previous, previousCounts := listDiskCopies(t, nodes)
+			deletedCount := 0
+			checkDeletions := func() {
+				current, counts := listDiskCopies(t, nodes)
+				maps.DeleteFunc(previous, func(key copyKey, _ bool) bool { return current[key] })
+				for deleted := range previous {
+					if before, after := previousCounts[deleted.id], counts[deleted.id]; after < min(before, network.SavedCopies) {
+						t.Fatalf("a deletion reduced the copies of %v from %d to %d", deleted.id, before, after)
+					}
+					if count := log.takeConfirmerCount(deleted); count < network.SavedCopies {
+						t.Fatalf("%v deleted %v with %d confirmations since its own last one", deleted.holder, deleted.id, count)
+					}
+				}
+				deletedCount += len(previous)
+				previous, previousCounts = current, counts
+			}
 			for _, offered := range history.Records {
 				for _, receiver := range nodes {
 					go func() {
 						_, _ = mesh.Requester.Offer(t.Context(), receiver.Contact, history.State, testmesh.NewItems(offered), true)
 					}()
 				}
-				random.Shuffle(nodeCount, func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-				switch affected := nodes[:1+random.IntN(4)]; random.IntN(10) {
-				case 0:
-					mesh.PartitionNodes(affected)
-				case 1, 2:
-					mesh.PartitionNodes(nil)
-				case 3:
-					for _, drained := range affected {
-						startDrain(t, drained)
+				injectFault(t, mesh, random)
+				for range 1 + random.IntN(11) {
+					if random.IntN(25) == 0 {
+						crashChallenger(t, log, random)
+					} else {
+						time.Sleep(time.Duration(random.Int64N(int64(sampleInterval))) + sampleInterval/2)
 					}
-				case 4, 5:
-					for _, restarted := range affected {
-						restarted.Stop()
-						restarted.Start()
-					}
-				}
-				for range 1 + random.IntN(20) {
-					time.Sleep(time.Duration(random.Int64N(int64(sampleInterval))) + sampleInterval/2)
-					current := countDiskCopies(t, nodes)
-					for id, count := range previous {
-						deletedCount += max(0, count-current[id])
-						if current[id] < min(count, network.SavedCopies) {
-							t.Fatalf("a deletion reduced the copies of %v from %d to %d", id, count, current[id])
-						}
-					}
-					previous = current
+					checkDeletions()
 				}
 			}
 			if t.Logf("%d deletions", deletedCount); deletedCount < blockCount/2 {
