@@ -28,7 +28,7 @@ func TestNoCrowdKeepsRecordFromCoreMember(t *testing.T) {
 				}
 				return HoldingHeld
 			})
-			if !slices.Equal(plan.Offers, []int{honestIndex}) || plan.GetReadiness() != HandOffPending {
+			if !slices.Equal(plan.Offers, []int{honestIndex}) || plan.ComputeReadiness(func(int) bool { return true }) != HandOffPending {
 				t.Fatalf("goal %+v: offers are %v, expected member %d", goal, plan.Offers, honestIndex)
 			}
 		}

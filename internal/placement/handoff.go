@@ -18,10 +18,11 @@ const (
 	HandOffBlocked
 )
 
-// GetReadiness returns the state of a hand-off, from a plan that excludes the evicting node.
-func (p *Plan) GetReadiness() Readiness {
+// ComputeReadiness returns the state of a hand-off, from a plan that excludes the
+// evicting node. It waits for the offers to the members that isAwaited selects.
+func (p *Plan) ComputeReadiness(isAwaited func(memberIndex int) bool) Readiness {
 	switch {
-	case !p.IsSettled():
+	case len(p.Inquiries) > 0 || slices.ContainsFunc(p.Offers, isAwaited):
 		return HandOffPending
 	case len(p.Holders) >= network.SavedCopies:
 		return HandOffReady

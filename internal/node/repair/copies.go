@@ -61,22 +61,27 @@ type HolderCheck struct {
 	// IDs are the records that enough other nodes are believed to hold.
 	IDs []content.ID
 
-	repairer      *Repairer
-	itemsByHolder map[recipient][]replication.Item
+	repairer *Repairer
+	records  map[content.ID]*checkedRecord
 }
 
-// PlanHolderCheck selects the network.SavedCopies closest other holders of each record at distances.
+type checkedRecord struct {
+	item replication.Item
+	// unaskedHolders are closest first.
+	unaskedHolders []recipient
+	confirmedCount int
+}
+
+// PlanHolderCheck lists the other holders of each record at distances.
 func (r *Repairer) PlanHolderCheck(distances []uint64) *HolderCheck {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	check := &HolderCheck{repairer: r, itemsByHolder: make(map[recipient][]replication.Item)}
+	check := &HolderCheck{repairer: r, records: make(map[content.ID]*checkedRecord)}
 	for _, distance := range distances {
 		entry, isStored := r.Archive.Find(r.Self.Position ^ distance)
 		if holders := r.listOtherHolders(distance); isStored && len(holders) >= network.SavedCopies {
 			check.IDs = append(check.IDs, entry.ID)
-			for _, holder := range holders[:network.SavedCopies] {
-				check.itemsByHolder[holder] = append(check.itemsByHolder[holder], r.Archive.NewItem(entry))
-			}
+			check.records[entry.ID] = &checkedRecord{item: r.Archive.NewItem(entry), unaskedHolders: holders}
 		}
 	}
 	return check
@@ -99,26 +104,40 @@ func (r *Repairer) listOtherHolders(distance uint64) (holders []recipient) {
 	return holders
 }
 
-// CollectConfirmations returns the records for which all selected holders sign a storage proof now.
+// CollectConfirmations returns the records for which network.SavedCopies holders sign a storage
+// proof now. It asks the closest holders, and the next closest for each one that fails.
 func (c *HolderCheck) CollectConfirmations(ctx context.Context) []content.ID {
-	var (
-		challenges      sync.WaitGroup
-		mutex           sync.Mutex
-		confirmedCounts = make(map[content.ID]int)
-	)
-	for holder, items := range c.itemsByHolder {
-		challenges.Go(func() {
-			confirmed, err := c.repairer.challengeHolder(ctx, holder, items)
-			c.repairer.recordResult(ctx, holder, err)
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, id := range confirmed {
-				confirmedCounts[id]++
-			}
-		})
+	for itemsByHolder := c.takeRound(); len(itemsByHolder) > 0; itemsByHolder = c.takeRound() {
+		var challenges sync.WaitGroup
+		var mutex sync.Mutex
+		for holder, items := range itemsByHolder {
+			challenges.Go(func() {
+				confirmed, err := c.repairer.challengeHolder(ctx, holder, items)
+				c.repairer.recordResult(ctx, holder, err)
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, id := range confirmed {
+					c.records[id].confirmedCount++
+				}
+			})
+		}
+		challenges.Wait()
 	}
-	challenges.Wait()
-	return slices.DeleteFunc(slices.Clone(c.IDs), func(id content.ID) bool { return confirmedCounts[id] < network.SavedCopies })
+	return slices.DeleteFunc(slices.Clone(c.IDs), func(id content.ID) bool { return c.records[id].confirmedCount < network.SavedCopies })
+}
+
+// takeRound assigns each missing confirmation to an unasked holder, unless the record has too few of them.
+func (c *HolderCheck) takeRound() map[recipient][]replication.Item {
+	itemsByHolder := make(map[recipient][]replication.Item)
+	for _, checked := range c.records {
+		if missingCount := network.SavedCopies - checked.confirmedCount; missingCount <= len(checked.unaskedHolders) {
+			for _, holder := range checked.unaskedHolders[:missingCount] {
+				itemsByHolder[holder] = append(itemsByHolder[holder], checked.item)
+			}
+			checked.unaskedHolders = checked.unaskedHolders[missingCount:]
+		}
+	}
+	return itemsByHolder
 }
 
 func (r *Repairer) challengeHolder(ctx context.Context, holder recipient, items []replication.Item) (confirmed []content.ID, err error) {

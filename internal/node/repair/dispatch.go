@@ -78,6 +78,9 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 	for _, known := range r.partners {
 		sum := demands[known]
 		known.sharesRecords = sum != nil
+		if (sum == nil || sum.offerOrder == noOffer) && !known.isPostponementOverdue(current.now) {
+			known.postponedSince = time.Time{} // Another holder has delivered the postponed records.
+		}
 		switch {
 		case sum == nil || known.hasTask || known.Liveness != placement.Live:
 		case current.now.Before(known.retryTime):
@@ -100,9 +103,9 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 		}
 	}
 	r.Table.SetPartners(func(peer wire.Contact) bool { return demands[r.partners[peer.Position]] != nil })
-	// Among equals the least served peer goes first, so peers that keep losing their records cannot starve the others.
+	// Among equals the least served peer goes first, so peers that stall offers or keep losing records cannot starve the others.
 	slices.SortFunc(offering, func(a, b *partner) int {
-		return cmp.Or(cmp.Compare(demands[a].offerOrder, demands[b].offerOrder), cmp.Compare(a.sentBytes.GetValue(current.now), b.sentBytes.GetValue(current.now)))
+		return cmp.Or(cmp.Compare(demands[a].offerOrder, demands[b].offerOrder), cmp.Compare(a.offerSeconds.GetValue(current.now), b.offerSeconds.GetValue(current.now)))
 	})
 	r.dispatchOffers(ctx, current, offering, demands)
 }

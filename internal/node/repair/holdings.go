@@ -11,6 +11,8 @@ type holdings struct {
 	// stale slots are asked for again. Their last answer counts meanwhile, so that ranks stay steady.
 	stale             slotSet
 	inquiries, offers slotSet
+	// served are the departing records that the partner has held or declined at any time during their hand-off.
+	served slotSet
 	// versions are those of the partner when stale was last extended.
 	versions answerVersions
 	// isConsulted is true if one of the latest plans depends on the partner.

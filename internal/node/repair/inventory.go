@@ -81,9 +81,10 @@ func (r *Repairer) checkClaims(ctx context.Context, peer recipient, inventory *w
 			return fmt.Errorf("%w: the peer claimed record %v and cannot prove it", record.ErrInvalidConfirmation, id)
 		}
 	}
-	// A new epoch excuses the peer, but its claims count only once it has proved one.
-	if !slices.Contains(result.Outcomes, replication.OutcomeConfirmed) && slices.Contains(result.Outcomes, replication.OutcomeDeclined) {
-		return fmt.Errorf("the peer no longer holds any of %d sampled records", len(sample))
+	// A new epoch or wire.FlagSyncing excuses the peer, but its claims count only once it has proved one.
+	if !slices.Contains(result.Outcomes, replication.OutcomeConfirmed) &&
+		(slices.Contains(result.Outcomes, replication.OutcomeDeclined) || result.Status.Flags.Has(wire.FlagSyncing)) {
+		return fmt.Errorf("the peer proved none of %d sampled records", len(sample))
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

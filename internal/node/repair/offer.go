@@ -48,13 +48,21 @@ func (r *Repairer) dispatchOffers(ctx context.Context, current *pass, offering [
 		r.offerCount.Add(1)
 		queue := r.queueOffers(known, demands[known].offerOrder)
 		r.startTask(ctx, known, func(peer recipient) error {
-			defer r.offerCount.Add(-1)
+			defer r.finishOffer(known, current.now)
 			return r.sendOffers(ctx, peer, queue, isPaced, current.repairRate)
 		})
 		if isPaced {
 			return
 		}
 	}
+}
+
+// finishOffer frees the slot of an offer task, and charges known for the task and the pass that started it.
+func (r *Repairer) finishOffer(known *partner, startTime time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	known.offerSeconds.AddValue((time.Since(startTime) + passInterval).Seconds(), time.Now())
+	r.offerCount.Add(-1)
 }
 
 // queueOffers returns the distances of the records to offer to known, from
@@ -104,7 +112,7 @@ func (r *Repairer) sendOffers(ctx context.Context, peer recipient, queue []uint6
 		if err != nil {
 			return err
 		}
-		r.recordOutcomes(peer, items, result, placement.HoldingDeclined, r.recordBatch(peer.partner, size, result, isPaced))
+		r.recordOutcomes(peer, items, result, placement.HoldingDeclined, r.recordBatch(peer.partner, result, isPaced))
 		if isPaced && (!isAccepted || time.Until(r.pacer.getNextBatchTime()) > passInterval) {
 			break
 		}
@@ -135,19 +143,17 @@ func (r *Repairer) takeBatch(peer recipient, queue []uint64) (items []replicatio
 	return items, size, len(queue)
 }
 
-// recordBatch accounts for an answered offer of size bytes, and returns the holding of the records that the peer postponed.
-func (r *Repairer) recordBatch(known *partner, size int64, result replication.Result, isPaced bool) placement.Holding {
+// recordBatch accounts for an answered offer, and returns the holding of the records that the peer postponed.
+func (r *Repairer) recordBatch(known *partner, result replication.Result, isPaced bool) placement.Holding {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now, isAccepted := time.Now(), slices.Contains(result.Outcomes, replication.OutcomeConfirmed)
-	if isAccepted {
-		known.sentBytes.AddValue(float64(size), now)
-	} else if isPaced {
+	if isPaced && !isAccepted {
 		known.retryTime = now.Add(refusalBackoff)
 	}
 	if isAccepted || !slices.Contains(result.Outcomes, replication.OutcomeRetry) {
 		known.postponedSince = time.Time{}
-	} else if known.postponedSince = cmp.Or(known.postponedSince, now); now.Sub(known.postponedSince) > maxPostponement {
+	} else if known.postponedSince = cmp.Or(known.postponedSince, now); known.isPostponementOverdue(now) {
 		return placement.HoldingDeclined
 	}
 	return placement.HoldingUnknown

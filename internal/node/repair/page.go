@@ -157,6 +157,7 @@ func (p *page) retainSlots(retained slotSet) {
 	p.used = retained
 	for index := range p.holdings {
 		p.holdings[index].forgetSlots(^retained)
+		p.holdings[index].served &= retained
 	}
 }
 

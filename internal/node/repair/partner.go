@@ -17,8 +17,8 @@ const (
 	fullRefusalLifetime = 6 * time.Hour
 	// minRefusalLifetime bounds the inventories that a peer's changes of status cause.
 	minRefusalLifetime = 30 * time.Second
-	// sentBytesHalfLife is how long the bytes sent to a peer lower its precedence.
-	sentBytesHalfLife = time.Hour
+	// offerTimeHalfLife is how long the time spent on offers to a peer lowers its precedence.
+	offerTimeHalfLife = time.Hour
 )
 
 // answerVersions advance whenever a partner's answers of each kind may have become outdated.
@@ -49,7 +49,8 @@ type partner struct {
 	excludedUntil time.Time
 	// nextSpotCheck is when the peer's claims are challenged again.
 	nextSpotCheck time.Time
-	sentBytes     timing.DecayingSum
+	// offerSeconds counts every offer task, whatever its outcome.
+	offerSeconds timing.DecayingSum
 	// Only the task that talks to the peer uses path, and it needs no mutex.
 	path pathDelay
 }
@@ -71,6 +72,11 @@ func (p *partner) observeStatus(status wire.Status, now time.Time) {
 		p.versions.missing++
 		p.refusalTime, p.hasNewStatus = now, false
 	}
+}
+
+// isPostponementOverdue reports whether the peer's "retry" counts as declining.
+func (p *partner) isPostponementOverdue(now time.Time) bool {
+	return !p.postponedSince.IsZero() && now.Sub(p.postponedSince) > maxPostponement
 }
 
 // recordHoldings stores what a reply with the given status established about the records at distances.

@@ -60,8 +60,15 @@ func (r *Repairer) planPage(current *pass, index int) {
 	planned := r.pages.pages[index]
 	planned.dueTime = current.now.Add(idlePassInterval)
 	planned.belowTargetCount, planned.belowSavedCount, planned.unpaced, planned.repairRate = 0, 0, 0, 0
+	var departing slotSet
+	for slot := range planned.used.listSlots() {
+		if planned.records[slot].distance > current.radius {
+			departing |= 1 << slot
+		}
+	}
 	for index := range planned.holdings {
 		known := &planned.holdings[index]
+		known.served = (known.served | known.held | known.declined) & departing
 		known.markStaleSlots()
 		known.inquiries, known.offers, known.isConsulted = 0, 0, false
 	}
@@ -141,7 +148,10 @@ func (r *Repairer) planRecord(current *pass, neighborhood *region, planned *page
 	r.planOffers(current, neighborhood, planned, slot)
 	copyCount := plan.CountCopies()
 	if tracked.distance > current.radius {
-		tracked.readiness = plan.GetReadiness()
+		// A hand-off waits for each owner once, so one that keeps asking for the record cannot stall it.
+		tracked.readiness = plan.ComputeReadiness(func(index int) bool {
+			return !planned.ensureHoldings(neighborhood.partners[index]).served.hasSlot(slot)
+		})
 		copyCount++
 	}
 	tracked.rank = uint8(neighborhood.ComputeRank(plan, r.Self.Position^tracked.distance, tracked.distance))

@@ -72,7 +72,7 @@ func (r *Repairer) buildRegion(view placement.View, table *routing.Table, previo
 		if known == nil {
 			liveness := peer.GetLiveness(now)
 			if known = previous[peer.Position]; known == nil || liveness == placement.Dead {
-				known = &partner{Member: placement.Member{Status: peer.Status}, sentBytes: timing.DecayingSum{HalfLife: sentBytesHalfLife}}
+				known = &partner{Member: placement.Member{Status: peer.Status}, offerSeconds: timing.DecayingSum{HalfLife: offerTimeHalfLife}}
 			}
 			if now.Before(known.excludedUntil) {
 				liveness = placement.Dead

@@ -31,6 +31,12 @@ func waitForCopies(t *testing.T, timeout time.Duration, nodes []*testmesh.Node, 
 	})
 }
 
+func sortByDistance(nodes []*testmesh.Node, block *record.Record) {
+	slices.SortFunc(nodes, func(a, b *testmesh.Node) int {
+		return cmp.Compare(a.Position^block.ID().Position(), b.Position^block.ID().Position())
+	})
+}
+
 // findRankDistance returns the distance from block to the node that has rank closer ones.
 func findRankDistance(nodes []*testmesh.Node, block *record.Record, rank int) uint64 {
 	var distances []uint64
@@ -51,9 +57,7 @@ func TestRepairFillsClosestNodesAndReplacesDeadOnes(t *testing.T) {
 		block := slices.MinFunc(history.Records, func(a, b *record.Record) int {
 			return cmp.Compare(findRankDistance(nodes, b, targetCopies), findRankDistance(nodes, a, targetCopies))
 		})
-		slices.SortFunc(nodes, func(a, b *testmesh.Node) int {
-			return cmp.Compare(a.Position^block.ID().Position(), b.Position^block.ID().Position())
-		})
+		sortByDistance(nodes, block)
 		nodes[0].StoreRecords(history.State, block)
 		waitForCopies(t, 30*time.Second, nodes[:targetCopies], targetCopies, block)
 		time.Sleep(30 * time.Second)
@@ -109,8 +113,11 @@ func TestFullTileCompletesProofsAndDiscardsReplacedBlock(t *testing.T) {
 		replaced := testmesh.NewBlock(t, 1, 100)
 		earlyState := mesh.Signers.BuildState(t, history.Hashes[:1], []ledger.Hash{ledger.HashHeader(replaced.Header)})
 		holder.StoreRecords(earlyState, record.FromBlock(0, history.Blocks[0], nil), record.FromBlock(1, replaced, nil))
+		epoch := holder.FetchStatus().Epoch
 		holder.StoreRecords(history.State)
 		time.Sleep(time.Minute)
+		// A spot check bans a peer that loses a claimed record within one epoch.
+		testmesh.RequireEqual(t, "change of the epoch", holder.FetchStatus().Epoch != epoch, true)
 		block, tile := history.Records[0], history.GetTile(0)
 		testmesh.RequireEqual(t, "stored records", holder.ReadStoredRecords(), map[content.ID][]byte{block.ID(): block.Encode(), tile.ID(): tile.Encode()})
 	})
