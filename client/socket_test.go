@@ -99,8 +99,16 @@ func TestNodeLogsPersistentSocketError(t *testing.T) {
 		faults.isOffline.Store(true)
 		time.Sleep(65 * time.Second)
 		offline.Stop()
-		if count := strings.Count(log.String(), syscall.ENETUNREACH.Error()); count == 0 || count > 2 {
-			t.Errorf("the log has %d warnings after 65 s, expected at least 1 and at most 1 per minute", count)
+		var warningTimes []time.Time
+		for line := range strings.Lines(log.String()) {
+			if strings.Contains(line, syscall.ENETUNREACH.Error()) {
+				warningTime, err := time.Parse("time="+time.RFC3339, strings.Fields(line)[0])
+				testmesh.RequireNoError(t, err)
+				warningTimes = append(warningTimes, warningTime)
+			}
+		}
+		if count := len(warningTimes); count == 0 || warningTimes[count-1].Sub(warningTimes[0]) < time.Duration(count-1)*time.Minute {
+			t.Errorf("the warnings have the times %v, expected at least one, and a minute between them", warningTimes)
 		}
 	})
 }

@@ -65,7 +65,7 @@ func drawItemCounts(random *rand.Rand, listLength int) (itemCounts []int) {
 // generateBodies yields every short list and lists that cross each key length, with embedded
 // and with hashed nodes, first with the boundaries of SplitPiece and then with arbitrary ones.
 func generateBodies(t *testing.T, random *rand.Rand, visit func(*segmentedBody)) {
-	listLengths := []int{4096, 4097, 4113, 65537}
+	listLengths := []int{4095, 4096, 4097, 4113, 65536, 65537}
 	for listLength := range 400 {
 		listLengths = append(listLengths, listLength)
 	}

@@ -13,12 +13,14 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/testfixture"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 
-// locateHolders returns the nodes that hold a block, closest first.
-func locateHolders(t *testing.T, mesh *harness.Devnet, number int) []devnet.Process {
+// locateHolders returns the nodes that hold a block, closest first. It requires
+// targetCopies of them, and further ones only within the largest core that peers honor.
+func locateHolders(t *testing.T, mesh *harness.Devnet, number, targetCopies int) []devnet.Process {
 	t.Helper()
 	type holder struct {
 		NodeID  string `json:"node_id"`
@@ -39,6 +41,15 @@ func locateHolders(t *testing.T, mesh *harness.Devnet, number int) []devnet.Proc
 		return new(big.Int).Xor(common.HexToHash(entry.NodeID).Big(), common.HexToHash(location.ContentID).Big())
 	}
 	slices.SortFunc(holders, func(a, b devnet.Process) int { return computeDistance(a).Cmp(computeDistance(b)) })
+	if len(holders) < targetCopies {
+		t.Fatalf("got %d holders, expected at least %d", len(holders), targetCopies)
+	}
+	coreLimit := 1.5 * float64(placement.ComputeCoreRadius(targetCopies, len(mesh.LoadManifest(t).SelectRole(devnet.RoleNode))))
+	for _, extra := range holders[targetCopies:] {
+		if distance := new(big.Int).Rsh(computeDistance(extra), 256-64).Uint64(); float64(distance) > coreLimit {
+			t.Fatalf("got %d holders, of which %s is neither among the %d closest nor within a core", len(holders), extra.NodeID, targetCopies)
+		}
+	}
 	return holders
 }
 
@@ -54,10 +65,7 @@ func TestBlockSurvivesUntilLastHolder(t *testing.T) {
 	mesh := harness.StartDevnet(t, formatStaticFlags(32, 300)...)
 	origin := openDevnetSource(t, mesh)
 	killBridgeAndSigners(t, mesh)
-	holders := locateHolders(t, mesh, number)
-	if len(holders) < targetCopies {
-		t.Fatalf("got %d holders, expected at least %d", len(holders), targetCopies)
-	}
+	holders := locateHolders(t, mesh, number, targetCopies)
 
 	harness.Kill(t, holders[:7]...)
 	assertRetrievable(t, mesh.NetworkFile, origin, number)

@@ -48,6 +48,11 @@ func (n *Network[T]) GetCounters(host netip.Addr) (uplink, downlink Counters) {
 	return n.getHost(host).GetCounters()
 }
 
+// GetQueueDelays returns how long a packet would wait for each direction of the link of host at now.
+func (n *Network[T]) GetQueueDelays(now time.Duration, host netip.Addr) (uplink, downlink time.Duration) {
+	return n.getHost(host).GetQueueDelays(now)
+}
+
 func (n *Network[T]) getHost(address netip.Addr) *Host {
 	if host := n.hosts[address]; host != nil {
 		return host

@@ -69,6 +69,7 @@ func TestPlanRecordInvariants(t *testing.T) {
 		for _, goal := range []Goal{view.GetPublishGoal(), view.GetRepairGoal(), view.GetCutOffGoal()} {
 			view.PlanRecord(&plan, position, goal, func(index int) Holding { return holdings[index] })
 			owners, ownerCounts := slices.Concat(plan.Holders, plan.Inquiries, plan.Offers), map[netip.Prefix]int{}
+			outsideCoreCount := 0
 			for _, index := range owners {
 				member, holding, isOffered := view.Members[index], holdings[index], slices.Contains(plan.Offers, index)
 				flags, host, subnet := member.Status.Flags, wire.GetHostPrefix(member.Address.Addr()), wire.GetSubnetPrefix(member.Address.Addr())
@@ -76,10 +77,14 @@ func TestPlanRecordInvariants(t *testing.T) {
 				if isOffered {
 					rank = int(plan.OfferRanks[slices.Index(plan.Offers, index)])
 				}
+				if !isCore {
+					outsideCoreCount++
+				}
 				ownerCounts[host]++
 				ownerCounts[subnet]++
 				for violation, isViolated := range map[string]bool{
-					"exceeds the target":       !isCore && rank >= goal.Copies,
+					"exceeds the target":       outsideCoreCount > goal.Copies || !isCore && rank >= goal.Copies,
+					"gets a surplus copy":      isOffered && !isCore && rank >= goal.ClosestCopies && len(owners) > goal.Copies,
 					"exceeds a subnet limit":   ownerCounts[host] > 1 || ownerCounts[subnet] > 2,
 					"is unavailable":           member.Liveness != Live || flags.Has(wire.FlagLeaving|wire.FlagSyncing),
 					"does not cover it":        member.Position^position > member.Status.Radius,

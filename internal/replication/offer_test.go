@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -114,15 +115,21 @@ func TestForgedOfferKeepsOnlyVerifiedRecords(t *testing.T) {
 		f := newFixture(t, mesh, testmesh.DefaultCap, 3)
 		items, corrupted := testmesh.NewItems(f.history.Records...), f.history.Records[1].Encode()
 		corrupted[len(corrupted)/2]++
+		requireRejection := func(isForged bool) {
+			t.Helper()
+			err := <-f.results
+			testmesh.RequireError(t, err, replication.ErrRejected)
+			testmesh.RequireEqual(t, "proof of forgery in "+err.Error(), errors.Is(err, content.ErrForged), isForged)
+		}
 		for _, forged := range [][]byte{corrupted, corrupted[:100], f.history.Records[0].Encode()} {
 			if _, err := mesh.Requester.Offer(t.Context(), f.contact, f.history.State, []replication.Item{items[2], replacedItem{items[1], forged}}, true); err == nil {
 				t.Error("a forged offer was confirmed")
 			}
-			testmesh.RequireError(t, <-f.results, replication.ErrRejected)
+			requireRejection(len(forged) > 100) // A record that does not decode may have a newer format.
 			f.checkChallenge(declined, declined, confirmed)
 		}
 		_, _ = mesh.Requester.Offer(t.Context(), f.contact, commitmenttest.NewSigners(2).BuildState(t, f.history.Hashes, nil), nil, true)
-		testmesh.RequireError(t, <-f.results, replication.ErrRejected)
+		requireRejection(false)
 		testmesh.RequireEqual(t, "version", f.archive.GetState().Version(), f.history.State.Version())
 	})
 }

@@ -57,6 +57,13 @@ func (n *Network) GetLinkCounters(host netip.Addr) (uplink, downlink netsim.Coun
 	return n.links.GetCounters(host)
 }
 
+// GetQueueDelays returns how long a packet would now wait for each direction of the link of host.
+func (n *Network) GetQueueDelays(host netip.Addr) (uplink, downlink time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.links.GetQueueDelays(n.readClock(), host)
+}
+
 // initializeLinks requires n.mutex.
 func (n *Network) initializeLinks() {
 	if n.epoch.IsZero() {

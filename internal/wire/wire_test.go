@@ -67,6 +67,7 @@ func TestRequestTypeBytesAreStable(t *testing.T) {
 func FuzzDecodeRequest(f *testing.F) {
 	for _, message := range append(listLimitedMessages(0), &Ping{Sender: &testContact}, new(Ping), &DialBack{testContact}, new(GetState)) {
 		f.Add(Encode(message))
+		f.Add(append(Encode(message), 1))
 	}
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -81,6 +82,7 @@ func FuzzDecodeReply(f *testing.F) {
 	}
 	for _, reply := range append(newReplies(), &Nodes{Contacts: []Contact{testContact}}, &Pong{Advertised: Address{testContact.Address}}) {
 		f.Add(Encode(reply))
+		f.Add(append(Encode(reply), 1))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		for _, reply := range newReplies() {
@@ -108,8 +110,15 @@ func isExtensionOf(input, known []byte) bool {
 
 // checkCanonical requires that input is either malformed or the only encoding of decoded, apart from unknown fields.
 func checkCanonical(t *testing.T, input []byte, decoded any, err error) {
-	if err != nil && !errors.Is(err, ErrMalformed) || err == nil && !isExtensionOf(input, Encode(decoded)) {
+	if errors.Is(err, ErrMalformed) {
+		return
+	}
+	if err != nil || !isExtensionOf(input, Encode(decoded)) {
 		t.Fatalf("input %x decodes as %+v with error %v", input, decoded, err)
+	}
+	expectedCount, _ := rlp.CountValues(Encode(decoded))
+	if count, err := rlp.CountValues(input); err != nil || count != expectedCount {
+		t.Fatalf("input %x decodes although bytes follow the message", input)
 	}
 }
 

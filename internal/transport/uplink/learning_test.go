@@ -54,12 +54,12 @@ func newTestbed(t *testing.T, mesh *testmesh.Mesh, link string) *testbed {
 		return contacts
 	})
 	b.socket, b.client = b.openSocket(sender.Address.Addr(), nil), b.openSocket(mesh.AllocateHost(), nil).LocalAddress()
-	observer := b.openSocket(mesh.AllocateHost(), func(_ transport.Socket, sentAt uint64, _ netip.AddrPort) {
+	go timing.Repeat(t.Context(), 37*time.Millisecond, func() {
+		delay, _ := mesh.GetQueueDelays(sender.Address.Addr())
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		b.queueDelays = append(b.queueDelays, time.Since(time.Unix(0, int64(sentAt)))-pathDelay)
+		b.queueDelays = append(b.queueDelays, delay)
 	})
-	go timing.Repeat(t.Context(), 37*time.Millisecond, func() { sendValue(b.socket, uint64(time.Now().UnixNano()), 8, observer.LocalAddress()) })
 	return b
 }
 
@@ -135,7 +135,7 @@ func (b *testbed) startOwnerUpload(ctx context.Context) *atomic.Int64 {
 	return deliveredBytes
 }
 
-// measureLink returns the utilization of the link over duration, and the median and 95th percentile of its queue delay, with jitter.
+// measureLink returns the utilization of the link over duration, and the median and 95th percentile of its queue delay.
 func (b *testbed) measureLink(duration time.Duration) (utilization float64, median, high time.Duration) {
 	countBytes := func() float64 {
 		counters, _ := b.mesh.GetLinkCounters(b.socket.LocalAddress().Addr())
@@ -157,8 +157,8 @@ func (b *testbed) measureLink(duration time.Duration) (utilization float64, medi
 
 func (b *testbed) checkLink(duration time.Duration, minUtilization float64) {
 	b.t.Helper()
-	if utilization, _, high := b.measureLink(duration); utilization < minUtilization || high > maxQueueDelay+pathJitter {
-		b.t.Errorf("expected a utilization of at least %.2f, and a p95 of at most 30ms and the jitter", minUtilization)
+	if utilization, _, high := b.measureLink(duration); utilization < minUtilization || high > maxQueueDelay {
+		b.t.Errorf("expected a utilization of at least %.2f, and a p95 of at most 30ms", minUtilization)
 	}
 }
 
