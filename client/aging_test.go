@@ -88,7 +88,10 @@ func TestStateIsSavedWithoutCloseAndReplacesSeeds(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		_, resolver := startAgedMesh(t, mesh)
 		options := client.Options{Resolver: resolver, StateFile: filepath.Join(t.TempDir(), "state")}
-		testmesh.RequireNoError(t, fetchHeader(t, newClient(t, mesh, options), 0))
+		first := newClient(t, mesh, options)
+		for number := range uint64(4) { // A third of this mesh is seeds, so one referral may name too few volunteers.
+			testmesh.RequireNoError(t, fetchHeader(t, first, number))
+		}
 		time.Sleep(2 * time.Second)
 		resolver.queryCount.Store(0)
 		restarted := newClient(t, mesh, options)

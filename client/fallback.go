@@ -29,8 +29,8 @@ type fallback struct {
 	// ownHTTPClient is nil if the caller has supplied one.
 	ownHTTPClient *http.Client
 	bulkFetches   *semaphore.Weighted
-	// isPreferred is true while UDP appears to be blocked.
-	isPreferred           atomic.Bool
+	// blockedAtBytes is the count of received UDP bytes at which UDP appeared to be blocked, or nil.
+	blockedAtBytes        atomic.Pointer[uint64]
 	udpRetries, peerQuery intervalGate
 }
 
@@ -75,6 +75,16 @@ func (f *fallback) closeConnections() {
 	if f.ownHTTPClient != nil {
 		f.ownHTTPClient.CloseIdleConnections()
 	}
+}
+
+// isUDPBlocked turns false with any datagram, even one that arrives after a near entry node has won the race.
+func (c *Client) isUDPBlocked() bool {
+	count := c.fallback.blockedAtBytes.Load()
+	return count != nil && *count == c.socket.counters.ReceivedBytes.Load()
+}
+
+func (c *Client) markUDPBlocked() {
+	c.fallback.blockedAtBytes.Store(new(c.socket.counters.ReceivedBytes.Load()))
 }
 
 func (c *Client) fetchOverHTTPS(ctx context.Context, request fetch.Request) (*fetch.Result, error) {

@@ -69,7 +69,7 @@ func (e *entryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
 	if e.requestCount.Add(1); e.isUnreachable.Load() {
 		return nil, syscall.ENETUNREACH
 	}
-	time.Sleep(testmesh.RoundTrip)
+	time.Sleep(testmesh.RoundTrip / 2) // A cached reply then arrives before any datagram.
 	recorder := httptest.NewRecorder()
 	e.handler.ServeHTTP(recorder, request)
 	if body := recorder.Body.Bytes(); request.URL.Host == "forger.test" && len(body) > 0 {

@@ -123,7 +123,9 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 		r.udp.observeReceipts(now)
 		r.https.observeReceipts(now)
 		if ended.route != nil && !isRouteFailure(ended.err) {
-			r.client.fallback.isPreferred.Store(ended.route == &r.https && !r.udp.isLive(now))
+			if ended.route == &r.https && !r.udp.isLive(now) {
+				r.client.markUDPBlocked()
+			}
 			return ended.result, ended.err
 		} else if ended.route != nil {
 			ended.route.cancel, ended.route.err = nil, ended.err
@@ -134,7 +136,7 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 
 func (r *race) startPreferredRoutes(ctx context.Context) {
 	r.udp.receivedCount, r.https.receivedCount = r.udp.countReceived(), r.https.countReceived()
-	if r.client.fallback.isPreferred.Load() {
+	if r.client.isUDPBlocked() {
 		r.startRoute(ctx, &r.https)
 	}
 	if r.https.cancel != nil && !r.client.fallback.udpRetries.claimTurn() {

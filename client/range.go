@@ -121,7 +121,7 @@ func (p *rangePipeline) startFetches(ctx context.Context) {
 func (p *rangePipeline) prepareTile(ctx context.Context) func() []ledger.Hash {
 	index := p.next / commitment.TileSize
 	// Entry nodes serve no tiles.
-	if index >= p.tileCount || p.last-p.next < minBlocksPerTile || p.client.fallback.isPreferred.Load() {
+	if index >= p.tileCount || p.last-p.next < minBlocksPerTile || p.client.isUDPBlocked() {
 		return func() []ledger.Hash { return nil }
 	}
 	var hashes []ledger.Hash

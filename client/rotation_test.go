@@ -43,6 +43,7 @@ func TestRotationsReachNodesAndClientsOfOldFile(t *testing.T) {
 			state := rotateSigners(t, mesh, rotationCount, entries.history.Hashes)
 			mesh.Nodes[3].StoreRecords(state)
 			waitForState(t, state, 5*time.Second, mesh.Nodes...)
+			entries.history.State = state
 			for _, reader := range []*client.Client{running, blocked} {
 				measureFetch(t, reader, content.KindBlock, content.ByNumber(1))
 				testmesh.RequireEqual(t, "rotation count", len(reader.GetPolicy().Rotations), rotationCount)

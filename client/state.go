@@ -96,7 +96,9 @@ func (c *Client) loadState() error {
 	}
 	c.socket.sessions.ImportTokens(slices.DeleteFunc(state.Tokens, func(token transport.SavedToken) bool { return token.ReceivedAt.After(time.Now()) }))
 	c.fetcher.RestoreLinkEstimates(state.Link)
-	c.fallback.isPreferred.Store(state.IsUDPBlocked)
+	if state.IsUDPBlocked {
+		c.markUDPBlocked()
+	}
 	return nil
 }
 
@@ -146,7 +148,7 @@ func (c *Client) saveState(isFinal bool) error {
 	c.writer.lastTime, c.writer.isOpen = time.Now(), !isFinal
 	state := stateFile{
 		Version: stateVersion, NetworkID: c.networkID, Tokens: c.socket.sessions.ExportTokens(),
-		Link: c.fetcher.GetLinkEstimates(), IsUDPBlocked: c.fallback.isPreferred.Load(),
+		Link: c.fetcher.GetLinkEstimates(), IsUDPBlocked: c.isUDPBlocked(),
 		Rotations: commitment.EncodeRotations(c.GetPolicy().Rotations...),
 	}
 	for _, learned := range c.contacts.ListLearned() {

@@ -26,7 +26,7 @@ const (
 	maxRecentAge = 2 * time.Hour
 	// minRecentCount recent contacts fill the first two waves of a lookup.
 	minRecentCount = 8
-	// A list of contacts is worth asking if 1 in LiveShareDivisor of them answers.
+	// LiveShareDivisor sets the share of a list that must answer for the list to be worth asking.
 	LiveShareDivisor = 4
 	// oldContactHalfLife is the memory of the share of old contacts that answer.
 	// The 4 answers to one lookup decay to minOldAnswerCount in maxRecentAge.

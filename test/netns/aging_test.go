@@ -126,7 +126,7 @@ func TestAgedNetworkFile(t *testing.T) {
 			t.Errorf("got %d bytes, expected %d with isOverHTTPS=%t:\n%s", len(result.Stdout), len(expected), isOverHTTPS, result.Stderr)
 		}
 	}
-	// interruptFetch calls interrupt during a transfer that takes about 4 s.
+	// interruptFetch calls interrupt during a transfer that takes at least 4 s.
 	interruptFetch := func(t *testing.T, phone host, number int, interrupt func(*harness.Command)) {
 		host(nil).runScript(t, "tc qdisc add dev host%d root tbf rate %dbps burst 8kb latency 200ms", number, len(expected)/4)
 		command := phone.startNuvola(t, files.withSeeds, getArguments)
