@@ -76,6 +76,7 @@ func (h *Harness) runTabs(tabCount int) {
 		h.cancel(err)
 		return
 	}
+	h.StartLoad()
 	crowd := &tabCrowd{
 		entryURL: config.EntryURLs[0], anchor: content.TrustSigners(config.Policy()),
 		measuredFrom: time.Now().Add(h.Options.WarmUp), heads: map[string]*content.Evidence{},
