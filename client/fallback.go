@@ -53,6 +53,7 @@ func (f *fallback) initialize(entryURLs []string, httpClient *http.Client) {
 		f.ownHTTPClient = httpClient
 	}
 	f.entries, f.bulkFetches = gatewayclient.NewPool(entryURLs, httpClient), semaphore.NewWeighted(maxBulkFetchCount)
+	f.entries.IsFallback = true
 }
 
 func (f *fallback) countReceivedBytes() uint64 {

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 // These are the constants of sdk/js/src/mesh/attempt.ts, which gives their reasons.
@@ -18,6 +20,7 @@ const (
 	minRateFraction              = 0.25
 	windowTimeoutCount           = 2
 	maxDeferral                  = 1200 * time.Millisecond
+	outrunFactor                 = 1.1
 	inFlightSize                 = 16 << 10
 )
 
@@ -73,11 +76,14 @@ func (a *attempt) getCheckTime() time.Time {
 	return a.startedAt.Add(min(max(a.peer.lastReceived.Sub(a.startedAt), a.peer.roundTrip), maxDeferral) + a.hedgeDelay)
 }
 
-// checkProgress updates isOverdue. A peer of unknown distance is late as soon as an alternative has answered.
-func (a *attempt) checkProgress(now time.Time, hasLiveAlternative bool) {
+// checkProgress updates isOverdue. isOutrun means that another peer has answered before this one of unknown distance.
+func (a *attempt) checkProgress(now time.Time, isOutrun bool) {
+	if isOutrun {
+		a.answerDeadline = timing.GetEarlier(a.answerDeadline, a.startedAt.Add(scaleDuration(now.Sub(a.startedAt), outrunFactor)))
+	}
 	isDue := !now.Before(a.getCheckTime())
 	if !a.isStreaming() {
-		a.isOverdue = isDue || hasLiveAlternative && a.peer.roundTrip == 0 && !a.peer.isLive(a.startedAt)
+		a.isOverdue = isDue
 	} else if isDue {
 		link, windowSize := a.downlink, a.receivedSize-a.windowStartSize
 		a.bytesPerSecond = float64(windowSize) / now.Sub(a.windowStartedAt).Seconds()

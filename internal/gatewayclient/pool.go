@@ -22,6 +22,9 @@ const (
 type Pool struct {
 	// ReceivedBytes counts the bodies of all responses.
 	ReceivedBytes atomic.Uint64
+	// IsFallback saves a client that will probably not need the pool the TLS handshakes
+	// of probes: until a peer has answered, only an overdue request causes any.
+	IsFallback bool
 	// Lifetime, if set, lets probes outlive their query, so that far and dead peers are measured too.
 	Lifetime context.Context
 	// OnProbe, if set, is called after each probe.
@@ -88,6 +91,14 @@ func (p *Pool) rankPeers(now time.Time) []*Peer {
 		return slices.Compare(criteriaA[:], criteriaB[:])
 	})
 	return ranked
+}
+
+// countDesiredWitnesses requires p.mutex.
+func (p *Pool) countDesiredWitnesses() int {
+	if sessions := slices.DeleteFunc(slices.Clone(p.peers), func(peer *Peer) bool { return !peer.isSession }); len(sessions) < witnessCount {
+		return witnessCount + spareWitnessCount
+	}
+	return witnessCount
 }
 
 // CountPeers returns the number of entry nodes and sessions, banned ones included.

@@ -14,12 +14,13 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 )
 
-// These are the constants of sdk/js/src/mesh/operation.ts, which gives their reasons.
+// These are the constants of sdk/js/src/mesh/operation.ts and query.ts, which give their reasons.
 const (
-	hedgeWidth                 = 2
-	probeWidth, wideProbeWidth = 2, 4
-	hedgeBackoff               = 1.25
-	maxRoundInterval           = 2 * time.Second
+	witnessCount, spareWitnessCount = 3, 2
+	hedgeWidth                      = 2
+	probeWidth, wideProbeWidth      = 2, 3
+	hedgeBackoff                    = 1.25
+	maxRoundInterval                = 2 * time.Second
 )
 
 // replyStatuses are the statuses whose body is an encoded content.Reply.
@@ -65,10 +66,10 @@ type operation struct {
 	started   chan struct{}
 	completed chan *attempt
 
-	hasAnswer, isRepeating bool
-	hedgeCount             int
-	startedAt, nextRoundAt time.Time
-	lastErr                error
+	isRepeating             bool
+	answerCount, hedgeCount int
+	startedAt, nextRoundAt  time.Time
+	lastErr                 error
 }
 
 // RunQuery asks one peer, probes the next ones, and asks a live one whenever an answer
@@ -108,6 +109,12 @@ func (p *Pool) RunQuery(ctx context.Context, query Query) error {
 
 func (o *operation) listAttempts() []*attempt { return slices.Collect(maps.Values(o.attempts)) }
 
+func (o *operation) expectsPayload() bool { return o.SizeLimit > MaxControlSize && o.answerCount == 0 }
+
+func (o *operation) shouldProbe() bool {
+	return !o.pool.IsFallback || o.hedgeCount > 0 || o.pool.ReceivedBytes.Load() > 0
+}
+
 func (o *operation) getHistory(peer *Peer) *peerHistory {
 	if o.histories[peer] == nil {
 		o.histories[peer] = new(peerHistory)
@@ -139,18 +146,21 @@ func (o *operation) listCandidates(now time.Time) []*Peer {
 
 func (o *operation) reviewAttempts(now time.Time) {
 	hasLiveAlternative := slices.ContainsFunc(o.listCandidates(now), func(peer *Peer) bool { return peer.lastReceived.After(o.startedAt) })
-	for _, current := range o.attempts {
-		current.checkProgress(now, hasLiveAlternative)
+	for peer, current := range o.attempts {
+		isOutrun := hasLiveAlternative && peer.roundTrip == 0 && !peer.isLive(current.startedAt)
+		current.checkProgress(now, isOutrun)
+		if current.isOverdue && (current.isBroken(now) || isOutrun && o.expectsPayload()) {
+			o.cancelAttempts([]*attempt{current})
+		}
 	}
-	o.cancelAttempts(slices.DeleteFunc(o.listAttempts(), func(a *attempt) bool { return !a.isOverdue || !a.isBroken(now) }))
 	o.cancelAttempts(selectDuplicates(o.listAttempts()))
 }
 
 func (o *operation) advanceRequests(ctx context.Context, now time.Time) {
 	overdueCount := len(slices.DeleteFunc(o.listAttempts(), func(a *attempt) bool { return !a.isOverdue }))
 	width := min(max(overdueCount, 1), hedgeWidth)
-	if o.hasAnswer {
-		width = hedgeWidth
+	if o.answerCount > 0 {
+		width = max(hedgeWidth, o.pool.countDesiredWitnesses()-o.answerCount)
 	}
 	missingCount, isRoundDue := width+overdueCount-len(o.attempts), !now.Before(o.nextRoundAt)
 	if missingCount <= 0 {
@@ -172,19 +182,19 @@ func (o *operation) advanceRequests(ctx context.Context, now time.Time) {
 	if len(selected) > 0 || isRoundDue {
 		o.nextRoundAt = now.Add(o.getHedgeDelay())
 	}
-	if len(selected) < missingCount || width == 1 {
+	if len(selected) < missingCount || width == 1 && o.shouldProbe() {
 		o.probeSpares(ctx, len(selected) < missingCount, now)
 	}
 }
 
-// selectPeers returns the candidates that may be asked now, best first. A hedge prefers live ones.
-// A payload is not requested from a peer that may be dead or far until a probe has ended.
+// selectPeers returns the candidates that may be asked now, best first. A hedge prefers live ones,
+// and for a payload it waits for the probe of a peer that may be dead or far.
 func (o *operation) selectPeers(isHedge bool, now time.Time) (selected []*Peer) {
 	var unconfirmed []*Peer
 	for _, peer := range o.listCandidates(now) {
-		if !peer.isSilent(now) && (peer.isLive(o.startedAt) || !isHedge && peer.roundTrip > 0) {
+		if !peer.isSilent(now) && (peer.isLive(o.startedAt) || !isHedge) {
 			selected = append(selected, peer)
-		} else if o.SizeLimit <= MaxControlSize || o.hasAnswer || o.getHistory(peer).wasProbed && !peer.isProbed() {
+		} else if !o.expectsPayload() || o.getHistory(peer).wasProbed && !peer.isProbed() {
 			unconfirmed = append(unconfirmed, peer)
 		}
 	}
@@ -224,7 +234,9 @@ func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 		case <-ctx.Done():
 		}
 	}()
-	o.pool.probePeer(parent, peer, now)
+	if o.shouldProbe() {
+		o.pool.probePeer(parent, peer, now)
+	}
 }
 
 // recordBytes runs on the goroutine of the request, whose context is ctx.
@@ -275,7 +287,7 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 	history := o.getHistory(peer)
 	history.hasResponded, history.isExcluded = true, isRejected || err == nil && response.Status == http.StatusNotFound
 	if err == nil {
-		o.hasAnswer, o.lastErr = true, errors.New("no valid answer included a result")
+		o.answerCount, o.lastErr = o.answerCount+1, errors.New("no valid answer included a result")
 		peer.failureCount, peer.demotedUntil = 0, time.Time{}
 		if response.Status == http.StatusOK && o.SizeLimit > MaxControlSize && a.isStreaming() {
 			a.downlink.latency += (min(a.firstByteAt.Sub(a.startedAt), maxHedgeDelay) - a.downlink.latency) / latencySampleCount

@@ -53,7 +53,7 @@ func TestQueryHedgesDemotesAndBans(t *testing.T) {
 		expectedLatency time.Duration
 		expectedRanking string
 	}{
-		"dead":        {scriptedConnection{}, 160 * time.Millisecond, "second first"},
+		"dead":        {scriptedConnection{}, 166 * time.Millisecond, "second first"},
 		"silent":      {scriptedConnection{100, 0, "valid"}, 550 * time.Millisecond, "second first"},
 		"trickling":   {scriptedConnection{100, 1000, "valid"}, 600 * time.Millisecond, "second first"},
 		"progressing": {scriptedConnection{12, 8000, "valid"}, 1200 * time.Millisecond, "first second"},
