@@ -41,6 +41,9 @@ type attempt struct {
 	isOverdue, isMeasured, isChallenged bool
 
 	startedAt, answerDeadline, firstByteAt, lastByteAt time.Time
+	// omitted is what the request skips. If that is nothing, received holds the response so far.
+	omitted  leadingSegments
+	received []byte
 	// size is the peer's claim, or 0.
 	receivedSize, size int64
 	windowStartedAt    time.Time

@@ -1,7 +1,6 @@
 // Package gatewayclient sends requests to the gateways of nodes, whose protocol
 // package gateway documents. It ranks and hedges peers as the TypeScript SDK
-// does. It leaves verification to its caller, so unlike the SDK it does not resume
-// at a segment when it changes peers. It does not import QUIC, so a
+// does, and leaves verification to its caller. It does not import QUIC, so a
 // caller that wants WebTransport adds its own Connection to a Pool.
 //
 // A Pool is safe for concurrent use, and runs no goroutine or timer while idle.
@@ -39,8 +38,8 @@ type Request struct {
 	Path           string
 	SizeLimit      int64
 	BypassesCaches bool
-	// OnProgress, if set, receives the size of each part of the response body, and the body's announced size or -1.
-	OnProgress func(byteCount int, size int64)
+	// OnProgress, if set, receives each part of the response body, which it must not retain, and the body's announced size or -1.
+	OnProgress func(data []byte, size int64)
 }
 
 // Response is a gateway's unverified answer.
@@ -59,7 +58,7 @@ type Connection interface {
 // ReadBody reads the body of the response to r, which has announced size bytes, within r.SizeLimit.
 func (r Request) ReadBody(reader io.Reader, size int64) ([]byte, error) {
 	if r.OnProgress != nil {
-		reader = io.TeeReader(reader, progressWriter(func(byteCount int) { r.OnProgress(byteCount, size) }))
+		reader = io.TeeReader(reader, progressWriter(func(data []byte) { r.OnProgress(data, size) }))
 	}
 	body, err := io.ReadAll(io.LimitReader(reader, r.SizeLimit+1))
 	if int64(len(body)) > r.SizeLimit {
@@ -68,10 +67,10 @@ func (r Request) ReadBody(reader io.Reader, size int64) ([]byte, error) {
 	return body, err
 }
 
-type progressWriter func(byteCount int)
+type progressWriter func(data []byte)
 
 func (w progressWriter) Write(data []byte) (int, error) {
-	w(len(data))
+	w(data)
 	return len(data), nil
 }
 

@@ -16,7 +16,7 @@ import (
 
 // These are the constants of sdk/js/src/mesh/operation.ts and query.ts, which give their reasons.
 const (
-	witnessCount, spareWitnessCount = 3, 2
+	witnessCount, spareWitnessCount = 3, 3
 	hedgeWidth                      = 2
 	probeWidth, wideProbeWidth      = 2, 3
 	hedgeBackoff                    = 1.25
@@ -38,6 +38,9 @@ type Query struct {
 	OnStep func()
 	// ReceivedSize, if set, counts the bytes of the responses as they arrive.
 	ReceivedSize *atomic.Int64
+
+	// resumableKind is nil unless the reply has segments.
+	resumableKind *content.Kind
 }
 
 // NewPieceQuery returns the query for key, without Accept.
@@ -45,6 +48,7 @@ func NewPieceQuery(key content.Key) Query {
 	query := Query{Path: fmt.Sprintf("/v1/%v/%v", key.Kind, key.Reference), SizeLimit: MaxControlSize}
 	if key.Kind != content.KindHeader {
 		query.SizeLimit += content.MaxPayloadSize
+		query.resumableKind = &key.Kind
 	}
 	return query
 }
@@ -65,6 +69,8 @@ type operation struct {
 	// started receives a signal when a response begins to arrive.
 	started   chan struct{}
 	completed chan *attempt
+	// longestPrefix is the most that one peer has sent of a whole reply.
+	longestPrefix []byte
 
 	isRepeating             bool
 	answerCount, hedgeCount int
@@ -226,7 +232,12 @@ func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 	o.getHistory(peer).wasAsked, o.attempts[peer] = true, a
 	peer.activeCount++
 	request := Request{Path: o.Path, SizeLimit: o.SizeLimit, BypassesCaches: o.getHistory(peer).hasResponded}
-	request.OnProgress = func(byteCount int, size int64) { o.pool.update(func() { o.recordBytes(ctx, a, byteCount, size) }) }
+	if o.resumableKind != nil {
+		if a.omitted = findLeadingSegments(*o.resumableKind, o.longestPrefix); a.omitted.count > 0 {
+			request.Path += fmt.Sprint("/from/", a.omitted.count)
+		}
+	}
+	request.OnProgress = func(data []byte, size int64) { o.pool.update(func() { o.recordBytes(ctx, a, data, size) }) }
 	go func() {
 		a.response, a.err = peer.SendRequest(ctx, request)
 		select {
@@ -240,7 +251,8 @@ func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 }
 
 // recordBytes runs on the goroutine of the request, whose context is ctx.
-func (o *operation) recordBytes(ctx context.Context, a *attempt, byteCount int, size int64) {
+func (o *operation) recordBytes(ctx context.Context, a *attempt, data []byte, size int64) {
+	byteCount := len(data)
 	o.pool.ReceivedBytes.Add(uint64(byteCount))
 	if ctx.Err() != nil {
 		return
@@ -252,6 +264,11 @@ func (o *operation) recordBytes(ctx context.Context, a *attempt, byteCount int, 
 		o.started <- struct{}{}
 	}
 	a.recordBytes(byteCount, size, time.Now())
+	if o.resumableKind != nil && a.omitted.count == 0 {
+		if a.received = append(a.received, data...); len(a.received) > len(o.longestPrefix) {
+			o.longestPrefix = a.received
+		}
+	}
 }
 
 func (o *operation) endAttempt(a *attempt) {
@@ -275,11 +292,17 @@ func (o *operation) cancelAttempts(attempts []*attempt) {
 
 func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool) {
 	peer, response, err, isRejected := a.peer, a.response, a.err, false
+	isJoined := err == nil && response.Status == http.StatusOK && a.omitted.count > 0
+	if isJoined {
+		response.Body, err = a.omitted.completeReply(response.Body)
+	}
+	// A cache, or the sender of the leading segments, may have caused a failure.
+	deservesRetry := response.MayBeCached || isJoined
 	if err == nil && !slices.Contains(replyStatuses, response.Status) {
 		err = fmt.Errorf("status %d", response.Status)
 	} else if err == nil {
 		isFinal, err = o.Accept(peer.URL, response)
-		isRejected = err != nil && !response.MayBeCached
+		isRejected = err != nil && !deservesRetry
 	}
 	o.pool.mutex.Lock()
 	defer o.pool.mutex.Unlock()
@@ -295,7 +318,10 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 		return isFinal
 	}
 	o.lastErr = fmt.Errorf("%s: %w", peer.URL, err)
-	if peer.recordFailure(); response.MayBeCached {
+	if isJoined {
+		o.resumableKind = nil
+	}
+	if peer.recordFailure(); deservesRetry {
 		o.askPeer(ctx, peer, time.Now())
 	} else if errors.Is(err, content.ErrForged) {
 		o.pool.bannedUntil[peer.URL] = time.Now().Add(banTime)

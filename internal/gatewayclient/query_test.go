@@ -34,7 +34,7 @@ func (c scriptedConnection) SendRequest(ctx context.Context, request Request) (R
 	}
 	for step := 0; step < c.stepCount && timing.Sleep(ctx, 100*time.Millisecond); step++ {
 		if c.bytesPerStep > 0 {
-			request.OnProgress(c.bytesPerStep, int64(c.stepCount*c.bytesPerStep))
+			request.OnProgress(make([]byte, c.bytesPerStep), int64(c.stepCount*c.bytesPerStep))
 		}
 	}
 	return Response{Status: http.StatusOK, Body: []byte(c.body)}, ctx.Err()
@@ -104,7 +104,7 @@ func (link slowConnection) SendRequest(ctx context.Context, request Request) (Re
 		link <- struct{}{}
 		timing.Sleep(ctx, time.Second/30)
 		<-link
-		request.OnProgress(1000, slowResponseSize)
+		request.OnProgress(make([]byte, 1000), slowResponseSize)
 	}
 	return Response{Status: http.StatusOK, Body: []byte("valid")}, ctx.Err()
 }
@@ -137,4 +137,13 @@ func TestBadCachedResponseIsBypassedWithoutABan(t *testing.T) {
 	if err := pool.RunQuery(ctx, Query{Path: "/piece", SizeLimit: MaxControlSize, Accept: acceptValid}); err != nil || len(pool.RankPeers()) != 1 {
 		t.Errorf("got error %v and %d usable peers, expected none and 1", err, len(pool.RankPeers()))
 	}
+}
+
+func FuzzLeadingSegments(f *testing.F) {
+	f.Add((&content.Reply{Payload: []byte("\xc6\xc4\xc3\x03\x03\x80\xc0abc")}).Encode())
+	f.Fuzz(func(t *testing.T, received []byte) {
+		if found := findLeadingSegments(content.KindBody, received); !strings.Contains(string(received), string(found.data)) || found.manifestSize > len(found.data) {
+			t.Errorf("got %+v, expected a part of the input", found)
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
 )
 
 const (
@@ -31,11 +32,13 @@ func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key, onSegme
 		return nil, fetch.ErrNotYetAvailable
 	}
 	request := fetch.Request{Key: key, OnSegment: onSegment}
-	// The node knows the hash of a recent number, which saves the round trip that resolves it.
+	// The node follows its own referral, which has near owners first. For a recent number, that saves the round trip that resolves it.
+	hash, isKnown := key.Reference.Hash()
 	if number, isByNumber := key.Reference.Number(); isByNumber {
-		if hash, isRecent := b.GetState().GetHash(number); isRecent {
-			request.Seeds = b.node.table.FindHolders(content.BlockID(hash).Position(), gatewaySeedCount, time.Now())
-		}
+		hash, isKnown = b.GetState().GetHash(number)
+	}
+	if isKnown {
+		request.Seeds, _ = b.node.table.SelectReferral(content.BlockID(hash).Position(), gatewaySeedCount, gatewaySeedCount, routing.SharedRandom, time.Now())
 	}
 	result, err := b.node.fetchForCache(ctx, request)
 	if err != nil {

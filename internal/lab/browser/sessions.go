@@ -26,6 +26,7 @@ const (
 	discoveryInterval       = 5 * time.Second
 	handshakePenalty        = 5 * time.Minute
 	maxFailedHandshakeCount = 4
+	maxAccessDelay          = 80 * time.Millisecond
 	distanceJitter          = 20 * time.Millisecond
 )
 
@@ -149,6 +150,9 @@ func (s *sessionSet) reserveReferral(referrer *gatewayclient.Peer, referrals []r
 	shortest := roundTrip
 	for _, peer := range s.pool.RankPeers() {
 		shortest = min(shortest, cmp.Or(s.pool.GetStatus(peer).RoundTrip, shortest))
+	}
+	if shortest < roundTrip {
+		shortest = min(shortest, maxAccessDelay)
 	}
 	neighbor := slices.MinFunc(referrals, func(a, b referredNode) int { return cmp.Compare(a.RoundTripMs, b.RoundTripMs) })
 	s.mutex.Lock()

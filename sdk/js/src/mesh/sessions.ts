@@ -17,6 +17,8 @@ const HANDSHAKE_PENALTY_MS = 5 * 60_000;
 const MAX_FAILED_HANDSHAKE_COUNT = 4;
 /** Referrals whose estimated distances differ by less than this share the sessions. */
 const DISTANCE_JITTER_MS = 20;
+/** A cellular link reaches a near node within this time. If the shortest round trip is longer, no known peer may be near. */
+const MAX_ACCESS_DELAY_MS = 80;
 /** A saved referral is dialed at once while 9 in 10 such nodes are still up. An older one is only for when no referrer answers. */
 const MAX_REFERRAL_AGE_MS = 30 * 60_000;
 /** Bounds the saved state at a few kilobytes. */
@@ -105,7 +107,9 @@ export class SessionSet {
     const listed = await runWithTimeout(DISCOVERY_TIMEOUT_MS, [this.pool.lifetime.signal], (signal) => fetchReferrals(referrer.connection, signal));
     // A node near this client is as far from the referrer as the client is. Both sides subtract
     // their shortest round trip, which removes the delay of their own access link.
-    const ownDistanceMs = (referrer.roundTripMs ?? 0) - Math.min(referrer.roundTripMs ?? 0, ...this.pool.rankAll().map((peer) => peer.roundTripMs ?? Infinity));
+    const { roundTripMs: referrerMs = 0 } = referrer;
+    const shortestMs = Math.min(...this.pool.rankAll().map((peer) => peer.roundTripMs ?? Infinity));
+    const ownDistanceMs = shortestMs < referrerMs ? referrerMs - Math.min(shortestMs, MAX_ACCESS_DELAY_MS) : 0;
     const expectedMs = ownDistanceMs + Math.min(...listed.map(({ roundTripMs }) => roundTripMs));
     const [nearest] = listed.filter((referral) => this.#isAvailable(referral))
       .map((referral) => ({ referral, distanceMs: Math.abs(referral.roundTripMs - expectedMs) + Math.random() * DISTANCE_JITTER_MS }))

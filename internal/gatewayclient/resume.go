@@ -1,0 +1,57 @@
+package gatewayclient
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/content"
+)
+
+// leadingSegments is the unverified start of a payload, which the next peer need not send.
+type leadingSegments struct {
+	count int
+	// data is the manifest of manifestSize bytes, and then count segments.
+	data         []byte
+	manifestSize int
+}
+
+// findLeadingSegments returns the whole segments in the first bytes of an encoded content.Reply.
+func findLeadingSegments(kind content.Kind, received []byte) (found leadingSegments) {
+	reader := bytes.NewReader(received)
+	stream := rlp.NewStream(reader, MaxControlSize+content.MaxPayloadSize)
+	_, listErr := stream.List()
+	_, envelopeSize, kindErr := stream.Kind()
+	if listErr != nil || kindErr != nil || envelopeSize > MaxControlSize {
+		return found
+	}
+	_, envelopeErr := stream.Raw()
+	_, _, kindErr = stream.Kind()
+	payload := received[len(received)-reader.Len():]
+	manifest, err := content.ParseManifest(kind, payload)
+	if errors.Join(envelopeErr, kindErr, err) != nil {
+		return found
+	}
+	for index, segment := range manifest.Segments {
+		if end := segment.Offset + segment.Size; end <= len(payload) {
+			found = leadingSegments{index + 1, payload[:end], manifest.Size}
+		}
+	}
+	return found
+}
+
+// completeReply inserts the segments into a reply that omits them.
+func (s leadingSegments) completeReply(encoded []byte) ([]byte, error) {
+	reply, err := content.DecodeReply(encoded)
+	if err != nil {
+		return nil, err
+	}
+	rest, hasSameManifest := bytes.CutPrefix(reply.Payload, s.data[:s.manifestSize])
+	if !hasSameManifest {
+		return nil, errors.New("the manifest differs from that of the leading segments")
+	}
+	reply.Payload = slices.Concat(s.data, rest)
+	return reply.Encode(), nil
+}
