@@ -81,8 +81,8 @@ type Config struct {
 	PrivateKey ed25519.PrivateKey
 	// Signers has the rotations to serve. It may be nil.
 	Signers *commitment.PolicyTracker
-	// Throttle paces responses. It may be nil.
-	Throttle transport.Throttle
+	// BroadcastThrottle paces heads, which must arrive even under overload, and Throttle paces other responses. Either may be nil.
+	Throttle, BroadcastThrottle transport.Throttle
 	// Meter rations responses as wallet reads. It may be nil.
 	Meter *uplink.Meter
 	// IsEntry selects the larger cache of a node that serves HTTP.
@@ -123,7 +123,7 @@ func (g *Gateway) serveRequest(ctx context.Context, client netip.Addr, path stri
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	result := g.routeRequest(ctx, client, path)
-	if size := computeReservation(result.size); size > 0 {
+	if size := min(max(result.size, minReservedBytes), maxReservedBytes); !result.isBroadcast {
 		if !g.limits.bufferedBytes.tryAcquire(client, size) {
 			send(g.refuseRequest())
 			return

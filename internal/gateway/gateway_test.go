@@ -9,11 +9,13 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quic-go/webtransport-go"
 
@@ -22,6 +24,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/gateway/gatewaytest"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -161,5 +164,24 @@ func TestOversizedPathLeavesTheSessionUsable(t *testing.T) {
 	}
 	if status, _, err := request(t.Context(), "/v1/checkpoint"); status != http.StatusOK {
 		t.Errorf("got %d, %v, expected 200", status, err)
+	}
+}
+
+func TestRequestsBeyondTheUplinkQueueAreRefusedAtOnce(t *testing.T) {
+	const queueLength = 512
+	var queuedCount atomic.Int32
+	server := (&gatewaytest.Server{Throttle: func(ctx context.Context, _ netip.AddrPort, _ int) (int, error) {
+		queuedCount.Add(1)
+		<-ctx.Done()
+		return 0, ctx.Err()
+	}}).Start(t)
+	for range queueLength {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/checkpoint", nil)
+		request.RemoteAddr = "127.0.0.1:1"
+		go server.Gateway.ServeHTTP(httptest.NewRecorder(), request)
+	}
+	testmesh.WaitUntil(t, time.Minute, "the queue is full", func() bool { return queuedCount.Load() == queueLength })
+	if status, _, err := connectHTTP(t, server)(t.Context(), "/v1/checkpoint"); status != http.StatusTooManyRequests {
+		t.Errorf("got %d, %v, expected 429", status, err)
 	}
 }

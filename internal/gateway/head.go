@@ -10,15 +10,15 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 const (
 	// maxHeadWait exceeds the 15 s at which checkpoints are renewed, and is below the
 	// 30 s after which many proxies give up.
 	maxHeadWait = 25 * time.Second
-	// A checkpoint can precede its last block at the owners by about a second, so the
-	// header is fetched again after a delay that doubles between these bounds.
-	minHeadRetryDelay, maxHeadRetryDelay = 100 * time.Millisecond, 2 * time.Second
+	// A checkpoint can precede its last block at the owners by about a second, so the header is fetched again after headRetryDelay.
+	headRetryDelay = 200 * time.Millisecond
 	// headFetchTimeout keeps one unavailable header from delaying the next block's.
 	headFetchTimeout = 3 * time.Second
 )
@@ -97,17 +97,13 @@ func (f *headFeed) startUpdate() {
 }
 
 func (f *headFeed) runUpdates() {
-	for retryDelay, shouldContinue := minHeadRetryDelay, true; shouldContinue; {
+	for shouldContinue := true; shouldContinue; {
 		state := f.pieces.config.Backend.GetState()
 		reply := f.fetchHead(state)
-		if reply == nil {
-			time.Sleep(retryDelay)
-			retryDelay = min(2*retryDelay, maxHeadRetryDelay)
-		}
 		f.mutex.Lock()
 		if reply != nil {
 			f.checkpoint, f.response = state.Checkpoint(), newResponse(http.StatusOK, replyContentType, cacheBriefly, reply.Encode())
-			f.response.isBroadcast, retryDelay = true, minHeadRetryDelay
+			f.response.isBroadcast = true
 			close(f.updated)
 			f.updated = make(chan struct{})
 		}
@@ -122,13 +118,14 @@ func (f *headFeed) runUpdates() {
 func (f *headFeed) fetchHead(state *commitment.State) *content.Reply {
 	hash, _ := state.GetHash(state.Checkpoint().CommittedCount() - 1)
 	key := content.Key{Kind: content.KindHeader, Reference: content.ByHash(hash)}
-	if reply := f.pieces.findReply(state, key); reply != nil {
-		return reply
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), headFetchTimeout)
 	defer cancel()
-	if reply, err := f.pieces.config.Backend.FetchReply(ctx, key, nil); err == nil {
-		f.pieces.cacheReply(key, reply)
+	head := f.pieces.findReply(state, key)
+	for delay := time.Duration(0); head == nil && timing.Sleep(ctx, delay); delay = headRetryDelay {
+		if reply, err := f.pieces.config.Backend.FetchReply(ctx, key, nil); err == nil {
+			f.pieces.cacheReply(key, reply)
+			head = f.pieces.findReply(state, key)
+		}
 	}
-	return f.pieces.findReply(state, key)
+	return head
 }

@@ -33,11 +33,11 @@ const (
 	// reserves at most maxReservedBytes, so that the largest piece can be served.
 	maxBufferedBytes = 24 << 20
 	maxReservedBytes = 16 << 20
-	// A response of up to maxUnreservedSize is smaller than its connection's own buffers.
-	maxUnreservedSize = 4 << 10
-	// maxQueuedBroadcasts heads are 7 ms of a 100 Mbit/s uplink. The others wait outside
-	// its queue, so that a new block does not delay the pieces behind it.
-	maxQueuedBroadcasts = 64
+	// minReservedBytes bounds the number of waiting responses at 512, a quarter of the uplink's queue.
+	minReservedBytes = maxBufferedBytes / 512
+	// maxQueuedBroadcasts heads are 30 ms of a 5 Mbit/s uplink. The others wait outside
+	// its queue, so that a new block does not delay the node's replies.
+	maxQueuedBroadcasts = 16
 	// A survey of copies sends about 60 datagrams, so it has its own limit.
 	surveysPerSecond = 2
 	// maxConnections leaves half of the node's QUIC connections to other nodes.
@@ -81,14 +81,6 @@ func (l *limits) admitFetch(client netip.Addr, now time.Time) bool {
 		return false
 	}
 	return true
-}
-
-// computeReservation returns the part of limits.bufferedBytes that a response takes.
-func computeReservation(responseSize int) int {
-	if responseSize <= maxUnreservedSize {
-		return 0
-	}
-	return min(responseSize, maxReservedBytes)
 }
 
 // limitBroadcast lets at most maxQueuedBroadcasts callers wait for throttle at once.

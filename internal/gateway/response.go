@@ -49,8 +49,10 @@ func newJSONResponse[T any](values []T) response {
 // writeBody leaves the body shorter than result.size after an error, which the client detects.
 func (g *Gateway) writeBody(ctx context.Context, stream transport.Stream, result response) {
 	throttle := g.config.Throttle
-	if throttle != nil && result.isBroadcast {
-		throttle = g.limits.limitBroadcast(throttle)
+	if result.status == http.StatusTooManyRequests {
+		throttle = nil // A refusal must not join the queue that caused it.
+	} else if result.isBroadcast && g.config.BroadcastThrottle != nil {
+		throttle = g.limits.limitBroadcast(g.config.BroadcastThrottle)
 	}
 	paced := transport.EnforceProgress(ctx, stream, throttle)
 	if _, err := paced.Write(result.prefix); err != nil || result.rest == nil {

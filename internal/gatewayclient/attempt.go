@@ -21,6 +21,7 @@ const (
 	windowTimeoutCount           = 2
 	maxDeferral                  = 1200 * time.Millisecond
 	outrunFactor                 = 1.1
+	maxLookupTime                = 3 * time.Second
 	inFlightSize                 = 16 << 10
 )
 
@@ -104,7 +105,10 @@ func (a *attempt) isBroken(now time.Time) bool {
 	if a.isStreaming() {
 		return now.Sub(a.lastByteAt) >= silenceTimeout
 	}
-	return !a.peer.isLive(a.startedAt) && now.Sub(a.startedAt) >= silenceTimeout
+	if a.peer.isLive(a.startedAt) {
+		return now.Sub(a.startedAt) >= maxLookupTime+silenceTimeout
+	}
+	return now.Sub(a.startedAt) >= silenceTimeout
 }
 
 func (a *attempt) estimateRemainingSeconds() float64 {

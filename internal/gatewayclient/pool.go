@@ -95,7 +95,7 @@ func (p *Pool) rankPeers(now time.Time) []*Peer {
 
 // countDesiredWitnesses requires p.mutex.
 func (p *Pool) countDesiredWitnesses() int {
-	if sessions := slices.DeleteFunc(slices.Clone(p.peers), func(peer *Peer) bool { return !peer.isSession }); len(sessions) < witnessCount {
+	if slices.IndexFunc(p.rankPeers(time.Now()), func(peer *Peer) bool { return !peer.isSession }) < witnessCount {
 		return witnessCount + spareWitnessCount
 	}
 	return witnessCount

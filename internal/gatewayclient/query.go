@@ -14,7 +14,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 )
 
-// These are the constants of sdk/js/src/mesh/operation.ts and query.ts, which give their reasons.
+// These are the constants of sdk/js/src/mesh/operation.ts and pool.ts, which give their reasons.
 const (
 	witnessCount, spareWitnessCount = 3, 3
 	hedgeWidth                      = 2

@@ -29,7 +29,7 @@ const (
 )
 
 // pageLoadPaths are the requests that a new page of the SDK spreads over all entry nodes.
-var pageLoadPaths = slices.Concat(slices.Repeat([]string{"/v1/ping", "/v1/checkpoint"}, 5), slices.Repeat([]string{"/v1/peers"}, 3))
+var pageLoadPaths = slices.Concat(slices.Repeat([]string{"/v1/ping", "/v1/checkpoint"}, 6), slices.Repeat([]string{"/v1/peers"}, 3))
 
 func newTabsScenario() Scenario {
 	var tabCount int

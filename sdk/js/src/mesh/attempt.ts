@@ -18,6 +18,10 @@ const MIN_RATE_FRACTION = 1 / 4;
 const WINDOW_TIMEOUT_COUNT = 2;
 /** Bounds the delay that a peer can cause with bytes that do not verify, or with answers to other requests. */
 const MAX_DEFERRAL_MS = 1200;
+/** A peer that takes at most this many times as long as the fastest is equally near. */
+const OUTRUN_FACTOR = 1.1;
+/** A node searches this long for an unknown hash. */
+const MAX_LOOKUP_MS = 3000;
 /** The rest of a response this short is already in flight, so canceling its duplicates saves nothing. */
 const IN_FLIGHT_SIZE = 16 << 10;
 
@@ -49,7 +53,7 @@ export class Attempt {
   receivedSize = 0;
   firstByteTime: number | undefined;
 
-  readonly #answerDeadline: number;
+  #answerDeadline: number;
   #lastByteTime: number | undefined;
   /** The peer's claim, once its manifest has verified. */
   #size = Infinity;
@@ -85,10 +89,10 @@ export class Attempt {
     return this.#size < Infinity;
   }
 
-  /** Returns undefined while the peer may be fetching, and once all bytes are here. */
-  getSilenceStartTime(): number | undefined {
-    if (this.#lastByteTime === undefined) return this.peer.isLive(this.startTime) ? undefined : this.startTime;
-    return this.receivedSize < this.#size ? this.#lastByteTime : undefined;
+  /** Returns the time without bytes that neither the peer's fetch nor verification explains. */
+  getSilenceMs(now: number): number {
+    if (this.#lastByteTime === undefined) return now - this.startTime - (this.peer.isLive(this.startTime) ? MAX_LOOKUP_MS : 0);
+    return this.receivedSize < this.#size ? now - this.#lastByteTime : 0;
   }
 
   /** Returns when `checkProgress` is due. */
@@ -101,11 +105,12 @@ export class Attempt {
     return Math.min(Math.max(startTime + (peer.roundTripMs ?? 0), peer.lastReceiveTime), startTime + MAX_DEFERRAL_MS) + hedgeDelayMs;
   }
 
-  /** Updates `isOverdue`. A peer of unknown distance is late as soon as an alternative has answered. */
-  checkProgress(now: number, hasLiveAlternative: boolean): void {
-    const { peer, downlink } = this;
+  /** Updates `isOverdue`. `isOutrun` means that another peer has answered before this one of unknown distance. */
+  checkProgress(now: number, isOutrun: boolean): void {
+    const { downlink } = this;
+    if (isOutrun) this.#answerDeadline = Math.min(this.#answerDeadline, this.startTime + OUTRUN_FACTOR * (now - this.startTime));
     if (this.firstByteTime === undefined) {
-      this.isOverdue = now >= this.getCheckTime() || (hasLiveAlternative && now >= this.startTime && peer.roundTripMs === undefined && !peer.isLive(this.startTime));
+      this.isOverdue = now >= this.getCheckTime();
     } else if (now >= this.getCheckTime()) {
       const windowSize = this.receivedSize - this.#window.startSize;
       this.#rate = windowSize / (now - this.#window.startTime);

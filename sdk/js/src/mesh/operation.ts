@@ -10,7 +10,7 @@ import type { Progress } from './verdict.js';
 const HEDGE_WIDTH = 2;
 /** The spare peers that are probed beside a request, and their number if none is known to be near or live. */
 const PROBE_WIDTH = 2;
-const WIDE_PROBE_WIDTH = 4;
+const WIDE_PROBE_WIDTH = 3;
 /** Each hedge waits longer than the last, so that a slow mesh is not asked ever more. */
 const HEDGE_BACKOFF = 1.25;
 const MAX_HEDGE_DELAY_MS = 2000;
@@ -147,6 +147,7 @@ export class Operation<T> {
     this.#deadline += Math.max(latenessMs, 0);
     this.#suspendedMs += Math.max(latenessMs, 0);
     for (const attempt of this.#attempts.values()) {
+      if (attempt.peer.isLive(performance.now())) continue; // A hidden tab has late timers, but receives data.
       attempt.isOverdue = false;
       attempt.peer.lastReceiveTime = -Infinity;
       this.#cancelAttempt(attempt);
@@ -166,7 +167,7 @@ export class Operation<T> {
     const { initialWidth, witnessCount, holdMs } = this.query;
     const attempts = [...this.#attempts.values()];
     const overdueCount = attempts.filter(({ isOverdue }) => isOverdue).length;
-    const width = this.#answerCount === 0 ? Math.max(initialWidth, Math.min(overdueCount, HEDGE_WIDTH)) : Math.max(witnessCount - this.#answerCount, HEDGE_WIDTH);
+    const width = this.#answerCount === 0 ? Math.max(initialWidth, Math.min(overdueCount, HEDGE_WIDTH)) : Math.max(this.pool.countDesiredWitnesses(witnessCount) - this.#answerCount, HEDGE_WIDTH);
     // A late checkpoint must not send every tab to the entry nodes.
     const freeCount = holdMs === undefined ? Infinity : witnessCount - attempts.filter(({ isOverdue, peer }) => !isOverdue || peer.isLive(this.#dueTime)).length;
     const missingCount = Math.min(width + overdueCount - attempts.length, freeCount);
@@ -186,21 +187,23 @@ export class Operation<T> {
     else if (width === 1 && dueTime === now) this.#probeSpares(spares, spares[0]?.roundTripMs === undefined ? WIDE_PROBE_WIDTH : PROBE_WIDTH, now);
   }
 
-  /** Returns the candidates that may be asked now. A hedge prefers live ones, and a payload waits for the probe of a peer that may be dead or far. */
+  /** Returns the candidates that may be asked now. A hedge prefers live ones, and for a payload it waits for the probe of a peer that may be dead or far. */
   #selectPeers(isHedge: boolean, now: number): Peer[] {
     const candidates = this.#listCandidates();
-    const confirmed = candidates.filter((peer) => !peer.isSilent(now) && (peer.isLive(this.#dueTime) || (!isHedge && peer.roundTripMs !== undefined)));
-    const expectsPayload = this.query.findFirstMissing !== undefined && this.#answerCount === 0;
-    return [...new Set([...confirmed, ...candidates.filter((peer) => !expectsPayload || (this.#probed.has(peer) && peer.probeDeadline === undefined))])];
+    const confirmed = candidates.filter((peer) => !peer.isSilent(now) && (peer.isLive(this.#dueTime) || !isHedge));
+    return [...new Set([...confirmed, ...candidates.filter((peer) => !this.#expectsPayload() || (this.#probed.has(peer) && peer.probeDeadline === undefined))])];
   }
 
   #reviewAttempts(now: number): void {
     const hasLiveAlternative = this.#listCandidates().some((peer) => peer.lastReceiveTime > this.#startTime);
     for (const attempt of this.#attempts.values()) {
-      if (now >= attempt.startTime) this.#probePeer(attempt.peer, attempt.startTime);
-      attempt.checkProgress(now, hasLiveAlternative);
+      const { peer, startTime } = attempt;
+      if (now >= startTime) this.#probePeer(peer, startTime);
+      const isOutrun = hasLiveAlternative && now >= startTime && peer.roundTripMs === undefined && !peer.isLive(startTime);
+      attempt.checkProgress(now, isOutrun);
       // The connection may have broken, for example with a change of address. The next round makes a new one.
-      if (attempt.isOverdue && now - (attempt.getSilenceStartTime() ?? now) >= SILENCE_TIMEOUT_MS) this.#cancelAttempt(attempt);
+      const isBroken = attempt.getSilenceMs(now) >= SILENCE_TIMEOUT_MS && (this.query.holdMs === undefined || !peer.isLive(startTime));
+      if (attempt.isOverdue && (isBroken || (isOutrun && this.#expectsPayload()))) this.#cancelAttempt(attempt);
     }
     for (const attempt of Attempt.selectDuplicates([...this.#attempts.values()])) this.#cancelAttempt(attempt);
   }
@@ -215,6 +218,10 @@ export class Operation<T> {
   #probePeer(peer: Peer, startTime: number): void {
     if (!this.#probed.has(peer)) this.pool.probePeer(peer, startTime);
     this.#probed.add(peer);
+  }
+
+  #expectsPayload(): boolean {
+    return this.query.findFirstMissing !== undefined && this.#answerCount === 0;
   }
 
   #getHedgeDelayMs(): number {

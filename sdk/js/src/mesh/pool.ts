@@ -9,6 +9,8 @@ import { runWithTimeout } from './timeout.js';
 const BAN_MS = 60 * 60_000;
 /** A connection that delivers nothing for this long is broken. It covers a full queue of 1 s and two retransmissions. */
 export const SILENCE_TIMEOUT_MS = 4000;
+/** With 30% of the entry nodes down, 3 of 6 are up in 93% of cases. */
+const SPARE_WITNESS_COUNT = 3;
 const ROUND_TRIP_SLOT = 'round-trips';
 /** Round-trip times change with the device's network, and not with each fetch. */
 const SAVE_INTERVAL_MS = 60_000;
@@ -75,6 +77,11 @@ export class Pool {
     const peers = this.rankPeers();
     const entryIndex = peers.findIndex(({ connection }) => connection.transport === 'http');
     return entryIndex < 0 ? peers.length : entryIndex;
+  }
+
+  /** Returns the number of peers to ask for `witnessCount` answers. Enough healthy sessions need no spare entry nodes. */
+  countDesiredWitnesses(witnessCount: number): number {
+    return witnessCount + (this.countLeadingSessions() < witnessCount ? SPARE_WITNESS_COUNT : 0);
   }
 
   /** Reports whether every known peer is banned or in `rejected`, so that waiting cannot help. */

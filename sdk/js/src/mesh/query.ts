@@ -13,8 +13,6 @@ import type { CheckpointTracker } from './view.js';
 const CHECKPOINT_INTERVAL_MS = 16_000;
 /** Ends a long poll before the node does, after 25 s, so that it stays with the first few peers. */
 const HEAD_TIMEOUT_MS = 24_000;
-/** A checkpoint is small, so this many spare entry nodes are asked at once. */
-const SPARE_WITNESS_COUNT = 2;
 
 type Observer = Query<unknown>['onTrace'];
 
@@ -33,8 +31,8 @@ export class QueryBuilder {
   }
 
   buildCheckpointQuery<T>(anchor: Anchor, decide: (observations: Observations) => T | undefined, onTrace: Observer): Query<T> {
-    const spareCount = this.pool.sessions.peers.size < this.minWitnessCount ? SPARE_WITNESS_COUNT : 0;
-    return { ...this.#buildQuery(anchor, undefined, decide, onTrace), description: 'checkpoint', path: '/v1/checkpoint', initialWidth: this.minWitnessCount + spareCount };
+    const initialWidth = this.pool.countDesiredWitnesses(this.minWitnessCount);
+    return { ...this.#buildQuery(anchor, undefined, decide, onTrace), description: 'checkpoint', path: '/v1/checkpoint', initialWidth };
   }
 
   /** Waits for the last header of a checkpoint that is dated after `knownTime`. It asks every session, or else one entry node. */
