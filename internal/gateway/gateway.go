@@ -87,6 +87,8 @@ type Config struct {
 	Meter *uplink.Meter
 	// IsEntry selects the larger cache of a node that serves HTTP.
 	IsEntry bool
+	// IsHTTPUnpaced leaves HTTP responses to TCP's congestion control, without the throttles.
+	IsHTTPUnpaced bool
 }
 
 // Gateway implements http.Handler and quicstream.SecondaryProtocol.

@@ -49,8 +49,9 @@ func newJSONResponse[T any](values []T) response {
 // writeBody leaves the body shorter than result.size after an error, which the client detects.
 func (g *Gateway) writeBody(ctx context.Context, stream transport.Stream, result response) {
 	throttle := g.config.Throttle
-	if result.status == http.StatusTooManyRequests {
-		throttle = nil // A refusal must not join the queue that caused it.
+	// A refusal must not join the queue that caused it.
+	if _, isHTTP := stream.(httpStream); isHTTP && g.config.IsHTTPUnpaced || result.status == http.StatusTooManyRequests {
+		throttle = nil
 	} else if result.isBroadcast && g.config.BroadcastThrottle != nil {
 		throttle = g.limits.limitBroadcast(g.config.BroadcastThrottle)
 	}

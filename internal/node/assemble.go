@@ -67,7 +67,7 @@ func (n *node) openResources() error {
 func (n *node) buildParts() {
 	config := &n.config
 	n.announcer = newAnnouncer()
-	n.uplink = uplink.New(config.UploadLimit, n.endpoint, func() []wire.Contact { return n.table.SamplePeers(0, 0, reflectorCandidateCount, time.Now()) })
+	n.uplink = uplink.New(config.UploadLimit, n.endpoint, n.listReflectors)
 	n.table = routing.NewTable(n.self.Position, config.Network.SubnetLimits)
 	n.penalties = newPenalties(n.table, n.logger)
 	n.prober = routing.NewProber(n.ctx, n.endpoint, n.table, n)
@@ -88,7 +88,7 @@ func (n *node) buildParts() {
 		Signers:    n.archive.Keeper.Signers,
 		PrivateKey: n.archive.PrivateKey(),
 		Meter:      n.meter,
-		IsEntry:    config.HTTPListen != "",
+		IsEntry:    config.HTTPListen != "", IsHTTPUnpaced: config.UploadLimit == 0,
 		Throttle:   n.uplink.NewThrottle(uplink.PriorityInteractive), BroadcastThrottle: n.uplink.NewThrottle(uplink.PriorityReply),
 	})
 	n.reachability = &reachability.Monitor{

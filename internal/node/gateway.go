@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -66,4 +67,13 @@ func (b gatewayBackend) GetState() *commitment.State { return b.node.archive.Get
 func (n *node) handleStateChange(state *commitment.State) {
 	n.announceState(state)
 	n.gateway.AnnounceState()
+}
+
+// listReflectors returns the peers with which the uplink learns its rate. An entry node with an upload
+// limit keeps that rate, because the CPU load of thousands of connections delays probes as a queue would.
+func (n *node) listReflectors() []wire.Contact {
+	if n.config.HTTPListen != "" && n.config.UploadLimit > 0 {
+		return nil
+	}
+	return n.table.SamplePeers(0, 0, reflectorCandidateCount, time.Now())
 }
