@@ -66,7 +66,8 @@ type Entry struct {
 }
 
 // GetPieceBytes returns the size of the piece that the client got or failed to get.
-func (e Entry) GetPieceBytes() uint64 { return e.VerifiedBytes + e.MissedBytes }
+// It reads no other field, so a replay can update the counters of e meanwhile.
+func (e *Entry) GetPieceBytes() uint64 { return e.VerifiedBytes + e.MissedBytes }
 
 // Validate reports the first invalid field.
 func (e Entry) Validate() error {

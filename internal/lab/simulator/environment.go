@@ -6,7 +6,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
 )
 
-// Every node and client is behind link.Reference. These constants describe the rest of the environment.
+// Every node and client is behind netsim.Reference. These constants describe the rest of the environment.
 const (
 	// stepInterval is the resolution of simulated time. Each step has one new block.
 	stepInterval = workload.DefaultBlockInterval

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
-	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -130,7 +130,7 @@ func (s *snapshot) runLookups(ctx context.Context, class, client string, answerT
 
 // countRoundTrips converts a latency in milliseconds to the nearest number of mean round trips.
 func countRoundTrips(latency float64) float64 {
-	return math.Round(latency / workload.ToMilliseconds(link.Reference.RTT+link.Reference.Jitter/2))
+	return math.Round(latency / workload.ToMilliseconds(netsim.Reference.RTT+netsim.Reference.Jitter/2))
 }
 
 func summarizeLookups(class, client string, latencies []float64) Lookups {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/lab/link"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 )
@@ -91,7 +91,7 @@ func (m *mesh) transferRecord(sent *offer, index int, deadline time.Duration) (h
 	chargeRecord := func(idleTime *time.Duration, bytesPerSecond float64) {
 		*idleTime = max(*idleTime, m.now) + time.Duration(float64(m.recordSize)/bytesPerSecond*float64(time.Second))
 	}
-	chargeRecord(&sender.uplinkIdleTime, float64(link.Reference.Uplink)*uplink.BackgroundPercent/100)
+	chargeRecord(&sender.uplinkIdleTime, float64(netsim.Reference.Uplink)*uplink.BackgroundPercent/100)
 	chargeRecord(&owner.store.downlinkIdleTime, downlinkRate)
 	if sent.isPaced {
 		chargeRecord(&sender.nextBatchTime, max(sender.repairRate, placement.MinRepairRate))

@@ -1,6 +1,0 @@
-package link
-
-import "github.com/nuvola-mesh/nuvola/internal/netsim"
-
-// Reference is the link of the simulator.
-var Reference = netsim.Reference

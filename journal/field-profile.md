@@ -1,0 +1,65 @@
+# Measuring the field profile
+
+## Problem
+
+The lab delayed only what a process sent. It had no downlink, queue size, MTU, region, TCP or browser, so it could not show why
+a phone's fetch was slower than a plain download. The in-memory test mesh had a second, simpler model.
+
+## Options
+
+| Question | Rejected, without being built | Chosen |
+| --- | --- | --- |
+| TCP | A fluid model needs its own validation; a user-space stack is not what servers run | The kernel's TCP between network namespaces, each packet through the link model |
+| Regions | A registry that every process reads | A function of the IP address |
+| Thousands of pages | The SDK in Node.js: one verification blocks all pages of a process for about 100 ms | A Go copy of its decisions, checked against real browsers in each run |
+
+Scheduling a batch of 16 datagrams takes 1.3 µs with the shared model, and took 0.7 µs before.
+
+## Figures
+
+"Protocol 1" is eacb1f9 with the lab changes of df9cf01, f3992e6, 535918c, 9a37f3b, fda45f9 and 985e9ed. Its datagrams exceed an MTU of 1,280,
+so it ran with `--link field,mtu=1500`. 985e9ed has the first, untuned protocol 2, with no seeds by name and no HTTPS fallback.
+
+`scenario field --nodes 800 --blocks 3000 --sdk-bundle FILE`, alternately on an otherwise idle 32-core AMD EPYC virtual machine. That ledger has no old blocks.
+The ranges cover 3 runs of protocol 1 and 2 of 985e9ed, whose other run was stopped at a limit of 190 s. Times are in ms.
+
+| Class | Floor p50 / p99 | Protocol 1: p50 | p99 | Failed | 985e9ed: p50 | Failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| All | 147 / 985 | 859-938 | infinite | 7-8% | 1,110-1,167 | 22-26% |
+| Native with UDP, `wifi` | 120 / 160 | 967-1,149 | infinite | 4-5% | 440-465 | 3% |
+| `cellular` | 241 / 485 | 1,425-1,655 | infinite | 5-6% | 619-635 | 3-4% |
+| `weak` | 363 / 1,730 | 3,027-3,437 | infinite | 12-16% | 1,257-1,315 | 7% |
+| UDP blocked | 152 / 1,090 | infinite | infinite | 100% | infinite | 100% |
+| Open page, `wifi` | 130 / 170 | 264-276 | 1,462-1,544 | 0 | 9,376 or more | 48-64% |
+| `cellular` | 171 / 420 | 326-330 | 1,619-1,847 | 0 | infinite | 51-66% |
+| New page, `wifi` | 180 / 250 | 644-664 | 1,680-3,333 | 0 | infinite | 69-79% |
+| `cellular` | 331 / 565 | 740-763 | 1,949-3,935 | 0 | infinite | 69-80% |
+
+| | Protocol 1 | 985e9ed |
+| --- | --- | --- |
+| Inbound bytes per verified byte, native `wifi` / `cellular` / `weak` | 1.15 / 1.30 / 2.6-2.7 | 1.30 / 1.40 / 1.9-2.1 |
+| CPU per fetch, with TLS, QUIC and emulation | 20 ms | 26-28 ms |
+| Scheduling lag, p99 | 34-175 ms | 1,041-1,180 ms |
+| Median excess of Chromium or Firefox over the emulated page: new; open | 67-165 ms; 25-81 ms | Most requests failed in all three |
+
+Every run missed the 30 ms limit of the lag, and 985e9ed saturated the host, so its figures mix its own faults with a lack of CPU. Its pages
+opened almost no sessions, in real browsers too; the cause was not found in these runs. Its emulated pages still made the decisions of the earlier SDK.
+
+One run each of `scenario download` and `scenario sharing`, on a busy host:
+
+| | Protocol 1 | 985e9ed |
+| --- | --- | --- |
+| Of 72 cells from 200 kB, slower than TCP | 47 | 32 |
+| Failed of 960 fetches | 103 | 0 |
+| 963 kB, 5 Mbit/s, 50 ms queue: mesh / TCP, ms | 9,742 / 1,912 | 2,157 / 2,060 |
+| 197 kB, 1 Mbit/s, 1 s queue | 2,497 / 1,827 | 5,298 / 1,852 |
+| Worst inbound bytes per verified byte | 6.5 | 4.5 |
+| TCP's smallest share beside a range download; beside a node | 13%; 9% | 46%; 70% |
+| Median queueing that a node adds, worst link | 638 ms | 2 ms |
+
+## What failed
+
+- The first emulated pages could not parse referrals, and used HTTPS alone. Their latencies still resembled those of real browsers. Only a count of sessions showed it, so the sample reports one.
+- A thread for each TCP handshake was replaced by one for each namespace, after a busy host ran out of threads.
+- One replay process with 150 fetches/s exceeded 20,000 descriptors on an overloaded host. The load is now sharded at 75, with 6 connections per entry node and page.
+- With one TCP network for all download cells, a busy host took 7.1 s for a TCP download of 0.55 s, which flattered the mesh. Each cell now has its own.
