@@ -166,3 +166,22 @@ func TestEntryURLsWorkAsSeeds(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowUDPDoesNotReachEntryNodes(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		entries := startEntryNodes(t, mesh)
+		reader := entries.newClient(t, mesh)
+		time.AfterFunc(testmesh.RoundTrip/2, func() { entries.isUDPBlocked.Store(true) })
+		time.AfterFunc(5*time.Second, func() { entries.isUDPBlocked.Store(false) })
+		measureFetch(t, reader, content.KindBlock, content.ByNumber(1))
+		time.Sleep(time.Second)
+		entries.isUDPBlocked.Store(true)
+		time.AfterFunc(time.Second, func() { entries.isUDPBlocked.Store(false) })
+		measureFetch(t, reader, content.KindBlock, content.ByNumber(2))
+		testmesh.RequireEqual(t, "HTTP request count", entries.requestCount.Load(), 0)
+
+		time.Sleep(time.Second)
+		entries.isUDPBlocked.Store(true)
+		measureFetch(t, reader, content.KindBlock, content.ByNumber(3))
+	})
+}

@@ -63,6 +63,7 @@ type outcome struct {
 type race struct {
 	client     *Client
 	request    fetch.Request
+	startTime  time.Time
 	udp, https route
 	outcomes   chan outcome
 	tasks      sync.WaitGroup
@@ -79,7 +80,7 @@ type race struct {
 func (c *Client) fetchOnAnyRoute(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
 	for {
 		// The channel holds both addresses of each seed, and an entry node's list.
-		r := &race{client: c, request: request, outcomes: make(chan outcome, maxOutcomeCount), foundSeeds: make(chan []wire.Contact, 2*len(c.finder.Seeds)+1)}
+		r := &race{client: c, request: request, startTime: time.Now(), outcomes: make(chan outcome, maxOutcomeCount), foundSeeds: make(chan []wire.Contact, 2*len(c.finder.Seeds)+1)}
 		r.request.LateSeeds = r.foundSeeds
 		r.udp = route{fetchPiece: c.fetchOverUDP, countReceived: c.socket.counters.ReceivedBytes.Load}
 		r.https = route{countReceived: c.fallback.countReceivedBytes}
@@ -100,6 +101,7 @@ func isRouteFailure(err error) bool {
 
 func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
+	defer r.closeUnusedConnections()
 	defer r.tasks.Wait() // No trace event may follow the fetch.
 	defer cancel()
 	if r.request.PayloadBytes == nil {
@@ -125,6 +127,7 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 		if ended.route != nil && !isRouteFailure(ended.err) {
 			if ended.route == &r.https && !r.udp.isLive(now) {
 				r.client.markUDPBlocked()
+				r.askEntryNodes() // The silence may also mean that every known node has left.
 			}
 			return ended.result, ended.err
 		} else if ended.route != nil {
@@ -176,16 +179,30 @@ func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
 		if r.startRoute(ctx, &r.udp); r.https.cancel != nil && !r.https.isLive(now) {
 			r.https.cancel()
 			r.https.cancel = nil
+			r.closeUnusedConnections()
 		}
 		// Contacts that answer may all be colluding, so a lack of payload also needs the seeds.
 		if r.client.contacts.NeedsSeeds() || !now.Before(r.seedTime) && r.request.PayloadBytes.Load() == r.initialPayloadBytes {
 			r.resolveSeeds(ctx)
 		}
 	case r.https.cancel == nil || !r.https.isLive(now):
-		r.startRoute(ctx, &r.https)
 		r.startRoute(ctx, &r.udp)
-		r.resolveSeeds(ctx)
-		r.askEntryNodes()
+		if r.resolveSeeds(ctx); r.isFallbackDue(now) {
+			if r.startRoute(ctx, &r.https); r.https.fetchPiece == nil {
+				r.askEntryNodes()
+			}
+		}
+	}
+}
+
+// isFallbackDue tells blocked UDP from slow UDP. In an overload, the few entry nodes would only repeat each fetch.
+func (r *race) isFallbackDue(now time.Time) bool {
+	return r.udp.err != nil || r.udp.lastReceipt.IsZero() && (r.udp.receivedCount == 0 || now.Sub(r.startTime) >= stallDelay)
+}
+
+func (r *race) closeUnusedConnections() {
+	if !r.client.isUDPBlocked() {
+		r.client.fallback.closeConnections()
 	}
 }
 
@@ -216,7 +233,7 @@ func (r *race) resolveSeeds(ctx context.Context) {
 	}
 }
 
-// askEntryNodes outlives the fetch, so that the next one can use UDP even if HTTPS wins this one.
+// askEntryNodes outlives the fetch, so that the next one can use UDP.
 func (r *race) askEntryNodes() {
 	c := r.client
 	if r.hasAskedEntries || c.finder.Entries == nil || !c.fallback.peerQuery.claimTurn() {

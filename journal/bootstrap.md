@@ -38,3 +38,5 @@ left p99 at 288 to 290 ms (286 to 291 without seeds), and raised the bytes per v
   synthesized addresses, saw them in one /64, and counted 6 copies of 10. They are now dropped.
 - "UDP works if it answers during the fetch" left a client on HTTPS while a cached reply kept arriving before the first datagram.
   Any later datagram now counts.
+- Racing HTTPS after any 300 ms of silence looked cheap. On an overloaded host, clients whose UDP was only slow opened so many
+  connections that the load generator ran out of file descriptors. One datagram now rules the fallback out for that fetch.
