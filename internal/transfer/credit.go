@@ -105,7 +105,8 @@ func (e *Engine) receiveChunk(now time.Time, chunk ChunkReceived) bool {
 
 func (e *Engine) measureChunk(now time.Time, credit *Credit, index, size int) {
 	holder, elapsed := credit.Holder, now.Sub(credit.sendTime)
-	if !credit.hasArrival {
+	// A short chunk crosses a slow link sooner, which would make all others look queued.
+	if !credit.hasArrival && size == e.chunkSize {
 		credit.hasArrival = true
 		holder.roundTrip.addSample(elapsed)
 	}

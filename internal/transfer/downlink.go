@@ -26,6 +26,8 @@ const (
 	minReorderWindow = time.Millisecond
 	// maxTrackedPeers covers a client's contacts.
 	maxTrackedPeers = 2048
+	// After baseLifetime, round trips are measured anew between two transfers, because routes change.
+	baseLifetime = 10 * time.Second
 )
 
 // downlink is the state of the receiver's own link, which all holders share.
@@ -49,6 +51,7 @@ type downlink struct {
 	// baseRoundTrips has the round trip of recent peers without the link's queue, by position.
 	baseRoundTrips           map[uint64]time.Duration
 	minRoundTrip, queueDelay time.Duration
+	baseExpiry               time.Time
 }
 
 func newDownlink(chunkSize int) downlink {
@@ -79,7 +82,7 @@ func (d *downlink) observeReply(now time.Time, timing Timing) {
 		}
 	}
 	d.markArrival(now, time.Time{})
-	d.observeRoundTrip(timing)
+	d.observeRoundTrip(now, timing)
 	if !d.isMeasured && d.interval.start.IsZero() {
 		d.rate = d.getMaxStartRate()
 	}
@@ -112,8 +115,9 @@ func (d *downlink) getMaxStartRate() float64 {
 // observeRoundTrip measures the link's queue with the peers that have answered
 // before, and subtracts it for new ones. Otherwise each generation of holders of
 // a long download would add its queueTarget to the queue of the previous one.
-func (d *downlink) observeRoundTrip(timing Timing) {
-	if d.baseRoundTrips == nil {
+func (d *downlink) observeRoundTrip(now time.Time, timing Timing) {
+	if d.baseRoundTrips == nil || d.inFlight == 0 && now.After(d.baseExpiry) {
+		d.baseExpiry = now.Add(baseLifetime)
 		d.baseRoundTrips, d.minRoundTrip, d.queueDelay = make(map[uint64]time.Duration), timing.RoundTrip, 0
 	}
 	d.minRoundTrip = min(d.minRoundTrip, timing.RoundTrip)

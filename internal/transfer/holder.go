@@ -183,6 +183,11 @@ func (e *Engine) failHolder(h *Holder) {
 	h.failureCount++
 	h.lostCreditCount, h.isStalled = 0, true
 	h.countIfFalse()
+	for _, other := range h.layout.holders {
+		if !other.isStalled {
+			other.rate = max(other.rate, other.pairRate) // Its rate may have been its share beside h.
+		}
+	}
 	e.downlink.isStarting = e.downlink.isStarting || !h.isProven // Its delays and losses may have lowered the estimate.
 }
 

@@ -17,6 +17,8 @@ const (
 	MaxReferralCount = 128
 	// MaxCreditSize bounds the payload bytes, and so the burst, that one request causes.
 	MaxCreditSize = 256 << 10
+	// minParitySize bounds the blocks, and so the work, of one parity.
+	minParitySize = 512
 	// BusyBacklog is the uplink backlog above which a node redirects new
 	// clients, because another node answers sooner than it could.
 	BusyBacklog = 150 * time.Millisecond
@@ -185,6 +187,9 @@ func (m *GetRange) JoinSpans(readRange func(start, end int) []byte) []byte {
 }
 
 func (m *GetRange) checkLimits() error {
+	if m.ParitySize != 0 && m.ParitySize < minParitySize {
+		return fmt.Errorf("parity size is %d, expected 0 or at least %d", m.ParitySize, minParitySize)
+	}
 	size := uint64(m.ParitySize)
 	for _, span := range m.Spans {
 		size += uint64(span.Size)

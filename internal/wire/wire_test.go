@@ -26,6 +26,7 @@ func listLimitedMessages(excess int) []any {
 		&Get{Kind: content.KindBlock + content.Kind(excess), Hash: &ledger.Hash{1}},
 		&GetRange{Spans: []Span{{Size: MaxCreditSize}, {Size: uint32(excess)}}},
 		&GetRange{Spans: make([]Span, MaxSpanCount+excess)},
+		&GetRange{ParitySize: uint16(minParitySize - excess)},
 		&Get{Credit: uint32(MaxCreditSize + excess)},
 		&GetRange{Kind: content.KindTile + content.Kind(excess)},
 		&Inventory{Positions: make([]uint64, MaxInventoryCount+excess)},
