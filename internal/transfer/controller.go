@@ -59,6 +59,7 @@ type controller struct {
 	// pacedUntil is when the granted bytes are paid for at the pacing rate.
 	pacedUntil time.Time
 
+	arrivalTime        time.Time
 	train              trainMeter
 	interval, previous interval
 }
@@ -70,7 +71,9 @@ type interval struct {
 	minDelay              time.Duration
 	// wasLimiting is true if the controller has held a credit back.
 	wasLimiting, hasOverflow bool
-	peakRate                 float64
+	// wasIdle is true if a datagram was not yet waiting when the previous one arrived.
+	wasIdle  bool
+	peakRate float64
 }
 
 func newController(chunkSize int, rate float64) controller {
@@ -121,6 +124,7 @@ func (c *controller) observeArrival(now time.Time, size int, delay time.Duration
 		c.renoWindow += float64(size*c.chunkSize) / float64(c.getWindow())
 	}
 	current := &c.interval
+	current.wasIdle, c.arrivalTime = current.wasIdle || now.Sub(c.arrivalTime) > delay+c.computeDuration(size), now
 	current.peakRate = max(current.peakRate, c.train.addArrival(now, size))
 	if c.isStarting && current.peakRate > c.rate*rateTolerance {
 		c.rate = current.peakRate
@@ -143,7 +147,7 @@ func (c *controller) updateRate(arrivalRate float64) {
 		c.renoWindow = max(c.renoWindow, arrivalRate*c.roundTrip.Seconds()/2)
 	}
 	switch excessDelay := c.interval.minDelay - (queueTarget - creditDuration); {
-	case excessDelay > 0:
+	case excessDelay > 0 && !c.interval.wasIdle:
 		c.rate, c.isStarting, c.clearCount = arrivalRate, false, 0
 		c.headroom = max(c.headroom*7/8-excessDelay, queueTarget)
 	case !c.interval.wasLimiting || c.interval.hasOverflow || c.interval.minDelay > emptyQueueDelay:

@@ -52,8 +52,11 @@ func (c *Credit) appendChunkSpans(result spanSet, index int) spanSet {
 // openCredit accounts for spans as granted to holder at grantTime.
 func (e *Engine) openCredit(credit *Credit, holder *Holder, spans spanSet, grantTime time.Time) {
 	size, delay, yield := spans.getSize(), time.Duration(0), time.Duration(0)
+	holderRoundTrip := holder.roundTrip.base
 	if holder.Download.Priority == PriorityBulk {
 		delay, yield = e.bulk.addCredit(grantTime, size, holder.roundTrip.base, &e.downlink), bulkYield
+		// A holder serves other reads first, which adds a delay that no lower rate would remove.
+		holderRoundTrip = min(holder.roundTrip.smoothed, holderRoundTrip+2*queueTarget)
 	}
 	if len(holder.credits) > 0 {
 		delay = max(delay, holder.credits[len(holder.credits)-1].sendTime.Sub(grantTime))
@@ -64,7 +67,7 @@ func (e *Engine) openCredit(credit *Credit, holder *Holder, spans spanSet, grant
 		holder.unrequested.removeSpan(requested)
 	}
 	holder.credits, holder.openSize = append(holder.credits, credit), holder.openSize+size
-	holder.addCredit(grantTime, size, holder.roundTrip.base+delay)
+	holder.addCredit(grantTime, size, holderRoundTrip+delay)
 	delay += holder.backlog + max(0, holder.computeDuration(size)-e.downlink.computeDuration(size))/2
 	e.downlink.addCredit(grantTime, size, max(0, holder.roundTrip.base+delay-yield))
 	if holder.layout.grantedSize == 0 {

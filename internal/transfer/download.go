@@ -147,13 +147,16 @@ func (l *layout) computeDemand(downlinkRate float64, isProven bool) Demand {
 	var latencySum time.Duration
 	for _, holder := range l.holders {
 		if holder.isReliable() {
-			rate, latencySum = rate+holder.rate/float64(holder.holderCount), latencySum+holder.roundTrip.base+maxReplyDelay
+			rate, latencySum = rate+holder.rate, latencySum+holder.roundTrip.base+maxReplyDelay
 		}
 	}
 	count, minDuration := l.countReliableHolders(), recruitRoundTrips*latencySum.Seconds()
 	if rate*rateTolerance >= downlinkRate && downlinkRate < maxPairRate {
 		// The downlink is the more certainly the limit, the more holders share it. Replies would only add to its load.
 		minDuration *= float64(count * count)
+	}
+	if len(l.holders) == 1 {
+		rate /= float64(l.holders[0].holderCount) // Other downloads queue at the same peer.
 	}
 	switch {
 	case count == 0:

@@ -88,7 +88,10 @@ func (e *Engine) detectLosses(h *Holder, now time.Time) {
 			e.scheduleAdvance(h.Download, deadline)
 			break
 		}
-		e.reportLoss(now, h, e.abandonChunks(oldest.credit, oldest.first, oldest.end))
+		size := e.abandonChunks(oldest.credit, oldest.first, oldest.end)
+		if e.reportLoss(now, h, size); size > 0 && h.Download.Priority == PriorityBulk {
+			e.bulk.observeLoss(now, &e.downlink)
+		}
 	}
 	for len(h.credits) > 0 {
 		if deadline := e.computeTimeout(h); now.Before(deadline) {
@@ -157,7 +160,4 @@ func (e *Engine) reportLoss(now time.Time, h *Holder, size int) {
 		return
 	}
 	e.downlink.observeLostChunk(now, size)
-	if h.Download.Priority == PriorityBulk {
-		e.bulk.observeLoss(now, &e.downlink)
-	}
 }
