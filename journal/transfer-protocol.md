@@ -33,4 +33,4 @@ TCP's CPU is understated: the kernel's receive path runs in the link emulator's 
 ## Choice
 
 Datagram ranges halve a body's latency. TCP costs much less CPU than QUIC, but is the slowest. The price is our own
-congestion control, and the reference link does not test it against a narrow client downlink. QUIC remains for offers.
+congestion control, which [the transfer engine](transfer-engine.md) later rebuilt for narrow downlinks. QUIC remains for offers.
