@@ -16,6 +16,8 @@ An idle gateway is 1 kB of heap plus 11 kB of package initialization, with no go
 
 ## Latency
 
+These figures and commands are those of commit 6ec52d7. [Browsers at scale](browser-scale.md) replaced the hedging and the benchmark.
+
 ```sh
 nuvola-lab devnet up --dir /tmp/mesh --nodes 100 --blocks 600 --block-size 200kB --link reference --upload-limit 20Mbit --detach
 cd sdk/js && export NUVOLA_DEVNET=/tmp/mesh

@@ -15,8 +15,9 @@ const MIN_POLL_INTERVAL_MS = 100;
 const MISSED_POLL_COUNT = 3;
 /** The most blocks that are delivered before one head. It covers a reorganization of two epochs. */
 const MAX_BACKFILL_COUNT = 64;
-/** After a failure the next attempt waits between one and two times this long, so that tabs do not retry together. */
-const RETRY_DELAY_MS = 1000;
+/** Failing attempts start at an interval that doubles between these bounds. A random addition keeps tabs from retrying together. */
+const MIN_RETRY_INTERVAL_MS = 1000;
+const MAX_RETRY_INTERVAL_MS = 12_000;
 
 /** Configures a head subscription. */
 export interface SubscriptionOptions {
@@ -117,14 +118,16 @@ export class HeadFollower {
     const reportError = (error: unknown): void => {
       if (!signal.aborted) this.#notifySubscribers(this.#subscribers, ({ onError }) => onError?.(error));
     };
-    while (!signal.aborted) {
+    for (let intervalMs = MIN_RETRY_INTERVAL_MS; !signal.aborted; intervalMs = Math.min(2 * intervalMs, MAX_RETRY_INTERVAL_MS)) {
+      const retryTime = performance.now() + intervalMs * (1 + Math.random());
       await this.source.fetchHeader('latest', signal).then((head) => this.#adoptHead(head, signal)).catch(reportError);
       for (;;) {
         const head = await this.source.waitForHead(this.#getKnownTime(), signal).catch(() => undefined);
         if (!head) break;
+        intervalMs = MIN_RETRY_INTERVAL_MS;
         await this.#adoptHead(head, signal).catch(reportError);
       }
-      await waitForDelay(RETRY_DELAY_MS * (1 + Math.random()), signal);
+      await waitForDelay(Math.max(retryTime - performance.now(), 0), signal);
     }
   }
 

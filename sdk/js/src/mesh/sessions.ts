@@ -93,7 +93,7 @@ export class SessionSet {
       this.#restored.shift();
       return this.#isAvailable(restored) ? this.#dialReferral(restored) : this.#startOpening(now);
     }
-    // Each session comes from a different referrer, so one node cannot choose all of them.
+    // Each session comes from a different referrer, so one node cannot choose all of them. Its connection must be open.
     const referrer = peers.find((peer) => this.isDiscoveryAllowed && peer.countRoundTrips(now) === 1 && !peer.isSilent(now) && now >= peer.nextDiscoveryTime);
     if (referrer) referrer.nextDiscoveryTime = now + DISCOVERY_INTERVAL_MS;
     return referrer && this.#askReferrer(referrer).catch(() => referrer.recordFailure());
