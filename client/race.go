@@ -21,6 +21,8 @@ const (
 	seedCheckCount = 3
 	// stallDelay replaces minFallbackDelay once the route has worked. It exceeds the longest pause of a lookup.
 	stallDelay = 2500 * time.Millisecond
+	// A DNS lookup is a new client's only measure of its link. A far seed answers within firstAnswerLookups times as long.
+	firstAnswerLookups = 3
 	// A timer that is late by suspensionDelay shows that the process was suspended.
 	suspensionDelay = 2 * time.Second
 	// maxOutcomeCount is one unread outcome for each route, and one of an attempt that ended as it was abandoned.
@@ -67,6 +69,8 @@ type race struct {
 	udp, https route
 	outcomes   chan outcome
 	tasks      sync.WaitGroup
+	// lookupDuration is how long the first seed took to resolve, or 0.
+	lookupDuration atomic.Int64
 
 	// The seeds are asked at seedTime unless the payload counter has passed initialPayloadBytes.
 	seedTime                          time.Time
@@ -197,7 +201,11 @@ func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
 
 // isFallbackDue tells blocked UDP from slow UDP. In an overload, the few entry nodes would only repeat each fetch.
 func (r *race) isFallbackDue(now time.Time) bool {
-	return r.udp.err != nil || r.udp.lastReceipt.IsZero() && (r.udp.receivedCount == 0 || now.Sub(r.startTime) >= stallDelay)
+	delay := stallDelay
+	if r.udp.receivedCount == 0 {
+		delay = min(delay, firstAnswerLookups*time.Duration(r.lookupDuration.Load()))
+	}
+	return r.udp.err != nil || r.udp.lastReceipt.IsZero() && now.Sub(r.startTime) >= delay
 }
 
 func (r *race) closeUnusedConnections() {
@@ -229,7 +237,11 @@ func (r *race) explainFailure() error {
 func (r *race) resolveSeeds(ctx context.Context) {
 	if !r.hasResolvedSeeds && r.request.Purpose != wire.PurposeBulk {
 		r.hasResolvedSeeds = true
-		go r.client.finder.ResolveSeeds(ctx, func(seed wire.Contact) { r.foundSeeds <- []wire.Contact{seed} })
+		start := time.Now()
+		go r.client.finder.ResolveSeeds(ctx, func(seed wire.Contact) {
+			r.lookupDuration.CompareAndSwap(0, int64(time.Since(start)))
+			r.foundSeeds <- []wire.Contact{seed}
+		})
 	}
 }
 
