@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -123,7 +125,7 @@ func (r *chosenRun) replaceHonestNodes(h *Harness) {
 	fewestCopies := math.MaxInt
 	for nodes := range slices.Chunk(r.listHonestNodes(h), (h.Options.NodeCount+9)/10) {
 		h.KillProcesses(nodes)
-		h.AddNodes(len(nodes))
+		h.AddNodes(len(nodes) - restartSeedsEmpty(h, nodes))
 		h.RefreshBootnodes()
 		h.WaitForCopies(max(h.TargetCopies*3/4, network.SavedCopies), time.Now(), targetRepairTimeout)
 		honest := r.listHonestNodes(h)
@@ -132,6 +134,35 @@ func (r *chosenRun) replaceHonestNodes(h *Harness) {
 		fewestCopies = min(fewestCopies, blockCopies, tileCopies)
 	}
 	h.Require("fewest honest copies of either record after a round of replacement", float64(fewestCopies), AtLeast(1))
+}
+
+// restartSeedsEmpty replaces the seeds among the killed nodes as their operator
+// would, by an empty node with the same key and address. It returns their number.
+func restartSeedsEmpty(h *Harness, killed []*Process) int {
+	var seeds []*Process
+	h.RunStep("list the seeds", func(context.Context) error {
+		config, err := network.Load(h.networkFile)
+		if err != nil {
+			return err
+		}
+		seeds = slices.DeleteFunc(slices.Clone(killed), func(p *Process) bool {
+			return !slices.ContainsFunc(config.Seeds, func(seed network.Seed) bool { return content.NodeID(seed.PublicKey).String() == p.NodeID })
+		})
+		return nil
+	})
+	for _, seed := range seeds {
+		h.damageDisk(seed, func() error {
+			entries, err := os.ReadDir(seed.DataDirectory)
+			for _, entry := range entries {
+				if entry.IsDir() || filepath.Ext(entry.Name()) == ".metadata" {
+					err = errors.Join(err, os.RemoveAll(filepath.Join(seed.DataDirectory, entry.Name())))
+				}
+			}
+			return err
+		})
+	}
+	h.RestartProcesses(seeds)
+	return len(seeds)
 }
 
 // compareAudit compares a deletion audit of the block with the honest disks.
