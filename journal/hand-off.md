@@ -63,3 +63,25 @@ unsaved one. The window grows by 1 for every 8 saved blocks, and the limit ends 
 
 Holding back the newer tasks in the scheduler would not work. They occupy the memory budget, and backfill loads in ID
 order, so the oldest block might never be loaded. Their claims are revoked instead, as in a reorganization.
+
+## Owners that obstruct
+
+A review looked for peers that stall a node without signing anything false. Each case is in `internal/node/repair/obstruction_test.go`.
+
+| Peer | Effect | Rule now |
+| --- | --- | --- |
+| One of the 8 closest holders withholds its proof | A drain of one record had not ended after 5 minutes | Ask the next closest holder |
+| 22 owners take 20 s to decline | Turns were ordered by accepted bytes, so they always preceded an honest owner | Order by the time that offers took |
+| 15 such owners keep changing their epoch | Their refusals never held at the same time, and a drain had not ended after 10 minutes | Wait for each owner once |
+| Owners abort offers but answer inventories | Each inventory reset the failure count, with the same effect | Count failures for each kind of task |
+| A peer answers every spot check as "syncing" | Its claims counted as copies | That is a failure |
+
+A deadline for each record would also bound an owner that accepts slowly. It was rejected, because a large drain would then
+skip honest core owners that are still waiting for their turn, and leave their records to a crowd.
+
+## Testing the order
+
+The deletion property first only counted copies on disk, and passed 20 seeds with the withdrawal check removed: a copy goes missing
+only if a trim and a hand-off overlap on a record with 9 copies. It now also challenges each node while that node collects
+confirmations, and requires 8 confirmations after the node's own last one. Each of the 3 seeds fails without either the
+withdrawal check or the radius check.

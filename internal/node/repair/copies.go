@@ -113,7 +113,7 @@ func (c *HolderCheck) CollectConfirmations(ctx context.Context) []content.ID {
 		for holder, items := range itemsByHolder {
 			challenges.Go(func() {
 				confirmed, err := c.repairer.challengeHolder(ctx, holder, items)
-				c.repairer.recordResult(ctx, holder, err)
+				c.repairer.recordResult(ctx, holder, taskChallenge, err)
 				mutex.Lock()
 				defer mutex.Unlock()
 				for _, id := range confirmed {

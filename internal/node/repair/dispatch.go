@@ -19,13 +19,23 @@ import (
 const (
 	// maxTaskSize bounds the records of one task, and so its memory and duration.
 	maxTaskSize = 4096
-	// A peer that answers pings but fails maxFailureCount tasks in a row owns nothing
+	// A peer that answers pings but fails maxFailureCount tasks of one kind in a row owns nothing
 	// for exclusionDuration. That is no ban: it proves nothing, and the peer still serves reads.
 	maxFailureCount   = 4
 	failureBackoff    = 2 * time.Second
 	exclusionDuration = 10 * time.Minute
 	// A busy reply comes at once, so it takes more of them to last about a minute.
 	maxBusyCount = 8
+)
+
+// taskKind is the kind of exchange that a task has with a partner.
+type taskKind uint8
+
+const (
+	taskInquiry taskKind = iota
+	taskOffer
+	taskChallenge
+	taskKindCount
 )
 
 // recipient is a partner as a task sees it without the mutex.
@@ -88,8 +98,8 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 		// Inquiries and offers take turns, so that a status that keeps changing starves neither.
 		case sum.hasInquiries && (sum.offerOrder == noOffer || !known.isOfferNext):
 			known.isOfferNext = true
-			distances := r.selectRecords(known, func(_ *page, h *holdings) slotSet { return h.inquiries })
-			r.startTask(ctx, known, func(peer recipient) error { return r.queryHoldings(ctx, peer, distances) })
+			distances := r.selectInquiries(known)
+			r.startTask(ctx, known, taskInquiry, func(peer recipient) error { return r.queryHoldings(ctx, peer, distances) })
 		case sum.offerOrder != noOffer:
 			known.isOfferNext, offering = false, append(offering, known)
 			if sum.hasInquiries {
@@ -97,7 +107,7 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 			}
 		case sum.hasClaims && current.now.After(known.nextSpotCheck):
 			distances := r.selectRecords(known, func(_ *page, h *holdings) slotSet { return h.held })
-			r.startTask(ctx, known, func(peer recipient) error {
+			r.startTask(ctx, known, taskChallenge, func(peer recipient) error {
 				return r.queryHoldings(ctx, peer, routing.SampleSlice(distances, spotCheckCount))
 			})
 		}
@@ -108,6 +118,16 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 		return cmp.Or(cmp.Compare(demands[a].offerOrder, demands[b].offerOrder), cmp.Compare(a.offerSeconds.GetValue(current.now), b.offerSeconds.GetValue(current.now)))
 	})
 	r.dispatchOffers(ctx, current, offering, demands)
+}
+
+// selectInquiries starts with the records that known has never answered for. They count as
+// copies meanwhile, so a peer must not evade them while it answers for others.
+func (r *Repairer) selectInquiries(known *partner) []uint64 {
+	distances := slices.Concat(
+		r.selectRecords(known, func(_ *page, h *holdings) slotSet { return h.inquiries &^ h.known }),
+		r.selectRecords(known, func(_ *page, h *holdings) slotSet { return h.inquiries & h.known }),
+	)
+	return distances[:min(len(distances), maxTaskSize)]
 }
 
 // selectRecords returns the distances of about maxTaskSize records that getSlots
@@ -126,11 +146,11 @@ func (r *Repairer) selectRecords(known *partner, getSlots func(*page, *holdings)
 }
 
 // startTask runs task in the background. The caller holds the mutex.
-func (r *Repairer) startTask(ctx context.Context, known *partner, task func(recipient) error) {
+func (r *Repairer) startTask(ctx context.Context, known *partner, kind taskKind, task func(recipient) error) {
 	known.hasTask = true
 	peer := known.getRecipient()
 	r.tasks.Go(func() {
-		r.recordResult(ctx, peer, task(peer))
+		r.recordResult(ctx, peer, kind, task(peer))
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		known.hasTask, r.nextPassTime = false, time.Time{}
@@ -138,7 +158,7 @@ func (r *Repairer) startTask(ctx context.Context, known *partner, task func(reci
 }
 
 // recordResult bans a peer that signed a false statement, and otherwise backs off after an error.
-func (r *Repairer) recordResult(ctx context.Context, peer recipient, err error) {
+func (r *Repairer) recordResult(ctx context.Context, peer recipient, kind taskKind, err error) {
 	failureLimit, isSilent := maxFailureCount, false
 	switch {
 	case ctx.Err() != nil:
@@ -156,17 +176,17 @@ func (r *Repairer) recordResult(ctx context.Context, peer recipient, err error) 
 	known, now := peer.partner, time.Now()
 	switch {
 	case err == nil:
-		known.failureCount = 0
+		known.failureCounts[kind] = 0
 	case isSilent && peer.table == r.Table:
 		known.retryTime = now.Add(failureBackoff) // The prober decides when the peer is down.
 	case isSilent:
 		peer.table.RecordFailure(peer.Contact, now)
 		r.invalidatePlans()
-	case known.failureCount+1 < failureLimit:
-		known.failureCount++
-		known.retryTime = now.Add(failureBackoff * time.Duration(known.failureCount))
+	case known.failureCounts[kind]+1 < failureLimit:
+		known.failureCounts[kind]++
+		known.retryTime = now.Add(failureBackoff * time.Duration(known.failureCounts[kind]))
 	default:
-		known.failureCount, known.excludedUntil = 0, now.Add(exclusionDuration)
+		known.failureCounts[kind], known.excludedUntil = 0, now.Add(exclusionDuration)
 		r.invalidatePlans()
 	}
 }

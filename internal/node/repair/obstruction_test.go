@@ -28,30 +28,35 @@ func signRefusal(mesh *testmesh.Mesh, key ed25519.PrivateKey, status wire.Status
 	return record.SignConfirmation(key, mesh.Config.ID, status, challenge, make([][]byte, len(challenge.IDs)))
 }
 
-// refuseOffer gives every record verdict, and after delay confirms none.
-func refuseOffer(offer *wire.Offer, stream transport.Stream, verdict wire.Verdict, delay time.Duration, sign func(*wire.Challenge) *wire.Confirmation) {
+// refuseOffer gives every record verdict, and replies with the result of sign.
+func refuseOffer(offer *wire.Offer, stream transport.Stream, verdict wire.Verdict, sign func(*wire.Challenge) *wire.Confirmation) {
 	challenge := &wire.Challenge{Nonce: offer.Nonce}
 	for _, item := range offer.Items {
 		challenge.IDs = append(challenge.IDs, item.ID)
 	}
 	_ = stream.SetDeadline(time.Time{})
 	_ = wire.WriteMessage(stream, &wire.OfferReply{Verdicts: slices.Repeat([]wire.Verdict{verdict}, len(offer.Items))})
-	time.Sleep(delay)
 	_ = wire.WriteMessage(stream, sign(challenge))
 }
 
-// startSlowDecliners starts owners that take 20 s to decline an offer, and keep announcing new epochs to target.
-func startSlowDecliners(t *testing.T, mesh *testmesh.Mesh, count int, target wire.Contact) {
+// decliners are owners that take offerDelay to refuse an offer, and keep announcing new epochs.
+type decliners struct {
+	count int
+	// abortsOffers ends each offer without a confirmation.
+	abortsOffers bool
+	// An inventory that includes ignoredPosition gets no reply.
+	ignoredPosition uint64
+}
+
+func (d decliners) startPeers(t *testing.T, mesh *testmesh.Mesh, target wire.Contact) {
+	const offerDelay = 20 * time.Second
 	drawStatus := func() wire.Status {
 		status := ownerStatus
 		status.Epoch = rand.Uint32()
 		return status
 	}
-	for range count {
+	for range d.count {
 		_, key, _ := ed25519.GenerateKey(nil)
-		sign := func(challenge *wire.Challenge) *wire.Confirmation {
-			return signRefusal(mesh, key, drawStatus(), challenge)
-		}
 		script := testmesh.Script{PrivateKey: key}
 		script.OnRequest = func(request *transport.Request) {
 			switch message := request.Message.(type) {
@@ -60,11 +65,18 @@ func startSlowDecliners(t *testing.T, mesh *testmesh.Mesh, count int, target wir
 			case *wire.FindNodes:
 				request.Reply(&wire.Nodes{Status: drawStatus()})
 			case *wire.Inventory:
-				request.Reply(&wire.InventoryReply{Status: drawStatus(), IsHeld: make([]bool, len(message.Positions))})
+				if !slices.Contains(message.Positions, d.ignoredPosition) {
+					request.Reply(&wire.InventoryReply{Status: drawStatus(), IsHeld: make([]bool, len(message.Positions))})
+				}
 			}
 		}
 		script.OnStream = func(request wire.Request, stream transport.Stream) {
-			refuseOffer(request.(*wire.Offer), stream, wire.VerdictDeclined, 20*time.Second, sign)
+			refuseOffer(request.(*wire.Offer), stream, wire.VerdictDeclined, func(challenge *wire.Challenge) *wire.Confirmation {
+				if time.Sleep(offerDelay); d.abortsOffers {
+					_ = stream.Close()
+				}
+				return signRefusal(mesh, key, drawStatus(), challenge)
+			})
 		}
 		peer := mesh.StartPeer(script)
 		go timing.Repeat(t.Context(), 10*time.Second, func() {
@@ -87,7 +99,7 @@ func TestSlowDeclinersDoNotStarveAnotherOwner(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		mesh.Config.TargetCopies = 24
 		nodes, history := mesh.StartNodes(2, nil), testmesh.NewLedger(t, mesh.Signers, 30, 30, 100)
-		startSlowDecliners(t, mesh, mesh.Config.TargetCopies-len(nodes), nodes[0].Contact)
+		decliners{count: mesh.Config.TargetCopies - len(nodes)}.startPeers(t, mesh, nodes[0].Contact)
 		for _, block := range history.Records {
 			nodes[0].StoreRecords(history.State, block)
 			time.Sleep(12 * time.Second)
@@ -96,13 +108,22 @@ func TestSlowDeclinersDoNotStarveAnotherOwner(t *testing.T) {
 	})
 }
 
-func TestSlowDeclinersDoNotBlockDrain(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		mesh.Config.TargetCopies = 24
-		nodes, _ := mesh.StartHolders(network.SavedCopies+1, 1, 100)
-		startSlowDecliners(t, mesh, mesh.Config.TargetCopies-len(nodes), nodes[0].Contact)
-		requireDrain(t, nodes[0], 10*time.Minute)
-	})
+func TestUncooperativeOwnersDoNotBlockDrain(t *testing.T) {
+	for name, test := range map[string]struct {
+		decliners
+		blockCount int
+	}{
+		"slow refusals":     {decliners{count: 15}, 1},
+		"aborted offers":    {decliners{count: 3, abortsOffers: true}, 1},
+		"ignored inquiries": {decliners{count: 3, ignoredPosition: record.FromBlock(0, testmesh.NewBlock(t, 0, 100), nil).ID().Position()}, wire.MaxOfferCount},
+	} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			mesh.Config.TargetCopies = 24
+			nodes, _ := mesh.StartHolders(network.SavedCopies+1, test.blockCount, 100)
+			test.startPeers(t, mesh, nodes[0].Contact)
+			requireDrain(t, nodes[0], 10*time.Minute)
+		})
+	}
 }
 
 func TestHolderThatWithholdsConfirmationsDoesNotBlockDrain(t *testing.T) {
@@ -141,7 +162,7 @@ func TestEarlierPostponementDoesNotTurnRetryIntoRefusal(t *testing.T) {
 				}
 				return testmesh.Script{OnRequest: next.HandleRequest, OnStream: func(request wire.Request, stream transport.Stream) {
 					if offer, isOffer := request.(*wire.Offer); isOffer && !offer.IsPublished && shouldPostpone.Swap(false) {
-						refuseOffer(offer, stream, wire.VerdictRetry, 0, sign)
+						refuseOffer(offer, stream, wire.VerdictRetry, sign)
 					} else {
 						next.HandleStream(request, stream)
 					}

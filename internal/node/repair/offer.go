@@ -47,7 +47,7 @@ func (r *Repairer) dispatchOffers(ctx context.Context, current *pass, offering [
 		}
 		r.offerCount.Add(1)
 		queue := r.queueOffers(known, demands[known].offerOrder)
-		r.startTask(ctx, known, func(peer recipient) error {
+		r.startTask(ctx, known, taskOffer, func(peer recipient) error {
 			defer r.finishOffer(known, current.now)
 			return r.sendOffers(ctx, peer, queue, isPaced, current.repairRate)
 		})

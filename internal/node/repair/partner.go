@@ -38,14 +38,15 @@ type partner struct {
 	holdingsIndex int
 
 	// hasTask is true while a task talks to the peer. The next one starts no earlier than retryTime.
-	hasTask      bool
-	retryTime    time.Time
-	failureCount int
+	hasTask   bool
+	retryTime time.Time
+	// failureCounts are the consecutive failures of each kind, so that no other kind's success hides them.
+	failureCounts [taskKindCount]int
 	// isOfferNext is true if the latest task was an inquiry.
 	isOfferNext bool
 	// postponedSince is when the peer began to answer offers with "retry" and no confirmation, or zero.
 	postponedSince time.Time
-	// Until excludedUntil the peer owns nothing, because it answers pings but fails every task.
+	// Until excludedUntil the peer owns nothing, because it answers pings but fails every task of one kind.
 	excludedUntil time.Time
 	// nextSpotCheck is when the peer's claims are challenged again.
 	nextSpotCheck time.Time

@@ -191,8 +191,8 @@ func (r *Repairer) planOffers(current *pass, neighborhood *region, planned *page
 		dueTime := offerTime.Add(neighborhood.ComputeExchangeDelay(plan, index))
 		if !isDeparting && current.now.Before(dueTime) {
 			advanceDeadline(&planned.dueTime, dueTime)
-		} else {
-			planned.ensureHoldings(neighborhood.partners[index]).offers |= 1 << slot
+		} else if known := planned.ensureHoldings(neighborhood.partners[index]); !known.served.hasSlot(slot) || len(plan.Holders) < network.SavedCopies {
+			known.offers |= 1 << slot
 		}
 	}
 }
