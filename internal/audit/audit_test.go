@@ -160,6 +160,9 @@ func TestAuditCountsCopies(t *testing.T) {
 		"delete final":   {Request{First: 8998, Last: math.MaxUint64, ForDeletion: true, IsRehearsal: true}, nil, summary{2, 0, 0, 0, 0, 16, ""}},
 		"delete pending": {Request{First: 8998, Last: 9001, ForDeletion: true, IsRehearsal: true}, nil, summary{4, 0, 0, 0, 0, 16, "9000-9001"}},
 		"uncommitted":    {Request{First: 9000, Last: 9009}, nil, summary{10, 0, 6, 6, 0, 0, "9004-9009"}},
+		"stale checkpoint": {Request{Last: 9, ForDeletion: true, IsRehearsal: true}, func(m *fakeMesh) {
+			m.state.Checkpoint().Time = 1
+		}, summary{10, 1, 0, 0, 0, 16, ""}},
 		"full nodes": {Request{Last: 9}, func(m *fakeMesh) {
 			m.flags = wire.FlagNearlyFull | wire.FlagFull
 			moveBlock(0, 11)(m)

@@ -216,4 +216,7 @@ func TestStaleCheckpointCannotShowThatBlockIsNotFinal(t *testing.T) {
 	if _, err := Run(t.Context(), fetcher, Options{Last: 2, Format: era.FormatEre, OutputDirectory: t.TempDir()}); !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("error = %v, expected %v", err, client.ErrUnavailable)
 	}
+	if _, err := Run(t.Context(), fetcher, Options{Format: era.FormatEre, OutputDirectory: t.TempDir()}); err != nil {
+		t.Errorf("error = %v for the final block", err)
+	}
 }

@@ -50,7 +50,7 @@ func TestCheckpointsOmitNoOldBlockAtAnySpacing(t *testing.T) {
 				source := openSpacedLedger(t, start, interval, 0)
 				collector := connectSigners(t, followWithLag(0), followWithLag(time.Second), followWithLag(4*time.Second))
 				collector.follower = openFollower(t, source)
-				for signedTime := time.Now(); time.Since(start) < 20*time.Minute; time.Sleep(3 * time.Second) {
+				for signedTime := time.Now(); time.Since(start) < 30*time.Minute; time.Sleep(3 * time.Second) {
 					expectError(t, collector.follower.Poll(t.Context()), nil)
 					checkpoint, err := collector.CollectCheckpoint(t.Context())
 					if err != nil && time.Since(signedTime) < commitment.MaxSignerLag {

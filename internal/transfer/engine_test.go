@@ -51,7 +51,7 @@ func TestNewClientStaysNearTheFloor(t *testing.T) {
 				t.Run(fmt.Sprint(text, queue, ",", size), func(t *testing.T) {
 					link := netsim.MustParse(text)
 					latency, byteRatio := measureMedians(t, text+queue, newFetch(size, "reference"+queue))
-					requireAtMost(t, "latency", latency, computeFloor(link, size, link.Downlink)*120/100+link.RTT+link.AccessRTT)
+					requireAtMost(t, "latency", latency, computeFloor(link, size, link.Downlink)*115/100+link.RTT+link.AccessRTT)
 					requireAtMost(t, "byte ratio", byteRatio, 1.2)
 				})
 			}
@@ -159,7 +159,7 @@ func TestMisbehavingNearestHolderCostsFewRoundTrips(t *testing.T) {
 				return s.measureFetch(size, peers)
 			})
 			requireAtMost(t, "latency", latency, computeFloor(netsim.Reference, size, netsim.Reference.Uplink)+3*netsim.Reference.RTT)
-			requireAtMost(t, "byte ratio", byteRatio, 2.1) // Its first window may be wasted.
+			requireAtMost(t, "byte ratio", byteRatio, 1.9) // Its first window may be wasted.
 		})
 	}
 }

@@ -68,6 +68,11 @@ func TestOutageRemovesItsShareAndRepairRestoresIt(t *testing.T) {
 	stage := runSimulation(t, config).Stages[0]
 	assertBetween(t, "mean copies at the outage", stage.AtOutage.Mean, 0.6*stage.Published.Mean, 0.8*stage.Published.Mean)
 	assertBetween(t, "minimum copies after 15 minutes", stage.Recovery[14].Min, 18, 18)
+	published, expectedShare := publishLedger(t.Context(), config), 0.0
+	for _, sampled := range published.records {
+		expectedShare += math.Pow(0.3, float64(len(sampled.holders))) / float64(len(published.records))
+	}
+	assertBetween(t, "unreachable blocks / (21M × mean of 0.3^copies)", stage.ExpectedUnreachableBlocks/(21e6*expectedShare), 0.999, 1.001)
 	assertBetween(t, "unreachable blocks / (21M × 0.3^18)", stage.ExpectedUnreachableBlocks/(21e6*math.Pow(0.3, 18)), 0.4, 1)
 }
 
