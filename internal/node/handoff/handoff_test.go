@@ -31,7 +31,7 @@ func drainNodes(t *testing.T, nodes []*testmesh.Node, capBytes int64) error {
 }
 
 // countMinStoredCopies stops nodes and returns the copy count of the rarest record.
-func countMinStoredCopies(t *testing.T, nodes []*testmesh.Node, records []*record.Record) int {
+func countMinStoredCopies(nodes []*testmesh.Node, records []*record.Record) int {
 	copyCounts := make([]int, len(records))
 	for _, holder := range nodes {
 		stored := holder.ReadStoredRecords()
@@ -51,7 +51,7 @@ func TestTwoShrinkingNodesDoNotRelyOnEachOther(t *testing.T) {
 		nodes, history := mesh.StartHolders(network.SavedCopies+1, 2, 100)
 		// Unlike a cap of 0, a cap of 1 byte does not set FlagLeaving.
 		err := drainNodes(t, nodes[:2], 1)
-		if copyCount := countMinStoredCopies(t, nodes, history.Records); err == nil || copyCount < network.SavedCopies {
+		if copyCount := countMinStoredCopies(nodes, history.Records); err == nil || copyCount < network.SavedCopies {
 			t.Fatalf("the drains left %d copies with error %v, expected at least 8 and an error", copyCount, err)
 		}
 	})
@@ -66,12 +66,12 @@ func TestDrainDeletesOnlyAfterOtherNodesTakeOver(t *testing.T) {
 		if drainNodes(t, nodes, 0) == nil {
 			t.Fatal("the drains succeeded with 7 other nodes")
 		}
-		testmesh.RequireEqual(t, "copy count on the drained nodes", countMinStoredCopies(t, nodes, history.Records), 2)
+		testmesh.RequireEqual(t, "copy count on the drained nodes", countMinStoredCopies(nodes, history.Records), 2)
 
 		mesh.StartNodes(1, nil)
 		testmesh.RequireNoError(t, drainNodes(t, nodes, 0))
 		testmesh.RequireEqual(t, "record count", len(nodes[0].ReadStoredRecords())+len(nodes[1].ReadStoredRecords()), 0)
-		testmesh.RequireEqual(t, "copy count", countMinStoredCopies(t, mesh.Nodes, history.Records), network.SavedCopies)
+		testmesh.RequireEqual(t, "copy count", countMinStoredCopies(mesh.Nodes, history.Records), network.SavedCopies)
 	})
 }
 
@@ -97,6 +97,6 @@ func TestFullNodeShrinksOnlyWhenOthersCanHoldItsRecords(t *testing.T) {
 			status := full.FetchStatus()
 			return status.Radius < placement.MaxRadius && status.Reach == status.Radius
 		})
-		testmesh.RequireEqual(t, "copy count of an evicted record", countMinStoredCopies(t, mesh.Nodes, accepted), network.SavedCopies)
+		testmesh.RequireEqual(t, "copy count of an evicted record", countMinStoredCopies(mesh.Nodes, accepted), network.SavedCopies)
 	})
 }

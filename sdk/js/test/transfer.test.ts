@@ -130,9 +130,11 @@ test('a fetch survives a suspension that breaks its connections and exceeds its 
 });
 
 test('a request on a connection that a change of address has broken is sent again', async () => {
-  let brokenCount = 2; // The request and its probe.
-  const client = await createClient([(request, response) => brokenCount-- > 0 || serveVector('header 302')(request, response)]);
-  assert.equal((await client.fetchPiece('header', 302)).number, 302);
+  await Promise.all(([['header', 'header 302', 302], ['block', 'block by number', BLOCK.number]] as const).map(async ([kind, name, number]) => {
+    let brokenCount = 2; // The request and its probe.
+    const client = await createClient([(request, response) => brokenCount-- > 0 || serveVector(name)(request, response)]);
+    assert.equal((await client.fetchPiece(kind, number)).number, number);
+  }));
 });
 
 /** Serves `cached` unless the request bypasses caches. */
