@@ -67,6 +67,21 @@ The same simulation, with 20 seeds; `cellular` with a 50 ms queue unless stated.
 The last row is a radio that aggregates, which hides the packet pair. The lab's emulator did the same until it was changed to keep the spacing of short replies, so
 its `cellular` figures assume a link that does not aggregate.
 
+## Against 6ec52d7 on the reference link
+
+100 nodes on 8 cores. The `peak` meshes ran concurrently, with 3 seeds; the others are single runs. The new side has all of protocol 2, not only the engine.
+
+| Scenario | 6ec52d7 | Protocol 2 |
+| --- | --- | --- |
+| `peak`: p50, ms | 175, 175, 177 | 172, 172, 174 |
+| p99, ms | 298, 314, 328 | 296, 296, 305 |
+| CPU per fetch, ms | 5.3, 6.1, 7.1 | 7.3, 8.4, 9.5 |
+| `byzantine`: p99, ms | 607 | 397 |
+| `tip`: p99 of new blocks; of the warm-up, ms | 1,050; 3,079 | 929; 4,110 |
+| `range`, MB/s | 42 | 46 |
+
+The added CPU was not separated by cause. In a profile, the transfer engine took 6% of the clients' time and the handshake 18%.
+
 ## What failed
 
 The simulation found few of these faults. Real processes found the rest.
