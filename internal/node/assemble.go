@@ -89,7 +89,7 @@ func (n *node) buildParts() {
 		PrivateKey: n.archive.PrivateKey(),
 		Meter:      n.meter,
 		IsEntry:    config.HTTPListen != "", IsHTTPUnpaced: config.UploadLimit == 0,
-		Throttle:   n.uplink.NewThrottle(uplink.PriorityInteractive), BroadcastThrottle: n.uplink.NewThrottle(uplink.PriorityReply),
+		Throttle: n.uplink.NewThrottle(uplink.PriorityInteractive), BroadcastThrottle: n.uplink.NewThrottle(uplink.PriorityReply),
 	})
 	n.reachability = &reachability.Monitor{
 		Self: n.self, Endpoint: n.endpoint, Table: n.table, Mapping: config.PortMapping, Logger: n.logger,

@@ -210,17 +210,14 @@ export class NuvolaClient {
       await this.#restored;
       this.#throwIfCanceled(signal);
       const controller = new AbortController();
-      const abortTask = (): void => controller.abort();
       this.#controllers.add(controller);
-      signal?.addEventListener('abort', abortTask);
       try {
-        return await task(controller.signal);
+        return await task(signal ? AbortSignal.any([signal, controller.signal]) : controller.signal);
       } catch (error) {
         this.#throwIfCanceled(signal);
         throw error;
       } finally {
         this.#controllers.delete(controller);
-        signal?.removeEventListener('abort', abortTask);
       }
     });
   }

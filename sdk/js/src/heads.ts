@@ -8,11 +8,11 @@ import { decodeHeader } from './verify/header.js';
 import type { Piece } from './verify/reply.js';
 
 /** Requests for the latest block that are at most this far apart are polling, which costs more than following the head. */
-const MAX_POLL_INTERVAL_MS = 30_000;
+const MAX_POLL_INTERVAL_MS = 15_000;
 /** Closer requests belong to one poll. */
 const MIN_POLL_INTERVAL_MS = 100;
-/** The client stops following after this many poll intervals without a poll. */
-const MISSED_POLL_COUNT = 3;
+/** The client stops following once a poll is this late. Until then its long poll keeps a Node.js process alive. */
+const MAX_POLL_DELAY_MS = 2000;
 /** The most blocks that are delivered before one head. It covers a reorganization of two epochs. */
 const MAX_BACKFILL_COUNT = 64;
 /** Failing attempts start at an interval that doubles between these bounds. A random addition keeps tabs from retrying together. */
@@ -68,7 +68,7 @@ export class HeadFollower {
     const intervalMs = now - this.#lastPollTime;
     if (intervalMs >= MIN_POLL_INTERVAL_MS) {
       this.#lastPollTime = now;
-      if (intervalMs <= MAX_POLL_INTERVAL_MS) this.#extendPolling(now, MISSED_POLL_COUNT * intervalMs);
+      if (intervalMs <= MAX_POLL_INTERVAL_MS) this.#extendPolling(now, intervalMs + MAX_POLL_DELAY_MS);
     }
     const [view, checkpoint] = [this.source.getView(), this.#head?.checkpoint];
     return checkpoint && view?.isFresh() && view.minAgeMs <= MAX_PENDING_LAG_MS && !isNewer(view.checkpoint, checkpoint) ? structuredClone(this.#head) : undefined;
