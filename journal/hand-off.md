@@ -85,3 +85,10 @@ The deletion property first only counted copies on disk, and passed 20 seeds wit
 only if a trim and a hand-off overlap on a record with 9 copies. It now also challenges each node while that node collects
 confirmations, and requires 8 confirmations after the node's own last one. Each of the 3 seeds fails without either the
 withdrawal check or the radius check.
+
+## Reversals without hysteresis
+
+With cores and trims, a radius passes a record that has 8 other holders; the thresholds of 10 and 9 above are gone. Two
+simultaneous shrinks can therefore both be reversed. `scenario fill` had 0.48 reversals per node with `--nodes 40 --blocks 300` and 0.70
+with `--nodes 60 --blocks 400`, and no node had more than 1 in the minute after the mesh was full. Both stopped when 8 copies took 87% of
+all caps. At that fill a record has fewer than 9 copies on average, so a threshold of 9 other holders would block most hand-offs. It was not tried.
