@@ -115,7 +115,7 @@ func (d *dispatcher) handleTick(now time.Time) {
 		d.Logger.Warn("the bridge is cut off from most of the mesh, and saves nothing; if those nodes are permanently lost, restart it with --expected-nodes",
 			"known_node_count", d.current.rule.knownCount)
 	default:
-		d.Logger.Warn("publishing is blocked until nodes join", "reason", state, "node_count", len(d.scheduler.peers))
+		d.Logger.Warn("publishing is blocked until more nodes confirm offers", "reason", state, "node_count", len(d.scheduler.peers))
 	}
 }
 

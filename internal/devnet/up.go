@@ -91,7 +91,7 @@ func (g *group) start(ctx context.Context) (*Manifest, error) {
 	if g.Options.Fleet != nil || g.Options.Wait == WaitUntilStarted {
 		return manifest, nil
 	}
-	return manifest, g.waitUntilSaved(ctx, manifest.SelectRole(RoleBridge)[0])
+	return manifest, g.waitUntilSaved(ctx, manifest)
 }
 
 // AddNodes adds count empty nodes to the devnet or fleet in directory and returns

@@ -119,7 +119,12 @@ func (g *group) selectUnready(ctx context.Context, processes []Process) (unready
 // waitUntilSaved waits until the bridge has published the initial blocks. The
 // manifest exists by now, so users may kill processes; that is an error only if
 // it stops publishing.
-func (g *group) waitUntilSaved(ctx context.Context, bridgeProcess Process) error {
+func (g *group) waitUntilSaved(ctx context.Context, manifest *Manifest) error {
+	bridgeProcess := manifest.SelectRole(RoleBridge)[0]
+	hasStoppedProcess := func() bool {
+		running, _ := FindRunning(g.Options.Directory)
+		return slices.ContainsFunc(manifest.Processes, func(process Process) bool { return running[process.Name()] == 0 })
+	}
 	var savedCount uint64
 	progressTime, reporter := time.Now(), createReporter()
 	for {
@@ -141,7 +146,7 @@ func (g *group) waitUntilSaved(ctx context.Context, bridgeProcess Process) error
 			return err
 		}
 		summary := fmt.Sprintf("%d of %d blocks are saved (bridge: %s)", savedCount, g.initialBlockCount, status.State)
-		if advice, isStalled := detectStall(status.State, time.Since(progressTime)); isStalled && g.Options.Wait == WaitUntilSaved {
+		if advice, isStalled := detectStall(status.State, time.Since(progressTime), hasStoppedProcess); isStalled && g.Options.Wait == WaitUntilSaved {
 			return fmt.Errorf("publishing stopped: %s; %s; %s", summary, advice, quoteLog(bridgeProcess.LogFile, 0))
 		}
 		reporter.Do(func() { fmt.Fprintln(g.Options.Progress, summary) })
@@ -162,12 +167,15 @@ func isPublished(status bridge.Status, blockCount uint64, idleTime time.Duration
 }
 
 // detectStall judges a bridge that has saved no block for idleTime.
-func detectStall(state string, idleTime time.Duration) (advice string, isStalled bool) {
+func detectStall(state string, idleTime time.Duration, hasStoppedProcess func() bool) (advice string, isStalled bool) {
 	switch state {
 	case bridge.StateMeshFull:
 		return "run the command again with a higher --nodes, and optionally a larger --cap for the added nodes", idleTime > blockedTimeout
 	case bridge.StateTooFewNodes, stateNoAnswer:
-		return "run the command again to restart the stopped processes", idleTime > blockedTimeout
+		// A stalled disk causes both states too, and they end when it recovers.
+		if idleTime > blockedTimeout && hasStoppedProcess() {
+			return "run the command again to restart the stopped processes", true
+		}
 	}
 	return fmt.Sprintf("no block was saved for %s", stallTimeout), idleTime > stallTimeout
 }
