@@ -28,7 +28,7 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 	var dataDirectory, metricsListen string
 	options := rpc.Options{Version: formatVersion(), Logger: addLogFlag(command)}
 	networkFlag, applyChainConfig := AddNetworkFlag(command), addChainConfigFlag(command)
-	timeout := addTimeoutFlag(command, rpc.DefaultTimeout, "time limit of each fetch from the mesh")
+	timeout := addTimeoutFlag(command, client.DefaultTimeout, "time limit of each fetch from the mesh; the default starts again while the piece keeps arriving")
 	addDirectoryFlag(command, &dataDirectory, "data-dir", "", "directory in which to remember peers between runs")
 	addMetricsFlag(command, &metricsListen, "none")
 	flags := command.Flags()
@@ -61,7 +61,9 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 			return err
 		}
 		defer meshClient.Close()
-		options.Timeout = *timeout
+		if flags.Changed("timeout") {
+			options.Timeout = *timeout
+		}
 		return serveRPC(command.Context(), meshClient, options, metricsListen)
 	}
 	return command

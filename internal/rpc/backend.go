@@ -84,8 +84,16 @@ func (b *backend) requirePiece(ctx context.Context, kind content.Kind, reference
 	return piece, wrapFetchError(err)
 }
 
+// applyTimeout sets no deadline by default, because one would replace the fetcher's progress timeout.
+func (b *backend) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if b.timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, b.timeout)
+}
+
 func (b *backend) fetchPiece(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
-	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	ctx, cancel := b.applyTimeout(ctx)
 	defer cancel()
 	return b.fetcher.Fetch(ctx, kind, reference)
 }
@@ -129,7 +137,7 @@ func (b *backend) fetchFinalizedNumber(ctx context.Context, tag gethrpc.BlockNum
 	if err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	ctx, cancel := b.applyTimeout(ctx)
 	defer cancel()
 	checkpoint, err := b.fetcher.FetchCheckpoint(ctx)
 	if err != nil {

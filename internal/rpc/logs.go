@@ -37,8 +37,10 @@ func (a *logAPI) GetLogs(ctx context.Context, filter logFilter) (json.RawMessage
 	if err := filter.checkAlternativeCounts(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, logQueryTimeout)
+	// A deadline in ctx would replace the progress timeout of each fetch.
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timer := time.AfterFunc(logQueryTimeout, cancel)
 	query := &logQuery{backend: a.backend, filter: &filter, logsByNumber: map[uint64][]byte{}}
 	query.group, ctx = errgroup.WithContext(ctx)
 	query.group.SetLimit(1 + maxConcurrentFetches)
@@ -48,7 +50,9 @@ func (a *logAPI) GetLogs(ctx context.Context, filter logFilter) (json.RawMessage
 		}
 		return query.scanRange(ctx)
 	})
-	if err := query.group.Wait(); err != nil {
+	if err := query.group.Wait(); !timer.Stop() && err != nil {
+		return nil, wrapFetchError(fmt.Errorf("the log query exceeded its timeout of %s", logQueryTimeout))
+	} else if err != nil {
 		return nil, err
 	}
 	var arrays [][]byte

@@ -77,7 +77,10 @@ func TestTimeoutIsAnError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fetcher := createFetcher(t)
 		fetcher.InterceptFetch = func(ctx context.Context, _ content.Kind, _ content.Reference) error {
-			<-ctx.Done()
+			if _, hasDeadline := ctx.Deadline(); hasDeadline {
+				t.Error("the fetch has a deadline, expected the client's progress timeout")
+			}
+			time.Sleep(client.DefaultTimeout)
 			return client.ErrUnavailable
 		}
 		for selectorKind, selected := range map[string]string{"Number": `"0x1"`, "Hash": hash} {

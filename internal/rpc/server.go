@@ -22,12 +22,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
 )
 
-const (
-	// DefaultListen is the address that Ethereum tools use by default.
-	DefaultListen = "127.0.0.1:8545"
-	// DefaultTimeout is 5 times the promised p99 latency of a fetch.
-	DefaultTimeout = 10 * time.Second
-)
+// DefaultListen is the address that Ethereum tools use by default.
+const DefaultListen = "127.0.0.1:8545"
 
 // Fetcher returns verified pieces. *client.Client implements it.
 type Fetcher interface {
@@ -43,7 +39,8 @@ type Options struct {
 	// ChainConfig gives the chain ID and the blob schedule. If it is nil, a
 	// public chain is recognized by its genesis hash.
 	ChainConfig *params.ChainConfig
-	// Timeout bounds each fetch from the mesh. The default is DefaultTimeout.
+	// Timeout bounds each fetch from the mesh. By default, the Fetcher
+	// ends a fetch that makes no progress.
 	Timeout time.Duration
 	// AllowedHosts lists the names accepted in the Host header besides
 	// localhost and IP addresses. "*" accepts all.
@@ -59,7 +56,7 @@ type Options struct {
 
 // NewHandler returns the JSON-RPC endpoint.
 func NewHandler(fetcher Fetcher, options Options) (http.Handler, error) {
-	mesh := &backend{fetcher: fetcher, timeout: cmp.Or(options.Timeout, DefaultTimeout)}
+	mesh := &backend{fetcher: fetcher, timeout: options.Timeout}
 	mesh.chainConfig.Store(options.ChainConfig)
 	server := gethrpc.NewServer()
 	server.SetBatchLimits(maxBatchSize, maxResponseSize)
