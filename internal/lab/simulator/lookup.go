@@ -31,8 +31,16 @@ type simulatedLookup struct {
 	// target selects the seeds. Until a number is resolved, it is unrelated to the block.
 	target uint64
 
-	now     time.Duration
-	replies netsim.Timeline[reply]
+	engine *lookup.Lookup
+	// download is nil if the run ends with the first holder.
+	download *simulatedDownload
+
+	now    time.Duration
+	events netsim.Timeline[func()]
+	// deadline is that of the engine's next Timeout.
+	deadline time.Time
+	// latencyMs is 0 until the run ends.
+	latencyMs float64
 }
 
 // reply is the answer of a live node, in flight.
@@ -45,6 +53,10 @@ type reply struct {
 // runLookup returns the milliseconds until a holder of a random block has
 // answered, or infinity if none does.
 func (s *snapshot) runLookup(class string, client *routing.ContactCache, answerTime time.Duration) float64 {
+	return s.newLookup(class, client, answerTime).runEvents()
+}
+
+func (s *snapshot) newLookup(class string, client *routing.ContactCache, answerTime time.Duration) *simulatedLookup {
 	halfCount, half := len(s.records)/2, s.random.IntN(2)
 	block, tile := s.records[half*halfCount+s.random.IntN(halfCount)], s.records[(1-half)*halfCount+s.random.IntN(halfCount)]
 	l := &simulatedLookup{ContactCache: client, snapshot: s, answerTime: answerTime, block: block, target: tile.position}
@@ -55,11 +67,12 @@ func (s *snapshot) runLookup(class string, client *routing.ContactCache, answerT
 	case classOldNumber:
 		l.tile = tile
 	}
-	return l.runUntilHolder(lookup.New(lookup.Config{
+	l.engine = lookup.New(lookup.Config{
 		Key: key, MaxRounds: lookupRoundCount, Directory: l, Memory: new(lookup.Memory),
 		BlockCountHint: math.MaxUint64, // No number is at the tip.
 		ReadWallClock:  func() time.Time { return convertTime(l.now) }, IsExcluded: func(wire.Contact) bool { return false },
-	}))
+	})
+	return l
 }
 
 // FindClosest implements lookup.Directory for l.target.
@@ -75,31 +88,65 @@ func (l *simulatedLookup) SampleContacts(count int) (sample []wire.Contact) {
 	return sample
 }
 
-func (l *simulatedLookup) runUntilHolder(engine *lookup.Lookup) float64 {
-	for event := lookup.Event(lookup.Timeout{}); ; {
-		actions, deadline := engine.Step(convertTime(l.now), event)
-		for _, action := range actions {
-			switch action := action.(type) {
-			case lookup.Ask:
-				l.sendQuery(action.Query)
-			case lookup.UseHolder:
-				return workload.ToMilliseconds(l.now)
-			case lookup.Fail:
-				return math.Inf(1)
-			}
+// runEvents returns latencyMs.
+func (l *simulatedLookup) runEvents() float64 {
+	for l.stepLookup(lookup.Timeout{}); l.latencyMs == 0; {
+		l.now, _ = l.events.GetNextTime()
+		runEvent, exists := l.events.PopDue(l.now)
+		if !exists {
+			return math.Inf(1)
 		}
-		l.now, event = max(l.now, deadline.Sub(convertTime(0))), lookup.Timeout{}
-		if arrivalTime, exists := l.replies.GetNextTime(); exists && arrivalTime <= l.now {
-			received, _ := l.replies.PopDue(arrivalTime)
-			l.now, event = arrivalTime, l.buildAnswer(received)
+		runEvent()
+	}
+	return l.latencyMs
+}
+
+// resetTimer calls onTimeout at deadline, unless that is zero or *timer has changed by then.
+func (l *simulatedLookup) resetTimer(timer *time.Time, deadline time.Time, onTimeout func()) {
+	if deadline.Equal(*timer) {
+		return
+	}
+	if *timer = deadline; deadline.IsZero() {
+		return
+	}
+	l.events.Add(max(l.now, deadline.Sub(convertTime(0))), func() {
+		if timer.Equal(deadline) {
+			*timer = time.Time{}
+			onTimeout()
+		}
+	})
+}
+
+func (l *simulatedLookup) stepLookup(event lookup.Event) {
+	actions, deadline := l.engine.Step(convertTime(l.now), event)
+	l.resetTimer(&l.deadline, deadline, func() { l.stepLookup(lookup.Timeout{}) })
+	for _, action := range actions {
+		switch action := action.(type) {
+		case lookup.Ask:
+			l.sendQuery(action.Query)
+		case lookup.UseHolder:
+			if l.download == nil {
+				l.latencyMs = workload.ToMilliseconds(l.now)
+				return
+			}
+			l.download.addHolder(action.Query)
+		case lookup.Fail:
+			l.latencyMs = math.Inf(1)
+			return
 		}
 	}
 }
 
 func (l *simulatedLookup) sendQuery(query *lookup.Query) {
-	if asked := l.snapshot.nodes.findNode(query.Contact); asked.isLive(l.answerTime) {
+	asked := l.snapshot.nodes.findNode(query.Contact)
+	receiveReply := func(roundTrip time.Duration) { l.stepLookup(l.buildAnswer(reply{query, asked, roundTrip})) }
+	switch {
+	case !asked.isLive(l.answerTime):
+	case l.download != nil:
+		l.download.sendQuery(query, receiveReply)
+	default:
 		roundTrip := netsim.Reference.RTT + time.Duration(l.snapshot.random.Int64N(int64(netsim.Reference.Jitter)))
-		l.replies.Add(l.now+roundTrip, reply{query, asked, roundTrip})
+		l.events.Add(l.now+roundTrip, func() { receiveReply(roundTrip) })
 	}
 }
 

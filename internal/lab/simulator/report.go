@@ -108,6 +108,8 @@ type Lookups struct {
 	RoundTrips     history.Quantiles `json:"round_trips"`
 	MeanRoundTrips float64           `json:"mean_round_trips"`
 	FailureCount   int               `json:"failure_count"`
+	// PayloadMs is the latency of whole fetches of 200 kB, which is infinite for a failure. Only a Stage has it.
+	PayloadMs *history.Quantiles `json:"payload_latency_ms,omitempty"`
 }
 
 // Upload is the mean upload of a node under churn, in kbit/s.
@@ -157,6 +159,15 @@ func (s Stage) writeText(table io.Writer) {
 		fmt.Fprintf(table, "  %s, %s client", churn.Class, churn.Client)
 		for _, l := range []Lookups{churn, s.OutageLookups[index]} {
 			fmt.Fprintf(table, "\t%.2f\t%g\t%g\t%.0f\t%d", l.MeanRoundTrips, l.RoundTrips.P50, l.RoundTrips.P99, l.LatencyMs.P99, l.FailureCount)
+		}
+		fmt.Fprintln(table)
+	}
+
+	fmt.Fprint(table, "\n  simulated fetch of 200 kB, ms\tchurn: p50\tp99\tmax\toutage: p50\tp99\tmax\n")
+	for index, churn := range s.ChurnLookups {
+		fmt.Fprintf(table, "  %s, %s client", churn.Class, churn.Client)
+		for _, l := range []Lookups{churn, s.OutageLookups[index]} {
+			fmt.Fprintf(table, "\t%.0f\t%.0f\t%.0f", l.PayloadMs.P50, l.PayloadMs.P99, l.PayloadMs.Max)
 		}
 		fmt.Fprintln(table)
 	}

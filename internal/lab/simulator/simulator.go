@@ -1,5 +1,5 @@
 // Package simulator predicts copies, lookups, table sizes and traffic of meshes
-// that are too large to run. It calls the product's routing.Table, fetch.Search and
+// that are too large to run. It calls the product's routing.Table, lookup, transfer and
 // placement decisions on a simulated clock, and models only the I/O between them.
 // A Config always yields the same Report. See docs/simulation.md.
 package simulator
@@ -162,6 +162,8 @@ func runStage(ctx context.Context, config Config, year int) Stage {
 	tables := m.takeSnapshot()
 	stage.TableSize = tables.measureTableSize()
 	stage.ChurnLookups, stage.OutageLookups = tables.measureLookups(ctx, m.now), tables.measureLookups(ctx, m.Duration)
+	tables.measureFetches(ctx, stage.ChurnLookups, m.now)
+	tables.measureFetches(ctx, stage.OutageLookups, m.Duration)
 	stage.BeforeOutage, stage.AtOutage = m.summarizeCopies(m.now), m.summarizeCopies(m.Duration)
 	for _, sampled := range m.records {
 		stage.ExpectedUnreachableBlocks += math.Pow(m.OutagePercent/100, float64(sampled.countCopies(m.now))) * float64(stage.BlockCount) / float64(len(m.records))

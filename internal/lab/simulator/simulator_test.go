@@ -146,6 +146,15 @@ func TestLookupHedgesAfterSilentWave(t *testing.T) {
 	assertBetween(t, "highest latency by hash at the outage", stage.OutageLookups[0].LatencyMs.Max, 200, 1000)
 }
 
+func TestFetchAddsTheTransferToItsLookup(t *testing.T) {
+	stage := runSimulation(t, getSmallConfig()).Stages[0]
+	for _, result := range slices.Concat(stage.ChurnLookups, stage.OutageLookups) {
+		// Two round trips and 200 kB from five uplinks take 176 ms. One uplink needs 84 ms for those bytes.
+		assertBetween(t, result.Class+": median fetch", result.PayloadMs.P50, 176, result.LatencyMs.Max+90+84)
+		assertBetween(t, result.Class+": slowest fetch", result.PayloadMs.Max, 176, 1000)
+	}
+}
+
 func TestDetectionFollowsProbeSchedule(t *testing.T) {
 	d := measureDetections()
 	if d.partner.suspected >= d.neighbor.suspected || d.neighbor.suspected >= d.far.suspected || d.partner.dead-d.partner.suspected < routing.AbsenceGracePeriod {
