@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/nuvola-mesh/nuvola/content"
 )
@@ -50,14 +51,12 @@ func (s *Store) rereadRecord(id content.ID) (data []byte, damagedPack packNumber
 	entry, _ := s.getEntry(id)
 	data, err = s.readRecord(id)
 	if isMediaError(err) {
-		s.unreadableCount.Add(1)
-		s.removeFromIndex(entry, entry.pack == noPack)
+		s.removeFromIndex(entry, entry.pack == noPack, &s.unreadableCount)
 	}
 	if !isDataLoss(err) {
 		return data, noPack, err
 	}
-	s.corruptCount.Add(1)
-	s.removeFromIndex(entry, entry.pack == noPack && s.removeFile(s.getRecordPath(id)) != nil)
+	s.removeFromIndex(entry, entry.pack == noPack && s.removeFile(s.getRecordPath(id)) != nil, &s.corruptCount)
 	if !errors.Is(err, ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -117,16 +116,20 @@ func (s *Store) removeUnlessPacked(id content.ID, checksRadius bool) (packNumber
 	if err := s.removeFile(s.getRecordPath(id)); err != nil {
 		return noPack, s.observeWrite(err)
 	}
-	s.removeFromIndex(entry, false)
+	s.removeFromIndex(entry, false, nil)
 	return noPack, nil
 }
 
 // removeFromIndex requires namespaceMutex. If ownFileRemains is true, the record's
 // file counts against the cap until the next Open.
-func (s *Store) removeFromIndex(entry indexEntry, ownFileRemains bool) {
+// lossCount, unless nil, advances in the same step, because it is part of the node's epoch.
+func (s *Store) removeFromIndex(entry indexEntry, ownFileRemains bool, lossCount *atomic.Uint64) {
 	s.recordsDirty = true
 	s.updateState(func() {
 		s.dropEntry(entry.id)
+		if lossCount != nil {
+			lossCount.Add(1)
+		}
 		if ownFileRemains {
 			s.budget.unindexedBytes += int64(entry.size)
 		}

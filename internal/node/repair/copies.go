@@ -78,10 +78,11 @@ func (r *Repairer) PlanHolderCheck(distances []uint64) *HolderCheck {
 	defer r.mutex.Unlock()
 	check := &HolderCheck{repairer: r, records: make(map[content.ID]*checkedRecord)}
 	for _, distance := range distances {
-		entry, isStored := r.Archive.Find(r.Self.Position ^ distance)
-		if holders := r.listOtherHolders(distance); isStored && len(holders) >= network.SavedCopies {
-			check.IDs = append(check.IDs, entry.ID)
-			check.records[entry.ID] = &checkedRecord{item: r.Archive.NewItem(entry), unaskedHolders: holders}
+		if holders := r.listOtherHolders(distance); len(holders) >= network.SavedCopies {
+			for _, entry := range r.listEntries(distance) {
+				check.IDs = append(check.IDs, entry.ID)
+				check.records[entry.ID] = &checkedRecord{item: r.Archive.NewItem(entry), unaskedHolders: slices.Clone(holders)}
+			}
 		}
 	}
 	return check

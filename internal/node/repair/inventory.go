@@ -38,6 +38,9 @@ func (r *Repairer) queryHoldings(ctx context.Context, peer recipient, distances 
 			return fmt.Errorf("%w: %d answers for %d records", wire.ErrMalformed, len(reply.IsHeld), len(batch))
 		}
 		peer.partner.path.observeRoundTrip(time.Since(start))
+		for index, position := range inventory.Positions {
+			reply.IsHeld[index] = reply.IsHeld[index] && !r.isPositionShared(position)
+		}
 		if err := r.checkClaims(ctx, peer, inventory, &reply); err != nil {
 			return err
 		}

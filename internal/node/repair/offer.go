@@ -126,19 +126,21 @@ func (r *Repairer) takeBatch(peer recipient, queue []uint64) (items []replicatio
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for queueIndex, distance := range queue {
-		entry, isStored := r.Archive.Find(r.Self.Position ^ distance)
+		entries := r.listEntries(distance)
 		neighborhood := r.replanRecord(distance)
-		if !isStored || neighborhood == nil {
+		if len(entries) == 0 || neighborhood == nil {
 			continue
 		}
 		offerIndex := slices.IndexFunc(neighborhood.plan.Offers, func(index int) bool { return neighborhood.partners[index] == peer.partner })
 		if offerIndex < 0 {
 			continue
 		}
-		if len(items) > 0 && size+entry.Size > replication.MaxBatchSize {
+		if len(items) > 0 && (size+entries[0].Size > replication.MaxBatchSize || len(items)+len(entries) > wire.MaxOfferCount) {
 			return items, size, queueIndex
 		}
-		items, size = append(items, replication.RankItem(r.Archive.NewOfferItem(entry), neighborhood.plan.OfferRanks[offerIndex])), size+entry.Size
+		for _, entry := range entries {
+			items, size = append(items, replication.RankItem(r.Archive.NewOfferItem(entry), neighborhood.plan.OfferRanks[offerIndex])), size+entry.Size
+		}
 	}
 	return items, size, len(queue)
 }
@@ -168,5 +170,11 @@ func (r *Repairer) recordOutcomes(peer recipient, items []replication.Item, resu
 	byOutcome := [...]placement.Holding{
 		replication.OutcomeRetry: postponed, replication.OutcomeConfirmed: placement.HoldingHeld, replication.OutcomeDeclined: declined,
 	}
-	r.recordHoldings(peer, result.Status, distances, func(index int) placement.Holding { return byOutcome[result.Outcomes[index]] })
+	outcomes := make(map[uint64]replication.Outcome, len(items))
+	for index, distance := range distances {
+		if other, isShared := outcomes[distance]; !isShared || other == replication.OutcomeConfirmed {
+			outcomes[distance] = result.Outcomes[index]
+		}
+	}
+	r.recordHoldings(peer, result.Status, distances, func(index int) placement.Holding { return byOutcome[outcomes[distances[index]]] })
 }

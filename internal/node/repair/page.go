@@ -129,8 +129,9 @@ func (l *pageList) refreshPage(index int, now time.Time) (entriesBySlot [pageSiz
 			}
 		}
 		upper.retainSlots(upper.used)
-		l.pages, entries = slices.Insert(l.pages, index+1, &upper), entries[:splitIndex]
+		l.pages, entries = slices.Insert(l.pages, index+1, &upper), slices.DeleteFunc(entries, func(entry store.Entry) bool { return getDistance(entry) >= upper.firstDistance })
 	}
+	entries = slices.CompactFunc(entries, func(a, b store.Entry) bool { return getDistance(a) == getDistance(b) })
 	var retained slotSet
 	added := slices.DeleteFunc(entries, func(entry store.Entry) bool {
 		slot := refreshed.findSlot(getDistance(entry))
