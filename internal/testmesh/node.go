@@ -2,8 +2,12 @@ package testmesh
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
 	"log/slog"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +16,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -38,15 +43,15 @@ func (m *Mesh) StartNodes(count int, configure func(*node.Config)) []*Node {
 	for index := range nodes {
 		host := m.AllocateHost()
 		config := node.Config{
-			Network: networkFile, DataDirectory: m.t.TempDir(), Cap: DefaultCap, Logger: slog.New(slog.DiscardHandler),
+			Network: networkFile, DataDirectory: filepath.Join(m.t.TempDir(), "node"), Cap: DefaultCap, Logger: slog.New(slog.DiscardHandler),
 			Listen: netip.MustParseAddrPort("127.0.0.1:0"), WrapSocket: m.NewSocketWrapper(host),
 		}
 		if configure != nil {
 			configure(&config)
 		}
-		publicKey, err := node.InitDataDirectory(config.DataDirectory, m.Config.ID, config.Cap)
-		RequireNoError(m.t, err)
-		contact := wire.NewContact([32]byte(publicKey), netip.AddrPortFrom(host, firstPort))
+		key := deriveNodeKey(host)
+		RequireNoError(m.t, store.CreateWithKey(store.Options{Directory: config.DataDirectory, NetworkID: m.Config.ID, Cap: config.Cap}, key))
+		contact := wire.NewContact([32]byte(key.Public().(ed25519.PublicKey)), netip.AddrPortFrom(host, firstPort))
 		nodes[index] = &Node{Contact: contact, Config: config, mesh: m}
 		m.Config.Bootnodes = append(m.Config.Bootnodes, network.Bootnode{PublicKey: contact.PublicKey, Address: contact.Address})
 	}
@@ -58,6 +63,13 @@ func (m *Mesh) StartNodes(count int, configure func(*node.Config)) []*Node {
 		started.WaitUntilReady()
 	}
 	return nodes
+}
+
+// deriveNodeKey gives every run the same node positions, so that a failure is
+// reproducible. Each value of the environment variable NUVOLA_TEST_SEED gives other ones.
+func deriveNodeKey(host netip.Addr) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(host.String() + "/" + os.Getenv("NUVOLA_TEST_SEED")))
+	return ed25519.NewKeyFromSeed(seed[:])
 }
 
 // Start runs a stopped node at its previous address.
