@@ -66,9 +66,15 @@ func (t *traversal) visitRegions(regions []region) {
 	if t.isWaiting {
 		return // Regions that are explored further than others look crowded.
 	}
+	isCrowded := func(visited region) bool { return visited.suffixMask <= typicalMask/crowdFactor }
+	if !slices.ContainsFunc(regions, isCrowded) {
+		return
+	}
 	for _, visited := range regions {
-		if visited.suffixMask <= typicalMask/crowdFactor {
+		if isCrowded(visited) {
 			t.askWitnesses(visited, typicalMask)
+		} else if len(visited.members) < answersPerRegion {
+			t.askAdjacentSubtrees(visited)
 		}
 	}
 }
@@ -78,13 +84,29 @@ func (t *traversal) visitRegions(regions []region) {
 func (t *traversal) askWitnesses(crowded region, typicalMask uint64) {
 	positions := rand.NewPCG(t.suffix, crowded.prefix)
 	for witnessIndex := range witnessCount {
-		attemptCount, mask := 0, typicalMask<<(witnessIndex%2)|1
-		for index := range t.walkClosest(crowded.prefix ^ positions.Uint64()&mask) {
-			attemptCount++
-			state := t.awaitQuery(newRegionQuery(t.candidates[index], crowded.prefix))
-			if state != routing.QueryOverdue && state != routing.QueryFailed || attemptCount == maxWitnessAttempts {
-				break
-			}
+		mask := typicalMask<<(witnessIndex%2) | 1
+		t.askWitness(crowded.prefix, positions.Uint64()&mask)
+	}
+}
+
+// askAdjacentSubtrees asks for a region with too few known members in its sibling
+// and in its parent's sibling. The nodes closest to it may all belong to a crowd.
+func (t *traversal) askAdjacentSubtrees(sparse region) {
+	positions := rand.NewPCG(t.suffix, sparse.prefix)
+	for witnessIndex := range witnessCount {
+		width := (sparse.suffixMask + 1) << (witnessIndex % 2)
+		t.askWitness(sparse.prefix, width|positions.Uint64()&(width-1))
+	}
+}
+
+// askWitness asks the node closest to target^distance for the nodes at target.
+func (t *traversal) askWitness(target, distance uint64) {
+	attemptCount := 0
+	for index := range t.walkClosest(target ^ distance) {
+		attemptCount++
+		state := t.awaitQuery(newRegionQuery(t.candidates[index], target))
+		if state != routing.QueryOverdue && state != routing.QueryFailed || attemptCount == maxWitnessAttempts {
+			break
 		}
 	}
 }
