@@ -17,7 +17,10 @@ import (
 func TestFleetAvoidsMetricsAddressOfAnotherFleet(t *testing.T) {
 	t.Parallel()
 	// This server has the role of a node with the same UDP port on another IP address.
-	otherNode := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, `{"node_id": "other"}`) }))
+	otherNode := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, `{"node_id": "other"}`) }))
+	otherNode.Listener.Close()
+	otherNode.Listener = listenOnStaticPort(t)
+	otherNode.Start()
 	defer otherNode.Close()
 	port := netip.MustParseAddrPort(otherNode.Listener.Addr().String()).Port()
 	networkFile := strings.TrimSpace(harness.MustRun(t, "network", "init", "--dir", t.TempDir()).Stdout)

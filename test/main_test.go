@@ -5,6 +5,8 @@ package test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"os"
 	"runtime"
 	"strconv"
@@ -32,6 +34,23 @@ func TestMain(m *testing.M) {
 // formatStaticFlags returns the flags of a devnet with small blocks and no new ones.
 func formatStaticFlags(nodeCount, blockCount int) []string {
 	return strings.Fields(fmt.Sprintf("--nodes %d --blocks %d --block-size 3kB --block-interval 0", nodeCount, blockCount))
+}
+
+// listenOnStaticPort listens on a TCP port of 127.0.0.1 that is free for UDP too. It is below
+// the ephemeral range, so the kernel does not assign it to another socket after it is closed.
+func listenOnStaticPort(t *testing.T) (listener net.Listener) {
+	t.Helper()
+	harness.WaitUntil(t, "a port is free", func() bool {
+		address := fmt.Sprintf("127.0.0.1:%d", 10000+rand.IntN(20000))
+		socket, err := net.ListenPacket("udp", address)
+		if err != nil {
+			return false
+		}
+		defer socket.Close()
+		listener, err = net.Listen("tcp", address)
+		return err == nil
+	})
+	return listener
 }
 
 func requireNoError(t *testing.T, err error) {

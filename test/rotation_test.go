@@ -5,7 +5,6 @@ package test
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -73,8 +72,7 @@ func TestRotationReachesRunningMeshAndShippedWallets(t *testing.T) {
 		if index < 4 {
 			directories, urls = append(directories, processes[index].DataDirectory), append(urls, config.SignerURLs[index])
 		} else {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			requireNoError(t, err)
+			listener := listenOnStaticPort(t)
 			directories, urls = append(directories, filepath.Join(directory, fmt.Sprint(index))), append(urls, "http://"+listener.Addr().String())
 			requireNoError(t, listener.Close())
 		}

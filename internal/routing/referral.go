@@ -21,9 +21,10 @@ const (
 	// nodes each. Narrower ones would let a crowd take those that are empty.
 	distanceBandCount = 8
 	// A referral starts with up to nearOwnerCount owners whose round trips are within
-	// NearMargin of the shortest, which is the spread within a region.
+	// NearMargin of the shortest.
 	nearOwnerCount = 3
-	NearMargin     = 40 * time.Millisecond
+	// NearMargin is the spread of round trips within a region.
+	NearMargin = 40 * time.Millisecond
 )
 
 // SelectReferral returns up to count peers to ask for the content at target,

@@ -65,7 +65,16 @@ func mineTransaction(t testing.TB, client *rpc.Client, method string, transactio
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	var hash common.Hash
-	requireNoError(t, client.CallContext(ctx, &hash, method, transaction))
+	for {
+		// The transaction pool can still have the previous block's balances when a receipt is served.
+		err := client.CallContext(ctx, &hash, method, transaction)
+		if err == nil {
+			break
+		}
+		if !timing.Sleep(ctx, receiptPollInterval) {
+			t.Fatalf("%s failed for %s: %v", method, startTimeout, err)
+		}
+	}
 	for {
 		var receipt *types.Receipt
 		err := client.CallContext(ctx, &receipt, "eth_getTransactionReceipt", hash)

@@ -57,7 +57,13 @@ for (const [name, { createTransport, createEthersProvider }] of Object.entries(T
     test('ethers delivers the events of a filter', SUBSCRIPTION_OPTIONS, async (t) => {
       const provider = createEthersProvider();
       t.after(() => provider.removeAllListeners());
-      await assertEvents((emit) => provider.on({ topics: [] }, (log: Log) => emit(log.blockNumber, log.index)));
+      // If a block arrives before the previous eth_getLogs has returned, ethers queries overlapping ranges and repeats their logs.
+      const deliveredKeys = new Set<string>();
+      await assertEvents((emit) => provider.on({ topics: [] }, (log: Log) => {
+        const key = `${log.blockHash}:${log.index.toString()}`;
+        if (!deliveredKeys.has(key)) emit(log.blockNumber, log.index);
+        deliveredKeys.add(key);
+      }));
     });
 
     test('viem delivers the events of a filter', SUBSCRIPTION_OPTIONS, async (t) => {
