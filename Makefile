@@ -9,7 +9,8 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 win
 # The scenario tests assert latencies on the wall clock, so they run alone.
 SCENARIO_PACKAGE := cmd/nuvola-lab
 
-.PHONY: build bin/nuvola demo test test-go test-js install-js install-tools race lint release clean
+.PHONY: build bin/nuvola demo test test-go test-packages test-scenarios test-js install-js install-tools
+.PHONY: race race-threaded race-virtual-time race-scenarios lint release clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -25,10 +26,15 @@ test:
 
 # gotestsum runs "go test", and also prints the reason of each skipped test.
 GO_TEST = "$(TOOL_DIRECTORY)/gotestsum" --format pkgname --format-hide-empty-pkg --no-color --
-test-go: install-tools install-js
+test-go:
+	$(MAKE) test-packages test-scenarios
+
+test-packages: install-tools install-js
 	$(GO_TEST) -timeout 20m $$(go list -e ./... | grep -v $(SCENARIO_PACKAGE))
-	$(GO_TEST) ./$(SCENARIO_PACKAGE)
 	$(GO_TEST) -tags purego ./ledger/...
+
+test-scenarios: install-tools install-js
+	$(GO_TEST) ./$(SCENARIO_PACKAGE)
 
 test-js: install-js
 	cd sdk/js && npm test
@@ -46,10 +52,16 @@ install-js:
 # store's concurrency test runs again on several.
 LIST_TEST_IMPORTS = go list -e -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImports}}' ./... | grep -v -E '^[^ ]*(/nuvola/test[/ ]|$(SCENARIO_PACKAGE))'
 SYNCTEST_IMPORTS = testing/synctest|internal/testmesh
-race: install-tools
+race: race-threaded race-virtual-time race-scenarios
+
+race-threaded: install-tools
 	CGO_ENABLED=1 go test -race -timeout 20m $$($(LIST_TEST_IMPORTS) | grep -v -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1)
-	CGO_ENABLED=1 go test -race -timeout 20m -cpu 1 $$($(LIST_TEST_IMPORTS) | grep -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1)
 	CGO_ENABLED=1 go test -race -run TestCapHoldsDuringConcurrentChurn ./internal/store
+
+race-virtual-time: install-tools
+	CGO_ENABLED=1 go test -race -timeout 20m -cpu 1 $$($(LIST_TEST_IMPORTS) | grep -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1)
+
+race-scenarios: install-tools install-js
 	CGO_ENABLED=1 go test -race ./$(SCENARIO_PACKAGE)
 
 lint: install-js
