@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// HashPrefixSize is the length of an element of Checkpoint.Unconfirmed.
-	HashPrefixSize = 8
 	// MaxSignatureCount limits signatures and thresholds, so that a checkpoint
 	// takes at most half of a datagram.
 	MaxSignatureCount = 8
@@ -29,11 +27,15 @@ type Checkpoint struct {
 	// these blocks.
 	PendingCount uint16
 	PendingRoot  Hash
-	// Unconfirmed holds hash prefixes of the blocks that follow the pending ones.
-	// They only support the answer "not yet available".
-	Unconfirmed [][HashPrefixSize]byte
+	// Unconfirmed holds the hashes of the blocks that follow the pending ones.
+	Unconfirmed []Hash
 	// Signatures cover the network ID and all other fields.
 	Signatures []Signature
+
+	// isVersion1 marks a decoded checkpoint of format 1. It has hashPrefixes in
+	// place of Unconfirmed, which only its signatures need.
+	isVersion1   bool
+	hashPrefixes string
 }
 
 // Signature is one signer's signature of a checkpoint or a rotation.
@@ -74,13 +76,26 @@ func (c *Checkpoint) CommittedCount() uint64 {
 	return c.Size + uint64(c.PendingCount)
 }
 
-// GetHashPrefix returns the form of hash that Checkpoint.Unconfirmed holds.
-func GetHashPrefix(hash Hash) [HashPrefixSize]byte { return [HashPrefixSize]byte(hash[:]) }
+// BlockCount returns the number of final, pending and unconfirmed blocks, or 0 if c is nil.
+func (c *Checkpoint) BlockCount() uint64 {
+	if c == nil {
+		return 0
+	}
+	return c.CommittedCount() + uint64(len(c.Unconfirmed))
+}
 
-// IsUnconfirmed reports whether hash has the prefix of an unconfirmed block. It
+// GetUnconfirmedHash returns the hash of block number if that block is unconfirmed. c may be nil.
+func (c *Checkpoint) GetUnconfirmedHash(number uint64) (Hash, bool) {
+	if number < c.CommittedCount() || number >= c.BlockCount() {
+		return Hash{}, false
+	}
+	return c.Unconfirmed[number-c.CommittedCount()], true
+}
+
+// IsUnconfirmed reports whether hash is that of an unconfirmed block. It
 // reports false if c is nil.
 func (c *Checkpoint) IsUnconfirmed(hash Hash) bool {
-	return c != nil && slices.Contains(c.Unconfirmed, GetHashPrefix(hash))
+	return c != nil && slices.Contains(c.Unconfirmed, hash)
 }
 
 // Clone returns a deep copy.

@@ -15,17 +15,50 @@ import (
 func TestCheckpointLayout(t *testing.T) {
 	checkpoint := &commitment.Checkpoint{
 		Size: 0x0102, Root: commitment.Hash{0xaa}, Time: 0x0304,
-		PendingCount: 5, PendingRoot: commitment.Hash{0xbb}, Unconfirmed: [][8]byte{{0xcc}},
+		PendingCount: 5, PendingRoot: commitment.Hash{0xbb}, Unconfirmed: []commitment.Hash{{0xcc}},
 	}
 	zeros := strings.Repeat("00", 31)
-	body, _ := hex.DecodeString("01" + "0000000000000102" + "aa" + zeros + "0000000000000304" + "0005" + "bb" + zeros + "01" + "cc00000000000000")
+	body, _ := hex.DecodeString("02" + "0000000000000102" + "aa" + zeros + "0000000000000304" + "0005" + "bb" + zeros + "01" + "cc" + zeros)
 	signature := ed25519.Sign(signers.Keys[2], slices.Concat([]byte("nuvola checkpoint\n"), policy.NetworkID[:], body))
 	checkpoint.Signatures = append(checkpoint.Signatures, checkpoint.Sign(policy.NetworkID, 2, signers.Keys[2]))
 	if actual, expected := checkpoint.Encode(), slices.Concat(body, []byte{1, 2}, signature); !bytes.Equal(actual, expected) {
 		t.Errorf("encoding is %x, expected %x", actual, expected)
 	}
-	if !checkpoint.IsUnconfirmed(commitment.Hash{0xcc, 8: 1}) || checkpoint.IsUnconfirmed(commitment.Hash{0xcc, 7: 1}) {
-		t.Error("IsUnconfirmed does not compare exactly 8 bytes")
+	if !checkpoint.IsUnconfirmed(commitment.Hash{0xcc}) || checkpoint.IsUnconfirmed(commitment.Hash{0xcc, 31: 1}) {
+		t.Error("IsUnconfirmed does not compare the whole hash")
+	}
+}
+
+func TestVersion1CheckpointVerifiesAndProvesNoUnconfirmedBlock(t *testing.T) {
+	data := signers.BuildCheckpoint(hashes[:10], nil, hashes[10]).Encode()[:84+8]
+	data[0] = 1
+	message := slices.Concat([]byte("nuvola checkpoint\n"), policy.NetworkID[:], data)
+	data = append(data, 3)
+	for index, key := range signers.Keys[:3] {
+		data = append(append(data, byte(index)), ed25519.Sign(key, message)...)
+	}
+	checkpoint, err := commitment.DecodeCheckpoint(data)
+	expectError(t, "DecodeCheckpoint", err, nil)
+	state, err := new(commitment.State).Apply(policy, &commitment.Delta{Checkpoint: checkpoint, Hashes: hashes[:10]})
+	expectError(t, "Apply", err, nil)
+	expectError(t, "CheckBlock", state.CheckBlock(10, hashes[10], nil), commitment.ErrNotCommitted)
+	if actual := state.Checkpoint().Encode(); !bytes.Equal(actual, data) {
+		t.Errorf("encoding is %x, expected %x", actual, data)
+	}
+}
+
+func TestUnconfirmedBlocksAreProvenAtTheirOwnNumbers(t *testing.T) {
+	state := signers.BuildState(t, hashes[:10], hashes[10:12], hashes[12:17]...)
+	for number := uint64(12); number < 17; number++ {
+		proof, err := state.ProveBlock(number, nil)
+		expectError(t, "ProveBlock", err, nil)
+		expectError(t, "CheckBlock", state.CheckBlock(number, hashes[number], nil), nil)
+		expectError(t, "own number", state.Checkpoint().CheckInclusion(number, hashes[number], proof), nil)
+		expectError(t, "lower number", state.Checkpoint().CheckInclusion(number-1, hashes[number], proof), commitment.ErrMismatch)
+		expectError(t, "padded proof", state.Checkpoint().CheckInclusion(number, hashes[number], hashes[:1]), commitment.ErrMismatch)
+		if actual, _ := state.FindNumber(hashes[number]); actual != number {
+			t.Errorf("FindNumber returned %d, expected %d", actual, number)
+		}
 	}
 }
 
@@ -82,6 +115,7 @@ func TestSignerRotation(t *testing.T) {
 		expectError(t, "responsible set", rotated.Verify(responsible.BuildCheckpoint(final, pending)), nil)
 		expectError(t, "other set", rotated.Verify(other.BuildCheckpoint(final, pending)), commitment.ErrSignature)
 	}
+	expectError(t, "unconfirmed block of the next set", rotated.Verify(signers.BuildCheckpoint(hashes[:99], nil, hashes[99:101]...)), commitment.ErrSignature)
 	expectError(t, "removed set", successors.Network.Policy().Verify(signers.BuildCheckpoint(hashes[:50], nil)), commitment.ErrSignature)
 }
 

@@ -6,10 +6,11 @@
 //
 // Integers are big-endian. A checkpoint is a body followed by signatures:
 //
-//	body:  version=1 u8 | size u64 | root [32] | time u64 | pending count u16 |
-//	       pending root [32] | unconfirmed count u8 | hash prefix [8]...
+//	body:  version=2 u8 | size u64 | root [32] | time u64 | pending count u16 |
+//	       pending root [32] | unconfirmed count u8 | block hash [32]...
 //	then:  signature count u8 | (signer index u8 | Ed25519 signature [64])...
 //
+// Version 1, which stored states may have, lists 8 bytes of each unconfirmed hash.
 // A signature covers "nuvola checkpoint\n" | network ID [32] | body. A delta is:
 //
 //	checkpoint length u16 | checkpoint | tile root count u32 | tile root [32]... |
@@ -50,7 +51,7 @@ const (
 	// 27 hours of 12-second blocks.
 	RecentTileCount = 32
 	// PendingConfirmations is the number of descendants that confirm a non-final
-	// block, so that it enters a checkpoint. It also limits Checkpoint.Unconfirmed.
+	// block, so that it becomes pending. It also limits Checkpoint.Unconfirmed.
 	PendingConfirmations = 5
 	// PendingAge is the age that confirms a block with fewer descendants. It is
 	// the time that PendingConfirmations take with 12-second blocks.

@@ -11,26 +11,29 @@ import (
 const (
 	// formatVersion is the first byte of a checkpoint. It also versions the delta
 	// that contains the checkpoint.
-	formatVersion = 1
-	hashSize      = len(Hash{})
-	// minCheckpointSize is the length without hash prefixes and signatures.
+	formatVersion = 2
+	// hashPrefixSize bytes of each unconfirmed hash are in a checkpoint of format 1.
+	hashPrefixSize = 8
+	hashSize       = len(Hash{})
+	// minCheckpointSize is the length without unconfirmed hashes and signatures.
 	minCheckpointSize = 1 + 8 + 32 + 8 + 2 + 32 + 1 + 1
 	// MaxCheckpointSize is the greatest length of an encoded checkpoint.
-	MaxCheckpointSize = minCheckpointSize + PendingConfirmations*HashPrefixSize + MaxSignatureCount*(1+ed25519.SignatureSize)
+	MaxCheckpointSize = minCheckpointSize + PendingConfirmations*32 + MaxSignatureCount*(1+ed25519.SignatureSize)
 )
 
 func (c *Checkpoint) appendBody(data []byte) []byte {
-	data = append(data, formatVersion)
+	version := byte(formatVersion)
+	if c.isVersion1 {
+		version = 1
+	}
+	data = append(data, version)
 	data = binary.BigEndian.AppendUint64(data, c.Size)
 	data = append(data, c.Root[:]...)
 	data = binary.BigEndian.AppendUint64(data, uint64(c.Time))
 	data = binary.BigEndian.AppendUint16(data, c.PendingCount)
 	data = append(data, c.PendingRoot[:]...)
-	data = append(data, byte(len(c.Unconfirmed)))
-	for _, prefix := range c.Unconfirmed {
-		data = append(data, prefix[:]...)
-	}
-	return data
+	data = append(data, byte(len(c.Unconfirmed)+len(c.hashPrefixes)/hashPrefixSize))
+	return append(AppendHashes(data, c.Unconfirmed), c.hashPrefixes...)
 }
 
 // Encode returns the binary form of the checkpoint.
@@ -50,11 +53,11 @@ func appendSignatures(data []byte, signatures []Signature) []byte {
 // DecodeCheckpoint parses exactly one checkpoint, without verifying signatures
 // or retaining data. Errors match ErrMalformed.
 func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
-	if len(data) > 0 && data[0] != formatVersion {
+	if len(data) > 0 && data[0] != formatVersion && data[0] != 1 {
 		return nil, fmt.Errorf("%w: checkpoint format version %d, expected %d: this program may need an upgrade", ErrMalformed, data[0], formatVersion)
 	}
 	input := cryptobyte.String(data)
-	c := new(Checkpoint)
+	c := &Checkpoint{isVersion1: len(data) > 0 && data[0] == 1}
 	if !input.Skip(1) || !c.readBody(&input) || !readSignatures(&input, &c.Signatures) || !input.Empty() {
 		return nil, fmt.Errorf("%w: checkpoint of %d bytes is truncated or has trailing bytes", ErrMalformed, len(data))
 	}
@@ -70,11 +73,12 @@ func (c *Checkpoint) readBody(input *cryptobyte.String) bool {
 	ok := input.ReadUint64(&c.Size) && input.CopyBytes(c.Root[:]) && input.ReadUint64(&timestamp) &&
 		input.ReadUint16(&c.PendingCount) && input.CopyBytes(c.PendingRoot[:]) && input.ReadUint8(&count)
 	c.Time = int64(timestamp)
-	for ; ok && count > 0; count-- {
-		var prefix [HashPrefixSize]byte
-		ok = input.CopyBytes(prefix[:])
-		c.Unconfirmed = append(c.Unconfirmed, prefix)
+	if !c.isVersion1 {
+		return ok && (count == 0 || readHashes(input, uint64(count), &c.Unconfirmed))
 	}
+	var prefixes []byte
+	ok = ok && input.ReadBytes(&prefixes, int(count)*hashPrefixSize)
+	c.hashPrefixes = string(prefixes)
 	return ok
 }
 

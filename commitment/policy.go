@@ -13,8 +13,8 @@ const MaxSignerCount = 2*MaxSignatureCount - 1
 
 // SignerSet is a group of signers and the checkpoints that it may sign.
 type SignerSet struct {
-	// FromSize is the lowest Checkpoint.CommittedCount that this set signs.
-	// Pending blocks count, so that the preceding set cannot commit to any block
+	// FromSize is the lowest Checkpoint.BlockCount that this set signs.
+	// Non-final blocks count, so that the preceding set cannot commit to any block
 	// at or above FromSize.
 	FromSize uint64
 	// Threshold is the number of signatures that a checkpoint needs.
@@ -83,12 +83,12 @@ func (p Policy) SelectSignerSet(checkpoint *Checkpoint) (SignerSet, error) {
 		return p.GetCurrentSet(), nil
 	}
 	for _, set := range slices.Backward(p.SignerSets) {
-		if set.FromSize <= checkpoint.CommittedCount() {
+		if set.FromSize <= checkpoint.BlockCount() {
 			return set, nil
 		}
 	}
 	return SignerSet{}, fmt.Errorf("%w: checkpoint commits to %d blocks, but the first signer set starts at %d",
-		ErrSignature, checkpoint.CommittedCount(), p.SignerSets[0].FromSize)
+		ErrSignature, checkpoint.BlockCount(), p.SignerSets[0].FromSize)
 }
 
 // Verify checks that checkpoint has at least the threshold of signatures, and that

@@ -81,14 +81,16 @@ func wrapBlockError(number uint64, err error) error {
 }
 
 // CheckInclusion verifies that the checkpoint commits to hash as block number: in
-// the final tree below Size, and in the pending tree from Size on. It does not
-// verify signatures. Errors match ErrNotCommitted or ErrMismatch.
+// the final tree below Size, in the pending tree from Size on, or with an empty proof
+// in Unconfirmed. It does not verify signatures. Errors match ErrNotCommitted or ErrMismatch.
 func (c *Checkpoint) CheckInclusion(number uint64, hash Hash, proof []Hash) error {
 	err := ErrNotCommitted
 	if number < c.Size {
 		err = checkProof(proof, c.Size, c.Root, number, hashLeaf(hash))
 	} else if number < c.CommittedCount() {
 		err = checkProof(proof, uint64(c.PendingCount), c.PendingRoot, number-c.Size, hashLeaf(hash))
+	} else if listed, found := c.GetUnconfirmedHash(number); found {
+		err = checkProof(proof, 1, listed, 0, hash)
 	}
 	return wrapBlockError(number, err)
 }

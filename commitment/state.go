@@ -1,6 +1,9 @@
 package commitment
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // State is an immutable, verified snapshot of what every node keeps: a checkpoint,
 // all tile roots, the hashes of the recent tiles and the pending hashes. The zero
@@ -34,8 +37,19 @@ func (s *State) GetHash(number uint64) (Hash, bool) {
 	return s.final.GetHash(number)
 }
 
-// FindNumber is the inverse of GetHash.
+// GetSignedHash is like GetHash, but also returns the hash of an unconfirmed block.
+func (s *State) GetSignedHash(number uint64) (Hash, bool) {
+	if hash, found := s.checkpoint.GetUnconfirmedHash(number); found {
+		return hash, true
+	}
+	return s.GetHash(number)
+}
+
+// FindNumber is the inverse of GetSignedHash.
 func (s *State) FindNumber(hash Hash) (uint64, bool) {
+	if s.checkpoint.IsUnconfirmed(hash) {
+		return s.checkpoint.CommittedCount() + uint64(slices.Index(s.checkpoint.Unconfirmed, hash)), true
+	}
 	if offset, found := s.pending.findNumber(hash); found {
 		return s.final.size + offset, true
 	}
@@ -66,6 +80,8 @@ func (s *State) ProveBlock(number uint64, tileProof []Hash) ([]Hash, error) {
 		return nil, wrapBlockError(number, err)
 	}
 	switch {
+	case number >= s.checkpoint.CommittedCount():
+		return nil, nil
 	case number >= s.final.size:
 		return s.pending.completeProof(nil, number-s.final.size, 0), nil
 	case number >= s.FirstRecentNumber():
@@ -76,7 +92,7 @@ func (s *State) ProveBlock(number uint64, tileProof []Hash) ([]Hash, error) {
 
 func (s *State) checkProvable(number uint64, tileProof []Hash) error {
 	switch {
-	case number >= s.checkpoint.CommittedCount():
+	case number >= s.checkpoint.BlockCount():
 		return ErrNotCommitted
 	case number >= s.FirstRecentNumber() || len(tileProof) == TileHeight:
 		return nil
@@ -105,7 +121,7 @@ func (s *State) CheckBlock(number uint64, hash Hash, tileProof []Hash) error {
 	if root, isFull := s.final.GetTileRoot(number / TileSize); isFull && len(tileProof) > 0 {
 		return wrapBlockError(number, checkProof(tileProof, TileSize, root, number%TileSize, hashLeaf(hash)))
 	}
-	if expected, found := s.GetHash(number); !found || hash != expected {
+	if expected, found := s.GetSignedHash(number); !found || hash != expected {
 		return wrapBlockError(number, ErrMismatch)
 	}
 	return nil

@@ -173,7 +173,10 @@ func (g *generator) addSubstitutions() {
 	g.addEdited("hash and header", "either a header or", kind, func(r *content.Reply) { r.Envelope.Hash = g.hashes[g.subject][:] })
 	unconfirmed := g.getReply(kind, committedCount-1)
 	unconfirmed.Envelope.Number, unconfirmed.Envelope.Header = committedCount, g.blocks[committedCount].Header
-	g.addForged("unconfirmed block", "not committed", kind, unconfirmed).Reference = g.hashes[committedCount].Hex()
+	g.addForged("unconfirmed block", "invalid proof", kind, unconfirmed).Reference = g.hashes[committedCount].Hex()
+	g.addForged("unconfirmed block by number", "is unconfirmed", kind, g.getReply(kind, committedCount))
+	byHash := g.addValidNumber("unconfirmed block by hash", kind, committedCount)
+	byHash.Reference, byHash.Expected.Finalized = g.hashes[committedCount].Hex(), false
 
 	for index, requested := range allKinds {
 		errorText := "invalid " + requested.String()

@@ -136,8 +136,13 @@ type Piece struct {
 	// Number is the block number, or the tile index for KindTile.
 	Number uint64
 	Hash   ledger.Hash
-	// Finalized is false for a pending block, which a reorganization can still replace.
+	// Finalized is false for a block that a reorganization can still replace.
 	Finalized bool
+	// Unconfirmed is true for a block that is too new to be returned by number by default.
+	Unconfirmed bool
+	// Confirmations is the number of the block's descendants in the signed checkpoint
+	// that proves it: 0 for the head, and 0 if no signer is trusted.
+	Confirmations uint64
 	// Block holds canonical RLP: always the header, and the body and the
 	// receipts if they were requested.
 	ledger.Block

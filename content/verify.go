@@ -88,6 +88,9 @@ func (e *Evidence) proveKey(anchor Anchor, checkpoint *commitment.Checkpoint, ke
 	if err := anchor.checkInclusion(checkpoint, e.Number, e.Hash, e.proof); err != nil {
 		return fmt.Errorf("invalid proof of block %d: %w", e.Number, err)
 	}
+	if _, isByHash := key.Reference.Hash(); !isByHash && e.IsUnconfirmed() {
+		return fmt.Errorf("block %d is unconfirmed, and was requested by number", e.Number)
+	}
 	if e.rawHeader = envelope.Header; len(e.rawHeader) > 0 {
 		e.header, e.headerErr = ledger.DecodeCommittedHeader(e.rawHeader)
 	}
@@ -134,6 +137,19 @@ func (e *Evidence) IsFinalized() bool {
 	return e.Checkpoint == nil || e.kind == KindTile || e.Number < e.Checkpoint.Size
 }
 
+// IsUnconfirmed reports whether the proven block is neither final nor pending.
+func (e *Evidence) IsUnconfirmed() bool {
+	return !e.IsFinalized() && e.Number >= e.Checkpoint.CommittedCount()
+}
+
+// CountConfirmations returns the number of the proven block's descendants in the checkpoint, or 0 without one.
+func (e *Evidence) CountConfirmations() uint64 {
+	if e.Checkpoint == nil || e.kind == KindTile {
+		return 0
+	}
+	return e.Checkpoint.BlockCount() - 1 - e.Number
+}
+
 // TileProof returns the part of a block's proof that lies inside its tile, or
 // nil if the tile is not full yet.
 func (e *Evidence) TileProof() []ledger.Hash {
@@ -177,7 +193,7 @@ func (e *Evidence) VerifyPayload(payload []byte) (*Piece, error) {
 
 func (e *Evidence) newPiece(block ledger.Block) *Piece {
 	block.Header = e.rawHeader
-	return &Piece{Number: e.Number, Hash: e.Hash, Finalized: e.IsFinalized(), Block: block}
+	return &Piece{Number: e.Number, Hash: e.Hash, Finalized: e.IsFinalized(), Unconfirmed: e.IsUnconfirmed(), Confirmations: e.CountConfirmations(), Block: block}
 }
 
 // VerifyBlockPayload decompresses the pieces in a payload of the given kind, and

@@ -105,9 +105,7 @@ func (s *Signers) BuildCheckpoint(final, pending []commitment.Hash, unconfirmed 
 		Time:         s.advanceTime(),
 		PendingCount: uint16(len(pending)),
 		PendingRoot:  commitment.ComputeRoot(pending),
-	}
-	for _, hash := range unconfirmed {
-		checkpoint.Unconfirmed = append(checkpoint.Unconfirmed, commitment.GetHashPrefix(hash))
+		Unconfirmed:  append([]commitment.Hash(nil), unconfirmed...),
 	}
 	s.Sign(checkpoint)
 	return checkpoint

@@ -151,12 +151,12 @@ func TestPendingBlocksArePlacedAgainAfterReorganization(t *testing.T) {
 		for range 16 {
 			checkpoint := f.commitSource().Checkpoint()
 			time.Sleep(11 * time.Second)
-			for number := range checkpoint.CommittedCount() {
+			for number := range checkpoint.BlockCount() {
 				id := f.getBlockID(number)
 				placedIDs[id] = true
 				f.checkRecord(id, 16)
 			}
-			if status := b.getStatus(); status.State != StateFollowing || status.Cursor != checkpoint.Size || status.SavedCount != checkpoint.CommittedCount() {
+			if status := b.getStatus(); status.State != StateFollowing || status.Cursor != checkpoint.Size || status.SavedCount != checkpoint.BlockCount() {
 				t.Fatalf("got status %+v for %d final and %d pending blocks", status, checkpoint.Size, checkpoint.PendingCount)
 			}
 			time.Sleep(time.Second)

@@ -85,7 +85,7 @@ func (t *tracker) advanceState(state *commitment.State) {
 		if claimed.hash == (ledger.Hash{}) || claimed.isSaved && claimed.number < previous.Version().Size {
 			continue
 		}
-		if hash, _ := state.GetHash(claimed.number); hash != claimed.hash {
+		if hash, _ := state.GetSignedHash(claimed.number); hash != claimed.hash {
 			t.revokeClaim(claimed)
 		}
 	}
@@ -118,13 +118,13 @@ func (t *tracker) claimSpan(first, end uint64) []*claim {
 	defer t.mutex.Unlock()
 	var claims []*claim
 	state := t.getState()
-	end = min(end, state.Checkpoint().CommittedCount(), t.ordering.computeEnd(t.findOldestUnsaved(), time.Now()))
+	end = min(end, state.Checkpoint().BlockCount(), t.ordering.computeEnd(t.findOldestUnsaved(), time.Now()))
 	for number := max(first, t.cursor); number < end && number <= t.blocks.Last; number++ {
 		var hash ledger.Hash
 		if isTileFull(state, number) {
 			claims = t.appendClaim(claims, getTileKey(number), hash)
 		} else {
-			hash, _ = state.GetHash(number)
+			hash, _ = state.GetSignedHash(number)
 		}
 		claims = t.appendClaim(claims, recordKey{number: number}, hash)
 	}
@@ -199,7 +199,7 @@ func (t *tracker) getStatus() Status {
 	defer t.mutex.Unlock()
 	state := t.getState()
 	status := Status{SavedCount: t.savedCount, InFlightCount: t.inFlightCount, Cursor: t.cursor, CheckpointTime: state.Version().Time}
-	if end := state.Checkpoint().CommittedCount(); end > t.blocks.First {
+	if end := state.Checkpoint().BlockCount(); end > t.blocks.First {
 		status.CommittedCount = min(end-1, t.blocks.Last) - t.blocks.First + 1
 	}
 	return status

@@ -19,14 +19,11 @@ func (f *Follower) BuildCheckpoint(snapshot *Snapshot, extent Extent, timestamp 
 		return nil, err
 	}
 	pendingCount := extent.CommittedCount - extent.FinalCount
-	checkpoint := &commitment.Checkpoint{
+	return &commitment.Checkpoint{
 		Size: extent.FinalCount, Root: root, Time: timestamp,
 		PendingCount: uint16(pendingCount), PendingRoot: commitment.ComputeRoot(hashes[:pendingCount]),
-	}
-	for _, hash := range hashes[pendingCount:] {
-		checkpoint.Unconfirmed = append(checkpoint.Unconfirmed, commitment.GetHashPrefix(hash))
-	}
-	return checkpoint, nil
+		Unconfirmed: append([]commitment.Hash(nil), hashes[pendingCount:]...),
+	}, nil
 }
 
 // BuildState returns the state for any signed checkpoint of the followed chain. For

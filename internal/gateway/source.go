@@ -60,7 +60,10 @@ func (s *pieceSource) findReply(state *commitment.State, key content.Key) *conte
 	if entry == nil {
 		return nil
 	}
-	if hash, isRecent := state.GetHash(entry.Number); isRecent && hash != ledger.HashHeader(entry.Header) {
+	if hash, isRecent := state.GetSignedHash(entry.Number); isRecent && hash != ledger.HashHeader(entry.Header) {
+		return nil
+	}
+	if number, isByNumber := key.Reference.Number(); isByNumber && number >= state.Checkpoint().CommittedCount() {
 		return nil
 	}
 	proof, err := state.ProveBlock(entry.Number, entry.TileProof)

@@ -32,6 +32,9 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 			answer.Contacts = l.improveReferral(answer.Contacts, answer.Position)
 		}
 	}
+	if isProven && evidence.Checkpoint.Version().IsNewerThan(l.resolution.Checkpoint.Version()) {
+		l.resolution = evidence
+	}
 	if _, isByHash := l.question.Reference.Hash(); isByHash && !wasByHash && !isProven {
 		query.peer.wave = 0 // It did not know the hash, so it may still hold the block.
 		return

@@ -85,7 +85,7 @@ type Lookup struct {
 	// a hash once a final hash is proven, because the holders of an old block
 	// know it by hash only.
 	question content.Key
-	// resolution is the first evidence of the block's number and hash.
+	// resolution is the newest evidence of the block's number and hash.
 	resolution *content.Evidence
 	// foundSeeds are the contacts of all SeedsFound events.
 	foundSeeds []wire.Contact

@@ -70,7 +70,12 @@ func (r *Relay) checkClaims(newest view) error {
 	}
 	switch number, isByNumber := r.verdict.key.Reference.Number(); {
 	case isByNumber && r.hasQuorum(ClaimNotYetAvailable) && newest.isYoung(number):
-		return fmt.Errorf("%w: the block is committed but has not reached its owners", ErrNotYetAvailable)
+		return errUnplaced
+	case r.verdict.isUnconfirmed(newest.Checkpoint):
+		if r.hasQuorum(ClaimNotYetAvailable) || r.verdict.hasAskedAll && r.verdict.hasWitnesses() {
+			return r.verdict.explainUnplaced(newest)
+		}
+		return nil
 	case !isByNumber && r.hasQuorum(ClaimNotFound):
 		return fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)
 	case r.verdict.hasAskedAll && r.verdict.hasWitnesses() && r.verdict.isBeyond(newest.Checkpoint):

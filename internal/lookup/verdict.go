@@ -20,6 +20,8 @@ var (
 	ErrNotFound        = errors.New("the owners of the hash answered and none has the block; absence cannot be proven")
 )
 
+var errUnplaced = fmt.Errorf("%w: the block is committed but has not reached its owners", ErrNotYetAvailable)
+
 // CheckpointKey names a block that cannot exist. Every reply carries a checkpoint, so a lookup for it collects those alone.
 var CheckpointKey = content.Key{Kind: content.KindHeader, Reference: content.ByNumber(math.MaxUint64)}
 
@@ -79,23 +81,38 @@ func (v *verdict) isCurrent(evidence *content.Evidence, newest view) bool {
 		(newest.isWithinAge(evidence.Checkpoint, maxPendingLag) || v.hasWitnesses() && v.hasAskedAll)
 }
 
-// isRevoked reports whether newest shows a reorganization of the pending blocks of evidence.
+// isRevoked reports whether newest shows a reorganization of the non-final block of evidence.
 func isRevoked(evidence *content.Evidence, newest *commitment.Checkpoint) bool {
 	older := evidence.Checkpoint
+	if evidence.IsUnconfirmed() {
+		// The hash of a descendant vouches for the block too.
+		return !slices.ContainsFunc(older.Unconfirmed[evidence.Number-older.CommittedCount():], newest.IsUnconfirmed)
+	}
 	return evidence.Number >= newest.CommittedCount() ||
 		older.Size == newest.Size && older.PendingCount == newest.PendingCount && older.PendingRoot != newest.PendingRoot
 }
 
 // isBeyond reports whether checkpoint shows that the key is not committed yet.
 func (v *verdict) isBeyond(checkpoint *commitment.Checkpoint) bool {
-	if hash, ok := v.key.Reference.Hash(); ok {
-		return checkpoint.IsUnconfirmed(hash)
-	}
-	number, _ := v.key.Reference.Number()
+	number, isByNumber := v.key.Reference.Number()
 	if v.key.Kind == content.KindTile {
 		return number >= checkpoint.Size/commitment.TileSize
 	}
-	return number >= checkpoint.CommittedCount()
+	return isByNumber && number >= checkpoint.CommittedCount()
+}
+
+// isUnconfirmed reports whether the key is a hash that checkpoint lists as unconfirmed.
+func (v *verdict) isUnconfirmed(checkpoint *commitment.Checkpoint) bool {
+	hash, isByHash := v.key.Reference.Hash()
+	return isByHash && checkpoint.IsUnconfirmed(hash)
+}
+
+// explainUnplaced returns the error for an unconfirmed block that no owner has.
+func (v *verdict) explainUnplaced(newest view) error {
+	if newest.isFresh() {
+		return errUnplaced
+	}
+	return fmt.Errorf("%w: %s", ErrUnavailable, v.explainFailure(newest))
 }
 
 // checkCommitment returns ErrNotYetAvailable if a fresh checkpoint precedes the key.
@@ -113,9 +130,12 @@ func (v *verdict) checkExhaustedRound(roundCount int, exhausted *search, resolut
 	if v.hasHolder || !v.hasWitnesses() || v.key == CheckpointKey {
 		return nil
 	}
-	if resolution != nil {
+	if v.isUnconfirmed(newest.Checkpoint) {
+		return v.explainUnplaced(newest)
+	}
+	if resolution != nil && (resolution.IsFinalized() || !isRevoked(resolution, newest.Checkpoint)) {
 		if v.key.Kind != content.KindTile && newest.isYoung(resolution.Number) {
-			return fmt.Errorf("%w: the block is committed but has not reached its owners", ErrNotYetAvailable)
+			return errUnplaced
 		}
 		return nil
 	}

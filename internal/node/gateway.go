@@ -54,11 +54,8 @@ func isBeyondCurrentCheckpoint(checkpoint *commitment.Checkpoint, reference cont
 	if checkpoint == nil || now.Sub(time.UnixMilli(checkpoint.Time)).Abs() > maxCurrentAge {
 		return false
 	}
-	if hash, isByHash := reference.Hash(); isByHash {
-		return checkpoint.IsUnconfirmed(hash)
-	}
-	number, _ := reference.Number()
-	return number >= checkpoint.CommittedCount()
+	number, isByNumber := reference.Number()
+	return isByNumber && number >= checkpoint.CommittedCount()
 }
 
 func (b gatewayBackend) GetState() *commitment.State { return b.node.archive.GetState() }

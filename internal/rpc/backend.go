@@ -46,6 +46,9 @@ func fetchAndFormat[T any](ctx context.Context, b *backend, kind content.Kind, s
 func (b *backend) findPiece(ctx context.Context, kind content.Kind, selected selector) (*content.Piece, error) {
 	if hash, ok := selected.Hash(); ok {
 		piece, err := b.fetchPiece(ctx, kind, content.ByHash(hash))
+		if err == nil && piece.Unconfirmed {
+			return b.checkUnconfirmed(ctx, piece, selected.RequireCanonical)
+		}
 		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrNotYetAvailable) {
 			return nil, nil
 		}
@@ -63,6 +66,32 @@ func (b *backend) findPiece(ctx context.Context, kind content.Kind, selected sel
 		return nil, err
 	}
 	return b.requirePiece(ctx, kind, content.ByNumber(number))
+}
+
+// checkUnconfirmed returns nil if several nodes show that piece is replaced. One node
+// can replay the checkpoint from before a reorganization.
+func (b *backend) checkUnconfirmed(ctx context.Context, piece *content.Piece, requiresCanonical bool) (*content.Piece, error) {
+	if requiresCanonical {
+		return nil, errors.New("hash is not currently canonical")
+	}
+	ctx, cancel := b.applyTimeout(ctx)
+	defer cancel()
+	checkpoint, err := b.fetcher.FetchCheckpoint(ctx)
+	if err != nil {
+		return nil, wrapFetchError(err)
+	}
+	hash, _ := checkpoint.GetUnconfirmedHash(piece.Number)
+	if piece.Number < checkpoint.CommittedCount() {
+		confirmed, err := b.requirePiece(ctx, content.KindHeader, content.ByNumber(piece.Number))
+		if err != nil {
+			return nil, err
+		}
+		hash = confirmed.Hash
+	}
+	if hash != piece.Hash {
+		return nil, nil
+	}
+	return piece, nil
 }
 
 // findPieceByNumber reports a block as absent only above the head, so that null

@@ -90,9 +90,6 @@ func (s *Server) resolveHash(state *commitment.State, hash ledger.Hash) resoluti
 	if number, isRecent := state.FindNumber(hash); isRecent {
 		return proveBlock(state, number, hash, nil, entry)
 	}
-	if checkpoint := state.Checkpoint(); checkpoint != nil && entry == nil && checkpoint.IsUnconfirmed(hash) {
-		return resolution{id: id}
-	}
 	if entry != nil && len(entry.TileProof) == 0 {
 		entry = s.loadEntry(id) // The stored record may have gained its proof since it was cached.
 	}

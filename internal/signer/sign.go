@@ -60,7 +60,7 @@ func (s *service) signProposal(ctx context.Context, proposal *commitment.Checkpo
 	set, err := policy.SelectSignerSet(proposal)
 	signerIndex, isMember := set.FindKey(s.publicKey)
 	if err != nil || !isMember {
-		return commitment.Signature{}, fmt.Errorf("%w for %d committed blocks", errNotMember, proposal.CommittedCount())
+		return commitment.Signature{}, fmt.Errorf("%w for %d blocks", errNotMember, proposal.BlockCount())
 	}
 	if now := s.now().UnixMilli(); isClockSkewed(proposal.Time, now) {
 		return commitment.Signature{}, fmt.Errorf("%w: difference is %d ms, limit is %s", errClockSkew, proposal.Time-now, maxClockSkew)
@@ -74,7 +74,7 @@ func (s *service) signProposal(ctx context.Context, proposal *commitment.Checkpo
 		return commitment.Signature{}, err
 	}
 	if !bytes.Equal(proposal.Encode(), expected.Encode()) {
-		return commitment.Signature{}, fmt.Errorf("%w: expected root %s, pending root %s, unconfirmed prefixes %x and no signatures",
+		return commitment.Signature{}, fmt.Errorf("%w: expected root %s, pending root %s, unconfirmed hashes %v and no signatures",
 			errConflict, expected.Root, expected.PendingRoot, expected.Unconfirmed)
 	}
 	if err := s.recordSignedPrefix(chain.Prefix{Size: expected.Size, Root: expected.Root}); err != nil {

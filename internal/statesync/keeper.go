@@ -37,12 +37,12 @@ type Keeper struct {
 
 // stateSummary is what must not differ between the current state and the durable one.
 type stateSummary struct {
-	root, pendingRoot commitment.Hash
-	rotationCount     int
+	root, pendingRoot, unconfirmedRoot commitment.Hash
+	rotationCount                      int
 }
 
 func summarizeState(state *commitment.State) stateSummary {
-	return stateSummary{state.Checkpoint().Root, state.Checkpoint().PendingRoot, len(state.Rotations())}
+	return stateSummary{state.Checkpoint().Root, state.Checkpoint().PendingRoot, commitment.ComputeRoot(state.Checkpoint().Unconfirmed), len(state.Rotations())}
 }
 
 // NewKeeper returns a keeper with the empty state. It calls onChange after each Apply that succeeds.

@@ -31,7 +31,7 @@ func (t traffic) computeBytes() (probeBytes, gossipBytes, discoveryBytes int64) 
 	}
 	contact := wire.Contact{Address: netip.MustParseAddrPort("192.0.2.1:9000")}
 	status := wire.Status{Radius: placement.MaxRadius, Reach: placement.MaxRadius, Epoch: 1 << 31, Version: wire.Version{Size: 1 << 24, Time: 1 << 40}}
-	checkpoint := commitment.Checkpoint{Unconfirmed: make([][8]byte, commitment.PendingConfirmations), Signatures: make([]commitment.Signature, signatureCount)}
+	checkpoint := commitment.Checkpoint{Unconfirmed: make([]commitment.Hash, commitment.PendingConfirmations), Signatures: make([]commitment.Signature, signatureCount)}
 	state := &wire.State{Delta: commitment.AppendHashes(checkpoint.Encode(), make([]ledger.Hash, 1))}
 	ping, pong := &wire.Ping{Sender: &contact, Status: status}, &wire.Pong{Status: status, Advertised: wire.Address{AddrPort: contact.Address}}
 	// One answer of a neighborhood lookup may be the node's own.

@@ -88,7 +88,7 @@ for (const [name, verifyPart] of [['body', verifyBody], ['receipts', verifyRecei
 function encodeCheckpoint({ size, root, time, committedCount, pendingRoot, unconfirmed, signatures }: Checkpoint): Uint8Array {
   const encodeInteger = (value: number, byteCount = 1): Uint8Array => decodeHex(`0x${value.toString(16).padStart(2 * byteCount, '0')}`);
   return concatBytes(
-    encodeInteger(1), encodeInteger(size, 8), decodeHex(root), encodeInteger(time, 8), encodeInteger(committedCount - size, 2), decodeHex(pendingRoot),
+    encodeInteger(2), encodeInteger(size, 8), decodeHex(root), encodeInteger(time, 8), encodeInteger(committedCount - size, 2), decodeHex(pendingRoot),
     encodeInteger(unconfirmed.length), ...unconfirmed.map(decodeHex),
     encodeInteger(signatures.length), ...signatures.flatMap((signature) => [encodeInteger(signature.signerIndex), signature.bytes]),
   );

@@ -12,6 +12,7 @@ import { startServer } from './fixtures.js';
 
 export interface PeerGroup extends Record<'count' | 'age_ms' | 'final' | 'pending' | 'unconfirmed', number> {
   missing?: number;
+  held_unconfirmed?: number;
   is_forked?: boolean;
   /** The first block that differs from the canonical chain, in place of `is_forked`. */
   fork_number?: number;
@@ -49,16 +50,16 @@ export function createGateway(group: PeerGroup): RequestListener {
   const hashes = headers.map((header) => keccak_256(header));
   const [final, pending] = [hashes.slice(0, group.final), hashes.slice(group.final, committedCount)];
   const body = Buffer.concat([
-    Buffer.of(1), encodeInteger(group.final, 8), buildTree(final).root, encodeInteger(TRUE_TIME - group.age_ms, 8),
-    encodeInteger(group.pending, 2), buildTree(pending).root, Buffer.of(group.unconfirmed), ...hashes.slice(committedCount).map((hash) => hash.slice(0, 8)),
+    Buffer.of(2), encodeInteger(group.final, 8), buildTree(final).root, encodeInteger(TRUE_TIME - group.age_ms, 8),
+    encodeInteger(group.pending, 2), buildTree(pending).root, Buffer.of(group.unconfirmed), ...hashes.slice(committedCount),
   ]);
   const checkpoint = Buffer.concat([body, Buffer.of(1, 0), ed25519.sign(Buffer.concat([Buffer.from('nuvola checkpoint\n'), NETWORK_ID, body]), SIGNER_KEY)]);
   return (request, response) => {
     if (group.is_silent) return;
     const reference = request.url?.split('/')[3] ?? '';
     const number = hashes.findIndex((hash, index) => reference === String(index) || reference === encodeHex(hash));
-    const header = headers.slice(0, committedCount - (group.missing ?? 0))[number];
-    const { proof } = number < group.final ? buildTree(final, number) : buildTree(pending, number - group.final);
+    const header = headers.slice(0, committedCount - (group.missing ?? 0) + (reference.startsWith('0x') ? (group.held_unconfirmed ?? 0) : 0))[number];
+    const { proof } = number < group.final ? buildTree(final, number) : buildTree(number < committedCount ? pending : [], number - group.final);
     const envelope = header ? [checkpoint, 1, number, Buffer.concat(proof), '', header] : [checkpoint, 0, 0, '', '', ''];
     const denialStatus = reference.startsWith('0x') ? 404 : 202;
     setTimeout(() => response.writeHead(header ? 200 : denialStatus, { 'Content-Type': 'application/vnd.nuvola.reply' }).end(RLP.encode([envelope, ''])), group.delay_ms);

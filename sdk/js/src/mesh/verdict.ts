@@ -77,18 +77,21 @@ export function decidePiece({ kind, block }: Key, observations: Observations): P
 
   const isByNumber = typeof block === 'number';
   const { committedCount, unconfirmed } = newest.checkpoint;
-  const isBeyond = isByNumber ? block >= committedCount : unconfirmed.some((prefix) => block.startsWith(prefix));
+  const isBeyond = isByNumber && block >= committedCount;
+  const isUnconfirmed = !isByNumber && unconfirmed.includes(block);
   if (!newest.isFresh()) {
-    const isEnded = isBeyond ? isStalenessConfirmed(observations) : !isByNumber && isSettled(observations);
+    const isEnded = isBeyond || isUnconfirmed ? isStalenessConfirmed(observations) : !isByNumber && isSettled(observations);
     if (isEnded) throw new UnavailableError(`${kind} ${block}: unavailable: the block may exist: ${newest.explainStaleness()}`);
     return undefined;
   }
   if (isBeyond) throw new NotYetAvailableError(`${kind} ${block}: not yet available: the newest checkpoint commits to ${committedCount} blocks`);
   // A peer with a stale checkpoint may be cut off from the block's owners.
   const statuses = [...witnesses.values()].filter(({ checkpoint }) => newest.isFresh(checkpoint)).map(({ status }) => status);
+  const isUnproven = pieces.every(({ number, checkpoint }) => checkpoint && isRevoked(number, checkpoint, newest.checkpoint));
   const hasQuorum = (expected: number): boolean =>
-    pieces.length === 0 && statuses.filter((status) => status === expected).length >= Math.max(minWitnessCount, witnesses.size / 2);
-  if (isByNumber && newest.isYoung(block) && hasQuorum(STATUS_NOT_YET_AVAILABLE)) {
+    isUnproven && statuses.filter((status) => status === expected).length >= Math.max(minWitnessCount, witnesses.size / 2);
+  const isYoung = isByNumber ? newest.isYoung(block) : isUnconfirmed;
+  if ((isYoung && hasQuorum(STATUS_NOT_YET_AVAILABLE)) || (isUnconfirmed && observations.isRoundComplete)) {
     throw new NotYetAvailableError(`${kind} ${block}: not yet available: the block is committed but has not reached its owners`);
   }
   if (!isByNumber && isSettled(observations) && hasQuorum(STATUS_NOT_FOUND)) {
@@ -105,8 +108,10 @@ function isCurrent({ finalized, number, checkpoint }: Piece, observations: Obser
     && (newest.isWithinAge(checkpoint, MAX_PENDING_LAG_MS) || isSettled(observations));
 }
 
-/** Reports whether `newest` shows a reorganization of the pending blocks of `older`, which include block `number`. */
+/** Reports whether `newest` shows a reorganization of the non-final blocks of `older`, which include block `number`. */
 function isRevoked(number: number, older: Checkpoint, newest: Checkpoint): boolean {
+  // The hash of a descendant vouches for an unconfirmed block too.
+  if (number >= older.committedCount) return !older.unconfirmed.slice(number - older.committedCount).some((hash) => newest.unconfirmed.includes(hash));
   return number >= newest.committedCount
     || (older.size === newest.size && older.committedCount === newest.committedCount && older.pendingRoot !== newest.pendingRoot);
 }

@@ -14,12 +14,19 @@ export class Backend {
     if (selector === 'latest') return this.client.fetchPiece(kind, selector);
     if (typeof selector === 'string' && !isHash(selector)) return this.client.fetchPiece(kind, await this.resolveTag(selector));
     try {
-      return await this.client.fetchPiece(kind, selector);
+      const piece = await this.client.fetchPiece(kind, selector);
+      return piece.unconfirmed && (await this.#isReplaced(piece)) ? null : piece;
     } catch (error) {
       if (!(error instanceof NotYetAvailableError || error instanceof NotFoundError)) throw error;
     }
     // A block is absent only above the head, so that null never contradicts eth_blockNumber.
     return isHash(selector) || selector > (await this.resolveTag('latest')) ? null : this.client.fetchPiece(kind, selector);
+  }
+
+  /** Asks several nodes, because one can replay the checkpoint from before a reorganization. */
+  async #isReplaced({ number, hash }: Piece): Promise<boolean> {
+    const { committedCount, unconfirmed } = await this.client.fetchCheckpoint();
+    return hash !== (number < committedCount ? (await this.client.fetchPiece('header', number)).hash : unconfirmed[number - committedCount]);
   }
 
   /** Resolves `tag` relative to `head`, which is fetched if it is needed and not given. */

@@ -41,9 +41,10 @@ export function trustRotatingSigners(chain: SignerChain): Anchor {
       verified = [{ encoded: Uint8Array.from(encoded), checkpoint }, ...verified].slice(0, VERIFIED_CHECKPOINT_COUNT);
       return checkpoint;
     },
-    checkBlock(inclusion, { size, root, committedCount, pendingRoot }) {
+    checkBlock(inclusion, { size, root, committedCount, pendingRoot, unconfirmed }) {
       if (inclusion.index < size) checkInclusion(inclusion, root);
-      else checkInclusion({ ...inclusion, index: inclusion.index - size, size: committedCount - size }, pendingRoot);
+      else if (inclusion.index < committedCount) checkInclusion({ ...inclusion, index: inclusion.index - size, size: committedCount - size }, pendingRoot);
+      else assertValid(unconfirmed[inclusion.index - committedCount] === inclusion.hash && inclusion.proof.length === 0, 'not committed by the checkpoint');
     },
   };
 }

@@ -6,10 +6,11 @@ import { assertValid } from '../errors.js';
 import { MAX_TREE_SIZE, type Network } from '../network.js';
 import { FieldReader, type Signed, verifyThreshold } from './signed.js';
 
-const FORMAT_VERSION = 1;
+const FORMAT_VERSION = 2;
 const MAX_PENDING_COUNT = 8192;
 const MAX_UNCONFIRMED_COUNT = 5;
 const MAX_TIME = 2n ** 63n - 1n;
+/** A node can still have a checkpoint of format 1, which lists only this many bytes of each unconfirmed hash. */
 const HASH_PREFIX_SIZE = 8;
 const SIGNATURE_DOMAIN = 'nuvola checkpoint\n';
 
@@ -23,7 +24,7 @@ export interface Checkpoint extends Signed {
   /** The number of final and pending blocks. A later checkpoint may replace pending ones. */
   readonly committedCount: number;
   readonly pendingRoot: Hex;
-  /** Hash prefixes of the blocks that follow the pending ones. */
+  /** The hashes of the blocks that follow the pending ones. */
   readonly unconfirmed: readonly Hex[];
   /** The number of rotations that lead to its signers, once it is verified. */
   readonly rotationCount: number;
@@ -40,18 +41,25 @@ export function decodeCheckpoint(encoded: Uint8Array): Checkpoint {
   const time = reader.readNumber('time', 8, MAX_TIME);
   const committedCount = size + reader.readNumber('pending count', 2, MAX_PENDING_COUNT);
   const pendingRoot = encodeHex(reader.readBytes(HASH_SIZE));
-  const prefixes = reader.readBytes(HASH_PREFIX_SIZE * reader.readNumber('unconfirmed count', 1, MAX_UNCONFIRMED_COUNT));
+  const hashes = reader.readBytes((reader.version === 1 ? HASH_PREFIX_SIZE : HASH_SIZE) * reader.readNumber('unconfirmed count', 1, MAX_UNCONFIRMED_COUNT));
   const { body, signatures } = reader.readSignatures();
   const trailingSize = encoded.length - reader.getConsumedBytes().length;
   assertValid(trailingSize === 0, `${trailingSize} trailing bytes`);
-  return { size, root, time, committedCount, pendingRoot, unconfirmed: splitBytes(prefixes, HASH_PREFIX_SIZE).map(encodeHex), signatures, body, rotationCount: 0 };
+  const unconfirmed = reader.version === 1 ? [] : splitBytes(hashes, HASH_SIZE).map(encodeHex);
+  return { size, root, time, committedCount, pendingRoot, unconfirmed, signatures, body, rotationCount: 0 };
+}
+
+/** Returns the number of final, pending and unconfirmed blocks. */
+export function countBlocks({ committedCount, unconfirmed }: Checkpoint): number {
+  return committedCount + unconfirmed.length;
 }
 
 /** Requires a threshold of signatures, all valid and from distinct members of the responsible signer set. */
-export function verifySignatures({ id, signerSets }: SigningPolicy, { committedCount, ...signed }: Checkpoint): void {
-  const set = signerSets.findLast(({ fromSize }) => fromSize <= committedCount);
-  assertValid(set !== undefined, `no signer set covers ${committedCount} blocks`);
-  verifyThreshold(set, concatBytes(utf8ToBytes(SIGNATURE_DOMAIN), id), signed);
+export function verifySignatures({ id, signerSets }: SigningPolicy, checkpoint: Checkpoint): void {
+  const blockCount = countBlocks(checkpoint);
+  const set = signerSets.findLast(({ fromSize }) => fromSize <= blockCount);
+  assertValid(set !== undefined, `no signer set covers ${blockCount} blocks`);
+  verifyThreshold(set, concatBytes(utf8ToBytes(SIGNATURE_DOMAIN), id), checkpoint);
 }
 
 /** A checkpoint supersedes all those of retired signers. */

@@ -4,7 +4,7 @@ import { decodeInteger, HASH_SIZE, type Hex, splitBytes } from '../bytes.js';
 import { addErrorContext, assertValid, markForged, UpgradeRequiredError } from '../errors.js';
 import type { Key, Kind } from '../key.js';
 import type { Anchor } from './anchor.js';
-import type { Checkpoint } from './checkpoint.js';
+import { type Checkpoint, countBlocks } from './checkpoint.js';
 import { loadDecoder } from './decoder.js';
 import { decodeCommittedHeader, hashHeader, type Header, MAX_HEADER_SIZE } from './header.js';
 import { MAX_PAYLOAD_SIZE, type Parts, type SegmentSet, verifyWholeManifest } from './manifest.js';
@@ -20,8 +20,12 @@ const MAX_PROOF_LENGTH = 40;
 export interface Piece {
   number: number;
   hash: Hex;
-  /** False for a pending block, which a reorganization can still replace. */
+  /** False for a block that a reorganization can still replace. */
   finalized: boolean;
+  /** True for a block that is too new to be returned by number by default. */
+  unconfirmed: boolean;
+  /** The number of the block's descendants in `checkpoint`: 0 for the head, and 0 without a checkpoint. */
+  confirmations: number;
   header: Uint8Array;
   /** Set for the kinds `body` and `block`. */
   body?: Uint8Array;
@@ -121,10 +125,14 @@ function proveInclusion(anchor: Anchor, { block }: Key, reply: Envelope, checkpo
     assertValid(Number.isInteger(proofLength) && proofLength <= MAX_PROOF_LENGTH, `size is ${reply.proof.length} bytes`);
     anchor.checkBlock({ index: number, size: checkpoint.size, hash, proof: splitBytes(reply.proof, HASH_SIZE) }, checkpoint);
   });
+  const unconfirmed = anchor.trustsSigners && number >= checkpoint.committedCount;
+  assertValid(!unconfirmed || typeof block !== 'number', `block ${number} is unconfirmed, and was requested by number`);
   return {
     number,
     hash,
     finalized: !anchor.trustsSigners || number < checkpoint.size,
+    unconfirmed,
+    confirmations: anchor.trustsSigners ? countBlocks(checkpoint) - 1 - number : 0,
     header: Uint8Array.from(reply.header),
     ...(anchor.trustsSigners && { checkpoint }),
     proofLength,

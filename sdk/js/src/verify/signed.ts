@@ -15,11 +15,12 @@ export interface Signed {
 
 /** Reads the fields after the format version, in order. */
 export class FieldReader {
+  readonly version: number;
   #offset = 0;
 
-  constructor(private readonly encoded: Uint8Array, expectedVersion: number) {
-    const version = this.readNumber('format version', 1);
-    assertValid(version === expectedVersion, `format version is ${version}, expected ${expectedVersion}: this program may need an upgrade`);
+  constructor(private readonly encoded: Uint8Array, newestVersion: number) {
+    this.version = this.readNumber('format version', 1);
+    assertValid(this.version >= 1 && this.version <= newestVersion, `format version is ${this.version}, expected ${newestVersion}: this program may need an upgrade`);
   }
 
   readBytes(size: number): Uint8Array {
