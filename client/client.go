@@ -69,6 +69,10 @@ type Options struct {
 	// PinnedRoot, if set, replaces the network's signers as the source of
 	// trust. Only the blocks under it can be fetched.
 	PinnedRoot *PinnedRoot
+	// Confirmations, if set, is the number of descendants with which a block is returned by
+	// number or as the latest. The default and maximum is 5. A block that is
+	// about a minute old, or is fetched by hash, needs none.
+	Confirmations *uint64
 	// HTTPClient, if set, sends the requests to entry nodes.
 	HTTPClient *http.Client
 	// Resolver, if set, replaces net.DefaultResolver for the names of seeds.
@@ -102,6 +106,9 @@ type Client struct {
 
 // New returns a client of the given network.
 func New(config *network.Config, options Options) (*Client, error) {
+	if count := options.Confirmations; count != nil && *count > commitment.PendingConfirmations {
+		return nil, fmt.Errorf("confirmations is %d, expected 0 to %d", *count, commitment.PendingConfirmations)
+	}
 	c := &Client{options: options, networkID: config.ID, contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
 	c.socket.initialize(config.ID, options.WrapSocket)
 	c.fallback.initialize(config.EntryURLs, options.HTTPClient)
@@ -197,11 +204,8 @@ func (c *Client) runRequest(ctx context.Context, request fetch.Request) (result 
 		return nil, fmt.Errorf("invalid key: %v", request.Key)
 	}
 	request.ProgressTimeout = cmp.Or(request.ProgressTimeout, selectTimeout(ctx))
-	if route := c.bindRoute(ctx); request.Key.Reference.IsLatest() {
-		result, err = c.fetcher.FetchLatest(route, request)
-	} else {
-		result, err = route(request)
-	}
+	minConfirmations := *cmp.Or(c.options.Confirmations, new(uint64(commitment.PendingConfirmations)))
+	result, err = c.fetcher.FetchWithConfirmations(c.bindRoute(ctx), request, minConfirmations)
 	if err != nil {
 		return nil, fmt.Errorf("%v: %w", request.Key, err)
 	}

@@ -54,6 +54,7 @@ func TestConcurrentFetchesOfEveryKind(t *testing.T) {
 		for number := range blockCount {
 			kind := content.Kind(number) % content.KindTile
 			expected := &content.Piece{Number: uint64(number), Hash: history.Hashes[number], Finalized: true, Block: history.GetPiece(kind, number)}
+			expected.Confirmations = uint64(len(history.Hashes) - 1 - number)
 			for _, reference := range []content.Reference{content.ByNumber(expected.Number), content.ByHash(expected.Hash)} {
 				fetches.Go(func() {
 					var lastEvent client.TraceEvent
@@ -102,7 +103,7 @@ func TestLatestIsNewestRetrievableBlock(t *testing.T) {
 		mesh.StartNodes(3, nil)[0].StoreRecords(mesh.Signers.BuildState(t, history.Hashes[:1], history.Hashes[1:4], history.Hashes[4:]...), history.Records...)
 		piece, err := newClient(t, mesh, client.Options{}).Fetch(t.Context(), content.KindBlock, content.Latest())
 		testmesh.RequireNoError(t, err)
-		testmesh.RequireEqual(t, "piece", piece, &content.Piece{Number: 1, Hash: history.Hashes[1], Block: history.Blocks[1]})
+		testmesh.RequireEqual(t, "piece", piece, &content.Piece{Number: 1, Hash: history.Hashes[1], Confirmations: 7, Block: history.Blocks[1]})
 	})
 }
 

@@ -56,7 +56,13 @@ type Options struct {
 	// block hashes. It replaces the network's signers as the source of trust.
 	PinnedRoot string
 	PinnedSize int64
+
+	confirmations *uint64
 }
+
+// SetConfirmations sets the descendants with which a block is returned by number or
+// as the latest, from 0 to the default of 5.
+func (o *Options) SetConfirmations(count int64) { o.confirmations = new(uint64(count)) }
 
 // Stats are a client's cumulative counters.
 type Stats struct {
@@ -95,6 +101,7 @@ func convertOptions(options *Options) (converted client.Options, err error) {
 		return converted, nil
 	}
 	converted.StateFile = options.StateFile
+	converted.Confirmations = options.confirmations
 	if options.PinnedRoot == "" && options.PinnedSize == 0 {
 		return converted, nil
 	}

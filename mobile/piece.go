@@ -27,6 +27,12 @@ func (p *Piece) GetHash() string { return p.piece.Hash.Hex() }
 // IsFinalized is false for a pending block, which a reorganization can still replace.
 func (p *Piece) IsFinalized() bool { return p.piece.Finalized }
 
+// IsUnconfirmed is true for a block that is too new to be returned by number by default.
+func (p *Piece) IsUnconfirmed() bool { return p.piece.Unconfirmed }
+
+// GetConfirmations returns the number of the block's signed descendants, which is 0 for the head.
+func (p *Piece) GetConfirmations() int64 { return int64(p.piece.Confirmations) }
+
 // GetHeader returns the canonical RLP of the header.
 func (p *Piece) GetHeader() []byte { return p.piece.Header }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 )
@@ -33,6 +34,7 @@ arrived before the timeout.`,
 	}
 	networkFlag := AddNetworkFlag(command)
 	timeout := addTimeoutFlag(command, client.DefaultTimeout, "time limit of the fetch; the default starts again while the piece keeps arriving")
+	confirmations := addConfirmationsFlag(command)
 	isRaw := command.Flags().Bool("raw", false, "print the uncompressed RLP bytes of a header, body or receipt list")
 	isTraced := command.Flags().Bool("trace", false, "show each peer contacted, with timings, on standard error")
 
@@ -49,7 +51,7 @@ arrived before the timeout.`,
 		if err != nil {
 			return err
 		}
-		meshClient, err := client.New(config, client.Options{WrapSocket: hooks.WrapSocket})
+		meshClient, err := client.New(config, client.Options{Confirmations: confirmations, WrapSocket: hooks.WrapSocket})
 		if err != nil {
 			return err
 		}
@@ -80,6 +82,10 @@ arrived before the timeout.`,
 		return PrintJSON(command, result)
 	}
 	return command
+}
+
+func addConfirmationsFlag(command *cobra.Command) *uint64 {
+	return command.Flags().Uint64("confirmations", commitment.PendingConfirmations, "return a block by number or as the latest once it has `N` descendants, from 0 to 5")
 }
 
 func completeGetArguments(_ *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
@@ -144,5 +150,8 @@ func labelIfPending(piece *content.Piece, objects ...ethjson.Object) {
 	}
 	for _, object := range objects {
 		object["finalized"] = false
+		if piece.Unconfirmed {
+			object["confirmations"] = piece.Confirmations
+		}
 	}
 }

@@ -31,6 +31,7 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 	timeout := addTimeoutFlag(command, client.DefaultTimeout, "time limit of each fetch from the mesh; the default starts again while the piece keeps arriving")
 	addDirectoryFlag(command, &dataDirectory, "data-dir", "", "directory in which to remember peers between runs")
 	addMetricsFlag(command, &metricsListen, "none")
+	confirmations := addConfirmationsFlag(command)
 	flags := command.Flags()
 	flags.StringVar(&options.Listen, "listen", rpc.DefaultListen, "`HOST:PORT` of the endpoint")
 	flags.StringSliceVar(&options.AllowedHosts, "allow-host", nil, "accept `NAME` in the Host header, besides localhost and IP addresses")
@@ -47,7 +48,7 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 		if options.ChainConfig, err = ethjson.ParseChainConfig(config.ChainConfig); err != nil {
 			return err
 		}
-		clientOptions := client.Options{WrapSocket: hooks.WrapSocket}
+		clientOptions := client.Options{Confirmations: confirmations, WrapSocket: hooks.WrapSocket}
 		if dataDirectory != "" {
 			directory, err := datadir.Open(dataDirectory, devnet.RoleRPC, config.ID)
 			if err != nil {

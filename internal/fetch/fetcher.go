@@ -94,7 +94,7 @@ func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, reque
 		request.PayloadBytes = new(atomic.Uint64)
 	}
 	if request.Key.Reference.IsLatest() {
-		return f.FetchLatest(f.BindEndpoint(ctx, endpoint), request)
+		return f.FetchLatest(f.BindEndpoint(ctx, endpoint), request, commitment.PendingConfirmations)
 	}
 	f.runningCount.Add(1)
 	defer f.runningCount.Add(-1)

@@ -72,7 +72,7 @@ func NewHandler(fetcher Fetcher, options Options) (http.Handler, error) {
 	); err != nil {
 		return nil, err
 	}
-	return restrictHosts(options.AllowedHosts, restrictOrigins(options.AllowedOrigins, limitMemory(batchHandler{server}))), nil
+	return restrictHosts(options.AllowedHosts, restrictOrigins(options.AllowedOrigins, acceptWebSockets(fetcher, limitMemory(batchHandler{server})))), nil
 }
 
 // Run serves the endpoint until ctx is done.

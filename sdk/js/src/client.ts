@@ -17,7 +17,7 @@ import { CheckpointTracker } from './mesh/view.js';
 import { type Network, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
 import { SavedState, type StateStorage } from './storage.js';
 import { type Anchor, type PinnedRoot, trustHash, trustRoot, trustRotatingSigners } from './verify/anchor.js';
-import type { Checkpoint } from './verify/checkpoint.js';
+import { type Checkpoint, countEligibleBlocks, MAX_UNCONFIRMED_COUNT } from './verify/checkpoint.js';
 import { loadDecoder } from './verify/decoder.js';
 import { type Piece, requireKnownFork } from './verify/reply.js';
 import { SignerChain } from './verify/rotation.js';
@@ -40,6 +40,8 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** Replaces the network's signers as the source of trust. Only the blocks under it can be fetched. */
   pinnedRoot?: PinnedRoot;
+  /** The descendants with which a block is returned by number or as the latest, from 0 to the default of 5. A block that is about a minute old needs none. */
+  confirmations?: number;
   /** Replaces `Date.now` as the clock that judges the age of checkpoints. */
   now?: () => number;
   /** Where the client keeps what it learns. The default is `localStorage` in a page, and none elsewhere. Null saves nothing. */
@@ -70,6 +72,7 @@ export class NuvolaClient {
   readonly #anchor: Anchor;
   readonly #pool: Pool;
   readonly #timeoutMs: number;
+  readonly #confirmations: number;
   readonly #checkpoints: CheckpointTracker;
   readonly #state: SavedState;
   /** Resolves once the saved state is in use. */
@@ -82,7 +85,7 @@ export class NuvolaClient {
   #isAnchorReady = false;
 
   /** `networkFile` is the file's text, or the result of parsing it as JSON. */
-  constructor(networkFile: unknown, { transport = 'auto', timeoutMs = DEFAULT_TIMEOUT_MS, pinnedRoot, now = Date.now, storage }: ClientOptions = {}) {
+  constructor(networkFile: unknown, { transport = 'auto', timeoutMs = DEFAULT_TIMEOUT_MS, pinnedRoot, confirmations = MAX_UNCONFIRMED_COUNT, now = Date.now, storage }: ClientOptions = {}) {
     this.network = parseNetwork(networkFile);
     if (this.network.entryUrls.length === 0) throw new InvalidInputError('the network file has no entry_urls');
     parseChoice('transport', transport, ['auto', 'http', 'webtransport']);
@@ -94,6 +97,7 @@ export class NuvolaClient {
     this.#anchor = pinnedRoot ? trustRoot(pinnedRoot) : trustRotatingSigners(rotations.chain);
     this.#pool = new Pool(this.network.entryUrls, hasWebTransport ? transport : 'http', this.#state);
     this.#timeoutMs = parseInteger('timeoutMs', timeoutMs, 1, MAX_TIMEOUT_MS);
+    this.#confirmations = parseInteger('confirmations', confirmations, 0, MAX_UNCONFIRMED_COUNT);
     this.#checkpoints = new CheckpointTracker(now);
     this.#restored = Promise.all([this.#pool.restoreState(), rotations.restoreState()]);
     // Fewer entry nodes choose all other peers, so more witnesses would add no assurance.
@@ -102,7 +106,12 @@ export class NuvolaClient {
       getView: () => this.#checkpoints.getView(),
       fetchHeader: (block, signal) => (block === 'latest' ? this.#fetchLatest('header', { signal }) : this.#fetchKey(this.#anchor, { kind: 'header', block }, { signal })),
       // A long poll takes none of the slots of fetches.
-      waitForHead: async (knownTime, signal) => requireKnownFork(await new Operation(this.#pool, this.#queries.buildHeadQuery(this.#anchor, knownTime), signal).run()),
+      waitForHead: async (knownTime, signal) => {
+        const head = requireKnownFork(await new Operation(this.#pool, this.#queries.buildHeadQuery(this.#anchor, knownTime), signal).run());
+        const lastNumber = head.checkpoint ? countEligibleBlocks(head.checkpoint, this.#confirmations) - 1 : 0;
+        return lastNumber > head.number ? this.#fetchNewest('header', lastNumber, { signal }) : head;
+      },
+      confirmations: this.#confirmations,
     });
   }
 
@@ -111,6 +120,7 @@ export class NuvolaClient {
     parseKind(kind);
     const block = parseReference(reference);
     if (this.pinnedSize !== undefined) return this.#fetchPinned({ kind, block: block === 'latest' ? this.pinnedSize - 1 : block }, this.pinnedSize, options);
+    if (typeof block === 'number') return this.#fetchNumber(kind, block, options);
     if (block !== 'latest') return this.#fetchKey(this.#anchor, { kind, block }, options);
     this.#throwIfCanceled(options.signal);
     const head = this.#heads.recordPoll();
@@ -168,19 +178,29 @@ export class NuvolaClient {
 
   /** Requires a fresh checkpoint and skips only blocks that are not yet available, so every block above the result is under 2 minutes old. */
   async #fetchLatest(kind: Kind, options: FetchOptions): Promise<Piece> {
-    const { committedCount } = await this.#runQuery(this.#queries.buildCheckpointQuery(this.#anchor, decideFreshCheckpoint, options.onTrace), options.signal);
-    return this.#fetchNewest(kind, Math.max(committedCount - 1, 0), options);
+    const checkpoint = await this.#runQuery(this.#queries.buildCheckpointQuery(this.#anchor, decideFreshCheckpoint, options.onTrace), options.signal);
+    return this.#fetchNewest(kind, Math.max(countEligibleBlocks(checkpoint, this.#confirmations) - 1, 0), options);
   }
 
   /** Returns the piece of the highest available block up to `lastNumber`. */
   async #fetchNewest(kind: Kind, lastNumber: number, options: FetchOptions): Promise<Piece> {
     for (let block = lastNumber; ; block--) {
       try {
-        return await this.#fetchKey(this.#anchor, { kind, block }, options);
+        return await this.#fetchNumber(kind, block, options);
       } catch (error) {
         if (!(error instanceof NotYetAvailableError) || block === 0) throw error;
       }
     }
+  }
+
+  /** No node proves an unconfirmed block by number, so its hash comes from the checkpoint. */
+  async #fetchNumber(kind: Kind, block: number, options: FetchOptions): Promise<Piece> {
+    return this.#fetchKey(this.#anchor, { kind, block }, options).catch((error: unknown) => {
+      const checkpoint = this.#checkpoints.getView()?.checkpoint;
+      const hash = checkpoint && block < countEligibleBlocks(checkpoint, this.#confirmations) && checkpoint.unconfirmed[block - checkpoint.committedCount];
+      if (!hash || !(error instanceof NotYetAvailableError)) throw error;
+      return this.#fetchKey(this.#anchor, { kind, block: hash }, options);
+    });
   }
 
   async #fetchPinned(key: Key, size: number, options: FetchOptions): Promise<Piece> {

@@ -3,7 +3,7 @@ import type { Kind } from './key.js';
 import { waitForDelay } from './mesh/timeout.js';
 import { MAX_PENDING_LAG_MS } from './mesh/verdict.js';
 import type { View } from './mesh/view.js';
-import { isNewer } from './verify/checkpoint.js';
+import { countEligibleBlocks, isNewer } from './verify/checkpoint.js';
 import { decodeHeader } from './verify/header.js';
 import type { Piece } from './verify/reply.js';
 
@@ -27,6 +27,8 @@ export interface SubscriptionOptions {
 
 /** The verified fetches that a `HeadFollower` runs. */
 export interface HeadSource {
+  /** The client option of that name. */
+  confirmations: number;
   getView: () => View | undefined;
   fetchHeader: (block: Hex | 'latest', signal: AbortSignal) => Promise<Piece>;
   /** Returns the last header of a fresh checkpoint that is dated after `knownTime`. */
@@ -134,7 +136,7 @@ export class HeadFollower {
   /** Returns the time of the newest checkpoint whose last header is known. */
   #getKnownTime(): number {
     const { checkpoint, number } = this.#head ?? {};
-    return checkpoint ? checkpoint.time - Number(number !== checkpoint.committedCount - 1) : 0;
+    return checkpoint ? checkpoint.time - Number(number !== countEligibleBlocks(checkpoint, this.source.confirmations) - 1) : 0;
   }
 
   /** Delivers `head`, after those of its ancestors that the subscribers lack. */

@@ -57,3 +57,11 @@ test('while signers are down, the provider serves numbered blocks and refuses ta
   }
   assert.deepEqual(await provider.request({ method: 'eth_getLogs', params: [{ fromBlock: '0x9', toBlock: '0x9' }] }), []);
 });
+
+test('an unconfirmed block is returned by hash, and by number only with enough confirmations', async () => {
+  const client = await createClient(createGateways({ ...STALE_GROUP, age_ms: 0, held_unconfirmed: 5 }), { confirmations: 2 });
+  const { unconfirmed, confirmations } = await client.fetchPiece('header', computeBlockHash(13));
+  assert.deepEqual([unconfirmed, confirmations], [true, 1]);
+  assert.equal((await client.fetchPiece('header', 'latest')).number, 12);
+  await assert.rejects(client.fetchPiece('header', 13), { name: 'NotYetAvailableError' });
+});

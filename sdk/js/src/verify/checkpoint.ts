@@ -8,7 +8,7 @@ import { FieldReader, type Signed, verifyThreshold } from './signed.js';
 
 const FORMAT_VERSION = 2;
 const MAX_PENDING_COUNT = 8192;
-const MAX_UNCONFIRMED_COUNT = 5;
+export const MAX_UNCONFIRMED_COUNT = 5;
 const MAX_TIME = 2n ** 63n - 1n;
 /** A node can still have a checkpoint of format 1, which lists only this many bytes of each unconfirmed hash. */
 const HASH_PREFIX_SIZE = 8;
@@ -52,6 +52,11 @@ export function decodeCheckpoint(encoded: Uint8Array): Checkpoint {
 /** Returns the number of final, pending and unconfirmed blocks. */
 export function countBlocks({ committedCount, unconfirmed }: Checkpoint): number {
   return committedCount + unconfirmed.length;
+}
+
+/** Returns the number of blocks that are final or pending, or have `confirmations` descendants. */
+export function countEligibleBlocks(checkpoint: Checkpoint, confirmations: number): number {
+  return Math.max(checkpoint.committedCount, countBlocks(checkpoint) - confirmations);
 }
 
 /** Requires a threshold of signatures, all valid and from distinct members of the responsible signer set. */

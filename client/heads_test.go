@@ -1,0 +1,71 @@
+package client_test
+
+import (
+	"iter"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+func TestUnconfirmedBlocksThroughReorganization(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		buildChain := func(dataSizes ...int) (hashes []ledger.Hash, records []*record.Record) {
+			var parent ledger.Hash
+			for number, dataSize := range dataSizes {
+				block := testmesh.NewBlock(t, number, dataSize)
+				header, _ := ledger.DecodeHeader(block.Header)
+				header.ParentHash = parent
+				block.Header, _ = rlp.EncodeToBytes(header)
+				parent = ledger.HashHeader(block.Header)
+				hashes, records = append(hashes, parent), append(records, record.FromBlock(uint64(number), block, nil))
+			}
+			return hashes, records
+		}
+		oldHashes, oldRecords := buildChain(100, 100, 100)
+		newHashes, newRecords := buildChain(100, 100, 101, 100)
+		nodes := mesh.StartNodes(10, nil)
+		state := mesh.Signers.BuildState(t, oldHashes[:1], nil, oldHashes[1:]...)
+		storeRecords := func(records []*record.Record) {
+			for _, node := range nodes {
+				node.StoreRecords(state, records...)
+			}
+		}
+		storeRecords(oldRecords)
+		reader := newClient(t, mesh, client.Options{})
+		piece, err := reader.Fetch(t.Context(), content.KindBlock, content.ByHash(oldHashes[1]))
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "labels", []any{piece.Finalized, piece.Unconfirmed, piece.Confirmations}, []any{false, true, uint64(1)})
+		testmesh.RequireError(t, fetchHeader(t, reader, 1), client.ErrNotYetAvailable)
+		shallowReader := newClient(t, mesh, client.Options{Confirmations: new(uint64(1))})
+		testmesh.RequireNoError(t, fetchHeader(t, shallowReader, 1))
+		testmesh.RequireError(t, fetchHeader(t, shallowReader, 2), client.ErrNotYetAvailable)
+
+		readHead, stop := iter.Pull2(newClient(t, mesh, client.Options{Confirmations: new(uint64(0))}).SubscribeHeads(t.Context()))
+		defer stop()
+		requireHeads := func(hashes []ledger.Hash) {
+			for _, expected := range hashes {
+				head, err, _ := readHead()
+				testmesh.RequireNoError(t, err)
+				testmesh.RequireEqual(t, "head", head.Hash, expected)
+			}
+		}
+		requireHeads(oldHashes[2:])
+		state = mesh.Signers.BuildState(t, newHashes[:1], nil, newHashes[1:]...)
+		storeRecords(newRecords)
+		requireHeads(newHashes[2:])
+		_, err = reader.Fetch(t.Context(), content.KindHeader, content.ByHash(oldHashes[2]))
+		testmesh.RequireError(t, err, client.ErrUnavailable)
+		testmesh.RequireEqual(t, "rejected replies", reader.GetStats().RejectedCount, 0)
+
+		state = mesh.Signers.BuildState(t, newHashes, nil)
+		storeRecords(newRecords)
+		testmesh.WaitUntil(t, time.Minute, "the orphan is deleted", func() bool { return testmesh.CountCopies(nodes, oldRecords[2])[0] == 0 })
+	})
+}
