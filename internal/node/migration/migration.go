@@ -20,9 +20,12 @@ import (
 )
 
 const (
-	// One batch per batchInterval is at most 4 MB/s, a small share of a core and of
-	// a disk, and migrates 10 GB in about an hour. maxBatchCount bounds the fsyncs.
-	batchInterval = 500 * time.Millisecond
+	// After a batch the migration rests restFactor times as long as the batch took, within
+	// these bounds. It thus uses 2% of a core or a disk, and less on a busy host.
+	restFactor = 50
+	minRest    = 500 * time.Millisecond
+	maxRest    = 20 * time.Second
+	// maxBatchSize bounds the memory of a batch, and maxBatchCount its fsyncs.
 	maxBatchSize  = 2_000_000
 	maxBatchCount = 64
 	// retryInterval separates the passes. It lets a hand-off make room meanwhile.
@@ -72,10 +75,15 @@ func (m *Migrator) Run(ctx context.Context) {
 // runPass tries each remaining record once, while shouldContinue holds. It returns false if ctx ended.
 func (m *Migrator) runPass(ctx context.Context, shouldContinue func() bool) bool {
 	defer m.recountRecords()
+	var rest time.Duration
 	for ids := range m.listBatches() {
+		if !timing.Sleep(ctx, rest) {
+			return false
+		}
 		if !shouldContinue() || m.archive.GetUsage().WriteFault != nil {
 			break
 		}
+		startTime := time.Now()
 		for index, err := range m.archive.MigrateRecords(ids) {
 			switch {
 			case err == nil || errors.Is(err, store.ErrNotFound):
@@ -84,9 +92,7 @@ func (m *Migrator) runPass(ctx context.Context, shouldContinue func() bool) bool
 				m.logger.Warn("migrating a record failed; retrying later", "content_id", ids[index], "error", err)
 			}
 		}
-		if !timing.Sleep(ctx, batchInterval) {
-			return false
-		}
+		rest = min(max(restFactor*time.Since(startTime), minRest), maxRest)
 	}
 	return true
 }
