@@ -96,7 +96,7 @@ func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, e
 	if err := f.factory.Start(); err != nil {
 		return report, err
 	}
-	if err := replay.ReserveHeap(command.Context(), config); err != nil {
+	if err := replay.ReserveHeap(command.Context(), config, f.factory.UsesHTTPS()); err != nil {
 		return report, err
 	}
 	if !f.usesAllThreads {

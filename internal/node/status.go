@@ -25,30 +25,34 @@ func (n *node) GetContact() wire.Contact {
 // GetStatus implements routing.Identity.
 func (n *node) GetStatus() wire.Status {
 	radius, usage := n.archive.Radius(), n.archive.GetUsage()
-	status := wire.Status{
+	return wire.Status{
 		Radius:     radius,
 		Reach:      max(radius, usage.Reach),
 		Epoch:      n.bootEpoch + uint32(usage.CorruptCount+usage.UnreadableCount+n.controller.GrowCount.Load()) + n.archive.GetWithdrawalEpoch(),
-		Flags:      n.archive.GetFill().GetFlags(),
+		Flags:      n.getFlags(),
 		Version:    wire.NewVersion(n.archive.GetState().Version()),
 		CoreRadius: n.archive.CoreRadius.Load(),
 		RankLimit:  uint8(n.archive.RankLimit.Load()),
 		Uptime:     uint32(time.Since(n.startTime).Seconds()),
 		Density:    n.table.MeasureDensity(time.Now()),
 	}
+}
+
+func (n *node) getFlags() wire.Flags {
+	flags := n.archive.GetFill().GetFlags()
 	if n.repairer.GetSummary().IsCutOff {
-		status.Flags |= wire.FlagCutOff
+		flags |= wire.FlagCutOff
 	}
 	if n.readyTime.Load() == nil {
-		status.Flags |= wire.FlagSyncing
+		flags |= wire.FlagSyncing
 	}
-	if usage.WriteFault != nil {
-		status.Flags |= wire.FlagNearlyFull | wire.FlagFull
+	if n.archive.GetUsage().WriteFault != nil {
+		flags |= wire.FlagNearlyFull | wire.FlagFull
 	}
 	if n.isDraining && n.config.Cap == 0 || n.reachability.GetState() == reachability.Unreachable || n.meter.GetService() == uplink.ServiceWithdrawn {
-		status.Flags |= wire.FlagLeaving
+		flags |= wire.FlagLeaving
 	}
-	return status
+	return flags
 }
 
 // isReady reports whether the node has joined the mesh and can store records.
@@ -72,5 +76,5 @@ func (n *node) isReconciled() bool {
 	readyTime, catchUpTime := n.readyTime.Load(), n.catchUpTime.Load()
 	return readyTime != nil && time.Since(*readyTime) >= firstOfferDelay &&
 		(catchUpTime == nil || time.Since(*catchUpTime) >= catchUpQuietTime) &&
-		!n.GetStatus().Flags.Has(wire.FlagFull|wire.FlagLeaving)
+		!n.getFlags().Has(wire.FlagFull|wire.FlagLeaving)
 }

@@ -2,6 +2,7 @@ package kernelnet
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -22,7 +23,7 @@ var namespaceSettings = map[string]string{
 
 // namespace is a network namespace with a TUN device, and the one thread that runs in it.
 type namespace struct {
-	device *os.File
+	device io.ReadWriteCloser
 	tasks  chan func()
 	closed chan struct{}
 }
@@ -100,6 +101,8 @@ func (n *namespace) run(action func() error) error {
 func (n *namespace) writePacket(packet []byte) { _, _ = n.device.Write(packet) }
 
 func (n *namespace) close() {
-	_ = n.device.Close()
+	if n.device != nil {
+		_ = n.device.Close()
+	}
 	close(n.closed)
 }

@@ -4,11 +4,11 @@ package kernelnet
 
 import (
 	"errors"
-	"os"
+	"io"
 )
 
 func enterNewNamespace() error { return errors.ErrUnsupported }
 
 func replaceSocket(uintptr) error { return errors.ErrUnsupported }
 
-func openDevice() (*os.File, error) { return nil, errors.ErrUnsupported }
+func openDevice() (io.ReadWriteCloser, error) { return nil, errors.ErrUnsupported }

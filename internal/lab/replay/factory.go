@@ -44,10 +44,15 @@ type Factory struct {
 	browsers *browser.Group
 }
 
+// UsesHTTPS reports whether some clients are pages or lack UDP.
+func (f *Factory) UsesHTTPS() bool {
+	return f.ClientType != history.TypeNative && (f.ClientType != "" || f.Link.IsField)
+}
+
 // Start starts the HTTPS proxies and the browsers, if the client types need them.
 // Call Close afterwards, even after an error.
 func (f *Factory) Start() error {
-	if f.ClientType == history.TypeNative || f.ClientType == "" && !f.Link.IsField {
+	if !f.UsesHTTPS() {
 		return nil
 	}
 	config, err := network.Load(f.NetworkFile)

@@ -19,6 +19,8 @@ const (
 	// heapPerRequest is reserved for each request of the trace's busiest second.
 	// A fetch from a new 1.1 MB block allocates about that much.
 	heapPerRequest = 1 << 20
+	// heapPerHTTPSRequest replaces it if clients have connections, which keep a quarter of that live.
+	heapPerHTTPSRequest = 16 << 20
 	// The reservation takes at most 1/maxHeapDivisor of the available memory.
 	maxHeapDivisor = 8
 	// prefaultChunkSize is the memory that one goroutine faults in.
@@ -30,7 +32,7 @@ const (
 )
 
 // computeHeapSize returns the bytes to reserve for requests, which are ordered by time.
-func computeHeapSize(requests []workload.Request, availableBytes uint64) uint64 {
+func computeHeapSize(requests []workload.Request, bytesPerRequest, availableBytes uint64) uint64 {
 	peakCount, firstIndex := 0, 0
 	for index, request := range requests {
 		for request.GetOffset()-requests[firstIndex].GetOffset() >= time.Second {
@@ -38,19 +40,23 @@ func computeHeapSize(requests []workload.Request, availableBytes uint64) uint64 
 		}
 		peakCount = max(peakCount, index-firstIndex+1)
 	}
-	return min(uint64(peakCount)*heapPerRequest, availableBytes/maxHeapDivisor)
+	return min(uint64(peakCount)*bytesPerRequest, availableBytes/maxHeapDivisor)
 }
 
 // ReserveHeap makes a heap for the bursts of config.Requests resident, and until
 // ctx ends lets the process fill it between collections. Thousands of clients
 // share this heap, so a page fault or a collection that one causes delays the
 // others, which real clients never do. See journal/cpu-per-fetch.md.
-func ReserveHeap(ctx context.Context, config Config) error {
+func ReserveHeap(ctx context.Context, config Config, usesHTTPS bool) error {
 	memory, err := mem.VirtualMemory()
 	if err != nil {
 		return err
 	}
-	heapSize := computeHeapSize(config.Requests, memory.Available)
+	bytesPerRequest := uint64(heapPerRequest)
+	if usesHTTPS {
+		bytesPerRequest = heapPerHTTPSRequest
+	}
+	heapSize := computeHeapSize(config.Requests, bytesPerRequest, memory.Available)
 	runtime.GC()
 	heapgoal.SetMinimum(heapSize, 0)
 	// A collection during the prefault would count the whole region as live.
