@@ -53,7 +53,6 @@ func (f *fallback) initialize(entryURLs []string, httpClient *http.Client) {
 		f.ownHTTPClient = httpClient
 	}
 	f.entries, f.bulkFetches = gatewayclient.NewPool(entryURLs, httpClient), semaphore.NewWeighted(maxBulkFetchCount)
-	f.entries.IsFallback = true
 }
 
 func (f *fallback) countReceivedBytes() uint64 {

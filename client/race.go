@@ -21,8 +21,8 @@ const (
 	seedCheckCount = 3
 	// stallDelay replaces minFallbackDelay once the route has worked. It exceeds the longest pause of a lookup.
 	stallDelay = 2500 * time.Millisecond
-	// A DNS lookup is a new client's only measure of its link. A far seed answers within firstAnswerLookups times as long.
-	firstAnswerLookups = 3
+	// A DNS lookup is a new client's only measure of its link. A seed on another continent takes farSeedDelay longer.
+	farSeedDelay = 220 * time.Millisecond
 	// A timer that is late by suspensionDelay shows that the process was suspended.
 	suspensionDelay = 2 * time.Second
 	// maxOutcomeCount is one unread outcome for each route, and one of an attempt that ended as it was abandoned.
@@ -119,7 +119,12 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 	defer ticker.Stop()
 	for now := time.Now(); !r.hasFailed(now); r.adjustRoutes(ctx, now) {
 		var ended outcome
+		var fallbackTimeout <-chan time.Time
+		if delay := r.getFallbackTime().Sub(now); delay > 0 && r.lookupDuration.Load() > 0 {
+			fallbackTimeout = time.After(delay)
+		}
 		select {
+		case <-fallbackTimeout:
 		case ended = <-r.outcomes:
 		case <-ticker.C:
 		}
@@ -201,11 +206,14 @@ func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
 
 // isFallbackDue tells blocked UDP from slow UDP. In an overload, the few entry nodes would only repeat each fetch.
 func (r *race) isFallbackDue(now time.Time) bool {
-	delay := stallDelay
-	if r.udp.receivedCount == 0 {
-		delay = min(delay, firstAnswerLookups*time.Duration(r.lookupDuration.Load()))
+	return r.udp.err != nil || r.udp.lastReceipt.IsZero() && !now.Before(r.getFallbackTime())
+}
+
+func (r *race) getFallbackTime() time.Time {
+	if r.udp.receivedCount > 0 {
+		return r.startTime.Add(stallDelay)
 	}
-	return r.udp.err != nil || r.udp.lastReceipt.IsZero() && now.Sub(r.startTime) >= delay
+	return r.startTime.Add(min(max(2*time.Duration(r.lookupDuration.Load())+farSeedDelay, minFallbackDelay), stallDelay))
 }
 
 func (r *race) closeUnusedConnections() {

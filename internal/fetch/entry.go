@@ -43,7 +43,7 @@ func (f *Fetcher) FetchFromEntries(ctx context.Context, entries *gatewayclient.P
 	defer cancel(nil)
 	o := &entryOperation{reporter: newReporter(ctx, f), request: request, relay: lookup.NewRelay(request.Key, entries.CountPeers(), &f.Memory, f.Now)}
 	o.fetchRotations = func(url string, setID commitment.Hash) bool { return f.fetchEntryRotations(ctx, entries, url, setID) }
-	query := gatewayclient.NewPieceQuery(request.Key)
+	query := gatewayclient.NewPieceQuery(request.Key, request.Anchor)
 	if request.Key == lookup.CheckpointKey {
 		query.Path = "/v1/checkpoint"
 	}

@@ -25,6 +25,9 @@ const (
 	inFlightSize                 = 16 << 10
 )
 
+// verificationInterval spares most responses a second verification, and leaves a segment time to arrive within maxDeferral.
+const verificationInterval = maxDeferral / 3
+
 // downlink is what the queries of one pool have measured.
 type downlink struct {
 	latency time.Duration
@@ -41,8 +44,9 @@ type attempt struct {
 	// isChallenged is true from an overdue window until the attempt beats another.
 	isOverdue, isMeasured, isChallenged bool
 
-	startedAt, answerDeadline, firstByteAt, lastByteAt time.Time
-	// omitted is what the request skips. If that is nothing, received holds the response so far.
+	startedAt, answerDeadline, firstByteAt, lastByteAt, verifiedAt time.Time
+	// omitted is what the request skips, and received a payload's response so far.
+	// Only the request's goroutine writes received and verifiedAt, so it reads them without the mutex.
 	omitted  leadingSegments
 	received []byte
 	// size is the peer's claim, or 0.
@@ -64,7 +68,7 @@ func (a *attempt) recordBytes(byteCount int, size int64, now time.Time) {
 	a.size, a.lastByteAt, a.peer.lastReceived = max(size, 0), now, now
 	if !a.isStreaming() {
 		a.firstByteAt, a.windowStartedAt, a.windowStartSize, a.isOverdue = now, now, a.receivedSize, false
-		a.bytesPerSecond, a.backoff = a.downlink.bytesPerSecond, 1
+		a.bytesPerSecond, a.backoff, a.verifiedAt = a.downlink.bytesPerSecond, 1, now
 		a.downlink.streamCount++
 	}
 }
@@ -93,7 +97,7 @@ func (a *attempt) checkProgress(now time.Time, isOutrun bool) {
 		a.bytesPerSecond = float64(windowSize) / now.Sub(a.windowStartedAt).Seconds()
 		a.windowStartedAt, a.windowStartSize, a.isMeasured = now, a.receivedSize, true
 		isSlow := a.bytesPerSecond*link.streamCount < minRateFraction*link.bytesPerSecond && (a.size == 0 || a.size-a.receivedSize > windowSize)
-		a.isOverdue = isSlow || min(now.Sub(a.firstByteAt).Seconds(), a.estimateRemainingSeconds()) >= maxDeferral.Seconds()*a.backoff*link.streamCount
+		a.isOverdue = isSlow || min(now.Sub(a.verifiedAt).Seconds(), a.estimateRemainingSeconds()) >= maxDeferral.Seconds()*a.backoff*link.streamCount
 		if a.isChallenged = a.isChallenged || a.isOverdue; windowSize > 0 {
 			link.bytesPerSecond = max(a.bytesPerSecond*link.streamCount, link.bytesPerSecond*rateDecay)
 		}

@@ -22,9 +22,6 @@ const (
 type Pool struct {
 	// ReceivedBytes counts the bodies of all responses.
 	ReceivedBytes atomic.Uint64
-	// IsFallback saves a client that will probably not need the pool the TLS handshakes
-	// of probes: until a peer has answered, only an overdue request causes any.
-	IsFallback bool
 	// Lifetime, if set, lets probes outlive their query, so that far and dead peers are measured too.
 	Lifetime context.Context
 	// OnProbe, if set, is called after each probe.

@@ -39,16 +39,19 @@ type Query struct {
 	// ReceivedSize, if set, counts the bytes of the responses as they arrive.
 	ReceivedSize *atomic.Int64
 
-	// resumableKind is nil unless the reply has segments.
-	resumableKind *content.Kind
+	key    content.Key
+	anchor content.Anchor
+	// isResumable is false unless the reply has segments.
+	isResumable bool
 }
 
-// NewPieceQuery returns the query for key, without Accept.
-func NewPieceQuery(key content.Key) Query {
-	query := Query{Path: fmt.Sprintf("/v1/%v/%v", key.Kind, key.Reference), SizeLimit: MaxControlSize}
+// NewPieceQuery returns the query for key, without Accept. A response
+// is not hedged while its segments keep verifying against anchor.
+func NewPieceQuery(key content.Key, anchor content.Anchor) Query {
+	query := Query{Path: fmt.Sprintf("/v1/%v/%v", key.Kind, key.Reference), SizeLimit: MaxControlSize, key: key, anchor: anchor}
 	if key.Kind != content.KindHeader {
 		query.SizeLimit += content.MaxPayloadSize
-		query.resumableKind = &key.Kind
+		query.isResumable = true
 	}
 	return query
 }
@@ -117,10 +120,6 @@ func (o *operation) listAttempts() []*attempt { return slices.Collect(maps.Value
 
 func (o *operation) expectsPayload() bool { return o.SizeLimit > MaxControlSize && o.answerCount == 0 }
 
-func (o *operation) shouldProbe() bool {
-	return !o.pool.IsFallback || o.hedgeCount > 0 || o.pool.ReceivedBytes.Load() > 0
-}
-
 func (o *operation) getHistory(peer *Peer) *peerHistory {
 	if o.histories[peer] == nil {
 		o.histories[peer] = new(peerHistory)
@@ -188,7 +187,7 @@ func (o *operation) advanceRequests(ctx context.Context, now time.Time) {
 	if len(selected) > 0 || isRoundDue {
 		o.nextRoundAt = now.Add(o.getHedgeDelay())
 	}
-	if len(selected) < missingCount || width == 1 && o.shouldProbe() {
+	if len(selected) < missingCount || width == 1 {
 		o.probeSpares(ctx, len(selected) < missingCount, now)
 	}
 }
@@ -232,12 +231,18 @@ func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 	o.getHistory(peer).wasAsked, o.attempts[peer] = true, a
 	peer.activeCount++
 	request := Request{Path: o.Path, SizeLimit: o.SizeLimit, BypassesCaches: o.getHistory(peer).hasResponded}
-	if o.resumableKind != nil {
-		if a.omitted = findLeadingSegments(*o.resumableKind, o.longestPrefix); a.omitted.count > 0 {
+	if o.isResumable {
+		if a.omitted = findLeadingSegments(o.key.Kind, o.longestPrefix); a.omitted.count > 0 {
 			request.Path += fmt.Sprint("/from/", a.omitted.count)
 		}
 	}
-	request.OnProgress = func(data []byte, size int64) { o.pool.update(func() { o.recordBytes(ctx, a, data, size) }) }
+	verifier := progressVerifier{key: o.key, anchor: o.anchor, omittedSize: len(a.omitted.data) - a.omitted.manifestSize, nextIndex: a.omitted.count}
+	request.OnProgress = func(data []byte, size int64) {
+		o.pool.update(func() { o.recordBytes(ctx, a, data, size) })
+		if len(a.received) > 0 && time.Since(a.verifiedAt) >= verificationInterval && verifier.verifyNewSegments(a.received) {
+			o.pool.update(func() { a.verifiedAt = time.Now() })
+		}
+	}
 	go func() {
 		a.response, a.err = peer.SendRequest(ctx, request)
 		select {
@@ -245,9 +250,7 @@ func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 		case <-ctx.Done():
 		}
 	}()
-	if o.shouldProbe() {
-		o.pool.probePeer(parent, peer, now)
-	}
+	o.pool.probePeer(parent, peer, now)
 }
 
 // recordBytes runs on the goroutine of the request, whose context is ctx.
@@ -264,8 +267,8 @@ func (o *operation) recordBytes(ctx context.Context, a *attempt, data []byte, si
 		o.started <- struct{}{}
 	}
 	a.recordBytes(byteCount, size, time.Now())
-	if o.resumableKind != nil && a.omitted.count == 0 {
-		if a.received = append(a.received, data...); len(a.received) > len(o.longestPrefix) {
+	if o.SizeLimit > MaxControlSize {
+		if a.received = append(a.received, data...); a.omitted.count == 0 && len(a.received) > len(o.longestPrefix) {
 			o.longestPrefix = a.received
 		}
 	}
@@ -319,7 +322,7 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 	}
 	o.lastErr = fmt.Errorf("%s: %w", peer.URL, err)
 	if isJoined {
-		o.resumableKind = nil
+		o.isResumable = false
 	}
 	if peer.recordFailure(); deservesRetry {
 		o.askPeer(ctx, peer, time.Now())

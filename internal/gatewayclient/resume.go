@@ -18,20 +18,27 @@ type leadingSegments struct {
 	manifestSize int
 }
 
-// findLeadingSegments returns the whole segments in the first bytes of an encoded content.Reply.
-func findLeadingSegments(kind content.Kind, received []byte) (found leadingSegments) {
+// splitReplyPrefix returns nil unless received, the first bytes of an encoded content.Reply, reaches the payload.
+func splitReplyPrefix(received []byte) (envelope, payload []byte) {
 	reader := bytes.NewReader(received)
 	stream := rlp.NewStream(reader, MaxControlSize+content.MaxPayloadSize)
 	_, listErr := stream.List()
 	_, envelopeSize, kindErr := stream.Kind()
 	if listErr != nil || kindErr != nil || envelopeSize > MaxControlSize {
-		return found
+		return nil, nil
 	}
-	_, envelopeErr := stream.Raw()
-	_, _, kindErr = stream.Kind()
-	payload := received[len(received)-reader.Len():]
+	envelope, envelopeErr := stream.Raw()
+	if _, _, kindErr = stream.Kind(); envelopeErr != nil || kindErr != nil {
+		return nil, nil
+	}
+	return envelope, received[len(received)-reader.Len():]
+}
+
+// findLeadingSegments returns the whole segments in the first bytes of an encoded content.Reply.
+func findLeadingSegments(kind content.Kind, received []byte) (found leadingSegments) {
+	_, payload := splitReplyPrefix(received)
 	manifest, err := content.ParseManifest(kind, payload)
-	if errors.Join(envelopeErr, kindErr, err) != nil {
+	if err != nil {
 		return found
 	}
 	for index, segment := range manifest.Segments {

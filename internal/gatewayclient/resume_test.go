@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // payloadConnection stalls after stallSize bytes, unless that is 0.
@@ -46,7 +47,7 @@ func TestQueryResumesAfterAStallAndDoesNotBlameTheSuccessor(t *testing.T) {
 			pool := gatewayclient.NewPool(nil, http.DefaultClient)
 			pool.AddSession("stalled", &stalled)
 			pool.AddSession("honest", &payloadConnection{payload: payload})
-			query := gatewayclient.NewPieceQuery(content.Key{Kind: content.KindBlock, Reference: content.ByNumber(1)})
+			query := gatewayclient.NewPieceQuery(content.Key{Kind: content.KindBlock, Reference: content.ByNumber(1)}, content.TrustHash(ledger.Hash{}))
 			query.Accept = func(_ string, response gatewayclient.Response) (bool, error) {
 				if !slices.Equal(response.Body, (&content.Reply{Payload: payload}).Encode()) {
 					return false, content.ErrForged

@@ -43,7 +43,7 @@ func NewEmulatedPage(config *network.Config, httpClient *http.Client, socket tra
 
 // Fetch returns one verified piece, by number or hash.
 func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (piece *content.Piece, err error) {
-	query := gatewayclient.NewPieceQuery(content.Key{Kind: kind, Reference: reference})
+	query := gatewayclient.NewPieceQuery(content.Key{Kind: kind, Reference: reference}, p.anchor)
 	query.OnStep = p.sessions.openMissing
 	defer p.sessions.openMissing()
 	defer p.sessions.hasEndedQuery.Store(true)
