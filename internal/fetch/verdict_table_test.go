@@ -45,6 +45,8 @@ type peerGroup struct {
 	Final, Pending, Unconfirmed int
 	// Missing is the number of newest committed blocks that the peers lack.
 	Missing int
+	// HeldUnconfirmed is the number of unconfirmed blocks that the peers have.
+	HeldUnconfirmed int `json:"held_unconfirmed"`
 	// IsForked replaces the newest committed block with a non-canonical one.
 	IsForked bool  `json:"is_forked"`
 	IsSilent bool  `json:"is_silent"`
@@ -77,12 +79,12 @@ func (f *fixture) addPeerGroup(group peerGroup) {
 			return
 		}
 		script := behavior{state: state, delay: time.Duration(group.DelayMs) * time.Millisecond}
-		for number, hash := range hashes[:committedCount] {
-			if reference := get.Key().Reference; reference == content.ByHash(hash) || reference == content.ByNumber(uint64(number)) {
+		for number, hash := range hashes[:committedCount+group.HeldUnconfirmed] {
+			if reference := get.Key().Reference; reference == content.ByHash(hash) || number < committedCount && reference == content.ByNumber(uint64(number)) {
 				script.held = records[number]
 			}
 		}
-		if script.held == nil || int(script.held.Number) >= committedCount-group.Missing {
+		if script.held == nil || int(script.held.Number) >= committedCount-group.Missing+group.HeldUnconfirmed {
 			script.modifyReply = func(reply *wire.GetReply) {
 				reply.Availability, reply.Payload, reply.Contacts = wire.AvailabilityAbsent, nil, contacts
 			}

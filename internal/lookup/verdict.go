@@ -130,7 +130,8 @@ func (v *verdict) checkExhaustedRound(roundCount int, exhausted *search, resolut
 	if v.hasHolder || !v.hasWitnesses() || v.key == CheckpointKey {
 		return nil
 	}
-	if v.isUnconfirmed(newest.Checkpoint) {
+	// The first round ignores the holders of an aging checkpoint.
+	if v.isUnconfirmed(newest.Checkpoint) && (roundCount > 1 || newest.isWithinAge(newest.Checkpoint, maxPendingLag)) {
 		return v.explainUnplaced(newest)
 	}
 	if resolution != nil && (resolution.IsFinalized() || !isRevoked(resolution, newest.Checkpoint)) {

@@ -163,6 +163,8 @@ func (q query) judgeAnswer(entry *history.Entry, piece *content.Piece, sourceDig
 		entry.Error = "the bytes differ from the source's"
 	case isByHash && piece.Hash != hash:
 		entry.Error = "the block has another hash than the requested one"
+	case piece.Unconfirmed && !isByHash:
+		entry.Error = "the block is unconfirmed, but was requested by number"
 	case piece.Finalized && !isFinalAtReply:
 		entry.Error = "the block is labeled finalized, but is not final in the source"
 	default:
