@@ -1,0 +1,31 @@
+# Unconfirmed blocks and unknown hashes
+
+## Problem
+
+A checkpoint had 8 bytes of each unconfirmed hash, so a block was published only once it was pending, 61 to 77 s after it appeared.
+
+## Committing to unconfirmed blocks
+
+| Option | Result |
+| --- | --- |
+| Put them in the pending tree, with a count | No larger checkpoint. A client could not tell from a newer checkpoint whether a block was replaced. Not built. |
+| List the hashes in full | 440 bytes in place of 320, which a reply omits if the client has them. Proofs are empty, and a replacement is visible. Chosen. |
+
+The checkpoint maps an unconfirmed number to its hash, so a client that accepts fewer confirmations asks by hash. No message changed, and the
+verifier rejects any proof of an unconfirmed block by number.
+
+The first version ended a fetch of an unconfirmed hash after one round. The verdict table showed that this refused a held block while signers
+were down, because the proof of an old checkpoint is usable only from the second round on.
+
+## Unknown hashes
+
+The targets of 1 s and 40 kB are not met. Three things stand in the way:
+
+- "Not found" waits 2 s, so that a block that has just appeared is signed, and a client whose contacts collude reaches its seeds.
+- A request to a new peer is padded to a third of a two-datagram reply, so asking the 48 closest nodes alone costs about 40 kB. Requests that expect a denial could be short.
+- The second round asks 128 random contacts. Stopping after a few agreeing lists of owners would save most of that, but chosen IDs can supply all those lists. Not built.
+
+## Measurement
+
+`nuvola-lab scenario new-blocks` measures both. Its two runs so far, of 60 nodes, shared a host with a load average of 520 on 32 cores,
+and had a scheduling lag of 1.4 and 1.6 s at p99. Both missed every target, and do not show what the mesh does on an idle host.
