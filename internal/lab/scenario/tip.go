@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
 )
@@ -18,7 +19,11 @@ var tipScenario = Scenario{
 		h.StartLoad(WithMix(func(m *workload.Mix) { m.BunchShare = 1.0 / 3 }))
 		savedAt := h.observeSaveTimes()
 		isSavedTip := func(e history.Entry) bool {
-			at, isSaved := savedAt[*e.Number]
+			number := *e.Number
+			if e.By == workload.ByNumber {
+				number += commitment.PendingConfirmations // The client also waits for these.
+			}
+			at, isSaved := savedAt[number]
 			return e.IsTip() && isSaved && e.GetOffset() >= at
 		}
 		statistics := h.MeasureRequests(0, isSavedTip)
