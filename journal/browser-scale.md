@@ -49,6 +49,19 @@ A class has 434 to 1,009 requests, so a p99 moves by about 200 ms between runs. 
 
 For a new page, latency trades against bytes. Each TLS connection costs about 8 kB, and a canceled HTTP/2 response still arrives from the server's socket buffer.
 
+## The result on 100 nodes
+
+Emulated pages in `scenario field --nodes 100 --blocks 2000 --rate 200 --duration 40s`, on 8 cores, with seeds 1 to 3. 30% of the nodes and 3 of 8 entry nodes go silent midway.
+
+| Page | p50 ms | p99 ms | p99 ms in the outage | Floor of p99, ms | Bytes per verified byte |
+| --- | --- | --- | --- | --- | --- |
+| Open, `wifi` | 103 to 106 | 670, 849, 661 | 738, 918, 900 | 163 to 171 | 1.08 |
+| Open, `cellular` | 158 to 186 | 1,019, 997, 979 | 900, 1,472, 984 | 364 to 479 | 1.09 to 1.10 |
+| New, `wifi` | 271 to 309 | 1,252, 1,605, 1,542 | 1,252, 1,783, 1,505 | 243 to 278 | 1.44 to 1.52 |
+| New, `cellular` | 520 to 580 | 1,920, 1,533, 2,042 | 2,042, 1,620, 2,083 | 467 to 530 | 1.48 to 1.61 |
+
+On a busy host, the median real Chromium or Firefox page took 30 to 90 ms longer if open, and 90 to 140 ms longer if new.
+
 ## Remaining headroom
 
 The lab's floor assumes a gateway in the page's region, and has a p99 of about 170 / 480 ms for an open page and 280 / 530 ms for a new one.

@@ -103,7 +103,7 @@ other 8 had 3,811 failures. It was disabled for all the figures above.
 ## The second run
 
 Commit 978cf82, with paced probes and repair, 2,048 bootnodes and caches that shed sustained load. The figures are in
-[performance](../docs/performance.md#many-machines); its 2,000-node run was at 067ecd7. 160 hosts were not available, so 128 ran 157 nodes
+[those of protocol 1](protocol-1-figures.md#many-machines); its 2,000-node run was at 067ecd7. 160 hosts were not available, so 128 ran 157 nodes
 each, with a fifth less CPU per node than before. The p99 after the fault went from infinite to 437 ms, and mean host CPU peaked at 68%
 instead of 99%. The run does not separate the changes.
 

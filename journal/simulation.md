@@ -198,7 +198,7 @@ tests the pace. It used `--nodes 100 --blocks 10000`, the default block sizes an
 
 ### 20,000 nodes
 
-The [scale test](../docs/performance.md) against its two rows above. The measured repair is the growth of the stores.
+The [scale test](protocol-1-figures.md#many-machines) against its two rows above. The measured repair is the growth of the stores.
 
 | | Measured | Simulated |
 | --- | --- | --- |
