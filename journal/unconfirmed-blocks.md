@@ -25,6 +25,9 @@ The targets of 1 s and 40 kB are not met. Three things stand in the way:
 - A request to a new peer is padded to a third of a two-datagram reply, so asking the 48 closest nodes alone costs about 40 kB. Requests that expect a denial could be short.
 - The second round asks 128 random contacts. Stopping after a few agreeing lists of owners would save most of that, but chosen IDs can supply all those lists. Not built.
 
+Ending the first round as soon as the owners deny the hash gained nothing, because further rounds fill the 2 s. On 40 nodes with a simulated
+clock, 4 fetches took 2.23 s and 205 to 210 kB each, with and without it. It was dropped.
+
 ## Measurement
 
 `nuvola-lab scenario new-blocks` measures both. Its two runs so far, of 60 nodes, shared a host with a load average of 520 on 32 cores,
