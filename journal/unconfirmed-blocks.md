@@ -30,5 +30,8 @@ clock, 4 fetches took 2.23 s and 205 to 210 kB each, with and without it. It was
 
 ## Measurement
 
-`nuvola-lab scenario new-blocks` measures both. Its two runs so far, of 60 nodes, shared a host with a load average of 520 on 32 cores,
+`nuvola-lab scenario new-blocks` measures both. Its first two runs, of 60 nodes, shared a host with a load average of 520 on 32 cores,
 and had a scheduling lag of 1.4 and 1.6 s at p99. Both missed every target, and do not show what the mesh does on an idle host.
+
+One run of 40 nodes at 5 fetches per second, on the reference link, had a lag of 13 ms and 16 samples of each kind. A new block arrived after 1.6 s at
+the median and 3.0 s at most. An unknown hash took 3.0 s and 155 kB at the median, and at least one fetch did not end as "not found".
