@@ -30,8 +30,13 @@ func Write(output io.Writer, mix Mix) error {
 	encoder := json.NewEncoder(buffered)
 	// Two Poisson processes are merged. Times are in seconds.
 	steadyAt, bunchedAt := g.drawArrival(0, 1-mix.BunchShare), g.drawArrival(0, mix.BunchShare)
-	for {
+	for flashIndex := 0.0; ; {
 		at := min(steadyAt, g.compressArrival(bunchedAt))
+		for ; flashIndex < mix.FlashRate*min(at-(mix.WarmUp+mix.HotFrom).Seconds(), mix.FlashDuration.Seconds()); flashIndex++ {
+			if err := encoder.Encode(g.drawFlashRequest(time.Duration(flashIndex / mix.FlashRate * float64(time.Second)))); err != nil {
+				return err
+			}
+		}
 		if math.IsInf(at, 1) {
 			return buffered.Flush()
 		}
@@ -112,6 +117,20 @@ func (g *generator) drawRequest(at time.Duration, isBunched bool) Request {
 		request.BehindHead = new(uint64(depth))
 	default:
 		request.Number = new(g.random.Uint64N(g.mix.BlockCount))
+	}
+	return request
+}
+
+func (g *generator) drawFlashRequest(offset time.Duration) Request {
+	request := g.drawRequest(g.mix.WarmUp+g.mix.HotFrom+offset, false)
+	request.Number, request.BehindHead, request.IsHot = new(g.mix.HotBlock), nil, true
+	switch {
+	case g.mix.IsFlashWhole:
+		request.Kind = KindBlock
+	case g.drawBool(g.mix.BodyShare / (g.mix.BodyShare + g.mix.ReceiptsShare)):
+		request.Kind = KindBody
+	default:
+		request.Kind = KindReceipts
 	}
 	return request
 }

@@ -46,6 +46,12 @@ type Mix struct {
 	HotBlock uint64
 	HotFrom  time.Duration
 
+	// FlashRate further requests per second for HotBlock are sent for FlashDuration from
+	// HotFrom on. They are for the whole block if IsFlashWhole, and otherwise for the mix's kinds but headers.
+	FlashRate     float64
+	FlashDuration time.Duration
+	IsFlashWhole  bool
+
 	// BunchShare of the requests are sent in the first sixth of a block
 	// interval, for the block BunchDepth below the head. The source produces a
 	// block at each multiple of BlockInterval in trace time.
