@@ -25,6 +25,9 @@ type Entry struct {
 	*record.Record
 	// Checksum is the CRC-32C of the record's payload.
 	Checksum uint32
+
+	holdingOnce sync.Once
+	holding     *Holding
 }
 
 // NewEntry returns the entry of a record.
@@ -40,6 +43,20 @@ func (e *Entry) BuildLayout(kind content.Kind) (layout wire.PayloadLayout) {
 	}
 	layout.Checksum = e.Checksum
 	return layout
+}
+
+// GetHolding returns the segments of a block's entry.
+func (e *Entry) GetHolding() *Holding {
+	e.holdingOnce.Do(func() {
+		e.holding = NewHolding()
+		if manifest, err := content.ParseManifest(content.KindBlock, e.Payload); err == nil {
+			e.holding.setHead(content.Reply{Payload: e.Payload[:manifest.Size]}, len(manifest.Segments))
+			for index, segment := range manifest.Segments {
+				e.holding.addSegment(index, e.GetPayloadRange(content.KindBlock, segment.Offset, segment.Offset+segment.Size))
+			}
+		}
+	})
+	return e.holding
 }
 
 // Cache is a least-recently-used set of entries with a bound in bytes. It is

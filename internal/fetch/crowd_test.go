@@ -104,7 +104,7 @@ func startCrowdedMesh(t *testing.T, mesh *testmesh.Mesh, layout crowdLayout) *cr
 	for mask, held := range [][]*record.Record{nil, m.records[:1], m.records[1:], m.records} {
 		m.archives[mask] = mesh.OpenArchive(testmesh.DefaultCap, m.history.State, held...)
 	}
-	m.filler = cache.NewFiller(t.Context(), 0, func(context.Context, fetch.Request) (*fetch.Result, error) { return nil, fetch.ErrUnavailable })
+	m.filler = cache.NewFiller(t.Context(), 0, cache.Network{}, func() bool { return false })
 	m.status = wire.Status{Radius: placement.MaxRadius, Reach: placement.MaxRadius, CoreRadius: placement.ComputeCoreRadius(targetCopies, *honestCount)}
 	for m.status.Density.StoringNodeCount = uint32(*honestCount); *honestCount>>(m.status.Density.Depth+1) >= routing.MinNeighborhoodSize; {
 		m.status.Density.Depth++

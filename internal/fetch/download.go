@@ -123,12 +123,14 @@ func (d *download) wasQueuedSince(start time.Time) bool {
 
 func (d *download) startHolder(added *holder, notBefore time.Time) {
 	reply, maxBacklog := &added.reply, wire.BusyBacklog
-	if reply.Availability == wire.AvailabilityBusy {
+	isContended := reply.Availability == wire.AvailabilityBusy || added.query.Request.WaitMilliseconds > 0
+	if isContended {
 		maxBacklog = wire.MaxBacklog
 	}
 	found := transfer.HolderFound{
 		Download: &d.Download, Holder: &added.Holder, ID: added.evidence.ID(), Layout: reply.Layout, Timing: added.timing,
 		Backlog: min(time.Duration(reply.BacklogMilliseconds)*time.Millisecond, maxBacklog), Prefix: reply.Payload, NotBefore: notBefore,
+		IsContended: isContended,
 	}
 	if reply.PushedSize > 0 {
 		found.Pushed, found.PushedSize = new(transfer.Credit), int(reply.PushedSize)
@@ -209,9 +211,6 @@ func (d *download) requestRange(source *holder, spans []wire.Span, paritySize in
 	request := &wire.GetRange{
 		Kind: o.request.Key.Kind, ID: source.evidence.ID(), Checksum: source.reply.Layout.Checksum,
 		Spans: spans, Purpose: o.request.Purpose, TransferID: d.id, ParitySize: uint16(paritySize),
-	}
-	if request.Purpose == wire.PurposeCache {
-		request.CacheKey = o.fetcher.NodeKey
 	}
 	call, _ := o.endpoint.Start(source.query.Contact, request, 0, onFragment)
 	return call

@@ -49,8 +49,6 @@ type Fetcher struct {
 	BlockCountHint uint64
 	// Now is the wall clock that checkpoint timestamps are compared with.
 	Now func() time.Time
-	// NodeKey is the public key of the node that fetches, or nil for a client.
-	NodeKey *[32]byte
 
 	// RejectedCount is the number of replies that failed verification.
 	RejectedCount atomic.Uint64

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -56,6 +57,7 @@ func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
 		l.actions = append(l.actions, Classify{query, RoleBusy})
 		l.search.markHolder(query.peer)
 		l.search.markBusy()
+		l.busyTime = cmp.Or(l.busyTime, now)
 		if isUsable {
 			l.addBusyHolder(now, answer)
 		}
@@ -73,9 +75,7 @@ func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
 
 func (l *Lookup) addBusyHolder(now time.Time, answer Answered) {
 	delay := 3 * answer.RoundTrip / 2 // The redirect has been answered by then.
-	if l.config.Purpose == wire.PurposeCache {
-		delay = fillFallbackDelay
-	}
+	delay += min(time.Duration(answer.PayloadSize)*fallbackDelayPerByte, maxWaveDelay)
 	l.verdict.hasHolder, l.busyHolders = true, append(l.busyHolders, busyHolder{answer.Query, now.Add(delay)})
 }
 

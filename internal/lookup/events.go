@@ -22,6 +22,8 @@ type Answered struct {
 	Evidence *content.Evidence
 	// IsComplete is true if Evidence suffices to verify a payload.
 	IsComplete bool
+	// PayloadSize is that which a holder has announced.
+	PayloadSize int
 	// Position is that of the record that Evidence proves.
 	Position uint64
 	// IsOutsideAnchor is true if the reply concerns a block that the anchor cannot check.

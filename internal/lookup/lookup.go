@@ -7,6 +7,7 @@ package lookup
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -20,8 +21,8 @@ const (
 	wideWaveCount = 3
 	// A busy reply without an envelope proves nothing, so it extends a fetch by at most maxUnprovenBusyRounds.
 	maxUnprovenBusyRounds = 2
-	// fillFallbackDelay lets the cache fills that holders admitted first complete.
-	fillFallbackDelay = 7 * time.Second
+	// A busy holder is the last resort for about 3 send times of its payload at 20 Mbit/s, in which a swarm forms.
+	fallbackDelayPerByte = 1200 * time.Nanosecond
 	// The pause between rounds grows by roundPauseStep up to maxWaveDelay.
 	roundPauseStep = 250 * time.Millisecond
 	// A saturated holder still sends within its announced backlog, so minFalseHolderCount
@@ -95,7 +96,9 @@ type Lookup struct {
 	queries     []*Query
 	verdict     verdict
 	busyHolders []busyHolder
-	actions     []Action
+	// busyTime is when a holder was first busy, or zero.
+	busyTime time.Time
+	actions  []Action
 
 	demand           transfer.Demand
 	falseHolderCount int
@@ -228,6 +231,9 @@ func (l *Lookup) recruitHolders(now time.Time) {
 		l.startRound()
 	}
 	l.askPeers(now, l.search.takeWave(now, hedgeDelay))
+	if l.search.isOverloaded() {
+		l.recruitTime = l.search.nextWaveTime.Add(hedgeDelay) // New holders are about to appear.
+	}
 }
 
 func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
@@ -235,6 +241,9 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
 	get.Purpose, get.ReferralCount = l.config.Purpose, referralCounts[0]
 	if l.search.waveCount <= wideWaveCount {
 		get.ReferralCount = referralCounts[min(l.round, len(referralCounts)-1)]
+	}
+	if !l.busyTime.IsZero() {
+		get.WaitMilliseconds = uint16(min(now.Sub(l.busyTime).Milliseconds()+1, math.MaxUint16))
 	}
 	nearIndex := slices.IndexFunc(peers, func(peer *candidate) bool { return l.config.Memory.isNear(peer.contact) })
 	for index, peer := range peers {

@@ -43,11 +43,10 @@ const (
 	maxWaveDelay   = 2 * time.Second
 	// busyRetryWaves waves take about as long as a saturated holder needs to empty its queue.
 	busyRetryWaves = 4
-	// While holders are busy, each wave pauses busyDelayStep longer, up to maxBusySteps times.
-	busyDelayStep = 50 * time.Millisecond
-	maxBusySteps  = 8
-	// Cache fills pause less: they are few, and they are what ends the overload.
-	maxFillBusySteps = 2
+	// While holders are busy, the pause before a wave is busyDelayStep times the square of the
+	// waves since, up to maxBusyDelay. It is short for the second in which a swarm forms.
+	busyDelayStep = time.Millisecond
+	maxBusyDelay  = 500 * time.Millisecond
 )
 
 // candidate is a peer that a search knows of.
@@ -69,7 +68,6 @@ type candidate struct {
 // Every referrer's list is a separate path, and paths take turns, so that a
 // liar who invents contacts next to the target cannot crowd out honest lists.
 type search struct {
-	maxBusySteps                          int
 	widths                                []int
 	candidates                            map[wire.Contact]*candidate
 	paths                                 []*path // Oldest first.
@@ -95,10 +93,7 @@ type search struct {
 
 // newSearch returns a search without candidates.
 func newSearch(purpose wire.Purpose, kind content.Kind) *search {
-	created := &search{widths: waveWidths[purpose], maxBusySteps: maxBusySteps, candidates: make(map[wire.Contact]*candidate)}
-	if purpose == wire.PurposeCache {
-		created.maxBusySteps = maxFillBusySteps
-	}
+	created := &search{widths: waveWidths[purpose], candidates: make(map[wire.Contact]*candidate)}
 	if purpose == wire.PurposeInteractive && kind == content.KindHeader {
 		created.widths = headerWaveWidths
 	}
@@ -183,7 +178,7 @@ func (s *search) retryHolders(maxCount int) {
 
 // computeBusyDelay returns the pause before the next wave. The first redirect is followed at once.
 func (s *search) computeBusyDelay() time.Duration {
-	return time.Duration(min(s.waveCount-s.busyWave, s.maxBusySteps)) * busyDelayStep
+	return min(time.Duration((s.waveCount-s.busyWave)*(s.waveCount-s.busyWave))*busyDelayStep, maxBusyDelay)
 }
 
 // addReferral adds the contacts that referrer returned. The first referral of
@@ -195,7 +190,7 @@ func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, kind 
 	// Only a saturated holder has a reason to send a client elsewhere.
 	isFollowed := added.class != classRedirect || s.isOverloaded()
 	if referrer.wave < s.referralWave {
-		if !isFollowed || hasPending || len(added.candidates) == 0 || added.candidates[0].wave != 0 {
+		if !isFollowed || s.isOverloaded() && s.waveCount > s.busyWave+1 || hasPending || len(added.candidates) == 0 || added.candidates[0].wave != 0 {
 			return nil
 		}
 		return s.takeFromPath(added, nil)

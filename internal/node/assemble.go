@@ -73,15 +73,17 @@ func (n *node) buildParts() {
 	n.prober = routing.NewProber(n.ctx, n.endpoint, n.table, n)
 	n.syncer = statesync.NewSyncer(n.archive.Keeper, n.endpoint, n.streams, n.table, n.penalties.rejectState)
 	n.receiver = replication.NewReceiver(n.archive, config.Network.ID, n.GetStatus, n.observeRepair)
-	n.filler = cache.NewFiller(n.ctx, int(min(max(config.Cap/cacheCapDivisor, minCacheSize), maxCacheSize)), n.fetchForCache)
-	n.server = serving.NewServer(n.archive, n.table, n.uplink, n.filler, n.isReconciled)
 	n.fetcher = &fetch.Fetcher{
 		Directory: tableDirectory{n}, Anchor: content.TrustRotatingSigners(n.archive.Keeper.Signers), BlockCountHint: config.Network.BlockCountHint, Now: time.Now,
-		NodeKey: &n.self.PublicKey, Signers: n.archive.Keeper.Signers,
+		Signers: n.archive.Keeper.Signers,
 	}
 	if config.Now != nil {
 		n.fetcher.Now = config.Now
 	}
+	n.filler = cache.NewFiller(n.ctx, int(min(max(config.Cap/cacheCapDivisor, minCacheSize), maxCacheSize)),
+		cache.Network{NodeKey: n.self.PublicKey, Endpoint: n.endpoint, Table: n.table, Fetcher: n.fetcher},
+		func() bool { return n.meter.GetService() == uplink.ServiceFull })
+	n.server = serving.NewServer(n.archive, n.table, n.uplink, n.filler, n.isReconciled)
 	n.buildMaintenance()
 	n.gateway = gateway.New(gateway.Config{
 		Backend:    gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n},

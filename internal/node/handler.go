@@ -17,6 +17,7 @@ import (
 // one. Further ones get a busy reply, and their senders turn to other nodes or retry.
 const (
 	maxConcurrentReads, maxReadsPerSender           = 512, 128
+	maxConcurrentPolls, maxPollsPerSender           = 512, 32
 	maxConcurrentChallenges, maxChallengesPerSender = 32, 16
 	maxConcurrentDialBacks, maxDialBacksPerSender   = 8, 2
 )
@@ -33,14 +34,15 @@ const failureLogInterval = time.Minute
 // handler dispatches requests to the parts of a node.
 type handler struct {
 	*node
-	reads, challenges, dialBacks *transport.Quota
-	idleWorker                   chan func()
+	reads, polls, challenges, dialBacks *transport.Quota
+	idleWorker                          chan func()
 }
 
 func newHandler(n *node) transport.Handler {
 	h := &handler{
 		node: n, idleWorker: make(chan func()),
 		reads:      transport.NewQuota(maxConcurrentReads, maxReadsPerSender),
+		polls:      transport.NewQuota(maxConcurrentPolls, maxPollsPerSender),
 		challenges: transport.NewQuota(maxConcurrentChallenges, maxChallengesPerSender),
 		dialBacks:  transport.NewQuota(maxConcurrentDialBacks, maxDialBacksPerSender),
 	}
@@ -94,6 +96,8 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		request.Reply(h.receiver.AnswerInventory(message))
 	case *wire.Get:
 		h.startTask(h.reads, request, func() { h.handleGet(request, message) })
+	case *wire.GetSwarm:
+		h.startTask(h.polls, request, func() { h.server.ServeGetSwarm(h.ctx, request, message) })
 	default:
 		h.handleValidated(request)
 	}
@@ -103,7 +107,7 @@ func (h *handler) HandleRequest(request *transport.Request) {
 // flooding it with reads cannot get it banned.
 func isSheddable(message wire.Request) bool {
 	switch message.(type) {
-	case *wire.Get, *wire.GetRange, *wire.GetRotations, *wire.FindNodes:
+	case *wire.Get, *wire.GetRange, *wire.GetSwarm, *wire.GetSegment, *wire.GetRotations, *wire.FindNodes:
 		return true
 	default:
 		return false
@@ -119,6 +123,8 @@ func (h *handler) handleValidated(request *transport.Request) {
 	switch message := request.Message.(type) {
 	case *wire.GetRange:
 		h.handleRange(request, message)
+	case *wire.GetSegment:
+		h.startTask(h.reads, request, func() { h.server.ServeGetSegment(h.ctx, request, message) })
 	case *wire.Challenge:
 		h.startTask(h.challenges, request, func() { request.Reply(h.receiver.AnswerChallenge(message)) })
 	case *wire.DialBack:

@@ -54,7 +54,7 @@ func (n *node) joinMesh(ctx context.Context) bool {
 
 // announceState gossips a checkpoint that the node has just adopted.
 func (n *node) announceState(state *commitment.State) {
-	n.filler.PrefetchTip(state, n.table, n.archive.Has)
+	n.filler.PrefetchTip(state, n.server.IsOwned)
 	n.prober.Schedule(n.table.SelectGossipPeers(time.Now())...)
 }
 
@@ -64,7 +64,7 @@ func (n *node) startDueProbes() {
 
 // runTick follows the demand for the tip and the size of the mesh, and tells the neighbors about a change of status.
 func (n *node) runTick() {
-	n.filler.PrefetchTip(n.archive.GetState(), n.table, n.archive.Has) // Demand may have begun since the checkpoint.
+	n.filler.PrefetchTip(n.archive.GetState(), n.server.IsOwned) // Demand may have begun since the checkpoint.
 	n.prober.Schedule(n.table.UpdateDensity(n.config.Network.ComputeTargetCopies(n.archive.GetState().Version().Size), time.Now())...)
 	n.announceStatus()
 }

@@ -2,6 +2,7 @@ package serving_test
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,28 +11,38 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-func TestSecondLargeFillIsRedirectedToFirst(t *testing.T) {
+func sendFromNewHost(t *testing.T, mesh *testmesh.Mesh, asked *testmesh.Node, waitMilliseconds uint16) wire.Availability {
+	var reply wire.GetReply
+	request := &wire.Get{Kind: content.KindBlock, WaitMilliseconds: waitMilliseconds}
+	testmesh.RequireNoError(t, mesh.StartPeer(testmesh.Script{}).Endpoint.Exchange(t.Context(), asked.Contact, request, &reply))
+	return reply.Availability
+}
+
+func TestPromisedUplinkRedirectsToSwarm(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		holder, id := startLimitedHolder(t, mesh, uploadLimit)
-		sendFill := func() (reply wire.GetReply) {
-			holder.Exchange(&wire.Get{Kind: content.KindBlock, Purpose: wire.PurposeCache, ReferralCount: 8}, &reply)
-			return reply
+		holder, _ := startLimitedHolder(t, mesh, uploadLimit)
+		member := mesh.StartPeer(testmesh.Script{})
+		isHot := func() bool {
+			request, status := &wire.GetSwarm{Hash: ledger.HashHeader(testmesh.NewBlock(t, 0, uploadLimit).Header), CacheKey: member.PublicKey}, new(wire.SwarmStatus)
+			testmesh.RequireNoError(t, member.Endpoint.Exchange(t.Context(), holder.Contact, request, status))
+			return status.IsHot
 		}
-		first := sendFill()
-		testmesh.RequireEqual(t, "availability for the first fill", first.Availability, wire.AvailabilityHeld)
-		request := wire.GetRange{Kind: content.KindBlock, ID: id, Checksum: first.Layout.Checksum, Spans: []wire.Span{{Size: 1231}}, Purpose: wire.PurposeCache, CacheKey: &mesh.Requester.PublicKey}
-		for range 20 {
-			readRange(t, mesh, holder, request, 20*time.Millisecond)
+		for hostCount := range 4 {
+			testmesh.RequireEqual(t, fmt.Sprintf("hotness after %d hosts", hostCount), isHot(), hostCount == 3)
+			client, reply := mesh.StartPeer(testmesh.Script{}).Endpoint, new(wire.GetReply)
+			testmesh.RequireNoError(t, client.Exchange(t.Context(), holder.Contact, new(wire.Get), reply))
+			for range 3 {
+				testmesh.RequireEqual(t, "availability for the first reader", sendGet(holder, content.KindBlock, content.ByNumber(0)).Availability, wire.AvailabilityHeld)
+				testmesh.RequireNoError(t, client.Exchange(t.Context(), holder.Contact, &wire.Get{Kind: content.KindBlock, ReferralCount: 8}, reply))
+				testmesh.RequireEqual(t, "availability for another", reply.Availability, wire.AvailabilityBusy)
+				testmesh.RequireEqual(t, "presence of the member, once validated", slices.Contains(reply.Contacts, member.Contact), hostCount > 0)
+			}
 		}
-		second := sendFill()
-		testmesh.RequireEqual(t, "availability for the second fill", second.Availability, wire.AvailabilityBusy)
-		testmesh.RequireEqual(t, "presence of the first cache", slices.Contains(second.Contacts, mesh.Requester.Contact), true)
-		testmesh.RequireEqual(t, "availability for a wallet", sendGet(holder, content.KindBody, content.ByNumber(0)).Availability, wire.AvailabilityHeld)
-		time.Sleep(time.Second)
-		testmesh.RequireEqual(t, "availability after the first fill", sendFill().Availability, wire.AvailabilityHeld)
+		testmesh.RequireEqual(t, "availability after a wait of 2 s", sendFromNewHost(t, mesh, holder, 2000), wire.AvailabilityHeld)
 	})
 }
 
@@ -43,7 +54,7 @@ func TestMostRedirectsOfBurstOmitEnvelope(t *testing.T) {
 		replies := make(chan []byte, requestCount)
 		for range requestCount {
 			request := &wire.Get{Kind: content.KindBlock, Purpose: wire.PurposeCache}
-			_, err := mesh.Requester.Endpoint.StartMessage(holder.Contact, request, 0, func(data []byte) { replies <- data })
+			_, err := mesh.StartPeer(testmesh.Script{}).Endpoint.StartMessage(holder.Contact, request, 2000, func(data []byte) { replies <- data })
 			testmesh.RequireNoError(t, err)
 		}
 		provenCount := 0
@@ -72,8 +83,12 @@ func TestSustainedLoadLeavesCachesButNotOwners(t *testing.T) {
 		for _, owner := range nodes[:network.SavedCopies] {
 			owner.StoreRecords(history.State, history.Records...)
 		}
+		nodes[len(nodes)-1].StoreRecords(history.State)
 		for asked, expected := range map[*testmesh.Node]wire.Availability{nodes[0]: wire.AvailabilityHeld, nodes[len(nodes)-1]: wire.AvailabilityBusy} {
 			getBody := func() *wire.GetReply { return sendGet(asked, content.KindBody, content.ByNumber(0)) }
+			for range 8 {
+				sendFromNewHost(t, mesh, asked, 0)
+			}
 			testmesh.WaitUntil(t, time.Minute, "the node serves the body", func() bool { return getBody().Availability == wire.AvailabilityHeld })
 			request := wire.GetRange{Kind: content.KindBody, ID: id, Checksum: getBody().Layout.Checksum, Spans: []wire.Span{{Size: 12_310}}}
 			for range 150 {

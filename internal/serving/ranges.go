@@ -11,18 +11,11 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// reliefBacklog is the backlog of wallet reads above which cache fills go first.
-const reliefBacklog = 50 * time.Millisecond
-
-func (s *Server) getPriority(requester netip.AddrPort, purpose wire.Purpose) uplink.Priority {
-	switch {
-	case purpose == wire.PurposeBulk:
+func getPriority(purpose wire.Purpose) uplink.Priority {
+	if purpose == wire.PurposeBulk {
 		return uplink.PriorityBulk
-	case purpose == wire.PurposeCache && s.uplink.GetBacklog(requester, uplink.PriorityInteractive) > reliefBacklog:
-		return uplink.PriorityRelief
-	default:
-		return uplink.PriorityInteractive
 	}
+	return uplink.PriorityInteractive
 }
 
 // QueueRange passes the requested bytes to the uplink, which sends them unless ctx
@@ -32,7 +25,7 @@ func (s *Server) getPriority(requester netip.AddrPort, purpose wire.Purpose) upl
 // Requesters take a range that is overtaken for lost, so calls should be in the
 // order of arrival. A call blocks only if the record is not IsInMemory.
 func (s *Server) QueueRange(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, replier transport.Replier) (waitUntilSent func()) {
-	priority := s.getPriority(requester, request.Purpose)
+	priority := getPriority(request.Purpose)
 	var data []byte
 	if s.uplink.GetBacklog(requester, priority) <= wire.MaxBacklog {
 		data = s.findRange(request)
@@ -41,9 +34,7 @@ func (s *Server) QueueRange(ctx context.Context, requester netip.AddrPort, reque
 		replier.ReplyFragments(0, 1, nil)
 		return func() {}
 	}
-	if request.CacheKey != nil {
-		s.fills.continueFill(request.ID, wire.NewContact(*request.CacheKey, requester), s.uplink.ComputeSendTime(len(data)), time.Now())
-	}
+	s.admission.observeRange(requester, s.uplink.ComputeSendTime(len(data)), time.Now())
 	ctx, endRange := s.beginRange(ctx, requester, request)
 	sent := s.uplink.SendFragments(ctx, requester, priority, replier, 0, transport.CountFragments(len(data)), data)
 	return func() {

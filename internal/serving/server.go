@@ -5,7 +5,6 @@ package serving
 
 import (
 	"context"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -27,6 +26,10 @@ const (
 	readCacheSize = 2 << 20
 	// alternativeCount other holders accompany a payload that needs a transfer.
 	alternativeCount = 6
+	// In a redirect, recruitCount of them are random nodes instead.
+	recruitCount = alternativeCount / 2
+	// A client is given recruits for recruitmentTime, or about 3 waves, so that it causes few copies however long it waits.
+	recruitmentTime = 400 * time.Millisecond
 	// Above maxCacheUtilization of its uplink, a node sends the clients of a record
 	// that it only caches to its peers closest to the record, which cache it in turn.
 	// Bootnodes see every hot key first, and would otherwise serve them all.
@@ -55,21 +58,22 @@ type Server struct {
 	Cancellations
 	filler          *cache.Filler
 	provenRedirects *rate.Limiter
-	fills           *fillTracker
+	tracker         *tracker
+	admission       admission
 }
 
 // NewServer returns the server of a node.
 func NewServer(archive *replication.Archive, table *routing.Table, sender *uplink.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
 	return &Server{
 		archive: archive, table: table, uplink: sender, filler: filler, isReconciled: isReconciled,
-		readCache: cache.New(readCacheSize), provenRedirects: rate.NewLimiter(provenRedirectRate, provenRedirectRate), fills: newFillTracker(),
+		readCache: cache.New(readCacheSize), provenRedirects: rate.NewLimiter(provenRedirectRate, provenRedirectRate), tracker: newTracker(),
 	}
 }
 
 // ServeGet answers message, which is that of request, and returns the reply. It may read the disk.
 func (s *Server) ServeGet(ctx context.Context, request *transport.Request, message *wire.Get) *wire.GetReply {
 	found := s.resolveKey(message.Key())
-	reply := s.buildGetReply(request.From, message, found, request.ReplyLimit)
+	reply := s.buildGetReply(requester{request.From, request.IsValidated}, message, found, request.ReplyLimit)
 	start := len(reply.Payload)
 	if !request.IsValidated || message.Credit == 0 || reply.Availability != wire.AvailabilityHeld || start == reply.Layout.GetSize() {
 		request.Reply(reply)
@@ -77,7 +81,8 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 	}
 	pushed := found.entry.GetPayloadRange(message.Kind, start, start+min(int(message.Credit), int(s.uplink.GetRate()*maxPushTime.Seconds())+1))
 	reply.PushedSize = uint32(len(pushed))
-	encoded, priority := wire.Encode(reply), s.getPriority(request.From, message.Purpose)
+	s.admission.observeRange(request.From, s.uplink.ComputeSendTime(len(pushed)), time.Now())
+	encoded, priority := wire.Encode(reply), getPriority(message.Purpose)
 	firstIndex := transport.CountFragments(len(encoded))
 	fragmentCount := firstIndex + transport.CountFragments(len(pushed))
 	s.uplink.SendFragments(ctx, request.From, uplink.PriorityReply, request, 0, fragmentCount, encoded)
@@ -88,20 +93,24 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 // AnswerGet returns the reply to a request without a credit. A replyLimit above
 // transport.MaxMessageSize is that of a local caller, and includes any payload that fits.
 func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
-	return s.buildGetReply(netip.AddrPort{}, request, s.resolveKey(request.Key()), replyLimit)
+	return s.buildGetReply(requester{}, request, s.resolveKey(request.Key()), replyLimit)
 }
 
-func (s *Server) buildGetReply(requester netip.AddrPort, request *wire.Get, found resolution, replyLimit int) *wire.GetReply {
+func (s *Server) buildGetReply(from requester, request *wire.Get, found resolution, replyLimit int) *wire.GetReply {
 	if request.Purpose == wire.PurposeInteractive {
-		s.countDemand(request.Kind, found)
+		s.countDemand(from, request, found)
 	}
 	reply := &wire.GetReply{Envelope: found.envelope}
 	if request.KnownCheckpoint == wire.ComputeDigest(reply.Envelope.Checkpoint) {
 		reply.Envelope.Checkpoint, reply.OmitsCheckpoint = nil, true
 	}
 	if found.entry != nil {
-		s.announcePayload(reply, requester, request, found, replyLimit)
+		s.announcePayload(reply, from, request, found, replyLimit)
 		return reply
+	}
+	if request.WaitMilliseconds > 0 && found.missingKey != nil && found.missingKey.Kind == content.KindBlock && s.filler.GetHolding(found.id) != nil {
+		// The owners have turned the requester away, and this node will soon serve it.
+		return &wire.GetReply{Availability: wire.AvailabilityBusy, Contacts: s.selectRedirects(found.id, request)}
 	}
 	if s.isAbsent(found.id) {
 		reply.Availability = wire.AvailabilityAbsent
@@ -112,16 +121,14 @@ func (s *Server) buildGetReply(requester netip.AddrPort, request *wire.Get, foun
 }
 
 // announcePayload completes the reply of a holder.
-func (s *Server) announcePayload(reply *wire.GetReply, requester netip.AddrPort, request *wire.Get, found resolution, replyLimit int) {
+func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *wire.Get, found resolution, replyLimit int) {
 	reply.Availability, reply.Layout = wire.AvailabilityHeld, found.entry.BuildLayout(request.Kind)
 	size, referralCount := reply.Layout.GetSize(), min(int(request.ReferralCount), alternativeCount)
-	backlog := s.uplink.GetBacklog(requester, s.getPriority(requester, request.Purpose))
-	reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
-	if size > transport.FragmentSize && (backlog > wire.BusyBacklog || !s.admitRead(request.Purpose, size)) {
-		if !s.provenRedirects.Allow() {
+	if size > transport.FragmentSize && !s.admitRead(reply, from, request, size) {
+		if s.tracker.observeRefusal(found.id, from.address, time.Now()); !s.provenRedirects.Allow() {
 			*reply = wire.GetReply{}
 		}
-		reply.Availability, reply.Contacts = wire.AvailabilityBusy, s.selectRedirects(found.id, referralCount)
+		reply.Availability, reply.Contacts = wire.AvailabilityBusy, s.selectRedirects(found.id, request)
 		return
 	}
 	if replyLimit <= transport.MaxMessageSize {
@@ -139,28 +146,42 @@ func (s *Server) announcePayload(reply *wire.GetReply, requester netip.AddrPort,
 	reply.Payload = found.entry.GetPayloadRange(request.Kind, 0, min(replyLimit, pairSize)-reply.BoundSize())
 }
 
-func (s *Server) admitRead(purpose wire.Purpose, size int) bool {
-	return purpose != wire.PurposeCache || s.fills.admitFill(s.uplink.ComputeSendTime(size), time.Now())
+// admitRead sets the backlog of reply, and reports whether to offer a payload of size bytes.
+func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.Get, size int) bool {
+	sendTime, waitTime := s.uplink.ComputeSendTime(size), time.Duration(request.WaitMilliseconds)*time.Millisecond
+	if request.Purpose == wire.PurposeBulk {
+		sendTime = 0 // It yields on the uplink.
+	}
+	// Fills replace each segment that leaves, so their queue delays a long read more than once.
+	queueTime := s.uplink.GetBacklog(from.address, getPriority(request.Purpose)) + min(sendTime, 2*s.tracker.getSegmentBacklog())
+	backlog, isAdmitted := s.admission.admitReader(from, sendTime, queueTime, waitTime, time.Now())
+	reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
+	return isAdmitted
 }
 
-func (s *Server) countDemand(kind content.Kind, found resolution) {
+// selectRedirects returns the peers that a busy node sends a client to: members of the
+// swarm or else other owners, and recruits, which join it when redirected clients ask them.
+func (s *Server) selectRedirects(id content.ID, request *wire.Get) []wire.Contact {
+	var recruits []wire.Contact
+	if time.Duration(request.WaitMilliseconds)*time.Millisecond < recruitmentTime {
+		recruits = s.tracker.selectRecruits(id, func() []wire.Contact { return s.table.SamplePeers(0, 0, recruitCount, time.Now()) })
+	}
+	contacts := slices.Concat(recruits, s.tracker.sampleMembers(id, alternativeCount-len(recruits)))
+	if missingCount := alternativeCount - len(contacts); missingCount > 0 && request.WaitMilliseconds == 0 {
+		owners, _ := s.table.SelectReferral(id.Position(), missingCount, 0, routing.SharedRandom, time.Now())
+		contacts = append(contacts, owners...)
+	}
+	return routing.SampleSlice(contacts, int(request.ReferralCount))
+}
+
+func (s *Server) countDemand(from requester, request *wire.Get, found resolution) {
 	if found.entry == nil && found.missingKey != nil {
-		s.filler.ObserveMiss(found.id, *found.missingKey, time.Now())
+		s.filler.ObserveMiss(found.id, *found.missingKey, from.address, request.WaitMilliseconds > 0, time.Now())
 	}
-	hasPayload := kind != content.KindHeader && kind != content.KindTile
-	if hasPayload && found.envelope.IsProven && found.envelope.Number+lookup.TipBlockCount >= s.archive.GetState().Checkpoint().CommittedCount() {
-		s.filler.ObserveTipRequest(time.Now())
+	hasPayload := request.Kind != content.KindHeader && request.Kind != content.KindTile
+	if hasPayload && request.WaitMilliseconds == 0 && found.envelope.IsProven && found.envelope.Number+lookup.TipBlockCount >= s.archive.GetState().Checkpoint().CommittedCount() {
+		s.filler.ObserveTipRequest(from.address, time.Now())
 	}
-}
-
-// selectRedirects returns the peers that an overloaded node sends a client to.
-// Half are known caches, or else other owners. The rest are random nodes, which
-// cache the record if they are asked for it often.
-func (s *Server) selectRedirects(id content.ID, count int) []wire.Contact {
-	caches := s.fills.sampleCaches(id, count/2)
-	others := s.table.SamplePeers(0, 0, count-count/2, time.Now())
-	owners, _ := s.table.SelectReferral(id.Position(), count/2-len(caches), 0, routing.SharedRandom, time.Now())
-	return routing.SampleSlice(slices.Concat(caches, owners, others), count)
 }
 
 // BuildReply returns the self-contained reply for key, or nil if the node lacks the piece.

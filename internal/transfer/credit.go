@@ -122,6 +122,9 @@ func (e *Engine) measureChunk(now time.Time, credit *Credit, index, size int) {
 	if holder.Download.Priority == PriorityBulk {
 		e.bulk.observeChunk(now)
 	}
+	if holder.isContended {
+		delay = 0
+	}
 	e.downlink.observeChunk(now, credit.sendTime, size, delay)
 }
 

@@ -39,6 +39,8 @@ type downlink struct {
 	isMeasured     bool
 	// provenRate is the highest at which chunks have arrived since then.
 	provenRate float64
+	// startRate is the estimate before the first chunk.
+	startRate float64
 	// pairRates are the latest results of computePairRate, oldest first.
 	pairRates []float64
 
@@ -99,6 +101,7 @@ func (d *downlink) observeReply(now time.Time, timing Timing) {
 	}
 	if d.interval.start.IsZero() {
 		d.rate = min(slices.Max(sorted), max(2*median, d.provenRate), d.getMaxStartRate())
+		d.startRate = d.rate
 	}
 	d.minRate = min(median, maxPairRate) / maxPairError
 	d.rate = max(d.rate, d.minRate)

@@ -35,6 +35,9 @@ type HolderFound struct {
 	Timing Timing
 	// Backlog is the time that the holder expects a credit to wait for its uplink.
 	Backlog time.Duration
+	// IsContended is true if other holders were busy. Other receivers then share this one,
+	// so its delays and losses say nothing about the downlink, nor did those of earlier holders.
+	IsContended bool
 	// NotBefore delays the holder's first credit.
 	NotBefore time.Time
 	// Prefix is the first bytes of the payload.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -12,6 +13,8 @@ const (
 	maxHolderCount = 64
 	// A holder loses its parts if another would deliver them outpaceFactor times sooner.
 	outpaceFactor = 2
+	// A holder admits about contendedReaderCount long reads at once, so any smaller share of it is transient.
+	contendedReaderCount = 2
 )
 
 // Holder is a peer that has announced a payload.
@@ -45,6 +48,7 @@ type Holder struct {
 	isStalled bool
 	// isProven is true once a segment from it has verified.
 	isProven, isRemoved bool
+	isContended         bool
 	// retryTime is the earliest for its next credit.
 	retryTime time.Time
 }
@@ -63,6 +67,10 @@ func (e *Engine) addHolder(now time.Time, found HolderFound) {
 		Download: d, layout: d.findLayout(found.ID, found.Layout), backlog: found.Backlog, retryTime: found.NotBefore, buffers: make(map[int][]byte),
 		uplink:    e.acquireUplink(found.Timing),
 		roundTrip: newRoundTripEstimator(e.downlink.getBaseRoundTrip(found.Timing), found.Timing.RoundTrip),
+	}
+	if h.isContended = found.IsContended; h.isContended {
+		h.minRate = cmp.Or(h.pairRate, assumedUplinkRate) / contendedReaderCount
+		e.downlink.rate = max(e.downlink.rate, e.downlink.startRate)
 	}
 	whole := span{0, h.layout.getSize()}
 	h.missing.addSpan(whole)

@@ -38,6 +38,8 @@ const (
 	typeOffer
 	typeDialBack
 	typeGetRotations
+	typeGetSwarm
+	typeGetSegment
 )
 
 func (*Ping) getType() requestType         { return typePing }
@@ -62,6 +64,8 @@ var requestConstructors = map[requestType]func() Request{
 	typeOffer:        func() Request { return new(Offer) },
 	typeDialBack:     func() Request { return new(DialBack) },
 	typeGetRotations: func() Request { return new(GetRotations) },
+	typeGetSwarm:     func() Request { return new(GetSwarm) },
+	typeGetSegment:   func() Request { return new(GetSegment) },
 }
 
 // ErrMalformed marks a message that does not decode or that exceeds a limit.

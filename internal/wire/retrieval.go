@@ -52,6 +52,8 @@ type Get struct {
 	KnownCheckpoint Digest
 	// Credit is the number of payload bytes that a holder may send after its reply.
 	Credit uint32
+	// WaitMilliseconds is the time since a busy holder first turned the fetch away, rounded up, or 0.
+	WaitMilliseconds uint16
 }
 
 // NewGet returns the request for key, whose reference is a number or a hash.
@@ -157,9 +159,6 @@ type GetRange struct {
 	Purpose  Purpose
 	// TransferID distinguishes the sender's concurrent fetches of one payload.
 	TransferID uint32
-	// CacheKey is the public key of a node that fills its cache, and otherwise
-	// nil. A saturated holder redirects clients to that node.
-	CacheKey *[32]byte `rlp:"nil"`
 	// ParitySize, unless it is 0, makes the reply start with the XOR of its other blocks of that size.
 	ParitySize uint16
 }

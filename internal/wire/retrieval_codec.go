@@ -23,7 +23,7 @@ func (m *Get) appendFields(buffer []byte) []byte {
 	buffer = appendIntegers(buffer, uint64(m.Kind))
 	buffer = appendStrings(buffer, hash)
 	buffer = appendIntegers(buffer, m.Number, uint64(m.ReferralCount), uint64(m.Purpose))
-	return appendIntegers(appendStrings(buffer, m.KnownCheckpoint[:]), uint64(m.Credit))
+	return appendIntegers(appendStrings(buffer, m.KnownCheckpoint[:]), uint64(m.Credit), uint64(m.WaitMilliseconds))
 }
 
 func (m *Get) decodeFields(fields []byte) error {
@@ -38,6 +38,7 @@ func (m *Get) decodeFields(fields []byte) error {
 	readInteger(&r, &m.Purpose)
 	r.copyArray(m.KnownCheckpoint[:], r.readString())
 	readInteger(&r, &m.Credit)
+	readInteger(&r, &m.WaitMilliseconds)
 	return r.err
 }
 
@@ -47,12 +48,7 @@ func (m *GetRange) appendFields(buffer []byte) []byte {
 	buffer = appendIntegers(buffer, uint64(m.Kind))
 	buffer = appendStrings(buffer, m.ID[:])
 	buffer = appendSpans(appendIntegers(buffer, uint64(m.Checksum)), m.Spans)
-	buffer = appendIntegers(buffer, uint64(m.Purpose), uint64(m.TransferID))
-	var key []byte
-	if m.CacheKey != nil {
-		key = m.CacheKey[:]
-	}
-	return appendIntegers(appendStrings(buffer, key), uint64(m.ParitySize))
+	return appendIntegers(buffer, uint64(m.Purpose), uint64(m.TransferID), uint64(m.ParitySize))
 }
 
 func (m *GetRange) decodeFields(fields []byte) error {
@@ -63,10 +59,6 @@ func (m *GetRange) decodeFields(fields []byte) error {
 	m.Spans = r.readSpans()
 	readInteger(&r, &m.Purpose)
 	readInteger(&r, &m.TransferID)
-	m.CacheKey = nil
-	if key := r.readString(); len(key) > 0 {
-		m.CacheKey = new(r.convertArray(key))
-	}
 	readInteger(&r, &m.ParitySize)
 	return r.err
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// flashStart is the time from the outage to the flash crowd, in which few routing tables notice the outage.
 	flashStart = 2 * time.Second
+	// flashSettleTime lets the first repair passes of all nodes end, which occupy the cores of one host.
+	flashSettleTime = 10 * time.Second
 	// maxFlashRate is far beyond what one host can send.
 	maxFlashRate = 100_000
 )
@@ -54,6 +56,8 @@ func (c *flashCrowd) runScript(h *Harness) {
 		return fmt.Errorf("expected a positive --flash-rate of up to %d, --down from 0 to below 1, and a positive --flash-duration at least %v shorter than --duration", maxFlashRate, flashStart)
 	})
 	number := h.findFlashBlock()
+	h.WaitUntilPublished()
+	h.Sleep(flashSettleTime)
 	h.StartLoad(WithMix(func(m *workload.Mix) {
 		m.HotBlock, m.HotFrom, m.FlashRate, m.FlashDuration, m.IsFlashWhole = number, flashStart, c.rate, c.duration, c.isWhole
 		m.RecentShare, m.BlockCount = 0, h.Options.Source.BlockCount // No other request may cache the block.

@@ -15,8 +15,6 @@ type Priority uint8
 const (
 	// PriorityReply is for short replies. Each is sent whole, and does not wait for a preceding batch.
 	PriorityReply Priority = iota
-	// PriorityRelief is for the cache fills that take load off a saturated node.
-	PriorityRelief
 	// PriorityInteractive is for the reads of wallets.
 	PriorityInteractive
 	// PriorityBulk is for range downloads.
@@ -28,7 +26,7 @@ const (
 
 // weights are the shares of the priorities that have data waiting. Repair gets
 // more than range downloads, because its receivers time out.
-var weights = [priorityCount]float64{PriorityReply: 48, PriorityRelief: 192, PriorityInteractive: 24, PriorityBulk: 1, PriorityBackground: 2}
+var weights = [priorityCount]float64{PriorityReply: 48, PriorityInteractive: 24, PriorityBulk: 1, PriorityBackground: 2}
 
 const (
 	// BackgroundPercent is the largest share of the ceiling for PriorityBackground.

@@ -127,7 +127,7 @@ func TestBacklogCountsOnlyFairShareOfOtherHosts(t *testing.T) {
 		priority  Priority
 		expected  time.Duration
 	}{
-		{0, PriorityInteractive, computeSendTime(large.countWireBytes(), testRate)}, {0, PriorityRelief, 0},
+		{0, PriorityInteractive, computeSendTime(large.countWireBytes(), testRate)}, {0, PriorityReply, 0},
 		{2, PriorityInteractive, nominalTransferTime}, {2, PriorityBulk, 2 * nominalTransferTime},
 	} {
 		if backlog := s.getBacklog(time.Unix(0, 0), testRate, makeHost(test.hostIndex), test.priority); backlog != test.expected {

@@ -1,0 +1,143 @@
+package cache_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/cache"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+func startHolders(t *testing.T, mesh *testmesh.Mesh, blockCount, dataSize int) *testmesh.Ledger {
+	history := testmesh.NewSegmentedLedger(t, mesh.Signers, blockCount, blockCount, dataSize)
+	for _, holder := range mesh.StartNodes(2, nil) {
+		for records := range slices.Chunk(history.Records, 4) {
+			holder.StoreRecords(history.State, records...)
+		}
+	}
+	return history
+}
+
+func newFiller(t *testing.T, mesh *testmesh.Mesh, peers ...wire.Contact) (*cache.Filler, *fetch.Fetcher) {
+	fetcher := &fetch.Fetcher{Directory: routing.NewContactCache(mesh.ListContacts()), Anchor: content.TrustSigners(mesh.Config.Policy()), Now: time.Now}
+	network := cache.Network{NodeKey: mesh.Requester.PublicKey, Endpoint: mesh.Requester.Endpoint, Table: mesh.NewTable(peers...), Fetcher: fetcher}
+	return cache.NewFiller(t.Context(), 4<<20, network, func() bool { return true }), fetcher
+}
+
+func getHost(index int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 168, 0, byte(index)}), 1)
+}
+
+func observeMisses(filler *cache.Filler, hash ledger.Hash, hostCount int, isRedirected bool, interval time.Duration) {
+	for index := range 20 {
+		filler.ObserveMiss(content.BlockID(hash), content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)}, getHost(index%hostCount), isRedirected, time.Now())
+		time.Sleep(interval)
+	}
+}
+
+func TestOnlyFrequentMissesOfSeveralHostsFillCacheOnce(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		history := startHolders(t, mesh, 1, 200_000)
+		for _, test := range []struct {
+			hostCount    int
+			isRedirected bool
+			interval     time.Duration
+			fillCount    int
+		}{{20, false, 50 * time.Millisecond, 1}, {20, false, time.Minute, 0}, {7, false, time.Second, 0}, {1, true, time.Second, 0}, {2, true, time.Second, 1}} {
+			filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
+			observeMisses(filler, history.Hashes[0], test.hostCount, test.isRedirected, test.interval)
+			testmesh.RequireEqual(t, fmt.Sprintf("bytes received for %+v", test), int(filler.ReceivedBytes.Load()) >= 200_000, test.fillCount > 0)
+			testmesh.RequireEqual(t, fmt.Sprintf("bytes cached for %+v", test), int(filler.StoredBytes.Load()), test.fillCount*len(history.Records[0].Payload))
+		}
+	})
+}
+
+func TestDemandCannotCauseUnboundedDownloads(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		history := startHolders(t, mesh, 40, 1_000_000)
+		filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
+		for _, hash := range history.Hashes {
+			observeMisses(filler, hash, 20, false, 75*time.Millisecond)
+		}
+		if count := filler.ReceivedBytes.Load() / 1_000_000; count < 10 || count > 30 {
+			t.Fatalf("%d blocks of 1 MB were fetched in 1 minute, expected 10 to 30", count)
+		}
+	})
+}
+
+func TestTipIsPrefetchedOnlyUnderDemand(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		hashes := startHolders(t, mesh, 4, 100).Hashes
+		filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
+		for number, step := range []struct {
+			hostCount         int
+			isOwned, isCached bool
+		}{{1, false, false}, {100, false, true}, {100, true, false}, {0, false, false}} {
+			for index := range 100 * step.hostCount {
+				filler.ObserveTipRequest(getHost(index%step.hostCount), time.Now())
+			}
+			filler.PrefetchTip(mesh.Signers.BuildState(t, nil, hashes[:number+1]), func(content.ID) bool { return step.isOwned })
+			time.Sleep(2 * time.Minute)
+			testmesh.RequireEqual(t, fmt.Sprintf("presence of block %d", number), filler.Get(content.BlockID(hashes[number])) != nil, step.isCached)
+		}
+	})
+}
+
+func TestFillOffersSegmentsEarlyAndRepeatsOnlyLostFragments(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		history := startHolders(t, mesh, 1, 3_000_000)
+		filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
+		mesh.SetLink(mesh.Requester.Address.Addr(), netsim.Config{AccessLossPercent: 1})
+		observeMisses(filler, history.Hashes[0], 20, false, 20*time.Millisecond)
+		expected := history.Records[0]
+		isHeld := filler.GetHolding(expected.ID()).BuildStatus().IsHeld
+		testmesh.RequireEqual(t, "presence of only some segments", slices.Contains(isHeld, true) && slices.Contains(isHeld, false), true)
+		time.Sleep(2500 * time.Millisecond)
+		testmesh.RequireEqual(t, "payload", filler.Get(expected.ID()).Payload, expected.Payload)
+		if ratio := float64(filler.ReceivedBytes.Load()) / float64(len(expected.Payload)); ratio > 1.15 {
+			t.Errorf("%.2f bytes were received per byte cached, expected at most 1.15", ratio)
+		}
+	})
+}
+
+func TestFillOutlastsForgersAndWithholders(t *testing.T) {
+	for _, isForger := range []bool{true, false} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			history := startHolders(t, mesh, 1, 200_000)
+			holding, announcement := cache.NewEntry(history.Records[0]).GetHolding(), new(wire.GetReply)
+			mesh.Nodes[0].Exchange(&wire.Get{Kind: content.KindBlock}, announcement)
+			liar := mesh.StartPeer(testmesh.Script{OnRequest: func(request *transport.Request) {
+				message, isSegment := request.Message.(*wire.GetSegment)
+				if !isSegment {
+					request.Reply(holding.BuildStatus())
+					return
+				}
+				head, data := holding.GetSegment(message)
+				if message.NeedsManifest {
+					data = (&content.Reply{Envelope: announcement.Envelope, Payload: slices.Concat(head.Payload, data)}).Encode()
+				} else {
+					data = slices.Clone(data)
+					data[len(data)/2]++
+				}
+				if message.NeedsManifest || isForger {
+					request.ReplyFragments(0, transport.CountFragments(len(data)), data)
+				}
+			}})
+			filler, fetcher := newFiller(t, mesh, liar.Contact)
+			observeMisses(filler, history.Hashes[0], 20, false, 0)
+			testmesh.WaitUntil(t, 5*time.Second, "the block is cached", func() bool { return filler.StoredBytes.Load() > 0 })
+			testmesh.RequireEqual(t, "payload", filler.Get(history.Records[0].ID()).Payload, history.Records[0].Payload)
+			testmesh.RequireEqual(t, "ban", fetcher.Directory.IsBanned(liar.Contact), isForger)
+		})
+	}
+}
