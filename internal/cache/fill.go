@@ -183,7 +183,7 @@ func (f *fill) pollPeer(polled *peer) {
 }
 
 func (f *fill) requestSegment(transfer *segmentTransfer) {
-	transfer.attempt = f.openCall(stallTimeout<<min(f.timeoutCount, maxBackoffCount), func() {
+	transfer.attempt = f.openCall((transfer.source.roundTrip+replyTimeout)<<min(f.timeoutCount, maxBackoffCount), func() {
 		f.timeoutCount++
 		f.endAttempt(transfer)
 	})

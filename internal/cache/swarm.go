@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -46,10 +47,6 @@ type swarm struct {
 	digest      wire.Digest
 	isRequested []bool
 	openCount   int
-
-	// parent pushes every segment as soon as it has verified it.
-	parent        *peer
-	verifiedCount int
 }
 
 func (s *swarm) addContacts(contacts []wire.Contact) {
@@ -113,27 +110,46 @@ func (s *swarm) isOffered(source *peer, index int) bool {
 		(s.isRequested == nil || source.status.ManifestDigest == s.digest && index < len(s.isRequested) && !s.isRequested[index])
 }
 
-// selectRequest subscribes to all segments at one parent that is ahead of this node.
+// selectRequest returns the next segment to request and its source, or nil. Peers with
+// few segments go first, which leaves the others' uplinks to what only they have.
 func (s *swarm) selectRequest(now time.Time) (source *peer, index int) {
-	if s.isRequested == nil && s.openCount > 0 {
+	if s.openCount == maxOpenCount || s.isRequested == nil && s.openCount > 0 {
 		return nil, 0
 	}
-	if s.parent == nil {
+	slices.SortStableFunc(s.peers, func(a, b *peer) int { return a.heldCount - b.heldCount })
+	for openCount := range maxOpenCountPerPeer {
 		for _, p := range s.peers {
-			if p.heldCount > s.verifiedCount && !now.Before(p.requestTime) && (s.parent == nil || p.failureCount < s.parent.failureCount) {
-				s.parent = p
+			if p.openCount != openCount || p.heldCount == 0 || now.Before(p.requestTime) {
+				continue
+			}
+			if index := s.findRarest(p); index >= 0 {
+				s.markRequested(index, true)
+				p.openCount, s.openCount = p.openCount+1, s.openCount+1
+				return p, index
 			}
 		}
 	}
-	if s.isRequested != nil {
-		index = slices.Index(s.isRequested, false)
+	return nil, 0
+}
+
+// findRarest returns a random one of the needed segments of source that the fewest peers offer, or -1.
+func (s *swarm) findRarest(source *peer) int {
+	rarest, minCount := -1, len(s.peers)+1
+	for _, index := range rand.Perm(len(source.status.IsHeld)) {
+		if !s.isOffered(source, index) {
+			continue
+		}
+		count := 0
+		for _, p := range s.peers {
+			if s.isOffered(p, index) {
+				count++
+			}
+		}
+		if count < minCount {
+			rarest, minCount = index, count
+		}
 	}
-	if s.parent == nil || index < 0 {
-		return nil, 0
-	}
-	s.markRequested(index, true)
-	s.parent.openCount, s.openCount = s.parent.openCount+1, s.openCount+1
-	return s.parent, index
+	return rarest
 }
 
 func (s *swarm) markRequested(index int, isRequested bool) {
@@ -147,10 +163,8 @@ func (s *swarm) endRequest(source *peer, index int, isVerified bool, now time.Ti
 	source.openCount, s.openCount = source.openCount-1, s.openCount-1
 	if s.markRequested(index, isVerified); isVerified {
 		source.failureCount = 0
-		s.verifiedCount++
 		return
 	}
-	s.parent = nil
 	source.failureCount++
 	source.requestTime = now.Add(time.Duration(source.failureCount) * retryDelay)
 }

@@ -44,14 +44,11 @@ func (s *Server) ServeGetSwarm(ctx context.Context, request *transport.Request, 
 func (s *Server) ServeGetSegment(ctx context.Context, request *transport.Request, message *wire.GetSegment) {
 	id := content.BlockID(message.Hash)
 	holding, _ := s.findHolding(id)
-	subscription, cancel := context.WithTimeout(ctx, 3*time.Second)
-	holding.WaitForSegments(subscription, int(message.Index)+1)
-	cancel()
 	head, data := holding.GetSegment(message)
 	sendTime, isRepetition := s.uplink.ComputeSendTime(len(data)), message.RepeatCount > 0
 	// A repetition completes a segment that was admitted, so only the uplink's backlog limits it.
-	if data == nil || len(data) > wire.MaxCreditSize ||
-		!isRepetition && !s.tracker.admitChild(request.From, message.NeedsManifest, sendTime) {
+	if data == nil || len(data) > wire.MaxCreditSize || s.uplink.GetBacklog(request.From, uplink.PriorityInteractive) > wire.MaxBacklog ||
+		!isRepetition && !s.tracker.admitSegment(id, message.Index, holding.CountSegments(), sendTime) {
 		request.ReplyFragments(0, 1, nil)
 		return
 	}
@@ -67,7 +64,7 @@ func (s *Server) ServeGetSegment(ctx context.Context, request *transport.Request
 		firstIndex = min(int(message.RepeatIndex), fragmentCount-1)
 		data = data[firstIndex*transport.FragmentSize : min(len(data), (firstIndex+int(message.RepeatCount))*transport.FragmentSize)]
 	} else {
-		defer s.tracker.releaseSegment(request.From, sendTime, int(message.Index)+1 == len(holding.BuildStatus().IsHeld))
+		defer s.tracker.releaseSegment(sendTime)
 	}
 	// The node's state may no longer prove the block, and the requester would take that for a forgery.
 	if message.NeedsManifest && len(head.Envelope.Header) == 0 || len(data) > wire.MaxCreditSize {

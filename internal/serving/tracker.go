@@ -1,7 +1,6 @@
 package serving
 
 import (
-	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -49,12 +48,11 @@ type tracker struct {
 	swarms *simplelru.LRU[content.ID, *trackedSwarm]
 	// segmentBacklog is the send time of the admitted segments that have not left.
 	segmentBacklog time.Duration
-	children       map[netip.AddrPort]time.Time
 }
 
 func newTracker() *tracker {
 	swarms, _ := simplelru.NewLRU[content.ID, *trackedSwarm](trackedSwarmCount, nil)
-	return &tracker{swarms: swarms, children: make(map[netip.AddrPort]time.Time)}
+	return &tracker{swarms: swarms}
 }
 
 // getSwarm requires t.mutex.
@@ -125,26 +123,26 @@ func (t *tracker) selectRecruits(id content.ID, samplePeers func() []wire.Contac
 	return swarm.recruits
 }
 
-// admitChild limits the children in the push tree.
-func (t *tracker) admitChild(child netip.AddrPort, isNew bool, sendTime time.Duration) bool {
-	const maxChildCount = 2
+// admitSegment reports whether to send one of heldCount segments. If so, call
+// releaseSegment once it has left. A segment that was sent more often than the mean
+// needs a shorter backlog, so a saturated holder sends different segments first.
+func (t *tracker) admitSegment(id content.ID, index uint16, heldCount int, sendTime time.Duration) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.children, func(_ netip.AddrPort, activeTime time.Time) bool { return time.Since(activeTime) > hotTimeout })
-	if isNew && len(t.children) >= maxChildCount {
+	swarm := t.getSwarm(id)
+	excessCount := max(0, swarm.sentCounts[index]-swarm.sentSum/heldCount)
+	if t.segmentBacklog > maxSegmentBacklog/time.Duration(1+min(excessCount, maxExcessCount)) {
 		return false
 	}
-	t.children[child], t.segmentBacklog = time.Now(), t.segmentBacklog+sendTime
+	swarm.sentCounts[index]++
+	swarm.sentSum, t.segmentBacklog = swarm.sentSum+1, t.segmentBacklog+sendTime
 	return true
 }
 
-func (t *tracker) releaseSegment(child netip.AddrPort, sendTime time.Duration, isLast bool) {
+func (t *tracker) releaseSegment(sendTime time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.children[child], t.segmentBacklog = time.Now(), t.segmentBacklog-sendTime
-	if isLast {
-		delete(t.children, child)
-	}
+	t.segmentBacklog -= sendTime
 }
 
 func (t *tracker) getSegmentBacklog() time.Duration {
