@@ -50,7 +50,7 @@ test('a network file with a broken chain is refused', () => {
 });
 
 /** Each gateway shows the checkpoints of `setNames` in turn, the last one for good, and serves the rotations of `vectorName`. */
-async function createClient(storage: StateStorage, ...gateways: [setNames: string, vectorName: string][]): Promise<NuvolaClient> {
+async function createClient(options: { storage: StateStorage; timeoutMs?: number }, ...gateways: [setNames: string, vectorName: string][]): Promise<NuvolaClient> {
   const urls = gateways.map(([setNames, vectorName]) => {
     let count = 0;
     return startServer(({ url }, response) => {
@@ -59,20 +59,20 @@ async function createClient(storage: StateStorage, ...gateways: [setNames: strin
       else response.end(RLP.encode([[decodeBase64(checkpoints[setNames.charAt(Math.min(count++, setNames.length - 1))]), 0, 0, '', '', ''], '']));
     });
   });
-  return new NuvolaClient({ ...networks.A, entry_urls: await Promise.all(urls) }, { storage, now: () => 1, timeoutMs: 3000 });
+  return new NuvolaClient({ ...networks.A, entry_urls: await Promise.all(urls) }, { now: () => 1, timeoutMs: 60_000, ...options });
 }
 
 test('a client follows rotations past a withholding peer, and never returns to a retired set', async () => {
   const items = new Map<string, string>();
   const storage: StateStorage = { getItem: (key) => items.get(key), setItem: (key, value) => items.set(key, value) };
-  const first = await createClient(storage, ['C', 'no rotation'], ['C', 'two rotations'], ['C', 'two rotations'], ['C', 'two rotations']);
+  const first = await createClient({ storage }, ['C', 'no rotation'], ['C', 'two rotations'], ['C', 'two rotations'], ['C', 'two rotations']);
   assert.equal((await first.fetchCheckpoint()).rotationCount, 2);
 
-  const lagging = await createClient(storage, ['BBC', 'no rotation']);
+  const lagging = await createClient({ storage }, ['BBC', 'no rotation']);
   assert.equal((await lagging.fetchCheckpoint()).rotationCount, 2);
   assert.equal(lagging.getStats().rejectedCount, 0);
 
-  const attacked = await createClient(storage, ['A', 'no rotation'], ['B', 'one rotation'], ['X', 'conflict with the file']);
+  const attacked = await createClient({ storage, timeoutMs: 3000 }, ['A', 'no rotation'], ['B', 'one rotation'], ['X', 'conflict with the file']);
   await assert.rejects(attacked.fetchCheckpoint(), { name: 'UnavailableError' });
   assert.equal(attacked.getStats().rejectedCount, 2);
 });

@@ -56,7 +56,12 @@ for (const [name, { createTransport, createEthersProvider }] of Object.entries(T
   await describe(name, { concurrency: true }, () => {
     test('ethers delivers the events of a filter', SUBSCRIPTION_OPTIONS, async (t) => {
       const provider = createEthersProvider();
-      t.after(() => provider.removeAllListeners());
+      const { mock: logQueries } = t.mock.method(provider, 'getLogs');
+      t.after(async () => {
+        await provider.removeAllListeners();
+        // ethers does not handle the rejection of a query that is still running when the client closes.
+        for (const { result } of logQueries.calls) await result;
+      });
       // If a block arrives before the previous eth_getLogs has returned, ethers queries overlapping ranges and repeats their logs.
       const deliveredKeys = new Set<string>();
       await assertEvents((emit) => provider.on({ topics: [] }, (log: Log) => {
