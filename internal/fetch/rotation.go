@@ -64,13 +64,23 @@ func (o *operation) handleRotations(received *exchange, message []byte) {
 // closeRotationRequests rejects the replies whose senders have not explained their signatures.
 func (o *operation) closeRotationRequests() {
 	for received, sent := range o.rotationRequests {
-		if sent.call.Close(); !sent.isPending {
+		if sent.call.Close(); !sent.isPending || o.isAheadOfResult(received) {
 			continue
 		}
 		if err := received.verifyReply(o.request.Anchor, o.request.Key); err != nil {
 			o.rejectPeer(received.query.Contact, err)
 		}
 	}
+}
+
+// isAheadOfResult reports whether the fetch succeeded with an older checkpoint than that of received.
+// While a rotation spreads, a lagging holder can end a fetch before an honest peer's rotations arrive.
+func (o *operation) isAheadOfResult(received *exchange) bool {
+	if o.result == nil || o.result.Evidence == nil || o.result.Evidence.Checkpoint == nil {
+		return false
+	}
+	checkpoint, err := commitment.DecodeCheckpoint(received.reply.Envelope.Checkpoint)
+	return err == nil && checkpoint.Time > o.result.Evidence.Checkpoint.Time
 }
 
 // fetchEntryRotations reports whether the entry node at url has led to a newer signer set than the one with setID.
