@@ -7,13 +7,17 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // maxNameLength is the limit of RFC 1035, with the final dot.
 const maxNameLength = 254
 
-// namePattern requires a letter at the start of the last label, so that a mistyped IP address is not a name.
-var namePattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)*[a-z][a-z0-9_-]{0,62}\.?$`)
+// getNamePattern returns a pattern that requires a letter at the start of the last label, so that a mistyped IP address is not a name.
+// It is compiled on first use, because that allocates 87 kB.
+var getNamePattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)*[a-z][a-z0-9_-]{0,62}\.?$`)
+})
 
 // Seed identifies a stable node by name. Its text form is "<64 hexadecimal digits>@host:port".
 type Seed struct {
@@ -40,7 +44,7 @@ func ParseSeed(text string) (Seed, error) {
 	}
 	if ip, err := netip.ParseAddr(host); err == nil && isUnicast(ip.Unmap()) {
 		host = ip.Unmap().String()
-	} else if len(host) > maxNameLength || !namePattern.MatchString(host) {
+	} else if len(host) > maxNameLength || !getNamePattern().MatchString(host) {
 		return Seed{}, fmt.Errorf("seed host %.300q is neither an ASCII DNS name nor a unicast IP address", host)
 	}
 	return Seed{PublicKey: key, Host: host, Port: uint16(port)}, nil

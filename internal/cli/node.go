@@ -78,6 +78,7 @@ func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run no
 		if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
 			runtime.MemProfileRate = 0 // The heap profiler's table takes 0.5 MB.
 		}
+		removeOtherCommands(command)
 		if config.Network, err = networkFlag.Load(); err != nil {
 			return err
 		}
@@ -88,6 +89,16 @@ func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run no
 			}
 		}
 		return runOnUnusedPorts(command.Context(), config, run)
+	}
+}
+
+// removeOtherCommands makes the flags of the root's other commands collectable. They take up to 0.3 MB.
+func removeOtherCommands(running *cobra.Command) {
+	root := running.Root()
+	for _, command := range root.Commands() {
+		if command != running {
+			root.RemoveCommand(command)
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/common/expfmt"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -86,12 +86,27 @@ func (s *Server) Close() error {
 // getStatus() at /status. Callers may add routes to the result.
 func NewStatusHandler(registry *prometheus.Registry, getStatus func() any) *http.ServeMux {
 	mux := http.NewServeMux()
-	// A gzip writer allocates about 1 MB, which is 3% of a node's memory budget.
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.HandleFunc("GET /metrics", func(writer http.ResponseWriter, _ *http.Request) {
+		writeMetrics(writer, registry)
+	})
 	mux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {
 		WriteJSON(writer, http.StatusOK, getStatus())
 	})
 	return mux
+}
+
+// writeMetrics sends registry in the uncompressed text format, which every scraper accepts.
+// The other formats of promhttp add 0.4 MB to the executable, and its gzip writer allocates 1 MB.
+func writeMetrics(writer http.ResponseWriter, registry *prometheus.Registry) {
+	families, err := registry.Gather()
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
+	for _, family := range families {
+		_, _ = expfmt.MetricFamilyToText(writer, family) // Gather validated family, so an error means that the client disconnected.
+	}
 }
 
 // WriteJSON sends value as a JSON response with statusCode.
