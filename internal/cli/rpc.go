@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/internal/datadir"
@@ -12,9 +13,14 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
 	"github.com/nuvola-mesh/nuvola/internal/rpc"
+	"github.com/nuvola-mesh/nuvola/internal/rpcproxy"
+	"github.com/nuvola-mesh/nuvola/internal/txindex"
 )
 
-const clientStateFileName = "client-state"
+const (
+	clientStateFileName      = "client-state"
+	transactionIndexFileName = "transactions.db"
+)
 
 // NewRPCCommand returns the rpc command.
 func NewRPCCommand(hooks *Hooks) *cobra.Command {
@@ -22,22 +28,35 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 		Use:   "rpc",
 		Short: "Serve verified history on a local Ethereum JSON-RPC endpoint",
 		Example: `  nuvola rpc --network network.json
-  curl -H 'Content-Type: application/json' -d '{"jsonrpc":"2.0","id":1,"method":"eth_blockNumber"}' http://127.0.0.1:8545`,
+  curl -H 'Content-Type: application/json' -d '{"jsonrpc":"2.0","id":1,"method":"eth_blockNumber"}' http://127.0.0.1:8545
+  nuvola rpc --network network.json --upstream ws://127.0.0.1:8546 --index-transactions --data-dir rpcdata`,
 		Args: cobra.NoArgs,
 	}
 	var dataDirectory, metricsListen string
+	var shouldIndex bool
+	var proxyOptions rpcproxy.Options
 	options := rpc.Options{Version: formatVersion(), Logger: addLogFlag(command)}
 	networkFlag, applyChainConfig := AddNetworkFlag(command), addChainConfigFlag(command)
 	timeout := addTimeoutFlag(command, client.DefaultTimeout, "time limit of each fetch from the mesh; the default starts again while the piece keeps arriving")
-	addDirectoryFlag(command, &dataDirectory, "data-dir", "", "directory in which to remember peers between runs")
+	addDirectoryFlag(command, &dataDirectory, "data-dir", "", "directory in which to keep known peers and the transaction index")
 	addMetricsFlag(command, &metricsListen, "none")
 	confirmations := addConfirmationsFlag(command)
 	flags := command.Flags()
 	flags.StringVar(&options.Listen, "listen", rpc.DefaultListen, "`HOST:PORT` of the endpoint")
 	flags.StringSliceVar(&options.AllowedHosts, "allow-host", nil, "accept `NAME` in the Host header, besides localhost and IP addresses")
 	flags.StringSliceVar(&options.AllowedOrigins, "allow-origin", nil, "accept cross-origin requests from `ORIGIN`")
+	flags.StringVar(&proxyOptions.URL, "upstream", "", "forward what the mesh cannot answer to the full node at `URL` (HTTP, WebSocket or @FILE)")
+	flags.StringSliceVar(&proxyOptions.Methods, "upstream-methods", []string{rpcproxy.DefaultMethods}, "`METHODS` that may be forwarded: names, NAMESPACE_* or default")
+	flags.BoolVar(&proxyOptions.PreferUpstream, "prefer-upstream", false, "take all history that the upstream still has from it, unverified")
+	flags.BoolVar(&shouldIndex, "index-transactions", false, "build an index of transaction hashes in --data-dir")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if shouldIndex && dataDirectory == "" {
+			return NewUsageError("--index-transactions needs --data-dir")
+		}
+		if !flags.Changed("upstream") && (flags.Changed("upstream-methods") || proxyOptions.PreferUpstream) {
+			return NewUsageError("--upstream-methods and --prefer-upstream need --upstream")
+		}
 		config, err := networkFlag.Load()
 		if err != nil {
 			return err
@@ -56,6 +75,12 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 			}
 			defer directory.Close()
 			clientOptions.StateFile = directory.JoinPath(clientStateFileName)
+			if shouldIndex {
+				if options.Index, err = txindex.Open(directory.JoinPath(transactionIndexFileName)); err != nil {
+					return err
+				}
+				defer options.Index.Close()
+			}
 		}
 		meshClient, err := client.New(config, clientOptions)
 		if err != nil {
@@ -65,12 +90,18 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 		if flags.Changed("timeout") {
 			options.Timeout = *timeout
 		}
-		return serveRPC(command.Context(), meshClient, options, metricsListen)
+		var proxy *rpcproxy.Proxy
+		if flags.Changed("upstream") {
+			if proxy, err = rpcproxy.New(meshClient, proxyOptions); err != nil {
+				return NewUsageError("%v", err)
+			}
+		}
+		return serveRPC(command.Context(), meshClient, proxy, options, metricsListen)
 	}
 	return command
 }
 
-func serveRPC(ctx context.Context, meshClient *client.Client, options rpc.Options, metricsListen string) error {
+func serveRPC(ctx context.Context, meshClient *client.Client, proxy *rpcproxy.Proxy, options rpc.Options, metricsListen string) error {
 	if metricsListen != "" {
 		handler := httpserver.NewStatusHandler(createClientRegistry(meshClient), func() any { return meshClient.GetStats() })
 		server, err := httpserver.Start(metricsListen, handler)
@@ -79,7 +110,19 @@ func serveRPC(ctx context.Context, meshClient *client.Client, options rpc.Option
 		}
 		defer server.Close()
 	}
-	return rpc.Run(ctx, meshClient, options)
+	group, ctx := errgroup.WithContext(ctx)
+	if proxy != nil {
+		options.Proxy = proxy
+		group.Go(func() error { return proxy.Run(ctx) })
+	}
+	if options.Index != nil {
+		group.Go(func() error {
+			options.Index.FollowMesh(ctx, meshClient, options.Logger)
+			return nil
+		})
+	}
+	group.Go(func() error { return rpc.Run(ctx, meshClient, options) })
+	return group.Wait()
 }
 
 func createClientRegistry(meshClient *client.Client) *prometheus.Registry {

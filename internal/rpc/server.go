@@ -20,6 +20,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/txindex"
 )
 
 // DefaultListen is the address that Ethereum tools use by default.
@@ -48,6 +49,10 @@ type Options struct {
 	// AllowedOrigins lists the web origins that may send requests. "*" accepts
 	// all.
 	AllowedOrigins []string
+	// Index, if set, answers lookups by transaction hash.
+	Index *txindex.Index
+	// Proxy, if set, routes the calls.
+	Proxy Proxy
 	// Version is reported by web3_clientVersion.
 	Version string
 	// Logger receives the URL from Run. The default is slog.Default().
@@ -72,7 +77,19 @@ func NewHandler(fetcher Fetcher, options Options) (http.Handler, error) {
 	); err != nil {
 		return nil, err
 	}
-	return restrictHosts(options.AllowedHosts, restrictOrigins(options.AllowedOrigins, acceptWebSockets(fetcher, limitMemory(batchHandler{server})))), nil
+	if options.Index != nil || options.Proxy != nil {
+		// These replace the methods that report errNeedsTransactionIndex.
+		transactions := &transactionAPI{mesh, options.Index}
+		if err := errors.Join(server.RegisterName("eth", transactions), server.RegisterName("debug", debugTransactionAPI{transactions})); err != nil {
+			return nil, err
+		}
+	}
+	heads, _ := fetcher.(headSource)
+	handler := limitMemory(batchHandler{server})
+	if proxy := options.Proxy; proxy != nil {
+		heads, handler = nil, proxy.WrapRequests(limitMemory(batchHandler{proxy.WrapCalls(server)}))
+	}
+	return restrictHosts(options.AllowedHosts, restrictOrigins(options.AllowedOrigins, acceptWebSockets(heads, handler))), nil
 }
 
 // Run serves the endpoint until ctx is done.

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"iter"
@@ -8,35 +9,50 @@ import (
 	"sync"
 	"time"
 
-	gethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 )
 
-// maxSubscriptionCount bounds the polls of the mesh that one connection causes.
-const maxSubscriptionCount = 8
+const (
+	// maxSubscriptionCount bounds the polls of the mesh that one connection causes.
+	maxSubscriptionCount = 8
+	// maxConcurrentMessages lets calls pass a slow one, and bounds the memory of one connection.
+	maxConcurrentMessages = 64
+)
 
 // headSource is a Fetcher that supports eth_subscribe.
 type headSource interface {
 	SubscribeHeads(ctx context.Context) iter.Seq2[*content.Piece, error]
 }
 
-// socketSession is one WebSocket connection. Its calls run in sequence.
+// socketSession is one WebSocket connection.
 type socketSession struct {
+	// heads is nil if the next handler serves subscriptions.
 	heads      headSource
-	cancellers map[string]context.CancelFunc
 	writeMutex sync.Mutex
 	connection *websocket.Conn
+
+	mutex      sync.Mutex
+	cancellers map[string]context.CancelFunc
 }
 
-// acceptWebSockets passes each message that is not about a subscription to next, as a POST request.
-func acceptWebSockets(fetcher Fetcher, next http.Handler) http.Handler {
-	heads, hasHeads := fetcher.(headSource)
+// socketMessage is in the context of a message's calls. That context ends with the connection.
+type socketMessage struct {
+	*socketSession
+	// replied is closed once the reply has been sent.
+	replied chan struct{}
+}
+
+type socketMessageKey struct{}
+
+// acceptWebSockets passes each message that heads does not serve to next, as a POST request.
+func acceptWebSockets(heads headSource, next http.Handler) http.Handler {
 	upgrader := websocket.Upgrader{CheckOrigin: func(*http.Request) bool { return true }} // restrictOrigins has checked it.
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !hasHeads || !websocket.IsWebSocketUpgrade(request) {
+		if !websocket.IsWebSocketUpgrade(request) {
 			next.ServeHTTP(writer, request)
 			return
 		}
@@ -49,26 +65,44 @@ func acceptWebSockets(fetcher Fetcher, next http.Handler) http.Handler {
 		session := &socketSession{heads: heads, connection: connection, cancellers: map[string]context.CancelFunc{}}
 		post := request.Clone(request.Context())
 		post.Method, post.Header = http.MethodPost, http.Header{"Content-Type": {"application/json"}}
+		ctx, cancel := context.WithCancel(request.Context())
+		defer cancel()
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentMessages)
 		for {
 			_, message, err := connection.ReadMessage()
 			if err != nil {
 				return
 			}
-			if !session.handleSubscriptionCall(request.Context(), message) {
-				response := &responseBuffer{header: http.Header{}}
-				if next.ServeHTTP(response, replaceBody(post, message)); response.Len() > 0 {
-					session.writeJSON(json.RawMessage(response.Bytes()))
-				}
-			}
+			group.Go(func() error {
+				session.serveMessage(post.WithContext(ctx), message, next)
+				return nil
+			})
 		}
 	})
 }
 
-// writeJSON closes the connection on failure, which ends its read loop.
-func (s *socketSession) writeJSON(value any) {
+func (s *socketSession) serveMessage(post *http.Request, message []byte, next http.Handler) {
+	replied := make(chan struct{})
+	defer close(replied)
+	ctx := context.WithValue(post.Context(), socketMessageKey{}, socketMessage{s, replied})
+	if s.heads != nil && s.handleSubscriptionCall(ctx, message) {
+		return
+	}
+	response := &responseBuffer{header: http.Header{}, statusCode: http.StatusOK}
+	if next.ServeHTTP(response, replaceBody(post.WithContext(ctx), message)); response.statusCode != http.StatusOK {
+		_ = s.connection.Close()
+	} else if response.Len() > 0 {
+		s.writeMessage(bytes.TrimSpace(response.Bytes()))
+	}
+}
+
+// writeMessage closes the connection on failure, which ends its read loop.
+func (s *socketSession) writeMessage(data []byte) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.connection.SetWriteDeadline(time.Now().Add(writeChunkTimeout)) != nil || s.connection.WriteJSON(value) != nil {
+	timeout := writeChunkTimeout * time.Duration(1+len(data)/writeChunkSize)
+	if s.connection.SetWriteDeadline(time.Now().Add(timeout)) != nil || s.connection.WriteMessage(websocket.TextMessage, data) != nil {
 		_ = s.connection.Close()
 	}
 }
@@ -84,36 +118,37 @@ func (s *socketSession) handleSubscriptionCall(ctx context.Context, message []by
 		return false
 	}
 	writeReply := func(field string, value any) {
-		s.writeJSON(map[string]any{"jsonrpc": "2.0", "id": call.ID, field: value})
+		encoded, _ := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": call.ID, field: value}) // All values are valid JSON.
+		s.writeMessage(encoded)
 	}
 	switch argument, _ := call.Params[0].(string); {
 	case call.Method == "eth_unsubscribe":
-		cancel, found := s.cancellers[argument]
-		if delete(s.cancellers, argument); found {
-			cancel()
-		}
-		writeReply("result", found)
+		writeReply("result", StopSubscription(ctx, argument))
 	case argument != "newHeads":
 		writeReply("error", map[string]any{"code": codeInvalidParams, "message": "the only subscription type is newHeads"})
-	case len(s.cancellers) == maxSubscriptionCount:
-		writeReply("error", map[string]any{"code": codeLimitExceeded, "message": "the connection has too many subscriptions"})
 	default:
-		id := string(gethrpc.NewID())
-		ctx, s.cancellers[id] = context.WithCancel(ctx)
-		writeReply("result", id)
-		go s.sendHeads(ctx, id)
+		start := func(ctx context.Context) (iter.Seq2[json.RawMessage, error], error) { return s.encodeHeads(ctx), nil }
+		if id, err := StartSubscription(ctx, maxSubscriptionCount, "", start); err != nil {
+			writeReply("error", map[string]any{"code": codeLimitExceeded, "message": err.Error()})
+		} else {
+			writeReply("result", id)
+		}
 	}
 	return true
 }
 
-// sendHeads skips failed polls, for which the protocol has no notification.
-func (s *socketSession) sendHeads(ctx context.Context, id string) {
-	for head, err := range s.heads.SubscribeHeads(ctx) {
-		if err != nil {
-			continue
-		}
-		if header, err := ethjson.FormatHeader(head.Block); err == nil {
-			s.writeJSON(map[string]any{"jsonrpc": "2.0", "method": "eth_subscription", "params": map[string]any{"subscription": id, "result": header}})
+// encodeHeads skips failed polls, for which the protocol has no notification.
+func (s *socketSession) encodeHeads(ctx context.Context) iter.Seq2[json.RawMessage, error] {
+	return func(yield func(json.RawMessage, error) bool) {
+		for head, err := range s.heads.SubscribeHeads(ctx) {
+			if err != nil {
+				continue
+			}
+			if header, err := ethjson.FormatHeader(head.Block); err == nil {
+				if encoded, err := json.Marshal(header); err == nil && !yield(encoded, nil) {
+					return
+				}
+			}
 		}
 	}
 }

@@ -39,10 +39,10 @@ func listExtremeTransactions() []types.TxData {
 // StartExtremeNode returns a developer-mode node with only the eth API, and its
 // block count. It has mined transactions with unusual but valid field values. The
 // last block has authorizations whose yParity is 27 and 255.
-func StartExtremeNode(t testing.TB) (node *Node, blockCount uint64) {
+func StartExtremeNode(t testing.TB, flags ...string) (node *Node, blockCount uint64) {
 	t.Helper()
 	node = createNode(t)
-	node.Start(t, "--dev", "--http.api", "eth")
+	node.Start(t, append([]string{"--dev", "--http.api", "eth"}, flags...)...)
 	client, err := rpc.Dial(node.URL)
 	requireNoError(t, err)
 	defer client.Close()

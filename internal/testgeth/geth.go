@@ -38,6 +38,7 @@ type Node struct {
 
 	executable  string
 	configPath  string
+	command     *exec.Cmd
 	stopProcess func()
 }
 
@@ -108,6 +109,7 @@ func (n *Node) Start(t testing.TB, flags ...string) {
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
+	n.command = command
 	n.stopProcess = sync.OnceFunc(func() {
 		cancel()
 		_ = command.Wait() // Reports the kill signal.
@@ -129,3 +131,10 @@ func (n *Node) Start(t testing.TB, flags ...string) {
 
 // Stop ends the process that Start started.
 func (n *Node) Stop() { n.stopProcess() }
+
+// Shutdown is like Stop, but lets geth write its buffered changes to the database.
+func (n *Node) Shutdown(t testing.TB) {
+	t.Helper()
+	requireNoError(t, n.command.Process.Signal(os.Interrupt))
+	requireNoError(t, n.command.Wait())
+}

@@ -1,0 +1,30 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+)
+
+// Proxy answers some calls from another source than the mesh.
+type Proxy interface {
+	// WrapRequests receives each HTTP request and WebSocket message.
+	WrapRequests(next http.Handler) http.Handler
+	// WrapCalls receives each call, alone or as a batch of one, and each invalid request.
+	WrapCalls(mesh http.Handler) http.Handler
+}
+
+// ExecuteRequest returns the reply of handler to the JSON-RPC request in body.
+func ExecuteRequest(ctx context.Context, handler http.Handler, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response := &responseBuffer{header: http.Header{}, statusCode: http.StatusOK}
+	handler.ServeHTTP(response, request)
+	if response.statusCode != http.StatusOK {
+		return nil, codedError{codeInternalError, response.String()}
+	}
+	return response.Bytes(), nil
+}
