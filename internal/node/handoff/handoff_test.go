@@ -100,3 +100,12 @@ func TestFullNodeShrinksOnlyWhenOthersCanHoldItsRecords(t *testing.T) {
 		testmesh.RequireEqual(t, "copy count of an evicted record", countMinStoredCopies(mesh.Nodes, accepted), network.SavedCopies)
 	})
 }
+
+func TestDrainHandsOffUnconfirmedBlocks(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartNodes(1+network.SavedCopies, nil), testmesh.NewLedger(t, mesh.Signers, 3, 3, 100)
+		nodes[0].StoreRecords(mesh.Signers.BuildState(t, history.Hashes[:1], nil, history.Hashes[1:]...), history.Records...)
+		testmesh.RequireNoError(t, drainNodes(t, nodes[:1], 0))
+		testmesh.RequireEqual(t, "copy count", countMinStoredCopies(nodes[1:], history.Records), network.SavedCopies)
+	})
+}

@@ -104,7 +104,7 @@ func IsProvable(entry store.Entry, state *commitment.State) bool {
 	if !isUnproven {
 		return true
 	}
-	hash, isRecent := state.GetHash(number)
+	hash, isRecent := state.GetSignedHash(number)
 	return isRecent && content.BlockID(hash) == entry.ID
 }
 
