@@ -192,3 +192,28 @@ func TestHeadWaitsForANewerCheckpointAndItsHeader(t *testing.T) {
 		})
 	}
 }
+
+// A client bans a gateway that answers a hash with another block.
+func TestReplacementIsNotServedForTheReplacedHash(t *testing.T) {
+	server := startLedgerServer(t, 3, nil)
+	replacedHash := ledger.Hash{1}
+	server.SetState(server.signers.BuildState(t, server.Hashes[:2], []ledger.Hash{replacedHash}))
+	server.checkReply(t, server.readResponse(t, "/v1/header/2"), content.KindHeader, 2) // The holders are ahead of the gateway.
+	server.SetState(server.State)
+	server.readResponse(t, "/v1/header/"+replacedHash.Hex())
+	testmesh.RequireEqual(t, "fetch count", server.fetchCount.Load(), 2)
+}
+
+func TestUnconfirmedBlockIsCachedBrieflyAndOnlyUntilItIsReplaced(t *testing.T) {
+	server := startLedgerServer(t, 3, nil)
+	path := "/v1/header/" + server.Hashes[2].Hex()
+	server.adoptState(server.signers.BuildState(t, server.Hashes[:2], nil, server.Hashes[2]))
+	for range 2 {
+		_, cacheControl := server.openResponse(t, path)
+		testmesh.RequireEqual(t, "Cache-Control", cacheControl, "public, s-maxage=1, max-age=0")
+	}
+	testmesh.RequireEqual(t, "fetch count", server.fetchCount.Load(), 1)
+	server.SetState(server.signers.BuildState(t, server.Hashes[:2], nil, ledger.Hash{1}))
+	server.readResponse(t, path)
+	testmesh.RequireEqual(t, "fetch count after the replacement", server.fetchCount.Load(), 2)
+}

@@ -60,7 +60,12 @@ func (s *pieceSource) findReply(state *commitment.State, key content.Key) *conte
 	if entry == nil {
 		return nil
 	}
-	if hash, isRecent := state.GetSignedHash(entry.Number); isRecent && hash != ledger.HashHeader(entry.Header) {
+	cachedHash := ledger.HashHeader(entry.Header)
+	if hash, isRecent := state.GetSignedHash(entry.Number); isRecent && hash != cachedHash {
+		return nil
+	}
+	// A fetch by number during a reorganization is cached under the hash of the other fork.
+	if hash, isByHash := key.Reference.Hash(); isByHash && hash != cachedHash {
 		return nil
 	}
 	if number, isByNumber := key.Reference.Number(); isByNumber && number >= state.Checkpoint().CommittedCount() {
