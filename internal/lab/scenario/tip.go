@@ -50,14 +50,15 @@ func (h *Harness) observeSaveTimes() map[uint64]time.Duration {
 		}
 		h.RunStep("read the source's extent", func(ctx context.Context) error {
 			extent, err := h.oracle.ReadExtentAt(ctx, now)
-			if status.SavedCount < extent.BlockCount {
-				maxUnsavedAge = max(maxUnsavedAge, now.Sub(h.oracle.GetPublishTime(status.SavedCount)).Seconds())
+			// A request by number counts only once the block's confirmations are saved, so the limit includes them.
+			if oldest := status.SavedCount - min(status.SavedCount, commitment.PendingConfirmations); oldest < extent.BlockCount {
+				maxUnsavedAge = max(maxUnsavedAge, now.Sub(h.oracle.GetPublishTime(oldest)).Seconds())
 			}
 			return err
 		})
 		h.Sleep(pollInterval)
 	}
-	h.Require("seconds from a block's creation until it is saved, maximum", maxUnsavedAge, AtMost(history.TipAge.Seconds()))
+	h.Require("seconds from a block's creation until it and its confirmations are saved, maximum", maxUnsavedAge, AtMost(history.TipAge.Seconds()))
 	h.Report("seconds from a block's checkpoint until it is saved, maximum", maxSaveDelay)
 	return savedAt
 }
