@@ -34,7 +34,7 @@ func (c *Client) SubscribeHeads(ctx context.Context) iter.Seq2[*content.Piece, e
 				delivered = slices.DeleteFunc(delivered, func(old *content.Piece) bool {
 					return old.Number >= head.Number || old.Number+maxBackfillCount < head.Number
 				})
-				if delivered = append(delivered, head); !yield(new(*head), nil) {
+				if delivered = append(delivered, head); ctx.Err() != nil || !yield(new(*head), nil) {
 					return
 				}
 			}
@@ -49,7 +49,8 @@ func (c *Client) fetchBranch(ctx context.Context, delivered []*content.Piece) (b
 	}
 	for reference := content.Latest(); ; {
 		piece, err := c.Fetch(ctx, content.KindHeader, reference)
-		if err != nil || isDelivered(piece.Hash) {
+		// The latest block is an earlier one for as long as a checkpoint omits unconfirmed hashes.
+		if err != nil || isDelivered(piece.Hash) || len(delivered) > 0 && piece.Number < delivered[0].Number {
 			return nil, err
 		}
 		header, err := ledger.DecodeCommittedHeader(piece.Header)

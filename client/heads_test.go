@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"iter"
 	"testing"
 	"time"
@@ -67,5 +68,25 @@ func TestUnconfirmedBlocksThroughReorganization(t *testing.T) {
 		state = mesh.Signers.BuildState(t, newHashes, nil)
 		storeRecords(newRecords)
 		testmesh.WaitUntil(t, time.Minute, "the orphan is deleted", func() bool { return testmesh.CountCopies(nodes, oldRecords[2])[0] == 0 })
+	})
+}
+
+// A bridge may omit the unconfirmed hashes from a checkpoint, which is no reorganization.
+func TestSubscriptionIgnoresAnAncestorOfItsFirstHead(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartNodes(3, nil), testmesh.NewLedger(t, mesh.Signers, 3, 3, 100)
+		state := mesh.Signers.BuildState(t, history.Hashes[:1], nil, history.Hashes[1:]...)
+		for _, node := range nodes {
+			node.StoreRecords(state, history.Records...)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		var numbers []uint64
+		for head, err := range newClient(t, mesh, client.Options{Confirmations: new(uint64(0))}).SubscribeHeads(ctx) {
+			testmesh.RequireNoError(t, err)
+			numbers = append(numbers, head.Number)
+			nodes[0].StoreRecords(mesh.Signers.BuildState(t, history.Hashes[:1], nil))
+		}
+		testmesh.RequireEqual(t, "head numbers", numbers, []uint64{2})
 	})
 }

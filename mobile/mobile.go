@@ -57,12 +57,12 @@ type Options struct {
 	PinnedRoot string
 	PinnedSize int64
 
-	confirmations *uint64
+	confirmations *int64
 }
 
 // SetConfirmations sets the descendants with which a block is returned by number or
 // as the latest, from 0 to the default of 5.
-func (o *Options) SetConfirmations(count int64) { o.confirmations = new(uint64(count)) }
+func (o *Options) SetConfirmations(count int64) { o.confirmations = &count }
 
 // Stats are a client's cumulative counters.
 type Stats struct {
@@ -101,7 +101,12 @@ func convertOptions(options *Options) (converted client.Options, err error) {
 		return converted, nil
 	}
 	converted.StateFile = options.StateFile
-	converted.Confirmations = options.confirmations
+	if count := options.confirmations; count != nil {
+		if *count < 0 {
+			return converted, fmt.Errorf("confirmations is %d, expected at least 0", *count)
+		}
+		converted.Confirmations = new(uint64(*count))
+	}
 	if options.PinnedRoot == "" && options.PinnedSize == 0 {
 		return converted, nil
 	}

@@ -77,6 +77,7 @@ func TestGobindBindsTheWholeAPI(t *testing.T) {
 	}
 	for _, name := range []string{
 		"java/mobile/Mobile.java", "java/mobile/Client.java", "java/mobile/Request.java", "java/mobile/Piece.java",
+		"java/mobile/HeadListener.java", "java/mobile/Subscription.java",
 		"java/mobile/Options.java", "java/mobile/Stats.java", "src/gobind/Mobile.objc.h", "src/gobind/go_mobilemain.go",
 	} {
 		if generated, err := os.ReadFile(filepath.Join(directory, name)); err != nil || strings.Contains(string(generated), "// skipped") {

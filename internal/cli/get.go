@@ -72,6 +72,9 @@ arrived before the timeout.`,
 		if !piece.Finalized {
 			command.PrintErrf("block %d is not finalized: a reorganization can still replace it\n", piece.Number)
 		}
+		if piece.Unconfirmed {
+			command.PrintErrf("block %d is unconfirmed: it has %d of %d confirmations\n", piece.Number, piece.Confirmations, commitment.PendingConfirmations)
+		}
 		if *isRaw {
 			return printRaw(command, key.Kind, piece)
 		}

@@ -96,7 +96,7 @@ func (e *exchange) forwardChunks(credit *transfer.Credit) {
 
 // verifyReply decodes the message and verifies its envelope. A reply with
 // nothing that anchor can check yields empty evidence.
-func (e *exchange) verifyReply(anchor content.Anchor, key content.Key) error {
+func (e *exchange) verifyReply(anchor content.Anchor) error {
 	reply := &e.reply
 	*reply = wire.GetReply{}
 	if e.evidence = new(content.Evidence); e.isBusy {
@@ -115,7 +115,8 @@ func (e *exchange) verifyReply(anchor content.Anchor, key content.Key) error {
 	if len(reply.Envelope.Checkpoint) == 0 {
 		return nil
 	}
-	evidence, err := content.VerifyEnvelope(anchor, key, &reply.Envelope)
+	// The peer answers for the key that it was asked, which may be the proven hash of the fetch's number.
+	evidence, err := content.VerifyEnvelope(anchor, e.query.Request.Key(), &reply.Envelope)
 	if err == nil {
 		e.evidence = evidence
 	} else if errors.Is(err, commitment.ErrRetiredSigners) {

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -30,8 +31,7 @@ func (f *Fetcher) FetchCheckpoint(route Route, timeout time.Duration) (*commitme
 }
 
 // FetchLatest returns the piece of the newest retrievable block that is confirmed or has minConfirmations.
-// It requires a fresh
-// checkpoint and skips only blocks that are not yet available, so every block
+// It requires a fresh checkpoint and skips only blocks that are not yet available, so every block
 // above the result is under 2 minutes old.
 func (f *Fetcher) FetchLatest(route Route, request Request, minConfirmations uint64) (*Result, error) {
 	if _, err := f.FetchCheckpoint(route, request.ProgressTimeout); err != nil {
@@ -41,20 +41,16 @@ func (f *Fetcher) FetchLatest(route Route, request Request, minConfirmations uin
 	if err != nil {
 		return nil, err
 	}
-	eligibleCount := newest.BlockCount() - min(newest.BlockCount(), minConfirmations)
-	for number := max(newest.CommittedCount(), eligibleCount, 1) - 1; ; number-- {
+	for number := max(countEligibleBlocks(newest, minConfirmations), 1) - 1; ; number-- {
 		request.Key.Reference = content.ByNumber(number)
-		if hash, isUnconfirmed := newest.GetUnconfirmedHash(number); isUnconfirmed {
-			request.Key.Reference = content.ByHash(hash)
-		}
-		if result, err := route(request); !errors.Is(err, ErrNotYetAvailable) || number == 0 {
+		if result, err := fetchNumber(route, request, newest); !errors.Is(err, ErrNotYetAvailable) || number == 0 {
 			return result, err
 		}
 	}
 }
 
 // FetchWithConfirmations also returns an unconfirmed block by number or as the latest, if it has
-// minConfirmations descendants. The checkpoint gives its hash: no peer proves it by number.
+// minConfirmations descendants.
 func (f *Fetcher) FetchWithConfirmations(route Route, request Request, minConfirmations uint64) (*Result, error) {
 	if request.Key.Reference.IsLatest() {
 		return f.FetchLatest(route, request, minConfirmations)
@@ -65,9 +61,26 @@ func (f *Fetcher) FetchWithConfirmations(route Route, request Request, minConfir
 		return result, err
 	}
 	newest := f.GetNewestCheckpoint()
-	if hash, found := newest.GetUnconfirmedHash(number); found && newest.BlockCount()-number > minConfirmations {
-		request.Key.Reference = content.ByHash(hash)
-		return route(request)
+	if _, isUnconfirmed := newest.GetUnconfirmedHash(number); isUnconfirmed && number < countEligibleBlocks(newest, minConfirmations) {
+		return fetchNumber(route, request, newest)
 	}
 	return nil, err
+}
+
+// countEligibleBlocks counts the blocks that are final or pending, or have minConfirmations descendants.
+func countEligibleBlocks(checkpoint *commitment.Checkpoint, minConfirmations uint64) uint64 {
+	return max(checkpoint.CommittedCount(), checkpoint.BlockCount()-min(checkpoint.BlockCount(), minConfirmations))
+}
+
+// fetchNumber runs a request by number. No peer proves an unconfirmed block by number, so its hash comes from checkpoint.
+func fetchNumber(route Route, request Request, checkpoint *commitment.Checkpoint) (*Result, error) {
+	number, _ := request.Key.Reference.Number()
+	if hash, isUnconfirmed := checkpoint.GetUnconfirmedHash(number); isUnconfirmed {
+		request.Key.Reference = content.ByHash(hash)
+	}
+	result, err := route(request)
+	if errors.Is(err, ErrNotFound) {
+		return nil, fmt.Errorf("%w: block %d was replaced during the fetch", ErrNotYetAvailable, number)
+	}
+	return result, err
 }

@@ -178,7 +178,7 @@ func (o *operation) handleReply(received *exchange) {
 		return // It was closed while this task waited.
 	}
 	peer, reply := received.query.Contact, &received.reply
-	err := received.verifyReply(o.request.Anchor, o.request.Key)
+	err := received.verifyReply(o.request.Anchor)
 	if o.fetcher.isOfUnknownSigners(err) && o.requestRotations(received) {
 		return
 	}

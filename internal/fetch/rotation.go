@@ -67,7 +67,7 @@ func (o *operation) closeRotationRequests() {
 		if sent.call.Close(); !sent.isPending || o.isAheadOfResult(received) {
 			continue
 		}
-		if err := received.verifyReply(o.request.Anchor, o.request.Key); err != nil {
+		if err := received.verifyReply(o.request.Anchor); err != nil {
 			o.rejectPeer(received.query.Contact, err)
 		}
 	}

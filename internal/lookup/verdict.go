@@ -85,8 +85,9 @@ func (v *verdict) isCurrent(evidence *content.Evidence, newest view) bool {
 func isRevoked(evidence *content.Evidence, newest *commitment.Checkpoint) bool {
 	older := evidence.Checkpoint
 	if evidence.IsUnconfirmed() {
-		// The hash of a descendant vouches for the block too.
-		return !slices.ContainsFunc(older.Unconfirmed[evidence.Number-older.CommittedCount():], newest.IsUnconfirmed)
+		// The hash of a descendant proves the block too. After a reorganization to a shorter chain, older overstates the confirmations.
+		return older.BlockCount() > newest.BlockCount() ||
+			!slices.ContainsFunc(older.Unconfirmed[evidence.Number-older.CommittedCount():], newest.IsUnconfirmed)
 	}
 	return evidence.Number >= newest.CommittedCount() ||
 		older.Size == newest.Size && older.PendingCount == newest.PendingCount && older.PendingRoot != newest.PendingRoot

@@ -47,7 +47,10 @@ func (b *backend) findPiece(ctx context.Context, kind content.Kind, selected sel
 	if hash, ok := selected.Hash(); ok {
 		piece, err := b.fetchPiece(ctx, kind, content.ByHash(hash))
 		if err == nil && piece.Unconfirmed {
-			return b.checkUnconfirmed(ctx, piece, selected.RequireCanonical)
+			if selected.RequireCanonical {
+				return b.requireCanonical(ctx, piece)
+			}
+			return b.checkUnconfirmed(ctx, piece)
 		}
 		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrNotYetAvailable) {
 			return nil, nil
@@ -68,12 +71,21 @@ func (b *backend) findPiece(ctx context.Context, kind content.Kind, selected sel
 	return b.requirePiece(ctx, kind, content.ByNumber(number))
 }
 
-// checkUnconfirmed returns nil if several nodes show that piece is replaced. One node
-// can replay the checkpoint from before a reorganization.
-func (b *backend) checkUnconfirmed(ctx context.Context, piece *content.Piece, requiresCanonical bool) (*content.Piece, error) {
-	if requiresCanonical {
+// requireCanonical returns an unconfirmed piece only if its number selects the same block.
+func (b *backend) requireCanonical(ctx context.Context, piece *content.Piece) (*content.Piece, error) {
+	canonical, err := b.fetchPiece(ctx, content.KindHeader, content.ByNumber(piece.Number))
+	if errors.Is(err, client.ErrNotYetAvailable) || err == nil && canonical.Hash != piece.Hash {
 		return nil, errors.New("hash is not currently canonical")
 	}
+	if err != nil {
+		return nil, wrapFetchError(err)
+	}
+	return piece, nil
+}
+
+// checkUnconfirmed returns nil if several nodes show that piece is replaced. One node
+// can replay the checkpoint from before a reorganization.
+func (b *backend) checkUnconfirmed(ctx context.Context, piece *content.Piece) (*content.Piece, error) {
 	ctx, cancel := b.applyTimeout(ctx)
 	defer cancel()
 	checkpoint, err := b.fetcher.FetchCheckpoint(ctx)

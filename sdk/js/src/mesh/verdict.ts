@@ -1,7 +1,7 @@
 // Decides how a fetch ends, by the rules of the Go package fetch. It does no I/O.
 import { NotFoundError, NotYetAvailableError, UnavailableError } from '../errors.js';
 import type { Key } from '../key.js';
-import { type Checkpoint, isNewer } from '../verify/checkpoint.js';
+import { type Checkpoint, countBlocks, isNewer } from '../verify/checkpoint.js';
 import type { Piece } from '../verify/reply.js';
 import { STATUS_NOT_FOUND, STATUS_NOT_YET_AVAILABLE } from './connection.js';
 import type { View } from './view.js';
@@ -110,8 +110,10 @@ function isCurrent({ finalized, number, checkpoint }: Piece, observations: Obser
 
 /** Reports whether `newest` shows a reorganization of the non-final blocks of `older`, which include block `number`. */
 function isRevoked(number: number, older: Checkpoint, newest: Checkpoint): boolean {
-  // The hash of a descendant vouches for an unconfirmed block too.
-  if (number >= older.committedCount) return !older.unconfirmed.slice(number - older.committedCount).some((hash) => newest.unconfirmed.includes(hash));
+  if (number >= older.committedCount) {
+    // The hash of a descendant proves the block too. After a reorganization to a shorter chain, `older` overstates the confirmations.
+    return countBlocks(older) > countBlocks(newest) || !older.unconfirmed.slice(number - older.committedCount).some((hash) => newest.unconfirmed.includes(hash));
+  }
   return number >= newest.committedCount
     || (older.size === newest.size && older.committedCount === newest.committedCount && older.pendingRoot !== newest.pendingRoot);
 }
