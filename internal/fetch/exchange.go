@@ -31,7 +31,6 @@ type exchange struct {
 	message            []byte
 	timing             transfer.Timing
 	hasMessage, isBusy bool
-	firstArrival       time.Time
 	// messageCount fragments are in message, and early has those that cannot be used yet, by index.
 	messageCount int
 	early        map[int][]byte
@@ -53,7 +52,7 @@ func (e *exchange) start(endpoint *transport.Endpoint, onReply func(*exchange)) 
 		if e.credit != nil {
 			e.download.receiveChunk(e.credit, fragment.Index-e.messageCount, fragment.Data)
 		} else if e.addFragment(fragment, now) {
-			e.timing.Peer, e.timing.RoundTrip = e.query.Contact.Position, e.firstArrival.Sub(e.sendTime)
+			e.timing.Peer, e.timing.RoundTrip = e.query.Contact.Position, e.timing.ArrivalTime.Sub(e.sendTime)
 			e.download.postTask(func() { onReply(e) })
 		}
 	})
@@ -67,9 +66,9 @@ func (e *exchange) addFragment(fragment transport.Fragment, now time.Time) bool 
 		return false
 	}
 	if e.early == nil {
-		e.early, e.firstArrival = make(map[int][]byte), now
+		e.early, e.timing.ArrivalTime, e.timing.FirstSize = make(map[int][]byte), now, len(fragment.Data)
 	} else if !e.hasMessage {
-		e.timing.TrainSize, e.timing.TrainDuration = e.timing.TrainSize+len(fragment.Data), now.Sub(e.firstArrival)
+		e.timing.TrainSize, e.timing.TrainDuration = e.timing.TrainSize+len(fragment.Data), now.Sub(e.timing.ArrivalTime)
 	}
 	if e.early[fragment.Index] = bytes.Clone(fragment.Data); e.hasMessage {
 		return false

@@ -122,6 +122,10 @@ func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline ti
 	switch event := event.(type) {
 	case Answered:
 		l.recruitTime = now.Add(max(l.recruitTime.Sub(now), hedgeMargin)) // The same wave may find more holders.
+		if count := len(l.queries); count > 0 {
+			dueTime := l.queries[count-1].sendTime.Add(min(event.RoundTrip, maxRoundTrip) + hedgeMargin)
+			l.recruitTime = now.Add(max(l.recruitTime.Sub(now), dueTime.Sub(now))) // So may a later one.
+		}
 		l.handleAnswer(now, event)
 	case Discarded:
 		event.Query.isAnswered = true

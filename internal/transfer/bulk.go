@@ -68,7 +68,7 @@ func (p *bulkPolicy) observeLoss(now time.Time, link *downlink) {
 		}
 	case lossRate > max(p.linkLossRate*lossRateTolerance, minBackoffLossRate):
 		p.triggerLossRate, p.backoffEnd, p.measureTime = lossRate, now.Add(backoffDuration), now.Add(2*(p.roundTrip+queueTarget))
-		p.peakRate = link.getPeakRate()
+		p.peakRate = max(link.getPeakRate(), link.getCapacity())
 		fallthrough
 	default:
 		p.lossCount, p.chunkCount = 0, 0

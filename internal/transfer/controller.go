@@ -50,6 +50,8 @@ type controller struct {
 	// renoWindow is the window that TCP Reno would have. It is the lower bound,
 	// so that a competing flow that fills the queue cannot starve this one.
 	renoWindow float64
+	// Losses until recoveryEnd belong to the window that was last halved.
+	recoveryEnd time.Time
 	// isStarting is true until the first sign of congestion.
 	isStarting bool
 	// clearCount consecutive intervals were limited by the controller, and yet had no queue.
@@ -91,11 +93,16 @@ func (c *controller) computeDuration(size int) time.Duration {
 }
 
 func (c *controller) getCreditSize() int {
+	if c.computeSize(queueTarget) < minCreditChunks*c.chunkSize {
+		return c.chunkSize
+	}
 	return min(max(c.computeSize(creditDuration)/c.chunkSize, minCreditChunks), wire.MaxCreditSize/c.chunkSize-1) * c.chunkSize
 }
 
 func (c *controller) getWindow() int {
-	return max(c.computeSize(c.roundTrip+c.headroom), int(c.renoWindow))
+	// A datagram that takes longer than a credit should needs that much more of the buffer itself.
+	reserve := min(max(c.computeDuration(c.chunkSize)-creditDuration, 0), creditDuration)
+	return max(c.computeSize(c.roundTrip+c.headroom-reserve), int(c.renoWindow))
 }
 
 // computePacingDelay spreads a window, apart from half a credit, over a round trip.
@@ -171,7 +178,8 @@ func (c *controller) getPeakRate() float64 {
 // datagrams that pass such a queue arrive at the bottleneck's rate.
 func (c *controller) observeLoss(now time.Time, size int) (isOverflow bool) {
 	current, minCreditSize := &c.interval, minCreditChunks*c.chunkSize
-	if current.lostSize == 0 {
+	if now.After(c.recoveryEnd) {
+		c.recoveryEnd = now.Add(c.roundTrip + min(max(c.previous.minDelay, 0), maxQueueDelay))
 		c.renoWindow = max(c.renoWindow/2, float64(minCreditSize))
 	}
 	current.lostSize += size

@@ -57,6 +57,9 @@ func (e *Engine) openCredit(credit *Credit, holder *Holder, spans spanSet, grant
 		delay, yield = e.bulk.addCredit(grantTime, size, holder.roundTrip.base, &e.downlink), bulkYield
 		// A holder serves other reads first, which adds a delay that no lower rate would remove.
 		holderRoundTrip = min(holder.roundTrip.smoothed, holderRoundTrip+2*queueTarget)
+	} else if !holder.isProven {
+		// A forger wastes its first window, so that has half of the headroom, unless a short path keeps it small.
+		holderRoundTrip = max(holderRoundTrip-queueTarget/2, min(holderRoundTrip, queueTarget))
 	}
 	if len(holder.credits) > 0 {
 		delay = max(delay, holder.credits[len(holder.credits)-1].sendTime.Sub(grantTime))
@@ -117,8 +120,12 @@ func (e *Engine) measureChunk(now time.Time, credit *Credit, index, size int) {
 	if holder.isStarting {
 		e.downlink.observeQueueDelay(max(0, delay))
 	}
+	if index > 0 && index == credit.nextIndex {
+		e.downlink.observeGap(size, now.Sub(holder.lastArrival))
+	}
 	holder.lastArrival = now
-	holder.observeArrival(now, size, delay-max(0, e.downlink.previous.minDelay)) // The rest is common to all holders.
+	// The downlink's queue is common to all holders, and is measured only to within a minimal credit.
+	holder.observeArrival(now, size, delay-max(0, e.downlink.previous.minDelay)-e.downlink.computeDuration(minCreditChunks*e.chunkSize))
 	if holder.Download.Priority == PriorityBulk {
 		e.bulk.observeChunk(now)
 	}

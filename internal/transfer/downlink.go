@@ -1,7 +1,7 @@
 package transfer
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,13 +12,13 @@ const (
 	bytesPerMegabit = 125_000
 	// assumedDownlinkRate is the first estimate for a downlink that is too fast for a packet pair.
 	assumedDownlinkRate = 30 * bytesPerMegabit
-	// maxPairRate is the highest rate at which the gap between two datagrams is measurable.
-	maxPairRate = 16 * bytesPerMegabit
 	// A packet pair is wrong by at most the factor maxPairError. The lower bound that
 	// follows keeps a holder that fakes congestion from slowing the others down.
 	maxPairError = 4
-	// pairCount replies answer the widest ordinary wave.
-	pairCount = 5
+	// While the replies of a wave arrive, the rate is at most unconfirmedRate, doubled for each that confirms it.
+	unconfirmedRate = maxPairRate / maxPairError
+	// Equally near peers answer within 1/confirmationDivisor of the round trip of each other.
+	confirmationDivisor = 8
 	// maxQueueDelay is the buffer of a bloated link. After as long a silence, the
 	// device may also be on another network.
 	maxQueueDelay = time.Second
@@ -41,8 +41,13 @@ type downlink struct {
 	provenRate float64
 	// startRate is the estimate before the first chunk.
 	startRate float64
-	// pairRates are the latest results of computePairRate, oldest first.
-	pairRates []float64
+	// It comes from replies, and applies in full from confirmationTime on.
+	replies          replyHistory
+	confirmationTime time.Time
+
+	// gapSize bytes arrived in gapDuration behind another chunk of their credit. Both sums decay.
+	gapSize     float64
+	gapDuration time.Duration
 
 	lastArrival time.Time
 	// Whatever reached the link before drainedTime has arrived or is lost, because its queue is FIFO.
@@ -60,22 +65,11 @@ func newDownlink(chunkSize int) downlink {
 	return downlink{controller: newController(chunkSize, assumedDownlinkRate), rememberedRate: assumedDownlinkRate, reorderWindow: minReorderWindow}
 }
 
-// computePairRate returns the rate of the slowest link that a reply has crossed.
-// It is infinite if that is too high to measure, and 0 if the reply is too short.
-func (t Timing) computePairRate(chunkSize int) float64 {
-	if t.TrainSize < chunkSize/2 {
-		return 0
-	}
-	if rate := float64(t.TrainSize) / min(t.TrainDuration, 2*queueTarget).Seconds(); rate <= maxPairRate {
-		return rate
-	}
-	return math.Inf(1)
-}
-
 // observeReply takes the first rate of a transfer from its lookup.
 func (d *downlink) observeReply(now time.Time, timing Timing) {
 	if d.inFlight == 0 && now.Sub(d.lastArrival) > maxQueueDelay {
-		d.controller, d.pairRates, d.baseRoundTrips = newController(d.chunkSize, d.rate), nil, nil
+		d.controller, d.replies, d.baseRoundTrips = newController(d.chunkSize, d.rate), nil, nil
+		d.startRate = d.rate
 	}
 	if gap := now.Sub(d.lastArrival); d.interval.start.IsZero() {
 		// Before the first chunk, a reply that directly follows another has waited for it.
@@ -88,23 +82,47 @@ func (d *downlink) observeReply(now time.Time, timing Timing) {
 	if !d.isMeasured && d.interval.start.IsZero() {
 		d.rate = d.getMaxStartRate()
 	}
-	sample := timing.computePairRate(d.chunkSize)
-	if sample == 0 {
+	d.replies = append(d.replies[max(0, len(d.replies)+1-maxReplyCount):], timing)
+	d.interval.arrivedSize += timing.FirstSize + timing.TrainSize
+	if timing.computePairRate(d.chunkSize) == 0 {
 		return
 	}
-	d.pairRates, d.isMeasured = append(d.pairRates[max(0, len(d.pairRates)+1-pairCount):], sample), true
-	// A slow pair may show its sender's uplink, and a fast one a descheduled reader.
-	sorted := slices.Sorted(slices.Values(d.pairRates))
-	median := sorted[len(sorted)/2]
+	pairRates := d.replies.listPairRates(d.chunkSize)
+	d.isMeasured = true
 	if d.inFlight == 0 {
-		d.controller = newController(d.chunkSize, 0)
+		d.controller, d.confirmationTime = newController(d.chunkSize, d.rate), now.Add(d.minRoundTrip/confirmationDivisor)
 	}
+	d.minRate = min(pairRates[len(pairRates)/2], maxPairRate) / maxPairError
 	if d.interval.start.IsZero() {
-		d.rate = min(slices.Max(sorted), max(2*median, d.provenRate), d.getMaxStartRate())
-		d.startRate = d.rate
+		d.startRate = max(min(d.estimateRate(pairRates), d.getMaxStartRate()), d.minRate)
+		d.applyStartRate(now)
 	}
-	d.minRate = min(median, maxPairRate) / maxPairError
 	d.rate = max(d.rate, d.minRate)
+}
+
+// estimateRate allows for slow pairs that show their sender's uplink, and fast ones that show a descheduled reader.
+func (d *downlink) estimateRate(pairRates []float64) float64 {
+	slowest, median, fastest := pairRates[0], pairRates[len(pairRates)/2], pairRates[len(pairRates)-1]
+	if median > maxPairRate {
+		return median
+	}
+	rate := min(fastest, 2*median)
+	if burstRate := d.replies.computeBurstRate(time.Duration(2 * float64(d.chunkSize) / median * float64(time.Second))); burstRate > 0 {
+		rate = min(max(burstRate, slowest, median/2), median*maxPairError)
+	}
+	return max(rate, min(fastest, d.provenRate))
+}
+
+// applyStartRate sets the rate until the first chunk arrives, and paces the granted bytes anew.
+func (d *downlink) applyStartRate(now time.Time) {
+	if !d.isMeasured || !d.interval.start.IsZero() {
+		return
+	}
+	previousDelay := d.computePacingDelay(d.inFlight)
+	if d.rate = d.startRate; now.Before(d.confirmationTime) {
+		d.rate = min(d.rate, max(float64(int(unconfirmedRate)<<d.replies.countConfirmations()), d.provenRate))
+	}
+	d.pacedUntil = d.pacedUntil.Add(d.computePacingDelay(d.inFlight) - previousDelay)
 }
 
 // getMaxStartRate lets the first window hold a typical block also on a short path, unless the link has overflowed.
@@ -124,6 +142,13 @@ func (d *downlink) observeRoundTrip(now time.Time, timing Timing) {
 		d.baseRoundTrips, d.minRoundTrip, d.queueDelay = make(map[uint64]time.Duration), timing.RoundTrip, 0
 	}
 	d.minRoundTrip = min(d.minRoundTrip, timing.RoundTrip)
+	if len(d.replies) == maxReplyCount && d.inFlight > 0 {
+		// One of so many peers is probably a nearest one, unless the excess is that of another region.
+		fastest := slices.MinFunc(d.replies, func(a, b Timing) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
+		if excess := fastest.RoundTrip - d.minRoundTrip; excess < 2*queueTarget {
+			d.queueDelay = max(d.queueDelay, excess)
+		}
+	}
 	base := d.getBaseRoundTrip(timing)
 	_, isKnown := d.baseRoundTrips[timing.Peer]
 	if isKnown {
@@ -165,6 +190,7 @@ func (d *downlink) getIdleTime() time.Time {
 func (d *downlink) observeChunk(now, sendTime time.Time, size int, delay time.Duration) {
 	d.markArrival(now, sendTime.Add(d.minRoundTrip))
 	d.observeArrival(now, size, delay)
+	d.defendShare(size, delay)
 	d.rememberedRate, d.provenRate = max(d.rememberedRate, d.rate), max(d.provenRate, d.getPeakRate())
 }
 

@@ -54,6 +54,9 @@ func (e *Engine) Step(now time.Time, event Event) (actions []Action, deadline ti
 		e.advanceDownload(changed, now)
 	}
 	grantTime := timing.GetEarlier(e.grantCredits(now), e.sendDueCredits(now))
+	if len(e.waiting) > 0 && now.Before(e.downlink.confirmationTime) {
+		grantTime = timing.GetEarlier(grantTime, e.downlink.confirmationTime)
+	}
 	e.wakeTime = timing.GetEarlier(e.deadline, grantTime)
 	return e.actions, e.wakeTime
 }
@@ -89,6 +92,7 @@ func (e *Engine) applyEvent(now time.Time, event Event) *Download {
 	case DownloadClosed:
 		e.closeDownload(event.Download)
 	case Timeout:
+		e.downlink.applyStartRate(now)
 		e.deadline = time.Time{}
 		for _, download := range e.downloads {
 			if !download.deadline.IsZero() && !now.Before(download.deadline) {

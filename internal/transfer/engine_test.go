@@ -42,16 +42,17 @@ func measureMedians(t *testing.T, clientLink string, measure func(*simulation) (
 }
 
 func TestNewClientStaysNearTheFloor(t *testing.T) {
-	for _, text := range []string{
-		"wifi", "cellular", "weak", "weak,downlink=0.5Mbit",
-		"cellular,access-rtt=550ms", "cellular,reorder=5%", "cellular,access-loss=3%", "cellular,access-loss=2%,burst=20ms",
+	for _, test := range []struct{ client, holder string }{
+		{"wifi", ""}, {"cellular", ""}, {"weak", ""}, {"weak,downlink=0.5Mbit", ""}, {"weak,downlink=0.3Mbit", ""}, {"wifi", ",uplink=2Mbit"},
+		{"cellular,access-rtt=550ms", ""}, {"cellular,reorder=5%", ""}, {"cellular,access-loss=3%", ""}, {"cellular,access-loss=2%,burst=20ms", ""},
 	} {
 		for _, queue := range []string{",queue=50ms", ",queue=1s"} {
 			for _, size := range []int{200_000, 1_000_000} {
-				t.Run(fmt.Sprint(text, queue, ",", size), func(t *testing.T) {
-					link := netsim.MustParse(text)
-					latency, byteRatio := measureMedians(t, text+queue, newFetch(size, "reference"+queue))
-					requireAtMost(t, "latency", latency, computeFloor(link, size, link.Downlink)*115/100+link.RTT+link.AccessRTT)
+				t.Run(fmt.Sprint(test, queue, ",", size), func(t *testing.T) {
+					link, holderLink := netsim.MustParse(test.client), "reference"+test.holder+queue
+					latency, byteRatio := measureMedians(t, test.client+queue, newFetch(size, holderLink))
+					floor := computeFloor(link, size, min(link.Downlink, 3*netsim.MustParse(holderLink).Uplink))
+					requireAtMost(t, "latency", latency, floor*115/100+link.RTT+link.AccessRTT)
 					requireAtMost(t, "byte ratio", byteRatio, 1.2)
 				})
 			}
@@ -159,7 +160,7 @@ func TestMisbehavingNearestHolderCostsFewRoundTrips(t *testing.T) {
 				return s.measureFetch(size, peers)
 			})
 			requireAtMost(t, "latency", latency, computeFloor(netsim.Reference, size, netsim.Reference.Uplink)+3*netsim.Reference.RTT)
-			requireAtMost(t, "byte ratio", byteRatio, 1.9) // Its first window may be wasted.
+			requireAtMost(t, "byte ratio", byteRatio, 1.8) // Its first window may be wasted.
 		})
 	}
 }
@@ -199,7 +200,7 @@ func TestConcurrentFetchesShareOneController(t *testing.T) {
 	}
 	s.runUntil(func() bool { return !slices.ContainsFunc(fetches, func(f *simulatedFetch) bool { return f.end == 0 }) })
 	requireAtMost(t, "total time", s.now, computeFloor(netsim.Cellular, count*size, netsim.Cellular.Downlink)*115/100)
-	requireAtMost(t, "byte ratio", float64(s.getDownlinkCounters().OfferedBytes)/(count*size), 1.25)
+	requireAtMost(t, "byte ratio", float64(s.getDownlinkCounters().OfferedBytes)/(count*size), 1.2)
 }
 
 func TestInteractiveFetchOvertakesRangeDownload(t *testing.T) {
@@ -209,7 +210,7 @@ func TestInteractiveFetchOvertakesRangeDownload(t *testing.T) {
 	s.runFor(10 * time.Second)
 	f := s.startFetch(size, PriorityInteractive, s.addPeers(2, "reference"))
 	s.runUntil(func() bool { return f.end != 0 })
-	requireAtMost(t, "latency", f.end-f.start, computeFloor(netsim.Cellular, size, netsim.Cellular.Downlink)*3/2)
+	requireAtMost(t, "latency", f.end-f.start, computeFloor(netsim.Cellular, size, netsim.Cellular.Downlink)+4*queueTarget)
 }
 
 func TestRangeDownloadFillsAndSharesTheDownlink(t *testing.T) {
@@ -232,6 +233,30 @@ func TestRangeDownloadFillsAndSharesTheDownlink(t *testing.T) {
 			s.startRange(16, s.addPeers(400, "reference"))
 			requireAtMost(t, "share denied to an earlier flow", 1-measureShare(s, flowSize), 2./3)
 		})
+	}
+}
+
+func TestRangeDownloadKeepsAShareBesideALaterFlow(t *testing.T) {
+	const duration = 30 * time.Second
+	for _, text := range []string{"downlink=2Mbit,queue=50ms", "downlink=2Mbit,queue=1s", "downlink=8Mbit,queue=50ms", "downlink=8Mbit,queue=1s"} {
+		s := newSimulation(t, "reference,"+text, 1)
+		completedSize := s.startRange(24, s.addPeers(16, "reference"))
+		s.runFor(5 * time.Second)
+		s.startCubicFlow()
+		s.runFor(time.Second)
+		*completedSize = 0
+		s.runFor(duration)
+		requireAtMost(t, text+": share denied to the range", 1-float64(*completedSize)/duration.Seconds()/float64(netsim.MustParse(text).Downlink), 0.85)
+	}
+}
+
+func TestBatchedDeliveryDoesNotHideTheRate(t *testing.T) {
+	for text, period := range map[string]time.Duration{"cellular,queue=50ms": 2 * time.Millisecond, "weak,queue=50ms": 10 * time.Millisecond} {
+		_, byteRatio := measureMedians(t, text, func(s *simulation) (time.Duration, float64) {
+			s.getWakeTime = func(due time.Duration) time.Duration { return (due + period - 1).Truncate(period) }
+			return s.measureFetch(200_000, s.addPeers(5, "reference"))
+		})
+		requireAtMost(t, text+": byte ratio", byteRatio, 1.3)
 	}
 }
 

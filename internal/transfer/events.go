@@ -14,11 +14,12 @@ type Event interface{ isEvent() }
 type Timing struct {
 	// Peer is the position of the sender.
 	Peer uint64
-	// RoundTrip ends with the first datagram.
-	RoundTrip time.Duration
-	// TrainSize bytes followed the first datagram, within TrainDuration.
-	TrainSize     int
-	TrainDuration time.Duration
+	// RoundTrip ends with the first datagram, at ArrivalTime.
+	RoundTrip   time.Duration
+	ArrivalTime time.Time
+	// TrainSize bytes followed the FirstSize of the first datagram, within TrainDuration.
+	FirstSize, TrainSize int
+	TrainDuration        time.Duration
 }
 
 // ReplyReceived reports any reply to a lookup. It precedes the HolderFound of that reply.

@@ -18,10 +18,12 @@ type parity struct {
 }
 
 // needsParity reports whether a loss in credit would probably add a round trip to
-// its download. A short credit qualifies only if it repeats lost bytes.
+// its download. A short credit qualifies only if it repeats lost bytes. A parity chunk
+// would cost more time than it saves on a narrow link, or while other downloads wait.
 func (e *Engine) needsParity(credit *Credit, isRepetition bool) bool {
 	l := credit.Holder.layout
 	return credit.Holder.Download.Priority == PriorityInteractive && l.getSize()-l.grantedSize < e.downlink.getWindow() &&
+		len(e.waiting) == 1 && e.downlink.getCreditSize() > minCreditChunks*e.chunkSize &&
 		(isRepetition || len(credit.chunks) >= minParityChunks)
 }
 

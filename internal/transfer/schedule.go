@@ -61,8 +61,10 @@ func (e *Engine) planLayoutCredit(l *layout, now time.Time) (best creditPlan, ex
 		}
 		maxSize := min(holder.getCreditSize(), e.downlink.getCreditSize())
 		plan := creditPlan{holder: holder, size: holder.unrequested.getSize()}
-		if index < len(active) {
-			plan.addParts(active, maxSize)
+		if index < len(active) && now.Before(e.downlink.confirmationTime) {
+			plan.addParts(active, min(maxSize, minParityChunks*e.chunkSize)-1) // The remainder of a split part would have no parity.
+		} else if index < len(active) {
+			plan.addParts(active, maxSize/2)
 		}
 		if plan.size = min(plan.size, maxSize); plan.size == 0 {
 			plan.trial = holder.planTrial(maxSize)
@@ -141,8 +143,8 @@ func (l *layout) selectActiveHolders(downlink *controller) []*Holder {
 }
 
 // addParts gives each unassigned part in turn to the active holder that would
-// complete it first. It keeps those of the plan's holder, until they fill half a credit of maxSize bytes.
-func (p *creditPlan) addParts(active []*Holder, maxSize int) {
+// complete it first. It keeps those of the plan's holder, until they exceed minSize bytes.
+func (p *creditPlan) addParts(active []*Holder, minSize int) {
 	l := p.holder.layout
 	for l.firstUnassigned < len(l.parts) && !l.parts[l.firstUnassigned].isUnassigned() {
 		l.firstUnassigned++
@@ -151,7 +153,7 @@ func (p *creditPlan) addParts(active []*Holder, maxSize int) {
 	for index, holder := range active {
 		busyTimes[index] = holder.estimateBusyTime()
 	}
-	for partIndex := l.firstUnassigned; partIndex < len(l.parts) && p.size <= maxSize/2; partIndex++ {
+	for partIndex := l.firstUnassigned; partIndex < len(l.parts) && p.size <= minSize; partIndex++ {
 		if !l.parts[partIndex].isUnassigned() {
 			continue
 		}

@@ -122,7 +122,7 @@ func (s *simulation) askPeer(f *simulatedFetch, peer *simulatedPeer, hasAnswered
 			return
 		}
 		ip, holder := peer.address.Addr().As4(), new(Holder)
-		timing := Timing{Peer: uint64(ip[2])<<8 | uint64(ip[3]), RoundTrip: firstTime - sendTime, TrainSize: chunkSize, TrainDuration: s.now - firstTime}
+		timing := Timing{Peer: uint64(ip[2])<<8 | uint64(ip[3]), RoundTrip: firstTime - sendTime, ArrivalTime: epoch.Add(firstTime), FirstSize: chunkSize, TrainSize: chunkSize, TrainDuration: s.now - firstTime}
 		if peer.distortTiming != nil {
 			peer.distortTiming(&timing)
 		}

@@ -86,7 +86,7 @@ func (d *simulatedDownload) sendQuery(query *lookup.Query, onReply func(roundTri
 	sendTime, timing := d.now, transfer.Timing{Peer: query.Contact.Position}
 	d.sendRequest(query.Contact, 2*transport.FragmentSize, func(_, size int) {
 		if timing.RoundTrip == 0 {
-			timing.RoundTrip = d.now - sendTime
+			timing.RoundTrip, timing.ArrivalTime, timing.FirstSize = d.now-sendTime, convertTime(d.now), size
 			return
 		}
 		timing.TrainSize, timing.TrainDuration = size, d.now-sendTime-timing.RoundTrip
