@@ -102,14 +102,14 @@ func (p *rangePipeline) startFetches(ctx context.Context) {
 		if p.getTile == nil || p.next%commitment.TileSize == 0 {
 			p.getTile = p.prepareTile(ctx)
 		}
-		number, getTile, result := p.next, p.getTile, make(chan rangeResult, 1)
+		number, getTile, queueTime, result := p.next, p.getTile, time.Now(), make(chan rangeResult, 1)
 		p.queue, p.areAllStarted = append(p.queue, result), number == p.last
 		go func() {
 			reference := content.ByNumber(number)
 			if hashes := getTile(); hashes != nil {
 				reference = content.ByHash(hashes[number%commitment.TileSize])
 			}
-			fetched := p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: p.kind, Reference: reference}})
+			fetched := p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: p.kind, Reference: reference}, QueueTime: queueTime})
 			if fetched.err != nil {
 				fetched.err = fmt.Errorf("range stopped at block %d: %w", number, fetched.err)
 			}

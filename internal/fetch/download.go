@@ -92,7 +92,7 @@ type holder struct {
 
 func newDownload(o *operation) *download {
 	return &download{
-		Download: transfer.Download{Priority: priorities[o.request.Purpose]},
+		Download: transfer.Download{Priority: priorities[o.request.Purpose], QueueTime: o.request.QueueTime},
 		engine:   &o.fetcher.engine, operation: o, id: rand.Uint32(), wake: make(chan struct{}, 1),
 		holders: make(map[*transfer.Holder]*holder), calls: make(map[*transfer.Credit]*transport.Call),
 	}

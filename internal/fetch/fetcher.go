@@ -69,6 +69,8 @@ type Request struct {
 	LateSeeds <-chan []wire.Contact
 	// Purpose selects how many peers are raced, and the priority at the holders and on the downlink.
 	Purpose wire.Purpose
+	// QueueTime, if set, keeps the pieces of a range in order on the downlink, however long their lookups take.
+	QueueTime time.Time
 	// MaxRounds limits how often all known candidates are asked. With 0, the
 	// fetch continues until its context ends.
 	MaxRounds int

@@ -41,9 +41,11 @@ const (
 	DemandNone
 )
 
-// Download is the transfer of one payload. Create it with only Priority set.
+// Download is the transfer of one payload. Create it with only the exported fields set.
 type Download struct {
 	Priority Priority
+	// QueueTime orders the downloads of one priority. Among equals, the first to find a holder goes first.
+	QueueTime time.Time
 
 	sequence uint64
 	holders  []*Holder

@@ -185,7 +185,7 @@ func (e *Engine) GetQueueExitTime(now time.Time, d *Download) time.Time {
 // compareDownloads serves downloads one after another, which gives a lower
 // mean latency than sharing, and delivers a range in order.
 func compareDownloads(a, b *Download) int {
-	return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.sequence, b.sequence))
+	return cmp.Or(cmp.Compare(a.Priority, b.Priority), a.QueueTime.Compare(b.QueueTime), cmp.Compare(a.sequence, b.sequence))
 }
 
 func insertDownload(sorted []*Download, d *Download) []*Download {

@@ -250,6 +250,18 @@ func TestRangeDownloadKeepsAShareBesideALaterFlow(t *testing.T) {
 	}
 }
 
+func TestEarlierPieceOvertakesAfterALateLookup(t *testing.T) {
+	s := newSimulation(t, "weak,access-loss=0%", 1)
+	later := s.startFetch(1_000_000, PriorityBulk, s.addPeers(1, losslessLink))
+	later.download.QueueTime = epoch.Add(time.Millisecond)
+	s.runFor(time.Second)
+	earlier := s.startFetch(100_000, PriorityBulk, s.addPeers(1, losslessLink))
+	earlier.download.QueueTime = epoch
+	if s.runUntil(func() bool { return earlier.end != 0 }); later.end != 0 {
+		t.Errorf("the later piece ended at %v, expected after the earlier one at %v", later.end, earlier.end)
+	}
+}
+
 func TestBatchedDeliveryDoesNotHideTheRate(t *testing.T) {
 	for text, period := range map[string]time.Duration{"cellular,queue=50ms": 2 * time.Millisecond, "weak,queue=50ms": 10 * time.Millisecond} {
 		_, byteRatio := measureMedians(t, text, func(s *simulation) (time.Duration, float64) {
