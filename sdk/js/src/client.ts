@@ -2,7 +2,7 @@ import { sha256 } from '@noble/hashes/sha2.js';
 import pLimit from 'p-limit';
 
 import { encodeHex, type Hex } from './bytes.js';
-import { describeError, InvalidInputError, NotYetAvailableError, NuvolaError, OutsideAnchorError, UnavailableError } from './errors.js';
+import { describeError, InvalidInputError, NotFoundError, NotYetAvailableError, NuvolaError, OutsideAnchorError, UnavailableError } from './errors.js';
 import { HeadFollower, type SubscriptionOptions } from './heads.js';
 import { type BlockReference, type Key, type Kind, parseKind, parseReference } from './key.js';
 import type { Transport } from './mesh/connection.js';
@@ -200,6 +200,8 @@ export class NuvolaClient {
       const hash = checkpoint && block < countEligibleBlocks(checkpoint, this.#confirmations) && checkpoint.unconfirmed[block - checkpoint.committedCount];
       if (!hash || !(error instanceof NotYetAvailableError)) throw error;
       return this.#fetchKey(this.#anchor, { kind, block: hash }, options);
+    }).catch((error: unknown) => {
+      throw error instanceof NotFoundError ? new NotYetAvailableError(`${kind} ${block}: not yet available: the block was replaced during the fetch`) : error;
     });
   }
 

@@ -124,10 +124,13 @@ export class HeadFollower {
       const retryTime = performance.now() + intervalMs * (1 + Math.random());
       await this.source.fetchHeader('latest', signal).then((head) => this.#adoptHead(head, signal)).catch(reportError);
       for (;;) {
-        const head = await this.source.waitForHead(this.#getKnownTime(), signal).catch(() => undefined);
+        const knownTime = this.#getKnownTime();
+        const head = await this.source.waitForHead(knownTime, signal).catch(() => undefined);
         if (!head) break;
         intervalMs = MIN_RETRY_INTERVAL_MS;
         await this.#adoptHead(head, signal).catch(reportError);
+        // While an unconfirmed block has not reached its owners, every long poll returns at once.
+        if (this.#getKnownTime() <= knownTime) await waitForDelay(MIN_RETRY_INTERVAL_MS, signal);
       }
       await waitForDelay(Math.max(retryTime - performance.now(), 0), signal);
     }
@@ -144,7 +147,8 @@ export class HeadFollower {
     signal.throwIfAborted();
     this.#head = head;
     if (this.#subscribers.size === 0) this.#chain = [head];
-    if (this.#chain.some(({ hash }) => hash === head.hash)) return;
+    // The latest block is an earlier one for as long as a checkpoint omits unconfirmed hashes.
+    if (head.number < (this.#chain[0]?.number ?? 0) || this.#chain.some(({ hash }) => hash === head.hash)) return;
     if (head.number > (this.#chain.at(-1)?.number ?? 0) + MAX_BACKFILL_COUNT) this.#chain = [];
     const branch = [head];
     for (let first = head; first.number > (this.#chain[0]?.number ?? Infinity); branch.unshift(first)) {

@@ -3,7 +3,7 @@ import type { RequestListener } from 'node:http';
 import { test, type TestContext } from 'node:test';
 import { scheduler } from 'node:timers/promises';
 
-import { type NuvolaClient, NuvolaProvider, type ProviderMessage } from '../src/index.js';
+import { type ClientOptions, type NuvolaClient, NuvolaProvider, type ProviderMessage } from '../src/index.js';
 import { waitUntil } from './fixtures.js';
 import { computeBlockHash, createClient, createGateway, TRUE_TIME } from './gateways.js';
 
@@ -18,10 +18,13 @@ class Ledger {
     this.publishHead(5);
   }
 
-  publishHead(number: number, forkNumber?: number): void {
+  /** `number` is the last pending block. The gateways have `heldCount` of the unconfirmed ones. */
+  publishHead(number: number, forkNumber?: number, unconfirmed = 0, heldCount = unconfirmed): void {
     this.time += 10_000;
     this.#headNumber = number;
-    this.#gateway = createGateway({ count: 1, age_ms: TRUE_TIME - this.time, final: 2, pending: number - 1, unconfirmed: 0, fork_number: forkNumber });
+    this.#gateway = createGateway({
+      count: 1, age_ms: TRUE_TIME - this.time, final: 2, pending: number - 1, unconfirmed, held_unconfirmed: heldCount, fork_number: forkNumber,
+    });
     for (const answerRequest of [...this.waiters]) answerRequest();
   }
 
@@ -37,8 +40,8 @@ class Ledger {
   };
 }
 
-async function connectClient(t: TestContext, ledger: Ledger, gateways = Array<RequestListener>(3).fill(ledger.serveRequest)): Promise<NuvolaClient> {
-  const client = await createClient(gateways, { now: () => ledger.time });
+async function connectClient(t: TestContext, ledger: Ledger, { gateway = ledger.serveRequest, ...options }: ClientOptions & { gateway?: RequestListener } = {}): Promise<NuvolaClient> {
+  const client = await createClient([gateway, gateway, gateway], { now: () => ledger.time, ...options });
   t.after(() => client.close());
   return client;
 }
@@ -57,6 +60,32 @@ test('a subscription delivers every block once, in order, across a renewal, a ga
   await waitUntil(() => ledger.waiters.size === 0);
 });
 
+test('a subscription with 1 confirmation delivers unconfirmed blocks across an omission and a reorganization', async (t) => {
+  const ledger = new Ledger();
+  ledger.publishHead(5, undefined, 3);
+  const heads: unknown[] = [];
+  (await connectClient(t, ledger, { confirmations: 1 })).subscribeHeads(({ hash, unconfirmed, confirmations }) => heads.push([hash, unconfirmed, confirmations]));
+  for (const [unconfirmedCount, forkNumber] of [[0], [4], [5, 8]] as const) {
+    await waitUntil(() => ledger.waiters.size > 0);
+    ledger.publishHead(5, forkNumber, unconfirmedCount);
+  }
+  await waitUntil(() => heads.length >= 4 && ledger.waiters.size > 0);
+  assert.deepEqual(heads, [[computeBlockHash(7), true, 1], [computeBlockHash(8), true, 1], [computeBlockHash(8, 8), true, 2], [computeBlockHash(9, 8), true, 1]]);
+});
+
+test('a subscription retries an unplaced block at most once a second', async (t) => {
+  const ledger = new Ledger();
+  ledger.publishHead(5, undefined, 1, 0);
+  const pollTimes: number[] = [];
+  const gateway: RequestListener = (request, response) => {
+    if (request.url?.startsWith('/v1/head/')) pollTimes.push(performance.now());
+    ledger.serveRequest(request, response);
+  };
+  (await connectClient(t, ledger, { gateway, confirmations: 0 })).subscribeHeads(() => undefined);
+  await waitUntil(() => pollTimes.length > 3); // One poll may ask all 3 gateways.
+  assert.ok(Math.max(...pollTimes) - Math.min(...pollTimes) >= 990);
+});
+
 test('a node cannot pass an older block off as the head', async (t) => {
   const ledger = new Ledger();
   let hasLied = false;
@@ -69,7 +98,7 @@ test('a node cannot pass an older block off as the head', async (t) => {
     ledger.serveRequest(request, response);
   };
   const numbers: number[] = [];
-  (await connectClient(t, ledger, [lieOnce, lieOnce, lieOnce])).subscribeHeads(({ number }) => numbers.push(number));
+  (await connectClient(t, ledger, { gateway: lieOnce })).subscribeHeads(({ number }) => numbers.push(number));
   await waitUntil(() => numbers.length >= 2);
   assert.deepEqual(numbers, [5, 100]);
 });

@@ -65,3 +65,29 @@ test('an unconfirmed block is returned by hash, and by number only with enough c
   assert.equal((await client.fetchPiece('header', 'latest')).number, 12);
   await assert.rejects(client.fetchPiece('header', 13), { name: 'NotYetAvailableError' });
 });
+
+test('requireCanonical accepts an unconfirmed block only if it is served by number', async () => {
+  const provider = new NuvolaProvider(await createClient(createGateways({ ...STALE_GROUP, age_ms: 0, held_unconfirmed: 5 }), { confirmations: 2 }));
+  const requestHeader = (number: number, requireCanonical: unknown): Promise<unknown> =>
+    provider.request({ method: 'debug_getRawHeader', params: [{ blockHash: computeBlockHash(number), requireCanonical }] });
+  for (const [number, requireCanonical] of [[9, true], [12, true], [13, false]] as const) assert.match(String(await requestHeader(number, requireCanonical)), /^0xf9/);
+  await assert.rejects(requestHeader(13, true), { code: -32000, message: 'hash is not currently canonical' });
+  await assert.rejects(requestHeader(13, 'true'), { code: -32602 });
+});
+
+test('the provider gives null for a replayed hash of a replaced block', async () => {
+  const group = { ...STALE_GROUP, age_ms: 0, held_unconfirmed: 5 };
+  const [current, replaying] = [createGateway(group), createGateway({ ...group, age_ms: 5000, fork_number: 14 })];
+  const client = await createClient([(request, response) => (request.url?.includes('/0x') ? replaying : current)(request, response)]);
+  assert.equal(await new NuvolaProvider(client).request({ method: 'eth_getHeaderByHash', params: [computeBlockHash(14, 14)] }), null);
+});
+
+test('latest is the parent of a block that is replaced during the fetch', async () => {
+  const group = { ...STALE_GROUP, age_ms: 0, held_unconfirmed: 5 };
+  let gateway = createGateway({ ...group, age_ms: 5000, fork_number: 14 });
+  const client = await createClient([(request, response) => {
+    if (request.url?.includes('/0x')) gateway = createGateway(group);
+    gateway(request, response);
+  }], { confirmations: 0 });
+  assert.equal((await client.fetchPiece('header', 'latest')).hash, computeBlockHash(13));
+});

@@ -10,17 +10,29 @@ export class Backend {
   constructor(readonly client: NuvolaClient, public chain: Chain | undefined) {}
 
   /** Returns null only if the block does not exist. A timeout is an error. */
-  async findPiece(kind: Kind, selector: Selector): Promise<Piece | null> {
+  async findPiece(kind: Kind, selector: Selector, requiresCanonical = false): Promise<Piece | null> {
     if (selector === 'latest') return this.client.fetchPiece(kind, selector);
     if (typeof selector === 'string' && !isHash(selector)) return this.client.fetchPiece(kind, await this.resolveTag(selector));
     try {
       const piece = await this.client.fetchPiece(kind, selector);
-      return piece.unconfirmed && (await this.#isReplaced(piece)) ? null : piece;
+      if (!piece.unconfirmed || !isHash(selector)) return piece;
+      if (requiresCanonical) return await this.#requireCanonical(piece);
+      return (await this.#isReplaced(piece)) ? null : piece;
     } catch (error) {
       if (!(error instanceof NotYetAvailableError || error instanceof NotFoundError)) throw error;
     }
     // A block is absent only above the head, so that null never contradicts eth_blockNumber.
     return isHash(selector) || selector > (await this.resolveTag('latest')) ? null : this.client.fetchPiece(kind, selector);
+  }
+
+  /** Returns an unconfirmed piece only if its number selects the same block. */
+  async #requireCanonical(piece: Piece): Promise<Piece> {
+    try {
+      if ((await this.client.fetchPiece('header', piece.number)).hash === piece.hash) return piece;
+    } catch (error) {
+      if (!(error instanceof NotYetAvailableError)) throw error;
+    }
+    throw new Error('hash is not currently canonical');
   }
 
   /** Asks several nodes, because one can replay the checkpoint from before a reorganization. */

@@ -6,15 +6,15 @@ import type { Piece } from '../verify/reply.js';
 import type { Backend } from './backend.js';
 import { encodeBlock, encodeReceipts, formatBlock, formatReceipts, formatUncle, splitBody } from './block.js';
 import { queryLogs } from './logs.js';
-import { isHash, parseBlockHash, parseNumberOrTag, parseQuantity, parseSelector, type Selector } from './parameters.js';
+import { isHash, parseBlockHash, parseNumberOrTag, parseQuantity, parseRequireCanonical, parseSelector, type Selector } from './parameters.js';
 import { formatTransaction } from './transaction.js';
 
 /** A JSON-RPC method. The function's length after `backend` is its parameter count. */
 export type Method = (backend: Backend, first: unknown, second: unknown) => unknown;
 type Formatter = (piece: Piece) => unknown;
 
-async function formatPiece(backend: Backend, kind: Kind, selector: Selector, format: Formatter): Promise<unknown> {
-  const piece = await backend.findPiece(kind, selector);
+async function formatPiece(backend: Backend, kind: Kind, selector: Selector, format: Formatter, requiresCanonical = false): Promise<unknown> {
+  const piece = await backend.findPiece(kind, selector, requiresCanonical);
   return (piece && format(piece)) ?? null;
 }
 
@@ -55,7 +55,7 @@ function createBlockMethods(by: 'Number' | 'Hash', parse: (value: unknown) => Se
 function createRawMethod(kind: Kind, encode: (piece: Piece) => Uint8Array): Method {
   return async (backend, block) => {
     const selector = parseSelector(block);
-    const piece = await backend.findPiece(kind, selector);
+    const piece = await backend.findPiece(kind, selector, parseRequireCanonical(block));
     if (!piece && isHash(selector)) throw new Error(`block ${selector} not found`);
     return piece ? encodeHex(encode(piece)) : '0x';
   };
@@ -64,13 +64,14 @@ function createRawMethod(kind: Kind, encode: (piece: Piece) => Uint8Array): Meth
 export const METHODS = new Map(Object.entries<Method>({
   ...createBlockMethods('Number', parseNumberOrTag),
   ...createBlockMethods('Hash', parseBlockHash),
-  eth_getBlockReceipts: (backend, block) => formatPiece(backend, 'block', parseSelector(block), (piece) => formatReceipts(piece, backend.chain)),
+  eth_getBlockReceipts: (backend, block) =>
+    formatPiece(backend, 'block', parseSelector(block), (piece) => formatReceipts(piece, backend.chain), parseRequireCanonical(block)),
   eth_getLogs: queryLogs,
   debug_getRawHeader: createRawMethod('header', ({ header }) => header),
   debug_getRawBlock: createRawMethod('body', encodeBlock),
   debug_getRawReceipts: async (backend, block) => {
     const selector = parseSelector(block);
-    return (await formatPiece(backend, 'receipts', selector, encodeReceipts)) ?? (isHash(selector) ? [] : null);
+    return (await formatPiece(backend, 'receipts', selector, encodeReceipts, parseRequireCanonical(block))) ?? (isHash(selector) ? [] : null);
   },
   eth_blockNumber: async (backend) => formatQuantity(await backend.resolveTag('latest')),
   eth_chainId: async (backend) => formatQuantity(await backend.findChainId()),

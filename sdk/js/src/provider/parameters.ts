@@ -44,3 +44,9 @@ export function parseSelector(value: unknown): Selector {
   if (hash != null && number != null) throw new InvalidInputError('block has both blockHash and blockNumber, expected one');
   return hash == null ? parseNumberOrTag(number) : parseBlockHash(hash);
 }
+
+/** Returns the `requireCanonical` field of a value that `parseSelector` accepts. */
+export function parseRequireCanonical(value: unknown): boolean {
+  const flag = typeof value === 'string' ? false : (parseObject('block', value).requirecanonical ?? false);
+  return typeof flag === 'boolean' ? flag : rejectValue('requireCanonical', flag, 'true or false');
+}
