@@ -1,9 +1,10 @@
 package rpc
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
+	"io"
 	"iter"
 	"net/http"
 	"sync"
@@ -89,21 +90,57 @@ func (s *socketSession) serveMessage(post *http.Request, message []byte, next ht
 	if s.heads != nil && s.handleSubscriptionCall(ctx, message) {
 		return
 	}
-	response := &responseBuffer{header: http.Header{}, statusCode: http.StatusOK}
-	if next.ServeHTTP(response, replaceBody(post.WithContext(ctx), message)); response.statusCode != http.StatusOK {
-		_ = s.connection.Close()
-	} else if response.Len() > 0 {
-		s.writeMessage(bytes.TrimSpace(response.Bytes()))
+	writer := &messageWriter{session: s}
+	defer writer.finishMessage()
+	next.ServeHTTP(writer, replaceBody(post.WithContext(ctx), message))
+}
+
+func (s *socketSession) writeMessage(data []byte) {
+	writer := &messageWriter{session: s}
+	defer writer.finishMessage()
+	_, _ = progressWriter{writer}.Write(data) // finishMessage handles an error.
+}
+
+// messageWriter is an http.ResponseWriter that sends one WebSocket message. It does
+// not buffer, so a reply stays within the memory budget until the client has read it.
+type messageWriter struct {
+	session *socketSession
+	// isLocked is true from the first write until finishMessage.
+	isLocked bool
+	frames   io.WriteCloser
+	err      error
+}
+
+func (w *messageWriter) Header() http.Header { return http.Header{} }
+
+func (w *messageWriter) WriteHeader(statusCode int) {
+	if statusCode != http.StatusOK {
+		w.err = fmt.Errorf("HTTP status %d has no WebSocket form", statusCode)
 	}
 }
 
-// writeMessage closes the connection on failure, which ends its read loop.
-func (s *socketSession) writeMessage(data []byte) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	timeout := writeChunkTimeout * time.Duration(1+len(data)/writeChunkSize)
-	if s.connection.SetWriteDeadline(time.Now().Add(timeout)) != nil || s.connection.WriteMessage(websocket.TextMessage, data) != nil {
-		_ = s.connection.Close()
+func (w *messageWriter) Write(data []byte) (count int, err error) {
+	if w.err == nil && !w.isLocked {
+		w.session.writeMutex.Lock()
+		w.isLocked = true
+		w.frames, w.err = w.session.connection.NextWriter(websocket.TextMessage)
+	}
+	if w.err == nil {
+		w.err = w.session.connection.SetWriteDeadline(time.Now().Add(writeChunkTimeout))
+	}
+	if w.err == nil {
+		count, w.err = w.frames.Write(data)
+	}
+	return count, w.err
+}
+
+// finishMessage closes the connection after a failure, which ends its read loop.
+func (w *messageWriter) finishMessage() {
+	if w.isLocked {
+		defer w.session.writeMutex.Unlock()
+	}
+	if w.err != nil || w.isLocked && w.frames.Close() != nil {
+		_ = w.session.connection.Close()
 	}
 }
 

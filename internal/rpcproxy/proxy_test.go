@@ -14,7 +14,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	gethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
 
 	"github.com/nuvola-mesh/nuvola/client"
@@ -239,6 +241,29 @@ func TestSubscriptionsRelayGethEvents(t *testing.T) {
 	geth.Stop()
 	if event, err := socket.ReadText(); !websocket.IsUnexpectedCloseError(err) {
 		t.Errorf("got %s, %v after the upstream stopped, expected a disconnect", event, err)
+	}
+}
+
+func TestWebSocketUpstreamReconnects(t *testing.T) {
+	var current atomic.Pointer[gethrpc.Server]
+	mock := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		current.Load().WebsocketHandler(nil).ServeHTTP(writer, request)
+	}))
+	defer mock.Close()
+	url := startEndpoint(t, nil, Options{URL: strings.Replace(mock.URL, "http", "ws", 1), Methods: []string{"rpc_modules"}}, rpc.Options{})
+	// go-ethereum's client leaves a call that it sends during a disconnect to its timeout.
+	caller, err := gethrpc.DialOptions(t.Context(), url, gethrpc.WithHTTPClient(&http.Client{Timeout: time.Second}))
+	requireNoError(t, err)
+	defer caller.Close()
+	for range 3 {
+		current.Store(gethrpc.NewServer())
+		// Calls fail until the client has seen the disconnect.
+		for deadline := time.Now().Add(time.Minute); caller.Call(nil, "rpc_modules") != nil; {
+			if time.Now().After(deadline) {
+				t.Fatal("the endpoint did not reconnect")
+			}
+		}
+		current.Load().Stop()
 	}
 }
 
