@@ -48,9 +48,8 @@ func TestCrowdsAreEnclosedAndNotCounted(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, honestCount := range []int{300, 5000} {
 		core := placement.ComputeCoreRadius(16, honestCount)
-		for name, counts := range map[string]struct{ clumped, spread int }{
-			"few": {16, 0}, "clumped": {1000, 0}, "spread": {0, 160}, "a clump inside a wider crowd": {1000, 80},
-		} {
+		// The cases share random, so their order must be fixed.
+		for _, counts := range []struct{ clumped, spread int }{{16, 0}, {1000, 0}, {0, 160}, {1000, 80}} {
 			for range 50 {
 				key := random.Uint64()
 				chosen := slices.Concat(drawPositions(random, counts.clumped, key, core/64), drawPositions(random, counts.spread, key, core))
@@ -61,7 +60,7 @@ func TestCrowdsAreEnclosedAndNotCounted(t *testing.T) {
 					maxMarkedCount = 100
 				}
 				if nodeCount > honestCount*6/5 || slices.ContainsFunc(chosen, isMissed) || len(unmarked) < honestCount-maxMarkedCount {
-					t.Fatalf("%s: counted %d of %d nodes, and %d in no crowd; expected all chosen IDs and at most %d others in one", name, nodeCount, honestCount, len(unmarked), maxMarkedCount)
+					t.Fatalf("%+v: counted %d of %d nodes, and %d in no crowd; expected all chosen IDs and at most %d others in one", counts, nodeCount, honestCount, len(unmarked), maxMarkedCount)
 				}
 			}
 		}
