@@ -164,7 +164,12 @@ func (f *fill) pollPeer(polled *peer) {
 	if polled.status != nil {
 		request.MinSegmentCount = uint16(polled.heldCount + 1)
 	}
-	poll := f.openCall(wire.MaxSwarmDelay+replyTimeout+polled.roundTrip, func() { f.swarm.removePeer(polled) })
+	var poll *call
+	poll = f.openCall(wire.MaxSwarmDelay+replyTimeout+polled.roundTrip, func() {
+		if isKept := f.swarm.observeSilence(polled); isKept {
+			f.closeCall(poll)
+		}
+	})
 	// A request that cannot be sent times out.
 	poll.sent, _ = f.Endpoint.StartMessage(polled.contact, request, expectedStatusSize, func(message []byte) {
 		f.postTask(func() {
@@ -183,15 +188,19 @@ func (f *fill) pollPeer(polled *peer) {
 }
 
 func (f *fill) requestSegment(transfer *segmentTransfer) {
+	var fragmentTime time.Time
 	transfer.attempt = f.openCall((transfer.source.roundTrip+replyTimeout)<<min(f.timeoutCount, maxBackoffCount), func() {
-		f.timeoutCount++
+		// A segment that began and then fell silent has lost its end, which is no sign of overload.
+		if fragmentTime.IsZero() || time.Since(fragmentTime) < replyTimeout/2 {
+			f.timeoutCount++
+		}
 		f.endAttempt(transfer)
 	})
 	attempt := transfer.attempt
 	attempt.sent, _ = f.Endpoint.Start(transfer.source.contact, &transfer.request, 0, func(fragment transport.Fragment) {
 		fragment.Data = slices.Clone(fragment.Data)
 		f.postTask(func() {
-			f.receivedSize += len(fragment.Data)
+			f.receivedSize, fragmentTime = f.receivedSize+len(fragment.Data), time.Now()
 			if _, isOpen := f.calls[attempt]; isOpen && transfer.addFragment(fragment) {
 				f.endAttempt(transfer)
 				f.sendRequests()

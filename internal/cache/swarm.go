@@ -84,6 +84,17 @@ func (s *swarm) selectPolls(now time.Time) (due []*peer) {
 	return due
 }
 
+// observeSilence takes the timeout of a poll. A peer that has answered before is
+// polled again, because one lost datagram must not cost a fill one of its few sources.
+func (s *swarm) observeSilence(silent *peer) (isKept bool) {
+	if silent.failureCount++; silent.status == nil || silent.failureCount >= maxFailureCount {
+		s.removePeer(silent)
+		return false
+	}
+	silent.isPolled = false
+	return true
+}
+
 // observeStatus also takes back a peer that was removed for answering late.
 func (s *swarm) observeStatus(sender *peer, status *wire.SwarmStatus, sendTime, now time.Time) {
 	if !sender.isRejected && len(s.peers) < targetPeerCount && !slices.Contains(s.peers, sender) {
