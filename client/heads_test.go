@@ -62,7 +62,7 @@ func TestUnconfirmedBlocksThroughReorganization(t *testing.T) {
 		storeRecords(newRecords)
 		requireHeads(newHashes[2:])
 		_, err = reader.Fetch(t.Context(), content.KindHeader, content.ByHash(oldHashes[2]))
-		testmesh.RequireError(t, err, client.ErrUnavailable)
+		testmesh.RequireError(t, err, client.ErrNotFound)
 		testmesh.RequireEqual(t, "rejected replies", reader.GetStats().RejectedCount, 0)
 
 		state = mesh.Signers.BuildState(t, newHashes, nil)

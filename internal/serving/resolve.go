@@ -18,6 +18,8 @@ type resolution struct {
 	missingKey *content.Key
 	// entry is the requested record, if the node has it and the envelope proves it.
 	entry *cache.Entry
+	// isReplaced is true if the node has the record, but its state has another block at that number.
+	isReplaced bool
 }
 
 func newBlockResolution(hash ledger.Hash) resolution {
@@ -93,9 +95,14 @@ func (s *Server) resolveHash(state *commitment.State, hash ledger.Hash) resoluti
 	if entry != nil && len(entry.TileProof) == 0 {
 		entry = s.loadEntry(id) // The stored record may have gained its proof since it was cached.
 	}
-	// A record that is neither old nor among the recent hashes is not committed.
-	if entry == nil || entry.Number >= state.FirstRecentNumber() {
+	if entry == nil {
 		return newBlockResolution(hash)
+	}
+	// A record that is neither old nor among the recent hashes is not committed.
+	if entry.Number >= state.FirstRecentNumber() {
+		found := newBlockResolution(hash)
+		_, found.isReplaced = state.GetSignedHash(entry.Number)
+		return found
 	}
 	return proveBlock(state, entry.Number, hash, entry.TileProof, entry)
 }

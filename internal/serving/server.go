@@ -112,7 +112,7 @@ func (s *Server) buildGetReply(from requester, request *wire.Get, found resoluti
 		// The owners have turned the requester away, and this node will soon serve it.
 		return &wire.GetReply{Availability: wire.AvailabilityBusy, Contacts: s.selectRedirects(found.id, request)}
 	}
-	if s.isAbsent(found.id) {
+	if s.isAbsent(found) {
 		reply.Availability = wire.AvailabilityAbsent
 	}
 	maxCount := min(max(0, replyLimit-reply.BoundSize())/wire.MaxContactSize, wire.MaxReferralCount)
@@ -196,9 +196,9 @@ func (s *Server) BuildReply(key content.Key) *content.Reply {
 // isAbsent reports whether the node can say that it would hold the record if
 // it were saved, which only its core and the closest nodes must. It cannot
 // while enough nodes to hold every copy are down.
-func (s *Server) isAbsent(id content.ID) bool {
-	position := id.Position()
-	return s.isReconciled() && s.archive.Covers(position) && !s.archive.Has(id) &&
+func (s *Server) isAbsent(found resolution) bool {
+	position := found.id.Position()
+	return s.isReconciled() && s.archive.Covers(position) && (found.isReplaced || !s.archive.Has(found.id)) &&
 		(position^s.table.GetPosition() <= s.archive.CoreRadius.Load() || s.table.IsAmongClosest(position, network.SavedCopies, time.Now())) &&
 		s.table.CountDown(position, 2*network.SavedCopies) < network.SavedCopies
 }
