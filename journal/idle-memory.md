@@ -55,3 +55,31 @@ A partner's holdings are now one byte for each record instead of a map (251af6f)
 
 A new node sent 2.01 kB/s, much of it in repeated lookups of its neighborhood. Their interval now grows 9 times after a lookup that adds nothing
 (067ecd7). The same measurement then gave 0.37 kB/s, partly because no lookup falls into its minute any more.
+
+## Protocol 2
+
+The limit is **missed** again. Two sampled nodes of 24-node meshes differed by 2.5 MB in pages of the executable and by 0.3 MB in anonymous memory.
+The code and constant data of `nuvola-lab` had grown from 25.0 to 28.0 MB, over dozens of packages. Initializers allocated only 0.1 MB more.
+
+25516e7 serves metrics without `promhttp` (0.4 MB of the executable), releases the flags of the other commands (0.3 MB of heap), and compiles a pattern on first use.
+These are single runs of `scenario idle --blocks 2000`, with 100 nodes on 8 cores. All but that of 25516e7 shared the host with one or two other meshes.
+
+| Commit | Resident MB | Exchanges/s | kB/s sent | % of a core |
+| --- | --- | --- | --- | --- |
+| Limit | 30 | 2 | 2 | 0.3 |
+| 6ec52d7 | 28.3 | 0.88 | 0.33 | 0.19 |
+| 25516e7's changes, on a slightly older base | **30.9** | **3.18** | **2.27** | **0.41** |
+| 2c54b70, which adds the full-node proxy | **31.4** | **2.03** | 1.05 | 0.29 |
+| The same with `--duration 3m` | **31.6** | 1.93 | 1.21 | 0.21 |
+| The same with `--block-interval 0` | **31.3** | 0.81 | 0.33 | 0.12 |
+
+A devnet of the same size with `nuvola`, built with the second run's `nuvola-lab`, had 28.9 MB, of which 21.8 were the executable.
+
+The added traffic comes with new blocks. In a trace of 70 nodes, pings were half of the requests and repair's inventories a quarter. Lookups ended
+75 s after publishing, so the second run, which began to measure 30 s earlier than the others, probably includes more of the start.
+
+| Option not taken | Reason |
+| --- | --- |
+| No inlining in seldom used libraries | It saves under 0.1 MB of the executable |
+| The standard library's HPKE | An estimated 0.5 MB, for a [slower handshake](datagram-encryption.md) |
+| Metrics without the Prometheus client and protobuf | An estimated 2 MB, and the largest single item. It changes every role's metrics, and was not tried |
