@@ -25,9 +25,10 @@ import (
 
 const (
 	// witnessCount peers are asked if the first does not get through. The node is
-	// unreachable if none does and at least minWitnessCount say so.
+	// unreachable if none does and all but maxSilentCount, and at least minWitnessCount, say so.
 	witnessCount    = 8
 	minWitnessCount = 3
+	maxSilentCount  = 2
 	// witnessDelay is the head start of the first peer.
 	witnessDelay = 500 * time.Millisecond
 	// dialBackTimeout allows two pings, and an answer before the asker gives up.
@@ -177,7 +178,8 @@ func (m *Monitor) askWitnesses(ctx context.Context) State {
 			failureCount++
 		}
 	}
-	if failureCount >= minWitnessCount {
+	// Witnesses that answer late or never show congestion, which also makes a dial-back fail.
+	if failureCount >= max(minWitnessCount, len(peers)-maxSilentCount) {
 		return Unreachable
 	}
 	return Unknown
