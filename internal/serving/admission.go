@@ -1,6 +1,7 @@
 package serving
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"sync"
@@ -17,6 +18,8 @@ const (
 	// A requester that has waited is admitted to a backlog that is longer by
 	// 1/waitDivisor of its wait, so the oldest requests get the capacity that becomes free.
 	waitDivisor = 16
+	// Readers that together use less than maxSlowReaderUtilization are limited by their own links, and delay nobody.
+	maxSlowReaderUtilization = 0.7
 )
 
 // reader is a host that has been offered a payload.
@@ -25,6 +28,17 @@ type reader struct {
 	remainingTime time.Duration
 	activeTime    time.Time
 	isValidated   bool
+	// requestedTime is the send time of the bytes that it has requested since startTime.
+	requestedTime time.Duration
+	startTime     time.Time
+}
+
+// computeUtilization returns the share of the uplink that r uses, once it has read for readerTimeout.
+func (r reader) computeUtilization(now time.Time) (utilization float64, isMeasured bool) {
+	if elapsed := now.Sub(r.startTime); r.requestedTime > 0 && elapsed > readerTimeout {
+		return r.requestedTime.Seconds() / elapsed.Seconds(), true
+	}
+	return 0, false
 }
 
 // admission measures the uplink time that a node has promised. The uplink's own
@@ -48,11 +62,20 @@ func (a *admission) admitReader(from requester, sendTime, queueTime, waitTime ti
 	defer a.mutex.Unlock()
 	maps.DeleteFunc(a.readers, func(_ netip.AddrPort, other reader) bool { return now.Sub(other.activeTime) > readerTimeout })
 	host, backlog := wire.GetSenderKey(from.address), queueTime
+	var measuredBacklog time.Duration
+	var utilizationSum float64
 	for otherHost, other := range a.readers {
 		// Forged addresses cannot displace a validated one.
 		if otherHost != host && (other.isValidated || !from.isValidated) {
-			backlog += min(other.remainingTime, sendTime, maxReaderTime)
+			promisedTime := min(other.remainingTime, sendTime, maxReaderTime)
+			backlog += promisedTime
+			if utilization, isMeasured := other.computeUtilization(now); isMeasured {
+				measuredBacklog, utilizationSum = measuredBacklog+promisedTime, utilizationSum+utilization
+			}
 		}
+	}
+	if utilizationSum < maxSlowReaderUtilization {
+		backlog -= measuredBacklog
 	}
 	if backlog > min(wire.BusyBacklog+waitTime/waitDivisor, wire.MaxBacklog) {
 		return backlog, false
@@ -60,7 +83,7 @@ func (a *admission) admitReader(from requester, sendTime, queueTime, waitTime ti
 	if a.readers == nil {
 		a.readers = make(map[netip.AddrPort]reader)
 	}
-	a.readers[host] = reader{sendTime, now, from.isValidated}
+	a.readers[host] = reader{remainingTime: sendTime, activeTime: now, isValidated: from.isValidated}
 	return backlog, true
 }
 
@@ -70,6 +93,6 @@ func (a *admission) observeRange(address netip.AddrPort, sendTime time.Duration,
 	defer a.mutex.Unlock()
 	host := wire.GetSenderKey(address)
 	if admitted, exists := a.readers[host]; exists {
-		a.readers[host] = reader{max(0, admitted.remainingTime-sendTime), now, true}
+		a.readers[host] = reader{max(0, admitted.remainingTime-sendTime), now, true, admitted.requestedTime + sendTime, cmp.Or(admitted.startTime, now)}
 	}
 }

@@ -129,7 +129,7 @@ func (e *Engine) measureChunk(now time.Time, credit *Credit, index, size int) {
 	if holder.Download.Priority == PriorityBulk {
 		e.bulk.observeChunk(now)
 	}
-	if holder.isContended {
+	if e.isContentionLikely(holder) {
 		delay = 0
 	}
 	e.downlink.observeChunk(now, credit.sendTime, size, delay)

@@ -262,6 +262,17 @@ func TestEarlierPieceOvertakesAfterALateLookup(t *testing.T) {
 	}
 }
 
+func TestContendedHoldersDoNotFloodANarrowDownlink(t *testing.T) {
+	_, byteRatio := measureMedians(t, "reference,downlink=5Mbit,queue=50ms", func(s *simulation) (time.Duration, float64) {
+		peers := s.addPeers(3, "reference")
+		for _, peer := range peers {
+			peer.isContended, peer.distortTiming = true, func(timing *Timing) { timing.TrainDuration = 0 }
+		}
+		return s.measureFetch(2_000_000, peers)
+	})
+	requireAtMost(t, "byte ratio", byteRatio, 1.3)
+}
+
 func TestBatchedDeliveryDoesNotHideTheRate(t *testing.T) {
 	for text, period := range map[string]time.Duration{"cellular,queue=50ms": 2 * time.Millisecond, "weak,queue=50ms": 10 * time.Millisecond} {
 		_, byteRatio := measureMedians(t, text, func(s *simulation) (time.Duration, float64) {

@@ -37,7 +37,7 @@ type HolderFound struct {
 	// Backlog is the time that the holder expects a credit to wait for its uplink.
 	Backlog time.Duration
 	// IsContended is true if other holders were busy. Other receivers then share this one,
-	// so its delays and losses say nothing about the downlink, nor did those of earlier holders.
+	// so its delays and losses say little about a wide downlink, as did those of earlier holders.
 	IsContended bool
 	// NotBefore delays the holder's first credit.
 	NotBefore time.Time

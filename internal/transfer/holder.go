@@ -70,7 +70,7 @@ func (e *Engine) addHolder(now time.Time, found HolderFound) {
 	}
 	if h.isContended = found.IsContended; h.isContended {
 		h.minRate = cmp.Or(h.pairRate, assumedUplinkRate) / contendedReaderCount
-		e.downlink.rate = max(e.downlink.rate, e.downlink.startRate)
+		e.downlink.rate = max(e.downlink.rate, min(e.downlink.startRate, e.downlink.rememberedRate))
 	}
 	whole := span{0, h.layout.getSize()}
 	h.missing.addSpan(whole)
@@ -86,6 +86,12 @@ func (e *Engine) addHolder(now time.Time, found HolderFound) {
 		}
 	}
 	e.openCredit(found.Pushed, h, spanSet{pushed}, now.Add(-found.Timing.RoundTrip))
+}
+
+// isContentionLikely reports whether a delay or loss of h is due to its other readers. Chunks
+// that arrive slower than a share of a typical uplink may instead show a narrow downlink.
+func (e *Engine) isContentionLikely(h *Holder) bool {
+	return h.isContended && e.downlink.getCapacity()*contendedReaderCount > maxPairRate
 }
 
 // getRank orders holders by reliability, best first.

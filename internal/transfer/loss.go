@@ -156,7 +156,7 @@ func (e *Engine) reportLoss(now time.Time, h *Holder, size int) {
 	if size == 0 || h.lastArrival.IsZero() {
 		return
 	}
-	if h.observeLoss(now, size); h.isStalled || h.isContended {
+	if h.observeLoss(now, size); h.isStalled || e.isContentionLikely(h) {
 		return
 	}
 	e.downlink.observeLostChunk(now, size)

@@ -58,6 +58,7 @@ type simulatedPeer struct {
 	// claimedSize, if set, replaces the payload's size, and makes every part invalid.
 	claimedSize           int
 	isForger, isRefusing  bool
+	isContended           bool
 	sentSize, cancelCount int
 }
 
@@ -128,7 +129,7 @@ func (s *simulation) askPeer(f *simulatedFetch, peer *simulatedPeer, hasAnswered
 		}
 		*hasAnswered, s.peers[holder] = true, peer
 		s.step(ReplyReceived(timing))
-		s.step(HolderFound{Download: &f.download, Holder: holder, Timing: timing, Layout: newLayout(cmp.Or(peer.claimedSize, f.layout.GetSize()))})
+		s.step(HolderFound{Download: &f.download, Holder: holder, Timing: timing, IsContended: peer.isContended, Layout: newLayout(cmp.Or(peer.claimedSize, f.layout.GetSize()))})
 	}
 	s.sendDatagram(clientAddress, peer.address, 2*(chunkSize+datagramOverhead)/3, func() {
 		for range 2 {
