@@ -35,3 +35,20 @@ and had a scheduling lag of 1.4 and 1.6 s at p99. Both missed every target, and 
 
 One run of 40 nodes at 5 fetches per second, on the reference link, had a lag of 13 ms and 16 samples of each kind. A new block arrived after 1.6 s at
 the median and 3.0 s at most. An unknown hash took 3.0 s and 155 kB at the median, and at least one fetch did not end as "not found".
+
+One run for each link then had 100 nodes on 8 dedicated cores, 30 of them paused, 150 fetches per second and 100 samples of each kind:
+
+| Link | Blocks | Lag p99 | New block p50, p99 | Unknown hash p50 | P3 |
+| --- | --- | --- | --- | --- | --- |
+| Reference | 2,000 | 3 ms | 1.5 s, 3.7 s | 2.1 s, 213 kB | Holds |
+| Field, before the fixes below | 10,000 | 13 ms | 1.9 s, 9.6 s | 2.3 s, 276 kB | 26 violations in 35,521. The 25 after the warm-up were on weak links |
+
+In both, some unknown hashes did not end as "not found".
+
+## Faults found in review
+
+The design assumed that a record which is not pending is never stored or proven. Storing unconfirmed blocks broke that in three places:
+
+- Owners keep a replaced block until its number is final, and did not deny what they stored. On a devnet its hash timed out after 10 s. The test had accepted any "unavailable".
+- Repair and drains skipped unconfirmed blocks, although those count as saved.
+- A fetch of an old number continues by hash. An outdated holder proves that hash as unconfirmed, and was banned for it.
