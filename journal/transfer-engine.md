@@ -99,10 +99,44 @@ The simulation found few of these faults. Real processes found the rest.
 A wrong guess: that one adaptive mechanism would need fewer constants. Fetch, cache and serving had 85 named numeric constants, and with lookup and transfer they
 now have 113, of which the transfer has 39. No holder is judged by a fixed rate any more.
 
+## Narrow and shared links
+
+The figures above precede e4ac566. A new client then took 3 to 24% longer than TCP at 1 Mbit/s, and a range download got almost nothing beside some flows.
+Two failing test cases (0.3 Mbit/s; three 2 Mbit/s uplinks) had been replaced by easier ones, and four limits loosened. All are restored.
+
+**The floor.** A datagram takes 1,228 bytes for 1,171, and a TCP packet 1,500 for 1,448. Both need two round trips, and at 1 Mbit/s TCP's first window fills the link.
+Without loss the mesh is therefore at least 1.2% slower there. Datagrams of the full MTU would still leave 0.3%. For 197 kB and a 1 s queue, TCP takes 1,821 ms and the
+mesh 1,927: 170 of round trips, 1,588 of payload, 77 of headers, and 92 more. Traces showed 3 to 16 lookup replies of 8 to 19 ms each, of which about 85 ms' worth fit
+the idle second round trip. Slow fetches also had false stalls.
+
+**Packet pairs are noisy in real processes.** At 5 Mbit/s, gaps that should be about 1.8 ms measured 0.01 to 4.7 ms, but consecutive replies mostly arrived 3 to 4 ms apart.
+
+Each part removed alone, in the simulation (30 seeds, 200 kB; one seed for the share):
+
+| Part | Case | Without | With |
+| --- | --- | --- | --- |
+| The rate of a run of replies | Three 2 Mbit/s uplinks | 685 ms | 520 ms |
+| A low rate until further replies confirm it | `weak`, delivery every 10 ms | 2,110 ms (1.56) | 1,810 ms (1.17) |
+| One-chunk credits and less headroom on the slowest links | 0.3 Mbit/s, 50 ms queue | 8,146 ms (1.35) | 7,005 ms (1.18) |
+| Fast growth up to 40% of the capacity | A range's share beside a later CUBIC flow, 8 Mbit/s, 1 s queue | 2% | 17% |
+
+Not measured alone: the order of a range's pieces, no parity on narrow or busy links, no recruiting while a wave is in flight, a smaller first window for an unproven holder,
+and a queue estimate from the fastest recent reply. `scenario peak --nodes 70` had a p99 of 302 and 305 ms before all this, and 307 and 307 ms after.
+
+What failed:
+
+- Restarting the low rate with each reply cost 20 ms at 50 Mbit/s in real processes, where pairs arrive in one batch. The simulation showed about 1 ms.
+- Filling every credit to the size that earns parity raised `cellular` from 1.13 to 1.16 bytes per byte.
+- Combined with [swarms](swarm.md), `scenario download` reached 3.1 times TCP's time and 6.6 bytes per byte. A client that had met a busy holder ignored all loss on its
+  downlink, and one slow reader made a holder busy. 10d1381 fixes both. The crowd's p99 in `scenario flash --nodes 60 --flash-rate 25` was 1,903, 1,474 and 2,385 ms
+  before it, and 1,863, 2,032 and 1,535 ms after.
+
 ## What remains
 
-- At 1 Mbit/s a new client takes 3 to 24% longer than TCP, and at 5 Mbit/s up to 4% longer. Datagram headers take 4.6% against TCP's 3.6, and the lookup's replies
-  cross the same link. When the measuring process was overloaded, it took up to 58% longer.
-- At 0.3 Mbit/s with a 50 ms queue, one minimal credit overflows the queue: 200 kB take 9.2 s and 1.44 bytes per byte, against a floor of 6.1 s.
-- Three holders at 2 Mbit/s look like one slow downlink for some round trips: 200 kB take 680 ms, against a floor of 470.
-- A range download gets almost nothing beside a flow that fills a 1 s queue at up to 8 Mbit/s, or beside BBR at 2 Mbit/s.
+One run of each scenario at 10d1381, on 8 cores.
+
+- 19 of 72 cells are slower than TCP: by up to 12% at 1 Mbit/s, and 2% at 5 Mbit/s. One has 1.31 bytes per byte. Pieces of 45 kB have 1.36 to 1.56.
+- A 20 Mbit/s downlink looks like the holders' uplinks, so with a 50 ms queue a new client overflows it once: 200 kB take 440 ms, against 258 with a long queue.
+- Two earlier runs each had one fetch at 1 Mbit/s with a 1 s queue that took 2 to 4 times the median. The cause was not found.
+- A range download keeps 15 to 57% of a link beside TCP, and TCP at least 33.5%, which leaves no margin. Alone on a 50 ms queue it may use only 65%.
+- A node beside its owner's upload can fall to 2% of the link.
