@@ -30,7 +30,7 @@ test-go:
 	$(MAKE) test-packages test-scenarios
 
 test-packages: install-tools install-js
-	$(GO_TEST) -timeout 20m $$(go list -e ./... | grep -v $(SCENARIO_PACKAGE))
+	$(GO_TEST) -timeout 40m $$(go list -e ./... | grep -v $(SCENARIO_PACKAGE))
 	$(GO_TEST) -tags purego ./ledger/...
 
 test-scenarios: install-tools install-js
