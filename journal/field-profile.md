@@ -57,6 +57,24 @@ One run each of `scenario download` and `scenario sharing`, on a busy host:
 | TCP's smallest share beside a range download; beside a node | 13%; 9% | 46%; 70% |
 | Median queueing that a node adds, worst link | 638 ms | 2 ms |
 
+## Where the CPU goes
+
+The results of 93898d7 are in [performance](../docs/performance.md). No run at the full 1.5 fetches/s per node has succeeded with 25 nodes per core.
+
+Profiles of 200 nodes at 600 fetches/s, on a busy host, were flat. The replay took 14.6 ms per fetch: system calls 17%, TLS handshakes 15%, the native fetch 13% and
+collection 11%. The nodes took 10.3 ms: system calls 25%, serving a Get 17%, the scheduler 16% and QUIC 6%. These shares overlap. A larger reserved heap and raw
+system calls on the TUN devices were not measured alone, and were not enough: 200 nodes on 8 cores still saturated in the warm-up and failed 17% of the requests, against none at half the rate.
+Overload sustains itself, because a page whose handshakes are late opens more connections: a new page then received over 120 kB for a header, instead of 50.
+
+Two faults of the Go gateway client showed in the histories, and were fixed together:
+
+- It verified only whole replies, so it hedged every long one. A page on `weak` received 1.97 MB for a body of 0.96 MB, and timed out.
+- Without UDP, a new client waited 1 s for a dead entry node. It now probes as a page does, and starts HTTPS only once a far seed would have answered.
+
+`scenario peak` took 35% more CPU than 6ec52d7 on 100 nodes, and 2.4 to 4.1 times as much on 800, where the host saturates. Extrapolating from 100 nodes was a wrong guess.
+In a profile of the warm-up on 800 nodes, the first spot checks of repair partners took 17% of the nodes' CPU, cache fills 9% and handshakes 6%; serving Gets took 7%.
+The cause was not isolated.
+
 ## What failed
 
 - The first emulated pages could not parse referrals, and used HTTPS alone. Their latencies still resembled those of real browsers. Only a count of sessions showed it, so the sample reports one.
