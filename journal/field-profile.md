@@ -72,8 +72,8 @@ Two faults of the Go gateway client showed in the histories, and were fixed toge
 - Without UDP, a new client waited 1 s for a dead entry node. It now probes as a page does, and starts HTTPS only once a far seed would have answered.
 
 `scenario peak` took 35% more CPU than 6ec52d7 on 100 nodes, and 2.4 to 4.1 times as much on 800, where the host saturates. Extrapolating from 100 nodes was a wrong guess.
-In a profile of the warm-up on 800 nodes, the first spot checks of repair partners took 17% of the nodes' CPU, cache fills 9% and handshakes 6%; serving Gets took 7%.
-The cause was not isolated.
+In a profile of the warm-up on 800 nodes of a busy host, the first spot checks of repair partners took 17% of the nodes' CPU, cache fills 9% and handshakes 6%; serving Gets took 7%.
+The replay spent 26% on datagram handshakes, and 8% on dialing entry nodes, which the fallback's new probes may have raised. The cause was not isolated.
 
 ## What failed
 
