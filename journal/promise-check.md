@@ -3,7 +3,7 @@
 The lab's checker shares authors and code with the product, so the promises were checked twice with separate scripts on separate
 machines, each time by a model that wrote none of the code. **Neither check found a wrong answer, a lost piece, a late "not yet
 available" or an exceeded cap.** P3 held too, with one exception that [guarantees](../docs/guarantees.md) lists: in the second
-check, a sudden burst for an uncached 1.1 MB block exceeded 2 s for up to 10 s.
+check, a sudden burst for an uncached 1.1 MB block exceeded 2 s for up to 10 s. A [third check](#third-check-commit-4355e17) covers protocol 2 and the upgrade.
 
 ## First check: commit `52151d4`
 
@@ -187,3 +187,72 @@ No node crashed. After repair, `nuvola audit` found 16 copies of each of 300 sam
 225 fetches/s, and 30% of the nodes killed, then more until 52% were down. None of 102,971 requests for saved blocks failed (p99 268 ms), no answer
 was wrong, no record was lost and no cap was exceeded. Every record had 8 copies 15 s after the second kill, and 16 copies 199 s after the third.
 It covered no forger, partition or power loss.
+
+## Third check: commit `4355e17`
+
+A model that wrote none of the code checked protocol 2 and the upgrade from `6ec52d7`, with new scripts. **No forged piece was returned, no saved
+record was lost and no cap was exceeded. P3 held wherever nodes had CPU to spare.** Finding 1 is a limit of P4.
+
+### Method
+
+- 12 virtual machines of 6 cores, with ext4 and an MTU of 60,000, in three regions: 30 ms inside one; 100, 160 and 200 ms between them, with
+  10 ms of jitter and 0.05% loss. Ten ran 30 nodes each, half with caps of 6 to 12 MB and half with 17 to 60 MB. Their processors vary, and carry the traffic.
+- Ledger: 18,000 blocks of 12 kB, and one of 30 kB every 2 s, final after 20. The generator was patched to reorganize up to 9 blocks, which replaces pending ones.
+- The release published 10,000 blocks and followed the head. All processes then restarted from the new build with the same flags and directories,
+  as the changelog says. Three more bridges published the other 8,000 blocks between and during the faults.
+- Load: open loop, 260 fetches/s from two regions through the Go client, always with the first network file. About 38% were by hash, replaced blocks included,
+  2% for `latest` and a fifth from new clients. Each answer was compared byte for byte. The scheduling lag's p99 was up to 236 ms in the first 2 minutes, and then 9 ms.
+- A sampler sized and listed each directory about once a second, or a third as often for the large caps. After each stop, a census compared every record with the source.
+  It shares the generator, the content IDs and the segment decoder with the product, and detected a planted wrong record and a truncated pack.
+
+### Results
+
+| Second | Phase | Requests for saved blocks | Failed | p99 from each region (ms) |
+| --- | --- | --- | --- | --- |
+| 0 | Upgrade | 736 | 0 | 485, 1,056 |
+| 12 | All machines lose power, with 10% of the records migrated | 2,086 | 0 | 856, 713 |
+| 33 | Migration and publishing | 2,094 | 0 | 476, 459 |
+| 45 | 30% lose power for 35 s | 6,388 | 0 | 340, 435 |
+| 81 | They return | 6,073 | 0 | 424, 428 |
+| 115 | All lose power, after 30,823 new copies and 3,763 deletions in 5 s | 2,938 | 0 | 456, 516 |
+| 137 | No fault | 5,482 | 0 | 223, 376 |
+| 164 | Partition: clients on the large side | 10,617 | 0 | 207 |
+| 164 | Clients on the 30% side, with the bridges | 3,153 | **4** | 440 |
+| 234 | Healed | 7,697 | 0 | 173, 339 |
+| 270 | 30% forge, withhold, trickle or lie | 5,414 | 0 | 217, 496 |
+| 295 | The same, while a signer is replaced and another stops | 8,578 | 0 | 246, 466 |
+| 335 | All honest again | 3,237 | 0 | 221, 399 |
+| 350 | 30% lose power and are destroyed; 80 s | 17,426 | 0 | 244, 418 |
+
+The load generators stopped with the mesh, so no request was sent in the 6 s of the upgrade or of either total power loss.
+
+| Promise | Evidence |
+| --- | --- |
+| P1 | None of 96,552 pieces was forged or labelled final too early. Clients counted about 1,500 rejections. 411 pieces were of blocks that a reorganization replaced, none labelled final, and requested at most 1.2 s after it. |
+| P2 | No census found a corrupt or wrong record. After the total power losses, every saved record had at least 16 and 8 copies; a control file without fsync lost every line. No cursor passed a record before 8 copies could have existed, to within the sampling interval. |
+| P4 | 4,107 answers of "not yet available"; the oldest canonical block was 50 s old. The oldest `latest` was 56 s old. |
+| P5 | 153,175 samples; the fullest directory was at 99.0% of its cap. |
+| The release's data opens whole | All 10,090 saved records survived, and no format 1 copy remained at the end. |
+| No deletion until 8 others exist | 67,047 deletions; each left at least 8 copies. |
+| A minority saves nothing | Both bridges reported `cut off` within 4 s, and their cursors stood until the heal. All 90 nodes reported it too. |
+| 8 copies within 2 minutes of a 30% loss | From a minimum of 4, with 302 records below 8, in 20 s. |
+
+The same run on `b690aca` gave the same verdicts for 124,049 requests, with 11 failures on the small side, and a p99 of 3.0 s from one region in the first
+6 s after the upgrade. There, `nuvola audit` passed on 1,000 sampled blocks after the destruction.
+
+### Findings
+
+1. **A real block can be "not found" by hash for up to 46 s after publishing stops.** The last checkpoint is still fresh, and omits it. This happened
+   70 times during the partition. A committed block that no bridge has published yet can get that answer too.
+2. **`nuvola-lab check` reported P1 and P4 as violated for 1 of 2,995 requests.** Its digest equals that of a pending block that had been replaced about a
+   second earlier, which the guarantees allow. The lab accepts only the source's blocks at the request and the reply.
+3. **A mesh without spare CPU did not recover under load.** A rehearsal on `da41119`, with 2 cores per 30 nodes, failed about half of the requests for saved blocks
+   for all of its 5 minutes, and published little. The first guess, unpaced migration, was only part of the cause. Nodes sent about 250 requests/s each.
+   The second guess, failed cache fills, is unproven: with those limited, `b690aca` still sent about 230 shortly after a restart, and 90 later. The 2-core run was not repeated.
+4. **Open nodes called themselves unreachable under load**: 16 at once on `18cde22`. After `6bd5faa` it happened twice in the whole run.
+5. **One lab forger crashed**, because `byzantine.messageReplier` cannot send a busy reply. No honest process crashed.
+
+### Not checked
+
+- The target count within 15 minutes, the order of holders by distance, the label "unconfirmed", and that a cut-off node deletes nothing.
+- Browsers, slow links, a small MTU, large or hot blocks, chosen IDs, false confirmations, hostile swarm messages, churn, old disks and the release's client state file.
