@@ -139,3 +139,18 @@ Headers now race 4 and then 3 peers (978cf82). In consecutive single runs on 800
 host. Headers stay faster than payloads at the p99. The rest of the nodes' gain is the [paced response to an outage](outage-response.md).
 
 The measure depends on the host. The same code took 4.9 to 5.2 ms on an idle machine, and 7.2 ms while the hypervisor took up to a third of the CPU time.
+
+## The regression at 800 nodes
+
+With protocol 2, `scenario peak --nodes 800 --blocks 2000 --churn 20%` misses P3, although 100 nodes match the first release's latency.
+These are single runs near commit 4355e17 on 32 cores.
+
+| Variant | p99, ms: before the fault; after it | Lag of the replay, p99 | CPU per fetch, ms: clients; nodes |
+| --- | --- | --- | --- |
+| Unchanged, 100 s | 3,004; 3,394 | 2.0 s | 3.6; 8.6 |
+| The HTTPS fallback delayed by 8 s, 50 s | 1,258; 2,403 | 1.3 s | 3.8; 9.8 |
+| The replay on all threads, 50 s | 1,744; 370, and 40 failures outside those rows | 1.3 s | 4.7; 9.6 |
+
+The guess that the host is saturated was wrong for the first run: after its first 20 s it was 37 to 60% busy. Nor is the fallback the cause.
+The third run suggests that `AdaptThreadCount` keeps too few threads for the new client, and that something else delays the start of the load.
+The nodes' CPU has risen on its own account, and is not yet attributed.

@@ -49,4 +49,4 @@ each deletion, and catches that mutant in 8 of 9 seeds. The review that found th
 
 The first runs of `scenario chosen-ids` removed every seed for good, and 3 or 4 returning clients that knew only withholders failed. Clients now
 return to the seeds, and the scenario replaces a seed by an empty node with the same key. Its 460 processes saturate 8 cores while nodes join:
-four runs had scheduling lags of 1 to 11 s at p99, and 0, 234, 365 and 2,001 failed background requests.
+four runs had scheduling lags of 1 to 11 s at p99, and 0, 234, 365 and 2,001 failed background requests. On 32 cores, the last of those variants had none.

@@ -91,6 +91,13 @@ type messageReplier struct {
 
 func (r messageReplier) Reply(message any) { r.onReply(message) }
 
+// ReplyFragments drops the busy reply to a local query, which has no Replier.
+func (r messageReplier) ReplyFragments(firstIndex, fragmentCount int, data []byte) {
+	if r.Replier != nil {
+		r.Replier.ReplyFragments(firstIndex, fragmentCount, data)
+	}
+}
+
 type fragmentReplier struct {
 	transport.Replier
 	send func(replier transport.Replier, firstIndex, fragmentCount int, data []byte)
