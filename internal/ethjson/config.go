@@ -27,13 +27,19 @@ func FindChainConfig(genesisHash ledger.Hash) *params.ChainConfig {
 	return builtInConfigs[genesisHash]
 }
 
-func findConfigByChainID(chainID *big.Int) *params.ChainConfig {
-	for _, config := range builtInConfigs {
+// FindGenesisHash returns the genesis hash of the public chain with chainID.
+func FindGenesisHash(chainID *big.Int) (genesisHash ledger.Hash, isPublic bool) {
+	for hash, config := range builtInConfigs {
 		if config.ChainID.Cmp(chainID) == 0 {
-			return config
+			return hash, true
 		}
 	}
-	return nil
+	return ledger.Hash{}, false
+}
+
+func findConfigByChainID(chainID *big.Int) *params.ChainConfig {
+	genesisHash, _ := FindGenesisHash(chainID)
+	return FindChainConfig(genesisHash)
 }
 
 // LoadChainConfig returns the built-in config "mainnet", "sepolia" or "hoodi",

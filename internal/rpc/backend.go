@@ -29,6 +29,10 @@ type backend struct {
 	timeout time.Duration
 	// chainConfig is nil until it is configured or recognized.
 	chainConfig atomic.Pointer[params.ChainConfig]
+	// isChainIDVerified is true once the chain ID of chainConfig may be served.
+	isChainIDVerified atomic.Bool
+	// seenCount is one more than the highest block number that was fetched.
+	seenCount atomic.Uint64
 }
 
 // fetchAndFormat returns format applied to the selected block, or the zero
@@ -136,7 +140,13 @@ func (b *backend) applyTimeout(ctx context.Context) (context.Context, context.Ca
 func (b *backend) fetchPiece(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
 	ctx, cancel := b.applyTimeout(ctx)
 	defer cancel()
-	return b.fetcher.Fetch(ctx, kind, reference)
+	piece, err := b.fetcher.Fetch(ctx, kind, reference)
+	for err == nil {
+		if count := b.seenCount.Load(); piece.Number < count || b.seenCount.CompareAndSwap(count, piece.Number+1) {
+			break
+		}
+	}
+	return piece, err
 }
 
 func (b *backend) resolveTag(ctx context.Context, tag gethrpc.BlockNumber) (uint64, error) {

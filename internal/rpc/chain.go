@@ -2,13 +2,8 @@ package rpc
 
 import (
 	"context"
-	"fmt"
-	"math/big"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
-
-	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 )
 
 // chainAPI, netAPI and web3API have the methods that tools call to connect.
@@ -45,20 +40,4 @@ func (a *netAPI) Listening() bool { return true }
 
 func (a *web3API) ClientVersion() string {
 	return "Nuvola/" + a.version
-}
-
-func (b *backend) findChainID(ctx context.Context) (*big.Int, error) {
-	if config := b.chainConfig.Load(); config != nil {
-		return config.ChainID, nil
-	}
-	genesis, err := b.requirePiece(ctx, content.KindHeader, content.ByNumber(0))
-	if err != nil {
-		return nil, fmt.Errorf("without --chain-config, the chain ID is derived from block 0: %w", err)
-	}
-	config := ethjson.FindChainConfig(genesis.Hash)
-	if config == nil {
-		return nil, fmt.Errorf("the chain with genesis hash %s is not built in: start the endpoint with --chain-config", genesis.Hash)
-	}
-	b.chainConfig.Store(config)
-	return config.ChainID, nil
 }

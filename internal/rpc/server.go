@@ -19,6 +19,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
 	"github.com/nuvola-mesh/nuvola/internal/txindex"
 )
@@ -40,6 +41,9 @@ type Options struct {
 	// ChainConfig gives the chain ID and the blob schedule. If it is nil, a
 	// public chain is recognized by its genesis hash.
 	ChainConfig *params.ChainConfig
+	// IsNetworkChainID tells that the network file states the chain ID of ChainConfig.
+	// Such an ID is compared with the ledger only if it is that of a public chain.
+	IsNetworkChainID bool
 	// Timeout bounds each fetch from the mesh. By default, the Fetcher
 	// ends a fetch that makes no progress.
 	Timeout time.Duration
@@ -61,8 +65,20 @@ type Options struct {
 
 // NewHandler returns the JSON-RPC endpoint.
 func NewHandler(fetcher Fetcher, options Options) (http.Handler, error) {
+	return newHandler(newBackend(fetcher, options), options)
+}
+
+func newBackend(fetcher Fetcher, options Options) *backend {
 	mesh := &backend{fetcher: fetcher, timeout: options.Timeout}
-	mesh.chainConfig.Store(options.ChainConfig)
+	if config := options.ChainConfig; config != nil {
+		_, isPublic := ethjson.FindGenesisHash(config.ChainID)
+		mesh.chainConfig.Store(config)
+		mesh.isChainIDVerified.Store(options.IsNetworkChainID && !isPublic)
+	}
+	return mesh
+}
+
+func newHandler(mesh *backend, options Options) (http.Handler, error) {
 	server := gethrpc.NewServer()
 	server.SetBatchLimits(maxBatchSize, maxResponseSize)
 	server.SetHTTPBodyLimit(maxRequestSize)
@@ -84,7 +100,7 @@ func NewHandler(fetcher Fetcher, options Options) (http.Handler, error) {
 			return nil, err
 		}
 	}
-	heads, _ := fetcher.(headSource)
+	heads, _ := mesh.fetcher.(headSource)
 	handler := limitMemory(batchHandler{server})
 	if proxy := options.Proxy; proxy != nil {
 		heads, handler = nil, proxy.WrapRequests(limitMemory(batchHandler{proxy.WrapCalls(server)}))
@@ -92,9 +108,10 @@ func NewHandler(fetcher Fetcher, options Options) (http.Handler, error) {
 	return restrictHosts(options.AllowedHosts, restrictOrigins(options.AllowedOrigins, acceptWebSockets(heads, handler))), nil
 }
 
-// Run serves the endpoint until ctx is done.
+// Run serves the endpoint until ctx is done, or the ledger contradicts options.ChainConfig.
 func Run(ctx context.Context, fetcher Fetcher, options Options) error {
-	handler, err := NewHandler(fetcher, options)
+	mesh := newBackend(fetcher, options)
+	handler, err := newHandler(mesh, options)
 	if err != nil {
 		return err
 	}
@@ -103,6 +120,9 @@ func Run(ctx context.Context, fetcher Fetcher, options Options) error {
 		return err
 	}
 	cmp.Or(options.Logger, slog.Default()).Info("serving JSON-RPC", "url", server.URL())
+	if err := mesh.awaitChainCheck(ctx); err != nil {
+		return errors.Join(err, server.Close())
+	}
 	<-ctx.Done()
 	return server.Close()
 }
