@@ -41,12 +41,20 @@ Peers must be able to reach its UDP port. The data directory never exceeds --cap
   nuvola node --network network.json --data-dir node --cap 5GB --listen 0.0.0.0:9000 --advertise 192.0.2.1:9000`,
 	}
 	httpListen := command.Flags().String("http-listen", "", "TCP `ADDRESS` at which to serve browsers over HTTP, as an entry node (default: none)")
+	trustedProxies := command.Flags().StringSlice("trusted-proxies", nil, "comma-separated `PREFIXES` of proxies whose X-Forwarded-For is believed, besides loopback and private addresses")
 	mapping := command.Flags().String("nat", "auto", "port mapping `METHOD`: auto (only if peers on the Internet cannot reach the node), none, upnp, pmp or pmp:ROUTER_IP")
 	var monthlyUpload units.Size
 	command.Flags().Var(&monthlyUpload, "monthly-upload", "most bytes to send per calendar month (UTC), such as 300GB; 0 for no bound")
 	bindNodeFlags(command, hooks, "most disk space that the data directory may use", func(ctx context.Context, config node.Config) (err error) {
 		if config.PortMapping, err = reachability.ParsePortMapping(*mapping); err != nil {
 			return NewUsageError("--nat: %w", err)
+		}
+		for _, text := range *trustedProxies {
+			prefix, err := netip.ParsePrefix(strings.TrimSpace(text))
+			if err != nil {
+				return NewUsageError("--trusted-proxies has %q, expected a prefix such as 192.0.2.0/24 or 192.0.2.1/32", text)
+			}
+			config.TrustedProxies = append(config.TrustedProxies, prefix)
 		}
 		config.HTTPListen, config.MonthlyUpload = strings.TrimSpace(*httpListen), int64(monthlyUpload)
 		return node.Run(ctx, config)

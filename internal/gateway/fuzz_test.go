@@ -36,7 +36,7 @@ func createCheckedGateway(t *testing.T) *Gateway {
 	g := createGateway(1)
 	g.config.Backend = checkingBackend{t}
 	t.Cleanup(func() {
-		if g.limits.fetches.used+g.limits.openRequests.used+g.limits.bufferedBytes.used != 0 {
+		if g.limits.fetches.used+g.limits.longPolls.used+g.limits.openRequests.used+g.limits.bufferedBytes.used != 0 {
 			t.Error("the request did not release its limits")
 		}
 	})

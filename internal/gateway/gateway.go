@@ -21,6 +21,9 @@
 // header. The statuses 400 and 429 have a text body. Segments are sent as the node
 // verifies them, so a fetch that fails midway leaves the body shorter than its length.
 //
+// Status 429 means that the node is busy. A client does not ask it again before
+// Retry-After, which is 1 s where a transport has no headers.
+//
 // /v1/head is a long poll. It waits for a checkpoint that is dated after TIME, in
 // Unix milliseconds, and has status 202 after 25 s without one. All clients that
 // follow the head send the same path, so a cache can merge their requests.
@@ -50,7 +53,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/quic-go/webtransport-go"
 
@@ -85,6 +87,8 @@ type Config struct {
 	Throttle, BroadcastThrottle transport.Throttle
 	// Meter rations responses as wallet reads. It may be nil.
 	Meter *uplink.Meter
+	// TrustedProxies may name their client in X-Forwarded-For, as loopback and private addresses always may.
+	TrustedProxies []netip.Prefix
 	// IsEntry selects the larger cache of a node that serves HTTP.
 	IsEntry bool
 	// IsHTTPUnpaced leaves HTTP responses to TCP's congestion control, without the throttles.
@@ -117,11 +121,15 @@ func New(config Config) *Gateway {
 // serveRequest answers path within the limits, and passes the response to send.
 func (g *Gateway) serveRequest(ctx context.Context, client netip.Addr, path string, send func(response)) {
 	g.RequestCount.Add(1)
-	if !g.config.Meter.AdmitRead(true) || !g.limits.openRequest(client, time.Now()) {
+	slots := g.limits.openRequests
+	if strings.HasPrefix(path, "/v1/head/") {
+		slots = g.limits.longPolls
+	}
+	if !g.config.Meter.AdmitRead(true) || !slots.tryAcquire(client, 1) {
 		send(g.refuseRequest())
 		return
 	}
-	defer g.limits.openRequests.release(client, 1)
+	defer slots.release(client, 1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	result := g.routeRequest(ctx, client, path)

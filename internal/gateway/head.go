@@ -17,7 +17,7 @@ const (
 	// maxHeadWait exceeds the 15 s at which checkpoints are renewed, and is below the
 	// 30 s after which many proxies give up.
 	maxHeadWait = 25 * time.Second
-	// A checkpoint can precede its last block at the owners by about a second, so the header is fetched again after headRetryDelay.
+	// A checkpoint can precede its last block at the owners by about a second, so the header is fetched again after headRetryDelay, which doubles.
 	headRetryDelay = 200 * time.Millisecond
 	// headFetchTimeout keeps one unavailable header from delaying the next block's.
 	headFetchTimeout = 3 * time.Second
@@ -71,6 +71,7 @@ func (f *headFeed) waitForResponse(ctx context.Context, knownTime int64) (result
 		f.checkpoint = nil // The response can be of any age, because nobody was waiting.
 	}
 	f.startUpdate()
+	result = f.response
 	for ctx.Err() == nil && (f.checkpoint == nil || f.checkpoint.Time <= knownTime) {
 		updated := f.updated
 		f.mutex.Unlock()
@@ -79,8 +80,11 @@ func (f *headFeed) waitForResponse(ctx context.Context, knownTime int64) (result
 		case <-ctx.Done():
 		}
 		f.mutex.Lock()
+		// Only a request that has waited gets priority, so a client can claim it once per checkpoint.
+		result = f.response
+		result.isBroadcast = true
 	}
-	return f.response, ctx.Err() == nil
+	return result, ctx.Err() == nil
 }
 
 // isOutdated and startUpdate require f.mutex.
@@ -103,7 +107,6 @@ func (f *headFeed) runUpdates() {
 		f.mutex.Lock()
 		if reply != nil {
 			f.checkpoint, f.response = state.Checkpoint(), newResponse(http.StatusOK, replyContentType, cacheBriefly, reply.Encode())
-			f.response.isBroadcast = true
 			close(f.updated)
 			f.updated = make(chan struct{})
 		}
@@ -121,7 +124,7 @@ func (f *headFeed) fetchHead(state *commitment.State) *content.Reply {
 	ctx, cancel := context.WithTimeout(context.Background(), headFetchTimeout)
 	defer cancel()
 	head := f.pieces.findReply(state, key)
-	for delay := time.Duration(0); head == nil && timing.Sleep(ctx, delay); delay = headRetryDelay {
+	for delay := time.Duration(0); head == nil && timing.Sleep(ctx, delay); delay = max(2*delay, headRetryDelay) {
 		if reply, err := f.pieces.config.Backend.FetchReply(ctx, key, nil); err == nil {
 			f.pieces.cacheReply(key, reply)
 			head = f.pieces.findReply(state, key)

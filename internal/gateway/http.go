@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,25 +24,32 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // A TCP listener always sets it.
-	client := netip.AddrPortFrom(findClientAddress(remote.Addr(), request.Header), remote.Port())
+	client := netip.AddrPortFrom(findClientAddress(remote.Addr(), request.Header, g.config.TrustedProxies), remote.Port())
 	g.serveRequest(request.Context(), client.Addr(), request.URL.Path, func(result response) {
 		header.Set("Cache-Control", result.cacheControl)
 		header.Set("Content-Type", result.contentType)
 		header.Set("Content-Length", strconv.Itoa(result.size))
+		if result.status == http.StatusTooManyRequests {
+			header.Set("Retry-After", "1") // The shortest delay that the header can express.
+			header.Set("Access-Control-Expose-Headers", "Retry-After")
+		}
 		writer.WriteHeader(result.status)
 		g.writeBody(request.Context(), httpStream{writer, request.Body, client}, result)
 	})
 }
 
-// findClientAddress returns remote, unless that is a local reverse proxy which
-// has appended its own client to X-Forwarded-For.
-func findClientAddress(remote netip.Addr, header http.Header) netip.Addr {
-	forwarded := strings.Join(header.Values("X-Forwarded-For"), ",")
-	client, err := netip.ParseAddr(strings.TrimSpace(forwarded[strings.LastIndexByte(forwarded, ',')+1:]))
-	if err != nil || wire.IsPublic(remote) {
-		return remote
+// findClientAddress follows X-Forwarded-For backward from client, the remote address,
+// to the first address that is not a trusted proxy. That one can have forged all earlier entries.
+func findClientAddress(client netip.Addr, header http.Header, trustedProxies []netip.Prefix) netip.Addr {
+	for _, entry := range slices.Backward(strings.Split(strings.Join(header.Values("X-Forwarded-For"), ","), ",")) {
+		isListed := slices.ContainsFunc(trustedProxies, func(proxies netip.Prefix) bool { return proxies.Contains(client) })
+		forwarded, err := netip.ParseAddr(strings.TrimSpace(entry))
+		if err != nil || wire.IsPublic(client) && !isListed {
+			break
+		}
+		client = forwarded.Unmap()
 	}
-	return client.Unmap()
+	return client
 }
 
 // httpStream adapts an HTTP exchange to transport.Stream.

@@ -23,12 +23,11 @@ const (
 	hostShare = 4
 	// burstSeconds admits the requests of a page load at once.
 	burstSeconds = 4
-	// maxOpenRequests bounds the memory of long polls. Only an entry node can reach it,
-	// because maxConnections sessions carry under 8,000 requests.
+	// maxOpenRequests bounds the memory of long polls, and separately that of other requests.
+	// Only an entry node can reach it, because maxConnections sessions carry under 8,000 requests.
 	maxOpenRequests = 100_000
-	// These two admit a few hundred tabs behind one carrier address.
-	maxOpenRequestsPerHost = 512
-	hostRequestsPerSecond  = 200
+	// maxOpenRequestsPerHost admits the tabs behind one carrier address. Their heads take 0.4 s of 100 Mbit/s.
+	maxOpenRequestsPerHost = 4096
 	// maxBufferedBytes bounds the responses that wait for the uplink. One response
 	// reserves at most maxReservedBytes, so that the largest piece can be served.
 	maxBufferedBytes = 24 << 20
@@ -46,29 +45,24 @@ const (
 
 // limits bounds the work of a gateway. The limits per host apply to public addresses only.
 type limits struct {
-	hostRequestRate, hostFetchRate       *transport.AddressLimiter
-	fetchRate, surveys                   *rate.Limiter
-	openRequests, fetches, bufferedBytes *budget
-	connections, broadcasts              *semaphore.Weighted
+	hostFetchRate                                   *transport.AddressLimiter
+	fetchRate, surveys                              *rate.Limiter
+	longPolls, openRequests, fetches, bufferedBytes *budget
+	connections, broadcasts                         *semaphore.Weighted
 }
 
 func newLimits() *limits {
 	return &limits{
-		hostRequestRate: transport.NewAddressLimiter(hostRequestsPerSecond, burstSeconds*hostRequestsPerSecond, false),
-		hostFetchRate:   transport.NewAddressLimiter(fetchesPerSecond/hostShare, burstSeconds*fetchesPerSecond/hostShare, false),
-		fetchRate:       rate.NewLimiter(fetchesPerSecond, burstSeconds*fetchesPerSecond),
-		surveys:         rate.NewLimiter(surveysPerSecond, burstSeconds*surveysPerSecond),
-		openRequests:    newBudget(maxOpenRequests, maxOpenRequestsPerHost),
-		fetches:         newBudget(maxFetchCount, maxFetchCount/hostShare),
-		bufferedBytes:   newBudget(maxBufferedBytes, maxBufferedBytes/hostShare),
-		connections:     semaphore.NewWeighted(maxConnections),
-		broadcasts:      semaphore.NewWeighted(maxQueuedBroadcasts),
+		hostFetchRate: transport.NewAddressLimiter(fetchesPerSecond/hostShare, burstSeconds*fetchesPerSecond/hostShare, false),
+		fetchRate:     rate.NewLimiter(fetchesPerSecond, burstSeconds*fetchesPerSecond),
+		surveys:       rate.NewLimiter(surveysPerSecond, burstSeconds*surveysPerSecond),
+		longPolls:     newBudget(maxOpenRequests, maxOpenRequestsPerHost),
+		openRequests:  newBudget(maxOpenRequests, maxOpenRequestsPerHost),
+		fetches:       newBudget(maxFetchCount, maxFetchCount/hostShare),
+		bufferedBytes: newBudget(maxBufferedBytes, maxBufferedBytes/hostShare),
+		connections:   semaphore.NewWeighted(maxConnections),
+		broadcasts:    semaphore.NewWeighted(maxQueuedBroadcasts),
 	}
-}
-
-// openRequest reports whether client may send a request. If so, release l.openRequests after it.
-func (l *limits) openRequest(client netip.Addr, now time.Time) bool {
-	return l.hostRequestRate.Allow(client, now) && l.openRequests.tryAcquire(client, 1)
 }
 
 // admitFetch reports whether client may start a fetch. If so, release l.fetches after it.

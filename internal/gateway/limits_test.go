@@ -46,30 +46,35 @@ func TestRateLimitRefills(t *testing.T) {
 	}
 }
 
-func TestOnlyALocalProxyCanNameTheClient(t *testing.T) {
+func TestOnlyALocalOrTrustedProxyCanNameTheClient(t *testing.T) {
 	forwarded := http.Header{"X-Forwarded-For": {"203.0.113.9", "203.0.113.8, 203.0.113.2"}}
-	for expected, actual := range map[netip.Addr]netip.Addr{
-		getPublicAddress(1):  findClientAddress(getPublicAddress(1), forwarded),
-		getPublicAddress(2):  findClientAddress(netip.IPv6Loopback(), forwarded),
-		netip.IPv6Loopback(): findClientAddress(netip.IPv6Loopback(), nil),
+	trusted := []netip.Prefix{netip.MustParsePrefix("203.0.113.0/30")}
+	for index, test := range []struct{ actual, expected netip.Addr }{
+		{findClientAddress(getPublicAddress(1), forwarded, nil), getPublicAddress(1)},
+		{findClientAddress(netip.IPv6Loopback(), forwarded, nil), getPublicAddress(2)},
+		{findClientAddress(netip.IPv6Loopback(), nil, nil), netip.IPv6Loopback()},
+		{findClientAddress(getPublicAddress(1), forwarded, trusted), getPublicAddress(8)},
+		{findClientAddress(netip.IPv6Loopback(), forwarded, trusted), getPublicAddress(8)},
+		{findClientAddress(getPublicAddress(4), forwarded, trusted), getPublicAddress(4)},
+		{findClientAddress(getPublicAddress(1), http.Header{"X-Forwarded-For": {"203.0.113.9, unknown"}}, trusted), getPublicAddress(1)},
 	} {
-		if actual != expected {
-			t.Errorf("got client %v, expected %v", actual, expected)
+		if test.actual != test.expected {
+			t.Errorf("case %d: got client %v, expected %v", index, test.actual, test.expected)
 		}
 	}
 }
 
 func TestOneHostCannotTakeAllBuffersOrOpenRequests(t *testing.T) {
-	l, now := newLimits(), time.Now()
+	l := newLimits()
 	if !l.bufferedBytes.tryAcquire(getPublicAddress(1), maxReservedBytes) || l.bufferedBytes.tryAcquire(getPublicAddress(1), 1) ||
 		!l.bufferedBytes.tryAcquire(getPublicAddress(2), maxBufferedBytes/hostShare) {
 		t.Error("expected the largest piece and nothing more for one host, and a share for another")
 	}
 	openCount := 0
-	for l.openRequest(getPublicAddress(1), now.Add(time.Duration(openCount)*time.Second)) {
+	for l.openRequests.tryAcquire(getPublicAddress(1), 1) {
 		openCount++
 	}
-	if openCount != maxOpenRequestsPerHost || !l.openRequest(getPublicAddress(2), now) {
+	if openCount != maxOpenRequestsPerHost || !l.openRequests.tryAcquire(getPublicAddress(2), 1) {
 		t.Errorf("one host opened %d requests, expected %d and room for another host", openCount, maxOpenRequestsPerHost)
 	}
 }

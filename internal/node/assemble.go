@@ -90,7 +90,7 @@ func (n *node) buildParts() {
 		Signers:    n.archive.Keeper.Signers,
 		PrivateKey: n.archive.PrivateKey(),
 		Meter:      n.meter,
-		IsEntry:    config.HTTPListen != "", IsHTTPUnpaced: config.UploadLimit == 0,
+		IsEntry:    config.HTTPListen != "", IsHTTPUnpaced: config.UploadLimit == 0, TrustedProxies: config.TrustedProxies,
 		Throttle: n.uplink.NewThrottle(uplink.PriorityInteractive), BroadcastThrottle: n.uplink.NewThrottle(uplink.PriorityReply),
 	})
 	n.reachability = &reachability.Monitor{

@@ -57,6 +57,8 @@ type Config struct {
 	MonthlyUpload int64
 	// MetricsListen is the TCP address of /metrics and /status; empty means none.
 	MetricsListen string
+	// TrustedProxies is as in gateway.Config.
+	TrustedProxies []netip.Prefix
 	// HTTPListen is the TCP address at which the node serves browsers; empty means none.
 	HTTPListen  string
 	PortMapping reachability.PortMapping

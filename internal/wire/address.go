@@ -56,6 +56,9 @@ func (a *Address) decodeBytes(encoded []byte) error {
 // sharedAddressSpace is RFC 6598's range, which carriers and cloud providers use internally.
 var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
 
+// translatedAddressSpace is how an IPv6-only host sees all of IPv4, in the last 32 bits (RFC 6052).
+var translatedAddressSpace = netip.MustParsePrefix("64:ff9b::/96")
+
 // IsPublic reports whether address is routable on the Internet.
 func IsPublic(address netip.Addr) bool {
 	return address.IsGlobalUnicast() && !address.IsPrivate() && !sharedAddressSpace.Contains(address)
@@ -97,6 +100,9 @@ func GetSubnetPrefix(address netip.Addr) netip.Prefix {
 }
 
 func maskAddress(address netip.Addr, ipv4Bits, ipv6Bits int) netip.Prefix {
+	if translatedAddressSpace.Contains(address) {
+		address = netip.AddrFrom4([4]byte(address.AsSlice()[12:]))
+	}
 	if address.Is4() {
 		return netip.PrefixFrom(address, ipv4Bits).Masked()
 	}
