@@ -133,10 +133,7 @@ func (n *Network) deliverDue() {
 	defer n.mutex.Unlock()
 	now := n.readClock()
 	for next, hasArrived := n.links.Receive(now); hasArrived; next, hasArrived = n.links.Receive(now) {
-		select {
-		case next.Payload.destination.queue <- next.Payload.datagram:
-		default:
-		}
+		next.Payload.destination.AddValue(next.Payload.datagram, time.Now())
 	}
 	n.timerDue = -1
 	n.updateTimer()
@@ -161,7 +158,7 @@ func (n *Network) OpenSocket(host netip.Addr) transport.Socket {
 	for n.sockets[address] != nil {
 		address = netip.AddrPortFrom(host, address.Port()+1)
 	}
-	n.sockets[address] = &socket{network: n, address: address, queue: make(chan *Datagram, socketQueueLength), closed: make(chan struct{})}
+	n.sockets[address] = &socket{network: n, address: address, ReceiveBuffer: transport.NewReceiveBuffer[*Datagram](socketQueueLength), closed: make(chan struct{})}
 	return n.sockets[address]
 }
 
@@ -186,20 +183,19 @@ type delivery struct {
 }
 
 type socket struct {
+	*transport.ReceiveBuffer[*Datagram]
 	network *Network
 	address netip.AddrPort
-	queue   chan *Datagram
 	closed  chan struct{}
 }
 
 func (s *socket) ReadSegments(buffer []byte) (int, int, netip.AddrPort, error) {
-	select {
-	case next := <-s.queue:
-		length := copy(buffer, next.Data)
-		return length, length, next.From, nil
-	case <-s.closed:
-		return 0, 0, netip.AddrPort{}, net.ErrClosed
+	next, err := s.TakeValue(s.closed)
+	if err != nil {
+		return 0, 0, netip.AddrPort{}, err
 	}
+	length := copy(buffer, next.Data)
+	return length, length, next.From, nil
 }
 
 func (s *socket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {

@@ -35,6 +35,7 @@ type Call struct {
 
 	// Endpoint.mutex guards these.
 	cipher   replyCipher
+	sendTime time.Time
 	isClosed bool
 	// isAnswered keeps a replayed request from causing a retry. Only the read goroutine uses it.
 	isAnswered bool
@@ -73,7 +74,7 @@ func (c *Call) sendRequest(paddedSize int) error {
 	c.unregister()
 	e.lastRequestID++
 	header := requestHeader{networkPrefix(e.networkID[:]), c.session.ephemeral, e.lastRequestID, c.session.lastSequence.Add(1)}
-	c.cipher.requestID, c.cipher.sequence = header.requestID, header.sequence
+	c.cipher.requestID, c.cipher.sequence, c.sendTime = header.requestID, header.sequence, time.Now()
 	e.calls[header.requestID] = c
 	e.mutex.Unlock()
 
@@ -101,7 +102,7 @@ func (c *Call) unregister() {
 	}
 }
 
-func (e *Endpoint) receiveReply(datagram []byte) bool {
+func (e *Endpoint) receiveReply(datagram []byte, arrivalTime time.Time) bool {
 	requestID, ok := parseReplyRequestID(datagram)
 	if !ok {
 		return false
@@ -113,11 +114,15 @@ func (e *Endpoint) receiveReply(datagram []byte) bool {
 		return true // A late reply to a closed call.
 	}
 	cipher := call.cipher
+	if arrivalTime.Before(call.sendTime) {
+		arrivalTime = time.Now() // The wall clock was stepped while the datagram was queued.
+	}
 	e.mutex.Unlock()
 	addressToken, fragment, ok := cipher.openReply(datagram)
 	if addressToken != nil {
 		e.sessions.setToken(call.peer.PublicKey, *addressToken, time.Now())
 	}
+	fragment.ArrivalTime = arrivalTime
 	return ok && call.receiveFragment(fragment)
 }
 

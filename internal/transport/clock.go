@@ -23,6 +23,6 @@ func (e *Endpoint) RequestTime(peer wire.Contact, onTime func(time.Time)) (*Call
 }
 
 // replyTime counts from the server's start, so that a step of the wall clock does not look like a delay.
-func (s *server) replyTime(replier Replier, now time.Time) {
-	replier.ReplyFragments(0, 1, binary.BigEndian.AppendUint64(nil, uint64(s.startTime.Add(now.Sub(s.startTime)).UnixNano())))
+func (s *server) replyTime(replier Replier, arrivalTime time.Time) {
+	replier.ReplyFragments(0, 1, binary.BigEndian.AppendUint64(nil, uint64(s.startTime.Add(arrivalTime.Sub(s.startTime)).UnixNano())))
 }

@@ -28,6 +28,7 @@ package transport
 import (
 	"crypto/cipher"
 	"encoding/binary"
+	"time"
 )
 
 const (
@@ -79,6 +80,8 @@ type (
 type Fragment struct {
 	Index, Count int
 	Data         []byte
+	// ArrivalTime is when the datagram reached this host, however much later it was read.
+	ArrivalTime time.Time
 }
 
 // The fragment indexes of the signals, whose fragment count is 0.

@@ -55,6 +55,12 @@ func startRecordedCall(t testing.TB, handler requestHandler, onFragment func(Fra
 	return call, socket
 }
 
+// deliverDatagram does the work of the read goroutine for one datagram.
+func deliverDatagram(endpoint *Endpoint, datagram []byte) bool {
+	defer endpoint.server.Load().serveNextRequest()
+	return endpoint.dispatchDatagram(datagram, testContact.Address, time.Now())
+}
+
 func FuzzDispatchDatagram(f *testing.F) {
 	callbackCount := 0
 	call, socket := startRecordedCall(f, func(*Request) { callbackCount++ }, func(Fragment) { callbackCount++ })
@@ -66,7 +72,7 @@ func FuzzDispatchDatagram(f *testing.F) {
 		if len(datagram) == 0 || bytes.Equal(datagram, socket.datagrams[0]) {
 			return
 		}
-		call.endpoint.dispatchDatagram(bytes.Clone(datagram), testContact.Address)
+		deliverDatagram(call.endpoint, bytes.Clone(datagram))
 		if callbackCount > 0 || len(socket.datagrams) > 1 {
 			t.Fatalf("unauthenticated datagram %x was processed", datagram)
 		}
@@ -88,7 +94,7 @@ func FuzzAmplificationLimit(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte, paddedSize uint16, replyExcess int16) {
 		datagram := sealRequest(call.session.keys.request.newAEAD(), requestHeader{key: call.session.ephemeral}, token{}, body, int(paddedSize))
 		excess, socket.datagrams = int(replyExcess), nil
-		call.endpoint.dispatchDatagram(datagram, testContact.Address)
+		deliverDatagram(call.endpoint, datagram)
 		_, err := wire.DecodeRequest(body)
 		isValid := (err == nil || len(body) == 0) && len(body) <= MaxRequestSize
 		if replySize := len(slices.Concat(socket.datagrams...)); replySize > 3*len(datagram) || isValid != (replySize > 0) {
@@ -125,9 +131,9 @@ func FuzzReplyFragments(f *testing.F) {
 	f.Fuzz(func(t *testing.T, script []byte) {
 		message, replies = reassembly{}, nil
 		for ; len(script) >= 3; script = script[3:] {
-			fragment := Fragment{int(script[0]), int(script[1]), bytes.Repeat(script[:1], FragmentSize-int(script[2]))}
+			fragment := Fragment{Index: int(script[0]), Count: int(script[1]), Data: bytes.Repeat(script[:1], FragmentSize-int(script[2]))}
 			datagram := call.cipher.appendReply(make([]byte, 0, MaxDatagramSize), 1, nil, fragment)
-			call.endpoint.dispatchDatagram(datagram, testContact.Address)
+			deliverDatagram(call.endpoint, datagram)
 		}
 		if len(replies) > 1 || len(message.data) > MaxMessageSize {
 			t.Fatalf("reassembly completed %d times with %d bytes", len(replies), len(message.data))
@@ -146,7 +152,7 @@ func TestReassemblyAcceptsAnyOrder(t *testing.T) {
 		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 		var fragments []Fragment
 		for chunk := range slices.Chunk(data, FragmentSize) {
-			fragments = append(fragments, Fragment{len(fragments), CountFragments(len(data)), chunk})
+			fragments = append(fragments, Fragment{Index: len(fragments), Count: CountFragments(len(data)), Data: chunk})
 		}
 		var message reassembly
 		completionCount := 0
@@ -169,7 +175,7 @@ func TestEveryRequestByteIsAuthenticated(t *testing.T) {
 			datagram := bytes.Clone(socket.datagrams[0])
 			datagram[index] ^= mask
 			isAccepted = false
-			call.endpoint.dispatchDatagram(datagram, testContact.Address)
+			deliverDatagram(call.endpoint, datagram)
 			if isAccepted != (mask == 0) {
 				t.Fatalf("byte %d with XOR mask %d: isAccepted=%t", index, mask, isAccepted)
 			}
@@ -194,7 +200,7 @@ func TestReplyIsBoundToItsDirectionAndRequest(t *testing.T) {
 	earlier.sequence--
 	for name, cipher := range map[string]replyCipher{"valid": call.cipher, "request key": reflected, "earlier request": earlier} {
 		datagram := cipher.appendReply(make([]byte, 0, MaxDatagramSize), 0, nil, Fragment{Count: 1})
-		if isAccepted := call.endpoint.dispatchDatagram(datagram, testContact.Address); isAccepted != (name == "valid") {
+		if isAccepted := deliverDatagram(call.endpoint, datagram); isAccepted != (name == "valid") {
 			t.Errorf("%s: isAccepted=%t", name, isAccepted)
 		}
 	}

@@ -3,7 +3,6 @@ package transport
 import (
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +41,7 @@ type Endpoint struct {
 	sessions  *Sessions
 	server    atomic.Pointer[server]
 	quicConn  atomic.Pointer[quicPacketConn]
+	lateness  latenessWindow
 
 	mutex         sync.Mutex
 	lastRequestID uint32
@@ -106,44 +106,6 @@ func (e *Endpoint) LocalAddress() netip.AddrPort {
 // Close closes the socket. Calls in progress receive nothing more.
 func (e *Endpoint) Close() error {
 	return e.socket.Close()
-}
-
-func (e *Endpoint) readDatagrams() {
-	buffer := batchBuffers.Get().(*[batchBufferSize]byte)
-	defer batchBuffers.Put(buffer)
-	for {
-		length, segmentSize, from, err := e.socket.ReadSegments(buffer[:])
-		if err != nil {
-			return
-		}
-		if length == 0 {
-			continue
-		}
-		e.counters.ReceivedBytes.Add(countWireBytes(length, segmentSize))
-		for datagram := range slices.Chunk(buffer[:length], segmentSize) {
-			if !e.dispatchDatagram(datagram, from) {
-				e.counters.MalformedMessages.Add(1)
-			}
-		}
-	}
-}
-
-// dispatchDatagram reports whether the datagram was well formed.
-func (e *Endpoint) dispatchDatagram(datagram []byte, from netip.AddrPort) bool {
-	switch {
-	case datagram[0]&quicHeaderMask != 0:
-		conn := e.quicConn.Load()
-		return conn != nil && conn.enqueuePacket(datagram, from)
-	case len(datagram) > MaxDatagramSize:
-		return false
-	case datagram[0] == typeReply:
-		return e.receiveReply(datagram)
-	case datagram[0] == typeRequest:
-		server := e.server.Load()
-		return server != nil && server.receiveRequest(datagram, from)
-	default:
-		return false
-	}
 }
 
 // sendDatagrams returns an error that callers may treat as packet loss, which they handle anyway.

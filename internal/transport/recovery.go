@@ -57,7 +57,9 @@ type recoveringSocket struct {
 	openSocket func() (Socket, error)
 	lifetime   context.Context
 	cancel     context.CancelFunc
-	nextReopen time.Time // Only the read goroutine uses it.
+	// Only the read goroutine uses these.
+	nextReopen    time.Time
+	isNonblocking bool
 
 	mutex         sync.Mutex
 	current       Socket
@@ -91,11 +93,13 @@ func (s *recoveringSocket) getCurrent() Socket {
 	return s.current
 }
 
-// ReadSegments returns no other error than net.ErrClosed.
+// ReadSegments returns no other error than net.ErrClosed and ErrWouldBlock.
 func (s *recoveringSocket) ReadSegments(buffer []byte) (length, segmentSize int, from netip.AddrPort, err error) {
 	for s.lifetime.Err() == nil {
 		for range maxReadErrorCount {
-			length, segmentSize, from, err = s.getCurrent().ReadSegments(buffer)
+			if length, segmentSize, from, err = s.getCurrent().ReadSegments(buffer); errors.Is(err, ErrWouldBlock) {
+				return 0, 0, netip.AddrPort{}, err
+			}
 			s.observeResult(&s.reads, "receive", err)
 			if err == nil || errors.Is(err, net.ErrClosed) {
 				return length, segmentSize, from, err
@@ -104,6 +108,15 @@ func (s *recoveringSocket) ReadSegments(buffer []byte) (length, segmentSize int,
 		s.replaceSocket()
 	}
 	return 0, 0, netip.AddrPort{}, net.ErrClosed
+}
+
+func (s *recoveringSocket) GetReceiveDelay() time.Duration {
+	return s.getCurrent().GetReceiveDelay()
+}
+
+func (s *recoveringSocket) SetNonblocking(isNonblocking bool) {
+	s.isNonblocking = isNonblocking
+	s.getCurrent().SetNonblocking(isNonblocking)
 }
 
 // replaceSocket returns once a new socket is open, or s is closed.
@@ -115,6 +128,9 @@ func (s *recoveringSocket) replaceSocket() {
 		if err != nil {
 			s.observeResult(&s.reads, "receive", err)
 			continue
+		}
+		if s.isNonblocking {
+			socket.SetNonblocking(true)
 		}
 		s.mutex.Lock()
 		s.current = socket

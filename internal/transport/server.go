@@ -62,8 +62,9 @@ type server struct {
 	limiter      *AddressLimiter
 	startTime    time.Time
 	nonceCounter atomic.Uint64
-	// Only the read goroutine uses validator.
+	// Only the read goroutine uses these.
 	validator *validator
+	requests  requestScheduler
 }
 
 // Serve passes the request datagrams that are encrypted to privateKey, and
@@ -84,8 +85,8 @@ func (e *Endpoint) Serve(privateKey ed25519.PrivateKey, limiter *AddressLimiter,
 	return nil
 }
 
-// receiveRequest reports whether the datagram was well formed.
-func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
+// queueRequest reports whether the datagram's header was well formed.
+func (s *server) queueRequest(datagram []byte, from netip.AddrPort, arrivalTime time.Time) bool {
 	header, ok := parseRequestHeader(datagram)
 	if !ok || header.network != networkPrefix(s.endpoint.networkID[:]) {
 		return false
@@ -95,6 +96,34 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 		s.endpoint.counters.DroppedRequests.Add(1)
 		return true
 	}
+	queued, queue := queuedRequests.Get().(*queuedRequest), &s.requests.handshakes
+	queued.length, queued.header, queued.from, queued.arrivalTime = copy(queued.buffer[:], datagram), header, from, arrivalTime
+	if s.validator.sessions.Contains(header.key) {
+		queue = &s.requests.established
+	}
+	if queue.addRequest(queued, now) {
+		s.endpoint.counters.DroppedRequests.Add(1)
+	}
+	return true
+}
+
+func (s *server) serveNextRequest() {
+	now := time.Now()
+	queued, staleCount := s.requests.takeRequest(now)
+	s.endpoint.counters.DroppedRequests.Add(uint64(staleCount))
+	if queued == nil {
+		return
+	}
+	defer queuedRequests.Put(queued)
+	s.endpoint.lateness.addDelay(now.Sub(queued.arrivalTime), now)
+	if !s.serveRequest(queued, now) {
+		s.endpoint.counters.MalformedMessages.Add(1)
+	}
+}
+
+// serveRequest reports whether the datagram was well formed.
+func (s *server) serveRequest(queued *queuedRequest, now time.Time) bool {
+	header, datagram, from := queued.header, queued.buffer[:queued.length], queued.from
 	session, presentedToken, body := s.decryptRequest(header, datagram)
 	if session == nil {
 		return false
@@ -125,7 +154,7 @@ func (s *server) receiveRequest(datagram []byte, from netip.AddrPort) bool {
 	}
 	s.endpoint.counters.ReceivedRequests.Add(1)
 	if len(body) == 0 {
-		s.replyTime(request, now)
+		s.replyTime(request, queued.arrivalTime)
 	} else {
 		s.handler.HandleRequest(request)
 	}
@@ -184,7 +213,7 @@ func (r *replier) ReplyFragments(firstIndex, fragmentCount int, data []byte) {
 	defer batchBuffers.Put(buffer)
 	batch := buffer[:0]
 	for index, count := 0, CountFragments(len(data)); index < count; index++ {
-		fragment := Fragment{firstIndex + index, fragmentCount, data[index*FragmentSize : min(len(data), (index+1)*FragmentSize)]}
+		fragment := Fragment{Index: firstIndex + index, Count: fragmentCount, Data: data[index*FragmentSize : min(len(data), (index+1)*FragmentSize)]}
 		var addressToken *token
 		if hasTokenRoom && fragment.Index >= fragmentCount-1 && index == count-1 {
 			addressToken = &r.token

@@ -1,15 +1,20 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 )
 
 // socketBufferSize holds the bursts of many simultaneous transfers while the
 // reader is descheduled. The kernel allocates it only while it is in use.
 const socketBufferSize = 4 << 20
+
+// ErrWouldBlock means that a nonblocking Socket has no datagram to read.
+var ErrWouldBlock = errors.New("no datagram is queued")
 
 // Socket is a UDP socket that moves runs of equally sized datagrams in one
 // call. All UDP traffic of an Endpoint, QUIC included, passes through it.
@@ -18,6 +23,12 @@ type Socket interface {
 	// sender. Each has segmentSize bytes, except that the last may be shorter.
 	// Only one goroutine calls it.
 	ReadSegments(buffer []byte) (length, segmentSize int, from netip.AddrPort, err error)
+	// GetReceiveDelay returns how long the datagrams of the last ReadSegments had
+	// waited on this host, or 0 if that is unknown. Only the reader calls it.
+	GetReceiveDelay() time.Duration
+	// SetNonblocking selects whether ReadSegments returns ErrWouldBlock instead
+	// of waiting. Only the reader of a node calls it, and a client never does.
+	SetNonblocking(isNonblocking bool)
 	// WriteSegments sends data as datagrams of segmentSize bytes, of which the
 	// last may be shorter. It does not retain data.
 	WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error
@@ -38,7 +49,7 @@ func OpenSocket(address netip.AddrPort, wrap func(Socket) Socket) (Socket, error
 	}
 	// A smaller buffer than requested only costs retransmissions.
 	_ = conn.SetReadBuffer(socketBufferSize)
-	socket := newPlatformSocket(portableSocket{conn})
+	socket := newPlatformSocket(&portableSocket{UDPConn: conn})
 	// A client's source address must follow its route when the device changes networks.
 	if address != (netip.AddrPort{}) && socket.LocalAddress().Addr().IsUnspecified() {
 		socket.trackDestinations()
@@ -56,14 +67,65 @@ func applyWrapper(socket Socket, wrap func(Socket) Socket) Socket {
 // portableSocket moves one datagram per system call.
 type portableSocket struct {
 	*net.UDPConn
+	// Package net can neither poll nor report arrival times. From the first SetNonblocking on,
+	// a goroutine therefore moves the datagrams to buffered, and closes readerDone after readError.
+	buffered   *ReceiveBuffer[bufferedDatagram]
+	readerDone chan struct{}
+	readError  error
 }
 
-func (s portableSocket) ReadSegments(buffer []byte) (int, int, netip.AddrPort, error) {
-	length, from, err := s.ReadFromUDPAddrPort(buffer)
-	return length, length, unmapAddress(from), err
+type bufferedDatagram struct {
+	data []byte
+	from netip.AddrPort
 }
 
-func (s portableSocket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {
+func (s *portableSocket) ReadSegments(buffer []byte) (int, int, netip.AddrPort, error) {
+	if s.buffered == nil {
+		length, from, err := s.ReadFromUDPAddrPort(buffer)
+		return length, length, unmapAddress(from), err
+	}
+	datagram, err := s.buffered.TakeValue(s.readerDone)
+	if errors.Is(err, net.ErrClosed) {
+		if err = s.readError; !errors.Is(err, net.ErrClosed) {
+			s.startReader()
+		}
+	}
+	length := copy(buffer, datagram.data)
+	return length, length, datagram.from, err
+}
+
+func (s *portableSocket) GetReceiveDelay() time.Duration {
+	if s.buffered == nil {
+		return 0
+	}
+	return s.buffered.GetReceiveDelay()
+}
+
+func (s *portableSocket) SetNonblocking(isNonblocking bool) {
+	if s.buffered == nil {
+		s.buffered = NewReceiveBuffer[bufferedDatagram](socketBufferSize / MaxDatagramSize)
+		s.startReader()
+	}
+	s.buffered.SetNonblocking(isNonblocking)
+}
+
+func (s *portableSocket) startReader() {
+	done := make(chan struct{})
+	s.readerDone = done
+	go func() {
+		defer close(done)
+		for buffer := make([]byte, batchBufferSize); ; {
+			length, from, err := s.ReadFromUDPAddrPort(buffer)
+			if s.readError = err; err != nil {
+				return
+			}
+			// One byte beyond the largest valid size shows that a datagram is oversized.
+			s.buffered.AddValue(bufferedDatagram{slices.Clone(buffer[:min(length, maxQUICPacketSize+1)]), unmapAddress(from)}, time.Now())
+		}
+	}()
+}
+
+func (s *portableSocket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {
 	for datagram := range slices.Chunk(data, segmentSize) {
 		if _, err := s.WriteToUDPAddrPort(datagram, to); err != nil {
 			return err
@@ -72,7 +134,7 @@ func (s portableSocket) WriteSegments(data []byte, segmentSize int, to netip.Add
 	return nil
 }
 
-func (s portableSocket) LocalAddress() netip.AddrPort {
+func (s *portableSocket) LocalAddress() netip.AddrPort {
 	return ConvertAddress(s.LocalAddr())
 }
 

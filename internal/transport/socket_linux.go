@@ -22,7 +22,7 @@ import (
 // ordinary call wakes the Go runtime's monitor thread, and that wakeup costs a
 // mostly idle node more than the call itself.
 type offloadSocket struct {
-	portableSocket
+	*portableSocket
 	raw    syscall.RawConn
 	isIPv4 bool
 	// lacksGSO is set once the network device has refused GSO.
@@ -30,13 +30,16 @@ type offloadSocket struct {
 	// sources is nil unless the socket tracks destinations.
 	sources *sourceTable
 
+	// receiveDelay is atomic, because a wrapper may read on a goroutine of its own.
+	receiveDelay atomic.Int64
+
 	received message // Only the read goroutine uses it.
 	// sendMutex guards sent. Package net serializes the writes of a socket anyway.
 	sendMutex sync.Mutex
 	sent      message
 }
 
-func newPlatformSocket(socket portableSocket) *offloadSocket {
+func newPlatformSocket(socket *portableSocket) *offloadSocket {
 	offload := &offloadSocket{portableSocket: socket}
 	offload.received.bindSystemCall(unix.SYS_RECVMSG)
 	offload.sent.bindSystemCall(unix.SYS_SENDMSG)
@@ -44,6 +47,8 @@ func newPlatformSocket(socket portableSocket) *offloadSocket {
 	_ = offload.raw.Control(func(descriptor uintptr) {
 		// Without GRO, each read returns one datagram.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+		// Without timestamps, every receive delay is 0.
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 		domain, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DOMAIN)
 		offload.isIPv4 = domain == unix.AF_INET
 		// A kernel that does not know GSO would send a run as one datagram.
@@ -63,8 +68,8 @@ func (s *offloadSocket) trackDestinations() {
 	})
 }
 
-// controlBufferSize holds a segment size, an in_pktinfo and an in6_pktinfo with their headers.
-const controlBufferSize = 96
+// controlBufferSize holds a timestamp, a segment size, an in_pktinfo and an in6_pktinfo with their headers.
+const controlBufferSize = 128
 
 // message is the memory of a sendmsg or recvmsg call. It is reused, so that a
 // call allocates nothing.
@@ -76,10 +81,11 @@ type message struct {
 	// address is a sockaddr_in or a sockaddr_in6.
 	address [unix.SizeofSockaddrInet6]byte
 
-	// attempt makes the call and sets length and errno. It reports whether the socket was ready.
-	attempt func(descriptor uintptr) bool
-	length  uintptr
-	errno   syscall.Errno
+	// attempt makes the call and sets length and errno. It returns false to wait until the socket is ready.
+	attempt       func(descriptor uintptr) bool
+	length        uintptr
+	errno         syscall.Errno
+	isNonblocking bool
 }
 
 // packetInfoSourceOffset is the offset of ipi_spec_dst in in_pktinfo. An in6_pktinfo starts with its address.
@@ -91,13 +97,13 @@ const portOffset, ipv4Offset, ipv6Offset = 2, 4, 8
 func (m *message) bindSystemCall(number uintptr) {
 	m.attempt = func(descriptor uintptr) bool {
 		m.length, _, m.errno = unix.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(&m.header)), 0)
-		return m.errno != unix.EAGAIN
+		return m.errno != unix.EAGAIN || m.isNonblocking
 	}
 }
 
 // setBuffer also clears what the previous call left.
 func (m *message) setBuffer(data []byte) {
-	*m = message{attempt: m.attempt}
+	*m = message{attempt: m.attempt, isNonblocking: m.isNonblocking}
 	m.vector.Base = unsafe.SliceData(data)
 	m.vector.SetLen(len(data))
 	m.header = unix.Msghdr{Name: &m.address[0], Namelen: uint32(len(m.address)), Iov: &m.vector, Iovlen: 1, Control: &m.control[0]}
@@ -114,10 +120,12 @@ func (m *message) appendControl(level, messageType int32, size int) []byte {
 }
 
 // parseControl returns what the control messages of a received packet state, or zero values.
-func (m *message) parseControl() (segmentSize int, destination netip.Addr) {
+func (m *message) parseControl() (segmentSize int, destination netip.Addr, timestamp time.Time) {
 	for remaining := m.control[:m.header.Controllen]; len(remaining) > 0; {
 		header, data, next, _ := unix.ParseOneSocketControlMessage(remaining) // After an error, next is empty.
 		switch {
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
+			timestamp = time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())
 		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO:
 			segmentSize = int(binary.NativeEndian.Uint32(data))
 		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO:
@@ -127,7 +135,7 @@ func (m *message) parseControl() (segmentSize int, destination netip.Addr) {
 		}
 		remaining = next
 	}
-	return segmentSize, destination
+	return segmentSize, destination, timestamp
 }
 
 // makeSystemCall makes the system call, waiting with await while the socket is not ready.
@@ -143,7 +151,9 @@ func (s *offloadSocket) ReadSegments(buffer []byte) (length, segmentSize int, fr
 	received := &s.received
 	received.setBuffer(buffer)
 	received.header.SetControllen(controlBufferSize)
-	if length, err = received.makeSystemCall(s.raw.Read); err != nil {
+	if length, err = received.makeSystemCall(s.raw.Read); errors.Is(err, unix.EAGAIN) {
+		return 0, 0, netip.AddrPort{}, ErrWouldBlock
+	} else if err != nil {
 		return 0, 0, netip.AddrPort{}, err
 	}
 	ip := netip.AddrFrom16([16]byte(received.address[ipv6Offset:])).Unmap()
@@ -151,11 +161,23 @@ func (s *offloadSocket) ReadSegments(buffer []byte) (length, segmentSize int, fr
 		ip = netip.AddrFrom4([4]byte(received.address[ipv4Offset:]))
 	}
 	from = netip.AddrPortFrom(ip, binary.BigEndian.Uint16(received.address[portOffset:]))
-	segmentSize, destination := received.parseControl()
+	segmentSize, destination, timestamp := received.parseControl()
+	if !timestamp.IsZero() {
+		// Both times are of the wall clock, so a step of it affects only the datagrams that are queued at that moment.
+		s.receiveDelay.Store(int64(max(0, time.Since(timestamp))))
+	}
 	if destination.IsValid() {
 		s.sources.setSource(from, destination, time.Now())
 	}
 	return length, cmp.Or(segmentSize, length), from, nil
+}
+
+func (s *offloadSocket) GetReceiveDelay() time.Duration {
+	return time.Duration(s.receiveDelay.Load())
+}
+
+func (s *offloadSocket) SetNonblocking(isNonblocking bool) {
+	s.received.isNonblocking = isNonblocking
 }
 
 func (s *offloadSocket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {

@@ -2,9 +2,9 @@
 
 package transport
 
-func newPlatformSocket(socket portableSocket) portableSocket {
+func newPlatformSocket(socket *portableSocket) *portableSocket {
 	return socket
 }
 
 // trackDestinations does nothing: on these systems the routing table selects the source address.
-func (portableSocket) trackDestinations() {}
+func (*portableSocket) trackDestinations() {}

@@ -23,9 +23,9 @@ func openLoopbackSocket(t *testing.T, hasOffload bool) Socket {
 	t.Cleanup(func() { _ = conn.Close() })
 	_ = conn.SetReadBuffer(socketBufferSize)
 	if hasOffload {
-		return newPlatformSocket(portableSocket{conn})
+		return newPlatformSocket(&portableSocket{UDPConn: conn})
 	}
-	return portableSocket{conn}
+	return &portableSocket{UDPConn: conn}
 }
 
 // On Linux, this covers each combination of GSO and GRO.

@@ -19,6 +19,8 @@ var (
 	secondPeer = netip.MustParseAddrPort("127.0.0.3:9000")
 )
 
+const kernelDelay = 7 * time.Millisecond
+
 // fakeSocket records the time of each write, and reads one datagram from each
 // address in senders.
 type fakeSocket struct {
@@ -36,6 +38,10 @@ func (s *fakeSocket) ReadSegments([]byte) (int, int, netip.AddrPort, error) {
 	s.senders = s.senders[1:]
 	return 1, 1, from, nil
 }
+
+func (*fakeSocket) GetReceiveDelay() time.Duration { return kernelDelay }
+
+func (*fakeSocket) SetNonblocking(bool) {}
 
 func (s *fakeSocket) WriteSegments([]byte, int, netip.AddrPort) error {
 	s.mutex.Lock()
@@ -191,6 +197,9 @@ func TestDownlinkPacesDropsAndCountsAfterClose(t *testing.T) {
 		for _, expected := range []time.Duration{13 * time.Millisecond, 16 * time.Millisecond} {
 			if length, _, from, err := wrapped.ReadSegments(buffer); err != nil || from != firstPeer || length != 3*972 || time.Since(start) != expected {
 				t.Errorf("read %d bytes from %s after %s, error %v; expected 3 datagrams after %s", length, from, time.Since(start), err, expected)
+			}
+			if delay := wrapped.GetReceiveDelay(); delay != kernelDelay {
+				t.Errorf("receive delay is %s, expected only the kernel's %s", delay, kernelDelay)
 			}
 		}
 		time.AfterFunc(time.Second, func() { _ = wrapped.Close() })

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -59,7 +60,7 @@ func (s *sendingSocket) WriteSegments(data []byte, segmentSize int, to netip.Add
 	if s.isClosed {
 		return net.ErrClosed
 	}
-	s.referenceCount.Add(int64(s.link.sendBatch(s.address, batch{data, segmentSize, to, netsim.GetUDPOverhead(to.Addr()), s.deliver})))
+	s.referenceCount.Add(int64(s.link.sendBatch(s.address, batch{data, segmentSize, to, netsim.GetUDPOverhead(to.Addr()), s.deliver, 0})))
 	return nil
 }
 
@@ -107,14 +108,15 @@ var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
 // duplexSocket also passes its reads through the link.
 type duplexSocket struct {
 	*sendingSocket
-	received chan *batch
+	// The buffer counts the waits before and after the link, but not the delay of the link.
+	*transport.ReceiveBuffer[*batch]
 	// The cause of lifetime is the error of ReadSegments.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
 }
 
 func newDuplexSocket(sending *sendingSocket) *duplexSocket {
-	s := &duplexSocket{sendingSocket: sending, received: make(chan *batch, receiveQueueLength)}
+	s := &duplexSocket{sendingSocket: sending, ReceiveBuffer: transport.NewReceiveBuffer[*batch](receiveQueueLength)}
 	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
 	go s.readContinuously()
 	return s
@@ -129,26 +131,23 @@ func (s *duplexSocket) readContinuously() {
 			s.cancel(err)
 			return
 		}
-		s.link.receiveBatch(batch{buffer[:length], segmentSize, from, netsim.GetUDPOverhead(from.Addr()), deliver})
+		s.link.receiveBatch(batch{buffer[:length], segmentSize, from, netsim.GetUDPOverhead(from.Addr()), deliver, s.Socket.GetReceiveDelay()})
 	}
 }
 
 func (s *duplexSocket) enqueueBatch(b *batch) {
-	select {
-	case s.received <- b:
-	default:
+	if !s.AddValue(b, time.Now().Add(-b.receiveDelay)) {
 		b.free()
 	}
 }
 
 func (s *duplexSocket) ReadSegments(buffer []byte) (length, segmentSize int, from netip.AddrPort, err error) {
-	select {
-	case b := <-s.received:
-		defer b.free()
-		return copy(buffer, b.data), b.segmentSize, b.peer, nil
-	case <-s.lifetime.Done():
-		return 0, 0, from, context.Cause(s.lifetime)
+	b, err := s.TakeValue(s.lifetime.Done())
+	if err != nil {
+		return 0, 0, from, cmp.Or(context.Cause(s.lifetime), err)
 	}
+	defer b.free()
+	return copy(buffer, b.data), b.segmentSize, b.peer, nil
 }
 
 // Close unblocks the reader at once, and keeps the inner socket for LingerTime.
