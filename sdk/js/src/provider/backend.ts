@@ -3,10 +3,13 @@ import { NotFoundError, NotYetAvailableError, OutsideAnchorError } from '../erro
 import type { Kind } from '../key.js';
 import type { Piece } from '../verify/reply.js';
 import { type Chain, PUBLIC_CHAINS } from './chain.js';
+import { checkChainId } from './identity.js';
 import { isHash, type NumberOrTag, type Selector } from './parameters.js';
 
 /** Resolves numbers, tags and hashes to verified pieces, as `nuvola rpc` does. */
 export class Backend {
+  #chainId: Promise<number> | undefined;
+
   constructor(readonly client: NuvolaClient, public chain: Chain | undefined) {}
 
   /** Returns null only if the block does not exist. A timeout is an error. */
@@ -61,8 +64,19 @@ export class Backend {
     }
   }
 
-  async findChainId(): Promise<number> {
-    if (this.chain) return this.chain.id;
+  /** Returns the configured chain ID once it is verified, or else that of a public chain. */
+  findChainId(): Promise<number> {
+    return (this.#chainId ??= this.#resolveChainId().catch((error: unknown) => {
+      this.#chainId = undefined;
+      throw error;
+    }));
+  }
+
+  async #resolveChainId(): Promise<number> {
+    if (this.chain) {
+      await checkChainId(this.client, this.chain.id);
+      return this.chain.id;
+    }
     const { hash } = await this.client.fetchPiece('header', 0);
     this.chain = PUBLIC_CHAINS[hash];
     if (!this.chain) throw new Error(`the chain with genesis hash ${hash} is not built in: pass chainConfig to the provider`);

@@ -28,7 +28,7 @@ export class NuvolaProvider {
   readonly #backend: Backend;
   readonly #methods: typeof METHODS;
   readonly #listeners = new Map<string, Set<(value: never) => void>>([['connect', new Set()], ['message', new Set()]]);
-  #isConnected = false;
+  #isAnnouncementStarted = false;
 
   constructor(client: NuvolaClient, { chainConfig = client.network.chainConfig }: ProviderOptions = {}) {
     this.#backend = new Backend(client, chainConfig == null ? undefined : parseChainConfig(chainConfig));
@@ -74,8 +74,12 @@ export class NuvolaProvider {
   }
 
   #announceConnection(): void {
-    if (this.#isConnected || !this.#backend.chain) return;
-    this.#isConnected = true;
-    this.#emitEvent('connect', { chainId: formatQuantity(this.#backend.chain.id) });
+    if (this.#isAnnouncementStarted || !this.#backend.chain) return;
+    this.#isAnnouncementStarted = true;
+    this.#backend.findChainId().then(
+      (chainId) => this.#emitEvent('connect', { chainId: formatQuantity(chainId) }),
+      // Only a failed fetch is worth another attempt. eth_chainId reports a mismatch.
+      (error: unknown) => (this.#isAnnouncementStarted = convertError(error).code !== ERROR_CODES.internal),
+    );
   }
 }

@@ -1,0 +1,56 @@
+// Compares a configured chain ID with the ledger, by the rules of `nuvola rpc`.
+import type { NuvolaClient } from '../client.js';
+import { decodeHeader } from '../verify/header.js';
+import { splitBody } from './block.js';
+import { PUBLIC_CHAINS } from './chain.js';
+import { parseChainConfig } from './config.js';
+import { formatTransaction } from './transaction.js';
+
+/** Bounds the bodies that are searched for a transaction with a chain ID. */
+const SEARCH_DEPTH = 16;
+
+/** Returns NaN for an invalid chain config, which the provider's option may replace. */
+function getNetworkChainId({ network }: NuvolaClient): number | undefined {
+  try {
+    return network.chainConfig == null ? undefined : parseChainConfig(network.chainConfig).id;
+  } catch {
+    return NaN;
+  }
+}
+
+/** Returns the chain ID of a transaction in the newest blocks, or undefined if none has one. */
+async function findSignedChainId(client: NuvolaClient): Promise<number | undefined> {
+  let piece = await client.fetchPiece('body', 'latest');
+  for (let depth = 1; ; depth++) {
+    for (const [index, encoded] of splitBody(piece).transactions.entries()) {
+      const { chainId } = formatTransaction(decodeHeader(piece.header), encoded, index);
+      if (chainId) return Number(chainId);
+    }
+    if (depth === SEARCH_DEPTH || piece.number === 0) return undefined;
+    piece = await client.fetchPiece('body', piece.number - 1);
+  }
+}
+
+/** Returns why block 0 contradicts `chainId`, whose genesis hash is `expectedHash` if it is public. */
+async function findGenesisMismatch(client: NuvolaClient, chainId: number, expectedHash: string | undefined): Promise<string | undefined> {
+  const { hash } = await client.fetchPiece('header', 0);
+  if (expectedHash) return hash === expectedHash ? undefined : `chain ID ${chainId} has genesis hash ${expectedHash}, but the ledger's is ${hash}`;
+  const publicChain = PUBLIC_CHAINS[hash];
+  return publicChain && `it has chain ID ${chainId}, but genesis hash ${hash} is that of chain ID ${publicChain.id}`;
+}
+
+/**
+ * Rejects if the ledger contradicts `chainId`. A private ID that the network file does not contradict costs no request. Recent transactions
+ * take precedence over an unexpected genesis hash, because a fork keeps its parent's genesis block and a private chain can reuse a public ID.
+ */
+export async function checkChainId(client: NuvolaClient, chainId: number): Promise<void> {
+  const expectedHash = Object.entries(PUBLIC_CHAINS).find(([, { id }]) => id === chainId)?.[0];
+  if (!expectedHash && (getNetworkChainId(client) ?? chainId) === chainId) return;
+  const genesisCheck = findGenesisMismatch(client, chainId, expectedHash);
+  const genesisMismatch = await genesisCheck.catch(() => 'block 0 is unavailable'); // The mesh may hold only later blocks.
+  if (expectedHash && !genesisMismatch) return;
+  const signedId = await findSignedChainId(client);
+  if (signedId === chainId || (signedId === undefined && !(await genesisCheck))) return;
+  const reasons = [genesisMismatch, signedId !== undefined && `the ledger's transactions have chain ID ${signedId}, expected ${chainId}`];
+  throw new Error(`the chain config belongs to another chain than the ledger: ${reasons.filter(Boolean).join('; ')}`);
+}

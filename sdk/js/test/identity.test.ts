@@ -1,0 +1,49 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+
+import { NuvolaClient, NuvolaProvider, UnavailableError } from '../src/index.js';
+import { decodeHeader } from '../src/verify/header.js';
+import { loadMainnetBlocks, NEEDS_TESTDATA, NETWORK, startServer } from './fixtures.js';
+
+const MAINNET_HASH = '0xd4e56740f876aef8c010b86a40d5f56745a118d0906a34e69aec8c0db1cb8fa3';
+const PRIVATE_HASH = `0x${'1'.repeat(64)}`;
+const entryUrl = await startServer((_, response) => response.writeHead(504).end());
+
+interface Case {
+  genesisHash?: string;
+  /** Whether the newest block has transactions, which are signed for chain ID 1. */
+  hasTransactions?: boolean;
+  chainId: number;
+  expectedError?: RegExp;
+}
+
+const CASES: Record<string, Case> = {
+  'a public ID on a private ledger': { genesisHash: PRIVATE_HASH, chainId: 1, expectedError: /genesis hash 0xd4e5.*ledger's is 0x1111/ },
+  'a private ID on a public ledger': { genesisHash: MAINNET_HASH, chainId: 7, expectedError: /is that of chain ID 1$/ },
+  'the ID of another private ledger': { genesisHash: PRIVATE_HASH, hasTransactions: true, chainId: 7, expectedError: /chain ID 1, expected 7/ },
+  'a public ID without evidence': { chainId: 1, expectedError: /no block 0/ },
+  'a public ledger': { genesisHash: MAINNET_HASH, chainId: 1 },
+  'a matching ID without block 0': { hasTransactions: true, chainId: 1 },
+  'a private ledger that reuses a public ID': { genesisHash: PRIVATE_HASH, hasTransactions: true, chainId: 1 },
+  'the private ID of the network file': { chainId: 1337 },
+};
+
+for (const [name, { genesisHash, hasTransactions, chainId, expectedError }] of Object.entries(CASES)) {
+  test(`the provider ${expectedError ? 'refuses' : 'serves'} ${name}`, NEEDS_TESTDATA, async (t) => {
+    const client = new NuvolaClient({ ...NETWORK, entry_urls: [entryUrl], chain_config: { chainId: 1337 } });
+    const head = hasTransactions
+      ? loadMainnetBlocks().find(({ header }) => Number(decodeHeader(header).number) > 15_000_000)
+      : { number: 20, body: Uint8Array.of(0xc2, 0xc0, 0xc0) };
+    t.mock.method(client, 'fetchPiece', (kind: string) => {
+      if (kind === 'body') return Promise.resolve(head);
+      return genesisHash ? Promise.resolve({ hash: genesisHash }) : Promise.reject(new UnavailableError('no block 0'));
+    });
+    const events: unknown[] = [];
+    const provider = new NuvolaProvider(client, { chainConfig: { chainId } }).on('connect', (event) => events.push(event));
+    await provider.request({ method: 'eth_accounts' });
+    const version = provider.request({ method: 'net_version' });
+    if (expectedError) await assert.rejects(version, expectedError);
+    else assert.equal(await version, String(chainId));
+    assert.equal(events.length, expectedError ? 0 : 1);
+  });
+}
