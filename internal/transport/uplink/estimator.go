@@ -26,6 +26,8 @@ const (
 	// recoveryDoublingTime returns a reduced capacity to its initial value, for a
 	// node with too little load to notice that the other traffic has ended.
 	recoveryDoublingTime = 2 * time.Minute
+	// The first congested sample, and one in pausePeriod after it, is tested with a pause. So many span a round trip.
+	pausePeriod = 6
 )
 
 // estimator learns the rate at which a node can send without a queue on its
@@ -44,6 +46,8 @@ type estimator struct {
 	previous       mark
 	previousDelay  time.Duration
 	congestedCount int
+	// externalDelay is the part of a sample that a pause does not remove: a longer route, or the queue of the owner's traffic.
+	externalDelay time.Duration
 }
 
 // newEstimator returns an estimator that starts at ceiling, or has none for 0.
@@ -67,20 +71,35 @@ func (e *estimator) getRate(now time.Time) float64 {
 	return e.capacity
 }
 
+// getYieldingRate returns the rate of the traffic that yields to the owner's.
+func (e *estimator) getYieldingRate(now time.Time) float64 {
+	if e.externalDelay > delayThreshold {
+		return e.clampRate(0)
+	}
+	return e.getRate(now)
+}
+
 func (e *estimator) clampRate(rate float64) float64 {
 	return min(max(rate, minRate), e.ceiling)
 }
 
-// addSample takes the queue delay that sampled met.
+// addSample takes the queue delay that sampled met. Only traffic that fills the rate, and
+// only a delay that a pause removes, can show that the rate is too high.
 func (e *estimator) addSample(now time.Time, sampled *probe, delay time.Duration) {
-	if !sampled.time.After(e.previous.time) || sampled.countRecentBytes(historyTime) < minProbedBytes {
+	if !sampled.time.After(e.previous.time) {
 		return
 	}
+	if delay < e.externalDelay || sampled.followsPause && (delay-e.previousDelay).Abs() < delayThreshold/2 {
+		e.externalDelay = delay
+	}
+	isCongested := delay-e.externalDelay > delayThreshold
 	switch {
-	case delay > delayThreshold:
+	case isCongested && !sampled.isSaturated() || sampled.countRecentBytes(historyTime) < minProbedBytes:
+	case isCongested:
 		if e.congestedCount > 0 {
 			e.reduceRate(now, sampled, delay)
 		}
+		e.planner.needsPause = e.planner.needsPause || e.congestedCount%pausePeriod == 0
 		e.congestedCount, e.planner.spacing = e.congestedCount+1, 0
 	case sampled.isSaturated() && e.capacity < e.ceiling:
 		e.capacity = e.clampRate(max(e.capacity, sampled.rate*(1+e.gain)))
@@ -100,6 +119,7 @@ func (e *estimator) addSample(now time.Time, sampled *probe, delay time.Duration
 // Loss makes it the rate of sending, which then falls with each drain.
 func (e *estimator) reduceRate(now time.Time, sampled *probe, delay time.Duration) {
 	measured := sampled.computeRateSince(e.previous, delay-e.previousDelay)
+	delay -= e.externalDelay
 	for _, earlier := range sampled.history {
 		measured = max(measured, sampled.computeRateSince(earlier, delay))
 	}

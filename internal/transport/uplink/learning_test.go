@@ -28,12 +28,13 @@ const (
 type testbed struct {
 	*uplink.Uplink
 	transport.Replier
-	t      *testing.T
-	mesh   *testmesh.Mesh
-	link   netsim.Config
-	socket transport.Socket
-	client netip.AddrPort
-	peers  []*testmesh.Peer
+	t        *testing.T
+	mesh     *testmesh.Mesh
+	link     netsim.Config
+	socket   transport.Socket
+	client   netip.AddrPort
+	peers    []*testmesh.Peer
+	priority uplink.Priority
 
 	mutex       sync.Mutex
 	queueDelays []time.Duration
@@ -41,7 +42,7 @@ type testbed struct {
 
 func newTestbed(t *testing.T, mesh *testmesh.Mesh, link string) *testbed {
 	sender := mesh.StartPeer(testmesh.Script{})
-	b := &testbed{t: t, mesh: mesh, link: netsim.MustParse(fmt.Sprintf("rtt=%v,jitter=%v,mtu=1280,%s", 2*pathDelay, 2*pathJitter, link))}
+	b := &testbed{t: t, mesh: mesh, priority: uplink.PriorityInteractive, link: netsim.MustParse(fmt.Sprintf("rtt=%v,jitter=%v,mtu=1280,%s", 2*pathDelay, 2*pathJitter, link))}
 	mesh.SetLink(sender.Address.Addr(), b.link)
 	var contacts []wire.Contact
 	for index := range 6 {
@@ -94,7 +95,7 @@ func (b *testbed) ReplyFragments(_, _ int, data []byte) {
 func (b *testbed) startLoad(pause time.Duration) {
 	go func() {
 		for data := make([]byte, 200_000); timing.Sleep(b.t.Context(), pause) && b.t.Context().Err() == nil; {
-			<-b.SendFragments(b.t.Context(), b.client, uplink.PriorityInteractive, b, 0, 0, data)
+			<-b.SendFragments(b.t.Context(), b.client, b.priority, b, 0, 0, data)
 		}
 	}()
 }
@@ -249,4 +250,38 @@ func TestOtherHostsCannotLowerRate(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLongerRouteDoesNotLowerRateOfWalletReads(t *testing.T) {
+	for _, addedDelay := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond} {
+		for _, pause := range []time.Duration{0, time.Second} {
+			testmesh.RunSubtest(t, fmt.Sprintf("delay %v, pause %v", addedDelay, pause), func(t *testing.T, mesh *testmesh.Mesh) {
+				b := newTestbed(t, mesh, "uplink=20Mbit,queue=1s")
+				b.startLoad(pause)
+				time.Sleep(10 * time.Second)
+				b.link.RTT += 2 * addedDelay
+				mesh.SetLink(b.socket.LocalAddress().Addr(), b.link)
+				for second := range 30 {
+					time.Sleep(time.Second)
+					if ratio := b.GetRate() / float64(b.link.Uplink); ratio < 0.5 {
+						t.Fatalf("the rate is %.2f of the link's after %d s, expected at least half", ratio, second+1)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestRepairLeavesOwnerMostOfLink(t *testing.T) {
+	runOnLinks(t, []string{"20Mbit"}, func(b *testbed) {
+		const duration = 30 * time.Second
+		b.priority = uplink.PriorityBackground
+		b.startLoad(0)
+		time.Sleep(5 * time.Second)
+		deliveredBytes := b.startOwnerUpload(b.t.Context())
+		time.Sleep(duration)
+		if share := float64(deliveredBytes.Load()) / duration.Seconds() / float64(b.link.Uplink); share < 2.0/3 {
+			b.t.Errorf("the owner's upload gets %.2f of the link, expected at least two thirds", share)
+		}
+	})
 }

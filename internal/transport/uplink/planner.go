@@ -44,6 +44,8 @@ type probe struct {
 	mark
 	history []mark
 	rate    float64
+	// followsPause is true if the sender was idle for pauseTime or longer.
+	followsPause bool
 }
 
 func (p *probe) countRecentBytes(window time.Duration) int64 {
@@ -61,6 +63,8 @@ func (p *probe) isSaturated() bool {
 type probePlanner struct {
 	// spacing is the least number of bytes between two probes for a sample.
 	spacing int64
+	// needsPause asks for a probe after a pause, as soon as possible.
+	needsPause bool
 
 	sentBytes                   int64
 	history                     []mark
@@ -77,27 +81,27 @@ type probePlanner struct {
 // a probe to send before them, or nil, and whether to send nothing for pauseTime after them.
 func (p *probePlanner) addBatch(now time.Time, rate float64, byteCount, transferSize int) (due *probe, needsPause bool) {
 	p.updateHistory(now)
-	current := probe{mark{now, p.sentBytes}, p.history, rate}
+	current := probe{mark: mark{now, p.sentBytes}, history: p.history, rate: rate}
 	isPauseEnd := !p.pauseEnd.IsZero() && !now.Before(p.pauseEnd) // Short replies may have left during the pause.
 	isBurstStart := isPauseEnd || now.Sub(p.lastBatchTime) >= pauseTime
 	p.sentBytes, p.lastBatchTime = p.sentBytes+int64(byteCount), now
 	burstTime := now.Sub(p.burstStart)
-	needsPause = !isBurstStart && (burstTime >= maxBurstTime || rate >= maxBurstGrowth*p.burstStartRate) && current.isSaturated()
+	needsPause = !isBurstStart && (p.needsPause || burstTime >= maxBurstTime || rate >= maxBurstGrowth*p.burstStartRate) && current.isSaturated()
 	if isBurstStart || needsPause {
 		p.burstStart, p.burstStartRate = now, rate
 	}
 	switch {
 	case needsPause:
-		p.pauseEnd = now.Add(pauseTime)
+		p.pauseEnd, p.needsPause = now.Add(pauseTime), false
 		return nil, true
-	case isPauseEnd || isBurstStart && transferSize >= minBaselineSize && now.Sub(p.baselineTime) >= baselineLifetime:
-		p.baselineTime, p.pauseEnd = now, time.Time{}
+	case isPauseEnd || isBurstStart && transferSize >= minBaselineSize && (p.needsPause || now.Sub(p.baselineTime) >= baselineLifetime):
+		p.baselineTime, p.pauseEnd, p.needsPause = now, time.Time{}, false
 	case now.Sub(p.lastProbe.time) < probeInterval || current.sentBytes-p.lastProbe.sentBytes < p.spacing ||
 		current.countRecentBytes(historyTime) < minProbedBytes:
 		return nil, false
 	}
 	p.lastProbe = current.mark
-	return &probe{current.mark, slices.Clone(p.history), rate}, false
+	return &probe{current.mark, slices.Clone(p.history), rate, isBurstStart}, false
 }
 
 func (p *probePlanner) updateHistory(now time.Time) {

@@ -17,6 +17,8 @@ const (
 	PriorityReply Priority = iota
 	// PriorityInteractive is for the reads of wallets.
 	PriorityInteractive
+	// PriorityFill is for cache fills. It and all later priorities yield to the owner's traffic.
+	PriorityFill
 	// PriorityBulk is for range downloads.
 	PriorityBulk
 	// PriorityBackground is for repair and state transfers.
@@ -26,7 +28,7 @@ const (
 
 // weights are the shares of the priorities that have data waiting. Repair gets
 // more than range downloads, because its receivers time out.
-var weights = [priorityCount]float64{PriorityReply: 48, PriorityInteractive: 24, PriorityBulk: 1, PriorityBackground: 2}
+var weights = [priorityCount]float64{PriorityReply: 48, PriorityInteractive: 24, PriorityFill: 24, PriorityBulk: 1, PriorityBackground: 2}
 
 const (
 	// BackgroundPercent is the largest share of the ceiling for PriorityBackground.
@@ -102,11 +104,13 @@ func computeSendTime(byteCount int, rate float64) time.Duration {
 type scheduler struct {
 	// backgroundRate bounds PriorityBackground, unless it is 0.
 	backgroundRate float64
+	// yieldingRate bounds the sum of the priorities from PriorityFill on, unless it is 0.
+	yieldingRate float64
 
-	classes           [priorityCount]class
-	virtualTime       float64
-	total, background pacer
-	transferCount     int
+	classes                     [priorityCount]class
+	virtualTime                 float64
+	total, yielding, background pacer
+	transferCount               int
 }
 
 func (s *scheduler) addTransfer(added *transfer) {
@@ -147,9 +151,9 @@ func (s *scheduler) takeBatch(now time.Time, rate float64) (due batch, delay tim
 	if s.transferCount == 0 {
 		return batch{}, 0
 	}
-	priority, exists := s.selectPriority(now)
-	if !exists {
-		return batch{}, s.background.dueTime.Sub(now)
+	priority, isDue := s.selectPriority(now)
+	if !isDue {
+		return batch{}, s.getClassDelay(priority, now)
 	}
 	if delay = s.total.dueTime.Sub(now); priority == PriorityReply && delay > 0 {
 		delay -= replyAdvance
@@ -157,7 +161,12 @@ func (s *scheduler) takeBatch(now time.Time, rate float64) (due batch, delay tim
 	if delay > 0 {
 		return batch{}, delay
 	}
-	due = s.cutBatch(priority, rate)
+	if priority >= PriorityFill && s.yieldingRate > 0 {
+		due = s.cutBatch(priority, s.yieldingRate)
+		s.yielding.addBytes(now, transport.CountReplyBytes(due.size), s.yieldingRate)
+	} else {
+		due = s.cutBatch(priority, rate)
+	}
 	c, wireBytes := &s.classes[priority], transport.CountReplyBytes(due.size)
 	s.virtualTime = s.getStartTag(priority)
 	c.finishTag = s.virtualTime + float64(wireBytes)/weights[priority]
@@ -172,14 +181,31 @@ func (s *scheduler) getStartTag(priority Priority) float64 {
 	return max(s.virtualTime, s.classes[priority].finishTag)
 }
 
-func (s *scheduler) selectPriority(now time.Time) (selected Priority, exists bool) {
+// getClassDelay returns how long the bounds of priority itself hold it back. No later priority has a shorter delay.
+func (s *scheduler) getClassDelay(priority Priority, now time.Time) (delay time.Duration) {
+	if priority >= PriorityFill {
+		delay = s.yielding.dueTime.Sub(now)
+	}
+	if priority == PriorityBackground {
+		delay = max(delay, s.background.dueTime.Sub(now))
+	}
+	return delay
+}
+
+// selectPriority returns the priority whose turn it is. If none is due, it returns the first that has data.
+func (s *scheduler) selectPriority(now time.Time) (selected Priority, isDue bool) {
 	for priority := range priorityCount {
-		isEligible := len(s.classes[priority].order) > 0 && (priority != PriorityBackground || !now.Before(s.background.dueTime))
-		if isEligible && (!exists || s.getStartTag(priority) < s.getStartTag(selected)) {
-			selected, exists = priority, true
+		switch {
+		case len(s.classes[priority].order) == 0:
+		case s.getClassDelay(priority, now) > 0:
+			if !isDue {
+				return priority, false
+			}
+		case !isDue || s.getStartTag(priority) < s.getStartTag(selected):
+			selected, isDue = priority, true
 		}
 	}
-	return selected, exists
+	return selected, isDue
 }
 
 // cutBatch takes whole datagrams from the flow whose turn it is.

@@ -157,6 +157,7 @@ func (u *Uplink) sendDueBatches() {
 	defer u.mutex.Unlock()
 	for !u.isSending {
 		now := time.Now()
+		u.scheduler.yieldingRate = u.estimator.getYieldingRate(now)
 		due, delay := u.scheduler.takeBatch(now, u.estimator.getRate(now))
 		if due.transfer == nil {
 			u.setTimer(delay)
