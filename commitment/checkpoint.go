@@ -98,6 +98,20 @@ func (c *Checkpoint) IsUnconfirmed(hash Hash) bool {
 	return c != nil && slices.Contains(c.Unconfirmed, hash)
 }
 
+// CountSharedBlocks returns how many leading blocks c and other provably have in common.
+// A block's hash determines all of its ancestors.
+func (c *Checkpoint) CountSharedBlocks(other *Checkpoint) uint64 {
+	for offset, hash := range slices.Backward(c.Unconfirmed) {
+		if other.IsUnconfirmed(hash) {
+			return c.CommittedCount() + uint64(offset) + 1
+		}
+	}
+	if c.Size == other.Size && c.PendingCount == other.PendingCount && c.PendingRoot == other.PendingRoot {
+		return c.CommittedCount()
+	}
+	return min(c.Size, other.Size)
+}
+
 // Clone returns a deep copy.
 func (c *Checkpoint) Clone() *Checkpoint {
 	clone := *c

@@ -1,6 +1,7 @@
 // Package commitment binds block numbers to block hashes. It provides signed
 // checkpoints over an RFC 6962 Merkle tree whose leaf i is the hash of block i,
 // inclusion proofs, and the state from which a node completes those proofs.
+// A signed index from hashes to numbers proves that no block has a given hash.
 //
 // # Byte layouts
 //
@@ -24,9 +25,16 @@
 // A set's ID is SHA-256 of "nuvola signer set\n" | network ID [32] | set. In the checkpoint
 // signatures of a set that a rotation has installed, it takes the place of the network ID.
 //
+// An absence proof is an index statement and two paths, in its base tree and its tip tree. The
+// statement's signatures cover "nuvola index\n" | network or set ID [32] | checkpoint body | body:
+//
+//	body:  version=1 u8 | base root [32] | tip root [32]
+//	path:  depth u8 | sibling [32]..., from the root down | entry count u8 | entry...
+//	entry: first bytes of SHA-256 of the block hash [11] | number u40
+//
 // # Concurrency
 //
-// State, Tree and PinnedTree are immutable and safe for concurrent use. Slices
+// State, Index, Tree and PinnedTree are immutable and safe for concurrent use. Slices
 // that their methods return belong to the caller. The Checkpoint of a State, and
 // of the deltas built from it, is shared and must not be modified.
 package commitment

@@ -99,7 +99,7 @@ func (s *State) extendTrees(delta *Delta, rotations []*Rotation) (*State, error)
 		return nil, err
 	}
 	finalCount := checkpoint.Size - base.size
-	next := &State{checkpoint, *base.Append(hashes[:finalCount]), *new(Tree).Append(hashes[finalCount:]), rotations}
+	next := &State{checkpoint, *base.Append(hashes[:finalCount]), *new(Tree).Append(hashes[finalCount:]), rotations, stateIndex{table: s.index.table}}
 	switch {
 	case next.final.Root() == checkpoint.Root && (checkpoint.PendingCount == 0 || next.pending.Root() == checkpoint.PendingRoot):
 		return next, nil

@@ -13,6 +13,7 @@ type State struct {
 	final      Tree
 	pending    Tree
 	rotations  []*Rotation
+	index      stateIndex
 }
 
 // Rotations returns the chain that leads to the checkpoint's signers. The caller must not modify it.

@@ -18,6 +18,8 @@ type Anchor interface {
 	// which is 0 unless the anchor vouches for it.
 	openCheckpoint(encoded []byte) (checkpoint *commitment.Checkpoint, generation int, err error)
 	checkInclusion(checkpoint *commitment.Checkpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error
+	// checkAbsence reports whether it has verified proof, which needs trust in the signers of evidence.
+	checkAbsence(evidence *Evidence, hash ledger.Hash, proof []byte) (bool, error)
 }
 
 // ErrOutsideAnchor means that a block cannot be checked against a pinned root,
@@ -83,6 +85,15 @@ func (*signerAnchor) checkInclusion(checkpoint *commitment.Checkpoint, number ui
 	return checkpoint.CheckInclusion(number, hash, proof)
 }
 
+func (a *signerAnchor) checkAbsence(evidence *Evidence, hash ledger.Hash, proof []byte) (bool, error) {
+	policy := a.signers.GetPolicy()
+	if evidence.SignerGeneration != 1+len(policy.Rotations) {
+		return false, commitment.ErrRetiredSigners // A concurrent fetch has seen a rotation.
+	}
+	err := policy.CheckAbsence(evidence.Checkpoint, hash, proof)
+	return err == nil, markForged(err, commitment.ErrMalformed)
+}
+
 // unsignedAnchor reads a checkpoint only for the shape of its tree.
 type unsignedAnchor struct{}
 
@@ -90,6 +101,8 @@ func (unsignedAnchor) openCheckpoint(encoded []byte) (*commitment.Checkpoint, in
 	checkpoint, err := commitment.DecodeCheckpoint(encoded)
 	return checkpoint, 0, err
 }
+
+func (unsignedAnchor) checkAbsence(*Evidence, ledger.Hash, []byte) (bool, error) { return false, nil }
 
 type hashAnchor struct {
 	unsignedAnchor

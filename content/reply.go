@@ -13,7 +13,7 @@ import (
 type Envelope struct {
 	// Checkpoint is an encoded commitment.Checkpoint.
 	Checkpoint []byte
-	// IsProven is true if the remaining fields are set.
+	// IsProven is true if the next four fields are set.
 	IsProven bool
 	// Number is the block number or the tile index.
 	Number uint64
@@ -23,6 +23,8 @@ type Envelope struct {
 	Hash []byte
 	// Header is the canonical RLP of the block header.
 	Header []byte
+	// AbsenceProof shows that no block of the checkpoint has the requested hash. IsProven is then false.
+	AbsenceProof []byte `rlp:"optional"`
 }
 
 // Reply is a self-contained answer: it can be verified with nothing but the

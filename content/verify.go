@@ -30,6 +30,8 @@ type Evidence struct {
 	IsProven bool
 	Number   uint64
 	Hash     ledger.Hash
+	// AbsenceProof is the verified proof that no block of Checkpoint has the key's hash, or nil.
+	AbsenceProof []byte
 
 	kind      Kind
 	proof     []ledger.Hash
@@ -56,6 +58,13 @@ func VerifyEnvelope(anchor Anchor, key Key, envelope *Envelope) (*Evidence, erro
 	evidence := &Evidence{kind: key.Kind}
 	if generation > 0 {
 		evidence.Checkpoint, evidence.SignerGeneration = checkpoint, generation
+	}
+	if hash, isByHash := key.Reference.Hash(); isByHash && !envelope.IsProven && len(envelope.AbsenceProof) > 0 {
+		if isAbsent, err := anchor.checkAbsence(evidence, hash, envelope.AbsenceProof); err != nil {
+			return nil, err
+		} else if isAbsent {
+			evidence.AbsenceProof = envelope.AbsenceProof
+		}
 	}
 	if !envelope.IsProven {
 		return evidence, nil

@@ -132,12 +132,12 @@ func (s *Signers) BuildDelta(final, pending []commitment.Hash, unconfirmed ...co
 	return delta
 }
 
-// BuildState returns the state that results from BuildDelta.
+// BuildState returns the state that results from BuildDelta, with its index statement.
 func (s *Signers) BuildState(t testing.TB, final, pending []commitment.Hash, unconfirmed ...commitment.Hash) *commitment.State {
 	t.Helper()
 	state, err := new(commitment.State).Apply(s.Network.Policy(), s.BuildDelta(final, pending, unconfirmed...))
 	if err != nil {
 		t.Fatalf("build state of %d final and %d pending hashes: %v", len(final), len(pending), err)
 	}
-	return state
+	return s.AttachStatement(t, state, slices.Concat(final, pending))
 }

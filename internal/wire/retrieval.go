@@ -54,6 +54,8 @@ type Get struct {
 	Credit uint32
 	// WaitMilliseconds is the time since a busy holder first turned the fetch away, rounded up, or 0.
 	WaitMilliseconds uint16
+	// AcceptsAbsenceProof asks for content.Envelope.AbsenceProof if no block has Hash.
+	AcceptsAbsenceProof bool `rlp:"optional"`
 }
 
 // NewGet returns the request for key, whose reference is a number or a hash.

@@ -23,7 +23,11 @@ func (m *Get) appendFields(buffer []byte) []byte {
 	buffer = appendIntegers(buffer, uint64(m.Kind))
 	buffer = appendStrings(buffer, hash)
 	buffer = appendIntegers(buffer, m.Number, uint64(m.ReferralCount), uint64(m.Purpose))
-	return appendIntegers(appendStrings(buffer, m.KnownCheckpoint[:]), uint64(m.Credit), uint64(m.WaitMilliseconds))
+	buffer = appendIntegers(appendStrings(buffer, m.KnownCheckpoint[:]), uint64(m.Credit), uint64(m.WaitMilliseconds))
+	if m.AcceptsAbsenceProof {
+		buffer = appendBool(buffer, true)
+	}
+	return buffer
 }
 
 func (m *Get) decodeFields(fields []byte) error {
@@ -39,6 +43,7 @@ func (m *Get) decodeFields(fields []byte) error {
 	r.copyArray(m.KnownCheckpoint[:], r.readString())
 	readInteger(&r, &m.Credit)
 	readInteger(&r, &m.WaitMilliseconds)
+	m.AcceptsAbsenceProof = r.hasMore() && r.readUint64(1) == 1
 	return r.err
 }
 
@@ -65,7 +70,7 @@ func (m *GetRange) decodeFields(fields []byte) error {
 
 func (m *GetReply) estimateSize() int {
 	e := &m.Envelope
-	return maxFixedSize + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(m.Payload) +
+	return maxFixedSize + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(e.AbsenceProof) + len(m.Payload) +
 		len(m.Contacts)*MaxContactSize + len(m.Layout.PartSizes)*maxUint32Size
 }
 
@@ -79,7 +84,10 @@ func (m *GetReply) appendFields(buffer []byte) []byte {
 	buffer = appendStrings(buffer, e.Checkpoint)
 	buffer = appendBool(buffer, e.IsProven)
 	buffer = appendIntegers(buffer, e.Number)
-	buffer = closeList(appendStrings(buffer, e.Proof, e.Hash, e.Header), envelopeStart)
+	if buffer = appendStrings(buffer, e.Proof, e.Hash, e.Header); e.AbsenceProof != nil {
+		buffer = appendStrings(buffer, e.AbsenceProof)
+	}
+	buffer = closeList(buffer, envelopeStart)
 
 	buffer = appendLayout(buffer, m.Layout)
 	buffer = appendStrings(buffer, m.Payload)
@@ -96,6 +104,9 @@ func (m *GetReply) decodeFields(fields []byte) error {
 	e.Checkpoint, e.IsProven = list.readString(), list.readUint64(1) == 1
 	readInteger(&list, &e.Number)
 	e.Proof, e.Hash, e.Header = list.readString(), list.readString(), list.readString()
+	if e.AbsenceProof = nil; list.hasMore() {
+		e.AbsenceProof = list.readString()
+	}
 	r.recordError(list.err)
 
 	m.Layout, m.Payload, m.Contacts = r.readLayout(), r.readString(), r.readContacts()

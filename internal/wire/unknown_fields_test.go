@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/content"
 )
 
 // appendUnknownFields adds an integer and a list to the list at the index path within value.
@@ -40,7 +42,8 @@ func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
 	contacts := []Contact{testContact, testContact}
 	for _, message := range []any{
 		&Ping{Sender: &testContact}, new(Ping), new(Pong), &DialBack{Sender: testContact}, new(DialBackResult), &FindNodes{Count: 3},
-		&Nodes{Contacts: contacts}, new(GetRotations), new(Rotations), new(GetState), &State{Delta: []byte{1, 2}}, &Get{Number: 5}, new(GetRange), &GetReply{Contacts: contacts},
+		&Nodes{Contacts: contacts}, new(GetRotations), new(Rotations), new(GetState), &State{Delta: []byte{1, 2}}, new(GetRange),
+		&Get{Number: 5, AcceptsAbsenceProof: true}, &GetReply{Contacts: contacts, Envelope: content.Envelope{AbsenceProof: []byte{1}}},
 		&Inventory{Positions: []uint64{1}}, new(InventoryReply), new(Challenge), new(Confirmation), &Offer{Items: make([]OfferItem, 2)}, new(OfferReply),
 	} {
 		original, _ := rlp.EncodeToBytes(message)
