@@ -89,6 +89,8 @@ type Stats struct {
 	RejectedCount uint64
 	// SentBytes and ReceivedBytes include IP and UDP headers. Of HTTPS, only response bodies count.
 	SentBytes, ReceivedBytes uint64
+	// SentRequestCount is the number of request datagrams, retransmissions included.
+	SentRequestCount uint64
 }
 
 // Client fetches verified content. It is safe for concurrent use.
@@ -245,6 +247,8 @@ func (c *Client) GetStats() Stats {
 		RejectedCount: c.fetcher.RejectedCount.Load(),
 		SentBytes:     c.socket.counters.SentBytes.Load(),
 		ReceivedBytes: c.socket.counters.ReceivedBytes.Load() + c.fallback.countReceivedBytes(),
+
+		SentRequestCount: c.socket.counters.SentRequests.Load(),
 	}
 }
 

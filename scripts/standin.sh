@@ -6,7 +6,10 @@ readonly usage='usage: standin.sh plan PLAN_DIRECTORY HOST_COUNT BLOCK_COUNT BLO
        standin.sh STEP PLAN_DIRECTORY WORK_DIRECTORY HOST_INDEX [ARGUMENT...]
 
 steps: init ADDRESS NODES_PER_HOST | up | publish | status | census NAME [--verify] | down
-       load NAME START_UNIX_TIME TOTAL_RATE SECONDS [RATE_FACTOR [FAULT_SECOND]]'
+       load NAME START_UNIX_TIME TOTAL_RATE SECONDS [RATE_FACTOR [FAULT_SECOND]]
+       recovery NAME START_UNIX_TIME TOTAL_RATE NODE_CORES --trigger=NAME,... [--down=SHARE]
+
+environment: LIVE_BLOCK_SIZE for plan; NODE_LINK for init'
 # The warm-up creates the returning clients. It is one interval of the timeline.
 readonly warm_up_seconds=10
 # Bridges run in data centers: the reference link without its uplink limit.
@@ -17,10 +20,10 @@ readonly node_niceness=10
 format_time() { TZ=UTC printf '%(%Y-%m-%dT%H:%M:%SZ)T' "$1"; }
 
 load_plan() {
-  read -r host_count block_count block_size start_time <"$plan_directory/parameters"
+  read -r host_count block_count block_size start_time live_block_size <"$plan_directory/parameters"
   network_flags=(--network "$plan_directory/network.json")
   ledger_flags=("${network_flags[@]}" --blocks "$block_count" --block-size "$block_size" --start-time "$start_time"
-    --hash-cache "$plan_directory.hashes")
+    --live-block-size "${live_block_size:-200kB}" --hash-cache "$plan_directory.hashes")
 }
 
 run_plan() {
@@ -29,7 +32,7 @@ run_plan() {
   nuvola network init --dir "$plan_directory" "${signer_flags[@]}"
   network=$(jq ".block_count_hint = $2" "$plan_directory/network.json")
   echo "$network" >"$plan_directory/network.json"
-  echo "$1 $2 $3 $(format_time -1)" >"$plan_directory/parameters"
+  echo "$1 $2 $3 $(format_time -1) ${LIVE_BLOCK_SIZE:-}" >"$plan_directory/parameters"
   load_plan
   nuvola-lab host split "${ledger_flags[@]}" --ranges "$host_count" >"$plan_directory/ranges"
 }
@@ -64,7 +67,7 @@ start_service() {
 run_init() {
   open_results init
   nuvola-lab fleet init "${fleet_flags[@]}" "${network_flags[@]}" --listen-ip "$1" --nodes "$2" \
-    --seed "$((host_index + 1))" --link reference >"$result_directory/identities"
+    --seed "$((host_index + 1))" --link "${NODE_LINK:-reference}" >"$result_directory/identities"
 }
 
 run_up() {
@@ -124,13 +127,32 @@ run_load() {
   nuvola-lab check "${ledger_flags[@]}" --json "$history" >"$result_directory/check.json"
 }
 
+# A host without nodes has 0 node cores, and only adds load.
+run_recovery() {
+  local name=$1 start=$2 rate=$3 node_core_count=$4 plan_flags=("${@:5}")
+  local trace=$work_directory/$name.trace.jsonl history=$work_directory/$name.history.jsonl
+  open_results "$name"
+  mkdir -p "$work_directory/fleet"
+  nuvola-lab trace --seed "$((start * host_count + host_index))" --blocks "$block_count" --rate "$((rate * 1000 / host_count))e-3" \
+    --warm-up "${warm_up_seconds}s" "${plan_flags[@]}" >"$trace"
+  taskset --cpu-list "$node_core_count-$(($(nproc) - 1))" nuvola-lab replay "${ledger_flags[@]}" --start-at "$(format_time "$start")" \
+    --link reference --control "$work_directory/fleet/replay-0" --trace "$trace" --history "$history" >"$result_directory/replay" &
+  background_pids+=($!)
+  nuvola-lab host inject "${fleet_flags[@]}" "${plan_flags[@]}" --start-at "$(format_time "$start")" --node-cores "$node_core_count" \
+    >"$result_directory/nodes.timeline.json"
+  wait "${background_pids[@]}"
+  background_pids=()
+  nuvola-lab host timeline "$history" >"$result_directory/clients.timeline.json"
+  tail -n 1 "$result_directory/replay"
+}
+
 run_down() { nuvola-lab fleet down "${fleet_flags[@]}"; }
 
 step=${1:-} plan_directory=${2:-} background_pids=()
 plan_directory=${plan_directory%/}
 case $step:$# in
 plan:[6-9] | plan:??) run_plan "${@:3}" ;;
-init:6 | up:4 | publish:4 | status:4 | census:[56] | load:[89] | load:10 | down:4)
+init:6 | up:4 | publish:4 | status:4 | census:[56] | load:[89] | load:10 | recovery:9 | recovery:10 | down:4)
   work_directory=$3 host_index=$4
   fleet_flags=(--dir "$work_directory/fleet")
   load_plan

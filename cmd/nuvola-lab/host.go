@@ -14,7 +14,8 @@ import (
 
 func newHostCommand() *cobra.Command {
 	command := &cobra.Command{Use: "host", Short: "Run the steps of a test on many hosts; see scripts/standin.sh"}
-	command.AddCommand(newSplitCommand(), newMonitorCommand(), newChurnCommand(), newSilenceCommand(), newCensusCommand(), newReduceCommand(), newMergeCommand())
+	command.AddCommand(newSplitCommand(), newMonitorCommand(), newChurnCommand(), newSilenceCommand(), newCensusCommand(), newReduceCommand(), newMergeCommand(),
+		newInjectCommand(), newTimelineCommand(), newJudgeCommand())
 	return command
 }
 

@@ -46,6 +46,7 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 		if err != nil {
 			return err
 		}
+		uplink.Impairer = &injector.Impairer
 		hooks.WrapSocket = func(socket transport.Socket) transport.Socket { return uplink.WrapSocket(injector.WrapSocket(socket)) }
 		if command.Flags().Changed("data-dir") {
 			dataDirectory := command.Flag("data-dir").Value.String()

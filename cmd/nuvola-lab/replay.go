@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/internal/cli"
+	"github.com/nuvola-mesh/nuvola/internal/lab/control"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
 	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
@@ -22,6 +23,7 @@ type replayFlags struct {
 	factory                             replay.Factory
 	shard                               workload.Shard
 	traceFile, historyFile, profileFile string
+	controlName                         string
 	usesAllThreads                      bool
 	network                             *cli.NetworkFlag
 	source                              *cli.SourceFlags
@@ -55,6 +57,7 @@ check command judges them. Ctrl-C completes the requests in flight.`,
 		"`TYPE` of all clients: "+strings.Join(replay.ClientTypes, ", ")+" (default: a mix on the field link, and native on others)")
 	flags.StringVar(&f.factory.SDKBundle, "sdk-bundle", "sdk/js/dist/nuvola.min.js", "`FILE` of the SDK for chromium and firefox")
 	flags.IntVar(&f.factory.BrowserProcessCount, "browser-processes", 5, "run `N` chromium or firefox processes, each with one client at a time")
+	flags.StringVar(&f.controlName, "control", "", "write the URL of a control listener, which adds delay and loss to all clients, to `PATH`.control")
 	addFaultFlag(command, &f.config.FaultAt)
 	addLinkFlag(command, &f.factory.Link)
 	cli.RequireFlags(command, "trace", "history")
@@ -95,6 +98,15 @@ func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, e
 	defer func() { err = errors.Join(err, f.factory.Close()) }()
 	if err := f.factory.Start(); err != nil {
 		return report, err
+	}
+	if f.controlName != "" {
+		var injector control.Injector
+		server, err := injector.StartServer(f.controlName)
+		if err != nil {
+			return report, err
+		}
+		defer server.Close()
+		f.factory.Impairer = &injector.Impairer
 	}
 	if err := replay.ReserveHeap(command.Context(), config, f.factory.UsesHTTPS()); err != nil {
 		return report, err

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"slices"
 
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -174,6 +175,21 @@ func RestartProcess(directory string, index int) (restarted Process, err error) 
 		return err
 	})
 	return restarted, err
+}
+
+// RestartNodes is like RestartProcess for all nodes with the given names, which it starts concurrently.
+func RestartNodes(directory string, names []string) error {
+	return updateManifest(directory, func(directory string, manifest *Manifest, started *launcher) error {
+		for index, entry := range manifest.Processes {
+			if slices.Contains(names, entry.Name()) {
+				if err := waitUntilStopped(directory, entry); err != nil {
+					return err
+				}
+				manifest.Processes[index].PID = 0
+			}
+		}
+		return started.start(context.Background(), manifest.Processes, RoleNode)
+	})
 }
 
 // updateManifest saves the changes that update makes to the manifest. Concurrent

@@ -38,6 +38,7 @@ const (
 // no fault.
 type Faults struct {
 	link.Partition
+	link.Impairment
 	// ClockOffset is added to the process's wall clock.
 	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`
 	// Accomplices, if there are any, make a node withhold content and refer only to them.
@@ -48,6 +49,7 @@ type Faults struct {
 // It is safe for concurrent use.
 type Injector struct {
 	link.Filter
+	link.Impairer
 	clockOffset atomic.Int64
 	accomplices atomic.Pointer[[]wire.Contact]
 }
@@ -63,7 +65,10 @@ func (i *Injector) GetAccomplices() []wire.Contact {
 	return nil
 }
 
-func getURLFile(dataDirectory string) string { return filepath.Clean(dataDirectory) + ".control" }
+// URLFileSuffix follows the name of the data directory in the name of the URL's file.
+const URLFileSuffix = ".control"
+
+func getURLFile(dataDirectory string) string { return filepath.Clean(dataDirectory) + URLFileSuffix }
 
 // StartServer starts the listener of the process that uses dataDirectory.
 func (i *Injector) StartServer(dataDirectory string) (*httpserver.Server, error) {
@@ -92,6 +97,7 @@ func (i *Injector) handleFaults(writer http.ResponseWriter, request *http.Reques
 		return
 	}
 	i.SetPartition(faults.Partition)
+	i.SetImpairment(faults.Impairment)
 	i.accomplices.Store(&faults.Accomplices)
 	i.clockOffset.Store(int64(faults.ClockOffset))
 }

@@ -54,6 +54,10 @@ type Entry struct {
 	VerifiedBytes uint64 `json:"verified_bytes"`
 	// TransferredBytes is what the client sent and received for the request.
 	TransferredBytes uint64 `json:"transferred_bytes"`
+	// SentRequestCount is the number of request datagrams among those bytes.
+	SentRequestCount uint64 `json:"sent_request_count,omitempty"`
+	// IsNotFound marks an Unavailable outcome whose error is client.ErrNotFound.
+	IsNotFound bool `json:"not_found,omitempty"`
 	// InboundBytes is what reached the client's downlink, before its queue dropped any.
 	// It and FloorMs are set only behind a downlink or an access network.
 	InboundBytes uint64 `json:"inbound_bytes,omitempty"`

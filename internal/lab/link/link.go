@@ -34,6 +34,9 @@ type timer interface {
 
 // Link is the link that all sockets of one process or client share.
 type Link struct {
+	// Impairer may be set before the first use. It has no effect on the zero netsim.Config.
+	Impairer *Impairer
+
 	config    netsim.Config
 	epoch     time.Time
 	batchSpan time.Duration
@@ -106,7 +109,9 @@ func (l *Link) ForwardPacket(packet []byte, from, to netip.Addr, destination *Li
 // sendBatch returns how often b.deliver will be called. It requires l.mutex.
 func (l *Link) sendBatch(from netip.Addr, b batch) (runCount int) {
 	now := time.Since(l.epoch)
-	return l.scheduleBatch(b, func(size int) (time.Duration, bool) { return l.host.Send(now, size, from, b.peer) })
+	return l.scheduleBatch(b, func(size int) (time.Duration, bool) {
+		return l.Impairer.impairPacket(l.host.Send(now, size, from, b.peer))
+	})
 }
 
 func (l *Link) receiveBatch(b batch) {

@@ -1,6 +1,8 @@
 package link
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -17,6 +19,18 @@ type Partition struct {
 	DropFrom []netip.AddrPort `json:"drop_from,omitempty"`
 	// DropAll cuts the process off from every node and client.
 	DropAll bool `json:"drop_all,omitempty"`
+	// A hash divides all addresses, those of clients too, into halves 0 and 1.
+	// DropFromHalf[i] drops what half i sends to the other half.
+	DropFromHalf [2]bool `json:"drop_from_half,omitzero"`
+}
+
+func computeHalf(address netip.AddrPort) uint32 {
+	ip := address.Addr().As16()
+	return crc32.ChecksumIEEE(binary.BigEndian.AppendUint16(ip[:], address.Port())) % 2
+}
+
+func (p *Partition) dropsPath(from, to netip.AddrPort) bool {
+	return p.DropAll || p.DropFromHalf != [2]bool{} && p.DropFromHalf[computeHalf(from)] && computeHalf(from) != computeHalf(to)
 }
 
 // Filter applies a replaceable Partition to sockets. The zero value drops
@@ -35,7 +49,7 @@ func (f *Filter) SetPartition(partition Partition) {
 
 // WrapSocket returns a socket that obeys f.
 func (f *Filter) WrapSocket(inner transport.Socket) transport.Socket {
-	return &filteredSocket{Socket: inner, filter: f}
+	return &filteredSocket{Socket: inner, filter: f, address: inner.LocalAddress()}
 }
 
 func containsAddress(sorted []netip.AddrPort, address netip.AddrPort) bool {
@@ -45,11 +59,12 @@ func containsAddress(sorted []netip.AddrPort, address netip.AddrPort) bool {
 
 type filteredSocket struct {
 	transport.Socket
-	filter *Filter
+	filter  *Filter
+	address netip.AddrPort
 }
 
 func (s *filteredSocket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {
-	if partition := s.filter.partition.Load(); partition != nil && (partition.DropAll || containsAddress(partition.DropTo, to)) {
+	if partition := s.filter.partition.Load(); partition != nil && (partition.dropsPath(s.address, to) || containsAddress(partition.DropTo, to)) {
 		return nil
 	}
 	return s.Socket.WriteSegments(data, segmentSize, to)
@@ -59,7 +74,7 @@ func (s *filteredSocket) ReadSegments(buffer []byte) (length, segmentSize int, f
 	for {
 		length, segmentSize, from, err = s.Socket.ReadSegments(buffer)
 		partition := s.filter.partition.Load()
-		if err != nil || partition == nil || (!partition.DropAll && !containsAddress(partition.DropFrom, from)) {
+		if err != nil || partition == nil || (!partition.dropsPath(from, s.address) && !containsAddress(partition.DropFrom, from)) {
 			return length, segmentSize, from, err
 		}
 	}

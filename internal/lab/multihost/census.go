@@ -46,7 +46,7 @@ func TakeCensus(ctx context.Context, directory string, ledger source.Source, blo
 			listing, err := disks.ListDirectory(node.DataDirectory, verifiesChecksums)
 			mutex.Lock()
 			defer mutex.Unlock()
-			isLive := node.handle != nil
+			isLive := node.Handle != nil
 			for _, record := range listing.Records {
 				if index, isCounted := pieceIndexes[record.ID]; isCounted {
 					indexesByLiveness[isLive] = append(indexesByLiveness[isLive], index)

@@ -14,33 +14,34 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
-// fleetNode is a node that the fleet runs or has run.
-type fleetNode struct {
+// Node is a node that the fleet runs or has run.
+type Node struct {
 	devnet.Process
-	// handle is nil unless the node is live: running and not paused.
-	handle *process.Process
+	// Handle is nil unless the node is live: running and not paused.
+	Handle *process.Process
 }
 
-func listNodes(directory string) ([]fleetNode, error) {
+func listNodes(directory string) ([]Node, error) {
 	manifest, err := devnet.LoadManifest(directory)
 	if err != nil {
 		return nil, err
 	}
 	pids, err := devnet.FindRunning(directory)
-	var nodes []fleetNode
+	var nodes []Node
 	for _, entry := range manifest.SelectRole(devnet.RoleNode) {
 		handle := &process.Process{Pid: int32(pids[entry.Name()])}
 		if states, err := handle.Status(); handle.Pid == 0 || err != nil || slices.Contains(states, process.Stop) {
 			handle = nil
 		}
-		nodes = append(nodes, fleetNode{entry, handle})
+		nodes = append(nodes, Node{entry, handle})
 	}
 	return nodes, err
 }
 
-func shuffleLiveNodes(directory string) ([]fleetNode, error) {
+// ShuffleLiveNodes returns the live nodes of the fleet or devnet in directory, in random order.
+func ShuffleLiveNodes(directory string) ([]Node, error) {
 	nodes, err := listNodes(directory)
-	nodes = slices.DeleteFunc(nodes, func(node fleetNode) bool { return node.handle == nil })
+	nodes = slices.DeleteFunc(nodes, func(node Node) bool { return node.Handle == nil })
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes, err
 }
@@ -51,10 +52,10 @@ func SilenceNodes(ctx context.Context, directory string, share float64, at time.
 	if !timing.Sleep(ctx, time.Until(at)) {
 		return 0, ctx.Err()
 	}
-	nodes, err := shuffleLiveNodes(directory)
+	nodes, err := ShuffleLiveNodes(directory)
 	nodes = nodes[:int(math.Round(share*float64(len(nodes))))]
 	for _, node := range nodes {
-		err = errors.Join(err, node.handle.Suspend())
+		err = errors.Join(err, node.Handle.Suspend())
 	}
 	return len(nodes), err
 }
@@ -62,16 +63,16 @@ func SilenceNodes(ctx context.Context, directory string, share float64, at time.
 // ChurnNodes replaces hourlyShare of the live nodes per hour with empty ones, as
 // a Poisson process, until ctx ends. It returns the number of replacements.
 func ChurnNodes(ctx context.Context, directory string, hourlyShare float64) (replacedCount int, err error) {
-	nodes, err := shuffleLiveNodes(directory)
+	nodes, err := ShuffleLiveNodes(directory)
 	for err == nil && len(nodes) > 0 {
 		delay := rand.ExpFloat64() * float64(time.Hour) / (hourlyShare * float64(len(nodes)))
 		if !timing.Sleep(ctx, time.Duration(min(delay, math.MaxInt64/2))) {
 			break
 		}
-		if nodes, err = shuffleLiveNodes(directory); err != nil || len(nodes) == 0 {
+		if nodes, err = ShuffleLiveNodes(directory); err != nil || len(nodes) == 0 {
 			break
 		}
-		if err = nodes[0].handle.Kill(); err == nil {
+		if err = nodes[0].Handle.Kill(); err == nil {
 			_, err = devnet.AddNodes(context.WithoutCancel(ctx), directory, 1)
 			replacedCount++
 		}

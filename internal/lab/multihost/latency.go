@@ -30,7 +30,8 @@ type Histogram struct {
 	Buckets map[int]int `json:"buckets"`
 }
 
-func (h *Histogram) addLatency(latencyMs float64, isFailure bool) {
+// AddLatency counts one request.
+func (h *Histogram) AddLatency(latencyMs float64, isFailure bool) {
 	h.RequestCount++
 	if isFailure {
 		h.FailureCount++
@@ -39,9 +40,9 @@ func (h *Histogram) addLatency(latencyMs float64, isFailure bool) {
 	h.Buckets[int(math.Ceil(math.Log(max(latencyMs, 1))/math.Log(bucketRatio)))]++
 }
 
-// computePercentile returns the upper bound of the nearest-rank percentile, or
+// ComputePercentile returns the upper bound of the nearest-rank percentile, or
 // NaN without requests. A failure is infinitely slow.
-func (h *Histogram) computePercentile(percent int) history.Value {
+func (h *Histogram) ComputePercentile(percent int) history.Value {
 	if h.RequestCount == 0 {
 		return history.Value(math.NaN())
 	}
@@ -58,16 +59,18 @@ func (h *Histogram) computePercentile(percent int) history.Value {
 // Histograms holds one Histogram for each key.
 type Histograms[Key comparable] map[Key]*Histogram
 
-func (h Histograms[Key]) getHistogram(key Key) *Histogram {
+// GetHistogram creates the Histogram of key if there is none.
+func (h Histograms[Key]) GetHistogram(key Key) *Histogram {
 	if h[key] == nil {
 		h[key] = &Histogram{Buckets: map[int]int{}}
 	}
 	return h[key]
 }
 
-func (h Histograms[Key]) addHistograms(others Histograms[Key]) {
+// AddHistograms merges others into h by key.
+func (h Histograms[Key]) AddHistograms(others Histograms[Key]) {
 	for key, other := range others {
-		sum := h.getHistogram(key)
+		sum := h.GetHistogram(key)
 		sum.RequestCount += other.RequestCount
 		sum.FailureCount += other.FailureCount
 		for bucket, count := range other.Buckets {
@@ -98,19 +101,19 @@ func newLatencies() Latencies {
 func ReduceHistory(path string, startAt time.Time, faultAt time.Duration) (Latencies, error) {
 	latencies, phases, classes := newLatencies(), history.ListPhases(faultAt), history.ListClasses()
 	return latencies, jsonlines.ReadFile(path, func(entry history.Entry) error {
-		latencies.Rows.getHistogram(lagRowName).addLatency(entry.LagMs, false)
+		latencies.Rows.GetHistogram(lagRowName).AddLatency(entry.LagMs, false)
 		for _, class := range classes {
 			if !class.Contains(entry) {
 				continue
 			}
 			for _, phase := range phases {
 				if phase.Contains(entry) {
-					latencies.Rows.getHistogram(formatRowName(phase, class)).addLatency(entry.LatencyMs, entry.IsFailure())
+					latencies.Rows.GetHistogram(formatRowName(phase, class)).AddLatency(entry.LatencyMs, entry.IsFailure())
 				}
 			}
 			if class.Name == history.ClassOverall {
 				interval := startAt.Add(entry.GetOffset()).Truncate(Interval).Unix()
-				latencies.Intervals.getHistogram(interval).addLatency(entry.LatencyMs, entry.IsFailure())
+				latencies.Intervals.GetHistogram(interval).AddLatency(entry.LatencyMs, entry.IsFailure())
 			}
 		}
 		return nil

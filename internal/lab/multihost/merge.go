@@ -25,9 +25,9 @@ type merger struct {
 func Merge(directories []string) (Report, error) {
 	m := &merger{fileCounts: map[string]int{}, latencies: newLatencies(), samples: map[int64]Sample{}, verdicts: map[string]check.Verdict{}}
 	readers := map[string]func(path string) error{
-		"latencies.json": func(path string) error { return visitJSON(path, m.addLatencies) },
-		"census.json":    func(path string) error { return visitJSON(path, m.addCensus) },
-		"check.json":     func(path string) error { return visitJSON(path, m.addVerdicts) },
+		"latencies.json": func(path string) error { return VisitJSON(path, m.addLatencies) },
+		"census.json":    func(path string) error { return VisitJSON(path, m.addCensus) },
+		"check.json":     func(path string) error { return VisitJSON(path, m.addVerdicts) },
 		"samples.jsonl":  func(path string) error { return jsonlines.ReadFile(path, m.addSample) },
 	}
 	for _, directory := range directories {
@@ -47,7 +47,8 @@ func Merge(directories []string) (Report, error) {
 	return m.buildReport(), nil
 }
 
-func visitJSON[T any](path string, visit func(T) error) error {
+// VisitJSON passes the decoded content of the file at path to visit.
+func VisitJSON[T any](path string, visit func(T) error) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -63,8 +64,8 @@ func visitJSON[T any](path string, visit func(T) error) error {
 }
 
 func (m *merger) addLatencies(latencies Latencies) error {
-	m.latencies.Rows.addHistograms(latencies.Rows)
-	m.latencies.Intervals.addHistograms(latencies.Intervals)
+	m.latencies.Rows.AddHistograms(latencies.Rows)
+	m.latencies.Intervals.AddHistograms(latencies.Intervals)
 	return nil
 }
 

@@ -86,12 +86,12 @@ type reading struct {
 	residentBytes uint64
 }
 
-func readNode(ctx context.Context, target fleetNode) (current reading) {
-	if target.handle == nil || devnet.FetchStatus(ctx, target.StatusURL(), &current.Status) != nil {
+func readNode(ctx context.Context, target Node) (current reading) {
+	if target.Handle == nil || devnet.FetchStatus(ctx, target.StatusURL(), &current.Status) != nil {
 		return reading{}
 	}
-	cpuTime, cpuErr := replay.ReadProcessCPU(int(target.handle.Pid))
-	memory, memoryErr := target.handle.MemoryInfo()
+	cpuTime, cpuErr := replay.ReadProcessCPU(int(target.Handle.Pid))
+	memory, memoryErr := target.Handle.MemoryInfo()
 	if cpuErr != nil || memoryErr != nil {
 		return reading{}
 	}
@@ -152,7 +152,7 @@ func takeSample(ctx context.Context, directory string, readings map[string]readi
 	for index, target := range nodes {
 		sample = sumSamples(sample, subtractReadings(current[index], readings[target.Name()]))
 		readings[target.Name()] = current[index]
-		if target.handle != nil && (index+round)%diskStride == 0 {
+		if target.Handle != nil && (index+round)%diskStride == 0 {
 			listing, diskErr := disks.ListDirectory(target.DataDirectory, false)
 			sample.MaxCapRatio, err = max(sample.MaxCapRatio, float64(listing.AllocatedBytes)/float64(target.CapBytes)), errors.Join(err, diskErr)
 		}

@@ -50,7 +50,7 @@ type Report struct {
 }
 
 func buildRow(name string, histogram *Histogram) Row {
-	return Row{name, histogram.RequestCount, histogram.FailureCount, histogram.computePercentile(50), histogram.computePercentile(99)}
+	return Row{name, histogram.RequestCount, histogram.FailureCount, histogram.ComputePercentile(50), histogram.ComputePercentile(99)}
 }
 
 func buildPeriod(row Row, sample Sample) Period {
@@ -80,7 +80,7 @@ func (m *merger) buildReport() Report {
 		}
 	}
 	for _, unixTime := range slices.Sorted(maps.Keys(m.samples)) {
-		row := buildRow(time.Unix(unixTime, 0).UTC().Format(time.TimeOnly), m.latencies.Intervals.getHistogram(unixTime))
+		row := buildRow(time.Unix(unixTime, 0).UTC().Format(time.TimeOnly), m.latencies.Intervals.GetHistogram(unixTime))
 		report.Timeline = append(report.Timeline, buildPeriod(row, m.samples[unixTime]))
 	}
 	for _, promise := range slices.Sorted(maps.Keys(m.verdicts)) {

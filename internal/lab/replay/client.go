@@ -63,6 +63,7 @@ func (s *clientState) attributeCounters(entry *history.Entry) {
 	stats := s.client.GetStats()
 	entry.RejectedCount += stats.RejectedCount - s.attributed.RejectedCount
 	entry.TransferredBytes += stats.SentBytes + stats.ReceivedBytes - s.attributed.SentBytes - s.attributed.ReceivedBytes
+	entry.SentRequestCount += stats.SentRequestCount - s.attributed.SentRequestCount
 	if hasDownlink(s.client) {
 		entry.InboundBytes += stats.ReceivedBytes - s.attributed.ReceivedBytes
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/internal/lab/browser"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -30,6 +31,8 @@ var ClientTypes = []string{history.TypeNative, history.TypeUDPBlocked, history.T
 type Factory struct {
 	NetworkFile string
 	Link        netsim.Config
+	// Impairer, if set, degrades the links of all clients.
+	Impairer *link.Impairer
 	// MaxClockSkew bounds the random offset of each native client's clock, either way.
 	MaxClockSkew time.Duration
 	// ClientType "" selects the mix of the field profile on that link, and native clients on others.
@@ -119,6 +122,7 @@ func (f *Factory) prepareDevice(value int64) (*network.Config, *device, error) {
 	}
 	random := rand.New(rand.NewPCG(uint64(value), 1))
 	d := drawDevice(random, f.Link, f.ClientType, len(config.Bootnodes) > 0 && config.Bootnodes[0].Address.Addr().IsLoopback())
+	d.Link.Impairer = f.Impairer
 	d.clockOffset = time.Duration((2*random.Float64() - 1) * float64(f.MaxClockSkew))
 	if f.entries.network != nil {
 		d.host = f.entries.network.AddClient(d.Attachment)

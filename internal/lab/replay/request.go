@@ -147,7 +147,7 @@ func (r *replayer) fetchPiece(ctx context.Context, fetcher Client, q query, entr
 	case errors.Is(err, client.ErrNotYetAvailable):
 		entry.Outcome = history.NotYetAvailable
 	default:
-		entry.Outcome, entry.Error = history.Unavailable, err.Error()
+		entry.Outcome, entry.Error, entry.IsNotFound = history.Unavailable, err.Error(), errors.Is(err, client.ErrNotFound)
 	}
 	return nil
 }

@@ -1,26 +1,21 @@
 package scenario
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"math"
-	"net/http"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
-	"github.com/shirou/gopsutil/v4/process"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
+	"github.com/nuvola-mesh/nuvola/internal/lab/scrape"
 )
 
 // Keys of a Reading. The first two come from the operating system.
 const (
-	MetricCPUSeconds          = "cpu_seconds"
-	MetricResidentBytes       = "resident_bytes"
+	MetricCPUSeconds          = scrape.CPUSeconds
+	MetricResidentBytes       = scrape.ResidentBytes
 	MetricSentBytes           = "nuvola_sent_bytes_total"
 	MetricReceivedBytes       = "nuvola_received_bytes_total"
 	MetricRequestsSent        = "nuvola_requests_sent_total"
@@ -33,15 +28,10 @@ const (
 	MetricCacheStoredBytes    = "nuvola_cache_stored_bytes_total"
 )
 
-const (
-	// scrapeTimeout allows for a node that waits for a busy machine's CPU.
-	scrapeTimeout = 10 * time.Second
-	// scrapeConcurrency reads 2,000 nodes in well under a second.
-	scrapeConcurrency = 16
-)
+// scrapeConcurrency reads 2,000 nodes in well under a second.
+const scrapeConcurrency = 16
 
-// Reading holds the metrics of one node process. The key NAME is the sum over
-// all labels, and NAME{LABEL="VALUE"} is the sum for one label value.
+// Reading holds the metrics of one node process. Values has the keys of scrape.ReadNode.
 type Reading struct {
 	Values map[string]float64
 	// Elapsed is the time that the counters cover.
@@ -63,7 +53,7 @@ func (h *Harness) updateCounters(processes []*Process) Counters {
 			continue
 		}
 		group.Go(func() error {
-			values, err := readNode(h.ctx, node.Process)
+			values, err := scrape.ReadNode(h.ctx, node.Process)
 			if err != nil {
 				return fmt.Errorf("%s: %w", node.Name(), err)
 			}
@@ -80,45 +70,6 @@ func (h *Harness) updateCounters(processes []*Process) Counters {
 	h.counterMutex.Lock()
 	defer h.counterMutex.Unlock()
 	return maps.Clone(h.counters)
-}
-
-func readNode(ctx context.Context, node devnet.Process) (map[string]float64, error) {
-	cpu, err := replay.ReadProcessCPU(node.PID)
-	if err != nil {
-		return nil, err
-	}
-	memory, err := (&process.Process{Pid: int32(node.PID)}).MemoryInfo()
-	if err != nil {
-		return nil, err
-	}
-	values := map[string]float64{MetricCPUSeconds: cpu.Seconds(), MetricResidentBytes: float64(memory.RSS)}
-	return values, scrapeMetrics(ctx, node.MetricsURL, values)
-}
-
-func scrapeMetrics(ctx context.Context, url string, values map[string]float64) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	// Compression would add to the node's measured CPU time and memory.
-	transport := &http.Transport{DisableKeepAlives: true, DisableCompression: true}
-	response, err := (&http.Client{Timeout: scrapeTimeout, Transport: transport}).Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	for name, family := range families {
-		for _, metric := range family.GetMetric() {
-			value := metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-			values[name] += value
-			for _, label := range metric.GetLabel() {
-				values[fmt.Sprintf("%s{%s=%q}", name, label.GetName(), label.GetValue())] += value
-			}
-		}
-	}
-	return err
 }
 
 // Subtract returns the increase of each counter since earlier.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,8 @@ type Harness struct {
 	isPublished bool
 	load        *load
 	result      Result
+	// shardCount, if set, is the number of replay processes on other links than the field profile.
+	shardCount int
 
 	// Background tasks run until stopBackground cancels backgroundContext.
 	background        sync.WaitGroup
@@ -173,13 +176,20 @@ func (h *Harness) stopBackground() {
 func (h *Harness) judgeRun() {
 	h.WaitForLoad()
 	h.stopBackground()
-	h.Require("failed requests", float64(h.result.Load.FailureCount), AtMost(0))
+	// The triggers exceed the faults that P3 covers, and their verdicts replace it.
+	coversAvailability := h.result.Recovery == nil
+	if coversAvailability {
+		h.Require("failed requests", float64(h.result.Load.FailureCount), AtMost(0))
+	}
 	h.detectCrashes()
 	h.Logf("checking the history and every record file")
 	h.TakeSample(true)
 	h.RunStep("check the history", func(ctx context.Context) error {
 		err := h.readHistory(func(entry history.Entry) error { return h.checker.AddEntry(ctx, entry) })
 		h.result.Verdicts = h.checker.ComputeVerdicts()
+		if !coversAvailability {
+			h.result.Verdicts = slices.DeleteFunc(h.result.Verdicts, func(v check.Verdict) bool { return v.Promise == "P3" })
+		}
 		return err
 	})
 	h.result.Misses = h.result.listMisses()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/jsonlines"
+	"github.com/nuvola-mesh/nuvola/internal/lab/recovery"
 	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
 )
@@ -63,6 +64,12 @@ func WithReplayArguments(arguments ...string) LoadOption {
 // StartLoad waits until the initial blocks are published, starts the load and the
 // churn, and returns at the end of the warm-up. Every script calls it once.
 func (h *Harness) StartLoad(options ...LoadOption) {
+	h.startWarmUp(options...)
+	h.SleepUntilLoadTime(0)
+}
+
+// startWarmUp is like StartLoad, but returns at trace time 0.
+func (h *Harness) startWarmUp(options ...LoadOption) {
 	h.WaitUntilPublished()
 	mix := h.Options.buildMix(h.BlockCount)
 	arguments := []string{
@@ -80,16 +87,17 @@ func (h *Harness) StartLoad(options ...LoadOption) {
 		return errors.Join(workload.Write(file, mix), file.Close())
 	})
 	h.RunStep("start the load", func(ctx context.Context) error {
-		shardCount := 1
+		shardCount := max(h.shardCount, 1)
+		startMargin := replayStartMargin
 		if h.Options.Link.IsField {
-			shardCount = int(math.Ceil(mix.Rate / fieldRatePerShard))
+			shardCount, startMargin = int(math.Ceil(mix.Rate/fieldRatePerShard)), shardStartMargin
 		}
 		if mix.BunchShare > 0 {
 			// Trace time 0 must be the time of a new block.
 			sinceStart := time.Since(h.Options.Source.StartTime) + replayStartMargin + mix.BlockInterval
 			arguments = append(arguments, "--start-at", h.Options.Source.StartTime.Add(sinceStart.Truncate(mix.BlockInterval)).Format(time.RFC3339Nano))
 		} else if shardCount > 1 {
-			arguments = append(arguments, "--start-at", time.Now().Add(shardStartMargin).Format(time.RFC3339Nano))
+			arguments = append(arguments, "--start-at", time.Now().Add(startMargin).Format(time.RFC3339Nano))
 		}
 		return h.startReplay(ctx, arguments, shardCount)
 	})
@@ -97,7 +105,6 @@ func (h *Harness) StartLoad(options ...LoadOption) {
 	if h.Options.Churn > 0 {
 		h.background.Go(h.churnContinuously)
 	}
-	h.SleepUntilLoadTime(0)
 }
 
 // startReplay returns at trace time 0.
@@ -107,7 +114,8 @@ func (h *Harness) startReplay(ctx context.Context, arguments []string, shardCoun
 	var starting sync.WaitGroup
 	for index := range shardCount {
 		command := exec.CommandContext(ctx, h.Options.Executable, arguments...)
-		command.Args = append(command.Args, "--shard", fmt.Sprint(index, "/", shardCount), "--history", h.getHistoryPath(index))
+		command.Args = append(command.Args, "--shard", fmt.Sprint(index, "/", shardCount), "--history", h.getHistoryPath(index),
+			"--control", h.getPath(fmt.Sprint(recovery.ReplayPrefix, index)))
 		if index == 0 {
 			command.Args = append(command.Args, "--cpu-profile", h.Options.ClientProfile)
 		}

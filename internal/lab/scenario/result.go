@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/check"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/recovery"
 	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
 )
 
@@ -87,6 +88,8 @@ type Result struct {
 	Tables       []Table           `json:"tables,omitempty"`
 	Measurements []Measurement     `json:"measurements"`
 	Verdicts     check.Verdicts    `json:"promises"`
+	// Recovery is set only by the scenario of that name.
+	Recovery *recovery.Report `json:"recovery,omitempty"`
 	// Misses names the violated promises and the missed requirements.
 	Misses []string `json:"misses"`
 }
@@ -97,6 +100,9 @@ func (r Result) listMisses() []string {
 		if measurement.IsMissed {
 			misses = append(misses, measurement.Name)
 		}
+	}
+	if r.Recovery != nil {
+		misses = append(misses, r.Recovery.Misses...)
 	}
 	return misses
 }
@@ -110,6 +116,9 @@ func (r Result) FormatReport() string {
 	text.WriteString(r.Load.FormatTable())
 	fmt.Fprintf(&text, "node CPU per fetch: %.3f ms\n", r.NodeCPUMs)
 	fmt.Fprintf(&text, "volunteer upload: p50 %.0f kbit/s, p99 %.0f kbit/s, max %.0f kbit/s\n\n", r.UploadKbit.P50, r.UploadKbit.P99, r.UploadKbit.Max)
+	if r.Recovery != nil {
+		text.WriteString(r.Recovery.FormatReport())
+	}
 	for _, table := range r.Tables {
 		fmt.Fprintln(&text, table.formatText())
 	}

@@ -27,6 +27,8 @@ type Scenario struct {
 	SetDefaults func(*Options)
 	// AddFlags, if set, adds the scenario's own flags.
 	AddFlags func(*pflag.FlagSet)
+	// CompleteOptions, if set, derives options from the scenario's own flags.
+	CompleteOptions func(*Options)
 	// ConfigureDevnet, if set, edits the devnet before it starts.
 	ConfigureDevnet func(*devnet.Options)
 	// Script runs once every process has started, while the bridge publishes.
@@ -39,7 +41,7 @@ var Catalog = []Scenario{
 	fillScenario, replaceScenario, replaceFullScenario, outageScenario, pauseScenario, chaosScenario, byzantineScenario,
 	churnScenario, tipScenario, newBlocksScenario, bridgesScenario, hotKeyScenario, newFlashScenario(), overloadScenario,
 	idleScenario, rangeScenario, publishScenario, finalityScenario,
-	newCapacityScenario(), newTurnoverScenario(), newChosenIDScenario(), newPartitionScenario(),
+	newCapacityScenario(), newTurnoverScenario(), newChosenIDScenario(), newPartitionScenario(), newRecoveryScenario(),
 }
 
 // Run runs scenario. A missed requirement is part of the result; an error means
@@ -59,6 +61,9 @@ func Run(ctx context.Context, scenario Scenario, options Options) (result Result
 		}
 	}()
 
+	if scenario.CompleteOptions != nil {
+		scenario.CompleteOptions(&options)
+	}
 	h := newHarness(ctx, scenario, options)
 	defer h.close()
 	h.startMesh(scenario)

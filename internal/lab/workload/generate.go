@@ -17,6 +17,8 @@ const (
 	// bunchCompression is the block interval divided by the time in which its
 	// bunched requests are sent: 2 s of 12 s.
 	bunchCompression = 6
+	// No ledger reaches firstUnknownNumber, so a replay asks for a hash that no block has.
+	firstUnknownNumber = 1 << 40
 )
 
 // Write generates the trace that mix describes. The same mix gives the same
@@ -74,18 +76,34 @@ func newGenerator(mix Mix) *generator {
 
 // drawArrival returns the next arrival after at of a Poisson process with the
 // given share of the rate, or +Inf after the end of the trace. It draws at the
-// burst rate and thins the arrivals outside the burst.
+// highest rate, and thins the arrivals where the rate is lower.
 func (g *generator) drawArrival(at, share float64) float64 {
 	burstStart := g.mix.WarmUp + g.mix.BurstFrom
+	maxFactor := 1.0
+	for _, change := range g.mix.Changes {
+		maxFactor = max(maxFactor, change.RateFactor)
+	}
 	for {
-		at += g.random.ExpFloat64() / (share * g.mix.Rate * g.mix.BurstFactor)
+		at += g.random.ExpFloat64() / (share * g.mix.Rate * g.mix.BurstFactor * maxFactor)
 		if at >= (g.mix.WarmUp + g.mix.Duration).Seconds() {
 			return math.Inf(1)
+		}
+		if maxFactor > 1 && !g.drawBool(g.findChange(at).RateFactor/maxFactor) {
+			continue
 		}
 		if isInRange(at, burstStart.Seconds(), (burstStart+g.mix.BurstDuration).Seconds()) || g.drawBool(1/g.mix.BurstFactor) {
 			return at
 		}
 	}
+}
+
+func (g *generator) findChange(at float64) Change {
+	for _, change := range g.mix.Changes {
+		if at >= change.From.Seconds() && at < change.To.Seconds() {
+			return change
+		}
+	}
+	return Change{RateFactor: 1}
 }
 
 // compressArrival moves at toward the start of its block interval.
@@ -102,19 +120,29 @@ func (g *generator) drawBool(probability float64) bool {
 }
 
 func (g *generator) drawRequest(at time.Duration, isBunched bool) Request {
+	if edit := g.findChange(at.Seconds()).Edit; edit != nil {
+		defer func(original Mix) { g.mix = original }(g.mix)
+		edit(&g.mix)
+	}
 	request := Request{AtMs: ToMilliseconds(at), Kind: g.drawKind(), By: ByNumber, IsWarmUp: at < g.mix.WarmUp}
 	request.Client = g.drawClient(request.IsWarmUp || g.drawBool(g.mix.NewClientShare))
 	if g.drawBool(g.mix.HashShare) {
 		request.By = ByHash
 	}
 	switch {
+	case g.mix.UnknownShare > 0 && g.drawBool(g.mix.UnknownShare):
+		request.Number, request.By = new(firstUnknownNumber+g.random.Uint64N(firstUnknownNumber)), ByHash
 	case isBunched:
 		request.BehindHead = new(g.mix.BunchDepth)
 	case at >= g.mix.WarmUp+g.mix.HotFrom && g.drawBool(g.mix.HotShare):
 		request.Number, request.IsHot = new(g.mix.HotBlock), true
 	case g.drawBool(g.mix.RecentShare):
 		depth, _ := slices.BinarySearch(g.cumulativeWeights, g.random.Float64()*g.cumulativeWeights[len(g.cumulativeWeights)-1])
-		request.BehindHead = new(uint64(depth))
+		if g.mix.IgnoresNewBlocks {
+			request.Number = new(g.mix.BlockCount - 1 - uint64(depth))
+		} else {
+			request.BehindHead = new(uint64(depth))
+		}
 	default:
 		request.Number = new(g.random.Uint64N(g.mix.BlockCount))
 	}

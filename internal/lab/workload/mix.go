@@ -40,6 +40,10 @@ type Mix struct {
 	RecentShare    float64
 	HashShare      float64
 	NewClientShare float64
+	// UnknownShare of the requests are for hashes that no block has, each a different one.
+	UnknownShare float64
+	// IgnoresNewBlocks counts the age of recent blocks from the last of BlockCount, not from the head.
+	IgnoresNewBlocks bool
 
 	// HotShare of the requests from HotFrom on are for HotBlock.
 	HotShare float64
@@ -62,6 +66,18 @@ type Mix struct {
 	// The rate is multiplied by BurstFactor for BurstDuration from BurstFrom on.
 	BurstFactor              float64
 	BurstFrom, BurstDuration time.Duration
+
+	// Changes are ordered by time, and do not overlap.
+	Changes []Change
+}
+
+// Change replaces the shares and multiplies the rate from trace time From until To.
+type Change struct {
+	From, To time.Duration
+	// RateFactor is at least 1.
+	RateFactor float64
+	// Edit, if set, changes a copy of the Mix.
+	Edit func(*Mix)
 }
 
 // NewReferenceMix returns the mix on which the project's latency figures are
@@ -87,6 +103,7 @@ func (m *Mix) listShareFlags() []shareFlag {
 		{&m.RecentShare, "recent-share", "for the last day's blocks"},
 		{&m.HashShare, "hash-share", "by hash"},
 		{&m.NewClientShare, "new-client-share", "from new clients"},
+		{&m.UnknownShare, "unknown-share", "for hashes that no block has"},
 		{&m.HotShare, "hot-share", "for --hot-block"},
 		{&m.BunchShare, "bunch-share", "sent just after each new block"},
 	}

@@ -1,0 +1,134 @@
+package recovery
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+)
+
+// The required figures. Each comparison is false for NaN, so a figure that was not measured is a miss.
+const (
+	maxP99Ratio        = 1.25
+	maxRequestRatio    = 3
+	minThroughputShare = 0.8
+)
+
+// overloadMultiples of the saturation rate must leave minThroughputShare of the peak.
+var overloadMultiples = []float64{2, 5}
+
+// Verdict holds the figures of one trigger.
+type Verdict struct {
+	Trigger string `json:"trigger"`
+	// After is from recoverySeconds after the trigger. During ends with the trigger,
+	// but FailedDuringCount includes the time of the recovery.
+	P99BeforeMs       history.Value `json:"p99_before_ms"`
+	P99DuringMs       history.Value `json:"p99_during_ms"`
+	P99AfterMs        history.Value `json:"p99_after_ms"`
+	UnknownP99Ms      history.Value `json:"unknown_hash_p99_ms"`
+	FailedDuringCount float64       `json:"failed_during_count"`
+	FailedAfterCount  float64       `json:"failed_after_count"`
+	RecoverySeconds   history.Value `json:"recovery_seconds"`
+	// Requests are those of the whole mesh per offered fetch: before, and in the worst later window.
+	UsualRequests history.Value `json:"usual_requests_per_fetch"`
+	MaxRequests   history.Value `json:"max_requests_per_fetch"`
+	// An overload has a peak of verified fetches per second, and a share of it for each of overloadMultiples.
+	PeakRate         float64         `json:"peak_verified_per_second,omitempty"`
+	ThroughputShares []history.Value `json:"throughput_shares,omitempty"`
+	Misses           []string        `json:"misses"`
+}
+
+// Report is the result of a plan.
+type Report struct {
+	Verdicts []Verdict `json:"verdicts"`
+	// Misses describes the missed requirements of all triggers.
+	Misses []string `json:"misses"`
+
+	timelineText string
+}
+
+// Judge compares the sum of all timelines of a run with the required figures.
+func Judge(plan Plan, timeline Timeline) Report {
+	steps, endSecond := plan.listSteps()
+	report := Report{timelineText: timeline.formatTable(steps, endSecond)}
+	for _, current := range steps {
+		verdict := timeline.judgeStep(current)
+		report.Verdicts = append(report.Verdicts, verdict)
+		for _, miss := range verdict.Misses {
+			report.Misses = append(report.Misses, current.Name+": "+miss)
+		}
+	}
+	if wrongCount := timeline.sumCounters(window{0, endSecond})[keyWrong]; wrongCount > 0 {
+		report.Misses = append(report.Misses, fmt.Sprintf("%.0f wrong answers", wrongCount))
+	}
+	return report
+}
+
+func (v *Verdict) require(isMet bool, name string) {
+	if !isMet {
+		v.Misses = append(v.Misses, name)
+	}
+}
+
+func (t Timeline) judgeStep(s step) Verdict {
+	before, recovering := t.sumCounters(s.baseline), window{s.active.to, s.recovered.from}
+	v := Verdict{
+		Trigger: s.Name, UsualRequests: history.Value(before.computeRequestsPerFetch()), RecoverySeconds: history.Value(math.NaN()),
+		P99BeforeMs: computePercentile(t.Latencies, s.baseline, 99), P99DuringMs: computePercentile(t.Latencies, s.active, 99),
+		P99AfterMs: computePercentile(t.Latencies, s.recovered, 99), UnknownP99Ms: computePercentile(t.UnknownLatencies, s.active, 99),
+		FailedDuringCount: t.sumCounters(window{s.active.from, s.recovered.from})[keyFailed], FailedAfterCount: t.sumCounters(s.recovered)[keyFailed],
+	}
+	for _, w := range append(s.listLevels(), recovering, s.recovered) {
+		if w.from < w.to {
+			v.MaxRequests = max(v.MaxRequests, history.Value(t.sumCounters(w).computeRequestsPerFetch()))
+		}
+	}
+	v.require(before[keyFailed] == 0, "failures before")
+	v.require(s.mayFail || v.FailedDuringCount == 0, "failures during")
+	v.require(v.FailedAfterCount == 0, "failures after")
+	v.require(before[keyNodes] > 0 && t.sumCounters(s.recovered)[keyNodes] >= before[keyNodes], "node readings")
+	v.require(v.MaxRequests <= maxRequestRatio*v.UsualRequests, "requests")
+	if !s.isPermanent {
+		v.require(v.P99AfterMs <= maxP99Ratio*v.P99BeforeMs, "p99")
+		v.RecoverySeconds = t.measureRecovery(s, maxP99Ratio*v.P99BeforeMs)
+	}
+	if s.isOverload() {
+		t.judgeThroughput(s, &v)
+	}
+	return v
+}
+
+// measureRecovery returns the seconds from the end of the trigger until no later
+// fetch fails, and those of the next sampleSeconds meet maxP99Ms.
+func (t Timeline) measureRecovery(s step, maxP99Ms history.Value) history.Value {
+	for second := s.active.to; second+sampleSeconds <= s.recovered.to; second++ {
+		if t.sumCounters(window{second, s.recovered.to})[keyFailed] == 0 && computePercentile(t.Latencies, window{second, second + sampleSeconds}, 99) <= maxP99Ms {
+			return history.Value(second - s.active.to)
+		}
+	}
+	return history.Value(math.Inf(1))
+}
+
+// judgeThroughput takes the highest rate of answers for the saturation rate. The share
+// at a multiple of it is the lowest of the levels from that multiple up to the next.
+func (t Timeline) judgeThroughput(s step, v *Verdict) {
+	var levels []Counters
+	var saturationCount, peakCount float64
+	for _, w := range s.listLevels() {
+		level := t.sumCounters(w)
+		levels, saturationCount, peakCount = append(levels, level), max(saturationCount, level[keyAnswered]), max(peakCount, level[keyVerified])
+	}
+	v.PeakRate = peakCount / levelSeconds
+	bounds := append(slices.Clone(overloadMultiples), math.Inf(1))
+	for index, multiple := range overloadMultiples {
+		share := math.NaN()
+		for _, level := range levels {
+			if ratio := level[keyOffered] / saturationCount; ratio >= multiple && ratio < bounds[index+1] && (math.IsNaN(share) || level[keyVerified]/peakCount < share) {
+				share = level[keyVerified] / peakCount
+			}
+		}
+		v.ThroughputShares = append(v.ThroughputShares, history.Value(share))
+		v.require(share >= minThroughputShare, fmt.Sprintf("throughput at %g times", multiple))
+	}
+}
