@@ -47,7 +47,9 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 			return err
 		}
 		uplink.Impairer = &injector.Impairer
-		hooks.WrapSocket = func(socket transport.Socket) transport.Socket { return uplink.WrapSocket(injector.WrapSocket(socket)) }
+		hooks.WrapSocket = func(socket transport.Socket) transport.Socket {
+			return uplink.WrapSocket(injector.WrapSocket(link.TranslateCarrier(socket)))
+		}
 		if command.Flags().Changed("data-dir") {
 			dataDirectory := command.Flag("data-dir").Value.String()
 			if control.HasRun(dataDirectory) {

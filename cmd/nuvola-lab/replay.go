@@ -58,6 +58,7 @@ check command judges them. Ctrl-C completes the requests in flight.`,
 	flags.StringVar(&f.factory.SDKBundle, "sdk-bundle", "sdk/js/dist/nuvola.min.js", "`FILE` of the SDK for chromium and firefox")
 	flags.IntVar(&f.factory.BrowserProcessCount, "browser-processes", 5, "run `N` chromium or firefox processes, each with one client at a time")
 	flags.StringVar(&f.controlName, "control", "", "write the URL of a control listener, which adds delay and loss to all clients, to `PATH`.control")
+	flags.BoolVar(&f.factory.HasCarrier, "carrier", false, "give the clients from 2^40 on one address, which a devnet's nodes see as public")
 	addFaultFlag(command, &f.config.FaultAt)
 	addLinkFlag(command, &f.factory.Link)
 	cli.RequireFlags(command, "trace", "history")

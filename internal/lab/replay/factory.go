@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/browser"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
+	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -33,6 +34,8 @@ type Factory struct {
 	Link        netsim.Config
 	// Impairer, if set, degrades the links of all clients.
 	Impairer *link.Impairer
+	// HasCarrier gives the clients from workload.FirstCarrierClient on one address, which a devnet's nodes see as public.
+	HasCarrier bool
 	// MaxClockSkew bounds the random offset of each native client's clock, either way.
 	MaxClockSkew time.Duration
 	// ClientType "" selects the mix of the field profile on that link, and native clients on others.
@@ -123,6 +126,9 @@ func (f *Factory) prepareDevice(value int64) (*network.Config, *device, error) {
 	random := rand.New(rand.NewPCG(uint64(value), 1))
 	d := drawDevice(random, f.Link, f.ClientType, len(config.Bootnodes) > 0 && config.Bootnodes[0].Address.Addr().IsLoopback())
 	d.Link.Impairer = f.Impairer
+	if f.HasCarrier && value >= workload.FirstCarrierClient {
+		d.PublicAddress, d.Region = link.CarrierAddress, string(netsim.GetRegion(link.CarrierAddress))
+	}
 	d.clockOffset = time.Duration((2*random.Float64() - 1) * float64(f.MaxClockSkew))
 	if f.entries.network != nil {
 		d.host = f.entries.network.AddClient(d.Attachment)
@@ -140,7 +146,7 @@ func (f *Factory) newWallet(config *network.Config, d *device) (*Wallet, error) 
 	if err != nil {
 		return nil, err
 	}
-	wallet := &Wallet{Client: created, factory: f}
+	wallet := &Wallet{Client: created, Link: d.linkConfig, factory: f}
 	wallet.network.Store(config)
 	return wallet, nil
 }

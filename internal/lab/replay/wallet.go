@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -19,6 +20,9 @@ const staleContactTimeout = time.Second
 // Wallet is a client that keeps its network file for as long as that works.
 type Wallet struct {
 	*client.Client
+	// Link is the link that was drawn for the wallet.
+	Link netsim.Config
+
 	factory *Factory
 	network atomic.Pointer[network.Config]
 }

@@ -19,6 +19,7 @@ const (
 	MetricSentBytes           = "nuvola_sent_bytes_total"
 	MetricReceivedBytes       = "nuvola_received_bytes_total"
 	MetricRequestsSent        = "nuvola_requests_sent_total"
+	MetricGatewayRequests     = "nuvola_gateway_requests_total"
 	MetricRadiusRatio         = "nuvola_radius_ratio"
 	MetricRadiusChanges       = "nuvola_radius_changes_total"
 	MetricRadiusShrinks       = MetricRadiusChanges + `{direction="shrink"}`

@@ -24,9 +24,9 @@ const (
 
 // flashCrowd holds the flags of the flash scenario.
 type flashCrowd struct {
-	rate, downShare  float64
-	duration, maxP99 time.Duration
-	isWhole          bool
+	rate, downShare     float64
+	duration, maxP99    time.Duration
+	isWhole, hasCarrier bool
 }
 
 func newFlashScenario() Scenario {
@@ -41,6 +41,7 @@ func newFlashScenario() Scenario {
 			flags.Float64Var(&c.rate, "flash-rate", 300, "requests per second of the crowd")
 			flags.DurationVar(&c.duration, "flash-duration", 3*time.Second, "length of the crowd")
 			flags.BoolVar(&c.isWhole, "whole-block", true, "request the whole block, not its body or its receipts")
+			flags.BoolVar(&c.hasCarrier, "carrier", false, "the crowd is new clients behind one public address")
 			flags.Float64Var(&c.downShare, "down", outageFraction, "fraction of the nodes that are silenced before the crowd")
 			flags.DurationVar(&c.maxP99, "max-p99", 2*time.Second, "required p99 latency of the crowd")
 		},
@@ -58,7 +59,8 @@ func (c *flashCrowd) runScript(h *Harness) {
 	number := h.findFlashBlock()
 	h.WaitUntilPublished()
 	h.Sleep(flashSettleTime)
-	h.StartLoad(WithMix(func(m *workload.Mix) {
+	h.StartLoad(WithReplayArguments(fmt.Sprint("--carrier=", c.hasCarrier)), WithMix(func(m *workload.Mix) {
+		m.HasFlashCarrier = c.hasCarrier
 		m.HotBlock, m.HotFrom, m.FlashRate, m.FlashDuration, m.IsFlashWhole = number, flashStart, c.rate, c.duration, c.isWhole
 		m.RecentShare, m.BlockCount = 0, h.Options.Source.BlockCount // No other request may cache the block.
 	}))

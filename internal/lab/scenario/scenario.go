@@ -39,7 +39,7 @@ type Scenario struct {
 var Catalog = []Scenario{
 	peakScenario, newFieldScenario(), newDownloadScenario(), newSharingScenario(), newTabsScenario(),
 	fillScenario, replaceScenario, replaceFullScenario, outageScenario, pauseScenario, chaosScenario, byzantineScenario,
-	churnScenario, tipScenario, newBlocksScenario, bridgesScenario, hotKeyScenario, newFlashScenario(), overloadScenario,
+	churnScenario, tipScenario, newNewBlocksScenario(), bridgesScenario, hotKeyScenario, newFlashScenario(), overloadScenario,
 	idleScenario, rangeScenario, publishScenario, finalityScenario,
 	newCapacityScenario(), newTurnoverScenario(), newChosenIDScenario(), newPartitionScenario(), newRecoveryScenario(),
 }

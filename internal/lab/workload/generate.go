@@ -151,6 +151,9 @@ func (g *generator) drawRequest(at time.Duration, isBunched bool) Request {
 
 func (g *generator) drawFlashRequest(offset time.Duration) Request {
 	request := g.drawRequest(g.mix.WarmUp+g.mix.HotFrom+offset, false)
+	if g.mix.HasFlashCarrier {
+		request.Client = FirstCarrierClient + offset.Microseconds()
+	}
 	request.Number, request.BehindHead, request.IsHot = new(g.mix.HotBlock), nil, true
 	switch {
 	case g.mix.IsFlashWhole:

@@ -55,6 +55,8 @@ type Mix struct {
 	FlashRate     float64
 	FlashDuration time.Duration
 	IsFlashWhole  bool
+	// HasFlashCarrier gives each of those requests a new client, from FirstCarrierClient on.
+	HasFlashCarrier bool
 
 	// BunchShare of the requests are sent in the first sixth of a block
 	// interval, for the block BunchDepth below the head. The source produces a

@@ -29,6 +29,9 @@ const (
 	ByHash       Keyword = "hash"
 )
 
+// FirstCarrierClient is the lowest Request.Client of a flash crowd behind one carrier address.
+const FirstCarrierClient = 1 << 40
+
 // maxTraceDuration keeps at_ms far from the overflow of a time.Duration.
 const maxTraceDuration = 365 * 24 * time.Hour
 
