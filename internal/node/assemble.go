@@ -43,7 +43,10 @@ const (
 // openResources opens the store and the socket, and builds the parts on them.
 func (n *node) openResources() error {
 	config := &n.config
-	opened, err := store.Open(store.Options{Directory: config.DataDirectory, NetworkID: config.Network.ID, Cap: config.Cap, AllowOverCap: n.isDraining})
+	opened, err := store.Open(store.Options{
+		Directory: config.DataDirectory, NetworkID: config.Network.ID, Cap: config.Cap, AllowOverCap: n.isDraining,
+		IsAuthentic: func(salvaged store.Record) bool { return n.archive.IsAuthentic(salvaged) },
+	})
 	if err != nil {
 		return err
 	}
@@ -60,6 +63,7 @@ func (n *node) openResources() error {
 	if err := n.archive.Keeper.Load(); err != nil {
 		n.logger.Warn("stored commitment state is unusable; fetching it from peers", "error", err)
 	}
+	opened.RepairPacks()
 	n.buildParts()
 	return nil
 }

@@ -58,6 +58,16 @@ func (a *Archive) ReadRecord(id content.ID) (*record.Record, error) {
 	return record.DecodeStored(encoded)
 }
 
+// IsAuthentic implements store.Options.IsAuthentic.
+func (a *Archive) IsAuthentic(salvaged store.Record) bool {
+	decoded, err := record.DecodeStored(salvaged.Data)
+	if err != nil || decoded.ID() != salvaged.ID || encodeRecord(decoded).Tag != salvaged.Tag|currentFormatTag {
+		return false
+	}
+	verified, _, err := decoded.Verify(a.GetState())
+	return err == nil && (len(decoded.TileProof) == 0 || slices.Equal(decoded.TileProof, verified.TileProof))
+}
+
 // WriteRecords durably stores verified records, after the state that proves
 // them, and returns one result for each.
 func (a *Archive) WriteRecords(records []*record.Record) []error {

@@ -17,6 +17,15 @@ func (c *catalog) setEntry(entry indexEntry) {
 	c.chargeEntry(entry, 1)
 }
 
+// addPackedRecords inserts those records of a pack that the index lacks.
+func (c *catalog) addPackedRecords(number packNumber, records []Record) {
+	for _, record := range records {
+		if _, isDuplicate := c.index.getEntry(record.ID); !isDuplicate {
+			c.setEntry(indexEntry{id: record.ID, tag: record.Tag, size: uint32(record.getLength()), pack: number})
+		}
+	}
+}
+
 // dropEntry does nothing if id is not in the index. A packed record becomes dead,
 // and any other record's file counts as removed.
 func (c *catalog) dropEntry(id content.ID) {

@@ -62,9 +62,9 @@ func ignoreNotExist(err error) error {
 	return err
 }
 
-// isDataLoss distinguishes a corrupt or missing file from a transient I/O error.
-func isDataLoss(err error) bool {
-	return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+// isDamage reports whether err shows that a file's content is lost or unreadable.
+func isDamage(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || isMediaError(err)
 }
 
 // isMediaError reports whether err is what a bad sector causes.

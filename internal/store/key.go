@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -33,14 +34,16 @@ func CreateWithKey(options Options, key ed25519.PrivateKey) error {
 // exists. It writes nothing and returns the names of the copies to be written.
 func (s *Store) loadKey() (namesToWrite []string, err error) {
 	var seed []byte
-	var hasCorruptCopy bool
+	var damage error
 	for _, name := range []string{keyFileName, backupKeyFileName} {
 		data, err := s.readRootFile(name)
 		switch {
-		case err != nil && !isDataLoss(err):
+		case err != nil && !isDamage(err):
 			return nil, err
 		case len(data) != ed25519.SeedSize:
-			hasCorruptCopy = hasCorruptCopy || !errors.Is(err, fs.ErrNotExist)
+			if !errors.Is(err, fs.ErrNotExist) {
+				damage = cmp.Or(err, ErrCorrupt)
+			}
 			namesToWrite = append(namesToWrite, name)
 		case seed != nil && !bytes.Equal(seed, data):
 			return nil, fmt.Errorf("%s and %s in %s contain different keys: delete the wrong one",
@@ -50,9 +53,9 @@ func (s *Store) loadKey() (namesToWrite []string, err error) {
 		}
 	}
 	if seed == nil {
-		if hasCorruptCopy {
+		if damage != nil {
 			return nil, fmt.Errorf("%w: neither %s nor %s in %s contains a valid key: restore one, "+
-				"or delete both to start with a new node ID", ErrCorrupt, keyFileName, backupKeyFileName, s.directory)
+				"or delete both to start with a new node ID", damage, keyFileName, backupKeyFileName, s.directory)
 		}
 		seed = make([]byte, ed25519.SeedSize)
 		rand.Read(seed)

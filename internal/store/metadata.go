@@ -108,11 +108,11 @@ func (s *Store) SetRadius(radius uint64) error {
 
 func encodeRadius(radius uint64) []byte { return binary.BigEndian.AppendUint64(nil, radius) }
 
-// loadRadius treats a missing or corrupt radius as the maximum, at which no
+// loadRadius treats a missing or damaged radius as the maximum, at which no
 // record can be evicted. It reports whether the file is valid.
 func (s *Store) loadRadius() (bool, error) {
 	data, err := s.readRootFile(radiusFileName)
-	if err != nil && !isDataLoss(err) {
+	if err != nil && !isDamage(err) {
 		return false, err
 	}
 	if len(data) != radiusSize {

@@ -27,6 +27,9 @@ type Options struct {
 	// the current use. The radius and metadata remain writable.
 	AllowOverCap bool
 	FS           FS // nil selects the operating system
+	// IsAuthentic, if set, recovers the records that follow a damaged header in a pack. It must verify
+	// a record like one from a peer, and not use the store. Open does not call it; see RepairPacks.
+	IsAuthentic func(Record) bool
 }
 
 // Open locks the data directory, loads or creates the node's key and rebuilds the
@@ -57,6 +60,7 @@ func Open(options Options) (*Store, error) {
 		fileSystem:    options.FS,
 		directoryLock: lock,
 		blockSize:     size,
+		isAuthentic:   options.IsAuthentic,
 		writeLock:     make(chan struct{}, 1),
 		catalog: catalog{
 			packs:  packTable{byNumber: make(map[packNumber]pack)},
@@ -130,7 +134,9 @@ func (s *Store) loadDirectory(options Options) (err error) {
 		return err
 	}
 	_ = s.directoryLock.RaiseVersion() // A node that cannot write must still serve. The next Open retries.
-	s.purgePacks(scan.dirtyPacks...)
+	if s.isAuthentic == nil {
+		s.RepairPacks()
+	}
 	return nil
 }
 

@@ -86,18 +86,22 @@ func (s *Store) readPackedRecord(number packNumber, id content.ID) ([]byte, erro
 }
 
 // loadLiveRecords returns the live records of a pack other than omittedID, and
-// removes from the index those that the file has lost. It requires writeLock.
-func (s *Store) loadLiveRecords(number packNumber, omittedID *content.ID) ([]Record, error) {
-	records, _, err := s.readPack(number, nil)
-	if ignoreNotExist(err) != nil {
-		return nil, err
+// removes from the index those that the file has lost. It gives EIO only if no
+// record is readable, and the index then has none of them. It requires writeLock.
+func (s *Store) loadLiveRecords(number packNumber, omittedID *content.ID) (packContent, error) {
+	live, err := s.salvagePack(number, s.isAuthentic)
+	if err = ignoreNotExist(err); err != nil {
+		return live, err
+	}
+	if live.isUnreadable() {
+		err = live.mediaError
 	}
 	s.namespaceMutex.Lock()
 	defer s.namespaceMutex.Unlock()
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	isIntact := make(map[content.ID]bool, len(records))
-	records = slices.DeleteFunc(records, func(record Record) bool {
+	isIntact := make(map[content.ID]bool, len(live.records))
+	live.records = slices.DeleteFunc(live.records, func(record Record) bool {
 		if entry, _ := s.index.getEntry(record.ID); entry.pack != number || isIntact[record.ID] {
 			return true
 		}
@@ -107,12 +111,12 @@ func (s *Store) loadLiveRecords(number packNumber, omittedID *content.ID) ([]Rec
 	if len(isIntact) < s.packs.byNumber[number].recordCount {
 		for _, id := range s.index.listPackMembers(number) {
 			if !isIntact[id] {
-				s.corruptCount.Add(1)
+				s.getLossCounter(live.mediaError).Add(1)
 				s.dropEntry(id)
 			}
 		}
 	}
-	return records, nil
+	return live, err
 }
 
 // purgePacks durably drops the dead records of packs, so that an old version
@@ -121,19 +125,32 @@ func (s *Store) loadLiveRecords(number packNumber, omittedID *content.ID) ([]Rec
 func (s *Store) purgePacks(numbers ...packNumber) {
 	for _, number := range numbers {
 		_ = s.rewritePack(number, nil)
-		s.namespaceMutex.Lock()
-		_ = s.syncRecordsDirectory()
-		s.namespaceMutex.Unlock()
+		s.syncRewrites()
 	}
+}
+
+// syncRewrites makes rewritten packs durable. After a failure, the next commit does.
+func (s *Store) syncRewrites() {
+	s.namespaceMutex.Lock()
+	defer s.namespaceMutex.Unlock()
+	_ = s.syncRecordsDirectory()
 }
 
 // rewritePack atomically drops a pack's dead records, and removedID unless it is
 // nil. It removes a pack that would be empty. It requires writeLock.
 func (s *Store) rewritePack(number packNumber, removedID *content.ID) error {
-	records, err := s.loadLiveRecords(number, removedID)
-	if err != nil {
+	live, err := s.loadLiveRecords(number, removedID)
+	switch {
+	case isMediaError(err):
+		return nil // The pack has no live record left.
+	case err != nil:
 		return err
 	}
+	return s.replacePack(number, live.records, removedID)
+}
+
+// replacePack makes records the content of a pack, and drops removedID unless it is nil. It requires writeLock.
+func (s *Store) replacePack(number packNumber, records []Record, removedID *content.ID) (err error) {
 	staged := &stagedFile{number: number}
 	if len(records) > 0 {
 		if staged, err = s.stagePack(number, records); err != nil {

@@ -137,6 +137,9 @@ func (s *Store) stageRecord(current *group, request *putRequest) error {
 		staged, err = s.createStagedFile(noPack, length)
 	case isReplacement:
 		staged, err = s.stageExistingPack(previous.pack, &record.ID)
+		if isMediaError(err) && !s.Has(record.ID) {
+			return s.stageRecord(current, request) // Its pack is unreadable, so it is a new record now.
+		}
 	default:
 		staged, err = s.stageOpenPack(current)
 	}
@@ -168,11 +171,11 @@ func (s *Store) admitRecord(record Record, growth int64, isReplacement bool) err
 }
 
 func (s *Store) stageExistingPack(number packNumber, omittedID *content.ID) (*stagedFile, error) {
-	records, err := s.loadLiveRecords(number, omittedID)
+	live, err := s.loadLiveRecords(number, omittedID)
 	if err != nil {
 		return nil, err
 	}
-	return s.stagePack(number, records)
+	return s.stagePack(number, live.records)
 }
 
 // stageOpenPack returns a staged pack with room. It prefers refilling a pack to a new one.

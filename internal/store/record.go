@@ -1,10 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -27,40 +30,62 @@ func parseRecordName(name string) (content.ID, bool) {
 
 // Get returns the verified data of record id, or ErrNotFound. A corrupt,
 // truncated or missing record is removed, counted and reported as ErrCorrupt. Any
-// other I/O error is returned unchanged and removes no file. After two EIO in a
-// row the record leaves the index until the next Open, so that repair replaces it.
+// other I/O error is returned unchanged. After two EIO in a row the record leaves
+// the index, so that repair replaces it. The intact records of a damaged pack move to a new file.
 func (s *Store) Get(id content.ID) ([]byte, error) {
 	data, err := s.readRecord(id)
-	if !isDataLoss(err) && !isMediaError(err) {
+	if !isDamage(err) {
 		return data, err
 	}
-	data, damagedPack, err := s.rereadRecord(id)
-	if damagedPack != noPack {
-		s.lockWriter()
-		defer s.unlockWriter()
-		s.purgePacks(damagedPack)
+	if entry, _ := s.getEntry(id); entry.pack != noPack {
+		return s.rereadPackedRecord(id)
 	}
-	return data, err
+	return s.rereadRecord(id)
 }
 
-// rereadRecord repeats, under namespaceMutex, a read that may have raced with a
-// removal or replacement. If it fails again, the record leaves the index.
-func (s *Store) rereadRecord(id content.ID) (data []byte, damagedPack packNumber, err error) {
+// rereadRecord repeats, under namespaceMutex, a read that may have raced with a removal
+// or replacement. If the record's own file fails again, the record leaves the index.
+func (s *Store) rereadRecord(id content.ID) ([]byte, error) {
 	s.namespaceMutex.Lock()
 	defer s.namespaceMutex.Unlock()
 	entry, _ := s.getEntry(id)
-	data, err = s.readRecord(id)
-	if isMediaError(err) {
-		s.removeFromIndex(entry, entry.pack == noPack, &s.unreadableCount)
+	data, err := s.readRecord(id)
+	if !isDamage(err) || entry.pack != noPack {
+		return data, err
 	}
-	if !isDataLoss(err) {
-		return data, noPack, err
-	}
-	s.removeFromIndex(entry, entry.pack == noPack && s.removeFile(s.getRecordPath(id)) != nil, &s.corruptCount)
-	if !errors.Is(err, ErrCorrupt) {
+	s.removeFromIndex(entry, isMediaError(err) || s.removeFile(s.getRecordPath(id)) != nil, s.getLossCounter(err))
+	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	return nil, entry.pack, err
+	return nil, err
+}
+
+// rereadPackedRecord is rereadRecord for a packed record. It rewrites the pack without its damaged records.
+func (s *Store) rereadPackedRecord(id content.ID) ([]byte, error) {
+	s.lockWriter()
+	defer s.unlockWriter()
+	entry, _ := s.getEntry(id)
+	if entry.pack == noPack {
+		return s.rereadRecord(id)
+	}
+	live, err := s.loadLiveRecords(entry.pack, nil)
+	if err != nil {
+		return nil, err
+	}
+	_ = s.replacePack(entry.pack, live.records, nil) // A disk that refuses writes must still serve.
+	s.syncRewrites()
+	if index := slices.IndexFunc(live.records, func(record Record) bool { return record.ID == id }); index >= 0 {
+		return live.records[index].Data, nil
+	}
+	return nil, fmt.Errorf("record %v in %s: %w", id, s.getPackPath(entry.pack), cmp.Or(live.mediaError, ErrCorrupt))
+}
+
+// getLossCounter returns the counter of the records that are lost to cause.
+func (s *Store) getLossCounter(cause error) *atomic.Uint64 {
+	if isMediaError(cause) {
+		return &s.unreadableCount
+	}
+	return &s.corruptCount
 }
 
 func (s *Store) readRecord(id content.ID) ([]byte, error) {

@@ -96,8 +96,7 @@ func (s *Store) removeFiles(paths []string) error {
 
 // recordScan is the work that scanRecords leaves to Open.
 type recordScan struct {
-	obsoletePaths []string     // not counted in the budget
-	dirtyPacks    []packNumber // have dead or corrupt records
+	obsoletePaths []string // not counted in the budget
 }
 
 // scanRecords fills in the catalog of the records directory during Open.
@@ -115,7 +114,7 @@ func (s *Store) scanRecords() (*recordScan, error) {
 					return err
 				}
 			} else if number, isPack := parsePackName(name); isPack {
-				return s.scanPack(scan, number, info)
+				return s.scanPack(number, info)
 			}
 		}
 		hasUnindexedFiles = true
@@ -156,7 +155,7 @@ func (s *Store) scanRecordFile(scan *recordScan, id content.ID, info vfs.Info) e
 		return nil
 	}
 	if packed, found := s.index.getEntry(id); found {
-		scan.dirtyPacks = append(scan.dirtyPacks, packed.pack)
+		s.dirtyPacks = append(s.dirtyPacks, packed.pack)
 	}
 	s.setEntry(indexEntry{id: id, tag: decoded.tag, size: uint32(s.blockSize.computeCharge(info))})
 	return nil
@@ -164,25 +163,19 @@ func (s *Store) scanRecordFile(scan *recordScan, id content.ID, info vfs.Info) e
 
 // scanPack indexes the intact records of a pack that the index lacks. It verifies
 // payloads too, so that a corrupt dead record cannot hide its replacement.
-func (s *Store) scanPack(scan *recordScan, number packNumber, info vfs.Info) error {
-	records, corruptCount, err := s.readPack(number, nil)
-	if err != nil && !isMediaError(err) {
+func (s *Store) scanPack(number packNumber, info vfs.Info) error {
+	salvaged, err := s.salvagePack(number, nil)
+	if err != nil {
 		return err
 	}
-	if err == nil && len(records) == 0 {
-		s.corruptCount.Add(uint64(max(corruptCount, 1)))
-		scan.obsoletePaths = append(scan.obsoletePaths, s.getPackPath(number))
-		return nil
+	if len(salvaged.records) == 0 {
+		salvaged.damagedCount = max(salvaged.damagedCount, 1)
 	}
-	s.corruptCount.Add(uint64(corruptCount))
-	for _, record := range records {
-		if _, isDuplicate := s.index.getEntry(record.ID); !isDuplicate {
-			s.setEntry(indexEntry{id: record.ID, tag: record.Tag, size: uint32(record.getLength()), pack: number})
-		}
-	}
+	s.getLossCounter(salvaged.mediaError).Add(uint64(salvaged.damagedCount))
+	s.addPackedRecords(number, salvaged.records)
 	s.setPackFile(number, s.blockSize.computeCharge(info))
-	if s.packs.byNumber[number].recordCount < len(records)+corruptCount {
-		scan.dirtyPacks = append(scan.dirtyPacks, number)
+	if s.packs.byNumber[number].recordCount < len(salvaged.records)+salvaged.damagedCount {
+		s.dirtyPacks = append(s.dirtyPacks, number)
 	}
 	return nil
 }

@@ -108,6 +108,7 @@ type Store struct {
 	privateKey       ed25519.PrivateKey
 	nodeID           content.ID
 	blockSize        blockSize
+	isAuthentic      func(Record) bool
 
 	radius          atomic.Uint64 // written under writeLock and namespaceMutex
 	closed          atomic.Bool   // written under writeLock and namespaceMutex
@@ -119,6 +120,7 @@ type Store struct {
 	// channel so that Put can wait for either the lock or its result.
 	writeLock      chan struct{}
 	temporaryCount uint64
+	dirtyPacks     []packNumber // had dead or damaged records at Open
 
 	// namespaceMutex is held while record file names and the index disagree.
 	namespaceMutex sync.Mutex

@@ -25,7 +25,7 @@ const listBatchLength = 1024
 type FS interface {
 	// Create creates a file with mode 0600 and fails if path exists.
 	Create(path string) (File, error)
-	// Open opens path for reading.
+	// Open opens path for reading. The store reads past a bad sector if the result is an io.Seeker.
 	Open(path string) (io.ReadCloser, error)
 	// Rename atomically replaces newPath with oldPath.
 	Rename(oldPath, newPath string) error
