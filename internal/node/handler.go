@@ -79,7 +79,7 @@ func (h scheduledHandler) HandleRequest(request *transport.Request) {
 // HandleRequest implements transport.Handler.
 func (h *handler) HandleRequest(request *transport.Request) {
 	if isSheddable(request.Message) && h.uplink.GetBacklog(request.From, uplink.PriorityInteractive) > sheddingBacklog {
-		h.counters.DroppedRequests.Add(1)
+		h.counters.AddDrops(transport.DropUplink, 1)
 		return
 	}
 	switch message := request.Message.(type) {
@@ -190,7 +190,7 @@ func (h *handler) startTask(quota *transport.Quota, request *transport.Request, 
 func (h *handler) acquireSlot(quota *transport.Quota, request *transport.Request) bool {
 	isAcquired := quota.TryAcquire(request.From)
 	if !isAcquired {
-		h.counters.DroppedRequests.Add(1)
+		h.counters.AddDrops(transport.DropQuota, 1)
 		request.ReplyBusy()
 	}
 	return isAcquired
@@ -245,7 +245,7 @@ func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
 // HandleStream implements transport.Handler.
 func (h *handler) HandleStream(request wire.Request, stream transport.Stream) {
 	if h.penalties.isSenderBanned(stream.RemoteAddress()) {
-		h.counters.DroppedRequests.Add(1)
+		h.counters.AddDrops(transport.DropBanned, 1)
 		return
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, maxStreamDuration)

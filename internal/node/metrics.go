@@ -16,7 +16,7 @@ import (
 // newRegistry returns the node's metrics. They are computed when they are scraped.
 func (n *node) newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), n.penalties.rejections)
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), n.penalties.rejections, newRequestCollector(&n.counters))
 	factory := promauto.With(registry)
 	addCounter := func(name, help string, read func() uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
@@ -31,6 +31,7 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addCounter("nuvola_requests_received_total", "Requests received, by datagram or stream.", n.counters.ReceivedRequests.Load)
 	addCounter("nuvola_malformed_messages_total", "Malformed or oversized messages dropped.", n.counters.MalformedMessages.Load)
 	addCounter("nuvola_dropped_requests_total", "Requests dropped by a rate limit or under overload.", n.counters.DroppedRequests.Load)
+	addGauge("nuvola_lateness_seconds", "Longest recent wait of a datagram inside this host.", func() float64 { return n.endpoint.GetLateness().Seconds() })
 	addCounter("nuvola_record_received_bytes_total", "Bytes of records received in offers.", n.receiver.ReceivedBytes.Load)
 	addCounter("nuvola_record_stored_bytes_total", "Bytes of offered records stored.", n.receiver.StoredBytes.Load)
 	addCounter("nuvola_cache_received_bytes_total", "Payload bytes received by cache fills.", n.filler.ReceivedBytes.Load)

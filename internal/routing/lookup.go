@@ -20,7 +20,7 @@ const (
 // AskForNodes sends one FindNodes, and drops the contacts that peer may not refer to.
 func AskForNodes(ctx context.Context, endpoint *transport.Endpoint, peer wire.Contact, request *wire.FindNodes) (*wire.Nodes, error) {
 	var reply wire.Nodes
-	if err := endpoint.Exchange(ctx, peer, request, &reply); err != nil {
+	if err := endpoint.WithCause(transport.CauseDiscovery).Exchange(ctx, peer, request, &reply); err != nil {
 		return nil, err
 	}
 	reply.Contacts = FilterReferrals(peer, reply.Contacts)

@@ -181,7 +181,7 @@ func (p *Prober) runStep() time.Time {
 func (p *Prober) sendPing(contact wire.Contact) {
 	self := p.identity.GetContact()
 	reply := pingReply{contact: contact, sentStatus: p.identity.GetStatus(), sendTime: time.Now()}
-	call, err := p.endpoint.StartMessage(contact, &wire.Ping{Sender: &self, Status: reply.sentStatus}, 0, func(data []byte) {
+	call, err := p.endpoint.WithCause(transport.CauseProbe).StartMessage(contact, &wire.Ping{Sender: &self, Status: reply.sentStatus}, 0, func(data []byte) {
 		reply.receiveTime = time.Now()
 		if wire.Decode(data, &reply.pong) != nil || !isOwnAddress(&reply.pong, contact.Address) {
 			return

@@ -22,11 +22,23 @@ var ExchangeTimeouts = []time.Duration{500 * time.Millisecond, time.Second, 1500
 // Later, the token may have been revoked, or the requester's address may have changed.
 const tokenTrustTime = 5 * time.Minute
 
+// Requester sends the requests of an endpoint that have one cause.
+type Requester struct {
+	endpoint *Endpoint
+	cause    Cause
+}
+
+// WithCause returns a requester whose requests both sides count under cause. It allocates nothing.
+func (e *Endpoint) WithCause(cause Cause) Requester {
+	return Requester{e, cause}
+}
+
 // Call is one request whose reply is awaited.
 type Call struct {
 	endpoint   *Endpoint
 	peer       wire.Contact
 	body       []byte
+	typeName   string
 	session    *session
 	onFragment func(Fragment)
 	isPeerBusy atomic.Bool
@@ -46,11 +58,12 @@ type Call struct {
 // block or retain the data. If the peer has not validated this endpoint's
 // address, the request is padded to allow a reply of expectedReplySize bytes;
 // a longer reply costs another round trip.
-func (e *Endpoint) Start(peer wire.Contact, request wire.Request, expectedReplySize int, onFragment func(Fragment)) (*Call, error) {
-	return e.startCall(peer, wire.Encode(request), expectedReplySize, onFragment)
-}
-
-func (e *Endpoint) startCall(peer wire.Contact, body []byte, expectedReplySize int, onFragment func(Fragment)) (*Call, error) {
+func (r Requester) Start(peer wire.Contact, request wire.Request, expectedReplySize int, onFragment func(Fragment)) (*Call, error) {
+	e := r.endpoint
+	var body []byte
+	if request != nil { // A request for the time is empty.
+		body = wire.Encode(request)
+	}
 	if len(body) > MaxRequestSize {
 		return nil, fmt.Errorf("request of %d bytes exceeds the limit of %d", len(body), MaxRequestSize)
 	}
@@ -58,13 +71,13 @@ func (e *Endpoint) startCall(peer wire.Contact, body []byte, expectedReplySize i
 	if err != nil {
 		return nil, err
 	}
-	call := &Call{endpoint: e, peer: peer, body: body, session: session, cipher: replyCipher{aead: session.keys.reply.newAEAD()}, onFragment: onFragment}
-	call.sendError = call.sendRequest((computeWireSize(expectedReplySize) + amplificationFactor - 1) / amplificationFactor)
+	call := &Call{endpoint: e, peer: peer, body: body, typeName: getTypeName(request), session: session, cipher: replyCipher{aead: session.keys.reply.newAEAD()}, onFragment: onFragment}
+	call.sendError = call.sendRequest(r.cause, (computeWireSize(expectedReplySize)+amplificationFactor-1)/amplificationFactor)
 	return call, nil
 }
 
 // sendRequest transmits the request under a new ID and sequence number, so that no nonce is used twice.
-func (c *Call) sendRequest(paddedSize int) error {
+func (c *Call) sendRequest(cause Cause, paddedSize int) error {
 	e := c.endpoint
 	e.mutex.Lock()
 	if c.isClosed {
@@ -82,8 +95,8 @@ func (c *Call) sendRequest(paddedSize int) error {
 	if time.Since(state.tokenTime) < tokenTrustTime {
 		paddedSize = 0
 	}
-	datagram := sealRequest(c.session.keys.request.newAEAD(), header, state.token, c.body, paddedSize)
-	e.counters.SentRequests.Add(1)
+	datagram := sealRequest(c.session.keys.request.newAEAD(), header, requestContent{state.token, c.body, cause}, paddedSize)
+	e.counters.addSentRequest(c.typeName, cause)
 	return e.sendDatagrams(datagram, len(datagram), c.peer.Address)
 }
 
@@ -137,16 +150,16 @@ func (c *Call) receiveFragment(fragment Fragment) bool {
 	case fragment.Count > 0:
 		return false
 	case fragment.Index == retryIndex && !c.isAnswered:
-		_ = c.sendRequest(0)
+		_ = c.sendRequest(CauseValidation, 0)
 	}
 	c.isAnswered = true
 	return true
 }
 
 // StartMessage is like Start, but calls onReply once, with the reassembled reply.
-func (e *Endpoint) StartMessage(peer wire.Contact, request wire.Request, expectedReplySize int, onReply func([]byte)) (*Call, error) {
+func (r Requester) StartMessage(peer wire.Contact, request wire.Request, expectedReplySize int, onReply func([]byte)) (*Call, error) {
 	var message reassembly
-	return e.Start(peer, request, expectedReplySize, func(fragment Fragment) {
+	return r.Start(peer, request, expectedReplySize, func(fragment Fragment) {
 		if message.addFragment(fragment) {
 			onReply(message.data)
 		}
@@ -157,16 +170,21 @@ func (e *Endpoint) StartMessage(peer wire.Contact, request wire.Request, expecte
 // decodes the answer into reply. An attempt that gets a busy reply waits for its
 // timeout too, and the error is then ErrBusy instead of ErrTimeout. If no attempt
 // could be sent, it is ErrLocalNetwork.
-func (e *Endpoint) Exchange(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error {
-	replies := make(chan []byte, len(ExchangeTimeouts))
+func (r Requester) Exchange(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error {
+	return r.ExchangeWithTimeouts(ctx, peer, request, reply, ExchangeTimeouts)
+}
+
+// ExchangeWithTimeouts is like Exchange, with one attempt for each of timeouts.
+func (r Requester) ExchangeWithTimeouts(ctx context.Context, peer wire.Contact, request wire.Request, reply any, timeouts []time.Duration) error {
+	replies := make(chan []byte, len(timeouts))
 	var calls []*Call
-	for _, timeout := range ExchangeTimeouts {
-		call, err := e.StartMessage(peer, request, 0, func(data []byte) { replies <- data })
+	for _, timeout := range timeouts {
+		call, err := r.StartMessage(peer, request, 0, func(data []byte) { replies <- data })
 		if err != nil {
 			return err
 		}
 		defer call.Close()
-		calls = append(calls, call)
+		calls, r.cause = append(calls, call), CauseRetry
 		select {
 		case data := <-replies:
 			return wire.Decode(data, reply)

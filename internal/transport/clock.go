@@ -14,7 +14,7 @@ const timeSize = 8
 // uplink's queue. It calls onTime at most once, with the arrival time on peer's clock.
 func (e *Endpoint) RequestTime(peer wire.Contact, onTime func(time.Time)) (*Call, error) {
 	isAnswered := false
-	return e.startCall(peer, nil, 0, func(fragment Fragment) {
+	return e.Start(peer, nil, 0, func(fragment Fragment) {
 		if !isAnswered && len(fragment.Data) >= timeSize {
 			isAnswered = true
 			onTime(time.Unix(0, int64(binary.BigEndian.Uint64(fragment.Data))))

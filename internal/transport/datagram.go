@@ -8,7 +8,7 @@
 // Datagrams are sealed with AES-128-GCM; the cleartext is associated data.
 //
 //	request: type (1) | network ID prefix (4) | ephemeral key (32) | request ID (4) | sequence (4)
-//	         sealed: token (16) | body length (2) | body | padding
+//	         sealed: token (16) | body length (2) | body | cause (1, optional) | padding
 //	reply:   type (1) | request ID (4) | counter (8)
 //	         sealed: token flag and fragment index (2) | fragment count (2) | token (0 or 16) | data
 //
@@ -124,17 +124,27 @@ func makeNonce(sequence uint32, counter uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(make([]byte, 0, sequenceSize+counterSize), sequence), counter)
 }
 
+// requestContent is the sealed part of a request.
+type requestContent struct {
+	token token
+	body  []byte
+	cause Cause
+}
+
 // sealRequest returns a request datagram, padded to at least minSize bytes.
-func sealRequest(aead cipher.AEAD, header requestHeader, addressToken token, body []byte, minSize int) []byte {
-	size := max(requestOverhead+len(body), min(minSize, MaxDatagramSize))
+func sealRequest(aead cipher.AEAD, header requestHeader, sealed requestContent, minSize int) []byte {
+	body := sealed.body
+	// The largest body leaves no room for the cause.
+	size := requestOverhead + len(body)
+	size = max(size, min(max(minSize, size+1), MaxDatagramSize))
 	datagram := append(make([]byte, 0, size), typeRequest)
 	datagram = append(datagram, header.network[:]...)
 	datagram = append(datagram, header.key[:]...)
 	datagram = binary.BigEndian.AppendUint32(datagram, header.requestID)
 	datagram = binary.BigEndian.AppendUint32(datagram, header.sequence)
-	datagram = append(datagram, addressToken[:]...)
+	datagram = append(datagram, sealed.token[:]...)
 	datagram = binary.BigEndian.AppendUint16(datagram, uint16(len(body)))
-	datagram = append(datagram, body...)[:size]
+	datagram = append(append(datagram, body...), byte(sealed.cause))[:size]
 	plaintext := datagram[requestHeaderSize : size-tagSize]
 	aead.Seal(plaintext[:0], makeNonce(header.sequence, 0), plaintext, datagram[:requestHeaderSize])
 	return datagram
@@ -153,17 +163,21 @@ func parseRequestHeader(datagram []byte) (requestHeader, bool) {
 }
 
 // openRequest decrypts, in place, a datagram that parseRequestHeader accepted.
-func openRequest(aead cipher.AEAD, header requestHeader, datagram []byte) (addressToken token, body []byte, ok bool) {
-	sealed := datagram[requestHeaderSize:]
-	plaintext, err := aead.Open(sealed[:0], makeNonce(header.sequence, 0), sealed, datagram[:requestHeaderSize])
+func openRequest(aead cipher.AEAD, header requestHeader, datagram []byte) (sealed requestContent, ok bool) {
+	ciphertext := datagram[requestHeaderSize:]
+	plaintext, err := aead.Open(ciphertext[:0], makeNonce(header.sequence, 0), ciphertext, datagram[:requestHeaderSize])
 	if err != nil {
-		return token{}, nil, false
+		return sealed, false
 	}
 	bodyLength, padded := int(binary.BigEndian.Uint16(plaintext[tokenSize:])), plaintext[tokenSize+2:]
 	if bodyLength > len(padded) {
-		return token{}, nil, false
+		return sealed, false
 	}
-	return token(plaintext), padded[:bodyLength], true
+	sealed = requestContent{token: token(plaintext), body: padded[:bodyLength]}
+	if trailer := padded[bodyLength:]; len(trailer) > 0 && Cause(trailer[0]) < causeCount {
+		sealed.cause = Cause(trailer[0])
+	}
+	return sealed, true
 }
 
 // replyCipher seals and opens the replies to one request.

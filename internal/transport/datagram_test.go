@@ -92,7 +92,7 @@ func FuzzAmplificationLimit(f *testing.F) {
 		f.Add(wire.Encode(new(wire.Ping)), paddedSize, int16(1))
 	}
 	f.Fuzz(func(t *testing.T, body []byte, paddedSize uint16, replyExcess int16) {
-		datagram := sealRequest(call.session.keys.request.newAEAD(), requestHeader{key: call.session.ephemeral}, token{}, body, int(paddedSize))
+		datagram := sealRequest(call.session.keys.request.newAEAD(), requestHeader{key: call.session.ephemeral}, requestContent{body: body, cause: CauseHedge}, int(paddedSize))
 		excess, socket.datagrams = int(replyExcess), nil
 		deliverDatagram(call.endpoint, datagram)
 		_, err := wire.DecodeRequest(body)
@@ -104,14 +104,16 @@ func FuzzAmplificationLimit(f *testing.F) {
 }
 
 func FuzzOpenRequest(f *testing.F) {
+	f.Add(uint16(2), []byte("abc"))
 	f.Add(uint16(3), []byte("abc"))
 	f.Add(uint16(4), []byte("abc"))
 	aead := trafficKey{}.newAEAD()
 	f.Fuzz(func(t *testing.T, bodyLength uint16, padded []byte) {
 		plaintext := append(binary.BigEndian.AppendUint16(make([]byte, tokenSize), bodyLength), padded...)
 		datagram := aead.Seal(make([]byte, requestHeaderSize), makeNonce(0, 0), plaintext, make([]byte, requestHeaderSize))
-		_, body, ok := openRequest(aead, requestHeader{}, datagram)
-		if ok != (int(bodyLength) <= len(padded)) || ok && !bytes.Equal(body, padded[:bodyLength]) {
+		sealed, ok := openRequest(aead, requestHeader{}, datagram)
+		body := sealed.body
+		if sealed.cause >= causeCount || ok != (int(bodyLength) <= len(padded)) || ok && !bytes.Equal(body, padded[:bodyLength]) {
 			t.Fatalf("length %d and data %x give body %x, ok=%t", bodyLength, padded, body, ok)
 		}
 	})

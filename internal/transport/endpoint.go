@@ -22,19 +22,11 @@ const (
 
 var batchBuffers = sync.Pool{New: func() any { return new([batchBufferSize]byte) }}
 
-// Counters accumulate the traffic of one or more endpoints.
-type Counters struct {
-	// SentBytes and ReceivedBytes include IP and UDP headers.
-	SentBytes, ReceivedBytes       atomic.Uint64
-	SentRequests, ReceivedRequests atomic.Uint64
-	// MalformedMessages are oversized, truncated, undecryptable, or of another version or network.
-	MalformedMessages atomic.Uint64
-	DroppedRequests   atomic.Uint64
-}
-
 // Endpoint sends requests from a socket and, after Serve, answers them. It is
 // safe for concurrent use.
 type Endpoint struct {
+	// Requester states no cause.
+	Requester
 	socket    Socket
 	networkID ledger.Hash
 	counters  *Counters
@@ -58,6 +50,7 @@ func NewEndpoint(socket Socket, networkID ledger.Hash, counters *Counters) *Endp
 		calls:         make(map[uint32]*Call),
 		sessions:      new(Sessions),
 	}
+	endpoint.Requester = endpoint.WithCause(CauseUnspecified)
 	go endpoint.readDatagrams()
 	return endpoint
 }

@@ -188,3 +188,23 @@ func TestRateLimitAppliesPerPublicHost(t *testing.T) {
 		}
 	})
 }
+
+func TestBothSidesCountRequestsByTypeAndCause(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		peer, datagramCount := mesh.StartPeer(testmesh.NewReplyScript(&wire.State{Delta: make([]byte, 5000)})), 0
+		mesh.SetFilter(func(testmesh.Datagram) bool {
+			datagramCount++
+			return datagramCount > 1
+		})
+		testmesh.RequireNoError(t, mesh.Requester.Endpoint.WithCause(transport.CauseHedge).Exchange(t.Context(), peer.Contact, new(wire.GetState), new(wire.State)))
+		for direction, counters := range map[string]*transport.Counters{"sent": mesh.Requester.Endpoint.Counters(), "received": peer.Endpoint.Counters()} {
+			expected := make(map[transport.RequestLabels]uint64)
+			for _, cause := range []transport.Cause{transport.CauseHedge, transport.CauseRetry, transport.CauseValidation} {
+				if cause != transport.CauseHedge || direction == "sent" {
+					expected[transport.RequestLabels{Direction: direction, Type: "GetState", Cause: cause}] = 1
+				}
+			}
+			testmesh.RequireEqual(t, direction+" requests", counters.GetRequestCounts(), expected)
+		}
+	})
+}

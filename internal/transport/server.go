@@ -93,7 +93,7 @@ func (s *server) queueRequest(datagram []byte, from netip.AddrPort, arrivalTime 
 	}
 	now := time.Now()
 	if !s.limiter.Allow(from.Addr(), now) {
-		s.endpoint.counters.DroppedRequests.Add(1)
+		s.endpoint.counters.AddDrops(DropRateLimit, 1)
 		return true
 	}
 	queued, queue := queuedRequests.Get().(*queuedRequest), &s.requests.handshakes
@@ -102,7 +102,7 @@ func (s *server) queueRequest(datagram []byte, from netip.AddrPort, arrivalTime 
 		queue = &s.requests.established
 	}
 	if queue.addRequest(queued, now) {
-		s.endpoint.counters.DroppedRequests.Add(1)
+		s.endpoint.counters.AddDrops(DropQueueFull, 1)
 	}
 	return true
 }
@@ -110,7 +110,7 @@ func (s *server) queueRequest(datagram []byte, from netip.AddrPort, arrivalTime 
 func (s *server) serveNextRequest() {
 	now := time.Now()
 	queued, staleCount := s.requests.takeRequest(now)
-	s.endpoint.counters.DroppedRequests.Add(uint64(staleCount))
+	s.endpoint.counters.AddDrops(DropStale, staleCount)
 	if queued == nil {
 		return
 	}
@@ -124,15 +124,15 @@ func (s *server) serveNextRequest() {
 // serveRequest reports whether the datagram was well formed.
 func (s *server) serveRequest(queued *queuedRequest, now time.Time) bool {
 	header, datagram, from := queued.header, queued.buffer[:queued.length], queued.from
-	session, presentedToken, body := s.decryptRequest(header, datagram)
+	session, sealed := s.decryptRequest(header, datagram)
 	if session == nil {
 		return false
 	}
-	message, err := wire.DecodeRequest(body)
-	if err != nil && len(body) > 0 {
+	message, err := wire.DecodeRequest(sealed.body)
+	if err != nil && len(sealed.body) > 0 {
 		return false
 	}
-	isValidated, isDuplicate := s.validator.validateRequest(session, header.sequence, presentedToken, from.Addr(), now)
+	isValidated, isDuplicate := s.validator.validateRequest(session, header.sequence, sealed.token, from.Addr(), now)
 	if isDuplicate {
 		return true // A reply to a duplicate would make the requester abandon the original.
 	}
@@ -152,8 +152,8 @@ func (s *server) serveRequest(queued *queuedRequest, now time.Time) bool {
 		state.unvalidated = unvalidatedReplier{Replier: request.Replier, limit: request.ReplyLimit}
 		request.Replier = &state.unvalidated
 	}
-	s.endpoint.counters.ReceivedRequests.Add(1)
-	if len(body) == 0 {
+	s.endpoint.counters.AddReceivedRequest(message, sealed.cause)
+	if len(sealed.body) == 0 {
 		s.replyTime(request, queued.arrivalTime)
 	} else {
 		s.handler.HandleRequest(request)
@@ -162,23 +162,23 @@ func (s *server) serveRequest(queued *queuedRequest, now time.Time) bool {
 }
 
 // decryptRequest returns a nil session unless the datagram is authentic. Only then does it cache a new session.
-func (s *server) decryptRequest(header requestHeader, datagram []byte) (_ *responderSession, _ token, body []byte) {
+func (s *server) decryptRequest(header requestHeader, datagram []byte) (*responderSession, requestContent) {
 	session, isCached := s.validator.sessions.Get(header.key)
 	if !isCached {
 		keys, err := acceptHandshake(s.privateKey, header.key, s.endpoint.networkID)
 		if err != nil {
-			return nil, token{}, nil
+			return nil, requestContent{}
 		}
 		session = &responderSession{keys: keys}
 	}
-	presentedToken, body, ok := openRequest(session.keys.request.newAEAD(), header, datagram)
+	sealed, ok := openRequest(session.keys.request.newAEAD(), header, datagram)
 	if !ok {
-		return nil, token{}, nil
+		return nil, requestContent{}
 	}
 	if !isCached {
 		s.validator.addSession(header.key, session)
 	}
-	return session, presentedToken, body
+	return session, sealed
 }
 
 type replier struct {

@@ -96,7 +96,7 @@ func (s *Streams) acceptStreams(conn *quic.Conn, quota *transport.Quota, handler
 		accepted.ReleaseStreamCredit() // It takes effect when the stream completes.
 		from := transport.ConvertAddress(conn.RemoteAddr())
 		if !quota.TryAcquire(from) {
-			s.endpoint.Counters().DroppedRequests.Add(1)
+			s.endpoint.Counters().AddDrops(transport.DropQuota, 1)
 			accepted.CancelRead(streamErrorBusy)
 			accepted.CancelWrite(streamErrorBusy)
 			continue
@@ -120,7 +120,7 @@ func (s *Streams) serveStream(stream transport.Stream, handler transport.Handler
 		s.endpoint.Counters().MalformedMessages.Add(1)
 	}
 	if err == nil {
-		s.endpoint.Counters().ReceivedRequests.Add(1)
+		s.endpoint.Counters().AddReceivedRequest(request, transport.CauseUnspecified)
 		handler.HandleStream(request, stream)
 	}
 }
@@ -132,7 +132,7 @@ func (s *Streams) limitConnections(quota *transport.Quota) {
 	s.transport.ConnContext = func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
 		from := transport.ConvertAddress(client.RemoteAddr)
 		if !quota.TryAcquire(from) {
-			s.endpoint.Counters().DroppedRequests.Add(1)
+			s.endpoint.Counters().AddDrops(transport.DropQuota, 1)
 			return nil, transport.ErrBusy // quic-go sends CONNECTION_REFUSED.
 		}
 		context.AfterFunc(ctx, func() { quota.Release(from) })

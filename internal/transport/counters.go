@@ -1,0 +1,117 @@
+package transport
+
+import (
+	"maps"
+	"reflect"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// Cause is why a request is sent. It travels with the request, so new values go
+// at the end. It is the requester's claim, and serves only as a label of metrics.
+type Cause uint8
+
+// The values of Cause. docs/metrics.md describes them.
+const (
+	CauseUnspecified Cause = iota
+	CauseFirstWave
+	CauseReferral
+	CauseHedge
+	CauseRetry
+	CauseTransfer
+	CauseFill
+	CauseGateway
+	CauseValidation
+	CauseProbe
+	CauseDiscovery
+	causeCount
+)
+
+func (c Cause) String() string {
+	return [causeCount]string{"unspecified", "first_wave", "referral", "hedge", "retry", "transfer", "fill", "gateway", "validation", "probe", "discovery"}[c]
+}
+
+// DropReason is why a request or a connection was not served.
+type DropReason uint8
+
+// The values of DropReason. docs/metrics.md describes them.
+const (
+	DropStale DropReason = iota
+	DropQueueFull
+	DropRateLimit
+	DropQuota
+	DropUplink
+	DropBanned
+	DropReasonCount
+)
+
+func (r DropReason) String() string {
+	return [DropReasonCount]string{"stale", "queue_full", "rate_limit", "quota", "uplink", "banned"}[r]
+}
+
+// RequestLabels selects one count of requests.
+type RequestLabels struct {
+	// Direction is "sent" or "received".
+	Direction string
+	// Type is the name of the message.
+	Type  string
+	Cause Cause
+}
+
+// Counters accumulate the traffic of one or more endpoints. The zero value is
+// ready to use, and it is safe for concurrent use.
+type Counters struct {
+	// SentBytes and ReceivedBytes include IP and UDP headers.
+	SentBytes, ReceivedBytes       atomic.Uint64
+	SentRequests, ReceivedRequests atomic.Uint64
+	// MalformedMessages are oversized, truncated, undecryptable, or of another version or network.
+	MalformedMessages atomic.Uint64
+	// DroppedRequests is the sum of DropsByReason.
+	DroppedRequests atomic.Uint64
+	DropsByReason   [DropReasonCount]atomic.Uint64
+
+	mutex         sync.Mutex
+	requestCounts map[RequestLabels]uint64
+}
+
+// AddDrops counts dropCount requests or connections that were not served.
+func (c *Counters) AddDrops(reason DropReason, dropCount int) {
+	c.DroppedRequests.Add(uint64(dropCount))
+	c.DropsByReason[reason].Add(uint64(dropCount))
+}
+
+// AddReceivedRequest counts a request. A nil request is one for the time.
+func (c *Counters) AddReceivedRequest(request wire.Request, cause Cause) {
+	c.ReceivedRequests.Add(1)
+	c.addRequest(RequestLabels{"received", getTypeName(request), cause})
+}
+
+func (c *Counters) addSentRequest(typeName string, cause Cause) {
+	c.SentRequests.Add(1)
+	c.addRequest(RequestLabels{"sent", typeName, cause})
+}
+
+func getTypeName(request wire.Request) string {
+	if request == nil {
+		return "Time"
+	}
+	return reflect.TypeOf(request).Elem().Name()
+}
+
+func (c *Counters) addRequest(labels RequestLabels) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.requestCounts == nil {
+		c.requestCounts = make(map[RequestLabels]uint64)
+	}
+	c.requestCounts[labels]++
+}
+
+// GetRequestCounts returns the counts that are not zero.
+func (c *Counters) GetRequestCounts() map[RequestLabels]uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return maps.Clone(c.requestCounts)
+}
