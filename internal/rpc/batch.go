@@ -30,6 +30,8 @@ const (
 // batchHandler runs the calls of a batch concurrently. go-ethereum's server
 // runs them in sequence, which would add up the mesh's round trips. Each call
 // goes to the server as a batch of one, so validation stays with the server.
+// If the server is a CallHandler, a call with an effect runs after all earlier
+// calls and before all later ones.
 type batchHandler struct{ server http.Handler }
 
 func (h batchHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -58,8 +60,15 @@ func (h batchHandler) executeCalls(request *http.Request, calls []json.RawMessag
 	var responseSize atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentFetches)
+	callHandler, hasEffects := h.server.(CallHandler)
+	followsEffect := false
 	for i, call := range calls {
 		responses[i] = &responseBuffer{header: http.Header{}, statusCode: http.StatusOK}
+		hasEffect := hasEffects && callHandler.HasEffect(call)
+		if hasEffect || followsEffect {
+			_ = group.Wait() // The functions return no errors.
+		}
+		followsEffect = hasEffect
 		group.Go(func() error {
 			if responseSize.Load() > maxResponseSize {
 				writeSizeError(responses[i], call)

@@ -3,6 +3,8 @@ package rpc
 import (
 	"errors"
 
+	gethrpc "github.com/ethereum/go-ethereum/rpc"
+
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -25,6 +27,14 @@ type codedError struct {
 
 func (e codedError) Error() string  { return e.message }
 func (e codedError) ErrorCode() int { return e.code }
+
+// keepErrorCode is wrapFetchError for an error that may have its own code.
+func keepErrorCode(err error) error {
+	if coded, ok := errors.AsType[gethrpc.Error](err); ok {
+		return coded
+	}
+	return wrapFetchError(err)
+}
 
 // wrapFetchError marks a failed fetch as a condition that a retry may resolve, unless it needs an upgrade.
 func wrapFetchError(err error) error {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"net/http"
 )
 
@@ -11,7 +12,14 @@ type Proxy interface {
 	// WrapRequests receives each HTTP request and WebSocket message.
 	WrapRequests(next http.Handler) http.Handler
 	// WrapCalls receives each call, alone or as a batch of one, and each invalid request.
-	WrapCalls(mesh http.Handler) http.Handler
+	WrapCalls(mesh http.Handler) CallHandler
+}
+
+// CallHandler serves single calls, some of which have effects.
+type CallHandler interface {
+	http.Handler
+	// HasEffect reports whether call can change the result of another call.
+	HasEffect(call json.RawMessage) bool
 }
 
 // ExecuteRequest returns the reply of handler to the JSON-RPC request in body.

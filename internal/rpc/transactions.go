@@ -20,8 +20,12 @@ import (
 type TransactionHint struct {
 	// BlockNumber is the block in which it found the transaction, or nil.
 	BlockNumber *uint64
-	// AbsentFrom is the first block that it searched without success, or nil.
-	AbsentFrom *uint64
+	// It searched the blocks from SearchedFirst to SearchedEnd-1 without success.
+	SearchedFirst, SearchedEnd uint64
+	// CommittedCount is the number of blocks in the mesh's checkpoint, which the full node may not have reached.
+	CommittedCount uint64
+	// UpstreamError is set if it could not search.
+	UpstreamError error
 }
 
 type hintKey struct{}
@@ -121,7 +125,14 @@ func (a *transactionAPI) findTransaction(ctx context.Context, kind content.Kind,
 			return result, err
 		}
 	}
-	return nil, a.checkAbsence(ctx, hint, indexedCount)
+	if !hasHint {
+		head, err := a.backend.fetchHeadNumber(ctx)
+		if err != nil {
+			return nil, err
+		}
+		hint.CommittedCount = head + 1
+	}
+	return nil, a.checkAbsence(hint, indexedCount)
 }
 
 func (a *transactionAPI) searchBlock(ctx context.Context, kind content.Kind, number uint64, hash ledger.Hash, format transactionFormatter) (json.RawMessage, error) {
@@ -144,24 +155,28 @@ func (a *transactionAPI) searchBlock(ctx context.Context, kind content.Kind, num
 }
 
 // checkAbsence returns an error unless the index and the hint together exclude every block.
-func (a *transactionAPI) checkAbsence(ctx context.Context, hint TransactionHint, indexedCount uint64) error {
+func (a *transactionAPI) checkAbsence(hint TransactionHint, indexedCount uint64) error {
 	if hint.BlockNumber != nil {
 		return fmt.Errorf("the upstream reports the transaction in block %d, but the verified block does not contain it", *hint.BlockNumber)
 	}
-	if hint.AbsentFrom == nil {
-		head, err := a.backend.fetchHeadNumber(ctx)
-		if err != nil {
-			return err
-		}
-		hint.AbsentFrom = new(head + 1)
+	if hint.UpstreamError != nil {
+		return keepErrorCode(hint.UpstreamError)
 	}
-	switch requiredCount := *hint.AbsentFrom; {
-	case indexedCount >= requiredCount:
+	blockCount := max(hint.CommittedCount, a.backend.seenCount.Load())
+	// The blocks from first to end-1 are the lowest that neither has searched.
+	first, end := indexedCount, hint.SearchedFirst
+	if first >= end {
+		first, end = max(indexedCount, hint.SearchedEnd), blockCount
+	}
+	switch {
+	case first >= end:
 		return nil
-	case a.index == nil:
-		return fmt.Errorf("the transaction was not found, but blocks 0-%d have no transaction index: start the endpoint with --index-transactions", requiredCount-1)
-	default:
+	case a.index != nil:
 		// The prefix is geth's message.
-		return fmt.Errorf("transaction indexing is in progress: blocks %d-%d are not indexed", indexedCount, requiredCount-1)
+		return fmt.Errorf("transaction indexing is in progress: blocks %d-%d are not indexed", first, end-1)
+	case first >= hint.SearchedFirst:
+		return wrapFetchError(fmt.Errorf("the transaction was not found, but the upstream has not reached blocks %d-%d", first, end-1))
+	default:
+		return fmt.Errorf("the transaction was not found, but blocks %d-%d have no transaction index: start the endpoint with --index-transactions", first, end-1)
 	}
 }

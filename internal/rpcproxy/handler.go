@@ -14,6 +14,8 @@ import (
 	"sync"
 
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/nuvola-mesh/nuvola/internal/rpc"
 )
 
 // JSON-RPC error codes of EIP-1474 and EIP-4444.
@@ -32,7 +34,9 @@ type callError struct {
 	Data    any    `json:"data,omitempty"`
 }
 
-func (e *callError) Error() string { return e.Message }
+func (e *callError) Error() string  { return e.Message }
+func (e *callError) ErrorCode() int { return e.Code }
+func (e *callError) ErrorData() any { return e.Data }
 
 // source is where a reply came from. Only sourceMesh is verified.
 type source string
@@ -108,8 +112,8 @@ func parseMessage(body []byte) (parsed message, isBatch, ok bool) {
 }
 
 // WrapCalls routes each call to mesh or the upstream. Invalid requests get the errors of mesh.
-func (p *Proxy) WrapCalls(mesh http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+func (p *Proxy) WrapCalls(mesh http.Handler) rpc.CallHandler {
+	return callHandler{func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body) // The body is in memory.
 		parsed, isBatch, ok := parseMessage(body)
 		if !ok || request.Method != http.MethodPost || !strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "application/json") {
@@ -130,7 +134,15 @@ func (p *Proxy) WrapCalls(mesh http.Handler) http.Handler {
 		}
 		parts = append(parts, []byte("\n"))
 		_, _ = parts.WriteTo(writer) // An error means that the client disconnected.
-	})
+	}}
+}
+
+type callHandler struct{ http.HandlerFunc }
+
+// HasEffect implements rpc.CallHandler.
+func (callHandler) HasEffect(call json.RawMessage) bool {
+	parsed, _, ok := parseMessage(call)
+	return ok && !isReadOnly(parsed.Method)
 }
 
 // reply has either a result or an error.
@@ -138,6 +150,11 @@ type reply struct {
 	result json.RawMessage
 	err    error
 	source source
+}
+
+// isEmpty reports whether the result is one of geth's forms for absent data.
+func (r reply) isEmpty() bool {
+	return r.err == nil && (string(r.result) == "null" || string(r.result) == "[]" || string(r.result) == `"0x"`)
 }
 
 // formatMembers returns the reply's JSON without the closing brace, and without copying the result.

@@ -29,16 +29,21 @@ var (
 		"debug_getRawHeader", "debug_getRawBlock", "debug_getRawReceipts",
 	}
 	transactionMethods = []string{"eth_getTransactionByHash", "eth_getTransactionReceipt", "eth_getRawTransactionByHash", "debug_getRawTransaction"}
-	// otherDefaultMethods read public data or send transactions that are already signed.
-	otherDefaultMethods = []string{
-		"eth_getLogs", "eth_blockNumber", "eth_chainId", "eth_config", "eth_syncing",
+	// otherReadMethods read public data.
+	otherReadMethods = []string{
+		"eth_getLogs", "eth_getFilterLogs", "eth_blockNumber", "eth_chainId", "eth_config", "eth_syncing",
 		"eth_call", "eth_createAccessList", "eth_estimateGas", "eth_simulateV1",
 		"eth_getBalance", "eth_getCode", "eth_getProof", "eth_getStorageAt", "eth_getStorageValues", "eth_getTransactionCount",
 		"eth_baseFee", "eth_blobBaseFee", "eth_feeHistory", "eth_gasPrice", "eth_maxPriorityFeePerGas",
-		"eth_sendRawTransaction", "eth_sendRawTransactionSync", "eth_subscribe", "eth_unsubscribe",
-		"eth_newFilter", "eth_newBlockFilter", "eth_newPendingTransactionFilter", "eth_getFilterChanges", "eth_getFilterLogs", "eth_uninstallFilter",
 		"net_listening", "net_peerCount", "net_version", "web3_clientVersion", "web3_sha3",
 	}
+	// effectMethods send transactions that are already signed, or change subscriptions and filters.
+	effectMethods = []string{
+		"eth_sendRawTransaction", "eth_sendRawTransactionSync", "eth_subscribe", "eth_unsubscribe",
+		"eth_newFilter", "eth_newBlockFilter", "eth_newPendingTransactionFilter", "eth_getFilterChanges", "eth_uninstallFilter",
+	}
+	// readOnlyPrefixes start the methods outside DefaultMethods that are known to have no effect.
+	readOnlyPrefixes = []string{"debug_trace", "trace_", "txpool_"}
 	// signingPrefixes start the methods that use the upstream's keys. No pattern matches those.
 	signingPrefixes = []string{"eth_sign", "eth_sendtransaction", "eth_resend", "personal_", "account_"}
 )
@@ -56,6 +61,12 @@ func getSubject(method string) subject {
 	return 0
 }
 
+// isReadOnly is false for an unknown method.
+func isReadOnly(method string) bool {
+	return getSubject(method) != 0 || slices.Contains(otherReadMethods, method) ||
+		slices.ContainsFunc(readOnlyPrefixes, func(prefix string) bool { return strings.HasPrefix(method, prefix) })
+}
+
 // allowList is a set of method names and patterns "NAMESPACE_*".
 type allowList map[string]bool
 
@@ -64,7 +75,7 @@ func parseAllowList(entries []string) (allowList, error) {
 	for _, entry := range entries {
 		switch entry = strings.TrimSpace(entry); {
 		case strings.EqualFold(entry, DefaultMethods):
-			for _, method := range slices.Concat(blockMethods, transactionMethods, otherDefaultMethods) {
+			for _, method := range slices.Concat(blockMethods, transactionMethods, otherReadMethods, effectMethods) {
 				allowed[method] = true
 			}
 		case entryPattern.MatchString(entry):

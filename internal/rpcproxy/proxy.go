@@ -1,8 +1,9 @@
 // Package rpcproxy joins the mesh's JSON-RPC endpoint and an upstream full node into one endpoint.
 //
 // History below a boundary block comes from the mesh, verified, and never falls
-// back to the upstream. Every other allowed call is forwarded. Each reply names
-// its source. A Proxy is safe for concurrent use.
+// back to the upstream. Every other allowed call is forwarded, and the mesh supplies
+// the history that the upstream lacks. Each reply names its source.
+// A Proxy is safe for concurrent use.
 package rpcproxy
 
 import (
@@ -12,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/rpc"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
@@ -45,8 +46,10 @@ type Proxy struct {
 	upstream       *upstream
 	allowed        allowList
 	preferUpstream bool
-	// boundary is the first block that the upstream serves, or nil until it is known.
-	boundary atomic.Pointer[uint64]
+	// checkpoint is the mesh's newest checkpoint, or nil until one is known.
+	checkpoint atomic.Pointer[commitment.Checkpoint]
+	// oldestNumber is the upstream's oldest block. It is nil until it is known, and without preferUpstream.
+	oldestNumber atomic.Pointer[uint64]
 }
 
 // New checks options. It does not connect, so the upstream may start later.
@@ -67,7 +70,11 @@ func New(fetcher rpc.Fetcher, options Options) (*Proxy, error) {
 func (p *Proxy) Run(ctx context.Context) error {
 	defer p.upstream.closeConnections()
 	for isSameChain := false; ; {
-		_, _ = p.refreshBoundary(ctx) // The previous boundary stays valid, and calls report a missing one.
+		// The previous values stay valid after an error, and calls report a missing one.
+		_, _ = p.refreshCheckpoint(ctx)
+		if p.preferUpstream {
+			_, _ = p.refreshOldestNumber(ctx)
+		}
 		if !isSameChain {
 			err := p.compareGenesis(ctx)
 			if errors.Is(err, errOtherChain) {
@@ -83,7 +90,7 @@ func (p *Proxy) Run(ctx context.Context) error {
 
 func (p *Proxy) compareGenesis(ctx context.Context) error {
 	// A pruned node keeps its headers, but not every client has this method.
-	var block blockID
+	var block blockSummary
 	if err := p.upstream.callMethod(ctx, &block, "eth_getHeaderByNumber", "0x0"); err != nil || block.Hash == (ledger.Hash{}) {
 		if block, err = p.findBlock(ctx, gethrpc.BlockNumberOrHashWithNumber(0)); err != nil {
 			return err
@@ -96,53 +103,60 @@ func (p *Proxy) compareGenesis(ctx context.Context) error {
 	return err
 }
 
+// getBoundary returns the first block that is requested from the upstream.
 func (p *Proxy) getBoundary(ctx context.Context) (uint64, error) {
-	if boundary := p.boundary.Load(); boundary != nil {
-		return *boundary, nil
+	if !p.preferUpstream {
+		return p.getFinalCount(ctx)
 	}
-	return p.refreshBoundary(ctx)
+	if number := p.oldestNumber.Load(); number != nil {
+		return *number, nil
+	}
+	return p.refreshOldestNumber(ctx)
 }
 
-func (p *Proxy) refreshBoundary(ctx context.Context) (boundary uint64, err error) {
-	if p.preferUpstream {
-		var oldest blockID
-		oldest, err = p.findBlock(ctx, gethrpc.BlockNumberOrHashWithNumber(gethrpc.EarliestBlockNumber))
-		boundary = uint64(oldest.Number)
-	} else {
-		boundary, err = p.fetchFinalCount(ctx)
-	}
+func (p *Proxy) refreshOldestNumber(ctx context.Context) (uint64, error) {
+	number, err := p.resolveTag(ctx, gethrpc.EarliestBlockNumber)
 	if err == nil {
-		p.boundary.Store(new(boundary))
+		p.oldestNumber.Store(new(uint64(number)))
 	}
-	return boundary, err
+	return uint64(number), err
 }
 
-func (p *Proxy) fetchFinalCount(ctx context.Context) (uint64, error) {
-	checkpoint, err := p.fetcher.FetchCheckpoint(ctx)
+func (p *Proxy) getCheckpoint(ctx context.Context) (*commitment.Checkpoint, error) {
+	if checkpoint := p.checkpoint.Load(); checkpoint != nil {
+		return checkpoint, nil
+	}
+	return p.refreshCheckpoint(ctx)
+}
+
+// refreshCheckpoint never replaces the known checkpoint with an older one.
+func (p *Proxy) refreshCheckpoint(ctx context.Context) (*commitment.Checkpoint, error) {
+	fetched, err := p.fetcher.FetchCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		if known := p.checkpoint.Load(); known != nil && known.Time > fetched.Time {
+			return known, nil
+		} else if p.checkpoint.CompareAndSwap(known, fetched) {
+			return fetched, nil
+		}
+	}
+}
+
+func (p *Proxy) getFinalCount(ctx context.Context) (uint64, error) {
+	checkpoint, err := p.getCheckpoint(ctx)
 	if err != nil {
 		return 0, err
 	}
 	return checkpoint.Size, nil
 }
 
-type blockID struct {
-	Number hexutil.Uint64
-	Hash   ledger.Hash
-}
-
-var errUnknownBlock = &callError{Code: codeServerError, Message: "unknown block"}
-
-// findBlock resolves selector on the upstream.
-func (p *Proxy) findBlock(ctx context.Context, selector gethrpc.BlockNumberOrHash) (blockID, error) {
-	method, parameter := "eth_getBlockByNumber", any(selector.BlockNumber)
-	if selector.BlockHash != nil {
-		method, parameter = "eth_getBlockByHash", selector.BlockHash
+// getCommittedCount returns the number of blocks that the mesh is known to have committed.
+func (p *Proxy) getCommittedCount(ctx context.Context) uint64 {
+	checkpoint, err := p.getCheckpoint(ctx)
+	if err != nil {
+		return 0
 	}
-	var block *blockID
-	if err := p.upstream.callMethod(ctx, &block, method, parameter, false); err != nil {
-		return blockID{}, err
-	} else if block == nil {
-		return blockID{}, errUnknownBlock
-	}
-	return *block, nil
+	return checkpoint.CommittedCount()
 }

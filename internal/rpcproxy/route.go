@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
@@ -24,6 +23,8 @@ type call struct {
 	state      *requestState
 	method     string
 	parameters []any
+	// blockHash is set if the call selects a block by hash.
+	blockHash *ledger.Hash
 }
 
 func (c *call) routeCall(ctx context.Context, encodedParameters json.RawMessage) reply {
@@ -98,154 +99,118 @@ func (c *call) callMesh(ctx context.Context, parameters ...any) reply {
 
 func (c *call) routeBlock(ctx context.Context, selector gethrpc.BlockNumberOrHash) reply {
 	if hash, ok := selector.Hash(); ok {
-		block, err := c.findBlock(ctx, selector)
-		if err == nil {
-			return c.routeNumber(ctx, uint64(block.Number))
-		}
-		// While the upstream fails, a block that the mesh lacks may still exist.
-		if !errors.Is(err, errUnknownBlock) && !hasErrorCode(err, codePrunedHistory) {
-			if _, meshErr := c.fetcher.Fetch(ctx, content.KindHeader, content.ByHash(hash)); meshErr != nil {
-				return reply{err: err, source: sourceUpstream}
-			}
-		}
+		return c.routeHash(ctx, hash)
+	}
+	number, ok := selector.Number()
+	if !ok || number == gethrpc.EarliestBlockNumber {
 		return c.callMesh(ctx, c.parameters...)
 	}
-	switch number, ok := selector.Number(); {
-	case !ok || number == gethrpc.EarliestBlockNumber:
-		return c.callMesh(ctx, c.parameters...)
-	case number < 0:
-		return c.callUpstream(ctx, c.parameters...)
-	default:
-		return c.routeNumber(ctx, uint64(number))
+	if number < 0 {
+		answer := c.callUpstream(ctx, c.parameters...)
+		if !answer.isEmpty() || number == gethrpc.PendingBlockNumber {
+			return answer
+		}
+		var err error
+		if number, err = c.resolveTag(ctx, number); err != nil {
+			return answer
+		}
+		c.parameters[0] = number
 	}
+	return c.routeNumber(ctx, uint64(number))
+}
+
+func (c *call) routeHash(ctx context.Context, hash ledger.Hash) reply {
+	c.blockHash = &hash
+	block, err := c.findBlock(ctx, gethrpc.BlockNumberOrHash{BlockHash: &hash})
+	if err == nil {
+		return c.routeNumber(ctx, uint64(block.Number))
+	}
+	// A block that the mesh lacks may still exist if the upstream fails, and does if the upstream has pruned it.
+	if !errors.Is(err, errUnknownBlock) {
+		if _, meshErr := c.fetcher.Fetch(ctx, content.KindHeader, content.ByHash(hash)); meshErr != nil {
+			return reply{err: fmt.Errorf("%s; the mesh: %w", err.Error(), meshErr), source: sourceUpstream}
+		}
+	}
+	return c.callMesh(ctx, c.parameters...)
 }
 
 func (c *call) routeNumber(ctx context.Context, number uint64) reply {
 	// While the boundary is unknown, the mesh answers for its final blocks only.
 	boundary, err := c.getBoundary(ctx)
 	if err != nil && c.preferUpstream {
-		boundary, _ = c.fetchFinalCount(ctx)
+		boundary, _ = c.getFinalCount(ctx)
 	}
-	switch {
-	case number < boundary:
-		return c.callMesh(ctx, c.parameters...)
-	case err != nil:
+	if number < boundary {
+		return c.callMeshForBlock(ctx, number)
+	} else if err != nil {
 		return reply{err: err, source: sourceMesh}
-	default:
-		return c.callUpstream(ctx, c.parameters...)
 	}
+	switch answer := c.callUpstream(ctx, c.parameters...); {
+	case c.isComplete(ctx, answer, number):
+		return answer
+	case number < c.getCommittedCount(ctx):
+		return c.callMeshForBlock(ctx, number)
+	case answer.err != nil, c.blockHash == nil && getSubject(c.method) == subjectBlock && answer.isEmpty():
+		return answer // Nothing has shown that the block exists.
+	default:
+		return reply{err: fmt.Errorf("the upstream's reply for block %d is incomplete, and the mesh does not have that block yet", number), source: sourceUpstream}
+	}
+}
+
+// callMeshForBlock reports a hash that the upstream has at number as absent only if the mesh has another block there.
+func (c *call) callMeshForBlock(ctx context.Context, number uint64) reply {
+	answer := c.callMesh(ctx, c.parameters...)
+	if c.blockHash == nil || !answer.isEmpty() {
+		return answer
+	}
+	if c.allowsEmptyResult(answer) {
+		if _, err := c.fetcher.Fetch(ctx, content.KindHeader, content.ByHash(*c.blockHash)); err == nil {
+			return answer
+		}
+	}
+	canonical, err := c.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(number))
+	if err == nil && canonical.Hash != *c.blockHash {
+		return answer
+	}
+	return reply{err: cmp.Or(err, fmt.Errorf("block %d exists, but the mesh did not return it by hash", number)), source: sourceMesh}
+}
+
+type transactionLocation struct {
+	// BlockNumber is nil for a transaction in the pool.
+	BlockNumber *hexutil.Uint64
 }
 
 // routeTransaction takes only the location of an old transaction from the upstream.
 func (c *call) routeTransaction(ctx context.Context, hash ledger.Hash) reply {
-	var location *struct{ BlockNumber *hexutil.Uint64 }
+	// The head is read first, so that the lookup covers at least the blocks up to it.
+	searchedEnd, _ := c.findBlockCount(ctx) // With an unknown head, it covers none.
+	var location *transactionLocation
 	err := c.upstream.callMethod(ctx, &location, "eth_getTransactionByHash", hash)
-	if err == nil && location != nil {
-		if location.BlockNumber == nil { // It is in the transaction pool.
-			return c.callUpstream(ctx, c.parameters...)
-		}
+	if err == nil && location != nil && location.BlockNumber != nil {
 		number := uint64(*location.BlockNumber)
 		return c.routeNumber(rpc.WithTransactionHint(ctx, rpc.TransactionHint{BlockNumber: &number}), number)
 	}
-	var absentFrom uint64
-	if err == nil {
-		absentFrom, err = c.findIndexStart(ctx)
+	hint, isPooled := rpc.TransactionHint{SearchedEnd: searchedEnd}, err == nil && location != nil
+	checkpoint, meshErr := c.getCheckpoint(ctx)
+	if meshErr == nil {
+		hint.CommittedCount = checkpoint.CommittedCount()
 	}
-	answer := c.callMesh(rpc.WithTransactionHint(ctx, rpc.TransactionHint{AbsentFrom: &absentFrom}), c.parameters...)
-	// While the upstream fails, a transaction that the index lacks may still exist.
-	if isAbsent := string(answer.result) == "null" || string(answer.result) == `"0x"`; isAbsent && err != nil {
-		return reply{err: err, source: sourceUpstream}
-	} else if isAbsent {
+	switch {
+	case isPooled && searchedEnd >= hint.CommittedCount:
+		return c.callUpstream(ctx, c.parameters...)
+	case meshErr != nil:
+		return reply{err: meshErr, source: sourceMesh}
+	case err == nil && !isPooled: // A transaction in the pool is in none of the upstream's blocks.
+		hint.SearchedFirst, err = c.findIndexStart(ctx, searchedEnd)
+	}
+	if err != nil {
+		hint = rpc.TransactionHint{UpstreamError: err}
+	}
+	answer := c.callMesh(rpc.WithTransactionHint(ctx, hint), c.parameters...)
+	if answer.isEmpty() && isPooled {
+		return c.callUpstream(ctx, c.parameters...)
+	} else if answer.isEmpty() {
 		answer.source = sourceMixed
 	}
 	return answer
-}
-
-// findIndexStart returns the first block of the upstream's transaction index. An upstream
-// that does not report it is assumed to cover the blocks that are not final in the mesh.
-func (c *call) findIndexStart(ctx context.Context) (uint64, error) {
-	var capabilities struct {
-		Tx struct{ OldestBlock *hexutil.Uint64 }
-	}
-	if c.upstream.callMethod(ctx, &capabilities, "eth_capabilities") == nil && capabilities.Tx.OldestBlock != nil {
-		return uint64(*capabilities.Tx.OldestBlock), nil
-	}
-	return c.fetchFinalCount(ctx)
-}
-
-// logFilter is the argument of eth_getLogs.
-type logFilter struct {
-	BlockHash *ledger.Hash         `json:"blockHash,omitempty"`
-	FromBlock *gethrpc.BlockNumber `json:"fromBlock,omitempty"`
-	ToBlock   *gethrpc.BlockNumber `json:"toBlock,omitempty"`
-	Address   json.RawMessage      `json:"address,omitempty"`
-	Topics    json.RawMessage      `json:"topics,omitempty"`
-}
-
-func (f logFilter) withRange(from, to gethrpc.BlockNumber) logFilter {
-	f.FromBlock, f.ToBlock = &from, &to
-	return f
-}
-
-// resolveBound applies the default, and replaces "earliest", which a pruned geth takes for its oldest block.
-func resolveBound(bound *gethrpc.BlockNumber) gethrpc.BlockNumber {
-	if number := *cmp.Or(bound, new(gethrpc.LatestBlockNumber)); number != gethrpc.EarliestBlockNumber {
-		return number
-	}
-	return 0
-}
-
-func (c *call) routeLogs(ctx context.Context, filter logFilter) reply {
-	if filter.BlockHash != nil {
-		return c.routeBlock(ctx, gethrpc.BlockNumberOrHash{BlockHash: filter.BlockHash})
-	}
-	from, to := resolveBound(filter.FromBlock), resolveBound(filter.ToBlock)
-	if len(c.parameters) > 1 || to == gethrpc.PendingBlockNumber {
-		return c.callMesh(ctx, c.parameters...) // It gives geth's error.
-	}
-	if from < 0 {
-		return c.callUpstream(ctx, c.parameters...)
-	}
-	boundary, err := c.getBoundary(ctx)
-	if err != nil {
-		return reply{err: err, source: sourceMesh}
-	}
-	if uint64(from) >= boundary {
-		return c.callUpstream(ctx, filter.withRange(from, to))
-	}
-	if to < 0 {
-		last, err := c.findBlock(ctx, gethrpc.BlockNumberOrHashWithNumber(to))
-		if err != nil {
-			return reply{err: err, source: sourceUpstream}
-		}
-		to = gethrpc.BlockNumber(last.Number)
-	}
-	if uint64(to) < boundary {
-		return c.callMesh(ctx, filter.withRange(from, to))
-	}
-	// The upstream goes first, because it rejects a range beyond its head at once.
-	newer := c.callUpstream(ctx, filter.withRange(gethrpc.BlockNumber(boundary), to))
-	if newer.err != nil {
-		return newer
-	}
-	older := c.callMesh(ctx, filter.withRange(from, gethrpc.BlockNumber(boundary-1)))
-	if older.err != nil {
-		return older
-	}
-	result, err := concatenateLogs(older.result, newer.result)
-	return reply{result, err, sourceMixed}
-}
-
-// concatenateLogs joins the mesh's array, which is compact JSON, and the upstream's.
-func concatenateLogs(older, newer json.RawMessage) (json.RawMessage, error) {
-	var newerLogs []struct{}
-	switch err := json.Unmarshal(newer, &newerLogs); {
-	case err != nil || newerLogs == nil:
-		return nil, errors.New("the upstream's reply to eth_getLogs is not an array of logs")
-	case len(newerLogs) == 0:
-		return older, nil
-	case string(older) == "[]":
-		return newer, nil
-	}
-	return slices.Concat(older[:len(older)-1], []byte(","), newer[1:]), nil
 }

@@ -24,6 +24,8 @@ const (
 	maxReplySize = 100_000_000
 )
 
+var errUpstreamUnavailable = errors.New("the upstream is unavailable")
+
 // upstream is the full node. Its errors never contain the path, query or user of its URL.
 type upstream struct {
 	calls, subscriptions *lazyClient
@@ -105,7 +107,7 @@ func convertUpstreamError(err error) error {
 	if urlErr, ok := errors.AsType[*url.Error](err); ok {
 		err = urlErr.Err
 	}
-	return fmt.Errorf("the upstream is unavailable: %w", err)
+	return fmt.Errorf("%w: %w", errUpstreamUnavailable, err)
 }
 
 // lazyClient connects on first use. After that, go-ethereum's client reconnects by itself.
