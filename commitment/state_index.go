@@ -77,3 +77,22 @@ func (s *State) ProveAbsence(base *Index, hash Hash) []byte {
 	}
 	return tipPath.appendFields(basePath.appendFields(statement.Encode()))
 }
+
+// ExtendIndex returns the shards of base at the state's own base size. It omits all of them if
+// the state lacks hashes for that, and those that contradict its statement.
+func (s *State) ExtendIndex(base *Index) *Index {
+	size := ComputeBaseSize(s.final.size)
+	if base.size < s.FirstRecentNumber() || base.size > size {
+		return &Index{size: size}
+	}
+	extended, _ := base.Extend(size, func(tileIndex uint64) ([]Hash, error) { // The state has each of these tiles.
+		tile, _ := s.GetTile(tileIndex)
+		return tile, nil
+	})
+	for shard, tree := range extended.shards {
+		if tree != nil && s.index.statement != nil && tree.root != s.index.table[ShardCount+shard] {
+			extended.shards[shard] = nil // It is that of a replaced state of retired signers.
+		}
+	}
+	return extended
+}

@@ -166,7 +166,7 @@ func (b *bridge) getRange() units.BlockRange {
 func (b *bridge) runStages(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, runStage := range []func(context.Context) error{
-		b.follower.Run, b.collectCheckpoints, b.deliverCheckpoints, b.refreshMembership,
+		b.follower.Run, b.collectCheckpoints, b.deliverCheckpoints, b.seedShards, b.refreshMembership,
 		b.feedLive, b.feedBackfill, b.runScheduler, b.persistCursor, b.reportProgress,
 	} {
 		group.Go(func() error {

@@ -51,7 +51,7 @@ func (b *bridge) collectCheckpoints(ctx context.Context) error {
 		signerURLs = b.Network.SignerURLs
 	}
 	collector, warnings := signer.NewCollector(b.signers, signerURLs, b.follower), newWarningLimiter()
-	for ctx.Err() == nil && b.tracker.getState().Version().Size <= b.Last {
+	for retryDelay := checkpointRetryDelay; ctx.Err() == nil && b.tracker.getState().Version().Size <= b.Last; {
 		changed, delay := b.follower.WatchChanges(), renewalInterval
 		if err := b.collectCheckpoint(ctx, collector); err != nil && ctx.Err() == nil {
 			b.metrics.checkpointFailures.Inc()
@@ -60,6 +60,18 @@ func (b *bridge) collectCheckpoints(ctx context.Context) error {
 				b.Logger.Warn("no new checkpoint, publishing only committed blocks",
 					"committed_count", b.tracker.getState().Checkpoint().CommittedCount(), "error", err)
 			})
+		} else if state := b.tracker.getState(); err == nil {
+			// Until a checkpoint lists the newest blocks, their hashes are proven absent.
+			if state.Checkpoint().BlockCount() < b.follower.GetExtent().BlockCount {
+				delay, retryDelay = retryDelay, min(2*retryDelay, renewalInterval)
+			} else {
+				retryDelay = checkpointRetryDelay
+			}
+			if state.Statement() == nil {
+				warnings.Do(func() {
+					b.Logger.Warn("the checkpoint has no index statement, so unknown hashes are unavailable: signers need an upgrade, or an index is still being built")
+				})
+			}
 		}
 		waitForChange(ctx, changed, delay)
 	}
@@ -83,11 +95,14 @@ func (b *bridge) checkRange(ctx context.Context) error {
 }
 
 func (b *bridge) collectCheckpoint(ctx context.Context, collector *signer.Collector) error {
-	checkpoint, err := collector.CollectCheckpoint(ctx)
+	signed, err := collector.CollectCheckpoint(ctx)
 	if err != nil {
 		return err
 	}
-	state, err := b.follower.BuildState(b.signers.GetPolicy(), checkpoint)
+	state, err := b.follower.BuildState(b.signers.GetPolicy(), signed.Checkpoint)
+	if err == nil && signed.Statement != nil {
+		state, err = state.AttachStatement(b.signers.GetPolicy(), signed.Statement, signed.ShardRoots)
+	}
 	if err == nil {
 		b.tracker.advanceState(state)
 	}

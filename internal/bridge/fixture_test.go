@@ -21,6 +21,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/statesync"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -152,6 +153,12 @@ func (f *fixture) FetchState(context.Context, []crawl.Node) (*commitment.State, 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.state, nil
+}
+
+func (*fixture) ProbeShards(context.Context, []wire.Contact) []statesync.ShardReport { return nil }
+
+func (*fixture) OfferShards(context.Context, wire.Contact, *commitment.Index, []uint8) error {
+	return nil
 }
 
 func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error) {

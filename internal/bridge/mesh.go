@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/statesync"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -26,6 +27,8 @@ type mesh interface {
 	ListNodes(ctx context.Context) ([]crawl.Node, error)
 	FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error)
 	OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error)
+	ProbeShards(ctx context.Context, peers []wire.Contact) []statesync.ShardReport
+	OfferShards(ctx context.Context, peer wire.Contact, index *commitment.Index, shards []uint8) error
 }
 
 // remoteMesh implements mesh on UDP sockets.

@@ -1,6 +1,6 @@
 // Package chain follows the block hashes of a source for signers and bridges. It
 // checks parent links, persists the final hashes, tracks reorganizations above
-// them, and builds checkpoints and commitment states.
+// them, and builds checkpoints, commitment states and the hash index.
 //
 // # Files
 //
@@ -77,6 +77,7 @@ type Follower struct {
 	store        *store
 	tiles        *lru.Cache[uint64, []commitment.Hash]
 	pollRequests chan struct{}
+	indexes      indexCache
 
 	pollMutex sync.Mutex
 	poller    poller
@@ -135,6 +136,11 @@ func (f *Follower) Close() error { return errors.Join(f.store.hashes.Close(), f.
 // Run polls until ctx ends, and then returns nil. It retries while the source is
 // unavailable, and returns ErrInvalidChain and storage errors.
 func (f *Follower) Run(ctx context.Context) error {
+	var indexer sync.WaitGroup
+	defer indexer.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	indexer.Go(func() { f.maintainIndex(ctx) })
 	warnings := rate.Sometimes{Interval: logInterval}
 	for {
 		err := f.Poll(ctx)

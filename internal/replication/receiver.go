@@ -57,11 +57,14 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	buffered := &bufferedStream{Stream: stream, total: &r.bufferedBytes}
 	defer buffered.releaseBytes()
 	stream, reply.Verdicts = buffered, verdicts
+	if reply.NeedsState && offer.HasStatement {
+		reply.BaseRoot = r.archive.GetState().BaseRoot()
+	}
 	if err := wire.WriteMessage(stream, reply); err != nil {
 		return err
 	}
 	if reply.NeedsState {
-		if err := r.receiveState(stream); err != nil {
+		if err := r.receiveState(stream, offer.HasStatement); err != nil {
 			return err
 		}
 	}
@@ -89,12 +92,17 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	return cmp.Or(wire.WriteMessage(stream, r.buildConfirmation(challenge, proofs)), err)
 }
 
-func (r *Receiver) receiveState(stream transport.Stream) error {
-	delta, err := wire.ReadFrame(stream, wire.MaxStateSize)
+func (r *Receiver) receiveState(stream transport.Stream, hasStatement bool) (err error) {
+	message := new(wire.State)
+	if hasStatement {
+		err = wire.ReadMessage(stream, wire.MaxStateSize, message)
+	} else {
+		message.Delta, err = wire.ReadFrame(stream, wire.MaxStateSize)
+	}
 	if err != nil {
 		return err
 	}
-	if err = r.archive.Keeper.Apply(delta); err != nil && !errors.Is(err, commitment.ErrIncomplete) {
+	if err = r.archive.Keeper.Apply(message); err != nil && !errors.Is(err, commitment.ErrIncomplete) {
 		return fmt.Errorf("%w: %w", ErrRejected, err)
 	}
 	return err

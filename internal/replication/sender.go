@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/statesync"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -33,7 +34,7 @@ type Sender struct {
 // a peer without capacity for the offer gives transport.ErrBusy.
 func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment.State, items []Item, isPublished bool) (Result, error) {
 	challenge := newChallenge(items)
-	offer := &wire.Offer{Nonce: challenge.Nonce, Version: wire.NewVersion(state.Version()), IsPublished: isPublished}
+	offer := &wire.Offer{Nonce: challenge.Nonce, Version: wire.NewVersion(state.Version()), IsPublished: isPublished, HasStatement: state.Statement() != nil}
 	for _, item := range items {
 		offer.Items = append(offer.Items, item.Describe())
 	}
@@ -72,7 +73,12 @@ func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment
 // that can no longer be read.
 func sendContent(stream transport.Stream, reply *wire.OfferReply, state *commitment.State, items []Item) error {
 	if reply.NeedsState {
-		if err := wire.WriteFrame(stream, state.BuildDelta(reply.Status.Version.Size).Encode()); err != nil {
+		message := statesync.NewStateMessage(state, state.BuildDelta(reply.Status.Version.Size), reply.BaseRoot)
+		frame := message.Delta
+		if reply.BaseRoot != (ledger.Hash{}) {
+			frame = wire.Encode(message)
+		}
+		if err := wire.WriteFrame(stream, frame); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -22,6 +21,8 @@ const (
 	// fallbackDelay precedes each fallback proposal. It exceeds a usual round trip,
 	// so a larger proposal that a threshold accepts completes first.
 	fallbackDelay = 250 * time.Millisecond
+	// statementTimeout covers a far signer whose source is one poll behind.
+	statementTimeout = 500 * time.Millisecond
 )
 
 // ErrBelowThreshold reports that no proposal got enough signatures. The caller
@@ -54,7 +55,7 @@ func NewCollector(signers *commitment.PolicyTracker, signerURLs []string, follow
 // and returns as soon as a threshold has signed. After refusals it also proposes
 // the prefixes that those signers have, largest first. It waits for the follower's
 // first poll, and then for at most 5 seconds per signer set.
-func (c *Collector) CollectCheckpoint(ctx context.Context) (*commitment.Checkpoint, error) {
+func (c *Collector) CollectCheckpoint(ctx context.Context) (*Signed, error) {
 	snapshot, err := c.follower.WaitUntil(ctx, func(s *chain.Snapshot) bool { return !s.PollTime().IsZero() })
 	if err != nil {
 		return nil, err
@@ -66,7 +67,7 @@ func (c *Collector) CollectCheckpoint(ctx context.Context) (*commitment.Checkpoi
 	}
 }
 
-func (c *Collector) collectFromCurrentSet(ctx context.Context, snapshot *chain.Snapshot) (*commitment.Checkpoint, error) {
+func (c *Collector) collectFromCurrentSet(ctx context.Context, snapshot *chain.Snapshot) (*Signed, error) {
 	policy := c.signers.GetPolicy()
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
@@ -94,23 +95,15 @@ type collection struct {
 	outcomes      map[string]error // first result by signer URL
 }
 
-// round is one proposal sent to all signers.
-type round struct {
-	candidate  candidate
-	proposal   *commitment.Checkpoint
-	threshold  int
-	signatures map[uint8]commitment.Signature
-}
-
 type requestResult struct {
 	round     *round
 	signerURL string
-	signature commitment.Signature
+	signature endorsement
 	err       error
 }
 
 // runRounds lets rounds overlap, so that no round waits for a silent signer.
-func (c *collection) runRounds(ctx context.Context) (*commitment.Checkpoint, error) {
+func (c *collection) runRounds(ctx context.Context) (*Signed, error) {
 	if err := c.startRound(ctx); err != nil {
 		return nil, err
 	}
@@ -130,12 +123,28 @@ func (c *collection) runRounds(ctx context.Context) (*commitment.Checkpoint, err
 			if len(c.signers.GetPolicy().Rotations) > len(c.policy.Rotations) {
 				return nil, errRotated
 			}
-			if checkpoint := c.recordResult(result); checkpoint != nil {
-				return checkpoint, nil
+			if c.recordResult(result); len(result.round.signatures) >= result.round.threshold {
+				c.waitForStatement(ctx, result.round)
+				return result.round.buildSigned(), nil
 			}
 		}
 	}
 	return nil, c.describeFailure()
+}
+
+// waitForStatement gives the remaining signers of a signed round a short time to complete its statement.
+// One signer that omits its signature could otherwise suppress every statement by answering first.
+func (c *collection) waitForStatement(ctx context.Context, signed *round) {
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	for signed.canCompleteStatement() {
+		select {
+		case <-ctx.Done():
+			return
+		case result := <-c.results:
+			c.recordResult(result)
+		}
+	}
 }
 
 func (c *collection) startRound(ctx context.Context) error {
@@ -148,11 +157,16 @@ func (c *collection) startRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	current := &round{next, proposal, set.Threshold, map[uint8]commitment.Signature{}}
+	current := &round{
+		candidate: next, proposal: proposal, threshold: set.Threshold, pendingCount: len(c.signerURLs),
+		signatures: signatureSet{}, statementSignatures: signatureSet{},
+	}
+	// Without an index, the checkpoint is still worth signing.
+	current.statement, current.shardRoots, _ = c.follower.BuildStatement(c.snapshot, proposal)
 	for _, signerURL := range c.signerURLs {
 		c.inFlightCount++
 		go func() {
-			signature, err := c.requestSignature(ctx, signerURL, proposal)
+			signature, err := c.requestSignature(ctx, signerURL, current)
 			select {
 			case c.results <- requestResult{current, signerURL, signature, err}:
 			case <-ctx.Done():
@@ -162,32 +176,18 @@ func (c *collection) startRound(ctx context.Context) error {
 	return nil
 }
 
-// recordResult returns the signed checkpoint if result completes its round.
-func (c *collection) recordResult(result requestResult) *commitment.Checkpoint {
+func (c *collection) recordResult(result requestResult) {
+	result.round.pendingCount--
 	c.inFlightCount--
 	if _, found := c.outcomes[result.signerURL]; !found {
 		c.outcomes[result.signerURL] = result.err
 	}
 	if result.err == nil {
-		return result.round.addSignature(result.signature)
+		result.round.addEndorsement(result.signature)
 	}
 	if refusal, ok := errors.AsType[*refusalError](result.err); ok && refusal.statusCode == http.StatusConflict {
 		c.queue.addFallback(result.signerURL, result.round.candidate.deriveFallback(refusal.response))
 	}
-	return nil
-}
-
-// addSignature returns the signed checkpoint once the threshold is reached.
-func (r *round) addSignature(signature commitment.Signature) *commitment.Checkpoint {
-	r.signatures[signature.SignerIndex] = signature
-	if len(r.signatures) < r.threshold {
-		return nil
-	}
-	checkpoint := r.proposal.Clone()
-	for _, signerIndex := range slices.Sorted(maps.Keys(r.signatures)) {
-		checkpoint.Signatures = append(checkpoint.Signatures, r.signatures[signerIndex])
-	}
-	return checkpoint
 }
 
 func (c *collection) describeFailure() error {

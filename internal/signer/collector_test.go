@@ -119,9 +119,9 @@ func TestCollectorFindsLargestAgreedPrefix(t *testing.T) {
 				collector, startTime := connectSigners(t, test.signers...), time.Now()
 				checkpoint, err := collector.CollectCheckpoint(t.Context())
 				expectError(t, err, nil)
-				_, err = collector.follower.BuildState(collector.signers.GetPolicy(), checkpoint)
+				_, err = collector.follower.BuildState(collector.signers.GetPolicy(), checkpoint.Checkpoint)
 				expectError(t, err, nil)
-				if extent := chain.GetCheckpointExtent(checkpoint); extent != test.expected || time.Since(startTime) > test.maxDuration {
+				if extent := chain.GetCheckpointExtent(checkpoint.Checkpoint); extent != test.expected || time.Since(startTime) > test.maxDuration {
 					t.Errorf("collected %+v in %s, expected %+v within %s", extent, time.Since(startTime), test.expected, test.maxDuration)
 				}
 			})
@@ -201,8 +201,8 @@ func TestCollectorSpreadsRotationThatOneSignerHas(t *testing.T) {
 		for _, config := range configs {
 			stored, err := LoadPolicy(policy, config.DataDirectory)
 			expectError(t, err, nil)
-			expectError(t, stored.Verify(checkpoint), nil)
+			expectError(t, stored.Verify(checkpoint.Checkpoint), nil)
 		}
-		expectError(t, policy.Verify(checkpoint), commitment.ErrSignature)
+		expectError(t, policy.Verify(checkpoint.Checkpoint), commitment.ErrSignature)
 	})
 }

@@ -52,6 +52,9 @@ func newHandler(s *service) http.Handler {
 		switch statusCode {
 		case http.StatusOK:
 			response.SignerIndex, response.Signature = signature.SignerIndex, signature.Bytes[:]
+			if signature.statement != nil {
+				response.StatementSignature = signature.statement.Bytes[:]
+			}
 		case http.StatusInternalServerError:
 			// The error can name local paths, which a bridge must not learn.
 			s.logger.Error("signing failed", "error", err)
@@ -65,14 +68,14 @@ func newHandler(s *service) http.Handler {
 	return mux
 }
 
-func (s *service) signRequest(request *http.Request) (commitment.Signature, error) {
+func (s *service) signRequest(request *http.Request) (endorsement, error) {
 	body, err := io.ReadAll(io.LimitReader(request.Body, commitment.MaxCheckpointSize+1))
 	if err != nil {
-		return commitment.Signature{}, fmt.Errorf("%w: read request body: %w", commitment.ErrMalformed, err)
+		return endorsement{}, fmt.Errorf("%w: read request body: %w", commitment.ErrMalformed, err)
 	}
 	proposal, err := commitment.DecodeCheckpoint(body)
 	if err != nil {
-		return commitment.Signature{}, err
+		return endorsement{}, err
 	}
 	return s.signProposal(request.Context(), proposal)
 }

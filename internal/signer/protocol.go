@@ -27,7 +27,9 @@ const (
 type signResponse struct {
 	SignerIndex uint8  `json:"signer_index"`
 	Signature   []byte `json:"signature,omitempty"`
-	Error       string `json:"error,omitempty"`
+	// StatementSignature is that of the index statement. It is empty while the index is being built.
+	StatementSignature []byte `json:"statement_signature,omitempty"`
+	Error              string `json:"error,omitempty"`
 	// Time is the signer's clock in Unix milliseconds.
 	Time   int64        `json:"time"`
 	Extent chain.Extent `json:"extent"`

@@ -20,20 +20,26 @@ func (e *refusalError) Error() string {
 	return fmt.Sprintf("HTTP status %d: %.400q", e.statusCode, e.response.Error)
 }
 
-// requestSignature returns one signer's verified signature of proposal. If the
+// requestSignature returns one signer's verified signatures for a round. If the
 // signer is at another signer set, the two first exchange their rotations.
-func (c *collection) requestSignature(ctx context.Context, signerURL string, proposal *commitment.Checkpoint) (commitment.Signature, error) {
+func (c *collection) requestSignature(ctx context.Context, signerURL string, current *round) (endorsement, error) {
+	proposal := current.proposal
 	content, err := c.sendProposal(ctx, signerURL, proposal)
 	if content.SetID != (commitment.Hash{}) && content.SetID != c.policy.ComputeCurrentID() &&
 		c.ExchangeRotations(context.WithoutCancel(ctx), signerURL) == nil {
 		content, err = c.sendProposal(ctx, signerURL, proposal)
 	}
 	if err != nil {
-		return commitment.Signature{}, err
+		return endorsement{}, err
 	}
 	signature := commitment.Signature{SignerIndex: content.SignerIndex}
 	copy(signature.Bytes[:], content.Signature)
-	return signature, c.policy.VerifySignature(proposal, signature)
+	signed, statementSignature := endorsement{Signature: signature}, commitment.Signature{SignerIndex: content.SignerIndex}
+	if copy(statementSignature.Bytes[:], content.StatementSignature) > 0 && current.statement != nil &&
+		c.policy.VerifyStatementSignatures(proposal, current.statement, statementSignature) == nil {
+		signed.statement = &statementSignature
+	}
+	return signed, c.policy.VerifySignature(proposal, signature)
 }
 
 // sendProposal returns the content of a refusal too.

@@ -89,7 +89,7 @@ func expectDecision(t *testing.T, s *service, proposal *commitment.Checkpoint, e
 	t.Helper()
 	signature, err := s.signProposal(t.Context(), proposal)
 	expectError(t, err, expected)
-	if isValid := s.signers.GetPolicy().VerifySignature(proposal, signature) == nil; isValid != (expected == nil) {
+	if isValid := s.signers.GetPolicy().VerifySignature(proposal, signature.Signature) == nil; isValid != (expected == nil) {
 		t.Fatalf("signature validity is %t with error %v", isValid, err)
 	}
 }

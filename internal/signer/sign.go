@@ -53,34 +53,45 @@ func isClockSkewed(timestamp, clock int64) bool {
 	return time.UnixMilli(timestamp).Sub(time.UnixMilli(clock)).Abs() > maxClockSkew
 }
 
+// endorsement is one signer's signature of a checkpoint.
+type endorsement struct {
+	commitment.Signature
+	// statement is its signature of the checkpoint's index statement, or nil.
+	statement *commitment.Signature
+}
+
 // signProposal signs proposal only if it equals the checkpoint that the signer
 // builds from its own chain for the same counts and timestamp.
-func (s *service) signProposal(ctx context.Context, proposal *commitment.Checkpoint) (commitment.Signature, error) {
+func (s *service) signProposal(ctx context.Context, proposal *commitment.Checkpoint) (endorsement, error) {
 	policy := s.signers.GetPolicy()
 	set, err := policy.SelectSignerSet(proposal)
 	signerIndex, isMember := set.FindKey(s.publicKey)
 	if err != nil || !isMember {
-		return commitment.Signature{}, fmt.Errorf("%w for %d blocks", errNotMember, proposal.BlockCount())
+		return endorsement{}, fmt.Errorf("%w for %d blocks", errNotMember, proposal.BlockCount())
 	}
 	if now := s.now().UnixMilli(); isClockSkewed(proposal.Time, now) {
-		return commitment.Signature{}, fmt.Errorf("%w: difference is %d ms, limit is %s", errClockSkew, proposal.Time-now, maxClockSkew)
+		return endorsement{}, fmt.Errorf("%w: difference is %d ms, limit is %s", errClockSkew, proposal.Time-now, maxClockSkew)
 	}
 	snapshot, err := s.waitForExtent(ctx, proposal)
 	if err != nil {
-		return commitment.Signature{}, err
+		return endorsement{}, err
 	}
 	expected, err := s.follower.BuildCheckpoint(snapshot, chain.GetCheckpointExtent(proposal), proposal.Time)
 	if err != nil {
-		return commitment.Signature{}, err
+		return endorsement{}, err
 	}
 	if !bytes.Equal(proposal.Encode(), expected.Encode()) {
-		return commitment.Signature{}, fmt.Errorf("%w: expected root %s, pending root %s, unconfirmed hashes %v and no signatures",
+		return endorsement{}, fmt.Errorf("%w: expected root %s, pending root %s, unconfirmed hashes %v and no signatures",
 			errConflict, expected.Root, expected.PendingRoot, expected.Unconfirmed)
 	}
 	if err := s.recordSignedPrefix(chain.Prefix{Size: expected.Size, Root: expected.Root}); err != nil {
-		return commitment.Signature{}, err
+		return endorsement{}, err
 	}
-	return expected.Sign(policy.ComputeSigningID(), signerIndex, s.key), nil
+	signed := endorsement{Signature: expected.Sign(policy.ComputeSigningID(), signerIndex, s.key)}
+	if statement, _, err := s.follower.BuildStatement(snapshot, expected); err == nil {
+		signed.statement = new(statement.Sign(policy.ComputeSigningID(), expected, signerIndex, s.key))
+	}
+	return signed, nil
 }
 
 // waitForExtent returns a snapshot that passes checkExtent, or the reason for which

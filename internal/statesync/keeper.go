@@ -4,9 +4,13 @@
 // ping's status shows the new version, and a peer that is behind pulls the
 // delta. Every other ping and pong shows the version too, which catches the
 // nodes that the gossip missed.
+//
+// A checkpoint's index statement travels with its delta. With the shards of the
+// node's neighborhood, which it copies once from a neighbor, it proves absence.
 package statesync
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -30,6 +34,8 @@ type Keeper struct {
 
 	applyMutex sync.Mutex
 	current    atomic.Pointer[commitment.State]
+	// changed is closed and replaced at each change of current. applyMutex guards it.
+	changed chan struct{}
 
 	persistMutex sync.Mutex
 	durable      stateSummary
@@ -47,7 +53,7 @@ func summarizeState(state *commitment.State) stateSummary {
 
 // NewKeeper returns a keeper with the empty state. It calls onChange after each Apply that succeeds.
 func NewKeeper(policy commitment.Policy, nodeStore *store.Store, onChange func(*commitment.State)) *Keeper {
-	keeper := &Keeper{Signers: commitment.NewPolicyTracker(policy, nil), store: nodeStore, onChange: onChange}
+	keeper := &Keeper{Signers: commitment.NewPolicyTracker(policy, nil), store: nodeStore, onChange: onChange, changed: make(chan struct{})}
 	keeper.current.Store(new(commitment.State))
 	return keeper
 }
@@ -61,7 +67,7 @@ func (k *Keeper) Load() error {
 	if err != nil {
 		return err
 	}
-	state, err := k.applyDelta(encoded)
+	state, err := k.applyMessage(&wire.State{Delta: encoded})
 	if err == nil {
 		k.durable = summarizeState(state)
 	}
@@ -73,11 +79,18 @@ func (k *Keeper) GetState() *commitment.State {
 	return k.current.Load()
 }
 
-// Apply verifies an encoded delta and adopts the result. A delta that is not newer is ignored.
+// watchState returns a channel that the next change of the state closes.
+func (k *Keeper) watchState() <-chan struct{} {
+	k.applyMutex.Lock()
+	defer k.applyMutex.Unlock()
+	return k.changed
+}
+
+// Apply verifies a message and adopts the result. Of one that is not newer, it takes only a missing statement.
 // Hashes that contradict a validly signed checkpoint give content.ErrForged.
-func (k *Keeper) Apply(encoded []byte) error {
+func (k *Keeper) Apply(message *wire.State) error {
 	previous := k.GetState()
-	state, err := k.applyDelta(encoded)
+	state, err := k.applyMessage(message)
 	if errors.Is(err, commitment.ErrStale) {
 		return nil
 	}
@@ -93,8 +106,8 @@ func (k *Keeper) Apply(encoded []byte) error {
 	return nil
 }
 
-func (k *Keeper) applyDelta(encoded []byte) (*commitment.State, error) {
-	delta, err := commitment.DecodeDelta(encoded)
+func (k *Keeper) applyMessage(message *wire.State) (*commitment.State, error) {
+	delta, err := commitment.DecodeDelta(message.Delta)
 	if err != nil {
 		return nil, err
 	}
@@ -106,8 +119,10 @@ func (k *Keeper) applyDelta(encoded []byte) (*commitment.State, error) {
 	}
 	policy := k.Signers.GetPolicy()
 	state, err := k.GetState().Apply(policy, delta)
-	if err == nil {
-		k.current.Store(state)
+	if next := attachStatement(policy, cmp.Or(state, k.GetState()), message); next != k.GetState() {
+		k.current.Store(next)
+		close(k.changed)
+		state, k.changed = next, make(chan struct{})
 	}
 	// An honest sender may lack the latest rotation, or have more than fit in a datagram.
 	if errors.Is(err, commitment.ErrRetiredSigners) || errors.Is(err, commitment.ErrSignature) && len(policy.Rotations) > knownCount {
@@ -144,15 +159,17 @@ func (k *Keeper) BuildReply(request *wire.GetState, isStream bool) *wire.State {
 	case state.Checkpoint() == nil || !isRetired && request.Version.IsNewerThan(state.Version()):
 		return new(wire.State)
 	case isStream && isRetired:
-		return &wire.State{Delta: state.BuildDelta(0).Encode()}
+		return NewStateMessage(state, state.BuildDelta(0), request.BaseRoot)
 	case isStream:
-		return &wire.State{Delta: state.BuildDelta(request.Version.Size).Encode()}
+		return NewStateMessage(state, state.BuildDelta(request.Version.Size), request.BaseRoot)
 	}
 	committedCount := state.Checkpoint().CommittedCount()
 	missingCount := committedCount - min(request.CommittedCount, committedCount)
 	delta := state.BuildTipDelta(int(min(missingCount, maxTipHashes)))
-	delta.Rotations = missingRotations
-	return &wire.State{Delta: delta.Encode()}
+	if delta.Rotations = missingRotations; len(missingRotations) > 0 {
+		return &wire.State{Delta: delta.Encode()} // The shard roots may not fit beside them.
+	}
+	return NewStateMessage(state, delta, request.BaseRoot)
 }
 
 // buildRequest describes the current state, whose signers Signers may have retired.
@@ -161,7 +178,7 @@ func (k *Keeper) buildRequest() *wire.GetState {
 	if state.Checkpoint() != nil {
 		policy.Rotations = state.Rotations()
 	}
-	return &wire.GetState{Version: wire.NewVersion(state.Version()), CommittedCount: state.Checkpoint().CommittedCount(), SetID: policy.ComputeCurrentID()}
+	return &wire.GetState{Version: wire.NewVersion(state.Version()), CommittedCount: state.Checkpoint().CommittedCount(), SetID: policy.ComputeCurrentID(), BaseRoot: state.BaseRoot()}
 }
 
 // ListRotations answers a client's GetRotations.

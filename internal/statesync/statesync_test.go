@@ -73,7 +73,7 @@ func TestKeeperPersistsReorganizationAndIgnoresOlderState(t *testing.T) {
 		older, newer := mesh.Signers.BuildState(t, hashes[:1], hashes[1:2]), mesh.Signers.BuildState(t, hashes[:1], hashes[2:])
 		archive := mesh.OpenArchive(store.MinCap, new(commitment.State))
 		for _, state := range []*commitment.State{older, newer, older} {
-			testmesh.RequireNoError(t, archive.Keeper.Apply(state.BuildDelta(0).Encode()))
+			testmesh.RequireNoError(t, archive.Keeper.Apply(statesync.NewStateMessage(state, state.BuildDelta(0), archive.GetState().BaseRoot())))
 			testmesh.RequireNoError(t, archive.Keeper.Persist())
 		}
 		reloaded := statesync.NewKeeper(mesh.Config.Policy(), archive.Store, nil)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -57,6 +58,8 @@ type Syncer struct {
 	peerQueue, unknownSenderQueue hintQueue
 	// failures holds the addresses whose latest pull brought nothing.
 	failures *lru.Cache[netip.AddrPort, pullFailure]
+	// statementSource is the latest peer that sent a statement, or nil.
+	statementSource atomic.Pointer[wire.Contact]
 }
 
 type pullFailure struct {
@@ -112,6 +115,7 @@ func (s *Syncer) isPromising(next hint) bool {
 func (s *Syncer) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { s.pullMissingStatements(ctx) })
 	tasks.Go(func() { s.processHints(ctx, s.unknownSenderQueue) })
 	tasks.Go(func() {
 		s.checkForRotation(ctx)
@@ -207,7 +211,10 @@ func (s *Syncer) pullState(ctx context.Context, peer wire.Contact, exchange exch
 	if err := exchange(ctx, peer, s.keeper.buildRequest(), &reply); err != nil || len(reply.Delta) == 0 {
 		return err
 	}
-	err := s.keeper.Apply(reply.Delta)
+	err := s.keeper.Apply(&reply)
+	if len(reply.Statement) > 0 && s.keeper.GetState().Statement() != nil {
+		s.statementSource.Store(&peer)
+	}
 	if err != nil && !errors.Is(err, commitment.ErrIncomplete) {
 		s.failures.Add(peer.Address, pullFailure{retryTime: time.Now().Add(rejectionRetryDelay), isRejected: true})
 		s.reject(peer, err)

@@ -24,7 +24,7 @@ func (m *Mesh) OpenArchive(capBytes int64, state *commitment.State, records ...*
 	m.t.Cleanup(func() { _ = opened.Close() })
 	archive := &replication.Archive{Store: opened, Keeper: statesync.NewKeeper(m.Config.Policy(), opened, func(*commitment.State) {})}
 	if state.Checkpoint() != nil {
-		RequireNoError(m.t, archive.Keeper.Apply(state.BuildDelta(0).Encode()))
+		RequireNoError(m.t, archive.Keeper.Apply(statesync.NewStateMessage(state, state.BuildDelta(0), archive.GetState().BaseRoot())))
 	}
 	RequireNoError(m.t, errors.Join(archive.WriteRecords(records)...))
 	return archive

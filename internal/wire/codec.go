@@ -40,6 +40,8 @@ const (
 	typeGetRotations
 	typeGetSwarm
 	typeGetSegment
+	typeGetShards
+	typeOfferShards
 )
 
 func (*Ping) getType() requestType         { return typePing }
@@ -66,6 +68,8 @@ var requestConstructors = map[requestType]func() Request{
 	typeGetRotations: func() Request { return new(GetRotations) },
 	typeGetSwarm:     func() Request { return new(GetSwarm) },
 	typeGetSegment:   func() Request { return new(GetSegment) },
+	typeGetShards:    func() Request { return new(GetShards) },
+	typeOfferShards:  func() Request { return new(OfferShards) },
 }
 
 // ErrMalformed marks a message that does not decode or that exceeds a limit.

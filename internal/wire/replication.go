@@ -68,7 +68,7 @@ type OfferItem struct {
 //
 //	sender:   Offer
 //	receiver: OfferReply
-//	sender:   an encoded commitment.Delta, if OfferReply.NeedsState
+//	sender:   an encoded commitment.Delta or a State, if OfferReply.NeedsState
 //	sender:   each record whose verdict is VerdictSend
 //	receiver: Confirmation
 type Offer struct {
@@ -78,6 +78,8 @@ type Offer struct {
 	// IsPublished is false for repair, which shows the receiver that it is catching up.
 	IsPublished bool
 	Items       []OfferItem
+	// HasStatement is true if the sender has the index statement of its checkpoint.
+	HasStatement bool `rlp:"optional"`
 }
 
 func (m *Offer) checkLimits() error {
@@ -110,4 +112,6 @@ type OfferReply struct {
 	// NeedsState asks for the delta from Status.Version to the sender's checkpoint.
 	NeedsState bool
 	Verdicts   []Verdict
+	// BaseRoot is as in GetState, and is set only after Offer.HasStatement. It asks for a State in place of the bare delta.
+	BaseRoot ledger.Hash `rlp:"optional"`
 }

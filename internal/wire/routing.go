@@ -130,6 +130,8 @@ type GetState struct {
 	CommittedCount uint64
 	// SetID is that of the checkpoint's signer set.
 	SetID commitment.Hash
+	// BaseRoot is the sender's commitment.State.BaseRoot. Without it, the reply has no statement.
+	BaseRoot commitment.Hash `rlp:"optional"`
 }
 
 // State answers GetState.
@@ -137,6 +139,14 @@ type State struct {
 	// Delta is an encoded commitment.Delta, or empty if the node has nothing
 	// newer. In a datagram it holds only the newest hashes.
 	Delta []byte
+	// Statement is the encoded index statement of the delta's checkpoint, or empty.
+	Statement []byte `rlp:"optional"`
+	// ShardRoots are those of the statement, unless the requester has its base root.
+	ShardRoots []commitment.Hash `rlp:"optional"`
+}
+
+func (m *State) checkLimits() error {
+	return checkCount("shard root", len(m.ShardRoots), commitment.ShardCount)
 }
 
 // GetRotations asks for the rotation that retires the signer set with SetID, and later ones.

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // appendUnknownFields adds an integer and a list to the list at the index path within value.
@@ -42,9 +43,10 @@ func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
 	contacts := []Contact{testContact, testContact}
 	for _, message := range []any{
 		&Ping{Sender: &testContact}, new(Ping), new(Pong), &DialBack{Sender: testContact}, new(DialBackResult), &FindNodes{Count: 3},
-		&Nodes{Contacts: contacts}, new(GetRotations), new(Rotations), new(GetState), &State{Delta: []byte{1, 2}}, new(GetRange),
+		&Nodes{Contacts: contacts}, new(GetRotations), new(Rotations), &GetState{BaseRoot: ledger.Hash{1}}, &State{Delta: []byte{1, 2}, ShardRoots: []ledger.Hash{{1}}},
+		new(GetShards), new(OfferShards), new(ShardStatus), new(GetRange),
 		&Get{Number: 5, AcceptsAbsenceProof: true}, &GetReply{Contacts: contacts, Envelope: content.Envelope{AbsenceProof: []byte{1}}},
-		&Inventory{Positions: []uint64{1}}, new(InventoryReply), new(Challenge), new(Confirmation), &Offer{Items: make([]OfferItem, 2)}, new(OfferReply),
+		&Inventory{Positions: []uint64{1}}, new(InventoryReply), new(Challenge), new(Confirmation), &Offer{Items: make([]OfferItem, 2), HasStatement: true}, &OfferReply{BaseRoot: ledger.Hash{1}},
 	} {
 		original, _ := rlp.EncodeToBytes(message)
 		decodeTree := func() (tree any) {

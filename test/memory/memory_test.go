@@ -86,7 +86,7 @@ func fillDirectories(b *testing.B, signers *commitmenttest.Signers, holders []*m
 	testmesh.RequireNoError(b, err)
 	defer opened.Close()
 	archive := &replication.Archive{Store: opened, Keeper: statesync.NewKeeper(signers.Network.Policy(), opened, func(*commitment.State) {})}
-	testmesh.RequireNoError(b, archive.Keeper.Apply(history.State.BuildDelta(0).Encode()))
+	testmesh.RequireNoError(b, archive.Keeper.Apply(statesync.NewStateMessage(history.State, history.State.BuildDelta(0), archive.GetState().BaseRoot())))
 	testmesh.RequireNoError(b, errors.Join(archive.WriteRecords(records)...))
 	var group errgroup.Group
 	for _, holder := range holders[1:] {
