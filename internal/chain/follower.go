@@ -25,6 +25,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -72,12 +73,13 @@ type Config struct {
 
 // Follower tracks the canonical block hashes of a source.
 type Follower struct {
-	source       source.Source
-	logger       *slog.Logger
-	store        *store
-	tiles        *lru.Cache[uint64, []commitment.Hash]
-	pollRequests chan struct{}
-	indexes      indexCache
+	source         source.Source
+	logger         *slog.Logger
+	store          *store
+	tiles          *lru.Cache[uint64, []commitment.Hash]
+	pollRequests   chan struct{}
+	isHeadCheckDue atomic.Bool
+	indexes        indexCache
 
 	pollMutex sync.Mutex
 	poller    poller
@@ -161,8 +163,9 @@ func (f *Follower) Run(ctx context.Context) error {
 	}
 }
 
-// RequestPoll makes Run start its next poll early. It does not block.
+// RequestPoll makes Run start its next poll early, and compare the head hash in it. It does not block.
 func (f *Follower) RequestPoll() {
+	f.isHeadCheckDue.Store(true)
 	select {
 	case f.pollRequests <- struct{}{}:
 	default:
@@ -177,6 +180,9 @@ func (f *Follower) Poll(ctx context.Context) error {
 	previous, _, err := f.getPollResult()
 	if err != nil {
 		return err
+	}
+	if f.isHeadCheckDue.Swap(false) {
+		f.poller.headCheckTime = time.Time{}
 	}
 	next, err := f.poller.readSnapshot(ctx, previous)
 	if !errors.Is(err, ErrSourceUnavailable) {

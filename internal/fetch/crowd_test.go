@@ -23,6 +23,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/serving"
+	"github.com/nuvola-mesh/nuvola/internal/statesync"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
@@ -143,7 +144,7 @@ func (m *crowdedMesh) startServer(host netip.Addr, key ed25519.PrivateKey, answe
 }
 
 func (m *crowdedMesh) newServer(archive *replication.Archive, table *routing.Table) *serving.Server {
-	return serving.NewServer(archive, table, uplink.New(uplinkRate, nil, func() []wire.Contact { return nil }), m.filler, func() bool { return true })
+	return serving.NewServer(archive, statesync.NewSlice(archive.Keeper, table, 0), table, uplink.New(uplinkRate, nil, func() []wire.Contact { return nil }), m.filler, func() bool { return true })
 }
 
 func (m *crowdedMesh) startHonestNode() (self wire.Contact) {

@@ -28,7 +28,7 @@ import (
 
 const (
 	// The memory cache of records that the node does not own grows with its cap.
-	// It fills only under demand.
+	// It fills only under demand. The slice of the hash index has the same bound.
 	cacheCapDivisor = 32
 	minCacheSize    = 16 << 20
 	maxCacheSize    = 64 << 20
@@ -84,10 +84,12 @@ func (n *node) buildParts() {
 	if config.Now != nil {
 		n.fetcher.Now = config.Now
 	}
-	n.filler = cache.NewFiller(n.ctx, int(min(max(config.Cap/cacheCapDivisor, minCacheSize), maxCacheSize)),
+	cacheSize := int(min(max(config.Cap/cacheCapDivisor, minCacheSize), maxCacheSize))
+	n.shards = statesync.NewShardSyncer(statesync.NewSlice(n.archive.Keeper, n.table, cacheSize), n.syncer)
+	n.filler = cache.NewFiller(n.ctx, cacheSize,
 		cache.Network{NodeKey: n.self.PublicKey, Endpoint: n.endpoint, Table: n.table, Fetcher: n.fetcher},
 		func() bool { return n.meter.GetService() == uplink.ServiceFull })
-	n.server = serving.NewServer(n.archive, n.table, n.uplink, n.filler, n.isReconciled)
+	n.server = serving.NewServer(n.archive, n.shards.Slice, n.table, n.uplink, n.filler, n.isReconciled)
 	n.buildMaintenance()
 	n.gateway = gateway.New(gateway.Config{
 		Backend:    gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n},

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
@@ -90,6 +91,8 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		request.Reply(&wire.Nodes{Status: h.GetStatus(), Contacts: contacts})
 	case *wire.GetState:
 		request.Reply(h.archive.Keeper.BuildReply(message, false))
+	case *wire.GetShards:
+		h.startTask(h.polls, request, func() { request.Reply(h.shards.UpdateStatus()) })
 	case *wire.GetRotations:
 		request.Reply(h.archive.Keeper.ListRotations(message))
 	case *wire.Inventory:
@@ -259,6 +262,12 @@ func (h *handler) HandleStream(request wire.Request, stream transport.Stream) {
 		}
 	case *wire.GetState:
 		_ = wire.WriteMessage(transport.EnforceProgress(ctx, stream, h.uplink.NewThrottle(uplink.PriorityBackground)), h.archive.Keeper.BuildReply(message, true))
+	case *wire.GetShards:
+		h.shards.ServeShards(message, transport.EnforceProgress(ctx, stream, h.uplink.NewThrottle(uplink.PriorityBackground)))
+	case *wire.OfferShards:
+		if err := h.shards.ReceiveShards(message, transport.EnforceProgress(ctx, stream, nil)); errors.Is(err, commitment.ErrMismatch) {
+			h.penalties.rejectSender(stream.RemoteAddress(), err)
+		}
 	default:
 		h.counters.MalformedMessages.Add(1)
 	}

@@ -43,6 +43,7 @@ func (n *node) joinMesh(ctx context.Context) bool {
 		}
 	}
 	n.tasks.Go(func() { n.syncer.Run(n.ctx) })
+	n.tasks.Go(func() { n.shards.Run(n.ctx) })
 	n.reachability.Check(ctx)
 	n.repairer.RunPass(n.ctx)
 	n.controller.UpdateLimits()

@@ -103,6 +103,7 @@ type node struct {
 	table           *routing.Table
 	prober          *routing.Prober
 	syncer          *statesync.Syncer
+	shards          *statesync.ShardSyncer
 	receiver        *replication.Receiver
 	server          *serving.Server
 	filler          *cache.Filler

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/statesync"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -49,6 +50,7 @@ const (
 
 // Server answers Get and GetRange. It is safe for concurrent use.
 type Server struct {
+	index   *statesync.Slice
 	archive *replication.Archive
 	table   *routing.Table
 	uplink  *uplink.Uplink
@@ -63,15 +65,19 @@ type Server struct {
 }
 
 // NewServer returns the server of a node.
-func NewServer(archive *replication.Archive, table *routing.Table, sender *uplink.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
+func NewServer(archive *replication.Archive, index *statesync.Slice, table *routing.Table, sender *uplink.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
 	return &Server{
-		archive: archive, table: table, uplink: sender, filler: filler, isReconciled: isReconciled,
+		archive: archive, index: index, table: table, uplink: sender, filler: filler, isReconciled: isReconciled,
 		readCache: cache.New(readCacheSize), provenRedirects: rate.NewLimiter(provenRedirectRate, provenRedirectRate), tracker: newTracker(),
 	}
 }
 
 // ServeGet answers message, which is that of request, and returns the reply. It may read the disk.
 func (s *Server) ServeGet(ctx context.Context, request *transport.Request, message *wire.Get) *wire.GetReply {
+	if reply := s.buildAbsenceReply(message); reply != nil {
+		request.Reply(reply)
+		return reply
+	}
 	found := s.resolveKey(message.Key())
 	reply := s.buildGetReply(requester{request.From, request.IsValidated}, message, found, request.ReplyLimit)
 	start := len(reply.Payload)
@@ -100,10 +106,7 @@ func (s *Server) buildGetReply(from requester, request *wire.Get, found resoluti
 	if request.Purpose == wire.PurposeInteractive {
 		s.countDemand(from, request, found)
 	}
-	reply := &wire.GetReply{Envelope: found.envelope}
-	if request.KnownCheckpoint == wire.ComputeDigest(reply.Envelope.Checkpoint) {
-		reply.Envelope.Checkpoint, reply.OmitsCheckpoint = nil, true
-	}
+	reply := newGetReply(request, found.envelope)
 	if found.entry != nil {
 		s.announcePayload(reply, from, request, found, replyLimit)
 		return reply

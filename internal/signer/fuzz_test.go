@@ -77,7 +77,7 @@ func FuzzSignResponse(f *testing.F) {
 			writer.WriteHeader(http.StatusOK + int(statusOffset))
 			_, _ = writer.Write(body)
 		})}
-		signature, err := (&collection{Collector: collector, policy: policy}).requestSignature(t.Context(), "http://signer.test", proposal)
+		signature, err := (&collection{Collector: collector, policy: policy}).requestSignature(t.Context(), "http://signer.test", &round{proposal: proposal})
 		if err == nil && !bytes.Equal(signature.Bytes[:], valid.Signature) || err != nil && statusOffset == 0 && bytes.Equal(body, validBody) {
 			t.Fatalf("got signature %x and error %v", signature.Bytes, err)
 		}

@@ -19,6 +19,8 @@ const (
 	// catchUpTimeout is how long a request waits for the signer's source to reach
 	// the proposal. It covers several polls, and delays the bridge's fallback.
 	catchUpTimeout = 500 * time.Millisecond
+	// maxConflictCount snapshots are the current one, that of a running poll, and one that has seen any reorganization before the request.
+	maxConflictCount = 3
 )
 
 var (
@@ -72,45 +74,52 @@ func (s *service) signProposal(ctx context.Context, proposal *commitment.Checkpo
 	if now := s.now().UnixMilli(); isClockSkewed(proposal.Time, now) {
 		return endorsement{}, fmt.Errorf("%w: difference is %d ms, limit is %s", errClockSkew, proposal.Time-now, maxClockSkew)
 	}
-	snapshot, err := s.waitForExtent(ctx, proposal)
+	snapshot, err := s.waitForMatch(ctx, proposal)
 	if err != nil {
 		return endorsement{}, err
 	}
-	expected, err := s.follower.BuildCheckpoint(snapshot, chain.GetCheckpointExtent(proposal), proposal.Time)
-	if err != nil {
+	if err := s.recordSignedPrefix(chain.Prefix{Size: proposal.Size, Root: proposal.Root}); err != nil {
 		return endorsement{}, err
 	}
-	if !bytes.Equal(proposal.Encode(), expected.Encode()) {
-		return endorsement{}, fmt.Errorf("%w: expected root %s, pending root %s, unconfirmed hashes %v and no signatures",
-			errConflict, expected.Root, expected.PendingRoot, expected.Unconfirmed)
-	}
-	if err := s.recordSignedPrefix(chain.Prefix{Size: expected.Size, Root: expected.Root}); err != nil {
-		return endorsement{}, err
-	}
-	signed := endorsement{Signature: expected.Sign(policy.ComputeSigningID(), signerIndex, s.key)}
-	if statement, _, err := s.follower.BuildStatement(snapshot, expected); err == nil {
-		signed.statement = new(statement.Sign(policy.ComputeSigningID(), expected, signerIndex, s.key))
+	signed := endorsement{Signature: proposal.Sign(policy.ComputeSigningID(), signerIndex, s.key)}
+	if statement, _, err := s.follower.BuildStatement(snapshot, proposal); err == nil {
+		signed.statement = new(statement.Sign(policy.ComputeSigningID(), proposal, signerIndex, s.key))
 	}
 	return signed, nil
 }
 
-// waitForExtent returns a snapshot that passes checkExtent, or the reason for which
-// none did within catchUpTimeout.
-func (s *service) waitForExtent(ctx context.Context, proposal *commitment.Checkpoint) (*chain.Snapshot, error) {
+// waitForMatch returns a snapshot that passes checkProposal, or the reason for which
+// none did within catchUpTimeout. A conflict ends the wait once a new poll has confirmed it.
+func (s *service) waitForMatch(ctx context.Context, proposal *commitment.Checkpoint) (*chain.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	var refusal error
+	conflictCount := 0
 	snapshot, err := s.follower.WaitUntil(ctx, func(snapshot *chain.Snapshot) bool {
-		refusal = errStarting
-		if s.openCheckCount.Load() == 0 {
-			refusal = checkExtent(snapshot, proposal)
+		if refusal = s.checkProposal(snapshot, proposal); errors.Is(refusal, errConflict) {
+			conflictCount++
 		}
-		if errors.Is(refusal, errBehind) {
+		if errors.Is(refusal, errBehind) || errors.Is(refusal, errConflict) {
 			s.follower.RequestPoll()
 		}
-		return refusal == nil
+		return refusal == nil || conflictCount == maxConflictCount
 	})
 	return snapshot, cmp.Or(refusal, err)
+}
+
+func (s *service) checkProposal(snapshot *chain.Snapshot, proposal *commitment.Checkpoint) error {
+	if s.openCheckCount.Load() != 0 {
+		return errStarting
+	}
+	if err := checkExtent(snapshot, proposal); err != nil {
+		return err
+	}
+	expected, err := s.follower.BuildCheckpoint(snapshot, chain.GetCheckpointExtent(proposal), proposal.Time)
+	if err == nil && !bytes.Equal(proposal.Encode(), expected.Encode()) {
+		return fmt.Errorf("%w: expected root %s, pending root %s, unconfirmed hashes %v and no signatures",
+			errConflict, expected.Root, expected.PendingRoot, expected.Unconfirmed)
+	}
+	return err
 }
 
 // recordSignedPrefix returns once a prefix that contains prefix is durable.
