@@ -18,7 +18,7 @@ const (
 	// collectTimeout ends a collection that waits for paused signers, well before
 	// its timestamp leaves maxClockSkew.
 	collectTimeout = 5 * time.Second
-	// fallbackDelay precedes each fallback proposal. It exceeds a usual round trip,
+	// fallbackDelay separates consecutive proposals. It exceeds a usual round trip,
 	// so a larger proposal that a threshold accepts completes first.
 	fallbackDelay = 250 * time.Millisecond
 	// statementTimeout covers a far signer whose source is one poll behind.
@@ -108,15 +108,20 @@ func (c *collection) runRounds(ctx context.Context) (*Signed, error) {
 		return nil, err
 	}
 	var nextRound <-chan time.Time
+	roundTime := time.Now()
 	for c.inFlightCount > 0 || !c.queue.isEmpty() {
 		if nextRound == nil && !c.queue.isEmpty() {
-			nextRound = time.After(fallbackDelay)
+			delay := fallbackDelay - time.Since(roundTime)
+			if delay <= 0 {
+				delay = fallbackDelay // Other late refusals may suggest a larger proposal.
+			}
+			nextRound = time.After(delay)
 		}
 		select {
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %w", c.describeFailure(), ctx.Err())
 		case <-nextRound:
-			nextRound = nil
+			nextRound, roundTime = nil, time.Now()
 			// A lying signer can name a prefix for which no proposal can be built.
 			_ = c.startRound(ctx)
 		case result := <-c.results:
