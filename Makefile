@@ -10,7 +10,7 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 win
 SCENARIO_PACKAGE := cmd/nuvola-lab
 
 .PHONY: build bin/nuvola demo test test-go test-packages test-scenarios test-js install-js install-tools
-.PHONY: race race-threaded race-virtual-time race-scenarios lint release clean
+.PHONY: race race-threaded race-virtual-time race-scenarios regression lint release clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -63,6 +63,9 @@ race-virtual-time: install-tools
 
 race-scenarios: install-tools install-js
 	CGO_ENABLED=1 go test -race ./$(SCENARIO_PACKAGE)
+
+regression: build
+	@scripts/regression.sh bin/nuvola-lab bin/regression
 
 lint: install-js
 	go vet ./...

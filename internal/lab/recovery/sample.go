@@ -5,18 +5,23 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/shirou/gopsutil/v4/cpu"
 
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scrape"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
+
+// sampleLead lets a reading end before a fault stops the nodes.
+const sampleLead = 300 * time.Millisecond
 
 // sampleUntil adds each increase of the nodes' counters to the first second of its
 // interval. The increase of a node that misses a reading counts at its next one.
 func (h *host) sampleUntil(endSecond int, timeline Timeline) {
 	previous := map[int32]map[string]float64{}
-	for second := 0; second <= endSecond && h.sleepUntil(second); second += sampleSeconds {
+	for second := 0; second <= endSecond && timing.Sleep(h.ctx, time.Until(h.startAt)+convertSeconds(second)-sampleLead); second += sampleSeconds {
 		sums := Counters{}
 		h.sampleCores(sums)
 		nodes := h.listLiveNodes()
