@@ -51,6 +51,8 @@ type Call struct {
 	isClosed bool
 	// isAnswered keeps a replayed request from causing a retry. Only the read goroutine uses it.
 	isAnswered bool
+	// isAcknowledged limits a call to one acknowledgment. Only the read goroutine uses it.
+	isAcknowledged bool
 }
 
 // Start sends request once, and calls onFragment for each authentic reply
@@ -151,6 +153,11 @@ func (c *Call) receiveFragment(fragment Fragment) bool {
 		return false
 	case fragment.Index == retryIndex && !c.isAnswered:
 		_ = c.sendRequest(CauseValidation, 0)
+	case fragment.Index == acknowledgeIndex && !c.isAcknowledged:
+		c.isAcknowledged = true
+		if acknowledgment, err := c.endpoint.WithCause(CauseValidation).Start(c.peer, nil, 0, nil); err == nil {
+			acknowledgment.Close()
+		}
 	}
 	c.isAnswered = true
 	return true

@@ -20,7 +20,8 @@
 // Without a valid one, a reply is at most 3 times the size of the request. A
 // longer reply is replaced by a retry signal, and the requester repeats the
 // request with the token. A replayed request may be handled as one without a
-// token, so handlers must be idempotent.
+// token, so handlers must be idempotent. A token from another session or port earns
+// only a small allowance, which all sessions of the address share.
 //
 // A reply with a fragment count of 0 is a signal, which its index names.
 package transport
@@ -90,6 +91,8 @@ const (
 	busyIndex
 	// tokenIndex delivers a token that did not fit the last fragment.
 	tokenIndex
+	// acknowledgeIndex delivers a token, and asks for a request that presents it.
+	acknowledgeIndex
 )
 
 // IsBusy reports whether the responder refused the request for lack of capacity.

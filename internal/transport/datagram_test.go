@@ -232,7 +232,7 @@ func TestNoRequestIsValidatedTwice(t *testing.T) {
 			sequence += rapid.Uint32Range(2, 40).Draw(t, "gap")
 			first := request{ephemeralKey{rapid.ByteMax(4).Draw(t, "session")}, sequence, rapid.SampledFrom(tokens).Draw(t, "token")}
 			validate(first)
-			retry := request{first.key, sequence - 1, v.issueToken(host, now)}
+			retry := request{first.key, sequence - 1, v.issueToken(first.key, testContact.Address, now)}
 			if !validate(retry) {
 				t.Fatal("a reordered request with a new token was not validated")
 			}

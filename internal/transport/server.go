@@ -14,9 +14,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// maxBatchFragments keeps a batch below the size of one UDP packet, as segmentation offload requires.
-const maxBatchFragments = 48
-
 // Handler answers the requests that reach a node.
 type Handler interface {
 	// HandleRequest runs on the read goroutine and must not block. It may
@@ -62,6 +59,7 @@ type server struct {
 	limiter      *AddressLimiter
 	startTime    time.Time
 	nonceCounter atomic.Uint64
+	allowances   allowances
 	// Only the read goroutine uses these.
 	validator *validator
 	requests  requestScheduler
@@ -75,6 +73,7 @@ func (e *Endpoint) Serve(privateKey ed25519.PrivateKey, limiter *AddressLimiter,
 		return err
 	}
 	s := &server{endpoint: e, handler: handler, privateKey: converted, limiter: limiter, startTime: time.Now(), validator: newValidator()}
+	s.allowances.fullTimes = newLRU[netip.Prefix, time.Time](trackedAddressCount)
 	// A request can be replayed after a restart, so the counter starts at a random value.
 	var firstCounter [counterSize]byte
 	_, _ = rand.Read(firstCounter[:])
@@ -141,16 +140,28 @@ func (s *server) serveRequest(queued *queuedRequest, now time.Time) bool {
 		request     Request
 		replier     replier
 		unvalidated unvalidatedReplier
+		allowance   allowanceReplier
 	}{replier: replier{
 		server: s, cipher: replyCipher{session.keys.reply.newAEAD(), header.requestID, header.sequence},
-		token: s.validator.issueToken(from.Addr(), now), needsToken: !isValidated, to: from,
+		token: s.validator.issueToken(header.key, from, now), to: from,
 	}}
 	request := &state.request
 	*request = Request{Replier: &state.replier, Message: message, From: from, IsValidated: isValidated, ReplyLimit: MaxMessageSize}
-	if !isValidated {
+	isReceiptCurrent := isValidated && sealed.token.hasReceipt(state.replier.token[receiptOffset:])
+	state.replier.needsToken.Store(!isReceiptCurrent)
+	switch {
+	case !isValidated:
 		request.ReplyLimit = computeReplyLimit(len(datagram))
 		state.unvalidated = unvalidatedReplier{Replier: request.Replier, limit: request.ReplyLimit}
 		request.Replier = &state.unvalidated
+	case isReceiptCurrent || sealed.token.hasReceipt(s.validator.computeReceipt(header.key, from, now.Add(-receiptPeriod))):
+		s.allowances.repayDebt(&session.debt, from, now)
+	default:
+		state.allowance = allowanceReplier{replier: &state.replier, debt: &session.debt}
+		request.Replier = &state.allowance
+		if get, isGet := message.(*wire.Get); isGet && get.Credit > 0 {
+			get.Credit = min(get.Credit, s.allowances.getMaxCredit(from.Addr(), now)) // A shorter reply is faster than a retry.
+		}
 	}
 	s.endpoint.counters.AddReceivedRequest(message, sealed.cause)
 	if len(sealed.body) == 0 {
@@ -179,71 +190,4 @@ func (s *server) decryptRequest(header requestHeader, datagram []byte) (*respond
 		s.validator.addSession(header.key, session)
 	}
 	return session, sealed
-}
-
-type replier struct {
-	server *server
-	cipher replyCipher
-	to     netip.AddrPort
-	// token travels in the last fragment if that has room. If not, and needsToken
-	// is set, it takes a datagram of its own.
-	token      token
-	needsToken bool
-}
-
-func (r *replier) Reply(message any) {
-	replyWithMessage(r, message)
-}
-
-func replyWithMessage(r Replier, message any) {
-	data := wire.Encode(message)
-	r.ReplyFragments(0, CountFragments(len(data)), data)
-}
-
-func (r *replier) RequireValidation() {
-	r.ReplyFragments(0, 0, nil)
-}
-
-func (r *replier) ReplyFragments(firstIndex, fragmentCount int, data []byte) {
-	hasTokenRoom := CountFragments(len(data)+tokenSize) == CountFragments(len(data))
-	if r.needsToken && !hasTokenRoom {
-		r.ReplyFragments(tokenIndex, 0, nil) // It goes first, because the last fragment ends the call.
-	}
-	buffer := batchBuffers.Get().(*[batchBufferSize]byte)
-	defer batchBuffers.Put(buffer)
-	batch := buffer[:0]
-	for index, count := 0, CountFragments(len(data)); index < count; index++ {
-		fragment := Fragment{Index: firstIndex + index, Count: fragmentCount, Data: data[index*FragmentSize : min(len(data), (index+1)*FragmentSize)]}
-		var addressToken *token
-		if hasTokenRoom && fragment.Index >= fragmentCount-1 && index == count-1 {
-			addressToken = &r.token
-		}
-		batch = r.cipher.appendReply(batch, r.server.nonceCounter.Add(1), addressToken, fragment)
-		if index == count-1 || len(batch) == maxBatchFragments*MaxDatagramSize {
-			_ = r.server.endpoint.sendDatagrams(batch, MaxDatagramSize, r.to)
-			batch = buffer[:0]
-		}
-	}
-}
-
-// unvalidatedReplier enforces the amplification limit: it sends one reply,
-// and only if that reply is complete and within the limit.
-type unvalidatedReplier struct {
-	Replier
-	limit      int
-	hasReplied atomic.Bool
-}
-
-func (r *unvalidatedReplier) Reply(message any) {
-	replyWithMessage(r, message)
-}
-
-func (r *unvalidatedReplier) ReplyFragments(firstIndex, fragmentCount int, data []byte) {
-	switch {
-	case r.hasReplied.Swap(true):
-	case len(data) > r.limit || fragmentCount != CountFragments(len(data)):
-		r.RequireValidation()
-	default:
-		r.Replier.ReplyFragments(firstIndex, fragmentCount, data)
-	}
 }

@@ -69,7 +69,8 @@ func (s *Sessions) getState(nodeKey [32]byte) (copied responderState) {
 }
 
 func (s *Sessions) getSession(nodeKey [32]byte, networkID ledger.Hash) (*session, error) {
-	if cached := s.getState(nodeKey).session; cached != nil && cached.lastSequence.Load() < maxSessionSequence {
+	cached := s.getState(nodeKey).session
+	if cached != nil && cached.lastSequence.Load() < maxSessionSequence {
 		return cached, nil
 	}
 	ephemeral, keys, err := initiateHandshake(nodeKey, networkID)
@@ -77,7 +78,13 @@ func (s *Sessions) getSession(nodeKey [32]byte, networkID ledger.Hash) (*session
 		return nil, err
 	}
 	created := &session{ephemeral: ephemeral, keys: keys}
-	s.accessState(nodeKey, func(state *responderState) { state.session = created })
+	s.accessState(nodeKey, func(state *responderState) {
+		// Concurrent callers must share one session, because the stored token has the receipt of only one.
+		if state.session == nil || state.session == cached {
+			state.session = created
+		}
+		created = state.session
+	})
 	return created, nil
 }
 
