@@ -39,6 +39,7 @@ type Call struct {
 	peer       wire.Contact
 	body       []byte
 	typeName   string
+	isPing     bool
 	session    *session
 	onFragment func(Fragment)
 	isPeerBusy atomic.Bool
@@ -74,6 +75,7 @@ func (r Requester) Start(peer wire.Contact, request wire.Request, expectedReplyS
 		return nil, err
 	}
 	call := &Call{endpoint: e, peer: peer, body: body, typeName: getTypeName(request), session: session, cipher: replyCipher{aead: session.keys.reply.newAEAD()}, onFragment: onFragment}
+	_, call.isPing = request.(*wire.Ping)
 	call.sendError = call.sendRequest(r.cause, (computeWireSize(expectedReplySize)+amplificationFactor-1)/amplificationFactor)
 	return call, nil
 }
@@ -88,7 +90,10 @@ func (c *Call) sendRequest(cause Cause, paddedSize int) error {
 	}
 	c.unregister()
 	e.lastRequestID++
-	header := requestHeader{networkPrefix(e.networkID[:]), c.session.ephemeral, e.lastRequestID, c.session.lastSequence.Add(1)}
+	header := requestHeader{networkPrefix(e.networkID[:]), c.session.ephemeral, e.lastRequestID % firstPingID, c.session.lastSequence.Add(1)}
+	if c.isPing {
+		header.requestID |= firstPingID
+	}
 	c.cipher.requestID, c.cipher.sequence, c.sendTime = header.requestID, header.sequence, time.Now()
 	e.calls[header.requestID] = c
 	e.mutex.Unlock()
@@ -165,10 +170,15 @@ func (c *Call) receiveFragment(fragment Fragment) bool {
 
 // StartMessage is like Start, but calls onReply once, with the reassembled reply.
 func (r Requester) StartMessage(peer wire.Contact, request wire.Request, expectedReplySize int, onReply func([]byte)) (*Call, error) {
+	return r.StartTimedMessage(peer, request, expectedReplySize, func(data []byte, _ time.Time) { onReply(data) })
+}
+
+// StartTimedMessage is like StartMessage, and also passes the ArrivalTime of the last fragment.
+func (r Requester) StartTimedMessage(peer wire.Contact, request wire.Request, expectedReplySize int, onReply func([]byte, time.Time)) (*Call, error) {
 	var message reassembly
 	return r.Start(peer, request, expectedReplySize, func(fragment Fragment) {
 		if message.addFragment(fragment) {
-			onReply(message.data)
+			onReply(message.data, fragment.ArrivalTime)
 		}
 	})
 }

@@ -53,6 +53,8 @@ const (
 	tokenSize         = 16
 	// tagSize is the shortest that NIST SP 800-38D approves for general use.
 	tagSize = 12
+	// Request IDs from firstPingID on mark pings, which a responder queues apart before it can decrypt them.
+	firstPingID = 0xff000000
 	// tokenFlag is set in the fragment index of a reply datagram that has a token.
 	tokenFlag = 0x8000
 

@@ -1,7 +1,9 @@
 package transport_test
 
 import (
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,7 +26,7 @@ func startSlowPeer(mesh *testmesh.Mesh, stallTime time.Duration) *testmesh.Peer 
 	}})
 }
 
-// countTimelyReplies sends requestCount pings, open loop, and counts the replies that take at most timeout.
+// countTimelyReplies sends requestCount requests, open loop, and counts the replies that take at most timeout.
 func countTimelyReplies(t *testing.T, mesh *testmesh.Mesh, peer wire.Contact, requestCount int, interval, timeout time.Duration, usesNewSessions bool) int {
 	endpoint := transport.NewEndpoint(mesh.OpenSocket(mesh.AllocateHost()), mesh.Config.ID, new(transport.Counters))
 	defer endpoint.Close()
@@ -35,7 +37,7 @@ func countTimelyReplies(t *testing.T, mesh *testmesh.Mesh, peer wire.Contact, re
 			defer endpoint.Close()
 		}
 		start := time.Now()
-		_, err := endpoint.StartMessage(peer, new(wire.Ping), 0, func([]byte) {
+		_, err := endpoint.StartMessage(peer, new(wire.GetState), 0, func([]byte) {
 			if time.Since(start) <= timeout {
 				replies <- struct{}{}
 			}
@@ -98,4 +100,59 @@ func TestRequestsSurviveSchedulingDelayButNotPause(t *testing.T) {
 			testmesh.RequireEqual(t, "later lateness", peer.Endpoint.GetLateness(), 0)
 		})
 	}
+}
+
+func TestOverloadedNodeAnswersEveryPing(t *testing.T) {
+	for _, floodUsesNewSessions := range []bool{false, true} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			peer := startSlowPeer(mesh, 0)
+			var flood sync.WaitGroup
+			defer flood.Wait()
+			flood.Go(func() {
+				countTimelyReplies(t, mesh, peer.Contact, 2000, serviceTime/5, time.Minute, floodUsesNewSessions)
+			})
+			for range 20 {
+				time.Sleep(50 * time.Millisecond)
+				start := time.Now()
+				testmesh.RequireNoError(t, mesh.StartPeer(testmesh.Script{}).Endpoint.Exchange(t.Context(), peer.Contact, new(wire.Ping), new(wire.Pong)))
+				if delay := time.Since(start); delay > 120*time.Millisecond {
+					t.Fatalf("a ping from a new session took %v", delay)
+				}
+			}
+		})
+	}
+}
+
+func TestCrowdBehindOneAddressTakesOnlyItsShareFromOthers(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		// Per second, the peer serves 1,000 requests, the crowd sends 2,000, and the others 500.
+		const intervalCount, interval = 1000, 2 * time.Millisecond
+		peer := mesh.StartPeer(testmesh.Script{})
+		peer.Stop()
+		server := transport.NewEndpoint(mesh.OpenSocket(peer.Address.Addr()), mesh.Config.ID, new(transport.Counters))
+		defer server.Close()
+		testmesh.RequireNoError(t, server.Serve(peer.PrivateKey, transport.NewAddressLimiter(5000, 5000, false), testmesh.Script{OnRequest: func(request *transport.Request) {
+			time.Sleep(time.Millisecond)
+			request.Reply(new(wire.Pong))
+		}}))
+		crowd, others := mesh.StartPeerAt(netip.MustParseAddr("203.0.113.1"), testmesh.Script{}), mesh.Requester
+		sendLoad := func() map[*testmesh.Peer]*atomic.Int64 {
+			replyCounts := map[*testmesh.Peer]*atomic.Int64{crowd: {}, others: {}}
+			for range intervalCount {
+				for _, sender := range []*testmesh.Peer{crowd, crowd, others, crowd, crowd} {
+					_, err := sender.Endpoint.StartMessage(peer.Contact, new(wire.GetState), 0, func([]byte) { replyCounts[sender].Add(1) })
+					testmesh.RequireNoError(t, err)
+				}
+				time.Sleep(interval)
+			}
+			return replyCounts
+		}
+		sendLoad() // The crowd spends its burst.
+		replyCounts := sendLoad()
+		time.Sleep(time.Second)
+		testmesh.RequireEqual(t, "replies to others", replyCounts[others].Load(), intervalCount)
+		if count := replyCounts[crowd].Load(); count < intervalCount*95/100 {
+			t.Errorf("the crowd got %d replies, expected the free capacity of %d", count, intervalCount)
+		}
+	})
 }

@@ -57,6 +57,7 @@ type server struct {
 	handler      Handler
 	privateKey   kem.PrivateKey
 	limiter      *AddressLimiter
+	hostShares   *AddressLimiter
 	startTime    time.Time
 	nonceCounter atomic.Uint64
 	allowances   allowances
@@ -73,6 +74,7 @@ func (e *Endpoint) Serve(privateKey ed25519.PrivateKey, limiter *AddressLimiter,
 		return err
 	}
 	s := &server{endpoint: e, handler: handler, privateKey: converted, limiter: limiter, startTime: time.Now(), validator: newValidator()}
+	s.hostShares = NewAddressLimiter(hostRequestRate, hostRequestBurst, false)
 	s.allowances.fullTimes = newLRU[netip.Prefix, time.Time](trackedAddressCount)
 	// A request can be replayed after a restart, so the counter starts at a random value.
 	var firstCounter [counterSize]byte
@@ -95,12 +97,14 @@ func (s *server) queueRequest(datagram []byte, from netip.AddrPort, arrivalTime 
 		s.endpoint.counters.AddDrops(DropRateLimit, 1)
 		return true
 	}
-	queued, queue := queuedRequests.Get().(*queuedRequest), &s.requests.handshakes
+	queued, class := queuedRequests.Get().(*queuedRequest), classHandshake
 	queued.length, queued.header, queued.from, queued.arrivalTime = copy(queued.buffer[:], datagram), header, from, arrivalTime
-	if s.validator.sessions.Contains(header.key) {
-		queue = &s.requests.established
+	if header.requestID >= firstPingID {
+		class = classPing
+	} else if s.validator.sessions.Contains(header.key) {
+		class = classEstablished
 	}
-	if queue.addRequest(queued, now) {
+	if s.requests.addRequest(queued, class, s.hostShares.Allow(from.Addr(), now), now) {
 		s.endpoint.counters.AddDrops(DropQueueFull, 1)
 	}
 	return true

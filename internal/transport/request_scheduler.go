@@ -1,0 +1,89 @@
+package transport
+
+import "time"
+
+const (
+	// maxRequestAge is the wait after which a requester has repeated its request or asked another node.
+	maxRequestAge = 500 * time.Millisecond
+	// maxPingAge is how long a prober accepts a reply. A late one restores a node that was paused.
+	maxPingAge = 30 * time.Second
+	// A public host's share is hostRequestRate requests per second, about a tenth of a core.
+	hostRequestRate, hostRequestBurst = 300, 1000
+)
+
+// requestClass is what the cleartext of a request shows about it.
+type requestClass int
+
+const (
+	// classEstablished carries the running transfers.
+	classEstablished requestClass = iota
+	// classPing keeps a node that sheds load from being taken for dead.
+	classPing
+	classHandshake
+	classCount
+)
+
+// A class is served weight times in a round, so a flood in one class locks out no other.
+var requestClasses = [classCount]struct {
+	weight int
+	maxAge time.Duration
+}{classEstablished: {16, maxRequestAge}, classPing: {2, maxPingAge}, classHandshake: {1, maxRequestAge}}
+
+// roundRobin serves one queue for each class, by weight.
+type roundRobin struct {
+	queues [classCount]requestQueue
+	// servedCounts are those of the current round.
+	servedCounts [classCount]int
+}
+
+func (r *roundRobin) takeRequest() *queuedRequest {
+	for range 2 {
+		for class := range classCount {
+			if r.queues[class].length > 0 && r.servedCounts[class] < requestClasses[class].weight {
+				r.servedCounts[class]++
+				return r.queues[class].removeFirst()
+			}
+		}
+		clear(r.servedCounts[:])
+	}
+	return nil
+}
+
+// requestScheduler orders the requests that wait for the CPU. Those beyond their host's
+// share get the time that no other needs. A crowd behind one carrier address is thus
+// served while capacity is free, and takes only one share when it is not.
+type requestScheduler struct {
+	withinShare, beyondShare roundRobin
+	length                   int
+}
+
+func (s *requestScheduler) isEmpty() bool {
+	return s.length == 0
+}
+
+// addRequest reports whether the queue was full, and dropped its oldest request.
+func (s *requestScheduler) addRequest(request *queuedRequest, class requestClass, isWithinShare bool, now time.Time) (wasFull bool) {
+	queues := &s.beyondShare.queues
+	if isWithinShare {
+		queues = &s.withinShare.queues
+	}
+	if wasFull = queues[class].addRequest(request, now); !wasFull {
+		s.length++
+	}
+	return wasFull
+}
+
+// takeRequest returns a nil request if all were stale.
+func (s *requestScheduler) takeRequest(now time.Time) (request *queuedRequest, staleCount int) {
+	for class, settings := range requestClasses {
+		staleCount += s.withinShare.queues[class].dropStale(settings.maxAge, now) + s.beyondShare.queues[class].dropStale(settings.maxAge, now)
+	}
+	if s.length -= staleCount; s.isEmpty() {
+		return nil, staleCount
+	}
+	s.length--
+	if request = s.withinShare.takeRequest(); request == nil {
+		request = s.beyondShare.takeRequest()
+	}
+	return request, staleCount
+}
