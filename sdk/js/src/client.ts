@@ -26,7 +26,7 @@ import { SignerChain } from './verify/rotation.js';
 const DEFAULT_TIMEOUT_MS = 10_000;
 /** The longest delay that `setTimeout` accepts. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
-/** Stays below the streams that a node accepts on one session. Further fetches wait. */
+/** Stays below the fetches that a node runs for one address. Further fetches wait. */
 export const MAX_CONCURRENT_FETCHES = 24;
 
 /** Configures a `NuvolaClient`. */

@@ -113,6 +113,26 @@ test('a slow link is not flooded, and its fetch outlasts the timeout', async () 
   assert.ok(performance.now() - startTime > 6000 && bytesPerByte < 1.3, `${bytesPerByte} bytes per byte`);
 });
 
+test('a fetch that waits behind the others of its client is neither hedged nor timed out', async () => {
+  const [fetchCount, sendSlowly] = [12, createLinkSender(12_000)];
+  let queue: Promise<unknown> = Promise.resolve();
+  const client = await createClient(Array<RequestListener>(4).fill(({ url = '' }, response) => {
+    response.writeHead(200, REPLY_HEADERS);
+    if (url.includes(HASH)) queue = queue.then(() => sendSlowly(response, 0));
+    else response.end();
+  }), { timeoutMs: 3000 });
+  await Promise.all(Array.from({ length: fetchCount }, () => client.fetchForTrustedHash('body', HASH)));
+  assert.equal(client.getStats().requestCount.http, fetchCount);
+});
+
+test('fetches that receive the same bytes again and again do not keep each other from the timeout', async () => {
+  const client = await createClient(Array<RequestListener>(4).fill((_, response) => {
+    response.writeHead(200, REPLY_HEADERS).write(encodeReply(0).subarray(0, 30_000), () => response.destroy());
+  }), { timeoutMs: 5000 });
+  const signal = AbortSignal.timeout(30_000);
+  await Promise.all([1, 2, 3].map(() => assert.rejects(client.fetchForTrustedHash('body', HASH, { signal }), { name: 'UnavailableError' })));
+});
+
 test('a peer that repeats the same bytes cannot prevent the timeout', async () => {
   const sendPrefix: Sender = (response) => response.write(encodeReply(0).subarray(0, 30_000), () => response.destroy());
   await assert.rejects(fetchBody([sendPrefix], { timeoutMs: 1000 }), { name: 'UnavailableError' });

@@ -1,13 +1,10 @@
 // Judges the progress of requests. It does no I/O, and times are values of `performance.now()`.
-import type { Peer } from './peer.js';
+import { type Peer, SAMPLE_GAIN } from './peer.js';
 
 /** The time to the first byte until a peer has answered: about three round trips. */
 const INITIAL_LATENCY_MS = 200;
-/** A live peer gets twice the mean latency to fetch. The upper bound leaves time for two hedges within 2 s. */
+/** A live peer gets twice the mean latency to fetch, and at least this long. */
 const MIN_HEDGE_DELAY_MS = 150;
-const MAX_HEDGE_DELAY_MS = 600;
-/** The weight of a latency sample, as in RFC 6298. */
-const LATENCY_GAIN = 1 / 8;
 /** In bytes per millisecond: a weak cellular link. */
 const INITIAL_RATE = 200;
 /** A slower sample lowers the rate by at most this factor, because its peer may be the bottleneck. */
@@ -18,12 +15,15 @@ const MIN_RATE_FRACTION = 1 / 4;
 const WINDOW_TIMEOUT_COUNT = 2;
 /** Bounds the delay that a peer can cause with bytes that do not verify, or with answers to other requests. */
 const MAX_DEFERRAL_MS = 1200;
-/** A peer that takes at most this many times as long as the fastest is equally near. */
-const OUTRUN_FACTOR = 1.1;
-/** A node searches this long for an unknown hash. */
+/** Each concurrent fetch may lengthen the round trips of a handshake by this fraction. */
+const CONTENTION_FRACTION = 0.1;
+/** A node searches this long for a piece whose owners are silent. */
 const MAX_LOOKUP_MS = 3000;
-/** The rest of a response this short is already in flight, so canceling its duplicates saves nothing. */
-const IN_FLIGHT_SIZE = 16 << 10;
+/** About one initial congestion window. Less is no progress, and a shorter rest of a response is already in flight. */
+export const FLIGHT_SIZE = 16 << 10;
+
+/** `queuedTime` is when a running fetch last waited behind another, and `progressTime` when its timeout last restarted. */
+type FetchTimes = Record<'startTime' | 'queuedTime' | 'progressTime', number>;
 
 /** What the fetches of one client have measured. */
 export class Downlink {
@@ -31,14 +31,20 @@ export class Downlink {
   rate = INITIAL_RATE;
   /** The number of responses that are arriving. */
   streamCount = 0;
+  readonly fetches = new Set<FetchTimes>();
   #latencyMs = INITIAL_LATENCY_MS;
 
   getHedgeDelayMs(): number {
-    return Math.min(Math.max(2 * this.#latencyMs, MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
+    return Math.max(2 * this.#latencyMs, MIN_HEDGE_DELAY_MS);
   }
 
   recordLatency(sampleMs: number): void {
-    this.#latencyMs += LATENCY_GAIN * (Math.min(sampleMs, MAX_HEDGE_DELAY_MS) - this.#latencyMs);
+    this.#latencyMs += SAMPLE_GAIN * (Math.min(sampleMs, MAX_DEFERRAL_MS / 2) - this.#latencyMs);
+  }
+
+  /** Returns the fetches that can wait behind one of `startTime`. A much earlier one cannot, or steady traffic would defer it forever. */
+  listFollowers(startTime: number): FetchTimes[] {
+    return [...this.fetches].filter((other) => other.startTime + this.getHedgeDelayMs() >= startTime);
   }
 
   recordStreamRate(rate: number): void {
@@ -49,6 +55,8 @@ export class Downlink {
 /** One request of a query. */
 export class Attempt {
   readonly controller = new AbortController();
+  /** `isSlow` judges the response alone. `isOverdue` adds that the client's other fetches do not explain it. */
+  isSlow = false;
   isOverdue = false;
   receivedSize = 0;
   firstByteTime: number | undefined;
@@ -62,11 +70,9 @@ export class Attempt {
   #rate: number | undefined;
   #window = { startTime: 0, startSize: 0 };
   #backoff = 1;
-  /** True from an overdue window until the attempt beats another. */
-  #isChallenged = false;
 
   /** No answer is expected before `startTime`, which is in the future for a long poll. */
-  constructor(readonly peer: Peer, readonly startTime: number, private readonly hedgeDelayMs: number, private readonly downlink: Downlink) {
+  constructor(readonly peer: Peer, readonly startTime: number, private readonly downlink: Downlink) {
     this.#answerDeadline = startTime + peer.getTimeoutMs(startTime);
   }
 
@@ -76,7 +82,7 @@ export class Attempt {
     if (this.firstByteTime !== undefined) return;
     this.firstByteTime = this.#verifiedTime = now;
     this.#window = { startTime: now, startSize: this.receivedSize };
-    this.isOverdue = false;
+    this.isSlow = this.isOverdue = false;
     this.downlink.streamCount++;
   }
 
@@ -85,8 +91,8 @@ export class Attempt {
     this.#verifiedTime = now;
   }
 
-  hasManifest(): boolean {
-    return this.#size < Infinity;
+  isDistanceUnknown(): boolean {
+    return this.peer.roundTripMs === undefined && !this.peer.isLive(this.startTime);
   }
 
   /** Returns the time without bytes that neither the peer's fetch nor verification explains. */
@@ -95,46 +101,55 @@ export class Attempt {
     return this.receivedSize < this.#size ? now - this.#lastByteTime : 0;
   }
 
-  /** Returns when `checkProgress` is due. */
-  getCheckTime(): number {
-    const { peer, startTime, hedgeDelayMs } = this;
-    if (this.firstByteTime !== undefined) {
-      return this.#window.startTime + this.#backoff * Math.max(hedgeDelayMs, WINDOW_TIMEOUT_COUNT * peer.getTimeoutMs(this.firstByteTime));
-    }
-    if (!peer.isLive(startTime)) return this.#answerDeadline;
-    return Math.min(Math.max(startTime + (peer.roundTripMs ?? 0), peer.lastReceiveTime), startTime + MAX_DEFERRAL_MS) + hedgeDelayMs;
+  /** Returns until when the bytes that another fetch received at `queuedTime` explain a delay. A probe's answer passes any queue soon. */
+  getDeferralEndTime(queuedTime: number): number {
+    const endTime = queuedTime + this.#getWindowMs();
+    return this.peer.isLive(this.startTime) ? endTime : Math.min(endTime, this.#answerDeadline + this.downlink.streamCount * MAX_DEFERRAL_MS);
   }
 
-  /** Updates `isOverdue`. `isOutrun` means that another peer has answered before this one of unknown distance. */
-  checkProgress(now: number, isOutrun: boolean): void {
+  /** Returns when `checkProgress` is due. */
+  getCheckTime(): number {
+    const { peer, startTime } = this;
+    if (this.firstByteTime !== undefined) return this.#window.startTime + this.#getWindowMs();
+    if (!peer.isLive(startTime)) return this.#answerDeadline;
+    return Math.min(Math.max(startTime + (peer.roundTripMs ?? 0), peer.lastReceiveTime), startTime + MAX_DEFERRAL_MS) + this.downlink.getHedgeDelayMs();
+  }
+
+  /** Updates `isSlow` and `isOverdue`. Until the peer answers, it is expected to be as near as the nearest one. */
+  checkProgress(now: number, shortestRoundTripMs: number, queuedTime: number): void {
     const { downlink } = this;
-    if (isOutrun) this.#answerDeadline = Math.min(this.#answerDeadline, this.startTime + OUTRUN_FACTOR * (now - this.startTime));
+    const assumedMs = shortestRoundTripMs * (1 + CONTENTION_FRACTION * (downlink.fetches.size - 1));
+    if (this.isDistanceUnknown() && assumedMs < Infinity) this.#answerDeadline = this.startTime + this.peer.getTimeoutMs(now, assumedMs);
     if (this.firstByteTime === undefined) {
-      this.isOverdue = now >= this.getCheckTime();
+      this.isSlow = now >= this.getCheckTime();
     } else if (now >= this.getCheckTime()) {
       const windowSize = this.receivedSize - this.#window.startSize;
       this.#rate = windowSize / (now - this.#window.startTime);
       this.#window = { startTime: now, startSize: this.receivedSize };
-      const isSlow = this.#rate * downlink.streamCount < MIN_RATE_FRACTION * downlink.rate && this.#size - this.receivedSize > windowSize;
-      this.isOverdue = isSlow || Math.min(now - this.#verifiedTime, this.#estimateRemainingMs()) >= this.#backoff * downlink.streamCount * MAX_DEFERRAL_MS;
-      this.#isChallenged ||= this.isOverdue;
+      const isBelowShare = this.#rate * downlink.streamCount < MIN_RATE_FRACTION * downlink.rate && this.#size - this.receivedSize > windowSize;
+      this.isSlow = isBelowShare || Math.min(now - this.#verifiedTime, this.#estimateRemainingMs()) >= this.#backoff * downlink.streamCount * MAX_DEFERRAL_MS;
       if (windowSize > 0) downlink.recordStreamRate(this.#rate);
     }
+    this.isOverdue = this.isSlow && (this.isOverdue || now >= this.getDeferralEndTime(queuedTime));
   }
 
   /** Returns the attempts that would only duplicate the bytes of the one that is expected to finish first. */
   static selectDuplicates(attempts: Attempt[]): Attempt[] {
-    const [leader] = attempts.filter((attempt) => attempt.hasManifest()).sort((a, b) => a.#estimateRemainingMs() - b.#estimateRemainingMs());
-    if (!leader || leader.#size - leader.receivedSize <= IN_FLIGHT_SIZE) return [];
+    const [leader] = attempts.filter((attempt) => attempt.#size < Infinity).sort((a, b) => a.#estimateRemainingMs() - b.#estimateRemainingMs());
+    if (!leader || leader.#size - leader.receivedSize <= FLIGHT_SIZE) return [];
     // An assumed rate does not beat a measured one, and an overdue attempt beats only measured ones.
     const duplicates = attempts.filter((attempt) => attempt !== leader && (attempt.#rate === undefined ? !leader.isOverdue : leader.#rate !== undefined));
-    if (leader.#isChallenged && duplicates.length > 0 && leader.#rate) {
+    if (leader.#rate && duplicates.some(({ startTime }) => startTime > (leader.firstByteTime ?? 0))) {
       // The hedge was no faster, so the downlink is the limit.
-      leader.isOverdue = leader.#isChallenged = false;
+      leader.isSlow = leader.isOverdue = false;
       leader.#backoff *= 2;
       leader.downlink.rate = leader.#rate * leader.downlink.streamCount;
     }
     return duplicates;
+  }
+
+  #getWindowMs(): number {
+    return this.#backoff * Math.max(this.downlink.getHedgeDelayMs(), WINDOW_TIMEOUT_COUNT * this.peer.getTimeoutMs(this.startTime));
   }
 
   #estimateRemainingMs(): number {

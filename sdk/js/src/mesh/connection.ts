@@ -7,12 +7,23 @@ export const STATUS_NOT_FOUND = 404;
 const STATUS_UNAVAILABLE = 504;
 /** The statuses whose body is an encoded reply. */
 export const REPLY_STATUSES = [STATUS_OK, STATUS_NOT_YET_AVAILABLE, STATUS_NOT_FOUND, STATUS_UNAVAILABLE];
+export const BUSY_STATUSES = [429, 503];
 /** Bounds every response that has no payload: a header, a checkpoint or a list of nodes. */
 export const MAX_CONTROL_SIZE = 64 << 10;
 
 const CONTENT_TYPES = ['application/vnd.nuvola.reply', 'application/json'];
 /** A cache cannot compute a lifetime without one of these (RFC 9111, section 4.2). Every gateway sends the first. */
 const CACHE_HEADERS = ['Cache-Control', 'Expires', 'Last-Modified'];
+
+/** The node or its proxy refuses requests for `delayMs`: the seconds of Retry-After, and at least one. */
+export class BusyError extends Error {
+  readonly delayMs: number;
+
+  constructor(status: number, retryAfter?: string | null) {
+    super(`status ${status}: the node is busy`);
+    this.delayMs = 1000 * Math.max(Number(retryAfter) || 0, 1);
+  }
+}
 
 /** The protocol that reaches a node. */
 export type Transport = 'http' | 'webtransport';
@@ -52,6 +63,7 @@ export function createHttpConnection(url: string): Connection {
       const acceptedTypes = response.ok ? CONTENT_TYPES : CONTENT_TYPES.slice(0, 1);
       if (!response.body || !acceptedTypes.includes(response.headers.get('Content-Type') ?? '')) {
         await response.body?.cancel();
+        if (BUSY_STATUSES.includes(response.status)) throw new BusyError(response.status, response.headers.get('Retry-After'));
         throw new Error(`status ${response.status} without a gateway response`);
       }
       const mayBeCached = !bypassesCaches && CACHE_HEADERS.some((name) => response.headers.has(name));

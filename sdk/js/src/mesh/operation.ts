@@ -1,22 +1,17 @@
 import { describeError, OutsideAnchorError, RetiredSignersError, UnavailableError, UnknownSignersError, VerificationError } from '../errors.js';
-import { Attempt } from './attempt.js';
-import { type GatewayResponse, REPLY_STATUSES, STATUS_NOT_FOUND, STATUS_OK, type Transport } from './connection.js';
+import { Attempt, FLIGHT_SIZE } from './attempt.js';
+import { Allowance } from './budget.js';
+import { type GatewayResponse, REPLY_STATUSES, STATUS_NOT_FOUND, STATUS_NOT_YET_AVAILABLE, STATUS_OK, type Transport } from './connection.js';
 import type { Peer } from './peer.js';
 import { type Pool, SILENCE_TIMEOUT_MS } from './pool.js';
 import type { RotationFollower } from './rotations.js';
 import type { Progress } from './verdict.js';
 
-/** With 30% of nodes down, both peers of a hedge are down in 9% of cases. */
-const HEDGE_WIDTH = 2;
-/** The spare peers that are probed beside a request, and their number if none is known to be near or live. */
-const PROBE_WIDTH = 2;
-const WIDE_PROBE_WIDTH = 3;
-/** Each hedge waits longer than the last, so that a slow mesh is not asked ever more. */
-const HEDGE_BACKOFF = 1.25;
-const MAX_HEDGE_DELAY_MS = 2000;
-/** A response restarts the timeout each time that it has grown by this much. At the default, that is 13 kbit/s. */
-const MIN_PROGRESS_SIZE = 16 << 10;
-/** A timer that is this late shows that the page was suspended. */
+/** The spare peers that are probed beside a request, and the most that a hedge asks. With 30% of nodes down, both are down in 9% of cases. */
+const SPARE_COUNT = 2;
+/** The spare peers that are probed if none is known to be near or live. */
+const WIDE_PROBE_COUNT = 3;
+/** A query checks its result at every multiple of this time. A timer that is this late shows that the page was suspended. */
 const SUSPENSION_MS = 2000;
 
 /** One step of a fetch. */
@@ -60,9 +55,12 @@ export interface Query<T> {
 /**
  * Runs one query. It asks one peer and probes the next ones, so that a live one replaces
  * a dead one after a round trip, and the downlink still carries one copy of the payload.
+ * The `Allowance` bounds the requests that follow delay, silence or an error.
  */
 export class Operation<T> {
   readonly #startTime = performance.now();
+  readonly #times = { startTime: this.#startTime, queuedTime: -Infinity, progressTime: this.#startTime };
+  readonly #allowance: Allowance;
   readonly #attempts = new Map<Peer, Attempt>();
   /** The peers asked in this round. */
   readonly #asked = new Set<Peer>();
@@ -81,19 +79,18 @@ export class Operation<T> {
   readonly #events: TraceEvent[] = [];
   #roundCount = 0;
   #answerCount = 0;
-  #hedgeCount = 0;
+  /** The number of answers that the query needs. Their first requests are free. */
+  #neededCount: number;
   /** When the answer is expected: at the start, unless the query is a long poll. */
   readonly #dueTime: number;
-  #deadline: number;
   #suspendedMs = 0;
-  /** When the next round may start. */
-  #nextRoundTime = 0;
   #failureReason = 'no node answered';
   #resume: (() => void) | undefined;
 
   constructor(readonly pool: Pool, readonly query: Query<T>, readonly signal: AbortSignal) {
     this.#dueTime = this.#startTime + (query.holdMs ?? 0);
-    this.#deadline = this.#startTime + query.timeoutMs;
+    this.#neededCount = query.initialWidth;
+    this.#allowance = new Allowance(pool.budget, query.initialWidth);
   }
 
   /** Rejects with `UnavailableError` at the timeout, or when the signal aborts. */
@@ -101,6 +98,7 @@ export class Operation<T> {
     const resume = (): void => this.#resume?.();
     this.signal.addEventListener('abort', resume);
     this.pool.listeners.add(resume);
+    this.pool.downlink.fetches.add(this.#times);
     let result: T | undefined;
     try {
       for (;;) {
@@ -121,6 +119,7 @@ export class Operation<T> {
     } finally {
       this.signal.removeEventListener('abort', resume);
       this.pool.listeners.delete(resume);
+      this.pool.downlink.fetches.delete(this.#times);
       for (const attempt of this.#attempts.values()) {
         // A long poll was late only if another peer had the answer.
         attempt.isOverdue &&= result !== undefined || this.query.holdMs === undefined;
@@ -135,16 +134,20 @@ export class Operation<T> {
   #decideResult(now: number): T | undefined {
     const isRoundComplete = [...this.pool.rankPeers(), ...this.#attempts.keys()].every((peer) => this.#finished.has(peer));
     const result = this.query.decideResult({ roundCount: this.#roundCount, isRoundComplete, elapsedMs: now - this.#startTime - this.#suspendedMs });
-    if (result !== undefined) return result;
+    if (result !== undefined) {
+      this.pool.budget.recordSuccess();
+      for (const follower of this.pool.downlink.listFollowers(this.#startTime)) follower.progressTime = now;
+      return result;
+    }
     const isExhausted = this.pool.isExhausted(this.#rejected);
     if (isExhausted) this.#failureReason = `every known node is banned for forgery or sent a reply that cannot be verified: ${this.#failureReason}`;
-    if (this.signal.aborted || now >= this.#deadline || isExhausted) throw new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
+    if (this.signal.aborted || now >= this.#times.progressTime + this.query.timeoutMs || isExhausted) throw new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
     return undefined;
   }
 
   /** The connections may be gone, and no peer is to blame for the silence. */
   #recoverFromSuspension(latenessMs: number): void {
-    this.#deadline += Math.max(latenessMs, 0);
+    this.#times.progressTime += Math.max(latenessMs, 0);
     this.#suspendedMs += Math.max(latenessMs, 0);
     for (const attempt of this.#attempts.values()) {
       if (attempt.peer.isLive(performance.now())) continue; // A hidden tab has late timers, but receives data.
@@ -156,63 +159,66 @@ export class Operation<T> {
   }
 
   #findNextCheckTime(now: number): number {
-    const checkTimes = [...this.#attempts.values()].map((attempt) => attempt.getCheckTime());
-    const probeDeadlines = [...this.#probed].map((peer) => peer.probeDeadline ?? 0);
-    return Math.min(this.#deadline, now + MAX_HEDGE_DELAY_MS, ...[this.#dueTime, this.#nextRoundTime, ...checkTimes, ...probeDeadlines].filter((time) => time > now));
+    // A deferral can end early, when the responses of other fetches do.
+    const checkTimes = [...this.#attempts.values()].flatMap((attempt) =>
+      [attempt.getCheckTime(), attempt.isSlow ? Math.min(attempt.getDeferralEndTime(this.#times.queuedTime), now + this.pool.downlink.getHedgeDelayMs()) : 0]);
+    const peerTimes = this.pool.rankPeers().flatMap((peer) => [peer.probeDeadline ?? 0, peer.busyEndTime]);
+    const times = [this.#dueTime, this.#allowance.backoffEndTime, ...checkTimes, ...peerTimes].filter((time) => time > now);
+    return Math.min(this.#times.progressTime + this.query.timeoutMs, now + SUSPENSION_MS - ((now - this.#startTime) % SUSPENSION_MS), ...times);
   }
 
   #advanceRequests(now: number): void {
     this.pool.sessions.maintainSessions();
     this.#reviewAttempts(now);
-    const { initialWidth, witnessCount, holdMs } = this.query;
     const attempts = [...this.#attempts.values()];
     const overdueCount = attempts.filter(({ isOverdue }) => isOverdue).length;
-    const width = this.#answerCount === 0 ? Math.max(initialWidth, Math.min(overdueCount, HEDGE_WIDTH)) : Math.max(this.pool.countDesiredWitnesses(witnessCount) - this.#answerCount, HEDGE_WIDTH);
+    const width = this.#answerCount < this.#neededCount ? Math.max(this.#neededCount - this.#answerCount, Math.min(overdueCount, SPARE_COUNT)) : SPARE_COUNT;
     // A late checkpoint must not send every tab to the entry nodes.
-    const freeCount = holdMs === undefined ? Infinity : witnessCount - attempts.filter(({ isOverdue, peer }) => !isOverdue || peer.isLive(this.#dueTime)).length;
-    const missingCount = Math.min(width + overdueCount - attempts.length, freeCount);
+    const maxCount = this.query.holdMs === undefined ? Infinity : this.query.witnessCount - attempts.filter(({ isOverdue, peer }) => !isOverdue || peer.isLive(this.#dueTime)).length;
+    let missingCount = Math.min(width + overdueCount - attempts.length, maxCount);
     if (missingCount <= 0) return;
-    const isRoundDue = now >= this.#nextRoundTime;
-    if (isRoundDue && this.#asked.size > 0 && this.#listCandidates().length === 0) {
+    if (this.#allowance.endBackoff(now) && this.#listCandidates(now).length === 0) {
       this.#roundCount++;
       this.#asked.clear();
     }
-    const selected = this.#selectPeers(overdueCount > 0, now).slice(0, missingCount);
-    if (selected.length > 0 && (overdueCount > 0 || (isRoundDue && this.#roundCount > 0))) this.#hedgeCount++;
-    const dueTime = Math.max(now, this.#dueTime);
-    for (const peer of selected) void this.#askPeer(peer, dueTime);
-    if (selected.length > 0 || isRoundDue) this.#nextRoundTime = now + this.#getHedgeDelayMs();
-    const spares = this.#listCandidates();
-    if (selected.length < missingCount) this.#probeSpares(spares, WIDE_PROBE_WIDTH, now);
-    else if (width === 1 && dueTime === now) this.#probeSpares(spares, spares[0]?.roundTripMs === undefined ? WIDE_PROBE_WIDTH : PROBE_WIDTH, now);
+    for (const peer of this.#selectPeers(overdueCount > 0, now).slice(0, missingCount)) {
+      if (!this.#allowance.takeRequest()) break;
+      // A far peer would still send the whole payload.
+      for (const attempt of this.#attempts.values()) if (attempt.isOverdue && attempt.isDistanceUnknown() && this.query.findFirstMissing) this.#cancelAttempt(attempt);
+      void this.#askPeer(peer, Math.max(now, this.#dueTime));
+      missingCount--;
+    }
+    if (missingCount > 0 && this.pool.rankPeers().length > this.#attempts.size) this.#allowance.startBackoff(this.pool.downlink.getHedgeDelayMs(), now);
+    if (now >= this.#dueTime && (missingCount > 0 || width === 1)) this.#probeSpares(missingCount > 0, now);
   }
 
-  /** Returns the candidates that may be asked now. A hedge prefers live ones, and for a payload it waits for the probe of a peer that may be dead or far. */
+  /** Returns the candidates that may be asked now. Tokens are few, so an extra request waits for the probe of a peer that may be dead. */
   #selectPeers(isHedge: boolean, now: number): Peer[] {
-    const candidates = this.#listCandidates();
-    const confirmed = candidates.filter((peer) => !peer.isSilent(now) && (peer.isLive(this.#dueTime) || !isHedge));
-    return [...new Set([...confirmed, ...candidates.filter((peer) => !this.#expectsPayload() || (this.#probed.has(peer) && peer.probeDeadline === undefined))])];
+    const candidates = this.#listCandidates(now);
+    if (now < this.#dueTime || (this.#allowance.freeCount > 0 && !isHedge)) return candidates;
+    const live = candidates.filter((peer) => !peer.isSilent(now) && peer.isLive(this.#dueTime));
+    return live.length === 0 && candidates.every((peer) => this.#probed.has(peer) && peer.probeDeadline === undefined) ? candidates : live;
   }
 
   #reviewAttempts(now: number): void {
-    const hasLiveAlternative = this.#listCandidates().some((peer) => peer.lastReceiveTime > this.#startTime);
+    const shortestRoundTripMs = Math.min(...this.#listCandidates(now).map(({ roundTripMs }) => roundTripMs ?? Infinity));
     for (const attempt of this.#attempts.values()) {
       const { peer, startTime } = attempt;
       if (now >= startTime) this.#probePeer(peer, startTime);
-      const isOutrun = hasLiveAlternative && now >= startTime && peer.roundTripMs === undefined && !peer.isLive(startTime);
-      attempt.checkProgress(now, isOutrun);
+      attempt.checkProgress(now, shortestRoundTripMs, this.#times.queuedTime);
       // The connection may have broken, for example with a change of address. The next round makes a new one.
       const isBroken = attempt.getSilenceMs(now) >= SILENCE_TIMEOUT_MS && (this.query.holdMs === undefined || !peer.isLive(startTime));
-      if (attempt.isOverdue && (isBroken || (isOutrun && this.#expectsPayload()))) this.#cancelAttempt(attempt);
+      if (attempt.isOverdue && isBroken) this.#cancelAttempt(attempt);
     }
     for (const attempt of Attempt.selectDuplicates([...this.#attempts.values()])) this.#cancelAttempt(attempt);
   }
 
-  /** Probes up to `count` of `spares`, unless one is live or can still answer in time. */
-  #probeSpares(spares: Peer[], count: number, now: number): void {
-    const unfailed = spares.filter((peer) => !peer.isSilent(now));
-    if (unfailed.some((peer) => peer.isLive(this.#startTime) || (this.#probed.has(peer) && peer.probeDeadline !== undefined))) return;
-    for (const peer of unfailed.filter((spare) => !this.#probed.has(spare)).slice(0, count)) this.#probePeer(peer, this.#startTime);
+  /** Probes some candidates, unless one is live or can still answer in time. */
+  #probeSpares(isUrgent: boolean, now: number): void {
+    const spares = this.#listCandidates(now).filter((peer) => !peer.isSilent(now));
+    if (spares.some((peer) => peer.isLive(this.#dueTime) || (this.#probed.has(peer) && peer.probeDeadline !== undefined))) return;
+    const count = isUrgent || spares[0]?.roundTripMs === undefined ? WIDE_PROBE_COUNT : SPARE_COUNT;
+    for (const peer of spares.filter((spare) => !this.#probed.has(spare)).slice(0, count)) this.#probePeer(peer, this.#dueTime);
   }
 
   #probePeer(peer: Peer, startTime: number): void {
@@ -220,20 +226,12 @@ export class Operation<T> {
     this.#probed.add(peer);
   }
 
-  #expectsPayload(): boolean {
-    return this.query.findFirstMissing !== undefined && this.#answerCount === 0;
-  }
-
-  #getHedgeDelayMs(): number {
-    return Math.min(this.pool.downlink.getHedgeDelayMs() * HEDGE_BACKOFF ** this.#hedgeCount, MAX_HEDGE_DELAY_MS);
-  }
-
-  #listCandidates(): Peer[] {
-    return this.pool.rankPeers().filter((peer) => ![this.#asked, this.#attempts, this.#exhausted, this.#rejected].some((peers) => peers.has(peer)));
+  #listCandidates(now: number): Peer[] {
+    return this.pool.rankPeers().filter((peer) => now >= peer.busyEndTime && ![this.#asked, this.#attempts, this.#exhausted, this.#rejected].some((peers) => peers.has(peer)));
   }
 
   async #askPeer(peer: Peer, dueTime: number): Promise<void> {
-    const attempt = new Attempt(peer, dueTime, this.#getHedgeDelayMs(), this.pool.downlink);
+    const attempt = new Attempt(peer, dueTime, this.pool.downlink);
     this.#asked.add(peer);
     this.#attempts.set(peer, attempt);
     if (this.query.holdMs === undefined) peer.activeCount++;
@@ -267,9 +265,12 @@ export class Operation<T> {
       attempt.recordBytes(byteCount, now);
       this.pool.stats.receivedBytes += byteCount;
       // Sending the same bytes again is no progress.
-      if (attempt.receivedSize < (this.#progressSizes.get(firstIndex) ?? 0) + MIN_PROGRESS_SIZE) return;
-      this.#progressSizes.set(firstIndex, attempt.receivedSize);
-      this.#deadline = now + this.query.timeoutMs;
+      const isProgress = attempt.receivedSize >= (this.#progressSizes.get(firstIndex) ?? 0) + FLIGHT_SIZE / this.pool.downlink.streamCount;
+      if (isProgress) this.#progressSizes.set(firstIndex, attempt.receivedSize);
+      for (const follower of this.pool.downlink.listFollowers(this.#startTime)) {
+        if (isProgress) follower.progressTime = now;
+        if (follower !== this.#times && !attempt.isSlow) follower.queuedTime = now;
+      }
     };
     const path = firstIndex > 0 ? `${this.query.path}/from/${firstIndex}` : this.query.path;
     const response = await peer.connection.sendRequest({ path, sizeLimit: this.query.sizeLimit, signal, bypassesCaches: this.#retried.has(peer), onProgress });
@@ -299,6 +300,10 @@ export class Operation<T> {
   #handleAnswer({ peer, startTime, firstByteTime = startTime }: Attempt, status: number): void {
     if (status === STATUS_NOT_FOUND) this.#exhausted.add(peer);
     if (status === STATUS_OK && this.query.findFirstMissing) this.pool.downlink.recordLatency(firstByteTime - startTime);
+    // Only witnesses can confirm such an answer. Other statuses report a lookup that has failed.
+    const addedCount = [STATUS_OK, STATUS_NOT_YET_AVAILABLE].includes(status) ? Math.max(this.pool.countDesiredWitnesses(this.query.witnessCount) - this.#neededCount, 0) : 0;
+    this.#neededCount += addedCount;
+    this.#allowance.freeCount += addedCount;
     this.#finished.add(peer);
     this.#retried.add(peer);
     this.#answerCount++;
@@ -317,14 +322,15 @@ export class Operation<T> {
     }
     if (isRejected && !response?.mayBeCached) {
       this.#rejected.add(peer);
+      this.#allowance.freeCount++; // Load cannot cause an invalid reply, and each peer sends only one.
       if (error.isForged) this.pool.banPeer(peer);
     }
     if (!this.#endAttempt(attempt)) return;
-    if (!(error instanceof OutsideAnchorError || error instanceof StaleResponseError)) peer.recordFailure();
+    const isOutdated = error instanceof OutsideAnchorError || error instanceof StaleResponseError;
+    if (!isOutdated) peer.recordFailure(error);
     this.#failureReason = `${peer.connection.url}: ${describeError(error)}`;
     this.#traceStep(peer, isRejected ? 'rejected' : 'failed', describeError(error));
-    // The cause may be a cache, or a holder that failed while the node was relaying its segments.
-    const shouldRetry = response && (response.mayBeCached || (!isRejected && attempt.hasManifest())) && !this.#retried.has(peer);
+    const shouldRetry = response?.mayBeCached && (isRejected || isOutdated) && !this.#retried.has(peer);
     this.#retried.add(peer);
     if (shouldRetry) void this.#askPeer(peer, Math.max(performance.now(), attempt.startTime));
     else this.#finished.add(peer);

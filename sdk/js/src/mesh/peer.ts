@@ -1,4 +1,4 @@
-import type { Connection } from './connection.js';
+import { BusyError, type Connection } from './connection.js';
 
 /** A failed peer is asked last for this long, which is about the QUIC idle timeout. */
 const DEMOTION_MS = 30_000;
@@ -13,14 +13,15 @@ const TIMEOUT_FACTOR = 1.25;
 const TIMEOUT_MARGIN_MS = 30;
 /** The timeout of a peer whose round-trip time is unknown. It admits a new connection across the world. */
 const INITIAL_TIMEOUT_MS = 1000;
-/** A longer sample is mostly queueing or loss, so it has this weight. A shorter one replaces the estimate. */
-const ROUND_TRIP_GAIN = 1 / 8;
+/** The weight of a sample in a mean, as in RFC 6298. */
+export const SAMPLE_GAIN = 1 / 8;
 
 /** A connection and its recent behavior. Times are values of `performance.now()`. */
 export class Peer<C extends Connection = Connection> {
   activeCount = 0;
   failureCount = 0;
   demotionEndTime = 0;
+  busyEndTime = 0;
   /** When the peer may next be asked for referrals, and be probed for that purpose. */
   nextDiscoveryTime = 0;
   nextProbeTime = 0;
@@ -46,20 +47,22 @@ export class Peer<C extends Connection = Connection> {
   }
 
   /** Returns the time after which the answer to a probe is late. */
-  getTimeoutMs(now: number): number {
-    return this.roundTripMs === undefined ? INITIAL_TIMEOUT_MS : TIMEOUT_FACTOR * this.roundTripMs * this.countRoundTrips(now) + TIMEOUT_MARGIN_MS;
+  getTimeoutMs(now: number, roundTripMs = this.roundTripMs): number {
+    return roundTripMs === undefined ? INITIAL_TIMEOUT_MS : TIMEOUT_FACTOR * roundTripMs * this.countRoundTrips(now) + TIMEOUT_MARGIN_MS;
   }
 
+  /** A longer sample is mostly queueing or loss, so only a shorter one replaces the estimate. */
   recordRoundTrip(sampleMs: number): void {
     const previousMs = this.roundTripMs ?? sampleMs;
-    this.roundTripMs = Math.min(sampleMs, previousMs + ROUND_TRIP_GAIN * (sampleMs - previousMs));
+    this.roundTripMs = Math.min(sampleMs, previousMs + SAMPLE_GAIN * (sampleMs - previousMs));
   }
 
   recordAnswer(): void {
     this.failureCount = this.demotionEndTime = 0;
   }
 
-  recordFailure(): void {
+  recordFailure(error?: unknown): void {
+    if (error instanceof BusyError) this.busyEndTime = performance.now() + Math.min(error.delayMs, DEMOTION_MS);
     // Concurrent requests that fail together count once.
     if (this.demotionEndTime <= performance.now()) this.failureCount++;
     this.demotionEndTime = performance.now() + DEMOTION_MS;

@@ -1,5 +1,6 @@
 import type { SavedState } from '../storage.js';
 import { Downlink } from './attempt.js';
+import { Budget } from './budget.js';
 import { createHttpConnection, MAX_CONTROL_SIZE, type Transport } from './connection.js';
 import { Peer } from './peer.js';
 import { SessionSet } from './sessions.js';
@@ -32,6 +33,7 @@ export class Pool {
   /** Called when a session has opened or a probe has ended. */
   readonly listeners = new Set<() => void>();
   readonly downlink = new Downlink();
+  readonly budget = new Budget();
   readonly sessions: SessionSet;
   readonly lifetime = new AbortController();
 
@@ -123,9 +125,9 @@ export class Pool {
       peer.lastReceiveTime = performance.now();
       peer.recordRoundTrip((peer.lastReceiveTime - startTime) / roundTripCount);
       if (peer.connection.transport === 'http' && (isFirstSample || startTime >= this.#nextSaveTime)) this.#saveRoundTrips();
-    } catch {
-      peer.recordFailure();
-      if (!this.lifetime.signal.aborted && !peer.isLive(startTime)) this.sessions.dropPeer(peer);
+    } catch (error) {
+      peer.recordFailure(error);
+      if (!this.lifetime.signal.aborted && peer.busyEndTime < startTime && !peer.isLive(startTime)) this.sessions.dropPeer(peer);
     }
     peer.probeDeadline = undefined;
     this.sessions.maintainSessions();

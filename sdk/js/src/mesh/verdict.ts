@@ -91,7 +91,7 @@ export function decidePiece({ kind, block }: Key, observations: Observations): P
   const hasQuorum = (expected: number): boolean =>
     isUnproven && statuses.filter((status) => status === expected).length >= Math.max(minWitnessCount, witnesses.size / 2);
   const isYoung = isByNumber ? newest.isYoung(block) : isUnconfirmed;
-  if ((isYoung && hasQuorum(STATUS_NOT_YET_AVAILABLE)) || (isUnconfirmed && observations.isRoundComplete)) {
+  if ((isYoung && hasQuorum(STATUS_NOT_YET_AVAILABLE)) || (isUnconfirmed && isSettled(observations))) {
     throw new NotYetAvailableError(`${kind} ${block}: not yet available: the block is committed but has not reached its owners`);
   }
   if (!isByNumber && isSettled(observations) && hasQuorum(STATUS_NOT_FOUND)) {

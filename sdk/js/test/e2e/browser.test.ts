@@ -12,7 +12,7 @@ import { type Call, callEndpoint, DEVNET_NETWORK } from './devnet.js';
 const FORGER_URLS = process.env.NUVOLA_FORGER_URLS?.split(',') ?? assert.fail('NUVOLA_FORGER_URLS is not set');
 
 const browser = await launchChromium();
-const siteUrl = await serveSite();
+const siteUrl = await serveSite({ session: 'src/mesh/session.ts', connection: 'src/mesh/connection.ts', directory: 'src/mesh/directory.ts' });
 after(() => browser.close());
 
 /** Makes the calls concurrently, on a new client in a new page. A failed call yields its message. */
@@ -88,6 +88,21 @@ test('a client moves to WebTransport and replaces old sessions without a failed 
   }, DEVNET_NETWORK);
   assert.ok(stats.openedSessionCount === 6 && stats.requestCount.webtransport > 0, JSON.stringify(stats));
   assert.deepEqual(await page.pageErrors(), []);
+});
+
+test('a session queues requests beyond the stream limit of its node', async () => {
+  const page = await openSdkPage(browser, siteUrl);
+  const outcomes = await page.evaluate(`(async () => {
+    const [{ Session }, { createHttpConnection }, { fetchReferrals }] = await Promise.all(['session', 'connection', 'directory'].map((name) => import('/' + name + '.js')));
+    const [referral] = await fetchReferrals(createHttpConnection(${JSON.stringify(DEVNET_NETWORK.entry_urls[0])}), AbortSignal.timeout(60000));
+    const session = await Session.open(referral);
+    const sendRequest = () => session.sendRequest({ path: '/v1/header/1', sizeLimit: 65536, signal: AbortSignal.timeout(60000) })
+      .then(({ status, body }) => body.peekBytes().then(() => status)).catch((error) => error.name === 'TimeoutError' ? 'timeout' : 'rejected');
+    const statuses = await Promise.all(Array.from({ length: 400 }, sendRequest));
+    session.close();
+    return [...new Set(statuses), await sendRequest()];
+  })()`);
+  assert.deepEqual(outcomes, [200, 'rejected']);
 });
 
 async function exploreBlock(network: object, reference: string): Promise<Page> {
