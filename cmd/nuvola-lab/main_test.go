@@ -116,7 +116,7 @@ func TestInterruptedScenarioLeavesNothing(t *testing.T) {
 func TestInvalidArgumentIsNamed(t *testing.T) {
 	for _, words := range []string{
 		"scenario nothing", "scenario peak --nodes 3", "scenario peak --churn high", "scenario peak --link rtt=80",
-		"trace --rate NaN", "trace --hash-share 33", "replay --shard 2/2",
+		"trace --rate NaN", "trace --hash-share 33", "replay --shard 2/2", "scenario recovery --trigger sleep", "scenario recovery --down 30",
 	} {
 		value := words[strings.LastIndex(words, " ")+1:]
 		if message := runLab(t, 2, words).Stderr; !strings.Contains(message, value) {

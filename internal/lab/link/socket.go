@@ -32,7 +32,9 @@ func (l *Link) WrapSocket(inner transport.Socket) transport.Socket {
 	// goroutine for all of them would be a bandwidth limit of its own.
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return newSendingSocket(inner, New(l.config, l.seeds.Uint64()))
+	own := New(l.config, l.seeds.Uint64())
+	own.Impairer = l.Impairer
+	return newSendingSocket(inner, own)
 }
 
 // sendingSocket passes only its writes through the link, so its reads cost nothing extra.

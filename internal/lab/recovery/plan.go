@@ -22,6 +22,8 @@ const (
 	recoverySeconds = 15
 	// windowSeconds gives a p99 20 samples at 150 fetches per second.
 	windowSeconds = 20
+	// gapSeconds lets the fetches of a baseline end before the trigger starts.
+	gapSeconds = sampleSeconds
 )
 
 // Plan is a sequence of triggers on one mesh.
@@ -103,7 +105,7 @@ func (p Plan) listSteps() (steps []step, endSecond int) {
 		current := step{Trigger: trigger, baseline: baseline}
 		// Publishing ends at trace time 0, so its baseline is the one that follows it.
 		if trigger.Name != publishName {
-			current.active = window{endSecond, endSecond + trigger.seconds}
+			current.active = window{endSecond + gapSeconds, endSecond + gapSeconds + trigger.seconds}
 		}
 		current.recovered = window{current.active.to + recoverySeconds, current.active.to + recoverySeconds + windowSeconds}
 		if trigger.isPermanent {
