@@ -24,6 +24,7 @@
 //
 // A set's ID is SHA-256 of "nuvola signer set\n" | network ID [32] | set. In the checkpoint
 // signatures of a set that a rotation has installed, it takes the place of the network ID.
+// A key proof is a member's signature of "nuvola key proof\n" | set ID [32].
 //
 // An absence proof is an index statement and two paths, in its base tree and its tip tree. The
 // statement's signatures cover "nuvola index\n" | network or set ID [32] | checkpoint body | body:

@@ -15,6 +15,7 @@ const (
 	maxURLSize = 255
 
 	rotationDomain = "nuvola rotation\n"
+	keyProofDomain = "nuvola key proof\n"
 	setIDDomain    = "nuvola signer set\n"
 )
 
@@ -33,6 +34,24 @@ type Rotation struct {
 // ComputeID returns the hash of the network ID, the threshold and the keys.
 func (s SignerSet) ComputeID(networkID Hash) Hash {
 	return sha256.Sum256(s.appendFields(append([]byte(setIDDomain), networkID[:]...)))
+}
+
+// ProveKey returns the signature with which key shows that it is in use, for the set with setID.
+func ProveKey(setID Hash, key ed25519.PrivateKey) []byte {
+	return ed25519.Sign(key, append([]byte(keyProofDomain), setID[:]...))
+}
+
+// VerifyKeyProofs checks that proofs are results of ProveKey by distinct members.
+func (s SignerSet) VerifyKeyProofs(networkID Hash, proofs ...Signature) error {
+	return s.verifySignatures(append([]byte(keyProofDomain), s.ComputeID(networkID).Bytes()...), proofs...)
+}
+
+// CheckKeyProofs requires valid proofs of a threshold of the keys. A set without them might never sign, not even its own successor.
+func (s SignerSet) CheckKeyProofs(networkID Hash, proofs []Signature) error {
+	if len(proofs) < s.Threshold {
+		return fmt.Errorf("%d signers of the new set are ready and have proven their keys, below its threshold of %d", len(proofs), s.Threshold)
+	}
+	return s.VerifyKeyProofs(networkID, proofs...)
 }
 
 // Sign returns the signature of the retired set's member with signerIndex and

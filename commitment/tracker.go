@@ -1,6 +1,14 @@
 package commitment
 
-import "sync"
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// ErrConflictingHistories reports two validly signed statements that cannot both be true. A threshold of keys has leaked or is dishonest.
+var ErrConflictingHistories = errors.New("two signed histories conflict")
 
 // PolicyTracker holds a policy that follows rotations, and never goes back. It is safe for concurrent use.
 type PolicyTracker struct {
@@ -8,14 +16,19 @@ type PolicyTracker struct {
 	// extendMutex orders the calls of onRotation.
 	extendMutex sync.Mutex
 
+	// initial is the trusted policy that the tracker started from.
+	initial Policy
+
 	mutex  sync.Mutex
 	policy Policy
+	// conflict is a valid second successor of a set that initial does not retire, or nil.
+	conflict *Rotation
 }
 
 // NewPolicyTracker returns a tracker that starts from policy. onRotation, unless
-// it is nil, gets each new policy to store before Extend returns.
+// it is nil, is called before Extend returns if that has adopted a rotation or found a conflict.
 func NewPolicyTracker(policy Policy, onRotation func(Policy)) *PolicyTracker {
-	return &PolicyTracker{policy: policy, onRotation: onRotation}
+	return &PolicyTracker{initial: policy, policy: policy, onRotation: onRotation}
 }
 
 // GetPolicy returns the current policy.
@@ -25,19 +38,65 @@ func (t *PolicyTracker) GetPolicy() Policy {
 	return t.policy
 }
 
-// Extend adopts the result of Policy.Extend.
+// ComputeInitialID returns the ID of the set that the tracker started from. Any later set may have a second successor.
+func (t *PolicyTracker) ComputeInitialID() Hash { return t.initial.ComputeCurrentID() }
+
+// CheckConflict returns ErrConflictingHistories once Extend has seen two successors of one set.
+// Only a policy that lists the real one can resolve that.
+func (t *PolicyTracker) CheckConflict() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.conflict == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: signer set %v has signed two successors; get a network file that lists the real one", ErrConflictingHistories, t.conflict.RetiredID)
+}
+
+// EncodeRotations returns what ExtendEncoded needs to bring another tracker to this one's policy and conflict.
+func (t *PolicyTracker) EncodeRotations() []byte {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	encoded := EncodeRotations(t.policy.Rotations...)
+	if t.conflict != nil {
+		encoded = append(encoded, EncodeRotations(t.conflict)...)
+	}
+	return encoded
+}
+
+// Extend adopts the result of Policy.Extend, and records the first conflict with it.
 func (t *PolicyTracker) Extend(rotations []*Rotation) error {
 	t.extendMutex.Lock()
 	defer t.extendMutex.Unlock()
-	previous := t.GetPolicy()
-	policy, err := previous.Extend(rotations)
+	policy, err := t.policy.Extend(rotations)
+	conflict := t.conflict
+	if conflict == nil {
+		conflict = findConflict(policy, len(t.initial.Rotations), rotations)
+	}
+	hasChanged := len(policy.Rotations) > len(t.policy.Rotations) || conflict != t.conflict
 	t.mutex.Lock()
-	t.policy = policy
+	t.policy, t.conflict = policy, conflict
 	t.mutex.Unlock()
-	if len(policy.Rotations) > len(previous.Rotations) && t.onRotation != nil {
+	if hasChanged && t.onRotation != nil {
 		t.onRotation(policy)
 	}
 	return err
+}
+
+// findConflict returns the first of candidates that names another successor than
+// a rotation of policy from firstIndex on, if that candidate is validly signed.
+func findConflict(policy Policy, firstIndex int, candidates []*Rotation) *Rotation {
+	for _, candidate := range candidates {
+		index := slices.IndexFunc(policy.Rotations, func(known *Rotation) bool { return known.RetiredID == candidate.RetiredID })
+		if index < firstIndex || policy.Rotations[index].Successor.ComputeID(policy.NetworkID) == candidate.Successor.ComputeID(policy.NetworkID) {
+			continue
+		}
+		policy.Rotations = policy.Rotations[:index]
+		if _, err := policy.Extend([]*Rotation{candidate}); err != nil {
+			return nil
+		}
+		return candidate
+	}
+	return nil
 }
 
 // ExtendEncoded is like Extend, for the result of EncodeRotations.

@@ -15,6 +15,8 @@ type RotationFile struct {
 	// Earlier lets a signer with an old network file find the set that Rotation retires.
 	Earlier  []*commitment.Rotation
 	Rotation *commitment.Rotation
+	// KeyProofs are those of the successor's members. They are not part of the published rotation.
+	KeyProofs []commitment.Signature
 }
 
 // rotationDocument is the JSON form of a RotationFile.
@@ -27,6 +29,7 @@ type rotationDocument struct {
 	Keys             []string            `json:"keys"`
 	SignerURLs       []string            `json:"signer_urls"`
 	Signatures       []signatureDocument `json:"signatures,omitempty"`
+	KeyProofs        []signatureDocument `json:"key_proofs,omitempty"`
 }
 
 type signatureDocument struct {
@@ -63,6 +66,9 @@ func parseRotationFile(data []byte) (file *RotationFile, err error) {
 	if rotation.SignerURLs, err = parseList("signer_urls", d.SignerURLs, ParseURL); err != nil {
 		return nil, err
 	}
+	if file.KeyProofs, err = parseList("key_proofs", d.KeyProofs, parseSignature); err != nil {
+		return nil, err
+	}
 	rotation.Signatures, err = parseList("signatures", d.Signatures, parseSignature)
 	return file, err
 }
@@ -74,6 +80,13 @@ func parseSignature(document signatureDocument) (commitment.Signature, error) {
 		return signature, fmt.Errorf("%.200q is not 128 hexadecimal digits", document.Signature)
 	}
 	return signature, nil
+}
+
+func formatSignatures(signatures []commitment.Signature) (documents []signatureDocument) {
+	for _, signature := range signatures {
+		documents = append(documents, signatureDocument{signature.SignerIndex, hex.EncodeToString(signature.Bytes[:])})
+	}
+	return documents
 }
 
 func parseRotation(text string) (*commitment.Rotation, error) {
@@ -118,9 +131,7 @@ func (f *RotationFile) Save(path string) error {
 		Version: FormatVersion, NetworkID: hex.EncodeToString(f.NetworkID[:]), EarlierRotations: formatRotations(f.Earlier),
 		RetiredSetID: hex.EncodeToString(f.Rotation.RetiredID[:]), Threshold: f.Rotation.Successor.Threshold,
 		Keys: formatKeys(f.Rotation.Successor), SignerURLs: f.Rotation.SignerURLs,
-	}
-	for _, signature := range f.Rotation.Signatures {
-		document.Signatures = append(document.Signatures, signatureDocument{signature.SignerIndex, hex.EncodeToString(signature.Bytes[:])})
+		Signatures: formatSignatures(f.Rotation.Signatures), KeyProofs: formatSignatures(f.KeyProofs),
 	}
 	data, err := json.MarshalIndent(document, "", "  ")
 	if err != nil {

@@ -45,7 +45,8 @@ Each run takes the rotation file as far as it can:
   1. If the file does not exist, create it from --add-key, --remove-key,
      --threshold and --signer-url.
   2. Add the signature of the signer in each --data-dir. Pass the file on until a
-     threshold of the current set has signed.
+     threshold of the current set has signed. The last signature is added only after
+     some run has reached a threshold of the new signers, which prove their keys.
   3. Once a threshold of the new set is running, publish the rotation, wait until
      the mesh follows it, and record it in the network file.
 
@@ -78,7 +79,10 @@ Start each new signer first, with "nuvola signer --standby".`,
 		if err != nil {
 			return err
 		}
-		if err := f.signProposal(proposal); err != nil {
+		proofErr := proposal.CollectKeyProofs(command.Context())
+		if err := f.signProposal(proposal); errors.Is(err, rotation.ErrUnprovenKeys) {
+			return errors.Join(fmt.Errorf("%w: %w", rotation.ErrUnprovenKeys, proofErr), proposal.Save(f.path))
+		} else if err != nil {
 			return err
 		}
 		if printProposal(command, proposal); proposal.CountMissingSignatures() > 0 || f.skipsPublishing {

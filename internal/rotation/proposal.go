@@ -4,6 +4,7 @@ package rotation
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ import (
 
 // ErrSignedAnother means that a key has signed a different successor of the same set.
 var ErrSignedAnother = errors.New("the key has signed another successor of this signer set")
+
+// ErrUnprovenKeys means that the last signature is withheld. Whoever holds a complete rotation can make wallets follow it.
+var ErrUnprovenKeys = errors.New("the last signature needs a run of this command that reaches the new signers")
 
 // Change is the difference between a signer set and its successor.
 type Change struct {
@@ -93,6 +97,23 @@ func (p *Proposal) checkConflict(policy commitment.Policy) error {
 	return nil
 }
 
+func (p *Proposal) checkKeyProofs() error {
+	return p.Rotation.Successor.CheckKeyProofs(p.NetworkID, p.KeyProofs)
+}
+
+// CollectKeyProofs asks the new signers to prove their keys, unless the file has enough proofs.
+func (p *Proposal) CollectKeyProofs(ctx context.Context) (err error) {
+	if p.checkKeyProofs() == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	proposed := p.Before
+	proposed.Rotations = append(slices.Clip(proposed.Rotations), p.Rotation)
+	p.KeyProofs, err = signer.NewCollector(nil, nil, nil).CollectKeyProofs(ctx, proposed)
+	return err
+}
+
 // CountMissingSignatures returns how many more members must sign.
 func (p *Proposal) CountMissingSignatures() int {
 	return max(p.Before.GetCurrentSet().Threshold-len(p.Rotation.Signatures), 0)
@@ -112,6 +133,9 @@ func (p *Proposal) Sign(key ed25519.PrivateKey, dataDirectory string, shouldRepl
 	seen, err := signer.LoadPolicy(p.Before, dataDirectory)
 	if err := errors.Join(err, p.checkConflict(seen)); err != nil {
 		return err
+	}
+	if err := p.checkKeyProofs(); err != nil && p.CountMissingSignatures() == 1 {
+		return fmt.Errorf("%w: %w", ErrUnprovenKeys, err)
 	}
 	if err := p.recordSuccessor(dataDirectory, shouldReplace); err != nil {
 		return err

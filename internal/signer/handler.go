@@ -65,6 +65,7 @@ func newHandler(s *service) http.Handler {
 		httpserver.WriteJSON(writer, statusCode, response)
 	})
 	mux.HandleFunc("POST "+rotationsPath, s.serveRotations)
+	mux.HandleFunc("POST "+keyProofPath, s.serveKeyProof)
 	return mux
 }
 

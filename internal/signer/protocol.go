@@ -17,7 +17,11 @@ import (
 const (
 	signPath = "/v1/sign"
 	// rotationsPath takes all rotations that the caller knows, and returns all that the signer knows.
-	rotationsPath     = "/v1/rotations"
+	rotationsPath = "/v1/rotations"
+	// keyProofPath takes a set ID, and returns the signer's public key and its commitment.ProveKey.
+	keyProofPath = "/v1/key-proof"
+	// keyProofParameter of rotationsPath is a signer index and its key proof in hexadecimal. It is repeated.
+	keyProofParameter = "key_proof"
 	binaryContentType = "application/octet-stream"
 	// maxResponseSize is several times the longest valid response.
 	maxResponseSize = 4 << 10

@@ -43,12 +43,17 @@ func LoadPolicy(policy commitment.Policy, directory string) (commitment.Policy, 
 // OpenPolicyTracker returns a tracker that starts from LoadPolicy, and stores each rotation in directory.
 func OpenPolicyTracker(policy commitment.Policy, directory string, logger *slog.Logger) (*commitment.PolicyTracker, error) {
 	policy, err := LoadPolicy(policy, directory)
-	return commitment.NewPolicyTracker(policy, func(rotated commitment.Policy) {
+	var signers *commitment.PolicyTracker
+	signers = commitment.NewPolicyTracker(policy, func(rotated commitment.Policy) {
+		if err := signers.CheckConflict(); err != nil {
+			logger.Error("keeping the first of two rotations", "error", err)
+		}
 		logger.Info("adopted a signer rotation", "signer_set", rotated.ComputeCurrentID())
 		if err := atomicfile.Write(filepath.Join(directory, rotationsFileName), commitment.EncodeRotations(rotated.Rotations...), 0o644); err != nil {
 			logger.Error("storing the rotation failed", "error", err)
 		}
-	}), err
+	})
+	return signers, err
 }
 
 // ListURLs returns configured, and the other valid URLs of the policy's latest rotation.
@@ -80,31 +85,75 @@ func postRequest(ctx context.Context, httpClient *http.Client, signerURL, path s
 func (c *Collector) ExchangeRotations(ctx context.Context, signerURL string) error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	response, err := postRequest(ctx, c.httpClient, signerURL, rotationsPath, commitment.EncodeRotations(c.signers.GetPolicy().Rotations...))
+	policy := c.signers.GetPolicy()
+	err := c.postRotations(ctx, signerURL, policy, nil)
+	if !errors.Is(err, errKeyProofsRequired) {
+		return err
+	}
+	proofs, err := c.CollectKeyProofs(ctx, policy)
+	if err != nil {
+		return err
+	}
+	return c.postRotations(ctx, signerURL, policy, proofs)
+}
+
+func (c *Collector) postRotations(ctx context.Context, signerURL string, policy commitment.Policy, proofs []commitment.Signature) error {
+	response, err := postRequest(ctx, c.httpClient, signerURL, rotationsPath+"?"+encodeKeyProofs(proofs), commitment.EncodeRotations(policy.Rotations...))
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusPreconditionRequired {
+		return errKeyProofsRequired
+	}
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s has HTTP status %d", rotationsPath, response.StatusCode)
 	}
-	return readRotations(response.Body, c.signers)
-}
-
-func readRotations(body io.Reader, signers *commitment.PolicyTracker) error {
-	encoded, err := io.ReadAll(io.LimitReader(body, int64(commitment.MaxRotationChainSize)))
+	rotations, err := readRotations(response.Body)
 	if err != nil {
 		return err
 	}
-	return signers.ExtendEncoded(encoded)
+	return c.signers.Extend(rotations)
 }
 
-// serveRotations needs no authentication, because a rotation carries its own.
-func (s *service) serveRotations(writer http.ResponseWriter, request *http.Request) {
-	if err := readRotations(request.Body, s.signers); err != nil {
-		http.Error(writer, err.Error(), http.StatusBadRequest)
-		return
+func readRotations(body io.Reader) ([]*commitment.Rotation, error) {
+	encoded, err := io.ReadAll(io.LimitReader(body, int64(commitment.MaxRotationChainSize)))
+	if err != nil {
+		return nil, err
 	}
-	writer.Header().Set("Content-Type", binaryContentType)
-	_, _ = writer.Write(commitment.EncodeRotations(s.signers.GetPolicy().Rotations...))
+	return commitment.DecodeRotations(encoded)
+}
+
+// serveRotations needs no authentication, because rotations and key proofs carry their own.
+func (s *service) serveRotations(writer http.ResponseWriter, request *http.Request) {
+	switch err := s.adoptRotations(request); {
+	case errors.Is(err, errKeyProofsRequired):
+		http.Error(writer, err.Error(), http.StatusPreconditionRequired)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+	default:
+		writer.Header().Set("Content-Type", binaryContentType)
+		_, _ = writer.Write(commitment.EncodeRotations(s.signers.GetPolicy().Rotations...))
+	}
+}
+
+// adoptRotations requires key proofs only of the last set. Each earlier one has signed its successor.
+func (s *service) adoptRotations(request *http.Request) error {
+	rotations, err := readRotations(request.Body)
+	if err != nil {
+		return err
+	}
+	current := s.signers.GetPolicy()
+	rotated, err := current.Extend(rotations)
+	if err != nil || len(rotated.Rotations) == len(current.Rotations) {
+		return err
+	}
+	proofs, err := decodeKeyProofs(request.URL.Query())
+	if err != nil {
+		return err
+	}
+	if err := rotated.GetCurrentSet().CheckKeyProofs(rotated.NetworkID, proofs); err != nil {
+		return fmt.Errorf("%w: %w", errKeyProofsRequired, err)
+	}
+	return s.signers.Extend(rotated.Rotations)
 }

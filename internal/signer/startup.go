@@ -48,7 +48,10 @@ func (s *service) checkMesh(ctx context.Context, timeout time.Duration) (bool, e
 	defer cancel()
 	checkpoint, err := s.fetchMeshCheckpoint(fetchContext)
 	if err == nil && s.getMeshPolicy != nil {
-		err = s.signers.Extend(s.getMeshPolicy().Rotations)
+		// A checkpoint proves a threshold of its set's keys.
+		if policy := s.getMeshPolicy(); policy.Verify(checkpoint) == nil {
+			err = s.signers.Extend(policy.Rotations)
+		}
 	}
 	if err == nil {
 		err = s.signers.GetPolicy().Verify(checkpoint)
