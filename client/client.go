@@ -45,6 +45,9 @@ var (
 	// ErrUpgradeRequired means that the block is committed, but is of a fork that
 	// this version cannot verify or decode. Other blocks are unaffected.
 	ErrUpgradeRequired = ledger.ErrUpgradeRequired
+	// ErrConflictingHistories means that the signers have signed two successors, or two final
+	// blocks of one number. The client needs a newer network file. Such an error also matches ErrUnavailable.
+	ErrConflictingHistories = commitment.ErrConflictingHistories
 	// ErrClosed means that the client is closed.
 	ErrClosed = errors.New("client is closed")
 )
@@ -66,6 +69,9 @@ type Options struct {
 	// StateFile, if set, keeps what the client has learned between runs. It is
 	// read by New, and written after fetches and by Close.
 	StateFile string
+	// RotationFile, if set, keeps only the signer rotations, which StateFile has too. It
+	// is written when one is seen, and the clients of a network may share it.
+	RotationFile string
 	// PinnedRoot, if set, replaces the network's signers as the source of
 	// trust. Only the blocks under it can be fetched.
 	PinnedRoot *PinnedRoot
@@ -97,6 +103,7 @@ type Stats struct {
 type Client struct {
 	options      Options
 	networkID    ledger.Hash
+	filePolicy   commitment.Policy
 	contacts     *routing.ContactCache
 	fetcher      fetch.Fetcher
 	socket       lazySocket
@@ -111,7 +118,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 	if count := options.Confirmations; count != nil && *count > commitment.PendingConfirmations {
 		return nil, fmt.Errorf("confirmations is %d, expected 0 to %d", *count, commitment.PendingConfirmations)
 	}
-	c := &Client{options: options, networkID: config.ID, contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
+	c := &Client{options: options, networkID: config.ID, filePolicy: config.Policy(), contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
 	c.socket.initialize(config.ID, options.WrapSocket)
 	c.fallback.initialize(config.EntryURLs, options.HTTPClient)
 	c.finder = bootstrap.Finder{Seeds: config.Seeds, Resolver: options.Resolver, Entries: c.fallback.entries}
@@ -120,7 +127,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 	}
 	c.fetcher.Directory, c.fetcher.BlockCountHint = c.contacts, config.BlockCountHint
 	c.fetcher.Signers = commitment.NewPolicyTracker(config.Policy(), func(commitment.Policy) {
-		_ = c.saveState(false) // The save after the fetch tries again.
+		_ = errors.Join(c.saveState(false), c.saveRotations()) // Close tries again, and reports a lasting error.
 	})
 	c.fetcher.Anchor, c.fetcher.Now = content.TrustRotatingSigners(c.fetcher.Signers), time.Now
 	if options.Now != nil {
@@ -131,8 +138,11 @@ func New(config *network.Config, options Options) (*Client, error) {
 			return nil, errors.New("PinnedRoot.Size is 0, expected at least 1")
 		}
 		c.fetcher.Anchor = content.TrustRoot(pin.Size, pin.Root)
+	} else {
+		c.fetcher.Verifier = &fetch.VerifierConfig{ListedNodeCount: len(config.Bootnodes) + len(config.Seeds), Lifetime: c.socket.lifetime}
+		c.fetcher.ObserveProbes(c.fallback.entries)
 	}
-	if err := c.loadState(); err != nil {
+	if err := errors.Join(c.loadState(), c.loadRotations()); err != nil {
 		return nil, err
 	}
 	if len(c.contacts.SampleContacts(1))+len(config.Seeds)+len(config.EntryURLs) == 0 {
@@ -256,5 +266,5 @@ func (c *Client) GetStats() Stats {
 func (c *Client) Close() error {
 	c.socket.close()
 	c.fallback.closeConnections()
-	return c.saveState(true)
+	return errors.Join(c.saveState(true), c.saveRotations())
 }

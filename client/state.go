@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -149,7 +148,7 @@ func (c *Client) saveState(isFinal bool) error {
 	state := stateFile{
 		Version: stateVersion, NetworkID: c.networkID, Tokens: c.socket.sessions.ExportTokens(),
 		Link: c.fetcher.GetLinkEstimates(), IsUDPBlocked: c.isUDPBlocked(),
-		Rotations: commitment.EncodeRotations(c.GetPolicy().Rotations...),
+		Rotations: c.fetcher.Signers.EncodeRotations(),
 	}
 	for _, learned := range c.contacts.ListLearned() {
 		identity := network.Bootnode{PublicKey: learned.PublicKey, Address: learned.Address}

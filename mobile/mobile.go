@@ -32,6 +32,8 @@ const (
 	// CodeUpgradeRequired means that the block is of a fork that this version cannot
 	// decode. Other blocks are unaffected. The Format methods of Piece return it too.
 	CodeUpgradeRequired = "UPGRADE_REQUIRED"
+	// CodeConflictingHistories means that the signers have signed two histories. The app needs a newer network file.
+	CodeConflictingHistories = "CONFLICTING_HISTORIES"
 	// CodeCanceled means that the request was canceled or the client was closed.
 	CodeCanceled = "CANCELED"
 	// CodeInvalidArgument means that a retry with the same arguments cannot succeed.
@@ -185,6 +187,8 @@ func classifyError(err error) string {
 	switch {
 	case errors.Is(err, context.Canceled), errors.Is(err, client.ErrClosed):
 		return CodeCanceled
+	case errors.Is(err, client.ErrConflictingHistories):
+		return CodeConflictingHistories
 	case errors.Is(err, client.ErrNotYetAvailable):
 		return CodeNotYetAvailable
 	case errors.Is(err, client.ErrNotFound):

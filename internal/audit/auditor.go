@@ -30,6 +30,8 @@ const rotationTimeout = time.Second
 type Options struct {
 	// WrapSocket, if set, wraps each UDP socket.
 	WrapSocket func(transport.Socket) transport.Socket
+	// RotationFile is client.Options.RotationFile.
+	RotationFile string
 }
 
 // mesh is all the I/O between an auditor and the nodes.
@@ -50,7 +52,7 @@ type Auditor struct {
 
 // New opens an auditor's socket. It contacts no node.
 func New(_ context.Context, config *network.Config, options Options) (*Auditor, error) {
-	fetcher, err := client.New(config, client.Options{WrapSocket: options.WrapSocket})
+	fetcher, err := client.New(config, client.Options{RotationFile: options.RotationFile, WrapSocket: options.WrapSocket})
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +88,9 @@ func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commi
 	// One node supplies the state, so others must first get the chance to show a rotation.
 	rotationContext, cancel := context.WithTimeout(ctx, rotationTimeout)
 	defer cancel()
-	_, _ = m.FetchCheckpoint(rotationContext)
+	if _, err := m.FetchCheckpoint(rotationContext); errors.Is(err, client.ErrConflictingHistories) {
+		return nil, err
+	}
 	return crawl.FetchState(ctx, m.streams, m.GetPolicy(), nodes)
 }
 

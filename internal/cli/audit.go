@@ -100,5 +100,5 @@ func openAuditor(command *cobra.Command, networkFlag *NetworkFlag, hooks *Hooks)
 	if err != nil {
 		return nil, err
 	}
-	return audit.New(command.Context(), config, audit.Options{WrapSocket: hooks.WrapSocket})
+	return audit.New(command.Context(), config, audit.Options{RotationFile: getRotationFile(config), WrapSocket: hooks.WrapSocket})
 }

@@ -58,6 +58,11 @@ func getDefaultDirectory(name string) string {
 	return filepath.Join(home, ".nuvola", name)
 }
 
+// getRotationFile returns the file in which all commands of a user keep the rotations that they have seen.
+func getRotationFile(config *network.Config) string {
+	return filepath.Join(getDefaultDirectory("rotations"), fmt.Sprintf("%x", config.ID))
+}
+
 // directoryFlag refuses an empty path, which usually comes from an unset variable.
 type directoryFlag string
 

@@ -55,7 +55,7 @@ func refreshBootnodes(ctx context.Context, config *network.Config, hooks *Hooks)
 
 // refreshCommitment accepts a mesh to which nothing has been published yet.
 func refreshCommitment(command *cobra.Command, config *network.Config, hooks *Hooks) error {
-	meshClient, err := client.New(new(*config), client.Options{WrapSocket: hooks.WrapSocket})
+	meshClient, err := client.New(new(*config), client.Options{RotationFile: getRotationFile(config), WrapSocket: hooks.WrapSocket})
 	if err != nil {
 		return err
 	}

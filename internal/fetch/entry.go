@@ -25,8 +25,9 @@ type entryOperation struct {
 	*reporter
 	request Request
 	relay   *lookup.Relay
-	// fetchRotations calls Fetcher.fetchEntryRotations.
-	fetchRotations func(url string, setID commitment.Hash) bool
+	entries *gatewayclient.Pool
+	// signers is nil unless the fetch follows rotations.
+	signers *signerUse
 
 	// Either of result and err ends the fetch.
 	result *Result
@@ -34,15 +35,23 @@ type entryOperation struct {
 }
 
 // FetchFromEntries is like Fetch, over the HTTP gateways of entries. The key must
-// name a block by number or hash, or be the checkpoint's. It requires f.Signers.
+// name a block by number or hash, or be the checkpoint's.
 func (f *Fetcher) FetchFromEntries(ctx context.Context, entries *gatewayclient.Pool, request Request) (*Result, error) {
 	if request.Anchor == nil {
 		request.Anchor = f.Anchor
 	}
+	return f.runUnderSigners(ctx, request, func(ctx context.Context, use *signerUse) (*Result, error) {
+		use.probeEntryWitnesses(ctx, entries)
+		result, err := f.runEntryOperation(ctx, entries, request, use)
+		return use.holdEntryOutcome(ctx, entries, result, err)
+	})
+}
+
+func (f *Fetcher) runEntryOperation(ctx context.Context, entries *gatewayclient.Pool, request Request, use *signerUse) (*Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	o := &entryOperation{reporter: newReporter(ctx, f), request: request, relay: lookup.NewRelay(request.Key, entries.CountPeers(), &f.Memory, f.Now)}
-	o.fetchRotations = func(url string, setID commitment.Hash) bool { return f.fetchEntryRotations(ctx, entries, url, setID) }
+	o.entries, o.signers = entries, use
 	query := gatewayclient.NewPieceQuery(request.Key, request.Anchor)
 	if request.Key == lookup.CheckpointKey {
 		query.Path = "/v1/checkpoint"
@@ -107,14 +116,4 @@ func (o *entryOperation) verifyResponse(url string, response gatewayclient.Respo
 		o.result = &Result{Piece: piece, Evidence: evidence, envelope: reply.Envelope, parts: [][]byte{reply.Payload}}
 	}
 	return nil
-}
-
-func (o *entryOperation) verifyEnvelope(url string, envelope *content.Envelope) (*content.Evidence, error) {
-	for {
-		setID := o.fetcher.Signers.GetPolicy().ComputeCurrentID()
-		evidence, err := content.VerifyEnvelope(o.request.Anchor, o.request.Key, envelope)
-		if !o.fetcher.isOfUnknownSigners(err) || !o.fetchRotations(url, setID) {
-			return evidence, err
-		}
-	}
 }

@@ -9,6 +9,7 @@ package fetch
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,8 @@ type Fetcher struct {
 	Anchor    content.Anchor
 	// Signers, if set, is the tracker behind Anchor. It gets the rotations of peers whose checkpoints do not verify.
 	Signers *commitment.PolicyTracker
+	// Verifier is set if nobody verifies the results again, as the clients of a node do.
+	Verifier *VerifierConfig
 	// BlockCountHint is a lower bound of the ledger's length.
 	BlockCountHint uint64
 	// Now is the wall clock that checkpoint timestamps are compared with.
@@ -54,6 +57,7 @@ type Fetcher struct {
 	RejectedCount atomic.Uint64
 
 	lookup.Memory
+	watch        signerWatch
 	engine       sharedEngine
 	runningCount atomic.Int32
 }
@@ -98,7 +102,12 @@ func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, reque
 	}
 	f.runningCount.Add(1)
 	defer f.runningCount.Add(-1)
-	operation := newOperation(ctx, f, endpoint, request)
-	defer operation.close()
-	return operation.run(ctx)
+	return f.runUnderSigners(ctx, request, func(ctx context.Context, use *signerUse) (*Result, error) {
+		operation := newOperation(ctx, f, endpoint, request)
+		operation.signers = use
+		defer operation.close()
+		result, err := operation.run(ctx)
+		request.Seeds = slices.Concat(operation.foundSeeds, request.Seeds) // A repeated attempt would miss them.
+		return result, err
+	})
 }

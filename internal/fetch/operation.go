@@ -34,8 +34,12 @@ type operation struct {
 	credited *exchange
 	download *download
 	assembly
-	// rotationRequests has the latest request for each reply of unknown signers.
-	rotationRequests map[*exchange]*rotationRequest
+	// signers is nil unless the fetch follows rotations.
+	signers *signerUse
+	// unexplained has the replies of unknown signers. It is true for those that have not been handled again.
+	unexplained map[*exchange]bool
+	// foundSeeds are the contacts from request.LateSeeds, and spareWitnesses those that have not been asked.
+	foundSeeds, spareWitnesses []wire.Contact
 
 	// progressTime is when receivedSize must next have grown beyond checkedSize, or zero.
 	progressTime time.Time
@@ -72,13 +76,14 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		select {
 		case <-o.download.wake:
 		case contacts := <-o.request.LateSeeds:
+			o.addSpareWitness(contacts)
 			o.stepLookup(lookup.SeedsFound{Contacts: contacts})
 		case <-timer.C:
 		case <-ctx.Done():
 			o.abortFetch(ctx.Err())
 		}
 	}
-	if o.closeRotationRequests(); o.result != nil {
+	if o.awaitSigners(ctx); o.result != nil {
 		return o.result, nil
 	}
 	return nil, o.explainRejections(o.err)
@@ -179,7 +184,7 @@ func (o *operation) handleReply(received *exchange) {
 	}
 	peer, reply := received.query.Contact, &received.reply
 	err := received.verifyReply(o.request.Anchor)
-	if o.fetcher.isOfUnknownSigners(err) && o.requestRotations(received) {
+	if o.observeSigners(received, err) {
 		return
 	}
 	isOutsideAnchor := errors.Is(err, content.ErrOutsideAnchor)

@@ -26,6 +26,8 @@ type Pool struct {
 	Lifetime context.Context
 	// OnProbe, if set, is called after each probe.
 	OnProbe func(peer *Peer, isLive bool)
+	// SendProbe sends the request of a probe. It defaults to SendPing.
+	SendProbe func(context.Context, *Peer) error
 
 	mutex       sync.Mutex
 	peers       []*Peer
@@ -40,7 +42,7 @@ func NewPool(entryURLs []string, client *http.Client) *Pool {
 	// A redirect would let an entry node aim the client at any other host.
 	client = new(*client)
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	pool := &Pool{bannedUntil: map[string]time.Time{}, downlink: downlink{latency: initialLatency, bytesPerSecond: initialBytesPerSecond}, changed: make(chan struct{})}
+	pool := &Pool{SendProbe: SendPing, bannedUntil: map[string]time.Time{}, downlink: downlink{latency: initialLatency, bytesPerSecond: initialBytesPerSecond}, changed: make(chan struct{})}
 	for _, index := range rand.Perm(len(entryURLs)) {
 		pool.peers = append(pool.peers, &Peer{Connection: httpConnection{client, entryURLs[index]}, URL: entryURLs[index]})
 	}
@@ -146,10 +148,16 @@ func (p *Pool) probePeer(ctx context.Context, peer *Peer, startTime time.Time) {
 	}
 }
 
+// SendPing requests an empty response from peer.
+func SendPing(ctx context.Context, peer *Peer) error {
+	_, err := peer.SendRequest(ctx, Request{Path: "/v1/ping", SizeLimit: MaxControlSize})
+	return err
+}
+
 func (p *Pool) runProbe(parent context.Context, peer *Peer, startTime time.Time, roundTripCount float64) {
 	ctx, cancel := context.WithTimeout(parent, silenceTimeout)
 	defer cancel()
-	_, err := peer.SendRequest(ctx, Request{Path: "/v1/ping", SizeLimit: MaxControlSize})
+	err := p.SendProbe(ctx, peer)
 	isLive := false
 	p.update(func() {
 		if now := time.Now(); err == nil {

@@ -188,15 +188,15 @@ func (r Requester) StartTimedMessage(peer wire.Contact, request wire.Request, ex
 // timeout too, and the error is then ErrBusy instead of ErrTimeout. If no attempt
 // could be sent, it is ErrLocalNetwork.
 func (r Requester) Exchange(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error {
-	return r.ExchangeWithTimeouts(ctx, peer, request, reply, ExchangeTimeouts)
+	return r.ExchangeWithTimeouts(ctx, peer, request, reply, 0, ExchangeTimeouts)
 }
 
 // ExchangeWithTimeouts is like Exchange, with one attempt for each of timeouts.
-func (r Requester) ExchangeWithTimeouts(ctx context.Context, peer wire.Contact, request wire.Request, reply any, timeouts []time.Duration) error {
+func (r Requester) ExchangeWithTimeouts(ctx context.Context, peer wire.Contact, request wire.Request, reply any, expectedReplySize int, timeouts []time.Duration) error {
 	replies := make(chan []byte, len(timeouts))
 	var calls []*Call
 	for _, timeout := range timeouts {
-		call, err := r.StartMessage(peer, request, 0, func(data []byte) { replies <- data })
+		call, err := r.StartMessage(peer, request, expectedReplySize, func(data []byte) { replies <- data })
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,204 @@
+package client_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/gateway"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// farRoundTrip is that to honest nodes, while the forger is near.
+	farRoundTrip = 160 * time.Millisecond
+	// newClientCount covers the random order in which clients ask their peers.
+	newClientCount = 10
+)
+
+// splitMesh is four far honest nodes and a near forger, all in one network file, each with an entry URL.
+type splitMesh struct {
+	*testmesh.Mesh
+	history        *testmesh.Ledger
+	forger         *testmesh.Node
+	honest, forged http.Handler
+	blockedHost    netip.Addr
+}
+
+// startSplitMesh lets forgers sign a ledger of forgedCount blocks. The real one has 4.
+func startSplitMesh(t *testing.T, mesh *testmesh.Mesh, signers, forgers *commitmenttest.Signers, forgedCount int, configureForger func(*node.Config)) *splitMesh {
+	honest := mesh.StartNodes(4, nil)
+	m := &splitMesh{Mesh: mesh, history: testmesh.NewLedger(t, signers, 4, 4, 100), forger: mesh.StartNodes(1, configureForger)[0], blockedHost: mesh.AllocateHost()}
+	mesh.SetFilter(func(datagram testmesh.Datagram) bool {
+		hosts := []netip.Addr{datagram.From.Addr(), datagram.To.Addr()}
+		hasHonest := slices.ContainsFunc(honest, func(n *testmesh.Node) bool { return slices.Contains(hosts, n.Address.Addr()) })
+		return hosts[0] != m.blockedHost && (!hasHonest || !slices.Contains(hosts, m.forger.Address.Addr()))
+	})
+	m.honest = startGateway(mesh, signers, m.history, honest...)
+	m.forged = startGateway(mesh, forgers, testmesh.NewLedger(t, forgers, forgedCount, forgedCount, 200), m.forger)
+	for _, far := range honest {
+		mesh.SetLink(far.Address.Addr(), netsim.Config{RTT: 2*farRoundTrip - testmesh.RoundTrip})
+	}
+	return m
+}
+
+// startGateway stores history on nodes, and returns a gateway in front of them.
+func startGateway(mesh *testmesh.Mesh, signers *commitmenttest.Signers, history *testmesh.Ledger, nodes ...*testmesh.Node) http.Handler {
+	var contacts []wire.Contact
+	for _, holder := range nodes {
+		holder.StoreRecords(history.State, history.Records...)
+		contacts = append(contacts, holder.Contact)
+	}
+	routing.SortByDistance(contacts, 0)
+	backend := &entryNodes{history: history}
+	backend.Endpoint, backend.Table = mesh.Requester.Endpoint, mesh.NewTable(contacts...)
+	backend.fetcher.Directory, backend.fetcher.Anchor, backend.fetcher.Now = routing.NewContactCache(contacts), content.TrustSigners(signers.Network.Policy()), time.Now
+	return gateway.New(gateway.Config{Backend: backend, Signers: commitment.NewPolicyTracker(signers.Network.Policy(), nil), PrivateKey: make(ed25519.PrivateKey, ed25519.PrivateKeySize)})
+}
+
+func (m *splitMesh) RoundTrip(request *http.Request) (*http.Response, error) {
+	handler, recorder := m.forged, httptest.NewRecorder()
+	if request.URL.Host != "10.9.0.5" {
+		handler = m.honest
+		time.Sleep(farRoundTrip)
+	}
+	handler.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+// runOnEveryRoute passes test a function that creates new clients of a network file without rotations.
+func (m *splitMesh) runOnEveryRoute(t *testing.T, test func(route string, createClient func(client.Options) *client.Client)) {
+	resolver := &seedResolver{addresses: map[string]netip.Addr{}}
+	entries, aged := *m.Config, *m.Config
+	aged.Bootnodes = aged.Bootnodes[4:]
+	for index, listed := range m.Nodes {
+		if entries.EntryURLs = append(entries.EntryURLs, fmt.Sprint("http://10.9.0.", 1+index)); listed != m.forger {
+			seed := network.Seed{PublicKey: listed.PublicKey, Host: fmt.Sprintf("seed-%d.test", index), Port: listed.Address.Port()}
+			aged.Seeds, resolver.addresses[seed.Host] = append(aged.Seeds, seed), listed.Address.Addr()
+		}
+	}
+	for route, config := range map[string]*network.Config{"bootnodes": m.Config, "seeds": &aged, "entry nodes": &entries} {
+		test(route, func(options client.Options) *client.Client {
+			options.HTTPClient, options.Resolver, options.WrapSocket = &http.Client{Transport: m}, slowResolver{resolver}, m.NewSocketWrapper(m.AllocateHost())
+			if config == &entries {
+				options.WrapSocket = m.NewSocketWrapper(m.blockedHost)
+			}
+			created, err := client.New(config, options)
+			testmesh.RequireNoError(t, err)
+			t.Cleanup(func() { _ = created.Close() })
+			return created
+		})
+	}
+}
+
+// slowResolver answers after a near node has.
+type slowResolver struct{ client.Resolver }
+
+func (r slowResolver) LookupNetIP(ctx context.Context, family, host string) ([]netip.Addr, error) {
+	time.Sleep(testmesh.RoundTrip)
+	return r.Resolver.LookupNetIP(ctx, family, host)
+}
+
+func TestFastestReplyOfRetiredSignersIsNotAccepted(t *testing.T) {
+	// A shorter forged ledger denies that the block exists.
+	for _, forgedCount := range []int{2, 6} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), mesh.Signers, forgedCount, nil)
+			m.runOnEveryRoute(t, func(route string, createClient func(client.Options) *client.Client) {
+				for index := range 3 * newClientCount {
+					kind, reference := content.Kind(index%2), []content.Reference{content.ByNumber(3), content.ByHash(m.history.Hashes[3]), content.Latest()}[index%3]
+					piece, err := createClient(client.Options{Now: func() time.Time { return time.UnixMilli(m.history.State.Version().Time) }}).Fetch(t.Context(), kind, reference)
+					if err != nil || piece.Hash != m.history.Hashes[3] {
+						t.Errorf("%s: %v %v is not the real block, error %v", route, kind, reference, err)
+					}
+				}
+			})
+		})
+	}
+}
+
+func requireConflict(t *testing.T, route string, reader *client.Client) {
+	t.Helper()
+	if err := fetchHeader(t, reader, 1); !strings.Contains(fmt.Sprint(err), "two signed histories conflict") {
+		t.Fatalf("%s: error is %v, expected a conflict", route, err)
+	}
+}
+
+func TestSecondSuccessorIsAnErrorUntilNetworkFileDecides(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		signers := mesh.Signers.Rotate(2)
+		m := startSplitMesh(t, mesh, signers, mesh.Signers.Rotate(3).Rotate(4), 6, nil)
+		var options client.Options
+		m.runOnEveryRoute(t, func(route string, createClient func(client.Options) *client.Client) {
+			// The first run reaches only the forger.
+			options = client.Options{StateFile: filepath.Join(t.TempDir(), "state"), WrapSocket: mesh.NewSocketWrapper(mesh.AllocateHost())}
+			eclipsed := *mesh.Config
+			eclipsed.Bootnodes = eclipsed.Bootnodes[4:]
+			first, err := client.New(&eclipsed, options)
+			testmesh.RequireNoError(t, err)
+			testmesh.RequireNoError(t, fetchHeader(t, first, 1))
+			testmesh.RequireNoError(t, first.Close())
+
+			second := createClient(options)
+			requireConflict(t, route, second)
+			testmesh.RequireNoError(t, second.Close())
+			third, err := client.New(&eclipsed, options)
+			testmesh.RequireNoError(t, err)
+			requireConflict(t, route, third)
+			testmesh.RequireNoError(t, third.Close())
+		})
+		mesh.Config.SignerRotations = signers.Network.SignerRotations
+		piece, err := newClient(t, mesh, options).Fetch(t.Context(), content.KindHeader, content.ByNumber(1))
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "hash", piece.Hash, m.history.Hashes[1])
+	})
+}
+
+func TestTwoLedgersOfCurrentSignersAreAnError(t *testing.T) {
+	// The first count gives two roots of one size, and the second only two hashes of one block.
+	for _, forgedCount := range []int{4, 6} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			startSplitMesh(t, mesh, mesh.Signers, mesh.Signers, forgedCount, nil)
+			mesh.Config.Bootnodes = mesh.Config.Bootnodes[2:]
+			requireConflict(t, "bootnodes", newClient(t, mesh, client.Options{}))
+		})
+	}
+}
+
+func TestWithheldRotationDelaysFetchOnlyBriefly(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		liars := commitmenttest.NewSigners(7)
+		liars.Network.ID = mesh.Config.ID
+		m := startSplitMesh(t, mesh, mesh.Signers, liars, 6, func(config *node.Config) {
+			config.Network = new(*mesh.Config)
+			config.Network.SignerSets = liars.Network.SignerSets
+			config.WrapHandler = func(handler transport.Handler, _ ed25519.PrivateKey) transport.Handler {
+				return filteringHandler{handler, func(request wire.Request) bool { _, isMatch := request.(*wire.GetRotations); return isMatch }}
+			}
+		})
+		mesh.Config.Bootnodes = mesh.Config.Bootnodes[2:]
+		reader := newClient(t, m.Mesh, client.Options{})
+		if elapsed := measureFetch(t, reader, content.KindHeader, content.ByNumber(1)); elapsed > 350*time.Millisecond {
+			t.Errorf("the fetch took %v, expected at most 350ms", elapsed)
+		}
+		testmesh.RequireEqual(t, "rejected count", reader.GetStats().RejectedCount, 1)
+	})
+}

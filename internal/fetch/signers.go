@@ -1,0 +1,347 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+)
+
+// The keys of a retired signer set may have leaked, and their holder may be the first
+// to answer. So the outcome of a fetch is held while a peer is being asked for the rotations
+// behind its checkpoint, and until witnesses have had the time to show one. A witness is a
+// peer that the client chose before any reply could influence it.
+const (
+	// signerWitnessCount witnesses end the wait. One more is asked, because some are down.
+	signerWitnessCount = 3
+	// witnessInterval is how long witnesses vouch for the signers. A client that fetches every minute waits in 2% of its fetches.
+	witnessInterval = time.Hour
+	// maxInquiryDelay is the longest that unexplained signatures hold an outcome. It covers a round trip and a retransmission on a weak link.
+	maxInquiryDelay = 1500 * time.Millisecond
+	// finalClaimCount is the number of signed roots and hashes that later replies are compared with.
+	finalClaimCount = 256
+)
+
+// VerifierConfig makes a Fetcher wait for witnesses, and fail on conflicting histories.
+type VerifierConfig struct {
+	// ListedNodeCount is the number of bootnodes and seeds, which bounds that of the witnesses.
+	ListedNodeCount int
+	// Lifetime ends the requests for rotations, on which other fetches than their own depend.
+	Lifetime context.Context
+}
+
+// signerWatch is what the fetches of a Fetcher have seen of signers. The zero value is ready to use.
+type signerWatch struct {
+	mutex     sync.Mutex
+	uses      map[*signerUse]struct{}
+	inquiries []*inquiry
+
+	// firstReplyTime is when the first of witnesses answered, or zero.
+	firstReplyTime time.Time
+	witnesses      []string
+	// lateWitnessCount witnesses have been asked after firstReplyTime.
+	lateWitnessCount int
+
+	finalClaims *simplelru.LRU[finalClaim, commitment.Hash]
+	// contradicted is the latest claim that was signed with two values, or zero.
+	contradicted finalClaim
+}
+
+// inquiry is a request for the rotations that lead to the signers of one reply.
+type inquiry struct {
+	// deadline is when it stops holding outcomes.
+	deadline time.Time
+	// isExplained reports whether the signers have become known. It must be safe for concurrent use.
+	isExplained func() bool
+	cancel      context.CancelFunc
+}
+
+// finalClaim names a value that the signers of one generation may never change.
+type finalClaim struct {
+	generation int
+	subject    string
+	number     uint64
+}
+
+// signerUse is one attempt of a fetch under the signers.
+type signerUse struct {
+	*signerWatch
+	fetcher  *Fetcher
+	lifetime context.Context
+	// cancel ends the attempt and closes done.
+	cancel context.CancelFunc
+	done   <-chan struct{}
+	// wake is signaled when the outcome may have been released.
+	wake chan struct{}
+	// generation is that of the first evidence that the attempt has used, or 0. The mutex guards it.
+	generation int
+}
+
+// pageFunction returns a peer's encoded rotations from the set with setID on.
+type pageFunction func(ctx context.Context, setID commitment.Hash) ([]byte, error)
+
+// runUnderSigners repeats attempt until the signers whose evidence it has used are still current at its end.
+// It passes a nil use if the request does not rely on f.Signers.
+func (f *Fetcher) runUnderSigners(ctx context.Context, request Request, attempt func(context.Context, *signerUse) (*Result, error)) (*Result, error) {
+	if f.Signers == nil || request.Anchor != f.Anchor {
+		return attempt(ctx, nil)
+	}
+	for f.checkRotationConflict() == nil {
+		attemptContext, use := f.startUse(ctx)
+		result, err := attempt(attemptContext, use)
+		switch isRetired, conflict := use.finish(); {
+		case conflict != nil:
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, conflict)
+		case !isRetired:
+			return result, err
+		case ctx.Err() != nil:
+			return nil, fmt.Errorf("%w: the only replies were %w: %w", ErrUnavailable, commitment.ErrRetiredSigners, ctx.Err())
+		}
+	}
+	return nil, fmt.Errorf("%w: %w", ErrUnavailable, f.checkRotationConflict())
+}
+
+func (f *Fetcher) checkRotationConflict() error {
+	if f.Verifier == nil {
+		return nil
+	}
+	return f.Signers.CheckConflict()
+}
+
+// getGeneration returns the content.Evidence.SignerGeneration of the current signers.
+func (f *Fetcher) getGeneration() int { return 1 + len(f.Signers.GetPolicy().Rotations) }
+
+func (f *Fetcher) startUse(ctx context.Context) (context.Context, *signerUse) {
+	use := &signerUse{signerWatch: &f.watch, fetcher: f, lifetime: ctx, wake: make(chan struct{}, 1)}
+	ctx, use.cancel = context.WithCancel(ctx)
+	if use.done = ctx.Done(); f.Verifier != nil {
+		use.lifetime = f.Verifier.Lifetime
+	}
+	use.mutex.Lock()
+	defer use.mutex.Unlock()
+	if use.uses == nil {
+		use.uses = make(map[*signerUse]struct{})
+		use.finalClaims, _ = simplelru.NewLRU[finalClaim, commitment.Hash](finalClaimCount, nil) // It fails only if the size is not positive.
+	}
+	use.uses[use] = struct{}{}
+	// The wall clock, unlike the monotonic one, advances while a device sleeps.
+	if time.Since(use.firstReplyTime.Round(0)).Abs() > witnessInterval {
+		use.firstReplyTime, use.witnesses, use.lateWitnessCount = time.Time{}, nil, 0
+	}
+	return ctx, use
+}
+
+// finish reports whether the attempt has used retired signers, and any conflict of the current ones.
+func (u *signerUse) finish() (isRetired bool, conflict error) {
+	u.cancel()
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	delete(u.uses, u)
+	if conflict = u.fetcher.checkRotationConflict(); conflict == nil && u.contradicted.generation == u.fetcher.getGeneration() {
+		conflict = fmt.Errorf("%w: the signers have signed two values of %s %d", commitment.ErrConflictingHistories, u.contradicted.subject, u.contradicted.number)
+	}
+	return u.isRetired(), conflict
+}
+
+// isRetired requires the mutex.
+func (u *signerUse) isRetired() bool {
+	return u.generation > 0 && u.generation < u.fetcher.getGeneration()
+}
+
+// observeEvidence notes that the attempt relies on evidence, and compares that with earlier evidence.
+func (u *signerUse) observeEvidence(evidence *content.Evidence) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.generation == 0 {
+		u.generation = evidence.SignerGeneration
+	}
+	if evidence.Checkpoint == nil || u.fetcher.Verifier == nil {
+		return
+	}
+	u.compareClaim(finalClaim{evidence.SignerGeneration, "the root at size", evidence.Checkpoint.Size}, evidence.Checkpoint.Root)
+	if evidence.IsProven && evidence.IsFinalized() && evidence.Hash != (commitment.Hash{}) {
+		u.compareClaim(finalClaim{evidence.SignerGeneration, "the hash of final block", evidence.Number}, evidence.Hash)
+	}
+}
+
+// compareClaim requires the mutex.
+func (w *signerWatch) compareClaim(claim finalClaim, value commitment.Hash) {
+	if known, isKnown := w.finalClaims.Get(claim); isKnown && known != value && claim.generation >= w.contradicted.generation {
+		w.contradicted = claim
+	}
+	w.finalClaims.Add(claim, value)
+}
+
+// addWitness counts the peer with name, unless it was chosen at or after the first reply. A zero selectionTime always counts.
+func (w *signerWatch) addWitness(name string, selectionTime time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.firstReplyTime.IsZero() {
+		w.firstReplyTime = time.Now()
+	} else if len(w.witnesses) == signerWitnessCount || !selectionTime.Before(w.firstReplyTime) || slices.Contains(w.witnesses, name) {
+		return
+	}
+	w.witnesses = append(w.witnesses, name)
+	w.wakeUses()
+}
+
+// wakeUses requires the mutex.
+func (w *signerWatch) wakeUses() {
+	for use := range w.uses {
+		select {
+		case use.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// witnessRule is how one route waits for witnesses.
+type witnessRule struct {
+	// peerCount is the number of peers that could be witnesses.
+	peerCount int
+	// delay is how long the first witness waits for a second one. Two wait half as long for a third.
+	delay time.Duration
+}
+
+// getWitnessDeadline returns when the wait for witnesses ends. Before the first reply, that is always after now. It requires the mutex.
+func (w *signerWatch) getWitnessDeadline(rule witnessRule, now time.Time) time.Time {
+	switch count := len(w.witnesses); {
+	case max(count, 1) >= min(rule.peerCount, signerWitnessCount):
+		return time.Time{}
+	case count == 0:
+		return now.Add(rule.delay)
+	default:
+		return w.firstReplyTime.Add(rule.delay / time.Duration(count))
+	}
+}
+
+func (w *signerWatch) needsWitnesses(rule witnessRule) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	return w.getWitnessDeadline(rule, now).After(now)
+}
+
+// claimSpareWitness reports whether one more witness should be asked after the first reply.
+func (w *signerWatch) claimSpareWitness(rule witnessRule) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if now := time.Now(); len(w.witnesses) == 0 || w.lateWitnessCount == signerWitnessCount || !w.getWitnessDeadline(rule, now).After(now) {
+		return false
+	}
+	w.lateWitnessCount++
+	return true
+}
+
+// getHoldDuration returns for how much longer an outcome from outcomeTime must be held.
+func (w *signerWatch) getHoldDuration(rule witnessRule, outcomeTime time.Time) time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	duration := time.Until(w.getWitnessDeadline(rule, outcomeTime))
+	for _, pending := range w.inquiries {
+		duration = max(duration, time.Until(pending.deadline))
+	}
+	return min(duration, maxInquiryDelay-time.Since(outcomeTime))
+}
+
+// explainHold returns the error of a fetch whose context ended while its outcome was held.
+func explainHold(ctx context.Context) error {
+	return fmt.Errorf("%w: other nodes have not confirmed that the signers of the reply are current: %w", ErrUnavailable, ctx.Err())
+}
+
+// isSignedOutcome reports whether a fetch that ends with err states something on the signers' word.
+func isSignedOutcome(err error) bool {
+	return !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotFound)
+}
+
+func isOfUnknownSigners(err error) bool { return errors.Is(err, commitment.ErrSignature) }
+
+// startInquiry follows a peer's rotations until envelope verifies for key, and then calls onEnd.
+// It holds the outcomes of all fetches for at most holdDuration. A peer that withholds its rotations only loses its own reply.
+func (u *signerUse) startInquiry(key content.Key, envelope content.Envelope, holdDuration time.Duration, fetchPage pageFunction, onEnd func()) {
+	ctx, cancel := context.WithCancel(u.lifetime)
+	started := &inquiry{deadline: time.Now().Add(holdDuration), cancel: cancel, isExplained: func() bool {
+		_, err := content.VerifyEnvelope(u.fetcher.Anchor, key, &envelope)
+		return !isOfUnknownSigners(err)
+	}}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.inquiries = append(u.inquiries, started)
+	go func() {
+		defer cancel()
+		u.fetcher.followRotations(ctx, fetchPage, started.isExplained)
+		onEnd()
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.inquiries = slices.DeleteFunc(u.inquiries, func(other *inquiry) bool { return other == started })
+		u.wakeUses()
+	}()
+}
+
+// followRotations starts at the network file's set, because the peer's chain may branch off before the client's current one.
+func (f *Fetcher) followRotations(ctx context.Context, fetchPage pageFunction, isExplained func() bool) {
+	wasRequested := map[commitment.Hash]bool{}
+	for setID := f.Signers.ComputeInitialID(); !wasRequested[setID] && !isExplained(); {
+		wasRequested[setID] = true
+		page, err := f.adoptPage(ctx, fetchPage, setID)
+		if err != nil {
+			return
+		}
+		policy := f.Signers.GetPolicy()
+		if len(page) > 0 {
+			setID = page[len(page)-1].Successor.ComputeID(policy.NetworkID)
+		}
+		if len(page) == 0 || policy.ListRotationsFrom(setID) == nil {
+			setID = policy.ComputeCurrentID()
+		}
+	}
+}
+
+// askWitness counts the peer with name as a witness once it has shown its rotations, if any.
+func (f *Fetcher) askWitness(ctx context.Context, name string, fetchPage pageFunction) error {
+	_, err := f.adoptPage(ctx, fetchPage, f.Signers.ComputeInitialID())
+	if err == nil {
+		f.watch.addWitness(name, time.Time{})
+	}
+	return err
+}
+
+// adoptPage extends the signers by one page, and ends the attempts and inquiries that this makes obsolete.
+func (f *Fetcher) adoptPage(ctx context.Context, fetchPage pageFunction, setID commitment.Hash) ([]*commitment.Rotation, error) {
+	encoded, err := fetchPage(ctx, setID)
+	if err != nil {
+		return nil, err
+	}
+	page, err := commitment.DecodeRotations(encoded)
+	if err != nil {
+		return nil, err
+	}
+	generation := f.getGeneration()
+	err = f.Signers.Extend(page)
+	if hasConflict := f.checkRotationConflict() != nil; hasConflict || f.getGeneration() > generation {
+		f.watch.cancelObsolete(hasConflict)
+	}
+	return page, err
+}
+
+func (w *signerWatch) cancelObsolete(hasConflict bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for use := range w.uses {
+		if hasConflict || use.isRetired() {
+			use.cancel()
+		}
+	}
+	for _, pending := range w.inquiries {
+		if pending.isExplained() {
+			pending.cancel()
+		}
+	}
+}
