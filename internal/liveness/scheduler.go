@@ -1,7 +1,7 @@
 // Package liveness decides when a node pings which peer, and when a silent peer
 // counts as down. It does no I/O and reads no clock.
 //
-// A probe is up to PingsPerProbe pings, whose timeouts follow the measured round
+// A probe fails after PingsPerProbe pings, whose timeouts follow the measured round
 // trips. Every probe, whatever its cause, is paid from one budget.
 package liveness
 
@@ -13,8 +13,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// maxTimerDelay is how late Step may run before the node counts as stalled.
-const maxTimerDelay = 100 * time.Millisecond
+// MaxLateness is how late a node may run a timer or read a datagram before it stops blaming silence on others.
+const MaxLateness = 100 * time.Millisecond
 
 // Peer is what the scheduler needs to know about a table entry.
 type Peer struct {
@@ -60,10 +60,12 @@ type probe struct {
 	contact   wire.Contact
 	class     Class
 	roundTrip time.Duration
-	pingCount int
+	// inconclusiveCount of the pingCount pings are not held against the peer.
+	pingCount, inconclusiveCount int
+	// isPingOutdated means that the contact has introduced itself since the latest ping.
+	isPingOutdated bool
 	// waitStart is when the current timeout began.
-	waitStart  time.Time
-	isExtended bool
+	waitStart time.Time
 }
 
 // Scheduler holds a node's waiting and running probes. Step must follow each
@@ -76,6 +78,7 @@ type Scheduler struct {
 	sweeper        sweeper
 	roundTrips     recentRoundTrips
 	lastAnswerTime time.Time
+	lateness       time.Duration
 }
 
 // NewScheduler returns a scheduler with a full budget.
@@ -89,7 +92,11 @@ func NewScheduler(table Table) *Scheduler {
 
 // EnqueueProbe adds a probe of contact, unless one is running. It returns false if the queue of class is full.
 func (s *Scheduler) EnqueueProbe(contact wire.Contact, class Class) bool {
-	return s.findRunning(contact) >= 0 || s.queues[class].pushContact(contact)
+	index := s.findRunning(contact)
+	if index >= 0 && class == ClassIntroduced {
+		s.running[index].isPingOutdated = true
+	}
+	return index >= 0 || s.queues[class].pushContact(contact)
 }
 
 // CountProbes returns the numbers of waiting and running probes of class.
@@ -118,6 +125,11 @@ func (s *Scheduler) RecordAnswer(contact wire.Contact, roundTrip time.Duration, 
 // RecordReferral notes that the node referred a client to other peers, and reports whether Step is due.
 func (s *Scheduler) RecordReferral() bool {
 	return s.sweeper.recordReferral()
+}
+
+// SetLateness notes how long datagrams have recently waited inside the node.
+func (s *Scheduler) SetLateness(lateness time.Duration) {
+	s.lateness = lateness
 }
 
 // Step fails, repeats and starts the probes that are due at now.
@@ -159,18 +171,20 @@ func (s *Scheduler) getDeadline(running *probe) time.Time {
 // advanceRunning repeats the pings that have timed out, and removes and returns the probes that have none left.
 func (s *Scheduler) advanceRunning(actions *Actions, now time.Time) (failed []*probe) {
 	s.running = slices.DeleteFunc(s.running, func(running *probe) bool {
-		switch delay := now.Sub(s.getDeadline(running)); {
-		case delay < 0:
-		case running.pingCount < PingsPerProbe:
-			running.pingCount, running.waitStart = running.pingCount+1, now
-			actions.Pings = append(actions.Pings, running.contact)
-		case delay > maxTimerDelay && !running.isExtended:
-			// The node itself has stalled, and the reply may be in its socket buffer.
-			running.isExtended, running.waitStart = true, now
-		default:
+		delay := now.Sub(s.getDeadline(running))
+		if delay < 0 {
+			return false
+		}
+		// A late node may have dropped the reply, or not yet read it. A ping from before a recovery proves nothing either.
+		if max(delay, s.lateness) > MaxLateness || running.isPingOutdated || running.waitStart.Before(s.sweeper.recoveryTime) {
+			running.inconclusiveCount++
+		}
+		if running.pingCount == min(PingsPerProbe+running.inconclusiveCount, maxPingsPerProbe) {
 			failed = append(failed, running)
 			return true
 		}
+		running.pingCount, running.waitStart, running.isPingOutdated = running.pingCount+1, now, false
+		actions.Pings = append(actions.Pings, running.contact)
 		return false
 	})
 	return failed
@@ -186,7 +200,7 @@ func (s *Scheduler) failProbe(failed *probe, now time.Time) {
 	}
 	s.startSweep(peer, now)
 	// The sweep's pace protects live peers. While none answers, only the budget applies.
-	if now.Sub(s.lastAnswerTime) > MinProbeTimeout {
+	if now.Sub(s.lastAnswerTime) > MinProbeTimeout && s.lateness <= MaxLateness {
 		s.sweeper.addCredits(SweepFanout)
 	}
 }
@@ -194,7 +208,7 @@ func (s *Scheduler) failProbe(failed *probe, now time.Time) {
 // startSweep reacts to a change of a peer whose previous state is trigger. Repair
 // depends on the partners, so if trigger is one, the others do not wait for the sweep's pace.
 func (s *Scheduler) startSweep(trigger Peer, now time.Time) {
-	fresh := newSweep(trigger, now)
+	fresh := s.sweeper.createSweep(trigger, now)
 	s.sweeper.extendSweep(fresh, trigger, now)
 	if !trigger.IsPartner {
 		return

@@ -180,10 +180,33 @@ func TestStalledNodeWaitsForBufferedReply(t *testing.T) {
 	s := newSimulation(1, answerRange(0, 0))
 	s.EnqueueProbe(newContact(0), ClassLive)
 	s.advanceClock(2 * time.Second)
-	for stallCount := range 2 {
+	for stallIndex := range 2 {
 		s.now = s.now.Add(time.Minute)
-		if timeouts := s.Step(s.now).Timeouts; len(timeouts) != stallCount {
-			t.Errorf("%d timeouts after stall %d, expected %d", len(timeouts), stallCount+1, stallCount)
+		if actions := s.Step(s.now); len(actions.Timeouts) != 0 || len(actions.Pings) != 1 {
+			t.Errorf("actions after stall %d are %+v, expected only a ping", stallIndex+1, actions)
+		}
+	}
+	if s.advanceClock(MinProbeTimeout); s.timeoutCount != 1 {
+		t.Errorf("%d timeouts after the stalls, expected 1", s.timeoutCount)
+	}
+}
+
+func TestLateNodeKeepsLivePeersAndStillDetectsDeadOnes(t *testing.T) {
+	for _, test := range []struct {
+		silenceDuration      time.Duration
+		expectedTimeoutCount int
+	}{{10 * time.Second, 0}, {time.Minute, 1}} {
+		var s *simulation
+		s = newSimulation(100, func(int) time.Duration {
+			if s.now.Sub(startTime) < test.silenceDuration {
+				return 0
+			}
+			return fastRoundTrip
+		})
+		s.SetLateness(time.Second)
+		s.EnqueueProbe(newContact(0), ClassLive)
+		if s.advanceClock(18500 * time.Millisecond); s.timeoutCount != test.expectedTimeoutCount || s.pingCount > maxPingsPerProbe {
+			t.Errorf("%+v: %d timeouts and %d pings", test, s.timeoutCount, s.pingCount)
 		}
 	}
 }

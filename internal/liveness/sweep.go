@@ -8,9 +8,9 @@ import (
 )
 
 // A sweep probes further peers after one has failed or returned, because
-// failures and recoveries come in groups. Its pace is limited: after a large
+// failures and recoveries come in groups. The search for failures is paced: after a large
 // outage every node sweeps at once, and probes that overload live peers fail
-// too. See journal/outage-response.md.
+// too. The search for recoveries is driven by its answers. See journal/outage-response.md.
 const (
 	// SweepFanout probes are added to the sweep by each change. If
 	// more than 1 in SweepFanout peers has changed, the sweep covers the whole table.
@@ -34,10 +34,6 @@ type sweep struct {
 	cutoff         time.Time
 	remainingCount int
 	isClosestTurn  bool
-}
-
-func newSweep(trigger Peer, now time.Time) *sweep {
-	return &sweep{isOfLivePeers: trigger.IsLive, cutoff: now.Add(-SweepMinAge)}
 }
 
 func (s *sweep) includes(peer Peer) bool {
@@ -69,6 +65,19 @@ type sweeper struct {
 	creditCount    int
 	nextCreditTime time.Time
 	referralCount  int
+	// recoveryTime is when the first of the latest group of peers returned.
+	recoveryTime time.Time
+}
+
+func (s *sweeper) createSweep(trigger Peer, now time.Time) *sweep {
+	if trigger.IsLive {
+		return &sweep{isOfLivePeers: true, cutoff: now.Add(-SweepMinAge)}
+	}
+	if now.Sub(s.recoveryTime) >= SweepMinAge {
+		s.recoveryTime = now
+	}
+	// A recovery outdates every probe that began before it, however recently.
+	return &sweep{cutoff: s.recoveryTime.Add(MinProbeTimeout)}
 }
 
 // extendSweep adds SweepFanout probes to the sweep that covers trigger, or else starts fresh.
@@ -84,7 +93,12 @@ func (s *sweeper) extendSweep(fresh *sweep, trigger Peer, now time.Time) {
 		s.sweeps = append(s.sweeps[max(0, len(s.sweeps)+1-maxSweepCount):], fresh)
 		index = len(s.sweeps) - 1
 	}
-	s.sweeps[index].remainingCount = min(s.sweeps[index].remainingCount+SweepFanout, MaxSweepBacklog)
+	extended := s.sweeps[index]
+	extended.remainingCount = min(extended.remainingCount+SweepFanout, MaxSweepBacklog)
+	if !extended.isOfLivePeers {
+		s.sweeps = append(slices.Delete(s.sweeps, index, index+1), extended)
+		s.addCredits(SweepFanout)
+	}
 }
 
 func (s *sweeper) addCredits(count int) {
@@ -118,9 +132,9 @@ func (s *sweeper) takeContact(table Table, isRunning func(wire.Contact) bool) (n
 	newest.remainingCount--
 	if newest.remainingCount == 0 || !isFound {
 		s.sweeps = s.sweeps[:len(s.sweeps)-1]
-	}
-	if len(s.sweeps) == 0 {
-		s.creditCount = 0
+		if len(s.sweeps) == 0 || !newest.isOfLivePeers {
+			s.creditCount = 0
+		}
 	}
 	return next, isFound
 }

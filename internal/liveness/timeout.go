@@ -9,12 +9,15 @@ import (
 const (
 	// PingsPerProbe pings must all go unanswered before a probe fails.
 	PingsPerProbe = 3
+	// maxPingsPerProbe includes the pings whose timeouts proved nothing. A node that is
+	// always late thus still detects a failure, after 18 s.
+	maxPingsPerProbe = 8
 	// The timeout of ping n is at least n times minPingTimeout, which exceeds an
 	// intercontinental round trip.
 	minPingTimeout = 500 * time.Millisecond
 	// MinProbeTimeout is the time in which the probe of a fast peer fails.
 	MinProbeTimeout = minPingTimeout * PingsPerProbe * (PingsPerProbe + 1) / 2
-	// maxRoundTrip bounds the estimates, so that slow peers can stretch a probe to at most 27 s.
+	// maxRoundTrip bounds the estimates, so that slow peers can stretch the timeout of a ping to at most 9 s.
 	maxRoundTrip = 6 * time.Second
 	// LateReplyWindow is how long after its timeout a probe still accepts a reply.
 	LateReplyWindow = 30 * time.Second

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/p2p/nat"
 
+	"github.com/nuvola-mesh/nuvola/internal/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
@@ -204,13 +205,14 @@ func (m *Monitor) setState(state State) {
 func (m *Monitor) askPeer(ctx context.Context, peer wire.Contact, delay time.Duration) State {
 	var result wire.DialBackResult
 	sendTime := time.Now().Add(delay)
-	if !timing.Sleep(ctx, delay) || m.Endpoint.Exchange(ctx, peer, &wire.DialBack{Sender: m.GetContact()}, &result) != nil {
+	// A late node would discard the failures that further witnesses report.
+	if !timing.Sleep(ctx, delay) || delay > 0 && m.isLate() || m.Endpoint.WithCause(transport.CauseProbe).Exchange(ctx, peer, &wire.DialBack{Sender: m.GetContact()}, &result) != nil {
 		return Unknown
 	}
 	if result.IsReachable {
 		return Reachable
 	}
-	if time.Since(sendTime) >= maxFailureDelay {
+	if time.Since(sendTime) >= maxFailureDelay || m.isLate() {
 		return Unknown
 	}
 	if wire.IsPublic(peer.Address.Addr()) {
@@ -219,7 +221,12 @@ func (m *Monitor) askPeer(ctx context.Context, peer wire.Contact, delay time.Dur
 	return Unreachable
 }
 
-// DialBack pings peer from a new socket. It returns nil if it cannot open one.
+// isLate reports whether the node's own lack of CPU can explain a failed dial-back.
+func (m *Monitor) isLate() bool {
+	return m.Endpoint.GetLateness() > liveness.MaxLateness
+}
+
+// DialBack pings peer from a new socket. It returns nil if it cannot open one, or is too late to judge.
 func (m *Monitor) DialBack(ctx context.Context, peer wire.Contact) *wire.DialBackResult {
 	endpoint, err := m.OpenEndpoint()
 	if err != nil {
@@ -228,5 +235,9 @@ func (m *Monitor) DialBack(ctx context.Context, peer wire.Contact) *wire.DialBac
 	defer endpoint.Close()
 	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
-	return &wire.DialBackResult{IsReachable: endpoint.Exchange(ctx, peer, new(wire.Ping), new(wire.Pong)) == nil}
+	isReachable := endpoint.WithCause(transport.CauseProbe).Exchange(ctx, peer, new(wire.Ping), new(wire.Pong)) == nil
+	if !isReachable && m.isLate() {
+		return nil
+	}
+	return &wire.DialBackResult{IsReachable: isReachable}
 }

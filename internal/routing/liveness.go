@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,11 +19,13 @@ const (
 	// A peer that is down is probed again after half its downtime, within these bounds.
 	minRetryInterval = 10 * time.Second
 	maxRetryInterval = 5 * time.Minute
-	// minFarRetryInterval applies to a peer that is no partner.
+	// minFarRetryInterval applies to a peer that is no partner, after a first retry that corrects a failure from packet loss.
 	minFarRetryInterval = 75 * time.Second
 	// AbsenceGracePeriod is how long repair waits for a silent peer. It outlasts
 	// a reboot or a partition of minutes, and leaves paced repair its time within 15 minutes.
 	AbsenceGracePeriod = 330 * time.Second
+	// Churn leaves about 1 in 20 peers down. More than 1 in partitionDivisor may be a partition.
+	partitionDivisor = 6
 	// removalDelay is how long a peer is down before it leaves the table.
 	removalDelay = 15 * time.Minute
 	// banDuration doubles with each further offense, up to maxBanDoublings times.
@@ -90,6 +93,7 @@ func (t *Table) recordRoundTrip(contact wire.Contact, sample time.Duration) {
 	defer t.mutex.Unlock()
 	if peer := t.findPeer(contact); peer != nil {
 		peer.RoundTrip = liveness.UpdateRoundTrip(peer.RoundTrip, sample)
+		peer.baseRoundTrip = min(sample, cmp.Or(peer.baseRoundTrip, sample)+NearMargin/4)
 	}
 }
 
@@ -160,9 +164,33 @@ func (t *Table) RestorePeer(contact wire.Contact, firstSeen, now time.Time) {
 	t.insertPeer(&Peer{Contact: contact, Status: wire.Status{Radius: placement.MaxRadius}, FirstSeen: firstSeen, DownSince: now, LastFailure: now})
 }
 
-// ListDueProbes returns the peers whose probe is due at now.
+// ListDueProbes returns the peers whose probe is due at now. While the node may be
+// partitioned, they include a peer that is down, so that each call tests whether that has ended.
 func (t *Table) ListDueProbes(now time.Time) []wire.Contact {
-	return t.ListContacts(func(peer *Peer) bool { return !now.Before(t.getProbeTime(peer)) })
+	sample := t.selectPartitionSample()
+	return t.ListContacts(func(peer *Peer) bool { return peer.Contact == sample || !now.Before(t.getProbeTime(peer)) })
+}
+
+// selectPartitionSample returns the down peer with the oldest probe, or the zero contact if few peers and few partners are down.
+func (t *Table) selectPartitionSample() wire.Contact {
+	var oldest Peer
+	var peerExcess, partnerExcess int
+	for peer := range t.All() {
+		excess := -1
+		if !peer.DownSince.IsZero() {
+			excess += partitionDivisor
+			if oldest.DownSince.IsZero() || peer.LastFailure.Before(oldest.LastFailure) {
+				oldest = *peer
+			}
+		}
+		if peerExcess += excess; peer.IsPartner {
+			partnerExcess += excess
+		}
+	}
+	if max(peerExcess, partnerExcess) <= 0 {
+		return wire.Contact{}
+	}
+	return oldest.Contact
 }
 
 // ListContacts returns the contacts of the peers that match.
@@ -181,7 +209,7 @@ func (t *Table) ListContacts(matches func(*Peer) bool) []wire.Contact {
 func (t *Table) getProbeTime(peer *Peer) time.Time {
 	interval := farProbeInterval
 	switch downtime := peer.LastFailure.Sub(peer.DownSince); {
-	case !peer.DownSince.IsZero() && peer.IsPartner:
+	case !peer.DownSince.IsZero() && (peer.IsPartner || downtime == 0):
 		interval = min(max(downtime/2, minRetryInterval), maxRetryInterval)
 		if downtime < AbsenceGracePeriod {
 			interval = min(interval, AbsenceGracePeriod-downtime)

@@ -163,6 +163,7 @@ func (p *Prober) runStep() time.Time {
 		p.applyReply(&replies[index])
 	}
 	p.mutex.Lock()
+	p.scheduler.SetLateness(p.endpoint.GetLateness())
 	actions := p.scheduler.Step(time.Now())
 	for _, contact := range actions.Timeouts {
 		p.notifyWaiters(contact, false)
@@ -181,8 +182,8 @@ func (p *Prober) runStep() time.Time {
 func (p *Prober) sendPing(contact wire.Contact) {
 	self := p.identity.GetContact()
 	reply := pingReply{contact: contact, sentStatus: p.identity.GetStatus(), sendTime: time.Now()}
-	call, err := p.endpoint.WithCause(transport.CauseProbe).StartMessage(contact, &wire.Ping{Sender: &self, Status: reply.sentStatus}, 0, func(data []byte) {
-		reply.receiveTime = time.Now()
+	call, err := p.endpoint.WithCause(transport.CauseProbe).StartTimedMessage(contact, &wire.Ping{Sender: &self, Status: reply.sentStatus}, 0, func(data []byte, arrivalTime time.Time) {
+		reply.receiveTime = arrivalTime
 		if wire.Decode(data, &reply.pong) != nil || !isOwnAddress(&reply.pong, contact.Address) {
 			return
 		}

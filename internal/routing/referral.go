@@ -57,9 +57,9 @@ func promoteNearPeers(peers []*Peer) {
 	if len(peers) == 0 {
 		return
 	}
-	nearest := slices.MinFunc(peers, func(a, b *Peer) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
+	nearest := slices.MinFunc(peers, func(a, b *Peer) int { return cmp.Compare(a.baseRoundTrip, b.baseRoundTrip) })
 	for index, count := 0, 0; index < len(peers) && count < nearOwnerCount; index++ {
-		if peers[index].RoundTrip <= nearest.RoundTrip+NearMargin {
+		if peers[index].baseRoundTrip <= nearest.baseRoundTrip+NearMargin {
 			peers[count], peers[index] = peers[index], peers[count]
 			count++
 		}

@@ -49,6 +49,8 @@ type Peer struct {
 	BannedUntil            time.Time
 	// RoundTrip is a high estimate of the time that the peer takes to answer a ping.
 	RoundTrip time.Duration
+	// baseRoundTrip is a low estimate, which a pause or a queue does not distort.
+	baseRoundTrip time.Duration
 	// IsPartner marks a peer that shares records with this node.
 	IsPartner bool
 	banCount  uint8
