@@ -53,6 +53,9 @@ func (c *Client) fetchBranch(ctx context.Context, delivered []*content.Piece) (b
 		if err != nil || isDelivered(piece.Hash) || len(delivered) > 0 && piece.Number < delivered[0].Number {
 			return nil, err
 		}
+		if piece.Unconfirmed && piece.Confirmations < c.getMinConfirmations() {
+			return nil, nil // A reorganization has replaced its descendants since this poll began.
+		}
 		header, err := ledger.DecodeCommittedHeader(piece.Header)
 		if err != nil {
 			return nil, err

@@ -43,7 +43,7 @@ func (f *Fetcher) FetchLatest(route Route, request Request, minConfirmations uin
 	}
 	for number := max(countEligibleBlocks(newest, minConfirmations), 1) - 1; ; number-- {
 		request.Key.Reference = content.ByNumber(number)
-		if result, err := fetchNumber(route, request, newest); !errors.Is(err, ErrNotYetAvailable) || number == 0 {
+		if result, err := f.fetchNumber(route, request, minConfirmations); !errors.Is(err, ErrNotYetAvailable) || number == 0 {
 			return result, err
 		}
 	}
@@ -55,14 +55,17 @@ func (f *Fetcher) FetchWithConfirmations(route Route, request Request, minConfir
 	if request.Key.Reference.IsLatest() {
 		return f.FetchLatest(route, request, minConfirmations)
 	}
-	result, err := route(request)
+	result, err := f.fetchCurrent(route, request)
 	number, isByNumber := request.Key.Reference.Number()
-	if !isByNumber || request.Key.Kind == content.KindTile || !errors.Is(err, ErrNotYetAvailable) {
+	switch {
+	case !isByNumber || request.Key.Kind == content.KindTile:
 		return result, err
+	case err == nil:
+		return requireConfirmations(result, minConfirmations)
 	}
 	newest := f.GetNewestCheckpoint()
-	if _, isUnconfirmed := newest.GetUnconfirmedHash(number); isUnconfirmed && number < countEligibleBlocks(newest, minConfirmations) {
-		return fetchNumber(route, request, newest)
+	if _, isUnconfirmed := newest.GetUnconfirmedHash(number); errors.Is(err, ErrNotYetAvailable) && isUnconfirmed && number < countEligibleBlocks(newest, minConfirmations) {
+		return f.fetchNumber(route, request, minConfirmations)
 	}
 	return nil, err
 }
@@ -72,15 +75,50 @@ func countEligibleBlocks(checkpoint *commitment.Checkpoint, minConfirmations uin
 	return max(checkpoint.CommittedCount(), checkpoint.BlockCount()-min(checkpoint.BlockCount(), minConfirmations))
 }
 
-// fetchNumber runs a request by number. No peer proves an unconfirmed block by number, so its hash comes from checkpoint.
-func fetchNumber(route Route, request Request, checkpoint *commitment.Checkpoint) (*Result, error) {
+// fetchNumber runs a request by number. No peer proves an unconfirmed block by number, so its hash comes from the newest checkpoint.
+func (f *Fetcher) fetchNumber(route Route, request Request, minConfirmations uint64) (*Result, error) {
 	number, _ := request.Key.Reference.Number()
-	if hash, isUnconfirmed := checkpoint.GetUnconfirmedHash(number); isUnconfirmed {
+	if hash, isUnconfirmed := f.GetNewestCheckpoint().GetUnconfirmedHash(number); isUnconfirmed {
 		request.Key.Reference = content.ByHash(hash)
 	}
-	result, err := route(request)
-	if errors.Is(err, ErrNotFound) {
+	switch result, err := f.fetchCurrent(route, request); {
+	case errors.Is(err, ErrNotFound):
 		return nil, fmt.Errorf("%w: block %d was replaced during the fetch", ErrNotYetAvailable, number)
+	case err != nil:
+		return nil, err
+	default:
+		return requireConfirmations(result, minConfirmations)
 	}
-	return result, err
+}
+
+func requireConfirmations(result *Result, minConfirmations uint64) (*Result, error) {
+	if result.Unconfirmed && result.Confirmations < minConfirmations {
+		return nil, fmt.Errorf("%w: block %d has %d confirmations after a reorganization, expected %d", ErrNotYetAvailable, result.Number, result.Confirmations, minConfirmations)
+	}
+	return result, nil
+}
+
+// fetchCurrent runs a request, and returns a block of the newest checkpoint, with that checkpoint's
+// labels. The holder's may be older, and another can arrive during the transfer.
+func (f *Fetcher) fetchCurrent(route Route, request Request) (*Result, error) {
+	for {
+		result, err := route(request)
+		if err != nil || result.Finalized {
+			return result, err
+		}
+		current := content.Evidence{Checkpoint: f.GetNewestCheckpoint(), Number: result.Number}
+		if result.Number >= result.Evidence.Checkpoint.CountSharedBlocks(current.Checkpoint) {
+			headerRequest := request
+			headerRequest.Key.Kind = content.KindHeader
+			header, err := route(headerRequest)
+			if err != nil {
+				return nil, err
+			}
+			if current.Checkpoint = header.Evidence.Checkpoint; header.Hash != result.Hash {
+				continue
+			}
+		}
+		result.Unconfirmed, result.Confirmations = current.IsUnconfirmed(), current.CountConfirmations()
+		return result, nil
+	}
 }

@@ -1,37 +1,27 @@
 package lookup
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
 )
 
-// Claim is what a gateway says about its own lookup.
-type Claim uint8
-
-// The claims.
-const (
-	ClaimNothing Claim = iota
-	ClaimNotYetAvailable
-	ClaimNotFound
-)
-
 // Relay judges the answers of gateways that look a key up on a client's behalf,
-// by the freshness rules of a Lookup. It is not safe for concurrent use.
+// with the verdict of a Lookup. It is not safe for concurrent use.
 type Relay struct {
 	memory        *Memory
 	readWallClock func() time.Time
 	verdict       verdict
-	// claims has the latest claim of each gateway that has shown a valid checkpoint.
-	claims map[string]Claim
+	gatewayCount  int
+	// isUnplaced has the latest claim of each gateway that has shown a valid checkpoint.
+	isUnplaced map[string]bool
 }
 
 // NewRelay returns a relay for a client that knows gatewayCount gateways.
 func NewRelay(key content.Key, gatewayCount int, memory *Memory, readWallClock func() time.Time) *Relay {
 	// A majority suffices where there are too few gateways to lose one and keep minWitnessCount.
 	quorum := min(minWitnessCount, gatewayCount/2+1)
-	return &Relay{memory, readWallClock, verdict{key: key, start: readWallClock(), waivedWitnessCount: minWitnessCount - quorum}, map[string]Claim{}}
+	return &Relay{memory, readWallClock, verdict{key: key, waivedWitnessCount: minWitnessCount - quorum}, gatewayCount, map[string]bool{}}
 }
 
 // IsOutdated reports whether evidence has neither a final block nor a fresh checkpoint.
@@ -43,54 +33,38 @@ func (r *Relay) IsOutdated(now time.Time, evidence *content.Evidence) bool {
 	return !r.memory.getView(now, r.readWallClock()).isWithinAge(evidence.Checkpoint, maxCheckpointAge)
 }
 
-// ObserveAnswer reports whether the proof in evidence may be used, or returns the error that ends the fetch.
-func (r *Relay) ObserveAnswer(now time.Time, gateway string, evidence *content.Evidence, claim Claim) (isCurrent bool, err error) {
+// ObserveAnswer reports whether the proof in evidence may be used, or returns the error that
+// ends the fetch. isUnplaced is the gateway's claim that a young block has not reached its owners.
+func (r *Relay) ObserveAnswer(now time.Time, gateway string, evidence *content.Evidence, isUnplaced bool) (isCurrent bool, err error) {
 	if evidence.Checkpoint == nil {
 		return evidence.IsProven, nil
 	}
 	r.memory.observeCheckpoint(now, evidence)
 	newest := r.memory.getView(now, r.readWallClock())
-	if _, hasAnswered := r.claims[gateway]; hasAnswered {
-		r.verdict.hasAskedAll = true // A gateway is asked again only after all others.
-	} else {
-		r.verdict.witnesses = append(r.verdict.witnesses, uint64(len(r.claims)))
-	}
-	if !newest.isWithinAge(evidence.Checkpoint, maxCheckpointAge) {
-		claim = ClaimNothing
-	}
-	if r.claims[gateway] = claim; evidence.IsProven && r.verdict.isCurrent(evidence, newest) {
+	// A gateway is asked again only after all others.
+	_, isRepeated := r.isUnplaced[gateway]
+	r.isUnplaced[gateway] = isUnplaced && newest.isWithinAge(evidence.Checkpoint, maxCheckpointAge)
+	r.verdict.hasAskedAll = r.verdict.hasAskedAll || isRepeated
+	if r.verdict.addWitness(uint64(len(r.isUnplaced)), evidence); evidence.IsProven && r.verdict.isCurrent(evidence, newest) {
 		return true, nil
 	}
-	return false, r.checkClaims(newest)
+	// Gateways need no round of their own to show that a checkpoint is stale.
+	if err := r.verdict.checkCommitment(newest); err != nil || !r.hasUnplacedMajority() && (!isRepeated || newest.isFresh()) {
+		return false, err
+	}
+	return false, r.verdict.checkExhaustedRound(conclusiveRoundCount, nil, newest)
 }
 
-func (r *Relay) checkClaims(newest view) error {
-	if err := r.verdict.checkCommitment(newest); err != nil {
-		return err
-	}
-	switch number, isByNumber := r.verdict.key.Reference.Number(); {
-	case isByNumber && r.hasQuorum(ClaimNotYetAvailable) && newest.isYoung(number):
-		return errUnplaced
-	case r.verdict.isUnconfirmed(newest.Checkpoint):
-		if r.hasQuorum(ClaimNotYetAvailable) || r.verdict.hasAskedAll && r.verdict.hasWitnesses() {
-			return r.verdict.explainUnplaced(newest)
-		}
-		return nil
-	case !isByNumber && r.hasQuorum(ClaimNotFound):
-		return fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)
-	case r.verdict.hasAskedAll && r.verdict.hasWitnesses() && r.verdict.isBeyond(newest.Checkpoint):
-		return fmt.Errorf("%w: %s", ErrUnavailable, r.verdict.explainFailure(newest))
-	default:
-		return nil
-	}
-}
-
-func (r *Relay) hasQuorum(expected Claim) bool {
-	count := r.verdict.waivedWitnessCount
-	for _, claim := range r.claims {
-		if claim == expected {
-			count++
+// hasUnplacedMajority counts all gateways at first, and later those that answer.
+func (r *Relay) hasUnplacedMajority() bool {
+	claimCount, gatewayCount := 0, r.gatewayCount
+	for _, isUnplaced := range r.isUnplaced {
+		if isUnplaced {
+			claimCount++
 		}
 	}
-	return count >= minWitnessCount
+	if r.verdict.hasAskedAll {
+		gatewayCount = len(r.isUnplaced)
+	}
+	return 2*claimCount > gatewayCount
 }

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -9,16 +10,25 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
-	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // The outcomes of a lookup that yields no piece.
 var (
 	ErrNotYetAvailable = errors.New("not yet available")
 	ErrUnavailable     = errors.New("unavailable")
-	ErrNotFound        = errors.New("the owners of the hash answered and none has the block; absence cannot be proven")
+	ErrNotFound        = errors.New("no block has this hash")
 )
+
+// AbsenceError ends a fetch whose hash no block of a checkpoint has. If the checkpoint is fresh,
+// it matches ErrNotFound and ErrNotYetAvailable. Otherwise it matches ErrUnavailable.
+type AbsenceError struct {
+	// Envelope has the checkpoint and the proof.
+	Envelope content.Envelope
+	cause    error
+}
+
+func (e *AbsenceError) Error() string { return e.cause.Error() }
+func (e *AbsenceError) Unwrap() error { return e.cause }
 
 var errUnplaced = fmt.Errorf("%w: the block is committed but has not reached its owners", ErrNotYetAvailable)
 
@@ -32,18 +42,15 @@ const (
 	// maxPendingLag is how far behind the newest checkpoint the proof of a
 	// pending block may be. It exceeds the 15 s at which checkpoints are renewed.
 	maxPendingLag = 20 * time.Second
-	// checkpointDelay is how long a new block's hash takes to reach every node in a checkpoint.
-	checkpointDelay = 2 * time.Second
-	// An unknown hash is judged by its absenceOwnerCount closest peers, after
-	// absenceRoundCount rounds have also asked the peers beyond them.
-	absenceOwnerCount = 2 * network.SavedCopies
-	absenceRoundCount = 2
+	// The first round ignores the holders of an aging checkpoint, so only conclusiveRoundCount rounds show that there is none.
+	conclusiveRoundCount = 2
 )
 
 // verdict decides when a fetch ends without a piece.
 type verdict struct {
 	key   content.Key
-	start time.Time
+	// absence is the newest evidence with an absence proof, or nil.
+	absence *content.Evidence
 	// witnesses are the first peers that showed a valid checkpoint.
 	witnesses []uint64
 	// waivedWitnessCount lowers minWitnessCount.
@@ -55,9 +62,14 @@ type verdict struct {
 	isOutsideAnchor bool
 }
 
-func (v *verdict) addWitness(peer wire.Contact) {
-	if !v.hasWitnesses() && !slices.Contains(v.witnesses, peer.Position) {
-		v.witnesses = append(v.witnesses, peer.Position)
+// addWitness notes evidence, which has a checkpoint, of the peer or gateway with the given ID.
+func (v *verdict) addWitness(id uint64, evidence *content.Evidence) {
+	if !v.hasWitnesses() && !slices.Contains(v.witnesses, id) {
+		v.witnesses = append(v.witnesses, id)
+	}
+	if evidence.AbsenceProof != nil && (v.absence == nil || cmp.Or(
+		cmp.Compare(evidence.SignerGeneration, v.absence.SignerGeneration), evidence.Checkpoint.Version().Compare(v.absence.Checkpoint.Version())) > 0) {
+		v.absence = evidence
 	}
 }
 
@@ -81,16 +93,23 @@ func (v *verdict) isCurrent(evidence *content.Evidence, newest view) bool {
 		(newest.isWithinAge(evidence.Checkpoint, maxPendingLag) || v.hasWitnesses() && v.hasAskedAll)
 }
 
-// isRevoked reports whether newest shows a reorganization of the non-final block of evidence.
+// isRevoked reports whether newest may have replaced the non-final block of evidence, or some of its confirmations.
 func isRevoked(evidence *content.Evidence, newest *commitment.Checkpoint) bool {
-	older := evidence.Checkpoint
-	if evidence.IsUnconfirmed() {
-		// The hash of a descendant proves the block too. After a reorganization to a shorter chain, older overstates the confirmations.
-		return older.BlockCount() > newest.BlockCount() ||
-			!slices.ContainsFunc(older.Unconfirmed[evidence.Number-older.CommittedCount():], newest.IsUnconfirmed)
+	switch older := evidence.Checkpoint; {
+	case evidence.Number >= older.CountSharedBlocks(newest):
+		return true
+	case evidence.IsUnconfirmed():
+		return older.BlockCount() > newest.BlockCount()
+	default:
+		return evidence.Number >= newest.CommittedCount()
 	}
-	return evidence.Number >= newest.CommittedCount() ||
-		older.Size == newest.Size && older.PendingCount == newest.PendingCount && older.PendingRoot != newest.PendingRoot
+}
+
+// isAbsent reports whether no block of newest has the key's hash. A proof under an
+// earlier checkpoint shows that too, if newest lists every block that it adds.
+func (v *verdict) isAbsent(newest view) bool {
+	return v.absence != nil && v.absence.SignerGeneration == newest.signerGeneration &&
+		v.absence.Checkpoint.CountSharedBlocks(newest.Checkpoint) >= newest.CommittedCount() && !v.isUnconfirmed(newest.Checkpoint)
 }
 
 // isBeyond reports whether checkpoint shows that the key is not committed yet.
@@ -116,52 +135,47 @@ func (v *verdict) explainUnplaced(newest view) error {
 	return fmt.Errorf("%w: %s", ErrUnavailable, v.explainFailure(newest))
 }
 
-// checkCommitment returns ErrNotYetAvailable if a fresh checkpoint precedes the key.
+// checkCommitment returns ErrNotYetAvailable if a fresh checkpoint does not have the key.
 func (v *verdict) checkCommitment(newest view) error {
-	if v.hasWitnesses() && (newest.isFresh() && v.isBeyond(newest.Checkpoint) || v.hasAskedAll && v.key == CheckpointKey) {
+	switch {
+	case !v.hasWitnesses():
+		return nil
+	case newest.isFresh() && v.isAbsent(newest):
+		return v.attachProof(fmt.Errorf("%w: %w as of %s", ErrNotYetAvailable, ErrNotFound, time.UnixMilli(newest.Time).UTC().Format(time.RFC3339)))
+	case newest.isFresh() && v.isBeyond(newest.Checkpoint) || v.hasAskedAll && v.key == CheckpointKey:
 		return fmt.Errorf("%w: the newest checkpoint commits to %d blocks", ErrNotYetAvailable, newest.CommittedCount())
+	default:
+		return nil
 	}
-	return nil
 }
 
-// checkExhaustedRound returns the error that ends a fetch after roundCount
-// rounds found no holder, or nil if the fetch should continue.
-func (v *verdict) checkExhaustedRound(roundCount int, exhausted *search, resolution *content.Evidence, newest view) error {
+func (v *verdict) attachProof(err error) error {
+	if v.absence == nil {
+		return err
+	}
+	return &AbsenceError{content.Envelope{Checkpoint: v.absence.Checkpoint.Encode(), AbsenceProof: v.absence.AbsenceProof}, err}
+}
+
+// checkExhaustedRound returns the error that ends a fetch after roundCount rounds found no
+// holder, or nil if the fetch should continue. resolution is the proof of the block, or nil.
+func (v *verdict) checkExhaustedRound(roundCount int, resolution *content.Evidence, newest view) error {
 	v.hasAskedAll = true
 	if v.hasHolder || !v.hasWitnesses() || v.key == CheckpointKey {
 		return nil
 	}
-	// The first round ignores the holders of an aging checkpoint.
-	if v.isUnconfirmed(newest.Checkpoint) && (roundCount > 1 || newest.isWithinAge(newest.Checkpoint, maxPendingLag)) {
-		return v.explainUnplaced(newest)
-	}
+	number, hasNumber := v.key.Reference.Number()
 	if resolution != nil && (resolution.IsFinalized() || !isRevoked(resolution, newest.Checkpoint)) {
-		if v.key.Kind != content.KindTile && newest.isYoung(resolution.Number) {
-			return errUnplaced
-		}
+		number, hasNumber = resolution.Number, true
+	}
+	switch isConclusive := roundCount >= conclusiveRoundCount || newest.isWithinAge(newest.Checkpoint, maxPendingLag); {
+	case !isConclusive:
 		return nil
-	}
-	if roundCount < absenceRoundCount {
-		return nil
-	}
-	return v.checkAbsence(exhausted, newest)
-}
-
-// checkAbsence returns the error for a key that no peer has proven, or nil if the fetch should continue.
-func (v *verdict) checkAbsence(exhausted *search, newest view) error {
-	hash, isByHash := v.key.Reference.Hash()
-	// An owner with a stale checkpoint may never have been offered the block, so its
-	// denial can end a fetch only as unavailable.
-	isCounted := func(shown *commitment.Checkpoint) bool {
-		return !newest.isFresh() || newest.isWithinAge(shown, maxCheckpointAge)
-	}
-	isDenied := isByHash && exhausted.isAbsentAtOwners(content.BlockID(hash).Position(), absenceOwnerCount, network.SavedCopies, isCounted)
-	switch {
-	case !newest.isFresh() && (isDenied || v.isBeyond(newest.Checkpoint)):
-		return fmt.Errorf("%w: %s", ErrUnavailable, v.explainFailure(newest))
-	// The delay also lets a client whose contacts all collude reach its seeds.
-	case isDenied && newest.now.Sub(v.start) >= checkpointDelay:
-		return fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)
+	case v.isUnconfirmed(newest.Checkpoint):
+		return v.explainUnplaced(newest)
+	case hasNumber && v.key.Kind != content.KindTile && newest.isYoung(number):
+		return errUnplaced
+	case !newest.isFresh() && (v.isAbsent(newest) || v.isBeyond(newest.Checkpoint)):
+		return v.attachProof(fmt.Errorf("%w: %s", ErrUnavailable, v.explainFailure(newest)))
 	default:
 		return nil
 	}
@@ -179,8 +193,10 @@ func (v *verdict) explainFailure(newest view) string {
 		return "no node answered with a valid checkpoint or proof"
 	case !newest.isFresh() && (isByHash || v.isBeyond(newest.Checkpoint)):
 		return "the block may exist: " + newest.explainStaleness()
-	case v.isBeyond(newest.Checkpoint):
+	case v.isBeyond(newest.Checkpoint) || v.isAbsent(newest):
 		return fmt.Sprintf("%d nodes showed a valid checkpoint, expected at least %d", len(v.witnesses), minWitnessCount)
+	case isByHash:
+		return "no node that answered holds it or proved its absence"
 	default:
 		return "no node that answered holds it"
 	}

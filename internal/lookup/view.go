@@ -27,6 +27,8 @@ type view struct {
 	now time.Time
 	// minAge is a lower bound of the age that does not depend on the wall clock.
 	minAge time.Duration
+	// signerGeneration is that of the checkpoint's evidence.
+	signerGeneration int
 }
 
 // getLag returns how long before the newest checkpoint another was signed.
