@@ -14,7 +14,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/statesync"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -102,15 +101,5 @@ func (m *remoteMesh) ProbeShards(ctx context.Context, peers []wire.Contact) []st
 }
 
 func (m *remoteMesh) OfferShards(ctx context.Context, peer wire.Contact, index *commitment.Index, shards []uint8) error {
-	offer := wire.OfferShards{Size: index.Size(), Shards: shards}
-	stream, err := m.senders[0].Streams.Open(ctx, peer, &offer)
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	paced := transport.EnforceProgress(ctx, stream, nil)
-	if err := statesync.WriteShards(paced, index, wire.GetShards(offer)); err != nil {
-		return err
-	}
-	return wire.ReadMessage(paced, wire.MaxControlFrameSize, new(wire.ShardStatus))
+	return statesync.OfferShards(ctx, m.senders[0].Streams, peer, index, shards)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -47,8 +48,23 @@ func ProbeShards(ctx context.Context, endpoint *transport.Endpoint, peers []wire
 	return reports
 }
 
-// WriteShards writes the frames that follow a GetShards or OfferShards.
-func WriteShards(stream io.Writer, index *commitment.Index, list wire.GetShards) error {
+// OfferShards sends peer shards of index, and waits until it has verified them.
+func OfferShards(ctx context.Context, streams *quicstream.Streams, peer wire.Contact, index *commitment.Index, shards []uint8) error {
+	offer := wire.OfferShards{Size: index.Size(), Shards: shards}
+	stream, err := streams.Open(ctx, peer, &offer)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	paced := transport.EnforceProgress(ctx, stream, nil)
+	if err := writeShards(paced, index, wire.GetShards(offer)); err != nil {
+		return err
+	}
+	return wire.ReadMessage(paced, wire.MaxControlFrameSize, new(wire.ShardStatus))
+}
+
+// writeShards writes the frames that follow a GetShards or OfferShards.
+func writeShards(stream io.Writer, index *commitment.Index, list wire.GetShards) error {
 	for _, shard := range list.Shards {
 		if list.Size > index.Size() || !index.HasShard(shard) {
 			return errOtherSize
@@ -120,7 +136,7 @@ func (s *ShardSyncer) readShards(stream io.Reader, list wire.GetShards) error {
 func (s *ShardSyncer) ServeShards(request *wire.GetShards, stream io.Writer) {
 	if s.uploads.TryAcquire(1) {
 		defer s.uploads.Release(1)
-		_ = WriteShards(stream, s.index.Load(), *request) // The requester turns to another neighbor.
+		_ = writeShards(stream, s.index.Load(), *request) // The requester turns to another neighbor.
 	}
 }
 
