@@ -38,9 +38,9 @@ var (
 	ErrNotYetAvailable = fetch.ErrNotYetAvailable
 	// ErrUnavailable means that no verified reply arrived.
 	ErrUnavailable = fetch.ErrUnavailable
-	// ErrNotFound means that the owners of a hash answered and none has the
-	// block. That is their word and not a proof, so such an error also matches
-	// ErrUnavailable.
+	// ErrNotFound means that no block of a fresh signed checkpoint has the hash,
+	// by a proof. A later block can still have it, so such an error also matches
+	// ErrNotYetAvailable.
 	ErrNotFound = fetch.ErrNotFound
 	// ErrUpgradeRequired means that the block is committed, but is of a fork that
 	// this version cannot verify or decode. Other blocks are unaffected.
@@ -216,12 +216,15 @@ func (c *Client) runRequest(ctx context.Context, request fetch.Request) (result 
 		return nil, fmt.Errorf("invalid key: %v", request.Key)
 	}
 	request.ProgressTimeout = cmp.Or(request.ProgressTimeout, selectTimeout(ctx))
-	minConfirmations := *cmp.Or(c.options.Confirmations, new(uint64(commitment.PendingConfirmations)))
-	result, err = c.fetcher.FetchWithConfirmations(c.bindRoute(ctx), request, minConfirmations)
+	result, err = c.fetcher.FetchWithConfirmations(c.bindRoute(ctx), request, c.getMinConfirmations())
 	if err != nil {
 		return nil, fmt.Errorf("%v: %w", request.Key, err)
 	}
 	return result, nil
+}
+
+func (c *Client) getMinConfirmations() uint64 {
+	return *cmp.Or(c.options.Confirmations, new(uint64(commitment.PendingConfirmations)))
 }
 
 // bindRoute returns the route of requests that end with ctx or the client.

@@ -101,12 +101,16 @@ func (c *Checkpoint) IsUnconfirmed(hash Hash) bool {
 // CountSharedBlocks returns how many leading blocks c and other provably have in common.
 // A block's hash determines all of its ancestors.
 func (c *Checkpoint) CountSharedBlocks(other *Checkpoint) uint64 {
+	hasSameCounts := c.Size == other.Size && c.PendingCount == other.PendingCount
+	if hasSameCounts && c.PendingRoot != other.PendingRoot {
+		return c.Size
+	}
 	for offset, hash := range slices.Backward(c.Unconfirmed) {
 		if other.IsUnconfirmed(hash) {
 			return c.CommittedCount() + uint64(offset) + 1
 		}
 	}
-	if c.Size == other.Size && c.PendingCount == other.PendingCount && c.PendingRoot == other.PendingRoot {
+	if hasSameCounts {
 		return c.CommittedCount()
 	}
 	return min(c.Size, other.Size)

@@ -25,7 +25,9 @@ import (
 const (
 	// CodeNotYetAvailable means that the block does not exist yet or is under 2 minutes old.
 	CodeNotYetAvailable = "NOT_YET_AVAILABLE"
-	// CodeNotFound means that the owners of a hash answered and none has the block.
+	// CodeNotFound is no longer returned.
+	//
+	// Deprecated: An unknown hash gives CodeNotYetAvailable, because the next block can have it.
 	CodeNotFound = "NOT_FOUND"
 	// CodeUnavailable means that no verified reply arrived in time.
 	CodeUnavailable = "UNAVAILABLE"
@@ -191,8 +193,6 @@ func classifyError(err error) string {
 		return CodeConflictingHistories
 	case errors.Is(err, client.ErrNotYetAvailable):
 		return CodeNotYetAvailable
-	case errors.Is(err, client.ErrNotFound):
-		return CodeNotFound
 	case errors.Is(err, ledger.ErrUpgradeRequired):
 		return CodeUpgradeRequired
 	case errors.Is(err, content.ErrOutsideAnchor):

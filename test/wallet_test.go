@@ -131,7 +131,7 @@ func TestMobileClient(t *testing.T) {
 			t.Errorf("%s: got %.200s, %v, expected the result of nuvola rpc", call, actual, err)
 		}
 	}
-	for reference, code := range map[string]string{"20": mobile.CodeNotYetAvailable, ledger.Hash{1}.Hex(): mobile.CodeNotFound} {
+	for reference, code := range map[string]string{"20": mobile.CodeNotYetAvailable, ledger.Hash{1}.Hex(): mobile.CodeNotYetAvailable} {
 		if _, err := wallet.Fetch("header", reference); err == nil || mobile.GetErrorCode(err.Error()) != code {
 			t.Errorf("%s: got error %v, expected code %s", reference, err, code)
 		}

@@ -15,8 +15,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
-var statusClaims = map[int]lookup.Claim{http.StatusAccepted: lookup.ClaimNotYetAvailable, http.StatusNotFound: lookup.ClaimNotFound}
-
 // errStaleCache makes the pool ask the entry node again, past its cache.
 var errStaleCache = errors.New("a cache may have supplied the outdated checkpoint")
 
@@ -103,7 +101,7 @@ func (o *entryOperation) verifyResponse(url string, response gatewayclient.Respo
 		return err
 	}
 	var isCurrent bool
-	if isCurrent, o.err = o.relay.ObserveAnswer(time.Now(), url, evidence, statusClaims[response.Status]); !isCurrent {
+	if isCurrent, o.err = o.relay.ObserveAnswer(time.Now(), url, evidence, response.Status == http.StatusAccepted); !isCurrent {
 		return nil
 	}
 	if err := evidence.CheckFork(); err != nil {

@@ -27,6 +27,9 @@ var (
 	ErrNotFound        = lookup.ErrNotFound
 )
 
+// AbsenceError carries the proof that has ended a fetch by hash.
+type AbsenceError = lookup.AbsenceError
+
 // Directory is the peers that a Fetcher starts from.
 type Directory interface {
 	lookup.Directory
@@ -78,6 +81,8 @@ type Request struct {
 	// MaxRounds limits how often all known candidates are asked. With 0, the
 	// fetch continues until its context ends.
 	MaxRounds int
+	// HasCurrentCheckpoint is as in lookup.Config.
+	HasCurrentCheckpoint bool
 	// ProgressTimeout, if set, ends the fetch with context.DeadlineExceeded after
 	// the first period of that length in which its transfer made no progress.
 	ProgressTimeout time.Duration

@@ -54,7 +54,7 @@ func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.End
 	o := &operation{reporter: newReporter(ctx, fetcher), endpoint: endpoint, request: request, exchanges: make(map[*lookup.Query]*exchange)}
 	o.download = newDownload(o)
 	o.lookup = lookup.New(lookup.Config{
-		Key: request.Key, Purpose: request.Purpose, Seeds: request.Seeds, MaxRounds: request.MaxRounds,
+		Key: request.Key, Purpose: request.Purpose, Seeds: request.Seeds, MaxRounds: request.MaxRounds, HasCurrentCheckpoint: request.HasCurrentCheckpoint,
 		Directory: fetcher.Directory, Memory: &fetcher.Memory, BlockCountHint: fetcher.BlockCountHint,
 		ReadWallClock: fetcher.Now, IsExcluded: o.isExcluded,
 	})

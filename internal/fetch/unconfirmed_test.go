@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -50,5 +51,22 @@ func TestNumberWhoseBlockIsReplacedDuringTheFetchIsNotYetAvailable(t *testing.T)
 		latest, err := f.fetcher.FetchWithConfirmations(route, fetch.Request{Key: content.Key{Kind: content.KindBlock, Reference: content.Latest()}}, 0)
 		testmesh.RequireNoError(t, err)
 		testmesh.RequireEqual(t, "latest number", latest.Number, 5)
+	})
+}
+
+// A concurrent fetch sees the reorganization while the payload is in transit.
+func TestBlockThatIsReplacedDuringItsTransferIsFetchedAgain(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		f := newVerdictFixture(t, mesh)
+		route := f.openDatagramRoute([]peerGroup{{Count: 3, Final: 5, Pending: 5, Unconfirmed: 5, ForkNumber: 9}})
+		reorganize := sync.OnceFunc(func() {
+			f.seeds = nil
+			_, err := f.fetcher.FetchCheckpoint(f.openDatagramRoute([]peerGroup{{Count: 3, Final: 5, Pending: 6, Unconfirmed: 5}}), 0)
+			testmesh.RequireNoError(t, err)
+		})
+		f.requireVerdict(func(request fetch.Request) (*fetch.Result, error) {
+			defer reorganize()
+			return route(request)
+		}, verdictCase{Request: "number 9", Outcome: "ok", Number: 9})
 	})
 }

@@ -1,10 +1,10 @@
 package fetch_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
@@ -73,18 +73,19 @@ func TestPendingBlockIsServedWhileSignersAreDown(t *testing.T) {
 	})
 }
 
-func TestUnknownHashIsNotFoundOnlyIfMostOwnersAnswer(t *testing.T) {
-	for deadCount, expected := range map[int][]error{4: {fetch.ErrUnavailable, fetch.ErrNotFound}, 8: {fetch.ErrUnavailable}, 16: {fetch.ErrUnavailable}} {
-		testmesh.RunSubtest(t, fmt.Sprint(deadCount), func(t *testing.T, mesh *testmesh.Mesh) {
-			f := newFixture(t, mesh, 100)
-			absent := behavior{state: f.history.State, modifyReply: func(reply *wire.GetReply) { reply.Availability = wire.AvailabilityAbsent }}
-			owners := append(f.startPeers(deadCount, behavior{}), f.startPeers(16-deadCount, absent)...)
-			for range 3 {
-				f.addReferrer(0, owners)
-			}
-			f.requireFailure(content.ByHash(ledger.Hash{1}), expected...)
-		})
-	}
+func TestForgedAbsenceProofBansItsSender(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		f := newFixture(t, mesh, 100)
+		f.addSeeds(3, behavior{state: f.history.State, modifyReply: func(reply *wire.GetReply) {
+			reply.Envelope.AbsenceProof = f.history.State.ProveAbsence(commitment.NewIndex(), ledger.Hash{1})
+		}})
+		holder := f.newHolder()
+		holder.delay = 50 * time.Millisecond
+		f.addSeeds(1, holder)
+		_, err := f.fetchBlock(content.ByHash(f.history.Hashes[0]), wire.PurposeInteractive)
+		testmesh.RequireNoError(t, err)
+		f.requireBans(3)
+	})
 }
 
 func TestOnlyNewestCommittedBlocksAreNotYetAvailable(t *testing.T) {

@@ -15,8 +15,9 @@
 //	/v1/peers                          JSON: a list of Peer
 //	/v1/copies/0xHASH                  JSON: a list of Copy
 //
-// A fetch that yields no piece has status 202 (not yet available), 404 (the owners
-// lack the hash) or 504 (unavailable), and the body of /v1/checkpoint. For a block
+// A fetch that yields no piece has status 202 (not yet available), 404 (no block
+// has the hash) or 504 (unavailable), and the body of /v1/checkpoint. That of 404 also
+// has the absence proof, and so has that of 504 if the checkpoint is stale. For a block
 // of a fork that the node does not know, the body of status 504 also has the proven
 // header. The statuses 400 and 429 have a text body. Segments are sent as the node
 // verifies them, so a fetch that fails midway leaves the body shorter than its length.

@@ -89,7 +89,7 @@ func TestBothTransportsGiveTheSameResponses(t *testing.T) {
 	checkpoint := string(state.Checkpoint().Encode())
 	failures := map[content.Reference]error{
 		content.ByNumber(8): fetch.ErrNotYetAvailable, content.ByNumber(9): fetch.ErrUnavailable,
-		content.ByHash(hash): errors.Join(fetch.ErrUnavailable, fetch.ErrNotFound),
+		content.ByHash(hash): &fetch.AbsenceError{Envelope: content.Envelope{Checkpoint: []byte(checkpoint)}, Cause: fetch.ErrNotFound},
 	}
 	for name, connect := range connectors {
 		t.Run(name, func(t *testing.T) {

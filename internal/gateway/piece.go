@@ -26,13 +26,14 @@ func (g *Gateway) fetchPiece(ctx context.Context, client netip.Addr, key content
 		return g.refuseRequest()
 	}
 	var upgrade *fetch.UpgradeError
+	var absence *fetch.AbsenceError
 	switch progress := shared.waitUntil(ctx, func() bool { return shared.encoding != nil }); {
 	case errors.As(progress.err, &upgrade):
 		return newResponse(http.StatusGatewayTimeout, replyContentType, cacheNever, (&content.Reply{Envelope: upgrade.Envelope}).Encode())
+	case errors.As(progress.err, &absence):
+		return newAbsenceResponse(absence)
 	case errors.Is(progress.err, fetch.ErrNotYetAvailable):
 		return g.newCheckpointResponse(http.StatusAccepted, cacheNever)
-	case errors.Is(progress.err, fetch.ErrNotFound):
-		return g.newCheckpointResponse(http.StatusNotFound, cacheNever)
 	case progress.err != nil:
 		return g.newCheckpointResponse(http.StatusGatewayTimeout, cacheNever)
 	case progress.reply != nil:
@@ -40,6 +41,14 @@ func (g *Gateway) fetchPiece(ctx context.Context, client netip.Addr, key content
 	default:
 		return shared.newStreamedResponse(ctx, progress.encoding, firstIndex)
 	}
+}
+
+func newAbsenceResponse(absence *fetch.AbsenceError) response {
+	status := http.StatusGatewayTimeout
+	if errors.Is(absence, fetch.ErrNotFound) {
+		status = http.StatusNotFound
+	}
+	return newResponse(status, replyContentType, cacheNever, (&content.Reply{Envelope: absence.Envelope}).Encode())
 }
 
 // newPieceResponse returns a response that still lacks the segmentsSize bytes after the manifest.

@@ -311,7 +311,7 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 	defer o.pool.mutex.Unlock()
 	o.endAttempt(a)
 	history := o.getHistory(peer)
-	history.hasResponded, history.isExcluded = true, isRejected || err == nil && response.Status == http.StatusNotFound
+	history.hasResponded, history.isExcluded = true, isRejected
 	if err == nil {
 		o.answerCount, o.lastErr = o.answerCount+1, errors.New("no valid answer included a result")
 		peer.failureCount, peer.demotedUntil = 0, time.Time{}

@@ -15,11 +15,8 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 	l.config.Memory.observeRoundTrip(query.Contact, answer.RoundTrip)
 	l.verdict.isOutsideAnchor = l.verdict.isOutsideAnchor || answer.IsOutsideAnchor
 	if evidence.Checkpoint != nil {
-		l.config.Memory.observeCheckpoint(now, evidence)
-		l.verdict.addWitness(query.Contact)
-	}
-	if answer.Availability == wire.AvailabilityAbsent {
-		query.peer.denial = evidence.Checkpoint
+		l.config.Memory.ObserveCheckpoint(now, evidence)
+		l.verdict.addWitness(query.Contact.Position, evidence)
 	}
 
 	isProven, wasByHash := evidence.IsProven && l.verdict.isCurrent(evidence, l.getView(now)), query.Request.Hash != nil

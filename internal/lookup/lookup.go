@@ -51,6 +51,8 @@ type Config struct {
 	Seeds []wire.Contact
 	// MaxRounds limits how often all known candidates are asked, unless it is 0.
 	MaxRounds int
+	// HasCurrentCheckpoint is true if Memory follows the mesh's checkpoints, so that one answer suffices for a verdict.
+	HasCurrentCheckpoint bool
 
 	Directory Directory
 	Memory    *Memory
@@ -109,7 +111,10 @@ type Lookup struct {
 
 // New returns a lookup, which its first Timeout starts.
 func New(config Config) *Lookup {
-	l := &Lookup{config: config, question: config.Key, verdict: verdict{key: config.Key, start: config.ReadWallClock()}}
+	l := &Lookup{config: config, question: config.Key, verdict: verdict{key: config.Key}}
+	if config.HasCurrentCheckpoint {
+		l.verdict.waivedWitnessCount = minWitnessCount - 1
+	}
 	l.startRound()
 	return l
 }
@@ -217,7 +222,7 @@ func (l *Lookup) checkRoundEnd(now time.Time) error {
 		l.verdict.hasAskedAll = true
 		return nil
 	}
-	if err := l.verdict.checkExhaustedRound(l.round, l.search, l.resolution, l.getView(now)); err != nil {
+	if err := l.verdict.checkExhaustedRound(l.round, l.resolution, l.getView(now)); err != nil {
 		return err
 	}
 	if l.config.MaxRounds > 0 && l.round >= l.config.MaxRounds && l.demand == transfer.DemandFirst {
@@ -242,6 +247,7 @@ func (l *Lookup) recruitHolders(now time.Time) {
 
 func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
 	get := wire.NewGet(l.question)
+	get.AcceptsAbsenceProof = get.Hash != nil && l.question == l.config.Key
 	get.Purpose, get.ReferralCount = l.config.Purpose, referralCounts[0]
 	if l.search.waveCount <= wideWaveCount {
 		get.ReferralCount = referralCounts[min(l.round, len(referralCounts)-1)]

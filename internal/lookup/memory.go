@@ -64,10 +64,11 @@ func (m *Memory) GetFreshCheckpoint(now, wallClock time.Time) (*commitment.Check
 func (m *Memory) getView(now, wallClock time.Time) view {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return view{m.newest, wallClock, now.Sub(m.newestSignedBy)}
+	return view{m.newest, wallClock, now.Sub(m.newestSignedBy), m.signerGeneration}
 }
 
-func (m *Memory) observeCheckpoint(now time.Time, evidence *content.Evidence) {
+// ObserveCheckpoint notes the verified checkpoint of evidence.
+func (m *Memory) ObserveCheckpoint(now time.Time, evidence *content.Evidence) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if checkpoint := evidence.Checkpoint; m.newest == nil || evidence.SignerGeneration > m.signerGeneration {

@@ -29,7 +29,7 @@ func (r *Relay) IsOutdated(now time.Time, evidence *content.Evidence) bool {
 	if evidence.Checkpoint == nil || evidence.IsProven && evidence.IsFinalized() {
 		return false
 	}
-	r.memory.observeCheckpoint(now, evidence)
+	r.memory.ObserveCheckpoint(now, evidence)
 	return !r.memory.getView(now, r.readWallClock()).isWithinAge(evidence.Checkpoint, maxCheckpointAge)
 }
 
@@ -39,7 +39,7 @@ func (r *Relay) ObserveAnswer(now time.Time, gateway string, evidence *content.E
 	if evidence.Checkpoint == nil {
 		return evidence.IsProven, nil
 	}
-	r.memory.observeCheckpoint(now, evidence)
+	r.memory.ObserveCheckpoint(now, evidence)
 	newest := r.memory.getView(now, r.readWallClock())
 	// A gateway is asked again only after all others.
 	_, isRepeated := r.isUnplaced[gateway]

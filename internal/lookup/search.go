@@ -2,11 +2,9 @@ package lookup
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -56,9 +54,6 @@ type candidate struct {
 	wave        int
 	isPending   bool
 	hasAnswered bool
-	// denial is the checkpoint with which it said that it would hold the piece and does not, or nil.
-	denial       *commitment.Checkpoint
-	mentionCount int
 	// source is the path from which it was last asked.
 	source *path
 }
@@ -144,7 +139,6 @@ func (s *search) fillPath(added *path, contacts []wire.Contact) {
 			s.candidates[contact] = known
 		}
 		if !slices.Contains(added.candidates, known) {
-			known.mentionCount++
 			added.candidates = append(added.candidates, known)
 		}
 	}
@@ -278,27 +272,4 @@ func (s *search) takeFromPath(source *path, wave []*candidate) []*candidate {
 	source.takenCount++
 	s.queryCount++
 	return append(wave, next)
-}
-
-// hasAskedOwners reports whether the round has asked every listed owner. A crowd is listed only in samples.
-func (s *search) hasAskedOwners() bool {
-	return !s.isCrowded && !slices.ContainsFunc(s.paths, func(next *path) bool { return next.class == classOwners && next.findUnasked() != nil })
-}
-
-// isAbsentAtOwners reports whether most of the ownerCount closest peers to
-// target said that they would hold the piece and do not, with a checkpoint that
-// isCounted accepts. Peers that only one list names may be invented, and are ignored.
-func (s *search) isAbsentAtOwners(target uint64, ownerCount, minAbsentCount int, isCounted func(*commitment.Checkpoint) bool) bool {
-	owners := slices.DeleteFunc(slices.Collect(maps.Values(s.candidates)), func(c *candidate) bool { return c.mentionCount < 2 })
-	slices.SortFunc(owners, func(a, b *candidate) int { return cmp.Compare(a.contact.Position^target, b.contact.Position^target) })
-	owners = owners[:min(len(owners), ownerCount)]
-	absentCount, neutralCount := 0, 0
-	for _, owner := range owners {
-		if owner.denial != nil && isCounted(owner.denial) {
-			absentCount++
-		} else if owner.denial == nil && owner.hasAnswered {
-			neutralCount++ // A node outside the core need not hold the piece.
-		}
-	}
-	return s.hasAskedOwners() && absentCount >= minAbsentCount && 2*absentCount > len(owners)-neutralCount
 }

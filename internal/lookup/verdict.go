@@ -24,11 +24,11 @@ var (
 type AbsenceError struct {
 	// Envelope has the checkpoint and the proof.
 	Envelope content.Envelope
-	cause    error
+	Cause    error
 }
 
-func (e *AbsenceError) Error() string { return e.cause.Error() }
-func (e *AbsenceError) Unwrap() error { return e.cause }
+func (e *AbsenceError) Error() string { return e.Cause.Error() }
+func (e *AbsenceError) Unwrap() error { return e.Cause }
 
 var errUnplaced = fmt.Errorf("%w: the block is committed but has not reached its owners", ErrNotYetAvailable)
 
@@ -48,7 +48,7 @@ const (
 
 // verdict decides when a fetch ends without a piece.
 type verdict struct {
-	key   content.Key
+	key content.Key
 	// absence is the newest evidence with an absence proof, or nil.
 	absence *content.Evidence
 	// witnesses are the first peers that showed a valid checkpoint.

@@ -29,10 +29,12 @@ func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key, onSegme
 	if reply := b.node.server.BuildReply(key); reply != nil {
 		return reply, nil
 	}
-	if isBeyondCurrentCheckpoint(b.GetState().Checkpoint(), key.Reference, b.node.fetcher.Now()) {
-		return nil, fetch.ErrNotYetAvailable
-	}
 	request := fetch.Request{Key: key, OnSegment: onSegment}
+	if request.HasCurrentCheckpoint = b.shareCheckpoint(); request.HasCurrentCheckpoint {
+		if err := b.checkCommitment(key); err != nil {
+			return nil, err
+		}
+	}
 	// The node follows its own referral, which has near owners first. For a recent number, that saves the round trip that resolves it.
 	hash, isKnown := key.Reference.Hash()
 	if number, isByNumber := key.Reference.Number(); isByNumber {
@@ -48,14 +50,26 @@ func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key, onSegme
 	return result.BuildReply(key.Kind), nil
 }
 
-// isBeyondCurrentCheckpoint reports whether the node can deny a block without a lookup.
-// The browser compares the checkpoints of several nodes itself.
-func isBeyondCurrentCheckpoint(checkpoint *commitment.Checkpoint, reference content.Reference, now time.Time) bool {
-	if checkpoint == nil || now.Sub(time.UnixMilli(checkpoint.Time)).Abs() > maxCurrentAge {
+// shareCheckpoint shows the node's checkpoint to its fetcher, and reports whether it is current.
+func (b gatewayBackend) shareCheckpoint() bool {
+	state, fetcher := b.GetState(), b.node.fetcher
+	if state.Checkpoint() == nil {
 		return false
 	}
-	number, isByNumber := reference.Number()
-	return isByNumber && number >= checkpoint.CommittedCount()
+	fetcher.ObserveCheckpoint(time.Now(), &content.Evidence{Checkpoint: state.Checkpoint(), SignerGeneration: 1 + len(state.Rotations())})
+	return fetcher.Now().Sub(time.UnixMilli(state.Checkpoint().Time)).Abs() <= maxCurrentAge
+}
+
+// checkCommitment returns the error with which the node can deny a block without a lookup, or nil.
+// The browser compares the checkpoints of several nodes itself.
+func (b gatewayBackend) checkCommitment(key content.Key) error {
+	if number, isByNumber := key.Reference.Number(); isByNumber && number >= b.GetState().Checkpoint().CommittedCount() {
+		return fetch.ErrNotYetAvailable
+	}
+	if envelope := b.node.server.ProveAbsence(key); envelope != nil {
+		return &fetch.AbsenceError{Envelope: *envelope, Cause: fetch.ErrNotFound}
+	}
+	return nil
 }
 
 func (b gatewayBackend) GetState() *commitment.State { return b.node.archive.GetState() }

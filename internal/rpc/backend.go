@@ -56,7 +56,7 @@ func (b *backend) findPiece(ctx context.Context, kind content.Kind, selected sel
 			}
 			return b.checkUnconfirmed(ctx, piece)
 		}
-		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrNotYetAvailable) {
+		if errors.Is(err, client.ErrNotFound) {
 			return nil, nil
 		}
 		return piece, wrapFetchError(err)
