@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -95,6 +96,9 @@ func (f *fixture) addPeerGroup(group peerGroup) {
 		if get, isGet := request.Message.(*wire.Get); isGet && !group.IsSilent {
 			selected := script.selectBehavior(get.Key().Reference)
 			reply := selected.buildReply()
+			if get.Kind == content.KindHeader {
+				reply.Layout, reply.Payload = wire.PayloadLayout{}, nil
+			}
 			if reply.Availability == wire.AvailabilityAbsent {
 				reply.Contacts = contacts
 			}
@@ -141,11 +145,19 @@ func (s scriptedGateways) RoundTrip(request *http.Request) (*http.Response, erro
 		reference, _ = content.ParseReference(parts[3])
 	}
 	selected, recorder := script.selectBehavior(reference), httptest.NewRecorder()
+	recorder.Header().Set("Content-Type", "application/vnd.nuvola.reply")
 	if time.Sleep(testmesh.RoundTrip); parts[2] == "ping" {
 		return recorder.Result(), nil
 	}
 	time.Sleep(selected.delay)
 	reply := selected.buildReply()
+	if parts[2] == "header" {
+		reply.Payload = nil
+	} else if manifest, err := content.ParseManifest(content.KindBlock, reply.Payload); err == nil && len(parts) > 5 && parts[4] == "from" {
+		omittedCount, _ := strconv.Atoi(parts[5])
+		last := manifest.Segments[omittedCount-1]
+		reply.Payload = slices.Concat(reply.Payload[:manifest.Size], reply.Payload[last.Offset+last.Size:])
+	}
 	if _, isByHash := reference.Hash(); reply.Availability != wire.AvailabilityHeld && parts[2] != "checkpoint" {
 		status := http.StatusAccepted
 		if reply.Envelope.AbsenceProof != nil || isByHash && script.HasNoIndex {

@@ -117,7 +117,7 @@ func TestVerdictTable(t *testing.T) {
 					return start.Add(time.Duration(test.ClockOffsetMs)*time.Millisecond + time.Since(start).Truncate(3*time.Second))
 				}
 				if test.HasCheckpoint {
-					_, err := f.fetcher.FetchCheckpoint(route, 0)
+					_, err := f.fetcher.FetchCheckpoint(route, fetchTimeout)
 					testmesh.RequireNoError(t, err)
 				}
 				f.requireVerdict(route, test)

@@ -1,10 +1,14 @@
 package lookup
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
 )
+
+// After settlementDelay, the gateways that have not answered count as asked.
+const settlementDelay = 4 * time.Second
 
 // Relay judges the answers of gateways that look a key up on a client's behalf,
 // with the verdict of a Lookup. It is not safe for concurrent use.
@@ -14,14 +18,15 @@ type Relay struct {
 	verdict       verdict
 	gatewayCount  int
 	// isUnplaced has the latest claim of each gateway that has shown a valid checkpoint.
-	isUnplaced map[string]bool
+	isUnplaced      map[string]bool
+	firstAnswerTime time.Time
 }
 
 // NewRelay returns a relay for a client that knows gatewayCount gateways.
 func NewRelay(key content.Key, gatewayCount int, memory *Memory, readWallClock func() time.Time) *Relay {
 	// A majority suffices where there are too few gateways to lose one and keep minWitnessCount.
 	quorum := min(minWitnessCount, gatewayCount/2+1)
-	return &Relay{memory, readWallClock, verdict{key: key, waivedWitnessCount: minWitnessCount - quorum}, gatewayCount, map[string]bool{}}
+	return &Relay{memory, readWallClock, verdict{key: key, waivedWitnessCount: minWitnessCount - quorum}, gatewayCount, map[string]bool{}, time.Time{}}
 }
 
 // IsOutdated reports whether evidence has neither a final block nor a fresh checkpoint.
@@ -44,27 +49,25 @@ func (r *Relay) ObserveAnswer(now time.Time, gateway string, evidence *content.E
 	// A gateway is asked again only after all others.
 	_, isRepeated := r.isUnplaced[gateway]
 	r.isUnplaced[gateway] = isUnplaced && newest.isWithinAge(evidence.Checkpoint, maxCheckpointAge)
-	r.verdict.hasAskedAll = r.verdict.hasAskedAll || isRepeated
+	r.firstAnswerTime = cmp.Or(r.firstAnswerTime, now)
+	r.verdict.hasAskedAll = r.verdict.hasAskedAll || isRepeated || now.Sub(r.firstAnswerTime) >= settlementDelay
 	if r.verdict.addWitness(uint64(len(r.isUnplaced)), evidence); evidence.IsProven && r.verdict.isCurrent(evidence, newest) {
 		return true, nil
 	}
 	// Gateways need no round of their own to show that a checkpoint is stale.
-	if err := r.verdict.checkCommitment(newest); err != nil || !r.hasUnplacedMajority() && (!isRepeated || newest.isFresh()) {
+	if err := r.verdict.checkCommitment(newest); err != nil || !r.hasUnplacedMajority() && (!r.verdict.hasAskedAll || newest.isFresh()) {
 		return false, err
 	}
 	return false, r.verdict.checkExhaustedRound(conclusiveRoundCount, nil, newest)
 }
 
-// hasUnplacedMajority counts all gateways at first, and later those that answer.
+// hasUnplacedMajority requires most of all gateways, or half of those that answer once all were asked.
 func (r *Relay) hasUnplacedMajority() bool {
-	claimCount, gatewayCount := 0, r.gatewayCount
+	claimCount := 0
 	for _, isUnplaced := range r.isUnplaced {
 		if isUnplaced {
 			claimCount++
 		}
 	}
-	if r.verdict.hasAskedAll {
-		gatewayCount = len(r.isUnplaced)
-	}
-	return 2*claimCount > gatewayCount
+	return 2*claimCount > r.gatewayCount || r.verdict.hasAskedAll && 2*claimCount >= len(r.isUnplaced)
 }

@@ -56,7 +56,7 @@ type Entry struct {
 	TransferredBytes uint64 `json:"transferred_bytes"`
 	// SentRequestCount is the number of request datagrams among those bytes.
 	SentRequestCount uint64 `json:"sent_request_count,omitempty"`
-	// IsNotFound marks an Unavailable outcome whose error is client.ErrNotFound.
+	// IsNotFound marks an outcome whose error is client.ErrNotFound.
 	IsNotFound bool `json:"not_found,omitempty"`
 	// InboundBytes is what reached the client's downlink, before its queue dropped any.
 	// It and FloorMs are set only behind a downlink or an access network.

@@ -145,7 +145,7 @@ func (r *replayer) fetchPiece(ctx context.Context, fetcher Client, q query, entr
 	case err == nil:
 		return piece
 	case errors.Is(err, client.ErrNotYetAvailable):
-		entry.Outcome = history.NotYetAvailable
+		entry.Outcome, entry.IsNotFound = history.NotYetAvailable, errors.Is(err, client.ErrNotFound)
 	default:
 		entry.Outcome, entry.Error, entry.IsNotFound = history.Unavailable, err.Error(), errors.Is(err, client.ErrNotFound)
 	}
