@@ -3,12 +3,10 @@ package rpc
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"slices"
 	"sync/atomic"
 
@@ -35,21 +33,10 @@ const (
 type batchHandler struct{ server http.Handler }
 
 func (h batchHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	body, err := readRequestBody(request.Context(), http.MaxBytesReader(writer, request.Body, maxRequestSize))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		http.Error(writer, fmt.Sprintf("the request exceeds the limit of %d bytes", maxRequestSize), http.StatusRequestEntityTooLarge)
-		return
-	} else if errors.Is(err, errBusy) || errors.Is(err, os.ErrDeadlineExceeded) {
-		// The read timeout can expire while the request waits for memory.
-		http.Error(writer, err.Error(), http.StatusTooManyRequests)
-		return
-	} else if err != nil {
-		http.Error(writer, err.Error(), http.StatusBadRequest)
-		return
-	}
+	body := GetBody(request)
 	var calls []json.RawMessage
 	if json.Unmarshal(body, &calls) != nil || len(calls) < 2 || len(calls) > maxBatchSize {
-		h.server.ServeHTTP(writer, replaceBody(request, body))
+		h.server.ServeHTTP(writer, request)
 		return
 	}
 	writeBatchResponse(writer, h.executeCalls(request, calls))
@@ -58,6 +45,7 @@ func (h batchHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 func (h batchHandler) executeCalls(request *http.Request, calls []json.RawMessage) []*responseBuffer {
 	responses := make([]*responseBuffer, len(calls))
 	var responseSize atomic.Int64
+	var isBusy atomic.Bool
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentFetches)
 	callHandler, hasEffects := h.server.(CallHandler)
@@ -71,22 +59,29 @@ func (h batchHandler) executeCalls(request *http.Request, calls []json.RawMessag
 		followsEffect = hasEffect
 		group.Go(func() error {
 			if responseSize.Load() > maxResponseSize {
-				writeSizeError(responses[i], call)
+				writeLimitError(responses[i], call, "response too large: send this call in another batch")
 				return nil
+			}
+			// Larger replies have their own reservations, but small ones add up too.
+			reserved := createReservation(request.Context())
+			if isBusy.Load() || reserved.setSize(request.Context(), smallMessageSize) != nil {
+				isBusy.Store(true)
+				writeLimitError(responses[i], call, errBusy.message)
+				return nil //nolint:nilerr // The reply has the error.
 			}
 			h.server.ServeHTTP(responses[i], replaceBody(request, fmt.Appendf(nil, "[%s]", call)))
 			responseSize.Add(int64(responses[i].Len()))
-			return nil
+			return reserved.setSize(request.Context(), min(smallMessageSize, expansionFactor*responses[i].Len())) // Shrinking cannot fail.
 		})
 	}
 	_ = group.Wait() // The functions return no errors.
 	return responses
 }
 
-func writeSizeError(output io.Writer, call json.RawMessage) {
+func writeLimitError(output io.Writer, call json.RawMessage, message string) {
 	var fields struct{ ID json.RawMessage }
 	if json.Unmarshal(call, &fields) == nil && fields.ID != nil {
-		fmt.Fprintf(output, `[{"jsonrpc":"2.0","id":%s,"error":{"code":%d,"message":"response too large: send this call in another batch"}}]`, fields.ID, codeLimitExceeded)
+		fmt.Fprintf(output, `[{"jsonrpc":"2.0","id":%s,"error":{"code":%d,"message":%q}}]`, fields.ID, codeLimitExceeded, message)
 	}
 }
 
@@ -121,12 +116,6 @@ func joinArrays(arrays [][]byte) net.Buffers {
 		parts = append(parts, array[1:len(array)-1])
 	}
 	return append(parts, []byte("]"))
-}
-
-func replaceBody(request *http.Request, body []byte) *http.Request {
-	request = request.Clone(request.Context())
-	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-	return request
 }
 
 // responseBuffer is an http.ResponseWriter in memory.

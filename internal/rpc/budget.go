@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,7 +20,7 @@ const (
 	maxBudgetWait = time.Minute
 )
 
-var errBusy = codedError{codeLimitExceeded, fmt.Sprintf("the endpoint is busy: other replies have occupied its memory for %s", maxBudgetWait)}
+var errBusy = codedError{codeLimitExceeded, fmt.Sprintf("the endpoint is busy: other requests have occupied its memory for %s", maxBudgetWait)}
 
 // memoryBudget bounds the memory of all HTTP requests together. A request reserves
 // bytes before it allocates them, and waits while the budget is full.
@@ -42,6 +43,8 @@ type memoryBudget struct {
 type memoryAccount struct {
 	budget *memoryBudget
 	size   int
+	// replySize is the size of the upstream replies that the request holds or is reading.
+	replySize atomic.Int64
 }
 
 type budgetWaiter struct {
@@ -55,6 +58,8 @@ type budgetWaiter struct {
 type reservation struct {
 	account *memoryAccount
 	size    int
+	// limit, if set, replaces budgetSize as the shared size up to which it is granted.
+	limit int
 }
 
 func (b *memoryBudget) getSharedSize() int {
@@ -66,9 +71,9 @@ func (b *memoryBudget) getSharedSize() int {
 
 // admitWaiter decides whether waiter may proceed, and exempts its account if necessary.
 func (b *memoryBudget) admitWaiter(waiter *budgetWaiter) bool {
-	limit := budgetSize
+	limit := cmp.Or(waiter.limit, budgetSize)
 	if waiter.account.size > waiter.size {
-		limit = growthLimit
+		limit = min(limit, growthLimit)
 	}
 	if growth := waiter.targetSize - waiter.size; growth <= 0 || b.getSharedSize()+growth <= limit {
 		return true

@@ -1,11 +1,11 @@
 package rpc
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
-	"io"
+	"errors"
 	"net/http"
+	"os"
 	"slices"
 	"time"
 
@@ -18,8 +18,6 @@ const (
 	fetchSizeEstimate = 1 << 20
 	// expansionFactor covers the decoded form of a block or request, and the buffers of its JSON.
 	expansionFactor = 8
-	// smallRequestSize is about what a connection costs anyway, so such a body needs no reservation.
-	smallRequestSize = 16 << 10
 	// A client must read writeChunkSize bytes in each writeChunkTimeout, which is
 	// 0.4 Mbit/s, so that one that has stopped reading does not keep its memory.
 	writeChunkSize    = 1 << 20
@@ -28,35 +26,46 @@ const (
 
 type accountKey struct{}
 
-// limitMemory gives each request an account in one memoryBudget, until its response is written.
-func limitMemory(next http.Handler) http.Handler {
-	budget := new(memoryBudget)
+// endpointMemory is what all connections of an endpoint share. The zero value is ready to use.
+type endpointMemory struct {
+	budget memoryBudget
+	// inputBudget holds the requests that are still arriving. It is separate, so
+	// that clients that stop sending cannot delay the requests that are complete.
+	inputBudget memoryBudget
+}
+
+// openAccount returns a context whose reservations last until releaseAll is called.
+func (b *memoryBudget) openAccount(ctx context.Context) (_ context.Context, releaseAll func()) {
+	account := &memoryAccount{budget: b}
+	return context.WithValue(ctx, accountKey{}, account), account.releaseAll
+}
+
+// limitRequests gives each HTTP request an account until its response is written, and reads its body into memory.
+func (m *endpointMemory) limitRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		account := &memoryAccount{budget: budget}
-		defer account.releaseAll()
-		next.ServeHTTP(progressWriter{writer}, request.WithContext(context.WithValue(request.Context(), accountKey{}, account)))
+		ctx, releaseAll := m.budget.openAccount(request.Context())
+		defer releaseAll()
+		switch body, err := m.readRequest(ctx, request.Body); {
+		case err == nil:
+			next.ServeHTTP(progressWriter{writer}, replaceBody(request.WithContext(ctx), body))
+		case errors.Is(err, ErrTooLarge):
+			http.Error(writer, err.Error(), http.StatusRequestEntityTooLarge)
+		case errors.Is(err, errBusy) || errors.Is(err, os.ErrDeadlineExceeded):
+			// The read timeout can expire while the request waits for memory.
+			http.Error(writer, err.Error(), http.StatusTooManyRequests)
+		default:
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+		}
 	})
 }
 
-// createReservation returns an empty reservation for the request of ctx.
+// createReservation returns an empty reservation for the request of ctx. Outside a request, it is always granted.
 func createReservation(ctx context.Context) *reservation {
-	return &reservation{account: ctx.Value(accountKey{}).(*memoryAccount)}
-}
-
-// readRequestBody reads body, which has at most maxRequestSize bytes, within the budget.
-func readRequestBody(ctx context.Context, body io.Reader) ([]byte, error) {
-	data, err := io.ReadAll(io.LimitReader(body, smallRequestSize))
-	if err != nil || len(data) < smallRequestSize {
-		return data, err
+	account, ok := ctx.Value(accountKey{}).(*memoryAccount)
+	if !ok {
+		account = &memoryAccount{budget: new(memoryBudget)}
 	}
-	reserved := createReservation(ctx)
-	if err := reserved.setSize(ctx, maxRequestSize); err != nil {
-		return nil, err
-	}
-	if data, err = io.ReadAll(io.MultiReader(bytes.NewReader(data), body)); err != nil {
-		return nil, err
-	}
-	return data, reserved.setSize(ctx, expansionFactor*len(data))
+	return &reservation{account: account}
 }
 
 // fetchAndEncode returns the JSON of format applied to the result of fetch, or nil

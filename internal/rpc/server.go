@@ -11,11 +11,13 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/net/netutil"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
@@ -26,6 +28,9 @@ import (
 
 // DefaultListen is the address that Ethereum tools use by default.
 const DefaultListen = "127.0.0.1:8545"
+
+// maxConnectionCount bounds the memory that connections need outside the budget. Further ones wait to be accepted.
+const maxConnectionCount = 8192
 
 // Fetcher returns verified pieces. *client.Client implements it.
 type Fetcher interface {
@@ -101,9 +106,9 @@ func newHandler(mesh *backend, options Options) (http.Handler, error) {
 		}
 	}
 	heads, _ := mesh.fetcher.(headSource)
-	handler := limitMemory(batchHandler{server})
+	var handler http.Handler = batchHandler{server}
 	if proxy := options.Proxy; proxy != nil {
-		heads, handler = nil, proxy.WrapRequests(limitMemory(batchHandler{proxy.WrapCalls(server)}))
+		heads, handler = nil, proxy.WrapRequests(batchHandler{proxy.WrapCalls(server)})
 	}
 	return restrictHosts(options.AllowedHosts, restrictOrigins(options.AllowedOrigins, acceptWebSockets(heads, handler))), nil
 }
@@ -115,7 +120,8 @@ func Run(ctx context.Context, fetcher Fetcher, options Options) error {
 	if err != nil {
 		return err
 	}
-	server, err := httpserver.Start(cmp.Or(options.Listen, DefaultListen), handler)
+	limitConnections := func(listener net.Listener) net.Listener { return netutil.LimitListener(listener, maxConnectionCount) }
+	server, err := httpserver.StartWrapped(cmp.Or(options.Listen, DefaultListen), limitConnections, handler)
 	if err != nil {
 		return err
 	}

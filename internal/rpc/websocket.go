@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
@@ -20,8 +19,10 @@ import (
 const (
 	// maxSubscriptionCount bounds the polls of the mesh that one connection causes.
 	maxSubscriptionCount = 8
-	// maxConcurrentMessages lets calls pass a slow one, and bounds the memory of one connection.
+	// maxConcurrentMessages lets calls pass a slow one.
 	maxConcurrentMessages = 64
+	// sharedSlotCount bounds the running messages of all connections, beyond one for each.
+	sharedSlotCount = 1024
 )
 
 // headSource is a Fetcher that supports eth_subscribe.
@@ -50,11 +51,14 @@ type socketMessage struct {
 type socketMessageKey struct{}
 
 // acceptWebSockets passes each message that heads does not serve to next, as a POST request.
+// Messages and HTTP requests share one endpointMemory.
 func acceptWebSockets(heads headSource, next http.Handler) http.Handler {
 	upgrader := websocket.Upgrader{CheckOrigin: func(*http.Request) bool { return true }} // restrictOrigins has checked it.
+	memory, sharedSlots := new(endpointMemory), make(chan struct{}, sharedSlotCount)
+	httpHandler := memory.limitRequests(next)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !websocket.IsWebSocketUpgrade(request) {
-			next.ServeHTTP(writer, request)
+			httpHandler.ServeHTTP(writer, request)
 			return
 		}
 		connection, err := upgrader.Upgrade(writer, request, nil)
@@ -63,24 +67,49 @@ func acceptWebSockets(heads headSource, next http.Handler) http.Handler {
 		}
 		defer connection.Close()
 		connection.SetReadLimit(maxRequestSize)
-		session := &socketSession{heads: heads, connection: connection, cancellers: map[string]context.CancelFunc{}}
 		post := request.Clone(request.Context())
 		post.Method, post.Header = http.MethodPost, http.Header{"Content-Type": {"application/json"}}
-		ctx, cancel := context.WithCancel(request.Context())
-		defer cancel()
-		var group errgroup.Group
-		group.SetLimit(maxConcurrentMessages)
-		for {
-			_, message, err := connection.ReadMessage()
-			if err != nil {
-				return
-			}
-			group.Go(func() error {
-				session.serveMessage(post.WithContext(ctx), message, next)
-				return nil
-			})
-		}
+		session := &socketSession{heads: heads, connection: connection, cancellers: map[string]context.CancelFunc{}}
+		session.serveMessages(post, memory, sharedSlots, next)
 	})
+}
+
+// serveMessages returns after a read error. A message is read only once it has a slot
+// and memory, so TCP flow control stops a client that sends faster than it is served.
+func (s *socketSession) serveMessages(post *http.Request, memory *endpointMemory, sharedSlots chan struct{}, next http.Handler) {
+	ctx, cancel := context.WithCancel(post.Context())
+	defer cancel()
+	ownSlot, running := make(chan struct{}, 1), make(chan struct{}, maxConcurrentMessages)
+	for {
+		_ = s.connection.SetReadDeadline(time.Time{}) // The read reports a closed connection.
+		_, frames, err := s.connection.NextReader()
+		if err != nil {
+			return
+		}
+		running <- struct{}{}
+		slots := ownSlot
+		select {
+		case ownSlot <- struct{}{}:
+		case sharedSlots <- struct{}{}:
+			slots = sharedSlots
+		}
+		_ = s.connection.SetReadDeadline(time.Now().Add(requestReadTimeout))
+		messageCtx, releaseAll := memory.budget.openAccount(ctx)
+		releaseMessage := func() {
+			releaseAll()
+			<-slots
+			<-running
+		}
+		message, err := memory.readRequest(messageCtx, frames)
+		if err != nil {
+			releaseMessage()
+			return
+		}
+		go func() {
+			defer releaseMessage()
+			s.serveMessage(post.WithContext(messageCtx), message, next)
+		}()
+	}
 }
 
 func (s *socketSession) serveMessage(post *http.Request, message []byte, next http.Handler) {
@@ -92,7 +121,7 @@ func (s *socketSession) serveMessage(post *http.Request, message []byte, next ht
 	}
 	writer := &messageWriter{session: s}
 	defer writer.finishMessage()
-	next.ServeHTTP(writer, replaceBody(post.WithContext(ctx), message))
+	next.ServeHTTP(progressWriter{writer}, replaceBody(post.WithContext(ctx), message))
 }
 
 func (s *socketSession) writeMessage(data []byte) {

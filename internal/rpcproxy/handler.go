@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -18,25 +17,32 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/rpc"
 )
 
-// JSON-RPC error codes of EIP-1474 and EIP-4444.
+// JSON-RPC error codes of EIP-1474.
 const (
 	codeServerError    = -32000
+	codeLimitExceeded  = -32005
 	codeMethodNotFound = -32601
 	codeInvalidParams  = -32602
 	codeInternalError  = -32603
-	codePrunedHistory  = 4444
 )
 
 // callError is the error object of a reply. An error without a code gets codeInternalError.
 type callError struct {
-	Code    int    `json:"code"`
-	Message string `json:"message"`
-	Data    any    `json:"data,omitempty"`
+	Code    int             `json:"code"`
+	Message string          `json:"message"`
+	Data    json.RawMessage `json:"data,omitempty"`
 }
 
 func (e *callError) Error() string  { return e.Message }
 func (e *callError) ErrorCode() int { return e.Code }
-func (e *callError) ErrorData() any { return e.Data }
+
+// ErrorData returns an untyped nil without data, which go-ethereum's server then omits.
+func (e *callError) ErrorData() any {
+	if e.Data == nil {
+		return nil
+	}
+	return e.Data
+}
 
 // source is where a reply came from. Only sourceMesh is verified.
 type source string
@@ -114,10 +120,8 @@ func parseMessage(body []byte) (parsed message, isBatch, ok bool) {
 // WrapCalls routes each call to mesh or the upstream. Invalid requests get the errors of mesh.
 func (p *Proxy) WrapCalls(mesh http.Handler) rpc.CallHandler {
 	return callHandler{func(writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body) // The body is in memory.
-		parsed, isBatch, ok := parseMessage(body)
+		parsed, isBatch, ok := parseMessage(rpc.GetBody(request))
 		if !ok || request.Method != http.MethodPost || !strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "application/json") {
-			request.Body = io.NopCloser(bytes.NewReader(body))
 			mesh.ServeHTTP(writer, request)
 			return
 		}
@@ -169,7 +173,7 @@ func (r reply) formatMembers(id json.RawMessage) net.Buffers {
 			}
 		}
 		name = "error"
-		value, _ = json.Marshal(coded) // Data was decoded from JSON.
+		value, _ = json.Marshal(coded) // Data is valid JSON.
 	}
 	return net.Buffers{fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%s,%q:`, id, name), value}
 }

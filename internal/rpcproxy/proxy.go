@@ -50,6 +50,7 @@ type Proxy struct {
 	checkpoint atomic.Pointer[commitment.Checkpoint]
 	// oldestNumber is the upstream's oldest block. It is nil until it is known, and without preferUpstream.
 	oldestNumber atomic.Pointer[uint64]
+	backlog      eventBacklog
 }
 
 // New checks options. It does not connect, so the upstream may start later.

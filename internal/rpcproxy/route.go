@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
@@ -46,6 +47,8 @@ func (c *call) routeCall(ctx context.Context, encodedParameters json.RawMessage)
 		return answer
 	case c.method == "eth_subscribe" || c.method == "eth_unsubscribe":
 		return c.routeSubscription(ctx, encodedParameters)
+	case strings.HasSuffix(c.method, "_subscribe"): // Its notifications would arrive as the replies to other calls.
+		return reply{err: &callError{Code: codeMethodNotFound, Message: "the only subscription method that is forwarded is eth_subscribe"}, source: sourceMesh}
 	case selected == 0:
 		return c.callUpstream(ctx, c.parameters...)
 	case len(parameters) == 0:

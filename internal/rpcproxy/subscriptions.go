@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"iter"
 
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
@@ -31,27 +32,40 @@ func (c *call) routeSubscription(ctx context.Context, encodedParameters json.Raw
 	return answer
 }
 
-// subscribeUpstream returns the upstream's events, until ctx is done or the upstream disconnects.
+// subscribeUpstream returns the upstream's events, until ctx is done, the upstream disconnects or the client is too slow.
 func (c *call) subscribeUpstream(ctx context.Context) (iter.Seq2[json.RawMessage, error], error) {
 	events := make(chan json.RawMessage)
 	subscription, err := c.upstream.startSubscription(ctx, events, c.parameters)
 	if err != nil {
 		return nil, err
 	}
-	return func(yield func(json.RawMessage, error) bool) {
+	// go-ethereum's client would queue 20,000 events of any size for each subscription.
+	ctx, cancel := context.WithCancelCause(ctx)
+	backlog := &c.backlog // A reference to c would retain the parameters of the call.
+	queue := backlog.addQueue(cancel)
+	go func() {
 		defer subscription.Unsubscribe()
+		defer backlog.removeQueue(queue)
 		for {
 			select {
 			case event := <-events:
-				if !yield(event, nil) {
-					return
-				}
+				backlog.pushEvent(queue, event)
 			case err := <-subscription.Err():
-				yield(nil, cmp.Or(err, gethrpc.ErrClientQuit))
-				return
+				cancel(cmp.Or(err, gethrpc.ErrClientQuit))
 			case <-ctx.Done():
 				return
 			}
+		}
+	}()
+	return func(yield func(json.RawMessage, error) bool) {
+		defer cancel(nil)
+		for event := backlog.popEvent(ctx, queue); event != nil; event = backlog.popEvent(ctx, queue) {
+			if !yield(event, nil) {
+				return
+			}
+		}
+		if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+			yield(nil, err)
 		}
 	}, nil
 }

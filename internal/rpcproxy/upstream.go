@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
+	"io"
 	"net/url"
 	"os"
 	"strings"
@@ -13,6 +13,8 @@ import (
 	"time"
 
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/nuvola-mesh/nuvola/internal/rpc"
 )
 
 const (
@@ -20,16 +22,22 @@ const (
 	callTimeout = 4 * time.Minute
 	// maxIdleConnections lets concurrent calls reuse connections. The default is 2.
 	maxIdleConnections = 256
-	// maxReplySize is the endpoint's own limit for a reply.
-	maxReplySize = 100_000_000
 )
 
 var errUpstreamUnavailable = errors.New("the upstream is unavailable")
 
+// callTransport carries calls to the upstream.
+type callTransport interface {
+	// exchangeMessages sends request once, and returns the error of readReply applied to the reply.
+	exchangeMessages(ctx context.Context, request []byte, readReply func(io.Reader) error) error
+	closeIdleConnections()
+}
+
 // upstream is the full node. Its errors never contain the path, query or user of its URL.
 type upstream struct {
-	calls, subscriptions *lazyClient
-	transport            *http.Transport
+	calls         callTransport
+	subscriptions *lazyClient
+	lastID        atomic.Uint32
 }
 
 func newUpstream(location string) (*upstream, error) {
@@ -45,28 +53,51 @@ func newUpstream(location string) (*upstream, error) {
 	if err != nil || parsed.Host == "" || webSocketSchemes[parsed.Scheme] == "" {
 		return nil, errors.New("invalid upstream URL (not shown, since it may contain credentials): expected http[s]://HOST[:PORT][/PATH] or ws[s]://HOST[:PORT][/PATH]")
 	}
-	u := &upstream{transport: http.DefaultTransport.(*http.Transport).Clone()}
-	u.transport.MaxIdleConns, u.transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
-	// Without TLS the node is near, and compression would only add delay.
-	u.transport.DisableCompression = parsed.Scheme == "http"
-	options := []gethrpc.ClientOption{gethrpc.WithWebsocketMessageSizeLimit(maxReplySize), gethrpc.WithHTTPClient(&http.Client{
-		Transport:     u.transport,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	})}
-	u.calls = &lazyClient{url: parsed.String(), options: options}
+	u := &upstream{calls: newHTTPTransport(parsed)}
+	if parsed.Scheme == webSocketSchemes[parsed.Scheme] {
+		u.calls = newSocketPool(*parsed)
+	}
 	parsed.Scheme = webSocketSchemes[parsed.Scheme]
-	u.subscriptions = &lazyClient{url: parsed.String(), options: options}
+	u.subscriptions = &lazyClient{url: parsed.String()}
 	return u, nil
 }
 
+// callMethod returns a *callError for an error reply. The reply stays reserved for the request of ctx only if result is a *json.RawMessage.
 func (u *upstream) callMethod(ctx context.Context, result any, method string, parameters ...any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	client, err := u.calls.getClient(ctx)
-	if err == nil {
-		err = client.CallContext(ctx, result, method, parameters...)
+	id := json.Number(fmt.Sprint(u.lastID.Add(1)))
+	request, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": id, "method": method, "params": append([]any{}, parameters...)})
+	if err != nil {
+		return err
 	}
-	return convertUpstreamError(err)
+	var response struct {
+		ID     json.Number
+		Result json.RawMessage
+		Error  *callError
+	}
+	rawResult, isRaw := result.(*json.RawMessage)
+	decodeResponse := func(data []byte) (isRetained bool, err error) {
+		// An error about the request as a whole has no ID.
+		if err = json.Unmarshal(data, &response); err == nil && response.ID != id && response.Error == nil {
+			err = fmt.Errorf("its reply has ID %.20q, expected %s", response.ID, id)
+		}
+		return isRaw || response.Error != nil, err
+	}
+	switch err = u.calls.exchangeMessages(ctx, request, func(body io.Reader) error { return rpc.ReadReply(ctx, body, decodeResponse) }); {
+	case errors.Is(err, rpc.ErrTooLarge):
+		return &callError{Code: codeLimitExceeded, Message: "the upstream's reply was refused: " + err.Error()}
+	case err != nil:
+		return convertTransportError(err)
+	case response.Error != nil:
+		return response.Error
+	case response.Result == nil:
+		return errors.New("the upstream's reply has neither a result nor an error")
+	case isRaw:
+		*rawResult = response.Result
+		return nil
+	}
+	return json.Unmarshal(response.Result, result)
 }
 
 func (u *upstream) startSubscription(ctx context.Context, events chan<- json.RawMessage, parameters []any) (*gethrpc.ClientSubscription, error) {
@@ -81,12 +112,10 @@ func (u *upstream) startSubscription(ctx context.Context, events chan<- json.Raw
 }
 
 func (u *upstream) closeConnections() {
-	for _, lazy := range []*lazyClient{u.calls, u.subscriptions} {
-		if client := lazy.client.Load(); client != nil {
-			client.Close()
-		}
+	if client := u.subscriptions.client.Load(); client != nil {
+		client.Close()
 	}
-	u.transport.CloseIdleConnections()
+	u.calls.closeIdleConnections()
 }
 
 // convertUpstreamError returns a *callError only for an error reply of the upstream.
@@ -96,13 +125,18 @@ func convertUpstreamError(err error) error {
 	}
 	if coded, ok := errors.AsType[gethrpc.Error](err); ok {
 		converted := &callError{Code: coded.ErrorCode(), Message: coded.Error()}
-		if withData, ok := errors.AsType[gethrpc.DataError](err); ok {
-			converted.Data = withData.ErrorData()
+		if withData, ok := errors.AsType[gethrpc.DataError](err); ok && withData.ErrorData() != nil {
+			converted.Data, _ = json.Marshal(withData.ErrorData()) // It was decoded from JSON.
 		}
 		return converted
 	}
-	if httpErr, ok := errors.AsType[gethrpc.HTTPError](err); ok {
-		return fmt.Errorf("the upstream replied with HTTP status %d", httpErr.StatusCode)
+	return convertTransportError(err)
+}
+
+// convertTransportError removes the URL from err.
+func convertTransportError(err error) error {
+	if _, ok := errors.AsType[statusError](err); ok {
+		return err
 	}
 	if urlErr, ok := errors.AsType[*url.Error](err); ok {
 		err = urlErr.Err
@@ -112,14 +146,13 @@ func convertUpstreamError(err error) error {
 
 // lazyClient connects on first use. After that, go-ethereum's client reconnects by itself.
 type lazyClient struct {
-	url     string
-	options []gethrpc.ClientOption
-	client  atomic.Pointer[gethrpc.Client]
+	url    string
+	client atomic.Pointer[gethrpc.Client]
 }
 
 func (l *lazyClient) getClient(ctx context.Context) (*gethrpc.Client, error) {
 	if l.client.Load() == nil {
-		client, err := gethrpc.DialOptions(ctx, l.url, l.options...)
+		client, err := gethrpc.DialContext(ctx, l.url)
 		if err != nil {
 			return nil, err
 		}

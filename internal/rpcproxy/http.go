@@ -1,0 +1,53 @@
+package rpcproxy
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+)
+
+// statusError is an HTTP status outside 200-299.
+type statusError int
+
+func (e statusError) Error() string {
+	return fmt.Sprintf("the upstream replied with HTTP status %d", int(e))
+}
+
+// httpTransport is the callTransport for an HTTP URL.
+type httpTransport struct {
+	url    string
+	client *http.Client
+}
+
+func newHTTPTransport(location *url.URL) httpTransport {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
+	// Without TLS the node is near, and compression would only add delay.
+	transport.DisableCompression = location.Scheme == "http"
+	return httpTransport{location.String(), &http.Client{
+		Transport:     transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+}
+
+func (t httpTransport) exchangeMessages(ctx context.Context, request []byte, readReply func(io.Reader) error) error {
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, t.url, bytes.NewReader(request))
+	if err != nil {
+		return err
+	}
+	post.Header = http.Header{"Content-Type": {"application/json"}, "Accept": {"application/json"}}
+	response, err := t.client.Do(post)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return statusError(response.StatusCode)
+	}
+	return readReply(response.Body)
+}
+
+func (t httpTransport) closeIdleConnections() { t.client.CloseIdleConnections() }
