@@ -95,8 +95,7 @@ func estimateValueCount(chunks [][]byte) (count int) {
 // ctx. If decode retains the content, one copy stays reserved until that request ends.
 func ReadReply(ctx context.Context, body io.Reader, decode func([]byte) (isRetained bool, err error)) error {
 	reserved, retainedSize := createReservation(ctx), 0
-	reserved.limit = growthLimit
-	reader := &replyReader{body: body, account: reserved.account}
+	reader := &replyReader{body: body, reserved: reserved}
 	defer func() {
 		reserved.account.replySize.Add(int64(retainedSize - reader.size))
 		_ = reserved.setSize(ctx, min(reserved.size, retainedSize)) // Shrinking cannot fail.
@@ -117,16 +116,19 @@ func ReadReply(ctx context.Context, body io.Reader, decode func([]byte) (isRetai
 
 // replyReader applies maxResponseSize to all replies of one request together, because a batch reads several at once.
 type replyReader struct {
-	body    io.Reader
-	account *memoryAccount
-	size    int
+	body     io.Reader
+	reserved *reservation
+	size     int
 }
 
 func (r *replyReader) Read(buffer []byte) (int, error) {
 	count, err := r.body.Read(buffer)
-	r.size += count
+	// A reply of the size of a block passes larger ones that wait.
+	if r.size += count; r.size > fetchSizeEstimate {
+		r.reserved.limit = growthLimit
+	}
 	// A small reply always passes: it may confirm an effect.
-	if r.account.replySize.Add(int64(count)) > maxResponseSize && r.size > smallMessageSize {
+	if r.reserved.account.replySize.Add(int64(count)) > maxResponseSize && r.size > smallMessageSize {
 		err = fmt.Errorf("%w of %d bytes for all replies to one request", ErrTooLarge, maxResponseSize)
 	}
 	return count, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,6 +25,8 @@ const (
 	pollInterval = 5 * time.Second
 	// logInterval keeps the log short during a build of several days.
 	logInterval = time.Minute
+	// verificationInterval separates the reads of the whole index, which find the damage that no lookup has met.
+	verificationInterval = 24 * time.Hour
 )
 
 // Fetcher returns verified pieces. *client.Client implements it.
@@ -32,14 +35,19 @@ type Fetcher interface {
 	FetchRange(ctx context.Context, kind content.Kind, first, last uint64) iter.Seq2[*content.Piece, error]
 }
 
-// FollowMesh indexes final blocks until ctx is done, and retries after errors.
+// FollowMesh indexes final blocks until ctx is done, rebuilds damaged runs, and retries after errors.
 // Only one call may run at a time.
 func (x *Index) FollowMesh(ctx context.Context, fetcher Fetcher, logger *slog.Logger) {
 	progressLog, errorLog := rate.Sometimes{Interval: logInterval}, rate.Sometimes{Interval: logInterval}
+	if x.conversionError != nil {
+		logger.Warn("indexing the transactions of some blocks again", "error", x.conversionError)
+	}
+	verification := rate.Sometimes{Interval: verificationInterval}
 	for {
-		err := x.indexFinalBlocks(ctx, fetcher, func(blockCount, finalCount uint64) {
+		verification.Do(func() { x.verifyRuns(ctx) })
+		err := errors.Join(x.removeDamagedRuns(logger), x.indexFinalBlocks(ctx, fetcher, func(blockCount, finalCount uint64) {
 			progressLog.Do(func() { logger.Info("indexed transactions", "block_count", blockCount, "final_count", finalCount) })
-		})
+		}))
 		if err != nil && ctx.Err() == nil {
 			errorLog.Do(func() { logger.Warn("transaction indexing failed and will be retried", "error", err) })
 		}
@@ -49,30 +57,54 @@ func (x *Index) FollowMesh(ctx context.Context, fetcher Fetcher, logger *slog.Lo
 	}
 }
 
-// indexFinalBlocks extends the index to the newest checkpoint. It keeps the blocks before an error.
-func (x *Index) indexFinalBlocks(ctx context.Context, fetcher Fetcher, reportProgress func(blockCount, finalCount uint64)) (err error) {
-	state, err := x.GetState()
+// verifyRuns reads every page, which marks the damaged runs.
+func (x *Index) verifyRuns(ctx context.Context) {
+	for _, r := range x.runs {
+		if ctx.Err() == nil {
+			_ = r.visitEntries(func([]entry) {}) // Lookups report the errors that are not damage.
+		}
+	}
+}
+
+// removeDamagedRuns leaves a gap for each run that is known to be damaged.
+func (x *Index) removeDamagedRuns(logger *slog.Logger) (err error) {
+	for index, r := range slices.Backward(x.runs) {
+		if damage := r.damage.Load(); damage != nil {
+			logger.Warn("indexing the transactions of some blocks again", "first", r.first, "last", r.end-1, "error", *damage)
+			err = errors.Join(err, x.replaceRuns(index, index+1))
+		}
+	}
+	return err
+}
+
+// indexFinalBlocks fills every gap below the newest checkpoint.
+func (x *Index) indexFinalBlocks(ctx context.Context, fetcher Fetcher, reportProgress func(blockCount, finalCount uint64)) error {
+	checkpoint, err := fetcher.FetchCheckpoint(ctx)
 	if err != nil {
 		return err
 	}
-	checkpoint, err := fetcher.FetchCheckpoint(ctx)
-	if err != nil || checkpoint.Size <= state.BlockCount {
-		return err
+	for first, end := x.findGap(0); first < checkpoint.Size; first, end = x.findGap(end) {
+		err = errors.Join(err, x.indexRange(ctx, fetcher, first, min(end, checkpoint.Size), func(blockCount uint64) { reportProgress(blockCount, checkpoint.Size) }))
 	}
+	return err
+}
+
+// indexRange indexes the blocks from first to end-1. It keeps the blocks before an error.
+func (x *Index) indexRange(ctx context.Context, fetcher Fetcher, first, end uint64, reportProgress func(blockCount uint64)) error {
 	var entries []entry
-	committedCount, blockCount, commitTime := state.BlockCount, state.BlockCount, time.Now()
+	committedCount, blockCount, commitTime := first, first, time.Now()
 	commitEntries := func() error {
 		if blockCount == committedCount {
 			return nil
 		}
-		if err := x.appendRun(entries, blockCount); err != nil {
+		if err := x.addRun(committedCount, blockCount, entries); err != nil {
 			return err
 		}
 		entries, committedCount, commitTime = entries[:0], blockCount, time.Now()
-		reportProgress(blockCount, checkpoint.Size)
+		reportProgress(blockCount)
 		return nil
 	}
-	for piece, err := range fetcher.FetchRange(ctx, content.KindBody, blockCount, checkpoint.Size-1) {
+	for piece, err := range fetcher.FetchRange(ctx, content.KindBody, first, end-1) {
 		if err != nil {
 			return errors.Join(err, commitEntries())
 		}

@@ -1,213 +1,200 @@
-// Package txindex maps transaction hashes to the numbers of final blocks, in a bbolt file.
+// Package txindex maps transaction hashes to the numbers of final blocks.
 //
 // An entry is the first 6 bytes of a hash and a 5-byte block number. A lookup
 // therefore gives candidates, which the caller checks against the block.
 //
-// Inserting random keys would rewrite one page per transaction and leave pages
-// half empty. Instead, each commit appends a sorted run, and the newest runs are
-// merged once. A lookup reads one page of each run. Integers are big-endian:
+// The index is a directory of runs. A run is an immutable file with the sorted
+// entries of a range of blocks, named FIRST-END-ENTRY_COUNT.run. No other file
+// describes the runs, so damage loses only the blocks of one, which are then
+// indexed again. A run is a sequence of 4,096-byte pages, of which the last has
+// no padding. Integers are big-endian:
 //
-//	bucket "runs-v1":  first block of the run (8) | last entry (11) -> entries | CRC-32 of the entries (4)
-//	bucket "state-v1": "state" -> the fields of State (8 each)
+//	CRC-32 (4) | entry count (2) | entries (11 each) | zero padding
 //
-// Runs and state change in one durable transaction. An Index is safe for
-// concurrent use.
+// The CRC covers the three numbers of the name and the page index (8 each), and
+// the rest of the page. An entry is in the page that is proportional to its
+// prefix, or after it if the pages in between are full. A full page is never
+// the last. So a lookup usually reads one page of each run.
+//
+// An Index is safe for concurrent use. Only one process may open it.
 package txindex
 
 import (
-	"bytes"
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
-	"hash/crc32"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
 	"slices"
-	"time"
+	"strings"
+	"sync"
 
-	"go.etcd.io/bbolt"
-
+	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 const (
-	// prefixSize gives a false candidate in 1 of 70,000 lookups among 4 billion transactions.
-	prefixSize = 6
-	numberSize = 5
-	entrySize  = prefixSize + numberSize
-	runIDSize  = 8
-	// Four values of chunkEntryCount entries fill a page.
-	pageSize        = 4096
-	chunkEntryCount = 89
-	// A merge leaves the pages of its inputs free, so merging at 1/mergeDivisor
-	// of all entries bounds the unused part of the file.
+	// A merged run has at most 1/mergeDivisor of all entries, which bounds
+	// the share that damage loses, and the extra disk space during a merge.
 	mergeDivisor = 8
-	// maxMergeCount bounds the memory of a merge to a few times 44 MiB.
-	maxMergeCount = 4 << 20
-	// allocationSize replaces bbolt's growth step of 16 MiB, which would dominate a small index.
-	allocationSize = 64 << 10
-	// lockTimeout turns a second process on the file into an error.
-	lockTimeout = time.Second
+	// minMergeLimit keeps the unused ends of file system blocks a small part of a small index.
+	minMergeLimit = 1 << 13
+	// maxMergeLimit bounds the memory of a merge to twice 88 MiB.
+	maxMergeLimit = 8 << 20
 )
-
-var (
-	runsBucket, stateBucket, stateKey = []byte("runs-v1"), []byte("state-v1"), []byte("state")
-
-	errCorrupt = errors.New("the transaction index is corrupt: delete its file to rebuild it")
-)
-
-type entry [entrySize]byte
-
-func encodeEntry(hash ledger.Hash, number uint64) (e entry) {
-	binary.BigEndian.PutUint64(e[entrySize-8:], number)
-	copy(e[:prefixSize], hash[:])
-	return e
-}
-
-func (e entry) getNumber() uint64 {
-	return binary.BigEndian.Uint64(e[entrySize-8:]) & (1<<(8*numberSize) - 1)
-}
 
 // State is the progress of an index.
 type State struct {
 	// BlockCount is the number of indexed blocks, from block 0 and without gaps.
 	BlockCount       uint64
 	TransactionCount uint64
-	// The runs before block MergedBlockCount are never rewritten.
-	MergedBlockCount, MergedTransactionCount uint64
 }
 
-// Index is an open index file.
-type Index struct{ database *bbolt.DB }
+// Index is an open index.
+type Index struct {
+	directory string
+	// conversionError describes the damage that Open found in a bbolt file.
+	conversionError error
 
-// Open opens or creates the index at path.
+	// mutex is held for reading while the files of runs are read. Only the goroutine
+	// of FollowMesh changes runs, so it reads them without the mutex.
+	mutex sync.RWMutex
+	// runs is sorted by block number and has no overlaps.
+	runs []*run
+}
+
+// Open opens or creates the index in the directory that is path with the extension
+// ".runs". It converts and deletes a bbolt file of an earlier release at path.
 func Open(path string) (*Index, error) {
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{PageSize: pageSize, Timeout: lockTimeout, FreelistType: bbolt.FreelistMapType})
+	x := &Index{directory: strings.TrimSuffix(path, filepath.Ext(path)) + ".runs"}
+	err := os.MkdirAll(x.directory, 0o700)
+	if err == nil {
+		err = atomicfile.RemoveTemporaryFiles(x.directory)
+	}
+	if err == nil {
+		err = convertLegacyFile(path, x.directory)
+	}
+	if errors.Is(err, errDamaged) {
+		x.conversionError, err = err, nil
+	}
+	if err == nil {
+		err = x.loadRuns()
+	}
 	if err != nil {
-		return nil, fmt.Errorf("transaction index %s: %w", path, err)
+		return nil, fmt.Errorf("transaction index %s: %w", x.directory, err)
 	}
-	database.AllocSize = allocationSize
-	if err := database.Update(func(tx *bbolt.Tx) error {
-		_, runsErr := tx.CreateBucketIfNotExists(runsBucket)
-		_, stateErr := tx.CreateBucketIfNotExists(stateBucket)
-		return errors.Join(runsErr, stateErr)
-	}); err != nil {
-		return nil, fmt.Errorf("transaction index %s: %w", path, errors.Join(err, database.Close()))
-	}
-	return &Index{database}, nil
+	return x, nil
 }
 
-// Close waits for the calls in progress and closes the file.
-func (x *Index) Close() error { return x.database.Close() }
-
-// GetState returns the committed progress.
-func (x *Index) GetState() (state State, err error) {
-	err = x.database.View(func(tx *bbolt.Tx) error { return readState(tx, &state) })
-	return state, err
+// loadRuns also deletes the inputs of a merge that a crash interrupted.
+func (x *Index) loadRuns() error {
+	files, err := os.ReadDir(x.directory)
+	var found, obsolete []*run
+	for _, file := range files {
+		if r := parseRunName(x.directory, file.Name()); r != nil {
+			found = append(found, r)
+		}
+	}
+	slices.SortFunc(found, func(a, b *run) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.end, a.end)) })
+	for _, r := range found {
+		if len(x.runs) > 0 && r.first < x.runs[len(x.runs)-1].end {
+			obsolete = append(obsolete, r)
+		} else {
+			x.runs = append(x.runs, r)
+		}
+	}
+	return errors.Join(err, removeFiles(obsolete...))
 }
 
-func readState(tx *bbolt.Tx, state *State) (err error) {
-	if encoded := tx.Bucket(stateBucket).Get(stateKey); encoded != nil {
-		_, err = binary.Decode(encoded, binary.BigEndian, state)
+func removeFiles(runs ...*run) (err error) {
+	for _, r := range runs {
+		if removeErr := os.Remove(r.getPath()); !errors.Is(removeErr, fs.ErrNotExist) {
+			err = errors.Join(err, removeErr)
+		}
 	}
 	return err
 }
 
-// FindCandidates returns the blocks below blockCount that may contain the transaction.
+// Close makes the deletions of merged runs durable. An Index keeps no file open.
+func (x *Index) Close() error { return atomicfile.SyncDirectory(x.directory) }
+
+// GetState returns the committed progress. It omits the runs that are known to be damaged, and returns the error of one.
+func (x *Index) GetState() (state State, err error) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for _, r := range x.runs {
+		if damage := r.damage.Load(); damage != nil {
+			err = *damage
+			continue
+		}
+		if state.TransactionCount += r.entryCount; r.first == state.BlockCount {
+			state.BlockCount = r.end
+		}
+	}
+	return state, err
+}
+
+// FindCandidates returns blocks that may contain the transaction. No other block below blockCount does.
 func (x *Index) FindCandidates(hash ledger.Hash) (numbers []uint64, blockCount uint64, err error) {
-	var state State
-	prefix := hash[:prefixSize]
-	err = x.database.View(func(tx *bbolt.Tx) error {
-		cursor := tx.Bucket(runsBucket).Cursor()
-		for key, _ := cursor.First(); key != nil; {
-			var value []byte
-			firstNumber := binary.BigEndian.Uint64(key)
-			runID := encodeRunID(firstNumber)
-			start := slices.Concat(runID, prefix)
-			for key, value = cursor.Seek(start); bytes.HasPrefix(key, runID); key, value = cursor.Next() {
-				if err := visitChunk(value, func(e entry) {
-					if bytes.Equal(e[:prefixSize], prefix) {
-						numbers = append(numbers, e.getNumber())
-					}
-				}); err != nil {
-					return err
-				}
-				if !bytes.HasPrefix(key, start) {
-					break
-				}
-			}
-			key, _ = cursor.Seek(encodeRunID(firstNumber + 1))
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for _, r := range x.runs {
+		found, err := r.findNumbers(encodeEntry(hash, 0).getPrefix())
+		if errors.Is(err, errDamaged) {
+			continue
+		} else if err != nil {
+			return nil, 0, err
 		}
-		return readState(tx, &state)
-	})
-	return numbers, state.BlockCount, err
-}
-
-func encodeRunID(firstNumber uint64) []byte {
-	return binary.BigEndian.AppendUint64(make([]byte, 0, runIDSize), firstNumber)
-}
-
-func visitChunk(value []byte, visit func(entry)) error {
-	size := len(value) - crc32.Size
-	if size <= 0 || size%entrySize != 0 || crc32.ChecksumIEEE(value[:size]) != binary.BigEndian.Uint32(value[size:]) {
-		return errCorrupt
-	}
-	for encoded := range slices.Chunk(value[:size], entrySize) {
-		visit(entry(encoded))
-	}
-	return nil
-}
-
-// appendRun commits the entries of all blocks from State.BlockCount to blockCount-1.
-func (x *Index) appendRun(entries []entry, blockCount uint64) error {
-	return x.database.Update(func(tx *bbolt.Tx) (err error) {
-		var state State
-		if err := readState(tx, &state); err != nil {
-			return err
-		}
-		runs, firstNumber := tx.Bucket(runsBucket), state.BlockCount
-		state.BlockCount = blockCount
-		state.TransactionCount += uint64(len(entries))
-		if state.TransactionCount-state.MergedTransactionCount >= min(state.TransactionCount/mergeDivisor, maxMergeCount) {
-			firstNumber = state.MergedBlockCount
-			if entries, err = removeRuns(runs, firstNumber, entries); err != nil {
-				return err
-			}
-			state.MergedBlockCount, state.MergedTransactionCount = state.BlockCount, state.TransactionCount
-		}
-		encoded, err := binary.Append(nil, binary.BigEndian, state)
-		return errors.Join(err, writeRun(runs, firstNumber, entries), tx.Bucket(stateBucket).Put(stateKey, encoded))
-	})
-}
-
-// removeRuns deletes the runs from block firstNumber on, and appends their entries to entries.
-func removeRuns(runs *bbolt.Bucket, firstNumber uint64, entries []entry) ([]entry, error) {
-	var keys [][]byte
-	cursor := runs.Cursor()
-	for key, value := cursor.Seek(encodeRunID(firstNumber)); key != nil; key, value = cursor.Next() {
-		keys = append(keys, key)
-		if err := visitChunk(value, func(e entry) { entries = append(entries, e) }); err != nil {
-			return nil, err
+		if numbers = append(numbers, found...); r.first == blockCount {
+			blockCount = r.end
 		}
 	}
-	for _, key := range keys {
-		if err := runs.Delete(key); err != nil {
-			return nil, err
-		}
-	}
-	return entries, nil
+	return numbers, blockCount, nil
 }
 
-func writeRun(runs *bbolt.Bucket, firstNumber uint64, entries []entry) error {
-	runs.FillPercent = 1
-	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a[:], b[:]) })
-	for chunk := range slices.Chunk(entries, chunkEntryCount) {
-		value := make([]byte, 0, len(chunk)*entrySize+crc32.Size)
-		for _, e := range chunk {
-			value = append(value, e[:]...)
+// findGap returns the lowest blocks, from first to end-1, that have no run and are not below start.
+func (x *Index) findGap(start uint64) (first, end uint64) {
+	for _, r := range x.runs {
+		if r.first > start {
+			return start, r.first
 		}
-		key := append(encodeRunID(firstNumber), chunk[len(chunk)-1][:]...)
-		if err := runs.Put(key, binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value))); err != nil {
-			return err
-		}
+		start = max(start, r.end)
 	}
-	return nil
+	return start, math.MaxUint64
+}
+
+// addRun commits the entries of the blocks from first to end-1, which have no run. It merges
+// them with the preceding runs of similar size, so an entry is rewritten O(log n) times.
+func (x *Index) addRun(first, end uint64, entries []entry) error {
+	state, _ := x.GetState() // Damage does not prevent a commit.
+	mergeLimit := min(max(state.TransactionCount/mergeDivisor, minMergeLimit), maxMergeLimit)
+	endIndex, _ := slices.BinarySearchFunc(x.runs, first, func(r *run, first uint64) int { return cmp.Compare(r.first, first) })
+	startIndex := endIndex
+	for ; startIndex > 0; startIndex-- {
+		previous, count := x.runs[startIndex-1], uint64(len(entries))
+		if previous.end != first || previous.entryCount > 2*count || previous.entryCount+count > mergeLimit {
+			break
+		}
+		merged := slices.Grow(entries, int(previous.entryCount))
+		if previous.visitEntries(func(page []entry) { merged = append(merged, page...) }) != nil {
+			break
+		}
+		first, entries = previous.first, merged
+	}
+	added, err := writeRun(x.directory, first, end, entries)
+	if err != nil {
+		return err
+	}
+	return x.replaceRuns(startIndex, endIndex, added)
+}
+
+// replaceRuns deletes the runs from startIndex to endIndex-1, and inserts added.
+func (x *Index) replaceRuns(startIndex, endIndex int, added ...*run) error {
+	obsolete := slices.Clone(x.runs[startIndex:endIndex])
+	x.mutex.Lock()
+	x.runs = slices.Replace(x.runs, startIndex, endIndex, added...)
+	x.mutex.Unlock()
+	return removeFiles(obsolete...)
 }

@@ -1,7 +1,6 @@
 package txindex
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -38,7 +37,7 @@ func deriveHash(seed uint64) ledger.Hash {
 	return sha256.Sum256(binary.BigEndian.AppendUint64(nil, seed))
 }
 
-// buildIndex commits one block of runSize transactions at a time, and returns the file's bytes per transaction.
+// buildIndex commits one block of runSize transactions at a time, and returns the allocated bytes per transaction.
 func buildIndex(t testing.TB, transactionCount, runSize uint64) (*Index, float64) {
 	index := openIndex(t, filepath.Join(t.TempDir(), "index"))
 	entries := make([]entry, runSize)
@@ -46,11 +45,15 @@ func buildIndex(t testing.TB, transactionCount, runSize uint64) (*Index, float64
 		for i := range runSize {
 			entries[i] = encodeEntry(deriveHash(number*runSize+i), number)
 		}
-		requireNoError(t, index.appendRun(entries, number+1))
+		requireNoError(t, index.addRun(number, number+1, entries))
 	}
-	info, err := os.Stat(index.database.Path())
-	requireNoError(t, err)
-	return index, float64(info.Size()) / float64(transactionCount)
+	size := int64(pageSize) // The directory.
+	for _, r := range index.runs {
+		info, err := os.Stat(r.getPath())
+		requireNoError(t, err)
+		size += (info.Size() + pageSize - 1) / pageSize * pageSize
+	}
+	return index, float64(size) / float64(transactionCount)
 }
 
 func assertCandidates(t testing.TB, index *Index, hash ledger.Hash, expected ...uint64) {
@@ -61,7 +64,7 @@ func assertCandidates(t testing.TB, index *Index, hash ledger.Hash, expected ...
 }
 
 func TestEveryTransactionIsFoundAfterMerges(t *testing.T) {
-	for _, runSize := range []uint64{1, chunkEntryCount, 100} {
+	for _, runSize := range []uint64{1, meanPageLoad / 4, 100, pageCapacity} {
 		count := 60 * runSize
 		index, _ := buildIndex(t, count, runSize)
 		for i := range count {
@@ -77,28 +80,16 @@ func TestFileHasAtMost16BytesPerTransaction(t *testing.T) {
 	}
 }
 
-func TestEqualPrefixesAcrossChunks(t *testing.T) {
+func TestEqualPrefixesAcrossPages(t *testing.T) {
 	index := openIndex(t, filepath.Join(t.TempDir(), "index"))
 	var entries []entry
 	var expected []uint64
-	for i := range uint64(3 * chunkEntryCount) {
+	for i := range uint64(3 * pageCapacity) {
 		number := 1<<39 + i
 		entries, expected = append(entries, encodeEntry(deriveHash(0), number), encodeEntry(deriveHash(i+1), number)), append(expected, number)
 	}
-	requireNoError(t, index.appendRun(entries, 1<<40))
+	requireNoError(t, index.addRun(0, 1<<40, entries))
 	assertCandidates(t, index, deriveHash(0), expected...)
-}
-
-func TestCorruptEntryIsAnError(t *testing.T) {
-	index, _ := buildIndex(t, 1000, 1000)
-	path, original := index.database.Path(), encodeEntry(deriveHash(7), 0)
-	requireNoError(t, index.Close())
-	data, err := os.ReadFile(path)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(data, original[:], make([]byte, entrySize)), 0o600))
-	if _, _, err := openIndex(t, path).FindCandidates(deriveHash(7)); !errors.Is(err, errCorrupt) {
-		t.Errorf("got error %v, expected %v", err, errCorrupt)
-	}
 }
 
 func TestIndexingResumesAfterReopening(t *testing.T) {
