@@ -15,9 +15,8 @@ var errFalseLayout = fmt.Errorf("%w: the manifest differs from the announced lay
 
 // assembly is what a fetch has verified of its payload.
 type assembly struct {
-	variants   []*variant
-	segments   content.SegmentSet
-	hasSegment bool
+	variants []*variant
+	segments content.SegmentSet
 }
 
 // variant is the payload as one group of holders has announced it. Each of them
@@ -123,7 +122,6 @@ func (o *operation) verifySegment(part receivedPart) {
 	case err != nil:
 		o.rejectHolder(part.sender, err)
 	default:
-		o.hasSegment = true
 		if o.segments.Add(verified); o.request.OnSegment != nil {
 			o.request.OnSegment(Segment{target.encoding, segmentIndex, part.data})
 		}

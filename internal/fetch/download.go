@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -163,10 +164,7 @@ func (d *download) performAction(action transfer.Action) {
 		d.postTask(func() { o.verifyPart(part) })
 	case transfer.ReportStall:
 		stalled := d.holders[action.Holder]
-		d.postTask(func() {
-			o.traceStep(stalled.query.Contact, StepStalled, nil)
-			o.stepLookup(lookup.HolderStalled{HasProgress: o.hasSegment})
-		})
+		d.postTask(func() { o.traceStep(stalled.query.Contact, StepStalled, nil) })
 	case transfer.ReportRemoval:
 		delete(d.holders, action.Holder)
 	case transfer.SetDemand:
@@ -212,7 +210,7 @@ func (d *download) requestRange(source *holder, spans []wire.Span, paritySize in
 		Kind: o.request.Key.Kind, ID: source.evidence.ID(), Checksum: source.reply.Layout.Checksum,
 		Spans: spans, Purpose: o.request.Purpose, TransferID: d.id, ParitySize: uint16(paritySize),
 	}
-	call, _ := o.endpoint.Start(source.query.Contact, request, 0, onFragment)
+	call, _ := o.endpoint.WithCause(cmp.Or(o.request.Cause, transport.CauseTransfer)).Start(source.query.Contact, request, 0, onFragment)
 	return call
 }
 

@@ -9,6 +9,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -76,9 +77,11 @@ type Request struct {
 	LateSeeds <-chan []wire.Contact
 	// Purpose selects how many peers are raced, and the priority at the holders and on the downlink.
 	Purpose wire.Purpose
+	// Cause, if set, labels all requests of the fetch in metrics.
+	Cause transport.Cause
 	// QueueTime, if set, keeps the pieces of a range in order on the downlink, however long their lookups take.
 	QueueTime time.Time
-	// MaxRounds limits how often all known candidates are asked. With 0, the
+	// MaxRounds limits the rounds of the lookup. With 0, the
 	// fetch continues until its context ends.
 	MaxRounds int
 	// HasCurrentCheckpoint is as in lookup.Config.
@@ -112,6 +115,9 @@ func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, reque
 		operation.signers = use
 		defer operation.close()
 		result, err := operation.run(ctx)
+		if err == nil || errors.Is(err, ErrNotYetAvailable) || errors.Is(err, ErrNotFound) {
+			f.Budget.RecordSuccess()
+		}
 		request.Seeds = slices.Concat(operation.foundSeeds, request.Seeds) // A repeated attempt would miss them.
 		return result, err
 	})

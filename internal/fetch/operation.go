@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,11 @@ const minProgressRate = 3250
 
 var (
 	priorities = map[wire.Purpose]transfer.Priority{wire.PurposeCache: transfer.PriorityCache, wire.PurposeBulk: transfer.PriorityBulk}
-	roleSteps  = map[lookup.Role]Step{lookup.RoleReferrer: StepReferred, lookup.RoleHolder: StepHolds, lookup.RoleBusy: StepBusy}
+	causes     = map[lookup.Cause]transport.Cause{
+		lookup.CauseFirstWave: transport.CauseFirstWave, lookup.CauseReferral: transport.CauseReferral,
+		lookup.CauseHedge: transport.CauseHedge, lookup.CauseRetry: transport.CauseRetry,
+	}
+	roleSteps = map[lookup.Role]Step{lookup.RoleReferrer: StepReferred, lookup.RoleHolder: StepHolds, lookup.RoleBusy: StepBusy}
 )
 
 // operation is one fetch in progress.
@@ -150,7 +155,7 @@ func (o *operation) sendQuery(ask lookup.Ask) {
 	if ask.IsPreferred && get.Purpose == wire.PurposeInteractive && get.Kind != content.KindHeader && isDownlinkIdle && o.endpoint.HasToken(ask.Query.Contact) {
 		get.Credit, o.credited = uint32(o.fetcher.engine.getFirstCredit()), sent
 	}
-	if err := sent.start(o.endpoint, o.handleReply); err != nil {
+	if err := sent.start(o.endpoint, cmp.Or(o.request.Cause, causes[ask.Cause]), o.handleReply); err != nil {
 		o.stepLookup(lookup.Discarded{Query: ask.Query})
 		return
 	}
@@ -199,7 +204,7 @@ func (o *operation) handleReply(received *exchange) {
 	o.fetcher.engine.applyEvent(transfer.ReplyReceived(received.timing))
 	o.stepLookup(lookup.Answered{
 		Query: received.query, RoundTrip: received.timing.RoundTrip, Availability: reply.Availability,
-		Contacts: contacts, ReferralKind: reply.ReferralKind, PayloadSize: reply.Layout.GetSize(),
+		Contacts: contacts, ReferralKind: reply.ReferralKind, RetryDelay: reply.GetBacklog(),
 		Evidence: received.evidence, IsComplete: received.evidence.IsComplete(), Position: received.evidence.ID().Position(), IsOutsideAnchor: isOutsideAnchor,
 	})
 }

@@ -47,19 +47,15 @@ func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
 	case isUsable && answer.Availability == wire.AvailabilityHeld:
 		l.actions = append(l.actions, Classify{query, RoleHolder}, UseHolder{query})
 		l.verdict.hasHolder = true
-		l.search.markHolder(query.peer)
+		l.answeredCount++
 		l.search.addContacts(query.peer, answer.Contacts, answer.ReferralKind)
 		return
 	case answer.Availability == wire.AvailabilityBusy:
 		l.actions = append(l.actions, Classify{query, RoleBusy})
-		l.search.markHolder(query.peer)
-		l.search.markBusy()
-		l.busyTime = cmp.Or(l.busyTime, now)
-		if isUsable {
-			l.addBusyHolder(now, answer)
-		}
+		l.addBusyPeer(now, answer)
 	default:
 		l.actions = append(l.actions, Classify{query, RoleReferrer})
+		l.answeredCount++
 	}
 	// A key beyond the checkpoint needs only witnesses, and those are already asked.
 	isBeyond := answer.Evidence.Checkpoint != nil && l.verdict.isBeyond(l.config.Memory.GetNewestCheckpoint())
@@ -70,10 +66,11 @@ func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
 	}
 }
 
-func (l *Lookup) addBusyHolder(now time.Time, answer Answered) {
-	delay := 3 * answer.RoundTrip / 2 // The redirect has been answered by then.
-	delay += min(time.Duration(answer.PayloadSize)*fallbackDelayPerByte, maxWaveDelay)
-	l.verdict.hasHolder, l.busyHolders = true, append(l.busyHolders, busyHolder{answer.Query, now.Add(delay)})
+func (l *Lookup) addBusyPeer(now time.Time, answer Answered) {
+	if len(l.busyPeers) == 0 || answer.RetryDelay < l.retryDelay {
+		l.retryDelay = answer.RetryDelay
+	}
+	l.busyPeers, l.busyTime, l.search.hasBusyPeer = append(l.busyPeers, answer.Query.Contact), cmp.Or(l.busyTime, now), true
 }
 
 // adoptResolution redirects a search by number to the holders of the proven hash.

@@ -22,8 +22,8 @@ type Answered struct {
 	Evidence *content.Evidence
 	// IsComplete is true if Evidence suffices to verify a payload.
 	IsComplete bool
-	// PayloadSize is that which a holder has announced.
-	PayloadSize int
+	// RetryDelay is the time after which a busy peer expects to have capacity.
+	RetryDelay time.Duration
 	// Position is that of the record that Evidence proves.
 	Position uint64
 	// IsOutsideAnchor is true if the reply concerns a block that the anchor cannot check.
@@ -36,12 +36,6 @@ type Discarded struct{ Query *Query }
 // DemandChanged reports the transfer's need for holders.
 type DemandChanged struct{ Demand transfer.Demand }
 
-// HolderStalled reports that a holder has failed to deliver.
-type HolderStalled struct {
-	// HasProgress is true if any holder has delivered a segment.
-	HasProgress bool
-}
-
 // Timeout reports that the deadline has passed. An early one is harmless.
 type Timeout struct{}
 
@@ -51,7 +45,6 @@ type Closed struct{}
 func (Answered) isEvent()      {}
 func (Discarded) isEvent()     {}
 func (DemandChanged) isEvent() {}
-func (HolderStalled) isEvent() {}
 func (Timeout) isEvent()       {}
 func (Closed) isEvent()        {}
 
@@ -63,7 +56,19 @@ type Ask struct {
 	Query *Query
 	// IsPreferred marks at most one query of a wave: that to the best near peer that has answered before.
 	IsPreferred bool
+	Cause       Cause
 }
+
+// Cause is why a query is sent.
+type Cause uint8
+
+// The causes.
+const (
+	CauseFirstWave Cause = iota
+	CauseReferral
+	CauseHedge
+	CauseRetry
+)
 
 // CloseQuery stops waiting for a reply.
 type CloseQuery struct {

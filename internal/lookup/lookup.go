@@ -3,6 +3,10 @@
 //
 // A lookup asks several peers at once and acts on the first useful answer, so it
 // never waits out a dead peer. It continues for as long as the transfer needs holders.
+//
+// Its first wave, and the few that follow referrals, are free. All others cost the
+// tokens of package retry. A round ends when tokens or candidates run out, and the
+// next starts after a backoff, with a token for each answer, or a fraction for "busy".
 package lookup
 
 import (
@@ -12,26 +16,26 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/retry"
 	"github.com/nuvola-mesh/nuvola/internal/transfer"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
-	// wideWaveCount waves at the start of a round ask for long referral lists.
+	// wideWaveCount waves at the start of a search ask for long referral lists.
 	wideWaveCount = 3
-	// A busy reply without an envelope proves nothing, so it extends a fetch by at most maxUnprovenBusyRounds.
-	maxUnprovenBusyRounds = 2
-	// A busy holder is the last resort for about 3 send times of its payload at 20 Mbit/s, in which a swarm forms.
-	fallbackDelayPerByte = 1200 * time.Nanosecond
-	// The pause between rounds grows by roundPauseStep up to maxWaveDelay.
-	roundPauseStep = 250 * time.Millisecond
-	// A saturated holder still sends within its announced backlog, so minFalseHolderCount
-	// stalls without a single segment are not an overload.
-	minFalseHolderCount = 3
+	// A busy reply proves nothing, so it delays a verdict by at most maxBusyRounds.
+	maxBusyRounds = 4
+	// minRoundTokens pay for a round after one in which nobody answered. With 30% of nodes down, 91% of such rounds reach a live one.
+	minRoundTokens = 2
+	// A busy answer shows that its sender still reads requests, so busyAnswersPerToken of them earn a token.
+	busyAnswersPerToken = 4
+	// queryTimeout exceeds a round trip through a full queue.
+	queryTimeout = 2 * time.Second
 )
 
-// referralCounts is the referral length by round; the last entry repeats. Later
-// rounds go past the owners, to former owners that kept their copies.
+// referralCounts is the referral length by search; the last entry repeats. Later
+// searches go past the owners, to former owners that kept their copies.
 var referralCounts = []uint8{10, 48, wire.MaxReferralCount}
 
 // Directory is the peers that a lookup starts from.
@@ -49,7 +53,7 @@ type Config struct {
 	Purpose wire.Purpose
 	// Seeds are asked before the contacts of Directory.
 	Seeds []wire.Contact
-	// MaxRounds limits how often all known candidates are asked, unless it is 0.
+	// MaxRounds limits the rounds, unless it is 0.
 	MaxRounds int
 	// HasCurrentCheckpoint is true if Memory follows the mesh's checkpoints, so that one answer suffices for a verdict.
 	HasCurrentCheckpoint bool
@@ -74,13 +78,6 @@ type Query struct {
 	isAnswered bool
 }
 
-// busyHolder is a holder that redirected the lookup. It is used if the
-// redirection finds nothing better by fallbackTime.
-type busyHolder struct {
-	query        *Query
-	fallbackTime time.Time
-}
-
 // Lookup is one lookup in progress. It is not safe for concurrent use.
 type Lookup struct {
 	config Config
@@ -93,20 +90,26 @@ type Lookup struct {
 	// foundSeeds are the contacts of all SeedsFound events.
 	foundSeeds []wire.Contact
 
-	search      *search
-	round       int
-	queries     []*Query
-	verdict     verdict
-	busyHolders []busyHolder
+	search *search
+	// round counts the backoffs, and failedSearchCount the searches whose owners had nothing to offer.
+	round, failedSearchCount int
+	allowance                retry.Allowance
+	// answeredCount requests of this round were answered, apart from those to busyPeers.
+	answeredCount int
+	busyPeers     []wire.Contact
+	// retryDelay is the shortest that one of busyPeers has asked for.
+	retryDelay time.Duration
 	// busyTime is when a holder was first busy, or zero.
 	busyTime time.Time
-	actions  []Action
 
-	demand           transfer.Demand
-	falseHolderCount int
-	// recruitCount waves have sought further holders, and the next may from recruitTime on.
-	recruitCount int
-	recruitTime  time.Time
+	queries []*Query
+	verdict verdict
+	actions []Action
+
+	demand transfer.Demand
+	// extensionCount waves have sought further holders, and the next may from extensionTime on.
+	extensionCount int
+	extensionTime  time.Time
 }
 
 // New returns a lookup, which its first Timeout starts.
@@ -115,7 +118,8 @@ func New(config Config) *Lookup {
 	if config.HasCurrentCheckpoint {
 		l.verdict.waivedWitnessCount = minWitnessCount - 1
 	}
-	l.startRound()
+	l.allowance.Budget = &config.Memory.Budget
+	l.startSearch()
 	return l
 }
 
@@ -126,10 +130,10 @@ func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline ti
 	l.actions, deadline = nil, now
 	switch event := event.(type) {
 	case Answered:
-		l.recruitTime = now.Add(max(l.recruitTime.Sub(now), hedgeMargin)) // The same wave may find more holders.
+		l.extensionTime = now.Add(max(l.extensionTime.Sub(now), hedgeMargin)) // The same wave may find more holders.
 		if count := len(l.queries); count > 0 {
 			dueTime := l.queries[count-1].sendTime.Add(min(event.RoundTrip, maxRoundTrip) + hedgeMargin)
-			l.recruitTime = now.Add(max(l.recruitTime.Sub(now), dueTime.Sub(now))) // So may a later one.
+			l.extensionTime = now.Add(max(l.extensionTime.Sub(now), dueTime.Sub(now))) // So may a later one.
 		}
 		l.handleAnswer(now, event)
 	case Discarded:
@@ -138,14 +142,10 @@ func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline ti
 	case SeedsFound:
 		l.addFoundSeeds(now, event.Contacts)
 	case DemandChanged:
-		if !l.needsHolder() {
+		if !l.needsHolder() && l.round == 0 {
 			l.search.nextWaveTime = now
 		}
 		l.demand = event.Demand
-	case HolderStalled:
-		if l.falseHolderCount++; event.HasProgress {
-			l.falseHolderCount = 0
-		}
 	case Timeout:
 		var err error
 		if deadline, err = l.advance(now); err != nil {
@@ -177,15 +177,15 @@ func (l *Lookup) advance(now time.Time) (deadline time.Time, err error) {
 		err := l.advanceSearch(now)
 		return l.search.nextWaveTime, err
 	}
-	if !now.Before(l.recruitTime) {
-		l.recruitHolders(now)
+	if !now.Before(l.extensionTime) {
+		l.extendSearch(now)
 	}
-	return l.recruitTime, nil
+	return l.extensionTime, nil
 }
 
-// startRound forgets whom the previous round asked, and starts again from the directory.
-func (l *Lookup) startRound() {
-	l.search = newSearch(l.config.Purpose, l.question.Kind)
+// startSearch forgets whom the previous search asked, and starts again from the directory.
+func (l *Lookup) startSearch() {
+	l.search = newSearch(l.config.Purpose, l.question.Kind, &l.allowance, l.search == nil)
 	l.search.addPath(slices.Concat(l.config.Seeds, l.selectSeeds()))
 	l.search.addPath(l.foundSeeds)
 }
@@ -194,14 +194,6 @@ func (l *Lookup) advanceSearch(now time.Time) error {
 	if now.Before(l.search.nextWaveTime) {
 		return nil
 	}
-	if len(l.busyHolders) > 0 && now.After(l.busyHolders[0].fallbackTime) {
-		for _, busy := range l.busyHolders {
-			l.actions = append(l.actions, UseHolder{busy.query})
-		}
-		l.busyHolders = nil
-		return nil
-	}
-	l.search.isOverloadFalse = l.falseHolderCount >= minFalseHolderCount
 	if wave := l.search.takeWave(now, l.config.Memory.GetHedgeDelay()); len(wave) > 0 {
 		l.askPeers(now, wave)
 		return nil
@@ -210,15 +202,28 @@ func (l *Lookup) advanceSearch(now time.Time) error {
 	if err := l.checkRoundEnd(now); err != nil {
 		return err
 	}
-	l.closeQueries(now, maxWaveDelay)
-	l.startRound()
-	l.search.nextWaveTime = now.Add(min(time.Duration(l.round-1)*roundPauseStep, maxWaveDelay))
+	l.scheduleRound(now)
 	return nil
+}
+
+// scheduleRound starts a backoff. The round after it begins with the peers that were busy.
+func (l *Lookup) scheduleRound(now time.Time) {
+	l.closeQueries(now, queryTimeout)
+	if l.search.isExhausted() {
+		if len(l.busyPeers) == 0 || l.round > maxBusyRounds {
+			l.failedSearchCount++
+		}
+		l.startSearch()
+	}
+	l.search.retryPeers(l.busyPeers)
+	l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(max(l.config.Memory.GetHedgeDelay(), l.retryDelay)))
+	l.allowance.AddTokens(max(minRoundTokens, l.answeredCount+len(l.busyPeers)/busyAnswersPerToken))
+	l.answeredCount, l.busyPeers, l.retryDelay = 0, nil, 0
 }
 
 // checkRoundEnd returns the error that ends the fetch after a round, or nil if it continues.
 func (l *Lookup) checkRoundEnd(now time.Time) error {
-	if len(l.busyHolders) > 0 || l.search.busyWave > 0 && l.round <= maxUnprovenBusyRounds {
+	if len(l.busyPeers) > 0 && l.round <= maxBusyRounds {
 		l.verdict.hasAskedAll = true
 		return nil
 	}
@@ -231,18 +236,19 @@ func (l *Lookup) checkRoundEnd(now time.Time) error {
 	return nil
 }
 
-// recruitHolders asks one more wave. The pause after it lets new holders take effect, and grows in case there are none.
-func (l *Lookup) recruitHolders(now time.Time) {
+// extendSearch asks one more wave for a transfer that progresses. The pause after it
+// lets new holders take effect, and grows in case there are none.
+func (l *Lookup) extendSearch(now time.Time) {
 	hedgeDelay := l.config.Memory.GetHedgeDelay()
-	l.recruitCount++
-	l.recruitTime = now.Add(hedgeDelay * time.Duration(1+l.recruitCount*l.recruitCount))
-	if !l.search.hasUnasked() {
-		l.startRound()
+	wave := l.search.takeWave(now, hedgeDelay)
+	if len(wave) == 0 {
+		l.scheduleRound(now)
+		l.extensionTime = l.search.nextWaveTime
+		return
 	}
-	l.askPeers(now, l.search.takeWave(now, hedgeDelay))
-	if l.search.isOverloaded() {
-		l.recruitTime = l.search.nextWaveTime.Add(hedgeDelay) // New holders are about to appear.
-	}
+	l.askPeers(now, wave)
+	l.extensionCount++
+	l.extensionTime = now.Add(hedgeDelay * time.Duration(1+l.extensionCount*l.extensionCount))
 }
 
 func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
@@ -250,7 +256,7 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
 	get.AcceptsAbsenceProof = get.Hash != nil && l.question == l.config.Key
 	get.Purpose, get.ReferralCount = l.config.Purpose, referralCounts[0]
 	if l.search.waveCount <= wideWaveCount {
-		get.ReferralCount = referralCounts[min(l.round, len(referralCounts)-1)]
+		get.ReferralCount = referralCounts[min(l.failedSearchCount, len(referralCounts)-1)]
 	}
 	if !l.busyTime.IsZero() {
 		get.WaitMilliseconds = uint16(min(now.Sub(l.busyTime).Milliseconds()+1, math.MaxUint16))
@@ -259,8 +265,21 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
 	for index, peer := range peers {
 		if peer.isPending = !l.config.IsExcluded(peer.contact); peer.isPending {
 			query := &Query{Contact: peer.contact, Request: *get, peer: peer, sendTime: now}
-			l.queries, l.actions = append(l.queries, query), append(l.actions, Ask{query, index == nearIndex})
+			l.queries, l.actions = append(l.queries, query), append(l.actions, Ask{query, index == nearIndex, l.getCause()})
 		}
+	}
+}
+
+func (l *Lookup) getCause() Cause {
+	switch {
+	case l.round > 0:
+		return CauseRetry
+	case l.search.waveCount <= 1:
+		return CauseFirstWave
+	case l.search.referralWave == l.search.waveCount:
+		return CauseReferral
+	default:
+		return CauseHedge
 	}
 }
 

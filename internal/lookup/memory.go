@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/retry"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -32,6 +33,9 @@ const (
 // Memory is what consecutive lookups share. The zero value is ready to use, and
 // it is safe for concurrent use.
 type Memory struct {
+	// Budget pays for the extra requests of all routes.
+	Budget retry.Budget
+
 	mutex  sync.Mutex
 	newest *commitment.Checkpoint
 	// signerGeneration is that of the evidence with newest.

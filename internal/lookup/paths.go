@@ -1,8 +1,6 @@
 package lookup
 
 import (
-	"slices"
-
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -53,8 +51,10 @@ func newChildPath(parent *path, kind wire.ReferralKind) *path {
 
 // findUnasked returns the best peer that has not been asked, or nil.
 func (p *path) findUnasked() *candidate {
-	if index := slices.IndexFunc(p.candidates, func(c *candidate) bool { return c.wave == 0 }); index >= 0 {
-		return p.candidates[index]
+	for ; len(p.candidates) > 0; p.candidates = p.candidates[1:] {
+		if p.candidates[0].wave == 0 {
+			return p.candidates[0]
+		}
 	}
 	return nil
 }

@@ -1,11 +1,11 @@
 package lookup
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/retry"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -34,17 +34,10 @@ const (
 	// waves are crowdWidthFactor times the widest, whatever those owners do.
 	ordinaryWaveCount = 3
 	crowdWidthFactor  = 2
-	// Silence can mean overload, which more requests would deepen. After a wave
-	// that nobody answered, the next is at most maxSilentWidth wide and is given
-	// half as long again, up to maxWaveDelay.
-	maxSilentWidth = 8
-	maxWaveDelay   = 2 * time.Second
-	// busyRetryWaves waves take about as long as a saturated holder needs to empty its queue.
-	busyRetryWaves = 4
-	// While holders are busy, the pause before a wave is busyDelayStep times the square of the
-	// waves since, up to maxBusyDelay. It is short for the second in which a swarm forms.
-	busyDelayStep = time.Millisecond
-	maxBusyDelay  = 500 * time.Millisecond
+	// A crowd, unlike an overload, is reported by a peer that has answered. The report is worth crowdTokens.
+	crowdTokens = maxRoundQueries / 2
+	// freeReferralCount waves follow a route, a list of owners and one redirect.
+	freeReferralCount = 3
 )
 
 // candidate is a peer that a search knows of.
@@ -74,21 +67,19 @@ type search struct {
 	followed *path
 	// isCrowded is true once a referrer has reported a crowd of owners.
 	isCrowded bool
-	// isOverloadFalse is true once the holders that claimed to be saturated have sent nothing at all.
-	isOverloadFalse bool
 	// referralWave is the latest wave that followed a referral.
 	referralWave int
-	// silentDelay is the time given to the latest wave, or 0 if a peer has answered since.
-	silentDelay time.Duration
-	// busyWave is the first wave in which a holder was busy, or 0.
-	busyWave int
-	// holders are the peers that have said, since the last retry, that they hold the piece.
-	holders []*candidate
+	hasBusyPeer  bool
+
+	allowance *retry.Allowance
+	// isFirst makes the first wave free. followedCount waves have followed a referral for free.
+	isFirst       bool
+	followedCount int
 }
 
 // newSearch returns a search without candidates.
-func newSearch(purpose wire.Purpose, kind content.Kind) *search {
-	created := &search{widths: waveWidths[purpose], candidates: make(map[wire.Contact]*candidate)}
+func newSearch(purpose wire.Purpose, kind content.Kind, allowance *retry.Allowance, isFirst bool) *search {
+	created := &search{widths: waveWidths[purpose], candidates: make(map[wire.Contact]*candidate), allowance: allowance, isFirst: isFirst}
 	if purpose == wire.PurposeInteractive && kind == content.KindHeader {
 		created.widths = headerWaveWidths
 	}
@@ -105,7 +96,7 @@ func (s *search) addPath(seeds []wire.Contact) *path {
 // retarget turns the search from a tile to the block that resolver has found in
 // it. Peers can be asked again, and those already asked share the weight of one seed.
 func (s *search) retarget(resolver *candidate, seeds []wire.Contact) {
-	s.paths, s.followed, s.queryCount = nil, nil, 0
+	s.paths, s.followed, s.queryCount, s.followedCount = nil, nil, 0, 0
 	s.addPath(seeds)
 	previous := newChildPath(s.paths[0], wire.ReferralRoute)
 	for _, known := range s.candidates {
@@ -118,7 +109,10 @@ func (s *search) retarget(resolver *candidate, seeds []wire.Contact) {
 
 // addContacts adds the contacts that referrer returned, to be asked in later waves.
 func (s *search) addContacts(referrer *candidate, contacts []wire.Contact, kind wire.ReferralKind) *path {
-	s.isCrowded = s.isCrowded || kind == wire.ReferralCrowd
+	if kind == wire.ReferralCrowd && !s.isCrowded {
+		s.isCrowded = true
+		s.allowance.AddTokens(crowdTokens)
+	}
 	added := newChildPath(referrer.source, kind)
 	if len(s.candidates) >= maxCandidates && added.class == classRedirect {
 		return added
@@ -147,32 +141,17 @@ func (s *search) fillPath(added *path, contacts []wire.Contact) {
 
 // markAnswered notes that a peer has answered.
 func (s *search) markAnswered(peer *candidate) {
-	peer.isPending, peer.hasAnswered, s.silentDelay = false, true, 0
+	peer.isPending, peer.hasAnswered = false, true
 }
 
-// markBusy notes that a holder is saturated.
-func (s *search) markBusy() {
-	s.busyWave = cmp.Or(s.busyWave, s.waveCount)
-}
-
-// markHolder notes that a peer holds the piece.
-func (s *search) markHolder(peer *candidate) {
-	s.holders = append(s.holders, peer)
-}
-
-// retryHolders makes up to maxCount known holders the next peers to ask. Redirects keep
-// adding candidates, so the round may not end before the overload does.
-func (s *search) retryHolders(maxCount int) {
-	count := min(maxCount, len(s.holders))
-	s.followed, s.holders = &path{candidates: s.holders[:count], class: classOwners}, s.holders[count:]
+// retryPeers starts the next wave with peers that were busy. Their claim is
+// unproven, so they get only the share of a redirect.
+func (s *search) retryPeers(contacts []wire.Contact) {
+	s.followed = &path{class: classRedirect}
+	s.fillPath(s.followed, contacts)
 	for _, known := range s.followed.candidates {
 		known.wave = 0
 	}
-}
-
-// computeBusyDelay returns the pause before the next wave. The first redirect is followed at once.
-func (s *search) computeBusyDelay() time.Duration {
-	return min(time.Duration((s.waveCount-s.busyWave)*(s.waveCount-s.busyWave))*busyDelayStep, maxBusyDelay)
 }
 
 // addReferral adds the contacts that referrer returned. The first referral of
@@ -184,7 +163,7 @@ func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, kind 
 	// Only a saturated holder has a reason to send a client elsewhere.
 	isFollowed := added.class != classRedirect || s.isOverloaded()
 	if referrer.wave < s.referralWave {
-		if !isFollowed || s.isOverloaded() && s.waveCount > s.busyWave+1 || hasPending || len(added.candidates) == 0 || added.candidates[0].wave != 0 {
+		if !isFollowed || s.isOverloaded() || hasPending || len(added.candidates) == 0 || added.candidates[0].wave != 0 {
 			return nil
 		}
 		return s.takeFromPath(added, nil)
@@ -193,11 +172,7 @@ func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, kind 
 	if hasPending {
 		now = now.Add(gatherDelay)
 	}
-	// Saturated holders need time for other nodes to cache the piece, not more requests.
-	if s.isOverloaded() {
-		now = now.Add(s.computeBusyDelay())
-	}
-	if s.hasUnasked() && now.Before(s.nextWaveTime) {
+	if s.hasUnasked() && now.Before(s.nextWaveTime) && (s.followedCount < freeReferralCount || !s.isOverloaded() && s.allowance.HasTokens()) {
 		s.nextWaveTime, s.isFollowingReferral = now, true
 	}
 	if s.isFollowingReferral && isFollowed {
@@ -208,34 +183,41 @@ func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, kind 
 
 // isOverloaded reports whether a holder is saturated. In a crowd that claim is probably false.
 func (s *search) isOverloaded() bool {
-	return s.busyWave > 0 && !s.isCrowded && !s.isOverloadFalse
+	return s.hasBusyPeer && !s.isCrowded
 }
 
 func (s *search) hasUnasked() bool {
 	return s.queryCount < maxRoundQueries && slices.ContainsFunc(s.paths, func(next *path) bool { return next.findUnasked() != nil })
 }
 
+// isExhausted reports whether the search has asked every candidate, or every listed owner. A crowd is listed only in samples.
+func (s *search) isExhausted() bool {
+	lists := slices.DeleteFunc(slices.Clone(s.paths), func(next *path) bool { return next.class != classOwners })
+	return !s.hasUnasked() || !s.isCrowded && len(lists) > 0 && selectPath(lists, classOwners) == nil
+}
+
 // takeWave returns the peers to ask now. An empty result ends the round.
 func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate {
 	width := s.widths[min(s.waveCount, len(s.widths)-1)]
-	s.waveCount++
-	if s.isFollowingReferral {
-		s.referralWave = s.waveCount
-	}
 	if s.isOverloaded() {
 		width = min(width, s.widths[1])
-		hedgeDelay += s.computeBusyDelay()
-		if (s.waveCount-s.busyWave)%busyRetryWaves == 0 {
-			s.retryHolders(width)
+	} else if s.isCrowded && s.waveCount >= ordinaryWaveCount {
+		width = crowdWidthFactor * s.widths[len(s.widths)-1]
+	}
+	switch {
+	case !s.hasUnasked():
+		return nil
+	case s.isFirst && s.waveCount == 0:
+	case s.isFollowingReferral && s.followedCount < freeReferralCount:
+		s.followedCount++
+	default:
+		if width = s.allowance.TakeTokens(1, width); width == 0 {
+			return nil
 		}
 	}
-	if s.isCrowded && s.waveCount > ordinaryWaveCount {
-		width, s.silentDelay = crowdWidthFactor*s.widths[len(s.widths)-1], 0
+	if s.waveCount++; s.isFollowingReferral {
+		s.referralWave = s.waveCount
 	}
-	if s.silentDelay > 0 {
-		width = min(width, maxSilentWidth)
-	}
-	s.silentDelay = max(hedgeDelay, min(s.silentDelay*3/2, maxWaveDelay))
 	wave := s.takeFromFollowed(min(width, s.widths[1]))
 	for len(wave) < width && s.hasUnasked() {
 		preferred := classOwners
@@ -244,7 +226,7 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate 
 		}
 		wave = s.takeFromPath(selectPath(s.paths, preferred), wave)
 	}
-	s.nextWaveTime, s.isFollowingReferral, s.followed = now.Add(s.silentDelay), false, nil
+	s.nextWaveTime, s.isFollowingReferral, s.followed = now.Add(hedgeDelay), false, nil
 	return wave
 }
 

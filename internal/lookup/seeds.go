@@ -20,7 +20,7 @@ const (
 	nearSeedCount = 2
 	// seedCount contacts of each sort cover the first waves if none answers.
 	seedCount = 12
-	// lateSeedCount random contacts join each later round, in case most known nodes are gone.
+	// lateSeedCount random contacts join each later search, in case most known nodes are gone.
 	lateSeedCount = 128
 	// recentBlockCount is the number of blocks whose hashes every node knows.
 	recentBlockCount = commitment.RecentTileCount * commitment.TileSize
@@ -39,7 +39,7 @@ func (l *Lookup) selectSeeds() []wire.Contact {
 // selectContacts returns the directory's contacts for the question, best first.
 func (l *Lookup) selectContacts() []wire.Contact {
 	key, sampleCount := l.question, seedCount
-	if l.round > 0 {
+	if l.failedSearchCount > 0 {
 		sampleCount = lateSeedCount
 	}
 	closest, sample := l.config.Directory.FindClosest(l.computeTarget(key), seedCount), l.config.Directory.SampleContacts(sampleCount)

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key, onSegme
 	if reply := b.node.server.BuildReply(key); reply != nil {
 		return reply, nil
 	}
-	request := fetch.Request{Key: key, OnSegment: onSegment}
+	request := fetch.Request{Key: key, Cause: transport.CauseGateway, OnSegment: onSegment}
 	if request.HasCurrentCheckpoint = b.shareCheckpoint(); request.HasCurrentCheckpoint {
 		if err := b.checkCommitment(key); err != nil {
 			return nil, err

@@ -20,7 +20,7 @@ const (
 	// successTokens is about twice the mean need of a fetch while 30% of nodes are down.
 	successTokens = 4
 	// maxBackoff lets a waiting fetch notice the end of an outage within its timeout.
-	maxBackoff = 4 * time.Second
+	maxBackoff = 2 * time.Second
 )
 
 // Budget is the tokens of one client. The zero value is full, and it is safe for concurrent use.
@@ -63,6 +63,12 @@ func (a *Allowance) TakeTokens(minCount, maxCount int) int {
 	count := min(a.balance, maxCount)
 	a.balance -= count
 	return count
+}
+
+// HasTokens reports whether TakeTokens would yield at least one token.
+func (a *Allowance) HasTokens() bool {
+	a.AddTokens(a.TakeTokens(1, 1))
+	return a.balance > 0
 }
 
 // AddTokens gives the fetch tokens that the budget does not pay for, such as those of the attempt after a backoff.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -144,20 +145,27 @@ func (s *recoveringSocket) replaceSocket() {
 
 func (s *recoveringSocket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {
 	err := s.getCurrent().WriteSegments(data, segmentSize, to)
-	s.observeResult(&s.writes, "send", err)
+	if s.observeResult(&s.writes, "send", err) == minFailureCount {
+		// A caller that backs off may not write again in time to confirm the failure.
+		datagram := bytes.Clone(data[:min(segmentSize, len(data))])
+		time.AfterFunc(localFailureDelay, func() { _ = s.WriteSegments(datagram, len(datagram), to) })
+	}
 	return err
 }
 
-func (s *recoveringSocket) observeResult(run *errorRun, operation string, err error) {
+// observeResult returns the number of consecutive errors.
+func (s *recoveringSocket) observeResult(run *errorRun, operation string, err error) int {
 	if errors.Is(err, net.ErrClosed) {
-		return
+		return 0
 	}
 	s.mutex.Lock()
 	isPersistent, onFailure := run.addResult(err, time.Now()), s.onFailure
+	errorCount := run.count
 	s.mutex.Unlock()
 	if isPersistent && onFailure != nil {
 		onFailure(fmt.Errorf("%w: cannot %s UDP datagrams: %w", ErrLocalNetwork, operation, err))
 	}
+	return errorCount
 }
 
 func (s *recoveringSocket) LocalAddress() netip.AddrPort {

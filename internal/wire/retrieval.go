@@ -142,6 +142,11 @@ type GetReply struct {
 	PushedSize uint32
 }
 
+// GetBacklog returns the announced backlog, up to MaxBacklog. A busy node should not be asked again before it has passed.
+func (m *GetReply) GetBacklog() time.Duration {
+	return min(time.Duration(m.BacklogMilliseconds)*time.Millisecond, MaxBacklog)
+}
+
 func (m *GetReply) checkLimits() error {
 	if size := m.Layout.GetSize(); uint64(len(m.Payload))+uint64(m.PushedSize) > uint64(size) {
 		return fmt.Errorf("%d included and %d pushed bytes exceed the payload size of %d", len(m.Payload), m.PushedSize, size)
