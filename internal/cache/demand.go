@@ -4,33 +4,108 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// demandWindow is about how long a recent block keeps its popularity rank.
-const demandWindow = 90 * time.Second
+const (
+	// demandWindow is about how long a recent block keeps its popularity rank.
+	demandWindow = 90 * time.Second
+	// A node caches a block that blockDemandThreshold hosts have asked it for. A
+	// block costs as much to fetch as 4 reads of the reference mix.
+	blockDemandThreshold = 8
+	// A tile costs 8 kB, and saves a round trip for 256 blocks.
+	tileDemandThreshold = 2
+	// Two wallets suffice if holders have turned both away, within redirectWindow.
+	redirectWindow = 2 * time.Second
+	// trackedCount bounds the records and the hosts that a node remembers.
+	trackedCount = 2048
+)
 
-// vote is the latest request of one host.
+// vote is the latest request from one address.
 type vote struct {
-	host   netip.AddrPort
-	weight int
-	time   time.Time
+	address netip.AddrPort
+	time    time.Time
 }
 
-// demand has one vote for each host that has asked within demandWindow, oldest
-// first. No number of requests from one host therefore adds up to a threshold.
-type demand []vote
+// votes has one vote for each host, oldest first. No number of requests from one host therefore adds up to a threshold.
+type votes []vote
 
 // addVote keeps no more votes than reach threshold.
-func (d *demand) addVote(added vote, threshold int) {
-	others := slices.DeleteFunc(*d, func(other vote) bool { return other.host == added.host })
-	*d = append(slices.Delete(others, 0, max(0, len(others)+1-threshold)), added)
+func (v *votes) addVote(requester netip.AddrPort, threshold int, now time.Time) {
+	host := wire.GetSenderKey(requester)
+	others := slices.DeleteFunc(*v, func(other vote) bool { return other.address == host })
+	*v = append(slices.Delete(others, 0, max(0, len(others)+1-threshold)), vote{host, now})
 }
 
-func (d demand) sumWeights(now time.Time) (sum int) {
-	for _, counted := range d {
-		if now.Sub(counted.time) < demandWindow {
-			sum += counted.weight
-		}
+func (v votes) hasReached(threshold int, now time.Time) bool {
+	return len(v) == threshold && now.Sub(v[0].time) < demandWindow
+}
+
+// Miss is a wallet's request for a record that the node lacks.
+type Miss struct {
+	ID content.ID
+	// Key fetches the whole record.
+	Key       content.Key
+	Requester netip.AddrPort
+	// IsProven is true if the node's own state commits to the record, and IsRedirected if a busy holder has turned the wallet away.
+	IsProven, IsRedirected bool
+}
+
+type recordDemand struct {
+	votes
+	lastRedirect vote
+}
+
+type soleFillKey struct {
+	host netip.AddrPort
+	kind content.Kind
+}
+
+// demand decides which misses are worth a fill. It does no I/O, and is not safe for concurrent use.
+type demand struct {
+	records *simplelru.LRU[content.ID, recordDemand]
+	// soleFillTimes has the latest fill that each host alone has started. A host may be a
+	// carrier's address with thousands of wallets, so it may start one per kind and demandWindow.
+	soleFillTimes *simplelru.LRU[soleFillKey, time.Time]
+}
+
+func newDemand() (created demand) {
+	created.records, _ = simplelru.NewLRU[content.ID, recordDemand](trackedCount, nil)
+	created.soleFillTimes, _ = simplelru.NewLRU[soleFillKey, time.Time](trackedCount, nil)
+	return created
+}
+
+// addMiss reports whether to cache the record.
+func (d demand) addMiss(miss Miss, now time.Time) bool {
+	if !miss.IsProven && !miss.IsRedirected {
+		return false
 	}
-	return sum
+	isTile, host, threshold := miss.Key.Kind == content.KindTile, wire.GetSenderKey(miss.Requester), blockDemandThreshold
+	if isTile {
+		threshold = tileDemandThreshold
+	}
+	counted, _ := d.records.Get(miss.ID)
+	previous := counted.lastRedirect
+	isHot := miss.IsRedirected && previous.address != miss.Requester && now.Sub(previous.time) < redirectWindow
+	if miss.IsProven {
+		counted.addVote(miss.Requester, threshold, now)
+	}
+	if counted.hasReached(threshold, now) || isHot && wire.GetSenderKey(previous.address) != host {
+		d.records.Remove(miss.ID)
+		return true
+	}
+	if miss.IsRedirected {
+		counted.lastRedirect = vote{miss.Requester, now}
+	}
+	d.records.Add(miss.ID, counted)
+	key := soleFillKey{host, miss.Key.Kind}
+	if fillTime, _ := d.soleFillTimes.Peek(key); !isHot && !isTile || now.Sub(fillTime) < demandWindow {
+		return false
+	}
+	d.soleFillTimes.Add(key, now)
+	return true
 }

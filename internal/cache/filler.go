@@ -2,36 +2,26 @@ package cache
 
 import (
 	"context"
-	"errors"
-	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
-	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
-	"github.com/nuvola-mesh/nuvola/ledger"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const (
-	// A node caches a block that blockDemandThreshold hosts have asked it for. A
-	// block costs as much to fetch as 4 reads of the reference mix.
-	blockDemandThreshold = 8
-	// Two hosts suffice if holders have turned them away.
-	redirectedWeight = blockDemandThreshold / 2
-	// A tile costs 8 kB, and saves a round trip for 256 blocks.
-	tileDemandThreshold = 2
-	trackedRecordCount  = 2048
-	trackedHostCount    = 256
-	maxConcurrentFills  = 8
-	fillTimeout         = 15 * time.Second
+	maxConcurrentFills = 8
+	fillTimeout        = 15 * time.Second
+	// fillRoundCount rounds span the time from a checkpoint until the owners have its block.
+	fillRoundCount = 3
 	// Fills may download fillRate bytes per second, twice the growth of a ledger
 	// of 1.1 MB blocks, so requests cannot make a node download without bound.
 	fillRate  = 200_000
@@ -48,112 +38,110 @@ type Network struct {
 	Fetcher  *fetch.Fetcher
 }
 
-// downloadRecord pulls a block from its swarm. An ordinary fetch gets a tile, and a
-// block whose swarm stalls because peers misbehave or a segment exceeds wire.MaxCreditSize.
-func (n Network) downloadRecord(ctx context.Context, key content.Key, holding *Holding, soleHost netip.AddrPort, receivedBytes *atomic.Uint64) (*record.Record, error) {
-	if hash, isBlock := key.Reference.Hash(); isBlock {
-		pulled, receivedSize, err := pullBlock(ctx, n, hash, holding, soleHost)
-		if receivedBytes.Add(uint64(receivedSize)); !errors.Is(err, errStalled) {
-			return pulled, err
-		}
-	}
-	result, err := n.Fetcher.Fetch(ctx, n.Endpoint, fetch.Request{Key: key, Purpose: wire.PurposeCache, MaxRounds: 1, PayloadBytes: receivedBytes})
-	if err != nil {
-		return nil, err
-	}
-	return result.BuildRecord(), nil
+// fill is a running download.
+type fill struct {
+	// started is closed when the first segment has verified, or the fill has ended. Only then may others read partial.
+	started chan struct{}
+	// partial is nil if the fill serves no segments.
+	partial *Entry
 }
 
 // Filler caches the records that a node is often asked for but does not own.
-// Clients ask the nodes that they know closest to a key, and overloaded nodes
-// redirect them further out, so a key's serving set widens with its demand. A
-// Filler is safe for concurrent use.
+// Overloaded holders redirect wallets to other nodes, so a key's serving set widens
+// with its demand. A fill is an ordinary fetch whose segments are served as soon as
+// they verify, so the fills of one block form a swarm. A Filler is safe for concurrent use.
 type Filler struct {
 	*Cache
 	// ReceivedBytes and StoredBytes count the payload bytes that fills received and cached.
 	ReceivedBytes, StoredBytes atomic.Uint64
 
-	ctx       context.Context
-	network   Network
-	isEnabled func() bool
-	budget    *rate.Limiter
+	ctx              context.Context
+	network          Network
+	hasSpareCapacity func() bool
+	budget           *rate.Limiter
 
-	mutex   sync.Mutex
-	demands *simplelru.LRU[content.ID, demand]
-	// soleFillTimes has the latest fill that each host alone has started. It may start one per demandWindow.
-	soleFillTimes *simplelru.LRU[netip.AddrPort, time.Time]
-	active        map[content.ID]*Holding
-	tipDemand     demand
+	mutex    sync.Mutex
+	demand   demand
+	active   map[content.ID]*fill
+	tipVotes votes
 	// prefetchedCount is the number of committed blocks that PrefetchTip has seen.
 	prefetchedCount uint64
 }
 
-// NewFiller returns a filler with a cache of capacity bytes. Its fills start only while isEnabled, and stop when ctx ends.
-func NewFiller(ctx context.Context, capacity int, network Network, isEnabled func() bool) *Filler {
-	filler := &Filler{
-		Cache: New(capacity), ctx: ctx, network: network, isEnabled: isEnabled,
-		budget: rate.NewLimiter(fillRate, fillBurst), active: make(map[content.ID]*Holding),
+// NewFiller returns a filler with a cache of capacity bytes. Its fills start only while hasSpareCapacity, and stop when ctx ends.
+func NewFiller(ctx context.Context, capacity int, network Network, hasSpareCapacity func() bool) *Filler {
+	return &Filler{
+		Cache: New(capacity), ctx: ctx, network: network, hasSpareCapacity: hasSpareCapacity,
+		budget: rate.NewLimiter(fillRate, fillBurst), demand: newDemand(), active: make(map[content.ID]*fill),
 	}
-	filler.demands, _ = simplelru.NewLRU[content.ID, demand](trackedRecordCount, nil)
-	filler.soleFillTimes, _ = simplelru.NewLRU[netip.AddrPort, time.Time](trackedHostCount, nil)
-	return filler
 }
 
-func newBlockKey(hash ledger.Hash) content.Key {
-	return content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)}
-}
-
-// ObserveMiss counts a request for a record that the node lacks. key fetches the whole record.
-func (f *Filler) ObserveMiss(id content.ID, key content.Key, requester netip.AddrPort, isRedirected bool, now time.Time) {
+// ObserveMiss counts miss as demand.
+func (f *Filler) ObserveMiss(miss Miss, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.active[id] != nil {
-		return
-	}
-	added, threshold := vote{wire.GetSenderKey(requester), 1, now}, blockDemandThreshold
-	if key.Kind == content.KindTile {
-		threshold = tileDemandThreshold
-	} else if isRedirected {
-		added.weight = redirectedWeight
-	}
-	votes, _ := f.demands.Get(id)
-	if votes.addVote(added, threshold); votes.sumWeights(now) >= threshold {
-		f.demands.Remove(id)
-		f.startFill(id, key, netip.AddrPort{})
-		return
-	}
-	f.demands.Add(id, votes)
-	if fillTime, _ := f.soleFillTimes.Peek(added.host); (isRedirected || key.Kind == content.KindTile) && now.Sub(fillTime) >= demandWindow {
-		f.soleFillTimes.Add(added.host, now)
-		f.startFill(id, key, added.host)
+	if f.active[miss.ID] == nil && f.demand.addMiss(miss, now) {
+		f.startFill(miss.ID, miss.Key)
 	}
 }
 
-// GetHolding returns what a running fill has of the record id, or nil if none runs.
-func (f *Filler) GetHolding(id content.ID) *Holding {
+// FindEntry returns the partial or complete entry of the record id, or nil. If a fill
+// has yet to get its first segment, it returns a channel that is closed once it has, or has failed.
+func (f *Filler) FindEntry(id content.ID) (_ *Entry, started <-chan struct{}) {
 	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.active[id]
+	running := f.active[id] // A fill adds its complete entry before it ends.
+	f.mutex.Unlock()
+	if entry := f.Get(id); entry != nil || running == nil {
+		return entry, nil
+	}
+	select {
+	case <-running.started:
+		return running.partial, nil
+	default:
+		return nil, running.started
+	}
 }
 
 // startFill caches a record, unless its transfer is already running or the budget is spent. It requires f.mutex.
-// If soleHost is valid, a block is downloaded only after another host has confirmed that it is hot.
-func (f *Filler) startFill(id content.ID, key content.Key, soleHost netip.AddrPort) {
-	if f.active[id] == nil && len(f.active) < maxConcurrentFills && f.Get(id) == nil && f.isEnabled() && f.budget.AllowN(time.Now(), lookupCost) {
-		f.active[id] = NewHolding()
-		go f.cacheRecord(id, key, f.active[id], soleHost)
+func (f *Filler) startFill(id content.ID, key content.Key) {
+	if f.active[id] == nil && len(f.active) < maxConcurrentFills && f.Get(id) == nil && f.hasSpareCapacity() && f.budget.AllowN(time.Now(), lookupCost) {
+		f.active[id] = &fill{started: make(chan struct{})}
+		go f.cacheRecord(id, key, f.active[id])
 	}
 }
 
-func (f *Filler) cacheRecord(id content.ID, key content.Key, holding *Holding, soleHost netip.AddrPort) {
+func (f *Filler) cacheRecord(id content.ID, key content.Key, running *fill) {
 	ctx, cancel := context.WithTimeout(f.ctx, fillTimeout)
 	defer cancel()
 	var receivedBytes atomic.Uint64
-	if downloaded, err := f.network.downloadRecord(ctx, key, holding, soleHost, &receivedBytes); err == nil {
+	var starting sync.Once
+	request := fetch.Request{
+		Key: key, Purpose: wire.PurposeCache, Cause: transport.CauseFill, CacheKey: &f.network.NodeKey, MaxRounds: fillRoundCount, PayloadBytes: &receivedBytes,
+		OnSegment: func(segment fetch.Segment) {
+			starting.Do(func() {
+				if key.Kind == content.KindBlock && segment.Manifest.PayloadSize <= fillBurst { // The size is still a claim.
+					running.partial = newPartialEntry(segment.Encoding)
+				}
+				close(running.started)
+			})
+			if running.partial != nil {
+				running.partial.addSegment(segment)
+			}
+		},
+	}
+	// A referral is in random order, so simultaneous fills start at different owners.
+	request.Seeds, _ = f.network.Table.SelectReferral(id.Position(), network.SavedCopies, network.SavedCopies, routing.SharedRandom, time.Now())
+	if result, err := f.network.Fetcher.Fetch(ctx, f.network.Endpoint, request); err == nil {
+		// The record is compressed again, because a peer's payload can carry padding or other boundaries.
+		downloaded := result.BuildRecord()
+		downloaded.Header = slices.Clone(downloaded.Header)
 		f.Add(id, NewEntry(downloaded))
 		f.StoredBytes.Add(uint64(len(downloaded.Payload)))
-	} else if !errors.Is(err, errUnconfirmed) {
+	} else {
 		f.budget.ReserveN(time.Now(), failureCost)
+	}
+	if starting.Do(func() { close(running.started) }); running.partial != nil {
+		running.partial.endFill()
 	}
 	f.ReceivedBytes.Add(receivedBytes.Load())
 	f.budget.ReserveN(time.Now(), int(min(receivedBytes.Load(), fillBurst)))

@@ -40,7 +40,8 @@ func getHost(index int) netip.AddrPort {
 
 func observeMisses(filler *cache.Filler, hash ledger.Hash, hostCount int, isRedirected bool, interval time.Duration) {
 	for index := range 20 {
-		filler.ObserveMiss(content.BlockID(hash), content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)}, getHost(index%hostCount), isRedirected, time.Now())
+		key := content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)}
+		filler.ObserveMiss(cache.Miss{ID: content.BlockID(hash), Key: key, Requester: getHost(index % hostCount), IsProven: true, IsRedirected: isRedirected}, time.Now())
 		time.Sleep(interval)
 	}
 }
@@ -100,8 +101,20 @@ func TestFillOffersSegmentsEarlyAndRepeatsOnlyLostFragments(t *testing.T) {
 		mesh.SetLink(mesh.Requester.Address.Addr(), netsim.Config{AccessLossPercent: 1})
 		observeMisses(filler, history.Hashes[0], 20, false, 20*time.Millisecond)
 		expected := history.Records[0]
-		isHeld := filler.GetHolding(expected.ID()).BuildStatus().IsHeld
-		testmesh.RequireEqual(t, "presence of only some segments", slices.Contains(isHeld, true) && slices.Contains(isHeld, false), true)
+		partial, _ := filler.FindEntry(expected.ID())
+		missingSize := partial.BuildLayout(content.KindBlock).CountMissingBytes(0, len(expected.Payload))
+		testmesh.RequireEqual(t, "presence of only some segments", missingSize > 0 && missingSize < len(expected.Payload)*99/100, true)
+		for _, kind := range []content.Kind{content.KindBody, content.KindReceipts, content.KindBlock} {
+			layout, offset := partial.BuildLayout(kind), uint32(0)
+			for index, size := range layout.PartSizes {
+				data := expected.GetPayloadRange(kind, int(offset), int(offset+size))
+				if layout.MissingParts.Contains(index) {
+					data = nil
+				}
+				testmesh.RequireEqual(t, fmt.Sprintf("part %d of the %v", index, kind), partial.ReadRange(&wire.GetRange{Kind: kind, Spans: []wire.Span{{Offset: offset, Size: size}}}), data)
+				offset += size
+			}
+		}
 		time.Sleep(2500 * time.Millisecond)
 		testmesh.RequireEqual(t, "payload", filler.Get(expected.ID()).Payload, expected.Payload)
 		if ratio := float64(filler.ReceivedBytes.Load()) / float64(len(expected.Payload)); ratio > 1.15 {
@@ -114,25 +127,19 @@ func TestFillOutlastsForgersAndWithholders(t *testing.T) {
 	for _, isForger := range []bool{true, false} {
 		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 			history := startHolders(t, mesh, 1, 200_000)
-			holding, announcement := cache.NewEntry(history.Records[0]).GetHolding(), new(wire.GetReply)
+			entry, announcement := cache.NewEntry(history.Records[0]), new(wire.GetReply)
 			mesh.Nodes[0].Exchange(&wire.Get{Kind: content.KindBlock}, announcement)
 			liar := mesh.StartPeer(testmesh.Script{OnRequest: func(request *transport.Request) {
-				message, isSegment := request.Message.(*wire.GetSegment)
-				if !isSegment {
-					request.Reply(holding.BuildStatus())
-					return
-				}
-				head, data := holding.GetSegment(message)
-				if message.NeedsManifest {
-					data = (&content.Reply{Envelope: announcement.Envelope, Payload: slices.Concat(head.Payload, data)}).Encode()
-				} else {
-					data = slices.Clone(data)
+				if message, isRange := request.Message.(*wire.GetRange); !isRange {
+					request.Reply(announcement)
+				} else if data := slices.Clone(entry.ReadRange(message)); len(data) > 0 && isForger {
 					data[len(data)/2]++
-				}
-				if message.NeedsManifest || isForger {
 					request.ReplyFragments(0, transport.CountFragments(len(data)), data)
 				}
 			}})
+			for _, holder := range mesh.Nodes {
+				mesh.SetLink(holder.Address.Addr(), netsim.Config{RTT: 200 * time.Millisecond})
+			}
 			filler, fetcher := newFiller(t, mesh, liar.Contact)
 			observeMisses(filler, history.Hashes[0], 20, false, 0)
 			testmesh.WaitUntil(t, 5*time.Second, "the block is cached", func() bool { return filler.StoredBytes.Load() > 0 })

@@ -6,7 +6,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -21,7 +20,7 @@ const (
 func (f *Filler) ObserveTipRequest(requester netip.AddrPort, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.tipDemand.addVote(vote{wire.GetSenderKey(requester), 1, now}, tipDemandThreshold)
+	f.tipVotes.addVote(requester, tipDemandThreshold, now)
 }
 
 // PrefetchTip joins the swarms of the newest blocks of state before anybody asks
@@ -32,13 +31,14 @@ func (f *Filler) PrefetchTip(state *commitment.State, isOwned func(content.ID) b
 	defer f.mutex.Unlock()
 	committedCount := state.Checkpoint().CommittedCount()
 	first := max(f.prefetchedCount, committedCount-min(committedCount, maxPrefetchCount))
-	if f.tipDemand.sumWeights(time.Now()) < tipDemandThreshold {
+	if first >= committedCount || !f.tipVotes.hasReached(tipDemandThreshold, time.Now()) {
 		return
 	}
 	f.prefetchedCount = committedCount
-	for number := first; number < committedCount; number++ {
-		if hash, _ := state.GetHash(number); !isOwned(content.BlockID(hash)) {
-			f.startFill(content.BlockID(hash), newBlockKey(hash), netip.AddrPort{})
+	// The owners already have the block that will be committed next, and its fills do not yet compete with wallets.
+	for number := first; number <= committedCount; number++ {
+		if hash, isSigned := state.GetSignedHash(number); isSigned && !isOwned(content.BlockID(hash)) {
+			f.startFill(content.BlockID(hash), content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)})
 		}
 	}
 }

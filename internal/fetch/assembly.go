@@ -179,10 +179,14 @@ func (o *operation) assemblePiece(lastSender *holder, complete *variant) {
 
 // rejectInflatedSizes rejects the holders that announced more bytes than any
 // encoder makes of the result. They lose the race, so no segment exposes them.
+// A partial holder only repeats the claim of its source.
 func (o *operation) rejectInflatedSizes(result *Result) {
 	pieceSize := len(result.Header) + len(result.Body) + len(result.Receipts) + len(result.TileHashes)*len(result.Hash)
 	for _, candidate := range o.variants {
 		for _, claimant := range candidate.holders {
+			if claimant.reply.Availability == wire.AvailabilityPartial {
+				continue
+			}
 			if size := claimant.reply.Layout.GetSize(); size > 2*pieceSize && claimant.evidence.ID() == result.Evidence.ID() && !o.isExcluded(claimant.query.Contact) {
 				o.rejectHolder(claimant, fmt.Errorf("%w: announced %d bytes for a piece of %d", content.ErrForged, size, pieceSize))
 			}

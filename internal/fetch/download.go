@@ -2,7 +2,9 @@ package fetch
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,6 +83,7 @@ type download struct {
 	// The engine's mutex guards these.
 	holders map[*transfer.Holder]*holder
 	calls   map[*transfer.Credit]*transport.Call
+	watches []*transport.Call
 	tasks   []func()
 }
 
@@ -93,7 +96,7 @@ type holder struct {
 
 func newDownload(o *operation) *download {
 	return &download{
-		Download: transfer.Download{Priority: priorities[o.request.Purpose], QueueTime: o.request.QueueTime},
+		Download: transfer.Download{Priority: priorities[o.request.Purpose], QueueTime: o.request.QueueTime, Seed: rand.Uint64()},
 		engine:   &o.fetcher.engine, operation: o, id: rand.Uint32(), wake: make(chan struct{}, 1),
 		holders: make(map[*transfer.Holder]*holder), calls: make(map[*transfer.Credit]*transport.Call),
 	}
@@ -123,15 +126,11 @@ func (d *download) wasQueuedSince(start time.Time) bool {
 }
 
 func (d *download) startHolder(added *holder, notBefore time.Time) {
-	reply, maxBacklog := &added.reply, wire.BusyBacklog
-	isContended := reply.Availability == wire.AvailabilityBusy || added.query.Request.WaitMilliseconds > 0
-	if isContended {
-		maxBacklog = wire.MaxBacklog
-	}
+	reply := &added.reply
 	found := transfer.HolderFound{
 		Download: &d.Download, Holder: &added.Holder, ID: added.evidence.ID(), Layout: reply.Layout, Timing: added.timing,
-		Backlog: min(time.Duration(reply.BacklogMilliseconds)*time.Millisecond, maxBacklog), Prefix: reply.Payload, NotBefore: notBefore,
-		IsContended: isContended,
+		Backlog: min(reply.GetBacklog(), wire.BusyBacklog), Prefix: reply.Payload, NotBefore: notBefore,
+		IsContended: added.query.Request.IsContended(),
 	}
 	if reply.PushedSize > 0 {
 		found.Pushed, found.PushedSize = new(transfer.Credit), int(reply.PushedSize)
@@ -141,6 +140,22 @@ func (d *download) startHolder(added *holder, notBefore time.Time) {
 	d.engine.downloads[&d.Download], d.holders[&added.Holder] = d, added
 	if d.engine.step(found); found.Pushed != nil {
 		added.forwardChunks(found.Pushed)
+	}
+	if reply.Availability == wire.AvailabilityPartial {
+		d.watchParts(added)
+	}
+}
+
+// watchParts requires the engine's mutex. If the request is lost, source offers only what it has announced.
+func (d *download) watchParts(source *holder) {
+	request := &wire.WatchParts{Kind: d.operation.request.Key.Kind, ID: source.evidence.ID(), Checksum: source.reply.Layout.Checksum}
+	call := d.sendRequest(source, request, func(fragment transport.Fragment) {
+		if !fragment.IsBusy() {
+			d.engine.applyEvent(transfer.PartsAnnounced{Holder: &source.Holder, MissingParts: fragment.Data})
+		}
+	})
+	if call != nil {
+		d.watches = append(d.watches, call)
 	}
 }
 
@@ -203,13 +218,18 @@ func (d *download) sendCredit(credit *transfer.Credit) {
 	}
 }
 
-// requestRange returns nil if the request could not be sent, which has the effect of its loss.
 func (d *download) requestRange(source *holder, spans []wire.Span, paritySize int, onFragment func(transport.Fragment)) *transport.Call {
 	o := d.operation
 	request := &wire.GetRange{
 		Kind: o.request.Key.Kind, ID: source.evidence.ID(), Checksum: source.reply.Layout.Checksum,
 		Spans: spans, Purpose: o.request.Purpose, TransferID: d.id, ParitySize: uint16(paritySize),
 	}
+	return d.sendRequest(source, request, onFragment)
+}
+
+// sendRequest returns nil if the request could not be sent, which has the effect of its loss.
+func (d *download) sendRequest(source *holder, request wire.Request, onFragment func(transport.Fragment)) *transport.Call {
+	o := d.operation
 	call, _ := o.endpoint.WithCause(cmp.Or(o.request.Cause, transport.CauseTransfer)).Start(source.query.Contact, request, 0, onFragment)
 	return call
 }
@@ -228,7 +248,7 @@ func (d *download) close() {
 		d.engine.step(transfer.DownloadClosed{Download: &d.Download})
 		delete(d.engine.downloads, &d.Download)
 	}
-	for _, call := range d.calls {
+	for _, call := range slices.AppendSeq(d.watches, maps.Values(d.calls)) {
 		call.Close()
 	}
 }

@@ -46,12 +46,11 @@ type exchange struct {
 func (e *exchange) start(endpoint *transport.Endpoint, cause transport.Cause, onReply func(*exchange)) (err error) {
 	e.sendTime = time.Now()
 	e.call, err = endpoint.WithCause(cause).Start(e.query.Contact, &e.query.Request, expectedReplySize, func(fragment transport.Fragment) {
-		now := time.Now()
 		e.download.engine.mutex.Lock()
 		defer e.download.engine.mutex.Unlock()
 		if e.credit != nil {
 			e.download.receiveChunk(e.credit, fragment.Index-e.messageCount, fragment.Data)
-		} else if e.addFragment(fragment, now) {
+		} else if e.addFragment(fragment, fragment.ArrivalTime) {
 			e.timing.Peer, e.timing.RoundTrip = e.query.Contact.Position, e.timing.ArrivalTime.Sub(e.sendTime)
 			e.download.postTask(func() { onReply(e) })
 		}

@@ -79,6 +79,8 @@ type Request struct {
 	Purpose wire.Purpose
 	// Cause, if set, labels all requests of the fetch in metrics.
 	Cause transport.Cause
+	// CacheKey, if set, is the wire.Get.CacheKey of every request.
+	CacheKey *[32]byte
 	// QueueTime, if set, keeps the pieces of a range in order on the downlink, however long their lookups take.
 	QueueTime time.Time
 	// MaxRounds limits the rounds of the lookup. With 0, the

@@ -147,6 +147,7 @@ func (o *operation) stepLookup(event lookup.Event) time.Time {
 
 func (o *operation) sendQuery(ask lookup.Ask) {
 	sent, get := &exchange{download: o.download, query: ask.Query}, &ask.Query.Request
+	get.CacheKey = o.request.CacheKey
 	if known := o.fetcher.GetNewestCheckpoint(); known != nil {
 		sent.knownCheckpoint = known.Encode()
 		get.KnownCheckpoint = wire.ComputeDigest(sent.knownCheckpoint)

@@ -22,6 +22,9 @@ func (r *Result) BuildRecord() *record.Record {
 	if r.TileHashes != nil {
 		return record.FromTile(r.Number, r.TileHashes)
 	}
+	if payload, err := content.ReencodeBlockPayload(r.Block, slices.Concat(r.parts...)); err == nil {
+		return &record.Record{Number: r.Number, TileProof: r.Evidence.TileProof(), Header: r.Header, Payload: payload}
+	}
 	return record.FromBlock(r.Number, r.Block, r.Evidence.TileProof())
 }
 

@@ -44,7 +44,7 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
 	query := answer.Query
 	switch {
-	case isUsable && answer.Availability == wire.AvailabilityHeld:
+	case isUsable && (answer.Availability == wire.AvailabilityHeld || answer.Availability == wire.AvailabilityPartial):
 		l.actions = append(l.actions, Classify{query, RoleHolder}, UseHolder{query})
 		l.verdict.hasHolder = true
 		l.answeredCount++

@@ -6,7 +6,7 @@
 //
 // Its first wave, and the few that follow referrals, are free. All others cost the
 // tokens of package retry. A round ends when tokens or candidates run out, and the
-// next starts after a backoff, with a token for each answer, or a fraction for "busy".
+// next starts after a backoff, with a token for each answer other than "busy".
 package lookup
 
 import (
@@ -28,8 +28,6 @@ const (
 	maxBusyRounds = 4
 	// minRoundTokens pay for a round after one in which nobody answered. With 30% of nodes down, 91% of such rounds reach a live one.
 	minRoundTokens = 2
-	// A busy answer shows that its sender still reads requests, so busyAnswersPerToken of them earn a token.
-	busyAnswersPerToken = 4
 	// queryTimeout exceeds a round trip through a full queue.
 	queryTimeout = 2 * time.Second
 )
@@ -217,7 +215,7 @@ func (l *Lookup) scheduleRound(now time.Time) {
 	}
 	l.search.retryPeers(l.busyPeers)
 	l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(max(l.config.Memory.GetHedgeDelay(), l.retryDelay)))
-	l.allowance.AddTokens(max(minRoundTokens, l.answeredCount+len(l.busyPeers)/busyAnswersPerToken))
+	l.allowance.AddTokens(max(minRoundTokens, l.answeredCount))
 	l.answeredCount, l.busyPeers, l.retryDelay = 0, nil, 0
 }
 

@@ -32,10 +32,10 @@ const (
 	cacheCapDivisor = 32
 	minCacheSize    = 16 << 20
 	maxCacheSize    = 64 << 20
-	// One public address may send requestsPerSecond requests. A node sees about
-	// 10 per second from 2 million wallets, so no carrier address comes near it.
-	requestsPerSecond = 300
-	requestBurst      = 1000
+	// One public address may send requestsPerSecond requests, more than any carrier's crowd
+	// does. Below that, the transport gives a host's excess only idle CPU.
+	requestsPerSecond = 5000
+	requestBurst      = 10_000
 	// reflectorCandidateCount random peers include three in distinct public subnets, even if most peers are local.
 	reflectorCandidateCount = 16
 )
@@ -88,7 +88,7 @@ func (n *node) buildParts() {
 	n.shards = statesync.NewShardSyncer(statesync.NewSlice(n.archive.Keeper, n.table, cacheSize), n.syncer)
 	n.filler = cache.NewFiller(n.ctx, cacheSize,
 		cache.Network{NodeKey: n.self.PublicKey, Endpoint: n.endpoint, Table: n.table, Fetcher: n.fetcher},
-		func() bool { return n.meter.GetService() == uplink.ServiceFull })
+		n.hasSpareCapacity)
 	n.server = serving.NewServer(n.archive, n.shards.Slice, n.table, n.uplink, n.filler, n.isReconciled)
 	n.buildMaintenance()
 	n.gateway = gateway.New(gateway.Config{

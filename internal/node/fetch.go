@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -18,6 +19,11 @@ var errForgedReply = errors.New("a reply failed verification")
 func (n *node) fetchPiece(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
 	request.ProgressTimeout = fetchTimeout
 	return n.fetcher.Fetch(ctx, n.endpoint, request)
+}
+
+// hasSpareCapacity reports whether the node may take on optional work.
+func (n *node) hasSpareCapacity() bool {
+	return n.meter.GetService() == uplink.ServiceFull && n.uplink.HasSpareCapacity() && n.endpoint.GetLateness() < wire.BusyBacklog
 }
 
 // tableDirectory implements fetch.Directory on a node's routing table.

@@ -17,7 +17,7 @@ import (
 // The numbers of requests that may be in progress, from all senders and from
 // one. Further ones get a busy reply, and their senders turn to other nodes or retry.
 const (
-	maxConcurrentReads, maxReadsPerSender           = 512, 128
+	maxConcurrentReads, maxReadsPerSender           = 512, 384
 	maxConcurrentPolls, maxPollsPerSender           = 512, 32
 	maxConcurrentChallenges, maxChallengesPerSender = 32, 16
 	maxConcurrentDialBacks, maxDialBacksPerSender   = 8, 2
@@ -25,9 +25,6 @@ const (
 
 // maxStreamDuration lets the largest record arrive at 3 Mbit/s.
 const maxStreamDuration = 3 * time.Minute
-
-// sheddingBacklog is the uplink backlog of a host beyond which a node drops its reads.
-const sheddingBacklog = time.Second
 
 // failureLogInterval limits the warnings about a failed socket.
 const failureLogInterval = time.Minute
@@ -79,7 +76,7 @@ func (h scheduledHandler) HandleRequest(request *transport.Request) {
 
 // HandleRequest implements transport.Handler.
 func (h *handler) HandleRequest(request *transport.Request) {
-	if isSheddable(request.Message) && h.uplink.GetBacklog(request.From, uplink.PriorityInteractive) > sheddingBacklog {
+	if isSheddable(request.Message) && h.uplink.GetBacklog(request.From, uplink.PriorityReply) > wire.MaxBacklog {
 		h.counters.AddDrops(transport.DropUplink, 1)
 		return
 	}
@@ -99,18 +96,16 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		request.Reply(h.receiver.AnswerInventory(message))
 	case *wire.Get:
 		h.startTask(h.reads, request, func() { h.handleGet(request, message) })
-	case *wire.GetSwarm:
-		h.startTask(h.polls, request, func() { h.server.ServeGetSwarm(h.ctx, request, message) })
 	default:
 		h.handleValidated(request)
 	}
 }
 
-// isSheddable excludes the requests by which neighbors judge a node, so that
-// flooding it with reads cannot get it banned.
+// isSheddable excludes running transfers, and the requests by which neighbors judge a
+// node, so that flooding it with reads cannot get it banned.
 func isSheddable(message wire.Request) bool {
 	switch message.(type) {
-	case *wire.Get, *wire.GetRange, *wire.GetSwarm, *wire.GetSegment, *wire.GetRotations, *wire.FindNodes:
+	case *wire.Get, *wire.GetRotations, *wire.FindNodes:
 		return true
 	default:
 		return false
@@ -126,8 +121,8 @@ func (h *handler) handleValidated(request *transport.Request) {
 	switch message := request.Message.(type) {
 	case *wire.GetRange:
 		h.handleRange(request, message)
-	case *wire.GetSegment:
-		h.startTask(h.reads, request, func() { h.server.ServeGetSegment(h.ctx, request, message) })
+	case *wire.WatchParts:
+		h.startTask(h.reads, request, func() { h.server.ServeWatch(h.ctx, request, message) })
 	case *wire.Challenge:
 		h.startTask(h.challenges, request, func() { request.Reply(h.receiver.AnswerChallenge(message)) })
 	case *wire.DialBack:
@@ -168,7 +163,7 @@ func (h *handler) handleRange(request *transport.Request, message *wire.GetRange
 		return
 	}
 	queueRange := func() (waitUntilSent func()) { return h.server.QueueRange(h.ctx, request.From, message, request) }
-	if !h.server.IsInMemory(message.ID) {
+	if !h.server.HasSession(request.From, message) {
 		h.startTask(h.reads, request, func() { queueRange()() })
 	} else if h.acquireSlot(h.reads, request) {
 		h.runInSlot(h.reads, request, queueRange())

@@ -65,6 +65,7 @@ func (n *node) startDueProbes() {
 
 // runTick follows the demand for the tip and the size of the mesh, and tells the neighbors about a change of status.
 func (n *node) runTick() {
+	n.server.ReleaseRecords()
 	n.filler.PrefetchTip(n.archive.GetState(), n.server.IsOwned) // Demand may have begun since the checkpoint.
 	n.prober.Schedule(n.table.UpdateDensity(n.config.Network.ComputeTargetCopies(n.archive.GetState().Version().Size), time.Now())...)
 	n.announceStatus()

@@ -4,95 +4,172 @@ import (
 	"cmp"
 	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/cache"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
-	// A reader that requests no range for readerTimeout has finished, or uses other holders.
-	readerTimeout = 150 * time.Millisecond
-	// maxReaderTime is the most that one reader counts for. After that long, other holders help it.
-	maxReaderTime = 200 * time.Millisecond
+	// horizon is how far ahead a session's share counts. After that long, other holders help its reader.
+	horizon = 200 * time.Millisecond
 	// A requester that has waited is admitted to a backlog that is longer by
 	// 1/waitDivisor of its wait, so the oldest requests get the capacity that becomes free.
-	waitDivisor = 16
-	// Readers that together use less than maxSlowReaderUtilization are limited by their own links, and delay nobody.
-	maxSlowReaderUtilization = 0.7
+	waitDivisor = 8
+	// A session pins its record until it has been idle for sessionTimeout, which exceeds any round trip.
+	sessionTimeout = 2 * time.Second
+	// Beyond maxSessionCount sessions or maxPinnedSize bytes of records, the idlest session ends.
+	maxSessionCount = 256
+	maxPinnedSize   = 16 << 20
 )
 
-// reader is a host that has been offered a payload.
-type reader struct {
-	// remainingTime is the send time of the bytes that it has yet to request.
-	remainingTime time.Duration
-	activeTime    time.Time
-	isValidated   bool
-	// requestedTime is the send time of the bytes that it has requested since startTime.
-	requestedTime time.Duration
-	startTime     time.Time
-}
-
-// computeUtilization returns the share of the uplink that r uses, once it has read for readerTimeout.
-func (r reader) computeUtilization(now time.Time) (utilization float64, isMeasured bool) {
-	if elapsed := now.Sub(r.startTime); r.requestedTime > 0 && elapsed > readerTimeout {
-		return r.requestedTime.Seconds() / elapsed.Seconds(), true
-	}
-	return 0, false
-}
-
-// admission measures the uplink time that a node has promised. The uplink's own
-// queue shows a burst a round trip too late, and receivers keep it short at any
-// load. It does no I/O and is safe for concurrent use. The zero value is ready to use.
-type admission struct {
-	mutex   sync.Mutex
-	readers map[netip.AddrPort]reader
-}
-
-// requester is the sender of a Get.
+// requester is the sender of a request.
 type requester struct {
 	address     netip.AddrPort
 	isValidated bool
 }
 
-// admitReader reports whether to offer a payload that occupies the uplink for
-// sendTime. queueTime is the uplink's backlog, and waitTime how long holders have turned the requester away.
-func (a *admission) admitReader(from requester, sendTime, queueTime, waitTime time.Duration, now time.Time) (backlog time.Duration, isAdmitted bool) {
+// readKey identifies a session.
+type readKey struct {
+	address netip.AddrPort
+	id      content.ID
+	kind    content.Kind
+}
+
+// read is a request for admission.
+type read struct {
+	readKey
+	isValidated bool
+	entry       *cache.Entry
+	cacheKey    *[32]byte
+	// sendTime is how long the payload occupies the uplink, and share the fraction of it that the reader is expected to take.
+	sendTime time.Duration
+	share    float64
+	// queueTime is the uplink's backlog, and waitTime how long holders have turned the reader away.
+	queueTime, waitTime time.Duration
+}
+
+// session is an admitted read.
+type session struct {
+	read
+	activeTime time.Time
+	// requestedTime is the send time of the ranges that it has requested since startTime.
+	requestedTime time.Duration
+	startTime     time.Time
+}
+
+// computeDemand returns the send time that the session will probably request within horizon.
+func (s *session) computeDemand(roundTrip time.Duration, now time.Time) time.Duration {
+	if now.Sub(s.activeTime) > roundTrip {
+		return 0 // It has finished, or uses other holders.
+	}
+	share := s.share
+	if elapsed := now.Sub(s.startTime); !s.startTime.IsZero() && elapsed > horizon {
+		share = s.requestedTime.Seconds() / elapsed.Seconds()
+	}
+	return max(0, min(s.sendTime-s.requestedTime, time.Duration(share*float64(horizon))))
+}
+
+// admission has the one rule by which a node refuses a read: the uplink's queue,
+// or what the sessions will add to it, would delay the read for too long. The queue
+// alone shows a burst a round trip too late, and receivers keep it short at any
+// load. It does no I/O and is safe for concurrent use. The zero value is ready to use.
+type admission struct {
+	mutex    sync.Mutex
+	sessions map[readKey]*session
+	// roundTrip follows the longest recent times from an admission to the first range.
+	roundTrip time.Duration
+}
+
+// getRoundTrip requires a.mutex.
+func (a *admission) getRoundTrip() time.Duration { return cmp.Or(a.roundTrip, horizon) }
+
+// admitRead reports whether the read became a session, and the delay that it can expect.
+func (a *admission) admitRead(requested read, now time.Time) (backlog time.Duration, isAdmitted bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	maps.DeleteFunc(a.readers, func(_ netip.AddrPort, other reader) bool { return now.Sub(other.activeTime) > readerTimeout })
-	host, backlog := wire.GetSenderKey(from.address), queueTime
-	var measuredBacklog time.Duration
-	var utilizationSum float64
-	for otherHost, other := range a.readers {
-		// Forged addresses cannot displace a validated one.
-		if otherHost != host && (other.isValidated || !from.isValidated) {
-			promisedTime := min(other.remainingTime, sendTime, maxReaderTime)
-			backlog += promisedTime
-			if utilization, isMeasured := other.computeUtilization(now); isMeasured {
-				measuredBacklog, utilizationSum = measuredBacklog+promisedTime, utilizationSum+utilization
-			}
+	ownHost, demandByHost := wire.GetSenderKey(requested.address), make(map[netip.AddrPort]time.Duration)
+	// Another session delays the read by no more than the read's own time here, and other holders send half of it.
+	ownTime := min(requested.sendTime/2, horizon)
+	for key, other := range a.sessions {
+		// Forged addresses cannot displace a validated one, and a client orders its own reads.
+		if key.address != requested.address && (other.isValidated || !requested.isValidated) {
+			demandByHost[wire.GetSenderKey(key.address)] += min(other.computeDemand(a.getRoundTrip()*5/4, now), ownTime)
 		}
 	}
-	if utilizationSum < maxSlowReaderUtilization {
-		backlog -= measuredBacklog
+	for _, demand := range demandByHost {
+		backlog += min(demand, demandByHost[ownHost]+ownTime) // Hosts take equal turns on the uplink.
 	}
-	if backlog > min(wire.BusyBacklog+waitTime/waitDivisor, wire.MaxBacklog) {
+	if backlog = max(backlog, requested.queueTime); backlog > min(wire.BusyBacklog+requested.waitTime/waitDivisor, wire.MaxBacklog) {
 		return backlog, false
 	}
-	if a.readers == nil {
-		a.readers = make(map[netip.AddrPort]reader)
+	if a.sessions == nil {
+		a.sessions = make(map[readKey]*session)
 	}
-	a.readers[host] = reader{remainingTime: sendTime, activeTime: now, isValidated: from.isValidated}
+	a.endIdleSessions(now)
+	a.sessions[requested.readKey] = &session{read: requested, activeTime: now}
 	return backlog, true
 }
 
-// observeRange moves sendTime from what was promised to address to the uplink's queue.
-func (a *admission) observeRange(address netip.AddrPort, sendTime time.Duration, now time.Time) {
+// findEntry returns the record that the session key has pinned, or nil.
+func (a *admission) findEntry(key readKey, checksum uint32) *cache.Entry {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	host := wire.GetSenderKey(address)
-	if admitted, exists := a.readers[host]; exists {
-		a.readers[host] = reader{max(0, admitted.remainingTime-sendTime), now, true, admitted.requestedTime + sendTime, cmp.Or(admitted.startTime, now)}
+	if found := a.sessions[key]; found != nil && found.entry.Checksum == checksum {
+		return found.entry
+	}
+	return nil
+}
+
+// findPinned returns the complete record id if any session has pinned it, or nil.
+func (a *admission) findPinned(id content.ID) *cache.Entry {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for key, other := range a.sessions {
+		if key.id == id && !other.entry.IsPartial() {
+			return other.entry
+		}
+	}
+	return nil
+}
+
+// observeRange moves sendTime from the demand of the session key to the uplink's queue.
+// For the first range of a fill, which proves its address, it returns the wire.Get.CacheKey.
+func (a *admission) observeRange(key readKey, sendTime time.Duration, now time.Time) (cacheKey *[32]byte) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	active := a.sessions[key]
+	if active == nil {
+		return nil
+	}
+	if active.startTime.IsZero() {
+		active.startTime, cacheKey = now, active.cacheKey
+		sample := min(now.Sub(active.activeTime), wire.MaxBacklog)
+		a.roundTrip = max(sample, a.getRoundTrip()-a.getRoundTrip()/32, horizon/2)
+	}
+	active.activeTime, active.isValidated, active.requestedTime = now, true, active.requestedTime+sendTime
+	return cacheKey
+}
+
+// releaseRecords ends the sessions that have timed out.
+func (a *admission) releaseRecords(now time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.endIdleSessions(now)
+}
+
+// endIdleSessions requires a.mutex.
+func (a *admission) endIdleSessions(now time.Time) {
+	pinnedSize, isPinned := 0, make(map[*cache.Entry]bool)
+	for index, other := range slices.SortedFunc(maps.Values(a.sessions), func(x, y *session) int { return y.activeTime.Compare(x.activeTime) }) {
+		if !isPinned[other.entry] {
+			isPinned[other.entry], pinnedSize = true, pinnedSize+other.entry.GetSize()
+		}
+		if index+1 >= maxSessionCount || len(isPinned) > 1 && pinnedSize > maxPinnedSize || now.Sub(other.activeTime) > sessionTimeout {
+			delete(a.sessions, other.readKey)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package serving_test
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"flag"
 	"net/netip"
 	"slices"
@@ -38,18 +39,47 @@ const otherBlockCount = 40
 // burstMesh stores the hot block 0 and otherBlockCount blocks of 100 kB, on reference links.
 type burstMesh struct {
 	*testmesh.Mesh
-	t         *testing.T
-	history   *testmesh.Ledger
-	bootnodes []wire.Contact
+	t           *testing.T
+	history     *testmesh.Ledger
+	bootnodes   []wire.Contact
+	clientCount atomic.Uint32
 }
 
-func startBurstMesh(t *testing.T, mesh *testmesh.Mesh) *burstMesh {
+var carrierAddress = netip.MustParseAddr("198.51.100.1")
+
+func getClientHost(index uint16) netip.Addr {
+	return netip.AddrFrom4([4]byte{100, 64, byte(index >> 8), byte(index)})
+}
+
+// carrierSocket shows a node every client as one port of carrierAddress.
+type carrierSocket struct{ transport.Socket }
+
+func (s carrierSocket) ReadSegments(buffer []byte) (length, segmentSize int, from netip.AddrPort, err error) {
+	if length, segmentSize, from, err = s.Socket.ReadSegments(buffer); err == nil {
+		if index := binary.BigEndian.Uint16(from.Addr().AsSlice()[2:]); getClientHost(index) == from.Addr() {
+			from = netip.AddrPortFrom(carrierAddress, index)
+		}
+	}
+	return length, segmentSize, from, err
+}
+
+func (s carrierSocket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {
+	if to.Addr() == carrierAddress {
+		to = netip.AddrPortFrom(getClientHost(to.Port()), s.LocalAddress().Port())
+	}
+	return s.Socket.WriteSegments(data, segmentSize, to)
+}
+
+func startBurstMesh(t *testing.T, mesh *testmesh.Mesh, isBehindCarrier bool) *burstMesh {
 	mesh.Config.TargetCopies = *burstCopyCount
 	nodes := mesh.StartNodes(*burstNodeCount, func(config *node.Config) {
 		wrapSocket := config.WrapSocket
 		config.UploadLimit, config.WrapSocket = netsim.Reference.Uplink, func(replaced transport.Socket) transport.Socket {
 			socket := wrapSocket(replaced)
 			mesh.SetLink(socket.LocalAddress().Addr(), netsim.Reference)
+			if isBehindCarrier {
+				return carrierSocket{socket}
+			}
 			return socket
 		}
 	})
@@ -94,7 +124,7 @@ func (m *burstMesh) measureLoad(name string, rate int, selectNumber func(index i
 	var queryCount, receivedSize, verifiedSize atomic.Uint64
 	for index := range latencies {
 		fetching.Go(func() {
-			host, number, start := m.AllocateHost(), selectNumber(index), time.Now()
+			host, number, start := getClientHost(uint16(m.clientCount.Add(1))), selectNumber(index), time.Now()
 			key := content.Key{Kind: content.KindBlock, Reference: content.ByNumber(uint64(number))}
 			if index%3 == 0 {
 				key.Reference = content.ByHash(m.history.Hashes[number])
@@ -130,9 +160,13 @@ func (m *burstMesh) fetchFromHost(ctx context.Context, host netip.Addr, request 
 	return fetcher.Fetch(ctx, endpoint, request)
 }
 
-func TestBurstForUncachedBlock(t *testing.T) {
+func TestBurstForUncachedBlock(t *testing.T) { runBurst(t, false) }
+
+func TestBurstFromOneCarrierAddress(t *testing.T) { runBurst(t, true) }
+
+func runBurst(t *testing.T, isBehindCarrier bool) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		m, otherP99 := startBurstMesh(t, mesh), make(chan time.Duration)
+		m, otherP99 := startBurstMesh(t, mesh, isBehindCarrier), make(chan time.Duration)
 		go func() {
 			otherP99 <- m.measureLoad("other blocks", *burstNodeCount/4, func(index int) int { return 1 + index%otherBlockCount })
 		}()

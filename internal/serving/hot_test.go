@@ -2,7 +2,6 @@ package serving_test
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
-	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -26,13 +24,10 @@ func TestPromisedUplinkRedirectsToSwarm(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		holder, _ := startLimitedHolder(t, mesh, uploadLimit)
 		member := mesh.StartPeer(testmesh.Script{})
-		isHot := func() bool {
-			request, status := &wire.GetSwarm{Hash: ledger.HashHeader(testmesh.NewBlock(t, 0, uploadLimit).Header), CacheKey: member.PublicKey}, new(wire.SwarmStatus)
-			testmesh.RequireNoError(t, member.Endpoint.Exchange(t.Context(), holder.Contact, request, status))
-			return status.IsHot
-		}
 		for hostCount := range 4 {
-			testmesh.RequireEqual(t, fmt.Sprintf("hotness after %d hosts", hostCount), isHot(), hostCount == 3)
+			_, err := member.Endpoint.StartMessage(holder.Contact, &wire.Get{Purpose: wire.PurposeCache, CacheKey: &member.PublicKey}, 2000, func([]byte) {})
+			testmesh.RequireNoError(t, err)
+			time.Sleep(2 * testmesh.RoundTrip)
 			client, reply := mesh.StartPeer(testmesh.Script{}).Endpoint, new(wire.GetReply)
 			testmesh.RequireNoError(t, client.Exchange(t.Context(), holder.Contact, new(wire.Get), reply))
 			for range 3 {

@@ -16,6 +16,8 @@ type resolution struct {
 	id content.ID
 	// missingKey fetches the record id, unless it is known not to exist yet.
 	missingKey *content.Key
+	// isCommitted is true if the node's state shows that the record id exists.
+	isCommitted bool
 	// entry is the requested record, if the node has it and the envelope proves it.
 	entry *cache.Entry
 	// isReplaced is true if the node has the record, but its state has another block at that number.
@@ -31,6 +33,7 @@ func newTileResolution(index uint64) resolution {
 }
 
 func (r *resolution) setProof(number uint64, proof []ledger.Hash) {
+	r.isCommitted = true
 	r.envelope.IsProven, r.envelope.Number, r.envelope.Proof = true, number, commitment.AppendHashes(nil, proof)
 }
 
@@ -57,7 +60,7 @@ func (s *Server) resolveTile(state *commitment.State, index uint64) resolution {
 	if err != nil {
 		return found
 	}
-	found.entry = s.findEntry(found.id)
+	found.entry, found.isCommitted = s.findEntry(found.id), true
 	if found.entry == nil {
 		hashes, isRecent := state.GetTile(index)
 		if !isRecent {
@@ -80,6 +83,7 @@ func (s *Server) resolveNumber(state *commitment.State, number uint64) resolutio
 	unresolved := newTileResolution(number / commitment.TileSize)
 	tile := s.findEntry(unresolved.id)
 	if tile == nil {
+		unresolved.isCommitted = state.Checkpoint() != nil
 		return unresolved
 	}
 	hashes, offset := commitment.SplitHashes(tile.Payload), int(number%commitment.TileSize)
@@ -92,7 +96,7 @@ func (s *Server) resolveHash(state *commitment.State, hash ledger.Hash) resoluti
 	if number, isRecent := state.FindNumber(hash); isRecent {
 		return proveBlock(state, number, hash, nil, entry)
 	}
-	if entry != nil && len(entry.TileProof) == 0 {
+	if entry != nil && len(entry.TileProof) == 0 && entry.Number < state.FirstRecentNumber() {
 		entry = s.loadEntry(id) // The stored record may have gained its proof since it was cached.
 	}
 	if entry == nil {

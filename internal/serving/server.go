@@ -5,14 +5,10 @@ package serving
 
 import (
 	"context"
-	"slices"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/cache"
-	"github.com/nuvola-mesh/nuvola/internal/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/statesync"
@@ -23,21 +19,14 @@ import (
 )
 
 const (
-	// readCacheSize keeps stored records in memory from a Get to its GetRange requests.
+	// readCacheSize keeps popular stored records in memory.
 	readCacheSize = 2 << 20
 	// alternativeCount other holders accompany a payload that needs a transfer.
 	alternativeCount = 6
-	// In a redirect, recruitCount of them are random nodes instead.
-	recruitCount = alternativeCount / 2
-	// A client is given recruits for recruitmentTime, or about 3 waves, so that it causes few copies however long it waits.
-	recruitmentTime = 400 * time.Millisecond
-	// Above maxCacheUtilization of its uplink, a node sends the clients of a record
-	// that it only caches to its peers closest to the record, which cache it in turn.
-	// Bootnodes see every hot key first, and would otherwise serve them all.
-	maxCacheUtilization = 0.4
-	// Only provenRedirectRate redirects per second carry the envelope, which is 80% of
-	// their size. More would displace the cache fills that end an overload.
-	provenRedirectRate = 20
+	// In a redirect for a hot block, candidateCount of them are random nodes instead, which may become caches.
+	candidateCount = alternativeCount / 2
+	// A fill counts as having waited for fillWaitTime, because it adds the uplink that ends the wait of others.
+	fillWaitTime = waitDivisor * wire.BusyBacklog
 	// A holder fills its reply up to pairSize with the start of the payload. The
 	// gap between the two datagrams gives the client a first estimate of its downlink.
 	pairSize = 2 * transport.FragmentSize
@@ -58,17 +47,16 @@ type Server struct {
 	isReconciled func() bool
 	readCache    *cache.Cache
 	Cancellations
-	filler          *cache.Filler
-	provenRedirects *rate.Limiter
-	tracker         *tracker
-	admission       admission
+	filler    *cache.Filler
+	tracker   *tracker
+	admission admission
 }
 
 // NewServer returns the server of a node.
 func NewServer(archive *replication.Archive, index *statesync.Slice, table *routing.Table, sender *uplink.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
 	return &Server{
 		archive: archive, index: index, table: table, uplink: sender, filler: filler, isReconciled: isReconciled,
-		readCache: cache.New(readCacheSize), provenRedirects: rate.NewLimiter(provenRedirectRate, provenRedirectRate), tracker: newTracker(),
+		readCache: cache.New(readCacheSize), tracker: newTracker(),
 	}
 }
 
@@ -79,7 +67,11 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 		return reply
 	}
 	found := s.resolveKey(message.Key())
-	reply := s.buildGetReply(requester{request.From, request.IsValidated}, message, found, request.ReplyLimit)
+	from := requester{request.From, request.IsValidated}
+	if s.observeRequest(from, message, found); found.entry == nil && message.IsContended() && s.waitForFill(ctx, found.id) {
+		found = s.resolveKey(message.Key())
+	}
+	reply := s.buildGetReply(from, message, found, request.ReplyLimit)
 	start := len(reply.Payload)
 	if !request.IsValidated || message.Credit == 0 || reply.Availability != wire.AvailabilityHeld || start == reply.Layout.GetSize() {
 		request.Reply(reply)
@@ -87,7 +79,7 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 	}
 	pushed := found.entry.GetPayloadRange(message.Kind, start, start+min(int(message.Credit), int(s.uplink.GetRate()*maxPushTime.Seconds())+1))
 	reply.PushedSize = uint32(len(pushed))
-	s.admission.observeRange(request.From, s.uplink.ComputeSendTime(len(pushed)), time.Now())
+	s.admission.observeRange(readKey{request.From, found.id, message.Kind}, s.uplink.ComputeSendTime(len(pushed)), time.Now())
 	encoded, priority := wire.Encode(reply), getPriority(message.Purpose)
 	firstIndex := transport.CountFragments(len(encoded))
 	fragmentCount := firstIndex + transport.CountFragments(len(pushed))
@@ -103,17 +95,10 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 }
 
 func (s *Server) buildGetReply(from requester, request *wire.Get, found resolution, replyLimit int) *wire.GetReply {
-	if request.Purpose == wire.PurposeInteractive {
-		s.countDemand(from, request, found)
-	}
 	reply := newGetReply(request, found.envelope)
 	if found.entry != nil {
 		s.announcePayload(reply, from, request, found, replyLimit)
 		return reply
-	}
-	if request.WaitMilliseconds > 0 && found.missingKey != nil && found.missingKey.Kind == content.KindBlock && s.filler.GetHolding(found.id) != nil {
-		// The owners have turned the requester away, and this node will soon serve it.
-		return &wire.GetReply{Availability: wire.AvailabilityBusy, Contacts: s.selectRedirects(found.id, request)}
 	}
 	if s.isAbsent(found) {
 		reply.Availability = wire.AvailabilityAbsent
@@ -127,70 +112,56 @@ func (s *Server) buildGetReply(from requester, request *wire.Get, found resoluti
 func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *wire.Get, found resolution, replyLimit int) {
 	reply.Availability, reply.Layout = wire.AvailabilityHeld, found.entry.BuildLayout(request.Kind)
 	size, referralCount := reply.Layout.GetSize(), min(int(request.ReferralCount), alternativeCount)
-	if size > transport.FragmentSize && !s.admitRead(reply, from, request, size) {
-		if s.tracker.observeRefusal(found.id, from.address, time.Now()); !s.provenRedirects.Allow() {
-			*reply = wire.GetReply{}
-		}
-		reply.Availability, reply.Contacts = wire.AvailabilityBusy, s.selectRedirects(found.id, request)
+	if (size > transport.FragmentSize || reply.Layout.MissingParts != nil) && !s.admitRead(reply, from, request, found) {
+		// The envelope would be 80% of the reply, and displace the transfers that end the overload.
+		*reply = wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: reply.BacklogMilliseconds, Contacts: s.selectRedirects(found.id, from, request)}
 		return
 	}
 	if replyLimit <= transport.MaxMessageSize {
 		replyLimit = min(replyLimit, maxInlineSize)
 	}
-	if size <= max(0, replyLimit-reply.BoundSize()) {
+	if reply.Layout.MissingParts != nil {
+		reply.Availability, size = wire.AvailabilityPartial, int(reply.Layout.PartSizes[0])
+	} else if size <= max(0, replyLimit-reply.BoundSize()) {
 		reply.Payload = found.entry.GetPayload(request.Kind)
 		return
 	}
-	reply.Contacts, reply.ReferralKind = s.table.SelectReferral(found.id.Position(), referralCount, referralCount, routing.SharedRandom, time.Now())
-	if s.uplink.GetUtilization() > maxCacheUtilization && !s.archive.Has(found.id) && request.Purpose != wire.PurposeCache {
-		reply.Availability = wire.AvailabilityBusy
-		return
+	if request.IsContended() {
+		reply.Contacts = s.selectAlternatives(found.id, referralCount)
+	} else {
+		reply.Contacts, reply.ReferralKind = s.table.SelectReferral(found.id.Position(), referralCount, referralCount, routing.SharedRandom, time.Now())
 	}
-	reply.Payload = found.entry.GetPayloadRange(request.Kind, 0, min(replyLimit, pairSize)-reply.BoundSize())
+	reply.Payload = found.entry.GetPayloadRange(request.Kind, 0, min(size, min(replyLimit, pairSize)-reply.BoundSize()))
 }
 
-// admitRead sets the backlog of reply, and reports whether to offer a payload of size bytes.
-func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.Get, size int) bool {
-	sendTime, waitTime := s.uplink.ComputeSendTime(size), time.Duration(request.WaitMilliseconds)*time.Millisecond
-	if request.Purpose == wire.PurposeBulk {
-		sendTime = 0 // It yields on the uplink.
+// admitRead sets the backlog of reply, and reports whether to offer the payload of its layout.
+func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.Get, found resolution) bool {
+	size := reply.Layout.GetSize()
+	requested := read{
+		readKey: readKey{from.address, found.id, request.Kind}, isValidated: from.isValidated, entry: found.entry, cacheKey: request.CacheKey,
+		sendTime: s.uplink.ComputeSendTime(size), share: 1,
+		queueTime: s.uplink.GetBacklog(from.address, getPriority(request.Purpose)), waitTime: time.Duration(request.WaitMilliseconds) * time.Millisecond,
 	}
-	// Fills replace each segment that leaves, so their queue delays a long read more than once.
-	queueTime := s.uplink.GetBacklog(from.address, getPriority(request.Purpose)) + min(sendTime, 2*s.tracker.getSegmentBacklog())
-	backlog, isAdmitted := s.admission.admitReader(from, sendTime, queueTime, waitTime, time.Now())
+	switch {
+	case request.Purpose == wire.PurposeBulk:
+		requested.sendTime = 0 // It yields on the uplink.
+	case request.IsContended():
+		requested.share = wire.ContendedShare
+	case !s.archive.Has(found.id) && !s.uplink.HasSpareCapacity():
+		requested.queueTime += horizon // Bootnodes see every hot key first, and would otherwise serve them all.
+	}
+	if request.Purpose == wire.PurposeCache {
+		requested.waitTime += fillWaitTime
+	}
+	backlog, isAdmitted := s.admission.admitRead(requested, time.Now())
 	reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
 	return isAdmitted
-}
-
-// selectRedirects returns the peers that a busy node sends a client to: members of the
-// swarm or else other owners, and recruits, which join it when redirected clients ask them.
-func (s *Server) selectRedirects(id content.ID, request *wire.Get) []wire.Contact {
-	var recruits []wire.Contact
-	if time.Duration(request.WaitMilliseconds)*time.Millisecond < recruitmentTime {
-		recruits = s.tracker.selectRecruits(id, func() []wire.Contact { return s.table.SamplePeers(0, 0, recruitCount, time.Now()) })
-	}
-	contacts := slices.Concat(recruits, s.tracker.sampleMembers(id, alternativeCount-len(recruits)))
-	if missingCount := alternativeCount - len(contacts); missingCount > 0 && request.WaitMilliseconds == 0 {
-		owners, _ := s.table.SelectReferral(id.Position(), missingCount, 0, routing.SharedRandom, time.Now())
-		contacts = append(contacts, owners...)
-	}
-	return routing.SampleSlice(contacts, int(request.ReferralCount))
-}
-
-func (s *Server) countDemand(from requester, request *wire.Get, found resolution) {
-	if found.entry == nil && found.missingKey != nil {
-		s.filler.ObserveMiss(found.id, *found.missingKey, from.address, request.WaitMilliseconds > 0, time.Now())
-	}
-	hasPayload := request.Kind != content.KindHeader && request.Kind != content.KindTile
-	if hasPayload && request.WaitMilliseconds == 0 && found.envelope.IsProven && found.envelope.Number+lookup.TipBlockCount >= s.archive.GetState().Checkpoint().CommittedCount() {
-		s.filler.ObserveTipRequest(from.address, time.Now())
-	}
 }
 
 // BuildReply returns the self-contained reply for key, or nil if the node lacks the piece.
 func (s *Server) BuildReply(key content.Key) *content.Reply {
 	found := s.resolveKey(key)
-	if found.entry == nil {
+	if found.entry == nil || found.entry.IsPartial() {
 		return nil
 	}
 	return &content.Reply{Envelope: found.envelope, Payload: found.entry.GetPayload(key.Kind)}
@@ -212,7 +183,11 @@ func (s *Server) findEntry(id content.ID) *cache.Entry {
 		return entry
 	}
 	if !s.archive.Has(id) {
-		return s.filler.Get(id)
+		entry, _ := s.filler.FindEntry(id)
+		return entry
+	}
+	if entry := s.admission.findPinned(id); entry != nil {
+		return entry
 	}
 	return s.loadEntry(id)
 }

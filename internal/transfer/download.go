@@ -46,6 +46,8 @@ type Download struct {
 	Priority Priority
 	// QueueTime orders the downloads of one priority. Among equals, the first to find a holder goes first.
 	QueueTime time.Time
+	// Seed selects the order of the segments at PriorityCache.
+	Seed uint64
 
 	sequence uint64
 	holders  []*Holder
@@ -68,7 +70,8 @@ type layout struct {
 	announced wire.PayloadLayout
 	parts     []part
 	holders   []*Holder
-	// No part before firstUnassigned is unassigned.
+	// order has the indexes of parts, as they are to be assigned. None before firstUnassigned is unassigned.
+	order           []int
 	firstUnassigned int
 	grantedSize     int
 	startTime       time.Time
@@ -107,6 +110,7 @@ func (d *Download) findLayout(id content.ID, announced wire.PayloadLayout) *layo
 		added.parts[index] = part{span: span{offset, offset + int(size)}, isVerified: size == 0}
 		offset += int(size)
 	}
+	added.initializeOrder(d)
 	d.layouts = append(d.layouts, added)
 	return added
 }
@@ -163,7 +167,7 @@ func (l *layout) computeDemand(downlinkRate float64, isProven bool) Demand {
 	switch {
 	case count == 0:
 		return DemandReplacement
-	case !isProven && l.grantedSize > sufficientHolderCount*wire.MaxCreditSize:
+	case !isProven && l.grantedSize > sufficientHolderCount*wire.MaxCreditSize || !l.isCovered(l.holders):
 		return DemandMore
 	case count < sufficientHolderCount && float64(l.getSize()-l.grantedSize) > min(rate, downlinkRate)*minDuration:
 		return DemandMore

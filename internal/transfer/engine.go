@@ -82,6 +82,11 @@ func (e *Engine) applyEvent(now time.Time, event Event) *Download {
 			holder.retryTime = now.Add(holder.roundTrip.smoothed + holder.computeMargin())
 			return holder.Download
 		}
+	case PartsAnnounced:
+		if holder := event.Holder; !holder.isRemoved {
+			holder.setMissingParts(event.MissingParts)
+			return holder.Download
+		}
 	case PartVerified:
 		event.Holder.completePart(event.Index)
 		return event.Holder.Download

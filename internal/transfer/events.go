@@ -59,6 +59,12 @@ type ChunkReceived struct {
 // CreditRefused reports that the holder is busy, or no longer has the payload.
 type CreditRefused struct{ Credit *Credit }
 
+// PartsAnnounced reports that a holder now lacks only MissingParts, which is not retained.
+type PartsAnnounced struct {
+	Holder       *Holder
+	MissingParts wire.PartSet
+}
+
 // PartVerified reports that part Index of the holder's layout is no longer
 // needed, because it has verified with this layout or another.
 type PartVerified struct {
@@ -79,6 +85,7 @@ func (ReplyReceived) isEvent()  {}
 func (HolderFound) isEvent()    {}
 func (ChunkReceived) isEvent()  {}
 func (CreditRefused) isEvent()  {}
+func (PartsAnnounced) isEvent() {}
 func (PartVerified) isEvent()   {}
 func (HolderRejected) isEvent() {}
 func (DownloadClosed) isEvent() {}

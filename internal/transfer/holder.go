@@ -1,9 +1,10 @@
 package transfer
 
 import (
-	"cmp"
 	"slices"
 	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -13,8 +14,6 @@ const (
 	maxHolderCount = 64
 	// A holder loses its parts if another would deliver them outpaceFactor times sooner.
 	outpaceFactor = 2
-	// A holder admits about contendedReaderCount long reads at once, so any smaller share of it is transient.
-	contendedReaderCount = 2
 )
 
 // Holder is a peer that has announced a payload.
@@ -25,6 +24,8 @@ type Holder struct {
 	layout    *layout
 	roundTrip roundTripEstimator
 	backlog   time.Duration
+	// missingParts are those that it does not have yet.
+	missingParts wire.PartSet
 
 	// missing is what has not arrived from this holder. unrequested is the
 	// subset that lies in its assigned parts and is not in flight.
@@ -69,12 +70,14 @@ func (e *Engine) addHolder(now time.Time, found HolderFound) {
 		roundTrip: newRoundTripEstimator(e.downlink.getBaseRoundTrip(found.Timing), found.Timing.RoundTrip),
 	}
 	if h.isContended = found.IsContended; h.isContended {
-		h.minRate = cmp.Or(h.pairRate, assumedUplinkRate) / contendedReaderCount
+		h.rate = min(h.rate, assumedUplinkRate*wire.ContendedShare)
+		h.minRate = h.rate / 2
 		e.downlink.rate = max(e.downlink.rate, min(e.downlink.startRate, e.downlink.rememberedRate))
 	}
 	whole := span{0, h.layout.getSize()}
 	h.missing.addSpan(whole)
 	d.holders, h.layout.holders = append(d.holders, h), append(h.layout.holders, h)
+	h.setMissingParts(found.Layout.MissingParts)
 	e.storeBytes(h, 0, found.Prefix)
 	if found.Pushed == nil {
 		return
@@ -91,11 +94,14 @@ func (e *Engine) addHolder(now time.Time, found HolderFound) {
 // isContentionLikely reports whether a delay or loss of h is due to its other readers. Chunks
 // that arrive slower than a share of a typical uplink may instead show a narrow downlink.
 func (e *Engine) isContentionLikely(h *Holder) bool {
-	return h.isContended && e.downlink.getCapacity()*contendedReaderCount > maxPairRate
+	return h.isContended && e.downlink.getCapacity() > maxPairRate*wire.ContendedShare
 }
 
 // getRank orders holders by reliability, best first.
 func (h *Holder) getRank() int {
+	if !h.hasNeededPart() {
+		return 2 * maxFailureCount
+	}
 	if h.isDoubtful() {
 		return h.failureCount + maxFailureCount - 1
 	}
@@ -108,7 +114,7 @@ func (h *Holder) isDoubtful() bool {
 }
 
 func (h *Holder) isReliable() bool {
-	return !h.isStalled && !h.isDoubtful()
+	return !h.isStalled && !h.isDoubtful() && h.hasNeededPart()
 }
 
 // getLatency returns the time from a credit to its first chunk at an otherwise idle holder.
@@ -185,7 +191,7 @@ func (h *Holder) isOutpaced(downlink *controller) bool {
 		sendTime := other.computeDuration(h.assignedSize)
 		// The downlink's rate may be low only because of h.
 		sendTime = min(max(sendTime, downlink.computeDuration(h.assignedSize)), 2*outpaceFactor*sendTime)
-		return other.assignedSize == 0 && other.getRank() <= h.getRank() && !other.isStalled && remainingTime > outpaceFactor*(other.getLatency()+sendTime)+queueTarget
+		return other.assignedSize == 0 && len(other.missingParts) == 0 && other.getRank() <= h.getRank() && !other.isStalled && remainingTime > outpaceFactor*(other.getLatency()+sendTime)+queueTarget
 	})
 }
 

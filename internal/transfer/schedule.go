@@ -86,7 +86,7 @@ func (h *Holder) planTrial(maxSize int) (spans spanSet) {
 	}
 	var smallest span
 	for index, candidate := range h.layout.parts {
-		if !candidate.isVerified && (smallest.getSize() == 0 || candidate.getSize() < smallest.getSize()) {
+		if !candidate.isVerified && !h.missingParts.Contains(index) && (smallest.getSize() == 0 || candidate.getSize() < smallest.getSize()) {
 			if smallest = candidate.span; index == 0 {
 				break // No segment verifies without the manifest.
 			}
@@ -134,7 +134,7 @@ func (l *layout) selectActiveHolders(downlink *controller) []*Holder {
 	for index, holder := range l.holders {
 		isUseful := rate*rateTolerance < downlink.rate || previousRate*rateTolerance < downlink.rate &&
 			(holder.getLatency() < l.holders[index-1].getLatency()+creditDuration || remainingTime > recruitRoundTrips*holder.getLatency())
-		if !isUseful || index == sufficientHolderCount || holder.getRank() > l.holders[0].getRank() {
+		if (!isUseful || index >= sufficientHolderCount || holder.getRank() > l.holders[0].getRank()) && l.isCovered(l.holders[:index]) {
 			return l.holders[:index]
 		}
 		rate, previousRate = rate+max(holder.rate, holder.pairRate), rate
@@ -146,23 +146,32 @@ func (l *layout) selectActiveHolders(downlink *controller) []*Holder {
 // complete it first. It keeps those of the plan's holder, until they exceed minSize bytes.
 func (p *creditPlan) addParts(active []*Holder, minSize int) {
 	l := p.holder.layout
-	for l.firstUnassigned < len(l.parts) && !l.parts[l.firstUnassigned].isUnassigned() {
+	for l.firstUnassigned < len(l.parts) && !l.parts[l.order[l.firstUnassigned]].isUnassigned() {
 		l.firstUnassigned++
 	}
-	var busyTimes [sufficientHolderCount]time.Duration
+	var busyTimes [maxHolderCount]time.Duration
 	for index, holder := range active {
 		busyTimes[index] = holder.estimateBusyTime()
 	}
-	for partIndex := l.firstUnassigned; partIndex < len(l.parts) && p.size <= minSize; partIndex++ {
+	for _, partIndex := range l.order[l.firstUnassigned:] {
+		if p.size > minSize {
+			return
+		}
 		if !l.parts[partIndex].isUnassigned() {
 			continue
 		}
 		bestIndex, bestSize, bestTime := -1, 0, time.Duration(0)
 		for index, holder := range active {
+			if holder.missingParts.Contains(partIndex) {
+				continue
+			}
 			size := holder.missing.countOverlap(l.parts[partIndex].span)
 			if endTime := busyTimes[index] + holder.computeDuration(size); bestIndex < 0 || endTime < bestTime {
 				bestIndex, bestSize, bestTime = index, size, endTime
 			}
+		}
+		if bestIndex < 0 {
+			continue
 		}
 		busyTimes[bestIndex] = bestTime
 		if active[bestIndex] == p.holder {

@@ -38,10 +38,11 @@ const (
 	typeOffer
 	typeDialBack
 	typeGetRotations
-	typeGetSwarm
-	typeGetSegment
+	_ // Earlier releases send 11 and 12.
+	_
 	typeGetShards
 	typeOfferShards
+	typeWatchParts
 )
 
 func (*Ping) getType() requestType         { return typePing }
@@ -66,8 +67,7 @@ var requestConstructors = map[requestType]func() Request{
 	typeOffer:        func() Request { return new(Offer) },
 	typeDialBack:     func() Request { return new(DialBack) },
 	typeGetRotations: func() Request { return new(GetRotations) },
-	typeGetSwarm:     func() Request { return new(GetSwarm) },
-	typeGetSegment:   func() Request { return new(GetSegment) },
+	typeWatchParts:   func() Request { return new(WatchParts) },
 	typeGetShards:    func() Request { return new(GetShards) },
 	typeOfferShards:  func() Request { return new(OfferShards) },
 }

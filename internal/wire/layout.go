@@ -36,6 +36,8 @@ type PayloadLayout struct {
 	Checksum uint32
 	// PartSizes is empty for a header.
 	PartSizes []uint32
+	// MissingParts are the segments that a holder has yet to receive.
+	MissingParts PartSet `rlp:"optional"`
 }
 
 // NewPayloadLayout returns the layout of a payload that starts with prefix, from which manifest was parsed.
@@ -61,6 +63,18 @@ func (l PayloadLayout) GetSize() (size int) {
 		size += int(partSize)
 	}
 	return size
+}
+
+// CountMissingBytes returns how many of the payload's bytes at offsets [start, end) lie in MissingParts.
+func (l PayloadLayout) CountMissingBytes(start, end int) (count int) {
+	offset := 0
+	for index, size := range l.PartSizes {
+		if l.MissingParts.Contains(index) {
+			count += max(0, min(end, offset+int(size))-max(start, offset))
+		}
+		offset += int(size)
+	}
+	return count
 }
 
 func (l PayloadLayout) checkLimits() error {

@@ -25,6 +25,8 @@ const (
 	// MaxBacklog is the backlog above which a node refuses ranges, so that an
 	// overload ends as soon as the load does.
 	MaxBacklog = 600 * time.Millisecond
+	// ContendedShare is the share of a holder's uplink with which a read starts if it IsContended.
+	ContendedShare = 0.25
 )
 
 // Purpose tells a node how to treat a read.
@@ -56,6 +58,8 @@ type Get struct {
 	WaitMilliseconds uint16
 	// AcceptsAbsenceProof asks for content.Envelope.AbsenceProof if no block has Hash.
 	AcceptsAbsenceProof bool `rlp:"optional"`
+	// CacheKey is the public key of a node that fills its cache. Others are referred to it at the request's source address.
+	CacheKey *[32]byte `rlp:"optional"`
 }
 
 // NewGet returns the request for key, whose reference is a number or a hash.
@@ -74,6 +78,9 @@ func (m *Get) Key() content.Key {
 	}
 	return content.Key{Kind: m.Kind, Reference: content.ByNumber(m.Number)}
 }
+
+// IsContended reports whether other readers probably need the same holders.
+func (m *Get) IsContended() bool { return m.WaitMilliseconds > 0 || m.Purpose == PurposeCache }
 
 func (m *Get) checkLimits() error {
 	if m.Kind == content.KindTile && m.Hash != nil {
@@ -108,6 +115,8 @@ const (
 	AvailabilityHeld
 	// AvailabilityBusy means that the node has the piece but its uplink is saturated.
 	AvailabilityBusy
+	// AvailabilityPartial means that the node serves the piece apart from PayloadLayout.MissingParts, which it is fetching.
+	AvailabilityPartial
 )
 
 // ReferralKind says what the contacts of a GetReply are.

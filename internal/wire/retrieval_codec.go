@@ -13,7 +13,7 @@ const (
 	MaxContactSize = 3 + 32 + maxAddressSize
 )
 
-func (*Get) estimateSize() int { return maxFixedSize }
+func (m *Get) estimateSize() int { return maxFixedSize + len(m.CacheKey) }
 
 func (m *Get) appendFields(buffer []byte) []byte {
 	var hash []byte
@@ -24,8 +24,11 @@ func (m *Get) appendFields(buffer []byte) []byte {
 	buffer = appendStrings(buffer, hash)
 	buffer = appendIntegers(buffer, m.Number, uint64(m.ReferralCount), uint64(m.Purpose))
 	buffer = appendIntegers(appendStrings(buffer, m.KnownCheckpoint[:]), uint64(m.Credit), uint64(m.WaitMilliseconds))
-	if m.AcceptsAbsenceProof {
-		buffer = appendBool(buffer, true)
+	if m.AcceptsAbsenceProof || m.CacheKey != nil {
+		buffer = appendBool(buffer, m.AcceptsAbsenceProof)
+	}
+	if m.CacheKey != nil {
+		buffer = appendStrings(buffer, m.CacheKey[:])
 	}
 	return buffer
 }
@@ -44,6 +47,9 @@ func (m *Get) decodeFields(fields []byte) error {
 	readInteger(&r, &m.Credit)
 	readInteger(&r, &m.WaitMilliseconds)
 	m.AcceptsAbsenceProof = r.hasMore() && r.readUint64(1) == 1
+	if m.CacheKey = nil; r.hasMore() {
+		m.CacheKey = new([32]byte(r.convertArray(r.readString())))
+	}
 	return r.err
 }
 
@@ -71,7 +77,7 @@ func (m *GetRange) decodeFields(fields []byte) error {
 func (m *GetReply) estimateSize() int {
 	e := &m.Envelope
 	return maxFixedSize + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(e.AbsenceProof) + len(m.Payload) +
-		len(m.Contacts)*MaxContactSize + len(m.Layout.PartSizes)*maxUint32Size
+		len(m.Contacts)*MaxContactSize + len(m.Layout.PartSizes)*maxUint32Size + len(m.Layout.MissingParts)
 }
 
 // BoundSize returns an upper bound of the reply's encoded size.
@@ -123,7 +129,10 @@ func appendLayout(buffer []byte, layout PayloadLayout) []byte {
 	for _, size := range layout.PartSizes {
 		buffer = appendIntegers(buffer, uint64(size))
 	}
-	return closeList(closeList(buffer, sizesStart), start)
+	if buffer = closeList(buffer, sizesStart); layout.MissingParts != nil {
+		buffer = appendStrings(buffer, layout.MissingParts)
+	}
+	return closeList(buffer, start)
 }
 
 func (r *fieldReader) readLayout() (layout PayloadLayout) {
@@ -131,6 +140,9 @@ func (r *fieldReader) readLayout() (layout PayloadLayout) {
 	list.copyArray(layout.ManifestDigest[:], list.readString())
 	readInteger(&list, &layout.Checksum)
 	layout.PartSizes = readItems(&list, readInteger[uint32])
+	if list.hasMore() {
+		layout.MissingParts = list.readString()
+	}
 	r.recordError(list.err)
 	return layout
 }

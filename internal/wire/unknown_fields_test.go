@@ -45,7 +45,8 @@ func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
 		&Ping{Sender: &testContact}, new(Ping), new(Pong), &DialBack{Sender: testContact}, new(DialBackResult), &FindNodes{Count: 3},
 		&Nodes{Contacts: contacts}, new(GetRotations), new(Rotations), &GetState{BaseRoot: ledger.Hash{1}}, &State{Delta: []byte{1, 2}, ShardRoots: []ledger.Hash{{1}}},
 		new(GetShards), new(OfferShards), new(ShardStatus), new(GetRange),
-		&Get{Number: 5, AcceptsAbsenceProof: true}, &GetReply{Contacts: contacts, Envelope: content.Envelope{AbsenceProof: []byte{1}}},
+		&Get{Number: 5, AcceptsAbsenceProof: true, CacheKey: new([32]byte)},
+		&GetReply{Contacts: contacts, Layout: PayloadLayout{MissingParts: PartSet{2}}, Envelope: content.Envelope{AbsenceProof: []byte{1}}},
 		&Inventory{Positions: []uint64{1}}, new(InventoryReply), new(Challenge), new(Confirmation), &Offer{Items: make([]OfferItem, 2), HasStatement: true}, &OfferReply{BaseRoot: ledger.Hash{1}},
 	} {
 		original, _ := rlp.EncodeToBytes(message)

@@ -116,8 +116,6 @@ func (m *Meter) AdmitRequest(request *transport.Request) bool {
 			return true
 		}
 		purpose = message.Purpose
-	case *wire.GetSwarm, *wire.GetSegment:
-		purpose = wire.PurposeCache
 	default:
 		return true
 	}

@@ -34,7 +34,8 @@ const (
 	// BackgroundPercent is the largest share of the ceiling for PriorityBackground.
 	BackgroundPercent = 80
 	// batchTime is the length of one host's turn, and of the burst that an idle
-	// uplink saves up. Shorter turns cost more system calls and wakeups.
+	// uplink saves up. Shorter turns cost more system calls and wakeups. More than
+	// two hosts share two turns, so that no receiver takes the gap for a loss.
 	batchTime = 8 * time.Millisecond
 	// replyAdvance is how far ahead of the pace a short reply may leave: past one batch and a few other replies.
 	replyAdvance = 2 * batchTime
@@ -42,7 +43,9 @@ const (
 
 // transfer is data that waits for the uplink.
 type transfer struct {
-	host     netip.AddrPort
+	host netip.AddrPort
+	// port tells the clients behind one host apart.
+	port     uint16
 	priority Priority
 	// The bytes from offset to size have not been sent.
 	offset, size int
@@ -65,12 +68,24 @@ type batch struct {
 	isLast       bool
 }
 
-// flow is the transfers of one host and priority, in order of arrival.
+// flow is the transfers of one host and priority. Those of one port are in order of arrival.
 type flow struct {
 	transfers   []*transfer
 	queuedBytes int
 	// turnBytes counts what the flow has sent in its turn, with any excess of its previous turns.
 	turnBytes int
+}
+
+// endTurn moves the transfers of port behind those of the host's other clients.
+func (f *flow) endTurn(port uint16) {
+	otherCount := 0
+	for index, queued := range f.transfers {
+		if queued.port != port {
+			copy(f.transfers[otherCount+1:], f.transfers[otherCount:index])
+			f.transfers[otherCount] = queued
+			otherCount++
+		}
+	}
 }
 
 // class is the flows of one priority, which take turns of equal byte counts.
@@ -211,7 +226,7 @@ func (s *scheduler) selectPriority(now time.Time) (selected Priority, isDue bool
 // cutBatch takes whole datagrams from the flow whose turn it is.
 func (s *scheduler) cutBatch(priority Priority, rate float64) batch {
 	c, datagramBytes := &s.classes[priority], transport.CountReplyBytes(transport.FragmentSize)
-	quantum := max(1, int(rate*batchTime.Seconds())/datagramBytes) * datagramBytes
+	quantum := max(1, int(rate*batchTime.Seconds())/datagramBytes*2/max(2, len(c.order))) * datagramBytes
 	for c.order[0].turnBytes >= quantum {
 		c.order[0].turnBytes -= quantum
 		c.order = append(c.order[1:], c.order[0])
@@ -229,6 +244,7 @@ func (s *scheduler) cutBatch(priority Priority, rate float64) batch {
 		head.offset += due.size
 		f.queuedBytes -= transport.CountReplyBytes(due.size)
 	}
+	f.endTurn(head.port)
 	return due
 }
 

@@ -21,6 +21,8 @@ import (
 const (
 	// usageHalfLife tells a sustained load from the burst after a new block.
 	usageHalfLife = 8 * time.Second
+	// Above maxSpareUtilization, a volunteer does no optional work.
+	maxSpareUtilization = 0.4
 	// maxShortReplySize holds an envelope and its referrals. A longer reply takes turns like a range.
 	maxShortReplySize = 4 * transport.FragmentSize
 	// A reply is dropped if its requester would time out first, at maxReplyBacklog,
@@ -60,12 +62,12 @@ func (u *Uplink) GetRate() float64 {
 	return u.estimator.getRate(time.Now())
 }
 
-// GetUtilization returns the fraction of the rate that data above PriorityBulk has recently taken.
-func (u *Uplink) GetUtilization() float64 {
+// HasSpareCapacity reports whether data above PriorityBulk has recently left most of the rate unused.
+func (u *Uplink) HasSpareCapacity() bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	now := time.Now()
-	return u.usage.GetRate(now) / u.estimator.getRate(now)
+	return u.usage.GetRate(now) <= maxSpareUtilization*u.estimator.getRate(now)
 }
 
 // GetBacklog returns the time for which queued data would delay a new transfer to
@@ -83,7 +85,7 @@ func (u *Uplink) ComputeSendTime(byteCount int) time.Duration {
 }
 
 // SendFragments queues data as the fragments from firstIndex on of a reply that has
-// fragmentCount in all. It does not block. The transfers of one host and priority
+// fragmentCount in all. It does not block. The transfers of one address and priority
 // leave in the order of the calls. The result is closed when data is sent or ctx has ended.
 func (u *Uplink) SendFragments(ctx context.Context, to netip.AddrPort, priority Priority, replier transport.Replier, firstIndex, fragmentCount int, data []byte) <-chan struct{} {
 	return u.submitTransfer(ctx, to, &transfer{priority: priority, size: len(data), write: func(offset, size int) {
@@ -132,7 +134,7 @@ func (u *Uplink) isFull() bool {
 
 func (u *Uplink) submitTransfer(ctx context.Context, to netip.AddrPort, submitted *transfer) <-chan struct{} {
 	finished := make(chan struct{})
-	submitted.host = wire.GetSenderKey(to)
+	submitted.host, submitted.port = wire.GetSenderKey(to), to.Port()
 	u.mutex.Lock()
 	stopWatching := context.AfterFunc(ctx, func() {
 		u.mutex.Lock()
