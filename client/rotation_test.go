@@ -97,7 +97,7 @@ func TestNodeAbandonsLongerStateOfRetiredSigners(t *testing.T) {
 			honest.StoreRecords(state)
 		}
 		mesh.SetFilter(nil)
-		waitForState(t, state, 6*time.Minute, nodes...)
+		waitForState(t, state, time.Minute, nodes...)
 	})
 }
 

@@ -36,6 +36,9 @@ type rotationVector struct {
 	Rotations []byte `json:"rotations"`
 }
 
+// conflictVectorName is the only vector after which a verifier reports a conflict.
+const conflictVectorName = "conflicting rotation"
+
 func encodeChain(signers *commitmenttest.Signers) []byte {
 	return commitment.EncodeRotations(signers.Network.SignerRotations...)
 }
@@ -73,6 +76,7 @@ func generateRotationVectors() rotationVectors {
 		"withheld first rotation":             {"A", "A", "", second},
 		"repeated rotation":                   {"A", "C", "", slices.Concat(first, first, second, first)},
 		"conflicting rotation":                {"A", "B", "", slices.Concat(first, encodeChain(x))},
+		"unsigned second successor":           {"A", "B", "does not verify", slices.Concat(first, editRotation(a, false, func(r *commitment.Rotation) { r.Successor.Threshold = 2 }))},
 		"rotation in the file":                {"A, then B", "C", "", encodeChain(c)},
 		"conflict with the file":              {"A, then B", "B", "", encodeChain(x)},
 		"last of two sets rotates":            {"A and B", "C", "", second},
@@ -119,6 +123,11 @@ func TestRotationVectors(t *testing.T) {
 		tracker := commitment.NewPolicyTracker(config.Policy(), nil)
 		if err := tracker.ExtendEncoded(vector.Rotations); (err == nil) != (vector.Error == "") || !strings.Contains(fmt.Sprint(err), vector.Error) {
 			t.Errorf("%s: error is %v, expected %q", name, err, vector.Error)
+		}
+		restored := commitment.NewPolicyTracker(config.Policy(), nil)
+		expectError(t, name, restored.ExtendEncoded(tracker.EncodeRotations()), nil)
+		if err := restored.CheckConflict(); (err != nil) != (name == conflictVectorName) {
+			t.Errorf("%s: the conflict is %v", name, err)
 		}
 		for setName, encoded := range file.Checkpoints {
 			checkpoint, _ := commitment.DecodeCheckpoint(encoded)

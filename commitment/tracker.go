@@ -69,8 +69,8 @@ func (t *PolicyTracker) Extend(rotations []*Rotation) error {
 	defer t.extendMutex.Unlock()
 	policy, err := t.policy.Extend(rotations)
 	conflict := t.conflict
-	if conflict == nil {
-		conflict = findConflict(policy, len(t.initial.Rotations), rotations)
+	if conflict == nil && err == nil {
+		conflict, err = findConflict(policy, len(t.initial.Rotations), rotations)
 	}
 	hasChanged := len(policy.Rotations) > len(t.policy.Rotations) || conflict != t.conflict
 	t.mutex.Lock()
@@ -83,8 +83,8 @@ func (t *PolicyTracker) Extend(rotations []*Rotation) error {
 }
 
 // findConflict returns the first of candidates that names another successor than
-// a rotation of policy from firstIndex on, if that candidate is validly signed.
-func findConflict(policy Policy, firstIndex int, candidates []*Rotation) *Rotation {
+// a rotation of policy from firstIndex on. It fails if that candidate is invalid.
+func findConflict(policy Policy, firstIndex int, candidates []*Rotation) (*Rotation, error) {
 	for _, candidate := range candidates {
 		index := slices.IndexFunc(policy.Rotations, func(known *Rotation) bool { return known.RetiredID == candidate.RetiredID })
 		if index < firstIndex || policy.Rotations[index].Successor.ComputeID(policy.NetworkID) == candidate.Successor.ComputeID(policy.NetworkID) {
@@ -92,11 +92,11 @@ func findConflict(policy Policy, firstIndex int, candidates []*Rotation) *Rotati
 		}
 		policy.Rotations = policy.Rotations[:index]
 		if _, err := policy.Extend([]*Rotation{candidate}); err != nil {
-			return nil
+			return nil, err
 		}
-		return candidate
+		return candidate, nil
 	}
-	return nil
+	return nil, nil
 }
 
 // ExtendEncoded is like Extend, for the result of EncodeRotations.

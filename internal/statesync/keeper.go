@@ -31,6 +31,8 @@ type Keeper struct {
 
 	store    *store.Store
 	onChange func(*commitment.State)
+	// rotated is signaled when Signers changes.
+	rotated chan struct{}
 
 	applyMutex sync.Mutex
 	current    atomic.Pointer[commitment.State]
@@ -53,7 +55,13 @@ func summarizeState(state *commitment.State) stateSummary {
 
 // NewKeeper returns a keeper with the empty state. It calls onChange after each Apply that succeeds.
 func NewKeeper(policy commitment.Policy, nodeStore *store.Store, onChange func(*commitment.State)) *Keeper {
-	keeper := &Keeper{Signers: commitment.NewPolicyTracker(policy, nil), store: nodeStore, onChange: onChange, changed: make(chan struct{})}
+	keeper := &Keeper{rotated: make(chan struct{}, 1), store: nodeStore, onChange: onChange, changed: make(chan struct{})}
+	keeper.Signers = commitment.NewPolicyTracker(policy, func(commitment.Policy) {
+		select {
+		case keeper.rotated <- struct{}{}:
+		default:
+		}
+	})
 	keeper.current.Store(new(commitment.State))
 	return keeper
 }

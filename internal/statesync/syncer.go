@@ -13,7 +13,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -117,11 +116,23 @@ func (s *Syncer) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.pullMissingStatements(ctx) })
 	tasks.Go(func() { s.processHints(ctx, s.unknownSenderQueue) })
-	tasks.Go(func() {
-		s.checkForRotation(ctx)
-		timing.Repeat(ctx, rotationCheckInterval, func() { s.checkForRotation(ctx) })
-	})
+	tasks.Go(func() { s.watchForRotations(ctx) })
 	s.processHints(ctx, s.peerQueue)
+}
+
+// watchForRotations checks most often after the start, because the node may have missed a rotation, and after it has seen one.
+func (s *Syncer) watchForRotations(ctx context.Context) {
+	for interval := pullRetryDelay; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.keeper.rotated:
+			interval = pullRetryDelay
+		case <-time.After(interval):
+			interval = min(2*interval, rotationCheckInterval)
+		}
+		s.checkForRotation(ctx)
+	}
 }
 
 // checkForRotation pulls from a peer that shows an older version, since hints cover only newer ones.
@@ -217,7 +228,7 @@ func (s *Syncer) pullState(ctx context.Context, peer wire.Contact, exchange exch
 	}
 	if err != nil && !errors.Is(err, commitment.ErrIncomplete) {
 		s.failures.Add(peer.Address, pullFailure{retryTime: time.Now().Add(rejectionRetryDelay), isRejected: true})
-		s.reject(peer, err)
+		s.reject(peer, errors.Join(err, s.keeper.Signers.CheckConflict()))
 	}
 	return err
 }

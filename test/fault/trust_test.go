@@ -3,6 +3,7 @@
 package fault
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
 	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/signer"
 	"github.com/nuvola-mesh/nuvola/network"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
@@ -91,6 +93,44 @@ func TestSignerRotationRetiresOldKey(t *testing.T) {
 	}
 	if count := m.nodes[0].readMetric(scenario.MetricRejected + `{reason="offer"}`); count != 1 {
 		t.Errorf("the node counted %g forged offers, expected 1", count)
+	}
+}
+
+func TestCommandIgnoresBootnodeOfRetiredKey(t *testing.T) {
+	t.Parallel()
+	const number, runCount = 3, 20
+	m, forged := createMesh(t, 2*network.SavedCopies), createMesh(t, 0)
+	m.nodes, forged.config.ID = m.nodes[:network.SavedCopies], m.config.ID
+	for index := range m.nodes {
+		forged.nodes = append(forged.nodes, forged.createMember(index))
+	}
+	retiredKey, err := signer.LoadKeyFile(filepath.Join(forged.getSignerDirectory(0), devnet.SignerKeyFileName))
+	requireNoError(t, err)
+	rotation := &commitment.Rotation{RetiredID: forged.config.Policy().ComputeCurrentID(), Successor: m.config.SignerSets[0]}
+	rotation.Signatures = append(rotation.Signatures, rotation.Sign(forged.config.ID, 0, retiredKey))
+	m.config.SignerSets, m.config.SignerRotations = forged.config.SignerSets, []*commitment.Rotation{rotation}
+	forged.source.Seed++
+	m.startAndPublish(m.nodes)
+	forged.startAndPublish(forged.nodes)
+	fetchHeader := func(timeout string, bootnodes ...*member) harness.Result {
+		shipped, path := *forged.config, filepath.Join(m.directory, "shipped.json")
+		shipped.Bootnodes = listBootnodes(bootnodes)
+		requireNoError(t, shipped.Save(path))
+		return harness.Run(t, "get", "header", fmt.Sprint(number), "--raw", "--network", path, "--timeout", timeout)
+	}
+
+	forgedCount := 0
+	for range runCount {
+		piece, err := forged.openClient(client.Options{}, append(m.nodes[:4:4], forged.nodes[0])...).Fetch(t.Context(), content.KindHeader, content.ByNumber(number))
+		if requireNoError(t, err); !bytes.Equal(piece.Header, m.readBlock(number).Header) {
+			forgedCount++
+		}
+	}
+	if result := fetchHeader("1m", append(m.nodes[:4:4], forged.nodes[0])...); forgedCount > 0 || result.Stdout != string(m.readBlock(number).Header) {
+		t.Errorf("%d of %d new clients returned the forged header, and the command printed %x: %s", forgedCount, runCount, result.Stdout, result.Stderr)
+	}
+	if result := fetchHeader("1s", forged.nodes...); result.ExitCode != 4 {
+		t.Errorf("a later run that reaches only forgers has exit code %d, expected 4", result.ExitCode)
 	}
 }
 
