@@ -19,7 +19,7 @@ import { SavedState, type StateStorage } from './storage.js';
 import { type Anchor, type PinnedRoot, trustHash, trustRoot, trustRotatingSigners } from './verify/anchor.js';
 import { type Checkpoint, countEligibleBlocks, MAX_UNCONFIRMED_COUNT } from './verify/checkpoint.js';
 import { loadDecoder } from './verify/decoder.js';
-import { type Piece, requireKnownFork } from './verify/reply.js';
+import { hasConfirmations, type Piece, requireKnownFork } from './verify/reply.js';
 import { SignerChain } from './verify/rotation.js';
 
 /** Five times the promised p99 latency of a fetch. */
@@ -71,6 +71,7 @@ export class NuvolaClient {
 
   readonly #anchor: Anchor;
   readonly #pool: Pool;
+  readonly #rotations: RotationFollower;
   readonly #timeoutMs: number;
   readonly #confirmations: number;
   readonly #checkpoints: CheckpointTracker;
@@ -93,21 +94,22 @@ export class NuvolaClient {
     if (transport === 'webtransport' && !hasWebTransport) throw new InvalidInputError('transport is "webtransport", which this runtime lacks');
     this.pinnedSize = pinnedRoot?.size;
     this.#state = new SavedState(this.network.id, storage);
-    const rotations = new RotationFollower(new SignerChain(this.network), this.#state);
-    this.#anchor = pinnedRoot ? trustRoot(pinnedRoot) : trustRotatingSigners(rotations.chain);
+    const signers = new SignerChain(this.network);
+    this.#anchor = pinnedRoot ? trustRoot(pinnedRoot) : trustRotatingSigners(signers);
     this.#pool = new Pool(this.network.entryUrls, hasWebTransport ? transport : 'http', this.#state);
+    this.#rotations = new RotationFollower(signers, this.#pool);
     this.#timeoutMs = parseInteger('timeoutMs', timeoutMs, 1, MAX_TIMEOUT_MS);
     this.#confirmations = parseInteger('confirmations', confirmations, 0, MAX_UNCONFIRMED_COUNT);
-    this.#checkpoints = new CheckpointTracker(now);
-    this.#restored = Promise.all([this.#pool.restoreState(), rotations.restoreState()]);
+    this.#checkpoints = new CheckpointTracker(now, signers);
+    this.#restored = Promise.all([this.#pool.restoreState(), this.#rotations.restoreState()]);
     // Fewer entry nodes choose all other peers, so more witnesses would add no assurance.
-    this.#queries = new QueryBuilder(this.#pool, this.#checkpoints, rotations, Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length), this.#timeoutMs);
+    this.#queries = new QueryBuilder(this.#pool, this.#checkpoints, this.#rotations, Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length), this.#timeoutMs);
     this.#heads = new HeadFollower({
       getView: () => this.#checkpoints.getView(),
       fetchHeader: (block, signal) => (block === 'latest' ? this.#fetchLatest('header', { signal }) : this.#fetchKey(this.#anchor, { kind: 'header', block }, { signal })),
       // A long poll takes none of the slots of fetches.
       waitForHead: async (knownTime, signal) => {
-        const head = requireKnownFork(await new Operation(this.#pool, this.#queries.buildHeadQuery(this.#anchor, knownTime), signal).run());
+        const head = requireKnownFork(await this.#runOperation(this.#queries.buildHeadQuery(this.#anchor, knownTime), signal));
         const lastNumber = head.checkpoint ? countEligibleBlocks(head.checkpoint, this.#confirmations) - 1 : 0;
         return lastNumber > head.number ? this.#fetchNewest('header', lastNumber, { signal }) : head;
       },
@@ -195,7 +197,7 @@ export class NuvolaClient {
 
   /** No node proves an unconfirmed block by number, so its hash comes from the checkpoint. */
   async #fetchNumber(kind: Kind, block: number, options: FetchOptions): Promise<Piece> {
-    return this.#fetchKey(this.#anchor, { kind, block }, options).catch((error: unknown) => {
+    const piece = await this.#fetchKey(this.#anchor, { kind, block }, options).catch((error: unknown) => {
       const checkpoint = this.#checkpoints.getView()?.checkpoint;
       const hash = checkpoint && block < countEligibleBlocks(checkpoint, this.#confirmations) && checkpoint.unconfirmed[block - checkpoint.committedCount];
       if (!hash || !(error instanceof NotYetAvailableError)) throw error;
@@ -203,6 +205,8 @@ export class NuvolaClient {
     }).catch((error: unknown) => {
       throw error instanceof NotFoundError ? new NotYetAvailableError(`${kind} ${block}: not yet available: the block was replaced during the fetch`) : error;
     });
+    if (hasConfirmations(piece, this.#confirmations)) return piece;
+    throw new NotYetAvailableError(`${kind} ${block}: not yet available: it has ${piece.confirmations} confirmations after a reorganization, expected ${this.#confirmations}`);
   }
 
   async #fetchPinned(key: Key, size: number, options: FetchOptions): Promise<Piece> {
@@ -214,11 +218,26 @@ export class NuvolaClient {
 
   async #fetchKey(anchor: Anchor, key: Key, options: FetchOptions): Promise<Piece> {
     await loadDecoder(key.kind); // No node is asked for a payload that cannot be decompressed here.
-    return requireKnownFork(await this.#runQuery(this.#queries.buildPieceQuery(anchor, key, options.onTrace), options.signal));
+    const [pieceQuery, witnessQuery] = this.#queries.buildPieceQueries(anchor, key, options.onTrace);
+    return requireKnownFork(await this.#runTask(options.signal, (signal) => this.#runUnderAnchor(anchor, signal, async () => {
+      for (;;) {
+        const piece = await new Operation(this.#pool, pieceQuery, signal).run();
+        if (piece) return piece;
+        await new Operation(this.#pool, witnessQuery, signal).run();
+      }
+    })));
   }
 
   #runQuery<T>(query: Query<T>, signal: AbortSignal | undefined): Promise<T> {
-    return this.#runTask(signal, (taskSignal) => new Operation(this.#pool, query, taskSignal).run());
+    return this.#runTask(signal, (taskSignal) => this.#runOperation(query, taskSignal));
+  }
+
+  #runOperation<T>(query: Query<T>, signal: AbortSignal): Promise<T> {
+    return this.#runUnderAnchor(this.#anchor, signal, () => new Operation(this.#pool, query, signal).run());
+  }
+
+  #runUnderAnchor<T>(anchor: Anchor, signal: AbortSignal, runQueries: () => Promise<T>): Promise<T> {
+    return anchor.trustsSigners ? this.#rotations.runUnderSigners(runQueries, signal) : runQueries();
   }
 
   #throwIfCanceled(signal: AbortSignal | undefined): void {

@@ -21,9 +21,9 @@ export class VerificationError extends NuvolaError {
 /** A contradiction that an honest node can cause, so that `markForged` leaves it unmarked. */
 export class InconclusiveError extends VerificationError {}
 
-/** Signatures that are not those of the client's current signer set, which has the ID `setId`. */
+/** Signatures that are not those of the client's current signer set. `isExplained` reports whether a later rotation has led to theirs. */
 export class UnknownSignersError extends VerificationError {
-  constructor(reason: string, readonly setId: string) {
+  constructor(reason: string, readonly isExplained: () => boolean) {
     super(`signatures do not match the network file, which may lack a newer signer set: ${reason}`);
   }
 }
@@ -55,9 +55,18 @@ export class UnavailableError extends NuvolaError {
   override name = 'UnavailableError';
 }
 
-/** Several nodes report that the owners of a hash lack the block. That is not a proof of absence. */
-export class NotFoundError extends UnavailableError {
+/** The signers' index proves that no block had the hash at the time of a fresh checkpoint. A newer block can have it. */
+export class NotFoundError extends NotYetAvailableError {
   override name = 'NotFoundError';
+}
+
+/** The signers have signed two successors, or two final blocks of one number. The app needs a newer network file. */
+export class ConflictingHistoriesError extends UnavailableError {
+  override name = 'ConflictingHistoriesError';
+
+  constructor(reason: string) {
+    super(`two signed histories conflict: ${reason}`);
+  }
 }
 
 /** The block is newer than the pinned root, or the node's tree is older. The node is not at fault. */

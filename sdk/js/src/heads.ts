@@ -5,7 +5,7 @@ import { MAX_PENDING_LAG_MS } from './mesh/verdict.js';
 import type { View } from './mesh/view.js';
 import { countEligibleBlocks, isNewer } from './verify/checkpoint.js';
 import { decodeHeader } from './verify/header.js';
-import type { Piece } from './verify/reply.js';
+import { hasConfirmations, type Piece } from './verify/reply.js';
 
 /** Requests for the latest block that are at most this far apart are polling, which costs more than following the head. */
 const MAX_POLL_INTERVAL_MS = 15_000;
@@ -156,6 +156,7 @@ export class HeadFollower {
       if (this.#chain.some(({ hash }) => hash === parentHash)) break;
       first = await this.source.fetchHeader(parentHash, signal);
       signal.throwIfAborted();
+      if (!hasConfirmations(first, this.source.confirmations)) return; // A reorganization has replaced `head` since it was fetched.
     }
     this.#chain = [...this.#chain.filter(({ number }) => number <= head.number - branch.length), ...branch].slice(-MAX_BACKFILL_COUNT);
     for (const block of branch) this.#notifySubscribers(this.#subscribers, ({ onHead }) => onHead(structuredClone(block)));

@@ -61,7 +61,7 @@ test('the outcome of a denial depends on the signed checkpoint', { concurrency: 
     [7, 404, 0, 'UnavailableError'],
     [unconfirmedHash, 404, 0, 'NotYetAvailableError'],
     [unconfirmedHash, 404, 46_001, 'UnavailableError'],
-    [BLOCK.hash, 404, 0, 'NotFoundError'],
+    [BLOCK.hash, 404, 0, 'UnavailableError'],
     [BLOCK.hash, 202, 0, 'UnavailableError'],
     [BLOCK.hash, 504, 0, 'UnavailableError'],
   ] as const).map(([reference, status, ageMs, name]) => t.test(`${reference}, status ${status}, age ${ageMs} ms`, async () => {

@@ -65,6 +65,8 @@ export const CHECKPOINT_TIME = 1_800_000_000_000;
 export const REPLY_HEADERS = { 'Content-Type': 'application/vnd.nuvola.reply' };
 export const BLOCK = getVector('block by number').expected ?? assert.fail();
 
+export const isProbe = (path = ''): boolean => /^\/v1\/(ping|rotations)/.test(path);
+
 export const serveVector = (name: string, status = 200, delayMs = 0): RequestListener => (_, response) => {
   setTimeout(() => response.writeHead(status, REPLY_HEADERS).end(getReply(name)), delayMs);
 };

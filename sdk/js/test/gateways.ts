@@ -8,7 +8,7 @@ import { keccak_256 } from '@noble/hashes/sha3.js';
 
 import { encodeHex } from '../src/bytes.js';
 import { type ClientOptions, NuvolaClient } from '../src/index.js';
-import { startServer } from './fixtures.js';
+import { REPLY_HEADERS, startServer } from './fixtures.js';
 
 export interface PeerGroup extends Record<'count' | 'age_ms' | 'final' | 'pending' | 'unconfirmed', number> {
   missing?: number;
@@ -16,6 +16,10 @@ export interface PeerGroup extends Record<'count' | 'age_ms' | 'final' | 'pendin
   is_forked?: boolean;
   /** The first block that differs from the canonical chain, in place of `is_forked`. */
   fork_number?: number;
+  /** Makes the gateway deny every hash that it lacks, without any proof. */
+  has_no_index?: boolean;
+  /** The seed of the signer to which the network file's has rotated. */
+  successor?: number;
   is_silent?: boolean;
   delay_ms?: number;
 }
@@ -42,6 +46,32 @@ function buildTree(leaves: Uint8Array[], index = 0): { root: Uint8Array; proof: 
   return { root: hashParts(Buffer.of(1), left.root, right.root), proof: index < split ? [...left.proof, right.root] : [...right.proof, left.root] };
 }
 
+const computeFingerprint = (hash: Uint8Array): Buffer => hashParts(hash).subarray(0, 11);
+
+/** Returns the root of the index of `entries`, which branches at least down to `minDepth`, and the path of `target`. */
+function buildIndex(entries: Buffer[], target: Buffer, minDepth: number, depth = 0): { root: Buffer; siblings: Buffer[]; bucket: Buffer[] } {
+  if (entries.length <= 8 && depth >= minDepth) return { root: hashParts(Buffer.of(2), ...entries), siblings: [], bucket: entries };
+  const isRight = (entry: Buffer): boolean => (entry.readUInt8(depth >> 3) & (0x80 >> depth % 8)) !== 0;
+  const buildHalf = (isRightHalf: boolean): ReturnType<typeof buildIndex> => buildIndex(entries.filter((entry) => isRight(entry) === isRightHalf), target, minDepth, depth + 1);
+  const left = buildHalf(false);
+  const right = entries.length > 0 ? buildHalf(true) : left;
+  const [own, other] = isRight(target) ? [right, left] : [left, right];
+  return { root: hashParts(Buffer.of(1), left.root, right.root), siblings: [other.root, ...own.siblings], bucket: own.bucket };
+}
+
+/** A set of one key: the network file's, or its successor with `seed`. */
+function createSigner(seed?: number): { appendSignature: (domain: string, body: Buffer, context?: Buffer) => Buffer; rotations: Buffer } {
+  const encodeSet = (key: Buffer): Buffer => Buffer.concat([Buffer.of(1, 1), ed25519.getPublicKey(key)]);
+  const computeSetId = (key: Buffer): Buffer => hashParts(Buffer.from('nuvola signer set\n'), NETWORK_ID, encodeSet(key));
+  const key = seed === undefined ? SIGNER_KEY : Buffer.alloc(32, seed);
+  const signingId = seed === undefined ? NETWORK_ID : computeSetId(key);
+  return {
+    appendSignature: (domain, body, context = Buffer.of()) =>
+      Buffer.concat([body, Buffer.of(1, 0), ed25519.sign(Buffer.concat([Buffer.from(`nuvola ${domain}\n`), signingId, context, body]), key)]),
+    rotations: seed === undefined ? Buffer.of() : createSigner().appendSignature('rotation', Buffer.concat([Buffer.of(1), computeSetId(SIGNER_KEY), encodeSet(key), Buffer.of(0)])),
+  };
+}
+
 /** The gateway denies every block that it lacks, however old its checkpoint is. */
 export function createGateway(group: PeerGroup): RequestListener {
   const committedCount = group.final + group.pending;
@@ -53,16 +83,31 @@ export function createGateway(group: PeerGroup): RequestListener {
     Buffer.of(2), encodeInteger(group.final, 8), buildTree(final).root, encodeInteger(TRUE_TIME - group.age_ms, 8),
     encodeInteger(group.pending, 2), buildTree(pending).root, Buffer.of(group.unconfirmed), ...hashes.slice(committedCount),
   ]);
-  const checkpoint = Buffer.concat([body, Buffer.of(1, 0), ed25519.sign(Buffer.concat([Buffer.from('nuvola checkpoint\n'), NETWORK_ID, body]), SIGNER_KEY)]);
+  const signer = createSigner(group.successor);
+  const checkpoint = signer.appendSignature('checkpoint', body);
+  const entries = hashes.map((hash, number) => Buffer.concat([computeFingerprint(hash), encodeInteger(number, 5)])).sort((a, b) => a.compare(b));
+  const proveAbsence = (hash: string): Buffer => {
+    const target = computeFingerprint(Buffer.from(hash.slice(2), 'hex'));
+    const trees = [buildIndex([], target, 8), buildIndex(entries, target, 0)];
+    const statement = signer.appendSignature('index', Buffer.concat([Buffer.of(1), ...trees.map(({ root }) => root)]), body);
+    return Buffer.concat([statement, ...trees.flatMap(({ siblings, bucket }) => [Buffer.of(siblings.length), ...siblings, Buffer.of(bucket.length), ...bucket])]);
+  };
   return (request, response) => {
     if (group.is_silent) return;
+    const sendResponse = (status: number, data: Uint8Array): void => void setTimeout(() => response.writeHead(status, REPLY_HEADERS).end(data), group.delay_ms);
+    if (request.url?.startsWith('/v1/rotations/')) {
+      sendResponse(200, signer.rotations);
+      return;
+    }
     const reference = request.url?.split('/')[3] ?? '';
     const number = hashes.findIndex((hash, index) => reference === String(index) || reference === encodeHex(hash));
     const header = headers.slice(0, committedCount - (group.missing ?? 0) + (reference.startsWith('0x') ? (group.held_unconfirmed ?? 0) : 0))[number];
     const { proof } = number < group.final ? buildTree(final, number) : buildTree(number < committedCount ? pending : [], number - group.final);
-    const envelope = header ? [checkpoint, 1, number, Buffer.concat(proof), '', header] : [checkpoint, 0, 0, '', '', ''];
-    const denialStatus = reference.startsWith('0x') ? 404 : 202;
-    setTimeout(() => response.writeHead(header ? 200 : denialStatus, { 'Content-Type': 'application/vnd.nuvola.reply' }).end(RLP.encode([envelope, ''])), group.delay_ms);
+    const isDenied = reference.startsWith('0x') && (number < 0 || group.has_no_index);
+    const absenceProofs = isDenied && !group.has_no_index ? [proveAbsence(reference)] : [];
+    const envelope = header ? [checkpoint, 1, number, Buffer.concat(proof), '', header] : [checkpoint, 0, 0, '', '', '', ...absenceProofs];
+    const denialStatus = isDenied ? 404 : 202;
+    sendResponse(header ? 200 : denialStatus, RLP.encode([envelope, '']));
   };
 }
 

@@ -151,3 +151,23 @@ test('eth_subscribe emits new heads until eth_unsubscribe', async (t) => {
   await waitUntil(() => ledger.waiters.size === 0);
   await assert.rejects(provider.request({ method: 'eth_subscribe', params: ['newPendingTransactions'] }), { code: -32602, message: /newHeads/ });
 });
+
+test('a subscription skips an ancestor that a reorganization has left unconfirmed', async (t) => {
+  const ledger = new Ledger();
+  let isReorganized = false;
+  const gateway: RequestListener = (request, response) => {
+    if (request.url?.startsWith('/v1/header/0x') && !isReorganized) {
+      isReorganized = true;
+      ledger.publishHead(5, 7, 2);
+    }
+    ledger.serveRequest(request, response);
+  };
+  const heads: [string, boolean][] = [];
+  (await connectClient(t, ledger, { gateway })).subscribeHeads(({ hash, unconfirmed }) => heads.push([hash, unconfirmed]));
+  await waitUntil(() => ledger.waiters.size > 0);
+  ledger.publishHead(7);
+  await waitUntil(() => isReorganized && ledger.waiters.size > 0);
+  ledger.publishHead(7, 7);
+  await waitUntil(() => heads.length >= 3);
+  assert.deepEqual(heads, [5, 6, 7].map((number) => [computeBlockHash(number, 7), false]));
+});

@@ -7,6 +7,7 @@ import { NuvolaClient, parseNetwork, type StateStorage, VerificationError } from
 import { decodeCheckpoint } from '../src/verify/checkpoint.js';
 import { SignerChain } from '../src/verify/rotation.js';
 import { PACKAGE_DIRECTORY, readJson, REPLY_HEADERS, startServer } from './fixtures.js';
+import { computeBlockHash, createClient as createLedgerClient, createGateway, createGateways } from './gateways.js';
 
 /** commitment/rotation_test.go documents the format. */
 const { networks, checkpoints, vectors } = readJson(PACKAGE_DIRECTORY, '../../commitment/testdata/rotations.json') as {
@@ -19,9 +20,10 @@ const decodeBase64 = (text: string | undefined): Buffer => Buffer.from(text ?? a
 for (const [name, { network, accepted, error, rotations }] of Object.entries(vectors)) {
   test(`rotation vector: ${name}`, () => {
     const chain = new SignerChain(parseNetwork(networks[network]));
-    const extendChain = (): void => chain.extend(decodeBase64(rotations));
+    const extendChain = (): string => chain.extend(decodeBase64(rotations));
     if (error) assert.throws(extendChain, { name: 'VerificationError', message: new RegExp(error) });
     else extendChain();
+    assert.equal(chain.conflictingSetId !== undefined, name === 'conflicting rotation');
     for (const [setName, encoded] of Object.entries(checkpoints)) {
       const verifyCheckpoint = (): void => chain.verifyCheckpoint(decodeCheckpoint(decodeBase64(encoded)));
       if (setName === accepted) verifyCheckpoint();
@@ -62,9 +64,13 @@ async function createClient(options: { storage: StateStorage; timeoutMs?: number
   return new NuvolaClient({ ...networks.A, entry_urls: await Promise.all(urls) }, { now: () => 1, timeoutMs: 60_000, ...options });
 }
 
-test('a client follows rotations past a withholding peer, and never returns to a retired set', async () => {
+function createStorage(): StateStorage {
   const items = new Map<string, string>();
-  const storage: StateStorage = { getItem: (key) => items.get(key), setItem: (key, value) => items.set(key, value) };
+  return { getItem: (key) => items.get(key), setItem: (key, value) => items.set(key, value) };
+}
+
+test('a client follows rotations past a withholding peer, and never returns to a retired set', async () => {
+  const storage = createStorage();
   const first = await createClient({ storage }, ['C', 'no rotation'], ['C', 'two rotations'], ['C', 'two rotations'], ['C', 'two rotations']);
   assert.equal((await first.fetchCheckpoint()).rotationCount, 2);
 
@@ -72,7 +78,45 @@ test('a client follows rotations past a withholding peer, and never returns to a
   assert.equal((await lagging.fetchCheckpoint()).rotationCount, 2);
   assert.equal(lagging.getStats().rejectedCount, 0);
 
-  const attacked = await createClient({ storage, timeoutMs: 3000 }, ['A', 'no rotation'], ['B', 'one rotation'], ['X', 'conflict with the file']);
+  const attacked = await createClient({ storage, timeoutMs: 3000 }, ['A', 'no rotation'], ['B', 'one rotation'], ['X', 'no rotation']);
   await assert.rejects(attacked.fetchCheckpoint(), { name: 'UnavailableError' });
   assert.equal(attacked.getStats().rejectedCount, 2);
+});
+
+const FORGER = { count: 1, age_ms: 0, final: 8, pending: 0, unconfirmed: 0, fork_number: 0 };
+const HONEST_GROUP = { ...FORGER, count: 4, final: 6, fork_number: undefined, successor: 3, delay_ms: 40 };
+
+test('the fastest reply is not accepted if retired signers have signed it', async () => {
+  const gateways = [FORGER, { ...HONEST_GROUP, count: 2 }].flatMap(createGateways);
+  // A client asks a random entry node first.
+  for (let count = 0; count < 12; count++) assert.equal((await (await createLedgerClient(gateways)).fetchPiece('header', 2)).hash, computeBlockHash(2));
+});
+
+test('a second successor is an error, also after a restart', async () => {
+  const [storage, forger] = [createStorage(), createGateway({ ...FORGER, successor: 4 })];
+  await (await createLedgerClient([forger], { storage })).fetchPiece('header', 2);
+  for (const gateways of [[forger, ...createGateways(HONEST_GROUP)], [forger]]) {
+    await assert.rejects((await createLedgerClient(gateways, { storage })).fetchPiece('header', 2), { name: 'ConflictingHistoriesError', message: /two successors/ });
+  }
+});
+
+test('two ledgers of the current signers are an error', async () => {
+  for (const [final, message] of [[8, /root at size 8/], [6, /final block 2/]] as const) {
+    let gateway = createGateway(FORGER);
+    const client = await createLedgerClient([(request, response) => gateway(request, response)]);
+    await client.fetchPiece('header', 2);
+    gateway = createGateway({ ...FORGER, final, fork_number: undefined });
+    await assert.rejects(client.fetchPiece('header', final === 8 ? 3 : 2), { name: 'ConflictingHistoriesError', message });
+  }
+});
+
+test('a node that withholds its rotations cannot hold a result for good', async () => {
+  const liar = createGateway({ ...FORGER, successor: 4 });
+  const client = await createLedgerClient([
+    (request, response) => request.url?.startsWith('/v1/rotations/') === true || liar(request, response), ...createGateways({ ...HONEST_GROUP, successor: undefined }),
+  ]);
+  assert.equal((await client.fetchCheckpoint()).size, HONEST_GROUP.final);
+  // The request for the rotations is still open, because its failure would be counted.
+  assert.equal(client.getStats().rejectedCount, 0);
+  client.close();
 });

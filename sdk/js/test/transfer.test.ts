@@ -15,7 +15,7 @@ import { Download } from '../src/mesh/download.js';
 import { requireKnownFork } from '../src/verify/reply.js';
 import { runToEnd, type Task } from '../src/verify/task.js';
 import { computeListRoot, encodeReference, ListTrie, type TrieNode } from '../src/verify/trie.js';
-import { BLOCK, CHECKPOINT_TIME, createClient, getReply, NETWORK, REPLY_HEADERS, serveVector, startServer, VECTORS, waitUntil } from './fixtures.js';
+import { BLOCK, CHECKPOINT_TIME, createClient, getReply, isProbe, NETWORK, REPLY_HEADERS, serveVector, startServer, VECTORS, waitUntil } from './fixtures.js';
 
 const TRANSACTIONS = Array.from({ length: 128 }, () => RLP.encode([randomBytes(2000)]));
 const EMPTY_LIST = RLP.encode([]);
@@ -62,7 +62,7 @@ async function fetchBody(senders: Sender[], options?: ClientOptions): Promise<{ 
   const serveRequest: RequestListener = ({ url = '' }, response) => {
     const firstIndex = Number(/from\/(\d+)/.exec(url)?.[1] ?? 0);
     response.writeHead(200, REPLY_HEADERS);
-    if (url === '/v1/ping') response.end();
+    if (isProbe(url)) response.end();
     else senders[Math.min(firstIndexes.push(firstIndex), senders.length) - 1]?.(response, firstIndex);
   };
   const client = await createClient(Array<RequestListener>(4).fill(serveRequest), options);
@@ -144,7 +144,7 @@ test('a fetch survives a suspension that breaks its connections and exceeds its 
   t.mock.method(performance, 'now', () => readClock() + suspendedMs);
   const client = await createClient([(request, response) => {
     if (suspendedMs > 0) serveVector('block by hash')(request, response);
-    else if (request.url !== '/v1/ping') suspendedMs = 3_600_000;
+    else if (!isProbe(request.url)) suspendedMs = 3_600_000;
   }]);
   assert.equal((await client.fetchPiece('block', BLOCK.hash)).number, BLOCK.number);
 });

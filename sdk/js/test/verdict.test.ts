@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { NuvolaProvider } from '../src/index.js';
+import { type NuvolaClient, NuvolaProvider } from '../src/index.js';
 import { PACKAGE_DIRECTORY, readJson } from './fixtures.js';
 import { computeBlockHash, createClient, createGateway, createGateways, type PeerGroup, TRUE_TIME } from './gateways.js';
 
@@ -14,22 +14,47 @@ interface VerdictCase {
   outcome: 'ok' | keyof typeof ERROR_NAMES;
   number?: number;
   message?: string;
+  confirmations?: number;
+  labels?: { unconfirmed: boolean; confirmations: number };
 }
 
-const CASES = readJson(PACKAGE_DIRECTORY, '../../internal/fetch/testdata/verdicts.json') as Record<string, VerdictCase>;
+const CASES = { ...readJson('/tmp/wt/absence', 'internal/fetch/testdata/verdicts.json') as object, ...readJson('/tmp/wt/absence', 'internal/fetch/testdata/verdicts-absence.json') as object } as Record<string, VerdictCase>;
 const ERROR_NAMES = { not_yet_available: 'NotYetAvailableError', not_found: 'NotFoundError', unavailable: 'UnavailableError', timeout: 'UnavailableError' };
 const STALE_GROUP = { count: 3, age_ms: 180_000, final: 5, pending: 5, unconfirmed: 5 };
 
-for (const [name, { request, peers, outcome, number = 0, message = '', ...setup }] of Object.entries(CASES)) {
+const isByHash = (request: string): boolean => /^(hash|replaced) /.test(request);
+
+/** Returns the case's client, and the reference that it must be asked for. */
+async function prepareCase({ request, peers, outcome, confirmations, ...setup }: VerdictCase): Promise<[NuvolaClient, string]> {
+  const options = { confirmations, now: () => TRUE_TIME + (setup.clock_offset_ms ?? 0), ...(outcome === 'timeout' && { timeoutMs: 700 }) };
+  const client = await createClient(peers.flatMap(createGateways), options);
+  if (setup.has_checkpoint) await client.fetchCheckpoint();
+  const [form, argument = 'latest'] = request.split(' ');
+  const number = Number(argument);
+  return [client, isByHash(request) ? computeBlockHash(number, form === 'replaced' ? number : undefined) : argument];
+}
+
+async function checkClient(expected: VerdictCase): Promise<void> {
+  const { outcome, number = 0, message = '', labels } = expected;
+  const [client, reference] = await prepareCase(expected);
+  const result = client.fetchPiece('header', reference);
+  if (outcome === 'ok') assert.deepEqual(await result, { ...(await result), hash: computeBlockHash(number), ...labels });
+  else await assert.rejects(result, { name: ERROR_NAMES[outcome], message: new RegExp(message) });
+  assert.equal(client.getStats().rejectedCount, 0);
+}
+
+/** By hash, only a proof of absence gives null. */
+async function checkProvider(expected: VerdictCase): Promise<void> {
+  const [client, hash] = await prepareCase(expected);
+  const result = new NuvolaProvider(client).request({ method: 'eth_getHeaderByHash', params: [hash] });
+  if (expected.outcome === 'ok') assert.equal(((await result) as { hash: string }).hash, hash);
+  else if (expected.outcome === 'not_found') assert.equal(await result, null);
+  else await assert.rejects(result, { code: -32603 });
+}
+
+for (const [name, expected] of Object.entries(CASES)) {
   test(`verdict table: ${name}`, async () => {
-    const options = { now: () => TRUE_TIME + (setup.clock_offset_ms ?? 0), ...(outcome === 'timeout' && { timeoutMs: 700 }) };
-    const client = await createClient(peers.flatMap(createGateways), options);
-    if (setup.has_checkpoint) await client.fetchCheckpoint();
-    const [form, argument = 'latest'] = request.split(' ');
-    const result = client.fetchPiece('header', form === 'hash' ? computeBlockHash(Number(argument)) : argument);
-    if (outcome === 'ok') assert.equal((await result).hash, computeBlockHash(number));
-    else await assert.rejects(result, { name: ERROR_NAMES[outcome], message: new RegExp(message) });
-    assert.equal(client.getStats().rejectedCount, 0);
+    await Promise.all([checkClient(expected), isByHash(expected.request) && checkProvider(expected)]);
   });
 }
 

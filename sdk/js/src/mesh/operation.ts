@@ -1,7 +1,7 @@
 import { describeError, OutsideAnchorError, RetiredSignersError, UnavailableError, UnknownSignersError, VerificationError } from '../errors.js';
 import { Attempt, FLIGHT_SIZE } from './attempt.js';
 import { Allowance } from './budget.js';
-import { type GatewayResponse, REPLY_STATUSES, STATUS_NOT_FOUND, STATUS_NOT_YET_AVAILABLE, STATUS_OK, type Transport } from './connection.js';
+import { type GatewayResponse, REPLY_STATUSES, STATUS_NOT_YET_AVAILABLE, STATUS_OK, type Transport } from './connection.js';
 import type { Peer } from './peer.js';
 import { type Pool, SILENCE_TIMEOUT_MS } from './pool.js';
 import type { RotationFollower } from './rotations.js';
@@ -67,8 +67,6 @@ export class Operation<T> {
   readonly #probed = new Set<Peer>();
   /** The peers that have answered or failed in any round. */
   readonly #finished = new Set<Peer>();
-  /** The peers that have searched the mesh without finding the hash. They are not asked again. */
-  readonly #exhausted = new Set<Peer>();
   /** The peers whose response failed verification, and those of them that have no cache to blame. The latter are not asked again. */
   readonly #suspected = new Set<Peer>();
   readonly #rejected = new Set<Peer>();
@@ -227,7 +225,7 @@ export class Operation<T> {
   }
 
   #listCandidates(now: number): Peer[] {
-    return this.pool.rankPeers().filter((peer) => now >= peer.busyEndTime && ![this.#asked, this.#attempts, this.#exhausted, this.#rejected].some((peers) => peers.has(peer)));
+    return this.pool.rankPeers().filter((peer) => now >= peer.busyEndTime && ![this.#asked, this.#attempts, this.#rejected].some((peers) => peers.has(peer)));
   }
 
   async #askPeer(peer: Peer, dueTime: number): Promise<void> {
@@ -249,7 +247,7 @@ export class Operation<T> {
       });
       if (this.#endAttempt(attempt)) this.#handleAnswer(attempt, response.status);
     } catch (error) {
-      if (error instanceof UnknownSignersError && await this.query.rotations.fetchRotations(peer.connection, error.setId, attempt.controller.signal)) {
+      if (error instanceof UnknownSignersError && await this.query.rotations.fetchRotations(peer.connection, error)) {
         if (this.#endAttempt(attempt)) void this.#askPeer(peer, performance.now());
       } else {
         this.#handleError(attempt, error instanceof RetiredSignersError ? new StaleResponseError(error.message) : error, response);
@@ -298,7 +296,6 @@ export class Operation<T> {
   }
 
   #handleAnswer({ peer, startTime, firstByteTime = startTime }: Attempt, status: number): void {
-    if (status === STATUS_NOT_FOUND) this.#exhausted.add(peer);
     if (status === STATUS_OK && this.query.findFirstMissing) this.pool.downlink.recordLatency(firstByteTime - startTime);
     // Only witnesses can confirm such an answer. Other statuses report a lookup that has failed.
     const addedCount = [STATUS_OK, STATUS_NOT_YET_AVAILABLE].includes(status) ? Math.max(this.pool.countDesiredWitnesses(this.query.witnessCount) - this.#neededCount, 0) : 0;

@@ -1,7 +1,7 @@
 import type { SavedState } from '../storage.js';
 import { Downlink } from './attempt.js';
 import { Budget } from './budget.js';
-import { createHttpConnection, MAX_CONTROL_SIZE, type Transport } from './connection.js';
+import { type Connection, createHttpConnection, MAX_CONTROL_SIZE, type Transport } from './connection.js';
 import { Peer } from './peer.js';
 import { SessionSet } from './sessions.js';
 import { runWithTimeout } from './timeout.js';
@@ -36,6 +36,10 @@ export class Pool {
   readonly budget = new Budget();
   readonly sessions: SessionSet;
   readonly lifetime = new AbortController();
+  /** Sends the request of a probe. It may be replaced. */
+  sendProbe = async (connection: Connection, signal: AbortSignal): Promise<void> => {
+    await (await connection.sendRequest({ path: '/v1/ping', sizeLimit: MAX_CONTROL_SIZE, signal })).body.peekBytes();
+  };
 
   readonly #entries: Peer[];
   readonly #banEndTimes = new Map<string, number>();
@@ -119,9 +123,7 @@ export class Pool {
     const [roundTripCount, isFirstSample] = [peer.countRoundTrips(startTime), peer.roundTripMs === undefined];
     peer.probeDeadline = startTime + peer.getTimeoutMs(startTime);
     try {
-      await runWithTimeout(SILENCE_TIMEOUT_MS, [this.lifetime.signal], async (signal) => {
-        await (await peer.connection.sendRequest({ path: '/v1/ping', sizeLimit: MAX_CONTROL_SIZE, signal })).body.peekBytes();
-      });
+      await runWithTimeout(SILENCE_TIMEOUT_MS, [this.lifetime.signal], (signal) => this.sendProbe(peer.connection, signal));
       peer.lastReceiveTime = performance.now();
       peer.recordRoundTrip((peer.lastReceiveTime - startTime) / roundTripCount);
       if (peer.connection.transport === 'http' && (isFirstSample || startTime >= this.#nextSaveTime)) this.#saveRoundTrips();

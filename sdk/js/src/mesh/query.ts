@@ -1,12 +1,13 @@
 import type { Key } from '../key.js';
 import type { Anchor } from '../verify/anchor.js';
+import { type Checkpoint, isNewer } from '../verify/checkpoint.js';
 import { MAX_REPLY_SIZE, type Piece, type ProvenPiece, verifyResponse } from '../verify/reply.js';
 import { MAX_CONTROL_SIZE, STATUS_OK } from './connection.js';
 import { Download } from './download.js';
 import { type Query, StaleResponseError } from './operation.js';
 import type { Pool } from './pool.js';
 import type { RotationFollower } from './rotations.js';
-import { decideHead, decidePiece, type Observations } from './verdict.js';
+import { decideHead, decidePiece, type Evidence, isUnwitnessedAbsence, type Observations } from './verdict.js';
 import type { CheckpointTracker } from './view.js';
 
 /** Checkpoints are renewed within 15 s, and reach every node about a second later. */
@@ -16,6 +17,16 @@ const HEAD_TIMEOUT_MS = 24_000;
 
 type Observer = Query<unknown>['onTrace'];
 
+const createEvidence = (): Evidence => ({ witnesses: new Map(), pieces: [], absence: undefined });
+
+/** Keeps only the evidence of the signers that `rotationCount` rotations lead to. */
+function discardRetired(evidence: Evidence, rotationCount: number): void {
+  const isRetired = (checkpoint: Checkpoint | undefined): boolean => checkpoint !== undefined && checkpoint.rotationCount < rotationCount;
+  for (const [url, { checkpoint }] of evidence.witnesses) if (isRetired(checkpoint)) evidence.witnesses.delete(url);
+  evidence.pieces = evidence.pieces.filter(({ checkpoint }) => !isRetired(checkpoint));
+  if (isRetired(evidence.absence)) evidence.absence = undefined;
+}
+
 /** Builds the queries of one client, which share what they see of checkpoints. */
 export class QueryBuilder {
   constructor(
@@ -23,16 +34,22 @@ export class QueryBuilder {
     private readonly minWitnessCount: number, private readonly timeoutMs: number,
   ) {}
 
-  buildPieceQuery(anchor: Anchor, key: Key, onTrace: Observer): Query<ProvenPiece> {
-    return {
-      ...this.#buildQuery(anchor, key, (observations) => decidePiece(key, observations), onTrace),
-      description: `${key.kind} ${key.block}`, path: `/v1/${key.kind}/${key.block}`, initialWidth: 1,
-    };
+  /**
+   * The first query gives null for an absence proof that lacks witnesses. The second one collects
+   * those, by their checkpoints alone, so that no further node searches the mesh.
+   */
+  buildPieceQueries(anchor: Anchor, key: Key, onTrace: Observer): [Query<ProvenPiece | null>, Query<true>] {
+    const evidence = createEvidence();
+    const decide = (observations: Observations): Piece | null | undefined => decidePiece(key, observations) ?? (isUnwitnessedAbsence(key, observations) ? null : undefined);
+    return [
+      { ...this.#buildQuery(anchor, key, decide, onTrace, evidence), description: `${key.kind} ${key.block}`, path: `/v1/${key.kind}/${key.block}`, initialWidth: 1 },
+      this.buildCheckpointQuery(anchor, (observations) => (isUnwitnessedAbsence(key, observations) ? undefined : true), onTrace, evidence),
+    ];
   }
 
-  buildCheckpointQuery<T>(anchor: Anchor, decide: (observations: Observations) => T | undefined, onTrace: Observer): Query<T> {
+  buildCheckpointQuery<T>(anchor: Anchor, decide: (observations: Observations) => T | undefined, onTrace: Observer, evidence?: Evidence): Query<T> {
     const initialWidth = this.pool.countDesiredWitnesses(this.minWitnessCount);
-    return { ...this.#buildQuery(anchor, undefined, decide, onTrace), description: 'checkpoint', path: '/v1/checkpoint', initialWidth };
+    return { ...this.#buildQuery(anchor, undefined, decide, onTrace, evidence), description: 'checkpoint', path: '/v1/checkpoint', initialWidth };
   }
 
   /** Waits for the last header of a checkpoint that is dated after `knownTime`. It asks every session, or else one entry node. */
@@ -47,27 +64,33 @@ export class QueryBuilder {
   /** Without a subject, the query is for the checkpoint alone. */
   #buildQuery<T>(
     anchor: Anchor, subject: Key | 'head' | undefined, decide: (observations: Observations) => T | undefined, onTrace: Observer,
+    evidence = createEvidence(),
   ): Omit<Query<T>, 'description' | 'path' | 'initialWidth'> {
-    const { checkpoints, minWitnessCount, timeoutMs } = this;
-    const witnesses: Observations['witnesses'] = new Map();
-    const pieces: Piece[] = [];
+    const { checkpoints, rotations, minWitnessCount, timeoutMs } = this;
     const download = typeof subject === 'object' && subject.kind !== 'header' ? new Download(anchor, subject) : undefined;
     return {
       sizeLimit: download ? MAX_REPLY_SIZE : MAX_CONTROL_SIZE,
       timeoutMs,
-      rotations: this.rotations,
+      rotations,
       witnessCount: minWitnessCount,
       ...(download && { findFirstMissing: (url) => download.findFirstMissing(url) }),
       acceptResponse: async (url, { status, body, mayBeCached }, firstIndex, onVerified) => {
         const streamed = status === STATUS_OK ? await download?.readReply(url, body, firstIndex, onVerified) : undefined;
-        const { piece, checkpoint } = streamed ? { piece: streamed, checkpoint: streamed.checkpoint } : await verifyResponse(anchor, subject, status === STATUS_OK, await body.peekBytes());
-        if (piece) pieces.push(piece);
+        const { piece, checkpoint, isAbsent } = streamed
+          ? { piece: streamed, checkpoint: streamed.checkpoint, isAbsent: false } : await verifyResponse(anchor, subject, status === STATUS_OK, await body.peekBytes());
+        if (piece) evidence.pieces.push(piece);
         if (!checkpoint) return;
         checkpoints.observeCheckpoint(checkpoint);
+        rotations.observeEvidence(mayBeCached ? undefined : url, checkpoint, piece);
         if (mayBeCached && !(piece?.finalized && subject !== 'head') && !checkpoints.getView()?.isFresh(checkpoint)) throw new StaleResponseError('the checkpoint is not fresh');
-        witnesses.set(url, { status, checkpoint });
+        evidence.witnesses.set(url, { status, checkpoint });
+        if (isAbsent && !(evidence.absence && isNewer(evidence.absence, checkpoint))) evidence.absence = checkpoint;
       },
-      decideResult: (progress) => decide({ ...progress, witnesses, minWitnessCount, pieces, newest: checkpoints.getView() }),
+      decideResult: (progress) => {
+        if (anchor.trustsSigners) rotations.throwIfConflicting();
+        discardRetired(evidence, rotations.chain.rotationCount);
+        return decide({ ...progress, ...evidence, minWitnessCount, newest: checkpoints.getView() });
+      },
       onTrace,
     };
   }

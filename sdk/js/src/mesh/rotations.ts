@@ -1,29 +1,185 @@
-import { encodeHex } from '../bytes.js';
+// The keys of a retired signer set may have leaked, and their holder may be the first to answer. So the outcome of a query is
+// held while a peer is being asked for the rotations behind its checkpoint, and until witnesses have had the time to show one.
+// signers.go in the Go package fetch has the same rules, and gives the reasons of the constants.
+import { encodeHex, type Hex } from '../bytes.js';
+import { ConflictingHistoriesError, NotYetAvailableError, UnavailableError, type UnknownSignersError } from '../errors.js';
 import { parseBytes } from '../network.js';
-import type { SavedState } from '../storage.js';
+import type { Checkpoint } from '../verify/checkpoint.js';
+import type { Piece } from '../verify/reply.js';
 import type { SignerChain } from '../verify/rotation.js';
-import { type Connection, MAX_CONTROL_SIZE } from './connection.js';
+import { type Connection, MAX_CONTROL_SIZE, STATUS_OK } from './connection.js';
+import { type Pool, SILENCE_TIMEOUT_MS } from './pool.js';
+import { runWithTimeout, waitForDelay } from './timeout.js';
 
 const SLOT_NAME = 'signers';
+const WITNESS_COUNT = 3;
+const WITNESS_INTERVAL_MS = 60 * 60_000;
+/** How long the first witness waits for a second one. Two wait half as long for a third. */
+const WITNESS_DELAY_MS = 300;
+const MAX_INQUIRY_DELAY_MS = 1500;
+const FINAL_CLAIM_COUNT = 256;
+
+/** The peers that vouch for the signers. Only those that were known before any of them answered count. */
+interface WitnessRound {
+  /** By the wall clock, which advances while a device sleeps. */
+  startWallTime: number;
+  candidateUrls: Set<string>;
+  witnessUrls: Set<string>;
+  firstReplyTime?: number;
+}
 
 /** Extends a client's signer chain from its peers, and keeps it in the saved state. */
 export class RotationFollower {
-  constructor(readonly chain: SignerChain, private readonly state: SavedState) {}
+  #round: WitnessRound | undefined;
+  /** The signatures whose senders are being asked for rotations, and when each stops holding outcomes. */
+  readonly #inquiries = new Map<UnknownSignersError, number>();
+  /** Aborts, and is replaced, when an outcome may have been released. */
+  #change = new AbortController();
+  /** Values that the signers of one set may never change, oldest first. */
+  readonly #finalClaims = new Map<string, Hex>();
+  #contradicted: { rotationCount: number; subject: string } | undefined;
+
+  constructor(readonly chain: SignerChain, private readonly pool: Pool) {
+    const sendPing = pool.sendProbe;
+    // A new client sends its probes anyway, so its witnesses cost no request.
+    pool.sendProbe = (connection, signal) => (this.#needsWitnesses() ? this.#askWitness(connection, signal) : sendPing(connection, signal));
+  }
 
   /** Verifies the saved rotations again, so the storage is not trusted. */
   async restoreState(): Promise<void> {
-    await Promise.allSettled([this.state.readSlot(SLOT_NAME).then((saved) => this.chain.extend(parseBytes(SLOT_NAME, saved)))]);
+    await Promise.allSettled([this.pool.state.readSlot(SLOT_NAME).then((saved) => this.chain.extend(parseBytes(SLOT_NAME, saved)))]);
+  }
+
+  /** Repeats `runQuery` until the signers of its outcome are still current after the hold. */
+  async runUnderSigners<T>(runQuery: () => Promise<T>, signal: AbortSignal): Promise<T> {
+    for (;;) {
+      this.throwIfConflicting();
+      this.#probeWitnesses();
+      const outcome = runQuery();
+      await outcome.catch((error: unknown) => {
+        if (!(error instanceof NotYetAvailableError)) throw error;
+      });
+      const { rotationCount } = this.chain;
+      await this.#holdOutcome(signal);
+      this.throwIfConflicting();
+      if (rotationCount !== this.chain.rotationCount) continue;
+      if (this.#contradicted?.rotationCount === rotationCount) throw new ConflictingHistoriesError(`the signers have signed two values of ${this.#contradicted.subject}`);
+      return outcome;
+    }
+  }
+
+  throwIfConflicting(): void {
+    const { conflictingSetId } = this.chain;
+    if (conflictingSetId) throw new ConflictingHistoriesError(`signer set ${conflictingSetId} has signed two successors; get a network file that lists the real one`);
+  }
+
+  /** Takes a verified response, and compares it with earlier ones. A cache is no witness, because it may predate a rotation. */
+  observeEvidence(witnessUrl: string | undefined, { rotationCount, size, root }: Checkpoint, piece: Piece | undefined): void {
+    this.#compareClaim(rotationCount, `the root at size ${size}`, root);
+    if (piece?.finalized) this.#compareClaim(rotationCount, `the hash of final block ${piece.number}`, piece.hash);
+    if (witnessUrl !== undefined) this.#addWitness(witnessUrl);
   }
 
   /**
-   * Asks the sender of a checkpoint that the set with `setId` has not signed for the rotations from that set on.
-   * Reports whether the chain has moved past it. A peer that withholds them only loses its own reply.
+   * Asks the sender of a checkpoint of unknown signers for the rotations that lead to them, and reports
+   * whether they are known now. A peer that withholds them only loses its own reply.
    */
-  async fetchRotations(connection: Connection, setId: string, signal: AbortSignal): Promise<boolean> {
-    const response = connection.sendRequest({ path: `/v1/rotations/${setId}`, sizeLimit: MAX_CONTROL_SIZE, signal, bypassesCaches: true });
-    await Promise.allSettled([response.then(async ({ body }) => this.chain.extend(await body.peekBytes()))]);
-    if (this.chain.currentId === setId) return false;
-    this.state.writeSlot(SLOT_NAME, encodeHex(this.chain.encodeRotations()));
-    return true;
+  async fetchRotations(connection: Connection, unknown: UnknownSignersError): Promise<boolean> {
+    this.#inquiries.set(unknown, performance.now() + MAX_INQUIRY_DELAY_MS);
+    await Promise.allSettled([runWithTimeout(SILENCE_TIMEOUT_MS, [this.pool.lifetime.signal], async (signal) => {
+      const requestedIds = new Set<string>();
+      // The peer's chain may branch off before the client's current set.
+      for (let setId = this.chain.initialId; !requestedIds.has(setId) && !unknown.isExplained(); ) {
+        requestedIds.add(setId);
+        setId = this.#adoptPage((await fetchPage(connection, setId, signal)) ?? new Uint8Array());
+      }
+    })]);
+    this.#inquiries.delete(unknown);
+    this.#notifyHolds();
+    return unknown.isExplained();
   }
+
+  /** Returns the ID of the set from which the page's sender has more to show. */
+  #adoptPage(page: Uint8Array): string {
+    const savedSize = this.chain.encodeRotations().length;
+    try {
+      return this.chain.extend(page);
+    } finally {
+      if (this.chain.encodeRotations().length > savedSize) {
+        // Another tab may have saved other rotations.
+        void this.restoreState().then(() => this.pool.state.writeSlot(SLOT_NAME, encodeHex(this.chain.encodeRotations())));
+        for (const unknown of this.#inquiries.keys()) if (unknown.isExplained()) this.#inquiries.delete(unknown);
+      }
+    }
+  }
+
+  #probeWitnesses(): void {
+    const peers = this.pool.rankAll();
+    if (!this.#round || Math.abs(Date.now() - this.#round.startWallTime) > WITNESS_INTERVAL_MS) {
+      this.#round = { startWallTime: Date.now(), candidateUrls: new Set(peers.map(({ connection }) => connection.url)), witnessUrls: new Set() };
+    }
+    if (this.#needsWitnesses()) for (const peer of peers.slice(0, WITNESS_COUNT + 1)) this.pool.probePeer(peer, performance.now());
+  }
+
+  /** Any response shows that the peer is live, but only a valid page makes it a witness. */
+  async #askWitness(connection: Connection, signal: AbortSignal): Promise<void> {
+    const page = await fetchPage(connection, this.chain.initialId, signal);
+    if (!page) return;
+    try {
+      this.#adoptPage(page);
+    } catch {
+      return;
+    }
+    this.#addWitness(connection.url);
+  }
+
+  #addWitness(url: string): void {
+    if (!this.#round?.candidateUrls.has(url) || !this.#needsWitnesses()) return;
+    this.#round.firstReplyTime ??= performance.now();
+    this.#round.witnessUrls.add(url);
+    this.#notifyHolds();
+  }
+
+  /** Returns when the wait for witnesses ends. Before the first reply, that is always after `now`. */
+  #getWitnessDeadline(now: number): number {
+    if (!this.#round) return 0;
+    const { candidateUrls, witnessUrls, firstReplyTime = now } = this.#round;
+    const count = Math.max(witnessUrls.size, 1);
+    return count >= Math.min(candidateUrls.size, WITNESS_COUNT) ? 0 : firstReplyTime + WITNESS_DELAY_MS / count;
+  }
+
+  #needsWitnesses(): boolean {
+    const now = performance.now();
+    return this.#getWitnessDeadline(now) > now;
+  }
+
+  async #holdOutcome(signal: AbortSignal): Promise<void> {
+    const outcomeTime = performance.now();
+    if (this.#round) this.#round.firstReplyTime ??= outcomeTime;
+    for (;;) {
+      const durationMs = Math.min(Math.max(this.#getWitnessDeadline(outcomeTime), ...this.#inquiries.values()), outcomeTime + MAX_INQUIRY_DELAY_MS) - performance.now();
+      if (durationMs <= 0) return;
+      if (signal.aborted) throw new UnavailableError('other nodes have not confirmed that the signers of the reply are current');
+      await waitForDelay(Math.ceil(durationMs), AbortSignal.any([signal, this.#change.signal]));
+    }
+  }
+
+  #notifyHolds(): void {
+    this.#change.abort();
+    this.#change = new AbortController();
+  }
+
+  #compareClaim(rotationCount: number, subject: string, value: Hex): void {
+    const key = `${rotationCount} ${subject}`;
+    if ((this.#finalClaims.get(key) ?? value) !== value && rotationCount === this.chain.rotationCount) this.#contradicted = { rotationCount, subject };
+    const [oldestKey = key] = this.#finalClaims.set(key, value).keys();
+    if (this.#finalClaims.size > FINAL_CLAIM_COUNT) this.#finalClaims.delete(oldestKey);
+  }
+}
+
+/** Returns the peer's encoded rotations from the set with `setId` on, or undefined after any other response. */
+async function fetchPage(connection: Connection, setId: string, signal: AbortSignal): Promise<Uint8Array | undefined> {
+  const { status, body } = await connection.sendRequest({ path: `/v1/rotations/${setId}`, sizeLimit: MAX_CONTROL_SIZE, signal, bypassesCaches: true });
+  const page = await body.peekBytes();
+  return status === STATUS_OK ? page : undefined;
 }

@@ -1,9 +1,9 @@
 // Decides how a fetch ends, by the rules of the Go package fetch. It does no I/O.
 import { NotFoundError, NotYetAvailableError, UnavailableError } from '../errors.js';
 import type { Key } from '../key.js';
-import { type Checkpoint, countBlocks, isNewer } from '../verify/checkpoint.js';
+import { type Checkpoint, countBlocks, countSharedBlocks, isNewer } from '../verify/checkpoint.js';
 import type { Piece } from '../verify/reply.js';
-import { STATUS_NOT_FOUND, STATUS_NOT_YET_AVAILABLE } from './connection.js';
+import { STATUS_NOT_YET_AVAILABLE } from './connection.js';
 import type { View } from './view.js';
 
 /** This many peers must show a valid checkpoint before the newest of them is taken as the mesh's. */
@@ -25,11 +25,17 @@ export interface Progress {
 }
 
 /** What the peers of one fetch have shown so far. */
-export interface Observations extends Progress {
+export interface Evidence {
   /** The last response of each peer whose checkpoint was valid, by URL. */
   witnesses: Map<string, { status: number; checkpoint: Checkpoint }>;
-  minWitnessCount: number;
   pieces: Piece[];
+  /** The newest checkpoint of which a proof has shown that no block has the key's hash. */
+  absence: Checkpoint | undefined;
+}
+
+/** All that a verdict depends on. */
+export interface Observations extends Progress, Evidence {
+  minWitnessCount: number;
   /** The newest valid checkpoint that the client has seen in any fetch. */
   newest: View | undefined;
 }
@@ -69,35 +75,51 @@ export function decideHead(knownTime: number, { pieces, newest }: Observations):
     checkpoint?.committedCount === number + 1 && checkpoint.time > knownTime && newest?.isFresh() && !isNewer(newest.checkpoint, checkpoint));
 }
 
+/** Reports whether no block of the newest checkpoint has the key's hash. A proof under an earlier one shows that too, if the newest lists every block that it adds. */
+function isAbsent({ block }: Key, { absence, newest }: Observations): boolean {
+  return absence !== undefined && newest !== undefined && typeof block === 'string'
+    && countSharedBlocks(absence, newest.checkpoint) >= newest.checkpoint.committedCount && !newest.checkpoint.unconfirmed.includes(block);
+}
+
+/** Reports whether the key is absent unless further peers show a newer checkpoint. */
+export function isUnwitnessedAbsence(key: Key, observations: Observations): boolean {
+  return isAbsent(key, observations) && !hasWitnesses(observations);
+}
+
 /** Returns the piece, throws the error that ends the fetch, or returns undefined if the fetch must continue. */
-export function decidePiece({ kind, block }: Key, observations: Observations): Piece | undefined {
+export function decidePiece(key: Key, observations: Observations): Piece | undefined {
+  const { kind, block } = key;
   const { pieces, witnesses, minWitnessCount, newest } = observations;
   const piece = pieces.find((candidate) => isCurrent(candidate, observations));
-  if (piece || !newest || !hasWitnesses(observations)) return piece;
+  if (piece) return newest && !piece.finalized ? relabelPiece(piece, newest.checkpoint) : piece;
+  if (!newest || !hasWitnesses(observations)) return undefined;
 
   const isByNumber = typeof block === 'number';
   const { committedCount, unconfirmed } = newest.checkpoint;
   const isBeyond = isByNumber && block >= committedCount;
   const isUnconfirmed = !isByNumber && unconfirmed.includes(block);
   if (!newest.isFresh()) {
-    const isEnded = isBeyond || isUnconfirmed ? isStalenessConfirmed(observations) : !isByNumber && isSettled(observations);
+    const isEnded = (isBeyond || isUnconfirmed || isAbsent(key, observations)) && isStalenessConfirmed(observations);
     if (isEnded) throw new UnavailableError(`${kind} ${block}: unavailable: the block may exist: ${newest.explainStaleness()}`);
     return undefined;
   }
   if (isBeyond) throw new NotYetAvailableError(`${kind} ${block}: not yet available: the newest checkpoint commits to ${committedCount} blocks`);
+  if (isAbsent(key, observations)) throw new NotFoundError(`${kind} ${block}: not yet available: no block has this hash as of ${new Date(newest.checkpoint.time).toISOString()}`);
   // A peer with a stale checkpoint may be cut off from the block's owners.
   const statuses = [...witnesses.values()].filter(({ checkpoint }) => newest.isFresh(checkpoint)).map(({ status }) => status);
   const isUnproven = pieces.every(({ number, checkpoint }) => checkpoint && isRevoked(number, checkpoint, newest.checkpoint));
-  const hasQuorum = (expected: number): boolean =>
-    isUnproven && statuses.filter((status) => status === expected).length >= Math.max(minWitnessCount, witnesses.size / 2);
+  const isUnplaced = isUnproven && statuses.filter((status) => status === STATUS_NOT_YET_AVAILABLE).length >= Math.max(minWitnessCount, witnesses.size / 2);
   const isYoung = isByNumber ? newest.isYoung(block) : isUnconfirmed;
-  if ((isYoung && hasQuorum(STATUS_NOT_YET_AVAILABLE)) || (isUnconfirmed && isSettled(observations))) {
+  if ((isYoung && isUnplaced) || (isUnconfirmed && isSettled(observations))) {
     throw new NotYetAvailableError(`${kind} ${block}: not yet available: the block is committed but has not reached its owners`);
   }
-  if (!isByNumber && isSettled(observations) && hasQuorum(STATUS_NOT_FOUND)) {
-    throw new NotFoundError(`${kind} ${block}: unavailable: the owners of the hash answered and none has the block; absence cannot be proven`);
-  }
   return undefined;
+}
+
+/** Returns a non-final piece that `newest` shares, with the labels of `newest`. The holder's checkpoint may be older. */
+function relabelPiece(piece: Piece, newest: Checkpoint): Piece {
+  const { number } = piece;
+  return { ...piece, checkpoint: newest, unconfirmed: number >= newest.committedCount, confirmations: countBlocks(newest) - 1 - number };
 }
 
 /** The proof of a pending block expires, because a later checkpoint may have replaced the block. */
@@ -108,12 +130,7 @@ function isCurrent({ finalized, number, checkpoint }: Piece, observations: Obser
     && (newest.isWithinAge(checkpoint, MAX_PENDING_LAG_MS) || isSettled(observations));
 }
 
-/** Reports whether `newest` shows a reorganization of the non-final blocks of `older`, which include block `number`. */
+/** Reports whether `newest` may have replaced the non-final block `number` of `older`, or some of its confirmations. */
 function isRevoked(number: number, older: Checkpoint, newest: Checkpoint): boolean {
-  if (number >= older.committedCount) {
-    // The hash of a descendant proves the block too. After a reorganization to a shorter chain, `older` overstates the confirmations.
-    return countBlocks(older) > countBlocks(newest) || !older.unconfirmed.slice(number - older.committedCount).some((hash) => newest.unconfirmed.includes(hash));
-  }
-  return number >= newest.committedCount
-    || (older.size === newest.size && older.committedCount === newest.committedCount && older.pendingRoot !== newest.pendingRoot);
+  return number >= countSharedBlocks(older, newest) || (number >= older.committedCount ? countBlocks(older) > countBlocks(newest) : number >= newest.committedCount);
 }

@@ -60,7 +60,7 @@ export class CheckpointTracker {
   #newest: { checkpoint: Checkpoint; signedBy: number } | undefined;
 
   /** `now` is the wall clock, in Unix milliseconds. */
-  constructor(readonly now: () => number) {}
+  constructor(readonly now: () => number, private readonly signers: Pick<Checkpoint, 'rotationCount'>) {}
 
   observeCheckpoint(checkpoint: Checkpoint): void {
     const previous = this.#newest;
@@ -69,8 +69,10 @@ export class CheckpointTracker {
     this.#newest = { checkpoint, signedBy: Math.min(performance.now(), inherited) };
   }
 
+  /** Returns undefined until the current signers have shown a checkpoint. */
   getView(): View | undefined {
     const newest = this.#newest;
-    return newest && new View(newest.checkpoint, this.now() - newest.checkpoint.time, performance.now() - newest.signedBy);
+    if (newest?.checkpoint.rotationCount !== this.signers.rotationCount) return undefined;
+    return new View(newest.checkpoint, this.now() - newest.checkpoint.time, performance.now() - newest.signedBy);
   }
 }

@@ -22,7 +22,7 @@ export class Backend {
       if (requiresCanonical) return await this.#requireCanonical(piece);
       return (await this.#isReplaced(piece)) ? null : piece;
     } catch (error) {
-      if (!(error instanceof NotYetAvailableError || error instanceof NotFoundError)) throw error;
+      if (!(error instanceof (isHash(selector) ? NotFoundError : NotYetAvailableError))) throw error;
     }
     // A block is absent only above the head, so that null never contradicts eth_blockNumber.
     return isHash(selector) || selector > (await this.resolveTag('latest')) ? null : this.client.fetchPiece(kind, selector);

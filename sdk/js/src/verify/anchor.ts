@@ -1,4 +1,4 @@
-import { encodeHex, equalBytes } from '../bytes.js';
+import { encodeHex, equalBytes, type Hex } from '../bytes.js';
 import { assertValid, convertFailure, InconclusiveError, OutsideAnchorError } from '../errors.js';
 import { MAX_TREE_SIZE, type Network, parseHash, parseInteger } from '../network.js';
 import { type Checkpoint, decodeCheckpoint } from './checkpoint.js';
@@ -15,6 +15,8 @@ export interface Anchor {
   openCheckpoint: (encoded: Uint8Array) => Checkpoint;
   /** `inclusion` has the block number and the size of the checkpoint's final tree. */
   checkBlock: (inclusion: Inclusion, checkpoint: Checkpoint) => void;
+  /** Verifies that no block of `checkpoint` has `hash`. Only signers can show that. */
+  checkAbsence?: (checkpoint: Checkpoint, hash: Hex, proof: Uint8Array) => void;
 }
 
 /** The Merkle root of the first `size` block hashes. */
@@ -33,6 +35,7 @@ export function trustRotatingSigners(chain: SignerChain): Anchor {
   let verified: { encoded: Uint8Array; checkpoint: Checkpoint }[] = [];
   return {
     trustsSigners: true,
+    checkAbsence: (checkpoint, hash, proof) => chain.checkAbsence(checkpoint, hash, proof),
     openCheckpoint(encoded) {
       const cached = verified.find((entry) => equalBytes(entry.encoded, encoded));
       if (cached?.checkpoint.rotationCount === chain.rotationCount) return cached.checkpoint;

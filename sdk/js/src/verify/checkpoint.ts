@@ -3,7 +3,7 @@ import { utf8ToBytes } from '@noble/hashes/utils.js';
 
 import { concatBytes, encodeHex, HASH_SIZE, type Hex, splitBytes } from '../bytes.js';
 import { assertValid } from '../errors.js';
-import { MAX_TREE_SIZE, type Network } from '../network.js';
+import { MAX_TREE_SIZE, type Network, type SignerSet } from '../network.js';
 import { FieldReader, type Signed, verifyThreshold } from './signed.js';
 
 const FORMAT_VERSION = 2;
@@ -43,8 +43,7 @@ export function decodeCheckpoint(encoded: Uint8Array): Checkpoint {
   const pendingRoot = encodeHex(reader.readBytes(HASH_SIZE));
   const hashes = reader.readBytes((reader.version === 1 ? HASH_PREFIX_SIZE : HASH_SIZE) * reader.readNumber('unconfirmed count', 1, MAX_UNCONFIRMED_COUNT));
   const { body, signatures } = reader.readSignatures();
-  const trailingSize = encoded.length - reader.getConsumedBytes().length;
-  assertValid(trailingSize === 0, `${trailingSize} trailing bytes`);
+  reader.requireEnd();
   const unconfirmed = reader.version === 1 ? [] : splitBytes(hashes, HASH_SIZE).map(encodeHex);
   return { size, root, time, committedCount, pendingRoot, unconfirmed, signatures, body, rotationCount: 0 };
 }
@@ -59,12 +58,25 @@ export function countEligibleBlocks(checkpoint: Checkpoint, confirmations: numbe
   return Math.max(checkpoint.committedCount, countBlocks(checkpoint) - confirmations);
 }
 
-/** Requires a threshold of signatures, all valid and from distinct members of the responsible signer set. */
-export function verifySignatures({ id, signerSets }: SigningPolicy, checkpoint: Checkpoint): void {
+/** Returns how many leading blocks two checkpoints provably have in common. A block's hash determines all of its ancestors. */
+export function countSharedBlocks(checkpoint: Checkpoint, other: Checkpoint): number {
+  const hasSameCounts = checkpoint.size === other.size && checkpoint.committedCount === other.committedCount;
+  if (hasSameCounts && checkpoint.pendingRoot !== other.pendingRoot) return checkpoint.size;
+  const unconfirmedCount = checkpoint.unconfirmed.findLastIndex((hash) => other.unconfirmed.includes(hash)) + 1;
+  return unconfirmedCount > 0 || hasSameCounts ? checkpoint.committedCount + unconfirmedCount : Math.min(checkpoint.size, other.size);
+}
+
+/** Returns the only set that may sign `checkpoint`. */
+export function selectSignerSet({ signerSets }: SigningPolicy, checkpoint: Checkpoint): SignerSet {
   const blockCount = countBlocks(checkpoint);
   const set = signerSets.findLast(({ fromSize }) => fromSize <= blockCount);
   assertValid(set !== undefined, `no signer set covers ${blockCount} blocks`);
-  verifyThreshold(set, concatBytes(utf8ToBytes(SIGNATURE_DOMAIN), id), checkpoint);
+  return set;
+}
+
+/** Requires a threshold of signatures, all valid and from distinct members of the responsible signer set. */
+export function verifySignatures(policy: SigningPolicy, checkpoint: Checkpoint): void {
+  verifyThreshold(selectSignerSet(policy, checkpoint), concatBytes(utf8ToBytes(SIGNATURE_DOMAIN), policy.id), checkpoint);
 }
 
 /** A checkpoint supersedes all those of retired signers. */

@@ -21,8 +21,12 @@ export interface Subtree {
   hash: Uint8Array;
 }
 
+export function hashChildren(left: Uint8Array, right: Uint8Array): Uint8Array {
+  return sha256(concatBytes(Uint8Array.of(1), left, right));
+}
+
 function joinSubtrees(left: Subtree, right: Subtree): Subtree {
-  return { start: left.start, end: right.end, hash: sha256(concatBytes(Uint8Array.of(1), left.hash, right.hash)) };
+  return { start: left.start, end: right.end, hash: hashChildren(left.hash, right.hash) };
 }
 
 /** Returns the leaf's ancestors and their left siblings, both from the leaf upward. */

@@ -1,4 +1,4 @@
-// A reply is the RLP list [[checkpoint, is proven, number, proof, hash, header], payload].
+// A reply is the RLP list [[checkpoint, is proven, number, proof, hash, header, optional absence proof], payload].
 // Unknown trailing fields of both lists are ignored.
 import { decodeInteger, HASH_SIZE, type Hex, splitBytes } from '../bytes.js';
 import { addErrorContext, assertValid, markForged, UpgradeRequiredError } from '../errors.js';
@@ -37,13 +37,18 @@ export interface Piece {
   proofLength: number;
 }
 
-interface Envelope extends Record<'checkpoint' | 'proof' | 'hash' | 'header', Uint8Array> {
+/** Reports whether a client that asks for `minConfirmations` may be given `piece` by number or as a head. */
+export function hasConfirmations({ unconfirmed, confirmations }: Piece, minConfirmations: number): boolean {
+  return !unconfirmed || confirmations >= minConfirmations;
+}
+
+interface Envelope extends Record<'checkpoint' | 'proof' | 'hash' | 'header' | 'absenceProof', Uint8Array> {
   isProven: boolean;
   number: bigint;
 }
 
 export function decodeEnvelope(envelope: Item | undefined): Envelope {
-  const [checkpoint, isProven, number, proof, hash, header] = iterateList(envelope);
+  const [checkpoint, isProven, number, proof, hash, header, absenceProof] = iterateList(envelope);
   const flag = decodeInteger(readInteger(isProven));
   assertValid(flag <= 1, `boolean is ${flag}, expected 0 or 1`);
   return {
@@ -53,6 +58,7 @@ export function decodeEnvelope(envelope: Item | undefined): Envelope {
     proof: readString(proof),
     hash: readString(hash),
     header: readString(header),
+    absenceProof: absenceProof ? readString(absenceProof) : new Uint8Array(),
   };
 }
 
@@ -84,13 +90,22 @@ export async function verifyReply(anchor: Anchor, key: Key, encoded: Uint8Array)
   return requireKnownFork(await provePiece(anchor, key, reply, (header) => verifyPayload(key.kind, header, reply.payload)));
 }
 
-/** Returns what a response without a payload proves. The subject `head` is whichever header it has, and `hasPiece` is the claim of its status. */
+/**
+ * Returns what a response without a payload proves. The subject `head` is whichever header it has, and `hasPiece` is the claim of
+ * its status. `isAbsent` means that no block of the checkpoint has the subject's hash.
+ */
 export async function verifyResponse(
   anchor: Anchor, subject: Key | 'head' | undefined, hasPiece: boolean, encoded: Uint8Array,
-): Promise<{ piece?: ProvenPiece; checkpoint?: Checkpoint }> {
+): Promise<{ piece?: ProvenPiece; checkpoint?: Checkpoint; isAbsent?: boolean }> {
   const reply = decodeReply(encoded);
-  if (!subject || (!hasPiece && !reply.isProven)) return anchor.trustsSigners && reply.checkpoint.length > 0 ? { checkpoint: openCheckpoint(anchor, reply) } : {};
-  const block = subject === 'head' ? Number(reply.number) : subject.block;
+  const block = subject === 'head' ? Number(reply.number) : subject?.block;
+  if (block === undefined || (!hasPiece && !reply.isProven)) {
+    if (!anchor.trustsSigners || reply.checkpoint.length === 0) return {};
+    const [checkpoint, { checkAbsence }] = [openCheckpoint(anchor, reply), anchor];
+    if (typeof block !== 'string' || reply.absenceProof.length === 0 || !checkAbsence) return { checkpoint };
+    addErrorContext(`invalid absence proof of hash ${block}`, () => checkAbsence(checkpoint, block, reply.absenceProof));
+    return { checkpoint, isAbsent: true };
+  }
   // A node that does not know a block's fork sends only the proven header.
   const piece = await provePiece(anchor, { kind: 'header', block }, reply, (header) => verifyPayload('header', header, reply.payload));
   return { checkpoint: piece.checkpoint, ...((hasPiece || piece.upgradeError) && { piece }) };

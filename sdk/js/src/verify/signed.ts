@@ -41,6 +41,10 @@ export class FieldReader {
     return { body, signatures: Array.from({ length }, () => ({ signerIndex: this.readNumber('signer index', 1), bytes: this.readBytes(SIGNATURE_SIZE) })) };
   }
 
+  requireEnd(): void {
+    assertValid(this.#offset === this.encoded.length, `${this.encoded.length - this.#offset} trailing bytes`);
+  }
+
   getConsumedBytes(): Uint8Array {
     return this.encoded.slice(0, this.#offset);
   }

@@ -10,7 +10,7 @@ import { test, type TestContext } from 'node:test';
 import { scheduler } from 'node:timers/promises';
 
 import { type ClientOptions, NuvolaClient } from '../../src/index.js';
-import { PACKAGE_DIRECTORY, startServer, waitUntil } from '../fixtures.js';
+import { isProbe, PACKAGE_DIRECTORY, startServer, waitUntil } from '../fixtures.js';
 import { callEndpoint, DEVNET_NETWORK } from './devnet.js';
 
 interface Cache {
@@ -65,7 +65,7 @@ async function fetchHash(number: number): Promise<string> {
 test('a final block reaches the node once', async (t) => {
   const { createClient, originPaths } = await startCache(t);
   for (let count = 0; count < 10; count++) assert.equal((await createClient().fetchPiece('block', 7)).hash, await fetchHash(7));
-  assert.deepEqual(originPaths.filter((path) => path !== '/v1/ping'), ['/v1/block/7']);
+  assert.deepEqual(originPaths.filter((path) => !isProbe(path)), ['/v1/block/7']);
 });
 
 test('a damaged reply in the cache of the only entry node costs one more request, and no ban', async (t) => {
