@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -94,14 +93,10 @@ func (f *fixture) requireVerdict(route fetch.Route, expected verdictCase) {
 }
 
 func loadVerdictCases(t *testing.T) (cases map[string]verdictCase) {
-	paths, err := filepath.Glob("testdata/verdicts*.json")
-	testmesh.RequireNoError(t, err)
-	for _, path := range paths {
-		data, err := os.ReadFile(path)
-		decoder := json.NewDecoder(bytes.NewReader(data))
-		decoder.DisallowUnknownFields()
-		testmesh.RequireNoError(t, errors.Join(err, decoder.Decode(&cases)))
-	}
+	data, err := os.ReadFile("testdata/verdicts.json")
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	testmesh.RequireNoError(t, errors.Join(err, decoder.Decode(&cases)))
 	return cases
 }
 

@@ -18,7 +18,7 @@ interface VerdictCase {
   labels?: { unconfirmed: boolean; confirmations: number };
 }
 
-const CASES = { ...readJson('/tmp/wt/absence', 'internal/fetch/testdata/verdicts.json') as object, ...readJson('/tmp/wt/absence', 'internal/fetch/testdata/verdicts-absence.json') as object } as Record<string, VerdictCase>;
+const CASES = readJson(PACKAGE_DIRECTORY, '../../internal/fetch/testdata/verdicts.json') as Record<string, VerdictCase>;
 const ERROR_NAMES = { not_yet_available: 'NotYetAvailableError', not_found: 'NotFoundError', unavailable: 'UnavailableError', timeout: 'UnavailableError' };
 const STALE_GROUP = { count: 3, age_ms: 180_000, final: 5, pending: 5, unconfirmed: 5 };
 
