@@ -125,7 +125,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 	if options.Resolver == nil {
 		c.finder.Resolver = net.DefaultResolver
 	}
-	c.fetcher.Directory, c.fetcher.BlockCountHint = c.contacts, config.BlockCountHint
+	c.fetcher.Directory, c.fetcher.BlockCountHint, c.fetcher.PacesStarts = c.contacts, config.BlockCountHint, true
 	c.fetcher.Signers = commitment.NewPolicyTracker(config.Policy(), func(commitment.Policy) {
 		_ = errors.Join(c.saveState(false), c.saveRotations()) // Close tries again, and reports a lasting error.
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/retry"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -17,14 +18,18 @@ const (
 	// minFallbackDelay is the silence after which a fetch also tries the seeds and
 	// its other route. It covers two waves of requests, and is near the 250 ms of RFC 8305.
 	minFallbackDelay = 300 * time.Millisecond
-	// seedCheckCount such delays exceed the longest ordinary lookup, and end before a verdict of "not found".
+	// seedCheckCount such delays exceed the longest ordinary lookup.
 	seedCheckCount = 3
 	// stallDelay replaces minFallbackDelay once the route has worked. It exceeds the longest pause of a lookup.
 	stallDelay = 2500 * time.Millisecond
 	// A DNS lookup is a new client's only measure of its link. A seed on another continent takes farSeedDelay longer.
 	farSeedDelay = 220 * time.Millisecond
+	// The first datagram takes about wakeupCount wakeups to reach the race, and on a busy host each is as late as a timer.
+	wakeupCount = 8
 	// A timer that is late by suspensionDelay shows that the process was suspended.
 	suspensionDelay = 2 * time.Second
+	// fallbackTokens is the first wave of the lookup that an entry node makes.
+	fallbackTokens = 4
 	// maxOutcomeCount is one unread outcome for each route, and one of an attempt that ended as it was abandoned.
 	maxOutcomeCount = 3
 )
@@ -77,7 +82,9 @@ type race struct {
 	initialPayloadBytes               uint64
 	foundSeeds                        chan []wire.Contact
 	hasResolvedSeeds, hasAskedEntries bool
-	wasSuspended                      bool
+	wasSuspended, isFallbackPaid      bool
+	// lateness is the most by which a timer of the race was late.
+	lateness time.Duration
 }
 
 // fetchOnAnyRoute repeats a fetch whose time ran out while the process was suspended.
@@ -123,11 +130,14 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 		if delay := r.getFallbackTime().Sub(now); delay > 0 && r.lookupDuration.Load() > 0 {
 			fallbackTimeout = time.After(delay)
 		}
+		var dueTime time.Time
 		select {
-		case <-fallbackTimeout:
+		case dueTime = <-fallbackTimeout:
 		case ended = <-r.outcomes:
-		case <-ticker.C:
+			dueTime = time.Now()
+		case dueTime = <-ticker.C:
 		}
+		r.lateness = max(r.lateness, time.Since(dueTime))
 		// The wall clock, unlike the monotonic one, advances while a device sleeps.
 		r.wasSuspended = r.wasSuspended || time.Since(now.Round(0)) > checkInterval+suspensionDelay
 		now = time.Now()
@@ -206,14 +216,25 @@ func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
 
 // isFallbackDue tells blocked UDP from slow UDP. In an overload, the few entry nodes would only repeat each fetch.
 func (r *race) isFallbackDue(now time.Time) bool {
-	return r.udp.err != nil || r.udp.lastReceipt.IsZero() && !now.Before(r.getFallbackTime())
+	if r.udp.err != nil || !r.udp.lastReceipt.IsZero() || now.Before(r.getFallbackTime()) {
+		return r.udp.err != nil
+	}
+	if !r.isFallbackPaid {
+		// The fallback is an extra request. Without tokens, it waits for a backoff.
+		allowance := retry.Allowance{Budget: &r.client.fetcher.Budget}
+		if r.isFallbackPaid = true; allowance.TakeTokens(fallbackTokens, fallbackTokens) == 0 {
+			r.startTime = r.startTime.Add(allowance.StartBackoff(stallDelay))
+			return false
+		}
+	}
+	return true
 }
 
 func (r *race) getFallbackTime() time.Time {
 	if r.udp.receivedCount > 0 {
 		return r.startTime.Add(stallDelay)
 	}
-	return r.startTime.Add(min(max(2*time.Duration(r.lookupDuration.Load())+farSeedDelay, minFallbackDelay), stallDelay))
+	return r.startTime.Add(min(max(2*time.Duration(r.lookupDuration.Load())+farSeedDelay, minFallbackDelay)+wakeupCount*r.lateness, stallDelay))
 }
 
 func (r *race) closeUnusedConnections() {

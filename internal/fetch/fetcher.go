@@ -56,6 +56,8 @@ type Fetcher struct {
 	BlockCountHint uint64
 	// Now is the wall clock that checkpoint timestamps are compared with.
 	Now func() time.Time
+	// PacesStarts makes a fetch wait, before its ProgressTimeout starts, while others occupy the downlink.
+	PacesStarts bool
 
 	// RejectedCount is the number of replies that failed verification.
 	RejectedCount atomic.Uint64
@@ -63,6 +65,7 @@ type Fetcher struct {
 	lookup.Memory
 	watch        signerWatch
 	engine       sharedEngine
+	pacer        startPacer
 	runningCount atomic.Int32
 }
 
@@ -109,6 +112,10 @@ func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, reque
 	}
 	if request.Key.Reference.IsLatest() {
 		return f.FetchLatest(f.BindEndpoint(ctx, endpoint), request, commitment.PendingConfirmations)
+	}
+	if f.PacesStarts && request.Purpose == wire.PurposeInteractive {
+		f.pacer.waitForTurn(ctx, &f.engine, request.Key.Kind)
+		defer f.pacer.finishedCount.Add(1)
 	}
 	f.runningCount.Add(1)
 	defer f.runningCount.Add(-1)

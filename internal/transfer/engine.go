@@ -10,6 +10,7 @@ package transfer
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -179,9 +180,28 @@ func (e *Engine) GetFirstCredit() int {
 	return min(e.downlink.computeSize(queueTarget), wire.MaxCreditSize)
 }
 
+// GetLoad returns the rate of the downlink in bytes per second, which is 0 if unknown and infinite if
+// too high to measure from replies, and the time that the interactive downloads still wait for it.
+func (e *Engine) GetLoad() (rate float64, backlogTime time.Duration) {
+	for _, d := range e.waiting {
+		if d.Priority == PriorityInteractive && len(d.layouts) > 0 {
+			smallest := slices.MinFunc(d.layouts, func(a, b *layout) int { return a.getSize() - b.getSize() })
+			backlogTime += e.downlink.computeDuration(max(0, smallest.getSize()-smallest.grantedSize))
+		}
+	}
+	switch rate = max(e.downlink.rate, e.downlink.provenRate); {
+	case !e.downlink.isMeasured:
+		return 0, backlogTime
+	case rate > maxPairRate:
+		return math.Inf(1), backlogTime
+	default:
+		return rate, backlogTime
+	}
+}
+
 // GetQueueExitTime returns until when d has waited for downloads that are ahead of it on the downlink, or zero.
 func (e *Engine) GetQueueExitTime(now time.Time, d *Download) time.Time {
-	if slices.Index(e.waiting, d) > 0 {
+	if index := slices.Index(e.waiting, d); index > 0 || index == 0 && e.downloads[0] != d {
 		return now
 	}
 	return d.queueExitTime
