@@ -165,7 +165,7 @@ func (s *Scheduler) findRunning(contact wire.Contact) int {
 
 // getDeadline uses the current median, so late replies extend the probes that are already running.
 func (s *Scheduler) getDeadline(running *probe) time.Time {
-	return running.waitStart.Add(computePingTimeout(running.pingCount, max(running.roundTrip, s.roundTrips.median)))
+	return running.waitStart.Add(computePingTimeout(running.pingCount, max(running.roundTrip, s.roundTrips.median)+s.lateness))
 }
 
 // advanceRunning repeats the pings that have timed out, and removes and returns the probes that have none left.

@@ -203,7 +203,7 @@ func TestLateNodeKeepsLivePeersAndStillDetectsDeadOnes(t *testing.T) {
 			}
 			return fastRoundTrip
 		})
-		s.SetLateness(time.Second)
+		s.SetLateness(2 * MaxLateness)
 		s.EnqueueProbe(newContact(0), ClassLive)
 		if s.advanceClock(18500 * time.Millisecond); s.timeoutCount != test.expectedTimeoutCount || s.pingCount > maxPingsPerProbe {
 			t.Errorf("%+v: %d timeouts and %d pings", test, s.timeoutCount, s.pingCount)

@@ -10,7 +10,7 @@ const (
 	// PingsPerProbe pings must all go unanswered before a probe fails.
 	PingsPerProbe = 3
 	// maxPingsPerProbe includes the pings whose timeouts proved nothing. A node that is
-	// always late thus still detects a failure, after 18 s.
+	// always late thus still detects a failure, after 18 s or more.
 	maxPingsPerProbe = 8
 	// The timeout of ping n is at least n times minPingTimeout, which exceeds an
 	// intercontinental round trip.

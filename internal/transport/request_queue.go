@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// targetRequestAge replaces the maximum age while a queue is standing.
+	// targetRequestAge replaces maxRequestAge while a queue is standing.
 	targetRequestAge = 20 * time.Millisecond
 	// standingTime is how long a queue must be served without becoming empty to be standing. It is CoDel's interval.
 	standingTime = 100 * time.Millisecond
@@ -27,10 +27,14 @@ type queuedRequest struct {
 
 var queuedRequests = sync.Pool{New: func() any { return new(queuedRequest) }}
 
+// ageLimits are the ages beyond which a request is stale, in each state of its queue.
+type ageLimits struct {
+	transient, standing time.Duration
+}
+
 // requestQueue is a FIFO queue that drops stale requests. A burst or a
-// scheduling delay gives a queue that service empties, and its requests may be
-// as old as their class allows. Lasting overload gives a standing queue, which is cut
-// to targetRequestAge. It is not safe for concurrent use.
+// scheduling delay gives a queue that service empties. Lasting overload gives a
+// standing queue, which adds delay and no throughput. It is not safe for concurrent use.
 type requestQueue struct {
 	first, last *queuedRequest
 	length      int
@@ -62,13 +66,16 @@ func (q *requestQueue) removeFirst() *queuedRequest {
 }
 
 // dropStale returns the number of requests that it dropped.
-func (q *requestQueue) dropStale(maxAge time.Duration, now time.Time) (droppedCount int) {
+func (q *requestQueue) dropStale(limits ageLimits, now time.Time) (droppedCount int) {
 	// One long step is a scheduling delay, and says nothing about the load.
 	q.busyTime, q.updateTime = q.busyTime+min(now.Sub(q.updateTime), targetRequestAge), now
 	for ; q.length > 0; droppedCount++ {
+		maxAge := limits.transient
 		// The last request delays no other, so dropping it early would only leave the node idle.
-		isStanding := q.busyTime >= standingTime && q.length > 1
-		if age := now.Sub(q.first.arrivalTime); age <= targetRequestAge || age <= maxAge && !isStanding {
+		if q.busyTime >= standingTime && q.length > 1 {
+			maxAge = limits.standing
+		}
+		if now.Sub(q.first.arrivalTime) <= maxAge {
 			break
 		}
 		queuedRequests.Put(q.removeFirst())

@@ -26,8 +26,12 @@ const (
 // A class is served weight times in a round, so a flood in one class locks out no other.
 var requestClasses = [classCount]struct {
 	weight int
-	maxAge time.Duration
-}{classEstablished: {16, maxRequestAge}, classPing: {2, maxPingAge}, classHandshake: {1, maxRequestAge}}
+	limits ageLimits
+}{
+	classEstablished: {16, ageLimits{maxRequestAge, targetRequestAge}},
+	classPing:        {8, ageLimits{maxPingAge, maxPingAge}}, // A dropped ping causes further ones.
+	classHandshake:   {1, ageLimits{maxRequestAge, targetRequestAge}},
+}
 
 // roundRobin serves one queue for each class, by weight.
 type roundRobin struct {
@@ -76,7 +80,7 @@ func (s *requestScheduler) addRequest(request *queuedRequest, class requestClass
 // takeRequest returns a nil request if all were stale.
 func (s *requestScheduler) takeRequest(now time.Time) (request *queuedRequest, staleCount int) {
 	for class, settings := range requestClasses {
-		staleCount += s.withinShare.queues[class].dropStale(settings.maxAge, now) + s.beyondShare.queues[class].dropStale(settings.maxAge, now)
+		staleCount += s.withinShare.queues[class].dropStale(settings.limits, now) + s.beyondShare.queues[class].dropStale(settings.limits, now)
 	}
 	if s.length -= staleCount; s.isEmpty() {
 		return nil, staleCount
