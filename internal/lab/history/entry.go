@@ -100,16 +100,13 @@ func (e Entry) hasAge(minimum time.Duration) bool {
 	return !e.IsNonexistent() && *e.BlockAgeMs >= workload.ToMilliseconds(minimum)
 }
 
-// IsFailure reports whether the outcome is not a valid answer. The absence of
-// a hash cannot be proven, so Unavailable is valid for a nonexistent hash.
+// IsFailure reports whether the outcome is not a valid answer.
 func (e Entry) IsFailure() bool {
 	switch e.Outcome {
 	case OK:
 		return false
 	case NotYetAvailable:
 		return e.IsBelowTip()
-	case Unavailable:
-		return !e.IsNonexistent() || e.By != workload.ByHash
 	}
 	return true
 }

@@ -33,7 +33,7 @@ func judgeModel(t *testing.T, plan Plan, edit func(entry *history.Entry, second 
 			t.Fatal(err)
 		}
 		if entry.Number != nil && *entry.Number >= mix.BlockCount {
-			entry.Outcome, entry.IsNotFound, entry.BlockAgeMs = history.Unavailable, true, nil
+			entry.Outcome, entry.IsNotFound, entry.BlockAgeMs = history.NotYetAvailable, true, nil
 		}
 		edit(&entry, int(entry.AtMs/1000), steps[len(steps)-1])
 		timeline.AddEntry(entry)
@@ -71,9 +71,11 @@ func TestVerdictNamesEachMiss(t *testing.T) {
 		"recovery in time":          {"delay-30,pause", failUntil(recoverySeconds), nil},
 		"recovery a second late":    {"delay-30,pause", failUntil(recoverySeconds + 1), []string{"pause: failures after", "pause: p99"}},
 		"failures under more delay": {"delay-30", failUntil(0), []string{"delay-30: failures during"}},
-		"timeouts of unknown hashes": {
-			"unknown-hashes", func(entry *history.Entry, _ int, _ step) { entry.IsNotFound = false }, []string{"unknown-hashes: failures during"},
-		},
+		"timeouts of unknown hashes": {"unknown-hashes", func(entry *history.Entry, _ int, _ step) {
+			if entry.IsNotFound {
+				entry.Outcome = history.Unavailable
+			}
+		}, []string{"unknown-hashes: failures during"}},
 		"a lasting storm": {"loss", func(entry *history.Entry, second int, last step) {
 			if second >= last.active.from {
 				entry.LatencyMs, entry.SentRequestCount = 130, 28

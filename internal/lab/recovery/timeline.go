@@ -71,11 +71,11 @@ func (t Timeline) getCounters(second int) Counters {
 	return t.Counters[second]
 }
 
-// AddEntry counts one fetch. For an unknown hash, a timeout is a failure.
+// AddEntry counts one fetch.
 func (t Timeline) AddEntry(entry history.Entry) {
 	second := int(entry.AtMs / 1000)
 	scheduled, completed := t.getCounters(second), t.getCounters(int((entry.AtMs+entry.LatencyMs)/1000))
-	isFailure := entry.IsFailure() || entry.Outcome == history.Unavailable && !entry.IsNotFound
+	isFailure := entry.IsFailure()
 	scheduled[keyOffered]++
 	scheduled[keyClientRequests] += float64(entry.SentRequestCount)
 	if isFailure {
