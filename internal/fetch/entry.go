@@ -1,18 +1,17 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
 	"github.com/nuvola-mesh/nuvola/internal/lookup"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 // errStaleCache makes the pool ask the entry node again, past its cache.
@@ -46,30 +45,17 @@ func (f *Fetcher) FetchFromEntries(ctx context.Context, entries *gatewayclient.P
 }
 
 func (f *Fetcher) runEntryOperation(ctx context.Context, entries *gatewayclient.Pool, request Request, use *signerUse) (*Result, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	o := &entryOperation{reporter: newReporter(ctx, f), request: request, relay: lookup.NewRelay(request.Key, entries.CountPeers(), &f.Memory, f.Now)}
 	o.entries, o.signers = entries, use
 	query := gatewayclient.NewPieceQuery(request.Key, request.Anchor)
 	if request.Key == lookup.CheckpointKey {
 		query.Path = "/v1/checkpoint"
 	}
-	query.Accept, query.ReceivedSize = o.acceptResponse, new(atomic.Int64)
-	if request.ProgressTimeout > 0 {
-		go cancelWithoutProgress(ctx, cancel, query.ReceivedSize, request.ProgressTimeout)
-	}
+	query.Accept, query.ProgressTimeout, query.Budget = o.acceptResponse, request.ProgressTimeout, &f.Budget
 	if err := entries.RunQuery(ctx, query); err != nil {
-		return nil, fmt.Errorf("%w: entry nodes: %s: %w", ErrUnavailable, err.Error(), context.Cause(ctx))
+		return nil, fmt.Errorf("%w: entry nodes: %s: %w", ErrUnavailable, err.Error(), cmp.Or(context.Cause(ctx), context.DeadlineExceeded))
 	}
 	return o.result, o.err
-}
-
-func cancelWithoutProgress(ctx context.Context, cancel context.CancelCauseFunc, receivedSize *atomic.Int64, timeout time.Duration) {
-	for timing.Sleep(ctx, timeout) {
-		if float64(receivedSize.Swap(0)) < minProgressRate*timeout.Seconds() {
-			cancel(context.DeadlineExceeded)
-		}
-	}
 }
 
 func (o *entryOperation) acceptResponse(url string, response gatewayclient.Response) (isFinal bool, err error) {

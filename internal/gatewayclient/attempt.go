@@ -12,17 +12,16 @@ import (
 
 // These are the constants of sdk/js/src/mesh/attempt.ts, which gives their reasons.
 const (
-	initialLatency               = 200 * time.Millisecond
-	minHedgeDelay, maxHedgeDelay = 150 * time.Millisecond, 600 * time.Millisecond
-	latencySampleCount           = 8
-	initialBytesPerSecond        = 200_000
-	rateDecay                    = 0.75
-	minRateFraction              = 0.25
-	windowTimeoutCount           = 2
-	maxDeferral                  = 1200 * time.Millisecond
-	outrunFactor                 = 1.1
-	maxLookupTime                = 3 * time.Second
-	inFlightSize                 = 16 << 10
+	initialLatency        = 200 * time.Millisecond
+	minHedgeDelay         = 150 * time.Millisecond
+	initialBytesPerSecond = 200_000
+	rateDecay             = 0.75
+	minRateFraction       = 0.25
+	windowTimeoutCount    = 2
+	maxDeferral           = 1200 * time.Millisecond
+	outrunFactor          = 1.1
+	maxLookupTime         = 3 * time.Second
+	flightSize            = 16 << 10
 )
 
 // verificationInterval spares most responses a second verification, and leaves a segment time to arrive within maxDeferral.
@@ -32,17 +31,33 @@ const verificationInterval = maxDeferral / 3
 type downlink struct {
 	latency time.Duration
 	// bytesPerSecond is the recent peak of all streamCount arriving responses together.
-	bytesPerSecond, streamCount float64
+	bytesPerSecond, streamCount, receivedSize float64
+	operations                                map[*operation]struct{}
+}
+
+func (d *downlink) getHedgeDelay() time.Duration { return max(2*d.latency, minHedgeDelay) }
+
+// recordBytes defers the hedges, and after progress the timeouts, of the operations that can wait
+// behind source. A much earlier one cannot, or steady traffic would defer it forever.
+func (d *downlink) recordBytes(source *operation, isSlow, isProgress bool, now time.Time) {
+	for follower := range d.operations {
+		isBehind := source.startedAt.Sub(follower.startedAt) <= d.getHedgeDelay()
+		if isBehind && isProgress {
+			follower.progressedAt = now
+		}
+		if isBehind && !isSlow && follower != source {
+			follower.queuedAt = now
+		}
+	}
 }
 
 // attempt is one request of a query. The mutex of the pool guards it.
 type attempt struct {
-	peer       *Peer
-	downlink   *downlink
-	cancel     context.CancelFunc
-	hedgeDelay time.Duration
-	// isChallenged is true from an overdue window until the attempt beats another.
-	isOverdue, isMeasured, isChallenged bool
+	peer     *Peer
+	downlink *downlink
+	cancel   context.CancelFunc
+	// isSlow judges the response alone. isOverdue adds that the client's other queries do not explain it.
+	isSlow, isOverdue, isMeasured bool
 
 	startedAt, answerDeadline, firstByteAt, lastByteAt, verifiedAt time.Time
 	// omitted is what the request skips, and received a payload's response so far.
@@ -53,6 +68,7 @@ type attempt struct {
 	receivedSize, size int64
 	windowStartedAt    time.Time
 	windowStartSize    int64
+	linkStartSize      float64
 	// bytesPerSecond is the rate of the last window, or else that of the downlink.
 	bytesPerSecond, backoff float64
 
@@ -65,43 +81,60 @@ func (a *attempt) isStreaming() bool { return !a.firstByteAt.IsZero() }
 
 func (a *attempt) recordBytes(byteCount int, size int64, now time.Time) {
 	a.receivedSize += int64(byteCount)
+	a.downlink.receivedSize += float64(byteCount)
 	a.size, a.lastByteAt, a.peer.lastReceived = max(size, 0), now, now
 	if !a.isStreaming() {
-		a.firstByteAt, a.windowStartedAt, a.windowStartSize, a.isOverdue = now, now, a.receivedSize, false
-		a.bytesPerSecond, a.backoff, a.verifiedAt = a.downlink.bytesPerSecond, 1, now
+		a.firstByteAt, a.windowStartedAt, a.windowStartSize, a.isSlow, a.isOverdue = now, now, a.receivedSize, false, false
+		a.bytesPerSecond, a.linkStartSize, a.verifiedAt = a.downlink.bytesPerSecond, a.downlink.receivedSize, now
 		a.downlink.streamCount++
 	}
+}
+
+func (a *attempt) isDistanceUnknown() bool {
+	return a.peer.roundTrip == 0 && !a.peer.isLive(a.startedAt)
+}
+
+// getDeferralEnd returns until when the bytes that another query received at queuedAt explain a delay.
+func (a *attempt) getDeferralEnd(queuedAt time.Time) time.Time {
+	end := queuedAt.Add(min(scaleDuration(max(a.peer.getTimeout(a.startedAt), minHedgeDelay), 1+a.downlink.streamCount*float64(a.peer.activeCount)), silenceTimeout))
+	if a.peer.isLive(a.startedAt) {
+		return end
+	}
+	return timing.GetEarlier(end, a.answerDeadline.Add(scaleDuration(maxDeferral, a.downlink.streamCount)))
 }
 
 // getCheckTime returns when checkProgress is due.
 func (a *attempt) getCheckTime() time.Time {
 	switch {
 	case a.isStreaming():
-		return a.windowStartedAt.Add(scaleDuration(max(a.hedgeDelay, windowTimeoutCount*a.peer.getTimeout(a.firstByteAt)), a.backoff))
+		framePeriod := scaleDuration(time.Second, min(flightSize*a.downlink.streamCount/a.downlink.bytesPerSecond, silenceTimeout.Seconds()))
+		return a.windowStartedAt.Add(scaleDuration(max(a.downlink.getHedgeDelay(), windowTimeoutCount*max(framePeriod, a.peer.getTimeout(a.firstByteAt))), a.backoff))
 	case !a.peer.isLive(a.startedAt):
 		return a.answerDeadline
 	}
-	return a.startedAt.Add(min(max(a.peer.lastReceived.Sub(a.startedAt), a.peer.roundTrip), maxDeferral) + a.hedgeDelay)
+	return a.startedAt.Add(min(max(a.peer.lastReceived.Sub(a.startedAt), a.peer.roundTrip), maxDeferral) + a.downlink.getHedgeDelay())
 }
 
-// checkProgress updates isOverdue. isOutrun means that another peer has answered before this one of unknown distance.
-func (a *attempt) checkProgress(now time.Time, isOutrun bool) {
-	if isOutrun {
+// checkProgress updates isSlow and isOverdue. isOutrun means that another peer has answered since the request.
+func (a *attempt) checkProgress(now time.Time, isOutrun bool, queuedAt time.Time) {
+	if isOutrun && a.isDistanceUnknown() {
 		a.answerDeadline = timing.GetEarlier(a.answerDeadline, a.startedAt.Add(scaleDuration(now.Sub(a.startedAt), outrunFactor)))
 	}
 	isDue := !now.Before(a.getCheckTime())
 	if !a.isStreaming() {
-		a.isOverdue = isDue
+		a.isSlow = isDue
 	} else if isDue {
 		link, windowSize := a.downlink, a.receivedSize-a.windowStartSize
 		a.bytesPerSecond = float64(windowSize) / now.Sub(a.windowStartedAt).Seconds()
-		a.windowStartedAt, a.windowStartSize, a.isMeasured = now, a.receivedSize, true
-		isSlow := a.bytesPerSecond*link.streamCount < minRateFraction*link.bytesPerSecond && (a.size == 0 || a.size-a.receivedSize > windowSize)
-		a.isOverdue = isSlow || min(now.Sub(a.verifiedAt).Seconds(), a.estimateRemainingSeconds()) >= maxDeferral.Seconds()*a.backoff*link.streamCount
-		if a.isChallenged = a.isChallenged || a.isOverdue; windowSize > 0 {
-			link.bytesPerSecond = max(a.bytesPerSecond*link.streamCount, link.bytesPerSecond*rateDecay)
+		linkRate := (link.receivedSize - a.linkStartSize) / now.Sub(a.windowStartedAt).Seconds()
+		a.windowStartedAt, a.windowStartSize, a.linkStartSize, a.isMeasured = now, a.receivedSize, link.receivedSize, true
+		isBelowShare := a.bytesPerSecond*link.streamCount < minRateFraction*link.bytesPerSecond && (a.size == 0 || a.size-a.receivedSize > windowSize)
+		a.isSlow = isBelowShare || min(now.Sub(a.verifiedAt).Seconds(), a.estimateRemainingSeconds()) >= maxDeferral.Seconds()*a.backoff*link.streamCount
+		if windowSize > 0 {
+			link.bytesPerSecond = max(linkRate, link.bytesPerSecond*rateDecay)
 		}
 	}
+	a.isOverdue = a.isSlow && (a.isOverdue || !now.Before(a.getDeferralEnd(queuedAt)))
 }
 
 // isBroken reports whether the connection has been silent for longer than a fetch of the peer can explain.
@@ -128,7 +161,7 @@ func selectDuplicates(attempts []*attempt) []*attempt {
 	slices.SortFunc(sized, func(a, b *attempt) int {
 		return cmp.Compare(a.estimateRemainingSeconds(), b.estimateRemainingSeconds())
 	})
-	if len(sized) == 0 || sized[0].size-sized[0].receivedSize <= inFlightSize {
+	if len(sized) == 0 || sized[0].size-sized[0].receivedSize <= flightSize {
 		return nil
 	}
 	// An assumed rate does not beat a measured one, and an overdue attempt beats only measured ones.
@@ -136,8 +169,8 @@ func selectDuplicates(attempts []*attempt) []*attempt {
 	duplicates := slices.DeleteFunc(attempts, func(a *attempt) bool {
 		return a == leader || a.isMeasured && !leader.isMeasured || !a.isMeasured && leader.isOverdue
 	})
-	if leader.isChallenged && len(duplicates) > 0 && leader.bytesPerSecond > 0 { // The hedge was no faster, so the downlink is the limit.
-		leader.isOverdue, leader.isChallenged, leader.backoff = false, false, 2*leader.backoff
+	if leader.isMeasured && leader.bytesPerSecond > 0 && slices.ContainsFunc(duplicates, func(a *attempt) bool { return a.startedAt.After(leader.firstByteAt) }) {
+		leader.isSlow, leader.isOverdue, leader.backoff = false, false, 2*leader.backoff // The hedge was no faster, so the downlink is the limit.
 		leader.downlink.bytesPerSecond = leader.bytesPerSecond * leader.downlink.streamCount
 	}
 	return duplicates

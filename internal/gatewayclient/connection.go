@@ -48,6 +48,7 @@ type Response struct {
 	Body   []byte
 	// MayBeCached is true if a cache, and not the node, may be the source.
 	MayBeCached bool
+	retryAfter  time.Duration
 }
 
 // Connection is the channel to one gateway.
@@ -110,10 +111,11 @@ func (c httpConnection) SendRequest(ctx context.Context, request Request) (Respo
 	// The error page of a proxy or captive portal is a failure, not a forgery.
 	contentType := response.Header.Get("Content-Type")
 	if contentType != replyContentType && (contentType != listContentType || response.StatusCode != http.StatusOK) {
-		return Response{}, fmt.Errorf("status %d without a gateway response", response.StatusCode)
+		retryAfter, _ := time.ParseDuration(response.Header.Get("Retry-After") + "s") // Anything but seconds counts as 0.
+		return Response{Status: response.StatusCode, retryAfter: retryAfter}, fmt.Errorf("status %d without a gateway response", response.StatusCode)
 	}
 	body, err := request.ReadBody(response.Body, response.ContentLength)
 	// A cache cannot compute a lifetime without one of these headers. Every gateway sends the first.
 	hasLifetime := slices.ContainsFunc([]string{"Cache-Control", "Expires", "Last-Modified"}, func(name string) bool { return response.Header.Get(name) != "" })
-	return Response{response.StatusCode, body, hasLifetime && !request.BypassesCaches}, err
+	return Response{Status: response.StatusCode, Body: body, MayBeCached: hasLifetime && !request.BypassesCaches}, err
 }

@@ -11,7 +11,7 @@ const (
 	timeoutFactor           = 1.25
 	timeoutMargin           = 30 * time.Millisecond
 	initialTimeout          = time.Second
-	roundTripSampleCount    = 8
+	sampleCount             = 8
 )
 
 // Peer is a connection and its recent behavior.
@@ -21,8 +21,8 @@ type Peer struct {
 	isSession bool
 
 	// The mutex of the pool guards these fields, and the methods require it.
-	activeCount, failureCount  int
-	demotedUntil, lastReceived time.Time
+	activeCount, failureCount             int
+	demotedUntil, busyUntil, lastReceived time.Time
 	// roundTrip is 0 until it has been measured.
 	roundTrip time.Duration
 	// probeDeadline is when the probe in progress becomes late. It is zero without one.
@@ -57,7 +57,7 @@ func (p *Peer) recordRoundTrip(sample time.Duration) {
 	if p.roundTrip == 0 {
 		p.roundTrip = sample
 	}
-	p.roundTrip = min(sample, p.roundTrip+(sample-p.roundTrip)/roundTripSampleCount)
+	p.roundTrip = min(sample, p.roundTrip+(sample-p.roundTrip)/sampleCount)
 }
 
 // recordFailure demotes the peer. Concurrent requests that fail together count once.

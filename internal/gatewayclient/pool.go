@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/retry"
 )
 
 const (
@@ -33,6 +35,7 @@ type Pool struct {
 	peers       []*Peer
 	bannedUntil map[string]time.Time
 	downlink    downlink
+	budget      retry.Budget
 	// changed is closed and replaced when a session is added or a probe ends.
 	changed chan struct{}
 }
@@ -42,7 +45,8 @@ func NewPool(entryURLs []string, client *http.Client) *Pool {
 	// A redirect would let an entry node aim the client at any other host.
 	client = new(*client)
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	pool := &Pool{SendProbe: SendPing, bannedUntil: map[string]time.Time{}, downlink: downlink{latency: initialLatency, bytesPerSecond: initialBytesPerSecond}, changed: make(chan struct{})}
+	pool := &Pool{SendProbe: SendPing, bannedUntil: map[string]time.Time{}, changed: make(chan struct{})}
+	pool.downlink = downlink{latency: initialLatency, bytesPerSecond: initialBytesPerSecond, operations: map[*operation]struct{}{}}
 	for _, index := range rand.Perm(len(entryURLs)) {
 		pool.peers = append(pool.peers, &Peer{Connection: httpConnection{client, entryURLs[index]}, URL: entryURLs[index]})
 	}

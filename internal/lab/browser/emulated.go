@@ -6,6 +6,7 @@ package browser
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -47,9 +48,11 @@ func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference c
 	query.OnStep = p.sessions.openMissing
 	defer p.sessions.openMissing()
 	defer p.sessions.hasEndedQuery.Store(true)
-	witnesses := map[string]bool{}
+	witnesses, denial := map[string]bool{}, client.ErrNotYetAvailable
 	query.Accept = func(url string, response gatewayclient.Response) (isFinal bool, err error) {
-		if piece, err = p.verifyResponse(content.Key{Kind: kind, Reference: reference}, response); err != nil {
+		if piece, err = p.verifyResponse(content.Key{Kind: kind, Reference: reference}, response); errors.Is(err, client.ErrNotFound) {
+			witnesses[url], denial, err = true, errors.Join(client.ErrNotYetAvailable, err), nil
+		} else if err != nil {
 			p.rejectedCount.Add(1)
 		} else if response.Status == http.StatusAccepted {
 			witnesses[url] = true
@@ -60,12 +63,12 @@ func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference c
 		return nil, fmt.Errorf("%w: %w", client.ErrUnavailable, err)
 	}
 	if piece == nil {
-		return nil, client.ErrNotYetAvailable
+		return nil, denial
 	}
 	return piece, nil
 }
 
-// verifyResponse returns no piece for a valid response that has only a checkpoint.
+// verifyResponse returns no piece for a valid response that has only a checkpoint, and client.ErrNotFound for a proof of absence.
 func (p *EmulatedPage) verifyResponse(key content.Key, response gatewayclient.Response) (*content.Piece, error) {
 	reply, err := content.DecodeReply(response.Body)
 	if err != nil {
@@ -74,7 +77,10 @@ func (p *EmulatedPage) verifyResponse(key content.Key, response gatewayclient.Re
 	if response.Status == http.StatusOK {
 		return content.VerifyReply(p.anchor, key, reply)
 	}
-	_, err = content.VerifyEnvelope(p.anchor, key, &reply.Envelope)
+	evidence, err := content.VerifyEnvelope(p.anchor, key, &reply.Envelope)
+	if err == nil && evidence.AbsenceProof != nil {
+		err = client.ErrNotFound
+	}
 	return nil, err
 }
 

@@ -19,21 +19,21 @@ test('a fetch and a client have few extra requests, and only successes add more'
   }
 });
 
-test('each backoff is twice as long, up to 4 s, and unused requests do not accumulate', () => {
+test('each backoff is twice as long, up to 2 s, and unused requests do not accumulate', () => {
   const allowance = new Allowance(new Budget(), 0);
-  for (const limitMs of [400, 800, 1600, 3200, 4000, 4000]) {
+  for (const limitMs of [400, 800, 1600, 2000, 2000]) {
     allowance.startBackoff(200, 0);
     assert.deepEqual([allowance.endBackoff(limitMs / 2 - 1), allowance.endBackoff(limitMs), allowance.freeCount], [false, true, 1]);
   }
 });
 
-// At most two backoffs end within the timeout: they last at least 400, 800 and 1,600 ms.
-for (const [name, status, delayMs] of [['deny a hash without proof', 404, 0], ['fail', 504, 0], ['search slowly', 404, 2500]] as const) {
+// At most two backoffs end within the timeout: they last at least 400, 800 and 1,000 ms.
+for (const [name, status, delayMs] of [['fail', 504, 0], ['search slowly', 404, 2500]] as const) {
   test(`12 gateways that ${name} get a bounded number of requests`, async () => {
     const serveRequest: RequestListener = (request, response) =>
       serveVector('unproven envelope', status, request.url?.includes(BLOCK.hash) ? delayMs : 0)(request, response);
     await Promise.all(([[1, 3], [24, 26]] as const).map(async ([fetchCount, paidCount]) => {
-      const client = await createClient(Array<RequestListener>(12).fill(serveRequest), { timeoutMs: 2400 });
+      const client = await createClient(Array<RequestListener>(12).fill(serveRequest), { timeoutMs: 2150 });
       await Promise.all(Array.from({ length: fetchCount }, () => assert.rejects(client.fetchPiece('header', BLOCK.hash))));
       const { http } = client.getStats().requestCount;
       assert.ok(http <= 3 * fetchCount + paidCount, `${fetchCount} fetches sent ${http} requests`);

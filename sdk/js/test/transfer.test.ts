@@ -121,8 +121,10 @@ test('a fetch that waits behind the others of its client is neither hedged nor t
     if (url.includes(HASH)) queue = queue.then(() => sendSlowly(response, 0));
     else response.end();
   }), { timeoutMs: 3000 });
+  await client.fetchForTrustedHash('body', HASH); // A new client may move its first request to a nearer node.
+  const initialCount = client.getStats().requestCount.http;
   await Promise.all(Array.from({ length: fetchCount }, () => client.fetchForTrustedHash('body', HASH)));
-  assert.equal(client.getStats().requestCount.http, fetchCount);
+  assert.equal(client.getStats().requestCount.http - initialCount, fetchCount);
 });
 
 test('fetches that receive the same bytes again and again do not keep each other from the timeout', async () => {

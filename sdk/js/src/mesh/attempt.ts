@@ -14,11 +14,13 @@ const MIN_RATE_FRACTION = 1 / 4;
 /** A rate is measured over at least this many timeouts, which outlasts the recovery of a lost packet. */
 const WINDOW_TIMEOUT_COUNT = 2;
 /** Bounds the delay that a peer can cause with bytes that do not verify, or with answers to other requests. */
-const MAX_DEFERRAL_MS = 1200;
-/** Each concurrent fetch may lengthen the round trips of a handshake by this fraction. */
-const CONTENTION_FRACTION = 0.1;
+export const MAX_DEFERRAL_MS = 1200;
+/** A peer that takes at most this many times as long as the fastest is equally near. */
+const OUTRUN_FACTOR = 1.1;
 /** A node searches this long for a piece whose owners are silent. */
 const MAX_LOOKUP_MS = 3000;
+/** A connection that delivers nothing for this long is broken. It covers a full queue of 1 s and two retransmissions. */
+export const SILENCE_TIMEOUT_MS = 4000;
 /** About one initial congestion window. Less is no progress, and a shorter rest of a response is already in flight. */
 export const FLIGHT_SIZE = 16 << 10;
 
@@ -31,6 +33,7 @@ export class Downlink {
   rate = INITIAL_RATE;
   /** The number of responses that are arriving. */
   streamCount = 0;
+  receivedSize = 0;
   readonly fetches = new Set<FetchTimes>();
   #latencyMs = INITIAL_LATENCY_MS;
 
@@ -45,10 +48,6 @@ export class Downlink {
   /** Returns the fetches that can wait behind one of `startTime`. A much earlier one cannot, or steady traffic would defer it forever. */
   listFollowers(startTime: number): FetchTimes[] {
     return [...this.fetches].filter((other) => other.startTime + this.getHedgeDelayMs() >= startTime);
-  }
-
-  recordStreamRate(rate: number): void {
-    this.rate = Math.max(rate * this.streamCount, this.rate * RATE_DECAY);
   }
 }
 
@@ -68,7 +67,7 @@ export class Attempt {
   #verifiedTime = 0;
   /** The rate in the last window. */
   #rate: number | undefined;
-  #window = { startTime: 0, startSize: 0 };
+  #window = { startTime: 0, startSize: 0, linkStartSize: 0 };
   #backoff = 1;
 
   /** No answer is expected before `startTime`, which is in the future for a long poll. */
@@ -78,10 +77,11 @@ export class Attempt {
 
   recordBytes(byteCount: number, now: number): void {
     this.receivedSize += byteCount;
+    this.downlink.receivedSize += byteCount;
     this.#lastByteTime = now;
     if (this.firstByteTime !== undefined) return;
     this.firstByteTime = this.#verifiedTime = now;
-    this.#window = { startTime: now, startSize: this.receivedSize };
+    this.#window = { startTime: now, startSize: this.receivedSize, linkStartSize: this.downlink.receivedSize };
     this.isSlow = this.isOverdue = false;
     this.downlink.streamCount++;
   }
@@ -103,32 +103,35 @@ export class Attempt {
 
   /** Returns until when the bytes that another fetch received at `queuedTime` explain a delay. A probe's answer passes any queue soon. */
   getDeferralEndTime(queuedTime: number): number {
-    const endTime = queuedTime + this.#getWindowMs();
+    // A loss pauses all responses of a connection, for longer the more of them fill the queue.
+    const pauseMs = Math.max(this.peer.getTimeoutMs(this.startTime), MIN_HEDGE_DELAY_MS) * (1 + this.downlink.streamCount * this.peer.activeCount);
+    const endTime = queuedTime + Math.min(pauseMs, SILENCE_TIMEOUT_MS);
     return this.peer.isLive(this.startTime) ? endTime : Math.min(endTime, this.#answerDeadline + this.downlink.streamCount * MAX_DEFERRAL_MS);
   }
 
   /** Returns when `checkProgress` is due. */
   getCheckTime(): number {
-    const { peer, startTime } = this;
-    if (this.firstByteTime !== undefined) return this.#window.startTime + this.#getWindowMs();
+    const [{ peer, startTime }, hedgeDelayMs] = [this, this.downlink.getHedgeDelayMs()];
+    // HTTP/2 interleaves responses in frames of 16 KiB, so a shorter window may be empty.
+    const framePeriodMs = Math.min((FLIGHT_SIZE * this.downlink.streamCount) / this.downlink.rate, SILENCE_TIMEOUT_MS);
+    if (this.firstByteTime !== undefined) return this.#window.startTime + this.#backoff * Math.max(hedgeDelayMs, WINDOW_TIMEOUT_COUNT * Math.max(framePeriodMs, peer.getTimeoutMs(this.firstByteTime)));
     if (!peer.isLive(startTime)) return this.#answerDeadline;
-    return Math.min(Math.max(startTime + (peer.roundTripMs ?? 0), peer.lastReceiveTime), startTime + MAX_DEFERRAL_MS) + this.downlink.getHedgeDelayMs();
+    return Math.min(Math.max(startTime + (peer.roundTripMs ?? 0), peer.lastReceiveTime), startTime + MAX_DEFERRAL_MS) + hedgeDelayMs;
   }
 
-  /** Updates `isSlow` and `isOverdue`. Until the peer answers, it is expected to be as near as the nearest one. */
-  checkProgress(now: number, shortestRoundTripMs: number, queuedTime: number): void {
+  /** Updates `isSlow` and `isOverdue`. `isOutrun` means that another peer has answered since the request. */
+  checkProgress(now: number, isOutrun: boolean, queuedTime: number): void {
     const { downlink } = this;
-    const assumedMs = shortestRoundTripMs * (1 + CONTENTION_FRACTION * (downlink.fetches.size - 1));
-    if (this.isDistanceUnknown() && assumedMs < Infinity) this.#answerDeadline = this.startTime + this.peer.getTimeoutMs(now, assumedMs);
+    if (isOutrun && this.isDistanceUnknown()) this.#answerDeadline = Math.min(this.#answerDeadline, this.startTime + OUTRUN_FACTOR * (now - this.startTime));
     if (this.firstByteTime === undefined) {
       this.isSlow = now >= this.getCheckTime();
     } else if (now >= this.getCheckTime()) {
       const windowSize = this.receivedSize - this.#window.startSize;
       this.#rate = windowSize / (now - this.#window.startTime);
-      this.#window = { startTime: now, startSize: this.receivedSize };
+      if (windowSize > 0) downlink.rate = Math.max((downlink.receivedSize - this.#window.linkStartSize) / (now - this.#window.startTime), downlink.rate * RATE_DECAY);
+      this.#window = { startTime: now, startSize: this.receivedSize, linkStartSize: downlink.receivedSize };
       const isBelowShare = this.#rate * downlink.streamCount < MIN_RATE_FRACTION * downlink.rate && this.#size - this.receivedSize > windowSize;
       this.isSlow = isBelowShare || Math.min(now - this.#verifiedTime, this.#estimateRemainingMs()) >= this.#backoff * downlink.streamCount * MAX_DEFERRAL_MS;
-      if (windowSize > 0) downlink.recordStreamRate(this.#rate);
     }
     this.isOverdue = this.isSlow && (this.isOverdue || now >= this.getDeferralEndTime(queuedTime));
   }
@@ -146,10 +149,6 @@ export class Attempt {
       leader.downlink.rate = leader.#rate * leader.downlink.streamCount;
     }
     return duplicates;
-  }
-
-  #getWindowMs(): number {
-    return this.#backoff * Math.max(this.downlink.getHedgeDelayMs(), WINDOW_TIMEOUT_COUNT * this.peer.getTimeoutMs(this.startTime));
   }
 
   #estimateRemainingMs(): number {

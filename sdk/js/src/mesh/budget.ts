@@ -5,7 +5,7 @@ const REQUEST_TOKENS = 3;
 const MAX_FETCH_TOKENS = 10;
 const SUCCESS_TOKENS = 4;
 const CAPACITY = 8 * MAX_FETCH_TOKENS;
-const MAX_BACKOFF_MS = 4000;
+const MAX_BACKOFF_MS = 2000;
 
 /** The tokens of one client. Only successes refill them. */
 export class Budget {
@@ -22,8 +22,13 @@ export class Allowance {
   #spentCount = 0;
   #backoffMs = 0;
 
-  /** `freeCount` requests cost no tokens. */
-  constructor(private readonly budget: Budget, public freeCount: number) {}
+  /** The fetch needs `neededCount` answers, whose first requests cost no tokens. `freeCount` such requests remain. */
+  constructor(private readonly budget: Budget, public neededCount: number, public freeCount = neededCount) {}
+
+  requireAnswers(count: number, minFreeCount: number): void {
+    this.freeCount = Math.max(this.freeCount + Math.max(count - this.neededCount, 0), minFreeCount);
+    this.neededCount = Math.max(this.neededCount, count);
+  }
 
   takeRequest(): boolean {
     const cost = this.freeCount > 0 ? 0 : REQUEST_TOKENS;

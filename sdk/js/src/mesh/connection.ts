@@ -4,7 +4,7 @@ import { Body } from './body.js';
 export const STATUS_OK = 200;
 export const STATUS_NOT_YET_AVAILABLE = 202;
 export const STATUS_NOT_FOUND = 404;
-const STATUS_UNAVAILABLE = 504;
+export const STATUS_UNAVAILABLE = 504;
 /** The statuses whose body is an encoded reply. */
 export const REPLY_STATUSES = [STATUS_OK, STATUS_NOT_YET_AVAILABLE, STATUS_NOT_FOUND, STATUS_UNAVAILABLE];
 export const BUSY_STATUSES = [429, 503];

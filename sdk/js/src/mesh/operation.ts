@@ -1,9 +1,9 @@
 import { describeError, OutsideAnchorError, RetiredSignersError, UnavailableError, UnknownSignersError, VerificationError } from '../errors.js';
-import { Attempt, FLIGHT_SIZE } from './attempt.js';
+import { Attempt, FLIGHT_SIZE, MAX_DEFERRAL_MS, SILENCE_TIMEOUT_MS } from './attempt.js';
 import { Allowance } from './budget.js';
-import { type GatewayResponse, REPLY_STATUSES, STATUS_NOT_YET_AVAILABLE, STATUS_OK, type Transport } from './connection.js';
+import { type GatewayResponse, REPLY_STATUSES, STATUS_NOT_FOUND, STATUS_OK, STATUS_UNAVAILABLE, type Transport } from './connection.js';
 import type { Peer } from './peer.js';
-import { type Pool, SILENCE_TIMEOUT_MS } from './pool.js';
+import type { Pool } from './pool.js';
 import type { RotationFollower } from './rotations.js';
 import type { Progress } from './verdict.js';
 
@@ -77,8 +77,6 @@ export class Operation<T> {
   readonly #events: TraceEvent[] = [];
   #roundCount = 0;
   #answerCount = 0;
-  /** The number of answers that the query needs. Their first requests are free. */
-  #neededCount: number;
   /** When the answer is expected: at the start, unless the query is a long poll. */
   readonly #dueTime: number;
   #suspendedMs = 0;
@@ -87,7 +85,6 @@ export class Operation<T> {
 
   constructor(readonly pool: Pool, readonly query: Query<T>, readonly signal: AbortSignal) {
     this.#dueTime = this.#startTime + (query.holdMs ?? 0);
-    this.#neededCount = query.initialWidth;
     this.#allowance = new Allowance(pool.budget, query.initialWidth);
   }
 
@@ -170,7 +167,8 @@ export class Operation<T> {
     this.#reviewAttempts(now);
     const attempts = [...this.#attempts.values()];
     const overdueCount = attempts.filter(({ isOverdue }) => isOverdue).length;
-    const width = this.#answerCount < this.#neededCount ? Math.max(this.#neededCount - this.#answerCount, Math.min(overdueCount, SPARE_COUNT)) : SPARE_COUNT;
+    const unansweredCount = this.#allowance.neededCount - this.#answerCount;
+    const width = unansweredCount > 0 ? Math.max(unansweredCount, Math.min(overdueCount, SPARE_COUNT)) : SPARE_COUNT;
     // A late checkpoint must not send every tab to the entry nodes.
     const maxCount = this.query.holdMs === undefined ? Infinity : this.query.witnessCount - attempts.filter(({ isOverdue, peer }) => !isOverdue || peer.isLive(this.#dueTime)).length;
     let missingCount = Math.min(width + overdueCount - attempts.length, maxCount);
@@ -193,17 +191,19 @@ export class Operation<T> {
   /** Returns the candidates that may be asked now. Tokens are few, so an extra request waits for the probe of a peer that may be dead. */
   #selectPeers(isHedge: boolean, now: number): Peer[] {
     const candidates = this.#listCandidates(now);
-    if (now < this.#dueTime || (this.#allowance.freeCount > 0 && !isHedge)) return candidates;
+    // While one request tries a peer of unknown distance, concurrent ones wait for the probes. Otherwise most would be sent twice.
+    const mustWait = this.#allowance.neededCount === 1 && candidates[0]?.roundTripMs === undefined && candidates.some(({ activeCount }) => activeCount > 0);
+    if (now < this.#dueTime || (this.#allowance.freeCount > 0 && !isHedge && !mustWait)) return candidates;
     const live = candidates.filter((peer) => !peer.isSilent(now) && peer.isLive(this.#dueTime));
     return live.length === 0 && candidates.every((peer) => this.#probed.has(peer) && peer.probeDeadline === undefined) ? candidates : live;
   }
 
   #reviewAttempts(now: number): void {
-    const shortestRoundTripMs = Math.min(...this.#listCandidates(now).map(({ roundTripMs }) => roundTripMs ?? Infinity));
+    const otherAnswerTime = Math.max(...this.#listCandidates(now).map(({ lastReceiveTime }) => lastReceiveTime));
     for (const attempt of this.#attempts.values()) {
       const { peer, startTime } = attempt;
       if (now >= startTime) this.#probePeer(peer, startTime);
-      attempt.checkProgress(now, shortestRoundTripMs, this.#times.queuedTime);
+      attempt.checkProgress(now, otherAnswerTime > startTime, this.#times.queuedTime);
       // The connection may have broken, for example with a change of address. The next round makes a new one.
       const isBroken = attempt.getSilenceMs(now) >= SILENCE_TIMEOUT_MS && (this.query.holdMs === undefined || !peer.isLive(startTime));
       if (attempt.isOverdue && isBroken) this.#cancelAttempt(attempt);
@@ -215,8 +215,12 @@ export class Operation<T> {
   #probeSpares(isUrgent: boolean, now: number): void {
     const spares = this.#listCandidates(now).filter((peer) => !peer.isSilent(now));
     if (spares.some((peer) => peer.isLive(this.#dueTime) || (this.#probed.has(peer) && peer.probeDeadline !== undefined))) return;
-    const count = isUrgent || spares[0]?.roundTripMs === undefined ? WIDE_PROBE_COUNT : SPARE_COUNT;
-    for (const peer of spares.filter((spare) => !this.#probed.has(spare)).slice(0, count)) this.#probePeer(peer, this.#dueTime);
+    let count = isUrgent || spares[0]?.roundTripMs === undefined ? WIDE_PROBE_COUNT : SPARE_COUNT;
+    for (const peer of spares.filter((spare) => !this.#probed.has(spare))) {
+      // Concurrent fetches that lack a peer try different ones.
+      if ((!isUrgent || peer.probeDeadline === undefined) && count-- === 0) break;
+      this.#probePeer(peer, this.#dueTime);
+    }
   }
 
   #probePeer(peer: Peer, startTime: number): void {
@@ -297,10 +301,11 @@ export class Operation<T> {
 
   #handleAnswer({ peer, startTime, firstByteTime = startTime }: Attempt, status: number): void {
     if (status === STATUS_OK && this.query.findFirstMissing) this.pool.downlink.recordLatency(firstByteTime - startTime);
-    // Only witnesses can confirm such an answer. Other statuses report a lookup that has failed.
-    const addedCount = [STATUS_OK, STATUS_NOT_YET_AVAILABLE].includes(status) ? Math.max(this.pool.countDesiredWitnesses(this.query.witnessCount) - this.#neededCount, 0) : 0;
-    this.#neededCount += addedCount;
-    this.#allowance.freeCount += addedCount;
+    if (status !== STATUS_UNAVAILABLE && !this.#finished.has(peer)) {
+      // A proof of absence takes a lookup, so it gets no spare witnesses. Load does not cause a prompt answer, so that earns a request.
+      const count = status === STATUS_NOT_FOUND ? this.query.witnessCount : this.pool.countDesiredWitnesses(this.query.witnessCount);
+      this.#allowance.requireAnswers(count, Number(firstByteTime - startTime < MAX_DEFERRAL_MS));
+    }
     this.#finished.add(peer);
     this.#retried.add(peer);
     this.#answerCount++;

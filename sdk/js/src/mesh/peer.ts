@@ -47,8 +47,8 @@ export class Peer<C extends Connection = Connection> {
   }
 
   /** Returns the time after which the answer to a probe is late. */
-  getTimeoutMs(now: number, roundTripMs = this.roundTripMs): number {
-    return roundTripMs === undefined ? INITIAL_TIMEOUT_MS : TIMEOUT_FACTOR * roundTripMs * this.countRoundTrips(now) + TIMEOUT_MARGIN_MS;
+  getTimeoutMs(now: number): number {
+    return this.roundTripMs === undefined ? INITIAL_TIMEOUT_MS : TIMEOUT_FACTOR * this.roundTripMs * this.countRoundTrips(now) + TIMEOUT_MARGIN_MS;
   }
 
   /** A longer sample is mostly queueing or loss, so only a shorter one replaces the estimate. */

@@ -1,5 +1,5 @@
 import type { SavedState } from '../storage.js';
-import { Downlink } from './attempt.js';
+import { Downlink, SILENCE_TIMEOUT_MS } from './attempt.js';
 import { Budget } from './budget.js';
 import { type Connection, createHttpConnection, MAX_CONTROL_SIZE, type Transport } from './connection.js';
 import { Peer } from './peer.js';
@@ -8,8 +8,6 @@ import { runWithTimeout } from './timeout.js';
 
 /** Outlasts a page's visit, and still lets a repaired entry node return. */
 const BAN_MS = 60 * 60_000;
-/** A connection that delivers nothing for this long is broken. It covers a full queue of 1 s and two retransmissions. */
-export const SILENCE_TIMEOUT_MS = 4000;
 /** With 30% of the entry nodes down, 3 of 6 are up in 93% of cases. */
 const SPARE_WITNESS_COUNT = 3;
 const ROUND_TRIP_SLOT = 'round-trips';

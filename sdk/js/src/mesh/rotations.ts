@@ -7,8 +7,9 @@ import { parseBytes } from '../network.js';
 import type { Checkpoint } from '../verify/checkpoint.js';
 import type { Piece } from '../verify/reply.js';
 import type { SignerChain } from '../verify/rotation.js';
+import { SILENCE_TIMEOUT_MS } from './attempt.js';
 import { type Connection, MAX_CONTROL_SIZE, STATUS_OK } from './connection.js';
-import { type Pool, SILENCE_TIMEOUT_MS } from './pool.js';
+import type { Pool } from './pool.js';
 import { runWithTimeout, waitForDelay } from './timeout.js';
 
 const SLOT_NAME = 'signers';

@@ -1,0 +1,123 @@
+package gatewayclient
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+)
+
+// liveConnection answers probes after 50 ms, and passes other requests to the function.
+type liveConnection func(context.Context, Request) (Response, error)
+
+func (serve liveConnection) SendRequest(ctx context.Context, request Request) (Response, error) {
+	if timing.Sleep(ctx, 50*time.Millisecond); request.Path == "/v1/ping" {
+		return Response{}, ctx.Err()
+	}
+	return serve(ctx, request)
+}
+
+var validResponse = Response{Status: http.StatusOK, Body: []byte("valid")}
+
+func createPool(peerCount int, connection liveConnection) *Pool {
+	pool := NewPool(nil, http.DefaultClient)
+	for index := range peerCount {
+		pool.AddSession(fmt.Sprint(index), connection)
+	}
+	return pool
+}
+
+func runQueries(pool *Pool, queryCount int, query Query) int64 {
+	var queries sync.WaitGroup
+	var failureCount atomic.Int64
+	for range queryCount {
+		queries.Go(func() {
+			if pool.RunQuery(context.Background(), query) != nil {
+				failureCount.Add(1)
+			}
+		})
+	}
+	queries.Wait()
+	return failureCount.Load()
+}
+
+var pieceQuery = Query{ProgressTimeout: 10 * time.Second, Accept: func(_ string, response Response) (bool, error) { return response.Status == http.StatusOK, nil }}
+
+func TestFailingGatewaysGetABoundedNumberOfRequests(t *testing.T) {
+	const maxBackoffCount = 10 // Backoffs last at least 0.4, 0.8 and then 1 s.
+	for _, delay := range []time.Duration{0, 2 * time.Second, time.Hour} {
+		for queryCount, paidCount := range map[int]int{1: 3, 100: 26} {
+			synctest.Test(t, func(t *testing.T) {
+				var requestCount atomic.Int64
+				runQueries(createPool(12, func(ctx context.Context, _ Request) (Response, error) {
+					requestCount.Add(1)
+					timing.Sleep(ctx, delay)
+					return Response{Status: http.StatusGatewayTimeout}, ctx.Err()
+				}), queryCount, pieceQuery)
+				if limit := queryCount*(1+maxBackoffCount) + paidCount; int(requestCount.Load()) > limit {
+					t.Errorf("delay %v: %d queries sent %d requests, limit is %d", delay, queryCount, requestCount.Load(), limit)
+				}
+			})
+		}
+	}
+}
+
+func TestQueryBehindOthersIsNeitherHedgedNorTimedOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queryCount = 30
+		var requestCount atomic.Int64
+		link := make(chan struct{}, 1)
+		failureCount := runQueries(createPool(8, func(ctx context.Context, request Request) (Response, error) {
+			requestCount.Add(1)
+			link <- struct{}{}
+			defer func() { <-link }()
+			return scriptedConnection{8, 20_000, "valid"}.SendRequest(ctx, request)
+		}), queryCount, pieceQuery)
+		if failureCount > 0 || requestCount.Load() != queryCount {
+			t.Errorf("got %d failures and %d requests, expected 0 and %d", failureCount, requestCount.Load(), queryCount)
+		}
+	})
+}
+
+func TestSuccessesPayForAWithheldRequestInEveryQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasWithheld atomic.Bool
+		pool := createPool(8, func(ctx context.Context, _ Request) (Response, error) {
+			if !hasWithheld.Swap(true) {
+				<-ctx.Done()
+			}
+			return validResponse, ctx.Err()
+		})
+		for index := range 100 {
+			hasWithheld.Store(false)
+			if start := time.Now(); runQueries(pool, 1, pieceQuery) > 0 || time.Since(start) >= 800*time.Millisecond {
+				t.Fatalf("query %d ended after %v, expected a result before a hedge delay and a backoff of 400 ms each", index, time.Since(start))
+			}
+		}
+	})
+}
+
+func TestBusyGatewayIsNotAskedBeforeRetryAfter(t *testing.T) {
+	var hasRefused atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/piece" && !hasRefused.Swap(true) {
+			writer.Header().Set("Retry-After", "2")
+			http.Error(writer, "busy", http.StatusServiceUnavailable)
+			return
+		}
+		writer.Header().Set("Content-Type", replyContentType)
+	}))
+	defer server.Close()
+	query, start := pieceQuery, time.Now()
+	query.Path, query.ProgressTimeout = "/piece", time.Minute
+	if failureCount := runQueries(NewPool([]string{server.URL}, server.Client()), 1, query); failureCount > 0 || time.Since(start) < 2*time.Second {
+		t.Errorf("got %d failures after %v, expected 0 after at least 2 s", failureCount, time.Since(start))
+	}
+}

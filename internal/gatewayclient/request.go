@@ -1,0 +1,130 @@
+package gatewayclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+)
+
+func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
+	ctx, cancel := context.WithCancel(parent)
+	a := &attempt{peer: peer, downlink: &o.pool.downlink, cancel: cancel, backoff: 1, startedAt: now, answerDeadline: now.Add(peer.getTimeout(now))}
+	o.getHistory(peer).wasAsked, o.attempts[peer] = true, a
+	peer.activeCount++
+	request := Request{Path: o.Path, SizeLimit: o.SizeLimit, BypassesCaches: o.getHistory(peer).hasResponded}
+	if o.isResumable {
+		if a.omitted = findLeadingSegments(o.key.Kind, o.longestPrefix); a.omitted.count > 0 {
+			request.Path += fmt.Sprint("/from/", a.omitted.count)
+		}
+	}
+	verifier := progressVerifier{key: o.key, anchor: o.anchor, omittedSize: len(a.omitted.data) - a.omitted.manifestSize, nextIndex: a.omitted.count}
+	request.OnProgress = func(data []byte, size int64) {
+		o.pool.update(func() { o.recordBytes(ctx, a, data, size) })
+		if len(a.received) > 0 && time.Since(a.verifiedAt) >= verificationInterval && verifier.verifyNewSegments(a.received) {
+			o.pool.update(func() { a.verifiedAt = time.Now() })
+		}
+	}
+	go func() {
+		a.response, a.err = peer.SendRequest(ctx, request)
+		select {
+		case o.completed <- a:
+		case <-ctx.Done():
+		}
+	}()
+	o.pool.probePeer(parent, peer, now)
+}
+
+// recordBytes runs on the goroutine of the request, whose context is ctx.
+func (o *operation) recordBytes(ctx context.Context, a *attempt, data []byte, size int64) {
+	byteCount := len(data)
+	o.pool.ReceivedBytes.Add(uint64(byteCount))
+	if ctx.Err() != nil {
+		return
+	}
+	if !a.isStreaming() && len(o.started) == 0 {
+		o.started <- struct{}{}
+	}
+	a.recordBytes(byteCount, size, time.Now())
+	// Sending the same bytes again is no progress.
+	isProgress := float64(a.receivedSize-o.progressSizes[a.omitted.count])*a.downlink.streamCount >= flightSize
+	if a.downlink.recordBytes(o, a.isSlow, isProgress, time.Now()); isProgress {
+		o.progressSizes[a.omitted.count] = a.receivedSize
+	}
+	if o.SizeLimit > MaxControlSize {
+		if a.received = append(a.received, data...); a.omitted.count == 0 && len(a.received) > len(o.longestPrefix) {
+			o.longestPrefix = a.received
+		}
+	}
+}
+
+func (o *operation) endAttempt(a *attempt) {
+	a.cancel()
+	delete(o.attempts, a.peer)
+	if a.peer.activeCount--; a.isStreaming() {
+		a.downlink.streamCount--
+	}
+}
+
+func (o *operation) cancelAttempts(attempts []*attempt) {
+	for _, a := range attempts {
+		o.endAttempt(a)
+		o.getHistory(a.peer).wasAsked = a.isOverdue
+		// A peer that has not answered its probe may only be far away. The probe judges it.
+		if a.isOverdue && (a.peer.isLive(a.startedAt) || !a.peer.isProbed()) {
+			a.peer.recordFailure()
+		}
+	}
+}
+
+func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool) {
+	peer, response, err, isRejected := a.peer, a.response, a.err, false
+	isJoined := err == nil && response.Status == http.StatusOK && a.omitted.count > 0
+	if isJoined {
+		response.Body, err = a.omitted.completeReply(response.Body)
+	}
+	// A cache, or the sender of the leading segments, may have caused a failure.
+	deservesRetry := a.err == nil && response.MayBeCached || isJoined
+	if err == nil && !slices.Contains(replyStatuses, response.Status) {
+		err = fmt.Errorf("status %d", response.Status)
+	} else if err == nil {
+		isFinal, err = o.Accept(peer.URL, response)
+		isRejected = err != nil && !deservesRetry
+	}
+	o.pool.mutex.Lock()
+	defer o.pool.mutex.Unlock()
+	o.endAttempt(a)
+	history := o.getHistory(peer)
+	history.hasResponded, history.isExcluded = true, isRejected
+	if err == nil {
+		o.answerCount, o.lastErr = o.answerCount+1, errors.New("no valid answer included a result")
+		peer.failureCount, peer.demotedUntil = 0, time.Time{}
+		if response.Status == http.StatusOK && o.SizeLimit > MaxControlSize && a.isStreaming() {
+			a.downlink.latency += (min(a.firstByteAt.Sub(a.startedAt), maxDeferral/2) - a.downlink.latency) / sampleCount
+		}
+		if isFinal {
+			o.allowance.Budget.RecordSuccess()
+			a.downlink.recordBytes(o, a.isSlow, true, time.Now())
+		} else if response.Status != http.StatusGatewayTimeout && !history.isWitness {
+			history.isWitness = true
+			o.recordWitness(response.Status, time.Since(a.startedAt))
+		}
+		return isFinal
+	}
+	o.lastErr = fmt.Errorf("%s: %w", peer.URL, err)
+	if o.isResumable = o.isResumable && !isJoined; isRejected {
+		o.freeCount++ // Load cannot cause an invalid reply, and each peer sends only one.
+	} else if response.Status == http.StatusTooManyRequests || response.Status == http.StatusServiceUnavailable {
+		peer.busyUntil = time.Now().Add(min(max(response.retryAfter, time.Second), demotionTime))
+	}
+	if peer.recordFailure(); deservesRetry {
+		o.askPeer(ctx, peer, time.Now())
+	} else if errors.Is(err, content.ErrForged) {
+		o.pool.bannedUntil[peer.URL] = time.Now().Add(banTime)
+	}
+	return false
+}
