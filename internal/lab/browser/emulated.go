@@ -42,46 +42,47 @@ func NewEmulatedPage(config *network.Config, httpClient *http.Client, socket tra
 	return &EmulatedPage{anchor: content.TrustSigners(config.Policy()), pool: pool, sessions: newSessionSet(pool, socket)}
 }
 
+var errAbsent = errors.Join(client.ErrNotYetAvailable, client.ErrNotFound)
+
 // Fetch returns one verified piece, by number or hash.
 func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (piece *content.Piece, err error) {
-	query := gatewayclient.NewPieceQuery(content.Key{Kind: kind, Reference: reference}, p.anchor)
+	key := content.Key{Kind: kind, Reference: reference}
+	query := gatewayclient.NewPieceQuery(key, p.anchor)
 	query.OnStep = p.sessions.openMissing
 	defer p.sessions.openMissing()
 	defer p.sessions.hasEndedQuery.Store(true)
-	witnesses, denial := map[string]bool{}, client.ErrNotYetAvailable
+	witnesses, isAbsent := map[string]bool{}, false
 	query.Accept = func(url string, response gatewayclient.Response) (isFinal bool, err error) {
-		if piece, err = p.verifyResponse(content.Key{Kind: kind, Reference: reference}, response); errors.Is(err, client.ErrNotFound) {
-			witnesses[url], denial, err = true, errors.Join(client.ErrNotYetAvailable, err), nil
-		} else if err != nil {
+		if piece, isAbsent, err = p.verifyResponse(key, response); err != nil {
 			p.rejectedCount.Add(1)
 		} else if response.Status == http.StatusAccepted {
 			witnesses[url] = true
 		}
-		return piece != nil || len(witnesses) >= witnessCount, err
+		return piece != nil || isAbsent || len(witnesses) >= witnessCount, err
 	}
-	if err := p.pool.RunQuery(ctx, query); err != nil {
+	switch err := p.pool.RunQuery(ctx, query); {
+	case err != nil:
 		return nil, fmt.Errorf("%w: %w", client.ErrUnavailable, err)
-	}
-	if piece == nil {
-		return nil, denial
+	case isAbsent:
+		return nil, errAbsent
+	case piece == nil:
+		return nil, client.ErrNotYetAvailable
 	}
 	return piece, nil
 }
 
-// verifyResponse returns no piece for a valid response that has only a checkpoint, and client.ErrNotFound for a proof of absence.
-func (p *EmulatedPage) verifyResponse(key content.Key, response gatewayclient.Response) (*content.Piece, error) {
+// verifyResponse returns no piece for a valid response that has only a checkpoint or a proof of absence.
+func (p *EmulatedPage) verifyResponse(key content.Key, response gatewayclient.Response) (piece *content.Piece, isAbsent bool, err error) {
 	reply, err := content.DecodeReply(response.Body)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if response.Status == http.StatusOK {
-		return content.VerifyReply(p.anchor, key, reply)
+		piece, err = content.VerifyReply(p.anchor, key, reply)
+		return piece, false, err
 	}
 	evidence, err := content.VerifyEnvelope(p.anchor, key, &reply.Envelope)
-	if err == nil && evidence.AbsenceProof != nil {
-		err = client.ErrNotFound
-	}
-	return nil, err
+	return nil, err == nil && evidence.AbsenceProof != nil, err
 }
 
 // GetStats counts only rejected replies, because the page's link counts its bytes.

@@ -36,11 +36,11 @@ type command struct {
 }
 
 type fetchResult struct {
-	ID, Number                        uint64
-	RejectedCount, OpenedSessionCount uint64
-	Hash                              ledger.Hash
-	Finalized, IsNotYetAvailable      bool
-	Error                             string
+	ID, Number                             uint64
+	RejectedCount, OpenedSessionCount      uint64
+	Hash                                   ledger.Hash
+	Finalized, IsAbsent, IsNotYetAvailable bool
+	Error                                  string
 	// PartSizes divides the posted bytes into the header, body and receipts of block.
 	PartSizes [3]int64
 	block     ledger.Block
@@ -66,6 +66,8 @@ func (p *RealPage) Fetch(ctx context.Context, kind content.Kind, reference conte
 
 func (r fetchResult) buildPiece() (*content.Piece, error) {
 	switch {
+	case r.IsAbsent:
+		return nil, errAbsent
 	case r.IsNotYetAvailable:
 		return nil, client.ErrNotYetAvailable
 	case r.Error != "":
