@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -82,6 +83,16 @@ func (f *Filler) ObserveMiss(miss Miss, now time.Time) {
 	defer f.mutex.Unlock()
 	if f.active[miss.ID] == nil && f.demand.addMiss(miss, now) {
 		f.startFill(miss.ID, miss.Key)
+	}
+}
+
+// ReportHotBlock tells peers that this node turns wallets away from the block with the
+// given hash. That counts as one redirected request, so the first wallet to arrive starts their fill.
+func (f *Filler) ReportHotBlock(hash ledger.Hash, peers []wire.Contact) {
+	for _, peer := range peers {
+		if call, err := f.network.Endpoint.WithCause(transport.CauseFill).Start(peer, &wire.Get{Hash: &hash, WaitMilliseconds: 1}, 0, func(transport.Fragment) {}); err == nil {
+			call.Close()
+		}
 	}
 }
 

@@ -114,7 +114,7 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 	size, referralCount := reply.Layout.GetSize(), min(int(request.ReferralCount), alternativeCount)
 	if (size > transport.FragmentSize || reply.Layout.MissingParts != nil) && !s.admitRead(reply, from, request, found) {
 		// The envelope would be 80% of the reply, and displace the transfers that end the overload.
-		*reply = wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: reply.BacklogMilliseconds, Contacts: s.selectRedirects(found.id, from, request)}
+		*reply = wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: reply.BacklogMilliseconds, Contacts: s.selectRedirects(found, from, request)}
 		return
 	}
 	if replyLimit <= transport.MaxMessageSize {

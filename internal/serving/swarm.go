@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // observeRequest counts a wallet's request as demand, and the sender of a fill's as a member of the swarm.
@@ -59,13 +60,20 @@ func (s *Server) selectAlternatives(id content.ID, count int) []wire.Contact {
 
 // selectRedirects returns the peers that a busy node sends a requester to. For a hot
 // block they include candidates, which join the swarm when redirected wallets ask them.
-func (s *Server) selectRedirects(id content.ID, from requester, request *wire.Get) []wire.Contact {
+func (s *Server) selectRedirects(found resolution, from requester, request *wire.Get) []wire.Contact {
 	var candidates []wire.Contact
-	if request.Purpose == wire.PurposeInteractive {
-		samplePeers := func() []wire.Contact { return s.table.SamplePeers(0, 0, candidateCount, time.Now()) }
-		candidates = s.tracker.observeRefusal(id, from.address, samplePeers, time.Now())
+	// Only its first refusals count, so a wallet causes few copies however long it waits.
+	if request.Purpose == wire.PurposeInteractive && request.WaitMilliseconds == 0 {
+		var sampled []wire.Contact
+		candidates = s.tracker.observeRefusal(found.id, from.address, func() []wire.Contact {
+			sampled = s.table.SamplePeers(0, 0, candidateCount, time.Now())
+			return sampled
+		}, time.Now())
+		if len(sampled) > 0 && !found.entry.IsTile {
+			s.filler.ReportHotBlock(ledger.HashHeader(found.entry.Header), sampled)
+		}
 	}
-	return routing.SampleSlice(slices.Concat(candidates, s.selectAlternatives(id, alternativeCount-len(candidates))), int(request.ReferralCount))
+	return routing.SampleSlice(slices.Concat(candidates, s.selectAlternatives(found.id, alternativeCount-len(candidates))), int(request.ReferralCount))
 }
 
 // IsOwned reports whether the node stores the record id, or is in the core to which it is offered.
