@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -67,10 +68,9 @@ func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
 }
 
 func (l *Lookup) addBusyPeer(now time.Time, answer Answered) {
-	if len(l.busyPeers) == 0 || answer.RetryDelay < l.retryDelay {
-		l.retryDelay = answer.RetryDelay
-	}
-	l.busyPeers, l.busyTime, l.search.hasBusyPeer = append(l.busyPeers, answer.Query.Contact), cmp.Or(l.busyTime, now), true
+	l.busyPeers = append(l.busyPeers, busyPeer{answer.Query.Contact, now.Add(answer.RetryDelay)})
+	slices.SortStableFunc(l.busyPeers, func(a, b busyPeer) int { return a.retryTime.Compare(b.retryTime) })
+	l.busyCount, l.busyTime, l.search.hasBusyPeer = l.busyCount+1, cmp.Or(l.busyTime, now), true
 }
 
 // adoptResolution redirects a search by number to the holders of the proven hash.

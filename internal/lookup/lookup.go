@@ -76,6 +76,11 @@ type Query struct {
 	isAnswered bool
 }
 
+type busyPeer struct {
+	contact   wire.Contact
+	retryTime time.Time
+}
+
 // Lookup is one lookup in progress. It is not safe for concurrent use.
 type Lookup struct {
 	config Config
@@ -92,11 +97,10 @@ type Lookup struct {
 	// round counts the backoffs, and failedSearchCount the searches whose owners had nothing to offer.
 	round, failedSearchCount int
 	allowance                retry.Allowance
-	// answeredCount requests of this round were answered, apart from those to busyPeers.
-	answeredCount int
-	busyPeers     []wire.Contact
-	// retryDelay is the shortest that one of busyPeers has asked for.
-	retryDelay time.Duration
+	// answeredCount requests of this round were answered, apart from busyCount with "busy".
+	answeredCount, busyCount int
+	// busyPeers are to be asked again, earliest first.
+	busyPeers []busyPeer
 	// busyTime is when a holder was first busy, or zero.
 	busyTime time.Time
 
@@ -192,7 +196,7 @@ func (l *Lookup) advanceSearch(now time.Time) error {
 	if now.Before(l.search.nextWaveTime) {
 		return nil
 	}
-	if wave := l.search.takeWave(now, l.config.Memory.GetHedgeDelay()); len(wave) > 0 {
+	if wave := l.takeWave(now); len(wave) > 0 {
 		l.askPeers(now, wave)
 		return nil
 	}
@@ -204,24 +208,33 @@ func (l *Lookup) advanceSearch(now time.Time) error {
 	return nil
 }
 
-// scheduleRound starts a backoff. The round after it begins with the peers that were busy.
+// takeWave gives half of a wave that follows no referral to the busy peers that are due.
+func (l *Lookup) takeWave(now time.Time) []*candidate {
+	return l.search.takeWave(now, l.config.Memory.GetHedgeDelay(), func(maxCount int) (due []wire.Contact) {
+		for ; len(due) < maxCount && len(l.busyPeers) > 0 && !now.Before(l.busyPeers[0].retryTime); l.busyPeers = l.busyPeers[1:] {
+			due = append(due, l.busyPeers[0].contact)
+		}
+		return due
+	})
+}
+
+// scheduleRound starts a backoff.
 func (l *Lookup) scheduleRound(now time.Time) {
 	l.closeQueries(now, queryTimeout)
 	if l.search.isExhausted() {
-		if len(l.busyPeers) == 0 || l.round > maxBusyRounds {
+		if l.busyCount == 0 || l.round > maxBusyRounds {
 			l.failedSearchCount++
 		}
 		l.startSearch()
 	}
-	l.search.retryPeers(l.busyPeers)
-	l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(max(l.config.Memory.GetHedgeDelay(), l.retryDelay)))
+	l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(l.config.Memory.GetHedgeDelay()))
 	l.allowance.AddTokens(max(minRoundTokens, l.answeredCount))
-	l.answeredCount, l.busyPeers, l.retryDelay = 0, nil, 0
+	l.answeredCount, l.busyCount = 0, 0
 }
 
 // checkRoundEnd returns the error that ends the fetch after a round, or nil if it continues.
 func (l *Lookup) checkRoundEnd(now time.Time) error {
-	if len(l.busyPeers) > 0 && l.round <= maxBusyRounds {
+	if l.busyCount > 0 && l.round <= maxBusyRounds {
 		l.verdict.hasAskedAll = true
 		return nil
 	}
@@ -237,8 +250,7 @@ func (l *Lookup) checkRoundEnd(now time.Time) error {
 // extendSearch asks one more wave for a transfer that progresses. The pause after it
 // lets new holders take effect, and grows in case there are none.
 func (l *Lookup) extendSearch(now time.Time) {
-	hedgeDelay := l.config.Memory.GetHedgeDelay()
-	wave := l.search.takeWave(now, hedgeDelay)
+	wave := l.takeWave(now)
 	if len(wave) == 0 {
 		l.scheduleRound(now)
 		l.extensionTime = l.search.nextWaveTime
@@ -246,7 +258,7 @@ func (l *Lookup) extendSearch(now time.Time) {
 	}
 	l.askPeers(now, wave)
 	l.extensionCount++
-	l.extensionTime = now.Add(hedgeDelay * time.Duration(1+l.extensionCount*l.extensionCount))
+	l.extensionTime = now.Add(l.config.Memory.GetHedgeDelay() * time.Duration(1+l.extensionCount*l.extensionCount))
 }
 
 func (l *Lookup) askPeers(now time.Time, peers []*candidate) {

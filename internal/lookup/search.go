@@ -144,14 +144,15 @@ func (s *search) markAnswered(peer *candidate) {
 	peer.isPending, peer.hasAnswered = false, true
 }
 
-// retryPeers starts the next wave with peers that were busy. Their claim is
-// unproven, so they get only the share of a redirect.
-func (s *search) retryPeers(contacts []wire.Contact) {
-	s.followed = &path{class: classRedirect}
-	s.fillPath(s.followed, contacts)
-	for _, known := range s.followed.candidates {
+// takeRetries returns the candidates of contacts, whether or not they have been asked.
+func (s *search) takeRetries(contacts []wire.Contact) (wave []*candidate) {
+	retried := &path{class: classRedirect}
+	s.fillPath(retried, contacts)
+	for _, known := range retried.candidates {
 		known.wave = 0
+		wave = s.takeFromPath(retried, wave)
 	}
+	return wave
 }
 
 // addReferral adds the contacts that referrer returned. The first referral of
@@ -197,7 +198,8 @@ func (s *search) isExhausted() bool {
 }
 
 // takeWave returns the peers to ask now. An empty result ends the round.
-func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate {
+// takeDuePeers returns up to maxCount peers to ask again.
+func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, takeDuePeers func(maxCount int) []wire.Contact) []*candidate {
 	width := s.widths[min(s.waveCount, len(s.widths)-1)]
 	if s.isOverloaded() {
 		width = min(width, s.widths[1])
@@ -219,6 +221,9 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration) []*candidate 
 		s.referralWave = s.waveCount
 	}
 	wave := s.takeFromFollowed(min(width, s.widths[1]))
+	if len(wave) == 0 {
+		wave = s.takeRetries(takeDuePeers((width + 1) / 2))
+	}
 	for len(wave) < width && s.hasUnasked() {
 		preferred := classOwners
 		if s.selectionCount++; s.selectionCount%routePeriod == 0 {

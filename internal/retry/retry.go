@@ -80,5 +80,5 @@ func (a *Allowance) AddTokens(count int) {
 // replyTimeout. The jitter keeps clients that failed together from returning together.
 func (a *Allowance) StartBackoff(replyTimeout time.Duration) time.Duration {
 	a.backoff = min(2*max(a.backoff, replyTimeout), maxBackoff)
-	return a.backoff - rand.N(a.backoff/2+1)
+	return a.backoff - rand.N(min(a.backoff/2, maxBackoff/4)+1)
 }

@@ -113,8 +113,7 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 	reply.Availability, reply.Layout = wire.AvailabilityHeld, found.entry.BuildLayout(request.Kind)
 	size, referralCount := reply.Layout.GetSize(), min(int(request.ReferralCount), alternativeCount)
 	if (size > transport.FragmentSize || reply.Layout.MissingParts != nil) && !s.admitRead(reply, from, request, found) {
-		// The envelope would be 80% of the reply, and displace the transfers that end the overload.
-		*reply = wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: reply.BacklogMilliseconds, Contacts: s.selectRedirects(found, from, request)}
+		*reply = s.buildBusyReply(found, from, request, reply.GetBacklog())
 		return
 	}
 	if replyLimit <= transport.MaxMessageSize {
@@ -140,7 +139,7 @@ func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.G
 	requested := read{
 		readKey: readKey{from.address, found.id, request.Kind}, isValidated: from.isValidated, entry: found.entry, cacheKey: request.CacheKey,
 		sendTime: s.uplink.ComputeSendTime(size), share: 1,
-		queueTime: s.uplink.GetBacklog(from.address, getPriority(request.Purpose)), waitTime: time.Duration(request.WaitMilliseconds) * time.Millisecond,
+		queueTime: s.uplink.GetBacklog(from.address, getPriority(request.Purpose)), waitTime: request.GetWaitTime(),
 	}
 	switch {
 	case request.Purpose == wire.PurposeBulk:

@@ -58,12 +58,12 @@ func (s *Server) selectAlternatives(id content.ID, count int) []wire.Contact {
 	return append(members, owners...)
 }
 
-// selectRedirects returns the peers that a busy node sends a requester to. For a hot
-// block they include candidates, which join the swarm when redirected wallets ask them.
-func (s *Server) selectRedirects(found resolution, from requester, request *wire.Get) []wire.Contact {
+// buildBusyReply sends a requester to other holders. For a hot block those include candidates, which
+// join the swarm when it asks them. An envelope would be 80% of the reply, and displace the transfers that end the overload.
+func (s *Server) buildBusyReply(found resolution, from requester, request *wire.Get, backlog time.Duration) wire.GetReply {
 	var candidates []wire.Contact
 	// Only its first refusals count, so a wallet causes few copies however long it waits.
-	if request.Purpose == wire.PurposeInteractive && request.WaitMilliseconds == 0 {
+	if request.Purpose == wire.PurposeInteractive && request.GetWaitTime() < horizon {
 		var sampled []wire.Contact
 		candidates = s.tracker.observeRefusal(found.id, from.address, func() []wire.Contact {
 			sampled = s.table.SamplePeers(0, 0, candidateCount, time.Now())
@@ -73,7 +73,11 @@ func (s *Server) selectRedirects(found resolution, from requester, request *wire
 			s.filler.ReportHotBlock(ledger.HashHeader(found.entry.Header), sampled)
 		}
 	}
-	return routing.SampleSlice(slices.Concat(candidates, s.selectAlternatives(found.id, alternativeCount-len(candidates))), int(request.ReferralCount))
+	if s.tracker.isHot(found.id, time.Now()) && request.Purpose == wire.PurposeInteractive {
+		backlog = wire.MaxBacklog // Other wallets will take the capacity that becomes free.
+	}
+	contacts := slices.Concat(candidates, s.selectAlternatives(found.id, alternativeCount-len(candidates)))
+	return wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: uint16(backlog.Milliseconds()), Contacts: routing.SampleSlice(contacts, int(request.ReferralCount))}
 }
 
 // IsOwned reports whether the node stores the record id, or is in the core to which it is offered.

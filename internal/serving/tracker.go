@@ -102,3 +102,10 @@ func (t *tracker) observeRefusal(id content.ID, address netip.AddrPort, samplePe
 	swarm.redirectCount++
 	return swarm.candidates
 }
+
+func (t *tracker) isHot(id content.ID, now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	swarm, exists := t.swarms.Get(id)
+	return exists && len(swarm.refusedWallets) == hotWalletCount && now.Sub(swarm.redirectTime) <= hotTimeout
+}

@@ -79,6 +79,11 @@ func (m *Get) Key() content.Key {
 	return content.Key{Kind: m.Kind, Reference: content.ByNumber(m.Number)}
 }
 
+// GetWaitTime returns WaitMilliseconds.
+func (m *Get) GetWaitTime() time.Duration {
+	return time.Duration(m.WaitMilliseconds) * time.Millisecond
+}
+
 // IsContended reports whether other readers probably need the same holders.
 func (m *Get) IsContended() bool { return m.WaitMilliseconds > 0 || m.Purpose == PurposeCache }
 
