@@ -103,7 +103,9 @@ func (p *Proxy) hasLogsFrom(ctx context.Context, first, end uint64) bool {
 			return reported.Receipts.OldestBlock != nil && uint64(*reported.Receipts.OldestBlock) <= number
 		}
 		block, err := p.findBlock(ctx, gethrpc.BlockNumberOrHashWithNumber(gethrpc.BlockNumber(number)))
-		if err != nil || block.LogsBloom != (types.Bloom{}) {
+		if errors.Is(err, errUnknownBlock) && number > first {
+			break // No block up to the upstream's head has logs.
+		} else if err != nil || block.LogsBloom != (types.Bloom{}) {
 			return err == nil && p.hasLogs(ctx, block)
 		}
 	}

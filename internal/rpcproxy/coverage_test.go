@@ -166,9 +166,22 @@ func TestMeshSuppliesPrunedReceipts(t *testing.T) {
 		chain.compareHistory(t, url, append(requests, rpctest.FormatCall("eth_getLogs", "{}"))...)
 	}
 	isMeshDown.Store(true)
+	isolatedURL := startEndpoint(t, unreachableFetcher{fetcher}, Options{URL: upstreamURL, PreferUpstream: true}, chain.options)
 	for _, request := range requests {
 		assertContains(t, rpctest.PostRequest(t, url, request), `"code":-32603`)
+		assertContains(t, rpctest.PostRequest(t, isolatedURL, request), `"code":-32603`)
 	}
+	prunedCount.Store(0)
+	for _, request := range requests {
+		assertContains(t, rpctest.PostRequest(t, isolatedURL, request), rpctest.PostRequest(t, chain.url, request))
+	}
+}
+
+// unreachableFetcher has never received a checkpoint.
+type unreachableFetcher struct{ *rpctest.Fetcher }
+
+func (unreachableFetcher) FetchCheckpoint(context.Context) (*commitment.Checkpoint, error) {
+	return nil, client.ErrUnavailable
 }
 
 func TestBlockThatUpstreamReturnedIsNeverNull(t *testing.T) {

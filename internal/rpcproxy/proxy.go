@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,8 @@ type Proxy struct {
 	preferUpstream bool
 	// checkpoint is the mesh's newest checkpoint, or nil until one is known.
 	checkpoint atomic.Pointer[commitment.Checkpoint]
+	// checkpointError is the last failure of Run to fetch one. It spares calls the wait for a mesh that is down.
+	checkpointError atomic.Pointer[error]
 	// oldestNumber is the upstream's oldest block. It is nil until it is known, and without preferUpstream.
 	oldestNumber atomic.Pointer[uint64]
 	backlog      eventBacklog
@@ -72,7 +75,9 @@ func (p *Proxy) Run(ctx context.Context) error {
 	defer p.upstream.closeConnections()
 	for isSameChain := false; ; {
 		// The previous values stay valid after an error, and calls report a missing one.
-		_, _ = p.refreshCheckpoint(ctx)
+		if _, err := p.refreshCheckpoint(ctx); err != nil {
+			p.checkpointError.Store(&err)
+		}
 		if p.preferUpstream {
 			_, _ = p.refreshOldestNumber(ctx)
 		}
@@ -126,6 +131,8 @@ func (p *Proxy) refreshOldestNumber(ctx context.Context) (uint64, error) {
 func (p *Proxy) getCheckpoint(ctx context.Context) (*commitment.Checkpoint, error) {
 	if checkpoint := p.checkpoint.Load(); checkpoint != nil {
 		return checkpoint, nil
+	} else if err := p.checkpointError.Load(); err != nil {
+		return nil, *err
 	}
 	return p.refreshCheckpoint(ctx)
 }
@@ -153,11 +160,11 @@ func (p *Proxy) getFinalCount(ctx context.Context) (uint64, error) {
 	return checkpoint.Size, nil
 }
 
-// getCommittedCount returns the number of blocks that the mesh is known to have committed.
+// getCommittedCount returns the number of blocks that the mesh has committed. While that is unknown, it may have any block.
 func (p *Proxy) getCommittedCount(ctx context.Context) uint64 {
 	checkpoint, err := p.getCheckpoint(ctx)
 	if err != nil {
-		return 0
+		return math.MaxInt64
 	}
 	return checkpoint.CommittedCount()
 }
