@@ -20,6 +20,8 @@ that ends below geth's own index. The condition is that the index reaches `tx.ol
 
 ## Store
 
+This store was later replaced: see [transaction-index-damage.md](transaction-index-damage.md).
+
 Every command is in one binary, so a store's initialization is paid by every volunteer's node. bbolt allocates 64 bytes at start (`GODEBUG=inittrace=1`).
 With the proxy, it adds 0.7 MB to a binary of 37.4 MB. The smallest of 8 idle nodes had 26.9 MB resident with it, and 26.8 and 29.8 MB in two devnets without it.
 The spread within one new devnet (27 to 42 MB) is far larger than the difference. Pebble would suit random keys better, but has many more dependencies; it was not measured.
