@@ -57,6 +57,9 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addGauge("nuvola_records_below_target", "Stored records with fewer live copies than the target.", func() float64 { return float64(n.repairer.GetSummary().BelowTargetCount) })
 	addGauge("nuvola_records_below_saved", "Stored records with fewer than 8 live copies.", func() float64 { return float64(n.repairer.GetSummary().BelowSavedCount) })
 
+	addGauge("nuvola_index_ready", "1 while the node can prove that any unknown hash of its neighborhood is absent.", func() float64 {
+		return convertBool(n.archive.GetState().Statement() != nil && len(n.shards.UpdateStatus().Missing) == 0)
+	})
 	addGauge("nuvola_unreachable", "1 if peers cannot reach the node's UDP port.", func() float64 {
 		return convertBool(n.reachability.GetState() == reachability.Unreachable)
 	})
