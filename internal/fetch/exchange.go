@@ -51,7 +51,7 @@ func (e *exchange) start(endpoint *transport.Endpoint, cause transport.Cause, on
 		if e.credit != nil {
 			e.download.receiveChunk(e.credit, fragment.Index-e.messageCount, fragment.Data)
 		} else if e.addFragment(fragment, fragment.ArrivalTime) {
-			e.timing.Peer, e.timing.RoundTrip = e.query.Contact.Position, e.timing.ArrivalTime.Sub(e.sendTime)
+			e.timing.Peer, e.timing.RoundTrip = e.query.Contact.Position, max(e.timing.ArrivalTime.Sub(e.sendTime), 0)
 			e.download.postTask(func() { onReply(e) })
 		}
 	})

@@ -47,3 +47,27 @@ func TestLookupDoesNotCongestNarrowDownlink(t *testing.T) {
 		})
 	}
 }
+
+// skewedSocket reports arrival times that are out of order, as a conversion from the kernel's clock can.
+type skewedSocket struct {
+	transport.Socket
+	delay time.Duration
+}
+
+func (s *skewedSocket) GetReceiveDelay() time.Duration {
+	s.delay += 60 * time.Microsecond
+	return s.delay % time.Millisecond
+}
+
+func TestArrivalTimesOutOfOrderDoNotStallTransfer(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		f := newFixture(t, mesh, 200_000)
+		holder := mesh.StartNodes(2, nil)[0]
+		holder.StoreRecords(f.history.State, f.history.Records...)
+		f.seeds = []wire.Contact{holder.Contact}
+		endpoint := transport.NewEndpoint(&skewedSocket{Socket: mesh.OpenSocket(mesh.AllocateHost())}, mesh.Config.ID, new(transport.Counters))
+		defer endpoint.Close()
+		_, err := f.fetcher.Fetch(t.Context(), endpoint, fetch.Request{Key: blockKey, ProgressTimeout: time.Second})
+		testmesh.RequireNoError(t, err)
+	})
+}

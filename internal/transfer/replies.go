@@ -29,8 +29,9 @@ func (t Timing) computePairRate(chunkSize int) float64 {
 	return math.Inf(1)
 }
 
-// getTrainDuration bounds the effect of a peer that delays a datagram on purpose.
-func (t Timing) getTrainDuration() time.Duration { return min(t.TrainDuration, 2*queueTarget) }
+// getTrainDuration bounds the effect of a peer that delays a datagram on purpose. Arrival times
+// are converted from the kernel's clock, so those of consecutive datagrams can also be out of order.
+func (t Timing) getTrainDuration() time.Duration { return min(max(t.TrainDuration, 0), 2*queueTarget) }
 
 // replyHistory is the latest replies, in the order of their completion.
 type replyHistory []Timing
