@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/recovery"
 	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
@@ -47,7 +49,8 @@ func newNewBlocksScenario() Scenario {
 			h.measureNewBlocks(factory)
 			h.WaitForLoad()
 			if usesPages {
-				factory.ClientType = history.TypeBrowser
+				// Only a downlink counts the bytes of a page.
+				factory.ClientType, factory.Link.Downlink = history.TypeBrowser, cmp.Or(factory.Link.Downlink, netsim.StableUplink)
 			}
 			h.RunStep("start the HTTPS proxies", func(context.Context) error { return factory.Start() })
 			defer factory.Close()
