@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -51,23 +52,27 @@ func TestLookupDoesNotCongestNarrowDownlink(t *testing.T) {
 // skewedSocket reports arrival times that are out of order, as a conversion from the kernel's clock can.
 type skewedSocket struct {
 	transport.Socket
-	delay time.Duration
+	random *rand.Rand
 }
 
-func (s *skewedSocket) GetReceiveDelay() time.Duration {
-	s.delay += 60 * time.Microsecond
-	return s.delay % time.Millisecond
-}
+func (s skewedSocket) GetReceiveDelay() time.Duration { return time.Duration(s.random.IntN(2000)) }
 
 func TestArrivalTimesOutOfOrderDoNotStallTransfer(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		f := newFixture(t, mesh, 200_000)
-		holder := mesh.StartNodes(2, nil)[0]
-		holder.StoreRecords(f.history.State, f.history.Records...)
-		f.seeds = []wire.Contact{holder.Contact}
-		endpoint := transport.NewEndpoint(&skewedSocket{Socket: mesh.OpenSocket(mesh.AllocateHost())}, mesh.Config.ID, new(transport.Counters))
-		defer endpoint.Close()
-		_, err := f.fetcher.Fetch(t.Context(), endpoint, fetch.Request{Key: blockKey, ProgressTimeout: time.Second})
-		testmesh.RequireNoError(t, err)
+		f := newFixture(t, mesh, 100_000)
+		for _, holder := range mesh.StartNodes(4, nil) {
+			holder.StoreRecords(f.history.State, f.history.Records...)
+			f.seeds = append(f.seeds, holder.Contact)
+		}
+		for seed := range uint64(60) {
+			host := mesh.AllocateHost()
+			mesh.SetLink(host, netsim.MustParse("rtt=80ms,jitter=10ms,access-loss=1%"))
+			endpoint := transport.NewEndpoint(skewedSocket{mesh.OpenSocket(host), rand.New(rand.NewPCG(seed, 0))}, mesh.Config.ID, new(transport.Counters))
+			fetcher := &fetch.Fetcher{Directory: f, Anchor: f.fetcher.Anchor, Now: time.Now}
+			if _, err := fetcher.Fetch(t.Context(), endpoint, fetch.Request{Key: blockKey, ProgressTimeout: 2 * time.Second}); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+			testmesh.RequireNoError(t, endpoint.Close())
+		}
 	})
 }
