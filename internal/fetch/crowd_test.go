@@ -75,7 +75,13 @@ var crowdBehaviors = map[string]crowdBehavior{
 	"withhold":        newWithholder(wire.AvailabilityHeld),
 	"one chunk":       newWithholder(wire.AvailabilityHeld),
 	"forge":           newWithholder(wire.AvailabilityHeld),
-	"claim overload":  newWithholder(wire.AvailabilityBusy),
+	"claim a running fill": func(held *wire.GetReply, accomplices []wire.Contact) *wire.GetReply {
+		for index := 1; index < len(held.Layout.PartSizes); index++ {
+			held.Layout.MissingParts.AddIndex(index)
+		}
+		return newWithholder(wire.AvailabilityPartial)(held, accomplices)
+	},
+	"claim overload": newWithholder(wire.AvailabilityBusy),
 }
 
 // crowdRangeSizes extends the withholders: they send zeros for the ranges of up to that many bytes.

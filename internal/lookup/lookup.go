@@ -228,7 +228,11 @@ func (l *Lookup) scheduleRound(now time.Time) {
 		l.startSearch()
 	}
 	l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(l.config.Memory.GetHedgeDelay()))
-	l.allowance.AddTokens(max(minRoundTokens, l.answeredCount))
+	minTokens := minRoundTokens
+	if l.round > 1 && l.busyCount == 0 && l.config.Memory.hasAnswer() {
+		minTokens = 1 // Contacts that have answered do not all leave at once, so this is an outage, and one request detects its end.
+	}
+	l.allowance.AddTokens(max(minTokens, l.answeredCount))
 	l.answeredCount, l.busyCount = 0, 0
 }
 

@@ -99,6 +99,13 @@ func (m *Memory) observeRoundTrip(peer wire.Contact, sample time.Duration) {
 	}
 }
 
+// hasAnswer reports whether any peer has ever answered.
+func (m *Memory) hasAnswer() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peerRoundTrips != nil
+}
+
 // markSilent keeps peer out of the near peers until it answers.
 func (m *Memory) markSilent(peer wire.Contact) {
 	m.mutex.Lock()

@@ -14,7 +14,7 @@ import (
 
 const (
 	// MaxFetchTokens is the most that one fetch draws. A token pays for one request to one node.
-	MaxFetchTokens = 10
+	MaxFetchTokens = 9
 	// budgetCapacity covers the concurrent fetches of a wallet when a third of its contacts vanish.
 	budgetCapacity = 8 * MaxFetchTokens
 	// successTokens is about twice the mean need of a fetch while 30% of nodes are down.

@@ -48,7 +48,7 @@ func (m *Get) decodeFields(fields []byte) error {
 	readInteger(&r, &m.WaitMilliseconds)
 	m.AcceptsAbsenceProof = r.hasMore() && r.readUint64(1) == 1
 	if m.CacheKey = nil; r.hasMore() {
-		m.CacheKey = new([32]byte(r.convertArray(r.readString())))
+		m.CacheKey = new(r.convertArray(r.readString()))
 	}
 	return r.err
 }

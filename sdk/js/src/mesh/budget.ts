@@ -2,7 +2,7 @@
 
 /** A gateway answers with a whole lookup, so a request costs as much as asking this many nodes. */
 const REQUEST_TOKENS = 3;
-const MAX_FETCH_TOKENS = 10;
+const MAX_FETCH_TOKENS = 9;
 const SUCCESS_TOKENS = 4;
 const CAPACITY = 8 * MAX_FETCH_TOKENS;
 const MAX_BACKOFF_MS = 2000;
