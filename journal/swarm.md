@@ -49,3 +49,5 @@ With 200 nodes and 75 requests/s the p99 went from 9.5 s with 2 failures to 3.7 
 runnable threads than cores, that case, its 2 MB variant and the field profile all had timeouts on 80 nodes; none has a measurement on an idle host.
 
 Clients that read from incomplete caches would save up to one send time. That needs segment maps in the transfer engine.
+
+That engine has since been replaced: see [collapse.md](collapse.md).
