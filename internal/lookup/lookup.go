@@ -272,6 +272,9 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
 	if l.search.waveCount <= wideWaveCount {
 		get.ReferralCount = referralCounts[min(l.failedSearchCount, len(referralCounts)-1)]
 	}
+	if newest := l.getView(now); l.verdict.isAbsent(newest) && newest.isFresh() {
+		get.AcceptsAbsenceProof, get.ReferralCount = false, minWitnessCount // Only witnesses are still missing.
+	}
 	if !l.busyTime.IsZero() {
 		get.WaitMilliseconds = uint16(min(now.Sub(l.busyTime).Milliseconds()+1, math.MaxUint16))
 	}
