@@ -13,6 +13,8 @@ const (
 	// answeredPingCost is what remains of the charge after an answer, per ping
 	// sent. It lets a joining node fill its table from one burst.
 	answeredPingCost = 0.1
+	// latePingCost replaces answeredPingCost while the node is late, which limits it to 16 answered pings per second.
+	latePingCost = 0.5
 	// budgetReserve is available only to ClassLive, so that gossip and the
 	// detection of a partner's failure never wait for other probes.
 	budgetReserve = 32

@@ -116,7 +116,11 @@ func (s *Scheduler) RecordAnswer(contact wire.Contact, roundTrip time.Duration, 
 	answered := s.running[index]
 	s.running = slices.Delete(s.running, index, index+1)
 	s.queues[answered.class].runningCount--
-	s.chargeClass(answered.class, float64(answered.pingCount)*answeredPingCost-1, now)
+	pingCost := answeredPingCost
+	if s.lateness > MaxLateness {
+		pingCost = latePingCost
+	}
+	s.chargeClass(answered.class, float64(answered.pingCount)*pingCost-1, now)
 	if peer, isKnown := s.table.GetPeer(contact); isKnown && !peer.IsLive {
 		s.startSweep(peer, now)
 	}

@@ -223,3 +223,12 @@ func TestOneHostCannotRaiseCommonRoundTrip(t *testing.T) {
 		t.Errorf("the median is %v, expected %v", recent.median, fastRoundTrip)
 	}
 }
+
+func TestLateNodePacesAnsweredProbes(t *testing.T) {
+	s := newSimulation(0, answerRange(0, 2000))
+	s.SetLateness(2 * MaxLateness)
+	s.enqueueRange(0, 2000, ClassIntroduced)
+	if s.advanceClock(10 * time.Second); s.pingCount < 400 || s.pingCount > 500 {
+		t.Errorf("%d pings in 10 s, expected 400 to 500", s.pingCount)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -44,8 +45,9 @@ func (tableDirectory) ReportAnswer(wire.Contact) {}
 
 func (tableDirectory) ReportReferral([]wire.Contact) {}
 
+// ReportSilence spares a peer that has just answered a probe, because it may be shedding load.
 func (d tableDirectory) ReportSilence(contact wire.Contact) {
-	if peer, isKnown := d.table.GetPeer(contact); isKnown && peer.DownSince.IsZero() {
+	if peer, isKnown := d.table.GetPeer(contact); isKnown && peer.DownSince.IsZero() && time.Since(peer.LastSeen) >= liveness.SweepMinAge {
 		d.prober.Schedule(peer.Contact)
 	}
 }

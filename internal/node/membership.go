@@ -67,8 +67,11 @@ func (n *node) startDueProbes() {
 func (n *node) runTick() {
 	n.server.ReleaseRecords()
 	n.filler.PrefetchTip(n.archive.GetState(), n.server.IsOwned) // Demand may have begun since the checkpoint.
-	n.prober.Schedule(n.table.UpdateDensity(n.config.Network.ComputeTargetCopies(n.archive.GetState().Version().Size), time.Now())...)
-	n.announceStatus()
+	staleVoters := n.table.UpdateDensity(n.config.Network.ComputeTargetCopies(n.archive.GetState().Version().Size), time.Now())
+	if !n.prober.IsLate() {
+		n.prober.Schedule(staleVoters...)
+		n.announceStatus()
+	}
 }
 
 func (n *node) saveMetadata() {

@@ -19,7 +19,7 @@ const (
 	// A peer that is down is probed again after half its downtime, within these bounds.
 	minRetryInterval = 10 * time.Second
 	maxRetryInterval = 5 * time.Minute
-	// minFarRetryInterval applies to a peer that is no partner, after a first retry that corrects a failure from packet loss.
+	// minFarRetryInterval applies to a peer that is no partner.
 	minFarRetryInterval = 75 * time.Second
 	// AbsenceGracePeriod is how long repair waits for a silent peer. It outlasts
 	// a reboot or a partition of minutes, and leaves paced repair its time within 15 minutes.
@@ -168,7 +168,11 @@ func (t *Table) RestorePeer(contact wire.Contact, firstSeen, now time.Time) {
 // partitioned, they include a peer that is down, so that each call tests whether that has ended.
 func (t *Table) ListDueProbes(now time.Time) []wire.Contact {
 	sample := t.selectPartitionSample()
-	return t.ListContacts(func(peer *Peer) bool { return peer.Contact == sample || !now.Before(t.getProbeTime(peer)) })
+	return t.ListContacts(func(peer *Peer) bool {
+		// An isolated failure may come from packet loss, so its first retry is early. The sample stands for a group.
+		isIsolated := sample == wire.Contact{} && !peer.DownSince.IsZero() && peer.LastFailure.Equal(peer.DownSince)
+		return peer.Contact == sample || isIsolated && now.Sub(peer.DownSince) >= minRetryInterval || !now.Before(t.getProbeTime(peer))
+	})
 }
 
 // selectPartitionSample returns the down peer with the oldest probe, or the zero contact if few peers and few partners are down.
@@ -209,7 +213,7 @@ func (t *Table) ListContacts(matches func(*Peer) bool) []wire.Contact {
 func (t *Table) getProbeTime(peer *Peer) time.Time {
 	interval := farProbeInterval
 	switch downtime := peer.LastFailure.Sub(peer.DownSince); {
-	case !peer.DownSince.IsZero() && (peer.IsPartner || downtime == 0):
+	case !peer.DownSince.IsZero() && peer.IsPartner:
 		interval = min(max(downtime/2, minRetryInterval), maxRetryInterval)
 		if downtime < AbsenceGracePeriod {
 			interval = min(interval, AbsenceGracePeriod-downtime)

@@ -64,6 +64,11 @@ func (p *Prober) Schedule(contacts ...wire.Contact) {
 	p.enqueueProbes(contacts, liveness.ClassIntroduced)
 }
 
+// IsLate reports whether the node is short of CPU, and should defer the probes that only spread or collect a status.
+func (p *Prober) IsLate() bool {
+	return p.endpoint.GetLateness() > liveness.MaxLateness
+}
+
 // ScheduleRoutine is like Schedule, for table entries that may have been down for long.
 func (p *Prober) ScheduleRoutine(contacts ...wire.Contact) {
 	p.enqueueProbes(contacts, liveness.ClassDown)
@@ -222,6 +227,9 @@ func (p *Prober) applyReply(reply *pingReply) {
 		return
 	}
 	p.identity.ObservePong(contact, &reply.pong)
+	if p.IsLate() {
+		return
+	}
 	// Schedule ignores a contact during its probe, so the peer may have missed an announcement.
 	if current := p.identity.GetStatus(); current.Version != reply.sentStatus.Version || !IsPlacementEqual(current, reply.sentStatus) {
 		p.Schedule(contact)
