@@ -123,6 +123,9 @@ func (m *Mix) AddFlags(flags *pflag.FlagSet) {
 	}
 	flags.Uint64Var(&m.HotBlock, "hot-block", m.HotBlock, "number of the hot block")
 	flags.DurationVar(&m.HotFrom, "hot-from", m.HotFrom, "time at which the block becomes hot")
+	flags.Float64Var(&m.FlashRate, "flash-rate", m.FlashRate, "further requests per second for --hot-block, from --hot-from on")
+	flags.DurationVar(&m.FlashDuration, "flash-duration", m.FlashDuration, "length of those requests")
+	flags.BoolVar(&m.IsFlashWhole, "whole-block", m.IsFlashWhole, "those requests are for the whole block")
 	flags.Uint64Var(&m.BunchDepth, "bunch-depth", m.BunchDepth, "behind_head of bunched requests")
 	flags.DurationVar(&m.BlockInterval, "block-interval", m.BlockInterval, "period of bunched requests")
 	flags.Float64Var(&m.BurstFactor, "burst-factor", m.BurstFactor, "multiplier of --rate during the burst")
@@ -142,6 +145,8 @@ func (m Mix) Validate() error {
 		return fmt.Errorf("--body-share, --receipts-share and --block-share sum to %g, which exceeds 1", kindShare)
 	case m.Rate == 0 || !isInRange(m.Rate, 0, maxRate):
 		return fmt.Errorf("--rate %g must be above 0 and at most %.0f", m.Rate, maxRate)
+	case !isInRange(m.FlashRate, 0, maxRate) || m.FlashDuration > m.Duration:
+		return fmt.Errorf("--flash-rate %g must be between 0 and %.0f, and --flash-duration %s at most --duration", m.FlashRate, maxRate, m.FlashDuration)
 	case !isInRange(m.BurstFactor, 1, maxRate/m.Rate):
 		return fmt.Errorf("--burst-factor %g is not between 1 and %g", m.BurstFactor, maxRate/m.Rate)
 	case m.Duration <= 0 || m.WarmUp < 0 || m.Duration > maxTraceDuration-m.WarmUp:
