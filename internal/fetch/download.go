@@ -47,6 +47,7 @@ func (s *sharedEngine) step(event transfer.Event) {
 	for _, action := range actions {
 		s.downloads[action.GetDownload()].performAction(action)
 	}
+	clear(actions) // The engine reuses the slice, through which an idle client would retain its last fetch.
 	switch {
 	case deadline.Equal(s.deadline):
 	case deadline.IsZero():
