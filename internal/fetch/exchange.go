@@ -69,10 +69,16 @@ func (e *exchange) addFragment(fragment transport.Fragment, now time.Time) bool 
 	} else if !e.hasMessage {
 		e.timing.TrainSize, e.timing.TrainDuration = e.timing.TrainSize+len(fragment.Data), now.Sub(e.timing.ArrivalTime)
 	}
-	if e.early[fragment.Index] = bytes.Clone(fragment.Data); e.hasMessage {
+	if e.early[fragment.Index] = fragment.Data; e.hasMessage || fragment.IsBusy() || fragment.Index != e.messageCount {
+		e.early[fragment.Index] = bytes.Clone(fragment.Data) // It outlives this call.
+	}
+	if e.hasMessage {
 		return false
 	}
 	e.hasMessage, e.isBusy = fragment.IsBusy(), fragment.IsBusy()
+	if e.message == nil && fragment.Count > 1 {
+		e.message = make([]byte, 0, expectedReplySize)
+	}
 	for !e.hasMessage && e.early[e.messageCount] != nil {
 		e.message = append(e.message, e.early[e.messageCount]...)
 		delete(e.early, e.messageCount)
