@@ -18,6 +18,7 @@ const (
 	rateDecay             = 0.75
 	minRateFraction       = 0.25
 	windowTimeoutCount    = 2
+	pauseTimeoutCount     = 6
 	maxDeferral           = 1200 * time.Millisecond
 	outrunFactor          = 1.1
 	maxLookupTime         = 3 * time.Second
@@ -51,6 +52,12 @@ func (d *downlink) recordBytes(source *operation, isSlow, isProgress bool, now t
 	}
 }
 
+// counters is the bytes that an attempt, its peer and the downlink have received at time.
+type counters struct {
+	time            time.Time
+	own, peer, link float64
+}
+
 // attempt is one request of a query. The mutex of the pool guards it.
 type attempt struct {
 	peer     *Peer
@@ -66,9 +73,7 @@ type attempt struct {
 	received []byte
 	// size is the peer's claim, or 0.
 	receivedSize, size int64
-	windowStartedAt    time.Time
-	windowStartSize    int64
-	linkStartSize      float64
+	window             counters
 	// bytesPerSecond is the rate of the last window, or else that of the downlink.
 	bytesPerSecond, backoff float64
 
@@ -81,13 +86,18 @@ func (a *attempt) isStreaming() bool { return !a.firstByteAt.IsZero() }
 
 func (a *attempt) recordBytes(byteCount int, size int64, now time.Time) {
 	a.receivedSize += int64(byteCount)
+	a.peer.receivedSize += float64(byteCount)
 	a.downlink.receivedSize += float64(byteCount)
 	a.size, a.lastByteAt, a.peer.lastReceived = max(size, 0), now, now
 	if !a.isStreaming() {
-		a.firstByteAt, a.windowStartedAt, a.windowStartSize, a.isSlow, a.isOverdue = now, now, a.receivedSize, false, false
-		a.bytesPerSecond, a.linkStartSize, a.verifiedAt = a.downlink.bytesPerSecond, a.downlink.receivedSize, now
+		a.firstByteAt, a.verifiedAt, a.window, a.bytesPerSecond = now, now, a.readCounters(now), a.downlink.bytesPerSecond
+		a.isSlow, a.isOverdue = false, false
 		a.downlink.streamCount++
 	}
+}
+
+func (a *attempt) readCounters(now time.Time) counters {
+	return counters{now, float64(a.receivedSize), a.peer.receivedSize, a.downlink.receivedSize}
 }
 
 func (a *attempt) isDistanceUnknown() bool {
@@ -96,7 +106,7 @@ func (a *attempt) isDistanceUnknown() bool {
 
 // getDeferralEnd returns until when the bytes that another query received at queuedAt explain a delay.
 func (a *attempt) getDeferralEnd(queuedAt time.Time) time.Time {
-	end := queuedAt.Add(min(scaleDuration(max(a.peer.getTimeout(a.startedAt), minHedgeDelay), 1+a.downlink.streamCount*float64(a.peer.activeCount)), silenceTimeout))
+	end := queuedAt.Add(scaleDuration(max(a.peer.getTimeout(a.startedAt), minHedgeDelay), min(1+a.downlink.streamCount*float64(a.peer.activeCount), pauseTimeoutCount)))
 	if a.peer.isLive(a.startedAt) {
 		return end
 	}
@@ -107,8 +117,7 @@ func (a *attempt) getDeferralEnd(queuedAt time.Time) time.Time {
 func (a *attempt) getCheckTime() time.Time {
 	switch {
 	case a.isStreaming():
-		framePeriod := scaleDuration(time.Second, min(flightSize*a.downlink.streamCount/a.downlink.bytesPerSecond, silenceTimeout.Seconds()))
-		return a.windowStartedAt.Add(scaleDuration(max(a.downlink.getHedgeDelay(), windowTimeoutCount*max(framePeriod, a.peer.getTimeout(a.firstByteAt))), a.backoff))
+		return a.window.time.Add(scaleDuration(max(a.downlink.getHedgeDelay(), windowTimeoutCount*a.peer.getTimeout(a.firstByteAt)), a.backoff))
 	case !a.peer.isLive(a.startedAt):
 		return a.answerDeadline
 	}
@@ -124,14 +133,15 @@ func (a *attempt) checkProgress(now time.Time, isOutrun bool, queuedAt time.Time
 	if !a.isStreaming() {
 		a.isSlow = isDue
 	} else if isDue {
-		link, windowSize := a.downlink, a.receivedSize-a.windowStartSize
-		a.bytesPerSecond = float64(windowSize) / now.Sub(a.windowStartedAt).Seconds()
-		linkRate := (link.receivedSize - a.linkStartSize) / now.Sub(a.windowStartedAt).Seconds()
-		a.windowStartedAt, a.windowStartSize, a.linkStartSize, a.isMeasured = now, a.receivedSize, link.receivedSize, true
-		isBelowShare := a.bytesPerSecond*link.streamCount < minRateFraction*link.bytesPerSecond && (a.size == 0 || a.size-a.receivedSize > windowSize)
+		link, start, seconds := a.downlink, a.window, now.Sub(a.window.time).Seconds()
+		a.window, a.isMeasured = a.readCounters(now), true
+		windowSize := a.window.own - start.own
+		a.bytesPerSecond = windowSize / seconds
+		meanSize := max(windowSize, (a.window.peer-start.peer)/min(float64(a.peer.activeCount), link.streamCount))
+		isBelowShare := meanSize/seconds*link.streamCount < minRateFraction*link.bytesPerSecond && (a.size == 0 || float64(a.size-a.receivedSize) > windowSize)
 		a.isSlow = isBelowShare || min(now.Sub(a.verifiedAt).Seconds(), a.estimateRemainingSeconds()) >= maxDeferral.Seconds()*a.backoff*link.streamCount
 		if windowSize > 0 {
-			link.bytesPerSecond = max(linkRate, link.bytesPerSecond*rateDecay)
+			link.bytesPerSecond = max((a.window.link-start.link)/seconds, link.bytesPerSecond*rateDecay)
 		}
 	}
 	a.isOverdue = a.isSlow && (a.isOverdue || !now.Before(a.getDeferralEnd(queuedAt)))

@@ -167,6 +167,9 @@ func (o *operation) listCandidates(now time.Time) []*Peer {
 }
 
 func (o *operation) reviewAttempts(now time.Time) {
+	if len(o.attempts) > o.neededCount { // The first hedge has shown that the link is not the cause.
+		o.queuedAt = time.Time{}
+	}
 	candidates := o.listCandidates(now)
 	for _, current := range o.attempts {
 		isOutrun := slices.ContainsFunc(candidates, func(peer *Peer) bool { return peer.lastReceived.After(current.startedAt) })

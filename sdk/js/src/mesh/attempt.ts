@@ -13,6 +13,8 @@ const RATE_DECAY = 0.75;
 const MIN_RATE_FRACTION = 1 / 4;
 /** A rate is measured over at least this many timeouts, which outlasts the recovery of a lost packet. */
 const WINDOW_TIMEOUT_COUNT = 2;
+/** A loss pauses all responses of a connection, for up to this many timeouts if they fill the queue. */
+const PAUSE_TIMEOUT_COUNT = 6;
 /** Bounds the delay that a peer can cause with bytes that do not verify, or with answers to other requests. */
 export const MAX_DEFERRAL_MS = 1200;
 /** A peer that takes at most this many times as long as the fastest is equally near. */
@@ -67,7 +69,8 @@ export class Attempt {
   #verifiedTime = 0;
   /** The rate in the last window. */
   #rate: number | undefined;
-  #window = { startTime: 0, startSize: 0, linkStartSize: 0 };
+  /** The bytes that the attempt, its peer and the downlink had received at the start of the window. */
+  #window = { time: 0, own: 0, peer: 0, link: 0 };
   #backoff = 1;
 
   /** No answer is expected before `startTime`, which is in the future for a long poll. */
@@ -77,11 +80,12 @@ export class Attempt {
 
   recordBytes(byteCount: number, now: number): void {
     this.receivedSize += byteCount;
+    this.peer.receivedSize += byteCount;
     this.downlink.receivedSize += byteCount;
     this.#lastByteTime = now;
     if (this.firstByteTime !== undefined) return;
     this.firstByteTime = this.#verifiedTime = now;
-    this.#window = { startTime: now, startSize: this.receivedSize, linkStartSize: this.downlink.receivedSize };
+    this.#startWindow(now);
     this.isSlow = this.isOverdue = false;
     this.downlink.streamCount++;
   }
@@ -103,18 +107,14 @@ export class Attempt {
 
   /** Returns until when the bytes that another fetch received at `queuedTime` explain a delay. A probe's answer passes any queue soon. */
   getDeferralEndTime(queuedTime: number): number {
-    // A loss pauses all responses of a connection, for longer the more of them fill the queue.
-    const pauseMs = Math.max(this.peer.getTimeoutMs(this.startTime), MIN_HEDGE_DELAY_MS) * (1 + this.downlink.streamCount * this.peer.activeCount);
-    const endTime = queuedTime + Math.min(pauseMs, SILENCE_TIMEOUT_MS);
+    const endTime = queuedTime + Math.max(this.peer.getTimeoutMs(this.startTime), MIN_HEDGE_DELAY_MS) * Math.min(1 + this.downlink.streamCount * this.peer.activeCount, PAUSE_TIMEOUT_COUNT);
     return this.peer.isLive(this.startTime) ? endTime : Math.min(endTime, this.#answerDeadline + this.downlink.streamCount * MAX_DEFERRAL_MS);
   }
 
   /** Returns when `checkProgress` is due. */
   getCheckTime(): number {
     const [{ peer, startTime }, hedgeDelayMs] = [this, this.downlink.getHedgeDelayMs()];
-    // HTTP/2 interleaves responses in frames of 16 KiB, so a shorter window may be empty.
-    const framePeriodMs = Math.min((FLIGHT_SIZE * this.downlink.streamCount) / this.downlink.rate, SILENCE_TIMEOUT_MS);
-    if (this.firstByteTime !== undefined) return this.#window.startTime + this.#backoff * Math.max(hedgeDelayMs, WINDOW_TIMEOUT_COUNT * Math.max(framePeriodMs, peer.getTimeoutMs(this.firstByteTime)));
+    if (this.firstByteTime !== undefined) return this.#window.time + this.#backoff * Math.max(hedgeDelayMs, WINDOW_TIMEOUT_COUNT * peer.getTimeoutMs(this.firstByteTime));
     if (!peer.isLive(startTime)) return this.#answerDeadline;
     return Math.min(Math.max(startTime + (peer.roundTripMs ?? 0), peer.lastReceiveTime), startTime + MAX_DEFERRAL_MS) + hedgeDelayMs;
   }
@@ -126,11 +126,14 @@ export class Attempt {
     if (this.firstByteTime === undefined) {
       this.isSlow = now >= this.getCheckTime();
     } else if (now >= this.getCheckTime()) {
-      const windowSize = this.receivedSize - this.#window.startSize;
-      this.#rate = windowSize / (now - this.#window.startTime);
-      if (windowSize > 0) downlink.rate = Math.max((downlink.receivedSize - this.#window.linkStartSize) / (now - this.#window.startTime), downlink.rate * RATE_DECAY);
-      this.#window = { startTime: now, startSize: this.receivedSize, linkStartSize: downlink.receivedSize };
-      const isBelowShare = this.#rate * downlink.streamCount < MIN_RATE_FRACTION * downlink.rate && this.#size - this.receivedSize > windowSize;
+      const [start, durationMs] = [this.#window, now - this.#window.time];
+      this.#startWindow(now);
+      const windowSize = this.receivedSize - start.own;
+      this.#rate = windowSize / durationMs;
+      if (windowSize > 0) downlink.rate = Math.max((downlink.receivedSize - start.link) / durationMs, downlink.rate * RATE_DECAY);
+      // A connection interleaves its responses in large frames, so the window of one may be empty.
+      const meanSize = Math.max(windowSize, (this.peer.receivedSize - start.peer) / Math.min(this.peer.activeCount || 1, downlink.streamCount));
+      const isBelowShare = (meanSize / durationMs) * downlink.streamCount < MIN_RATE_FRACTION * downlink.rate && this.#size - this.receivedSize > windowSize;
       this.isSlow = isBelowShare || Math.min(now - this.#verifiedTime, this.#estimateRemainingMs()) >= this.#backoff * downlink.streamCount * MAX_DEFERRAL_MS;
     }
     this.isOverdue = this.isSlow && (this.isOverdue || now >= this.getDeferralEndTime(queuedTime));
@@ -149,6 +152,10 @@ export class Attempt {
       leader.downlink.rate = leader.#rate * leader.downlink.streamCount;
     }
     return duplicates;
+  }
+
+  #startWindow(time: number): void {
+    this.#window = { time, own: this.receivedSize, peer: this.peer.receivedSize, link: this.downlink.receivedSize };
   }
 
   #estimateRemainingMs(): number {

@@ -199,6 +199,7 @@ export class Operation<T> {
   }
 
   #reviewAttempts(now: number): void {
+    if (this.#attempts.size > this.#allowance.neededCount) this.#times.queuedTime = -Infinity; // The first hedge has shown that the link is not the cause.
     const otherAnswerTime = Math.max(...this.#listCandidates(now).map(({ lastReceiveTime }) => lastReceiveTime));
     for (const attempt of this.#attempts.values()) {
       const { peer, startTime } = attempt;

@@ -22,6 +22,7 @@ export class Peer<C extends Connection = Connection> {
   failureCount = 0;
   demotionEndTime = 0;
   busyEndTime = 0;
+  receivedSize = 0;
   /** When the peer may next be asked for referrals, and be probed for that purpose. */
   nextDiscoveryTime = 0;
   nextProbeTime = 0;
