@@ -53,7 +53,7 @@ var pieceQuery = Query{ProgressTimeout: 10 * time.Second, Accept: func(_ string,
 func TestFailingGatewaysGetABoundedNumberOfRequests(t *testing.T) {
 	const maxBackoffCount = 10 // Backoffs last at least 0.4, 0.8 and then 1 s.
 	for _, delay := range []time.Duration{0, 2 * time.Second, time.Hour} {
-		for queryCount, paidCount := range map[int]int{1: 3, 100: 26} {
+		for queryCount, paidCount := range map[int]int{1: 3, 100: 24} {
 			synctest.Test(t, func(t *testing.T) {
 				var requestCount atomic.Int64
 				runQueries(createPool(12, func(ctx context.Context, _ Request) (Response, error) {

@@ -13,7 +13,7 @@ function countRequests(budget: Budget, fetchCount: number): number {
 
 test('a fetch and a client have few extra requests, and only successes add more', () => {
   const budget = new Budget();
-  for (const [successCount, fetchCount, expected] of [[0, 1, 3], [0, 100, 23], [0, 1, 0], [3, 100, 4], [1000, 100, 26]] as const) {
+  for (const [successCount, fetchCount, expected] of [[0, 1, 3], [0, 100, 21], [0, 1, 0], [3, 100, 4], [1000, 100, 24]] as const) {
     for (let count = 0; count < successCount; count++) budget.recordSuccess();
     assert.equal(countRequests(budget, fetchCount), expected);
   }
@@ -32,7 +32,7 @@ for (const [name, status, delayMs] of [['fail', 504, 0], ['search slowly', 404, 
   test(`12 gateways that ${name} get a bounded number of requests`, async () => {
     const serveRequest: RequestListener = (request, response) =>
       serveVector('unproven envelope', status, request.url?.includes(BLOCK.hash) ? delayMs : 0)(request, response);
-    await Promise.all(([[1, 3], [24, 26]] as const).map(async ([fetchCount, paidCount]) => {
+    await Promise.all(([[1, 3], [24, 24]] as const).map(async ([fetchCount, paidCount]) => {
       const client = await createClient(Array<RequestListener>(12).fill(serveRequest), { timeoutMs: 2150 });
       await Promise.all(Array.from({ length: fetchCount }, () => assert.rejects(client.fetchPiece('header', BLOCK.hash))));
       const { http } = client.getStats().requestCount;
