@@ -49,6 +49,9 @@ Cells are p99 ms for a new / an open client.
 In the last row, a fetch sent 14 to 28 requests on average, and now sends 2.2. The other losses come mostly from the deferral, which cannot tell whether the link is full:
 in an earlier variant, turning it off took the withholding case from 2.9 s back to 2.0 s. Measuring the queue's delay could tell; it was not built.
 
+In Chromium on the field profile, with 19 of 64 nodes and 3 of 8 entry nodes stopped, neither SDK failed any of 200 fetches. The slowest new page took 1.7 s with both.
+Open pages had a p90 of 482 ms before and 508 now, and their two slowest fetches took 0.9 and 1.0 s before, and 1.4 and 2.6 s now. That is one run each, and the cause was not traced.
+
 ## Unknown hashes and long polls
 
 With proofs of absence, an unknown hash takes one piece request and three checkpoint requests. 12 s with five of them had 1,172 and 1,183 requests between nodes,
