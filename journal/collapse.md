@@ -27,7 +27,7 @@ The first two changes were not measured apart on real machines, and neither were
 3. **Test the delay with a pause** (17e89ec, kept). A queue that the node causes shrinks by the 30 ms of a pause; a longer route does not. The existing tests of the estimator pass unchanged.
    After a step of 30 or 100 ms the rate stays above half, and an owner's Reno flow gets 44 to 88% of the link.
 
-The cost: after a lasting step of 100 ms, repair runs at 1 Mbit/s for about 7 minutes, until the baseline has absorbed it.
+The cost: after a lasting step of 100 ms, repair runs at a quarter of the rate for about 7 minutes, until the baseline has absorbed it.
 
 ## The budget
 
@@ -82,3 +82,19 @@ A new client on `weak` lost 1 or 2 of 30 blocks of 100 kB in two of four runs. W
 
 Lookups began to use the kernel's arrival times. Those are converted between two clocks, so the gap between two datagrams could be negative, and so could a holder's rate.
 On real machines 0.3% of all fetches then stalled until their timeout, with no load at all. Loopback and virtual time showed nothing. The first test for the fix passed without it, because the stall needs several holders.
+
+## Throughput on saturated uplinks
+
+The [independent search for loops](loop-review.md) found that the first admission rule admitted everybody in a lasting overload. Measured shares add up to at most 1 however many sessions there are,
+and every requester had waited long enough for the highest limit. 10 nodes with 2 Mbit/s, blocks of 100 kB, verified fetches in each 5 s of 20 s, where 100 is the capacity:
+
+| State | 2 times the capacity | 5 times |
+| --- | --- | --- |
+| a3d598d | 9, 3, 0, 0 | |
+| Sessions with measured shares | 33, 7, 1, 0 | |
+| A share of at least a quarter on a full uplink; waiting earns at most 75 ms | 47, 47, 61, 79 | 16, 18, 9, 2 |
+| Short replies get a quarter of the uplink instead of two thirds, and are shed at 300 ms | 51, 58, 72, 65 | 31, 16, 25, 36 |
+| Repeated refusals carry no contacts, and earn no free waves (kept) | 52, 59, 86, 96 | 36, 11, 33, 47 |
+| Also a fixed limit on the queue; also no credit for waits over 4 s | 52, 58, 89, 85; 48, 57, 90, 95 | 34, 11, 35, 58; 31, 15, 27, 83 |
+
+Repair and range downloads first fell to 1 Mbit/s under an external delay. A range of 20 MB then took 53 s after a step of 30 ms, and takes 4.7 s with a quarter of the rate.

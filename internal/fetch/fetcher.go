@@ -8,8 +8,10 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -114,8 +116,10 @@ func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, reque
 		return f.FetchLatest(f.BindEndpoint(ctx, endpoint), request, commitment.PendingConfirmations)
 	}
 	if f.PacesStarts && request.Purpose == wire.PurposeInteractive {
-		f.pacer.waitForTurn(ctx, &f.engine, request.Key.Kind)
-		defer f.pacer.finishedCount.Add(1)
+		if !f.pacer.waitForTurn(ctx, &f.engine, request.Key.Kind) {
+			return nil, fmt.Errorf("%w: the client's other fetches occupied its link: %w", ErrUnavailable, cmp.Or(ctx.Err(), context.DeadlineExceeded))
+		}
+		defer f.pacer.finishFetch(request.Key.Kind)
 	}
 	f.runningCount.Add(1)
 	defer f.runningCount.Add(-1)

@@ -1,9 +1,9 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -19,49 +19,75 @@ const (
 	unmeasuredRate = 200_000
 	// A lookup starts once the downloads ahead of it need less than maxBacklogTime, which exceeds its own duration.
 	maxBacklogTime = time.Second
+	// checkInterval is short beside a round trip.
+	checkInterval = 10 * time.Millisecond
 )
 
 // startPacer delays a fetch while the client's other fetches occupy its link. There its
 // requests would be lost or late, which looks like dead peers. The zero value is ready to use.
 type startPacer struct {
-	finishedCount atomic.Int64
-
-	initializing sync.Once
-	// turn admits one fetch at a time, in order of arrival, and guards pacedUntil.
-	turn       chan struct{}
-	pacedUntil time.Time
+	mutex         sync.Mutex
+	finishedCount int
+	// debt is the bytes of the running lookups that the link has not had time for, as of updateTime.
+	debt       float64
+	updateTime time.Time
+	// turns admit one header and one other fetch at a time, each in order of arrival.
+	turns map[bool]chan struct{}
 }
 
-// waitForTurn returns early if ctx ends.
-func (p *startPacer) waitForTurn(ctx context.Context, engine *sharedEngine, kind content.Kind) {
-	p.initializing.Do(func() { p.turn = make(chan struct{}, 1) })
+func getLookupSize(kind content.Kind) float64 {
+	if kind == content.KindHeader {
+		return lookupSize / 4
+	}
+	return lookupSize
+}
+
+// waitForTurn reports whether the fetch may start before ctx has ended. If so, call finishFetch after it.
+func (p *startPacer) waitForTurn(ctx context.Context, engine *sharedEngine, kind content.Kind) bool {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		// In a lasting queue, every fetch would otherwise start just too late to finish.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/2, 3*maxBacklogTime)))
+		defer cancel()
+	}
+	p.mutex.Lock()
+	if p.turns == nil {
+		p.turns = map[bool]chan struct{}{false: make(chan struct{}, 1), true: make(chan struct{}, 1)}
+	}
+	turn := p.turns[kind == content.KindHeader]
+	p.mutex.Unlock()
 	select {
-	case p.turn <- struct{}{}:
-		defer func() { <-p.turn }()
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
 	case <-ctx.Done():
-		return
+		return false
 	}
-	for {
-		rate, backlogTime := engine.getLoad()
-		if rate == 0 {
-			rate = unmeasuredRate * float64(1+p.finishedCount.Load())
-		}
-		computeDuration := func(size float64) time.Duration { return time.Duration(size / rate * float64(time.Second)) }
-		cost := computeDuration(lookupSize)
-		if kind == content.KindHeader {
-			cost, backlogTime = cost/4, 0
-		}
-		debt := min(max(0, time.Until(p.pacedUntil)), computeDuration(burstSize+lookupSize)) // The rate may have risen.
-		p.pacedUntil = time.Now().Add(debt)
-		delay := max(debt-computeDuration(burstSize), backlogTime-maxBacklogTime)
-		if delay <= 0 {
-			p.pacedUntil = p.pacedUntil.Add(cost)
-			return
-		}
-		if !timing.Sleep(ctx, min(delay+time.Millisecond, maxBacklogTime/20)) {
-			return
+	for !p.tryStart(engine, kind) {
+		if !timing.Sleep(ctx, checkInterval) {
+			return false
 		}
 	}
+	return true
+}
+
+func (p *startPacer) tryStart(engine *sharedEngine, kind content.Kind) bool {
+	rate, backlogTime := engine.getLoad()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	rate, now := cmp.Or(rate, unmeasuredRate*float64(1+p.finishedCount)), time.Now()
+	p.debt, p.updateTime = max(0, p.debt-rate*max(now.Sub(p.updateTime), time.Nanosecond).Seconds()), now
+	if p.debt > burstSize || kind != content.KindHeader && backlogTime > maxBacklogTime {
+		return false
+	}
+	p.debt += getLookupSize(kind)
+	return true
+}
+
+// finishFetch lets two fetches follow one that has ended, as in slow start, so an estimate that is too low cannot limit the client.
+func (p *startPacer) finishFetch(kind content.Kind) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.debt, p.finishedCount = max(0, p.debt-2*getLookupSize(kind)), p.finishedCount+1
 }
 
 func (s *sharedEngine) getLoad() (rate float64, backlogTime time.Duration) {

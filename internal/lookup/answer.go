@@ -44,10 +44,14 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 // classifyPeer acts on the availability in an answer. isUsable is true if its evidence can verify a payload.
 func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
 	query := answer.Query
+	if answer.ReferralKind == wire.ReferralCrowd && !l.hasCrowdTokens {
+		l.hasCrowdTokens = true
+		l.allowance.AddTokens(crowdTokens)
+	}
 	switch {
 	case isUsable && (answer.Availability == wire.AvailabilityHeld || answer.Availability == wire.AvailabilityPartial):
 		l.actions = append(l.actions, Classify{query, RoleHolder}, UseHolder{query})
-		l.verdict.hasHolder = true
+		l.verdict.hasHolder, l.holders = true, append(l.holders, query.Contact)
 		l.answeredCount++
 		l.search.addContacts(query.peer, answer.Contacts, answer.ReferralKind)
 		return

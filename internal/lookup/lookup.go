@@ -6,7 +6,7 @@
 //
 // Its first wave, and the few that follow referrals, are free. All others cost the
 // tokens of package retry. A round ends when tokens or candidates run out, and the
-// next starts after a backoff, with a token for each answer other than "busy".
+// next starts after a backoff, with a token for each answer, or for each owner left if some are busy.
 package lookup
 
 import (
@@ -17,6 +17,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/retry"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transfer"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -97,10 +98,13 @@ type Lookup struct {
 	// round counts the backoffs, and failedSearchCount the searches whose owners had nothing to offer.
 	round, failedSearchCount int
 	allowance                retry.Allowance
+	hasCrowdTokens           bool
 	// answeredCount requests of this round were answered, apart from busyCount with "busy".
 	answeredCount, busyCount int
 	// busyPeers are to be asked again, earliest first.
 	busyPeers []busyPeer
+	// holders were passed to the transfer.
+	holders []wire.Contact
 	// busyTime is when a holder was first busy, or zero.
 	busyTime time.Time
 
@@ -188,6 +192,9 @@ func (l *Lookup) advance(now time.Time) (deadline time.Time, err error) {
 // startSearch forgets whom the previous search asked, and starts again from the directory.
 func (l *Lookup) startSearch() {
 	l.search = newSearch(l.config.Purpose, l.question.Kind, &l.allowance, l.search == nil)
+	if !l.busyTime.IsZero() {
+		l.search.hasBusyPeer, l.search.followedCount = true, freeReferralCount-1 // A busy reply is a referral too, and must not earn waves.
+	}
 	l.search.addPath(slices.Concat(l.config.Seeds, l.selectSeeds()))
 	l.search.addPath(l.foundSeeds)
 }
@@ -208,31 +215,42 @@ func (l *Lookup) advanceSearch(now time.Time) error {
 	return nil
 }
 
-// takeWave gives half of a wave that follows no referral to the busy peers that are due.
 func (l *Lookup) takeWave(now time.Time) []*candidate {
-	return l.search.takeWave(now, l.config.Memory.GetHedgeDelay(), func(maxCount int) (due []wire.Contact) {
-		for ; len(due) < maxCount && len(l.busyPeers) > 0 && !now.Before(l.busyPeers[0].retryTime); l.busyPeers = l.busyPeers[1:] {
-			due = append(due, l.busyPeers[0].contact)
+	var due []wire.Contact
+	for _, busy := range l.busyPeers {
+		if !now.Before(busy.retryTime) {
+			due = append(due, busy.contact)
 		}
-		return due
+	}
+	wave := l.search.takeWave(now, l.config.Memory.GetHedgeDelay(), due)
+	l.busyPeers = slices.DeleteFunc(l.busyPeers, func(busy busyPeer) bool {
+		return slices.ContainsFunc(wave, func(asked *candidate) bool { return asked.contact == busy.contact })
 	})
+	return wave
 }
 
 // scheduleRound starts a backoff.
 func (l *Lookup) scheduleRound(now time.Time) {
 	l.closeQueries(now, queryTimeout)
-	if l.search.isExhausted() {
-		if l.busyCount == 0 || l.round > maxBusyRounds {
-			l.failedSearchCount++
-		}
+	tokenCount, minTokenCount := l.answeredCount, minRoundTokens
+	switch ownerCount, isKnown := l.search.countUnaskedOwners(); {
+	case l.busyCount > 0 && isKnown:
+		tokenCount = min(l.answeredCount+l.busyCount, ownerCount) // No other peer can help.
+	case l.busyCount+len(l.holders) == 0 && l.round > 1 && l.config.Memory.hasAnswer():
+		minTokenCount = 1 // Contacts that have answered do not all leave at once, so one request detects the end of the outage.
+	}
+	// The busy peers may be lying, so they only delay the next search.
+	if l.search.isExhausted() && (len(l.busyPeers) == 0 || l.round%maxBusyRounds == 0) {
+		l.failedSearchCount++
 		l.startSearch()
 	}
-	l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(l.config.Memory.GetHedgeDelay()))
-	minTokens := minRoundTokens
-	if l.round > 1 && l.busyCount == 0 && l.config.Memory.hasAnswer() {
-		minTokens = 1 // Contacts that have answered do not all leave at once, so this is an outage, and one request detects its end.
+	if l.demand == transfer.DemandFirst && len(l.busyPeers) == 0 {
+		for _, holder := range routing.SampleSlice(l.holders, minRoundTokens) { // The client's own link may have cost the transfer its holders.
+			l.busyPeers = append(l.busyPeers, busyPeer{holder, now})
+		}
 	}
-	l.allowance.AddTokens(max(minTokens, l.answeredCount))
+	l.allowance.AddTokens(max(tokenCount, minTokenCount))
+	l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(l.config.Memory.GetHedgeDelay()))
 	l.answeredCount, l.busyCount = 0, 0
 }
 
@@ -242,8 +260,11 @@ func (l *Lookup) checkRoundEnd(now time.Time) error {
 		l.verdict.hasAskedAll = true
 		return nil
 	}
-	if err := l.verdict.checkExhaustedRound(l.round, l.resolution, l.getView(now)); err != nil {
-		return err
+	// A lack of tokens says nothing about the owners.
+	if l.search.isExhausted() || l.round > maxBusyRounds {
+		if err := l.verdict.checkExhaustedRound(l.round, l.resolution, l.getView(now)); err != nil {
+			return err
+		}
 	}
 	if l.config.MaxRounds > 0 && l.round >= l.config.MaxRounds && l.demand == transfer.DemandFirst {
 		return l.ExplainFailure(now)

@@ -34,8 +34,10 @@ const (
 	// waves are crowdWidthFactor times the widest, whatever those owners do.
 	ordinaryWaveCount = 3
 	crowdWidthFactor  = 2
-	// A crowd, unlike an overload, is reported by a peer that has answered. The report is worth crowdTokens.
+	// A crowd, unlike an overload, is reported by a peer that has answered. A lookup's first report is worth crowdTokens.
 	crowdTokens = maxRoundQueries / 2
+	// While holders are busy, waves do not widen beyond maxOverloadedWidth.
+	maxOverloadedWidth = 4
 	// freeReferralCount waves follow a route, a list of owners and one redirect.
 	freeReferralCount = 3
 )
@@ -109,10 +111,7 @@ func (s *search) retarget(resolver *candidate, seeds []wire.Contact) {
 
 // addContacts adds the contacts that referrer returned, to be asked in later waves.
 func (s *search) addContacts(referrer *candidate, contacts []wire.Contact, kind wire.ReferralKind) *path {
-	if kind == wire.ReferralCrowd && !s.isCrowded {
-		s.isCrowded = true
-		s.allowance.AddTokens(crowdTokens)
-	}
+	s.isCrowded = s.isCrowded || kind == wire.ReferralCrowd
 	added := newChildPath(referrer.source, kind)
 	if len(s.candidates) >= maxCandidates && added.class == classRedirect {
 		return added
@@ -191,23 +190,39 @@ func (s *search) hasUnasked() bool {
 	return s.queryCount < maxRoundQueries && slices.ContainsFunc(s.paths, func(next *path) bool { return next.findUnasked() != nil })
 }
 
-// isExhausted reports whether the search has asked every candidate, or every listed owner. A crowd is listed only in samples.
-func (s *search) isExhausted() bool {
-	lists := slices.DeleteFunc(slices.Clone(s.paths), func(next *path) bool { return next.class != classOwners })
-	return !s.hasUnasked() || !s.isCrowded && len(lists) > 0 && selectPath(lists, classOwners) == nil
+// countUnaskedOwners also reports whether the owners are known. A crowd is listed only in samples.
+func (s *search) countUnaskedOwners() (count int, isKnown bool) {
+	unasked, isListed := make(map[*candidate]bool), false
+	for _, next := range s.paths {
+		if next.class != classOwners {
+			continue
+		}
+		isListed = true
+		for _, owner := range next.candidates {
+			if owner.wave == 0 {
+				unasked[owner] = true
+			}
+		}
+	}
+	return len(unasked), isListed && !s.isCrowded
 }
 
-// takeWave returns the peers to ask now. An empty result ends the round.
-// takeDuePeers returns up to maxCount peers to ask again.
-func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, takeDuePeers func(maxCount int) []wire.Contact) []*candidate {
+func (s *search) isExhausted() bool {
+	count, isKnown := s.countUnaskedOwners()
+	return !s.hasUnasked() || isKnown && count == 0
+}
+
+// takeWave returns the peers to ask now. An empty result ends the round. duePeers were busy
+// and may be asked again. They get half of a wave that follows no referral, or all if no owner is left.
+func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wire.Contact) []*candidate {
 	width := s.widths[min(s.waveCount, len(s.widths)-1)]
 	if s.isOverloaded() {
-		width = min(width, s.widths[1])
+		width = min(width, maxOverloadedWidth)
 	} else if s.isCrowded && s.waveCount >= ordinaryWaveCount {
 		width = crowdWidthFactor * s.widths[len(s.widths)-1]
 	}
 	switch {
-	case !s.hasUnasked():
+	case !s.hasUnasked() && len(duePeers) == 0:
 		return nil
 	case s.isFirst && s.waveCount == 0:
 	case s.isFollowingReferral && s.followedCount < freeReferralCount:
@@ -221,8 +236,12 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, takeDuePeers 
 		s.referralWave = s.waveCount
 	}
 	wave := s.takeFromFollowed(min(width, s.widths[1]))
-	if len(wave) == 0 {
-		wave = s.takeRetries(takeDuePeers((width + 1) / 2))
+	if len(wave) == 0 && len(duePeers) > 0 {
+		retryCount := width
+		if !s.isExhausted() {
+			retryCount = (width + s.waveCount%2) / 2
+		}
+		wave = s.takeRetries(duePeers[:min(retryCount, len(duePeers))])
 	}
 	for len(wave) < width && s.hasUnasked() {
 		preferred := classOwners

@@ -76,7 +76,7 @@ func (h scheduledHandler) HandleRequest(request *transport.Request) {
 
 // HandleRequest implements transport.Handler.
 func (h *handler) HandleRequest(request *transport.Request) {
-	if isSheddable(request.Message) && h.uplink.GetBacklog(request.From, uplink.PriorityReply) > wire.MaxBacklog {
+	if isSheddable(request.Message) && h.uplink.GetBacklog(request.From, uplink.PriorityReply) > 2*wire.BusyBacklog {
 		h.counters.AddDrops(transport.DropUplink, 1)
 		return
 	}

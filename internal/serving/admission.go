@@ -19,6 +19,11 @@ const (
 	// A requester that has waited is admitted to a backlog that is longer by
 	// 1/waitDivisor of its wait, so the oldest requests get the capacity that becomes free.
 	waitDivisor = 8
+	// No wait counts for more than maxWaitTime. In a lasting overload all requesters have
+	// waited, and more sessions would only make each too slow to finish.
+	maxWaitTime = 600 * time.Millisecond
+	// Readers that together use over saturatedShare of the uplink are limited by it, and would take more.
+	saturatedShare = 0.7
 	// A session pins its record until it has been idle for sessionTimeout, which exceeds any round trip.
 	sessionTimeout = 2 * time.Second
 	// Beyond maxSessionCount sessions or maxPinnedSize bytes of records, the idlest session ends.
@@ -48,8 +53,16 @@ type read struct {
 	// sendTime is how long the payload occupies the uplink, and share the fraction of it that the reader is expected to take.
 	sendTime time.Duration
 	share    float64
-	// queueTime is the uplink's backlog, and waitTime how long holders have turned the reader away.
-	queueTime, waitTime time.Duration
+	// queueTime is the uplink's backlog, and maxBacklog the delay up to which the read is admitted.
+	queueTime, maxBacklog time.Duration
+}
+
+// computeMaxBacklog lets a fill join a longer backlog, because it adds the uplink that ends the wait of others.
+func computeMaxBacklog(request *wire.Get) time.Duration {
+	if request.Purpose == wire.PurposeCache {
+		return 2 * wire.BusyBacklog
+	}
+	return wire.BusyBacklog + min(request.GetWaitTime(), maxWaitTime)/waitDivisor
 }
 
 // session is an admitted read.
@@ -61,16 +74,12 @@ type session struct {
 	startTime     time.Time
 }
 
-// computeDemand returns the send time that the session will probably request within horizon.
-func (s *session) computeDemand(roundTrip time.Duration, now time.Time) time.Duration {
-	if now.Sub(s.activeTime) > roundTrip {
-		return 0 // It has finished, or uses other holders.
-	}
-	share := s.share
+// measureShare returns the fraction of the uplink that the session uses, once it has read for horizon.
+func (s *session) measureShare(now time.Time) (share float64, isMeasured bool) {
 	if elapsed := now.Sub(s.startTime); !s.startTime.IsZero() && elapsed > horizon {
-		share = s.requestedTime.Seconds() / elapsed.Seconds()
+		return s.requestedTime.Seconds() / elapsed.Seconds(), true
 	}
-	return max(0, min(s.sendTime-s.requestedTime, time.Duration(share*float64(horizon))))
+	return 0, false
 }
 
 // admission has the one rule by which a node refuses a read: the uplink's queue,
@@ -87,23 +96,41 @@ type admission struct {
 // getRoundTrip requires a.mutex.
 func (a *admission) getRoundTrip() time.Duration { return cmp.Or(a.roundTrip, horizon) }
 
+// computeBacklog returns the delay that the sessions would add to requested. It requires a.mutex.
+func (a *admission) computeBacklog(requested read, now time.Time) (backlog time.Duration) {
+	var competitors []*session
+	var usedShare float64
+	for _, other := range a.sessions {
+		// An idle session has finished or uses other holders. Forged addresses cannot displace a validated one.
+		if now.Sub(other.activeTime) <= a.getRoundTrip()*5/4+requested.queueTime && (other.isValidated || !requested.isValidated) {
+			share, _ := other.measureShare(now)
+			competitors, usedShare = append(competitors, other), usedShare+share
+		}
+	}
+	// Another session delays the read by no more than the read's own time here, and other holders send half of it.
+	ownTime, demandByHost := min(requested.sendTime/2, horizon), make(map[netip.AddrPort]time.Duration)
+	for _, other := range competitors {
+		share, isMeasured := other.measureShare(now)
+		if !isMeasured {
+			share = other.share
+		} else if usedShare > saturatedShare {
+			share = max(share, wire.ContendedShare)
+		}
+		if other.address != requested.address { // A client orders its own reads.
+			demandByHost[wire.GetSenderKey(other.address)] += max(0, min(other.sendTime-other.requestedTime, time.Duration(share*float64(horizon)), ownTime))
+		}
+	}
+	for _, demand := range demandByHost {
+		backlog += min(demand, demandByHost[wire.GetSenderKey(requested.address)]+ownTime) // Hosts take equal turns on the uplink.
+	}
+	return backlog
+}
+
 // admitRead reports whether the read became a session, and the delay that it can expect.
 func (a *admission) admitRead(requested read, now time.Time) (backlog time.Duration, isAdmitted bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	ownHost, demandByHost := wire.GetSenderKey(requested.address), make(map[netip.AddrPort]time.Duration)
-	// Another session delays the read by no more than the read's own time here, and other holders send half of it.
-	ownTime := min(requested.sendTime/2, horizon)
-	for key, other := range a.sessions {
-		// Forged addresses cannot displace a validated one, and a client orders its own reads.
-		if key.address != requested.address && (other.isValidated || !requested.isValidated) {
-			demandByHost[wire.GetSenderKey(key.address)] += min(other.computeDemand(a.getRoundTrip()*5/4, now), ownTime)
-		}
-	}
-	for _, demand := range demandByHost {
-		backlog += min(demand, demandByHost[ownHost]+ownTime) // Hosts take equal turns on the uplink.
-	}
-	if backlog = max(backlog, requested.queueTime); backlog > min(wire.BusyBacklog+requested.waitTime/waitDivisor, wire.MaxBacklog) {
+	if backlog = max(a.computeBacklog(requested, now), requested.queueTime); backlog > requested.maxBacklog {
 		return backlog, false
 	}
 	if a.sessions == nil {

@@ -8,13 +8,14 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/cache"
 	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 var epoch = time.Unix(1, 0)
 
 func newRead(hostIndex, port int, sendTime time.Duration) read {
 	address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, byte(hostIndex >> 8), byte(hostIndex)}), uint16(port))
-	return read{readKey: readKey{address: address}, isValidated: true, entry: cache.NewEntry(new(record.Record)), sendTime: sendTime, share: 1}
+	return read{readKey: readKey{address: address}, isValidated: true, entry: cache.NewEntry(new(record.Record)), sendTime: sendTime, share: 1, maxBacklog: wire.BusyBacklog}
 }
 
 func TestReaderMakesANodeBusyOnlyIfItUsesTheUplink(t *testing.T) {
@@ -66,13 +67,13 @@ func TestOneHostCannotExcludeOthers(t *testing.T) {
 	admittedCount := 0
 	for port := range 1000 {
 		requested := newRead(1, port, time.Second)
-		requested.waitTime = time.Minute
+		requested.maxBacklog = computeMaxBacklog(&wire.Get{WaitMilliseconds: 60_000})
 		if _, isAdmitted := a.admitRead(requested, epoch); isAdmitted {
 			admittedCount++
 		}
 	}
 	large := newRead(2, 1, time.Second)
-	large.waitTime = 500 * time.Millisecond
+	large.maxBacklog = computeMaxBacklog(&wire.Get{WaitMilliseconds: 500})
 	_, isLargeAdmitted := a.admitRead(large, epoch)
 	if _, isSmallAdmitted := a.admitRead(newRead(3, 1, 40*time.Millisecond), epoch); admittedCount > 4 || !isLargeAdmitted || !isSmallAdmitted {
 		t.Errorf("beside %d reads of one host, the admission of a large read is %t and of a small one %t", admittedCount, isLargeAdmitted, isSmallAdmitted)

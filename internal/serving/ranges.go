@@ -70,7 +70,7 @@ func (s *Server) resumeSession(key readKey, checksum uint32) *cache.Entry {
 	if entry == nil || entry.Checksum != checksum {
 		return nil
 	}
-	resumed := read{readKey: key, isValidated: true, entry: entry, sendTime: s.uplink.ComputeSendTime(entry.GetSize()), waitTime: waitDivisor * wire.MaxBacklog}
+	resumed := read{readKey: key, isValidated: true, entry: entry, sendTime: s.uplink.ComputeSendTime(entry.GetSize()), maxBacklog: wire.MaxBacklog}
 	if _, isAdmitted := s.admission.admitRead(resumed, time.Now()); !isAdmitted {
 		return nil
 	}

@@ -25,8 +25,6 @@ const (
 	alternativeCount = 6
 	// In a redirect for a hot block, candidateCount of them are random nodes instead, which may become caches.
 	candidateCount = alternativeCount / 2
-	// A fill counts as having waited for fillWaitTime, because it adds the uplink that ends the wait of others.
-	fillWaitTime = waitDivisor * wire.BusyBacklog
 	// A holder fills its reply up to pairSize with the start of the payload. The
 	// gap between the two datagrams gives the client a first estimate of its downlink.
 	pairSize = 2 * transport.FragmentSize
@@ -139,7 +137,7 @@ func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.G
 	requested := read{
 		readKey: readKey{from.address, found.id, request.Kind}, isValidated: from.isValidated, entry: found.entry, cacheKey: request.CacheKey,
 		sendTime: s.uplink.ComputeSendTime(size), share: 1,
-		queueTime: s.uplink.GetBacklog(from.address, getPriority(request.Purpose)), waitTime: request.GetWaitTime(),
+		queueTime: s.uplink.GetBacklog(from.address, getPriority(request.Purpose)), maxBacklog: computeMaxBacklog(request),
 	}
 	switch {
 	case request.Purpose == wire.PurposeBulk:
@@ -148,9 +146,6 @@ func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.G
 		requested.share = wire.ContendedShare
 	case !s.archive.Has(found.id) && !s.uplink.HasSpareCapacity():
 		requested.queueTime += horizon // Bootnodes see every hot key first, and would otherwise serve them all.
-	}
-	if request.Purpose == wire.PurposeCache {
-		requested.waitTime += fillWaitTime
 	}
 	backlog, isAdmitted := s.admission.admitRead(requested, time.Now())
 	reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())

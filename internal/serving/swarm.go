@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/cache"
 	"github.com/nuvola-mesh/nuvola/internal/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -73,11 +74,16 @@ func (s *Server) buildBusyReply(found resolution, from requester, request *wire.
 			s.filler.ReportHotBlock(ledger.HashHeader(found.entry.Header), sampled)
 		}
 	}
-	if s.tracker.isHot(found.id, time.Now()) && request.Purpose == wire.PurposeInteractive {
-		backlog = wire.MaxBacklog // Other wallets will take the capacity that becomes free.
+	reply := wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: uint16(backlog.Milliseconds())}
+	isHot := s.tracker.isHot(found.id, time.Now())
+	if isHot && request.Purpose == wire.PurposeInteractive {
+		reply.BacklogMilliseconds = uint16(wire.MaxBacklog.Milliseconds()) // Other wallets will take the capacity that becomes free.
 	}
-	contacts := slices.Concat(candidates, s.selectAlternatives(found.id, alternativeCount-len(candidates)))
-	return wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: uint16(backlog.Milliseconds()), Contacts: routing.SampleSlice(contacts, int(request.ReferralCount))}
+	// Contacts are three quarters of the reply. In a general overload no other node has room either.
+	if isHot && s.uplink.GetBacklog(from.address, uplink.PriorityReply) < wire.BusyBacklog/4 || request.WaitMilliseconds == 0 || request.Purpose == wire.PurposeCache {
+		reply.Contacts = routing.SampleSlice(slices.Concat(candidates, s.selectAlternatives(found.id, alternativeCount-len(candidates))), int(request.ReferralCount))
+	}
+	return reply
 }
 
 // IsOwned reports whether the node stores the record id, or is in the core to which it is offered.

@@ -11,6 +11,9 @@ const (
 	// minRate is 1 Mbit/s. A node keeps it beside any other traffic, so that it still answers and repairs.
 	minRate = 1_000_000 / 8
 
+	// Beside the owner's traffic, the traffic that yields keeps yieldingShare. A longer route looks the same, so it is not 0.
+	yieldingShare = 0.25
+
 	// delayThreshold is the queue delay that counts as congestion. It exceeds one batch and usual jitter.
 	delayThreshold = 15 * time.Millisecond
 	// headroomFactor keeps the rate below the measured capacity after congestion.
@@ -74,7 +77,7 @@ func (e *estimator) getRate(now time.Time) float64 {
 // getYieldingRate returns the rate of the traffic that yields to the owner's.
 func (e *estimator) getYieldingRate(now time.Time) float64 {
 	if e.externalDelay > delayThreshold {
-		return e.clampRate(0)
+		return e.clampRate(yieldingShare * e.getRate(now))
 	}
 	return e.getRate(now)
 }

@@ -27,8 +27,9 @@ const (
 )
 
 // weights are the shares of the priorities that have data waiting. Repair gets
-// more than range downloads, because its receivers time out.
-var weights = [priorityCount]float64{PriorityReply: 48, PriorityInteractive: 24, PriorityFill: 24, PriorityBulk: 1, PriorityBackground: 2}
+// more than range downloads, because its receivers time out. Short replies get less than
+// running transfers, because an overload multiplies them, and they alone complete few fetches.
+var weights = [priorityCount]float64{PriorityReply: 8, PriorityInteractive: 24, PriorityFill: 24, PriorityBulk: 1, PriorityBackground: 2}
 
 const (
 	// BackgroundPercent is the largest share of the ceiling for PriorityBackground.

@@ -39,7 +39,7 @@ func TestSchedulerDividesRate(t *testing.T) {
 		"background alone":     {{PriorityBackground, 10_000, 1, BackgroundPercent}},
 		"bulk yields":          {{PriorityInteractive, 10_000, 1, 96}, {PriorityBulk, 10_000, 1, 4}},
 		"background yields":    {{PriorityInteractive, 10_000, 1, 92}, {PriorityBackground, 10_000, 1, 8}},
-		"replies leave a part": {{PriorityReply, 3000, 50, 67}, {PriorityInteractive, 10_000, 1, 33}},
+		"replies leave a part": {{PriorityReply, 3000, 50, 25}, {PriorityInteractive, 10_000, 1, 75}},
 		"hosts share by bytes": {{PriorityInteractive, 300_000, 100, 50}, {PriorityInteractive, 500, 2, 50}},
 	} {
 		const seconds = 10
