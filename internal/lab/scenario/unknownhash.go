@@ -20,6 +20,8 @@ const (
 	unknownHashTime = 12 * time.Second
 	// unknownRatePerNode is a third of the reference load.
 	unknownRatePerNode = 0.5
+	// maxNewPageRate keeps the sockets of the pages within the file descriptors of one process.
+	maxNewPageRate = 50
 )
 
 // unknownHashSamples has one element for each new client that asked for an unknown hash.
@@ -57,7 +59,11 @@ func (h *Harness) measureUnknownHashes(factory *replay.Factory) {
 
 // fetchUnknownHashes derives the hash of each fetch from its index times hashStep.
 func (h *Harness) fetchUnknownHashes(factory *replay.Factory, hashStep int) unknownHashSamples {
-	count := int(unknownRatePerNode * float64(h.Options.NodeCount) * unknownHashTime.Seconds())
+	rate := unknownRatePerNode * float64(h.Options.NodeCount)
+	if factory.UsesHTTPS() {
+		rate = min(rate, maxNewPageRate)
+	}
+	count := int(rate * unknownHashTime.Seconds())
 	samples := unknownHashSamples{make([]float64, count), make([]float64, count), make([]float64, count)}
 	h.RunStep("fetch unknown hashes", func(ctx context.Context) error {
 		var probes errgroup.Group
