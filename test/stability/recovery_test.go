@@ -3,7 +3,6 @@
 package stability_test
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/netip"
@@ -16,10 +15,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
-	"github.com/nuvola-mesh/nuvola/internal/node"
-	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
-	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const (
@@ -32,11 +28,6 @@ const (
 	windowTime, triggerTime, recoveryTime = 10 * time.Second, 10 * time.Second, 15 * time.Second
 	maxLatencyRatio, maxDatagramRatio     = 1.25, 3
 )
-
-type wallet struct {
-	*client.Client
-	host netip.Addr
-}
 
 type loadedMesh struct {
 	*testmesh.Mesh
@@ -53,31 +44,12 @@ type loadedMesh struct {
 
 func startLoadedMesh(t *testing.T, mesh *testmesh.Mesh) *loadedMesh {
 	m := &loadedMesh{Mesh: mesh, t: t, link: netsim.Reference, random: rand.New(rand.NewPCG(1, 0))}
-	mesh.Config.TargetCopies = network.SavedCopies
-	nodes := slices.Clone(mesh.StartNodes(nodeCount, func(config *node.Config) {
-		wrapSocket := config.WrapSocket
-		config.UploadLimit, config.WrapSocket = m.link.Uplink, func(replaced client.Socket) client.Socket {
-			socket := wrapSocket(replaced)
-			mesh.SetLink(socket.LocalAddress().Addr(), m.link)
-			return socket
-		}
-		m.processor.AttachNode(config)
-	}))
-	m.history = testmesh.NewLedger(t, mesh.Signers, blockCount, blockCount, blockSize)
-	owned := map[*testmesh.Node][]*record.Record{}
-	for _, stored := range m.history.Records {
-		position := stored.ID().Position()
-		slices.SortFunc(nodes, func(a, b *testmesh.Node) int { return cmp.Compare(a.Position^position, b.Position^position) })
-		for _, owner := range nodes[:network.SavedCopies] {
-			owned[owner] = append(owned[owner], stored)
-		}
-	}
-	for _, owner := range nodes {
-		owner.StoreRecords(m.history.State, owned[owner]...)
-	}
+	m.history = startMeshWithLedger(mesh, nodeCount, m.link, m.processor.AttachNode, func() *testmesh.Ledger {
+		return testmesh.NewLedger(t, mesh.Signers, blockCount, blockCount, blockSize)
+	})
 	m.processor.SetRequestTime(requestTime)
 	for range returningClientCount {
-		m.returning = append(m.returning, m.newWallet())
+		m.returning = append(m.returning, newWallet(m.t, m.Mesh, m.link))
 	}
 	t.Cleanup(func() {
 		for _, reader := range m.returning {
@@ -85,7 +57,7 @@ func startLoadedMesh(t *testing.T, mesh *testmesh.Mesh) *loadedMesh {
 		}
 	})
 	isNode := map[netip.AddrPort]bool{}
-	for _, started := range nodes {
+	for _, started := range mesh.Nodes {
 		isNode[started.Address] = true
 	}
 	mesh.SetFilter(func(sent testmesh.Datagram) bool {
@@ -105,14 +77,6 @@ func (m *loadedMesh) setLinks(link netsim.Config) {
 	for _, reader := range m.returning {
 		m.SetLink(reader.host, link)
 	}
-}
-
-func (m *loadedMesh) newWallet() wallet {
-	host := m.AllocateHost()
-	m.SetLink(host, m.link)
-	created, err := client.New(m.Config, client.Options{WrapSocket: m.NewSocketWrapper(host)})
-	testmesh.RequireNoError(m.t, err)
-	return wallet{created, host}
 }
 
 // phase describes the fetches that started in one period. It is complete after loadedMesh.fetching.
@@ -142,7 +106,7 @@ func (m *loadedMesh) sendLoad(duration time.Duration, rateFactor int) *phase {
 	for index := range sent.latencies {
 		reader, isNew := m.returning[m.random.IntN(returningClientCount)], m.random.Float64() < newClientShare
 		if isNew {
-			reader = m.newWallet()
+			reader = newWallet(m.t, m.Mesh, m.link)
 		}
 		// Low numbers are far more popular than high ones.
 		kind, number := []content.Kind{content.KindHeader, content.KindBody}[m.random.IntN(2)], m.random.IntN(1+m.random.IntN(blockCount))
