@@ -128,6 +128,23 @@ func TestUpstreamBehindMeshGivesNoFalseAbsence(t *testing.T) {
 	}
 }
 
+// createFilter returns the ID of a new filter for all logs from block 1 on.
+func createFilter(t *testing.T, url string) string {
+	var response struct{ Result string }
+	requireNoError(t, json.Unmarshal([]byte(postCall(t, url, "eth_newFilter", `{"fromBlock":"0x1"}`)), &response))
+	return response.Result
+}
+
+func TestFilterTableEvictsBeyondItsSize(t *testing.T) {
+	table, parameters := newFilterTable(), string(make([]byte, maxFilterTableSize/3))
+	for _, id := range []string{"0x1", "0x2", "0x3", "0x3"} {
+		table.setParameters(id, parameters)
+	}
+	if ids := table.parameters.Keys(); !slices.Equal(ids, []string{"0x2", "0x3"}) {
+		t.Errorf("the table has the IDs %v, expected the last two", ids)
+	}
+}
+
 func TestMeshSuppliesPrunedReceipts(t *testing.T) {
 	t.Parallel()
 	chain := startTestChain(t)
@@ -164,6 +181,16 @@ func TestMeshSuppliesPrunedReceipts(t *testing.T) {
 		prunedCount.Store(count)
 		isMeshDown.Store(count == 0)
 		chain.compareHistory(t, url, append(requests, rpctest.FormatCall("eth_getLogs", "{}"))...)
+
+		expected := postCall(t, chain.url, "eth_getFilterLogs", "%q", createFilter(t, chain.url))
+		id := createFilter(t, url)
+		assertContains(t, postCall(t, url, "eth_getFilterLogs", "%q", id), expected, `"logIndex"`)
+		assertContains(t, postCall(t, url, "eth_uninstallFilter", "%q", id), `"result":true`)
+		assertContains(t, postCall(t, url, "eth_getFilterLogs", "%q", id), "filter not found")
+		if count > 0 {
+			expected = "filter not found"
+		}
+		assertContains(t, postCall(t, url, "eth_getFilterLogs", "%q", createFilter(t, upstreamURL)), expected)
 	}
 	isMeshDown.Store(true)
 	isolatedURL := startEndpoint(t, unreachableFetcher{fetcher}, Options{URL: upstreamURL, PreferUpstream: true}, chain.options)

@@ -54,6 +54,7 @@ type Proxy struct {
 	// oldestNumber is the upstream's oldest block. It is nil until it is known, and without preferUpstream.
 	oldestNumber atomic.Pointer[uint64]
 	backlog      eventBacklog
+	filters      *filterTable
 }
 
 // New checks options. It does not connect, so the upstream may start later.
@@ -66,7 +67,7 @@ func New(fetcher rpc.Fetcher, options Options) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Proxy{fetcher: fetcher, upstream: node, allowed: allowed, preferUpstream: options.PreferUpstream}, nil
+	return &Proxy{fetcher: fetcher, upstream: node, allowed: allowed, preferUpstream: options.PreferUpstream, filters: newFilterTable()}, nil
 }
 
 // Run refreshes the boundary until ctx is done, and then closes the upstream's

@@ -49,6 +49,8 @@ func (c *call) routeCall(ctx context.Context, encodedParameters json.RawMessage)
 		return c.routeSubscription(ctx, encodedParameters)
 	case strings.HasSuffix(c.method, "_subscribe"): // Its notifications would arrive as the replies to other calls.
 		return reply{err: &callError{Code: codeMethodNotFound, Message: "the only subscription method that is forwarded is eth_subscribe"}, source: sourceMesh}
+	case c.method == "eth_newFilter" || c.method == "eth_getFilterLogs" || c.method == "eth_uninstallFilter":
+		return c.routeFilter(ctx, encodedParameters)
 	case selected == 0:
 		return c.callUpstream(ctx, c.parameters...)
 	case len(parameters) == 0:
