@@ -2,7 +2,10 @@ package client_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"iter"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,27 +13,32 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
+// buildChain returns blocks that are linked by their parent hashes.
+func buildChain(t *testing.T, dataSizes ...int) (hashes []ledger.Hash, records []*record.Record) {
+	var parent ledger.Hash
+	for number, dataSize := range dataSizes {
+		block := testmesh.NewBlock(t, number, dataSize)
+		header, _ := ledger.DecodeHeader(block.Header)
+		header.ParentHash = parent
+		block.Header, _ = rlp.EncodeToBytes(header)
+		parent = ledger.HashHeader(block.Header)
+		hashes, records = append(hashes, parent), append(records, record.FromBlock(uint64(number), block, nil))
+	}
+	return hashes, records
+}
+
 func TestUnconfirmedBlocksThroughReorganization(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		buildChain := func(dataSizes ...int) (hashes []ledger.Hash, records []*record.Record) {
-			var parent ledger.Hash
-			for number, dataSize := range dataSizes {
-				block := testmesh.NewBlock(t, number, dataSize)
-				header, _ := ledger.DecodeHeader(block.Header)
-				header.ParentHash = parent
-				block.Header, _ = rlp.EncodeToBytes(header)
-				parent = ledger.HashHeader(block.Header)
-				hashes, records = append(hashes, parent), append(records, record.FromBlock(uint64(number), block, nil))
-			}
-			return hashes, records
-		}
-		oldHashes, oldRecords := buildChain(100, 100, 100)
-		newHashes, newRecords := buildChain(100, 100, 101, 100)
+		oldHashes, oldRecords := buildChain(t, 100, 100, 100)
+		newHashes, newRecords := buildChain(t, 100, 100, 101, 100)
 		nodes := mesh.StartNodes(10, nil)
 		state := mesh.Signers.BuildState(t, oldHashes[:1], nil, oldHashes[1:]...)
 		storeRecords := func(records []*record.Record) {
@@ -88,5 +96,51 @@ func TestSubscriptionIgnoresAnAncestorOfItsFirstHead(t *testing.T) {
 			nodes[0].StoreRecords(mesh.Signers.BuildState(t, history.Hashes[:1], nil))
 		}
 		testmesh.RequireEqual(t, "head numbers", numbers, []uint64{2})
+	})
+}
+
+func TestSubscriptionSkipsAncestorThatReorganizationLeftUnconfirmed(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		hashes, records := buildChain(t, slices.Repeat([]int{100}, 9)...)
+		publishHead := func(number int) {
+			state := mesh.Signers.BuildState(t, hashes[:1], hashes[1:number+1], hashes[number+1:][:5]...)
+			for _, holder := range mesh.Nodes {
+				holder.StoreRecords(state, records[:number+6]...)
+			}
+		}
+		// The request for the parent of head 3 is answered only after the ledger has lost two blocks.
+		var wasRequested, isReorganized atomic.Bool
+		mesh.StartNodes(3, func(config *node.Config) {
+			config.WrapHandler = func(handler transport.Handler, _ ed25519.PrivateKey) transport.Handler {
+				return filteringHandler{handler, func(request wire.Request) bool {
+					if get, isGet := request.(*wire.Get); !isGet || get.Key().Reference != content.ByHash(hashes[2]) {
+						return false
+					}
+					if !wasRequested.Swap(true) {
+						go func() {
+							publishHead(1)
+							isReorganized.Store(true)
+							time.Sleep(5 * time.Second)
+							publishHead(3)
+						}()
+					}
+					return !isReorganized.Load()
+				}}
+			}
+		})
+		publishHead(1)
+		readHead, stop := iter.Pull2(newClient(t, mesh, client.Options{}).SubscribeHeads(t.Context()))
+		defer stop()
+		for number := 1; number <= 3; number++ {
+			head, err, _ := readHead()
+			if err != nil || head.Hash != hashes[number] || head.Unconfirmed || head.Confirmations < 5 {
+				t.Errorf("head %d is not the block with at least 5 confirmations, error %v", number, err)
+			}
+			if number == 1 {
+				publishHead(3)
+			}
+		}
+		testmesh.RequireEqual(t, "request for the parent of head 3", wasRequested.Load(), true)
+		time.Sleep(time.Second) // The last offers complete.
 	})
 }

@@ -131,9 +131,9 @@ func TestMobileClient(t *testing.T) {
 			t.Errorf("%s: got %.200s, %v, expected the result of nuvola rpc", call, actual, err)
 		}
 	}
-	for reference, code := range map[string]string{"20": mobile.CodeNotYetAvailable, ledger.Hash{1}.Hex(): mobile.CodeNotYetAvailable} {
-		if _, err := wallet.Fetch("header", reference); err == nil || mobile.GetErrorCode(err.Error()) != code {
-			t.Errorf("%s: got error %v, expected code %s", reference, err, code)
+	for reference, cause := range map[string]string{"20": "commits to", ledger.Hash{1}.Hex(): "no block has this hash"} {
+		if _, err := wallet.Fetch("header", reference); err == nil || mobile.GetErrorCode(err.Error()) != mobile.CodeNotYetAvailable || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s: got error %v, expected code %s with %q", reference, err, mobile.CodeNotYetAvailable, cause)
 		}
 	}
 	if stats := wallet.GetStats(); stats.ReceivedBytes == 0 || stats.RejectedCount != 0 {

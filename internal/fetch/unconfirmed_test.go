@@ -58,15 +58,45 @@ func TestNumberWhoseBlockIsReplacedDuringTheFetchIsNotYetAvailable(t *testing.T)
 func TestBlockThatIsReplacedDuringItsTransferIsFetchedAgain(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		f := newVerdictFixture(t, mesh)
-		route := f.openDatagramRoute([]peerGroup{{Count: 3, Final: 5, Pending: 5, Unconfirmed: 5, ForkNumber: 9}})
-		reorganize := sync.OnceFunc(func() {
-			f.seeds = nil
-			_, err := f.fetcher.FetchCheckpoint(f.openDatagramRoute([]peerGroup{{Count: 3, Final: 5, Pending: 6, Unconfirmed: 5}}), 0)
-			testmesh.RequireNoError(t, err)
-		})
-		f.requireVerdict(func(request fetch.Request) (*fetch.Result, error) {
-			defer reorganize()
-			return route(request)
-		}, verdictCase{Request: "number 9", Outcome: "ok", Number: 9})
+		f.requireVerdict(f.openReorganizingRoute(
+			peerGroup{Count: 3, Final: 5, Pending: 5, Unconfirmed: 5, ForkNumber: 9},
+			peerGroup{Count: 3, Final: 5, Pending: 6, Unconfirmed: 5}), verdictCase{Request: "number 9", Outcome: "ok", Number: 9})
 	})
+}
+
+// The reorganization keeps block 9, and only 2 of its 5 descendants.
+func TestBlockThatLosesConfirmationsDuringItsTransferIsNotReturnedByNumber(t *testing.T) {
+	for _, expected := range []verdictCase{
+		{Request: "number 9", Outcome: "not_yet_available"},
+		{Request: "number 9", Confirmations: new(uint64(3)), Outcome: "not_yet_available"},
+		{Request: "number 10", Confirmations: new(uint64(3)), Outcome: "not_yet_available"},
+		{Request: "number 9", Confirmations: new(uint64(2)), Outcome: "ok", Number: 9, Labels: &pieceLabels{true, 2}},
+		{Request: "hash 9", Outcome: "ok", Number: 9, Labels: &pieceLabels{true, 2}},
+		{Request: "latest", Outcome: "ok", Number: 6, Labels: &pieceLabels{false, 5}},
+		{Request: "latest", Confirmations: new(uint64(3)), Outcome: "ok", Number: 8, Labels: &pieceLabels{true, 3}},
+	} {
+		testmesh.RunSubtest(t, expected.Request, func(t *testing.T, mesh *testmesh.Mesh) {
+			f := newVerdictFixture(t, mesh)
+			f.requireVerdict(f.openReorganizingRoute(
+				peerGroup{Count: 3, Final: 5, Pending: 5, Unconfirmed: 5, HeldUnconfirmed: 5},
+				peerGroup{Count: 3, Final: 5, Pending: 2, Unconfirmed: 5, HeldUnconfirmed: 5}), expected)
+		})
+	}
+}
+
+// openReorganizingRoute asks the peers of earlier. Before it returns its first block, the fetcher sees the checkpoint of later.
+func (f *fixture) openReorganizingRoute(earlier, later peerGroup) fetch.Route {
+	route := f.openDatagramRoute([]peerGroup{earlier})
+	reorganize := sync.OnceFunc(func() {
+		f.seeds = nil
+		_, err := f.fetcher.FetchCheckpoint(f.openDatagramRoute([]peerGroup{later}), 0)
+		testmesh.RequireNoError(f.t, err)
+	})
+	return func(request fetch.Request) (*fetch.Result, error) {
+		result, err := route(request)
+		if err == nil {
+			reorganize()
+		}
+		return result, err
+	}
 }

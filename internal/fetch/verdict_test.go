@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -71,6 +72,21 @@ func TestPendingBlockIsServedWhileSignersAreDown(t *testing.T) {
 		time.Sleep(time.Hour)
 		testmesh.RequireEqual(t, "finality", f.requireBlock(wire.PurposeInteractive, time.Second).Finalized, false)
 	})
+}
+
+func TestDenialsOfOwnersAreNoAbsence(t *testing.T) {
+	for _, deadCount := range []int{0, 4, 8, 16} {
+		testmesh.RunSubtest(t, fmt.Sprint(deadCount), func(t *testing.T, mesh *testmesh.Mesh) {
+			f := newFixture(t, mesh, 100)
+			absent := behavior{state: f.history.State, modifyReply: func(reply *wire.GetReply) { reply.Availability = wire.AvailabilityAbsent }}
+			owners := append(f.startPeers(deadCount, behavior{}), f.startPeers(16-deadCount, absent)...)
+			for range 3 {
+				f.addReferrer(0, owners)
+			}
+			_, err := f.fetchBlock(content.ByHash(ledger.Hash{1}), wire.PurposeInteractive)
+			testmesh.RequireEqual(t, "outcome", classifyOutcome(err), "timeout")
+		})
+	}
 }
 
 func TestForgedAbsenceProofBansItsSender(t *testing.T) {

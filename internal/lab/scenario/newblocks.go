@@ -3,6 +3,7 @@ package scenario
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -26,7 +27,7 @@ import (
 )
 
 const (
-	// probesPerBlock new clients ask for each block as it appears.
+	// probesPerBlock new clients ask for each block as it appears, and as many for an unknown hash.
 	probesPerBlock  = 4
 	probeTimeout    = 30 * time.Second
 	probeRetryDelay = 100 * time.Millisecond
@@ -71,6 +72,7 @@ func (h *Harness) measureNewBlocks(factory *replay.Factory) {
 			for extent, err = h.oracle.ReadExtentAt(ctx, time.Now()); next < extent.BlockCount*probesPerBlock; next++ {
 				index := next
 				probes.Go(func() error { return p.fetchNewBlock(ctx, index) })
+				probes.Go(func() error { return p.fetchUnknownHash(ctx, index) })
 			}
 		}
 		return errors.Join(err, probes.Wait())
@@ -80,6 +82,8 @@ func (h *Harness) measureNewBlocks(factory *replay.Factory) {
 	h.Require("failed fetches of new blocks", float64(p.failedCount), AtMost(0))
 	h.Report("p99 ms from a block's appearance until it is fetched by hash", float64(history.ComputeQuantiles(p.latenciesMs).P99))
 	h.requireSamples("ms of that beyond the link's own transfer time", p.excessesMs, 6000)
+	h.requireSamples("ms, unknown hash under load", p.unknownMs, 1000)
+	h.requireSamples("kB sent and received, unknown hash under load", p.unknownKilobytes, 40)
 }
 
 func (h *Harness) requireSamples(name string, samples []float64, maxP99 float64) {
@@ -97,9 +101,10 @@ type blockProber struct {
 	factory *replay.Factory
 	encoder *zstd.Encoder
 
-	mutex                      sync.Mutex
-	latenciesMs, excessesMs    []float64
-	replacedCount, failedCount int
+	mutex                       sync.Mutex
+	latenciesMs, excessesMs     []float64
+	unknownMs, unknownKilobytes []float64
+	replacedCount, failedCount  int
 }
 
 func measureLatencyMs(start time.Time, hasSucceeded bool) float64 {
@@ -146,4 +151,19 @@ func (p *blockProber) fetchNewBlock(ctx context.Context, index uint64) error {
 		}
 	}
 	return errors.Join(hashError, currentError, err)
+}
+
+func (p *blockProber) fetchUnknownHash(ctx context.Context, index uint64) error {
+	start := time.Now()
+	wallet, err := p.factory.NewWallet(int64(index))
+	if err != nil {
+		return err
+	}
+	defer wallet.Close()
+	_, err = wallet.Fetch(ctx, content.KindHeader, content.ByHash(sha256.Sum256(fmt.Append(nil, index))))
+	latencyMs, stats := measureLatencyMs(start, errors.Is(err, client.ErrNotFound)), wallet.GetStats()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.unknownMs, p.unknownKilobytes = append(p.unknownMs, latencyMs), append(p.unknownKilobytes, float64(stats.SentBytes+stats.ReceivedBytes)/1000)
+	return nil
 }

@@ -5,9 +5,11 @@ import { test } from 'node:test';
 import { NuvolaProvider } from '../src/index.js';
 import { BLOCK, CHECKPOINT_TIME, createClient, getVector, serveVector } from './fixtures.js';
 
-/** Serves the vector `name` for its own path, and another block's header for every other. */
+const OTHER_HASH = getVector('legacy body').expected?.hash ?? assert.fail();
+
+/** Serves the vector `name` for its own path, and the body of block 1 for every other. */
 function serveWithKnownBlock(name: string, status = 200): RequestListener {
-  return (request, response) => (request.url?.endsWith(`/${getVector(name).reference}`) ? serveVector(name, status) : serveVector('header 302'))(request, response);
+  return (request, response) => (request.url?.endsWith(`/${getVector(name).reference}`) ? serveVector(name, status) : serveVector('legacy body'))(request, response);
 }
 
 for (const [name, message] of [
@@ -21,14 +23,14 @@ for (const [name, message] of [
     const client = await createClient([serveWithKnownBlock(name), serveWithKnownBlock(name)]);
     await assert.rejects(client.fetchPiece(kind as 'header', reference), { name: 'UnavailableError', message });
     assert.deepEqual([client.getStats().rejectedCount, client.getStats().requestCount.http], [2, 2]);
-    assert.equal((await client.fetchPiece('header', 302)).number, 302);
+    assert.equal((await client.fetchPiece('body', OTHER_HASH)).number, 1);
   });
 }
 
 test('a forged header of an unknown fork bans its sender', async () => {
   const client = await createClient([serveWithKnownBlock('unknown header field: not committed')]);
   await assert.rejects(client.fetchPiece('header', BLOCK.number), { name: 'UnavailableError' });
-  await assert.rejects(client.fetchPiece('header', 302), { name: 'UnavailableError' });
+  await assert.rejects(client.fetchPiece('body', OTHER_HASH), { name: 'UnavailableError' });
   assert.equal(client.getStats().requestCount.http, 1);
 });
 
@@ -39,7 +41,7 @@ for (const [name, status] of [['unknown header field: block', 200], ['unknown he
     const number = Number(getVector(name).reference);
     await assert.rejects(client.fetchPiece('block', number), { name: 'UpgradeRequiredError' });
     await assert.rejects(new NuvolaProvider(client).request({ method: 'eth_getBlockReceipts', params: [`0x${number}`] }), { code: -32000, message: /^upgrade required/ });
-    assert.equal((await client.fetchPiece('header', 302)).number, 302);
+    assert.equal((await client.fetchPiece('body', OTHER_HASH)).number, 1);
     assert.equal(client.getStats().rejectedCount, 0);
   });
 }
