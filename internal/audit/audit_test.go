@@ -37,6 +37,8 @@ type fakeMesh struct {
 	flags      wire.Flags
 	coreRadius uint64
 	failures   map[wire.Contact]error
+	// refusesReads makes every fetch fail.
+	refusesReads bool
 
 	mutex           sync.Mutex
 	holders         map[content.ID][]wire.Contact
@@ -92,6 +94,9 @@ func (m *fakeMesh) Fetch(_ context.Context, kind content.Kind, reference content
 	id, piece := content.BlockID(hash), &content.Piece{Hash: hash}
 	if index, _ := reference.Number(); kind == content.KindTile {
 		id, piece.TileHashes = content.TileID(index), m.hashes[index*commitment.TileSize:][:commitment.TileSize]
+	}
+	if m.refusesReads {
+		return nil, client.ErrUnavailable
 	}
 	if len(m.getHolders(id)) == 0 {
 		return nil, client.ErrNotFound
@@ -190,6 +195,27 @@ func TestAuditCountsCopies(t *testing.T) {
 				t.Errorf("got %+v, expected %+v; report:\n%v", actual, testCase.expected, r)
 			}
 		})
+	}
+}
+
+func TestAuditTellsUncheckedFromMissing(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		first                        uint64
+		missingCount, uncheckedCount uint64
+		failing, unchecked           string
+	}{
+		"recent blocks": {8980, 1, 9, "8982-8983", "8980-8981 8983-8989"},
+		"old tile":      {0, 0, 11, "", "0-9"},
+	} {
+		m := newFakeMesh(t)
+		m.refusesReads = true
+		m.placeRecord(m.getBlockID(8982), 0, 0)
+		m.placeRecord(m.getBlockID(8983), 0, 7)
+		r := m.runAudit(t, Request{First: testCase.first, Last: testCase.first + 9})
+		if r.Passed || r.MissingCount != testCase.missingCount || r.UncheckedCount != testCase.uncheckedCount ||
+			strings.Join(r.FailingRanges, " ") != testCase.failing || strings.Join(r.UncheckedRanges, " ") != testCase.unchecked {
+			t.Errorf("%s: expected %+v; report:\n%v", name, testCase, r)
+		}
 	}
 }
 

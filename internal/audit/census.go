@@ -63,7 +63,7 @@ func (c *census) checkQuorum(ctx context.Context) bool {
 	return hasQuorum(c.poll) && hasQuorum(c.poll.PollUntil(ctx, c.mesh, hasQuorum))
 }
 
-// countCopies sets copyCount and isReduced of each fetched subject. It starts
+// countCopies sets copyCount and isReduced of each subject. It starts
 // with the closest nodes, and goes further only for subjects below the target.
 func (c *census) countCopies(ctx context.Context, subjects []*subject) error {
 	for surplus := 1; ; surplus = min(surplus*searchFactor, placement.MaxOwnerRank) {
@@ -103,7 +103,7 @@ func (c *census) walkClosest(located *subject) iter.Seq[int] {
 // selectMembers updates a subject's counts, and returns the unasked members that
 // may be in its core, or else the closest ones: surplus for each copy that is lacking.
 func (c *census) selectMembers(counted *subject, surplus int) []int {
-	if counted.canonical == nil || counted.copyCount == c.view.TargetCopies {
+	if !counted.isIdentified() || counted.copyCount == c.view.TargetCopies {
 		return nil
 	}
 	if c.independence.excludesCrowds {
@@ -154,7 +154,8 @@ func (c *census) recordOutcomes(memberIndex int, subjects []*subject, result rep
 	defer c.mutex.Unlock()
 	for index, outcome := range result.Outcomes {
 		holding := placement.HoldingMissing
-		if outcome == replication.OutcomeConfirmed && !result.Status.Flags.Has(wire.FlagLeaving) {
+		isClaimed := subjects[index].canonical == nil && outcome != replication.OutcomeDeclined
+		if (outcome == replication.OutcomeConfirmed || isClaimed) && !result.Status.Flags.Has(wire.FlagLeaving|wire.FlagSyncing) {
 			holding = placement.HoldingHeld
 		}
 		if subjects[index].holdings == nil {

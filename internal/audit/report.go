@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,7 +18,7 @@ const maxPrintedRanges = 20
 
 // Report is the result of an audit. Copies are counted up to TargetCopies.
 type Report struct {
-	// Passed is true if every checked block and tile has RequiredCopies, and CutOff is false.
+	// Passed is true if every checked block and tile has RequiredCopies, none is unchecked, and CutOff is false.
 	Passed      bool   `json:"passed"`
 	Range       string `json:"range"`
 	ForDeletion bool   `json:"for_deletion"`
@@ -41,6 +40,10 @@ type Report struct {
 	MissingCount     uint64 `json:"missing_count"`
 	BelowSavedCount  uint64 `json:"below_saved_count"`
 	BelowTargetCount uint64 `json:"below_target_count"`
+	// UncheckedCount is the blocks and tiles that the auditor could not fetch, although nodes claim them or none
+	// answered. No other count includes them. UncheckedRanges lists them like FailingRanges.
+	UncheckedCount  uint64   `json:"unchecked_count"`
+	UncheckedRanges []string `json:"unchecked_ranges"`
 	// ReducedTargetCount is the saved blocks that are below the target because no
 	// further node within reach has room.
 	ReducedTargetCount uint64 `json:"reduced_target_count"`
@@ -88,6 +91,7 @@ func (r Report) String() string {
 		label string
 	}{
 		{r.MissingCount, "missing blocks"}, {r.BelowSavedCount, "blocks that are not saved"},
+		{r.UncheckedCount, "blocks and tiles that could not be fetched, and so not checked"},
 		{r.ReducedTargetCount, "blocks whose target is reduced for lack of capacity"},
 		{r.DependentCount, "blocks with further copies that share a host, a subnet or private addresses"},
 		{r.CrowdedCount, "blocks and tiles in a crowd of chosen IDs, whose copies do not count for deletion"},
@@ -108,32 +112,47 @@ func (r Report) String() string {
 	if r.Passed {
 		return fmt.Sprintf("%spassed: every checked block and tile has at least %d copies", &text, r.RequiredCopies)
 	}
-	printed := r.FailingRanges[:min(len(r.FailingRanges), maxPrintedRanges)]
-	return fmt.Sprintf("%sFAILED at %d required copies; failing ranges (%d of %d): %s",
-		&text, r.RequiredCopies, len(printed), len(r.FailingRanges), strings.Join(printed, " "))
+	return fmt.Sprintf("%sFAILED at %d required copies%s%s", &text, r.RequiredCopies, formatRanges("failing", r.FailingRanges), formatRanges("unchecked", r.UncheckedRanges))
+}
+
+func formatRanges(label string, ranges []string) string {
+	if len(ranges) == 0 {
+		return ""
+	}
+	printed := ranges[:min(len(ranges), maxPrintedRanges)]
+	return fmt.Sprintf("; %s ranges (%d of %d): %s", label, len(printed), len(ranges), strings.Join(printed, " "))
 }
 
 // tally accumulates a Report.
 type tally struct {
 	Report
-	blocks     units.BlockRange
-	finalCount uint64
-	failing    []units.BlockRange
-	// mergedCount is the length of failing after its last merge.
-	mergedCount int
+	blocks             units.BlockRange
+	finalCount         uint64
+	failing, unchecked rangeSet
+	// isTileUnchecked is keyed by tile index. A tile is added before its blocks.
+	isTileUnchecked map[uint64]bool
 }
 
 // newTally starts from a report that identifies the audit.
 func newTally(report Report, blocks units.BlockRange, finalCount uint64, targetCopies int) *tally {
-	report.Range, report.CopiesHistogram, report.FailingRanges = blocks.String(), map[int]uint64{}, []string{}
+	report.Range, report.CopiesHistogram = blocks.String(), map[int]uint64{}
 	report.RequiredCopies, report.TargetCopies, report.MinCopies = network.SavedCopies, targetCopies, targetCopies
 	if report.ForDeletion {
 		report.RequiredCopies = targetCopies
 	}
-	return &tally{Report: report, blocks: blocks, finalCount: finalCount}
+	return &tally{Report: report, blocks: blocks, finalCount: finalCount, isTileUnchecked: map[uint64]bool{}}
 }
 
 func (t *tally) addSubject(counted *subject) {
+	block := units.BlockRange{First: counted.number, Last: counted.number}
+	if counted.isTile {
+		block.First = max(counted.number*commitment.TileSize, t.blocks.First)
+		block.Last = block.First
+	}
+	if t.isUnchecked(counted) {
+		t.addUnchecked(counted, block)
+		return
+	}
 	if counted.isCrowded {
 		t.CrowdedCount++
 	}
@@ -142,16 +161,15 @@ func (t *tally) addSubject(counted *subject) {
 	}
 	if counted.isTile {
 		t.TilesChecked++
-		if number := max(counted.number*commitment.TileSize, t.blocks.First); counted.copyCount < t.RequiredCopies || counted.isCoreIncomplete {
+		if counted.copyCount < t.RequiredCopies || counted.isCoreIncomplete {
 			t.FailingTileCount++
-			t.addFailure(units.BlockRange{First: number, Last: number})
+			t.failing.addRange(block)
 		}
 		return
 	}
-	block := units.BlockRange{First: counted.number, Last: counted.number}
 	t.addBlocks(block, counted.copyCount)
 	if counted.isCoreIncomplete {
-		t.addFailure(block)
+		t.failing.addRange(block)
 	}
 	if counted.isReduced && counted.copyCount >= network.SavedCopies {
 		t.ReducedTargetCount++
@@ -162,8 +180,27 @@ func (t *tally) addSubject(counted *subject) {
 	if counted.number >= t.finalCount {
 		t.NotFinalCount++
 		if t.ForDeletion {
-			t.addFailure(block)
+			t.failing.addRange(block)
 		}
+	}
+}
+
+func (t *tally) isUnchecked(counted *subject) bool {
+	if !counted.isIdentified() {
+		return t.isTileUnchecked[counted.number/commitment.TileSize]
+	}
+	return counted.canonical == nil && (counted.copyCount > 0 || len(counted.holdings) == 0)
+}
+
+func (t *tally) addUnchecked(counted *subject, block units.BlockRange) {
+	t.UncheckedCount++
+	t.unchecked.addRange(block)
+	if counted.isTile {
+		t.isTileUnchecked[counted.number] = true
+	}
+	// A few false claims must not keep a lost record from being republished.
+	if counted.copyCount > 0 && counted.copyCount < network.SavedCopies {
+		t.failing.addRange(block)
 	}
 }
 
@@ -182,37 +219,16 @@ func (t *tally) addBlocks(blocks units.BlockRange, copyCount int) {
 		t.BelowTargetCount += blockCount
 	}
 	if copyCount < t.RequiredCopies {
-		t.addFailure(blocks)
+		t.failing.addRange(blocks)
 	}
-}
-
-func (t *tally) addFailure(blocks units.BlockRange) {
-	t.failing = append(t.failing, blocks)
-	if len(t.failing) > 2*t.mergedCount {
-		t.failing = mergeRanges(t.failing)
-		t.mergedCount = len(t.failing)
-	}
-}
-
-// mergeRanges sorts ranges and joins those that overlap or are adjacent, in place.
-func mergeRanges(ranges []units.BlockRange) []units.BlockRange {
-	slices.SortFunc(ranges, func(a, b units.BlockRange) int { return cmp.Compare(a.First, b.First) })
-	merged := ranges[:0]
-	for _, next := range ranges {
-		if last := len(merged) - 1; last >= 0 && next.First <= merged[last].Last+1 {
-			merged[last].Last = max(merged[last].Last, next.Last)
-		} else {
-			merged = append(merged, next)
-		}
-	}
-	return merged
 }
 
 func (t *tally) buildReport() Report {
 	report := t.Report
-	report.Passed = len(t.failing) == 0 && !t.CutOff
-	for _, blocks := range mergeRanges(t.failing) {
-		report.FailingRanges = append(report.FailingRanges, blocks.String())
+	report.FailingRanges, report.UncheckedRanges = t.failing.listRanges(), t.unchecked.listRanges()
+	report.Passed = len(report.FailingRanges) == 0 && t.UncheckedCount == 0 && !t.CutOff
+	if t.BlocksChecked == 0 {
+		report.MinCopies = 0
 	}
 	return report
 }

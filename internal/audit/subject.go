@@ -15,8 +15,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// fetchTimeouts are those of the attempts to fetch a record before it counts as
-// missing. The second lets a large block arrive on a busy downlink.
+// fetchTimeouts are those of the attempts to fetch a record before the audit gives
+// up. The second lets a large block arrive on a busy downlink.
 var fetchTimeouts = []time.Duration{5 * time.Second, 20 * time.Second}
 
 // subject is a block or a tile under audit. It implements replication.Item for challenges.
@@ -31,7 +31,7 @@ type subject struct {
 	canonical record.Canonical
 	// holdings has the result of each challenge, by index into the view's members.
 	holdings map[int]placement.Holding
-	// copyCount is the confirmed holders that are independent.
+	// copyCount is the confirmed holders that are independent. Without canonical, it counts unverified claims.
 	copyCount int
 	// hasDependentCopies means that further confirmed holders are not.
 	hasDependentCopies bool
@@ -59,7 +59,15 @@ func (s *subject) Describe() wire.OfferItem { return wire.OfferItem{ID: s.id} }
 
 func (s *subject) ReadEncoded() ([]byte, error) { return nil, errors.ErrUnsupported }
 
-func (s *subject) ReadCanonical() (record.Canonical, error) { return s.canonical, nil }
+func (s *subject) ReadCanonical() (record.Canonical, error) {
+	if s.canonical == nil {
+		return nil, client.ErrUnavailable
+	}
+	return s.canonical, nil
+}
+
+// isIdentified is false for a block whose tile could not be fetched.
+func (s *subject) isIdentified() bool { return s.isTile || s.hash != ledger.Hash{} }
 
 func (s *subject) getSize() (size int) {
 	for _, piece := range s.canonical {

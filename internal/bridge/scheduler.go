@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	statusLifetime        = 30 * time.Second
 	blockedStatusLifetime = 8 * time.Second
 )
+
+// lastResortDelay lets full owners trim before a record goes to farther nodes.
+const lastResortDelay = 10 * time.Second
 
 // scheduler decides which records go to which peers. Its methods take the
 // current time and do no I/O.
@@ -67,12 +71,14 @@ func (s *scheduler) planTask(planned *task, now time.Time) {
 		s.finishTask(planned)
 		return
 	}
-	s.view.PlanRecord(&s.plan, planned.position, s.view.GetPublishGoal(), func(index int) placement.Holding {
+	goal := s.view.GetPublishGoal()
+	goal.HasLastResort = !planned.blockedTime.IsZero() && now.Sub(planned.blockedTime) >= lastResortDelay
+	s.view.PlanRecord(&s.plan, planned.position, goal, func(index int) placement.Holding {
 		return planned.getHolding(s.peers[index])
 	})
 	s.updateSaved(planned, now)
 	if !planned.isSaved && len(s.plan.Holders)+len(s.plan.Offers) < network.SavedCopies {
-		s.blocked[planned] = s.diagnoseShortage(planned)
+		s.blocked[planned], planned.blockedTime = s.diagnoseShortage(planned), cmp.Or(planned.blockedTime, now)
 		return
 	}
 	if len(s.plan.Holders) >= network.SavedCopies {
@@ -100,7 +106,8 @@ func (s *scheduler) enqueueCopy(planned *task, owner *peer, rank uint8, now time
 		attempt = &copyAttempt{task: planned, peer: owner}
 		planned.copies[owner] = attempt
 	}
-	attempt.isOwner, attempt.rank = true, rank
+	attempt.isOwner = true
+	attempt.ranking = wire.OfferItem{Rank: rank, IsLastResort: owner.Position^planned.position > owner.Status.Radius}
 	if attempt.state != copyIdle {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 type priority uint8
@@ -32,6 +33,8 @@ type task struct {
 	copies map[*peer]*copyAttempt
 	// confirmedTime is when network.SavedCopies owners had first confirmed the record.
 	confirmedTime time.Time
+	// blockedTime is when the record first lacked owners.
+	blockedTime time.Time
 	// readyTime is since when the record has lacked only a poll to be saved.
 	readyTime time.Time
 	isSaved   bool
@@ -57,8 +60,8 @@ type copyAttempt struct {
 	// hasFailed is whether an offer failed or stalled. Only a blocked task repeats
 	// it, so that a task ends however many of its owners are faulty.
 	hasFailed bool
-	// rank is that of the plan's offer.
-	rank uint8
+	// ranking is that of the plan's offer.
+	ranking wire.OfferItem
 	// firstRetryTime is when the peer first asked for a later offer.
 	firstRetryTime time.Time
 }

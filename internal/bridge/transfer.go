@@ -83,7 +83,7 @@ func (s *scheduler) startTransfer(owner *peer, level priority, now time.Time) *t
 	}
 	started := &transfer{peer: owner, priority: level, copies: copies, byteCount: byteCount, startTime: now}
 	for _, attempt := range copies {
-		started.items = append(started.items, replication.RankItem(attempt.task.item, attempt.rank))
+		started.items = append(started.items, replication.QualifyItem(attempt.task.item, attempt.ranking))
 	}
 	owner.queues[level].transferCount++
 	owner.lastTransferTime = now

@@ -87,6 +87,8 @@ func explainFailedAudit(report audit.Report) error {
 	switch {
 	case report.CutOff:
 		return errors.New("audit failed: this host is cut off from most of the mesh; repeat it once the partition has healed, or 15 minutes after a loss of nodes")
+	case report.UncheckedCount > 0 && len(report.FailingRanges) == 0:
+		return fmt.Errorf("audit incomplete: %d blocks or tiles could not be fetched, and none was found missing; check this host's connection and repeat it", report.UncheckedCount)
 	case report.ForDeletion && !report.Rehearsal && report.DependentCount > 0:
 		return fmt.Errorf("audit failed: %d blocks have copies that are not independent: add nodes in other public subnets, or pass --rehearsal for a test mesh", report.DependentCount)
 	case report.ForDeletion && report.CrowdedCount > 0:

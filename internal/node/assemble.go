@@ -137,12 +137,13 @@ func (n *node) startListeners() error {
 		}
 		n.closers = append(n.closers, entry)
 	}
-	key, handler := n.archive.PrivateKey(), newHandler(n)
+	dispatcher := newHandler(n)
+	key, handler := n.archive.PrivateKey(), transport.Handler(dispatcher)
 	if n.config.WrapHandler != nil {
 		handler = n.config.WrapHandler(handler, key)
 	}
 	if err := n.streams.Serve(key, handler, n.gateway); err != nil {
 		return err
 	}
-	return n.endpoint.Serve(key, transport.NewAddressLimiter(requestsPerSecond, requestBurst, false), scheduledHandler{handler, n.uplink, n.meter})
+	return n.endpoint.Serve(key, transport.NewAddressLimiter(requestsPerSecond, requestBurst, false), scheduledHandler{handler, n.uplink, n.meter, dispatcher.refuseRead})
 }

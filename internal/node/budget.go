@@ -25,11 +25,7 @@ func (n *node) openMeter(opened *store.Store) {
 		return
 	}
 	var stored uplink.Usage
-	encoded, err := opened.ReadMetadata(uploadMetadataName)
-	if err == nil {
-		err = wire.Decode(encoded, &stored)
-	}
-	if err != nil && !errors.Is(err, store.ErrNotFound) {
+	if err := loadMetadata(opened, uploadMetadataName, &stored); err != nil && !errors.Is(err, store.ErrNotFound) {
 		n.logger.Warn("the stored upload count is unusable; assuming that the budget up to now is spent", "error", err)
 		stored = uplink.ComputeMaxUsage(n.config.MonthlyUpload, time.Now())
 	}
@@ -53,6 +49,24 @@ func (n *node) monitorBudget() {
 			n.logger.Warn("--monthly-upload changed whether the node serves reads and counts as a holder", "is_holder", !isWithdrawn)
 		}
 	})
+}
+
+// refuseRead answers a read that the monthly budget does not admit. A lookup still
+// gets a referral, because the client may know no other node.
+func (h *handler) refuseRead(request *transport.Request) {
+	switch message, isLookup := request.Message.(*wire.Get); {
+	case isLookup && h.meter.AdmitReferral():
+		h.uplink.ScheduleReplies(request)
+		h.startTask(h.reads, request, func() {
+			reply := h.server.BuildReferral(message, request.ReplyLimit)
+			h.meter.ChargeReferral(reply.BoundSize())
+			request.Reply(reply)
+		})
+	case isLookup && h.meter.GetService() == uplink.ServiceWithdrawn:
+		// A busy reply would promise service soon, and keep the client from its entry URLs.
+	default:
+		request.ReplyBusy()
+	}
 }
 
 func (n *node) wrapSocket(socket transport.Socket) transport.Socket {

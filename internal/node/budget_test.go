@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/audit"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
@@ -52,6 +54,54 @@ func TestMonthlyUploadShedsReadsAndKeepsCopy(t *testing.T) {
 		holder.Start()
 		holder.WaitUntilReady()
 		testmesh.RequireEqual(t, "leaving flag", holder.FetchStatus().Flags.Has(wire.FlagLeaving), true)
-		testmesh.RequireError(t, mesh.Requester.Endpoint.Exchange(t.Context(), holder.Contact, new(wire.Get), new(wire.GetReply)), transport.ErrBusy)
+		var reply wire.GetReply
+		holder.Exchange(&wire.Get{Kind: content.KindBlock, Credit: 50_000, ReferralCount: 8}, &reply)
+		testmesh.RequireEqual(t, "announced size", reply.Layout.GetSize(), 0)
+		testmesh.RequireEqual(t, "proven hash", reply.Envelope.Hash, history.Hashes[0][:])
+		testmesh.RequireEqual(t, "referral", reply.Contacts, []wire.Contact{mesh.Nodes[1].Contact})
+		rangeRequest := &wire.GetRange{ID: history.Records[0].ID(), Kind: content.KindBlock, Spans: []wire.Span{{Size: 1}}}
+		testmesh.RequireError(t, mesh.Requester.Endpoint.Exchange(t.Context(), holder.Contact, rangeRequest, new(wire.GetReply)), transport.ErrBusy)
+	})
+}
+
+func TestWithdrawnBootnodesStillRefer(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const limit, bootnodeCount, blockCount = 100_000_000, 3, 4
+		nodes, history := mesh.StartHolders(bootnodeCount+8, blockCount, 10_000)
+		for _, withdrawn := range nodes[:bootnodeCount] {
+			withdrawn.Stop()
+			usage := uplink.ComputeMaxUsage(limit, time.Now())
+			usage.SentBytes -= limit * 15 / 1000
+			opened := withdrawn.OpenStore()
+			testmesh.RequireNoError(t, opened.WriteMetadata("upload", wire.Encode(&usage)))
+			testmesh.RequireNoError(t, opened.Close())
+			withdrawn.Config.MonthlyUpload = limit
+			withdrawn.Start()
+		}
+		time.Sleep(10 * time.Second)
+		networkFile, wrapSocket := *mesh.Config, mesh.NewSocketWrapper(mesh.AllocateHost())
+		networkFile.Bootnodes = networkFile.Bootnodes[:bootnodeCount]
+
+		wallet, err := client.New(&networkFile, client.Options{WrapSocket: wrapSocket})
+		testmesh.RequireNoError(t, err)
+		defer wallet.Close()
+		piece, err := wallet.Fetch(t.Context(), content.KindBlock, content.ByNumber(1))
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "block", piece.Block, history.Blocks[1])
+
+		auditor, err := audit.New(t.Context(), &networkFile, audit.Options{WrapSocket: wrapSocket})
+		testmesh.RequireNoError(t, err)
+		defer auditor.Close()
+		if report, err := auditor.Audit(t.Context(), audit.Request{Last: blockCount - 1}); err != nil || !report.Passed {
+			t.Errorf("the audit failed with error %v:\n%v", err, report)
+		}
+
+		for range 10_000 {
+			call, err := mesh.Requester.Endpoint.Start(nodes[0].Contact, &wire.Get{ReferralCount: 8}, 0, func(transport.Fragment) {})
+			testmesh.RequireNoError(t, err)
+			time.Sleep(time.Millisecond)
+			call.Close()
+		}
+		testmesh.RequireEqual(t, "leaving flag of a node that has spent only its referrals", nodes[0].FetchStatus().Flags.Has(wire.FlagLeaving), true)
 	})
 }

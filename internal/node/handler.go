@@ -36,7 +36,7 @@ type handler struct {
 	idleWorker                          chan func()
 }
 
-func newHandler(n *node) transport.Handler {
+func newHandler(n *node) *handler {
 	h := &handler{
 		node: n, idleWorker: make(chan func()),
 		reads:      transport.NewQuota(maxConcurrentReads, maxReadsPerSender),
@@ -61,13 +61,14 @@ func newHandler(n *node) transport.Handler {
 // handler, because a scheduled reply skips the Reply method of what it wraps.
 type scheduledHandler struct {
 	transport.Handler
-	uplink *uplink.Uplink
-	meter  *uplink.Meter
+	uplink     *uplink.Uplink
+	meter      *uplink.Meter
+	refuseRead func(*transport.Request)
 }
 
 func (h scheduledHandler) HandleRequest(request *transport.Request) {
 	if !h.meter.AdmitRequest(request) {
-		request.ReplyBusy()
+		h.refuseRead(request)
 		return
 	}
 	h.uplink.ScheduleReplies(request)

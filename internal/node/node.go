@@ -92,6 +92,8 @@ type node struct {
 	// catchUpTime is when a neighbor last sent what the node missed before its start, or nil.
 	catchUpTime atomic.Pointer[time.Time]
 	announcer   announcer
+	// storedNodeCount is the mesh size on disk.
+	storedNodeCount int
 
 	archive         *replication.Archive
 	counters        transport.Counters
@@ -134,6 +136,7 @@ func Run(ctx context.Context, config Config) error {
 		n.tasks.Go(func() { n.migrator.Run(n.ctx) })
 		if n.joinMesh(n.ctx) {
 			n.startRepair()
+			n.tasks.Go(n.persistMeshSize)
 			n.tasks.Go(func() { n.controller.Run(n.ctx) })
 			n.tasks.Go(func() { n.auditor.Run(n.ctx) })
 			n.tasks.Go(func() { scrub.Run(n.ctx, n.archive.Store, n.logger) })
@@ -182,6 +185,7 @@ func runNode(ctx context.Context, config Config, isDraining bool, work func(*nod
 	if err := n.openResources(); err != nil {
 		return err
 	}
+	n.repairer.IsDraining, n.repairer.RestoredNodeCount = isDraining, n.loadMeshSize()
 	if err := n.startListeners(); err != nil {
 		return err
 	}

@@ -28,13 +28,18 @@ type rememberedPeer struct {
 	FirstSeen uint64
 }
 
+// loadMetadata decodes the blob name into value.
+func loadMetadata(opened *store.Store, name string, value any) error {
+	encoded, err := opened.ReadMetadata(name)
+	if err != nil {
+		return err
+	}
+	return wire.Decode(encoded, value)
+}
+
 func (n *node) loadPeers() []rememberedPeer {
 	var peers []rememberedPeer
-	encoded, err := n.archive.ReadMetadata(peersMetadataName)
-	if err == nil {
-		err = wire.Decode(encoded, &peers)
-	}
-	if err != nil && !errors.Is(err, store.ErrNotFound) {
+	if err := loadMetadata(n.archive.Store, peersMetadataName, &peers); err != nil && !errors.Is(err, store.ErrNotFound) {
 		n.logger.Warn("stored peers are unusable; joining through the bootnodes", "error", err)
 		return nil
 	}
@@ -56,8 +61,8 @@ func (n *node) savePeers() error {
 			peers = append(peers, rememberedPeer{peer.Contact, uint64(peer.FirstSeen.Unix())})
 		}
 	}
-	if len(peers) == 0 {
-		return nil // The node's own link is down, and the stored list is its way back.
+	if len(peers) == 0 || n.repairer.GetSummary().IsCutOff {
+		return nil // The stored list is the node's way back to the rest of the mesh.
 	}
 	slices.SortFunc(peers, func(a, b rememberedPeer) int {
 		return cmp.Compare(a.Contact.Position^n.self.Position, b.Contact.Position^n.self.Position)

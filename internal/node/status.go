@@ -39,7 +39,11 @@ func (n *node) GetStatus() wire.Status {
 }
 
 func (n *node) getFlags() wire.Flags {
-	flags := n.archive.GetFill().GetFlags()
+	fill := n.archive.GetFill()
+	flags := fill.GetFlags()
+	if fill.IsReserved(uint8(n.archive.RankLimit.Load())) {
+		flags |= wire.FlagReserved
+	}
 	if n.repairer.GetSummary().IsCutOff {
 		flags |= wire.FlagCutOff
 	}

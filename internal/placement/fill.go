@@ -21,6 +21,8 @@ const GrowDelay = time.Hour
 const (
 	// corePercent leaves the rest of a store to records that few cores cover.
 	corePercent = 70
+	// A node that can hand nothing off trims its core down to minCorePercent, so that surplus there keeps no record from being saved.
+	minCorePercent = 50
 	// Below growPercent the radius returns to the maximum.
 	growPercent = 70
 	// Any copy is accepted up to reservePercent. The rest is the reserve.
@@ -29,6 +31,8 @@ const (
 	// That is inside the reserve, so the same copies are not offered to it again.
 	releasePercent = 90
 	shrinkPercent  = 94
+	// Moves stop at movePercent, so they start no hand-off even if metadata grows a little.
+	movePercent = shrinkPercent - 1
 	// Above essentialPercent the node accepts only the copies that make a record saved.
 	essentialPercent = 96
 	// Above fullPercent the node asks for no more offers.
@@ -41,6 +45,8 @@ type Priority uint8
 const (
 	// PriorityOptional copies use none of it.
 	PriorityOptional Priority = iota
+	// PriorityMove copies use the part that needs no deletion.
+	PriorityMove
 	// PriorityDisplacing copies are worth the deletion of another.
 	PriorityDisplacing
 	// PriorityEssential copies make their record saved.
@@ -48,12 +54,20 @@ const (
 )
 
 // PrioritizeCopy returns the priority of an offered copy of the given rank, at distance from a node with status.
-func PrioritizeCopy(status wire.Status, distance uint64, rank int) Priority {
+// If its record isSaved, a copy is worth a trim but no hand-off, or each hand-off in a full region would start several others.
+func PrioritizeCopy(status wire.Status, distance uint64, rank int, isSaved bool) Priority {
 	priority := prioritizeRank(status.RankLimit, rank)
 	if distance <= status.CoreRadius {
-		return max(priority, PriorityDisplacing)
+		priority = max(priority, PriorityDisplacing)
 	}
-	return priority
+	switch {
+	case !isSaved:
+		return priority
+	case status.RankLimit >= network.SavedCopies:
+		return min(priority, PriorityDisplacing)
+	default:
+		return min(priority, PriorityMove)
+	}
 }
 
 func prioritizeRank(rankLimit uint8, rank int) Priority {
@@ -78,7 +92,7 @@ func (f Fill) getLevel(percent int64) int64 {
 
 // HasRoom reports whether the store accepts size more bytes of the given priority.
 func (f Fill) HasRoom(size int64, priority Priority) bool {
-	return f.Used+size <= f.getLevel([...]int64{reservePercent, essentialPercent, 100}[priority])
+	return f.Used+size <= f.getLevel([...]int64{reservePercent, movePercent, essentialPercent, 100}[priority])
 }
 
 // GetFlags returns the flags that announce the fill level.
@@ -92,6 +106,11 @@ func (f Fill) GetFlags() wire.Flags {
 	default:
 		return 0
 	}
+}
+
+// IsReserved reports whether a node with rankLimit sets wire.FlagReserved. Like the other flags, that is 1 point early.
+func (f Fill) IsReserved(rankLimit uint8) bool {
+	return !f.HasRoom(f.getLevel(1), PrioritizeCopy(wire.Status{RankLimit: rankLimit}, 0, 0, true))
 }
 
 // NeedsSpace reports whether the node should trim copies or hand them off.
@@ -112,6 +131,11 @@ func (f Fill) ComputeShrunkRadius(copies iter.Seq[Copy]) uint64 {
 // ComputeMaxCoreRadius returns the largest core radius that the store has room for. copies are nearest first.
 func (f Fill) ComputeMaxCoreRadius(copies iter.Seq[Copy]) uint64 {
 	return computeRadiusForBytes(f.getLevel(corePercent), copies)
+}
+
+// ComputeMinCoreRadius is ComputeMaxCoreRadius for a node whose hand-off is blocked, where space is scarce.
+func (f Fill) ComputeMinCoreRadius(copies iter.Seq[Copy]) uint64 {
+	return computeRadiusForBytes(f.getLevel(minCorePercent), copies)
 }
 
 // computeRadiusForBytes returns the largest radius whose copies have at most byteCount bytes.

@@ -64,13 +64,17 @@ func (v *View) ComputeOfferDelay(plan *Plan, position uint64) time.Duration {
 	return group * standbyDelay
 }
 
-// ComputeExchangeDelay returns how much longer the offer to the member at index waits.
-// A nearly full member deletes another copy for it, which is wasted work while
-// the counts of a filling region are still falling.
-func (v *View) ComputeExchangeDelay(plan *Plan, index int) time.Duration {
-	const exchangeDelay = 2 * time.Minute
-	if plan.IsPaced() && v.Members[index].Status.Flags.Has(wire.FlagNearlyFull) {
+// ComputeExchangeDelay returns how much longer the offer of the record at position to the member at index waits.
+// A nearly full member deletes another copy for it, which is wasted work while the counts of a filling
+// region are still falling. So is a last resort while the owners are trimming, or their statuses are outdated.
+func (v *View) ComputeExchangeDelay(plan *Plan, position uint64, index int) time.Duration {
+	const exchangeDelay, lastResortDelay = 2 * time.Minute, time.Minute
+	switch member := &v.Members[index]; {
+	case member.Position^position > member.Status.Radius:
+		return lastResortDelay
+	case plan.IsPaced() && member.Status.Flags.Has(wire.FlagNearlyFull):
 		return exchangeDelay
+	default:
+		return 0
 	}
-	return 0
 }

@@ -79,6 +79,8 @@ type Goal struct {
 	Copies, LiveCopies int
 	// ClosestCopies of the closest nodes are owners even if farther ones hold the record.
 	ClosestCopies int
+	// HasLastResort asks nodes to extend their radius, if fewer than ClosestCopies that cover the record take it.
+	HasLastResort bool
 	// RankedDistance extends the plan as far as ComputeRank needs for a holder at this distance.
 	RankedDistance uint64
 }
@@ -136,6 +138,39 @@ func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding fun
 		}
 	}
 	v.addCandidates(plan, goal, &subnets)
+	if goal.HasLastResort && plan.countProjectedCopies()+plan.SuspectedCount < goal.ClosestCopies {
+		v.addLastResorts(plan, position, goal, &subnets, getHolding)
+	}
+}
+
+// addLastResorts offers the record to the closest members that have room, but too small a radius.
+func (v *View) addLastResorts(plan *Plan, position uint64, goal Goal, subnets *SubnetCounter, getHolding func(memberIndex int) Holding) {
+	distanceRank := 0
+	for index := range WalkClosest(len(v.Members), v.getPosition, position) {
+		member := &v.Members[index]
+		if member.Liveness != Live {
+			continue
+		}
+		if distanceRank++; distanceRank > MaxOwnerRank || plan.countProjectedCopies()+plan.SuspectedCount >= goal.ClosestCopies {
+			return
+		}
+		isOutside := member.Status.Radius > 0 && member.Position^position > member.Status.Radius
+		if isOutside && !member.Status.Flags.Has(wire.FlagFull|wire.FlagLeaving|wire.FlagSyncing) && getHolding(index) != HoldingDeclined && subnets.Admit(member.Address.Addr()) {
+			plan.addOffer(index)
+		}
+	}
+}
+
+// NeedsLastResort reports whether too few members with room cover position, so that a last resort is plausible.
+func (v *View) NeedsLastResort(position uint64) bool {
+	var plan Plan
+	v.PlanRecord(&plan, position, Goal{Copies: network.SavedCopies}, func(index int) Holding {
+		if v.Members[index].Status.Flags.Has(wire.FlagNearlyFull) {
+			return HoldingDeclined
+		}
+		return HoldingMissing
+	})
+	return len(plan.Offers) < network.SavedCopies
 }
 
 // addMember reports whether a member whose radius covers the record is an owner.

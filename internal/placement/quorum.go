@@ -9,12 +9,21 @@ import (
 // count, so that at most one side of a partition has a quorum.
 const quorumPercent = 60
 
+// regainedQuorumPercent is higher, so that a count near quorumPercent does not toggle the
+// quorum. It is below the share that a 30% outage leaves.
+const regainedQuorumPercent = 65
+
 // PartitionWindow is how long a node takes the loss of most nodes for a partition.
 const PartitionWindow = 15 * time.Minute
 
 // HasQuorum reports whether a party that reaches reachedCount of knownCount nodes is on the larger side of any partition.
 func HasQuorum(reachedCount, knownCount int) bool {
 	return reachedCount*100 >= knownCount*quorumPercent
+}
+
+// CanRegainQuorum is HasQuorum for a party that has lost its quorum.
+func CanRegainQuorum(reachedCount, knownCount int) bool {
+	return reachedCount*100 >= knownCount*regainedQuorumPercent
 }
 
 // PeakCount is the largest node count of the latest Window. A loss that lasts

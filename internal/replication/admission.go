@@ -69,18 +69,23 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 	for index, item := range offer.Items {
 		size := granted.size + a.archive.EstimateSize(int(item.Size))
 		other := a.byID[item.ID]
-		priority := placement.PrioritizeCopy(status, a.archive.GetDistance(item.ID.Position()), int(item.Rank))
+		distance := a.archive.GetDistance(item.ID.Position())
+		isCovered := distance <= a.archive.Radius()
+		priority := placement.PrioritizeCopy(status, distance, int(item.Rank), item.IsSaved)
 		switch {
 		case status.Flags.Has(wire.FlagSyncing):
 			verdicts[index] = wire.VerdictRetry
-		case status.Flags.Has(wire.FlagLeaving) || !a.archive.Covers(item.ID.Position()):
+		case status.Flags.Has(wire.FlagLeaving) || !isCovered && !item.IsLastResort:
 			verdicts[index] = wire.VerdictDeclined
-		case a.archive.Has(item.ID):
+		case isCovered && a.archive.Has(item.ID):
 			verdicts[index] = wire.VerdictHeld
 		case other != nil && other.isActive(now):
 			verdicts[index] = wire.VerdictRetry
 		case hasWriteFault || !fill.HasRoom(size, priority):
 			verdicts[index] = wire.VerdictDeclined
+		case !isCovered:
+			verdicts[index] = wire.VerdictRetry
+			a.archive.RequestedRadius.Store(max(a.archive.RequestedRadius.Load(), distance))
 		case incomingSize >= maxIncomingBytes || senderSize >= maxSenderBytes || !fill.HasRoom(incomingSize+size, priority):
 			verdicts[index] = wire.VerdictRetry
 		default:

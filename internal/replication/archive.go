@@ -22,8 +22,11 @@ type Archive struct {
 	// CoreRadius and RankLimit are those of the node's wire.Status. Package handoff sets them.
 	CoreRadius atomic.Uint64
 	RankLimit  atomic.Uint32
+	// RequestedRadius covers the last resorts that have been offered since package handoff reset it to 0.
+	RequestedRadius atomic.Uint64
 
 	withdrawals withdrawals
+	changes     changeLog
 	// rewriteMutex keeps two rewrites of a record from undoing each other.
 	rewriteMutex sync.Mutex
 }
@@ -81,7 +84,13 @@ func (a *Archive) WriteRecords(records []*record.Record) []error {
 	for index, verified := range records {
 		batch[index] = encodeRecord(verified)
 	}
-	return a.Put(batch)
+	results := a.Put(batch)
+	for index, err := range results {
+		if err == nil {
+			a.changes.addChanges(batch[index].ID)
+		}
+	}
+	return results
 }
 
 // currentFormatTag is set in the store tag of each record that is known to have the current

@@ -44,18 +44,23 @@ func (m *memoryItem) ReadCanonical() (record.Canonical, error) { return m.canoni
 
 type rankedItem struct {
 	Item
-	rank uint8
+	ranking wire.OfferItem
 }
 
 // RankItem returns item with the given wire.OfferItem.Rank in place of 0.
 func RankItem(item Item, rank uint8) Item {
-	return rankedItem{item, rank}
+	return QualifyItem(item, wire.OfferItem{Rank: rank})
+}
+
+// QualifyItem returns item with the fields of ranking other than ID and Size.
+func QualifyItem(item Item, ranking wire.OfferItem) Item {
+	return rankedItem{item, ranking}
 }
 
 func (r rankedItem) Describe() wire.OfferItem {
 	description := r.Item.Describe()
-	description.Rank = r.rank
-	return description
+	r.ranking.ID, r.ranking.Size = description.ID, description.Size
+	return r.ranking
 }
 
 // Outcome is what an offer or a challenge established about one record.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -34,6 +35,7 @@ type Receiver struct {
 	getStatus     func() wire.Status
 	networkID     [32]byte
 	admission     admission
+	firstLogID    uint32
 	bufferedBytes atomic.Int64
 	// onRepair is called when a neighbor has sent records that the node lacked.
 	onRepair func()
@@ -43,7 +45,7 @@ type Receiver struct {
 func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Status, onRepair func()) *Receiver {
 	suspensionEnds, _ := simplelru.NewLRU[netip.AddrPort, time.Time](maxSuspendedSenders, nil)
 	return &Receiver{
-		archive: archive, getStatus: getStatus, networkID: networkID, onRepair: onRepair,
+		archive: archive, getStatus: getStatus, networkID: networkID, onRepair: onRepair, firstLogID: rand.Uint32(),
 		admission: admission{archive: archive, claims: make(map[*claim]struct{}), byID: make(map[content.ID]*claim), suspensionEnds: suspensionEnds},
 	}
 }
@@ -185,6 +187,11 @@ func (r *Receiver) buildConfirmation(challenge *wire.Challenge, proofs [][]byte)
 // AnswerInventory says which records the node holds within its radius. It does not read the disk.
 func (r *Receiver) AnswerInventory(inventory *wire.Inventory) *wire.InventoryReply {
 	reply := &wire.InventoryReply{Status: r.getStatus(), IsHeld: make([]bool, len(inventory.Positions))}
+	if inventory.Since != nil {
+		// The store does not say which records it has lost.
+		usage := r.archive.GetUsage()
+		reply.Changes = r.archive.changes.listChanges(r.firstLogID+uint32(usage.CorruptCount+usage.UnreadableCount), *inventory.Since)
+	}
 	for index, position := range inventory.Positions {
 		entry, isStored := r.archive.Find(position)
 		reply.IsHeld[index] = isStored && r.archive.IsConfirmable(entry.ID)

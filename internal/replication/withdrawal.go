@@ -28,12 +28,16 @@ func (a *Archive) WithdrawRecords(ids ...content.ID) (restore func()) {
 	for _, id := range ids {
 		w.counts[id]++
 	}
+	a.changes.addChanges(ids...)
 	return func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		for _, id := range ids {
 			if w.counts[id]--; w.counts[id] == 0 {
 				delete(w.counts, id)
+			}
+			if a.Has(id) {
+				a.changes.addChanges(id)
 			}
 		}
 	}

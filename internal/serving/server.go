@@ -92,6 +92,19 @@ func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
 	return s.buildGetReply(requester{}, request, s.resolveKey(request.Key()), replyLimit)
 }
 
+// BuildReferral answers request as a node that lacks the payload. It may read the disk.
+func (s *Server) BuildReferral(request *wire.Get, replyLimit int) *wire.GetReply {
+	if reply := s.buildAbsenceReply(request); reply != nil {
+		return reply
+	}
+	found := s.resolveKey(request.Key())
+	if found.entry = nil; len(found.envelope.Header) > 0 {
+		hash, _ := found.missingKey.Reference.Hash()
+		found.envelope.Hash, found.envelope.Header = hash[:], nil
+	}
+	return s.buildGetReply(requester{}, request, found, replyLimit)
+}
+
 func (s *Server) buildGetReply(from requester, request *wire.Get, found resolution, replyLimit int) *wire.GetReply {
 	reply := newGetReply(request, found.envelope)
 	if found.entry != nil {

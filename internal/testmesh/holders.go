@@ -28,16 +28,23 @@ func (m *Mesh) PartitionNodes(nodes []*Node) {
 	})
 }
 
-// ReadStoredRecords stops the node and returns the records on its disk, at any distance.
-func (n *Node) ReadStoredRecords() map[content.ID][]byte {
+// OpenStore stops the node and opens its data directory. The caller closes it.
+func (n *Node) OpenStore() *store.Store {
 	n.Stop()
 	opened, err := store.Open(store.Options{Directory: n.Config.DataDirectory, NetworkID: n.Config.Network.ID, Cap: n.Config.Cap})
 	RequireNoError(n.mesh.t, err)
+	return opened
+}
+
+// ReadStoredRecords stops the node and returns the records on its disk, at any distance.
+func (n *Node) ReadStoredRecords() map[content.ID][]byte {
+	opened := n.OpenStore()
 	defer opened.Close()
 	records := map[content.ID][]byte{}
 	for entry := range opened.All() {
-		records[entry.ID], err = opened.Get(entry.ID)
+		data, err := opened.Get(entry.ID)
 		RequireNoError(n.mesh.t, err)
+		records[entry.ID] = data
 	}
 	return records
 }

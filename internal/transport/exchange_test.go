@@ -160,7 +160,7 @@ func TestLargestMessagesSurviveLoss(t *testing.T) {
 			return datagramCount != 1 && datagramCount != 8 && len(datagram.Data) <= transport.MaxDatagramSize
 		})
 		for _, request := range []wire.Request{
-			&wire.Inventory{Positions: slices.Repeat([]uint64{math.MaxUint64}, wire.MaxInventoryCount)},
+			&wire.Inventory{Positions: slices.Repeat([]uint64{math.MaxUint64}, wire.MaxInventoryCount), Since: &wire.ChangeCursor{LogID: math.MaxUint32, Count: math.MaxUint64}},
 			&wire.Challenge{IDs: make([]content.ID, wire.MaxChallengeCount)},
 		} {
 			reply := new(wire.Nodes)

@@ -22,6 +22,24 @@ const (
 // within its radius.
 type Inventory struct {
 	Positions []uint64
+	// Since, if set, also asks for the Changes that follow it. A first request has the zero value.
+	Since *ChangeCursor `rlp:"optional"`
+}
+
+// ChangeCursor is a point in a node's log of the records whose answer to an Inventory has changed.
+type ChangeCursor struct {
+	// LogID changes when the node restarts or loses a record.
+	LogID uint32
+	Count uint64
+}
+
+// Changes is the part of that log from Inventory.Since to Next.
+type Changes struct {
+	Next ChangeCursor
+	// HasGap means that the log does not reach back that far, so any earlier answer may be outdated.
+	// HasMore means that it continues after Next.
+	HasGap, HasMore bool
+	Positions       []uint64
 }
 
 func (m *Inventory) checkLimits() error {
@@ -32,6 +50,15 @@ func (m *Inventory) checkLimits() error {
 type InventoryReply struct {
 	Status Status
 	IsHeld []bool
+	// Changes was read after Status, and before IsHeld.
+	Changes *Changes `rlp:"optional"`
+}
+
+func (m *InventoryReply) checkLimits() error {
+	if m.Changes == nil {
+		return nil
+	}
+	return checkCount("change", len(m.Changes.Positions), MaxInventoryCount)
 }
 
 // Nonce makes a storage proof fresh.
@@ -62,6 +89,10 @@ type OfferItem struct {
 	// Rank is the number of copies that take precedence over the offered one.
 	// It decides how much of its reserve a nearly full node uses.
 	Rank uint8
+	// IsSaved means that the record stays saved if the receiver declines it.
+	IsSaved bool `rlp:"optional"`
+	// IsLastResort asks the receiver to extend its radius, because too few nodes that cover the record take it.
+	IsLastResort bool `rlp:"optional"`
 }
 
 // Offer opens a stream that places records on a node:

@@ -19,6 +19,8 @@ const (
 	FlagLeaving
 	// FlagCutOff means that the node reaches only a minority of the mesh that it knew.
 	FlagCutOff
+	// FlagReserved means that the node keeps its remaining space for records that are not saved.
+	FlagReserved
 )
 
 // Has reports whether any flag of mask is set.

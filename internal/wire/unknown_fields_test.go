@@ -47,7 +47,7 @@ func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
 		new(GetShards), new(OfferShards), new(ShardStatus), new(GetRange),
 		&Get{Number: 5, AcceptsAbsenceProof: true, CacheKey: new([32]byte)},
 		&GetReply{Contacts: contacts, Layout: PayloadLayout{MissingParts: PartSet{2}}, Envelope: content.Envelope{AbsenceProof: []byte{1}}},
-		&Inventory{Positions: []uint64{1}}, new(InventoryReply), new(Challenge), new(Confirmation), &Offer{Items: make([]OfferItem, 2), HasStatement: true}, &OfferReply{BaseRoot: ledger.Hash{1}},
+		&Inventory{Positions: []uint64{1}, Since: new(ChangeCursor)}, &InventoryReply{Changes: new(Changes)}, new(Challenge), new(Confirmation), &Offer{Items: []OfferItem{{IsLastResort: true}, {IsLastResort: true}}, HasStatement: true}, &OfferReply{BaseRoot: ledger.Hash{1}},
 	} {
 		original, _ := rlp.EncodeToBytes(message)
 		decodeTree := func() (tree any) {

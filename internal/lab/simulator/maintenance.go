@@ -136,8 +136,12 @@ func (m *mesh) maintainStore(n *node, isScarce bool) {
 	if s.NeedsSpace() {
 		m.shrinkRadius(s)
 	}
-	if s.NeedsSpace() && !isScarce {
-		m.trimCopies(s, getTrimmer().SelectForSpace(true)) // The hand-off is blocked.
+	if s.NeedsSpace() { // The hand-off is blocked.
+		trimmer := getTrimmer()
+		if isScarce {
+			trimmer.CoreRadius = min(trimmer.CoreRadius, s.ComputeMinCoreRadius(trimmer.Copies))
+		}
+		m.trimCopies(s, trimmer.SelectForSpace(true))
 	}
 	s.Status.RankLimit, s.isChanged = getTrimmer().ComputeRankLimit(), false
 }

@@ -12,6 +12,9 @@ import (
 // maxPublishAttempts is the number of rounds after which an unsaved record means that the mesh is full.
 const maxPublishAttempts = 5
 
+// lastResortAttempt follows the rounds in which full owners trim.
+const lastResortAttempt = 2
+
 // publishLedger returns a mesh that holds the ledger of config at time 0, or as much of it as fits.
 func publishLedger(ctx context.Context, config Config) *mesh {
 	m := newMesh(config, 0)
@@ -46,7 +49,7 @@ func (m *mesh) publishRecords(ctx context.Context, records []*record) (savedCoun
 		slices.SortFunc(m.records, func(a, b *record) int { return cmp.Compare(a.position, b.position) })
 		unsaved := slices.Clone(batch)
 		for attempt := 0; attempt < maxPublishAttempts && len(unsaved) > 0 && ctx.Err() == nil; attempt++ {
-			unsaved = slices.DeleteFunc(unsaved, m.publishRecord)
+			unsaved = slices.DeleteFunc(unsaved, func(published *record) bool { return m.publishRecord(published, attempt >= lastResortAttempt) })
 			m.repairRecords()
 			m.maintainNodes()
 		}
@@ -61,8 +64,10 @@ func (m *mesh) publishRecords(ctx context.Context, records []*record) (savedCoun
 }
 
 // publishRecord reports whether the record is saved.
-func (m *mesh) publishRecord(published *record) bool {
-	plan := m.planRecord(published, m.view.GetPublishGoal())
+func (m *mesh) publishRecord(published *record, hasLastResort bool) bool {
+	goal := m.view.GetPublishGoal()
+	goal.HasLastResort = hasLastResort
+	plan := m.planRecord(published, goal)
 	copyCount := plan.CountCopies()
 	for index, owner := range m.listOfferedNodes() {
 		if m.storeCopy(published, owner, plan.OfferRanks[index]) {

@@ -31,7 +31,7 @@ func (m *mesh) planRecord(planned *record, goal placement.Goal) *placement.Plan 
 		case n.isHostile || n.store.heldPlan == m.planCount:
 			heldCount++
 			return placement.HoldingHeld
-		case !n.store.HasRoom(m.recordSize, placement.PrioritizeCopy(n.store.Status, distance, m.plan.CountCopies()+len(m.plan.Offers))):
+		case !m.hasRoom(n, planned, m.plan.CountCopies()+len(m.plan.Offers)):
 			planned.isDeclined = planned.isDeclined || distance <= n.store.Status.CoreRadius || heldCount < network.SavedCopies
 			return placement.HoldingDeclined
 		default:
@@ -125,6 +125,7 @@ func (m *mesh) updateLiveness(n *node) {
 
 func (m *mesh) repairRecords() (minCopies int) {
 	goal, minCopies := m.view.GetRepairGoal(), math.MaxInt
+	goal.HasLastResort = true
 	if m.isCutOff {
 		goal = m.view.GetCutOffGoal()
 	}

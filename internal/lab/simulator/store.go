@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // record stands for mesh.recordSize bytes of blocks with adjacent IDs.
@@ -71,12 +72,25 @@ func (s *store) countWithin(radius uint64) int {
 	return sort.Search(len(s.replicas), func(index int) bool { return s.replicas[index].distance > radius })
 }
 
+// hasRoom reports whether owner has room for a copy of the given rank.
+func (m *mesh) hasRoom(owner *node, offered *record, rank int) bool {
+	liveCount := 0
+	for _, holder := range offered.holders {
+		if holder.store.Liveness == placement.Live {
+			liveCount++
+		}
+	}
+	priority := placement.PrioritizeCopy(owner.store.Status, owner.Position^offered.position, rank, liveCount >= network.SavedCopies)
+	return owner.store.HasRoom(m.recordSize, priority)
+}
+
 // storeCopy reports whether owner accepts a copy of the given rank.
 func (m *mesh) storeCopy(offered *record, owner *node, rank uint8) bool {
 	s, distance := owner.store, owner.Position^offered.position
-	if !owner.isLive(m.now) || !s.HasRoom(m.recordSize, placement.PrioritizeCopy(s.Status, distance, int(rank))) {
+	if !owner.isLive(m.now) || !m.hasRoom(owner, offered, int(rank)) {
 		return false
 	}
+	s.Status.Radius, s.Status.Reach = max(s.Status.Radius, distance), max(s.Status.Reach, distance) // For a last resort.
 	added := &replica{node: owner, record: offered, distance: distance, storeTime: m.now}
 	offered.holders = append(offered.holders, added)
 	m.setReplicas(s, slices.Insert(s.replicas, s.countWithin(distance), added))

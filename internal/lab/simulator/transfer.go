@@ -32,7 +32,7 @@ func (m *mesh) planOffer(planned *record) *offer {
 	planned.shortSince = cmp.Or(planned.shortSince, m.now)
 	result, elapsed := &offer{record: planned, isPaced: m.plan.IsPaced()}, m.now-planned.shortSince
 	for offerIndex, index := range m.plan.Offers {
-		if m.isPublishing || m.view.ComputeExchangeDelay(&m.plan, index) <= elapsed {
+		if m.isPublishing || m.view.ComputeExchangeDelay(&m.plan, planned.position, index) <= elapsed {
 			result.owners, result.ranks = append(result.owners, m.members[index]), append(result.ranks, m.plan.OfferRanks[offerIndex])
 		}
 	}

@@ -3,8 +3,8 @@
 //
 // Every deletion takes the same steps, in an order that keeps two nodes from each
 // relying on the other: stop confirming the record, collect network.SavedCopies
-// fresh confirmations, delete. A hand-off stops confirming by persisting a smaller
-// radius, and a trim by withdrawing the record. Of all nodes that delete one
+// fresh confirmations, poll the quorum, delete. A node stops confirming by persisting
+// a smaller radius, or else by withdrawing the record. Of all nodes that delete one
 // record, the last to stop confirming got its confirmations from nodes that keep it.
 package handoff
 
@@ -28,6 +28,8 @@ const (
 	// which bounds the reads that its challenges cause.
 	maxDeletionCount = 2048
 	maxDeletionBytes = 16 << 20
+	// coreTrimDelay lets the receivers of a blocked hand-off trim first, because they may have surplus outside their cores.
+	coreTrimDelay = 20 * time.Second
 )
 
 // Controller runs a node's hand-offs and trims.
@@ -44,9 +46,8 @@ type Controller struct {
 	probationEnd atomic.Pointer[time.Time]
 
 	// Only the goroutine that runs the steps uses these.
-	handOff    handOff
-	trim       trim
-	isDraining bool
+	handOff handOff
+	trim    trim
 }
 
 // Run works until ctx ends.
@@ -54,6 +55,7 @@ func (c *Controller) Run(ctx context.Context) {
 	var latest repair.Summary
 	timing.RepeatAligned(ctx, stepInterval, func() {
 		summary := c.Repairer.GetSummary()
+		c.extendRadius(summary)
 		if summary != latest || c.Archive.GetFill().NeedsSpace() || c.handOff.hasDepartures || !c.trim.surplusTime.IsZero() {
 			latest = summary
 			c.runStep(ctx, summary)
@@ -66,7 +68,7 @@ func (c *Controller) runStep(ctx context.Context, summary repair.Summary) {
 	if summary.IsCutOff {
 		return
 	}
-	isMakingSpace := !c.isDraining && c.trimCopies(ctx, trimmer)
+	isMakingSpace := !c.Repairer.IsDraining && c.trimCopies(ctx, trimmer)
 	c.advanceHandOff(ctx, isMakingSpace)
 }
 
@@ -78,6 +80,9 @@ func (c *Controller) UpdateLimits() placement.Trimmer {
 	desired := view.CoreRadius
 	if !fill.CanGrow() {
 		desired = min(desired, fill.ComputeMaxCoreRadius(c.listStoredCopies()))
+	}
+	if c.handOff.isBlocked && time.Since(c.handOff.unblockedTime) > coreTrimDelay && fill.NeedsSpace() && view.IsSpaceScarce() {
+		desired = min(desired, fill.ComputeMinCoreRadius(c.listStoredCopies()))
 	}
 	trimmer := placement.Trimmer{View: view, Fill: fill, Copies: c.Repairer.ListCopies()}
 	trimmer.CoreRadius = placement.AdjustCoreRadius(c.Archive.CoreRadius.Load(), desired)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/node/repair"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
@@ -17,22 +18,24 @@ import (
 const (
 	drainTimeout        = routing.AbsenceGracePeriod + 2*time.Minute
 	blockedDrainTimeout = 15 * time.Second
+	// cutOffDrainTimeout lets a new process probe its stored peers.
+	cutOffDrainTimeout = time.Minute
 )
 
 // Drain hands records off until the store is within its capacity. Call it in place of Run.
 func (c *Controller) Drain(ctx context.Context) error {
-	c.isDraining = true
 	progressTime, remaining := time.Now(), c.Archive.GetFill().Used
 	for remaining > c.Archive.GetFill().Capacity {
 		c.runStep(ctx, c.Repairer.GetSummary())
+		isCutOff := c.Repairer.GetSummary().IsCutOff
 		switch usage, idleTime := c.Archive.GetUsage(), time.Since(progressTime); {
 		case usage.RecordBytes < remaining:
 			progressTime, remaining = time.Now(), usage.RecordBytes
 			c.Logger.Info("draining", "records_left", usage.RecordCount, "bytes_left", remaining)
 			continue
-		case c.Repairer.IsSending():
+		case c.Repairer.IsSending() && !isCutOff: // A drain must not outlast placement.PartitionWindow.
 			progressTime = time.Now()
-		case idleTime > drainTimeout || c.handOff.isBlocked && idleTime > blockedDrainTimeout:
+		case idleTime > drainTimeout || c.handOff.isBlocked && idleTime > blockedDrainTimeout || isCutOff && idleTime > cutOffDrainTimeout:
 			return fmt.Errorf("drain stopped with %d records (%d bytes) kept: %s", usage.RecordCount, remaining, c.explainStoppedDrain())
 		}
 		if !timing.Sleep(ctx, stepInterval) {
@@ -43,8 +46,9 @@ func (c *Controller) Drain(ctx context.Context) error {
 }
 
 func (c *Controller) explainStoppedDrain() string {
-	if c.Repairer.GetSummary().IsCutOff {
-		return "most of the known nodes do not answer; check the connection and retry"
+	if summary := c.Repairer.GetSummary(); summary.IsCutOff {
+		return fmt.Sprintf("too few of the %d known nodes answer; check the connection and retry, or if the mesh has shrunk, first run the node for %v",
+			summary.KnownNodeCount, placement.PartitionWindow)
 	}
 	state := c.Archive.GetState()
 	for entry := range c.Archive.All() {

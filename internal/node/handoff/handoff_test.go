@@ -8,11 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -83,9 +85,7 @@ func TestFullNodeShrinksOnlyWhenOthersCanHoldItsRecords(t *testing.T) {
 		history := testmesh.NewLedger(t, mesh.Signers, 60, 60, 30_000)
 		var accepted []*record.Record
 		for _, offered := range history.Records {
-			result, err := mesh.Requester.Offer(t.Context(), full.Contact, history.State, testmesh.NewItems(offered), true)
-			testmesh.RequireNoError(t, err)
-			if result.Outcomes[0] == replication.OutcomeConfirmed {
+			if offerRecord(t, mesh, full, history.State, offered) {
 				accepted = append(accepted, offered)
 			}
 		}
@@ -108,4 +108,32 @@ func TestDrainHandsOffUnconfirmedBlocks(t *testing.T) {
 		testmesh.RequireNoError(t, drainNodes(t, nodes[:1], 0))
 		testmesh.RequireEqual(t, "copy count", countMinStoredCopies(nodes[1:], history.Records), network.SavedCopies)
 	})
+}
+
+func TestRadiusPassesReplacedBlock(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const blockCount = 60
+		mesh.Config.TargetCopies = network.SavedCopies
+		mesh.StartNodes(network.SavedCopies, nil)
+		full := mesh.StartNodes(1, func(config *node.Config) { config.Cap = node.MinCap })[0]
+		history := testmesh.NewLedger(t, mesh.Signers, blockCount, blockCount, 30_000)
+		var farthest *record.Record
+		for dataSize := 0; farthest == nil || farthest.ID().Position()^full.Position < placement.MaxRadius/256*255; dataSize++ {
+			farthest = record.FromBlock(blockCount, testmesh.NewBlock(t, blockCount, dataSize), nil)
+		}
+		full.StoreRecords(mesh.Signers.BuildState(t, history.Hashes, nil, ledger.HashHeader(farthest.Header)), farthest)
+		reorganized := mesh.Signers.BuildState(t, history.Hashes, nil, ledger.Hash{1})
+		for _, offered := range history.Records {
+			offerRecord(t, mesh, full, reorganized, offered)
+		}
+		testmesh.WaitUntil(t, 3*time.Minute, "the radius has shrunk", func() bool { return full.FetchStatus().Radius < placement.MaxRadius/256*255 })
+		testmesh.RequireEqual(t, "replaced block", full.ReadStoredRecords()[farthest.ID()], farthest.Encode())
+	})
+}
+
+// offerRecord reports whether receiver confirms a copy that makes offered saved.
+func offerRecord(t *testing.T, mesh *testmesh.Mesh, receiver *testmesh.Node, state *commitment.State, offered *record.Record) bool {
+	result, err := mesh.Requester.Offer(t.Context(), receiver.Contact, state, testmesh.NewItems(offered), true)
+	testmesh.RequireNoError(t, err)
+	return result.Outcomes[0] == replication.OutcomeConfirmed
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/node/repair"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 )
 
@@ -15,8 +16,8 @@ const (
 	// restoreBackoff is the longest random wait after a failed hand-off. It
 	// separates two nodes that each counted on the other.
 	restoreBackoff = time.Minute
-	// blockedBackoff bounds the planning that a hand-off repeats while no other node has room.
-	blockedBackoff = 5 * time.Second
+	// extensionLifetime lets the sender of a last resort repeat its offer before the radius shrinks again.
+	extensionLifetime = 10 * time.Second
 )
 
 // handOff is the state of the node's radius control.
@@ -27,6 +28,8 @@ type handOff struct {
 	isRunning, hasDepartures       bool
 	// isBlocked is true if the store needs space and the latest hand-off met a record that too few other nodes take.
 	isBlocked bool
+	// unblockedTime is when isBlocked was last false.
+	unblockedTime time.Time
 }
 
 // advanceHandOff starts a hand-off if the store needs space that no trim is freeing,
@@ -37,7 +40,7 @@ func (c *Controller) advanceHandOff(ctx context.Context, isMakingSpace bool) {
 	case state.isRunning || isMakingSpace || now.Before(state.retryTime):
 	case fill.NeedsSpace():
 		state.isRunning, state.startTime, state.desiredRadius = true, now, fill.ComputeShrunkRadius(c.listStoredCopies())
-	case fill.CanGrow() && !c.isDraining && !now.Before(state.growTime) && c.GetProbationEnd() == nil:
+	case fill.CanGrow() && !c.Repairer.IsDraining && !now.Before(state.growTime) && c.GetProbationEnd() == nil:
 		c.setRadius(placement.MaxRadius)
 	}
 	previous := c.Archive.Radius()
@@ -56,17 +59,28 @@ func (c *Controller) advanceHandOff(ctx context.Context, isMakingSpace bool) {
 	}
 	c.setRadius(placement.DecideRadius(previous, desired, departures, isOverdue))
 	state.hasDepartures = len(departures) > 0
-	state.isBlocked = state.isBlocked && fill.NeedsSpace()
-	if state.isRunning && (isOverdue || !hasReadiness(placement.HandOffPending)) {
-		state.isRunning, state.isBlocked = false, hasReadiness(placement.HandOffBlocked)
-		if state.isBlocked {
-			state.retryTime = now.Add(blockedBackoff)
-		}
+	if state.isBlocked = state.isBlocked && fill.NeedsSpace(); !state.isBlocked {
+		state.unblockedTime = now
 	}
-	if c.Archive.Radius() > previous && !c.isDraining {
+	if state.isRunning && (isOverdue || !hasReadiness(placement.HandOffPending)) {
+		// A blocked hand-off resumes in the next step, so repair keeps its refusals and offers nothing twice.
+		state.isRunning, state.isBlocked = false, hasReadiness(placement.HandOffBlocked)
+	}
+	if c.Archive.Radius() > previous && !c.Repairer.IsDraining {
 		state.retryTime = now.Add(rand.N(restoreBackoff))
 	}
-	c.evictRecords(ctx, departures)
+	c.deleteRecords(ctx, c.selectEvictions(departures))
+}
+
+// extendRadius covers the record of a last resort. Anybody can claim one, so the node's own view must agree.
+func (c *Controller) extendRadius(summary repair.Summary) {
+	radius := c.Archive.RequestedRadius.Swap(0)
+	position := c.Repairer.Self.Position ^ radius
+	if radius > c.Archive.Radius() && !summary.IsCutOff && c.GetProbationEnd() == nil &&
+		c.Repairer.Table.IsNeighbor(position) && summary.Neighborhood.NeedsLastResort(position) {
+		c.setRadius(radius)
+		c.handOff.isRunning, c.handOff.retryTime = false, time.Now().Add(extensionLifetime)
+	}
 }
 
 func (c *Controller) setRadius(radius uint64) {
@@ -88,9 +102,9 @@ func (c *Controller) setRadius(radius uint64) {
 	c.Logger.Info("radius changed", "radius_ratio", float64(radius)/placement.MaxRadius)
 }
 
-// evictRecords deletes one batch of the ready records outside the radius, farthest first.
-func (c *Controller) evictRecords(ctx context.Context, departures []placement.Departure) {
-	distances := takeDeletions(func(yield func(placement.Copy) bool) {
+// selectEvictions returns one batch of the ready records outside the radius, farthest first.
+func (c *Controller) selectEvictions(departures []placement.Departure) []uint64 {
+	return takeDeletions(func(yield func(placement.Copy) bool) {
 		for _, departure := range slices.Backward(departures) {
 			entry, isStored := c.Archive.Find(c.Archive.NodeID().Position() ^ departure.Distance)
 			isEvictable := isStored && departure.Readiness == placement.HandOffReady && departure.Distance > c.Archive.Radius()
@@ -99,9 +113,4 @@ func (c *Controller) evictRecords(ctx context.Context, departures []placement.De
 			}
 		}
 	})
-	for _, id := range c.Repairer.PlanHolderCheck(distances).CollectConfirmations(ctx) {
-		if c.Archive.Evict(id) == nil {
-			c.EvictedCount.Add(1)
-		}
-	}
 }

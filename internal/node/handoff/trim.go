@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// surplusDelay lets surplus accumulate, because each trim makes the partners repeat their inventories.
+	// surplusDelay lets surplus accumulate, because each trim costs an exchange with every neighbor.
 	surplusDelay = 2 * time.Minute
 	// The wait after a trim that deleted nothing doubles up to maxTrimBackoff,
 	// which is below the lifetime of a remote region's lookup.
@@ -35,17 +35,7 @@ func (c *Controller) trimCopies(ctx context.Context, trimmer placement.Trimmer) 
 	if now.Before(state.retryTime) {
 		return state.backoff < maxTrimBackoff
 	}
-	deletedCount := uint64(0)
-	if check := c.Repairer.PlanHolderCheck(distances); len(check.IDs) > 0 {
-		defer c.Archive.WithdrawRecords(check.IDs...)()
-		for _, id := range check.CollectConfirmations(ctx) {
-			if c.Archive.Discard(id) == nil {
-				deletedCount++
-			}
-		}
-	}
-	c.TrimmedCount.Add(deletedCount)
-	if deletedCount > 0 {
+	if c.deleteRecords(ctx, distances) > 0 {
 		state.backoff = 0
 	} else {
 		state.backoff = min(max(2*state.backoff, stepInterval), maxTrimBackoff)

@@ -51,27 +51,26 @@ func (p *partner) getRecipient() recipient {
 
 // demand is what all pages need from one partner.
 type demand struct {
-	hasClaims, hasInquiries bool
+	// sharesRecords is false if the peer has only said that it lacks records, and is due none.
+	sharesRecords, hasClaims, hasInquiries bool
 	// offerOrder is the lowest getOfferOrder of its offers, or noOffer.
 	offerOrder int
 }
 
 const noOffer = math.MaxInt
 
-// sumDemands returns the demand on each partner that shares records with the node.
+// sumDemands returns the demand on each partner that the plans depend on.
 func (r *Repairer) sumDemands() map[*partner]*demand {
 	demands := make(map[*partner]*demand)
 	for _, listed := range r.pages.pages {
 		for index := range listed.holdings {
 			known := &listed.holdings[index]
-			if known.held|known.inquiries|known.offers == 0 && known.known != 0 {
-				continue
-			}
 			sum := demands[known.partner]
 			if sum == nil {
 				sum = &demand{offerOrder: noOffer}
 				demands[known.partner] = sum
 			}
+			sum.sharesRecords = sum.sharesRecords || known.held|known.inquiries|known.offers != 0 || known.known == 0
 			sum.hasClaims, sum.hasInquiries = sum.hasClaims || known.held != 0, sum.hasInquiries || known.inquiries != 0
 			for slot := range known.offers.listSlots() {
 				sum.offerOrder = min(sum.offerOrder, listed.getOfferOrder(slot))
@@ -87,10 +86,10 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 	var offering []*partner
 	for _, known := range r.partners {
 		sum := demands[known]
-		known.sharesRecords = sum != nil
 		if (sum == nil || sum.offerOrder == noOffer) && !known.isPostponementOverdue(current.now) {
 			known.postponedSince = time.Time{} // Another holder has delivered the postponed records.
 		}
+		isSpotCheckNext := sum != nil && sum.hasClaims && sum.offerOrder == noOffer && current.now.After(known.nextSpotCheck)
 		switch {
 		case sum == nil || known.hasTask || known.Liveness != placement.Live:
 		case current.now.Before(known.retryTime):
@@ -100,19 +99,26 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 			known.isOfferNext = true
 			distances := r.selectInquiries(known)
 			r.startTask(ctx, known, taskInquiry, func(peer recipient) error { return r.queryHoldings(ctx, peer, distances) })
+		// Every other task reads changes too, but a paced offer may wait for long.
+		case known.hasUnreadChanges() && !isSpotCheckNext && (sum.offerOrder == noOffer || !known.isOfferNext):
+			known.isOfferNext = true
+			r.startTask(ctx, known, taskInquiry, func(peer recipient) error { return r.readChanges(ctx, peer) })
 		case sum.offerOrder != noOffer:
 			known.isOfferNext, offering = false, append(offering, known)
-			if sum.hasInquiries {
+			if sum.hasInquiries || known.hasUnreadChanges() {
 				advanceDeadline(&current.nextTime, current.now)
 			}
-		case sum.hasClaims && current.now.After(known.nextSpotCheck):
+		case isSpotCheckNext:
 			distances := r.selectRecords(known, func(_ *page, h *holdings) slotSet { return h.held })
 			r.startTask(ctx, known, taskChallenge, func(peer recipient) error {
 				return r.queryHoldings(ctx, peer, routing.SampleSlice(distances, spotCheckCount))
 			})
 		}
 	}
-	r.Table.SetPartners(func(peer wire.Contact) bool { return demands[r.partners[peer.Position]] != nil })
+	r.Table.SetPartners(func(peer wire.Contact) bool {
+		sum := demands[r.partners[peer.Position]]
+		return sum != nil && sum.sharesRecords
+	})
 	// Among equals the least served peer goes first, so peers that stall offers or keep losing records cannot starve the others.
 	slices.SortFunc(offering, func(a, b *partner) int {
 		return cmp.Or(cmp.Compare(demands[a].offerOrder, demands[b].offerOrder), cmp.Compare(a.offerSeconds.GetValue(current.now), b.offerSeconds.GetValue(current.now)))

@@ -71,7 +71,19 @@ func (h *holdings) markStaleSlots() {
 	if h.versions.missing != h.partner.versions.missing {
 		h.stale |= h.known &^ h.held
 	}
+	if h.versions.declined != h.partner.versions.declined {
+		h.stale |= h.declined
+	}
 	h.versions = h.partner.versions
+}
+
+// repeatInquiries asks again the partners that lacked the record in slot.
+func (p *page) repeatInquiries(slot int) {
+	for index := range p.holdings {
+		h := &p.holdings[index]
+		lacking := h.known &^ h.held & (1 << slot)
+		h.stale, h.inquiries = h.stale|lacking, h.inquiries|lacking
+	}
 }
 
 // findHoldings returns the page's entry for known, or nil.

@@ -25,23 +25,18 @@ const (
 // queryHoldings asks which of the records at distances the peer holds, and challenges a sample of its claims.
 func (r *Repairer) queryHoldings(ctx context.Context, peer recipient, distances []uint64) error {
 	for batch := range slices.Chunk(distances, wire.MaxInventoryCount) {
-		inventory := new(wire.Inventory)
-		for _, distance := range batch {
-			inventory.Positions = append(inventory.Positions, r.Self.Position^distance)
+		positions := make([]uint64, len(batch))
+		for index, distance := range batch {
+			positions[index] = r.Self.Position ^ distance
 		}
-		var reply wire.InventoryReply
-		start := time.Now()
-		if err := r.Endpoint.Exchange(ctx, peer.Contact, inventory, &reply); err != nil {
+		reply, err := r.exchangeInventory(ctx, peer, positions)
+		if err != nil {
 			return err
 		}
-		if len(reply.IsHeld) != len(batch) {
-			return fmt.Errorf("%w: %d answers for %d records", wire.ErrMalformed, len(reply.IsHeld), len(batch))
-		}
-		peer.partner.path.observeRoundTrip(time.Since(start))
-		for index, position := range inventory.Positions {
+		for index, position := range positions {
 			reply.IsHeld[index] = reply.IsHeld[index] && !r.isPositionShared(position)
 		}
-		if err := r.checkClaims(ctx, peer, inventory, &reply); err != nil {
+		if err := r.checkClaims(ctx, peer, positions, reply); err != nil {
 			return err
 		}
 		r.recordHoldings(peer, reply.Status, batch, func(index int) placement.Holding {
@@ -56,7 +51,7 @@ func (r *Repairer) queryHoldings(ctx context.Context, peer recipient, distances 
 
 // checkClaims challenges a sample of the records that reply claims, if a spot check is due.
 // An honest peer that has lost one since shows another epoch or a smaller radius.
-func (r *Repairer) checkClaims(ctx context.Context, peer recipient, inventory *wire.Inventory, reply *wire.InventoryReply) error {
+func (r *Repairer) checkClaims(ctx context.Context, peer recipient, positions []uint64, reply *wire.InventoryReply) error {
 	r.mutex.Lock()
 	isDue := time.Now().After(peer.partner.nextSpotCheck)
 	r.mutex.Unlock()
@@ -64,7 +59,7 @@ func (r *Repairer) checkClaims(ctx context.Context, peer recipient, inventory *w
 		return nil
 	}
 	var claimed []replication.Item
-	for index, position := range inventory.Positions {
+	for index, position := range positions {
 		if entry, isStored := r.Archive.Find(position); isStored && reply.IsHeld[index] {
 			claimed = append(claimed, r.Archive.NewItem(entry))
 		}

@@ -138,8 +138,10 @@ func (r *Repairer) takeBatch(peer recipient, queue []uint64) (items []replicatio
 		if len(items) > 0 && (size+entries[0].Size > replication.MaxBatchSize || len(items)+len(entries) > wire.MaxOfferCount) {
 			return items, size, queueIndex
 		}
+		isSaved, isCovered := r.isSaved(&neighborhood.plan, distance), r.Self.Position^distance^peer.Position <= peer.partner.Status.Radius
+		ranking := wire.OfferItem{Rank: neighborhood.plan.OfferRanks[offerIndex], IsSaved: isSaved, IsLastResort: !isSaved && !isCovered}
 		for _, entry := range entries {
-			items, size = append(items, replication.RankItem(r.Archive.NewOfferItem(entry), neighborhood.plan.OfferRanks[offerIndex])), size+entry.Size
+			items, size = append(items, replication.QualifyItem(r.Archive.NewOfferItem(entry), ranking)), size+entry.Size
 		}
 	}
 	return items, size, len(queue)

@@ -22,18 +22,17 @@ const (
 )
 
 // answerVersions advance whenever a partner's answers of each kind may have become outdated.
-type answerVersions struct{ held, missing uint16 }
+type answerVersions struct{ held, missing, declined uint16 }
 
 // partner is the node's state for one peer of its regions.
 type partner struct {
 	placement.Member
 	table    *routing.Table
 	versions answerVersions
-	// refusalTime is when versions.missing last advanced. hasNewStatus is true if the status has changed since.
+	feed     changeFeed
+	// refusalTime is when versions.declined last advanced. hasNewStatus is true if the status has changed since.
 	refusalTime  time.Time
 	hasNewStatus bool
-	// sharesRecords is true if the latest pass found the peer to hold or to be due one of the node's records.
-	sharesRecords bool
 	// holdingsIndex is the peer's index in the page that was searched last.
 	holdingsIndex int
 
@@ -58,7 +57,7 @@ type partner struct {
 
 // observeStatus advances the versions of the answers that status or their age makes doubtful.
 func (p *partner) observeStatus(status wire.Status, now time.Time) {
-	if status.Epoch != p.Status.Epoch {
+	if status.Epoch != p.Status.Epoch && !p.feed.isOpen {
 		p.versions.held++
 	}
 	p.hasNewStatus = p.hasNewStatus || !routing.IsPlacementEqual(status, p.Status)
@@ -70,8 +69,10 @@ func (p *partner) observeStatus(status wire.Status, now time.Time) {
 		lifetime = fullRefusalLifetime
 	}
 	if now.Sub(p.refusalTime) >= lifetime {
-		p.versions.missing++
-		p.refusalTime, p.hasNewStatus = now, false
+		if p.versions.declined++; !p.feed.isOpen {
+			p.versions.missing++
+		}
+		p.refusalTime, p.hasNewStatus, p.feed.isDue = now, false, true
 	}
 }
 
@@ -87,9 +88,20 @@ func (r *Repairer) recordHoldings(peer recipient, status wire.Status, distances 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	peer.partner.observeStatus(status, now)
+	// A challenge runs beside other tasks, so the feed may already have passed a later deletion.
+	mayPrecedeCursor := peer.partner.feed.isOpen && peer.partner.feed.epoch != status.Epoch
 	for index, distance := range distances {
 		found, slot := r.pages.findRecord(distance)
-		if holding := getHolding(index); slot >= 0 && holding != placement.HoldingUnknown && found.ensureHoldings(peer.partner).setHolding(slot, holding) {
+		holding := getHolding(index)
+		if slot < 0 || holding == placement.HoldingUnknown {
+			continue
+		}
+		answers := found.ensureHoldings(peer.partner)
+		isChanged := answers.setHolding(slot, holding)
+		if mayPrecedeCursor {
+			answers.stale |= 1 << slot
+		}
+		if isChanged || mayPrecedeCursor {
 			found.dueTime, r.nextPassTime = time.Time{}, time.Time{}
 		}
 	}

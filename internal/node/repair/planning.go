@@ -9,11 +9,16 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// newRecordDelay leaves the bridge time to reach a new record's other owners.
-const newRecordDelay = 10 * time.Second
+const (
+	// newRecordDelay leaves the bridge time to reach a new record's other owners.
+	newRecordDelay = 10 * time.Second
+	// inquiryDelay is how long offers wait for repeated inquiries: one pass sends them, and the next has the answers.
+	inquiryDelay = 2 * passInterval
+)
 
 // pass is one round of planning and dispatching. Its methods run under the Repairer's mutex.
 type pass struct {
@@ -79,6 +84,8 @@ func (r *Repairer) planPage(current *pass, index int) {
 		firstPlanTime := r.pages.decodeTime(tracked.arrivalTime).Add(newRecordDelay)
 		isRemotePlanDue := tracked.remotePlanTime == 0 || current.now.Sub(r.pages.decodeTime(tracked.remotePlanTime)) > remotePlanInterval
 		switch neighborhood := r.findRegion(position); {
+		case isReplaced(entries[slot], current.state):
+			tracked.readiness = placement.HandOffReady // No peer accepts it. The radius may pass it, but no holder confirms its deletion.
 		case !IsProvable(entries[slot], current.state):
 		case !isDeparting && current.now.Before(firstPlanTime):
 			advanceDeadline(&planned.dueTime, firstPlanTime)
@@ -108,6 +115,13 @@ func IsProvable(entry store.Entry, state *commitment.State) bool {
 	return isRecent && content.BlockID(hash) == entry.ID
 }
 
+// isReplaced reports whether the state has another block at the number of entry.
+func isReplaced(entry store.Entry, state *commitment.State) bool {
+	number, isUnproven := replication.GetUnprovenNumber(entry)
+	hash, isRecent := state.GetSignedHash(number)
+	return isUnproven && isRecent && content.BlockID(hash) != entry.ID
+}
+
 // findOwners plans the record at distance from the node, into the region's plan.
 func (r *Repairer) findOwners(neighborhood *region, distance uint64, isCutOff bool, getHolding func(*partner) placement.Holding) *placement.Plan {
 	goal := neighborhood.GetRepairGoal()
@@ -115,13 +129,34 @@ func (r *Repairer) findOwners(neighborhood *region, distance uint64, isCutOff bo
 		goal = neighborhood.GetCutOffGoal()
 	}
 	goal.RankedDistance = distance
-	neighborhood.PlanRecord(&neighborhood.plan, r.Self.Position^distance, goal, func(index int) placement.Holding {
-		if known := neighborhood.partners[index]; known != nil {
-			return getHolding(known)
+	goal.HasLastResort = distance <= r.handOffRadius || r.IsDraining
+	for _, skipsReserved := range []bool{true, false} {
+		hasSkipped := false
+		neighborhood.PlanRecord(&neighborhood.plan, r.Self.Position^distance, goal, func(index int) placement.Holding {
+			known := neighborhood.partners[index]
+			if known == nil {
+				return placement.HoldingHeld
+			}
+			holding := getHolding(known)
+			if skipsReserved && holding == placement.HoldingMissing && known.Status.Flags.Has(wire.FlagReserved) {
+				holding, hasSkipped = placement.HoldingDeclined, true
+			}
+			return holding
+		})
+		if !hasSkipped || r.isSaved(&neighborhood.plan, distance) {
+			break
 		}
-		return placement.HoldingHeld
-	})
+	}
 	return &neighborhood.plan
+}
+
+// isSaved reports whether the record at distance stays saved if every offer of its plan is declined.
+func (r *Repairer) isSaved(plan *placement.Plan, distance uint64) bool {
+	copyCount := plan.CountCopies()
+	if distance > r.handOffRadius && !r.IsDraining {
+		copyCount++ // The plan omits the node's own copy, which stays if the hand-off fails.
+	}
+	return copyCount >= network.SavedCopies
 }
 
 // replanRecord plans one record between passes, with no effect on its page. The result is nil if no region or page has it.
@@ -145,7 +180,6 @@ func (r *Repairer) planRecord(current *pass, neighborhood *region, planned *page
 			planned.ensureHoldings(neighborhood.partners[index]).inquiries |= 1 << slot
 		}
 	}
-	r.planOffers(current, neighborhood, planned, slot)
 	copyCount := plan.CountCopies()
 	if tracked.distance > current.radius {
 		// A hand-off waits for each owner once, so one that keeps asking for the record cannot stall it.
@@ -154,6 +188,14 @@ func (r *Repairer) planRecord(current *pass, neighborhood *region, planned *page
 		})
 		copyCount++
 	}
+	if copyCount < int(tracked.copyCount) && plan.SuspectedCount == 0 {
+		// A holder that deleted its copy may have handed it to a peer that lacked the record when it was last asked.
+		planned.repeatInquiries(slot)
+		if tracked.deficitTime == 0 { // A peer whose claims keep changing must not postpone offers again.
+			tracked.deficitTime = r.pages.encodeTime(current.now.Add(inquiryDelay))
+		}
+	}
+	r.planOffers(current, neighborhood, planned, slot)
 	tracked.rank = uint8(neighborhood.ComputeRank(plan, r.Self.Position^tracked.distance, tracked.distance))
 	// A crowd of holders must not lower a record's precedence.
 	tracked.copyCount = uint8(min(copyCount, neighborhood.TargetCopies))
@@ -188,7 +230,7 @@ func (r *Repairer) planOffers(current *pass, neighborhood *region, planned *page
 		planned.unpaced |= 1 << slot
 	}
 	for _, index := range plan.Offers {
-		dueTime := offerTime.Add(neighborhood.ComputeExchangeDelay(plan, index))
+		dueTime := offerTime.Add(neighborhood.ComputeExchangeDelay(plan, r.Self.Position^tracked.distance, index))
 		if !isDeparting && current.now.Before(dueTime) {
 			advanceDeadline(&planned.dueTime, dueTime)
 		} else if known := planned.ensureHoldings(neighborhood.partners[index]); !known.served.hasSlot(slot) || len(plan.Holders) < network.SavedCopies {

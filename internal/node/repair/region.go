@@ -37,18 +37,15 @@ type region struct {
 	plan     placement.Plan // The latest plan.
 }
 
-// buildRegions takes a snapshot of the tables, gives each member its partner, and
-// decides whether the node is cut off. The caller holds the mutex.
+// buildRegions takes a snapshot of the tables, and gives each member its partner. The caller holds the mutex.
 func (r *Repairer) buildRegions(current *pass, status wire.Status) {
 	now := current.now
 	r.remoteTables = slices.DeleteFunc(r.remoteTables, func(remote remoteTable) bool {
 		return remote.table != nil && now.After(remote.expiry) && !r.IsSending()
 	})
-	reachedCount := r.Table.EstimateStoringNodeCount(now)
-	// The peak keeps a partition from enlarging every core.
-	knownCount := r.nodeCount.ObserveCount(reachedCount, now)
 	view := placement.View{TargetCopies: r.Network.ComputeTargetCopies(current.state.Version().Size), SubnetLimits: r.Network.SubnetLimits}
-	view.CoreRadius = placement.ComputeCoreRadius(view.TargetCopies, knownCount)
+	// The peak keeps a partition from enlarging every core.
+	view.CoreRadius = placement.ComputeCoreRadius(view.TargetCopies, current.KnownNodeCount)
 
 	previous := r.partners
 	r.partners = make(map[uint64]*partner, len(previous))
@@ -62,7 +59,6 @@ func (r *Repairer) buildRegions(current *pass, status wire.Status) {
 	status.Radius = min(status.Radius, r.handOffRadius)
 	own.insertSelf(placement.Member{Contact: r.Self, Status: status})
 	current.radius, current.Neighborhood = status.Radius, &own.View
-	current.IsCutOff = !placement.HasQuorum(reachedCount, knownCount) || r.hasMajorityGoneSilent(now)
 }
 
 func (r *Repairer) buildRegion(view placement.View, table *routing.Table, previous map[uint64]*partner, now time.Time) *region {

@@ -61,6 +61,10 @@ type Node struct {
 	LookUpPeers func(ctx context.Context, position uint64, count int) []wire.Contact
 	// Reject counts and bans a peer that has signed a false statement.
 	Reject func(wire.Contact, error)
+	// IsDraining lets hand-offs use all of the receivers' space.
+	IsDraining bool
+	// RestoredNodeCount is the Summary.KnownNodeCount of the previous run. The first pass takes it.
+	RestoredNodeCount int
 }
 
 // Summary is the outcome of the latest pass.
@@ -69,6 +73,8 @@ type Summary struct {
 	Neighborhood *placement.View
 	// IsCutOff is true while the node reaches only a minority of the mesh that it knew.
 	IsCutOff bool
+	// KnownNodeCount is the size of that mesh.
+	KnownNodeCount int
 	// BelowTargetCount and BelowSavedCount are the records with fewer live copies than that.
 	BelowTargetCount, BelowSavedCount int
 }
@@ -93,6 +99,8 @@ type Repairer struct {
 	planned       inputs
 	replans       *rate.Limiter
 	nextPassTime  time.Time
+	// isMajoritySilent is true from when most partners go silent until most probes succeed.
+	isMajoritySilent bool
 }
 
 // New returns the repairer of a node.
@@ -150,7 +158,9 @@ func (r *Repairer) RunPass(ctx context.Context) {
 	if now.Before(r.nextPassTime) {
 		return
 	}
+	r.updateQuorum(now)
 	current := &pass{now: now, state: r.Archive.GetState(), nextTime: now.Add(idlePassInterval)}
+	current.IsCutOff, current.KnownNodeCount = r.GetSummary().IsCutOff, r.GetSummary().KnownNodeCount
 	r.buildRegions(current, status)
 	r.planPages(current)
 	r.dispatchTasks(ctx, current)
@@ -158,10 +168,7 @@ func (r *Repairer) RunPass(ctx context.Context) {
 		r.exploreRegion(ctx, *current.unexplored)
 	}
 	r.nextPassTime = current.nextTime
-	if previous := r.summary.Swap(&current.Summary); previous.IsCutOff != current.IsCutOff {
-		r.Logger.Info("the node's quorum changed; without one it deletes nothing and limits repair", "has_quorum", !current.IsCutOff)
-		r.invalidatePlans()
-	}
+	r.summary.Store(&current.Summary)
 }
 
 // invalidatePlans makes every page due. The caller holds the mutex.

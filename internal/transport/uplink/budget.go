@@ -26,6 +26,10 @@ const (
 	rationShare = 0.5
 	// maxRationTime is for how long an unused ration accumulates.
 	maxRationTime = time.Minute
+	// The referrals that replace refused reads have referralShare of the pace. What accumulates in
+	// maxReferralTime is under 1% of the budget, so a burst cannot make a rationed node withdraw.
+	referralShare   = 0.1
+	maxReferralTime = 72 * time.Hour
 )
 
 // Usage is the bytes that a node has sent in a calendar month, in UTC.
@@ -44,8 +48,8 @@ type budget struct {
 	limit       float64
 	usage       Usage
 	isWithdrawn bool
-	// The ration has been spent up to rationTime.
-	rationTime time.Time
+	// The ration has been spent up to rationTime, and that of referrals up to referralTime.
+	rationTime, referralTime time.Time
 }
 
 // advanceMonth returns the bytes that may be sent at now, and the bytes per second by
@@ -100,4 +104,9 @@ func (b *budget) chargeRation(now time.Time, isWalletRead bool, byteCount int) {
 		_, pace := b.advanceMonth(now)
 		b.rationTime = now.Add(computeSendTime(byteCount, rationShare*pace) - min(now.Sub(b.rationTime), maxRationTime))
 	}
+}
+
+func (b *budget) chargeReferral(now time.Time, byteCount int) {
+	_, pace := b.advanceMonth(now)
+	b.referralTime = now.Add(computeSendTime(byteCount, referralShare*pace) - min(now.Sub(b.referralTime), maxReferralTime))
 }

@@ -101,6 +101,20 @@ func (m *Meter) ChargeRead(isWalletRead bool, size int) {
 	m.budget.chargeRation(time.Now(), isWalletRead, transport.CountReplyBytes(size))
 }
 
+// AdmitReferral reports whether to refer a client whose read AdmitRead has refused. Pass the size of the reply to ChargeReferral.
+func (m *Meter) AdmitReferral() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !time.Now().Before(m.budget.referralTime)
+}
+
+// ChargeReferral counts a reply of size bytes that AdmitReferral has allowed.
+func (m *Meter) ChargeReferral(size int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.budget.chargeReferral(time.Now(), transport.CountReplyBytes(size))
+}
+
 // AdmitRequest applies AdmitRead and ChargeRead to request, if it is a read. It admits
 // all others, because pings, challenges and repair keep the node's copies counted.
 func (m *Meter) AdmitRequest(request *transport.Request) bool {

@@ -1,0 +1,95 @@
+package handoff_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// A side of minoritySize nodes can confirm a deletion by itself.
+const meshSize, minoritySize = 22, 10
+
+func isCutOff(asked *testmesh.Node) bool {
+	return asked.FetchStatus().Flags.Has(wire.FlagCutOff)
+}
+
+func TestKnownMeshSizeSurvivesCrash(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
+		time.Sleep(30 * time.Second)
+		mesh.PartitionNodes(nodes[:minoritySize])
+		for range 2 {
+			crashNode(t, nodes[0])
+			nodes[0].Start()
+			time.Sleep(6 * time.Minute) // The stored peers are then no longer suspected, but dead.
+			testmesh.RequireEqual(t, "FlagCutOff", isCutOff(nodes[0]), true)
+		}
+		testmesh.WaitUntil(t, placement.PartitionWindow, "a lasting loss is the new size", func() bool { return !isCutOff(nodes[0]) })
+	})
+}
+
+func TestDrainWithoutQuorumDeletesNothing(t *testing.T) {
+	for name, removedFile := range map[string]string{"stored size": "none", "directory of an earlier release": "mesh-size.metadata"} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			nodes, history := mesh.StartHolders(meshSize, 5, 100)
+			time.Sleep(30 * time.Second)
+			nodes[0].Stop()
+			testmesh.RequireNoError(t, os.RemoveAll(filepath.Join(nodes[0].Config.DataDirectory, removedFile)))
+			mesh.PartitionNodes(nodes[:meshSize/2+1])
+			if err := drainNodes(t, nodes[:1], 0); err == nil || !strings.Contains(err.Error(), "known nodes") {
+				t.Errorf("the drain's error is %v, expected it to name the known nodes", err)
+			}
+			testmesh.RequireEqual(t, "record count", len(nodes[0].ReadStoredRecords()), len(history.Records))
+			mesh.PartitionNodes(nil)
+			testmesh.RequireNoError(t, drainNodes(t, nodes[:1], 0))
+		})
+	}
+}
+
+func TestPartitionDuringConfirmationsStopsDeletion(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		partitionOnce := sync.OnceFunc(func() { mesh.PartitionNodes(mesh.Nodes[:minoritySize]) })
+		mesh.Config.TargetCopies = meshSize
+		nodes := mesh.StartNodes(meshSize, observeRequests(func(request wire.Request) {
+			if challenge, isChallenge := request.(*wire.Challenge); isChallenge && len(challenge.IDs) > 2 { // A spot check has 2.
+				partitionOnce()
+			}
+		}))
+		history := testmesh.NewLedger(t, mesh.Signers, 8, 8, 100)
+		for _, holder := range nodes {
+			holder.StoreRecords(history.State, history.Records...)
+		}
+		time.Sleep(30 * time.Second)
+		err := drainNodes(t, nodes[:1], 0)
+		if count := len(nodes[0].ReadStoredRecords()); err == nil || count < len(history.Records) {
+			t.Fatalf("the drain kept %d of %d records with error %v", count, len(history.Records), err)
+		}
+	})
+}
+
+func TestQuorumHasHysteresis(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		mesh.Config.TargetCopies = 20
+		nodes, _ := mesh.StartHolders(20, 5, 100)
+		time.Sleep(30 * time.Second)
+		for _, phase := range []struct {
+			reachedCount int
+			isCutOff     bool
+		}{{12, false}, {11, true}, {12, true}, {13, false}, {12, false}} {
+			mesh.PartitionNodes(nodes[:phase.reachedCount])
+			time.Sleep(150 * time.Second)
+			for range 10 {
+				if time.Sleep(time.Second); isCutOff(nodes[0]) != phase.isCutOff {
+					t.Fatalf("FlagCutOff is %t with %d of 20 nodes", !phase.isCutOff, phase.reachedCount)
+				}
+			}
+		}
+	})
+}
