@@ -24,7 +24,6 @@ type replayFlags struct {
 	shard                               workload.Shard
 	traceFile, historyFile, profileFile string
 	controlName                         string
-	usesAllThreads                      bool
 	network                             *cli.NetworkFlag
 	source                              *cli.SourceFlags
 }
@@ -52,7 +51,6 @@ check command judges them. Ctrl-C completes the requests in flight.`,
 	flags.StringVar(&f.profileFile, "cpu-profile", "", "write a CPU profile to `FILE`")
 	// This lowers the p99 by about 10 ms on a saturated host, and is off because it adds a
 	// fifth to the client's CPU. Use it to measure latency alone. See journal/cpu-per-fetch.md.
-	flags.BoolVar(&f.usesAllThreads, "all-threads", false, "run on a thread for each core, even when fewer keep up")
 	flags.StringVar(&f.factory.ClientType, "client-type", "",
 		"`TYPE` of all clients: "+strings.Join(replay.ClientTypes, ", ")+" (default: a mix on the field link, and native on others)")
 	flags.StringVar(&f.factory.SDKBundle, "sdk-bundle", "sdk/js/dist/nuvola.min.js", "`FILE` of the SDK for chromium and firefox")
@@ -111,9 +109,6 @@ func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, e
 	}
 	if err := replay.ReserveHeap(command.Context(), config, f.factory.UsesHTTPS()); err != nil {
 		return report, err
-	}
-	if !f.usesAllThreads {
-		go replay.AdaptThreadCount(command.Context(), config)
 	}
 	if f.profileFile != "" {
 		profile, err := os.Create(f.profileFile)
