@@ -43,7 +43,7 @@ func (r Report) FormatReport() string {
 }
 
 func (t Timeline) formatTable(steps []step, endSecond int) string {
-	rows := []string{"s\ttrigger\toffered/s\tverified/s\tfailed\tp50\tp99\tlag p99\tclient req\tnode req\tdropped\tnode CPU\tclient CPU\tnodes\tpeers\tunreachable\tMbit/s\tlearned\treceived per fetch"}
+	rows := []string{"s\ttrigger\toffered/s\tverified/s\tMB/s\tfailed\tp50\tp99\tlag p99\tclient req\tnode req\tdropped\tnode CPU\tclient CPU\tnodes\tpeers\tunreachable\tMbit/s\tlearned\treceived per fetch"}
 	for second := 0; second < endSecond; second += sampleSeconds {
 		w, name := window{second, second + sampleSeconds}, "-"
 		if index := slices.IndexFunc(steps, func(s step) bool { return second >= s.active.from && second < s.active.to }); index >= 0 {
@@ -51,8 +51,8 @@ func (t Timeline) formatTable(steps []step, endSecond int) string {
 		}
 		c := t.sumCounters(w)
 		offeredCount, nodeCount := c[keyOffered], c[keyNodes]
-		rows = append(rows, fmt.Sprintf("%d\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%.1f\t%.0f%%\t%.0f%%\t%.0f\t%.0f\t%.0f\t%.2f\t%.1f\t%s",
-			second, name, offeredCount/w.countSeconds(), c[keyVerified]/w.countSeconds(), c[keyFailed],
+		rows = append(rows, fmt.Sprintf("%d\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%.1f\t%.0f%%\t%.0f%%\t%.0f\t%.0f\t%.0f\t%.2f\t%.1f\t%s",
+			second, name, offeredCount/w.countSeconds(), c[keyVerified]/w.countSeconds(), 1e-6*c[keyVerifiedBytes]/w.countSeconds(), c[keyFailed],
 			computePercentile(t.Latencies, w, 50), computePercentile(t.Latencies, w, 99), computePercentile(t.Lags, w, 99),
 			c[keyClientRequests]/offeredCount, c[keyNodeRequests]/offeredCount, c[keyDroppedRequests]/offeredCount,
 			c[keyNodeCorePercent]/c[keyNodeCores], c[keyClientCorePercent]/c[keyClientCores], nodeCount, c[keyPeers]/nodeCount, c[keyUnreachable],

@@ -14,8 +14,9 @@ const (
 	keyWrong          = "wrong"
 	keyClientRequests = "client_requests"
 	// These count at the time of the result. Every valid answer is answered, and a piece is also verified.
-	keyAnswered = "answered"
-	keyVerified = "verified"
+	keyAnswered      = "answered"
+	keyVerified      = "verified"
+	keyVerifiedBytes = "verified_bytes"
 	// These are sums over the readings of nodes and cores.
 	keyNodes             = "nodes"
 	keyNodeCores         = "node_cores"
@@ -85,6 +86,7 @@ func (t Timeline) AddEntry(entry history.Entry) {
 	}
 	if entry.Outcome == history.OK {
 		completed[keyVerified]++
+		completed[keyVerifiedBytes] += float64(entry.VerifiedBytes)
 	} else if entry.Outcome == history.Wrong || entry.IsNotFound && entry.IsBelowTip() {
 		scheduled[keyWrong]++
 	}

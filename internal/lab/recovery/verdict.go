@@ -15,6 +15,9 @@ const (
 	minThroughputShare = 0.8
 )
 
+// saturatedFailureShare of failed fetches make the p99 of a load level infinite.
+const saturatedFailureShare = 0.01
+
 // overloadMultiples of the saturation rate must leave minThroughputShare of the peak.
 var overloadMultiples = []float64{2, 5}
 
@@ -110,25 +113,30 @@ func (t Timeline) measureRecovery(s step, maxP99Ms history.Value) history.Value 
 	return history.Value(math.Inf(1))
 }
 
-// judgeThroughput takes the highest rate of answers for the saturation rate. The share
-// at a multiple of it is the lowest of the levels from that multiple up to the next.
+// judgeThroughput takes the rate of answers in the first saturated level for the
+// saturation rate. Later levels can answer more, because headers pass a full uplink.
+// The share at a multiple of that rate is the lowest of the levels from that multiple
+// up to the next, each against the peak so far.
 func (t Timeline) judgeThroughput(s step, v *Verdict) {
-	var levels []Counters
-	var saturationCount, peakCount float64
+	v.ThroughputShares = slices.Repeat([]history.Value{history.Value(math.NaN())}, len(overloadMultiples))
+	saturationCount, peakCount := math.NaN(), 0.0
 	for _, w := range s.listLevels() {
 		level := t.sumCounters(w)
-		levels, saturationCount, peakCount = append(levels, level), max(saturationCount, level[keyAnswered]), max(peakCount, level[keyVerified])
-	}
-	v.PeakRate = peakCount / levelSeconds
-	bounds := append(slices.Clone(overloadMultiples), math.Inf(1))
-	for index, multiple := range overloadMultiples {
-		share := math.NaN()
-		for _, level := range levels {
-			if ratio := level[keyOffered] / saturationCount; ratio >= multiple && ratio < bounds[index+1] && (math.IsNaN(share) || level[keyVerified]/peakCount < share) {
-				share = level[keyVerified] / peakCount
+		if math.IsNaN(saturationCount) && level[keyFailed] > saturatedFailureShare*level[keyOffered] {
+			saturationCount = level[keyAnswered]
+		}
+		peakCount = max(peakCount, level[keyVerified])
+		for index, multiple := range slices.Backward(overloadMultiples) {
+			if level[keyOffered] >= multiple*saturationCount {
+				if share, lowest := history.Value(level[keyVerified]/peakCount), &v.ThroughputShares[index]; math.IsNaN(float64(*lowest)) || share < *lowest {
+					*lowest = share
+				}
+				break
 			}
 		}
-		v.ThroughputShares = append(v.ThroughputShares, history.Value(share))
-		v.require(share >= minThroughputShare, fmt.Sprintf("throughput at %g times", multiple))
+	}
+	v.PeakRate = peakCount / levelSeconds
+	for index, share := range v.ThroughputShares {
+		v.require(share >= minThroughputShare, fmt.Sprintf("throughput at %g times", overloadMultiples[index]))
 	}
 }
