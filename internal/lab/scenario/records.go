@@ -89,11 +89,14 @@ func compareBlock(ctx context.Context, source *oracle.Oracle, stored *record.Rec
 		return err
 	}
 	block.Header = stored.Header
-	expected, _, err := source.ReadDigest(ctx, content.KindBlock, stored.Number, time.Now())
-	if err == nil && oracle.ComputeDigest(&content.Piece{Number: stored.Number, Hash: ledger.HashHeader(block.Header), Block: block}) != expected {
-		return fmt.Errorf("block %d differs from the source", stored.Number)
+	digest := oracle.ComputeDigest(&content.Piece{Number: stored.Number, Hash: ledger.HashHeader(block.Header), Block: block})
+	// A block is stored as soon as it is signed, so a reorganization may have replaced it since.
+	for _, at := range []time.Time{time.Now(), source.GetPublishTime(stored.Number)} {
+		if expected, _, err := source.ReadDigest(ctx, content.KindBlock, stored.Number, at); err != nil || digest == expected {
+			return err
+		}
 	}
-	return err
+	return fmt.Errorf("block %d differs from the source", stored.Number)
 }
 
 func compareWithTile(ctx context.Context, source *oracle.Oracle, tileIndex uint64, matches func([]ledger.Hash) bool) error {
