@@ -65,6 +65,8 @@ type Filler struct {
 	demand   demand
 	active   map[content.ID]*fill
 	tipVotes votes
+	// The latest tipRequestCount of those requests were for block tipNumber.
+	tipNumber, tipRequestCount uint64
 	// prefetchedCount is the number of committed blocks that PrefetchTip has seen.
 	prefetchedCount uint64
 }

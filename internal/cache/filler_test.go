@@ -78,14 +78,14 @@ func TestDemandCannotCauseUnboundedDownloads(t *testing.T) {
 
 func TestTipIsPrefetchedOnlyUnderDemand(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		hashes := startHolders(t, mesh, 4, 100).Hashes
+		hashes := startHolders(t, mesh, 5, 100).Hashes
 		filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
 		for number, step := range []struct {
-			hostCount         int
-			isOwned, isCached bool
-		}{{1, false, false}, {100, false, true}, {100, true, false}, {0, false, false}} {
+			hostCount, blockCount int
+			isOwned, isCached     bool
+		}{{1, 2, false, false}, {100, 2, false, true}, {100, 2, true, false}, {0, 2, false, false}, {100, 1, false, false}} {
 			for index := range 100 * step.hostCount {
-				filler.ObserveTipRequest(getHost(index%step.hostCount), time.Now())
+				filler.ObserveTipRequest(uint64(index%step.blockCount), getHost(index%step.hostCount), time.Now())
 			}
 			filler.PrefetchTip(mesh.Signers.BuildState(t, nil, hashes[:number+1]), func(content.ID) bool { return step.isOwned })
 			time.Sleep(2 * time.Minute)

@@ -16,11 +16,17 @@ const (
 	maxPrefetchCount = 2
 )
 
-// ObserveTipRequest counts a request for the payload of one of the newest blocks.
-func (f *Filler) ObserveTipRequest(requester netip.AddrPort, now time.Time) {
+// ObserveTipRequest counts a request for the payload of one of the newest blocks. A crowd
+// for a single block says nothing about the next ones, so it gets only half of the votes.
+func (f *Filler) ObserveTipRequest(number uint64, requester netip.AddrPort, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.tipVotes.addVote(requester, tipDemandThreshold, now)
+	if number != f.tipNumber {
+		f.tipNumber, f.tipRequestCount = number, 0
+	}
+	if f.tipRequestCount++; f.tipRequestCount <= tipDemandThreshold/2 {
+		f.tipVotes.addVote(requester, tipDemandThreshold, now)
+	}
 }
 
 // PrefetchTip joins the swarms of the newest blocks of state before anybody asks

@@ -86,6 +86,8 @@ type Config struct {
 	Signers *commitment.PolicyTracker
 	// BroadcastThrottle paces heads, which must arrive even under overload, and Throttle paces other responses. Either may be nil.
 	Throttle, BroadcastThrottle transport.Throttle
+	// IsUplinkBusy reports whether Throttle has no room for another payload. It may be nil.
+	IsUplinkBusy func() bool
 	// Meter rations responses as wallet reads. It may be nil.
 	Meter *uplink.Meter
 	// TrustedProxies may name their client in X-Forwarded-For, as loopback and private addresses always may.

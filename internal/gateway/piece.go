@@ -18,6 +18,9 @@ import (
 
 // fetchPiece returns the response for key as soon as its first segment has verified.
 func (g *Gateway) fetchPiece(ctx context.Context, client netip.Addr, key content.Key, firstIndex int) response {
+	if key.Kind != content.KindHeader && g.config.IsUplinkBusy != nil && g.config.IsUplinkBusy() {
+		return g.refuseRequest()
+	}
 	if reply := g.pieces.findReply(g.config.Backend.GetState(), key); reply != nil {
 		return newCompleteResponse(key.Kind, reply, firstIndex)
 	}

@@ -97,6 +97,9 @@ func (n *node) buildParts() {
 		PrivateKey: n.archive.PrivateKey(),
 		Meter:      n.meter,
 		IsEntry:    config.HTTPListen != "", IsHTTPUnpaced: config.UploadLimit == 0, TrustedProxies: config.TrustedProxies,
+		IsUplinkBusy: func() bool {
+			return n.uplink.GetBacklog(netip.AddrPort{}, uplink.PriorityInteractive) > wire.BusyBacklog
+		},
 		Throttle: n.uplink.NewThrottle(uplink.PriorityInteractive), BroadcastThrottle: n.uplink.NewThrottle(uplink.PriorityReply),
 	})
 	n.reachability = &reachability.Monitor{

@@ -32,7 +32,7 @@ func (s *Server) observeRequest(from requester, request *wire.Get, found resolut
 	}
 	hasPayload := request.Kind != content.KindHeader && request.Kind != content.KindTile
 	if hasPayload && !isRedirected && found.envelope.IsProven && found.envelope.Number+lookup.TipBlockCount >= state.Checkpoint().CommittedCount() {
-		s.filler.ObserveTipRequest(from.address, time.Now())
+		s.filler.ObserveTipRequest(found.envelope.Number, from.address, time.Now())
 	}
 }
 

@@ -35,9 +35,10 @@ const (
 	// BackgroundPercent is the largest share of the ceiling for PriorityBackground.
 	BackgroundPercent = 80
 	// batchTime is the length of one host's turn, and of the burst that an idle
-	// uplink saves up. Shorter turns cost more system calls and wakeups. More than
-	// two hosts share two turns, so that no receiver takes the gap for a loss.
+	// uplink saves up. Shorter turns cost more system calls and wakeups.
 	batchTime = 8 * time.Millisecond
+	// Further hosts share the time of turnsPerRound turns, so that no receiver takes the gap for a loss.
+	turnsPerRound = 4
 	// replyAdvance is how far ahead of the pace a short reply may leave: past one batch and a few other replies.
 	replyAdvance = 2 * batchTime
 )
@@ -227,7 +228,7 @@ func (s *scheduler) selectPriority(now time.Time) (selected Priority, isDue bool
 // cutBatch takes whole datagrams from the flow whose turn it is.
 func (s *scheduler) cutBatch(priority Priority, rate float64) batch {
 	c, datagramBytes := &s.classes[priority], transport.CountReplyBytes(transport.FragmentSize)
-	quantum := max(1, int(rate*batchTime.Seconds())/datagramBytes*2/max(2, len(c.order))) * datagramBytes
+	quantum := max(1, int(rate*batchTime.Seconds())/datagramBytes*turnsPerRound/max(turnsPerRound, len(c.order))) * datagramBytes
 	for c.order[0].turnBytes >= quantum {
 		c.order[0].turnBytes -= quantum
 		c.order = append(c.order[1:], c.order[0])
