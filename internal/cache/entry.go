@@ -24,6 +24,8 @@ type Entry struct {
 	// encoding is nil unless the entry is partial.
 	encoding *fetch.Encoding
 	mutex    sync.Mutex
+	// layouts caches those of each kind, because parsing a manifest hashes it.
+	layouts [content.KindTile + 1]wire.PayloadLayout
 	// isHeld has an element for each segment of the block.
 	isHeld []bool
 	// changed is closed when a segment is added. It is nil once none will be.
@@ -67,7 +69,7 @@ func (e *Entry) endFill() {
 // IsPartial reports whether the entry may lack segments.
 func (e *Entry) IsPartial() bool { return e.encoding != nil }
 
-// BuildLayout returns the layout of the payload of the given kind.
+// BuildLayout returns the layout of the payload of the given kind. Its PartSizes must not be modified.
 func (e *Entry) BuildLayout(kind content.Kind) wire.PayloadLayout {
 	layout, _ := e.WatchLayout(kind)
 	return layout
@@ -75,15 +77,18 @@ func (e *Entry) BuildLayout(kind content.Kind) wire.PayloadLayout {
 
 // WatchLayout is like BuildLayout. changed is closed when the missing parts may have changed, and is nil if they never will.
 func (e *Entry) WatchLayout(kind content.Kind) (layout wire.PayloadLayout, changed <-chan struct{}) {
-	encoded, _ := e.SplitPayload(kind)
-	if manifest, err := content.ParseManifest(kind, encoded); err == nil { // That of a verified record always parses.
-		layout = wire.NewPayloadLayout(manifest, encoded)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.layouts[kind].PartSizes == nil && kind != content.KindHeader {
+		encoded, _ := e.SplitPayload(kind)
+		if manifest, err := content.ParseManifest(kind, encoded); err == nil { // That of a verified record always parses.
+			e.layouts[kind] = wire.NewPayloadLayout(manifest, encoded)
+		}
 	}
+	layout = e.layouts[kind]
 	if layout.Checksum = e.Checksum; !e.IsPartial() || len(layout.PartSizes) == 0 {
 		return layout, nil
 	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
 	segmentCount := len(layout.PartSizes) - 1
 	isHeld := e.isHeld[:segmentCount]
 	if kind == content.KindReceipts {
