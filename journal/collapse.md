@@ -98,3 +98,23 @@ and every requester had waited long enough for the highest limit. 10 nodes with 
 | Also a fixed limit on the queue; also no credit for waits over 4 s | 52, 58, 89, 85; 48, 57, 90, 95 | 34, 11, 35, 58; 31, 15, 27, 83 |
 
 Repair and range downloads first fell to 1 Mbit/s under an external delay. A range of 20 MB then took 53 s after a step of 30 ms, and takes 4.7 s with a quarter of the rate.
+
+## Flash crowds on real processes
+
+`scenario flash` on 800 nodes had a p99 of 7 to 10 s, where virtual time with 100 nodes had 2.0. A run of 400 nodes with a log line per fill, and a profile, showed three kinds of waste.
+
+- The crowd's block was among the newest, so it also counted as demand for the tip. Nodes fetched three more blocks during the crowd: 439 MB were cached, and 310 MB after the fix.
+- A contended holder got credits of 5 to 9 kB: 245 requests per fetch.
+- Every Get and every range of a partial holder parsed and hashed the manifest: 15% of the nodes' CPU time.
+
+The stricter admission had also lengthened the tail in virtual time (100 nodes, 50 requests/s, two runs each):
+
+| State | p99, s |
+| --- | --- |
+| Stricter admission and larger credits | 2.44, 3.36 |
+| Refusals carry contacts if the block has a swarm | 2.39, 2.78 |
+| Also slower waves after a redirect; also the latest busy peer first | 2.60, 3.61; 2.47, 3.07 |
+| Caches count up to 2 s of waiting | 2.33, 2.72 |
+| Also a window for half of a holder's uplink instead of a quarter (kept) | 2.15, 2.29 |
+
+A reader with one holder had stayed at its first rate, a quarter of the uplink, after the other readers had left.

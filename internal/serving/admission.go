@@ -19,9 +19,9 @@ const (
 	// A requester that has waited is admitted to a backlog that is longer by
 	// 1/waitDivisor of its wait, so the oldest requests get the capacity that becomes free.
 	waitDivisor = 8
-	// No wait counts for more than maxWaitTime. In a lasting overload all requesters have
-	// waited, and more sessions would only make each too slow to finish.
-	maxWaitTime = 600 * time.Millisecond
+	// An owner counts up to maxWaitTime. In a lasting overload all requesters have waited, and more
+	// sessions would only make each too slow to finish. The overload of a cache ends as its swarm grows.
+	maxWaitTime, maxCacheWaitTime = 600 * time.Millisecond, 2 * time.Second
 	// Readers that together use over saturatedShare of the uplink are limited by it, and would take more.
 	saturatedShare = 0.7
 	// A session pins its record until it has been idle for sessionTimeout, which exceeds any round trip.
@@ -58,11 +58,15 @@ type read struct {
 }
 
 // computeMaxBacklog lets a fill join a longer backlog, because it adds the uplink that ends the wait of others.
-func computeMaxBacklog(request *wire.Get) time.Duration {
-	if request.Purpose == wire.PurposeCache {
-		return 2 * wire.BusyBacklog
+func computeMaxBacklog(request *wire.Get, isStored bool) time.Duration {
+	waitTime := min(request.GetWaitTime(), maxCacheWaitTime)
+	if isStored {
+		waitTime = min(waitTime, maxWaitTime)
 	}
-	return wire.BusyBacklog + min(request.GetWaitTime(), maxWaitTime)/waitDivisor
+	if request.Purpose == wire.PurposeCache {
+		return wire.BusyBacklog + max(waitTime/waitDivisor, wire.BusyBacklog)
+	}
+	return wire.BusyBacklog + waitTime/waitDivisor
 }
 
 // session is an admitted read.

@@ -67,13 +67,13 @@ func TestOneHostCannotExcludeOthers(t *testing.T) {
 	admittedCount := 0
 	for port := range 1000 {
 		requested := newRead(1, port, time.Second)
-		requested.maxBacklog = computeMaxBacklog(&wire.Get{WaitMilliseconds: 60_000})
+		requested.maxBacklog = computeMaxBacklog(&wire.Get{WaitMilliseconds: 60_000}, true)
 		if _, isAdmitted := a.admitRead(requested, epoch); isAdmitted {
 			admittedCount++
 		}
 	}
 	large := newRead(2, 1, time.Second)
-	large.maxBacklog = computeMaxBacklog(&wire.Get{WaitMilliseconds: 500})
+	large.maxBacklog = computeMaxBacklog(&wire.Get{WaitMilliseconds: 500}, true)
 	_, isLargeAdmitted := a.admitRead(large, epoch)
 	if _, isSmallAdmitted := a.admitRead(newRead(3, 1, 40*time.Millisecond), epoch); admittedCount > 4 || !isLargeAdmitted || !isSmallAdmitted {
 		t.Errorf("beside %d reads of one host, the admission of a large read is %t and of a small one %t", admittedCount, isLargeAdmitted, isSmallAdmitted)

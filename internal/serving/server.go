@@ -146,18 +146,18 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 
 // admitRead sets the backlog of reply, and reports whether to offer the payload of its layout.
 func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.Get, found resolution) bool {
-	size := reply.Layout.GetSize()
+	size, isStored := reply.Layout.GetSize(), s.archive.Has(found.id)
 	requested := read{
 		readKey: readKey{from.address, found.id, request.Kind}, isValidated: from.isValidated, entry: found.entry, cacheKey: request.CacheKey,
 		sendTime: s.uplink.ComputeSendTime(size), share: 1,
-		queueTime: s.uplink.GetBacklog(from.address, getPriority(request.Purpose)), maxBacklog: computeMaxBacklog(request),
+		queueTime: s.uplink.GetBacklog(from.address, getPriority(request.Purpose)), maxBacklog: computeMaxBacklog(request, isStored),
 	}
 	switch {
 	case request.Purpose == wire.PurposeBulk:
 		requested.sendTime = 0 // It yields on the uplink.
 	case request.IsContended():
 		requested.share = wire.ContendedShare
-	case !s.archive.Has(found.id) && !s.uplink.HasSpareCapacity():
+	case !isStored && !s.uplink.HasSpareCapacity():
 		requested.queueTime += horizon // Bootnodes see every hot key first, and would otherwise serve them all.
 	}
 	backlog, isAdmitted := s.admission.admitRead(requested, time.Now())

@@ -9,7 +9,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/cache"
 	"github.com/nuvola-mesh/nuvola/internal/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
-	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -75,12 +74,11 @@ func (s *Server) buildBusyReply(found resolution, from requester, request *wire.
 		}
 	}
 	reply := wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: uint16(backlog.Milliseconds())}
-	isHot := s.tracker.isHot(found.id, time.Now())
-	if isHot && request.Purpose == wire.PurposeInteractive {
+	if request.Purpose == wire.PurposeInteractive && s.tracker.isHot(found.id, time.Now()) {
 		reply.BacklogMilliseconds = uint16(wire.MaxBacklog.Milliseconds()) // Other wallets will take the capacity that becomes free.
 	}
 	// Contacts are three quarters of the reply. In a general overload no other node has room either.
-	if isHot && s.uplink.GetBacklog(from.address, uplink.PriorityReply) < wire.BusyBacklog/4 || request.WaitMilliseconds == 0 || request.Purpose == wire.PurposeCache {
+	if request.WaitMilliseconds == 0 || len(candidates)+len(s.tracker.sampleMembers(found.id, 1)) > 0 {
 		reply.Contacts = routing.SampleSlice(slices.Concat(candidates, s.selectAlternatives(found.id, alternativeCount-len(candidates))), int(request.ReferralCount))
 	}
 	return reply

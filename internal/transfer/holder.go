@@ -70,8 +70,9 @@ func (e *Engine) addHolder(now time.Time, found HolderFound) {
 		roundTrip: newRoundTripEstimator(e.downlink.getBaseRoundTrip(found.Timing), found.Timing.RoundTrip),
 	}
 	if h.isContended = found.IsContended; h.isContended {
-		h.rate = min(h.rate, assumedUplinkRate*wire.ContendedShare)
-		h.minRate = h.rate / 2
+		// The holder's scheduler divides its uplink. A window for twice the share uses what other readers leave.
+		h.rate = min(h.rate, 2*wire.ContendedShare*assumedUplinkRate)
+		h.minRate = h.rate
 		e.downlink.rate = max(e.downlink.rate, min(e.downlink.startRate, e.downlink.rememberedRate))
 	}
 	whole := span{0, h.layout.getSize()}

@@ -25,7 +25,7 @@ const (
 	// MaxBacklog is the backlog above which a node refuses ranges, so that an
 	// overload ends as soon as the load does.
 	MaxBacklog = 600 * time.Millisecond
-	// ContendedShare is the share of a holder's uplink with which a read starts if it IsContended.
+	// ContendedShare is the share of a holder's uplink that a read can expect if it IsContended.
 	ContendedShare = 0.25
 )
 
