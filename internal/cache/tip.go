@@ -1,11 +1,14 @@
 package cache
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 const (
@@ -14,6 +17,9 @@ const (
 	tipDemandThreshold = 14
 	// maxPrefetchCount limits the blocks that one checkpoint starts.
 	maxPrefetchCount = 2
+	// All nodes learn of a checkpoint at once. Their fills of the block that will be
+	// committed next start at random within maxPrefetchDelay, half of Ethereum's block interval.
+	maxPrefetchDelay = 6 * time.Second
 )
 
 // ObserveTipRequest counts a request for the payload of one of the newest blocks. A crowd
@@ -44,7 +50,19 @@ func (f *Filler) PrefetchTip(state *commitment.State, isOwned func(content.ID) b
 	// The owners already have the block that will be committed next, and its fills do not yet compete with wallets.
 	for number := first; number <= committedCount; number++ {
 		if hash, isSigned := state.GetSignedHash(number); isSigned && !isOwned(content.BlockID(hash)) {
-			f.startFill(content.BlockID(hash), content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)})
+			var delay time.Duration
+			if number == committedCount {
+				delay = rand.N(maxPrefetchDelay)
+			}
+			go f.prefetchBlock(hash, delay)
 		}
+	}
+}
+
+func (f *Filler) prefetchBlock(hash ledger.Hash, delay time.Duration) {
+	if timing.Sleep(f.ctx, delay) {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.startFill(content.BlockID(hash), content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)})
 	}
 }
