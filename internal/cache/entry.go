@@ -18,7 +18,7 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // partial: its payload lacks segments. Bytes that an entry has never change, and it is safe for concurrent use.
 type Entry struct {
 	*record.Record
-	// Checksum identifies the bytes of the payload. It is their CRC-32C, or random in a partial entry.
+	// Checksum identifies the bytes of the payload. It is their CRC-32C, or random if a fill has served them.
 	Checksum uint32
 
 	// encoding is nil unless the entry is partial.

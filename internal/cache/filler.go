@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -148,7 +149,11 @@ func (f *Filler) cacheRecord(id content.ID, key content.Key, running *fill) {
 		// The record is compressed again, because a peer's payload can carry padding or other boundaries.
 		downloaded := result.BuildRecord()
 		downloaded.Header = slices.Clone(downloaded.Header)
-		f.Add(id, NewEntry(downloaded))
+		entry := NewEntry(downloaded)
+		if running.partial != nil && bytes.Equal(running.partial.Payload, entry.Payload) {
+			entry.Checksum = running.partial.Checksum // Its readers may return after their sessions have ended.
+		}
+		f.Add(id, entry)
 		f.StoredBytes.Add(uint64(len(downloaded.Payload)))
 	} else {
 		f.budget.ReserveN(time.Now(), failureCost)
