@@ -1,0 +1,69 @@
+# Measuring recovery
+
+A brief fault could leave the mesh failing for good, and no scenario showed it: each had one fault, on a host with CPU to spare. This file has the design of
+`scenario recovery`, and every run before those in [the manual](../docs/performance.md#recovery).
+
+## The instrument
+
+- **A plan is a function of its flags.** Hosts share only a start time, so one host and many run the same triggers and the same verdict. The evidence is histograms and counters by second, which add up.
+- **Nodes are pinned to their own cores.** That makes "half busy" a choice of rate, and "half the CPU" a change of affinity.
+- **Requests count where they are sent.** Counting at the nodes would miss what clients send to a paused mesh, which was the largest excess.
+- **In virtual time,** a request occupies a core that 40 nodes share for 1 ms (`test/stability`). At 2 ms, a3d598d collapsed before any trigger, so the test said nothing about recovery.
+  At 1 ms it has no failure before, and 303 of 303 fetches fail from 15 to 25 s after a pause or a burst. More delay alone only raised its p90 from 200 to 273 ms there.
+
+| Wrong first choice | How it showed | Now |
+| --- | --- | --- |
+| A trigger started as the baseline ended | 146 fetches in flight at a pause counted as failures before it | A gap of 5 s |
+| Clients on the 2 spare cores of each machine, for 10 times the load | Scheduling lag of 18 s, and 1,100 verified fetches/s | Machines for clients alone |
+| The saturation rate was the highest rate of answers | Headers pass a full uplink, so that rate rose with the load, and no level was twice as high | The first level in which over 1% fail |
+| Uplinks of 500 kbit/s, to saturate them with few clients | 8% failed before the trigger | 2 Mbit/s |
+| Pages without a downlink | 0 bytes toward the client, which met the limit | They get one |
+| 400 new pages per second in one process | It ran out of file descriptors | At most 50 |
+
+## Runs
+
+800 nodes on the `reference` link, with 2,000 blocks of 75 kB, on 16 AMD EPYC virtual machines of 4 cores: 50 nodes on 2 cores, and clients on the other 2.
+The machines' cores also carry the tunnels between them. Each row is one run. "Failed" is during the trigger and the next 15 s, and then in the 20 s after those.
+
+| Commit, fetches/s | Trigger | p99 before, after, ms | Failed | Requests over usual | Finding |
+| --- | --- | --- | --- | --- | --- |
+| a3d598d, 1,200 | `delay-30` | 351, **infinite** | **20,752, 12,089** | **11.4** | Nodes were 36% busy. Within 10 s the learned uplink was 1 Mbit/s and they were 98% busy |
+| | then `pause` | infinite | 22,538, **9,528** | | Still collapsed 110 s after the delay began |
+| aaef7d0, 1,200 | `publish`; `delay-30` | 300, 306; 300, 300 | None | 1.2; 1.1 | With stale requests dropped, and the rate lowered only by the node's own queue |
+| | `pause` | 300, 306 | 10,960, 0 | **7.9** | Clients sent 80 requests per fetch to paused nodes |
+| | `unknown-hashes` | 306, 300 | **6,467**, 0 | **11.9** | Clients did not use proofs yet |
+| de88ea5, 1,800 | `publish`, `one-way-partition`, `loss`, `half-cpu`, `delay-100` | At most 358, 325 | 2 in the partition | 0.9 to 1.9 | |
+| | `tip` | 300, 351 | **2,625**, 0 | **7.0** | Up to 21 swarm polls per fetch |
+| | `restart` | 351, **infinite** | 25,299, **8,933** | **8.9** | 10 to 15 probes per fetch for 40 s. The `partition` after it had no failure, and no valid baseline |
+| | `load` | 300, **infinite** | 247,107, **446** | **3.4** | The load generator was saturated too |
+| 8d1918b, 1,500, clients on 128 more cores | `load` | 318, 338 | 3,434, **80** | 2.1 | 12,000 verified fetches/s. **0.3% of all fetches stalled without any trigger,** on arrival times out of order |
+| | `cpu-overload` | 338, 404 | 201,281, **103** | **3.3** | 83% of a peak of 6,372/s at 2.4 times the saturation rate; 5 times was not reached |
+| 3d9c535, 1,800, with that stall | `pause` | 325, 331 | 15,363, **83** | **3.6** | With the request budget |
+| | `unknown-hashes`; `tip` | 331, 312; 312, 338 | **129, 64; 289, 84** | 1.0; 2.5 | Those are the stalls' rate |
+| | `restart` | 338, **infinite** | 18,070, **3,108** | **9.0** | 22 to 30 probes and 7 validations per fetch |
+| e48a4c1, 1,800, 30% down | `pause`; `tip` | 331, 325; 325, 344 | 17,226, 0; none | 2.4; 1.7 | |
+| | `restart` | 344, **infinite** | 10,508, **391** | **5.8** | With the probes of a late node paced |
+| e48a4c1, 900; 160 nodes on 2 cores of 5 machines, clients on 88 cores | `load` | 437, **1,199** | 108,779, 0 | **3.2** | A burst of 18 probes per fetch came 20 s later |
+| | `cpu-overload` | 1,199, 791 | 343,958, 0 | 1.2 | **70% and 41%** of a peak of 1,174/s, by the first definition of saturation. Nodes dropped 11 to 21 of a fetch's 25 requests |
+| 182132c, 350, uplinks of 500 kbit/s | `uplink-overload` | **infinite** | 57,021, **444** | 1.0 | No valid baseline. A fetch sent about 38 range requests to such slow holders |
+
+## Flash crowds
+
+300 requests/s for 3 s for a block of 1.1 to 1.2 MB, on 800 nodes with 30% down and 1,200 other fetches/s, on one machine of 32 cores unless stated.
+The first guess was that the one host lacked CPU, because of the reaction to the outage. The runs on 16 machines and without an outage refuted both parts.
+
+| Commit | Variant | Failed | p50, p99 of the crowd, ms | p99 of the scheduling lag, ms |
+| --- | --- | --- | --- | --- |
+| 6f2d173 | | 7 | 6,480, 9,919 | 4,126 |
+| | Carrier | 0 | 3,981, 7,175 | 2,357 |
+| 6d60806 | 150 other fetches/s | 0 | 4,197, 7,127 | 2,699 |
+| | The same, carrier | 0 | 4,015, 6,331 | 2,085 |
+| e48a4c1 | 16 machines | 0 | 4,587, 7,459 | 125 |
+| 182132c | No outage | 61 | 7,886, infinite | 4,487 |
+| 00b0c33 | | 0 | 1,968, 4,328 | 617 |
+| | Carrier | 0 | 2,403, 4,401 | 980 |
+
+## Unknown hashes
+
+At 6f2d173, a native client's p99 was 96 ms, with 11 to 12 requests in the mesh and at most 15 kB at p99. The requests of nodes are an excess over the quiet periods before and after.
+That resolves 4,800 native fetches, but not 600 pages while 560 nodes repair: two cases of one run gave 45 and 0 requests per fetch. On 60 nodes they gave 10 and 5.
