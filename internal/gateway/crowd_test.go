@@ -55,3 +55,18 @@ func TestBusyResponseHasRetryAfterAndSparesOtherNAT64Clients(t *testing.T) {
 	testmesh.RequireEqual(t, "Retry-After", refusal.Header().Get("Retry-After"), "1")
 	testmesh.RequireEqual(t, "headers that a page may read", refusal.Header().Get("Access-Control-Expose-Headers"), "Retry-After")
 }
+
+func TestFullUplinkRefusesPayloadsButNotHeaders(t *testing.T) {
+	var isBusy atomic.Bool
+	server := (&gatewaytest.Server{IsUplinkBusy: isBusy.Load, Fetch: func(context.Context, content.Key, func(fetch.Segment)) (*content.Reply, error) {
+		return new(content.Reply), nil
+	}}).Start(t)
+	for _, test := range []struct {
+		isBusy   bool
+		path     string
+		expected int
+	}{{true, "/v1/body/1", http.StatusTooManyRequests}, {true, "/v1/header/1", http.StatusOK}, {false, "/v1/body/1", http.StatusOK}} {
+		isBusy.Store(test.isBusy)
+		testmesh.RequireEqual(t, fmt.Sprintf("status for %+v", test), callHandler(t.Context(), server, "203.0.113.1:1", test.path).Code, test.expected)
+	}
+}

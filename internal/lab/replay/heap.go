@@ -19,6 +19,8 @@ const (
 	// heapPerRequest is reserved for each request of the trace's busiest second.
 	// A fetch from a new 1.1 MB block allocates about that much.
 	heapPerRequest = 1 << 20
+	// heapPerBlockRequest is added for a whole block. Those of a flash crowd stay live for seconds.
+	heapPerBlockRequest = 24 << 20
 	// heapPerHTTPSRequest replaces it if clients have connections, which keep a quarter of that live.
 	heapPerHTTPSRequest = 16 << 20
 	// The reservation takes at most 1/maxHeapDivisor of the available memory.
@@ -33,14 +35,21 @@ const (
 
 // computeHeapSize returns the bytes to reserve for requests, which are ordered by time.
 func computeHeapSize(requests []workload.Request, bytesPerRequest, availableBytes uint64) uint64 {
-	peakCount, firstIndex := 0, 0
-	for index, request := range requests {
-		for request.GetOffset()-requests[firstIndex].GetOffset() >= time.Second {
-			firstIndex++
+	getSize := func(request workload.Request) uint64 {
+		if request.Kind == workload.KindBlock {
+			return bytesPerRequest + heapPerBlockRequest
 		}
-		peakCount = max(peakCount, index-firstIndex+1)
+		return bytesPerRequest
 	}
-	return min(uint64(peakCount)*bytesPerRequest, availableBytes/maxHeapDivisor)
+	var size, peakSize uint64
+	firstIndex := 0
+	for _, request := range requests {
+		for size += getSize(request); request.GetOffset()-requests[firstIndex].GetOffset() >= time.Second; firstIndex++ {
+			size -= getSize(requests[firstIndex])
+		}
+		peakSize = max(peakSize, size)
+	}
+	return min(peakSize, availableBytes/maxHeapDivisor)
 }
 
 // ReserveHeap makes a heap for the bursts of config.Requests resident, and until
