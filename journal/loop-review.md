@@ -47,6 +47,8 @@ Bold figures remain open. Only the first finding outlasted its cause. Overloads 
 8. **A gateway does not look at its uplink.** It accepts 24 MB of responses and serves them in turns, so none finishes.
 9. The change for finding 3 lengthened this tail. The cause was not isolated.
 
+Afterwards, 68db1c2 added the gateway's refusal for finding 8, and 38f2d3f the contacts and longer waits for finding 9 ([collapse.md](collapse.md)). Neither trigger was run on the final code.
+
 ### Options tried
 
 For finding 3: verified fetches in consecutive periods of 5 s, at twice the capacity of 42, with 10 uplinks of 5 Mbit/s and blocks of 600 kB.
