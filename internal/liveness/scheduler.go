@@ -99,6 +99,16 @@ func (s *Scheduler) EnqueueProbe(contact wire.Contact, class Class) bool {
 	return index >= 0 || s.queues[class].pushContact(contact)
 }
 
+// PromoteProbe reports whether a contact that is not live will get another ping unless it answers
+// first. It moves a waiting probe to ClassIntroduced, and never adds a ping.
+func (s *Scheduler) PromoteProbe(contact wire.Contact) bool {
+	if index := s.findRunning(contact); index >= 0 {
+		return s.running[index].class != ClassLive && s.running[index].pingCount < PingsPerProbe
+	}
+	_, isWaiting := s.queues[ClassDown].waiting[contact]
+	return isWaiting && s.queues[ClassIntroduced].pushContact(contact)
+}
+
 // CountProbes returns the numbers of waiting and running probes of class.
 func (s *Scheduler) CountProbes(class Class) (waitingCount, runningCount int) {
 	return len(s.queues[class].waiting), s.queues[class].runningCount

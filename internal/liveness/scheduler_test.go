@@ -232,3 +232,23 @@ func TestLateNodePacesAnsweredProbes(t *testing.T) {
 		t.Errorf("%d pings in 10 s, expected 400 to 500", s.pingCount)
 	}
 }
+
+func TestPromotionAdvancesAProbeAndAddsNoPing(t *testing.T) {
+	const queuedCount = 2 * maxRunningPerClass
+	s := newSimulation(0, answerRange(0, 0))
+	s.enqueueRange(0, queuedCount, ClassDown)
+	s.advanceClock(time.Millisecond)
+	running, waiting, unknown := newContact(0), newContact(queuedCount-1), newContact(queuedCount)
+	if !s.PromoteProbe(running) || !s.PromoteProbe(waiting) || s.PromoteProbe(unknown) {
+		t.Fatal("expected a pending ping for the running and the waiting probe only")
+	}
+	if s.advanceClock(time.Millisecond); s.findRunning(waiting) < 0 {
+		t.Error("the promoted probe has not started")
+	}
+	if s.advanceClock(MinProbeTimeout - time.Second); s.PromoteProbe(running) {
+		t.Error("expected no pending ping after the last one of a probe")
+	}
+	if s.advanceClock(time.Minute); s.pingCount != queuedCount*PingsPerProbe {
+		t.Errorf("sent %d pings, expected %d", s.pingCount, queuedCount*PingsPerProbe)
+	}
+}

@@ -70,7 +70,7 @@ func (n *node) openResources() error {
 
 func (n *node) buildParts() {
 	config := &n.config
-	n.announcer = newAnnouncer()
+	n.announcer = newAnnouncer(n.archive.Radius())
 	n.uplink = uplink.New(config.UploadLimit, n.endpoint, n.listReflectors)
 	n.table = routing.NewTable(n.self.Position, config.Network.SubnetLimits)
 	n.penalties = newPenalties(n.table, n.logger)

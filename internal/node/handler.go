@@ -230,6 +230,9 @@ func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
 	}
 	sender := resolveSender(*ping.Sender, request)
 	needsProbe := h.table.NeedsProbe(sender, &ping.Status, time.Now())
+	if needsProbe && !request.IsValidated && h.prober.PromoteProbe(sender) {
+		needsProbe = false // Nodes that start together probe each other anyway.
+	}
 	if !request.IsValidated && (needsProbe || ping.Status.Version.IsNewerThan(h.archive.GetState().Version())) {
 		request.RequireValidation() // Acting on the ping sends more than the amplification limit.
 		return

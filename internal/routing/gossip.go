@@ -47,5 +47,5 @@ func (t *Table) ListNeighborsSeenBefore(cutoff time.Time) (contacts []wire.Conta
 }
 
 func (t *Table) isLiveNeighbor(peer *Peer) bool {
-	return peer.DownSince.IsZero() && (peer.IsPartner || t.isNeighbor(peer.Position))
+	return peer.DownSince.IsZero() && t.affectsPlacement(peer)
 }

@@ -50,7 +50,7 @@ func IsPlacementEqual(a, b wire.Status) bool {
 	return a.Radius == b.Radius && a.Epoch == b.Epoch && a.Flags == b.Flags && a.CoreRadius == b.CoreRadius && a.RankLimit == b.RankLimit
 }
 
-// NeedsProbe reports whether an answer from contact would change the table.
+// NeedsProbe reports whether an answer from contact would add, move or restore an entry, or change placement.
 // claimed is the status that contact is said to have, or nil.
 func (t *Table) NeedsProbe(contact wire.Contact, claimed *wire.Status, now time.Time) bool {
 	t.mutex.RLock()
@@ -59,7 +59,8 @@ func (t *Table) NeedsProbe(contact wire.Contact, claimed *wire.Status, now time.
 	if peer == nil {
 		return t.hasRoom(contact, now)
 	}
-	return peer.Address != contact.Address || claimed != nil && (!peer.DownSince.IsZero() || !IsPlacementEqual(*claimed, peer.Status))
+	return peer.Address != contact.Address ||
+		claimed != nil && (!peer.DownSince.IsZero() || t.affectsPlacement(peer) && !IsPlacementEqual(*claimed, peer.Status))
 }
 
 // RecordAnswer notes an authenticated answer from contact at its address, and

@@ -74,6 +74,17 @@ func (p *Prober) ScheduleRoutine(contacts ...wire.Contact) {
 	p.enqueueProbes(contacts, liveness.ClassDown)
 }
 
+// PromoteProbe is as in liveness.Scheduler.
+func (p *Prober) PromoteProbe(contact wire.Contact) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isPending := p.scheduler.PromoteProbe(contact)
+	if isPending {
+		p.wakeLoop()
+	}
+	return isPending
+}
+
 // scheduleCandidates probes, in order, those contacts that the table has room for.
 func (p *Prober) scheduleCandidates(contacts []wire.Contact) {
 	p.mutex.Lock()

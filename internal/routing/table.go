@@ -207,9 +207,13 @@ func (t *Table) updateDepth() {
 	}
 }
 
+func (t *Table) affectsPlacement(peer *Peer) bool {
+	return peer.IsPartner || t.isNeighbor(peer.Position)
+}
+
 // noteChange advances the generation if peer is near enough to affect placement.
 func (t *Table) noteChange(peer *Peer) {
-	if peer.IsPartner || t.isNeighbor(peer.Position) {
+	if t.affectsPlacement(peer) {
 		t.generation++
 	}
 }

@@ -166,3 +166,21 @@ func TestContactCacheIsBoundedAndPenaltiesExpire(t *testing.T) {
 		}
 	})
 }
+
+func TestClaimedStatusNeedsAProbeOnlyIfItAffectsPlacement(t *testing.T) {
+	table, claimed := NewTable(0, testLimits), &wire.Status{Epoch: 1}
+	for position := range uint64(MinNeighborhoodSize) {
+		table.RecordAnswer(newContactAt(position<<56+1), wire.Status{}, startTime)
+	}
+	neighbor, far, farPartner, farDown := newContactAt(1), newContactAt(1<<63), newContactAt(1<<63+1), newContactAt(1<<63+2)
+	for _, contact := range []wire.Contact{far, farPartner, farDown} {
+		table.RecordAnswer(contact, wire.Status{}, startTime)
+	}
+	table.SetPartners(func(contact wire.Contact) bool { return contact == farPartner })
+	table.RecordFailure(farDown, startTime)
+	for contact, expected := range map[wire.Contact]bool{neighbor: true, far: false, farPartner: true, farDown: true} {
+		if actual := table.NeedsProbe(contact, claimed, startTime); actual != expected {
+			t.Errorf("NeedsProbe at position %x is %v, expected %v", contact.Position, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package node_test
+
+import (
+	"crypto/ed25519"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+type pingCounter struct {
+	transport.Handler
+	pingCount *atomic.Int64
+}
+
+func (c pingCounter) HandleRequest(request *transport.Request) {
+	if _, isPing := request.Message.(*wire.Ping); isPing {
+		c.pingCount.Add(1)
+	}
+	c.Handler.HandleRequest(request)
+}
+
+func TestRestartOfAllNodesRefillsTablesWithFewPings(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const nodeCount, blockCount, maxPingsPerPair = 60, 30, 2.2
+		var pingCount atomic.Int64
+		mesh.Config.TargetCopies = network.SavedCopies
+		nodes := mesh.StartNodes(nodeCount, func(config *node.Config) {
+			config.WrapHandler = func(inner transport.Handler, _ ed25519.PrivateKey) transport.Handler {
+				return pingCounter{inner, &pingCount}
+			}
+		})
+		history, contacts, owned := testmesh.NewLedger(t, mesh.Signers, blockCount, blockCount, 100), mesh.ListContacts(), map[wire.Contact][]*record.Record{}
+		for _, stored := range history.Records {
+			routing.SortByDistance(contacts, stored.ID().Position())
+			for _, owner := range contacts[:network.SavedCopies] {
+				owned[owner] = append(owned[owner], stored)
+			}
+		}
+		for _, owner := range nodes {
+			owner.StoreRecords(history.State, owned[owner.Contact]...)
+		}
+		for _, stopped := range nodes {
+			stopped.Stop()
+		}
+		pingCount.Store(0)
+		for _, started := range nodes {
+			started.Start()
+		}
+		time.Sleep(3 * time.Second)
+		pingsPerPair := float64(pingCount.Load()) / (nodeCount * (nodeCount - 1))
+		if t.Logf("%.2f pings per ordered pair of nodes", pingsPerPair); pingsPerPair > maxPingsPerPair {
+			t.Errorf("expected at most %g", maxPingsPerPair)
+		}
+		for _, asked := range nodes {
+			var reply wire.Nodes
+			asked.Exchange(&wire.FindNodes{Count: nodeCount}, &reply)
+			testmesh.RequireEqual(t, "flags", reply.Status.Flags, 0)
+			testmesh.RequireEqual(t, "usable peers", len(reply.Contacts), nodeCount-1)
+		}
+	})
+}
