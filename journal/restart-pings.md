@@ -38,6 +38,14 @@ When 60 nodes start at the same instant, as in `TestRestartOfAllNodesRefillsTabl
 
 ## What remains
 
-The `restart` trigger was not measured again, and is expected to miss still. Each remembered peer costs a ping and a handshake before it is usable.
+The `restart` trigger still misses its limit of requests. One run each on 200 real nodes, with 500 blocks of 20 kB, on a host with other heavy load:
+
+| | Node requests per fetch, in periods of 5 s from the start | Worst ratio of all requests | Failures during; after | p99 ms before; after | Recovery |
+| --- | --- | --- | --- | --- | --- |
+| Before | 31.1, 18.4, 10.5, 9.4, 9.1, 8.7, 8.6 | 8.0 | 605; 0 | 277; 331 | 16 s |
+| After | 32.2, 19.1, 9.7, 9.4, 9.1, 8.8, 8.5 | 7.0 | 720; 0 | 294; 351 | 16 s |
+
+Both runs had a burst of 8.5 probes per fetch 25 s after the start, whose cause was not found.
+Each remembered peer costs a ping and a handshake before it is usable.
 Clients alone sent 30 to 40 requests per fetch during and after the restart, against a limit of 33 for clients and nodes together.
 The ping bursts after bulk publishing and after an overload were not examined.
