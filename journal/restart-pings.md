@@ -42,8 +42,8 @@ The `restart` trigger still misses its limit of requests. One run each on 200 re
 
 | | Node requests per fetch, in periods of 5 s from the start | Worst ratio of all requests | Failures during; after | p99 ms before; after | Recovery |
 | --- | --- | --- | --- | --- | --- |
-| Before | 31.1, 18.4, 10.5, 9.4, 9.1, 8.7, 8.6 | 8.0 | 605; 0 | 277; 331 | 16 s |
-| After | 32.2, 19.1, 9.7, 9.4, 9.1, 8.8, 8.5 | 7.0 | 720; 0 | 294; 351 | 16 s |
+| Before | 63.1, 38.3, 33.8, 17.0, 4.2, 11.4, 2.9 | 8.0 | 605; 0 | 277; 331 | 16 s |
+| After | 58.4, 26.2, 24.9, 16.9, 6.1, 11.6, 5.7 | 7.0 | 720; 0 | 294; 351 | 16 s |
 
 Both runs had a burst of 8.5 probes per fetch 25 s after the start, whose cause was not found.
 Each remembered peer costs a ping and a handshake before it is usable.
