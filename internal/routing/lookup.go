@@ -43,7 +43,8 @@ type nodeLookup struct {
 
 // LookUpNodes walks from seeds toward request.Target until the closest
 // answerCount responsive nodes have answered request. It returns every contact
-// that it learned, closest first; most have not been contacted.
+// that it learned, closest first; most have not been contacted. If nobody
+// answered it returns none, because probing the rest of an old network file would delay live contacts by minutes.
 func LookUpNodes(ctx context.Context, endpoint *transport.Endpoint, seeds []wire.Contact, request *wire.FindNodes, answerCount int) []wire.Contact {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -71,6 +72,9 @@ func LookUpNodes(ctx context.Context, endpoint *transport.Endpoint, seeds []wire
 			lookup.markOverdue()
 			width = min(2*width, maxLookupRequests/4)
 		}
+	}
+	if !slices.ContainsFunc(lookup.contacts, func(contact wire.Contact) bool { return lookup.states[contact] == QueryAnswered }) {
+		return nil
 	}
 	return slices.DeleteFunc(lookup.contacts, func(contact wire.Contact) bool {
 		state := lookup.states[contact]
