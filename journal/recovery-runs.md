@@ -47,6 +47,16 @@ The machines' cores also carry the tunnels between them. Each row is one run. "F
 | | `cpu-overload` | 1,199, 791 | 343,958, 0 | 1.2 | **70% and 41%** of a peak of 1,174/s, by the first definition of saturation. Nodes dropped 11 to 21 of a fetch's 25 requests |
 | 182132c, 350, uplinks of 500 kbit/s | `uplink-overload` | **infinite** | 57,021, **444** | 1.0 | No valid baseline. A fetch sent about 38 range requests to such slow holders |
 
+## What the runs of 8c98130 leave open
+
+Nine meshes ran side by side. Three runs of a trigger are three meshes, except for `load` and `cpu-overload`, which alternated on one. Four meshes had a flash crowd first.
+
+- **Pings.** After a restart, nodes received 18 to 24 probes per fetch for 15 s, and kept 95% of their CPU busy for 20 s. A burst of 7 to 14 also came 15 to 35 s after the first `load`. Its cause is not known.
+- **A fetch that gets no answer sends about 26 requests in 10 s.** The usual fell to 7.2, so that is 3.6 times. The same requests fill an overloaded node, which drops 18 to 22 of them.
+- **An overload starves transfers.** In the first `cpu-overload`, verified fetches stayed at 90% of their peak while verified bytes fell from 65 to 26 MB/s.
+- The partitions first missed their limit of requests in these runs, and `uplink-overload` first had a valid baseline. Each has one run with and one without the outage, not three.
+- The levels of an overload end at 12 times the load, which is too low for 5 times the saturation rate of hosts that start half busy: a node's cost per fetch falls as its load rises.
+
 ## Flash crowds
 
 300 requests/s for 3 s for a block of 1.1 to 1.2 MB, on 800 nodes with 30% down and 1,200 other fetches/s, on one machine of 32 cores unless stated.
