@@ -99,7 +99,7 @@ fetches/s on a shared host.
 
 a1747b8 showed no gain in the client. ba07b4b skips the load generator's comparison of bootnodes, and was not measured alone. The heap
 is faulted in before trace time 0, so like the rest of the start-up it is outside the measured CPU time. Fewer threads raised the p99
-by 9 and 16 ms on a saturated host; `replay --all-threads` turns that off.
+by 9 and 16 ms on a saturated host; 6f587ab [removed that change](#the-lag-of-the-replay).
 
 What failed or was left out:
 
@@ -142,7 +142,7 @@ The measure depends on the host. The same code took 4.9 to 5.2 ms on an idle mac
 
 ## The regression at 800 nodes
 
-With protocol 2, `scenario peak --nodes 800 --blocks 2000 --churn 20%` misses P3, although 100 nodes match the first release's latency.
+With protocol 2, `scenario peak --nodes 800 --blocks 2000 --churn 20%` missed P3, although 100 nodes matched the first release's latency.
 These are single runs near commit 4355e17 on 32 cores.
 
 | Variant | p99, ms: before the fault; after it | Lag of the replay, p99 | CPU per fetch, ms: clients; nodes |
@@ -153,4 +153,63 @@ These are single runs near commit 4355e17 on 32 cores.
 
 The guess that the host is saturated was wrong for the first run: after its first 20 s it was 37 to 60% busy. Nor is the fallback the cause.
 The third run suggests that `AdaptThreadCount` keeps too few threads for the new client, and that something else delays the start of the load.
-The nodes' CPU has risen on its own account, and is not yet attributed.
+
+### The lag of the replay
+
+Percentiles over windows of 2 s showed that 037af74 was no slower than 6ec52d7 between its spikes of lag, and that the host was 25 to 46% busy after the warm-up.
+`runtime.GOMAXPROCS` waits for a running garbage collection, so `AdaptThreadCount` could not add threads while the collector took a quarter of them.
+That is from the runtime's source. No trace confirmed it, but removing the function removed the spikes.
+
+`scenario peak --nodes 800 --blocks 2000 --churn 20% --duration 30s` on idle 32-core machines. The first two rows alternated, and so did the last two. No request failed.
+
+| State | Belongs to | p50, ms | p99, ms | p99 lag, ms | Client, ms | Node, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6ec52d7 | | 178, 177, 178 | 337, 343, 355 | 11, 12, 9 | 1.7, 1.9, 1.6 | 3.5, 3.5, 3.2 |
+| 037af74: an idle client releases its last fetch | Product | 185, 185, 189 | 483, 497, 560 | 124, 116, 144 | 3.2, 3.0, 3.0 | 6.7, 6.6, 6.3 |
+| 6f587ab: the replay on all threads | Load generator | 174, 175, 174 | 313, 315, 313 | 1, 1, 1 | 3.4, 3.5, 3.4 | 6.2, 6.2, 6.3 |
+| Plus prefetches spread over 6 s (ee2d8aa) | Product | 174, 174, 174 | 306, 314, 312 | 1, 1, 1 | 3.3, 3.5, 3.4 | 6.0, 6.7, 6.3 |
+
+- The transfer engine's reused slice of actions kept each client's last fetch reachable. On 150 nodes, three copies of those payloads were 199 of the replay's 353 MB of live heap.
+  At de88ea5 the p99 was 741 to 1,130 ms in runs of 60 s. Other commits lie between that and the second row, and between the second and the third, so neither gain is isolated.
+- A wrong guess: the largest spikes came about every 12 s, so the simultaneous prefetches of a new block seemed to be a second cause. Spreading them gains 1 to 6 ms, about the noise.
+
+The final comparison, with the commands of [Performance](../docs/performance.md#the-reference-link), and no failure:
+
+| Nodes | Commit | p50, ms | p99, ms | Body p50; p99, ms | Client, ms | Node, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400 | 6ec52d7 | 175.9, 175.3, 175.4 | 328, 327, 323 | 214 to 218; 367 to 368 | 1.9, 1.7, 1.7 | 3.4, 3.2, 3.0 |
+| 400 | b1fa690 | 173.0, 173.1, 173.0 | 301, 307, 302 | 215 to 217; 332 to 336 | 3.4, 3.4, 3.6 | 6.0, 5.8, 6.6 |
+| 800 | 6ec52d7 | 176.6, 176.7, 176.6 | 326, 339, 323 | 204 to 205; 365 to 381 | 1.9, 1.7, 1.6 | 3.4, 2.9, 3.1 |
+| 800 | 6ec52d7 with `--all-threads` | 174.9, 174.4, 174.5 | 332, 309, 309 | 200 to 201; 357 to 389 | 2.0, 2.2, 2.1 | 3.1, 3.3, 3.1 |
+| 800 | b1fa690 | 173.2, 173.3, 173.2 | 303, 304, 306 | 212; 344 to 351 | 3.4, 3.6, 3.6 | 5.3, 5.3, 5.3 |
+
+**Most of the lead over 6ec52d7 is the load generator's.** With equal threads, the medians of the runs differ by 1 ms at the p50 and 5 ms at the p99.
+
+### Where the CPU goes
+
+The CPU per fetch remains 1.7 times that of 6ec52d7 with equal threads, and no single cause dominates. These are counts per fetch in the 10 s after the warm-up,
+from one concurrent run of 150 nodes for each version, shortly before a256949. A node's CPU time roughly follows its number of requests.
+
+| | 6ec52d7 | Protocol 2 |
+| --- | --- | --- |
+| Node CPU with profiling, ms | 3.5 | 5.9 |
+| Requests from clients | 6.4 | 7.8: Get 6.4, GetRange 0.9, Ping 0.3, receipts 0.1 |
+| Requests from nodes | 1.1 | 3.4: fills 2.4, Ping 0.3, Inventory 0.3, uplink probes 0.3, GetState 0.1 |
+| kB that fills download | 13 | 19 |
+| kB that nodes upload | 45 | 58 |
+
+An instrumented build counted 18 `sendmsg` calls, 1.1 timers of the transfer engine, 0.9 of the uplink and 0.2 signal datagrams per fetch in the nodes. 6ec52d7 was not instrumented.
+In the clients' profiles of another such pair, 43 s against 29 s, the handshake added 3.8 s, because HPKE generates a key for each peer. Garbage collection added 2.2 s,
+allocation 1.7 s and stack growth 0.8 s, and the transfer engine took 2.3 s.
+
+Five concurrent meshes of 100 nodes, 3 times, on a saturated host. No variant was kept.
+
+| Variant | Node, ms | Client, ms | p99, ms |
+| --- | --- | --- | --- |
+| 6ec52d7 | 3.16, 3.30, 3.26 | 1.61, 1.93, 2.06 | 403, 370, 331 |
+| Near 037af74 | 5.43, 5.81, 5.36 | 2.45, 2.68, 2.77 | 488, 370, 311 |
+| Fills start at an idle holder's full rate, so with larger credits | 5.28, 5.24, 5.74 | 2.41, 2.72, 2.78 | 508, 356, 310 |
+| No uplink probes | 5.36, 5.78, 5.67 | 2.46, 2.70, 2.79 | 929, 406, 300 |
+| No fills | 4.55, 4.34, 4.60 | 2.58, 2.79, 2.91 | 624, 554, 389 |
+
+Fills cost about 1 ms, and lower the p99 by 78 to 184 ms. Copying an ordered reply only once (037af74) was not measured alone.
