@@ -185,6 +185,13 @@ The final comparison, with the commands of [Performance](../docs/performance.md#
 
 **Most of the lead over 6ec52d7 is the load generator's.** With equal threads, the medians of the runs differ by 1 ms at the p50 and 5 ms at the p99.
 
+Two earlier commits at 400 nodes alternated with each other on another such machine, with no failure:
+
+| Commit | p50, ms | p99, ms | p99 lag, ms | Client, ms | Node, ms |
+| --- | --- | --- | --- | --- | --- |
+| 18d297e | 177, 179, 178 | 570, 571, 577 | 2, 3, 1 | 5.6, 5.7, 5.2 | 11.6, 12.5, 11.1 |
+| a3d598d | 177, 175, 175 | 555, 468, 401 | 134, 51, 22 | 3.0, 2.7, 2.9 | 6.0, 5.6, 6.3 |
+
 ### Where the CPU goes
 
 The CPU per fetch remains 1.7 times that of 6ec52d7 with equal threads, and no single cause dominates. These are counts per fetch in the 10 s after the warm-up,
