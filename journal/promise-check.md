@@ -4,6 +4,7 @@ The lab's checker shares authors and code with the product, so the promises were
 machines, each time by a model that wrote none of the code. **Neither check found a wrong answer, a lost piece, a late "not yet
 available" or an exceeded cap.** P3 held too, with one exception that [guarantees](../docs/guarantees.md) lists: in the second
 check, a sudden burst for an uncached 1.1 MB block exceeded 2 s for up to 10 s. A [third check](#third-check-commit-4355e17) covers protocol 2 and the upgrade.
+A [fourth check](#fourth-check-commit-4debe9b) adds proofs of absence, restarts in a minority, and overload.
 
 ## First check: commit `52151d4`
 
@@ -256,3 +257,84 @@ The same run on `b690aca` gave the same verdicts for 124,049 requests, with 11 f
 
 - The target count within 15 minutes, the order of holders by distance, the label "unconfirmed", and that a cut-off node deletes nothing.
 - Browsers, slow links, a small MTU, large or hot blocks, chosen IDs, false confirmations, hostile swarm messages, churn, old disks and the release's client state file.
+
+## Fourth check: commit `4debe9b`
+
+A model that wrote none of the code checked this commit with new scripts. **No answer was wrong, no saved record was lost and no cap was exceeded.
+P3 held with 30% of the nodes down.** Fetches of saved blocks failed only around a total power loss, on the 30% side of a partition, and under overload.
+
+### Method
+
+- 14 virtual machines with ext4 and an MTU of 1500; 80 ms round trip, 10 ms jitter and 0.05% loss, with no uplink limit. Ten, of 4 cores, ran 30 nodes each,
+  half with caps of 4 to 9 MB and half with 14 to 30 MB. Nodes on one machine have no delay between them. The processors vary, and carry the traffic.
+- Ledger: 6,144 blocks of 30 kB, and one of 60 kB every 4 s, final after 10, with reorganizations. Bridges published 2,560 of the initial blocks during the faults.
+- Load: open loop through the Go client, with a 10 s timeout: 300 fetches/s from one machine and 40 from another. 7% were for unknown hashes, 3% for `latest`, 12% near the head
+  and 25% Zipf-distributed. 40% of the blocks were requested by hash, and a fifth of the requests came from new clients. Each answer was compared with the source byte for byte.
+  `nuvola-lab replay` added 100 fetches/s for the first 385 s. "Saved" means below a bridge's cursor.
+- A sampler sized and listed each directory about twice a second. After each power loss, a census compared every record with the source before the nodes started.
+  It shares the generator, the content IDs and the record decoder with the product. Given another ledger, it rejected all 2,193 records of a node.
+
+### Results
+
+The rows are those of the generator with 300 fetches/s, unless they name another. Where a row merges several intervals, it has their highest p99.
+
+| Second | Phase | Requests for saved blocks | Failed | p99 (ms) |
+| --- | --- | --- | --- | --- |
+| 0 | No fault | 6,211 | 0 | 318 |
+| 25 | 30% of the machines lose power while publishing, and return after 33 s | 12,780 | 0 | 294 |
+| 76 | At second 86, all nodes, signers and bridges lose power while publishing, for 8 s | 8,389 | **413** | Infinite |
+| 110 | No fault | 9,398 | 0 | 282 |
+| 148 | Partition while publishing: the 70% side | 29,105 | 0 | 293 |
+| 148 | The second generator, on the 30% side, whose nodes lose power at second 181 and restart | 3,944 | **129** | Infinite |
+| 261 | Healed | 7,795 | 0 | 293 |
+| 291 | Nodes' packets take 100 ms longer for 25 s | 9,173 | 0 | 568 |
+| 326 | 30% of each machine's nodes get SIGSTOP for 55 s | 18,113 | 0 | 290 |
+| 356 | Meanwhile, a third generator requests one 173 kB block 150 times per second | 3,011 | 0 | 437 |
+| 396 | Each machine's nodes share one core with 8 busy loops | 6,390 | 0 | 853 |
+| 396 | Meanwhile, the third generator offers 2,500 fetches/s; see below | 62,562 | **14,524** | Infinite |
+| 421 | No fault | 10,237 | 0 | 269 |
+| 461 | 30% forge, withhold, claim absence or stall, in 18 ways | 12,913 | 0 | 330 |
+| 511 | All honest again | 7,854 | 0 | 269 |
+| 541 | 30% of the machines lose power and stay down, and 2 of 4 signers stop; 150 s | 36,380 | 0 | 288 |
+
+The third generator was itself saturated, with a scheduling lag of 8.7 s at p99 and 971 requests unsent, so its row does not measure the mesh. A second run therefore started
+from the same disks, with the extra load on two machines (lag under 100 ms) and less CPU for the nodes. Its rows sum all generators.
+
+| Second | Phase | Requests for saved blocks | Failed | p99 (ms) |
+| --- | --- | --- | --- | --- |
+| 0 | 40 s after the start of all nodes | 5,662 | 0 | 287 |
+| 19 | 1,540 fetches/s for 30 s, while each machine's nodes share one core with 108 busy loops | 45,849 | **914** | Infinite |
+| 52 | From under 2 s after its end | 11,228 | 0 | 324 |
+
+| Promise | Verdict | Evidence |
+| --- | --- | --- |
+| P1 | Held | None of 322,498 pieces was forged, labelled final too early, or labelled unconfirmed without being requested by hash. 43 were of blocks that a reorganization replaced, all under 12 s old. Clients counted 1,321 rejections, all while nodes were hostile. |
+| P2 | Held | No census found a corrupt or wrong record. After the power loss at second 86, and those that ended each run, every saved record had at least 12, 11 and 8 copies. A control file without fsync lost its content. |
+| P3 | Held | No failure, and a p99 under 300 ms, in all three outages of 30% and on the large side of the partition. |
+| P4 | Held | 3,951 answers of "not yet available"; the oldest canonical block was 62 s old. The oldest `latest` was 66 s old. |
+| P5 | Held | 497,712 samples; the fullest directory was at 95.9% of its cap. 158 radii shrank. |
+| "Not found" only with a proof | Held, as far as outcomes show | 15,941 such answers; 127 were for canonical blocks, at most 41 s old. Committed but unpublished blocks were "unavailable" by hash, 609 times, which the third check had found otherwise. |
+| No verdict without a fresh checkpoint | Held | The last `latest`, "not found" or "not yet available" was requested 45.9 s after the last checkpoint. All 2,136 requests for unknown hashes from second 600 were "unavailable". |
+| No deletion until 8 others confirm | Held for copies on disk; see finding 1 | 38,764 deletions of saved records; each left at least 10. This includes 236 copies that disappeared between the last sample before a power loss and the restart. Those were on nodes with small caps and at least 58 s old, so they count as deletions. |
+| A minority deletes nothing | Held for canonical records; see finding 2 | None from 0.3 s after the cut, which is within the sampling interval, until the heal 113 s later, across a restart of all 90 nodes. They deleted 1,461 copies in the next 10 s. Three `drain` commands there exited with 1 and kept everything; one after the heal succeeded. |
+| A minority saves nothing | Held | A new bridge there reported `cut off` after 6 s, and its cursor did not advance until the heal. |
+| 8 copies within 2 minutes of a 30% loss | Held | From a minimum of 4, with 243 records below 8, within 30 s. |
+
+No process crashed. `nuvola-lab check` found that P1 and P4 held in its 32,840 requests. It reported P3 as violated 69 times; all of its failures were sent in seconds 84 to 89 of its trace, around the total power loss.
+
+### Findings
+
+1. **A deletion can follow the failure of holders that it relies on.** About 6 s after the first power loss, two nodes deleted 18 copies, which left 6 or 7 live ones and the rest on the
+   stopped machines. Storage proofs are valid for a minute and a 30% loss keeps the quorum, so [the rules](../docs/placement.md#deletion) allow it. The proofs themselves were not recorded.
+2. **A cut-off node does delete a replaced block.** Three nodes of the minority deleted one 9 s after the cut, as the majority did; two of them already reported being cut off. "Deletes nothing" omits this case.
+3. **Some fetches that span a total outage time out after the nodes are back.** The nodes started at about second 94, but requests sent as late as second 90.3 failed at their timeout.
+   Every request for a saved block that was sent later succeeded. The cause was not isolated.
+4. **Some new blocks stayed at 8 to 10 copies.** At the end of the second run, 14 blocks from around the restart had so few. They had been published at most about 140 s earlier or just before the signers stopped,
+   so the 15 minutes for the target had not passed.
+5. **Four open nodes called themselves unreachable**, all while 30% of the nodes were hostile.
+
+### Not checked
+
+- The bytes of proofs of absence and of confirmations, the order of holders by distance, and the target count within 15 minutes. The median was 12 live copies 150 s after the last 30% loss, with tight caps.
+- Browsers, HTTPS, JSON-RPC, rotations, older releases, slow links, 1.1 MB blocks, chosen IDs, churn, clock skew, one-way partitions, partitions of over 15 minutes, and old or corrupt disks.
+- More than 300 nodes. Each phase ran once.
