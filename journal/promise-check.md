@@ -328,8 +328,8 @@ No process crashed. `nuvola-lab check` found that P1 and P4 held in its 32,840 r
    stopped machines. Storage proofs are valid for a minute and a 30% loss keeps the quorum, so [the rules](../docs/placement.md#deletion) allow it. The proofs themselves were not recorded.
 2. **A cut-off node does delete a replaced block.** Three nodes of the minority deleted one 9 s after the cut, as the majority did; two of them already reported being cut off. "Deletes nothing" omits this case.
 3. **Some fetches that span a total outage time out after the nodes are back.** The nodes started at about second 94, but requests sent as late as second 90.3 failed at their timeout.
-   Every request for a saved block that was sent later succeeded. The cause was not isolated.
-4. **Some new blocks stayed at 8 to 10 copies.** At the end of the second run, 14 blocks from around the restart had so few. They had been published at most about 140 s earlier or just before the signers stopped,
+   No later request for a saved block failed in that phase. The cause was not isolated.
+4. **Some new blocks stayed at 8 to 10 copies.** At the end of the second run, 14 blocks had so few. All had been published since the restart about 145 s earlier,
    so the 15 minutes for the target had not passed.
 5. **Four open nodes called themselves unreachable**, all while 30% of the nodes were hostile.
 
