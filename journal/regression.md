@@ -9,3 +9,6 @@ Each row is one run on a 32-core virtual machine that ran nothing else. Times ar
 | 4debe9b | No failure; p50 174, p99 313, **11.2 of CPU per fetch** | No failure; p99 1,587; **native `wifi` 738** | No failure; **p99 3,387**; **3,518** | `delay-30` 306, 288, 1.3x; `pause` 288, 294, **3.2x**; `load` 294, 306, 2.8x | **3.0 exchanges/s**, 1.8 kB/s, **0.40% of a core, 32.1 MB** | **Failed** all six, in 714 s. No promise was violated outside a trigger |
 
 The target did not run after each change to the fetch path: the one idle machine was shared with [the runs on many machines](recovery-runs.md), which stood in for it.
+
+At 4debe9b, `chosen-ids` (300 nodes), `byzantine` (150), `chaos`, `outage` and `capacity` (100 each) also ran once, several at a time on that machine. All passed.
+`fill` was stopped after 400 s, before the mesh was full. An earlier `chosen-ids`, at ef3833a on a host with a load average above 100, missed P3 in its background load: one failure, and a p99 of 4.5 s.
