@@ -154,7 +154,9 @@ func (v *View) addLastResorts(plan *Plan, position uint64, goal Goal, subnets *S
 		if distanceRank++; distanceRank > MaxOwnerRank || plan.countProjectedCopies()+plan.SuspectedCount >= goal.ClosestCopies {
 			return
 		}
-		isOutside := member.Status.Radius > 0 && member.Position^position > member.Status.Radius
+		// The member at RankedDistance is the planning node, whose own radius no longer covers a record that it hands off.
+		distance := member.Position ^ position
+		isOutside := member.Status.Radius > 0 && distance > member.Status.Radius && distance != goal.RankedDistance
 		if isOutside && !member.Status.Flags.Has(wire.FlagFull|wire.FlagLeaving|wire.FlagSyncing) && getHolding(index) != HoldingDeclined && subnets.Admit(member.Address.Addr()) {
 			plan.addOffer(index)
 		}
