@@ -12,3 +12,5 @@ The target did not run after each change to the fetch path: the one idle machine
 
 At 4debe9b, `chosen-ids` (300 nodes), `byzantine` (150), `chaos`, `outage` and `capacity` (100 each) also ran once, several at a time on that machine. All passed.
 `fill` was stopped after 400 s, before the mesh was full. An earlier `chosen-ids`, at ef3833a on a host with a load average above 100, missed P3 in its background load: one failure, and a p99 of 4.5 s.
+
+b654c61 came after these runs and the promise check. It fixes a panic that the race tests met once: in a full mesh, a node could offer a record to itself as a last resort.
