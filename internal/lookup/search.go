@@ -46,9 +46,8 @@ const (
 type candidate struct {
 	contact wire.Contact
 	// wave is the 1-based wave of the current round that asked the peer, or 0.
-	wave        int
-	isPending   bool
-	hasAnswered bool
+	wave      int
+	isPending bool
 	// source is the path from which it was last asked.
 	source *path
 }
@@ -140,7 +139,7 @@ func (s *search) fillPath(added *path, contacts []wire.Contact) {
 
 // markAnswered notes that a peer has answered.
 func (s *search) markAnswered(peer *candidate) {
-	peer.isPending, peer.hasAnswered = false, true
+	peer.isPending = false
 }
 
 // takeRetries returns the candidates of contacts, whether or not they have been asked.
