@@ -20,6 +20,20 @@ A brief fault could leave the mesh failing for good, and no scenario showed it: 
 | Pages without a downlink | 0 bytes toward the client, which met the limit | They get one |
 | 400 new pages per second in one process | It ran out of file descriptors | At most 50 |
 
+## Review of the verdict
+
+The definition of saturation changed in d7f521e, after the first results. A reader who wrote neither version compared both with the requirement: 80% of the peak of verified fetches
+per second, at 2 and 5 times the rate that saturates the nodes' CPU or uplinks. **The changed one was weaker, and the first could not be restored,** so both were replaced.
+
+| Part | First | d7f521e | Finding | Now |
+| --- | --- | --- | --- | --- |
+| Saturation rate | The highest rate of answers | That of the first level with over 1% failures | The first has no bound behind full uplinks. The second rewards a collapse: the less that level answers, the lower "5 times" is | The highest up to that level |
+| Peak | Of all levels | Up to the level | By the first, an ideal mesh with full uplinks has 50% at 2 times, because it serves more headers at 5 times. The change is right for counts | Unchanged for counts |
+| Throughput | Count | Count | Half of the requests are headers. Runs showed 100% while 60% of the bytes were lost, and a mesh that served no payload would pass | Bytes must also keep 80%, of the peak of all levels |
+| Bottleneck | Unchecked | Unchecked | A generator that is 5 s late offers less than the trace says. The column of node CPU averaged in the cores that the trigger had removed, so 100% read as 70% | Lag and node CPU are judged |
+| Usual requests | The 20 s before each trigger | The same | **Inflated:** 15 to 22 per fetch after a crowd, an outage or an earlier trigger, against 7 to 11. Ratios of 0.6 to 0.9 show it, and `pause` passed only with 30% down | The run's quietest window |
+| p99 before | The same | The same | Each trigger could raise the next one's limit, as in 437 to 1,199 ms | Also bounded by the first baseline |
+
 ## Runs
 
 800 nodes on the `reference` link, with 2,000 blocks of 75 kB, on 16 AMD EPYC virtual machines of 4 cores: 50 nodes on 2 cores, and clients on the other 2.

@@ -5,11 +5,11 @@ set -euo pipefail
 readonly usage='usage: standin.sh plan PLAN_DIRECTORY HOST_COUNT BLOCK_COUNT BLOCK_SIZE SIGNER_ADDRESS...
        standin.sh STEP PLAN_DIRECTORY WORK_DIRECTORY HOST_INDEX [ARGUMENT...]
 
-steps: init ADDRESS NODES_PER_HOST | up | publish | status | census NAME [--verify] | down
+steps: init ADDRESS NODES_PER_HOST [FLEET_FLAG...] | up | publish | status | census NAME [--verify] | down
        load NAME START_UNIX_TIME TOTAL_RATE SECONDS [RATE_FACTOR [FAULT_SECOND]]
        recovery NAME START_UNIX_TIME TOTAL_RATE NODE_CORES --trigger=NAME,... [--down=SHARE]
 
-environment: LIVE_BLOCK_SIZE for plan; NODE_LINK for init'
+environment: LIVE_BLOCK_SIZE for plan'
 # The warm-up creates the returning clients. It is one interval of the timeline.
 readonly warm_up_seconds=10
 # Bridges run in data centers: the reference link without its uplink limit.
@@ -67,7 +67,7 @@ start_service() {
 run_init() {
   open_results init
   nuvola-lab fleet init "${fleet_flags[@]}" "${network_flags[@]}" --listen-ip "$1" --nodes "$2" \
-    --seed "$((host_index + 1))" --link "${NODE_LINK:-reference}" >"$result_directory/identities"
+    --seed "$((host_index + 1))" --link reference "${@:3}" >"$result_directory/identities"
 }
 
 run_up() {
@@ -152,7 +152,7 @@ step=${1:-} plan_directory=${2:-} background_pids=()
 plan_directory=${plan_directory%/}
 case $step:$# in
 plan:[6-9] | plan:??) run_plan "${@:3}" ;;
-init:6 | up:4 | publish:4 | status:4 | census:[56] | load:[89] | load:10 | recovery:9 | recovery:10 | down:4)
+init:[6-9] | init:?? | up:4 | publish:4 | status:4 | census:[56] | load:[89] | load:10 | recovery:9 | recovery:10 | down:4)
   work_directory=$3 host_index=$4
   fleet_flags=(--dir "$work_directory/fleet")
   load_plan

@@ -32,14 +32,24 @@ func (r Report) FormatReport() string {
 		}
 		rows = append(rows, fmt.Sprintf("%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%.2fx\t%s", v.Trigger, v.P99BeforeMs, v.P99DuringMs, v.P99AfterMs,
 			v.FailedDuringCount, v.FailedAfterCount, v.RecoverySeconds, v.UsualRequests, v.MaxRequests/v.UsualRequests, result))
-		for index, share := range v.ThroughputShares {
-			fmt.Fprintf(&notes, "%s: %.0f%% of the peak of %.0f verified fetches/s from %g times the saturation rate\n", v.Trigger, 100*share, v.PeakRate, overloadMultiples[index])
+		if v.Overload != nil {
+			notes.WriteString(v.Overload.formatBands(v.Trigger))
 		}
 		if !math.IsNaN(float64(v.UnknownP99Ms)) {
 			fmt.Fprintf(&notes, "%s: p99 of an unknown hash is %.0f ms\n", v.Trigger, v.UnknownP99Ms)
 		}
 	}
 	return r.timelineText + "\n" + alignColumns(rows) + notes.String()
+}
+
+func (o *Overload) formatBands(trigger string) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s: saturated at %.0f answers/s; peaks of %.0f verified fetches/s and %.0f MB/s\n", trigger, o.SaturationRate, o.PeakRate, 1e-6*o.PeakByteRate)
+	for _, band := range o.Bands {
+		fmt.Fprintf(&text, "%s: %d levels from %g times: %.0f%% of the fetches, %.0f%% of the bytes; lag p99 %.0f ms, node CPU %.0f%%\n",
+			trigger, band.LevelCount, band.Multiple, 100*band.FetchShare, 100*band.ByteShare, band.LagP99Ms, band.NodeCorePercent)
+	}
+	return text.String()
 }
 
 func (t Timeline) formatTable(steps []step, endSecond int) string {

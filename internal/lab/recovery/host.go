@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
@@ -42,6 +43,8 @@ type host struct {
 	directory string
 	cores     Cores
 	startAt   time.Time
+	// pinnedCores are those on which the nodes may run now.
+	pinnedCores atomic.Pointer[[]int]
 }
 
 // Inject runs plan on the devnet or fleet in directory, with trace time 0 at
@@ -96,6 +99,7 @@ func (h *host) listLiveNodes() []multihost.Node {
 }
 
 func (h *host) pinNodes(cores []int) {
+	h.pinnedCores.Store(&cores)
 	for _, node := range h.listLiveNodes() {
 		h.checkError("pin "+node.Name(), PinProcess(int(node.Handle.Pid), cores))
 	}

@@ -3,7 +3,6 @@ package recovery
 import (
 	"bytes"
 	"encoding/json"
-	"math"
 	"slices"
 	"testing"
 
@@ -35,11 +34,14 @@ func judgeModel(t *testing.T, plan Plan, edit func(entry *history.Entry, second 
 		if entry.Number != nil && *entry.Number >= mix.BlockCount {
 			entry.Outcome, entry.IsNotFound, entry.BlockAgeMs = history.NotYetAvailable, true, nil
 		}
+		if entry.Kind != workload.KindHeader {
+			entry.VerifiedBytes = 50_000
+		}
 		edit(&entry, int(entry.AtMs/1000), steps[len(steps)-1])
 		timeline.AddEntry(entry)
 	}
 	for second := 0; second < endSecond; second += sampleSeconds {
-		timeline.getCounters(second)[keyNodes] = 100
+		timeline.getCounters(second).addCounters(Counters{keyNodes: 100, keyNodeCores: 1, keyNodeCorePercent: 100})
 	}
 	return Judge(plan, timeline)
 }
@@ -54,6 +56,19 @@ func limitCapacity(collapsedCount int) func(*history.Entry, int, step) {
 	}
 }
 
+// starvePayloads answers 80 payloads per second, or 20 after a second with over 1,000 requests, and every header.
+func starvePayloads() func(*history.Entry, int, step) {
+	offeredCounts, payloadCounts := map[int]int{}, map[int]int{}
+	return func(entry *history.Entry, second int, _ step) {
+		if offeredCounts[second]++; entry.Kind == workload.KindHeader {
+			return
+		}
+		if payloadCounts[second]++; payloadCounts[second] > 80 || offeredCounts[second-1] > 1000 && payloadCounts[second] > 20 {
+			entry.Outcome = history.Unavailable
+		}
+	}
+}
+
 func TestVerdictNamesEachMiss(t *testing.T) {
 	failUntil := func(secondsAfterEnd int) func(*history.Entry, int, step) {
 		return func(entry *history.Entry, second int, last step) {
@@ -62,6 +77,7 @@ func TestVerdictNamesEachMiss(t *testing.T) {
 			}
 		}
 	}
+	limitTo150 := limitCapacity(150)
 	for name, c := range map[string]struct {
 		triggers string
 		edit     func(*history.Entry, int, step)
@@ -81,8 +97,22 @@ func TestVerdictNamesEachMiss(t *testing.T) {
 				entry.LatencyMs, entry.SentRequestCount = 130, 28
 			}
 		}, []string{"loss: requests", "loss: p99"}},
-		"a throughput plateau":  {"cpu-overload", limitCapacity(150), nil},
-		"a throughput collapse": {"cpu-overload", limitCapacity(100), []string{"cpu-overload: throughput at 5 times"}},
+		"a throughput plateau":           {"cpu-overload", limitCapacity(150), nil},
+		"a throughput collapse":          {"cpu-overload", limitCapacity(100), []string{"cpu-overload: fetches at 5 times", "cpu-overload: bytes at 5 times"}},
+		"headers that displace payloads": {"cpu-overload", starvePayloads(), []string{"cpu-overload: bytes at 5 times"}},
+		"another bottleneck":             {"uplink-overload", limitCapacity(150), []string{"uplink-overload: bottleneck at 2 times", "uplink-overload: bottleneck at 5 times"}},
+		"a late load generator": {"cpu-overload", func(entry *history.Entry, second int, last step) {
+			if limitTo150(entry, second, last); second >= last.active.to-levelSeconds {
+				entry.LagMs = 2 * maxOverloadLagMs
+			}
+		}, []string{"cpu-overload: generator lag at 5 times"}},
+		"a baseline that an earlier trigger raised": {"half-cpu,loss", func(entry *history.Entry, second int, last step) {
+			if second >= last.active.from {
+				entry.LatencyMs, entry.SentRequestCount = 140, 30
+			} else if second >= last.baseline.from {
+				entry.LatencyMs, entry.SentRequestCount = 120, 18
+			}
+		}, []string{"loss: requests", "loss: p99"}},
 	} {
 		if report := judgeModel(t, parsePlan(t, c.triggers), c.edit); !slices.Equal(report.Misses, c.expected) {
 			t.Errorf("%s: misses are %q, expected %q:\n%s", name, report.Misses, c.expected, report.FormatReport())
@@ -95,8 +125,8 @@ func TestUnmeasuredFigureIsMissed(t *testing.T) {
 		t.Error("an empty timeline has no miss")
 	}
 	report := judgeModel(t, parsePlan(t, "uplink-overload"), func(*history.Entry, int, step) {})
-	if shares := report.Verdicts[0].ThroughputShares; len(report.Misses) != len(shares) || !math.IsNaN(float64(shares[0])) {
-		t.Errorf("a mesh that never saturates has the shares %v and the misses %q", shares, report.Misses)
+	if expected := []string{"no level at 2 times", "no level at 5 times"}; !slices.Equal(report.Verdicts[0].Misses, expected) {
+		t.Errorf("a mesh that never saturates has the misses %q, expected %q", report.Misses, expected)
 	}
 }
 

@@ -59,7 +59,7 @@ func (h *host) sampleCores(sums Counters) {
 	percents, err := cpu.Percent(0, true)
 	h.checkError("read the CPU times", err)
 	for core, percent := range percents {
-		if slices.Contains(h.cores.Nodes, core) {
+		if slices.Contains(*h.pinnedCores.Load(), core) {
 			sums.addCounters(Counters{keyNodeCores: 1, keyNodeCorePercent: percent})
 		} else if slices.Contains(h.cores.Clients, core) {
 			sums.addCounters(Counters{keyClientCores: 1, keyClientCorePercent: percent})

@@ -31,8 +31,9 @@ const (
 const LargeBlockSize = 1_100_000
 
 const (
-	publishName = "publish"
-	tipName     = "tip"
+	publishName     = "publish"
+	tipName         = "tip"
+	cpuOverloadName = "cpu-overload"
 )
 
 // Trigger is one kind of pressure.
@@ -71,7 +72,7 @@ var catalog = []Trigger{
 	{Name: "permanent-delay-100", seconds: longPressureSeconds, isPermanent: true, startFault: delayPackets(100)},
 	{Name: tipName, seconds: longPressureSeconds, editMix: func(m *workload.Mix) { m.IgnoresNewBlocks = false }},
 	{Name: "unknown-hashes", seconds: pressureSeconds, editMix: func(m *workload.Mix) { m.UnknownShare = 0.2 }},
-	{Name: "cpu-overload", seconds: len(overloadFactors) * levelSeconds, mayFail: true, rateFactors: overloadFactors, startFault: (*host).halveCores},
+	{Name: cpuOverloadName, seconds: len(overloadFactors) * levelSeconds, mayFail: true, rateFactors: overloadFactors, startFault: (*host).halveCores},
 	{Name: "uplink-overload", seconds: len(overloadFactors) * levelSeconds, mayFail: true, rateFactors: overloadFactors},
 }
 

@@ -3,28 +3,21 @@ package recovery
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 )
 
 // The required figures. Each comparison is false for NaN, so a figure that was not measured is a miss.
 const (
-	maxP99Ratio        = 1.25
-	maxRequestRatio    = 3
-	minThroughputShare = 0.8
+	maxP99Ratio     = 1.25
+	maxRequestRatio = 3
 )
-
-// saturatedFailureShare of failed fetches make the p99 of a load level infinite.
-const saturatedFailureShare = 0.01
-
-// overloadMultiples of the saturation rate must leave minThroughputShare of the peak.
-var overloadMultiples = []float64{2, 5}
 
 // Verdict holds the figures of one trigger.
 type Verdict struct {
 	Trigger string `json:"trigger"`
-	// After is from recoverySeconds after the trigger. During ends with the trigger,
+	// Before is the lower of the trigger's baseline and the plan's first, so that an earlier
+	// trigger raises no limit. After is from recoverySeconds after the trigger. During ends with the trigger,
 	// but FailedDuringCount includes the time of the recovery.
 	P99BeforeMs       history.Value `json:"p99_before_ms"`
 	P99DuringMs       history.Value `json:"p99_during_ms"`
@@ -33,13 +26,12 @@ type Verdict struct {
 	FailedDuringCount float64       `json:"failed_during_count"`
 	FailedAfterCount  float64       `json:"failed_after_count"`
 	RecoverySeconds   history.Value `json:"recovery_seconds"`
-	// Requests are those of the whole mesh per offered fetch: before, and in the worst later window.
+	// Requests are those of the whole mesh per offered fetch: in the quietest window
+	// without a trigger, and in the worst window from this trigger's start to its recovery.
 	UsualRequests history.Value `json:"usual_requests_per_fetch"`
 	MaxRequests   history.Value `json:"max_requests_per_fetch"`
-	// An overload has a peak of verified fetches per second, and a share of it for each of overloadMultiples.
-	PeakRate         float64         `json:"peak_verified_per_second,omitempty"`
-	ThroughputShares []history.Value `json:"throughput_shares,omitempty"`
-	Misses           []string        `json:"misses"`
+	Overload      *Overload     `json:"overload,omitempty"`
+	Misses        []string      `json:"misses"`
 }
 
 // Report is the result of a plan.
@@ -55,8 +47,9 @@ type Report struct {
 func Judge(plan Plan, timeline Timeline) Report {
 	steps, endSecond := plan.listSteps()
 	report := Report{timelineText: timeline.formatTable(steps, endSecond)}
+	usualRequests := timeline.computeUsualRequests(steps)
 	for _, current := range steps {
-		verdict := timeline.judgeStep(current)
+		verdict := timeline.judgeStep(current, steps[0].baseline, usualRequests)
 		report.Verdicts = append(report.Verdicts, verdict)
 		for _, miss := range verdict.Misses {
 			report.Misses = append(report.Misses, current.Name+": "+miss)
@@ -74,12 +67,22 @@ func (v *Verdict) require(isMet bool, name string) {
 	}
 }
 
-func (t Timeline) judgeStep(s step) Verdict {
+// computeUsualRequests takes a minimum, because the reaction to an outage or a trigger can outlast a baseline.
+func (t Timeline) computeUsualRequests(steps []step) history.Value {
+	lowest := math.Inf(1)
+	for _, s := range steps {
+		lowest = min(lowest, t.sumCounters(s.baseline).computeRequestsPerFetch(), t.sumCounters(s.recovered).computeRequestsPerFetch())
+	}
+	return history.Value(lowest)
+}
+
+func (t Timeline) judgeStep(s step, firstBaseline window, usualRequests history.Value) Verdict {
 	before, recovering := t.sumCounters(s.baseline), window{s.active.to, s.recovered.from}
 	v := Verdict{
-		Trigger: s.Name, UsualRequests: history.Value(before.computeRequestsPerFetch()), RecoverySeconds: history.Value(math.NaN()),
-		P99BeforeMs: computePercentile(t.Latencies, s.baseline, 99), P99DuringMs: computePercentile(t.Latencies, s.active, 99),
-		P99AfterMs: computePercentile(t.Latencies, s.recovered, 99), UnknownP99Ms: computePercentile(t.UnknownLatencies, s.active, 99),
+		Trigger: s.Name, UsualRequests: usualRequests, RecoverySeconds: history.Value(math.NaN()),
+		P99BeforeMs: min(computePercentile(t.Latencies, s.baseline, 99), computePercentile(t.Latencies, firstBaseline, 99)),
+		P99DuringMs: computePercentile(t.Latencies, s.active, 99),
+		P99AfterMs:  computePercentile(t.Latencies, s.recovered, 99), UnknownP99Ms: computePercentile(t.UnknownLatencies, s.active, 99),
 		FailedDuringCount: t.sumCounters(window{s.active.from, s.recovered.from})[keyFailed], FailedAfterCount: t.sumCounters(s.recovered)[keyFailed],
 	}
 	for _, w := range append(s.listLevels(), recovering, s.recovered) {
@@ -97,7 +100,8 @@ func (t Timeline) judgeStep(s step) Verdict {
 		v.RecoverySeconds = t.measureRecovery(s, maxP99Ratio*v.P99BeforeMs)
 	}
 	if s.isOverload() {
-		t.judgeThroughput(s, &v)
+		v.Overload = t.measureOverload(s)
+		v.requireThroughput(s)
 	}
 	return v
 }
@@ -111,32 +115,4 @@ func (t Timeline) measureRecovery(s step, maxP99Ms history.Value) history.Value 
 		}
 	}
 	return history.Value(math.Inf(1))
-}
-
-// judgeThroughput takes the rate of answers in the first saturated level for the
-// saturation rate. Later levels can answer more, because headers pass a full uplink.
-// The share at a multiple of that rate is the lowest of the levels from that multiple
-// up to the next, each against the peak so far.
-func (t Timeline) judgeThroughput(s step, v *Verdict) {
-	v.ThroughputShares = slices.Repeat([]history.Value{history.Value(math.NaN())}, len(overloadMultiples))
-	saturationCount, peakCount := math.NaN(), 0.0
-	for _, w := range s.listLevels() {
-		level := t.sumCounters(w)
-		if math.IsNaN(saturationCount) && level[keyFailed] > saturatedFailureShare*level[keyOffered] {
-			saturationCount = level[keyAnswered]
-		}
-		peakCount = max(peakCount, level[keyVerified])
-		for index, multiple := range slices.Backward(overloadMultiples) {
-			if level[keyOffered] >= multiple*saturationCount {
-				if share, lowest := history.Value(level[keyVerified]/peakCount), &v.ThroughputShares[index]; math.IsNaN(float64(*lowest)) || share < *lowest {
-					*lowest = share
-				}
-				break
-			}
-		}
-	}
-	v.PeakRate = peakCount / levelSeconds
-	for index, share := range v.ThroughputShares {
-		v.require(share >= minThroughputShare, fmt.Sprintf("throughput at %g times", overloadMultiples[index]))
-	}
 }
