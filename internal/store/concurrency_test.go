@@ -149,3 +149,20 @@ func TestReplacementDoesNotRestoreEvictedRecord(t *testing.T) {
 		f.requireExactUsage(t)
 	})
 }
+
+func TestRemovalDuringReplacementFreesNoCapacity(t *testing.T) {
+	const size = 300_000
+	f := openFixture(t, MinCap)
+	replaced := f.fillStore(t, size)[0]
+	discardOnce := sync.OnceValue(func() error { return f.Discard(replaced.ID) })
+	f.faults.injectError = func(operation, _ string) error {
+		if operation == "create" {
+			return discardOnce()
+		}
+		return nil
+	}
+	results := f.Put([]Record{replaced, makeRecord(0, size)})
+	requireSuccess(t, results[0])
+	requireError(t, results[1], ErrFull)
+	f.requireExactUsage(t)
+}

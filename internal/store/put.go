@@ -24,6 +24,9 @@ type group struct {
 	vacatedPacks []packNumber
 	stagedBytes  int64
 	growth       int64 // the expected increase of the allocated size
+	// budget is the one to which growth is added. It precedes the first record's lookup, because a
+	// removal does not wait for writeLock, and frees nothing if the group replaces that record.
+	budget budget
 }
 
 // Put stores records in order and returns one result for each; nil means that
@@ -90,6 +93,9 @@ func (s *Store) stageGroup() *group {
 		if request == nil || s.conflictsWithGroup(current, request.record.ID) {
 			break
 		}
+		if len(current.files) == 0 {
+			current.budget = s.getBudget()
+		}
 		err := s.stageRecord(current, request)
 		if err != nil && len(current.files) > 0 {
 			break // The commit releases space and file descriptors; retry request in the next group.
@@ -121,13 +127,20 @@ func (s *Store) stageRecord(current *group, request *putRequest) error {
 
 	// Replacements omit the worst-case extent blocks, so that an equal length is no growth.
 	growth := s.blockSize.estimateAllocation(length)
-	if isReplacement && isPacked {
+	switch {
+	case !isReplacement:
+	case isPacked:
 		growth = s.blockSize.roundUp(newPackLength) - s.blockSize.roundUp(packLength)
-	} else if isReplacement {
+	case previous.pack != noPack:
+		growth = s.blockSize.roundUp(length) + s.blockSize.roundUp(newPackLength-length) - s.blockSize.roundUp(packLength)
+	default:
 		growth = s.blockSize.roundUp(length) - int64(previous.size)
 	}
-	if err := s.admitRecord(record, current.growth+growth, isReplacement); err != nil {
+	if err := s.admitRecord(record, isReplacement); err != nil {
 		return err
+	}
+	if !current.budget.canGrowRecords(current.growth+growth, isReplacement) {
+		return ErrFull
 	}
 
 	var staged *stagedFile
@@ -153,8 +166,8 @@ func (s *Store) stageRecord(current *group, request *putRequest) error {
 	return nil
 }
 
-// admitRecord checks record against the radius, and growth against the record capacity.
-func (s *Store) admitRecord(record Record, growth int64, isReplacement bool) error {
+// admitRecord checks record against the size limit and the radius.
+func (s *Store) admitRecord(record Record, isReplacement bool) error {
 	if s.closed.Load() {
 		return ErrClosed
 	}
@@ -163,9 +176,6 @@ func (s *Store) admitRecord(record Record, growth int64, isReplacement bool) err
 	}
 	if !isReplacement && !s.isInRadius(record.ID) {
 		return ErrOutsideRadius
-	}
-	if !s.getBudget().canGrowRecords(growth, isReplacement) {
-		return ErrFull
 	}
 	return nil
 }
