@@ -79,6 +79,9 @@ type Goal struct {
 	Copies, LiveCopies int
 	// ClosestCopies of the closest nodes are owners even if farther ones hold the record.
 	ClosestCopies int
+	// CountedCopies extends the plan until CountCopies reaches it, even if offers meet the goal. Without
+	// it, a record whose holders are farther than the owners that lack it appears to be unsaved.
+	CountedCopies int
 	// HasLastResort asks nodes to extend their radius, if fewer than ClosestCopies that cover the record take it.
 	HasLastResort bool
 	// RankedDistance extends the plan as far as ComputeRank needs for a holder at this distance.
@@ -114,7 +117,8 @@ func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding fun
 	for index := range WalkClosest(len(v.Members), v.getPosition, position) {
 		member := &v.Members[index]
 		distance := member.Position ^ position
-		isSearching := !plan.meetsGoal(goal) || distance <= goal.RankedDistance && plan.CountCopies() < v.getMaxRank()
+		isSearching := !plan.meetsGoal(goal) || plan.CountCopies() < goal.CountedCopies ||
+			distance <= goal.RankedDistance && plan.CountCopies() < v.getMaxRank()
 		needsLookahead := len(plan.Inquiries) > 0 && len(plan.candidates) > 0 && len(plan.Lookahead) < v.TargetCopies
 		// A crowd that declines the record cannot end the search within the distance of a core.
 		if distanceRank >= MaxOwnerRank && distance > v.CoreRadius {

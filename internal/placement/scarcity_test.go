@@ -79,3 +79,20 @@ func TestPlanPrefersNodeThatTrimsToNodeThatHandsOff(t *testing.T) {
 		t.Errorf("the offers are %v, expected member 12", plan.Offers)
 	}
 }
+
+func TestPlanCountsHoldersBeyondOwnersThatLackRecord(t *testing.T) {
+	view := newView(30)
+	view.TargetCopies = 8
+	goal := view.GetRepairGoal()
+	goal.CountedCopies = 8
+	var plan Plan
+	view.PlanRecord(&plan, 0, goal, func(index int) Holding {
+		if index == 3 {
+			return HoldingMissing
+		}
+		return HoldingHeld
+	})
+	if plan.CountCopies() != 8 || !slices.Equal(plan.Offers, []int{3}) {
+		t.Errorf("the plan has %d copies and the offers %v, expected 8 copies and member 3", plan.CountCopies(), plan.Offers)
+	}
+}

@@ -25,8 +25,6 @@ type pass struct {
 	Summary
 	now   time.Time
 	state *commitment.State
-	// radius is the distance beyond which the node is handing records off.
-	radius uint64
 	// unexplored is the position of a record outside every region that is due for planning, or nil.
 	unexplored *uint64
 	// repairRate is the sum of the pages' rates.
@@ -67,7 +65,7 @@ func (r *Repairer) planPage(current *pass, index int) {
 	planned.belowTargetCount, planned.belowSavedCount, planned.unpaced, planned.repairRate = 0, 0, 0, 0
 	var departing slotSet
 	for slot := range planned.used.listSlots() {
-		if planned.records[slot].distance > current.radius {
+		if planned.records[slot].distance > r.plannedRadius {
 			departing |= 1 << slot
 		}
 	}
@@ -80,7 +78,7 @@ func (r *Repairer) planPage(current *pass, index int) {
 	for slot := range planned.used.listSlots() {
 		tracked, position := &planned.records[slot], entries[slot].ID.Position()
 		tracked.readiness = placement.HandOffPending
-		isDeparting := tracked.distance > current.radius
+		isDeparting := tracked.distance > r.plannedRadius
 		firstPlanTime := r.pages.decodeTime(tracked.arrivalTime).Add(newRecordDelay)
 		isRemotePlanDue := tracked.remotePlanTime == 0 || current.now.Sub(r.pages.decodeTime(tracked.remotePlanTime)) > remotePlanInterval
 		switch neighborhood := r.findRegion(position); {
@@ -128,8 +126,8 @@ func (r *Repairer) findOwners(neighborhood *region, distance uint64, isCutOff bo
 	if isCutOff {
 		goal = neighborhood.GetCutOffGoal()
 	}
-	goal.RankedDistance = distance
-	goal.HasLastResort = distance <= r.handOffRadius || r.IsDraining
+	goal.RankedDistance, goal.CountedCopies = distance, goal.ClosestCopies
+	goal.HasLastResort = distance <= r.plannedRadius || r.IsDraining
 	for _, skipsReserved := range []bool{true, false} {
 		hasSkipped := false
 		neighborhood.PlanRecord(&neighborhood.plan, r.Self.Position^distance, goal, func(index int) placement.Holding {
@@ -153,7 +151,7 @@ func (r *Repairer) findOwners(neighborhood *region, distance uint64, isCutOff bo
 // isSaved reports whether the record at distance stays saved if every offer of its plan is declined.
 func (r *Repairer) isSaved(plan *placement.Plan, distance uint64) bool {
 	copyCount := plan.CountCopies()
-	if distance > r.handOffRadius && !r.IsDraining {
+	if distance > r.plannedRadius && !r.IsDraining {
 		copyCount++ // The plan omits the node's own copy, which stays if the hand-off fails.
 	}
 	return copyCount >= network.SavedCopies
@@ -181,7 +179,7 @@ func (r *Repairer) planRecord(current *pass, neighborhood *region, planned *page
 		}
 	}
 	copyCount := plan.CountCopies()
-	if tracked.distance > current.radius {
+	if tracked.distance > r.plannedRadius {
 		// A hand-off waits for each owner once, so one that keeps asking for the record cannot stall it.
 		tracked.readiness = plan.ComputeReadiness(func(index int) bool {
 			return !planned.ensureHoldings(neighborhood.partners[index]).served.hasSlot(slot)
@@ -219,7 +217,7 @@ func (r *Repairer) planOffers(current *pass, neighborhood *region, planned *page
 	if tracked.deficitTime == 0 {
 		tracked.deficitTime = r.pages.encodeTime(current.now)
 	}
-	deficitTime, isDeparting := r.pages.decodeTime(tracked.deficitTime), tracked.distance > current.radius
+	deficitTime, isDeparting := r.pages.decodeTime(tracked.deficitTime), tracked.distance > r.plannedRadius
 	offerTime := deficitTime.Add(neighborhood.ComputeOfferDelay(plan, r.Self.Position))
 	if plan.IsPaced() && !isDeparting {
 		planned.repairRate += neighborhood.ComputeRepairRate(plan, int64(tracked.size), current.now.Sub(deficitTime))

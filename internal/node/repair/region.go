@@ -58,7 +58,7 @@ func (r *Repairer) buildRegions(current *pass, status wire.Status) {
 	}
 	status.Radius = min(status.Radius, r.handOffRadius)
 	own.insertSelf(placement.Member{Contact: r.Self, Status: status})
-	current.radius, current.Neighborhood = status.Radius, &own.View
+	r.plannedRadius, current.Neighborhood = status.Radius, &own.View
 }
 
 func (r *Repairer) buildRegion(view placement.View, table *routing.Table, previous map[uint64]*partner, now time.Time) *region {

@@ -99,6 +99,9 @@ type Repairer struct {
 	planned       inputs
 	replans       *rate.Limiter
 	nextPassTime  time.Time
+	// plannedRadius is the node's own radius in regions; plans omit its copies beyond that.
+	// Unlike handOffRadius, it changes only together with regions.
+	plannedRadius uint64
 	// isMajoritySilent is true from when most partners go silent until most probes succeed.
 	isMajoritySilent bool
 }
