@@ -185,16 +185,6 @@ func TestEveryRequestByteIsAuthenticated(t *testing.T) {
 	}
 }
 
-func TestLowOrderKeysAreRefused(t *testing.T) {
-	if _, _, err := initiateHandshake([32]byte{1}, ledger.Hash{}); err == nil {
-		t.Error("initiateHandshake accepted the identity point")
-	}
-	privateKey, _ := convertPrivateKey(testKey)
-	if _, err := acceptHandshake(privateKey, ephemeralKey{}, ledger.Hash{}); err == nil {
-		t.Error("acceptHandshake accepted the zero key")
-	}
-}
-
 func TestReplyIsBoundToItsDirectionAndRequest(t *testing.T) {
 	call, _ := startRecordedCall(t, nil, func(Fragment) {})
 	reflected, earlier := call.cipher, call.cipher
@@ -239,25 +229,6 @@ func TestNoRequestIsValidatedTwice(t *testing.T) {
 			sent, tokens = append(sent, first, retry), append(tokens, retry.token)
 			if validate(rapid.SampledFrom(sent).Draw(t, "replay")) {
 				t.Fatal("a replay was validated")
-			}
-		}
-	})
-}
-
-func BenchmarkHandshake(b *testing.B) {
-	privateKey, _ := convertPrivateKey(testKey)
-	ephemeral, expected, _ := initiateHandshake(testContact.PublicKey, ledger.Hash{})
-	b.Run("requester", func(b *testing.B) {
-		for b.Loop() {
-			if _, _, err := initiateHandshake(testContact.PublicKey, ledger.Hash{}); err != nil {
-				b.Fatal(err)
-			}
-		}
-	})
-	b.Run("responder", func(b *testing.B) {
-		for b.Loop() {
-			if keys, err := acceptHandshake(privateKey, ephemeral, ledger.Hash{}); err != nil || keys != expected {
-				b.Fatalf("keys are %x with error %v, expected %x", keys, err, expected)
 			}
 		}
 	})

@@ -26,7 +26,7 @@ func sealHeaderRequests(config *network.Config, requestCount int) [][]byte {
 	for workerIndex := range workerCount {
 		workers.Go(func() {
 			for index := workerIndex; index < requestCount; index += workerCount {
-				key, keys, _ := initiateHandshake(config.Bootnodes[0].PublicKey, config.ID)
+				key, keys, _ := new(initiator).initiateHandshake(config.Bootnodes[0].PublicKey, config.ID)
 				header, body := requestHeader{networkPrefix(config.ID[:]), key, uint32(index), 1}, wire.Encode(&wire.Get{Kind: content.KindHeader, Number: uint64(index % 256)})
 				datagrams[index] = sealRequest(keys.request.newAEAD(), header, requestContent{body: body}, 2*MaxDatagramSize/amplificationFactor)
 			}

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cloudflare/circl/kem"
-
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -55,7 +53,7 @@ func (r *Request) ReplyBusy() {
 type server struct {
 	endpoint     *Endpoint
 	handler      Handler
-	privateKey   kem.PrivateKey
+	keyPair      keyPair
 	limiter      *AddressLimiter
 	hostShares   *AddressLimiter
 	startTime    time.Time
@@ -69,11 +67,7 @@ type server struct {
 // Serve passes the request datagrams that are encrypted to privateKey, and
 // that limiter admits, to handler.
 func (e *Endpoint) Serve(privateKey ed25519.PrivateKey, limiter *AddressLimiter, handler Handler) error {
-	converted, err := convertPrivateKey(privateKey)
-	if err != nil {
-		return err
-	}
-	s := &server{endpoint: e, handler: handler, privateKey: converted, limiter: limiter, startTime: time.Now(), validator: newValidator()}
+	s := &server{endpoint: e, handler: handler, keyPair: convertPrivateKey(privateKey), limiter: limiter, startTime: time.Now(), validator: newValidator()}
 	s.hostShares = NewAddressLimiter(hostRequestRate, hostRequestBurst, false)
 	s.allowances.fullTimes = newLRU[netip.Prefix, time.Time](trackedAddressCount)
 	// A request can be replayed after a restart, so the counter starts at a random value.
@@ -180,8 +174,8 @@ func (s *server) serveRequest(queued *queuedRequest, now time.Time) bool {
 func (s *server) decryptRequest(header requestHeader, datagram []byte) (*responderSession, requestContent) {
 	session, isCached := s.validator.sessions.Get(header.key)
 	if !isCached {
-		keys, err := acceptHandshake(s.privateKey, header.key, s.endpoint.networkID)
-		if err != nil {
+		keys, isValid := s.keyPair.acceptHandshake(header.key, s.endpoint.networkID)
+		if !isValid {
 			return nil, requestContent{}
 		}
 		session = &responderSession{keys: keys}

@@ -36,6 +36,8 @@ type responderState struct {
 // outlive an Endpoint. All of its endpoints must belong to one network. The zero
 // value is ready to use, and it is safe for concurrent use.
 type Sessions struct {
+	initiator initiator
+
 	mutex  sync.Mutex
 	states *simplelru.LRU[[32]byte, *responderState]
 }
@@ -73,7 +75,7 @@ func (s *Sessions) getSession(nodeKey [32]byte, networkID ledger.Hash) (*session
 	if cached != nil && cached.lastSequence.Load() < maxSessionSequence {
 		return cached, nil
 	}
-	ephemeral, keys, err := initiateHandshake(nodeKey, networkID)
+	ephemeral, keys, err := s.initiator.initiateHandshake(nodeKey, networkID)
 	if err != nil {
 		return nil, err
 	}
