@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/headerbatch"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -58,6 +59,9 @@ func (c *Client) FetchRange(ctx context.Context, kind content.Kind, first, last 
 		if c.options.PinnedRoot == nil {
 			pipeline.tileCount = checkpoint.Size / commitment.TileSize
 		}
+		if kind == content.KindHeader {
+			pipeline.batcher = c.newHeaderBatcher(ctx)
+		}
 		var previous *content.Piece
 		for pipeline.startFetches(ctx); len(pipeline.queue) > 0; pipeline.startFetches(ctx) {
 			result := pipeline.takeResult()
@@ -90,8 +94,10 @@ type rangePipeline struct {
 	next, last    uint64
 	areAllStarted bool
 	tileCount     uint64
-	// getTile returns the hashes of the tile of block next, or nil.
-	getTile  func() []ledger.Hash
+	// batcher is nil unless the pieces are headers.
+	batcher *headerbatch.Batcher
+	// getTile returns the tile of block next, or nil.
+	getTile  func() *fetch.Result
 	queue    []chan rangeResult
 	depth    int
 	meanSize int
@@ -105,11 +111,14 @@ func (p *rangePipeline) startFetches(ctx context.Context) {
 		number, getTile, queueTime, result := p.next, p.getTile, time.Now(), make(chan rangeResult, 1)
 		p.queue, p.areAllStarted = append(p.queue, result), number == p.last
 		go func() {
-			reference := content.ByNumber(number)
-			if hashes := getTile(); hashes != nil {
-				reference = content.ByHash(hashes[number%commitment.TileSize])
+			reference, tile := content.ByNumber(number), getTile()
+			if tile != nil {
+				reference = content.ByHash(tile.TileHashes[number%commitment.TileSize])
 			}
-			fetched := p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: p.kind, Reference: reference}, QueueTime: queueTime})
+			fetched := p.fetchBatchedHeader(tile, number)
+			if fetched.Result == nil {
+				fetched = p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: p.kind, Reference: reference}, QueueTime: queueTime})
+			}
 			if fetched.err != nil {
 				fetched.err = fmt.Errorf("range stopped at block %d: %w", number, fetched.err)
 			}
@@ -118,24 +127,22 @@ func (p *rangePipeline) startFetches(ctx context.Context) {
 	}
 }
 
-func (p *rangePipeline) prepareTile(ctx context.Context) func() []ledger.Hash {
+func (p *rangePipeline) prepareTile(ctx context.Context) func() *fetch.Result {
 	index := p.next / commitment.TileSize
 	// Entry nodes serve no tiles.
 	if index >= p.tileCount || p.last-p.next < minBlocksPerTile || p.client.isUDPBlocked() {
-		return func() []ledger.Hash { return nil }
+		return func() *fetch.Result { return nil }
 	}
-	var hashes []ledger.Hash
+	var tile *fetch.Result
 	fetched := make(chan struct{})
 	go func() {
 		defer close(fetched)
 		// Without the tile, each block is fetched by number and reports its own error.
-		if tile := p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: content.KindTile, Reference: content.ByNumber(index)}, MaxRounds: 2}); tile.err == nil {
-			hashes = tile.TileHashes
-		}
+		tile = p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: content.KindTile, Reference: content.ByNumber(index)}, MaxRounds: 2}).Result
 	}()
-	return func() []ledger.Hash {
+	return func() *fetch.Result {
 		<-fetched
-		return hashes
+		return tile
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/compression"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -43,7 +44,7 @@ func compressPiece(output *bytes.Buffer, split splitFunc, piece []byte) []byte {
 	entries := make([]manifestEntry, len(segments))
 	for index, segment := range segments {
 		offset := output.Len()
-		compressSegment(output, segment)
+		compression.WriteFrame(output, segment)
 		entries[index] = manifestEntry{uint64(output.Len() - offset), uint64(len(segment)), uint64(outline.ItemCounts[index])}
 	}
 	return encodePieceManifest(entries, outline.References)
@@ -106,7 +107,7 @@ func (m *Manifest) decodePieces(decodeSegment func(index int, output []byte) ([]
 		for index := range segments {
 			size += m.Segments[first+index].DecodedSize
 		}
-		buffer := make([]byte, ledger.MaxPrefixSize, ledger.MaxPrefixSize+size+decoderSlack)
+		buffer := make([]byte, ledger.MaxPrefixSize, ledger.MaxPrefixSize+size+compression.DecoderSlack)
 		for index := range segments {
 			if segments[index], err = decodeSegment(first+index, buffer[len(buffer):]); err != nil {
 				return ledger.Block{}, err

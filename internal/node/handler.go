@@ -97,6 +97,8 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		request.Reply(h.receiver.AnswerInventory(message))
 	case *wire.Get:
 		h.startTask(h.reads, request, func() { h.handleGet(request, message) })
+	case *wire.GetHeaders:
+		h.startTask(h.reads, request, func() { h.server.ServeHeaders(h.ctx, request, message) })
 	default:
 		h.handleValidated(request)
 	}

@@ -14,6 +14,9 @@ import (
 // ErrTimeout means that a peer answered none of the attempts of an Exchange.
 var ErrTimeout = errors.New("peer did not answer")
 
+// ErrIncompleteReply is an ErrTimeout after some of the peer's datagrams have arrived.
+var ErrIncompleteReply = fmt.Errorf("%w completely", ErrTimeout)
+
 // ExchangeTimeouts are the waits after each attempt. The first exceeds an
 // intercontinental round trip, and their sum a scheduling stall on a busy host.
 var ExchangeTimeouts = []time.Duration{500 * time.Millisecond, time.Second, 1500 * time.Millisecond}
@@ -50,8 +53,8 @@ type Call struct {
 	cipher   replyCipher
 	sendTime time.Time
 	isClosed bool
-	// isAnswered keeps a replayed request from causing a retry. Only the read goroutine uses it.
-	isAnswered bool
+	// isAnswered keeps a replayed request from causing a retry.
+	isAnswered atomic.Bool
 	// isAcknowledged limits a call to one acknowledgment. Only the read goroutine uses it.
 	isAcknowledged bool
 }
@@ -156,7 +159,7 @@ func (c *Call) receiveFragment(fragment Fragment) bool {
 		c.onFragment(fragment)
 	case fragment.Count > 0:
 		return false
-	case fragment.Index == retryIndex && !c.isAnswered:
+	case fragment.Index == retryIndex && !c.isAnswered.Load():
 		_ = c.sendRequest(CauseValidation, 0)
 	case fragment.Index == acknowledgeIndex && !c.isAcknowledged:
 		c.isAcknowledged = true
@@ -164,7 +167,7 @@ func (c *Call) receiveFragment(fragment Fragment) bool {
 			acknowledgment.Close()
 		}
 	}
-	c.isAnswered = true
+	c.isAnswered.Store(true)
 	return true
 }
 
@@ -215,6 +218,9 @@ func (r Requester) ExchangeWithTimeouts(ctx context.Context, peer wire.Contact, 
 	}
 	if !slices.ContainsFunc(calls, func(call *Call) bool { return call.sendError == nil }) {
 		return fmt.Errorf("%w: cannot send to %v: %w", ErrLocalNetwork, peer.Address, calls[0].sendError)
+	}
+	if slices.ContainsFunc(calls, func(call *Call) bool { return call.isAnswered.Load() }) {
+		return ErrIncompleteReply
 	}
 	return ErrTimeout
 }

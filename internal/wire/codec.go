@@ -43,6 +43,7 @@ const (
 	typeGetShards
 	typeOfferShards
 	typeWatchParts
+	typeGetHeaders
 )
 
 func (*Ping) getType() requestType         { return typePing }
@@ -68,6 +69,7 @@ var requestConstructors = map[requestType]func() Request{
 	typeDialBack:     func() Request { return new(DialBack) },
 	typeGetRotations: func() Request { return new(GetRotations) },
 	typeWatchParts:   func() Request { return new(WatchParts) },
+	typeGetHeaders:   func() Request { return new(GetHeaders) },
 	typeGetShards:    func() Request { return new(GetShards) },
 	typeOfferShards:  func() Request { return new(OfferShards) },
 }

@@ -125,6 +125,8 @@ func (m *Meter) AdmitRequest(request *transport.Request) bool {
 	switch message := request.Message.(type) {
 	case *wire.Get:
 		purpose = message.Purpose
+	case *wire.GetHeaders:
+		purpose = wire.PurposeBulk
 	case *wire.GetRange:
 		if isCancellation := len(message.Spans) == 0; isCancellation {
 			return true

@@ -1,0 +1,27 @@
+package fetch
+
+import (
+	"context"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// AcceptTileHeader returns the piece of block number, whose header has the hash in tile. It
+// returns nil if a fetch would now refuse that header, or the signers of tile.
+func (f *Fetcher) AcceptTileHeader(tile *Result, number uint64, header []byte) *content.Piece {
+	if decoded, err := ledger.DecodeCommittedHeader(header); err != nil || decoded.Number.Uint64() != number {
+		return nil
+	}
+	evidence := content.Evidence{
+		Checkpoint: tile.Evidence.Checkpoint, SignerGeneration: tile.Evidence.SignerGeneration,
+		IsProven: true, Number: number, Hash: tile.TileHashes[number%commitment.TileSize],
+	}
+	_, use := f.startUse(context.Background())
+	use.observeEvidence(&evidence)
+	if isRetired, conflict := use.finish(); isRetired || conflict != nil {
+		return nil
+	}
+	return &content.Piece{Number: number, Hash: evidence.Hash, Finalized: true, Confirmations: evidence.CountConfirmations(), Block: ledger.Block{Header: header}}
+}
