@@ -20,24 +20,35 @@ const (
 	budgetReserve = 32
 )
 
-// budget holds the time at which the bucket is full. The zero value is full.
-type budget struct {
-	fullTime time.Time
+// Probes that only spread or collect a status are also paced, because an outage
+// or a restart changes the status of every node at once. Each earns a ping back.
+const (
+	// paceBurst covers the closest peers, which hold most of a node's records.
+	paceBurst = 24
+	// paceRate, per second, informs a neighborhood in about 2 minutes.
+	paceRate = 2
+)
+
+// tokenBucket holds the time at which it is full. It starts full.
+type tokenBucket struct {
+	// rate is in tokens per second.
+	rate, burst float64
+	fullTime    time.Time
 }
 
-func computeRefillTime(tokenCount float64) time.Duration {
-	return time.Duration(tokenCount * float64(time.Second) / BudgetRate)
+func (b *tokenBucket) computeRefillTime(tokenCount float64) time.Duration {
+	return time.Duration(tokenCount * float64(time.Second) / b.rate)
 }
 
 // getAvailableTime returns the earliest time at which the bucket holds tokenCount tokens.
-func (b *budget) getAvailableTime(tokenCount float64) time.Time {
-	return b.fullTime.Add(-computeRefillTime(BudgetBurst - tokenCount))
+func (b *tokenBucket) getAvailableTime(tokenCount float64) time.Time {
+	return b.fullTime.Add(-b.computeRefillTime(b.burst - tokenCount))
 }
 
 // chargeTokens removes tokenCount tokens, or refunds them if it is negative.
-func (b *budget) chargeTokens(tokenCount float64, now time.Time) {
+func (b *tokenBucket) chargeTokens(tokenCount float64, now time.Time) {
 	if b.fullTime.Before(now) {
 		b.fullTime = now
 	}
-	b.fullTime = b.fullTime.Add(computeRefillTime(tokenCount))
+	b.fullTime = b.fullTime.Add(b.computeRefillTime(tokenCount))
 }

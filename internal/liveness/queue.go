@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/timing"
@@ -20,9 +21,18 @@ const (
 	ClassReferred
 	// ClassDown is for a peer that failed its last probe, or is remembered from an earlier run.
 	ClassDown
+	// ClassAnnouncement tells a live peer this node's status.
+	ClassAnnouncement
+	// ClassRefresh asks a live peer for its status.
+	ClassRefresh
 	classSweep
 	classCount
 )
+
+// isPaced reports whether probes of the class wait for the pace, and for as long as the node is late.
+func (c Class) isPaced() bool {
+	return c == ClassAnnouncement || c == ClassRefresh
+}
 
 const (
 	// maxRunningPerClass lets a node probe a neighborhood with 30% dead peers in
@@ -52,6 +62,17 @@ func (q *classQueue) pushContact(contact wire.Contact) bool {
 	}
 	q.contacts, q.waiting[contact] = append(q.contacts, contact), struct{}{}
 	return true
+}
+
+// prependContacts puts contacts before those that are already waiting.
+func (q *classQueue) prependContacts(contacts []wire.Contact) {
+	contacts = slices.Clone(contacts)
+	for len(q.waiting) > 0 {
+		contacts = append(contacts, q.popContact())
+	}
+	for _, contact := range contacts {
+		q.pushContact(contact)
+	}
 }
 
 // popContact requires a waiting contact.

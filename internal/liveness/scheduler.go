@@ -72,7 +72,7 @@ type probe struct {
 // change. It is not safe for concurrent use.
 type Scheduler struct {
 	table          Table
-	budget         budget
+	budget, pace   tokenBucket
 	queues         [classCount]classQueue
 	running        []*probe
 	sweeper        sweeper
@@ -83,7 +83,7 @@ type Scheduler struct {
 
 // NewScheduler returns a scheduler with a full budget.
 func NewScheduler(table Table) *Scheduler {
-	scheduler := &Scheduler{table: table}
+	scheduler := &Scheduler{table: table, budget: tokenBucket{rate: BudgetRate, burst: BudgetBurst}, pace: tokenBucket{rate: paceRate, burst: paceBurst}}
 	for class := range classCount {
 		scheduler.queues[class].recentCost.HalfLife = costHalfLife
 	}
@@ -97,6 +97,11 @@ func (s *Scheduler) EnqueueProbe(contact wire.Contact, class Class) bool {
 		s.running[index].isPingOutdated = true
 	}
 	return index >= 0 || s.queues[class].pushContact(contact)
+}
+
+// EnqueueAnnouncements adds probes of contacts, in order and before earlier announcements.
+func (s *Scheduler) EnqueueAnnouncements(contacts []wire.Contact) {
+	s.queues[ClassAnnouncement].prependContacts(contacts)
 }
 
 // PromoteProbe reports whether a contact that is not live will get another ping unless it answers
@@ -127,7 +132,7 @@ func (s *Scheduler) RecordAnswer(contact wire.Contact, roundTrip time.Duration, 
 	s.running = slices.Delete(s.running, index, index+1)
 	s.queues[answered.class].runningCount--
 	pingCost := answeredPingCost
-	if s.lateness > MaxLateness {
+	if s.isLate() {
 		pingCost = latePingCost
 	}
 	s.chargeClass(answered.class, float64(answered.pingCount)*pingCost-1, now)
@@ -138,12 +143,16 @@ func (s *Scheduler) RecordAnswer(contact wire.Contact, roundTrip time.Duration, 
 
 // RecordReferral notes that the node referred a client to other peers, and reports whether Step is due.
 func (s *Scheduler) RecordReferral() bool {
-	return s.sweeper.recordReferral()
+	return !s.isLate() && s.sweeper.recordReferral()
 }
 
 // SetLateness notes how long datagrams have recently waited inside the node.
 func (s *Scheduler) SetLateness(lateness time.Duration) {
 	s.lateness = lateness
+}
+
+func (s *Scheduler) isLate() bool {
+	return s.lateness > MaxLateness
 }
 
 // Step fails, repeats and starts the probes that are due at now.
@@ -170,6 +179,9 @@ func (s *Scheduler) Step(now time.Time) (actions Actions) {
 	if len(s.sweeper.sweeps) > 0 {
 		actions.addDeadline(s.sweeper.nextCreditTime)
 	}
+	if s.isLate() {
+		actions.addDeadline(now.Add(latenessCheckInterval))
+	}
 	return actions
 }
 
@@ -179,7 +191,11 @@ func (s *Scheduler) findRunning(contact wire.Contact) int {
 
 // getDeadline uses the current median, so late replies extend the probes that are already running.
 func (s *Scheduler) getDeadline(running *probe) time.Time {
-	return running.waitStart.Add(computePingTimeout(running.pingCount, max(running.roundTrip, s.roundTrips.median)+s.lateness))
+	timeout := computePingTimeout(running.pingCount, max(running.roundTrip, s.roundTrips.median)+s.lateness)
+	if s.isLate() {
+		timeout = max(timeout, latePingTimeout)
+	}
+	return running.waitStart.Add(timeout)
 }
 
 // advanceRunning repeats the pings that have timed out, and removes and returns the probes that have none left.
@@ -189,8 +205,8 @@ func (s *Scheduler) advanceRunning(actions *Actions, now time.Time) (failed []*p
 		if delay < 0 {
 			return false
 		}
-		// A late node may have dropped the reply, or not yet read it. A ping from before a recovery proves nothing either.
-		if max(delay, s.lateness) > MaxLateness || running.isPingOutdated || running.waitStart.Before(s.sweeper.recoveryTime) {
+		// A node that has stalled may not yet have read the reply. A ping from before a recovery proves nothing either.
+		if delay > MaxLateness || running.isPingOutdated || running.waitStart.Before(s.sweeper.recoveryTime) {
 			running.inconclusiveCount++
 		}
 		if running.pingCount == min(PingsPerProbe+running.inconclusiveCount, maxPingsPerProbe) {
@@ -214,7 +230,7 @@ func (s *Scheduler) failProbe(failed *probe, now time.Time) {
 	}
 	s.startSweep(peer, now)
 	// The sweep's pace protects live peers. While none answers, only the budget applies.
-	if now.Sub(s.lastAnswerTime) > MinProbeTimeout && s.lateness <= MaxLateness {
+	if now.Sub(s.lastAnswerTime) > MinProbeTimeout && !s.isLate() {
 		s.sweeper.addCredits(SweepFanout)
 	}
 }
@@ -245,7 +261,14 @@ func (s *Scheduler) getStartTime(class Class) (startTime time.Time, isReady bool
 		tokenCount += budgetReserve
 	}
 	isWaiting := len(queue.waiting) > 0 || class == classSweep && s.sweeper.creditCount > 0
-	return s.budget.getAvailableTime(tokenCount), isWaiting && queue.runningCount < maxRunningPerClass
+	startTime, isReady = s.budget.getAvailableTime(tokenCount), isWaiting && queue.runningCount < maxRunningPerClass
+	if !class.isPaced() {
+		return startTime, isReady
+	}
+	if pacedTime := s.pace.getAvailableTime(1); pacedTime.After(startTime) {
+		startTime = pacedTime
+	}
+	return startTime, isReady && !s.isLate()
 }
 
 // selectClass returns the class with the lowest recent cost among those that can start a probe.
@@ -266,6 +289,10 @@ func (s *Scheduler) takeContact(class Class, now time.Time) (contact wire.Contac
 		return s.sweeper.takeContact(s.table, func(contact wire.Contact) bool { return s.findRunning(contact) >= 0 })
 	}
 	contact = s.queues[class].popContact()
+	if class.isPaced() {
+		peer, _ := s.table.GetPeer(contact)
+		return contact, peer.IsLive && s.findRunning(contact) < 0
+	}
 	return contact, class != ClassReferred || s.table.NeedsContact(contact, now)
 }
 
@@ -277,6 +304,9 @@ func (s *Scheduler) startProbe(contact wire.Contact, class Class, now time.Time)
 	s.running = append(s.running, &probe{contact: contact, class: class, roundTrip: peer.RoundTrip, pingCount: 1, waitStart: now})
 	s.queues[class].runningCount++
 	s.chargeClass(class, 1, now)
+	if class.isPaced() {
+		s.pace.chargeTokens(1, now)
+	}
 }
 
 func (s *Scheduler) chargeClass(class Class, tokenCount float64, now time.Time) {

@@ -252,3 +252,35 @@ func TestPromotionAdvancesAProbeAndAddsNoPing(t *testing.T) {
 		t.Errorf("sent %d pings, expected %d", s.pingCount, queuedCount*PingsPerProbe)
 	}
 }
+
+func TestStatusProbesArePacedAndWaitWhileNodeIsLate(t *testing.T) {
+	const peerCount = 200
+	s := newSimulation(peerCount, answerRange(0, peerCount))
+	s.SetLateness(2 * MaxLateness)
+	s.enqueueRange(0, peerCount/2, ClassRefresh)
+	s.enqueueRange(peerCount/2, peerCount, ClassAnnouncement)
+	s.EnqueueAnnouncements([]wire.Contact{newContact(peerCount - 1)})
+	if s.advanceClock(time.Minute); s.pingCount != 0 || s.Step(s.now).Deadline.IsZero() {
+		t.Fatalf("a late node sent %d pings, expected none and a deadline", s.pingCount)
+	}
+	s.SetLateness(0)
+	if s.advanceClock(10100 * time.Millisecond); s.pingCount != paceBurst+10*paceRate {
+		t.Errorf("%d pings in 10 s, expected %d", s.pingCount, paceBurst+10*paceRate)
+	}
+	if s.peers[peerCount-1].LastProbeTime.Before(startTime) {
+		t.Error("the latest announcement waits behind earlier ones")
+	}
+	if s.advanceClock(2 * time.Minute); s.pingCount != peerCount {
+		t.Errorf("%d pings in all, expected %d", s.pingCount, peerCount)
+	}
+}
+
+func TestLateNodeRepeatsNoPingToSlowPeers(t *testing.T) {
+	const peerCount = 50
+	s := newSimulation(peerCount, func(int) time.Duration { return 5 * time.Second })
+	s.SetLateness(2 * MaxLateness)
+	s.enqueueRange(0, peerCount, ClassLive)
+	if s.advanceClock(time.Minute); s.pingCount != peerCount || s.timeoutCount != 0 {
+		t.Errorf("%d pings and %d timeouts, expected %d and 0", s.pingCount, s.timeoutCount, peerCount)
+	}
+}

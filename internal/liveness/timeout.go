@@ -9,9 +9,14 @@ import (
 const (
 	// PingsPerProbe pings must all go unanswered before a probe fails.
 	PingsPerProbe = 3
-	// maxPingsPerProbe includes the pings whose timeouts proved nothing. A node that is
-	// always late thus still detects a failure, after 18 s or more.
+	// maxPingsPerProbe includes the pings whose timeouts proved nothing. A node that
+	// keeps stalling thus still detects a failure.
 	maxPingsPerProbe = 8
+	// latePingTimeout is the least timeout of a late node. Its peers may be short of CPU
+	// too, and keep pings for LateReplyWindow, so a repeated one would only add to their work.
+	latePingTimeout = 6 * time.Second
+	// latenessCheckInterval is how soon the scheduler notices that the node is no longer late.
+	latenessCheckInterval = time.Second
 	// The timeout of ping n is at least n times minPingTimeout, which exceeds an
 	// intercontinental round trip.
 	minPingTimeout = 500 * time.Millisecond

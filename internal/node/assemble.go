@@ -70,9 +70,10 @@ func (n *node) openResources() error {
 
 func (n *node) buildParts() {
 	config := &n.config
-	n.announcer = newAnnouncer(n.archive.Radius())
+	n.announcer = newAnnouncer()
 	n.uplink = uplink.New(config.UploadLimit, n.endpoint, n.listReflectors)
 	n.table = routing.NewTable(n.self.Position, config.Network.SubnetLimits)
+	n.table.RestorePeers(n.loadPeers(), time.Now())
 	n.penalties = newPenalties(n.table, n.logger)
 	n.prober = routing.NewProber(n.ctx, n.endpoint, n.table, n)
 	n.syncer = statesync.NewSyncer(n.archive.Keeper, n.endpoint, n.streams, n.table, n.penalties.rejectState)

@@ -232,10 +232,13 @@ func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
 	}
 	sender := resolveSender(*ping.Sender, request)
 	needsProbe := h.table.NeedsProbe(sender, &ping.Status, time.Now())
-	if needsProbe && !request.IsValidated && h.prober.PromoteProbe(sender) {
+	// Validation protects third parties, and a table entry has answered at its address.
+	known, _ := h.table.GetPeer(sender)
+	mayProbe := request.IsValidated || known.Contact == sender && sender.Address == request.From
+	if needsProbe && !mayProbe && h.prober.PromoteProbe(sender) {
 		needsProbe = false // Nodes that start together probe each other anyway.
 	}
-	if !request.IsValidated && (needsProbe || ping.Status.Version.IsNewerThan(h.archive.GetState().Version())) {
+	if needsProbe && !mayProbe || !request.IsValidated && ping.Status.Version.IsNewerThan(h.archive.GetState().Version()) {
 		request.RequireValidation() // Acting on the ping sends more than the amplification limit.
 		return
 	}

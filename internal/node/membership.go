@@ -27,17 +27,14 @@ const (
 // returns false if ctx ended first.
 func (n *node) joinMesh(ctx context.Context) bool {
 	known, finder := routing.ConvertBootnodes(n.config.Network.Bootnodes), bootstrap.NewFinder(n.config.Network)
-	for _, peer := range n.loadPeers() {
-		known = append(known, peer.Contact)
-		n.table.RestorePeer(peer.Contact, time.Unix(int64(peer.FirstSeen), 0), time.Now())
-		n.prober.ScheduleRoutine(peer.Contact)
-	}
-	discovery := &routing.Discovery{Prober: n.prober, SelectSeeds: func(ctx context.Context) []wire.Contact {
+	known = append(known, n.table.ListContacts(func(*routing.Peer) bool { return true })...)
+	discovery := &routing.Discovery{Prober: n.prober, IsTableFilled: n.prober.ConfirmTable(), SelectSeeds: func(ctx context.Context) []wire.Contact {
 		return finder.SelectContacts(ctx, n.endpoint, n.self.PublicKey, known)
 	}}
 	discovery.FindNeighbors(ctx)
 	n.tasks.Go(func() { discovery.Run(n.ctx) })
 	for !n.syncer.CatchUp(ctx) {
+		n.prober.Refresh(routing.SampleSlice(n.table.ListContacts(func(peer *routing.Peer) bool { return peer.IsUnconfirmed }), 1)...)
 		if !timing.Sleep(ctx, catchUpRetryInterval) {
 			return false
 		}
@@ -67,11 +64,8 @@ func (n *node) startDueProbes() {
 func (n *node) runTick() {
 	n.server.ReleaseRecords()
 	n.filler.PrefetchTip(n.archive.GetState(), n.server.IsOwned) // Demand may have begun since the checkpoint.
-	staleVoters := n.table.UpdateDensity(n.config.Network.ComputeTargetCopies(n.archive.GetState().Version().Size), time.Now())
-	if !n.prober.IsLate() {
-		n.prober.Schedule(staleVoters...)
-		n.announceStatus()
-	}
+	n.prober.Refresh(n.table.UpdateDensity(n.config.Network.ComputeTargetCopies(n.archive.GetState().Version().Size), time.Now())...)
+	n.announceStatus()
 }
 
 func (n *node) saveMetadata() {

@@ -137,6 +137,7 @@ func Run(ctx context.Context, config Config) error {
 		if n.joinMesh(n.ctx) {
 			n.startRepair()
 			n.tasks.Go(n.persistMeshSize)
+			n.tasks.Go(n.persistPeers)
 			n.tasks.Go(func() { n.controller.Run(n.ctx) })
 			n.tasks.Go(func() { n.auditor.Run(n.ctx) })
 			n.tasks.Go(func() { scrub.Run(n.ctx, n.archive.Store, n.logger) })

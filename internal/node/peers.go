@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,24 +8,16 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
 	peersMetadataName = "peers"
-	// maxRememberedPeers holds the neighborhood and some far contacts in 25 kB.
-	maxRememberedPeers = 512
-	// rememberedSampleSize leaves room for a whole neighborhood beside two samples.
-	rememberedSampleSize = 64
+	// The table is stored once 1/peerChangeDivisor of it has changed, at most every peerSaveInterval.
+	peerChangeDivisor = 8
+	peerSaveInterval  = 15 * time.Second
 )
-
-// rememberedPeer is one element of the RLP list that a node stores, so that it
-// can rejoin when every bootnode is gone.
-type rememberedPeer struct {
-	Contact wire.Contact
-	// FirstSeen is in Unix seconds.
-	FirstSeen uint64
-}
 
 // loadMetadata decodes the blob name into value.
 func loadMetadata(opened *store.Store, name string, value any) error {
@@ -37,8 +28,8 @@ func loadMetadata(opened *store.Store, name string, value any) error {
 	return wire.Decode(encoded, value)
 }
 
-func (n *node) loadPeers() []rememberedPeer {
-	var peers []rememberedPeer
+func (n *node) loadPeers() []routing.SavedPeer {
+	var peers []routing.SavedPeer
 	if err := loadMetadata(n.archive.Store, peersMetadataName, &peers); err != nil && !errors.Is(err, store.ErrNotFound) {
 		n.logger.Warn("stored peers are unusable; joining through the bootnodes", "error", err)
 		return nil
@@ -46,28 +37,26 @@ func (n *node) loadPeers() []rememberedPeer {
 	return peers
 }
 
+// savePeers stores the table, so that a restart costs few probes and needs no bootnode.
 func (n *node) savePeers() error {
-	var peers []rememberedPeer
-	now := time.Now()
-	// The closest peers may all be colluding, so samples of the neighborhood and the mesh come first.
-	isListed := make(map[wire.Contact]bool)
-	for _, contact := range slices.Concat(
-		n.table.SamplePeers(n.self.Position, n.table.GetDepth(), rememberedSampleSize, now),
-		n.table.SamplePeers(0, 0, rememberedSampleSize, now),
-		n.table.FindClosest(n.self.Position, maxRememberedPeers, now),
-	) {
-		if peer, isKnown := n.table.GetPeer(contact); isKnown && !isListed[contact] && len(peers) < maxRememberedPeers {
-			isListed[contact] = true
-			peers = append(peers, rememberedPeer{peer.Contact, uint64(peer.FirstSeen.Unix())})
-		}
-	}
+	peers := n.table.ExportPeers(time.Now())
 	if len(peers) == 0 || n.repairer.GetSummary().IsCutOff {
 		return nil // The stored list is the node's way back to the rest of the mesh.
 	}
-	slices.SortFunc(peers, func(a, b rememberedPeer) int {
-		return cmp.Compare(a.Contact.Position^n.self.Position, b.Contact.Position^n.self.Position)
-	})
 	return n.archive.WriteMetadata(peersMetadataName, wire.Encode(peers))
+}
+
+// persistPeers keeps the stored table close to the current one until the node stops.
+func (n *node) persistPeers() {
+	savedChangeCount := n.table.CountChanges()
+	timing.RepeatAligned(n.ctx, peerSaveInterval, func() {
+		changeCount := n.table.CountChanges()
+		isOutdated := int(changeCount-savedChangeCount) > n.table.CountUsable(time.Now())/peerChangeDivisor
+		// A failure starts a write fault, which monitorWrites reports.
+		if isOutdated && n.archive.GetUsage().WriteFault == nil && n.savePeers() == nil {
+			savedChangeCount = changeCount
+		}
+	})
 }
 
 // lookUpPeers returns up to count other nodes, closest to position first. For a whole

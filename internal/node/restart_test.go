@@ -29,7 +29,7 @@ func (c pingCounter) HandleRequest(request *transport.Request) {
 
 func TestRestartOfAllNodesRefillsTablesWithFewPings(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		const nodeCount, blockCount, maxPingsPerPair = 60, 30, 2.2
+		const nodeCount, blockCount, maxPingsPerPair = 60, 30, 1.3
 		var pingCount atomic.Int64
 		mesh.Config.TargetCopies = network.SavedCopies
 		nodes := mesh.StartNodes(nodeCount, func(config *node.Config) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/reachability"
+	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -28,7 +29,7 @@ func (n *node) GetStatus() wire.Status {
 	return wire.Status{
 		Radius:     radius,
 		Reach:      max(radius, usage.Reach),
-		Epoch:      n.bootEpoch + uint32(usage.CorruptCount+usage.UnreadableCount+n.controller.GrowCount.Load()) + n.archive.GetWithdrawalEpoch(),
+		Epoch:      n.getLossEpoch(usage) + n.archive.GetWithdrawalEpoch(),
 		Flags:      n.getFlags(),
 		Version:    wire.NewVersion(n.archive.GetState().Version()),
 		CoreRadius: n.archive.CoreRadius.Load(),
@@ -36,6 +37,11 @@ func (n *node) GetStatus() wire.Status {
 		Uptime:     uint32(time.Since(n.startTime).Seconds()),
 		Density:    n.table.MeasureDensity(time.Now()),
 	}
+}
+
+// getLossEpoch returns the part of the epoch that advances when the node may lack a record that it did not delete.
+func (n *node) getLossEpoch(usage store.Usage) uint32 {
+	return n.bootEpoch + uint32(usage.CorruptCount+usage.UnreadableCount+n.controller.GrowCount.Load())
 }
 
 func (n *node) getFlags() wire.Flags {

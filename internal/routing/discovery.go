@@ -40,6 +40,8 @@ type Discovery struct {
 	Seeds []wire.Contact
 	// SelectSeeds, if set, replaces Seeds before the first lookup, and whenever the table has no usable peer.
 	SelectSeeds func(context.Context) []wire.Contact
+	// IsTableFilled skips the early lookups of Run, if the neighborhood is complete.
+	IsTableFilled bool
 }
 
 // FindNeighbors looks up the node's own position and probes the nodes around it.
@@ -91,6 +93,9 @@ func (d *Discovery) Run(ctx context.Context) {
 	table := d.Prober.table
 	interval, depth, lastDiscovery := MinDiscoveryInterval, table.GetDepth(), time.Now()
 	lastRefresh := lastDiscovery
+	if d.IsTableFilled && len(table.CopyNeighborhood()) >= MinNeighborhoodSize {
+		interval *= SettledGrowthFactor * SettledGrowthFactor
+	}
 	for timing.Sleep(ctx, min(interval, isolatedDiscoveryInterval)) {
 		now, previousDepth := time.Now(), depth
 		depth = table.GetDepth()

@@ -31,21 +31,12 @@ func (t *Table) SelectGossipPeers(now time.Time) []wire.Contact {
 	return contacts
 }
 
-// ListNeighbors returns the live peers that must learn of a change in this node's radius or flags.
-func (t *Table) ListNeighbors() []wire.Contact {
-	return t.ListContacts(t.isLiveNeighbor)
-}
-
-// ListNeighborsSeenBefore returns those of ListNeighbors that have answered no probe since cutoff, closest first.
-func (t *Table) ListNeighborsSeenBefore(cutoff time.Time) (contacts []wire.Contact) {
+// ListNeighbors returns the live peers that must learn of a change in this node's radius or flags, closest first.
+func (t *Table) ListNeighbors() (contacts []wire.Contact) {
 	for peer := range t.WalkClosest(t.self) {
-		if t.isLiveNeighbor(peer) && peer.LastSeen.Before(cutoff) {
+		if peer.DownSince.IsZero() && t.affectsPlacement(peer) {
 			contacts = append(contacts, peer.Contact)
 		}
 	}
 	return contacts
-}
-
-func (t *Table) isLiveNeighbor(peer *Peer) bool {
-	return peer.DownSince.IsZero() && t.affectsPlacement(peer)
 }

@@ -47,7 +47,7 @@ func (p *Peer) GetLiveness(now time.Time) placement.Liveness {
 
 // IsPlacementEqual compares the fields of a status that placement depends on.
 func IsPlacementEqual(a, b wire.Status) bool {
-	return a.Radius == b.Radius && a.Epoch == b.Epoch && a.Flags == b.Flags && a.CoreRadius == b.CoreRadius && a.RankLimit == b.RankLimit
+	return a.Radius == b.Radius && a.Epoch == b.Epoch && (a.Flags^b.Flags)&^wire.FlagCutOff == 0 && a.CoreRadius == b.CoreRadius && a.RankLimit == b.RankLimit
 }
 
 // NeedsProbe reports whether an answer from contact would add, move or restore an entry, or change placement.
@@ -59,7 +59,7 @@ func (t *Table) NeedsProbe(contact wire.Contact, claimed *wire.Status, now time.
 	if peer == nil {
 		return t.hasRoom(contact, now)
 	}
-	return peer.Address != contact.Address ||
+	return peer.Address != contact.Address || peer.IsUnconfirmed && !peer.DownSince.IsZero() ||
 		claimed != nil && (!peer.DownSince.IsZero() || t.affectsPlacement(peer) && !IsPlacementEqual(*claimed, peer.Status))
 }
 
@@ -86,7 +86,7 @@ func (t *Table) RecordAnswer(contact wire.Contact, status wire.Status, now time.
 		t.noteChange(peer)
 	}
 	peer.Contact, peer.Status, peer.LastSeen = contact, status, now
-	peer.DownSince, peer.LastFailure = time.Time{}, time.Time{}
+	peer.DownSince, peer.LastFailure, peer.IsUnconfirmed = time.Time{}, time.Time{}, false
 }
 
 func (t *Table) recordRoundTrip(contact wire.Contact, sample time.Duration) {
@@ -111,7 +111,7 @@ func (t *Table) RecordFailure(contact wire.Contact, now time.Time) (wasLive bool
 	if wasLive {
 		peer.DownSince = now
 	}
-	peer.LastFailure = now
+	peer.LastFailure, peer.IsUnconfirmed = now, false
 	if peer.GetLiveness(now) != previous {
 		t.noteChange(peer)
 	}
@@ -151,18 +151,6 @@ func (t *Table) SetPartners(isPartner func(wire.Contact) bool) {
 	for _, peer := range t.peers {
 		peer.IsPartner = isPartner(peer.Contact)
 	}
-}
-
-// RestorePeer adds a peer of an earlier run. It is down until it answers, so
-// that repair waits for it if the whole mesh is restarting.
-func (t *Table) RestorePeer(contact wire.Contact, firstSeen, now time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if peer := t.findPeer(contact); peer != nil {
-		peer.FirstSeen = firstSeen
-		return
-	}
-	t.insertPeer(&Peer{Contact: contact, Status: wire.Status{Radius: placement.MaxRadius}, FirstSeen: firstSeen, DownSince: now, LastFailure: now})
 }
 
 // ListDueProbes returns the peers whose probe is due at now. While the node may be

@@ -64,9 +64,22 @@ func (p *Prober) Schedule(contacts ...wire.Contact) {
 	p.enqueueProbes(contacts, liveness.ClassIntroduced)
 }
 
-// IsLate reports whether the node is short of CPU, and should defer the probes that only spread or collect a status.
-func (p *Prober) IsLate() bool {
-	return p.endpoint.GetLateness() > liveness.MaxLateness
+// Announce tells live peers the node's status, in order and at the scheduler's pace.
+func (p *Prober) Announce(contacts ...wire.Contact) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.scheduler.EnqueueAnnouncements(contacts)
+	p.wakeLoop()
+}
+
+// Refresh asks live peers for their status, at the scheduler's pace.
+func (p *Prober) Refresh(contacts ...wire.Contact) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, contact := range contacts {
+		p.scheduler.EnqueueProbe(contact, liveness.ClassRefresh)
+		p.wakeLoop()
+	}
 }
 
 // ScheduleRoutine is like Schedule, for table entries that may have been down for long.
@@ -238,12 +251,10 @@ func (p *Prober) applyReply(reply *pingReply) {
 		return
 	}
 	p.identity.ObservePong(contact, &reply.pong)
-	if p.IsLate() {
-		return
-	}
-	// Schedule ignores a contact during its probe, so the peer may have missed an announcement.
-	if current := p.identity.GetStatus(); current.Version != reply.sentStatus.Version || !IsPlacementEqual(current, reply.sentStatus) {
-		p.Schedule(contact)
+	// A contact gets no other probe during one, so the peer may have missed an announcement.
+	if current := p.identity.GetStatus(); current.Version != reply.sentStatus.Version && current.Version != reply.pong.Status.Version ||
+		!IsPlacementEqual(current, reply.sentStatus) && (known.IsPartner || p.table.IsNeighbor(contact.Position)) {
+		p.Refresh(contact)
 	}
 }
 

@@ -53,7 +53,9 @@ type Peer struct {
 	baseRoundTrip time.Duration
 	// IsPartner marks a peer that shares records with this node.
 	IsPartner bool
-	banCount  uint8
+	// IsUnconfirmed marks an entry of the previous run, until a probe of it ends.
+	IsUnconfirmed bool
+	banCount      uint8
 }
 
 // IsUsable reports whether the peer is live and not banned.
@@ -71,9 +73,9 @@ type Table struct {
 	mutex sync.RWMutex
 	peers []*Peer // In ascending order of position.
 	// localDepth is the depth that the nearby IDs suggest, and depth is that within the voters' limit.
-	localDepth, depth int
-	density           densityState
-	generation        uint64
+	localDepth, depth       int
+	density                 densityState
+	generation, changeCount uint64
 }
 
 // NewTable returns the empty table of the node at position self.
@@ -213,6 +215,7 @@ func (t *Table) affectsPlacement(peer *Peer) bool {
 
 // noteChange advances the generation if peer is near enough to affect placement.
 func (t *Table) noteChange(peer *Peer) {
+	t.changeCount++
 	if t.affectsPlacement(peer) {
 		t.generation++
 	}

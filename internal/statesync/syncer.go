@@ -166,12 +166,16 @@ func (s *Syncer) processHints(ctx context.Context, queue hintQueue) {
 }
 
 // CatchUp pulls from peers in the table that show a newer version. It reports
-// whether the node has peers, and most of them show no more blocks than it has.
+// whether peers have answered in this run, and most of them show no more blocks than it has.
 func (s *Syncer) CatchUp(ctx context.Context) bool {
 	var hints []hint
+	confirmedCount := 0
 	now, version := time.Now(), s.keeper.GetState().Version()
 	for peer := range s.table.All() {
-		if peer.IsUsable(now) && peer.Status.Version.IsNewerThan(version) {
+		if !peer.IsUsable(now) || peer.IsUnconfirmed {
+			continue
+		}
+		if confirmedCount++; peer.Status.Version.IsNewerThan(version) {
 			hints = append(hints, hint{peer.Contact, peer.Status.Version})
 		}
 	}
@@ -184,7 +188,7 @@ func (s *Syncer) CatchUp(ctx context.Context) bool {
 			aheadCount++
 		}
 	}
-	return 2*aheadCount < s.table.CountUsable(now)
+	return 2*aheadCount < confirmedCount
 }
 
 // followHint starts a pull and waits for it, at most for its hedge delay.
