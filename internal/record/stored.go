@@ -33,6 +33,12 @@ func DecodeStored(encoded []byte) (*Record, error) {
 	return FromBlock(stored.Number, block, stored.TileProof), nil
 }
 
+// DecodePrefix decodes the leading bytes of a stored record. The payload is incomplete.
+func DecodePrefix(prefix []byte) (*Record, error) {
+	stored, _, err := decodeFields(prefix)
+	return stored, err
+}
+
 func decompressUnsegmented(payload cryptobyte.String) (block ledger.Block, err error) {
 	var bodyLength uint32
 	var body []byte

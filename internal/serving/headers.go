@@ -1,10 +1,12 @@
 package serving
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/cache"
 	"github.com/nuvola-mesh/nuvola/internal/headerbatch"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -12,6 +14,26 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
+
+// headerCacheSize keeps about 100 popular headers in memory.
+const headerCacheSize = 64 << 10
+
+// findPiece is findEntry, but the entry for content.KindHeader may lack the payload.
+func (s *Server) findPiece(kind content.Kind, id content.ID) *cache.Entry {
+	if kind != content.KindHeader || !s.archive.Has(id) {
+		return s.findEntry(id)
+	}
+	if entry := cmp.Or(s.readCache.Get(id), s.headerCache.Get(id)); entry != nil {
+		return entry
+	}
+	stored, err := s.archive.ReadHeader(id)
+	if err != nil {
+		return nil
+	}
+	entry := cache.NewEntry(stored)
+	s.headerCache.Add(id, entry)
+	return entry
+}
 
 // ServeHeaders answers message, which is that of request, from the disk. It returns when the reply is sent.
 func (s *Server) ServeHeaders(ctx context.Context, request *transport.Request, message *wire.GetHeaders) {
@@ -26,9 +48,9 @@ func (s *Server) ServeHeaders(ctx context.Context, request *transport.Request, m
 	var reply wire.Headers
 	blocks := make([]*record.Record, len(message.IDs))
 	for index, id := range message.IDs {
-		// A scan bypasses the read cache, from which it would evict the popular records.
-		if stored, err := s.archive.ReadRecord(id); err == nil && headerbatch.CanPack(stored) {
-			blocks[index] = &record.Record{Number: stored.Number, Header: bytes.Clone(stored.Header)} // The copy releases the payload.
+		// A scan bypasses the caches, from which it would evict the popular records.
+		if stored, err := s.archive.ReadHeader(id); err == nil && headerbatch.CanPack(stored) {
+			blocks[index] = stored
 		} else {
 			contacts, _ := s.table.SelectReferral(id.Position(), 1, 1, routing.SharedRandom, time.Now())
 			reply.Contacts = append(reply.Contacts, contacts...)

@@ -44,9 +44,9 @@ func (s *Server) resolveKey(key content.Key) (found resolution) {
 	case key.Kind == content.KindTile:
 		found = s.resolveTile(state, number)
 	case isByNumber:
-		found = s.resolveNumber(state, number)
+		found = s.resolveNumber(state, key.Kind, number)
 	default:
-		found = s.resolveHash(state, hash)
+		found = s.resolveHash(state, key.Kind, hash)
 	}
 	if checkpoint := state.Checkpoint(); checkpoint != nil {
 		found.envelope.Checkpoint = checkpoint.Encode()
@@ -73,9 +73,9 @@ func (s *Server) resolveTile(state *commitment.State, index uint64) resolution {
 	return found
 }
 
-func (s *Server) resolveNumber(state *commitment.State, number uint64) resolution {
+func (s *Server) resolveNumber(state *commitment.State, kind content.Kind, number uint64) resolution {
 	if hash, isRecent := state.GetHash(number); isRecent {
-		return proveBlock(state, number, hash, nil, s.findEntry(content.BlockID(hash)))
+		return proveBlock(state, number, hash, nil, s.findPiece(kind, content.BlockID(hash)))
 	}
 	if state.Checkpoint() != nil && number >= state.FirstRecentNumber() {
 		return resolution{id: content.NumberID(number)}
@@ -87,12 +87,12 @@ func (s *Server) resolveNumber(state *commitment.State, number uint64) resolutio
 		return unresolved
 	}
 	hashes, offset := commitment.SplitHashes(tile.Payload), int(number%commitment.TileSize)
-	return proveBlock(state, number, hashes[offset], commitment.ProveInTile(hashes, offset), s.findEntry(content.BlockID(hashes[offset])))
+	return proveBlock(state, number, hashes[offset], commitment.ProveInTile(hashes, offset), s.findPiece(kind, content.BlockID(hashes[offset])))
 }
 
-func (s *Server) resolveHash(state *commitment.State, hash ledger.Hash) resolution {
+func (s *Server) resolveHash(state *commitment.State, kind content.Kind, hash ledger.Hash) resolution {
 	id := content.BlockID(hash)
-	entry := s.findEntry(id)
+	entry := s.findPiece(kind, id)
 	if number, isRecent := state.FindNumber(hash); isRecent {
 		return proveBlock(state, number, hash, nil, entry)
 	}

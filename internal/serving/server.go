@@ -44,6 +44,7 @@ type Server struct {
 	// isReconciled reports whether the node holds everything that it should.
 	isReconciled func() bool
 	readCache    *cache.Cache
+	headerCache  *cache.Cache
 	Cancellations
 	filler    *cache.Filler
 	tracker   *tracker
@@ -54,7 +55,7 @@ type Server struct {
 func NewServer(archive *replication.Archive, index *statesync.Slice, table *routing.Table, sender *uplink.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
 	return &Server{
 		archive: archive, index: index, table: table, uplink: sender, filler: filler, isReconciled: isReconciled,
-		readCache: cache.New(readCacheSize), tracker: newTracker(),
+		readCache: cache.New(readCacheSize), headerCache: cache.New(headerCacheSize), tracker: newTracker(),
 	}
 }
 

@@ -1,0 +1,25 @@
+package serving_test
+
+import (
+	"testing"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+func TestHeaderIsServedWithoutReadingItsPayload(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const dataSize = 500_000
+		nodes, history := mesh.StartHolders(2, 1, dataSize)
+		var reply wire.GetReply
+		countBefore := countReadBytes(t)
+		nodes[0].Exchange(&wire.Get{Kind: content.KindHeader}, &reply)
+		testmesh.RequireEqual(t, "header", reply.Envelope.Header, history.Blocks[0].Header)
+		if count := countReadBytes(t) - countBefore; count >= dataSize {
+			t.Errorf("the holder read %d bytes for a header", count)
+		}
+		nodes[0].Exchange(&wire.Get{Kind: content.KindBlock}, &reply)
+		testmesh.RequireEqual(t, "payload size", reply.Layout.GetSize(), len(history.Records[0].Payload))
+	})
+}

@@ -1,0 +1,19 @@
+package store
+
+import "github.com/nuvola-mesh/nuvola/content"
+
+// ReadUnverifiedPrefix returns up to size leading bytes of record id, which no checksum has
+// covered. It returns none for a packed record or after an error, which Get then handles.
+func (s *Store) ReadUnverifiedPrefix(id content.ID, size int) []byte {
+	if entry, found := s.getEntry(id); !found || entry.pack != noPack || s.closed.Load() {
+		return nil
+	}
+	file, err := s.fileSystem.Open(s.getRecordPath(id))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	buffer := make([]byte, headerSize+size)
+	length, _ := file.Read(buffer)
+	return buffer[min(headerSize, length):length]
+}
