@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/heapgoal"
@@ -56,11 +57,15 @@ func (p *memoryPolicy) planCheck(readCount, allocated uint64) (minHeapSize uint6
 // only after minutes.
 func (n *node) manageMemory() {
 	var policy memoryPolicy
+	var hugePages sync.Once
 	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	timing.RepeatAligned(n.ctx, memoryCheckInterval, func() {
 		metrics.Read(sample)
 		minHeapSize, shouldTrim := policy.planCheck(n.walletReadCount.Swap(0), sample[0].Value.Uint64())
 		heapgoal.SetMinimum(minHeapSize, uint64(n.archive.GetUsage().RecordCount)*recordStateSize)
+		if minHeapSize > 0 {
+			hugePages.Do(mapCodeWithHugePages) // It makes all code resident, so an idle node does without.
+		}
 		if shouldTrim {
 			runtime.GC() // A sync.Pool drops its content in the second collection.
 			debug.FreeOSMemory()
