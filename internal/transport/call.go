@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,14 +39,14 @@ func (e *Endpoint) WithCause(cause Cause) Requester {
 
 // Call is one request whose reply is awaited.
 type Call struct {
-	endpoint   *Endpoint
-	peer       wire.Contact
-	body       []byte
-	typeName   string
-	isPing     bool
-	session    *session
-	onFragment func(Fragment)
-	isPeerBusy atomic.Bool
+	endpoint    *Endpoint
+	peer        wire.Contact
+	body        []byte
+	messageType reflect.Type
+	isPing      bool
+	session     *session
+	onFragment  func(Fragment)
+	isPeerBusy  atomic.Bool
 	// sendError is that of the first transmission.
 	sendError error
 
@@ -77,7 +78,7 @@ func (r Requester) Start(peer wire.Contact, request wire.Request, expectedReplyS
 	if err != nil {
 		return nil, err
 	}
-	call := &Call{endpoint: e, peer: peer, body: body, typeName: getTypeName(request), session: session, cipher: replyCipher{aead: session.keys.reply.newAEAD()}, onFragment: onFragment}
+	call := &Call{endpoint: e, peer: peer, body: body, messageType: reflect.TypeOf(request), session: session, cipher: replyCipher{aead: session.keys.reply.newAEAD()}, onFragment: onFragment}
 	_, call.isPing = request.(*wire.Ping)
 	call.sendError = call.sendRequest(r.cause, (computeWireSize(expectedReplySize)+amplificationFactor-1)/amplificationFactor)
 	return call, nil
@@ -106,7 +107,7 @@ func (c *Call) sendRequest(cause Cause, paddedSize int) error {
 		paddedSize = 0
 	}
 	datagram := sealRequest(c.session.keys.request.newAEAD(), header, requestContent{state.token, c.body, cause}, paddedSize)
-	e.counters.addSentRequest(c.typeName, cause)
+	e.counters.addSentRequest(c.messageType, cause)
 	return e.sendDatagrams(datagram, len(datagram), c.peer.Address)
 }
 

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"maps"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -73,7 +72,19 @@ type Counters struct {
 	DropsByReason   [DropReasonCount]atomic.Uint64
 
 	mutex         sync.Mutex
-	requestCounts map[RequestLabels]uint64
+	requestCounts []requestCount
+}
+
+// requestKey is RequestLabels without strings, which each request would have to look up and hash.
+type requestKey struct {
+	messageType reflect.Type
+	cause       Cause
+	isSent      bool
+}
+
+type requestCount struct {
+	requestKey
+	count uint64
 }
 
 // AddDrops counts dropCount requests or connections that were not served.
@@ -85,33 +96,44 @@ func (c *Counters) AddDrops(reason DropReason, dropCount int) {
 // AddReceivedRequest counts a request. A nil request is one for the time.
 func (c *Counters) AddReceivedRequest(request wire.Request, cause Cause) {
 	c.ReceivedRequests.Add(1)
-	c.addRequest(RequestLabels{"received", getTypeName(request), cause})
+	c.addRequest(requestKey{reflect.TypeOf(request), cause, false})
 }
 
-func (c *Counters) addSentRequest(typeName string, cause Cause) {
+func (c *Counters) addSentRequest(messageType reflect.Type, cause Cause) {
 	c.SentRequests.Add(1)
-	c.addRequest(RequestLabels{"sent", typeName, cause})
+	c.addRequest(requestKey{messageType, cause, true})
 }
 
-func getTypeName(request wire.Request) string {
-	if request == nil {
-		return "Time"
+func (k requestKey) getLabels() RequestLabels {
+	labels := RequestLabels{"received", "Time", k.cause}
+	if k.isSent {
+		labels.Direction = "sent"
 	}
-	return reflect.TypeOf(request).Elem().Name()
+	if k.messageType != nil {
+		labels.Type = k.messageType.Elem().Name()
+	}
+	return labels
 }
 
-func (c *Counters) addRequest(labels RequestLabels) {
+func (c *Counters) addRequest(key requestKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.requestCounts == nil {
-		c.requestCounts = make(map[RequestLabels]uint64)
+	for index := range c.requestCounts {
+		if counted := &c.requestCounts[index]; counted.requestKey == key {
+			counted.count++
+			return
+		}
 	}
-	c.requestCounts[labels]++
+	c.requestCounts = append(c.requestCounts, requestCount{key, 1})
 }
 
 // GetRequestCounts returns the counts that are not zero.
 func (c *Counters) GetRequestCounts() map[RequestLabels]uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return maps.Clone(c.requestCounts)
+	counts := make(map[RequestLabels]uint64, len(c.requestCounts))
+	for _, counted := range c.requestCounts {
+		counts[counted.getLabels()] = counted.count
+	}
+	return counts
 }

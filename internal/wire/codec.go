@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -57,7 +58,7 @@ func (*Offer) getType() requestType        { return typeOffer }
 func (*DialBack) getType() requestType     { return typeDialBack }
 func (*GetRotations) getType() requestType { return typeGetRotations }
 
-var requestConstructors = map[requestType]func() Request{
+var requestConstructors = [math.MaxUint8 + 1]func() Request{
 	typePing:         func() Request { return new(Ping) },
 	typeFindNodes:    func() Request { return new(FindNodes) },
 	typeGet:          func() Request { return new(Get) },
@@ -122,8 +123,8 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	if len(encoded) == 0 {
 		return nil, fmt.Errorf("%w: empty request", ErrMalformed)
 	}
-	construct, ok := requestConstructors[requestType(encoded[0])]
-	if !ok {
+	construct := requestConstructors[encoded[0]]
+	if construct == nil {
 		return nil, fmt.Errorf("%w: unknown request type %d", ErrMalformed, encoded[0])
 	}
 	request := construct()
