@@ -3,7 +3,9 @@ package main
 import (
 	"crypto/sha256"
 	"math/rand/v2"
+	"net/netip"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +15,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
 	"github.com/nuvola-mesh/nuvola/internal/lab/control"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
+	"github.com/nuvola-mesh/nuvola/internal/lab/multihost"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/node"
@@ -29,6 +32,7 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 	var linkConfig netsim.Config
 	var injector control.Injector
 	var initialUptime time.Duration
+	var carrierHosts netip.Prefix
 	hooks := &cli.Hooks{Now: injector.Now, ConfigureNode: func(config *node.Config) error {
 		config.Now, config.InitialUptime = injector.Now, initialUptime
 		byzantine.EnableCensorship(config, injector.GetAccomplices)
@@ -38,6 +42,7 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 	addLinkFlag(command, &linkConfig)
 	if command.Name() == devnet.RoleNode {
 		command.Flags().DurationVar(&initialUptime, scenario.InitialUptimeFlag, 0, "uptime with which the node first starts")
+		command.Flags().TextVar(&carrierHosts, "carrier-hosts", netip.Prefix{}, "see all peers in this `PREFIX` behind one public address")
 	}
 
 	run := command.RunE
@@ -48,7 +53,7 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 		}
 		uplink.Impairer = &injector.Impairer
 		hooks.WrapSocket = func(socket transport.Socket) transport.Socket {
-			return uplink.WrapSocket(injector.WrapSocket(link.TranslateCarrier(socket)))
+			return uplink.WrapSocket(injector.WrapSocket(link.TranslateCarrier(multihost.TranslateCarrierHosts(socket, carrierHosts))))
 		}
 		if command.Flags().Changed("data-dir") {
 			dataDirectory := command.Flag("data-dir").Value.String()
@@ -70,22 +75,36 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 func drawProcessLink(command *cobra.Command, config netsim.Config) netsim.Config {
 	if command.Name() == devnet.RoleNode {
 		name := filepath.Base(command.Flag("data-dir").Value.String())
+		// The fleets of all hosts use the same names.
+		if listen, err := netip.ParseAddrPort(command.Flag("listen").Value.String()); err == nil && !listen.Addr().IsLoopback() {
+			name += listen.Addr().String()
+		}
 		return config.DrawNodeLink(rand.New(rand.NewChaCha8(sha256.Sum256([]byte(name)))))
 	}
 	config, _ = config.DrawClientLink(rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	return config
 }
 
-// newGroupCommand returns the devnet or fleet command of nuvola with --link and
-// --byzantine. Without either flag, an existing group keeps both settings.
+// newGroupCommand returns the devnet or fleet command of nuvola with the lab's
+// flags. Without any of them, an existing group keeps all their settings.
 func newGroupCommand(newCommand func(configure func(*devnet.Options) error) *cobra.Command) *cobra.Command {
 	var linkConfig netsim.Config
 	var mix byzantine.Mix
+	var nodeArguments, firstNodeArguments []string
 	var isFaultGiven bool
 	command := newCommand(func(options *devnet.Options) error {
 		if isFaultGiven {
 			scenario.ApplyLink(options, linkConfig)
 			scenario.ApplyByzantine(options, mix)
+			scenario.AddArguments(options, func(role string, index int) []string {
+				switch {
+				case role != devnet.RoleNode:
+					return nil
+				case index == 0:
+					return slices.Concat(nodeArguments, firstNodeArguments)
+				}
+				return nodeArguments
+			})
 		}
 		return nil
 	})
@@ -93,8 +112,10 @@ func newGroupCommand(newCommand func(configure func(*devnet.Options) error) *cob
 		if subcommand.Flag("nodes") != nil {
 			addLinkFlag(subcommand, &linkConfig)
 			mix.AddFlag(subcommand.Flags())
+			subcommand.Flags().StringArrayVar(&nodeArguments, "node-argument", nil, "append `ARGUMENT` to the command of every node")
+			subcommand.Flags().StringArrayVar(&firstNodeArguments, "first-node-argument", nil, "append `ARGUMENT` to the command of node-0")
 			subcommand.PreRun = func(*cobra.Command, []string) {
-				isFaultGiven = subcommand.Flags().Changed("link") || subcommand.Flags().Changed("byzantine")
+				isFaultGiven = slices.ContainsFunc([]string{"link", "byzantine", "node-argument", "first-node-argument"}, subcommand.Flags().Changed)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"runtime/pprof"
 	"slices"
@@ -49,14 +50,13 @@ check command judges them. Ctrl-C completes the requests in flight.`,
 	flags.TimeVar(&f.config.StartAt, "start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `TIME` of trace time 0 (default: at once)")
 	flags.DurationVar(&f.factory.MaxClockSkew, "clock-skew", 0, "largest random offset of a client's clock")
 	flags.StringVar(&f.profileFile, "cpu-profile", "", "write a CPU profile to `FILE`")
-	// This lowers the p99 by about 10 ms on a saturated host, and is off because it adds a
-	// fifth to the client's CPU. Use it to measure latency alone. See journal/cpu-per-fetch.md.
 	flags.StringVar(&f.factory.ClientType, "client-type", "",
 		"`TYPE` of all clients: "+strings.Join(replay.ClientTypes, ", ")+" (default: a mix on the field link, and native on others)")
 	flags.StringVar(&f.factory.SDKBundle, "sdk-bundle", "sdk/js/dist/nuvola.min.js", "`FILE` of the SDK for chromium and firefox")
 	flags.IntVar(&f.factory.BrowserProcessCount, "browser-processes", 5, "run `N` chromium or firefox processes, each with one client at a time")
 	flags.StringVar(&f.controlName, "control", "", "write the URL of a control listener, which adds delay and loss to all clients, to `PATH`.control")
 	flags.BoolVar(&f.factory.HasCarrier, "carrier", false, "give the clients from 2^40 on one address, which a devnet's nodes see as public")
+	addSourceAddressFlag(command, &f.factory)
 	addFaultFlag(command, &f.config.FaultAt)
 	addLinkFlag(command, &f.factory.Link)
 	cli.RequireFlags(command, "trace", "history")
@@ -134,6 +134,10 @@ func isSameFile(firstPath, secondPath string) bool {
 	first, firstErr := os.Stat(firstPath)
 	second, secondErr := os.Stat(secondPath)
 	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+func addSourceAddressFlag(command *cobra.Command, factory *replay.Factory) {
+	command.Flags().TextVar(&factory.SourceAddress, "source-ip", netip.Addr{}, "`IP` address of this host, which selects the clients' region in a mesh of several hosts")
 }
 
 func addFaultFlag(command *cobra.Command, faultAt *time.Duration) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,6 +30,8 @@ type Config struct {
 	LossPercent float64
 	// HasRegions adds the round trip between the regions of the two ends to RTT.
 	HasRegions bool
+	// RegionLayout is the index of the regions' shares and round trips.
+	RegionLayout int
 
 	// AccessRTT and AccessLossPercent describe the host's own access network, such
 	// as a radio. They act in both directions, whatever the link of the other end.
@@ -68,17 +69,7 @@ func (c Config) ShapesIngress() bool {
 
 // GetPath returns the link of a host in a data center at the other end of c's path.
 func (c Config) GetPath() Config {
-	return Config{RTT: c.RTT, Jitter: c.Jitter, LossPercent: c.LossPercent, HasRegions: c.HasRegions, MTU: c.MTU, Burst: c.Burst}
-}
-
-// GetLocalRoundTrip returns the round-trip time of the path inside one region.
-func (c Config) GetLocalRoundTrip() time.Duration { return c.getRoundTrip(netip.Addr{}, netip.Addr{}) }
-
-func (c Config) getRoundTrip(from, to netip.Addr) time.Duration {
-	if !c.HasRegions {
-		return c.RTT
-	}
-	return c.RTT + GetRegion(from).GetRoundTrip(GetRegion(to))
+	return Config{RTT: c.RTT, Jitter: c.Jitter, LossPercent: c.LossPercent, HasRegions: c.HasRegions, RegionLayout: c.RegionLayout, MTU: c.MTU, Burst: c.Burst}
 }
 
 // ComputeDownloadTime returns the time for which byteCount bytes occupy the downlink.
@@ -109,6 +100,7 @@ func (c *Config) listParameters() []parameter {
 		bindParameter("jitter", &c.Jitter, parseDelay, time.Duration.String),
 		bindParameter("loss", &c.LossPercent, parsePercent, formatPercent),
 		bindParameter("regions", &c.HasRegions, strconv.ParseBool, strconv.FormatBool),
+		bindParameter("layout", &c.RegionLayout, parseRegionLayout, strconv.Itoa),
 		bindParameter("access-rtt", &c.AccessRTT, parseDelay, time.Duration.String),
 		bindParameter("access-loss", &c.AccessLossPercent, parsePercent, formatPercent),
 		bindParameter("uplink", &c.Uplink, units.ParseRate, units.FormatRate),

@@ -111,7 +111,7 @@ func (h *Host) Send(now time.Duration, size int, from netip.Addr, to netip.AddrP
 	}
 	if !isKnown || current.sentAt != now {
 		jitter := time.Duration(h.random.Int64N(int64(h.config.Jitter/2) + 1))
-		current.sentAt, current.pathDelay = now, h.config.getRoundTrip(from, to.Addr())/2+jitter
+		current.sentAt, current.pathDelay = now, h.config.GetRoundTrip(from, to.Addr())/2+jitter
 	}
 	current.arrivesAt = max(current.arrivesAt, leavesAt+current.pathDelay)
 	h.flows[to] = current

@@ -3,7 +3,6 @@ package netsim
 import (
 	"cmp"
 	"math/rand/v2"
-	"net/netip"
 	"time"
 )
 
@@ -87,33 +86,4 @@ func (c Config) completeLink(random *rand.Rand, drawn Config) Config {
 	c.AccessRTT, c.AccessLossPercent = cmp.Or(c.AccessRTT, drawn.AccessRTT), cmp.Or(c.AccessLossPercent, drawn.AccessLossPercent)
 	c.Queue, c.IsField = cmp.Or(c.Queue, drawShare(random, queueShares)), false
 	return c
-}
-
-// Region is a letter from 'A' to 'D'.
-type Region byte
-
-// regionCycle has 40% A, 30% B, 25% C and 5% D, interleaved so that a few
-// consecutive addresses already have about those shares.
-const regionCycle = "BACABACBADABCABACBAC"
-
-var regionRoundTripsMs = [4][4]time.Duration{
-	{30, 100, 200, 220},
-	{100, 30, 160, 220},
-	{200, 160, 30, 220},
-	{220, 220, 220, 30},
-}
-
-// GetRegion returns the region of a host. It follows from the last byte of the
-// address, so processes agree on it without communication. A wildcard address
-// is in region A, as is 127.0.0.1, from which its loopback traffic comes.
-func GetRegion(address netip.Addr) Region {
-	if !address.IsValid() || address.IsUnspecified() {
-		return 'A'
-	}
-	return Region(regionCycle[int(address.As16()[15])%len(regionCycle)])
-}
-
-// GetRoundTrip returns the round-trip time between hosts in r and in other.
-func (r Region) GetRoundTrip(other Region) time.Duration {
-	return regionRoundTripsMs[r-'A'][other-'A'] * time.Millisecond
 }

@@ -29,11 +29,10 @@ func (p Profile) IsBrowser() bool {
 	return !slices.Contains([]string{"", TypeNative, TypeUDPBlocked}, p.ClientType)
 }
 
-// listProfileClasses returns the classes of the field profile. "native" includes the clients without UDP.
+// listProfileClasses returns the classes of the field profile.
 func listProfileClasses() (classes []Subset) {
 	for _, group := range []Subset{
 		{"all", func(Entry) bool { return true }},
-		{"native", func(e Entry) bool { return !e.IsBrowser() }},
 		{"with UDP", func(e Entry) bool { return e.ClientType == TypeNative }},
 		{"open page", func(e Entry) bool { return e.IsBrowser() && !e.IsNewClient }},
 		{"new page", func(e Entry) bool { return e.IsBrowser() && e.IsNewClient }},

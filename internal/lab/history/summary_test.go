@@ -70,7 +70,7 @@ func TestFieldClassesCountFailedPiecesAndBlockedClients(t *testing.T) {
 		summarizer.Add(entry)
 	}
 	for class, expected := range map[string][4]Value{
-		"all weak": {3, 1, 360, 1.5}, "native weak": {2, 1, 360, 1.5}, "with UDP weak": {1, 0, 360, 1.1},
+		"all weak": {3, 1, 360, 1.5}, "with UDP weak": {1, 0, 360, 1.1},
 		"open page weak": {1, 0, 360, 0}, "new page weak": {}, "all wifi": {},
 	} {
 		row := summarizer.ComputeSummary().GetStatistics(PhaseAll, class)

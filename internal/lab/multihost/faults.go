@@ -46,13 +46,26 @@ func ShuffleLiveNodes(directory string) ([]Node, error) {
 	return nodes, err
 }
 
-// SilenceNodes pauses a random share of the live nodes of the fleet in
-// directory at the given time, and returns their number.
-func SilenceNodes(ctx context.Context, directory string, share float64, at time.Time) (int, error) {
+// Selection is a subset of the live nodes of the fleet in Directory.
+type Selection struct {
+	Directory string
+	// OnlyName and ExceptName, if set, are names of nodes.
+	OnlyName, ExceptName string
+}
+
+func (s Selection) shuffleNodes() ([]Node, error) {
+	nodes, err := ShuffleLiveNodes(s.Directory)
+	return slices.DeleteFunc(nodes, func(node Node) bool {
+		return node.Name() == s.ExceptName || s.OnlyName != "" && node.Name() != s.OnlyName
+	}), err
+}
+
+// SilenceNodes pauses a random share of selection at the given time, and returns their number.
+func SilenceNodes(ctx context.Context, selection Selection, share float64, at time.Time) (int, error) {
 	if !timing.Sleep(ctx, time.Until(at)) {
 		return 0, ctx.Err()
 	}
-	nodes, err := ShuffleLiveNodes(directory)
+	nodes, err := selection.shuffleNodes()
 	nodes = nodes[:int(math.Round(share*float64(len(nodes))))]
 	for _, node := range nodes {
 		err = errors.Join(err, node.Handle.Suspend())
@@ -60,20 +73,20 @@ func SilenceNodes(ctx context.Context, directory string, share float64, at time.
 	return len(nodes), err
 }
 
-// ChurnNodes replaces hourlyShare of the live nodes per hour with empty ones, as
+// ChurnNodes replaces hourlyShare of selection per hour with empty ones, as
 // a Poisson process, until ctx ends. It returns the number of replacements.
-func ChurnNodes(ctx context.Context, directory string, hourlyShare float64) (replacedCount int, err error) {
-	nodes, err := ShuffleLiveNodes(directory)
+func ChurnNodes(ctx context.Context, selection Selection, hourlyShare float64) (replacedCount int, err error) {
+	nodes, err := selection.shuffleNodes()
 	for err == nil && len(nodes) > 0 {
 		delay := rand.ExpFloat64() * float64(time.Hour) / (hourlyShare * float64(len(nodes)))
 		if !timing.Sleep(ctx, time.Duration(min(delay, math.MaxInt64/2))) {
 			break
 		}
-		if nodes, err = ShuffleLiveNodes(directory); err != nil || len(nodes) == 0 {
+		if nodes, err = selection.shuffleNodes(); err != nil || len(nodes) == 0 {
 			break
 		}
 		if err = nodes[0].Handle.Kill(); err == nil {
-			_, err = devnet.AddNodes(context.WithoutCancel(ctx), directory, 1)
+			_, err = devnet.AddNodes(context.WithoutCancel(ctx), selection.Directory, 1)
 			replacedCount++
 		}
 	}

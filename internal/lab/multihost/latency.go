@@ -81,8 +81,9 @@ func (h Histograms[Key]) AddHistograms(others Histograms[Key]) {
 
 // Latencies is a reduced history.
 type Latencies struct {
-	// Rows is keyed by formatRowName.
-	Rows Histograms[string] `json:"rows"`
+	// Rows and Floors are keyed by formatRowName.
+	Rows   Histograms[string] `json:"rows"`
+	Floors Histograms[string] `json:"floors"`
 	// Intervals holds history.ClassOverall by the Unix time of each interval.
 	Intervals Histograms[int64] `json:"intervals"`
 }
@@ -93,7 +94,7 @@ const lagRowName = "scheduling lag"
 func formatRowName(phase, class history.Subset) string { return phase.Name + ": " + class.Name }
 
 func newLatencies() Latencies {
-	return Latencies{Rows: Histograms[string]{}, Intervals: Histograms[int64]{}}
+	return Latencies{Rows: Histograms[string]{}, Floors: Histograms[string]{}, Intervals: Histograms[int64]{}}
 }
 
 // ReduceHistory reads the history of a replay that started at startAt, with a
@@ -107,8 +108,13 @@ func ReduceHistory(path string, startAt time.Time, faultAt time.Duration) (Laten
 				continue
 			}
 			for _, phase := range phases {
-				if phase.Contains(entry) {
-					latencies.Rows.GetHistogram(formatRowName(phase, class)).AddLatency(entry.LatencyMs, entry.IsFailure())
+				if !phase.Contains(entry) {
+					continue
+				}
+				name := formatRowName(phase, class)
+				latencies.Rows.GetHistogram(name).AddLatency(entry.LatencyMs, entry.IsFailure())
+				if entry.FloorMs > 0 {
+					latencies.Floors.GetHistogram(name).AddLatency(entry.FloorMs, false)
 				}
 			}
 			if class.Name == history.ClassOverall {

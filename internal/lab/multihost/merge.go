@@ -65,6 +65,7 @@ func VisitJSON[T any](path string, visit func(T) error) error {
 
 func (m *merger) addLatencies(latencies Latencies) error {
 	m.latencies.Rows.AddHistograms(latencies.Rows)
+	m.latencies.Floors.AddHistograms(latencies.Floors)
 	m.latencies.Intervals.AddHistograms(latencies.Intervals)
 	return nil
 }

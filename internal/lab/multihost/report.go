@@ -18,6 +18,9 @@ type Row struct {
 	FailureCount int           `json:"failure_count"`
 	P50Ms        history.Value `json:"p50_ms"`
 	P99Ms        history.Value `json:"p99_ms"`
+	// The floors are 0 for clients without a downlink.
+	FloorP50Ms history.Value `json:"floor_p50_ms,omitempty"`
+	FloorP99Ms history.Value `json:"floor_p99_ms,omitempty"`
 }
 
 // Period describes the requests and the mean resource use of a time span. Values
@@ -50,7 +53,7 @@ type Report struct {
 }
 
 func buildRow(name string, histogram *Histogram) Row {
-	return Row{name, histogram.RequestCount, histogram.FailureCount, histogram.ComputePercentile(50), histogram.ComputePercentile(99)}
+	return Row{name, histogram.RequestCount, histogram.FailureCount, histogram.ComputePercentile(50), histogram.ComputePercentile(99), 0, 0}
 }
 
 func buildPeriod(row Row, sample Sample) Period {
@@ -76,7 +79,11 @@ func (m *merger) buildReport() Report {
 	report := Report{FileCounts: m.fileCounts, LiveCopies: countPiecesByCopies(m.liveCopies), StoredCopies: countPiecesByCopies(m.storedCopies)}
 	for _, name := range listRowNames() {
 		if histogram := m.latencies.Rows[name]; histogram != nil {
-			report.Rows = append(report.Rows, buildRow(name, histogram))
+			row := buildRow(name, histogram)
+			if floors := m.latencies.Floors[name]; floors != nil {
+				row.FloorP50Ms, row.FloorP99Ms = floors.ComputePercentile(50), floors.ComputePercentile(99)
+			}
+			report.Rows = append(report.Rows, row)
 		}
 	}
 	for _, unixTime := range slices.Sorted(maps.Keys(m.samples)) {
@@ -95,9 +102,9 @@ func (r Report) FormatReport() string {
 	fmt.Fprintf(&text, "hosts by file: %v\n", r.FileCounts)
 	for index, row := range r.Rows {
 		if index == 0 {
-			fmt.Fprintf(&text, "%-38s  requests p50 ms p99 ms failures\n", "")
+			fmt.Fprintf(&text, "%-44s  requests p50 ms p99 ms failures floor p50    p99\n", "")
 		}
-		fmt.Fprintf(&text, "%-38s %9d %6.0f %6.0f %8d\n", row.Name, row.RequestCount, row.P50Ms, row.P99Ms, row.FailureCount)
+		fmt.Fprintf(&text, "%-44s %9d %6.0f %6.0f %8d %9.0f %6.0f\n", row.Name, row.RequestCount, row.P50Ms, row.P99Ms, row.FailureCount, row.FloorP50Ms, row.FloorP99Ms)
 	}
 	for index, p := range r.Timeline {
 		if index == 0 {

@@ -20,7 +20,7 @@ const (
 	// In the field profile, browserShare of the clients are browsers, and udpBlockedShare of the others have no UDP.
 	browserShare, udpBlockedShare = 0.3, 0.05
 	// hostsPerSubnet is a whole number of cycles of the regions.
-	hostsPerSubnet = 240
+	hostsPerSubnet = 12 * netsim.RegionCycleLength
 )
 
 // device is the machine and the link of one client.
@@ -42,14 +42,21 @@ func drawDevice(random *rand.Rand, config netsim.Config, clientType string, isOn
 	d.Link = link.New(d.linkConfig, seed)
 	if config.HasRegions && isOnLoopback {
 		// No devnet uses 127.255.0.0/16.
-		d.PublicAddress = netip.AddrFrom4([4]byte{127, 255, byte(random.Uint32()), byte(1 + random.IntN(hostsPerSubnet))})
-		d.Region = string(netsim.GetRegion(d.PublicAddress))
+		d.setAddress(netip.AddrFrom4([4]byte{127, 255, byte(random.Uint32()), byte(1 + random.IntN(hostsPerSubnet))}))
 	}
 	if clientType == "" && config.IsField {
 		d.ClientType = drawClientType(random)
 	}
 	d.QueueMs = d.linkConfig.Queue.Milliseconds()
 	return d
+}
+
+func (d *device) setAddress(address netip.Addr) {
+	d.PublicAddress, d.Region = address, string(d.linkConfig.GetRegion(address))
+}
+
+func (d *device) getLocalRoundTrip() time.Duration {
+	return d.linkConfig.GetRoundTrip(d.PublicAddress, d.PublicAddress)
 }
 
 func drawClientType(random *rand.Rand) string {
@@ -77,26 +84,6 @@ func (d *device) wrapSocket(socket transport.Socket) transport.Socket {
 		socket = firewall.WrapSocket(socket)
 	}
 	return d.Link.WrapSocket(socket)
-}
-
-// computeFloor returns the latency of entry without loss, failure or computation,
-// if every node that it needs is in the client's region.
-func (d *device) computeFloor(entry *history.Entry) time.Duration {
-	// A lookup takes a referral and a reply, and a payload one more exchange.
-	meshRoundTrips := time.Duration(3)
-	if entry.Kind == workload.KindHeader {
-		meshRoundTrips = 2
-	}
-	pathRoundTrips, accessRoundTrips := meshRoundTrips, meshRoundTrips
-	if d.IsBrowser() {
-		// The page asks a gateway, after the TCP and TLS handshakes if it is new.
-		if accessRoundTrips = 1; entry.IsNewClient {
-			accessRoundTrips = 3
-		}
-		pathRoundTrips += accessRoundTrips
-	}
-	config := d.linkConfig
-	return pathRoundTrips*config.GetLocalRoundTrip() + accessRoundTrips*config.AccessRTT + config.ComputeDownloadTime(int64(entry.GetPieceBytes()))
 }
 
 // deviceClient is a client on a device.

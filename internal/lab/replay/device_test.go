@@ -3,6 +3,7 @@ package replay
 import (
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -34,9 +35,22 @@ func TestFloorCountsRoundTripsAndBytes(t *testing.T) {
 		expected   time.Duration
 	}{{history.TypeNative, true, 3*80 + 100}, {history.TypeBrowser, false, 80 + 3*30 + 100}, {history.TypeBrowser, true, 3*80 + 3*30 + 100}} {
 		phone := device{Profile: history.Profile{ClientType: test.clientType}, linkConfig: config}
-		entry := history.Entry{Request: workload.Request{Kind: workload.KindBody}, IsNewClient: test.isNew, VerifiedBytes: 100_000}
+		entry := history.Entry{Request: workload.Request{Kind: workload.KindBody, Number: new(uint64(1))}, IsNewClient: test.isNew, VerifiedBytes: 100_000}
 		if floor := phone.computeFloor(&entry); floor != test.expected*time.Millisecond {
 			t.Errorf("the floor of %+v is %s", test, floor)
 		}
+	}
+}
+
+func TestFloorOfSmallRegionCountsFarOwners(t *testing.T) {
+	const blockCount = 2000
+	phone, counts := device{linkConfig: netsim.Field}, map[time.Duration]float64{}
+	phone.setAddress(netip.MustParseAddr("127.0.0.9"))
+	for number := range uint64(blockCount) {
+		counts[phone.computeFloor(&history.Entry{Request: workload.Request{Kind: workload.KindBody, Number: &number}})]++
+	}
+	// Region D has 5% of the nodes, and is 220 ms from the others.
+	if share := counts[(30+2*220)*time.Millisecond] / blockCount; len(counts) != 2 || math.Abs(share-math.Pow(0.95, liveOwnerCount)) > 0.03 {
+		t.Errorf("the floors in region %s are %v", phone.Region, counts)
 	}
 }

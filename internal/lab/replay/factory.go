@@ -36,6 +36,8 @@ type Factory struct {
 	Impairer *link.Impairer
 	// HasCarrier gives the clients from workload.FirstCarrierClient on one address, which a devnet's nodes see as public.
 	HasCarrier bool
+	// SourceAddress, if set, is the address of this host that all other clients use, and so selects their region.
+	SourceAddress netip.Addr
 	// MaxClockSkew bounds the random offset of each native client's clock, either way.
 	MaxClockSkew time.Duration
 	// ClientType "" selects the mix of the field profile on that link, and native clients on others.
@@ -127,7 +129,9 @@ func (f *Factory) prepareDevice(value int64) (*network.Config, *device, error) {
 	d := drawDevice(random, f.Link, f.ClientType, len(config.Bootnodes) > 0 && config.Bootnodes[0].Address.Addr().IsLoopback())
 	d.Link.Impairer = f.Impairer
 	if f.HasCarrier && value >= workload.FirstCarrierClient {
-		d.PublicAddress, d.Region = link.CarrierAddress, string(netsim.GetRegion(link.CarrierAddress))
+		d.setAddress(link.CarrierAddress)
+	} else if f.SourceAddress.IsValid() {
+		d.setAddress(f.SourceAddress)
 	}
 	d.clockOffset = time.Duration((2*random.Float64() - 1) * float64(f.MaxClockSkew))
 	if f.entries.network != nil {

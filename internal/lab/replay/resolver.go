@@ -18,7 +18,7 @@ func (d *device) LookupNetIP(ctx context.Context, network, host string) ([]netip
 	if !isEmulated {
 		return net.DefaultResolver.LookupNetIP(ctx, network, host)
 	}
-	if !timing.Sleep(ctx, d.linkConfig.GetLocalRoundTrip()+d.linkConfig.AccessRTT) {
+	if !timing.Sleep(ctx, d.getLocalRoundTrip()+d.linkConfig.AccessRTT) {
 		return nil, ctx.Err()
 	}
 	address, err := netip.ParseAddr(literal)

@@ -30,15 +30,15 @@ const (
 	maxSchedulingLagMs = 30
 )
 
-// fieldLimits are the required p99 latencies.
+// fieldLimits are the required latencies. A p50Ms of 0 is no requirement.
 var fieldLimits = []struct {
-	class string
-	limit time.Duration
+	class        string
+	p50Ms, p99Ms int
 }{
-	{history.ClassOverall, 1800 * time.Millisecond},
-	{"native wifi", 700 * time.Millisecond}, {"native cellular", 1100 * time.Millisecond}, {"native weak", 3 * time.Second},
-	{"open page wifi", 1300 * time.Millisecond}, {"open page cellular", 1300 * time.Millisecond},
-	{"new page wifi", 2 * time.Second}, {"new page cellular", 2 * time.Second},
+	{history.ClassOverall, 200, 1400},
+	{"with UDP wifi", 110, 400}, {"with UDP cellular", 220, 700}, {"with UDP weak", 0, 3000}, {"UDP blocked", 0, 1800},
+	{"open page wifi", 0, 600}, {"open page cellular", 0, 1300},
+	{"new page wifi", 0, 1100}, {"new page cellular", 0, 2000},
 }
 
 func newFieldScenario() Scenario {
@@ -90,8 +90,12 @@ func (h *Harness) runField(sdkBundle string) {
 	h.MarkFault()
 	summary := h.WaitForLoad()
 	for _, required := range fieldLimits {
-		for _, phase := range []string{history.PhaseAll, history.PhaseEarlyFault} {
-			h.RequireP99(required.class+", "+phase, summary.GetStatistics(phase, required.class), required.limit)
+		for _, phase := range []string{history.PhaseAll, history.PhaseEarlyFault, history.PhaseAfterFault} {
+			h.RequireP99(required.class+", "+phase, summary.GetStatistics(phase, required.class), time.Duration(required.p99Ms)*time.Millisecond)
+		}
+		if required.p50Ms > 0 {
+			h.Require("p50 ms, "+required.class+", "+history.PhaseAfterFault,
+				float64(summary.GetStatistics(history.PhaseAfterFault, required.class).LatencyMs.P50), Below(float64(required.p50Ms)))
 		}
 	}
 	for _, class := range history.LinkClasses {

@@ -16,8 +16,8 @@ const (
 	defaultTriggers = "delay-30,pause"
 	// At the reference load, nodesPerCorePair nodes keep two cores about half busy.
 	nodesPerCorePair = 100
-	// coresPerShard keeps the scheduler and the heap of one replay from limiting an overload.
-	coresPerShard = 6
+	// coresPerShard keeps the scheduler, the heap and the file descriptors of one replay from limiting an overload.
+	coresPerShard = 3
 )
 
 // recoveryRun holds the flags of the recovery scenario.

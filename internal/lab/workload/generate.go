@@ -65,7 +65,7 @@ type generator struct {
 }
 
 func newGenerator(mix Mix) *generator {
-	g := &generator{mix: mix, random: rand.New(rand.NewPCG(mix.Seed, 0))}
+	g := &generator{mix: mix, random: rand.New(rand.NewPCG(mix.Seed, 0)), nextClient: mix.FirstClient}
 	sum := 0.0
 	for depth := range min(mix.BlockCount, RecentBlockCount) {
 		sum += 1 / float64(depth+1)

@@ -24,6 +24,8 @@ const (
 // Mix describes a trace. Shares are fractions from 0 to 1.
 type Mix struct {
 	Seed uint64
+	// FirstClient is the value of the first client. A replay draws each client's link from its value.
+	FirstClient int64
 	// Rate is the mean number of requests per second.
 	Rate     float64
 	Duration time.Duration
@@ -114,6 +116,7 @@ func (m *Mix) listShareFlags() []shareFlag {
 // AddFlags binds the fields of m to flags, with their current values as defaults.
 func (m *Mix) AddFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&m.Seed, "seed", m.Seed, "random seed")
+	flags.Int64Var(&m.FirstClient, "first-client", m.FirstClient, "value of the first client")
 	flags.Float64Var(&m.Rate, "rate", m.Rate, "mean requests per second")
 	flags.DurationVar(&m.Duration, "duration", m.Duration, "length of the trace after the warm-up")
 	flags.DurationVar(&m.WarmUp, "warm-up", m.WarmUp, "initial period in which every client is new")
@@ -151,6 +154,8 @@ func (m Mix) Validate() error {
 		return fmt.Errorf("--burst-factor %g is not between 1 and %g", m.BurstFactor, maxRate/m.Rate)
 	case m.Duration <= 0 || m.WarmUp < 0 || m.Duration > maxTraceDuration-m.WarmUp:
 		return fmt.Errorf("--duration %s must be positive, --warm-up %s must not be negative, and their sum is at most one year", m.Duration, m.WarmUp)
+	case m.FirstClient < 0 || m.FirstClient >= FirstCarrierClient:
+		return fmt.Errorf("--first-client %d must be from 0 to below %d", m.FirstClient, int64(FirstCarrierClient))
 	case m.BlockCount == 0:
 		return errors.New("--blocks must be at least 1")
 	case m.BunchShare > 0 && m.BlockInterval <= 0:
