@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
 )
 
 // runRandomOperation returns only the errors that concurrent use cannot explain.
@@ -46,17 +48,42 @@ func runRandomOperation(f *fixture, random *rand.Rand) error {
 	})...)
 }
 
+// sampledFS frees no space during a sample. Otherwise a walk of the directory could count
+// a file that is then removed or renamed, and also the one that takes its space.
+type sampledFS struct {
+	vfs.OS
+	mutex sync.RWMutex
+}
+
+func (f *sampledFS) Rename(oldPath, newPath string) error {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return f.OS.Rename(oldPath, newPath)
+}
+
+func (f *sampledFS) Remove(path string) error {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return f.OS.Remove(path)
+}
+
+func (f *sampledFS) sampleSize(directory string) int64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return measureDirectory(directory, 1)
+}
+
 func TestCapHoldsDuringConcurrentChurn(t *testing.T) {
 	t.Parallel()
-	f := openFixture(t, 2*MinCap)
-	f.options.FS = nil
+	f, fileSystem := openFixture(t, 2*MinCap), new(sampledFS)
+	f.options.FS = fileSystem
 	requireSuccess(t, f.reopenStore())
 	var isFinished atomic.Bool
 	var peakSize, sampleCount int64
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
 		for ; !isFinished.Load(); sampleCount++ {
-			peakSize = max(peakSize, measureDirectory(f.directory, 1))
+			peakSize = max(peakSize, fileSystem.sampleSize(f.directory))
 		}
 	})
 	var workers errgroup.Group
