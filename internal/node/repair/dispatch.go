@@ -35,6 +35,7 @@ const (
 	taskInquiry taskKind = iota
 	taskOffer
 	taskChallenge
+	taskHeartbeat
 	taskKindCount
 )
 

@@ -1,12 +1,10 @@
 package repair
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
-	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -14,9 +12,13 @@ import (
 const (
 	// A poll asks one peer in each of 256 cells of the ID space, so a crowd has only the votes of the cells that it fills.
 	pollCellBits = 8
-	// It ends early if all but one of its first firstWaveSize peers answer,
+	// It asks only firstWaveSize of them if all but one of those answer,
 	// which has a probability of 0.03% on one half of a partition.
 	firstWaveSize = 16
+	// firstWaveTimeout allows for lost pings before the other peers are asked.
+	firstWaveTimeout = time.Second
+	// maxPollRate, in pings per second, is under a tenth of a 5 Mbit/s uplink.
+	maxPollRate = 256
 )
 
 // updateQuorum decides from the table whether the node is cut off, and returns
@@ -73,39 +75,44 @@ func (r *Repairer) areMostProbesFailing(now time.Time) bool {
 	return len(failureTimes) > len(slices.DeleteFunc(answerTimes, failureTimes[len(failureTimes)/2].After))
 }
 
-// PollQuorum reports whether the node reaches a quorum now. The table takes seconds to
-// show a partition, so it pings a sample of the peers that the table lists as live.
-func (r *Repairer) PollQuorum(ctx context.Context) bool {
-	r.mutex.Lock()
-	reachedCount, summary := r.updateQuorum(time.Now()), r.GetSummary()
-	r.mutex.Unlock()
-	if summary.IsCutOff {
-		return false
-	}
-	var panel []wire.Contact
-	for cell := range uint64(1 << pollCellBits) {
-		panel = append(panel, r.Table.SamplePeers(cell<<(64-pollCellBits), pollCellBits, 1, time.Now())...)
-	}
-	routing.SampleSlice(panel, 0)
-	// A small sample proves only that the node reaches most of its live peers, so those must be nearly all that it knew.
-	waveSize := len(panel)
-	if reachedCount*firstWaveSize >= summary.KnownNodeCount*(firstWaveSize-1) {
-		waveSize = min(waveSize, firstWaveSize)
-	}
-	silentCount := r.countSilentPeers(ctx, panel[:waveSize])
-	if waveSize < len(panel) && silentCount > 1 {
-		silentCount += r.countSilentPeers(ctx, panel[waveSize:])
-	}
-	voterCount := len(panel) + 1 // The node reaches itself.
-	return placement.HasQuorum(reachedCount*(voterCount-silentCount)/voterCount, summary.KnownNodeCount)
+// quorumPoll decides from pings whether the node reaches a quorum now. The table takes seconds to show a partition.
+type quorumPoll struct {
+	// panel is a sample of the peers that the table lists as live. The first askedCount of them are pinged.
+	panel      []wire.Contact
+	askedCount int
+	// reachedCount and knownCount are the table's estimates for the whole mesh.
+	reachedCount, knownCount int
 }
 
-// countSilentPeers pings peers. It has the silent ones probed, so that later polls omit them.
-func (r *Repairer) countSilentPeers(ctx context.Context, peers []wire.Contact) int {
-	silent := slices.Clone(peers)
-	for answered := range population.PingNodes(ctx, population.EndpointPinger{Endpoint: r.Endpoint}, peers) {
-		silent = slices.DeleteFunc(silent, func(peer wire.Contact) bool { return peer == answered })
+func (r *Repairer) planPoll() *quorumPoll {
+	r.mutex.Lock()
+	poll := &quorumPoll{reachedCount: r.updateQuorum(time.Now()), knownCount: r.GetSummary().KnownNodeCount}
+	r.mutex.Unlock()
+	for cell := range uint64(1 << pollCellBits) {
+		poll.panel = append(poll.panel, r.Table.SamplePeers(cell<<(64-pollCellBits), pollCellBits, 1, time.Now())...)
 	}
-	r.Prober.Schedule(silent...)
-	return len(silent)
+	routing.SampleSlice(poll.panel, 0)
+	// A small sample proves only that the node reaches most of its live peers, so those must be nearly all that it knew.
+	poll.askedCount = len(poll.panel)
+	if poll.reachedCount*firstWaveSize >= poll.knownCount*(firstWaveSize-1) {
+		poll.askedCount = min(poll.askedCount, firstWaveSize)
+	}
+	return poll
+}
+
+func (p *quorumPoll) getAskedPeers() []wire.Contact {
+	return p.panel[:p.askedCount]
+}
+
+func (p *quorumPoll) getPingInterval() time.Duration {
+	return max(heartbeatInterval, time.Duration(p.askedCount)*time.Second/maxPollRate)
+}
+
+// hasQuorum returns the result if silentCount of the asked peers are silent.
+func (p *quorumPoll) hasQuorum(silentCount int) bool {
+	if p.askedCount < len(p.panel) && silentCount > 1 {
+		return false
+	}
+	voterCount := len(p.panel) + 1 // The node reaches itself.
+	return placement.HasQuorum(p.reachedCount*(voterCount-silentCount)/voterCount, p.knownCount)
 }

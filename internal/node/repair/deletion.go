@@ -1,0 +1,185 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// This file establishes the conditions under which package handoff may delete a record.
+
+const (
+	// challengeSize records are read from a slow disk before a request is repeated.
+	challengeSize = 8
+	// confirmationLifetime ends a batch on a slow disk, because a holder can lose a copy and still answer pings.
+	confirmationLifetime = time.Minute
+)
+
+var errMissedHeartbeat = errors.New("the holder confirmed a record, and then did not answer pings in time")
+
+// HolderCheck is the challenges that show whether records are saved without the node.
+type HolderCheck struct {
+	// IDs are the records that enough other nodes are believed to hold.
+	IDs []content.ID
+
+	repairer *Repairer
+	records  map[content.ID]*checkedRecord
+	// pendingConfirmers have confirmed a record, and have no result from recordHeartbeats yet.
+	pendingConfirmers map[wire.Contact]recipient
+}
+
+type checkedRecord struct {
+	item replication.Item
+	// unaskedHolders are closest first.
+	unaskedHolders []recipient
+	confirmers     []wire.Contact
+}
+
+// PlanHolderCheck lists the other holders of each record at distances.
+func (r *Repairer) PlanHolderCheck(distances []uint64) *HolderCheck {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	check := &HolderCheck{repairer: r, records: make(map[content.ID]*checkedRecord), pendingConfirmers: make(map[wire.Contact]recipient)}
+	for _, distance := range distances {
+		if holders := r.listOtherHolders(distance); len(holders) >= network.SavedCopies {
+			for _, entry := range r.listEntries(distance) {
+				check.IDs = append(check.IDs, entry.ID)
+				check.records[entry.ID] = &checkedRecord{item: r.Archive.NewItem(entry), unaskedHolders: slices.Clone(holders)}
+			}
+		}
+	}
+	return check
+}
+
+func (r *Repairer) listOtherHolders(distance uint64) (holders []recipient) {
+	neighborhood := r.replanRecord(distance)
+	if neighborhood == nil {
+		// The next pass explores the record's region again.
+		if found, slot := r.pages.findRecord(distance); slot >= 0 {
+			found.records[slot].remotePlanTime, found.dueTime, r.nextPassTime = 0, time.Time{}, time.Time{}
+		}
+		return nil
+	}
+	for _, index := range neighborhood.plan.Holders {
+		if known := neighborhood.partners[index]; known != nil {
+			holders = append(holders, known.getRecipient())
+		}
+	}
+	return holders
+}
+
+// DeleteRecords collects confirmations, and calls deleteRecord for each confirmed record at an instant at which
+// all of its confirmers and a quorum answer heartbeats. It ends after heartbeatTimeout without such an instant.
+func (c *HolderCheck) DeleteRecords(ctx context.Context, deleteRecord func(content.ID)) {
+	remaining := c.collectConfirmations(ctx)
+	if len(remaining) == 0 {
+		return
+	}
+	startTime, poll := time.Now(), c.repairer.planPoll()
+	monitor := newHeartbeats(ctx, c.repairer.Endpoint)
+	defer monitor.stopPings()
+	monitor.watchPeers(slices.Collect(maps.Keys(c.pendingConfirmers)), heartbeatInterval)
+	monitor.watchPeers(poll.getAskedPeers(), poll.getPingInterval())
+	isValid := func() bool {
+		return ctx.Err() == nil && !c.repairer.GetSummary().IsCutOff && measureAge(startTime) <= confirmationLifetime
+	}
+	hasQuorum := func() bool { return poll.hasQuorum(len(monitor.listSilentPeers(poll.getAskedPeers()))) }
+	for progressTime := startTime; len(remaining) > 0 && isValid(); {
+		monitor.awaitAnswer()
+		switch idleTime := time.Since(progressTime); {
+		case idleTime > heartbeatTimeout:
+			monitor.stopPings()
+			c.repairer.Prober.Schedule(monitor.listSilentPeers(poll.getAskedPeers())...) // Later polls omit them.
+			c.recordHeartbeats(ctx, monitor.listSilentPeers(slices.Collect(maps.Keys(c.pendingConfirmers))), errMissedHeartbeat)
+			return
+		case hasQuorum():
+			remaining = slices.DeleteFunc(remaining, func(id content.ID) bool {
+				confirmers := c.records[id].confirmers
+				if len(monitor.listSilentPeers(confirmers)) > 0 || !hasQuorum() || !isValid() {
+					return false
+				}
+				deleteRecord(id)
+				c.recordHeartbeats(ctx, confirmers, nil)
+				progressTime = time.Now()
+				return true
+			})
+		case idleTime > firstWaveTimeout:
+			poll.askedCount = len(poll.panel)
+			monitor.watchPeers(poll.panel, poll.getPingInterval())
+		}
+	}
+}
+
+// recordHeartbeats records one result for each confirmer in a check. Otherwise a
+// holder that confirms and then ignores pings could block a deletion forever.
+func (c *HolderCheck) recordHeartbeats(ctx context.Context, confirmers []wire.Contact, result error) {
+	var probes sync.WaitGroup
+	for _, contact := range confirmers {
+		if confirmer, isFound := c.pendingConfirmers[contact]; isFound {
+			delete(c.pendingConfirmers, contact)
+			probes.Go(func() { c.repairer.recordResult(ctx, confirmer, taskHeartbeat, result) })
+		}
+	}
+	probes.Wait()
+}
+
+// collectConfirmations returns the records for which network.SavedCopies holders sign a storage
+// proof now. It asks the closest holders, and the next closest for each one that fails.
+func (c *HolderCheck) collectConfirmations(ctx context.Context) []content.ID {
+	for itemsByHolder := c.takeRound(); len(itemsByHolder) > 0; itemsByHolder = c.takeRound() {
+		var challenges sync.WaitGroup
+		var mutex sync.Mutex
+		for holder, items := range itemsByHolder {
+			challenges.Go(func() {
+				confirmed, err := c.repairer.challengeHolder(ctx, holder, items)
+				c.repairer.recordResult(ctx, holder, taskChallenge, err)
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, id := range confirmed {
+					c.records[id].confirmers, c.pendingConfirmers[holder.Contact] = append(c.records[id].confirmers, holder.Contact), holder
+				}
+			})
+		}
+		challenges.Wait()
+	}
+	return slices.DeleteFunc(slices.Clone(c.IDs), func(id content.ID) bool { return len(c.records[id].confirmers) < network.SavedCopies })
+}
+
+// takeRound assigns each missing confirmation to an unasked holder, unless the record has too few of them.
+func (c *HolderCheck) takeRound() map[recipient][]replication.Item {
+	itemsByHolder := make(map[recipient][]replication.Item)
+	for _, checked := range c.records {
+		if missingCount := network.SavedCopies - len(checked.confirmers); missingCount <= len(checked.unaskedHolders) {
+			for _, holder := range checked.unaskedHolders[:missingCount] {
+				itemsByHolder[holder] = append(itemsByHolder[holder], checked.item)
+			}
+			checked.unaskedHolders = checked.unaskedHolders[missingCount:]
+		}
+	}
+	return itemsByHolder
+}
+
+func (r *Repairer) challengeHolder(ctx context.Context, holder recipient, items []replication.Item) (confirmed []content.ID, err error) {
+	for batch := range slices.Chunk(items, challengeSize) {
+		result, err := replication.Challenge(ctx, r.Endpoint, holder.Contact, batch)
+		if err != nil {
+			return confirmed, err
+		}
+		r.recordOutcomes(holder, batch, result, placement.HoldingMissing, placement.HoldingUnknown)
+		for index, outcome := range result.Outcomes {
+			if outcome == replication.OutcomeConfirmed {
+				confirmed = append(confirmed, batch[index].Describe().ID)
+			}
+		}
+	}
+	return confirmed, nil
+}
