@@ -21,8 +21,6 @@ const GrowDelay = time.Hour
 const (
 	// corePercent leaves the rest of a store to records that few cores cover.
 	corePercent = 70
-	// A node that can hand nothing off trims its core down to minCorePercent, so that surplus there keeps no record from being saved.
-	minCorePercent = 50
 	// Below growPercent the radius returns to the maximum.
 	growPercent = 70
 	// Any copy is accepted up to reservePercent. The rest is the reserve.
@@ -131,11 +129,6 @@ func (f Fill) ComputeShrunkRadius(copies iter.Seq[Copy]) uint64 {
 // ComputeMaxCoreRadius returns the largest core radius that the store has room for. copies are nearest first.
 func (f Fill) ComputeMaxCoreRadius(copies iter.Seq[Copy]) uint64 {
 	return computeRadiusForBytes(f.getLevel(corePercent), copies)
-}
-
-// ComputeMinCoreRadius is ComputeMaxCoreRadius for a node whose hand-off is blocked, where space is scarce.
-func (f Fill) ComputeMinCoreRadius(copies iter.Seq[Copy]) uint64 {
-	return computeRadiusForBytes(f.getLevel(minCorePercent), copies)
 }
 
 // computeRadiusForBytes returns the largest radius whose copies have at most byteCount bytes.

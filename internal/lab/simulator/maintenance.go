@@ -137,11 +137,7 @@ func (m *mesh) maintainStore(n *node, isScarce bool) {
 		m.shrinkRadius(s)
 	}
 	if s.NeedsSpace() { // The hand-off is blocked.
-		trimmer := getTrimmer()
-		if isScarce {
-			trimmer.CoreRadius = min(trimmer.CoreRadius, s.ComputeMinCoreRadius(trimmer.Copies))
-		}
-		m.trimCopies(s, trimmer.SelectForSpace(true))
+		m.trimCopies(s, getTrimmer().SelectForSpace(true))
 	}
 	s.Status.RankLimit, s.isChanged = getTrimmer().ComputeRankLimit(), false
 }

@@ -3,8 +3,9 @@
 //
 // Every deletion takes the same steps, in an order that keeps two nodes from each
 // relying on the other: stop confirming the record, collect network.SavedCopies
-// fresh confirmations, poll the quorum, delete. A node stops confirming by persisting
-// a smaller radius, or else by withdrawing the record. Of all nodes that delete one
+// fresh confirmations, delete while those holders and a quorum answer pings.
+// A node stops confirming by persisting a smaller radius,
+// or else by withdrawing the record. Of all nodes that delete one
 // record, the last to stop confirming got its confirmations from nodes that keep it.
 package handoff
 
@@ -28,8 +29,6 @@ const (
 	// which bounds the reads that its challenges cause.
 	maxDeletionCount = 2048
 	maxDeletionBytes = 16 << 20
-	// coreTrimDelay lets the receivers of a blocked hand-off trim first, because they may have surplus outside their cores.
-	coreTrimDelay = 20 * time.Second
 )
 
 // Controller runs a node's hand-offs and trims.
@@ -80,9 +79,6 @@ func (c *Controller) UpdateLimits() placement.Trimmer {
 	desired := view.CoreRadius
 	if !fill.CanGrow() {
 		desired = min(desired, fill.ComputeMaxCoreRadius(c.listStoredCopies()))
-	}
-	if c.handOff.isBlocked && time.Since(c.handOff.unblockedTime) > coreTrimDelay && fill.NeedsSpace() && view.IsSpaceScarce() {
-		desired = min(desired, fill.ComputeMinCoreRadius(c.listStoredCopies()))
 	}
 	trimmer := placement.Trimmer{View: view, Fill: fill, Copies: c.Repairer.ListCopies()}
 	trimmer.CoreRadius = placement.AdjustCoreRadius(c.Archive.CoreRadius.Load(), desired)

@@ -28,8 +28,6 @@ type handOff struct {
 	isRunning, hasDepartures       bool
 	// isBlocked is true if the store needs space and the latest hand-off met a record that too few other nodes take.
 	isBlocked bool
-	// unblockedTime is when isBlocked was last false.
-	unblockedTime time.Time
 }
 
 // advanceHandOff starts a hand-off if the store needs space that no trim is freeing,
@@ -59,9 +57,7 @@ func (c *Controller) advanceHandOff(ctx context.Context, isMakingSpace bool) {
 	}
 	c.setRadius(placement.DecideRadius(previous, desired, departures, isOverdue))
 	state.hasDepartures = len(departures) > 0
-	if state.isBlocked = state.isBlocked && fill.NeedsSpace(); !state.isBlocked {
-		state.unblockedTime = now
-	}
+	state.isBlocked = state.isBlocked && fill.NeedsSpace()
 	if state.isRunning && (isOverdue || !hasReadiness(placement.HandOffPending)) {
 		// A blocked hand-off resumes in the next step, so repair keeps its refusals and offers nothing twice.
 		state.isRunning, state.isBlocked = false, hasReadiness(placement.HandOffBlocked)

@@ -1,8 +1,10 @@
 package handoff_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -110,5 +112,49 @@ func TestDeletionMakesPartnersAskOnlyForThatRecord(t *testing.T) {
 			t.Errorf("one deletion on each node caused inquiries for %d records", count)
 		}
 		testmesh.RequireEqual(t, "copies of the replaced block", testmesh.CountCopies(nodes, history.Records[last])[0], 0)
+	})
+}
+
+// selectSurroundedRecord returns a node and its recordCount records, nearest first. All other nodes are closer to the one at targetIndex.
+func selectSurroundedRecord(t *testing.T, nodes []*testmesh.Node, records []*record.Record, recordCount, targetIndex int) (*testmesh.Node, []*record.Record) {
+	for _, selected := range nodes {
+		getDistance := func(listed *record.Record) uint64 { return listed.ID().Position() ^ selected.Position }
+		sorted := slices.SortedFunc(slices.Values(records), func(a, b *record.Record) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+		for ; len(sorted) >= recordCount; sorted = slices.Delete(sorted, targetIndex, targetIndex+1) {
+			target := sorted[targetIndex]
+			if !slices.ContainsFunc(nodes, func(other *testmesh.Node) bool { return target.ID().Position()^other.Position > getDistance(target) }) {
+				return selected, sorted[:recordCount]
+			}
+		}
+	}
+	t.Fatal("no record is surrounded")
+	return nil, nil
+}
+
+// Eight closer nodes hold a record of a full node's core, and have no room for its other records.
+// The node cannot tell them from chosen IDs that will vanish, so it must keep its copy.
+func TestBlockedNodeKeepsItsCore(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const recordCount, targetIndex, batchSize = 49, 30, 35 // Each record is 2% of the capacity.
+		nodes := mesh.StartNodes(network.SavedCopies+1, func(config *node.Config) { config.Cap = node.MinCap })
+		history := testmesh.NewLedger(t, mesh.Signers, 200, 200, 18_000)
+		full, held := selectSurroundedRecord(t, nodes, history.Records, recordCount, targetIndex)
+		others := slices.DeleteFunc(slices.Clone(history.Records), func(listed *record.Record) bool { return slices.Contains(held, listed) })
+		var offers sync.WaitGroup // They end before repair plans the first record.
+		for _, holder := range nodes {
+			stored := held
+			if holder != full {
+				stored = append([]*record.Record{held[targetIndex]}, others[:recordCount-1]...)
+			}
+			offers.Go(func() {
+				holder.StoreRecords(history.State, stored[:batchSize]...)
+				for _, single := range stored[batchSize:] { // An offer is charged more than the final size of its records.
+					holder.StoreRecords(history.State, single)
+				}
+			})
+		}
+		offers.Wait()
+		time.Sleep(3 * time.Minute)
+		testmesh.RequireEqual(t, "copies of the surrounded record", testmesh.CountCopies([]*testmesh.Node{full}, held[targetIndex])[0], 1)
 	})
 }
