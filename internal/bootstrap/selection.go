@@ -72,10 +72,11 @@ func (f *Finder) SelectContacts(ctx context.Context, endpoint *transport.Endpoin
 	return slices.Concat(known, s.found)
 }
 
-// startPing calls onAnswer under s.mutex if contact answers.
+// startPing calls onAnswer under s.mutex if contact answers. A withdrawn node does not count, because this short reply may have spent its budget.
 func (s *selection) startPing(ctx context.Context, contact wire.Contact, onAnswer func()) {
 	s.tasks.Go(func() {
-		if contact.PublicKey != s.ownKey && s.endpoint.Exchange(ctx, contact, new(wire.FindNodes), new(wire.Nodes)) == nil {
+		var reply wire.Nodes
+		if contact.PublicKey != s.ownKey && s.endpoint.Exchange(ctx, contact, new(wire.FindNodes), &reply) == nil && !reply.Status.Flags.Has(wire.FlagLeaving) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			onAnswer()
