@@ -40,3 +40,17 @@ left p99 at 288 to 290 ms (286 to 291 without seeds), and raised the bytes per v
   Any later datagram now counts.
 - Racing HTTPS after any 300 ms of silence looked cheap. On an overloaded host, clients whose UDP was only slow opened so many
   connections that the load generator ran out of file descriptors. One datagram now rules the fallback out for that fetch.
+
+## Bootnodes that have spent their upload budget
+
+All 5 bootnodes of 20 node processes were restarted with little or nothing left of `--monthly-upload 100MB`. Each row is one run of `nuvola get` for 40 bodies and of `nuvola audit`, on loopback.
+
+| Available budget | Entry URL | `get` | `audit` |
+| --- | --- | --- | --- |
+| 1%, so they only refer | No | All correct, at most 136 ms | Passed |
+| The same | Yes | All correct, at most 143 ms | Passed |
+| None, so they send 33 bytes/s | Yes | All correct, at most 641 ms | Passed |
+| The same | No | "Unavailable" after 10 s | "No node supplied a valid checkpoint", and no block is called missing |
+
+The third audit first failed like the fourth. A bootnode could afford the short reply with which a tool selects its contacts, so the entry node was never asked.
+An answer with the leaving flag no longer counts there.

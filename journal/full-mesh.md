@@ -31,6 +31,27 @@ The cost: fewer hand-offs leave the mean radius at 0.50 instead of 0.26. Its eff
 | Regrow a radius when the copies that cannot be trimmed are under 80% (rejected) | 218 | 261 |
 | Instead, extend a radius for a record that lacks owners | 229 | 314 |
 | Also trim the core to 50% when a hand-off is blocked | 211 | 342 |
-| The final rules | 247 | 315, of which 314 have exactly 8 copies |
+| The same, after 20 s and only where space is scarce | 247 | 315, of which 314 have exactly 8 copies |
 
-A core yields only after 20 s of a blocked hand-off where space is scarce, because that is a state that chosen IDs cannot cause: honest nodes with room end it.
+Trimming the core (901d00c) was removed again. The argument for it was that chosen IDs cannot cause a blocked hand-off. They only need to wait for one:
+a trim takes the highest rank first, and 8 IDs next to a record give it that rank and all of its confirmations. In `TestBlockedNodeKeepsItsCore` the only
+independent holder deleted such a record in 3 of 3 runs.
+
+| `simulate capacity`: share of the caps that 8 copies reach | 300 nodes | 50,000 nodes |
+| --- | --- | --- |
+| A blocked node trims its core to 50% | 95.4% | 81.9% |
+| **The core stays at 70%** | 91.4% | 79.5% |
+
+At a share of 60%, 6 hours of `simulate surround` gave the same 9.0 honest copies for both, so the risk began only near the limit. At a share of 80% a core of 70% is
+expected to give a record 7 independent copies, and one of 50% gives 5. With random positions, none remains for 1 attacked record in 1,100 against 1 in 150. That is calculated, not measured.
+
+## A saved record that was offered as unsaved
+
+`TestHandOffStartsNoOtherHandOff` failed at random. A log of accepted copies showed offers with 7 holders for records that had 8. A plan ended once holders and offers met its
+goal, and so never saw a holder beyond an owner that lacked the record. Such a copy was essential, and could push its receiver above 94%.
+
+| Rule, cumulative | Failures in 150 runs, in virtual time |
+| --- | --- |
+| a84edbe | 25 |
+| Plans between passes use the radius of their region. This race was the first guess, and is real but was not the cause | 40 |
+| A plan continues until it has counted 8 copies | 0 |

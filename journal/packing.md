@@ -58,3 +58,15 @@ The costs, from `go test -bench . ./internal/store` on a busy shared ext4 disk. 
   The model test then deleted the record and cut the power, and the old version came back.
 - After a corrupt header, searching for the next one would save the rest of a pack. But a transaction's data can contain a valid header,
   and the node would index a record that it never verified. The rest of the pack is dropped instead, and the neighbors offer it again.
+
+## An unreadable sector under a real node
+
+One of 10 node processes had its directory on a FUSE file system that returned `EIO` for 4 KiB of one inode, through the page cache. It held 100 records, 32 of them in the damaged pack. Each row is one run.
+
+| The sector fails | Records in it | Records lost | Result |
+| --- | --- | --- | --- |
+| While the node runs | 1 | 1 | The scrub found it after 2.8 s, and neighbors had replaced it after 10.1 s |
+| Before a start | 2 | 2 | Replaced after 4.6 s |
+| Before `drain --cap 0` | 1 | 1 | The drain deleted the other 99, and left no record file |
+
+In the first two the status never showed a write fault, all blocks were fetched, and every disk then equalled the source.

@@ -96,3 +96,18 @@ The largest node's resident MB in `test/memory`, with 150,000 records. Each figu
 
 The index was the first suspect, and explained 5% of the peak. With 1 million records 6ec52d7 reached 7.2 GB, and that run was stopped
 because it exhausted the host's memory.
+
+## Records in the state's reservation
+
+`TestCapHoldsDuringConcurrentChurn` once failed to write its state. A replacement is charged only its growth, and a removal does not wait for the writer. If it removed
+the record being replaced, the next record of the same group got that space too. A group now keeps the budget with which it began.
+
+The failure did not recur in about 1,000 runs. A variant with 30 IDs, records of 77 to 307 kB and random delays shows the race, and `TestRemovalDuringReplacementFreesNoCapacity` gave the same error.
+
+| Variant, 300 runs | Runs in which records exceeded their capacity by over 110 kB | Largest excess; 229 kB blocks the state |
+| --- | --- | --- |
+| a84edbe | 68 | 268 kB |
+| One budget for each group | 0 | 35 kB |
+
+In 1 of 120 runs on tmpfs the test also reported a size above the cap. Its walk of the directory was not atomic, so it could count a renamed file and the one that
+took its space. Renames and removals now wait for a sample, and 600 runs with and without the fix above stayed within the cap.

@@ -180,6 +180,8 @@ func TestReplacementDoesNotRestoreEvictedRecord(t *testing.T) {
 func TestRemovalDuringReplacementFreesNoCapacity(t *testing.T) {
 	const size = 300_000
 	f := openFixture(t, MinCap)
+	state := make([]byte, 380_000)
+	requireSuccess(t, f.WriteMetadata("state", state), f.WriteMetadata("peers", make([]byte, 100_000)))
 	replaced := f.fillStore(t, size)[0]
 	discardOnce := sync.OnceValue(func() error { return f.Discard(replaced.ID) })
 	f.faults.injectError = func(operation, _ string) error {
@@ -189,7 +191,7 @@ func TestRemovalDuringReplacementFreesNoCapacity(t *testing.T) {
 		return nil
 	}
 	results := f.Put([]Record{replaced, makeRecord(0, size)})
-	requireSuccess(t, results[0])
+	requireSuccess(t, results[0], f.WriteMetadata("state", state))
 	requireError(t, results[1], ErrFull)
 	f.requireExactUsage(t)
 }
