@@ -21,9 +21,9 @@ test('a fetch and a client have few extra requests, and only successes add more'
 
 test('each backoff is twice as long, up to 2 s, and unused requests do not accumulate', () => {
   const allowance = new Allowance(new Budget(), 0);
-  for (const limitMs of [400, 800, 1600, 2000, 2000]) {
+  for (const [minMs, limitMs] of [[200, 400], [400, 800], [1100, 1600], ...Array<[number, number]>(50).fill([1500, 2000])] as const) {
     allowance.startBackoff(200, 0);
-    assert.deepEqual([allowance.endBackoff(limitMs / 2 - 1), allowance.endBackoff(limitMs), allowance.freeCount], [false, true, 1]);
+    assert.deepEqual([allowance.endBackoff(minMs - 1), allowance.endBackoff(limitMs), allowance.freeCount], [false, true, 1]);
   }
 });
 

@@ -39,11 +39,11 @@ export class Allowance {
     return true;
   }
 
-  /** The first backoff lasts 1 to 2 times `replyTimeoutMs`. A running one continues. */
+  /** The first backoff lasts 1 to 2 times `replyTimeoutMs`, and the longest 1.5 to 2 s. A running one continues. */
   startBackoff(replyTimeoutMs: number, now: number): void {
     if (this.backoffEndTime < Infinity) return;
     this.#backoffMs = Math.min(2 * Math.max(this.#backoffMs, replyTimeoutMs), MAX_BACKOFF_MS);
-    this.backoffEndTime = now + this.#backoffMs * (1 - Math.random() / 2);
+    this.backoffEndTime = now + this.#backoffMs - Math.random() * Math.min(this.#backoffMs / 2, MAX_BACKOFF_MS / 4);
   }
 
   /** Reports whether a backoff has just ended, which allows one request without tokens. */
