@@ -33,6 +33,9 @@
 // block, the checkpoint, the head and the ping for a second. Appending /nonce/TEXT
 // to any path bypasses caches, even those that ignore headers and query strings.
 //
+// If TEXT starts with "checkpoint", /v1/rotations gives a content.Reply with the checkpoint,
+// whose payload is the rotations. Earlier releases ignore TEXT, so one request serves both.
+//
 // A WebTransport session is opened at SessionPath, and each request takes one
 // bidirectional stream. Integers are big-endian:
 //
@@ -156,8 +159,8 @@ func (g *Gateway) routeRequest(ctx context.Context, client netip.Addr, path stri
 	if len(path) > maxPathSize {
 		return newTextResponse(http.StatusBadRequest, fmt.Sprintf("path has %d bytes, limit is %d", len(path), maxPathSize))
 	}
-	path, _, hasNonce := strings.Cut(path, "/nonce/")
-	result, err := g.findResource(ctx, client, path)
+	path, nonce, hasNonce := strings.Cut(path, "/nonce/")
+	result, err := g.findResource(ctx, client, path, nonce)
 	if err != nil {
 		return newTextResponse(http.StatusBadRequest, err.Error())
 	}
@@ -168,7 +171,7 @@ func (g *Gateway) routeRequest(ctx context.Context, client netip.Addr, path stri
 }
 
 // findResource returns an error if path is malformed.
-func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path string) (response, error) {
+func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path, nonce string) (response, error) {
 	resource, hasVersion := strings.CutPrefix(path, "/v1/")
 	name, argument, hasArgument := strings.Cut(resource, "/")
 	switch {
@@ -183,7 +186,7 @@ func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path stri
 	case name == "head":
 		return g.waitForHead(ctx, argument)
 	case name == "rotations":
-		return g.listRotations(argument)
+		return g.listRotations(argument, strings.HasPrefix(nonce, "checkpoint"))
 	case name == "copies":
 		return g.listCopies(ctx, argument)
 	}
@@ -221,8 +224,8 @@ func (g *Gateway) listCopies(ctx context.Context, block string) (response, error
 	return newJSONResponse(g.config.Backend.ListCopies(ctx, content.BlockID(hash))), nil
 }
 
-func (g *Gateway) newCheckpointResponse(status int, cacheControl string) response {
-	var reply content.Reply
+func (g *Gateway) newCheckpointResponse(status int, cacheControl string, payload ...byte) response {
+	reply := content.Reply{Payload: payload}
 	if checkpoint := g.config.Backend.GetState().Checkpoint(); checkpoint != nil {
 		reply.Envelope.Checkpoint = checkpoint.Encode()
 	}

@@ -117,6 +117,7 @@ func TestBothTransportsGiveTheSameResponses(t *testing.T) {
 				{"/v1/block/" + hash.Hex(), http.StatusNotFound, checkpoint},
 				{"/v1/checkpoint", http.StatusOK, checkpoint},
 				{"/v1/checkpoint/nonce/1a2b", http.StatusOK, checkpoint},
+				{"/v1/rotations/" + hash.Hex() + "/nonce/checkpoint/nonce/0123456789abcdef", http.StatusOK, checkpoint},
 				{"/v1/ping", http.StatusOK, ""},
 				{"/v1/head/now", http.StatusBadRequest, `"now"`},
 				{"/v1/body/7/from/-1", http.StatusBadRequest, "segment index"},

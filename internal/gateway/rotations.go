@@ -8,7 +8,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-func (g *Gateway) listRotations(setIDText string) (response, error) {
+func (g *Gateway) listRotations(setIDText string, includesCheckpoint bool) (response, error) {
 	setID, err := network.ParseHex32(setIDText)
 	if err != nil {
 		return response{}, fmt.Errorf("signer set ID %w", err)
@@ -17,5 +17,9 @@ func (g *Gateway) listRotations(setIDText string) (response, error) {
 	if g.config.Signers != nil {
 		rotations = g.config.Signers.GetPolicy().ListRotationsFrom(setID)
 	}
-	return newResponse(http.StatusOK, replyContentType, cacheNever, commitment.EncodeRotations(rotations...)), nil
+	page := commitment.EncodeRotations(rotations...)
+	if includesCheckpoint {
+		return g.newCheckpointResponse(http.StatusOK, cacheNever, page...), nil
+	}
+	return newResponse(http.StatusOK, replyContentType, cacheNever, page), nil
 }

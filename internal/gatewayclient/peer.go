@@ -23,7 +23,6 @@ type Peer struct {
 	// The mutex of the pool guards these fields, and the methods require it.
 	activeCount, failureCount             int
 	demotedUntil, busyUntil, lastReceived time.Time
-	receivedSize                          float64
 	// roundTrip is 0 until it has been measured.
 	roundTrip time.Duration
 	// probeDeadline is when the probe in progress becomes late. It is zero without one.

@@ -35,8 +35,9 @@ type Pool struct {
 	peers       []*Peer
 	bannedUntil map[string]time.Time
 	downlink    downlink
+	operations  map[*operation]struct{}
 	budget      retry.Budget
-	// changed is closed and replaced when a session is added or a probe ends.
+	// changed is closed and replaced when a session is added, a probe ends or a response begins.
 	changed chan struct{}
 }
 
@@ -45,8 +46,8 @@ func NewPool(entryURLs []string, client *http.Client) *Pool {
 	// A redirect would let an entry node aim the client at any other host.
 	client = new(*client)
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	pool := &Pool{SendProbe: SendPing, bannedUntil: map[string]time.Time{}, changed: make(chan struct{})}
-	pool.downlink = downlink{latency: initialLatency, bytesPerSecond: initialBytesPerSecond, operations: map[*operation]struct{}{}}
+	pool := &Pool{SendProbe: SendPing, bannedUntil: map[string]time.Time{}, operations: map[*operation]struct{}{}, changed: make(chan struct{})}
+	pool.downlink = downlink{latency: initialLatency, bytesPerSecond: initialBytesPerSecond}
 	for _, index := range rand.Perm(len(entryURLs)) {
 		pool.peers = append(pool.peers, &Peer{Connection: httpConnection{client, entryURLs[index]}, URL: entryURLs[index]})
 	}
@@ -94,14 +95,6 @@ func (p *Pool) rankPeers(now time.Time) []*Peer {
 		return slices.Compare(criteriaA[:], criteriaB[:])
 	})
 	return ranked
-}
-
-// countDesiredWitnesses requires p.mutex.
-func (p *Pool) countDesiredWitnesses() int {
-	if slices.IndexFunc(p.rankPeers(time.Now()), func(peer *Peer) bool { return !peer.isSession }) < witnessCount {
-		return witnessCount + spareWitnessCount
-	}
-	return witnessCount
 }
 
 // CountPeers returns the number of entry nodes and sessions, banned ones included.

@@ -1,10 +1,16 @@
 package gatewayclient
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/nuvola-mesh/nuvola/content"
 )
+
+// verificationInterval spares most responses a second verification, and leaves a segment time to arrive within maxDeferral.
+const verificationInterval = maxDeferral / 3
 
 // progressVerifier tells a long response from an endless false one. It only defers
 // hedges: Query.Accept still verifies the whole reply.
@@ -14,13 +20,17 @@ type progressVerifier struct {
 	// The response omits the first omittedSize bytes of the segments.
 	omittedSize int
 
-	manifest  *content.Manifest
-	nextIndex int
-	hasFailed bool
+	manifest   *content.Manifest
+	nextIndex  int
+	hasFailed  bool
+	verifiedAt time.Time
 }
 
 // verifyNewSegments reports whether received, the response so far, has a valid segment that no earlier call has seen.
 func (v *progressVerifier) verifyNewSegments(received []byte) bool {
+	if v.verifiedAt = cmp.Or(v.verifiedAt, time.Now()); time.Since(v.verifiedAt) < verificationInterval {
+		return false
+	}
 	envelope, payload := splitReplyPrefix(received)
 	if v.manifest == nil && !v.hasFailed {
 		if _, err := content.ParseManifest(v.key.Kind, payload); err != nil {
@@ -36,7 +46,7 @@ func (v *progressVerifier) verifyNewSegments(received []byte) bool {
 			break
 		}
 		_, err := v.manifest.VerifySegment(v.nextIndex, payload[start:][:segment.Size])
-		v.hasFailed = err != nil
+		v.hasFailed, v.verifiedAt = err != nil, time.Now()
 	}
 	return !v.hasFailed && v.nextIndex > firstIndex
 }

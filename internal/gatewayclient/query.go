@@ -14,11 +14,11 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/retry"
 )
 
-// These are the constants of sdk/js/src/mesh/operation.ts, pool.ts and budget.ts, which give their reasons.
+// These are the constants of sdk/js/src/mesh/operation.ts, verdict.ts and budget.ts, which give their reasons.
 const (
-	witnessCount, spareWitnessCount = 3, 3
-	spareCount, wideProbeCount      = 2, 3
-	requestTokens                   = 3
+	witnessCount               = 3
+	spareCount, wideProbeCount = 2, 7
+	requestTokens              = 3
 )
 
 // replyStatuses are the statuses whose body is an encoded content.Reply.
@@ -32,6 +32,8 @@ type Query struct {
 	// error the peer is not asked again, and content.ErrForged bans it. If the
 	// response may be cached, the peer is first asked once more, past its caches.
 	Accept func(url string, response Response) (isFinal bool, err error)
+	// NeedsWitnesses asks three peers at once. Otherwise that takes a first answer that does not end the query.
+	NeedsWitnesses bool
 	// OnStep, if set, is called before each decision about whom to ask.
 	OnStep func()
 	// ProgressTimeout, unless 0, ends the query after this long without progress, its own or that of a query that it waits behind.
@@ -69,8 +71,6 @@ type operation struct {
 	pool      *Pool
 	attempts  map[*Peer]*attempt
 	histories map[*Peer]*peerHistory
-	// started receives a signal when a response begins to arrive.
-	started   chan struct{}
 	completed chan *attempt
 	// longestPrefix is the most that one peer has sent of a whole reply.
 	longestPrefix []byte
@@ -80,9 +80,9 @@ type operation struct {
 	// The query needs neededCount answers, whose first requests cost no tokens. freeCount such requests remain.
 	answerCount, neededCount, freeCount int
 	allowance                           retry.Allowance
-	// queuedAt is when the query last waited behind another. backoffEnd is zero without a backoff.
-	startedAt, progressedAt, queuedAt, backoffEnd time.Time
-	lastErr                                       error
+	// backoffEnd is zero without a backoff.
+	startedAt, progressedAt, backoffEnd time.Time
+	lastErr                             error
 }
 
 // RunQuery asks one peer, probes the next ones, and asks a live one whenever an answer
@@ -93,12 +93,15 @@ func (p *Pool) RunQuery(ctx context.Context, query Query) error {
 	defer cancel()
 	o := &operation{
 		Query: query, pool: p, attempts: map[*Peer]*attempt{}, histories: map[*Peer]*peerHistory{}, progressSizes: map[int]int64{},
-		started: make(chan struct{}, 1), completed: make(chan *attempt), startedAt: time.Now(), progressedAt: time.Now(),
+		completed: make(chan *attempt), startedAt: time.Now(), progressedAt: time.Now(),
 		neededCount: 1, freeCount: 1, allowance: retry.Allowance{Budget: cmp.Or(query.Budget, &p.budget)}, lastErr: errors.New("no node answered"),
 	}
-	p.update(func() { p.downlink.operations[o] = struct{}{} })
+	if query.NeedsWitnesses {
+		o.recordWitness(0)
+	}
+	p.update(func() { p.operations[o] = struct{}{} })
 	defer p.update(func() {
-		delete(p.downlink.operations, o)
+		delete(p.operations, o)
 		o.cancelAttempts(o.listAttempts())
 	})
 	for ctx.Err() == nil {
@@ -107,7 +110,7 @@ func (p *Pool) RunQuery(ctx context.Context, query Query) error {
 		}
 		p.mutex.Lock()
 		now := time.Now()
-		if o.reviewAttempts(now); o.ProgressTimeout == 0 || now.Sub(o.progressedAt) < o.ProgressTimeout {
+		if o.reviewAttempts(ctx, now); o.ProgressTimeout == 0 || now.Sub(o.progressedAt) < o.ProgressTimeout {
 			o.advanceRequests(ctx, now)
 		} else {
 			cancel()
@@ -121,7 +124,6 @@ func (p *Pool) RunQuery(ctx context.Context, query Query) error {
 			}
 		case <-time.After(time.Until(checkTime)):
 		case <-changed:
-		case <-o.started:
 		case <-ctx.Done():
 		}
 	}
@@ -138,24 +140,20 @@ func (o *operation) getHistory(peer *Peer) *peerHistory {
 }
 
 // recordWitness makes the requests for the other witnesses free. Load does not cause a prompt answer, so that earns one more.
-func (o *operation) recordWitness(status int, latency time.Duration) {
-	count := witnessCount
-	if status != http.StatusNotFound { // A proof of absence takes a lookup, so it gets no spare witnesses.
-		count = o.pool.countDesiredWitnesses()
-	}
-	if o.neededCount, o.freeCount = max(o.neededCount, count), o.freeCount+max(count-o.neededCount, 0); latency < maxDeferral {
+func (o *operation) recordWitness(latency time.Duration) {
+	if o.neededCount, o.freeCount = witnessCount, o.freeCount+witnessCount-o.neededCount; latency < maxDeferral {
 		o.freeCount = max(o.freeCount, 1)
 	}
 }
 
 func (o *operation) findNextCheckTime(now time.Time) time.Time {
-	// A deferral can end early, when the responses of other queries do.
+	// Arriving responses change these times, and race each other.
 	times := []time.Time{now.Add(o.pool.downlink.getHedgeDelay()), o.backoffEnd, o.progressedAt.Add(o.ProgressTimeout)}
 	for peer := range o.histories {
 		times = append(times, peer.probeDeadline, peer.busyUntil)
 	}
 	for _, current := range o.attempts {
-		times = append(times, current.getCheckTime(), current.getDeferralEnd(o.queuedAt))
+		times = append(times, current.getDeadline(), current.getOverdueTime())
 	}
 	return slices.MinFunc(slices.DeleteFunc(times, func(due time.Time) bool { return !due.After(now) }), time.Time.Compare)
 }
@@ -166,18 +164,17 @@ func (o *operation) listCandidates(now time.Time) []*Peer {
 	})
 }
 
-func (o *operation) reviewAttempts(now time.Time) {
-	if len(o.attempts) > o.neededCount { // The first hedge has shown that the link is not the cause.
-		o.queuedAt = time.Time{}
-	}
+func (o *operation) reviewAttempts(ctx context.Context, now time.Time) {
 	candidates := o.listCandidates(now)
 	for _, current := range o.attempts {
 		isOutrun := slices.ContainsFunc(candidates, func(peer *Peer) bool { return peer.lastReceived.After(current.startedAt) })
-		if current.checkProgress(now, isOutrun, o.queuedAt); current.isOverdue && current.isBroken(now) {
+		if current.checkProgress(now, isOutrun); current.isOverdue && current.isBroken(now) {
 			o.cancelAttempts([]*attempt{current})
+		} else if !current.isOverdue && !now.Before(current.getDeadline()) {
+			o.pool.probePeer(ctx, current.peer, current.getDeadline().Add(livenessTime))
 		}
 	}
-	o.cancelAttempts(selectDuplicates(o.listAttempts()))
+	o.cancelAttempts(selectDuplicates(o.listAttempts(), now))
 }
 
 func (o *operation) advanceRequests(ctx context.Context, now time.Time) {
@@ -212,7 +209,7 @@ func (o *operation) advanceRequests(ctx context.Context, now time.Time) {
 		o.backoffEnd = now.Add(o.allowance.StartBackoff(o.pool.downlink.getHedgeDelay()))
 	}
 	if missingCount > 0 || width == 1 {
-		o.probeSpares(ctx, missingCount > 0, now)
+		o.probeSpares(ctx, now)
 	}
 }
 
@@ -223,7 +220,7 @@ func (o *operation) selectPeers(isHedge bool, now time.Time) []*Peer {
 	live := slices.DeleteFunc(slices.Clone(candidates), func(peer *Peer) bool { return peer.isSilent(now) || !peer.isLive(o.startedAt) })
 	awaitsProbe := slices.ContainsFunc(candidates, func(peer *Peer) bool { return !o.getHistory(peer).wasProbed || peer.isProbed() })
 	// While one request tries a peer of unknown distance, concurrent ones wait for the probes. Otherwise most would be sent twice.
-	mustWait := o.neededCount == 1 && slices.ContainsFunc(candidates, func(peer *Peer) bool { return peer.activeCount > 0 }) && candidates[0].roundTrip == 0
+	mustWait := slices.ContainsFunc(candidates, func(peer *Peer) bool { return peer.activeCount > 0 }) && candidates[0].roundTrip == 0
 	if o.freeCount > 0 && !isHedge && !mustWait || len(live) == 0 && !awaitsProbe {
 		return candidates
 	}
@@ -231,7 +228,7 @@ func (o *operation) selectPeers(isHedge bool, now time.Time) []*Peer {
 }
 
 // probeSpares probes some candidates, unless one is live or can still answer in time.
-func (o *operation) probeSpares(ctx context.Context, isUrgent bool, now time.Time) {
+func (o *operation) probeSpares(ctx context.Context, now time.Time) {
 	spares := slices.DeleteFunc(o.listCandidates(now), func(peer *Peer) bool { return peer.isSilent(now) })
 	if slices.ContainsFunc(spares, func(peer *Peer) bool {
 		return peer.isLive(o.startedAt) || o.getHistory(peer).wasProbed && peer.isProbed()
@@ -240,15 +237,10 @@ func (o *operation) probeSpares(ctx context.Context, isUrgent bool, now time.Tim
 	}
 	spares = slices.DeleteFunc(spares, func(peer *Peer) bool { return o.getHistory(peer).wasProbed })
 	count := spareCount
-	if isUrgent || len(spares) > 0 && spares[0].roundTrip == 0 {
+	if len(spares) > 0 && spares[0].roundTrip == 0 {
 		count = wideProbeCount
 	}
-	for _, peer := range spares {
-		if count == 0 {
-			break
-		} else if !isUrgent || !peer.isProbed() { // Concurrent queries that lack a peer try different ones.
-			count--
-		}
+	for _, peer := range spares[:min(count, len(spares))] {
 		o.getHistory(peer).wasProbed = true
 		o.pool.probePeer(ctx, peer, o.startedAt)
 	}

@@ -55,7 +55,7 @@ func TestQueryHedgesDemotesAndBans(t *testing.T) {
 	}{
 		"dead":        {scriptedConnection{}, 166 * time.Millisecond, "second first"},
 		"silent":      {scriptedConnection{100, 0, "valid"}, 550 * time.Millisecond, "second first"},
-		"trickling":   {scriptedConnection{100, 1000, "valid"}, 600 * time.Millisecond, "second first"},
+		"trickling":   {scriptedConnection{100, 1000, "valid"}, 560 * time.Millisecond, "second first"},
 		"progressing": {scriptedConnection{12, 8000, "valid"}, 1200 * time.Millisecond, "first second"},
 		"endless":     {scriptedConnection{100, 8000, "valid"}, 1400 * time.Millisecond, "second first"},
 		"forging":     {scriptedConnection{1, 1, "forged"}, 200 * time.Millisecond, "second"},

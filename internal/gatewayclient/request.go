@@ -25,7 +25,7 @@ func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 	verifier := progressVerifier{key: o.key, anchor: o.anchor, omittedSize: len(a.omitted.data) - a.omitted.manifestSize, nextIndex: a.omitted.count}
 	request.OnProgress = func(data []byte, size int64) {
 		o.pool.update(func() { o.recordBytes(ctx, a, data, size) })
-		if len(a.received) > 0 && time.Since(a.verifiedAt) >= verificationInterval && verifier.verifyNewSegments(a.received) {
+		if len(a.received) > 0 && verifier.verifyNewSegments(a.received) {
 			o.pool.update(func() { a.verifiedAt = time.Now() })
 		}
 	}
@@ -41,24 +41,51 @@ func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 
 // recordBytes runs on the goroutine of the request, whose context is ctx.
 func (o *operation) recordBytes(ctx context.Context, a *attempt, data []byte, size int64) {
-	byteCount := len(data)
+	byteCount, now := len(data), time.Now()
 	o.pool.ReceivedBytes.Add(uint64(byteCount))
 	if ctx.Err() != nil {
 		return
 	}
-	if !a.isStreaming() && len(o.started) == 0 {
-		o.started <- struct{}{}
+	if !a.isStreaming() {
+		for _, racer := range o.attempts {
+			racer.raceSize = 0
+		}
+		o.pool.notifyQueries()
 	}
-	a.recordBytes(byteCount, size, time.Now())
+	a.recordBytes(byteCount, size, now)
 	// Sending the same bytes again is no progress.
-	isProgress := float64(a.receivedSize-o.progressSizes[a.omitted.count])*a.downlink.streamCount >= flightSize
-	if a.downlink.recordBytes(o, a.isSlow, isProgress, time.Now()); isProgress {
+	if (a.receivedSize-o.progressSizes[a.omitted.count])*int64(a.downlink.streamCount) >= flightSize {
 		o.progressSizes[a.omitted.count] = a.receivedSize
+		o.restartTimeouts(now)
+	}
+	a.extendDeadline(a, slownessFactor*a.downlink.streamCount*byteCount, now)
+	for follower := range o.iterateFollowers {
+		for _, waiting := range follower.attempts {
+			// A later request explains a delay only if its own response lasts, as on a full link.
+			if follower != o && !waiting.isOverdue && (a.downlink.canWaitBehind(waiting.startedAt, a.startedAt) || a.hasShownRate(now)) {
+				waiting.extendDeadline(a, slownessFactor*byteCount, now)
+			}
+		}
 	}
 	if o.SizeLimit > MaxControlSize {
 		if a.received = append(a.received, data...); a.omitted.count == 0 && len(a.received) > len(o.longestPrefix) {
 			o.longestPrefix = a.received
 		}
+	}
+}
+
+// iterateFollowers yields o and the operations that can wait behind it.
+func (o *operation) iterateFollowers(yield func(*operation) bool) {
+	for other := range o.pool.operations {
+		if o.pool.downlink.canWaitBehind(other.startedAt, o.startedAt) && !yield(other) {
+			return
+		}
+	}
+}
+
+func (o *operation) restartTimeouts(now time.Time) {
+	for follower := range o.iterateFollowers {
+		follower.progressedAt = now
 	}
 }
 
@@ -74,10 +101,6 @@ func (o *operation) cancelAttempts(attempts []*attempt) {
 	for _, a := range attempts {
 		o.endAttempt(a)
 		o.getHistory(a.peer).wasAsked = a.isOverdue
-		// A peer that has not answered its probe may only be far away. The probe judges it.
-		if a.isOverdue && (a.peer.isLive(a.startedAt) || !a.peer.isProbed()) {
-			a.peer.recordFailure()
-		}
 	}
 }
 
@@ -108,10 +131,10 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 		}
 		if isFinal {
 			o.allowance.Budget.RecordSuccess()
-			a.downlink.recordBytes(o, a.isSlow, true, time.Now())
+			o.restartTimeouts(time.Now())
 		} else if response.Status != http.StatusGatewayTimeout && !history.isWitness {
 			history.isWitness = true
-			o.recordWitness(response.Status, time.Since(a.startedAt))
+			o.recordWitness(time.Since(a.startedAt))
 		}
 		return isFinal
 	}

@@ -5,11 +5,13 @@
 package browser
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
@@ -24,65 +26,101 @@ type Page interface {
 	CountOpenedSessions() uint64
 }
 
-// witnessCount peers must call a block not yet available.
-const witnessCount = 3
-
 // EmulatedPage sends the requests that the SDK would send. It verifies in Go,
 // which is faster, and does not judge the age of checkpoints.
 type EmulatedPage struct {
 	anchor        content.Anchor
 	pool          *gatewayclient.Pool
 	sessions      *sessionSet
+	round         *witnessRound
 	rejectedCount atomic.Uint64
 }
 
 // NewEmulatedPage returns a page that uses httpClient for entry nodes, and owns socket for WebTransport.
 func NewEmulatedPage(config *network.Config, httpClient *http.Client, socket transport.Socket) *EmulatedPage {
 	pool := gatewayclient.NewPool(config.EntryURLs, httpClient)
-	return &EmulatedPage{anchor: content.TrustSigners(config.Policy()), pool: pool, sessions: newSessionSet(pool, socket)}
+	round := newWitnessRound(config.Policy().ComputeCurrentID().Hex())
+	pool.SendProbe = round.sendProbe
+	return &EmulatedPage{round: round, anchor: content.TrustSigners(config.Policy()), pool: pool, sessions: newSessionSet(pool, socket)}
 }
 
 var errAbsent = errors.Join(client.ErrNotYetAvailable, client.ErrNotFound)
 
-// Fetch returns one verified piece, by number or hash.
-func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (piece *content.Piece, err error) {
-	key := content.Key{Kind: kind, Reference: reference}
-	query := gatewayclient.NewPieceQuery(key, p.anchor)
-	query.OnStep = p.sessions.openMissing
-	defer p.sessions.openMissing()
-	defer p.sessions.hasEndedQuery.Store(true)
-	witnesses, isAbsent := map[string]bool{}, false
-	query.Accept = func(url string, response gatewayclient.Response) (isFinal bool, err error) {
-		if piece, isAbsent, err = p.verifyResponse(key, response); err != nil {
-			p.rejectedCount.Add(1)
-		} else if response.Status == http.StatusAccepted {
-			witnesses[url] = true
-		}
-		return piece != nil || isAbsent || len(witnesses) >= witnessCount, err
-	}
-	switch err := p.pool.RunQuery(ctx, query); {
-	case err != nil:
-		return nil, fmt.Errorf("%w: %w", client.ErrUnavailable, err)
-	case isAbsent:
-		return nil, errAbsent
-	case piece == nil:
-		return nil, client.ErrNotYetAvailable
-	}
-	return piece, nil
+// evidence is what the peers of one fetch have shown.
+type evidence struct {
+	piece *content.Piece
+	// denial is the error that a checkpoint or a proof of absence implies.
+	denial error
+	// witnesses and unplaced have the URLs of all valid answers, and of those with status 202.
+	witnesses, unplaced map[string]bool
 }
 
-// verifyResponse returns no piece for a valid response that has only a checkpoint or a proof of absence.
-func (p *EmulatedPage) verifyResponse(key content.Key, response gatewayclient.Response) (piece *content.Piece, isAbsent bool, err error) {
+// Fetch returns one verified piece, by number or hash.
+func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+	key, startTime := content.Key{Kind: kind, Reference: reference}, time.Now()
+	seen := evidence{witnesses: map[string]bool{}, unplaced: map[string]bool{}}
+	defer func() { p.sessions.recordFetchEnd(seen.piece != nil) }()
+	query := gatewayclient.NewPieceQuery(key, p.anchor)
+	query.OnStep = p.sessions.openMissing
+	query.Accept = func(url string, response gatewayclient.Response) (isFinal bool, err error) {
+		err = p.acceptResponse(key, url, response, &seen)
+		return seen.piece != nil || seen.denial != nil || len(seen.unplaced) >= witnessCount, err
+	}
+	err := p.pool.RunQuery(ctx, query)
+	if hasWitnesses := func() bool { return p.round.collectWitnesses(seen.witnesses, startTime) >= witnessCount }; seen.denial != nil && !hasWitnesses() {
+		err = p.pool.RunQuery(ctx, gatewayclient.Query{Path: "/v1/checkpoint", SizeLimit: gatewayclient.MaxControlSize, NeedsWitnesses: true,
+			Accept: func(url string, response gatewayclient.Response) (isFinal bool, err error) {
+				response.Status = http.StatusAccepted // It has no piece.
+				err = p.acceptResponse(key, url, response, &seen)
+				return hasWitnesses(), err
+			}})
+	}
+	if err == nil {
+		select {
+		case <-p.round.isEnded:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", client.ErrUnavailable, err)
+	} else if seen.piece == nil {
+		return nil, cmp.Or(seen.denial, client.ErrNotYetAvailable)
+	}
+	return seen.piece, nil
+}
+
+func (p *EmulatedPage) acceptResponse(key content.Key, url string, response gatewayclient.Response, seen *evidence) error {
+	if err := p.verifyResponse(key, response, seen); err != nil {
+		p.rejectedCount.Add(1)
+		return err
+	}
+	if seen.witnesses[url] = true; response.Status == http.StatusAccepted {
+		seen.unplaced[url] = true
+	}
+	p.round.addWitness(url)
+	return nil
+}
+
+func (p *EmulatedPage) verifyResponse(key content.Key, response gatewayclient.Response, seen *evidence) error {
 	reply, err := content.DecodeReply(response.Body)
 	if err != nil {
-		return nil, false, err
+		return err
 	}
 	if response.Status == http.StatusOK {
-		piece, err = content.VerifyReply(p.anchor, key, reply)
-		return piece, false, err
+		seen.piece, err = content.VerifyReply(p.anchor, key, reply)
+		return err
 	}
-	evidence, err := content.VerifyEnvelope(p.anchor, key, &reply.Envelope)
-	return nil, err == nil && evidence.AbsenceProof != nil, err
+	verified, err := content.VerifyEnvelope(p.anchor, key, &reply.Envelope)
+	if err != nil {
+		return err
+	}
+	if number, isByNumber := key.Reference.Number(); verified.AbsenceProof != nil {
+		seen.denial = errAbsent
+	} else if isByNumber && verified.Checkpoint != nil && number >= verified.Checkpoint.CommittedCount() {
+		seen.denial = client.ErrNotYetAvailable
+	}
+	return nil
 }
 
 // GetStats counts only rejected replies, because the page's link counts its bytes.

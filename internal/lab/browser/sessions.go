@@ -45,15 +45,14 @@ type sessionSet struct {
 	cancel      context.CancelFunc
 	tasks       sync.WaitGroup
 	openedCount atomic.Uint64
-	// Sessions open only after hasEndedQuery, so that they do not compete with a new page's first fetch.
-	hasEndedQuery atomic.Bool
 
 	mutex sync.Mutex
 	// sessions has a nil value during a handshake.
-	sessions              map[netip.AddrPort]*gatewayclient.Peer
-	nextDiscoveryTimes    map[*gatewayclient.Peer]time.Time
-	handshakeFailureTimes []time.Time
-	openingCount          int
+	sessions                          map[netip.AddrPort]*gatewayclient.Peer
+	nextDiscoveryTimes                map[*gatewayclient.Peer]time.Time
+	handshakeFailureTimes             []time.Time
+	openingCount                      int
+	isDiscoveryAllowed, hasEndedFetch bool
 }
 
 func newSessionSet(pool *gatewayclient.Pool, socket transport.Socket) *sessionSet {
@@ -73,6 +72,13 @@ func (s *sessionSet) handleProbe(peer *gatewayclient.Peer, isLive bool) {
 	s.openMissing()
 }
 
+func (s *sessionSet) recordFetchEnd(isSuccess bool) {
+	defer s.openMissing()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isDiscoveryAllowed, s.hasEndedFetch = s.isDiscoveryAllowed || isSuccess || s.hasEndedFetch, true
+}
+
 // openMissing starts to open the missing sessions, each through another referrer.
 func (s *sessionSet) openMissing() {
 	s.mutex.Lock()
@@ -86,7 +92,7 @@ func (s *sessionSet) openMissing() {
 	s.handshakeFailureTimes = slices.DeleteFunc(s.handshakeFailureTimes, func(failedAt time.Time) bool { return now.Sub(failedAt) >= handshakePenalty })
 	allowedCount := min(missingCount, maxFailedHandshakeCount-len(s.handshakeFailureTimes))
 	for _, referrer := range s.pool.RankPeers() {
-		if s.openingCount < allowedCount && !now.Before(s.nextDiscoveryTimes[referrer]) && s.pool.GetStatus(referrer).IsConnected && s.hasEndedQuery.Load() && s.lifetime.Err() == nil {
+		if s.openingCount < allowedCount && !now.Before(s.nextDiscoveryTimes[referrer]) && s.pool.GetStatus(referrer).IsConnected && s.isDiscoveryAllowed && s.lifetime.Err() == nil {
 			s.nextDiscoveryTimes[referrer] = now.Add(discoveryInterval)
 			s.openingCount++
 			s.tasks.Go(func() {

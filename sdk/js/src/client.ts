@@ -11,6 +11,7 @@ import { Operation, type Query, type TraceEvent } from './mesh/operation.js';
 import { Pool, type Stats } from './mesh/pool.js';
 import { QueryBuilder } from './mesh/query.js';
 import { RotationFollower } from './mesh/rotations.js';
+import { SessionSet } from './mesh/sessions.js';
 import { runWithTimeout } from './mesh/timeout.js';
 import { decideCheckpoint, decideFreshCheckpoint, MIN_WITNESS_COUNT } from './mesh/verdict.js';
 import { CheckpointTracker } from './mesh/view.js';
@@ -71,6 +72,7 @@ export class NuvolaClient {
 
   readonly #anchor: Anchor;
   readonly #pool: Pool;
+  readonly #sessions: SessionSet;
   readonly #rotations: RotationFollower;
   readonly #timeoutMs: number;
   readonly #confirmations: number;
@@ -97,11 +99,12 @@ export class NuvolaClient {
     const signers = new SignerChain(this.network);
     this.#anchor = pinnedRoot ? trustRoot(pinnedRoot) : trustRotatingSigners(signers);
     this.#pool = new Pool(this.network.entryUrls, hasWebTransport ? transport : 'http', this.#state);
-    this.#rotations = new RotationFollower(signers, this.#pool);
+    this.#sessions = new SessionSet(this.#pool);
     this.#timeoutMs = parseInteger('timeoutMs', timeoutMs, 1, MAX_TIMEOUT_MS);
     this.#confirmations = parseInteger('confirmations', confirmations, 0, MAX_UNCONFIRMED_COUNT);
     this.#checkpoints = new CheckpointTracker(now, signers);
-    this.#restored = Promise.all([this.#pool.restoreState(), this.#rotations.restoreState()]);
+    this.#rotations = new RotationFollower(signers, this.#pool, this.#anchor, this.#checkpoints);
+    this.#restored = Promise.all([this.#pool.restoreState(), this.#sessions.restoreState(), this.#rotations.restoreState()]);
     // Fewer entry nodes choose all other peers, so more witnesses would add no assurance.
     this.#queries = new QueryBuilder(this.#pool, this.#checkpoints, this.#rotations, Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length), this.#timeoutMs);
     this.#heads = new HeadFollower({
@@ -253,8 +256,11 @@ export class NuvolaClient {
       const controller = new AbortController();
       this.#controllers.add(controller);
       try {
-        return await task(signal ? AbortSignal.any([signal, controller.signal]) : controller.signal);
+        const result = await task(signal ? AbortSignal.any([signal, controller.signal]) : controller.signal);
+        this.#sessions.recordFetchEnd(true);
+        return result;
       } catch (error) {
+        this.#sessions.recordFetchEnd(false);
         this.#throwIfCanceled(signal);
         throw error;
       } finally {

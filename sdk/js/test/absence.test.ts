@@ -51,10 +51,22 @@ test('only a false absence proof bans its sender', async () => {
 });
 
 test('the witnesses of an absence proof are not asked to search', async () => {
-  const gateway = createGateway({ count: 8, age_ms: 0, final: 5, pending: 5, unconfirmed: 5 });
+  const gateway = createGateway({ count: 8, age_ms: 0, final: 5, pending: 5, unconfirmed: 5, is_earlier_release: true });
   const client = await createClient(Array<typeof gateway>(8).fill(gateway));
   const steps: string[] = [];
   await assert.rejects(client.fetchPiece('body', computeBlockHash(20), { onTrace: ({ step, path }) => steps.push(`${step} ${path}`) }), { name: 'NotFoundError' });
   const laterRequests = steps.slice(steps.findIndex((step) => step.startsWith('answered'))).filter((step) => step.startsWith('asked'));
   assert.deepEqual(new Set(laterRequests), new Set(['asked /v1/checkpoint']));
+});
+
+test('the probes of a new client witness an absence, but only with valid checkpoints', async () => {
+  const group = { count: 1, age_ms: 0, final: 5, pending: 5, unconfirmed: 5 };
+  const gateway = createGateway(group);
+  const withholdCheckpoint: typeof gateway = (request, response) => request.url?.startsWith('/v1/checkpoint') === true || gateway(request, response);
+  const client = await createClient([withholdCheckpoint, withholdCheckpoint, withholdCheckpoint]);
+  await assert.rejects(client.fetchPiece('header', computeBlockHash(20)), { name: 'NotFoundError' });
+
+  const foreignReply = RLP.encode([[Buffer.from(findVector('absent').checkpoint, 'base64'), 0, 0, '', '', ''], '']);
+  const attacked = await createClient([withholdCheckpoint, withholdCheckpoint, (_, response) => response.writeHead(200, REPLY_HEADERS).end(foreignReply)], { timeoutMs: 700 });
+  await assert.rejects(attacked.fetchPiece('header', computeBlockHash(20)), { name: 'UnavailableError' });
 });

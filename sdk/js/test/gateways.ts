@@ -20,6 +20,8 @@ export interface PeerGroup extends Record<'count' | 'age_ms' | 'final' | 'pendin
   has_no_index?: boolean;
   /** The seed of the signer to which the network file's has rotated. */
   successor?: number;
+  /** Makes the gateway send its rotations without the checkpoint. */
+  is_earlier_release?: boolean;
   is_silent?: boolean;
   delay_ms?: number;
 }
@@ -96,7 +98,8 @@ export function createGateway(group: PeerGroup): RequestListener {
     if (group.is_silent) return;
     const sendResponse = (status: number, data: Uint8Array): void => void setTimeout(() => response.writeHead(status, REPLY_HEADERS).end(data), group.delay_ms);
     if (request.url?.startsWith('/v1/rotations/')) {
-      sendResponse(200, signer.rotations);
+      const includesCheckpoint = request.url.includes('/nonce/checkpoint') && !group.is_earlier_release;
+      sendResponse(200, includesCheckpoint ? RLP.encode([[checkpoint, 0, 0, '', '', ''], signer.rotations]) : signer.rotations);
       return;
     }
     const reference = request.url?.split('/')[3] ?? '';

@@ -87,9 +87,11 @@ const FORGER = { count: 1, age_ms: 0, final: 8, pending: 0, unconfirmed: 0, fork
 const HONEST_GROUP = { ...FORGER, count: 4, final: 6, fork_number: undefined, successor: 3, delay_ms: 40 };
 
 test('the fastest reply is not accepted if retired signers have signed it', async () => {
-  const gateways = [FORGER, { ...HONEST_GROUP, count: 2 }].flatMap(createGateways);
-  // A client asks a random entry node first.
-  for (let count = 0; count < 12; count++) assert.equal((await (await createLedgerClient(gateways)).fetchPiece('header', 2)).hash, computeBlockHash(2));
+  for (const isEarlierRelease of [false, true]) {
+    const gateways = [FORGER, { ...HONEST_GROUP, count: 2, is_earlier_release: isEarlierRelease }].flatMap(createGateways);
+    // A client asks a random entry node first.
+    for (let count = 0; count < 12; count++) assert.equal((await (await createLedgerClient(gateways)).fetchPiece('header', 2)).hash, computeBlockHash(2));
+  }
 });
 
 test('a second successor is an error, also after a restart', async () => {

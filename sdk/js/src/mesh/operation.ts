@@ -1,16 +1,17 @@
 import { describeError, OutsideAnchorError, RetiredSignersError, UnavailableError, UnknownSignersError, VerificationError } from '../errors.js';
-import { Attempt, FLIGHT_SIZE, MAX_DEFERRAL_MS, SILENCE_TIMEOUT_MS } from './attempt.js';
+import { Attempt, FLIGHT_SIZE } from './attempt.js';
 import { Allowance } from './budget.js';
-import { type GatewayResponse, REPLY_STATUSES, STATUS_NOT_FOUND, STATUS_OK, STATUS_UNAVAILABLE, type Transport } from './connection.js';
-import type { Peer } from './peer.js';
+import { type GatewayResponse, REPLY_STATUSES, STATUS_OK, STATUS_UNAVAILABLE, type Transport } from './connection.js';
+import { MAX_DEFERRAL_MS } from './downlink.js';
+import { LIVENESS_MS, type Peer, SILENCE_TIMEOUT_MS } from './peer.js';
 import type { Pool } from './pool.js';
 import type { RotationFollower } from './rotations.js';
 import type { Progress } from './verdict.js';
 
 /** The spare peers that are probed beside a request, and the most that a hedge asks. With 30% of nodes down, both are down in 9% of cases. */
 const SPARE_COUNT = 2;
-/** The spare peers that are probed if none is known to be near or live. */
-const WIDE_PROBE_COUNT = 3;
+/** The spare peers that are probed if no distance is known. With 30% down, they include a near one and three witnesses. */
+const WIDE_PROBE_COUNT = 7;
 /** A query checks its result at every multiple of this time. A timer that is this late shows that the page was suspended. */
 const SUSPENSION_MS = 2000;
 
@@ -58,10 +59,12 @@ export interface Query<T> {
  * The `Allowance` bounds the requests that follow delay, silence or an error.
  */
 export class Operation<T> {
-  readonly #startTime = performance.now();
-  readonly #times = { startTime: this.#startTime, queuedTime: -Infinity, progressTime: this.#startTime };
+  readonly startTime = performance.now();
+  progressTime = this.startTime;
+  readonly attempts = new Map<Peer, Attempt>();
+  readonly resume = (): void => this.#resume?.();
+
   readonly #allowance: Allowance;
-  readonly #attempts = new Map<Peer, Attempt>();
   /** The peers asked in this round. */
   readonly #asked = new Set<Peer>();
   readonly #probed = new Set<Peer>();
@@ -84,16 +87,15 @@ export class Operation<T> {
   #resume: (() => void) | undefined;
 
   constructor(readonly pool: Pool, readonly query: Query<T>, readonly signal: AbortSignal) {
-    this.#dueTime = this.#startTime + (query.holdMs ?? 0);
+    this.#dueTime = this.startTime + (query.holdMs ?? 0);
     this.#allowance = new Allowance(pool.budget, query.initialWidth);
   }
 
   /** Rejects with `UnavailableError` at the timeout, or when the signal aborts. */
   async run(): Promise<T> {
-    const resume = (): void => this.#resume?.();
+    const { resume } = this;
     this.signal.addEventListener('abort', resume);
-    this.pool.listeners.add(resume);
-    this.pool.downlink.fetches.add(this.#times);
+    this.pool.queries.add(this);
     let result: T | undefined;
     try {
       for (;;) {
@@ -113,38 +115,39 @@ export class Operation<T> {
       }
     } finally {
       this.signal.removeEventListener('abort', resume);
-      this.pool.listeners.delete(resume);
-      this.pool.downlink.fetches.delete(this.#times);
-      for (const attempt of this.#attempts.values()) {
+      this.pool.queries.delete(this);
+      for (const attempt of this.attempts.values()) {
         // A long poll was late only if another peer had the answer.
-        attempt.isOverdue &&= result !== undefined || this.query.holdMs === undefined;
+        if (attempt.isOverdue && result !== undefined && this.query.holdMs !== undefined) attempt.peer.recordFailure();
         this.#cancelAttempt(attempt);
       }
-      this.pool.sessions.isDiscoveryAllowed = true;
-      this.pool.sessions.maintainSessions();
       this.#flushTrace();
     }
   }
 
   #decideResult(now: number): T | undefined {
-    const isRoundComplete = [...this.pool.rankPeers(), ...this.#attempts.keys()].every((peer) => this.#finished.has(peer));
-    const result = this.query.decideResult({ roundCount: this.#roundCount, isRoundComplete, elapsedMs: now - this.#startTime - this.#suspendedMs });
+    const isRoundComplete = [...this.pool.rankPeers(), ...this.attempts.keys()].every((peer) => this.#finished.has(peer));
+    const result = this.query.decideResult({ roundCount: this.#roundCount, isRoundComplete, elapsedMs: now - this.startTime - this.#suspendedMs });
     if (result !== undefined) {
       this.pool.budget.recordSuccess();
-      for (const follower of this.pool.downlink.listFollowers(this.#startTime)) follower.progressTime = now;
+      this.#restartTimeouts(now);
       return result;
     }
     const isExhausted = this.pool.isExhausted(this.#rejected);
     if (isExhausted) this.#failureReason = `every known node is banned for forgery or sent a reply that cannot be verified: ${this.#failureReason}`;
-    if (this.signal.aborted || now >= this.#times.progressTime + this.query.timeoutMs || isExhausted) throw new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
+    if (this.signal.aborted || now >= this.progressTime + this.query.timeoutMs || isExhausted) throw new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
     return undefined;
+  }
+
+  #restartTimeouts(now: number): void {
+    for (const query of this.pool.listFollowers(this.startTime)) query.progressTime = now;
   }
 
   /** The connections may be gone, and no peer is to blame for the silence. */
   #recoverFromSuspension(latenessMs: number): void {
-    this.#times.progressTime += Math.max(latenessMs, 0);
+    this.progressTime += Math.max(latenessMs, 0);
     this.#suspendedMs += Math.max(latenessMs, 0);
-    for (const attempt of this.#attempts.values()) {
+    for (const attempt of this.attempts.values()) {
       if (attempt.peer.isLive(performance.now())) continue; // A hidden tab has late timers, but receives data.
       attempt.isOverdue = false;
       attempt.peer.lastReceiveTime = -Infinity;
@@ -154,18 +157,18 @@ export class Operation<T> {
   }
 
   #findNextCheckTime(now: number): number {
-    // A deferral can end early, when the responses of other fetches do.
-    const checkTimes = [...this.#attempts.values()].flatMap((attempt) =>
-      [attempt.getCheckTime(), attempt.isSlow ? Math.min(attempt.getDeferralEndTime(this.#times.queuedTime), now + this.pool.downlink.getHedgeDelayMs()) : 0]);
+    // Arriving responses change these times, and race each other.
+    const checkTimes = [...this.attempts.values()].flatMap((attempt) =>
+      [attempt.getDeadline(), attempt.getOverdueTime(), this.pool.downlink.streamCount > 0 ? now + this.pool.downlink.getHedgeDelayMs() : 0]);
     const peerTimes = this.pool.rankPeers().flatMap((peer) => [peer.probeDeadline ?? 0, peer.busyEndTime]);
     const times = [this.#dueTime, this.#allowance.backoffEndTime, ...checkTimes, ...peerTimes].filter((time) => time > now);
-    return Math.min(this.#times.progressTime + this.query.timeoutMs, now + SUSPENSION_MS - ((now - this.#startTime) % SUSPENSION_MS), ...times);
+    return Math.min(this.progressTime + this.query.timeoutMs, now + SUSPENSION_MS - ((now - this.startTime) % SUSPENSION_MS), ...times);
   }
 
   #advanceRequests(now: number): void {
-    this.pool.sessions.maintainSessions();
+    this.pool.maintainSessions?.();
     this.#reviewAttempts(now);
-    const attempts = [...this.#attempts.values()];
+    const attempts = [...this.attempts.values()];
     const overdueCount = attempts.filter(({ isOverdue }) => isOverdue).length;
     const unansweredCount = this.#allowance.neededCount - this.#answerCount;
     const width = unansweredCount > 0 ? Math.max(unansweredCount, Math.min(overdueCount, SPARE_COUNT)) : SPARE_COUNT;
@@ -180,48 +183,46 @@ export class Operation<T> {
     for (const peer of this.#selectPeers(overdueCount > 0, now).slice(0, missingCount)) {
       if (!this.#allowance.takeRequest()) break;
       // A far peer would still send the whole payload.
-      for (const attempt of this.#attempts.values()) if (attempt.isOverdue && attempt.isDistanceUnknown() && this.query.findFirstMissing) this.#cancelAttempt(attempt);
+      for (const attempt of this.attempts.values()) if (attempt.isOverdue && attempt.isDistanceUnknown() && this.query.findFirstMissing) this.#cancelAttempt(attempt);
       void this.#askPeer(peer, Math.max(now, this.#dueTime));
       missingCount--;
     }
-    if (missingCount > 0 && this.pool.rankPeers().length > this.#attempts.size) this.#allowance.startBackoff(this.pool.downlink.getHedgeDelayMs(), now);
-    if (now >= this.#dueTime && (missingCount > 0 || width === 1)) this.#probeSpares(missingCount > 0, now);
+    if (missingCount > 0 && this.pool.rankPeers().length > this.attempts.size) this.#allowance.startBackoff(this.pool.downlink.getHedgeDelayMs(), now);
+    const isUnmeasured = this.pool.rankPeers().every(({ roundTripMs }) => roundTripMs === undefined);
+    if (now >= this.#dueTime && (missingCount > 0 || width === 1 || isUnmeasured)) this.#probeSpares(now);
   }
 
   /** Returns the candidates that may be asked now. Tokens are few, so an extra request waits for the probe of a peer that may be dead. */
   #selectPeers(isHedge: boolean, now: number): Peer[] {
     const candidates = this.#listCandidates(now);
     // While one request tries a peer of unknown distance, concurrent ones wait for the probes. Otherwise most would be sent twice.
-    const mustWait = this.#allowance.neededCount === 1 && candidates[0]?.roundTripMs === undefined && candidates.some(({ activeCount }) => activeCount > 0);
+    const mustWait = candidates[0]?.roundTripMs === undefined && candidates.some(({ activeCount }) => activeCount > 0);
     if (now < this.#dueTime || (this.#allowance.freeCount > 0 && !isHedge && !mustWait)) return candidates;
     const live = candidates.filter((peer) => !peer.isSilent(now) && peer.isLive(this.#dueTime));
     return live.length === 0 && candidates.every((peer) => this.#probed.has(peer) && peer.probeDeadline === undefined) ? candidates : live;
   }
 
   #reviewAttempts(now: number): void {
-    if (this.#attempts.size > this.#allowance.neededCount) this.#times.queuedTime = -Infinity; // The first hedge has shown that the link is not the cause.
     const otherAnswerTime = Math.max(...this.#listCandidates(now).map(({ lastReceiveTime }) => lastReceiveTime));
-    for (const attempt of this.#attempts.values()) {
+    for (const attempt of this.attempts.values()) {
       const { peer, startTime } = attempt;
       if (now >= startTime) this.#probePeer(peer, startTime);
-      attempt.checkProgress(now, otherAnswerTime > startTime, this.#times.queuedTime);
+      if (now >= attempt.getDeadline() && now < attempt.getOverdueTime()) this.pool.probePeer(peer, attempt.getDeadline() + LIVENESS_MS);
+      // The hedges of concurrent queries avoid a late peer too. One that has not answered may only be far away, so its probe judges it.
+      if (attempt.checkProgress(now, otherAnswerTime > startTime) && peer.isLive(startTime) && this.query.holdMs === undefined) peer.recordFailure();
       // The connection may have broken, for example with a change of address. The next round makes a new one.
       const isBroken = attempt.getSilenceMs(now) >= SILENCE_TIMEOUT_MS && (this.query.holdMs === undefined || !peer.isLive(startTime));
       if (attempt.isOverdue && isBroken) this.#cancelAttempt(attempt);
     }
-    for (const attempt of Attempt.selectDuplicates([...this.#attempts.values()])) this.#cancelAttempt(attempt);
+    for (const attempt of Attempt.selectDuplicates([...this.attempts.values()], now)) this.#cancelAttempt(attempt);
   }
 
   /** Probes some candidates, unless one is live or can still answer in time. */
-  #probeSpares(isUrgent: boolean, now: number): void {
+  #probeSpares(now: number): void {
     const spares = this.#listCandidates(now).filter((peer) => !peer.isSilent(now));
     if (spares.some((peer) => peer.isLive(this.#dueTime) || (this.#probed.has(peer) && peer.probeDeadline !== undefined))) return;
-    let count = isUrgent || spares[0]?.roundTripMs === undefined ? WIDE_PROBE_COUNT : SPARE_COUNT;
-    for (const peer of spares.filter((spare) => !this.#probed.has(spare))) {
-      // Concurrent fetches that lack a peer try different ones.
-      if ((!isUrgent || peer.probeDeadline === undefined) && count-- === 0) break;
-      this.#probePeer(peer, this.#dueTime);
-    }
+    const count = spares[0]?.roundTripMs === undefined ? WIDE_PROBE_COUNT : SPARE_COUNT;
+    for (const peer of spares.filter((spare) => !this.#probed.has(spare)).slice(0, count)) this.#probePeer(peer, this.#dueTime);
   }
 
   #probePeer(peer: Peer, startTime: number): void {
@@ -230,13 +231,13 @@ export class Operation<T> {
   }
 
   #listCandidates(now: number): Peer[] {
-    return this.pool.rankPeers().filter((peer) => now >= peer.busyEndTime && ![this.#asked, this.#attempts, this.#rejected].some((peers) => peers.has(peer)));
+    return this.pool.rankPeers().filter((peer) => now >= peer.busyEndTime && ![this.#asked, this.attempts, this.#rejected].some((peers) => peers.has(peer)));
   }
 
   async #askPeer(peer: Peer, dueTime: number): Promise<void> {
     const attempt = new Attempt(peer, dueTime, this.pool.downlink);
     this.#asked.add(peer);
-    this.#attempts.set(peer, attempt);
+    this.attempts.set(peer, attempt);
     if (this.query.holdMs === undefined) peer.activeCount++;
     this.pool.stats.requestCount[peer.connection.transport]++;
     this.#traceStep(peer, 'asked');
@@ -264,16 +265,14 @@ export class Operation<T> {
   async #sendRequest(attempt: Attempt, firstIndex: number): Promise<GatewayResponse> {
     const { peer, controller: { signal } } = attempt;
     const onProgress = (byteCount: number): void => {
-      const now = (peer.lastReceiveTime = performance.now());
-      attempt.recordBytes(byteCount, now);
+      const now = performance.now();
+      if (attempt.firstByteTime === undefined) for (const racer of this.attempts.values()) racer.raceSize = 0;
+      attempt.recordBytes(byteCount, this.pool.listFollowers(this.startTime).flatMap((query) => (query === this ? [] : [...query.attempts.values()])), now);
       this.pool.stats.receivedBytes += byteCount;
       // Sending the same bytes again is no progress.
-      const isProgress = attempt.receivedSize >= (this.#progressSizes.get(firstIndex) ?? 0) + FLIGHT_SIZE / this.pool.downlink.streamCount;
-      if (isProgress) this.#progressSizes.set(firstIndex, attempt.receivedSize);
-      for (const follower of this.pool.downlink.listFollowers(this.#startTime)) {
-        if (isProgress) follower.progressTime = now;
-        if (follower !== this.#times && !attempt.isSlow) follower.queuedTime = now;
-      }
+      if (attempt.receivedSize < (this.#progressSizes.get(firstIndex) ?? 0) + FLIGHT_SIZE / this.pool.downlink.streamCount) return;
+      this.#progressSizes.set(firstIndex, attempt.receivedSize);
+      this.#restartTimeouts(now);
     };
     const path = firstIndex > 0 ? `${this.query.path}/from/${firstIndex}` : this.query.path;
     const response = await peer.connection.sendRequest({ path, sizeLimit: this.query.sizeLimit, signal, bypassesCaches: this.#retried.has(peer), onProgress });
@@ -285,7 +284,7 @@ export class Operation<T> {
   #endAttempt({ peer, controller, firstByteTime }: Attempt): boolean {
     if (controller.signal.aborted) return false;
     controller.abort();
-    this.#attempts.delete(peer);
+    this.attempts.delete(peer);
     if (this.query.holdMs === undefined) peer.activeCount--;
     if (firstByteTime !== undefined) this.pool.downlink.streamCount--;
     return true;
@@ -302,11 +301,8 @@ export class Operation<T> {
 
   #handleAnswer({ peer, startTime, firstByteTime = startTime }: Attempt, status: number): void {
     if (status === STATUS_OK && this.query.findFirstMissing) this.pool.downlink.recordLatency(firstByteTime - startTime);
-    if (status !== STATUS_UNAVAILABLE && !this.#finished.has(peer)) {
-      // A proof of absence takes a lookup, so it gets no spare witnesses. Load does not cause a prompt answer, so that earns a request.
-      const count = status === STATUS_NOT_FOUND ? this.query.witnessCount : this.pool.countDesiredWitnesses(this.query.witnessCount);
-      this.#allowance.requireAnswers(count, Number(firstByteTime - startTime < MAX_DEFERRAL_MS));
-    }
+    // Load does not cause a prompt answer, so that earns a request.
+    if (status !== STATUS_UNAVAILABLE && !this.#finished.has(peer)) this.#allowance.requireAnswers(this.query.witnessCount, Number(firstByteTime - startTime < MAX_DEFERRAL_MS));
     this.#finished.add(peer);
     this.#retried.add(peer);
     this.#answerCount++;
@@ -340,7 +336,7 @@ export class Operation<T> {
   }
 
   #traceStep({ connection: { url, transport } }: Peer, step: TraceEvent['step'], detail?: string): void {
-    this.#events.push({ elapsedMs: performance.now() - this.#startTime, path: this.query.path, url, transport, step, detail });
+    this.#events.push({ elapsedMs: performance.now() - this.startTime, path: this.query.path, url, transport, step, detail });
   }
 
   /** Only `run` calls the observer, so that its exceptions reach the caller and are not blamed on a peer. */

@@ -3,7 +3,7 @@ import { BusyError, type Connection } from './connection.js';
 /** A failed peer is asked last for this long, which is about the QUIC idle timeout. */
 const DEMOTION_MS = 30_000;
 /** A peer that has sent anything this shortly before a request counts as live, and is not probed. */
-const LIVENESS_MS = 1000;
+export const LIVENESS_MS = 1000;
 /** TCP, TLS and the request take one round trip each. */
 const NEW_CONNECTION_ROUND_TRIPS = 3;
 /** Proxies close an idle connection after 60 to 75 s. */
@@ -13,6 +13,8 @@ const TIMEOUT_FACTOR = 1.25;
 const TIMEOUT_MARGIN_MS = 30;
 /** The timeout of a peer whose round-trip time is unknown. It admits a new connection across the world. */
 const INITIAL_TIMEOUT_MS = 1000;
+/** A connection that delivers nothing for this long is broken. It covers a full queue of 1 s and two retransmissions. */
+export const SILENCE_TIMEOUT_MS = 4000;
 /** The weight of a sample in a mean, as in RFC 6298. */
 export const SAMPLE_GAIN = 1 / 8;
 
@@ -22,7 +24,6 @@ export class Peer<C extends Connection = Connection> {
   failureCount = 0;
   demotionEndTime = 0;
   busyEndTime = 0;
-  receivedSize = 0;
   /** When the peer may next be asked for referrals, and be probed for that purpose. */
   nextDiscoveryTime = 0;
   nextProbeTime = 0;

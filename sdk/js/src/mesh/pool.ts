@@ -1,15 +1,14 @@
 import type { SavedState } from '../storage.js';
-import { Downlink, SILENCE_TIMEOUT_MS } from './attempt.js';
+import type { Attempt } from './attempt.js';
 import { Budget } from './budget.js';
 import { type Connection, createHttpConnection, MAX_CONTROL_SIZE, type Transport } from './connection.js';
-import { Peer } from './peer.js';
-import { SessionSet } from './sessions.js';
+import { Downlink } from './downlink.js';
+import { Peer, SILENCE_TIMEOUT_MS } from './peer.js';
+import type { Session } from './session.js';
 import { runWithTimeout } from './timeout.js';
 
 /** Outlasts a page's visit, and still lets a repaired entry node return. */
 const BAN_MS = 60 * 60_000;
-/** With 30% of the entry nodes down, 3 of 6 are up in 93% of cases. */
-const SPARE_WITNESS_COUNT = 3;
 const ROUND_TRIP_SLOT = 'round-trips';
 /** Round-trip times change with the device's network, and not with each fetch. */
 const SAVE_INTERVAL_MS = 60_000;
@@ -25,14 +24,25 @@ export interface Stats {
   failedHandshakeCount: number;
 }
 
+/** What a running query shares with the others. */
+interface RunningQuery {
+  readonly startTime: number;
+  /** When its timeout last restarted. */
+  progressTime: number;
+  readonly attempts: ReadonlyMap<Peer, Attempt>;
+  resume: () => void;
+}
+
 /** The entry nodes and sessions of one client. It has no timers: fetches drive its maintenance. */
 export class Pool {
   readonly stats: Stats = { rejectedCount: 0, requestCount: { http: 0, webtransport: 0 }, receivedBytes: 0, openedSessionCount: 0, failedHandshakeCount: 0 };
-  /** Called when a session has opened or a probe has ended. */
-  readonly listeners = new Set<() => void>();
+  readonly queries = new Set<RunningQuery>();
   readonly downlink = new Downlink();
   readonly budget = new Budget();
-  readonly sessions: SessionSet;
+  readonly sessions = new Set<Peer<Session>>();
+  openingSessionCount = 0;
+  /** Called at each step of a query, and after each probe. */
+  maintainSessions: (() => void) | undefined;
   readonly lifetime = new AbortController();
   /** Sends the request of a probe. It may be replaced. */
   sendProbe = async (connection: Connection, signal: AbortSignal): Promise<void> => {
@@ -45,7 +55,6 @@ export class Pool {
 
   constructor(entryUrls: string[], readonly transport: Transport | 'auto', readonly state: SavedState) {
     this.#entries = entryUrls.map((url) => ({ url, rank: Math.random() })).sort((a, b) => a.rank - b.rank).map(({ url }) => new Peer(createHttpConnection(url)));
-    this.sessions = new SessionSet(this);
   }
 
   async restoreState(): Promise<void> {
@@ -54,7 +63,6 @@ export class Pool {
       const savedMs = roundTrips.get(entry.connection.url);
       if (typeof savedMs === 'number' && savedMs >= 0 && savedMs <= SILENCE_TIMEOUT_MS) entry.roundTripMs = savedMs;
     }
-    await this.sessions.restoreState();
   }
 
   /** Returns the peers that may serve content, best first. */
@@ -71,7 +79,7 @@ export class Pool {
       (peer) => Number(peer.connection.transport === 'http'),
       (peer) => (peer.roundTripMs ?? SILENCE_TIMEOUT_MS) * (1 + peer.activeCount),
     ];
-    return [...this.sessions.peers, ...this.#entries]
+    return [...this.sessions, ...this.#entries]
       .filter(({ connection }) => !this.isBanned(connection.url))
       .sort((a, b) => criteria.reduce((order, getValue) => order || getValue(a) - getValue(b), 0));
   }
@@ -83,14 +91,9 @@ export class Pool {
     return entryIndex < 0 ? peers.length : entryIndex;
   }
 
-  /** Returns the number of peers to ask for `witnessCount` answers. Enough healthy sessions need no spare entry nodes. */
-  countDesiredWitnesses(witnessCount: number): number {
-    return witnessCount + (this.countLeadingSessions() < witnessCount ? SPARE_WITNESS_COUNT : 0);
-  }
-
   /** Reports whether every known peer is banned or in `rejected`, so that waiting cannot help. */
   isExhausted(rejected: ReadonlySet<Peer>): boolean {
-    return this.sessions.openingCount === 0 && this.rankAll().every((peer) => rejected.has(peer));
+    return this.openingSessionCount === 0 && this.rankAll().every((peer) => rejected.has(peer));
   }
 
   isBanned(url: string): boolean {
@@ -100,7 +103,7 @@ export class Pool {
   banPeer(peer: Peer): void {
     for (const url of this.#banEndTimes.keys()) if (!this.isBanned(url)) this.#banEndTimes.delete(url);
     this.#banEndTimes.set(peer.connection.url, performance.now() + BAN_MS);
-    this.sessions.dropPeer(peer);
+    this.#dropSession(peer);
   }
 
   /** Measures the round trip to `peer`, unless it is known to be live at `startTime`. That tells a dead peer from one that is fetching. */
@@ -108,13 +111,18 @@ export class Pool {
     if (peer.probeDeadline === undefined && !peer.isLive(startTime)) void this.#runProbe(peer, performance.now());
   }
 
-  notifyListeners(): void {
-    for (const notifyListener of this.listeners) notifyListener();
+  /** Returns the queries that can wait behind one of `startTime`. */
+  listFollowers(startTime: number): RunningQuery[] {
+    return [...this.queries].filter((query) => this.downlink.canWaitBehind(query.startTime, startTime));
+  }
+
+  resumeQueries(): void {
+    for (const query of this.queries) query.resume();
   }
 
   close(): void {
     this.lifetime.abort();
-    for (const { connection } of this.sessions.peers) connection.close();
+    for (const { connection } of this.sessions) connection.close();
   }
 
   async #runProbe(peer: Peer, startTime: number): Promise<void> {
@@ -127,11 +135,16 @@ export class Pool {
       if (peer.connection.transport === 'http' && (isFirstSample || startTime >= this.#nextSaveTime)) this.#saveRoundTrips();
     } catch (error) {
       peer.recordFailure(error);
-      if (!this.lifetime.signal.aborted && peer.busyEndTime < startTime && !peer.isLive(startTime)) this.sessions.dropPeer(peer);
+      if (!this.lifetime.signal.aborted && peer.busyEndTime < startTime && !peer.isLive(startTime)) this.#dropSession(peer);
     }
     peer.probeDeadline = undefined;
-    this.sessions.maintainSessions();
-    this.notifyListeners();
+    this.maintainSessions?.();
+    this.resumeQueries();
+  }
+
+  /** Does nothing if `peer` is an entry node. */
+  #dropSession(peer: Peer): void {
+    for (const session of this.sessions) if (session === peer && this.sessions.delete(session)) session.connection.close();
   }
 
   #saveRoundTrips(): void {

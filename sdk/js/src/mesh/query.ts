@@ -17,7 +17,7 @@ const HEAD_TIMEOUT_MS = 24_000;
 
 type Observer = Query<unknown>['onTrace'];
 
-const createEvidence = (): Evidence => ({ witnesses: new Map(), pieces: [], absence: undefined });
+const createEvidence = (): Evidence => ({ startTime: performance.now(), witnesses: new Map(), pieces: [], absence: undefined });
 
 /** Keeps only the evidence of the signers that `rotationCount` rotations lead to. */
 function discardRetired(evidence: Evidence, rotationCount: number): void {
@@ -48,8 +48,7 @@ export class QueryBuilder {
   }
 
   buildCheckpointQuery<T>(anchor: Anchor, decide: (observations: Observations) => T | undefined, onTrace: Observer, evidence?: Evidence): Query<T> {
-    const initialWidth = this.pool.countDesiredWitnesses(this.minWitnessCount);
-    return { ...this.#buildQuery(anchor, undefined, decide, onTrace, evidence), description: 'checkpoint', path: '/v1/checkpoint', initialWidth };
+    return { ...this.#buildQuery(anchor, undefined, decide, onTrace, evidence), description: 'checkpoint', path: '/v1/checkpoint', initialWidth: this.minWitnessCount };
   }
 
   /** Waits for the last header of a checkpoint that is dated after `knownTime`. It asks every session, or else one entry node. */
@@ -80,7 +79,6 @@ export class QueryBuilder {
           ? { piece: streamed, checkpoint: streamed.checkpoint, isAbsent: false } : await verifyResponse(anchor, subject, status === STATUS_OK, await body.peekBytes());
         if (piece) evidence.pieces.push(piece);
         if (!checkpoint) return;
-        checkpoints.observeCheckpoint(checkpoint);
         rotations.observeEvidence(mayBeCached ? undefined : url, checkpoint, piece);
         if (mayBeCached && !(piece?.finalized && subject !== 'head') && !checkpoints.getView()?.isFresh(checkpoint)) throw new StaleResponseError('the checkpoint is not fresh');
         evidence.witnesses.set(url, { status, checkpoint });
@@ -88,6 +86,9 @@ export class QueryBuilder {
       },
       decideResult: (progress) => {
         if (anchor.trustsSigners) rotations.throwIfConflicting();
+        for (const [url, { checkpoint, time }] of anchor.trustsSigners ? rotations.probedCheckpoints : []) {
+          if (time >= evidence.startTime && !evidence.witnesses.has(url)) evidence.witnesses.set(url, { status: STATUS_OK, checkpoint });
+        }
         discardRetired(evidence, rotations.chain.rotationCount);
         return decide({ ...progress, ...evidence, minWitnessCount, newest: checkpoints.getView() });
       },

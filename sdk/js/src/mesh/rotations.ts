@@ -4,13 +4,15 @@
 import { encodeHex, type Hex } from '../bytes.js';
 import { ConflictingHistoriesError, NotYetAvailableError, UnavailableError, type UnknownSignersError } from '../errors.js';
 import { parseBytes } from '../network.js';
+import type { Anchor } from '../verify/anchor.js';
 import type { Checkpoint } from '../verify/checkpoint.js';
-import type { Piece } from '../verify/reply.js';
+import { decodeReply, type Piece } from '../verify/reply.js';
 import type { SignerChain } from '../verify/rotation.js';
-import { SILENCE_TIMEOUT_MS } from './attempt.js';
 import { type Connection, MAX_CONTROL_SIZE, STATUS_OK } from './connection.js';
+import { SILENCE_TIMEOUT_MS } from './peer.js';
 import type { Pool } from './pool.js';
 import { runWithTimeout, waitForDelay } from './timeout.js';
+import type { CheckpointTracker } from './view.js';
 
 const SLOT_NAME = 'signers';
 const WITNESS_COUNT = 3;
@@ -19,6 +21,8 @@ const WITNESS_INTERVAL_MS = 60 * 60_000;
 const WITNESS_DELAY_MS = 300;
 const MAX_INQUIRY_DELAY_MS = 1500;
 const FINAL_CLAIM_COUNT = 256;
+/** An encoded reply starts with at least this byte, and a rotation with its small format version. */
+const RLP_LIST_TAG = 0xc0;
 
 /** The peers that vouch for the signers. Only those that were known before any of them answered count. */
 interface WitnessRound {
@@ -31,6 +35,8 @@ interface WitnessRound {
 
 /** Extends a client's signer chain from its peers, and keeps it in the saved state. */
 export class RotationFollower {
+  /** By URL: the checkpoint that the last probe for rotations has brought, and when. */
+  readonly probedCheckpoints = new Map<string, { checkpoint: Checkpoint; time: number }>();
   #round: WitnessRound | undefined;
   /** The signatures whose senders are being asked for rotations, and when each stops holding outcomes. */
   readonly #inquiries = new Map<UnknownSignersError, number>();
@@ -40,7 +46,7 @@ export class RotationFollower {
   readonly #finalClaims = new Map<string, Hex>();
   #contradicted: { rotationCount: number; subject: string } | undefined;
 
-  constructor(readonly chain: SignerChain, private readonly pool: Pool) {
+  constructor(readonly chain: SignerChain, private readonly pool: Pool, private readonly anchor: Anchor, private readonly checkpoints: CheckpointTracker) {
     const sendPing = pool.sendProbe;
     // A new client sends its probes anyway, so its witnesses cost no request.
     pool.sendProbe = (connection, signal) => (this.#needsWitnesses() ? this.#askWitness(connection, signal) : sendPing(connection, signal));
@@ -75,7 +81,9 @@ export class RotationFollower {
   }
 
   /** Takes a verified response, and compares it with earlier ones. A cache is no witness, because it may predate a rotation. */
-  observeEvidence(witnessUrl: string | undefined, { rotationCount, size, root }: Checkpoint, piece: Piece | undefined): void {
+  observeEvidence(witnessUrl: string | undefined, checkpoint: Checkpoint, piece?: Piece): void {
+    const { rotationCount, size, root } = checkpoint;
+    this.checkpoints.observeCheckpoint(checkpoint);
     this.#compareClaim(rotationCount, `the root at size ${size}`, root);
     if (piece?.finalized) this.#compareClaim(rotationCount, `the hash of final block ${piece.number}`, piece.hash);
     if (witnessUrl !== undefined) this.#addWitness(witnessUrl);
@@ -92,7 +100,7 @@ export class RotationFollower {
       // The peer's chain may branch off before the client's current set.
       for (let setId = this.chain.initialId; !requestedIds.has(setId) && !unknown.isExplained(); ) {
         requestedIds.add(setId);
-        setId = this.#adoptPage((await fetchPage(connection, setId, signal)) ?? new Uint8Array());
+        setId = this.#adoptPage((await fetchPage(connection, `/v1/rotations/${setId}`, signal)) ?? new Uint8Array());
       }
     })]);
     this.#inquiries.delete(unknown);
@@ -118,20 +126,27 @@ export class RotationFollower {
     const peers = this.pool.rankAll();
     if (!this.#round || Math.abs(Date.now() - this.#round.startWallTime) > WITNESS_INTERVAL_MS) {
       this.#round = { startWallTime: Date.now(), candidateUrls: new Set(peers.map(({ connection }) => connection.url)), witnessUrls: new Set() };
+      this.probedCheckpoints.clear();
     }
     if (this.#needsWitnesses()) for (const peer of peers.slice(0, WITNESS_COUNT + 1)) this.pool.probePeer(peer, performance.now());
   }
 
   /** Any response shows that the peer is live, but only a valid page makes it a witness. */
   async #askWitness(connection: Connection, signal: AbortSignal): Promise<void> {
-    const page = await fetchPage(connection, this.chain.initialId, signal);
+    const page = await fetchPage(connection, `/v1/rotations/${this.chain.initialId}/nonce/checkpoint`, signal);
     if (!page) return;
     try {
-      this.#adoptPage(page);
+      // Gateways of earlier releases send only the rotations.
+      const reply = (page[0] ?? 0) >= RLP_LIST_TAG ? decodeReply(page) : undefined;
+      this.#adoptPage(reply?.payload ?? page);
+      this.#addWitness(connection.url);
+      if (!reply || !this.anchor.trustsSigners) return;
+      const checkpoint = this.anchor.openCheckpoint(reply.checkpoint);
+      this.observeEvidence(connection.url, checkpoint);
+      this.probedCheckpoints.set(connection.url, { checkpoint, time: performance.now() });
     } catch {
-      return;
+      // What does not verify is no evidence.
     }
-    this.#addWitness(connection.url);
   }
 
   #addWitness(url: string): void {
@@ -178,9 +193,9 @@ export class RotationFollower {
   }
 }
 
-/** Returns the peer's encoded rotations from the set with `setId` on, or undefined after any other response. */
-async function fetchPage(connection: Connection, setId: string, signal: AbortSignal): Promise<Uint8Array | undefined> {
-  const { status, body } = await connection.sendRequest({ path: `/v1/rotations/${setId}`, sizeLimit: MAX_CONTROL_SIZE, signal, bypassesCaches: true });
+/** Returns the body of `path`, or undefined after a status other than 200. */
+async function fetchPage(connection: Connection, path: string, signal: AbortSignal): Promise<Uint8Array | undefined> {
+  const { status, body } = await connection.sendRequest({ path, sizeLimit: MAX_CONTROL_SIZE, signal, bypassesCaches: true });
   const page = await body.peekBytes();
   return status === STATUS_OK ? page : undefined;
 }

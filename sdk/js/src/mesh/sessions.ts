@@ -27,11 +27,8 @@ const REFERRAL_SLOT = 'sessions';
 
 /** Keeps WebTransport sessions in a pool. */
 export class SessionSet {
-  readonly peers = new Set<Peer<Session>>();
-  openingCount = 0;
-  /** False until a query has ended, so that lists and handshakes do not compete with a new page's first fetch. */
-  isDiscoveryAllowed: boolean;
-
+  #isDiscoveryAllowed: boolean;
+  #hasEndedFetch = false;
   /** The URLs of sessions that are opening, open or retired but not closed yet. */
   readonly #urls = new Set<string>();
   #handshakeFailureTimes: number[] = [];
@@ -40,7 +37,8 @@ export class SessionSet {
   #restored: Referral[] = [];
 
   constructor(private readonly pool: Pool) {
-    this.isDiscoveryAllowed = pool.transport === 'webtransport';
+    this.#isDiscoveryAllowed = pool.transport === 'webtransport';
+    if (pool.transport !== 'http') pool.maintainSessions = () => this.#maintainSessions();
   }
 
   async restoreState(): Promise<void> {
@@ -48,37 +46,35 @@ export class SessionSet {
     this.#restored = this.#saved.slice(0, MAX_SAVED_COUNT);
   }
 
-  /** Closes idle sessions that are due for replacement, and starts to open the missing ones. */
-  maintainSessions(): void {
-    if (this.pool.transport === 'http' || this.pool.lifetime.signal.aborted) return;
-    const now = performance.now();
-    const retired = [...this.peers].filter((peer) => peer.connection.needsRotation() || peer.failureCount >= MAX_FAILURE_COUNT);
-    this.#handshakeFailureTimes = this.#handshakeFailureTimes.filter((time) => now - time < HANDSHAKE_PENALTY_MS);
-    const maxOpeningCount = Math.min(SESSION_COUNT - (this.peers.size - retired.length), MAX_FAILED_HANDSHAKE_COUNT - this.#handshakeFailureTimes.length);
-    // A retired session serves until its replacement is open.
-    for (const peer of retired.slice(0, Math.max(0, this.peers.size - SESSION_COUNT))) {
-      this.peers.delete(peer);
-      peer.connection.closeWhenIdle();
-    }
-    while (this.openingCount < maxOpeningCount) {
-      const opening = this.#startOpening(now);
-      if (!opening) break;
-      this.openingCount++;
-      void opening.finally(() => this.openingCount--);
-    }
-    // Without requests over HTTP, nothing else shows which entry nodes are live.
-    if (this.pool.transport === 'webtransport' && this.openingCount < maxOpeningCount) {
-      for (const peer of this.pool.rankAll()) if (now >= Math.max(peer.nextDiscoveryTime, peer.nextProbeTime)) this.#probeReferrer(peer, now);
-    }
+  /** Lists and handshakes cost 30 kB. They neither compete with a page's first fetch, nor follow it if it has yielded nothing. */
+  recordFetchEnd(isSuccess: boolean): void {
+    this.#isDiscoveryAllowed ||= isSuccess || this.#hasEndedFetch;
+    this.#hasEndedFetch = true;
+    this.pool.maintainSessions?.();
   }
 
-  /** Closes and forgets the session of `peer`, if it is one. */
-  dropPeer(peer: Peer): void {
-    const session = [...this.peers].find((candidate) => candidate === peer);
-    if (!session) return;
-    this.peers.delete(session);
-    session.connection.close();
-    this.#replaceSaved(session.connection.url, []);
+  /** Closes idle sessions that are due for replacement, and starts to open the missing ones. */
+  #maintainSessions(): void {
+    if (this.pool.lifetime.signal.aborted) return;
+    const now = performance.now();
+    const retired = [...this.pool.sessions].filter((peer) => peer.connection.needsRotation() || peer.failureCount >= MAX_FAILURE_COUNT);
+    this.#handshakeFailureTimes = this.#handshakeFailureTimes.filter((time) => now - time < HANDSHAKE_PENALTY_MS);
+    const maxOpeningCount = Math.min(SESSION_COUNT - (this.pool.sessions.size - retired.length), MAX_FAILED_HANDSHAKE_COUNT - this.#handshakeFailureTimes.length);
+    // A retired session serves until its replacement is open.
+    for (const peer of retired.slice(0, Math.max(0, this.pool.sessions.size - SESSION_COUNT))) {
+      this.pool.sessions.delete(peer);
+      peer.connection.closeWhenIdle();
+    }
+    while (this.pool.openingSessionCount < maxOpeningCount) {
+      const opening = this.#startOpening(now);
+      if (!opening) break;
+      this.pool.openingSessionCount++;
+      void opening.finally(() => this.pool.openingSessionCount--);
+    }
+    // Without requests over HTTP, nothing else shows which entry nodes are live.
+    if (this.pool.transport === 'webtransport' && this.pool.openingSessionCount < maxOpeningCount) {
+      for (const peer of this.pool.rankAll()) if (now >= Math.max(peer.nextDiscoveryTime, peer.nextProbeTime)) this.#probeReferrer(peer, now);
+    }
   }
 
   #probeReferrer(peer: Peer, now: number): void {
@@ -94,7 +90,7 @@ export class SessionSet {
       return this.#isAvailable(restored) ? this.#dialReferral(restored) : this.#startOpening(now);
     }
     // Each session comes from a different referrer, so one node cannot choose all of them. Its connection must be open.
-    const referrer = peers.find((peer) => this.isDiscoveryAllowed && peer.countRoundTrips(now) === 1 && !peer.isSilent(now) && now >= peer.nextDiscoveryTime);
+    const referrer = peers.find((peer) => this.#isDiscoveryAllowed && peer.countRoundTrips(now) === 1 && !peer.isSilent(now) && now >= peer.nextDiscoveryTime);
     if (referrer) referrer.nextDiscoveryTime = now + DISCOVERY_INTERVAL_MS;
     return referrer && this.#askReferrer(referrer).catch(() => referrer.recordFailure());
   }
@@ -136,16 +132,18 @@ export class SessionSet {
   }
 
   #addPeer(peer: Peer<Session>): void {
-    void peer.connection.closed.then(() => {
-      this.peers.delete(peer);
-      this.#urls.delete(peer.connection.url);
+    const { url, closed } = peer.connection;
+    void closed.then(() => {
+      this.pool.sessions.delete(peer);
+      this.#urls.delete(url);
+      if (this.pool.isBanned(url) || (peer.failureCount > 0 && !this.pool.lifetime.signal.aborted)) this.#replaceSaved(url, []);
     });
     this.pool.stats.openedSessionCount++;
-    this.peers.add(peer);
+    this.pool.sessions.add(peer);
     // A session refers only after the other entry nodes have had their turn.
     peer.nextDiscoveryTime = performance.now() + DISCOVERY_INTERVAL_MS;
     this.pool.probePeer(peer, performance.now());
-    this.pool.notifyListeners();
+    this.pool.resumeQueries();
   }
 
   #replaceSaved(url: string, replacements: Referral[]): void {

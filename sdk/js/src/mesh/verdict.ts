@@ -26,6 +26,7 @@ export interface Progress {
 
 /** What the peers of one fetch have shown so far. */
 export interface Evidence {
+  startTime: number;
   /** The last response of each peer whose checkpoint was valid, by URL. */
   witnesses: Map<string, { status: number; checkpoint: Checkpoint }>;
   pieces: Piece[];

@@ -62,7 +62,7 @@ export function decodeEnvelope(envelope: Item | undefined): Envelope {
   };
 }
 
-function decodeReply(encoded: Uint8Array): Envelope & { payload: Uint8Array } {
+export function decodeReply(encoded: Uint8Array): Envelope & { payload: Uint8Array } {
   return addErrorContext('decode reply', () => {
     const [envelope, payload] = iterateList(parseItem(encoded));
     return { ...decodeEnvelope(envelope), payload: readString(payload) };
