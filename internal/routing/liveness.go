@@ -60,7 +60,8 @@ func (t *Table) NeedsProbe(contact wire.Contact, claimed *wire.Status, now time.
 		return t.hasRoom(contact, now)
 	}
 	return peer.Address != contact.Address || peer.IsUnconfirmed && !peer.DownSince.IsZero() ||
-		claimed != nil && (!peer.DownSince.IsZero() || t.affectsPlacement(peer) && !IsPlacementEqual(*claimed, peer.Status))
+		claimed != nil && (!peer.DownSince.IsZero() || t.affectsPlacement(peer) && !IsPlacementEqual(*claimed, peer.Status) ||
+			t.clampNearRadius(peer.Position, claimed.NearRadius) > peer.Status.NearRadius)
 }
 
 // RecordAnswer notes an authenticated answer from contact at its address, and
@@ -68,6 +69,7 @@ func (t *Table) NeedsProbe(contact wire.Contact, claimed *wire.Status, now time.
 func (t *Table) RecordAnswer(contact wire.Contact, status wire.Status, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	status.NearRadius = t.clampNearRadius(contact.Position, status.NearRadius)
 	peer := t.findPeer(contact)
 	if peer == nil {
 		if t.hasRoom(contact, now) {

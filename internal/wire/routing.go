@@ -59,6 +59,8 @@ type Status struct {
 	// Uptime is the seconds since the node started.
 	Uptime  uint32
 	Density Density
+	// NearRadius is the greatest distance at which the node keeps near copies, or 0.
+	NearRadius uint64 `rlp:"optional"`
 }
 
 // Density is what a node's own neighborhood suggests about the whole mesh.
