@@ -51,10 +51,11 @@ type Trigger struct {
 	isPermanent bool
 }
 
-func (t Trigger) isOverload() bool { return len(t.rateFactors) > 1 }
+// IsOverload reports whether the load rises in several levels.
+func (t Trigger) IsOverload() bool { return len(t.rateFactors) > 1 }
 
-// overloadFactors reach 5 times a saturation rate of up to 2.4 times the usual load.
-var overloadFactors = []float64{1, 1.5, 2, 2.5, 3, 4, 5, 8, 12, 12}
+// overloadFactors reach 5 times a saturation rate of up to 3.2 times the usual load.
+var overloadFactors = []float64{1, 1.5, 2, 2.5, 3, 4, 6, 9, 16, 16}
 
 var catalog = []Trigger{
 	{Name: publishName, mayFail: true},

@@ -99,7 +99,7 @@ func (t Timeline) judgeStep(s step, firstBaseline window, usualRequests history.
 		v.require(v.P99AfterMs <= maxP99Ratio*v.P99BeforeMs, "p99")
 		v.RecoverySeconds = t.measureRecovery(s, maxP99Ratio*v.P99BeforeMs)
 	}
-	if s.isOverload() {
+	if s.IsOverload() {
 		v.Overload = t.measureOverload(s)
 		v.requireThroughput(s)
 	}

@@ -39,7 +39,7 @@ type Config struct {
 	Oracle   *oracle.Oracle
 	// NewClient is called at the first request of each client value.
 	NewClient func(value int64) (Client, error)
-	// Timeout counts from a request's scheduled time.
+	// Timeout counts from a request's scheduled time. 0 leaves the timeout to the client.
 	Timeout time.Duration
 	// StartAt is trace time 0. The zero value starts at once.
 	StartAt time.Time

@@ -136,8 +136,11 @@ func (r *replayer) measureMissedPiece(ctx context.Context, q query, entry *histo
 // fetchPiece is the timed path. It returns nil, and sets the outcome, if the
 // client gives no answer.
 func (r *replayer) fetchPiece(ctx context.Context, fetcher Client, q query, entry *history.Entry) *content.Piece {
-	ctx, cancel := context.WithDeadline(ctx, q.scheduledAt.Add(r.Timeout))
-	defer cancel()
+	if r.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, q.scheduledAt.Add(r.Timeout))
+		defer cancel()
+	}
 	entry.LagMs = workload.ToMilliseconds(time.Since(q.scheduledAt))
 	piece, err := fetcher.Fetch(ctx, q.Kind, q.Reference)
 	entry.LatencyMs = workload.ToMilliseconds(time.Since(q.scheduledAt))

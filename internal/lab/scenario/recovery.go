@@ -3,6 +3,8 @@ package scenario
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 
 	"github.com/spf13/pflag"
 
@@ -16,8 +18,11 @@ const (
 	defaultTriggers = "delay-30,pause"
 	// At the reference load, nodesPerCorePair nodes keep two cores about half busy.
 	nodesPerCorePair = 100
-	// coresPerShard keeps the scheduler, the heap and the file descriptors of one replay from limiting an overload.
-	coresPerShard = 3
+	// coresPerShard keeps the scheduler and the heap of one replay from limiting an overload.
+	coresPerShard = 6
+	// overloadRatePerShard fetches per second come from 1,100 clients. After an overload each
+	// can hold a connection to all 12 entry nodes, which fits in 20,000 file descriptors.
+	overloadRatePerShard = 20
 )
 
 // recoveryRun holds the flags of the recovery scenario.
@@ -63,6 +68,9 @@ func (r *recoveryRun) runScript(h *Harness) {
 	// The sampler would take a restart for a crash.
 	h.stopBackground()
 	h.shardCount = len(cores.Clients) / coresPerShard
+	if slices.ContainsFunc(r.plan.Triggers, recovery.Trigger.IsOverload) {
+		h.shardCount = max(h.shardCount, int(math.Ceil(h.Options.buildMix(h.BlockCount).Rate/overloadRatePerShard)))
+	}
 	h.startWarmUp(WithMix(func(mix *workload.Mix) {
 		mix.BlockCount = h.Options.Source.BlockCount // The blocks above it have the size of new ones.
 		r.plan.ConfigureMix(mix)
