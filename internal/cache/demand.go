@@ -19,8 +19,6 @@ const (
 	blockDemandThreshold = 8
 	// A tile costs 8 kB, and saves a round trip for 256 blocks.
 	tileDemandThreshold = 2
-	// Two wallets suffice if holders have turned both away, within redirectWindow.
-	redirectWindow = 2 * time.Second
 	// trackedCount bounds the records and the hosts that a node remembers.
 	trackedCount = 2048
 )
@@ -51,13 +49,10 @@ type Miss struct {
 	// Key fetches the whole record.
 	Key       content.Key
 	Requester netip.AddrPort
-	// IsProven is true if the node's own state commits to the record, and IsRedirected if a busy holder has turned the wallet away.
-	IsProven, IsRedirected bool
-}
-
-type recordDemand struct {
-	votes
-	lastRedirect vote
+	// IsProven is true if the node's own state commits to the record.
+	IsProven bool
+	// HolderKey is set if the requester is no wallet, but a holder that turns wallets away.
+	HolderKey *[32]byte
 }
 
 type soleFillKey struct {
@@ -67,43 +62,34 @@ type soleFillKey struct {
 
 // demand decides which misses are worth a fill. It does no I/O, and is not safe for concurrent use.
 type demand struct {
-	records *simplelru.LRU[content.ID, recordDemand]
+	records *simplelru.LRU[content.ID, votes]
 	// soleFillTimes has the latest fill that each host alone has started. A host may be a
 	// carrier's address with thousands of wallets, so it may start one per kind and demandWindow.
 	soleFillTimes *simplelru.LRU[soleFillKey, time.Time]
 }
 
 func newDemand() (created demand) {
-	created.records, _ = simplelru.NewLRU[content.ID, recordDemand](trackedCount, nil)
+	created.records, _ = simplelru.NewLRU[content.ID, votes](trackedCount, nil)
 	created.soleFillTimes, _ = simplelru.NewLRU[soleFillKey, time.Time](trackedCount, nil)
 	return created
 }
 
 // addMiss reports whether to cache the record.
 func (d demand) addMiss(miss Miss, now time.Time) bool {
-	if !miss.IsProven && !miss.IsRedirected {
-		return false
-	}
-	isTile, host, threshold := miss.Key.Kind == content.KindTile, wire.GetSenderKey(miss.Requester), blockDemandThreshold
+	isTile, threshold := miss.Key.Kind == content.KindTile, blockDemandThreshold
 	if isTile {
 		threshold = tileDemandThreshold
 	}
-	counted, _ := d.records.Get(miss.ID)
-	previous := counted.lastRedirect
-	isHot := miss.IsRedirected && previous.address != miss.Requester && now.Sub(previous.time) < redirectWindow
 	if miss.IsProven {
-		counted.addVote(miss.Requester, threshold, now)
+		counted, _ := d.records.Get(miss.ID)
+		if counted.addVote(miss.Requester, threshold, now); counted.hasReached(threshold, now) {
+			d.records.Remove(miss.ID)
+			return true
+		}
+		d.records.Add(miss.ID, counted)
 	}
-	if counted.hasReached(threshold, now) || isHot && wire.GetSenderKey(previous.address) != host {
-		d.records.Remove(miss.ID)
-		return true
-	}
-	if miss.IsRedirected {
-		counted.lastRedirect = vote{miss.Requester, now}
-	}
-	d.records.Add(miss.ID, counted)
-	key := soleFillKey{host, miss.Key.Kind}
-	if fillTime, _ := d.soleFillTimes.Peek(key); !isHot && !isTile || now.Sub(fillTime) < demandWindow {
+	key := soleFillKey{wire.GetSenderKey(miss.Requester), miss.Key.Kind}
+	if fillTime, _ := d.soleFillTimes.Peek(key); miss.HolderKey == nil && (!isTile || !miss.IsProven) || now.Sub(fillTime) < demandWindow {
 		return false
 	}
 	d.soleFillTimes.Add(key, now)

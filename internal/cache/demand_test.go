@@ -24,17 +24,17 @@ func countFills(template Miss, getRequester func(index int) netip.AddrPort) (cou
 	return count
 }
 
-func TestFillsNeedProofOrRedirectsAndOneAddressCausesFew(t *testing.T) {
+func TestFillsNeedProofOrInvitationsAndOneAddressCausesFew(t *testing.T) {
 	getHost := func(index int) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, byte(index), 1}), 1)
 	}
 	getPort := func(index int) netip.AddrPort { return netip.AddrPortFrom(getHost(0).Addr(), uint16(1+index)) }
 	for name, counts := range map[string]struct{ actual, expected int }{
-		"unknown hashes":             {countFills(Miss{}, getHost), 0},
-		"proven blocks":              {countFills(Miss{IsProven: true}, getHost), 10},
-		"redirected hosts":           {countFills(Miss{IsRedirected: true}, getHost), 10},
-		"ports of one address":       {countFills(Miss{IsProven: true}, getPort), 0},
-		"redirected carrier's crowd": {countFills(Miss{IsProven: true, IsRedirected: true}, getPort), 1},
+		"unknown hashes":            {countFills(Miss{}, getHost), 0},
+		"proven blocks":             {countFills(Miss{IsProven: true}, getHost), 10},
+		"invitations of many hosts": {countFills(Miss{HolderKey: new([32]byte)}, getHost), 10},
+		"ports of one address":      {countFills(Miss{IsProven: true}, getPort), 0},
+		"invitations of one host":   {countFills(Miss{IsProven: true, HolderKey: new([32]byte)}, getPort), 1},
 	} {
 		if counts.actual != counts.expected {
 			t.Errorf("%s: %d fills, expected %d", name, counts.actual, counts.expected)

@@ -85,15 +85,18 @@ func (f *Filler) ObserveMiss(miss Miss, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.active[miss.ID] == nil && f.demand.addMiss(miss, now) {
-		f.startFill(miss.ID, miss.Key)
+		var seeds []wire.Contact
+		if miss.HolderKey != nil {
+			seeds = append(seeds, wire.NewContact(*miss.HolderKey, miss.Requester))
+		}
+		f.startFill(miss.ID, miss.Key, seeds...)
 	}
 }
 
-// ReportHotBlock tells peers that this node turns wallets away from the block with the
-// given hash. That counts as one redirected request, so the first wallet to arrive starts their fill.
-func (f *Filler) ReportHotBlock(hash ledger.Hash, peers []wire.Contact) {
+// InvitePeers asks peers to cache the block with the given hash, from which this node turns wallets away.
+func (f *Filler) InvitePeers(hash ledger.Hash, peers []wire.Contact) {
 	for _, peer := range peers {
-		if call, err := f.network.Endpoint.WithCause(transport.CauseFill).Start(peer, &wire.Get{Hash: &hash, WaitMilliseconds: 1}, 0, func(transport.Fragment) {}); err == nil {
+		if call, err := f.network.Endpoint.WithCause(transport.CauseFill).Start(peer, &wire.Get{Hash: &hash, CacheKey: &f.network.NodeKey}, 0, func(transport.Fragment) {}); err == nil {
 			call.Close()
 		}
 	}
@@ -117,14 +120,14 @@ func (f *Filler) FindEntry(id content.ID) (_ *Entry, started <-chan struct{}) {
 }
 
 // startFill caches a record, unless its transfer is already running or the budget is spent. It requires f.mutex.
-func (f *Filler) startFill(id content.ID, key content.Key) {
+func (f *Filler) startFill(id content.ID, key content.Key, seeds ...wire.Contact) {
 	if f.active[id] == nil && len(f.active) < maxConcurrentFills && f.Get(id) == nil && f.hasSpareCapacity() && f.budget.AllowN(time.Now(), lookupCost) {
 		f.active[id] = &fill{started: make(chan struct{})}
-		go f.cacheRecord(id, key, f.active[id])
+		go f.cacheRecord(id, key, seeds, f.active[id])
 	}
 }
 
-func (f *Filler) cacheRecord(id content.ID, key content.Key, running *fill) {
+func (f *Filler) cacheRecord(id content.ID, key content.Key, seeds []wire.Contact, running *fill) {
 	ctx, cancel := context.WithTimeout(f.ctx, fillTimeout)
 	defer cancel()
 	var receivedBytes atomic.Uint64
@@ -144,7 +147,8 @@ func (f *Filler) cacheRecord(id content.ID, key content.Key, running *fill) {
 		},
 	}
 	// A referral is in random order, so simultaneous fills start at different owners.
-	request.Seeds, _ = f.network.Table.SelectReferral(id.Position(), network.SavedCopies, network.SavedCopies, routing.SharedRandom, time.Now())
+	owners, _ := f.network.Table.SelectReferral(id.Position(), network.SavedCopies, network.SavedCopies, routing.SharedRandom, time.Now())
+	request.Seeds = append(seeds, owners...)
 	if result, err := f.network.Fetcher.Fetch(ctx, f.network.Endpoint, request); err == nil {
 		// The record is compressed again, because a peer's payload can carry padding or other boundaries.
 		downloaded := result.BuildRecord()

@@ -38,10 +38,10 @@ func getHost(index int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 168, 0, byte(index)}), 1)
 }
 
-func observeMisses(filler *cache.Filler, hash ledger.Hash, hostCount int, isRedirected bool, interval time.Duration) {
+func observeMisses(filler *cache.Filler, hash ledger.Hash, hostCount int, interval time.Duration) {
 	for index := range 20 {
 		key := content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)}
-		filler.ObserveMiss(cache.Miss{ID: content.BlockID(hash), Key: key, Requester: getHost(index % hostCount), IsProven: true, IsRedirected: isRedirected}, time.Now())
+		filler.ObserveMiss(cache.Miss{ID: content.BlockID(hash), Key: key, Requester: getHost(index % hostCount), IsProven: true}, time.Now())
 		time.Sleep(interval)
 	}
 }
@@ -50,13 +50,12 @@ func TestOnlyFrequentMissesOfSeveralHostsFillCacheOnce(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		history := startHolders(t, mesh, 1, 200_000)
 		for _, test := range []struct {
-			hostCount    int
-			isRedirected bool
-			interval     time.Duration
-			fillCount    int
-		}{{20, false, 50 * time.Millisecond, 1}, {20, false, time.Minute, 0}, {7, false, time.Second, 0}, {1, true, time.Second, 0}, {2, true, time.Second, 1}} {
+			hostCount int
+			interval  time.Duration
+			fillCount int
+		}{{20, 50 * time.Millisecond, 1}, {20, time.Minute, 0}, {7, time.Second, 0}, {1, time.Second, 0}} {
 			filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
-			observeMisses(filler, history.Hashes[0], test.hostCount, test.isRedirected, test.interval)
+			observeMisses(filler, history.Hashes[0], test.hostCount, test.interval)
 			testmesh.RequireEqual(t, fmt.Sprintf("bytes received for %+v", test), int(filler.ReceivedBytes.Load()) >= 200_000, test.fillCount > 0)
 			testmesh.RequireEqual(t, fmt.Sprintf("bytes cached for %+v", test), int(filler.StoredBytes.Load()), test.fillCount*len(history.Records[0].Payload))
 		}
@@ -68,7 +67,7 @@ func TestDemandCannotCauseUnboundedDownloads(t *testing.T) {
 		history := startHolders(t, mesh, 40, 1_000_000)
 		filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
 		for _, hash := range history.Hashes {
-			observeMisses(filler, hash, 20, false, 75*time.Millisecond)
+			observeMisses(filler, hash, 20, 75*time.Millisecond)
 		}
 		if count := filler.ReceivedBytes.Load() / 1_000_000; count < 10 || count > 30 {
 			t.Fatalf("%d blocks of 1 MB were fetched in 1 minute, expected 10 to 30", count)
@@ -99,7 +98,7 @@ func TestFillOffersSegmentsEarlyAndRepeatsOnlyLostFragments(t *testing.T) {
 		history := startHolders(t, mesh, 1, 3_000_000)
 		filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
 		mesh.SetLink(mesh.Requester.Address.Addr(), netsim.Config{AccessLossPercent: 1})
-		observeMisses(filler, history.Hashes[0], 20, false, 20*time.Millisecond)
+		observeMisses(filler, history.Hashes[0], 20, 20*time.Millisecond)
 		expected := history.Records[0]
 		partial, _ := filler.FindEntry(expected.ID())
 		missingSize := partial.BuildLayout(content.KindBlock).CountMissingBytes(0, len(expected.Payload))
@@ -141,7 +140,7 @@ func TestFillOutlastsForgersAndWithholders(t *testing.T) {
 				mesh.SetLink(holder.Address.Addr(), netsim.Config{RTT: 200 * time.Millisecond})
 			}
 			filler, fetcher := newFiller(t, mesh, liar.Contact)
-			observeMisses(filler, history.Hashes[0], 20, false, 0)
+			observeMisses(filler, history.Hashes[0], 20, 0)
 			testmesh.WaitUntil(t, 5*time.Second, "the block is cached", func() bool { return filler.StoredBytes.Load() > 0 })
 			testmesh.RequireEqual(t, "payload", filler.Get(history.Records[0].ID()).Payload, history.Records[0].Payload)
 			testmesh.RequireEqual(t, "ban", fetcher.Directory.IsBanned(liar.Contact), isForger)

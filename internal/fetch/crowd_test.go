@@ -168,7 +168,7 @@ func (m *crowdedMesh) startHonestNode() (self wire.Contact) {
 		case *wire.Get:
 			request.Reply(getServer().AnswerGet(message, request.ReplyLimit))
 		case *wire.GetRange:
-			getServer().QueueRange(m.t.Context(), request.From, message, request)()
+			getServer().ServeRange(request, message, func(task func()) { task() })
 		}
 	})
 }

@@ -97,7 +97,7 @@ type holder struct {
 
 func newDownload(o *operation) *download {
 	return &download{
-		Download: transfer.Download{Priority: priorities[o.request.Purpose], QueueTime: o.request.QueueTime, Seed: rand.Uint64()},
+		Download: transfer.Download{Purpose: o.request.Purpose, QueueTime: o.request.QueueTime, Seed: rand.Uint64()},
 		engine:   &o.fetcher.engine, operation: o, id: rand.Uint32(), wake: make(chan struct{}, 1),
 		holders: make(map[*transfer.Holder]*holder), calls: make(map[*transfer.Credit]*transport.Call),
 	}

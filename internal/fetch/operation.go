@@ -20,12 +20,11 @@ import (
 const minProgressRate = 3250
 
 var (
-	priorities = map[wire.Purpose]transfer.Priority{wire.PurposeCache: transfer.PriorityCache, wire.PurposeBulk: transfer.PriorityBulk}
-	causes     = map[lookup.Cause]transport.Cause{
+	causes = map[lookup.Cause]transport.Cause{
 		lookup.CauseFirstWave: transport.CauseFirstWave, lookup.CauseReferral: transport.CauseReferral,
 		lookup.CauseHedge: transport.CauseHedge, lookup.CauseRetry: transport.CauseRetry,
 	}
-	roleSteps = map[lookup.Role]Step{lookup.RoleReferrer: StepReferred, lookup.RoleHolder: StepHolds, lookup.RoleBusy: StepBusy}
+	availabilitySteps = map[wire.Availability]Step{wire.AvailabilityHeld: StepHolds, wire.AvailabilityPartial: StepHolds, wire.AvailabilityBusy: StepBusy}
 )
 
 // operation is one fetch in progress.
@@ -132,8 +131,6 @@ func (o *operation) stepLookup(event lookup.Event) time.Time {
 			o.sendQuery(action)
 		case lookup.CloseQuery:
 			o.closeQuery(action)
-		case lookup.Classify:
-			o.traceStep(action.Query.Contact, roleSteps[action.Role], nil)
 		case lookup.UseHolder:
 			o.addHolder(o.exchanges[action.Query])
 		case lookup.Fail:
@@ -199,6 +196,7 @@ func (o *operation) handleReply(received *exchange) {
 		o.stepLookup(lookup.Discarded{Query: received.query})
 		return
 	}
+	o.traceStep(peer, cmp.Or(availabilitySteps[reply.Availability], StepReferred), nil)
 	contacts := routing.FilterReferrals(peer, reply.Contacts)
 	o.fetcher.Directory.ReportAnswer(peer)
 	o.fetcher.Directory.ReportReferral(contacts)

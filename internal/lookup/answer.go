@@ -11,8 +11,7 @@ import (
 
 func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 	query, evidence := answer.Query, answer.Evidence
-	query.isAnswered = true
-	l.search.markAnswered(query.peer)
+	query.isAnswered, query.peer.isPending = true, false
 	l.config.Memory.observeRoundTrip(query.Contact, answer.RoundTrip)
 	l.verdict.isOutsideAnchor = l.verdict.isOutsideAnchor || answer.IsOutsideAnchor
 	if evidence.Checkpoint != nil {
@@ -50,16 +49,14 @@ func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
 	}
 	switch {
 	case isUsable && (answer.Availability == wire.AvailabilityHeld || answer.Availability == wire.AvailabilityPartial):
-		l.actions = append(l.actions, Classify{query, RoleHolder}, UseHolder{query})
+		l.actions = append(l.actions, UseHolder{query})
 		l.verdict.hasHolder, l.holders = true, append(l.holders, query.Contact)
 		l.answeredCount++
 		l.search.addContacts(query.peer, answer.Contacts, answer.ReferralKind)
 		return
 	case answer.Availability == wire.AvailabilityBusy:
-		l.actions = append(l.actions, Classify{query, RoleBusy})
 		l.addBusyPeer(now, answer)
 	default:
-		l.actions = append(l.actions, Classify{query, RoleReferrer})
 		l.answeredCount++
 	}
 	// A key beyond the checkpoint needs only witnesses, and those are already asked.

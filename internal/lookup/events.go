@@ -77,22 +77,6 @@ type CloseQuery struct {
 	IsSilent bool
 }
 
-// Role is what a peer's answer has shown it to be.
-type Role uint8
-
-// The roles.
-const (
-	RoleReferrer Role = iota
-	RoleHolder
-	RoleBusy
-)
-
-// Classify reports the role of a peer.
-type Classify struct {
-	Query *Query
-	Role  Role
-}
-
 // UseHolder passes the reply to a query to the transfer.
 type UseHolder struct{ Query *Query }
 
@@ -105,6 +89,5 @@ type Fail struct {
 
 func (Ask) isAction()        {}
 func (CloseQuery) isAction() {}
-func (Classify) isAction()   {}
 func (UseHolder) isAction()  {}
 func (Fail) isAction()       {}

@@ -124,7 +124,7 @@ func New(config Config) *Lookup {
 	if config.HasCurrentCheckpoint {
 		l.verdict.waivedWitnessCount = minWitnessCount - 1
 	}
-	l.allowance.Budget = &config.Memory.Budget
+	l.allowance = retry.Allowance{Budget: &config.Memory.Budget, ReservedTokens: retry.MaxFetchTokens / 3} // The fetch may need another route.
 	l.startSearch()
 	return l
 }
@@ -143,8 +143,7 @@ func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline ti
 		}
 		l.handleAnswer(now, event)
 	case Discarded:
-		event.Query.isAnswered = true
-		l.search.markAnswered(event.Query.peer)
+		event.Query.isAnswered, event.Query.peer.isPending = true, false
 	case SeedsFound:
 		l.addFoundSeeds(now, event.Contacts)
 	case DemandChanged:
@@ -193,7 +192,7 @@ func (l *Lookup) advance(now time.Time) (deadline time.Time, err error) {
 func (l *Lookup) startSearch() {
 	l.search = newSearch(l.config.Purpose, l.question.Kind, &l.allowance, l.search == nil)
 	if !l.busyTime.IsZero() {
-		l.search.hasBusyPeer, l.search.followedCount = true, freeReferralCount-1 // A busy reply is a referral too, and must not earn waves.
+		l.search.hasBusyPeer = true
 	}
 	l.search.addPath(slices.Concat(l.config.Seeds, l.selectSeeds()))
 	l.search.addPath(l.foundSeeds)
@@ -232,13 +231,7 @@ func (l *Lookup) takeWave(now time.Time) []*candidate {
 // scheduleRound starts a backoff.
 func (l *Lookup) scheduleRound(now time.Time) {
 	l.closeQueries(now, queryTimeout)
-	tokenCount, minTokenCount := l.answeredCount, minRoundTokens
-	switch ownerCount, isKnown := l.search.countUnaskedOwners(); {
-	case l.busyCount > 0 && isKnown:
-		tokenCount = min(l.answeredCount+l.busyCount, ownerCount) // No other peer can help.
-	case l.busyCount+len(l.holders) == 0 && l.round > 1 && l.config.Memory.hasAnswer():
-		minTokenCount = 1 // Contacts that have answered do not all leave at once, so one request detects the end of the outage.
-	}
+	l.allowance.AddTokens(l.countRoundTokens())
 	// The busy peers may be lying, so they only delay the next search.
 	if l.search.isExhausted() && (len(l.busyPeers) == 0 || l.round%maxBusyRounds == 0) {
 		l.failedSearchCount++
@@ -249,9 +242,22 @@ func (l *Lookup) scheduleRound(now time.Time) {
 			l.busyPeers = append(l.busyPeers, busyPeer{holder, now})
 		}
 	}
-	l.allowance.AddTokens(max(tokenCount, minTokenCount))
 	l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(l.config.Memory.GetHedgeDelay()))
 	l.answeredCount, l.busyCount = 0, 0
+}
+
+// countRoundTokens returns the requests of the next round. While holders are busy, only the other owners or a growing swarm can help.
+func (l *Lookup) countRoundTokens() int {
+	switch ownerCount, isKnown := l.search.countUnaskedOwners(); {
+	case l.search.isOverloaded() && l.search.followed != nil && l.search.followed.findUnasked() != nil:
+		return max(min(l.answeredCount+l.busyCount, ownerCount), maxOverloadedWidth)
+	case l.search.isOverloaded() && isKnown:
+		return max(min(l.answeredCount+l.busyCount, ownerCount), 1)
+	case l.busyCount+len(l.holders) == 0 && l.round > 1 && l.config.Memory.hasAnswer():
+		return max(l.answeredCount, 1) // Contacts that have answered do not all leave at once, so one request detects the end of an outage.
+	default:
+		return max(l.answeredCount, minRoundTokens)
+	}
 }
 
 // checkRoundEnd returns the error that ends the fetch after a round, or nil if it continues.

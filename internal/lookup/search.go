@@ -38,7 +38,7 @@ const (
 	crowdTokens = maxRoundQueries / 2
 	// While holders are busy, waves do not widen beyond maxOverloadedWidth.
 	maxOverloadedWidth = 4
-	// freeReferralCount waves follow a route, a list of owners and one redirect.
+	// freeReferralCount waves follow the routes to a tile and to its block, and a list of owners.
 	freeReferralCount = 3
 )
 
@@ -118,7 +118,9 @@ func (s *search) addContacts(referrer *candidate, contacts []wire.Contact, kind 
 	if len(s.candidates) >= maxCandidates && added.class == classRoute {
 		contacts = contacts[:min(len(contacts), shortListLength)]
 	}
-	s.fillPath(added, contacts)
+	if s.fillPath(added, contacts); s.isOverloaded() && added.class == classRedirect && added.findUnasked() != nil {
+		s.followed = added
+	}
 	return added
 }
 
@@ -135,11 +137,6 @@ func (s *search) fillPath(added *path, contacts []wire.Contact) {
 		}
 	}
 	s.paths = append(s.paths, added)
-}
-
-// markAnswered notes that a peer has answered.
-func (s *search) markAnswered(peer *candidate) {
-	peer.isPending = false
 }
 
 // takeRetries returns the candidates of contacts, whether or not they have been asked.
@@ -212,7 +209,7 @@ func (s *search) isExhausted() bool {
 }
 
 // takeWave returns the peers to ask now. An empty result ends the round. duePeers were busy
-// and may be asked again. They get half of a wave that follows no referral, or all if no owner is left.
+// and may be asked again. A peer may always claim that, so they wait until no owner is left, or alternate with owners beside a redirect.
 func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wire.Contact) []*candidate {
 	width := s.widths[min(s.waveCount, len(s.widths)-1)]
 	if s.isOverloaded() {
@@ -224,7 +221,7 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wi
 	case !s.hasUnasked() && len(duePeers) == 0:
 		return nil
 	case s.isFirst && s.waveCount == 0:
-	case s.isFollowingReferral && s.followedCount < freeReferralCount:
+	case s.isFollowingReferral && s.followedCount < freeReferralCount && !s.isOverloaded():
 		s.followedCount++
 	default:
 		if width = s.allowance.TakeTokens(1, width); width == 0 {
@@ -235,12 +232,8 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wi
 		s.referralWave = s.waveCount
 	}
 	wave := s.takeFromFollowed(min(width, s.widths[1]))
-	if len(wave) == 0 && len(duePeers) > 0 {
-		retryCount := width
-		if !s.isExhausted() {
-			retryCount = (width + s.waveCount%2) / 2
-		}
-		wave = s.takeRetries(duePeers[:min(retryCount, len(duePeers))])
+	if s.isExhausted() || len(wave) > 0 && s.waveCount%2 == 1 {
+		wave = append(wave, s.takeRetries(duePeers[:min(width-len(wave), len(duePeers))])...)
 	}
 	for len(wave) < width && s.hasUnasked() {
 		preferred := classOwners
@@ -253,12 +246,15 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wi
 	return wave
 }
 
-// takeFromFollowed starts a wave. A redirect gets half of count, so that a chain of them cannot capture the search.
+// takeFromFollowed starts a wave. A redirect gets half of count, so that a chain of them cannot capture
+// the search. While holders are busy it gets more, because the latest one names the newest caches.
 func (s *search) takeFromFollowed(count int) (wave []*candidate) {
-	if s.followed == nil {
+	switch {
+	case s.followed == nil:
 		return nil
-	}
-	if s.followed.class == classRedirect {
+	case s.isOverloaded():
+		count--
+	case s.followed.class == classRedirect:
 		count = (count + s.waveCount%2) / 2
 	}
 	for range count {

@@ -98,7 +98,7 @@ func (h *handler) HandleRequest(request *transport.Request) {
 	case *wire.Get:
 		h.startTask(h.reads, request, func() { h.handleGet(request, message) })
 	case *wire.GetHeaders:
-		h.startTask(h.reads, request, func() { h.server.ServeHeaders(h.ctx, request, message) })
+		h.startTask(h.reads, request, func() { h.server.ServeHeaders(request, message) })
 	default:
 		h.handleValidated(request)
 	}
@@ -123,7 +123,7 @@ func (h *handler) handleValidated(request *transport.Request) {
 	}
 	switch message := request.Message.(type) {
 	case *wire.GetRange:
-		h.handleRange(request, message)
+		h.server.ServeRange(request, message, func(task func()) { h.startTask(h.reads, request, task) })
 	case *wire.WatchParts:
 		h.startTask(h.reads, request, func() { h.server.ServeWatch(h.ctx, request, message) })
 	case *wire.Challenge:
@@ -160,19 +160,6 @@ func (h *handler) handleGet(request *transport.Request, message *wire.Get) {
 	}
 }
 
-func (h *handler) handleRange(request *transport.Request, message *wire.GetRange) {
-	if len(message.Spans) == 0 {
-		h.server.CancelRanges(request.From, message)
-		return
-	}
-	queueRange := func() (waitUntilSent func()) { return h.server.QueueRange(h.ctx, request.From, message, request) }
-	if !h.server.HasSession(request.From, message) {
-		h.startTask(h.reads, request, func() { queueRange()() })
-	} else if h.acquireSlot(h.reads, request) {
-		h.runInSlot(h.reads, request, queueRange())
-	}
-}
-
 // resolveSender fills in the source address for a sender that advertises none.
 func resolveSender(sender wire.Contact, request *transport.Request) wire.Contact {
 	if !sender.Address.IsValid() {
@@ -183,22 +170,11 @@ func resolveSender(sender wire.Contact, request *transport.Request) wire.Contact
 
 // startTask runs task in the background, or refuses request if its sender has no share of quota left.
 func (h *handler) startTask(quota *transport.Quota, request *transport.Request, task func()) {
-	if h.acquireSlot(quota, request) {
-		h.runInSlot(quota, request, task)
-	}
-}
-
-func (h *handler) acquireSlot(quota *transport.Quota, request *transport.Request) bool {
-	isAcquired := quota.TryAcquire(request.From)
-	if !isAcquired {
+	if !quota.TryAcquire(request.From) {
 		h.counters.AddDrops(transport.DropQuota, 1)
 		request.ReplyBusy()
+		return
 	}
-	return isAcquired
-}
-
-// runInSlot runs task in the background, and then releases the slot of request.
-func (h *handler) runInSlot(quota *transport.Quota, request *transport.Request, task func()) {
 	run := func() {
 		defer quota.Release(request.From)
 		task()

@@ -47,6 +47,8 @@ func (b *Budget) takeTokens(maxCount int) int {
 // Allowance is the tokens and the backoff of one fetch. Create it with Budget set. It is not safe for concurrent use.
 type Allowance struct {
 	Budget *Budget
+	// ReservedTokens of MaxFetchTokens are not drawn.
+	ReservedTokens int
 
 	drawnCount, balance int
 	backoff             time.Duration
@@ -55,7 +57,7 @@ type Allowance struct {
 // TakeTokens spends as many of maxCount tokens as the fetch can get, and returns
 // their number. If that would be below minCount, it spends none.
 func (a *Allowance) TakeTokens(minCount, maxCount int) int {
-	drawnCount := a.Budget.takeTokens(max(0, min(maxCount-a.balance, MaxFetchTokens-a.drawnCount)))
+	drawnCount := a.Budget.takeTokens(max(0, min(maxCount-a.balance, MaxFetchTokens-a.ReservedTokens-a.drawnCount)))
 	a.drawnCount, a.balance = a.drawnCount+drawnCount, a.balance+drawnCount
 	if a.balance < minCount {
 		return 0

@@ -19,9 +19,9 @@ const (
 	// A requester that has waited is admitted to a backlog that is longer by
 	// 1/waitDivisor of its wait, so the oldest requests get the capacity that becomes free.
 	waitDivisor = 8
-	// An owner counts up to maxWaitTime. In a lasting overload all requesters have waited, and more
-	// sessions would only make each too slow to finish. The overload of a cache ends as its swarm grows.
-	maxWaitTime, maxCacheWaitTime = 600 * time.Millisecond, 2 * time.Second
+	// An owner counts up to wire.MaxBacklog of that wait. In a lasting overload all requesters have waited, and more
+	// sessions would only make each too slow to finish. After lateWaitTime, a slow transfer would outlast its requester.
+	lateWaitTime = 3 * time.Second
 	// Readers that together use over saturatedShare of the uplink are limited by it, and would take more.
 	saturatedShare = 0.7
 	// A session pins its record until it has been idle for sessionTimeout, which exceeds any round trip.
@@ -57,16 +57,17 @@ type read struct {
 	queueTime, maxBacklog time.Duration
 }
 
-// computeMaxBacklog lets a fill join a longer backlog, because it adds the uplink that ends the wait of others.
 func computeMaxBacklog(request *wire.Get, isStored bool) time.Duration {
-	waitTime := min(request.GetWaitTime(), maxCacheWaitTime)
-	if isStored {
-		waitTime = min(waitTime, maxWaitTime)
+	switch waitTime := request.GetWaitTime(); {
+	case request.Purpose == wire.PurposeCache:
+		return 2 * wire.BusyBacklog // A fill adds the uplink that ends the wait of others.
+	case !isStored:
+		return wire.BusyBacklog + min(waitTime, lateWaitTime)/waitDivisor // The overload of a cache ends as its swarm grows.
+	case waitTime > lateWaitTime:
+		return wire.BusyBacklog * 2 / 3
+	default:
+		return wire.BusyBacklog + min(waitTime, wire.MaxBacklog)/waitDivisor
 	}
-	if request.Purpose == wire.PurposeCache {
-		return wire.BusyBacklog + max(waitTime/waitDivisor, wire.BusyBacklog)
-	}
-	return wire.BusyBacklog + waitTime/waitDivisor
 }
 
 // session is an admitted read.

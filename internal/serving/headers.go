@@ -2,7 +2,6 @@ package serving
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -35,8 +34,8 @@ func (s *Server) findPiece(kind content.Kind, id content.ID) *cache.Entry {
 	return entry
 }
 
-// ServeHeaders answers message, which is that of request, from the disk. It returns when the reply is sent.
-func (s *Server) ServeHeaders(ctx context.Context, request *transport.Request, message *wire.GetHeaders) {
+// ServeHeaders answers message, which is that of request, from the disk.
+func (s *Server) ServeHeaders(request *transport.Request, message *wire.GetHeaders) {
 	if !request.IsValidated && len(message.IDs) > 1 {
 		request.RequireValidation() // A forged source address earns no more disk reads than with a Get.
 		return
@@ -60,6 +59,6 @@ func (s *Server) ServeHeaders(ctx context.Context, request *transport.Request, m
 	if encoded := wire.Encode(&reply); len(encoded) > request.ReplyLimit {
 		request.RequireValidation()
 	} else {
-		<-s.uplink.SendFragments(ctx, request.From, uplink.PriorityBulk, request, 0, transport.CountFragments(len(encoded)), encoded)
+		s.uplink.SendFragments(request, uplink.PriorityBulk, 0, transport.CountFragments(len(encoded)), encoded)
 	}
 }

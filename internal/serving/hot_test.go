@@ -23,6 +23,11 @@ func sendFromNewHost(t *testing.T, mesh *testmesh.Mesh, asked *testmesh.Node, wa
 func TestPromisedUplinkRedirectsToSwarm(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		holder, _ := startLimitedHolder(t, mesh, uploadLimit)
+		for _, other := range mesh.Nodes {
+			if other != holder {
+				other.Stop() // Its invited fill would be a second reader.
+			}
+		}
 		member := mesh.StartPeer(testmesh.Script{})
 		for hostCount := range 4 {
 			_, err := member.Endpoint.StartMessage(holder.Contact, &wire.Get{Purpose: wire.PurposeCache, CacheKey: &member.PublicKey}, 2000, func([]byte) {})

@@ -2,7 +2,6 @@ package serving
 
 import (
 	"context"
-	"net/netip"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/cache"
@@ -26,46 +25,43 @@ func getPriority(purpose wire.Purpose) uplink.Priority {
 	}
 }
 
-// QueueRange passes the requested bytes to the uplink, which sends them unless ctx
-// ends or the requester cancels them. The caller must then call waitUntilSent. One
-// empty datagram is a refusal. The address requester must be validated.
+// ServeRange passes the bytes that message, which is that of the validated request, asks for to the
+// uplink. It does not block: a request without a session may need the disk, and goes to startTask.
 //
-// Requesters take a range that is overtaken for lost, so calls should be in the
-// order of arrival. A call blocks only if the request has no session.
-func (s *Server) QueueRange(ctx context.Context, requester netip.AddrPort, request *wire.GetRange, replier transport.Replier) (waitUntilSent func()) {
-	key, priority := readKey{requester, request.ID, request.Kind}, getPriority(request.Purpose)
-	var data []byte
-	if s.uplink.GetBacklog(requester, priority) <= wire.MaxBacklog {
-		if entry := s.resumeSession(key, request.Checksum); entry != nil {
-			data = entry.ReadRange(request)
-		}
-	}
-	if len(data) == 0 {
-		replier.ReplyFragments(0, 1, nil)
-		return func() {}
-	}
-	if cacheKey := s.admission.observeRange(key, s.uplink.ComputeSendTime(len(data)), time.Now()); cacheKey != nil {
-		s.tracker.addMember(request.ID, wire.NewContact(*cacheKey, requester))
-	}
-	ctx, endRange := s.beginRange(ctx, requester, request)
-	sent := s.uplink.SendFragments(ctx, requester, priority, replier, 0, transport.CountFragments(len(data)), data)
-	return func() {
-		<-sent
-		endRange()
+// Requesters take a range that is overtaken for lost, so calls should be in the order of arrival.
+func (s *Server) ServeRange(request *transport.Request, message *wire.GetRange, startTask func(func())) {
+	key := readKey{request.From, message.ID, message.Kind}
+	if len(message.Spans) == 0 {
+		s.uplink.CancelReplies(request.From, getPriority(message.Purpose), func(queued wire.Request) bool {
+			other, isRange := queued.(*wire.GetRange)
+			return isRange && other.ID == message.ID && other.Kind == message.Kind && other.TransferID == message.TransferID
+		})
+	} else if entry := s.admission.findEntry(key, message.Checksum); entry != nil {
+		s.queueRange(request, message, entry)
+	} else {
+		startTask(func() { s.queueRange(request, message, s.resumeSession(key, message.Checksum)) })
 	}
 }
 
-// HasSession reports whether the request can be served without a disk read.
-func (s *Server) HasSession(requester netip.AddrPort, request *wire.GetRange) bool {
-	return s.admission.findEntry(readKey{requester, request.ID, request.Kind}, request.Checksum) != nil
+// queueRange refuses the range with one empty datagram if entry is nil.
+func (s *Server) queueRange(request *transport.Request, message *wire.GetRange, entry *cache.Entry) {
+	var data []byte
+	if entry != nil && s.uplink.GetBacklog(request.From, getPriority(message.Purpose)) <= wire.MaxBacklog {
+		data = entry.ReadRange(message)
+	}
+	if len(data) == 0 {
+		request.ReplyFragments(0, 1, nil)
+		return
+	}
+	if cacheKey := s.admission.observeRange(readKey{request.From, message.ID, message.Kind}, s.uplink.ComputeSendTime(len(data)), time.Now()); cacheKey != nil {
+		s.tracker.addMember(message.ID, wire.NewContact(*cacheKey, request.From))
+	}
+	s.uplink.SendFragments(request, getPriority(message.Purpose), 0, transport.CountFragments(len(data)), data)
 }
 
 // resumeSession returns the record of the session key, or nil. A running transfer
 // whose session has ended, or whose address has changed, goes before every new read.
 func (s *Server) resumeSession(key readKey, checksum uint32) *cache.Entry {
-	if entry := s.admission.findEntry(key, checksum); entry != nil {
-		return entry
-	}
 	entry := s.findEntry(key.id)
 	if entry == nil || entry.Checksum != checksum {
 		return nil

@@ -23,8 +23,6 @@ const (
 	readCacheSize = 2 << 20
 	// alternativeCount other holders accompany a payload that needs a transfer.
 	alternativeCount = 6
-	// In a redirect for a hot block, candidateCount of them are random nodes instead, which may become caches.
-	candidateCount = alternativeCount / 2
 	// A holder fills its reply up to pairSize with the start of the payload. The
 	// gap between the two datagrams gives the client a first estimate of its downlink.
 	pairSize = 2 * transport.FragmentSize
@@ -45,10 +43,9 @@ type Server struct {
 	isReconciled func() bool
 	readCache    *cache.Cache
 	headerCache  *cache.Cache
-	Cancellations
-	filler    *cache.Filler
-	tracker   *tracker
-	admission admission
+	filler       *cache.Filler
+	tracker      *tracker
+	admission    admission
 }
 
 // NewServer returns the server of a node.
@@ -82,8 +79,8 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 	encoded, priority := wire.Encode(reply), getPriority(message.Purpose)
 	firstIndex := transport.CountFragments(len(encoded))
 	fragmentCount := firstIndex + transport.CountFragments(len(pushed))
-	s.uplink.SendFragments(ctx, request.From, uplink.PriorityReply, request, 0, fragmentCount, encoded)
-	<-s.uplink.SendFragments(ctx, request.From, priority, request, firstIndex, fragmentCount, pushed)
+	s.uplink.SendFragments(request, uplink.PriorityReply, 0, fragmentCount, encoded)
+	s.uplink.SendFragments(request, priority, firstIndex, fragmentCount, pushed)
 	return reply
 }
 
@@ -125,7 +122,7 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 	reply.Availability, reply.Layout = wire.AvailabilityHeld, found.entry.BuildLayout(request.Kind)
 	size, referralCount := reply.Layout.GetSize(), min(int(request.ReferralCount), alternativeCount)
 	if (size > transport.FragmentSize || reply.Layout.MissingParts != nil) && !s.admitRead(reply, from, request, found) {
-		*reply = s.buildBusyReply(found, from, request, reply.GetBacklog())
+		*reply = s.buildBusyReply(found, from, request, reply)
 		return
 	}
 	if replyLimit <= transport.MaxMessageSize {

@@ -2,7 +2,6 @@ package serving
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -13,7 +12,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// observeRequest counts a wallet's request as demand, and the sender of a fill's as a member of the swarm.
+// observeRequest counts a wallet's request or a holder's invitation as demand, and a node that sends its key as a member of the swarm.
 func (s *Server) observeRequest(from requester, request *wire.Get, found resolution) {
 	if request.CacheKey != nil {
 		// Clients must not be sent to an address that anybody can forge.
@@ -25,12 +24,11 @@ func (s *Server) observeRequest(from requester, request *wire.Get, found resolut
 	if request.Purpose != wire.PurposeInteractive {
 		return
 	}
-	isRedirected, state := request.WaitMilliseconds > 0, s.archive.GetState()
 	if found.entry == nil && found.missingKey != nil {
-		s.filler.ObserveMiss(cache.Miss{ID: found.id, Key: *found.missingKey, Requester: from.address, IsProven: found.isCommitted, IsRedirected: isRedirected}, time.Now())
+		s.filler.ObserveMiss(cache.Miss{ID: found.id, Key: *found.missingKey, Requester: from.address, IsProven: found.isCommitted, HolderKey: request.CacheKey}, time.Now())
 	}
 	hasPayload := request.Kind != content.KindHeader && request.Kind != content.KindTile
-	if hasPayload && !isRedirected && found.envelope.IsProven && found.envelope.Number+lookup.TipBlockCount >= state.Checkpoint().CommittedCount() {
+	if hasPayload && request.WaitMilliseconds == 0 && found.envelope.IsProven && found.envelope.Number+lookup.TipBlockCount >= s.archive.GetState().Checkpoint().CommittedCount() {
 		s.filler.ObserveTipRequest(found.envelope.Number, from.address, time.Now())
 	}
 }
@@ -58,28 +56,22 @@ func (s *Server) selectAlternatives(id content.ID, count int) []wire.Contact {
 	return append(members, owners...)
 }
 
-// buildBusyReply sends a requester to other holders. For a hot block those include candidates, which
-// join the swarm when it asks them. An envelope would be 80% of the reply, and displace the transfers that end the overload.
-func (s *Server) buildBusyReply(found resolution, from requester, request *wire.Get, backlog time.Duration) wire.GetReply {
-	var candidates []wire.Contact
+// buildBusyReply sends a requester to other holders. An envelope would be 80% of the
+// reply, and displace the transfers that end the overload.
+func (s *Server) buildBusyReply(found resolution, from requester, request *wire.Get, offer *wire.GetReply) wire.GetReply {
+	reply := wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: offer.BacklogMilliseconds}
 	// Only its first refusals count, so a wallet causes few copies however long it waits.
-	if request.Purpose == wire.PurposeInteractive && request.GetWaitTime() < horizon {
-		var sampled []wire.Contact
-		candidates = s.tracker.observeRefusal(found.id, from.address, func() []wire.Contact {
-			sampled = s.table.SamplePeers(0, 0, candidateCount, time.Now())
-			return sampled
-		}, time.Now())
-		if len(sampled) > 0 && !found.entry.IsTile {
-			s.filler.ReportHotBlock(ledger.HashHeader(found.entry.Header), sampled)
+	if request.Purpose == wire.PurposeInteractive && request.WaitMilliseconds == 0 && !found.entry.IsTile {
+		if count := s.tracker.observeRefusal(found.id, from.address, s.uplink.ComputeSendTime(offer.Layout.GetSize()), time.Now()); count > 0 {
+			s.filler.InvitePeers(ledger.HashHeader(found.entry.Header), s.table.SamplePeers(0, 0, count, time.Now()))
 		}
 	}
-	reply := wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: uint16(backlog.Milliseconds())}
 	if request.Purpose == wire.PurposeInteractive && s.tracker.isHot(found.id, time.Now()) {
 		reply.BacklogMilliseconds = uint16(wire.MaxBacklog.Milliseconds()) // Other wallets will take the capacity that becomes free.
 	}
 	// Contacts are three quarters of the reply. In a general overload no other node has room either.
-	if request.WaitMilliseconds == 0 || len(candidates)+len(s.tracker.sampleMembers(found.id, 1)) > 0 {
-		reply.Contacts = routing.SampleSlice(slices.Concat(candidates, s.selectAlternatives(found.id, alternativeCount-len(candidates))), int(request.ReferralCount))
+	if request.WaitMilliseconds == 0 || len(s.tracker.sampleMembers(found.id, 1)) > 0 {
+		reply.Contacts = s.selectAlternatives(found.id, min(int(request.ReferralCount), alternativeCount))
 	}
 	return reply
 }

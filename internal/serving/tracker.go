@@ -21,18 +21,22 @@ const (
 	// A block is hot once a holder has turned hotWalletCount wallets away, until it turns none away for hotTimeout.
 	hotWalletCount = 3
 	hotTimeout     = 500 * time.Millisecond
-	// The same candidates are named in redirectsPerCandidate redirects, so that each is asked by several hosts.
-	redirectsPerCandidate = 4
+	// Each missing uplink earns invitationFactor invitations: some nodes are down, and the swarm must also supply its own fills.
+	invitationFactor = 3
 )
 
 // trackedSwarm is what a node knows about the spread of one block.
 type trackedSwarm struct {
-	members       []wire.Contact
-	candidates    []wire.Contact
-	redirectCount int
-	// refusedWallets are the first distinct ones since a pause of hotTimeout, which began before redirectTime.
-	refusedWallets []netip.AddrPort
-	redirectTime   time.Time
+	members []wire.Contact
+	crowd
+}
+
+// crowd is the refusals since a pause of hotTimeout.
+type crowd struct {
+	// wallets are the first distinct ones.
+	wallets            []netip.AddrPort
+	startTime, endTime time.Time
+	invitationCount    int
 }
 
 // tracker follows the swarms that a node takes part in. It does no I/O and is safe for concurrent use.
@@ -81,31 +85,30 @@ func (t *tracker) sampleMembers(id content.ID, count int) []wire.Contact {
 	return nil
 }
 
-// observeRefusal notes that the wallet at address was turned away, and returns the nodes that should
-// become caches. While the block is hot they are renewed with samplePeers, so the swarm grows with the unserved demand.
-func (t *tracker) observeRefusal(id content.ID, address netip.AddrPort, samplePeers func() []wire.Contact, now time.Time) []wire.Contact {
+// observeRefusal notes that the wallet at address was turned away from a read of sendTime, and
+// returns how many more nodes to invite. Their total follows the number of uplinks that the refused reads would fill.
+func (t *tracker) observeRefusal(id content.ID, address netip.AddrPort, sendTime time.Duration, now time.Time) (invitationCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	swarm := t.getSwarm(id)
-	if now.Sub(swarm.redirectTime) > hotTimeout {
-		swarm.refusedWallets = nil
+	if now.Sub(swarm.endTime) > hotTimeout {
+		swarm.crowd = crowd{startTime: now}
 	}
-	if swarm.redirectTime = now; len(swarm.refusedWallets) < hotWalletCount && !slices.Contains(swarm.refusedWallets, address) {
-		swarm.refusedWallets = append(swarm.refusedWallets, address)
+	if swarm.endTime = now; len(swarm.wallets) < maxMemberCount && !slices.Contains(swarm.wallets, address) {
+		swarm.wallets = append(swarm.wallets, address)
 	}
-	if len(swarm.refusedWallets) < hotWalletCount {
-		return nil
+	if len(swarm.wallets) < hotWalletCount {
+		return 0
 	}
-	if swarm.redirectCount%redirectsPerCandidate == 0 {
-		swarm.candidates = samplePeers()
-	}
-	swarm.redirectCount++
-	return swarm.candidates
+	uplinkCount := float64(len(swarm.wallets)) * min(sendTime, hotTimeout).Seconds() / max(now.Sub(swarm.startTime), horizon).Seconds()
+	invitationCount = max(0, min(int(invitationFactor*uplinkCount), maxMemberCount)-swarm.invitationCount)
+	swarm.invitationCount += invitationCount
+	return invitationCount
 }
 
 func (t *tracker) isHot(id content.ID, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	swarm, exists := t.swarms.Get(id)
-	return exists && len(swarm.refusedWallets) == hotWalletCount && now.Sub(swarm.redirectTime) <= hotTimeout
+	return exists && len(swarm.wallets) >= hotWalletCount && now.Sub(swarm.endTime) <= hotTimeout
 }

@@ -2,19 +2,30 @@ package serving
 
 import (
 	"testing"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 func TestBlockIsHotOnlyAfterThreeWalletsWereRefused(t *testing.T) {
-	swarms, samplePeers := newTracker(), func() []wire.Contact { return make([]wire.Contact, 1) }
-	for walletIndex, expected := range []bool{false, false, true} {
+	swarms, invitationCount := newTracker(), 0
+	for walletIndex, expected := range []int{0, 0, 3 * invitationFactor, 4 * invitationFactor} {
 		for range 4 {
-			candidates := swarms.observeRefusal(content.ID{}, newRead(walletIndex, 1, 0).address, samplePeers, epoch)
-			if isHot := swarms.isHot(content.ID{}, epoch); isHot != expected || (len(candidates) > 0) != expected {
-				t.Fatalf("after %d wallets, isHot is %t with %d candidates, expected %t", walletIndex+1, isHot, len(candidates), expected)
+			invitationCount += swarms.observeRefusal(content.ID{}, newRead(walletIndex, 1, 0).address, horizon, epoch)
+			if isHot := swarms.isHot(content.ID{}, epoch); isHot != (expected > 0) || invitationCount != expected {
+				t.Fatalf("after %d wallets, isHot is %t with %d invitations, expected %d", walletIndex+1, isHot, invitationCount, expected)
 			}
 		}
+	}
+}
+
+func TestInvitationsFollowTheRateOfRefusalsNotTheirTotal(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	swarms, invitationCount := newTracker(), 0
+	for walletIndex := range 100 {
+		invitationCount += swarms.observeRefusal(content.ID{}, newRead(walletIndex, 1, 0).address, 2*interval, epoch.Add(time.Duration(walletIndex)*interval))
+	}
+	if invitationCount < 2*invitationFactor || invitationCount > 3*invitationFactor {
+		t.Errorf("reads that need 2 uplinks caused %d invitations, expected %d to %d", invitationCount, 2*invitationFactor, 3*invitationFactor)
 	}
 }

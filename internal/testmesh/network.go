@@ -29,6 +29,9 @@ type Datagram struct {
 // Network is an in-memory UDP network. No datagram leaves the process, whatever
 // its address. The zero value is ready to use, and it is safe for concurrent use.
 type Network struct {
+	// HasRegions spreads the hosts that are allocated from then on over the regions of package netsim.
+	HasRegions bool
+
 	mutex     sync.Mutex
 	sockets   map[netip.AddrPort]*socket
 	hostCount int
@@ -144,7 +147,11 @@ func (n *Network) AllocateHost() netip.Addr {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.hostCount++
-	return netip.AddrFrom4([4]byte{10, byte(n.hostCount >> 8), byte(n.hostCount), 1})
+	address := [4]byte{10, byte(n.hostCount >> 8), byte(n.hostCount), 1}
+	if n.HasRegions {
+		address[3] += byte((n.hostCount - 1) % 200)
+	}
+	return netip.AddrFrom4(address)
 }
 
 // OpenSocket binds the lowest free port of host.

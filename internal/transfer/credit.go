@@ -53,7 +53,7 @@ func (c *Credit) appendChunkSpans(result spanSet, index int) spanSet {
 func (e *Engine) openCredit(credit *Credit, holder *Holder, spans spanSet, grantTime time.Time) {
 	size, delay, yield := spans.getSize(), time.Duration(0), time.Duration(0)
 	holderRoundTrip := holder.roundTrip.base
-	if holder.Download.Priority == PriorityBulk {
+	if holder.Download.Purpose == wire.PurposeBulk {
 		delay, yield = e.bulk.addCredit(grantTime, size, holder.roundTrip.base, &e.downlink), bulkYield
 		// A holder serves other reads first, which adds a delay that no lower rate would remove.
 		holderRoundTrip = min(holder.roundTrip.smoothed, holderRoundTrip+2*queueTarget)
@@ -126,7 +126,7 @@ func (e *Engine) measureChunk(now time.Time, credit *Credit, index, size int) {
 	holder.lastArrival = now
 	// The downlink's queue is common to all holders, and is measured only to within a minimal credit.
 	holder.observeArrival(now, size, delay-max(0, e.downlink.previous.minDelay)-e.downlink.computeDuration(minCreditChunks*e.chunkSize))
-	if holder.Download.Priority == PriorityBulk {
+	if holder.Download.Purpose == wire.PurposeBulk {
 		e.bulk.observeChunk(now)
 	}
 	if e.isContentionLikely(holder) {

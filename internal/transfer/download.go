@@ -17,16 +17,6 @@ const (
 	sufficientHolderCount = 8
 )
 
-// Priority orders the downloads of an Engine. A lower value goes first.
-type Priority uint8
-
-// The priorities.
-const (
-	PriorityInteractive Priority = iota
-	PriorityCache
-	PriorityBulk
-)
-
 // Demand is a download's need for holders.
 type Demand uint8
 
@@ -43,10 +33,12 @@ const (
 
 // Download is the transfer of one payload. Create it with only the exported fields set.
 type Download struct {
-	Priority Priority
-	// QueueTime orders the downloads of one priority. Among equals, the first to find a holder goes first.
+	// Purpose orders the downloads of an Engine: interactive ones, then fills, then bulk.
+	Purpose wire.Purpose
+	// QueueTime orders the downloads of one purpose. The default is the time at which the download would end
+	// alone, so a short one overtakes a long one, but cannot delay it for ever.
 	QueueTime time.Time
-	// Seed selects the order of the segments at PriorityCache.
+	// Seed selects the order of the segments at wire.PurposeCache.
 	Seed uint64
 
 	sequence uint64

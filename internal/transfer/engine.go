@@ -143,7 +143,7 @@ func (e *Engine) scheduleAdvance(d *Download, deadline time.Time) {
 // full. It returns when pacing allows the next credit, or zero if that awaits an event.
 func (e *Engine) grantCredits(now time.Time) time.Time {
 	for len(e.waiting) > 0 {
-		if e.waiting[0].Priority == PriorityBulk && now.Before(e.bulk.pacedUntil) {
+		if e.waiting[0].Purpose == wire.PurposeBulk && now.Before(e.bulk.pacedUntil) {
 			return e.bulk.pacedUntil
 		}
 		next, exists := e.planCredit(e.waiting[0], now)
@@ -184,9 +184,9 @@ func (e *Engine) GetFirstCredit() int {
 // too high to measure from replies, and the time that the interactive downloads still wait for it.
 func (e *Engine) GetLoad() (rate float64, backlogTime time.Duration) {
 	for _, d := range e.waiting {
-		if d.Priority == PriorityInteractive && len(d.layouts) > 0 {
+		if d.Purpose == wire.PurposeInteractive && len(d.layouts) > 0 {
 			smallest := slices.MinFunc(d.layouts, func(a, b *layout) int { return a.getSize() - b.getSize() })
-			backlogTime += e.downlink.computeDuration(max(0, smallest.getSize()-smallest.grantedSize))
+			backlogTime += min(e.downlink.computeDuration(max(0, smallest.getSize()-smallest.grantedSize)), maxQueueDelay/2) // A short download can overtake the rest.
 		}
 	}
 	switch rate = max(e.downlink.rate, e.downlink.provenRate); {
@@ -210,7 +210,8 @@ func (e *Engine) GetQueueExitTime(now time.Time, d *Download) time.Time {
 // compareDownloads serves downloads one after another, which gives a lower
 // mean latency than sharing, and delivers a range in order.
 func compareDownloads(a, b *Download) int {
-	return cmp.Or(cmp.Compare(a.Priority, b.Priority), a.QueueTime.Compare(b.QueueTime), cmp.Compare(a.sequence, b.sequence))
+	order := []wire.Purpose{wire.PurposeInteractive, wire.PurposeCache, wire.PurposeBulk}
+	return cmp.Or(slices.Index(order, a.Purpose)-slices.Index(order, b.Purpose), a.QueueTime.Compare(b.QueueTime), cmp.Compare(a.sequence, b.sequence))
 }
 
 func insertDownload(sorted []*Download, d *Download) []*Download {

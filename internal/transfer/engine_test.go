@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh/property"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -169,7 +170,7 @@ func TestProgressSurvivesTheLossOfEveryHolder(t *testing.T) {
 	const size = 1_000_000
 	s := newSimulation(t, losslessLink, 1)
 	peers := s.addPeers(2, losslessLink)
-	f := s.startFetch(size, PriorityInteractive, peers[:1])
+	f := s.startFetch(size, wire.PurposeInteractive, peers[:1])
 	s.runUntil(func() bool { return peers[0].sentSize > size/2 })
 	peers[0].getChunkDelay = func(int, int) time.Duration { return -1 }
 	s.runUntil(func() bool { return f.download.demand == DemandFirst })
@@ -196,7 +197,7 @@ func TestConcurrentFetchesShareOneController(t *testing.T) {
 	s := newSimulation(t, "cellular,access-loss=0%,queue=50ms", 1)
 	var fetches []*simulatedFetch
 	for range count {
-		fetches = append(fetches, s.startFetch(size, PriorityInteractive, s.addPeers(2, losslessLink)))
+		fetches = append(fetches, s.startFetch(size, wire.PurposeInteractive, s.addPeers(2, losslessLink)))
 	}
 	s.runUntil(func() bool { return !slices.ContainsFunc(fetches, func(f *simulatedFetch) bool { return f.end == 0 }) })
 	requireAtMost(t, "total time", s.now, computeFloor(netsim.Cellular, count*size, netsim.Cellular.Downlink)*115/100)
@@ -208,7 +209,7 @@ func TestInteractiveFetchOvertakesRangeDownload(t *testing.T) {
 	s := newSimulation(t, "cellular,access-loss=0%,queue=1s", 1)
 	s.startRange(16, s.addPeers(400, "reference"))
 	s.runFor(10 * time.Second)
-	f := s.startFetch(size, PriorityInteractive, s.addPeers(2, "reference"))
+	f := s.startFetch(size, wire.PurposeInteractive, s.addPeers(2, "reference"))
 	s.runUntil(func() bool { return f.end != 0 })
 	requireAtMost(t, "latency", f.end-f.start, computeFloor(netsim.Cellular, size, netsim.Cellular.Downlink)+4*queueTarget)
 }
@@ -252,10 +253,10 @@ func TestRangeDownloadKeepsAShareBesideALaterFlow(t *testing.T) {
 
 func TestEarlierPieceOvertakesAfterALateLookup(t *testing.T) {
 	s := newSimulation(t, "weak,access-loss=0%", 1)
-	later := s.startFetch(1_000_000, PriorityBulk, s.addPeers(1, losslessLink))
+	later := s.startFetch(1_000_000, wire.PurposeBulk, s.addPeers(1, losslessLink))
 	later.download.QueueTime = epoch.Add(time.Millisecond)
 	s.runFor(time.Second)
-	earlier := s.startFetch(100_000, PriorityBulk, s.addPeers(1, losslessLink))
+	earlier := s.startFetch(100_000, wire.PurposeBulk, s.addPeers(1, losslessLink))
 	earlier.download.QueueTime = epoch
 	if s.runUntil(func() bool { return earlier.end != 0 }); later.end != 0 {
 		t.Errorf("the later piece ended at %v, expected after the earlier one at %v", later.end, earlier.end)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -58,7 +59,7 @@ func (e *Engine) addHolder(now time.Time, found HolderFound) {
 	d, h := found.Download, found.Holder
 	if d.sequence == 0 {
 		e.downloadCount++
-		d.sequence = e.downloadCount
+		d.sequence, d.QueueTime = e.downloadCount, cmp.Or(d.QueueTime, now.Add(e.downlink.computeDuration(found.Layout.GetSize())))
 		e.downloads = insertDownload(e.downloads, d)
 	}
 	if len(d.holders) == maxHolderCount {

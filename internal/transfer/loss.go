@@ -3,6 +3,8 @@ package transfer
 import (
 	"slices"
 	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -74,7 +76,7 @@ func (h *Holder) getDueTime() time.Time {
 // computeMargin returns how long after its due time a chunk times out.
 func (h *Holder) computeMargin() time.Duration {
 	margin := 4*h.roundTrip.variation + maxReplyDelay + h.computeDuration(h.chunkSize)
-	if h.Download.Priority != PriorityInteractive {
+	if h.Download.Purpose != wire.PurposeInteractive {
 		margin += margin + h.roundTrip.smoothed // The holder serves other reads first.
 	}
 	return margin<<h.failureCount + h.backlog
@@ -89,7 +91,7 @@ func (e *Engine) detectLosses(h *Holder, now time.Time) {
 			break
 		}
 		size := e.abandonChunks(oldest.credit, oldest.first, oldest.end)
-		if e.reportLoss(now, h, size); size > 0 && h.Download.Priority == PriorityBulk {
+		if e.reportLoss(now, h, size); size > 0 && h.Download.Purpose == wire.PurposeBulk {
 			e.bulk.observeLoss(now, &e.downlink)
 		}
 	}

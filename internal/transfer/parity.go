@@ -4,6 +4,8 @@ import (
 	"crypto/subtle"
 	"slices"
 	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 // minParityChunks limits the cost of a parity chunk to 8% of a credit.
@@ -22,7 +24,7 @@ type parity struct {
 // would cost more time than it saves on a narrow link, or while other downloads wait.
 func (e *Engine) needsParity(credit *Credit, isRepetition bool) bool {
 	l := credit.Holder.layout
-	return credit.Holder.Download.Priority == PriorityInteractive && l.getSize()-l.grantedSize < e.downlink.getWindow() &&
+	return credit.Holder.Download.Purpose == wire.PurposeInteractive && l.getSize()-l.grantedSize < e.downlink.getWindow() &&
 		len(e.waiting) == 1 && e.downlink.getCreditSize() > minCreditChunks*e.chunkSize &&
 		(isRepetition || len(credit.chunks) >= minParityChunks)
 }

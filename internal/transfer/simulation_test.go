@@ -102,8 +102,8 @@ func newLayout(size int) wire.PayloadLayout {
 }
 
 // startFetch asks every peer, again each second until it answers. A reply is two full datagrams.
-func (s *simulation) startFetch(size int, priority Priority, peers []*simulatedPeer) *simulatedFetch {
-	f := &simulatedFetch{download: Download{Priority: priority}, layout: newLayout(size), verified: map[int]bool{}, start: s.now}
+func (s *simulation) startFetch(size int, purpose wire.Purpose, peers []*simulatedPeer) *simulatedFetch {
+	f := &simulatedFetch{download: Download{Purpose: purpose}, layout: newLayout(size), verified: map[int]bool{}, start: s.now}
 	s.fetches[&f.download] = f
 	for _, peer := range peers {
 		s.askPeer(f, peer, new(bool))
@@ -246,7 +246,7 @@ func (s *simulation) getDownlinkCounters() netsim.Counters {
 
 // measureFetch returns the latency of one fetch, and the bytes sent toward the client per payload byte.
 func (s *simulation) measureFetch(size int, peers []*simulatedPeer) (latency time.Duration, byteRatio float64) {
-	previousSize, f := s.getDownlinkCounters().OfferedBytes, s.startFetch(size, PriorityInteractive, peers)
+	previousSize, f := s.getDownlinkCounters().OfferedBytes, s.startFetch(size, wire.PurposeInteractive, peers)
 	s.runUntil(func() bool { return f.end != 0 })
 	s.runFor(2 * maxQueueDelay)
 	if e := s.engine; e.downlink.inFlight != 0 || len(e.downloads)+len(e.waiting) > 0 || !s.deadline.IsZero() {
@@ -261,7 +261,7 @@ func (s *simulation) startRange(depth int, peers []*simulatedPeer) (completedSiz
 	completedSize, random := new(int), rand.New(rand.NewPCG(s.network.Seed, 0))
 	var startNext func()
 	startNext = func() {
-		s.startFetch(size, PriorityBulk, peers[random.IntN(len(peers)):][:1]).onEnd = func() {
+		s.startFetch(size, wire.PurposeBulk, peers[random.IntN(len(peers)):][:1]).onEnd = func() {
 			*completedSize += size
 			startNext()
 		}

@@ -43,7 +43,7 @@ func (l *layout) initializeOrder(d *Download) {
 	for index := range l.order {
 		l.order[index] = index
 	}
-	if segments := l.order[1:]; d.Priority == PriorityCache {
+	if segments := l.order[1:]; d.Purpose == wire.PurposeCache {
 		rand.New(rand.NewPCG(d.Seed, 0)).Shuffle(len(segments), func(a, b int) { segments[a], segments[b] = segments[b], segments[a] })
 	}
 }

@@ -59,6 +59,7 @@ type Get struct {
 	// AcceptsAbsenceProof asks for content.Envelope.AbsenceProof if no block has Hash.
 	AcceptsAbsenceProof bool `rlp:"optional"`
 	// CacheKey is the public key of a node that fills its cache. Others are referred to it at the request's source address.
+	// With PurposeInteractive, the sender holds the block and invites the receiver to cache it.
 	CacheKey *[32]byte `rlp:"optional"`
 }
 

@@ -26,6 +26,7 @@ const (
 
 // testbed is an uplink with default settings on an emulated link.
 type testbed struct {
+	sent chan struct{}
 	*uplink.Uplink
 	transport.Replier
 	t        *testing.T
@@ -42,7 +43,7 @@ type testbed struct {
 
 func newTestbed(t *testing.T, mesh *testmesh.Mesh, link string) *testbed {
 	sender := mesh.StartPeer(testmesh.Script{})
-	b := &testbed{t: t, mesh: mesh, priority: uplink.PriorityInteractive, link: netsim.MustParse(fmt.Sprintf("rtt=%v,jitter=%v,mtu=1280,%s", 2*pathDelay, 2*pathJitter, link))}
+	b := &testbed{sent: make(chan struct{}, 1), t: t, mesh: mesh, priority: uplink.PriorityInteractive, link: netsim.MustParse(fmt.Sprintf("rtt=%v,jitter=%v,mtu=1280,%s", 2*pathDelay, 2*pathJitter, link))}
 	mesh.SetLink(sender.Address.Addr(), b.link)
 	var contacts []wire.Contact
 	for index := range 6 {
@@ -85,7 +86,10 @@ func sendValue(socket transport.Socket, value uint64, size int, to netip.AddrPor
 }
 
 // ReplyFragments sends unencrypted datagrams of the real sizes.
-func (b *testbed) ReplyFragments(_, _ int, data []byte) {
+func (b *testbed) ReplyFragments(firstIndex, fragmentCount int, data []byte) {
+	if firstIndex+transport.CountFragments(len(data)) == fragmentCount {
+		defer func() { b.sent <- struct{}{} }()
+	}
 	for fragment := range slices.Chunk(data, transport.FragmentSize) {
 		sendValue(b.socket, 0, len(fragment)+transport.MaxDatagramSize-transport.FragmentSize, b.client)
 	}
@@ -95,7 +99,8 @@ func (b *testbed) ReplyFragments(_, _ int, data []byte) {
 func (b *testbed) startLoad(pause time.Duration) {
 	go func() {
 		for data := make([]byte, 200_000); timing.Sleep(b.t.Context(), pause) && b.t.Context().Err() == nil; {
-			<-b.SendFragments(b.t.Context(), b.client, b.priority, b, 0, 0, data)
+			b.SendFragments(&transport.Request{Replier: b, From: b.client}, b.priority, 0, transport.CountFragments(len(data)), data)
+			<-b.sent
 		}
 	}()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 // Priority is a class of traffic. Each has a weight, so load in one slows the
@@ -41,6 +42,8 @@ const (
 	turnsPerRound = 4
 	// replyAdvance is how far ahead of the pace a short reply may leave: past one batch and a few other replies.
 	replyAdvance = 2 * batchTime
+	// maxTransferCount bounds memory under a flood from forged addresses. One host may queue an eighth of it.
+	maxTransferCount = 2048
 )
 
 // transfer is data that waits for the uplink.
@@ -55,8 +58,8 @@ type transfer struct {
 	isSingleBatch bool
 
 	// The scheduler does not use these.
-	write    func(offset, size int)
-	onFinish func()
+	write   func(offset, size int)
+	message wire.Request
 }
 
 func (t *transfer) countWireBytes() int {
@@ -145,21 +148,23 @@ func (s *scheduler) addTransfer(added *transfer) {
 	s.transferCount++
 }
 
-// removeTransfer reports whether removed was still queued.
-func (s *scheduler) removeTransfer(removed *transfer) bool {
-	c := &s.classes[removed.priority]
-	f := c.flows[removed.host]
-	if f == nil || !slices.Contains(f.transfers, removed) {
-		return false
+func (s *scheduler) removeTransfers(host netip.AddrPort, priority Priority, isRemoved func(*transfer) bool) {
+	c := &s.classes[priority]
+	f := c.flows[host]
+	if f == nil {
+		return
 	}
-	f.transfers = slices.DeleteFunc(f.transfers, func(other *transfer) bool { return other == removed })
-	f.queuedBytes -= removed.countWireBytes()
-	s.transferCount--
+	f.transfers = slices.DeleteFunc(f.transfers, func(queued *transfer) bool {
+		if !isRemoved(queued) {
+			return false
+		}
+		f.queuedBytes, s.transferCount = f.queuedBytes-queued.countWireBytes(), s.transferCount-1
+		return true
+	})
 	if len(f.transfers) == 0 {
-		delete(c.flows, removed.host)
+		delete(c.flows, host)
 		c.order = slices.DeleteFunc(c.order, func(other *flow) bool { return other == f })
 	}
-	return true
 }
 
 // takeBatch returns the batch to send at now. If none is due, its transfer is
@@ -241,7 +246,7 @@ func (s *scheduler) cutBatch(priority Priority, rate float64) batch {
 	}
 	f.turnBytes += transport.CountReplyBytes(due.size)
 	if due.isLast = head.isSingleBatch || due.offset+due.size == head.size; due.isLast {
-		s.removeTransfer(head)
+		s.removeTransfers(head.host, priority, func(queued *transfer) bool { return queued == head })
 	} else {
 		head.offset += due.size
 		f.queuedBytes -= transport.CountReplyBytes(due.size)
@@ -255,9 +260,13 @@ func (s *scheduler) cutBatch(priority Priority, rate float64) batch {
 const nominalTransferTime = 50 * time.Millisecond
 
 // getBacklog returns the time for which the queued data of priority or above would delay a new transfer to host.
+// Short replies delay only each other: an overload always fills their queue, and their weight leaves most of the rate.
 func (s *scheduler) getBacklog(now time.Time, rate float64, host netip.AddrPort, priority Priority) time.Duration {
+	if own := s.classes[priority].flows[host]; s.transferCount >= maxTransferCount || own != nil && len(own.transfers) >= maxTransferCount/8 {
+		return time.Hour
+	}
 	byteCount := 0
-	for _, c := range s.classes[:priority+1] {
+	for _, c := range s.classes[min(priority, PriorityInteractive) : priority+1] {
 		fairShare := int(rate * nominalTransferTime.Seconds())
 		if own := c.flows[host]; own != nil {
 			fairShare += own.queuedBytes
@@ -265,6 +274,9 @@ func (s *scheduler) getBacklog(now time.Time, rate float64, host netip.AddrPort,
 		for _, f := range c.order {
 			byteCount += min(f.queuedBytes, fairShare)
 		}
+	}
+	if priority == PriorityReply && len(s.classes[PriorityInteractive].order) > 0 {
+		byteCount *= 2 // They get only a quarter of the rate until those transfers end.
 	}
 	return max(0, s.total.dueTime.Sub(now)) + computeSendTime(byteCount, rate)
 }

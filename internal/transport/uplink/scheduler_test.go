@@ -78,7 +78,7 @@ func TestSchedulerSendsEveryByteInOrderWithinRate(t *testing.T) {
 			key := flowKey{makeHost(rapid.IntRange(0, 3).Draw(t, "host")), Priority(rapid.IntRange(0, int(priorityCount)-1).Draw(t, "priority"))}
 			added := &transfer{host: key.host, priority: key.priority, size: rapid.IntRange(0, 50_000).Draw(t, "size")}
 			if s.addTransfer(added); rapid.Bool().Draw(t, "isCanceled") {
-				s.removeTransfer(added)
+				s.removeTransfers(added.host, added.priority, func(queued *transfer) bool { return queued == added })
 			} else {
 				queues[key] = append(queues[key], added)
 			}

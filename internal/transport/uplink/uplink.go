@@ -25,10 +25,8 @@ const (
 	maxSpareUtilization = 0.4
 	// maxShortReplySize holds an envelope and its referrals. A longer reply takes turns like a range.
 	maxShortReplySize = 4 * transport.FragmentSize
-	// A reply is dropped if its requester would time out first, at maxReplyBacklog,
-	// or if maxTransferCount transfers wait, which bounds memory under a flood from forged addresses.
-	maxReplyBacklog  = 3 * time.Second
-	maxTransferCount = 2048
+	// A reply is dropped if its requester would time out first, at maxReplyBacklog.
+	maxReplyBacklog = 3 * time.Second
 )
 
 // Uplink is the sender of one node. It is safe for concurrent use.
@@ -84,19 +82,30 @@ func (u *Uplink) ComputeSendTime(byteCount int) time.Duration {
 	return computeSendTime(byteCount, u.GetRate())
 }
 
-// SendFragments queues data as the fragments from firstIndex on of a reply that has
-// fragmentCount in all. It does not block. The transfers of one address and priority
-// leave in the order of the calls. The result is closed when data is sent or ctx has ended.
-func (u *Uplink) SendFragments(ctx context.Context, to netip.AddrPort, priority Priority, replier transport.Replier, firstIndex, fragmentCount int, data []byte) <-chan struct{} {
-	return u.submitTransfer(ctx, to, &transfer{priority: priority, size: len(data), write: func(offset, size int) {
-		replier.ReplyFragments(firstIndex+offset/transport.FragmentSize, fragmentCount, data[offset:offset+size])
+// SendFragments queues data as the fragments from firstIndex on of the reply to request, which has
+// fragmentCount in all. It does not block. The transfers of one address and priority leave in the order of the calls.
+func (u *Uplink) SendFragments(request *transport.Request, priority Priority, firstIndex, fragmentCount int, data []byte) {
+	u.submitTransfer(request.From, &transfer{priority: priority, size: len(data), message: request.Message, write: func(offset, size int) {
+		request.ReplyFragments(firstIndex+offset/transport.FragmentSize, fragmentCount, data[offset:offset+size])
 	}})
+}
+
+// CancelReplies discards what is queued for those requests from the address to that isCanceled selects.
+func (u *Uplink) CancelReplies(to netip.AddrPort, priority Priority, isCanceled func(wire.Request) bool) {
+	u.removeTransfers(to, priority, func(queued *transfer) bool { return queued.port == to.Port() && isCanceled(queued.message) })
 }
 
 // NewThrottle returns the throttle of the streams of priority. Their overhead per packet is about that of a reply.
 func (u *Uplink) NewThrottle(priority Priority) transport.Throttle {
 	return func(ctx context.Context, to netip.AddrPort, byteCount int) (grantedCount int, err error) {
-		<-u.submitTransfer(ctx, to, &transfer{priority: priority, size: byteCount, isSingleBatch: true, write: func(_, size int) { grantedCount = size }})
+		granted := make(chan int, 1)
+		waiting := &transfer{priority: priority, size: byteCount, isSingleBatch: true, write: func(_, size int) { granted <- size }}
+		u.submitTransfer(to, waiting)
+		select {
+		case grantedCount = <-granted:
+		case <-ctx.Done():
+			u.removeTransfers(to, priority, func(queued *transfer) bool { return queued == waiting })
+		}
 		return grantedCount, ctx.Err()
 	}
 }
@@ -121,36 +130,23 @@ func (r scheduledReplier) Reply(message any) {
 	if len(data) > maxShortReplySize {
 		priority = PriorityInteractive
 	}
-	if !r.uplink.isFull() && r.uplink.GetBacklog(r.request.From, priority) <= maxReplyBacklog {
-		r.uplink.SendFragments(context.Background(), r.request.From, priority, r.Replier, 0, transport.CountFragments(len(data)), data)
+	if r.uplink.GetBacklog(r.request.From, priority) <= maxReplyBacklog {
+		r.uplink.SendFragments(r.request, priority, 0, transport.CountFragments(len(data)), data)
 	}
 }
 
-func (u *Uplink) isFull() bool {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	return u.scheduler.transferCount >= maxTransferCount
-}
-
-func (u *Uplink) submitTransfer(ctx context.Context, to netip.AddrPort, submitted *transfer) <-chan struct{} {
-	finished := make(chan struct{})
+func (u *Uplink) submitTransfer(to netip.AddrPort, submitted *transfer) {
 	submitted.host, submitted.port = wire.GetSenderKey(to), to.Port()
 	u.mutex.Lock()
-	stopWatching := context.AfterFunc(ctx, func() {
-		u.mutex.Lock()
-		defer u.mutex.Unlock()
-		if u.scheduler.removeTransfer(submitted) {
-			close(finished)
-		}
-	})
-	submitted.onFinish = func() {
-		stopWatching()
-		close(finished)
-	}
 	u.scheduler.addTransfer(submitted)
 	u.mutex.Unlock()
 	u.sendDueBatches()
-	return finished
+}
+
+func (u *Uplink) removeTransfers(to netip.AddrPort, priority Priority, isRemoved func(*transfer) bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.scheduler.removeTransfers(wire.GetSenderKey(to), priority, isRemoved)
 }
 
 // sendDueBatches sends on the caller's goroutine, so an idle uplink adds no wakeup to a reply.
@@ -197,9 +193,6 @@ func (u *Uplink) sendBatch(due batch, dueProbe *probe) {
 		})
 	}
 	due.transfer.write(due.offset, due.size)
-	if due.isLast {
-		due.transfer.onFinish()
-	}
 }
 
 // setTimer requires u.mutex. A delay of 0 needs no timer.
