@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,9 +33,10 @@ import (
 )
 
 var (
-	honestCount   = flag.Int("crowd.nodes", 300, "honest nodes in TestNewClientFetchesCrowdedBlock")
-	fetchCount    = flag.Int("crowd.fetches", 4, "fetches for each of its cases")
-	hasAllLayouts = flag.Bool("crowd.all", false, "add its slow layouts")
+	honestCount    = flag.Int("crowd.nodes", 300, "honest nodes in TestNewClientFetchesCrowdedBlock")
+	fetchCount     = flag.Int("crowd.fetches", 4, "fetches for each of its cases")
+	behaviorFilter = flag.String("crowd.behavior", "", "run only the behaviors whose name contains this text")
+	hasAllLayouts  = flag.Bool("crowd.all", false, "add its slow layouts")
 )
 
 const (
@@ -238,6 +240,9 @@ func TestNewClientFetchesCrowdedBlock(t *testing.T) {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
 			m := startCrowdedMesh(t, mesh, layout)
 			for _, name := range slices.Sorted(maps.Keys(crowdBehaviors)) {
+				if !strings.Contains(name, *behaviorFilter) {
+					continue
+				}
 				m.behavior.Store(crowdBehaviors[name])
 				m.maxRangeSize.Store(int64(crowdRangeSizes[name]))
 				m.checkLatency(name+", by hash", content.ByHash(m.history.Hashes[0]))
