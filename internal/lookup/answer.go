@@ -71,6 +71,7 @@ func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
 func (l *Lookup) addBusyPeer(now time.Time, answer Answered) {
 	l.busyPeers = append(l.busyPeers, busyPeer{answer.Query.Contact, now.Add(answer.RetryDelay)})
 	slices.SortStableFunc(l.busyPeers, func(a, b busyPeer) int { return a.retryTime.Compare(b.retryTime) })
+	answer.Query.peer.isBusy = true
 	l.busyCount, l.busyTime, l.search.hasBusyPeer = l.busyCount+1, cmp.Or(l.busyTime, now), true
 }
 

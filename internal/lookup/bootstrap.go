@@ -36,10 +36,7 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 			missingCount--
 		}
 	}
-	var wave []*candidate
-	for range missingCount {
-		wave = l.search.takeFromPath(added, wave)
-	}
+	wave := l.search.takeSeveral(added, missingCount)
 	if l.askPeers(now, wave); len(wave) > 0 {
 		l.search.nextWaveTime = now.Add(hedgeDelay)
 	}

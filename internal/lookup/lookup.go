@@ -29,6 +29,8 @@ const (
 	maxBusyRounds = 4
 	// minRoundTokens pay for a round after one in which nobody answered. With 30% of nodes down, 91% of such rounds reach a live one.
 	minRoundTokens = 2
+	// Each of the first rounds starts with swarmQueryCount free requests from the latest redirect, which names the newest caches of a hot block.
+	swarmQueryCount = 3
 	// queryTimeout exceeds a round trip through a full queue.
 	queryTimeout = 2 * time.Second
 )
@@ -97,8 +99,10 @@ type Lookup struct {
 	search *search
 	// round counts the backoffs, and failedSearchCount the searches whose owners had nothing to offer.
 	round, failedSearchCount int
-	allowance                retry.Allowance
-	hasCrowdTokens           bool
+	// swarmRound is the latest that has asked a swarm.
+	swarmRound     int
+	allowance      retry.Allowance
+	hasCrowdTokens bool
 	// answeredCount requests of this round were answered, apart from busyCount with "busy".
 	answeredCount, busyCount int
 	// busyPeers are to be asked again, earliest first.
@@ -191,9 +195,7 @@ func (l *Lookup) advance(now time.Time) (deadline time.Time, err error) {
 // startSearch forgets whom the previous search asked, and starts again from the directory.
 func (l *Lookup) startSearch() {
 	l.search = newSearch(l.config.Purpose, l.question.Kind, &l.allowance, l.search == nil)
-	if !l.busyTime.IsZero() {
-		l.search.hasBusyPeer = true
-	}
+	l.search.hasBusyPeer = !l.busyTime.IsZero()
 	l.search.addPath(slices.Concat(l.config.Seeds, l.selectSeeds()))
 	l.search.addPath(l.foundSeeds)
 }
@@ -222,6 +224,9 @@ func (l *Lookup) takeWave(now time.Time) []*candidate {
 		}
 	}
 	wave := l.search.takeWave(now, l.config.Memory.GetHedgeDelay(), due)
+	if l.swarmRound < l.round && l.swarmRound <= maxBusyRounds {
+		l.swarmRound, wave = l.round, append(wave, l.search.takeSeveral(l.search.redirect, swarmQueryCount)...)
+	}
 	l.busyPeers = slices.DeleteFunc(l.busyPeers, func(busy busyPeer) bool {
 		return slices.ContainsFunc(wave, func(asked *candidate) bool { return asked.contact == busy.contact })
 	})
@@ -246,11 +251,9 @@ func (l *Lookup) scheduleRound(now time.Time) {
 	l.answeredCount, l.busyCount = 0, 0
 }
 
-// countRoundTokens returns the requests of the next round. While holders are busy, only the other owners or a growing swarm can help.
+// countRoundTokens returns the requests of the next round. While holders are busy, only the other owners can help.
 func (l *Lookup) countRoundTokens() int {
 	switch ownerCount, isKnown := l.search.countUnaskedOwners(); {
-	case l.search.isOverloaded() && l.search.followed != nil && l.search.followed.findUnasked() != nil:
-		return max(min(l.answeredCount+l.busyCount, ownerCount), maxOverloadedWidth)
 	case l.search.isOverloaded() && isKnown:
 		return max(min(l.answeredCount+l.busyCount, ownerCount), 1)
 	case l.busyCount+len(l.holders) == 0 && l.round > 1 && l.config.Memory.hasAnswer():

@@ -46,8 +46,8 @@ const (
 type candidate struct {
 	contact wire.Contact
 	// wave is the 1-based wave of the current round that asked the peer, or 0.
-	wave      int
-	isPending bool
+	wave              int
+	isPending, isBusy bool
 	// source is the path from which it was last asked.
 	source *path
 }
@@ -66,6 +66,8 @@ type search struct {
 	isFollowingReferral bool
 	// followed is the path that starts the next wave, or nil.
 	followed *path
+	// redirect is the latest list of a busy peer, or nil.
+	redirect *path
 	// isCrowded is true once a referrer has reported a crowd of owners.
 	isCrowded bool
 	// referralWave is the latest wave that followed a referral.
@@ -118,8 +120,8 @@ func (s *search) addContacts(referrer *candidate, contacts []wire.Contact, kind 
 	if len(s.candidates) >= maxCandidates && added.class == classRoute {
 		contacts = contacts[:min(len(contacts), shortListLength)]
 	}
-	if s.fillPath(added, contacts); s.isOverloaded() && added.class == classRedirect && added.findUnasked() != nil {
-		s.followed = added
+	if s.fillPath(added, contacts); referrer.isBusy && added.findUnasked() != nil {
+		s.redirect = added
 	}
 	return added
 }
@@ -156,8 +158,7 @@ func (s *search) takeRetries(contacts []wire.Contact) (wave []*candidate) {
 func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, kind wire.ReferralKind, now time.Time, gatherDelay time.Duration) []*candidate {
 	added := s.addContacts(referrer, contacts, kind)
 	hasPending := slices.ContainsFunc(added.candidates, func(c *candidate) bool { return c.isPending })
-	// Only a saturated holder has a reason to send a client elsewhere.
-	isFollowed := added.class != classRedirect || s.isOverloaded()
+	isFollowed := added.class != classRedirect && !referrer.isBusy
 	if referrer.wave < s.referralWave {
 		if !isFollowed || s.isOverloaded() || hasPending || len(added.candidates) == 0 || added.candidates[0].wave != 0 {
 			return nil
@@ -168,7 +169,7 @@ func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, kind 
 	if hasPending {
 		now = now.Add(gatherDelay)
 	}
-	if s.hasUnasked() && now.Before(s.nextWaveTime) && (s.followedCount < freeReferralCount || !s.isOverloaded() && s.allowance.HasTokens()) {
+	if s.hasUnasked() && now.Before(s.nextWaveTime) && (s.followedCount < freeReferralCount && !referrer.isBusy || !s.isOverloaded() && s.allowance.HasTokens()) {
 		s.nextWaveTime, s.isFollowingReferral = now, true
 	}
 	if s.isFollowingReferral && isFollowed {
@@ -209,7 +210,7 @@ func (s *search) isExhausted() bool {
 }
 
 // takeWave returns the peers to ask now. An empty result ends the round. duePeers were busy
-// and may be asked again. A peer may always claim that, so they wait until no owner is left, or alternate with owners beside a redirect.
+// and may be asked again. A peer may always claim that, so they get half of a few waves until no owner is left.
 func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wire.Contact) []*candidate {
 	width := s.widths[min(s.waveCount, len(s.widths)-1)]
 	if s.isOverloaded() {
@@ -221,7 +222,7 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wi
 	case !s.hasUnasked() && len(duePeers) == 0:
 		return nil
 	case s.isFirst && s.waveCount == 0:
-	case s.isFollowingReferral && s.followedCount < freeReferralCount && !s.isOverloaded():
+	case s.isFollowingReferral && s.followedCount < freeReferralCount:
 		s.followedCount++
 	default:
 		if width = s.allowance.TakeTokens(1, width); width == 0 {
@@ -231,9 +232,9 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wi
 	if s.waveCount++; s.isFollowingReferral {
 		s.referralWave = s.waveCount
 	}
-	wave := s.takeFromFollowed(min(width, s.widths[1]))
-	if s.isExhausted() || len(wave) > 0 && s.waveCount%2 == 1 {
-		wave = append(wave, s.takeRetries(duePeers[:min(width-len(wave), len(duePeers))])...)
+	wave := s.takeSeveral(s.followed, min(width, s.widths[1]))
+	if s.isExhausted() || s.waveCount%(2*routePeriod) == 0 {
+		wave = append(wave, s.takeRetries(duePeers[:min((width-len(wave)+1)/2, len(duePeers))])...)
 	}
 	for len(wave) < width && s.hasUnasked() {
 		preferred := classOwners
@@ -246,19 +247,9 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wi
 	return wave
 }
 
-// takeFromFollowed starts a wave. A redirect gets half of count, so that a chain of them cannot capture
-// the search. While holders are busy it gets more, because the latest one names the newest caches.
-func (s *search) takeFromFollowed(count int) (wave []*candidate) {
-	switch {
-	case s.followed == nil:
-		return nil
-	case s.isOverloaded():
-		count--
-	case s.followed.class == classRedirect:
-		count = (count + s.waveCount%2) / 2
-	}
-	for range count {
-		wave = s.takeFromPath(s.followed, wave)
+func (s *search) takeSeveral(source *path, count int) (wave []*candidate) {
+	for ; source != nil && count > 0; count-- {
+		wave = s.takeFromPath(source, wave)
 	}
 	return wave
 }
