@@ -73,6 +73,9 @@ func (l *Lookup) addBusyPeer(now time.Time, answer Answered) {
 	slices.SortStableFunc(l.busyPeers, func(a, b busyPeer) int { return a.retryTime.Compare(b.retryTime) })
 	answer.Query.peer.isBusy = true
 	l.busyCount, l.busyTime, l.search.hasBusyPeer = l.busyCount+1, cmp.Or(l.busyTime, now), true
+	if l.round == 0 && !slices.ContainsFunc(l.queries, func(query *Query) bool { return !query.isAnswered }) {
+		l.search.nextWaveTime = now
+	}
 }
 
 // adoptResolution redirects a search by number to the holders of the proven hash.
