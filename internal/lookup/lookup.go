@@ -224,8 +224,11 @@ func (l *Lookup) takeWave(now time.Time) []*candidate {
 		}
 	}
 	wave := l.search.takeWave(now, l.config.Memory.GetHedgeDelay(), due)
-	if l.swarmRound < l.round && l.swarmRound <= maxBusyRounds {
-		l.swarmRound, wave = l.round, append(wave, l.search.takeSeveral(l.search.redirect, swarmQueryCount)...)
+	if redirect := l.search.redirect; l.swarmRound < min(l.round, maxBusyRounds) && redirect != nil && redirect.findUnasked() != nil {
+		l.swarmRound, wave = l.round, slices.Concat(wave, l.search.takeSeveral(redirect, swarmQueryCount))
+		if !l.search.isExhausted() { // Redirects must not keep the first holders from being asked again.
+			wave = append(wave, l.search.takeRetries(due[:min(1, len(due))])...)
+		}
 	}
 	l.busyPeers = slices.DeleteFunc(l.busyPeers, func(busy busyPeer) bool {
 		return slices.ContainsFunc(wave, func(asked *candidate) bool { return asked.contact == busy.contact })
