@@ -1,7 +1,9 @@
 package commitment
 
 import (
+	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 )
 
@@ -82,6 +84,21 @@ func (x *Index) ListShardRoots() []Hash {
 // EncodeShard returns the sorted entries that shard had at size blocks. The index must have the shard.
 func (x *Index) EncodeShard(shard uint8, size uint64) []byte {
 	return x.shards[shard].appendEntriesBelow(nil, size)
+}
+
+// WalkShard yields the first 64 bits of the ID, and the number, of each block
+// that shard had at size blocks. It yields nothing if the index lacks the shard.
+func (x *Index) WalkShard(shard uint8, size uint64) iter.Seq2[uint64, uint64] {
+	return func(yield func(position, number uint64) bool) {
+		if !x.HasShard(shard) {
+			return
+		}
+		for _, entry := range decodeEntries(x.EncodeShard(shard, size)) {
+			if !yield(binary.BigEndian.Uint64(entry[:]), entry.getNumber()) {
+				return
+			}
+		}
+	}
 }
 
 // AddShard verifies an untrusted result of EncodeShard against root, which is the shard's

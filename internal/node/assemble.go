@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
 	"github.com/nuvola-mesh/nuvola/internal/node/handoff"
 	"github.com/nuvola-mesh/nuvola/internal/node/migration"
+	"github.com/nuvola-mesh/nuvola/internal/node/nearcopy"
 	"github.com/nuvola-mesh/nuvola/internal/node/repair"
 	"github.com/nuvola-mesh/nuvola/internal/node/tiles"
 	"github.com/nuvola-mesh/nuvola/internal/reachability"
@@ -121,6 +122,10 @@ func (n *node) buildMaintenance() {
 	n.controller = &handoff.Controller{Archive: n.archive, Repairer: n.repairer, Logger: n.logger, StartTime: n.startTime}
 	parts := tiles.Node{Network: n.config.Network, Archive: n.archive, Table: n.table, Logger: n.logger, Fetch: n.fetchPiece}
 	n.tileFollower = &tiles.Follower{Node: parts, IsDraining: n.isDraining}
+	n.nearCopies = nearcopy.New(nearcopy.Node{
+		Archive: n.archive, Table: n.table, Prober: n.prober, Logger: n.logger,
+		GetIndex: n.shards.GetIndex, GetStatus: n.GetStatus, HasSpareCapacity: n.hasSpareCapacity, Fetch: n.fetchPiece,
+	})
 	n.migrator = migration.New(n.archive, n.logger)
 	n.auditor = &tiles.Auditor{Node: parts, Endpoint: n.endpoint, Sender: sender, LookUpPeers: n.lookUpPeers}
 }

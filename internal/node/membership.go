@@ -52,6 +52,7 @@ func (n *node) joinMesh(ctx context.Context) bool {
 
 // announceState gossips a checkpoint that the node has just adopted.
 func (n *node) announceState(state *commitment.State) {
+	n.nearCopies.ObserveState(state)
 	n.filler.PrefetchTip(state, n.server.IsOwned)
 	n.prober.Schedule(n.table.SelectGossipPeers(time.Now())...)
 }

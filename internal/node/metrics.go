@@ -57,6 +57,11 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addGauge("nuvola_records_below_target", "Stored records with fewer live copies than the target.", func() float64 { return float64(n.repairer.GetSummary().BelowTargetCount) })
 	addGauge("nuvola_records_below_saved", "Stored records with fewer than 8 live copies.", func() float64 { return float64(n.repairer.GetSummary().BelowSavedCount) })
 
+	addGauge("nuvola_near_copies", "Records cached on disk for the node's region.", func() float64 { return float64(n.archive.GetNearUsage().Count) })
+	addGauge("nuvola_near_copy_bytes", "Disk space of the near copies.", func() float64 { return float64(n.archive.GetNearUsage().Bytes) })
+	addGauge("nuvola_near_copy_backlog", "Near copies that the node has yet to fetch.", func() float64 { return float64(n.nearCopies.Backlog.Load()) })
+	addCounter("nuvola_near_copy_received_bytes_total", "Payload bytes received for near copies.", n.nearCopies.ReceivedBytes.Load)
+
 	addGauge("nuvola_index_ready", "1 while the node can prove that any unknown hash of its neighborhood is absent.", func() float64 {
 		return convertBool(n.archive.GetState().Statement() != nil && len(n.shards.UpdateStatus().Missing) == 0)
 	})

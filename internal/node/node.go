@@ -22,6 +22,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/node/handoff"
 	"github.com/nuvola-mesh/nuvola/internal/node/migration"
+	"github.com/nuvola-mesh/nuvola/internal/node/nearcopy"
 	"github.com/nuvola-mesh/nuvola/internal/node/repair"
 	"github.com/nuvola-mesh/nuvola/internal/node/scrub"
 	"github.com/nuvola-mesh/nuvola/internal/node/tiles"
@@ -115,6 +116,7 @@ type node struct {
 	controller      *handoff.Controller
 	tileFollower    *tiles.Follower
 	auditor         *tiles.Auditor
+	nearCopies      *nearcopy.Keeper
 	migrator        *migration.Migrator
 	gateway         *gateway.Gateway
 	reachability    *reachability.Monitor
@@ -139,6 +141,7 @@ func Run(ctx context.Context, config Config) error {
 			n.tasks.Go(n.persistMeshSize)
 			n.tasks.Go(n.persistPeers)
 			n.tasks.Go(func() { n.controller.Run(n.ctx) })
+			n.tasks.Go(func() { n.nearCopies.Run(n.ctx) })
 			n.tasks.Go(func() { n.auditor.Run(n.ctx) })
 			n.tasks.Go(func() { scrub.Run(n.ctx, n.archive.Store, n.logger) })
 			n.tasks.Go(func() { n.reachability.Run(n.ctx) })

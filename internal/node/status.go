@@ -35,6 +35,7 @@ func (n *node) GetStatus() wire.Status {
 		CoreRadius: n.archive.CoreRadius.Load(),
 		RankLimit:  uint8(n.archive.RankLimit.Load()),
 		Uptime:     uint32(time.Since(n.startTime).Seconds()),
+		NearRadius: n.nearCopies.GetRadius(),
 		Density:    n.table.MeasureDensity(time.Now()),
 	}
 }

@@ -96,6 +96,7 @@ func (t *Table) recordRoundTrip(contact wire.Contact, sample time.Duration) {
 	defer t.mutex.Unlock()
 	if peer := t.findPeer(contact); peer != nil {
 		peer.RoundTrip = liveness.UpdateRoundTrip(peer.RoundTrip, sample)
+		peer.minRoundTrip.addSample(sample, peer.LastSeen)
 		peer.baseRoundTrip = min(sample, cmp.Or(peer.baseRoundTrip, sample)+NearMargin/4)
 	}
 }

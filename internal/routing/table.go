@@ -51,6 +51,7 @@ type Peer struct {
 	RoundTrip time.Duration
 	// baseRoundTrip is a low estimate, which a pause or a queue does not distort.
 	baseRoundTrip time.Duration
+	minRoundTrip  minRoundTrip
 	// IsPartner marks a peer that shares records with this node.
 	IsPartner bool
 	// IsUnconfirmed marks an entry of the previous run, until a probe of it ends.

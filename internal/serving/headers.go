@@ -19,7 +19,7 @@ const headerCacheSize = 64 << 10
 
 // findPiece is findEntry, but the entry for content.KindHeader may lack the payload.
 func (s *Server) findPiece(kind content.Kind, id content.ID) *cache.Entry {
-	if kind != content.KindHeader || !s.archive.Has(id) {
+	if kind != content.KindHeader || !s.archive.CanServe(id) {
 		return s.findEntry(id)
 	}
 	if entry := cmp.Or(s.readCache.Get(id), s.headerCache.Get(id)); entry != nil {

@@ -144,7 +144,7 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 
 // admitRead sets the backlog of reply, and reports whether to offer the payload of its layout.
 func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.Get, found resolution) bool {
-	size, isStored := reply.Layout.GetSize(), s.archive.Has(found.id)
+	size, isStored := reply.Layout.GetSize(), s.archive.CanServe(found.id)
 	requested := read{
 		readKey: readKey{from.address, found.id, request.Kind}, isValidated: from.isValidated, entry: found.entry, cacheKey: request.CacheKey,
 		sendTime: s.uplink.ComputeSendTime(size), share: 1,
@@ -187,7 +187,7 @@ func (s *Server) findEntry(id content.ID) *cache.Entry {
 	if entry := s.readCache.Get(id); entry != nil {
 		return entry
 	}
-	if !s.archive.Has(id) {
+	if !s.archive.CanServe(id) {
 		entry, _ := s.filler.FindEntry(id)
 		return entry
 	}
@@ -198,7 +198,7 @@ func (s *Server) findEntry(id content.ID) *cache.Entry {
 }
 
 func (s *Server) loadEntry(id content.ID) *cache.Entry {
-	stored, err := s.archive.ReadRecord(id)
+	stored, err := s.archive.ReadServedRecord(id)
 	if err != nil {
 		return nil
 	}

@@ -78,5 +78,5 @@ func (s *Server) buildBusyReply(found resolution, from requester, request *wire.
 
 // IsOwned reports whether the node stores the record id, or is in the core to which it is offered.
 func (s *Server) IsOwned(id content.ID) bool {
-	return s.archive.Has(id) || s.archive.Covers(id.Position()) && id.Position()^s.table.GetPosition() <= s.archive.CoreRadius.Load()
+	return s.archive.CanServe(id) || s.archive.Covers(id.Position()) && id.Position()^s.table.GetPosition() <= s.archive.CoreRadius.Load()
 }

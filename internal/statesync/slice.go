@@ -37,6 +37,11 @@ func NewSlice(keeper *Keeper, neighborhood Neighborhood, maxSize int) *Slice {
 	return slice
 }
 
+// GetIndex returns the shards that the node has.
+func (s *Slice) GetIndex() *commitment.Index {
+	return s.index.Load()
+}
+
 // ProveAbsence returns the proof that no block of state has hash, or nil.
 func (s *Slice) ProveAbsence(state *commitment.State, hash commitment.Hash) []byte {
 	if state.Statement() != nil && s.index.Load().Size() != commitment.ComputeBaseSize(state.Version().Size) {

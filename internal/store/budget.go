@@ -88,10 +88,13 @@ type budget struct {
 	// packOverheadBytes is the allocated size of all packs minus their live records.
 	packOverheadBytes int64
 	hasPacks          bool
+	// Near copies and their directory are used, but not reserved, because any write may delete them.
+	nearBytes, nearDirectoryBytes int64
+	isNearDisabled                bool
 }
 
 func (b budget) computeUsedBytes() int64 {
-	return b.root.blobBytes + b.root.otherBytes + b.rootWriteBytes +
+	return b.root.blobBytes + b.root.otherBytes + b.rootWriteBytes + b.nearBytes + b.nearDirectoryBytes +
 		b.recordBytes + b.packOverheadBytes + b.directoryBytes + b.unindexedBytes + b.stagedBytes
 }
 

@@ -91,6 +91,7 @@ func (s *Store) ProbeWrites() {
 	s.lockWriter()
 	defer s.unlockWriter()
 	if !s.closed.Load() {
+		s.disableNearCopiesAfter(breaker.fault.Cause)
 		result := s.writeProbe(breaker.blobSize)
 		s.updateState(func() { s.breaker.recordProbe(result, time.Now()) })
 	}

@@ -118,17 +118,27 @@ func (s *Store) loadDirectory(options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	damagedNearCopies, err := s.scanNearCopies()
+	if err != nil {
+		return err
+	}
 	// The repairs and the temporary file of SetRadius need one block each.
 	requiredBytes := s.budget.computeUsedBytes() + s.blockSize.countBytes(int64(len(repairs))+1)
 	if s.budget.hasPacks {
 		requiredBytes = s.budget.computeUsedBytes() + s.budget.computeRemovalHeadroom() + s.blockSize.countBytes(slackBlocks)
 	}
+	requiredBytes -= s.budget.nearBytes + s.budget.nearDirectoryBytes
 	if options.AllowOverCap {
+		s.budget.isNearDisabled = true
 		s.budget.limitBytes = max(options.Cap, s.budget.recordBytes+s.budget.computeReservedBytes())
 	} else if requiredBytes > options.Cap {
 		return fmt.Errorf("%w: %s needs %d bytes and the cap is %d bytes; raise --cap, or hand records off "+
 			"with `nuvola drain --network FILE --data-dir %[2]s --cap %[4]dB`",
 			ErrOverCap, options.Directory, requiredBytes, options.Cap)
+	}
+	// This also makes the deletions of a killed process durable. A node that cannot write must still serve.
+	if err := errors.Join(s.removeNearCopies(damagedNearCopies...), s.releaseNearSpace(0)); err != nil && s.budget.computeUsedBytes() > s.budget.limitBytes {
+		return fmt.Errorf("%w: delete near copies: %w", ErrOverCap, err)
 	}
 	if err := s.repairDirectory(scan.obsoletePaths, repairs); err != nil {
 		return err

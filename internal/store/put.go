@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -225,13 +226,13 @@ func (g *group) addRequest(staged *stagedFile, request *putRequest, growth int64
 }
 
 // checkFreeSpace returns ErrFull unless one directory entry and size bytes fit
-// under the cap. It first measures the growth that earlier entries caused.
+// under the cap. It first measures the growth that earlier entries caused, and deletes near copies.
 func (s *Store) checkFreeSpace(size int64) error {
 	if err := s.measureRecordsDirectory(); err != nil {
 		return err
 	}
-	if size > s.getBudget().computeFreeBytes() {
-		return ErrFull
+	if err := s.releaseNearSpace(size); size > s.getBudget().computeFreeBytes() {
+		return cmp.Or(err, ErrFull)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"path/filepath"
@@ -59,7 +60,7 @@ func (s *Store) scanRoot() (usage rootUsage, obsoletePaths []string, err error) 
 	}
 	err = s.visitDirectory(s.directory, func(path string, info vfs.Info) error {
 		switch name := filepath.Base(path); {
-		case name == recordsDirectoryName:
+		case name == recordsDirectoryName || name == nearDirectoryName && info.Mode.IsDir():
 		case info.Mode.IsRegular() && isTemporaryName(name):
 			obsoletePaths = append(obsoletePaths, path)
 		case info.Mode.IsRegular() && strings.HasSuffix(name, metadataSuffix):
@@ -140,16 +141,11 @@ func (s *Store) scanRecords() (*recordScan, error) {
 // its payload. The file takes precedence over a packed version of the record.
 func (s *Store) scanRecordFile(scan *recordScan, id content.ID, info vfs.Info) error {
 	path := s.getRecordPath(id)
-	file, err := s.fileSystem.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	decoded, err := readHeader(file, id)
+	decoded, err := s.readFileHeader(path, id, info)
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	if err != nil || info.ApparentSize != headerSize+int64(decoded.payloadLength) {
+	if err != nil {
 		s.corruptCount.Add(1)
 		scan.obsoletePaths = append(scan.obsoletePaths, path)
 		return nil
@@ -159,6 +155,20 @@ func (s *Store) scanRecordFile(scan *recordScan, id content.ID, info vfs.Info) e
 	}
 	s.setEntry(indexEntry{id: id, tag: decoded.tag, size: uint32(s.blockSize.computeCharge(info))})
 	return nil
+}
+
+// readFileHeader returns ErrCorrupt unless the file at path has the header of record id and the length that it states.
+func (s *Store) readFileHeader(path string, id content.ID, info vfs.Info) (header, error) {
+	file, err := s.fileSystem.Open(path)
+	if err != nil {
+		return header{}, err
+	}
+	defer file.Close()
+	decoded, err := readHeader(file, id)
+	if length := headerSize + int64(decoded.payloadLength); err == nil && info.ApparentSize != length {
+		err = fmt.Errorf("%w: file has %d bytes, expected %d", ErrCorrupt, info.ApparentSize, length)
+	}
+	return decoded, err
 }
 
 // scanPack indexes the intact records of a pack that the index lacks. It verifies

@@ -10,6 +10,7 @@
 //	records/ID                  one record; ID is 64 lowercase hex digits
 //	records/pack-N              up to 32 records of at most 32 KiB, concatenated
 //	.nuvola-tmp-N               an unfinished write, in either directory
+//	near-copies/ID              one cached record, to which the durability below does not apply
 //
 // Each file is immutable, so a change of a pack replaces the whole file. Each
 // record and each other file starts with this header (integers are big-endian):
@@ -128,7 +129,8 @@ type Store struct {
 
 	stateMutex sync.RWMutex
 	catalog
-	breaker writeBreaker
+	nearIndex index
+	breaker   writeBreaker
 }
 
 // PrivateKey returns the node's key.
