@@ -6,7 +6,7 @@ readonly usage='usage: standin.sh plan PLAN_DIRECTORY HOST_COUNT BLOCK_COUNT BLO
        standin.sh bootstrap PLAN_DIRECTORY IDENTITIES_FILE...
        standin.sh STEP PLAN_DIRECTORY WORK_DIRECTORY HOST_INDEX [ARGUMENT...]
 
-steps: init ADDRESS NODES_PER_HOST [FLEET_FLAG...] | up | publish | status | census NAME [--verify] | down
+steps: init ADDRESS NODES_PER_HOST [FLEET_FLAG...] | up | publish | settle | status | census NAME [--verify] | down
        load NAME START_UNIX_TIME TOTAL_RATE SECONDS [RATE_FACTOR [FAULT_SECOND]]
        flash NAME START_UNIX_TIME TOTAL_RATE CROWD_RATE BLOCK_NUMBER [TRACE_FLAG...]
        new-blocks NAME SECONDS
@@ -122,6 +122,8 @@ run_publish() {
   echo "published in $SECONDS s" | tee "$result_directory/duration"
 }
 
+run_settle() { nuvola-lab host settle "${fleet_flags[@]}"; }
+
 run_status() {
   echo "$(nuvola-lab fleet status "${fleet_flags[@]}" | grep -c '^node-.* running') nodes;" \
     "$(grep -lE '^(panic|fatal error):' "$work_directory"/fleet/logs/* | wc -l) crashes;" \
@@ -220,7 +222,7 @@ plan_directory=${plan_directory%/}
 case $step:$# in
 plan:[6-9] | plan:??) run_plan "${@:3}" ;;
 bootstrap:[3-9] | bootstrap:??*) run_bootstrap "${@:3}" ;;
-init:[6-9] | init:?? | flash:9 | flash:?? | new-blocks:6 | up:4 | publish:4 | status:4 | census:[56] | load:[89] | load:10 | recovery:9 | recovery:10 | down:4)
+init:[6-9] | init:?? | flash:9 | flash:?? | new-blocks:6 | up:4 | publish:4 | settle:4 | status:4 | census:[56] | load:[89] | load:10 | recovery:9 | recovery:10 | down:4)
   work_directory=$3 host_index=$4
   fleet_flags=(--dir "$work_directory/fleet")
   load_plan

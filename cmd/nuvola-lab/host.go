@@ -8,13 +8,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/internal/cli"
+	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/multihost"
+	"github.com/nuvola-mesh/nuvola/internal/lab/scrape"
 	"github.com/nuvola-mesh/nuvola/internal/source"
 )
 
 func newHostCommand() *cobra.Command {
 	command := &cobra.Command{Use: "host", Short: "Run the steps of a test on many hosts; see scripts/standin.sh"}
-	command.AddCommand(newSplitCommand(), newMonitorCommand(), newChurnCommand(), newSilenceCommand(), newCensusCommand(), newReduceCommand(), newMergeCommand(),
+	command.AddCommand(newSplitCommand(), newMonitorCommand(), newSettleCommand(), newChurnCommand(), newSilenceCommand(), newCensusCommand(), newReduceCommand(), newMergeCommand(),
 		newInjectCommand(), newTimelineCommand(), newJudgeCommand(), newBlockProbeCommand())
 	return command
 }
@@ -74,6 +76,20 @@ func newMonitorCommand() *cobra.Command {
 	directory := addFleetFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return multihost.MonitorFleet(command.Context(), *directory, command.OutOrStdout())
+	}
+	return command
+}
+
+func newSettleCommand() *cobra.Command {
+	command := &cobra.Command{Use: "settle", Short: "Wait until a fleet's nodes have fetched their near copies", Args: cobra.NoArgs}
+	directory := addFleetFlag(command)
+	timeout := command.Flags().Duration("timeout", scrape.NearCopyTimeout, "longest `TIME` to wait")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		manifest, err := devnet.LoadManifest(*directory)
+		if err == nil {
+			fmt.Fprintln(command.OutOrStdout(), scrape.WaitForNearCopies(command.Context(), manifest.SelectRole(devnet.RoleNode), *timeout))
+		}
+		return err
 	}
 	return command
 }

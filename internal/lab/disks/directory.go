@@ -20,6 +20,7 @@ import (
 // store's reader cannot hide a defect in its files.
 const (
 	recordDirectoryName   = "records"
+	nearDirectoryName     = "near-copies"
 	packPrefix            = "pack-"
 	idOffset              = 4
 	lengthOffset          = 44
@@ -35,6 +36,8 @@ type Listing struct {
 	// RecordBytes is the sum of the lengths of the records, with their headers.
 	RecordBytes int64
 	Records     []Record
+	// NearCopies are not verified, and count in neither Records nor RecordBytes.
+	NearCopies []Record
 }
 
 // Record is one stored record: Size bytes, with its header, at Offset in the file Path.
@@ -80,6 +83,9 @@ func (l *Listing) addFile(path string, verifiesChecksums bool) error {
 		return err
 	}
 	l.AllocatedBytes += info.AllocatedSize
+	if id, isRecord := parseRecordPath(path); isRecord && filepath.Base(filepath.Dir(path)) == nearDirectoryName {
+		l.NearCopies = append(l.NearCopies, Record{ID: id, Path: path, Size: info.ApparentSize})
+	}
 	if !info.Mode.IsRegular() || filepath.Base(filepath.Dir(path)) != recordDirectoryName {
 		return nil
 	}

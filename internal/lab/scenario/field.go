@@ -78,6 +78,7 @@ func (h *Harness) runField(sdkBundle string) {
 	}
 	h.stableNodes = nodes[:stableNodeCount]
 	h.WaitUntilPublished()
+	h.waitForNearCopies()
 	h.RunStep("age the network file", func(ctx context.Context) error { return h.ageNetworkFile(ctx, h.stableNodes[entryCount:]) })
 	clientArguments := append(h.Options.Source.FormatArguments(), "--network", h.getPath(agedNetworkFileName))
 	reportSample := func() {}
@@ -89,6 +90,7 @@ func (h *Harness) runField(sdkBundle string) {
 	h.PauseProcesses(h.pickFieldOutage())
 	h.MarkFault()
 	summary := h.WaitForLoad()
+	h.RunStep("count the copies in each region", h.reportRegionalCopies)
 	for _, required := range fieldLimits {
 		for _, phase := range []string{history.PhaseAll, history.PhaseEarlyFault, history.PhaseAfterFault} {
 			h.RequireP99(required.class+", "+phase, summary.GetStatistics(phase, required.class), time.Duration(required.p99Ms)*time.Millisecond)

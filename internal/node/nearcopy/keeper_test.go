@@ -74,17 +74,15 @@ func selectClosest(nodes []*testmesh.Node, target *record.Record, count int) []*
 	return sorted[:min(count, len(sorted))]
 }
 
-// publishRecords stores each record on its closest nodes.
+// publishRecords stores each record on its owners, and state on every node.
 func (f *fixture) publishRecords(state *commitment.State, records ...*record.Record) {
-	batches := make(map[*testmesh.Node][]*record.Record)
-	for _, published := range records {
-		for _, owner := range selectClosest(f.Nodes, published, network.SavedCopies) {
-			batches[owner] = append(batches[owner], published)
-		}
-	}
 	var offers sync.WaitGroup
-	for owner, batch := range batches {
+	for _, owner := range f.Nodes {
 		offers.Go(func() {
+			coreRadius := owner.FetchStatus().CoreRadius
+			batch := slices.DeleteFunc(slices.Clone(records), func(published *record.Record) bool {
+				return owner.Position^published.ID().Position() > coreRadius && !slices.Contains(selectClosest(f.Nodes, published, network.SavedCopies), owner)
+			})
 			if _, err := f.Requester.Offer(f.t.Context(), owner.Contact, state, testmesh.NewItems(batch...), true); err != nil {
 				f.t.Errorf("offer to %v: %v", owner.Contact, err)
 			}
