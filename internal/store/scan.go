@@ -142,13 +142,13 @@ func (s *Store) scanRecords() (*recordScan, error) {
 func (s *Store) scanRecordFile(scan *recordScan, id content.ID, info vfs.Info) error {
 	path := s.getRecordPath(id)
 	decoded, err := s.readFileHeader(path, id, info)
-	if err != nil && !errors.Is(err, ErrCorrupt) {
-		return err
-	}
-	if err != nil {
+	if errors.Is(err, ErrCorrupt) {
 		s.corruptCount.Add(1)
 		scan.obsoletePaths = append(scan.obsoletePaths, path)
 		return nil
+	}
+	if err != nil {
+		return err
 	}
 	if packed, found := s.index.getEntry(id); found {
 		s.dirtyPacks = append(s.dirtyPacks, packed.pack)
