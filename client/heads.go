@@ -20,13 +20,16 @@ const (
 )
 
 // SubscribeHeads yields the header of the latest block, and then each new one, in order.
-// After a reorganization it continues with the first replacement. It polls every 2 s,
-// yields the error of a failed poll and continues, until ctx ends or the client is closed.
+// After a reorganization it continues with the first replacement. A node pushes each head; while
+// none does, the client polls every 2 s. It yields errors and continues, until ctx ends or the client is closed.
 func (c *Client) SubscribeHeads(ctx context.Context) iter.Seq2[*content.Piece, error] {
 	return func(yield func(*content.Piece, error) bool) {
 		var delivered []*content.Piece
-		for isActive := true; isActive; isActive = timing.Sleep(ctx, headPollInterval) {
-			branch, err := c.fetchBranch(ctx, delivered)
+		for latest, err := range c.followLatest(ctx) {
+			var branch []*content.Piece
+			if err == nil {
+				branch, err = c.fetchBranch(ctx, latest, delivered)
+			}
 			if ctx.Err() != nil || errors.Is(err, ErrClosed) || err != nil && !yield(nil, err) {
 				return
 			}
@@ -42,28 +45,47 @@ func (c *Client) SubscribeHeads(ctx context.Context) iter.Seq2[*content.Piece, e
 	}
 }
 
-// fetchBranch returns the latest header, after those of its ancestors that delivered lacks.
-func (c *Client) fetchBranch(ctx context.Context, delivered []*content.Piece) (branch []*content.Piece, err error) {
+// followLatest yields the latest header whenever it may have changed. It watches
+// one node after another, and polls first and after each node that gave no answer.
+func (c *Client) followLatest(ctx context.Context) iter.Seq2[*content.Piece, error] {
+	return func(yield func(*content.Piece, error) bool) {
+		needsPoll := true
+		for nextTime := time.Now(); timing.Sleep(ctx, time.Until(nextTime)); {
+			if needsPoll && !yield(c.Fetch(ctx, content.KindHeader, content.Latest())) {
+				return
+			}
+			needsPoll, nextTime = true, time.Now().Add(headPollInterval)
+			for latest, err := range c.watchHeads(ctx) {
+				if needsPoll = false; !yield(latest, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// fetchBranch returns piece, after those of its ancestors that delivered lacks.
+func (c *Client) fetchBranch(ctx context.Context, piece *content.Piece, delivered []*content.Piece) (branch []*content.Piece, err error) {
 	isDelivered := func(hash ledger.Hash) bool {
 		return slices.ContainsFunc(delivered, func(old *content.Piece) bool { return old.Hash == hash })
 	}
-	for reference := content.Latest(); ; {
-		piece, err := c.Fetch(ctx, content.KindHeader, reference)
+	for {
 		// The latest block is an earlier one for as long as a checkpoint omits unconfirmed hashes.
 		if err != nil || isDelivered(piece.Hash) || len(delivered) > 0 && piece.Number < delivered[0].Number {
 			return nil, err
 		}
 		if piece.Unconfirmed && piece.Confirmations < c.getMinConfirmations() {
-			return nil, nil // A reorganization has replaced its descendants since this poll began.
+			return nil, nil // A reorganization has replaced its descendants meanwhile.
 		}
-		header, err := ledger.DecodeCommittedHeader(piece.Header)
-		if err != nil {
-			return nil, err
+		header, decodeErr := ledger.DecodeCommittedHeader(piece.Header)
+		if decodeErr != nil {
+			return nil, decodeErr
 		}
-		branch, reference = slices.Insert(branch, 0, piece), content.ByHash(header.ParentHash)
+		branch = slices.Insert(branch, 0, piece)
 		if len(delivered) == 0 || isDelivered(header.ParentHash) ||
 			piece.Number <= delivered[0].Number || piece.Number > delivered[len(delivered)-1].Number+maxBackfillCount {
 			return branch, nil
 		}
+		piece, err = c.Fetch(ctx, content.KindHeader, content.ByHash(header.ParentHash))
 	}
 }

@@ -8,7 +8,7 @@ import (
 // HeadListener receives the results of a Subscription on a background thread.
 type HeadListener interface {
 	OnHead(head *Piece)
-	// OnError reports a failed poll. The subscription continues.
+	// OnError reports a failure. The subscription continues.
 	OnError(message string)
 }
 

@@ -53,7 +53,7 @@ func listenOnStaticPort(t *testing.T) (listener net.Listener) {
 	return listener
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -41,7 +41,7 @@ func (f *Fetcher) FetchLatest(route Route, request Request, minConfirmations uin
 	if err != nil {
 		return nil, err
 	}
-	for number := max(countEligibleBlocks(newest, minConfirmations), 1) - 1; ; number-- {
+	for number := max(CountEligibleBlocks(newest, minConfirmations), 1) - 1; ; number-- {
 		request.Key.Reference = content.ByNumber(number)
 		if result, err := f.fetchNumber(route, request, minConfirmations); !errors.Is(err, ErrNotYetAvailable) || number == 0 {
 			return result, err
@@ -64,14 +64,14 @@ func (f *Fetcher) FetchWithConfirmations(route Route, request Request, minConfir
 		return requireConfirmations(result, minConfirmations)
 	}
 	newest := f.GetNewestCheckpoint()
-	if _, isUnconfirmed := newest.GetUnconfirmedHash(number); errors.Is(err, ErrNotYetAvailable) && isUnconfirmed && number < countEligibleBlocks(newest, minConfirmations) {
+	if _, isUnconfirmed := newest.GetUnconfirmedHash(number); errors.Is(err, ErrNotYetAvailable) && isUnconfirmed && number < CountEligibleBlocks(newest, minConfirmations) {
 		return f.fetchNumber(route, request, minConfirmations)
 	}
 	return nil, err
 }
 
-// countEligibleBlocks counts the blocks that are final or pending, or have minConfirmations descendants.
-func countEligibleBlocks(checkpoint *commitment.Checkpoint, minConfirmations uint64) uint64 {
+// CountEligibleBlocks counts the blocks that are final or pending, or have minConfirmations descendants.
+func CountEligibleBlocks(checkpoint *commitment.Checkpoint, minConfirmations uint64) uint64 {
 	return max(checkpoint.CommittedCount(), checkpoint.BlockCount()-min(checkpoint.BlockCount(), minConfirmations))
 }
 

@@ -65,6 +65,9 @@ func (m *Memory) GetFreshCheckpoint(now, wallClock time.Time) (*commitment.Check
 	return newest.Checkpoint, nil
 }
 
+// GetMinCheckpointAge returns a lower bound of the newest checkpoint's age that does not depend on the wall clock.
+func (m *Memory) GetMinCheckpointAge(now time.Time) time.Duration { return m.getView(now, now).minAge }
+
 func (m *Memory) getView(now, wallClock time.Time) view {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
 	"github.com/nuvola-mesh/nuvola/internal/node/handoff"
+	"github.com/nuvola-mesh/nuvola/internal/node/heads"
 	"github.com/nuvola-mesh/nuvola/internal/node/migration"
 	"github.com/nuvola-mesh/nuvola/internal/node/nearcopy"
 	"github.com/nuvola-mesh/nuvola/internal/node/repair"
@@ -92,6 +93,7 @@ func (n *node) buildParts() {
 		cache.Network{NodeKey: n.self.PublicKey, Endpoint: n.endpoint, Table: n.table, Fetcher: n.fetcher},
 		n.hasSpareCapacity)
 	n.server = serving.NewServer(n.archive, n.shards.Slice, n.table, n.uplink, n.filler, n.isReconciled)
+	n.headFeed = heads.NewFeed(heads.Node{Lifetime: n.ctx, Endpoint: n.endpoint, GetState: n.archive.GetState, FindReply: n.server.BuildReply, Fetch: n.fetchPiece})
 	n.buildMaintenance()
 	n.gateway = gateway.New(gateway.Config{
 		Backend:    gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n},

@@ -75,10 +75,11 @@ func (b gatewayBackend) checkCommitment(key content.Key) error {
 
 func (b gatewayBackend) GetState() *commitment.State { return b.node.archive.GetState() }
 
-// handleStateChange passes a new state on to peers and to the browsers that follow the head.
+// handleStateChange passes a new state on to peers and to the clients that follow the head.
 func (n *node) handleStateChange(state *commitment.State) {
 	n.announceState(state)
 	n.gateway.AnnounceState()
+	n.headFeed.AnnounceState(n.syncer.GetStateSource())
 }
 
 // listReflectors returns the peers with which the uplink learns its rate. An entry node with an upload

@@ -21,6 +21,8 @@ const (
 	maxConcurrentPolls, maxPollsPerSender           = 512, 32
 	maxConcurrentChallenges, maxChallengesPerSender = 32, 16
 	maxConcurrentDialBacks, maxDialBacksPerSender   = 8, 2
+	// A node of the production mesh holds 40 watches on average.
+	maxConcurrentWatches, maxWatchesPerSender = 512, 64
 )
 
 // maxStreamDuration lets the largest record arrive at 3 Mbit/s.
@@ -32,8 +34,8 @@ const failureLogInterval = time.Minute
 // handler dispatches requests to the parts of a node.
 type handler struct {
 	*node
-	reads, polls, challenges, dialBacks *transport.Quota
-	idleWorker                          chan func()
+	reads, polls, challenges, dialBacks, watches *transport.Quota
+	idleWorker                                   chan func()
 }
 
 func newHandler(n *node) *handler {
@@ -43,6 +45,7 @@ func newHandler(n *node) *handler {
 		polls:      transport.NewQuota(maxConcurrentPolls, maxPollsPerSender),
 		challenges: transport.NewQuota(maxConcurrentChallenges, maxChallengesPerSender),
 		dialBacks:  transport.NewQuota(maxConcurrentDialBacks, maxDialBacksPerSender),
+		watches:    transport.NewQuota(maxConcurrentWatches, maxWatchesPerSender),
 	}
 	n.tasks.Go(h.runWorker)
 	failureLogLimiter := &rate.Sometimes{Interval: failureLogInterval}
@@ -126,6 +129,12 @@ func (h *handler) handleValidated(request *transport.Request) {
 		h.server.ServeRange(request, message, func(task func()) { h.startTask(h.reads, request, task) })
 	case *wire.WatchParts:
 		h.startTask(h.reads, request, func() { h.server.ServeWatch(h.ctx, request, message) })
+	case *wire.WatchHead:
+		h.startTask(h.watches, request, func() {
+			if head := h.headFeed.WaitForHead(message); head != nil {
+				request.Reply(head)
+			}
+		})
 	case *wire.Challenge:
 		h.startTask(h.challenges, request, func() { request.Reply(h.receiver.AnswerChallenge(message)) })
 	case *wire.DialBack:

@@ -21,6 +21,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/node/handoff"
+	"github.com/nuvola-mesh/nuvola/internal/node/heads"
 	"github.com/nuvola-mesh/nuvola/internal/node/migration"
 	"github.com/nuvola-mesh/nuvola/internal/node/nearcopy"
 	"github.com/nuvola-mesh/nuvola/internal/node/repair"
@@ -119,6 +120,7 @@ type node struct {
 	nearCopies      *nearcopy.Keeper
 	migrator        *migration.Migrator
 	gateway         *gateway.Gateway
+	headFeed        *heads.Feed
 	reachability    *reachability.Monitor
 }
 

@@ -59,6 +59,7 @@ type Syncer struct {
 	failures *lru.Cache[netip.AddrPort, pullFailure]
 	// statementSource is the latest peer that sent a statement, or nil.
 	statementSource atomic.Pointer[wire.Contact]
+	stateSource     atomic.Pointer[wire.Contact]
 }
 
 type pullFailure struct {
@@ -100,6 +101,11 @@ func (s *Syncer) ObserveVersion(peer wire.Contact, version wire.Version) {
 	case target.hints <- next:
 	default:
 	}
+}
+
+// GetStateSource returns the peer whose state is being applied, or nil.
+func (s *Syncer) GetStateSource() *wire.Contact {
+	return s.stateSource.Load()
 }
 
 func (s *Syncer) isPromising(next hint) bool {
@@ -226,7 +232,9 @@ func (s *Syncer) pullState(ctx context.Context, peer wire.Contact, exchange exch
 	if err := exchange(ctx, peer, s.keeper.buildRequest(), &reply); err != nil || len(reply.Delta) == 0 {
 		return err
 	}
+	s.stateSource.Store(&peer)
 	err := s.keeper.Apply(&reply)
+	s.stateSource.CompareAndSwap(&peer, nil)
 	if len(reply.Statement) > 0 && s.keeper.GetState().Statement() != nil {
 		s.statementSource.Store(&peer)
 	}

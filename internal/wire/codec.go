@@ -45,6 +45,7 @@ const (
 	typeOfferShards
 	typeWatchParts
 	typeGetHeaders
+	typeWatchHead
 )
 
 func (*Ping) getType() requestType         { return typePing }
@@ -71,6 +72,7 @@ var requestConstructors = [math.MaxUint8 + 1]func() Request{
 	typeGetRotations: func() Request { return new(GetRotations) },
 	typeWatchParts:   func() Request { return new(WatchParts) },
 	typeGetHeaders:   func() Request { return new(GetHeaders) },
+	typeWatchHead:    func() Request { return new(WatchHead) },
 	typeGetShards:    func() Request { return new(GetShards) },
 	typeOfferShards:  func() Request { return new(OfferShards) },
 }

@@ -66,7 +66,7 @@ func TestRequestTypeBytesAreStable(t *testing.T) {
 }
 
 func FuzzDecodeRequest(f *testing.F) {
-	for _, message := range append(listLimitedMessages(0), &Ping{Sender: &testContact}, new(Ping), &DialBack{testContact}, new(GetState)) {
+	for _, message := range append(listLimitedMessages(0), &Ping{Sender: &testContact}, new(Ping), &DialBack{testContact}, new(GetState), new(WatchHead)) {
 		f.Add(Encode(message))
 		f.Add(append(Encode(message), 1))
 	}
@@ -79,7 +79,7 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzDecodeReply(f *testing.F) {
 	newReplies := func() []any {
-		return []any{new(Pong), new(Nodes), new(GetReply), new(State), new(InventoryReply), new(Confirmation), new(OfferReply), new(DialBackResult)}
+		return []any{new(Pong), new(Nodes), new(GetReply), new(State), new(InventoryReply), new(Confirmation), new(OfferReply), new(DialBackResult), new(Head)}
 	}
 	for _, reply := range append(newReplies(), &Nodes{Contacts: []Contact{testContact}}, &Pong{Advertised: Address{testContact.Address}}) {
 		f.Add(Encode(reply))

@@ -125,6 +125,7 @@ func (m *Meter) AdmitRequest(request *transport.Request) bool {
 	switch message := request.Message.(type) {
 	case *wire.Get:
 		purpose = message.Purpose
+	case *wire.WatchHead:
 	case *wire.GetHeaders:
 		purpose = wire.PurposeBulk
 	case *wire.GetRange:
