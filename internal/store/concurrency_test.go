@@ -182,7 +182,7 @@ func TestRemovalDuringReplacementFreesNoCapacity(t *testing.T) {
 	f := openFixture(t, MinCap)
 	state := make([]byte, 380_000)
 	requireSuccess(t, f.WriteMetadata("state", state), f.WriteMetadata("peers", make([]byte, 100_000)))
-	replaced := f.fillStore(t, size)[0]
+	replaced := f.fillStore(t, size, unpackedSize)[0]
 	discardOnce := sync.OnceValue(func() error { return f.Discard(replaced.ID) })
 	f.faults.injectError = func(operation, _ string) error {
 		if operation == "create" {
