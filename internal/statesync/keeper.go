@@ -22,8 +22,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-const stateMetadataName = "state"
-
 // Keeper holds the newest verified state. It is safe for concurrent use.
 type Keeper struct {
 	// Signers can be ahead of the state, with which its rotations are stored.
@@ -40,17 +38,7 @@ type Keeper struct {
 	changed chan struct{}
 
 	persistMutex sync.Mutex
-	durable      stateSummary
-}
-
-// stateSummary is what must not differ between the current state and the durable one.
-type stateSummary struct {
-	root, pendingRoot, unconfirmedRoot commitment.Hash
-	rotationCount                      int
-}
-
-func summarizeState(state *commitment.State) stateSummary {
-	return stateSummary{state.Checkpoint().Root, state.Checkpoint().PendingRoot, commitment.ComputeRoot(state.Checkpoint().Unconfirmed), len(state.Rotations())}
+	durable      durableState
 }
 
 // NewKeeper returns a keeper with the empty state. It calls onChange after each Apply that succeeds.
@@ -64,22 +52,6 @@ func NewKeeper(policy commitment.Policy, nodeStore *store.Store, onChange func(*
 	})
 	keeper.current.Store(new(commitment.State))
 	return keeper
-}
-
-// Load adopts the stored state, if there is one.
-func (k *Keeper) Load() error {
-	encoded, err := k.store.ReadMetadata(stateMetadataName)
-	if errors.Is(err, store.ErrNotFound) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	state, err := k.applyMessage(&wire.State{Delta: encoded})
-	if err == nil {
-		k.durable = summarizeState(state)
-	}
-	return err
 }
 
 // GetState returns the current state.
@@ -137,23 +109,6 @@ func (k *Keeper) applyMessage(message *wire.State) (*commitment.State, error) {
 		return nil, fmt.Errorf("%w: %w", commitment.ErrIncomplete, err)
 	}
 	return state, err
-}
-
-// Persist makes the current state durable, unless the durable one commits to
-// the same blocks and signers. A node calls it before it stores a record, so that it can
-// prove the record after a restart with no bridge or signer.
-func (k *Keeper) Persist() error {
-	k.persistMutex.Lock()
-	defer k.persistMutex.Unlock()
-	state := k.GetState()
-	if state.Checkpoint() == nil || k.durable == summarizeState(state) {
-		return nil
-	}
-	if err := k.store.WriteMetadata(stateMetadataName, state.BuildDelta(0).Encode()); err != nil {
-		return fmt.Errorf("persist commitment state: %w", err)
-	}
-	k.durable = summarizeState(state)
-	return nil
 }
 
 // BuildReply answers a peer's GetState. On a stream the delta is complete.
