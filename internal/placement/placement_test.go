@@ -2,6 +2,8 @@ package placement
 
 import (
 	"cmp"
+	"encoding/hex"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -59,6 +61,43 @@ func drawView(t *rapid.T) (*View, []Holding) {
 		member.Liveness, holdings[index] = Liveness(max(0, random.IntN(8)-5)), Holding(random.IntN(4))
 	}
 	return view, holdings
+}
+
+func TestPlanIsIndependentOfFreeBitsAndMarkedSubnets(t *testing.T) {
+	property.Check(t, func(t *rapid.T) {
+		const scale = 64
+		view, holdings := drawView(t)
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "positions"), 0))
+		view.CoreRadius *= scale
+		for index := range view.Members {
+			member := &view.Members[index]
+			for _, value := range []*uint64{&member.Position, &member.Status.Radius, &member.Status.CoreRadius} {
+				*value = *value*scale + random.Uint64N(scale)
+			}
+		}
+		marked := *view
+		marked.Members = slices.Clone(view.Members)
+		marked.MarkSubnets()
+		for range 20 {
+			position, ownPosition := random.Uint64N(128*scale), random.Uint64N(128*scale)
+			if len(view.Members) > 0 && random.IntN(2) == 0 {
+				ownPosition = view.Members[random.IntN(len(view.Members))].Position
+			}
+			describePlan := func(planning *View, position uint64) (description string, freeBits uint64) {
+				plan, goal := new(Plan), planning.GetRepairGoal()
+				goal.RankedDistance, goal.CountedCopies, goal.HasLastResort = position^ownPosition, network.SavedCopies, true
+				planning.PlanRecord(plan, position, goal, func(index int) Holding { return holdings[index] })
+				return fmt.Sprint(plan.Holders, plan.Inquiries, plan.Lookahead, plan.Offers, hex.EncodeToString(plan.OfferRanks), plan.SuspectedCount,
+					planning.ComputeRank(plan, position, goal.RankedDistance)), plan.GetFreeBits()
+			}
+			expected, freeBits := describePlan(view, position)
+			for difference := range min(freeBits, 4*scale) + 1 {
+				if actual, _ := describePlan(&marked, position^difference); actual != expected {
+					t.Fatalf("the plan for position %d^%d is %s, expected %s", position, difference, actual, expected)
+				}
+			}
+		}
+	})
 }
 
 func TestPlanRecordInvariants(t *testing.T) {

@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"math"
+	"math/bits"
 
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -47,6 +49,14 @@ type Plan struct {
 
 	// candidates lack the record, and become owners only if the walk finds too few others.
 	candidates []int
+	// margin is the lowest XOR of two values that the walk has compared. No bit below its highest has decided anything.
+	margin uint64
+}
+
+// GetFreeBits returns the low bits of the record's position that do not affect the plan or its ranks. Records
+// that differ only in those, and have equal holdings, have equal plans for one planning node.
+func (p *Plan) GetFreeBits() uint64 {
+	return 1<<bits.Len64(p.margin>>1) - 1
 }
 
 // IsSettled reports whether nothing more can be done for the record now.
@@ -111,12 +121,17 @@ func (v *View) GetCutOffGoal() Goal {
 func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding func(memberIndex int) Holding) {
 	*plan = Plan{
 		Holders: plan.Holders[:0], Inquiries: plan.Inquiries[:0], Lookahead: plan.Lookahead[:0],
-		Offers: plan.Offers[:0], OfferRanks: plan.OfferRanks[:0], candidates: plan.candidates[:0],
+		Offers: plan.Offers[:0], OfferRanks: plan.OfferRanks[:0], candidates: plan.candidates[:0], margin: MaxRadius,
 	}
 	subnets, coreLimit, distanceRank := SubnetCounter{Limits: v.SubnetLimits}, v.getCoreLimit(), 0
+	var previousDistance uint64
 	for index := range WalkClosest(len(v.Members), v.getPosition, position) {
 		member := &v.Members[index]
-		distance := member.Position ^ position
+		distance, coreRadius := member.Position^position, min(member.Status.CoreRadius, coreLimit)
+		// This must list everything with which distance is compared. RankedDistance moves with the planning node's own distance.
+		plan.margin = min(plan.margin, distance^previousDistance, cmp.Or(distance^goal.RankedDistance, MaxRadius),
+			distance^member.Status.Radius, distance^coreRadius, distance^coreLimit, distance^v.CoreRadius)
+		previousDistance = distance
 		isSearching := !plan.meetsGoal(goal) || plan.CountCopies() < goal.CountedCopies ||
 			distance <= goal.RankedDistance && plan.CountCopies() < v.getMaxRank()
 		needsLookahead := len(plan.Inquiries) > 0 && len(plan.candidates) > 0 && len(plan.Lookahead) < v.TargetCopies
@@ -127,14 +142,14 @@ func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding fun
 		if !isSearching && !needsLookahead && distance > coreLimit {
 			break
 		}
-		if member.Liveness == Dead || !subnets.HasRoom(member.Address.Addr()) {
+		if member.Liveness == Dead || !member.hasOwnSubnet && !subnets.HasRoom(member.Address.Addr()) {
 			continue
 		}
 		distanceRank++
-		switch isCore := distance <= min(member.Status.CoreRadius, coreLimit); {
+		switch isCore := distance <= coreRadius; {
 		case distance > member.Status.Radius || member.Status.Flags.Has(wire.FlagLeaving):
 		case isCore || isSearching:
-			if v.addMember(plan, index, getHolding(index), isCore, goal) {
+			if v.addMember(plan, index, getHolding(index), isCore, goal) && !member.hasOwnSubnet {
 				subnets.Add(member.Address.Addr())
 			}
 		case needsLookahead && member.Liveness == Live && getHolding(index) == HoldingUnknown:
@@ -144,6 +159,7 @@ func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding fun
 	v.addCandidates(plan, goal, &subnets)
 	if goal.HasLastResort && plan.countProjectedCopies()+plan.SuspectedCount < goal.ClosestCopies {
 		v.addLastResorts(plan, position, goal, &subnets, getHolding)
+		plan.margin = 0
 	}
 }
 

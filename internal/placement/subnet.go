@@ -56,3 +56,14 @@ func (c *SubnetCounter) Admit(address netip.Addr) bool {
 	}
 	return hasRoom
 }
+
+// MarkSubnets lets plans skip the limits for the members that share no subnet. It is optional, and Members must not change afterwards.
+func (v *View) MarkSubnets() {
+	memberCounts := make(map[netip.Prefix]int, len(v.Members))
+	for index := range v.Members {
+		memberCounts[wire.GetSubnetPrefix(v.Members[index].Address.Addr())]++
+	}
+	for index := range v.Members {
+		v.Members[index].hasOwnSubnet = memberCounts[wire.GetSubnetPrefix(v.Members[index].Address.Addr())] == 1
+	}
+}

@@ -36,6 +36,9 @@ type Member struct {
 	wire.Contact
 	Status   wire.Status
 	Liveness Liveness
+
+	// hasOwnSubnet is true if no subnet limit can concern the member. See View.MarkSubnets.
+	hasOwnSubnet bool
 }
 
 // View is the nodes that the planning party knows, and the network's parameters.

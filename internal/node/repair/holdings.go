@@ -19,11 +19,16 @@ type holdings struct {
 	isConsulted bool
 }
 
-// consultHolding returns the holding of slot for a plan, and schedules an inquiry if it is stale.
-func (h *holdings) consultHolding(slot int) placement.Holding {
+// markConsulted notes that a plan has used the holdings of slots, and schedules inquiries for the stale ones.
+func (h *holdings) markConsulted(slots slotSet) {
 	h.isConsulted = true
-	h.inquiries |= h.stale & (1 << slot)
-	return h.getHolding(slot)
+	h.inquiries |= h.stale & slots
+}
+
+// selectEqualSlots returns the slots that have the holding of slot.
+func (h *holdings) selectEqualSlots(slot int) slotSet {
+	selectDifferent := func(set slotSet) slotSet { return set ^ -(set >> slot & 1) }
+	return ^(selectDifferent(h.known) | selectDifferent(h.held) | selectDifferent(h.declined))
 }
 
 func (h *holdings) getHolding(slot int) placement.Holding {

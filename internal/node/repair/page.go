@@ -24,9 +24,11 @@ type slotSet uint64
 
 func (s slotSet) hasSlot(slot int) bool { return s>>slot&1 != 0 }
 
+func (s slotSet) getFirstSlot() int { return bits.TrailingZeros64(uint64(s)) }
+
 func (s slotSet) listSlots() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for rest := s; rest != 0 && yield(bits.TrailingZeros64(uint64(rest))); {
+		for rest := s; rest != 0 && yield(rest.getFirstSlot()); {
 			rest &= rest - 1
 		}
 	}
@@ -34,6 +36,10 @@ func (s slotSet) listSlots() iter.Seq[int] {
 
 // timestamp is a time in seconds, counted from 1 at a pageList's start. 0 means none.
 type timestamp uint32
+
+func (t timestamp) addDuration(duration time.Duration) timestamp {
+	return t + timestamp(duration/time.Second)
+}
 
 // recordState is what the latest plan found for one record.
 type recordState struct {
@@ -71,8 +77,8 @@ type page struct {
 
 // findSlot returns the slot of the record at distance, or -1.
 func (p *page) findSlot(distance uint64) int {
-	for slot := range p.used.listSlots() {
-		if p.records[slot].distance == distance {
+	for slot := range p.records {
+		if p.records[slot].distance == distance && p.used.hasSlot(slot) {
 			return slot
 		}
 	}
@@ -115,11 +121,15 @@ func (l *pageList) findRecord(distance uint64) (*page, int) {
 // refreshPage makes the page at index mirror the store, and returns its entries by
 // slot. Records that do not fit move to a new page at index+1, which is due at once.
 func (l *pageList) refreshPage(index int, now time.Time) (entriesBySlot [pageSize]store.Entry) {
-	refreshed := l.pages[index]
-	getDistance := func(entry store.Entry) uint64 { return l.source.GetDistance(entry.ID.Position()) }
-	entries := slices.DeleteFunc(l.source.ListFrom(refreshed.firstDistance, pageSize+1), func(entry store.Entry) bool {
-		return index+1 < len(l.pages) && getDistance(entry) >= l.pages[index+1].firstDistance
-	})
+	refreshed, ownPosition := l.pages[index], l.source.GetDistance(0)
+	getDistance := func(entry store.Entry) uint64 { return entry.ID.Position() ^ ownPosition }
+	entries := l.source.ListFrom(refreshed.firstDistance, pageSize+1)
+	cutEntries := func(next *page) {
+		entries = entries[:sort.Search(len(entries), func(entryIndex int) bool { return getDistance(entries[entryIndex]) >= next.firstDistance })]
+	}
+	if index+1 < len(l.pages) {
+		cutEntries(l.pages[index+1])
+	}
 	if len(entries) > pageSize {
 		upper := *refreshed
 		upper.firstDistance, upper.holdings, upper.dueTime = getDistance(entries[splitIndex]), slices.Clone(upper.holdings), time.Time{}
@@ -129,7 +139,8 @@ func (l *pageList) refreshPage(index int, now time.Time) (entriesBySlot [pageSiz
 			}
 		}
 		upper.retainSlots(upper.used)
-		l.pages, entries = slices.Insert(l.pages, index+1, &upper), slices.DeleteFunc(entries, func(entry store.Entry) bool { return getDistance(entry) >= upper.firstDistance })
+		l.pages = slices.Insert(l.pages, index+1, &upper)
+		cutEntries(&upper)
 	}
 	entries = slices.CompactFunc(entries, func(a, b store.Entry) bool { return getDistance(a) == getDistance(b) })
 	var retained slotSet
@@ -142,7 +153,7 @@ func (l *pageList) refreshPage(index int, now time.Time) (entriesBySlot [pageSiz
 	})
 	refreshed.retainSlots(retained)
 	for _, entry := range added {
-		slot := bits.TrailingZeros64(^uint64(refreshed.used))
+		slot := (^refreshed.used).getFirstSlot()
 		entriesBySlot[slot], refreshed.used = entry, refreshed.used|1<<slot
 		refreshed.records[slot] = recordState{distance: getDistance(entry), arrivalTime: l.encodeTime(now), isInherited: !refreshed.isListed}
 	}

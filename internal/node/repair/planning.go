@@ -29,6 +29,8 @@ type pass struct {
 	unexplored *uint64
 	// repairRate is the sum of the pages' rates.
 	repairRate float64
+	// cost is the work so far, in the unit of maxPassCost.
+	cost int
 	// nextTime is when the next pass is needed.
 	nextTime time.Time
 }
@@ -43,10 +45,10 @@ func advanceDeadline(deadline *time.Time, instant time.Time) {
 // planPages plans the due pages in rotation, and sums the results of all pages.
 func (r *Repairer) planPages(current *pass) {
 	list := &r.pages
-	for visitedCount, plannedCount := 0, 0; visitedCount < len(list.pages) && plannedCount < maxPagesPerPass; visitedCount++ {
+	for visitedCount := 0; visitedCount < len(list.pages) && current.cost < maxPassCost; visitedCount++ {
 		if !current.now.Before(list.pages[list.cursor].dueTime) {
 			r.planPage(current, list.cursor)
-			plannedCount++
+			current.cost += pageCost
 		}
 		list.cursor = (list.cursor + 1) % len(list.pages)
 	}
@@ -60,7 +62,7 @@ func (r *Repairer) planPages(current *pass) {
 
 func (r *Repairer) planPage(current *pass, index int) {
 	entries := r.pages.refreshPage(index, current.now)
-	planned := r.pages.pages[index]
+	planned, now := r.pages.pages[index], r.pages.encodeTime(current.now)
 	planned.dueTime = current.now.Add(idlePassInterval)
 	planned.belowTargetCount, planned.belowSavedCount, planned.unpaced, planned.repairRate = 0, 0, 0, 0
 	var departing slotSet
@@ -75,25 +77,29 @@ func (r *Repairer) planPage(current *pass, index int) {
 		known.markStaleSlots()
 		known.inquiries, known.offers, known.isConsulted = 0, 0, false
 	}
+	dueSlots := make([]slotSet, len(r.regions))
 	for slot := range planned.used.listSlots() {
 		tracked, position := &planned.records[slot], entries[slot].ID.Position()
 		tracked.readiness = placement.HandOffPending
 		isDeparting := tracked.distance > r.plannedRadius
-		firstPlanTime := r.pages.decodeTime(tracked.arrivalTime).Add(newRecordDelay)
-		isRemotePlanDue := tracked.remotePlanTime == 0 || current.now.Sub(r.pages.decodeTime(tracked.remotePlanTime)) > remotePlanInterval
+		firstPlanTime := tracked.arrivalTime.addDuration(newRecordDelay)
+		isRemotePlanDue := tracked.remotePlanTime == 0 || now >= tracked.remotePlanTime.addDuration(remotePlanInterval)
 		switch neighborhood := r.findRegion(position); {
 		case isReplaced(entries[slot], current.state):
 			tracked.readiness = placement.HandOffReady // No peer accepts it. The radius may pass it, but no holder confirms its deletion.
 		case !IsProvable(entries[slot], current.state):
-		case !isDeparting && current.now.Before(firstPlanTime):
-			advanceDeadline(&planned.dueTime, firstPlanTime)
+		case !isDeparting && now < firstPlanTime:
+			advanceDeadline(&planned.dueTime, r.pages.decodeTime(firstPlanTime))
 		case neighborhood != nil:
-			r.planRecord(current, neighborhood, planned, slot)
-			if neighborhood != r.regions[0] && neighborhood.plan.IsSettled() && !current.IsCutOff {
-				tracked.remotePlanTime = r.pages.encodeTime(current.now)
-			}
+			dueSlots[slices.Index(r.regions, neighborhood)] |= 1 << slot
 		case (isDeparting || isRemotePlanDue) && !current.IsCutOff:
 			current.unexplored, planned.dueTime = new(position), current.now
+		}
+	}
+	for regionIndex, slots := range dueSlots {
+		for slots != 0 {
+			slots &^= r.planRecords(current, r.regions[regionIndex], planned, slots)
+			current.cost++
 		}
 	}
 	planned.holdings = slices.DeleteFunc(planned.holdings, func(known holdings) bool { return !known.isConsulted })
@@ -168,16 +174,39 @@ func (r *Repairer) replanRecord(distance uint64) *region {
 	return neighborhood
 }
 
-func (r *Repairer) planRecord(current *pass, neighborhood *region, planned *page, slot int) {
-	tracked := &planned.records[slot]
-	plan := r.findOwners(neighborhood, tracked.distance, current.IsCutOff, func(known *partner) placement.Holding {
-		return planned.ensureHoldings(known).consultHolding(slot)
+// planRecords plans the first of slots. It applies that plan to all for which it is valid, and returns them.
+func (r *Repairer) planRecords(current *pass, neighborhood *region, planned *page, slots slotSet) slotSet {
+	firstSlot, consulted := slots.getFirstSlot(), make([]*partner, 0, placement.MaxOwnerRank)
+	distance := planned.records[firstSlot].distance
+	plan := r.findOwners(neighborhood, distance, current.IsCutOff, func(known *partner) placement.Holding {
+		answers := planned.ensureHoldings(known)
+		slots, consulted = slots&answers.selectEqualSlots(firstSlot), append(consulted, known)
+		return answers.getHolding(firstSlot)
 	})
-	for _, members := range [][]int{plan.Inquiries, plan.Lookahead} {
-		for _, index := range members {
-			planned.ensureHoldings(neighborhood.partners[index]).inquiries |= 1 << slot
+	for slot := range slots.listSlots() {
+		if planned.records[slot].distance^distance > plan.GetFreeBits() {
+			slots &^= 1 << slot
 		}
 	}
+	for _, known := range consulted {
+		planned.ensureHoldings(known).markConsulted(slots)
+	}
+	for _, members := range [][]int{plan.Inquiries, plan.Lookahead} {
+		for _, index := range members {
+			planned.ensureHoldings(neighborhood.partners[index]).inquiries |= slots
+		}
+	}
+	rank := uint8(neighborhood.ComputeRank(plan, r.Self.Position^distance, distance))
+	for slot := range slots.listSlots() {
+		planned.records[slot].rank = rank
+		r.applyPlan(current, neighborhood, planned, slot)
+	}
+	return slots
+}
+
+// applyPlan updates the state of one record from the region's latest plan.
+func (r *Repairer) applyPlan(current *pass, neighborhood *region, planned *page, slot int) {
+	plan, tracked := &neighborhood.plan, &planned.records[slot]
 	copyCount := plan.CountCopies()
 	if tracked.distance > r.plannedRadius {
 		// A hand-off waits for each owner once, so one that keeps asking for the record cannot stall it.
@@ -194,7 +223,6 @@ func (r *Repairer) planRecord(current *pass, neighborhood *region, planned *page
 		}
 	}
 	r.planOffers(current, neighborhood, planned, slot)
-	tracked.rank = uint8(neighborhood.ComputeRank(plan, r.Self.Position^tracked.distance, tracked.distance))
 	// A crowd of holders must not lower a record's precedence.
 	tracked.copyCount = uint8(min(copyCount, neighborhood.TargetCopies))
 	if copyCount < neighborhood.TargetCopies {

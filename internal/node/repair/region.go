@@ -58,6 +58,7 @@ func (r *Repairer) buildRegions(current *pass, status wire.Status) {
 	}
 	status.Radius = min(status.Radius, r.handOffRadius)
 	own.insertSelf(placement.Member{Contact: r.Self, Status: status})
+	own.MarkSubnets()
 	r.plannedRadius, current.Neighborhood = status.Radius, &own.View
 }
 

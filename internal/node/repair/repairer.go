@@ -42,8 +42,9 @@ const (
 	// again every replanInterval, after a burst of replanBurst times.
 	replanInterval = 8 * time.Second
 	replanBurst    = 8
-	// maxPagesPerPass bounds planning to about a tenth of a core.
-	maxPagesPerPass = 512
+	// maxPassCost bounds planning to about a tenth of a core. A plan costs 1, and the rest of the work for a page costs pageCost.
+	maxPassCost = 60_000
+	pageCost    = 5
 )
 
 // Node is the parts of a node that repair works with.
@@ -152,7 +153,11 @@ func (r *Repairer) Run(ctx context.Context) {
 func (r *Repairer) RunPass(ctx context.Context) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now, usage, status := time.Now(), r.Archive.GetUsage(), r.GetStatus()
+	r.runPass(ctx, time.Now())
+}
+
+func (r *Repairer) runPass(ctx context.Context, now time.Time) {
+	usage, status := r.Archive.GetUsage(), r.GetStatus()
 	latest := inputs{r.Table.GetGeneration(), r.handOffRadius, status.Radius, status.CoreRadius, usage.RecordCount, usage.RecordBytes}
 	if latest != r.planned && r.replans.AllowN(now, 1) {
 		r.planned = latest
