@@ -16,3 +16,27 @@ probes of all peers clear it. The count has a margin too: 60% to lose the quorum
 
 The node count has its own file. Counting the stored peers instead would include nodes on probation, and could cut off a healthy node, so only `drain`
 and a damaged file fall back on that.
+
+## Heartbeats
+
+The 42 deletions, and 18 that followed a power loss by 6 s, had two causes. The poll waited up to 6 s for silent peers, and then counted answers from its start.
+And nothing checked that the 8 confirming holders were still up.
+
+Each version ran once on 60 filling node processes with caps of 3 to 6 MB and a round trip of 80 ms, and logged each confirmation and deletion. Four splits in half alternated
+with four losses of 30%, each for 9 s. Times count from when the last node had the fault.
+
+| Rule | Deletions after a split | Deletions that relied on a lost holder | The last, after | In the 2 s before the faults | In the whole run |
+| --- | --- | --- | --- | --- | --- |
+| a84edbe: one poll | 276 | 747 | 8.8 s | 6,914 | 13,125 |
+| Confirmers and the poll's peers are pinged every 200 ms, and an answer lasts 250 ms | 0 | 0 | | 5,774 | 14,549 |
+
+The rule still permits a deletion for 250 ms after the last answer, so the zeros are no guarantee.
+
+| Option | Result |
+| --- | --- |
+| One exchange with each peer at a time, so that delay lowers the rate | Built. With round trips of 1.2 to 1.7 s the answers were never valid together, and a drain failed. Pings are now pipelined |
+| Count an answer's life from its ping | Not built: no node with a longer round trip could ever delete |
+| One round of pings for each record | Not built: 2,048 deletions would take 3 minutes at 80 ms |
+| Repeat the storage proofs instead of pings | Not built: each round would read the whole batch on 8 disks |
+
+A holder that confirms and ignores heartbeats would always be asked again, because it is among the closest. Four such batches in a row therefore exclude it.
