@@ -40,6 +40,7 @@ type stateFile struct {
 	// Contacts is read from version 1, and not written.
 	Contacts     []network.Bootnode     `json:"contacts,omitempty"`
 	Nodes        []savedNode            `json:"nodes"`
+	NearNodes    []savedNode            `json:"near_nodes"`
 	Tokens       []transport.SavedToken `json:"address_tokens"`
 	Link         fetch.LinkEstimates    `json:"link"`
 	IsUDPBlocked bool                   `json:"udp_blocked"`
@@ -52,6 +53,17 @@ type savedNode struct {
 	// SeenTime is in Unix seconds.
 	SeenTime    uint32 `json:"seen_time"`
 	HasAnswered bool   `json:"answered"`
+}
+
+func (n savedNode) restoreContact() routing.LearnedContact {
+	return routing.LearnedContact{Contact: wire.NewContact(n.Identity.PublicKey, n.Identity.Address), SeenTime: n.SeenTime, HasAnswered: n.HasAnswered}
+}
+
+func convertContacts(contacts []routing.LearnedContact) (nodes []savedNode) {
+	for _, learned := range contacts {
+		nodes = append(nodes, savedNode{network.Bootnode{PublicKey: learned.PublicKey, Address: learned.Address}, learned.SeenTime, learned.HasAnswered})
+	}
+	return nodes
 }
 
 // stateWriter orders the writes of the state file.
@@ -90,8 +102,10 @@ func (c *Client) loadState() error {
 		return fmt.Errorf("client state %s: %w", path, err)
 	}
 	for _, node := range state.Nodes {
-		contact := wire.NewContact(node.Identity.PublicKey, node.Identity.Address)
-		c.contacts.RestoreContact(routing.LearnedContact{Contact: contact, SeenTime: node.SeenTime, HasAnswered: node.HasAnswered})
+		c.contacts.RestoreContact(node.restoreContact())
+	}
+	for _, node := range state.NearNodes {
+		c.fetcher.RestoreNearPeer(node.restoreContact())
 	}
 	c.socket.sessions.ImportTokens(slices.DeleteFunc(state.Tokens, func(token transport.SavedToken) bool { return token.ReceivedAt.After(time.Now()) }))
 	c.fetcher.RestoreLinkEstimates(state.Link)
@@ -115,7 +129,7 @@ func decodeState(file io.Reader) (state stateFile, err error) {
 	for _, contact := range state.Contacts {
 		state.Nodes = append(state.Nodes, savedNode{Identity: contact, HasAnswered: true})
 	}
-	if slices.ContainsFunc(state.Nodes, func(node savedNode) bool { return !node.Identity.Address.IsValid() }) {
+	if slices.ContainsFunc(slices.Concat(state.Nodes, state.NearNodes), func(node savedNode) bool { return !node.Identity.Address.IsValid() }) {
 		return state, errors.New("a contact is null")
 	}
 	return state, nil
@@ -149,10 +163,7 @@ func (c *Client) saveState(isFinal bool) error {
 		Version: stateVersion, NetworkID: c.networkID, Tokens: c.socket.sessions.ExportTokens(),
 		Link: c.fetcher.GetLinkEstimates(), IsUDPBlocked: c.isUDPBlocked(),
 		Rotations: c.fetcher.Signers.EncodeRotations(),
-	}
-	for _, learned := range c.contacts.ListLearned() {
-		identity := network.Bootnode{PublicKey: learned.PublicKey, Address: learned.Address}
-		state.Nodes = append(state.Nodes, savedNode{identity, learned.SeenTime, learned.HasAnswered})
+		Nodes:     convertContacts(c.contacts.ListLearned()), NearNodes: convertContacts(c.fetcher.ListNearPeers(time.Now(), 0)),
 	}
 	encoded, err := json.Marshal(state)
 	if err != nil {

@@ -203,7 +203,7 @@ func (o *operation) handleReply(received *exchange) {
 	o.fetcher.engine.applyEvent(transfer.ReplyReceived(received.timing))
 	o.stepLookup(lookup.Answered{
 		Query: received.query, RoundTrip: received.timing.RoundTrip, Availability: reply.Availability,
-		Contacts: contacts, ReferralKind: reply.ReferralKind, RetryDelay: reply.GetBacklog(),
+		Contacts: contacts, RoundTrips: reply.DecodeRoundTrips(len(contacts)), ReferralKind: reply.ReferralKind, RetryDelay: reply.GetBacklog(),
 		Evidence: received.evidence, IsComplete: received.evidence.IsComplete(), Position: received.evidence.ID().Position(), IsOutsideAnchor: isOutsideAnchor,
 	})
 }

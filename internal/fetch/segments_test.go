@@ -114,7 +114,7 @@ func TestReturningClientGetsPayloadWithFirstReply(t *testing.T) {
 		time.Sleep(time.Minute)
 		requestCount := mesh.Requester.Counters.SentRequests.Load()
 		f.requireBlock(wire.PurposeInteractive, 2*testmesh.RoundTrip-time.Millisecond)
-		testmesh.RequireEqual(t, "request count", mesh.Requester.Counters.SentRequests.Load()-requestCount, 1)
+		testmesh.RequireEqual(t, "requests beyond one Get for each node", int(mesh.Requester.Counters.SentRequests.Load()-requestCount)-len(mesh.Nodes), 0)
 	})
 }
 

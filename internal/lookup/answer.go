@@ -12,7 +12,8 @@ import (
 func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 	query, evidence := answer.Query, answer.Evidence
 	query.isAnswered, query.peer.isPending = true, false
-	l.config.Memory.observeRoundTrip(query.Contact, answer.RoundTrip)
+	l.config.Memory.observeAnswer(now, answer, slices.Contains(l.foundSeeds, query.Contact))
+	answer.Contacts = promoteEquidistant(answer)
 	l.verdict.isOutsideAnchor = l.verdict.isOutsideAnchor || answer.IsOutsideAnchor
 	if evidence.Checkpoint != nil {
 		l.config.Memory.ObserveCheckpoint(now, evidence)

@@ -25,6 +25,10 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 		return
 	}
 	hedgeDelay, missingCount := l.config.Memory.GetHedgeDelay(), 1+spareSeedCount
+	if !l.config.Memory.hasAnswer() && len(l.queries) > 0 {
+		// The name server's delay is the only measure of the link.
+		hedgeDelay = computeReplyTimeout(min(max(now.Sub(l.queries[0].sendTime), initialRoundTrip/2), 2*initialRoundTrip))
+	}
 	if l.question == CheckpointKey {
 		missingCount = minWitnessCount + spareSeedCount
 	}
@@ -39,6 +43,8 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	wave := l.search.takeSeveral(added, missingCount)
 	if l.askPeers(now, wave); len(wave) > 0 {
 		l.search.nextWaveTime = now.Add(hedgeDelay)
+	} else if len(l.foundSeeds) <= shortListLength {
+		l.allowance.AddTokens(1) // Departed bootnodes may have used up the others.
 	}
 }
 

@@ -18,6 +18,8 @@ type Answered struct {
 	Availability wire.Availability
 	Contacts     []wire.Contact
 	ReferralKind wire.ReferralKind
+	// RoundTrips is empty, or has the one that the peer reports for each of Contacts.
+	RoundTrips []time.Duration
 	// Evidence is empty, not nil, if the reply proves nothing.
 	Evidence *content.Evidence
 	// IsComplete is true if Evidence suffices to verify a payload.

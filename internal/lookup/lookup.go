@@ -239,7 +239,9 @@ func (l *Lookup) takeWave(now time.Time) []*candidate {
 // scheduleRound starts a backoff.
 func (l *Lookup) scheduleRound(now time.Time) {
 	l.closeQueries(now, queryTimeout)
-	l.allowance.AddTokens(l.countRoundTokens())
+	if l.allowance.AddTokens(l.countRoundTokens()); !l.config.Memory.hasAnswer() {
+		l.allowance.ReservedTokens = 0 // Most nodes of the network file may have left.
+	}
 	// The busy peers may be lying, so they only delay the next search.
 	if l.search.isExhausted() && (len(l.busyPeers) == 0 || l.round%maxBusyRounds == 0) {
 		l.failedSearchCount++
@@ -311,7 +313,7 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
 	if !l.busyTime.IsZero() {
 		get.WaitMilliseconds = uint16(min(now.Sub(l.busyTime).Milliseconds()+1, math.MaxUint16))
 	}
-	nearIndex := slices.IndexFunc(peers, func(peer *candidate) bool { return l.config.Memory.isNear(peer.contact) })
+	nearIndex := slices.IndexFunc(peers, func(peer *candidate) bool { return l.config.Memory.hasAnsweredNearby(peer.contact) })
 	for index, peer := range peers {
 		if peer.isPending = !l.config.IsExcluded(peer.contact); peer.isPending {
 			query := &Query{Contact: peer.contact, Request: *get, peer: peer, sendTime: now}
@@ -338,10 +340,7 @@ func (l *Lookup) closeQueries(now time.Time, minAge time.Duration) {
 	l.queries = slices.DeleteFunc(l.queries, func(query *Query) bool {
 		age := now.Sub(query.sendTime)
 		if age >= minAge {
-			isSilent := !query.isAnswered && age > l.config.Memory.getSilenceDelay(query.Contact)
-			if l.actions = append(l.actions, CloseQuery{query, isSilent}); isSilent {
-				l.config.Memory.markSilent(query.Contact)
-			}
+			l.actions = append(l.actions, CloseQuery{query, !query.isAnswered && l.config.Memory.checkSilence(query.Contact, age)})
 		}
 		return age >= minAge
 	})

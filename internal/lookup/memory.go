@@ -3,18 +3,13 @@ package lookup
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/retry"
-	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -24,10 +19,6 @@ const (
 	hedgeMargin = 25 * time.Millisecond
 	// maxRoundTrip keeps a peer that answers late on purpose from slowing the hedges.
 	maxRoundTrip = time.Second
-	// maxPeerCount is the size of a client's directory.
-	maxPeerCount = 1024
-	// The latest nearPeerCount near peers are probably still alive.
-	nearPeerCount = 16
 )
 
 // Memory is what consecutive lookups share. The zero value is ready to use, and
@@ -42,11 +33,9 @@ type Memory struct {
 	signerGeneration int
 	// newestSignedBy is an instant of the monotonic clock by which newest had been signed.
 	newestSignedBy time.Time
-	// roundTrip is smoothed over all peers. nearRoundTrip follows the shortest ones.
+	// roundTrip is smoothed over all peers. nearRoundTrip follows the shortest ones, and is 0 until a peer has answered.
 	roundTrip, nearRoundTrip time.Duration
-	peerRoundTrips           *simplelru.LRU[wire.Contact, time.Duration]
-	// nearPeers have answered recently. Oldest first.
-	nearPeers []wire.Contact
+	nearPeers                map[uint8]NearPeer
 }
 
 // GetNewestCheckpoint returns the newest valid checkpoint that any peer has shown, or nil.
@@ -86,60 +75,11 @@ func (m *Memory) ObserveCheckpoint(now time.Time, evidence *content.Evidence) {
 	}
 }
 
-func (m *Memory) observeRoundTrip(peer wire.Contact, sample time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	sample = min(sample, maxRoundTrip)
-	if m.peerRoundTrips == nil {
-		m.peerRoundTrips, _ = simplelru.NewLRU[wire.Contact, time.Duration](maxPeerCount, nil) // It fails only if the size is not positive.
-		m.roundTrip, m.nearRoundTrip = sample, sample
-	}
-	m.roundTrip += (sample - m.roundTrip) / 8
-	m.nearRoundTrip = min(sample, m.nearRoundTrip+routing.NearMargin/8)
-	m.peerRoundTrips.Add(peer, sample)
-	if sample <= m.nearRoundTrip+routing.NearMargin && !slices.Contains(m.nearPeers, peer) {
-		m.nearPeers = append(m.nearPeers[max(0, len(m.nearPeers)+1-nearPeerCount):], peer)
-	}
-}
-
 // hasAnswer reports whether any peer has ever answered.
 func (m *Memory) hasAnswer() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.peerRoundTrips != nil
-}
-
-// markSilent keeps peer out of the near peers until it answers.
-func (m *Memory) markSilent(peer wire.Contact) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.nearPeers = slices.DeleteFunc(m.nearPeers, func(near wire.Contact) bool { return near == peer })
-}
-
-// listNearPeers returns up to count near peers, closest to target first.
-func (m *Memory) listNearPeers(target uint64, count int) []wire.Contact {
-	m.mutex.Lock()
-	peers := slices.Clone(m.nearPeers)
-	m.mutex.Unlock()
-	peers = slices.DeleteFunc(peers, func(peer wire.Contact) bool { return !m.isNear(peer) })
-	routing.SortByDistance(peers, target)
-	return peers[:min(count, len(peers))]
-}
-
-// findPeerRoundTrip requires m.mutex.
-func (m *Memory) findPeerRoundTrip(peer wire.Contact) (roundTrip time.Duration, isKnown bool) {
-	if m.peerRoundTrips == nil {
-		return 0, false
-	}
-	return m.peerRoundTrips.Peek(peer)
-}
-
-// isNear reports whether peer has answered about as fast as the nearest peers.
-func (m *Memory) isNear(peer wire.Contact) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	roundTrip, isKnown := m.findPeerRoundTrip(peer)
-	return isKnown && roundTrip <= m.nearRoundTrip+routing.NearMargin
+	return m.nearRoundTrip > 0
 }
 
 // GetHedgeDelay returns how long a wave may stay unanswered before the next is sent.
@@ -147,14 +87,6 @@ func (m *Memory) GetHedgeDelay() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return computeReplyTimeout(cmp.Or(m.roundTrip, initialRoundTrip))
-}
-
-// getSilenceDelay returns how long a query may stay unanswered before its peer counts as silent.
-func (m *Memory) getSilenceDelay(peer wire.Contact) time.Duration {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	roundTrip, _ := m.findPeerRoundTrip(peer)
-	return computeReplyTimeout(cmp.Or(roundTrip, m.roundTrip, initialRoundTrip))
 }
 
 func computeReplyTimeout(roundTrip time.Duration) time.Duration {

@@ -223,7 +223,12 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wi
 		return nil
 	case s.isFirst && s.waveCount == 0:
 	case s.isFollowingReferral && s.followedCount < freeReferralCount:
-		s.followedCount++
+		if s.followedCount++; !s.isCrowded {
+			width = s.widths[1]
+		}
+		if s.allowance.HasBackedOff() {
+			width = min(width, minRoundTokens) // Most requests have failed, so a wide wave would mainly add to an overload.
+		}
 	default:
 		if width = s.allowance.TakeTokens(1, width); width == 0 {
 			return nil

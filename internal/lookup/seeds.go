@@ -15,9 +15,6 @@ const (
 	tipClosestCount    = 1
 	hashClosestCount   = 3
 	numberClosestCount = 5
-	// It has nearSeedCount near peers after nearSeedIndex of those.
-	nearSeedIndex = 2
-	nearSeedCount = 2
 	// seedCount contacts of each sort cover the first waves if none answers.
 	seedCount = 12
 	// lateSeedCount random contacts join each later search, in case most known nodes are gone.
@@ -26,6 +23,9 @@ const (
 	recentBlockCount = commitment.RecentTileCount * commitment.TileSize
 )
 
+// nearSeedIndexes are those of the near peers among the seeds. Every wave also has others, because near ones may collude.
+var nearSeedIndexes = []int{0, 1, 4, 6, 8}
+
 // selectSeeds returns the peers to start from, best first. Across regions, a
 // near peer and the near holders that it names answer sooner than a far holder.
 func (l *Lookup) selectSeeds() []wire.Contact {
@@ -33,7 +33,10 @@ func (l *Lookup) selectSeeds() []wire.Contact {
 	if l.config.Purpose != wire.PurposeInteractive || l.question == CheckpointKey {
 		return seeds
 	}
-	return slices.Insert(seeds, min(len(seeds), nearSeedIndex), l.config.Memory.listNearPeers(l.computeTarget(l.question), nearSeedCount)...)
+	for index, near := range l.config.Memory.selectNearPeers(l.config.ReadWallClock(), l.computeTarget(l.question), len(nearSeedIndexes)) {
+		seeds = slices.Insert(seeds, min(len(seeds), nearSeedIndexes[index]), near)
+	}
+	return seeds
 }
 
 // selectContacts returns the directory's contacts for the question, best first.

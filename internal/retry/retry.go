@@ -84,3 +84,6 @@ func (a *Allowance) StartBackoff(replyTimeout time.Duration) time.Duration {
 	a.backoff = min(2*max(a.backoff, replyTimeout), maxBackoff)
 	return a.backoff - rand.N(min(a.backoff/2, maxBackoff/4)+1)
 }
+
+// HasBackedOff reports whether StartBackoff has been called.
+func (a *Allowance) HasBackedOff() bool { return a.backoff > 0 }

@@ -61,7 +61,8 @@ type LearnedContact struct {
 	HasAnswered bool
 }
 
-func (l LearnedContact) isRecent(now time.Time) bool {
+// IsRecent reports whether the node is probably still live.
+func (l LearnedContact) IsRecent(now time.Time) bool {
 	age := now.Unix() - int64(l.SeenTime)
 	return max(age, -age) < int64(maxRecentAge/time.Second)
 }
@@ -116,7 +117,7 @@ func (c *ContactCache) areOldLive(now time.Time) bool {
 func (c *ContactCache) hasEnoughRecent(now time.Time) bool {
 	count := 0
 	for index := 0; index < len(c.learned) && count < minRecentCount; index++ {
-		if c.learned[index].isRecent(now) && !c.silent.hasPosition(c.learned[index].Position, now) {
+		if c.learned[index].IsRecent(now) && !c.silent.hasPosition(c.learned[index].Position, now) {
 			count++
 		}
 	}
@@ -135,7 +136,7 @@ func (c *ContactCache) FindClosest(target uint64, count int) []wire.Contact {
 			if len(closest) == limit {
 				break
 			}
-			if next := getContact(index); (offersOld || next.isRecent(now)) && !c.silent.hasPosition(next.Position, now) {
+			if next := getContact(index); (offersOld || next.IsRecent(now)) && !c.silent.hasPosition(next.Position, now) {
 				closest = append(closest, next.Contact)
 			}
 		}
@@ -158,7 +159,7 @@ func (c *ContactCache) SampleContacts(count int) []wire.Contact {
 	var sample []wire.Contact
 	if now := readWallClock(); !c.areOldLive(now) {
 		for _, index := range rand.Perm(len(c.learned)) {
-			if len(sample) < count && c.learned[index].isRecent(now) {
+			if len(sample) < count && c.learned[index].IsRecent(now) {
 				sample = append(sample, c.learned[index].Contact)
 			}
 		}
@@ -207,7 +208,7 @@ func (c *ContactCache) RestoreContact(contact LearnedContact) {
 // rankContact orders contacts by the evidence that they are live.
 func (c *ContactCache) rankContact(contact LearnedContact, now time.Time) int {
 	switch {
-	case !contact.isRecent(now) || c.silent.hasPosition(contact.Position, now):
+	case !contact.IsRecent(now) || c.silent.hasPosition(contact.Position, now):
 		return rankDoubtful
 	case contact.HasAnswered:
 		return rankAnswered
@@ -266,7 +267,7 @@ func (c *ContactCache) isSeed(contact wire.Contact) bool {
 
 func (c *ContactCache) isOld(contact wire.Contact, now time.Time) bool {
 	if index, isLearned := c.findLearned(contact); isLearned {
-		return !c.learned[index].isRecent(now)
+		return !c.learned[index].IsRecent(now)
 	}
 	return c.isBootnode(contact) && !c.isSeed(contact)
 }

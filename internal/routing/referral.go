@@ -20,11 +20,6 @@ const (
 	// A crowded core is sampled in distanceBandCount bands, which hold 3 honest
 	// nodes each. Narrower ones would let a crowd take those that are empty.
 	distanceBandCount = 8
-	// A referral starts with up to nearOwnerCount owners whose round trips are within
-	// NearMargin of the shortest.
-	nearOwnerCount = 3
-	// NearMargin is the spread of round trips within a region.
-	NearMargin = 40 * time.Millisecond
 )
 
 // SelectReferral returns up to count peers to ask for the content at target,
@@ -41,29 +36,13 @@ func (t *Table) SelectReferral(target uint64, count, maxCount int, random *rand.
 		t.sortCrowd(owners, target)
 		return listContacts(append(owners, others...), max(count, maxCount)), wire.ReferralCrowd
 	case isNeighbor:
-		promoteNearPeers(owners)
-		return listContacts(append(owners, others...), count), wire.ReferralOwners
+		return listContacts(t.orderByRoundTrip(owners, others, target, now), count), wire.ReferralOwners
 	}
-	route := listContacts(append(owners, others...), count-count/detourDivisor)
+	route := listContacts(t.orderByRoundTrip(owners, others, target, now), count-count/detourDivisor)
 	if isCrowded {
 		route = t.appendSample(nil, target, t.getBucketBits(target), len(route), random, now)
 	}
 	return t.appendSample(route, 0, 0, count, random, now), wire.ReferralRoute
-}
-
-// promoteNearPeers moves up to nearOwnerCount of the peers that are about as near as
-// the nearest to the front. A client follows its nearest referrer, so they are near it too.
-func promoteNearPeers(peers []*Peer) {
-	if len(peers) == 0 {
-		return
-	}
-	nearest := slices.MinFunc(peers, func(a, b *Peer) int { return cmp.Compare(a.baseRoundTrip, b.baseRoundTrip) })
-	for index, count := 0, 0; index < len(peers) && count < nearOwnerCount; index++ {
-		if peers[index].baseRoundTrip <= nearest.baseRoundTrip+NearMargin {
-			peers[count], peers[index] = peers[index], peers[count]
-			count++
-		}
-	}
 }
 
 // findOwners returns the usable peers that should hold target, and enough of the closest others to make count.

@@ -112,8 +112,9 @@ func (s *Server) buildGetReply(from requester, request *wire.Get, found resoluti
 	if s.isAbsent(found) {
 		reply.Availability = wire.AvailabilityAbsent
 	}
-	maxCount := min(max(0, replyLimit-reply.BoundSize())/wire.MaxContactSize, wire.MaxReferralCount)
+	maxCount := min(max(0, replyLimit-reply.BoundSize())/(wire.MaxContactSize+1), wire.MaxReferralCount)
 	reply.Contacts, reply.ReferralKind = s.table.SelectReferral(found.id.Position(), int(request.ReferralCount), maxCount, routing.SharedRandom, time.Now())
+	reply.RoundTrips = s.table.EncodeRoundTrips(reply.Contacts)
 	return reply
 }
 
@@ -139,6 +140,7 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 	} else {
 		reply.Contacts, reply.ReferralKind = s.table.SelectReferral(found.id.Position(), referralCount, referralCount, routing.SharedRandom, time.Now())
 	}
+	reply.RoundTrips = s.table.EncodeRoundTrips(reply.Contacts)
 	reply.Payload = found.entry.GetPayloadRange(request.Kind, 0, min(size, min(replyLimit, pairSize)-reply.BoundSize()))
 }
 

@@ -25,6 +25,8 @@ const (
 	// MaxBacklog is the backlog above which a node refuses ranges, so that an
 	// overload ends as soon as the load does.
 	MaxBacklog = 600 * time.Millisecond
+	// RoundTripUnit lets one byte span a second.
+	RoundTripUnit = 4 * time.Millisecond
 	// ContendedShare is the share of a holder's uplink that a read can expect if it IsContended.
 	ContendedShare = 0.25
 )
@@ -155,6 +157,18 @@ type GetReply struct {
 	OmitsCheckpoint bool
 	// PushedSize further bytes of the payload follow this message, in fragments of their own.
 	PushedSize uint32
+	// RoundTrips is empty, or has the sender's round trip to each of Contacts, in units of RoundTripUnit.
+	RoundTrips []byte `rlp:"optional"`
+}
+
+// DecodeRoundTrips returns RoundTrips, or nil unless it has contactCount elements.
+func (m *GetReply) DecodeRoundTrips(contactCount int) (roundTrips []time.Duration) {
+	if len(m.RoundTrips) == contactCount {
+		for _, encoded := range m.RoundTrips {
+			roundTrips = append(roundTrips, time.Duration(encoded)*RoundTripUnit)
+		}
+	}
+	return roundTrips
 }
 
 // GetBacklog returns the announced backlog, up to MaxBacklog. A busy node should not be asked again before it has passed.

@@ -77,7 +77,7 @@ func (m *GetRange) decodeFields(fields []byte) error {
 func (m *GetReply) estimateSize() int {
 	e := &m.Envelope
 	return maxFixedSize + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(e.AbsenceProof) + len(m.Payload) +
-		len(m.Contacts)*MaxContactSize + len(m.Layout.PartSizes)*maxUint32Size + len(m.Layout.MissingParts)
+		len(m.Contacts)*MaxContactSize + len(m.RoundTrips) + len(m.Layout.PartSizes)*maxUint32Size + len(m.Layout.MissingParts)
 }
 
 // BoundSize returns an upper bound of the reply's encoded size.
@@ -98,7 +98,10 @@ func (m *GetReply) appendFields(buffer []byte) []byte {
 	buffer = appendLayout(buffer, m.Layout)
 	buffer = appendStrings(buffer, m.Payload)
 	buffer = appendIntegers(appendContacts(buffer, m.Contacts), uint64(m.ReferralKind))
-	return appendIntegers(appendBool(buffer, m.OmitsCheckpoint), uint64(m.PushedSize))
+	if buffer = appendIntegers(appendBool(buffer, m.OmitsCheckpoint), uint64(m.PushedSize)); m.RoundTrips != nil {
+		buffer = appendStrings(buffer, m.RoundTrips)
+	}
+	return buffer
 }
 
 func (m *GetReply) decodeFields(fields []byte) error {
@@ -119,6 +122,9 @@ func (m *GetReply) decodeFields(fields []byte) error {
 	readInteger(&r, &m.ReferralKind)
 	m.OmitsCheckpoint = r.readUint64(1) == 1
 	readInteger(&r, &m.PushedSize)
+	if m.RoundTrips = nil; r.hasMore() {
+		m.RoundTrips = r.readString()
+	}
 	return r.err
 }
 
