@@ -74,8 +74,13 @@ func (s *Store) GetNearCopy(id content.ID) ([]byte, error) {
 		return nil, ErrNotFound
 	}
 	data, err := s.readFile(s.getNearPath(id), id)
-	if isDamage(err) {
-		err = errors.Join(err, s.DiscardNearCopies(id))
+	if !isDamage(err) {
+		return data, err
+	}
+	s.lockWriter() // The read may have raced with a replacement.
+	defer s.unlockWriter()
+	if data, err = s.readFile(s.getNearPath(id), id); isDamage(err) {
+		err = errors.Join(err, s.removeNearCopies(id))
 	}
 	return data, err
 }

@@ -16,7 +16,7 @@ const (
 	// The mean time between sweeps doubles from the first bound to the second, which is
 	// far shorter than the 27 hours for which the state can complete a block's proof.
 	minSweepInterval = 15 * time.Second
-	maxSweepInterval = 2 * time.Hour
+	maxSweepInterval = time.Hour
 	// pollInterval is how often a sweep checks whether it can continue.
 	pollInterval = 5 * time.Second
 	// maxMeasurementTime covers two paced probes of each neighbor.
@@ -60,6 +60,8 @@ func (k *Keeper) runSweeps(ctx context.Context) {
 
 // runSweep renews the scope and copies what it lacks. It returns the number of new copies.
 func (k *Keeper) runSweep(ctx context.Context) int {
+	ctx, cancel := context.WithTimeout(ctx, maxSweepInterval) // A busy node must still review its copies.
+	defer cancel()
 	vicinity := k.measureVicinity(ctx)
 	if vicinity.HasOutage {
 		return 0
