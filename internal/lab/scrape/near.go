@@ -21,8 +21,12 @@ func WaitForNearCopies(ctx context.Context, nodes []devnet.Process, timeout time
 	for startTime := time.Now(); ; {
 		sums, answerCount := map[string]float64{}, 0
 		for _, node := range nodes {
-			if scrapeMetrics(ctx, node.MetricsURL, sums) == nil {
+			values := map[string]float64{}
+			if scrapeMetrics(ctx, node.MetricsURL, values) == nil {
 				answerCount++
+			}
+			for name, value := range values {
+				sums[name] += value
 			}
 		}
 		if backlog := sums["nuvola_near_copy_backlog"]; backlog == 0 || time.Since(startTime) >= timeout || !timing.Sleep(ctx, nearCopyPollInterval) {

@@ -79,12 +79,8 @@ func (k *Keeper) runSweep(ctx context.Context) int {
 	return k.copyMissing(ctx)
 }
 
-// measureVicinity first probes the unmeasured neighbors, unless a sample of them turns out to be near.
+// measureVicinity first probes the unmeasured neighbors, unless the others are all equally near.
 func (k *Keeper) measureVicinity(ctx context.Context) routing.Vicinity {
-	if vicinity := k.Table.MeasureVicinity(); vicinity.FarCount < regionCopyCount && len(vicinity.Unmeasured)*minFarDivisor > len(vicinity.Near) {
-		k.Prober.Schedule(routing.SampleSlice(vicinity.Unmeasured, 2*regionCopyCount)...)
-		timing.Sleep(ctx, pollInterval)
-	}
 	for deadline := time.Now().Add(maxMeasurementTime); ; {
 		vicinity := k.Table.MeasureVicinity()
 		if len(vicinity.Unmeasured) == 0 || vicinity.HasOutage || vicinity.FarCount < regionCopyCount || time.Now().After(deadline) {
