@@ -134,6 +134,18 @@ func (r *fieldReader) readUint64(limit uint64) uint64 {
 	return value
 }
 
-func readInteger[T ~uint8 | ~uint16 | ~uint32 | ~uint64](r *fieldReader, field *T) {
+type unsigned interface {
+	~uint8 | ~uint16 | ~uint32 | ~uint64
+}
+
+func readInteger[T unsigned](r *fieldReader, field *T) {
 	*field = T(r.readUint64(uint64(^T(0))))
+}
+
+// readPair reads a list that starts with two integers.
+func readPair[A, B unsigned](r *fieldReader, first *A, second *B) {
+	list := r.readList()
+	readInteger(&list, first)
+	readInteger(&list, second)
+	r.recordError(list.err)
 }

@@ -162,19 +162,31 @@ func appendSpans(buffer []byte, spans []Span) []byte {
 }
 
 func (r *fieldReader) readSpans() []Span {
-	return readItems(r, func(list *fieldReader, span *Span) {
-		fields := list.readList()
-		readInteger(&fields, &span.Offset)
-		readInteger(&fields, &span.Size)
-		list.recordError(fields.err)
-	})
+	return readItems(r, func(list *fieldReader, span *Span) { readPair(list, &span.Offset, &span.Size) })
+}
+
+func appendAddress(buffer []byte, address Address) []byte {
+	var encoded [maxAddressSize]byte
+	return appendStrings(buffer, address.appendBytes(encoded[:0]))
+}
+
+func appendContact(buffer []byte, contact Contact) []byte {
+	return closeList(appendAddress(appendStrings(buffer, contact.PublicKey[:]), Address{contact.Address}), len(buffer))
+}
+
+func (r *fieldReader) readContact() Contact {
+	fields := r.readList()
+	publicKey := fields.convertArray(fields.readString())
+	var address Address
+	fields.recordError(address.decodeBytes(fields.readString()))
+	r.recordError(fields.err)
+	return NewContact(publicKey, address.AddrPort)
 }
 
 func appendContacts(buffer []byte, contacts []Contact) []byte {
 	start := len(buffer)
 	for _, contact := range contacts {
-		var address [maxAddressSize]byte
-		buffer = closeList(appendStrings(buffer, contact.PublicKey[:], Address{contact.Address}.appendBytes(address[:0])), len(buffer))
+		buffer = appendContact(buffer, contact)
 	}
 	return closeList(buffer, start)
 }
@@ -184,12 +196,7 @@ func (r *fieldReader) readContacts() []Contact {
 	list := r.readList()
 	contacts := make([]Contact, 0, min(len(list.rest)/ipv4ContactSize, MaxReferralCount))
 	for list.hasMore() {
-		fields := list.readList()
-		publicKey := fields.convertArray(fields.readString())
-		var address Address
-		fields.recordError(address.decodeBytes(fields.readString()))
-		list.recordError(fields.err)
-		contacts = append(contacts, NewContact(publicKey, address.AddrPort))
+		contacts = append(contacts, list.readContact())
 	}
 	r.recordError(list.err)
 	return contacts

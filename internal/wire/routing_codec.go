@@ -1,0 +1,77 @@
+package wire
+
+// This file makes Ping and Pong directMessages. They are most of what nodes send each other.
+
+// maxStatusSize bounds a Status with its headers.
+const maxStatusSize = 96
+
+func (m *Ping) estimateSize() int { return MaxContactSize + maxStatusSize }
+
+func (m *Ping) appendFields(buffer []byte) []byte {
+	if m.Sender == nil {
+		return appendStatus(append(buffer, listOffset), &m.Status)
+	}
+	return appendStatus(appendContact(buffer, *m.Sender), &m.Status)
+}
+
+func (m *Ping) decodeFields(fields []byte) error {
+	r := fieldReader{rest: fields}
+	if m.Sender = nil; r.hasMore() && r.rest[0] == listOffset {
+		r.readList()
+	} else {
+		m.Sender = new(r.readContact())
+	}
+	m.Status = r.readStatus()
+	return r.err
+}
+
+func (m *Pong) estimateSize() int {
+	return maxStatusSize + maxFixedSize + len(m.CertificateHashes)*(1+len([32]byte{}))
+}
+
+func (m *Pong) appendFields(buffer []byte) []byte {
+	buffer = appendAddress(appendStatus(buffer, &m.Status), m.Advertised)
+	start := len(buffer)
+	for _, hash := range m.CertificateHashes {
+		buffer = appendStrings(buffer, hash[:])
+	}
+	return closeList(buffer, start)
+}
+
+func (m *Pong) decodeFields(fields []byte) error {
+	r := fieldReader{rest: fields}
+	m.Status = r.readStatus()
+	r.recordError(m.Advertised.decodeBytes(r.readString()))
+	m.CertificateHashes = readItems(&r, func(list *fieldReader, hash *[32]byte) { list.copyArray(hash[:], list.readString()) })
+	return r.err
+}
+
+func appendStatus(buffer []byte, s *Status) []byte {
+	start := len(buffer)
+	buffer = appendIntegers(buffer, s.Radius, s.Reach, uint64(s.Epoch), uint64(s.Flags))
+	buffer = closeList(appendIntegers(buffer, s.Version.Size, s.Version.Time), len(buffer))
+	buffer = appendIntegers(buffer, s.CoreRadius, uint64(s.RankLimit), uint64(s.Uptime))
+	buffer = closeList(appendIntegers(buffer, uint64(s.Density.Depth), uint64(s.Density.StoringNodeCount)), len(buffer))
+	if s.NearRadius != 0 {
+		buffer = appendIntegers(buffer, s.NearRadius)
+	}
+	return closeList(buffer, start)
+}
+
+func (r *fieldReader) readStatus() (s Status) {
+	list := r.readList()
+	readInteger(&list, &s.Radius)
+	readInteger(&list, &s.Reach)
+	readInteger(&list, &s.Epoch)
+	readInteger(&list, &s.Flags)
+	readPair(&list, &s.Version.Size, &s.Version.Time)
+	readInteger(&list, &s.CoreRadius)
+	readInteger(&list, &s.RankLimit)
+	readInteger(&list, &s.Uptime)
+	readPair(&list, &s.Density.Depth, &s.Density.StoringNodeCount)
+	if list.hasMore() {
+		readInteger(&list, &s.NearRadius)
+	}
+	r.recordError(list.err)
+	return s
+}
