@@ -26,6 +26,8 @@ const (
 	localCellBits = 3
 	// Honest counts differ from their median by less than 1/countMarginDivisor, or 3 standard deviations.
 	countMarginDivisor = 4
+	// maxDensityAge spares each status a walk over the neighborhood.
+	maxDensityAge = time.Second
 )
 
 // densityState is the result of the latest UpdateDensity.
@@ -39,12 +41,18 @@ type densityState struct {
 	// counted is the local density at changeTime, which outdated all earlier votes.
 	counted    wire.Density
 	changeTime time.Time
+	// measured is the local density at measurementTime.
+	measured        wire.Density
+	measurementTime time.Time
 }
 
 // MeasureDensity returns what the node reports about its own neighborhood.
 func (t *Table) MeasureDensity(now time.Time) wire.Density {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
+	if age := now.Sub(t.density.measurementTime); 0 < age && age <= maxDensityAge {
+		return t.density.measured
+	}
 	return t.measureDensity(now)
 }
 
@@ -138,6 +146,7 @@ func (t *Table) UpdateDensity(targetCopies int, now time.Time) (staleVoters []wi
 		t.updateDepth()
 	}
 	local := t.measureDensity(now)
+	state.measured, state.measurementTime = local, now
 	state.coreLimit = placement.ComputeCoreRadius(targetCopies*3/2, t.combineCounts(local, voters))
 	state.maxOwnerCount = targetCopies * 5 / 2
 	previous := state.counted.StoringNodeCount
