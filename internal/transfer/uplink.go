@@ -12,6 +12,8 @@ type uplink struct {
 	holderCount int
 	// pairRate is what the peer can send if it has the downlink to itself, or 0 if that was not measurable.
 	pairRate float64
+	// minCreditSize keeps the delays of a peer that lacks CPU from multiplying its requests.
+	minCreditSize int
 	// blocked are the downloads that found the window full.
 	blocked []*Download
 }
@@ -21,7 +23,7 @@ func (e *Engine) acquireUplink(timing Timing) *uplink {
 	if shared == nil {
 		rate := min(cmp.Or(timing.computePairRate(e.chunkSize), assumedUplinkRate), assumedUplinkRate)
 		shared = &uplink{controller: newController(e.chunkSize, rate), peer: timing.Peer}
-		if rate <= maxPairRate {
+		if shared.minCreditSize = shared.getCreditSize(); rate <= maxPairRate {
 			shared.pairRate = rate
 		}
 		e.uplinks[timing.Peer] = shared
