@@ -123,7 +123,7 @@ func (d *download) takeTasks() (tasks []func()) {
 func (d *download) wasQueuedSince(start time.Time) bool {
 	d.engine.mutex.Lock()
 	defer d.engine.mutex.Unlock()
-	return len(d.holders) > 0 && d.engine.engine.GetQueueExitTime(time.Now(), &d.Download).After(start)
+	return len(d.holders) > 0 && d.engine.engine.GetQueueExitTime(&d.Download).After(start)
 }
 
 func (d *download) startHolder(added *holder, notBefore time.Time) {

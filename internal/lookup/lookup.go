@@ -99,8 +99,8 @@ type Lookup struct {
 	search *search
 	// round counts the backoffs, and failedSearchCount the searches whose owners had nothing to offer.
 	round, failedSearchCount int
-	// swarmRound is the latest that has asked a swarm.
-	swarmRound     int
+	// startedRound is the latest whose backoff has ended.
+	startedRound   int
 	allowance      retry.Allowance
 	hasCrowdTokens bool
 	// answeredCount requests of this round were answered, apart from busyCount with "busy".
@@ -129,6 +129,7 @@ func New(config Config) *Lookup {
 		l.verdict.waivedWitnessCount = minWitnessCount - 1
 	}
 	l.allowance = retry.Allowance{Budget: &config.Memory.Budget, ReservedTokens: retry.MaxFetchTokens / 3} // The fetch may need another route.
+	l.allowance.RenewTokens()
 	l.startSearch()
 	return l
 }
@@ -223,9 +224,13 @@ func (l *Lookup) takeWave(now time.Time) []*candidate {
 			due = append(due, busy.contact)
 		}
 	}
+	isRoundStart := l.startedRound < l.round
+	if l.startedRound = l.round; isRoundStart {
+		l.allowance.RenewTokens()
+	}
 	wave := l.search.takeWave(now, l.config.Memory.GetHedgeDelay(), due)
-	if redirect := l.search.redirect; l.swarmRound < min(l.round, maxBusyRounds) && redirect != nil && redirect.findUnasked() != nil {
-		l.swarmRound, wave = l.round, slices.Concat(wave, l.search.takeSeveral(redirect, swarmQueryCount))
+	if redirect := l.search.redirect; isRoundStart && l.round <= maxBusyRounds && redirect != nil && redirect.findUnasked() != nil {
+		wave = slices.Concat(wave, l.search.takeSeveral(redirect, swarmQueryCount))
 		if !l.search.isExhausted() { // Redirects must not keep the first holders from being asked again.
 			wave = append(wave, l.search.takeRetries(due[:min(1, len(due))])...)
 		}

@@ -210,7 +210,7 @@ func (s *search) isExhausted() bool {
 }
 
 // takeWave returns the peers to ask now. An empty result ends the round. duePeers were busy
-// and may be asked again. A peer may always claim that, so they wait until no owner is left.
+// and may be asked again. A peer may always claim that, so while owners are left, they get one request in every other wave after a backoff.
 func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wire.Contact) []*candidate {
 	width := s.widths[min(s.waveCount, len(s.widths)-1)]
 	if s.isOverloaded() {
@@ -238,7 +238,10 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wi
 		s.referralWave = s.waveCount
 	}
 	wave := s.takeSeveral(s.followed, min(width, s.widths[1]))
-	if s.isExhausted() {
+	if !s.isExhausted() {
+		duePeers = duePeers[:min(len(duePeers), s.waveCount%2)]
+	}
+	if s.isExhausted() || s.allowance.HasBackedOff() {
 		wave = append(wave, s.takeRetries(duePeers[:min(width-len(wave), len(duePeers))])...)
 	}
 	for len(wave) < width && s.hasUnasked() {

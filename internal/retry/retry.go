@@ -9,6 +9,7 @@ package retry
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,8 +26,9 @@ const (
 
 // Budget is the tokens of one client. The zero value is full, and it is safe for concurrent use.
 type Budget struct {
-	mutex      sync.Mutex
-	spentCount int
+	mutex        sync.Mutex
+	spentCount   int
+	successCount atomic.Uint64
 }
 
 // RecordSuccess refills the budget after a fetch that has got a verified answer.
@@ -34,6 +36,7 @@ func (b *Budget) RecordSuccess() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.spentCount = max(0, b.spentCount-successTokens)
+	b.successCount.Add(1)
 }
 
 func (b *Budget) takeTokens(maxCount int) int {
@@ -52,6 +55,8 @@ type Allowance struct {
 
 	drawnCount, balance int
 	backoff             time.Duration
+	// successCount is that of Budget at the latest RenewTokens.
+	successCount uint64
 }
 
 // TakeTokens spends as many of maxCount tokens as the fetch can get, and returns
@@ -65,6 +70,14 @@ func (a *Allowance) TakeTokens(minCount, maxCount int) int {
 	count := min(a.balance, maxCount)
 	a.balance -= count
 	return count
+}
+
+// RenewTokens lets the fetch draw from the budget again if another one has succeeded since the previous call.
+// The mesh then works, and the client's own link has probably lost the replies.
+func (a *Allowance) RenewTokens() {
+	if count := a.Budget.successCount.Load(); count != a.successCount {
+		a.successCount, a.drawnCount = count, 0
+	}
 }
 
 // HasTokens reports whether TakeTokens would yield at least one token.

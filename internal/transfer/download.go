@@ -48,7 +48,7 @@ type Download struct {
 	demand  Demand
 	// advanceTime is when the engine last made decisions, and deadline when it must next.
 	advanceTime, deadline time.Time
-	// queueExitTime is that of the latest credit for which it had to wait long.
+	// queueExitTime is when it last became the first download.
 	queueExitTime time.Time
 	// provenCount holders have delivered a segment, and the others have failed falseCount times.
 	provenCount, falseCount int

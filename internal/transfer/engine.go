@@ -154,9 +154,6 @@ func (e *Engine) grantCredits(now time.Time) time.Time {
 		if grantTime, hasRoom := e.downlink.getGrantTime(now, next.size); !hasRoom || now.Before(grantTime) {
 			return grantTime
 		}
-		if d := e.waiting[0]; now.Sub(d.advanceTime) > maxQueueDelay {
-			d.queueExitTime = now
-		}
 		e.grantCredit(next, now)
 	}
 	return time.Time{}
@@ -169,6 +166,8 @@ func (e *Engine) closeDownload(d *Download) {
 	d.isClosed, e.downloads, e.waiting = true, deleteDownload(e.downloads, d), deleteDownload(e.waiting, d)
 	if len(e.downloads) == 0 {
 		e.deadline = time.Time{}
+	} else if compareDownloads(d, e.downloads[0]) < 0 {
+		e.downloads[0].queueExitTime = e.downlink.arrivalTime
 	}
 }
 
@@ -199,10 +198,10 @@ func (e *Engine) GetLoad() (rate float64, backlogTime time.Duration) {
 	}
 }
 
-// GetQueueExitTime returns until when d has waited for downloads that are ahead of it on the downlink, or zero.
-func (e *Engine) GetQueueExitTime(now time.Time, d *Download) time.Time {
-	if index := slices.Index(e.waiting, d); index > 0 || index == 0 && e.downloads[0] != d {
-		return now
+// GetQueueExitTime returns until when d has waited behind other downloads while chunks arrived, or zero. d must have a holder.
+func (e *Engine) GetQueueExitTime(d *Download) time.Time {
+	if e.downloads[0] != d {
+		return e.downlink.arrivalTime
 	}
 	return d.queueExitTime
 }
