@@ -95,7 +95,7 @@ func (c *Client) selectHeadNode(ctx context.Context, endpoint *transport.Endpoin
 }
 
 // verifyHead returns nil unless envelope proves the head that request waits for. It
-// leaves unknown signers to a poll, which follows their rotations.
+// leaves unknown and possibly retired signers to a poll, which follows their rotations.
 func (c *Client) verifyHead(node wire.Contact, request *wire.WatchHead, envelope *content.Envelope) (*content.Piece, *content.Evidence) {
 	key := content.Key{Kind: content.KindHeader, Reference: content.ByHash(ledger.HashHeader(envelope.Header))}
 	evidence, err := content.VerifyEnvelope(c.fetcher.Anchor, key, envelope)
@@ -103,7 +103,7 @@ func (c *Client) verifyHead(node wire.Contact, request *wire.WatchHead, envelope
 		c.fetcher.RejectedCount.Add(1)
 		c.contacts.Ban(node)
 	}
-	if err != nil || !evidence.IsProven || c.fetcher.Signers.CheckConflict() != nil || !request.IsAnsweredBy(evidence.Checkpoint, evidence.Hash) ||
+	if err != nil || !evidence.IsProven || c.fetcher.Signers.CheckConflict() != nil || !c.fetcher.AreSignersWitnessed() || !request.IsAnsweredBy(evidence.Checkpoint, evidence.Hash) ||
 		evidence.Number+1 != fetch.CountEligibleBlocks(evidence.Checkpoint, c.getMinConfirmations()) {
 		return nil, nil
 	}

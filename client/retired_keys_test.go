@@ -202,3 +202,32 @@ func TestWithheldRotationDelaysFetchOnlyBriefly(t *testing.T) {
 		testmesh.RequireEqual(t, "rejected count", reader.GetStats().RejectedCount, 1)
 	})
 }
+
+type pushOnlyHandler struct{ transport.Handler }
+
+func (h pushOnlyHandler) HandleRequest(request *transport.Request) {
+	if _, isGet := request.Message.(*wire.Get); !isGet {
+		h.Handler.HandleRequest(request)
+	}
+}
+
+func TestPushedHeadNeedsWitnessedSigners(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes := mesh.StartNodes(4, func(config *node.Config) {
+			config.WrapHandler = func(inner transport.Handler, _ ed25519.PrivateKey) transport.Handler { return pushOnlyHandler{inner} }
+		})
+		history := testmesh.NewLedger(t, mesh.Signers, 4, 4, 100)
+		for _, holder := range nodes {
+			holder.StoreRecords(history.State, history.Records...)
+		}
+		errorCount := 0
+		for head := range newClient(t, mesh, client.Options{}).SubscribeHeads(t.Context()) {
+			if head != nil {
+				t.Fatalf("head %d was accepted on the word of one node", head.Number)
+			}
+			if errorCount++; errorCount == 3 {
+				break
+			}
+		}
+	})
+}

@@ -138,6 +138,16 @@ func (f *Fetcher) startUse(ctx context.Context) (context.Context, *signerUse) {
 	return ctx, use
 }
 
+// AreSignersWitnessed reports whether a fetch has recently asked witnesses. Only then may one peer's word on the signers suffice.
+// It requires a Verifier.
+func (f *Fetcher) AreSignersWitnessed() bool {
+	f.watch.mutex.Lock()
+	defer f.watch.mutex.Unlock()
+	now := time.Now()
+	return now.Sub(f.watch.firstReplyTime.Round(0)).Abs() <= witnessInterval && len(f.watch.inquiries) == 0 &&
+		!f.watch.getWitnessDeadline(witnessRule{f.Verifier.ListedNodeCount, datagramWitnessDelay}, now).After(now)
+}
+
 // finish reports whether the attempt has used retired signers, and any conflict of the current ones.
 func (u *signerUse) finish() (isRetired bool, conflict error) {
 	u.cancel()
