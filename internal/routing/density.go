@@ -140,6 +140,9 @@ func (t *Table) combineCounts(local wire.Density, voters []*Peer) int {
 func (t *Table) UpdateDensity(targetCopies int, now time.Time) (staleVoters []wire.Contact) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.hasNewRoundTrip || t.nearLimit == 0 {
+		t.nearLimit, t.hasNewRoundTrip = t.computeNearLimit(), false
+	}
 	state, voters := &t.density, t.listVoters(now)
 	if voters != nil {
 		state.maxDepth = getLowerMedian(sortVotes(voters, func(vote wire.Density) int { return int(vote.Depth) }))

@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -96,8 +95,8 @@ func (t *Table) recordRoundTrip(contact wire.Contact, sample time.Duration) {
 	defer t.mutex.Unlock()
 	if peer := t.findPeer(contact); peer != nil {
 		peer.RoundTrip = liveness.UpdateRoundTrip(peer.RoundTrip, sample)
+		t.hasNewRoundTrip = t.hasNewRoundTrip || t.nearLimit == 0 || min(sample, peer.minRoundTrip.value)+NearMargin <= t.nearLimit
 		peer.minRoundTrip.addSample(sample, peer.LastSeen)
-		peer.baseRoundTrip = min(sample, cmp.Or(peer.baseRoundTrip, sample)+NearMargin/4)
 	}
 }
 

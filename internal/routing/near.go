@@ -17,7 +17,7 @@ const (
 	outlierDivisor = 64
 )
 
-// minRoundTrip is the shortest round trip to a peer. Unlike baseRoundTrip, it outlasts hours of added delay.
+// minRoundTrip is the shortest round trip to a peer. It outlasts hours of added delay.
 type minRoundTrip struct {
 	value       time.Duration
 	sampleTime  time.Time
@@ -44,24 +44,32 @@ type Vicinity struct {
 	Depth int
 }
 
-// MeasureVicinity takes a neighbor for near if its round trip is within NearMargin of the table's shortest ones.
-func (t *Table) MeasureVicinity() Vicinity {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	roundTrips, vicinity, downExcess := make([]time.Duration, 0, len(t.peers)), Vicinity{Depth: t.depth}, 0
+// computeNearLimit returns the longest round trip of a near peer: NearMargin above the table's shortest ones.
+func (t *Table) computeNearLimit() time.Duration {
+	roundTrips := make([]time.Duration, 0, len(t.peers))
 	for _, peer := range t.peers {
 		if peer.minRoundTrip.sampleCount > 0 {
 			roundTrips = append(roundTrips, peer.minRoundTrip.value)
 		}
 	}
-	slices.Sort(roundTrips)
+	if slices.Sort(roundTrips); len(roundTrips) == 0 {
+		return 0
+	}
+	return roundTrips[len(roundTrips)/outlierDivisor] + NearMargin
+}
+
+// MeasureVicinity classifies the neighbors.
+func (t *Table) MeasureVicinity() Vicinity {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	nearLimit, vicinity, downExcess := t.computeNearLimit(), Vicinity{Depth: t.depth}, 0
 	for _, peer := range t.getPrefixPeers(t.self, t.depth) {
 		if downExcess--; !peer.DownSince.IsZero() {
 			downExcess += partitionDivisor
 		}
 		switch measured := peer.minRoundTrip; {
 		case peer.Status.Radius == 0 || peer.Status.Flags.Has(wire.FlagLeaving):
-		case measured.sampleCount > 0 && measured.value <= roundTrips[len(roundTrips)/outlierDivisor]+NearMargin:
+		case measured.sampleCount > 0 && measured.value <= nearLimit:
 			vicinity.Near = append(vicinity.Near, peer.Contact)
 		case measured.sampleCount == minFarSampleCount:
 			vicinity.FarCount++

@@ -16,18 +16,17 @@ const (
 	nearReferralCount = 3
 )
 
-// orderByRoundTrip returns the peers of a referral to target, best first. A client follows its nearest
-// referrer, so near holders come first. The others take turns by round trip, which lets a far client find some that are near it.
+// orderByRoundTrip returns the peers of a referral to target, best first. A client follows its nearest referrer, so near
+// holders come first, or else near nodes that know some. The others take turns by round trip, which lets a far client find some that are near it.
 func (t *Table) orderByRoundTrip(owners, others []*Peer, target uint64, now time.Time) []*Peer {
-	bucket, _ := t.getBucket(target)
-	nearLimit := time.Duration(math.MaxInt64)
-	for _, peer := range t.peers {
-		if peer.baseRoundTrip > 0 {
-			nearLimit = min(nearLimit, max(peer.baseRoundTrip, NearMargin/2)+NearMargin)
-		}
+	isNear := func(peer *Peer) bool {
+		return peer.minRoundTrip.sampleCount > 0 && peer.minRoundTrip.value <= t.nearLimit
 	}
-	isNear := func(peer *Peer) bool { return peer.baseRoundTrip > 0 && peer.baseRoundTrip <= nearLimit }
+	if t.nearLimit == 0 || len(owners) >= nearReferralCount && !slices.ContainsFunc(owners, func(owner *Peer) bool { return !isNear(owner) }) {
+		return append(owners, others...)
+	}
 	holders, nearRoutes := owners, []*Peer(nil)
+	bucket, _ := t.getBucket(target)
 	for peer := range walkClosest(bucket, target) {
 		switch {
 		case !peer.IsUsable(now):
@@ -40,7 +39,7 @@ func (t *Table) orderByRoundTrip(owners, others []*Peer, target uint64, now time
 	var ordered, remaining []*Peer
 	turns, bandSizes := make(map[*Peer]int), make(map[time.Duration]int)
 	for _, holder := range holders {
-		if band := holder.baseRoundTrip / (NearMargin / 2); isNear(holder) && len(ordered) < nearReferralCount {
+		if band := holder.minRoundTrip.value / (NearMargin / 2); isNear(holder) && len(ordered) < nearReferralCount {
 			ordered = append(ordered, holder)
 		} else {
 			remaining, turns[holder] = append(remaining, holder), bandSizes[band]
@@ -59,7 +58,7 @@ func (t *Table) EncodeRoundTrips(contacts []wire.Contact) (encoded []byte) {
 	for _, contact := range contacts {
 		var roundTrip time.Duration
 		if peer := t.findPeer(contact); peer != nil {
-			roundTrip = peer.baseRoundTrip
+			roundTrip = peer.minRoundTrip.value
 		}
 		encoded = append(encoded, byte(min(cmp.Or(roundTrip, time.Hour)/wire.RoundTripUnit, math.MaxUint8)))
 	}

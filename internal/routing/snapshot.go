@@ -41,7 +41,7 @@ func (t *Table) CountChanges() uint64 {
 func (t *Table) ExportPeers(now time.Time) (saved []SavedPeer) {
 	for peer := range t.WalkClosest(t.self) {
 		if peer.IsUsable(now) {
-			saved = append(saved, SavedPeer{peer.Contact, uint64(peer.FirstSeen.Unix()), new(peer.Status), uint64(peer.RoundTrip), uint64(peer.baseRoundTrip)})
+			saved = append(saved, SavedPeer{peer.Contact, uint64(peer.FirstSeen.Unix()), new(peer.Status), uint64(peer.RoundTrip), uint64(peer.minRoundTrip.value)})
 		}
 	}
 	return saved
@@ -56,7 +56,7 @@ func (t *Table) RestorePeers(saved []SavedPeer, now time.Time) {
 		peer := &Peer{
 			Contact: entry.Contact, FirstSeen: time.Unix(int64(entry.FirstSeen), 0), IsUnconfirmed: true,
 			LastSeen:  now.Add(-liveness.SweepMinAge), // Every sweep includes the peer.
-			RoundTrip: time.Duration(entry.RoundTrip), baseRoundTrip: time.Duration(entry.BaseRoundTrip),
+			RoundTrip: time.Duration(entry.RoundTrip), minRoundTrip: minRoundTrip{time.Duration(entry.BaseRoundTrip), now, uint8(min(entry.BaseRoundTrip, 1))},
 		}
 		if entry.Status != nil {
 			peer.Status = *entry.Status

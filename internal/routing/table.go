@@ -48,10 +48,8 @@ type Peer struct {
 	DownSince, LastFailure time.Time
 	BannedUntil            time.Time
 	// RoundTrip is a high estimate of the time that the peer takes to answer a ping.
-	RoundTrip time.Duration
-	// baseRoundTrip is a low estimate, which a pause or a queue does not distort.
-	baseRoundTrip time.Duration
-	minRoundTrip  minRoundTrip
+	RoundTrip    time.Duration
+	minRoundTrip minRoundTrip
 	// IsPartner marks a peer that shares records with this node.
 	IsPartner bool
 	// IsUnconfirmed marks an entry of the previous run, until a probe of it ends.
@@ -77,6 +75,9 @@ type Table struct {
 	localDepth, depth       int
 	density                 densityState
 	generation, changeCount uint64
+	// nearLimit is the result of computeNearLimit at the latest UpdateDensity that followed a new round trip.
+	nearLimit       time.Duration
+	hasNewRoundTrip bool
 }
 
 // NewTable returns the empty table of the node at position self.

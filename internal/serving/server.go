@@ -112,10 +112,15 @@ func (s *Server) buildGetReply(from requester, request *wire.Get, found resoluti
 	if s.isAbsent(found) {
 		reply.Availability = wire.AvailabilityAbsent
 	}
-	maxCount := min(max(0, replyLimit-reply.BoundSize())/(wire.MaxContactSize+1), wire.MaxReferralCount)
-	reply.Contacts, reply.ReferralKind = s.table.SelectReferral(found.id.Position(), int(request.ReferralCount), maxCount, routing.SharedRandom, time.Now())
-	reply.RoundTrips = s.table.EncodeRoundTrips(reply.Contacts)
+	s.addReferral(reply, found.id, int(request.ReferralCount), replyLimit)
 	return reply
+}
+
+// addReferral names count peers for the record id. Of a crowd it names as many as keep reply within crowdLimit bytes.
+func (s *Server) addReferral(reply *wire.GetReply, id content.ID, count, crowdLimit int) {
+	maxCount := min(max(0, crowdLimit-reply.BoundSize())/(wire.MaxContactSize+1), wire.MaxReferralCount)
+	reply.Contacts, reply.ReferralKind = s.table.SelectReferral(id.Position(), count, maxCount, routing.SharedRandom, time.Now())
+	reply.RoundTrips = s.table.EncodeRoundTrips(reply.Contacts)
 }
 
 // announcePayload completes the reply of a holder.
@@ -132,15 +137,17 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 	if reply.Layout.MissingParts != nil {
 		reply.Availability, size = wire.AvailabilityPartial, int(reply.Layout.PartSizes[0])
 	} else if size <= max(0, replyLimit-reply.BoundSize()) {
-		reply.Payload = found.entry.GetPayload(request.Kind)
+		// A new client would otherwise need the seeds for its next fetch too.
+		if reply.Payload = found.entry.GetPayload(request.Kind); request.KnownCheckpoint == (wire.Digest{}) {
+			s.addReferral(reply, found.id, min(referralCount, max(0, replyLimit-reply.BoundSize())/(wire.MaxContactSize+1)), 0)
+		}
 		return
 	}
 	if request.IsContended() {
 		reply.Contacts = s.selectAlternatives(found.id, referralCount)
 	} else {
-		reply.Contacts, reply.ReferralKind = s.table.SelectReferral(found.id.Position(), referralCount, referralCount, routing.SharedRandom, time.Now())
+		s.addReferral(reply, found.id, referralCount, 0)
 	}
-	reply.RoundTrips = s.table.EncodeRoundTrips(reply.Contacts)
 	reply.Payload = found.entry.GetPayloadRange(request.Kind, 0, min(size, min(replyLimit, pairSize)-reply.BoundSize()))
 }
 

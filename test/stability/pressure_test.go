@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 var (
@@ -124,6 +125,21 @@ func TestEmptyBudgetDoesNotDenyTheNewestBlock(t *testing.T) {
 			runOpenLoop(9, 0, func(int) error { return reader.fetchPiece(content.KindHeader, 0, 600*time.Millisecond) })
 			mesh.SetLink(reader.host, losslessLink)
 			return reader.fetchPiece(content.KindHeader, 0, client.DefaultTimeout)
+		}))
+	})
+}
+
+func TestShortFetchOvertakesALongOne(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		startMeshWithLedger(mesh, 10, losslessLink, nil, func() *testmesh.Ledger {
+			return testmesh.BuildLedger(t, mesh.Signers, 200, 2, func(number int) ledger.Block {
+				return testmesh.NewSegmentedBlock(t, number, []int{2_000_000, 20_000}[number])
+			})
+		})
+		reader := newWallet(t, mesh, netsim.MustParse("weak,loss=0%,access-loss=0%"))
+		defer reader.Close()
+		requireNoFailure(t, runOpenLoop(2, 2*time.Second, func(number int) error {
+			return reader.fetchPiece(content.KindBlock, number, []time.Duration{time.Minute, 2 * time.Second}[number])
 		}))
 	})
 }
