@@ -123,9 +123,9 @@ func TestKnownCheckpointIsOmitted(t *testing.T) {
 		f := newFixture(t, mesh, 100)
 		f.addHoldingNode()
 		measureBytes := func() int {
-			return testmesh.CountBytesTo(mesh.CaptureDatagrams(func() {
+			return testmesh.CountBytesTo(slices.DeleteFunc(mesh.CaptureDatagrams(func() {
 				f.requireValidReply(f.requireBlock(wire.PurposeInteractive, time.Second))
-			}), mesh.Requester.Address)
+			}), func(datagram testmesh.Datagram) bool { return datagram.From != f.seeds[0].Address }), mesh.Requester.Address)
 		}
 		if first, second, size := measureBytes(), measureBytes(), len(f.history.State.Checkpoint().Encode()); first-second < size {
 			t.Errorf("the replies have %d and %d bytes, with a checkpoint of %d", first, second, size)

@@ -224,7 +224,7 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wi
 	case s.isFirst && s.waveCount == 0:
 	case s.isFollowingReferral && s.followedCount < freeReferralCount:
 		if s.followedCount++; !s.isCrowded {
-			width = s.widths[1]
+			width = s.widths[min(s.followedCount, len(s.widths)-1)] // Only referrals widen such waves, and silence does not.
 		}
 		if s.allowance.HasBackedOff() {
 			width = min(width, minRoundTokens) // Most requests have failed, so a wide wave would mainly add to an overload.
