@@ -220,3 +220,63 @@ Five concurrent meshes of 100 nodes, 3 times, on a saturated host. No variant wa
 | No fills | 4.55, 4.34, 4.60 | 2.58, 2.79, 2.91 | 624, 554, 389 |
 
 Fills cost about 1 ms, and lower the p99 by 78 to 184 ms. Copying an ordered reply only once (037af74) was not measured alone.
+
+## The roofline of protocol 2
+
+The aim was 0.9 times the CPU of 6ec52d7, about 4.4 ms. **It was missed.** These are shares of `perf record -g` over `scenario peak --nodes 150 --churn 20%` at a84edbe.
+
+| Cost | Nodes, % | Clients, % |
+| --- | --- | --- |
+| Sleeping, waking and scheduling, with the monitor thread | 19.5 | 18 |
+| Sending, which on loopback wakes the receiver, and the link emulator's timers | 15 | 9 |
+| Receiving | 4.5 | 4 |
+| X25519, once for each handshake | 4 | 6 |
+| Checkpoint signatures | Under 1 | 6.5 |
+| Decompression, hashing and proofs | 1.5 | 5 |
+| **Floor: the sum of these** | **45** | **48** |
+| The rest of the handshakes | 5 | 10 |
+| File reads | 4.5 | |
+| Garbage collection and stack growth | 3.5 | 9 |
+| All other logic, with its allocations | 42 | 33 |
+
+At 800 nodes, where a84edbe takes 6.6 and 3.5 ms, the floor is thus about 4.7 ms for the same messages, even if all other code were free. The profile is flat because each request finds the caches cold:
+it costs a mostly idle node about 0.6 ms, and a [saturated one](request-queue.md#measurements) 0.13 ms.
+
+### Cheaper messages
+
+One mesh of 144 nodes ran 3 or 4 binaries, which rotated over the nodes, under one concurrent replay for each binary. Equal node binaries differed by about 1%.
+
+| Change | Belongs to | Gain in nodes | Gain in clients | Kept |
+| --- | --- | --- | --- | --- |
+| [A direct key schedule, and a shared ephemeral key](datagram-encryption.md#the-key-schedule) | Product | 9% | 7% | Yes |
+| Huge pages for a serving node's code | Product | 4.5% on Linux 7.3. A host with Linux 6.18 showed no such pages | | Yes |
+| Headers without reading the payload | Product | None with 75 kB blocks | | Yes: it reads 1.8 kB whatever the block's size |
+| No map lookups to decode and count, and no second `recvmsg` for a fresh request | Product | 2% together | | The first. The second lets the reader skip its yield |
+| Huge pages for the heap | Product | 1% | 1% | No |
+| Growing a fetch's stack at once | Product | | 1% | No |
+| Profile-guided optimization | Product | -7% | -5% | No |
+| The replay on one thread, at 72 fetches/s | Load generator | | 28% | No: a real client pays for waking its threads too |
+
+With 200 fetches/s on 800 nodes, background work was most of the nodes' CPU. Reflection for pings took 4% there, and measuring the density for each status another 4%. Both are gone; neither was measured alone.
+
+`scenario peak --nodes 800 --blocks 2000 --churn 20% --duration 40s` in alternating runs on an idle 32-core machine with Linux 6.18. No request failed.
+
+| State | Node, ms | Client, ms | p99, ms |
+| --- | --- | --- | --- |
+| a84edbe | 6.63, 6.47, 6.60 | 3.63, 3.49, 3.45 | 306, 313, 310 |
+| Plus the kept changes: 12% less, all in the product | 5.74, 6.09, 5.23 | 3.13, 3.17, 3.09 | 308, 317, 309 |
+| Plus one polling thread for the timers of all clients' emulated links; not kept. A third run ended without a result | 6.23, 5.77 | 3.35, 2.82 | 310, 310 |
+
+### Fewer messages
+
+The same command on a noisier machine, with single runs between those of 9ac0edc. No variant was kept.
+
+| Variant | Node, ms | Client, ms | p50; p99, ms |
+| --- | --- | --- | --- |
+| 9ac0edc | 7.2, 7.9, 7.7 | 3.6, 3.8, 4.0 | 174 to 175; 306 to 309 |
+| Announcements to the closest 24 neighbors only | 8.0 | 3.8 | 175; 310 |
+| First waves of 2 and 2 requests | 6.1 | 3.1 | 184; 421 |
+| Both, and no fills | 4.7 | 3.2 | 184; 426 |
+
+The last saves a third, for 117 ms more at the p99, and is still far from the aim. A wrong guess: nodes receive 3 to 4 probes per second before the fault, against 0.8 in a settled mesh, and announcements seemed to be their cause.
+Limiting those saved no CPU; the probes were not counted again.

@@ -44,6 +44,17 @@ The record layer is still ours, because HPKE's own needs ordered delivery.
 The reply overhead fell from 49 to 29 bytes: a token only in the last fragment, a 4-byte request ID, the request's sequence number as an implicit
 part of the nonce, and a 12-byte tag. With IP and UDP headers that is 4.6% of a full packet; TCP with timestamps takes 4.1% at the same MTU.
 
+## The key schedule
+
+On cold caches, CIRCL's HPKE took 8.7% of the nodes' CPU, of which X25519 was 3.7 points. It derives an AEAD key and nonce that no session uses, and allocates at each step.
+The export is now computed directly, and a test compares both sides with the standard library's HPKE. The sessions of one second also share an ephemeral key, which the RFC does not provide for.
+Each session's keys still depend on its recipient, and no recipient gets one key twice, which would repeat nonces.
+
+| `BenchmarkHandshake`, single runs on a busy host | Before | After |
+| --- | --- | --- |
+| Requester, with 5 sessions for each key afterwards | 144 µs, 130 allocations | 69 µs, none |
+| Responder | 88 µs, 105 allocations | 46 µs, none |
+
 ## Tokens that outlive a socket
 
 A token was bound to the port and the session, so a client lost it after 500 ms of idleness. Saving the session would risk nonce reuse after a crash.
