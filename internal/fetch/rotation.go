@@ -90,8 +90,8 @@ func (o *operation) addSpareWitness(found []wire.Contact) {
 }
 
 func (o *operation) askSpareWitnesses() {
-	for query := range o.exchanges {
-		o.spareWitnesses = slices.DeleteFunc(o.spareWitnesses, func(seed wire.Contact) bool { return seed == query.Contact })
+	for query, sent := range o.exchanges {
+		o.spareWitnesses = slices.DeleteFunc(o.spareWitnesses, func(seed wire.Contact) bool { return seed == query.Contact && o.signers.precedesFirstReply(sent.sendTime) })
 	}
 	for ; len(o.spareWitnesses) > 0 && o.signers.claimSpareWitness(o.getWitnessRule()); o.spareWitnesses = o.spareWitnesses[1:] {
 		seed := o.spareWitnesses[0]

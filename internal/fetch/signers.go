@@ -202,6 +202,12 @@ func (w *signerWatch) addWitness(name string, selectionTime time.Time) {
 	w.wakeUses()
 }
 
+func (w *signerWatch) precedesFirstReply(selectionTime time.Time) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.firstReplyTime.IsZero() || selectionTime.Before(w.firstReplyTime)
+}
+
 // wakeUses requires the mutex.
 func (w *signerWatch) wakeUses() {
 	for use := range w.uses {
