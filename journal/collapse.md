@@ -118,3 +118,5 @@ The stricter admission had also lengthened the tail in virtual time (100 nodes, 
 | Also a window for half of a holder's uplink instead of a quarter (kept) | 2.15, 2.29 |
 
 A reader with one holder had stayed at its first rate, a quarter of the uplink, after the other readers had left.
+
+Later changes to the swarm and to lookups under pressure are in [invitations.md](invitations.md).

@@ -48,6 +48,9 @@ func (o *operation) observeSigners(received *exchange, err error) bool {
 	if o.signers.observeEvidence(received.evidence); len(received.reply.Envelope.Checkpoint) > 0 {
 		o.signers.addWitness(string(peer.PublicKey[:]), received.sendTime)
 	}
+	if len(o.spareWitnesses) > 0 && !o.signers.precedesFirstReply(received.sendTime) {
+		o.askSpareWitnesses() // The first ones have had two round trips.
+	}
 	return shouldAsk
 }
 
