@@ -12,16 +12,12 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
-	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // Node is the parts of a node that a Keeper works with.
@@ -48,6 +44,8 @@ type Keeper struct {
 	// scope is nil while the node fetches nothing.
 	scope  atomic.Pointer[scope]
 	radius atomic.Uint64
+	// lastTile resolves the numbers of consecutive old blocks.
+	lastTile atomic.Pointer[fetch.Result]
 	// committedCount is that of the latest ObserveState.
 	committedCount         atomic.Uint64
 	tipWakeup, sweepWakeup chan struct{}
@@ -116,22 +114,4 @@ func (k *Keeper) needsCopy(position uint64) bool {
 	}
 	_, isStored := k.Archive.Find(position)
 	return !isStored
-}
-
-// copyRecord fetches and stores one record, and returns the payload bytes that it received.
-func (k *Keeper) copyRecord(ctx context.Context, key content.Key) (int, error) {
-	request := fetch.Request{Key: key, Purpose: wire.PurposeBulk, Cause: transport.CauseFill, MaxRounds: 1, PayloadBytes: new(atomic.Uint64)}
-	if hash, isByHash := key.Reference.Hash(); isByHash {
-		// A referral starts with near holders, and spreads the simultaneous fetches of a new block.
-		request.Seeds, _ = k.Table.SelectReferral(content.BlockID(hash).Position(), network.SavedCopies, network.SavedCopies, routing.SharedRandom, time.Now())
-	}
-	result, err := k.Fetch(ctx, request)
-	if err == nil {
-		err = k.storeCopy(result.BuildRecord())
-	}
-	k.ReceivedBytes.Add(request.PayloadBytes.Load())
-	if err != nil {
-		k.Logger.Debug("a near copy failed", "key", key, "error", err)
-	}
-	return int(request.PayloadBytes.Load()), err
 }

@@ -14,16 +14,6 @@ type missingRecord struct {
 	position, number, tag uint64
 }
 
-func (m missingRecord) buildKey(state *commitment.State) content.Key {
-	if m.tag == tileTag {
-		return content.Key{Kind: content.KindTile, Reference: content.ByNumber(m.number)}
-	}
-	if hash, isRecent := state.GetHash(m.number); isRecent {
-		return content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)}
-	}
-	return content.Key{Kind: content.KindBlock, Reference: content.ByNumber(m.number)}
-}
-
 // listMissing returns the records to copy, highest tag first. held is the near copies, nearest first.
 func (k *Keeper) listMissing(held []store.Entry) (missing []missingRecord) {
 	radius := k.scope.Load().computeRadius()

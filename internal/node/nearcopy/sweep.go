@@ -146,7 +146,7 @@ func (k *Keeper) copyMissing(ctx context.Context) (copiedCount int) {
 		default:
 			runningCount++
 			go func() {
-				cost, err := k.copyRecord(ctx, next.buildKey(k.Archive.GetState()))
+				cost, err := k.copyRecord(ctx, next)
 				if err != nil {
 					cost += failureCost
 				}

@@ -46,7 +46,7 @@ func newScriptedKeeper(mesh *testmesh.Mesh, history *testmesh.Ledger, capBytes i
 			request.PayloadBytes.Add(fetchSize)
 			number, _ := request.Key.Reference.Number()
 			if hash, isByHash := request.Key.Reference.Hash(); isByHash {
-				number, _ = history.State.FindNumber(hash)
+				number = uint64(slices.Index(history.Hashes, hash))
 			}
 			piece := &content.Piece{Number: number, Block: history.Blocks[number]}
 			if request.Key.Kind == content.KindTile {
@@ -71,8 +71,9 @@ func (k *scriptedKeeper) requireNewestCopies(t *testing.T, count int) {
 	for index, listed := range k.expected {
 		testmesh.RequireEqual(t, "presence of a copy", k.Archive.HasNearCopy(listed.ID()), index >= len(k.expected)-count)
 	}
+	k.fetchCount.Store(0)
 	k.CopyPrefix(t.Context(), prefixBits)
-	testmesh.RequireEqual(t, "fetch count", k.fetchCount.Load(), int64(count))
+	testmesh.RequireEqual(t, "fetch count of the next sweep", k.fetchCount.Load(), 0)
 	testmesh.RequireEqual(t, "backlog", k.Backlog.Load(), 0)
 }
 

@@ -47,7 +47,7 @@ func (k *Keeper) copyTip(ctx context.Context, previousCounts map[ledger.Hash]int
 		}
 		if attemptCounts[hash] = previousCounts[hash]; attemptCounts[hash] < maxAttemptCount && k.HasSpareCapacity() && k.Archive.GetNearUsage().Capacity > 0 {
 			attemptCounts[hash]++
-			_, _ = k.copyRecord(ctx, content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)})
+			_, _ = k.copyRecord(ctx, missingRecord{number: number})
 		}
 	}
 	return attemptCounts
