@@ -59,3 +59,18 @@ So the separate connections stay. The gain of the higher limit on bytes in fligh
 `scenario publish --nodes 100 --blocks 5000`, with the stores in memory, publishes 504, 495 and 478 blocks/s. The bridge uses
 10 cores for those 600 MB/s. QUIC's connection and send loops take 67% of that, offers and their storage proofs 11%, and
 loading blocks 8%. Further gains therefore lie in the transport.
+
+## Slower than 6ec52d7
+
+`scenario publish --nodes 100 --blocks 2000` ran on 5 cores of a heavily loaded host, with the stores in memory. Four alternating runs gave 72 to 96 blocks/s, against 90 to 146 at 6ec52d7.
+The same build's CPU time varied by 65%, so the profiles are of both versions running at once. Those gave 62 against 70 blocks/s, but 81 against 85 MB stored per second.
+
+| Cause | Size |
+| --- | --- |
+| More bytes for each block, since cores add copies and segments compress less | 1.31 MB against 1.20, or 9% |
+| The compressor's search, which each receiver repeats | 864 samples against 606, of about 17,800 and 15,300 |
+| Any other function | At most 95 more samples |
+
+Two changes were built and dropped: storing the received bytes when verification reproduces them, and also pooling the compressor's output. In two concurrent runs
+they changed the CPU time by +7% and -5%, and by +1% and -7%, which is noise. Receivers spend 15% of their CPU on compressing again. That stays, because
+nothing cheaper shows that a sender has not inflated a payload.
