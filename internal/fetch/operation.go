@@ -19,13 +19,7 @@ import (
 // minProgressRate is 26 kbit/s, in bytes per second. A congested phone link passes, and a holder that trickles does not.
 const minProgressRate = 3250
 
-var (
-	causes = map[lookup.Cause]transport.Cause{
-		lookup.CauseFirstWave: transport.CauseFirstWave, lookup.CauseReferral: transport.CauseReferral,
-		lookup.CauseHedge: transport.CauseHedge, lookup.CauseRetry: transport.CauseRetry,
-	}
-	availabilitySteps = map[wire.Availability]Step{wire.AvailabilityHeld: StepHolds, wire.AvailabilityPartial: StepHolds, wire.AvailabilityBusy: StepBusy}
-)
+var availabilitySteps = map[wire.Availability]Step{wire.AvailabilityHeld: StepHolds, wire.AvailabilityPartial: StepHolds, wire.AvailabilityBusy: StepBusy}
 
 // operation is one fetch in progress.
 type operation struct {
@@ -153,7 +147,7 @@ func (o *operation) sendQuery(ask lookup.Ask) {
 	if ask.IsPreferred && get.Purpose == wire.PurposeInteractive && get.Kind != content.KindHeader && isDownlinkIdle && o.endpoint.HasToken(ask.Query.Contact) {
 		get.Credit, o.credited = uint32(o.fetcher.engine.getFirstCredit()), sent
 	}
-	if err := sent.start(o.endpoint, cmp.Or(o.request.Cause, causes[ask.Cause]), o.handleReply); err != nil {
+	if err := sent.start(o.endpoint, cmp.Or(o.request.Cause, ask.Cause), o.handleReply); err != nil {
 		o.stepLookup(lookup.Discarded{Query: ask.Query})
 		return
 	}

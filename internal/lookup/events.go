@@ -5,6 +5,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/transfer"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -58,19 +59,8 @@ type Ask struct {
 	Query *Query
 	// IsPreferred marks at most one query of a wave: that to the best near peer that has answered before.
 	IsPreferred bool
-	Cause       Cause
+	Cause       transport.Cause
 }
-
-// Cause is why a query is sent.
-type Cause uint8
-
-// The causes.
-const (
-	CauseFirstWave Cause = iota
-	CauseReferral
-	CauseHedge
-	CauseRetry
-)
 
 // CloseQuery stops waiting for a reply.
 type CloseQuery struct {

@@ -19,6 +19,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/retry"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transfer"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -327,16 +328,16 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
 	}
 }
 
-func (l *Lookup) getCause() Cause {
+func (l *Lookup) getCause() transport.Cause {
 	switch {
 	case l.round > 0:
-		return CauseRetry
+		return transport.CauseRetry
 	case l.search.waveCount <= 1:
-		return CauseFirstWave
+		return transport.CauseFirstWave
 	case l.search.referralWave == l.search.waveCount:
-		return CauseReferral
+		return transport.CauseReferral
 	default:
-		return CauseHedge
+		return transport.CauseHedge
 	}
 }
 
