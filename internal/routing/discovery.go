@@ -40,7 +40,7 @@ type Discovery struct {
 	Seeds []wire.Contact
 	// SelectSeeds, if set, replaces Seeds before the first lookup, and whenever the table has no usable peer.
 	SelectSeeds func(context.Context) []wire.Contact
-	// IsTableFilled skips the early lookups of Run, if the neighborhood is complete.
+	// IsTableFilled skips the first SelectSeeds, and the early lookups of Run if the neighborhood is complete.
 	IsTableFilled bool
 }
 
@@ -48,7 +48,7 @@ type Discovery struct {
 func (d *Discovery) FindNeighbors(ctx context.Context) {
 	table := d.Prober.table
 	isJoining := table.CountUsable(time.Now()) == 0
-	if d.SelectSeeds != nil && (isJoining || d.Seeds == nil) {
+	if d.SelectSeeds != nil && (isJoining || d.Seeds == nil && !d.IsTableFilled) {
 		d.Seeds = d.SelectSeeds(ctx)
 	}
 	seeds := slices.Concat(table.FindClosest(table.self, seedCount, time.Now()), d.Seeds)

@@ -58,9 +58,15 @@ func (t *Table) NeedsProbe(contact wire.Contact, claimed *wire.Status, now time.
 	if peer == nil {
 		return t.hasRoom(contact, now)
 	}
-	return peer.Address != contact.Address || peer.IsUnconfirmed && !peer.DownSince.IsZero() ||
-		claimed != nil && (!peer.DownSince.IsZero() || t.affectsPlacement(peer) && !IsPlacementEqual(*claimed, peer.Status) ||
-			t.clampNearRadius(peer.Position, claimed.NearRadius) > peer.Status.NearRadius)
+	switch {
+	case peer.Address != contact.Address:
+		return true
+	case !peer.DownSince.IsZero():
+		return claimed != nil || peer.IsUnconfirmed
+	case claimed == nil || claimed.Flags.Has(wire.FlagSyncing): // A syncing peer announces its status once it is ready.
+		return false
+	}
+	return t.affectsPlacement(peer) && !IsPlacementEqual(*claimed, peer.Status) || t.clampNearRadius(peer.Position, claimed.NearRadius) > peer.Status.NearRadius
 }
 
 // RecordAnswer notes an authenticated answer from contact at its address, and

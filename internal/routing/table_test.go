@@ -182,5 +182,8 @@ func TestClaimedStatusNeedsAProbeOnlyIfItAffectsPlacement(t *testing.T) {
 		if actual := table.NeedsProbe(contact, claimed, startTime); actual != expected {
 			t.Errorf("NeedsProbe at position %x is %v, expected %v", contact.Position, actual, expected)
 		}
+		if actual := table.NeedsProbe(contact, &wire.Status{Flags: wire.FlagSyncing}, startTime); actual != (contact == farDown) {
+			t.Errorf("NeedsProbe of a syncing peer at position %x is %v", contact.Position, actual)
+		}
 	}
 }
