@@ -3,8 +3,8 @@
 // never returns a piece that fails verification.
 //
 // A Client is cheap: it does no I/O until the first fetch, sends no background
-// traffic, and closes its socket when it is idle. Where UDP is blocked, it
-// fetches from the network's entry nodes over HTTPS.
+// traffic without a subscription, and closes its socket when it is idle. Where UDP
+// is blocked, it fetches from the network's entry nodes over HTTPS.
 package client
 
 import (

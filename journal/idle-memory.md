@@ -83,3 +83,22 @@ The added traffic comes with new blocks. In a trace of 70 nodes, pings were half
 | No inlining in seldom used libraries | It saves under 0.1 MB of the executable |
 | The standard library's HPKE | An estimated 0.5 MB, for a [slower handshake](datagram-encryption.md) |
 | Metrics without the Prometheus client and protobuf | An estimated 2 MB, and the largest single item. It changes every role's metrics, and was not tried |
+
+## Announcements, and the executable's floor
+
+The added traffic was announcements to all neighbors: in one run, they and their pings back were three quarters of the pings in the measured minute. They ended when deletions were
+[no longer announced](restart-pings.md#a-stored-table-and-one-pace). Three runs at adc4780 had 1.14 to 1.25 exchanges/s and 0.18 to 0.20% of a core.
+
+**Memory still misses its limit,** at 32.8 to 33.2 MB. One node of each kind, 100 s after it joined a mesh of 40 with 800 blocks:
+
+| Executable | Anonymous, MB | Pages of the executable, MB |
+| --- | --- | --- |
+| `nuvola-lab` | 6.2 | 24.1 |
+| The same, started with an empty page cache | 6.6 | 23.7 |
+| `nuvola` | 6.3 | 22.7 |
+| Only the `node` command | 6.2 | 18.8 |
+| `nuvola-lab`, with `MADV_DONTNEED` on its read-only segments at each trim | 6.1 | 2.8 |
+
+The last row shows that an idle node uses about 9 MB. It was not adopted: the pages stay in the page cache, so it lowers the figure and frees nothing.
+A separate executable for nodes would save 4 to 5 MB, and would need a second one in every release and in the lab.
+The figure also depends on the kernel. A build with cgo that was mapped in huge pages had 28 MB of its executable resident, and 37 to 38 MB in all.

@@ -31,7 +31,7 @@ All figures are from real node and client code in virtual time, with 10 to 120 n
 | 8 | Pages request 40 blocks/s from gateways that serve 14/s without failure: results in seconds 25 to 30 | 0 | 0 | **0** |
 | 9 | Four hot blocks of 1.1 MB, with 30% down: p99 | 4.0 s | 3.8 s | **5.3 to 6.0 s** in four runs |
 
-Bold figures remain open. Only the first finding outlasted its cause. Overloads 3 and 8 ended within about 15 s of their trigger.
+Bold figures were open at e48a4c1. Only the first finding outlasted its cause. Overloads 3 and 8 ended within about 15 s of their trigger.
 
 1. **The start pacer sustained its own estimate.** It admitted fetches at the last measured rate, in order of arrival. Above that rate each fetch started just before its deadline, so none transferred
    anything that could raise the estimate. A finished fetch now pays for the next ones, and a fetch that would start too late fails without a request.
@@ -47,7 +47,21 @@ Bold figures remain open. Only the first finding outlasted its cause. Overloads 
 8. **A gateway does not look at its uplink.** It accepts 24 MB of responses and serves them in turns, so none finishes.
 9. The change for finding 3 lengthened this tail. The cause was not isolated.
 
-Afterwards, 68db1c2 added the gateway's refusal for finding 8, and 38f2d3f the contacts and longer waits for finding 9 ([collapse.md](collapse.md)). Neither trigger was run on the final code.
+Afterwards, 68db1c2 added the gateway's refusal for finding 8, and 38f2d3f the contacts and longer waits for finding 9 ([collapse.md](collapse.md)).
+
+### Findings 8 and 9 again
+
+The first programs were not kept, so both triggers were written again, and run on the commit before the fixes too. The figures compare only within this table.
+
+| Trigger | e48a4c1 | 07fa341 |
+| --- | --- | --- |
+| 8: verified MB in seconds 25 to 30, at 14 blocks/s | 5.6 | 5.3 |
+| At 40 blocks/s | 5.2 | 11.3 |
+| At 100 blocks/s | 2.1 | 8.2 |
+| 9: p99 of four runs, none with a failure | 4.2 to 4.9 s | 2.8 to 3.1 s |
+
+Finding 8 ran once, on 10 node processes with uplinks of 2 Mbit/s, 150 emulated pages on `wifi`, and blocks with a mean of 100 kB. At 40 and 100 blocks/s, both commits finished 130 to 138 blocks in that period,
+but the earlier one only small ones. Finding 9 ran in virtual time, with 60 nodes and 120 new clients in 3 s on the reference link.
 
 ### Options tried
 

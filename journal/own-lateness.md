@@ -35,3 +35,19 @@ Two misses remain. At a mean lateness of 1.4 to 2.9 s, up to 7% of the entries w
 - Announcements of the core radius were suspected of the ping bursts after an outage. On 300 nodes in virtual time, in the 3 minutes after a 30% outage, pacing
   them did not lower a node's pings to live peers: 336 before, 365 after. It only bounds their rate. In the same run, limiting the early retry of far peers to
   isolated failures lowered the pings to dead peers from 641 to 556.
+
+## Waiting instead of repeating
+
+Further pings were work that pressure created. A late node now sends the usual 3, and waits 6 s for each. Announcements no longer come in [bursts](restart-pings.md#a-stored-table-and-one-pace) either.
+
+These are runs of `scenario recovery --trigger half-cpu` with 100 nodes on 2 cores, then 1, at 500 fetches/s. Other load on the host varied, and changed the CPU per fetch by 20%.
+A temporary patch counted each probe that took a live peer for dead, among 9,900 entries.
+
+| | Such probes | Lowest mean of 99 peers | Most pings per node in 10 s of the trigger |
+| --- | --- | --- | --- |
+| a84edbe | 320 | 97 | 59 |
+| 315d82e | 142 | 99 | 27 |
+| The long timeout kept for 30 times the lateness (not adopted) | 235; 21 | 98; not recorded | 27; not recorded |
+
+**Live peers are still taken for dead.** In the last run, all 21 were bootnodes, which get most of the clients' requests, and 14 of the probes had waited 6 s or more for their last ping.
+Such a node is as silent as a dead one, so a longer timeout would only slow the detection of real failures.
