@@ -221,8 +221,8 @@ func TestPushedHeadNeedsWitnessedSigners(t *testing.T) {
 			holder.StoreRecords(history.State, history.Records...)
 		}
 		errorCount := 0
-		for head := range newClient(t, mesh, client.Options{}).SubscribeHeads(t.Context()) {
-			if head != nil {
+		for head, err := range newClient(t, mesh, client.Options{}).SubscribeHeads(t.Context()) {
+			if err == nil {
 				t.Fatalf("head %d was accepted on the word of one node", head.Number)
 			}
 			if errorCount++; errorCount == 3 {
