@@ -103,7 +103,7 @@ func (c *Client) verifyHead(node wire.Contact, request *wire.WatchHead, envelope
 		c.fetcher.RejectedCount.Add(1)
 		c.contacts.Ban(node)
 	}
-	if err != nil || !evidence.IsProven || c.fetcher.Signers.CheckConflict() != nil || !c.fetcher.AreSignersWitnessed() || !request.IsAnsweredBy(evidence.Checkpoint, evidence.Hash) ||
+	if err != nil || !evidence.IsProven || !c.fetcher.AreSignersWitnessed() || !c.fetcher.AcceptEvidence(evidence) || !request.IsAnsweredBy(evidence.Checkpoint, evidence.Hash) ||
 		evidence.Number+1 != fetch.CountEligibleBlocks(evidence.Checkpoint, c.getMinConfirmations()) {
 		return nil, nil
 	}

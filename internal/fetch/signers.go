@@ -148,6 +148,14 @@ func (f *Fetcher) AreSignersWitnessed() bool {
 		!f.watch.getWitnessDeadline(witnessRule{f.Verifier.ListedNodeCount, datagramWitnessDelay}, now).After(now)
 }
 
+// AcceptEvidence reports whether evidence from outside a fetch is of the current signers, and agrees with all earlier evidence.
+func (f *Fetcher) AcceptEvidence(evidence *content.Evidence) bool {
+	_, use := f.startUse(context.Background())
+	use.observeEvidence(evidence)
+	isRetired, conflict := use.finish()
+	return !isRetired && conflict == nil
+}
+
 // finish reports whether the attempt has used retired signers, and any conflict of the current ones.
 func (u *signerUse) finish() (isRetired bool, conflict error) {
 	u.cancel()

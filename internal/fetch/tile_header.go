@@ -1,8 +1,6 @@
 package fetch
 
 import (
-	"context"
-
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -18,9 +16,7 @@ func (f *Fetcher) AcceptTileHeader(tile *Result, number uint64, header []byte) *
 		Checkpoint: tile.Evidence.Checkpoint, SignerGeneration: tile.Evidence.SignerGeneration,
 		IsProven: true, Number: number, Hash: tile.TileHashes[number%commitment.TileSize],
 	}
-	_, use := f.startUse(context.Background())
-	use.observeEvidence(&evidence)
-	if isRetired, conflict := use.finish(); isRetired || conflict != nil {
+	if !f.AcceptEvidence(&evidence) {
 		return nil
 	}
 	return &content.Piece{Number: number, Hash: evidence.Hash, Finalized: true, Confirmations: evidence.CountConfirmations(), Block: ledger.Block{Header: header}}
