@@ -280,3 +280,21 @@ The same command on a noisier machine, with single runs between those of 9ac0edc
 
 The last saves a third, for 117 ms more at the p99, and is still far from the aim. A wrong guess: nodes receive 3 to 4 probes per second before the fault, against 0.8 in a settled mesh, and announcements seemed to be their cause.
 Limiting those saved no CPU; the probes were not counted again.
+
+### Against 6ec52d7
+
+Two sets of alternating runs of that command, with no failure. In the second, the hypervisor withheld up to 8% of the CPU time.
+
+| Commit | Its CPU per fetch, ms | That of 6ec52d7 | Ratio of the medians |
+| --- | --- | --- | --- |
+| 6557b1c | 9.2, 8.7, 9.0 | 4.9, 4.9, 4.7 | 1.8 |
+| 2213c61 | 11.3, 10.6, 10.4 | 6.5, 5.0, 5.3 | 2.0 |
+
+The rise between these two commits is unexplained.
+
+For the highest rate with a p99 under 1 s, a devnet of 60 nodes was pinned to one core, and replays of 10 or 13 s at rising rates ran on other cores until one missed. The aim of 1.1 times 6ec52d7's was missed too.
+
+| Host | Rates, per second | 6ec52d7 | Later commit |
+| --- | --- | --- | --- |
+| That of the second set | 400, 550, 700, 850, 1,000, 1,200 | 1,000; under 400; 850 | 2213c61: 400; under 400; 400 |
+| A busy one | 200 to 700 | 600; at least 700; 600 | 9ac0edc: 300; at least 700; 500 |
