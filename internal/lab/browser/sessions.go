@@ -1,10 +1,8 @@
 package browser
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -26,8 +24,6 @@ const (
 	discoveryInterval       = 5 * time.Second
 	handshakePenalty        = 5 * time.Minute
 	maxFailedHandshakeCount = 4
-	maxAccessDelay          = 80 * time.Millisecond
-	distanceJitter          = 20 * time.Millisecond
 )
 
 // referredNode is the part of a gateway.Peer that a session needs.
@@ -91,31 +87,46 @@ func (s *sessionSet) openMissing() {
 	}
 	s.handshakeFailureTimes = slices.DeleteFunc(s.handshakeFailureTimes, func(failedAt time.Time) bool { return now.Sub(failedAt) >= handshakePenalty })
 	allowedCount := min(missingCount, maxFailedHandshakeCount-len(s.handshakeFailureTimes))
-	for _, referrer := range s.pool.RankPeers() {
-		if s.openingCount < allowedCount && !now.Before(s.nextDiscoveryTimes[referrer]) && s.pool.GetStatus(referrer).IsConnected && s.isDiscoveryAllowed && s.lifetime.Err() == nil {
-			s.nextDiscoveryTimes[referrer] = now.Add(discoveryInterval)
-			s.openingCount++
-			s.tasks.Go(func() {
-				s.openSession(referrer)
-				s.mutex.Lock()
-				defer s.mutex.Unlock()
-				s.openingCount--
-			})
+	for s.openingCount < allowedCount {
+		referrer := s.claimReferrer(now)
+		if referrer == nil {
+			break
 		}
+		s.openingCount++
+		s.tasks.Go(func() {
+			s.openSession(referrer, now)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.openingCount--
+		})
 	}
 }
 
-func (s *sessionSet) openSession(referrer *gatewayclient.Peer) {
+// claimReferrer returns nil if no peer may be asked. It requires s.mutex.
+func (s *sessionSet) claimReferrer(now time.Time) *gatewayclient.Peer {
+	for _, referrer := range s.pool.RankPeers() {
+		if !now.Before(s.nextDiscoveryTimes[referrer]) && s.pool.GetStatus(referrer).IsConnected && s.isDiscoveryAllowed && s.lifetime.Err() == nil {
+			s.nextDiscoveryTimes[referrer] = now.Add(discoveryInterval)
+			return referrer
+		}
+	}
+	return nil
+}
+
+func (s *sessionSet) openSession(referrer *gatewayclient.Peer, startTime time.Time) {
 	referrals, err := s.fetchReferrals(referrer)
 	if err != nil {
 		s.pool.RecordFailure(referrer)
 		return
 	}
-	referral, isReserved := s.reserveReferral(referrer, referrals)
-	if !isReserved {
+	referral, alternative := s.reserveReferral(referrer, referrals, startTime)
+	if referral == nil {
+		if alternative != nil {
+			s.openSession(alternative, startTime)
+		}
 		return
 	}
-	opened, err := dialSession(s.lifetime, s.transport, referral)
+	opened, err := dialSession(s.lifetime, s.transport, *referral)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
@@ -147,33 +158,27 @@ func (s *sessionSet) fetchReferrals(referrer *gatewayclient.Peer) (referrals []r
 	return referrals, err
 }
 
-// reserveReferral picks the node without a session that is about as far from referrer as the page is.
-func (s *sessionSet) reserveReferral(referrer *gatewayclient.Peer, referrals []referredNode) (nearest referredNode, isReserved bool) {
-	if len(referrals) == 0 {
-		return nearest, false
-	}
-	roundTrip := s.pool.GetStatus(referrer).RoundTrip
-	shortest := roundTrip
+// reserveReferral picks the nearest node without a session. If none is near, it prefers to return another referrer.
+func (s *sessionSet) reserveReferral(referrer *gatewayclient.Peer, referrals []referredNode, startTime time.Time) (*referredNode, *gatewayclient.Peer) {
+	measured := []time.Duration{s.pool.GetStatus(referrer).RoundTrip}
 	for _, peer := range s.pool.RankPeers() {
-		shortest = min(shortest, cmp.Or(s.pool.GetStatus(peer).RoundTrip, shortest))
-	}
-	if shortest < roundTrip {
-		shortest = min(shortest, maxAccessDelay)
-	}
-	neighbor := slices.MinFunc(referrals, func(a, b referredNode) int { return cmp.Compare(a.RoundTripMs, b.RoundTripMs) })
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var minDistance time.Duration
-	for _, referral := range referrals {
-		distance := (time.Duration(referral.RoundTripMs-neighbor.RoundTripMs)*time.Millisecond - (roundTrip - shortest)).Abs() + rand.N(distanceJitter)
-		if _, exists := s.sessions[referral.Address]; !exists && (!isReserved || distance < minDistance) {
-			nearest, minDistance, isReserved = referral, distance, true
+		if roundTrip := s.pool.GetStatus(peer).RoundTrip; roundTrip > 0 {
+			measured = append(measured, roundTrip)
 		}
 	}
-	if isReserved {
-		s.sessions[nearest.Address] = nil
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ranked := slices.DeleteFunc(rankReferrals(referrals, measured[0], measured), func(referral rankedReferral) bool {
+		_, exists := s.sessions[referral.Address]
+		return exists
+	})
+	if len(ranked) == 0 || !ranked[0].isNear {
+		if alternative := s.claimReferrer(startTime); alternative != nil || len(ranked) == 0 {
+			return nil, alternative
+		}
 	}
-	return nearest, isReserved
+	s.sessions[ranked[0].Address] = nil
+	return &ranked[0].referredNode, nil
 }
 
 func (s *sessionSet) close() error {

@@ -1,4 +1,5 @@
 import { decodeReferrals, encodeReferral, fetchReferrals, type Referral } from './directory.js';
+import { rankReferrals } from './nearness.js';
 import { Peer } from './peer.js';
 import type { Pool } from './pool.js';
 import { Session } from './session.js';
@@ -15,10 +16,6 @@ const DISCOVERY_INTERVAL_MS = 5000;
 /** Chrome delays new handshakes for 5 minutes after each failed one, so only a few may fail in that time. */
 const HANDSHAKE_PENALTY_MS = 5 * 60_000;
 const MAX_FAILED_HANDSHAKE_COUNT = 4;
-/** Referrals whose estimated distances differ by less than this share the sessions. */
-const DISTANCE_JITTER_MS = 20;
-/** A cellular link reaches a near node within this time. If the shortest round trip is longer, no known peer may be near. */
-const MAX_ACCESS_DELAY_MS = 80;
 /** A saved referral is dialed at once while 9 in 10 such nodes are still up. An older one is only for when no referrer answers. */
 const MAX_REFERRAL_AGE_MS = 30 * 60_000;
 /** Bounds the saved state at a few kilobytes. */
@@ -92,26 +89,23 @@ export class SessionSet {
     // Each session comes from a different referrer, so one node cannot choose all of them. Its connection must be open.
     const referrer = peers.find((peer) => this.#isDiscoveryAllowed && peer.countRoundTrips(now) === 1 && !peer.isSilent(now) && now >= peer.nextDiscoveryTime);
     if (referrer) referrer.nextDiscoveryTime = now + DISCOVERY_INTERVAL_MS;
-    return referrer && this.#askReferrer(referrer).catch(() => referrer.recordFailure());
+    return referrer && this.#askReferrer(referrer, now).catch(() => referrer.recordFailure());
   }
 
   #isAvailable({ url }: Referral): boolean {
     return !this.#urls.has(url) && !this.pool.isBanned(url);
   }
 
-  async #askReferrer(referrer: Peer): Promise<void> {
+  /** If the list has no near node, it passes on to a referrer that has not been asked since `startTime`, if there is one. */
+  async #askReferrer(referrer: Peer, startTime: number): Promise<unknown> {
     const listed = await runWithTimeout(DISCOVERY_TIMEOUT_MS, [this.pool.lifetime.signal], (signal) => fetchReferrals(referrer.connection, signal));
-    // A node near this client is as far from the referrer as the client is. Both sides subtract
-    // their shortest round trip, which removes the delay of their own access link.
-    const { roundTripMs: referrerMs = 0 } = referrer;
-    const shortestMs = Math.min(...this.pool.rankAll().map((peer) => peer.roundTripMs ?? Infinity));
-    const ownDistanceMs = shortestMs < referrerMs ? referrerMs - Math.min(shortestMs, MAX_ACCESS_DELAY_MS) : 0;
-    const expectedMs = ownDistanceMs + Math.min(...listed.map(({ roundTripMs }) => roundTripMs));
-    const [nearest] = listed.filter((referral) => this.#isAvailable(referral))
-      .map((referral) => ({ referral, distanceMs: Math.abs(referral.roundTripMs - expectedMs) + Math.random() * DISTANCE_JITTER_MS }))
-      .sort((a, b) => a.distanceMs - b.distanceMs);
+    const measuredMs = this.pool.rankAll().flatMap(({ roundTripMs }) => roundTripMs ?? []);
+    const nearest = rankReferrals(listed, referrer.roundTripMs ?? 0, measuredMs).find(({ referral }) => this.#isAvailable(referral));
+    const alternative = !nearest?.isNear && this.#startOpening(startTime);
+    if (alternative) return alternative;
     // One node's bad referrals must not use up the handshakes that may fail.
     if (nearest && !(await this.#dialReferral(nearest.referral))) referrer.nextDiscoveryTime = performance.now() + HANDSHAKE_PENALTY_MS;
+    return undefined;
   }
 
   /** Returns whether the handshake succeeded. */
