@@ -47,7 +47,7 @@ Cells are p99 ms for a new / an open client.
 | Answers 504 at once | 1,353 / 935 | 1,619 / 1,099 | 1,172 / 1,053 | 2,378 / 2,306 |
 
 In the last row, a fetch sent 14 to 28 requests on average, and now sends 2.2. The other losses come mostly from the deferral, which cannot tell whether the link is full:
-in an earlier variant, turning it off took the withholding case from 2.9 s back to 2.0 s. Measuring the queue's delay could tell; it was not built.
+in an earlier variant, turning it off took the withholding case from 2.9 s back to 2.0 s. [One deadline](#one-deadline) replaced the windows and the deferral.
 
 In Chromium on the field profile, with 19 of 64 nodes and 3 of 8 entry nodes stopped, neither SDK failed any of 200 fetches. The slowest new page took 1.7 s with both.
 Open pages had a p90 of 482 ms before and 508 now, and their two slowest fetches took 0.9 and 1.0 s before, and 1.4 and 2.6 s now. That is one run each, and the cause was not traced.
@@ -58,3 +58,33 @@ With proofs of absence, an unknown hash takes one piece request and three checkp
 against 1,155 in the quietest 12 s without. The SDK of a3d598d asks 11 new gateways, which costs about 160 requests per hash.
 
 Long polls have their own limit, and the limit on requests per second is gone, because a refusal costs as much as a ping. All 600 polls wait, and the fetch succeeds.
+
+## One deadline
+
+A stalled response waited for up to two rate windows, then for six timeouts after the last byte of any other fetch. Its hedge could go to a gateway at which other fetches were stalled too.
+Now received bytes extend one deadline, by at most two timeouts. A peer is demoted when its request becomes overdue, and not when that is canceled.
+While other responses arrive, a probe on the silent connection decides: its answer blames the gateway, and its silence a loss or a queue.
+
+The scripted gateways above were written again, with 100 kB in three flights of slow start, so only rows of this table compare. A figure has 5,100 fetches, and moves by about 300 ms between runs.
+The last column is Chromium with 30 blocks on `weak,queue=1s`, against 48 node processes with 30% paused: the mean of 8 or 16 pages, each between 30 and 118.
+
+| Variant | 24 at once, stalls: p99 of a new / an open client, ms | Withholding | Requests per page on `weak` |
+| --- | --- | --- | --- |
+| a3d598d, without a budget | 3,464 / 2,786 | 1,964 / 1,967 | |
+| Windows and deferral | 6,585 / 6,036 | 1,973 / 2,919 | 39 |
+| One deadline. Other fetches' bytes revive an overdue request, which cancels its hedge | 6,958 / 4,230 | 3,092 / 2,719 | |
+| No revival | 3,845 / 3,540 | 2,967 / 3,390 | |
+| Later requests, such as hedges, defer nothing | 3,749 / 2,520 | 2,990 / 2,453 | 52: hedges cause hedges |
+| They do once their response lasts; the pause has two frames of each response | 4,069 / 2,612 | 2,973 / 2,593 | 47 |
+| A probe in place of those frames. Chosen | 3,708 / 2,586 | 2,887 / 2,641 | 39 |
+
+Against stalls, a fetch sends 1.5 / 1.4 requests, and sent 2.2 / 1.4 at a3d598d. The fixed case of `TestConcurrentQueriesLeaveStallingGatewaysTogether` went from 4.0 to 2.1 s, with 31 requests in both.
+**Withholding is still slower than at a3d598d, and for a new client slower than before.** The cause was not traced.
+
+The final SDK lost none of 480 blocks on `weak`. It received 1.12 and 1.17 bytes per verified byte with a 1 s queue, and 1.30 and 1.31 with 50 ms. The one before had 1.11 to 1.21, and 1.32.
+
+### Size
+
+Gone are the rate windows, the rate per connection, the separate deferral, the spare witnesses, the rule that spread probes, and the pool's import of the session set.
+The code did not shrink: `internal/gateway`, `internal/gatewayclient` and `sdk/js/src/mesh` have 4,343 lines without tests, against 4,263 before and 3,807 at a3d598d.
+The checkpoints in probes and the choice of near sessions took what the deletions saved.
