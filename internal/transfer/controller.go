@@ -45,6 +45,8 @@ const (
 type controller struct {
 	chunkSize     int
 	rate, minRate float64
+	// minCreditSize keeps the delays of a peer that lacks CPU from multiplying its requests.
+	minCreditSize int
 	// roundTrip is the mean of the bytes in flight, without queues.
 	roundTrip, headroom time.Duration
 	// renoWindow is the window that TCP Reno would have. It is the lower bound,
@@ -94,9 +96,9 @@ func (c *controller) computeDuration(size int) time.Duration {
 
 func (c *controller) getCreditSize() int {
 	if c.computeSize(queueTarget) < minCreditChunks*c.chunkSize {
-		return c.chunkSize
+		return max(c.chunkSize, c.minCreditSize)
 	}
-	return min(max(c.computeSize(creditDuration)/c.chunkSize, minCreditChunks), wire.MaxCreditSize/c.chunkSize-1) * c.chunkSize
+	return min(max(max(c.computeSize(creditDuration), c.minCreditSize)/c.chunkSize, minCreditChunks), wire.MaxCreditSize/c.chunkSize-1) * c.chunkSize
 }
 
 func (c *controller) getWindow() int {

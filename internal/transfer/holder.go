@@ -73,7 +73,7 @@ func (e *Engine) addHolder(now time.Time, found HolderFound) {
 	if h.isContended = found.IsContended; h.isContended {
 		// The holder's scheduler divides its uplink. A window for twice the share uses what other readers leave.
 		h.rate = min(h.rate, 2*wire.ContendedShare*assumedUplinkRate)
-		h.minRate = h.rate
+		h.minRate, h.minCreditSize = h.rate, 0
 		e.downlink.rate = max(e.downlink.rate, min(e.downlink.startRate, e.downlink.rememberedRate))
 	}
 	whole := span{0, h.layout.getSize()}

@@ -63,7 +63,7 @@ func (e *Engine) planLayoutCredit(l *layout, now time.Time) (best creditPlan, ex
 		if holder.isContended {
 			maxSize = int(float64(maxSize) / wire.ContendedShare) // The holder spreads a credit over its turns, and each costs it CPU time.
 		}
-		maxSize = min(max(maxSize, holder.minCreditSize), e.downlink.getCreditSize())
+		maxSize = min(maxSize, e.downlink.getCreditSize())
 		plan := creditPlan{holder: holder, size: holder.unrequested.getSize()}
 		if index < len(active) && now.Before(e.downlink.confirmationTime) {
 			plan.addParts(active, min(maxSize, minParityChunks*e.chunkSize)-1) // The remainder of a split part would have no parity.

@@ -12,8 +12,6 @@ type uplink struct {
 	holderCount int
 	// pairRate is what the peer can send if it has the downlink to itself, or 0 if that was not measurable.
 	pairRate float64
-	// minCreditSize keeps the delays of a peer that lacks CPU from multiplying its requests.
-	minCreditSize int
 	// blocked are the downloads that found the window full.
 	blocked []*Download
 }
