@@ -25,11 +25,12 @@ const (
 	CauseValidation
 	CauseProbe
 	CauseDiscovery
+	CauseDeletion
 	causeCount
 )
 
 func (c Cause) String() string {
-	return [causeCount]string{"unspecified", "first_wave", "referral", "hedge", "retry", "transfer", "fill", "gateway", "validation", "probe", "discovery"}[c]
+	return [causeCount]string{"unspecified", "first_wave", "referral", "hedge", "retry", "transfer", "fill", "gateway", "validation", "probe", "discovery", "deletion"}[c]
 }
 
 // DropReason is why a request or a connection was not served.

@@ -8,8 +8,8 @@ import (
 )
 
 // deleteRecords takes the steps of the package comment for the records at distances, and returns how many it deleted.
-func (c *Controller) deleteRecords(ctx context.Context, distances []uint64) (deletedCount int) {
-	check := c.Repairer.PlanHolderCheck(distances)
+func (c *Controller) deleteRecords(ctx context.Context, distances []uint64, isOptional bool) (deletedCount int) {
+	check := c.Repairer.PlanHolderCheck(distances, isOptional)
 	isOutside := func(id content.ID) bool { return !c.Archive.Covers(id.Position()) }
 	if covered := slices.DeleteFunc(slices.Clone(check.IDs), isOutside); len(covered) > 0 {
 		defer c.Archive.WithdrawRecords(covered...)()

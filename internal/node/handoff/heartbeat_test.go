@@ -92,3 +92,37 @@ func TestConfirmerThatIgnoresHeartbeatsIsReplaced(t *testing.T) {
 		testmesh.RequireEqual(t, "presence of ignored heartbeats", ignoredCount.Load() > 0, true)
 	})
 }
+
+type heartbeatDropper struct {
+	transport.Handler
+	droppedCount *atomic.Int64
+}
+
+func (h heartbeatDropper) HandleRequest(request *transport.Request) {
+	if ping, isPing := request.Message.(*wire.Ping); isPing && ping.Sender == nil && request.From.Port() == 9000 {
+		h.droppedCount.Add(1)
+	} else {
+		h.Handler.HandleRequest(request)
+	}
+}
+
+func TestFailingTrimsSendFewPings(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const duration = 8 * time.Minute
+		var droppedCount atomic.Int64
+		mesh.Config.TargetCopies = network.SavedCopies
+		nodes := mesh.StartNodes(30, func(config *node.Config) {
+			config.WrapHandler = func(inner transport.Handler, _ ed25519.PrivateKey) transport.Handler {
+				return heartbeatDropper{inner, &droppedCount}
+			}
+		})
+		history := testmesh.NewLedger(t, mesh.Signers, 10, 10, 100)
+		for _, holder := range nodes {
+			holder.StoreRecords(history.State, history.Records...)
+		}
+		time.Sleep(duration)
+		if rate := float64(droppedCount.Load()) / float64(len(nodes)) / duration.Seconds(); rate == 0 || rate > 2.5 {
+			t.Errorf("each node sent %.1f pings/s for its trims, expected above 0 and at most 2.5", rate)
+		}
+	})
+}

@@ -65,7 +65,7 @@ func (c *Controller) advanceHandOff(ctx context.Context, isMakingSpace bool) {
 	if c.Archive.Radius() > previous && !c.Repairer.IsDraining {
 		state.retryTime = now.Add(rand.N(restoreBackoff))
 	}
-	c.deleteRecords(ctx, c.selectEvictions(departures))
+	c.deleteRecords(ctx, c.selectEvictions(departures), false)
 }
 
 // extendRadius covers the record of a last resort. Anybody can claim one, so the node's own view must agree.

@@ -35,7 +35,7 @@ func (c *Controller) trimCopies(ctx context.Context, trimmer placement.Trimmer) 
 	if now.Before(state.retryTime) {
 		return state.backoff < maxTrimBackoff
 	}
-	if c.deleteRecords(ctx, distances) > 0 {
+	if c.deleteRecords(ctx, distances, !trimmer.Fill.NeedsSpace()) > 0 {
 		state.backoff = 0
 	} else {
 		state.backoff = min(max(2*state.backoff, stepInterval), maxTrimBackoff)

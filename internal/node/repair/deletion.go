@@ -22,6 +22,9 @@ const (
 	challengeSize = 8
 	// confirmationLifetime ends a batch on a slow disk, because a holder can lose a copy and still answer pings.
 	confirmationLifetime = time.Minute
+	// An overload makes checks fail and leaves surplus, so their pings could sustain it. Each ping therefore
+	// delays the next check: by optionalPingDelay among optional ones, and by failedPingDelay after any that has timed out.
+	optionalPingDelay, failedPingDelay = 500 * time.Millisecond, 50 * time.Millisecond
 )
 
 var errMissedHeartbeat = errors.New("the holder confirmed a record, and then did not answer pings in time")
@@ -31,8 +34,9 @@ type HolderCheck struct {
 	// IDs are the records that enough other nodes are believed to hold.
 	IDs []content.ID
 
-	repairer *Repairer
-	records  map[content.ID]*checkedRecord
+	isOptional bool
+	repairer   *Repairer
+	records    map[content.ID]*checkedRecord
 	// pendingConfirmers have confirmed a record, and have no result from recordHeartbeats yet.
 	pendingConfirmers map[wire.Contact]recipient
 }
@@ -44,11 +48,15 @@ type checkedRecord struct {
 	confirmers     []wire.Contact
 }
 
-// PlanHolderCheck lists the other holders of each record at distances.
-func (r *Repairer) PlanHolderCheck(distances []uint64) *HolderCheck {
+// PlanHolderCheck lists the other holders of each record at distances. It lists no record while the
+// previous check delays this one. isOptional means that the node does not need the space.
+func (r *Repairer) PlanHolderCheck(distances []uint64, isOptional bool) *HolderCheck {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	check := &HolderCheck{repairer: r, records: make(map[content.ID]*checkedRecord), pendingConfirmers: make(map[wire.Contact]recipient)}
+	check := &HolderCheck{isOptional: isOptional, repairer: r, records: make(map[content.ID]*checkedRecord), pendingConfirmers: make(map[wire.Contact]recipient)}
+	if now := time.Now(); now.Before(r.nextCheckTime) || isOptional && (now.Before(r.nextOptionalCheckTime) || r.isLate()) {
+		return check
+	}
 	for _, distance := range distances {
 		if holders := r.listOtherHolders(distance); len(holders) >= network.SavedCopies {
 			for _, entry := range r.listEntries(distance) {
@@ -86,17 +94,19 @@ func (c *HolderCheck) DeleteRecords(ctx context.Context, deleteRecord func(conte
 	}
 	startTime, poll := time.Now(), c.repairer.planPoll()
 	monitor := newHeartbeats(ctx, c.repairer.Endpoint)
-	defer monitor.stopPings()
+	hasTimedOut := false
+	defer func() { c.delayNextCheck(monitor.stopPings(), hasTimedOut) }()
 	monitor.watchPeers(slices.Collect(maps.Keys(c.pendingConfirmers)), heartbeatInterval)
 	monitor.watchPeers(poll.getAskedPeers(), poll.getPingInterval())
 	isValid := func() bool {
-		return ctx.Err() == nil && !c.repairer.GetSummary().IsCutOff && measureAge(startTime) <= confirmationLifetime
+		return ctx.Err() == nil && !c.repairer.GetSummary().IsCutOff && measureAge(startTime) <= confirmationLifetime && (!c.isOptional || !c.repairer.isLate())
 	}
 	hasQuorum := func() bool { return poll.hasQuorum(len(monitor.listSilentPeers(poll.getAskedPeers()))) }
 	for progressTime := startTime; len(remaining) > 0 && isValid(); {
 		monitor.awaitAnswer()
 		switch idleTime := time.Since(progressTime); {
 		case idleTime > heartbeatTimeout:
+			hasTimedOut = true
 			monitor.stopPings()
 			c.repairer.Prober.Schedule(monitor.listSilentPeers(poll.getAskedPeers())...) // Later polls omit them.
 			c.recordHeartbeats(ctx, monitor.listSilentPeers(slices.Collect(maps.Keys(c.pendingConfirmers))), errMissedHeartbeat)
@@ -116,6 +126,15 @@ func (c *HolderCheck) DeleteRecords(ctx context.Context, deleteRecord func(conte
 			poll.askedCount = len(poll.panel)
 			monitor.watchPeers(poll.panel, poll.getPingInterval())
 		}
+	}
+}
+
+func (c *HolderCheck) delayNextCheck(pingCount int64, hasTimedOut bool) {
+	r := c.repairer
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.nextOptionalCheckTime = time.Now().Add(time.Duration(pingCount) * optionalPingDelay); hasTimedOut {
+		r.nextCheckTime = time.Now().Add(time.Duration(pingCount) * failedPingDelay)
 	}
 }
 

@@ -166,7 +166,7 @@ func (r *Repairer) startTask(ctx context.Context, known *partner, kind taskKind,
 
 // recordResult bans a peer that signed a false statement, and otherwise backs off after an error.
 func (r *Repairer) recordResult(ctx context.Context, peer recipient, kind taskKind, err error) {
-	failureLimit, isSilent := maxFailureCount, false
+	failureLimit, isSilent, isOwnFault := maxFailureCount, false, false
 	switch {
 	case ctx.Err() != nil:
 		return
@@ -175,6 +175,8 @@ func (r *Repairer) recordResult(ctx context.Context, peer recipient, kind taskKi
 		failureLimit = 1 // A ban applies only to the node's own table.
 	case errors.Is(err, transport.ErrBusy):
 		failureLimit = maxBusyCount
+	case err != nil && r.isLate():
+		isOwnFault = true
 	case err != nil:
 		isSilent = !r.Prober.Probe(peer.Contact)
 	}
@@ -184,7 +186,7 @@ func (r *Repairer) recordResult(ctx context.Context, peer recipient, kind taskKi
 	switch {
 	case err == nil:
 		known.failureCounts[kind] = 0
-	case isSilent && peer.table == r.Table:
+	case isOwnFault || isSilent && peer.table == r.Table:
 		known.retryTime = now.Add(failureBackoff) // The prober decides when the peer is down.
 	case isSilent:
 		peer.table.RecordFailure(peer.Contact, now)

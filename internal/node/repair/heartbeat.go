@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/timing"
@@ -26,8 +27,9 @@ type heartbeats struct {
 	cancel   context.CancelFunc
 	endpoint *transport.Endpoint
 	// answered is signaled after each answer.
-	answered chan struct{}
-	tasks    sync.WaitGroup
+	answered  chan struct{}
+	tasks     sync.WaitGroup
+	pingCount atomic.Int64
 
 	mutex sync.Mutex
 	peers map[wire.Contact]heartbeat
@@ -58,8 +60,9 @@ func (h *heartbeats) watchPeers(peers []wire.Contact, interval time.Duration) {
 }
 
 func (h *heartbeats) pingPeer(peer wire.Contact) {
+	h.pingCount.Add(1)
 	sendTime := time.Now()
-	err := h.endpoint.ExchangeWithTimeouts(h.ctx, peer, new(wire.Ping), new(wire.Pong), 0, []time.Duration{heartbeatTimeout})
+	err := h.endpoint.WithCause(transport.CauseDeletion).ExchangeWithTimeouts(h.ctx, peer, new(wire.Ping), new(wire.Pong), 0, []time.Duration{heartbeatTimeout})
 	answerTime := time.Now()
 	if err != nil || measureAge(sendTime) > heartbeatTimeout {
 		return
@@ -73,9 +76,11 @@ func (h *heartbeats) pingPeer(peer wire.Contact) {
 	}
 }
 
-func (h *heartbeats) stopPings() {
+// stopPings returns the number of pings that were sent.
+func (h *heartbeats) stopPings() int64 {
 	h.cancel()
 	h.tasks.Wait()
+	return h.pingCount.Load()
 }
 
 // awaitAnswer waits for at most heartbeatInterval until a peer has answered since the previous call.

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/nuvola-mesh/nuvola/internal/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -100,6 +101,8 @@ type Repairer struct {
 	planned       inputs
 	replans       *rate.Limiter
 	nextPassTime  time.Time
+	// These are the earliest times for a HolderCheck.
+	nextCheckTime, nextOptionalCheckTime time.Time
 	// plannedRadius is the node's own radius in regions; plans omit its copies beyond that.
 	// Unlike handOffRadius, it changes only together with regions.
 	plannedRadius uint64
@@ -128,6 +131,11 @@ type inputs struct {
 // GetSummary returns the outcome of the latest pass.
 func (r *Repairer) GetSummary() Summary {
 	return *r.summary.Load()
+}
+
+// isLate reports whether the node is short of CPU.
+func (r *Repairer) isLate() bool {
+	return r.Endpoint.GetLateness() > liveness.MaxLateness
 }
 
 // IsSending reports whether an offer is in progress.
