@@ -39,4 +39,3 @@ While the signers are stopped, a client changes its node every 20 s, and does no
 
 - The spread of headers between nodes was not measured beyond 40 nodes. A source that is silent, or of an earlier release, sends its dependents to the owners.
 - A client without UDP still polls, although entry nodes hold requests for pages.
-- A pushed checkpoint is not compared with the client's last 256 final roots, as a fetched one is.
