@@ -40,3 +40,6 @@ The rule still permits a deletion for 250 ms after the last answer, so the zeros
 | Repeat the storage proofs instead of pings | Not built: each round would read the whole batch on 8 disks |
 
 A holder that confirms and ignores heartbeats would always be asked again, because it is among the closest. Four such batches in a row therefore exclude it.
+
+On 800 nodes after a CPU overload, nodes stayed at 100% with 28 pings per node and second. Late replies made heartbeats fail, each failure started another batch, and the pings kept the replies late.
+A node now waits before its next deletion in proportion to the pings of the last, and trims no surplus while it handles requests late. `TestFailingTrimsSendFewPings` measured 4.1 pings per second before that.

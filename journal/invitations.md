@@ -48,7 +48,7 @@ Shedding at 75 ms was worse (58%). With the reference mix on 60 real nodes, 97% 
 
 Traces showed waves of 12 and 24 requests. A wave's width grew with its number, and a wave after a referral was free, so a late referral after two hedges was the most expensive event. Such a wave now has 3 or 4 requests, and 2 after a backoff.
 With 80 nodes on one virtual core, verified fetches at 2 and 5 times the saturation rate rose from 66 and 67 per second to 77 and 77. Credits that never shrink below their first size gave 79 and 83:
-on real nodes, delay had cut them to about 1 kB, and each is a request.
+on real nodes, delay had cut them to about 1 kB, and each is a request. The first version paced such a credit at the shrunken window's rate, so that it took several round trips: 22 of 540 fetches of a CPU-starved flash crowd failed, against 0 to 4 with one credit per round trip.
 
 Keeping the requests of running transfers for 1 s in a standing queue failed the test of timely replies, and was dropped.
 
