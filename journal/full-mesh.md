@@ -42,6 +42,9 @@ independent holder deleted such a record in 3 of 3 runs.
 | A blocked node trims its core to 50% | 95.4% | 81.9% |
 | **The core stays at 70%** | 91.4% | 79.5% |
 
+Small real stores lose more. `scenario fill --nodes 40 --blocks 300` was full at 1,308 and 1,393 blocks, which are shares of 79% and 84%, and passed. With trimmed cores, two runs had reached
+1,514 and 1,523 blocks when they were stopped. The upgrade in the table above was not repeated.
+
 At a share of 60%, 6 hours of `simulate surround` gave the same 9.0 honest copies for both, so the risk began only near the limit. At a share of 80% a core of 70% is
 expected to give a record 7 independent copies, and one of 50% gives 5. With random positions, none remains for 1 attacked record in 1,100 against 1 in 150. That is calculated, not measured.
 
