@@ -20,6 +20,7 @@ Each is one run, with about 2,000, 500 and 1,400 requests in its columns, and no
 | Bounded access delay | 97 / 315 / 519 | 301 / 515 / 1,430 | 205 / 1,069 / 2,055 |
 
 The last step cannot affect the last two columns, so their difference is noise. From the second row on, emulated pages also wait for their witnesses, as the SDK does.
+All figures here predate [the larger count of witnesses](sdk-absence.md#designs), which holds a first fetch for up to 300 ms after its first reply.
 
 Chromium on `wifi`, 80 pages of 5 requests, against 160 nodes with 30% and 3 of 8 entry nodes paused:
 
@@ -41,7 +42,7 @@ Its floor is about 1,260 ms: 3 round trips of 240 ms, a lookup, and 2 more for s
 | And the piece from two entry nodes at once. Rejected | 1,031 / 1,445 |
 | 8 probes, with one of the 8 entry nodes moved to region D, and up | 452 / 458 |
 
-So the deployment guide asks for entry nodes in every region. In the last row, 300 ms are the wait for far witnesses, which three near entry nodes would end.
+So the deployment guide asks for entry nodes in every region. In the last row, 300 ms are the wait for far witnesses.
 
 ## Clients without UDP miss 1,800 ms
 

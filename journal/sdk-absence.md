@@ -67,6 +67,10 @@ It is the same request for rotations as before, with a marker in its nonce, so a
 | To 4 | 451 | 1,869 | 29 | 44 |
 | To 8. Chosen | 348 | 479 | 48 | 60 |
 
+The first version kept 3 witnesses, which weakened the protection against retired keys: 3 fast forgers among 8 entry nodes were always probed, and so ended the wait.
+Among 4 probed nodes, that had happened to 7% of the clients. The rule now counts shares, so 6 of 8 end the wait and 4 halve it. The tables predate that.
+With it, two runs on 400 nodes had a p50 of 470 and 440 ms, a p99 of 747 and 515 ms, and 62 and 61 kB at p99. The cause of the slower run was not traced.
+
 800 nodes were too many for those 5 cores, so **the time at that size is not confirmed**. 45 s after the outage, 48 of 100 pages got no answer, and the wait for a browser reached 57 s.
 Two later runs had medians of 429 and 437 ms, and a p99 of 990 and 1,718. The earlier SDK had 660 and 1,378 just before them.
 

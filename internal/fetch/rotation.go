@@ -28,7 +28,7 @@ func (o *operation) getWitnessRule() witnessRule {
 	if o.fetcher.Verifier == nil {
 		return witnessRule{}
 	}
-	return witnessRule{o.fetcher.Verifier.ListedNodeCount, datagramWitnessDelay}
+	return witnessRule{o.fetcher.Verifier.ListedNodeCount, datagramWitnessDelay, signerWitnessCount + 1}
 }
 
 // observeSigners takes the result err of verifying received. It reports whether it has
@@ -94,7 +94,9 @@ func (o *operation) addSpareWitness(found []wire.Contact) {
 
 func (o *operation) askSpareWitnesses() {
 	for query, sent := range o.exchanges {
-		o.spareWitnesses = slices.DeleteFunc(o.spareWitnesses, func(seed wire.Contact) bool { return seed == query.Contact && o.signers.precedesFirstReply(sent.sendTime) })
+		o.spareWitnesses = slices.DeleteFunc(o.spareWitnesses, func(seed wire.Contact) bool {
+			return seed == query.Contact && o.signers.precedesFirstReply(sent.sendTime)
+		})
 	}
 	for ; len(o.spareWitnesses) > 0 && o.signers.claimSpareWitness(o.getWitnessRule()); o.spareWitnesses = o.spareWitnesses[1:] {
 		seed := o.spareWitnesses[0]
@@ -158,7 +160,7 @@ func (f *Fetcher) getEntryWitnessRule(entries *gatewayclient.Pool) witnessRule {
 	if f.Verifier == nil {
 		return witnessRule{}
 	}
-	return witnessRule{entries.CountPeers(), entryWitnessDelay}
+	return witnessRule{entries.CountPeers(), entryWitnessDelay, min(entries.CountPeers(), gatewayclient.InitialProbeCount)}
 }
 
 // bindEntryPages returns the function that asks an entry node for rotations, past any cache.

@@ -21,6 +21,9 @@ const (
 	requestTokens              = 3
 )
 
+// InitialProbeCount is the most peers that the first query of a pool probes at once.
+const InitialProbeCount = 1 + wideProbeCount
+
 // replyStatuses are the statuses whose body is an encoded content.Reply.
 var replyStatuses = []int{http.StatusOK, http.StatusAccepted, http.StatusNotFound, http.StatusGatewayTimeout}
 

@@ -39,7 +39,7 @@ type EmulatedPage struct {
 // NewEmulatedPage returns a page that uses httpClient for entry nodes, and owns socket for WebTransport.
 func NewEmulatedPage(config *network.Config, httpClient *http.Client, socket transport.Socket) *EmulatedPage {
 	pool := gatewayclient.NewPool(config.EntryURLs, httpClient)
-	round := newWitnessRound(config.Policy().ComputeCurrentID().Hex())
+	round := newWitnessRound(config.Policy().ComputeCurrentID().Hex(), len(config.EntryURLs))
 	pool.SendProbe = round.sendProbe
 	return &EmulatedPage{round: round, anchor: content.TrustSigners(config.Policy()), pool: pool, sessions: newSessionSet(pool, socket)}
 }

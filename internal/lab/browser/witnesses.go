@@ -16,7 +16,8 @@ const (
 
 // witnessRound has the requests and delays of the SDK's first round of witnesses. It does not verify their answers.
 type witnessRound struct {
-	path string
+	path       string
+	askedCount int
 	// isEnded is closed by endRound.
 	isEnded  chan struct{}
 	endRound func()
@@ -27,8 +28,9 @@ type witnessRound struct {
 	replyTimes map[string]time.Time
 }
 
-func newWitnessRound(signerSetID string) *witnessRound {
+func newWitnessRound(signerSetID string, entryCount int) *witnessRound {
 	r := &witnessRound{path: "/v1/rotations/" + signerSetID + "/nonce/checkpoint", isEnded: make(chan struct{}), replyTimes: map[string]time.Time{}}
+	r.askedCount = min(max(entryCount, witnessCount+1), gatewayclient.InitialProbeCount)
 	r.endRound = sync.OnceFunc(func() { close(r.isEnded) })
 	return r
 }
@@ -54,10 +56,12 @@ func (r *witnessRound) addWitness(url string) {
 	}
 	if r.replyTimes[url] = time.Now(); len(r.replyTimes) == 1 {
 		r.firstReplyTime = time.Now()
-	} else if len(r.replyTimes) >= witnessCount {
+	}
+	count := max(len(r.replyTimes)*(witnessCount+1)/r.askedCount, 1)
+	if count >= witnessCount {
 		r.endRound()
 	}
-	time.AfterFunc(time.Until(r.firstReplyTime.Add(witnessDelay/time.Duration(len(r.replyTimes)))), r.endRound)
+	time.AfterFunc(time.Until(r.firstReplyTime.Add(witnessDelay/time.Duration(count))), r.endRound)
 }
 
 // collectWitnesses adds the peers that have first replied since startTime to urls, and returns the new size.

@@ -94,6 +94,11 @@ test('the fastest reply is not accepted if retired signers have signed it', asyn
   }
 });
 
+test('three fast forgers among eight entry nodes do not end the wait for witnesses', async () => {
+  const gateways = [{ ...FORGER, count: 3 }, { ...HONEST_GROUP, count: 5 }].flatMap(createGateways);
+  for (let count = 0; count < 6; count++) assert.equal((await (await createLedgerClient(gateways)).fetchPiece('header', 2)).hash, computeBlockHash(2));
+});
+
 test('a second successor is an error, also after a restart', async () => {
   const [storage, forger] = [createStorage(), createGateway({ ...FORGER, successor: 4 })];
   await (await createLedgerClient([forger], { storage })).fetchPiece('header', 2);

@@ -16,6 +16,8 @@ import type { CheckpointTracker } from './view.js';
 
 const SLOT_NAME = 'signers';
 const WITNESS_COUNT = 3;
+/** A new client probes at most twice as many peers as it needs for its witnesses and one spare. */
+const MIN_WITNESS_WEIGHT = 1 / 2;
 const WITNESS_INTERVAL_MS = 60 * 60_000;
 /** How long the first witness waits for a second one. Two wait half as long for a third. */
 const WITNESS_DELAY_MS = 300;
@@ -160,7 +162,9 @@ export class RotationFollower {
   #getWitnessDeadline(now: number): number {
     if (!this.#round) return 0;
     const { candidateUrls, witnessUrls, firstReplyTime = now } = this.#round;
-    const count = Math.max(witnessUrls.size, 1);
+    // A few fast forgers are the first three among many probed peers more easily than among four, so the shares stay those of four.
+    const weight = Math.min(Math.max((WITNESS_COUNT + 1) / candidateUrls.size, MIN_WITNESS_WEIGHT), 1);
+    const count = Math.max(Math.floor(witnessUrls.size * weight), 1);
     return count >= Math.min(candidateUrls.size, WITNESS_COUNT) ? 0 : firstReplyTime + WITNESS_DELAY_MS / count;
   }
 
