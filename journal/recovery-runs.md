@@ -71,6 +71,41 @@ Nine meshes ran side by side. Three runs of a trigger are three meshes, except f
 - The partitions first missed their limit of requests in these runs, and `uplink-overload` first had a valid baseline. Each has one run with and one without the outage, not three.
 - The levels of an overload end at 12 times the load, which is too low for 5 times the saturation rate of hosts that start half busy: a node's cost per fetch falls as its load rises.
 
+## Sizing an overload
+
+Five times the saturation rate must be cheap to offer, so the mesh must be weak: a fetch that fails costs its client about 6.5 ms.
+
+| Setup | Result |
+| --- | --- |
+| 100 nodes per core, clients on 112 cores, up to 14,500/s | Saturated at 2,400 to 3,500/s. Lag of about 1 s, and mostly under 5 times |
+| 134 per core, 144 cores, up to 12,000/s | Saturated at 900/s. Lag of 5 ms at 5.5 times, and 576 ms at 13 times, where the nodes got only 4.7 of their 6 cores |
+| 160 per core, 164 cores, up to 9,600/s, levels up to 16 times | Lag of at most 31 ms, with four meshes whose peaks were 35 s apart on the same clients. With all nodes up, the first level already saturates, so the last is 18 times |
+| Uplinks of 2 Mbit/s, nodes on 32 cores | The CPU saturated with the uplinks |
+| 1 Mbit/s, on 64 cores; on 96 | Cores 93% busy at a84edbe; at most 76% at c8b4b4c. **Some fetches fail before the trigger:** 0.9% at a84edbe, with half of the uplinks used. So this setup measures throughput, but no run of it can pass |
+
+At a84edbe and 5.5 times the CPU's saturation rate, clients sent 26 requests per fetch, and nodes dropped 82% of them as stale. 30% of those served were maintenance, mostly pings.
+A verified payload took 12 credits instead of 2.6. At 6.5 times the uplinks' rate, nodes dropped 106,000 replies/s after computing them, and sent 93 MB/s for 24 verified.
+
+On one host, with 134 nodes on a core, bytes fell to 13% of the peak at d5fe21a. The guess that the HTTPS fallback caused it was wrong: without entry nodes they fell to 10%.
+The fallback did lengthen the recovery from 8 to 18 s, and raised the requests from 3.1 to 6.1 times. The meshes on several machines have no entry nodes, and so do not show that.
+
+## From 8c98130 to c8b4b4c
+
+Both columns use today's verdict. The setups differ, and many changes lie between them, so no gain belongs to one change.
+
+| Figure | 8c98130 | c8b4b4c |
+| --- | --- | --- |
+| Requests of `pause`; of `restart`, over the usual | 3.2 to 3.7; 4.9 to 8.5, in 4 runs | 2.5 to 2.7; 2.7 to 2.9 |
+| Those of the partitions with 30% down | 4.0 | 2.1 to 3.4 |
+| p99 after `restart`, ms | 380 to 454 | **388 to 543.** Inventories and challenges fill the CPU again 15 to 20 s after the start |
+| `tip`: failures; p99 meanwhile, ms | 0; up to 612 | **3; up to 909,** with twice the nodes per core |
+| Bytes behind full uplinks, over their peak | 40 and 52% | 85 to 99% |
+| Bytes from 2 times the CPU's saturation rate | 26 to 48% | 37 to 84% |
+| p99 of a flash crowd, s | 3.6 to 4.1 | 2.3 to 2.6, at 90 to 95% of the rate, because the generator failed to start on 1 or 2 of 20 machines |
+
+**Pings can sustain an overload.** With 80 nodes per core, the cores were 48% busy before `cpu-overload`, and 100% from its end until the next trigger, 40 s later.
+Nodes received 24 to 26 pings without a cause and 12 to 16 probes per fetch. A `one-way-partition` that followed a `pause` showed the same pings.
+
 ## Flash crowds
 
 300 requests/s for 3 s for a block of 1.1 to 1.2 MB, on 800 nodes with 30% down and 1,200 other fetches/s, on one machine of 32 cores unless stated.
