@@ -59,7 +59,7 @@ One run each of `scenario download` and `scenario sharing`, on a busy host:
 
 ## Where the CPU goes
 
-The results of 93898d7 are in [performance](../docs/performance.md). No run at the full 1.5 fetches/s per node has succeeded with 25 nodes per core.
+The results of 93898d7 are in [performance](../docs/performance.md). No run on one host at the full 1.5 fetches/s per node has succeeded with 25 nodes per core.
 
 Profiles of 200 nodes at 600 fetches/s, on a busy host, were flat. The replay took 14.6 ms per fetch: system calls 17%, TLS handshakes 15%, the native fetch 13% and
 collection 11%. The nodes took 10.3 ms: system calls 25%, serving a Get 17%, the scheduler 16% and QUIC 6%. These shares overlap. A larger reserved heap and raw
@@ -74,6 +74,31 @@ Two faults of the Go gateway client showed in the histories, and were fixed toge
 `scenario peak` took 35% more CPU than 6ec52d7 on 100 nodes, and 2.4 to 4.1 times as much on 800, where the host saturates. Extrapolating from 100 nodes was a wrong guess.
 In a profile of the warm-up on 800 nodes of a busy host, the first spot checks of repair partners took 17% of the nodes' CPU, cache fills 9% and handshakes 6%; serving Gets took 7%.
 The replay spent 26% on datagram handshakes, and 8% on dialing entry nodes, which the fallback's new probes may have raised. The cause was not isolated.
+
+## The full load on several machines
+
+A host has one address, so its address selects the region of all its nodes and clients. Twenty hosts then have exactly the profile's shares. Regions by port would have allowed any number of hosts,
+but every socket would have had to choose its port. The cost is that 40 nodes share an address: a client that inferred distance from addresses would gain too much here.
+
+The old floors assumed an owner in the client's region. Drawing 12 live owners raised that of UDP on `wifi` to 123 / 512 ms, from 80 / 159.
+
+One run each, at 1,200 fetches/s; p50 / p99 in ms with 30% down. Many changes lie between the commits, so no gain belongs to one.
+
+| Class | 635558d | 774b0b8, with near copies |
+| --- | --- | --- |
+| All | 256 / 1,713 | 223 / 1,646 |
+| UDP on `wifi`; before the fault | 179 / 746; 166 / 554 | 169 / 588; 159 / 388 |
+| UDP on `cellular` | 325 / 1,003 | 312 / 927 |
+| Open page; new page, on `wifi` | 172 / 945; 380 / 1,521 | 156 / 791; 358 / 1,433 |
+| Without UDP | 331 / 2,088 | 277 / 2,007 |
+| Failures in the whole run | 4 | 2 |
+| Mean disk use of a node; the fullest node's share of its cap | 19 MB; 28% | 25 MB; 83%. On the second layout, 31 MB; 78% |
+| Fewest owned copies on live nodes after the fault | 8 | 7. On the second layout, 5 |
+
+The runs of 774b0b8 shared their machines: the second layout's mesh was idle during the first's load.
+
+Nearly every timeout is an open page on `weak` that is still receiving a large piece after 10 s, mostly at 40 to 100 kB/s of the link's 200. At 635558d, the median rate of pieces over 300 kB was 64 to 93 kB/s
+for open pages, and 115 to 119 for new ones. That fits loss-based congestion control in WebTransport, against BBR to an entry node, but the routes were not traced.
 
 ## What failed
 
