@@ -18,9 +18,11 @@ Each is one run, with about 2,000, 500 and 1,400 requests in its columns, and no
 | Before | 119 / 379 / 675 | 285 / 1,039 / 1,482 | 219 / 1,289 / 1,934 |
 | 8 probes, and [one deadline](gateway-budget.md#one-deadline) | 104 / 408 / 682 | 301 / 508 / 1,122 | 230 / 1,114 / 1,805 |
 | Bounded access delay | 97 / 315 / 519 | 301 / 515 / 1,430 | 205 / 1,069 / 2,055 |
+| Witnesses counted as a share. Chosen; 100 s and 500 blocks | 97 / 294 / 415 | 451 / 520 / 1,324 | 189 / 1,082 / 2,190 |
 
-The last step cannot affect the last two columns, so their difference is noise. From the second row on, emulated pages also wait for their witnesses, as the SDK does.
-All figures here predate [the larger count of witnesses](sdk-absence.md#designs), which holds a first fetch for up to 300 ms after its first reply.
+The third row's step cannot affect the last two columns, so their difference is noise. From the second row on, emulated pages also wait for their witnesses, as the SDK does.
+All figures but the fourth row's predate [the larger count of witnesses](sdk-absence.md#designs), which holds a first fetch for up to 300 ms after its first reply.
+It costs a new page's median 150 ms.
 
 Chromium on `wifi`, 80 pages of 5 requests, against 160 nodes with 30% and 3 of 8 entry nodes paused:
 
