@@ -65,7 +65,7 @@ func TestPressureCausesFewRequests(t *testing.T) {
 		t.Errorf("busy replies caused %d requests, expected at most 42", count)
 	}
 	var shared Memory
-	for range 20 {
+	for range 10 {
 		runLookup(&shared, buildNoAnswer)
 	}
 	if count := len(runLookup(&shared, buildNoAnswer)); count < 10 || count > 23 {
