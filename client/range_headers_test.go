@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"flag"
 	"slices"
@@ -91,6 +92,36 @@ func TestHeaderRangeIsCorrectWhateverBatchesReturn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSlowerBatchesCannotExtendTheirTimeout(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const headerCount = 250
+		nodes := mesh.StartNodes(4, func(config *node.Config) {
+			config.WrapHandler = func(inner transport.Handler, _ ed25519.PrivateKey) transport.Handler {
+				var lastDelay atomic.Int64
+				return testmesh.Script{OnStream: inner.HandleStream, OnRequest: func(request *transport.Request) {
+					if _, isBatch := request.Message.(*wire.GetHeaders); isBatch && request.IsValidated {
+						delay := max(50*time.Millisecond, 2*time.Duration(lastDelay.Load()))
+						time.AfterFunc(delay, func() {
+							lastDelay.Store(int64(delay))
+							inner.HandleRequest(request)
+						})
+					} else {
+						inner.HandleRequest(request)
+					}
+				}}
+			}
+		})
+		history := buildLinkedLedger(t, mesh, headerCount)
+		nodes[0].StoreRecords(history.State, history.Records[:headerCount/2]...)
+		nodes[1].StoreRecords(history.State, history.Records[headerCount/2:]...)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		for _, err := range newClient(t, mesh, client.Options{}).FetchRange(ctx, content.KindHeader, 0, headerCount-1) {
+			testmesh.RequireNoError(t, err)
+		}
+	})
 }
 
 var (

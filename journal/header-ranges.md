@@ -38,3 +38,5 @@ In a mesh of 50,000 nodes most batches would have one header and follow a referr
 
 The first window shrank at every loss, and every request had a timeout of 1 s. On 100 nodes, that took 5.7 to 6.2 s on `reference` and 56 s on `weak`, because one lost reply
 blocked the ordered results. Timeouts from each peer's round trip, and a decrease only for a share of late or lost replies, together gave 3.0 to 3.3 s and 43 s.
+
+Those timeouts had no upper bound. Peers that doubled their delay with each reply stalled 250 headers for over 7 minutes of virtual time (5 runs). With a bound of 2 s plus the hedge delay, the range takes 6 to 14 s (30 runs).

@@ -22,6 +22,8 @@ const (
 	sampleCount, maxLateShare, lossWeight = 16, 0.5, 3
 	// A first request may take 2 round trips, to a peer on another continent.
 	minFirstTimeout, firstTimeoutHedgeDelays = 500 * time.Millisecond, 4
+	// maxPeerTimeout bounds the part of a timeout that a peer could otherwise double with each late reply.
+	maxPeerTimeout = 2 * time.Second
 	// exclusionTime applies to a peer that has failed, and to all peers once failures have used up the tokens.
 	exclusionTime = time.Minute
 	// trackedPeerCount exceeds the headers that a range has in progress.
@@ -94,7 +96,7 @@ func (s *scheduler) isExcluded(contact wire.Contact, now time.Time) bool {
 
 func (s *scheduler) getTimeout(contact wire.Contact, hedgeDelay time.Duration) time.Duration {
 	if peer := s.getPeer(contact); peer.isLive {
-		return 2*peer.lastRoundTrip + hedgeDelay
+		return min(2*peer.lastRoundTrip, maxPeerTimeout) + hedgeDelay
 	}
 	return max(minFirstTimeout, firstTimeoutHedgeDelays*hedgeDelay)
 }
