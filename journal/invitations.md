@@ -30,6 +30,9 @@ The first 1.5 s of the crowd are the whole tail. The test machines were 67 to 83
 **The rejected design let a crowd win.** Against 20 or 256 chosen IDs that claim an overload, their redirects filled the waves, and 2 of about 1,000 fetches timed out. A busy reply now earns no wave at all.
 That also lowered the p99 against 256 such IDs, by number, from 0.87 to 1.81 s to 0.76 to 1.16 s (8 runs of 100).
 
+**An invitation amplified forged addresses.** A fill started at the invitation's source, so 169 bytes caused 2,811 to that address, against the limit of 3 times.
+The source is now a seed only if it is validated or in the routing table. Otherwise the fill starts at the owners. The figures above precede this change.
+
 ## Saturated uplinks
 
 14 nodes with 2 Mbit/s, blocks of 60 kB and only new clients. Verified fetches in seconds 10 to 20, as a share of the capacity, which is 95% at the capacity itself:

@@ -51,8 +51,10 @@ type Miss struct {
 	Requester netip.AddrPort
 	// IsProven is true if the node's own state commits to the record.
 	IsProven bool
-	// HolderKey is set if the requester is no wallet, but a holder that turns wallets away.
-	HolderKey *[32]byte
+	// IsInvitation is true if the requester is no wallet, but a holder that turns wallets away.
+	IsInvitation bool
+	// Seeds are asked before the owners. Their addresses must be validated, because a fill sends more than the amplification limit.
+	Seeds []wire.Contact
 }
 
 type soleFillKey struct {
@@ -89,7 +91,7 @@ func (d demand) addMiss(miss Miss, now time.Time) bool {
 		d.records.Add(miss.ID, counted)
 	}
 	key := soleFillKey{wire.GetSenderKey(miss.Requester), miss.Key.Kind}
-	if fillTime, _ := d.soleFillTimes.Peek(key); miss.HolderKey == nil && (!isTile || !miss.IsProven) || now.Sub(fillTime) < demandWindow {
+	if fillTime, _ := d.soleFillTimes.Peek(key); !miss.IsInvitation && (!isTile || !miss.IsProven) || now.Sub(fillTime) < demandWindow {
 		return false
 	}
 	d.soleFillTimes.Add(key, now)

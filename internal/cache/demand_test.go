@@ -32,9 +32,9 @@ func TestFillsNeedProofOrInvitationsAndOneAddressCausesFew(t *testing.T) {
 	for name, counts := range map[string]struct{ actual, expected int }{
 		"unknown hashes":            {countFills(Miss{}, getHost), 0},
 		"proven blocks":             {countFills(Miss{IsProven: true}, getHost), 10},
-		"invitations of many hosts": {countFills(Miss{HolderKey: new([32]byte)}, getHost), 10},
+		"invitations of many hosts": {countFills(Miss{IsInvitation: true}, getHost), 10},
 		"ports of one address":      {countFills(Miss{IsProven: true}, getPort), 0},
-		"invitations of one host":   {countFills(Miss{IsProven: true, HolderKey: new([32]byte)}, getPort), 1},
+		"invitations of one host":   {countFills(Miss{IsProven: true, IsInvitation: true}, getPort), 1},
 	} {
 		if counts.actual != counts.expected {
 			t.Errorf("%s: %d fills, expected %d", name, counts.actual, counts.expected)

@@ -85,11 +85,7 @@ func (f *Filler) ObserveMiss(miss Miss, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.active[miss.ID] == nil && f.demand.addMiss(miss, now) {
-		var seeds []wire.Contact
-		if miss.HolderKey != nil {
-			seeds = append(seeds, wire.NewContact(*miss.HolderKey, miss.Requester))
-		}
-		f.startFill(miss.ID, miss.Key, seeds...)
+		f.startFill(miss.ID, miss.Key, miss.Seeds...)
 	}
 }
 

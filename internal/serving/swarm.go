@@ -14,18 +14,20 @@ import (
 
 // observeRequest counts a wallet's request or a holder's invitation as demand, and a node that sends its key as a member of the swarm.
 func (s *Server) observeRequest(from requester, request *wire.Get, found resolution) {
+	var seeds []wire.Contact
 	if request.CacheKey != nil {
-		// Clients must not be sent to an address that anybody can forge.
+		// Clients and fills must not be sent to an address that anybody can forge.
 		sender := wire.NewContact(*request.CacheKey, from.address)
 		if known, _ := s.table.GetPeer(sender); from.isValidated || known.Contact == sender {
 			s.tracker.addMember(found.id, sender)
+			seeds = append(seeds, sender)
 		}
 	}
 	if request.Purpose != wire.PurposeInteractive {
 		return
 	}
 	if found.entry == nil && found.missingKey != nil {
-		s.filler.ObserveMiss(cache.Miss{ID: found.id, Key: *found.missingKey, Requester: from.address, IsProven: found.isCommitted, HolderKey: request.CacheKey}, time.Now())
+		s.filler.ObserveMiss(cache.Miss{ID: found.id, Key: *found.missingKey, Requester: from.address, IsProven: found.isCommitted, IsInvitation: request.CacheKey != nil, Seeds: seeds}, time.Now())
 	}
 	hasPayload := request.Kind != content.KindHeader && request.Kind != content.KindTile
 	if hasPayload && request.WaitMilliseconds == 0 && found.envelope.IsProven && found.envelope.Number+lookup.TipBlockCount >= s.archive.GetState().Checkpoint().CommittedCount() {
