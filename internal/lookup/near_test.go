@@ -11,10 +11,10 @@ import (
 func newContact(cell int) wire.Contact { return wire.Contact{Position: uint64(cell) << 56} }
 
 // newReferral names the cells from referrerCell+1 on, with the reported round trips.
-func newReferral(referrerCell int, roundTripMs time.Duration, reportedMs ...time.Duration) Answered {
-	answer := Answered{Query: &Query{Contact: newContact(referrerCell)}, RoundTrip: roundTripMs * time.Millisecond}
+func newReferral(referrerCell, roundTripMs int, reportedMs ...int) Answered {
+	answer := Answered{Query: &Query{Contact: newContact(referrerCell)}, RoundTrip: time.Duration(roundTripMs) * time.Millisecond}
 	for index, reported := range reportedMs {
-		answer.Contacts, answer.RoundTrips = append(answer.Contacts, newContact(referrerCell+1+index)), append(answer.RoundTrips, reported*time.Millisecond)
+		answer.Contacts, answer.RoundTrips = append(answer.Contacts, newContact(referrerCell+1+index)), append(answer.RoundTrips, time.Duration(reported)*time.Millisecond)
 	}
 	return answer
 }
@@ -43,7 +43,7 @@ func TestOnlyNearReferrersNameNearPeersAndMeasurementsOverrideThem(t *testing.T)
 }
 
 func TestFarReferrerLeadsToContactsAtTheClientsDistance(t *testing.T) {
-	for roundTripMs, expectedCell := range map[time.Duration]int{45: 2, 85: 2, 115: 4, 215: 5, 255: 5} {
+	for roundTripMs, expectedCell := range map[int]int{45: 2, 85: 2, 115: 4, 215: 5, 255: 5} {
 		if actual := promoteEquidistant(newReferral(0, roundTripMs, 32, 32, 32, 104, 204))[1]; actual != newContact(expectedCell) {
 			t.Errorf("at %d ms the second contact is in cell %d, expected %d", roundTripMs, getCell(actual), expectedCell)
 		}
