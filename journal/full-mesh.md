@@ -43,10 +43,34 @@ independent holder deleted such a record in 3 of 3 runs.
 | **The core stays at 70%** | 91.4% | 79.5% |
 
 Small real stores lose more. `scenario fill --nodes 40 --blocks 300` was full at 1,308 and 1,393 blocks, which are shares of 79% and 84%, and passed. With trimmed cores, two runs had reached
-1,514 and 1,523 blocks when they were stopped. The upgrade in the table above was not repeated.
+1,514 and 1,523 blocks when they were stopped.
 
 At a share of 60%, 6 hours of `simulate surround` gave the same 9.0 honest copies for both, so the risk began only near the limit. At a share of 80% a core of 70% is
 expected to give a record 7 independent copies, and one of 50% gives 5. With random positions, none remains for 1 attacked record in 1,100 against 1 in 150. That is calculated, not measured.
+
+### The upgrade with untrimmed cores
+
+The upgrade was repeated at a1be3db, which also has deletion heartbeats and their pacing. `devnet up --nodes 32 --cap 8MB` of 6ec52d7 filled each mesh with the default
+512 blocks of 75 kB. Each run started 6ec52d7 on a copy of that directory, upgraded the signers, the bridge and 16 nodes, and 20 s later the other 16.
+The figures are the consecutive saved blocks from block 0, audited 200 or 300 s later. The first table's block size was not recorded, so its counts are not comparable.
+
+| Keys | Nodes in each quarter of the ID space | Before | a1be3db | Of those, with 14 or more copies | With trimmed cores | With a core of 63% (rejected) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 9, 7, 6, 10 | 264 | 391 | 0 | 391 | |
+| 2 | 5, 7, 8, 12 | 256 | **278** in two runs | 98 | 316 | 288 |
+| 3 | 8, 9, 7, 8 | 258 | 388 | 0 | 391 | |
+| 4 | 2, 13, 11, 6 | 260 | **264** | 52 | 299 | 264 |
+| 5 | 7, 10, 6, 9 | 260 | 352 | 0 | 352 | |
+| 6 | 7, 9, 8, 8 | 263 | 391 | 0 | 402 | |
+
+Trimmed cores are 901d00c for keys 1 to 3, and a1be3db with e1eeab2 reverted for keys 2 and 4 to 6. Both gave 316 for keys 2, so heartbeats and pacing cost no capacity there.
+
+Publishing resumed in every run, and at a1be3db it reached "mesh full" again within 105 s. Every block that the table counts had at least 8 copies. For keys 2 and 4 to 6, all 512 blocks were audited
+before and after: none fell below 8 copies, and those with at least 8 rose from 310, 322, 353 and 378 to 382, 386, 438 and 444.
+
+**With uneven IDs, surplus again remains beside an unsaved block.** Block 278 of keys 2 had 4 copies, and block 264 of keys 4 had 5. The blocks before them had 905 and 810 copies of rank 8 and up,
+and every one was inside its holder's core. Trims had therefore deleted all that they may. A node cannot tell that surplus from a record with 8 chosen IDs next to it, so this stays a limit.
+A core of 63%, which is just above the record in `TestBlockedNodeKeepsItsCore`, gained 10 and 0 blocks, and protects fewer records.
 
 ## A saved record that was offered as unsaved
 
