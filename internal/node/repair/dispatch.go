@@ -95,6 +95,8 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 		case sum == nil || known.hasTask || known.Liveness != placement.Live:
 		case current.now.Before(known.retryTime):
 			advanceDeadline(&current.nextTime, known.retryTime)
+		case sum.offerOrder == noOffer && (sum.hasInquiries || known.hasUnreadChanges() || isSpotCheckNext) && !r.admitInquiry(current):
+			advanceDeadline(&current.nextTime, current.now)
 		// Inquiries and offers take turns, so that a status that keeps changing starves neither.
 		case sum.hasInquiries && (sum.offerOrder == noOffer || !known.isOfferNext):
 			known.isOfferNext = true
@@ -125,6 +127,11 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 		return cmp.Or(cmp.Compare(demands[a].offerOrder, demands[b].offerOrder), cmp.Compare(a.offerSeconds.GetValue(current.now), b.offerSeconds.GetValue(current.now)))
 	})
 	r.dispatchOffers(ctx, current, offering, demands)
+}
+
+// admitInquiry paces inquiries, unless a record's safety or the node's space depends on them.
+func (r *Repairer) admitInquiry(current *pass) bool {
+	return current.BelowSavedCount > 0 || r.handOffRadius != placement.MaxRadius || r.inquiries.AllowN(current.now, 1)
 }
 
 // selectInquiries starts with the records that known has never answered for. They count as

@@ -43,6 +43,9 @@ const (
 	// again every replanInterval, after a burst of replanBurst times.
 	replanInterval = 8 * time.Second
 	replanBurst    = 8
+	// After a restart or a partition, every node has inquiries for all its partners at once.
+	// They start inquiryInterval apart, after a burst of network.SavedCopies.
+	inquiryInterval = 700 * time.Millisecond
 	// maxPassCost bounds planning to about a tenth of a core. A plan costs 1, and the rest of the work for a page costs pageCost.
 	maxPassCost = 60_000
 	pageCost    = 5
@@ -100,6 +103,7 @@ type Repairer struct {
 	handOffRadius uint64
 	planned       inputs
 	replans       *rate.Limiter
+	inquiries     *rate.Limiter
 	nextPassTime  time.Time
 	// These are the earliest times for a HolderCheck.
 	nextCheckTime, nextOptionalCheckTime time.Time
@@ -115,7 +119,7 @@ func New(node Node) *Repairer {
 	r := &Repairer{
 		Node: node, pacer: pacer{phase: rand.N(maxRepairPhase)}, pages: newPageList(node.Archive, time.Now()),
 		nodeCount: placement.PeakCount{Window: placement.PartitionWindow}, handOffRadius: placement.MaxRadius,
-		replans: rate.NewLimiter(rate.Every(replanInterval), replanBurst),
+		replans: rate.NewLimiter(rate.Every(replanInterval), replanBurst), inquiries: rate.NewLimiter(rate.Every(inquiryInterval), network.SavedCopies),
 	}
 	r.summary.Store(new(Summary))
 	return r
