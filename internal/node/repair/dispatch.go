@@ -129,9 +129,9 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 	r.dispatchOffers(ctx, current, offering, demands)
 }
 
-// admitInquiry paces inquiries, unless a record's safety or the node's space depends on them.
+// admitInquiry paces inquiries after a restart, unless an unsaved record or a hand-off depends on them.
 func (r *Repairer) admitInquiry(current *pass) bool {
-	return current.BelowSavedCount > 0 || r.handOffRadius != placement.MaxRadius || r.inquiries.AllowN(current.now, 1)
+	return current.now.After(r.pacingEndTime) || current.BelowSavedCount > 0 || r.handOffRadius != placement.MaxRadius || r.inquiries.AllowN(current.now, 1)
 }
 
 // selectInquiries starts with the records that known has never answered for. They count as

@@ -43,9 +43,10 @@ const (
 	// again every replanInterval, after a burst of replanBurst times.
 	replanInterval = 8 * time.Second
 	replanBurst    = 8
-	// After a restart or a partition, every node has inquiries for all its partners at once.
-	// They start inquiryInterval apart, after a burst of network.SavedCopies.
-	inquiryInterval = 700 * time.Millisecond
+	// A node that starts with records has inquiries for all its partners at once. For inquiryPacingDuration,
+	// they start inquiryInterval apart, after a burst of network.SavedCopies. Later that would delay the detection of lost copies.
+	inquiryInterval       = 700 * time.Millisecond
+	inquiryPacingDuration = time.Minute
 	// maxPassCost bounds planning to about a tenth of a core. A plan costs 1, and the rest of the work for a page costs pageCost.
 	maxPassCost = 60_000
 	pageCost    = 5
@@ -103,7 +104,8 @@ type Repairer struct {
 	handOffRadius uint64
 	planned       inputs
 	replans       *rate.Limiter
-	inquiries     *rate.Limiter
+	inquiries     *rate.Limiter // It applies until pacingEndTime.
+	pacingEndTime time.Time
 	nextPassTime  time.Time
 	// These are the earliest times for a HolderCheck.
 	nextCheckTime, nextOptionalCheckTime time.Time
@@ -120,6 +122,9 @@ func New(node Node) *Repairer {
 		Node: node, pacer: pacer{phase: rand.N(maxRepairPhase)}, pages: newPageList(node.Archive, time.Now()),
 		nodeCount: placement.PeakCount{Window: placement.PartitionWindow}, handOffRadius: placement.MaxRadius,
 		replans: rate.NewLimiter(rate.Every(replanInterval), replanBurst), inquiries: rate.NewLimiter(rate.Every(inquiryInterval), network.SavedCopies),
+	}
+	if node.Archive.GetUsage().RecordCount > 0 {
+		r.pacingEndTime = time.Now().Add(inquiryPacingDuration)
 	}
 	r.summary.Store(new(Summary))
 	return r
