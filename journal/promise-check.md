@@ -5,6 +5,7 @@ machines, each time by a model that wrote none of the code. **Neither check foun
 available" or an exceeded cap.** P3 held too, with one exception that [guarantees](../docs/guarantees.md) lists: in the second
 check, a sudden burst for an uncached 1.1 MB block exceeded 2 s for up to 10 s. A [third check](#third-check-commit-4355e17) covers protocol 2 and the upgrade.
 A [fourth check](#fourth-check-commit-4debe9b) adds proofs of absence, restarts in a minority, and overload.
+A [fifth check](#fifth-check-commit-d61f5be) adds the HTTP path, pushed heads, header ranges, near copies and deletion heartbeats.
 
 ## First check: commit `52151d4`
 
@@ -337,4 +338,80 @@ No process crashed. `nuvola-lab check` found that P1 and P4 held in its 32,840 r
 
 - The bytes of proofs of absence and of confirmations, the order of holders by distance, and the target count within 15 minutes. The median was 12 live copies 150 s after the last 30% loss, with tight caps.
 - Browsers, HTTPS, JSON-RPC, rotations, older releases, slow links, 1.1 MB blocks, chosen IDs, churn, clock skew, one-way partitions, partitions of over 15 minutes, and old or corrupt disks.
+- More than 300 nodes. Each phase ran once.
+
+## Fifth check: commit `d61f5be`
+
+A model that wrote none of the code reviewed and extended the fourth check's scripts. **No answer was wrong, no saved record was lost and no cap was exceeded.
+With 30% of the nodes down, the p99 was under 1 s on every path, but 1 of 102,109 fetches of saved blocks timed out** (finding 1).
+
+### Method
+
+- 14 virtual machines with an MTU of 1500, in three regions with round trips of 80 to 120 ms between them, 10 ms jitter and 0.05% loss. Ten, of 6 cores, ran 30 nodes each:
+  180, 60 and 60 per region. **Inside a region there was no added delay, and clients had no slow link**, so the latencies are lower than a wallet's. The processors vary, and carry the traffic.
+- A third of the nodes each had caps of 4 to 9, 10 to 18 and 30 to 46 MB. The upload limit was 20 Mbit/s, or 100 on each machine's one entry node.
+- Ledger: 6,144 blocks of 30 kB, and one of 200 kB every 4 s, final after 10, with reorganizations. A bridge started on 512 of the initial blocks 4 to 6 s before each power loss,
+  the two-way partition and the pause, so that nodes were storing and deleting. "Saved" means below a bridge's cursor.
+- Load: the fourth check's mix, open loop with a 10 s timeout, from two regions. The Go client sent 380 fetches/s over UDP and 30 with UDP blocked, and the TypeScript SDK 30 over HTTP in Node.js.
+  There were also 52 head subscriptions on these three paths, with 0 or 5 confirmations, and 460 ranges, mostly of 100 to 550 headers. Each piece was compared with the source byte for byte.
+- A sampler sized and listed each directory about every 0.4 s. After power losses, a census compared every record with the source. Given another ledger, it rejected all 2,746 records of a node.
+
+### Results
+
+The three figures in a cell are for Go over UDP, Go with UDP blocked, and the SDK. The second includes each new client's wait for UDP. The scheduling lag's p99 was at most 67 ms.
+
+| Second | Phase | Requests for saved blocks | Failed | p99 (ms) |
+| --- | --- | --- | --- | --- |
+| 0 | No fault | 11,953 | 0 | 201; 870; 1,099 |
+| 33 | 30% of the machines lose power | 10,602 | 0; **1**; 0 | 255; 911; 342 |
+| 62 | They return | 4,771 | 0 | 168; 862; 272 |
+| 75 | At second 86, all nodes, signers and bridges lose power for 9 s | 14,702 | **72; 13; 6** | 9,467; infinite; 10,317 |
+| 115 | No fault | 11,263 | 0 | 130; 861; 331 |
+| 145 | Partition: clients on the 70% side, with the bridges | 15,988 | 0 | 153; 905; 185 |
+| 145 | Clients on the 30% side | 5,316 | **21; 4; 5** | 714; 9,085; 4,007 |
+| 202 | Healed | 8,836 | 0 | 129; 861; 299 |
+| 226 | 30% of each machine's nodes get SIGSTOP | 16,619 | 0 | 258; 907; 304 |
+| 242 | Meanwhile, 200 requests/s over UDP for one 364 kB block, for 8 s | 1,580 | 0 | 782 |
+| 270 | Resumed | 2,222 | 0 | 130; 864; 557 |
+| 276 | From second 286, every machine loses 30% of the packets that it sends, for 30 s | 15,575 | **9**; 0; 0 | 1,990; 2,633; 2,767 |
+| 317 | No fault | 10,796 | 0 | 130; 861; 411 |
+| 346 | The outbound traffic of 30% of the machines is dropped | 9,827 | 0 | 254; 910; 358 |
+| 372 | Healed | 5,219 | 0 | 129; 859; 237 |
+| 386 | 30% forge, withhold, claim absence or stall, in 18 ways | 14,360 | 0 | 138; 862; 171 |
+| 402 | Meanwhile, the same burst for a 442 kB block | 1,624 | 0 | 897 |
+| 424 | All honest again | 8,184 | 0 | 129; 860; 247 |
+| 446 | 30% of the machines lose power and stay down; 130 s | 49,073 | 0 | 252; 908; 175 |
+
+| Promise | Verdict | Evidence |
+| --- | --- | --- |
+| P1 | Held | None of 231,188 fetched pieces was wrong or mislabelled. 43 were of blocks that a reorganization replaced, all under 10 s old. Go clients counted 2,055 rejections. |
+| P2 | Held | No census found a corrupt or wrong record. After both total power losses, at second 86 and at the end, every saved record had at least 13 copies. The first came within 4 s of the saving of 512 blocks. Control files without fsync lost their content. |
+| P3 | Held for the p99; see finding 1 | The five phases with 30% down or unreachable. |
+| P4 | Held | 4,289 answers of "not yet available" and 17,561 of "not found". The oldest canonical blocks among them were 62 and 36 s old, and the oldest `latest` 64 s. |
+| P5 | Held | 428,934 samples, near copies included; the fullest directory was at 96.6% of its cap. 134 radii shrank. |
+| Heads arrive in order | Held | 7,854 heads, with no wrong one, gap, duplicate or broken parent link. The longest silence was 22 s, or 64 s on the 30% side of the partition. Every subscription ran to the end. |
+| A range is one chain, or ends with an error | Held | 112,518 pieces, none wrong or out of order. Two ranges stopped at a saved block, both on the 30% side. |
+| No deletion unless 8 other holders answer | Held, to within the sampling interval | 28,421 deletions of saved records; each left at least 11 on disk. Of the 5,019 in the five phases with 30% down, 76 left fewer than 8 reachable copies, all seen within 0.4 s of the fault's start. The fourth check saw that after 6 s. |
+| A minority deletes nothing | Held | None after the first sample of either partition, until its heal. |
+| 8 copies within 2 minutes of a 30% loss | Held | 24 records had 6 or 7 live copies after 4 s, and none had fewer than 8 after 24 s. |
+
+No process crashed. The deletions include 24 copies that disappeared from one node between its last sample and the power loss at second 86. They were over 100 s old, and the node had just been deleting others.
+
+Nodes reported 3,896 near copies at second 381. No census after a power loss found a near copy with content; they are written without fsync.
+In the bursts, 96% of the fetches got a "busy" reply, and caches received 239 MB in the 19 s around the first.
+
+### Findings
+
+1. **One fetch over HTTP timed out with 30% down**, including 3 of the 10 entry nodes. At second 53, a returning Go client with UDP blocked asked by hash for a saved block that was 149 s old.
+   After 10 s it got "no node answered with a valid checkpoint or proof". Other clients fetched that block meanwhile, over UDP and HTTP. The cause was not isolated.
+2. **A saved block can be "not yet available" on the small side of a partition.** This happened 14 times, for blocks of 40 to 62 s that the large side saved after the cut. P4 allows it,
+   and the answer became "unavailable" once the checkpoint was stale.
+3. **Fetches that span a total outage can still time out**, as in the fourth check. The nodes started at second 95, and the last request that failed was sent at second 88.5. No request for a saved block that was sent from second 95 to 145 took over 2 s.
+4. **With 30% packet loss, 9 fetches failed and the p99 reached 2.8 s.** P3 does not cover this.
+
+### Not checked
+
+- The heartbeats' 250 ms bound, which is below the sampling interval. The bytes of near copies on disk, and which answers came from one. Invitations were not counted apart from other fills.
+- Real browsers, WebTransport, TLS, JSON-RPC, rotations, older releases, slow client links, 1.1 MB blocks, overload, chosen IDs, churn, clock skew, and old, empty or corrupt disks.
+- Forgeries aimed at pushed heads, header batches or invitations; a bridge in a minority; the order of holders by distance; and the target count within 15 minutes.
 - More than 300 nodes. Each phase ran once.
