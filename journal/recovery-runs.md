@@ -106,6 +106,26 @@ Both columns use today's verdict. The setups differ, and many changes lie betwee
 **Pings can sustain an overload.** With 80 nodes per core, the cores were 48% busy before `cpu-overload`, and 100% from its end until the next trigger, 40 s later.
 Nodes received 24 to 26 pings without a cause and 12 to 16 probes per fetch. A `one-way-partition` that followed a `pause` showed the same pings.
 
+## After the ping storm
+
+bfb1cd3 [paces deletions by their pings](deletion-quorum.md#heartbeats), [paces small credits](invitations.md#saturated-cpu) by the round trip, and starts repair's inquiries 700 ms apart.
+The three changes were measured together, without the later bound on an invitation's amplification, as one sequence on each of three meshes.
+
+| Figure | c8b4b4c | bfb1cd3 |
+| --- | --- | --- |
+| Recovery from `cpu-overload`; failures from 15 s after it | Over 30 s; 5 | 8, 11 and 8 s; 0 |
+| Its saturation rate, per second. The cores were 48% and 37% busy before it, so the machines differed too | 497 to 543 | 2,253 to 2,936 |
+| Fetches; bytes at 3.3 to 4.3 times that rate, over their peak | | **55 to 61%; 25 to 30%** |
+| p99 after `restart`, 6 runs, ms | 388 to 543 | 358 to 388 |
+| Requests of the partitions, over the usual | 2.1 to 4.1 | 1.7 to 2.1, in 4 runs |
+| Failures in 6 runs of `tip` | 3 | 0 |
+
+At 9,600 fetches/s, 5 cores receive about 200,000 requests/s, which leaves 25 µs for each, with the tunnel and the link emulator. A fetch that fails sends about 20 requests in its 10 s.
+Nodes already drop most of them before any cryptography, so more throughput there probably needs clients that send less.
+
+Pacing inquiries at all times was rejected, and d61f5be limits it to the minute after a restart. An unknown holding counts as a copy, so pacing delays the detection of a deficit:
+in virtual time, a record with one copy reached its owners in 47 to 66 s instead of 16. A burst of 16 instead of 8 changed nothing.
+
 ## Flash crowds
 
 300 requests/s for 3 s for a block of 1.1 to 1.2 MB, on 800 nodes with 30% down and 1,200 other fetches/s, on one machine of 32 cores unless stated.

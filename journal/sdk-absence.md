@@ -71,8 +71,16 @@ The first version kept 3 witnesses, which weakened the protection against retire
 Among 4 probed nodes, that had happened to 7% of the clients. The rule now counts shares, so 6 of 8 end the wait and 4 halve it. The tables predate that.
 With it, two runs on 400 nodes had a p50 of 470 and 440 ms, a p99 of 747 and 515 ms, and 62 and 61 kB at p99. The cause of the slower run was not traced.
 
-800 nodes were too many for those 5 cores, so **the time at that size is not confirmed**. 45 s after the outage, 48 of 100 pages got no answer, and the wait for a browser reached 57 s.
+800 nodes were too many for those 5 cores, so those runs confirm nothing. 45 s after the outage, 48 of 100 pages got no answer, and the wait for a browser reached 57 s.
 Two later runs had medians of 429 and 437 ms, and a p99 of 990 and 1,718. The earlier SDK had 660 and 1,378 just before them.
+
+On an idle 32-core machine, d61f5be then ran with 800 nodes, 9,000 blocks and 100 new pages per run. Every page got its proof.
+
+| Entry nodes down, of 12 | Browser processes | p50, ms | p99, ms | Longest wait for a browser, ms |
+| --- | --- | --- | --- | --- |
+| 4 | 20 | 442, 443, 443 | 565, 560, 567 | 6 |
+| 4 | 10, which were too few for 4 pages/s | 448 | 1,576 | 1,109 |
+| 8, by mistake | 8 | 1,626, 1,527 | 4,928, 3,621 | 3,169. Without that wait, pages took about 0.6 or 1.9 s |
 
 Not built: one entry node could relay statements that nodes of the network file sign over the page's nonce. It needs a new signed message, and still 4 connections
 to reach one live entry node in 99% of the pages, which with the proof is about 28 kB.
