@@ -28,7 +28,7 @@ func (o *operation) getWitnessRule() witnessRule {
 	if o.fetcher.Verifier == nil {
 		return witnessRule{}
 	}
-	return witnessRule{o.fetcher.Verifier.ListedNodeCount, datagramWitnessDelay, signerWitnessCount + 1}
+	return witnessRule{o.fetcher.Verifier.ListedNodeCount, datagramWitnessDelay}
 }
 
 // observeSigners takes the result err of verifying received. It reports whether it has
@@ -160,7 +160,7 @@ func (f *Fetcher) getEntryWitnessRule(entries *gatewayclient.Pool) witnessRule {
 	if f.Verifier == nil {
 		return witnessRule{}
 	}
-	return witnessRule{entries.CountPeers(), entryWitnessDelay, min(entries.CountPeers(), gatewayclient.InitialProbeCount)}
+	return witnessRule{entries.CountPeers(), entryWitnessDelay}
 }
 
 // bindEntryPages returns the function that asks an entry node for rotations, past any cache.

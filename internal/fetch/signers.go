@@ -145,7 +145,7 @@ func (f *Fetcher) AreSignersWitnessed() bool {
 	defer f.watch.mutex.Unlock()
 	now := time.Now()
 	return now.Sub(f.watch.firstReplyTime.Round(0)).Abs() <= witnessInterval && len(f.watch.inquiries) == 0 &&
-		!f.watch.getWitnessDeadline(witnessRule{peerCount: f.Verifier.ListedNodeCount, delay: datagramWitnessDelay}, now).After(now)
+		!f.watch.getWitnessDeadline(witnessRule{f.Verifier.ListedNodeCount, datagramWitnessDelay}, now).After(now)
 }
 
 // AcceptEvidence reports whether evidence from outside a fetch is of the current signers, and agrees with all earlier evidence.
@@ -203,7 +203,7 @@ func (w *signerWatch) addWitness(name string, selectionTime time.Time) {
 	defer w.mutex.Unlock()
 	if w.firstReplyTime.IsZero() {
 		w.firstReplyTime = time.Now()
-	} else if len(w.witnesses) == 2*signerWitnessCount || !selectionTime.Before(w.firstReplyTime) || slices.Contains(w.witnesses, name) {
+	} else if len(w.witnesses) == signerWitnessCount || !selectionTime.Before(w.firstReplyTime) || slices.Contains(w.witnesses, name) {
 		return
 	}
 	w.witnesses = append(w.witnesses, name)
@@ -232,13 +232,11 @@ type witnessRule struct {
 	peerCount int
 	// delay is how long the first witness waits for a second one. Two wait half as long for a third.
 	delay time.Duration
-	// askedCount peers are asked at once. Above four, the same shares of them must answer, or a few fast forgers would suffice.
-	askedCount int
 }
 
 // getWitnessDeadline returns when the wait for witnesses ends. Before the first reply, that is always after now. It requires the mutex.
 func (w *signerWatch) getWitnessDeadline(rule witnessRule, now time.Time) time.Time {
-	switch count := max(len(w.witnesses)*(signerWitnessCount+1)/max(rule.askedCount, signerWitnessCount+1), min(len(w.witnesses), 1)); {
+	switch count := len(w.witnesses); {
 	case max(count, 1) >= min(rule.peerCount, signerWitnessCount):
 		return time.Time{}
 	case count == 0:

@@ -30,6 +30,9 @@ type Pool struct {
 	OnProbe func(peer *Peer, isLive bool)
 	// SendProbe sends the request of a probe. It defaults to SendPing.
 	SendProbe func(context.Context, *Peer) error
+	// WideProbeCount spare peers are probed if no distance is known. The default is below the SDK's,
+	// because native clients also fall back during an overload, and each probe opens a connection.
+	WideProbeCount int
 
 	mutex       sync.Mutex
 	peers       []*Peer
@@ -46,7 +49,7 @@ func NewPool(entryURLs []string, client *http.Client) *Pool {
 	// A redirect would let an entry node aim the client at any other host.
 	client = new(*client)
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	pool := &Pool{SendProbe: SendPing, bannedUntil: map[string]time.Time{}, operations: map[*operation]struct{}{}, changed: make(chan struct{})}
+	pool := &Pool{SendProbe: SendPing, WideProbeCount: witnessCount, bannedUntil: map[string]time.Time{}, operations: map[*operation]struct{}{}, changed: make(chan struct{})}
 	pool.downlink = downlink{latency: initialLatency, bytesPerSecond: initialBytesPerSecond}
 	for _, index := range rand.Perm(len(entryURLs)) {
 		pool.peers = append(pool.peers, &Peer{Connection: httpConnection{client, entryURLs[index]}, URL: entryURLs[index]})

@@ -16,13 +16,10 @@ import (
 
 // These are the constants of sdk/js/src/mesh/operation.ts, verdict.ts and budget.ts, which give their reasons.
 const (
-	witnessCount               = 3
-	spareCount, wideProbeCount = 2, 7
-	requestTokens              = 3
+	witnessCount  = 3
+	spareCount    = 2
+	requestTokens = 3
 )
-
-// InitialProbeCount is the most peers that the first query of a pool probes at once.
-const InitialProbeCount = 1 + wideProbeCount
 
 // replyStatuses are the statuses whose body is an encoded content.Reply.
 var replyStatuses = []int{http.StatusOK, http.StatusAccepted, http.StatusNotFound, http.StatusGatewayTimeout}
@@ -241,7 +238,7 @@ func (o *operation) probeSpares(ctx context.Context, now time.Time) {
 	spares = slices.DeleteFunc(spares, func(peer *Peer) bool { return o.getHistory(peer).wasProbed })
 	count := spareCount
 	if len(spares) > 0 && spares[0].roundTrip == 0 {
-		count = wideProbeCount
+		count = o.pool.WideProbeCount
 	}
 	for _, peer := range spares[:min(count, len(spares))] {
 		o.getHistory(peer).wasProbed = true

@@ -40,7 +40,7 @@ type EmulatedPage struct {
 func NewEmulatedPage(config *network.Config, httpClient *http.Client, socket transport.Socket) *EmulatedPage {
 	pool := gatewayclient.NewPool(config.EntryURLs, httpClient)
 	round := newWitnessRound(config.Policy().ComputeCurrentID().Hex(), len(config.EntryURLs))
-	pool.SendProbe = round.sendProbe
+	pool.SendProbe, pool.WideProbeCount = round.sendProbe, wideProbeCount
 	return &EmulatedPage{round: round, anchor: content.TrustSigners(config.Policy()), pool: pool, sessions: newSessionSet(pool, socket)}
 }
 

@@ -14,6 +14,9 @@ const (
 	witnessDelay = 300 * time.Millisecond
 )
 
+// wideProbeCount is WIDE_PROBE_COUNT of sdk/js/src/mesh/operation.ts.
+const wideProbeCount = 7
+
 // witnessRound has the requests and delays of the SDK's first round of witnesses. It does not verify their answers.
 type witnessRound struct {
 	path       string
@@ -30,7 +33,7 @@ type witnessRound struct {
 
 func newWitnessRound(signerSetID string, entryCount int) *witnessRound {
 	r := &witnessRound{path: "/v1/rotations/" + signerSetID + "/nonce/checkpoint", isEnded: make(chan struct{}), replyTimes: map[string]time.Time{}}
-	r.askedCount = min(max(entryCount, witnessCount+1), gatewayclient.InitialProbeCount)
+	r.askedCount = min(max(entryCount, witnessCount+1), 1+wideProbeCount)
 	r.endRound = sync.OnceFunc(func() { close(r.isEnded) })
 	return r
 }
