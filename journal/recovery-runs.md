@@ -125,6 +125,17 @@ Nodes already drop most of them before any cryptography, so more throughput ther
 
 Pacing inquiries at all times was rejected, and d61f5be limits it to the minute after a restart. An unknown holding counts as a copy, so pacing delays the detection of a deficit:
 in virtual time, a record with one copy reached its owners in 47 to 66 s instead of 16. A burst of 16 instead of 8 changed nothing.
+With d61f5be, all 18 runs of `restart` and the partitions passed. The partitions took 2.0 to 2.8 times the usual requests, so they need no pacing.
+
+Three overloads at d61f5be started from 900 fetches/s, with the cores 60% busy, to reach 5 times the saturation rate. None had a failure from 15 s after it, but two missed the p99.
+**Throughput still falls as the load rises,** so the design is not finished:
+
+| Offered per second | Times the saturation rate | Verified per second, in intervals of 5 s |
+| --- | --- | --- |
+| | The peak | 1,381 to 1,555, over a level |
+| 3,600 | 2.1 to 2.2 | 1,103 to 1,559 |
+| 8,100 | 4.7 to 5.0 | 729 to 1,296 |
+| 14,500 | 8.4 to 8.9 | 14 to 24% of the peak |
 
 ## Flash crowds
 
