@@ -62,4 +62,4 @@ Their tail is new clients on `weak`. 100 kB has a floor of about 1,700 ms there 
 These clients receive 1.7 to 2.1 bytes per verified byte of a piece over 50 kB, with 45 kB of handshakes. Choosing gateways by their rate was not built: a page has too few samples, and an advertised rate is a claim.
 
 Native clients went back to 4 probes in c17fcd7. They also fall back to HTTPS when an overload delays UDP, and with 8 probes the `load` trigger on 400 nodes exhausted a replay's 20,000 file descriptors.
-With 4, one run passed with a peak of 19,278. The fallback thus still opens many connections during an overload.
+With 4, one run passed with a peak of 19,278, and the next exhausted them again. The fallback thus still opens many connections during an overload.

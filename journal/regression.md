@@ -7,6 +7,15 @@ Each row is one run on a 32-core virtual machine that ran nothing else. Times ar
 | --- | --- | --- | --- | --- | --- | --- |
 | 6f2d173 | No failure; p50 209, **p99 2,809**, **12.1 of CPU per fetch** | No failure; p99 1,578; **native `wifi` 749**; **native `cellular` 1,120 after the fault** | **7 failed, p99 9,919**; none failed, **p99 7,175** | `delay-30` 288, 277, 1.4x; `pause` 277, 306, **3.5x**; `load` 306, 288, 3.0x | **2.9 exchanges/s, 2.1 kB/s, 0.32% of a core, 31.8 MB** | **Failed** all six, in 711 s |
 | 4debe9b | No failure; p50 174, p99 313, **11.2 of CPU per fetch** | No failure; p99 1,587; **native `wifi` 738** | No failure; **p99 3,387**; **3,518** | `delay-30` 306, 288, 1.3x; `pause` 288, 294, **3.2x**; `load` 294, 306, 2.8x | **3.0 exchanges/s**, 1.8 kB/s, **0.40% of a core, 32.1 MB** | **Failed** all six, in 714 s. No promise was violated outside a trigger |
+| d61f5be | No failure; p50 175, p99 314, **13.1 of CPU per fetch** | No failure; **p99 1,519; UDP `wifi` 545, `cellular` 875; no UDP 2,176** | No failure; **p99 3,036**; **2,804** | **Did not complete** | 1.3 exchanges/s, 1.2 kB/s, **0.31% of a core, 33.2 MB** | **Failed** all six, in 882 s |
+| c17fcd7 | No failure; p50 175, p99 311, **15.0 of CPU per fetch. The warm-up's p99 of 4,687 violated P3** | No failure; **p99 1,497; UDP `wifi` 418, `cellular` 740; no UDP 2,109** | No failure; **p99 2,602**; **4,971** | **Did not complete** | 1.3 exchanges/s, 1.2 kB/s, 0.24% of a core, **34.2 MB** | **Failed** all six, in 880 s |
+
+The last two runs were on different machines, and `field` has stricter limits in them. Three of their results are worse than at 4debe9b, and are not fixed:
+
+- In `recovery`, a replay exhausted its 20,000 file descriptors during `load`. Halving the [fallback's probes](near-gateways.md) in c17fcd7 did not suffice:
+  `load` alone then passed once (294, 306, 2.1x), but the full sequence failed again. The likely cause is the HTTPS connections of new clients whose UDP fetch is slow.
+- CPU per fetch rose from 11.2. The runs did not alternate, so the machines may explain part of that.
+- At c17fcd7, `peak` had a scheduling lag of up to 5.1 s, and the carrier's crowd of 1.1 s. That points to a saturated host, but the cause was not traced.
 
 The target did not run after each change to the fetch path: the one idle machine was shared with [the runs on many machines](recovery-runs.md), which stood in for it.
 
