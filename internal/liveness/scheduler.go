@@ -16,6 +16,11 @@ import (
 // MaxLateness is how late a node may run a timer or read a datagram before it stops blaming silence on others.
 const MaxLateness = 100 * time.Millisecond
 
+// IsEndpointLate reports whether the node's own lack of CPU can explain a failed exchange of endpoint.
+func IsEndpointLate(endpoint interface{ GetLateness() time.Duration }) bool {
+	return endpoint.GetLateness() > MaxLateness
+}
+
 // Peer is what the scheduler needs to know about a table entry.
 type Peer struct {
 	wire.Contact

@@ -31,7 +31,7 @@ func (m *Memory) observeAnswer(now time.Time, answer Answered, isSeed bool) {
 		clear(m.nearPeers)
 	}
 	m.roundTrip += (sample - m.roundTrip) / 8
-	wasNear := m.nearPeers[getCell(peer)].Contact == peer
+	wasNear := m.isNearPeer(peer)
 	if wasNear || len(m.nearPeers) == 0 {
 		m.nearRoundTrip += routing.NearMargin / 8 // The client's own link may have become slower.
 	}
@@ -49,6 +49,11 @@ func (m *Memory) observeAnswer(now time.Time, answer Answered, isSeed bool) {
 			m.addNearPeer(NearPeer{Contact: answer.Contacts[index], SeenTime: uint32(now.Unix())})
 		}
 	}
+}
+
+// isNearPeer requires m.mutex.
+func (m *Memory) isNearPeer(peer wire.Contact) bool {
+	return m.nearPeers[getCell(peer)].Contact == peer
 }
 
 // addNearPeer requires m.mutex.
@@ -92,14 +97,14 @@ func (m *Memory) selectNearPeers(now time.Time, target uint64, count int) (selec
 func (m *Memory) hasAnsweredNearby(peer wire.Contact) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.nearPeers[getCell(peer)].Contact == peer && m.nearPeers[getCell(peer)].HasAnswered
+	return m.isNearPeer(peer) && m.nearPeers[getCell(peer)].HasAnswered
 }
 
 // checkSilence reports whether peer should have answered a query of the given age, and then forgets that it is near.
 func (m *Memory) checkSilence(peer wire.Contact, age time.Duration) (isSilent bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.nearPeers[getCell(peer)].Contact == peer && m.nearRoundTrip > 0 && age > computeReplyTimeout(m.nearRoundTrip) {
+	if m.isNearPeer(peer) && m.nearRoundTrip > 0 && age > computeReplyTimeout(m.nearRoundTrip) {
 		delete(m.nearPeers, getCell(peer))
 		return true
 	}

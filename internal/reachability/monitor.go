@@ -206,24 +206,19 @@ func (m *Monitor) askPeer(ctx context.Context, peer wire.Contact, delay time.Dur
 	var result wire.DialBackResult
 	sendTime := time.Now().Add(delay)
 	// A late node would discard the failures that further witnesses report.
-	if !timing.Sleep(ctx, delay) || delay > 0 && m.isLate() || m.Endpoint.WithCause(transport.CauseProbe).Exchange(ctx, peer, &wire.DialBack{Sender: m.GetContact()}, &result) != nil {
+	if !timing.Sleep(ctx, delay) || delay > 0 && liveness.IsEndpointLate(m.Endpoint) || m.Endpoint.WithCause(transport.CauseProbe).Exchange(ctx, peer, &wire.DialBack{Sender: m.GetContact()}, &result) != nil {
 		return Unknown
 	}
 	if result.IsReachable {
 		return Reachable
 	}
-	if time.Since(sendTime) >= maxFailureDelay || m.isLate() {
+	if time.Since(sendTime) >= maxFailureDelay || liveness.IsEndpointLate(m.Endpoint) {
 		return Unknown
 	}
 	if wire.IsPublic(peer.Address.Addr()) {
 		m.hasPublicWitness.Store(true)
 	}
 	return Unreachable
-}
-
-// isLate reports whether the node's own lack of CPU can explain a failed dial-back.
-func (m *Monitor) isLate() bool {
-	return m.Endpoint.GetLateness() > liveness.MaxLateness
 }
 
 // DialBack pings peer from a new socket. It returns nil if it cannot open one, or is too late to judge.
@@ -236,7 +231,7 @@ func (m *Monitor) DialBack(ctx context.Context, peer wire.Contact) *wire.DialBac
 	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
 	isReachable := endpoint.WithCause(transport.CauseProbe).Exchange(ctx, peer, new(wire.Ping), new(wire.Pong)) == nil
-	if !isReachable && m.isLate() {
+	if !isReachable && liveness.IsEndpointLate(m.Endpoint) {
 		return nil
 	}
 	return &wire.DialBackResult{IsReachable: isReachable}

@@ -116,9 +116,14 @@ func (s *Server) buildGetReply(from requester, request *wire.Get, found resoluti
 	return reply
 }
 
+// countFittingContacts returns how many more contacts, each with its round trip, keep reply within sizeLimit bytes.
+func countFittingContacts(reply *wire.GetReply, sizeLimit int) int {
+	return max(0, sizeLimit-reply.BoundSize()) / (wire.MaxContactSize + 1)
+}
+
 // addReferral names count peers for the record id. Of a crowd it names as many as keep reply within crowdLimit bytes.
 func (s *Server) addReferral(reply *wire.GetReply, id content.ID, count, crowdLimit int) {
-	maxCount := min(max(0, crowdLimit-reply.BoundSize())/(wire.MaxContactSize+1), wire.MaxReferralCount)
+	maxCount := min(countFittingContacts(reply, crowdLimit), wire.MaxReferralCount)
 	reply.Contacts, reply.ReferralKind = s.table.SelectReferral(id.Position(), count, maxCount, routing.SharedRandom, time.Now())
 	reply.RoundTrips = s.table.EncodeRoundTrips(reply.Contacts)
 }
@@ -139,7 +144,7 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 	} else if size <= max(0, replyLimit-reply.BoundSize()) {
 		// A new client would otherwise need the seeds for its next fetch too.
 		if reply.Payload = found.entry.GetPayload(request.Kind); request.KnownCheckpoint == (wire.Digest{}) {
-			s.addReferral(reply, found.id, min(referralCount, max(0, replyLimit-reply.BoundSize())/(wire.MaxContactSize+1)), 0)
+			s.addReferral(reply, found.id, min(referralCount, countFittingContacts(reply, replyLimit)), 0)
 		}
 		return
 	}

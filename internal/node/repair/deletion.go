@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -54,7 +55,7 @@ func (r *Repairer) PlanHolderCheck(distances []uint64, isOptional bool) *HolderC
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	check := &HolderCheck{isOptional: isOptional, repairer: r, records: make(map[content.ID]*checkedRecord), pendingConfirmers: make(map[wire.Contact]recipient)}
-	if now := time.Now(); now.Before(r.nextCheckTime) || isOptional && (now.Before(r.nextOptionalCheckTime) || r.isLate()) {
+	if now := time.Now(); now.Before(r.nextCheckTime) || isOptional && (now.Before(r.nextOptionalCheckTime) || liveness.IsEndpointLate(r.Endpoint)) {
 		return check
 	}
 	for _, distance := range distances {
@@ -99,7 +100,7 @@ func (c *HolderCheck) DeleteRecords(ctx context.Context, deleteRecord func(conte
 	monitor.watchPeers(slices.Collect(maps.Keys(c.pendingConfirmers)), heartbeatInterval)
 	monitor.watchPeers(poll.getAskedPeers(), poll.getPingInterval())
 	isValid := func() bool {
-		return ctx.Err() == nil && !c.repairer.GetSummary().IsCutOff && measureAge(startTime) <= confirmationLifetime && (!c.isOptional || !c.repairer.isLate())
+		return ctx.Err() == nil && !c.repairer.GetSummary().IsCutOff && measureAge(startTime) <= confirmationLifetime && (!c.isOptional || !liveness.IsEndpointLate(c.repairer.Endpoint))
 	}
 	hasQuorum := func() bool { return poll.hasQuorum(len(monitor.listSilentPeers(poll.getAskedPeers()))) }
 	for progressTime := startTime; len(remaining) > 0 && isValid(); {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -182,7 +183,7 @@ func (r *Repairer) recordResult(ctx context.Context, peer recipient, kind taskKi
 		failureLimit = 1 // A ban applies only to the node's own table.
 	case errors.Is(err, transport.ErrBusy):
 		failureLimit = maxBusyCount
-	case err != nil && r.isLate():
+	case err != nil && liveness.IsEndpointLate(r.Endpoint):
 		isOwnFault = true
 	case err != nil:
 		isSilent = !r.Prober.Probe(peer.Contact)

@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/nuvola-mesh/nuvola/internal/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -140,11 +139,6 @@ type inputs struct {
 // GetSummary returns the outcome of the latest pass.
 func (r *Repairer) GetSummary() Summary {
 	return *r.summary.Load()
-}
-
-// isLate reports whether the node is short of CPU.
-func (r *Repairer) isLate() bool {
-	return r.Endpoint.GetLateness() > liveness.MaxLateness
 }
 
 // IsSending reports whether an offer is in progress.
