@@ -77,7 +77,18 @@ func (d *Directory) acquireLock(expected metadata) error {
 	if err := d.checkMetadata(expected); err != nil {
 		return err
 	}
-	return atomicfile.RemoveTemporaryFiles(d.path)
+	_ = atomicfile.RemoveTemporaryFiles(d.path) // A read-only directory must still open. The next Open retries.
+	return nil
+}
+
+// CheckLock returns an error unless the path of the lock file still names the file that Open has locked.
+func (d *Directory) CheckLock() error {
+	locked, lockedError := d.lock.Stat()
+	current, currentError := os.Stat(d.lock.Path())
+	if err := errors.Join(lockedError, currentError); err != nil || os.SameFile(locked, current) {
+		return err
+	}
+	return fmt.Errorf("data directory %s was replaced after it was locked", d.path)
 }
 
 func (d *Directory) checkMetadata(expected metadata) error {

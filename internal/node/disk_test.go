@@ -14,7 +14,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// breakRecordsDirectory makes every access to a record fail with ENOTDIR, also for root.
+// breakRecordsDirectory makes every write of a record fail, also for root.
 func breakRecordsDirectory(t *testing.T, broken *testmesh.Node) (restore func()) {
 	path, backupPath := filepath.Join(broken.Config.DataDirectory, "records"), filepath.Join(t.TempDir(), "records")
 	testmesh.RequireNoError(t, os.Rename(path, backupPath))
@@ -65,7 +65,10 @@ func TestTransientReadErrorAsksChallengerToRetry(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		holder, history := mesh.StartNodes(2, nil)[0], testmesh.NewLedger(t, mesh.Signers, 1, 1, 100)
 		holder.StoreRecords(history.State, history.Records...)
-		defer breakRecordsDirectory(t, holder)()
+		// Reads of the pack now fail with EISDIR, also for root.
+		path := filepath.Join(holder.Config.DataDirectory, "records", "pack-1")
+		testmesh.RequireNoError(t, os.Remove(path))
+		testmesh.RequireNoError(t, os.Mkdir(path, 0o700))
 		result, err := replication.Challenge(t.Context(), mesh.Requester.Endpoint, holder.Contact, testmesh.NewItems(history.Records...))
 		testmesh.RequireNoError(t, err)
 		testmesh.RequireEqual(t, "outcome", result.Outcomes[0], replication.OutcomeRetry)

@@ -127,16 +127,16 @@ type node struct {
 // InitDataDirectory creates a node's data directory and key, unless they
 // exist, and returns the public key.
 func InitDataDirectory(directory string, networkID ledger.Hash, capBytes int64) (ed25519.PublicKey, error) {
-	opened, err := store.Open(store.Options{Directory: directory, NetworkID: networkID, Cap: capBytes})
+	key, err := store.InitKey(store.Options{Directory: directory, NetworkID: networkID, Cap: capBytes})
 	if err != nil {
 		return nil, err
 	}
-	return opened.PrivateKey().Public().(ed25519.PublicKey), opened.Close()
+	return key.Public().(ed25519.PublicKey), nil
 }
 
-// Run runs a node until ctx ends.
+// Run runs a node until ctx ends. It restarts the node when another data directory appears at its path.
 func Run(ctx context.Context, config Config) error {
-	return runNode(ctx, config, false, func(n *node) error {
+	return runWithRestarts(ctx, config, func(n *node) error {
 		n.tasks.Go(func() { n.migrator.Run(n.ctx) })
 		if n.joinMesh(n.ctx) {
 			n.startRepair()

@@ -65,6 +65,7 @@ type rootUsage struct {
 	blobBytes        int64 // all metadata blobs
 	largestBlobBytes int64
 	otherBytes       int64 // the directory itself, keys, radius and foreign files
+	foreignBytes     int64 // the part of otherBytes that the store did not write
 }
 
 // budget divides the cap. Its methods perform no I/O.

@@ -70,7 +70,7 @@ func (b *writeBreaker) scheduleProbe(now time.Time) {
 // observeWrite starts or extends a write fault unless result is nil or a
 // documented refusal. It returns result.
 func (s *Store) observeWrite(result error) error {
-	for _, refusal := range []error{nil, ErrFull, ErrOutsideRadius, ErrTooLarge, ErrClosed} {
+	for _, refusal := range []error{nil, ErrFull, ErrOutsideRadius, ErrTooLarge, ErrClosed, errDamagedInode} {
 		if errors.Is(result, refusal) {
 			return result
 		}
@@ -100,7 +100,7 @@ func (s *Store) ProbeWrites() {
 // writeProbe writes, syncs and removes a temporary file of at least blobSize
 // bytes, and syncs the records directory. It requires writeLock.
 func (s *Store) writeProbe(blobSize int64) error {
-	if err := s.measureRoot(); err != nil {
+	if err := cmp.Or(s.pinned.CheckPaths(), s.measureRoot()); err != nil {
 		return err
 	}
 	// Half of the free space leaves room for the file's extent blocks.

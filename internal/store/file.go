@@ -10,17 +10,23 @@ import (
 	"syscall"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
 )
 
 const temporaryPrefix = ".nuvola-tmp-"
 
-func isTemporaryName(name string) bool {
+func parseTemporaryName(name string) (uint64, bool) {
 	suffix, found := strings.CutPrefix(name, temporaryPrefix)
 	if !found {
-		return false
+		return 0, false
 	}
-	_, err := strconv.ParseUint(suffix, 10, 64)
-	return err == nil
+	number, err := strconv.ParseUint(suffix, 10, 64)
+	return number, err == nil
+}
+
+func isTemporaryName(name string) bool {
+	_, isTemporary := parseTemporaryName(name)
+	return isTemporary
 }
 
 // allocateTemporaryPath returns an unused path in directory. It requires writeLock.
@@ -67,7 +73,7 @@ func isDamage(err error) bool {
 	return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || isMediaError(err)
 }
 
-// isMediaError reports whether err is what a bad sector causes.
+// isMediaError reports whether err is what a bad sector or a damaged inode causes.
 func isMediaError(err error) bool {
-	return errors.Is(err, syscall.EIO)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, vfs.ErrCorruptMetadata)
 }

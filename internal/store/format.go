@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
 )
 
 const (
@@ -62,6 +63,15 @@ func encodeHeader(record Record) []byte {
 	encoded = binary.BigEndian.AppendUint32(encoded, uint32(len(record.Data)))
 	encoded = binary.BigEndian.AppendUint32(encoded, computeChecksum(record.Data))
 	return binary.BigEndian.AppendUint32(encoded, computeChecksum(encoded))
+}
+
+// writeFile sets the final length of a new file before write fills it. XFS allocates beyond
+// the end of a file for each write that extends it, and that space would exceed the file's charge.
+func writeFile(file vfs.File, length int64, write func(io.Writer) error) error {
+	if err := file.Truncate(length); err != nil {
+		return err
+	}
+	return write(file)
 }
 
 func writeRecord(writer io.Writer, record Record) error {

@@ -16,6 +16,7 @@ import (
 const (
 	keyFileName       = "node.key"
 	backupKeyFileName = "node.key.backup"
+	keyCopyCount      = 2
 )
 
 // CreateWithKey creates a store with a chosen key. options.Directory must not exist.

@@ -106,6 +106,16 @@ func (s *Store) SetRadius(radius uint64) error {
 	return nil
 }
 
+// LimitRadius lowers the radius until the next SetRadius or Open, and writes nothing. It lets a node
+// evict records from a file system that has no space for SetRadius.
+func (s *Store) LimitRadius(radius uint64) {
+	s.lockWriter()
+	defer s.unlockWriter()
+	s.namespaceMutex.Lock()
+	defer s.namespaceMutex.Unlock()
+	s.radius.Store(min(radius, s.Radius()))
+}
+
 func encodeRadius(radius uint64) []byte { return binary.BigEndian.AppendUint64(nil, radius) }
 
 // loadRadius treats a missing or damaged radius as the maximum, at which no
@@ -157,7 +167,7 @@ func (s *Store) writeTemporaryFile(length int64, write func(io.Writer) error) (s
 		return "", err
 	}
 	s.updateState(func() { s.budget.rootWriteBytes += s.blockSize.estimateAllocation(length) })
-	if err = write(file); err == nil {
+	if err = writeFile(file, length, write); err == nil {
 		err = file.Sync()
 	}
 	return path, errors.Join(err, file.Close())

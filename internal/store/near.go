@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"path/filepath"
@@ -127,7 +128,7 @@ func (s *Store) writeNearCopy(record Record, size int64) error {
 		return err
 	}
 	s.updateState(func() { s.budget.nearBytes += size })
-	err = errors.Join(writeRecord(file, record), file.Close())
+	err = errors.Join(writeFile(file, record.getLength(), func(writer io.Writer) error { return writeRecord(writer, record) }), file.Close())
 	// The estimate stays charged, because the file system may allocate later.
 	measuredSize, _ := s.measureFile(path)
 	s.updateState(func() {
@@ -231,6 +232,9 @@ func (s *Store) scanNearCopies() (damaged []content.ID, err error) {
 	s.nearIndex.origin = s.nodeID.Position()
 	directory := s.getRootPath(nearDirectoryName)
 	info, err := s.fileSystem.Stat(directory)
+	if isMediaError(err) {
+		return nil, nil // scanRoot has charged it.
+	}
 	if err != nil || !info.Mode.IsDir() {
 		return nil, ignoreNotExist(err)
 	}

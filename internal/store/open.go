@@ -1,11 +1,13 @@
 package store
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/nuvola-mesh/nuvola/internal/datadir"
 	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
@@ -28,15 +30,37 @@ type Options struct {
 	AllowOverCap bool
 	FS           FS // nil selects the operating system
 	// IsAuthentic, if set, recovers the records that follow a damaged header in a pack. It must verify
-	// a record like one from a peer, and not use the store. Open does not call it; see RepairPacks.
+	// a record like one from a peer, and not use the store. A record that it rejects stays in the pack, because
+	// it may verify later. Open does not call it; see RepairPacks.
 	IsAuthentic func(Record) bool
 }
 
 // Open locks the data directory, loads or creates the node's key and rebuilds the
 // index. After ErrCapTooSmall, ErrOverCap or a key error, no file has changed.
 func Open(options Options) (*Store, error) {
+	return openDirectory(options, func(s *Store) error { return s.loadDirectory(options) })
+}
+
+// InitKey returns the node's key. It creates the data directory and the key
+// unless they exist, and otherwise changes no file, so Open still finds all damage.
+func InitKey(options Options) (ed25519.PrivateKey, error) {
+	s, err := openDirectory(options, func(s *Store) error {
+		if namesToWrite, err := s.loadKey(); len(namesToWrite) < keyCopyCount {
+			return err
+		}
+		return s.loadDirectory(options)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.privateKey, s.Close()
+}
+
+// openDirectory locks and pins the data directory, and then calls load.
+func openDirectory(options Options, load func(*Store) error) (*Store, error) {
+	pinned, fileSystem := new(vfs.Pinned), options.FS
 	if options.FS == nil {
-		options.FS = vfs.OS{}
+		options.FS, fileSystem = vfs.OS{}, pinned
 	}
 	size, err := findBlockSize(options.FS, options.Directory)
 	if err != nil {
@@ -57,19 +81,27 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		fileSystem:    options.FS,
-		directoryLock: lock,
-		blockSize:     size,
-		isAuthentic:   options.IsAuthentic,
-		writeLock:     make(chan struct{}, 1),
+		fileSystem:       fileSystem,
+		pinned:           pinned,
+		unverifiedCounts: make(map[packNumber]int),
+		directoryLock:    lock,
+		blockSize:        size,
+		isAuthentic:      options.IsAuthentic,
+		writeLock:        make(chan struct{}, 1),
 		catalog: catalog{
 			packs:  packTable{byNumber: make(map[packNumber]pack)},
 			budget: budget{blockSize: size, capBytes: options.Cap, limitBytes: options.Cap},
 		},
 	}
-	if err := s.loadDirectory(options); err != nil {
-		return nil, errors.Join(err, lock.Close())
+	if err = s.pinDirectory(options.Directory); err == nil {
+		err = load(s)
 	}
+	if err != nil {
+		return nil, errors.Join(err, pinned.Close(), lock.Close())
+	}
+	// This makes a new data directory's own entry durable. It fails if the parent
+	// is unreadable or read-only, but then the node did not create that entry.
+	_ = options.FS.SyncDirectory(filepath.Dir(s.directory))
 	return s, nil
 }
 
@@ -101,12 +133,8 @@ func findBlockSize(fileSystem FS, path string) (blockSize, error) {
 }
 
 // loadDirectory performs every read and check before the first write.
-func (s *Store) loadDirectory(options Options) (err error) {
-	if s.directory, err = filepath.EvalSymlinks(options.Directory); err != nil {
-		return err
-	}
-	s.recordsDirectory = s.getRootPath(recordsDirectoryName)
-	repairs, err := s.loadKeyAndRadius()
+func (s *Store) loadDirectory(options Options) error {
+	repairs, isKeyNew, err := s.loadKeyAndRadius()
 	if err != nil {
 		return err
 	}
@@ -140,7 +168,10 @@ func (s *Store) loadDirectory(options Options) (err error) {
 	if err := errors.Join(s.removeNearCopies(damagedNearCopies...), s.releaseNearSpace(0)); err != nil && s.budget.computeUsedBytes() > s.budget.limitBytes {
 		return fmt.Errorf("%w: delete near copies: %w", ErrOverCap, err)
 	}
-	if err := s.repairDirectory(scan.obsoletePaths, repairs); err != nil {
+	if err := s.observeWrite(s.repairDirectory(scan.obsoletePaths, repairs)); err != nil && (isKeyNew || s.index.entryCount == 0 && !s.budget.hasPacks) {
+		return err
+	}
+	if err := errors.Join(s.syncDirectories(), s.pinned.CheckPaths()); err != nil {
 		return err
 	}
 	_ = s.directoryLock.RaiseVersion() // A node that cannot write must still serve. The next Open retries.
@@ -156,12 +187,11 @@ type fileRepair struct {
 	data []byte
 }
 
-func (s *Store) loadKeyAndRadius() ([]fileRepair, error) {
+func (s *Store) loadKeyAndRadius() (repairs []fileRepair, isKeyNew bool, err error) {
 	keyNames, err := s.loadKey()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	var repairs []fileRepair
 	for _, name := range keyNames {
 		repairs = append(repairs, fileRepair{name, s.privateKey.Seed()})
 	}
@@ -169,16 +199,12 @@ func (s *Store) loadKeyAndRadius() ([]fileRepair, error) {
 	if !isRadiusValid {
 		repairs = append(repairs, fileRepair{radiusFileName, encodeRadius(s.Radius())})
 	}
-	return repairs, err
+	return repairs, len(keyNames) == keyCopyCount, err
 }
 
-// repairDirectory removes obsolete files, writes missing ones, and makes durable
-// the renames of a process that was killed before its directory fsync.
+// repairDirectory removes obsolete files and writes missing ones.
 func (s *Store) repairDirectory(obsoletePaths []string, repairs []fileRepair) error {
-	if err := errors.Join(s.removeFiles(obsoletePaths), s.measureRoot()); err != nil {
-		return err
-	}
-	if err := s.fileSystem.MakeDirectory(s.recordsDirectory); err != nil {
+	if err := errors.Join(s.removeObsoleteFiles(obsoletePaths), s.measureRoot(), s.createRecordsDirectory()); err != nil {
 		return err
 	}
 	for _, repair := range repairs {
@@ -186,9 +212,31 @@ func (s *Store) repairDirectory(obsoletePaths []string, repairs []fileRepair) er
 			return err
 		}
 	}
-	// This makes a new data directory's own entry durable. It fails if the parent
-	// is unreadable or read-only, but then the node did not create that entry.
-	_ = s.fileSystem.SyncDirectory(filepath.Dir(s.directory))
-	return errors.Join(s.fileSystem.SyncDirectory(s.recordsDirectory), s.fileSystem.SyncDirectory(s.directory),
-		s.measureRecordsDirectory())
+	return nil
+}
+
+// removeObsoleteFiles removes entries of the records directory. One that remains counts against the cap until the next Open.
+func (s *Store) removeObsoleteFiles(paths []string) (err error) {
+	for _, path := range paths {
+		s.pinned.Unpin(path)
+		if removeError := s.removeFile(path); removeError != nil {
+			err = removeError
+			size, _ := s.measureFile(path)
+			s.budget.unindexedBytes += size
+			number, _ := parseTemporaryName(filepath.Base(path))
+			s.temporaryCount = max(s.temporaryCount, number)
+		}
+	}
+	return err
+}
+
+// syncDirectories makes durable the renames of a process that was killed before
+// its directory fsync. A read-only file system has none to complete.
+func (s *Store) syncDirectories() error {
+	for _, directory := range []string{s.recordsDirectory, s.directory} {
+		if err := s.fileSystem.SyncDirectory(directory); err != nil && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+	}
+	return s.measureRecordsDirectory()
 }

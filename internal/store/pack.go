@@ -91,7 +91,7 @@ func (t *packTable) takeRefillable() packNumber {
 	return number
 }
 
-// allocateNumber returns a number that no file has.
+// allocateNumber returns a number that no pack in the table has.
 func (t *packTable) allocateNumber() packNumber {
 	for {
 		t.lastNumber++

@@ -24,6 +24,23 @@ func (s *Store) getPack(number packNumber) pack {
 	return s.packs.byNumber[number]
 }
 
+// maxDamagedNameCount consecutive pack names with damaged inodes show that the whole disk fails. One sector holds up to 32 inodes.
+const maxDamagedNameCount = 64
+
+// findUnusedPackNumber also skips the files that the catalog lacks, so that a new pack replaces none. It requires writeLock.
+func (s *Store) findUnusedPackNumber() (number packNumber, err error) {
+	for damagedCount := 0; damagedCount < maxDamagedNameCount; {
+		s.updateState(func() { number = s.packs.allocateNumber() })
+		switch _, err = s.fileSystem.Stat(s.getPackPath(number)); {
+		case isMediaError(err):
+			damagedCount++
+		case err != nil:
+			return number, ignoreNotExist(err)
+		}
+	}
+	return noPack, err
+}
+
 // decodePack returns the intact records of a pack, or if onlyID is not nil just
 // that record. It skips a record whose payload is corrupt, but stops at a corrupt
 // header: a search for the next one could find a forged header inside a payload.
@@ -96,6 +113,15 @@ func (s *Store) loadLiveRecords(number packNumber, omittedID *content.ID) (packC
 	if live.isUnreadable() {
 		err = live.mediaError
 	}
+	// Only RepairPacks indexes the records that have verified since the last rewrite, so they stay unverified here.
+	for _, record := range live.records[live.alignedCount:] {
+		if !s.Has(record.ID) {
+			live.unverified = append(live.unverified, record)
+		}
+	}
+	if s.unverifiedCounts[number] = len(live.unverified); len(live.unverified) == 0 {
+		delete(s.unverifiedCounts, number)
+	}
 	s.namespaceMutex.Lock()
 	defer s.namespaceMutex.Unlock()
 	s.stateMutex.Lock()
@@ -146,21 +172,21 @@ func (s *Store) rewritePack(number packNumber, removedID *content.ID) error {
 	case err != nil:
 		return err
 	}
-	return s.replacePack(number, live.records, removedID)
+	return s.replacePack(number, live, removedID)
 }
 
-// replacePack makes records the content of a pack, and drops removedID unless it is nil. It requires writeLock.
-func (s *Store) replacePack(number packNumber, records []Record, removedID *content.ID) (err error) {
-	staged := &stagedFile{number: number}
-	if len(records) > 0 {
-		if staged, err = s.stagePack(number, records); err != nil {
+// replacePack makes kept the content of a pack, and drops removedID unless it is nil. It requires writeLock.
+func (s *Store) replacePack(number packNumber, kept packContent, removedID *content.ID) (err error) {
+	staged, isEmpty := &stagedFile{number: number}, len(kept.records)+len(kept.unverified) == 0
+	if !isEmpty {
+		if staged, err = s.stageShrunkPack(number, kept); err != nil {
 			return err
 		}
 		s.syncStagedFile(staged)
 	}
 	s.namespaceMutex.Lock()
 	defer s.namespaceMutex.Unlock()
-	if len(records) == 0 {
+	if isEmpty {
 		staged.err = s.removeFile(s.getPackPath(number))
 	} else if s.renameStagedFile(staged); staged.err != nil {
 		s.abortStagedFile(staged)

@@ -186,7 +186,7 @@ func (s *Store) stageExistingPack(number packNumber, omittedID *content.ID) (*st
 	if err != nil {
 		return nil, err
 	}
-	return s.stagePack(number, live.records)
+	return s.stagePack(number, live)
 }
 
 // stageOpenPack returns a staged pack with room. It prefers refilling a pack to a new one.
@@ -196,12 +196,13 @@ func (s *Store) stageOpenPack(current *group) (staged *stagedFile, err error) {
 	}
 	var number packNumber
 	s.updateState(func() { number = s.packs.takeRefillable() })
-	if number != noPack && !current.hasPack(number) {
+	if number != noPack && !current.hasPack(number) && s.unverifiedCounts[number] == 0 {
 		staged, _ = s.stageExistingPack(number, nil) // An unreadable pack must not fail a new record.
 	}
 	if staged == nil {
-		s.updateState(func() { number = s.packs.allocateNumber() })
-		staged, err = s.stagePack(number, nil)
+		if number, err = s.findUnusedPackNumber(); err == nil {
+			staged, err = s.stagePack(number, packContent{})
+		}
 	}
 	current.openPack = staged
 	return staged, err
@@ -221,7 +222,7 @@ func (g *group) addRequest(staged *stagedFile, request *putRequest, growth int64
 	staged.requests = append(staged.requests, request)
 	staged.appendRecord(request.record)
 	if staged != g.openPack || !staged.hasRoom() {
-		staged.file.StartWriteback()
+		staged.writeContent()
 	}
 }
 

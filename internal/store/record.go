@@ -72,7 +72,7 @@ func (s *Store) rereadPackedRecord(id content.ID) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	_ = s.replacePack(entry.pack, live.records, nil) // A disk that refuses writes must still serve.
+	_ = s.replacePack(entry.pack, live, nil) // A disk that refuses writes must still serve.
 	s.syncRewrites()
 	if index := slices.IndexFunc(live.records, func(record Record) bool { return record.ID == id }); index >= 0 {
 		return live.records[index].Data, nil

@@ -137,19 +137,21 @@ func TestSearchAfterCorruptHeaderSkipsForgedRecord(t *testing.T) {
 	for offset := range headerSize {
 		data := encodeRecords(records...)
 		data[offset] ^= 1
-		found, corruptCount := searchRecords(data, newAuthenticator(records))
-		requireEqual(t, "records", string(encodeRecords(found...)), string(encodeRecords(records[1:]...)))
-		requireEqual(t, "corruptCount", corruptCount, 1)
+		found := searchRecords(data, newAuthenticator(records))
+		requireEqual(t, "records", string(encodeRecords(found.records...)), string(encodeRecords(records[1:]...)))
+		requireEqual(t, "corruptCount", found.damagedCount, 1)
 	}
 }
 
 func FuzzSearchRecords(f *testing.F) {
 	f.Add(encodeRecords(makeRecords(3, 40)...))
 	f.Add(encodeRecords(makeRecords(3, 40)...)[1:])
+	f.Add(append(encodeRecords(makeRecords(3, 40)...), encodeUnverified(makeRecords(2, 50))...))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		records, corruptCount := searchRecords(encoded, func(Record) bool { return true })
-		requireEqual(t, "absence of corruption", corruptCount == 0, bytes.Equal(encodeRecords(records...), encoded))
-		for _, record := range records {
+		found := searchRecords(encoded, func(Record) bool { return true })
+		hasMarker := bytes.HasPrefix(encoded, append(encodeRecords(found.records[:found.alignedCount]...), unverifiedMarker...))
+		requireEqual(t, "absence of corruption", found.damagedCount == 0, hasMarker || bytes.Equal(encodeRecords(found.records...), encoded))
+		for _, record := range found.records {
 			requireEqual(t, "presence in the input", bytes.Contains(encoded, encodeRecords(record)), true)
 		}
 	})

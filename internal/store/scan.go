@@ -6,17 +6,25 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/datadir"
 	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
 )
 
-// visitDirectory calls visit for each entry of directory, which may be absent.
+var ownFileNames = []string{datadir.LockFileName, datadir.MetadataFileName, keyFileName, backupKeyFileName, radiusFileName}
+
+// visitDirectory calls visit for each entry of directory, which may be absent. An entry with a
+// damaged inode has an unknown size, so it is described as an irregular file of maxPackLength.
 func (s *Store) visitDirectory(directory string, visit func(path string, info vfs.Info) error) error {
 	return ignoreNotExist(s.fileSystem.ListDirectory(directory, func(name string) error {
 		path := filepath.Join(directory, name)
 		info, err := s.fileSystem.Stat(path)
+		if isMediaError(err) {
+			info, err = vfs.Info{Mode: fs.ModeIrregular, ApparentSize: maxPackLength}, nil
+		}
 		if err == nil {
 			err = visit(path, info)
 		}
@@ -37,7 +45,7 @@ func (s *Store) addTreeSize(total *int64, path string, info vfs.Info) error {
 		return nil
 	}
 	err := s.visitDirectory(path, func(path string, info vfs.Info) error { return s.addTreeSize(total, path, info) })
-	if errors.Is(err, fs.ErrPermission) {
+	if errors.Is(err, fs.ErrPermission) || isMediaError(err) {
 		return nil
 	}
 	return err
@@ -67,11 +75,14 @@ func (s *Store) scanRoot() (usage rootUsage, obsoletePaths []string, err error) 
 			size := s.blockSize.computeCharge(info)
 			usage.blobBytes += size
 			usage.largestBlobBytes = max(usage.largestBlobBytes, size)
-		default:
+		case slices.Contains(ownFileNames, name):
 			return s.addTreeSize(&usage.otherBytes, path, info)
+		default:
+			return s.addTreeSize(&usage.foreignBytes, path, info)
 		}
 		return nil
 	})
+	usage.otherBytes += usage.foreignBytes
 	return usage, obsoletePaths, err
 }
 
@@ -117,6 +128,9 @@ func (s *Store) scanRecords() (*recordScan, error) {
 			} else if number, isPack := parsePackName(name); isPack {
 				return s.scanPack(number, info)
 			}
+		}
+		if info.Mode == fs.ModeIrregular {
+			s.unreadableCount.Add(1)
 		}
 		hasUnindexedFiles = true
 		return s.addTreeSize(&s.budget.unindexedBytes, path, info)
@@ -178,13 +192,13 @@ func (s *Store) scanPack(number packNumber, info vfs.Info) error {
 	if err != nil {
 		return err
 	}
-	if len(salvaged.records) == 0 {
+	if len(salvaged.records)+len(salvaged.unverified) == 0 {
 		salvaged.damagedCount = max(salvaged.damagedCount, 1)
 	}
 	s.getLossCounter(salvaged.mediaError).Add(uint64(salvaged.damagedCount))
 	s.addPackedRecords(number, salvaged.records)
 	s.setPackFile(number, s.blockSize.computeCharge(info))
-	if s.packs.byNumber[number].recordCount < len(salvaged.records)+salvaged.damagedCount {
+	if s.packs.byNumber[number].recordCount < len(salvaged.records)+len(salvaged.unverified)+salvaged.damagedCount {
 		s.dirtyPacks = append(s.dirtyPacks, number)
 	}
 	return nil

@@ -1,10 +1,16 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"io"
 
 	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
 )
+
+// errDamagedInode fails the write of one record, and starts no write fault.
+var errDamagedInode = errors.New("a file with a damaged inode has the record's name; run fsck")
 
 // stagedFile is a temporary file that is counted in stagedBytes. It becomes a
 // pack or the file of one record.
@@ -12,6 +18,10 @@ type stagedFile struct {
 	pack          // the content so far
 	number        packNumber
 	requests      []*putRequest
+	records       []Record // written by writeContent
+	trailer       []byte   // follows the records; see encodeUnverified
+	isWritten     bool
+	isShrinking   bool // replaces a pack with a part of its content
 	file          vfs.File
 	path          string // the temporary path; the final path once renamed
 	renamed       bool
@@ -22,9 +32,14 @@ type stagedFile struct {
 // createStagedFile creates a file for at most maxLength bytes. It requires writeLock.
 func (s *Store) createStagedFile(number packNumber, maxLength int64) (*stagedFile, error) {
 	size := s.blockSize.estimateAllocation(maxLength)
-	if err := s.ensureFreeSpace(size); err != nil {
+	if err := cmp.Or(s.pinned.CheckPaths(), s.ensureFreeSpace(size)); err != nil {
 		return nil, err
 	}
+	return s.createChargedFile(number, size)
+}
+
+// createChargedFile creates a file and charges size bytes for it, without a check of the cap. It requires writeLock.
+func (s *Store) createChargedFile(number packNumber, size int64) (*stagedFile, error) {
 	path := s.allocateTemporaryPath(s.recordsDirectory)
 	file, err := s.fileSystem.Create(path)
 	if err != nil {
@@ -35,28 +50,74 @@ func (s *Store) createStagedFile(number packNumber, maxLength int64) (*stagedFil
 }
 
 // stagePack starts the next version of a pack with the records that it keeps.
-func (s *Store) stagePack(number packNumber, records []Record) (*stagedFile, error) {
-	staged, err := s.createStagedFile(number, max(maxPackLength, sumLengths(records)))
+func (s *Store) stagePack(number packNumber, kept packContent) (*stagedFile, error) {
+	trailer := encodeUnverified(kept.unverified)
+	staged, err := s.createStagedFile(number, max(maxPackLength, sumLengths(kept.records))+int64(len(trailer)))
 	if err != nil {
 		return nil, err
 	}
-	for _, record := range records {
-		staged.appendRecord(record)
-	}
+	staged.setContent(kept.records, trailer)
 	return staged, nil
+}
+
+// stageShrunkPack is stagePack for a version that gains no record. Only such a rewrite can
+// release the space that foreign files have taken, so it requires only that the store's own files fit the cap.
+func (s *Store) stageShrunkPack(number packNumber, kept packContent) (*stagedFile, error) {
+	trailer := encodeUnverified(kept.unverified)
+	size := s.blockSize.estimateAllocation(sumLengths(kept.records) + int64(len(trailer)))
+	err := s.ensureFreeSpace(size)
+	if errors.Is(err, ErrFull) {
+		err = s.ensureFreeSpace(size - s.getBudget().root.foreignBytes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	staged, err := s.createChargedFile(number, size)
+	if err != nil {
+		return nil, err
+	}
+	staged.isShrinking = true
+	staged.setContent(kept.records, trailer)
+	return staged, nil
+}
+
+func (f *stagedFile) setContent(records []Record, trailer []byte) {
+	for _, record := range records {
+		f.appendRecord(record)
+	}
+	f.trailer = trailer
 }
 
 func (f *stagedFile) appendRecord(record Record) {
 	f.recordCount++
 	f.length += record.getLength()
-	if f.err == nil {
-		f.err = writeRecord(f.file, record)
+	f.records = append(f.records, record)
+}
+
+// writeContent writes the file once its content is complete. Later calls do nothing.
+func (f *stagedFile) writeContent() {
+	if f.isWritten {
+		return
 	}
+	f.isWritten = true
+	f.err = writeFile(f.file, f.length+int64(len(f.trailer)), func(writer io.Writer) (err error) {
+		for _, record := range f.records {
+			if err := writeRecord(writer, record); err != nil {
+				return err
+			}
+		}
+		if len(f.trailer) > 0 {
+			_, err = writer.Write(f.trailer)
+		}
+		return err
+	})
+	f.records = nil
+	f.file.StartWriteback()
 }
 
 // syncStagedFile makes the file's content durable, closes it and measures it.
 func (s *Store) syncStagedFile(staged *stagedFile) {
-	if staged.err == nil {
+	if staged.writeContent(); staged.err == nil {
 		staged.err = staged.file.Sync()
 	}
 	staged.err = errors.Join(staged.err, staged.file.Close())
@@ -79,11 +140,16 @@ func (s *Store) renameStagedFile(staged *stagedFile) {
 		}
 		path = s.getRecordPath(id)
 	}
-	if staged.err = s.checkFreeSpace(0); staged.err != nil {
-		return
+	if !staged.isShrinking {
+		// A record in a detached directory must not be confirmed, because the next Open would not find it.
+		if staged.err = cmp.Or(s.pinned.CheckPaths(), s.checkFreeSpace(0)); staged.err != nil {
+			return
+		}
 	}
 	if staged.err = s.fileSystem.Rename(staged.path, path); staged.err == nil {
 		staged.path, staged.renamed, s.recordsDirty = path, true, true
+	} else if _, err := s.fileSystem.Stat(path); isMediaError(err) && !s.replacesFile(staged) {
+		staged.err = fmt.Errorf("%w: %w", errDamagedInode, staged.err)
 	}
 }
 

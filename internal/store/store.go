@@ -12,6 +12,9 @@
 //	.nuvola-tmp-N               an unfinished write, in either directory
 //	near-copies/ID              one cached record, to which the durability below does not apply
 //
+// A pack may end with unverifiedMarker and the records that followed a damaged header
+// and have not verified yet. They are not in the index.
+//
 // Each file is immutable, so a change of a pack replaces the whole file. Each
 // record and each other file starts with this header (integers are big-endian):
 //
@@ -103,6 +106,7 @@ type Usage struct {
 // Store is an open data directory.
 type Store struct {
 	fileSystem       FS
+	pinned           *vfs.Pinned // directory and recordsDirectory
 	directory        string
 	recordsDirectory string
 	directoryLock    *datadir.Directory
@@ -122,6 +126,8 @@ type Store struct {
 	writeLock      chan struct{}
 	temporaryCount uint64
 	dirtyPacks     []packNumber // had dead or damaged records at Open
+	// unverifiedCounts has the number of unverified records of each pack that has any.
+	unverifiedCounts map[packNumber]int
 
 	// namespaceMutex is held while record file names and the index disagree.
 	namespaceMutex sync.Mutex
@@ -190,7 +196,7 @@ func (s *Store) Close() error {
 	if s.closed.Swap(true) {
 		return nil
 	}
-	return errors.Join(s.syncRecordsDirectory(), s.directoryLock.Close())
+	return errors.Join(s.syncRecordsDirectory(), s.pinned.Close(), s.directoryLock.Close())
 }
 
 func (s *Store) lockWriter()   { s.writeLock <- struct{}{} }

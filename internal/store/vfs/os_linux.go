@@ -2,6 +2,9 @@ package vfs
 
 import "golang.org/x/sys/unix"
 
+// ErrCorruptMetadata is the error for a file whose file system structures are damaged.
+const ErrCorruptMetadata = unix.EUCLEAN
+
 // GetBlockSize implements FS.
 func (OS) GetBlockSize(path string) (int64, error) {
 	var status unix.Statfs_t

@@ -12,6 +12,9 @@ var getDiskFreeSpace = windows.NewLazySystemDLL("kernel32.dll").NewProc("GetDisk
 // getAllocatedSize returns the length, which the store rounds up to clusters.
 func getAllocatedSize(info fs.FileInfo) int64 { return info.Size() }
 
+// ErrCorruptMetadata is the error for a file whose file system structures are damaged.
+const ErrCorruptMetadata = windows.ERROR_FILE_CORRUPT
+
 // GetBlockSize implements FS.
 func (OS) GetBlockSize(path string) (int64, error) {
 	encodedPath, err := windows.UTF16PtrFromString(path)

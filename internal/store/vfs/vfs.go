@@ -18,6 +18,8 @@ const (
 	directoryMode = 0o700
 )
 
+const createFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
+
 // listBatchLength record names take 80 kB.
 const listBatchLength = 1024
 
@@ -47,6 +49,8 @@ type FS interface {
 // File is a new file that is open for writing.
 type File interface {
 	io.WriteCloser
+	// Truncate sets the length of the file, and leaves the write offset unchanged.
+	Truncate(length int64) error
 	// StartWriteback asks the kernel to start writing the file's data, without
 	// waiting. It is only a hint: Sync provides durability and reports errors.
 	StartWriteback()
@@ -68,7 +72,7 @@ type osFile struct{ *os.File }
 
 // Create implements FS.
 func (OS) Create(path string) (File, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+	file, err := os.OpenFile(path, createFlags, fileMode)
 	if err != nil {
 		return nil, err
 	}
@@ -93,6 +97,11 @@ func (OS) ListDirectory(path string, visit func(name string) error) error {
 	if err != nil {
 		return err
 	}
+	return visitNames(directory, visit)
+}
+
+// visitNames calls visit with each entry name of directory, and closes it.
+func visitNames(directory *os.File, visit func(name string) error) error {
 	defer directory.Close()
 	for {
 		names, err := directory.Readdirnames(listBatchLength)
@@ -112,8 +121,9 @@ func (OS) ListDirectory(path string, visit func(name string) error) error {
 func (OS) SyncDirectory(path string) error { return atomicfile.SyncDirectory(path) }
 
 // Stat implements FS.
-func (OS) Stat(path string) (Info, error) {
-	info, err := os.Lstat(path)
+func (OS) Stat(path string) (Info, error) { return convertInfo(os.Lstat(path)) }
+
+func convertInfo(info fs.FileInfo, err error) (Info, error) {
 	if err != nil {
 		return Info{}, err
 	}
