@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -44,5 +46,34 @@ func TestFleetAvoidsMetricsAddressOfAnotherFleet(t *testing.T) {
 	otherNode.Close()
 	if secondURL := startFleet(); secondURL != firstURL {
 		t.Errorf("a restart moved the metrics from %s to %s", firstURL, secondURL)
+	}
+}
+
+func TestRefusedFleetStartKeepsStoredFlags(t *testing.T) {
+	t.Parallel()
+	reservation := listenOnStaticPort(t)
+	defer reservation.Close()
+	port := netip.MustParseAddrPort(reservation.Addr().String()).Port()
+	networkFile := strings.TrimSpace(harness.MustRun(t, "network", "init", "--dir", t.TempDir()).Stdout)
+	fleet := harness.CreateDevnet(t)
+	identity := harness.MustRun(t, "fleet", "init", "--dir", fleet.Directory, "--network", networkFile,
+		"--nodes", "1", "--listen-ip", "127.0.0.1", "--first-port", fmt.Sprint(port)).Stdout
+	harness.MustRun(t, "network", "add-bootnodes", "--network", networkFile, strings.TrimSpace(identity))
+	harness.MustRun(t, "fleet", "up", "--dir", fleet.Directory)
+	readSettings := func() string {
+		data, err := os.ReadFile(filepath.Join(fleet.Directory, "settings.json"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(data)
+	}
+	expected := readSettings()
+	for _, flag := range []string{"--first-port=9100", "--listen-ip=127.0.0.2", "--upload-limit=1Mbit"} {
+		if result := harness.Run(t, "fleet", "up", "--dir", fleet.Directory, flag); result.ExitCode != 1 || !strings.Contains(result.Stderr, "already running") {
+			t.Errorf("fleet up %s gave %+v, expected a refusal", flag, result)
+		}
+		if actual := readSettings(); actual != expected {
+			t.Errorf("the refused %s changed settings.json to %s", flag, actual)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
@@ -36,16 +37,20 @@ type group struct {
 }
 
 // prepareGroup creates or updates the files in the locked options.Directory.
-func prepareGroup(ctx context.Context, options Options) (*group, error) {
+func prepareGroup(ctx context.Context, options Options, isStart bool) (*group, error) {
 	stored, err := openSettings(options.Directory)
 	if err != nil {
 		return nil, err
 	}
+	previousFleet := stored.Options.Fleet
 	if err := stored.adoptOptions(options); err != nil {
 		return nil, err
 	}
 	g := &group{settings: stored, launcher: launcher{progress: stored.Options.Progress}}
 	if g.runningPIDs, err = FindRunning(options.Directory); err != nil {
+		return nil, err
+	}
+	if err := g.checkRunningProcesses(previousFleet, isStart); err != nil {
 		return nil, err
 	}
 	if options.Fleet != nil {
@@ -58,6 +63,26 @@ func prepareGroup(ctx context.Context, options Options) (*group, error) {
 	}
 	g.IsCreated = true
 	return g, g.save()
+}
+
+// checkRunningProcesses refuses, before any file has changed, a command that conflicts with the running processes.
+func (g *group) checkRunningProcesses(previousFleet *FleetOptions, isStart bool) error {
+	if !g.IsCreated || len(g.runningPIDs) == 0 {
+		return nil
+	}
+	if previousFleet != nil && *previousFleet != *g.Options.Fleet {
+		return fmt.Errorf("nodes in %s are already running with another --network, --listen-ip, --advertise-ip or --first-port; "+
+			"stop them with the down command, or use another --dir", g.Options.Directory)
+	}
+	if !isStart || g.Options.NodeCount > len(g.Nodes) {
+		return nil
+	}
+	processes := g.planManifest().Processes
+	if slices.ContainsFunc(processes, func(process Process) bool { return g.runningPIDs[process.Name()] == 0 }) {
+		return nil
+	}
+	return fmt.Errorf("all %d processes in %s are already running and have its data directories locked; stop them with the down command",
+		len(processes), g.Options.Directory)
 }
 
 // adoptOptions completes and checks options, and replaces the stored ones.

@@ -18,7 +18,7 @@ import (
 // processes of the one that is there. If it fails or ctx is cancelled, it stops
 // every process that it started. Otherwise they outlive the caller and ctx.
 func Up(ctx context.Context, options Options) (manifest *Manifest, err error) {
-	err = withGroup(ctx, options, func(g *group) error {
+	err = withGroup(ctx, options, true, func(g *group) error {
 		manifest, err = g.start(ctx)
 		if err != nil {
 			return errors.Join(err, g.launcher.stopChildren())
@@ -31,7 +31,7 @@ func Up(ctx context.Context, options Options) (manifest *Manifest, err error) {
 // Init creates the devnet or fleet in options.Directory without starting it,
 // and returns the identity of each node.
 func Init(ctx context.Context, options Options) (identities []network.Bootnode, err error) {
-	err = withGroup(ctx, options, func(g *group) error {
+	err = withGroup(ctx, options, false, func(g *group) error {
 		identities = g.listIdentities(len(g.Nodes))
 		return nil
 	})
@@ -39,7 +39,7 @@ func Init(ctx context.Context, options Options) (identities []network.Bootnode, 
 }
 
 // withGroup calls use while the group's directory is prepared and locked.
-func withGroup(ctx context.Context, options Options, use func(*group) error) error {
+func withGroup(ctx context.Context, options Options, isStart bool, use func(*group) error) error {
 	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func withGroup(ctx context.Context, options Options, use func(*group) error) err
 		return err
 	}
 	defer lock.Close()
-	prepared, err := prepareGroup(ctx, options)
+	prepared, err := prepareGroup(ctx, options, isStart)
 	if err != nil {
 		return err
 	}
@@ -70,10 +70,6 @@ func (g *group) start(ctx context.Context) (*Manifest, error) {
 		if manifest.Processes[index].PID = g.runningPIDs[process.Name()]; manifest.Processes[index].PID == 0 {
 			stoppedCount++
 		}
-	}
-	if stoppedCount == 0 {
-		return nil, fmt.Errorf("all %d processes in %s are already running and have its data directories locked; stop them with the down command",
-			len(manifest.Processes), g.Options.Directory)
 	}
 	fmt.Fprintf(g.Options.Progress, "starting %d processes in %s\n", stoppedCount, g.Options.Directory)
 

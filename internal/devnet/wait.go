@@ -125,7 +125,7 @@ func (g *group) waitUntilSaved(ctx context.Context, manifest *Manifest) error {
 		running, _ := FindRunning(g.Options.Directory)
 		return slices.ContainsFunc(manifest.Processes, func(process Process) bool { return running[process.Name()] == 0 })
 	}
-	var savedCount uint64
+	var savedCount, cursor uint64
 	progressTime, reporter := time.Now(), createReporter()
 	for {
 		var status bridge.Status
@@ -138,6 +138,10 @@ func (g *group) waitUntilSaved(ctx context.Context, manifest *Manifest) error {
 		if count := min(status.SavedCount, g.initialBlockCount); count > savedCount {
 			savedCount, progressTime = count, time.Now()
 		}
+		// SavedCount includes newer blocks, so only the cursor shows that the initial ones are saved.
+		if next := min(status.Cursor, g.initialBlockCount); next > cursor {
+			cursor, progressTime = next, time.Now()
+		}
 		if isPublished(status, g.initialBlockCount, time.Since(progressTime)) {
 			fmt.Fprintf(g.Options.Progress, "all %d initial blocks are saved\n", g.initialBlockCount)
 			return nil
@@ -145,7 +149,7 @@ func (g *group) waitUntilSaved(ctx context.Context, manifest *Manifest) error {
 		if err := g.launcher.checkChildren(false); err != nil {
 			return err
 		}
-		summary := fmt.Sprintf("%d of %d blocks are saved (bridge: %s)", savedCount, g.initialBlockCount, status.State)
+		summary := fmt.Sprintf("%d of %d blocks are saved (bridge: %s)", cursor, g.initialBlockCount, status.State)
 		if advice, isStalled := detectStall(status.State, time.Since(progressTime), hasStoppedProcess); isStalled && g.Options.Wait == WaitUntilSaved {
 			return fmt.Errorf("publishing stopped: %s; %s; %s", summary, advice, quoteLog(bridgeProcess.LogFile, 0))
 		}
@@ -162,7 +166,7 @@ const stateNoAnswer = "no answer"
 // keep transfers in flight forever, so with them that wait is limited.
 func isPublished(status bridge.Status, blockCount uint64, idleTime time.Duration) bool {
 	hasNewBlocks := status.CommittedCount > blockCount
-	return status.CheckpointTime != 0 && status.SavedCount >= blockCount &&
+	return status.CheckpointTime != 0 && status.Cursor >= blockCount &&
 		(status.InFlightCount == 0 || hasNewBlocks && idleTime > blockedTimeout)
 }
 

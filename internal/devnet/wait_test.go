@@ -27,3 +27,12 @@ func TestStallTimeoutDependsOnItsCause(t *testing.T) {
 		}
 	}
 }
+
+func TestNewerBlocksDoNotCountAsInitialBlocks(t *testing.T) {
+	for cursor, expected := range map[uint64]bool{29: false, 30: true} {
+		status := bridge.Status{CheckpointTime: 1, CommittedCount: 100, SavedCount: 40, Cursor: cursor}
+		if actual := isPublished(status, 30, 0); actual != expected {
+			t.Errorf("isPublished is %t for 30 initial blocks and cursor %d, expected %t", actual, cursor, expected)
+		}
+	}
+}
