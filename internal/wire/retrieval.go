@@ -159,6 +159,8 @@ type GetReply struct {
 	PushedSize uint32
 	// RoundTrips is empty, or has the sender's round trip to each of Contacts, in units of RoundTripUnit.
 	RoundTrips []byte `rlp:"optional"`
+	// UnixTime is the sender's wall clock in seconds, or 0 if it does not report it.
+	UnixTime uint64 `rlp:"optional"`
 }
 
 // DecodeRoundTrips returns RoundTrips, or nil unless it has contactCount elements.

@@ -98,8 +98,11 @@ func (m *GetReply) appendFields(buffer []byte) []byte {
 	buffer = appendLayout(buffer, m.Layout)
 	buffer = appendStrings(buffer, m.Payload)
 	buffer = appendIntegers(appendContacts(buffer, m.Contacts), uint64(m.ReferralKind))
-	if buffer = appendIntegers(appendBool(buffer, m.OmitsCheckpoint), uint64(m.PushedSize)); m.RoundTrips != nil {
+	if buffer = appendIntegers(appendBool(buffer, m.OmitsCheckpoint), uint64(m.PushedSize)); m.RoundTrips != nil || m.UnixTime != 0 {
 		buffer = appendStrings(buffer, m.RoundTrips)
+	}
+	if m.UnixTime != 0 {
+		buffer = appendIntegers(buffer, m.UnixTime)
 	}
 	return buffer
 }
@@ -124,6 +127,9 @@ func (m *GetReply) decodeFields(fields []byte) error {
 	readInteger(&r, &m.PushedSize)
 	if m.RoundTrips = nil; r.hasMore() {
 		m.RoundTrips = r.readString()
+	}
+	if m.UnixTime = 0; r.hasMore() {
+		readInteger(&r, &m.UnixTime)
 	}
 	return r.err
 }

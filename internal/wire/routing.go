@@ -61,6 +61,10 @@ type Status struct {
 	Density Density
 	// NearRadius is the greatest distance at which the node keeps near copies, or 0.
 	NearRadius uint64 `rlp:"optional"`
+	// OldestNeededTile is 1 plus the index of the oldest tile that the node needs to prove a block that it holds, or 0 for none.
+	OldestNeededTile uint64 `rlp:"optional"`
+	// LossEpoch changes whenever the node may have lost a record that it confirmed. It is 0 if the node does not report it.
+	LossEpoch uint32 `rlp:"optional"`
 }
 
 // Density is what a node's own neighborhood suggests about the whole mesh.

@@ -3,7 +3,7 @@ package wire
 // This file makes Ping and Pong directMessages. They are most of what nodes send each other.
 
 // maxStatusSize bounds a Status with its headers.
-const maxStatusSize = 96
+const maxStatusSize = 112
 
 func (m *Ping) estimateSize() int { return MaxContactSize + maxStatusSize }
 
@@ -52,10 +52,11 @@ func appendStatus(buffer []byte, s *Status) []byte {
 	buffer = closeList(appendIntegers(buffer, s.Version.Size, s.Version.Time), len(buffer))
 	buffer = appendIntegers(buffer, s.CoreRadius, uint64(s.RankLimit), uint64(s.Uptime))
 	buffer = closeList(appendIntegers(buffer, uint64(s.Density.Depth), uint64(s.Density.StoringNodeCount)), len(buffer))
-	if s.NearRadius != 0 {
-		buffer = appendIntegers(buffer, s.NearRadius)
+	optional := []uint64{s.NearRadius, s.OldestNeededTile, uint64(s.LossEpoch)}
+	for len(optional) > 0 && optional[len(optional)-1] == 0 {
+		optional = optional[:len(optional)-1]
 	}
-	return closeList(buffer, start)
+	return closeList(appendIntegers(buffer, optional...), start)
 }
 
 func (r *fieldReader) readStatus() (s Status) {
@@ -71,6 +72,12 @@ func (r *fieldReader) readStatus() (s Status) {
 	readPair(&list, &s.Density.Depth, &s.Density.StoringNodeCount)
 	if list.hasMore() {
 		readInteger(&list, &s.NearRadius)
+	}
+	if list.hasMore() {
+		readInteger(&list, &s.OldestNeededTile)
+	}
+	if list.hasMore() {
+		readInteger(&list, &s.LossEpoch)
 	}
 	r.recordError(list.err)
 	return s

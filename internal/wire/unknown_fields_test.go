@@ -40,13 +40,13 @@ func listStructPaths(value reflect.Value, encoded any, path []int) (paths [][]in
 }
 
 func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
-	contacts, status := []Contact{testContact, testContact}, Status{NearRadius: 1}
+	contacts, status := []Contact{testContact, testContact}, Status{LossEpoch: 1}
 	for _, message := range []any{
 		&Ping{Sender: &testContact, Status: status}, &Ping{Status: status}, &Pong{Status: status}, &DialBack{Sender: testContact}, new(DialBackResult), new(WatchHead), &FindNodes{Count: 3},
 		&Nodes{Status: status, Contacts: contacts}, new(GetRotations), new(Rotations), &GetState{BaseRoot: ledger.Hash{1}}, &State{Delta: []byte{1, 2}, ShardRoots: []ledger.Hash{{1}}},
 		new(GetShards), new(OfferShards), new(ShardStatus), new(GetRange),
 		&Get{Number: 5, AcceptsAbsenceProof: true, CacheKey: new([32]byte)},
-		&GetReply{Contacts: contacts, RoundTrips: []byte{1, 2}, Layout: PayloadLayout{MissingParts: PartSet{2}}, Envelope: content.Envelope{AbsenceProof: []byte{1}}},
+		&GetReply{Contacts: contacts, RoundTrips: []byte{1, 2}, UnixTime: 1, Layout: PayloadLayout{MissingParts: PartSet{2}}, Envelope: content.Envelope{AbsenceProof: []byte{1}}},
 		&Inventory{Positions: []uint64{1}, Since: new(ChangeCursor)}, &InventoryReply{Status: status, Changes: new(Changes)}, new(Challenge), &Confirmation{Status: status}, &Offer{Items: []OfferItem{{IsLastResort: true}, {IsLastResort: true}}, HasStatement: true}, &OfferReply{Status: status, BaseRoot: ledger.Hash{1}},
 	} {
 		original, _ := rlp.EncodeToBytes(message)
