@@ -42,7 +42,7 @@ func (s *Server) buildAbsenceReply(request *wire.Get) *wire.GetReply {
 
 // newGetReply returns a reply with envelope, less the checkpoint if request has it.
 func newGetReply(request *wire.Get, envelope content.Envelope) *wire.GetReply {
-	reply := &wire.GetReply{Envelope: envelope}
+	reply := &wire.GetReply{Envelope: envelope, UnixTime: uint64(time.Now().Unix())}
 	if request.KnownCheckpoint == wire.ComputeDigest(envelope.Checkpoint) {
 		reply.Envelope.Checkpoint, reply.OmitsCheckpoint = nil, true
 	}

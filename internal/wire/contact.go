@@ -29,6 +29,20 @@ func (c Contact) ID() content.ID {
 	return content.NodeID(c.PublicKey)
 }
 
+// keySignMask selects the sign bit in the last byte of an Ed25519 key.
+const keySignMask = 0x80
+
+// GetKeySign returns 1 plus the sign bit of the key. The transport authenticates every other bit.
+func (c Contact) GetKeySign() uint8 {
+	return 1 + c.PublicKey[len(c.PublicKey)-1]/keySignMask
+}
+
+// NegateKey returns the contact whose key has the other sign.
+func (c Contact) NegateKey() Contact {
+	c.PublicKey[len(c.PublicKey)-1] ^= keySignMask
+	return NewContact(c.PublicKey, c.Address)
+}
+
 // String returns the start of the node ID and the address.
 func (c Contact) String() string {
 	return fmt.Sprintf("%016x@%v", c.Position, c.Address)

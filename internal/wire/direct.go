@@ -142,6 +142,13 @@ func readInteger[T unsigned](r *fieldReader, field *T) {
 	*field = T(r.readUint64(uint64(^T(0))))
 }
 
+// readOptionalInteger sets field to 0 at the end of the list.
+func readOptionalInteger[T unsigned](r *fieldReader, field *T) {
+	if *field = 0; r.hasMore() {
+		readInteger(r, field)
+	}
+}
+
 // readPair reads a list that starts with two integers.
 func readPair[A, B unsigned](r *fieldReader, first *A, second *B) {
 	list := r.readList()

@@ -128,9 +128,7 @@ func (m *GetReply) decodeFields(fields []byte) error {
 	if m.RoundTrips = nil; r.hasMore() {
 		m.RoundTrips = r.readString()
 	}
-	if m.UnixTime = 0; r.hasMore() {
-		readInteger(&r, &m.UnixTime)
-	}
+	readOptionalInteger(&r, &m.UnixTime)
 	return r.err
 }
 

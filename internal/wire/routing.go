@@ -65,6 +65,15 @@ type Status struct {
 	OldestNeededTile uint64 `rlp:"optional"`
 	// LossEpoch changes whenever the node may have lost a record that it confirmed. It is 0 if the node does not report it.
 	LossEpoch uint32 `rlp:"optional"`
+	// KnownNodeCount is the size of the mesh against which the node measures its quorum, or 0.
+	KnownNodeCount uint32 `rlp:"optional"`
+	// KeySign is Contact.GetKeySign of the node, or 0 if it does not report it.
+	KeySign uint8 `rlp:"optional"`
+}
+
+// ContradictsKey reports whether the node that answered for peer has the negation of peer's key.
+func (s *Status) ContradictsKey(peer Contact) bool {
+	return s.KeySign != 0 && s.KeySign != peer.GetKeySign()
 }
 
 // Density is what a node's own neighborhood suggests about the whole mesh.

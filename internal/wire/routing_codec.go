@@ -3,7 +3,7 @@ package wire
 // This file makes Ping and Pong directMessages. They are most of what nodes send each other.
 
 // maxStatusSize bounds a Status with its headers.
-const maxStatusSize = 112
+const maxStatusSize = 120
 
 func (m *Ping) estimateSize() int { return MaxContactSize + maxStatusSize }
 
@@ -52,7 +52,7 @@ func appendStatus(buffer []byte, s *Status) []byte {
 	buffer = closeList(appendIntegers(buffer, s.Version.Size, s.Version.Time), len(buffer))
 	buffer = appendIntegers(buffer, s.CoreRadius, uint64(s.RankLimit), uint64(s.Uptime))
 	buffer = closeList(appendIntegers(buffer, uint64(s.Density.Depth), uint64(s.Density.StoringNodeCount)), len(buffer))
-	optional := []uint64{s.NearRadius, s.OldestNeededTile, uint64(s.LossEpoch)}
+	optional := []uint64{s.NearRadius, s.OldestNeededTile, uint64(s.LossEpoch), uint64(s.KnownNodeCount), uint64(s.KeySign)}
 	for len(optional) > 0 && optional[len(optional)-1] == 0 {
 		optional = optional[:len(optional)-1]
 	}
@@ -70,15 +70,11 @@ func (r *fieldReader) readStatus() (s Status) {
 	readInteger(&list, &s.RankLimit)
 	readInteger(&list, &s.Uptime)
 	readPair(&list, &s.Density.Depth, &s.Density.StoringNodeCount)
-	if list.hasMore() {
-		readInteger(&list, &s.NearRadius)
-	}
-	if list.hasMore() {
-		readInteger(&list, &s.OldestNeededTile)
-	}
-	if list.hasMore() {
-		readInteger(&list, &s.LossEpoch)
-	}
+	readOptionalInteger(&list, &s.NearRadius)
+	readOptionalInteger(&list, &s.OldestNeededTile)
+	readOptionalInteger(&list, &s.LossEpoch)
+	readOptionalInteger(&list, &s.KnownNodeCount)
+	readOptionalInteger(&list, &s.KeySign)
 	r.recordError(list.err)
 	return s
 }
