@@ -17,6 +17,7 @@ import (
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	header.Set("Access-Control-Allow-Origin", "*")
+	header.Set("Access-Control-Expose-Headers", "Date, Retry-After")
 	header.Set("X-Content-Type-Options", "nosniff")
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		header.Set("Allow", "GET, HEAD")
@@ -31,7 +32,6 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		header.Set("Content-Length", strconv.Itoa(result.size))
 		if result.status == http.StatusTooManyRequests {
 			header.Set("Retry-After", "1") // The shortest delay that the header can express.
-			header.Set("Access-Control-Expose-Headers", "Retry-After")
 		}
 		writer.WriteHeader(result.status)
 		g.writeBody(request.Context(), httpStream{writer, request.Body, client}, result)
@@ -43,13 +43,21 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func findClientAddress(client netip.Addr, header http.Header, trustedProxies []netip.Prefix) netip.Addr {
 	for _, entry := range slices.Backward(strings.Split(strings.Join(header.Values("X-Forwarded-For"), ","), ",")) {
 		isListed := slices.ContainsFunc(trustedProxies, func(proxies netip.Prefix) bool { return proxies.Contains(client) })
-		forwarded, err := netip.ParseAddr(strings.TrimSpace(entry))
+		forwarded, err := parseForwardedAddress(strings.TrimSpace(entry))
 		if err != nil || wire.IsPublic(client) && !isListed {
 			break
 		}
 		client = forwarded.Unmap()
 	}
 	return client
+}
+
+// parseForwardedAddress accepts an IP address with or without a port.
+func parseForwardedAddress(entry string) (netip.Addr, error) {
+	if address, err := netip.ParseAddrPort(entry); err == nil {
+		return address.Addr(), nil
+	}
+	return netip.ParseAddr(strings.Trim(entry, "[]"))
 }
 
 // httpStream adapts an HTTP exchange to transport.Stream.

@@ -57,6 +57,7 @@ func TestOnlyALocalOrTrustedProxyCanNameTheClient(t *testing.T) {
 		{findClientAddress(netip.IPv6Loopback(), forwarded, trusted), getPublicAddress(8)},
 		{findClientAddress(getPublicAddress(4), forwarded, trusted), getPublicAddress(4)},
 		{findClientAddress(getPublicAddress(1), http.Header{"X-Forwarded-For": {"203.0.113.9, unknown"}}, trusted), getPublicAddress(1)},
+		{findClientAddress(getPublicAddress(1), http.Header{"X-Forwarded-For": {"203.0.113.9:4711, [::1]:80, [::1]"}}, trusted), getPublicAddress(9)},
 	} {
 		if test.actual != test.expected {
 			t.Errorf("case %d: got client %v, expected %v", index, test.actual, test.expected)
