@@ -46,8 +46,8 @@ type census struct {
 func (a *Auditor) newCensus(ctx context.Context, nodes []crawl.Node, targetCopies int, rule independence) *census {
 	c := &census{mesh: a.mesh, independence: rule, crawlTime: time.Now(), hasAnswered: make([]bool, len(nodes))}
 	c.view = placement.View{TargetCopies: targetCopies, SubnetLimits: a.network.SubnetLimits}
-	c.poll = population.SelectPanel(nodes).PollAll(ctx, a.mesh)
-	c.isInCrowd = population.MarkCrowds(nodes, c.poll.ListedCount)
+	c.poll = population.SelectPanel(nodes, a.network.SubnetLimits).PollAll(ctx, a.mesh)
+	c.isInCrowd = population.MarkCrowds(nodes)
 	storingCount, _ := c.poll.MeasureStorage()
 	c.coreLimit = placement.ComputeCoreRadius(targetCopies*coreLimitPercent/100, storingCount)
 	for _, node := range nodes {

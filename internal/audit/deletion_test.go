@@ -93,6 +93,7 @@ func TestDeletionAuditCountsOnlyIndependentCopies(t *testing.T) {
 	for addressFormat, expectedCopies := range map[string]int{
 		"127.%d.0.1": 1, "10.%d.0.1": 1, "100.64.%d.1": 1, "169.254.%d.1": 1, "fd00:%d::1": 1,
 		"2001:db8::%d": 1, "2001:db8:0:%d::1": 2, "192.0.2.%d": 2,
+		"64:ff9b::198.19.0.%d": 2, "64:ff9b::10.%d.0.1": 1, "64:ff9b::198.18.%d.1": 16,
 		"198.18.%d.1": 16, "2001:db8:%d::1": 16,
 	} {
 		t.Run(addressFormat, func(t *testing.T) {

@@ -72,7 +72,7 @@ func (c *census) countHolders(counted *subject, firstRoundSize int) (unasked []i
 	for index := range c.walkClosest(counted) {
 		member, holding := &c.view.Members[index], counted.holdings[index]
 		address := member.Address.Addr()
-		if c.independence.mergesPrivate && !wire.IsPublic(address) {
+		if c.independence.mergesPrivate && !wire.IsPublic(wire.UntranslateAddress(address)) {
 			address = netip.IPv6Loopback()
 		}
 		isInCrowd := c.isInCrowd[index]

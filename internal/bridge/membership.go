@@ -87,7 +87,7 @@ func (b *bridge) pollNodes(ctx context.Context, listed, established []crawl.Node
 			}
 		})
 		current := membership{nodes: nodes, pollTime: time.Now()}
-		current.poll = population.SelectPanel(nodes).PollAll(ctx, b.mesh)
+		current.poll = population.SelectPanel(nodes, b.Network.SubnetLimits).PollAll(ctx, b.mesh)
 		current.rule = b.size.observePoll(current.poll, time.Now())
 		pings.Wait()
 		if !current.rule.isMetBy(current.poll) || len(batch) == 0 {

@@ -171,7 +171,7 @@ func (s *scheduler) setMembership(current membership, targetCopies int, now time
 	s.view.TargetCopies, s.view.CoreRadius = targetCopies, placement.ComputeCoreRadius(targetCopies, storingCount)
 	// Cores are smaller than the count implies on full nodes, and soon after a loss of nodes.
 	s.setNodes(current.nodes, min(s.view.CoreRadius, medianCoreRadius), now)
-	for index, isInCrowd := range population.MarkCrowds(current.nodes, current.poll.ListedCount) {
+	for index, isInCrowd := range population.MarkCrowds(current.nodes) {
 		s.peers[index].isInCrowd = isInCrowd
 	}
 	if s.isCutOff() && current.pollTime.After(s.cutOffTime) {

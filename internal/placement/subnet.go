@@ -43,6 +43,7 @@ func (c *SubnetCounter) HasRoom(address netip.Addr) bool {
 // Add puts a node at address in the set.
 func (c *SubnetCounter) Add(address netip.Addr) {
 	if c.IsLimited(address) {
+		address = wire.UntranslateAddress(address)
 		index, _ := slices.BinarySearchFunc(c.addresses, address, netip.Addr.Compare)
 		c.addresses = slices.Insert(c.addresses, index, address)
 	}

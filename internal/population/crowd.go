@@ -70,11 +70,12 @@ func excludeCrowds(nodes []crawl.Node) (contacts []wire.Contact, nodeCount int) 
 }
 
 // MarkCrowds reports, for each of nodes, whether its part of the ID space is too dense for
-// nodeCount random IDs. nodes must be in ascending order of position.
+// random IDs. nodes must be in ascending order of position.
 //
 // It widens each implausible subtree, because a crowd's edge is uncertain.
 // It repeats that without the marked nodes, so that a dense crowd cannot hide a wider one.
-func MarkCrowds(nodes []crawl.Node, nodeCount int) []bool {
+func MarkCrowds(nodes []crawl.Node) []bool {
+	_, nodeCount := excludeCrowds(nodes)
 	isMarked := make([]bool, len(nodes))
 	for {
 		var positions []uint64

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 func drawPositions(random *rand.Rand, count int, center, radius uint64) (positions []uint64) {
@@ -23,8 +24,8 @@ func measurePositions(positions []uint64) (unmarked []uint64, nodeCount int) {
 	for _, position := range slices.Sorted(slices.Values(positions)) {
 		nodes = append(nodes, crawl.Node{Contact: wire.Contact{Position: position}})
 	}
-	nodeCount = SelectPanel(nodes).ListedCount
-	for index, isMarked := range MarkCrowds(nodes, nodeCount) {
+	nodeCount = SelectPanel(nodes, network.GetDefaultSubnetLimits()).ListedCount
+	for index, isMarked := range MarkCrowds(nodes) {
 		if !isMarked {
 			unmarked = append(unmarked, nodes[index].Position)
 		}

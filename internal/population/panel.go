@@ -3,13 +3,16 @@ package population
 import (
 	"context"
 	"iter"
+	"net/netip"
 	"slices"
+	"sort"
 
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // MaxNodeCount exceeds what a crawl can list.
@@ -61,15 +64,34 @@ func PingNodes(ctx context.Context, pinger Pinger, peers []wire.Contact) iter.Se
 // Panel is a random sample of a node list. Crowds are neither sampled nor counted,
 // so nothing that they do or claim changes a Poll.
 type Panel struct {
-	// ListedCount is the length of the list, had it no crowds.
+	// ListedCount is the length of the list, had it no crowds and no address or subnet with excess weight.
 	ListedCount int
 	members     []wire.Contact
 }
 
-// SelectPanel draws a panel from nodes.
-func SelectPanel(nodes []crawl.Node) Panel {
-	contacts, nodeCount := excludeCrowds(nodes)
+// SelectPanel draws a panel from nodes, which are in ascending order of position.
+func SelectPanel(nodes []crawl.Node, limits network.SubnetLimits) Panel {
+	contacts, nodeCount := excludeCrowds(excludeSurplus(nodes, limits))
 	return Panel{ListedCount: nodeCount, members: routing.SampleSlice(contacts, panelSize)}
+}
+
+// excludeSurplus bounds the weight of each address and subnet in each neighborhood, as the nodes' own counts do.
+func excludeSurplus(nodes []crawl.Node, limits network.SubnetLimits) []crawl.Node {
+	if len(nodes) == 0 {
+		return nil
+	}
+	getHost := func(node crawl.Node) netip.Addr { return node.Address.Addr() }
+	countCommonBits := func(index int) int { return placement.CountCommonBits(nodes[0].Position, nodes[index].Position) }
+	middle := sort.Search(len(nodes), func(index int) bool { return countCommonBits(index) == countCommonBits(len(nodes)-1) })
+	if placement.FillsNeighborhood(limits, nodes[:middle], getHost) && placement.FillsNeighborhood(limits, nodes[middle:], getHost) {
+		return append(excludeSurplus(nodes[:middle], limits), excludeSurplus(nodes[middle:], limits)...)
+	}
+	addresses := make([]netip.Addr, len(nodes))
+	for index, node := range nodes {
+		addresses[index] = getHost(node)
+	}
+	subnets := placement.SubnetCounter{Limits: placement.ComputeCountLimits(limits, addresses)}
+	return slices.DeleteFunc(routing.SampleSlice(slices.Clone(nodes), len(nodes)), func(node crawl.Node) bool { return !subnets.Admit(getHost(node)) })
 }
 
 // PollAll waits until every member has answered or timed out.
@@ -114,12 +136,12 @@ func (p Poll) MeasureStorage() (storingCount int, coreRadius uint64) {
 	return p.extrapolateCount(len(radii)), computeMedian(radii)
 }
 
-// EstimateMeshSize returns the size of the mesh for an observer without a history. In the
-// first seconds of a partition, the nodes still count peers that a crawl finds silent and omits.
+// EstimateMeshSize returns the size of the mesh for an observer without a history. During
+// a partition, the nodes still know of peers that a crawl finds silent and omits.
 func (p Poll) EstimateMeshSize() int {
 	var reportedCounts []uint64
 	for _, status := range p.answers {
-		reportedCounts = append(reportedCounts, uint64(status.Density.StoringNodeCount))
+		reportedCounts = append(reportedCounts, uint64(max(status.Density.StoringNodeCount, status.KnownNodeCount)))
 	}
 	return max(p.ListedCount, int(min(computeMedian(reportedCounts), MaxNodeCount)))
 }

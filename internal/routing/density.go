@@ -59,7 +59,7 @@ func (t *Table) MeasureDensity(now time.Time) wire.Density {
 func (t *Table) measureDensity(now time.Time) wire.Density {
 	var cellCounts [1 << localCellBits]int
 	for _, peer := range t.getPrefixPeers(t.self, t.depth) {
-		if peer.IsUsable(now) && peer.Status.Radius > 0 {
+		if peer.isCounted(now) && peer.Status.Radius > 0 {
 			cellCounts[peer.Position<<t.depth>>(64-localCellBits)]++
 		}
 	}
@@ -90,7 +90,7 @@ func (t *Table) listVoters(now time.Time) (voters []*Peer) {
 	for cell := range uint64(1 << voterCellBits) {
 		position := cell<<(64-voterCellBits) | t.secret>>voterCellBits
 		for peer := range walkClosest(t.getPrefixPeers(position, voterCellBits), position) {
-			if peer.IsUsable(now) && peer.Status.Density.StoringNodeCount > 0 {
+			if peer.isCounted(now) && peer.Status.Density.StoringNodeCount > 0 {
 				voters = append(voters, peer)
 				break
 			}

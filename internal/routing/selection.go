@@ -67,7 +67,7 @@ func (t *Table) appendSample(contacts []wire.Contact, position uint64, bitCount,
 		if len(prefixPeers) <= 1<<sampleCellBits {
 			peers = prefixPeers // Too few for a crowd, and cells would hide some of them.
 		}
-		if peer := peers[random.IntN(len(peers))]; peer.IsUsable(now) && !slices.Contains(contacts, peer.Contact) {
+		if peer := peers[random.IntN(len(peers))]; peer.isCounted(now) && !slices.Contains(contacts, peer.Contact) {
 			contacts = append(contacts, peer.Contact)
 		}
 	}

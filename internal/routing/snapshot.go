@@ -80,6 +80,7 @@ func (t *Table) suspectUnconfirmed(now time.Time) (contacts []wire.Contact) {
 			contacts = append(contacts, peer.Contact)
 		}
 	}
+	t.markSurplus()
 	return contacts
 }
 

@@ -54,13 +54,17 @@ type Peer struct {
 	IsPartner bool
 	// IsUnconfirmed marks an entry of the previous run, until a probe of it ends.
 	IsUnconfirmed bool
-	banCount      uint8
+	// isSurplus marks a peer beyond the weight of its address or subnet. It can own records, but is neither counted nor sampled.
+	isSurplus bool
+	banCount  uint8
 }
 
 // IsUsable reports whether the peer is live and not banned.
 func (p *Peer) IsUsable(now time.Time) bool {
 	return p.DownSince.IsZero() && !now.Before(p.BannedUntil)
 }
+
+func (p *Peer) isCounted(now time.Time) bool { return p.IsUsable(now) && !p.isSurplus }
 
 // Table is a node's routing table. It does no I/O and is safe for concurrent use.
 type Table struct {
@@ -144,7 +148,7 @@ func (t *Table) getBucket(position uint64) ([]*Peer, int) {
 // displaced, which favors long-lived ones.
 func (t *Table) hasRoom(contact wire.Contact, now time.Time) bool {
 	bucket, capacity := t.getBucket(contact.Position)
-	subnets := placement.SubnetCounter{Limits: t.limits}
+	subnets := placement.SubnetCounter{Limits: t.getBucketLimits(contact.Position)}
 	for _, peer := range bucket {
 		if peer.PublicKey == contact.PublicKey {
 			continue
@@ -161,13 +165,20 @@ func (t *Table) hasRoom(contact wire.Contact, now time.Time) bool {
 }
 
 // findEviction returns the entry that a full table drops for a peer at
-// position, or -1: one that is down, or else the newest of the densest run of
+// position, or -1: one that is down, a neighbor beyond the subnet limits,
+// or else the newest of the densest run of
 // entries, if position lies in a run that is at least twice as wide. A crowd
 // therefore displaces only its own members.
 func (t *Table) findEviction(position uint64) int {
 	const runLength = 8
 	if index := slices.IndexFunc(t.peers, func(known *Peer) bool { return !known.DownSince.IsZero() }); index >= 0 {
 		return index
+	}
+	subnets := placement.SubnetCounter{Limits: t.limits}
+	for _, neighbor := range t.getPrefixPeers(t.self, t.depth) {
+		if !subnets.Admit(neighbor.getHost()) {
+			return slices.Index(t.peers, neighbor)
+		}
 	}
 	getWidth := func(start int) uint64 { return t.peers[start+runLength-1].Position - t.peers[start].Position }
 	densest, lastStart := 0, len(t.peers)-runLength
@@ -197,17 +208,19 @@ func (t *Table) insertPeer(peer *Peer) {
 	index, _ := findPrefixRange(len(t.peers), t.getPosition, peer.Position, 64)
 	t.peers = slices.Insert(t.peers, index, peer)
 	t.updateDepth()
+	t.markSurplus()
 	t.noteChange(peer)
 }
 
 func (t *Table) updateDepth() {
 	t.localDepth = 0
-	for t.localDepth < 63 && len(t.getPrefixPeers(t.self, t.localDepth+1)) >= MinNeighborhoodSize {
+	for t.localDepth < 63 && placement.FillsNeighborhood(t.limits, t.getPrefixPeers(t.self, t.localDepth+1), (*Peer).getHost) {
 		t.localDepth++
 	}
 	if depth := min(t.localDepth, t.density.maxDepth); depth != t.depth {
 		t.depth = depth
 		t.generation++
+		t.markSurplus()
 	}
 }
 

@@ -99,11 +99,16 @@ func GetSubnetPrefix(address netip.Addr) netip.Prefix {
 	return maskAddress(address, 24, 48)
 }
 
-func maskAddress(address netip.Addr, ipv4Bits, ipv6Bits int) netip.Prefix {
+// UntranslateAddress returns the IPv4 address that a well-known NAT64 address stands for, and any other address unchanged.
+func UntranslateAddress(address netip.Addr) netip.Addr {
 	if translatedAddressSpace.Contains(address) {
-		address = netip.AddrFrom4([4]byte(address.AsSlice()[12:]))
+		return netip.AddrFrom4([4]byte(address.AsSlice()[12:]))
 	}
-	if address.Is4() {
+	return address
+}
+
+func maskAddress(address netip.Addr, ipv4Bits, ipv6Bits int) netip.Prefix {
+	if address = UntranslateAddress(address); address.Is4() {
 		return netip.PrefixFrom(address, ipv4Bits).Masked()
 	}
 	return netip.PrefixFrom(address, ipv6Bits).Masked()

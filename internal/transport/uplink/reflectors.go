@@ -69,7 +69,7 @@ func (s *reflectorSet) addMembers(candidates []wire.Contact) {
 	for _, candidate := range candidates {
 		isRelated := func(member *reflector) bool {
 			return member.contact == candidate ||
-				hasPublic && wire.GetSubnetPrefix(member.contact.Address.Addr()).Contains(candidate.Address.Addr())
+				hasPublic && wire.GetSubnetPrefix(member.contact.Address.Addr()) == wire.GetSubnetPrefix(candidate.Address.Addr())
 		}
 		if len(s.members) < reflectorCount && isPublic(candidate) == hasPublic && !slices.ContainsFunc(s.members, isRelated) {
 			s.members = append(s.members, &reflector{contact: candidate})

@@ -1,0 +1,57 @@
+package placement
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// The subnet limits apply to the owners of one record. A count of nodes needs wider
+// ones: a mesh may consist of a few hosts with many nodes each, but one host must not
+// outweigh the others. See journal/f36-nodes-that-share-addresses.md.
+
+// medianFactor keeps a limit from falling when 30% of each host's nodes are down.
+const medianFactor = 2
+
+// ComputeCountLimits returns how many nodes of one address and of one subnet
+// count toward the size of the neighborhood whose nodes have addresses.
+func ComputeCountLimits(limits network.SubnetLimits, addresses []netip.Addr) network.SubnetLimits {
+	subnets, hostSizes, subnetSizes := SubnetCounter{Limits: limits}, map[netip.Prefix]int{}, map[netip.Prefix]int{}
+	for _, address := range addresses {
+		if subnets.IsLimited(address) {
+			hostSizes[wire.GetHostPrefix(address)]++
+		}
+	}
+	limits.PerAddress = widenLimit(limits.PerAddress, hostSizes)
+	for host, size := range hostSizes {
+		subnetSizes[wire.GetSubnetPrefix(host.Addr())] += min(size, limits.PerAddress)
+	}
+	limits.PerSubnet = widenLimit(limits.PerSubnet, subnetSizes)
+	return limits
+}
+
+// widenLimit returns the size that enough groups reach to save a record together. Among many
+// groups, the median one bounds it. That bound tightens gradually, so that a group that joins cannot end a quorum.
+func widenLimit(limit int, groupSizes map[netip.Prefix]int) int {
+	sizes := slices.Sorted(maps.Values(groupSizes))
+	if len(sizes)*limit < network.SavedCopies {
+		return limit
+	}
+	commonSize := sizes[len(sizes)-(network.SavedCopies+limit-1)/limit]
+	bound := max(medianFactor*sizes[(len(sizes)-1)/2], MaxOwnerRank*limit/len(sizes))
+	return max(limit, min(commonSize, bound))
+}
+
+// FillsNeighborhood reports whether MaxOwnerRank of nodes are within limits.
+func FillsNeighborhood[Node any](limits network.SubnetLimits, nodes []Node, getAddress func(Node) netip.Addr) bool {
+	subnets, missingCount := SubnetCounter{Limits: limits}, MaxOwnerRank
+	for ; missingCount > 0 && len(nodes) >= missingCount; nodes = nodes[1:] {
+		if subnets.Admit(getAddress(nodes[0])) {
+			missingCount--
+		}
+	}
+	return missingCount == 0
+}

@@ -1,0 +1,48 @@
+package routing
+
+import (
+	"cmp"
+	"math/bits"
+	"net/netip"
+	"slices"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// neighborLimitFactor multiplies the subnet limits within the neighborhood. Neighbors
+// agree on a record's owners only if each of them knows all nodes of a shared address.
+const neighborLimitFactor = 16
+
+func (p *Peer) getHost() netip.Addr { return p.Address.Addr() }
+
+// getBucketLimits returns the subnet limits of a position's bucket. Nodes that share addresses cannot fill the table.
+func (t *Table) getBucketLimits(position uint64) network.SubnetLimits {
+	limits := t.limits
+	if t.isNeighbor(position) && len(t.peers) < MaxTableSize/2 {
+		limits.PerAddress = min(limits.PerAddress, MaxTableSize) * neighborLimitFactor
+		limits.PerSubnet = min(limits.PerSubnet, MaxTableSize) * neighborLimitFactor
+	}
+	return limits
+}
+
+// markSurplus updates Peer.isSurplus. The limits derive from the peers that are
+// down too, so that a partition does not raise the weight of the remaining addresses.
+func (t *Table) markSurplus() {
+	subnets := placement.SubnetCounter{Limits: t.limits}
+	var neighbors []*Peer
+	var addresses []netip.Addr
+	for _, peer := range t.getPrefixPeers(t.self, t.depth) {
+		if peer.isSurplus = false; subnets.IsLimited(peer.getHost()) {
+			neighbors, addresses = append(neighbors, peer), append(addresses, peer.getHost())
+		}
+	}
+	subnets.Limits = placement.ComputeCountLimits(t.limits, addresses)
+	// This order differs between tables, and favors no part of the ID space.
+	slices.SortFunc(neighbors, func(a, b *Peer) int {
+		return cmp.Compare(bits.Reverse64(a.Position^t.secret), bits.Reverse64(b.Position^t.secret))
+	})
+	for _, peer := range neighbors {
+		peer.isSurplus = peer.DownSince.IsZero() && !subnets.Admit(peer.getHost())
+	}
+}

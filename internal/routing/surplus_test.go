@@ -1,0 +1,53 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// addHost offers the table nodeCount storing nodes at one address of its own subnet.
+func addHost(table *Table, hostIndex byte, nodeCount int) netip.Addr {
+	random, host := rand.New(rand.NewPCG(1, uint64(hostIndex))), netip.AddrFrom4([4]byte{198, 18, hostIndex, 1})
+	for port := range uint16(nodeCount) {
+		contact := newContactAt(random.Uint64())
+		contact.Address = netip.AddrPortFrom(host, 1+port)
+		table.RecordAnswer(contact, wire.Status{Radius: 1}, startTime)
+	}
+	return host
+}
+
+func TestNodesThatShareAddressesAreAllKnownAndCounted(t *testing.T) {
+	for hostCount, limits := range map[byte]network.SubnetLimits{4: {PerAddress: 4, PerSubnet: 16}, 32: testLimits} {
+		table := NewTable(0, limits)
+		for index := range hostCount {
+			addHost(table, index, 96/int(hostCount))
+		}
+		if knownCount, count := len(table.CopyNeighborhood()), table.EstimateStoringNodeCount(startTime); knownCount != 96 || count != 97 {
+			t.Errorf("%d hosts: %d neighbors and a count of %d, expected 96 and 97", hostCount, knownCount, count)
+		}
+	}
+}
+
+func TestOneAddressHasBoundedEntriesAndOneVote(t *testing.T) {
+	table := NewTable(0, testLimits)
+	crowdedHost := addHost(table, 20, 1000)
+	for index := range byte(20) {
+		addHost(table, index, 1)
+	}
+	if count := table.EstimateStoringNodeCount(startTime); len(table.peers) != 20+neighborLimitFactor || count != 22 {
+		t.Errorf("%d peers and a count of %d, expected %d and 22", len(table.peers), count, 20+neighborLimitFactor)
+	}
+	sampledCount := 0
+	for _, contact := range table.SamplePeers(0, 0, 100, startTime) {
+		if contact.Address.Addr() == crowdedHost {
+			sampledCount++
+		}
+	}
+	if sampledCount > 1 {
+		t.Errorf("a sample has %d peers at %v, expected at most 1", sampledCount, crowdedHost)
+	}
+}
