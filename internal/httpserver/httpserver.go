@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/fdlimit"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/common/expfmt"
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,9 @@ const (
 	shutdownTimeout = time.Second
 	// maxHeaderSize bounds the memory of a connection before its handler runs.
 	maxHeaderSize = 32 << 10
+	// The limits on connections bound their memory. A server also uses at most half of the file descriptors.
+	maxServiceConnections = 512
+	maxWalletConnections  = 16384
 )
 
 // Server is a running HTTP server.
@@ -40,11 +44,19 @@ type Server struct {
 // Start listens on the TCP address, where port 0 selects a free port, and serves
 // handler in the background.
 func Start(address string, handler http.Handler) (*Server, error) {
-	return StartWrapped(address, func(listener net.Listener) net.Listener { return listener }, handler)
+	return startServer(address, func(listener net.Listener) net.Listener { return listener }, handler, maxServiceConnections)
 }
 
-// StartWrapped is like Start, but accepts connections through wrapListener.
+// StartWrapped is like Start for a port that serves wallets. It accepts more connections, through wrapListener.
 func StartWrapped(address string, wrapListener func(net.Listener) net.Listener, handler http.Handler) (*Server, error) {
+	return startServer(address, wrapListener, handler, maxWalletConnections)
+}
+
+func startServer(address string, wrapListener func(net.Listener) net.Listener, handler http.Handler, maxConnections int) (*Server, error) {
+	descriptorLimit, err := fdlimit.Current()
+	if err != nil {
+		return nil, fmt.Errorf("read the limit on open files: %w", err)
+	}
 	if address == "" {
 		return nil, errors.New("HTTP listen address is empty, expected host:port")
 	}
@@ -59,6 +71,7 @@ func StartWrapped(address string, wrapListener func(net.Listener) net.Listener, 
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
+		ConnState:         newConnectionLimiter(max(min(maxConnections, descriptorLimit/2), 1)).trackConnection,
 	}}
 	s.serving.Go(func() error { return s.server.Serve(wrapListener(listener)) })
 	return s, nil

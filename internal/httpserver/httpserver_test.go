@@ -1,10 +1,13 @@
 package httpserver
 
 import (
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -42,4 +45,26 @@ func fetchBody(url string) (string, error) {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	return string(body), err
+}
+
+func TestIdleConnectionsAreBoundedAndLockNobodyOut(t *testing.T) {
+	server, err := Start("127.0.0.1:0", http.NotFoundHandler())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	connections := make([]net.Conn, maxServiceConnections)
+	for index := range connections {
+		if connections[index], err = net.Dial("tcp", server.address.String()); err != nil {
+			t.Fatal(err)
+		}
+		defer connections[index].Close()
+	}
+	if _, err := fetchBody(server.URL()); err != nil {
+		t.Fatal(err)
+	}
+	_ = connections[0].SetDeadline(time.Now().Add(readHeaderTimeout / 2))
+	if _, err := connections[0].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("read error of the oldest connection is %v, expected EOF", err)
+	}
 }

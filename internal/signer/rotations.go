@@ -25,7 +25,11 @@ const (
 	rotationsFileName = "rotations"
 	// exchangeTimeout bounds a request to a signer outside a collection.
 	exchangeTimeout = 5 * time.Second
+	// maxLargeBodyCount bounds the memory of requests with more than a page of rotations.
+	maxLargeBodyCount = 16
 )
+
+var errBusy = errors.New("too many large requests are in progress")
 
 // LoadPolicy returns policy after the rotations in the data directory of a signer or bridge.
 func LoadPolicy(policy commitment.Policy, directory string) (commitment.Policy, error) {
@@ -129,6 +133,8 @@ func (s *service) serveRotations(writer http.ResponseWriter, request *http.Reque
 	switch err := s.adoptRotations(request); {
 	case errors.Is(err, errKeyProofsRequired):
 		http.Error(writer, err.Error(), http.StatusPreconditionRequired)
+	case errors.Is(err, errBusy):
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 	default:
@@ -139,6 +145,12 @@ func (s *service) serveRotations(writer http.ResponseWriter, request *http.Reque
 
 // adoptRotations requires key proofs only of the last set. Each earlier one has signed its successor.
 func (s *service) adoptRotations(request *http.Request) error {
+	if request.ContentLength < 0 || request.ContentLength > commitment.MaxRotationPageSize {
+		if !s.largeBodyTokens.TryAcquire(1) {
+			return errBusy
+		}
+		defer s.largeBodyTokens.Release(1)
+	}
 	rotations, err := readRotations(request.Body)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/chain"
@@ -59,6 +60,8 @@ type service struct {
 	directory *datadir.Directory
 	follower  *chain.Follower
 
+	largeBodyTokens *semaphore.Weighted
+
 	fetchMeshCheckpoint func(context.Context) (*commitment.Checkpoint, error)
 	getMeshPolicy       func() commitment.Policy
 	// openCheckCount counts the checks of startup.go that have not passed. The
@@ -99,6 +102,7 @@ func openService(config Config) (*service, error) {
 	s := &service{
 		key: key, publicKey: key.Public().(ed25519.PublicKey), getMeshPolicy: config.GetMeshPolicy,
 		logger: cmp.Or(config.Logger, slog.Default()), now: config.Now, fetchMeshCheckpoint: config.FetchMeshCheckpoint,
+		largeBodyTokens: semaphore.NewWeighted(maxLargeBodyCount),
 	}
 	s.openCheckCount.Store(1)
 	if s.signers, err = OpenPolicyTracker(config.Network.Policy(), config.DataDirectory, s.logger); err != nil {
