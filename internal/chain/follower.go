@@ -6,7 +6,7 @@
 //
 //	chain-hashes      32-byte hash of each final block, by number
 //	chain-tile-roots  32-byte root of each full tile, by index
-//	chain.json        {"version": 1, "size": N, "root": "0x..."}
+//	chain.json        {"version": 1, "size": N, "root": "0x...", "head": {...}}
 //
 // chain.json is replaced only after both arrays are synced. Array entries beyond
 // its size are from an interrupted append and get overwritten.
@@ -48,7 +48,7 @@ const (
 )
 
 var (
-	// ErrInvalidChain reports a source that contradicts a final block, or has a
+	// ErrInvalidChain reports a source whose finalized chain contradicts a final block, or has a
 	// gap or a broken parent link among its final blocks.
 	ErrInvalidChain = errors.New("invalid chain")
 	// ErrUnknownBlock reports a block or tile that the follower has not reached.
@@ -102,7 +102,7 @@ func Open(config Config) (*Follower, error) {
 	if err != nil {
 		return nil, err
 	}
-	blockTimes, err := lru.New[commitment.Hash, time.Time](commitment.PendingConfirmations)
+	blockTimes, err := lru.New[commitment.Hash, time.Time](2 * commitment.PendingConfirmations)
 	if err != nil {
 		return nil, err
 	}

@@ -114,6 +114,8 @@ func TestInvalidSourceStopsFollower(t *testing.T) {
 		{chaintest.Chain{Hashes: otherHashes[:10_020], FinalCount: 10_000}, "contradicts final block 9999"},
 		{chaintest.Chain{Hashes: otherHashes[:10_000], FinalCount: 10_000}, "contradicts final block 9999"},
 		{chaintest.Chain{Hashes: otherHashes, FinalCount: 20_000}, "contradicts final block 9999"},
+		{chaintest.Chain{Hashes: otherHashes[:10_020], FinalCount: 10_010, FinalHash: otherHashes[10_009]}, "contradicts final block 9999"},
+		{chaintest.Chain{Hashes: otherHashes, FinalCount: 20_000, FinalHash: otherHashes[19_999]}, "contradicts final block 9999"},
 		{chaintest.Chain{Hashes: otherHashes[:50], FinalCount: 50}, "contradicts final block 49"},
 		{chaintest.Chain{Hashes: hashes, FinalCount: 20_000, BrokenLinkNumber: 12_345}, "broken parent link: block 12345"},
 		{chaintest.Chain{Hashes: hashes, FinalCount: 20_001, MissingCount: 1}, "gap"},

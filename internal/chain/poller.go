@@ -1,7 +1,9 @@
 package chain
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -32,7 +34,11 @@ type poller struct {
 	// readHash is Follower.readHash.
 	readHash func(*Snapshot, uint64) (commitment.Hash, error)
 	// final is ahead of the last snapshot during a poll and after a failed one.
-	final         *commitment.Tree
+	final *commitment.Tree
+	// unlinked are the hashes after final that are not yet known to lead to the finalized block.
+	unlinked []commitment.Hash
+	// forkTime is since when every poll has found a fork that is older than the known head, or zero.
+	forkTime      time.Time
 	batchSize     uint64
 	headCheckTime time.Time
 	pendingAge    time.Duration
@@ -44,14 +50,17 @@ func wrapSourceError(err error) error { return fmt.Errorf("%w: %w", ErrSourceUna
 // readSnapshot returns the successor of previous. Its final hashes are durable.
 func (p *poller) readSnapshot(ctx context.Context, previous *Snapshot) (*Snapshot, error) {
 	startTime := p.now()
-	extent, err := p.readExtent(ctx)
+	reported, err := p.readExtent(ctx)
 	if err != nil {
 		return nil, err
 	}
+	extent := reported
+	extent.FinalCount = max(extent.FinalCount, p.final.Size())
 	next := &Snapshot{final: previous.final, nonFinal: previous.nonFinal, current: observation{classifyBlocks(extent), startTime, extent.IsSyncing}}
 	isResized := extent.FinalCount != previous.current.extent.FinalCount || extent.BlockCount != previous.current.extent.BlockCount
 	if isResized || startTime.Sub(p.headCheckTime).Abs() >= headCheckInterval {
-		if err := p.updateHashes(ctx, previous, next); err != nil {
+		if err := p.updateHashes(ctx, previous, next, reported); err != nil {
+			p.headCheckTime = time.Time{}
 			return nil, err
 		}
 		p.headCheckTime = startTime
@@ -65,41 +74,51 @@ func (p *poller) readSnapshot(ctx context.Context, previous *Snapshot) (*Snapsho
 }
 
 // updateHashes reads the hashes of the extent of next.
-func (p *poller) updateHashes(ctx context.Context, previous, next *Snapshot) (err error) {
-	if err := p.extendFinal(ctx, next.Extent().FinalCount); err != nil {
+func (p *poller) updateHashes(ctx context.Context, previous, next *Snapshot, reported source.Extent) (err error) {
+	next.nonFinal, err = p.readChain(ctx, previous, reported, next.Extent().BlockCount)
+	if errors.Is(err, errBrokenLink) || err == nil && len(next.nonFinal) == 0 {
+		p.unlinked = nil
+		err = cmp.Or(p.checkFinalPrefix(ctx, reported), err)
+	}
+	if err != nil {
 		return err
 	}
 	next.final = p.final
-	next.nonFinal, err = p.readNonFinal(ctx, previous.getDescendants(p.final), next.Extent().BlockCount)
-	if err != nil || next.final == previous.final {
+	head, err := p.checkHead(ctx, next)
+	if err != nil || next.final == previous.final && head == p.store.head {
 		return err
 	}
+	p.store.head = head
 	return p.store.commitTree(next.final)
 }
 
 // confirmByAge makes the unconfirmed blocks of next pending that have reached
-// pendingAge. The age counts from the block's own time, not from its first poll,
-// so followers agree on it even after a restart or a source outage.
+// pendingAge. The age counts from the block's own time, so followers agree on it even
+// after a restart or a source outage. A block dated in the future ages from its first poll.
 func (p *poller) confirmByAge(ctx context.Context, next *Snapshot) error {
-	for extent := &next.current.extent; extent.CommittedCount < next.Extent().BlockCount; extent.CommittedCount++ {
-		hash, _ := next.getRecentHash(extent.CommittedCount)
+	extent := &next.current.extent
+	for number := extent.CommittedCount; number < next.Extent().BlockCount; number++ {
+		hash, _ := next.getRecentHash(number)
 		blockTime, found := p.blockTimes.Get(hash)
 		if !found {
 			var err error
-			if blockTime, err = p.source.ReadBlockTime(ctx, extent.CommittedCount); err != nil {
+			if blockTime, err = p.source.ReadBlockTime(ctx, number); err != nil {
 				return wrapSourceError(err)
+			}
+			if now := p.now(); blockTime.After(now) {
+				blockTime = now
 			}
 			p.blockTimes.Add(hash, blockTime)
 		}
-		if next.PollTime().Sub(blockTime) < p.pendingAge {
-			break
+		if number == extent.CommittedCount && next.PollTime().Sub(blockTime) >= p.pendingAge {
+			extent.CommittedCount++
 		}
 	}
 	return nil
 }
 
-// readExtent never reports fewer final blocks than were stored: a restarted full
-// node can temporarily report an older finalized block.
+// readExtent returns what the source reports, which can be fewer final blocks than
+// were stored: a restarted full node can temporarily report an older finalized block.
 func (p *poller) readExtent(ctx context.Context) (source.Extent, error) {
 	extent, err := p.source.GetExtent(ctx)
 	switch {
@@ -108,12 +127,11 @@ func (p *poller) readExtent(ctx context.Context) (source.Extent, error) {
 	case extent.FinalCount > extent.BlockCount || extent.BlockCount > commitment.MaxSize:
 		return source.Extent{}, fmt.Errorf("%w: source reports %d final blocks of %d", ErrInvalidChain, extent.FinalCount, extent.BlockCount)
 	case extent.BlockCount < p.final.Size():
-		if err := p.checkFinalPrefix(ctx, extent.FinalCount); err != nil {
+		if err := p.checkFinalPrefix(ctx, extent); err != nil {
 			return source.Extent{}, err
 		}
 		return source.Extent{}, fmt.Errorf("%w: it has %d blocks, fewer than the %d stored final blocks", ErrSourceUnavailable, extent.BlockCount, p.final.Size())
 	}
-	extent.FinalCount = max(extent.FinalCount, p.final.Size())
 	return extent, nil
 }
 
@@ -132,45 +150,12 @@ func (p *poller) readHashes(ctx context.Context, first, end uint64) (commitment.
 	return parent, hashes, nil
 }
 
-func (p *poller) extendFinal(ctx context.Context, finalCount uint64) error {
-	for commitTime := time.Now(); p.final.Size() < finalCount; {
-		if err := p.appendFinalBatch(ctx, min(finalCount, p.final.Size()+p.batchSize)); err != nil {
-			// The source reports a broken link inside a batch like any other error.
-			// Bisection moves the link to a batch boundary, where it is recognized.
-			p.batchSize = max(p.batchSize/2, 1)
-			return err
-		}
-		p.batchSize = min(p.batchSize*2, maxBatchSize)
-		if time.Since(commitTime) >= commitInterval {
-			if err := p.store.commitTree(p.final); err != nil {
-				return err
-			}
-			commitTime = time.Now()
-			p.logger.Info("reading block hashes", "read_count", p.final.Size(), "final_count", finalCount)
-		}
-	}
-	return nil
-}
-
-func (p *poller) appendFinalBatch(ctx context.Context, end uint64) error {
-	first := p.final.Size()
-	parent, hashes, err := p.readHashes(ctx, first, end)
-	if err != nil {
-		return err
-	}
-	if err := p.checkParent(ctx, parent, ErrInvalidChain); err != nil {
-		return err
-	}
-	p.final, err = p.store.appendHashes(p.final, hashes)
-	return err
-}
-
-// readNonFinal returns the hashes from the end of the final tree to blockCount.
+// readNonFinal returns the hashes from the end of final to blockCount.
 // It reads known again only if its last hash is no longer canonical.
-func (p *poller) readNonFinal(ctx context.Context, known []commitment.Hash, blockCount uint64) ([]commitment.Hash, error) {
-	first := p.final.Size()
+func (p *poller) readNonFinal(ctx context.Context, final *commitment.Tree, known []commitment.Hash, blockCount uint64) ([]commitment.Hash, error) {
+	first := final.Size()
 	if blockCount == first {
-		return nil, p.checkFinalPrefix(ctx, first)
+		return nil, nil
 	}
 	if keptCount := min(uint64(len(known)), blockCount-first); keptCount > 0 {
 		_, hashes, err := p.readHashes(ctx, first+keptCount-1, blockCount)
@@ -186,38 +171,5 @@ func (p *poller) readNonFinal(ctx context.Context, known []commitment.Hash, bloc
 		return nil, err
 	}
 	// A reorganization can still replace a non-final block with a wrong parent.
-	return slices.Clone(hashes), p.checkParent(ctx, parent, ErrSourceUnavailable)
-}
-
-// checkParent verifies the parent hash of the block after the final tree. It
-// reports a contradicted final block as ErrInvalidChain and a broken link as linkError.
-func (p *poller) checkParent(ctx context.Context, parent commitment.Hash, linkError error) error {
-	number, expected := p.final.Size(), getLastHash(p.final)
-	if number == 0 || parent == expected {
-		return nil
-	}
-	if err := p.checkFinalPrefix(ctx, number); err != nil {
-		return err
-	}
-	return fmt.Errorf("%w: broken parent link: block %d has parent %s, but block %d has hash %s", linkError, number, parent, number-1, expected)
-}
-
-// checkFinalPrefix compares the first size final blocks with the source's, through
-// the last hash, which depends on all earlier ones.
-func (p *poller) checkFinalPrefix(ctx context.Context, size uint64) error {
-	if size == 0 {
-		return nil
-	}
-	_, hashes, err := p.readHashes(ctx, size-1, size)
-	if err != nil {
-		return err
-	}
-	expected, err := p.readHash(&Snapshot{final: p.final}, size-1)
-	if err != nil {
-		return err
-	}
-	if hashes[0] != expected {
-		return fmt.Errorf("%w: source contradicts final block %d: it has hash %s, but %s was recorded", ErrInvalidChain, size-1, hashes[0], expected)
-	}
-	return nil
+	return slices.Clone(hashes), checkParent(first, parent, getLastHash(final), ErrSourceUnavailable)
 }

@@ -31,35 +31,50 @@ type Prefix struct {
 type prefixDocument struct {
 	Version int `json:"version"`
 	Prefix
+	Head knownHead `json:"head,omitzero"`
 }
 
 // LoadPrefix reads the file that Prefix.Save wrote. A missing file yields the
 // empty prefix.
 func LoadPrefix(path string) (Prefix, error) {
+	document, err := loadDocument(path)
+	return document.Prefix, err
+}
+
+func loadDocument(path string) (document prefixDocument, _ error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Prefix{Root: commitment.ComputeRoot(nil)}, nil
+		return prefixDocument{Prefix: Prefix{Root: commitment.ComputeRoot(nil)}}, nil
 	}
 	if err != nil {
-		return Prefix{}, err
+		return document, err
 	}
-	var content prefixDocument
-	if err := json.Unmarshal(data, &content); err != nil {
-		return Prefix{}, fmt.Errorf("%w %s: %w", errCorrupt, path, err)
+	if err := json.Unmarshal(data, &document); err != nil {
+		return document, fmt.Errorf("%w %s: %w", errCorrupt, path, err)
 	}
-	if content.Version != formatVersion {
-		return Prefix{}, fmt.Errorf("%s has format version %d, expected %d", path, content.Version, formatVersion)
+	if document.Version != formatVersion {
+		return document, fmt.Errorf("%s has format version %d, expected %d", path, document.Version, formatVersion)
 	}
-	return content.Prefix, nil
+	return document, nil
 }
 
 // Save durably replaces the file at path.
 func (p Prefix) Save(path string) error {
-	data, err := json.Marshal(prefixDocument{formatVersion, p})
+	return prefixDocument{Version: formatVersion, Prefix: p}.writeFile(path)
+}
+
+func (d prefixDocument) writeFile(path string) error {
+	data, err := json.Marshal(d)
 	if err != nil {
 		return err
 	}
 	return atomicfile.Write(path, append(data, '\n'), 0o644)
+}
+
+// HasStoredChain reports whether a follower has stored blocks in directory.
+func HasStoredChain(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, prefixFileName))
+	return directory != "" && err == nil
 }
 
 // hashFile is an array of hashes on disk.
@@ -95,6 +110,8 @@ func (f hashFile) writeHashes(first uint64, hashes []commitment.Hash) error {
 type store struct {
 	prefixPath    string
 	hashes, roots hashFile
+	// head is loaded by loadTree, and stored by commitTree.
+	head knownHead
 }
 
 func openStore(directory string) (*store, error) {
@@ -109,13 +126,13 @@ func openStore(directory string) (*store, error) {
 	if err != nil {
 		return nil, errors.Join(err, hashes.Close())
 	}
-	return &store{filepath.Join(directory, prefixFileName), hashes, roots}, nil
+	return &store{prefixPath: filepath.Join(directory, prefixFileName), hashes: hashes, roots: roots}, nil
 }
 
 // loadTree reads only the tile roots and the recent hashes, and verifies them
 // against the committed root.
 func (s *store) loadTree() (*commitment.Tree, error) {
-	prefix, err := LoadPrefix(s.prefixPath)
+	prefix, err := loadDocument(s.prefixPath)
 	if err != nil {
 		return nil, err
 	}
@@ -132,6 +149,7 @@ func (s *store) loadTree() (*commitment.Tree, error) {
 	if tree.Root() != prefix.Root {
 		return nil, fmt.Errorf("%w: stored hashes have root %s, but %s has %s", errCorrupt, tree.Root(), s.prefixPath, prefix.Root)
 	}
+	s.head = prefix.Head
 	return tree, nil
 }
 
@@ -151,5 +169,5 @@ func (s *store) commitTree(tree *commitment.Tree) error {
 	if err := errors.Join(s.hashes.Sync(), s.roots.Sync()); err != nil {
 		return err
 	}
-	return Prefix{tree.Size(), tree.Root()}.Save(s.prefixPath)
+	return prefixDocument{formatVersion, Prefix{tree.Size(), tree.Root()}, s.head}.writeFile(s.prefixPath)
 }

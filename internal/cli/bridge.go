@@ -42,7 +42,7 @@ least 40% it resumes after 15 minutes; with fewer it needs --expected-nodes.`,
 		if config.Network, err = networkFlag.Load(); err != nil {
 			return err
 		}
-		if config.Source, err = sourceFlags.openWithRetry(networkFlag.GetPath(), config.Logger); err != nil {
+		if config.Source, err = sourceFlags.openWithRetry(networkFlag.GetPath(), config.DataDirectory, config.Logger); err != nil {
 			return err
 		}
 		defer config.Source.Close()

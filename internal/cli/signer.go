@@ -42,7 +42,7 @@ func NewSignerCommand(hooks *Hooks) *cobra.Command {
 				return err
 			}
 		}
-		if config.Source, err = sourceFlags.openWithRetry(networkFlag.GetPath(), config.Logger); err != nil {
+		if config.Source, err = sourceFlags.openWithRetry(networkFlag.GetPath(), config.DataDirectory, config.Logger); err != nil {
 			return err
 		}
 		defer config.Source.Close()

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"github.com/nuvola-mesh/nuvola/internal/chain"
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/source"
 	"github.com/nuvola-mesh/nuvola/internal/source/sourceconfig"
@@ -74,12 +75,14 @@ func (f *SourceFlags) Open(networkFile string) (source.Source, error) {
 }
 
 // openWithRetry repeats Open after each transient failure, so that a service can
-// start before its full node does.
-func (f *SourceFlags) openWithRetry(networkFile string, logger *slog.Logger) (source.Source, error) {
+// start before its full node does. If dataDirectory shows that the source has
+// worked before, a refusal counts as transient too.
+func (f *SourceFlags) openWithRetry(networkFile, dataDirectory string, logger *slog.Logger) (source.Source, error) {
 	warnings := rate.Sometimes{Interval: sourceWarningInterval}
 	for ctx := f.command.Context(); ; {
 		opened, err := f.Open(networkFile)
-		if !errors.Is(err, source.ErrTransient) {
+		isTransient := errors.Is(err, source.ErrTransient) || errors.Is(err, source.ErrRefused) && chain.HasStoredChain(dataDirectory)
+		if !isTransient {
 			return opened, err
 		}
 		warnings.Do(func() { logger.Warn("source is unavailable, retrying", "error", err) })

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/chain"
+	"github.com/nuvola-mesh/nuvola/internal/httpclient"
 )
 
 const (
@@ -46,6 +47,7 @@ type Collector struct {
 // It exchanges rotations between them and signers. The caller runs follower.
 func NewCollector(signers *commitment.PolicyTracker, signerURLs []string, follower *chain.Follower) *Collector {
 	return &Collector{signers: signers, configuredURLs: slices.Clone(signerURLs), follower: follower, httpClient: &http.Client{
+		Transport: httpclient.NewTransport(),
 		// A signer must not be able to direct the bridge's requests to another host.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}

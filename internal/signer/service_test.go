@@ -123,6 +123,7 @@ func TestSignerRefusesNewTimestampOnOutdatedPrefix(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				_, configs := createConfigs(t)
+				setChain(configs[0], chaintest.Chain{Hashes: hashes[:310], FinalCount: 300})
 				s, stop := startService(t, configs[0])
 				time.Sleep(2*time.Minute + time.Millisecond)
 				setChain(configs[0], later)

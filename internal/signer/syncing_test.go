@@ -18,10 +18,10 @@ import (
 func TestSignerCommitsOldHeadOfRPCSourceUnlessItIsSyncing(t *testing.T) {
 	head := &types.Header{Number: new(big.Int), Difficulty: new(big.Int)}
 	for syncStatus, expected := range map[string]error{
-		`false`: nil, `null`: nil, `{"highestBlock":"0x1"}`: nil, `{"highestBlock":"0x2"}`: errOutdated,
+		`false`: nil, `null`: nil, `{"highestBlock":"0x0"}`: errOutdated, `{"highestBlock":"0x1"}`: errOutdated, `{"highestBlock":"0x2"}`: errOutdated,
 	} {
 		t.Run(syncStatus, func(t *testing.T) {
-			results := map[string]any{"eth_blockNumber": "0x0", "eth_getHeaderByNumber": head, "eth_syncing": json.RawMessage(syncStatus)}
+			results := map[string]any{"eth_blockNumber": "0x0", "eth_getHeaderByNumber": head, "eth_getBlockByNumber": head, "eth_syncing": json.RawMessage(syncStatus)}
 			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				var call struct {
 					ID     int

@@ -14,6 +14,13 @@ import (
 // such as that of a full node that is restarting.
 var ErrTransient = errors.New("a later attempt may succeed")
 
+// ErrRefused marks a server's refusal. It shows a wrong configuration, unless that
+// configuration has worked before.
+var ErrRefused = errors.New("the server refused the request")
+
+// ErrPruned marks a block that is older than the oldest one that the source keeps.
+var ErrPruned = errors.New("the source lacks old blocks")
+
 // Extent is the range of blocks that a source has at one moment.
 type Extent struct {
 	// BlockCount is the head's number plus 1.
@@ -21,6 +28,9 @@ type Extent struct {
 	// FinalCount is the number of blocks that can no longer be reorganized.
 	// It never exceeds BlockCount.
 	FinalCount uint64
+	// FinalHash is the hash of block FinalCount-1. A source sets it if its reads can
+	// come from several servers: a hash is then final only if it links to FinalHash.
+	FinalHash ledger.Hash
 	// IsSyncing is true if the source knows that the ledger is longer than BlockCount.
 	IsSyncing bool
 }

@@ -21,12 +21,17 @@ type Chain struct {
 	Hashes []ledger.Hash
 	// FinalCount is the number of final blocks.
 	FinalCount uint64
-	// BlockTimes are production times by hash. Other blocks never reach any age.
+	// FinalHash and IsSyncing are those of source.Extent.
+	FinalHash ledger.Hash
+	IsSyncing bool
+	// BlockTimes are production times by hash. Other blocks are dated in the future.
 	BlockTimes map[ledger.Hash]time.Time
 	// BrokenLinkNumber, unless 0, is a block with a wrong parent hash.
 	BrokenLinkNumber uint64
 	// MissingCount is the number of reported blocks that follow Hashes.
 	MissingCount uint64
+	// RefusesGaps makes a read of missing blocks fail, as in an RPC source.
+	RefusesGaps bool
 	// Err is the error that GetExtent returns.
 	Err error
 }
@@ -47,14 +52,14 @@ func (s *Source) SetChain(chain Chain) { s.chain.Store(&chain) }
 // GetExtent implements source.Source.
 func (s *Source) GetExtent(context.Context) (source.Extent, error) {
 	chain := s.chain.Load()
-	return source.Extent{BlockCount: uint64(len(chain.Hashes)) + chain.MissingCount, FinalCount: chain.FinalCount}, chain.Err
+	return source.Extent{BlockCount: uint64(len(chain.Hashes)) + chain.MissingCount, FinalCount: chain.FinalCount, FinalHash: chain.FinalHash, IsSyncing: chain.IsSyncing}, chain.Err
 }
 
 // ReadHashes implements source.Source.
 func (s *Source) ReadHashes(_ context.Context, first uint64, count int) (parent ledger.Hash, hashes []ledger.Hash, err error) {
 	chain := s.chain.Load()
 	end := min(first+uint64(count), uint64(len(chain.Hashes)))
-	if first >= end || first < chain.BrokenLinkNumber && chain.BrokenLinkNumber < end {
+	if first >= end || chain.RefusesGaps && end < first+uint64(count) || first < chain.BrokenLinkNumber && chain.BrokenLinkNumber < end {
 		return parent, nil, fmt.Errorf("no linked range of %d blocks starts at %d", count, first)
 	}
 	if first > 0 && first != chain.BrokenLinkNumber {

@@ -129,7 +129,7 @@ func (s *Source) Close() error {
 
 func (s *Source) findFile(number uint64) (*archiveFile, error) {
 	if first := s.files[0]; number < first.firstNumber {
-		return nil, fmt.Errorf("block %d is missing: the first archive, %s, starts at block %d", number, first.path, first.firstNumber)
+		return nil, fmt.Errorf("block %d is missing: the first archive, %s, starts at block %d (%w)", number, first.path, first.firstNumber, source.ErrPruned)
 	}
 	if last := s.files[len(s.files)-1]; number > last.lastNumber {
 		return nil, fmt.Errorf("block %d is missing: the last archive, %s, ends at block %d", number, last.path, last.lastNumber)

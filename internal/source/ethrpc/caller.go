@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/semaphore"
 
@@ -26,6 +27,10 @@ const (
 	maxConcurrentRequests = 16
 	// requestTimeout is twice geth's own limit, so geth's error arrives first.
 	requestTimeout = time.Minute
+	// pollTimeout applies to the first attempt of at most maxPollCallCount calls with
+	// small replies, so that a dead connection does not make the checkpoint expire.
+	pollTimeout      = 10 * time.Second
+	maxPollCallCount = 4
 )
 
 // errNullResult means that the server does not have the requested object.
@@ -106,7 +111,7 @@ func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
 	failureCount, batchSize, isRateLimited := 0, maxBatchSize, false
 	for len(pending) > 0 {
 		batch := pending[:min(len(pending), batchSize, int(c.batchSize.Load()))]
-		failed, err := c.sendBatch(ctx, batch)
+		failed, err := c.sendBatch(ctx, batch, selectTimeout(batch, failureCount))
 		pending = slices.Concat(failed, pending[len(batch):])
 		if len(failed) < len(batch) {
 			failureCount = 0
@@ -145,11 +150,31 @@ func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
 	return nil
 }
 
+func selectTimeout(batch []*call, failureCount int) time.Duration {
+	if failureCount > 0 || len(batch) > maxPollCallCount || slices.ContainsFunc(batch, (*call).hasLargeReply) {
+		return requestTimeout
+	}
+	return pollTimeout
+}
+
+func (c *call) hasLargeReply() bool {
+	switch c.result.(type) {
+	case *headerReply, *syncReply, *hexutil.Uint64:
+		return false
+	}
+	return true
+}
+
 // sendBatch sends one HTTP request. It returns the failed calls and the error
 // of the first.
-func (c *caller) sendBatch(ctx context.Context, batch []*call) (failed []*call, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+func (c *caller) sendBatch(ctx context.Context, batch []*call, timeout time.Duration) (failed []*call, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer func() {
+		if errors.Is(err, context.DeadlineExceeded) {
+			c.endpoint.transport.CloseIdleConnections() // They probably share the dead path.
+		}
+	}()
 	elements := make([]rpc.BatchElem, len(batch))
 	for i, pending := range batch {
 		elements[i] = rpc.BatchElem{Method: pending.method, Args: pending.arguments, Result: &pending.reply}
@@ -167,8 +192,32 @@ func (c *caller) sendBatch(ctx context.Context, batch []*call) (failed []*call, 
 	return failed, err
 }
 
-// wrapError keeps only the redacted text of err, so that unwrapping the result
-// cannot expose credentials.
+// callError keeps only the redacted text of a failure, so that unwrapping it cannot expose credentials.
+type callError struct {
+	call    *call
+	message string
+	// isErrorReply is set for a JSON-RPC error and for a null result.
+	isErrorReply bool
+	// kinds are errors of package source.
+	kinds []error
+}
+
+func (e *callError) Error() string { return e.message }
+
+func (e *callError) Unwrap() []error { return e.kinds }
+
 func (c *caller) wrapError(failed *call, err error) error {
-	return fmt.Errorf("RPC source %s: %s%v: %s", c.endpoint.origin, failed.method, failed.arguments, c.endpoint.redactor.Replace(err.Error()))
+	reply, hasCode := errors.AsType[rpc.Error](err)
+	isNull, class := errors.Is(err, errNullResult), classifyFailure(err)
+	wrapped := &callError{
+		call: failed, isErrorReply: hasCode || isNull,
+		message: fmt.Sprintf("RPC source %s: %s%v: %s", c.endpoint.origin, failed.method, failed.arguments, c.endpoint.redactor.Replace(err.Error())),
+	}
+	if isNull || class == failurePermanent || class == failureBatchSize {
+		wrapped.kinds = append(wrapped.kinds, source.ErrRefused)
+	}
+	if hasCode && reply.ErrorCode() == codePruned {
+		wrapped.kinds = append(wrapped.kinds, source.ErrPruned)
+	}
+	return wrapped
 }

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/httpclient"
 )
 
 const (
@@ -36,7 +38,7 @@ func parseEndpoint(rawURL string) (*endpoint, error) {
 	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, errors.New("invalid RPC URL (not shown, since it may contain credentials): expected http[s]://HOST[:PORT][/PATH]")
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := httpclient.NewTransport()
 	transport.MaxIdleConnsPerHost = maxConcurrentRequests
 	return &endpoint{url: parsed, origin: parsed.Scheme + "://" + parsed.Host, redactor: newRedactor(parsed), transport: transport}, nil
 }

@@ -19,10 +19,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// extentLifetime limits polling to once a second, a small part of a 12 s
-// block interval and of a provider's quota.
-const extentLifetime = time.Second
-
 // Options configures a Source.
 type Options struct {
 	// Confirmations makes blocks at least that far below the head final. If it
@@ -35,11 +31,13 @@ type Source struct {
 	caller  *caller
 	options Options
 	// Optional methods, probed once by Open.
-	hasDebugAPI, hasBlockReceipts, hasHeaderMethod, hasSyncStatus bool
+	hasDebugAPI, hasBlockReceipts, hasHeaderMethod bool
 
 	extentMutex  sync.Mutex
 	extent       source.Extent
 	extentExpiry time.Time
+	// hasSyncStatus is set once the endpoint has answered eth_syncing.
+	hasSyncStatus bool
 }
 
 var _ source.Source = (*Source)(nil)
@@ -61,8 +59,6 @@ func Open(ctx context.Context, url string, options Options) (*Source, error) {
 	s.hasDebugAPI = s.probeMethod(ctx, "debug_getRawBlock") && s.probeMethod(ctx, "debug_getRawReceipts")
 	s.hasBlockReceipts = !s.hasDebugAPI && s.probeMethod(ctx, "eth_getBlockReceipts")
 	s.hasHeaderMethod = s.probeMethod(ctx, "eth_getHeaderByNumber")
-	s.hasSyncStatus = s.caller.executeCalls(ctx, newCall(new(syncReply), "eth_syncing")) == nil
-	s.extentExpiry = time.Time{} // The cached extent lacks the sync status.
 	s.caller.attemptCount = readAttemptCount
 	return s, nil
 }
@@ -76,44 +72,6 @@ func (s *Source) probeMethod(ctx context.Context, method string) bool {
 func (s *Source) Close() error {
 	s.caller.closeConnections()
 	return nil
-}
-
-// GetExtent implements source.Source. The result is up to 1 s old.
-func (s *Source) GetExtent(ctx context.Context) (source.Extent, error) {
-	s.extentMutex.Lock()
-	defer s.extentMutex.Unlock()
-	if time.Now().After(s.extentExpiry) {
-		extent, err := s.fetchExtent(ctx)
-		if err != nil {
-			return source.Extent{}, err
-		}
-		s.extent, s.extentExpiry = extent, time.Now().Add(extentLifetime)
-	}
-	return s.extent, nil
-}
-
-func (s *Source) fetchExtent(ctx context.Context) (source.Extent, error) {
-	var status syncReply
-	if s.hasSyncStatus {
-		if err := s.caller.executeCalls(ctx, newCall(&status, "eth_syncing")); err != nil {
-			return source.Extent{}, err
-		}
-	}
-	var head hexutil.Uint64
-	if err := s.caller.executeCalls(ctx, newCall(&head, "eth_blockNumber")); err != nil {
-		return source.Extent{}, err
-	}
-	blockCount := uint64(head) + 1
-	// Some clients report the import of each new block as syncing, so one missing block is tolerated.
-	isSyncing := uint64(status.HighestBlock) > blockCount
-	if s.options.Confirmations != nil {
-		return source.Extent{BlockCount: blockCount, FinalCount: blockCount - min(*s.options.Confirmations, blockCount), IsSyncing: isSyncing}, nil
-	}
-	var finalized headerReply
-	if err := s.caller.executeCalls(ctx, newCall(&finalized, "eth_getBlockByNumber", "finalized", false)); err != nil {
-		return source.Extent{}, fmt.Errorf("%w; if the endpoint has no finalized block, pass --confirmations N to treat blocks at least N below the head as final", err)
-	}
-	return source.Extent{BlockCount: blockCount, FinalCount: min(finalized.header.Number.Uint64()+1, blockCount), IsSyncing: isSyncing}, nil
 }
 
 // ReadHashes implements source.Source.

@@ -63,9 +63,14 @@ func TestGethWithDebugAPI(t *testing.T) {
 	if _, err := opened.ReadBlock(t.Context(), testgeth.BlockCount); err == nil || !strings.Contains(err.Error(), errNullResult.Error()) {
 		t.Errorf("block above the head: error = %v", err)
 	}
+	parent, hashes, err := opened.ReadHashes(t.Context(), 0, testgeth.BlockCount)
+	if err != nil {
+		t.Fatal(err)
+	}
+	finalHashes := append([]ledger.Hash{parent}, hashes...)
 	for confirmations, finalCount := range map[uint64]uint64{0: 61, 1: 60, 60: 1, 61: 0, 1 << 63: 0} {
 		extent, err := openSource(t, url, &confirmations).GetExtent(t.Context())
-		if err != nil || extent != (source.Extent{BlockCount: testgeth.BlockCount, FinalCount: finalCount}) {
+		if err != nil || extent != (source.Extent{BlockCount: testgeth.BlockCount, FinalCount: finalCount, FinalHash: finalHashes[finalCount]}) {
 			t.Errorf("%d confirmations: extent = %+v, %v", confirmations, extent, err)
 		}
 	}

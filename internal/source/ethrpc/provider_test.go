@@ -66,7 +66,7 @@ func openProvider(t *testing.T, configure func(*recordedProvider)) *Source {
 	}
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
-	return openSource(t, server.URL, new(uint64(0)))
+	return openSource(t, server.URL, new(uint64(2*recordedNumber)))
 }
 
 func TestRecordedProviderReplies(t *testing.T) {
@@ -78,7 +78,7 @@ func TestRecordedProviderReplies(t *testing.T) {
 		}
 		opened.options.Confirmations = nil
 		extent, err := opened.fetchExtent(t.Context())
-		if err != nil || extent != (source.Extent{BlockCount: recordedNumber + 65, FinalCount: recordedNumber + 1}) {
+		if err != nil || extent != (source.Extent{BlockCount: recordedNumber + 65, FinalCount: recordedNumber + 1, FinalHash: ledger.HashHeader(block.Header)}) {
 			t.Errorf("extent = %+v, %v", extent, err)
 		}
 	}

@@ -36,10 +36,14 @@ func (r *headerReply) UnmarshalJSON(data []byte) error {
 }
 
 // syncReply is the result of eth_syncing: an object, or false.
-type syncReply struct{ HighestBlock hexutil.Uint64 }
+type syncReply struct {
+	HighestBlock quantity
+	isObject     bool
+}
 
 func (r *syncReply) UnmarshalJSON(data []byte) error {
-	if string(data) == "false" {
+	r.isObject = string(data) != "false"
+	if !bytes.HasPrefix(data, []byte("{")) {
 		return nil
 	}
 	type fields syncReply

@@ -24,6 +24,12 @@ const (
 // codeServerError is the code of every error that has none of its own.
 const codeServerError = -32000
 
+// codePruned reports a block of expired history.
+const codePruned = 4444
+
+// unsupportedMessagePattern finds the refusal of a method among errors with an unlisted code.
+var unsupportedMessagePattern = regexp.MustCompile(`(?i)method.*(not (found|supported|allowed|enabled|available|whitelisted)|unsupported|disabled)|unsupported.*method`)
+
 // transientMessagePattern finds the transient errors among those with codeServerError.
 var transientMessagePattern = regexp.MustCompile(`(?i)time(d )?out|deadline exceeded|rate limit|too many requests|busy|try again`)
 
@@ -38,7 +44,7 @@ var classesByCode = map[int]failureClass{
 	-32004:                     failurePermanent, // EIP-1474: method not supported
 	-39001:                     failurePermanent, // Besu, Nethermind: no finalized block
 	-40100:                     failurePermanent, // Besu: unauthorized
-	4444:                       failurePermanent, // pruned history
+	codePruned:                 failurePermanent,
 	-32005:                     failureRateLimit, // EIP-1474: limit exceeded
 	-32007:                     failureRateLimit, // QuickNode: request limit; reth: request too large
 	-32009:                     failureRateLimit, // reth: busy
@@ -95,7 +101,7 @@ func classifyErrorReply(reply rpc.Error) failureClass {
 	if class, isListed := classesByCode[reply.ErrorCode()]; isListed {
 		return class
 	}
-	if reply.ErrorCode() == codeServerError && !transientMessagePattern.MatchString(reply.Error()) {
+	if reply.ErrorCode() == codeServerError && !transientMessagePattern.MatchString(reply.Error()) || unsupportedMessagePattern.MatchString(reply.Error()) {
 		return failurePermanent
 	}
 	return failureTransient

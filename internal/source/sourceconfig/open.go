@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -14,6 +15,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/source/archive"
 	"github.com/nuvola-mesh/nuvola/internal/source/ethrpc"
 	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // Open opens the source. The synthetic ledger is returned as a *synthetic.Source.
@@ -35,7 +37,7 @@ func (c Config) Open(ctx context.Context) (source.Source, error) {
 		return nil, fmt.Errorf("open source: %w", err)
 	}
 	if c.BlockLimit != 0 && !c.IsSynthetic() {
-		return limitedSource{opened, c.BlockLimit}, nil
+		return &limitedSource{Source: opened, blockLimit: c.BlockLimit}, nil
 	}
 	return opened, nil
 }
@@ -66,9 +68,31 @@ func expandHome(path string) string {
 type limitedSource struct {
 	source.Source
 	blockLimit uint64
+	lastHash   atomic.Pointer[ledger.Hash]
 }
 
-func (s limitedSource) GetExtent(ctx context.Context) (source.Extent, error) {
+func (s *limitedSource) GetExtent(ctx context.Context) (source.Extent, error) {
 	extent, err := s.Source.GetExtent(ctx)
-	return source.Extent{BlockCount: min(extent.BlockCount, s.blockLimit), FinalCount: min(extent.FinalCount, s.blockLimit)}, err
+	extent.IsSyncing = extent.IsSyncing && extent.FinalCount < s.blockLimit
+	if err == nil && extent.FinalCount > s.blockLimit {
+		extent.FinalHash, err = s.readLastHash(ctx, extent)
+		extent.FinalCount = s.blockLimit
+	}
+	extent.BlockCount = min(extent.BlockCount, s.blockLimit)
+	return extent, err
+}
+
+// readLastHash returns the FinalHash of blockLimit blocks, which are final in extent.
+func (s *limitedSource) readLastHash(ctx context.Context, extent source.Extent) (ledger.Hash, error) {
+	if extent.FinalHash == (ledger.Hash{}) {
+		return ledger.Hash{}, nil
+	}
+	if known := s.lastHash.Load(); known != nil {
+		return *known, nil
+	}
+	hash, err := source.ReadFinalHash(ctx, s.Source, extent, s.blockLimit-1)
+	if err == nil {
+		s.lastHash.Store(&hash)
+	}
+	return hash, err
 }

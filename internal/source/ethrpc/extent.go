@@ -1,0 +1,112 @@
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/source"
+)
+
+// extentLifetime limits polling to once a second, a small part of a 12 s
+// block interval and of a provider's quota.
+const extentLifetime = time.Second
+
+// GetExtent implements source.Source. The result was requested at most 1 s before the call.
+func (s *Source) GetExtent(ctx context.Context) (source.Extent, error) {
+	s.extentMutex.Lock()
+	defer s.extentMutex.Unlock()
+	if startTime := time.Now(); startTime.After(s.extentExpiry) {
+		extent, err := s.fetchExtent(ctx)
+		if err != nil {
+			return source.Extent{}, err
+		}
+		s.extent, s.extentExpiry = extent, startTime.Add(extentLifetime)
+	}
+	return s.extent, nil
+}
+
+// fetchExtent sends its calls as one batch, which a load balancer usually gives to one server.
+func (s *Source) fetchExtent(ctx context.Context) (source.Extent, error) {
+	if err := s.probeSyncStatus(ctx); err != nil {
+		return source.Extent{}, err
+	}
+	var finalized headerReply
+	var status syncReply
+	var head hexutil.Uint64
+	var calls []*call
+	finalizedCall := newCall(&finalized, "eth_getBlockByNumber", "finalized", false)
+	if s.options.Confirmations == nil {
+		calls = append(calls, finalizedCall)
+	}
+	if s.hasSyncStatus {
+		calls = append(calls, newCall(&status, "eth_syncing"))
+	}
+	err := s.caller.executeCalls(ctx, append(calls, newCall(&head, "eth_blockNumber"))...)
+	if failure, ok := errors.AsType[*callError](err); ok && failure.call == finalizedCall && failure.isErrorReply {
+		err = fmt.Errorf("%w (%w); if the ledger never finalizes blocks, pass --confirmations N to treat blocks at least N below the head as final", err, source.ErrTransient)
+	}
+	if err != nil {
+		return source.Extent{}, err
+	}
+	extent := source.Extent{BlockCount: uint64(head) + 1}
+	if extent.IsSyncing, err = s.checkSyncStatus(ctx, status, uint64(head)); err != nil {
+		return source.Extent{}, err
+	}
+	if s.options.Confirmations != nil {
+		return s.applyConfirmations(ctx, extent)
+	}
+	extent.FinalCount, extent.FinalHash = finalized.header.Number.Uint64()+1, finalized.hash
+	if extent.FinalCount > extent.BlockCount {
+		extent.BlockCount, extent.IsSyncing = extent.FinalCount, true
+	}
+	return extent, nil
+}
+
+// probeSyncStatus repeats its call until it succeeds, because a refusal can be temporary.
+func (s *Source) probeSyncStatus(ctx context.Context) error {
+	if s.hasSyncStatus {
+		return nil
+	}
+	err := s.caller.executeCalls(ctx, newCall(new(syncReply), "eth_syncing"))
+	s.hasSyncStatus = err == nil
+	if errors.Is(err, source.ErrRefused) {
+		return nil
+	}
+	return err
+}
+
+// checkSyncStatus reports whether status shows that the server lacks blocks. Some clients
+// report each import, or their indexing, as syncing, and reth reports no highest block.
+func (s *Source) checkSyncStatus(ctx context.Context, status syncReply, head uint64) (bool, error) {
+	if !status.isObject || status.HighestBlock.value.Uint64() > head+1 {
+		return status.isObject, nil
+	}
+	headTime, err := s.ReadBlockTime(ctx, head)
+	return time.Since(headTime) >= commitment.PendingAge, markTransient(err)
+}
+
+func (s *Source) applyConfirmations(ctx context.Context, extent source.Extent) (source.Extent, error) {
+	extent.FinalCount = extent.BlockCount - min(*s.options.Confirmations, extent.BlockCount)
+	if extent.FinalCount == 0 {
+		return extent, nil
+	}
+	replies, err := s.readHeaders(ctx, extent.FinalCount-1, 1)
+	if err != nil {
+		return source.Extent{}, markTransient(err)
+	}
+	extent.FinalHash = replies[0].hash
+	return extent, nil
+}
+
+// markTransient wraps the error, if any, of reading a block that the endpoint has just reported.
+func markTransient(err error) error {
+	if err == nil || errors.Is(err, source.ErrTransient) {
+		return err
+	}
+	return fmt.Errorf("%w (%w)", err, source.ErrTransient)
+}
