@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
-
-	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 // connectionLimiter keeps a server's clients from using up the process's file descriptors.
@@ -29,7 +27,7 @@ func newConnectionLimiter(capacity int) *connectionLimiter {
 // trackConnection is the server's ConnState hook.
 func (l *connectionLimiter) trackConnection(connection net.Conn, state http.ConnState) {
 	address, _ := netip.ParseAddrPort(connection.RemoteAddr().String())
-	host := wire.GetHostPrefix(address.Addr())
+	host, _ := address.Addr().Prefix(min(address.Addr().BitLen(), 64)) // An IPv6 host controls a /64.
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.eventCount++
