@@ -47,9 +47,9 @@ func newPartialEntry(encoding *fetch.Encoding) *Entry {
 	}
 }
 
-// addSegment ignores a segment of another encoding.
+// addSegment ignores a segment of another encoding, and one for which a reader could ban the node.
 func (e *Entry) addSegment(segment fetch.Segment) {
-	if segment.Encoding != e.encoding {
+	if segment.Encoding != e.encoding || !segment.Manifest.CanRelaySegment(segment.Index, segment.Compressed) {
 		return
 	}
 	copy(e.Payload[segment.Manifest.Segments[segment.Index].Offset:], segment.Compressed)

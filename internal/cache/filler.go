@@ -132,7 +132,8 @@ func (f *Filler) cacheRecord(id content.ID, key content.Key, seeds []wire.Contac
 		Key: key, Purpose: wire.PurposeCache, Cause: transport.CauseFill, CacheKey: &f.network.NodeKey, MaxRounds: fillRoundCount, PayloadBytes: &receivedBytes,
 		OnSegment: func(segment fetch.Segment) {
 			starting.Do(func() {
-				if key.Kind == content.KindBlock && segment.Manifest.PayloadSize <= fillBurst { // The size is still a claim.
+				// The size is still a claim.
+				if key.Kind == content.KindBlock && segment.Manifest.PayloadSize <= fillBurst && content.CanRelayManifest(key.Kind, segment.EncodedManifest) {
 					running.partial = newPartialEntry(segment.Encoding)
 				}
 				close(running.started)

@@ -147,3 +147,32 @@ func TestFillOutlastsForgersAndWithholders(t *testing.T) {
 		})
 	}
 }
+
+func TestRunningFillServesNoPadding(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		history := startHolders(t, mesh, 1, 1_000_000)
+		for name, payload := range testmesh.ListPaddedPayloads(t, history.Records[0]) {
+			padded, announcement := *history.Records[0], new(wire.GetReply)
+			padded.Payload = payload
+			entry := cache.NewEntry(&padded)
+			mesh.Nodes[0].Exchange(&wire.Get{Kind: content.KindBlock}, announcement)
+			announcement.Layout, announcement.Payload, announcement.Contacts = entry.BuildLayout(content.KindBlock), nil, nil
+			source := mesh.StartPeer(testmesh.Script{OnRequest: func(request *transport.Request) {
+				if message, isRange := request.Message.(*wire.GetRange); !isRange {
+					request.Reply(announcement)
+				} else if data := entry.ReadRange(message); len(data) > 0 {
+					request.ReplyFragments(0, transport.CountFragments(len(data)), data)
+				}
+			}})
+			filler, fetcher := newFiller(t, mesh, source.Contact)
+			fetcher.Directory = routing.NewContactCache([]wire.Contact{source.Contact})
+			observeMisses(filler, history.Hashes[0], 20, 0)
+			for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+				if found, _ := filler.FindEntry(padded.ID()); found != nil && found.IsPartial() && !found.BuildLayout(content.KindBlock).MissingParts.Contains(1) {
+					t.Fatalf("%s: the fill serves its source's manifest and first segment", name)
+				}
+			}
+			testmesh.RequireEqual(t, "payload", filler.Get(padded.ID()).Payload, history.Records[0].Payload)
+		}
+	})
+}

@@ -99,6 +99,7 @@ type fetchProgress struct {
 
 // sharedFetch is one fetch of the backend that any number of requests read.
 type sharedFetch struct {
+	kind   content.Kind
 	cancel context.CancelFunc
 	// The mutex of the pieceSource guards readerCount.
 	readerCount int
@@ -119,15 +120,30 @@ func (f *sharedFetch) applyChange(change func()) {
 	f.changed = make(chan struct{})
 }
 
+// addSegment ignores bytes for which a client could ban the node.
 func (f *sharedFetch) addSegment(segment fetch.Segment) {
+	if !segment.Manifest.CanRelaySegment(segment.Index, segment.Compressed) {
+		return
+	}
 	f.applyChange(func() {
-		if f.encoding == nil {
+		if f.encoding == nil && content.CanRelayManifest(f.kind, segment.EncodedManifest) {
 			f.encoding, f.segments = segment.Encoding, make([][]byte, len(segment.Manifest.Segments))
 		}
 		if segment.Encoding == f.encoding && f.segments[segment.Index] == nil {
 			f.segments[segment.Index] = segment.Compressed
 		}
 	})
+}
+
+// reencodeReply returns reply with a payload that the node may relay.
+func (f *sharedFetch) reencodeReply(reply *content.Reply) *content.Reply {
+	f.mutex.Lock()
+	isStreamed := f.encoding != nil && bytes.Equal(reply.Payload, slices.Concat(f.encoding.EncodedManifest, slices.Concat(f.segments...)))
+	f.mutex.Unlock()
+	if isStreamed {
+		return reply
+	}
+	return &content.Reply{Envelope: reply.Envelope, Payload: content.ReencodePayload(f.kind, reply.Payload)}
 }
 
 func (f *sharedFetch) setResult(reply *content.Reply, err error) {

@@ -217,3 +217,19 @@ func TestUnconfirmedBlockIsCachedBrieflyAndOnlyUntilItIsReplaced(t *testing.T) {
 	server.readResponse(t, path)
 	testmesh.RequireEqual(t, "fetch count after the replacement", server.fetchCount.Load(), 2)
 }
+
+func TestHoldersPaddingIsNeitherStreamedNorCached(t *testing.T) {
+	original := startLedgerServer(t, 3, nil).Records[1]
+	for name, padded := range testmesh.ListPaddedPayloads(t, original) {
+		server := startLedgerServer(t, 3, func(context.Context) error {
+			time.Sleep(50 * time.Millisecond) // A streamed response starts meanwhile.
+			return nil
+		})
+		server.Records[1].Payload = padded
+		for range 2 {
+			reply, err := content.DecodeReply(server.readResponse(t, "/v1/body/1"))
+			testmesh.RequireNoError(t, err)
+			testmesh.RequireEqual(t, name+": payload is the node's own", string(reply.Payload) == string(original.GetPayload(content.KindBody)), true)
+		}
+	}
+}

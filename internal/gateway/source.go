@@ -109,7 +109,7 @@ func (s *pieceSource) joinFetch(ctx context.Context, client netip.Addr, key cont
 			return nil
 		}
 		fetchContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
-		shared = &sharedFetch{cancel: cancel, changed: make(chan struct{})}
+		shared = &sharedFetch{kind: key.Kind, cancel: cancel, changed: make(chan struct{})}
 		s.fetches[key] = shared
 		go s.runFetch(fetchContext, client, key, shared)
 	}
@@ -127,6 +127,7 @@ func (s *pieceSource) joinFetch(ctx context.Context, client netip.Addr, key cont
 func (s *pieceSource) runFetch(ctx context.Context, client netip.Addr, key content.Key, shared *sharedFetch) {
 	reply, err := s.config.Backend.FetchReply(ctx, key, shared.addSegment)
 	if err == nil {
+		reply = shared.reencodeReply(reply)
 		s.cacheReply(key, reply)
 	}
 	s.limits.fetches.release(client, 1)
