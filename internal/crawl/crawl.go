@@ -42,6 +42,7 @@ type askFunc func(context.Context, wire.Contact, *wire.FindNodes) (*wire.Nodes, 
 // Crawler lists the nodes of one mesh. It is not safe for concurrent use.
 type Crawler struct {
 	askForNodes askFunc
+	pingNode    func(context.Context, wire.Contact) (wire.Pong, error)
 	// selectSeeds sets seeds before the first crawl, and after one that failed.
 	selectSeeds func(context.Context) []wire.Contact
 	seeds       []wire.Contact
@@ -53,8 +54,14 @@ func New(endpoint *transport.Endpoint, config *network.Config) *Crawler {
 	askForNodes := func(ctx context.Context, peer wire.Contact, request *wire.FindNodes) (*wire.Nodes, error) {
 		return routing.AskForNodes(ctx, endpoint, peer, request)
 	}
+	pingNode := func(ctx context.Context, peer wire.Contact) (pong wire.Pong, err error) {
+		if err = endpoint.WithCause(transport.CauseDiscovery).Exchange(ctx, peer, new(wire.Ping), &pong); err == nil && pong.Status.KeySign == 0 {
+			pong.Status.KeySign = routing.AskForKeySign(ctx, endpoint, peer)
+		}
+		return pong, err
+	}
 	finder, bootnodes := bootstrap.NewFinder(config), routing.ConvertBootnodes(config.Bootnodes)
-	return &Crawler{askForNodes: askForNodes, selectSeeds: func(ctx context.Context) []wire.Contact {
+	return &Crawler{askForNodes: askForNodes, pingNode: pingNode, selectSeeds: func(ctx context.Context) []wire.Contact {
 		return finder.SelectContacts(ctx, endpoint, [32]byte{}, bootnodes)
 	}}
 }
@@ -96,7 +103,10 @@ func (c *Crawler) ListNodes(ctx context.Context) ([]Node, error) {
 			}
 		}
 	}
-	nodes, seedCount := state.listNodes(), len(c.seeds)
+	nodes, seedCount := c.selectContacts(ctx, state.listConfirmed()), len(c.seeds)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	if len(nodes) == 0 {
 		c.seeds = nil
 	}
@@ -104,7 +114,7 @@ func (c *Crawler) ListNodes(ctx context.Context) ([]Node, error) {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, *failure)
 	}
 	if len(nodes) == 0 {
-		return nil, fmt.Errorf("%w: none of the %d bootnodes and seeds answered", ErrUnreachable, seedCount)
+		return nil, fmt.Errorf("%w: none of the %d bootnodes and seeds answered in protocol version %d", ErrUnreachable, seedCount, transport.ProtocolVersion)
 	}
 	c.previous = nodes
 	return nodes, nil

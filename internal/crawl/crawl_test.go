@@ -48,7 +48,7 @@ func (m *simulatedMesh) isDead(peer wire.Contact) bool {
 
 func (m *simulatedMesh) newCrawler() *Crawler {
 	var seeds []wire.Contact
-	crawler := &Crawler{askForNodes: m.askForNodes, selectSeeds: func(context.Context) []wire.Contact { return seeds }}
+	crawler := &Crawler{askForNodes: m.askForNodes, pingNode: m.pingNode, selectSeeds: func(context.Context) []wire.Contact { return seeds }}
 	for index := range m.nodeCount {
 		contact := newTestContact(uint64(index))
 		m.contacts = append(m.contacts, contact)
@@ -78,6 +78,11 @@ func (m *simulatedMesh) askForNodes(ctx context.Context, peer wire.Contact, requ
 	}
 	routing.SortByDistance(contacts, request.Target)
 	return &wire.Nodes{Contacts: contacts[:min(len(contacts), int(request.Count))]}, nil
+}
+
+func (m *simulatedMesh) pingNode(ctx context.Context, peer wire.Contact) (wire.Pong, error) {
+	_, err := m.askForNodes(ctx, peer, new(wire.FindNodes))
+	return wire.Pong{}, err
 }
 
 // inventContacts returns unknown keys, and real keys at wrong addresses.
@@ -218,6 +223,27 @@ func TestSelectNewestStateIgnoresFalseClaims(t *testing.T) {
 		})
 		if state != newest || time.Since(startTime) >= stateTimeout {
 			t.Errorf("got version %v after %v, expected %v before the timeout", state.Version(), time.Since(startTime), newest.Version())
+		}
+	})
+}
+
+func TestOneHostCannotHideTheNewestStateBehindSlowReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signers, hashes := commitmenttest.NewSigners(1), commitmenttest.GenerateHashes(1, 20)
+		replayed, newest := signers.BuildState(t, hashes[:10], nil), signers.BuildState(t, hashes, nil)
+		nodes := []Node{{wire.Contact{Address: netip.MustParseAddrPort("198.18.0.1:1")}, &wire.Status{Version: wire.NewVersion(newest.Version())}}}
+		for index := range uint64(11) {
+			nodes = append(nodes, Node{newTestContact(index), &wire.Status{Version: wire.Version{Size: 900 - index}}})
+		}
+		served := map[wire.Contact]*commitment.State{nodes[0].Contact: newest, nodes[1].Contact: replayed}
+		state := selectNewestState(t.Context(), nodes, func(ctx context.Context, peer wire.Contact) (*commitment.State, error) {
+			if served[peer] == nil {
+				<-ctx.Done()
+			}
+			return served[peer], nil
+		})
+		if state != newest {
+			t.Errorf("got version %v, expected %v", state.Version(), newest.Version())
 		}
 	})
 }

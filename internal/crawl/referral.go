@@ -25,6 +25,8 @@ type candidate struct {
 	isSilent bool
 	// referrals are the replies that list the contact, at most one for each peer.
 	referrals []*referral
+	// endorsement is set only if the node has several contacts.
+	endorsement endorsement
 }
 
 // referral is the contacts of one reply.
@@ -56,7 +58,7 @@ func (c *candidate) hasOutcome() bool {
 
 // addContact records that the reply lists entry, unless its sender has listed it before.
 func (r *referral) addContact(entry *candidate) {
-	if !slices.ContainsFunc(entry.referrals, func(other *referral) bool { return other.source.peer == r.source.peer }) {
+	if !slices.ContainsFunc(entry.referrals, func(other *referral) bool { return other.source.peer.Position == r.source.peer.Position }) {
 		r.contacts = append(r.contacts, entry)
 		entry.referrals = append(entry.referrals, r)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -24,8 +25,8 @@ const (
 var ErrNoCheckpoint = errors.New("no node supplied a valid checkpoint")
 
 // FetchState returns the newest verified state among the nodes that answered a
-// crawl. It asks them in descending order of the version that they claim, and
-// adds the next one after a failure, a false claim or the hedge delay.
+// crawl. It asks them in descending order of the version that they claim, one subnet
+// after another, and adds the next one after a failure, a false claim or the hedge delay.
 func FetchState(ctx context.Context, streams *quicstream.Streams, policy commitment.Policy, nodes []Node) (*commitment.State, error) {
 	state := selectNewestState(ctx, nodes, func(ctx context.Context, peer wire.Contact) (*commitment.State, error) {
 		return requestState(ctx, streams, policy, peer)
@@ -43,7 +44,7 @@ func selectNewestState(ctx context.Context, nodes []Node, request func(context.C
 		claimed wire.Version
 		state   *commitment.State // nil after a failure
 	}
-	unasked := sortByVersion(nodes)
+	unasked := interleaveSubnets(sortByVersion(nodes))
 	results, newest := make(chan stateResult, len(unasked)), new(commitment.State)
 	for pendingCount := 0; ctx.Err() == nil && pendingCount+len(unasked) > 0; {
 		if len(unasked) > 0 {
@@ -62,8 +63,11 @@ func selectNewestState(ctx context.Context, nodes []Node, request func(context.C
 			if result.state != nil && cmp.Or(len(result.state.Rotations())-len(newest.Rotations()), result.state.Version().Compare(newest.Version())) > 0 {
 				newest = result.state
 			}
-			if !result.claimed.IsNewerThan(newest.Version()) {
-				unasked = nil
+			if result.claimed.IsNewerThan(newest.Version()) {
+				continue
+			}
+			unasked = slices.DeleteFunc(unasked, func(node Node) bool { return !node.Status.Version.IsNewerThan(newest.Version()) })
+			if len(unasked) == 0 {
 				time.AfterFunc(newerStateTimeout, cancel)
 			}
 		}
@@ -80,6 +84,17 @@ func sortByVersion(nodes []Node) []Node {
 		return cmp.Or(cmp.Compare(b.Status.Version.Size, a.Status.Version.Size), cmp.Compare(int64(b.Status.Version.Time), int64(a.Status.Version.Time)))
 	})
 	return sorted
+}
+
+// interleaveSubnets puts the first node of every subnet before the second of any, so that one host cannot use up the timeout.
+func interleaveSubnets(nodes []Node) []Node {
+	rounds, nodeCounts := make([][]Node, len(nodes)), map[netip.Prefix]int{}
+	for _, node := range nodes {
+		subnet := wire.GetSubnetPrefix(node.Address.Addr())
+		rounds[nodeCounts[subnet]] = append(rounds[nodeCounts[subnet]], node)
+		nodeCounts[subnet]++
+	}
+	return slices.Concat(rounds...)
 }
 
 func requestState(ctx context.Context, streams *quicstream.Streams, policy commitment.Policy, peer wire.Contact) (*commitment.State, error) {

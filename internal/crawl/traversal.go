@@ -189,16 +189,7 @@ func (t *traversal) awaitQuery(awaited query) routing.QueryState {
 	return state
 }
 
-// listNodes keeps the most credible address of each key.
-func (t *traversal) listNodes() []Node {
-	slices.SortFunc(t.candidates, func(a, b *candidate) int {
-		return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(b.getConfidence(), a.getConfidence()))
-	})
-	var nodes []Node
-	for _, entry := range t.candidates {
-		if entry.getConfidence() >= minReferralCount {
-			nodes = append(nodes, entry.Node)
-		}
-	}
-	return slices.CompactFunc(nodes, func(a, b Node) bool { return a.Position == b.Position })
+// listConfirmed returns the contacts that have answered, or that enough peers list.
+func (t *traversal) listConfirmed() []*candidate {
+	return slices.DeleteFunc(t.candidates, func(entry *candidate) bool { return entry.getConfidence() < minReferralCount })
 }

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,7 +24,10 @@ func AskForNodes(ctx context.Context, endpoint *transport.Endpoint, peer wire.Co
 	if err := endpoint.WithCause(transport.CauseDiscovery).Exchange(ctx, peer, request, &reply); err != nil {
 		return nil, err
 	}
-	reply.Contacts = FilterReferrals(peer, reply.Contacts)
+	if reply.Status.ContradictsKey(peer) {
+		return nil, fmt.Errorf("node %v has the negated key", peer)
+	}
+	reply.Contacts = FilterReferrals(peer, reply.Contacts[:min(len(reply.Contacts), int(request.Count))])
 	return &reply, nil
 }
 

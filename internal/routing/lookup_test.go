@@ -90,8 +90,10 @@ func TestStatusChangeDuringProbeReachesPeer(t *testing.T) {
 		prober := routing.NewProber(t.Context(), mesh.Requester.Endpoint, mesh.NewTable(), identity)
 		var receivedEpoch atomic.Uint32
 		peer := mesh.StartPeer(testmesh.Script{OnRequest: func(request *transport.Request) {
-			receivedEpoch.Store(request.Message.(*wire.Ping).Status.Epoch)
-			time.AfterFunc(100*time.Millisecond, func() { request.Reply(new(wire.Pong)) })
+			if ping, isPing := request.Message.(*wire.Ping); isPing {
+				receivedEpoch.Store(ping.Status.Epoch)
+				time.AfterFunc(100*time.Millisecond, func() { request.Reply(new(wire.Pong)) })
+			}
 		}})
 		prober.Schedule(peer.Contact)
 		time.Sleep(time.Millisecond)

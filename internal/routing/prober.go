@@ -237,14 +237,22 @@ func (p *Prober) applyReply(reply *pingReply) {
 	if known.LastSeen.After(reply.sendTime) {
 		reply.pong.Status = known.Status // This reply may have been overtaken by a newer one.
 	}
+	isNegated := reply.pong.Status.ContradictsKey(contact)
 	p.mutex.Lock()
 	p.scheduler.RecordAnswer(contact, roundTrip, now)
-	if !mayBeRelayed {
+	if !mayBeRelayed && !isNegated {
 		p.table.RecordAnswer(contact, reply.pong.Status, now)
 		p.table.recordRoundTrip(contact, roundTrip)
 	}
-	p.notifyWaiters(contact, !mayBeRelayed)
+	p.notifyWaiters(contact, !mayBeRelayed && !isNegated)
 	p.mutex.Unlock()
+	if isNegated {
+		p.replaceNegatedKey(contact)
+		return
+	}
+	if reply.pong.Status.KeySign == 0 && (!isKnown || now.Before(known.BannedUntil)) {
+		go p.checkKeySign(contact)
+	}
 	if mayBeRelayed {
 		p.moves[known.Contact] = contact
 		p.Schedule(known.Contact)
