@@ -85,6 +85,10 @@ func (m *fakeMesh) ListNodes(context.Context) (nodes []crawl.Node, _ error) {
 	return nodes, nil
 }
 
+func (m *fakeMesh) FetchCheckpoint(context.Context) (*commitment.Checkpoint, error) {
+	return m.state.Checkpoint(), nil
+}
+
 func (m *fakeMesh) FetchState(context.Context, []crawl.Node) (*commitment.State, error) {
 	return m.state, nil
 }

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"net/netip"
-	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -23,9 +22,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// rotationTimeout admits two round trips across the world.
-const rotationTimeout = time.Second
-
 // Options configures an Auditor.
 type Options struct {
 	// WrapSocket, if set, wraps each UDP socket.
@@ -38,6 +34,7 @@ type Options struct {
 type mesh interface {
 	population.Pinger
 	ListNodes(ctx context.Context) ([]crawl.Node, error)
+	FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, error)
 	FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error)
 	Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error)
 	ChallengeNode(ctx context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error)
@@ -71,6 +68,12 @@ func (a *Auditor) Crawl(ctx context.Context) ([]crawl.Node, error) {
 	return a.mesh.ListNodes(ctx)
 }
 
+// CheckQuorum reports whether the auditor reaches most of the mesh whose crawl gave nodes.
+func (a *Auditor) CheckQuorum(ctx context.Context, nodes []crawl.Node) bool {
+	poll := population.SelectPanel(nodes, a.network.SubnetLimits).PollAll(ctx, a.mesh)
+	return poll.HasQuorum(poll.EstimateMeshSize())
+}
+
 // Close closes the auditor's sockets.
 func (a *Auditor) Close() error {
 	return a.mesh.Close()
@@ -85,12 +88,6 @@ type remoteMesh struct {
 }
 
 func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error) {
-	// One node supplies the state, so others must first get the chance to show a rotation.
-	rotationContext, cancel := context.WithTimeout(ctx, rotationTimeout)
-	defer cancel()
-	if _, err := m.FetchCheckpoint(rotationContext); errors.Is(err, client.ErrConflictingHistories) {
-		return nil, err
-	}
 	return crawl.FetchState(ctx, m.streams, m.GetPolicy(), nodes)
 }
 

@@ -27,7 +27,30 @@ const (
 	coreLimitPercent = 150
 )
 
-// census challenges the nodes of one crawl. A node that fails is not asked again.
+// failure is why a member is no longer challenged.
+type failure uint8
+
+const (
+	failureNone failure = iota
+	// After failureTimeout and failureBusy, the member's holdings are unknown.
+	failureTimeout
+	failureBusy
+	// failureConclusive means that the member is down, or has sent an invalid confirmation.
+	failureConclusive
+)
+
+func classifyFailure(err error) failure {
+	switch {
+	case errors.Is(err, transport.ErrBusy):
+		return failureBusy
+	case errors.Is(err, transport.ErrTimeout) || errors.Is(err, transport.ErrLocalNetwork):
+		return failureTimeout
+	default:
+		return failureConclusive
+	}
+}
+
+// census challenges the nodes of one crawl.
 type census struct {
 	mesh         mesh
 	view         placement.View
@@ -37,14 +60,15 @@ type census struct {
 	poll population.Poll
 	// All nodes within coreLimit of a record are challenged, if independence.excludesCrowds.
 	coreLimit uint64
-	// hasAnswered and isInCrowd are parallel to view.Members.
+	// failures, hasAnswered and isInCrowd are parallel to view.Members.
+	failures               []failure
 	hasAnswered, isInCrowd []bool
 	// mutex guards the holdings of all subjects during a round of challenges.
 	mutex sync.Mutex
 }
 
 func (a *Auditor) newCensus(ctx context.Context, nodes []crawl.Node, targetCopies int, rule independence) *census {
-	c := &census{mesh: a.mesh, independence: rule, crawlTime: time.Now(), hasAnswered: make([]bool, len(nodes))}
+	c := &census{mesh: a.mesh, independence: rule, crawlTime: time.Now(), hasAnswered: make([]bool, len(nodes)), failures: make([]failure, len(nodes))}
 	c.view = placement.View{TargetCopies: targetCopies, SubnetLimits: a.network.SubnetLimits}
 	c.poll = population.SelectPanel(nodes, a.network.SubnetLimits).PollAll(ctx, a.mesh)
 	c.isInCrowd = population.MarkCrowds(nodes)
@@ -63,9 +87,9 @@ func (c *census) checkQuorum(ctx context.Context) bool {
 	return hasQuorum(c.poll) && hasQuorum(c.poll.PollUntil(ctx, c.mesh, hasQuorum))
 }
 
-// countCopies sets copyCount and isReduced of each subject. It starts
+// challengeMembers counts the copies on the members that have not failed. It starts
 // with the closest nodes, and goes further only for subjects below the target.
-func (c *census) countCopies(ctx context.Context, subjects []*subject) error {
+func (c *census) challengeMembers(ctx context.Context, subjects []*subject) error {
 	for surplus := 1; ; surplus = min(surplus*searchFactor, placement.MaxOwnerRank) {
 		byMember := map[int][]*subject{}
 		for _, counted := range subjects {
@@ -126,7 +150,7 @@ func (c *census) challengeMember(ctx context.Context, index int, subjects []*sub
 			result, err = c.mesh.ChallengeNode(ctx, member.Contact, items)
 		}
 		if err != nil {
-			member.Liveness = placement.Dead
+			member.Liveness, c.failures[index] = placement.Dead, classifyFailure(err)
 			break
 		}
 		member.Status, c.hasAnswered[index] = result.Status, true

@@ -33,6 +33,10 @@ func (r Request) readLastBlock(ctx context.Context) (uint64, ledger.Hash, error)
 			return 0, ledger.Hash{}, fmt.Errorf("no block to audit from %d on: the source has %d final blocks", r.First, extent.FinalCount)
 		}
 		last = extent.FinalCount - 1
+		// The last final tile of a growing chain is rarely full.
+		if end := roundDownToTile(extent.FinalCount); !r.IsRehearsal && extent.BlockCount > extent.FinalCount && end > r.First {
+			last = end - 1
+		}
 	}
 	_, hashes, err := r.Source.ReadHashes(ctx, last, 1)
 	if err != nil {
@@ -41,11 +45,16 @@ func (r Request) readLastBlock(ctx context.Context) (uint64, ledger.Hash, error)
 	return last, hashes[0], nil
 }
 
+// roundDownToTile returns how many of blockCount blocks are in full tiles.
+func roundDownToTile(blockCount uint64) uint64 {
+	return blockCount - blockCount%commitment.TileSize
+}
+
 // fetchState returns the mesh's state. If it has fewer than finalCount final
 // blocks, the signers first get the time by which they may lag their sources.
 func (a *Auditor) fetchState(ctx context.Context, nodes []crawl.Node, finalCount uint64) (*commitment.State, error) {
 	for deadline := time.Now().Add(commitment.MaxSignerLag); ; {
-		state, err := a.mesh.FetchState(ctx, nodes)
+		state, err := a.fetchWitnessedState(ctx, nodes)
 		if err != nil || state.Version().Size >= finalCount || time.Now().After(deadline) {
 			return state, err
 		}

@@ -112,3 +112,27 @@ func TestDeletionAuditCountsOnlyIndependentCopies(t *testing.T) {
 		})
 	}
 }
+
+func TestAuditRefusesStateOlderThanTheWitnessedCheckpoint(t *testing.T) {
+	m, signers := newFakeMesh(t), commitmenttest.NewSigners(1)
+	for _, replayedCount := range []int{32, finalCount} {
+		m.mesh = laggingMesh{fakeMesh: m, updatedState: signers.BuildState(t, m.hashes[:replayedCount], nil)}
+		m.state = signers.BuildState(t, m.hashes[:finalCount], m.hashes[finalCount:])
+		if report, err := m.Audit(t.Context(), Request{Last: math.MaxUint64, SampleCount: 1}); !errors.Is(err, errOutdatedState) {
+			t.Errorf("got error %v for a state of %d blocks, expected %v; report:\n%v", err, replayedCount, errOutdatedState, report)
+		}
+	}
+}
+
+func TestDeletionAuditRefusesBlocksOfPartialTile(t *testing.T) {
+	m := newFakeMesh(t)
+	for index := range m.contacts {
+		m.contacts[index].Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(index), 1}), 9000)
+	}
+	if report := m.runAudit(t, Request{First: 8950, Last: 8961, ForDeletion: true}); report.Passed || report.PartialTileCount != 2 || report.MinCopies != 16 {
+		t.Errorf("expected a failure for 2 blocks of the partial tile; report:\n%v", report)
+	}
+	if report := m.runAudit(t, Request{First: 8950, Last: math.MaxUint64, ForDeletion: true}); !report.Passed || report.Range != "8950-8959" {
+		t.Errorf("expected an open range to pass up to the last full tile; report:\n%v", report)
+	}
+}

@@ -62,13 +62,13 @@ func (c *census) inspectCore(inspected *subject) (unasked []int) {
 	return unasked
 }
 
-// countHolders alone decides which holders count. It sets copyCount and
+// countHolders alone decides which holders count. It sets copyCount, unansweredCount and
 // hasDependentCopies from the challenges so far, and returns the members that
 // could add a copy but have not been asked, closest first. Before any challenge
 // it returns at most firstRoundSize.
 func (c *census) countHolders(counted *subject, firstRoundSize int) (unasked []int) {
 	subnets, rank := placement.SubnetCounter{Limits: c.independence.limits}, 0
-	counted.copyCount, counted.hasDependentCopies = 0, false
+	counted.copyCount, counted.unansweredCount, counted.hasDependentCopies = 0, 0, false
 	for index := range c.walkClosest(counted) {
 		member, holding := &c.view.Members[index], counted.holdings[index]
 		address := member.Address.Addr()
@@ -78,7 +78,12 @@ func (c *census) countHolders(counted *subject, firstRoundSize int) (unasked []i
 		isInCrowd := c.isInCrowd[index]
 		counted.isCrowded = counted.isCrowded || isInCrowd
 		switch {
-		case member.Liveness == placement.Dead || isInCrowd && c.independence.excludesCrowds:
+		case c.failures[index] == failureConclusive || isInCrowd && c.independence.excludesCrowds:
+			continue
+		case c.failures[index] != failureNone:
+			if holding != placement.HoldingMissing {
+				counted.unansweredCount++
+			}
 			continue
 		case !subnets.HasRoom(address):
 			counted.hasDependentCopies = counted.hasDependentCopies || holding == placement.HoldingHeld

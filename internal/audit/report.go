@@ -19,6 +19,7 @@ const maxPrintedRanges = 20
 // Report is the result of an audit. Copies are counted up to TargetCopies.
 type Report struct {
 	// Passed is true if every checked block and tile has RequiredCopies, none is unchecked, and CutOff is false.
+	// A deletion audit that is no rehearsal also needs a PartialTileCount of 0.
 	Passed      bool   `json:"passed"`
 	Range       string `json:"range"`
 	ForDeletion bool   `json:"for_deletion"`
@@ -40,8 +41,8 @@ type Report struct {
 	MissingCount     uint64 `json:"missing_count"`
 	BelowSavedCount  uint64 `json:"below_saved_count"`
 	BelowTargetCount uint64 `json:"below_target_count"`
-	// UncheckedCount is the blocks and tiles that the auditor could not fetch, although nodes claim them or none
-	// answered. No other count includes them. UncheckedRanges lists them like FailingRanges.
+	// UncheckedCount is the blocks and tiles that the auditor could not fetch, although nodes claim them, and those
+	// whose possible holders did not answer. No other count includes them. UncheckedRanges lists them like FailingRanges.
 	UncheckedCount  uint64   `json:"unchecked_count"`
 	UncheckedRanges []string `json:"unchecked_ranges"`
 	// ReducedTargetCount is the saved blocks that are below the target because no
@@ -62,6 +63,9 @@ type Report struct {
 	UncommittedCount uint64 `json:"uncommitted_count"`
 	// NotFinalCount is the pending blocks. They fail a deletion audit.
 	NotFinalCount uint64 `json:"not_final_count"`
+	// PartialTileCount is the final blocks of a deletion audit whose tile is not yet full and final.
+	// Their lasting proofs need that tile, which only a bridge with a source can publish.
+	PartialTileCount uint64 `json:"partial_tile_count"`
 	// CopiesHistogram maps a number of copies to the number of blocks that have it.
 	CopiesHistogram  map[int]uint64 `json:"copies_histogram"`
 	TilesChecked     uint64         `json:"tiles_checked"`
@@ -91,12 +95,13 @@ func (r Report) String() string {
 		label string
 	}{
 		{r.MissingCount, "missing blocks"}, {r.BelowSavedCount, "blocks that are not saved"},
-		{r.UncheckedCount, "blocks and tiles that could not be fetched, and so not checked"},
+		{r.UncheckedCount, "blocks and tiles that could not be fetched or counted, and so not checked"},
 		{r.ReducedTargetCount, "blocks whose target is reduced for lack of capacity"},
 		{r.DependentCount, "blocks with further copies that share a host, a subnet or private addresses"},
 		{r.CrowdedCount, "blocks and tiles in a crowd of chosen IDs, whose copies do not count for deletion"},
 		{r.IncompleteCoreCount, "blocks and tiles that many nodes of their core lack"},
 		{r.UncommittedCount, "blocks beyond the checkpoint"}, {r.NotFinalCount, "blocks that are not final"},
+		{r.PartialTileCount, "blocks that must be kept until their tile is full and final"},
 		{r.FailingTileCount, "tiles with too few copies"},
 	} {
 		if line.count > 0 {
@@ -182,12 +187,17 @@ func (t *tally) addSubject(counted *subject) {
 		if t.ForDeletion {
 			t.failing.addRange(block)
 		}
+	} else if t.ForDeletion && counted.number >= roundDownToTile(t.finalCount) {
+		t.PartialTileCount++
 	}
 }
 
 func (t *tally) isUnchecked(counted *subject) bool {
 	if !counted.isIdentified() {
 		return t.isTileUnchecked[counted.number/commitment.TileSize]
+	}
+	if counted.unansweredCount > 0 && counted.copyCount < t.RequiredCopies {
+		return true
 	}
 	return counted.canonical == nil && (counted.copyCount > 0 || len(counted.holdings) == 0)
 }
@@ -199,7 +209,7 @@ func (t *tally) addUnchecked(counted *subject, block units.BlockRange) {
 		t.isTileUnchecked[counted.number] = true
 	}
 	// A few false claims must not keep a lost record from being republished.
-	if counted.copyCount > 0 && counted.copyCount < network.SavedCopies {
+	if possibleCount := counted.copyCount + counted.unansweredCount; possibleCount > 0 && possibleCount < network.SavedCopies {
 		t.failing.addRange(block)
 	}
 }
@@ -226,7 +236,7 @@ func (t *tally) addBlocks(blocks units.BlockRange, copyCount int) {
 func (t *tally) buildReport() Report {
 	report := t.Report
 	report.FailingRanges, report.UncheckedRanges = t.failing.listRanges(), t.unchecked.listRanges()
-	report.Passed = len(report.FailingRanges) == 0 && t.UncheckedCount == 0 && !t.CutOff
+	report.Passed = len(report.FailingRanges) == 0 && t.UncheckedCount == 0 && !t.CutOff && (t.PartialTileCount == 0 || t.Rehearsal)
 	if t.BlocksChecked == 0 {
 		report.MinCopies = 0
 	}

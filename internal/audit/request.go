@@ -25,7 +25,7 @@ type Request struct {
 	// Source is the ledger from which the blocks are to be deleted.
 	Source source.Source
 	// IsRehearsal makes a deletion audit count copies by the network's own subnet
-	// limits, which may allow all of them on one host.
+	// limits, which may allow all of them on one host, and accept the blocks of a partial tile.
 	IsRehearsal bool
 	// Progress, if set, receives progress lines.
 	Progress io.Writer

@@ -33,7 +33,9 @@ type subject struct {
 	holdings map[int]placement.Holding
 	// copyCount is the confirmed holders that are independent. Without canonical, it counts unverified claims.
 	copyCount int
-	// hasDependentCopies means that further confirmed holders are not.
+	// unansweredCount is the possible holders that have not answered, but are not known to be down.
+	unansweredCount int
+	// hasDependentCopies means that further confirmed holders are not independent.
 	hasDependentCopies bool
 	// isCrowded means that nodes of a crowd are among the record's closest.
 	isCrowded bool

@@ -20,8 +20,9 @@ The exit code is 0 only if every checked block is saved. The report lists failin
 ranges in the form that 'nuvola bridge --range' takes.
 
 --for-deletion checks that a full node can delete the range. Every block must be
-final, have the hash that --source has, and have the target count of independent
-copies: 1 per public address, 2 per subnet, and 1 on all private addresses together.`,
+in a full tile of 256 final blocks, have the hash that --source has, and have the
+target count of independent copies:
+1 per public address, 2 per subnet, and 1 on all private addresses together.`,
 		Example: `  nuvola audit --sample 1000
   nuvola audit --range 0-8191 --for-deletion --source rpc:http://127.0.0.1:8545 --json`,
 		Args: cobra.NoArgs,
@@ -33,7 +34,7 @@ copies: 1 per public address, 2 per subnet, and 1 on all private addresses toget
 	flags.Var(&blocks, "range", "inclusive range of blocks; A- ends at the newest one")
 	flags.IntVar(&request.SampleCount, "sample", 0, "check only `N` random blocks of the range")
 	flags.BoolVar(&request.ForDeletion, "for-deletion", false, "check that the range can be deleted from --source, which it requires")
-	flags.BoolVar(&request.IsRehearsal, "rehearsal", false, "with --for-deletion: count copies that are not independent, as on a devnet")
+	flags.BoolVar(&request.IsRehearsal, "rehearsal", false, "with --for-deletion: accept dependent copies and a partial tile, as on a devnet")
 	sourceFlags := AddSourceFlags(command)
 	sourceFlag := flags.Lookup("source")
 	sourceFlag.DefValue = ""
@@ -88,11 +89,13 @@ func explainFailedAudit(report audit.Report) error {
 	case report.CutOff:
 		return errors.New("audit failed: this host is cut off from most of the mesh; repeat it once the partition has healed, or 15 minutes after a loss of nodes")
 	case report.UncheckedCount > 0 && len(report.FailingRanges) == 0:
-		return fmt.Errorf("audit incomplete: %d blocks or tiles could not be fetched, and none was found missing; check this host's connection and repeat it", report.UncheckedCount)
+		return fmt.Errorf("audit incomplete: %d blocks or tiles could not be fetched or counted, and none was found missing; check this host's connection and repeat it", report.UncheckedCount)
 	case report.ForDeletion && !report.Rehearsal && report.DependentCount > 0:
 		return fmt.Errorf("audit failed: %d blocks have copies that are not independent: add nodes in other public subnets, or pass --rehearsal for a test mesh", report.DependentCount)
 	case report.ForDeletion && report.CrowdedCount > 0:
 		return fmt.Errorf("audit failed: chosen IDs surround %d blocks or tiles, and their copies do not count; keep the ranges that still fail after 'nuvola bridge --range'", report.CrowdedCount)
+	case report.PartialTileCount > 0 && len(report.FailingRanges) == 0:
+		return fmt.Errorf("audit failed: the last %d blocks can still lose their proofs, because their tile of 256 blocks is not full and final in the mesh: keep them, and end --range before them", report.PartialTileCount)
 	}
 	return errors.New("audit failed: republish each failing range with 'nuvola bridge --range'")
 }

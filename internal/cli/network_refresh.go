@@ -43,8 +43,8 @@ func refreshBootnodes(ctx context.Context, config *network.Config, hooks *Hooks)
 	if err != nil {
 		return err
 	}
-	if len(nodes) == 0 {
-		return fmt.Errorf("%w: the crawl found no node", client.ErrUnavailable)
+	if !auditor.CheckQuorum(ctx, nodes) {
+		return fmt.Errorf("%w: this host is cut off from most of the mesh; repeat the refresh once the partition has healed, or 15 minutes after a loss of nodes", client.ErrUnavailable)
 	}
 	config.Bootnodes = nil
 	for _, node := range nodes {

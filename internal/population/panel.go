@@ -67,12 +67,15 @@ type Panel struct {
 	// ListedCount is the length of the list, had it no crowds and no address or subnet with excess weight.
 	ListedCount int
 	members     []wire.Contact
+	// hasSurplus means that some nodes exceed the weight of their address or subnet.
+	hasSurplus bool
 }
 
 // SelectPanel draws a panel from nodes, which are in ascending order of position.
 func SelectPanel(nodes []crawl.Node, limits network.SubnetLimits) Panel {
-	contacts, nodeCount := excludeCrowds(excludeSurplus(nodes, limits))
-	return Panel{ListedCount: nodeCount, members: routing.SampleSlice(contacts, panelSize)}
+	counted := excludeSurplus(nodes, limits)
+	contacts, nodeCount := excludeCrowds(counted)
+	return Panel{ListedCount: nodeCount, members: routing.SampleSlice(contacts, panelSize), hasSurplus: len(counted) < len(nodes)}
 }
 
 // excludeSurplus bounds the weight of each address and subnet in each neighborhood, as the nodes' own counts do.
@@ -143,7 +146,11 @@ func (p Poll) EstimateMeshSize() int {
 	for _, status := range p.answers {
 		reportedCounts = append(reportedCounts, uint64(max(status.Density.StoringNodeCount, status.KnownNodeCount)))
 	}
-	return max(p.ListedCount, int(min(computeMedian(reportedCounts), MaxNodeCount)))
+	reportedCount := int(min(computeMedian(reportedCounts), MaxNodeCount))
+	if p.hasSurplus {
+		reportedCount-- // A node counts itself even if it is surplus.
+	}
+	return max(p.ListedCount, reportedCount)
 }
 
 // IsCutOffReported reports whether most answers have wire.FlagCutOff.
