@@ -26,6 +26,8 @@ const (
 	entryTimeout = 5 * time.Second
 	// maxEntryContacts bounds the requests that one lying entry node can cause.
 	maxEntryContacts = 16
+	// maxSeedAddressCount bounds the requests that one DNS name can cause.
+	maxSeedAddressCount = 4
 )
 
 // Resolver resolves DNS names. A *net.Resolver implements it.
@@ -51,36 +53,35 @@ func NewFinder(config *network.Config) *Finder {
 }
 
 // ResolveSeeds calls onFound concurrently with each seed as soon as its name
-// resolves, so that a slow name server delays no other seed. The IPv6 address of
-// a seed that also has an IPv4 address comes last.
+// resolves, so that a slow name server delays no other seed. The further addresses
+// of all seeds come last.
 func (f *Finder) ResolveSeeds(ctx context.Context, onFound func(wire.Contact)) {
-	alternates := make([]wire.Contact, len(f.Seeds))
+	alternates := make([][]wire.Contact, len(f.Seeds))
 	var lookups sync.WaitGroup
 	for _, index := range rand.Perm(len(f.Seeds)) {
 		lookups.Go(func() {
 			contacts := f.resolveSeed(ctx, f.Seeds[index])
 			if len(contacts) > 0 {
 				onFound(contacts[0])
-				copy(alternates[index:], contacts[1:])
+				alternates[index] = contacts[1:]
 			}
 		})
 	}
 	lookups.Wait()
-	for _, contact := range alternates {
-		if contact.Address.IsValid() {
-			onFound(contact)
-		}
+	for _, contact := range slices.Concat(alternates...) {
+		onFound(contact)
 	}
 }
 
-// resolveSeed returns at most one contact for each address family, IPv4 first. It omits
+// resolveSeed returns up to maxSeedAddressCount contacts for each address family, IPv4 first. It omits
 // addresses that DNS64 has synthesized, which would make all seeds look like one host.
 func (f *Finder) resolveSeed(ctx context.Context, seed network.Seed) (contacts []wire.Contact) {
 	resolved := f.resolveHost(ctx, seed.Host)
 	addresses := slices.DeleteFunc(slices.Clone(resolved), func(address netip.Addr) bool { return nat64.FindPrefix(resolved, address).IsValid() })
-	for _, isOfFamily := range []func(netip.Addr) bool{netip.Addr.Is4, netip.Addr.Is6} {
-		if index := slices.IndexFunc(addresses, isOfFamily); index >= 0 {
-			contacts = append(contacts, wire.NewContact(seed.PublicKey, netip.AddrPortFrom(addresses[index], seed.Port)))
+	for _, isOfOtherFamily := range []func(netip.Addr) bool{netip.Addr.Is6, netip.Addr.Is4} {
+		family := slices.DeleteFunc(slices.Clone(addresses), isOfOtherFamily)
+		for _, address := range family[:min(len(family), maxSeedAddressCount)] {
+			contacts = append(contacts, wire.NewContact(seed.PublicKey, netip.AddrPortFrom(address, seed.Port)))
 		}
 	}
 	return contacts

@@ -1,12 +1,14 @@
 package bootstrap
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // A public entry node can name only public addresses.
@@ -20,4 +22,20 @@ func FuzzParsePeers(f *testing.F) {
 			t.Errorf("the contacts are %v", contacts)
 		}
 	})
+}
+
+type staticResolver []netip.Addr
+
+func (r staticResolver) LookupNetIP(context.Context, string, string) ([]netip.Addr, error) {
+	return r, nil
+}
+
+func TestSeedIsFoundAtEachOfItsAddresses(t *testing.T) {
+	ipv6, stale, current := netip.MustParseAddr("2001:db8::1"), netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+	finder := Finder{Seeds: []network.Seed{{Host: "seed.example", Port: 9000}}, Resolver: staticResolver{ipv6, stale, current}}
+	var found []netip.Addr
+	finder.ResolveSeeds(t.Context(), func(contact wire.Contact) { found = append(found, contact.Address.Addr()) })
+	if expected := []netip.Addr{stale, current, ipv6}; !slices.Equal(found, expected) {
+		t.Errorf("found %v, expected %v", found, expected)
+	}
 }

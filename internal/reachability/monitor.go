@@ -134,6 +134,8 @@ func (m *Monitor) Run(ctx context.Context) {
 			return
 		}
 		m.Check(ctx)
+		m.reportForeignVersion()
+		m.expireStaleTranslations(ctx)
 		if state != Unreachable && m.GetState() == Unreachable && m.mappedAddress.Load() != nil {
 			// The router may have restarted, or have a new external address.
 			select {
@@ -141,6 +143,13 @@ func (m *Monitor) Run(ctx context.Context) {
 			default:
 			}
 		}
+	}
+}
+
+func (m *Monitor) reportForeignVersion() {
+	if request := m.Endpoint.Counters().ForeignRequest.Swap(nil); request != nil {
+		m.Logger.Warn("a program of this network uses another protocol version and gets no answer: upgrade the older side",
+			"address", request.From, "version", request.Version, "own_version", transport.ProtocolVersion)
 	}
 }
 

@@ -88,7 +88,7 @@ func (r Requester) Start(peer wire.Contact, request wire.Request, expectedReplyS
 func (c *Call) sendRequest(cause Cause, paddedSize int) error {
 	e := c.endpoint
 	e.mutex.Lock()
-	if c.isClosed {
+	if c.isClosed || e.areRequestsPaused.Load() {
 		e.mutex.Unlock()
 		return nil
 	}

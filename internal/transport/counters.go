@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -68,12 +69,20 @@ type Counters struct {
 	SentRequests, ReceivedRequests atomic.Uint64
 	// MalformedMessages are oversized, truncated, undecryptable, or of another version or network.
 	MalformedMessages atomic.Uint64
+	// ForeignRequest is the latest request of this network with another protocol version, or nil.
+	ForeignRequest atomic.Pointer[ForeignRequest]
 	// DroppedRequests is the sum of DropsByReason.
 	DroppedRequests atomic.Uint64
 	DropsByReason   [DropReasonCount]atomic.Uint64
 
 	mutex         sync.Mutex
 	requestCounts []requestCount
+}
+
+// ForeignRequest describes an unauthenticated request of another protocol version.
+type ForeignRequest struct {
+	From    netip.AddrPort
+	Version uint8
 }
 
 // requestKey is RequestLabels without strings, which each request would have to look up and hash.

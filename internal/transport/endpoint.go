@@ -34,6 +34,8 @@ type Endpoint struct {
 	server    atomic.Pointer[server]
 	quicConn  atomic.Pointer[quicPacketConn]
 	lateness  latenessWindow
+	// areRequestsPaused is set by SetRequestsPaused.
+	areRequestsPaused atomic.Bool
 
 	mutex         sync.Mutex
 	lastRequestID uint32
@@ -73,6 +75,11 @@ func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
 // SetSessions makes the endpoint use sessions in place of its own. Call it before the first request.
 func (e *Endpoint) SetSessions(sessions *Sessions) {
 	e.sessions = sessions
+}
+
+// SetRequestsPaused selects whether requests are dropped instead of sent. Replies are always sent.
+func (e *Endpoint) SetRequestsPaused(isPaused bool) {
+	e.areRequestsPaused.Store(isPaused)
 }
 
 // HasToken reports whether the endpoint has an unexpired token of peer, so that

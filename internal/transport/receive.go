@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"errors"
 	"net/netip"
 	"runtime"
@@ -80,6 +81,9 @@ func (e *Endpoint) dispatchDatagram(datagram []byte, from netip.AddrPort, arriva
 	case datagram[0] == typeRequest:
 		server := e.server.Load()
 		return server != nil && server.queueRequest(datagram, from, arrivalTime)
+	case datagram[0]&1 == typeRequest&1 && bytes.HasPrefix(datagram[1:], e.networkID[:len(networkPrefix{})]):
+		e.counters.ForeignRequest.Store(&ForeignRequest{from, datagram[0] >> 1})
+		return false
 	default:
 		return false
 	}

@@ -29,6 +29,7 @@ type offloadSocket struct {
 	lacksGSO atomic.Bool
 	// sources is nil unless the socket tracks destinations.
 	sources *sourceTable
+	silence silenceTable
 
 	// receiveDelay is atomic, because a wrapper may read on a goroutine of its own.
 	receiveDelay atomic.Int64
@@ -161,6 +162,7 @@ func (s *offloadSocket) ReadSegments(buffer []byte) (length, segmentSize int, fr
 		ip = netip.AddrFrom4([4]byte(received.address[ipv4Offset:]))
 	}
 	from = netip.AddrPortFrom(ip, binary.BigEndian.Uint16(received.address[portOffset:]))
+	s.silence.recordArrival(ip)
 	segmentSize, destination, timestamp := received.parseControl()
 	if !timestamp.IsZero() {
 		// Both times are of the wall clock, so a step of it affects only the datagrams that are queued at that moment.
@@ -180,7 +182,16 @@ func (s *offloadSocket) SetNonblocking(isNonblocking bool) {
 	s.received.isNonblocking = isNonblocking
 }
 
+// getQueueSize returns the bytes of the send buffer that are in use, or 0 after an error.
+func (s *offloadSocket) getQueueSize() (size int) {
+	_ = s.raw.Control(func(descriptor uintptr) { size, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
+	return size
+}
+
 func (s *offloadSocket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {
+	if !s.silence.admitWrite(to.Addr(), s.getQueueSize) {
+		return nil
+	}
 	if s.sources != nil {
 		// The write fails if the host has lost the address, and the kernel then selects another.
 		if source := s.sources.getSource(to, time.Now()); source.IsValid() && s.sendSegments(data, segmentSize, source, to) == nil {
