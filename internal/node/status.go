@@ -37,6 +37,9 @@ func (n *node) GetStatus() wire.Status {
 		Uptime:     uint32(time.Since(n.startTime).Seconds()),
 		NearRadius: n.nearCopies.GetRadius(),
 		Density:    n.table.MeasureDensity(time.Now()),
+
+		KnownNodeCount: uint32(n.repairer.GetSummary().KnownNodeCount),
+		KeySign:        n.self.GetKeySign(),
 	}
 }
 
