@@ -124,3 +124,15 @@ func TestAuditFailsOnlyOnSmallerSideOfPartition(t *testing.T) {
 		})
 	}
 }
+
+func TestQuorumCheckFailsOnMinority(t *testing.T) {
+	for liveCount, expected := range map[int]bool{30: false, 140: true} {
+		m := newFakeMesh(t)
+		for _, contact := range m.contacts[liveCount:] {
+			m.failures[contact] = transport.ErrTimeout
+		}
+		if nodes, _ := m.Crawl(t.Context()); m.CheckQuorum(t.Context(), nodes) != expected {
+			t.Errorf("%d of 200 nodes answer: expected a result of %t", liveCount, expected)
+		}
+	}
+}

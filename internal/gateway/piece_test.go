@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway/gatewaytest"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -232,4 +233,17 @@ func TestHoldersPaddingIsNeitherStreamedNorCached(t *testing.T) {
 			testmesh.RequireEqual(t, name+": payload is the node's own", string(reply.Payload) == string(original.GetPayload(content.KindBody)), true)
 		}
 	}
+}
+
+func TestCheckpointSurvivesProxyThatReplacesErrorBodies(t *testing.T) {
+	server := startLedgerServer(t, 3, func(context.Context) error { return fetch.ErrUnavailable })
+	status, body, err := connectHTTP(t, server.Server)(t.Context(), "/v1/header/1")
+	testmesh.RequireNoError(t, err)
+	if status >= http.StatusBadRequest {
+		body = []byte("<html>error page of the proxy</html>")
+	}
+	knownissue.ExpectFailure(t, "F78", func(t testing.TB) {
+		_, err := content.DecodeReply(body)
+		testmesh.RequireNoError(t, err)
+	})
 }
