@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
 )
 
@@ -165,4 +166,22 @@ func TestNoWriteExtendsFile(t *testing.T) {
 	f.requireRecords(t, records[1:]...)
 	requireEqual(t, "presence of writes", fileSystem.writeCount > len(records), true)
 	requireEqual(t, "extensionCount", fileSystem.extensionCount, 0)
+}
+
+func TestPackedRecordIsRemovableFromFullFileSystem(t *testing.T) {
+	f, records := openFixture(t, MinCap), makeRecords(20, 5000)
+	requireSuccess(t, f.Put(records)...)
+	f.faults.failOperation("write", syscall.ENOSPC)
+	knownissue.ExpectFailure(t, "F53", func(t testing.TB) { requireSuccess(t, f.Discard(records[0].ID)) })
+}
+
+func TestPackSurvivesReadOutage(t *testing.T) {
+	f, records := openFixture(t, MinCap), makeRecords(20, 500)
+	requireSuccess(t, f.Put(records)...)
+	f.faults.failOperation("read", syscall.EIO)
+	_, err := f.Get(records[0].ID)
+	requireError(t, err, syscall.EIO)
+	f.faults.injectError = injectNoError
+	requireSuccess(t, f.putRecord(makeRecord(99, 500)), f.reopenStore())
+	f.requireRecords(t, records...)
 }

@@ -142,6 +142,10 @@ func (s *Store) loadLiveRecords(number packNumber, omittedID *content.ID) (packC
 			}
 		}
 	}
+	if live.isUnreadable() {
+		// A refill would drop the records that have left the index, although they may be readable again by then.
+		s.packs.refillable = slices.DeleteFunc(s.packs.refillable, func(other packNumber) bool { return other == number })
+	}
 	return live, err
 }
 
