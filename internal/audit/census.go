@@ -63,12 +63,15 @@ type census struct {
 	// failures, hasAnswered and isInCrowd are parallel to view.Members.
 	failures               []failure
 	hasAnswered, isInCrowd []bool
+	// restoreCounts has, by member index, how often a ping was answered after a timeout.
+	restoreCounts map[int]int
 	// mutex guards the holdings of all subjects during a round of challenges.
 	mutex sync.Mutex
 }
 
 func (a *Auditor) newCensus(ctx context.Context, nodes []crawl.Node, targetCopies int, rule independence) *census {
 	c := &census{mesh: a.mesh, independence: rule, crawlTime: time.Now(), hasAnswered: make([]bool, len(nodes)), failures: make([]failure, len(nodes))}
+	c.restoreCounts = map[int]int{}
 	c.view = placement.View{TargetCopies: targetCopies, SubnetLimits: a.network.SubnetLimits}
 	c.poll = population.SelectPanel(nodes, a.network.SubnetLimits).PollAll(ctx, a.mesh)
 	c.isInCrowd = population.MarkCrowds(nodes)

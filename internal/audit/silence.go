@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // maxRecountCount bounds how often one chunk is counted again after timeouts.
@@ -39,9 +40,20 @@ func (c *census) reviewTimeouts(ctx context.Context) (isChanged bool) {
 	if len(silentIndexes) == 0 || !c.isMostlyReachable(ctx) {
 		return false
 	}
+	// Timeouts of too few addresses to save a record do not come from the auditor's link.
+	subnets, independentCount := placement.SubnetCounter{Limits: c.view.SubnetLimits}, 0
+	for contact, index := range silentIndexes {
+		if c.restoreCounts[index] > 0 && subnets.Admit(contact.Address.Addr()) {
+			independentCount++
+		}
+	}
+	isIsolated := independentCount < network.SavedCopies
 	for batch := range slices.Chunk(slices.Collect(maps.Keys(silentIndexes)), maxConcurrentNodes) {
 		for contact := range population.PingNodes(ctx, c.mesh, batch) {
 			index := silentIndexes[contact]
+			if c.restoreCounts[index]++; c.restoreCounts[index] > 1 && isIsolated {
+				continue // It answers pings but no challenge.
+			}
 			c.failures[index], c.view.Members[index].Liveness, isChanged = failureNone, placement.Live, true
 			delete(silentIndexes, contact)
 		}

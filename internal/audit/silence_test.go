@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -52,6 +53,30 @@ func TestBlockOfHoldersThatAreDownIsMissing(t *testing.T) {
 		m.failures[holder] = transport.ErrTimeout
 	}
 	if r := m.runAudit(t, Request{First: 8990, Last: 8990}); r.MissingCount != 1 || r.UncheckedCount != 0 {
+		t.Errorf("expected 1 missing block; report:\n%v", r)
+	}
+}
+
+var evasiveHost = netip.MustParseAddr("198.18.0.1")
+
+// evasiveMesh has nodes at evasiveHost that answer pings but no challenge.
+type evasiveMesh struct{ *fakeMesh }
+
+func (m evasiveMesh) ChallengeNode(ctx context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error) {
+	if peer.Address.Addr() == evasiveHost {
+		return replication.Result{}, transport.ErrTimeout
+	}
+	return m.fakeMesh.ChallengeNode(ctx, peer, items)
+}
+
+func TestHostThatIgnoresChallengesHidesNoMissingBlock(t *testing.T) {
+	m := newFakeMesh(t)
+	m.mesh = evasiveMesh{m}
+	for index := range 20 {
+		m.contacts[10*index].Address = netip.AddrPortFrom(evasiveHost, 9000)
+	}
+	m.placeRecord(m.getBlockID(8990), 0, 0)
+	if r := m.runAudit(t, Request{First: 8990, Last: 8990}); r.MissingCount != 1 {
 		t.Errorf("expected 1 missing block; report:\n%v", r)
 	}
 }
