@@ -17,6 +17,7 @@
 // Beside the files of package chain, the data directory has one cursor for each
 // unfinished range, in cursor-FIRST-LAST.json: {"version": 1, "next_block": N}.
 // The known size of the mesh is in mesh-size.json: {"version": 1, "node_count": N}.
+// Tiles that the nodes need are in skipped-tiles.json: {"version": 1, "tile_indexes": [N, ...]}.
 package bridge
 
 import (
@@ -27,6 +28,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -73,14 +75,19 @@ var errRangePublished = errors.New("range is published")
 
 type bridge struct {
 	Config
-	mesh       mesh
-	follower   *chain.Follower
-	signers    *commitment.PolicyTracker
-	tracker    *tracker
-	cursor     *cursorFile
-	metrics    *metrics
-	tasks      chan *task
-	membership observable[membership]
+	mesh        mesh
+	follower    *chain.Follower
+	signers     *commitment.PolicyTracker
+	tracker     *tracker
+	cursor      *cursorFile
+	metrics     *metrics
+	tasks       chan *task
+	membership  observable[membership]
+	neededTiles *neededTiles
+	// prunedExtent is set once the follower has stopped, because the source lacks old blocks.
+	prunedExtent observable[chain.Extent]
+	// isSuperseded is set when a node claims a newer state than the tracker's.
+	isSuperseded atomic.Bool
 	// Only the goroutine of refreshMembership uses size and sizeFile.
 	size     meshSize
 	sizeFile *sizeFile
@@ -126,10 +133,15 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 		b.sizeFile, err = loadSizeFile(directory)
 	}
 	if err == nil {
+		b.neededTiles, err = loadNeededTiles(directory)
+	}
+	if err == nil {
 		b.signers, err = signer.OpenPolicyTracker(config.Network.Policy(), directory, config.Logger)
 	}
 	if err == nil {
-		b.follower, err = chain.Open(chain.Config{Directory: directory, Source: b.Source, Logger: b.Logger, PendingDelay: pendingDelay})
+		b.follower, err = chain.Open(chain.Config{
+			Directory: directory, Source: b.Source, Logger: b.Logger, PendingDelay: pendingDelay, StopsIfPruned: b.Last != units.NoLastBlock,
+		})
 	}
 	if err != nil {
 		closeDirectory()
@@ -166,8 +178,8 @@ func (b *bridge) getRange() units.BlockRange {
 func (b *bridge) runStages(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, runStage := range []func(context.Context) error{
-		b.follower.Run, b.collectCheckpoints, b.deliverCheckpoints, b.seedShards, b.refreshMembership,
-		b.feedLive, b.feedBackfill, b.runScheduler, b.persistCursor, b.reportProgress,
+		b.followSource, b.deliverCheckpoints, b.seedShards, b.refreshMembership,
+		b.feedLive, b.feedBackfill, b.feedNeededTiles, b.runScheduler, b.finishRange, b.persistCursor, b.reportProgress,
 	} {
 		group.Go(func() error {
 			if err := runStage(groupContext); groupContext.Err() == nil {

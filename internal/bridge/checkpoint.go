@@ -3,18 +3,14 @@ package bridge
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/chain"
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/signer"
-	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 const (
@@ -28,15 +24,10 @@ const (
 	pendingDelay = commitment.MaxSignerLag / 2
 	// checkpointRetryDelay follows a failed collection or delivery.
 	checkpointRetryDelay = 500 * time.Millisecond
-	// A checkpoint goes to deliveryFanout more random nodes every
-	// deliveryHedgeDelay, until deliveryQuorum have taken it or maxDeliveryCount
-	// were tried. One honest recipient suffices to start the gossip.
-	deliveryFanout     = 6
-	deliveryQuorum     = 4
-	maxDeliveryCount   = 6 * deliveryFanout
-	deliveryHedgeDelay = 700 * time.Millisecond
-	// deliveryTimeout covers a first state of 2.6 MB at 1 Mbit/s.
-	deliveryTimeout = 30 * time.Second
+	// gossipDelay lets a checkpoint that another bridge has just collected reach the nodes.
+	gossipDelay = time.Second
+	// takeoverAge is the age from which the mesh's checkpoint counts as abandoned by its bridge.
+	takeoverAge = renewalInterval + 5*time.Second
 )
 
 // collectCheckpoints updates the tracker's state on every change of the source.
@@ -53,7 +44,7 @@ func (b *bridge) collectCheckpoints(ctx context.Context) error {
 	collector, warnings := signer.NewCollector(b.signers, signerURLs, b.follower), newWarningLimiter()
 	for retryDelay := checkpointRetryDelay; ctx.Err() == nil && b.tracker.getState().Version().Size <= b.Last; {
 		changed, delay := b.follower.WatchChanges(), renewalInterval
-		if err := b.collectCheckpoint(ctx, collector); err != nil && ctx.Err() == nil {
+		if err := b.collectCheckpoint(ctx, collector, changed); err != nil && ctx.Err() == nil {
 			b.metrics.checkpointFailures.Inc()
 			err, delay = errors.Join(err, b.adoptMeshState(ctx)), checkpointRetryDelay
 			warnings.Do(func() {
@@ -73,36 +64,72 @@ func (b *bridge) collectCheckpoints(ctx context.Context) error {
 				})
 			}
 		}
-		waitForChange(ctx, changed, delay)
+		b.waitForNextCollection(ctx, changed, delay)
 	}
 	return ctx.Err()
 }
 
-// checkRange waits for the first poll, and refuses a finite range that the source lacks.
-func (b *bridge) checkRange(ctx context.Context) error {
-	snapshot, err := b.follower.WaitUntil(ctx, func(snapshot *chain.Snapshot) bool { return !snapshot.PollTime().IsZero() })
-	if err != nil {
-		return err
-	}
-	blockCount := snapshot.Extent().BlockCount
-	if b.Last != units.NoLastBlock && b.Last >= blockCount {
-		return fmt.Errorf("range %v ends beyond the source, which has %d blocks", b.getRange(), blockCount)
-	}
-	if b.First >= blockCount {
-		b.Logger.Warn("the range starts beyond the source, waiting for the source to reach it", "range", b.getRange(), "source_block_count", blockCount)
-	}
-	return nil
+// waitForNextCollection is like waitForChange, but also returns if another bridge has
+// superseded the state with fewer blocks. Equal ones do not count, or two bridges would loop.
+func (b *bridge) waitForNextCollection(ctx context.Context, changed <-chan struct{}, timeout time.Duration) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for timing.Sleep(ctx, checkpointRetryDelay) {
+			if !b.isSuperseded.Swap(false) {
+				continue
+			}
+			own := b.tracker.getState().Checkpoint()
+			if other, err := b.mesh.FetchCheckpoint(ctx); err == nil && other.Version().IsNewerThan(own.Version()) && other.BlockCount() < own.BlockCount() {
+				cancel()
+			}
+		}
+	})
+	waitForChange(ctx, changed, timeout)
+	cancel()
+	watcher.Wait()
 }
 
-func (b *bridge) collectCheckpoint(ctx context.Context, collector *signer.Collector) error {
+func (b *bridge) collectCheckpoint(ctx context.Context, collector *signer.Collector, changed <-chan struct{}) error {
 	signed, err := collector.CollectCheckpoint(ctx)
 	if err != nil {
 		return err
 	}
-	state, err := b.follower.BuildState(b.signers.GetPolicy(), signed.Checkpoint)
-	if err == nil && signed.Statement != nil {
-		state, err = state.AttachStatement(b.signers.GetPolicy(), signed.Statement, signed.ShardRoots)
+	state, err := collector.BuildState(signed)
+	if err != nil {
+		return err
 	}
+	if signed.IsBehindSigners {
+		waitForChange(ctx, changed, gossipDelay)
+		return b.advanceUnlessPrefix(ctx, state)
+	}
+	return b.advanceState(state)
+}
+
+// advanceUnlessPrefix takes the mesh's state in place of state if that is fresh and extends
+// state. The later timestamp of state would otherwise retract signed blocks.
+func (b *bridge) advanceUnlessPrefix(ctx context.Context, state *commitment.State) error {
+	blockCount := state.Checkpoint().BlockCount()
+	other, err := b.mesh.FetchCheckpoint(ctx)
+	if err != nil || other.BlockCount() <= blockCount || state.Version().Time-other.Time >= takeoverAge.Milliseconds() {
+		return b.advanceState(state)
+	}
+	if other.Version().IsNewerThan(b.tracker.getState().Version()) {
+		if err := b.fetchMeshState(ctx); err != nil {
+			return err
+		}
+	}
+	current := b.tracker.getState()
+	head, _ := state.GetSignedHash(blockCount - 1)
+	if hash, found := current.GetSignedHash(blockCount - 1); found && hash != head || len(state.Rotations()) > len(current.Rotations()) {
+		return b.advanceState(state)
+	}
+	return nil
+}
+
+// advanceState stores which tiles state makes the nodes skip, before any offer can carry it.
+func (b *bridge) advanceState(state *commitment.State) error {
+	err := b.neededTiles.observeState(state)
 	if err == nil {
 		b.tracker.advanceState(state)
 	}
@@ -118,52 +145,20 @@ func (b *bridge) adoptMeshState(ctx context.Context) error {
 	if err != nil || !slices.ContainsFunc(nodes, isNewer) {
 		return err
 	}
+	return b.fetchMeshState(ctx)
+}
+
+func (b *bridge) fetchMeshState(ctx context.Context) error {
+	nodes, err := b.waitForNodes(ctx)
+	if err != nil {
+		return err
+	}
 	state, err := b.mesh.FetchState(ctx, nodes)
-	if err == nil {
-		err = errors.Join(b.signers.Extend(state.Rotations()), b.signers.GetPolicy().Verify(state.Checkpoint()))
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		b.tracker.advanceState(state)
+	if err := errors.Join(b.signers.Extend(state.Rotations()), b.signers.GetPolicy().Verify(state.Checkpoint())); err != nil {
+		return err
 	}
-	return err
-}
-
-// deliverCheckpoints sends each new state to a few nodes, which gossip it.
-func (b *bridge) deliverCheckpoints(ctx context.Context) error {
-	var offers sync.WaitGroup
-	defer offers.Wait()
-	var delivered *commitment.State
-	for {
-		state, changed, err := b.tracker.state.waitForValue(ctx)
-		if err != nil {
-			return err
-		}
-		if state != delivered && b.deliverCheckpoint(ctx, state, &offers) {
-			delivered = state
-		}
-		waitForChange(ctx, changed, checkpointRetryDelay)
-	}
-}
-
-// deliverCheckpoint reports whether any node took state. Slower offers continue in offers.
-func (b *bridge) deliverCheckpoint(ctx context.Context, state *commitment.State, offers *sync.WaitGroup) bool {
-	nodes, _ := b.waitForNodes(ctx)
-	var acceptedCount atomic.Int64
-	quorum, quorumReached := int64(min(deliveryQuorum, len(nodes))), make(chan struct{})
-	for indexes := range slices.Chunk(rand.Perm(len(nodes))[:min(len(nodes), maxDeliveryCount)], deliveryFanout) {
-		for _, index := range indexes {
-			offers.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
-				defer cancel()
-				if _, err := b.mesh.OfferItems(ctx, nodes[index].Contact, state, nil); err == nil && acceptedCount.Add(1) == quorum {
-					close(quorumReached)
-				}
-			})
-		}
-		waitForChange(ctx, quorumReached, deliveryHedgeDelay)
-		if acceptedCount.Load() >= quorum || b.tracker.getState() != state || ctx.Err() != nil {
-			break
-		}
-	}
-	return acceptedCount.Load() > 0
+	return b.advanceState(state)
 }

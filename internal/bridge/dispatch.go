@@ -28,7 +28,6 @@ type dispatcher struct {
 	requests    sync.WaitGroup
 }
 
-// runScheduler returns errRangePublished once a finite range is complete.
 func (b *bridge) runScheduler(ctx context.Context) error {
 	current, membershipChanged, err := b.membership.waitForValue(ctx)
 	if err != nil {
@@ -64,10 +63,6 @@ func (b *bridge) runScheduler(ctx context.Context) error {
 			b.metrics.countTransfer(result)
 			d.scheduler.finishTransfer(result, time.Now())
 		case <-ticks:
-			if status := b.tracker.getStatus(); status.Cursor > b.Last && status.InFlightCount == 0 {
-				b.blockedState.setValue("")
-				return errRangePublished
-			}
 			d.handleTick(time.Now())
 		}
 		d.refreshState()
@@ -135,7 +130,7 @@ func (d *dispatcher) sendOffers(ctx context.Context) {
 		contact, state := started.peer.Contact, d.state
 		d.requests.Go(func() {
 			defer cancel()
-			result, err := d.mesh.OfferItems(offerContext, contact, state, started.items)
+			result, err := d.offerItems(offerContext, contact, state, started.items)
 			if err != nil {
 				d.Logger.Debug("offer failed", "peer", contact, "record_count", len(started.items), "error", err)
 			}

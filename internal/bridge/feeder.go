@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 )
@@ -42,13 +43,13 @@ type feeder struct {
 	memory   *semaphore.Weighted
 	// startPosition is random, so that simultaneous bridges load different nodes.
 	startPosition uint64
+	// missingTimes has since when neither the source nor the mesh has had a tile, by index.
+	missingTimes map[uint64]time.Time
+	warnings     *rate.Sometimes
 }
 
 func (b *bridge) feedLive(ctx context.Context) error {
 	return b.runFeeder(ctx, priorityLive, liveMemoryBudget, func(f *feeder) error {
-		if err := f.feedSkippedTile(ctx); err != nil {
-			return err
-		}
 		return f.feedSpan(ctx, b.tracker.getLiveStart(), math.MaxUint64)
 	})
 }
@@ -75,6 +76,7 @@ func (b *bridge) feedBackfill(ctx context.Context) error {
 // runFeeder calls feedBlocks after every change of the state.
 func (b *bridge) runFeeder(ctx context.Context, level priority, budget int64, feedBlocks func(*feeder) error) error {
 	f := &feeder{bridge: b, priority: level, budget: budget, memory: semaphore.NewWeighted(budget), startPosition: rand.Uint64()}
+	f.missingTimes, f.warnings = map[uint64]time.Time{}, newWarningLimiter()
 	for {
 		_, changed, err := b.tracker.state.waitForValue(ctx)
 		if err == nil {
@@ -87,39 +89,16 @@ func (b *bridge) runFeeder(ctx context.Context, level priority, budget int64, fe
 	}
 }
 
-// feedSkippedTile submits the tile that is partial in the nodes' state, if the
-// bridge's state is so far ahead that it omits that tile's hashes. Whatever the
-// bridge's range, the nodes then need the tile to prove the blocks that they hold.
-func (f *feeder) feedSkippedTile(ctx context.Context) error {
-	nodes, err := f.waitForNodes(ctx)
-	var sizes []uint64
-	for _, node := range nodes {
-		if node.Status != nil {
-			sizes = append(sizes, node.Status.Version.Size)
-		}
-	}
-	if len(sizes) == 0 {
-		return err
-	}
-	slices.Sort(sizes)
-	size := sizes[len(sizes)/2] // The median ignores a minority of false claims.
-	end := min(f.tracker.getState().FirstRecentNumber(), f.follower.GetExtent().FinalCount)
-	if size%commitment.TileSize == 0 || size/commitment.TileSize >= end/commitment.TileSize {
-		return nil
-	}
-	return f.feedClaims(ctx, f.tracker.claimTile(size))
-}
-
 // feedSpan submits the unclaimed records of blocks [first, end).
 func (f *feeder) feedSpan(ctx context.Context, first, end uint64) error {
 	// A state that came from the mesh can be ahead of the source.
-	return f.feedClaims(ctx, f.tracker.claimSpan(first, min(end, f.follower.GetExtent().BlockCount)))
+	return f.feedClaims(ctx, f.tracker.claimSpan(first, min(end, f.getSourceExtent().BlockCount)))
 }
 
 // feedClaims submits records in content ID order, so that those of one owner are
 // adjacent and share a connection.
 func (f *feeder) feedClaims(ctx context.Context, claims []*claim) error {
-	descriptors, err := f.describeClaims(claims)
+	descriptors, err := f.describeClaims(ctx, claims)
 	if err != nil {
 		return err
 	}

@@ -123,7 +123,7 @@ func (f *fixture) ListNodes(context.Context) (nodes []crawl.Node, _ error) {
 		version := wire.NewVersion(f.state.Version())
 		version.Size = cmp.Or(node.staleSize, version.Size)
 		if !node.isUnlisted {
-			nodes = append(nodes, crawl.Node{Contact: node.Contact, Status: &wire.Status{Version: version}})
+			nodes = append(nodes, crawl.Node{Contact: node.Contact, Status: &wire.Status{Version: version, OldestNeededTile: node.status.OldestNeededTile}})
 		}
 	})
 	return nodes, nil
@@ -155,6 +155,19 @@ func (f *fixture) FetchState(context.Context, []crawl.Node) (*commitment.State, 
 	return f.state, nil
 }
 
+func (f *fixture) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, error) {
+	state, err := f.FetchState(ctx, nil)
+	return state.Checkpoint(), err
+}
+
+func (f *fixture) FetchTile(ctx context.Context, index uint64) ([]commitment.Hash, error) {
+	if f.listHolderRanks(content.TileID(index)) == nil {
+		return nil, transport.ErrTimeout
+	}
+	_, hashes, err := f.source.ReadHashes(ctx, index*commitment.TileSize, commitment.TileSize)
+	return hashes, err
+}
+
 func (*fixture) ProbeShards(context.Context, []wire.Contact) []statesync.ShardReport { return nil }
 
 func (*fixture) OfferShards(context.Context, wire.Contact, *commitment.Index, []uint8) error {
@@ -180,6 +193,9 @@ func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *comm
 	}
 	if node.err != nil {
 		return replication.Result{}, node.err
+	}
+	if !node.status.Version.IsNewerThan(state.Version()) {
+		node.status.Version = wire.NewVersion(state.Version())
 	}
 	result := replication.Result{Status: node.status}
 	for _, item := range items {

@@ -8,16 +8,18 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/chain"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/units"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 const (
-	// maxReadFailures failed reads from a source that is otherwise available mean
-	// that the block is corrupt or pruned.
-	maxReadFailures = 3
+	// maxReadFailures failed reads from a source that claims the block mean that it is corrupt or
+	// pruned. If a quarter of an endpoint's servers lack it, all fail for 1 block in 10^9.
+	maxReadFailures = 15
 	readRetryDelay  = time.Second
 )
 
@@ -39,45 +41,81 @@ type descriptor struct {
 	tile *fullTile
 }
 
-func (b *bridge) describeClaims(claims []*claim) ([]descriptor, error) {
-	descriptors, tiles := make([]descriptor, len(claims)), map[uint64]*fullTile{}
-	for index, claimed := range claims {
+// describeClaims finishes, and omits, the claims whose tile is not available.
+func (f *feeder) describeClaims(ctx context.Context, claims []*claim) ([]descriptor, error) {
+	descriptors, tiles := make([]descriptor, 0, len(claims)), map[uint64]*fullTile{}
+	for _, claimed := range claims {
 		described := descriptor{claim: claimed, blockHash: claimed.hash}
-		var err error
-		switch {
-		case claimed.isTile:
-			described.tile, err = b.loadTile(tiles, claimed.number)
-		case claimed.hash == (ledger.Hash{}):
-			if described.tile, err = b.loadTile(tiles, claimed.number/commitment.TileSize); err == nil {
-				described.blockHash = described.tile.hashes[claimed.number%commitment.TileSize]
+		if claimed.hash == (ledger.Hash{}) {
+			index := claimed.getFirstBlock() / commitment.TileSize
+			if _, isLoaded := tiles[index]; !isLoaded {
+				var err error
+				if tiles[index], err = f.loadTile(ctx, index); err != nil {
+					return nil, err
+				}
 			}
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read the source's block hashes: %w", err)
+			if described.tile = tiles[index]; described.tile == nil {
+				f.tracker.finishClaim(claimed)
+				continue
+			}
+			described.blockHash = described.tile.hashes[claimed.getFirstBlock()%commitment.TileSize]
 		}
 		described.position = content.BlockID(described.blockHash).Position()
 		if claimed.isTile {
 			described.position = content.TileID(claimed.number).Position()
 		}
-		descriptors[index] = described
+		descriptors = append(descriptors, described)
 	}
 	return descriptors, nil
 }
 
-func (b *bridge) loadTile(cache map[uint64]*fullTile, index uint64) (*fullTile, error) {
-	if tile := cache[index]; tile != nil {
-		return tile, nil
+// loadTile asks the mesh for a tile that the source has only in part. It returns nil if a
+// later attempt may succeed, and an error once a finite range has waited meshDataTimeout for it.
+func (f *feeder) loadTile(ctx context.Context, index uint64) (*fullTile, error) {
+	hashes, sourceErr := f.readTile(ctx, index)
+	if errors.Is(sourceErr, chain.ErrInvalidChain) {
+		return nil, sourceErr
 	}
-	hashes, isRecent := b.tracker.getState().GetTile(index)
-	if !isRecent {
+	if sourceErr != nil {
 		var err error
-		if hashes, err = b.follower.GetTile(index); err != nil {
-			return nil, err
+		if hashes, err = f.mesh.FetchTile(ctx, index); err != nil {
+			return nil, f.reportMissingTile(index, errors.Join(sourceErr, err))
 		}
 	}
+	delete(f.missingTimes, index)
 	prover, err := commitment.NewTileProver(hashes)
-	cache[index] = &fullTile{hashes, prover}
-	return cache[index], err
+	return &fullTile{hashes, prover}, err
+}
+
+func (f *feeder) reportMissingTile(index uint64, cause error) error {
+	first := index * commitment.TileSize
+	err := fmt.Errorf("neither the source nor the mesh has all hashes of blocks %d-%d; publish one of them from a source that has: %s", first, first+commitment.TileSize-1, cause.Error())
+	if f.missingTimes[index].IsZero() || f.isBlocked() || f.follower.GetSnapshot().IsSyncing() {
+		f.missingTimes[index] = time.Now()
+	}
+	if f.Last != units.NoLastBlock && f.tracker.getCursor() >= first && time.Since(f.missingTimes[index]) > meshDataTimeout {
+		return err
+	}
+	f.warnings.Do(func() { f.Logger.Warn("postponing the blocks of a tile", "error", err) })
+	return nil
+}
+
+// readTile returns the verified hashes of a full tile from the state, the follower or the source.
+func (b *bridge) readTile(ctx context.Context, index uint64) ([]ledger.Hash, error) {
+	state := b.tracker.getState()
+	if hashes, isRecent := state.GetTile(index); isRecent {
+		return hashes, nil
+	}
+	hashes, err := b.follower.GetTile(index)
+	if err == nil && state.CheckTile(index, hashes) != nil {
+		return nil, fmt.Errorf("%w: the source does not match the checkpoint in tile %d", chain.ErrInvalidChain, index)
+	}
+	if errors.Is(err, chain.ErrUnknownBlock) {
+		if _, hashes, err = b.Source.ReadHashes(ctx, index*commitment.TileSize, commitment.TileSize); err == nil {
+			err = state.CheckTile(index, hashes)
+		}
+	}
+	return hashes, err
 }
 
 // loadItem reads a record and verifies it as a node will. It also returns the
@@ -112,11 +150,8 @@ func (b *bridge) loadRecord(ctx context.Context, described descriptor) (*record.
 		tile := record.FromTile(number, described.tile.hashes)
 		return tile, record.Canonical{tile.Payload}, nil
 	}
-	isFinal := number < min(b.tracker.getState().Version().Size, b.follower.GetExtent().FinalCount)
-	block, err := b.readBlock(ctx, number, isFinal)
-	if hash := ledger.HashHeader(block.Header); err == nil && hash != described.blockHash {
-		err = fmt.Errorf("source block %d has hash %v, but the chain has %v", number, hash, described.blockHash)
-	}
+	isFinal := number < min(b.tracker.getState().Version().Size, b.getSourceExtent().FinalCount)
+	block, err := b.readBlock(ctx, number, described.blockHash, isFinal)
 	if err != nil && !isFinal {
 		err = fmt.Errorf("%w: %w", errSuperseded, err)
 	}
@@ -133,14 +168,17 @@ func (b *bridge) loadRecord(ctx context.Context, described descriptor) (*record.
 	return record.FromBlock(number, block, tileProof), record.GetCanonicalBlock(block), nil
 }
 
-// readBlock retries a final block for as long as the whole source is unavailable.
-func (b *bridge) readBlock(ctx context.Context, number uint64, isFinal bool) (ledger.Block, error) {
+// readBlock retries a final block for as long as the whole source is unavailable or behind it.
+func (b *bridge) readBlock(ctx context.Context, number uint64, expected ledger.Hash, isFinal bool) (ledger.Block, error) {
 	for failureCount := 0; ; {
 		block, err := b.Source.ReadBlock(ctx, number)
+		if hash := ledger.HashHeader(block.Header); err == nil && hash != expected {
+			err = fmt.Errorf("it has hash %v, but the chain has %v", hash, expected)
+		}
 		if err == nil {
 			return block, nil
 		}
-		if _, extentError := b.Source.GetExtent(ctx); extentError == nil {
+		if extent, extentError := b.Source.GetExtent(ctx); extentError == nil && number < extent.FinalCount {
 			failureCount++
 		}
 		if !isFinal || failureCount == maxReadFailures || !timing.Sleep(ctx, readRetryDelay) {

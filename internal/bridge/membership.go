@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -53,7 +54,7 @@ func (b *bridge) refreshMembership(ctx context.Context) error {
 		if err != nil {
 			warnings.Do(func() { b.Logger.Warn("crawl failed, retrying", "error", err) })
 		}
-		if err := b.sizeFile.saveNodeCount(current.rule.knownCount); err != nil {
+		if err := errors.Join(b.sizeFile.saveNodeCount(current.rule.knownCount), b.neededTiles.observeNodes(current.nodes)); err != nil {
 			return err
 		}
 		if current.rule.isMetBy(current.poll) {
@@ -63,7 +64,7 @@ func (b *bridge) refreshMembership(ctx context.Context) error {
 		interval := max(minCrawlInterval, time.Duration(len(listed))*crawlIntervalPerNode)
 		for range blockedCrawlSpeedup {
 			timing.Sleep(ctx, interval/blockedCrawlSpeedup)
-			if state, _ := b.blockedState.getValue(); state != "" || len(listed) < network.SavedCopies {
+			if b.isBlocked() || len(listed) < network.SavedCopies {
 				break
 			}
 		}

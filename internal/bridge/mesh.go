@@ -5,8 +5,11 @@ import (
 	"math/bits"
 	"net/netip"
 	"sync"
+	"time"
 
+	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
@@ -21,11 +24,16 @@ import (
 // most one connection to a peer.
 const socketCount = 16
 
+// checkpointFetchTimeout bounds how long an unreachable mesh delays a checkpoint.
+const checkpointFetchTimeout = 3 * time.Second
+
 // mesh is all the I/O between a bridge and the nodes.
 type mesh interface {
 	population.Pinger
 	ListNodes(ctx context.Context) ([]crawl.Node, error)
 	FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error)
+	FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, error)
+	FetchTile(ctx context.Context, index uint64) ([]commitment.Hash, error)
 	OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error)
 	ProbeShards(ctx context.Context, peers []wire.Contact) []statesync.ShardReport
 	OfferShards(ctx context.Context, peer wire.Contact, index *commitment.Index, shards []uint8) error
@@ -35,6 +43,7 @@ type mesh interface {
 type remoteMesh struct {
 	*crawl.Crawler
 	population.EndpointPinger
+	client    *client.Client
 	policy    commitment.Policy
 	counters  transport.Counters
 	endpoints []*transport.Endpoint
@@ -46,7 +55,11 @@ type remoteMesh struct {
 }
 
 func openRemoteMesh(config *network.Config, wrapSocket func(transport.Socket) transport.Socket) (*remoteMesh, error) {
-	m := &remoteMesh{policy: config.Policy(), busySlots: map[wire.Contact]uint64{}}
+	meshClient, err := client.New(config, client.Options{WrapSocket: wrapSocket})
+	if err != nil {
+		return nil, err
+	}
+	m := &remoteMesh{client: meshClient, policy: config.Policy(), busySlots: map[wire.Contact]uint64{}}
 	for range socketCount {
 		endpoint, err := transport.OpenEndpoint(netip.AddrPort{}, wrapSocket, config.ID, &m.counters)
 		if err != nil {
@@ -61,6 +74,7 @@ func openRemoteMesh(config *network.Config, wrapSocket func(transport.Socket) tr
 }
 
 func (m *remoteMesh) closeSockets() {
+	_ = m.client.Close()
 	for index, endpoint := range m.endpoints {
 		_ = m.senders[index].Streams.Close()
 		_ = endpoint.Close()
@@ -69,6 +83,20 @@ func (m *remoteMesh) closeSockets() {
 
 func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error) {
 	return crawl.FetchState(ctx, m.senders[0].Streams, m.policy, nodes)
+}
+
+func (m *remoteMesh) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointFetchTimeout)
+	defer cancel()
+	return m.client.FetchCheckpoint(ctx)
+}
+
+func (m *remoteMesh) FetchTile(ctx context.Context, index uint64) ([]commitment.Hash, error) {
+	piece, err := m.client.Fetch(ctx, content.KindTile, content.ByNumber(index))
+	if err != nil {
+		return nil, err
+	}
+	return piece.TileHashes, nil
 }
 
 // OfferItems gives concurrent offers to a peer separate connections, and consecutive ones the same.

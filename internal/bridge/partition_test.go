@@ -108,7 +108,7 @@ func TestFlagsStopOnlyNewBridge(t *testing.T) {
 }
 
 func TestOnlyLargeRemainderResumesWithTime(t *testing.T) {
-	runCases(t, map[string]int{"half": 50, "30%": 30}, func(t *testing.T, percent int) {
+	runCases(t, map[string]int{"55%": 55, "half": 50, "30%": 30}, func(t *testing.T, percent int) {
 		f := newGrowingFixture(t, time.Minute)
 		b, _ := f.startBridge(time.Hour)
 		assertAllSaved(t, b)
@@ -117,7 +117,7 @@ func TestOnlyLargeRemainderResumesWithTime(t *testing.T) {
 		f.updateListing()
 		f.followSource(14 * time.Minute)
 		assertCutOff(t, b, savedCount)
-		if f.followSource(2 * time.Minute); percent == 50 {
+		if f.followSource(2 * time.Minute); percent > 50 {
 			assertAllSaved(t, b)
 		} else {
 			assertCutOff(t, b, savedCount)

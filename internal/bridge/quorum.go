@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// minSurvivorPercent is below a half by 3 standard deviations of a poll. No wait
-	// turns a smaller share of the known nodes into the whole mesh.
-	minSurvivorPercent = 40
+	// No wait turns maxMinorityPercent of the known nodes, or fewer, into the whole
+	// mesh, so at most one side of a partition resumes.
+	maxMinorityPercent = 50
 	// Nodes notice a partition within flagPeriod. A bridge that has had a quorum
 	// for that long did not start in a minority, and relies on its own count.
 	flagPeriod = time.Minute
@@ -36,7 +36,7 @@ type meshSize struct {
 	overrideEnd time.Time
 	// peak is nil until a node has answered.
 	peak *placement.PeakCount
-	// lossTime is since when every poll has reached minSurvivorPercent but no quorum, or zero.
+	// lossTime is since when every poll has exceeded maxMinorityPercent without a quorum, or zero.
 	lossTime time.Time
 	// quorumTime is since when every poll has had a quorum, or zero. After flagPeriod it sets isVerified.
 	quorumTime time.Time
@@ -54,7 +54,7 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 		s.peak.ObserveCount(s.knownCount, now)
 	}
 	switch {
-	case reachedCount == 0 || reachedCount*100 < s.knownCount*minSurvivorPercent:
+	case reachedCount*100 <= s.knownCount*maxMinorityPercent:
 		s.lossTime = time.Time{}
 	case placement.HasQuorum(reachedCount, s.knownCount) || !s.lossTime.IsZero() && now.Sub(s.lossTime) > placement.PartitionWindow:
 		s.knownCount, s.lossTime = s.peak.ObserveCount(reachedCount, now), time.Time{}

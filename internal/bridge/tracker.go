@@ -131,13 +131,6 @@ func (t *tracker) claimSpan(first, end uint64) []*claim {
 	return claims
 }
 
-// claimTile is like claimSpan for the full tile of any one block.
-func (t *tracker) claimTile(blockNumber uint64) []*claim {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.appendClaim(nil, getTileKey(blockNumber), ledger.Hash{})
-}
-
 func (t *tracker) appendClaim(claims []*claim, key recordKey, hash ledger.Hash) []*claim {
 	if t.claims[key] != nil {
 		return claims

@@ -69,6 +69,8 @@ type Config struct {
 	Now func() time.Time
 	// PendingDelay is added to commitment.PendingAge.
 	PendingDelay time.Duration
+	// StopsIfPruned makes Run return source.ErrPruned instead of retrying.
+	StopsIfPruned bool
 }
 
 // Follower tracks the canonical block hashes of a source.
@@ -80,6 +82,7 @@ type Follower struct {
 	pollRequests   chan struct{}
 	isHeadCheckDue atomic.Bool
 	indexes        indexCache
+	stopsIfPruned  bool
 
 	pollMutex sync.Mutex
 	poller    poller
@@ -113,7 +116,7 @@ func Open(config Config) (*Follower, error) {
 	f := &Follower{
 		source: config.Source, logger: cmp.Or(config.Logger, slog.Default()), store: files, tiles: tiles,
 		pollRequests: make(chan struct{}, 1), polled: make(chan struct{}), changed: make(chan struct{}),
-		lastState: new(commitment.State),
+		lastState: new(commitment.State), stopsIfPruned: config.StopsIfPruned,
 	}
 	final, err := files.loadTree()
 	if errors.Is(err, errCorrupt) {
@@ -148,6 +151,9 @@ func (f *Follower) Run(ctx context.Context) error {
 		err := f.Poll(ctx)
 		if !timing.Sleep(ctx, minPollInterval) {
 			return nil
+		}
+		if f.stopsIfPruned && errors.Is(err, source.ErrPruned) {
+			return err
 		}
 		if errors.Is(err, ErrSourceUnavailable) {
 			warnings.Do(func() { f.logger.Warn("poll failed, retrying", "error", err) })

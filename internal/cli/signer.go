@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"net/url"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/internal/bridge"
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/signer"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -52,6 +54,9 @@ func NewSignerCommand(hooks *Hooks) *cobra.Command {
 		}
 		defer meshClient.Close()
 		config.FetchMeshCheckpoint, config.GetMeshPolicy, config.Now = meshClient.FetchCheckpoint, meshClient.GetPolicy, hooks.Now
+		config.AnnounceRotations = func(ctx context.Context, collector *signer.Collector, rotationCount int) error {
+			return bridge.AnnounceRotations(ctx, config.Network, hooks.WrapSocket, collector, rotationCount)
+		}
 		return signer.Run(command.Context(), config)
 	}
 	command.AddCommand(newSignerInitCommand())

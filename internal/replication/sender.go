@@ -61,8 +61,10 @@ func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment
 		return Result{}, err
 	}
 	result, err := checkConfirmation(s.NetworkID, peer, challenge, &confirmation, items)
+	// A peer skips a record that its newer state lacks. That says nothing about its space.
+	isSuperseded := isPublished && result.Status.Version.IsNewerThan(state.Version())
 	for index, outcome := range result.Outcomes {
-		if outcome == OutcomeDeclined && reply.Verdicts[index] == wire.VerdictRetry {
+		if verdict := reply.Verdicts[index]; outcome == OutcomeDeclined && (verdict == wire.VerdictRetry || verdict == wire.VerdictSend && isSuperseded) {
 			result.Outcomes[index] = OutcomeRetry
 		}
 	}

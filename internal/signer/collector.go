@@ -69,6 +69,15 @@ func (c *Collector) CollectCheckpoint(ctx context.Context) (*Signed, error) {
 	}
 }
 
+// BuildState returns the state of a result of CollectCheckpoint.
+func (c *Collector) BuildState(signed *Signed) (*commitment.State, error) {
+	state, err := c.follower.BuildState(c.signers.GetPolicy(), signed.Checkpoint)
+	if err != nil || signed.Statement == nil {
+		return state, err
+	}
+	return state.AttachStatement(c.signers.GetPolicy(), signed.Statement, signed.ShardRoots)
+}
+
 func (c *Collector) collectFromCurrentSet(ctx context.Context, snapshot *chain.Snapshot) (*Signed, error) {
 	policy := c.signers.GetPolicy()
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
@@ -132,7 +141,7 @@ func (c *collection) runRounds(ctx context.Context) (*Signed, error) {
 			}
 			if c.recordResult(result); len(result.round.signatures) >= result.round.threshold {
 				c.waitForStatement(ctx, result.round)
-				return result.round.buildSigned(), nil
+				return result.round.buildSigned(c.snapshot.Extent()), nil
 			}
 		}
 	}
@@ -166,7 +175,7 @@ func (c *collection) startRound(ctx context.Context) error {
 	}
 	current := &round{
 		candidate: next, proposal: proposal, threshold: set.Threshold, pendingCount: len(c.signerURLs),
-		signatures: signatureSet{}, statementSignatures: signatureSet{},
+		signatures: signatureSet{}, statementSignatures: signatureSet{}, overlapCount: 2*set.Threshold - len(set.Keys),
 	}
 	// Without an index, the checkpoint is still worth signing.
 	current.statement, current.shardRoots, _ = c.follower.BuildStatement(c.snapshot, proposal)

@@ -34,7 +34,7 @@ func (c *collection) requestSignature(ctx context.Context, signerURL string, cur
 	}
 	signature := commitment.Signature{SignerIndex: content.SignerIndex}
 	copy(signature.Bytes[:], content.Signature)
-	signed, statementSignature := endorsement{Signature: signature}, commitment.Signature{SignerIndex: content.SignerIndex}
+	signed, statementSignature := endorsement{Signature: signature, blockCount: content.Extent.BlockCount}, commitment.Signature{SignerIndex: content.SignerIndex}
 	if copy(statementSignature.Bytes[:], content.StatementSignature) > 0 && current.statement != nil &&
 		c.policy.VerifyStatementSignatures(proposal, current.statement, statementSignature) == nil {
 		signed.statement = &statementSignature

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/chain"
 )
 
 // Signed is the result of a collection.
@@ -13,6 +14,8 @@ type Signed struct {
 	// Statement is nil if the bridge or too many signers lack the hash index.
 	Statement  *commitment.IndexStatement
 	ShardRoots []commitment.Hash
+	// IsBehindSigners means that the checkpoint has the follower's whole chain, but that a threshold may have signed a longer one.
+	IsBehindSigners bool
 }
 
 // signatureSet holds verified signatures by signer index.
@@ -33,12 +36,19 @@ type round struct {
 	statement  *commitment.IndexStatement
 	shardRoots []commitment.Hash
 	threshold  int
+	// aheadCount of the endorsing signers have blocks beyond proposal.
+	aheadCount int
+	// overlapCount signers belong to any two groups of threshold signers.
+	overlapCount int
 	// pendingCount signers have not answered.
 	pendingCount                    int
 	signatures, statementSignatures signatureSet
 }
 
 func (r *round) addEndorsement(added endorsement) {
+	if added.blockCount > r.proposal.BlockCount() {
+		r.aheadCount++
+	}
 	r.signatures[added.SignerIndex] = added.Signature
 	if added.statement != nil {
 		r.statementSignatures[added.SignerIndex] = *added.statement
@@ -52,8 +62,9 @@ func (r *round) canCompleteStatement() bool {
 }
 
 // buildSigned requires a threshold of signatures of the checkpoint.
-func (r *round) buildSigned() *Signed {
+func (r *round) buildSigned(followed chain.Extent) *Signed {
 	signed := &Signed{Checkpoint: r.proposal.Clone()}
+	signed.IsBehindSigners = r.aheadCount >= max(r.overlapCount, 1) && r.proposal.BlockCount() == followed.BlockCount
 	signed.Signatures = r.signatures.listFirst(r.threshold)
 	if len(r.statementSignatures) >= r.threshold {
 		signed.Statement, signed.ShardRoots = new(*r.statement), r.shardRoots

@@ -49,6 +49,8 @@ type Config struct {
 	FetchMeshCheckpoint func(ctx context.Context) (*commitment.Checkpoint, error)
 	// GetMeshPolicy, if set, returns the policy under which that checkpoint has verified.
 	GetMeshPolicy func() commitment.Policy
+	// AnnounceRotations, if set, returns nil once the mesh knows rotationCount rotations.
+	AnnounceRotations func(ctx context.Context, collector *Collector, rotationCount int) error
 }
 
 type service struct {
@@ -64,6 +66,9 @@ type service struct {
 
 	fetchMeshCheckpoint func(context.Context) (*commitment.Checkpoint, error)
 	getMeshPolicy       func() commitment.Policy
+	announceRotations   func(context.Context, *Collector, int) error
+	// announcedCount rotations are known to the mesh. Only runAnnouncements uses it.
+	announcedCount int
 	// openCheckCount counts the checks of startup.go that have not passed. The
 	// service signs only while it is zero.
 	openCheckCount atomic.Int32
@@ -102,7 +107,8 @@ func openService(config Config) (*service, error) {
 	s := &service{
 		key: key, publicKey: key.Public().(ed25519.PublicKey), getMeshPolicy: config.GetMeshPolicy,
 		logger: cmp.Or(config.Logger, slog.Default()), now: config.Now, fetchMeshCheckpoint: config.FetchMeshCheckpoint,
-		largeBodyTokens: semaphore.NewWeighted(maxLargeBodyCount),
+		largeBodyTokens:   semaphore.NewWeighted(maxLargeBodyCount),
+		announceRotations: config.AnnounceRotations, announcedCount: len(config.Network.SignerRotations),
 	}
 	s.openCheckCount.Store(1)
 	if s.signers, err = OpenPolicyTracker(config.Network.Policy(), config.DataDirectory, s.logger); err != nil {
@@ -153,6 +159,7 @@ func (s *service) followSource(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.follower.Run(groupContext) })
 	group.Go(func() error { return s.runStartupChecks(groupContext) })
+	group.Go(func() error { return s.runAnnouncements(groupContext) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

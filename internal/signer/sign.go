@@ -60,6 +60,8 @@ type endorsement struct {
 	commitment.Signature
 	// statement is its signature of the checkpoint's index statement, or nil.
 	statement *commitment.Signature
+	// blockCount is the length of its chain, as it has told the collector.
+	blockCount uint64
 }
 
 // signProposal signs proposal only if it equals the checkpoint that the signer

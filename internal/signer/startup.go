@@ -21,7 +21,7 @@ const (
 // checkpoint, and then enables signing. A new mesh has no checkpoint until its
 // signers sign, so without an answer it enables signing and keeps asking.
 func (s *service) runStartupChecks(ctx context.Context) error {
-	if err := s.checkPrefix(ctx, "the last signed tree", s.signedAtStart); err != nil {
+	if err := s.checkPrefix(ctx, "the last signed tree", s.signedAtStart, 0); err != nil {
 		return err
 	}
 	isChecked, err := s.checkMesh(ctx, firstMeshTimeout)
@@ -60,17 +60,20 @@ func (s *service) checkMesh(ctx context.Context, timeout time.Duration) (bool, e
 		s.logger.Debug("mesh has no valid checkpoint", "error", err)
 		return false, ctx.Err()
 	}
-	return true, s.checkPrefix(ctx, "the mesh's checkpoint", chain.Prefix{Size: checkpoint.Size, Root: checkpoint.Root})
+	return true, s.checkPrefix(ctx, "the mesh's checkpoint", chain.Prefix{Size: checkpoint.Size, Root: checkpoint.Root}, checkpoint.CommittedCount())
 }
 
-// checkPrefix suspends signing until the source has reached prefix and matches it.
+// checkPrefix suspends signing until the source has blockCount blocks, and has reached prefix and matches it.
 // After an error, signing stays suspended.
-func (s *service) checkPrefix(ctx context.Context, origin string, prefix chain.Prefix) error {
+func (s *service) checkPrefix(ctx context.Context, origin string, prefix chain.Prefix, blockCount uint64) error {
 	s.openCheckCount.Add(1)
-	if finalCount := s.follower.GetExtent().FinalCount; finalCount < prefix.Size {
-		s.logger.Info("catching up before signing", "target", origin, "target_size", prefix.Size, "final_count", finalCount)
+	isReached := func(snapshot *chain.Snapshot) bool {
+		return snapshot.Extent().FinalCount >= prefix.Size && snapshot.Extent().BlockCount >= blockCount
 	}
-	_, err := s.follower.WaitUntil(ctx, func(snapshot *chain.Snapshot) bool { return snapshot.Extent().FinalCount >= prefix.Size })
+	if snapshot := s.follower.GetSnapshot(); !isReached(snapshot) {
+		s.logger.Info("catching up before signing", "target", origin, "target_size", prefix.Size, "target_block_count", blockCount, "final_count", snapshot.Extent().FinalCount)
+	}
+	_, err := s.follower.WaitUntil(ctx, isReached)
 	if err != nil {
 		return err
 	}

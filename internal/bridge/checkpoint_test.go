@@ -1,0 +1,81 @@
+package bridge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
+	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+func TestRangeEndsOnlyOnceNodesShowItFinal(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, 20, synthetic.Config{BlockCount: 10, BlockInterval: time.Second})
+		time.Sleep(time.Second)
+		f.config.Last = f.commitSource().Checkpoint().BlockCount() - 1
+		_, waitForResult := f.startBridge(time.Hour)
+		time.Sleep(2 * time.Minute)
+		f.commitSource()
+		err, finalCount := waitForResult(), 0
+		f.updateNodes(func(_ int, node *fakeNode) {
+			if node.status.Version.Size > f.config.Last {
+				finalCount++
+			}
+		})
+		if err != nil || finalCount < network.SavedCopies {
+			t.Errorf("got error %v, and the range is final on %d nodes, expected at least 8", err, finalCount)
+		}
+	})
+}
+
+// openIdleBridge returns a bridge without running stages, for a mesh with 10 final and 10 pending blocks.
+func openIdleBridge(t *testing.T) (*fixture, *bridge, []commitment.Hash) {
+	f, hashes := newFixture(t, 8, synthetic.Config{BlockCount: 1}), commitmenttest.GenerateHashes(1, 20)
+	f.state = f.signers.BuildState(t, hashes[:10], hashes[10:])
+	b, err := openBridge(f.config, f, new(transport.Counters))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(b.closeFiles)
+	b.membership.setValue(membership{})
+	return f, b, hashes
+}
+
+func TestLaggingBridgeRetractsNoSignedBlock(t *testing.T) {
+	type testCase struct {
+		age           time.Duration
+		forkCount     int
+		expectedCount uint64
+	}
+	runCases(t, map[string]testCase{
+		"fresh": {renewalInterval, 0, 20}, "abandoned": {takeoverAge + time.Second, 0, 18}, "reorganized": {time.Second, 1, 19},
+	}, func(t *testing.T, test testCase) {
+		f, b, hashes := openIdleBridge(t)
+		time.Sleep(test.age)
+		own := f.signers.BuildState(t, hashes[:10], slices.Concat(hashes[10:18], commitmenttest.GenerateHashes(2, test.forkCount)))
+		err := b.advanceUnlessPrefix(t.Context(), own)
+		if count := b.tracker.getState().Checkpoint().BlockCount(); err != nil || count != test.expectedCount {
+			t.Errorf("got error %v and a state of %d blocks, expected %d", err, count, test.expectedCount)
+		}
+	})
+}
+
+func TestBridgeProposesAgainOnlyWithMoreBlocks(t *testing.T) {
+	runCases(t, map[string]int{"fewer blocks": 19, "equal blocks": 20}, func(t *testing.T, otherCount int) {
+		f, b, hashes := openIdleBridge(t)
+		b.tracker.advanceState(f.state)
+		time.Sleep(time.Second)
+		f.state = f.signers.BuildState(t, hashes[:10], hashes[10:otherCount])
+		_, _ = f.OfferItems(t.Context(), f.nodes[0].Contact, f.state, nil)
+		_, _ = b.offerItems(t.Context(), f.nodes[0].Contact, b.tracker.getState(), nil)
+		startTime := time.Now()
+		b.waitForNextCollection(t.Context(), nil, renewalInterval)
+		if delay := time.Since(startTime); (delay < time.Second) != (otherCount < 20) {
+			t.Errorf("the next collection starts after %v", delay)
+		}
+	})
+}

@@ -1,0 +1,94 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/source"
+	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// partialSource has only the final blocks [first, end).
+type partialSource struct {
+	source.Source
+	first     uint64
+	end       atomic.Uint64
+	isSyncing bool
+}
+
+func (f *fixture) limitSource(first, end uint64) *partialSource {
+	limited := &partialSource{Source: f.source, first: first}
+	limited.end.Store(end)
+	f.config.Source, f.config.First, f.config.Last = limited, first, end-1
+	return limited
+}
+
+func (s *partialSource) GetExtent(context.Context) (source.Extent, error) {
+	end := s.end.Load()
+	return source.Extent{BlockCount: end, FinalCount: end, IsSyncing: s.isSyncing}, nil
+}
+
+func (s *partialSource) ReadHashes(ctx context.Context, first uint64, count int) (ledger.Hash, []ledger.Hash, error) {
+	if first < s.first {
+		return ledger.Hash{}, nil, source.ErrPruned
+	}
+	if first+uint64(count) > s.end.Load() {
+		return ledger.Hash{}, nil, errors.New("not found")
+	}
+	return s.Source.ReadHashes(ctx, first, count)
+}
+
+func (s *partialSource) ReadBlock(ctx context.Context, number uint64) (ledger.Block, error) {
+	time.Sleep(100 * time.Millisecond)
+	if _, _, err := s.ReadHashes(ctx, number, 1); err != nil {
+		return ledger.Block{}, err
+	}
+	return s.Source.ReadBlock(ctx, number)
+}
+
+func TestRangeNeedsOnlyItsOwnBlocks(t *testing.T) {
+	runCases(t, map[string][2]uint64{"whole tile": {512, 768}, "starts inside a tile": {300, 512}, "ends inside a tile": {0, 300}}, func(t *testing.T, bounds [2]uint64) {
+		f := newFixture(t, 16, synthetic.Config{BlockCount: 9000})
+		f.limitSource(bounds[0], bounds[1])
+		f.nodes[0].held[content.TileID(1)] = true
+		f.publishRange(time.Minute)
+		for number := bounds[0]; number < bounds[1]; number++ {
+			f.checkRecord(f.getBlockID(number), 16)
+		}
+	})
+}
+
+func TestRangeFailsWithoutDataThatOnlyTheMeshCanSupply(t *testing.T) {
+	runCases(t, map[string]string{"tile": "hashes of blocks 256-511", "checkpoint": "hashes from block 0"}, func(t *testing.T, expected string) {
+		f := newFixture(t, 16, synthetic.Config{BlockCount: 9000})
+		if f.limitSource(300, 400); strings.HasSuffix(t.Name(), "checkpoint") {
+			f.state = emptyState
+		}
+		if _, waitForResult := f.startBridge(time.Minute); waitForResult() == nil || !strings.Contains(waitForResult().Error(), expected) {
+			t.Errorf("got error %v, expected %q", waitForResult(), expected)
+		}
+	})
+}
+
+func TestBridgeWaitsForSyncingSource(t *testing.T) {
+	type testCase struct{ initialCount, last uint64 }
+	runCases(t, map[string]testCase{"following": {400, units.NoLastBlock}, "range": {400, 767}, "old disk": {768, 767}}, func(t *testing.T, test testCase) {
+		f := newFixture(t, 16, synthetic.Config{BlockCount: 9000})
+		syncing := f.limitSource(0, test.initialCount)
+		syncing.isSyncing, f.config.Last = true, test.last
+		f.startBridge(time.Hour)
+		time.Sleep(time.Second)
+		syncing.end.Store(400)
+		time.Sleep(2 * time.Minute)
+		syncing.end.Store(768)
+		time.Sleep(30 * time.Second)
+		f.checkCopies(768, 16)
+	})
+}

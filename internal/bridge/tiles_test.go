@@ -1,0 +1,35 @@
+package bridge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+)
+
+func TestSkippedTilesOfNonFinalBlocksSurviveRestart(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, 20, synthetic.Config{BlockCount: 9000})
+		f.config.First, f.config.DataDirectory = 8990, t.TempDir()
+		f.updateNodes(func(_ int, node *fakeNode) { node.staleSize, node.outcome = 256, replication.OutcomeDeclined })
+		if _, waitForResult := f.startBridge(time.Second); waitForResult() == nil {
+			t.Fatal("a full mesh saved the range")
+		}
+		f.updateNodes(func(_ int, node *fakeNode) { node.staleSize, node.outcome = 0, replication.OutcomeConfirmed })
+		f.publishRange(time.Minute)
+		f.checkRecord(content.TileID(1), 16)
+		f.checkRecord(content.TileID(2), 16)
+	})
+}
+
+func TestAnyRangePublishesTileThatOneNodeRequests(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, 20, synthetic.Config{BlockCount: 9000})
+		f.config.Last = 10
+		f.nodes[3].status.OldestNeededTile, f.nodes[4].status.OldestNeededTile = 1+2, 1<<60
+		f.publishRange(time.Minute)
+		f.checkRecord(content.TileID(2), 16)
+	})
+}
