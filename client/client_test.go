@@ -97,13 +97,16 @@ func TestRangeIsOrderedAndStopsAtFirstError(t *testing.T) {
 	})
 }
 
-func TestLatestIsNewestRetrievableBlock(t *testing.T) {
+func TestLatestWaitsForTheNewestPendingBlock(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		history := testmesh.NewLedger(t, mesh.Signers, 4+commitment.PendingConfirmations, 2, 100)
-		mesh.StartNodes(3, nil)[0].StoreRecords(mesh.Signers.BuildState(t, history.Hashes[:1], history.Hashes[1:4], history.Hashes[4:]...), history.Records...)
+		history := testmesh.NewLedger(t, mesh.Signers, 4+commitment.PendingConfirmations, 4, 100)
+		holder := mesh.StartNodes(3, nil)[0]
+		state := mesh.Signers.BuildState(t, history.Hashes[:1], history.Hashes[1:4], history.Hashes[4:]...)
+		holder.StoreRecords(state, history.Records[:2]...)
+		time.AfterFunc(2*time.Second, func() { holder.StoreRecords(state, history.Records[2:]...) })
 		piece, err := newClient(t, mesh, client.Options{}).Fetch(t.Context(), content.KindBlock, content.Latest())
 		testmesh.RequireNoError(t, err)
-		testmesh.RequireEqual(t, "piece", piece, &content.Piece{Number: 1, Hash: history.Hashes[1], Confirmations: 7, Block: history.Blocks[1]})
+		testmesh.RequireEqual(t, "piece", piece, &content.Piece{Number: 3, Hash: history.Hashes[3], Confirmations: 5, Block: history.Blocks[3]})
 	})
 }
 

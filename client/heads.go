@@ -7,42 +7,56 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-const (
-	// headPollInterval is a sixth of Ethereum's block interval.
-	headPollInterval = 2 * time.Second
-	// maxBackfillCount is the most blocks that are delivered before one head. It covers a reorganization of two epochs.
-	maxBackfillCount = 64
-)
+// headPollInterval is a sixth of Ethereum's block interval.
+const headPollInterval = 2 * time.Second
 
 // SubscribeHeads yields the header of the latest block, and then each new one, in order.
-// After a reorganization it continues with the first replacement. A node pushes each head; while
+// After a reorganization it continues with the first replacement, or with an ancestor of that if the
+// fork precedes every hash that the subscription has seen. A node pushes each head; while
 // none does, the client polls every 2 s. It yields errors and continues, until ctx ends or the client is closed.
 func (c *Client) SubscribeHeads(ctx context.Context) iter.Seq2[*content.Piece, error] {
 	return func(yield func(*content.Piece, error) bool) {
-		var delivered []*content.Piece
+		chain := headChain{hashes: map[uint64]ledger.Hash{}}
 		for latest, err := range c.followLatest(ctx) {
 			var branch []*content.Piece
+			checkpoint := c.fetcher.GetNewestCheckpoint()
 			if err == nil {
-				branch, err = c.fetchBranch(ctx, latest, delivered)
+				branch, err = c.fetchBranch(ctx, latest, &chain)
+			}
+			for _, head := range branch {
+				if head, err = c.refreshHead(ctx, head, checkpoint); head == nil {
+					break
+				}
+				if chain.addHead(head, checkpoint); ctx.Err() != nil || !yield(head, nil) {
+					return
+				}
 			}
 			if ctx.Err() != nil || errors.Is(err, ErrClosed) || err != nil && !yield(nil, err) {
 				return
 			}
-			for _, head := range branch {
-				delivered = slices.DeleteFunc(delivered, func(old *content.Piece) bool {
-					return old.Number >= head.Number || old.Number+maxBackfillCount < head.Number
-				})
-				if delivered = append(delivered, head); ctx.Err() != nil || !yield(new(*head), nil) {
-					return
-				}
-			}
 		}
 	}
+}
+
+// refreshHead returns nil if head, a block of checkpoint, has been replaced while it waited for the subscriber.
+func (c *Client) refreshHead(ctx context.Context, head *content.Piece, checkpoint *commitment.Checkpoint) (*content.Piece, error) {
+	if head.Finalized {
+		return head, nil
+	}
+	if newest, err := c.fetcher.GetFreshCheckpoint(time.Now(), c.fetcher.Now()); err == nil && head.Number < checkpoint.CountSharedBlocks(newest) {
+		return head, nil
+	}
+	current, err := c.Fetch(ctx, content.KindHeader, content.ByNumber(head.Number))
+	if errors.Is(err, ErrNotYetAvailable) || err == nil && current.Hash != head.Hash {
+		return nil, nil
+	}
+	return current, err
 }
 
 // followLatest yields the latest header whenever it may have changed. It watches
@@ -64,28 +78,17 @@ func (c *Client) followLatest(ctx context.Context) iter.Seq2[*content.Piece, err
 	}
 }
 
-// fetchBranch returns piece, after those of its ancestors that delivered lacks.
-func (c *Client) fetchBranch(ctx context.Context, piece *content.Piece, delivered []*content.Piece) (branch []*content.Piece, err error) {
-	isDelivered := func(hash ledger.Hash) bool {
-		return slices.ContainsFunc(delivered, func(old *content.Piece) bool { return old.Hash == hash })
+// fetchBranch returns piece, after those of its ancestors that chain lacks.
+func (c *Client) fetchBranch(ctx context.Context, piece *content.Piece, chain *headChain) (branch []*content.Piece, err error) {
+	if !chain.isNewHead(piece) {
+		return nil, nil
 	}
-	for {
-		// The latest block is an earlier one for as long as a checkpoint omits unconfirmed hashes.
-		if err != nil || isDelivered(piece.Hash) || len(delivered) > 0 && piece.Number < delivered[0].Number {
-			return nil, err
-		}
-		if piece.Unconfirmed && piece.Confirmations < c.getMinConfirmations() {
-			return nil, nil // A reorganization has replaced its descendants meanwhile.
-		}
-		header, decodeErr := ledger.DecodeCommittedHeader(piece.Header)
-		if decodeErr != nil {
-			return nil, decodeErr
-		}
-		branch = slices.Insert(branch, 0, piece)
-		if len(delivered) == 0 || isDelivered(header.ParentHash) ||
-			piece.Number <= delivered[0].Number || piece.Number > delivered[len(delivered)-1].Number+maxBackfillCount {
+	// With fewer confirmations, a reorganization has replaced the descendants meanwhile.
+	for err == nil && (!piece.Unconfirmed || piece.Confirmations >= c.getMinConfirmations()) {
+		if branch = slices.Insert(branch, 0, piece); !chain.needsParent(piece) {
 			return branch, nil
 		}
-		piece, err = c.Fetch(ctx, content.KindHeader, content.ByHash(header.ParentHash))
+		piece, err = c.Fetch(ctx, content.KindHeader, content.ByHash(getParentHash(piece)))
 	}
+	return nil, err
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -63,9 +64,10 @@ func (c *Client) FetchRange(ctx context.Context, kind content.Kind, first, last 
 			pipeline.batcher = c.newHeaderBatcher(ctx)
 		}
 		var previous *content.Piece
+		number := first
 		for pipeline.startFetches(ctx); len(pipeline.queue) > 0; pipeline.startFetches(ctx) {
-			result := pipeline.takeResult()
-			if result.err == nil {
+			result := pipeline.refreshResult(ctx, number, pipeline.takeResult())
+			if number++; result.err == nil {
 				previous, result.err = result.Piece, checkParent(result.Piece, previous)
 			}
 			if !yield(getPiece(result.Result, result.err)) || result.err != nil {
@@ -77,7 +79,7 @@ func (c *Client) FetchRange(ctx context.Context, kind content.Kind, first, last 
 
 // checkParent detects a reorganization between the fetches of two consecutive pieces.
 func checkParent(piece, previous *content.Piece) error {
-	if previous == nil || previous.Finalized {
+	if previous == nil || previous.Finalized && piece.Finalized {
 		return nil
 	}
 	header, err := ledger.DecodeHeader(piece.Header)
@@ -119,9 +121,6 @@ func (p *rangePipeline) startFetches(ctx context.Context) {
 			if fetched.Result == nil {
 				fetched = p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: p.kind, Reference: reference}, QueueTime: queueTime})
 			}
-			if fetched.err != nil {
-				fetched.err = fmt.Errorf("range stopped at block %d: %w", number, fetched.err)
-			}
 			result <- fetched
 		}()
 	}
@@ -151,6 +150,20 @@ func (p *rangePipeline) fetchPiece(ctx context.Context, request fetch.Request) r
 	start := time.Now()
 	result, err := p.client.fetchKey(ctx, request)
 	return rangeResult{result, err, time.Since(start)}
+}
+
+// refreshResult judges the outcome for block number again, because it may have waited in the queue for any time.
+func (p *rangePipeline) refreshResult(ctx context.Context, number uint64, result rangeResult) rangeResult {
+	c, request := p.client, fetch.Request{Key: content.Key{Kind: p.kind, Reference: content.ByNumber(number)}, ProgressTimeout: rangePieceTimeout}
+	if result.err == nil {
+		result.Result, result.err = c.fetcher.RefreshResult(c.bindRoute(ctx), request, result.Result, c.getMinConfirmations())
+	} else if errors.Is(result.err, ErrNotYetAvailable) {
+		result.Result, result.err = c.fetchKey(ctx, request)
+	}
+	if result.err != nil {
+		result.err = fmt.Errorf("range stopped at block %d: %w", number, result.err)
+	}
+	return result
 }
 
 // takeResult waits for the oldest fetch, and adapts the depth.

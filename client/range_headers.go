@@ -32,9 +32,7 @@ func (p *rangePipeline) fetchBatchedHeader(tile *fetch.Result, number uint64) (f
 	}
 	start := time.Now()
 	if header := p.batcher.FetchHeader(headerbatch.Block{Number: number, TileHashes: tile.TileHashes}); header != nil {
-		if piece := p.client.fetcher.AcceptTileHeader(tile, number, header); piece != nil {
-			fetched.Result, fetched.duration = &fetch.Result{Piece: piece}, time.Since(start)
-		}
+		fetched.Result, fetched.duration = p.client.fetcher.AcceptTileHeader(tile, number, header), time.Since(start)
 	}
 	return fetched
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -230,4 +231,33 @@ func TestPushedHeadNeedsWitnessedSigners(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRetiredKeysNeitherDeceiveNorStopAClient(t *testing.T) {
+	for name, test := range map[string]struct {
+		issueID      string
+		honestLink   netsim.Config
+		hasSuccessor bool
+	}{
+		"slow honest nodes": {"F20", netsim.Config{RTT: 1500 * time.Millisecond}, false},
+		"no honest node":    {"F92", netsim.Config{AccessLossPercent: 100}, false},
+		"second successor":  {"F92", netsim.Config{RTT: farRoundTrip}, true},
+	} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			forgers := mesh.Signers
+			if test.hasSuccessor {
+				forgers = forgers.Rotate(3)
+			}
+			m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), forgers, 6, nil)
+			for _, honest := range mesh.Nodes[:4] {
+				mesh.SetLink(honest.Address.Addr(), test.honestLink)
+			}
+			mesh.Config.Bootnodes = mesh.Config.Bootnodes[2:]
+			piece, err := newClient(t, mesh, client.Options{}).Fetch(t.Context(), content.KindHeader, content.ByNumber(3))
+			knownissue.ExpectFailure(t, test.issueID, func(t testing.TB) {
+				testmesh.RequireNoError(t, err)
+				testmesh.RequireEqual(t, "hash", piece.Hash, m.history.Hashes[3])
+			})
+		})
+	}
 }

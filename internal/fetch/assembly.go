@@ -195,7 +195,7 @@ func (o *operation) rejectInflatedSizes(result *Result) {
 }
 
 func (o *operation) finishFetch(lastSender *holder, result *Result) {
-	o.result = result
+	o.result, result.startTime = result, o.start
 	o.traceStep(lastSender.query.Contact, StepVerified, nil)
 }
 

@@ -78,6 +78,9 @@ func (o *entryOperation) verifyResponse(url string, response gatewayclient.Respo
 		return err
 	}
 	evidence, err := o.verifyEnvelope(url, &reply.Envelope)
+	if err == nil && (!evidence.IsProven || !evidence.IsFinalized()) { // A cache keeps a final piece, with its date, for a day.
+		o.fetcher.ObserveClock(time.Now(), url, response.Date)
+	}
 	switch isRetired := errors.Is(err, commitment.ErrRetiredSigners); {
 	case response.MayBeCached && (isRetired || err == nil && o.relay.IsOutdated(time.Now(), evidence)):
 		return errStaleCache
@@ -97,7 +100,7 @@ func (o *entryOperation) verifyResponse(url string, response gatewayclient.Respo
 		if err != nil {
 			return err
 		}
-		o.result = &Result{Piece: piece, Evidence: evidence, envelope: reply.Envelope, parts: [][]byte{reply.Payload}}
+		o.result = &Result{Piece: piece, Evidence: evidence, startTime: o.start, envelope: reply.Envelope, parts: [][]byte{reply.Payload}}
 	}
 	return nil
 }

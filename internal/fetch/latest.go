@@ -12,6 +12,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 )
 
+// maxUncheckedTime is how long after the start of its lookup a result needs no second look for a newer checkpoint.
+const maxUncheckedTime = 5 * time.Second
+
 // Route runs one request whose reference is a number or a hash.
 type Route func(Request) (*Result, error)
 
@@ -31,7 +34,7 @@ func (f *Fetcher) FetchCheckpoint(route Route, timeout time.Duration) (*commitme
 }
 
 // FetchLatest returns the piece of the newest retrievable block that is confirmed or has minConfirmations.
-// It requires a fresh checkpoint and skips only blocks that are not yet available, so every block
+// It requires a fresh checkpoint and skips only blocks that are neither final nor pending, so every block
 // above the result is under 2 minutes old.
 func (f *Fetcher) FetchLatest(route Route, request Request, minConfirmations uint64) (*Result, error) {
 	if _, err := f.FetchCheckpoint(route, request.ProgressTimeout); err != nil {
@@ -55,8 +58,8 @@ func (f *Fetcher) FetchWithConfirmations(route Route, request Request, minConfir
 	if request.Key.Reference.IsLatest() {
 		return f.FetchLatest(route, request, minConfirmations)
 	}
-	result, err := f.fetchCurrent(route, request)
 	number, isByNumber := request.Key.Reference.Number()
+	result, err := f.fetchCurrent(route, request, isByNumber)
 	switch {
 	case !isByNumber || request.Key.Kind == content.KindTile:
 		return result, err
@@ -70,6 +73,19 @@ func (f *Fetcher) FetchWithConfirmations(route Route, request Request, minConfir
 	return nil, err
 }
 
+// RefreshResult is FetchWithConfirmations for a request by number that has returned earlier.
+// It sends nothing if that result is still current.
+func (f *Fetcher) RefreshResult(route Route, request Request, earlier *Result, minConfirmations uint64) (*Result, error) {
+	isReusable := earlier.Evidence.Checkpoint == nil || f.AcceptEvidence(earlier.Evidence)
+	return f.FetchWithConfirmations(func(next Request) (*Result, error) {
+		if !isReusable {
+			return route(next)
+		}
+		isReusable = false
+		return earlier, nil
+	}, request, minConfirmations)
+}
+
 // CountEligibleBlocks counts the blocks that are final or pending, or have minConfirmations descendants.
 func CountEligibleBlocks(checkpoint *commitment.Checkpoint, minConfirmations uint64) uint64 {
 	return max(checkpoint.CommittedCount(), checkpoint.BlockCount()-min(checkpoint.BlockCount(), minConfirmations))
@@ -81,7 +97,7 @@ func (f *Fetcher) fetchNumber(route Route, request Request, minConfirmations uin
 	if hash, isUnconfirmed := f.GetNewestCheckpoint().GetUnconfirmedHash(number); isUnconfirmed {
 		request.Key.Reference = content.ByHash(hash)
 	}
-	switch result, err := f.fetchCurrent(route, request); {
+	switch result, err := f.fetchCurrent(route, request, true); {
 	case errors.Is(err, ErrNotFound):
 		return nil, fmt.Errorf("%w: block %d was replaced during the fetch", ErrNotYetAvailable, number)
 	case err != nil:
@@ -100,25 +116,48 @@ func requireConfirmations(result *Result, minConfirmations uint64) (*Result, err
 
 // fetchCurrent runs a request, and returns a block of the newest checkpoint, with that checkpoint's
 // labels. The holder's may be older, and another can arrive during the transfer.
-func (f *Fetcher) fetchCurrent(route Route, request Request) (*Result, error) {
+// An absence needs a fresh checkpoint, and so does a non-final block if mustBeCanonical is true.
+func (f *Fetcher) fetchCurrent(route Route, request Request, mustBeCanonical bool) (*Result, error) {
 	for {
 		result, err := route(request)
-		if err != nil || result.Finalized {
-			return result, err
+		isCurrent := false
+		if err == nil {
+			isCurrent, err = f.relabelResult(route, request, result, mustBeCanonical)
 		}
-		current := content.Evidence{Checkpoint: f.GetNewestCheckpoint(), Number: result.Number}
-		if result.Number >= result.Evidence.Checkpoint.CountSharedBlocks(current.Checkpoint) {
-			headerRequest := request
-			headerRequest.Key.Kind = content.KindHeader
-			header, err := route(headerRequest)
-			if err != nil {
+		if errors.Is(err, ErrNotYetAvailable) || isCurrent && mustBeCanonical && !result.Finalized {
+			if _, err := f.GetFreshCheckpoint(time.Now(), f.Now()); err != nil {
 				return nil, err
 			}
-			if current.Checkpoint = header.Evidence.Checkpoint; header.Hash != result.Hash {
-				continue
-			}
 		}
-		result.Unconfirmed, result.Confirmations = current.IsUnconfirmed(), current.CountConfirmations()
-		return result, nil
+		if err != nil {
+			return nil, err
+		}
+		if isCurrent {
+			return result, nil
+		}
 	}
+}
+
+// relabelResult gives result the labels of the newest checkpoint, or reports that another block has replaced it.
+// It fetches the header again if the result's own checkpoint cannot tell.
+func (f *Fetcher) relabelResult(route Route, request Request, result *Result, mustBeCanonical bool) (isCurrent bool, err error) {
+	if result.Evidence.Checkpoint == nil || request.Key.Kind == content.KindTile {
+		return true, nil
+	}
+	request.Key.Kind = content.KindHeader
+	// The wall clock, unlike the monotonic one, advances while a device sleeps.
+	hasAged := mustBeCanonical && time.Since(result.startTime.Round(0)).Abs() > maxUncheckedTime && f.IsRenewalOverdue(time.Now(), f.Now())
+	proof, newest := result, f.GetNewestCheckpoint()
+	for !proof.Finalized && (hasAged || proof.Number >= proof.Evidence.Checkpoint.CountSharedBlocks(newest)) {
+		if proof, err = route(request); err != nil || proof.Hash != result.Hash {
+			return false, err
+		}
+		hasAged, newest = false, f.GetNewestCheckpoint()
+	}
+	current := content.Evidence{Checkpoint: newest, Number: result.Number}
+	if result.Number >= newest.BlockCount() {
+		return false, nil // Other signers have taken over since the route returned.
+	}
+	result.Finalized, result.Unconfirmed, result.Confirmations = proof.Finalized, current.IsUnconfirmed(), current.CountConfirmations()
+	return true, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -191,6 +192,9 @@ func (o *operation) handleReply(received *exchange) {
 		return
 	}
 	o.traceStep(peer, cmp.Or(availabilitySteps[reply.Availability], StepReferred), nil)
+	if reply.UnixTime > 0 && !o.request.HasCurrentCheckpoint && o.request.Purpose != wire.PurposeCache {
+		o.fetcher.ObserveClock(time.Now(), peer.Address.Addr().String(), time.Unix(int64(min(reply.UnixTime, math.MaxUint32)), 0))
+	}
 	contacts := routing.FilterReferrals(peer, reply.Contacts)
 	o.fetcher.Directory.ReportAnswer(peer)
 	o.fetcher.Directory.ReportReferral(contacts)

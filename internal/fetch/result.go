@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/record"
@@ -12,7 +13,9 @@ type Result struct {
 	*content.Piece
 	Evidence *content.Evidence
 
-	envelope content.Envelope
+	// startTime is that of the lookup.
+	startTime time.Time
+	envelope  content.Envelope
 	// parts is the payload that verified. It is nil if the segments came from different encodings.
 	parts [][]byte
 }

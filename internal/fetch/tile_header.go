@@ -8,7 +8,7 @@ import (
 
 // AcceptTileHeader returns the piece of block number, whose header has the hash in tile. It
 // returns nil if a fetch would now refuse that header, or the signers of tile.
-func (f *Fetcher) AcceptTileHeader(tile *Result, number uint64, header []byte) *content.Piece {
+func (f *Fetcher) AcceptTileHeader(tile *Result, number uint64, header []byte) *Result {
 	if decoded, err := ledger.DecodeCommittedHeader(header); err != nil || decoded.Number.Uint64() != number {
 		return nil
 	}
@@ -19,5 +19,6 @@ func (f *Fetcher) AcceptTileHeader(tile *Result, number uint64, header []byte) *
 	if !f.AcceptEvidence(&evidence) {
 		return nil
 	}
-	return &content.Piece{Number: number, Hash: evidence.Hash, Finalized: true, Confirmations: evidence.CountConfirmations(), Block: ledger.Block{Header: header}}
+	piece := &content.Piece{Number: number, Hash: evidence.Hash, Finalized: true, Confirmations: evidence.CountConfirmations(), Block: ledger.Block{Header: header}}
+	return &Result{Piece: piece, Evidence: &evidence}
 }

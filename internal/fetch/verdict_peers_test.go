@@ -39,6 +39,12 @@ type peerGroup struct {
 	HasNoIndex bool  `json:"has_no_index"`
 	IsSilent   bool  `json:"is_silent"`
 	DelayMs    int64 `json:"delay_ms"`
+	// ClockOffsetMs, if set, makes the peers report a clock with this error.
+	ClockOffsetMs *int64 `json:"clock_offset_ms"`
+}
+
+func (g peerGroup) readClock() time.Time {
+	return time.Now().Add(time.Duration(*g.ClockOffsetMs) * time.Millisecond)
 }
 
 // groupScript answers for the peers of a group.
@@ -102,6 +108,9 @@ func (f *fixture) addPeerGroup(group peerGroup) {
 			if reply.Availability == wire.AvailabilityAbsent {
 				reply.Contacts = contacts
 			}
+			if group.ClockOffsetMs != nil {
+				reply.UnixTime = uint64(group.readClock().Unix())
+			}
 			time.AfterFunc(selected.delay, func() { request.Reply(reply) })
 		}
 	}
@@ -146,6 +155,9 @@ func (s scriptedGateways) RoundTrip(request *http.Request) (*http.Response, erro
 	}
 	selected, recorder := script.selectBehavior(reference), httptest.NewRecorder()
 	recorder.Header().Set("Content-Type", "application/vnd.nuvola.reply")
+	if script.ClockOffsetMs != nil {
+		recorder.Header().Set("Date", script.readClock().UTC().Format(http.TimeFormat))
+	}
 	if time.Sleep(testmesh.RoundTrip); parts[2] == "ping" {
 		return recorder.Result(), nil
 	}

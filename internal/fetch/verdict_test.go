@@ -65,12 +65,16 @@ func TestExpiredPendingProofIsIgnored(t *testing.T) {
 	checkReplacedBlockIsIgnored(t, 2)
 }
 
-func TestPendingBlockIsServedWhileSignersAreDown(t *testing.T) {
+func TestPendingBlockIsServedOnlyByHashWhileSignersAreDown(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		f := newFixture(t, mesh, 100)
 		f.addSeeds(8, behavior{state: mesh.Signers.BuildState(t, nil, f.history.Hashes), held: f.history.Records[0]})
 		time.Sleep(time.Hour)
-		testmesh.RequireEqual(t, "finality", f.requireBlock(wire.PurposeInteractive, time.Second).Finalized, false)
+		start := time.Now()
+		result, err := f.fetchBlock(content.ByHash(f.history.Hashes[0]), wire.PurposeInteractive)
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "block, finality and lateness", []any{result.Block, result.Finalized, time.Since(start) > time.Second}, []any{f.history.Blocks[0], false, false})
+		f.requireFailure(content.ByNumber(0), fetch.ErrUnavailable)
 	})
 }
 
@@ -104,15 +108,16 @@ func TestForgedAbsenceProofBansItsSender(t *testing.T) {
 	})
 }
 
-func TestOnlyNewestCommittedBlocksAreNotYetAvailable(t *testing.T) {
-	for number, expected := range map[uint64]error{7: fetch.ErrUnavailable, 8: fetch.ErrNotYetAvailable} {
+// After a pause of the ledger, even the newest pending block can have any age.
+func TestUnplacedPendingBlockIsUnavailable(t *testing.T) {
+	for _, number := range []uint64{7, 8, 9} {
 		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 			f, hashes := newFixture(t, mesh, 100), commitmenttest.GenerateHashes(1, 15)
 			state := mesh.Signers.BuildState(t, hashes[:5], hashes[5:10], hashes[10:]...)
 			f.addSeeds(16, behavior{state: state, held: &record.Record{Number: number}, modifyReply: func(reply *wire.GetReply) {
 				reply.Availability, reply.Envelope.Hash = wire.AvailabilityAbsent, hashes[number][:]
 			}})
-			f.requireFailure(content.ByHash(hashes[number]), expected)
+			f.requireFailure(content.ByHash(hashes[number]), fetch.ErrUnavailable)
 			f.requireBans(0)
 		})
 	}

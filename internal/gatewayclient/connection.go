@@ -48,7 +48,9 @@ type Response struct {
 	Body   []byte
 	// MayBeCached is true if a cache, and not the node, may be the source.
 	MayBeCached bool
-	retryAfter  time.Duration
+	// Date is the sender's wall clock, or zero.
+	Date       time.Time
+	retryAfter time.Duration
 }
 
 // Connection is the channel to one gateway.
@@ -117,5 +119,6 @@ func (c httpConnection) SendRequest(ctx context.Context, request Request) (Respo
 	body, err := request.ReadBody(response.Body, response.ContentLength)
 	// A cache cannot compute a lifetime without one of these headers. Every gateway sends the first.
 	hasLifetime := slices.ContainsFunc([]string{"Cache-Control", "Expires", "Last-Modified"}, func(name string) bool { return response.Header.Get(name) != "" })
-	return Response{Status: response.StatusCode, Body: body, MayBeCached: hasLifetime && !request.BypassesCaches}, err
+	date, _ := http.ParseTime(response.Header.Get("Date")) // An invalid date counts as none.
+	return Response{Status: response.StatusCode, Body: body, Date: date, MayBeCached: hasLifetime && !request.BypassesCaches}, err
 }

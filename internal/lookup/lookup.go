@@ -282,7 +282,7 @@ func (l *Lookup) checkRoundEnd(now time.Time) error {
 	}
 	// A lack of tokens says nothing about the owners.
 	if l.search.isExhausted() || l.round > maxBusyRounds {
-		if err := l.verdict.checkExhaustedRound(l.round, l.resolution, l.getView(now)); err != nil {
+		if err := l.verdict.checkExhaustedRound(l.round, l.getView(now)); err != nil {
 			return err
 		}
 	}

@@ -36,6 +36,8 @@ type Memory struct {
 	// roundTrip is smoothed over all peers. nearRoundTrip follows the shortest ones, and is 0 until a peer has answered.
 	roundTrip, nearRoundTrip time.Duration
 	nearPeers                map[uint8]NearPeer
+	// clocks has one reading for each peer, oldest first.
+	clocks []clockReading
 }
 
 // GetNewestCheckpoint returns the newest valid checkpoint that any peer has shown, or nil.
@@ -54,13 +56,19 @@ func (m *Memory) GetFreshCheckpoint(now, wallClock time.Time) (*commitment.Check
 	return newest.Checkpoint, nil
 }
 
+// IsRenewalOverdue reports whether the newest checkpoint, which must exist, is old enough to have a successor.
+func (m *Memory) IsRenewalOverdue(now, wallClock time.Time) bool {
+	newest := m.getView(now, wallClock)
+	return !newest.isWithinAge(newest.Checkpoint, maxPendingLag)
+}
+
 // GetMinCheckpointAge returns a lower bound of the newest checkpoint's age that does not depend on the wall clock.
 func (m *Memory) GetMinCheckpointAge(now time.Time) time.Duration { return m.getView(now, now).minAge }
 
 func (m *Memory) getView(now, wallClock time.Time) view {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return view{m.newest, wallClock, now.Sub(m.newestSignedBy), m.signerGeneration}
+	return view{m.newest, wallClock, now.Sub(m.newestSignedBy), m.computePeerAge(now), m.signerGeneration}
 }
 
 // ObserveCheckpoint notes the verified checkpoint of evidence.

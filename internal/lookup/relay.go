@@ -51,6 +51,7 @@ func (r *Relay) ObserveAnswer(now time.Time, gateway string, evidence *content.E
 	r.isUnplaced[gateway] = isUnplaced && newest.isWithinAge(evidence.Checkpoint, maxCheckpointAge)
 	r.firstAnswerTime = cmp.Or(r.firstAnswerTime, now)
 	r.verdict.hasAskedAll = r.verdict.hasAskedAll || isRepeated || now.Sub(r.firstAnswerTime) >= settlementDelay
+	r.verdict.hasMajority = 2*len(r.isUnplaced) > r.gatewayCount
 	if r.verdict.addWitness(uint64(len(r.isUnplaced)), evidence); evidence.IsProven && r.verdict.isCurrent(evidence, newest) {
 		return true, nil
 	}
@@ -58,7 +59,7 @@ func (r *Relay) ObserveAnswer(now time.Time, gateway string, evidence *content.E
 	if err := r.verdict.checkCommitment(newest); err != nil || !r.hasUnplacedMajority() && (!r.verdict.hasAskedAll || newest.isFresh()) {
 		return false, err
 	}
-	return false, r.verdict.checkExhaustedRound(conclusiveRoundCount, nil, newest)
+	return false, r.verdict.checkExhaustedRound(conclusiveRoundCount, newest)
 }
 
 // hasUnplacedMajority requires most of all gateways, or half of those that answer once all were asked.

@@ -57,7 +57,9 @@ type verdict struct {
 	waivedWitnessCount int
 	// hasAskedAll is true once a whole round is over. The fastest peers may all
 	// replay an old checkpoint, so only then is one that is not fresh believed.
-	hasAskedAll     bool
+	hasAskedAll bool
+	// hasMajority is true once most of a client's gateways have shown their checkpoints.
+	hasMajority     bool
 	hasHolder       bool
 	isOutsideAnchor bool
 }
@@ -83,14 +85,19 @@ func isRecent(evidence *content.Evidence) bool {
 		evidence.Number+recentBlockCount >= evidence.Checkpoint.Size+commitment.TileSize
 }
 
-// isCurrent reports whether evidence may be used. The proof of a pending block
-// expires, because a later checkpoint may have replaced the block.
+// isCurrent reports whether evidence may be used. The proof of a pending block expires, because a
+// later checkpoint may have replaced the block. Only a fresh checkpoint can tell which block has a number.
 func (v *verdict) isCurrent(evidence *content.Evidence, newest view) bool {
-	if evidence.IsFinalized() {
+	switch _, isByNumber := v.key.Reference.Number(); {
+	case evidence.IsFinalized():
 		return true
+	case newest.getLag(evidence.Checkpoint) > maxPendingLag || isRevoked(evidence, newest.Checkpoint):
+		return false
+	case newest.isFresh():
+		return newest.isWithinAge(evidence.Checkpoint, maxPendingLag) || v.hasWitnesses() && (v.hasAskedAll || v.hasMajority)
+	default:
+		return !isByNumber && v.hasWitnesses() && v.hasAskedAll
 	}
-	return newest.getLag(evidence.Checkpoint) <= maxPendingLag && !isRevoked(evidence, newest.Checkpoint) &&
-		(newest.isWithinAge(evidence.Checkpoint, maxPendingLag) || v.hasWitnesses() && v.hasAskedAll)
 }
 
 // isRevoked reports whether newest may have replaced the non-final block of evidence, or some of its confirmations.
@@ -119,6 +126,12 @@ func (v *verdict) isBeyond(checkpoint *commitment.Checkpoint) bool {
 		return number >= checkpoint.Size/commitment.TileSize
 	}
 	return isByNumber && number >= checkpoint.CommittedCount()
+}
+
+// isNonFinal reports whether the key is a number that checkpoint does not finalize.
+func (v *verdict) isNonFinal(checkpoint *commitment.Checkpoint) bool {
+	number, isByNumber := v.key.Reference.Number()
+	return v.isBeyond(checkpoint) || isByNumber && number >= checkpoint.Size
 }
 
 // isUnconfirmed reports whether the key is a hash that checkpoint lists as unconfirmed.
@@ -157,24 +170,18 @@ func (v *verdict) attachProof(err error) error {
 }
 
 // checkExhaustedRound returns the error that ends a fetch after roundCount rounds found no
-// holder, or nil if the fetch should continue. resolution is the proof of the block, or nil.
-func (v *verdict) checkExhaustedRound(roundCount int, resolution *content.Evidence, newest view) error {
+// holder, or nil if the fetch should continue.
+func (v *verdict) checkExhaustedRound(roundCount int, newest view) error {
 	v.hasAskedAll = true
 	if v.hasHolder || !v.hasWitnesses() || v.key == CheckpointKey {
 		return nil
-	}
-	number, hasNumber := v.key.Reference.Number()
-	if resolution != nil && (resolution.IsFinalized() || !isRevoked(resolution, newest.Checkpoint)) {
-		number, hasNumber = resolution.Number, true
 	}
 	switch isConclusive := roundCount >= conclusiveRoundCount || newest.isWithinAge(newest.Checkpoint, maxPendingLag); {
 	case !isConclusive:
 		return nil
 	case v.isUnconfirmed(newest.Checkpoint):
 		return v.explainUnplaced(newest)
-	case hasNumber && v.key.Kind != content.KindTile && newest.isYoung(number):
-		return errUnplaced
-	case !newest.isFresh() && (v.isAbsent(newest) || v.isBeyond(newest.Checkpoint)):
+	case !newest.isFresh() && (v.isAbsent(newest) || v.isNonFinal(newest.Checkpoint)):
 		return v.attachProof(fmt.Errorf("%w: %s", ErrUnavailable, v.explainFailure(newest)))
 	default:
 		return nil
@@ -193,6 +200,8 @@ func (v *verdict) explainFailure(newest view) string {
 		return "no node answered with a valid checkpoint or proof"
 	case !newest.isFresh() && (isByHash || v.isBeyond(newest.Checkpoint)):
 		return "the block may exist: " + newest.explainStaleness()
+	case !newest.isFresh() && v.isNonFinal(newest.Checkpoint):
+		return "the block is not final and may have been replaced: " + newest.explainStaleness()
 	case v.isBeyond(newest.Checkpoint) || v.isAbsent(newest):
 		return fmt.Sprintf("%d nodes showed a valid checkpoint, expected at least %d", len(v.witnesses), minWitnessCount)
 	case isByHash:

@@ -27,6 +27,8 @@ type view struct {
 	now time.Time
 	// minAge is a lower bound of the age that does not depend on the wall clock.
 	minAge time.Duration
+	// peerAge is the age by the median of the peers' clocks, or 0.
+	peerAge time.Duration
 	// signerGeneration is that of the checkpoint's evidence.
 	signerGeneration int
 }
@@ -40,19 +42,11 @@ func (v view) getWallClockAge() time.Duration { return v.now.Sub(time.UnixMilli(
 
 // isWithinAge reports whether checkpoint is known to be at most maxAge old.
 func (v view) isWithinAge(checkpoint *commitment.Checkpoint, maxAge time.Duration) bool {
-	return v.getWallClockAge() >= -maxClockLag && max(v.getWallClockAge(), v.minAge) <= maxAge-v.getLag(checkpoint)
+	return v.getWallClockAge() >= -maxClockLag && max(v.getWallClockAge(), v.minAge, v.peerAge) <= maxAge-v.getLag(checkpoint)
 }
 
 // isFresh reports whether the view can tell which blocks exist.
 func (v view) isFresh() bool { return v.isWithinAge(v.Checkpoint, maxCheckpointAge) }
-
-// isYoung reports whether a committed block is under 2 minutes old. The unconfirmed
-// blocks all appeared within maxOmittedAge, which bounds the ledger's block spacing.
-func (v view) isYoung(number uint64) bool {
-	intervalCount, depth := len(v.Unconfirmed)-1, v.CommittedCount()-number
-	return intervalCount > 0 && depth < uint64(intervalCount) &&
-		v.isWithinAge(v.Checkpoint, maxCheckpointAge-time.Duration(depth)*maxOmittedAge/time.Duration(intervalCount))
-}
 
 // explainStaleness says why the view is not fresh.
 func (v view) explainStaleness() string {
@@ -63,6 +57,9 @@ func (v view) explainStaleness() string {
 	case v.minAge > maxCheckpointAge:
 		return fmt.Sprintf("the newest checkpoint is %.0f s old, above the limit of %.0f s: publishing has stopped after %d blocks",
 			max(age, v.minAge).Seconds(), maxCheckpointAge.Seconds(), v.CommittedCount())
+	case age <= maxCheckpointAge:
+		return fmt.Sprintf("the newest checkpoint is %.0f s old by the nodes' clocks, above the limit of %.0f s: publishing has stopped after %d blocks, and this device's clock is slow",
+			v.peerAge.Seconds(), maxCheckpointAge.Seconds(), v.CommittedCount())
 	default:
 		return fmt.Sprintf("the newest checkpoint is %.0f s old, above the limit of %.0f s: publishing has stopped after %d blocks, or this device's clock is fast",
 			age.Seconds(), maxCheckpointAge.Seconds(), v.CommittedCount())

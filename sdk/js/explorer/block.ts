@@ -11,20 +11,21 @@ function abbreviateHash(hash: string): string {
   return `${hash.slice(0, 10)}…`;
 }
 
-function listCommitmentChecks({ finalized, proofLength, number }: Piece, checkpoint: Checkpoint): Record<string, string> {
+function listCommitmentChecks({ finalized, unconfirmed, proofLength, number }: Piece, checkpoint: Checkpoint): Record<string, string> {
   const root = finalized ? `final root ${abbreviateHash(checkpoint.root)}` : `pending root ${abbreviateHash(checkpoint.pendingRoot)}`;
   return {
     Checkpoint: `${formatCount(checkpoint.signatures.length, 'signer')} of the network file signed ${formatCount(checkpoint.committedCount, 'block')} at ${formatTime(checkpoint.time)}`,
-    'Inclusion proof': `A path of ${formatCount(proofLength, 'hash', 'hashes')} links block ${number} to the ${root}`,
+    'Inclusion proof': unconfirmed ? `The checkpoint lists the hash of block ${number}` : `A path of ${formatCount(proofLength, 'hash', 'hashes')} links block ${number} to the ${root}`,
   };
 }
 
 export function renderBlock(piece: Piece): void {
   const header = decodeHeader(piece.header);
   const transactionCount = RLP.decode(piece.receipts).length;
+  const state = piece.unconfirmed ? `unconfirmed, with ${formatCount(piece.confirmations, 'confirmation')}` : 'pending';
   const fields = {
     Number: String(piece.number),
-    State: piece.finalized ? 'final' : 'pending: a reorganization can replace it',
+    State: piece.finalized ? 'final' : `${state}: a reorganization can replace it`,
     Hash: piece.hash,
     Parent: header.parentHash,
     Time: formatTime(1000 * Number(header.timestamp)),

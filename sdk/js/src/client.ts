@@ -13,7 +13,7 @@ import { QueryBuilder } from './mesh/query.js';
 import { RotationFollower } from './mesh/rotations.js';
 import { SessionSet } from './mesh/sessions.js';
 import { runWithTimeout } from './mesh/timeout.js';
-import { decideCheckpoint, decideFreshCheckpoint, MIN_WITNESS_COUNT } from './mesh/verdict.js';
+import { decideCheckpoint, decideFreshCheckpoint, MIN_WITNESS_COUNT, refreshPiece } from './mesh/verdict.js';
 import { CheckpointTracker } from './mesh/view.js';
 import { type Network, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
 import { SavedState, type StateStorage } from './storage.js';
@@ -109,7 +109,10 @@ export class NuvolaClient {
     this.#queries = new QueryBuilder(this.#pool, this.#checkpoints, this.#rotations, Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length), this.#timeoutMs);
     this.#heads = new HeadFollower({
       getView: () => this.#checkpoints.getView(),
-      fetchHeader: (block, signal) => (block === 'latest' ? this.#fetchLatest('header', { signal }) : this.#fetchKey(this.#anchor, { kind: 'header', block }, { signal })),
+      fetchHeader: (block, signal) => {
+        if (typeof block === 'number') return this.#fetchNumber('header', block, { signal });
+        return block === 'latest' ? this.#fetchLatest('header', { signal }) : this.#fetchKey(this.#anchor, { kind: 'header', block }, { signal });
+      },
       // A long poll takes none of the slots of fetches.
       waitForHead: async (knownTime, signal) => {
         const head = requireKnownFork(await this.#runOperation(this.#queries.buildHeadQuery(this.#anchor, knownTime), signal));
@@ -181,7 +184,7 @@ export class NuvolaClient {
     this.#pool.close();
   }
 
-  /** Requires a fresh checkpoint and skips only blocks that are not yet available, so every block above the result is under 2 minutes old. */
+  /** Requires a fresh checkpoint and skips only blocks that are neither final nor pending, so every block above the result is under 2 minutes old. */
   async #fetchLatest(kind: Kind, options: FetchOptions): Promise<Piece> {
     const checkpoint = await this.#runQuery(this.#queries.buildCheckpointQuery(this.#anchor, decideFreshCheckpoint, options.onTrace), options.signal);
     return this.#fetchNewest(kind, Math.max(countEligibleBlocks(checkpoint, this.#confirmations) - 1, 0), options);
@@ -208,6 +211,8 @@ export class NuvolaClient {
     }).catch((error: unknown) => {
       throw error instanceof NotFoundError ? new NotYetAvailableError(`${kind} ${block}: not yet available: the block was replaced during the fetch`) : error;
     });
+    const view = this.#checkpoints.getView();
+    if (!piece.finalized && view && !view.isFresh()) throw new UnavailableError(`${kind} ${block}: unavailable: ${view.explainStaleness()}`);
     if (hasConfirmations(piece, this.#confirmations)) return piece;
     throw new NotYetAvailableError(`${kind} ${block}: not yet available: it has ${piece.confirmations} confirmations after a reorganization, expected ${this.#confirmations}`);
   }
@@ -222,13 +227,19 @@ export class NuvolaClient {
   async #fetchKey(anchor: Anchor, key: Key, options: FetchOptions): Promise<Piece> {
     await loadDecoder(key.kind); // No node is asked for a payload that cannot be decompressed here.
     const [pieceQuery, witnessQuery] = this.#queries.buildPieceQueries(anchor, key, options.onTrace);
-    return requireKnownFork(await this.#runTask(options.signal, (signal) => this.#runUnderAnchor(anchor, signal, async () => {
+    return requireKnownFork(await this.#runTask(options.signal, async (signal) => {
+      const runQueries = async (): Promise<Piece> => {
+        for (;;) {
+          const piece = await new Operation(this.#pool, pieceQuery, signal).run();
+          if (piece) return piece;
+          await new Operation(this.#pool, witnessQuery, signal).run();
+        }
+      };
       for (;;) {
-        const piece = await new Operation(this.#pool, pieceQuery, signal).run();
+        const piece = refreshPiece(key, await this.#runUnderAnchor(anchor, signal, runQueries), this.#checkpoints.getView());
         if (piece) return piece;
-        await new Operation(this.#pool, witnessQuery, signal).run();
       }
-    })));
+    }));
   }
 
   #runQuery<T>(query: Query<T>, signal: AbortSignal | undefined): Promise<T> {

@@ -1,10 +1,10 @@
 import type { Hex } from './bytes.js';
+import { HeadChain } from './head-chain.js';
 import type { Kind } from './key.js';
 import { waitForDelay } from './mesh/timeout.js';
-import { MAX_PENDING_LAG_MS } from './mesh/verdict.js';
+import { MAX_PENDING_LAG_MS, refreshPiece } from './mesh/verdict.js';
 import type { View } from './mesh/view.js';
 import { countEligibleBlocks, isNewer } from './verify/checkpoint.js';
-import { decodeHeader } from './verify/header.js';
 import { hasConfirmations, type Piece } from './verify/reply.js';
 
 /** Requests for the latest block that are at most this far apart are polling, which costs more than following the head. */
@@ -13,8 +13,6 @@ const MAX_POLL_INTERVAL_MS = 15_000;
 const MIN_POLL_INTERVAL_MS = 100;
 /** The client stops following once a poll is this late. Until then its long poll keeps a Node.js process alive. */
 const MAX_POLL_DELAY_MS = 2000;
-/** The most blocks that are delivered before one head. It covers a reorganization of two epochs. */
-const MAX_BACKFILL_COUNT = 64;
 /** Failing attempts start at an interval that doubles between these bounds. A random addition keeps tabs from retrying together. */
 const MIN_RETRY_INTERVAL_MS = 1000;
 const MAX_RETRY_INTERVAL_MS = 12_000;
@@ -30,7 +28,7 @@ export interface HeadSource {
   /** The client option of that name. */
   confirmations: number;
   getView: () => View | undefined;
-  fetchHeader: (block: Hex | 'latest', signal: AbortSignal) => Promise<Piece>;
+  fetchHeader: (block: Hex | number | 'latest', signal: AbortSignal) => Promise<Piece>;
   /** Returns the last header of a fresh checkpoint that is dated after `knownTime`. */
   waitForHead: (knownTime: number, signal: AbortSignal) => Promise<Piece>;
 }
@@ -41,9 +39,7 @@ interface Subscriber extends SubscriptionOptions {
 
 /** Follows the latest block while it has subscribers or the app polls for it. */
 export class HeadFollower {
-  readonly #subscribers = new Set<Subscriber>();
-  /** The recently delivered headers, each the parent of the next. */
-  #chain: Piece[] = [];
+  readonly #subscribers = new Map<Subscriber, HeadChain>();
   #head: Piece | undefined;
   /** The pieces of the head that polls have fetched. */
   readonly #pieces = new Map<Kind, Piece>();
@@ -55,8 +51,15 @@ export class HeadFollower {
   constructor(private readonly source: HeadSource) {}
 
   addSubscriber(subscriber: Subscriber): () => void {
-    this.#subscribers.add(subscriber);
-    for (const head of this.#chain.slice(-1)) this.#notifySubscribers([subscriber], ({ onHead }) => onHead(structuredClone(head)));
+    const head = this.#getCurrentHead();
+    this.#subscribers.set(subscriber, new HeadChain());
+    if (head) {
+      this.#deliverHead(subscriber, head);
+    } else {
+      // A new run starts with a fetch of the latest block, which gives the subscriber a head or an error.
+      this.#controller?.abort();
+      this.#controller = undefined;
+    }
     this.#updateActivity();
     return () => {
       this.#subscribers.delete(subscriber);
@@ -72,8 +75,12 @@ export class HeadFollower {
       this.#lastPollTime = now;
       if (intervalMs <= MAX_POLL_INTERVAL_MS) this.#extendPolling(now, intervalMs + MAX_POLL_DELAY_MS);
     }
+    return structuredClone(this.#getCurrentHead());
+  }
+
+  #getCurrentHead(): Piece | undefined {
     const [view, checkpoint] = [this.source.getView(), this.#head?.checkpoint];
-    return checkpoint && view?.isFresh() && view.minAgeMs <= MAX_PENDING_LAG_MS && !isNewer(view.checkpoint, checkpoint) ? structuredClone(this.#head) : undefined;
+    return checkpoint && view?.isFresh() && view.minAgeMs <= MAX_PENDING_LAG_MS && !isNewer(view.checkpoint, checkpoint) ? this.#head : undefined;
   }
 
   /** Returns a piece of `head`, and calls `fetchPiece` only for the first poll of each block. */
@@ -107,7 +114,6 @@ export class HeadFollower {
     if (this.#subscribers.size === 0 && !this.#polling) {
       this.#controller?.abort();
       this.#controller = this.#head = undefined;
-      this.#chain = [];
       this.#pieces.clear();
     } else if (!this.#controller) {
       this.#controller = new AbortController();
@@ -118,7 +124,7 @@ export class HeadFollower {
   /** When a long poll brings nothing, all peers are asked for the latest block, which also explains the failure. */
   async #followHeads(signal: AbortSignal): Promise<void> {
     const reportError = (error: unknown): void => {
-      if (!signal.aborted) this.#notifySubscribers(this.#subscribers, ({ onError }) => onError?.(error));
+      if (!signal.aborted) this.#notifySubscribers(this.#subscribers.keys(), ({ onError }) => onError?.(error));
     };
     for (let intervalMs = MIN_RETRY_INTERVAL_MS; !signal.aborted; intervalMs = Math.min(2 * intervalMs, MAX_RETRY_INTERVAL_MS)) {
       const retryTime = performance.now() + intervalMs * (1 + Math.random());
@@ -146,20 +152,32 @@ export class HeadFollower {
   async #adoptHead(head: Piece, signal: AbortSignal): Promise<void> {
     signal.throwIfAborted();
     this.#head = head;
-    if (this.#subscribers.size === 0) this.#chain = [head];
-    // The latest block is an earlier one for as long as a checkpoint omits unconfirmed hashes.
-    if (head.number < (this.#chain[0]?.number ?? 0) || this.#chain.some(({ hash }) => hash === head.hash)) return;
-    if (head.number > (this.#chain.at(-1)?.number ?? 0) + MAX_BACKFILL_COUNT) this.#chain = [];
-    const branch = [head];
-    for (let first = head; first.number > (this.#chain[0]?.number ?? Infinity); branch.unshift(first)) {
-      const { parentHash } = decodeHeader(first.header);
-      if (this.#chain.some(({ hash }) => hash === parentHash)) break;
-      first = await this.source.fetchHeader(parentHash, signal);
+    const ancestors = new Map<Hex, Piece>();
+    for (const [subscriber, chain] of this.#subscribers) {
+      const branch = chain.isNewHead(head) ? await this.#fetchBranch(head, chain, ancestors, signal) : [];
       signal.throwIfAborted();
-      if (!hasConfirmations(first, this.source.confirmations)) return; // A reorganization has replaced `head` since it was fetched.
+      for (const block of branch) this.#deliverHead(subscriber, block);
     }
-    this.#chain = [...this.#chain.filter(({ number }) => number <= head.number - branch.length), ...branch].slice(-MAX_BACKFILL_COUNT);
-    for (const block of branch) this.#notifySubscribers(this.#subscribers, ({ onHead }) => onHead(structuredClone(block)));
+  }
+
+  /** Returns `head` after the ancestors that `chain` lacks, or nothing if a reorganization has replaced it meanwhile. It keeps fetched headers in `ancestors`. */
+  async #fetchBranch(head: Piece, chain: HeadChain, ancestors: Map<Hex, Piece>, signal: AbortSignal): Promise<Piece[]> {
+    const { confirmations, fetchHeader, getView } = this.source;
+    const branch = [head];
+    for (let hash = chain.findMissingParent(head); hash; ) {
+      const parent = ancestors.get(hash) ?? await fetchHeader(hash, signal);
+      if (!hasConfirmations(parent, confirmations)) return [];
+      ancestors.set(hash, parent);
+      branch.unshift(parent);
+      hash = chain.findMissingParent(parent);
+    }
+    const current = refreshPiece({ kind: 'header', block: head.number }, head, getView()) ?? await fetchHeader(head.number, signal);
+    return current.hash === head.hash ? branch : [];
+  }
+
+  #deliverHead(subscriber: Subscriber, head: Piece): void {
+    this.#subscribers.get(subscriber)?.addHead(head);
+    this.#notifySubscribers([subscriber], ({ onHead }) => onHead(structuredClone(head)));
   }
 
   /** An exception of one subscriber is reported like that of an event listener, and affects no other. */

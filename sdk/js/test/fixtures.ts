@@ -55,7 +55,10 @@ export function loadMainnetBlocks(): Record<'header' | 'body' | 'receipts', Uint
 
 /** Serves `listener` on loopback, without keeping the process alive, and returns its URL. */
 export async function startServer(listener: RequestListener): Promise<string> {
-  const server = createServer(listener).on('connection', (socket) => socket.unref()).listen(0, '127.0.0.1');
+  const server = createServer((request, response) => {
+    response.sendDate = false; // The tests' checkpoints are not dated by this machine's clock.
+    listener(request, response);
+  }).on('connection', (socket) => socket.unref()).listen(0, '127.0.0.1');
   await once(server, 'listening');
   return `http://127.0.0.1:${(server.unref().address() as AddressInfo).port}`;
 }

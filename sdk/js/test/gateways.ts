@@ -24,6 +24,8 @@ export interface PeerGroup extends Record<'count' | 'age_ms' | 'final' | 'pendin
   is_earlier_release?: boolean;
   is_silent?: boolean;
   delay_ms?: number;
+  /** Makes the gateway report a clock with this error. */
+  clock_offset_ms?: number;
 }
 
 export const TRUE_TIME = 1_800_000_000_000;
@@ -96,6 +98,7 @@ export function createGateway(group: PeerGroup): RequestListener {
   };
   return (request, response) => {
     if (group.is_silent) return;
+    if (group.clock_offset_ms !== undefined) response.setHeader('Date', new Date(TRUE_TIME + group.clock_offset_ms).toUTCString());
     const sendResponse = (status: number, data: Uint8Array): void => void setTimeout(() => response.writeHead(status, REPLY_HEADERS).end(data), group.delay_ms);
     if (request.url?.startsWith('/v1/rotations/')) {
       const includesCheckpoint = request.url.includes('/nonce/checkpoint') && !group.is_earlier_release;

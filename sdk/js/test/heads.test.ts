@@ -171,3 +171,27 @@ test('a subscription skips an ancestor that a reorganization has left unconfirme
   await waitUntil(() => heads.length >= 3);
   assert.deepEqual(heads, [5, 6, 7].map((number) => [computeBlockHash(number, 7), false]));
 });
+
+test('a subscription delivers the replacements below its first head', async (t) => {
+  const ledger = new Ledger();
+  ledger.publishHead(5, undefined, 4);
+  const hashes: string[] = [];
+  (await connectClient(t, ledger, { confirmations: 0 })).subscribeHeads(({ hash }) => hashes.push(hash));
+  await waitUntil(() => ledger.waiters.size > 0);
+  ledger.publishHead(5, 7, 5);
+  await waitUntil(() => hashes.includes(computeBlockHash(10, 7)));
+  assert.deepEqual(hashes, [computeBlockHash(9), ...[7, 8, 9, 10].map((number) => computeBlockHash(number, 7))]);
+});
+
+test('a second subscription starts with neither a replaced nor a stale head', async (t) => {
+  const ledger = new Ledger();
+  const client = await connectClient(t, ledger);
+  const readFirstEvent = (): Promise<unknown> => new Promise((resolve) => client.subscribeHeads(({ hash }) => resolve(hash), { onError: resolve }));
+  await readFirstEvent();
+  await waitUntil(() => ledger.waiters.size > 0);
+  ledger.publishHead(3, 4, 1);
+  await client.fetchCheckpoint();
+  assert.equal(await readFirstEvent(), computeBlockHash(3));
+  ledger.time += 60_000;
+  assert.match(String(await readFirstEvent()), /^UnavailableError.*60 s old/);
+});

@@ -107,6 +107,23 @@ test('segments of other boundaries do not keep an honest reply from completing',
   assert.equal(rejectedCount, 0);
 });
 
+test('no peer is asked to resume from a manifest that another has contradicted', async () => {
+  const download = new Download(trustHash(HASH), { kind: 'body', block: HASH });
+  const readReply = (url: string, reply: Uint8Array, firstIndex: number): Promise<unknown> =>
+    download.readReply(url, new Body(new Blob([Uint8Array.from(reply)]).stream(), reply.length, new AbortController().signal), firstIndex, () => undefined);
+  await assert.rejects(readReply('hostile', encodeReply(0, 32).subarray(0, PARTIAL_SIZE), 0));
+  assert.equal(download.findFirstMissing('second'), 1);
+  await assert.rejects(readReply('second', encodeReply(1), 1), /other segments/);
+  assert.deepEqual([download.findFirstMissing('second'), download.findFirstMissing('third')], [0, 0]);
+});
+
+test('the checkpoint of a reply is observed even if its payload fails', async () => {
+  const [reply, times] = [getReply('block by number'), [] as unknown[]];
+  const download = new Download(trustSigners(parseNetwork(NETWORK)), { kind: 'block', block: BLOCK.number }, ({ checkpoint }) => times.push(checkpoint?.time));
+  await assert.rejects(download.readReply('', new Body(new Blob([Uint8Array.from(reply.subarray(0, -1))]).stream(), reply.length, new AbortController().signal), 0, () => undefined));
+  assert.deepEqual(times, [CHECKPOINT_TIME]);
+});
+
 test('a slow link is not flooded, and its fetch outlasts the timeout', async () => {
   const startTime = performance.now();
   const { bytesPerByte } = await fetchBody([createLinkSender(800)], { timeoutMs: 3000 });

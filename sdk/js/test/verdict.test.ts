@@ -70,17 +70,17 @@ test('an earlier checkpoint exposes staleness that a slow clock hides', async (t
   await assert.rejects(client.fetchPiece('header', 'latest'), { name: 'UnavailableError', message: /6\d\d s old/ });
 });
 
-test('while signers are down, the provider serves numbered blocks and refuses tags and absence', async () => {
+test('while signers are down, the provider serves final blocks and refuses tags, pending numbers and absence', async () => {
   const provider = new NuvolaProvider(await createClient(createGateways(STALE_GROUP)));
   for (const [method, ...params] of [
     ['eth_blockNumber'],
-    ...['latest', 'safe', 'finalized', '0xa'].map((block) => ['eth_getHeaderByNumber', block] as const),
+    ...['latest', 'safe', 'finalized', '0x9', '0xa'].map((block) => ['eth_getHeaderByNumber', block] as const),
     ['eth_getHeaderByHash', computeBlockHash(20)],
     ...['latest', 'finalized', '0xa'].map((toBlock) => ['eth_getLogs', { fromBlock: '0x0', toBlock }] as const),
   ] as const) {
     await assert.rejects(provider.request({ method, params }), /180 s old/, `${method} ${JSON.stringify(params)}`);
   }
-  assert.deepEqual(await provider.request({ method: 'eth_getLogs', params: [{ fromBlock: '0x9', toBlock: '0x9' }] }), []);
+  assert.deepEqual(await provider.request({ method: 'eth_getLogs', params: [{ fromBlock: '0x4', toBlock: '0x4' }] }), []);
 });
 
 test('an unconfirmed block is returned by hash, and by number only with enough confirmations', async () => {
@@ -115,4 +115,16 @@ test('latest is the parent of a block that is replaced during the fetch', async 
     gateway(request, response);
   }], { confirmations: 0 });
   assert.equal((await client.fetchPiece('header', 'latest')).hash, computeBlockHash(13));
+});
+
+test('two of three entry nodes suffice for a pending hash while signers are down', async () => {
+  const client = await createClient([...createGateways({ ...STALE_GROUP, count: 2 }), (request) => request.destroy()], { timeoutMs: 8000 });
+  assert.equal((await client.fetchPiece('header', computeBlockHash(9))).number, 9);
+});
+
+test('with a fast clock, a pending block does not wait for a silent entry node', async () => {
+  const group = { ...STALE_GROUP, age_ms: 0 };
+  const client = await createClient([...createGateways({ ...group, count: 5 }), createGateway({ ...group, is_silent: true })], { now: () => TRUE_TIME + 21_000, timeoutMs: 3900 });
+  assert.equal((await client.fetchPiece('header', 9)).hash, computeBlockHash(9));
+  client.close();
 });

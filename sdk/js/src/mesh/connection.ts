@@ -41,6 +41,8 @@ export interface GatewayResponse {
   status: number;
   /** Whether a cache, and not the node, may be the source. */
   mayBeCached: boolean;
+  /** The sender's wall clock in Unix milliseconds, if it states one. */
+  date?: number;
   body: Body;
 }
 
@@ -67,7 +69,7 @@ export function createHttpConnection(url: string): Connection {
         throw new Error(`status ${response.status} without a gateway response`);
       }
       const mayBeCached = !bypassesCaches && CACHE_HEADERS.some((name) => response.headers.has(name));
-      return { status: response.status, mayBeCached, body: new Body(response.body, sizeLimit, signal, onProgress) };
+      return { status: response.status, mayBeCached, date: Date.parse(response.headers.get('Date') ?? '') || undefined, body: new Body(response.body, sizeLimit, signal, onProgress) };
     },
   };
 }

@@ -4,24 +4,30 @@ import type { Anchor } from '../verify/anchor.js';
 import { loadDecoder } from '../verify/decoder.js';
 import type { Header } from '../verify/header.js';
 import { type Manifest, type Parts, type SegmentSet, verifyManifest, verifyWholeManifest } from '../verify/manifest.js';
-import { decodeEnvelope, type ProvenPiece, provePiece } from '../verify/reply.js';
+import { decodeEnvelope, type Piece, type ProvenPiece, provePiece } from '../verify/reply.js';
 import { parseItem, readPrefix } from '../verify/rlp.js';
 import { runInSlices, yieldToEventLoop } from '../verify/task.js';
 import type { Body } from './body.js';
 
 const MAX_RLP_PREFIX_SIZE = 9;
 
+/** A reply omits segments that only another peer's manifest has, because it is of another block or has other boundaries. Its sender is not at fault. */
+export class ManifestMismatchError extends Error {}
+
 /** Verifies the replies of one fetch while they arrive, and keeps their segments for the next peer. */
 export class Download {
   readonly #verified: SegmentSet = new Map();
   /** By the URL of the peer. Honest peers agree on the segments, but only a peer's own manifest is certain to. */
   readonly #manifests = new Map<string, Manifest>();
+  #hasMismatch = false;
 
-  constructor(private readonly anchor: Anchor, private readonly key: Key) {}
+  /** `onProven` gets each block whose envelope has verified, before its payload. */
+  constructor(private readonly anchor: Anchor, private readonly key: Key, private readonly onProven?: (piece: Piece) => void) {}
 
   /** Returns the index of the first segment to request from the peer at `url`. */
   findFirstMissing(url: string): number {
     const own = this.#manifests.get(url);
+    if (!own && this.#hasMismatch) return 0;
     return Math.max(0, ...(own ? [own] : [...this.#manifests.values()]).map(({ segments }) => {
       const index = segments.findIndex(({ id }) => !this.#verified.has(id));
       return index < 0 ? segments.length : index;
@@ -40,13 +46,17 @@ export class Download {
     body.consumeBytes(payload.start);
     const payloadEnd = body.consumedSize + payload.size;
     assertValid(payloadEnd <= replyEnd, 'decode reply: RLP value is truncated');
-    const piece = await provePiece(this.anchor, this.key, envelope, async (header) => {
+    const piece = await provePiece(this.anchor, this.key, envelope, async (header, proven) => {
+      this.onProven?.(proven);
       const manifest = await this.#readManifest(header, body, payload.size);
       this.#manifests.set(url, manifest);
       // A peer may ignore `firstIndex`.
       const omittedCount = payload.size === manifest.payloadSize ? 0 : Math.min(firstIndex, manifest.segments.length);
       manifest.checkPayloadSize(payload.size, omittedCount);
-      if (this.findFirstMissing(url) < omittedCount) throw new Error('the peer divides the piece into other segments');
+      if (this.findFirstMissing(url) < omittedCount) {
+        this.#hasMismatch = true;
+        throw new ManifestMismatchError('the peer divides the piece into other segments');
+      }
       return this.#readSegments(manifest, body, omittedCount, () => onVerified(payloadEnd));
     });
     // Canceling a response before its end closes an HTTP/1.1 connection. An honest peer's end is already here.

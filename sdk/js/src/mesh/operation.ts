@@ -3,6 +3,7 @@ import { Attempt, FLIGHT_SIZE } from './attempt.js';
 import { Allowance } from './budget.js';
 import { type GatewayResponse, REPLY_STATUSES, STATUS_OK, STATUS_UNAVAILABLE, type Transport } from './connection.js';
 import { MAX_DEFERRAL_MS } from './downlink.js';
+import { ManifestMismatchError } from './download.js';
 import { LIVENESS_MS, type Peer, SILENCE_TIMEOUT_MS } from './peer.js';
 import type { Pool } from './pool.js';
 import type { RotationFollower } from './rotations.js';
@@ -75,6 +76,8 @@ export class Operation<T> {
   readonly #rejected = new Set<Peer>();
   /** The peers whose first response did not end the query. Further requests bypass their caches. */
   readonly #retried = new Set<Peer>();
+  /** The peers that were asked again after a `ManifestMismatchError`, which is free once. */
+  readonly #restarted = new Set<Peer>();
   /** By the index of the first segment: the size of a response when it last restarted the timeout. */
   readonly #progressSizes = new Map<number, number>();
   readonly #events: TraceEvent[] = [];
@@ -126,8 +129,9 @@ export class Operation<T> {
   }
 
   #decideResult(now: number): T | undefined {
-    const isRoundComplete = [...this.pool.rankPeers(), ...this.attempts.keys()].every((peer) => this.#finished.has(peer));
-    const result = this.query.decideResult({ roundCount: this.#roundCount, isRoundComplete, elapsedMs: now - this.startTime - this.#suspendedMs });
+    const peers = this.pool.rankPeers();
+    const isRoundComplete = [...peers, ...this.attempts.keys()].every((peer) => this.#finished.has(peer));
+    const result = this.query.decideResult({ roundCount: this.#roundCount, isRoundComplete, peerCount: peers.length, elapsedMs: now - this.startTime - this.#suspendedMs });
     if (result !== undefined) {
       this.pool.budget.recordSuccess();
       this.#restartTimeouts(now);
@@ -326,12 +330,14 @@ export class Operation<T> {
     }
     if (!this.#endAttempt(attempt)) return;
     const isOutdated = error instanceof OutsideAnchorError || error instanceof StaleResponseError;
-    if (!isOutdated) peer.recordFailure(error);
+    const shouldRestart = error instanceof ManifestMismatchError && !this.#restarted.has(peer);
+    if (shouldRestart) this.#restarted.add(peer);
+    else if (!isOutdated) peer.recordFailure(error);
     this.#failureReason = `${peer.connection.url}: ${describeError(error)}`;
     this.#traceStep(peer, isRejected ? 'rejected' : 'failed', describeError(error));
     const shouldRetry = response?.mayBeCached && (isRejected || isOutdated) && !this.#retried.has(peer);
     this.#retried.add(peer);
-    if (shouldRetry) void this.#askPeer(peer, Math.max(performance.now(), attempt.startTime));
+    if (shouldRetry || shouldRestart) void this.#askPeer(peer, Math.max(performance.now(), attempt.startTime));
     else this.#finished.add(peer);
   }
 

@@ -66,20 +66,22 @@ export class QueryBuilder {
     evidence = createEvidence(),
   ): Omit<Query<T>, 'description' | 'path' | 'initialWidth'> {
     const { checkpoints, rotations, minWitnessCount, timeoutMs } = this;
-    const download = typeof subject === 'object' && subject.kind !== 'header' ? new Download(anchor, subject) : undefined;
+    const observeProof = (piece: Piece): void => piece.checkpoint && rotations.observeEvidence(undefined, piece.checkpoint, piece);
+    const download = typeof subject === 'object' && subject.kind !== 'header' ? new Download(anchor, subject, observeProof) : undefined;
     return {
       sizeLimit: download ? MAX_REPLY_SIZE : MAX_CONTROL_SIZE,
       timeoutMs,
       rotations,
       witnessCount: minWitnessCount,
       ...(download && { findFirstMissing: (url) => download.findFirstMissing(url) }),
-      acceptResponse: async (url, { status, body, mayBeCached }, firstIndex, onVerified) => {
+      acceptResponse: async (url, { status, body, mayBeCached, date }, firstIndex, onVerified) => {
         const streamed = status === STATUS_OK ? await download?.readReply(url, body, firstIndex, onVerified) : undefined;
         const { piece, checkpoint, isAbsent } = streamed
           ? { piece: streamed, checkpoint: streamed.checkpoint, isAbsent: false } : await verifyResponse(anchor, subject, status === STATUS_OK, await body.peekBytes());
         if (piece) evidence.pieces.push(piece);
         if (!checkpoint) return;
         rotations.observeEvidence(mayBeCached ? undefined : url, checkpoint, piece);
+        if (!piece?.finalized) checkpoints.observeClock(url, date); // A cache keeps a final piece, with its date, for a day.
         if (mayBeCached && !(piece?.finalized && subject !== 'head') && !checkpoints.getView()?.isFresh(checkpoint)) throw new StaleResponseError('the checkpoint is not fresh');
         evidence.witnesses.set(url, { status, checkpoint });
         if (isAbsent && !(evidence.absence && isNewer(evidence.absence, checkpoint))) evidence.absence = checkpoint;

@@ -102,7 +102,7 @@ export class RotationFollower {
       // The peer's chain may branch off before the client's current set.
       for (let setId = this.chain.initialId; !requestedIds.has(setId) && !unknown.isExplained(); ) {
         requestedIds.add(setId);
-        setId = this.#adoptPage((await fetchPage(connection, `/v1/rotations/${setId}`, signal)) ?? new Uint8Array());
+        setId = this.#adoptPage((await this.#fetchPage(connection, `/v1/rotations/${setId}`, signal)) ?? new Uint8Array());
       }
     })]);
     this.#inquiries.delete(unknown);
@@ -135,7 +135,7 @@ export class RotationFollower {
 
   /** Any response shows that the peer is live, but only a valid page makes it a witness. */
   async #askWitness(connection: Connection, signal: AbortSignal): Promise<void> {
-    const page = await fetchPage(connection, `/v1/rotations/${this.chain.initialId}/nonce/checkpoint`, signal);
+    const page = await this.#fetchPage(connection, `/v1/rotations/${this.chain.initialId}/nonce/checkpoint`, signal);
     if (!page) return;
     try {
       // Gateways of earlier releases send only the rotations.
@@ -195,11 +195,12 @@ export class RotationFollower {
     const [oldestKey = key] = this.#finalClaims.set(key, value).keys();
     if (this.#finalClaims.size > FINAL_CLAIM_COUNT) this.#finalClaims.delete(oldestKey);
   }
-}
 
-/** Returns the body of `path`, or undefined after a status other than 200. */
-async function fetchPage(connection: Connection, path: string, signal: AbortSignal): Promise<Uint8Array | undefined> {
-  const { status, body } = await connection.sendRequest({ path, sizeLimit: MAX_CONTROL_SIZE, signal, bypassesCaches: true });
-  const page = await body.peekBytes();
-  return status === STATUS_OK ? page : undefined;
+  /** Returns the body of `path`, or undefined after a status other than 200. */
+  async #fetchPage(connection: Connection, path: string, signal: AbortSignal): Promise<Uint8Array | undefined> {
+    const { status, body, date } = await connection.sendRequest({ path, sizeLimit: MAX_CONTROL_SIZE, signal, bypassesCaches: true });
+    this.checkpoints.observeClock(connection.url, date);
+    const page = await body.peekBytes();
+    return status === STATUS_OK ? page : undefined;
+  }
 }

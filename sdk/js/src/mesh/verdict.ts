@@ -21,6 +21,8 @@ export interface Progress {
   roundCount: number;
   /** Whether every peer has answered or failed at least once. */
   isRoundComplete: boolean;
+  /** The number of peers that can be asked. */
+  peerCount: number;
   elapsedMs: number;
 }
 
@@ -45,9 +47,13 @@ function hasWitnesses({ witnesses, minWitnessCount }: Observations): boolean {
   return witnesses.size >= minWitnessCount;
 }
 
+function hasAskedAll({ isRoundComplete, elapsedMs }: Progress): boolean {
+  return isRoundComplete || elapsedMs >= SETTLEMENT_DELAY_MS;
+}
+
 /** Reports whether slower peers have had the time to contradict the witnesses. */
 function isSettled(observations: Observations): boolean {
-  return hasWitnesses(observations) && (observations.isRoundComplete || observations.elapsedMs >= SETTLEMENT_DELAY_MS);
+  return hasWitnesses(observations) && hasAskedAll(observations);
 }
 
 /** Returns the newest checkpoint once enough peers have shown theirs. An old one may be a replay, so it waits for all peers. */
@@ -91,8 +97,8 @@ export function isUnwitnessedAbsence(key: Key, observations: Observations): bool
 export function decidePiece(key: Key, observations: Observations): Piece | undefined {
   const { kind, block } = key;
   const { pieces, witnesses, minWitnessCount, newest } = observations;
-  const piece = pieces.find((candidate) => isCurrent(candidate, observations));
-  if (piece) return newest && !piece.finalized ? relabelPiece(piece, newest.checkpoint) : piece;
+  const piece = pieces.find((candidate) => isCurrent(key, candidate, observations));
+  if (piece) return newest && piece.checkpoint ? relabelPiece(piece, newest.checkpoint) : piece;
   if (!newest || !hasWitnesses(observations)) return undefined;
 
   const isByNumber = typeof block === 'number';
@@ -102,6 +108,9 @@ export function decidePiece(key: Key, observations: Observations): Piece | undef
   if (!newest.isFresh()) {
     const isEnded = (isBeyond || isUnconfirmed || isAbsent(key, observations)) && isStalenessConfirmed(observations);
     if (isEnded) throw new UnavailableError(`${kind} ${block}: unavailable: the block may exist: ${newest.explainStaleness()}`);
+    if (isByNumber && block >= newest.checkpoint.size && isStalenessConfirmed(observations)) {
+      throw new UnavailableError(`${kind} ${block}: unavailable: the block is not final and may have been replaced: ${newest.explainStaleness()}`);
+    }
     return undefined;
   }
   if (isBeyond) throw new NotYetAvailableError(`${kind} ${block}: not yet available: the newest checkpoint commits to ${committedCount} blocks`);
@@ -110,25 +119,36 @@ export function decidePiece(key: Key, observations: Observations): Piece | undef
   const statuses = [...witnesses.values()].filter(({ checkpoint }) => newest.isFresh(checkpoint)).map(({ status }) => status);
   const isUnproven = pieces.every(({ number, checkpoint }) => checkpoint && isRevoked(number, checkpoint, newest.checkpoint));
   const isUnplaced = isUnproven && statuses.filter((status) => status === STATUS_NOT_YET_AVAILABLE).length >= Math.max(minWitnessCount, witnesses.size / 2);
-  const isYoung = isByNumber ? newest.isYoung(block) : isUnconfirmed;
-  if ((isYoung && isUnplaced) || (isUnconfirmed && isSettled(observations))) {
+  if (isUnconfirmed && (isUnplaced || isSettled(observations))) {
     throw new NotYetAvailableError(`${kind} ${block}: not yet available: the block is committed but has not reached its owners`);
   }
   return undefined;
 }
 
-/** Returns a non-final piece that `newest` shares, with the labels of `newest`. The holder's checkpoint may be older. */
+/** Returns a piece that `newest` shares, with the labels of `newest`. The holder's checkpoint may be older. */
 function relabelPiece(piece: Piece, newest: Checkpoint): Piece {
   const { number } = piece;
   return { ...piece, checkpoint: newest, unconfirmed: number >= newest.committedCount, confirmations: countBlocks(newest) - 1 - number };
 }
 
-/** The proof of a pending block expires, because a later checkpoint may have replaced the block. */
-function isCurrent({ finalized, number, checkpoint }: Piece, observations: Observations): boolean {
-  const { newest } = observations;
+/** The proof of a pending block expires, because a later checkpoint may have replaced the block. Only a fresh checkpoint can tell which block has a number. */
+function isCurrent({ block }: Key, { finalized, number, checkpoint }: Piece, observations: Observations): boolean {
+  const { newest, witnesses, peerCount } = observations;
   if (finalized || !checkpoint || !newest) return true;
-  return newest.getLagMs(checkpoint) <= MAX_PENDING_LAG_MS && !isRevoked(number, checkpoint, newest.checkpoint)
-    && (newest.isWithinAge(checkpoint, MAX_PENDING_LAG_MS) || isSettled(observations));
+  if (newest.getLagMs(checkpoint) > MAX_PENDING_LAG_MS || isRevoked(number, checkpoint, newest.checkpoint)) return false;
+  // A majority suffices where there are too few peers to lose one and keep MIN_WITNESS_COUNT.
+  const hasMajority = 2 * witnesses.size > peerCount;
+  const isUncontradicted = (hasWitnesses(observations) || hasMajority) && hasAskedAll(observations);
+  if (!newest.isFresh()) return typeof block !== 'number' && isUncontradicted;
+  return newest.isWithinAge(checkpoint, MAX_PENDING_LAG_MS) || isUncontradicted || (hasWitnesses(observations) && hasMajority);
+}
+
+/** Judges a piece again that was held after its verdict. Returns it with the labels of `newest`, or undefined if the fetch must continue. */
+export function refreshPiece({ block }: Key, piece: Piece, newest: View | undefined): Piece | undefined {
+  const { finalized, number, checkpoint } = piece;
+  if (!checkpoint || !newest) return piece;
+  const isOutdated = !finalized && (isRevoked(number, checkpoint, newest.checkpoint) || (typeof block === 'number' && !newest.isFresh()));
+  return isOutdated ? undefined : relabelPiece(piece, newest.checkpoint);
 }
 
 /** Reports whether `newest` may have replaced the non-final block `number` of `older`, or some of its confirmations. */

@@ -9,13 +9,17 @@ const MAX_CHECKPOINT_AGE_MS = 120_000 - MAX_OMITTED_AGE_MS;
 const MAX_CLOCK_LAG_MS = 40_000;
 /** The monotonic clock may run this much faster than the signers' clocks. */
 const MAX_CLOCK_RATE = 1.01;
+/** This many peers, the latest to answer, determine the median clock. */
+const MAX_CLOCK_COUNT = 16;
+/** Keeps the drift of the monotonic clock out of a reading. */
+const CLOCK_LIFETIME_MS = 60 * 60_000;
 
 const formatSeconds = (durationMs: number): string => `${Math.round(durationMs / 1000)} s`;
 
 /** The newest checkpoint that a client has seen, with the evidence of its age at one instant. */
 export class View {
-  /** `minAgeMs` is a lower bound of the age that does not depend on the wall clock. */
-  constructor(readonly checkpoint: Checkpoint, readonly wallClockAgeMs: number, readonly minAgeMs: number) {}
+  /** `minAgeMs` is a lower bound of the age that does not depend on the wall clock. `peerAgeMs` is the age by the median of the peers' clocks, or 0. */
+  constructor(readonly checkpoint: Checkpoint, readonly wallClockAgeMs: number, readonly minAgeMs: number, readonly peerAgeMs: number) {}
 
   /** Returns how long before the newest checkpoint another was signed. */
   getLagMs({ time }: Checkpoint): number {
@@ -24,7 +28,7 @@ export class View {
 
   /** Reports whether `checkpoint` is known to be at most `maxAgeMs` old. */
   isWithinAge(checkpoint: Checkpoint, maxAgeMs: number): boolean {
-    return this.wallClockAgeMs >= -MAX_CLOCK_LAG_MS && Math.max(this.wallClockAgeMs, this.minAgeMs) + this.getLagMs(checkpoint) <= maxAgeMs;
+    return this.wallClockAgeMs >= -MAX_CLOCK_LAG_MS && Math.max(this.wallClockAgeMs, this.minAgeMs, this.peerAgeMs) + this.getLagMs(checkpoint) <= maxAgeMs;
   }
 
   /** Reports whether `checkpoint` can tell which blocks exist. */
@@ -32,23 +36,13 @@ export class View {
     return this.isWithinAge(checkpoint, MAX_CHECKPOINT_AGE_MS);
   }
 
-  /**
-   * Reports whether a committed block is under 2 minutes old. The unconfirmed blocks
-   * all appeared within MAX_OMITTED_AGE_MS, which bounds the ledger's block spacing.
-   */
-  isYoung(number: number): boolean {
-    const intervalCount = this.checkpoint.unconfirmed.length - 1;
-    const depth = this.checkpoint.committedCount - number;
-    return intervalCount > 0 && this.isWithinAge(this.checkpoint, MAX_CHECKPOINT_AGE_MS - (depth * MAX_OMITTED_AGE_MS) / intervalCount);
-  }
-
   /** Says why the view is not fresh. */
   explainStaleness(): string {
     if (this.wallClockAgeMs < -MAX_CLOCK_LAG_MS) {
       return `this device's clock is slow: the newest checkpoint is dated ${formatSeconds(-this.wallClockAgeMs)} after it, so its age is unknown`;
     }
-    const age = formatSeconds(Math.max(this.wallClockAgeMs, this.minAgeMs));
-    const alternative = this.minAgeMs > MAX_CHECKPOINT_AGE_MS ? '' : ", or this device's clock is fast";
+    const age = formatSeconds(Math.max(this.wallClockAgeMs, this.minAgeMs, this.peerAgeMs));
+    const alternative = Math.max(this.minAgeMs, this.peerAgeMs) > MAX_CHECKPOINT_AGE_MS ? '' : ", or this device's clock is fast";
     return `the newest checkpoint is ${age} old, above the limit of ${formatSeconds(MAX_CHECKPOINT_AGE_MS)}: `
       + `publishing has stopped after ${this.checkpoint.committedCount} blocks${alternative}`;
   }
@@ -58,6 +52,8 @@ export class View {
 export class CheckpointTracker {
   /** `signedBy` is an instant of the monotonic clock by which `checkpoint` had been signed. */
   #newest: { checkpoint: Checkpoint; signedBy: number } | undefined;
+  /** One reading for each peer, oldest first. */
+  #clocks: { url: string; clock: number; receiveTime: number }[] = [];
 
   /** `now` is the wall clock, in Unix milliseconds. */
   constructor(readonly now: () => number, private readonly signers: Pick<Checkpoint, 'rotationCount'>) {}
@@ -69,10 +65,17 @@ export class CheckpointTracker {
     this.#newest = { checkpoint, signedBy: Math.min(performance.now(), inherited) };
   }
 
+  /** Notes the wall clock that a peer reports. It exposes a stale checkpoint to a device whose own is slow, and never lowers an age. */
+  observeClock(url: string, clock: number | undefined): void {
+    if (clock) this.#clocks = [...this.#clocks.filter((reading) => reading.url !== url), { url, clock, receiveTime: performance.now() }].slice(-MAX_CLOCK_COUNT);
+  }
+
   /** Returns undefined until the current signers have shown a checkpoint. */
   getView(): View | undefined {
     const newest = this.#newest;
     if (newest?.checkpoint.rotationCount !== this.signers.rotationCount) return undefined;
-    return new View(newest.checkpoint, this.now() - newest.checkpoint.time, performance.now() - newest.signedBy);
+    const [now, { time }] = [performance.now(), newest.checkpoint];
+    const peerAges = this.#clocks.filter(({ receiveTime }) => now - receiveTime <= CLOCK_LIFETIME_MS).map(({ clock, receiveTime }) => clock + now - receiveTime - time).sort((a, b) => a - b);
+    return new View(newest.checkpoint, this.now() - time, now - newest.signedBy, peerAges[(peerAges.length - 1) >> 1] ?? 0);
   }
 }

@@ -112,7 +112,7 @@ export async function verifyResponse(
 }
 
 /** Checks an envelope, and passes its header to `readPayload`, which returns the verified parts. */
-export async function provePiece(anchor: Anchor, key: Key, reply: Envelope, readPayload: (header: Header) => Promise<Parts>): Promise<ProvenPiece> {
+export async function provePiece(anchor: Anchor, key: Key, reply: Envelope, readPayload: (header: Header, proven: Piece) => Promise<Parts>): Promise<ProvenPiece> {
   const checkpoint = openCheckpoint(anchor, reply);
   assertValid(reply.isProven && reply.header.length > 0, 'reply has no proven header');
   // Hashing a header of MAX_REPLY_SIZE would block the page for seconds.
@@ -121,7 +121,7 @@ export async function provePiece(anchor: Anchor, key: Key, reply: Envelope, read
   try {
     const header = decodeCommittedHeader(piece.header);
     markForged(() => assertValid(BigInt(header.number) === reply.number, `header has number ${BigInt(header.number)}, expected ${reply.number}`));
-    return { ...piece, ...(await readPayload(header)) };
+    return { ...piece, ...(await readPayload(header, piece)) };
   } catch (error) {
     if (error instanceof UpgradeRequiredError) return { ...piece, upgradeError: error };
     throw error;
