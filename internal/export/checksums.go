@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
@@ -25,7 +26,8 @@ const (
 	cacheFileName = ".export.checksums-v1.json"
 )
 
-func (d *outputDirectory) writeChecksums(ctx context.Context) error {
+// writeChecksums does not use the cache for verifiedPaths: damage can change an archive's bytes but not its decoded blocks.
+func (d *outputDirectory) writeChecksums(ctx context.Context, verifiedPaths []string) error {
 	paths, err := era.ListFiles(d.path)
 	if err != nil {
 		return err
@@ -40,7 +42,7 @@ func (d *outputDirectory) writeChecksums(ctx context.Context) error {
 		}
 		key := fmt.Sprintf("%s %d %d", info.Name(), info.Size(), info.ModTime().UnixNano())
 		lines[i] = oldCache[key]
-		if lines[i] == "" {
+		if lines[i] == "" || slices.Contains(verifiedPaths, path) {
 			if lines[i], err = computeChecksum(path); err != nil {
 				return err
 			}

@@ -17,7 +17,7 @@ import (
 // exportEpoch leaves exactly one archive of the epoch in the output directory.
 func (e *exporter) exportEpoch(ctx context.Context, epoch uint64) (completed verifiedArchive, err error) {
 	last := min(e.Last, (epoch+1)*era.EpochSize-1)
-	existing, err := e.verifyExistingArchives(ctx, epoch, last)
+	existing, err := e.verifyExistingArchives(ctx, epoch)
 	if err != nil {
 		return completed, err
 	}
@@ -33,8 +33,14 @@ func (e *exporter) exportEpoch(ctx context.Context, epoch uint64) (completed ver
 			err = errors.Join(err, os.Remove(superseded.path))
 		}
 	}
+	if err == nil {
+		completed.path, err = e.renameArchive(completed.path)
+	}
+	if err != nil {
+		return completed, err
+	}
 	e.printProgress("%s %s (blocks %d-%d)", action, filepath.Base(completed.path), completed.summary.FirstNumber, completed.summary.LastNumber())
-	return completed, err
+	return completed, nil
 }
 
 func (e *exporter) writeArchive(ctx context.Context, epoch, last uint64) (verifiedArchive, error) {

@@ -7,7 +7,6 @@
 package export
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,14 +15,12 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/ethereum/go-ethereum/params"
 	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/era"
-	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 )
 
 const (
@@ -55,8 +52,8 @@ type Options struct {
 	First, Last     uint64
 	Format          era.Format
 	OutputDirectory string
-	// NetworkName starts each file name. The default is "mainnet", "sepolia" or
-	// "hoodi" according to the genesis hash, and otherwise "nuvola".
+	// NetworkName starts each file name. The default is that of the existing archives, or
+	// "mainnet", "sepolia" or "hoodi" according to the genesis hash, and otherwise "nuvola".
 	NetworkName string
 	// Progress receives progress lines. It may be nil.
 	Progress io.Writer
@@ -67,6 +64,8 @@ type exporter struct {
 	Options
 	fetcher   Fetcher
 	directory *outputDirectory
+	// finalCount is the number of final blocks in the mesh.
+	finalCount uint64
 	// previous describes the archive that this run completed last.
 	previous        *era.Summary
 	progressLimiter rate.Sometimes
@@ -87,8 +86,8 @@ func Run(ctx context.Context, fetcher Fetcher, options Options) (paths []string,
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, e.directory.releaseLock()) }()
-	if e.NetworkName == "" {
-		e.NetworkName = e.findNetworkName(ctx)
+	if err := e.selectNetworkName(ctx); err != nil {
+		return nil, err
 	}
 	if offset := e.First % era.EpochSize; offset != 0 {
 		e.printProgress("starting at block %d instead of %d: archives start at a multiple of %d", e.First-offset, e.First, era.EpochSize)
@@ -101,7 +100,7 @@ func Run(ctx context.Context, fetcher Fetcher, options Options) (paths []string,
 		}
 		paths, e.previous = append(paths, completed.path), completed.summary
 	}
-	return paths, e.directory.writeChecksums(ctx)
+	return paths, e.directory.writeChecksums(ctx, paths)
 }
 
 func normalizeOptions(options Options) (Options, error) {
@@ -128,7 +127,7 @@ func (e *exporter) checkFinality(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("fetch checkpoint: %w", err)
 	}
-	if e.Last >= checkpoint.Size {
+	if e.finalCount = checkpoint.Size; e.Last >= checkpoint.Size {
 		// The latest block resolves only while the checkpoint is fresh enough to tell what is final.
 		if _, err := e.fetcher.Fetch(ctx, content.KindHeader, content.Latest()); err != nil {
 			return fmt.Errorf("check finality of block %d: %w", e.Last, err)
@@ -136,18 +135,6 @@ func (e *exporter) checkFinality(ctx context.Context) error {
 		return fmt.Errorf("block %d is %w for export: only blocks below %d are finalized", e.Last, client.ErrNotYetAvailable, checkpoint.Size)
 	}
 	return nil
-}
-
-// findNetworkName tolerates a missing genesis block, because a mesh may hold
-// only a later range.
-func (e *exporter) findNetworkName(ctx context.Context) string {
-	genesis, err := e.fetchHeader(ctx, 0)
-	if err != nil {
-		e.printProgress("using the network name %q: %v", defaultNetworkName, err)
-	} else if config := ethjson.FindChainConfig(genesis.Hash); config != nil {
-		return cmp.Or(params.NetworkNames[config.ChainID.String()], defaultNetworkName)
-	}
-	return defaultNetworkName
 }
 
 func (e *exporter) fetchHeader(ctx context.Context, number uint64) (*content.Piece, error) {

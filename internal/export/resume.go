@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/internal/era"
 )
 
@@ -20,9 +21,9 @@ type verifiedArchive struct {
 }
 
 // verifyExistingArchives returns the intact archives of the epoch, longest
-// first, after comparing them with the mesh up to block last. It renames
+// first, after comparing all their blocks with the mesh. It renames
 // corrupt ones.
-func (e *exporter) verifyExistingArchives(ctx context.Context, epoch, last uint64) ([]verifiedArchive, error) {
+func (e *exporter) verifyExistingArchives(ctx context.Context, epoch uint64) ([]verifiedArchive, error) {
 	var archives []verifiedArchive
 	for _, path := range e.directory.pathsByEpoch[epoch] {
 		summary, err := verifyArchive(ctx, path, epoch)
@@ -36,8 +37,11 @@ func (e *exporter) verifyExistingArchives(ctx context.Context, epoch, last uint6
 			}
 			continue
 		}
-		if err := e.compareWithMesh(ctx, path, summary, min(last, summary.LastNumber())); err != nil {
+		if err := e.compareWithMesh(ctx, path, summary, min(e.finalCount-1, summary.LastNumber())); err != nil {
 			return nil, err
+		} else if summary.LastNumber() >= e.finalCount {
+			return nil, fmt.Errorf("archive %s cannot be verified: its blocks %d-%d are %w as final blocks; use another output directory",
+				path, e.finalCount, summary.LastNumber(), client.ErrNotYetAvailable)
 		}
 		archives = append(archives, verifiedArchive{path: path, summary: summary})
 	}
