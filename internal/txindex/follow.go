@@ -1,11 +1,13 @@
 package txindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,6 +30,8 @@ const (
 	// verificationInterval separates the reads of the whole index, which find the damage that no lookup has met.
 	verificationInterval = 24 * time.Hour
 )
+
+var errBlockFailed = errors.New("cannot index block")
 
 // Fetcher returns verified pieces. *client.Client implements it.
 type Fetcher interface {
@@ -84,9 +88,28 @@ func (x *Index) indexFinalBlocks(ctx context.Context, fetcher Fetcher, reportPro
 		return err
 	}
 	for first, end := x.findGap(0); first < checkpoint.Size; first, end = x.findGap(end) {
-		err = errors.Join(err, x.indexRange(ctx, fetcher, first, min(end, checkpoint.Size), func(blockCount uint64) { reportProgress(blockCount, checkpoint.Size) }))
+		err = errors.Join(err, x.fillGap(ctx, fetcher, first, min(end, checkpoint.Size), func(blockCount uint64) { reportProgress(blockCount, checkpoint.Size) }))
 	}
 	return err
+}
+
+// fillGap indexes the blocks from first to end-1, continues after those that fail, and returns the first error. Consecutive
+// failures skip exponentially more blocks, so a long gap costs few fetches. The count is random, so repeated calls try every block.
+func (x *Index) fillGap(ctx context.Context, fetcher Fetcher, first, end uint64, reportProgress func(blockCount uint64)) (firstErr error) {
+	for maxStep := uint64(1); first < end && ctx.Err() == nil; maxStep *= 2 {
+		err := x.indexRange(ctx, fetcher, first, end, reportProgress)
+		if !errors.Is(err, errBlockFailed) {
+			return errors.Join(firstErr, err)
+		}
+		firstErr = cmp.Or(firstErr, err)
+		failedNumber, _ := x.findGap(first)
+		if failedNumber > first {
+			maxStep = 1
+		}
+		maxStep = max(1, min(maxStep, end-1-failedNumber))
+		first = failedNumber + 1 + rand.Uint64N(maxStep)
+	}
+	return cmp.Or(firstErr, ctx.Err())
 }
 
 // indexRange indexes the blocks from first to end-1. It keeps the blocks before an error.
@@ -106,14 +129,14 @@ func (x *Index) indexRange(ctx context.Context, fetcher Fetcher, first, end uint
 	}
 	for piece, err := range fetcher.FetchRange(ctx, content.KindBody, first, end-1) {
 		if err != nil {
-			return errors.Join(err, commitEntries())
+			return cmp.Or(commitEntries(), fmt.Errorf("%w %d: %w", errBlockFailed, blockCount, err))
 		}
 		body, err := ledger.DecodeBody(piece.Body)
 		if err == nil && !piece.Finalized {
 			err = errors.New("the mesh returned a pending block for a final number")
 		}
 		if err != nil {
-			return errors.Join(fmt.Errorf("block %d: %w", piece.Number, err), commitEntries())
+			return cmp.Or(commitEntries(), fmt.Errorf("%w %d: %w", errBlockFailed, blockCount, err))
 		}
 		for _, transaction := range body.Transactions {
 			entries = append(entries, encodeEntry(transaction.Hash(), piece.Number))

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -112,13 +113,16 @@ func writeRun(directory string, first, end uint64, entries []entry) (*run, error
 		binary.BigEndian.PutUint32(page, r.computeChecksum(pageIndex, page))
 		data = append(data, page...)
 	}
+	if err := os.MkdirAll(directory, 0o700); err != nil { // It may have been removed since Open.
+		return nil, err
+	}
 	return r, atomicfile.Write(r.getPath(), data, 0o600)
 }
 
 // readPages passes the entries of each page from pageIndex on to visit, until that returns false.
 func (r *run) readPages(pageIndex uint64, visit func(pageIndex uint64, entries []entry) bool) error {
 	file, err := os.Open(r.getPath())
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
 		return r.markDamaged(err)
 	} else if err != nil { // For example, the process has too many open files.
 		return err
