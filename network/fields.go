@@ -45,13 +45,19 @@ func listUnknownFields(path string, value any, valueType reflect.Type) (unknown 
 	}
 	for _, name := range names {
 		for _, absentName := range absentNames {
-			if isWithinEditDistance(strings.ToLower(name), absentName, maxTypoDistance) {
+			if resemblesName(strings.ToLower(name), absentName) {
 				return nil, fmt.Errorf("unknown field %q, expected %q", joinPath(path, name), joinPath(path, absentName))
 			}
 		}
 		unknown = append(unknown, joinPath(path, name))
 	}
 	return unknown, nil
+}
+
+// resemblesName reports whether name is a typo of knownName, or contains the singular of a plural one, as "seed_nodes" does for "seeds".
+func resemblesName(name, knownName string) bool {
+	singular, isPlural := strings.CutSuffix(knownName, "s")
+	return isPlural && strings.Contains(name, singular) || isWithinEditDistance(name, knownName, maxTypoDistance)
 }
 
 func joinPath(path, name string) string {

@@ -38,3 +38,12 @@ func TestMisspelledFieldNamesTheIntendedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestLongerNameOfAbsentListIsRefused(t *testing.T) {
+	for _, name := range []string{"seed_nodes", "seedNodes", "dns_seeds"} {
+		_, err := network.Parse([]byte(editSample(`"version": 1`, `"`+name+`": [], "version": 1`)))
+		if !strings.HasSuffix(fmt.Sprint(err), `expected "seeds"`) {
+			t.Errorf("%q: error is %v, expected one that suggests seeds", name, err)
+		}
+	}
+}
