@@ -25,7 +25,8 @@ const CASES: Record<string, Case> = {
   'a public ledger': { genesisHash: MAINNET_HASH, chainId: 1 },
   'a matching ID without block 0': { hasTransactions: true, chainId: 1 },
   'a private ledger that reuses a public ID': { genesisHash: PRIVATE_HASH, hasTransactions: true, chainId: 1 },
-  'the private ID of the network file': { chainId: 1337 },
+  'the private ID of the network file': { genesisHash: PRIVATE_HASH, chainId: 1337 },
+  'a wrong private ID of the network file': { genesisHash: PRIVATE_HASH, hasTransactions: true, chainId: 1337, expectedError: /chain ID 1, expected 1337/ },
 };
 
 for (const [name, { genesisHash, hasTransactions, chainId, expectedError }] of Object.entries(CASES)) {

@@ -1,34 +1,65 @@
+import type { Hex } from '../bytes.js';
 import type { NuvolaClient } from '../client.js';
-import { NotFoundError, NotYetAvailableError, OutsideAnchorError } from '../errors.js';
+import { NotFoundError, NotYetAvailableError, OutsideAnchorError, UnavailableError } from '../errors.js';
 import type { Kind } from '../key.js';
 import type { Piece } from '../verify/reply.js';
 import { type Chain, PUBLIC_CHAINS } from './chain.js';
 import { checkChainId } from './identity.js';
 import { isHash, type NumberOrTag, type Selector } from './parameters.js';
 
+/** Exceeds the number of unconfirmed blocks, which a later checkpoint can omit. */
+const MAX_SERVED_COUNT = 4096;
+
+function rejectOmission(number: number): never {
+  throw new UnavailableError(`block ${number} was signed, but the newest checkpoint neither provides nor replaces it`);
+}
+
 /** Resolves numbers, tags and hashes to verified pieces, as `nuvola rpc` does. */
 export class Backend {
   #chainId: Promise<number> | undefined;
+  /** One more than the highest block that was fetched by number or tag. */
+  #canonicalCount = 0;
+  /** The numbers of the non-final blocks that were fetched last. */
+  readonly #servedNumbers = new Map<Hex, number>();
 
   constructor(readonly client: NuvolaClient, public chain: Chain | undefined) {}
 
   /** Returns null only if the block does not exist. A timeout is an error. */
   async findPiece(kind: Kind, selector: Selector, requiresCanonical = false): Promise<Piece | null> {
-    if (selector === 'latest') return this.client.fetchPiece(kind, selector);
-    if (typeof selector === 'string' && !isHash(selector)) return this.client.fetchPiece(kind, await this.resolveTag(selector));
+    if (isHash(selector)) return this.#findPieceByHash(kind, selector, requiresCanonical);
+    if (typeof selector === 'string') return this.#fetchPiece(kind, selector === 'latest' ? selector : await this.resolveTag(selector));
     try {
-      const piece = await this.client.fetchPiece(kind, selector);
-      if (!piece.unconfirmed || !isHash(selector)) return piece;
-      if (requiresCanonical) return await this.#requireCanonical(piece);
-      return (await this.#isReplaced(piece)) ? null : piece;
+      return await this.#fetchPiece(kind, selector);
     } catch (error) {
-      if (!(error instanceof (isHash(selector) ? NotFoundError : NotYetAvailableError))) throw error;
+      if (!(error instanceof NotYetAvailableError)) throw error;
     }
     // A block is absent only above the head, so that null never contradicts eth_blockNumber.
-    return isHash(selector) || selector > (await this.resolveTag('latest')) ? null : this.client.fetchPiece(kind, selector);
+    if (selector <= (await this.resolveTag('latest'))) return this.#fetchPiece(kind, selector);
+    return selector < this.#canonicalCount ? rejectOmission(selector) : null;
   }
 
-  /** Returns an unconfirmed piece only if its number selects the same block. */
+  async #findPieceByHash(kind: Kind, hash: Hex, requiresCanonical: boolean): Promise<Piece | null> {
+    try {
+      const piece = await this.#fetchPiece(kind, hash);
+      if (requiresCanonical && !piece.finalized) return await this.#requireCanonical(piece);
+      return piece.unconfirmed && (await this.#isReplaced(piece.number, hash)) ? null : piece;
+    } catch (error) {
+      if (!(error instanceof NotFoundError)) throw error;
+    }
+    const number = this.#servedNumbers.get(hash);
+    return number === undefined || (await this.#isReplaced(number, hash)) ? null : rejectOmission(number);
+  }
+
+  async #fetchPiece(kind: Kind, reference: number | Hex | 'latest'): Promise<Piece> {
+    const piece = await this.client.fetchPiece(kind, reference);
+    if (!isHash(reference)) this.#canonicalCount = Math.max(this.#canonicalCount, piece.number + 1);
+    if (!piece.finalized) this.#servedNumbers.set(piece.hash, piece.number);
+    const [oldestHash] = this.#servedNumbers.keys();
+    if (oldestHash && this.#servedNumbers.size > MAX_SERVED_COUNT) this.#servedNumbers.delete(oldestHash);
+    return piece;
+  }
+
+  /** Returns a non-final piece only if its number selects the same block, which needs a fresh checkpoint. */
   async #requireCanonical(piece: Piece): Promise<Piece> {
     try {
       if ((await this.client.fetchPiece('header', piece.number)).hash === piece.hash) return piece;
@@ -39,16 +70,16 @@ export class Backend {
   }
 
   /** Asks several nodes, because one can replay the checkpoint from before a reorganization. */
-  async #isReplaced({ number, hash }: Piece): Promise<boolean> {
+  async #isReplaced(number: number, hash: Hex): Promise<boolean> {
     const { committedCount, unconfirmed } = await this.client.fetchCheckpoint();
-    return hash !== (number < committedCount ? (await this.client.fetchPiece('header', number)).hash : unconfirmed[number - committedCount]);
+    return hash !== (number < committedCount ? (await this.client.fetchPiece('header', number)).hash : (unconfirmed[number - committedCount] ?? rejectOmission(number)));
   }
 
   /** Resolves `tag` relative to `head`, which is fetched if it is needed and not given. */
   async resolveTag(tag: NumberOrTag, head?: Piece): Promise<number> {
     if (typeof tag === 'number') return tag;
     if (tag === 'pending') throw new Error('pending block is not available');
-    const { number, checkpoint } = head ?? (await this.client.fetchPiece('header', 'latest'));
+    const { number, checkpoint } = head ?? (await this.#fetchPiece('header', 'latest'));
     if (tag === 'latest' || !checkpoint) return number;
     if (checkpoint.size === 0) throw new Error(`${tag} block not found`);
     return Math.min(checkpoint.size - 1, number);

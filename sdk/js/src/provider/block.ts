@@ -7,10 +7,9 @@ import { expandReceipt, splitReceipts, unwrapTransaction } from '../verify/ledge
 import type { Piece } from '../verify/reply.js';
 import { encodeListPrefix, type Item, iterateList, parseItem, readString, requireList } from '../verify/rlp.js';
 import { runToEnd } from '../verify/task.js';
-import { type Chain, computeBlobGasPrice } from './chain.js';
+import type { Backend } from './backend.js';
+import { findBlobGasPrice, GAS_PER_BLOB } from './blobs.js';
 import { deriveAddress, formatPosition, formatRecords, formatTransaction, hashTransaction, type Transaction } from './transaction.js';
-
-const GAS_PER_BLOB = 1 << 17;
 
 export type EncodedBlock = Pick<Piece, 'header' | 'body' | 'receipts'>;
 
@@ -78,11 +77,13 @@ export function formatLogs(block: EncodedBlock): Log[] {
   return listOutcomes(decodeHeader(block.header), block).flatMap(({ logs }) => logs);
 }
 
-export function formatReceipts(block: EncodedBlock, chain: Chain | undefined): object[] {
+export async function formatReceipts(block: EncodedBlock, { client, chain }: Backend): Promise<object[]> {
   const header = decodeHeader(block.header);
+  const outcomes = listOutcomes(header, block).map((outcome, index) => ({ ...outcome, transaction: formatTransaction(header, outcome.transaction, index) }));
+  const blobTransaction = outcomes.find(({ transaction }) => transaction.blobVersionedHashes)?.transaction;
+  const blobGasPrice = blobTransaction && (await findBlobGasPrice(client, header, Number(blobTransaction.chainId), chain));
   let cumulativeGas = 0n;
-  return listOutcomes(header, block).map(({ transaction: encoded, receipt, logs }, index) => {
-    const transaction = formatTransaction(header, encoded, index);
+  return outcomes.map(({ transaction, receipt, logs }, index) => {
     const { from, to, type, nonce } = transaction;
     const [, statusItem, gasItem] = iterateList(receipt);
     const status = readString(statusItem);
@@ -100,13 +101,12 @@ export function formatReceipts(block: EncodedBlock, chain: Chain | undefined): o
       effectiveGasPrice: transaction.gasPrice,
       logsBloom: encodeHex(runToEnd(expandReceipt(receipt)).bloom),
       ...(status.length === HASH_SIZE ? { root: encodeHex(status) } : { status: formatQuantity(status) }),
-      ...formatBlobFields(header, transaction, chain),
+      ...formatBlobFields(transaction, blobGasPrice),
     };
   });
 }
 
-function formatBlobFields(header: Header, { blobVersionedHashes, chainId }: Transaction, chain: Chain | undefined): object {
+function formatBlobFields({ blobVersionedHashes }: Transaction, price: bigint | undefined): object {
   if (!blobVersionedHashes) return {};
-  const price = computeBlobGasPrice(header, Number(chainId), chain);
   return { blobGasUsed: formatQuantity(blobVersionedHashes.length * GAS_PER_BLOB), ...(price !== undefined && { blobGasPrice: formatQuantity(price) }) };
 }

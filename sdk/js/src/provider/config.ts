@@ -1,7 +1,7 @@
 // Parses chain configs by go-ethereum's rules, so that the provider and `nuvola rpc` refuse the same ones.
 import { InvalidInputError } from '../errors.js';
 import { parseInteger, parseObject, rejectValue } from '../network.js';
-import type { Chain } from './chain.js';
+import type { BlobParameters, Chain } from './chain.js';
 
 type Fields = Record<string, unknown>;
 
@@ -33,20 +33,23 @@ function checkForkOrder(fields: Fields): void {
   }
 }
 
-function parseUpdateFraction(name: string, entry: unknown): number {
+function parseBlobParameters(name: string, entry: unknown): BlobParameters {
   const fields = parseObject(name, entry);
-  for (const count of ['target', 'max']) parseInteger(`${name}.${count}`, fields[count] ?? 0, 0);
-  return parseInteger(`${name}.baseFeeUpdateFraction`, fields.basefeeupdatefraction, 1);
+  return {
+    target: parseInteger(`${name}.target`, fields.target ?? 0, 0),
+    max: parseInteger(`${name}.max`, fields.max ?? 0, 0),
+    updateFraction: parseInteger(`${name}.baseFeeUpdateFraction`, fields.basefeeupdatefraction, 1),
+  };
 }
 
 function parseBlobSchedule(fields: Fields): Chain['blobSchedule'] {
   const entries = parseObject('blobSchedule', fields.blobschedule ?? {});
   return BLOB_FORKS.flatMap((fork) => {
     const name = `blobSchedule.${fork}`;
-    const updateFraction = entries[fork] == null ? undefined : parseUpdateFraction(name, entries[fork]);
+    const parameters = entries[fork] == null ? undefined : parseBlobParameters(name, entries[fork]);
     const time = fields[`${fork}time`];
     if (typeof time !== 'number') return [];
-    return { time, updateFraction: updateFraction ?? rejectValue(name, entries[fork], `an object, because the chain config has ${fork}Time`) };
+    return { time, ...(parameters ?? rejectValue(name, entries[fork], `an object, because the chain config has ${fork}Time`)) };
   });
 }
 
@@ -55,5 +58,5 @@ export function parseChainConfig(value: unknown): Chain {
   const fields = parseObject('chain config', parseObject('chain config', value).config ?? value);
   const id = parseInteger('chainId', fields.chainid, 1);
   checkForkOrder(fields);
-  return { id, blobSchedule: parseBlobSchedule(fields) };
+  return { id, osakaTime: Number(fields.osakatime ?? Infinity), blobSchedule: parseBlobSchedule(fields) };
 }

@@ -1,26 +1,28 @@
 // Compares a configured chain ID with the ledger, by the rules of `nuvola rpc`.
 import type { NuvolaClient } from '../client.js';
 import { decodeHeader } from '../verify/header.js';
+import type { Piece } from '../verify/reply.js';
 import { splitBody } from './block.js';
 import { PUBLIC_CHAINS } from './chain.js';
-import { parseChainConfig } from './config.js';
 import { formatTransaction } from './transaction.js';
 
 /** Bounds the bodies that are searched for a transaction with a chain ID. */
 const SEARCH_DEPTH = 16;
 
-/** Returns NaN for an invalid chain config, which the provider's option may replace. */
-function getNetworkChainId({ network }: NuvolaClient): number | undefined {
+/** Returns the body of the latest block, or else of the newest final one, which needs no fresh checkpoint. */
+async function fetchNewestBody(client: NuvolaClient): Promise<Piece> {
   try {
-    return network.chainConfig == null ? undefined : parseChainConfig(network.chainConfig).id;
-  } catch {
-    return NaN;
+    return await client.fetchPiece('body', 'latest');
+  } catch (error) {
+    const { size } = await client.fetchCheckpoint().catch(() => ({ size: 0 }));
+    if (size === 0) throw error;
+    return client.fetchPiece('body', size - 1);
   }
 }
 
 /** Returns the chain ID of a transaction in the newest blocks, or undefined if none has one. */
 async function findSignedChainId(client: NuvolaClient): Promise<number | undefined> {
-  let piece = await client.fetchPiece('body', 'latest');
+  let piece = await fetchNewestBody(client);
   for (let depth = 1; ; depth++) {
     for (const [index, encoded] of splitBody(piece).transactions.entries()) {
       const { chainId } = formatTransaction(decodeHeader(piece.header), encoded, index);
@@ -40,12 +42,11 @@ async function findGenesisMismatch(client: NuvolaClient, chainId: number, expect
 }
 
 /**
- * Rejects if the ledger contradicts `chainId`. A private ID that the network file does not contradict costs no request. Recent transactions
+ * Rejects if the ledger contradicts `chainId`. Recent transactions
  * take precedence over an unexpected genesis hash, because a fork keeps its parent's genesis block and a private chain can reuse a public ID.
  */
 export async function checkChainId(client: NuvolaClient, chainId: number): Promise<void> {
   const expectedHash = Object.entries(PUBLIC_CHAINS).find(([, { id }]) => id === chainId)?.[0];
-  if (!expectedHash && (getNetworkChainId(client) ?? chainId) === chainId) return;
   const genesisCheck = findGenesisMismatch(client, chainId, expectedHash);
   const genesisMismatch = await genesisCheck.catch(() => 'block 0 is unavailable'); // The mesh may hold only later blocks.
   if (expectedHash && !genesisMismatch) return;

@@ -65,7 +65,7 @@ export const METHODS = new Map(Object.entries<Method>({
   ...createBlockMethods('Number', parseNumberOrTag),
   ...createBlockMethods('Hash', parseBlockHash),
   eth_getBlockReceipts: (backend, block) =>
-    formatPiece(backend, 'block', parseSelector(block), (piece) => formatReceipts(piece, backend.chain), parseRequireCanonical(block)),
+    formatPiece(backend, 'block', parseSelector(block), (piece) => formatReceipts(piece, backend), parseRequireCanonical(block)),
   eth_getLogs: queryLogs,
   debug_getRawHeader: createRawMethod('header', ({ header }) => header),
   debug_getRawBlock: createRawMethod('body', encodeBlock),

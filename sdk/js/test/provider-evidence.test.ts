@@ -1,0 +1,71 @@
+import assert from 'node:assert/strict';
+import { test, type TestContext } from 'node:test';
+
+import { RLP } from '@ethereumjs/rlp';
+
+import { NotFoundError, NotYetAvailableError, NuvolaClient, NuvolaProvider, UnavailableError } from '../src/index.js';
+import { findBlobGasPrice, GAS_PER_BLOB } from '../src/provider/blobs.js';
+import { PUBLIC_CHAINS } from '../src/provider/chain.js';
+import { decodeHeader } from '../src/verify/header.js';
+import { NETWORK, startServer } from './fixtures.js';
+import { expectFailure } from './known-issue.js';
+
+const entryUrl = await startServer((_, response) => response.writeHead(504).end());
+const client = new NuvolaClient({ ...NETWORK, entry_urls: [entryUrl] });
+const [HASH, OTHER_HASH] = ['1', '2'].map((digit) => `0x${digit.repeat(64)}`);
+const PENDING_PIECE = { number: 2, hash: HASH, finalized: false, header: Uint8Array.of(1) };
+
+test('the provider gives null for a served block only once it is replaced', async (t) => {
+  const provider = new NuvolaProvider(client, { chainConfig: null });
+  const requestHeader = (block: unknown): Promise<unknown> => provider.request({ method: 'debug_getRawHeader', params: [block] });
+  let isOmitted = false;
+  const unconfirmed: unknown[] = [];
+  t.mock.method(client, 'fetchCheckpoint', () => Promise.resolve({ committedCount: 2, unconfirmed }));
+  t.mock.method(client, 'fetchPiece', (_: string, reference: unknown) => {
+    if (!isOmitted) return Promise.resolve(PENDING_PIECE);
+    if (reference === 'latest') return Promise.resolve({ number: 1, finalized: true });
+    return Promise.reject(reference === HASH ? new NotFoundError('absent') : new NotYetAvailableError('absent'));
+  });
+  assert.equal(await requestHeader('0x2'), '0x01');
+  isOmitted = true;
+  for (const block of [HASH, '0x2']) await assert.rejects(requestHeader(block), { code: -32603 });
+  assert.equal(await requestHeader('0x3'), '0x');
+  unconfirmed.push(OTHER_HASH);
+  assert.equal(await provider.request({ method: 'eth_getHeaderByHash', params: [HASH] }), null);
+});
+
+test('requireCanonical checks a pending block by number', async (t) => {
+  t.mock.method(client, 'fetchPiece', (_: string, reference: unknown) => (reference === HASH ? Promise.resolve(PENDING_PIECE) : Promise.reject(new UnavailableError('stale'))));
+  const requestHeader = (requireCanonical: boolean): Promise<unknown> =>
+    new NuvolaProvider(client, { chainConfig: null }).request({ method: 'debug_getRawHeader', params: [{ blockHash: HASH, requireCanonical }] });
+  assert.equal(await requestHeader(false), '0x01');
+  await assert.rejects(requestHeader(true), { code: -32603 });
+});
+
+/** Returns the prices of a mainnet block with one blob, by the full schedule and by one that lacks BPO2. */
+async function findPrices(t: TestContext, parentExcess: number, excess: number): Promise<(bigint | undefined)[]> {
+  const mainnet = Object.values(PUBLIC_CHAINS)[0] ?? assert.fail();
+  const createZeros = (...sizes: number[]): Uint8Array[] => sizes.map((size) => new Uint8Array(size));
+  const encodeHeader = (excessBlobGas: number): Uint8Array =>
+    RLP.encode([...createZeros(32, 32, 20, 32, 32, 32, 256), 0, 1, 0, 0, 1_800_000_000, ...createZeros(0, 32, 8), 1e9, ...createZeros(32), GAS_PER_BLOB, excessBlobGas, ...createZeros(32)]);
+  t.mock.method(client, 'fetchPiece', () => Promise.resolve({ header: encodeHeader(parentExcess) }));
+  return Promise.all([4, 3].map((count) => findBlobGasPrice(client, decodeHeader(encodeHeader(excess)), 1, { ...mainnet, blobSchedule: mainnet.blobSchedule.slice(0, count) })));
+}
+
+test('the blob gas price is omitted if the headers contradict the schedule', async (t) => {
+  const excess = 300_000_000 - 13 * GAS_PER_BLOB;
+  const [current, outdated] = await findPrices(t, 300_000_000, excess);
+  assert.ok(Math.abs(Math.log(Number(current)) - excess / 11684671) < 1e-6);
+  assert.equal(outdated, undefined);
+});
+
+test('the blob gas price after a fork that the headers do not show', async (t) => {
+  const [current, outdated] = await findPrices(t, 80_000_000, 80_000_000 + Math.floor(GAS_PER_BLOB / 3));
+  assert.equal(current, 944n);
+  await expectFailure('F27', () => assert.equal(outdated ?? current, current));
+});
+
+test('the provider accepts a log subscription', async () => {
+  const provider = new NuvolaProvider(client, { chainConfig: null });
+  await expectFailure('F61', () => assert.doesNotReject(provider.request({ method: 'eth_subscribe', params: ['logs', {}] })));
+});
