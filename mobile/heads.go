@@ -27,7 +27,7 @@ func (c *Client) SubscribeHeads(listener HeadListener) (*Subscription, error) {
 			if err != nil {
 				listener.OnError(fmt.Sprintf("%s: %v", classifyError(err), err))
 			} else {
-				listener.OnHead(&Piece{head, c.chainConfig})
+				listener.OnHead(&Piece{piece: head})
 			}
 		}
 	}()

@@ -179,7 +179,11 @@ func (r *Request) fetchPiece(ctx context.Context) (*Piece, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", classifyError(errors.Join(err, r.ctx.Err())), err)
 	}
-	return &Piece{piece, r.client.chainConfig}, nil
+	result := &Piece{piece: piece}
+	if r.key.Kind == content.KindBlock {
+		result.blobGasPrice, result.priceError = ethjson.FindBlobGasPrice(ctx, r.client.mesh, piece.Block, r.client.chainConfig, nil)
+	}
+	return result, nil
 }
 
 // Cancel ends current and later calls of Fetch.

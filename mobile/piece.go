@@ -4,8 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-
-	"github.com/ethereum/go-ethereum/params"
+	"math/big"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
@@ -14,8 +13,10 @@ import (
 
 // Piece is verified content.
 type Piece struct {
-	piece       *content.Piece
-	chainConfig *params.ChainConfig
+	piece *content.Piece
+	// blobGasPrice and priceError are the result of ethjson.FindBlobGasPrice, which only FormatReceipts needs.
+	blobGasPrice *big.Int
+	priceError   error
 }
 
 // GetNumber returns the block number.
@@ -59,8 +60,10 @@ func (p *Piece) FormatBlock(fullTransactions bool) (string, error) {
 func (p *Piece) FormatReceipts() (string, error) {
 	if p.piece.Body == nil || p.piece.Receipts == nil {
 		return "", errors.New(`the JSON of receipts needs the transactions too: fetch kind "block"`)
+	} else if p.priceError != nil {
+		return "", fmt.Errorf("%s: %w", classifyError(p.priceError), p.priceError)
 	}
-	return encodeJSON(ethjson.FormatReceipts(p.piece.Block, p.chainConfig))
+	return encodeJSON(ethjson.FormatReceipts(p.piece.Block, p.blobGasPrice))
 }
 
 func encodeJSON(value any, err error) (string, error) {

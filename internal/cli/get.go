@@ -3,8 +3,8 @@ package cli
 import (
 	"context"
 	"errors"
+	"math/big"
 
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/client"
@@ -78,7 +78,13 @@ arrived before the timeout.`,
 		if *isRaw {
 			return printRaw(command, key.Kind, piece)
 		}
-		result, err := formatPiece(key.Kind, piece, chainConfig)
+		var blobGasPrice *big.Int
+		if piece.Receipts != nil {
+			if blobGasPrice, err = ethjson.FindBlobGasPrice(ctx, meshClient, piece.Block, chainConfig, nil); err != nil {
+				return err
+			}
+		}
+		result, err := formatPiece(key.Kind, piece, blobGasPrice)
 		if err != nil {
 			return err
 		}
@@ -122,7 +128,7 @@ func printRaw(command *cobra.Command, kind content.Kind, piece *content.Piece) e
 	return err
 }
 
-func formatPiece(kind content.Kind, piece *content.Piece, chainConfig *params.ChainConfig) (any, error) {
+func formatPiece(kind content.Kind, piece *content.Piece, blobGasPrice *big.Int) (any, error) {
 	var object ethjson.Object
 	var err error
 	switch kind {
@@ -131,12 +137,12 @@ func formatPiece(kind content.Kind, piece *content.Piece, chainConfig *params.Ch
 	case content.KindBody:
 		object, err = ethjson.FormatBody(piece.Block)
 	case content.KindReceipts:
-		receipts, err := ethjson.FormatReceipts(piece.Block, chainConfig)
+		receipts, err := ethjson.FormatReceipts(piece.Block, blobGasPrice)
 		labelIfPending(piece, receipts...)
 		return receipts, err
 	default:
 		if object, err = ethjson.FormatBlock(piece.Block, true); err == nil {
-			object["receipts"], err = ethjson.FormatReceipts(piece.Block, chainConfig)
+			object["receipts"], err = ethjson.FormatReceipts(piece.Block, blobGasPrice)
 		}
 	}
 	if err != nil {

@@ -1,7 +1,6 @@
 package ethjson
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/ethereum/go-ethereum/params"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -70,7 +71,7 @@ func ParseChainConfig(data []byte) (*params.ChainConfig, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
-	config, err := decodeChainConfig(bytes.TrimPrefix(data, []byte("\ufeff")))
+	config, err := decodeChainConfig(data)
 	if err != nil {
 		return nil, fmt.Errorf("invalid chain config: %w", err)
 	}
@@ -78,6 +79,10 @@ func ParseChainConfig(data []byte) (*params.ChainConfig, error) {
 }
 
 func decodeChainConfig(data []byte) (*params.ChainConfig, error) {
+	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, err
+	}
 	var genesis struct {
 		Config json.RawMessage `json:"config"`
 	}

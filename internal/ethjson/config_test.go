@@ -30,3 +30,13 @@ func TestSharedChainConfigCases(t *testing.T) {
 		}
 	}
 }
+
+func TestChainConfigInUTF16(t *testing.T) {
+	data := []byte{0xff, 0xfe}
+	for _, character := range []byte(`{"chainId":7}`) {
+		data = append(data, character, 0)
+	}
+	if config, err := ParseChainConfig(data); err != nil || config.ChainID.Int64() != 7 {
+		t.Errorf("got %v, %v, expected chain ID 7", config, err)
+	}
+}

@@ -69,7 +69,7 @@ func TestOutputMatchesRecordedProviderReplies(t *testing.T) {
 	assertSubset(t, "block", expected, convertToJSON(FormatBlock(block, true)))
 	assertSubset(t, "header", convertToJSON(FormatHeader(block)), expected)
 	assertSubset(t, "body", Object{"transactions": expected["transactions"], "withdrawals": expected["withdrawals"]}, convertToJSON(FormatBody(block)))
-	assertSubset(t, "receipts", loadResult[any](t, "receipts"), convertToJSON(FormatReceipts(block, nil)))
+	assertSubset(t, "receipts", loadResult[any](t, "receipts"), convertToJSON(FormatReceipts(block, computeBlobGasPrice(decoded.Header(), selectConfig(big.NewInt(1), nil)))))
 }
 
 // Frontier allowed signatures with S in the upper half of the range.
@@ -100,7 +100,7 @@ func TestComputeBlobGasPrice(t *testing.T) {
 		"unknown chain":    {7, mainnet, *mainnet.CancunTime, excess, "<nil>"},
 		"excess too large": {1, mainnet, *mainnet.CancunTime, math.MaxUint64, "<nil>"},
 	} {
-		price := computeBlobGasPrice(&types.Header{Time: test.time, ExcessBlobGas: &test.excess}, big.NewInt(test.chainID), test.config)
+		price := computeBlobGasPrice(&types.Header{Time: test.time, ExcessBlobGas: &test.excess}, selectConfig(big.NewInt(test.chainID), test.config))
 		if price.String() != test.expected {
 			t.Errorf("%s: price = %v, expected %s", name, price, test.expected)
 		}

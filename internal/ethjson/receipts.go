@@ -5,22 +5,15 @@ import (
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/consensus/misc/eip4844"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// maxExcessBlobGas bounds the input of the blob fee's power series, whose
-// running time grows with it. On mainnet the fee at this value exceeds 2^256.
-const maxExcessBlobGas = 1 << 34
-
 // FormatReceipts returns the result of eth_getBlockReceipts. It needs all three
-// pieces of block. blobGasPrice is omitted if neither config nor a built-in
-// config has the blob schedule of the transaction's chain.
-func FormatReceipts(block ledger.Block, config *params.ChainConfig) ([]Object, error) {
+// pieces of block. blobGasPrice is the result of FindBlobGasPrice, and is omitted if it is nil.
+func FormatReceipts(block ledger.Block, blobGasPrice *big.Int) ([]Object, error) {
 	decoded, receipts, err := decodeReceipts(block)
 	if err != nil {
 		return nil, err
@@ -32,8 +25,7 @@ func FormatReceipts(block ledger.Block, config *params.ChainConfig) ([]Object, e
 		previousGasUsed = receipts[i].CumulativeGasUsed
 		if transaction.Type == types.BlobTxType {
 			results[i]["blobGasUsed"] = hexutil.Uint64(decoded.Transactions()[i].BlobGas())
-			price := computeBlobGasPrice(decoded.Header(), transaction.ChainID.ToInt(), config)
-			setOptionalField(results[i], "blobGasPrice", (*hexutil.Big)(price))
+			setOptionalField(results[i], "blobGasPrice", (*hexutil.Big)(blobGasPrice))
 		}
 	}
 	return results, nil
@@ -100,17 +92,4 @@ func formatReceipt(receipt *types.Receipt, transaction *Transaction, previousGas
 		fields["root"] = hexutil.Bytes(receipt.PostState)
 	}
 	return fields
-}
-
-// computeBlobGasPrice returns nil if the price is unknown. It ignores a config
-// of another chain, which would give a wrong price.
-func computeBlobGasPrice(header *types.Header, chainID *big.Int, config *params.ChainConfig) *big.Int {
-	if config == nil || config.ChainID.Cmp(chainID) != 0 {
-		config = findConfigByChainID(chainID)
-	}
-	if config == nil || eip4844.MaxBlobsPerBlock(config, header.Time) == 0 ||
-		header.ExcessBlobGas == nil || *header.ExcessBlobGas > maxExcessBlobGas {
-		return nil
-	}
-	return eip4844.CalcBlobFee(config, header)
 }

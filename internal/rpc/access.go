@@ -11,13 +11,13 @@ import (
 	"github.com/rs/cors"
 )
 
-// restrictHosts prevents DNS rebinding. IP addresses pass, because that attack
-// needs a domain name.
+// restrictHosts prevents DNS rebinding. IP addresses and requests without a Host header
+// pass, because that attack needs a domain name.
 func restrictHosts(allowedHosts []string, next http.Handler) http.Handler {
 	allowedHosts = append([]string{"localhost"}, allowedHosts...)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		host := (&url.URL{Host: request.Host}).Hostname()
-		if net.ParseIP(host) == nil && !isAllowed(allowedHosts, host) {
+		if request.Host != "" && net.ParseIP(host) == nil && !isAllowed(allowedHosts, host) {
 			http.Error(writer, fmt.Sprintf("host %q is not allowed", host), http.StatusForbidden)
 			return
 		}

@@ -9,11 +9,15 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
+
+// maxServedCount exceeds the number of unconfirmed blocks, which a later checkpoint can omit.
+const maxServedCount = 4096
 
 var errPendingBlock = errors.New("pending block is not available")
 
@@ -27,12 +31,18 @@ func selectHash(hash ledger.Hash) selector             { return selector{BlockHa
 type backend struct {
 	fetcher Fetcher
 	timeout time.Duration
+	// proxy is nil without an upstream.
+	proxy Proxy
 	// chainConfig is nil until it is configured or recognized.
 	chainConfig atomic.Pointer[params.ChainConfig]
 	// isChainIDVerified is true once the chain ID of chainConfig may be served.
 	isChainIDVerified atomic.Bool
 	// seenCount is one more than the highest block number that was fetched.
 	seenCount atomic.Uint64
+	// canonicalCount is seenCount for the fetches by number or tag.
+	canonicalCount atomic.Uint64
+	// servedNumbers has the numbers of the non-final blocks that were fetched last, by hash.
+	servedNumbers *lru.Cache[ledger.Hash, uint64]
 }
 
 // fetchAndFormat returns format applied to the selected block, or the zero
@@ -49,17 +59,7 @@ func fetchAndFormat[T any](ctx context.Context, b *backend, kind content.Kind, s
 // findPiece returns nil without an error only if the block does not exist.
 func (b *backend) findPiece(ctx context.Context, kind content.Kind, selected selector) (*content.Piece, error) {
 	if hash, ok := selected.Hash(); ok {
-		piece, err := b.fetchPiece(ctx, kind, content.ByHash(hash))
-		if err == nil && piece.Unconfirmed {
-			if selected.RequireCanonical {
-				return b.requireCanonical(ctx, piece)
-			}
-			return b.checkUnconfirmed(ctx, piece)
-		}
-		if errors.Is(err, client.ErrNotFound) {
-			return nil, nil
-		}
-		return piece, wrapFetchError(err)
+		return b.findPieceByHash(ctx, kind, hash, selected.RequireCanonical)
 	}
 	tag, _ := selected.Number()
 	if tag >= 0 {
@@ -75,7 +75,31 @@ func (b *backend) findPiece(ctx context.Context, kind content.Kind, selected sel
 	return b.requirePiece(ctx, kind, content.ByNumber(number))
 }
 
-// requireCanonical returns an unconfirmed piece only if its number selects the same block.
+func (b *backend) findPieceByHash(ctx context.Context, kind content.Kind, hash ledger.Hash, requiresCanonical bool) (*content.Piece, error) {
+	switch piece, err := b.fetchPiece(ctx, kind, content.ByHash(hash)); {
+	case errors.Is(err, client.ErrNotFound):
+		if number, wasServed := b.servedNumbers.Get(hash); wasServed {
+			if isReplaced, err := b.isReplaced(ctx, number, hash); isReplaced || err != nil {
+				return nil, err
+			}
+			return nil, createOmissionError(number)
+		}
+		return nil, nil
+	case err != nil:
+		return nil, wrapFetchError(err)
+	case requiresCanonical && !piece.Finalized:
+		return b.requireCanonical(ctx, piece)
+	case piece.Unconfirmed:
+		if isReplaced, err := b.isReplaced(ctx, piece.Number, hash); isReplaced || err != nil {
+			return nil, err
+		}
+		return piece, nil
+	default:
+		return piece, nil
+	}
+}
+
+// requireCanonical returns a non-final piece only if its number selects the same block, which needs a fresh checkpoint.
 func (b *backend) requireCanonical(ctx context.Context, piece *content.Piece) (*content.Piece, error) {
 	canonical, err := b.fetchPiece(ctx, content.KindHeader, content.ByNumber(piece.Number))
 	if errors.Is(err, client.ErrNotYetAvailable) || err == nil && canonical.Hash != piece.Hash {
@@ -87,27 +111,26 @@ func (b *backend) requireCanonical(ctx context.Context, piece *content.Piece) (*
 	return piece, nil
 }
 
-// checkUnconfirmed returns nil if several nodes show that piece is replaced. One node
-// can replay the checkpoint from before a reorganization.
-func (b *backend) checkUnconfirmed(ctx context.Context, piece *content.Piece) (*content.Piece, error) {
+// isReplaced reports whether the newest checkpoint of several nodes has another block than hash at number.
+// One node can replay the checkpoint from before a reorganization. A checkpoint that ends below number is an error.
+func (b *backend) isReplaced(ctx context.Context, number uint64, hash ledger.Hash) (bool, error) {
 	ctx, cancel := b.applyTimeout(ctx)
 	defer cancel()
 	checkpoint, err := b.fetcher.FetchCheckpoint(ctx)
 	if err != nil {
-		return nil, wrapFetchError(err)
+		return false, wrapFetchError(err)
 	}
-	hash, _ := checkpoint.GetUnconfirmedHash(piece.Number)
-	if piece.Number < checkpoint.CommittedCount() {
-		confirmed, err := b.requirePiece(ctx, content.KindHeader, content.ByNumber(piece.Number))
-		if err != nil {
-			return nil, err
-		}
-		hash = confirmed.Hash
+	if signedHash, ok := checkpoint.GetUnconfirmedHash(number); ok {
+		return signedHash != hash, nil
+	} else if number >= checkpoint.CommittedCount() {
+		return false, createOmissionError(number)
 	}
-	if hash != piece.Hash {
-		return nil, nil
-	}
-	return piece, nil
+	confirmed, err := b.requirePiece(ctx, content.KindHeader, content.ByNumber(number))
+	return err == nil && confirmed.Hash != hash, err
+}
+
+func createOmissionError(number uint64) error {
+	return wrapFetchError(fmt.Errorf("block %d was signed, but the newest checkpoint neither provides nor replaces it", number))
 }
 
 // findPieceByNumber reports a block as absent only above the head, so that null
@@ -117,8 +140,10 @@ func (b *backend) findPieceByNumber(ctx context.Context, kind content.Kind, numb
 	if !errors.Is(err, client.ErrNotYetAvailable) {
 		return piece, wrapFetchError(err)
 	}
-	if head, err := b.fetchHeadNumber(ctx); err != nil || number > head {
+	if head, err := b.fetchHeadNumber(ctx); err != nil || number > head && number >= b.canonicalCount.Load() {
 		return nil, err
+	} else if number > head {
+		return nil, createOmissionError(number)
 	}
 	return b.requirePiece(ctx, kind, content.ByNumber(number))
 }
@@ -141,12 +166,23 @@ func (b *backend) fetchPiece(ctx context.Context, kind content.Kind, reference c
 	ctx, cancel := b.applyTimeout(ctx)
 	defer cancel()
 	piece, err := b.fetcher.Fetch(ctx, kind, reference)
-	for err == nil {
-		if count := b.seenCount.Load(); piece.Number < count || b.seenCount.CompareAndSwap(count, piece.Number+1) {
-			break
-		}
+	if err != nil {
+		return nil, err
 	}
-	return piece, err
+	raiseCount(&b.seenCount, piece.Number+1)
+	if _, isByHash := reference.Hash(); !isByHash {
+		raiseCount(&b.canonicalCount, piece.Number+1)
+	}
+	if !piece.Finalized {
+		b.servedNumbers.Add(piece.Hash, piece.Number)
+	}
+	return piece, nil
+}
+
+func raiseCount(count *atomic.Uint64, minCount uint64) {
+	for known := count.Load(); known < minCount && !count.CompareAndSwap(known, minCount); {
+		known = count.Load()
+	}
 }
 
 func (b *backend) resolveTag(ctx context.Context, tag gethrpc.BlockNumber) (uint64, error) {

@@ -17,13 +17,14 @@ const (
 	// maxBatchSize and maxRequestSize are geth's defaults.
 	maxBatchSize   = 1000
 	maxRequestSize = 5 << 20
-	// maxResponseSize bounds the memory of one batch or log query. Calls that
-	// have already started may exceed it.
+	// maxResponseSize bounds the memory of one batch or log query.
 	maxResponseSize = 100_000_000
 	// maxConcurrentFetches hides round trips within one batch or log query,
 	// without letting it occupy the whole downlink.
 	maxConcurrentFetches = 16
 )
+
+var errBatchTooLarge = codedError{codeLimitExceeded, "response too large: send this call in another batch"}
 
 // batchHandler runs the calls of a batch concurrently. go-ethereum's server
 // runs them in sequence, which would add up the mesh's round trips. Each call
@@ -59,7 +60,7 @@ func (h batchHandler) executeCalls(request *http.Request, calls []json.RawMessag
 		followsEffect = hasEffect
 		group.Go(func() error {
 			if responseSize.Load() > maxResponseSize {
-				writeLimitError(responses[i], call, "response too large: send this call in another batch")
+				writeLimitError(responses[i], call, errBatchTooLarge.message)
 				return nil
 			}
 			// Larger replies have their own reservations, but small ones add up too.

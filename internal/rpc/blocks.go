@@ -38,8 +38,22 @@ func (a *blockAPI) GetBlockByHash(ctx context.Context, hash ledger.Hash, fullTra
 
 func (a *blockAPI) GetBlockReceipts(ctx context.Context, selected selector) (json.RawMessage, error) {
 	return findAndEncode(ctx, a.backend, content.KindBlock, selected, func(block ledger.Block) ([]ethjson.Object, error) {
-		return ethjson.FormatReceipts(block, a.backend.chainConfig.Load())
+		return a.backend.formatReceipts(ctx, block)
 	})
+}
+
+func (b *backend) formatReceipts(ctx context.Context, block ledger.Block) ([]ethjson.Object, error) {
+	ctx, cancel := b.applyTimeout(ctx)
+	defer cancel()
+	var currentFork *ethjson.Fork
+	if b.proxy != nil {
+		currentFork = b.proxy.GetCurrentFork()
+	}
+	price, err := ethjson.FindBlobGasPrice(ctx, b.fetcher, block, b.chainConfig.Load(), currentFork)
+	if err != nil {
+		return nil, wrapFetchError(err)
+	}
+	return ethjson.FormatReceipts(block, price)
 }
 
 func (a *blockAPI) GetBlockTransactionCountByNumber(ctx context.Context, number gethrpc.BlockNumber) (json.RawMessage, error) {

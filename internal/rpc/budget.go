@@ -43,8 +43,10 @@ type memoryBudget struct {
 type memoryAccount struct {
 	budget *memoryBudget
 	size   int
-	// replySize is the size of the upstream replies that the request holds or is reading.
+	// replySize is the size of the results that the request holds or is reading, from the mesh and the upstream.
 	replySize atomic.Int64
+	// fetchSlots bounds the blocks in progress, also while the account is exempt. Only openAccount sets it.
+	fetchSlots chan struct{}
 }
 
 type budgetWaiter struct {
@@ -83,6 +85,12 @@ func (b *memoryBudget) admitWaiter(waiter *budgetWaiter) bool {
 		b.exempt = waiter.account
 	}
 	return b.exempt == waiter.account
+}
+
+func (b *memoryBudget) hasWaiters() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.waiters) > 0
 }
 
 func (b *memoryBudget) grantWaiters() {

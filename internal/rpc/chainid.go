@@ -79,15 +79,17 @@ func (b *backend) checkChainID(ctx context.Context, chainID *big.Int) error {
 
 // findSignedChainID returns the chain ID of a transaction in the newest committed blocks, or nil if none has one.
 func (b *backend) findSignedChainID(ctx context.Context) (*big.Int, error) {
-	ctx, cancel := b.applyTimeout(ctx)
+	checkpointCtx, cancel := b.applyTimeout(ctx)
 	defer cancel()
-	checkpoint, err := b.fetcher.FetchCheckpoint(ctx)
+	checkpoint, err := b.fetcher.FetchCheckpoint(checkpointCtx)
 	if err != nil || checkpoint.CommittedCount() == 0 {
 		return nil, wrapFetchError(err)
 	}
 	head, err := b.clampToHead(ctx, checkpoint.CommittedCount()-1)
-	if err != nil {
+	if err != nil && checkpoint.Size == 0 {
 		return nil, err
+	} else if err != nil { // Final blocks need no fresh checkpoint.
+		head = checkpoint.Size - 1
 	}
 	for depth := range min(head+1, chainIDSearchDepth) {
 		piece, err := b.requirePiece(ctx, content.KindBody, content.ByNumber(head-depth))

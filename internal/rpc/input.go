@@ -58,12 +58,13 @@ func readChunks(ctx context.Context, reserved *reservation, reader io.Reader, ma
 }
 
 // readRequest reads an HTTP body or a WebSocket message, and reserves its decoded form for the request of ctx.
-func (m *endpointMemory) readRequest(ctx context.Context, body io.Reader) ([]byte, error) {
+func (m *endpointMemory) readRequest(ctx context.Context, body io.Reader, setReadDeadline func(time.Time) error) ([]byte, error) {
 	account := &memoryAccount{budget: &m.inputBudget}
 	defer account.releaseAll()
 	readCtx, cancel := context.WithTimeout(ctx, requestReadTimeout)
 	defer cancel()
-	chunks, size, err := readChunks(readCtx, &reservation{account: account, limit: inputBudgetSize}, body, maxRequestSize)
+	reserved := &reservation{account: account, limit: inputBudgetSize}
+	chunks, size, err := readChunks(readCtx, reserved, &uploadReader{body: body, reserved: reserved, setReadDeadline: setReadDeadline}, maxRequestSize)
 	if err != nil && errors.Is(readCtx.Err(), context.DeadlineExceeded) {
 		return nil, fmt.Errorf("the request is incomplete after %s: %w", requestReadTimeout, os.ErrDeadlineExceeded)
 	} else if err != nil {

@@ -169,3 +169,21 @@ func TestRequestWithTooManyValuesIsRefused(t *testing.T) {
 		t.Errorf("status = %d, expected 413", response.Code)
 	}
 }
+
+func TestStalledUploadsDoNotBlockCompleteRequests(t *testing.T) {
+	for size, maxDelay := range map[int]time.Duration{21_000: 0, 4_000_000: 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			listener := startPipeServer(t, createFetcher(t))
+			for range 6 {
+				frames, err := listener.dialSocket(t).NextWriter(websocket.TextMessage)
+				testmesh.RequireNoError(t, err)
+				go func() { _, _ = frames.Write(formatPaddedCall(4_000_000)) }()
+				synctest.Wait()
+			}
+			start := time.Now()
+			if reply := listener.dialSocket(t).SendRequest(t, string(formatPaddedCall(size))); !strings.Contains(reply, `"number":"0x1"`) || time.Since(start) > maxDelay {
+				t.Errorf("a complete request of %d bytes got %.100s after %v, expected at most %v", size, reply, time.Since(start), maxDelay)
+			}
+		})
+	}
+}

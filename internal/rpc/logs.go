@@ -41,7 +41,7 @@ func (a *logAPI) GetLogs(ctx context.Context, filter logFilter) (json.RawMessage
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(logQueryTimeout, cancel)
-	query := &logQuery{backend: a.backend, filter: &filter, logsByNumber: map[uint64][]byte{}}
+	query := &logQuery{backend: a.backend, filter: &filter, account: createReservation(ctx).account, logsByNumber: map[uint64][]byte{}}
 	query.group, ctx = errgroup.WithContext(ctx)
 	query.group.SetLimit(1 + maxConcurrentFetches)
 	query.group.Go(func() error {
@@ -50,7 +50,11 @@ func (a *logAPI) GetLogs(ctx context.Context, filter logFilter) (json.RawMessage
 		}
 		return query.scanRange(ctx)
 	})
-	if err := query.group.Wait(); !timer.Stop() && err != nil {
+	err := query.group.Wait()
+	if err != nil {
+		query.discardLogs()
+	}
+	if !timer.Stop() && err != nil {
 		return nil, wrapFetchError(fmt.Errorf("the log query exceeded its timeout of %s", logQueryTimeout))
 	} else if err != nil {
 		return nil, err
@@ -69,11 +73,14 @@ type logQuery struct {
 	backend *backend
 	filter  *logFilter
 	group   *errgroup.Group
+	account *memoryAccount
 
 	mutex sync.Mutex
 	// logsByNumber holds the matching logs of each block as a JSON array.
 	logsByNumber map[uint64][]byte
+	// responseSize is the size of logsByNumber, and is counted in account.
 	responseSize int
+	limitError   error
 }
 
 func (q *logQuery) scanHash(ctx context.Context) error {
@@ -173,10 +180,24 @@ func (q *logQuery) selectLogs(block ledger.Block) ([]*types.Log, error) {
 func (q *logQuery) addLogs(number uint64, encoded []byte) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.responseSize += len(encoded)
-	if q.responseSize > maxResponseSize {
-		return codedError{codeInvalidParams, fmt.Sprintf("the logs exceed the limit of %d bytes: narrow the block range or the filter", maxResponseSize)}
+	if q.limitError != nil {
+		return q.limitError
 	}
 	q.logsByNumber[number] = encoded
-	return nil
+	q.responseSize += len(encoded)
+	// The calls of a batch run concurrently, so their results are counted together while they grow.
+	if q.account.replySize.Add(int64(len(encoded))) <= maxResponseSize {
+		return nil
+	}
+	if q.limitError = errBatchTooLarge; q.responseSize > maxResponseSize {
+		q.limitError = codedError{codeInvalidParams, fmt.Sprintf("the logs exceed the limit of %d bytes: narrow the block range or the filter", maxResponseSize)}
+	}
+	q.discardLogs()
+	return q.limitError
+}
+
+// discardLogs makes room for the other calls of a batch.
+func (q *logQuery) discardLogs() {
+	q.account.replySize.Add(-int64(q.responseSize))
+	q.logsByNumber, q.responseSize = nil, 0
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -22,6 +23,9 @@ const (
 	// 0.4 Mbit/s, so that one that has stopped reading does not keep its memory.
 	writeChunkSize    = 1 << 20
 	writeChunkTimeout = 20 * time.Second
+	// halfCloseTimeout is how long a request continues after its client has ended its side of the
+	// connection. net/http takes that for a disconnect, but such a client may still read the reply.
+	halfCloseTimeout = client.DefaultTimeout
 )
 
 type accountKey struct{}
@@ -36,16 +40,19 @@ type endpointMemory struct {
 
 // openAccount returns a context whose reservations last until releaseAll is called.
 func (b *memoryBudget) openAccount(ctx context.Context) (_ context.Context, releaseAll func()) {
-	account := &memoryAccount{budget: b}
+	account := &memoryAccount{budget: b, fetchSlots: make(chan struct{}, maxConcurrentFetches)}
 	return context.WithValue(ctx, accountKey{}, account), account.releaseAll
 }
 
 // limitRequests gives each HTTP request an account until its response is written, and reads its body into memory.
 func (m *endpointMemory) limitRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		ctx, releaseAll := m.budget.openAccount(request.Context())
+		ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
+		defer cancel()
+		defer context.AfterFunc(request.Context(), func() { time.AfterFunc(halfCloseTimeout, cancel) })()
+		ctx, releaseAll := m.budget.openAccount(ctx)
 		defer releaseAll()
-		switch body, err := m.readRequest(ctx, request.Body); {
+		switch body, err := m.readRequest(ctx, request.Body, http.NewResponseController(writer).SetReadDeadline); {
 		case err == nil:
 			next.ServeHTTP(progressWriter{writer}, replaceBody(request.WithContext(ctx), body))
 		case errors.Is(err, ErrTooLarge):
@@ -72,6 +79,14 @@ func createReservation(ctx context.Context) *reservation {
 // if that is nil. Each step stays within the budget, and the JSON remains reserved.
 func fetchAndEncode[T any](ctx context.Context, fetch func() (*content.Piece, error), format func(ledger.Block) (T, error)) (encoded json.RawMessage, err error) {
 	reserved := createReservation(ctx)
+	if slots := reserved.account.fetchSlots; slots != nil {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		case <-ctx.Done():
+			return nil, wrapFetchError(ctx.Err())
+		}
+	}
 	defer func() { _ = reserved.setSize(ctx, min(reserved.size, len(encoded))) }() // Shrinking cannot fail.
 	if err := reserved.setSize(ctx, fetchSizeEstimate); err != nil {
 		return nil, err
@@ -95,7 +110,14 @@ func fetchAndEncode[T any](ctx context.Context, fetch func() (*content.Piece, er
 
 // findAndEncode is fetchAndEncode for the selected block.
 func findAndEncode[T any](ctx context.Context, b *backend, kind content.Kind, selected selector, format func(ledger.Block) (T, error)) (json.RawMessage, error) {
-	return fetchAndEncode(ctx, func() (*content.Piece, error) { return b.findPiece(ctx, kind, selected) }, format)
+	encoded, err := fetchAndEncode(ctx, func() (*content.Piece, error) { return b.findPiece(ctx, kind, selected) }, format)
+	// A request's only result passes at any size, because a block cannot be requested in parts.
+	replySize, size := &createReservation(ctx).account.replySize, int64(len(encoded))
+	if replySize.Add(size) > max(maxResponseSize, size) && size > smallMessageSize {
+		replySize.Add(-size)
+		return nil, errBatchTooLarge
+	}
+	return encoded, err
 }
 
 // progressWriter fails a write to a client that has stopped reading.

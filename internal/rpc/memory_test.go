@@ -88,3 +88,16 @@ func TestLargeRepliesShareOneMemoryBound(t *testing.T) {
 		})
 	}
 }
+
+func TestMeshRepliesOfOneBatchShareSizeLimit(t *testing.T) {
+	fetcher := createLogFetcher(t, append([]int{4_000_000}, slices.Repeat([]int{500_000}, 8)...)...)
+	for _, call := range []string{rpctest.FormatCall("eth_getLogs", `{"fromBlock":"0x1"}`), rpctest.FormatCall("debug_getRawReceipts", `"0x0"`)} {
+		synctest.Test(t, func(t *testing.T) {
+			fetcher.InterceptFetch = delayFetch(time.Second) // All calls start before one ends.
+			reply := serveRequest(createHandler(t, fetcher, Options{}), createRequest("["+strings.Join(slices.Repeat([]string{call}, maxConcurrentFetches), ",")+"]")).Body.Bytes()
+			if len(reply) > maxResponseSize || !bytes.Contains(reply, []byte(`"code":-32005`)) || !bytes.Contains(reply, []byte(`"result"`)) {
+				t.Errorf("%s: the reply has %d bytes, expected results up to the limit and code -32005", call, len(reply))
+			}
+		})
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+
+	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 )
 
 // Proxy answers some calls from another source than the mesh.
@@ -13,6 +15,8 @@ type Proxy interface {
 	WrapRequests(next http.Handler) http.Handler
 	// WrapCalls receives each call, alone or as a batch of one, and each invalid request.
 	WrapCalls(mesh http.Handler) CallHandler
+	// GetCurrentFork returns the fork that the other source reports as active, or nil.
+	GetCurrentFork() *ethjson.Fork
 }
 
 // CallHandler serves single calls, some of which have effects.

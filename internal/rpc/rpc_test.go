@@ -172,7 +172,8 @@ func TestLogLimits(t *testing.T) {
 	if err := checkLogRange(0, maxLogRange, maxLogRange); err == nil || !strings.Contains(err.Error(), "10000 blocks") {
 		t.Errorf("range above the limit: error = %v", err)
 	}
-	query := &logQuery{responseSize: maxResponseSize - len("[{}]"), logsByNumber: map[uint64][]byte{}}
+	query := &logQuery{responseSize: maxResponseSize - len("[{}]"), logsByNumber: map[uint64][]byte{}, account: new(memoryAccount)}
+	query.account.replySize.Store(int64(query.responseSize))
 	if query.addLogs(0, []byte("[{}]")) != nil || query.addLogs(1, []byte("[{}]")) == nil {
 		t.Error("expected only the second log to exceed the response size")
 	}

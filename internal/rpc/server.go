@@ -17,13 +17,14 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/net/netutil"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
 	"github.com/nuvola-mesh/nuvola/internal/txindex"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // DefaultListen is the address that Ethereum tools use by default.
@@ -46,9 +47,6 @@ type Options struct {
 	// ChainConfig gives the chain ID and the blob schedule. If it is nil, a
 	// public chain is recognized by its genesis hash.
 	ChainConfig *params.ChainConfig
-	// IsNetworkChainID tells that the network file states the chain ID of ChainConfig.
-	// Such an ID is compared with the ledger only if it is that of a public chain.
-	IsNetworkChainID bool
 	// Timeout bounds each fetch from the mesh. By default, the Fetcher
 	// ends a fetch that makes no progress.
 	Timeout time.Duration
@@ -74,12 +72,9 @@ func NewHandler(fetcher Fetcher, options Options) (http.Handler, error) {
 }
 
 func newBackend(fetcher Fetcher, options Options) *backend {
-	mesh := &backend{fetcher: fetcher, timeout: options.Timeout}
-	if config := options.ChainConfig; config != nil {
-		_, isPublic := ethjson.FindGenesisHash(config.ChainID)
-		mesh.chainConfig.Store(config)
-		mesh.isChainIDVerified.Store(options.IsNetworkChainID && !isPublic)
-	}
+	mesh := &backend{fetcher: fetcher, timeout: options.Timeout, proxy: options.Proxy}
+	mesh.servedNumbers, _ = lru.New[ledger.Hash, uint64](maxServedCount) // It fails only if the count is not positive.
+	mesh.chainConfig.Store(options.ChainConfig)
 	return mesh
 }
 
@@ -105,12 +100,13 @@ func newHandler(mesh *backend, options Options) (http.Handler, error) {
 			return nil, err
 		}
 	}
-	heads, _ := mesh.fetcher.(headSource)
 	var handler http.Handler = batchHandler{server}
 	if proxy := options.Proxy; proxy != nil {
-		heads, handler = nil, proxy.WrapRequests(batchHandler{proxy.WrapCalls(server)})
+		handler = proxy.WrapRequests(batchHandler{proxy.WrapCalls(server)})
+	} else if heads, ok := mesh.fetcher.(headSource); ok {
+		handler = batchHandler{eventHandler{heads, mesh, server}}
 	}
-	return restrictHosts(options.AllowedHosts, restrictOrigins(options.AllowedOrigins, acceptWebSockets(heads, handler))), nil
+	return restrictHosts(options.AllowedHosts, restrictOrigins(options.AllowedOrigins, acceptWebSockets(handler))), nil
 }
 
 // Run serves the endpoint until ctx is done, or the ledger contradicts options.ChainConfig.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"iter"
 
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
@@ -35,6 +36,7 @@ func StartSubscription(ctx context.Context, maxCount int, extraMembers string, s
 		StopSubscription(ctx, id)
 		return "", err
 	}
+	prefix, suffix := fmt.Appendf(nil, `{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":%q,"result":`, id), []byte("}"+extraMembers+"}")
 	go func() {
 		<-message.replied
 		for event, err := range events {
@@ -42,10 +44,15 @@ func StartSubscription(ctx context.Context, maxCount int, extraMembers string, s
 				_ = message.connection.Close()
 				return
 			}
-			message.writeMessage(fmt.Appendf(nil, `{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":%q,"result":%s}%s}`, id, event, extraMembers))
+			message.writeMessage(prefix, event, suffix)
 		}
 	}()
 	return id, nil
+}
+
+// GetConnection returns the WebSocket connection of the context that StartSubscription gives to start. Results are comparable.
+func GetConnection(ctx context.Context) io.Closer {
+	return ctx.Value(socketMessageKey{}).(socketMessage).connection
 }
 
 // addSubscription returns a context that ends with the subscription.

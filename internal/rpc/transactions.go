@@ -60,7 +60,7 @@ func (a *transactionAPI) GetTransactionByHash(ctx context.Context, hash ledger.H
 
 func (a *transactionAPI) GetTransactionReceipt(ctx context.Context, hash ledger.Hash) (json.RawMessage, error) {
 	return a.findTransaction(ctx, content.KindBlock, hash, func(block ledger.Block, _ *types.Block, index int) (any, error) {
-		receipts, err := ethjson.FormatReceipts(block, a.backend.chainConfig.Load())
+		receipts, err := a.backend.formatReceipts(ctx, block)
 		if err != nil {
 			return nil, err
 		}

@@ -2,38 +2,28 @@ package rpc
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
-	"iter"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/gorilla/websocket"
 
-	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 const (
-	// maxSubscriptionCount bounds the polls of the mesh that one connection causes.
-	maxSubscriptionCount = 8
+	// pingInterval keeps an idle connection open behind a proxy with the usual timeout of 60 s. It is geth's value.
+	pingInterval = 30 * time.Second
 	// maxConcurrentMessages lets calls pass a slow one.
 	maxConcurrentMessages = 64
 	// sharedSlotCount bounds the running messages of all connections, beyond one for each.
 	sharedSlotCount = 1024
 )
 
-// headSource is a Fetcher that supports eth_subscribe.
-type headSource interface {
-	SubscribeHeads(ctx context.Context) iter.Seq2[*content.Piece, error]
-}
-
 // socketSession is one WebSocket connection.
 type socketSession struct {
-	// heads is nil if the next handler serves subscriptions.
-	heads      headSource
 	writeMutex sync.Mutex
 	connection *websocket.Conn
 
@@ -50,9 +40,9 @@ type socketMessage struct {
 
 type socketMessageKey struct{}
 
-// acceptWebSockets passes each message that heads does not serve to next, as a POST request.
+// acceptWebSockets passes each message to next, as a POST request.
 // Messages and HTTP requests share one endpointMemory.
-func acceptWebSockets(heads headSource, next http.Handler) http.Handler {
+func acceptWebSockets(next http.Handler) http.Handler {
 	upgrader := websocket.Upgrader{CheckOrigin: func(*http.Request) bool { return true }} // restrictOrigins has checked it.
 	memory, sharedSlots := new(endpointMemory), make(chan struct{}, sharedSlotCount)
 	httpHandler := memory.limitRequests(next)
@@ -69,7 +59,7 @@ func acceptWebSockets(heads headSource, next http.Handler) http.Handler {
 		connection.SetReadLimit(maxRequestSize)
 		post := request.Clone(request.Context())
 		post.Method, post.Header = http.MethodPost, http.Header{"Content-Type": {"application/json"}}
-		session := &socketSession{heads: heads, connection: connection, cancellers: map[string]context.CancelFunc{}}
+		session := &socketSession{connection: connection, cancellers: map[string]context.CancelFunc{}}
 		session.serveMessages(post, memory, sharedSlots, next)
 	})
 }
@@ -79,6 +69,7 @@ func acceptWebSockets(heads headSource, next http.Handler) http.Handler {
 func (s *socketSession) serveMessages(post *http.Request, memory *endpointMemory, sharedSlots chan struct{}, next http.Handler) {
 	ctx, cancel := context.WithCancel(post.Context())
 	defer cancel()
+	go s.sendPings(ctx)
 	ownSlot, running := make(chan struct{}, 1), make(chan struct{}, maxConcurrentMessages)
 	for {
 		_ = s.connection.SetReadDeadline(time.Time{}) // The read reports a closed connection.
@@ -100,7 +91,7 @@ func (s *socketSession) serveMessages(post *http.Request, memory *endpointMemory
 			<-slots
 			<-running
 		}
-		message, err := memory.readRequest(messageCtx, frames)
+		message, err := memory.readRequest(messageCtx, frames, s.connection.UnderlyingConn().SetReadDeadline)
 		if err != nil {
 			releaseMessage()
 			return
@@ -112,22 +103,29 @@ func (s *socketSession) serveMessages(post *http.Request, memory *endpointMemory
 	}
 }
 
+func (s *socketSession) sendPings(ctx context.Context) {
+	for timing.Sleep(ctx, pingInterval) {
+		// A ping holds no memory, so it may wait until the client reads. The read loop reports a broken connection.
+		_ = s.connection.WriteControl(websocket.PingMessage, nil, time.Time{})
+	}
+}
+
 func (s *socketSession) serveMessage(post *http.Request, message []byte, next http.Handler) {
 	replied := make(chan struct{})
 	defer close(replied)
 	ctx := context.WithValue(post.Context(), socketMessageKey{}, socketMessage{s, replied})
-	if s.heads != nil && s.handleSubscriptionCall(ctx, message) {
-		return
-	}
 	writer := &messageWriter{session: s}
 	defer writer.finishMessage()
 	next.ServeHTTP(progressWriter{writer}, replaceBody(post.WithContext(ctx), message))
 }
 
-func (s *socketSession) writeMessage(data []byte) {
+// writeMessage does not join parts, so a message that waits for its turn needs no copy.
+func (s *socketSession) writeMessage(parts ...[]byte) {
 	writer := &messageWriter{session: s}
 	defer writer.finishMessage()
-	_, _ = progressWriter{writer}.Write(data) // finishMessage handles an error.
+	for _, part := range parts {
+		_, _ = progressWriter{writer}.Write(part) // finishMessage handles an error.
+	}
 }
 
 // messageWriter is an http.ResponseWriter that sends one WebSocket message. It does
@@ -155,66 +153,24 @@ func (w *messageWriter) Write(data []byte) (count int, err error) {
 		w.frames, w.err = w.session.connection.NextWriter(websocket.TextMessage)
 	}
 	if w.err == nil {
-		w.err = w.session.connection.SetWriteDeadline(time.Now().Add(writeChunkTimeout))
-	}
-	if w.err == nil {
+		defer w.startWriteTimer().Stop()
 		count, w.err = w.frames.Write(data)
 	}
 	return count, w.err
+}
+
+// startWriteTimer closes the connection after writeChunkTimeout. A write deadline would not cover the wait behind a ping.
+func (w *messageWriter) startWriteTimer() *time.Timer {
+	return time.AfterFunc(writeChunkTimeout, func() { _ = w.session.connection.Close() })
 }
 
 // finishMessage closes the connection after a failure, which ends its read loop.
 func (w *messageWriter) finishMessage() {
 	if w.isLocked {
 		defer w.session.writeMutex.Unlock()
+		defer w.startWriteTimer().Stop()
 	}
 	if w.err != nil || w.isLocked && w.frames.Close() != nil {
 		_ = w.session.connection.Close()
-	}
-}
-
-// handleSubscriptionCall reports whether message was eth_subscribe or eth_unsubscribe.
-func (s *socketSession) handleSubscriptionCall(ctx context.Context, message []byte) bool {
-	var call struct {
-		ID     json.RawMessage
-		Method string
-		Params [1]any
-	}
-	if json.Unmarshal(message, &call) != nil || call.Method != "eth_subscribe" && call.Method != "eth_unsubscribe" {
-		return false
-	}
-	writeReply := func(field string, value any) {
-		encoded, _ := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": call.ID, field: value}) // All values are valid JSON.
-		s.writeMessage(encoded)
-	}
-	switch argument, _ := call.Params[0].(string); {
-	case call.Method == "eth_unsubscribe":
-		writeReply("result", StopSubscription(ctx, argument))
-	case argument != "newHeads":
-		writeReply("error", map[string]any{"code": codeInvalidParams, "message": "the only subscription type is newHeads"})
-	default:
-		start := func(ctx context.Context) (iter.Seq2[json.RawMessage, error], error) { return s.encodeHeads(ctx), nil }
-		if id, err := StartSubscription(ctx, maxSubscriptionCount, "", start); err != nil {
-			writeReply("error", map[string]any{"code": codeLimitExceeded, "message": err.Error()})
-		} else {
-			writeReply("result", id)
-		}
-	}
-	return true
-}
-
-// encodeHeads skips failed polls, for which the protocol has no notification.
-func (s *socketSession) encodeHeads(ctx context.Context) iter.Seq2[json.RawMessage, error] {
-	return func(yield func(json.RawMessage, error) bool) {
-		for head, err := range s.heads.SubscribeHeads(ctx) {
-			if err != nil {
-				continue
-			}
-			if header, err := ethjson.FormatHeader(head.Block); err == nil {
-				if encoded, err := json.Marshal(header); err == nil && !yield(encoded, nil) {
-					return
-				}
-			}
-		}
 	}
 }

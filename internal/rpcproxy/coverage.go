@@ -4,19 +4,30 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // This file finds out which blocks, transactions and receipts the upstream has.
 
-// maxProbeCount bounds the headers that one log query reads to find a block with logs.
-const maxProbeCount = 32
+const (
+	// maxProbeCount bounds the headers that one log query reads to find a block with logs.
+	maxProbeCount = 32
+	// maxIndexProbeCount bounds the headers that one lookup reads to find a transaction. It exceeds Ethereum's usual 96 non-final blocks.
+	maxIndexProbeCount = 128
+	// maxHeadAge is the age up to which the upstream's head shows that it is in sync.
+	// With a clock that is 30 s slow, every later block is still under 2 minutes old.
+	maxHeadAge = time.Minute
+)
 
 var errUnknownBlock = &callError{Code: codeServerError, Message: "unknown block"}
 
@@ -29,7 +40,12 @@ type blockSummary struct {
 	Number       hexutil.Uint64
 	Hash         ledger.Hash
 	LogsBloom    types.Bloom
-	Transactions []ignoredValue
+	Timestamp    hexutil.Uint64
+	Transactions []ledger.Hash
+}
+
+func (b blockSummary) isRecent() bool {
+	return time.Since(time.Unix(int64(b.Timestamp), 0)).Abs() <= maxHeadAge
 }
 
 // findBlock resolves selector on the upstream.
@@ -45,6 +61,10 @@ func (p *Proxy) findBlock(ctx context.Context, selector gethrpc.BlockNumberOrHas
 		return blockSummary{}, errUnknownBlock
 	}
 	return *block, nil
+}
+
+func (p *Proxy) findBlockByNumber(ctx context.Context, number uint64) (blockSummary, error) {
+	return p.findBlock(ctx, gethrpc.BlockNumberOrHashWithNumber(gethrpc.BlockNumber(number)))
 }
 
 // resolveTag returns the number of the upstream's block for tag, which may already be a number.
@@ -65,6 +85,22 @@ func (p *Proxy) findBlockCount(ctx context.Context) (uint64, error) {
 	return uint64(head) + 1, nil
 }
 
+// findCommittedCount returns the number of blocks that the mesh has committed, as evidence that no other block exists
+// beyond the upstream's blockCount. That needs a recent head on the upstream, or else a checkpoint that is fresh now.
+func (p *Proxy) findCommittedCount(ctx context.Context, blockCount uint64) (uint64, error) {
+	if blockCount > 0 {
+		if head, err := p.findBlockByNumber(ctx, blockCount-1); err == nil && head.isRecent() {
+			return p.checkpoint.Load().CommittedCount(), nil
+		}
+	}
+	// Both the latest block and ErrNotYetAvailable need a fresh checkpoint.
+	if _, err := p.fetcher.Fetch(ctx, content.KindHeader, content.Latest()); err != nil && !errors.Is(err, client.ErrNotYetAvailable) {
+		return 0, fmt.Errorf("the upstream has no block of the last %s, and the mesh cannot tell whether later blocks exist: %w", maxHeadAge, err)
+	}
+	checkpoint, err := p.refreshCheckpoint(ctx)
+	return checkpoint.CommittedCount(), err
+}
+
 // capabilities is the result of eth_capabilities.
 type capabilities struct {
 	Tx, Receipts struct {
@@ -82,7 +118,7 @@ func (p *Proxy) findCapabilities(ctx context.Context) (reported capabilities, er
 }
 
 // findIndexStart returns the first block of the transaction index of an upstream with blockCount blocks.
-// An upstream that does not report it is assumed to cover the blocks that are not final in the mesh.
+// An upstream that does not report it covers the non-final blocks if it finds the oldest transaction of those.
 func (p *Proxy) findIndexStart(ctx context.Context, blockCount uint64) (uint64, error) {
 	switch reported, err := p.findCapabilities(ctx); {
 	case err != nil || reported.Tx.Disabled:
@@ -90,7 +126,24 @@ func (p *Proxy) findIndexStart(ctx context.Context, blockCount uint64) (uint64, 
 	case reported.Tx.OldestBlock != nil:
 		return uint64(*reported.Tx.OldestBlock), nil
 	}
-	return p.getFinalCount(ctx)
+	first, err := p.getFinalCount(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for number := first; number < blockCount; number++ {
+		block, err := p.findBlockByNumber(ctx, number)
+		if err != nil || number == first+maxIndexProbeCount {
+			return blockCount, err
+		}
+		if len(block.Transactions) > 0 {
+			var location transactionLocation
+			if err := p.upstream.callMethod(ctx, &location, "eth_getTransactionByHash", block.Transactions[0]); err != nil || location.BlockNumber == nil {
+				return blockCount, err
+			}
+			break
+		}
+	}
+	return first, nil
 }
 
 // hasLogsFrom reports whether the upstream has the logs of the blocks from first to end-1. Pruning
@@ -102,19 +155,29 @@ func (p *Proxy) hasLogsFrom(ctx context.Context, first, end uint64) bool {
 			reported, _ := p.findCapabilities(ctx) // An error gives the zero value.
 			return reported.Receipts.OldestBlock != nil && uint64(*reported.Receipts.OldestBlock) <= number
 		}
-		block, err := p.findBlock(ctx, gethrpc.BlockNumberOrHashWithNumber(gethrpc.BlockNumber(number)))
+		block, err := p.findBlockByNumber(ctx, number)
 		if errors.Is(err, errUnknownBlock) && number > first {
 			break // No block up to the upstream's head has logs.
 		} else if err != nil || block.LogsBloom != (types.Bloom{}) {
-			return err == nil && p.hasLogs(ctx, block)
+			return err == nil && (block.isRecent() || p.hasLogs(ctx, block))
 		}
 	}
 	return true
 }
 
+// hasLogs reports whether a range query finds a log of block by its address and topics. A node can keep receipts without that index.
 func (p *Proxy) hasLogs(ctx context.Context, block blockSummary) bool {
-	var logs []ignoredValue
-	return block.LogsBloom == types.Bloom{} || p.upstream.callMethod(ctx, &logs, "eth_getLogs", logFilter{BlockHash: &block.Hash}) == nil && len(logs) > 0
+	filter, ok := p.createLogProbe(ctx, block)
+	number := gethrpc.BlockNumber(block.Number)
+	var matches []ignoredValue
+	return ok && p.upstream.callMethod(ctx, &matches, "eth_getLogs", filter.withRange(number, number)) == nil && len(matches) > 0
+}
+
+// createLogProbe returns the address and topics of the first log of block, if the upstream returns any.
+func (p *Proxy) createLogProbe(ctx context.Context, block blockSummary) (filter logFilter, ok bool) {
+	var logs [1]struct{ Address, Topics json.RawMessage }
+	err := p.upstream.callMethod(ctx, &logs, "eth_getLogs", logFilter{BlockHash: &block.Hash})
+	return logFilter{Address: logs[0].Address, Topics: logs[0].Topics}, err == nil && logs[0].Address != nil
 }
 
 // allowsEmptyResult reports whether an existing block can give the empty result of answer.
@@ -135,5 +198,9 @@ func (c *call) isComplete(ctx context.Context, answer reply, number uint64) bool
 		var receipts []ignoredValue
 		return json.Unmarshal(answer.result, &receipts) == nil && len(receipts) >= len(block.Transactions)
 	}
-	return err == nil && (getSubject(c.method) != subjectLogs || c.hasLogs(ctx, block))
+	if err != nil || getSubject(c.method) != subjectLogs || block.LogsBloom == (types.Bloom{}) {
+		return err == nil
+	}
+	_, hasReceipts := c.createLogProbe(ctx, block)
+	return hasReceipts
 }

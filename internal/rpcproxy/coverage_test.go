@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -48,9 +49,8 @@ func (c testChain) formatReceiptCall(t *testing.T, number int) string {
 	return rpctest.FormatCall("eth_getTransactionReceipt", "%q", body.Transactions[0].Hash())
 }
 
-// compareHistory requires geth's replies from url, for each way to read the blocks, receipts and logs of every third block.
-func (c testChain) compareHistory(t *testing.T, url string, requests ...string) {
-	t.Helper()
+// listHistoryRequests adds each way to read the blocks, receipts and logs of every third block to requests.
+func (c testChain) listHistoryRequests(requests ...string) []string {
 	for number := 0; number < len(c.blocks); number += 3 {
 		hash := ledger.HashHeader(c.blocks[number].Header)
 		requests = append(requests,
@@ -59,7 +59,13 @@ func (c testChain) compareHistory(t *testing.T, url string, requests ...string) 
 			rpctest.FormatCall("eth_getLogs", `{"blockHash":%q}`, hash),
 			rpctest.FormatCall("eth_getLogs", `{"fromBlock":"%#x","toBlock":"%#x"}`, number, min(number+12, len(c.blocks)-1)))
 	}
-	for _, request := range requests {
+	return requests
+}
+
+// compareHistory requires geth's replies from url for the result of listHistoryRequests.
+func (c testChain) compareHistory(t *testing.T, url string, requests ...string) {
+	t.Helper()
+	for _, request := range c.listHistoryRequests(requests...) {
 		if actual, expected := rpctest.PostRequest(t, url, request), rpctest.PostRequest(t, c.url, request); actual != expected {
 			t.Errorf("request %s\n  actual %.200s\nexpected %.200s", request, actual, expected)
 		}
@@ -176,10 +182,18 @@ func TestMeshSuppliesPrunedReceipts(t *testing.T) {
 		chain.formatReceiptCall(t, 10), chain.formatReceiptCall(t, 50), rpctest.FormatCall("eth_getBlockReceipts", `"latest"`),
 		rpctest.FormatCall("eth_getLogs", `{"fromBlock":"earliest"}`),
 	}
-	// The upstream prunes while the endpoint runs. Until then, no reply may need the mesh.
+	// The upstream prunes while the endpoint runs. Until then, only logs may need the mesh.
+	isMeshDown.Store(true)
+	for _, request := range chain.listHistoryRequests(requests...) {
+		expected := rpctest.PostRequest(t, chain.url, request)
+		if strings.Contains(request, "eth_getLogs") {
+			expected = `"code":-32603`
+		}
+		assertContains(t, rpctest.PostRequest(t, url, request), expected)
+	}
+	isMeshDown.Store(false)
 	for _, count := range []uint64{0, 40, testgeth.BlockCount} {
 		prunedCount.Store(count)
-		isMeshDown.Store(count == 0)
 		chain.compareHistory(t, url, append(requests, rpctest.FormatCall("eth_getLogs", "{}"))...)
 
 		expected := postCall(t, chain.url, "eth_getFilterLogs", "%q", createFilter(t, chain.url))
@@ -187,10 +201,7 @@ func TestMeshSuppliesPrunedReceipts(t *testing.T) {
 		assertContains(t, postCall(t, url, "eth_getFilterLogs", "%q", id), expected, `"logIndex"`)
 		assertContains(t, postCall(t, url, "eth_uninstallFilter", "%q", id), `"result":true`)
 		assertContains(t, postCall(t, url, "eth_getFilterLogs", "%q", id), "filter not found")
-		if count > 0 {
-			expected = "filter not found"
-		}
-		assertContains(t, postCall(t, url, "eth_getFilterLogs", "%q", createFilter(t, upstreamURL)), expected)
+		assertContains(t, postCall(t, url, "eth_getFilterLogs", "%q", createFilter(t, upstreamURL)), "filter not found")
 	}
 	isMeshDown.Store(true)
 	isolatedURL := startEndpoint(t, unreachableFetcher{fetcher}, Options{URL: upstreamURL, PreferUpstream: true}, chain.options)
@@ -199,7 +210,8 @@ func TestMeshSuppliesPrunedReceipts(t *testing.T) {
 		assertContains(t, rpctest.PostRequest(t, isolatedURL, request), `"code":-32603`)
 	}
 	prunedCount.Store(0)
-	for _, request := range requests {
+	assertContains(t, rpctest.PostRequest(t, isolatedURL, requests[3]), `"code":-32603`)
+	for _, request := range requests[:3] {
 		assertContains(t, rpctest.PostRequest(t, isolatedURL, request), rpctest.PostRequest(t, chain.url, request))
 	}
 }

@@ -56,6 +56,9 @@ func (t *filterTable) getParameters(id string) (parameters string, ok bool) {
 func (c *call) routeFilter(ctx context.Context, encodedParameters json.RawMessage) reply {
 	if c.method == "eth_newFilter" {
 		answer, id := c.callUpstream(ctx, c.parameters...), ""
+		if c.raiseLogRange(ctx, answer.err, 0) {
+			answer = c.callUpstream(ctx, c.parameters...)
+		}
 		if answer.err == nil && json.Unmarshal(answer.result, &id) == nil {
 			c.filters.setParameters(id, string(encodedParameters))
 		}
@@ -71,7 +74,7 @@ func (c *call) routeFilter(ctx context.Context, encodedParameters json.RawMessag
 	case isKnown:
 		c.method, c.parameters = "eth_getLogs", nil
 		return c.routeCall(ctx, json.RawMessage(parameters))
-	case !c.hasLogsFrom(ctx, 0, c.getCommittedCount(ctx)): // The filter may start at any block.
+	default: // The filter may start at any block.
 		return reply{err: errUnknownFilter, source: sourceMesh}
 	}
 	return c.callUpstream(ctx, c.parameters...)

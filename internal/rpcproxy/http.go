@@ -3,11 +3,17 @@ package rpcproxy
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+
+	"github.com/nuvola-mesh/nuvola/internal/httpclient"
 )
+
+// maxErrorSize bounds the body of a response with an error status, which is read outside the memory budget.
+const maxErrorSize = 256 << 10
 
 // statusError is an HTTP status outside 200-299.
 type statusError int
@@ -22,9 +28,10 @@ type httpTransport struct {
 	client *http.Client
 }
 
-func newHTTPTransport(location *url.URL) httpTransport {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+func newHTTPTransport(location *url.URL, dialer *countingDialer) httpTransport {
+	transport := httpclient.NewTransport()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
+	transport.DialContext = dialer.dialContext
 	// Without TLS the node is near, and compression would only add delay.
 	transport.DisableCompression = location.Scheme == "http"
 	return httpTransport{location.String(), &http.Client{
@@ -44,10 +51,16 @@ func (t httpTransport) exchangeMessages(ctx context.Context, request []byte, rea
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
+	if response.StatusCode < http.StatusMultipleChoices {
+		return readReply(response.Body)
+	}
+	// Some clients and providers send a JSON-RPC error with such a status.
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
+	var decoded struct{ Error callError }
+	if err != nil || json.Unmarshal(body, &decoded) != nil || decoded.Error.Code == 0 {
 		return statusError(response.StatusCode)
 	}
-	return readReply(response.Body)
+	return readReply(bytes.NewReader(body))
 }
 
 func (t httpTransport) closeIdleConnections() { t.client.CloseIdleConnections() }

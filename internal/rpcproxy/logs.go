@@ -6,11 +6,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -36,104 +38,140 @@ func resolveBound(bound *gethrpc.BlockNumber) gethrpc.BlockNumber {
 	return 0
 }
 
+// routeLogs takes the logs of committed blocks from the mesh. An upstream can omit some without
+// an error, for example if it prunes receipts by contract, and no sample shows that it does not.
 func (c *call) routeLogs(ctx context.Context, filter logFilter) reply {
 	if filter.BlockHash != nil {
 		return c.routeBlock(ctx, gethrpc.BlockNumberOrHash{BlockHash: filter.BlockHash})
 	}
 	from, to := resolveBound(filter.FromBlock), resolveBound(filter.ToBlock)
-	if len(c.parameters) > 1 || to == gethrpc.PendingBlockNumber {
+	if len(c.parameters) > 1 || from == gethrpc.PendingBlockNumber || to == gethrpc.PendingBlockNumber || from == gethrpc.LatestBlockNumber && to != from {
 		return c.callMesh(ctx, c.parameters...) // It gives geth's error.
 	}
-	if from < 0 {
-		answer := c.callUpstream(ctx, c.parameters...)
-		if answer.err != nil || from == gethrpc.PendingBlockNumber {
-			return answer
-		}
-		first, err := c.resolveTag(ctx, from)
-		if err != nil {
-			return reply{err: err, source: sourceUpstream}
-		}
-		return c.addPrunedLogs(ctx, answer, filter, first, to)
+	last, err := c.resolveLogBound(ctx, to)
+	first := last
+	if err == nil && from != to {
+		first, err = c.resolveLogBound(ctx, from)
 	}
-	boundary, err := c.getBoundary(ctx)
-	if err != nil {
-		return reply{err: err, source: sourceMesh}
+	if _, isReply := errors.AsType[*callError](err); isReply { // The upstream lacks the tag, and has its own message for that.
+		err = cmp.Or(c.callUpstream(ctx, c.parameters...).err, err)
 	}
-	return c.splitLogs(ctx, filter, from, gethrpc.BlockNumber(boundary), to, c.forwardCheckedLogs)
-}
-
-// logSource answers a log query for the blocks from from to to. Only to can be a tag.
-type logSource func(ctx context.Context, filter logFilter, from, to gethrpc.BlockNumber) reply
-
-// splitLogs takes the logs of the blocks below boundary from the mesh, and the others from forward.
-func (c *call) splitLogs(ctx context.Context, filter logFilter, from, boundary, to gethrpc.BlockNumber, forward logSource) reply {
-	if from >= boundary {
-		return forward(ctx, filter, from, to)
-	}
-	to, err := c.resolveTag(ctx, to)
 	if err != nil {
 		return reply{err: err, source: sourceUpstream}
 	}
-	if to < boundary {
-		return c.callMesh(ctx, filter.withRange(from, to))
+	return c.splitLogs(ctx, filter, first, last)
+}
+
+// resolveLogBound returns the upstream's block for a tag, or the mesh's while the upstream is behind the mesh.
+func (c *call) resolveLogBound(ctx context.Context, bound gethrpc.BlockNumber) (gethrpc.BlockNumber, error) {
+	if bound >= 0 {
+		return bound, nil
+	}
+	blockCount, err := c.findBlockCount(ctx)
+	if err != nil {
+		return 0, err
+	}
+	switch committedCount, err := c.findCommittedCount(ctx, blockCount); {
+	case err != nil:
+		return 0, err
+	case bound == gethrpc.LatestBlockNumber:
+		return gethrpc.BlockNumber(max(blockCount, committedCount) - 1), nil
+	case blockCount < committedCount && c.checkpoint.Load().Size > 0:
+		return gethrpc.BlockNumber(c.checkpoint.Load().Size - 1), nil
+	}
+	return c.resolveTag(ctx, bound)
+}
+
+// logBoundary is the end of the blocks whose logs come from the mesh.
+type logBoundary struct {
+	end gethrpc.BlockNumber
+	// pendingHash is the hash of block end-1, or zero if that block is final.
+	pendingHash ledger.Hash
+}
+
+// findLogBoundary returns the boundary for a query of the blocks from first to last. It includes the committed
+// blocks that are not final, unless the mesh does not serve those by number or the upstream has replaced them.
+func (p *Proxy) findLogBoundary(ctx context.Context, first, last uint64) (logBoundary, error) {
+	finalCount, err := p.getFinalCount(ctx)
+	if end := min(last+1, p.checkpoint.Load().CommittedCount()); end > max(first, finalCount) && p.checkpointError.Load() == nil {
+		if hash, ok := p.findSharedHash(ctx, end-1); ok {
+			return logBoundary{gethrpc.BlockNumber(end), hash}, nil
+		}
+	}
+	return logBoundary{end: gethrpc.BlockNumber(finalCount)}, err
+}
+
+// findSharedHash returns the mesh's hash of block number, unless the upstream has another.
+func (p *Proxy) findSharedHash(ctx context.Context, number uint64) (hash ledger.Hash, ok bool) {
+	piece, err := p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(number))
+	if err != nil {
+		return hash, false
+	}
+	block, err := p.findBlockByNumber(ctx, number)
+	return piece.Hash, err != nil || block.Hash == piece.Hash
+}
+
+// routeBlockLogs answers a query by the hash of the upstream's block number.
+func (c *call) routeBlockLogs(ctx context.Context, number uint64) reply {
+	boundary, err := c.findLogBoundary(ctx, number, number)
+	if err != nil {
+		return reply{err: err, source: sourceMesh}
+	} else if number < uint64(boundary.end) && cmp.Or(boundary.pendingHash, *c.blockHash) == *c.blockHash {
+		return c.callMeshForBlock(ctx, number)
+	}
+	return c.routeNumber(ctx, number)
+}
+
+func (c *call) splitLogs(ctx context.Context, filter logFilter, first, last gethrpc.BlockNumber) reply {
+	boundary, err := c.findLogBoundary(ctx, uint64(first), uint64(last))
+	switch {
+	case err != nil:
+		return reply{err: err, source: sourceMesh}
+	case last < boundary.end || first > last:
+		return c.callMesh(ctx, filter.withRange(first, last))
+	case first >= boundary.end:
+		return c.forwardLogs(ctx, filter, first, last)
 	}
 	// The upstream goes first, because it rejects a range beyond its head at once.
-	newer := forward(ctx, filter, boundary, to)
+	newer := c.forwardLogs(ctx, filter, boundary.end, last)
 	if newer.err != nil {
 		return newer
 	}
-	older := c.callMesh(ctx, filter.withRange(from, boundary-1))
+	older := c.callMesh(ctx, filter.withRange(first, boundary.end-1))
 	if older.err != nil {
 		return older
 	}
-	result, err := concatenateLogs(older.result, newer.result)
-	if newer.source == sourceMesh {
-		return reply{result, err, sourceMesh}
+	if boundary.pendingHash != (ledger.Hash{}) {
+		if hash, ok := c.findSharedHash(ctx, uint64(boundary.end-1)); !ok || hash != boundary.pendingHash {
+			return reply{err: fmt.Errorf("block %d was replaced or became unavailable during the query", boundary.end-1), source: sourceMixed}
+		}
 	}
+	result, err := concatenateLogs(older.result, newer.result)
 	return reply{result, err, sourceMixed}
 }
 
-func (c *call) forwardLogs(ctx context.Context, filter logFilter, from, to gethrpc.BlockNumber) reply {
-	return c.callUpstream(ctx, filter.withRange(from, to))
-}
-
-// forwardCheckedLogs lets the mesh answer for the blocks that the upstream has pruned
-// or not reached. Some clients omit the logs of those without an error.
-func (c *call) forwardCheckedLogs(ctx context.Context, filter logFilter, from, to gethrpc.BlockNumber) reply {
-	meshEnd := gethrpc.BlockNumber(c.getCommittedCount(ctx))
-	if from < meshEnd && from <= to {
-		// The head is read first, so that the query covers at least the blocks up to it.
-		if count, err := c.findBlockCount(ctx); err != nil || count <= uint64(min(to, meshEnd-1)) {
-			return c.splitLogs(ctx, filter, from, meshEnd, to, c.forwardLogs)
+// forwardLogs fails for blocks that the upstream has pruned or not reached. Some clients omit the logs of those without an error.
+func (c *call) forwardLogs(ctx context.Context, filter logFilter, first, last gethrpc.BlockNumber) reply {
+	// The head is read first, so that the query covers at least the blocks up to it.
+	blockCount, err := c.findBlockCount(ctx)
+	if err != nil {
+		return reply{err: err, source: sourceUpstream}
+	}
+	answer := c.callUpstream(ctx, filter.withRange(first, last))
+	if answer.err == nil && uint64(last) >= blockCount {
+		var committedCount uint64
+		if committedCount, answer.err = c.findCommittedCount(ctx, blockCount); blockCount < committedCount {
+			answer.err = fmt.Errorf("the upstream has not reached blocks %d-%d", blockCount, committedCount-1)
 		}
 	}
-	answer := c.forwardLogs(ctx, filter, from, to)
-	if answer.err == nil {
-		return c.addPrunedLogs(ctx, answer, filter, from, to)
-	}
-	// Clients differ in their error for pruned receipts.
-	if from < meshEnd && !c.hasLogsFrom(ctx, uint64(from), uint64(meshEnd)) {
-		if fallback := c.splitLogs(ctx, filter, from, meshEnd, to, c.forwardLogs); fallback.err == nil {
-			return fallback
-		}
-	}
-	return answer
-}
-
-// addPrunedLogs completes the upstream's answer with the mesh's logs of the blocks
-// before its first log, unless the upstream shows that it has searched those.
-func (c *call) addPrunedLogs(ctx context.Context, answer reply, filter logFilter, from, to gethrpc.BlockNumber) reply {
-	end := c.getCommittedCount(ctx)
-	if to >= 0 {
-		end = min(end, uint64(to)+1)
-	}
+	end := min(blockCount, uint64(last)+1)
 	if number, ok := findFirstLogNumber(answer.result); ok {
 		end = min(end, number)
 	}
-	if c.hasLogsFrom(ctx, uint64(from), end) {
-		return answer
+	if answer.err == nil && !c.hasLogsFrom(ctx, uint64(first), end) {
+		answer.err = fmt.Errorf("the upstream does not show that it has the logs of blocks %d-%d, and the mesh does not serve those blocks", first, end-1)
 	}
-	return c.splitLogs(ctx, filter, from, gethrpc.BlockNumber(end), to, func(_ context.Context, _ logFilter, _, _ gethrpc.BlockNumber) reply { return answer })
+	return answer
 }
 
 // findFirstLogNumber returns the block number of the first element of logs, without decoding the others.

@@ -71,7 +71,7 @@ func isReadOnly(method string) bool {
 type allowList map[string]bool
 
 func parseAllowList(entries []string) (allowList, error) {
-	allowed, entryPattern := allowList{}, regexp.MustCompile(`^[a-z0-9]+_(\*|\w+)$`)
+	allowed, entryPattern := allowList{}, regexp.MustCompile(`^[a-z0-9]+_(\*|[a-z0-9]\w*)$`)
 	for _, entry := range entries {
 		switch entry = strings.TrimSpace(entry); {
 		case strings.EqualFold(entry, DefaultMethods):

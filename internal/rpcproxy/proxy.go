@@ -8,25 +8,14 @@ package rpcproxy
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"math"
 	"sync/atomic"
-	"time"
 
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 	"github.com/nuvola-mesh/nuvola/internal/rpc"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
-	"github.com/nuvola-mesh/nuvola/ledger"
 )
-
-// refreshInterval is the usual age limit of the boundary: under half of Ethereum's block interval.
-const refreshInterval = 5 * time.Second
-
-var errOtherChain = errors.New("the upstream follows another chain than the mesh")
 
 // Options configures a Proxy.
 type Options struct {
@@ -35,7 +24,7 @@ type Options struct {
 	// Methods lists what may be forwarded: names, patterns "NAMESPACE_*" and DefaultMethods.
 	Methods []string
 	// PreferUpstream moves the boundary from the mesh's first non-final block down to
-	// the upstream's oldest block. That gains the upstream's speed and log index. It is
+	// the upstream's oldest block, except for logs. That gains the upstream's speed. It is
 	// off because those replies are not verified; turn it on for a node that you
 	// trust. See journal/full-node-proxy.md.
 	PreferUpstream bool
@@ -49,10 +38,11 @@ type Proxy struct {
 	preferUpstream bool
 	// checkpoint is the mesh's newest checkpoint, or nil until one is known.
 	checkpoint atomic.Pointer[commitment.Checkpoint]
-	// checkpointError is the last failure of Run to fetch one. It spares calls the wait for a mesh that is down.
+	// checkpointError is set while the last attempt to fetch one has failed. It spares calls the wait for a mesh that is down.
 	checkpointError atomic.Pointer[error]
 	// oldestNumber is the upstream's oldest block. It is nil until it is known, and without preferUpstream.
 	oldestNumber atomic.Pointer[uint64]
+	currentFork  atomic.Pointer[ethjson.Fork]
 	backlog      eventBacklog
 	filters      *filterTable
 }
@@ -70,45 +60,8 @@ func New(fetcher rpc.Fetcher, options Options) (*Proxy, error) {
 	return &Proxy{fetcher: fetcher, upstream: node, allowed: allowed, preferUpstream: options.PreferUpstream, filters: newFilterTable()}, nil
 }
 
-// Run refreshes the boundary until ctx is done, and then closes the upstream's
-// connections. It fails if the upstream has another genesis block than the mesh.
-func (p *Proxy) Run(ctx context.Context) error {
-	defer p.upstream.closeConnections()
-	for isSameChain := false; ; {
-		// The previous values stay valid after an error, and calls report a missing one.
-		if _, err := p.refreshCheckpoint(ctx); err != nil {
-			p.checkpointError.Store(&err)
-		}
-		if p.preferUpstream {
-			_, _ = p.refreshOldestNumber(ctx)
-		}
-		if !isSameChain {
-			err := p.compareGenesis(ctx)
-			if errors.Is(err, errOtherChain) {
-				return err
-			}
-			isSameChain = err == nil
-		}
-		if !timing.Sleep(ctx, refreshInterval) {
-			return nil
-		}
-	}
-}
-
-func (p *Proxy) compareGenesis(ctx context.Context) error {
-	// A pruned node keeps its headers, but not every client has this method.
-	var block blockSummary
-	if err := p.upstream.callMethod(ctx, &block, "eth_getHeaderByNumber", "0x0"); err != nil || block.Hash == (ledger.Hash{}) {
-		if block, err = p.findBlock(ctx, gethrpc.BlockNumberOrHashWithNumber(0)); err != nil {
-			return err
-		}
-	}
-	genesis, err := p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(0))
-	if err == nil && genesis.Hash != block.Hash {
-		return fmt.Errorf("%w: its genesis hash is %s, expected %s", errOtherChain, block.Hash, genesis.Hash)
-	}
-	return err
-}
+// GetCurrentFork implements rpc.Proxy.
+func (p *Proxy) GetCurrentFork() *ethjson.Fork { return p.currentFork.Load() }
 
 // getBoundary returns the first block that is requested from the upstream.
 func (p *Proxy) getBoundary(ctx context.Context) (uint64, error) {
@@ -138,34 +91,27 @@ func (p *Proxy) getCheckpoint(ctx context.Context) (*commitment.Checkpoint, erro
 	return p.refreshCheckpoint(ctx)
 }
 
-// refreshCheckpoint never replaces the known checkpoint with an older one.
+// refreshCheckpoint leaves the order of checkpoints to the fetcher, which knows the signer rotations.
 func (p *Proxy) refreshCheckpoint(ctx context.Context) (*commitment.Checkpoint, error) {
 	fetched, err := p.fetcher.FetchCheckpoint(ctx)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		p.checkpoint.Store(fetched)
+		p.checkpointError.Store(nil)
+	} else if ctx.Err() == nil {
+		p.checkpointError.Store(&err)
 	}
-	for {
-		if known := p.checkpoint.Load(); known != nil && known.Time > fetched.Time {
-			return known, nil
-		} else if p.checkpoint.CompareAndSwap(known, fetched) {
-			return fetched, nil
-		}
-	}
+	return fetched, err
 }
 
+// getFinalCount returns the number of final blocks: the mesh's, or the upstream's until the mesh has been reached.
 func (p *Proxy) getFinalCount(ctx context.Context) (uint64, error) {
-	checkpoint, err := p.getCheckpoint(ctx)
-	if err != nil {
-		return 0, err
+	checkpoint, meshErr := p.getCheckpoint(ctx)
+	if meshErr == nil {
+		return checkpoint.Size, nil
 	}
-	return checkpoint.Size, nil
-}
-
-// getCommittedCount returns the number of blocks that the mesh has committed. While that is unknown, it may have any block.
-func (p *Proxy) getCommittedCount(ctx context.Context) uint64 {
-	checkpoint, err := p.getCheckpoint(ctx)
+	number, err := p.resolveTag(ctx, gethrpc.FinalizedBlockNumber)
 	if err != nil {
-		return math.MaxInt64
+		return 0, meshErr
 	}
-	return checkpoint.CommittedCount()
+	return uint64(number) + 1, nil
 }

@@ -25,7 +25,8 @@ type call struct {
 	method     string
 	parameters []any
 	// blockHash is set if the call selects a block by hash.
-	blockHash *ledger.Hash
+	blockHash         *ledger.Hash
+	requiresCanonical bool
 }
 
 func (c *call) routeCall(ctx context.Context, encodedParameters json.RawMessage) reply {
@@ -37,6 +38,9 @@ func (c *call) routeCall(ctx context.Context, encodedParameters json.RawMessage)
 		c.parameters = append(c.parameters, parameter)
 	}
 	selected := getSubject(c.method)
+	if selected != 0 { // The mesh may be able to answer.
+		ctx = withStallAbort(ctx)
+	}
 	switch isAllowed := c.allowed.matchMethod(c.method); {
 	case !isAllowed:
 		answer := c.callMesh(ctx, c.parameters...)
@@ -52,6 +56,7 @@ func (c *call) routeCall(ctx context.Context, encodedParameters json.RawMessage)
 	case c.method == "eth_newFilter" || c.method == "eth_getFilterLogs" || c.method == "eth_uninstallFilter":
 		return c.routeFilter(ctx, encodedParameters)
 	case selected == 0:
+		c.replaceEarliest()
 		return c.callUpstream(ctx, c.parameters...)
 	case len(parameters) == 0:
 		return c.callMesh(ctx)
@@ -104,6 +109,7 @@ func (c *call) callMesh(ctx context.Context, parameters ...any) reply {
 
 func (c *call) routeBlock(ctx context.Context, selector gethrpc.BlockNumberOrHash) reply {
 	if hash, ok := selector.Hash(); ok {
+		c.requiresCanonical = selector.RequireCanonical
 		return c.routeHash(ctx, hash)
 	}
 	number, ok := selector.Number()
@@ -127,7 +133,9 @@ func (c *call) routeBlock(ctx context.Context, selector gethrpc.BlockNumberOrHas
 func (c *call) routeHash(ctx context.Context, hash ledger.Hash) reply {
 	c.blockHash = &hash
 	block, err := c.findBlock(ctx, gethrpc.BlockNumberOrHash{BlockHash: &hash})
-	if err == nil {
+	if err == nil && getSubject(c.method) == subjectLogs {
+		return c.routeBlockLogs(ctx, uint64(block.Number))
+	} else if err == nil {
 		return c.routeNumber(ctx, uint64(block.Number))
 	}
 	// A block that the mesh lacks may still exist if the upstream fails, and does if the upstream has pruned it.
@@ -150,16 +158,43 @@ func (c *call) routeNumber(ctx context.Context, number uint64) reply {
 	} else if err != nil {
 		return reply{err: err, source: sourceMesh}
 	}
-	switch answer := c.callUpstream(ctx, c.parameters...); {
-	case c.isComplete(ctx, answer, number):
+	answer := c.callUpstream(ctx, c.parameters...)
+	if c.isComplete(ctx, answer, number) || c.isRefusedAsReplaced(ctx, answer, number) {
 		return answer
-	case number < c.getCommittedCount(ctx):
-		return c.callMeshForBlock(ctx, number)
-	case answer.err != nil, c.blockHash == nil && getSubject(c.method) == subjectBlock && answer.isEmpty():
-		return answer // Nothing has shown that the block exists.
-	default:
-		return reply{err: fmt.Errorf("the upstream's reply for block %d is incomplete, and the mesh does not have that block yet", number), source: sourceUpstream}
 	}
+	checkpoint, meshErr := c.getCheckpoint(ctx)
+	committedCount := checkpoint.CommittedCount()
+	if number >= committedCount && c.blockHash == nil && getSubject(c.method) == subjectBlock && answer.isEmpty() {
+		blockCount, err := c.findBlockCount(ctx)
+		if err == nil {
+			committedCount, err = c.findCommittedCount(ctx, blockCount)
+		}
+		if err != nil {
+			return reply{err: err, source: sourceMixed}
+		} else if number >= max(blockCount, committedCount) {
+			return answer
+		}
+		// The upstream may have received the block after its first reply.
+		if answer = c.callUpstream(ctx, c.parameters...); c.isComplete(ctx, answer, number) {
+			return answer
+		}
+	}
+	if number < committedCount || meshErr != nil {
+		return c.callMeshForBlock(ctx, number)
+	}
+	answer.err = cmp.Or(answer.err, fmt.Errorf("the upstream's reply for block %d is incomplete, and the mesh does not have that block yet", number))
+	return answer
+}
+
+// isRefusedAsReplaced reports whether answer is an error for a non-final block that must be canonical, and is not so on the upstream.
+func (c *call) isRefusedAsReplaced(ctx context.Context, answer reply, number uint64) bool {
+	if !c.requiresCanonical || answer.err == nil {
+		return false
+	} else if finalCount, _ := c.getFinalCount(ctx); number < finalCount { // An error gives 0.
+		return false
+	}
+	canonical, err := c.findBlockByNumber(ctx, number)
+	return err != nil || canonical.Hash != *c.blockHash
 }
 
 // callMeshForBlock reports a hash that the upstream has at number as absent only if the mesh has another block there.
@@ -196,16 +231,12 @@ func (c *call) routeTransaction(ctx context.Context, hash ledger.Hash) reply {
 		return c.routeNumber(rpc.WithTransactionHint(ctx, rpc.TransactionHint{BlockNumber: &number}), number)
 	}
 	hint, isPooled := rpc.TransactionHint{SearchedEnd: searchedEnd}, err == nil && location != nil
-	checkpoint, meshErr := c.getCheckpoint(ctx)
-	if meshErr == nil {
-		hint.CommittedCount = checkpoint.CommittedCount()
+	if err == nil {
+		hint.CommittedCount, err = c.findCommittedCount(ctx, searchedEnd)
 	}
-	switch {
-	case isPooled && searchedEnd >= hint.CommittedCount:
+	if err == nil && isPooled && searchedEnd >= hint.CommittedCount {
 		return c.callUpstream(ctx, c.parameters...)
-	case meshErr != nil:
-		return reply{err: meshErr, source: sourceMesh}
-	case err == nil && !isPooled: // A transaction in the pool is in none of the upstream's blocks.
+	} else if err == nil && !isPooled { // A transaction in the pool is in none of the upstream's blocks.
 		hint.SearchedFirst, err = c.findIndexStart(ctx, searchedEnd)
 	}
 	if err != nil {

@@ -4,22 +4,27 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"net/http"
-	"net/url"
+	"net"
 	"sync"
 	"time"
 
 	"github.com/gorilla/websocket"
+
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
-// idleSocketTimeout closes an unused connection before the usual 60 s timeout of a reverse proxy does.
-const idleSocketTimeout = 45 * time.Second
+const (
+	// idleSocketTimeout closes an unused connection before the usual 60 s timeout of a reverse proxy does.
+	idleSocketTimeout = 45 * time.Second
+	// A connection is dead if it stays silent for socketReadTimeout, despite a ping in each pingInterval.
+	pingInterval      = 10 * time.Second
+	socketReadTimeout = pingInterval + 30*time.Second
+)
 
 // socketPool is the callTransport for a WebSocket URL. As in HTTP/1.1, a connection carries one
 // call at a time, so a reply can wait for memory or be refused without an effect on other calls.
 type socketPool struct {
-	url    string
-	header http.Header
+	target socketTarget
 
 	mutex sync.Mutex
 	// idle is a stack, so that the connections of a past burst expire.
@@ -35,16 +40,6 @@ type pooledSocket struct {
 	// A call sends its function to readers before its request, and receives that function's result from results.
 	readers chan func(io.Reader) error
 	results chan error
-}
-
-func newSocketPool(location url.URL) *socketPool {
-	request := http.Request{Header: http.Header{}}
-	if user := location.User; user != nil {
-		password, _ := user.Password()
-		request.SetBasicAuth(user.Username(), password)
-	}
-	location.User = nil
-	return &socketPool{url: location.String(), header: request.Header}
 }
 
 func (p *socketPool) exchangeMessages(ctx context.Context, request []byte, readReply func(io.Reader) error) error {
@@ -88,7 +83,7 @@ func (p *socketPool) acquireSocket(ctx context.Context) (*pooledSocket, error) {
 			return socket, nil
 		}
 	}
-	connection, _, err := websocket.DefaultDialer.DialContext(ctx, p.url, p.header) //nolint:bodyclose // The dialer has closed the body.
+	connection, err := p.dialSocket(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +91,29 @@ func (p *socketPool) acquireSocket(ctx context.Context) (*pooledSocket, error) {
 	socket.ctx, socket.close = context.WithCancelCause(context.Background())
 	context.AfterFunc(socket.ctx, func() { _ = connection.Close() })
 	go socket.readMessages()
+	go socket.sendPings()
 	return socket, nil
+}
+
+// dialSocket returns when ctx is canceled. By itself, the handshake observes only the deadline of ctx.
+func (p *socketPool) dialSocket(ctx context.Context) (*websocket.Conn, error) {
+	dialer, stopWatching := p.target.dialer, func() bool { return true }
+	dialer.NetDialContext = func(dialCtx context.Context, network, address string) (net.Conn, error) {
+		connection, err := p.target.dialer.NetDialContext(dialCtx, network, address)
+		if err == nil {
+			stopWatching = context.AfterFunc(ctx, func() { _ = connection.Close() })
+		}
+		return connection, err
+	}
+	connection, _, err := dialer.DialContext(ctx, p.target.url, p.target.header) //nolint:bodyclose // The dialer has closed the body.
+	stopWatching()
+	return connection, err
+}
+
+func (s *pooledSocket) sendPings() {
+	for timing.Sleep(s.ctx, pingInterval) {
+		_ = s.connection.WriteControl(websocket.PingMessage, nil, time.Now().Add(socketReadTimeout)) // readMessages detects a failure.
+	}
 }
 
 func (p *socketPool) releaseSocket(socket *pooledSocket) {

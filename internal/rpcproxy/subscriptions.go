@@ -6,14 +6,21 @@ import (
 	"encoding/json"
 	"errors"
 	"iter"
+	"time"
 
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/nuvola-mesh/nuvola/internal/rpc"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
-// maxSubscriptionCount bounds the goroutines of one connection.
-const maxSubscriptionCount = 1000
+const (
+	// maxSubscriptionCount bounds the goroutines of one connection.
+	maxSubscriptionCount = 1000
+	// While the upstream is unavailable, eth_subscribe is repeated in each subscribeRetryInterval until maxSubscribeWait.
+	subscribeRetryInterval = time.Second
+	maxSubscribeWait       = 30 * time.Second
+)
 
 func (c *call) routeSubscription(ctx context.Context, encodedParameters json.RawMessage) reply {
 	answer := reply{source: sourceUpstream}
@@ -32,17 +39,38 @@ func (c *call) routeSubscription(ctx context.Context, encodedParameters json.Raw
 	return answer
 }
 
+// awaitSubscription closes the client's connection if the upstream stays unavailable: clients subscribe again after a disconnect, but not after an error.
+func (c *call) awaitSubscription(ctx context.Context, events chan<- json.RawMessage) (*gethrpc.ClientSubscription, error) {
+	for deadline := time.Now().Add(maxSubscribeWait); ; {
+		subscription, err := c.upstream.subscriptions.startSubscription(events, c.parameters)
+		if c.raiseLogRange(ctx, err, 1) {
+			subscription, err = c.upstream.subscriptions.startSubscription(events, c.parameters)
+		}
+		if err == nil {
+			if err = c.upstream.checkNewConnections(ctx); err != nil {
+				subscription.Unsubscribe()
+			}
+		}
+		if !errors.Is(err, errUpstreamUnavailable) {
+			return subscription, err
+		}
+		if time.Now().After(deadline) || !timing.Sleep(ctx, subscribeRetryInterval) {
+			return nil, errors.Join(err, rpc.GetConnection(ctx).Close())
+		}
+	}
+}
+
 // subscribeUpstream returns the upstream's events, until ctx is done, the upstream disconnects or the client is too slow.
 func (c *call) subscribeUpstream(ctx context.Context) (iter.Seq2[json.RawMessage, error], error) {
 	events := make(chan json.RawMessage)
-	subscription, err := c.upstream.startSubscription(ctx, events, c.parameters)
+	subscription, err := c.awaitSubscription(ctx, events)
 	if err != nil {
 		return nil, err
 	}
 	// go-ethereum's client would queue 20,000 events of any size for each subscription.
 	ctx, cancel := context.WithCancelCause(ctx)
 	backlog := &c.backlog // A reference to c would retain the parameters of the call.
-	queue := backlog.addQueue(cancel)
+	queue := backlog.addQueue(rpc.GetConnection(ctx))
 	go func() {
 		defer subscription.Unsubscribe()
 		defer backlog.removeQueue(queue)
@@ -59,10 +87,11 @@ func (c *call) subscribeUpstream(ctx context.Context) (iter.Seq2[json.RawMessage
 	}()
 	return func(yield func(json.RawMessage, error) bool) {
 		defer cancel(nil)
-		for event := backlog.popEvent(ctx, queue); event != nil; event = backlog.popEvent(ctx, queue) {
+		for event := backlog.peekEvent(ctx, queue); event != nil; event = backlog.peekEvent(ctx, queue) {
 			if !yield(event, nil) {
 				return
 			}
+			backlog.releaseEvent(queue)
 		}
 		if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
 			yield(nil, err)

@@ -12,9 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	gethrpc "github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/nuvola-mesh/nuvola/internal/rpc"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 const (
@@ -36,8 +38,14 @@ type callTransport interface {
 // upstream is the full node. Its errors never contain the path, query or user of its URL.
 type upstream struct {
 	calls         callTransport
-	subscriptions *lazyClient
+	subscriptions *subscriptionClient
 	lastID        atomic.Uint32
+	dialer        countingDialer
+	live          atomic.Pointer[livePeriod]
+	// genesisHash is the mesh's, or nil until it is known.
+	genesisHash atomic.Pointer[ledger.Hash]
+	// checkedDialCount is the dialer's count at the start of the last checkGenesis that passed.
+	checkedDialCount atomic.Uint64
 }
 
 func newUpstream(location string) (*upstream, error) {
@@ -46,24 +54,37 @@ func newUpstream(location string) (*upstream, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read the upstream URL: %w", err)
 		}
-		location = strings.TrimPrefix(string(data), "\ufeff")
+		if location, _, err = transform.String(unicode.BOMOverride(transform.Nop), string(data)); err != nil {
+			return nil, fmt.Errorf("decode the upstream URL in %s: %w", path, err)
+		}
 	}
 	parsed, err := url.Parse(strings.TrimSpace(location))
 	webSocketSchemes := map[string]string{"http": "ws", "https": "wss", "ws": "ws", "wss": "wss"}
 	if err != nil || parsed.Host == "" || webSocketSchemes[parsed.Scheme] == "" {
 		return nil, errors.New("invalid upstream URL (not shown, since it may contain credentials): expected http[s]://HOST[:PORT][/PATH] or ws[s]://HOST[:PORT][/PATH]")
 	}
-	u := &upstream{calls: newHTTPTransport(parsed)}
+	u := new(upstream)
+	u.live.Store(newLivePeriod())
+	u.calls = newHTTPTransport(parsed, &u.dialer)
 	if parsed.Scheme == webSocketSchemes[parsed.Scheme] {
-		u.calls = newSocketPool(*parsed)
+		u.calls = &socketPool{target: u.dialer.createSocketTarget(*parsed, socketReadTimeout)}
 	}
 	parsed.Scheme = webSocketSchemes[parsed.Scheme]
-	u.subscriptions = &lazyClient{url: parsed.String()}
+	u.subscriptions = &subscriptionClient{target: u.dialer.createSocketTarget(*parsed, subscriptionReadTimeout)}
 	return u, nil
 }
 
 // callMethod returns a *callError for an error reply. The reply stays reserved for the request of ctx only if result is a *json.RawMessage.
 func (u *upstream) callMethod(ctx context.Context, result any, method string, parameters ...any) error {
+	err := u.exchangeCall(ctx, result, method, parameters...)
+	if err == nil && isReadOnly(method) { // The reply to another method confirms an effect.
+		return u.checkNewConnections(ctx)
+	}
+	return err
+}
+
+// exchangeCall is callMethod without the check of the upstream's chain.
+func (u *upstream) exchangeCall(ctx context.Context, result any, method string, parameters ...any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	id := json.Number(fmt.Sprint(u.lastID.Add(1)))
@@ -84,7 +105,12 @@ func (u *upstream) callMethod(ctx context.Context, result any, method string, pa
 		}
 		return isRaw || response.Error != nil, err
 	}
-	switch err = u.calls.exchangeMessages(ctx, request, func(body io.Reader) error { return rpc.ReadReply(ctx, body, decodeResponse) }); {
+	err = u.runUntilStall(ctx, func(ctx context.Context) error {
+		return u.calls.exchangeMessages(ctx, request, func(body io.Reader) error { return rpc.ReadReply(ctx, body, decodeResponse) })
+	})
+	switch {
+	case errors.Is(err, errStalled):
+		return err
 	case errors.Is(err, rpc.ErrTooLarge):
 		return &callError{Code: codeLimitExceeded, Message: "the upstream's reply was refused: " + err.Error()}
 	case err != nil:
@@ -100,37 +126,9 @@ func (u *upstream) callMethod(ctx context.Context, result any, method string, pa
 	return json.Unmarshal(response.Result, result)
 }
 
-func (u *upstream) startSubscription(ctx context.Context, events chan<- json.RawMessage, parameters []any) (*gethrpc.ClientSubscription, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	client, err := u.subscriptions.getClient(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("subscriptions need WebSocket at the upstream URL: %w", convertUpstreamError(err))
-	}
-	subscription, err := client.EthSubscribe(ctx, events, parameters...)
-	return subscription, convertUpstreamError(err)
-}
-
 func (u *upstream) closeConnections() {
-	if client := u.subscriptions.client.Load(); client != nil {
-		client.Close()
-	}
+	u.subscriptions.closeClient(u.subscriptions.client.Load())
 	u.calls.closeIdleConnections()
-}
-
-// convertUpstreamError returns a *callError only for an error reply of the upstream.
-func convertUpstreamError(err error) error {
-	if err == nil {
-		return nil
-	}
-	if coded, ok := errors.AsType[gethrpc.Error](err); ok {
-		converted := &callError{Code: coded.ErrorCode(), Message: coded.Error()}
-		if withData, ok := errors.AsType[gethrpc.DataError](err); ok && withData.ErrorData() != nil {
-			converted.Data, _ = json.Marshal(withData.ErrorData()) // It was decoded from JSON.
-		}
-		return converted
-	}
-	return convertTransportError(err)
 }
 
 // convertTransportError removes the URL from err.
@@ -142,23 +140,4 @@ func convertTransportError(err error) error {
 		err = urlErr.Err
 	}
 	return fmt.Errorf("%w: %w", errUpstreamUnavailable, err)
-}
-
-// lazyClient connects on first use. After that, go-ethereum's client reconnects by itself.
-type lazyClient struct {
-	url    string
-	client atomic.Pointer[gethrpc.Client]
-}
-
-func (l *lazyClient) getClient(ctx context.Context) (*gethrpc.Client, error) {
-	if l.client.Load() == nil {
-		client, err := gethrpc.DialContext(ctx, l.url)
-		if err != nil {
-			return nil, err
-		}
-		if !l.client.CompareAndSwap(nil, client) {
-			client.Close()
-		}
-	}
-	return l.client.Load(), nil
 }

@@ -1,0 +1,13 @@
+# F61: subscriptions that ended silently
+
+Found by an independent, model-run test of the store. viem's subscription never resumed after geth restarted, and an idle one died behind a proxy with a 60 s timeout.
+
+**Cause.** viem subscribes again after a disconnect but not after an error, which it got while geth was down. The endpoint sent no pings.
+
+**Fix.** `eth_subscribe` waits 30 s for the upstream and then closes the connection. The endpoint pings every 30 s.
+
+**Still open.** Without an upstream, the endpoint and the SDK's provider refuse `logs` subscriptions with -32602, and viem and ethers then deliver nothing. Deriving them from `SubscribeHeads` was rejected: it skips heads after a gap of 64 blocks, which would omit logs silently.
+
+**Cost.** Other calls on the connection fail if it is closed.
+
+**Tests.** `TestSubscriptionWaitsForRestartingUpstream`, `TestIdleWebSocketReceivesPings`. `TestLogSubscriptionWithoutUpstream` has the expected failure.
