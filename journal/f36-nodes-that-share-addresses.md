@@ -8,6 +8,8 @@
 
 **Fix.** A neighborhood admits 16 times the limits. Counts, votes and samples use `placement.ComputeCountLimits`, in tables and in polls alike: an address or subnet counts up to the size that enough of them reach to hold 8 copies together. With many addresses that bound falls gradually to twice the median one. The depth of a neighborhood still follows the strict limits.
 
+The wider admission first let 17 chosen IDs of one subnet into every referral (`TestSybilsInOneSubnetCannotCensorBlock` failed). Peers beyond their address's weight now come last in every selection, and only neighbors learn them. A crawl therefore sees a different subset of an outsized host's nodes in each reply, as it did before.
+
 Rejected:
 
 - No bound: one address inflates the count, which shrinks cores (F37).
@@ -17,4 +19,4 @@ Rejected:
 
 **Cost and limits.** In a small mesh, a party with 8 addresses in 4 subnets can weigh more than 8 nodes. Beyond 16 times the limit, nodes again know different subsets of an address's nodes.
 
-**Test:** `TestNodesThatShareAddressesAreAllKnownAndCounted`, `TestOneAddressHasBoundedEntriesAndOneVote`, `TestJoiningHostEndsNoQuorum`.
+**Test:** `TestNodesThatShareAddressesAreAllKnownAndCounted`, `TestOneAddressHasBoundedEntriesAndOneVote`, `TestOneAddressDisplacesNoPeerFromReferrals`, `TestJoiningHostEndsNoQuorum`.

@@ -88,7 +88,7 @@ func (h *handler) HandleRequest(request *transport.Request) {
 	case *wire.Ping:
 		h.handlePing(request, message)
 	case *wire.FindNodes:
-		contacts := h.table.FindClosest(message.Target, int(message.Count), time.Now())
+		contacts := h.table.FindReferrals(request.From, message.Target, int(message.Count), time.Now())
 		request.Reply(&wire.Nodes{Status: h.GetStatus(), Contacts: contacts})
 	case *wire.GetState:
 		request.Reply(h.archive.Keeper.BuildReply(message, false))

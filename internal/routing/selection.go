@@ -2,9 +2,11 @@ package routing
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -19,31 +21,51 @@ type sharedSource struct{}
 func (sharedSource) Uint64() uint64 { return rand.Uint64() }
 
 // FindHolders returns up to count usable peers to ask for the content at
-// target, closest first. Inside the neighborhood it omits peers that hold
+// target, in the order of findMatching. Inside the neighborhood it omits peers that hold
 // nothing at that distance; outside it, any peer near target can refer further.
 func (t *Table) FindHolders(target uint64, count int, now time.Time) []wire.Contact {
+	subnets := placement.SubnetCounter{Limits: t.limits}
 	return t.findMatching(target, count, func(peer *Peer) bool {
 		return peer.IsUsable(now) && (peer.Position^target <= peer.Status.Reach || !t.isNeighbor(target))
-	})
+	}, func(peer *Peer) bool { return subnets.Admit(peer.getHost()) })
 }
 
-// FindClosest returns up to count usable peers, closest to target first.
+// FindClosest returns up to count usable peers, closest to target first. Surplus peers come last.
 func (t *Table) FindClosest(target uint64, count int, now time.Time) []wire.Contact {
-	return t.findMatching(target, count, func(peer *Peer) bool { return peer.IsUsable(now) })
+	return t.findMatching(target, count, func(peer *Peer) bool { return peer.IsUsable(now) }, func(peer *Peer) bool { return !peer.isSurplus })
 }
 
-// findMatching returns up to count peers that match, closest to target first.
-func (t *Table) findMatching(target uint64, count int, matches func(*Peer) bool) []wire.Contact {
+// FindReferrals answers a FindNodes from requester. Only a neighbor, which must agree
+// on the owners of records, learns the surplus peers.
+func (t *Table) FindReferrals(requester netip.AddrPort, target uint64, count int, now time.Time) []wire.Contact {
+	t.mutex.RLock()
+	isNeighbor := slices.ContainsFunc(t.getPrefixPeers(t.self, t.depth), func(peer *Peer) bool { return peer.Address == requester })
+	t.mutex.RUnlock()
+	if isNeighbor {
+		return t.FindClosest(target, count, now)
+	}
+	return t.findMatching(target, count, func(peer *Peer) bool { return peer.isCounted(now) }, nil)
+}
+
+// findMatching returns up to count peers that match, closest to target first. Those that a
+// non-nil isPreferred rejects follow all others, so that one subnet displaces no other peer.
+func (t *Table) findMatching(target uint64, count int, matches, isPreferred func(*Peer) bool) []wire.Contact {
 	contacts := make([]wire.Contact, 0, count)
+	var rejected []wire.Contact
 	for peer := range t.WalkClosest(target) {
 		if len(contacts) == count {
 			break
 		}
-		if matches(peer) {
+		if !matches(peer) {
+			continue
+		}
+		if isPreferred == nil || isPreferred(peer) {
 			contacts = append(contacts, peer.Contact)
+		} else {
+			rejected = append(rejected, peer.Contact)
 		}
 	}
-	return contacts
+	return append(contacts, rejected[:min(len(rejected), count-len(contacts))]...)
 }
 
 // SamplePeers returns up to count random usable peers that share their first
@@ -74,10 +96,13 @@ func (t *Table) appendSample(contacts []wire.Contact, position uint64, bitCount,
 	return contacts
 }
 
-// IsAmongClosest reports whether fewer than count usable peers whose radius
-// covers target are closer to it than this node.
+// IsAmongClosest reports whether fewer than count usable peers within the subnet limits,
+// whose radius covers target, are closer to it than this node.
 func (t *Table) IsAmongClosest(target uint64, count int, now time.Time) bool {
-	closest := t.findMatching(target, count, func(peer *Peer) bool { return peer.IsUsable(now) && peer.Position^target <= peer.Status.Radius })
+	subnets := placement.SubnetCounter{Limits: t.limits}
+	closest := t.findMatching(target, count, func(peer *Peer) bool {
+		return peer.IsUsable(now) && peer.Position^target <= peer.Status.Radius && subnets.Admit(peer.getHost())
+	}, nil)
 	return t.IsNeighbor(target) && (len(closest) < count || t.self^target < closest[count-1].Position^target)
 }
 

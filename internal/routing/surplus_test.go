@@ -1,8 +1,10 @@
 package routing
 
 import (
+	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -49,5 +51,33 @@ func TestOneAddressHasBoundedEntriesAndOneVote(t *testing.T) {
 	}
 	if sampledCount > 1 {
 		t.Errorf("a sample has %d peers at %v, expected at most 1", sampledCount, crowdedHost)
+	}
+}
+
+func TestOneAddressDisplacesNoPeerFromReferrals(t *testing.T) {
+	const hostCount = 20
+	table := NewTable(0, testLimits)
+	crowdedHost := addHost(table, hostCount, 1000)
+	for index := range byte(hostCount) {
+		addHost(table, index, 1)
+	}
+	for peer := range table.All() {
+		peer.Status.Radius, peer.Status.Reach = math.MaxUint64, math.MaxUint64
+	}
+	neighbor, stranger := table.peers[0].Address, netip.MustParseAddrPort("198.19.0.1:1")
+	for name, c := range map[string]struct {
+		contacts      []wire.Contact
+		expectedCount int
+	}{
+		"holders":                 {table.FindHolders(0, hostCount+1, startTime), 1},
+		"short reply, a neighbor": {table.FindReferrals(neighbor, 0, hostCount+1, startTime), 1},
+		"long reply, a neighbor":  {table.FindReferrals(neighbor, 0, wire.MaxNodeCount, startTime), neighborLimitFactor},
+		"long reply, a stranger":  {table.FindReferrals(stranger, 0, wire.MaxNodeCount, startTime), 1},
+	} {
+		totalCount := len(c.contacts)
+		otherCount := len(slices.DeleteFunc(c.contacts, func(contact wire.Contact) bool { return contact.Address.Addr() == crowdedHost }))
+		if otherCount != hostCount || totalCount-otherCount != c.expectedCount {
+			t.Errorf("%s: %d peers at %v and %d others, expected %d and %d", name, totalCount-otherCount, crowdedHost, otherCount, c.expectedCount, hostCount)
+		}
 	}
 }

@@ -45,12 +45,10 @@ func TestTableKeepsOrderAndSubnetLimits(t *testing.T) {
 			"advance": func(*rapid.T) { now = now.Add(8 * time.Minute) },
 			"": func(t *rapid.T) {
 				peerCounts, previousPosition := map[netip.Prefix]int{}, uint64(0)
-				for _, contact := range table.FindClosest(0, MaxTableSize, now) {
+				for _, contact := range table.FindReferrals(netip.AddrPort{}, 0, MaxTableSize, now) {
 					host, subnet := wire.GetHostPrefix(contact.Address.Addr()), wire.GetSubnetPrefix(contact.Address.Addr())
-					if peer, _ := table.GetPeer(contact); peer.isCounted(now) {
-						peerCounts[host]++
-						peerCounts[subnet]++
-					}
+					peerCounts[host]++
+					peerCounts[subnet]++
 					if peerCounts[host] > 1 || peerCounts[subnet] > 2 || contact.Position <= previousPosition || table.IsBanned(contact, now) {
 						t.Fatalf("contact %v is banned, out of order or over a subnet limit: %v", contact, peerCounts)
 					}

@@ -2,17 +2,23 @@ package serving_test
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 func TestHeaderIsServedWithoutReadingItsPayload(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		const dataSize = 500_000
+		const dataSize, scrubInterval = 500_000, 5 * time.Second
 		nodes, history := mesh.StartHolders(2, 1, dataSize)
 		var reply wire.GetReply
+		// The counter covers the whole process, so the request starts right after the scrub has read its batch.
+		timing.SleepAligned(t.Context(), scrubInterval)
+		synctest.Wait()
 		countBefore := countReadBytes(t)
 		nodes[0].Exchange(&wire.Get{Kind: content.KindHeader}, &reply)
 		testmesh.RequireEqual(t, "header", reply.Envelope.Header, history.Blocks[0].Header)
