@@ -4,38 +4,44 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
 	// maxIncomingBytes and maxSenderBytes bound the transfers in progress, from
-	// all senders and from one. A claim counts as one batch at most, because an
-	// announced size costs a liar nothing.
+	// all senders and from one, and are divided as in transport.Quota. A claim counts
+	// as one batch at most, because an announced size costs a liar nothing.
 	maxIncomingBytes = 32 << 20
 	maxSenderBytes   = 8 << 20
+	// maxBufferedBytes bounds the received bytes in memory. It ends only transfers that exceed MaxBatchSize.
+	maxBufferedBytes = 2 * wire.MaxRecordSize
 	// A transfer keeps other senders of its records waiting for claimGracePeriod
 	// plus the time that its bytes take at claimRate. After that a standby sender
 	// may start too, so a slow sender cannot block a key.
 	claimGracePeriod = 5 * time.Second
 	claimRate        = 100_000 // Bytes per second.
-	// After a claim ends without its records, its sender's claims keep nobody
-	// waiting for claimSuspension. Otherwise it could renew a claim forever.
+	// After a claim is overdue or ends without its records, its sender's claims reserve
+	// nothing for claimSuspension. Otherwise it could renew a claim forever.
 	claimSuspension     = 10 * time.Minute
 	maxSuspendedSenders = 1024
 )
 
 // claim is the records that one incoming offer is transferring.
 type claim struct {
-	ids    []content.ID
-	sender netip.AddrPort
-	size   int64
-	// expiry is zero if the sender is suspended.
+	ids  []content.ID
+	from netip.AddrPort
+	size int64
+	// bufferedSize is the number of bytes that the offer has delivered.
+	bufferedSize atomic.Int64
+	// expiry is zero if the claim is empty or its sender is suspended.
 	expiry time.Time
 	// isReceived is true while the records wait for the node's own disk.
 	isReceived bool
@@ -53,7 +59,7 @@ type admission struct {
 	mutex  sync.Mutex
 	claims map[*claim]struct{}
 	byID   map[content.ID]*claim
-	// suspensionEnds is keyed by claim.sender.
+	// suspensionEnds is keyed by getSuspensionKey.
 	suspensionEnds *simplelru.LRU[netip.AddrPort, time.Time]
 }
 
@@ -62,8 +68,9 @@ type admission struct {
 func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, status wire.Status, now time.Time) ([]wire.Verdict, *claim) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	granted := &claim{sender: wire.GetSenderKey(from), expiry: now.Add(claimGracePeriod)}
-	incomingSize, senderSize := a.sumIncoming(granted.sender, now)
+	granted := &claim{from: from, expiry: now.Add(claimGracePeriod)}
+	a.suspendOverdueSenders(now)
+	incoming := a.sumIncoming(from, now)
 	fill, hasWriteFault := a.archive.GetFill(), a.archive.GetUsage().WriteFault != nil
 	verdicts := make([]wire.Verdict, len(offer.Items))
 	for index, item := range offer.Items {
@@ -86,7 +93,7 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 		case !isCovered:
 			verdicts[index] = wire.VerdictRetry
 			a.archive.RequestedRadius.Store(max(a.archive.RequestedRadius.Load(), distance))
-		case incomingSize >= maxIncomingBytes || senderSize >= maxSenderBytes || !fill.HasRoom(incomingSize+size, priority):
+		case !incoming.HasShareLeft(maxIncomingBytes, maxSenderBytes) || !fill.HasRoom(incoming.Total+size, priority):
 			verdicts[index] = wire.VerdictRetry
 		default:
 			verdicts[index] = wire.VerdictSend
@@ -95,35 +102,72 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 		}
 	}
 	granted.expiry = granted.expiry.Add(time.Duration(min(granted.size, MaxBatchSize)) * time.Second / claimRate)
-	if a.isSuspended(granted.sender, now) {
+	if end, _ := a.suspensionEnds.Get(getSuspensionKey(from)); now.Before(end) || len(granted.ids) == 0 {
 		granted.expiry = time.Time{}
 	}
 	a.claims[granted] = struct{}{}
 	return verdicts, granted
 }
 
-// isSuspended reports whether sender has an overdue claim, or has recently failed to deliver one.
-func (a *admission) isSuspended(sender netip.AddrPort, now time.Time) bool {
-	for other := range a.claims {
-		if other.sender == sender && !other.expiry.IsZero() && !other.isActive(now) {
-			return true
-		}
+// getSuspensionKey identifies a public sender by its subnet, because it may have many addresses there.
+func getSuspensionKey(from netip.AddrPort) netip.AddrPort {
+	if wire.IsPublic(from.Addr()) {
+		return netip.AddrPortFrom(wire.GetSubnetPrefix(from.Addr()).Addr(), 0)
 	}
-	end, _ := a.suspensionEnds.Get(sender)
-	return now.Before(end)
+	return from
 }
 
-func (a *admission) sumIncoming(sender netip.AddrPort, now time.Time) (totalSize, senderSize int64) {
-	for active := range a.claims {
-		size := min(active.size, MaxBatchSize)
-		if active.isActive(now) {
-			totalSize += size
-		}
-		if active.sender == sender {
-			senderSize += size
+// suspendOverdueSenders ends the reservations of each sender that has an overdue claim. Their transfers continue.
+func (a *admission) suspendOverdueSenders(now time.Time) {
+	for other := range a.claims {
+		if !other.expiry.IsZero() && !other.isActive(now) {
+			a.suspendSender(other.from, now)
 		}
 	}
-	return totalSize, senderSize
+}
+
+func (a *admission) suspendSender(from netip.AddrPort, now time.Time) {
+	key := getSuspensionKey(from)
+	a.suspensionEnds.Add(key, now.Add(claimSuspension))
+	for other := range a.claims {
+		if getSuspensionKey(other.from) == key {
+			other.expiry = time.Time{}
+		}
+	}
+}
+
+// sumUsage adds up the sizes of all claims. A claim always counts for its own sender and group, and in the total if isReserved.
+func (a *admission) sumUsage(from netip.AddrPort, measure func(*claim) (size int64, isReserved bool)) (usage transport.Usage) {
+	sender, group := transport.GetQuotaKeys(from)
+	for other := range a.claims {
+		size, isReserved := measure(other)
+		if isReserved {
+			usage.Total += size
+		}
+		otherSender, otherGroup := transport.GetQuotaKeys(other.from)
+		if otherSender == sender {
+			usage.Sender += size
+		}
+		if otherGroup == group {
+			usage.Group += size
+		}
+	}
+	return usage
+}
+
+func (a *admission) sumIncoming(from netip.AddrPort, now time.Time) transport.Usage {
+	return a.sumUsage(from, func(other *claim) (int64, bool) { return min(other.size, MaxBatchSize), other.isActive(now) })
+}
+
+// chargeBufferedBytes adds byteCount to the memory of a claim, and reports whether its transfer may continue.
+func (a *admission) chargeBufferedBytes(granted *claim, byteCount int) bool {
+	if granted.bufferedSize.Add(int64(byteCount)) <= MaxBatchSize {
+		return true
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	usage := a.sumUsage(granted.from, func(other *claim) (int64, bool) { return other.bufferedSize.Load(), true })
+	return usage.HasShareLeft(maxBufferedBytes, maxBufferedBytes)
 }
 
 // retainClaim keeps a claim from expiring once its records have arrived.
@@ -139,7 +183,7 @@ func (a *admission) releaseClaim(granted *claim, now time.Time) {
 	defer a.mutex.Unlock()
 	delete(a.claims, granted)
 	if slices.ContainsFunc(granted.ids, func(id content.ID) bool { return !a.archive.Has(id) }) {
-		a.suspensionEnds.Add(granted.sender, now.Add(claimSuspension))
+		a.suspendSender(granted.from, now)
 	}
 	for _, id := range granted.ids {
 		if a.byID[id] == granted {

@@ -28,24 +28,26 @@ const (
 
 // fixture is an empty receiver behind a real transport.
 type fixture struct {
-	t       *testing.T
-	mesh    *testmesh.Mesh
-	history *testmesh.Ledger
-	archive *replication.Archive
-	contact wire.Contact
-	flags   atomic.Uint32
+	t        *testing.T
+	mesh     *testmesh.Mesh
+	history  *testmesh.Ledger
+	archive  *replication.Archive
+	receiver *replication.Receiver
+	contact  wire.Contact
+	flags    atomic.Uint32
 	// results receives the result of each ReceiveOffer.
 	results chan error
 }
 
 func newFixture(t *testing.T, mesh *testmesh.Mesh, capBytes int64, blockCount int) *fixture {
 	f := &fixture{
-		t: t, mesh: mesh, archive: mesh.OpenArchive(capBytes, new(commitment.State)), results: make(chan error, 16),
+		t: t, mesh: mesh, archive: mesh.OpenArchive(capBytes, new(commitment.State)), results: make(chan error, 32),
 		history: testmesh.NewLedger(t, mesh.Signers, testmesh.LongLedgerSize, blockCount, 20_000),
 	}
 	receiver := replication.NewReceiver(f.archive, mesh.Config.ID, func() wire.Status {
 		return wire.Status{Flags: wire.Flags(f.flags.Load()), Version: wire.NewVersion(f.archive.GetState().Version())}
 	}, func() {})
+	f.receiver = receiver
 	f.contact = mesh.StartPeer(testmesh.Script{
 		PrivateKey: f.archive.PrivateKey(),
 		OnRequest: func(request *transport.Request) {

@@ -31,12 +31,12 @@ type Receiver struct {
 	// ReceivedBytes and StoredBytes count the header and payload bytes of offered records.
 	ReceivedBytes, StoredBytes atomic.Uint64
 
-	archive       *Archive
-	getStatus     func() wire.Status
-	networkID     [32]byte
-	admission     admission
-	firstLogID    uint32
-	bufferedBytes atomic.Int64
+	archive      *Archive
+	getStatus    func() wire.Status
+	networkID    [32]byte
+	admission    admission
+	firstLogID   uint32
+	decodeBudget *decodeBudget
 	// onRepair is called when a neighbor has sent records that the node lacked.
 	onRepair func()
 }
@@ -45,7 +45,7 @@ type Receiver struct {
 func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Status, onRepair func()) *Receiver {
 	suspensionEnds, _ := simplelru.NewLRU[netip.AddrPort, time.Time](maxSuspendedSenders, nil)
 	return &Receiver{
-		archive: archive, getStatus: getStatus, networkID: networkID, onRepair: onRepair, firstLogID: rand.Uint32(),
+		archive: archive, getStatus: getStatus, networkID: networkID, onRepair: onRepair, firstLogID: rand.Uint32(), decodeBudget: newDecodeBudget(),
 		admission: admission{archive: archive, claims: make(map[*claim]struct{}), byID: make(map[content.ID]*claim), suspensionEnds: suspensionEnds},
 	}
 }
@@ -56,9 +56,7 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	verdicts, granted := r.admission.decideVerdicts(offer, stream.RemoteAddress(), reply.Status, time.Now())
 	releaseClaim := sync.OnceFunc(func() { r.admission.releaseClaim(granted, time.Now()) })
 	defer releaseClaim()
-	buffered := &bufferedStream{Stream: stream, total: &r.bufferedBytes}
-	defer buffered.releaseBytes()
-	stream, reply.Verdicts = buffered, verdicts
+	stream, reply.Verdicts = bufferedStream{Stream: stream, admission: &r.admission, granted: granted}, verdicts
 	if reply.NeedsState && offer.HasStatement {
 		reply.BaseRoot = r.archive.GetState().BaseRoot()
 	}
@@ -124,7 +122,7 @@ func (r *Receiver) receiveRecords(stream transport.Stream, offer *wire.Offer, ve
 		if len(encoded) == 0 {
 			continue
 		}
-		verified, canonical, err := r.verifyRecord(item.ID, encoded)
+		verified, proof, err := r.verifyRecord(stream.RemoteAddress(), item.ID, encoded, offer.Nonce)
 		if errors.Is(err, record.ErrUncommitted) {
 			continue
 		}
@@ -135,12 +133,13 @@ func (r *Receiver) receiveRecords(stream transport.Stream, offer *wire.Offer, ve
 		if err != nil {
 			return records, fmt.Errorf("%w: %w", ErrRejected, err)
 		}
-		records, proofs[index] = append(records, verified), canonical.ProveStorage(offer.Nonce, r.archive.NodeID())
+		records, proofs[index] = append(records, verified), proof
 	}
 	return records, upgradeErr
 }
 
-func (r *Receiver) verifyRecord(expectedID content.ID, encoded []byte) (*record.Record, record.Canonical, error) {
+// verifyRecord returns the verified record and its storage proof. The decompressed bytes do not outlive the call.
+func (r *Receiver) verifyRecord(from netip.AddrPort, expectedID content.ID, encoded []byte, nonce wire.Nonce) (*record.Record, []byte, error) {
 	received, err := record.Decode(encoded)
 	if err != nil {
 		return nil, nil, err
@@ -149,7 +148,12 @@ func (r *Receiver) verifyRecord(expectedID content.ID, encoded []byte) (*record.
 	if id := received.ID(); id != expectedID {
 		return nil, nil, fmt.Errorf("%w: record has ID %v, expected %v", content.ErrForged, id, expectedID)
 	}
-	return received.Verify(r.archive.GetState())
+	defer r.decodeBudget.acquireBytes(from, getDecodedSize(received))()
+	verified, canonical, err := received.Verify(r.archive.GetState())
+	if err != nil {
+		return nil, nil, err
+	}
+	return verified, canonical.ProveStorage(nonce, r.archive.NodeID()), nil
 }
 
 // AnswerChallenge reads the challenged records from disk and confirms those within the radius.
@@ -199,23 +203,17 @@ func (r *Receiver) AnswerInventory(inventory *wire.Inventory) *wire.InventoryRep
 	return reply
 }
 
-// bufferedStream counts the bytes that an offer has made the node hold in memory.
+// bufferedStream charges the bytes that an offer has made the node hold in memory to its claim.
 type bufferedStream struct {
 	transport.Stream
-	total *atomic.Int64
-	count int64
+	admission *admission
+	granted   *claim
 }
 
-func (s *bufferedStream) Read(buffer []byte) (int, error) {
-	const maxBufferedBytes = 2 * wire.MaxRecordSize
+func (s bufferedStream) Read(buffer []byte) (int, error) {
 	count, err := s.Stream.Read(buffer)
-	s.count += int64(count)
-	if s.total.Add(int64(count)) > maxBufferedBytes && s.count > MaxBatchSize {
+	if !s.admission.chargeBufferedBytes(s.granted, count) {
 		return count, errors.New("too many offered bytes are buffered")
 	}
 	return count, err
-}
-
-func (s *bufferedStream) releaseBytes() {
-	s.total.Add(-s.count)
 }

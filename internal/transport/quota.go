@@ -29,6 +29,17 @@ type Quota struct {
 	countByGroup  map[netip.Prefix]int
 }
 
+// Usage is the amount of a resource that all senders hold, that one sender holds, and that its group holds.
+type Usage struct {
+	Total, Sender, Group int64
+}
+
+// HasShareLeft reports whether the sender may take more of capacity, by the rule of Quota.
+func (u Usage) HasShareLeft(capacity, senderLimit int64) bool {
+	free := capacity - u.Total
+	return free > 0 && u.Sender*capacity < senderLimit*(free+u.Sender) && u.Group*100 < groupPercent*(free+u.Group)
+}
+
 // NewQuota returns a quota of capacity slots, of which a sender may hold
 // senderLimit while no other holds any.
 func NewQuota(capacity, senderLimit int) *Quota {
@@ -38,7 +49,8 @@ func NewQuota(capacity, senderLimit int) *Quota {
 	}
 }
 
-func getQuotaKeys(from netip.AddrPort) (sender netip.AddrPort, group netip.Prefix) {
+// GetQuotaKeys returns the sender and the group of an address, as Quota defines them.
+func GetQuotaKeys(from netip.AddrPort) (sender netip.AddrPort, group netip.Prefix) {
 	if wire.IsPublic(from.Addr()) {
 		return wire.GetSenderKey(from), wire.GetSubnetPrefix(from.Addr())
 	}
@@ -47,11 +59,11 @@ func getQuotaKeys(from netip.AddrPort) (sender netip.AddrPort, group netip.Prefi
 
 // TryAcquire reports whether the sender at from got a slot. If so, call Release after its use.
 func (q *Quota) TryAcquire(from netip.AddrPort) bool {
-	sender, group := getQuotaKeys(from)
+	sender, group := GetQuotaKeys(from)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	freeCount, senderCount, groupCount := q.capacity-q.usedCount, q.countBySender[sender], q.countByGroup[group]
-	if senderCount*q.capacity >= q.senderLimit*(freeCount+senderCount) || groupCount*100 >= groupPercent*(freeCount+groupCount) {
+	usage := Usage{Total: int64(q.usedCount), Sender: int64(q.countBySender[sender]), Group: int64(q.countByGroup[group])}
+	if !usage.HasShareLeft(int64(q.capacity), int64(q.senderLimit)) {
 		return false
 	}
 	q.usedCount++
@@ -62,7 +74,7 @@ func (q *Quota) TryAcquire(from netip.AddrPort) bool {
 
 // Release returns a slot of the sender at from.
 func (q *Quota) Release(from netip.AddrPort) {
-	sender, group := getQuotaKeys(from)
+	sender, group := GetQuotaKeys(from)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.usedCount--
