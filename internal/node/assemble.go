@@ -116,7 +116,10 @@ func (n *node) buildParts() {
 
 // buildMaintenance builds the parts that keep the stored records complete and within the cap.
 func (n *node) buildMaintenance() {
-	sender := &replication.Sender{Streams: n.streams, NetworkID: n.config.Network.ID, Throttle: n.uplink.NewThrottle(uplink.PriorityBackground)}
+	sender := &replication.Sender{
+		Streams: n.streams, NetworkID: n.config.Network.ID,
+		Throttle: n.uplink.NewThrottle(uplink.PriorityBackground), UrgentThrottle: n.uplink.NewThrottle(uplink.PriorityFill),
+	}
 	n.repairer = repair.New(repair.Node{
 		Self: n.self, Network: n.config.Network, Archive: n.archive, Table: n.table, Prober: n.prober, Endpoint: n.endpoint, Logger: n.logger,
 		Sender: sender, GetStatus: n.GetStatus, LookUpPeers: n.lookUpPeers, Reject: n.penalties.newRejecter(reasonStorage),

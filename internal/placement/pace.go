@@ -26,7 +26,7 @@ const (
 
 // IsPaced reports whether the record is saved, so that its offers can wait.
 func (p *Plan) IsPaced() bool {
-	return p.CountCopies() >= network.SavedCopies
+	return p.CountCopies() >= network.SavedCopies && !p.IsEndangered()
 }
 
 // ComputeRepairRate returns the bytes per second that each holder of a paced
@@ -58,7 +58,7 @@ func (v *View) ComputeOfferDelay(plan *Plan, position uint64) time.Duration {
 		turn = len(plan.Holders)
 	}
 	group := time.Duration(min((turn+groupSize-1)/groupSize, maxGroup))
-	if plan.CountCopies() < v.GetRepairGoal().LiveCopies {
+	if plan.CountCopies() < v.GetRepairGoal().LiveCopies || plan.IsEndangered() {
 		return group * shortStandbyDelay
 	}
 	return group * standbyDelay
@@ -72,7 +72,7 @@ func (v *View) ComputeExchangeDelay(plan *Plan, position uint64, index int) time
 	switch member := &v.Members[index]; {
 	case member.Position^position > member.Status.Radius:
 		return lastResortDelay
-	case plan.IsPaced() && member.Status.Flags.Has(wire.FlagNearlyFull):
+	case plan.CountCopies() >= network.SavedCopies && member.Status.Flags.Has(wire.FlagNearlyFull):
 		return exchangeDelay
 	default:
 		return 0

@@ -69,6 +69,12 @@ func (p *Plan) CountCopies() int {
 	return len(p.Holders) + len(p.Inquiries)
 }
 
+// IsEndangered reports whether the record is probably unsaved, whatever CountCopies
+// says: it has too few known holders, and more of the asked owners lack it than hold it.
+func (p *Plan) IsEndangered() bool {
+	return len(p.Holders) < network.SavedCopies && len(p.Offers)+len(p.candidates) > len(p.Holders)
+}
+
 func (p *Plan) countProjectedCopies() int {
 	return p.CountCopies() + len(p.Offers)
 }

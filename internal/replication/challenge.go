@@ -81,6 +81,8 @@ type Result struct {
 	Status wire.Status
 	// Outcomes has one entry for each item.
 	Outcomes []Outcome
+	// Pace is that of an offer by a Sender with a Throttle. It is also set after an error.
+	Pace Pace
 }
 
 // Challenge asks peer to prove that it holds at most wire.MaxChallengeCount

@@ -26,13 +26,15 @@ type Sender struct {
 	NetworkID ledger.Hash
 	// Throttle, if set, blocks until byteCount more bytes may be sent.
 	Throttle transport.Throttle
+	// UrgentThrottle, if set, replaces Throttle while a transfer falls behind the progress that its receiver requires.
+	UrgentThrottle transport.Throttle
 }
 
 // Offer places at most wire.MaxOfferCount items on peer. state must commit to
 // them; the peer receives it if its own is older, so an offer of no items
 // delivers a checkpoint. A wrong proof gives record.ErrInvalidConfirmation, and
 // a peer without capacity for the offer gives transport.ErrBusy.
-func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment.State, items []Item, isPublished bool) (Result, error) {
+func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment.State, items []Item, isPublished bool) (result Result, err error) {
 	challenge := newChallenge(items)
 	offer := &wire.Offer{Nonce: challenge.Nonce, Version: wire.NewVersion(state.Version()), IsPublished: isPublished, HasStatement: state.Statement() != nil}
 	for _, item := range items {
@@ -51,7 +53,10 @@ func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment
 	if len(reply.Verdicts) != len(items) || reply.NeedsState && state.Checkpoint() == nil {
 		return Result{}, fmt.Errorf("%w: reply does not match the offer of %d records", wire.ErrMalformed, len(items))
 	}
-	if err := sendContent(transport.EnforceProgress(ctx, stream, s.Throttle), &reply, state, items); err != nil {
+	meter := &paceMeter{sender: s}
+	err = sendContent(transport.EnforceProgress(ctx, stream, meter.getThrottle()), &reply, state, items)
+	defer func(pace Pace) { result.Pace = pace }(meter.finishSample())
+	if err != nil {
 		return Result{}, err
 	}
 
@@ -60,7 +65,7 @@ func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment
 	if err := wire.ReadMessage(stream, wire.MaxControlFrameSize, &confirmation); err != nil {
 		return Result{}, err
 	}
-	result, err := checkConfirmation(s.NetworkID, peer, challenge, &confirmation, items)
+	result, err = checkConfirmation(s.NetworkID, peer, challenge, &confirmation, items)
 	// A peer skips a record that its newer state lacks. That says nothing about its space.
 	isSuperseded := isPublished && result.Status.Version.IsNewerThan(state.Version())
 	for index, outcome := range result.Outcomes {

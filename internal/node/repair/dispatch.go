@@ -130,9 +130,9 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 	r.dispatchOffers(ctx, current, offering, demands)
 }
 
-// admitInquiry paces inquiries after a restart, unless an unsaved record or a hand-off depends on them.
+// admitInquiry paces inquiries after a restart, unless a record that may be unsaved or a hand-off depends on them.
 func (r *Repairer) admitInquiry(current *pass) bool {
-	return current.now.After(r.pacingEndTime) || current.BelowSavedCount > 0 || r.handOffRadius != placement.MaxRadius || r.inquiries.AllowN(current.now, 1)
+	return current.now.After(r.pacingEndTime) || current.BelowSavedCount+current.endangeredCount > 0 || r.handOffRadius != placement.MaxRadius || r.inquiries.AllowN(current.now, 1)
 }
 
 // selectInquiries starts with the records that known has never answered for. They count as
@@ -183,7 +183,7 @@ func (r *Repairer) recordResult(ctx context.Context, peer recipient, kind taskKi
 		failureLimit = 1 // A ban applies only to the node's own table.
 	case errors.Is(err, transport.ErrBusy):
 		failureLimit = maxBusyCount
-	case err != nil && liveness.IsEndpointLate(r.Endpoint):
+	case errors.Is(err, errThrottled) || err != nil && liveness.IsEndpointLate(r.Endpoint):
 		isOwnFault = true
 	case err != nil:
 		isSilent = !r.Prober.Probe(peer.Contact)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 // RunDuePasses runs passes at now until no page is due, and calls afterPass after each. It starts no exchange.
@@ -30,4 +31,11 @@ func (r *Repairer) AnswerInquiries(getHolding func() placement.Holding) (answerC
 	}
 	r.invalidatePlans()
 	return answerCount
+}
+
+// RunWithLateness is Run on a host whose timers fire late by lateness.
+func (r *Repairer) RunWithLateness(ctx context.Context, lateness time.Duration) {
+	defer r.tasks.Wait()
+	schedule := passSchedule{meanLateness: lateness}
+	timing.RepeatAligned(ctx, passInterval, func() { r.runDuePass(ctx, &schedule, lateness) })
 }

@@ -192,6 +192,17 @@ func (i staticIdentity) GetContact() wire.Contact           { return i.Contact }
 func (staticIdentity) GetStatus() wire.Status               { return ownerStatus }
 func (staticIdentity) ObservePong(wire.Contact, *wire.Pong) {}
 
+// newRepairer returns the repairer of a node that holds history, knows peers and answers no request.
+func newRepairer(t *testing.T, mesh *testmesh.Mesh, history *testmesh.Ledger, peers []wire.Contact) *repair.Repairer {
+	table, self := mesh.NewTable(peers...), mesh.Requester
+	identity, archive := staticIdentity{self.Contact}, mesh.OpenArchive(node.MinCap, history.State, history.Records...)
+	return repair.New(repair.Node{
+		Self: wire.Contact{Position: archive.NodeID().Position()}, Network: mesh.Config, Archive: archive, Table: table, Sender: &self.Sender,
+		Prober: routing.NewProber(t.Context(), self.Endpoint, table, identity), Endpoint: self.Endpoint, Logger: slog.New(slog.DiscardHandler),
+		GetStatus: identity.GetStatus, Reject: func(_ wire.Contact, err error) { t.Errorf("a peer was banned without proof: %v", err) },
+	})
+}
+
 func TestClaimsOfPeerThatDefersEveryProofDoNotCount(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		var claimants []wire.Contact
@@ -208,13 +219,7 @@ func TestClaimsOfPeerThatDefersEveryProofDoNotCount(t *testing.T) {
 				}
 			}}).Contact)
 		}
-		history, table, self := testmesh.NewLedger(t, mesh.Signers, 1, 1, 100), mesh.NewTable(claimants...), mesh.Requester
-		identity, archive := staticIdentity{self.Contact}, mesh.OpenArchive(node.MinCap, history.State, history.Records...)
-		repairer := repair.New(repair.Node{
-			Self: wire.Contact{Position: archive.NodeID().Position()}, Network: mesh.Config, Archive: archive, Table: table,
-			Prober: routing.NewProber(t.Context(), self.Endpoint, table, identity), Endpoint: self.Endpoint, Logger: slog.New(slog.DiscardHandler),
-			GetStatus: identity.GetStatus, Reject: func(_ wire.Contact, err error) { t.Errorf("a peer was banned without proof: %v", err) },
-		})
+		repairer := newRepairer(t, mesh, testmesh.NewLedger(t, mesh.Signers, 1, 1, 100), claimants)
 		go repairer.Run(t.Context())
 		testmesh.WaitUntil(t, time.Minute, "the record counts as unsaved", func() bool { return repairer.GetSummary().BelowSavedCount == 1 })
 	})

@@ -3,6 +3,8 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -14,7 +16,7 @@ import (
 )
 
 const (
-	// maxConcurrentOffers peers are offered records at once, which fills the repair share of an uplink.
+	// Up to maxConcurrentOffers peers are offered records at once, which fills the repair share of an uplink.
 	maxConcurrentOffers = 6
 	// refusalBackoff gives other peers their turn after a paced batch that stored nothing.
 	refusalBackoff = 4 * time.Second
@@ -25,6 +27,8 @@ const (
 	// firstPacedOrder puts paced offers after all others.
 	firstPacedOrder = math.MaxUint8 + 1
 )
+
+var errThrottled = errors.New("the node's own upload limit delayed the offer")
 
 // getOfferOrder returns the sort key of a record's offers: unpaced ones first, and then the fewest copies.
 func (p *page) getOfferOrder(slot int) int {
@@ -42,7 +46,7 @@ func (r *Repairer) dispatchOffers(ctx context.Context, current *pass, offering [
 			advanceDeadline(&current.nextTime, batchTime)
 			return
 		}
-		if r.offerCount.Load() == maxConcurrentOffers {
+		if r.offerCount.Load() >= r.offerLimit {
 			return
 		}
 		r.offerCount.Add(1)
@@ -109,7 +113,10 @@ func (r *Repairer) sendOffers(ctx context.Context, peer recipient, queue []uint6
 		if !isAccepted {
 			refund() // A peer that takes nothing must not delay the others.
 		}
-		if err != nil {
+		r.adjustOfferLimit(result.Pace, err)
+		if err != nil && result.Pace.IsThrottled() {
+			return fmt.Errorf("%w: %w", errThrottled, err)
+		} else if err != nil {
 			return err
 		}
 		r.recordOutcomes(peer, items, result, placement.HoldingDeclined, r.recordBatch(peer.partner, result, isPaced))
@@ -118,6 +125,18 @@ func (r *Repairer) sendOffers(ctx context.Context, peer recipient, queue []uint6
 		}
 	}
 	return nil
+}
+
+// adjustOfferLimit keeps concurrent offers from dividing the uplink into rates at which their receivers abort them.
+func (r *Repairer) adjustOfferLimit(pace replication.Pace, offerErr error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case offerErr != nil && pace.IsSlow():
+		r.offerLimit = max(r.offerLimit/2, 1)
+	case offerErr == nil && pace.IsFast():
+		r.offerLimit = min(r.offerLimit+1, maxConcurrentOffers)
+	}
 }
 
 // takeBatch returns the leading records of queue that the peer is still due and

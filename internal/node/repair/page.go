@@ -69,6 +69,7 @@ type page struct {
 
 	// The latest plans found the following.
 	belowTargetCount, belowSavedCount int
+	unconfirmedCount, endangeredCount int
 	// unpaced are the records whose offers cannot wait.
 	unpaced slotSet
 	// repairRate is the bytes per second that complete the paced offers in time.

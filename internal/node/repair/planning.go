@@ -55,6 +55,8 @@ func (r *Repairer) planPages(current *pass) {
 	for _, planned := range list.pages {
 		current.BelowTargetCount += planned.belowTargetCount
 		current.BelowSavedCount += planned.belowSavedCount
+		current.unconfirmedCount += planned.unconfirmedCount
+		current.endangeredCount += planned.endangeredCount
 		current.repairRate += planned.repairRate
 		advanceDeadline(&current.nextTime, planned.dueTime)
 	}
@@ -65,6 +67,7 @@ func (r *Repairer) planPage(current *pass, index int) {
 	planned, now := r.pages.pages[index], r.pages.encodeTime(current.now)
 	planned.dueTime = current.now.Add(idlePassInterval)
 	planned.belowTargetCount, planned.belowSavedCount, planned.unpaced, planned.repairRate = 0, 0, 0, 0
+	planned.unconfirmedCount, planned.endangeredCount = 0, 0
 	var departing slotSet
 	for slot := range planned.used.listSlots() {
 		if planned.records[slot].distance > r.plannedRadius {
@@ -230,6 +233,12 @@ func (r *Repairer) applyPlan(current *pass, neighborhood *region, planned *page,
 	}
 	if copyCount < network.SavedCopies {
 		planned.belowSavedCount++
+	}
+	if ownCount := copyCount - plan.CountCopies(); len(plan.Holders)+ownCount < network.SavedCopies {
+		planned.unconfirmedCount++
+	}
+	if plan.IsEndangered() {
+		planned.endangeredCount++
 	}
 }
 

@@ -30,8 +30,8 @@ import (
 const (
 	// passInterval is the pace of passes while there is work.
 	passInterval = time.Second
-	// Timers that fire late show that the host is short of CPU. Unless a record is
-	// unsaved, passes are then latenessFactor times the mean lateness apart, so that
+	// Timers that fire late show that the host is short of CPU. Unless a partner has failed or a
+	// record may be unsaved, passes are then latenessFactor times the mean lateness apart, so that
 	// repair leaves the processor to reads. It takes 2 ms to have an effect.
 	latenessFactor      = 500
 	latenessSampleCount = 8
@@ -82,6 +82,10 @@ type Summary struct {
 	KnownNodeCount int
 	// BelowTargetCount and BelowSavedCount are the records with fewer live copies than that.
 	BelowTargetCount, BelowSavedCount int
+
+	// BelowSavedCount takes unasked owners for holders. unconfirmedCount does not, and
+	// endangeredCount is those of its records that most of the owners that have answered lack.
+	unconfirmedCount, endangeredCount int
 }
 
 // Repairer runs a node's repair. It is safe for concurrent use.
@@ -106,6 +110,8 @@ type Repairer struct {
 	inquiries     *rate.Limiter // It applies until pacingEndTime.
 	pacingEndTime time.Time
 	nextPassTime  time.Time
+	// offerLimit is the number of concurrent offers that the uplink sustains.
+	offerLimit int32
 	// These are the earliest times for a HolderCheck.
 	nextCheckTime, nextOptionalCheckTime time.Time
 	// plannedRadius is the node's own radius in regions; plans omit its copies beyond that.
@@ -119,7 +125,7 @@ type Repairer struct {
 func New(node Node) *Repairer {
 	r := &Repairer{
 		Node: node, pacer: pacer{phase: rand.N(maxRepairPhase)}, pages: newPageList(node.Archive, time.Now()),
-		nodeCount: placement.PeakCount{Window: placement.PartitionWindow}, handOffRadius: placement.MaxRadius,
+		nodeCount: placement.PeakCount{Window: placement.PartitionWindow}, handOffRadius: placement.MaxRadius, offerLimit: maxConcurrentOffers,
 		replans: rate.NewLimiter(rate.Every(replanInterval), replanBurst), inquiries: rate.NewLimiter(rate.Every(inquiryInterval), network.SavedCopies),
 	}
 	if node.Archive.GetUsage().RecordCount > 0 {
@@ -149,15 +155,37 @@ func (r *Repairer) IsSending() bool {
 // Run works until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
 	defer r.tasks.Wait()
-	var lateness time.Duration
-	var passTime time.Time
-	timing.RepeatAligned(ctx, passInterval, func() {
-		lateness += (timing.GetLateness(passInterval) - lateness) / latenessSampleCount
-		if r.GetSummary().BelowSavedCount > 0 || time.Since(passTime) >= min(lateness*latenessFactor, maxPassInterval) {
-			passTime = time.Now()
-			r.RunPass(ctx)
+	var schedule passSchedule
+	timing.RepeatAligned(ctx, passInterval, func() { r.runDuePass(ctx, &schedule, timing.GetLateness(passInterval)) })
+}
+
+// passSchedule is the state of runDuePass.
+type passSchedule struct {
+	meanLateness time.Duration
+	passTime     time.Time
+}
+
+// runDuePass runs a pass unless lateness, that of the caller's timer, postpones it.
+func (r *Repairer) runDuePass(ctx context.Context, schedule *passSchedule, lateness time.Duration) {
+	schedule.meanLateness += (lateness - schedule.meanLateness) / latenessSampleCount
+	if time.Since(schedule.passTime) >= min(schedule.meanLateness*latenessFactor, maxPassInterval) ||
+		r.GetSummary().unconfirmedCount > 0 || r.hasPartnerFailed() {
+		schedule.passTime = time.Now()
+		r.RunPass(ctx)
+	}
+}
+
+// hasPartnerFailed reports whether a partner that the latest plans take for live has gone silent.
+func (r *Repairer) hasPartnerFailed() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	for peer := range r.Table.All() {
+		if known := r.partners[peer.Position]; peer.IsPartner && known != nil && known.Liveness == placement.Live && peer.GetLiveness(now) != placement.Live {
+			return true
 		}
-	})
+	}
+	return false
 }
 
 // RunPass plans the pages that are due, and starts the exchanges that they need.

@@ -1,0 +1,66 @@
+package repair_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+func TestLastHolderRepairsOverSlowUplink(t *testing.T) {
+	const bytesPerSecond = 128_000 / 8
+	for name, test := range map[string]struct{ uploadLimit, linkRate int64 }{
+		"upload limit": {uploadLimit: bytesPerSecond},
+		"link rate":    {linkRate: bytesPerSecond},
+	} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			others := mesh.StartNodes(12, nil)
+			holder := mesh.StartNodes(1, func(config *node.Config) { config.UploadLimit = test.uploadLimit })[0]
+			history := testmesh.NewLedger(t, mesh.Signers, 4, 4, 200_000)
+			holder.StoreRecords(history.State, history.Records...)
+			mesh.SetLink(holder.Address.Addr(), netsim.Config{RTT: testmesh.RoundTrip, Uplink: test.linkRate})
+			waitForCopies(t, 3*time.Minute, others, 1, history.Records...)
+		})
+	}
+}
+
+func TestLateNodeRepairsLastCopyAtOnce(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		mesh.Config.TargetCopies = network.SavedCopies
+		nodes, history := mesh.StartNodes(40, nil), testmesh.NewLedger(t, mesh.Signers, 1, 1, 100)
+		repairer := newRepairer(t, mesh, history, mesh.ListContacts())
+		for _, holder := range nodes {
+			holder.StoreRecords(history.State)
+		}
+		go repairer.RunWithLateness(t.Context(), 40*time.Millisecond)
+		// The first pass that plans the record is at 20 s, and the next regular one at 40 s.
+		waitForCopies(t, 26*time.Second, nodes, 1, history.Records...)
+	})
+}
+
+func TestLateNodePlansAtOnceAfterFailureOfPartner(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartHolders(network.SavedCopies-1, 1, 100)
+		repairer := newRepairer(t, mesh, history, mesh.ListContacts())
+		go repairer.RunWithLateness(t.Context(), 40*time.Millisecond)
+		time.Sleep(65 * time.Second)
+		testmesh.RequireEqual(t, "BelowSavedCount", repairer.GetSummary().BelowSavedCount, 0)
+		nodes[0].Stop()
+		repairer.Table.RecordFailure(nodes[0].Contact, time.Now())
+		testmesh.WaitUntil(t, 2*time.Second, "the record counts as unsaved", func() bool { return repairer.GetSummary().BelowSavedCount == 1 })
+	})
+}
+
+func TestRestartedNodeRepairsLastCopyAtOnce(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartNodes(60, nil), testmesh.NewLedger(t, mesh.Signers, 1, 1, 100)
+		time.Sleep(30 * time.Second)
+		nodes[0].StoreRecords(history.State, history.Records...)
+		nodes[0].Stop()
+		nodes[0].Start()
+		waitForCopies(t, 15*time.Second, nodes[1:], 1, history.Records...)
+	})
+}
