@@ -121,18 +121,21 @@ func (r slowResolver) LookupNetIP(ctx context.Context, family, host string) ([]n
 func TestFastestReplyOfRetiredSignersIsNotAccepted(t *testing.T) {
 	// A shorter forged ledger denies that the block exists.
 	for _, forgedCount := range []int{2, 6} {
-		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-			m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), mesh.Signers, forgedCount, nil)
-			m.runOnEveryRoute(t, func(route string, createClient func(client.Options) *client.Client) {
-				for index := range 3 * newClientCount {
-					kind, reference := content.Kind(index%2), []content.Reference{content.ByNumber(3), content.ByHash(m.history.Hashes[3]), content.Latest()}[index%3]
-					piece, err := createClient(client.Options{Now: func() time.Time { return time.UnixMilli(m.history.State.Version().Time) }}).Fetch(t.Context(), kind, reference)
-					if err != nil || piece.Hash != m.history.Hashes[3] {
-						t.Errorf("%s: %v %v is not the real block, error %v", route, kind, reference, err)
+		// Nobody renews a checkpoint, so each mesh serves only the fetches that end while it is fresh.
+		for meshIndex := range newClientCount {
+			testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+				m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), mesh.Signers, forgedCount, nil)
+				m.runOnEveryRoute(t, func(route string, createClient func(client.Options) *client.Client) {
+					for index, reference := range []content.Reference{content.ByNumber(3), content.ByHash(m.history.Hashes[3]), content.Latest()} {
+						kind := content.Kind((meshIndex + index) % 2)
+						piece, err := createClient(client.Options{}).Fetch(t.Context(), kind, reference)
+						if err != nil || piece.Hash != m.history.Hashes[3] {
+							t.Errorf("%s: %v %v is not the real block, error %v", route, kind, reference, err)
+						}
 					}
-				}
+				})
 			})
-		})
+		}
 	}
 }
 
