@@ -3,12 +3,14 @@ package export
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/gofrs/flock"
 
+	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
 	"github.com/nuvola-mesh/nuvola/internal/era"
 )
 
@@ -61,6 +63,42 @@ func (d *outputDirectory) listArchives(format era.Format) error {
 			return err
 		}
 		d.pathsByEpoch[epoch] = append(d.pathsByEpoch[epoch], path)
+	}
+	return nil
+}
+
+// removeChecksums precedes each change of the archives, so that checksums.txt never describes others.
+func (d *outputDirectory) removeChecksums() error {
+	if err := os.Remove(filepath.Join(d.path, checksumsFileName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(d.path)
+}
+
+func (d *outputDirectory) moveArchive(oldPath, newPath string) error {
+	if err := d.removeChecksums(); err != nil {
+		return err
+	}
+	if err := os.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(d.path)
+}
+
+func (d *outputDirectory) removeArchive(path string) error {
+	if err := d.removeChecksums(); err != nil {
+		return err
+	}
+	return os.Remove(path)
+}
+
+func (d *outputDirectory) renameCorruptArchives(paths []string) error {
+	for _, path := range paths {
+		if err := d.moveArchive(path, path+corruptSuffix); err != nil {
+			return err
+		}
 	}
 	return nil
 }

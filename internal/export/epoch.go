@@ -9,7 +9,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
 	"github.com/nuvola-mesh/nuvola/internal/era"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
@@ -17,20 +16,24 @@ import (
 // exportEpoch leaves exactly one archive of the epoch in the output directory.
 func (e *exporter) exportEpoch(ctx context.Context, epoch uint64) (completed verifiedArchive, err error) {
 	last := min(e.Last, (epoch+1)*era.EpochSize-1)
-	existing, err := e.verifyExistingArchives(ctx, epoch)
+	existing, corruptPaths, err := e.verifyExistingArchives(ctx, epoch)
 	if err != nil {
 		return completed, err
 	}
 	action := "wrote"
 	if len(existing) > 0 && existing[0].summary.LastNumber() >= last {
 		completed, action = existing[0], "verified and kept"
-	} else if completed, err = e.writeArchive(ctx, epoch, last); err != nil {
+		err = e.directory.renameCorruptArchives(corruptPaths)
+	} else {
+		completed, err = e.writeArchive(ctx, epoch, last, corruptPaths)
+	}
+	if err != nil {
 		return completed, err
 	}
 	for _, superseded := range existing {
 		// Only a prefix of the completed archive is deleted, so no block is lost.
 		if superseded.path != completed.path && completed.summary.Hashes[len(superseded.summary.Hashes)-1] == superseded.summary.LastHash() {
-			err = errors.Join(err, os.Remove(superseded.path))
+			err = errors.Join(err, e.directory.removeArchive(superseded.path))
 		}
 	}
 	if err == nil {
@@ -43,7 +46,8 @@ func (e *exporter) exportEpoch(ctx context.Context, epoch uint64) (completed ver
 	return completed, nil
 }
 
-func (e *exporter) writeArchive(ctx context.Context, epoch, last uint64) (verifiedArchive, error) {
+// writeArchive renames corruptPaths only once their replacement is complete, so that a failed fetch removes no epoch.
+func (e *exporter) writeArchive(ctx context.Context, epoch, last uint64, corruptPaths []string) (verifiedArchive, error) {
 	file, err := os.Create(filepath.Join(e.directory.stagingPath, "archive.tmp"))
 	if err != nil {
 		return verifiedArchive{}, err
@@ -57,10 +61,10 @@ func (e *exporter) writeArchive(ctx context.Context, epoch, last uint64) (verifi
 		return verifiedArchive{}, err
 	}
 	path := filepath.Join(e.OutputDirectory, era.FormatFileName(e.Format, e.NetworkName, summary))
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := e.directory.renameCorruptArchives(corruptPaths); err != nil {
 		return verifiedArchive{}, err
 	}
-	return verifiedArchive{path: path, summary: summary}, atomicfile.SyncDirectory(e.OutputDirectory)
+	return verifiedArchive{path: path, summary: summary}, e.directory.moveArchive(file.Name(), path)
 }
 
 func (e *exporter) writeBlocks(ctx context.Context, file *os.File, epoch, last uint64) (*era.Summary, error) {

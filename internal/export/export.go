@@ -48,7 +48,8 @@ type Fetcher interface {
 // Options describes an export.
 type Options struct {
 	// First and Last are inclusive. First is rounded down to the start of its
-	// epoch, as the formats require. The last archive may be partial.
+	// epoch, as the formats require. The last archive may be partial. The range
+	// grows where a partial archive would precede that of the next epoch.
 	First, Last     uint64
 	Format          era.Format
 	OutputDirectory string
@@ -86,12 +87,13 @@ func Run(ctx context.Context, fetcher Fetcher, options Options) (paths []string,
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, e.directory.releaseLock()) }()
-	if err := e.selectNetworkName(ctx); err != nil {
-		return nil, err
-	}
 	if offset := e.First % era.EpochSize; offset != 0 {
 		e.printProgress("starting at block %d instead of %d: archives start at a multiple of %d", e.First-offset, e.First, era.EpochSize)
 		e.First -= offset
+	}
+	e.extendRange()
+	if err := e.selectNetworkName(ctx); err != nil {
+		return nil, err
 	}
 	for epoch := e.First / era.EpochSize; epoch <= e.Last/era.EpochSize; epoch++ {
 		completed, err := e.exportEpoch(ctx, epoch)
@@ -100,6 +102,7 @@ func Run(ctx context.Context, fetcher Fetcher, options Options) (paths []string,
 		}
 		paths, e.previous = append(paths, completed.path), completed.summary
 	}
+	e.reportMissingEpochs()
 	return paths, e.directory.writeChecksums(ctx, paths)
 }
 

@@ -5,14 +5,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
 	"github.com/nuvola-mesh/nuvola/internal/era"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 )
@@ -63,8 +61,5 @@ func (e *exporter) renameArchive(path string) (string, error) {
 		return path, nil
 	}
 	newPath := filepath.Join(e.OutputDirectory, e.NetworkName+"-"+rest)
-	if err := os.Rename(path, newPath); err != nil {
-		return path, err
-	}
-	return newPath, atomicfile.SyncDirectory(e.OutputDirectory)
+	return newPath, e.directory.moveArchive(path, newPath)
 }

@@ -3,12 +3,14 @@ package export
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"os"
+	"io/fs"
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/internal/era"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // corruptSuffix is appended to the name of an archive that fails verification.
@@ -21,32 +23,32 @@ type verifiedArchive struct {
 }
 
 // verifyExistingArchives returns the intact archives of the epoch, longest
-// first, after comparing all their blocks with the mesh. It renames
-// corrupt ones.
-func (e *exporter) verifyExistingArchives(ctx context.Context, epoch uint64) ([]verifiedArchive, error) {
-	var archives []verifiedArchive
+// first, after comparing all their blocks with the mesh, and the paths of the corrupt ones.
+func (e *exporter) verifyExistingArchives(ctx context.Context, epoch uint64) (archives []verifiedArchive, corruptPaths []string, err error) {
 	for _, path := range e.directory.pathsByEpoch[epoch] {
 		summary, err := verifyArchive(ctx, path, epoch)
 		if ctx.Err() != nil {
-			return nil, ctx.Err()
+			return nil, nil, ctx.Err()
+		}
+		// Neither an I/O error nor an unknown fork shows that the content is wrong.
+		if errors.As(err, new(*fs.PathError)) || errors.Is(err, ledger.ErrUpgradeRequired) {
+			return nil, nil, fmt.Errorf("cannot verify an existing archive: %w; make it readable, or move it away to export it again", err)
 		}
 		if err != nil {
-			e.printProgress("%v; renaming it to %s", err, path+corruptSuffix)
-			if err := os.Rename(path, path+corruptSuffix); err != nil {
-				return nil, err
-			}
+			e.printProgress("%v; it will be replaced, and kept as %s", err, path+corruptSuffix)
+			corruptPaths = append(corruptPaths, path)
 			continue
 		}
 		if err := e.compareWithMesh(ctx, path, summary, min(e.finalCount-1, summary.LastNumber())); err != nil {
-			return nil, err
+			return nil, nil, err
 		} else if summary.LastNumber() >= e.finalCount {
-			return nil, fmt.Errorf("archive %s cannot be verified: its blocks %d-%d are %w as final blocks; use another output directory",
+			return nil, nil, fmt.Errorf("archive %s cannot be verified: its blocks %d-%d are %w as final blocks; use another output directory",
 				path, e.finalCount, summary.LastNumber(), client.ErrNotYetAvailable)
 		}
 		archives = append(archives, verifiedArchive{path: path, summary: summary})
 	}
 	slices.SortFunc(archives, func(a, b verifiedArchive) int { return cmp.Compare(b.summary.LastNumber(), a.summary.LastNumber()) })
-	return archives, nil
+	return archives, corruptPaths, nil
 }
 
 // compareWithMesh compares one hash, which covers all earlier blocks through
