@@ -3,7 +3,9 @@
 package test
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -76,4 +78,38 @@ func TestRefusedFleetStartKeepsStoredFlags(t *testing.T) {
 			t.Errorf("the refused %s changed settings.json to %s", flag, actual)
 		}
 	}
+}
+
+func TestFailedNodesDoNotStopFleet(t *testing.T) {
+	t.Parallel()
+	// Only this test uses the address, so its ports are free.
+	const listenIP, firstPort = "127.0.99.1", 19990
+	networkFile := strings.TrimSpace(harness.MustRun(t, "network", "init", "--dir", t.TempDir()).Stdout)
+	fleet := harness.CreateDevnet(t)
+	identities := harness.MustRun(t, "fleet", "init", "--dir", fleet.Directory, "--network", networkFile,
+		"--nodes", "3", "--listen-ip", listenIP, "--first-port", fmt.Sprint(firstPort)).Stdout
+	harness.MustRun(t, append([]string{"network", "add-bootnodes", "--network", networkFile}, strings.Fields(identities)...)...)
+
+	// Node 0 fails before its start, and node 1 after it.
+	badDirectory := filepath.Join(fleet.Directory, "data", "node-0")
+	if err := errors.Join(os.Rename(badDirectory, badDirectory+".moved"), os.WriteFile(badDirectory, nil, 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	socket, err := net.ListenPacket("udp", fmt.Sprintf("%s:%d", listenIP, firstPort+1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	result := harness.Run(t, "fleet", "up", "--dir", fleet.Directory)
+	for _, expected := range []string{"2 of 3 nodes failed", "node-0", "node-1 exited"} {
+		if result.ExitCode != 1 || !strings.Contains(result.Stderr, expected) {
+			t.Fatalf("fleet up gave %+v, expected exit code 1 and %q", result, expected)
+		}
+	}
+	harness.MustRun(t, "status", fleet.LoadManifest(t).Processes[2].MetricsURL)
+
+	if err := errors.Join(socket.Close(), os.Remove(badDirectory), os.Rename(badDirectory+".moved", badDirectory)); err != nil {
+		t.Fatal(err)
+	}
+	harness.MustRun(t, "fleet", "up", "--dir", fleet.Directory)
 }

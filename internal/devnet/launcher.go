@@ -34,6 +34,7 @@ type child struct {
 type launcher struct {
 	children []*child
 	progress io.Writer
+	failures *nodeFailures
 }
 
 // start starts each of processes that has the given role and no PID, and sets
@@ -43,12 +44,12 @@ func (l *launcher) start(ctx context.Context, processes []Process, role string) 
 	reporter := createReporter()
 	err := runConcurrently(ctx, len(processes), func(index int) (err error) {
 		process := &processes[index]
-		if process.Role != role || process.PID != 0 {
+		if process.Role != role || process.PID != 0 || l.failures.hasFailed(*process) {
 			return nil
 		}
 		reporter.Do(func() { fmt.Fprintf(l.progress, "starting %s\n", process.Name()) })
 		if started[index], err = startChild(*process); err != nil {
-			return fmt.Errorf("start %s: %w", process.Name(), err)
+			return l.failures.isolateError(process.Name(), fmt.Errorf("start %s: %w", process.Name(), err))
 		}
 		process.PID = started[index].PID
 		return nil
@@ -101,6 +102,7 @@ func (l *launcher) checkChildren(isStopFatal bool) (err error) {
 		default:
 			fmt.Fprintf(l.progress, "%s was stopped by a signal\n", c.Name())
 		}
+		err = l.failures.isolateError(c.Name(), err)
 		return true
 	})
 	return err

@@ -54,7 +54,7 @@ func prepareGroup(ctx context.Context, options Options, isStart bool) (*group, e
 		return nil, err
 	}
 	if options.Fleet != nil {
-		err = g.prepareFleet(ctx)
+		err = g.prepareFleet(ctx, isStart)
 	} else {
 		err = g.prepareDevnet(ctx)
 	}
@@ -111,19 +111,23 @@ func (s *settings) adoptOptions(options Options) error {
 	return nil
 }
 
-func (g *group) prepareFleet(ctx context.Context) (err error) {
+func (g *group) prepareFleet(ctx context.Context, isStart bool) (err error) {
 	if g.network, err = network.Load(g.getNetworkFile()); err != nil {
 		return err
 	}
+	// The file of another network must fail before it is stored.
+	if isStart && (!g.IsCreated || g.NetworkID == g.network.ID) {
+		g.launcher.failures = &nodeFailures{byName: make(map[string]error)}
+	}
 	g.NetworkID = g.network.ID
-	return g.initNodes(ctx, g.isNodeStopped)
+	return g.initNodes(ctx, g.isNodeStopped, g.launcher.failures)
 }
 
 func (g *group) prepareDevnet(ctx context.Context) (err error) {
 	if err := g.claimDirectory(); err != nil {
 		return err
 	}
-	if err := g.initNodes(ctx, g.isNodeStopped); err != nil {
+	if err := g.initNodes(ctx, g.isNodeStopped, nil); err != nil {
 		return err
 	}
 	if err := g.prepareSource(ctx); err != nil {
@@ -143,8 +147,8 @@ func (g *group) isNodeStopped(index int) bool {
 }
 
 // initNodes extends s.Nodes to the node count, and reads or creates the key of
-// each selected node.
-func (s *settings) initNodes(ctx context.Context, isSelected func(index int) bool) error {
+// each selected node. The failure of a node that has no key yet is always fatal.
+func (s *settings) initNodes(ctx context.Context, isSelected func(index int) bool, failures *nodeFailures) error {
 	for index := len(s.Nodes); index < s.Options.NodeCount; index++ {
 		s.Nodes = append(s.Nodes, nodeSettings{CapBytes: s.Options.drawCap(index)})
 	}
@@ -156,6 +160,8 @@ func (s *settings) initNodes(ctx context.Context, isSelected func(index int) boo
 		publicKey, err := node.InitDataDirectory(directory, s.NetworkID, s.Nodes[index].CapBytes)
 		if err == nil {
 			s.Nodes[index].PublicKey = ledger.Hash(publicKey)
+		} else if s.Nodes[index].PublicKey != (ledger.Hash{}) {
+			return failures.isolateError(formatName(RoleNode, index), err)
 		}
 		return err
 	})

@@ -17,13 +17,14 @@ import (
 // Up creates the devnet or fleet in options.Directory, or starts the stopped
 // processes of the one that is there. If it fails or ctx is cancelled, it stops
 // every process that it started. Otherwise they outlive the caller and ctx.
+// The failure of single nodes of a fleet gives an error too, but the others keep running.
 func Up(ctx context.Context, options Options) (manifest *Manifest, err error) {
 	err = withGroup(ctx, options, true, func(g *group) error {
 		manifest, err = g.start(ctx)
 		if err != nil {
 			return errors.Join(err, g.launcher.stopChildren())
 		}
-		return nil
+		return g.launcher.failures.joinErrors(len(g.Nodes))
 	})
 	return manifest, err
 }
@@ -135,7 +136,7 @@ func AddCustomNodes(ctx context.Context, directory string, templates []NodeTempl
 			}
 		}
 		isAdded := func(index int) bool { return index >= firstNode }
-		if err := stored.initNodes(ctx, isAdded); err != nil {
+		if err := stored.initNodes(ctx, isAdded, nil); err != nil {
 			return err
 		}
 		if err := stored.reassignMetricsAddresses(isAdded); err != nil {

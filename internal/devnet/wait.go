@@ -75,7 +75,9 @@ func (g *group) checkReady(ctx context.Context, process Process) error {
 
 // waitUntilReady waits for those of processes that this operation started.
 func (g *group) waitUntilReady(ctx context.Context, processes []Process) error {
-	pending := slices.DeleteFunc(processes, func(process Process) bool { return g.runningPIDs[process.Name()] != 0 })
+	pending := slices.DeleteFunc(processes, func(process Process) bool {
+		return g.runningPIDs[process.Name()] != 0 || g.launcher.failures.hasFailed(process)
+	})
 	totalCount, progressTime := len(pending), time.Now()
 	reporter := createReporter()
 	for len(pending) > 0 {
@@ -86,15 +88,26 @@ func (g *group) waitUntilReady(ctx context.Context, processes []Process) error {
 		if err := g.launcher.checkChildren(true); err != nil {
 			return err
 		}
+		stillPending = slices.DeleteFunc(stillPending, g.launcher.failures.hasFailed)
 		if len(stillPending) < len(pending) {
 			progressTime = time.Now()
 		} else if time.Since(progressTime) > stallTimeout {
-			return fmt.Errorf("%s is not ready after %s: %w; %s", pending[0].Name(), stallTimeout, firstError, quoteLog(pending[0].LogFile, 0))
+			return g.failUnready(pending, firstError)
 		}
 		reporter.Do(func() {
 			fmt.Fprintf(g.Options.Progress, "%d of %d %s processes are ready\n", totalCount-len(stillPending), totalCount, pending[0].Role)
 		})
 		pending = stillPending
+	}
+	return nil
+}
+
+func (g *group) failUnready(processes []Process, cause error) error {
+	for _, process := range processes {
+		err := fmt.Errorf("%s is not ready after %s: %w; %s", process.Name(), stallTimeout, cause, quoteLog(process.LogFile, 0))
+		if err = g.launcher.failures.isolateError(process.Name(), err); err != nil {
+			return err
+		}
 	}
 	return nil
 }
