@@ -5,6 +5,7 @@ package test
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/era/eratest"
 	"github.com/nuvola-mesh/nuvola/internal/rpc"
 	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
+	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 
@@ -28,7 +30,7 @@ func TestWalletLibraries(t *testing.T) {
 	t.Parallel()
 	prepareSDK(t)
 	configPath := filepath.Join(t.TempDir(), "config.json")
-	requireNoError(t, os.WriteFile(configPath, []byte(`{"chainId": 7}`), 0o644))
+	requireNoError(t, os.WriteFile(configPath, fmt.Appendf(nil, `{"chainId": %d}`, synthetic.ChainID), 0o644))
 	mesh := harness.StartDevnet(t, "--nodes", "10", "--blocks", "1010", "--block-size", "1kB", "--live-block-size", "10kB", "--block-interval", "1s", "--chain-config", configPath)
 
 	headerFetcher := rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 10_001}))

@@ -124,8 +124,11 @@ test('the provider reports a timeout as an error, never as null', async () => {
   ]);
 });
 
-test('the provider announces its chain once', async () => {
-  const provider = new NuvolaProvider(await createClient([ignoreRequest]), { chainConfig: { config: { chainId: 17 } } });
+test('the provider announces its chain once', async (t) => {
+  const client = await createClient([ignoreRequest]);
+  // A private ledger of one empty block does not contradict the chain ID.
+  t.mock.method(client, 'fetchPiece', () => Promise.resolve({ ...BLOCK, number: 0, body: Uint8Array.of(0xc2, 0xc0, 0xc0) }));
+  const provider = new NuvolaProvider(client, { chainConfig: { config: { chainId: 17 } } });
   const events: unknown[] = [];
   const removedListener = (): number => events.push('removed');
   provider.on('connect', (info) => events.push(info)).on('connect', removedListener).removeListener('connect', removedListener);
