@@ -133,6 +133,7 @@ export class NuvolaClient {
     this.#throwIfCanceled(options.signal);
     const head = this.#heads.recordPoll();
     if (!head) return this.#fetchLatest(kind, options);
+    this.#rotations.throwIfContradicted();
     return kind === 'header' ? head : this.#heads.getPiece(kind, head, () => this.#fetchNewest(kind, head.number, options));
   }
 

@@ -1,5 +1,7 @@
 import assert from 'node:assert/strict';
+import type { RequestListener } from 'node:http';
 import { test } from 'node:test';
+import { setTimeout } from 'node:timers/promises';
 
 import { RLP } from '@ethereumjs/rlp';
 
@@ -97,6 +99,40 @@ test('the fastest reply is not accepted if retired signers have signed it', asyn
 test('three fast forgers among eight entry nodes do not end the wait for witnesses', async () => {
   const gateways = [{ ...FORGER, count: 3 }, { ...HONEST_GROUP, count: 5 }].flatMap(createGateways);
   for (let count = 0; count < 6; count++) assert.equal((await (await createLedgerClient(gateways)).fetchPiece('header', 2)).hash, computeBlockHash(2));
+});
+
+test('a minority of forgers deceives no client while the honest entry nodes are a second slower', async () => {
+  for (const [forgerCount, honestCount] of [[1, 2], [4, 4], [7, 9]] as const) {
+    const gateways = [{ ...FORGER, count: forgerCount }, { ...HONEST_GROUP, count: honestCount, delay_ms: 1000 }].flatMap(createGateways);
+    await Promise.all(Array.from({ length: 3 }, async () => {
+      assert.equal((await (await createLedgerClient(gateways)).fetchPiece('header', 2)).hash, computeBlockHash(2));
+    }));
+  }
+});
+
+test('a client keeps asking for rotations until a majority has answered, and then asks one entry node at a time', async (t) => {
+  const readClock = performance.now.bind(performance);
+  let offsetMs = 0;
+  t.mock.method(performance, 'now', () => readClock() + offsetMs);
+  const [forger, rotated] = [createGateway(FORGER), createGateway(HONEST_GROUP)];
+  const failRequest: RequestListener = (_, response) => response.writeHead(502).end();
+  for (const [initial, intervalMs] of [[failRequest, 5000], [forger, 31_000]] as const) {
+    let honest = initial;
+    // Caches hold the forged pieces, so only a request for rotations can expose the forger.
+    const serveRequest: RequestListener = (request, response) =>
+      (request.url?.startsWith('/v1/rotations/') ? honest : forger)(request, response.setHeader('Cache-Control', 'max-age=86400'));
+    const client = await createLedgerClient([forger, serveRequest, serveRequest], { timeoutMs: 500 });
+    await client.fetchPiece('header', 2);
+    honest = rotated;
+    await assert.rejects(async () => {
+      for (let count = 0; count < 6; count++) {
+        offsetMs += intervalMs;
+        await client.fetchPiece('header', 2);
+        await setTimeout(200);
+      }
+    }, { name: 'UnavailableError' });
+    client.close();
+  }
 });
 
 test('a second successor is an error, also after a restart', async () => {

@@ -103,7 +103,7 @@ test('requireCanonical accepts an unconfirmed block only if it is served by numb
 test('the provider gives null for a replayed hash of a replaced block', async () => {
   const group = { ...STALE_GROUP, age_ms: 0, held_unconfirmed: 5 };
   const [current, replaying] = [createGateway(group), createGateway({ ...group, age_ms: 5000, fork_number: 14 })];
-  const client = await createClient([(request, response) => (request.url?.includes('/0x') ? replaying : current)(request, response)]);
+  const client = await createClient([(request, response) => (request.url?.startsWith('/v1/header/0x') ? replaying : current)(request, response)]);
   assert.equal(await new NuvolaProvider(client).request({ method: 'eth_getHeaderByHash', params: [computeBlockHash(14, 14)] }), null);
 });
 
@@ -111,7 +111,7 @@ test('latest is the parent of a block that is replaced during the fetch', async 
   const group = { ...STALE_GROUP, age_ms: 0, held_unconfirmed: 5 };
   let gateway = createGateway({ ...group, age_ms: 5000, fork_number: 14 });
   const client = await createClient([(request, response) => {
-    if (request.url?.includes('/0x')) gateway = createGateway(group);
+    if (request.url?.startsWith('/v1/header/0x')) gateway = createGateway(group);
     gateway(request, response);
   }], { confirmations: 0 });
   assert.equal((await client.fetchPiece('header', 'latest')).hash, computeBlockHash(13));

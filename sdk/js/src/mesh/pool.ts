@@ -84,6 +84,11 @@ export class Pool {
       .sort((a, b) => criteria.reduce((order, getValue) => order || getValue(a) - getValue(b), 0));
   }
 
+  /** Returns up to `count` entry nodes, in an order that no peer can influence. */
+  sampleEntries(count: number): Peer[] {
+    return this.#entries.slice(0, count);
+  }
+
   /** Returns the number of sessions that are asked before any entry node. */
   countLeadingSessions(): number {
     const peers = this.rankPeers();

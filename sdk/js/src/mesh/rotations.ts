@@ -1,6 +1,5 @@
 // The keys of a retired signer set may have leaked, and their holder may be the first to answer. So the outcome of a query is
-// held while a peer is being asked for the rotations behind its checkpoint, and until witnesses have had the time to show one.
-// signers.go in the Go package fetch has the same rules, and gives the reasons of the constants.
+// held while a peer is being asked for the rotations behind its checkpoint, and until a majority of the entry nodes has had the time to show one.
 import { encodeHex, type Hex } from '../bytes.js';
 import { ConflictingHistoriesError, NotYetAvailableError, UnavailableError, type UnknownSignersError } from '../errors.js';
 import { parseBytes } from '../network.js';
@@ -13,27 +12,12 @@ import { SILENCE_TIMEOUT_MS } from './peer.js';
 import type { Pool } from './pool.js';
 import { runWithTimeout, waitForDelay } from './timeout.js';
 import type { CheckpointTracker } from './view.js';
+import { MAX_HOLD_MS, WitnessRound } from './witnesses.js';
 
 const SLOT_NAME = 'signers';
-const WITNESS_COUNT = 3;
-/** A new client probes at most twice as many peers as it needs for its witnesses and one spare. */
-const MIN_WITNESS_WEIGHT = 1 / 2;
-const WITNESS_INTERVAL_MS = 60 * 60_000;
-/** How long the first witness waits for a second one. Two wait half as long for a third. */
-const WITNESS_DELAY_MS = 300;
-const MAX_INQUIRY_DELAY_MS = 1500;
 const FINAL_CLAIM_COUNT = 256;
 /** An encoded reply starts with at least this byte, and a rotation with its small format version. */
 const RLP_LIST_TAG = 0xc0;
-
-/** The peers that vouch for the signers. Only those that were known before any of them answered count. */
-interface WitnessRound {
-  /** By the wall clock, which advances while a device sleeps. */
-  startWallTime: number;
-  candidateUrls: Set<string>;
-  witnessUrls: Set<string>;
-  firstReplyTime?: number;
-}
 
 /** Extends a client's signer chain from its peers, and keeps it in the saved state. */
 export class RotationFollower {
@@ -50,8 +34,17 @@ export class RotationFollower {
 
   constructor(readonly chain: SignerChain, private readonly pool: Pool, private readonly anchor: Anchor, private readonly checkpoints: CheckpointTracker) {
     const sendPing = pool.sendProbe;
-    // A new client sends its probes anyway, so its witnesses cost no request.
-    pool.sendProbe = (connection, signal) => (this.#needsWitnesses() ? this.#askWitness(connection, signal) : sendPing(connection, signal));
+    // A request for rotations also measures the round trip, so it replaces a ping.
+    pool.sendProbe = async (connection, signal) => {
+      const round = this.#round;
+      if (!round || (!round.pendingUrls.has(connection.url) && round.getHoldEndTime() <= performance.now())) return sendPing(connection, signal);
+      try {
+        await this.#askWitness(connection, signal);
+      } finally {
+        round.pendingUrls.delete(connection.url);
+        this.#notifyHolds();
+      }
+    };
   }
 
   /** Verifies the saved rotations again, so the storage is not trusted. */
@@ -72,9 +65,15 @@ export class RotationFollower {
       await this.#holdOutcome(signal);
       this.throwIfConflicting();
       if (rotationCount !== this.chain.rotationCount) continue;
-      if (this.#contradicted?.rotationCount === rotationCount) throw new ConflictingHistoriesError(`the signers have signed two values of ${this.#contradicted.subject}`);
+      this.throwIfContradicted();
       return outcome;
     }
+  }
+
+  /** Throws if the current signers have signed two successors, or two values of something final. */
+  throwIfContradicted(): void {
+    this.throwIfConflicting();
+    if (this.#contradicted?.rotationCount === this.chain.rotationCount) throw new ConflictingHistoriesError(`the signers have signed two values of ${this.#contradicted.subject}`);
   }
 
   throwIfConflicting(): void {
@@ -96,7 +95,7 @@ export class RotationFollower {
    * whether they are known now. A peer that withholds them only loses its own reply.
    */
   async fetchRotations(connection: Connection, unknown: UnknownSignersError): Promise<boolean> {
-    this.#inquiries.set(unknown, performance.now() + MAX_INQUIRY_DELAY_MS);
+    this.#inquiries.set(unknown, performance.now() + MAX_HOLD_MS);
     await Promise.allSettled([runWithTimeout(SILENCE_TIMEOUT_MS, [this.pool.lifetime.signal], async (signal) => {
       const requestedIds = new Set<string>();
       // The peer's chain may branch off before the client's current set.
@@ -125,12 +124,11 @@ export class RotationFollower {
   }
 
   #probeWitnesses(): void {
-    const peers = this.pool.rankAll();
-    if (!this.#round || Math.abs(Date.now() - this.#round.startWallTime) > WITNESS_INTERVAL_MS) {
-      this.#round = { startWallTime: Date.now(), candidateUrls: new Set(peers.map(({ connection }) => connection.url)), witnessUrls: new Set() };
+    if (!this.#round || this.#round.isExpired()) {
+      this.#round = new WitnessRound(this.pool);
       this.probedCheckpoints.clear();
     }
-    if (this.#needsWitnesses()) for (const peer of peers.slice(0, WITNESS_COUNT + 1)) this.pool.probePeer(peer, performance.now());
+    this.#round.advanceRequests(performance.now());
   }
 
   /** Any response shows that the peer is live, but only a valid page makes it a witness. */
@@ -152,32 +150,15 @@ export class RotationFollower {
   }
 
   #addWitness(url: string): void {
-    if (!this.#round?.candidateUrls.has(url) || !this.#needsWitnesses()) return;
-    this.#round.firstReplyTime ??= performance.now();
-    this.#round.witnessUrls.add(url);
+    this.#round?.recordReply(url, performance.now());
     this.#notifyHolds();
-  }
-
-  /** Returns when the wait for witnesses ends. Before the first reply, that is always after `now`. */
-  #getWitnessDeadline(now: number): number {
-    if (!this.#round) return 0;
-    const { candidateUrls, witnessUrls, firstReplyTime = now } = this.#round;
-    // A few fast forgers are the first three among many probed peers more easily than among four, so the shares stay those of four.
-    const weight = Math.min(Math.max((WITNESS_COUNT + 1) / candidateUrls.size, MIN_WITNESS_WEIGHT), 1);
-    const count = Math.max(Math.floor(witnessUrls.size * weight), 1);
-    return count >= Math.min(candidateUrls.size, WITNESS_COUNT) ? 0 : firstReplyTime + WITNESS_DELAY_MS / count;
-  }
-
-  #needsWitnesses(): boolean {
-    const now = performance.now();
-    return this.#getWitnessDeadline(now) > now;
   }
 
   async #holdOutcome(signal: AbortSignal): Promise<void> {
     const outcomeTime = performance.now();
-    if (this.#round) this.#round.firstReplyTime ??= outcomeTime;
+    this.#round?.recordReply(undefined, outcomeTime);
     for (;;) {
-      const durationMs = Math.min(Math.max(this.#getWitnessDeadline(outcomeTime), ...this.#inquiries.values()), outcomeTime + MAX_INQUIRY_DELAY_MS) - performance.now();
+      const durationMs = Math.min(Math.max(this.#round?.getHoldEndTime() ?? 0, ...this.#inquiries.values()), outcomeTime + MAX_HOLD_MS) - performance.now();
       if (durationMs <= 0) return;
       if (signal.aborted) throw new UnavailableError('other nodes have not confirmed that the signers of the reply are current');
       await waitForDelay(Math.ceil(durationMs), AbortSignal.any([signal, this.#change.signal]));
