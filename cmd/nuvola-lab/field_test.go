@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/nuvola-mesh/nuvola/internal/lab/check"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/jsonlines"
 	"github.com/nuvola-mesh/nuvola/internal/lab/kernelnet"
@@ -27,10 +28,14 @@ func requireNamespaces(t *testing.T) {
 	network.Close()
 }
 
-// runScenario does not assert the exit code, which also depends on the machine's speed.
+// runScenario asserts every promise but the latency of P3, which depends on the machine's speed.
 func runScenario(t *testing.T, words string) (result scenario.Result) {
 	requireNamespaces(t)
 	startLab(t, "scenario "+words+" --json", "--dir", t.TempDir()).Wait(t).DecodeJSON(t, &result)
+	isViolated := func(v check.Verdict) bool { return v.ViolationCount > 0 && v.Promise != "P3" }
+	if len(result.Verdicts) != 5 || slices.ContainsFunc(result.Verdicts, isViolated) || result.Load.FailureCount > 0 {
+		t.Errorf("expected no failed request and no violated promise:\n%s", result.FormatReport())
+	}
 	return result
 }
 

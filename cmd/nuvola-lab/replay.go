@@ -45,7 +45,7 @@ check command judges them. Ctrl-C completes the requests in flight.`,
 	flags := command.Flags()
 	flags.StringVar(&f.traceFile, "trace", "", "trace `FILE` to read")
 	flags.StringVar(&f.historyFile, "history", "", "history `FILE` to write")
-	flags.DurationVar(&f.config.Timeout, "timeout", 10*time.Second, "timeout of each request, from its scheduled time; 0 selects a native client's own")
+	flags.DurationVar(&f.config.Timeout, "timeout", 0, "deadline of each request, from its scheduled time (default: the client's own timeout)")
 	flags.Var(&f.shard, "shard", "replay only the clients whose value is i modulo n")
 	flags.TimeVar(&f.config.StartAt, "start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `TIME` of trace time 0 (default: at once)")
 	flags.DurationVar(&f.factory.MaxClockSkew, "clock-skew", 0, "largest random offset of a client's clock")
@@ -74,8 +74,8 @@ check command judges them. Ctrl-C completes the requests in flight.`,
 
 func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, err error) {
 	config := f.config
-	if config.Timeout < 0 || config.Timeout == 0 && f.factory.UsesHTTPS() {
-		return report, cli.NewUsageError("--timeout %s must be positive, or 0 for native clients", config.Timeout)
+	if config.Timeout < 0 {
+		return report, cli.NewUsageError("--timeout %s must not be negative", config.Timeout)
 	}
 	if f.factory.ClientType != "" && !slices.Contains(replay.ClientTypes, f.factory.ClientType) {
 		return report, cli.NewUsageError("--client-type %q is not one of %s", f.factory.ClientType, strings.Join(replay.ClientTypes, ", "))

@@ -27,6 +27,13 @@ func (f *fixture) addHoldingNode() {
 	time.Sleep(time.Minute) // The offer's connection closes.
 }
 
+// addSoleHoldingNode leaves a node that has no live peer to refer to.
+func (f *fixture) addSoleHoldingNode() {
+	f.addHoldingNode()
+	f.mesh.Nodes[1].Stop()
+	time.Sleep(time.Minute)
+}
+
 func (f *fixture) requireValidReply(result *fetch.Result) {
 	f.t.Helper()
 	piece, err := content.VerifyReply(f.fetcher.Anchor, blockKey, result.BuildReply(content.KindBlock))
@@ -109,23 +116,23 @@ func TestForgerOfManifestAloneIsBanned(t *testing.T) {
 func TestReturningClientGetsPayloadWithFirstReply(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		f := newFixture(t, mesh, 30_000)
-		f.addHoldingNode()
+		f.addSoleHoldingNode()
 		f.requireBlock(wire.PurposeInteractive, 3*testmesh.RoundTrip)
 		time.Sleep(time.Minute)
 		requestCount := mesh.Requester.Counters.SentRequests.Load()
 		f.requireBlock(wire.PurposeInteractive, 2*testmesh.RoundTrip-time.Millisecond)
-		testmesh.RequireEqual(t, "requests beyond one Get for each node", int(mesh.Requester.Counters.SentRequests.Load()-requestCount)-len(mesh.Nodes), 0)
+		testmesh.RequireEqual(t, "request count", mesh.Requester.Counters.SentRequests.Load()-requestCount, 1)
 	})
 }
 
 func TestKnownCheckpointIsOmitted(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		f := newFixture(t, mesh, 100)
-		f.addHoldingNode()
+		f.addSoleHoldingNode()
 		measureBytes := func() int {
-			return testmesh.CountBytesTo(slices.DeleteFunc(mesh.CaptureDatagrams(func() {
+			return testmesh.CountBytesTo(mesh.CaptureDatagrams(func() {
 				f.requireValidReply(f.requireBlock(wire.PurposeInteractive, time.Second))
-			}), func(datagram testmesh.Datagram) bool { return datagram.From != f.seeds[0].Address }), mesh.Requester.Address)
+			}), mesh.Requester.Address)
 		}
 		if first, second, size := measureBytes(), measureBytes(), len(f.history.State.Checkpoint().Encode()); first-second < size {
 			t.Errorf("the replies have %d and %d bytes, with a checkpoint of %d", first, second, size)

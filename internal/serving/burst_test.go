@@ -14,6 +14,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/record"
@@ -118,8 +119,8 @@ func sortNodes(nodes []*testmesh.Node, id content.ID) {
 }
 
 // measureLoad sends each request from a new client, a third of them by hash, and returns the p99 latency.
-func (m *burstMesh) measureLoad(name string, rate int, selectNumber func(index int) int) time.Duration {
-	latencies := make([]time.Duration, int(float64(rate)*burstDuration.Seconds()))
+func (m *burstMesh) measureLoad(name string, rate int, duration time.Duration, selectNumber func(index int) int) time.Duration {
+	latencies := make([]time.Duration, int(float64(rate)*duration.Seconds()))
 	var fetching sync.WaitGroup
 	var queryCount, receivedSize, verifiedSize atomic.Uint64
 	for index := range latencies {
@@ -164,13 +165,25 @@ func TestBurstForUncachedBlock(t *testing.T) { runBurst(t, false) }
 
 func TestBurstFromOneCarrierAddress(t *testing.T) { runBurst(t, true) }
 
+func TestSuddenBurstMeetsLatencyPromise(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		p99 := startBurstMesh(t, mesh, false).measureLoad("hot block", 5**burstRate, *burstDuration/5, func(int) int { return 0 })
+		knownissue.ExpectFailure(t, "F84", func(t testing.TB) {
+			if p99 > 2*time.Second {
+				t.Errorf("p99 of the hot block is %v, expected at most 2 s", p99)
+			}
+		})
+	})
+}
+
 func runBurst(t *testing.T, isBehindCarrier bool) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		m, otherP99 := startBurstMesh(t, mesh, isBehindCarrier), make(chan time.Duration)
 		go func() {
-			otherP99 <- m.measureLoad("other blocks", *burstNodeCount/4, func(index int) int { return 1 + index%otherBlockCount })
+			otherP99 <- m.measureLoad("other blocks", *burstNodeCount/4, *burstDuration, func(index int) int { return 1 + index%otherBlockCount })
 		}()
-		if p99 := m.measureLoad("hot block", *burstRate, func(int) int { return 0 }); p99 > 3*time.Second {
+		// This limit detects regressions. TestSuddenBurstMeetsLatencyPromise asserts the promised one.
+		if p99 := m.measureLoad("hot block", *burstRate, *burstDuration, func(int) int { return 0 }); p99 > 3*time.Second {
 			t.Errorf("p99 of the hot block is %v, expected at most 3 s", p99)
 		}
 		if p99 := <-otherP99; p99 > 2*time.Second {

@@ -61,14 +61,14 @@ func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference c
 	seen := evidence{witnesses: map[string]bool{}, unplaced: map[string]bool{}}
 	defer func() { p.sessions.recordFetchEnd(seen.piece != nil) }()
 	query := gatewayclient.NewPieceQuery(key, p.anchor)
-	query.OnStep = p.sessions.openMissing
+	query.OnStep, query.ProgressTimeout = p.sessions.openMissing, client.DefaultTimeout
 	query.Accept = func(url string, response gatewayclient.Response) (isFinal bool, err error) {
 		err = p.acceptResponse(key, url, response, &seen)
 		return seen.piece != nil || seen.denial != nil || len(seen.unplaced) >= witnessCount, err
 	}
 	err := p.pool.RunQuery(ctx, query)
 	if hasWitnesses := func() bool { return p.round.collectWitnesses(seen.witnesses, startTime) >= witnessCount }; seen.denial != nil && !hasWitnesses() {
-		err = p.pool.RunQuery(ctx, gatewayclient.Query{Path: "/v1/checkpoint", SizeLimit: gatewayclient.MaxControlSize, NeedsWitnesses: true,
+		err = p.pool.RunQuery(ctx, gatewayclient.Query{Path: "/v1/checkpoint", SizeLimit: gatewayclient.MaxControlSize, NeedsWitnesses: true, ProgressTimeout: client.DefaultTimeout,
 			Accept: func(url string, response gatewayclient.Response) (isFinal bool, err error) {
 				response.Status = http.StatusAccepted // It has no piece.
 				err = p.acceptResponse(key, url, response, &seen)

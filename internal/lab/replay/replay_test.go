@@ -171,6 +171,29 @@ func TestReorganizedBlockIsRightOnlyIfCurrentAtRequestOrReply(t *testing.T) {
 	}
 }
 
+func TestReplacedBlockIsRightOnlyWithinReplacementDelay(t *testing.T) {
+	for delay, hasWrongAnswer := range map[time.Duration]bool{12 * time.Second: false, 60 * time.Second: true} {
+		var requests []workload.Request
+		for index := range uint64(32) {
+			requests = append(requests, newRequest(float64(index+1)*12000+workload.ToMilliseconds(delay), initialBlockCount+index))
+		}
+		replacedCount, wrongCount := 0, 0
+		for _, entry := range runFakeReplay(t, func(ctx context.Context, source *oracle.Oracle, key content.Key) (*content.Piece, error) {
+			return readAtOffset(ctx, source, key, -delay)
+		}, requests...) {
+			if entry.Outcome != history.OK {
+				wrongCount++
+			}
+			if len(entry.SourceDigests) > 0 && entry.Digest != entry.SourceDigests[0] {
+				replacedCount++
+			}
+		}
+		if (replacedCount > 0) == hasWrongAnswer || (wrongCount > 0) != hasWrongAnswer {
+			t.Errorf("a delay of %s: %d answers were recently replaced blocks, and %d are not ok", delay, replacedCount, wrongCount)
+		}
+	}
+}
+
 func TestBlockAboveHeadIsRequestedByDerivedHash(t *testing.T) {
 	request := newRequest(0, 1234)
 	request.By = workload.ByHash

@@ -23,6 +23,10 @@ import (
 // plus a full uplink queue. A phone's link takes link.LingerTime instead.
 const trailingReplyWindow = 400 * time.Millisecond
 
+// replacementDelay is how long signers accept a proposal of an outdated chain.
+// Until then the replaced block, labeled as not final, is a right answer.
+const replacementDelay = 14 * time.Second
+
 // query is a request resolved against the source.
 type query struct {
 	content.Key
@@ -115,9 +119,28 @@ func (r *replayer) fetchAndCompare(ctx context.Context, fetcher Client, entry *h
 		var replyDigest string
 		var isFinalAtReply bool
 		replyDigest, isFinalAtReply, err = r.Oracle.ReadDigest(ctx, q.Kind, q.number, repliedAt)
-		q.judgeAnswer(entry, piece, slices.Compact([]string{requestDigest, replyDigest}), isFinalAtReply)
+		digests := []string{requestDigest, replyDigest}
+		if err == nil && !q.isFinal && !piece.Finalized && !slices.Contains(digests, oracle.ComputeDigest(piece)) {
+			digests, err = r.appendRecentDigests(ctx, digests, q, repliedAt)
+		}
+		q.judgeAnswer(entry, piece, slices.Compact(digests), isFinalAtReply)
 	})
 	return err
+}
+
+// appendRecentDigests appends the source's digests from replacementDelay before the request until repliedAt.
+func (r *replayer) appendRecentDigests(ctx context.Context, digests []string, q query, repliedAt time.Time) ([]string, error) {
+	const step = 100 * time.Millisecond
+	for at := q.scheduledAt.Add(-replacementDelay); at.Before(repliedAt); at = at.Add(step) {
+		digest, _, err := r.Oracle.ReadDigest(ctx, q.Kind, q.number, at)
+		if err != nil {
+			return digests, err
+		}
+		if digest != "" && !slices.Contains(digests, digest) {
+			digests = append(digests, digest)
+		}
+	}
+	return digests, nil
 }
 
 // measureMissedPiece lets the figures by piece size include failed requests.

@@ -28,7 +28,7 @@ const (
 	// sweepBatchSize blocks, because a client avoids the forgers that it has met.
 	sweepBatchSize   = 16
 	sweepConcurrency = 32
-	// sweepTimeout is the replay's default timeout of one fetch.
+	// sweepTimeout is the deadline of one fetch.
 	sweepTimeout = 10 * time.Second
 )
 

@@ -71,7 +71,9 @@ func (h *Harness) listDisks() (nodes []disks.Node) {
 func (h *Harness) sampleContinuously() {
 	for rest := time.Duration(0); timing.Sleep(h.backgroundContext, max(rest, minSampleInterval)); {
 		startedAt := time.Now()
-		h.detectCrashes()
+		if !h.hasExternalRestarts.Load() {
+			h.detectCrashes()
+		}
 		h.TakeSample(false)
 		rest = sampleRestFactor * time.Since(startedAt)
 	}

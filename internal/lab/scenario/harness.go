@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/devnet"
@@ -67,6 +68,8 @@ type Harness struct {
 	counterMutex sync.Mutex
 	counters     Counters
 
+	// hasExternalRestarts keeps the sampler from taking a restart for a crash.
+	hasExternalRestarts atomic.Bool
 	// sampleMutex guards sampler and lastSample, and serializes checker.AddSample.
 	sampleMutex sync.Mutex
 	sampler     disks.Sampler

@@ -65,8 +65,7 @@ func (r *recoveryRun) runScript(h *Harness) {
 		return err
 	})
 	h.WaitUntilPublished()
-	// The sampler would take a restart for a crash.
-	h.stopBackground()
+	h.hasExternalRestarts.Store(true)
 	h.shardCount = len(cores.Clients) / coresPerShard
 	if slices.ContainsFunc(r.plan.Triggers, recovery.Trigger.IsOverload) {
 		h.shardCount = max(h.shardCount, int(math.Ceil(h.Options.buildMix(h.BlockCount).Rate/overloadRatePerShard)))
