@@ -6,7 +6,7 @@
 
 **Cause.** The lasting proof of a block needs its whole tile, which only a bridge with a source can publish.
 
-**Fix.** A deletion audit fails for the blocks of a tile that is not full and final, and counts them in `partial_tile_count`. An open range of a growing chain ends at the last full tile. A rehearsal reports the count but passes: it permits no deletion, and a devnet takes 51 minutes to fill a tile.
+**Fix.** A deletion audit fails for the blocks of a tile that is not full and final, and counts them in `partial_tile_count`. An open range therefore fails unless the source's final blocks fill a tile ([F102](f102-open-range-omitted-blocks.md)). A rehearsal reports the count but passes: it permits no deletion, and a devnet takes 51 minutes to fill a tile.
 
 **Cost and limits.** Up to 255 final blocks must be kept longer.
 

@@ -33,10 +33,6 @@ func (r Request) readLastBlock(ctx context.Context) (uint64, ledger.Hash, error)
 			return 0, ledger.Hash{}, fmt.Errorf("no block to audit from %d on: the source has %d final blocks", r.First, extent.FinalCount)
 		}
 		last = extent.FinalCount - 1
-		// The last final tile of a growing chain is rarely full.
-		if end := roundDownToTile(extent.FinalCount); !r.IsRehearsal && extent.BlockCount > extent.FinalCount && end > r.First {
-			last = end - 1
-		}
 	}
 	_, hashes, err := r.Source.ReadHashes(ctx, last, 1)
 	if err != nil {

@@ -132,7 +132,10 @@ func TestDeletionAuditRefusesBlocksOfPartialTile(t *testing.T) {
 	if report := m.runAudit(t, Request{First: 8950, Last: 8961, ForDeletion: true}); report.Passed || report.PartialTileCount != 2 || report.MinCopies != 16 {
 		t.Errorf("expected a failure for 2 blocks of the partial tile; report:\n%v", report)
 	}
-	if report := m.runAudit(t, Request{First: 8950, Last: math.MaxUint64, ForDeletion: true}); !report.Passed || report.Range != "8950-8959" {
-		t.Errorf("expected an open range to pass up to the last full tile; report:\n%v", report)
+	if report := m.runAudit(t, Request{First: 8950, Last: math.MaxUint64, ForDeletion: true}); report.Passed || report.PartialTileCount == 0 {
+		t.Errorf("expected an open range to include the partial tile, and to fail; report:\n%v", report)
+	}
+	if report := m.runAudit(t, Request{First: 8950, Last: 8959, ForDeletion: true}); !report.Passed {
+		t.Errorf("expected a range of full tiles to pass; report:\n%v", report)
 	}
 }
