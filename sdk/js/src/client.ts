@@ -7,12 +7,13 @@ import { HeadFollower, type SubscriptionOptions } from './heads.js';
 import { type BlockReference, type Key, type Kind, parseKind, parseReference } from './key.js';
 import type { Transport } from './mesh/connection.js';
 import { type Copy, fetchCopies } from './mesh/directory.js';
+import { FetchClock } from './mesh/fetch-clock.js';
 import { Operation, type Query, type TraceEvent } from './mesh/operation.js';
 import { Pool, type Stats } from './mesh/pool.js';
 import { QueryBuilder } from './mesh/query.js';
 import { RotationFollower } from './mesh/rotations.js';
 import { SessionSet } from './mesh/sessions.js';
-import { runWithTimeout } from './mesh/timeout.js';
+import { raceSignal, runWithTimeout } from './mesh/timeout.js';
 import { decideCheckpoint, decideFreshCheckpoint, MIN_WITNESS_COUNT, refreshPiece } from './mesh/verdict.js';
 import { CheckpointTracker } from './mesh/view.js';
 import { type Network, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
@@ -230,10 +231,10 @@ export class NuvolaClient {
     const [pieceQuery, witnessQuery] = this.#queries.buildPieceQueries(anchor, key, options.onTrace);
     return requireKnownFork(await this.#runTask(options.signal, async (signal) => {
       const runQueries = async (): Promise<Piece> => {
-        for (;;) {
-          const piece = await new Operation(this.#pool, pieceQuery, signal).run();
+        for (const clock = new FetchClock(); ; ) {
+          const piece = await new Operation(this.#pool, pieceQuery, signal, clock).run();
           if (piece) return piece;
-          await new Operation(this.#pool, witnessQuery, signal).run();
+          await new Operation(this.#pool, witnessQuery, signal, clock).run();
         }
       };
       for (;;) {
@@ -261,23 +262,27 @@ export class NuvolaClient {
   }
 
   /** Runs `task` within the concurrency limit. */
-  #runTask<T>(signal: AbortSignal | undefined, task: (signal: AbortSignal) => Promise<T>): Promise<T> {
-    return this.#limitConcurrency(async () => {
-      await this.#restored;
+  async #runTask<T>(signal: AbortSignal | undefined, task: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    this.#throwIfCanceled(signal);
+    const controller = new AbortController();
+    const taskSignal = signal ? AbortSignal.any([signal, controller.signal]) : controller.signal;
+    this.#controllers.add(controller);
+    try {
+      await runWithTimeout(this.#timeoutMs, [taskSignal], (restoreSignal) => raceSignal(this.#restored, restoreSignal)).catch(() => {
+        throw new UnavailableError(`storage.getItem has not answered within ${this.#timeoutMs} ms`);
+      });
+      return await raceSignal(this.#limitConcurrency(async () => {
+        taskSignal.throwIfAborted();
+        const [outcome] = await Promise.allSettled([task(taskSignal)]);
+        this.#sessions.recordFetchEnd(outcome.status === 'fulfilled');
+        if (outcome.status === 'rejected') throw outcome.reason;
+        return outcome.value;
+      }), taskSignal);
+    } catch (error) {
       this.#throwIfCanceled(signal);
-      const controller = new AbortController();
-      this.#controllers.add(controller);
-      try {
-        const result = await task(signal ? AbortSignal.any([signal, controller.signal]) : controller.signal);
-        this.#sessions.recordFetchEnd(true);
-        return result;
-      } catch (error) {
-        this.#sessions.recordFetchEnd(false);
-        this.#throwIfCanceled(signal);
-        throw error;
-      } finally {
-        this.#controllers.delete(controller);
-      }
-    });
+      throw error;
+    } finally {
+      this.#controllers.delete(controller);
+    }
   }
 }

@@ -5,6 +5,7 @@ import { test } from 'node:test';
 import { type NuvolaClient, NuvolaProvider, type TraceEvent } from '../src/index.js';
 import { BLOCK, CHECKPOINT_TIME, createClient, getVector, REPLY_HEADERS, serveVector, startServer } from './fixtures.js';
 
+const SILENT_STORAGE = { getItem: () => new Promise<null>(() => undefined), setItem: () => undefined };
 /** For fetches that must not succeed. */
 const SHORT_TIMEOUT = { timeoutMs: 700 };
 
@@ -111,6 +112,18 @@ test('a signal and close end running and queued fetches', async () => {
   await assert.rejects(client.fetchPiece('header', 1, { signal: controller.signal, onTrace }), /canceled by the caller/);
   const fetches = Array.from({ length: 40 }, (_, number) => assert.rejects(client.fetchPiece('header', number, { onTrace: () => client.close() }), /closed/));
   await Promise.all(fetches);
+});
+
+test('a signal ends a fetch that waits for a slot or for the storage', { timeout: 20_000 }, async () => {
+  const [busy, restoring] = [await createClient([ignoreRequest]), await createClient([ignoreRequest], { storage: SILENT_STORAGE })];
+  const running = Promise.allSettled(Array.from({ length: 40 }, (_, number) => busy.fetchPiece('header', number)));
+  for (const client of [busy, restoring]) await assert.rejects(client.fetchPiece('header', 1, { signal: AbortSignal.timeout(100) }), { name: 'TimeoutError' });
+  busy.close();
+  await running;
+});
+
+test('a storage that never answers ends a fetch at its timeout', async () => {
+  await assert.rejects((await createClient([ignoreRequest], { ...SHORT_TIMEOUT, storage: SILENT_STORAGE })).fetchPiece('header', 1), { name: 'UnavailableError', message: /storage/ });
 });
 
 test('the provider reports a timeout as an error, never as null', async () => {

@@ -118,9 +118,8 @@ test('a client keeps asking for rotations until a majority has answered, and the
   const failRequest: RequestListener = (_, response) => response.writeHead(502).end();
   for (const [initial, intervalMs] of [[failRequest, 5000], [forger, 31_000]] as const) {
     let honest = initial;
-    // Caches hold the forged pieces, so only a request for rotations can expose the forger.
-    const serveRequest: RequestListener = (request, response) =>
-      (request.url?.startsWith('/v1/rotations/') ? honest : forger)(request, response.setHeader('Cache-Control', 'max-age=86400'));
+    // Only a request for rotations can expose the forger.
+    const serveRequest: RequestListener = (request, response) => (request.url?.startsWith('/v1/rotations/') ? honest : forger)(request, response);
     const client = await createLedgerClient([forger, serveRequest, serveRequest], { timeoutMs: 500 });
     await client.fetchPiece('header', 2);
     honest = rotated;

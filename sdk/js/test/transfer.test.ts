@@ -12,6 +12,7 @@ import { type ClientOptions, NuvolaClient, parseNetwork, type StateStorage, trus
 import { type Key, parseKind, parseReference } from '../src/key.js';
 import { Body } from '../src/mesh/body.js';
 import { Download } from '../src/mesh/download.js';
+import { Manifest } from '../src/verify/manifest.js';
 import { requireKnownFork } from '../src/verify/reply.js';
 import { runToEnd, type Task } from '../src/verify/task.js';
 import { computeListRoot, encodeReference, ListTrie, type TrieNode } from '../src/verify/trie.js';
@@ -110,7 +111,7 @@ test('segments of other boundaries do not keep an honest reply from completing',
 test('no peer is asked to resume from a manifest that another has contradicted', async () => {
   const download = new Download(trustHash(HASH), { kind: 'body', block: HASH });
   const readReply = (url: string, reply: Uint8Array, firstIndex: number): Promise<unknown> =>
-    download.readReply(url, new Body(new Blob([Uint8Array.from(reply)]).stream(), reply.length, new AbortController().signal), firstIndex, () => undefined);
+    download.readReply(url, new Body(new Blob([Uint8Array.from(reply)]).stream(), reply.length, new AbortController().signal), firstIndex);
   await assert.rejects(readReply('hostile', encodeReply(0, 32).subarray(0, PARTIAL_SIZE), 0));
   assert.equal(download.findFirstMissing('second'), 1);
   await assert.rejects(readReply('second', encodeReply(1), 1), /other segments/);
@@ -120,7 +121,7 @@ test('no peer is asked to resume from a manifest that another has contradicted',
 test('the checkpoint of a reply is observed even if its payload fails', async () => {
   const [reply, times] = [getReply('block by number'), [] as unknown[]];
   const download = new Download(trustSigners(parseNetwork(NETWORK)), { kind: 'block', block: BLOCK.number }, ({ checkpoint }) => times.push(checkpoint?.time));
-  await assert.rejects(download.readReply('', new Body(new Blob([Uint8Array.from(reply.subarray(0, -1))]).stream(), reply.length, new AbortController().signal), 0, () => undefined));
+  await assert.rejects(download.readReply('', new Body(new Blob([Uint8Array.from(reply.subarray(0, -1))]).stream(), reply.length, new AbortController().signal), 0));
   assert.deepEqual(times, [CHECKPOINT_TIME]);
 });
 
@@ -142,6 +143,22 @@ test('a fetch that waits behind the others of its client is neither hedged nor t
   const initialCount = client.getStats().requestCount.http;
   await Promise.all(Array.from({ length: fetchCount }, () => client.fetchForTrustedHash('body', HASH)));
   assert.equal(client.getStats().requestCount.http - initialCount, fetchCount);
+});
+
+test('on a slow CPU, concurrent fetches are neither hedged nor timed out while they verify', async (t) => {
+  const fetchCount = 8;
+  const reply = encodeReply(0);
+  const client = await createClient(Array<RequestListener>(4).fill(({ url }, response) => response.writeHead(200, REPLY_HEADERS).end(isProbe(url) ? '' : reply)), { timeoutMs: 1500 });
+  await client.fetchForTrustedHash('body', HASH);
+  const checkSegment = Reflect.get(Manifest.prototype, 'checkSegment');
+  t.mock.method(Manifest.prototype, 'checkSegment', function* (this: Manifest, ...parameters: Parameters<Manifest['checkSegment']>): Task {
+    for (let step = 0; step < 6; step++) yield void Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 10);
+    yield* checkSegment.apply(this, parameters);
+  });
+  const initialCount = client.getStats().requestCount.http;
+  await Promise.all(Array.from({ length: fetchCount }, () => client.fetchForTrustedHash('body', HASH)));
+  // A request that has not reached its first segment may be hedged.
+  assert.ok(client.getStats().requestCount.http - initialCount < 2 * fetchCount);
 });
 
 test('fetches that receive the same bytes again and again do not keep each other from the timeout', async () => {
@@ -213,7 +230,7 @@ test('a reply in chunks has the outcome of the whole reply, for every vector wit
         controller.close();
       },
     });
-    const streamed = new Download(anchor, key).readReply('', new Body(stream, reply.length, new AbortController().signal), 0, () => undefined);
+    const streamed = new Download(anchor, key).readReply('', new Body(stream, reply.length, new AbortController().signal), 0);
     assert.deepEqual(await streamed.then(requireKnownFork).catch(describeFailure), await verifyReply(anchor, key, reply).catch(describeFailure), name);
   }
 });

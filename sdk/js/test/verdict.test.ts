@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict';
+import type { RequestListener } from 'node:http';
 import { test } from 'node:test';
 
 import { type NuvolaClient, NuvolaProvider } from '../src/index.js';
@@ -103,7 +104,7 @@ test('requireCanonical accepts an unconfirmed block only if it is served by numb
 test('the provider gives null for a replayed hash of a replaced block', async () => {
   const group = { ...STALE_GROUP, age_ms: 0, held_unconfirmed: 5 };
   const [current, replaying] = [createGateway(group), createGateway({ ...group, age_ms: 5000, fork_number: 14 })];
-  const client = await createClient([(request, response) => (request.url?.startsWith('/v1/header/0x') ? replaying : current)(request, response)]);
+  const client = await createClient([(request, response) => (request.url?.includes('/0x') ? replaying : current)(request, response)]);
   assert.equal(await new NuvolaProvider(client).request({ method: 'eth_getHeaderByHash', params: [computeBlockHash(14, 14)] }), null);
 });
 
@@ -127,4 +128,14 @@ test('with a fast clock, a pending block does not wait for a silent entry node',
   const client = await createClient([...createGateways({ ...group, count: 5 }), createGateway({ ...group, is_silent: true })], { now: () => TRUE_TIME + 21_000, timeoutMs: 3900 });
   assert.equal((await client.fetchPiece('header', 9)).hash, computeBlockHash(9));
   client.close();
+});
+
+test('an unknown hash without enough witnesses times out although each checkpoint outdates its absence proof', async () => {
+  let requestCount = 0;
+  const serveRequest: RequestListener = (request, response) => {
+    if (request.url?.startsWith('/v1/checkpoint')) requestCount++;
+    createGateway({ ...STALE_GROUP, age_ms: -requestCount, unconfirmed: 0, pending: requestCount, delay_ms: 50 })(request, response);
+  };
+  const client = await createClient([serveRequest, serveRequest, (request) => request.destroy()], { timeoutMs: 1000 });
+  await assert.rejects(client.fetchPiece('header', `0x${'ab'.repeat(32)}`, { signal: AbortSignal.timeout(20_000) }), { name: 'UnavailableError' });
 });

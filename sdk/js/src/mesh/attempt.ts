@@ -65,6 +65,14 @@ export class Attempt {
     this.#verifiedTime = now;
   }
 
+  /** Credits time in which the client did not read. */
+  recordLocalDelay(durationMs: number, now: number): void {
+    if (this.isOverdue || !this.peer.isLive(this.startTime)) return;
+    this.#extendedDeadline = Math.max(this.#extendedDeadline, Math.min(this.getDeadline() + durationMs, now + this.#getPauseMs(now)));
+    this.#verifiedTime = Math.min(this.#verifiedTime + durationMs, now);
+    this.#lastByteTime &&= Math.min(this.#lastByteTime + durationMs, now);
+  }
+
   isDistanceUnknown(): boolean {
     return this.peer.roundTripMs === undefined && !this.peer.isLive(this.startTime);
   }

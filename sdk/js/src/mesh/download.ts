@@ -14,6 +14,14 @@ const MAX_RLP_PREFIX_SIZE = 9;
 /** A reply omits segments that only another peer's manifest has, because it is of another block or has other boundaries. Its sender is not at fault. */
 export class ManifestMismatchError extends Error {}
 
+/** Follows the verification of one reply. */
+export interface PayloadObserver {
+  /** Follows the manifest and each segment, with the reply's claimed size. */
+  onVerified: (replySize: number) => void;
+  /** Runs the check of one segment. */
+  runVerification: (verifySegment: () => Promise<void>) => Promise<void>;
+}
+
 /** Verifies the replies of one fetch while they arrive, and keeps their segments for the next peer. */
 export class Download {
   readonly #verified: SegmentSet = new Map();
@@ -34,8 +42,8 @@ export class Download {
     }));
   }
 
-  /** Reads a reply that may omit the segments before `firstIndex`. `onVerified` follows the manifest and each segment, with the reply's claimed size. */
-  async readReply(url: string, body: Body, firstIndex: number, onVerified: (replySize: number) => void): Promise<ProvenPiece> {
+  /** Reads a reply that may omit the segments before `firstIndex`. */
+  async readReply(url: string, body: Body, firstIndex: number, observer?: PayloadObserver): Promise<ProvenPiece> {
     const reply = await peekValue(body, true);
     const replyEnd = body.consumedSize + reply.start + reply.size;
     body.consumeBytes(reply.start);
@@ -57,7 +65,7 @@ export class Download {
         this.#hasMismatch = true;
         throw new ManifestMismatchError('the peer divides the piece into other segments');
       }
-      return this.#readSegments(manifest, body, omittedCount, () => onVerified(payloadEnd));
+      return this.#readSegments(manifest, body, omittedCount, payloadEnd, observer);
     });
     // Canceling a response before its end closes an HTTP/1.1 connection. An honest peer's end is already here.
     if (body.consumedSize === replyEnd) await Promise.race([Promise.allSettled([body.peekBytes(1)]), yieldToEventLoop()]);
@@ -73,13 +81,14 @@ export class Download {
     }
   }
 
-  async #readSegments(manifest: Manifest, body: Body, omittedCount: number, onVerified: () => void): Promise<Parts> {
+  async #readSegments(manifest: Manifest, body: Body, omittedCount: number, replySize: number, observer?: PayloadObserver): Promise<Parts> {
     const decoder = await loadDecoder(this.key.kind);
     body.consumeBytes(manifest.size);
     for (const [index, { id, size }] of [...manifest.segments.entries()].slice(omittedCount)) {
-      onVerified();
+      observer?.onVerified(replySize);
       const compressed = await readBytes(body, size);
-      if (!this.#verified.has(id)) await runInSlices(manifest.checkSegment(decoder, index, compressed, this.#verified), body.signal);
+      const verifySegment = (): Promise<void> => runInSlices(manifest.checkSegment(decoder, index, compressed, this.#verified), body.signal);
+      if (!this.#verified.has(id)) await (observer?.runVerification(verifySegment) ?? verifySegment());
     }
     return manifest.assembleParts(this.#verified);
   }

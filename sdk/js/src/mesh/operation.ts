@@ -2,8 +2,9 @@ import { describeError, OutsideAnchorError, RetiredSignersError, UnavailableErro
 import { Attempt, FLIGHT_SIZE } from './attempt.js';
 import { Allowance } from './budget.js';
 import { type GatewayResponse, REPLY_STATUSES, STATUS_OK, STATUS_UNAVAILABLE, type Transport } from './connection.js';
-import { MAX_DEFERRAL_MS } from './downlink.js';
-import { ManifestMismatchError } from './download.js';
+import { MAX_DEFERRAL_MS, MIN_HEDGE_DELAY_MS } from './downlink.js';
+import { ManifestMismatchError, type PayloadObserver } from './download.js';
+import { FetchClock } from './fetch-clock.js';
 import { LIVENESS_MS, type Peer, SILENCE_TIMEOUT_MS } from './peer.js';
 import type { Pool } from './pool.js';
 import type { RotationFollower } from './rotations.js';
@@ -46,11 +47,13 @@ export interface Query<T> {
   holdMs?: number;
   /** Returns the number of leading segments that the peer at `url` need not send. */
   findFirstMissing?: (url: string) => number;
-  /** Reads, verifies and records a response. It calls `onVerified` after each part of a payload. */
-  acceptResponse: (url: string, response: GatewayResponse, firstIndex: number, onVerified: (replySize: number) => void) => Promise<void>;
+  /** Reads, verifies and records a response. */
+  acceptResponse: (url: string, response: GatewayResponse, firstIndex: number, observer: PayloadObserver) => Promise<void>;
   rotations: RotationFollower;
   /** Returns the result, throws the final error, or returns undefined to continue. */
   decideResult: (progress: Progress) => T | undefined;
+  /** Reports whether a result only leads to the next query of its fetch, which is no progress. */
+  isIntermediate?: (result: T) => boolean;
   onTrace: ((event: TraceEvent) => void) | undefined;
 }
 
@@ -61,7 +64,8 @@ export interface Query<T> {
  */
 export class Operation<T> {
   readonly startTime = performance.now();
-  progressTime = this.startTime;
+  /** The number of segments that are being verified. */
+  verificationCount = 0;
   readonly attempts = new Map<Peer, Attempt>();
   readonly resume = (): void => this.#resume?.();
 
@@ -78,8 +82,6 @@ export class Operation<T> {
   readonly #retried = new Set<Peer>();
   /** The peers that were asked again after a `ManifestMismatchError`, which is free once. */
   readonly #restarted = new Set<Peer>();
-  /** By the index of the first segment: the size of a response when it last restarted the timeout. */
-  readonly #progressSizes = new Map<number, number>();
   readonly #events: TraceEvent[] = [];
   #roundCount = 0;
   #answerCount = 0;
@@ -89,7 +91,7 @@ export class Operation<T> {
   #failureReason = 'no node answered';
   #resume: (() => void) | undefined;
 
-  constructor(readonly pool: Pool, readonly query: Query<T>, readonly signal: AbortSignal) {
+  constructor(readonly pool: Pool, readonly query: Query<T>, readonly signal: AbortSignal, readonly clock = new FetchClock()) {
     this.#dueTime = this.startTime + (query.holdMs ?? 0);
     this.#allowance = new Allowance(pool.budget, query.initialWidth);
   }
@@ -133,23 +135,46 @@ export class Operation<T> {
     const isRoundComplete = [...peers, ...this.attempts.keys()].every((peer) => this.#finished.has(peer));
     const result = this.query.decideResult({ roundCount: this.#roundCount, isRoundComplete, peerCount: peers.length, elapsedMs: now - this.startTime - this.#suspendedMs });
     if (result !== undefined) {
+      if (this.query.isIntermediate?.(result)) return result;
       this.pool.budget.recordSuccess();
       this.#restartTimeouts(now);
       return result;
     }
     const isExhausted = this.pool.isExhausted(this.#rejected);
     if (isExhausted) this.#failureReason = `every known node is banned for forgery or sent a reply that cannot be verified: ${this.#failureReason}`;
-    if (this.signal.aborted || now >= this.progressTime + this.query.timeoutMs || isExhausted) throw new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
+    const isTimedOut = now >= this.clock.progressTime + this.query.timeoutMs && !this.#isBehindVerification();
+    if (this.signal.aborted || isTimedOut || isExhausted) throw new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
     return undefined;
   }
 
   #restartTimeouts(now: number): void {
-    for (const query of this.pool.listFollowers(this.startTime)) query.progressTime = now;
+    for (const { clock } of this.pool.listFollowers(this.clock.startTime)) clock.progressTime = now;
+  }
+
+  /** Reports whether the thread is busy with a segment of this query, or of one that it can wait behind. */
+  #isBehindVerification(): boolean {
+    return [...this.pool.queries].some(({ verificationCount, clock }) => verificationCount > 0 && this.pool.downlink.canWaitBehind(this.clock.startTime, clock.startTime));
+  }
+
+  /** Responses are not read while the thread verifies, so that time counts against no peer and toward no timeout. */
+  async #runVerification(verifySegment: () => Promise<void>): Promise<void> {
+    const startTime = performance.now();
+    this.verificationCount++;
+    try {
+      await verifySegment();
+    } finally {
+      this.verificationCount--;
+      const now = performance.now();
+      for (const { clock, attempts } of this.pool.listFollowers(this.clock.startTime)) {
+        clock.progressTime = Math.min(clock.progressTime + now - startTime, now);
+        for (const attempt of attempts.values()) attempt.recordLocalDelay(now - startTime, now);
+      }
+    }
   }
 
   /** The connections may be gone, and no peer is to blame for the silence. */
   #recoverFromSuspension(latenessMs: number): void {
-    this.progressTime += Math.max(latenessMs, 0);
+    this.clock.progressTime += Math.max(latenessMs, 0);
     this.#suspendedMs += Math.max(latenessMs, 0);
     for (const attempt of this.attempts.values()) {
       if (attempt.peer.isLive(performance.now())) continue; // A hidden tab has late timers, but receives data.
@@ -166,7 +191,8 @@ export class Operation<T> {
       [attempt.getDeadline(), attempt.getOverdueTime(), this.pool.downlink.streamCount > 0 ? now + this.pool.downlink.getHedgeDelayMs() : 0]);
     const peerTimes = this.pool.rankPeers().flatMap((peer) => [peer.probeDeadline ?? 0, peer.busyEndTime]);
     const times = [this.#dueTime, this.#allowance.backoffEndTime, ...checkTimes, ...peerTimes].filter((time) => time > now);
-    return Math.min(this.progressTime + this.query.timeoutMs, now + SUSPENSION_MS - ((now - this.startTime) % SUSPENSION_MS), ...times);
+    const timeoutTime = this.clock.progressTime + this.query.timeoutMs;
+    return Math.min(this.#isBehindVerification() ? now + MIN_HEDGE_DELAY_MS : timeoutTime, now + SUSPENSION_MS - ((now - this.startTime) % SUSPENSION_MS), ...times);
   }
 
   #advanceRequests(now: number): void {
@@ -208,9 +234,11 @@ export class Operation<T> {
 
   #reviewAttempts(now: number): void {
     const otherAnswerTime = Math.max(...this.#listCandidates(now).map(({ lastReceiveTime }) => lastReceiveTime));
+    const isBehindVerification = this.#isBehindVerification();
     for (const attempt of this.attempts.values()) {
       const { peer, startTime } = attempt;
       if (now >= startTime) this.#probePeer(peer, startTime);
+      if (isBehindVerification && peer.isLive(startTime)) continue;
       if (now >= attempt.getDeadline() && now < attempt.getOverdueTime()) this.pool.probePeer(peer, attempt.getDeadline() + LIVENESS_MS);
       // The hedges of concurrent queries avoid a late peer too. One that has not answered may only be far away, so its probe judges it.
       if (attempt.checkProgress(now, otherAnswerTime > startTime) && peer.isLive(startTime) && this.query.holdMs === undefined) peer.recordFailure();
@@ -251,9 +279,12 @@ export class Operation<T> {
       const sent = this.#sendRequest(attempt, firstIndex);
       if (dueTime <= performance.now()) this.pool.probePeer(peer, dueTime);
       response = await sent;
-      await this.query.acceptResponse(peer.connection.url, response, firstIndex, (replySize) => {
-        attempt.recordVerification(replySize, performance.now());
-        this.#resume?.();
+      await this.query.acceptResponse(peer.connection.url, response, firstIndex, {
+        onVerified: (replySize) => {
+          attempt.recordVerification(replySize, performance.now());
+          this.#resume?.();
+        },
+        runVerification: (verifySegment) => this.#runVerification(verifySegment),
       });
       if (this.#endAttempt(attempt)) this.#handleAnswer(attempt, response.status);
     } catch (error) {
@@ -271,11 +302,11 @@ export class Operation<T> {
     const onProgress = (byteCount: number): void => {
       const now = performance.now();
       if (attempt.firstByteTime === undefined) for (const racer of this.attempts.values()) racer.raceSize = 0;
-      attempt.recordBytes(byteCount, this.pool.listFollowers(this.startTime).flatMap((query) => (query === this ? [] : [...query.attempts.values()])), now);
+      attempt.recordBytes(byteCount, this.pool.listFollowers(this.clock.startTime).flatMap((query) => (query === this ? [] : [...query.attempts.values()])), now);
       this.pool.stats.receivedBytes += byteCount;
       // Sending the same bytes again is no progress.
-      if (attempt.receivedSize < (this.#progressSizes.get(firstIndex) ?? 0) + FLIGHT_SIZE / this.pool.downlink.streamCount) return;
-      this.#progressSizes.set(firstIndex, attempt.receivedSize);
+      if (attempt.receivedSize < (this.clock.progressSizes.get(firstIndex) ?? 0) + FLIGHT_SIZE / this.pool.downlink.streamCount) return;
+      this.clock.progressSizes.set(firstIndex, attempt.receivedSize);
       this.#restartTimeouts(now);
     };
     const path = firstIndex > 0 ? `${this.query.path}/from/${firstIndex}` : this.query.path;

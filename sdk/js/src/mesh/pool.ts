@@ -3,6 +3,7 @@ import type { Attempt } from './attempt.js';
 import { Budget } from './budget.js';
 import { type Connection, createHttpConnection, MAX_CONTROL_SIZE, type Transport } from './connection.js';
 import { Downlink } from './downlink.js';
+import type { FetchClock } from './fetch-clock.js';
 import { Peer, SILENCE_TIMEOUT_MS } from './peer.js';
 import type { Session } from './session.js';
 import { runWithTimeout } from './timeout.js';
@@ -26,9 +27,8 @@ export interface Stats {
 
 /** What a running query shares with the others. */
 interface RunningQuery {
-  readonly startTime: number;
-  /** When its timeout last restarted. */
-  progressTime: number;
+  readonly clock: FetchClock;
+  readonly verificationCount: number;
   readonly attempts: ReadonlyMap<Peer, Attempt>;
   resume: () => void;
 }
@@ -118,7 +118,7 @@ export class Pool {
 
   /** Returns the queries that can wait behind one of `startTime`. */
   listFollowers(startTime: number): RunningQuery[] {
-    return [...this.queries].filter((query) => this.downlink.canWaitBehind(query.startTime, startTime));
+    return [...this.queries].filter((query) => this.downlink.canWaitBehind(query.clock.startTime, startTime));
   }
 
   resumeQueries(): void {

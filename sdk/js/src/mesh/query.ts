@@ -42,8 +42,11 @@ export class QueryBuilder {
     const evidence = createEvidence();
     const decide = (observations: Observations): Piece | null | undefined => decidePiece(key, observations) ?? (isUnwitnessedAbsence(key, observations) ? null : undefined);
     return [
-      { ...this.#buildQuery(anchor, key, decide, onTrace, evidence), description: `${key.kind} ${key.block}`, path: `/v1/${key.kind}/${key.block}`, initialWidth: 1 },
-      this.buildCheckpointQuery(anchor, (observations) => (isUnwitnessedAbsence(key, observations) ? undefined : true), onTrace, evidence),
+      {
+        ...this.#buildQuery(anchor, key, decide, onTrace, evidence),
+        description: `${key.kind} ${key.block}`, path: `/v1/${key.kind}/${key.block}`, initialWidth: 1, isIntermediate: (piece) => piece === null,
+      },
+      { ...this.buildCheckpointQuery(anchor, (observations) => (isUnwitnessedAbsence(key, observations) ? undefined : true), onTrace, evidence), isIntermediate: () => true },
     ];
   }
 
@@ -66,7 +69,7 @@ export class QueryBuilder {
     evidence = createEvidence(),
   ): Omit<Query<T>, 'description' | 'path' | 'initialWidth'> {
     const { checkpoints, rotations, minWitnessCount, timeoutMs } = this;
-    const observeProof = (piece: Piece): void => piece.checkpoint && rotations.observeEvidence(undefined, piece.checkpoint, piece);
+    const observeProof = (piece: Piece): void => piece.checkpoint && rotations.observeEvidence(piece.checkpoint, piece);
     const download = typeof subject === 'object' && subject.kind !== 'header' ? new Download(anchor, subject, observeProof) : undefined;
     return {
       sizeLimit: download ? MAX_REPLY_SIZE : MAX_CONTROL_SIZE,
@@ -74,13 +77,13 @@ export class QueryBuilder {
       rotations,
       witnessCount: minWitnessCount,
       ...(download && { findFirstMissing: (url) => download.findFirstMissing(url) }),
-      acceptResponse: async (url, { status, body, mayBeCached, date }, firstIndex, onVerified) => {
-        const streamed = status === STATUS_OK ? await download?.readReply(url, body, firstIndex, onVerified) : undefined;
+      acceptResponse: async (url, { status, body, mayBeCached, date }, firstIndex, observer) => {
+        const streamed = status === STATUS_OK ? await download?.readReply(url, body, firstIndex, observer) : undefined;
         const { piece, checkpoint, isAbsent } = streamed
           ? { piece: streamed, checkpoint: streamed.checkpoint, isAbsent: false } : await verifyResponse(anchor, subject, status === STATUS_OK, await body.peekBytes());
         if (piece) evidence.pieces.push(piece);
         if (!checkpoint) return;
-        rotations.observeEvidence(mayBeCached ? undefined : url, checkpoint, piece);
+        rotations.observeEvidence(checkpoint, piece);
         if (!piece?.finalized) checkpoints.observeClock(url, date); // A cache keeps a final piece, with its date, for a day.
         if (mayBeCached && !(piece?.finalized && subject !== 'head') && !checkpoints.getView()?.isFresh(checkpoint)) throw new StaleResponseError('the checkpoint is not fresh');
         evidence.witnesses.set(url, { status, checkpoint });

@@ -81,13 +81,12 @@ export class RotationFollower {
     if (conflictingSetId) throw new ConflictingHistoriesError(`signer set ${conflictingSetId} has signed two successors; get a network file that lists the real one`);
   }
 
-  /** Takes a verified response, and compares it with earlier ones. A cache is no witness, because it may predate a rotation. */
-  observeEvidence(witnessUrl: string | undefined, checkpoint: Checkpoint, piece?: Piece): void {
+  /** Takes a verified response, and compares it with earlier ones. Its sender is no witness, because a cache may predate a rotation. */
+  observeEvidence(checkpoint: Checkpoint, piece?: Piece): void {
     const { rotationCount, size, root } = checkpoint;
     this.checkpoints.observeCheckpoint(checkpoint);
     this.#compareClaim(rotationCount, `the root at size ${size}`, root);
     if (piece?.finalized) this.#compareClaim(rotationCount, `the hash of final block ${piece.number}`, piece.hash);
-    if (witnessUrl !== undefined) this.#addWitness(witnessUrl);
   }
 
   /**
@@ -139,19 +138,14 @@ export class RotationFollower {
       // Gateways of earlier releases send only the rotations.
       const reply = (page[0] ?? 0) >= RLP_LIST_TAG ? decodeReply(page) : undefined;
       this.#adoptPage(reply?.payload ?? page);
-      this.#addWitness(connection.url);
+      this.#round?.recordReply(connection.url, performance.now());
       if (!reply || !this.anchor.trustsSigners) return;
       const checkpoint = this.anchor.openCheckpoint(reply.checkpoint);
-      this.observeEvidence(connection.url, checkpoint);
+      this.observeEvidence(checkpoint);
       this.probedCheckpoints.set(connection.url, { checkpoint, time: performance.now() });
     } catch {
       // What does not verify is no evidence.
     }
-  }
-
-  #addWitness(url: string): void {
-    this.#round?.recordReply(url, performance.now());
-    this.#notifyHolds();
   }
 
   async #holdOutcome(signal: AbortSignal): Promise<void> {

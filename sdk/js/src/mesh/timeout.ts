@@ -17,3 +17,13 @@ export async function runWithTimeout<T>(timeoutMs: number, parents: (AbortSignal
 export async function waitForDelay(delayMs: number, signal: AbortSignal): Promise<void> {
   await runWithTimeout(delayMs, [signal], async (ended) => ended.aborted || new Promise((resolve) => ended.addEventListener('abort', resolve, { once: true })));
 }
+
+/** Settles like `promise`, unless `signal` aborts first. */
+export function raceSignal<T>(promise: Promise<T>, signal: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const rejectWithReason = (): void => reject(signal.reason as Error);
+    if (signal.aborted) rejectWithReason();
+    signal.addEventListener('abort', rejectWithReason);
+    void promise.then(resolve, reject).finally(() => signal.removeEventListener('abort', rejectWithReason));
+  });
+}

@@ -45,7 +45,7 @@ export class WitnessRound {
     else this.#askMissing();
   }
 
-  /** Notes a valid reply. `witnessUrl` is its sender, unless a cache may have served it. */
+  /** Notes a valid reply. `witnessUrl` is its sender, if it answers a request for rotations. */
   recordReply(witnessUrl: string | undefined, now: number): void {
     const witness = this.#candidates.find(({ connection }) => connection.url === witnessUrl);
     if (witness) this.#witnesses.add(witness);
