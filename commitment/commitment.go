@@ -68,6 +68,8 @@ const (
 	// MaxPendingCount bounds a node's memory while the ledger does not finalize.
 	// A Tree of this size retains all of its hashes.
 	MaxPendingCount = RecentTileCount * TileSize
+	// MaxUnprovenTileCount tiles hold a state's partial tile and all its non-final blocks.
+	MaxUnprovenTileCount = MaxPendingCount/TileSize + 2
 	// MaxSize limits Checkpoint.Size, so that tree arithmetic cannot overflow and
 	// block numbers are exact in JavaScript.
 	MaxSize uint64 = 1 << 40

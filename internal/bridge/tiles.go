@@ -19,9 +19,6 @@ import (
 
 const (
 	tilesFileName = "skipped-tiles.json"
-	// maxUnprovenTileCount tiles hold a state's partial tile and all its non-final blocks.
-	// It also bounds the tiles that nodes' unverified requests can have in progress.
-	maxUnprovenTileCount = commitment.MaxPendingCount/commitment.TileSize + 2
 	// tileRetryInterval is the least time between two attempts to publish one tile.
 	tileRetryInterval = 30 * time.Second
 )
@@ -97,14 +94,14 @@ func (n *neededTiles) observeNodes(nodes []crawl.Node) error {
 	// Ties are random, so that false requests cannot displace a true one in every crawl.
 	n.requested = routing.SampleSlice(slices.Collect(maps.Keys(requestCounts)), len(requestCounts))
 	slices.SortStableFunc(n.requested, func(a, b uint64) int { return cmp.Compare(requestCounts[b], requestCounts[a]) })
-	n.requested = n.requested[:min(len(n.requested), max(maxUnprovenTileCount-len(n.isInFlight), 0))]
+	n.requested = n.requested[:min(len(n.requested), max(commitment.MaxUnprovenTileCount-len(n.isInFlight), 0))]
 	return n.storeSkipped()
 }
 
 // addSkipped adds the tiles in which a node with size final blocks can hold unproven blocks, if n.state omits their hashes.
 func (n *neededTiles) addSkipped(size uint64) {
 	first := size / commitment.TileSize
-	for index := first; index < min(first+maxUnprovenTileCount, n.state.FirstRecentNumber()/commitment.TileSize); index++ {
+	for index := first; index < min(first+commitment.MaxUnprovenTileCount, n.state.FirstRecentNumber()/commitment.TileSize); index++ {
 		if _, isKnown := n.isSaved[index]; !isKnown {
 			n.isSaved[index] = false
 		}
@@ -192,6 +189,12 @@ func (b *bridge) feedNeededTiles(ctx context.Context) error {
 		}
 		waitForChange(ctx, changed, batchDelay)
 	}
+}
+
+// getFollowedTile is the statesync.TileGetter of a bridge.
+func (b *bridge) getFollowedTile(index uint64) ([]commitment.Hash, bool) {
+	hashes, err := b.follower.GetTile(index)
+	return hashes, err == nil
 }
 
 func (b *bridge) newTileTask(index uint64, hashes []commitment.Hash) *task {

@@ -117,7 +117,7 @@ func (n *node) buildParts() {
 // buildMaintenance builds the parts that keep the stored records complete and within the cap.
 func (n *node) buildMaintenance() {
 	sender := &replication.Sender{
-		Streams: n.streams, NetworkID: n.config.Network.ID,
+		Streams: n.streams, NetworkID: n.config.Network.ID, GetTile: n.archive.Keeper.GetRetainedTile,
 		Throttle: n.uplink.NewThrottle(uplink.PriorityBackground), UrgentThrottle: n.uplink.NewThrottle(uplink.PriorityFill),
 	}
 	n.repairer = repair.New(repair.Node{
@@ -126,7 +126,7 @@ func (n *node) buildMaintenance() {
 	})
 	n.controller = &handoff.Controller{Archive: n.archive, Repairer: n.repairer, Logger: n.logger, StartTime: n.startTime}
 	parts := tiles.Node{Network: n.config.Network, Archive: n.archive, Table: n.table, Logger: n.logger, Fetch: n.fetchPiece}
-	n.tileFollower = &tiles.Follower{Node: parts, IsDraining: n.isDraining}
+	n.tileFollower = tiles.NewFollower(parts, n.isDraining)
 	n.nearCopies = nearcopy.New(nearcopy.Node{
 		Archive: n.archive, Table: n.table, Prober: n.prober, Logger: n.logger,
 		GetIndex: n.shards.GetIndex, GetStatus: n.GetStatus, HasSpareCapacity: n.hasSpareCapacity, Fetch: n.fetchPiece,

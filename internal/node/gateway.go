@@ -77,6 +77,7 @@ func (b gatewayBackend) GetState() *commitment.State { return b.node.archive.Get
 
 // handleStateChange passes a new state on to peers and to the clients that follow the head.
 func (n *node) handleStateChange(state *commitment.State) {
+	n.tileFollower.ObserveState()
 	n.announceState(state)
 	n.gateway.AnnounceState()
 	n.headFeed.AnnounceState(n.syncer.GetStateSource())

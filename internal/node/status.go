@@ -38,8 +38,9 @@ func (n *node) GetStatus() wire.Status {
 		NearRadius: n.nearCopies.GetRadius(),
 		Density:    n.table.MeasureDensity(time.Now()),
 
-		KnownNodeCount: uint32(n.repairer.GetSummary().KnownNodeCount),
-		KeySign:        n.self.GetKeySign(),
+		OldestNeededTile: n.archive.GetOldestNeededTile(),
+		KnownNodeCount:   uint32(n.repairer.GetSummary().KnownNodeCount),
+		KeySign:          n.self.GetKeySign(),
 	}
 }
 

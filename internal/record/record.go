@@ -28,6 +28,9 @@ const (
 	formatBlock            = 3
 
 	hashSize = len(ledger.Hash{})
+
+	// EncodedTileSize is the length of every encoded tile.
+	EncodedTileSize = 1 + 8 + 1 + 4 + commitment.TileSize*hashSize
 )
 
 // Record is a block or a tile in compressed form. Its slices are never modified.

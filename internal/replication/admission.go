@@ -79,21 +79,22 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 		distance := a.archive.GetDistance(item.ID.Position())
 		isCovered := distance <= a.archive.Radius()
 		priority := placement.PrioritizeCopy(status, distance, int(item.Rank), item.IsSaved)
+		needsNoRoom := offer.IsPublished && isCovered && a.archive.canRetain(item)
 		switch {
 		case status.Flags.Has(wire.FlagSyncing):
 			verdicts[index] = wire.VerdictRetry
 		case status.Flags.Has(wire.FlagLeaving) || !isCovered && !item.IsLastResort:
 			verdicts[index] = wire.VerdictDeclined
-		case isCovered && a.archive.Has(item.ID):
+		case isCovered && a.archive.Has(item.ID) && !a.archive.isUnprovable(item.ID):
 			verdicts[index] = wire.VerdictHeld
 		case other != nil && other.isActive(now):
 			verdicts[index] = wire.VerdictRetry
-		case hasWriteFault || !fill.HasRoom(size, priority):
+		case !needsNoRoom && (hasWriteFault || !fill.HasRoom(size, priority)):
 			verdicts[index] = wire.VerdictDeclined
 		case !isCovered:
 			verdicts[index] = wire.VerdictRetry
 			a.archive.RequestedRadius.Store(max(a.archive.RequestedRadius.Load(), distance))
-		case !incoming.HasShareLeft(maxIncomingBytes, maxSenderBytes) || !fill.HasRoom(incoming.Total+size, priority):
+		case !incoming.HasShareLeft(maxIncomingBytes, maxSenderBytes) || !needsNoRoom && !fill.HasRoom(incoming.Total+size, priority):
 			verdicts[index] = wire.VerdictRetry
 		default:
 			verdicts[index] = wire.VerdictSend

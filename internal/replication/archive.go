@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,7 @@ type Archive struct {
 
 	withdrawals withdrawals
 	changes     changeLog
+	review      proofReview
 	// rewriteMutex keeps two rewrites of a record from undoing each other.
 	rewriteMutex sync.Mutex
 }
@@ -52,13 +54,17 @@ func (a *Archive) Covers(position uint64) bool {
 	return a.GetDistance(position) <= a.Radius()
 }
 
-// ReadRecord returns a stored record in the current format.
+// ReadRecord returns a stored record in the current format, with its in-tile proof if a retained tile has that.
 func (a *Archive) ReadRecord(id content.ID) (*record.Record, error) {
 	encoded, err := a.Get(id)
 	if err != nil {
 		return nil, err
 	}
-	return record.DecodeStored(encoded)
+	stored, err := record.DecodeStored(encoded)
+	if err == nil {
+		a.addRetainedProof(stored)
+	}
+	return stored, err
 }
 
 // IsAuthentic implements store.Options.IsAuthentic.
@@ -72,8 +78,22 @@ func (a *Archive) IsAuthentic(salvaged store.Record) bool {
 }
 
 // WriteRecords durably stores verified records, after the state that proves
-// them, and returns one result for each.
+// them, and returns one result for each. It retains a tile that it cannot store.
 func (a *Archive) WriteRecords(records []*record.Record) []error {
+	results := a.putRecords(records)
+	for index, err := range results {
+		switch written := records[index]; {
+		case err == nil:
+			a.clearUnprovable(written.ID())
+			a.changes.addChanges(written.ID())
+		case written.IsTile && !errors.Is(err, store.ErrOutsideRadius):
+			a.Keeper.RetainTile(written.Number, commitment.SplitHashes(written.Payload))
+		}
+	}
+	return results
+}
+
+func (a *Archive) putRecords(records []*record.Record) []error {
 	if len(records) == 0 {
 		return nil
 	}
@@ -84,13 +104,7 @@ func (a *Archive) WriteRecords(records []*record.Record) []error {
 	for index, verified := range records {
 		batch[index] = encodeRecord(verified)
 	}
-	results := a.Put(batch)
-	for index, err := range results {
-		if err == nil {
-			a.changes.addChanges(batch[index].ID)
-		}
-	}
-	return results
+	return a.Put(batch)
 }
 
 // currentFormatTag is set in the store tag of each record that is known to have the current
@@ -153,7 +167,11 @@ type storedItem struct {
 }
 
 func (s storedItem) Describe() wire.OfferItem {
-	return wire.OfferItem{ID: s.entry.ID, Size: uint32(min(s.entry.Size, wire.MaxRecordSize))}
+	size := s.entry.Size
+	if _, isUnproven := GetUnprovenNumber(s.entry); isUnproven {
+		size += int64(commitment.TileHeight * len(commitment.Hash{})) // ReadRecord can add the proof.
+	}
+	return wire.OfferItem{ID: s.entry.ID, Size: uint32(min(size, wire.MaxRecordSize))}
 }
 
 func (s storedItem) ReadEncoded() ([]byte, error) {

@@ -28,6 +28,8 @@ type Sender struct {
 	Throttle transport.Throttle
 	// UrgentThrottle, if set, replaces Throttle while a transfer falls behind the progress that its receiver requires.
 	UrgentThrottle transport.Throttle
+	// GetTile, if set, supplies the tiles that the delivered state makes a peer skip.
+	GetTile statesync.TileGetter
 }
 
 // Offer places at most wire.MaxOfferCount items on peer. state must commit to
@@ -36,7 +38,7 @@ type Sender struct {
 // a peer without capacity for the offer gives transport.ErrBusy.
 func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment.State, items []Item, isPublished bool) (result Result, err error) {
 	challenge := newChallenge(items)
-	offer := &wire.Offer{Nonce: challenge.Nonce, Version: wire.NewVersion(state.Version()), IsPublished: isPublished, HasStatement: state.Statement() != nil}
+	offer := &wire.Offer{Nonce: challenge.Nonce, Version: wire.NewVersion(state.Version()), IsPublished: isPublished, HasStatement: state.Statement() != nil || s.GetTile != nil}
 	for _, item := range items {
 		offer.Items = append(offer.Items, item.Describe())
 	}
@@ -54,7 +56,7 @@ func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment
 		return Result{}, fmt.Errorf("%w: reply does not match the offer of %d records", wire.ErrMalformed, len(items))
 	}
 	meter := &paceMeter{sender: s}
-	err = sendContent(transport.EnforceProgress(ctx, stream, meter.getThrottle()), &reply, state, items)
+	err = s.sendContent(transport.EnforceProgress(ctx, stream, meter.getThrottle()), &reply, state, items)
 	defer func(pace Pace) { result.Pace = pace }(meter.finishSample())
 	if err != nil {
 		return Result{}, err
@@ -78,11 +80,12 @@ func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment
 
 // sendContent writes what reply asked for. An empty frame stands for a record
 // that can no longer be read.
-func sendContent(stream transport.Stream, reply *wire.OfferReply, state *commitment.State, items []Item) error {
+func (s *Sender) sendContent(stream transport.Stream, reply *wire.OfferReply, state *commitment.State, items []Item) error {
 	if reply.NeedsState {
 		message := statesync.NewStateMessage(state, state.BuildDelta(reply.Status.Version.Size), reply.BaseRoot)
 		frame := message.Delta
 		if reply.BaseRoot != (ledger.Hash{}) {
+			message.SkippedTiles = statesync.ListSkippedTiles(state, reply.Status.Version, s.GetTile)
 			frame = wire.Encode(message)
 		}
 		if err := wire.WriteFrame(stream, frame); err != nil {

@@ -60,17 +60,27 @@ func (s *Server) resolveTile(state *commitment.State, index uint64) resolution {
 	if err != nil {
 		return found
 	}
-	found.entry, found.isCommitted = s.findEntry(found.id), true
-	if found.entry == nil {
-		hashes, isRecent := state.GetTile(index)
-		if !isRecent {
-			return found
-		}
-		found.entry = cache.NewEntry(record.FromTile(index, hashes))
-		s.readCache.Add(found.id, found.entry)
+	if found.entry, found.isCommitted = s.findTile(state, index), true; found.entry != nil {
+		found.setProof(index, proof)
 	}
-	found.setProof(index, proof)
 	return found
+}
+
+// findTile is findEntry for a tile, which can also be recent or retained.
+func (s *Server) findTile(state *commitment.State, index uint64) *cache.Entry {
+	id := content.TileID(index)
+	if entry := s.findEntry(id); entry != nil {
+		return entry
+	}
+	hashes, isKnown := state.GetTile(index)
+	if !isKnown {
+		if hashes, isKnown = s.archive.Keeper.GetRetainedTile(index); !isKnown {
+			return nil
+		}
+	}
+	entry := cache.NewEntry(record.FromTile(index, hashes))
+	s.readCache.Add(id, entry)
+	return entry
 }
 
 func (s *Server) resolveNumber(state *commitment.State, kind content.Kind, number uint64) resolution {
@@ -81,7 +91,7 @@ func (s *Server) resolveNumber(state *commitment.State, kind content.Kind, numbe
 		return resolution{id: content.NumberID(number)}
 	}
 	unresolved := newTileResolution(number / commitment.TileSize)
-	tile := s.findEntry(unresolved.id)
+	tile := s.findTile(state, number/commitment.TileSize)
 	if tile == nil {
 		unresolved.isCommitted = state.Checkpoint() != nil
 		return unresolved

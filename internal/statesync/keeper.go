@@ -37,6 +37,8 @@ type Keeper struct {
 	// changed is closed and replaced at each change of current. applyMutex guards it.
 	changed chan struct{}
 
+	retained tileSet
+
 	persistMutex sync.Mutex
 	durable      durableState
 }
@@ -50,6 +52,7 @@ func NewKeeper(policy commitment.Policy, nodeStore *store.Store, onChange func(*
 		default:
 		}
 	})
+	keeper.retained.tiles = map[uint64]RetainedTile{}
 	keeper.current.Store(new(commitment.State))
 	return keeper
 }
@@ -100,6 +103,7 @@ func (k *Keeper) applyMessage(message *wire.State) (*commitment.State, error) {
 	policy := k.Signers.GetPolicy()
 	state, err := k.GetState().Apply(policy, delta)
 	if next := attachStatement(policy, cmp.Or(state, k.GetState()), message); next != k.GetState() {
+		k.updateTiles(k.GetState(), next, message.SkippedTiles)
 		k.current.Store(next)
 		close(k.changed)
 		state, k.changed = next, make(chan struct{})
@@ -115,16 +119,19 @@ func (k *Keeper) applyMessage(message *wire.State) (*commitment.State, error) {
 // Otherwise it has only the newest hashes, and the peer falls back to a stream
 // if they do not suffice.
 func (k *Keeper) BuildReply(request *wire.GetState, isStream bool) *wire.State {
-	state := k.GetState()
+	state, fromSize := k.GetState(), request.Version.Size
 	// The version of a peer with retired signers means nothing, because their keys may have leaked.
 	missingRotations := commitment.Policy{Rotations: state.Rotations()}.ListRotationsFrom(request.SetID)
 	switch isRetired := len(missingRotations) > 0; {
 	case state.Checkpoint() == nil || !isRetired && request.Version.IsNewerThan(state.Version()):
 		return new(wire.State)
 	case isStream && isRetired:
-		return NewStateMessage(state, state.BuildDelta(0), request.BaseRoot)
+		fromSize = 0
+		fallthrough
 	case isStream:
-		return NewStateMessage(state, state.BuildDelta(request.Version.Size), request.BaseRoot)
+		message := NewStateMessage(state, state.BuildDelta(fromSize), request.BaseRoot)
+		message.SkippedTiles = ListSkippedTiles(state, request.Version, k.GetRetainedTile)
+		return message
 	}
 	committedCount := state.Checkpoint().CommittedCount()
 	missingCount := committedCount - min(request.CommittedCount, committedCount)

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -26,6 +27,8 @@ type durableState struct {
 	summary stateSummary
 	// finalCounts has the number of final blocks after each layer. It is nil without a stored state.
 	finalCounts []uint64
+	// tiles is the content of tilesBlobName.
+	tiles []wire.Tile
 }
 
 // stateSummary is what must not differ between the current state and the durable one.
@@ -61,9 +64,13 @@ func (d *durableState) recordLayer(index int, state *commitment.State) {
 	}
 }
 
-// Load adopts the stored state, if there is one. It skips a delta that is stale or
-// damaged: the store counts the damage, and peers supply the missing blocks.
+// Load adopts the stored state and the retained tiles, if there are any.
 func (k *Keeper) Load() error {
+	return errors.Join(k.loadTiles(), k.loadState())
+}
+
+// loadState skips a delta that is stale or damaged: the store counts the damage, and peers supply the missing blocks.
+func (k *Keeper) loadState() error {
 	for index, layer := range stateLayers {
 		encoded, err := k.store.ReadMetadata(layer.name)
 		if err == nil {
@@ -92,10 +99,32 @@ func (k *Keeper) Persist() error {
 	if state.Checkpoint() == nil || k.durable.summary == summarizeState(state) {
 		return nil
 	}
+	if err := k.persistTiles(state); err != nil {
+		return err
+	}
 	index, delta := k.durable.selectLayer(state)
 	if err := k.store.WriteMetadata(stateLayers[index].name, delta.Encode()); err != nil {
 		return fmt.Errorf("persist commitment state: %w", err)
 	}
 	k.durable.recordLayer(index, state)
 	return nil
+}
+
+// PersistTiles makes changes of the retained tiles durable without a change of the state.
+func (k *Keeper) PersistTiles() error {
+	k.persistMutex.Lock()
+	defer k.persistMutex.Unlock()
+	return k.persistTiles(k.GetState())
+}
+
+// PersistFinality calls Persist whenever blocks become final, until ctx ends. Finality stores
+// no record, so a crash of all nodes would otherwise undo it. The store reports a failed write as a fault.
+func (k *Keeper) PersistFinality(ctx context.Context) {
+	isVolatile := func() bool {
+		k.persistMutex.Lock()
+		defer k.persistMutex.Unlock()
+		checkpoint := k.GetState().Checkpoint()
+		return checkpoint != nil && checkpoint.Root != k.durable.summary.root
+	}
+	k.searchWhileMissing(ctx, isVolatile, func() { _ = k.Persist() })
 }

@@ -109,7 +109,7 @@ type Offer struct {
 	// IsPublished is false for repair, which shows the receiver that it is catching up.
 	IsPublished bool
 	Items       []OfferItem
-	// HasStatement is true if the sender has the index statement of its checkpoint.
+	// HasStatement is true if the sender has more than the bare delta: an index statement or skipped tiles.
 	HasStatement bool `rlp:"optional"`
 }
 

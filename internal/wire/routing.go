@@ -160,10 +160,21 @@ type State struct {
 	Statement []byte `rlp:"optional"`
 	// ShardRoots are those of the statement, unless the requester has its base root.
 	ShardRoots []commitment.Hash `rlp:"optional"`
+	// SkippedTiles are those that the receiver's blocks can need for their proofs, and whose hashes Delta omits.
+	SkippedTiles []Tile `rlp:"optional"`
+}
+
+// Tile is the block hashes of a full tile.
+type Tile struct {
+	Index  uint64
+	Hashes []commitment.Hash
 }
 
 func (m *State) checkLimits() error {
-	return checkCount("shard root", len(m.ShardRoots), commitment.ShardCount)
+	if err := checkCount("shard root", len(m.ShardRoots), commitment.ShardCount); err != nil {
+		return err
+	}
+	return checkCount("skipped tile", len(m.SkippedTiles), commitment.MaxUnprovenTileCount)
 }
 
 // GetRotations asks for the rotation that retires the signer set with SetID, and later ones.

@@ -43,7 +43,7 @@ func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
 	contacts, status := []Contact{testContact, testContact}, Status{KeySign: 1}
 	for _, message := range []any{
 		&Ping{Sender: &testContact, Status: status}, &Ping{Status: status}, &Pong{Status: status}, &DialBack{Sender: testContact}, new(DialBackResult), new(WatchHead), &FindNodes{Count: 3},
-		&Nodes{Status: status, Contacts: contacts}, new(GetRotations), new(Rotations), &GetState{BaseRoot: ledger.Hash{1}}, &State{Delta: []byte{1, 2}, ShardRoots: []ledger.Hash{{1}}},
+		&Nodes{Status: status, Contacts: contacts}, new(GetRotations), new(Rotations), &GetState{BaseRoot: ledger.Hash{1}}, &State{Delta: []byte{1, 2}, ShardRoots: []ledger.Hash{{1}}, SkippedTiles: []Tile{{Index: 1, Hashes: []ledger.Hash{{1}}}}},
 		new(GetShards), new(OfferShards), new(ShardStatus), new(GetRange),
 		&Get{Number: 5, AcceptsAbsenceProof: true, CacheKey: new([32]byte)},
 		&GetReply{Contacts: contacts, RoundTrips: []byte{1, 2}, UnixTime: 1, Layout: PayloadLayout{MissingParts: PartSet{2}}, Envelope: content.Envelope{AbsenceProof: []byte{1}}},

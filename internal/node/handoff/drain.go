@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/node/repair"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -52,7 +51,7 @@ func (c *Controller) explainStoppedDrain() string {
 	}
 	state := c.Archive.GetState()
 	for entry := range c.Archive.All() {
-		if !c.handOff.isBlocked && !repair.IsProvable(entry, state) {
+		if !c.handOff.isBlocked && !c.Archive.IsProvable(entry, state) {
 			number, _ := replication.GetUnprovenNumber(entry)
 			return fmt.Sprintf("peers cannot verify the stored block %d; retry once that number is final and its tile is published", number)
 		}

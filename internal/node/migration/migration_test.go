@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/statesync"
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
@@ -62,7 +63,7 @@ func (f *fixture) reopenStore(fileSystem store.FS) {
 	opened, err := store.Open(f.options)
 	testmesh.RequireNoError(f.t, err)
 	f.t.Cleanup(func() { _ = opened.Close() })
-	f.Archive = &replication.Archive{Store: opened}
+	f.Archive = &replication.Archive{Store: opened, Keeper: statesync.NewKeeper(commitment.Policy{}, opened, nil)}
 }
 
 func (f *fixture) newMigrator() *migration.Migrator {

@@ -90,7 +90,7 @@ func (r *Repairer) planPage(current *pass, index int) {
 		switch neighborhood := r.findRegion(position); {
 		case isReplaced(entries[slot], current.state):
 			tracked.readiness = placement.HandOffReady // No peer accepts it. The radius may pass it, but no holder confirms its deletion.
-		case !IsProvable(entries[slot], current.state):
+		case !r.Archive.IsProvable(entries[slot], current.state):
 		case !isDeparting && now < firstPlanTime:
 			advanceDeadline(&planned.dueTime, r.pages.decodeTime(firstPlanTime))
 		case neighborhood != nil:
@@ -109,17 +109,6 @@ func (r *Repairer) planPage(current *pass, index int) {
 	if len(planned.holdings) < cap(planned.holdings)/2 {
 		planned.holdings = slices.Clone(planned.holdings)
 	}
-}
-
-// IsProvable reports whether peers can verify a record. They cannot verify a
-// block that a reorganization replaced, or an old one that lacks its tile proof.
-func IsProvable(entry store.Entry, state *commitment.State) bool {
-	number, isUnproven := replication.GetUnprovenNumber(entry)
-	if !isUnproven {
-		return true
-	}
-	hash, isRecent := state.GetSignedHash(number)
-	return isRecent && content.BlockID(hash) == entry.ID
 }
 
 // isReplaced reports whether the state has another block at the number of entry.

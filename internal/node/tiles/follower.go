@@ -6,7 +6,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
@@ -15,14 +19,25 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/store"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
-	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// tileCheckInterval is far shorter than the 27 hours for which a tile stays recent.
-const tileCheckInterval = 20 * time.Second
+const (
+	// checkInterval is the longest time between two passes. A missing tile is sought
+	// again after minRetryDelay, which doubles up to checkInterval.
+	checkInterval = 20 * time.Second
+	minRetryDelay = time.Second
+	// maxConcurrentFetches keeps an unavailable tile from delaying the others.
+	maxConcurrentFetches = 4
+	// relayPeriod is how long a retained tile remains for the peers that still have to make the same jump.
+	relayPeriod = 10 * time.Minute
+	// A node retains one tile that its own blocks do not need per capBytesPerSpareTile, which
+	// is 3% of its cap, and at most maxSpareTileCount.
+	capBytesPerSpareTile = 256 << 10
+	maxSpareTileCount    = 2 * commitment.MaxUnprovenTileCount
+	warningInterval      = 10 * time.Minute
+)
 
 // Node is the parts of a node that a Follower and an Auditor work with.
 type Node struct {
@@ -36,77 +51,177 @@ type Node struct {
 // Follower keeps a node's records in step with the commitment.
 type Follower struct {
 	Node
-	// IsDraining keeps the node from storing new tiles.
-	IsDraining bool
+	// isDraining keeps the node from storing new tiles.
+	isDraining bool
+	wakeups    chan struct{}
+	warnings   rate.Sometimes
+
+	observedMutex sync.Mutex
+	observed      tileVersion
+	// checkedTileCount tiles have been considered by storeOwnedTiles.
+	checkedTileCount uint64
+}
+
+// tileVersion changes whenever the full tiles of a state do.
+type tileVersion struct {
+	tileCount     uint64
+	rotationCount int
+}
+
+// NewFollower returns the follower of a node whose stored state is loaded.
+func NewFollower(parts Node, isDraining bool) *Follower {
+	f := &Follower{Node: parts, isDraining: isDraining, wakeups: make(chan struct{}, 1), warnings: rate.Sometimes{Interval: warningInterval}}
+	f.ObserveState()
+	return f
+}
+
+// ObserveState must follow each change of the state, also before Run. It retains the hashes
+// that stored blocks need before a later state can drop them, and does no I/O.
+func (f *Follower) ObserveState() {
+	f.observedMutex.Lock()
+	defer f.observedMutex.Unlock()
+	state := f.Archive.GetState()
+	current := tileVersion{state.Version().Size / commitment.TileSize, len(state.Rotations())}
+	if current == f.observed {
+		return
+	}
+	f.observed = current
+	f.Archive.ReviewProofs()
+	select {
+	case f.wakeups <- struct{}{}:
+	default:
+	}
 }
 
 // Run does the work that arises when blocks become final and tiles fill.
 func (f *Follower) Run(ctx context.Context) {
-	f.completeProofs(ctx)
-	var checkedTileCount uint64
-	timing.Repeat(ctx, tileCheckInterval, func() {
-		f.completeProofs(ctx)
-		state := f.Archive.GetState()
-		checkedTileCount = max(checkedTileCount, state.FirstRecentNumber()/commitment.TileSize)
-		for ; checkedTileCount < state.Version().Size/commitment.TileSize; checkedTileCount++ {
-			f.storeOwnedTile(state, checkedTileCount)
+	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+		delay := checkInterval
+		if f.runPass(ctx) {
+			retryDelay = minRetryDelay
+		} else {
+			delay, retryDelay = retryDelay, min(2*retryDelay, checkInterval)
 		}
-	})
-}
-
-// storeOwnedTile stores a recent tile from the state if the node is one of its
-// owners, in case the bridge died before it published the tile.
-func (f *Follower) storeOwnedTile(state *commitment.State, index uint64) {
-	id, targetCopies := content.TileID(index), f.Network.ComputeTargetCopies(state.Version().Size)
-	hashes, _ := state.GetTile(index)
-	others := f.Table.FindHolders(id.Position(), targetCopies, time.Now())
-	isOwner := len(others) < targetCopies || f.Archive.GetDistance(id.Position()) < others[targetCopies-1].Position^id.Position()
-	if isOwner && !f.IsDraining && !f.Archive.Has(id) {
-		// The store refuses a tile that is outside the radius or does not fit, and other owners take it.
-		f.Archive.WriteRecords([]*record.Record{record.FromTile(index, hashes)})
+		select {
+		case <-ctx.Done():
+		case <-f.wakeups:
+		case <-time.After(delay):
+		}
 	}
 }
 
-// completeProofs adds the in-tile proof to each stored block whose tile has
-// filled, and deletes blocks that a reorganization replaced before they became final.
-func (f *Follower) completeProofs(ctx context.Context) {
+// runPass reports whether the node has every tile that its blocks need.
+func (f *Follower) runPass(ctx context.Context) bool {
+	f.storeOwnedTiles() // A tile resolves 256 numbers, so it gets free space before the proofs do.
+	unproven, missingIndexes := f.Archive.ReviewProofs()
+	if len(missingIndexes) > 0 {
+		f.fetchTiles(ctx, missingIndexes)
+		unproven, missingIndexes = f.Archive.ReviewProofs()
+	}
+	f.releaseTiles(unproven)
+	if err := errors.Join(f.completeProofs(unproven), f.Archive.Keeper.PersistTiles()); err != nil {
+		f.warnings.Do(func() { f.Logger.Warn("storing block proofs failed; serving them from memory", "error", err) })
+	}
+	return len(missingIndexes) == 0
+}
+
+// storeOwnedTiles stores the new and the retained tiles of which the node is an owner, in
+// case no bridge publishes them. Archive.WriteRecords retains those that it cannot store.
+func (f *Follower) storeOwnedTiles() {
 	state := f.Archive.GetState()
-	for entry := range f.Archive.All() {
-		number, isUnproven := replication.GetUnprovenNumber(entry)
-		if !isUnproven || number >= state.Version().Size {
-			continue
+	var tiles []*record.Record
+	for _, retained := range f.Archive.Keeper.ListRetainedTiles() {
+		if (retained.Index < f.checkedTileCount || retained.Index*commitment.TileSize < state.FirstRecentNumber()) && f.isOwnedAndMissing(retained.ID) {
+			tiles = append(tiles, record.FromTile(retained.Index, retained.Hashes))
 		}
-		if err := f.completeProof(ctx, state, entry.ID, number); err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrNotFound) {
-			f.Logger.Warn("completing a block's proof failed; retrying later", "number", number, "error", err)
+	}
+	f.checkedTileCount = max(f.checkedTileCount, state.FirstRecentNumber()/commitment.TileSize)
+	for ; f.checkedTileCount < state.Version().Size/commitment.TileSize; f.checkedTileCount++ {
+		if hashes, _ := state.GetTile(f.checkedTileCount); f.isOwnedAndMissing(content.TileID(f.checkedTileCount)) {
+			tiles = append(tiles, record.FromTile(f.checkedTileCount, hashes))
 		}
+	}
+	f.Archive.WriteRecords(tiles)
+}
+
+func (f *Follower) isOwnedAndMissing(id content.ID) bool {
+	if f.isDraining || !f.Archive.Covers(id.Position()) || f.Archive.Has(id) {
+		return false
+	}
+	targetCopies := f.Network.ComputeTargetCopies(f.Archive.GetState().Version().Size)
+	others := f.Table.FindHolders(id.Position(), targetCopies, time.Now())
+	return len(others) < targetCopies || f.Archive.GetDistance(id.Position()) < others[targetCopies-1].Position^id.Position()
+}
+
+// fetchTiles retains the tiles that the store or the mesh has.
+func (f *Follower) fetchTiles(ctx context.Context, indexes []uint64) {
+	var fetches errgroup.Group
+	fetches.SetLimit(maxConcurrentFetches)
+	for _, index := range indexes {
+		fetches.Go(func() error {
+			hashes, err := f.readTile(ctx, index)
+			if err == nil {
+				err = f.Archive.GetState().CheckTile(index, hashes)
+			}
+			if err == nil {
+				f.Archive.Keeper.RetainTile(index, hashes)
+			}
+			return err
+		})
+	}
+	if err := fetches.Wait(); err != nil && ctx.Err() == nil {
+		f.warnings.Do(func() { f.Logger.Warn("stored blocks lack their tile; requesting it from bridges", "error", err) })
 	}
 }
 
-func (f *Follower) completeProof(ctx context.Context, state *commitment.State, id content.ID, number uint64) error {
-	finalHash, tileProof, err := f.resolveFinalBlock(ctx, state, number)
-	switch {
-	case err != nil:
-		return err
-	case content.BlockID(finalHash) != id:
-		defer f.Archive.WithdrawRecords(id)()
-		return f.Archive.Discard(id)
-	case tileProof == nil:
-		return nil
+func (f *Follower) readTile(ctx context.Context, index uint64) ([]commitment.Hash, error) {
+	if stored, err := f.Archive.ReadServedRecord(content.TileID(index)); err == nil {
+		return commitment.SplitHashes(stored.Payload), nil
 	}
-	return f.Archive.AddTileProof(id, tileProof)
-}
-
-// resolveFinalBlock returns the hash of a final block, and its in-tile proof if the tile is full.
-func (f *Follower) resolveFinalBlock(ctx context.Context, state *commitment.State, number uint64) (ledger.Hash, []ledger.Hash, error) {
-	if hash, isRecent := state.GetHash(number); isRecent {
-		tileProof, _ := state.GetTileProof(number)
-		return hash, tileProof, nil
-	}
-	key := content.Key{Kind: content.KindTile, Reference: content.ByNumber(number / commitment.TileSize)}
-	tile, err := f.Fetch(ctx, fetch.Request{Key: key, Purpose: wire.PurposeBulk})
+	tile, err := f.Fetch(ctx, fetch.Request{Key: content.Key{Kind: content.KindTile, Reference: content.ByNumber(index)}, Purpose: wire.PurposeBulk})
 	if err != nil {
-		return ledger.Hash{}, nil, err
+		return nil, err
 	}
-	offset := int(number % commitment.TileSize)
-	return tile.TileHashes[offset], commitment.ProveInTile(tile.TileHashes, offset), nil
+	return tile.TileHashes, nil
+}
+
+// releaseTiles keeps the tiles of unproven, and the oldest others that peers or readers can need.
+// The oldest matter, because a mesh that is full saves no later blocks.
+func (f *Follower) releaseTiles(unproven map[uint64][]store.Entry) {
+	spareCount := min(f.Archive.GetUsage().CapBytes/capBytesPerSpareTile, maxSpareTileCount)
+	for _, tile := range f.Archive.Keeper.ListRetainedTiles() {
+		switch {
+		case len(unproven[tile.Index]) > 0:
+		case spareCount > 0 && (time.Since(tile.Since) < relayPeriod || f.isOwnedAndMissing(tile.ID)):
+			spareCount--
+		default:
+			f.Archive.Keeper.ReleaseTile(tile.Index)
+		}
+	}
+}
+
+// completeProofs stores the in-tile proof of each block whose tile has filled, as far as space
+// permits, and deletes blocks that a reorganization replaced before they became final.
+func (f *Follower) completeProofs(unproven map[uint64][]store.Entry) error {
+	state := f.Archive.GetState()
+	for index, entries := range unproven {
+		hashes, isRetained := f.Archive.Keeper.GetRetainedTile(index)
+		for _, entry := range entries {
+			var err error
+			number, _ := replication.GetUnprovenNumber(entry)
+			switch hash, isKnown := f.Archive.GetBlockHash(state, number); {
+			case !isKnown || number >= state.Version().Size:
+			case content.BlockID(hash) != entry.ID:
+				restore := f.Archive.WithdrawRecords(entry.ID)
+				err = f.Archive.Discard(entry.ID)
+				restore()
+			case isRetained && hashes[number%commitment.TileSize] == hash:
+				err = f.Archive.AddTileProof(entry.ID, commitment.ProveInTile(hashes, int(number%commitment.TileSize)))
+			}
+			if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrFull) {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -1,0 +1,167 @@
+package node_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/record"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// jumpSize is a number of final blocks at which the first 8 tiles are no longer recent.
+const jumpSize = (commitment.RecentTileCount + 8) * commitment.TileSize
+
+// proofFixture is a long ledger whose blocks were published before their tiles filled.
+type proofFixture struct {
+	*testmesh.Ledger
+	t    *testing.T
+	mesh *testmesh.Mesh
+	// initial has 10 final blocks, and the others pending.
+	initial  *commitment.State
+	unproven []*record.Record
+}
+
+func newProofFixture(t *testing.T, mesh *testmesh.Mesh, blockCount, dataSize int) *proofFixture {
+	f := &proofFixture{Ledger: testmesh.NewLedger(t, mesh.Signers, jumpSize, blockCount, dataSize), t: t, mesh: mesh}
+	f.initial = mesh.Signers.BuildState(t, f.Hashes[:10], f.Hashes[10:blockCount])
+	for number, block := range f.Blocks {
+		f.unproven = append(f.unproven, record.FromBlock(uint64(number), block, nil))
+	}
+	return f
+}
+
+// fillStore offers the blocks until holder declines one, and returns those that it confirmed.
+func (f *proofFixture) fillStore(holder *testmesh.Node) (stored []*record.Record) {
+	for {
+		batch := f.unproven[len(stored):][:32]
+		result, err := f.mesh.Requester.Offer(f.t.Context(), holder.Contact, f.initial, testmesh.NewItems(batch...), true)
+		testmesh.RequireNoError(f.t, err)
+		if result.Outcomes[0] != replication.OutcomeConfirmed {
+			return stored
+		}
+		for index := 0; index < len(batch) && result.Outcomes[index] == replication.OutcomeConfirmed; index++ {
+			stored = append(stored, batch[index])
+		}
+	}
+}
+
+// isServed reports whether holder serves each of blocks with a valid proof, by hash and by number.
+func (f *proofFixture) isServed(holder *testmesh.Node, blocks ...*record.Record) bool {
+	for _, block := range blocks {
+		hash := f.Hashes[block.Number]
+		for _, reference := range []content.Reference{content.ByHash(hash), content.ByNumber(block.Number)} {
+			var reply wire.GetReply
+			holder.Exchange(wire.NewGet(content.Key{Kind: content.KindHeader, Reference: reference}), &reply)
+			if reply.Availability != wire.AvailabilityHeld || f.State.Checkpoint().CheckInclusion(block.Number, hash, commitment.SplitHashes(reply.Envelope.Proof)) != nil {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func useMinCap(config *node.Config) { config.Cap = node.MinCap }
+
+func TestSkippedTilesTravelWithTheState(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, f := mesh.StartNodes(3, nil), newProofFixture(t, mesh, 300, 10)
+		blocks := []*record.Record{f.unproven[5], f.unproven[299]}
+		for _, holder := range nodes {
+			holder.StoreRecords(f.initial, blocks...)
+		}
+		mesh.Requester.GetTile = func(index uint64) ([]commitment.Hash, bool) {
+			return commitment.SplitHashes(f.GetTile(index).Payload), true
+		}
+		nodes[0].StoreRecords(mesh.Signers.BuildState(t, f.Hashes, nil))
+		for _, holder := range nodes {
+			testmesh.WaitUntil(t, time.Minute, "the node has the state", func() bool { return holder.FetchStatus().Version.Size == jumpSize })
+			testmesh.RequireEqual(t, "blocks are served", f.isServed(holder, blocks...), true)
+		}
+	})
+}
+
+func TestFullHolderWithdrawsUnprovableBlockUntilItsTileArrives(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, f := mesh.StartNodes(2, useMinCap), newProofFixture(t, mesh, 1000, 1000)
+		for _, holder := range nodes {
+			f.fillStore(holder)
+		}
+		block, epoch := f.unproven[5], nodes[0].FetchStatus().Epoch
+		for _, holder := range nodes {
+			holder.StoreRecords(f.State)
+		}
+		status := nodes[0].FetchStatus()
+		testmesh.RequireEqual(t, "copies without the tile", testmesh.CountCopies(nodes, block), []int{0})
+		testmesh.RequireEqual(t, "epoch has advanced", status.Epoch != epoch, true)
+		testmesh.RequireEqual(t, "oldest needed tile", status.OldestNeededTile, 1)
+
+		_, err := mesh.Requester.Offer(t.Context(), nodes[1].Contact, f.State, testmesh.NewItems(f.GetTile(0)), true)
+		testmesh.RequireNoError(t, err)
+		testmesh.WaitUntil(t, 2*time.Minute, "both nodes confirm the block", func() bool { return testmesh.CountCopies(nodes, block)[0] == 2 })
+		testmesh.RequireEqual(t, "block is served", f.isServed(nodes[0], block), true)
+		testmesh.RequireEqual(t, "oldest needed tile", nodes[0].FetchStatus().OldestNeededTile, 2)
+	})
+}
+
+func TestProvenCopyReplacesUnprovableBlock(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		holder, f := mesh.StartNodes(2, nil)[0], newProofFixture(t, mesh, 20, 10)
+		holder.StoreRecords(f.initial, f.unproven[5])
+		holder.StoreRecords(f.State)
+		holder.StoreRecords(f.State, f.Records[5])
+		testmesh.RequireEqual(t, "stored record", holder.ReadStoredRecords()[f.Records[5].ID()], f.Records[5].Encode())
+	})
+}
+
+func TestFullHolderServesAndRepairsBlocksWithoutRoomForProofs(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, f := mesh.StartNodes(2, useMinCap), newProofFixture(t, mesh, 1000, 1000)
+		stored := f.fillStore(nodes[0])
+		f.fillStore(nodes[1])
+		for _, size := range []int{jumpSize / 2, jumpSize} {
+			nodes[0].StoreRecords(mesh.Signers.BuildState(t, f.Hashes[:size], nil))
+			time.Sleep(time.Minute)
+		}
+		time.Sleep(15 * time.Minute)
+		for _, holder := range nodes {
+			holder.Stop()
+		}
+		for _, holder := range nodes {
+			holder.Start()
+		}
+		nodes[0].WaitUntilReady()
+		testmesh.RequireEqual(t, "blocks are served after a restart", f.isServed(nodes[0], stored...), true)
+
+		added := mesh.StartNodes(1, nil)
+		testmesh.WaitUntil(t, 10*time.Minute, "the new node has every block", func() bool {
+			return !slices.ContainsFunc(slices.Collect(slices.Chunk(stored, 64)), func(blocks []*record.Record) bool {
+				return slices.Contains(testmesh.CountCopies(added, blocks...), 0)
+			})
+		})
+	})
+}
+
+func TestFinalitySurvivesCrash(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, f := mesh.StartNodes(2, nil), newProofFixture(t, mesh, 20, 10)
+		nodes[0].StoreRecords(f.initial, f.unproven...)
+		nodes[0].StoreRecords(mesh.Signers.BuildState(t, f.Hashes[:20], nil))
+		time.Sleep(time.Second)
+		snapshot := t.TempDir()
+		testmesh.RequireNoError(t, os.CopyFS(snapshot, os.DirFS(nodes[0].Config.DataDirectory)))
+		for _, stopped := range nodes {
+			stopped.Stop()
+		}
+		nodes[0].Config.DataDirectory = snapshot
+		nodes[0].Start()
+		time.Sleep(time.Second)
+		testmesh.RequireEqual(t, "final blocks", nodes[0].FetchStatus().Version.Size, 20)
+	})
+}

@@ -1,0 +1,18 @@
+# F2, F3, F4 (node): Holders could not prove saved blocks
+
+Found by independent, model-run tests of publishing, storage and the operator's tools.
+
+- **Symptom.** With every node up, saved blocks were unavailable after a checkpoint advanced by over 32 tiles (F2), after a mesh stayed full
+  for 28 hours (F3), or on a holder with a full disk (F4). Their holders still confirmed them.
+- **Cause.** A block of a partial tile was provable only while the state had its hash, or after its record was rewritten with the in-tile
+  proof. That rewrite needs the whole tile and disk space. Owners of a tile tried once to store it.
+- **Fix.** The keeper retains a tile in memory while a stored block lacks its proof, and stores it before the state that drops it. Reads add
+  the proof. A state that jumps carries the skipped tiles, and gossip passes them on. An owner without space retains and serves its tiles.
+  A holder that has neither proof nor tile withdraws the block with a new epoch, accepts a proven copy, fetches each missing tile once per
+  pass, and names the oldest in its status.
+- **Rejected.** Publishing the skipped tile only as a record: a bridge that dies after its first delivery leaves no copy of it. Testing
+  provability in `IsConfirmable` without a new epoch: neighbors would ban the holder.
+- **Cost.** 8 KiB of memory and disk per retained tile, and up to 280 kB more in a state that jumps. A node with a full disk that restarts
+  has only its stored state, and fetches later tiles from the mesh.
+- **Tests.** TestSkippedTilesTravelWithTheState, TestFullHolderWithdrawsUnprovableBlockUntilItsTileArrives,
+  TestProvenCopyReplacesUnprovableBlock, TestFullHolderServesAndRepairsBlocksWithoutRoomForProofs.
