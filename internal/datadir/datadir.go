@@ -58,7 +58,7 @@ func Open(directory, role string, networkID common.Hash) (*Directory, error) {
 	}
 	d := &Directory{path: directory, lock: flock.New(filepath.Join(directory, LockFileName))}
 	if err := d.acquireLock(metadata{Version: firstVersion, Role: role, NetworkID: networkID}); err != nil {
-		return nil, fmt.Errorf("data directory %s: %w", directory, errors.Join(err, d.Close()))
+		return nil, fmt.Errorf("data directory %s: %w", directory, errors.Join(err, d.lock.Close()))
 	}
 	return d, nil
 }
@@ -101,7 +101,10 @@ func (d *Directory) checkMetadata(expected metadata) error {
 	}
 	var actual metadata
 	if err := json.Unmarshal(data, &actual); err != nil {
-		return fmt.Errorf("%s is corrupt: %w", MetadataFileName, err)
+		// Rewriting it unasked could bind the data to another role or network.
+		expected.Version = expected.getLatestVersion()
+		content, _ := json.Marshal(expected) // Every field can be encoded.
+		return fmt.Errorf("%s is corrupt: %w; if the directory belongs to this role and network, replace the file's content with %s", MetadataFileName, err, content)
 	}
 	switch {
 	case actual.Version < firstVersion || actual.Version > actual.getLatestVersion():
@@ -141,5 +144,5 @@ func (d *Directory) RaiseVersion() error {
 // JoinPath returns the path of name inside the directory.
 func (d *Directory) JoinPath(name string) string { return filepath.Join(d.path, name) }
 
-// Close releases the lock.
-func (d *Directory) Close() error { return d.lock.Close() }
+// Close releases the lock. If root has used another user's directory, that user gets the new files.
+func (d *Directory) Close() error { return errors.Join(d.restoreOwner(), d.lock.Close()) }

@@ -34,7 +34,7 @@ func TestOpenChecksLockRoleAndNetwork(t *testing.T) {
 }
 
 func TestOpenRejectsUnreadableMetadata(t *testing.T) {
-	for content, expected := range map[string]string{`{"version": 2}`: "format version 2", "{": "directory.json is corrupt"} {
+	for content, expected := range map[string]string{`{"version": 2}`: "format version 2", "{": "directory.json is corrupt", "": `content with {"version":2,"role":"node"`} {
 		path := t.TempDir()
 		if err := os.WriteFile(filepath.Join(path, MetadataFileName), []byte(content), 0o600); err != nil {
 			t.Fatal(err)
