@@ -9,3 +9,5 @@ Found by an independent, model-run test of the store. UTF-16 genesis and upstrea
 **Cost.** A later version of the network file cannot add such a field name.
 
 **Tests.** `TestChainConfigInUTF16`, `TestUpstreamFileInUTF16`, `TestLongerNameOfAbsentListIsRefused`, `TestCapitalizedMethodIsRefused`.
+
+`--monthly-upload 300` meant 300 bytes, so the node sent nothing. A size under 1 MB is now a usage error (`TestUsageErrors`).

@@ -41,6 +41,7 @@ func TestUsageErrors(t *testing.T) {
 		"node --data-dir x --cap 1,5GB":                     "comma",
 		"node --data-dir x --cap 1GB --listen 9000":         "IP:PORT",
 		"node --data-dir x --cap 1GB --upload-limit 20mb":   "bits or bytes",
+		"node --data-dir x --cap 1GB --monthly-upload 300":  "add a unit",
 		"node init --data-dir x --advertise 0.0.0.0:9000":   "0.0.0.0:9000",
 		"devnet up --nodes 7":                               "at least 8 nodes",
 		"devnet up --nodes 0":                               "at least 8 nodes",

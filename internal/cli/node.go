@@ -27,6 +27,8 @@ const (
 	// portAttemptCount bounds the search for an unused default port. Larger
 	// numbers of nodes on one host are a fleet.
 	portAttemptCount = 100
+	// minMonthlyUpload is far below what probes alone send, so a smaller size lacks its unit.
+	minMonthlyUpload = 1_000_000
 )
 
 // NewNodeCommand returns the node command.
@@ -59,6 +61,12 @@ Peers must be able to reach its UDP port. The data directory never exceeds --cap
 		config.HTTPListen, config.MonthlyUpload = strings.TrimSpace(*httpListen), int64(monthlyUpload)
 		return node.Run(ctx, config)
 	})
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if monthlyUpload > 0 && monthlyUpload < minMonthlyUpload {
+			return NewUsageError("--monthly-upload is %d bytes, expected 0 or at least 1MB: add a unit, as in 300GB", int64(monthlyUpload))
+		}
+		return nil
+	}
 	RequireFlags(command, "cap")
 	command.AddCommand(newNodeInitCommand())
 	return command

@@ -29,14 +29,28 @@ func (n *node) openMeter(opened *store.Store) {
 		n.logger.Warn("the stored upload count is unusable; assuming that the budget up to now is spent", "error", err)
 		stored = uplink.ComputeMaxUsage(n.config.MonthlyUpload, time.Now())
 	}
+	if err := saveUsage(opened, stored); err != nil {
+		n.logger.Warn("the upload count cannot be saved, so it may be outdated; assuming that the budget up to now is spent", "error", err)
+		stored = uplink.ComputeMaxUsage(n.config.MonthlyUpload, time.Now())
+	}
 	n.meter = uplink.NewMeter(n.config.MonthlyUpload, stored, func(usage uplink.Usage) {
 		// A node whose disk refuses writes still has copies to serve, so it counts in memory.
-		if err := opened.WriteMetadata(uploadMetadataName, wire.Encode(&usage)); err != nil {
+		if err := saveUsage(opened, usage); err != nil {
 			n.logger.Warn("saving the upload count failed; a restart would forget the latest traffic", "error", err)
 		}
 	})
 	n.closers = append(n.closers, n.meter)
 	n.tasks.Go(n.monitorBudget)
+}
+
+// saveUsage also works on a full file system, where a new file cannot replace the old one.
+func saveUsage(opened *store.Store, usage uplink.Usage) error {
+	encoded := wire.Encode(&usage)
+	err := opened.WriteMetadata(uploadMetadataName, encoded)
+	if err != nil && opened.OverwriteMetadata(uploadMetadataName, encoded) == nil {
+		return nil
+	}
+	return err
 }
 
 // monitorBudget keeps the stored count ahead, and logs a withdrawal, until the node stops.

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -103,5 +105,34 @@ func TestWithdrawnBootnodesStillRefer(t *testing.T) {
 			call.Close()
 		}
 		testmesh.RequireEqual(t, "leaving flag of a node that has spent only its referrals", nodes[0].FetchStatus().Flags.Has(wire.FlagLeaving), true)
+	})
+}
+
+func TestMonthlyUploadIsSavedWithoutFreeSpace(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		holder := mesh.StartNodes(2, func(config *node.Config) { config.Cap, config.MonthlyUpload = node.MinCap, 100_000_000 })[0]
+		history := testmesh.NewLedger(t, mesh.Signers, 1, 1, 100_000)
+		holder.StoreRecords(history.State, history.Records...)
+		// A foreign file that takes the whole cap keeps the store from creating files.
+		foreignPath := filepath.Join(holder.Config.DataDirectory, "foreign")
+		testmesh.RequireNoError(t, os.WriteFile(foreignPath, make([]byte, node.MinCap), 0o600))
+		for range 40 {
+			call, err := mesh.Requester.Endpoint.Start(holder.Contact, &wire.Get{Kind: content.KindBlock, Credit: 50_000}, 0, func(transport.Fragment) {})
+			testmesh.RequireNoError(t, err)
+			time.Sleep(200 * time.Millisecond)
+			call.Close()
+		}
+		holder.Stop()
+		testmesh.RequireNoError(t, os.Remove(foreignPath))
+
+		opened := holder.OpenStore()
+		defer opened.Close()
+		encoded, err := opened.ReadMetadata("upload")
+		testmesh.RequireNoError(t, err)
+		var usage uplink.Usage
+		testmesh.RequireNoError(t, wire.Decode(encoded, &usage))
+		if counters, _ := mesh.GetLinkCounters(holder.Address.Addr()); usage.SentBytes < counters.OfferedBytes*9/10 {
+			t.Errorf("the stored count is %d after %d sent bytes", usage.SentBytes, counters.OfferedBytes)
+		}
 	})
 }

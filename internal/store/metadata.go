@@ -55,6 +55,24 @@ func (s *Store) WriteMetadata(name string, data []byte) error {
 	return err
 }
 
+// OverwriteMetadata durably replaces an existing blob of a few bytes in place, which needs
+// no free block on most file systems. A crash during the call can leave the blob corrupt.
+func (s *Store) OverwriteMetadata(name string, data []byte) error {
+	if err := checkMetadataName(name); err != nil {
+		return err
+	}
+	if headerSize+len(data) > sectorSize {
+		return fmt.Errorf("metadata %q has %d bytes, and at most %d can be overwritten", name, len(data), sectorSize-headerSize)
+	}
+	s.lockWriter()
+	defer s.unlockWriter()
+	if s.closed.Load() {
+		return ErrClosed
+	}
+	name += metadataSuffix
+	return s.pinned.Overwrite(s.getRootPath(name), append(encodeHeader(Record{ID: sha256.Sum256([]byte(name)), Data: data}), data...))
+}
+
 func (s *Store) writeBlob(name string, data []byte, requiredLength int64) error {
 	if err := s.measureRoot(); err != nil {
 		return err

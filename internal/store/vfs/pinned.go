@@ -108,6 +108,16 @@ func (p *Pinned) Create(path string) (File, error) {
 	return osFile{file}, nil
 }
 
+// Overwrite durably replaces the content of an existing file in place, which is not atomic.
+func (p *Pinned) Overwrite(path string, data []byte) error {
+	file, err := p.openFile(path, os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Truncate(int64(len(data))), file.Sync(), file.Close())
+}
+
 // Open implements FS.
 func (p *Pinned) Open(path string) (io.ReadCloser, error) { return p.openFile(path, os.O_RDONLY) }
 

@@ -36,6 +36,24 @@ const (
 type Usage struct {
 	// MonthStart is in Unix seconds.
 	MonthStart, SentBytes uint64
+	// LaterMonthStart is the month from which the clock has gone back, or 0.
+	LaterMonthStart uint64 `rlp:"optional"`
+}
+
+// moveToMonth follows the clock to the month that begins at start. A clock that goes back was
+// wrong before or is wrong now, so the count moves with it, and with its return. One that
+// goes back by a single month leaves the count where it is, because that month is about to come.
+func (u *Usage) moveToMonth(start uint64) {
+	getNextStart := func(start uint64) uint64 { return uint64(time.Unix(int64(start), 0).UTC().AddDate(0, 1, 0).Unix()) }
+	switch {
+	case start == u.MonthStart || getNextStart(start) == u.MonthStart:
+	case start < u.MonthStart:
+		u.MonthStart, u.LaterMonthStart = start, max(u.LaterMonthStart, u.MonthStart)
+	case start <= u.LaterMonthStart && start != getNextStart(u.MonthStart):
+		u.MonthStart = start
+	default:
+		*u = Usage{MonthStart: start}
+	}
 }
 
 func getMonthStart(now time.Time) time.Time {
@@ -53,11 +71,9 @@ type budget struct {
 }
 
 // advanceMonth returns the bytes that may be sent at now, and the bytes per second by
-// which that number grows. A clock that goes back never starts a new month.
+// which that number grows.
 func (b *budget) advanceMonth(now time.Time) (availableBytes, pace float64) {
-	if start := uint64(max(0, getMonthStart(now).Unix())); start > b.usage.MonthStart {
-		b.usage = Usage{MonthStart: start}
-	}
+	b.usage.moveToMonth(uint64(max(0, getMonthStart(now).Unix())))
 	start := time.Unix(int64(b.usage.MonthStart), 0).UTC()
 	end := start.AddDate(0, 1, 0)
 	pace = pacedShare * b.limit / end.Sub(start).Seconds()

@@ -99,3 +99,26 @@ func TestMeterBoundsTCPWrites(t *testing.T) {
 		t.Errorf("a write beyond the budget gives error %v", err)
 	}
 }
+
+func TestCountFollowsCorrectedClock(t *testing.T) {
+	const sentBytes = testLimit / 5
+	now := february.AddDate(0, 0, 15)
+	for name, clockTimes := range map[string][]time.Time{
+		"ahead by a year":    {now.AddDate(1, 0, 0), now},
+		"reset to 1970":      {now, time.Unix(0, 0), now},
+		"reset in two steps": {now, time.Unix(0, 0), now.AddDate(-1, 0, 0), now},
+		"behind by a month":  {now, now.AddDate(0, -1, 0), now},
+	} {
+		b := budget{limit: testLimit}
+		b.chargeBytes(clockTimes[0], sentBytes)
+		for _, clockTime := range clockTimes {
+			b.updateService(clockTime)
+		}
+		if service := b.updateService(now); service != ServiceFull || b.usage.SentBytes != sentBytes {
+			t.Errorf("%s: service is %s and usage %+v", name, service, b.usage)
+		}
+		if b.updateService(now.AddDate(0, 1, 0)); b.usage.SentBytes != 0 {
+			t.Errorf("%s: usage in the next month is %+v", name, b.usage)
+		}
+	}
+}

@@ -57,7 +57,7 @@ func NewMeter(limit int64, stored Usage, saveUsage func(Usage)) *Meter {
 func ComputeMaxUsage(limit int64, now time.Time) Usage {
 	unused := budget{limit: float64(limit)}
 	availableBytes, _ := unused.advanceMonth(now)
-	return Usage{unused.usage.MonthStart, uint64(availableBytes)}
+	return Usage{MonthStart: unused.usage.MonthStart, SentBytes: uint64(availableBytes)}
 }
 
 // GetService returns the current service.
