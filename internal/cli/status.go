@@ -67,6 +67,8 @@ func formatNodeRows(status node.Status) [][]string {
 		writes = fmt.Sprintf("FAILING since %s, so it declines offers: %s (%s)", fault.Since.Format(time.RFC3339), fault.Advice, fault.Error)
 	} else if status.Ready {
 		state = "ready"
+	} else if status.DuplicateAddress.IsValid() {
+		state = fmt.Sprintf("NOT READY: the node at %v has the same key", status.DuplicateAddress)
 	}
 	radius, peers := fmt.Sprintf("%.3g%% of the ID space", percent*status.Radius), fmt.Sprintf("%d, in a mesh of about %d nodes", status.PeerCount, status.NetworkSize)
 	if status.ProbationEnd != nil {

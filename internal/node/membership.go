@@ -46,6 +46,7 @@ func (n *node) joinMesh(ctx context.Context) bool {
 	n.controller.UpdateLimits()
 	n.readyTime.Store(new(time.Now()))
 	n.logger.Info("joined the mesh", "peers", n.table.CountUsable(time.Now()), "blocks", n.archive.GetState().Version().Size)
+	n.tasks.Go(n.monitorDuplicates)
 	n.saveMetadata()
 	return true
 }

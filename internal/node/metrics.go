@@ -68,7 +68,7 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addGauge("nuvola_unreachable", "1 if peers cannot reach the node's UDP port.", func() float64 {
 		return convertBool(n.reachability.GetState() == reachability.Unreachable)
 	})
-	addGauge("nuvola_ready", "1 while the node has joined the mesh and can write to its disk.", func() float64 { return convertBool(n.isReady()) })
+	addGauge("nuvola_ready", "1 while the node has joined the mesh, has peers and can write to its disk.", func() float64 { return convertBool(n.isReady()) })
 	addCounter("nuvola_failed_writes_total", "Failed writes to the data directory.", func() uint64 { return n.archive.GetUsage().FailedWriteCount })
 	for _, kind := range writeFaultKinds {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{

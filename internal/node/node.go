@@ -95,7 +95,8 @@ type node struct {
 	catchUpTime atomic.Pointer[time.Time]
 	announcer   announcer
 	// storedNodeCount is the mesh size on disk.
-	storedNodeCount int
+	storedNodeCount  int
+	duplicateAddress atomic.Pointer[netip.AddrPort]
 
 	archive         *replication.Archive
 	counters        transport.Counters

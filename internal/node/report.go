@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"net/netip"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
@@ -14,7 +15,7 @@ type Status struct {
 	NodeID string `json:"node_id"`
 	// Identity is the node's key and address in the form of a bootnode entry.
 	Identity string `json:"identity"`
-	// Ready is true once the node has peers and their newest checkpoint, unless it has a WriteFault.
+	// Ready is true while the node has peers and has caught up with their checkpoint, unless it has a WriteFault or a DuplicateAddress.
 	Ready         bool               `json:"ready"`
 	WriteFault    *WriteFault        `json:"write_fault,omitempty"`
 	Reachability  reachability.State `json:"reachability"`
@@ -36,6 +37,8 @@ type Status struct {
 	ProbationEnd *time.Time `json:"probation_end,omitempty"`
 	// IsCutOff is true while the node reaches only a minority of the mesh that it knew.
 	IsCutOff bool `json:"is_cut_off"`
+	// DuplicateAddress is where peers reach another process with the node's key.
+	DuplicateAddress netip.AddrPort `json:"duplicate_address,omitzero"`
 	// UploadLimit is in bytes per second; 0 means none.
 	UploadLimit int64 `json:"upload_limit"`
 	// UploadRate is the learned rate of the uplink, in bytes per second.
@@ -64,6 +67,7 @@ func (n *node) buildReport() Status {
 		ReceivedBytes:         n.counters.ReceivedBytes.Load(),
 		ProbationEnd:          n.controller.GetProbationEnd(),
 		IsCutOff:              n.repairer.GetSummary().IsCutOff,
+		DuplicateAddress:      n.getDuplicateAddress(),
 		UploadLimit:           n.config.UploadLimit,
 		UploadRate:            int64(n.uplink.GetRate()),
 		MonthlyUpload:         n.buildMonthlyUpload(now),

@@ -70,9 +70,9 @@ func (n *node) getFlags() wire.Flags {
 	return flags
 }
 
-// isReady reports whether the node has joined the mesh and can store records.
+// isReady reports whether the node has joined the mesh, still has a peer, and can store records.
 func (n *node) isReady() bool {
-	return n.readyTime.Load() != nil && n.archive.GetUsage().WriteFault == nil
+	return n.readyTime.Load() != nil && n.archive.GetUsage().WriteFault == nil && n.table.CountUsable(time.Now()) > 0 && !n.getDuplicateAddress().IsValid()
 }
 
 // ObservePong implements routing.Identity.
