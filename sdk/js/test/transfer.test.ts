@@ -103,6 +103,16 @@ for (const [name, expectedRejections, sendPart] of [
   });
 }
 
+test('a relay is not banned for a frame that only another decoder accepts', async () => {
+  const reply = Buffer.from(encodeReply(0));
+  reply[reply.indexOf(Buffer.from('28b52ffd', 'hex'))] = 0;
+  let isRepaired = false;
+  const client = await createClient([(_, response) => response.writeHead(200, REPLY_HEADERS).end(isRepaired ? encodeReply(0) : reply)]);
+  await assert.rejects(client.fetchForTrustedHash('body', HASH), /decompress segment/);
+  isRepaired = true;
+  assert.deepEqual((await client.fetchForTrustedHash('body', HASH)).body, BODY);
+});
+
 test('segments of other boundaries do not keep an honest reply from completing', async () => {
   const { rejectedCount } = await fetchBody([(response) => response.write(encodeReply(0, 32).subarray(0, PARTIAL_SIZE)), sendAll]);
   assert.equal(rejectedCount, 0);

@@ -3,7 +3,7 @@
 import type { ZSTDDecoder } from 'zstddec';
 
 import { decodeInteger } from '../bytes.js';
-import { addErrorContext, assertValid, InvalidInputError, markForged } from '../errors.js';
+import { addErrorContext, assertValid, InconclusiveError, InvalidInputError, markForged } from '../errors.js';
 import type { Kind } from '../key.js';
 import type { Header } from './header.js';
 import { joinSegments, type PartName, type Span, verifyBodySegment, verifyLayout, verifyReceiptsSegment } from './layout.js';
@@ -86,7 +86,8 @@ function checkPayload<T>(header: Header, kind: Kind, verify: () => T): T {
 function decompressSegment(decoder: ZSTDDecoder, compressed: Uint8Array, decodedSize: number): Uint8Array {
   // The second argument is the output capacity. The decoder returns no bytes on any error.
   const data = decoder.decode(compressed, decodedSize);
-  assertValid(data.length === decodedSize, `decompress segment: expected Zstandard data of ${decodedSize} bytes`);
+  // Gateways of earlier releases pass on a holder's frames, and their decoder accepts some that this one refuses.
+  if (data.length !== decodedSize) throw new InconclusiveError(`decompress segment: expected Zstandard data of ${decodedSize} bytes`);
   return data;
 }
 
