@@ -356,6 +356,7 @@ export class Operation<T> {
     }
     if (isRejected && !response?.mayBeCached) {
       this.#rejected.add(peer);
+      peer.isSuspect = true;
       this.#allowance.freeCount++; // Load cannot cause an invalid reply, and each peer sends only one.
       if (error.isForged) this.pool.banPeer(peer);
     }

@@ -22,6 +22,8 @@ export const SAMPLE_GAIN = 1 / 8;
 export class Peer<C extends Connection = Connection> {
   activeCount = 0;
   failureCount = 0;
+  /** Whether its last reply failed verification. */
+  isSuspect = false;
   demotionEndTime = 0;
   busyEndTime = 0;
   /** When the peer may next be asked for referrals, and be probed for that purpose. */
@@ -61,6 +63,7 @@ export class Peer<C extends Connection = Connection> {
 
   recordAnswer(): void {
     this.failureCount = this.demotionEndTime = 0;
+    this.isSuspect = false;
   }
 
   recordFailure(error?: unknown): void {

@@ -16,11 +16,16 @@ const DISCOVERY_INTERVAL_MS = 5000;
 /** Chrome delays new handshakes for 5 minutes after each failed one, so only a few may fail in that time. */
 const HANDSHAKE_PENALTY_MS = 5 * 60_000;
 const MAX_FAILED_HANDSHAKE_COUNT = 4;
+/** A client that no peer serves continues one handshake at a time, after a backoff that doubles between these bounds. */
+const MIN_BACKOFF_MS = 500;
+const MAX_BACKOFF_MS = 8000;
 /** A saved referral is dialed at once while 9 in 10 such nodes are still up. An older one is only for when no referrer answers. */
 const MAX_REFERRAL_AGE_MS = 30 * 60_000;
 /** Bounds the saved state at a few kilobytes. */
 const MAX_SAVED_COUNT = 12;
 const REFERRAL_SLOT = 'sessions';
+
+const isUnresponsive = (peer: Peer, now: number): boolean => (peer.isSilent(now) || peer.failureCount > 0) && !peer.isLive(now);
 
 /** Keeps WebTransport sessions in a pool. */
 export class SessionSet {
@@ -28,8 +33,9 @@ export class SessionSet {
   #hasEndedFetch = false;
   /** The URLs of sessions that are opening, open or retired but not closed yet. */
   readonly #urls = new Set<string>();
-  #handshakeFailureTimes: number[] = [];
-  /** The nodes that have accepted a session, newest first, and those of them that only an earlier client has dialed. */
+  /** The handshakes that have ended within the penalty time, oldest first. */
+  #handshakes: { url: string; time: number; isFailed: boolean }[] = [];
+  /** The nodes that have accepted a session, newest first and failed ones last, and those of them that only an earlier client has dialed. */
   #saved: Referral[] = [];
   #restored: Referral[] = [];
 
@@ -54,9 +60,11 @@ export class SessionSet {
   #maintainSessions(): void {
     if (this.pool.lifetime.signal.aborted) return;
     const now = performance.now();
-    const retired = [...this.pool.sessions].filter((peer) => peer.connection.needsRotation() || peer.failureCount >= MAX_FAILURE_COUNT);
-    this.#handshakeFailureTimes = this.#handshakeFailureTimes.filter((time) => now - time < HANDSHAKE_PENALTY_MS);
-    const maxOpeningCount = Math.min(SESSION_COUNT - (this.pool.sessions.size - retired.length), MAX_FAILED_HANDSHAKE_COUNT - this.#handshakeFailureTimes.length);
+    const retired = [...this.pool.sessions].filter((peer) => peer.connection.needsRotation() || peer.failureCount >= MAX_FAILURE_COUNT || peer.isSuspect);
+    this.#handshakes = this.#handshakes.filter(({ time }) => now - time < HANDSHAKE_PENALTY_MS);
+    const ignoresPenalties = this.#ignoresPenalties(now);
+    const allowedCount = Math.max(MAX_FAILED_HANDSHAKE_COUNT - this.#listFailures().length, Number(ignoresPenalties));
+    const maxOpeningCount = Math.min(SESSION_COUNT - (this.pool.sessions.size - retired.length), allowedCount);
     // A retired session serves until its replacement is open.
     for (const peer of retired.slice(0, Math.max(0, this.pool.sessions.size - SESSION_COUNT))) {
       this.pool.sessions.delete(peer);
@@ -70,8 +78,19 @@ export class SessionSet {
     }
     // Without requests over HTTP, nothing else shows which entry nodes are live.
     if (this.pool.transport === 'webtransport' && this.pool.openingSessionCount < maxOpeningCount) {
-      for (const peer of this.pool.rankAll()) if (now >= Math.max(peer.nextDiscoveryTime, peer.nextProbeTime)) this.#probeReferrer(peer, now);
+      for (const peer of this.pool.rankAll()) if (now >= Math.max(ignoresPenalties ? 0 : peer.nextDiscoveryTime, peer.nextProbeTime)) this.#probeReferrer(peer, now);
     }
+  }
+
+  #listFailures(): { url: string; time: number }[] {
+    return this.#handshakes.filter(({ isFailed }) => isFailed);
+  }
+
+  /** Reports whether no peer serves content, and the backoff after the last failed handshake has passed. */
+  #ignoresPenalties(now: number): boolean {
+    const failures = this.#listFailures();
+    const backoffMs = Math.min(MIN_BACKOFF_MS * 2 ** Math.max(failures.length - MAX_FAILED_HANDSHAKE_COUNT, 0), MAX_BACKOFF_MS);
+    return now >= (failures.at(-1)?.time ?? Infinity) + backoffMs && this.pool.rankPeers().every((peer) => peer.isSuspect || isUnresponsive(peer, now));
   }
 
   #probeReferrer(peer: Peer, now: number): void {
@@ -81,13 +100,19 @@ export class SessionSet {
 
   #startOpening(now: number): Promise<unknown> | undefined {
     const [peers, [restored]] = [this.pool.rankAll(), this.#restored];
-    const isRecent = restored && this.#handshakeFailureTimes.length === 0 && Math.abs(Date.now() - restored.time) <= MAX_REFERRAL_AGE_MS;
-    if (restored && (isRecent || peers.every((peer) => peer.isSilent(now) || peer.failureCount > 0))) {
+    if (restored && this.#listFailures().length === 0 && Math.abs(Date.now() - restored.time) <= MAX_REFERRAL_AGE_MS) {
       this.#restored.shift();
       return this.#isAvailable(restored) ? this.#dialReferral(restored) : this.#startOpening(now);
     }
+    if (peers.every((peer) => isUnresponsive(peer, now))) {
+      const recentUrls = this.#handshakes.filter(({ time }) => now - time < DISCOVERY_INTERVAL_MS).map(({ url }) => url);
+      const saved = this.#saved.find((referral) => this.#isAvailable(referral) && !recentUrls.includes(referral.url));
+      if (saved) return this.#dialReferral(saved);
+    }
     // Each session comes from a different referrer, so one node cannot choose all of them. Its connection must be open.
-    const referrer = peers.find((peer) => this.#isDiscoveryAllowed && peer.countRoundTrips(now) === 1 && !peer.isSilent(now) && now >= peer.nextDiscoveryTime);
+    const reachable = peers.filter((peer) => this.#isDiscoveryAllowed && peer.countRoundTrips(now) === 1 && !peer.isSilent(now));
+    const penalized = this.#ignoresPenalties(now) ? reachable.filter(({ nextDiscoveryTime }) => nextDiscoveryTime > performance.now() + DISCOVERY_INTERVAL_MS) : [];
+    const referrer = reachable.find(({ nextDiscoveryTime }) => now >= nextDiscoveryTime) ?? penalized.sort((a, b) => a.nextDiscoveryTime - b.nextDiscoveryTime)[0];
     if (referrer) referrer.nextDiscoveryTime = now + DISCOVERY_INTERVAL_MS;
     return referrer && this.#askReferrer(referrer, now).catch(() => referrer.recordFailure());
   }
@@ -96,12 +121,14 @@ export class SessionSet {
     return !this.#urls.has(url) && !this.pool.isBanned(url);
   }
 
-  /** If the list has no near node, it passes on to a referrer that has not been asked since `startTime`, if there is one. */
+  /** If the list has no near node that has not failed, it passes on to a referrer that has not been asked since `startTime`, if there is one. */
   async #askReferrer(referrer: Peer, startTime: number): Promise<unknown> {
     const listed = await runWithTimeout(DISCOVERY_TIMEOUT_MS, [this.pool.lifetime.signal], (signal) => fetchReferrals(referrer.connection, signal));
     const measuredMs = this.pool.rankAll().flatMap(({ roundTripMs }) => roundTripMs ?? []);
-    const nearest = rankReferrals(listed, referrer.roundTripMs ?? 0, measuredMs).find(({ referral }) => this.#isAvailable(referral));
-    const alternative = !nearest?.isNear && this.#startOpening(startTime);
+    const available = rankReferrals(listed, referrer.roundTripMs ?? 0, measuredMs).filter(({ referral }) => this.#isAvailable(referral));
+    const failedUrls = this.#listFailures().map(({ url }) => url);
+    const nearest = available.find(({ referral }) => !failedUrls.includes(referral.url)) ?? available[0];
+    const alternative = (!nearest?.isNear || failedUrls.includes(nearest.referral.url)) && this.#startOpening(startTime);
     if (alternative) return alternative;
     // One node's bad referrals must not use up the handshakes that may fail.
     if (nearest && !(await this.#dialReferral(nearest.referral))) referrer.nextDiscoveryTime = performance.now() + HANDSHAKE_PENALTY_MS;
@@ -112,11 +139,12 @@ export class SessionSet {
   async #dialReferral(referral: Referral): Promise<boolean> {
     this.#urls.add(referral.url);
     const session = await Session.open(referral);
-    this.#replaceSaved(referral.url, session ? [referral] : []);
+    this.#handshakes.push({ url: referral.url, time: performance.now(), isFailed: !session });
+    if (session) this.#replaceSaved(referral.url, [referral]);
     if (!session) {
+      this.#demoteSaved(referral.url);
       this.#urls.delete(referral.url);
       this.pool.stats.failedHandshakeCount++;
-      this.#handshakeFailureTimes.push(performance.now());
     } else if (this.pool.lifetime.signal.aborted) {
       session.close();
     } else {
@@ -130,7 +158,8 @@ export class SessionSet {
     void closed.then(() => {
       this.pool.sessions.delete(peer);
       this.#urls.delete(url);
-      if (this.pool.isBanned(url) || (peer.failureCount > 0 && !this.pool.lifetime.signal.aborted)) this.#replaceSaved(url, []);
+      if (this.pool.isBanned(url)) this.#replaceSaved(url, []);
+      else if (peer.failureCount > 0 && !this.pool.lifetime.signal.aborted) this.#demoteSaved(url);
     });
     this.pool.stats.openedSessionCount++;
     this.pool.sessions.add(peer);
@@ -140,8 +169,14 @@ export class SessionSet {
     this.pool.resumeQueries();
   }
 
-  #replaceSaved(url: string, replacements: Referral[]): void {
-    this.#saved = [...replacements, ...this.#saved.filter((referral) => referral.url !== url)].slice(0, MAX_SAVED_COUNT);
+  /** A failure may be the client's own, so the node stays until others replace it. Its time of 0 keeps a later client from dialing it at once. */
+  #demoteSaved(url: string): void {
+    const failed = this.#saved.filter((referral) => referral.url === url).map((referral) => ({ ...referral, time: 0 }));
+    this.#replaceSaved(url, [], failed);
+  }
+
+  #replaceSaved(url: string, leading: Referral[], trailing: Referral[] = []): void {
+    this.#saved = [...leading, ...this.#saved.filter((referral) => referral.url !== url), ...trailing].slice(0, MAX_SAVED_COUNT);
     this.pool.state.writeSlot(REFERRAL_SLOT, this.#saved.map(encodeReferral));
   }
 }

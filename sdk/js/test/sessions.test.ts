@@ -1,0 +1,90 @@
+import assert from 'node:assert/strict';
+import { test, type TestContext } from 'node:test';
+
+import { NuvolaClient, type StateStorage } from '../src/index.js';
+import { Body } from '../src/mesh/body.js';
+import type { GatewayRequest, GatewayResponse } from '../src/mesh/connection.js';
+import type { Referral } from '../src/mesh/directory.js';
+import { Session } from '../src/mesh/session.js';
+import { BLOCK, CHECKPOINT_TIME, getReply, NETWORK, startServer } from './fixtures.js';
+
+Object.assign(globalThis, { WebTransport: Object });
+
+/** Nodes that accept sessions, and the entry nodes that refer to them. */
+class Mesh {
+  /** By port: the vector with which a node answers. Other nodes are down. */
+  readonly vectorNames = new Map<number, string>();
+  hasEntryNodes = true;
+
+  constructor(t: TestContext) {
+    t.mock.method(Session, 'open', ({ url }: Referral) => Promise.resolve(this.#findReply(url) && this.#createSession(url)));
+  }
+
+  /** Each entry node refers to one list of ports. */
+  async createClientFactory(portLists: number[][], storage: StateStorage | null = null): Promise<() => NuvolaClient> {
+    const entryUrls = await Promise.all(portLists.map((ports) => startServer((request, response) => {
+      const referrals = ports.map((port) => ({ address: `127.0.0.1:${port}`, certificate_hashes: [BLOCK.hash] }));
+      if (this.hasEntryNodes) response.writeHead(200, { 'Content-Type': 'application/json' }).end(JSON.stringify(referrals));
+      else request.destroy();
+    })));
+    return () => new NuvolaClient({ ...NETWORK, entry_urls: entryUrls }, { transport: 'webtransport', now: () => CHECKPOINT_TIME, timeoutMs: 25_000, storage });
+  }
+
+  #findReply(url: string): Buffer | undefined {
+    const name = this.vectorNames.get(Number(new URL(url).port));
+    return name === undefined ? undefined : getReply(name);
+  }
+
+  #createSession(url: string): Pick<Session, keyof Session> {
+    let close!: () => void;
+    const closed = new Promise<void>((resolve) => (close = resolve));
+    const sendRequest = ({ sizeLimit, signal, onProgress }: GatewayRequest): Promise<GatewayResponse> => {
+      const reply = this.#findReply(url);
+      if (!reply) return Promise.reject(new Error('the node is down'));
+      return Promise.resolve({ status: 200, mayBeCached: false, body: new Body(new Blob([Uint8Array.from(reply)]).stream(), sizeLimit, signal, onProgress) });
+    };
+    return { url, transport: 'webtransport', closed, close, closeWhenIdle: close, needsRotation: () => false, sendRequest };
+  }
+}
+
+async function assertFetchSucceeds(client: NuvolaClient): Promise<void> {
+  assert.equal((await client.fetchPiece('block', BLOCK.number)).hash, BLOCK.hash);
+}
+
+test('a client with only WebTransport keeps dialing after dead referrals', async (t) => {
+  const mesh = new Mesh(t);
+  mesh.vectorNames.set(1006, 'block by number');
+  const client = (await mesh.createClientFactory([[1001], [1002], [1003], [1004], [1005, 1006]]))();
+  t.mock.method(Math, 'random', () => 0.5); // Equally near referrals keep their order.
+  await assertFetchSucceeds(client);
+  assert.ok(client.getStats().failedHandshakeCount >= 5);
+  client.close();
+});
+
+test('saved nodes outlast an interruption, and are dialed again while the entry nodes are down', async (t) => {
+  const [mesh, items] = [new Mesh(t), new Map<string, string>()];
+  const createClient = await mesh.createClientFactory([[1001]], { getItem: (key) => items.get(key), setItem: (key, value) => items.set(key, value) });
+  const client = createClient();
+  mesh.vectorNames.set(1001, 'block by number');
+  await assertFetchSucceeds(client);
+  mesh.hasEntryNodes = false;
+  mesh.vectorNames.clear();
+  await assert.rejects(client.fetchPiece('block', BLOCK.number, { signal: AbortSignal.timeout(7000) }));
+  mesh.vectorNames.set(1001, 'block by number');
+  for (const recovering of [createClient(), client]) {
+    await assertFetchSucceeds(recovering);
+    recovering.close();
+  }
+});
+
+test('nodes whose replies cannot be verified do not keep all sessions', async (t) => {
+  const mesh = new Mesh(t);
+  for (const port of [1001, 1002, 1003]) mesh.vectorNames.set(port, 'next signer set too early');
+  const honestPorts: number[] = [];
+  const client = (await mesh.createClientFactory([[1001], [1002], [1003], honestPorts]))();
+  await assert.rejects(client.fetchPiece('block', BLOCK.number, { signal: AbortSignal.timeout(2000) }));
+  honestPorts.push(1004);
+  mesh.vectorNames.set(1004, 'block by number');
+  await assertFetchSucceeds(client);
+  client.close();
+});
