@@ -4,9 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/internal/bridge"
-	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/units"
-	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // NewBridgeCommand returns the bridge command.
@@ -32,12 +30,12 @@ over 50% it resumes after 15 minutes; with fewer it needs --expected-nodes.`,
 	blocks := units.BlockRange{Last: units.NoLastBlock}
 	command.Flags().Var(&blocks, "range", "inclusive range of blocks to publish; A- follows the source from block A")
 	addDirectoryFlag(command, &config.DataDirectory, "data-dir", "", "directory of the bridge's cursor")
-	command.Flags().IntVar(&config.ExpectedNodeCount, "expected-nodes", 0, "after a permanent loss of most nodes, take `N` for the size of the mesh; pass it for one start only")
+	addExpectedNodesFlag(command, &config.ExpectedNodeCount)
 	addMetricsFlag(command, &config.MetricsListen, "none")
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if command.Flags().Changed("expected-nodes") && (config.ExpectedNodeCount < network.SavedCopies || config.ExpectedNodeCount > population.MaxNodeCount) {
-			return NewUsageError("--expected-nodes is %d, but must be between %d and %d", config.ExpectedNodeCount, network.SavedCopies, population.MaxNodeCount)
+		if err := checkExpectedNodes(command, config.ExpectedNodeCount); err != nil {
+			return err
 		}
 		if config.Network, err = networkFlag.Load(); err != nil {
 			return err

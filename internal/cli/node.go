@@ -79,6 +79,7 @@ func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run no
 	networkFlag := AddNetworkFlag(command)
 	addNodeDirectoryFlag(command, &config.DataDirectory)
 	addMetricsFlag(command, &config.MetricsListen, "loopback, with the port number of --listen")
+	addExpectedNodesFlag(command, &config.ExpectedNodeCount)
 	flags := command.Flags()
 	flags.Var((*units.Size)(&config.Cap), "cap", capUsage)
 	flags.Var((*addressFlag)(&config.Listen), "listen", fmt.Sprintf("UDP address (default: all interfaces, on the first unused port from %d)", defaultNodePort))
@@ -87,6 +88,9 @@ func bindNodeFlags(command *cobra.Command, hooks *Hooks, capUsage string, run no
 
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if err := checkExpectedNodes(command, config.ExpectedNodeCount); err != nil {
+			return err
+		}
 		if os.Getenv("GOMAXPROCS") == "" {
 			// A node needs about 1% of a core. A second thread only adds a wakeup to each request.
 			runtime.GOMAXPROCS(1)

@@ -2,7 +2,9 @@ package node
 
 import (
 	"errors"
+	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/node/repair"
 	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
@@ -13,36 +15,53 @@ const (
 	meshSizeMetadataName = "mesh-size"
 	// The stored size is within 1/meshSizeToleranceDivisor of the known one, so that noise causes no writes.
 	meshSizeToleranceDivisor = 32
+	// peakTimeTolerance does the same for the time of the peak.
+	peakTimeTolerance = 6 * time.Hour
 )
 
 // storedMeshSize keeps a node that restarts inside a partition from taking its side for the whole mesh.
 type storedMeshSize struct {
 	NodeCount uint32
+	PeakCount uint32 `rlp:"optional"`
+	// PeakTime is in Unix seconds.
+	PeakTime uint64 `rlp:"optional"`
 }
 
-// loadMeshSize returns the node count that the previous run knew.
-func (n *node) loadMeshSize() int {
+// loadMeshSize returns the node counts that the previous run knew, unless the operator has replaced them.
+func (n *node) loadMeshSize() repair.MeshSize {
+	now := time.Now()
+	if count := n.config.ExpectedNodeCount; count > 0 {
+		return repair.MeshSize{KnownCount: count, PeakCount: count, PeakTime: now}
+	}
 	var stored storedMeshSize
 	err := loadMetadata(n.archive.Store, meshSizeMetadataName, &stored)
 	// The stored peers stand in for a lost size. They include nodes on probation, so
 	// they could cut off a node that is only upgraded from a release that stored none.
 	if err != nil && (n.isDraining || !errors.Is(err, store.ErrNotFound)) {
-		return len(n.loadPeers())
+		return repair.MeshSize{KnownCount: len(n.loadPeers())}
 	}
-	n.storedNodeCount = int(min(stored.NodeCount, population.MaxNodeCount))
-	return n.storedNodeCount
+	n.storedSize = repair.MeshSize{
+		KnownCount: int(min(stored.NodeCount, population.MaxNodeCount)), PeakCount: int(min(stored.PeakCount, population.MaxNodeCount)),
+		PeakTime: time.Unix(int64(min(stored.PeakTime, uint64(now.Unix()))), 0),
+	}
+	return n.storedSize
 }
 
 // persistMeshSize keeps the stored size up to date until the node stops.
 func (n *node) persistMeshSize() {
+	isClose := func(known, stored int) bool {
+		return max(known-stored, stored-known) <= stored/meshSizeToleranceDivisor
+	}
 	timing.RepeatAligned(n.ctx, tickInterval, func() {
-		known, stored := n.repairer.GetSummary().KnownNodeCount, n.storedNodeCount
-		if max(known-stored, stored-known) <= stored/meshSizeToleranceDivisor || n.archive.GetUsage().WriteFault != nil {
+		known, stored := n.repairer.GetMeshSize(), n.storedSize
+		isCurrent := isClose(known.KnownCount, stored.KnownCount) && isClose(known.PeakCount, stored.PeakCount) && known.PeakTime.Sub(stored.PeakTime) <= peakTimeTolerance
+		if isCurrent || n.archive.GetUsage().WriteFault != nil {
 			return
 		}
 		// A failure starts a write fault, which monitorWrites reports.
-		if n.archive.WriteMetadata(meshSizeMetadataName, wire.Encode(&storedMeshSize{uint32(known)})) == nil {
-			n.storedNodeCount = known
+		encoded := wire.Encode(&storedMeshSize{uint32(known.KnownCount), uint32(known.PeakCount), uint64(known.PeakTime.Unix())})
+		if n.archive.WriteMetadata(meshSizeMetadataName, encoded) == nil {
+			n.storedSize = known
 		}
 	})
 }

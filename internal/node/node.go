@@ -57,6 +57,8 @@ type Config struct {
 	UploadLimit int64
 	// MonthlyUpload bounds the bytes sent per calendar month; 0 means no bound.
 	MonthlyUpload int64
+	// ExpectedNodeCount, unless it is 0, replaces the stored size of the mesh.
+	ExpectedNodeCount int
 	// MetricsListen is the TCP address of /metrics and /status; empty means none.
 	MetricsListen string
 	// TrustedProxies is as in gateway.Config.
@@ -94,8 +96,8 @@ type node struct {
 	// catchUpTime is when a neighbor last sent what the node missed before its start, or nil.
 	catchUpTime atomic.Pointer[time.Time]
 	announcer   announcer
-	// storedNodeCount is the mesh size on disk.
-	storedNodeCount  int
+	// storedSize is the mesh size on disk.
+	storedSize       repair.MeshSize
 	duplicateAddress atomic.Pointer[netip.AddrPort]
 
 	archive         *replication.Archive
@@ -192,7 +194,8 @@ func runNode(ctx context.Context, config Config, isDraining bool, work func(*nod
 	if err := n.openResources(); err != nil {
 		return err
 	}
-	n.repairer.IsDraining, n.repairer.RestoredNodeCount = isDraining, n.loadMeshSize()
+	n.repairer.IsDraining = isDraining
+	n.repairer.RestoreMeshSize(n.loadMeshSize())
 	if err := n.startListeners(); err != nil {
 		return err
 	}

@@ -16,6 +16,10 @@ const regainedQuorumPercent = 65
 // PartitionWindow is how long a node takes the loss of most nodes for a partition.
 const PartitionWindow = 15 * time.Minute
 
+// DeletionWindow is how long a node deletes nothing after the loss of most nodes. It is finite,
+// because otherwise one burst of node IDs would stop deletions permanently.
+const DeletionWindow = 7 * 24 * time.Hour
+
 // HasQuorum reports whether a party that reaches reachedCount of knownCount nodes is on the larger side of any partition.
 func HasQuorum(reachedCount, knownCount int) bool {
 	return reachedCount*100 >= knownCount*quorumPercent
@@ -46,4 +50,9 @@ func (p *PeakCount) ObserveCount(count int, now time.Time) int {
 	})
 	p.samples = append(p.samples, countSample{count, now})
 	return p.samples[0].count
+}
+
+// GetPeakTime returns when the peak was last observed. It requires a preceding ObserveCount.
+func (p *PeakCount) GetPeakTime() time.Time {
+	return p.samples[0].time
 }

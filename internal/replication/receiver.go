@@ -167,7 +167,7 @@ func (r *Receiver) AnswerChallenge(challenge *wire.Challenge) *wire.Confirmation
 // order to evict a record must never confirm it.
 func (r *Receiver) buildConfirmation(challenge *wire.Challenge, proofs [][]byte) *wire.Confirmation {
 	status := r.getStatus()
-	flags := status.Flags
+	flags, lossEpoch, hasReadError := status.Flags, status.LossEpoch, false
 	for index, id := range challenge.IDs {
 		switch {
 		case status.Flags.Has(wire.FlagSyncing|wire.FlagLeaving) || !r.archive.IsConfirmable(id):
@@ -175,16 +175,22 @@ func (r *Receiver) buildConfirmation(challenge *wire.Challenge, proofs [][]byte)
 		case proofs[index] == nil && slices.Index(challenge.IDs, id) == index:
 			if canonical, err := r.archive.NewItem(store.Entry{ID: id}).ReadCanonical(); err == nil {
 				proofs[index] = canonical.ProveStorage(challenge.Nonce, r.archive.NodeID())
+			} else if isResourceError(err) {
+				flags |= wire.FlagSyncing // This asks for a retry, and voids all proofs.
 			} else if r.archive.Has(id) {
-				// A transient error such as EMFILE leaves the epoch unchanged. This flag asks for a retry.
-				flags |= wire.FlagSyncing
+				r.archive.withdrawUnreadable(id)
+				hasReadError = true
 			}
 		}
+	}
+	if hasReadError && !slices.ContainsFunc(proofs, func(proof []byte) bool { return proof != nil }) {
+		flags |= wire.FlagSyncing // The whole disk may be failing for a while, and no proof is lost.
 	}
 	// The status must explain every missing proof, so it includes a radius or an
 	// epoch that changed during the reads. Otherwise the challenger bans this node.
 	status = r.getStatus()
 	status.Flags |= flags & (wire.FlagSyncing | wire.FlagLeaving)
+	status.LossEpoch = lossEpoch // A loss during the reads must void the proofs at the next heartbeat.
 	return record.SignConfirmation(r.archive.PrivateKey(), r.networkID, status, challenge, proofs)
 }
 

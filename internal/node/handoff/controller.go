@@ -45,8 +45,9 @@ type Controller struct {
 	probationEnd atomic.Pointer[time.Time]
 
 	// Only the goroutine that runs the steps uses these.
-	handOff handOff
-	trim    trim
+	handOff         handOff
+	trim            trim
+	firstUpdateTime time.Time
 }
 
 // Run works until ctx ends.
@@ -64,7 +65,7 @@ func (c *Controller) Run(ctx context.Context) {
 
 func (c *Controller) runStep(ctx context.Context, summary repair.Summary) {
 	trimmer := c.UpdateLimits()
-	if summary.IsCutOff {
+	if !summary.CanDelete() {
 		return
 	}
 	isMakingSpace := !c.Repairer.IsDraining && c.trimCopies(ctx, trimmer)

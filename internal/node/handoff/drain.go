@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
@@ -26,13 +25,13 @@ func (c *Controller) Drain(ctx context.Context) error {
 	progressTime, remaining := time.Now(), c.Archive.GetFill().Used
 	for remaining > c.Archive.GetFill().Capacity {
 		c.runStep(ctx, c.Repairer.GetSummary())
-		isCutOff := c.Repairer.GetSummary().IsCutOff
+		isCutOff := !c.Repairer.GetSummary().CanDelete()
 		switch usage, idleTime := c.Archive.GetUsage(), time.Since(progressTime); {
 		case usage.RecordBytes < remaining:
 			progressTime, remaining = time.Now(), usage.RecordBytes
 			c.Logger.Info("draining", "records_left", usage.RecordCount, "bytes_left", remaining)
 			continue
-		case c.Repairer.IsSending() && !isCutOff: // A drain must not outlast placement.PartitionWindow.
+		case c.Repairer.IsSending() && !isCutOff:
 			progressTime = time.Now()
 		case idleTime > drainTimeout || c.handOff.isBlocked && idleTime > blockedDrainTimeout || isCutOff && idleTime > cutOffDrainTimeout:
 			return fmt.Errorf("drain stopped with %d records (%d bytes) kept: %s", usage.RecordCount, remaining, c.explainStoppedDrain())
@@ -45,9 +44,9 @@ func (c *Controller) Drain(ctx context.Context) error {
 }
 
 func (c *Controller) explainStoppedDrain() string {
-	if summary := c.Repairer.GetSummary(); summary.IsCutOff {
-		return fmt.Sprintf("too few of the %d known nodes answer; check the connection and retry, or if the mesh has shrunk, first run the node for %v",
-			summary.KnownNodeCount, placement.PartitionWindow)
+	if summary := c.Repairer.GetSummary(); !summary.CanDelete() {
+		return fmt.Sprintf("too few of the %d known nodes answer; check the connection and retry, or if the mesh has shrunk, pass its size as --expected-nodes",
+			summary.PeakNodeCount)
 	}
 	state := c.Archive.GetState()
 	for entry := range c.Archive.All() {

@@ -1,10 +1,15 @@
 package handoff
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 )
+
+// probationStartWindow gives a new node time to learn its neighborhood. No probation starts later: the nodes
+// of a mesh that is still empty would otherwise leave the count of storing nodes together, which costs the quorum.
+const probationStartWindow = 5 * time.Minute
 
 // GetProbationEnd returns when an empty node expects to begin storing records, or nil if it stores them now.
 func (c *Controller) GetProbationEnd() *time.Time {
@@ -14,11 +19,16 @@ func (c *Controller) GetProbationEnd() *time.Time {
 // updateProbation gives an empty node a radius of 0 until its uptime suffices.
 // The radius then grows like that of any node with room.
 func (c *Controller) updateProbation(neighborhood *placement.View, now time.Time) {
-	if c.Archive.GetUsage().RecordCount > 0 {
+	c.firstUpdateTime = cmp.Or(c.firstUpdateTime, now)
+	announcedEnd := c.probationEnd.Load()
+	if c.Archive.GetUsage().RecordCount > 0 || announcedEnd == nil && now.Sub(c.firstUpdateTime) > probationStartWindow {
 		c.probationEnd.Store(nil)
 		return
 	}
 	end := c.StartTime.Add(c.computeProbation(neighborhood, now))
+	if announcedEnd != nil && announcedEnd.Before(end) {
+		end = *announcedEnd // The peers' uptimes grow as fast as the node's own.
+	}
 	if !now.Before(end) || c.Archive.Radius() > 0 && c.Archive.SetRadius(0) != nil {
 		c.probationEnd.Store(nil)
 	} else if c.probationEnd.Swap(&end) == nil {

@@ -74,6 +74,42 @@ func TestPartitionDuringConfirmationsStopsDeletion(t *testing.T) {
 	})
 }
 
+func TestLongPartitionAllowsNoDeletion(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartHolders(meshSize, 5, 100)
+		time.Sleep(30 * time.Second)
+		mesh.PartitionNodes(nodes[:minoritySize])
+		time.Sleep(placement.PartitionWindow + 5*time.Minute)
+		testmesh.RequireEqual(t, "KnownNodeCount", nodes[0].FetchStatus().KnownNodeCount, meshSize)
+		if err := drainNodes(t, nodes[:1], 0); err == nil || !strings.Contains(err.Error(), "--expected-nodes") {
+			t.Errorf("the drain's error is %v, expected it to name --expected-nodes", err)
+		}
+		testmesh.RequireEqual(t, "record count", len(nodes[0].ReadStoredRecords()), len(history.Records))
+
+		nodes[0].Config.ExpectedNodeCount = minoritySize
+		testmesh.RequireNoError(t, drainNodes(t, nodes[:1], 0))
+	})
+}
+
+func TestStoredPeakExpiresAfterDeletionWindow(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
+		time.Sleep(30 * time.Second)
+		for _, lost := range nodes[minoritySize:] {
+			lost.Stop()
+		}
+		time.Sleep(placement.PartitionWindow + 5*time.Minute)
+		for _, survivor := range nodes[:minoritySize] {
+			survivor.Stop()
+		}
+		time.Sleep(placement.DeletionWindow)
+		for _, survivor := range nodes[1:minoritySize] {
+			survivor.Start()
+		}
+		testmesh.RequireNoError(t, drainNodes(t, nodes[:1], 0))
+	})
+}
+
 func TestQuorumHasHysteresis(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		mesh.Config.TargetCopies = 20

@@ -21,14 +21,20 @@ import (
 const (
 	// challengeSize records are read from a slow disk before a request is repeated.
 	challengeSize = 8
-	// confirmationLifetime ends a batch on a slow disk, because a holder can lose a copy and still answer pings.
+	// confirmationLifetime ends a batch on a slow disk, because a holder can lose a copy without noticing it.
 	confirmationLifetime = time.Minute
+	// A deletion that frees no needed space requires up to optionalProofCount proofs, so that
+	// the record stays saved even if holders fail between their latest heartbeat and the deletion.
+	optionalProofCount = 12
 	// An overload makes checks fail and leaves surplus, so their pings could sustain it. Each ping therefore
 	// delays the next check: by optionalPingDelay among optional ones, and by failedPingDelay after any that has timed out.
 	optionalPingDelay, failedPingDelay = 500 * time.Millisecond, 50 * time.Millisecond
 )
 
-var errMissedHeartbeat = errors.New("the holder confirmed a record, and then did not answer pings in time")
+var (
+	errMissedHeartbeat = errors.New("the holder confirmed a record, and then did not answer pings in time")
+	errOutdatedProof   = errors.New("the holder confirmed a record, and then reported a loss")
+)
 
 // HolderCheck is the challenges that show whether records are saved without the node.
 type HolderCheck struct {
@@ -36,8 +42,10 @@ type HolderCheck struct {
 	IDs []content.ID
 
 	isOptional bool
-	repairer   *Repairer
-	records    map[content.ID]*checkedRecord
+	// requiredCount is the number of proofs for each record.
+	requiredCount int
+	repairer      *Repairer
+	records       map[content.ID]*checkedRecord
 	// pendingConfirmers have confirmed a record, and have no result from recordHeartbeats yet.
 	pendingConfirmers map[wire.Contact]recipient
 }
@@ -46,7 +54,14 @@ type checkedRecord struct {
 	item replication.Item
 	// unaskedHolders are closest first.
 	unaskedHolders []recipient
-	confirmers     []wire.Contact
+	proofs         []storageProof
+}
+
+func (c *checkedRecord) listConfirmers() (confirmers []wire.Contact) {
+	for _, proof := range c.proofs {
+		confirmers = append(confirmers, proof.signer)
+	}
+	return confirmers
 }
 
 // PlanHolderCheck lists the other holders of each record at distances. It lists no record while the
@@ -58,8 +73,11 @@ func (r *Repairer) PlanHolderCheck(distances []uint64, isOptional bool) *HolderC
 	if now := time.Now(); now.Before(r.nextCheckTime) || isOptional && (now.Before(r.nextOptionalCheckTime) || liveness.IsEndpointLate(r.Endpoint)) {
 		return check
 	}
+	if check.requiredCount = network.SavedCopies; isOptional {
+		check.requiredCount = min(optionalProofCount, r.GetSummary().Neighborhood.TargetCopies)
+	}
 	for _, distance := range distances {
-		if holders := r.listOtherHolders(distance); len(holders) >= network.SavedCopies {
+		if holders := r.listOtherHolders(distance); len(holders) >= check.requiredCount {
 			for _, entry := range r.listEntries(distance) {
 				check.IDs = append(check.IDs, entry.ID)
 				check.records[entry.ID] = &checkedRecord{item: r.Archive.NewItem(entry), unaskedHolders: slices.Clone(holders)}
@@ -87,7 +105,7 @@ func (r *Repairer) listOtherHolders(distance uint64) (holders []recipient) {
 }
 
 // DeleteRecords collects confirmations, and calls deleteRecord for each confirmed record at an instant at which
-// all of its confirmers and a quorum answer heartbeats. It ends after heartbeatTimeout without such an instant.
+// all of its confirmers and a quorum answer heartbeats, and no confirmer reports a loss. It ends after heartbeatTimeout without such an instant.
 func (c *HolderCheck) DeleteRecords(ctx context.Context, deleteRecord func(content.ID)) {
 	remaining := c.collectConfirmations(ctx)
 	if len(remaining) == 0 {
@@ -100,7 +118,7 @@ func (c *HolderCheck) DeleteRecords(ctx context.Context, deleteRecord func(conte
 	monitor.watchPeers(slices.Collect(maps.Keys(c.pendingConfirmers)), heartbeatInterval)
 	monitor.watchPeers(poll.getAskedPeers(), poll.getPingInterval())
 	isValid := func() bool {
-		return ctx.Err() == nil && !c.repairer.GetSummary().IsCutOff && measureAge(startTime) <= confirmationLifetime && (!c.isOptional || !liveness.IsEndpointLate(c.repairer.Endpoint))
+		return ctx.Err() == nil && c.repairer.GetSummary().CanDelete() && measureAge(startTime) <= confirmationLifetime && (!c.isOptional || !liveness.IsEndpointLate(c.repairer.Endpoint))
 	}
 	hasQuorum := func() bool { return poll.hasQuorum(len(monitor.listSilentPeers(poll.getAskedPeers()))) }
 	for progressTime := startTime; len(remaining) > 0 && isValid(); {
@@ -111,11 +129,15 @@ func (c *HolderCheck) DeleteRecords(ctx context.Context, deleteRecord func(conte
 			monitor.stopPings()
 			c.repairer.Prober.Schedule(monitor.listSilentPeers(poll.getAskedPeers())...) // Later polls omit them.
 			c.recordHeartbeats(ctx, monitor.listSilentPeers(slices.Collect(maps.Keys(c.pendingConfirmers))), errMissedHeartbeat)
+			// A peer that reports no LossEpoch also voids its proofs by trimming, which is no failure.
+			c.recordHeartbeats(ctx, slices.DeleteFunc(c.listOutdatedConfirmers(monitor, remaining...), func(peer wire.Contact) bool {
+				return monitor.getStatus(peer).LossEpoch == 0
+			}), errOutdatedProof)
 			return
 		case hasQuorum():
 			remaining = slices.DeleteFunc(remaining, func(id content.ID) bool {
-				confirmers := c.records[id].confirmers
-				if len(monitor.listSilentPeers(confirmers)) > 0 || !hasQuorum() || !isValid() {
+				confirmers := c.records[id].listConfirmers()
+				if len(monitor.listSilentPeers(confirmers)) > 0 || len(c.listOutdatedConfirmers(monitor, id)) > 0 || !hasQuorum() || !isValid() {
 					return false
 				}
 				deleteRecord(id)
@@ -128,6 +150,18 @@ func (c *HolderCheck) DeleteRecords(ctx context.Context, deleteRecord func(conte
 			monitor.watchPeers(poll.panel, poll.getPingInterval())
 		}
 	}
+}
+
+// listOutdatedConfirmers returns the signers of those proofs of ids that their latest heartbeat has voided.
+func (c *HolderCheck) listOutdatedConfirmers(monitor *heartbeats, ids ...content.ID) (outdated []wire.Contact) {
+	for _, id := range ids {
+		for _, proof := range c.records[id].proofs {
+			if !proof.isCurrent(monitor.getStatus(proof.signer)) {
+				outdated = append(outdated, proof.signer)
+			}
+		}
+	}
+	return outdated
 }
 
 func (c *HolderCheck) delayNextCheck(pingCount int64, hasTimedOut bool) {
@@ -152,7 +186,7 @@ func (c *HolderCheck) recordHeartbeats(ctx context.Context, confirmers []wire.Co
 	probes.Wait()
 }
 
-// collectConfirmations returns the records for which network.SavedCopies holders sign a storage
+// collectConfirmations returns the records for which requiredCount holders sign a storage
 // proof now. It asks the closest holders, and the next closest for each one that fails.
 func (c *HolderCheck) collectConfirmations(ctx context.Context) []content.ID {
 	for itemsByHolder := c.takeRound(); len(itemsByHolder) > 0; itemsByHolder = c.takeRound() {
@@ -164,21 +198,21 @@ func (c *HolderCheck) collectConfirmations(ctx context.Context) []content.ID {
 				c.repairer.recordResult(ctx, holder, taskChallenge, err)
 				mutex.Lock()
 				defer mutex.Unlock()
-				for _, id := range confirmed {
-					c.records[id].confirmers, c.pendingConfirmers[holder.Contact] = append(c.records[id].confirmers, holder.Contact), holder
+				for id, proof := range confirmed {
+					c.records[id].proofs, c.pendingConfirmers[holder.Contact] = append(c.records[id].proofs, proof), holder
 				}
 			})
 		}
 		challenges.Wait()
 	}
-	return slices.DeleteFunc(slices.Clone(c.IDs), func(id content.ID) bool { return len(c.records[id].confirmers) < network.SavedCopies })
+	return slices.DeleteFunc(slices.Clone(c.IDs), func(id content.ID) bool { return len(c.records[id].proofs) < c.requiredCount })
 }
 
 // takeRound assigns each missing confirmation to an unasked holder, unless the record has too few of them.
 func (c *HolderCheck) takeRound() map[recipient][]replication.Item {
 	itemsByHolder := make(map[recipient][]replication.Item)
 	for _, checked := range c.records {
-		if missingCount := network.SavedCopies - len(checked.confirmers); missingCount <= len(checked.unaskedHolders) {
+		if missingCount := c.requiredCount - len(checked.proofs); missingCount <= len(checked.unaskedHolders) {
 			for _, holder := range checked.unaskedHolders[:missingCount] {
 				itemsByHolder[holder] = append(itemsByHolder[holder], checked.item)
 			}
@@ -188,8 +222,10 @@ func (c *HolderCheck) takeRound() map[recipient][]replication.Item {
 	return itemsByHolder
 }
 
-func (r *Repairer) challengeHolder(ctx context.Context, holder recipient, items []replication.Item) (confirmed []content.ID, err error) {
+func (r *Repairer) challengeHolder(ctx context.Context, holder recipient, items []replication.Item) (map[content.ID]storageProof, error) {
+	confirmed := make(map[content.ID]storageProof)
 	for batch := range slices.Chunk(items, challengeSize) {
+		challengeTime := time.Now()
 		result, err := replication.Challenge(ctx, r.Endpoint, holder.Contact, batch)
 		if err != nil {
 			return confirmed, err
@@ -197,7 +233,7 @@ func (r *Repairer) challengeHolder(ctx context.Context, holder recipient, items 
 		r.recordOutcomes(holder, batch, result, placement.HoldingMissing, placement.HoldingUnknown)
 		for index, outcome := range result.Outcomes {
 			if outcome == replication.OutcomeConfirmed {
-				confirmed = append(confirmed, batch[index].Describe().ID)
+				confirmed[batch[index].Describe().ID] = storageProof{holder.Contact, challengeTime, result.Status.Epoch, result.Status.LossEpoch}
 			}
 		}
 	}

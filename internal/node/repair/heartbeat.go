@@ -36,8 +36,9 @@ type heartbeats struct {
 }
 
 type heartbeat struct {
-	interval   time.Duration
-	answerTime time.Time
+	interval             time.Duration
+	sendTime, answerTime time.Time
+	status               wire.Status
 }
 
 func newHeartbeats(ctx context.Context, endpoint *transport.Endpoint) *heartbeats {
@@ -61,15 +62,19 @@ func (h *heartbeats) watchPeers(peers []wire.Contact, interval time.Duration) {
 
 func (h *heartbeats) pingPeer(peer wire.Contact) {
 	h.pingCount.Add(1)
-	sendTime := time.Now()
-	err := h.endpoint.WithCause(transport.CauseDeletion).ExchangeWithTimeouts(h.ctx, peer, new(wire.Ping), new(wire.Pong), 0, []time.Duration{heartbeatTimeout})
+	sendTime, pong := time.Now(), new(wire.Pong)
+	err := h.endpoint.WithCause(transport.CauseDeletion).ExchangeWithTimeouts(h.ctx, peer, new(wire.Ping), pong, 0, []time.Duration{heartbeatTimeout})
 	answerTime := time.Now()
 	if err != nil || measureAge(sendTime) > heartbeatTimeout {
 		return
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.peers[peer] = heartbeat{h.peers[peer].interval, answerTime}
+	previous := h.peers[peer]
+	if sendTime.Before(previous.sendTime) {
+		return // A reordered answer must not restore an older status.
+	}
+	h.peers[peer] = heartbeat{previous.interval, sendTime, answerTime, pong.Status}
 	select {
 	case h.answered <- struct{}{}:
 	default:
@@ -102,6 +107,13 @@ func (h *heartbeats) listSilentPeers(peers []wire.Contact) (silent []wire.Contac
 		}
 	}
 	return silent
+}
+
+// getStatus returns the status in the latest answer of peer.
+func (h *heartbeats) getStatus(peer wire.Contact) wire.Status {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.peers[peer].status
 }
 
 // measureAge is like time.Since, but also counts the time for which the host was suspended.

@@ -14,7 +14,7 @@ func TestLastHolderRepairsOverSlowUplink(t *testing.T) {
 	const bytesPerSecond = 128_000 / 8
 	for name, test := range map[string]struct{ uploadLimit, linkRate int64 }{
 		"upload limit": {uploadLimit: bytesPerSecond},
-		"link rate":    {linkRate: bytesPerSecond},
+		"link rate":    {linkRate: bytesPerSecond * 5 / 8},
 	} {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
 			others := mesh.StartNodes(12, nil)
@@ -22,7 +22,7 @@ func TestLastHolderRepairsOverSlowUplink(t *testing.T) {
 			history := testmesh.NewLedger(t, mesh.Signers, 4, 4, 200_000)
 			holder.StoreRecords(history.State, history.Records...)
 			mesh.SetLink(holder.Address.Addr(), netsim.Config{RTT: testmesh.RoundTrip, Uplink: test.linkRate})
-			waitForCopies(t, 3*time.Minute, others, 1, history.Records...)
+			waitForCopies(t, 5*time.Minute, others, 1, history.Records...)
 		})
 	}
 }
@@ -56,11 +56,14 @@ func TestLateNodePlansAtOnceAfterFailureOfPartner(t *testing.T) {
 
 func TestRestartedNodeRepairsLastCopyAtOnce(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, history := mesh.StartNodes(60, nil), testmesh.NewLedger(t, mesh.Signers, 1, 1, 100)
+		nodes, history := mesh.StartNodes(80, nil), testmesh.NewLedger(t, mesh.Signers, 1, 1, 100)
 		time.Sleep(30 * time.Second)
 		nodes[0].StoreRecords(history.State, history.Records...)
 		nodes[0].Stop()
 		nodes[0].Start()
-		waitForCopies(t, 15*time.Second, nodes[1:], 1, history.Records...)
+		time.Sleep(20 * time.Second)
+		if copyCount := testmesh.CountCopies(nodes, history.Records...)[0]; copyCount < network.SavedCopies-1 {
+			t.Errorf("the record has %d copies 20 s after the start, expected at least 7", copyCount)
+		}
 	})
 }

@@ -21,13 +21,38 @@ const (
 	maxPollRate = 256
 )
 
+// MeshSize is what a node keeps of its node counts across a restart.
+type MeshSize struct {
+	// KnownCount is Summary.KnownNodeCount.
+	KnownCount int
+	// PeakCount is the largest count within placement.DeletionWindow, last seen at PeakTime.
+	PeakCount int
+	PeakTime  time.Time
+}
+
+// RestoreMeshSize applies the GetMeshSize of the previous run. Call it before the first pass.
+func (r *Repairer) RestoreMeshSize(size MeshSize) {
+	r.restoredNodeCount = size.KnownCount
+	r.deletionNodeCount.ObserveCount(size.PeakCount, size.PeakTime)
+}
+
+// GetMeshSize returns the node counts of the latest pass.
+func (r *Repairer) GetMeshSize() MeshSize {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	peakCount := r.deletionNodeCount.ObserveCount(0, time.Now())
+	return MeshSize{r.GetSummary().KnownNodeCount, peakCount, r.deletionNodeCount.GetPeakTime()}
+}
+
 // updateQuorum decides from the table whether the node is cut off, and returns
 // the number of nodes that it reaches. The caller holds the mutex.
 func (r *Repairer) updateQuorum(now time.Time) (reachedCount int) {
 	previous, reachedCount := r.GetSummary(), r.Table.EstimateStoringNodeCount(now)
 	updated := previous
-	updated.KnownNodeCount = r.nodeCount.ObserveCount(max(reachedCount, r.RestoredNodeCount), now)
-	r.RestoredNodeCount = 0
+	updated.KnownNodeCount = r.nodeCount.ObserveCount(max(reachedCount, r.restoredNodeCount), now)
+	r.restoredNodeCount = 0
+	updated.PeakNodeCount = max(updated.KnownNodeCount, r.deletionNodeCount.ObserveCount(reachedCount, now))
+	updated.IsMinority = !placement.HasQuorum(reachedCount, updated.PeakNodeCount)
 	if previous.IsCutOff {
 		updated.IsCutOff = !placement.CanRegainQuorum(reachedCount, updated.KnownNodeCount)
 	} else {
@@ -42,6 +67,10 @@ func (r *Repairer) updateQuorum(now time.Time) (reachedCount int) {
 		r.Logger.Info("the node's quorum changed; without one it deletes nothing and limits repair",
 			"has_quorum", !updated.IsCutOff, "reached_nodes", reachedCount, "known_nodes", updated.KnownNodeCount)
 		r.invalidatePlans()
+	}
+	if updated.IsMinority && !updated.IsCutOff && (previous.IsCutOff || !previous.IsMinority) {
+		r.Logger.Warn("the node reaches only a minority of the past week's mesh, and deletes nothing; if those nodes are permanently lost, restart it with --expected-nodes",
+			"reached_nodes", reachedCount, "peak_nodes", updated.PeakNodeCount)
 	}
 	return reachedCount
 }
@@ -86,7 +115,7 @@ type quorumPoll struct {
 
 func (r *Repairer) planPoll() *quorumPoll {
 	r.mutex.Lock()
-	poll := &quorumPoll{reachedCount: r.updateQuorum(time.Now()), knownCount: r.GetSummary().KnownNodeCount}
+	poll := &quorumPoll{reachedCount: r.updateQuorum(time.Now()), knownCount: r.GetSummary().PeakNodeCount}
 	r.mutex.Unlock()
 	for cell := range uint64(1 << pollCellBits) {
 		poll.panel = append(poll.panel, r.Table.SamplePeers(cell<<(64-pollCellBits), pollCellBits, 1, time.Now())...)

@@ -68,8 +68,6 @@ type Node struct {
 	Reject func(wire.Contact, error)
 	// IsDraining lets hand-offs use all of the receivers' space.
 	IsDraining bool
-	// RestoredNodeCount is the Summary.KnownNodeCount of the previous run. The first pass takes it.
-	RestoredNodeCount int
 }
 
 // Summary is the outcome of the latest pass.
@@ -80,12 +78,21 @@ type Summary struct {
 	IsCutOff bool
 	// KnownNodeCount is the size of that mesh.
 	KnownNodeCount int
+	// PeakNodeCount is the largest size within placement.DeletionWindow, and at least KnownNodeCount.
+	PeakNodeCount int
+	// IsMinority is true while the node reaches no quorum of PeakNodeCount.
+	IsMinority bool
 	// BelowTargetCount and BelowSavedCount are the records with fewer live copies than that.
 	BelowTargetCount, BelowSavedCount int
 
 	// BelowSavedCount takes unasked owners for holders. unconfirmedCount does not, and
 	// endangeredCount is those of its records that most of the owners that have answered lack.
 	unconfirmedCount, endangeredCount int
+}
+
+// CanDelete reports whether the node is on the larger side of any partition of the latest placement.DeletionWindow.
+func (s Summary) CanDelete() bool {
+	return !s.IsCutOff && !s.IsMinority
 }
 
 // Repairer runs a node's repair. It is safe for concurrent use.
@@ -98,18 +105,20 @@ type Repairer struct {
 	pacer      pacer
 
 	// mutex guards the fields below, and all pages, regions and partners. No I/O occurs under it.
-	mutex         sync.Mutex
-	pages         pageList
-	partners      map[uint64]*partner // By position.
-	regions       []*region           // The node's own neighborhood first.
-	remoteTables  []remoteTable
-	nodeCount     placement.PeakCount
-	handOffRadius uint64
-	planned       inputs
-	replans       *rate.Limiter
-	inquiries     *rate.Limiter // It applies until pacingEndTime.
-	pacingEndTime time.Time
-	nextPassTime  time.Time
+	mutex                        sync.Mutex
+	pages                        pageList
+	partners                     map[uint64]*partner // By position.
+	regions                      []*region           // The node's own neighborhood first.
+	remoteTables                 []remoteTable
+	nodeCount, deletionNodeCount placement.PeakCount
+	// restoredNodeCount is the KnownNodeCount of the previous run, until the first pass takes it.
+	restoredNodeCount int
+	handOffRadius     uint64
+	planned           inputs
+	replans           *rate.Limiter
+	inquiries         *rate.Limiter // It applies until pacingEndTime.
+	pacingEndTime     time.Time
+	nextPassTime      time.Time
 	// offerLimit is the number of concurrent offers that the uplink sustains.
 	offerLimit int32
 	// These are the earliest times for a HolderCheck.
@@ -126,7 +135,8 @@ func New(node Node) *Repairer {
 	r := &Repairer{
 		Node: node, pacer: pacer{phase: rand.N(maxRepairPhase)}, pages: newPageList(node.Archive, time.Now()),
 		nodeCount: placement.PeakCount{Window: placement.PartitionWindow}, handOffRadius: placement.MaxRadius, offerLimit: maxConcurrentOffers,
-		replans: rate.NewLimiter(rate.Every(replanInterval), replanBurst), inquiries: rate.NewLimiter(rate.Every(inquiryInterval), network.SavedCopies),
+		deletionNodeCount: placement.PeakCount{Window: placement.DeletionWindow},
+		replans:           rate.NewLimiter(rate.Every(replanInterval), replanBurst), inquiries: rate.NewLimiter(rate.Every(inquiryInterval), network.SavedCopies),
 	}
 	if node.Archive.GetUsage().RecordCount > 0 {
 		r.pacingEndTime = time.Now().Add(inquiryPacingDuration)
@@ -207,7 +217,8 @@ func (r *Repairer) runPass(ctx context.Context, now time.Time) {
 	}
 	r.updateQuorum(now)
 	current := &pass{now: now, state: r.Archive.GetState(), nextTime: now.Add(idlePassInterval)}
-	current.IsCutOff, current.KnownNodeCount = r.GetSummary().IsCutOff, r.GetSummary().KnownNodeCount
+	quorum := r.GetSummary()
+	current.Summary = Summary{IsCutOff: quorum.IsCutOff, KnownNodeCount: quorum.KnownNodeCount, PeakNodeCount: quorum.PeakNodeCount, IsMinority: quorum.IsMinority}
 	r.buildRegions(current, status)
 	r.planPages(current)
 	r.dispatchTasks(ctx, current)
