@@ -6,7 +6,7 @@
 
 **Cause.** A table applied the limits for one record's owners to its whole neighborhood. Each node planned on its own first 16 peers, and its core covered nearly everything.
 
-**Fix.** A neighborhood admits 16 times the limits. Counts, votes and samples use `placement.ComputeCountLimits`, in tables and in polls alike: an address or subnet counts up to the size that enough of them reach to hold 8 copies together. With many addresses that bound falls gradually to twice the median one. The depth of a neighborhood still follows the strict limits.
+**Fix.** A neighborhood admits 16 times the limits. Counts, votes and samples use `placement.ComputeCountLimits`, in tables and in polls alike: an address or subnet counts up to the size that enough of them reach to hold 8 copies together. With many addresses that bound falls gradually to twice the typical one ([F103](f103-failed-host-ends-quorum.md) has the present rule). The depth of a neighborhood still follows the strict limits.
 
 The wider admission first let 17 chosen IDs of one subnet into every referral (`TestSybilsInOneSubnetCannotCensorBlock` failed). Peers beyond their address's weight now come last in every selection, and only neighbors learn them. A crawl therefore sees a different subset of an outsized host's nodes in each reply, as it did before.
 

@@ -150,7 +150,7 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 		closeDirectory()
 		return nil, err
 	}
-	b.size.knownCount = b.sizeFile.nodeCount
+	b.size = b.sizeFile.getSize()
 	if b.ExpectedNodeCount > 0 {
 		b.size = meshSize{knownCount: b.ExpectedNodeCount, overrideEnd: time.Now().Add(placement.PartitionWindow)}
 	}

@@ -54,7 +54,7 @@ func (b *bridge) refreshMembership(ctx context.Context) error {
 		if err != nil {
 			warnings.Do(func() { b.Logger.Warn("crawl failed, retrying", "error", err) })
 		}
-		if err := errors.Join(b.sizeFile.saveNodeCount(current.rule.knownCount), b.neededTiles.observeNodes(current.nodes)); err != nil {
+		if err := errors.Join(b.sizeFile.saveSize(b.size), b.neededTiles.observeNodes(current.nodes)); err != nil {
 			return err
 		}
 		if current.rule.isMetBy(current.poll) {

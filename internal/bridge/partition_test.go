@@ -1,13 +1,18 @@
 package bridge
 
 import (
+	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/units"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 func newGrowingFixture(t *testing.T, blockInterval time.Duration) *fixture {
@@ -151,5 +156,23 @@ func TestBridgeThatStartsInMinorityNeedsOperator(t *testing.T) {
 		f.updateListing()
 		f.config.ExpectedNodeCount = 20
 		f.publishRange(time.Minute)
+	})
+}
+
+func TestStoredCountOfKeysIsConverted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 60, synthetic.Config{BlockCount: 10})
+		f.config.DataDirectory, f.config.Network.SubnetLimits = t.TempDir(), network.GetDefaultSubnetLimits()
+		f.updateNodes(func(index int, node *fakeNode) {
+			node.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(min(index, 20)), 1}), uint16(1+index))
+		})
+		path := filepath.Join(f.config.DataDirectory, sizeFileName)
+		if err := os.WriteFile(path, []byte(`{"version":1,"node_count":60}`), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		f.publishRange(time.Minute)
+		if stored, err := loadSizeFile(f.config.DataDirectory); err != nil || stored.getSize() != (meshSize{knownCount: 21}) {
+			t.Errorf("stored size is %+v with error %v, expected a weighted count of 21", stored, err)
+		}
 	})
 }

@@ -32,6 +32,8 @@ func (r quorumRule) isMetBy(poll population.Poll) bool {
 type meshSize struct {
 	// knownCount starts as the stored or the operator's count.
 	knownCount int
+	// countsKeys means that knownCount has every key of each address, until a node has answered.
+	countsKeys bool
 	// overrideEnd is when the nodes have forgotten a loss that the operator has confirmed.
 	overrideEnd time.Time
 	// peak is nil until a node has answered.
@@ -47,6 +49,9 @@ type meshSize struct {
 func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 	reachedCount, isOverridden := poll.CountReached(), now.Before(s.overrideEnd)
 	if s.peak == nil && reachedCount > 0 {
+		if s.countsKeys {
+			s.knownCount, s.countsKeys = poll.ConvertKeyCount(s.knownCount), false
+		}
 		if !isOverridden {
 			s.knownCount = max(s.knownCount, poll.EstimateMeshSize())
 		}

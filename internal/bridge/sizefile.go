@@ -10,12 +10,14 @@ const sizeFileName = "mesh-size.json"
 type sizeDocument struct {
 	Version   int    `json:"version"`
 	NodeCount uint32 `json:"node_count"`
+	// Without IsWeighted, NodeCount has every key of each address.
+	IsWeighted bool `json:"is_weighted"`
 }
 
 // sizeFile stores the known size of the mesh, so that a restart does not end a partition.
 type sizeFile struct {
 	path      string
-	nodeCount int
+	document sizeDocument
 }
 
 func loadSizeFile(directory string) (*sizeFile, error) {
@@ -24,16 +26,21 @@ func loadSizeFile(directory string) (*sizeFile, error) {
 	if _, err := readDocument(path, &document, &document.Version); err != nil {
 		return nil, fmt.Errorf("read %s (delete it to measure the mesh again): %w", path, err)
 	}
-	return &sizeFile{path, int(document.NodeCount)}, nil
+	return &sizeFile{path, document}, nil
 }
 
-func (f *sizeFile) saveNodeCount(nodeCount int) error {
-	if nodeCount == f.nodeCount {
+func (f *sizeFile) getSize() meshSize {
+	return meshSize{knownCount: int(f.document.NodeCount), countsKeys: !f.document.IsWeighted}
+}
+
+func (f *sizeFile) saveSize(size meshSize) error {
+	document := sizeDocument{documentVersion, uint32(size.knownCount), !size.countsKeys}
+	if size.countsKeys || document == f.document {
 		return nil
 	}
-	if err := writeDocument(f.path, sizeDocument{documentVersion, uint32(nodeCount)}); err != nil {
+	if err := writeDocument(f.path, document); err != nil {
 		return fmt.Errorf("save the mesh size: %w", err)
 	}
-	f.nodeCount = nodeCount
+	f.document = document
 	return nil
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -13,8 +14,8 @@ import (
 // ones: a mesh may consist of a few hosts with many nodes each, but one host must not
 // outweigh the others. See journal/f36-nodes-that-share-addresses.md.
 
-// medianFactor keeps a limit from falling when 30% of each host's nodes are down.
-const medianFactor = 2
+// meanFactor keeps a limit from falling when 30% of each host's nodes are down.
+const meanFactor = 2
 
 // ComputeCountLimits returns how many nodes of one address and of one subnet
 // count toward the size of the neighborhood whose nodes have addresses.
@@ -29,20 +30,29 @@ func ComputeCountLimits(limits network.SubnetLimits, addresses []netip.Addr) net
 	for host, size := range hostSizes {
 		subnetSizes[wire.GetSubnetPrefix(host.Addr())] += min(size, limits.PerAddress)
 	}
-	limits.PerSubnet = widenLimit(limits.PerSubnet, subnetSizes)
+	limits.PerSubnet = max(widenLimit(limits.PerSubnet, subnetSizes), limits.PerAddress)
 	return limits
 }
 
-// widenLimit returns the size that enough groups reach to save a record together. Among many
-// groups, the median one bounds it. That bound tightens gradually, so that a group that joins cannot end a quorum.
+// widenLimit returns the size that enough groups reach to save a record together, or a share of
+// the size that at least two reach. Among many groups, their harmonic mean bounds it. Both rules
+// change gradually, so that a group that joins or fails cannot end a quorum.
 func widenLimit(limit int, groupSizes map[netip.Prefix]int) int {
 	sizes := slices.Sorted(maps.Values(groupSizes))
-	if len(sizes)*limit < network.SavedCopies {
+	if len(sizes) == 0 {
 		return limit
 	}
-	commonSize := sizes[len(sizes)-(network.SavedCopies+limit-1)/limit]
-	bound := max(medianFactor*sizes[(len(sizes)-1)/2], MaxOwnerRank*limit/len(sizes))
-	return max(limit, min(commonSize, bound))
+	reciprocalSum := 0.0
+	for _, size := range sizes {
+		reciprocalSum += 1 / float64(size)
+	}
+	bound := max(int(meanFactor*float64(len(sizes))/reciprocalSum), MaxOwnerRank*limit/len(sizes))
+	savingGroupCount, widened := (network.SavedCopies+limit-1)/limit, limit
+	for groupCount := min(2, savingGroupCount); groupCount <= min(savingGroupCount, len(sizes)); groupCount++ {
+		share := math.Sqrt(float64(groupCount) / float64(savingGroupCount))
+		widened = max(widened, int(math.Ceil(share*float64(min(sizes[len(sizes)-groupCount], bound)))))
+	}
+	return widened
 }
 
 // FillsNeighborhood reports whether MaxOwnerRank of nodes are within limits.

@@ -67,15 +67,20 @@ type Panel struct {
 	// ListedCount is the length of the list, had it no crowds and no address or subnet with excess weight.
 	ListedCount int
 	members     []wire.Contact
-	// hasSurplus means that some nodes exceed the weight of their address or subnet.
-	hasSurplus bool
+	// surplusCount nodes exceed the weight of their address or subnet.
+	surplusCount int
 }
 
 // SelectPanel draws a panel from nodes, which are in ascending order of position.
 func SelectPanel(nodes []crawl.Node, limits network.SubnetLimits) Panel {
 	counted := excludeSurplus(nodes, limits)
 	contacts, nodeCount := excludeCrowds(counted)
-	return Panel{ListedCount: nodeCount, members: routing.SampleSlice(contacts, panelSize), hasSurplus: len(counted) < len(nodes)}
+	return Panel{ListedCount: nodeCount, members: routing.SampleSlice(contacts, panelSize), surplusCount: len(nodes) - len(counted)}
+}
+
+// ConvertKeyCount scales a count that has every key of each address to the weights of ListedCount.
+func (p Panel) ConvertKeyCount(keyCount int) int {
+	return keyCount * p.ListedCount / max(p.ListedCount+p.surplusCount, 1)
 }
 
 // excludeSurplus bounds the weight of each address and subnet in each neighborhood, as the nodes' own counts do.
@@ -147,7 +152,7 @@ func (p Poll) EstimateMeshSize() int {
 		reportedCounts = append(reportedCounts, uint64(max(status.Density.StoringNodeCount, status.KnownNodeCount)))
 	}
 	reportedCount := int(min(computeMedian(reportedCounts), MaxNodeCount))
-	if p.hasSurplus {
+	if p.surplusCount > 0 {
 		reportedCount-- // A node counts itself even if it is surplus.
 	}
 	return max(p.ListedCount, reportedCount)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -33,7 +34,8 @@ func TestPanelBoundsTheWeightOfAnAddress(t *testing.T) {
 	defaults := network.GetDefaultSubnetLimits()
 	for name, counts := range map[string]struct{ actual, expected int }{
 		"60 keys beside 20 hosts":       {countHosts(defaults, 1, 60, 20), 21},
-		"7 addresses beside 9 hosts":    {countHosts(defaults, 7, 1000, 9), 16},
+		"2 addresses beside 14 hosts":   {countHosts(defaults, 2, 1000, 14), 22},
+		"7 addresses beside 9 hosts":    {countHosts(defaults, 7, 1000, 9), 65},
 		"40 addresses beside 100 hosts": {countHosts(defaults, 40, 100, 100), 180},
 		"4 hosts of 24":                 {countHosts(fourHostLimits, 4, 24, 0), 96},
 		"16 hosts of 3":                 {countHosts(defaults, 16, 3, 0), 48},
@@ -59,6 +61,30 @@ func TestJoiningHostEndsNoQuorum(t *testing.T) {
 			previousCount = count
 		}
 	}
+}
+
+func TestFailedHostEndsNoQuorum(t *testing.T) {
+	defaults := network.GetDefaultSubnetLimits()
+	for _, nodesPerHost := range []int{2, 4, 10, 24} {
+		for sharedCount := 1; sharedCount <= 12; sharedCount++ {
+			// The remaining hosts can hold 8 copies, and at most a quarter of the nodes fail.
+			for singleCount := max(9-sharedCount, nodesPerHost*(4-sharedCount), 0); singleCount < 80; singleCount++ {
+				before, after := countHosts(defaults, sharedCount, nodesPerHost, singleCount), countHosts(defaults, sharedCount-1, nodesPerHost, singleCount)
+				if !placement.HasQuorum(after, before) {
+					t.Errorf("losing 1 of %d hosts of %d nodes beside %d others lowers the count from %d to %d", sharedCount, nodesPerHost, singleCount, before, after)
+				}
+			}
+		}
+	}
+}
+
+func TestFailureOfOneOfTwoLargeHostsEndsNoQuorum(t *testing.T) {
+	before, after := countHosts(fourHostLimits, 2, 10, 15), countHosts(fourHostLimits, 1, 10, 15)
+	knownissue.ExpectFailure(t, "F103", func(t testing.TB) {
+		if !placement.HasQuorum(after, before) {
+			t.Errorf("losing 10 of 35 nodes lowers the count from %d to %d", before, after)
+		}
+	})
 }
 
 func TestMinorityHasNoQuorumBeforeItsNodesSetTheirFlags(t *testing.T) {
