@@ -101,6 +101,13 @@ func (b *bridge) collectCheckpoint(ctx context.Context, collector *signer.Collec
 	}
 	if signed.IsBehindSigners {
 		waitForChange(ctx, changed, gossipDelay)
+	}
+	return b.advanceCollected(ctx, state, signed.IsBehindSigners)
+}
+
+// advanceCollected takes a newly signed state. A fallback to a lagging signer's chain is shorter than the bridge's own state.
+func (b *bridge) advanceCollected(ctx context.Context, state *commitment.State, isBehindSigners bool) error {
+	if own := b.tracker.getState().Checkpoint(); isBehindSigners || own != nil && state.Checkpoint().BlockCount() < own.BlockCount() {
 		return b.advanceUnlessPrefix(ctx, state)
 	}
 	return b.advanceState(state)

@@ -3,6 +3,7 @@ package bridge
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -60,6 +61,18 @@ func TestLaggingBridgeRetractsNoSignedBlock(t *testing.T) {
 		err := b.advanceUnlessPrefix(t.Context(), own)
 		if count := b.tracker.getState().Checkpoint().BlockCount(); err != nil || count != test.expectedCount {
 			t.Errorf("got error %v and a state of %d blocks, expected %d", err, count, test.expectedCount)
+		}
+	})
+}
+
+func TestFallbackRetractsNoSignedBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, b, hashes := openIdleBridge(t)
+		b.tracker.advanceState(f.state)
+		time.Sleep(time.Second)
+		err := b.advanceCollected(t.Context(), f.signers.BuildState(t, hashes[:10], hashes[10:18]), false)
+		if count := b.tracker.getState().Checkpoint().BlockCount(); err != nil || count != 20 {
+			t.Errorf("got error %v and a state of %d blocks, expected 20", err, count)
 		}
 	})
 }

@@ -168,7 +168,7 @@ func (b *bridge) loadRecord(ctx context.Context, described descriptor) (*record.
 	return record.FromBlock(number, block, tileProof), record.GetCanonicalBlock(block), nil
 }
 
-// readBlock retries a final block for as long as the whole source is unavailable or behind it.
+// readBlock retries a final block for as long as the whole source is unavailable, syncing or behind it.
 func (b *bridge) readBlock(ctx context.Context, number uint64, expected ledger.Hash, isFinal bool) (ledger.Block, error) {
 	for failureCount := 0; ; {
 		block, err := b.Source.ReadBlock(ctx, number)
@@ -178,7 +178,7 @@ func (b *bridge) readBlock(ctx context.Context, number uint64, expected ledger.H
 		if err == nil {
 			return block, nil
 		}
-		if extent, extentError := b.Source.GetExtent(ctx); extentError == nil && number < extent.FinalCount {
+		if extent, extentError := b.Source.GetExtent(ctx); extentError == nil && !extent.IsSyncing && number < extent.FinalCount {
 			failureCount++
 		}
 		if !isFinal || failureCount == maxReadFailures || !timing.Sleep(ctx, readRetryDelay) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -21,6 +22,8 @@ type partialSource struct {
 	first     uint64
 	end       atomic.Uint64
 	isSyncing bool
+	// Until bodyTime, the source has only headers.
+	bodyTime time.Time
 }
 
 func (f *fixture) limitSource(first, end uint64) *partialSource {
@@ -47,6 +50,9 @@ func (s *partialSource) ReadHashes(ctx context.Context, first uint64, count int)
 
 func (s *partialSource) ReadBlock(ctx context.Context, number uint64) (ledger.Block, error) {
 	time.Sleep(100 * time.Millisecond)
+	if time.Now().Before(s.bodyTime) {
+		return ledger.Block{}, errors.New("not found")
+	}
 	if _, _, err := s.ReadHashes(ctx, number, 1); err != nil {
 		return ledger.Block{}, err
 	}
@@ -90,5 +96,15 @@ func TestBridgeWaitsForSyncingSource(t *testing.T) {
 		syncing.end.Store(768)
 		time.Sleep(30 * time.Second)
 		f.checkCopies(768, 16)
+	})
+}
+
+func TestBridgeWaitsForBodiesOfSyncingSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 16, synthetic.Config{BlockCount: 9000})
+		syncing := f.limitSource(0, 256)
+		syncing.isSyncing, syncing.bodyTime = true, time.Now().Add(2*time.Minute)
+		f.publishRange(5 * time.Minute)
+		f.checkCopies(256, 16)
 	})
 }

@@ -9,6 +9,7 @@ package ethrpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -107,12 +108,22 @@ func (s *Source) ReadBlockTime(ctx context.Context, number uint64) (time.Time, e
 }
 
 // readHeaders prefers eth_getHeaderByNumber, which geth answers without reading
-// the body, and so also after the body is pruned.
+// the body, and so also after the body is pruned. After a failover, the endpoint may lack it.
 func (s *Source) readHeaders(ctx context.Context, first uint64, count int) ([]headerReply, error) {
+	replies, err := s.fetchHeaders(ctx, first, count, s.hasHeaderMethod)
+	if errors.Is(err, source.ErrRefused) {
+		if replies, otherErr := s.fetchHeaders(ctx, first, count, !s.hasHeaderMethod); otherErr == nil {
+			return replies, nil
+		}
+	}
+	return replies, err
+}
+
+func (s *Source) fetchHeaders(ctx context.Context, first uint64, count int, usesHeaderMethod bool) ([]headerReply, error) {
 	replies := make([]headerReply, count)
 	calls := make([]*call, count)
 	for i := range calls {
-		if number := hexutil.Uint64(first + uint64(i)); s.hasHeaderMethod {
+		if number := hexutil.Uint64(first + uint64(i)); usesHeaderMethod {
 			calls[i] = newCall(&replies[i], "eth_getHeaderByNumber", number)
 		} else {
 			calls[i] = newCall(&replies[i], "eth_getBlockByNumber", number, false)

@@ -43,11 +43,14 @@ func (s *Source) fetchExtent(ctx context.Context) (source.Extent, error) {
 	if s.options.Confirmations == nil {
 		calls = append(calls, finalizedCall)
 	}
+	statusCall := newCall(&status, "eth_syncing")
 	if s.hasSyncStatus {
-		calls = append(calls, newCall(&status, "eth_syncing"))
+		calls = append(calls, statusCall)
 	}
 	err := s.caller.executeCalls(ctx, append(calls, newCall(&head, "eth_blockNumber"))...)
-	if failure, ok := errors.AsType[*callError](err); ok && failure.call == finalizedCall && failure.isErrorReply {
+	if failure, ok := errors.AsType[*callError](err); ok && failure.call == statusCall {
+		s.hasSyncStatus = false // After a failover, the endpoint may lack the method.
+	} else if ok && failure.call == finalizedCall && failure.isErrorReply {
 		err = fmt.Errorf("%w (%w); if the ledger never finalizes blocks, pass --confirmations N to treat blocks at least N below the head as final", err, source.ErrTransient)
 	}
 	if err != nil {

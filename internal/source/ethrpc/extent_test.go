@@ -99,6 +99,21 @@ func TestFailedSyncProbeIsRepeated(t *testing.T) {
 	})
 }
 
+func TestFailoverToServerWithoutOptionalMethods(t *testing.T) {
+	runWithFakeNode(t, func(t *testing.T, node *fakeNode, opened *Source) {
+		expectExtent(t, opened, 101, false)
+		opened.hasHeaderMethod, node.syncErr = true, errors.New("method not allowed")
+		if _, hashes, err := opened.ReadHashes(t.Context(), 50, 1); err != nil || len(hashes) != 1 {
+			t.Errorf("read %d hashes without eth_getHeaderByNumber, error %v", len(hashes), err)
+		}
+		time.Sleep(2 * extentLifetime)
+		if _, err := opened.GetExtent(t.Context()); err == nil {
+			t.Error("the poll whose eth_syncing failed gave an extent")
+		}
+		expectExtent(t, opened, 101, false)
+	})
+}
+
 func TestDelayedExtentIsNotCached(t *testing.T) {
 	runWithFakeNode(t, func(t *testing.T, node *fakeNode, opened *Source) {
 		opened.hasSyncStatus, node.nextDelay = true, pollTimeout-time.Second
