@@ -113,3 +113,39 @@ func TestFailedNodesDoNotStopFleet(t *testing.T) {
 	}
 	harness.MustRun(t, "fleet", "up", "--dir", fleet.Directory)
 }
+
+func TestDownStopsProcessesOfMovedDirectory(t *testing.T) {
+	t.Parallel()
+	networkFile := strings.TrimSpace(harness.MustRun(t, "network", "init", "--dir", t.TempDir()).Stdout)
+	fleet, movedPath, copyPath := harness.CreateDevnet(t), filepath.Join(t.TempDir(), "moved"), filepath.Join(t.TempDir(), "copy")
+	identity := harness.MustRun(t, "fleet", "init", "--dir", fleet.Directory, "--network", networkFile,
+		"--nodes", "1", "--listen-ip", "127.0.99.2", "--first-port", "19995").Stdout
+	harness.MustRun(t, "network", "add-bootnodes", "--network", networkFile, strings.TrimSpace(identity))
+	if err := os.CopyFS(copyPath, os.DirFS(fleet.Directory)); err != nil {
+		t.Fatal(err)
+	}
+	stopFleet := func(directory string, expectedCount int) {
+		t.Helper()
+		if result := harness.MustRun(t, "fleet", "down", "--dir", directory); !strings.Contains(result.Stderr, fmt.Sprintf("stopping %d processes", expectedCount)) {
+			t.Errorf("fleet down --dir %s gave %+v, expected %d processes", directory, result, expectedCount)
+		}
+	}
+	for _, directory := range []string{movedPath, fleet.Directory} {
+		harness.MustRun(t, "fleet", "up", "--dir", fleet.Directory)
+		metricsURL := fleet.LoadManifest(t).Processes[0].MetricsURL
+		manifest, err := os.ReadFile(filepath.Join(fleet.Directory, "devnet.json"))
+		if err = errors.Join(err, os.WriteFile(filepath.Join(copyPath, "devnet.json"), manifest, 0o644)); err != nil {
+			t.Fatal(err)
+		}
+		stopFleet(copyPath, 0)
+		if err := os.Rename(fleet.Directory, movedPath); err != nil {
+			t.Fatal(err)
+		}
+		assertFailure(t, harness.Run(t, "fleet", "up", "--dir", movedPath), 1, "was moved")
+		stopFleet(directory, 1)
+		assertFailure(t, harness.Run(t, "status", metricsURL), 1, "no node answers")
+		if err := os.Rename(movedPath, fleet.Directory); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -1,7 +1,10 @@
 package devnet
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,9 +16,11 @@ const dataDirectoryFlag = "--data-dir"
 
 // member is a running or paused process of a group.
 type member struct {
-	name string
-	pid  int
-	argv []string
+	// directory is the group's directory in argv.
+	directory string
+	name      string
+	pid       int
+	argv      []string
 }
 
 // findMembers scans the operating system's process table for the processes of
@@ -26,19 +31,44 @@ func findMembers(directory string) ([]member, error) {
 		return nil, fmt.Errorf("list processes: %w", err)
 	}
 	var members []member
-	for _, pid := range pids {
-		if found, ok := inspectProcess(directory, int(pid)); ok {
-			members = append(members, found)
+	for _, path := range listGroupPaths(directory) {
+		for _, pid := range pids {
+			if found, ok := inspectProcess(path, int(pid)); ok {
+				members = append(members, found)
+			}
 		}
 	}
 	return members, nil
+}
+
+// listGroupPaths returns directory, and the path at which its group last started if it has been
+// moved since. A group that is still at that path is the original of a copy, and keeps its processes.
+func listGroupPaths(directory string) []string {
+	manifest, err := LoadManifest(directory)
+	if err != nil || len(manifest.Processes) == 0 {
+		return []string{directory}
+	}
+	previous := filepath.Dir(filepath.Dir(manifest.Processes[0].DataDirectory))
+	if _, err := os.Stat(filepath.Join(previous, settingsFileName)); previous == directory || !errors.Is(err, fs.ErrNotExist) {
+		return []string{directory}
+	}
+	return []string{directory, previous}
+}
+
+// checkNotMoved returns an error if processes of the group in directory use its previous path.
+func checkNotMoved(directory string) error {
+	members, err := findMembers(directory)
+	if index := slices.IndexFunc(members, func(found member) bool { return found.directory != directory }); index >= 0 {
+		return fmt.Errorf("%s was moved from %s while its processes ran; stop them with the down command", directory, members[index].directory)
+	}
+	return err
 }
 
 func inspectProcess(directory string, pid int) (member, bool) {
 	// An error means that the process has exited or belongs to another user.
 	argv, _ := (&process.Process{Pid: int32(pid)}).CmdlineSlice()
 	name, ok := matchArgv(directory, argv)
-	return member{name: name, pid: pid, argv: argv}, ok
+	return member{directory: directory, name: name, pid: pid, argv: argv}, ok
 }
 
 // matchArgv returns the name of the process if argv runs a role's command on a
@@ -72,13 +102,16 @@ func FindRunning(directory string) (map[string]int, error) {
 	return pids, err
 }
 
-// resolveDirectory returns the one spelling of directory that argv uses.
+// resolveDirectory returns the one spelling of directory that argv uses. A deleted directory may still have processes.
 func resolveDirectory(directory string) (string, error) {
 	absolute, err := filepath.Abs(directory)
 	if err != nil {
 		return "", err
 	}
 	resolved, err := filepath.EvalSymlinks(absolute)
+	if errors.Is(err, fs.ErrNotExist) {
+		return absolute, nil
+	}
 	if err != nil {
 		return "", fmt.Errorf("no devnet or fleet in %s: %w", directory, err)
 	}

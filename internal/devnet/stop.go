@@ -37,7 +37,7 @@ func Down(directory string) error {
 			continue
 		}
 		defer handle.Release() //nolint:errcheck // It only closes the handle.
-		if _, ok := inspectProcess(directory, found.pid); ok {
+		if _, ok := inspectProcess(found.directory, found.pid); ok {
 			handles = append(handles, handle)
 		}
 	}

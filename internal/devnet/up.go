@@ -53,6 +53,9 @@ func withGroup(ctx context.Context, options Options, isStart bool, use func(*gro
 		return err
 	}
 	defer lock.Close()
+	if err := checkNotMoved(options.Directory); err != nil {
+		return err
+	}
 	prepared, err := prepareGroup(ctx, options, isStart)
 	if err != nil {
 		return err
