@@ -46,7 +46,8 @@ var (
 	// this version cannot verify or decode. Other blocks are unaffected.
 	ErrUpgradeRequired = ledger.ErrUpgradeRequired
 	// ErrConflictingHistories means that the signers have signed two successors, or two final
-	// blocks of one number. The client needs a newer network file. Such an error also matches ErrUnavailable.
+	// blocks of one number. Only a newer network file ends the former, and the latter ends with
+	// the client or with that signer set. Such an error also matches ErrUnavailable.
 	ErrConflictingHistories = commitment.ErrConflictingHistories
 	// ErrClosed means that the client is closed.
 	ErrClosed = errors.New("client is closed")
