@@ -130,7 +130,14 @@ func (a *transactionAPI) findTransaction(ctx context.Context, kind content.Kind,
 		if err != nil {
 			return nil, err
 		}
-		hint.CommittedCount = head + 1
+		// The head is below the committed blocks that have not reached their owners.
+		checkpointCtx, cancel := a.backend.applyTimeout(ctx)
+		defer cancel()
+		checkpoint, err := a.backend.fetcher.FetchCheckpoint(checkpointCtx)
+		if err != nil {
+			return nil, wrapFetchError(err)
+		}
+		hint.CommittedCount = max(head+1, checkpoint.CommittedCount())
 	}
 	return nil, a.checkAbsence(hint, indexedCount)
 }

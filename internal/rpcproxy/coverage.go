@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
@@ -101,6 +102,17 @@ func (p *Proxy) findCommittedCount(ctx context.Context, blockCount uint64) (uint
 	return checkpoint.CommittedCount(), err
 }
 
+// isUpstreamBehind reports whether block number is committed, and the upstream's chain ends below the committed
+// blocks. It may then have stalled on a branch that the ledger has replaced, so its blocks are no evidence against the mesh.
+func (p *Proxy) isUpstreamBehind(ctx context.Context, number uint64) bool {
+	committedCount := p.checkpoint.Load().CommittedCount()
+	if number >= committedCount {
+		return false
+	}
+	blockCount, err := p.findBlockCount(ctx)
+	return err == nil && blockCount < committedCount
+}
+
 // capabilities is the result of eth_capabilities.
 type capabilities struct {
 	Tx, Receipts struct {
@@ -173,11 +185,27 @@ func (p *Proxy) hasLogs(ctx context.Context, block blockSummary) bool {
 	return ok && p.upstream.callMethod(ctx, &matches, "eth_getLogs", filter.withRange(number, number)) == nil && len(matches) > 0
 }
 
-// createLogProbe returns the address and topics of the first log of block, if the upstream returns any.
+// createLogProbe returns the address and topics of the first log of block, if the upstream's logs
+// of that block explain its whole bloom. They do not if it has pruned the receipts of some contracts.
 func (p *Proxy) createLogProbe(ctx context.Context, block blockSummary) (filter logFilter, ok bool) {
-	var logs [1]struct{ Address, Topics json.RawMessage }
-	err := p.upstream.callMethod(ctx, &logs, "eth_getLogs", logFilter{BlockHash: &block.Hash})
-	return logFilter{Address: logs[0].Address, Topics: logs[0].Topics}, err == nil && logs[0].Address != nil
+	var logs []struct {
+		Address common.Address
+		Topics  []ledger.Hash
+	}
+	if p.upstream.callMethod(ctx, &logs, "eth_getLogs", logFilter{BlockHash: &block.Hash}) != nil || len(logs) == 0 {
+		return filter, false
+	}
+	var bloom types.Bloom
+	for _, log := range logs {
+		bloom.Add(log.Address[:])
+		for _, topic := range log.Topics {
+			bloom.Add(topic[:])
+		}
+	}
+	// Addresses and hashes can always be encoded.
+	filter.Address, _ = json.Marshal(logs[0].Address)
+	filter.Topics, _ = json.Marshal(logs[0].Topics)
+	return filter, bloom == block.LogsBloom
 }
 
 // allowsEmptyResult reports whether an existing block can give the empty result of answer.

@@ -122,20 +122,12 @@ func TestLogsOfCommittedBlocksComeFromMesh(t *testing.T) {
 	}
 }
 
-func TestUncommittedLogsNeedUpstreamLogIndex(t *testing.T) {
-	fetcher, _ := createFetcher(t)
-	url := startEndpoint(t, fetcher, Options{URL: startUpstream(t, replyTable{
-		"eth_blockNumber": `"0xf"`, "eth_getBlockByNumber": fmt.Sprintf(`{"number":"0xa","logsBloom":"0x%0512x"}`, 1),
-		"eth_getLogs": "[]", `eth_getLogs[{"blockHash"`: `[{"address":"0x01"}]`,
-	})}, rpc.Options{})
-	assertContains(t, postCall(t, url, "eth_getLogs", `{"fromBlock":"0x5","toBlock":"0xf"}`), "logs of blocks 10-15")
-}
-
 func TestBlockThatUpstreamReplacedIsNotCanonical(t *testing.T) {
 	fetcher := createHalfFinalFetcher(t)
 	url := startEndpoint(t, fetcher, Options{URL: startUpstream(t, replyTable{
 		"eth_blockNumber": `"0xa"`, "eth_getBlockByHash": `{"number":"0x7"}`, "eth_getBlockByNumber": fmt.Sprintf(`{"hash":%q}`, ledger.Hash{1}),
-		"eth_getBlockReceipts": `!{"code":-32000,"message":"hash is not currently canonical"}`, "eth_getLogs": "[]",
+		`eth_getBlockByNumber["0x4"`: fmt.Sprintf(`{"hash":%q}`, getBlockHash(t, fetcher, 4)),
+		"eth_getBlockReceipts":       `!{"code":-32000,"message":"hash is not currently canonical"}`, "eth_getLogs": "[]",
 	})}, rpc.Options{})
 	assertContains(t, postCall(t, url, "eth_getBlockReceipts", `{"blockHash":%q,"requireCanonical":true}`, getBlockHash(t, fetcher, 7)), "not currently canonical")
 	var response struct{ Result []json.RawMessage }

@@ -1,7 +1,6 @@
 package rpcproxy
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -9,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -101,14 +99,14 @@ func (p *Proxy) findLogBoundary(ctx context.Context, first, last uint64) (logBou
 	return logBoundary{end: gethrpc.BlockNumber(finalCount)}, err
 }
 
-// findSharedHash returns the mesh's hash of block number, unless the upstream has another.
+// findSharedHash returns the mesh's hash of block number, unless an upstream that is not behind the mesh has another.
 func (p *Proxy) findSharedHash(ctx context.Context, number uint64) (hash ledger.Hash, ok bool) {
 	piece, err := p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(number))
 	if err != nil {
 		return hash, false
 	}
 	block, err := p.findBlockByNumber(ctx, number)
-	return piece.Hash, err != nil || block.Hash == piece.Hash
+	return piece.Hash, err != nil || block.Hash == piece.Hash || p.isUpstreamBehind(ctx, number)
 }
 
 // routeBlockLogs answers a query by the hash of the upstream's block number.
@@ -145,6 +143,8 @@ func (c *call) splitLogs(ctx context.Context, filter logFilter, first, last geth
 		if hash, ok := c.findSharedHash(ctx, uint64(boundary.end-1)); !ok || hash != boundary.pendingHash {
 			return reply{err: fmt.Errorf("block %d was replaced or became unavailable during the query", boundary.end-1), source: sourceMixed}
 		}
+	} else if _, ok := c.findSharedHash(ctx, uint64(boundary.end-1)); !ok {
+		return reply{err: fmt.Errorf("the upstream's chain is not shown to contain final block %d", boundary.end-1), source: sourceMixed}
 	}
 	result, err := concatenateLogs(older.result, newer.result)
 	return reply{result, err, sourceMixed}
@@ -165,22 +165,10 @@ func (c *call) forwardLogs(ctx context.Context, filter logFilter, first, last ge
 		}
 	}
 	end := min(blockCount, uint64(last)+1)
-	if number, ok := findFirstLogNumber(answer.result); ok {
-		end = min(end, number)
-	}
 	if answer.err == nil && !c.hasLogsFrom(ctx, uint64(first), end) {
 		answer.err = fmt.Errorf("the upstream does not show that it has the logs of blocks %d-%d, and the mesh does not serve those blocks", first, end-1)
 	}
 	return answer
-}
-
-// findFirstLogNumber returns the block number of the first element of logs, without decoding the others.
-func findFirstLogNumber(logs json.RawMessage) (number uint64, ok bool) {
-	var first struct{ BlockNumber hexutil.Uint64 }
-	decoder := json.NewDecoder(bytes.NewReader(logs))
-	token, _ := decoder.Token() // An error gives no token.
-	ok = token == json.Delim('[') && decoder.Decode(&first) == nil
-	return uint64(first.BlockNumber), ok
 }
 
 // concatenateLogs joins the mesh's array, which is compact JSON, and the upstream's.

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
@@ -16,12 +15,12 @@ import (
 const refreshInterval = 5 * time.Second
 
 // Run monitors both backends until ctx is done, and then closes the upstream's
-// connections. It fails if the upstream has another genesis block than the mesh.
+// connections. It fails if the upstream follows another chain than the mesh.
 func (p *Proxy) Run(ctx context.Context) error {
 	defer p.upstream.closeConnections()
 	group, ctx := errgroup.WithContext(ctx)
 	// Each task has its own goroutine, so that a backend that hangs delays no other task.
-	for _, refresh := range []func(context.Context) error{p.refreshMesh, p.refreshUpstream, p.compareGenesis, p.upstream.probeLiveness} {
+	for _, refresh := range []func(context.Context) error{p.refreshMesh, p.refreshUpstream, p.compareChains, p.upstream.probeLiveness} {
 		group.Go(func() error {
 			for isRunning := true; isRunning; isRunning = timing.Sleep(ctx, refreshInterval) {
 				// The previous values stay valid after another error, and calls report a missing one.
@@ -50,15 +49,4 @@ func (p *Proxy) refreshUpstream(ctx context.Context) (err error) {
 		_, err = p.refreshOldestNumber(ctx)
 	}
 	return err
-}
-
-func (p *Proxy) compareGenesis(ctx context.Context) error {
-	if p.upstream.genesisHash.Load() == nil {
-		genesis, err := p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(0))
-		if err != nil {
-			return err
-		}
-		p.upstream.genesisHash.Store(&genesis.Hash)
-	}
-	return p.upstream.checkGenesis(withStallAbort(ctx))
 }

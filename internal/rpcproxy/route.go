@@ -157,6 +157,8 @@ func (c *call) routeNumber(ctx context.Context, number uint64) reply {
 		return c.callMeshForBlock(ctx, number)
 	} else if err != nil {
 		return reply{err: err, source: sourceMesh}
+	} else if c.isUpstreamBehind(ctx, number) {
+		return c.callMeshForBlock(ctx, number)
 	}
 	answer := c.callUpstream(ctx, c.parameters...)
 	if c.isComplete(ctx, answer, number) || c.isRefusedAsReplaced(ctx, answer, number) {
@@ -197,11 +199,16 @@ func (c *call) isRefusedAsReplaced(ctx context.Context, answer reply, number uin
 	return err != nil || canonical.Hash != *c.blockHash
 }
 
-// callMeshForBlock reports a hash that the upstream has at number as absent only if the mesh has another block there.
+// callMeshForBlock never reports block number as absent, and a hash that the upstream has there only if the mesh has another block.
 func (c *call) callMeshForBlock(ctx context.Context, number uint64) reply {
 	answer := c.callMesh(ctx, c.parameters...)
-	if c.blockHash == nil || !answer.isEmpty() {
+	if !answer.isEmpty() || c.blockHash == nil && string(answer.result) == "[]" {
 		return answer
+	} else if c.blockHash == nil {
+		if _, err := c.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(number)); err != nil {
+			return reply{err: fmt.Errorf("the mesh does not serve block %d: %w", number, err), source: sourceMesh}
+		}
+		return c.callMesh(ctx, c.parameters...) // The block may have arrived after the first reply.
 	}
 	if c.allowsEmptyResult(answer) {
 		if _, err := c.fetcher.Fetch(ctx, content.KindHeader, content.ByHash(*c.blockHash)); err == nil {

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/nuvola-mesh/nuvola/internal/rpc"
-	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 const (
@@ -42,9 +41,9 @@ type upstream struct {
 	lastID        atomic.Uint32
 	dialer        countingDialer
 	live          atomic.Pointer[livePeriod]
-	// genesisHash is the mesh's, or nil until it is known.
-	genesisHash atomic.Pointer[ledger.Hash]
-	// checkedDialCount is the dialer's count at the start of the last checkGenesis that passed.
+	// reference is nil until it is known.
+	reference atomic.Pointer[referenceBlock]
+	// checkedDialCount is the dialer's count at the start of the last checkChain that passed.
 	checkedDialCount atomic.Uint64
 }
 

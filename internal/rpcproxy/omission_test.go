@@ -1,0 +1,110 @@
+package rpcproxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
+	"github.com/nuvola-mesh/nuvola/internal/rpc"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+func formatBlockWithLogs(number uint64, addresses ...common.Address) string {
+	var bloom types.Bloom
+	for _, address := range addresses {
+		bloom.Add(address[:])
+	}
+	return fmt.Sprintf(`{"number":"%#x","logsBloom":"%#x"}`, number, bloom[:])
+}
+
+func TestUncommittedLogsNeedUpstreamLogIndex(t *testing.T) {
+	fetcher, _ := createFetcher(t)
+	kept, pruned := common.Address{1}, common.Address{2}
+	keptLogs := fmt.Sprintf(`[{"address":%q,"topics":[],"blockNumber":"0xa"}]`, kept)
+	queryLogs := func(overrides replyTable) string {
+		replies := replyTable{"eth_blockNumber": `"0xf"`, "eth_getBlockByNumber": formatBlockWithLogs(10, kept), "eth_getLogs": keptLogs}
+		maps.Copy(replies, overrides)
+		return postCall(t, startEndpoint(t, fetcher, Options{URL: startUpstream(t, replies)}, rpc.Options{}), "eth_getLogs", `{"fromBlock":"0xa","toBlock":"0xf"}`)
+	}
+	assertContains(t, queryLogs(nil), keptLogs)
+	assertContains(t, queryLogs(replyTable{"eth_getLogs": "[]", `eth_getLogs[{"blockHash"`: keptLogs}), "logs of blocks 10-15")
+	assertContains(t, queryLogs(replyTable{"eth_getBlockByNumber": formatBlockWithLogs(10, kept, pruned)}), "logs of blocks 10-15")
+
+	reply := queryLogs(replyTable{`eth_getBlockByNumber["0xb"`: formatBlockWithLogs(11, pruned)})
+	knownissue.ExpectFailure(t, "F25", func(t testing.TB) {
+		if !strings.Contains(reply, `"error"`) {
+			t.Errorf("got %s, expected an error for the log of block 11, which is after the probed block", reply)
+		}
+	})
+}
+
+func TestUpstreamThatStalledOnReplacedBranchHidesNoCommittedBlock(t *testing.T) {
+	fetcher := createHalfFinalFetcher(t)
+	replaced := fmt.Sprintf(`{"number":"0x7","hash":%q}`, ledger.Hash{1})
+	upstreamURL := startUpstream(t, replyTable{"eth_blockNumber": `"0x7"`, "eth_getBlockByNumber": replaced, "eth_getLogs": "[]"})
+	for _, preferUpstream := range []bool{false, true} {
+		url := startEndpoint(t, fetcher, Options{URL: upstreamURL, PreferUpstream: preferUpstream}, rpc.Options{})
+		assertContains(t, postCall(t, url, "eth_getLogs", `{"fromBlock":"0x3","toBlock":"0x7"}`), `"blockNumber":"0x3"`, `"blockNumber":"0x7"`)
+		assertContains(t, postCall(t, url, "eth_getBlockByNumber", `"0x7",false`), getBlockHash(t, fetcher, 7).Hex())
+	}
+}
+
+func TestLogsAreNotJoinedAcrossForks(t *testing.T) {
+	fetcher, _ := createFetcher(t)
+	url := startEndpoint(t, fetcher, Options{URL: startUpstream(t, replyTable{
+		"eth_blockNumber": `"0xf"`, "eth_getBlockByNumber": fmt.Sprintf(`{"hash":%q}`, ledger.Hash{1}), "eth_getLogs": "[]",
+	})}, rpc.Options{})
+	assertContains(t, postCall(t, url, "eth_getLogs", `{"fromBlock":"0x3","toBlock":"0xf"}`), "final block 9")
+}
+
+func TestBlockBelowBoundaryIsNeverNull(t *testing.T) {
+	fetcher := createHalfFinalFetcher(t)
+	fetcher.checkpoint.Store(&commitment.Checkpoint{Size: 12}) // The latest block is 9.
+	url := startEndpoint(t, fetcher, Options{URL: startUpstream(t, replyTable{})}, rpc.Options{})
+	assertContains(t, postCall(t, url, "eth_getBlockByNumber", `"0xb",false`), `"code":-32603`)
+	assertContains(t, postCall(t, url, "eth_getTransactionByBlockNumberAndIndex", `"0xb","0x0"`), `"code":-32603`)
+	assertContains(t, postCall(t, url, "eth_getTransactionByBlockNumberAndIndex", `"0x3","0x9"`), `"result":null`)
+}
+
+func TestTransactionIsNotAbsentWhileCommittedBlocksAreUnplaced(t *testing.T) {
+	fetcher := new(checkpointFetcher)
+	fetcher.Fetcher, _ = createFetcher(t)
+	fetcher.checkpoint.Store(&commitment.Checkpoint{Size: 10, PendingCount: 2}) // The latest block is 9.
+	index := startIndex(t, fetcher)
+	waitUntil(t, "the final blocks are indexed", func() bool {
+		state, _ := index.GetState()
+		return state.BlockCount == 10
+	})
+	handler, err := rpc.NewHandler(fetcher, rpc.Options{Index: index})
+	requireNoError(t, err)
+	assertContains(t, postCall(t, startUpstream(t, handler), "eth_getTransactionByHash", "%q", ledger.Hash{1}), "blocks 10-11 are not indexed")
+}
+
+func TestUpstreamOfOtherChainIsRefusedWithoutGenesisBlock(t *testing.T) {
+	fetcher, _ := createFetcher(t)
+	fetcher.InterceptFetch = func(_ context.Context, _ content.Kind, reference content.Reference) error {
+		if reference == content.ByNumber(0) {
+			return client.ErrUnavailable
+		}
+		return nil
+	}
+	for hash, expected := range map[ledger.Hash]error{getBlockHash(t, fetcher, 9): nil, {1}: errOtherChain} {
+		proxy, err := New(fetcher, Options{URL: startUpstream(t, replyTable{`eth_getHeaderByNumber["0x9"`: fmt.Sprintf(`{"hash":%q}`, hash)})})
+		requireNoError(t, err)
+		requireNoError(t, proxy.refreshMesh(t.Context()))
+		if err := proxy.compareChains(t.Context()); !errors.Is(err, expected) {
+			t.Errorf("an upstream with hash %s gave %v, expected %v", hash, err, expected)
+		}
+		proxy.upstream.closeConnections()
+	}
+}
