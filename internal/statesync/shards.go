@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
@@ -80,14 +78,14 @@ func writeShards(stream io.Writer, index *commitment.Index, list wire.GetShards)
 type ShardSyncer struct {
 	*Slice
 	syncer  *Syncer
-	uploads *semaphore.Weighted
+	uploads *transport.Quota
 	// offerMutex admits one offer at a time, which bounds the unverified bytes in memory.
 	offerMutex sync.Mutex
 }
 
 // NewShardSyncer returns a syncer of slice that uses the peers and sockets of syncer.
 func NewShardSyncer(slice *Slice, syncer *Syncer) *ShardSyncer {
-	return &ShardSyncer{Slice: slice, syncer: syncer, uploads: semaphore.NewWeighted(maxShardUploads)}
+	return &ShardSyncer{Slice: slice, syncer: syncer, uploads: transport.NewQuota(maxShardUploads, maxShardUploads/2)}
 }
 
 // Run pulls missing shards from neighbors until ctx ends.
@@ -133,9 +131,9 @@ func (s *ShardSyncer) readShards(stream io.Reader, list wire.GetShards) error {
 }
 
 // ServeShards answers request on a stream that enforces progress. Without capacity it sends nothing.
-func (s *ShardSyncer) ServeShards(request *wire.GetShards, stream io.Writer) {
-	if s.uploads.TryAcquire(1) {
-		defer s.uploads.Release(1)
+func (s *ShardSyncer) ServeShards(request *wire.GetShards, stream transport.Stream) {
+	if from := stream.RemoteAddress(); s.uploads.TryAcquire(from) {
+		defer s.uploads.Release(from)
 		_ = writeShards(stream, s.index.Load(), *request) // The requester turns to another neighbor.
 	}
 }
