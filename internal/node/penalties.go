@@ -71,7 +71,7 @@ func (p *penalties) rejectState(peer wire.Contact, err error) {
 }
 
 // rejectSender counts an offer that failed verification. If err proves forgery, it
-// bans the offer's validated source address, and any peer at that address.
+// bans the offer's validated source address, and any peer while it has that address.
 func (p *penalties) rejectSender(address netip.AddrPort, err error) {
 	isForged := errors.Is(err, content.ErrForged)
 	p.countRejection(reasonOffer, address, isForged, err)
@@ -80,7 +80,7 @@ func (p *penalties) rejectSender(address netip.AddrPort, err error) {
 	}
 	p.banExpiry.Add(wire.GetSenderKey(address), time.Now().Add(addressBanDuration))
 	for _, peer := range p.table.ListContacts(func(peer *routing.Peer) bool { return peer.Address == address }) {
-		p.table.Ban(peer, time.Now())
+		p.table.BanAtAddress(peer, time.Now())
 	}
 }
 

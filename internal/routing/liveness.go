@@ -82,6 +82,9 @@ func (t *Table) RecordAnswer(contact wire.Contact, status wire.Status, now time.
 		}
 		return
 	}
+	if peer.Address != contact.Address && peer.hasAddressBan {
+		peer.BannedUntil, peer.hasAddressBan = time.Time{}, false
+	}
 	if peer.Address != contact.Address || !peer.DownSince.IsZero() {
 		defer t.markSurplus()
 		t.noteChange(peer)
@@ -140,9 +143,22 @@ func (t *Table) removePeer(peer *Peer) {
 
 // Ban excludes a misbehaving peer from referrals and ownership for a while.
 func (t *Table) Ban(contact wire.Contact, now time.Time) {
+	t.banPeer(contact, now, false)
+}
+
+// BanAtAddress is Ban for an offense that only its source address links to contact. The ban ends
+// when the peer moves, because the offender may have been relaying its pings.
+func (t *Table) BanAtAddress(contact wire.Contact, now time.Time) {
+	t.banPeer(contact, now, true)
+}
+
+func (t *Table) banPeer(contact wire.Contact, now time.Time, isAddressBan bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if peer := t.findPeer(contact); peer != nil && !now.Before(peer.BannedUntil) {
+	if peer := t.findPeer(contact); peer != nil && now.Before(peer.BannedUntil) {
+		peer.hasAddressBan = peer.hasAddressBan && isAddressBan
+	} else if peer != nil {
+		peer.hasAddressBan = isAddressBan
 		peer.BannedUntil = now.Add(banDuration << peer.banCount)
 		peer.banCount = min(peer.banCount+1, maxBanDoublings)
 		t.noteChange(peer)

@@ -57,6 +57,8 @@ type Peer struct {
 	// isSurplus marks a peer beyond the weight of its address or subnet. It can own records, but is neither counted nor sampled.
 	isSurplus bool
 	banCount  uint8
+	// hasAddressBan is true if the latest ban came from BanAtAddress.
+	hasAddressBan bool
 }
 
 // IsUsable reports whether the peer is live and not banned.
