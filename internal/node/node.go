@@ -204,6 +204,7 @@ func runNode(ctx context.Context, config Config, isDraining bool, work func(*nod
 	n.tasks.Go(func() { timing.RepeatAligned(ctx, tickInterval, n.runTick) })
 	n.tasks.Go(func() { timing.RepeatAligned(ctx, probeCheckInterval, n.startDueProbes) })
 	n.tasks.Go(n.monitorWrites)
+	n.tasks.Go(func() { timing.RepeatAligned(ctx, tickInterval, n.archive.RecoverUnreadable) })
 	n.tasks.Go(func() { n.archive.Keeper.PersistFinality(ctx) })
 	if config.OwnsProcess {
 		n.tasks.Go(n.manageMemory)

@@ -72,14 +72,22 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 	a.suspendOverdueSenders(now)
 	incoming := a.sumIncoming(from, now)
 	fill, hasWriteFault := a.archive.GetFill(), a.archive.GetUsage().WriteFault != nil
+	requestedBytes := a.archive.GetRequestedBytes(now)
 	verdicts := make([]wire.Verdict, len(offer.Items))
 	for index, item := range offer.Items {
-		size := granted.size + a.archive.EstimateSize(int(item.Size))
+		grantedSize := granted.size + a.archive.EstimateSize(int(item.Size))
+		size := grantedSize
 		other := a.byID[item.ID]
 		distance := a.archive.GetDistance(item.ID.Position())
 		isCovered := distance <= a.archive.Radius()
 		priority := placement.PrioritizeCopy(status, distance, int(item.Rank), item.IsSaved)
 		needsNoRoom := offer.IsPublished && isCovered && a.archive.canRetain(item)
+		needsTrim := isCovered && !hasWriteFault && priority == placement.PriorityEssential && a.archive.canMakeRoom(fill, item)
+		if priority != placement.PriorityEssential {
+			size += requestedBytes // The room that trims have made is reserved.
+		}
+		// The record is downloaded to verify its size, and its failed write then requests the space.
+		needsNoRoom = needsNoRoom || needsTrim && requestedBytes == 0 && len(granted.ids) == 0
 		switch {
 		case status.Flags.Has(wire.FlagSyncing):
 			verdicts[index] = wire.VerdictRetry
@@ -87,7 +95,7 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 			verdicts[index] = wire.VerdictDeclined
 		case isCovered && a.archive.Has(item.ID) && !a.archive.isUnprovable(item.ID):
 			verdicts[index] = wire.VerdictHeld
-		case other != nil && other.isActive(now):
+		case other != nil && other.isActive(now), needsTrim && !needsNoRoom:
 			verdicts[index] = wire.VerdictRetry
 		case !needsNoRoom && (hasWriteFault || !fill.HasRoom(size, priority)):
 			verdicts[index] = wire.VerdictDeclined
@@ -98,7 +106,7 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 			verdicts[index] = wire.VerdictRetry
 		default:
 			verdicts[index] = wire.VerdictSend
-			granted.ids, granted.size = append(granted.ids, item.ID), size
+			granted.ids, granted.size = append(granted.ids, item.ID), grantedSize
 			a.byID[item.ID] = granted
 		}
 	}

@@ -25,10 +25,13 @@ type Archive struct {
 	RankLimit  atomic.Uint32
 	// RequestedRadius covers the last resorts that have been offered since package handoff reset it to 0.
 	RequestedRadius atomic.Uint64
+	// TrimmableBytes is the space that package handoff can free for a record that does not fit.
+	TrimmableBytes atomic.Int64
 
-	withdrawals withdrawals
-	changes     changeLog
-	review      proofReview
+	spaceRequest atomic.Pointer[spaceRequest]
+	withdrawals  withdrawals
+	changes      changeLog
+	review       proofReview
 	// rewriteMutex keeps two rewrites of a record from undoing each other.
 	rewriteMutex sync.Mutex
 }

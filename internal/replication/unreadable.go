@@ -30,3 +30,6 @@ func (a *Archive) withdrawUnreadable(id content.ID) {
 	}
 	time.AfterFunc(rereadInterval, reread)
 }
+
+// RecoverUnreadable indexes and announces the records whose files have become readable again. Call it periodically.
+func (a *Archive) RecoverUnreadable() { a.changes.addChanges(a.RereadFiles(time.Now())...) }

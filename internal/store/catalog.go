@@ -3,16 +3,21 @@ package store
 import "github.com/nuvola-mesh/nuvola/content"
 
 // catalog is the in-memory description of a data directory. Its methods keep its
-// three parts consistent, and perform no I/O.
+// parts consistent, and perform no I/O.
 type catalog struct {
 	index  index
 	packs  packTable
 	budget budget
+	// unindexedFiles are those that RereadFiles retries.
+	unindexedFiles map[fileKey]unindexedFile
 }
 
 // setEntry inserts entry, or replaces the entry with the same ID.
 func (c *catalog) setEntry(entry indexEntry) {
 	c.dropEntry(entry.id)
+	if entry.pack == noPack {
+		c.dropUnindexedFile(fileKey{id: entry.id})
+	}
 	c.index.setEntry(entry)
 	c.chargeEntry(entry, 1)
 }
@@ -51,6 +56,7 @@ func (c *catalog) chargeEntry(entry indexEntry, sign int) {
 
 // setPackFile records that a pack's file was replaced, or with a size of 0 removed.
 func (c *catalog) setPackFile(number packNumber, allocatedSize int64) {
+	c.dropUnindexedFile(fileKey{pack: number})
 	previousSize := c.packs.setFile(number, allocatedSize)
 	c.budget.packOverheadBytes += allocatedSize - previousSize
 	c.budget.removedBytes += previousSize

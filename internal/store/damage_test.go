@@ -6,8 +6,8 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
 )
 
@@ -172,7 +172,16 @@ func TestPackedRecordIsRemovableFromFullFileSystem(t *testing.T) {
 	f, records := openFixture(t, MinCap), makeRecords(20, 5000)
 	requireSuccess(t, f.Put(records)...)
 	f.faults.failOperation("write", syscall.ENOSPC)
-	knownissue.ExpectFailure(t, "F53", func(t testing.TB) { requireSuccess(t, f.Discard(records[0].ID)) })
+	usedBytes := f.GetUsage().UsedBytes
+	requireSuccess(t, f.Discard(records[0].ID))
+	requireEqual(t, "UsedBytes with a dead record", f.GetUsage().UsedBytes, usedBytes)
+	for _, removed := range records[1:] {
+		requireSuccess(t, f.Discard(removed.ID))
+	}
+	requireEqual(t, "release of the pack", f.GetUsage().UsedBytes <= usedBytes-20*5000, true)
+	f.faults.injectError = injectNoError
+	requireSuccess(t, f.reopenStore())
+	f.requireRecords(t)
 }
 
 func TestPackSurvivesReadOutage(t *testing.T) {
@@ -183,5 +192,23 @@ func TestPackSurvivesReadOutage(t *testing.T) {
 	requireError(t, err, syscall.EIO)
 	f.faults.injectError = injectNoError
 	requireSuccess(t, f.putRecord(makeRecord(99, 500)), f.reopenStore())
+	f.requireRecords(t, records...)
+}
+
+func TestRecordsReturnAfterReadOutage(t *testing.T) {
+	f, records := openFixture(t, MinCap), append(makeRecords(20, 500), makeRecord(50, 100_000), makeRecord(51, 100_000))
+	requireSuccess(t, f.Put(records)...)
+	usedBytes := f.GetUsage().UsedBytes
+	f.faults.failOperation("read", syscall.EIO)
+	for _, unreadable := range records {
+		_, _ = f.Get(unreadable.ID)
+	}
+	requireEqual(t, "recovered count during the outage", len(f.RereadFiles(time.Now().Add(minRereadDelay))), 0)
+	requireEqual(t, "RecordCount", f.GetUsage().RecordCount, 0)
+	f.faults.injectError = injectNoError
+	requireSuccess(t, f.putRecord(records[21]))
+	requireEqual(t, "UsedBytes after a replacement", f.GetUsage().UsedBytes, usedBytes)
+	requireEqual(t, "recovered count", len(f.RereadFiles(time.Now().Add(maxRereadDelay))), 21)
+	requireEqual(t, "UsedBytes", f.GetUsage().UsedBytes, usedBytes)
 	f.requireRecords(t, records...)
 }

@@ -143,6 +143,7 @@ func (s *Store) loadLiveRecords(number packNumber, omittedID *content.ID) (packC
 		}
 	}
 	if live.isUnreadable() {
+		s.addUnindexedFile(fileKey{pack: number}, 0)
 		// A refill would drop the records that have left the index, although they may be readable again by then.
 		s.packs.refillable = slices.DeleteFunc(s.packs.refillable, func(other packNumber) bool { return other == number })
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/nuvola-mesh/nuvola/content"
 )
@@ -102,7 +103,8 @@ func (s *Store) readRecord(id content.ID) ([]byte, error) {
 // Evict removes a record that is outside the radius. It returns ErrInsideRadius
 // or ErrNotFound otherwise, and is atomic with respect to SetRadius. A removal
 // becomes durable with the next stored record or with Close. Removing a packed
-// record waits for the write in progress, and rewrites the pack.
+// record waits for the write in progress, and rewrites the pack. On a full file
+// system the record only leaves the index, and returns at the next Open unless its pack has been rewritten.
 func (s *Store) Evict(id content.ID) error { return s.removeRecord(id, true) }
 
 // Discard is like Evict, but removes a record at any distance.
@@ -119,7 +121,15 @@ func (s *Store) removeRecord(id content.ID, checksRadius bool) error {
 	if number == noPack {
 		return err
 	}
-	return s.observeWrite(s.rewritePack(number, &id))
+	err = s.observeWrite(s.rewritePack(number, &id))
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		// The record stays in the file, charged and dead. The removal of the pack's last live record needs no space.
+		s.namespaceMutex.Lock()
+		defer s.namespaceMutex.Unlock()
+		s.updateState(func() { s.dropEntry(id) })
+		return nil
+	}
+	return err
 }
 
 // removeUnlessPacked returns the pack of a removable packed record and changes
@@ -146,7 +156,7 @@ func (s *Store) removeUnlessPacked(id content.ID, checksRadius bool) (packNumber
 }
 
 // removeFromIndex requires namespaceMutex. If ownFileRemains is true, the record's
-// file counts against the cap until the next Open.
+// file counts against the cap until it is replaced or readable again.
 // lossCount, unless nil, advances in the same step, because it is part of the node's epoch.
 func (s *Store) removeFromIndex(entry indexEntry, ownFileRemains bool, lossCount *atomic.Uint64) {
 	s.recordsDirty = true
@@ -156,7 +166,7 @@ func (s *Store) removeFromIndex(entry indexEntry, ownFileRemains bool, lossCount
 			lossCount.Add(1)
 		}
 		if ownFileRemains {
-			s.budget.unindexedBytes += int64(entry.size)
+			s.addUnindexedFile(fileKey{id: entry.id}, int64(entry.size))
 		}
 	})
 }

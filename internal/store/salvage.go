@@ -30,7 +30,7 @@ type packContent struct {
 }
 
 // isUnreadable reports whether EIO hides every record. The whole disk may be failing for
-// a while, so such a file is kept for the next Open.
+// a while, so such a file is kept for RereadFiles.
 func (c packContent) isUnreadable() bool {
 	return c.mediaError != nil && len(c.records) == 0
 }
@@ -39,7 +39,7 @@ func (c packContent) isUnreadable() bool {
 func (s *Store) salvagePack(number packNumber, isAuthentic func(Record) bool) (packContent, error) {
 	records, corruptCount, err := s.readPack(number, nil)
 	if corruptCount == 0 && !isMediaError(err) {
-		return packContent{records: records}, err
+		return packContent{records: records, alignedCount: len(records)}, err
 	}
 	data, err := s.readSectors(s.getPackPath(number))
 	if err != nil && !isMediaError(err) {
@@ -135,14 +135,20 @@ func (s *Store) RepairPacks() (recoveredIDs []content.ID) {
 		if count, isRetry := s.unverifiedCounts[number]; isRetry && (err != nil || salvaged.isUnreadable() || count == len(salvaged.unverified)) {
 			continue
 		}
-		for _, record := range salvaged.records {
-			if !s.Has(record.ID) {
-				recoveredIDs = append(recoveredIDs, record.ID)
-			}
-		}
-		s.updateState(func() { s.addPackedRecords(number, salvaged.records) })
-		s.purgePacks(number)
+		recoveredIDs = append(recoveredIDs, s.reindexPack(number, salvaged)...)
 	}
 	s.dirtyPacks = nil
+	return recoveredIDs
+}
+
+// reindexPack indexes the records of salvaged that the index lacks, and rewrites their pack. It requires writeLock.
+func (s *Store) reindexPack(number packNumber, salvaged packContent) (recoveredIDs []content.ID) {
+	for _, record := range salvaged.records {
+		if !s.Has(record.ID) {
+			recoveredIDs = append(recoveredIDs, record.ID)
+		}
+	}
+	s.updateState(func() { s.addPackedRecords(number, salvaged.records) })
+	s.purgePacks(number)
 	return recoveredIDs
 }

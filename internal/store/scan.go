@@ -125,6 +125,9 @@ func (s *Store) scanRecords() (*recordScan, error) {
 				if err := s.scanRecordFile(scan, id, info); !isMediaError(err) { // One bad sector must not stop the node.
 					return err
 				}
+				s.addUnindexedFile(fileKey{id: id}, s.blockSize.computeCharge(info))
+				hasUnindexedFiles = true
+				return nil
 			} else if number, isPack := parsePackName(name); isPack {
 				return s.scanPack(number, info)
 			}

@@ -4,7 +4,7 @@
 // Every deletion takes the same steps, in an order that keeps two nodes from each
 // relying on the other: stop confirming the record, collect network.SavedCopies
 // fresh confirmations, delete while those holders and a quorum answer pings.
-// A node stops confirming by persisting a smaller radius,
+// A node stops confirming by shrinking its radius,
 // or else by withdrawing the record. Of all nodes that delete one
 // record, the last to stop confirming got its confirmations from nodes that keep it.
 package handoff
@@ -20,6 +20,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -56,7 +57,7 @@ func (c *Controller) Run(ctx context.Context) {
 	timing.RepeatAligned(ctx, stepInterval, func() {
 		summary := c.Repairer.GetSummary()
 		c.extendRadius(summary)
-		if summary != latest || c.Archive.GetFill().NeedsSpace() || c.handOff.hasDepartures || !c.trim.surplusTime.IsZero() {
+		if summary != latest || c.Archive.GetFill().NeedsSpace() || c.Archive.GetRequestedBytes(time.Now()) > 0 || c.handOff.hasDepartures || !c.trim.surplusTime.IsZero() {
 			latest = summary
 			c.runStep(ctx, summary)
 		}
@@ -85,6 +86,11 @@ func (c *Controller) UpdateLimits() placement.Trimmer {
 	trimmer.CoreRadius = placement.AdjustCoreRadius(c.Archive.CoreRadius.Load(), desired)
 	c.Archive.CoreRadius.Store(trimmer.CoreRadius)
 	c.Archive.RankLimit.Store(uint32(trimmer.ComputeRankLimit()))
+	var trimmableBytes int64
+	if !fill.HasRoom(c.Archive.EstimateSize(wire.MaxRecordSize), placement.PriorityEssential) {
+		trimmableBytes = trimmer.SumTrimmableBytes()
+	}
+	c.Archive.TrimmableBytes.Store(trimmableBytes)
 	return trimmer
 }
 

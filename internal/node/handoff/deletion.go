@@ -19,7 +19,7 @@ func (c *Controller) deleteRecords(ctx context.Context, distances []uint64, isOp
 		if isOutside(id) {
 			remove, counter = c.Archive.Evict, &c.EvictedCount
 		}
-		if remove(id) == nil {
+		if c.handOff.removalError = remove(id); c.handOff.removalError == nil {
 			counter.Add(1)
 			deletedCount++
 		}

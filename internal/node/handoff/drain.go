@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/node/repair"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
@@ -31,9 +32,12 @@ func (c *Controller) Drain(ctx context.Context) error {
 			progressTime, remaining = time.Now(), usage.RecordBytes
 			c.Logger.Info("draining", "records_left", usage.RecordCount, "bytes_left", remaining)
 			continue
+		case usage.CapBytes == 0 && c.sumReplacedBytes() >= usage.RecordBytes:
+			c.Logger.Info("the remaining blocks were replaced by a reorganization, and need no hand-off", "records_left", usage.RecordCount)
+			return nil
 		case c.Repairer.IsSending() && !isCutOff:
 			progressTime = time.Now()
-		case idleTime > drainTimeout || c.handOff.isBlocked && idleTime > blockedDrainTimeout || isCutOff && idleTime > cutOffDrainTimeout:
+		case idleTime > drainTimeout || idleTime > blockedDrainTimeout && c.isDrainBlocked() || isCutOff && idleTime > cutOffDrainTimeout:
 			return fmt.Errorf("drain stopped with %d records (%d bytes) kept: %s", usage.RecordCount, remaining, c.explainStoppedDrain())
 		}
 		if !timing.Sleep(ctx, stepInterval) {
@@ -43,10 +47,29 @@ func (c *Controller) Drain(ctx context.Context) error {
 	return nil
 }
 
+func (c *Controller) sumReplacedBytes() (byteCount int64) {
+	state := c.Archive.GetState()
+	for entry := range c.Archive.All() {
+		if repair.IsReplaced(entry, state) {
+			byteCount += entry.Size
+		}
+	}
+	return byteCount
+}
+
+// isDrainBlocked reports whether waiting cannot help.
+func (c *Controller) isDrainBlocked() bool {
+	fill := c.Archive.GetFill()
+	return c.handOff.isBlocked || c.handOff.removalError != nil || fill.Used-c.sumReplacedBytes() <= fill.Capacity
+}
+
 func (c *Controller) explainStoppedDrain() string {
 	if summary := c.Repairer.GetSummary(); !summary.CanDelete() {
 		return fmt.Sprintf("too few of the %d known nodes answer; check the connection and retry, or if the mesh has shrunk, pass its size as --expected-nodes",
 			summary.PeakNodeCount)
+	}
+	if err := c.handOff.removalError; err != nil {
+		return fmt.Sprintf("the node cannot delete from its data directory: %v", err)
 	}
 	state := c.Archive.GetState()
 	for entry := range c.Archive.All() {

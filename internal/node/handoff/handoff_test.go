@@ -137,3 +137,14 @@ func offerRecord(t *testing.T, mesh *testmesh.Mesh, receiver *testmesh.Node, sta
 	testmesh.RequireNoError(t, err)
 	return result.Outcomes[0] == replication.OutcomeConfirmed
 }
+
+func TestDrainEndsWhenOnlyReplacedBlocksRemain(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartNodes(1+network.SavedCopies, nil), testmesh.NewLedger(t, mesh.Signers, 3, 3, 100)
+		nodes[0].StoreRecords(mesh.Signers.BuildState(t, history.Hashes[:2], nil, history.Hashes[2]), history.Records...)
+		nodes[0].StoreRecords(mesh.Signers.BuildState(t, history.Hashes[:2], nil, ledger.Hash{1}))
+		testmesh.RequireNoError(t, drainNodes(t, nodes[:1], 0))
+		testmesh.RequireEqual(t, "copy count", countMinStoredCopies(nodes[1:], history.Records[:2]), network.SavedCopies)
+		testmesh.RequireEqual(t, "kept copies of the replaced block", countMinStoredCopies(nodes[:1], history.Records[2:]), 1)
+	})
+}

@@ -28,6 +28,11 @@ type handOff struct {
 	isRunning, hasDepartures       bool
 	// isBlocked is true if the store needs space and the latest hand-off met a record that too few other nodes take.
 	isBlocked bool
+	// isRadiusVolatile is true while the disk has a larger radius than the one in effect.
+	isRadiusVolatile bool
+	backoff          deletionBackoff
+	// removalError is the result of the latest removal from the store.
+	removalError error
 }
 
 // advanceHandOff starts a hand-off if the store needs space that no trim is freeing,
@@ -65,7 +70,13 @@ func (c *Controller) advanceHandOff(ctx context.Context, isMakingSpace bool) {
 	if c.Archive.Radius() > previous && !c.Repairer.IsDraining {
 		state.retryTime = now.Add(rand.N(restoreBackoff))
 	}
-	c.deleteRecords(ctx, c.selectEvictions(departures), false)
+	if evictions := c.selectEvictions(departures); len(evictions) > 0 && state.backoff.isDue() {
+		deletedCount := c.deleteRecords(ctx, evictions, false)
+		state.backoff.recordBatch(deletedCount)
+		if deletedCount > 0 && state.isRadiusVolatile {
+			state.isRadiusVolatile = c.Archive.SetRadius(c.Archive.Radius()) != nil
+		}
+	}
 }
 
 // extendRadius covers the record of a last resort. Anybody can claim one, so the node's own view must agree.
@@ -91,9 +102,14 @@ func (c *Controller) setRadius(radius uint64) {
 		c.ShrinkCount.Add(1)
 		c.handOff.growTime = time.Now().Add(placement.GrowDelay)
 	}
-	if err := c.Archive.SetRadius(radius); err != nil {
+	err := c.Archive.SetRadius(radius)
+	if err != nil && radius > previous {
 		c.Logger.Warn("changing the radius failed", "error", err)
 		return
+	}
+	// A full file system needs evictions before it can store the radius. As with a withdrawal, a restart changes the epoch.
+	if c.handOff.isRadiusVolatile = err != nil; err != nil {
+		c.Archive.LimitRadius(radius)
 	}
 	c.Logger.Info("radius changed", "radius_ratio", float64(radius)/placement.MaxRadius)
 }

@@ -88,7 +88,7 @@ func (r *Repairer) planPage(current *pass, index int) {
 		firstPlanTime := tracked.arrivalTime.addDuration(newRecordDelay)
 		isRemotePlanDue := tracked.remotePlanTime == 0 || now >= tracked.remotePlanTime.addDuration(remotePlanInterval)
 		switch neighborhood := r.findRegion(position); {
-		case isReplaced(entries[slot], current.state):
+		case IsReplaced(entries[slot], current.state):
 			tracked.readiness = placement.HandOffReady // No peer accepts it. The radius may pass it, but no holder confirms its deletion.
 		case !r.Archive.IsProvable(entries[slot], current.state):
 		case !isDeparting && now < firstPlanTime:
@@ -111,8 +111,8 @@ func (r *Repairer) planPage(current *pass, index int) {
 	}
 }
 
-// isReplaced reports whether the state has another block at the number of entry.
-func isReplaced(entry store.Entry, state *commitment.State) bool {
+// IsReplaced reports whether the state has another block at the number of entry.
+func IsReplaced(entry store.Entry, state *commitment.State) bool {
 	number, isUnproven := replication.GetUnprovenNumber(entry)
 	hash, isRecent := state.GetSignedHash(number)
 	return isUnproven && isRecent && content.BlockID(hash) != entry.ID

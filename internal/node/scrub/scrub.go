@@ -4,9 +4,11 @@ package scrub
 import (
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
@@ -21,13 +23,24 @@ const (
 	minBatchSize        = 100_000
 )
 
+// Store is the part of a store.Store that the scrub reads.
+type Store interface {
+	All() iter.Seq[store.Entry]
+	Get(id content.ID) ([]byte, error)
+	GetUsage() store.Usage
+}
+
 // Run reads every record in turn until ctx ends. The store deletes a
 // corrupt record, which changes the node's epoch, and the neighbors then offer it again.
-func Run(ctx context.Context, records *store.Store, logger *slog.Logger) {
-	for batchSize := int64(firstSweepBatchSize); ; batchSize = max(minBatchSize, records.GetUsage().RecordBytes/int64(laterSweepDuration/scrubInterval)) {
-		budget := batchSize
+func Run(ctx context.Context, records Store, logger *slog.Logger) {
+	for leastBatchSize := int64(firstSweepBatchSize); ; leastBatchSize = minBatchSize {
+		// The size follows the store, which may fill during a sweep.
+		getBatchSize := func() int64 {
+			return max(leastBatchSize, records.GetUsage().RecordBytes/int64(laterSweepDuration/scrubInterval))
+		}
+		budget := getBatchSize()
 		for entry := range records.All() {
-			for ; budget <= 0; budget += batchSize {
+			for ; budget <= 0; budget += getBatchSize() {
 				if !timing.SleepAligned(ctx, scrubInterval) {
 					return
 				}
