@@ -35,6 +35,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/chain"
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/datadir"
 	"github.com/nuvola-mesh/nuvola/internal/httpserver"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
@@ -88,9 +89,11 @@ type bridge struct {
 	prunedExtent observable[chain.Extent]
 	// isSuperseded is set when a node claims a newer state than the tracker's.
 	isSuperseded atomic.Bool
-	// Only the goroutine of refreshMembership uses size and sizeFile.
+	// Only the goroutine of refreshMembership uses size, sizeFile and established.
 	size     meshSize
 	sizeFile *sizeFile
+	// established is the node list of the latest quorum.
+	established []crawl.Node
 	// blockedState is StateCutOff, StateMeshFull, StateTooFewNodes or empty.
 	blockedState   observable[string]
 	closeDirectory func()

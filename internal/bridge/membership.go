@@ -44,10 +44,9 @@ func (b *bridge) waitForNodes(ctx context.Context) ([]crawl.Node, error) {
 // refreshMembership crawls and polls the mesh periodically.
 func (b *bridge) refreshMembership(ctx context.Context) error {
 	warnings := newWarningLimiter()
-	var established []crawl.Node // As of the latest quorum.
 	for {
 		listed, err := b.mesh.ListNodes(ctx)
-		current := b.pollNodes(ctx, listed, established)
+		current := b.pollNodes(ctx, listed)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -56,9 +55,6 @@ func (b *bridge) refreshMembership(ctx context.Context) error {
 		}
 		if err := errors.Join(b.sizeFile.saveSize(b.size), b.neededTiles.observeNodes(current.nodes)); err != nil {
 			return err
-		}
-		if current.rule.isMetBy(current.poll) {
-			established = current.nodes
 		}
 		b.membership.setValue(current)
 		interval := max(minCrawlInterval, time.Duration(len(listed))*crawlIntervalPerNode)
@@ -74,8 +70,10 @@ func (b *bridge) refreshMembership(ctx context.Context) error {
 // pollNodes combines a crawl with the established nodes. During a partition and just
 // after it, a crawl omits live nodes. An omitted node is therefore removed only if
 // it is silent while a quorum answers.
-func (b *bridge) pollNodes(ctx context.Context, listed, established []crawl.Node) membership {
-	nodes, omitted := mergeNodes(listed, established)
+func (b *bridge) pollNodes(ctx context.Context, listed []crawl.Node) membership {
+	nodes, omitted := mergeNodes(listed, b.established)
+	// keptCount is the earlier weight of nodes that are all still in the list.
+	keptCount := population.SelectPanel(b.established, b.Network.SubnetLimits).ListedCount
 	for {
 		batch, isSilent := omitted[:min(len(omitted), maxPingCount)], map[wire.Contact]bool{}
 		for _, contact := range batch {
@@ -89,11 +87,16 @@ func (b *bridge) pollNodes(ctx context.Context, listed, established []crawl.Node
 		})
 		current := membership{nodes: nodes, pollTime: time.Now()}
 		current.poll = population.SelectPanel(nodes, b.Network.SubnetLimits).PollAll(ctx, b.mesh)
+		b.size.followWeights(current.poll, keptCount)
 		current.rule = b.size.observePoll(current.poll, time.Now())
 		pings.Wait()
-		if !current.rule.isMetBy(current.poll) || len(batch) == 0 {
+		if !current.rule.isMetBy(current.poll) {
 			return current
 		}
+		if b.established = slices.Clone(nodes); len(batch) == 0 {
+			return current
+		}
+		keptCount = current.poll.CountReached()
 		nodes, omitted = slices.DeleteFunc(nodes, func(node crawl.Node) bool { return isSilent[node.Contact] }), omitted[len(batch):]
 	}
 }

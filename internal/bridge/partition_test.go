@@ -159,13 +159,49 @@ func TestBridgeThatStartsInMinorityNeedsOperator(t *testing.T) {
 	})
 }
 
+func getHostAddress(hostIndex, nodeIndex int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(hostIndex), 1}), uint16(1+nodeIndex))
+}
+
+func TestLowerWeightsAreNoPartition(t *testing.T) {
+	type testCase struct {
+		limits                               network.SubnetLimits
+		largeCount, nodesPerHost, smallCount int
+		// isJoin makes the small hosts join. Otherwise the first large host fails.
+		isJoin bool
+	}
+	runCases(t, map[string]testCase{
+		"small hosts join":             {network.GetDefaultSubnetLimits(), 8, 16, 12, true},
+		"one of two large hosts fails": {network.SubnetLimits{PerAddress: 4, PerSubnet: 16}, 2, 10, 15, false},
+	}, func(t *testing.T, test testCase) {
+		sharedCount := test.largeCount * test.nodesPerHost
+		f := newFixture(t, sharedCount+test.smallCount, synthetic.Config{BlockCount: 10, BlockInterval: 10 * time.Second})
+		f.config.Last, f.config.Network.SubnetLimits = units.NoLastBlock, test.limits
+		f.updateNodes(func(index int, node *fakeNode) {
+			// The hosts' nodes are interleaved in the ID space.
+			if index = index * 11 % len(f.nodes); index < sharedCount {
+				node.Address = getHostAddress(index/test.nodesPerHost, index)
+			} else {
+				node.Address, node.isUnreachable = getHostAddress(index, index), test.isJoin
+			}
+		})
+		f.updateListing()
+		b, _ := f.startBridge(time.Hour)
+		assertAllSaved(t, b)
+		f.updateNodes(func(_ int, node *fakeNode) {
+			node.isUnreachable = !test.isJoin && node.Address.Addr() == getHostAddress(0, 0).Addr()
+		})
+		f.updateListing()
+		f.followSource(5 * time.Minute)
+		assertAllSaved(t, b)
+	})
+}
+
 func TestStoredCountOfKeysIsConverted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 60, synthetic.Config{BlockCount: 10})
 		f.config.DataDirectory, f.config.Network.SubnetLimits = t.TempDir(), network.GetDefaultSubnetLimits()
-		f.updateNodes(func(index int, node *fakeNode) {
-			node.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(min(index, 20)), 1}), uint16(1+index))
-		})
+		f.updateNodes(func(index int, node *fakeNode) { node.Address = getHostAddress(min(index, 20), index) })
 		path := filepath.Join(f.config.DataDirectory, sizeFileName)
 		if err := os.WriteFile(path, []byte(`{"version":1,"node_count":60}`), 0o600); err != nil {
 			t.Fatal(err)

@@ -45,6 +45,18 @@ type meshSize struct {
 	isVerified bool
 }
 
+// followWeights converts the known size to the weights of poll, whose list includes nodes that
+// weighed keptCount at the latest quorum. It requires a new quorum, so that no change is applied twice.
+func (s *meshSize) followWeights(poll population.Poll, keptCount int) {
+	if s.peak == nil || !poll.HasSurplus() || poll.ListedCount >= keptCount {
+		return
+	}
+	if rule := (quorumRule{knownCount: s.knownCount * poll.ListedCount / keptCount, ignoresFlags: s.isVerified}); rule.isMetBy(poll) {
+		s.knownCount = rule.knownCount
+		s.peak.ScaleCounts(poll.ListedCount, keptCount)
+	}
+}
+
 // observePoll adds a complete poll, and returns the rule that applies until the next.
 func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 	reachedCount, isOverridden := poll.CountReached(), now.Before(s.overrideEnd)

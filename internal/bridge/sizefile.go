@@ -16,7 +16,7 @@ type sizeDocument struct {
 
 // sizeFile stores the known size of the mesh, so that a restart does not end a partition.
 type sizeFile struct {
-	path      string
+	path     string
 	document sizeDocument
 }
 

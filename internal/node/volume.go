@@ -8,6 +8,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
+// stableTickCount is how long a replaced directory must gain no file, so that a copy in progress is not opened.
+const stableTickCount = 3
+
 var errDirectoryReplaced = errors.New("data directory was replaced")
 
 // runWithRestarts calls runNode again each time that monitorDirectory has stopped the node.
@@ -30,8 +33,15 @@ func runWithRestarts(ctx context.Context, config Config, work func(*node) error)
 // each change of the commitment state, it recovers the records of damaged packs that now verify.
 func (n *node) monitorDirectory(stop context.CancelCauseFunc) {
 	var checkedState *commitment.State
+	fileCount, unchangedCount := 0, 0
 	timing.RepeatAligned(n.ctx, tickInterval, func() {
 		if n.archive.IsReplaced() {
+			if count := n.archive.CountFilesAtPath(); count != fileCount {
+				fileCount, unchangedCount = count, 0
+			}
+			if unchangedCount++; unchangedCount <= stableTickCount {
+				return
+			}
 			n.logger.Warn("the data directory or its records were replaced, as by a late mount; restarting on the new files", "data_dir", n.config.DataDirectory)
 			stop(errDirectoryReplaced)
 		} else if state := n.archive.GetState(); state != checkedState {

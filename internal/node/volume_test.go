@@ -36,3 +36,21 @@ func TestNodeRefillsRemovedRecordsDirectory(t *testing.T) {
 		testmesh.RequireEqual(t, "copy counts", testmesh.CountCopies(nodes, history.Records...), slices.Repeat([]int{2}, 10))
 	})
 }
+
+func TestNodeWaitsForCopyInProgress(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartHolders(2, 10, 100_000)
+		nodes[1].Stop()
+		directory, backup := filepath.Join(nodes[0].Config.DataDirectory, "records"), filepath.Join(t.TempDir(), "backup")
+		testmesh.RequireNoError(t, os.Rename(directory, backup))
+		testmesh.RequireNoError(t, os.Mkdir(directory, 0o700))
+		files, err := os.ReadDir(backup)
+		testmesh.RequireNoError(t, err)
+		for _, file := range files {
+			testmesh.RequireNoError(t, os.Link(filepath.Join(backup, file.Name()), filepath.Join(directory, file.Name())))
+			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Minute)
+		testmesh.RequireEqual(t, "copy counts", testmesh.CountCopies(nodes[:1], history.Records...), slices.Repeat([]int{1}, 10))
+	})
+}

@@ -52,6 +52,13 @@ func (p *PeakCount) ObserveCount(count int, now time.Time) int {
 	return p.samples[0].count
 }
 
+// ScaleCounts multiplies the observed counts by numerator/denominator.
+func (p *PeakCount) ScaleCounts(numerator, denominator int) {
+	for index := range p.samples {
+		p.samples[index].count = p.samples[index].count * numerator / denominator
+	}
+}
+
 // GetPeakTime returns when the peak was last observed. It requires a preceding ObserveCount.
 func (p *PeakCount) GetPeakTime() time.Time {
 	return p.samples[0].time

@@ -78,6 +78,9 @@ func SelectPanel(nodes []crawl.Node, limits network.SubnetLimits) Panel {
 	return Panel{ListedCount: nodeCount, members: routing.SampleSlice(contacts, panelSize), surplusCount: len(nodes) - len(counted)}
 }
 
+// HasSurplus reports whether some nodes exceed the weight of their address or subnet.
+func (p Panel) HasSurplus() bool { return p.surplusCount > 0 }
+
 // ConvertKeyCount scales a count that has every key of each address to the weights of ListedCount.
 func (p Panel) ConvertKeyCount(keyCount int) int {
 	return keyCount * p.ListedCount / max(p.ListedCount+p.surplusCount, 1)
@@ -152,7 +155,7 @@ func (p Poll) EstimateMeshSize() int {
 		reportedCounts = append(reportedCounts, uint64(max(status.Density.StoringNodeCount, status.KnownNodeCount)))
 	}
 	reportedCount := int(min(computeMedian(reportedCounts), MaxNodeCount))
-	if p.surplusCount > 0 {
+	if p.HasSurplus() {
 		reportedCount-- // A node counts itself even if it is surplus.
 	}
 	return max(p.ListedCount, reportedCount)

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/nuvola-mesh/nuvola/internal/datadir"
+	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
 )
 
 // pinDirectory binds the store to the directory that it has locked, and to its records directory if that exists.
@@ -43,4 +44,13 @@ func (s *Store) canReopen() bool {
 		return errors.Is(s.pinned.ListDirectory(s.recordsDirectory, func(string) error { return os.ErrExist }), os.ErrNotExist)
 	}
 	return err == nil && info.IsDir()
+}
+
+// CountFilesAtPath returns the number of record files that the store's path now leads to, or 0 if they cannot be listed.
+func (s *Store) CountFilesAtPath() (fileCount int) {
+	_ = vfs.OS{}.ListDirectory(s.recordsDirectory, func(string) error {
+		fileCount++
+		return nil
+	})
+	return fileCount
 }

@@ -67,3 +67,11 @@ func TestNewPackReplacesNoRestoredFile(t *testing.T) {
 	requireSuccess(t, os.Link(backup.getPackPath(1), f.getPackPath(1)), f.putRecord(makeRecord(99, 900)), f.reopenStore())
 	f.requireRecords(t, append(records, makeRecord(99, 900))...)
 }
+
+func TestKeyMayBeSymbolicLink(t *testing.T) {
+	f := openPinnedFixture(t)
+	nodeID, link, target := f.nodeID, filepath.Join(f.directory, keyFileName), filepath.Join(t.TempDir(), "secret")
+	requireSuccess(t, os.Rename(link, target), os.Symlink(target, link), os.Remove(filepath.Join(f.directory, backupKeyFileName)))
+	requireSuccess(t, f.reopenStore())
+	requireEqual(t, "node ID", f.nodeID, nodeID)
+}

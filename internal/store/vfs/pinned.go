@@ -118,8 +118,18 @@ func (p *Pinned) Overwrite(path string, data []byte) error {
 	return errors.Join(err, file.Truncate(int64(len(data))), file.Sync(), file.Close())
 }
 
-// Open implements FS.
-func (p *Pinned) Open(path string) (io.ReadCloser, error) { return p.openFile(path, os.O_RDONLY) }
+// Open implements FS. Unlike an os.Root, it follows a symbolic link out of the directory, such as one to a key.
+func (p *Pinned) Open(path string) (file io.ReadCloser, err error) {
+	err = p.runOperation(path, func(root *os.Root, name string) error {
+		if file, err = root.Open(name); err != nil {
+			if _, linkErr := root.Readlink(name); linkErr == nil {
+				file, err = os.Open(path)
+			}
+		}
+		return err
+	})
+	return file, err
+}
 
 // Rename implements FS for two paths in one directory.
 func (p *Pinned) Rename(oldPath, newPath string) error {
