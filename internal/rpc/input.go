@@ -74,8 +74,8 @@ func (m *endpointMemory) readRequest(ctx context.Context, body io.Reader, setRea
 	if valueCount > maxValueCount {
 		return nil, fmt.Errorf("%w of %d JSON values", ErrTooLarge, maxValueCount)
 	}
-	if size >= smallMessageSize {
-		if err := createReservation(ctx).setSize(ctx, max(expansionFactor*size, decodedValueSize*valueCount)); err != nil {
+	if decodedSize := max(expansionFactor*size, decodedValueSize*valueCount); decodedSize >= expansionFactor*smallMessageSize {
+		if err := createReservation(ctx).setSize(ctx, decodedSize); err != nil {
 			return nil, err
 		}
 	}

@@ -187,3 +187,15 @@ func TestStalledUploadsDoNotBlockCompleteRequests(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallRequestWithManyValuesIsReserved(t *testing.T) {
+	const valueCount = 5000
+	memory := new(endpointMemory)
+	ctx, releaseAll := memory.budget.openAccount(t.Context())
+	defer releaseAll()
+	_, err := memory.readRequest(ctx, strings.NewReader(rpctest.FormatCall("eth_getLogs", "%s0", strings.Repeat("0,", valueCount))), nil)
+	testmesh.RequireNoError(t, err)
+	if memory.budget.usedSize < valueCount*decodedValueSize {
+		t.Errorf("%d values reserved %d bytes, expected %d for each", valueCount, memory.budget.usedSize, decodedValueSize)
+	}
+}

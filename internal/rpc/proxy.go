@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -28,13 +27,13 @@ type CallHandler interface {
 
 // ExecuteRequest returns the reply of handler to the JSON-RPC request in body.
 func ExecuteRequest(ctx context.Context, handler http.Handler, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "/", nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response := &responseBuffer{header: http.Header{}, statusCode: http.StatusOK}
-	handler.ServeHTTP(response, request)
+	handler.ServeHTTP(response, replaceBody(request, body))
 	if response.statusCode != http.StatusOK {
 		return nil, codedError{codeInternalError, response.String()}
 	}

@@ -100,11 +100,13 @@ func newHandler(mesh *backend, options Options) (http.Handler, error) {
 			return nil, err
 		}
 	}
-	var handler http.Handler = batchHandler{server}
+	var meshHandler http.Handler = server
+	if heads, ok := mesh.fetcher.(headSource); ok {
+		meshHandler = eventHandler{heads, mesh, server}
+	}
+	var handler http.Handler = batchHandler{meshHandler}
 	if proxy := options.Proxy; proxy != nil {
-		handler = proxy.WrapRequests(batchHandler{proxy.WrapCalls(server)})
-	} else if heads, ok := mesh.fetcher.(headSource); ok {
-		handler = batchHandler{eventHandler{heads, mesh, server}}
+		handler = proxy.WrapRequests(batchHandler{proxy.WrapCalls(meshHandler)})
 	}
 	return restrictHosts(options.AllowedHosts, restrictOrigins(options.AllowedOrigins, acceptWebSockets(handler))), nil
 }

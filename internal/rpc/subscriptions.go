@@ -6,13 +6,18 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"sync"
 
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
 )
 
+// sharedSubscriptionCount bounds the subscriptions of all connections, beyond one for each.
+const sharedSubscriptionCount = 8192
+
 var (
-	errTooManySubscriptions = codedError{codeLimitExceeded, "the connection has too many subscriptions"}
-	errNeedsWebSocket       = codedError{codeMethodNotFound, gethrpc.ErrNotificationsUnsupported.Error()}
+	errSubscriptionsExhausted = codedError{codeLimitExceeded, "the endpoint has too many subscriptions"}
+	errTooManySubscriptions   = codedError{codeLimitExceeded, "the connection has too many subscriptions"}
+	errNeedsWebSocket         = codedError{codeMethodNotFound, gethrpc.ErrNotificationsUnsupported.Error()}
 )
 
 // StartSubscription sends the events of start to the WebSocket connection of the call with
@@ -62,7 +67,22 @@ func (s *socketSession) addSubscription(ctx context.Context, id string, maxCount
 	if len(s.cancellers) >= maxCount {
 		return nil, errTooManySubscriptions
 	}
-	ctx, s.cancellers[id] = context.WithCancel(ctx)
+	slots := s.ownSubscription
+	if len(slots) > 0 {
+		slots = s.sharedSubscriptions
+	}
+	select {
+	case slots <- struct{}{}:
+	default:
+		return nil, errSubscriptionsExhausted
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	releaseSlot := sync.OnceFunc(func() { <-slots })
+	context.AfterFunc(ctx, releaseSlot)
+	s.cancellers[id] = func() {
+		cancel()
+		releaseSlot()
+	}
 	return ctx, nil
 }
 

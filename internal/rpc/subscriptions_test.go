@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
@@ -44,4 +45,37 @@ func TestSubscriptionsPassBlockedCallUpToLimit(t *testing.T) {
 	if reply := socket.SendRequest(t, subscribe); !strings.Contains(reply, `"code":-32005`) {
 		t.Errorf("got %s, expected code -32005", reply)
 	}
+}
+
+// silentFetcher has subscriptions without heads.
+type silentFetcher struct{ *rpctest.Fetcher }
+
+func (silentFetcher) SubscribeHeads(ctx context.Context) iter.Seq2[*content.Piece, error] {
+	return func(func(*content.Piece, error) bool) { <-ctx.Done() }
+}
+
+func TestConnectionsShareSubscriptionLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, subscribe := startPipeServer(t, silentFetcher{createFetcher(t)}), rpctest.FormatCall("eth_subscribe", `"newHeads"`)
+		var last rpctest.Socket
+		for index := range sharedSubscriptionCount {
+			if index%(maxSubscriptionCount-1) == 0 {
+				last = listener.dialSocket(t)
+				last.SendRequest(t, subscribe)
+			}
+			last.SendRequest(t, subscribe)
+		}
+		socket := listener.dialSocket(t)
+		assertSubscription := func(expected string) {
+			t.Helper()
+			if reply := socket.SendRequest(t, subscribe); !strings.Contains(reply, expected) {
+				t.Errorf("got %s, expected %s", reply, expected)
+			}
+		}
+		assertSubscription(`"result":"0x`)
+		assertSubscription("the endpoint has too many subscriptions")
+		_ = last.Close()
+		synctest.Wait()
+		assertSubscription(`"result":"0x`)
+	})
 }

@@ -29,6 +29,8 @@ type socketSession struct {
 
 	mutex      sync.Mutex
 	cancellers map[string]context.CancelFunc
+	// Each subscription holds a slot of one of these channels.
+	ownSubscription, sharedSubscriptions chan struct{}
 }
 
 // socketMessage is in the context of a message's calls. That context ends with the connection.
@@ -45,6 +47,7 @@ type socketMessageKey struct{}
 func acceptWebSockets(next http.Handler) http.Handler {
 	upgrader := websocket.Upgrader{CheckOrigin: func(*http.Request) bool { return true }} // restrictOrigins has checked it.
 	memory, sharedSlots := new(endpointMemory), make(chan struct{}, sharedSlotCount)
+	sharedSubscriptions := make(chan struct{}, sharedSubscriptionCount)
 	httpHandler := memory.limitRequests(next)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !websocket.IsWebSocketUpgrade(request) {
@@ -59,7 +62,10 @@ func acceptWebSockets(next http.Handler) http.Handler {
 		connection.SetReadLimit(maxRequestSize)
 		post := request.Clone(request.Context())
 		post.Method, post.Header = http.MethodPost, http.Header{"Content-Type": {"application/json"}}
-		session := &socketSession{connection: connection, cancellers: map[string]context.CancelFunc{}}
+		session := &socketSession{
+			connection: connection, cancellers: map[string]context.CancelFunc{},
+			ownSubscription: make(chan struct{}, 1), sharedSubscriptions: sharedSubscriptions,
+		}
 		session.serveMessages(post, memory, sharedSlots, next)
 	})
 }

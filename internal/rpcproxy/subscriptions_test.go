@@ -3,6 +3,7 @@ package rpcproxy
 import (
 	"context"
 	"encoding/json"
+	"iter"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/rpc"
 	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
 )
@@ -99,4 +101,28 @@ func TestSilentWebSocketFailsItsCalls(t *testing.T) {
 	if callErr == nil || subscribeErr == nil || ctx.Err() != nil {
 		t.Errorf("got errors %v and %v, expected both before the deadline", callErr, subscribeErr)
 	}
+}
+
+// headFetcher gives each subscription one head.
+type headFetcher struct{ *rpctest.Fetcher }
+
+func (f headFetcher) SubscribeHeads(ctx context.Context) iter.Seq2[*content.Piece, error] {
+	return func(yield func(*content.Piece, error) bool) {
+		yield(f.Fetch(ctx, content.KindHeader, content.Latest()))
+	}
+}
+
+func TestMeshServesHeadsIfSubscriptionsAreNotForwarded(t *testing.T) {
+	fetcher, _ := createFetcher(t)
+	options := Options{URL: startUpstream(t, replyTable{}), Methods: []string{"eth_call"}}
+	socket := rpctest.DialSocket(t, startEndpoint(t, headFetcher{fetcher}, options, rpc.Options{}))
+	var response struct{ Result string }
+	requireNoError(t, json.Unmarshal([]byte(socket.SendRequest(t, subscribeCall)), &response))
+	if response.Result == "" {
+		t.Fatal("eth_subscribe gave no ID")
+	}
+	event, err := socket.ReadText()
+	requireNoError(t, err)
+	assertContains(t, event, `"number":"0x9"`)
+	assertContains(t, socket.SendRequest(t, rpctest.FormatCall("eth_unsubscribe", "%q", response.Result)), `"result":true`)
 }
