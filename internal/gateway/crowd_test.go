@@ -53,7 +53,7 @@ func TestBusyResponseHasRetryAfterAndSparesOtherNAT64Clients(t *testing.T) {
 	refusal := callHandler(t.Context(), server, busyAddress, "/v1/header/101")
 	testmesh.RequireEqual(t, "status beyond the limit", refusal.Code, http.StatusTooManyRequests)
 	testmesh.RequireEqual(t, "Retry-After", refusal.Header().Get("Retry-After"), "1")
-	testmesh.RequireEqual(t, "headers that a page may read", refusal.Header().Get("Access-Control-Expose-Headers"), "Date, Retry-After")
+	testmesh.RequireEqual(t, "headers that a page may read", refusal.Header().Get("Access-Control-Expose-Headers"), "Date, Retry-After, Nuvola-Status")
 }
 
 func TestFullUplinkRefusesPayloadsButNotHeaders(t *testing.T) {

@@ -36,6 +36,9 @@
 // If TEXT starts with "checkpoint", /v1/rotations gives a content.Reply with the checkpoint,
 // whose payload is the rotations. Earlier releases ignore TEXT, so one request serves both.
 //
+// Some proxies replace the bodies of statuses 404 and 504. If TEXT starts with "wrapped", those
+// responses have status 203 over HTTP, and the header Nuvola-Status has the real one.
+//
 // A WebTransport session is opened at SessionPath, and each request takes one
 // bidirectional stream. Integers are big-endian:
 //

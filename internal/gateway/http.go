@@ -17,7 +17,7 @@ import (
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	header.Set("Access-Control-Allow-Origin", "*")
-	header.Set("Access-Control-Expose-Headers", "Date, Retry-After")
+	header.Set("Access-Control-Expose-Headers", "Date, Retry-After, Nuvola-Status")
 	header.Set("X-Content-Type-Options", "nosniff")
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		header.Set("Allow", "GET, HEAD")
@@ -33,7 +33,12 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		if result.status == http.StatusTooManyRequests {
 			header.Set("Retry-After", "1") // The shortest delay that the header can express.
 		}
-		writer.WriteHeader(result.status)
+		status := result.status
+		if (status == http.StatusNotFound || status == http.StatusGatewayTimeout) && strings.Contains(request.URL.Path, "/nonce/wrapped") {
+			header.Set("Nuvola-Status", strconv.Itoa(status))
+			status = http.StatusNonAuthoritativeInfo
+		}
+		writer.WriteHeader(status)
 		g.writeBody(request.Context(), httpStream{writer, request.Body, client}, result)
 	})
 }

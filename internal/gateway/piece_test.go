@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,7 +16,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/gateway/gatewaytest"
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -235,15 +235,15 @@ func TestHoldersPaddingIsNeitherStreamedNorCached(t *testing.T) {
 	}
 }
 
-func TestCheckpointSurvivesProxyThatReplacesErrorBodies(t *testing.T) {
+func TestErrorStatusIsWrappedOnRequest(t *testing.T) {
 	server := startLedgerServer(t, 3, func(context.Context) error { return fetch.ErrUnavailable })
-	status, body, err := connectHTTP(t, server.Server)(t.Context(), "/v1/header/1")
-	testmesh.RequireNoError(t, err)
-	if status >= http.StatusBadRequest {
-		body = []byte("<html>error page of the proxy</html>")
-	}
-	knownissue.ExpectFailure(t, "F78", func(t testing.TB) {
-		_, err := content.DecodeReply(body)
+	for path, expected := range map[string]string{"/v1/header/1/nonce/1": "504 ", "/v1/header/1/nonce/wrapped1": "203 504"} {
+		response, err := http.Get(server.URL + path)
 		testmesh.RequireNoError(t, err)
-	})
+		body, err := io.ReadAll(response.Body)
+		testmesh.RequireNoError(t, errors.Join(err, response.Body.Close()))
+		testmesh.RequireEqual(t, path, fmt.Sprintf("%d %s", response.StatusCode, response.Header.Get("Nuvola-Status")), expected)
+		_, err = content.DecodeReply(body)
+		testmesh.RequireNoError(t, err)
+	}
 }

@@ -9,12 +9,14 @@ package gatewayclient
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -32,6 +34,8 @@ const (
 	replyContentType = "application/vnd.nuvola.reply"
 	listContentType  = "application/json"
 )
+
+var errForeignResponse = errors.New("without a gateway response")
 
 // Request asks for one resource.
 type Request struct {
@@ -98,8 +102,18 @@ type httpConnection struct {
 }
 
 func (c httpConnection) SendRequest(ctx context.Context, request Request) (Response, error) {
+	response, err := c.exchangeRequest(ctx, request, "")
+	// A proxy may have replaced the body, which it does not do under a wrapped status.
+	if errors.Is(err, errForeignResponse) && (response.Status == http.StatusNotFound || response.Status == http.StatusGatewayTimeout) {
+		request.BypassesCaches = true
+		return c.exchangeRequest(ctx, request, "wrapped")
+	}
+	return response, err
+}
+
+func (c httpConnection) exchangeRequest(ctx context.Context, request Request, noncePrefix string) (Response, error) {
 	if request.BypassesCaches {
-		request.Path += fmt.Sprintf("/nonce/%x", rand.Uint64())
+		request.Path += fmt.Sprintf("/nonce/%s%x", noncePrefix, rand.Uint64())
 	}
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+request.Path, nil)
 	if err != nil {
@@ -114,7 +128,10 @@ func (c httpConnection) SendRequest(ctx context.Context, request Request) (Respo
 	contentType := response.Header.Get("Content-Type")
 	if contentType != replyContentType && (contentType != listContentType || response.StatusCode != http.StatusOK) {
 		retryAfter, _ := time.ParseDuration(response.Header.Get("Retry-After") + "s") // Anything but seconds counts as 0.
-		return Response{Status: response.StatusCode, retryAfter: retryAfter}, fmt.Errorf("status %d without a gateway response", response.StatusCode)
+		return Response{Status: response.StatusCode, retryAfter: retryAfter}, fmt.Errorf("status %d %w", response.StatusCode, errForeignResponse)
+	}
+	if response.StatusCode == http.StatusNonAuthoritativeInfo {
+		response.StatusCode, _ = strconv.Atoi(response.Header.Get("Nuvola-Status")) // An invalid value gives 0, which no caller accepts.
 	}
 	body, err := request.ReadBody(response.Body, response.ContentLength)
 	// A cache cannot compute a lifetime without one of these headers. Every gateway sends the first.

@@ -3,6 +3,8 @@ import type { RequestListener } from 'node:http';
 import { test } from 'node:test';
 
 import { type NuvolaClient, NuvolaProvider } from '../src/index.js';
+import { refreshPiece } from '../src/mesh/verdict.js';
+import { View } from '../src/mesh/view.js';
 import { PACKAGE_DIRECTORY, readJson } from './fixtures.js';
 import { computeBlockHash, createClient, createGateway, createGateways, type PeerGroup, TRUE_TIME } from './gateways.js';
 
@@ -138,4 +140,26 @@ test('an unknown hash without enough witnesses times out although each checkpoin
   };
   const client = await createClient([serveRequest, serveRequest, (request) => request.destroy()], { timeoutMs: 1000 });
   await assert.rejects(client.fetchPiece('header', `0x${'ab'.repeat(32)}`, { signal: AbortSignal.timeout(20_000) }), { name: 'UnavailableError' });
+});
+
+test('an absence proof passes a proxy that replaces the bodies of errors', async () => {
+  const gateway = createGateway({ ...STALE_GROUP, age_ms: 0 });
+  const client = await createClient([(request, response) => {
+    const writeHead = response.writeHead.bind(response);
+    gateway(request, Object.assign(response, {
+      writeHead: (status: number, headers: Record<string, string>) => {
+        if (status < 400) return writeHead(status, headers);
+        return request.url?.includes('/nonce/wrapped') ? writeHead(203, { ...headers, 'Nuvola-Status': status }) : writeHead(status, { 'Content-Type': 'text/html' });
+      },
+    }));
+  }], { timeoutMs: 5000 });
+  await assert.rejects(client.fetchPiece('header', computeBlockHash(20)), { name: 'NotFoundError' });
+});
+
+test('a held piece is fetched again once its signers are retired', async () => {
+  const piece = await (await createClient(createGateways(STALE_GROUP))).fetchPiece('header', 2);
+  const checkpoint = piece.checkpoint ?? assert.fail();
+  const refreshUnder = (view: View | undefined): unknown => refreshPiece({ kind: 'header', block: 2 }, piece, view)?.hash;
+  assert.equal(refreshUnder(new View(checkpoint, 0, 0, 0)), piece.hash);
+  for (const view of [undefined, new View({ ...checkpoint, rotationCount: 1 }, 0, 0, 0)]) assert.equal(refreshUnder(view), undefined);
 });

@@ -146,7 +146,8 @@ function isCurrent({ block }: Key, { finalized, number, checkpoint }: Piece, obs
 /** Judges a piece again that was held after its verdict. Returns it with the labels of `newest`, or undefined if the fetch must continue. */
 export function refreshPiece({ block }: Key, piece: Piece, newest: View | undefined): Piece | undefined {
   const { finalized, number, checkpoint } = piece;
-  if (!checkpoint || !newest) return piece;
+  if (!checkpoint) return piece;
+  if (newest?.checkpoint.rotationCount !== checkpoint.rotationCount) return undefined; // Its signers were retired meanwhile.
   const isOutdated = !finalized && (isRevoked(number, checkpoint, newest.checkpoint) || (typeof block === 'number' && !newest.isFresh()));
   return isOutdated ? undefined : relabelPiece(piece, newest.checkpoint);
 }
