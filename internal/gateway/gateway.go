@@ -94,6 +94,8 @@ type Config struct {
 	Throttle, BroadcastThrottle transport.Throttle
 	// IsUplinkBusy reports whether Throttle has no room for another payload. It may be nil.
 	IsUplinkBusy func() bool
+	// IsCaughtUp reports whether the node's checkpoint and rotations are those of its peers. It may be nil.
+	IsCaughtUp func() bool
 	// Meter rations responses as wallet reads. It may be nil.
 	Meter *uplink.Meter
 	// TrustedProxies may name their client in X-Forwarded-For, as loopback and private addresses always may.
@@ -180,6 +182,8 @@ func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path, non
 	switch {
 	case path == "/v1/ping":
 		return newResponse(http.StatusOK, replyContentType, cacheBriefly, nil), nil
+	case (name == "checkpoint" || name == "head" || name == "rotations") && g.config.IsCaughtUp != nil && !g.config.IsCaughtUp():
+		return newTextResponse(http.StatusTooManyRequests, "the node is catching up with its peers: retry later or use another node"), nil
 	case path == "/v1/checkpoint":
 		return g.newCheckpointResponse(http.StatusOK, cacheBriefly), nil
 	case path == "/v1/peers":

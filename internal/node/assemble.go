@@ -100,6 +100,7 @@ func (n *node) buildParts() {
 		Signers:    n.archive.Keeper.Signers,
 		PrivateKey: n.archive.PrivateKey(),
 		Meter:      n.meter,
+		IsCaughtUp: n.isCaughtUp.Load,
 		IsEntry:    config.HTTPListen != "", IsHTTPUnpaced: config.UploadLimit == 0, TrustedProxies: config.TrustedProxies,
 		IsUplinkBusy: func() bool {
 			return n.uplink.GetBacklog(netip.AddrPort{}, uplink.PriorityInteractive) > wire.BusyBacklog

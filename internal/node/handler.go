@@ -84,6 +84,10 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		h.counters.AddDrops(transport.DropUplink, 1)
 		return
 	}
+	if !h.isCaughtUp.Load() && isVote(request.Message) {
+		request.ReplyBusy()
+		return
+	}
 	switch message := request.Message.(type) {
 	case *wire.Ping:
 		h.handlePing(request, message)
@@ -104,6 +108,16 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		h.startTask(h.reads, request, func() { h.server.ServeHeaders(request, message) })
 	default:
 		h.handleValidated(request)
+	}
+}
+
+// isVote reports whether a client counts the reply as evidence that no newer signer set or checkpoint exists.
+func isVote(message wire.Request) bool {
+	switch message.(type) {
+	case *wire.GetRotations, *wire.WatchHead:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -161,6 +175,11 @@ func (h *handler) handleDialBack(request *transport.Request, sender wire.Contact
 }
 
 func (h *handler) handleGet(request *transport.Request, message *wire.Get) {
+	// Only a final piece is as valid under an outdated state as under the current one.
+	if !h.isCaughtUp.Load() && !h.server.HasFinalPiece(message.Key()) {
+		request.ReplyBusy()
+		return
+	}
 	if message.Purpose == wire.PurposeInteractive {
 		h.walletReadCount.Add(1)
 	}

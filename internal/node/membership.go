@@ -39,6 +39,7 @@ func (n *node) joinMesh(ctx context.Context) bool {
 			return false
 		}
 	}
+	n.isCaughtUp.Store(true)
 	n.tasks.Go(func() { n.syncer.Run(n.ctx) })
 	n.tasks.Go(func() { n.shards.Run(n.ctx) })
 	n.reachability.Check(ctx)

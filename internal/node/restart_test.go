@@ -67,3 +67,26 @@ func TestRestartOfAllNodesRefillsTablesWithFewPings(t *testing.T) {
 		}
 	})
 }
+
+func TestNodeServesOnlyFinalPiecesUntilItHasCaughtUp(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, f := mesh.StartNodes(2, nil), newProofFixture(t, mesh, 20, 10)
+		nodes[0].StoreRecords(f.initial, f.unproven...)
+		for _, stopped := range nodes {
+			stopped.Stop()
+		}
+		checkReplies := func(expected error) {
+			nodes[0].Exchange(&wire.Get{Number: 9}, new(wire.GetReply))
+			for request, reply := range map[wire.Request]any{
+				&wire.Get{Number: 10}: new(wire.GetReply), &wire.Get{Number: 20}: new(wire.GetReply), new(wire.GetRotations): new(wire.Rotations),
+			} {
+				testmesh.RequireError(t, mesh.Requester.Endpoint.Exchange(t.Context(), nodes[0].Contact, request, reply), expected)
+			}
+		}
+		nodes[0].Start()
+		checkReplies(transport.ErrBusy)
+		nodes[1].Start()
+		nodes[0].WaitUntilReady()
+		checkReplies(nil)
+	})
+}

@@ -186,6 +186,12 @@ func (s *Server) BuildReply(key content.Key) *content.Reply {
 	return &content.Reply{Envelope: found.envelope, Payload: found.entry.GetPayload(key.Kind)}
 }
 
+// HasFinalPiece reports whether the node can serve key, and prove it final. It may read the disk.
+func (s *Server) HasFinalPiece(key content.Key) bool {
+	found := s.resolveKey(key)
+	return found.entry != nil && found.envelope.Number < s.archive.GetState().Version().Size
+}
+
 // isAbsent reports whether the node can say that it would hold the record if
 // it were saved, which only its core and the closest nodes must. It cannot
 // while enough nodes to hold every copy are down.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -22,9 +21,11 @@ const (
 	// A pull that has not finished after its hedge delay is raced against the next peer.
 	tipHedgeDelay  = 300 * time.Millisecond
 	fullHedgeDelay = 2 * time.Second
-	// maxConcurrentPulls bounds the pulls that peers who stall can keep open.
-	maxConcurrentPulls = 8
-	pullTimeout        = time.Minute
+	// These bound the pulls, and the streams among them, that peers who stall can keep open.
+	// A pull by datagram needs no stream, so it proceeds when all streams have stalled.
+	maxConcurrentPulls   = 64
+	maxConcurrentStreams = 8
+	pullTimeout          = time.Minute
 	// pullRetryDelay is how long a peer that did not deliver the version that it showed is ignored.
 	pullRetryDelay = 5 * time.Second
 	// rejectionRetryDelay replaces pullRetryDelay after a state that failed
@@ -67,16 +68,27 @@ type pullFailure struct {
 	// isRejected means that the peer's state failed verification. It must show a
 	// valid checkpoint in a datagram before a stream, which can carry megabytes, is opened.
 	isRejected bool
+	// hasStreamFailed has the same effect on the next pull.
+	hasStreamFailed bool
 }
 
 // hintQueue holds hints that are followed one after another.
 type hintQueue struct {
 	hints chan hint
-	pulls *semaphore.Weighted
+	// pulls and streams have one slot per result of getPullKey.
+	pulls, streams *transport.Quota
 }
 
 func newHintQueue() hintQueue {
-	return hintQueue{make(chan hint, hintQueueLength), semaphore.NewWeighted(maxConcurrentPulls)}
+	return hintQueue{make(chan hint, hintQueueLength), transport.NewQuota(maxConcurrentPulls, 1), transport.NewQuota(maxConcurrentStreams, 1)}
+}
+
+// getPullKey returns the same address for all peers of a public subnet.
+func getPullKey(peer wire.Contact) netip.AddrPort {
+	if host := peer.Address.Addr(); wire.IsPublic(host) {
+		return netip.AddrPortFrom(wire.GetSubnetPrefix(host).Addr(), 0)
+	}
+	return peer.Address
 }
 
 // NewSyncer returns a syncer that calls reject for each state that fails verification.
@@ -150,13 +162,19 @@ func (s *Syncer) checkForRotation(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	for _, peer := range routing.SampleSlice(behind, 1) {
-		s.pullFromPeer(ctx, peer, true)
+		s.pullFromPeer(ctx, s.peerQueue, peer, true)
 	}
 }
 
-func (s *Syncer) pullFromPeer(ctx context.Context, peer wire.Contact, startsWithTip bool) {
-	if !startsWithTip || errors.Is(s.pullState(ctx, peer, s.endpoint.Exchange), commitment.ErrIncomplete) {
-		_ = s.pullState(ctx, peer, s.exchangeOnStream)
+func (s *Syncer) pullFromPeer(ctx context.Context, queue hintQueue, peer wire.Contact, startsWithTip bool) {
+	if startsWithTip && !errors.Is(s.pullState(ctx, peer, s.endpoint.Exchange), commitment.ErrIncomplete) || !queue.streams.TryAcquire(getPullKey(peer)) {
+		return
+	}
+	defer queue.streams.Release(getPullKey(peer))
+	if s.pullState(ctx, peer, s.exchangeOnStream) != nil {
+		failure, _ := s.failures.Get(peer.Address)
+		failure.hasStreamFailed = true
+		s.failures.Add(peer.Address, failure)
 	}
 }
 
@@ -200,21 +218,21 @@ func (s *Syncer) CatchUp(ctx context.Context) bool {
 // followHint starts a pull and waits for it, at most for its hedge delay.
 func (s *Syncer) followHint(ctx context.Context, queue hintQueue, next hint) {
 	state := s.keeper.GetState()
-	if !s.isPromising(next) || !queue.pulls.TryAcquire(1) {
+	if !s.isPromising(next) || !queue.pulls.TryAcquire(getPullKey(next.peer)) {
 		return
 	}
 	failure, _ := s.failures.Get(next.peer.Address)
 	failure.retryTime = time.Now().Add(pullRetryDelay)
 	s.failures.Add(next.peer.Address, failure)
-	startsWithTip, hedgeDelay := failure.isRejected || state.Checkpoint() != nil && next.version.Size <= state.Version().Size+maxTipHashes, fullHedgeDelay
+	startsWithTip, hedgeDelay := failure.isRejected || failure.hasStreamFailed || state.Checkpoint() != nil && next.version.Size <= state.Version().Size+maxTipHashes, fullHedgeDelay
 	if startsWithTip {
 		hedgeDelay = tipHedgeDelay
 	}
 	pullCtx, cancel := context.WithTimeout(ctx, pullTimeout)
 	go func() {
-		defer queue.pulls.Release(1)
 		defer cancel()
-		s.pullFromPeer(pullCtx, next.peer, startsWithTip)
+		defer queue.pulls.Release(getPullKey(next.peer))
+		s.pullFromPeer(pullCtx, queue, next.peer, startsWithTip)
 		if !next.version.IsNewerThan(s.keeper.GetState().Version()) {
 			s.failures.Remove(next.peer.Address)
 		}
