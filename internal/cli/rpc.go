@@ -61,12 +61,14 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		networkChain, _ := ethjson.ParseChainConfig(config.ChainConfig) // --chain-config may replace an invalid one.
 		if err := applyChainConfig(&config.ChainConfig); err != nil {
 			return err
 		}
 		if options.ChainConfig, err = ethjson.ParseChainConfig(config.ChainConfig); err != nil {
 			return err
 		}
+		options.IsNetworkChainID = networkChain != nil && networkChain.ChainID.Cmp(options.ChainConfig.ChainID) == 0
 		clientOptions := client.Options{RotationFile: getRotationFile(config), Confirmations: confirmations, WrapSocket: hooks.WrapSocket}
 		if dataDirectory != "" {
 			directory, err := datadir.Open(dataDirectory, devnet.RoleRPC, config.ID)

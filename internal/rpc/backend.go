@@ -37,6 +37,10 @@ type backend struct {
 	chainConfig atomic.Pointer[params.ChainConfig]
 	// isChainIDVerified is true once the chain ID of chainConfig may be served.
 	isChainIDVerified atomic.Bool
+	// isNetworkChainID is the option of that name.
+	isNetworkChainID bool
+	// isChainIDAssumed is true while the last comparison of that ID has lacked blocks.
+	isChainIDAssumed atomic.Bool
 	// seenCount is one more than the highest block number that was fetched.
 	seenCount atomic.Uint64
 	// canonicalCount is seenCount for the fetches by number or tag.

@@ -34,19 +34,38 @@ func (b *backend) findChainID(ctx context.Context) (*big.Int, error) {
 			return nil, fmt.Errorf("the chain with genesis hash %s is not built in: start the endpoint with --chain-config", genesis.Hash)
 		}
 		b.chainConfig.Store(config)
-	} else if !b.isChainIDVerified.Load() {
-		if err := b.checkChainID(ctx, config.ChainID); err != nil {
+		b.isChainIDVerified.Store(true)
+	} else if !b.isChainIDVerified.Load() && !b.isChainIDAssumed.Load() {
+		if err := b.verifyChainID(ctx); err != nil && !b.isChainIDAssumed.Load() {
 			return nil, err
 		}
 	}
-	b.isChainIDVerified.Store(true)
 	return b.chainConfig.Load().ChainID, nil
+}
+
+// verifyChainID compares the configured chain ID with the ledger, and records the outcome.
+func (b *backend) verifyChainID(ctx context.Context) error {
+	chainID := b.chainConfig.Load().ChainID
+	err := b.checkChainID(ctx, chainID)
+	if _, isPublic := ethjson.FindGenesisHash(chainID); err == nil {
+		b.isChainIDVerified.Store(true)
+	} else if errors.Is(err, errChainMismatch) {
+		b.isChainIDAssumed.Store(false)
+	} else if b.isNetworkChainID && !isPublic {
+		// A mesh that has a checkpoint may hold only a range of its blocks.
+		checkpointCtx, cancel := b.applyTimeout(ctx)
+		defer cancel()
+		if _, checkpointErr := b.fetcher.FetchCheckpoint(checkpointCtx); checkpointErr == nil && ctx.Err() == nil {
+			b.isChainIDAssumed.Store(true)
+		}
+	}
+	return err
 }
 
 // awaitChainCheck returns errChainMismatch, or nil once the configured chain ID is verified or ctx is done.
 func (b *backend) awaitChainCheck(ctx context.Context) error {
 	for isPending := b.chainConfig.Load() != nil; isPending; isPending = timing.Sleep(ctx, chainCheckInterval) {
-		if _, err := b.findChainID(ctx); err == nil || errors.Is(err, errChainMismatch) {
+		if err := b.verifyChainID(ctx); err == nil || errors.Is(err, errChainMismatch) {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/big"
 	"strings"
@@ -80,5 +81,27 @@ func TestEndpointExitsOnGenesisMismatch(t *testing.T) {
 	err := Run(ctx, createFetcher(t), Options{Listen: "127.0.0.1:0", ChainConfig: params.MainnetChainConfig, Logger: slog.New(slog.DiscardHandler)})
 	if err == nil || !strings.Contains(err.Error(), "genesis hash") {
 		t.Errorf("got error %v, expected a genesis mismatch", err)
+	}
+}
+
+func TestPrivateChainIDOfNetworkFileIsServedWithoutBlocks(t *testing.T) {
+	for _, test := range []struct {
+		chainID          int64
+		isNetworkChainID bool
+		expected         string
+	}{{7, true, `"result":"0x7"`}, {7, false, `"code":-32603`}, {1, true, `"code":-32603`}} {
+		fetcher := createSignedFetcher(t, types.NewBlock(&types.Header{}, nil, nil, nil), 1337)
+		fetcher.InterceptFetch = func(context.Context, content.Kind, content.Reference) error { return client.ErrUnavailable }
+		options := Options{ChainConfig: &params.ChainConfig{ChainID: big.NewInt(test.chainID)}, IsNetworkChainID: test.isNetworkChainID}
+		mesh := newBackend(fetcher, options)
+		handler, err := newHandler(mesh, options)
+		testmesh.RequireNoError(t, err)
+		if reply := serveRequest(handler, createRequest(rpctest.FormatCall("eth_chainId", ""))).Body.String(); !strings.Contains(reply, test.expected) {
+			t.Errorf("%+v: got %s", test, reply)
+		}
+		fetcher.InterceptFetch = nil
+		if err := mesh.awaitChainCheck(t.Context()); !errors.Is(err, errChainMismatch) {
+			t.Errorf("%+v: once the blocks are available, the check gave %v, expected a mismatch", test, err)
+		}
 	}
 }

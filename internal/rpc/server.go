@@ -47,6 +47,9 @@ type Options struct {
 	// ChainConfig gives the chain ID and the blob schedule. If it is nil, a
 	// public chain is recognized by its genesis hash.
 	ChainConfig *params.ChainConfig
+	// IsNetworkChainID tells that the network file states the chain ID of ChainConfig. If that
+	// is not a public chain's, it is served while the mesh lacks the blocks for a comparison.
+	IsNetworkChainID bool
 	// Timeout bounds each fetch from the mesh. By default, the Fetcher
 	// ends a fetch that makes no progress.
 	Timeout time.Duration
@@ -72,7 +75,7 @@ func NewHandler(fetcher Fetcher, options Options) (http.Handler, error) {
 }
 
 func newBackend(fetcher Fetcher, options Options) *backend {
-	mesh := &backend{fetcher: fetcher, timeout: options.Timeout, proxy: options.Proxy}
+	mesh := &backend{fetcher: fetcher, timeout: options.Timeout, proxy: options.Proxy, isNetworkChainID: options.IsNetworkChainID}
 	mesh.servedNumbers, _ = lru.New[ledger.Hash, uint64](maxServedCount) // It fails only if the count is not positive.
 	mesh.chainConfig.Store(options.ChainConfig)
 	return mesh

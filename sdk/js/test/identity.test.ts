@@ -48,3 +48,15 @@ for (const [name, { genesisHash, hasTransactions, chainId, expectedError }] of O
     assert.equal(events.length, expectedError ? 0 : 1);
   });
 }
+
+test("without the blocks for a comparison, the provider serves only the network file's private ID, and only while the mesh answers", async (t) => {
+  const client = new NuvolaClient({ ...NETWORK, entry_urls: [entryUrl], chain_config: { chainId: 1337 } });
+  const rejectFetch = (): Promise<never> => Promise.reject(new UnavailableError('no such piece'));
+  const requestVersion = (chainId: number): Promise<unknown> => new NuvolaProvider(client, { chainConfig: { chainId } }).request({ method: 'net_version' });
+  t.mock.method(client, 'fetchPiece', rejectFetch);
+  const { mock } = t.mock.method(client, 'fetchCheckpoint', () => Promise.resolve({ size: 100 }));
+  assert.equal(await requestVersion(1337), '1337');
+  for (const chainId of [1, 7]) await assert.rejects(requestVersion(chainId), /no such piece/);
+  mock.mockImplementation(rejectFetch);
+  await assert.rejects(requestVersion(1337), /no such piece/);
+});

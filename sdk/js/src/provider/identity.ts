@@ -1,13 +1,24 @@
 // Compares a configured chain ID with the ledger, by the rules of `nuvola rpc`.
 import type { NuvolaClient } from '../client.js';
+import { NuvolaError } from '../errors.js';
 import { decodeHeader } from '../verify/header.js';
 import type { Piece } from '../verify/reply.js';
 import { splitBody } from './block.js';
 import { PUBLIC_CHAINS } from './chain.js';
+import { parseChainConfig } from './config.js';
 import { formatTransaction } from './transaction.js';
 
 /** Bounds the bodies that are searched for a transaction with a chain ID. */
 const SEARCH_DEPTH = 16;
+
+/** Returns undefined for an invalid chain config too, which the provider's option may replace. */
+function getNetworkChainId({ network }: NuvolaClient): number | undefined {
+  try {
+    return parseChainConfig(network.chainConfig).id;
+  } catch {
+    return undefined;
+  }
+}
 
 /** Returns the body of the latest block, or else of the newest final one, which needs no fresh checkpoint. */
 async function fetchNewestBody(client: NuvolaClient): Promise<Piece> {
@@ -50,8 +61,13 @@ export async function checkChainId(client: NuvolaClient, chainId: number): Promi
   const genesisCheck = findGenesisMismatch(client, chainId, expectedHash);
   const genesisMismatch = await genesisCheck.catch(() => 'block 0 is unavailable'); // The mesh may hold only later blocks.
   if (expectedHash && !genesisMismatch) return;
-  const signedId = await findSignedChainId(client);
-  if (signedId === chainId || (signedId === undefined && !(await genesisCheck))) return;
+  // A mesh that has a checkpoint may hold only a range of its blocks. Then the network file's private ID stands.
+  const skipMissingBlock = async (error: unknown): Promise<undefined> => {
+    if (expectedHash || getNetworkChainId(client) !== chainId || !(error instanceof NuvolaError)) throw error;
+    await client.fetchCheckpoint();
+  };
+  const signedId = await findSignedChainId(client).catch(skipMissingBlock);
+  if (signedId === chainId || (signedId === undefined && !(await genesisCheck.catch(skipMissingBlock)))) return;
   const reasons = [genesisMismatch, signedId !== undefined && `the ledger's transactions have chain ID ${signedId}, expected ${chainId}`];
   throw new Error(`the chain config belongs to another chain than the ledger: ${reasons.filter(Boolean).join('; ')}`);
 }
