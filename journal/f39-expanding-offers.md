@@ -6,8 +6,8 @@
 
 **Cause.** The receiver counted compressed bytes only, and each stream allocated the decoded size in its manifest.
 
-**Fix.** `decodeBudget` charges that size before decompression, until the storage proof is computed: 32 MiB per node, and 8 MiB per subnet.
+**Fix.** `decodeBudget` charges that size before decompression, until the storage proof is computed: 32 MiB per node, and one record per subnet.
 A record waits instead of being refused, because the holders of the budget wait for no peer. A subnet queues by itself first, so its backlog delays another by one record.
 The sender is still not banned: `ErrUnknownLayout` proves no forgery. It can keep one core busy.
 
-**Tests.** `TestOfferWaitsForDecodeBudget`, `TestDecodeBacklogOfOneSubnetDelaysOthersByOneRecord`.
+**Tests.** `TestOfferAndChallengeWaitForDecodeBudget`, `TestDecodeBacklogOfOneSubnetDelaysOthersByOneRecord`.

@@ -150,7 +150,7 @@ func (h *handler) handleValidated(request *transport.Request) {
 			}
 		})
 	case *wire.Challenge:
-		h.startTask(h.challenges, request, func() { request.Reply(h.receiver.AnswerChallenge(message)) })
+		h.startTask(h.challenges, request, func() { request.Reply(h.receiver.AnswerChallenge(message, request.From)) })
 	case *wire.DialBack:
 		h.handleDialBack(request, resolveSender(message.Sender, request))
 	default:

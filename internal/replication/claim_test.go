@@ -89,15 +89,18 @@ func TestSubnetCannotRenewClaimFromAnotherAddress(t *testing.T) {
 	})
 }
 
-func TestOfferWaitsForDecodeBudget(t *testing.T) {
+func TestOfferAndChallengeWaitForDecodeBudget(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		const delay = 3 * time.Second
-		f, start := newFixture(t, mesh, testmesh.DefaultCap, 1), time.Now()
-		// The remainder covers the record's header, but not its decoded size.
-		time.AfterFunc(delay, f.receiver.ReserveDecodeBudget(10_000))
-		f.checkOffer(confirmed)
-		if elapsed := time.Since(start); elapsed < delay {
-			t.Errorf("the record was verified after %v, before the budget was released at %v", elapsed, delay)
+		const delay = time.Second
+		f := newFixture(t, mesh, testmesh.DefaultCap, 1)
+		for index, checkRequest := range []func(...replication.Outcome){f.checkOffer, f.checkChallenge} {
+			start := time.Now()
+			// The remainder covers the record's header, but not its decoded size.
+			time.AfterFunc(delay, f.receiver.ReserveDecodeBudget(10_000))
+			checkRequest(confirmed)
+			if elapsed := time.Since(start); elapsed < delay {
+				t.Errorf("request %d was answered after %v, before the budget was released at %v", index, elapsed, delay)
+			}
 		}
 	})
 }

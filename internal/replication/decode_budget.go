@@ -14,17 +14,15 @@ import (
 )
 
 const (
-	// maxDecodedBytes and maxGroupDecodedBytes bound the records that are decompressed at once,
-	// for all senders and for one group of transport.Quota. A larger record runs alone.
-	maxDecodedBytes      = ledger.MaxPieceSize
-	maxGroupDecodedBytes = maxDecodedBytes / 4
+	// maxDecodedBytes bounds the records that are decompressed at once. A larger record runs alone.
+	maxDecodedBytes = ledger.MaxPieceSize
 	// decodeQueueCount is the number of queues to which groups are hashed.
 	decodeQueueCount = 64
 )
 
-// decodeBudget bounds the memory of verification, which the sender of a few
-// compressed bytes chooses. A group waits in its own queue first, so that its
-// backlog does not delay other groups. It is safe for concurrent use.
+// decodeBudget bounds the memory and the CPU share of verifications and storage proofs, whose
+// cost the sender of a few bytes chooses. Each group of transport.Quota runs one record at
+// a time, so that its backlog does not delay other work. It is safe for concurrent use.
 type decodeBudget struct {
 	seed    maphash.Seed
 	total   *semaphore.Weighted
@@ -34,7 +32,7 @@ type decodeBudget struct {
 func newDecodeBudget() *decodeBudget {
 	budget := &decodeBudget{seed: maphash.MakeSeed(), total: semaphore.NewWeighted(maxDecodedBytes)}
 	for index := range budget.byGroup {
-		budget.byGroup[index] = semaphore.NewWeighted(maxGroupDecodedBytes)
+		budget.byGroup[index] = semaphore.NewWeighted(1)
 	}
 	return budget
 }
@@ -47,12 +45,12 @@ func (b *decodeBudget) getGroupQueue(from netip.AddrPort) *semaphore.Weighted {
 // acquireBytes waits until size bytes may be decompressed for the sender at from.
 // The wait needs no timeout, because no caller waits for a peer before release.
 func (b *decodeBudget) acquireBytes(from netip.AddrPort, size int64) (release func()) {
-	queue, groupWeight, totalWeight := b.getGroupQueue(from), min(size, maxGroupDecodedBytes), min(size, maxDecodedBytes)
-	_ = queue.Acquire(context.Background(), groupWeight) // Only a canceled context gives an error.
+	queue, totalWeight := b.getGroupQueue(from), min(size, maxDecodedBytes)
+	_ = queue.Acquire(context.Background(), 1) // Only a canceled context gives an error.
 	_ = b.total.Acquire(context.Background(), totalWeight)
 	return func() {
 		b.total.Release(totalWeight)
-		queue.Release(groupWeight)
+		queue.Release(1)
 	}
 }
 

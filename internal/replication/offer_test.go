@@ -51,7 +51,7 @@ func newFixture(t *testing.T, mesh *testmesh.Mesh, capBytes int64, blockCount in
 	f.contact = mesh.StartPeer(testmesh.Script{
 		PrivateKey: f.archive.PrivateKey(),
 		OnRequest: func(request *transport.Request) {
-			request.Reply(receiver.AnswerChallenge(request.Message.(*wire.Challenge)))
+			request.Reply(receiver.AnswerChallenge(request.Message.(*wire.Challenge), request.From))
 		},
 		OnStream: func(request wire.Request, stream transport.Stream) {
 			f.results <- receiver.ReceiveOffer(request.(*wire.Offer), transport.EnforceProgress(t.Context(), stream, nil))

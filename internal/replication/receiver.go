@@ -91,7 +91,7 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	if err != nil && !errors.Is(err, ledger.ErrUpgradeRequired) {
 		return err
 	}
-	return cmp.Or(wire.WriteMessage(stream, r.buildConfirmation(challenge, proofs)), err)
+	return cmp.Or(wire.WriteMessage(stream, r.buildConfirmation(challenge, proofs, stream.RemoteAddress())), err)
 }
 
 func (r *Receiver) receiveState(stream transport.Stream, hasStatement bool) (err error) {
@@ -159,15 +159,15 @@ func (r *Receiver) verifyRecord(from netip.AddrPort, expectedID content.ID, enco
 }
 
 // AnswerChallenge reads the challenged records from disk and confirms those within the radius.
-func (r *Receiver) AnswerChallenge(challenge *wire.Challenge) *wire.Confirmation {
-	return r.buildConfirmation(challenge, make([][]byte, len(challenge.IDs)))
+func (r *Receiver) AnswerChallenge(challenge *wire.Challenge, from netip.AddrPort) *wire.Confirmation {
+	return r.buildConfirmation(challenge, make([][]byte, len(challenge.IDs)), from)
 }
 
 // buildConfirmation signs a proof for each record that is durable and within the radius.
 // proofs holds those that are already computed. A hand-off relies on the radius
 // being checked after the request arrived: a node that has shrunk its radius in
 // order to evict a record must never confirm it.
-func (r *Receiver) buildConfirmation(challenge *wire.Challenge, proofs [][]byte) *wire.Confirmation {
+func (r *Receiver) buildConfirmation(challenge *wire.Challenge, proofs [][]byte, from netip.AddrPort) *wire.Confirmation {
 	status := r.getStatus()
 	flags, lossEpoch, hasReadError := status.Flags, status.LossEpoch, false
 	for index, id := range challenge.IDs {
@@ -175,8 +175,8 @@ func (r *Receiver) buildConfirmation(challenge *wire.Challenge, proofs [][]byte)
 		case status.Flags.Has(wire.FlagSyncing|wire.FlagLeaving) || !r.archive.IsConfirmable(id):
 			proofs[index] = nil
 		case proofs[index] == nil && slices.Index(challenge.IDs, id) == index:
-			if canonical, err := r.archive.NewItem(store.Entry{ID: id}).ReadCanonical(); err == nil {
-				proofs[index] = canonical.ProveStorage(challenge.Nonce, r.archive.NodeID())
+			if proof, err := r.proveStoredRecord(from, id, challenge.Nonce); err == nil {
+				proofs[index] = proof
 			} else if isResourceError(err) {
 				flags |= wire.FlagSyncing // This asks for a retry, and voids all proofs.
 			} else if r.archive.Has(id) {
@@ -194,6 +194,20 @@ func (r *Receiver) buildConfirmation(challenge *wire.Challenge, proofs [][]byte)
 	status.Flags |= flags & (wire.FlagSyncing | wire.FlagLeaving)
 	status.LossEpoch = lossEpoch // A loss during the reads must void the proofs at the next heartbeat.
 	return record.SignConfirmation(r.archive.PrivateKey(), r.networkID, status, challenge, proofs)
+}
+
+// proveStoredRecord reads the disk outside the decode budget, so that a slow read delays no other.
+func (r *Receiver) proveStoredRecord(from netip.AddrPort, id content.ID, nonce wire.Nonce) ([]byte, error) {
+	stored, err := r.archive.ReadRecord(id)
+	if err != nil {
+		return nil, err
+	}
+	defer r.decodeBudget.acquireBytes(from, getDecodedSize(stored))()
+	canonical, err := stored.Decompress()
+	if err != nil {
+		return nil, err
+	}
+	return canonical.ProveStorage(nonce, r.archive.NodeID()), nil
 }
 
 // AnswerInventory says which records the node holds within its radius. It does not read the disk.
