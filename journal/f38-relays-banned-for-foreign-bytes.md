@@ -11,3 +11,5 @@
 **Cost and limits.** One more decompression and compression of each relayed segment. A response ends early if a later segment differs, and the client asks again.
 
 **Test:** `TestHoldersPaddingIsNeitherStreamedNorCached`, `TestRunningFillServesNoPadding`.
+
+**The reader.** Caches of earlier releases still pass padded sizes on, so a Go fetch counts an inflated size without a ban: `TestInflatedSizeIsBypassedAndCountedWithoutBan`.
