@@ -34,8 +34,8 @@ func TestOnlyTheHashOfNoCommittedBlockIsNotFound(t *testing.T) {
 				errors.Is(err, client.ErrNotFound) == test.isCommitted || errors.Is(err, client.ErrNotYetAvailable) == test.isCommitted {
 				t.Errorf("a block that is %s gives the error %v", test.block, err)
 			}
-			if elapsed := time.Since(start); !test.isCommitted && elapsed >= 2*testmesh.RoundTrip {
-				t.Errorf("the proof took %v, expected one round trip of %v", elapsed, testmesh.RoundTrip)
+			if elapsed := time.Since(start); !test.isCommitted && elapsed >= 3*testmesh.RoundTrip {
+				t.Errorf("the proof took %v, expected one round trip of %v, and one for the witnesses", elapsed, testmesh.RoundTrip)
 			}
 		}
 	})

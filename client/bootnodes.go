@@ -12,12 +12,14 @@ import (
 
 // SetBootnodes replaces the bootnodes with those of a newer network file. A client
 // needs them only if the network has no seeds or entry nodes, and every node that
-// it knows has left. Bootnodes are not trusted, so this changes nothing about verification.
+// it knows has left. They also become its witnesses of signer rotations, so take them only from a network file.
 func (c *Client) SetBootnodes(bootnodes []network.Bootnode) error {
 	if len(bootnodes) == 0 {
 		return errors.New("bootnodes is empty, expected at least 1")
 	}
-	c.contacts.SetBootnodes(convertBootnodes(bootnodes))
+	contacts := convertBootnodes(bootnodes)
+	c.bootnodes.Store(&contacts)
+	c.contacts.SetBootnodes(contacts)
 	return nil
 }
 

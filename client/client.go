@@ -23,6 +23,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -49,6 +50,9 @@ var (
 	// blocks of one number. Only a newer network file ends the former, and the latter ends with
 	// the client or with that signer set. Such an error also matches ErrUnavailable.
 	ErrConflictingHistories = commitment.ErrConflictingHistories
+	// ErrUnconfirmedSigners means that Options.RequiresWitnesses is set, and most of the
+	// network file's nodes did not answer. Such an error also matches ErrUnavailable.
+	ErrUnconfirmedSigners = fetch.ErrUnconfirmedSigners
 	// ErrClosed means that the client is closed.
 	ErrClosed = errors.New("client is closed")
 )
@@ -73,6 +77,9 @@ type Options struct {
 	// RotationFile, if set, keeps only the signer rotations, which StateFile has too. It
 	// is written when one is seen, and the clients of a network may share it.
 	RotationFile string
+	// RequiresWitnesses makes fetches fail unless most of the network file's nodes have shown their signer
+	// rotations. Otherwise the client waits about 1.5 s for them, once an hour.
+	RequiresWitnesses bool
 	// PinnedRoot, if set, replaces the network's signers as the source of
 	// trust. Only the blocks under it can be fetched.
 	PinnedRoot *PinnedRoot
@@ -112,6 +119,8 @@ type Client struct {
 	fallback     fallback
 	writer       stateWriter
 	isPinChecked atomic.Bool
+	// bootnodes are those of the newest network file.
+	bootnodes atomic.Pointer[[]wire.Contact]
 }
 
 // New returns a client of the given network.
@@ -120,6 +129,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 		return nil, fmt.Errorf("confirmations is %d, expected 0 to %d", *count, commitment.PendingConfirmations)
 	}
 	c := &Client{options: options, networkID: config.ID, filePolicy: config.Policy(), contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
+	c.bootnodes.Store(new(convertBootnodes(config.Bootnodes)))
 	c.socket.initialize(config.ID, options.WrapSocket)
 	c.fallback.initialize(config.EntryURLs, options.HTTPClient)
 	c.finder = bootstrap.Finder{Seeds: config.Seeds, Resolver: options.Resolver, Entries: c.fallback.entries}
@@ -140,8 +150,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 		}
 		c.fetcher.Anchor = content.TrustRoot(pin.Size, pin.Root)
 	} else {
-		c.fetcher.Verifier = &fetch.VerifierConfig{ListedNodeCount: len(config.Bootnodes) + len(config.Seeds), Lifetime: c.socket.lifetime}
-		c.fetcher.ObserveProbes(c.fallback.entries)
+		c.fetcher.Verifier = &fetch.VerifierConfig{RunSurvey: c.surveyWitnesses, RequiresWitnesses: options.RequiresWitnesses, Lifetime: c.socket.lifetime}
 	}
 	if err := errors.Join(c.loadState(), c.loadRotations()); err != nil {
 		return nil, err

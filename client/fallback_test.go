@@ -116,6 +116,7 @@ func TestEveryOutcomeOverHTTPS(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		entries := startEntryNodes(t, mesh)
 		entries.isUDPBlocked.Store(true)
+		mesh.Config.EntryURLs = mesh.Config.EntryURLs[1:] // The three requests for the checkpoint then include the forger.
 		reader := entries.newClient(t, mesh)
 		var blocks []ledger.Block
 		for piece, err := range reader.FetchRange(t.Context(), content.KindBlock, 0, blockCount-1) {

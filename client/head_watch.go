@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// watchDuration bounds how long one node can delay heads, or hide a signer rotation.
+	// watchDuration bounds how long one node can delay heads.
 	watchDuration = 5 * time.Minute
+	// rotationCheckInterval is under a block interval, so that another node is asked for rotations with each head.
+	rotationCheckInterval = 10 * time.Second
 	// watchCandidateCount is the size of the smallest bucket of a routing table.
 	watchCandidateCount = 4
 )
@@ -40,7 +42,7 @@ func (c *Client) watchHeads(ctx context.Context) iter.Seq2[*content.Piece, error
 		deadline := startTime.Add(headPollInterval)
 		node, isFound := c.selectHeadNode(ctx, lease.endpoint, deadline)
 		// The wall clock, unlike the monotonic one, advances while a device sleeps.
-		for isFound && time.Since(startTime.Round(0)).Abs() < watchDuration {
+		for checkTime := startTime; isFound && time.Since(startTime.Round(0)).Abs() < watchDuration; {
 			var answer wire.Head
 			if lease.endpoint.ExchangeWithTimeouts(ctx, node, &request, &answer, 0, []time.Duration{time.Until(deadline)}) != nil {
 				return
@@ -50,6 +52,10 @@ func (c *Client) watchHeads(ctx context.Context) iter.Seq2[*content.Piece, error
 				return
 			}
 			now := time.Now()
+			if now.Sub(checkTime) >= rotationCheckInterval {
+				checkTime = now
+				go c.checkRotations(ctx, lease.endpoint)
+			}
 			c.fetcher.ObserveCheckpoint(now, evidence)
 			lag := time.Duration(c.fetcher.GetNewestCheckpoint().Time-evidence.Checkpoint.Time) * time.Millisecond
 			// The deadline counts from the signing, so a node that delays each answer falls no further behind.
@@ -68,6 +74,13 @@ func (c *Client) watchHeads(ctx context.Context) iter.Seq2[*content.Piece, error
 				return
 			}
 		}
+	}
+}
+
+// checkRotations keeps the watched node from hiding a rotation.
+func (c *Client) checkRotations(ctx context.Context, endpoint *transport.Endpoint) {
+	for _, contact := range c.contacts.SampleContacts(1) {
+		_ = c.fetcher.AskWitness(ctx, endpoint, contact) // The next head is checked with another node.
 	}
 }
 

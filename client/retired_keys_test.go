@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +43,8 @@ type splitMesh struct {
 	forger         *testmesh.Node
 	honest, forged http.Handler
 	blockedHost    netip.Addr
+	// honestRoundTrip delays the responses of honest entry nodes.
+	honestRoundTrip atomic.Int64
 }
 
 // startSplitMesh lets forgers sign a ledger of forgedCount blocks. The real one has 4.
@@ -55,10 +58,15 @@ func startSplitMesh(t *testing.T, mesh *testmesh.Mesh, signers, forgers *commitm
 	})
 	m.honest = startGateway(mesh, signers, m.history, honest...)
 	m.forged = startGateway(mesh, forgers, testmesh.NewLedger(t, forgers, forgedCount, forgedCount, 200), m.forger)
-	for _, far := range honest {
-		mesh.SetLink(far.Address.Addr(), netsim.Config{RTT: 2*farRoundTrip - testmesh.RoundTrip})
-	}
+	m.setHonestLink(netsim.Config{RTT: 2*farRoundTrip - testmesh.RoundTrip})
 	return m
+}
+
+func (m *splitMesh) setHonestLink(link netsim.Config) {
+	m.honestRoundTrip.Store(int64(link.RTT+testmesh.RoundTrip) / 2)
+	for _, honest := range m.Nodes[:4] {
+		m.SetLink(honest.Address.Addr(), link)
+	}
 }
 
 // startGateway stores history on nodes, and returns a gateway in front of them.
@@ -79,7 +87,7 @@ func (m *splitMesh) RoundTrip(request *http.Request) (*http.Response, error) {
 	handler, recorder := m.forged, httptest.NewRecorder()
 	if request.URL.Host != "10.9.0.5" {
 		handler = m.honest
-		time.Sleep(farRoundTrip)
+		time.Sleep(time.Duration(m.honestRoundTrip.Load()))
 	}
 	handler.ServeHTTP(recorder, request)
 	return recorder.Result(), nil
@@ -236,15 +244,43 @@ func TestPushedHeadNeedsWitnessedSigners(t *testing.T) {
 	})
 }
 
+func TestSlowHonestMajorityShowsRotation(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), mesh.Signers, 6, nil)
+		m.setHonestLink(netsim.Config{RTT: 1500 * time.Millisecond})
+		m.runOnEveryRoute(t, func(route string, createClient func(client.Options) *client.Client) {
+			piece, err := createClient(client.Options{}).Fetch(t.Context(), content.KindHeader, content.ByNumber(3))
+			testmesh.RequireNoError(t, err)
+			testmesh.RequireEqual(t, route+": hash", piece.Hash, m.history.Hashes[3])
+		})
+	})
+}
+
+func TestMissingWitnessesFailStrictClientAndAreAskedAgain(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), mesh.Signers, 6, nil)
+		m.setHonestLink(netsim.Config{AccessLossPercent: 100})
+		mesh.Config.Bootnodes = mesh.Config.Bootnodes[2:]
+		strict, wallet := newClient(t, mesh, client.Options{RequiresWitnesses: true}), newClient(t, mesh, client.Options{})
+		testmesh.RequireError(t, fetchHeader(t, strict, 3), client.ErrUnconfirmedSigners)
+		testmesh.RequireEqual(t, "duration of the first fetch", measureFetch(t, wallet, content.KindHeader, content.ByNumber(3)), 1500*time.Millisecond)
+		time.Sleep(15 * time.Second)
+		m.setHonestLink(netsim.Config{RTT: farRoundTrip})
+		for _, reader := range []*client.Client{strict, wallet} {
+			testmesh.RequireNoError(t, fetchHeader(t, reader, 3))
+			time.Sleep(time.Second)
+			testmesh.RequireEqual(t, "rotation count", len(reader.GetPolicy().Rotations), 1)
+		}
+	})
+}
+
 func TestRetiredKeysNeitherDeceiveNorStopAClient(t *testing.T) {
 	for name, test := range map[string]struct {
-		issueID      string
 		honestLink   netsim.Config
 		hasSuccessor bool
 	}{
-		"slow honest nodes": {"F20", netsim.Config{RTT: 1500 * time.Millisecond}, false},
-		"no honest node":    {"F92", netsim.Config{AccessLossPercent: 100}, false},
-		"second successor":  {"F92", netsim.Config{RTT: farRoundTrip}, true},
+		"no honest node":   {netsim.Config{AccessLossPercent: 100}, false},
+		"second successor": {netsim.Config{RTT: farRoundTrip}, true},
 	} {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
 			forgers := mesh.Signers
@@ -252,12 +288,10 @@ func TestRetiredKeysNeitherDeceiveNorStopAClient(t *testing.T) {
 				forgers = forgers.Rotate(3)
 			}
 			m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), forgers, 6, nil)
-			for _, honest := range mesh.Nodes[:4] {
-				mesh.SetLink(honest.Address.Addr(), test.honestLink)
-			}
+			m.setHonestLink(test.honestLink)
 			mesh.Config.Bootnodes = mesh.Config.Bootnodes[2:]
 			piece, err := newClient(t, mesh, client.Options{}).Fetch(t.Context(), content.KindHeader, content.ByNumber(3))
-			knownissue.ExpectFailure(t, test.issueID, func(t testing.TB) {
+			knownissue.ExpectFailure(t, "F92", func(t testing.TB) {
 				testmesh.RequireNoError(t, err)
 				testmesh.RequireEqual(t, "hash", piece.Hash, m.history.Hashes[3])
 			})

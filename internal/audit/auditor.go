@@ -49,7 +49,7 @@ type Auditor struct {
 
 // New opens an auditor's socket. It contacts no node.
 func New(_ context.Context, config *network.Config, options Options) (*Auditor, error) {
-	fetcher, err := client.New(config, client.Options{RotationFile: options.RotationFile, WrapSocket: options.WrapSocket})
+	fetcher, err := client.New(config, client.Options{RequiresWitnesses: true, RotationFile: options.RotationFile, WrapSocket: options.WrapSocket})
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ Repeating an interrupted export keeps the archives that are complete.`,
 		if err != nil {
 			return err
 		}
-		meshClient, err := client.New(config, client.Options{RotationFile: getRotationFile(config), WrapSocket: hooks.WrapSocket})
+		meshClient, err := client.New(config, client.Options{RequiresWitnesses: true, RotationFile: getRotationFile(config), WrapSocket: hooks.WrapSocket})
 		if err != nil {
 			return err
 		}

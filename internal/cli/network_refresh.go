@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -24,11 +25,15 @@ The seeds stay unless --seed-node is given. Each one that the crawl missed is re
 		Args:    cobra.NoArgs,
 	}
 	bindBootnodeUpdate(command, func(config *network.Config, _ []string) error {
+		// The witnesses of the signers must be the file's nodes, and not those that a crawl has found.
+		if err := refreshCommitment(command, config, hooks); err != nil {
+			return err
+		}
 		if err := refreshBootnodes(command.Context(), config, hooks); err != nil {
 			return err
 		}
 		warnAboutSeeds(command, config)
-		return refreshCommitment(command, config, hooks)
+		return nil
 	})
 	return command
 }
@@ -55,12 +60,15 @@ func refreshBootnodes(ctx context.Context, config *network.Config, hooks *Hooks)
 
 // refreshCommitment accepts a mesh to which nothing has been published yet.
 func refreshCommitment(command *cobra.Command, config *network.Config, hooks *Hooks) error {
-	meshClient, err := client.New(new(*config), client.Options{RotationFile: getRotationFile(config), WrapSocket: hooks.WrapSocket})
+	meshClient, err := client.New(new(*config), client.Options{RequiresWitnesses: true, RotationFile: getRotationFile(config), WrapSocket: hooks.WrapSocket})
 	if err != nil {
 		return err
 	}
 	defer meshClient.Close()
 	checkpoint, err := meshClient.FetchCheckpoint(command.Context())
+	if errors.Is(err, client.ErrUnconfirmedSigners) {
+		return err
+	}
 	if err != nil {
 		command.PrintErrf("keeping the block count %d: %v\n", config.BlockCountHint, err)
 		return command.Context().Err()

@@ -38,9 +38,8 @@ func (f *Fetcher) FetchFromEntries(ctx context.Context, entries *gatewayclient.P
 		request.Anchor = f.Anchor
 	}
 	return f.runUnderSigners(ctx, request, func(ctx context.Context, use *signerUse) (*Result, error) {
-		use.probeEntryWitnesses(ctx, entries)
 		result, err := f.runEntryOperation(ctx, entries, request, use)
-		return use.holdEntryOutcome(ctx, entries, result, err)
+		return use.holdEntryOutcome(ctx, result, err)
 	})
 }
 

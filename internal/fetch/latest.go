@@ -145,8 +145,7 @@ func (f *Fetcher) relabelResult(route Route, request Request, result *Result, mu
 		return true, nil
 	}
 	request.Key.Kind = content.KindHeader
-	// The wall clock, unlike the monotonic one, advances while a device sleeps.
-	hasAged := mustBeCanonical && time.Since(result.startTime.Round(0)).Abs() > maxUncheckedTime && f.IsRenewalOverdue(time.Now(), f.Now())
+	hasAged := mustBeCanonical && !isWithin(result.startTime, maxUncheckedTime) && f.IsRenewalOverdue(time.Now(), f.Now())
 	proof, newest := result, f.GetNewestCheckpoint()
 	for !proof.Finalized && (hasAged || proof.Number >= proof.Evidence.Checkpoint.CountSharedBlocks(newest)) {
 		if proof, err = route(request); err != nil || proof.Hash != result.Hash {

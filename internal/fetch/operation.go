@@ -37,8 +37,8 @@ type operation struct {
 	signers *signerUse
 	// unexplained has the replies of unknown signers. It is true for those that have not been handled again.
 	unexplained map[*exchange]bool
-	// foundSeeds are the contacts from request.LateSeeds, and spareWitnesses those that have not been asked.
-	foundSeeds, spareWitnesses []wire.Contact
+	// foundSeeds are the contacts from request.LateSeeds.
+	foundSeeds []wire.Contact
 
 	// progressTime is when receivedSize must next have grown beyond checkedSize, or zero.
 	progressTime time.Time
@@ -75,7 +75,7 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		select {
 		case <-o.download.wake:
 		case contacts := <-o.request.LateSeeds:
-			o.addSpareWitness(contacts)
+			o.foundSeeds = append(o.foundSeeds, contacts...)
 			o.stepLookup(lookup.SeedsFound{Contacts: contacts})
 		case <-timer.C:
 		case <-ctx.Done():

@@ -16,19 +16,25 @@ import (
 
 // This file connects the rules of signers.go to datagrams and to entry nodes.
 const (
-	// datagramWitnessDelay is how much later a peer on another continent answers than a near one.
-	datagramWitnessDelay = 200 * time.Millisecond
-	// entryWitnessDelay is longer, because a new connection takes three round trips.
-	entryWitnessDelay = 300 * time.Millisecond
+	// minPageTimeout covers a peer whose second answer is slower than its first.
+	minPageTimeout = 100 * time.Millisecond
+	// witnessReplySize holds a rotation of a few keys, which then needs no round trip for an address token.
+	witnessReplySize = 600
 	// With 2% loss each way, all of pageAttemptCount requests fail in 1 of 16,000 cases.
 	pageAttemptCount = 3
 )
 
-func (o *operation) getWitnessRule() witnessRule {
-	if o.fetcher.Verifier == nil {
-		return witnessRule{}
-	}
-	return witnessRule{o.fetcher.Verifier.ListedNodeCount, datagramWitnessDelay}
+// witnessTimeouts add up to SurveyTimeout, and fit three requests into the shortest hold.
+var witnessTimeouts = []time.Duration{300 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond, 1500 * time.Millisecond}
+
+// AskWitness adopts the rotations of peer. It returns nil if peer has answered.
+func (f *Fetcher) AskWitness(ctx context.Context, endpoint *transport.Endpoint, peer wire.Contact) error {
+	return f.askWitness(ctx, bindDatagramPages(endpoint, peer, witnessReplySize, witnessTimeouts))
+}
+
+// AskEntryWitness is AskWitness for an entry node.
+func (f *Fetcher) AskEntryWitness(ctx context.Context, peer *gatewayclient.Peer) error {
+	return f.askWitness(ctx, bindEntryPages(peer))
 }
 
 // observeSigners takes the result err of verifying received. It reports whether it has
@@ -37,7 +43,6 @@ func (o *operation) observeSigners(received *exchange, err error) bool {
 	if o.signers == nil {
 		return false
 	}
-	peer := received.query.Contact
 	_, wasAsked := o.unexplained[received]
 	shouldAsk := !wasAsked && isOfUnknownSigners(err)
 	if shouldAsk {
@@ -46,10 +51,7 @@ func (o *operation) observeSigners(received *exchange, err error) bool {
 		o.unexplained[received] = false
 	}
 	if o.signers.observeEvidence(received.evidence); len(received.reply.Envelope.Checkpoint) > 0 {
-		o.signers.addWitness(string(peer.PublicKey[:]), received.sendTime)
-	}
-	if len(o.spareWitnesses) > 0 && !o.signers.precedesFirstReply(received.sendTime) {
-		o.askSpareWitnesses() // The first ones have had two round trips.
+		o.signers.requestSurvey(false)
 	}
 	return shouldAsk
 }
@@ -64,9 +66,9 @@ func (o *operation) requestRotations(received *exchange) {
 		}
 	}
 	o.unexplained[received] = true
-	timeout := min(max(received.timing.RoundTrip*5/4, datagramWitnessDelay/2), maxInquiryDelay/pageAttemptCount)
+	timeout := min(max(received.timing.RoundTrip*5/4, minPageTimeout), maxInquiryDelay/pageAttemptCount)
 	// A slow answer to the last request holds no outcome, but is still used.
-	fetchPage := bindDatagramPages(o.endpoint, received.query.Contact, append(slices.Repeat([]time.Duration{timeout}, pageAttemptCount-1), 2*maxInquiryDelay)...)
+	fetchPage := bindDatagramPages(o.endpoint, received.query.Contact, expectedReplySize, append(slices.Repeat([]time.Duration{timeout}, pageAttemptCount-1), 2*maxInquiryDelay))
 	o.signers.startInquiry(received.query.Request.Key(), received.reply.Envelope, pageAttemptCount*timeout, fetchPage, func() {
 		o.download.engine.mutex.Lock()
 		defer o.download.engine.mutex.Unlock()
@@ -75,35 +77,11 @@ func (o *operation) requestRotations(received *exchange) {
 }
 
 // bindDatagramPages returns the function that asks peer for rotations, once for each of timeouts.
-func bindDatagramPages(endpoint *transport.Endpoint, peer wire.Contact, timeouts ...time.Duration) pageFunction {
+func bindDatagramPages(endpoint *transport.Endpoint, peer wire.Contact, replySize int, timeouts []time.Duration) pageFunction {
 	return func(ctx context.Context, setID commitment.Hash) ([]byte, error) {
 		var reply wire.Rotations
-		err := endpoint.ExchangeWithTimeouts(ctx, peer, &wire.GetRotations{SetID: setID}, &reply, expectedReplySize, timeouts)
+		err := endpoint.ExchangeWithTimeouts(ctx, peer, &wire.GetRotations{SetID: setID}, &reply, replySize, timeouts)
 		return reply.Encoded, err
-	}
-}
-
-// addSpareWitness takes a seed whose name has resolved. After the first reply the lookup has no need
-// to ask it, but that reply may be from a forger who runs the only bootnode that is left.
-func (o *operation) addSpareWitness(found []wire.Contact) {
-	if o.signers != nil && len(found) > 0 {
-		o.foundSeeds, o.spareWitnesses = append(o.foundSeeds, found...), append(o.spareWitnesses, found[0])
-		o.askSpareWitnesses()
-	}
-}
-
-func (o *operation) askSpareWitnesses() {
-	for query, sent := range o.exchanges {
-		o.spareWitnesses = slices.DeleteFunc(o.spareWitnesses, func(seed wire.Contact) bool {
-			return seed == query.Contact && o.signers.precedesFirstReply(sent.sendTime)
-		})
-	}
-	for ; len(o.spareWitnesses) > 0 && o.signers.claimSpareWitness(o.getWitnessRule()); o.spareWitnesses = o.spareWitnesses[1:] {
-		seed := o.spareWitnesses[0]
-		go func() {
-			// A seed that fails is no witness.
-			_ = o.fetcher.askWitness(o.signers.lifetime, string(seed.PublicKey[:]), bindDatagramPages(o.endpoint, seed, datagramWitnessDelay))
-		}()
 	}
 }
 
@@ -112,23 +90,22 @@ func (o *operation) awaitSigners(ctx context.Context) {
 	if o.signers == nil {
 		return
 	}
-	var overdue <-chan time.Time
 	for outcomeTime := time.Now(); ; {
-		o.observeLateReplies()
-		duration := o.signers.getHoldDuration(o.getWitnessRule(), outcomeTime)
-		if duration <= 0 || !isSignedOutcome(o.err) {
+		if o.observeLateReplies(); !isSignedOutcome(o.err) {
 			break
 		}
-		if overdue == nil {
-			overdue = time.After(o.fetcher.GetHedgeDelay() - time.Since(o.start))
+		duration, err := o.signers.getHoldDuration(outcomeTime)
+		if err != nil {
+			o.result, o.err = nil, err
+		}
+		if duration <= 0 {
+			break
 		}
 		select {
 		case <-o.download.wake:
 		case <-o.signers.wake:
 		case found := <-o.request.LateSeeds:
-			o.addSpareWitness(found)
-		case <-overdue:
-			o.askSpareWitnesses()
+			o.foundSeeds = append(o.foundSeeds, found...)
 		case <-time.After(duration):
 		case <-ctx.Done():
 			o.result, o.err = nil, explainHold(ctx)
@@ -156,13 +133,6 @@ func (o *operation) observeLateReplies() {
 	}
 }
 
-func (f *Fetcher) getEntryWitnessRule(entries *gatewayclient.Pool) witnessRule {
-	if f.Verifier == nil {
-		return witnessRule{}
-	}
-	return witnessRule{entries.CountPeers(), entryWitnessDelay}
-}
-
 // bindEntryPages returns the function that asks an entry node for rotations, past any cache.
 func bindEntryPages(peer *gatewayclient.Peer) pageFunction {
 	return func(ctx context.Context, setID commitment.Hash) ([]byte, error) {
@@ -174,35 +144,13 @@ func bindEntryPages(peer *gatewayclient.Peer) pageFunction {
 	}
 }
 
-// ObserveProbes makes the probes of entries, which may be nil, ask for rotations while witnesses
-// are needed. A new client sends those probes anyway, so its witnesses cost no request.
-func (f *Fetcher) ObserveProbes(entries *gatewayclient.Pool) {
-	if entries == nil {
-		return
-	}
-	entries.SendProbe = func(ctx context.Context, peer *gatewayclient.Peer) error {
-		if !f.watch.needsWitnesses(f.getEntryWitnessRule(entries)) {
-			return gatewayclient.SendPing(ctx, peer)
-		}
-		return f.askWitness(ctx, peer.URL, bindEntryPages(peer))
-	}
-}
-
-// probeEntryWitnesses does nothing if u is nil.
-func (u *signerUse) probeEntryWitnesses(ctx context.Context, entries *gatewayclient.Pool) {
-	if u == nil || !u.needsWitnesses(u.fetcher.getEntryWitnessRule(entries)) {
-		return
-	}
-	peers := entries.RankPeers()
-	for _, peer := range peers[:min(len(peers), signerWitnessCount+1)] {
-		entries.ProbePeer(ctx, peer)
-	}
-}
-
 // holdEntryOutcome returns result and err once they are no longer held. u may be nil.
-func (u *signerUse) holdEntryOutcome(ctx context.Context, entries *gatewayclient.Pool, result *Result, err error) (*Result, error) {
+func (u *signerUse) holdEntryOutcome(ctx context.Context, result *Result, err error) (*Result, error) {
 	for outcomeTime := time.Now(); u != nil && isSignedOutcome(err); {
-		duration := u.getHoldDuration(u.fetcher.getEntryWitnessRule(entries), outcomeTime)
+		duration, holdErr := u.getHoldDuration(outcomeTime)
+		if holdErr != nil {
+			return nil, holdErr
+		}
 		if duration <= 0 {
 			break
 		}
@@ -228,7 +176,7 @@ func (o *entryOperation) verifyEnvelope(url string, envelope *content.Envelope) 
 	}
 	if err == nil {
 		o.signers.observeEvidence(evidence)
-		o.signers.addWitness(url, time.Time{})
+		o.signers.requestSurvey(true)
 	}
 	return evidence, err
 }

@@ -16,13 +16,8 @@ import (
 
 // The keys of a retired signer set may have leaked, and their holder may be the first
 // to answer. So the outcome of a fetch is held while a peer is being asked for the rotations
-// behind its checkpoint, and until witnesses have had the time to show one. A witness is a
-// peer that the client chose before any reply could influence it.
+// behind its checkpoint, and until the witnesses of witnesses.go have had the time to show one.
 const (
-	// signerWitnessCount witnesses end the wait. One more is asked, because some are down.
-	signerWitnessCount = 3
-	// witnessInterval is how long witnesses vouch for the signers. A client that fetches every minute waits in 2% of its fetches.
-	witnessInterval = time.Hour
 	// maxInquiryDelay is the longest that unexplained signatures hold an outcome. It covers a round trip and a retransmission on a weak link.
 	maxInquiryDelay = 1500 * time.Millisecond
 	// finalClaimCount is the number of signed roots and hashes that later replies are compared with.
@@ -31,8 +26,10 @@ const (
 
 // VerifierConfig makes a Fetcher wait for witnesses, and fail on conflicting histories.
 type VerifierConfig struct {
-	// ListedNodeCount is the number of bootnodes and seeds, which bounds that of the witnesses.
-	ListedNodeCount int
+	// RunSurvey asks the witnesses with AskWitness and AskEntryWitness, and reports whether a majority has answered.
+	RunSurvey func(ctx context.Context, isOverHTTPS bool) bool
+	// RequiresWitnesses makes a fetch fail with ErrUnconfirmedSigners after a survey without a majority.
+	RequiresWitnesses bool
 	// Lifetime ends the requests for rotations, on which other fetches than their own depend.
 	Lifetime context.Context
 }
@@ -42,12 +39,7 @@ type signerWatch struct {
 	mutex     sync.Mutex
 	uses      map[*signerUse]struct{}
 	inquiries []*inquiry
-
-	// firstReplyTime is when the first of witnesses answered, or zero.
-	firstReplyTime time.Time
-	witnesses      []string
-	// lateWitnessCount witnesses have been asked after firstReplyTime.
-	lateWitnessCount int
+	witnessState
 
 	finalClaims *simplelru.LRU[finalClaim, commitment.Hash]
 	// contradicted is the latest claim that was signed with two values, or zero.
@@ -82,6 +74,9 @@ type signerUse struct {
 	wake chan struct{}
 	// generation is that of the first evidence that the attempt has used, or 0. The mutex guards it.
 	generation int
+	startTime  time.Time
+	// hasRequestedSurvey is true if the attempt has met a checkpoint while the signers were unconfirmed. The mutex guards it.
+	hasRequestedSurvey bool
 }
 
 // pageFunction returns a peer's encoded rotations from the set with setID on.
@@ -119,7 +114,7 @@ func (f *Fetcher) checkRotationConflict() error {
 func (f *Fetcher) getGeneration() int { return 1 + len(f.Signers.GetPolicy().Rotations) }
 
 func (f *Fetcher) startUse(ctx context.Context) (context.Context, *signerUse) {
-	use := &signerUse{signerWatch: &f.watch, fetcher: f, lifetime: ctx, wake: make(chan struct{}, 1)}
+	use := &signerUse{signerWatch: &f.watch, fetcher: f, lifetime: ctx, startTime: time.Now(), wake: make(chan struct{}, 1)}
 	ctx, use.cancel = context.WithCancel(ctx)
 	if use.done = ctx.Done(); f.Verifier != nil {
 		use.lifetime = f.Verifier.Lifetime
@@ -131,21 +126,7 @@ func (f *Fetcher) startUse(ctx context.Context) (context.Context, *signerUse) {
 		use.finalClaims, _ = simplelru.NewLRU[finalClaim, commitment.Hash](finalClaimCount, nil) // It fails only if the size is not positive.
 	}
 	use.uses[use] = struct{}{}
-	// The wall clock, unlike the monotonic one, advances while a device sleeps.
-	if time.Since(use.firstReplyTime.Round(0)).Abs() > witnessInterval {
-		use.firstReplyTime, use.witnesses, use.lateWitnessCount = time.Time{}, nil, 0
-	}
 	return ctx, use
-}
-
-// AreSignersWitnessed reports whether a fetch has recently asked witnesses. Only then may one peer's word on the signers suffice.
-// It requires a Verifier.
-func (f *Fetcher) AreSignersWitnessed() bool {
-	f.watch.mutex.Lock()
-	defer f.watch.mutex.Unlock()
-	now := time.Now()
-	return now.Sub(f.watch.firstReplyTime.Round(0)).Abs() <= witnessInterval && len(f.watch.inquiries) == 0 &&
-		!f.watch.getWitnessDeadline(witnessRule{f.Verifier.ListedNodeCount, datagramWitnessDelay}, now).After(now)
 }
 
 // AcceptEvidence reports whether evidence from outside a fetch is of the current signers, and agrees with all earlier evidence.
@@ -197,25 +178,6 @@ func (w *signerWatch) compareClaim(claim finalClaim, value commitment.Hash) {
 	w.finalClaims.Add(claim, value)
 }
 
-// addWitness counts the peer with name, unless it was chosen at or after the first reply. A zero selectionTime always counts.
-func (w *signerWatch) addWitness(name string, selectionTime time.Time) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.firstReplyTime.IsZero() {
-		w.firstReplyTime = time.Now()
-	} else if len(w.witnesses) == signerWitnessCount || !selectionTime.Before(w.firstReplyTime) || slices.Contains(w.witnesses, name) {
-		return
-	}
-	w.witnesses = append(w.witnesses, name)
-	w.wakeUses()
-}
-
-func (w *signerWatch) precedesFirstReply(selectionTime time.Time) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.firstReplyTime.IsZero() || selectionTime.Before(w.firstReplyTime)
-}
-
 // wakeUses requires the mutex.
 func (w *signerWatch) wakeUses() {
 	for use := range w.uses {
@@ -224,55 +186,6 @@ func (w *signerWatch) wakeUses() {
 		default:
 		}
 	}
-}
-
-// witnessRule is how one route waits for witnesses.
-type witnessRule struct {
-	// peerCount is the number of peers that could be witnesses.
-	peerCount int
-	// delay is how long the first witness waits for a second one. Two wait half as long for a third.
-	delay time.Duration
-}
-
-// getWitnessDeadline returns when the wait for witnesses ends. Before the first reply, that is always after now. It requires the mutex.
-func (w *signerWatch) getWitnessDeadline(rule witnessRule, now time.Time) time.Time {
-	switch count := len(w.witnesses); {
-	case max(count, 1) >= min(rule.peerCount, signerWitnessCount):
-		return time.Time{}
-	case count == 0:
-		return now.Add(rule.delay)
-	default:
-		return w.firstReplyTime.Add(rule.delay / time.Duration(count))
-	}
-}
-
-func (w *signerWatch) needsWitnesses(rule witnessRule) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	now := time.Now()
-	return w.getWitnessDeadline(rule, now).After(now)
-}
-
-// claimSpareWitness reports whether one more witness should be asked after the first reply.
-func (w *signerWatch) claimSpareWitness(rule witnessRule) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if now := time.Now(); len(w.witnesses) == 0 || w.lateWitnessCount == signerWitnessCount || !w.getWitnessDeadline(rule, now).After(now) {
-		return false
-	}
-	w.lateWitnessCount++
-	return true
-}
-
-// getHoldDuration returns for how much longer an outcome from outcomeTime must be held.
-func (w *signerWatch) getHoldDuration(rule witnessRule, outcomeTime time.Time) time.Duration {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	duration := time.Until(w.getWitnessDeadline(rule, outcomeTime))
-	for _, pending := range w.inquiries {
-		duration = max(duration, time.Until(pending.deadline))
-	}
-	return min(duration, maxInquiryDelay-time.Since(outcomeTime))
 }
 
 // explainHold returns the error of a fetch whose context ended while its outcome was held.
@@ -326,15 +239,6 @@ func (f *Fetcher) followRotations(ctx context.Context, fetchPage pageFunction, i
 			setID = policy.ComputeCurrentID()
 		}
 	}
-}
-
-// askWitness counts the peer with name as a witness once it has shown its rotations, if any.
-func (f *Fetcher) askWitness(ctx context.Context, name string, fetchPage pageFunction) error {
-	_, err := f.adoptPage(ctx, fetchPage, f.Signers.ComputeInitialID())
-	if err == nil {
-		f.watch.addWitness(name, time.Time{})
-	}
-	return err
 }
 
 // adoptPage extends the signers by one page, and ends the attempts and inquiries that this makes obsolete.

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// maxPanelSize witnesses have a live majority in 93% of surveys while 30% of nodes are down.
+	maxPanelSize = 16
+	// Fewer than minPanelSize seeds or entry nodes would let one operator outvote the rest of the network file.
+	minPanelSize = 3
+	// spareEntryDelay spares the entry nodes beyond a majority a connection. It covers the three round trips of a new one.
+	spareEntryDelay = 300 * time.Millisecond
+	// lateEntryDelay gives the witnesses over UDP precedence.
+	lateEntryDelay = time.Second
+	// requiredSurveyCount samples of the bootnodes are tried before Options.RequiresWitnesses fails a fetch.
+	requiredSurveyCount = 3
+)
+
+// panel is a set of witnesses, of which a majority confirms the signers.
+type panel struct {
+	size      int
+	mutex     sync.Mutex
+	witnesses map[string]bool
+}
+
+// addWitness reports whether a majority has answered.
+func (p *panel) addWitness(name string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.witnesses[name] = true
+	return 2*len(p.witnesses) > p.size
+}
+
+// survey asks up to three panels, because any part of an old network file may have
+// left: a sample of the bootnodes and seeds, the seeds alone, and the entry nodes.
+type survey struct {
+	client      *Client
+	tasks       sync.WaitGroup
+	cancel      context.CancelFunc
+	hasMajority atomic.Bool
+}
+
+// surveyWitnesses is the client's fetch.VerifierConfig.RunSurvey.
+func (c *Client) surveyWitnesses(ctx context.Context, isOverHTTPS bool) bool {
+	for count := 1; !c.runSurvey(ctx, isOverHTTPS); count++ {
+		if !c.options.RequiresWitnesses || count == requiredSurveyCount {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Client) runSurvey(ctx context.Context, isOverHTTPS bool) bool {
+	s, bootnodes := &survey{client: c}, *c.bootnodes.Load()
+	ctx, s.cancel = context.WithTimeout(ctx, fetch.SurveyTimeout)
+	defer s.cancel()
+	if entries := c.fallback.entries; entries != nil {
+		isEnough := entries.CountPeers() >= minPanelSize || len(bootnodes)+len(c.finder.Seeds) == 0
+		switch {
+		case isOverHTTPS && isEnough:
+			s.askEntryNodes(ctx, 0)
+		case isOverHTTPS || isEnough && c.options.RequiresWitnesses:
+			s.askEntryNodes(ctx, lateEntryDelay)
+		}
+	}
+	s.askNodes(ctx, bootnodes)
+	s.tasks.Wait()
+	return s.hasMajority.Load()
+}
+
+func (s *survey) recordAnswer(target *panel, name string) {
+	if target.addWitness(name) {
+		s.hasMajority.Store(true)
+		s.cancel()
+	}
+}
+
+// askNodes returns once the requests over UDP have ended.
+func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact) {
+	ctx, lease, err := s.client.socket.acquire(ctx)
+	if err != nil {
+		return
+	}
+	defer lease.release()
+	seedKeys := map[[32]byte]bool{}
+	for _, seed := range s.client.finder.Seeds {
+		seedKeys[seed.PublicKey] = true
+	}
+	sampledKeys := sampleKeys(bootnodes, s.client.finder.Seeds)
+	sample, seeds := &panel{size: len(sampledKeys), witnesses: map[string]bool{}}, &panel{size: len(seedKeys), witnesses: map[string]bool{}}
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	askNode := func(node wire.Contact) {
+		isSampled, isSeed := slices.Contains(sampledKeys, node.PublicKey), seedKeys[node.PublicKey] && seeds.size >= minPanelSize
+		if !isSampled && !isSeed {
+			return
+		}
+		requests.Go(func() {
+			if s.client.fetcher.AskWitness(ctx, lease.endpoint, node) != nil {
+				return
+			}
+			if isSampled {
+				s.recordAnswer(sample, string(node.PublicKey[:]))
+			}
+			if isSeed {
+				s.recordAnswer(seeds, string(node.PublicKey[:]))
+			}
+		})
+	}
+	for _, bootnode := range bootnodes {
+		askNode(bootnode)
+	}
+	s.client.finder.ResolveSeeds(ctx, askNode)
+}
+
+// sampleKeys returns the distinct keys of up to maxPanelSize random nodes.
+func sampleKeys(bootnodes []wire.Contact, seeds []network.Seed) (sampled [][32]byte) {
+	keys := make([][32]byte, 0, len(bootnodes)+len(seeds))
+	for _, bootnode := range bootnodes {
+		keys = append(keys, bootnode.PublicKey)
+	}
+	for _, seed := range seeds {
+		keys = append(keys, seed.PublicKey)
+	}
+	for _, key := range routing.SampleSlice(keys, len(keys)) {
+		if len(sampled) < maxPanelSize && !slices.Contains(sampled, key) {
+			sampled = append(sampled, key)
+		}
+	}
+	return sampled
+}
+
+// askEntryNodes starts the requests over HTTPS after delay.
+func (s *survey) askEntryNodes(ctx context.Context, delay time.Duration) {
+	entries := s.client.fallback.entries
+	target, peers := &panel{size: min(entries.CountPeers(), maxPanelSize), witnesses: map[string]bool{}}, entries.RankPeers()
+	if len(peers) > maxPanelSize {
+		peers = routing.SampleSlice(peers, maxPanelSize)
+	}
+	for index, peer := range peers {
+		peerDelay := delay
+		if index > target.size/2 {
+			peerDelay += spareEntryDelay
+		}
+		s.tasks.Go(func() {
+			if timing.Sleep(ctx, peerDelay) && s.client.fetcher.AskEntryWitness(ctx, peer) == nil {
+				s.recordAnswer(target, peer.URL)
+			}
+		})
+	}
+}

@@ -1,0 +1,114 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// A witness is a node that the network file lists, so no reply has influenced its choice. A survey
+// asks witnesses for their rotations, and confirms the signers once a majority has answered.
+const (
+	// witnessInterval is how long a survey confirms the signers. A client that fetches every minute waits in 2% of its fetches.
+	witnessInterval = time.Hour
+	// minWitnessHold, from the start of a fetch, leaves it time to end within 2 s if most witnesses are down.
+	minWitnessHold = 1500 * time.Millisecond
+	// SurveyTimeout is how long a survey waits for a witness.
+	SurveyTimeout = 3 * time.Second
+	// The pause after a survey without a majority doubles from minSurveyBackoff to maxSurveyBackoff.
+	minSurveyBackoff = 10 * time.Second
+	maxSurveyBackoff = 5 * time.Minute
+)
+
+// ErrUnconfirmedSigners means that no majority of the witnesses has answered.
+var ErrUnconfirmedSigners = errors.New("most of the network file's nodes did not answer, so its signers may have been retired")
+
+// witnessState is guarded by the mutex of its signerWatch.
+type witnessState struct {
+	// confirmTime is the end of the latest survey with a majority, and holdEnd that of the latest hold.
+	confirmTime, holdEnd time.Time
+	isSurveying          bool
+	// surveyEnd and surveyBackoff space the surveys after one has failed.
+	surveyEnd     time.Time
+	surveyBackoff time.Duration
+}
+
+// isWithin uses the wall clock, which, unlike the monotonic one, advances while a device sleeps.
+func isWithin(instant time.Time, duration time.Duration) bool {
+	return time.Since(instant.Round(0)).Abs() <= duration
+}
+
+func (s *witnessState) isConfirmed() bool { return isWithin(s.confirmTime, witnessInterval) }
+
+// AreSignersWitnessed reports whether a survey has recently confirmed the signers. Only then may one peer's word on them suffice.
+func (f *Fetcher) AreSignersWitnessed() bool {
+	f.watch.mutex.Lock()
+	defer f.watch.mutex.Unlock()
+	return f.watch.isConfirmed() && len(f.watch.inquiries) == 0
+}
+
+// requestSurvey starts a survey if one is due. Call it with each valid checkpoint: before the first, a
+// survey would only add to an overload, or be lost in an outage.
+func (u *signerUse) requestSurvey(isOverHTTPS bool) {
+	verifier := u.fetcher.Verifier
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if verifier == nil || u.hasRequestedSurvey || u.isConfirmed() {
+		return
+	}
+	u.hasRequestedSurvey = true
+	if !isWithin(u.holdEnd, witnessInterval) {
+		// On a slow link, the witnesses get twice the time of the first reply.
+		elapsed := time.Since(u.startTime)
+		u.holdEnd, u.surveyBackoff = time.Now().Add(min(max(minWitnessHold-elapsed, 2*elapsed), SurveyTimeout)), 0
+	}
+	if u.isSurveying || !verifier.RequiresWitnesses && isWithin(u.surveyEnd, u.surveyBackoff) && u.surveyBackoff > 0 {
+		return
+	}
+	u.isSurveying = true
+	go func() {
+		hasMajority := verifier.RunSurvey(verifier.Lifetime, isOverHTTPS)
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.isSurveying, u.surveyEnd, u.surveyBackoff = false, time.Now(), min(max(2*u.surveyBackoff, minSurveyBackoff), maxSurveyBackoff)
+		if hasMajority {
+			u.confirmTime, u.holdEnd = time.Now(), time.Time{}
+		}
+		u.wakeUses()
+	}()
+}
+
+// getHoldDuration returns for how much longer an outcome from outcomeTime must be held, or the error that replaces it.
+func (u *signerUse) getHoldDuration(outcomeTime time.Time) (duration time.Duration, err error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for _, pending := range u.inquiries {
+		duration = max(duration, time.Until(pending.deadline))
+	}
+	duration = min(duration, maxInquiryDelay-time.Since(outcomeTime))
+	switch {
+	case !u.hasRequestedSurvey || u.isConfirmed():
+		return duration, nil
+	case !u.fetcher.Verifier.RequiresWitnesses:
+		return max(duration, min(time.Until(u.holdEnd), SurveyTimeout)), nil
+	case u.isSurveying:
+		return SurveyTimeout, nil
+	default:
+		return 0, fmt.Errorf("%w: %w", ErrUnavailable, ErrUnconfirmedSigners)
+	}
+}
+
+// askWitness adopts the rotations of one peer. It starts at the network file's set, to see a second successor too.
+func (f *Fetcher) askWitness(ctx context.Context, fetchPage pageFunction) error {
+	page, err := f.adoptPage(ctx, fetchPage, f.Signers.ComputeInitialID())
+	if err != nil || len(page) == 0 {
+		return err
+	}
+	// A chain that the client knows may be longer than one page.
+	policy := f.Signers.GetPolicy()
+	if known := policy.ListRotationsFrom(page[0].RetiredID); len(known) > 0 && known[len(known)-1].Successor.ComputeID(policy.NetworkID) != policy.ComputeCurrentID() {
+		_, err = f.adoptPage(ctx, fetchPage, policy.ComputeCurrentID())
+	}
+	return err
+}
