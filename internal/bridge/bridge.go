@@ -79,6 +79,7 @@ type bridge struct {
 	mesh        mesh
 	follower    *chain.Follower
 	signers     *commitment.PolicyTracker
+	collector   *signer.Collector
 	tracker     *tracker
 	cursor      *cursorFile
 	metrics     *metrics
@@ -157,6 +158,11 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 	if b.ExpectedNodeCount > 0 {
 		b.size = meshSize{knownCount: b.ExpectedNodeCount, overrideEnd: time.Now().Add(placement.PartitionWindow)}
 	}
+	signerURLs := b.SignerURLs
+	if len(signerURLs) == 0 {
+		signerURLs = b.Network.SignerURLs
+	}
+	b.collector = signer.NewCollector(b.signers, signerURLs, b.follower)
 	b.tracker = newTracker(b.getRange(), b.cursor.nextBlock)
 	b.metrics = newMetrics(b.getStatus, traffic)
 	return b, nil
@@ -184,7 +190,7 @@ func (b *bridge) getRange() units.BlockRange {
 func (b *bridge) runStages(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, runStage := range []func(context.Context) error{
-		b.followSource, b.deliverCheckpoints, b.seedShards, b.refreshMembership,
+		b.followSource, b.followMeshTiles, b.deliverCheckpoints, b.seedShards, b.refreshMembership,
 		b.feedLive, b.feedBackfill, b.feedNeededTiles, b.runScheduler, b.finishRange, b.persistCursor, b.reportProgress,
 	} {
 		group.Go(func() error {

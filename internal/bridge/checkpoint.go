@@ -9,8 +9,8 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
-	"github.com/nuvola-mesh/nuvola/internal/signer"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/units"
 )
 
 const (
@@ -37,14 +37,10 @@ func (b *bridge) collectCheckpoints(ctx context.Context) error {
 	if err := b.checkRange(ctx); err != nil {
 		return err
 	}
-	signerURLs := b.SignerURLs
-	if len(signerURLs) == 0 {
-		signerURLs = b.Network.SignerURLs
-	}
-	collector, warnings := signer.NewCollector(b.signers, signerURLs, b.follower), newWarningLimiter()
+	warnings := newWarningLimiter()
 	for retryDelay := checkpointRetryDelay; ctx.Err() == nil && b.tracker.getState().Version().Size <= b.Last; {
 		changed, delay := b.follower.WatchChanges(), renewalInterval
-		if err := b.collectCheckpoint(ctx, collector, changed); err != nil && ctx.Err() == nil {
+		if err := b.collectCheckpoint(ctx, changed); err != nil && ctx.Err() == nil {
 			b.metrics.checkpointFailures.Inc()
 			err, delay = errors.Join(err, b.adoptMeshState(ctx)), checkpointRetryDelay
 			warnings.Do(func() {
@@ -69,6 +65,22 @@ func (b *bridge) collectCheckpoints(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// followMeshTiles keeps the state of a finite range within a tile of the mesh's, once no other stage advances it.
+// Nodes accept a block without its in-tile proof only while its tile is recent.
+func (b *bridge) followMeshTiles(ctx context.Context) error {
+	warnings := newWarningLimiter()
+	for b.Last != units.NoLastBlock && timing.Sleep(ctx, minCrawlInterval) {
+		size := b.tracker.getState().Version().Size
+		if size <= b.Last || size/commitment.TileSize >= b.neededTiles.getMeshSize()/commitment.TileSize {
+			continue
+		}
+		if err := b.fetchMeshState(ctx); err != nil {
+			warnings.Do(func() { b.Logger.Warn("reading the mesh's checkpoint failed, retrying", "error", err) })
+		}
+	}
+	return nil
+}
+
 // waitForNextCollection is like waitForChange, but also returns if another bridge has
 // superseded the state with fewer blocks. Equal ones do not count, or two bridges would loop.
 func (b *bridge) waitForNextCollection(ctx context.Context, changed <-chan struct{}, timeout time.Duration) {
@@ -90,12 +102,12 @@ func (b *bridge) waitForNextCollection(ctx context.Context, changed <-chan struc
 	watcher.Wait()
 }
 
-func (b *bridge) collectCheckpoint(ctx context.Context, collector *signer.Collector, changed <-chan struct{}) error {
-	signed, err := collector.CollectCheckpoint(ctx)
+func (b *bridge) collectCheckpoint(ctx context.Context, changed <-chan struct{}) error {
+	signed, err := b.collector.CollectCheckpoint(ctx)
 	if err != nil {
 		return err
 	}
-	state, err := collector.BuildState(signed)
+	state, err := b.collector.BuildState(signed)
 	if err != nil {
 		return err
 	}

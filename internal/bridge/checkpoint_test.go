@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -90,5 +91,22 @@ func TestBridgeProposesAgainOnlyWithMoreBlocks(t *testing.T) {
 		if delay := time.Since(startTime); (delay < time.Second) != (otherCount < 20) {
 			t.Errorf("the next collection starts after %v", delay)
 		}
+	})
+}
+
+func TestLongRangeFollowsTilesOfTheMesh(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, 16, synthetic.Config{BlockCount: 9000})
+		_, hashes, _ := f.source.ReadHashes(t.Context(), 0, 9000)
+		current := f.state
+		f.state, f.config.First, f.config.Last, f.requiresMeshState = f.signers.BuildState(t, hashes[:100], nil), 0, 99, true
+		f.updateNodes(func(_ int, node *fakeNode) { node.outcome = replication.OutcomeDeclined })
+		b, waitForResult := f.startBridge(10 * time.Minute)
+		time.Sleep(10 * time.Second)
+		f.updateNodes(func(_ int, node *fakeNode) { f.state, node.outcome = current, replication.OutcomeConfirmed })
+		if err := waitForResult(); err != nil {
+			t.Fatalf("got error %v in state %q", err, b.getStatus().State)
+		}
+		f.checkRecord(f.getBlockID(99), 16)
 	})
 }

@@ -60,9 +60,10 @@ func (c *cursorFile) removeFile() error {
 }
 
 func (b *bridge) persistCursor(ctx context.Context) error {
+	warnings := newWarningLimiter()
 	for timing.Sleep(ctx, cursorInterval) {
 		if err := b.cursor.saveNextBlock(b.tracker.getCursor()); err != nil {
-			return err
+			warnings.Do(func() { b.Logger.Warn("writing to the data directory failed, retrying", "error", err) })
 		}
 	}
 	return nil

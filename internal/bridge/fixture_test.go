@@ -65,6 +65,8 @@ type fixture struct {
 	state *commitment.State
 	// No node answers before resumeTime.
 	resumeTime time.Time
+	// requiresMeshState makes nodes skip the records that state does not commit to.
+	requiresMeshState bool
 }
 
 func newFixture(t *testing.T, nodeCount int, ledgerConfig synthetic.Config) *fixture {
@@ -200,12 +202,16 @@ func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *comm
 	result := replication.Result{Status: node.status}
 	for _, item := range items {
 		encoded, _ := item.ReadEncoded()
-		if offered, err := record.Decode(encoded); err != nil || offered.CheckCommitment(state) != nil {
+		offered, err := record.Decode(encoded)
+		if err != nil || offered.CheckCommitment(state) != nil {
 			f.t.Errorf("record %v was offered with a state that does not commit to it", item.Describe().ID)
 		}
 		outcome := node.outcome
 		if node.capacity > 0 && len(node.held) >= node.capacity && !node.held[item.Describe().ID] {
 			outcome = replication.OutcomeDeclined
+		}
+		if f.requiresMeshState && offered.CheckCommitment(f.state) != nil {
+			outcome = replication.OutcomeRetry
 		}
 		result.Outcomes = append(result.Outcomes, outcome)
 		if outcome == replication.OutcomeConfirmed {

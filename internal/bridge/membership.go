@@ -54,7 +54,7 @@ func (b *bridge) refreshMembership(ctx context.Context) error {
 			warnings.Do(func() { b.Logger.Warn("crawl failed, retrying", "error", err) })
 		}
 		if err := errors.Join(b.sizeFile.saveSize(b.size), b.neededTiles.observeNodes(current.nodes)); err != nil {
-			return err
+			warnings.Do(func() { b.Logger.Warn("writing to the data directory failed, retrying", "error", err) })
 		}
 		b.membership.setValue(current)
 		interval := max(minCrawlInterval, time.Duration(len(listed))*crawlIntervalPerNode)

@@ -33,12 +33,13 @@ func (b *bridge) followSource(ctx context.Context) error {
 
 // followMesh ends once the range is final in the mesh and in the source.
 func (b *bridge) followMesh(ctx context.Context) error {
-	warnings := newWarningLimiter()
+	warnings, hasHadRange := newWarningLimiter(), false
 	for progressTime := time.Now(); ctx.Err() == nil; timing.Sleep(ctx, checkpointRetryDelay) {
 		previous := b.tracker.getState()
 		extent, err := b.Source.GetExtent(ctx)
 		if err == nil {
-			if !extent.IsSyncing && b.Last >= extent.BlockCount {
+			// A full node that returns with an old disk reports no sync until it has found peers.
+			if hasHadRange = hasHadRange || b.Last < extent.BlockCount; !hasHadRange && !extent.IsSyncing {
 				return b.describeShortSource(extent.BlockCount)
 			}
 			b.prunedExtent.setValue(chain.Extent{FinalCount: extent.FinalCount, BlockCount: extent.BlockCount})

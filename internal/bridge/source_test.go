@@ -3,6 +3,8 @@ package bridge
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -106,5 +108,44 @@ func TestBridgeWaitsForBodiesOfSyncingSource(t *testing.T) {
 		syncing.isSyncing, syncing.bodyTime = true, time.Now().Add(2*time.Minute)
 		f.publishRange(5 * time.Minute)
 		f.checkCopies(256, 16)
+	})
+}
+
+func TestPrunedRangeWaitsForSourceWithOldDisk(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, 16, synthetic.Config{BlockCount: 1024})
+		complete, limited := f.state, f.limitSource(512, 768)
+		f.state = emptyState
+		_, waitForResult := f.startBridge(time.Hour)
+		for _, end := range []uint64{600, 768} {
+			time.Sleep(10 * time.Second)
+			limited.end.Store(end)
+		}
+		f.updateNodes(func(int, *fakeNode) { f.state = complete })
+		if err := waitForResult(); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestBridgeOutlastsFailedWrites(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, 16, synthetic.Config{BlockCount: 100})
+		f.config.Last, f.config.DataDirectory = units.NoLastBlock, t.TempDir()
+		f.resumeTime = time.Now().Add(2 * time.Second)
+		b, waitForResult := f.startBridge(time.Minute)
+		time.Sleep(time.Second)
+		// A directory in a file's place fails each write of that file.
+		paths := []string{b.cursor.path, filepath.Join(f.config.DataDirectory, sizeFileName)}
+		for _, path := range paths {
+			if err := errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.addNodes(4)
+		time.Sleep(30 * time.Second)
+		if err := errors.Join(os.Remove(paths[0]), os.Remove(paths[1]), waitForResult()); err != nil || b.cursor.nextBlock != 100 {
+			t.Errorf("got error %v and the stored cursor %d, expected 100", err, b.cursor.nextBlock)
+		}
 	})
 }

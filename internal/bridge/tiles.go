@@ -38,8 +38,9 @@ type neededTiles struct {
 
 	mutex sync.Mutex
 	state *commitment.State
-	// nodeSizes are the sorted final sizes of the nodes in the last crawl.
-	nodeSizes []uint64
+	// meshSize is the median final size of the nodes in the last crawl, which ignores a minority of false claims.
+	meshSize    uint64
+	hasMeshSize bool
 	// isSaved has an entry for each skipped tile.
 	isSaved       map[uint64]bool
 	storedIndexes []uint64
@@ -79,23 +80,32 @@ func (n *neededTiles) observeState(state *commitment.State) error {
 func (n *neededTiles) observeNodes(nodes []crawl.Node) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.nodeSizes = nil
+	var nodeSizes []uint64
 	requestCounts := map[uint64]int{}
 	for _, node := range nodes {
 		if node.Status == nil || !node.Status.Version.IsNewerThan(commitment.Version{}) {
 			continue
 		}
-		n.nodeSizes = append(n.nodeSizes, node.Status.Version.Size)
+		nodeSizes = append(nodeSizes, node.Status.Version.Size)
 		if node.Status.OldestNeededTile > 0 {
 			requestCounts[node.Status.OldestNeededTile-1]++
 		}
 	}
-	slices.Sort(n.nodeSizes)
+	if n.hasMeshSize = len(nodeSizes) > 0; n.hasMeshSize {
+		slices.Sort(nodeSizes)
+		n.meshSize = nodeSizes[len(nodeSizes)/2]
+	}
 	// Ties are random, so that false requests cannot displace a true one in every crawl.
 	n.requested = routing.SampleSlice(slices.Collect(maps.Keys(requestCounts)), len(requestCounts))
 	slices.SortStableFunc(n.requested, func(a, b uint64) int { return cmp.Compare(requestCounts[b], requestCounts[a]) })
 	n.requested = n.requested[:min(len(n.requested), max(commitment.MaxUnprovenTileCount-len(n.isInFlight), 0))]
 	return n.storeSkipped()
+}
+
+func (n *neededTiles) getMeshSize() uint64 {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.meshSize
 }
 
 // addSkipped adds the tiles in which a node with size final blocks can hold unproven blocks, if n.state omits their hashes.
@@ -110,8 +120,8 @@ func (n *neededTiles) addSkipped(size uint64) {
 
 // storeSkipped makes the file list the skipped tiles that are not saved.
 func (n *neededTiles) storeSkipped() error {
-	if len(n.nodeSizes) > 0 {
-		n.addSkipped(n.nodeSizes[len(n.nodeSizes)/2]) // The median ignores a minority of false claims.
+	if n.hasMeshSize {
+		n.addSkipped(n.meshSize)
 	}
 	indexes := n.listUnsaved()
 	if slices.Equal(indexes, n.storedIndexes) {
@@ -178,7 +188,12 @@ func (b *bridge) feedNeededTiles(ctx context.Context) error {
 		for _, index := range b.neededTiles.claimDue(state, time.Now()) {
 			hashes, err := b.readTile(ctx, index)
 			if err != nil {
-				warnings.Do(func() { b.Logger.Warn("nodes need a tile that the source lacks", "tile_index", index, "error", err) })
+				hashes, err = b.collector.FetchTile(ctx, state, index)
+			}
+			if err != nil {
+				warnings.Do(func() {
+					b.Logger.Warn("nodes need a tile that the source and the signers lack", "tile_index", index, "error", err)
+				})
 				b.neededTiles.finishTile(index, false, time.Now())
 				continue
 			}

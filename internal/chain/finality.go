@@ -45,7 +45,7 @@ func (p *poller) readFinal(ctx context.Context, reported source.Extent) error {
 		}
 		p.batchSize = min(p.batchSize*2, maxBatchSize)
 		if time.Since(commitTime) >= commitInterval {
-			if err := p.store.commitTree(p.final); err != nil {
+			if err := p.store.commitTree(p.final, p.store.head); err != nil {
 				return err
 			}
 			commitTime = time.Now()

@@ -41,6 +41,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// minPollInterval bounds the load that RequestPoll can put on the source.
 	minPollInterval = 20 * time.Millisecond
+	// writeRetryDelay keeps a follower with a full disk from reading the same hashes 10 times a second.
+	writeRetryDelay = time.Second
 	// logInterval limits repeated progress and failure messages.
 	logInterval = 10 * time.Second
 	// cachedTileCount serves several sequential readers of old hashes in 512 kB.
@@ -55,6 +57,8 @@ var (
 	ErrUnknownBlock = errors.New("beyond the followed chain")
 	// ErrSourceUnavailable reports a failed poll that a later one may overcome.
 	ErrSourceUnavailable = errors.New("source unavailable")
+	// ErrWriteFailed reports a poll whose result could not be stored, as on a full disk. A later one may succeed.
+	ErrWriteFailed = errors.New("writing to the data directory failed")
 )
 
 // Config configures a Follower.
@@ -139,7 +143,7 @@ func Open(config Config) (*Follower, error) {
 func (f *Follower) Close() error { return errors.Join(f.store.hashes.Close(), f.store.roots.Close()) }
 
 // Run polls until ctx ends, and then returns nil. It retries while the source is
-// unavailable, and returns ErrInvalidChain and storage errors.
+// unavailable or writes fail, and returns ErrInvalidChain.
 func (f *Follower) Run(ctx context.Context) error {
 	var indexer sync.WaitGroup
 	defer indexer.Wait()
@@ -155,10 +159,13 @@ func (f *Follower) Run(ctx context.Context) error {
 		if f.stopsIfPruned && errors.Is(err, source.ErrPruned) {
 			return err
 		}
-		if errors.Is(err, ErrSourceUnavailable) {
+		if isTransient(err) {
 			warnings.Do(func() { f.logger.Warn("poll failed, retrying", "error", err) })
 		} else if err != nil {
 			return err
+		}
+		if errors.Is(err, ErrWriteFailed) {
+			timing.Sleep(ctx, writeRetryDelay)
 		}
 		select {
 		case <-ctx.Done():
@@ -179,7 +186,7 @@ func (f *Follower) RequestPoll() {
 }
 
 // Poll catches up with the source once. Any error other than ErrSourceUnavailable
-// is permanent.
+// and ErrWriteFailed is permanent.
 func (f *Follower) Poll(ctx context.Context) error {
 	f.pollMutex.Lock()
 	defer f.pollMutex.Unlock()
@@ -191,10 +198,17 @@ func (f *Follower) Poll(ctx context.Context) error {
 		f.poller.headCheckTime = time.Time{}
 	}
 	next, err := f.poller.readSnapshot(ctx, previous)
-	if !errors.Is(err, ErrSourceUnavailable) {
+	if errors.Is(err, ErrWriteFailed) {
+		f.poller.discardUncommitted()
+	}
+	if !isTransient(err) {
 		f.publishPollResult(cmp.Or(next, previous), err)
 	}
 	return err
+}
+
+func isTransient(err error) bool {
+	return errors.Is(err, ErrSourceUnavailable) || errors.Is(err, ErrWriteFailed)
 }
 
 func (f *Follower) publishPollResult(next *Snapshot, failure error) {

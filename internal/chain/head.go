@@ -33,7 +33,7 @@ func (p *poller) checkHead(ctx context.Context, next *Snapshot) (knownHead, erro
 	case head.Hash == known.Hash:
 		return known, nil
 	}
-	blockTime, err := p.source.ReadBlockTime(ctx, head.BlockCount-1)
+	blockTime, err := p.source.ReadBlockTime(ctx, head.BlockCount-1, head.Hash)
 	if err != nil {
 		return known, wrapSourceError(err)
 	}

@@ -71,7 +71,7 @@ func (f *Follower) repairTile(index uint64, root commitment.Hash) ([]commitment.
 	if commitment.ComputeTileRoot(tile) != root {
 		return nil, fmt.Errorf("%w: source contradicts the recorded tile root %s", ErrInvalidChain, root)
 	}
-	return tile, f.store.hashes.writeHashes(index*commitment.TileSize, tile)
+	return tile, wrapWriteError(f.store.hashes.writeHashes(index*commitment.TileSize, tile))
 }
 
 // ComputeRoot returns the root of the first size final blocks.

@@ -45,7 +45,12 @@ type poller struct {
 	blockTimes    *lru.Cache[commitment.Hash, time.Time]
 }
 
-func wrapSourceError(err error) error { return fmt.Errorf("%w: %w", ErrSourceUnavailable, err) }
+func wrapSourceError(err error) error {
+	if errors.Is(err, source.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrInvalidChain, err)
+	}
+	return fmt.Errorf("%w: %w", ErrSourceUnavailable, err)
+}
 
 // readSnapshot returns the successor of previous. Its final hashes are durable.
 func (p *poller) readSnapshot(ctx context.Context, previous *Snapshot) (*Snapshot, error) {
@@ -88,8 +93,13 @@ func (p *poller) updateHashes(ctx context.Context, previous, next *Snapshot, rep
 	if err != nil || next.final == previous.final && head == p.store.head {
 		return err
 	}
-	p.store.head = head
-	return p.store.commitTree(next.final)
+	return p.store.commitTree(next.final, head)
+}
+
+// discardUncommitted makes the next poll write again all that is not durable. After a
+// failed fsync, a later one can succeed without having stored the same data.
+func (p *poller) discardUncommitted() {
+	p.final, p.unlinked = p.store.committed, nil
 }
 
 // confirmByAge makes the unconfirmed blocks of next pending that have reached
@@ -102,7 +112,7 @@ func (p *poller) confirmByAge(ctx context.Context, next *Snapshot) error {
 		blockTime, found := p.blockTimes.Get(hash)
 		if !found {
 			var err error
-			if blockTime, err = p.source.ReadBlockTime(ctx, number); err != nil {
+			if blockTime, err = p.source.ReadBlockTime(ctx, number, hash); err != nil {
 				return wrapSourceError(err)
 			}
 			if now := p.now(); blockTime.After(now) {

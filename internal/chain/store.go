@@ -110,8 +110,9 @@ func (f hashFile) writeHashes(first uint64, hashes []commitment.Hash) error {
 type store struct {
 	prefixPath    string
 	hashes, roots hashFile
-	// head is loaded by loadTree, and stored by commitTree.
-	head knownHead
+	// committed and head are durable. loadTree and commitTree set them.
+	committed *commitment.Tree
+	head      knownHead
 }
 
 func openStore(directory string) (*store, error) {
@@ -126,7 +127,7 @@ func openStore(directory string) (*store, error) {
 	if err != nil {
 		return nil, errors.Join(err, hashes.Close())
 	}
-	return &store{prefixPath: filepath.Join(directory, prefixFileName), hashes: hashes, roots: roots}, nil
+	return &store{prefixPath: filepath.Join(directory, prefixFileName), hashes: hashes, roots: roots, committed: new(commitment.Tree)}, nil
 }
 
 // loadTree reads only the tile roots and the recent hashes, and verifies them
@@ -149,7 +150,7 @@ func (s *store) loadTree() (*commitment.Tree, error) {
 	if tree.Root() != prefix.Root {
 		return nil, fmt.Errorf("%w: stored hashes have root %s, but %s has %s", errCorrupt, tree.Root(), s.prefixPath, prefix.Root)
 	}
-	s.head = prefix.Head
+	s.committed, s.head = tree, prefix.Head
 	return tree, nil
 }
 
@@ -162,12 +163,23 @@ func (s *store) appendHashes(tree *commitment.Tree, hashes []commitment.Hash) (*
 	for offset := range roots {
 		roots[offset], _ = next.GetTileRoot(firstTile + uint64(offset))
 	}
-	return next, errors.Join(s.hashes.writeHashes(tree.Size(), hashes), s.roots.writeHashes(firstTile, roots))
+	return next, wrapWriteError(errors.Join(s.hashes.writeHashes(tree.Size(), hashes), s.roots.writeHashes(firstTile, roots)))
 }
 
-func (s *store) commitTree(tree *commitment.Tree) error {
-	if err := errors.Join(s.hashes.Sync(), s.roots.Sync()); err != nil {
-		return err
+func (s *store) commitTree(tree *commitment.Tree, head knownHead) error {
+	err := errors.Join(s.hashes.Sync(), s.roots.Sync())
+	if err == nil {
+		err = prefixDocument{formatVersion, Prefix{tree.Size(), tree.Root()}, head}.writeFile(s.prefixPath)
 	}
-	return prefixDocument{formatVersion, Prefix{tree.Size(), tree.Root()}, s.head}.writeFile(s.prefixPath)
+	if err == nil {
+		s.committed, s.head = tree, head
+	}
+	return wrapWriteError(err)
+}
+
+func wrapWriteError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrWriteFailed, err)
 }

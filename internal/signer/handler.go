@@ -66,6 +66,7 @@ func newHandler(s *service) http.Handler {
 	})
 	mux.HandleFunc("POST "+rotationsPath, s.serveRotations)
 	mux.HandleFunc("POST "+keyProofPath, s.serveKeyProof)
+	mux.HandleFunc("POST "+tilePath, s.serveTile)
 	return mux
 }
 

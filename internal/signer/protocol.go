@@ -20,6 +20,8 @@ const (
 	rotationsPath = "/v1/rotations"
 	// keyProofPath takes a set ID, and returns the signer's public key and its commitment.ProveKey.
 	keyProofPath = "/v1/key-proof"
+	// tilePath takes a big-endian tile index of 8 bytes, and returns the hashes of that full tile.
+	tilePath = "/v1/tile"
 	// keyProofParameter of rotationsPath is a signer index and its key proof in hexadecimal. It is repeated.
 	keyProofParameter = "key_proof"
 	binaryContentType = "application/octet-stream"

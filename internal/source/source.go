@@ -18,6 +18,9 @@ var ErrTransient = errors.New("a later attempt may succeed")
 // configuration has worked before.
 var ErrRefused = errors.New("the server refused the request")
 
+// ErrCorrupt marks content of the source that fails verification, and would do so again.
+var ErrCorrupt = errors.New("the source is corrupt")
+
 // ErrPruned marks a block that is older than the oldest one that the source keeps.
 var ErrPruned = errors.New("the source lacks old blocks")
 
@@ -45,8 +48,9 @@ type Source interface {
 	// ReadHashes returns the hashes of count blocks starting at first, and the
 	// parent hash of block first. It checks the parent links inside the range.
 	ReadHashes(ctx context.Context, first uint64, count int) (parent ledger.Hash, hashes []ledger.Hash, err error)
-	// ReadBlockTime returns when a block was produced.
-	ReadBlockTime(ctx context.Context, number uint64) (time.Time, error)
+	// ReadBlockTime returns when block number was produced. A source whose reads
+	// can come from several servers fails if that block has another hash.
+	ReadBlockTime(ctx context.Context, number uint64, hash ledger.Hash) (time.Time, error)
 	// ReadBlock returns the canonical bytes of one block.
 	ReadBlock(ctx context.Context, number uint64) (ledger.Block, error)
 	// Close releases the source's files and connections.

@@ -69,7 +69,7 @@ func (s *Source) ReadHashes(_ context.Context, first uint64, count int) (parent 
 }
 
 // ReadBlockTime implements source.Source.
-func (s *Source) ReadBlockTime(ctx context.Context, number uint64) (time.Time, error) {
+func (s *Source) ReadBlockTime(ctx context.Context, number uint64, _ ledger.Hash) (time.Time, error) {
 	_, hashes, err := s.ReadHashes(ctx, number, 1)
 	if err != nil {
 		return time.Time{}, err

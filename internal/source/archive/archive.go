@@ -8,7 +8,9 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"sort"
 	"time"
 
@@ -109,7 +111,7 @@ func (s *Source) ReadBlock(ctx context.Context, number uint64) (block ledger.Blo
 }
 
 // ReadBlockTime implements source.Source.
-func (s *Source) ReadBlockTime(ctx context.Context, number uint64) (time.Time, error) {
+func (s *Source) ReadBlockTime(ctx context.Context, number uint64, _ ledger.Hash) (time.Time, error) {
 	block, err := s.ReadBlock(ctx, number)
 	if err != nil {
 		return time.Time{}, err
@@ -156,6 +158,9 @@ func (s *Source) loadHashChain(ctx context.Context, file *archiveFile) ([]ledger
 	var summary *era.Summary
 	err := s.readFile(ctx, file, func(reader *era.Reader) (err error) {
 		summary, err = reader.VerifyHeaders()
+		if _, isReadError := errors.AsType[*fs.PathError](err); err != nil && !isReadError {
+			return fmt.Errorf("%w (%w)", err, source.ErrCorrupt)
+		}
 		return err
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -107,4 +108,15 @@ func TestDeletedFileIsReported(t *testing.T) {
 	}
 	_, err := opened.ReadBlock(t.Context(), 0)
 	assertErrorContains(t, err, path)
+}
+
+func TestCorruptionAfterOpenIsPermanent(t *testing.T) {
+	const indexSize = 8 + 5*8
+	path := eratest.WriteArchive(t, t.TempDir(), era.FormatEra1, eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 3}))
+	opened := openSource(t, filepath.Dir(path))
+	opened.hashCache.Purge() // Like a file that Open does not verify.
+	eratest.ModifyFile(t, path, func(data []byte) []byte { data[len(data)-indexSize-1]++; return data })
+	if _, _, err := opened.ReadHashes(t.Context(), 0, 1); !errors.Is(err, source.ErrCorrupt) {
+		t.Errorf("error is %v, expected source.ErrCorrupt", err)
+	}
 }

@@ -99,10 +99,13 @@ func (s *Source) ReadHashes(ctx context.Context, first uint64, count int) (paren
 }
 
 // ReadBlockTime implements source.Source.
-func (s *Source) ReadBlockTime(ctx context.Context, number uint64) (time.Time, error) {
+func (s *Source) ReadBlockTime(ctx context.Context, number uint64, hash ledger.Hash) (time.Time, error) {
 	replies, err := s.readHeaders(ctx, number, 1)
 	if err != nil {
 		return time.Time{}, err
+	}
+	if replies[0].hash != hash {
+		return time.Time{}, s.wrapError(number, fmt.Errorf("hash is %s, but an earlier reply had %s", replies[0].hash, hash))
 	}
 	return time.Unix(int64(replies[0].header.Time), 0), nil
 }

@@ -89,8 +89,11 @@ func (s *Source) checkSyncStatus(ctx context.Context, status syncReply, head uin
 	if !status.isObject || status.HighestBlock.value.Uint64() > head+1 {
 		return status.isObject, nil
 	}
-	headTime, err := s.ReadBlockTime(ctx, head)
-	return time.Since(headTime) >= commitment.PendingAge, markTransient(err)
+	replies, err := s.readHeaders(ctx, head, 1)
+	if err != nil {
+		return false, markTransient(err)
+	}
+	return time.Since(time.Unix(int64(replies[0].header.Time), 0)) >= commitment.PendingAge, nil
 }
 
 func (s *Source) applyConfirmations(ctx context.Context, extent source.Extent) (source.Extent, error) {

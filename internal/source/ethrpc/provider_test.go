@@ -110,3 +110,17 @@ func TestWrongRepliesAreRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestBlockTimeIsThatOfTheExpectedBlock(t *testing.T) {
+	opened := openProvider(t, func(*recordedProvider) {})
+	_, hashes, err := opened.ReadHashes(t.Context(), recordedNumber, 1)
+	if err == nil {
+		_, err = opened.ReadBlockTime(t.Context(), recordedNumber, hashes[0])
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := opened.ReadBlockTime(t.Context(), recordedNumber, common.Hash{1}); err == nil {
+		t.Error("the time of a block with another hash was returned")
+	}
+}

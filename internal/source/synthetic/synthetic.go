@@ -108,7 +108,7 @@ func (s *Source) ReadHashes(ctx context.Context, first uint64, count int) (ledge
 
 // ReadBlockTime implements source.Source. It differs from the header's
 // timestamp, which must not depend on Config.StartTime.
-func (s *Source) ReadBlockTime(_ context.Context, number uint64) (time.Time, error) {
+func (s *Source) ReadBlockTime(_ context.Context, number uint64, _ ledger.Hash) (time.Time, error) {
 	return s.GetPublishTime(number), nil
 }
 
