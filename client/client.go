@@ -131,7 +131,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 	c := &Client{options: options, networkID: config.ID, filePolicy: config.Policy(), contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
 	c.bootnodes.Store(new(convertBootnodes(config.Bootnodes)))
 	c.socket.initialize(config.ID, options.WrapSocket)
-	c.fallback.initialize(config.EntryURLs, options.HTTPClient)
+	c.fallback.initialize(c.socket.lifetime, config.EntryURLs, options.HTTPClient)
 	c.finder = bootstrap.Finder{Seeds: config.Seeds, Resolver: options.Resolver, Entries: c.fallback.entries}
 	if options.Resolver == nil {
 		c.finder.Resolver = net.DefaultResolver
@@ -278,6 +278,5 @@ func (c *Client) GetStats() Stats {
 // Close cancels the fetches in progress, closes the socket and writes the state file.
 func (c *Client) Close() error {
 	c.socket.close()
-	c.fallback.closeConnections()
 	return errors.Join(c.saveState(true), c.saveRotations())
 }

@@ -20,6 +20,8 @@ const (
 	retryInterval = time.Minute
 	// maxBulkFetchCount is half of the concurrent requests that a gateway admits from one host.
 	maxBulkFetchCount = 16
+	// maxTrialCount keeps a client of an overloaded mesh from repeating all of its fetches at the entry nodes.
+	maxTrialCount = 8
 )
 
 // fallback is the state of a client's HTTPS route.
@@ -29,9 +31,18 @@ type fallback struct {
 	// ownHTTPClient is nil if the caller has supplied one.
 	ownHTTPClient *http.Client
 	bulkFetches   *semaphore.Weighted
-	// blockedAtBytes is the count of received UDP bytes at which UDP appeared to be blocked, or nil.
-	blockedAtBytes        atomic.Pointer[uint64]
+	// trials limits the fetches that try HTTPS before it is known that UDP is blocked.
+	trials *semaphore.Weighted
+	// block is nil unless UDP has appeared to be blocked.
+	block                 atomic.Pointer[udpBlock]
 	udpRetries, peerQuery intervalGate
+}
+
+// udpBlock has the socket's counters at the time when UDP appeared to be blocked.
+type udpBlock struct {
+	receivedBytes, conclusiveReplies uint64
+	// isPartial is true if short datagrams did arrive.
+	isPartial bool
 }
 
 // intervalGate opens once per retryInterval of the wall clock, which advances during a suspension.
@@ -44,15 +55,16 @@ func (g *intervalGate) claimTurn() bool {
 	return time.Since(time.Unix(last, 0)).Abs() >= retryInterval && g.lastUnixTime.CompareAndSwap(last, time.Now().Unix())
 }
 
-func (f *fallback) initialize(entryURLs []string, httpClient *http.Client) {
+func (f *fallback) initialize(lifetime context.Context, entryURLs []string, httpClient *http.Client) {
 	if len(entryURLs) == 0 {
 		return
 	}
 	if httpClient == nil {
-		httpClient = gatewayclient.NewHTTPClient()
+		httpClient = gatewayclient.NewHTTPClientUntil(lifetime)
 		f.ownHTTPClient = httpClient
 	}
 	f.entries, f.bulkFetches = gatewayclient.NewPool(entryURLs, httpClient), semaphore.NewWeighted(maxBulkFetchCount)
+	f.trials = semaphore.NewWeighted(maxTrialCount)
 }
 
 func (f *fallback) countReceivedBytes() uint64 {
@@ -78,13 +90,16 @@ func (f *fallback) closeConnections() {
 }
 
 // isUDPBlocked turns false with any datagram, even one that arrives after a near entry node has won the race.
+// After a partial block, that takes a datagram of full size, or a fetch over UDP.
 func (c *Client) isUDPBlocked() bool {
-	count := c.fallback.blockedAtBytes.Load()
-	return count != nil && *count == c.socket.counters.ReceivedBytes.Load()
+	block, counters := c.fallback.block.Load(), &c.socket.counters
+	return block != nil && block.conclusiveReplies == counters.ConclusiveReplies.Load() && (block.isPartial || block.receivedBytes == counters.ReceivedBytes.Load())
 }
 
-func (c *Client) markUDPBlocked() {
-	c.fallback.blockedAtBytes.Store(new(c.socket.counters.ReceivedBytes.Load()))
+func (c *Client) markUDPBlocked(isPartial bool) {
+	if counters := &c.socket.counters; !c.isUDPBlocked() {
+		c.fallback.block.Store(&udpBlock{counters.ReceivedBytes.Load(), counters.ConclusiveReplies.Load(), isPartial})
+	}
 }
 
 func (c *Client) fetchOverHTTPS(ctx context.Context, request fetch.Request) (*fetch.Result, error) {

@@ -3,13 +3,18 @@ package client_test
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"path/filepath"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
@@ -173,7 +178,7 @@ func TestSlowUDPDoesNotReachEntryNodes(t *testing.T) {
 		entries := startEntryNodes(t, mesh)
 		reader := entries.newClient(t, mesh)
 		time.AfterFunc(testmesh.RoundTrip/2, func() { entries.isUDPBlocked.Store(true) })
-		time.AfterFunc(5*time.Second, func() { entries.isUDPBlocked.Store(false) })
+		time.AfterFunc(time.Second, func() { entries.isUDPBlocked.Store(false) })
 		measureFetch(t, reader, content.KindBlock, content.ByNumber(1))
 		time.Sleep(time.Second)
 		entries.isUDPBlocked.Store(true)
@@ -185,4 +190,111 @@ func TestSlowUDPDoesNotReachEntryNodes(t *testing.T) {
 		entries.isUDPBlocked.Store(true)
 		measureFetch(t, reader, content.KindBlock, content.ByNumber(3))
 	})
+}
+
+func TestFetchFallsBackAfterItsFirstDatagrams(t *testing.T) {
+	for name, isDropped := range map[string]func(size int, elapsed time.Duration) bool{
+		"UDP is blocked during the fetch": func(_ int, elapsed time.Duration) bool { return elapsed > testmesh.RoundTrip },
+		"large datagrams are dropped":     func(size int, _ time.Duration) bool { return size > 1200 },
+	} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			entries, host, start := startEntryNodes(t, mesh), mesh.AllocateHost(), time.Now()
+			entries.options.WrapSocket = mesh.NewSocketWrapper(host)
+			mesh.SetFilter(func(datagram testmesh.Datagram) bool {
+				return datagram.To.Addr() != host || !isDropped(len(datagram.Data), time.Since(start))
+			})
+			reader := entries.newClient(t, mesh)
+			for number, limit := range []time.Duration{4 * time.Second, time.Second, time.Second} {
+				if elapsed := measureFetch(t, reader, content.KindBlock, content.ByNumber(uint64(number))); elapsed > limit {
+					t.Errorf("fetch %d took %v, expected at most %v", number, elapsed, limit)
+				}
+			}
+		})
+	}
+}
+
+func TestFallbackWorksAfterAnOfflineFetch(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		entries := startEntryNodes(t, mesh)
+		var faults socketFaults
+		entries.options.WrapSocket = faults.newWrapper(entries.options.WrapSocket)
+		reader := entries.newClient(t, mesh)
+		testmesh.RequireNoError(t, fetchHeader(t, reader, 0))
+		time.Sleep(time.Second)
+		faults.isOffline.Store(true)
+		entries.isUnreachable.Store(true)
+		testmesh.RequireError(t, fetchHeader(t, reader, 1), client.ErrLocalNetwork)
+		entries.isUnreachable.Store(false)
+		testmesh.RequireNoError(t, fetchHeader(t, reader, 1))
+	})
+}
+
+// pausingBody delivers 2.8 kB/s, except for a pause of 3 s once the route over UDP has timed out.
+type pausingBody struct {
+	io.ReadCloser
+	readCount int
+}
+
+func (b *pausingBody) Read(buffer []byte) (int, error) {
+	if b.readCount++; b.readCount == 42 {
+		time.Sleep(3 * time.Second)
+	}
+	time.Sleep(250 * time.Millisecond)
+	return b.ReadCloser.Read(buffer[:min(len(buffer), 700)])
+}
+
+type transportFunction func(*http.Request) (*http.Response, error)
+
+func (send transportFunction) RoundTrip(request *http.Request) (*http.Response, error) {
+	return send(request)
+}
+
+func TestLongTransferOverHTTPSSurvivesAPause(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		entries := startEntryNodes(t, mesh)
+		entries.isUDPBlocked.Store(true)
+		mesh.Config.EntryURLs = mesh.Config.EntryURLs[:1]
+		entries.options.HTTPClient.Transport = transportFunction(func(request *http.Request) (*http.Response, error) {
+			response, err := entries.RoundTrip(request)
+			if strings.HasPrefix(request.URL.Path, "/v1/block/") {
+				response.Body = &pausingBody{ReadCloser: response.Body}
+			}
+			return response, err
+		})
+		if elapsed := measureFetch(t, entries.newClient(t, mesh), content.KindBlock, content.ByNumber(1)); elapsed < 15*time.Second {
+			t.Errorf("the transfer took %v, expected it to include the pause", elapsed)
+		}
+	})
+}
+
+func TestStalledFetchesHoldFewConnections(t *testing.T) {
+	for fetchCount, limits := range map[int][2]int64{1: {5, 1}, 200: {12, 8}} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			entries := startEntryNodes(t, mesh)
+			entries.isUDPBlocked.Store(true)
+			for index := range 8 {
+				mesh.Config.EntryURLs = append(mesh.Config.EntryURLs, fmt.Sprint("http://10.9.1.", index))
+			}
+			var openCount atomic.Int64
+			entries.options.HTTPClient.Transport = transportFunction(func(request *http.Request) (*http.Response, error) {
+				openCount.Add(1)
+				defer openCount.Add(-1)
+				<-request.Context().Done()
+				return nil, request.Context().Err()
+			})
+			reader := entries.newClient(t, mesh)
+			var fetches sync.WaitGroup
+			defer fetches.Wait()
+			for range fetchCount {
+				fetches.Go(func() { _ = fetchHeader(t, reader, 0) })
+			}
+			for second := 1; second < 10; second++ {
+				time.Sleep(time.Second)
+				synctest.Wait()
+				if count, limit := openCount.Load(), limits[min(second/5, 1)]; count > limit {
+					t.Errorf("%d fetches have %d open requests after %d s, expected at most %d", fetchCount, count, second, limit)
+				}
+			}
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ const (
 	suspensionDelay = 2 * time.Second
 	// fallbackTokens is the first wave of the lookup that an entry node makes.
 	fallbackTokens = 4
+	// minTransferSize exceeds the replies without a payload of one fetch over HTTPS.
+	minTransferSize = 16 << 10
 	// maxOutcomeCount is one unread outcome for each route, and one of an attempt that ended as it was abandoned.
 	maxOutcomeCount = 3
 )
@@ -42,8 +45,10 @@ type route struct {
 	countReceived func() uint64
 
 	// cancel is nil unless the route is running.
-	cancel        context.CancelFunc
-	receivedCount uint64
+	cancel context.CancelFunc
+	// startTime is when it last started, with countReceived at initialCount.
+	startTime                   time.Time
+	initialCount, receivedCount uint64
 	// lastReceipt is zero until something has arrived.
 	lastReceipt time.Time
 	// err is set once the route has failed.
@@ -72,17 +77,20 @@ type race struct {
 	request    fetch.Request
 	startTime  time.Time
 	udp, https route
-	outcomes   chan outcome
-	tasks      sync.WaitGroup
+	// datagrams counts all received bytes, while udp counts only the replies that show that a payload can arrive.
+	datagrams route
+	outcomes  chan outcome
+	tasks     sync.WaitGroup
 	// lookupDuration is how long the first seed took to resolve, or 0.
 	lookupDuration atomic.Int64
 
 	// The seeds are asked at seedTime unless the payload counter has passed initialPayloadBytes.
-	seedTime                          time.Time
-	initialPayloadBytes               uint64
-	foundSeeds                        chan []wire.Contact
-	hasResolvedSeeds, hasAskedEntries bool
-	wasSuspended, isFallbackPaid      bool
+	seedTime                              time.Time
+	initialPayloadBytes                   uint64
+	foundSeeds                            chan []wire.Contact
+	hasResolvedSeeds, hasAskedEntries     bool
+	wasSuspended, isFallbackPaid, isTrial bool
+	fallbackBackoff                       time.Duration
 	// lateness is the most by which a timer of the race was late.
 	lateness time.Duration
 }
@@ -93,7 +101,8 @@ func (c *Client) fetchOnAnyRoute(ctx context.Context, request fetch.Request) (*f
 		// The channel holds both addresses of each seed, and an entry node's list.
 		r := &race{client: c, request: request, startTime: time.Now(), outcomes: make(chan outcome, maxOutcomeCount), foundSeeds: make(chan []wire.Contact, 2*len(c.finder.Seeds)+1)}
 		r.request.LateSeeds = r.foundSeeds
-		r.udp = route{fetchPiece: c.fetchOverUDP, countReceived: c.socket.counters.ReceivedBytes.Load}
+		r.udp = route{fetchPiece: c.fetchOverUDP, countReceived: c.socket.counters.ConclusiveReplies.Load}
+		r.datagrams = route{countReceived: c.socket.counters.ReceivedBytes.Load}
 		r.https = route{countReceived: c.fallback.countReceivedBytes}
 		if c.finder.Entries != nil && request.Key.Kind != content.KindTile {
 			r.https.fetchPiece = c.fetchOverHTTPS
@@ -113,6 +122,7 @@ func isRouteFailure(err error) bool {
 func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer r.closeUnusedConnections()
+	defer r.endTrial()
 	defer r.tasks.Wait() // No trace event may follow the fetch.
 	defer cancel()
 	if r.request.PayloadBytes == nil {
@@ -124,10 +134,10 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 	r.seedTime = time.Now().Add(seedCheckCount * checkInterval)
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
-	for now := time.Now(); !r.hasFailed(now); r.adjustRoutes(ctx, now) {
+	for now := r.startTime; !r.hasFailed(now); r.adjustRoutes(ctx, now) {
 		var ended outcome
 		var fallbackTimeout <-chan time.Time
-		if delay := r.getFallbackTime().Sub(now); delay > 0 && r.lookupDuration.Load() > 0 {
+		if delay := time.Until(r.getFallbackTime()); delay > 0 && r.lookupDuration.Load() > 0 {
 			fallbackTimeout = time.After(delay)
 		}
 		var dueTime time.Time
@@ -139,13 +149,17 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 		}
 		r.lateness = max(r.lateness, time.Since(dueTime))
 		// The wall clock, unlike the monotonic one, advances while a device sleeps.
-		r.wasSuspended = r.wasSuspended || time.Since(now.Round(0)) > checkInterval+suspensionDelay
+		previousTime := now.Round(0)
 		now = time.Now()
+		r.wasSuspended = r.wasSuspended || now.Sub(previousTime) > checkInterval+suspensionDelay
+		r.datagrams.observeReceipts(now)
 		r.udp.observeReceipts(now)
 		r.https.observeReceipts(now)
 		if ended.route != nil && !isRouteFailure(ended.err) {
-			if ended.route == &r.https && !r.udp.isLive(now) {
-				r.client.markUDPBlocked()
+			if ended.route == &r.udp {
+				r.client.fallback.block.Store(nil)
+			} else if !r.isUDPLive(now) {
+				r.client.markUDPBlocked(r.datagrams.isLive(now))
 				r.askEntryNodes() // The silence may also mean that every known node has left.
 			}
 			return ended.result, ended.err
@@ -156,7 +170,13 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 	return nil, r.explainFailure()
 }
 
+// isUDPLive trusts short datagrams only at the start of a fetch, because a path may drop the others.
+func (r *race) isUDPLive(now time.Time) bool {
+	return r.udp.isLive(now) || r.udp.err == nil && r.datagrams.isLive(now) && now.Sub(r.startTime) < stallDelay && !r.client.isUDPBlocked()
+}
+
 func (r *race) startPreferredRoutes(ctx context.Context) {
+	r.datagrams.receivedCount = r.datagrams.countReceived()
 	r.udp.receivedCount, r.https.receivedCount = r.udp.countReceived(), r.https.countReceived()
 	if r.client.isUDPBlocked() {
 		r.startRoute(ctx, &r.https)
@@ -174,6 +194,7 @@ func (r *race) startRoute(ctx context.Context, started *route) {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	started.startTime, started.initialCount = time.Now(), started.countReceived()
 	abandoned := make(chan struct{})
 	started.cancel = func() {
 		close(abandoned)
@@ -193,11 +214,12 @@ func (r *race) startRoute(ctx context.Context, started *route) {
 func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
 	switch {
 	case r.hasFailed(now):
-	case r.udp.isLive(now):
+	case r.isUDPLive(now):
 		// Entry nodes are few, so a slow first answer over UDP must not cost them a transfer.
 		if r.startRoute(ctx, &r.udp); r.https.cancel != nil && !r.https.isLive(now) {
 			r.https.cancel()
 			r.https.cancel = nil
+			r.endTrial()
 			r.closeUnusedConnections()
 		}
 		// Contacts that answer may all be colluding, so a lack of payload also needs the seeds.
@@ -216,23 +238,37 @@ func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
 
 // isFallbackDue tells blocked UDP from slow UDP. In an overload, the few entry nodes would only repeat each fetch.
 func (r *race) isFallbackDue(now time.Time) bool {
-	if r.udp.err != nil || !r.udp.lastReceipt.IsZero() || now.Before(r.getFallbackTime()) {
-		return r.udp.err != nil
+	if r.udp.err != nil || r.client.isUDPBlocked() {
+		return true
+	}
+	if now.Before(r.getFallbackTime().Add(r.fallbackBackoff)) {
+		return false
 	}
 	if !r.isFallbackPaid {
 		// The fallback is an extra request. Without tokens, it waits for a backoff.
 		allowance := retry.Allowance{Budget: &r.client.fetcher.Budget}
 		if r.isFallbackPaid = true; allowance.TakeTokens(fallbackTokens, fallbackTokens) == 0 {
-			r.startTime = r.startTime.Add(allowance.StartBackoff(stallDelay))
+			r.fallbackBackoff = allowance.StartBackoff(stallDelay)
 			return false
 		}
 	}
-	return true
+	if r.https.fetchPiece == nil {
+		return true
+	}
+	r.isTrial = r.isTrial || r.client.fallback.trials.TryAcquire(1)
+	return r.isTrial
+}
+
+func (r *race) endTrial() {
+	if r.isTrial {
+		r.isTrial = false
+		r.client.fallback.trials.Release(1)
+	}
 }
 
 func (r *race) getFallbackTime() time.Time {
-	if r.udp.receivedCount > 0 {
-		return r.startTime.Add(stallDelay)
+	if r.datagrams.receivedCount > 0 {
+		return cmp.Or(r.udp.lastReceipt, r.startTime).Add(stallDelay)
 	}
 	return r.startTime.Add(min(max(2*time.Duration(r.lookupDuration.Load())+farSeedDelay, minFallbackDelay)+wakeupCount*r.lateness, stallDelay))
 }
@@ -247,17 +283,21 @@ func (r *race) closeUnusedConnections() {
 func (r *race) hasFailed(now time.Time) bool {
 	switch {
 	case errors.Is(r.udp.err, ErrLocalNetwork):
-		return r.https.fetchPiece == nil || r.https.err != nil || r.https.cancel != nil && r.client.finder.Entries.IsUnreachable()
+		return r.https.fetchPiece == nil || r.https.err != nil || r.https.cancel != nil && r.client.finder.Entries.IsUnreachable(r.https.startTime)
 	case r.udp.err != nil:
-		return r.https.cancel == nil || !r.https.isLive(now)
+		// A transfer has its own timeout, which a pause must not shorten.
+		return r.https.cancel == nil || !r.https.isLive(now) && r.https.receivedCount < r.https.initialCount+minTransferSize
 	default:
-		return r.https.err != nil && (r.udp.cancel == nil || !r.udp.isLive(now))
+		return r.https.err != nil && (r.udp.cancel == nil || !r.isUDPLive(now))
 	}
 }
 
 func (r *race) explainFailure() error {
 	if r.udp.err != nil && r.https.err != nil {
 		return fmt.Errorf("%w; over HTTPS: %w", r.udp.err, r.https.err)
+	}
+	if r.udp.err != nil && r.https.cancel != nil {
+		return fmt.Errorf("%w; over HTTPS: no entry node has delivered it", r.udp.err)
 	}
 	return errors.Join(r.udp.err, r.https.err)
 }

@@ -110,7 +110,7 @@ func (c *Client) loadState() error {
 	c.socket.sessions.ImportTokens(slices.DeleteFunc(state.Tokens, func(token transport.SavedToken) bool { return token.ReceivedAt.After(time.Now()) }))
 	c.fetcher.RestoreLinkEstimates(state.Link)
 	if state.IsUDPBlocked {
-		c.markUDPBlocked()
+		c.markUDPBlocked(false)
 	}
 	return nil
 }

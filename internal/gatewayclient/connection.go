@@ -84,10 +84,15 @@ func (w progressWriter) Write(data []byte) (int, error) {
 // NewHTTPClient returns a client that sends nothing while idle. It uses HTTP/1.1,
 // where a canceled request closes its connection, so one that a change of the
 // device's address has broken is not used twice.
-func NewHTTPClient() *http.Client {
+func NewHTTPClient() *http.Client { return NewHTTPClientUntil(context.Background()) }
+
+// NewHTTPClientUntil is NewHTTPClient for a client whose connections all close when lifetime ends.
+func NewHTTPClientUntil(lifetime context.Context) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		Proxy:                  http.ProxyFromEnvironment,
-		DialContext:            (&net.Dialer{Timeout: connectTimeout, KeepAlive: -1}).DialContext,
+		Proxy: http.ProxyFromEnvironment,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return dialUntil(lifetime, ctx, network, address)
+		},
 		TLSClientConfig:        &tls.Config{ClientSessionCache: tls.NewLRUClientSessionCache(0)},
 		TLSHandshakeTimeout:    connectTimeout,
 		IdleConnTimeout:        idleConnectionTimeout,
@@ -119,7 +124,7 @@ func (c httpConnection) exchangeRequest(ctx context.Context, request Request, no
 	if err != nil {
 		return Response{}, err
 	}
-	response, err := c.client.Do(httpRequest)
+	response, err := sendHTTPRequest(c.client, httpRequest)
 	if err != nil {
 		return Response{}, err
 	}

@@ -1,6 +1,9 @@
 package gatewayclient
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // These are the constants of sdk/js/src/mesh/peer.ts, which gives their reasons.
 const (
@@ -27,6 +30,9 @@ type Peer struct {
 	roundTrip time.Duration
 	// probeDeadline is when the probe in progress becomes late. It is zero without one.
 	probeDeadline time.Time
+	// cancelProbe is nil unless a probe is in progress and has not been canceled.
+	cancelProbe context.CancelFunc
+	failedAt    time.Time
 }
 
 // isLive reports whether the peer has shown that it can answer a request of startTime.
@@ -65,7 +71,7 @@ func (p *Peer) recordFailure() {
 	if time.Now().After(p.demotedUntil) {
 		p.failureCount++
 	}
-	p.demotedUntil = time.Now().Add(demotionTime)
+	p.failedAt, p.demotedUntil = time.Now(), time.Now().Add(demotionTime)
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {

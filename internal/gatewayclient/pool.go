@@ -106,11 +106,13 @@ func (p *Pool) CountPeers() (count int) {
 	return count
 }
 
-// IsUnreachable reports whether the latest request to every peer has failed, and none is in progress.
-func (p *Pool) IsUnreachable() bool {
+// IsUnreachable reports whether the latest request to every peer has failed since startTime, and none is in progress.
+func (p *Pool) IsUnreachable(startTime time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return !slices.ContainsFunc(p.peers, func(peer *Peer) bool { return peer.failureCount == 0 || peer.activeCount > 0 })
+	return !slices.ContainsFunc(p.peers, func(peer *Peer) bool {
+		return peer.failureCount == 0 || peer.failedAt.Before(startTime) || peer.activeCount > 0
+	})
 }
 
 // PeerStatus is a snapshot of a peer's recent behavior.
@@ -144,7 +146,13 @@ func (p *Pool) ProbePeer(ctx context.Context, peer *Peer) {
 func (p *Pool) probePeer(ctx context.Context, peer *Peer, startTime time.Time) {
 	if now := time.Now(); !peer.isProbed() && !peer.isLive(startTime) {
 		peer.probeDeadline = now.Add(peer.getTimeout(now))
-		go p.runProbe(cmp.Or(p.Lifetime, ctx), peer, now, peer.countRoundTrips(now))
+		parent := cmp.Or(p.Lifetime, ctx)
+		ctx, cancel := context.WithTimeout(parent, silenceTimeout)
+		peer.cancelProbe = cancel
+		go func(roundTripCount float64) {
+			defer cancel()
+			p.runProbe(parent, ctx, peer, now, roundTripCount)
+		}(peer.countRoundTrips(now))
 	}
 }
 
@@ -154,9 +162,7 @@ func SendPing(ctx context.Context, peer *Peer) error {
 	return err
 }
 
-func (p *Pool) runProbe(parent context.Context, peer *Peer, startTime time.Time, roundTripCount float64) {
-	ctx, cancel := context.WithTimeout(parent, silenceTimeout)
-	defer cancel()
+func (p *Pool) runProbe(parent, ctx context.Context, peer *Peer, startTime time.Time, roundTripCount float64) {
 	err := p.SendProbe(ctx, peer)
 	isLive := false
 	p.update(func() {
@@ -166,7 +172,7 @@ func (p *Pool) runProbe(parent context.Context, peer *Peer, startTime time.Time,
 		} else if parent.Err() == nil || peer.isSilent(now) && !peer.isLive(startTime) {
 			peer.recordFailure()
 		}
-		peer.probeDeadline, isLive = time.Time{}, peer.isLive(startTime)
+		peer.probeDeadline, peer.cancelProbe, isLive = time.Time{}, nil, peer.isLive(startTime)
 		p.notifyQueries()
 	})
 	if p.OnProbe != nil && parent.Err() == nil {

@@ -83,6 +83,8 @@ type operation struct {
 	// backoffEnd is zero without a backoff.
 	startedAt, progressedAt, backoffEnd time.Time
 	lastErr                             error
+	// hasFailedLookup is true once a peer has answered that it could not get the piece in time. The link is then not the cause of the delay.
+	hasFailedLookup bool
 }
 
 // RunQuery asks one peer, probes the next ones, and asks a live one whenever an answer
@@ -148,7 +150,7 @@ func (o *operation) recordWitness(latency time.Duration) {
 
 func (o *operation) findNextCheckTime(now time.Time) time.Time {
 	// Arriving responses change these times, and race each other.
-	times := []time.Time{now.Add(o.pool.downlink.getHedgeDelay()), o.backoffEnd, o.progressedAt.Add(o.ProgressTimeout)}
+	times := []time.Time{now.Add(o.pool.downlink.getHedgeDelay()), o.backoffEnd, o.startedAt.Add(stallTimeout), o.progressedAt.Add(o.ProgressTimeout)}
 	for peer := range o.histories {
 		times = append(times, peer.probeDeadline, peer.busyUntil)
 	}
@@ -165,6 +167,9 @@ func (o *operation) listCandidates(now time.Time) []*Peer {
 }
 
 func (o *operation) reviewAttempts(ctx context.Context, now time.Time) {
+	if o.isStalled(now) {
+		o.cancelLateProbes(now)
+	}
 	candidates := o.listCandidates(now)
 	for _, current := range o.attempts {
 		isOutrun := slices.ContainsFunc(candidates, func(peer *Peer) bool { return peer.lastReceived.After(current.startedAt) })
@@ -196,7 +201,7 @@ func (o *operation) advanceRequests(ctx context.Context, now time.Time) {
 		}
 	}
 	for _, peer := range o.selectPeers(overdueCount > 0, now) {
-		if missingCount == 0 || o.freeCount == 0 && o.allowance.TakeTokens(requestTokens, requestTokens) == 0 {
+		if missingCount == 0 || o.isStalled(now) && len(o.attempts) > 0 || o.freeCount == 0 && o.allowance.TakeTokens(requestTokens, requestTokens) == 0 {
 			break
 		}
 		if o.SizeLimit > MaxControlSize { // A far peer would still send the whole payload.
@@ -221,7 +226,7 @@ func (o *operation) selectPeers(isHedge bool, now time.Time) []*Peer {
 	awaitsProbe := slices.ContainsFunc(candidates, func(peer *Peer) bool { return !o.getHistory(peer).wasProbed || peer.isProbed() })
 	// While one request tries a peer of unknown distance, concurrent ones wait for the probes. Otherwise most would be sent twice.
 	mustWait := slices.ContainsFunc(candidates, func(peer *Peer) bool { return peer.activeCount > 0 }) && candidates[0].roundTrip == 0
-	if o.freeCount > 0 && !isHedge && !mustWait || len(live) == 0 && !awaitsProbe {
+	if o.freeCount > 0 && !isHedge && !mustWait && !o.isStalled(now) || len(live) == 0 && !awaitsProbe {
 		return candidates
 	}
 	return live
@@ -241,6 +246,9 @@ func (o *operation) probeSpares(ctx context.Context, now time.Time) {
 		count = o.pool.WideProbeCount
 	}
 	for _, peer := range spares[:min(count, len(spares))] {
+		if !peer.isProbed() && !o.claimProbe(now) {
+			return
+		}
 		o.getHistory(peer).wasProbed = true
 		o.pool.probePeer(ctx, peer, o.startedAt)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
@@ -36,7 +37,9 @@ func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 		case <-ctx.Done():
 		}
 	}()
-	o.pool.probePeer(parent, peer, now)
+	if !o.isStalled(now) {
+		o.pool.probePeer(parent, peer, now)
+	}
 }
 
 // recordBytes runs on the goroutine of the request, whose context is ctx.
@@ -89,6 +92,23 @@ func (o *operation) restartTimeouts(now time.Time) {
 	}
 }
 
+// restartQueuedTimeouts is for a finished query, whose response may have been too short to occupy the link.
+func (o *operation) restartQueuedTimeouts(now time.Time) {
+	for follower := range o.iterateFollowers {
+		if !follower.hasFailedLookup {
+			follower.progressedAt = now
+		}
+	}
+}
+
+// recordFailedLookup takes back the time that other queries have granted since a began.
+func (o *operation) recordFailedLookup(a *attempt) {
+	if !o.hasFailedLookup && len(o.progressSizes) == 0 && a.firstByteAt.Sub(a.startedAt) < maxLookupTime+silenceTimeout {
+		o.progressedAt = timing.GetEarlier(o.progressedAt, a.startedAt)
+	}
+	o.hasFailedLookup = true
+}
+
 func (o *operation) endAttempt(a *attempt) {
 	a.cancel()
 	delete(o.attempts, a.peer)
@@ -131,8 +151,10 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 		}
 		if isFinal {
 			o.allowance.Budget.RecordSuccess()
-			o.restartTimeouts(time.Now())
-		} else if response.Status != http.StatusGatewayTimeout && !history.isWitness {
+			o.restartQueuedTimeouts(time.Now())
+		} else if response.Status == http.StatusGatewayTimeout {
+			o.recordFailedLookup(a)
+		} else if !history.isWitness {
 			history.isWitness = true
 			o.recordWitness(time.Since(a.startedAt))
 		}

@@ -146,6 +146,9 @@ func (e *Endpoint) receiveReply(datagram []byte, arrivalTime time.Time) bool {
 	if addressToken != nil {
 		e.sessions.setToken(call.peer.PublicKey, *addressToken, time.Now())
 	}
+	if ok && (len(fragment.Data) == FragmentSize || fragment.IsBusy()) {
+		e.counters.ConclusiveReplies.Add(1)
+	}
 	fragment.ArrivalTime = arrivalTime
 	return ok && call.receiveFragment(fragment)
 }

@@ -67,6 +67,8 @@ type Counters struct {
 	// SentBytes and ReceivedBytes include IP and UDP headers.
 	SentBytes, ReceivedBytes       atomic.Uint64
 	SentRequests, ReceivedRequests atomic.Uint64
+	// ConclusiveReplies are the authenticated fragments of full size, which show that the path carries payloads, and the signals that a peer is busy.
+	ConclusiveReplies atomic.Uint64
 	// MalformedMessages are oversized, truncated, undecryptable, or of another version or network.
 	MalformedMessages atomic.Uint64
 	// ForeignRequest is the latest request of this network with another protocol version, or nil.

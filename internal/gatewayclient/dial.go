@@ -1,0 +1,68 @@
+package gatewayclient
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+)
+
+// A pooled connection that carries no response for maxReusedSilence may have been broken by a change of address.
+const maxReusedSilence = silenceTimeout - time.Second
+
+// handshakeKey is the context key of a channel that is closed when a request abandons its
+// handshake. Package http passes a request's values to the dialer, but not its cancellation.
+type handshakeKey struct{}
+
+// boundConnection is closed at the end of its lifetime, or when its handshake is abandoned.
+type boundConnection struct {
+	net.Conn
+	unbind func()
+}
+
+func (c boundConnection) Close() error {
+	c.unbind()
+	return c.Conn.Close()
+}
+
+func dialUntil(lifetime, ctx context.Context, network, address string) (net.Conn, error) {
+	bound, cancel := context.WithCancel(lifetime)
+	abandoned, _ := ctx.Value(handshakeKey{}).(chan struct{})
+	go func() {
+		select {
+		case <-abandoned:
+			cancel()
+		case <-bound.Done():
+		}
+	}()
+	ctx, cancelDial := context.WithCancel(ctx)
+	defer cancelDial()
+	defer context.AfterFunc(bound, cancelDial)()
+	connection, err := (&net.Dialer{Timeout: connectTimeout, KeepAlive: -1}).DialContext(ctx, network, address)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	context.AfterFunc(bound, func() { _ = connection.Close() })
+	return boundConnection{connection, cancel}, nil
+}
+
+// sendHTTPRequest releases the connections that silence has discredited: the handshake
+// of a request that never got one, or the idle ones beside a reused one that was dead.
+func sendHTTPRequest(client *http.Client, request *http.Request) (*http.Response, error) {
+	var obtained atomic.Pointer[httptrace.GotConnInfo]
+	abandoned := make(chan struct{})
+	ctx := httptrace.WithClientTrace(context.WithValue(request.Context(), handshakeKey{}, abandoned), &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) { obtained.Store(&info) },
+	})
+	startTime := time.Now()
+	response, err := client.Do(request.WithContext(ctx))
+	if info, silence := obtained.Load(), time.Since(startTime); err != nil && info == nil && silence >= initialTimeout {
+		close(abandoned)
+	} else if err != nil && info != nil && info.Reused && silence >= maxReusedSilence {
+		client.CloseIdleConnections()
+	}
+	return response, err
+}

@@ -1,0 +1,11 @@
+# F64: timeouts and connections over HTTPS
+
+**Found by:** An independent, model-run test of the Go client.
+
+**Symptom.** A pause of 3 s ended a long transfer, fetches failed after a change of address, other fetches restarted a timeout, and `Close` left sockets open.
+
+**Cause.** Once UDP had timed out, 2.5 s of silence ended HTTPS too. Each request used up one dead pooled connection. Any finished query restarted the timeout of later ones. A request could start after `Close` had closed the idle connections.
+
+**Fix.** A route that has received 16 KiB runs to its own timeout, and the error names both routes. A reused connection that stays silent closes the idle ones. Finished queries no longer extend one whose entry node has reported a failed lookup. Connections end with the client. The one unexplained timeout in 102,109 fetches has not been repeated, so it is not known to be among these.
+
+**Test.** `TestLongTransferOverHTTPSSurvivesAPause`, `TestOneDeadPooledConnectionDiscardsTheOthers`, `TestFinishedQueriesDoNotExtendOneWhoseLookupsFail`, `TestHandshakeEndsWithItsRequestOrItsClient`.
