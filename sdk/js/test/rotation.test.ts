@@ -10,6 +10,7 @@ import { decodeCheckpoint } from '../src/verify/checkpoint.js';
 import { SignerChain } from '../src/verify/rotation.js';
 import { PACKAGE_DIRECTORY, readJson, REPLY_HEADERS, startServer } from './fixtures.js';
 import { computeBlockHash, createClient as createLedgerClient, createGateway, createGateways } from './gateways.js';
+import { expectFailure } from './known-issue.js';
 
 /** commitment/rotation_test.go documents the format. */
 const { networks, checkpoints, vectors } = readJson(PACKAGE_DIRECTORY, '../../commitment/testdata/rotations.json') as {
@@ -132,6 +133,13 @@ test('a client keeps asking for rotations until a majority has answered, and the
     }, { name: 'UnavailableError' });
     client.close();
   }
+});
+
+test('forgers that are the only entry nodes to answer', async () => {
+  const client = await createLedgerClient([FORGER, { ...HONEST_GROUP, is_silent: true }].flatMap(createGateways), { timeoutMs: 5000 });
+  const hash = await client.fetchPiece('header', 2).then((piece) => piece.hash, () => undefined);
+  client.close();
+  await expectFailure('F20', () => assert.notEqual(hash, computeBlockHash(2, 0)));
 });
 
 test('a second successor is an error, also after a restart', async () => {
