@@ -11,3 +11,5 @@
 **Cost.** If foreign files have taken the reserved space, the directory holds up to one more pack during each such rewrite.
 
 **Test.** `TestPackedRecordsAreRemovableBesideForeignFile` fails at 9774ee6. On real processes, one run returned below the cap with 717 evictions.
+
+**The flood.** A batch of evictions that deleted nothing was repeated each second, with all its challenges. It now has the backoff of trims, up to 40 s. `TestFailingEvictionsBackOff` shows it.

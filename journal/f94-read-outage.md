@@ -6,8 +6,9 @@
 
 **Cause.** The records left the index, but the pack stayed refillable, and the refill took them for dead.
 
-**Fix.** An unreadable pack is no longer refillable, so its file stays until the next start indexes it.
+**Fix.** An unreadable pack is no longer refillable, so its file stays until it can be indexed again.
 
-**Cost.** The pack stays charged, and is not served, until then.
+**Recovery.** That left the pack unserved until a restart, and a record with its own file was charged twice once repair had replaced it. The store now lists such files, releases the
+charge of a replaced one, and reads the others again after 10 s and then at doubling intervals. `TestRecordsReturnAfterReadOutage` shows both.
 
 **Test.** `TestPackSurvivesReadOutage`.

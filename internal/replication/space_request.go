@@ -32,9 +32,9 @@ func (a *Archive) GetRequestedBytes(now time.Time) int64 {
 	return a.getSpaceRequest(now).size
 }
 
-// requestSpace asks for room for a verified record of encodedSize bytes, unless another request is pending.
+// requestSpace asks for room for a verified record of encodedSize bytes, unless another request is pending or the node frees space anyway.
 func (a *Archive) requestSpace(id content.ID, encodedSize int, now time.Time) {
-	if a.GetRequestedBytes(now) == 0 {
+	if a.GetRequestedBytes(now) == 0 && !a.GetFill().NeedsSpace() {
 		a.spaceRequest.Store(&spaceRequest{id, a.EstimateSize(encodedSize), now.Add(spaceRequestLifetime)})
 	}
 }

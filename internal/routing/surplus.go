@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -32,8 +33,18 @@ func (t *Table) markSurplus() {
 	subnets := placement.SubnetCounter{Limits: t.limits}
 	var neighbors []*Peer
 	var addresses []netip.Addr
-	for _, peer := range t.getPrefixPeers(t.self, t.depth) {
-		if peer.isSurplus = false; subnets.IsLimited(peer.getHost()) {
+	peers := t.getPrefixPeers(t.self, t.depth)
+	newestTimes := make(map[netip.AddrPort]time.Time, len(peers))
+	for _, peer := range peers {
+		if peer.FirstSeen.After(newestTimes[peer.Address]) {
+			newestTimes[peer.Address] = peer.FirstSeen
+		}
+	}
+	for _, peer := range peers {
+		// A node that restarts with an empty disk has a new key, and its old one is usable until a probe fails.
+		newestTime := newestTimes[peer.Address]
+		peer.isSurplus = peer.DownSince.IsZero() && peer.FirstSeen.Before(newestTime) && peer.LastSeen.Before(newestTime)
+		if !peer.isSurplus && subnets.IsLimited(peer.getHost()) {
 			neighbors, addresses = append(neighbors, peer), append(addresses, peer.getHost())
 		}
 	}

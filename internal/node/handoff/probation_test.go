@@ -17,9 +17,9 @@ func isOnProbation(asked *testmesh.Node) bool {
 func TestEmptyMeshStartsNoLateProbation(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		mesh.Config.TargetCopies = network.SavedCopies
-		mesh.StartNodes(20, func(config *node.Config) { config.InitialUptime = 50 * time.Minute })
-		younger := mesh.StartNodes(12, nil)
-		time.Sleep(15 * time.Minute)
+		mesh.StartNodes(26, func(config *node.Config) { config.InitialUptime = 58 * time.Minute })
+		younger := mesh.StartNodes(4, nil)
+		time.Sleep(20 * time.Minute)
 		testmesh.RequireEqual(t, "index of a node on probation", slices.IndexFunc(younger, isOnProbation), -1)
 	})
 }
@@ -29,8 +29,8 @@ func TestProbationEndsAsAnnounced(t *testing.T) {
 		const uptime = 61 * time.Minute
 		mesh.Config.TargetCopies = network.SavedCopies
 		mesh.StartNodes(3*network.SavedCopies+1, func(config *node.Config) { config.InitialUptime = uptime })
-		added := mesh.StartNodes(1, nil)[0]
-		time.Sleep(uptime - time.Minute)
+		added := mesh.StartNodes(1, func(config *node.Config) { config.InitialUptime = uptime - 20*time.Minute })[0]
+		time.Sleep(19 * time.Minute)
 		testmesh.RequireEqual(t, "probation before its end", isOnProbation(added), true)
 		testmesh.WaitUntil(t, 5*time.Minute, "the probation has ended", func() bool { return !isOnProbation(added) })
 	})

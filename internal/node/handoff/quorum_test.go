@@ -129,3 +129,18 @@ func TestQuorumHasHysteresis(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartsWithNewKeysDoNotInflateMeshSize(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const nodeCount = 12
+		nodes := mesh.StartNodes(nodeCount, nil)
+		time.Sleep(30 * time.Second)
+		for _, replaced := range nodes[2:] {
+			replaced.Stop()
+			replaced.Config.DataDirectory = filepath.Join(t.TempDir(), "empty")
+			replaced.Start()
+		}
+		time.Sleep(time.Minute)
+		testmesh.RequireEqual(t, "KnownNodeCount", nodes[0].FetchStatus().KnownNodeCount, nodeCount)
+	})
+}

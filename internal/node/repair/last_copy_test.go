@@ -1,12 +1,16 @@
 package repair_test
 
 import (
+	"context"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -25,6 +29,27 @@ func TestLastHolderRepairsOverSlowUplink(t *testing.T) {
 			waitForCopies(t, 5*time.Minute, others, 1, history.Records...)
 		})
 	}
+}
+
+func TestStarvedOfferUsesUrgentThrottle(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		newThrottle := func(bytesPerSecond int) transport.Throttle {
+			return func(_ context.Context, _ netip.AddrPort, byteCount int) (int, error) {
+				grantedCount := min(byteCount, 1000)
+				time.Sleep(time.Duration(grantedCount) * time.Second / time.Duration(bytesPerSecond))
+				return grantedCount, nil
+			}
+		}
+		receiver, history, sender := mesh.StartNodes(2, nil)[0], testmesh.NewLedger(t, mesh.Signers, 1, 1, 100_000), mesh.Requester.Sender
+		sender.Throttle = newThrottle(2000)
+		result, err := sender.Offer(t.Context(), receiver.Contact, history.State, testmesh.NewItems(history.Records...), false)
+		testmesh.RequireEqual(t, "failure due to the throttle", err != nil && result.Pace.IsThrottled(), true)
+
+		sender.UrgentThrottle = newThrottle(20_000)
+		result, err = sender.Offer(t.Context(), receiver.Contact, history.State, testmesh.NewItems(history.Records...), false)
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "outcome", result.Outcomes[0], replication.OutcomeConfirmed)
+	})
 }
 
 func TestLateNodeRepairsLastCopyAtOnce(t *testing.T) {

@@ -215,6 +215,9 @@ func (r *Repairer) applyPlan(current *pass, neighborhood *region, planned *page,
 		}
 	}
 	r.planOffers(current, neighborhood, planned, slot)
+	if tracked.remotePlanTime = 0; neighborhood != r.regions[0] && plan.IsSettled() && len(plan.Holders) >= neighborhood.TargetCopies {
+		tracked.remotePlanTime = r.pages.encodeTime(current.now)
+	}
 	// A crowd of holders must not lower a record's precedence.
 	tracked.copyCount = uint8(min(copyCount, neighborhood.TargetCopies))
 	if copyCount < neighborhood.TargetCopies {
