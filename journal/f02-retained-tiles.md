@@ -10,9 +10,11 @@ Found by independent, model-run tests of publishing, storage and the operator's 
   the proof. A state that jumps carries the skipped tiles, and gossip passes them on. An owner without space retains and serves its tiles.
   A holder that has neither proof nor tile withdraws the block with a new epoch, accepts a proven copy, fetches each missing tile once per
   pass, and names the oldest in its status.
+- **Recovery.** A bridge whose source lacks a requested tile gets it from a signer. With real processes, 12 nodes that 9774ee6 had left with
+  200 unprovable blocks served them again after an upgrade and one bridge run on a source without those blocks.
 - **Rejected.** Publishing the skipped tile only as a record: a bridge that dies after its first delivery leaves no copy of it. Testing
   provability in `IsConfirmable` without a new epoch: neighbors would ban the holder.
 - **Cost.** 8 KiB of memory and disk per retained tile, and up to 280 kB more in a state that jumps. A node with a full disk that restarts
   has only its stored state, and fetches later tiles from the mesh.
 - **Tests.** TestSkippedTilesTravelWithTheState, TestFullHolderWithdrawsUnprovableBlockUntilItsTileArrives,
-  TestProvenCopyReplacesUnprovableBlock, TestFullHolderServesAndRepairsBlocksWithoutRoomForProofs.
+  TestProvenCopyReplacesUnprovableBlock, TestFullHolderServesAndRepairsBlocksWithoutRoomForProofs, TestCollectorFetchesOnlyVerifiedTile.

@@ -33,7 +33,7 @@ func (b *bridge) followSource(ctx context.Context) error {
 
 // followMesh ends once the range is final in the mesh and in the source.
 func (b *bridge) followMesh(ctx context.Context) error {
-	warnings, hasHadRange := newWarningLimiter(), false
+	warnings, hasHadRange := newWarningLimiter(), b.Last < b.follower.GetExtent().BlockCount
 	for progressTime := time.Now(); ctx.Err() == nil; timing.Sleep(ctx, checkpointRetryDelay) {
 		previous := b.tracker.getState()
 		extent, err := b.Source.GetExtent(ctx)

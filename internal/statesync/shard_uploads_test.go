@@ -39,7 +39,7 @@ func TestOnePeerCannotHoldAllShardUploads(t *testing.T) {
 		slowPeer := mesh.StartPeer(testmesh.Script{})
 		holder := mesh.StartNodes(2, func(config *node.Config) {
 			config.WrapHandler = func(handler transport.Handler, _ ed25519.PrivateKey) transport.Handler {
-				return slowReaderHandler{handler, slowPeer.Contact.Address}
+				return slowReaderHandler{handler, slowPeer.Address}
 			}
 		})[0]
 		holder.StoreRecords(mesh.Signers.BuildState(t, indexedHashes[:oldLedgerSize], nil))
