@@ -4,6 +4,8 @@
 
 **Symptom and cause.** A source probed `eth_getHeaderByNumber` and `eth_syncing` once. After its URL failed over to a healthy server without one of them, every poll failed until a restart.
 
-**Fix.** A refused header read tries the other method, and a failed `eth_syncing` is probed again.
+**Fix.** A refused header read tries the other method, and a poll whose server lacks `eth_syncing` is repeated without it. An endpoint that was syncing then remains so while its head is old.
 
-**Test:** `TestFailoverToServerWithoutOptionalMethods`.
+The first fix probed `eth_syncing` again after any failure. An independent test showed that one internal error then ended the sync check, which reopened [F17](f17-syncing-source.md), and that no poll succeeded behind a round-robin balancer.
+
+**Tests:** `TestFailoverToServerWithoutOptionalMethods`, `TestRefusedSyncStatusEndsNoSync`.

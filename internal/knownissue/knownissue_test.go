@@ -18,7 +18,8 @@ func TestFailedAssertionPasses(t *testing.T) {
 
 func TestFatalEndsAssertion(t *testing.T) {
 	failures := collectFailures(t, func(t testing.TB) {
-		t.Fatal("first")
+		endAssertion := t.Fatal
+		endAssertion("first")
 		t.Error("second")
 	})
 	if len(failures) != 1 {

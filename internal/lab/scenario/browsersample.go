@@ -42,7 +42,7 @@ func (h *Harness) startBrowserSample(clientArguments []string) (reportSample fun
 	for _, clientType := range sampleTypes {
 		arguments := slices.Concat([]string{
 			"replay", "--client-type", clientType, "--link", h.Options.Link.String(), "--start-at", startAt.Format(time.RFC3339Nano),
-			"--trace", h.getPath(sampleTraceFileName), "--history", h.getSampleHistoryPath(clientType),
+			"--trace", h.getPath(sampleTraceFileName), "--history", h.getSampleHistoryPath(clientType), "--timeout", h.selectDeadline().String(),
 		}, clientArguments)
 		replays.Go(func() {
 			h.RunStep("replay the sample of type "+clientType, func(ctx context.Context) error {

@@ -28,8 +28,8 @@ const (
 	// sweepBatchSize blocks, because a client avoids the forgers that it has met.
 	sweepBatchSize   = 16
 	sweepConcurrency = 32
-	// sweepTimeout is the deadline of one fetch.
-	sweepTimeout = 10 * time.Second
+	// fetchDeadline is the deadline of one fetch.
+	fetchDeadline = 10 * time.Second
 )
 
 // ApplyByzantine makes the nodes of a devnet or fleet misbehave as mix says.
@@ -114,7 +114,7 @@ func (h *Harness) sweepBatch(ctx context.Context, config *network.Config, first 
 		if err != nil {
 			return err
 		}
-		fetchCtx, cancel := context.WithTimeout(ctx, sweepTimeout)
+		fetchCtx, cancel := context.WithTimeout(ctx, fetchDeadline)
 		piece, err := fetcher.Fetch(fetchCtx, content.KindBlock, content.ByNumber(number))
 		cancel()
 		if err != nil {

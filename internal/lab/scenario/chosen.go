@@ -212,7 +212,8 @@ func measureNewClients(h *Harness, phase string) {
 		}
 		// Failed fetches give a failure exit code, and are in the history.
 		output, _ := exec.CommandContext(ctx, h.Options.Executable,
-			"replay", "--network", h.networkFile, "--link", h.Options.Link.String(), "--trace", traceFile, "--history", historyFile).CombinedOutput()
+			"replay", "--network", h.networkFile, "--link", h.Options.Link.String(), "--timeout", h.selectDeadline().String(),
+			"--trace", traceFile, "--history", historyFile).CombinedOutput()
 		h.Logf("%s", output)
 		return jsonlines.ReadFile(historyFile, func(entry history.Entry) error { distribution.Add(entry); return nil })
 	})

@@ -74,7 +74,7 @@ func (h *Harness) startWarmUp(options ...LoadOption) {
 	mix := h.Options.buildMix(h.BlockCount)
 	arguments := []string{
 		"replay", "--json", "--network", h.networkFile, "--link", h.Options.Link.String(),
-		"--trace", h.getPath(traceFileName),
+		"--trace", h.getPath(traceFileName), "--timeout", h.selectDeadline().String(),
 	}
 	for _, apply := range options {
 		apply(&mix, &arguments)
@@ -251,4 +251,12 @@ func (h *Harness) RequireP99(name string, statistics history.Statistics, limit t
 		p99 = math.NaN()
 	}
 	h.Require("p99 ms, "+name, p99, Below(workload.ToMilliseconds(limit)))
+}
+
+// selectDeadline returns the replay's --timeout. The field profile has links on which a large piece needs longer than fetchDeadline.
+func (h *Harness) selectDeadline() time.Duration {
+	if h.Options.Link.IsField {
+		return 0
+	}
+	return fetchDeadline
 }

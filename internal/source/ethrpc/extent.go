@@ -16,6 +16,8 @@ import (
 // block interval and of a provider's quota.
 const extentLifetime = time.Second
 
+const syncMethod = "eth_syncing"
+
 // GetExtent implements source.Source. The result was requested at most 1 s before the call.
 func (s *Source) GetExtent(ctx context.Context) (source.Extent, error) {
 	s.extentMutex.Lock()
@@ -30,11 +32,21 @@ func (s *Source) GetExtent(ctx context.Context) (source.Extent, error) {
 	return s.extent, nil
 }
 
-// fetchExtent sends its calls as one batch, which a load balancer usually gives to one server.
+// fetchExtent asks for the sync status, unless the server that answers lacks it, as after a failover.
 func (s *Source) fetchExtent(ctx context.Context) (source.Extent, error) {
 	if err := s.probeSyncStatus(ctx); err != nil {
 		return source.Extent{}, err
 	}
+	extent, err := s.fetchExtentBatch(ctx, s.hasSyncStatus)
+	if failure, ok := errors.AsType[*callError](err); ok && failure.call.method == syncMethod && failure.isUnsupported {
+		return s.fetchExtentBatch(ctx, false)
+	}
+	return extent, err
+}
+
+// fetchExtentBatch sends its calls as one batch, which a load balancer usually gives to one server.
+// Without asksStatus, an endpoint that was syncing remains so while its head is old.
+func (s *Source) fetchExtentBatch(ctx context.Context, asksStatus bool) (source.Extent, error) {
 	var finalized headerReply
 	var status syncReply
 	var head hexutil.Uint64
@@ -43,14 +55,13 @@ func (s *Source) fetchExtent(ctx context.Context) (source.Extent, error) {
 	if s.options.Confirmations == nil {
 		calls = append(calls, finalizedCall)
 	}
-	statusCall := newCall(&status, "eth_syncing")
-	if s.hasSyncStatus {
-		calls = append(calls, statusCall)
+	if asksStatus {
+		calls = append(calls, newCall(&status, syncMethod))
+	} else {
+		status.isObject = s.hasSyncStatus && s.extent.IsSyncing
 	}
 	err := s.caller.executeCalls(ctx, append(calls, newCall(&head, "eth_blockNumber"))...)
-	if failure, ok := errors.AsType[*callError](err); ok && failure.call == statusCall {
-		s.hasSyncStatus = false // After a failover, the endpoint may lack the method.
-	} else if ok && failure.call == finalizedCall && failure.isErrorReply {
+	if failure, ok := errors.AsType[*callError](err); ok && failure.call == finalizedCall && failure.isErrorReply {
 		err = fmt.Errorf("%w (%w); if the ledger never finalizes blocks, pass --confirmations N to treat blocks at least N below the head as final", err, source.ErrTransient)
 	}
 	if err != nil {
@@ -75,7 +86,7 @@ func (s *Source) probeSyncStatus(ctx context.Context) error {
 	if s.hasSyncStatus {
 		return nil
 	}
-	err := s.caller.executeCalls(ctx, newCall(new(syncReply), "eth_syncing"))
+	err := s.caller.executeCalls(ctx, newCall(new(syncReply), syncMethod))
 	s.hasSyncStatus = err == nil
 	if errors.Is(err, source.ErrRefused) {
 		return nil

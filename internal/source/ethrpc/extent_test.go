@@ -107,10 +107,26 @@ func TestFailoverToServerWithoutOptionalMethods(t *testing.T) {
 			t.Errorf("read %d hashes without eth_getHeaderByNumber, error %v", len(hashes), err)
 		}
 		time.Sleep(2 * extentLifetime)
-		if _, err := opened.GetExtent(t.Context()); err == nil {
-			t.Error("the poll whose eth_syncing failed gave an extent")
-		}
 		expectExtent(t, opened, 101, false)
+	})
+}
+
+func TestRefusedSyncStatusEndsNoSync(t *testing.T) {
+	runWithFakeNode(t, func(t *testing.T, node *fakeNode, opened *Source) {
+		node.syncStatus = map[string]string{"highestBlock": "0x70"}
+		expectExtent(t, opened, 101, true)
+		time.Sleep(time.Hour)
+		node.syncErr = errors.New("internal error")
+		for range 2 {
+			if extent, err := opened.GetExtent(t.Context()); err == nil {
+				t.Fatalf("a poll whose eth_syncing failed gave %+v", extent)
+			}
+		}
+		node.syncErr = errors.New("method not allowed")
+		expectExtent(t, opened, 101, true)
+		time.Sleep(2 * extentLifetime)
+		node.head, node.blockTime = 112, time.Now()
+		expectExtent(t, opened, 113, false)
 	})
 }
 

@@ -97,6 +97,11 @@ func classifyStatus(code int) failureClass {
 	return failurePermanent
 }
 
+func isUnsupportedMethod(reply rpc.Error) bool {
+	const codeMethodNotFound = -32601
+	return reply.ErrorCode() == codeMethodNotFound || unsupportedMessagePattern.MatchString(reply.Error())
+}
+
 func classifyErrorReply(reply rpc.Error) failureClass {
 	if class, isListed := classesByCode[reply.ErrorCode()]; isListed {
 		return class
