@@ -17,4 +17,5 @@ Found by independent, model-run tests of publishing, storage and the operator's 
 - **Cost.** 8 KiB of memory and disk per retained tile, and up to 280 kB more in a state that jumps. A node with a full disk that restarts
   has only its stored state, and fetches later tiles from the mesh.
 - **Tests.** TestSkippedTilesTravelWithTheState, TestFullHolderWithdrawsUnprovableBlockUntilItsTileArrives,
-  TestProvenCopyReplacesUnprovableBlock, TestFullHolderServesAndRepairsBlocksWithoutRoomForProofs, TestCollectorFetchesOnlyVerifiedTile.
+  TestProvenCopyReplacesUnprovableBlock, TestFullHolderServesAndRepairsBlocksWithoutRoomForProofs,
+  TestFormerOwnerStoresTileThatItHadNoRoomFor, TestCollectorFetchesOnlyVerifiedTile.

@@ -60,6 +60,9 @@ type Follower struct {
 	observed      tileVersion
 	// checkedTileCount tiles have been considered by storeOwnedTiles.
 	checkedTileCount uint64
+	// unstored has the retained tiles that the node has owned and could not store. It keeps
+	// them when closer nodes join, because those get an old tile only by repair.
+	unstored map[uint64]bool
 }
 
 // tileVersion changes whenever the full tiles of a state do.
@@ -70,7 +73,7 @@ type tileVersion struct {
 
 // NewFollower returns the follower of a node whose stored state is loaded.
 func NewFollower(parts Node, isDraining bool) *Follower {
-	f := &Follower{Node: parts, isDraining: isDraining, wakeups: make(chan struct{}, 1), warnings: rate.Sometimes{Interval: warningInterval}}
+	f := &Follower{Node: parts, isDraining: isDraining, unstored: map[uint64]bool{}, wakeups: make(chan struct{}, 1), warnings: rate.Sometimes{Interval: warningInterval}}
 	f.ObserveState()
 	return f
 }
@@ -131,7 +134,8 @@ func (f *Follower) storeOwnedTiles() {
 	state := f.Archive.GetState()
 	var tiles []*record.Record
 	for _, retained := range f.Archive.Keeper.ListRetainedTiles() {
-		if (retained.Index < f.checkedTileCount || retained.Index*commitment.TileSize < state.FirstRecentNumber()) && f.isOwnedAndMissing(retained.ID) {
+		isChecked := retained.Index < f.checkedTileCount || retained.Index*commitment.TileSize < state.FirstRecentNumber()
+		if f.unstored[retained.Index] || isChecked && f.isOwnedAndMissing(retained.ID) {
 			tiles = append(tiles, record.FromTile(retained.Index, retained.Hashes))
 		}
 	}
@@ -141,7 +145,10 @@ func (f *Follower) storeOwnedTiles() {
 			tiles = append(tiles, record.FromTile(f.checkedTileCount, hashes))
 		}
 	}
-	f.Archive.WriteRecords(tiles)
+	clear(f.unstored)
+	for index, err := range f.Archive.WriteRecords(tiles) {
+		f.unstored[tiles[index].Number] = err != nil && !f.Archive.Has(tiles[index].ID())
+	}
 }
 
 func (f *Follower) isOwnedAndMissing(id content.ID) bool {
@@ -192,7 +199,7 @@ func (f *Follower) releaseTiles(unproven map[uint64][]store.Entry) {
 	for _, tile := range f.Archive.Keeper.ListRetainedTiles() {
 		switch {
 		case len(unproven[tile.Index]) > 0:
-		case spareCount > 0 && (time.Since(tile.Since) < relayPeriod || f.isOwnedAndMissing(tile.ID)):
+		case spareCount > 0 && (time.Since(tile.Since) < relayPeriod || f.unstored[tile.Index]):
 			spareCount--
 		default:
 			f.Archive.Keeper.ReleaseTile(tile.Index)

@@ -1,0 +1,40 @@
+package tiles_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/node/tiles"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/statesync"
+	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+func TestFormerOwnerStoresTileThatItHadNoRoomFor(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		history, id := testmesh.NewLedger(t, mesh.Signers, testmesh.LongLedgerSize, 0, 0), content.TileID(0)
+		archive, table := mesh.OpenArchive(store.MinCap, mesh.Signers.BuildState(t, history.Hashes[:commitment.TileSize], nil)), mesh.NewTable()
+		filler := store.Record{ID: content.ID{1}, Data: make([]byte, archive.GetFill().Capacity-8<<10)}
+		testmesh.RequireNoError(t, archive.Put([]store.Record{filler})[0])
+		go tiles.NewFollower(tiles.Node{Network: mesh.Config, Archive: archive, Table: table, Logger: slog.New(slog.DiscardHandler)}, false).Run(t.Context())
+		time.Sleep(time.Minute)
+		state := mesh.Signers.BuildState(t, history.Hashes, nil)
+		testmesh.RequireNoError(t, archive.Keeper.Apply(statesync.NewStateMessage(state, state.BuildDelta(0), commitment.Hash{})))
+		closer := testmesh.GenerateContacts(mesh.Config.ComputeTargetCopies(state.Version().Size))
+		for range 90 {
+			for index, contact := range closer {
+				contact.Position = id.Position() ^ uint64(index)
+				table.RecordAnswer(contact, wire.Status{Radius: placement.MaxRadius, Reach: placement.MaxRadius}, time.Now())
+			}
+			time.Sleep(10 * time.Second)
+		}
+		testmesh.RequireEqual(t, "tile is in the full store", archive.Has(id), false)
+		testmesh.RequireNoError(t, archive.Discard(filler.ID))
+		testmesh.WaitUntil(t, time.Minute, "the tile is stored", func() bool { return archive.Has(id) })
+	})
+}
