@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 )
 
 const testLimit = 100e9
@@ -121,4 +123,15 @@ func TestCountFollowsCorrectedClock(t *testing.T) {
 			t.Errorf("%s: usage in the next month is %+v", name, b.usage)
 		}
 	}
+}
+
+func TestCountSurvivesClockThatJumpsAheadAndReturns(t *testing.T) {
+	knownissue.ExpectFailure(t, "F75", func(t testing.TB) {
+		now := february.AddDate(0, 0, 15)
+		b := budget{limit: testLimit, usage: ComputeMaxUsage(testLimit, now)}
+		b.updateService(now.AddDate(1, 0, 0))
+		if b.chargeBytes(now, 100) {
+			t.Error("a spent budget allowed bytes after the clock was a year ahead")
+		}
+	})
 }
