@@ -21,6 +21,7 @@ async function callInBrowser(entryUrls: string[], options: ClientOptions, calls:
   await page.evaluate(setupScript);
   const outcome = await page.evaluate(async (input) => {
     const client = new nuvola.NuvolaClient(input.network, { timeoutMs: 30_000, ...input.options });
+    Object.assign(globalThis, { client }); // For the functions of `setupScript`.
     const provider = new nuvola.NuvolaProvider(client);
     const results = await Promise.all(input.calls.map(([method, ...params]) => provider.request({ method, params }).catch(String)));
     client.close();
@@ -59,7 +60,16 @@ for (const [transport, otherTransport] of [['http', 'webtransport'], ['webtransp
 
   test(`${transport}: one honest entry node among forgers suffices`, async () => {
     const calls = listBlockCalls(10);
-    const { results, stats } = await callInBrowser([...FORGER_URLS, ...DEVNET_NETWORK.entry_urls.slice(0, 1)], { transport }, calls);
+    const [honestUrl = assert.fail()] = DEVNET_NETWORK.entry_urls;
+    // An honest node that answers first could serve all calls before any forger is asked.
+    const delayHonestNode = `{
+      const sendRequest = fetch;
+      globalThis.fetch = async (url, options) => {
+        while (url.startsWith(${JSON.stringify(honestUrl)}) && client.getStats().rejectedCount === 0) await new Promise((resolve) => setTimeout(resolve, 20));
+        return sendRequest(url, options);
+      };
+    } undefined`;
+    const { results, stats } = await callInBrowser([...FORGER_URLS, honestUrl], { transport }, calls, delayHonestNode);
     await assertResults(calls, results);
     assert.ok(stats.rejectedCount > 0);
   });
