@@ -152,6 +152,8 @@ func TestForegroundDevnetPublishesNewBlocksUntilInterrupted(t *testing.T) {
 		t.Errorf("a pending block has no label: %+v", result)
 	}
 	assertFailure(t, harness.Run(t, "get", "header", "1000000", "--network", mesh.NetworkFile), 3, "not yet available")
+	// New blocks overtake the initial ones, and an interrupt before those are saved is a failure.
+	harness.WaitUntil(t, "the devnet has started", func() bool { return strings.Contains(supervisor.GetStdout(), "RPC endpoint") })
 	supervisor.Signal(os.Interrupt)
 	if result := supervisor.Wait(t); result.ExitCode != 0 {
 		t.Errorf("got %+v, expected exit code 0", result)

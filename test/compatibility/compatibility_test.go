@@ -5,6 +5,7 @@ package compatibility
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"os"
 	"os/exec"
 	"reflect"
@@ -43,12 +44,18 @@ func assertContent(t *testing.T, reader *client.Client, stored inventory) {
 		block, err := origin.ReadBlock(t.Context(), number)
 		testmesh.RequireNoError(t, err)
 		for _, reference := range []content.Reference{content.ByNumber(number), content.ByHash(ledger.HashHeader(block.Header))} {
+			if _, isByNumber := reference.Number(); isByNumber && number >= finalCount {
+				continue // The nodes' clocks show that the stored checkpoint is stale.
+			}
 			piece, err := reader.Fetch(t.Context(), content.KindBlock, reference)
 			testmesh.RequireNoError(t, err)
 			if !reflect.DeepEqual(piece.Block, block) || piece.Finalized != (number < finalCount) {
 				t.Errorf("block %v differs from the source, or has Finalized=%t", reference, piece.Finalized)
 			}
 		}
+	}
+	if _, err := reader.Fetch(t.Context(), content.KindBlock, content.ByNumber(finalCount)); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("a pending block by number under a stale checkpoint gives error %v, expected ErrUnavailable", err)
 	}
 	for index := range uint64(finalCount / commitment.TileSize) {
 		_, hashes, err := origin.ReadHashes(t.Context(), index*commitment.TileSize, commitment.TileSize)

@@ -6,7 +6,6 @@
 package harness
 
 import (
-	"bytes"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -81,8 +80,27 @@ func (r Result) DecodeJSON(t testing.TB, value any) {
 // Command is a started process.
 type Command struct {
 	process        *exec.Cmd
-	stdout, stderr bytes.Buffer
+	stdout, stderr outputBuffer
 	exited         chan struct{}
+}
+
+// outputBuffer can be read while its process runs.
+type outputBuffer struct {
+	mutex sync.Mutex
+	data  []byte
+}
+
+func (b *outputBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.data = append(b.data, data...)
+	return len(data), nil
+}
+
+func (b *outputBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return string(b.data)
 }
 
 // StartArgv starts any program, and stops it at the end of the test.
@@ -107,6 +125,9 @@ func StartArgv(t testing.TB, argv ...string) *Command {
 	})
 	return c
 }
+
+// GetStdout returns the output so far.
+func (c *Command) GetStdout() string { return c.stdout.String() }
 
 // PID returns the process ID.
 func (c *Command) PID() int { return c.process.Process.Pid }
