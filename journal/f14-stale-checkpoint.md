@@ -6,4 +6,4 @@ Found by an independent, model-run test. With the bridge down or behind a partit
 
 **Fix.** By number, a non-final block needs a fresh checkpoint, in the verdict and again when it is returned. More witnesses would not help, because all can be stale. The cost: 46 s after publishing stops, or with a wrong clock, such blocks come only by hash.
 
-**Test.** "pending number above the age limit" in `verdicts.json`, which both clients run. `TestNodeDirectoryKeepsKeyStatePeersAndRecords` reads its stored pending blocks by hash, and expects "unavailable" by number.
+**Test.** "pending number above the age limit" in `verdicts.json`, which both clients run. `TestNodeDirectoryKeepsKeyStatePeersAndRecords` reads its stored pending blocks by hash with a third witness, and expects "unavailable" by number.

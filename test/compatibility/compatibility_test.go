@@ -97,6 +97,14 @@ func TestNodeDirectoryKeepsKeyStatePeersAndRecords(t *testing.T) {
 			hasJoined := func(status node.Status) bool { return status.PeerCount == 1 && status.BlockCount == committedCount }
 			waitForStatus(t, emptyNode, emptyNodeAddress, hasJoined)
 
+			// Under a stale checkpoint, a pending block needs three witnesses.
+			witnessConfig, witnessFile := *config, files.joinPath(start+".json")
+			witnessConfig.Bootnodes = make([]network.Bootnode, 1)
+			testmesh.RequireNoError(t, witnessConfig.Bootnodes[0].UnmarshalText([]byte(status.Identity)))
+			testmesh.RequireNoError(t, witnessConfig.Save(witnessFile))
+			witness := harness.Start(t, "node", "--network", witnessFile, "--data-dir", t.TempDir(), "--cap", "100MB", "--nat", "none", "--listen", witnessAddress, "--metrics-listen", witnessAddress)
+			waitForStatus(t, witness, witnessAddress, func(status node.Status) bool { return status.PeerCount == 2 && status.BlockCount == committedCount })
+
 			getTime := func() time.Time { return time.UnixMilli(checkpointTime) }
 			reader, err := client.New(config, client.Options{StateFile: files.joinPath(clientStateName), Now: getTime})
 			testmesh.RequireNoError(t, err)

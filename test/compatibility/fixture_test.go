@@ -47,6 +47,7 @@ const (
 	signerAddress    = "127.168.0.1:27761"
 	bridgeAddress    = "127.168.0.5:27761"
 	unusedAddress    = "127.168.0.19:27761"
+	witnessAddress   = "127.168.0.30:27761"
 	holderAddress    = "127.168.0.20:27761"
 	emptyNodeAddress = "127.168.0.21:27761"
 )
