@@ -2,9 +2,11 @@ package handoff
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/store"
 )
 
 // deleteRecords takes the steps of the package comment for the records at distances, and returns how many it deleted.
@@ -19,9 +21,13 @@ func (c *Controller) deleteRecords(ctx context.Context, distances []uint64, isOp
 		if isOutside(id) {
 			remove, counter = c.Archive.Evict, &c.EvictedCount
 		}
-		if c.handOff.removalError = remove(id); c.handOff.removalError == nil {
+		err := remove(id)
+		if err == nil {
 			counter.Add(1)
 			deletedCount++
+		}
+		if !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrInsideRadius) {
+			c.handOff.removalError = err
 		}
 	})
 	return deletedCount
