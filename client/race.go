@@ -231,6 +231,7 @@ func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
 		if r.resolveSeeds(ctx); r.isFallbackDue(now) {
 			if r.startRoute(ctx, &r.https); r.https.fetchPiece == nil {
 				r.askEntryNodes()
+				r.sweepBootnodes(ctx, now)
 			}
 		}
 	}
@@ -310,6 +311,19 @@ func (r *race) resolveSeeds(ctx context.Context) {
 		go r.client.finder.ResolveSeeds(ctx, func(seed wire.Contact) {
 			r.lookupDuration.CompareAndSwap(0, int64(time.Since(start)))
 			r.foundSeeds <- []wire.Contact{seed}
+		})
+	}
+}
+
+// sweepBootnodes is the last resort of a client that has never had an answer, and has no seeds or entry nodes.
+func (r *race) sweepBootnodes(ctx context.Context, now time.Time) {
+	c := r.client
+	if len(c.finder.Seeds) == 0 && c.finder.Entries == nil && r.datagrams.receivedCount == 0 && now.Sub(r.startTime) >= stallDelay && c.fallback.peerQuery.claimTurn() {
+		r.tasks.Go(func() {
+			if found := c.sweepBootnodes(ctx); found != nil {
+				c.contacts.ReportAnswer(found[0])
+				r.foundSeeds <- found
+			}
 		})
 	}
 }

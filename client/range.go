@@ -17,14 +17,18 @@ import (
 
 const (
 	// The pipeline starts with minPipelineDepth fetches and grows by depthStep with
-	// each result, up to maxPipelineDepth fetches or maxPipelineBytes of results.
+	// each result, up to maxPipelineDepth fetches or half of maxPipelineBytes at the mean size.
 	depthStep        = 8
 	minPipelineDepth = 8
 	maxPipelineDepth = 2048
-	maxPipelineBytes = 64 << 20
+	// expansionFactor estimates the size of a piece from that of its compressed payload.
+	expansionFactor = 2
 	// Each piece that took longer than maxQueueTime shortens the pipeline, so
 	// that fetches do not time out behind each other on a slow downlink.
 	maxQueueTime = 3 * time.Second
+	// Once the next piece is late by another maxQueueTime, the later half of the fetches is deferred every shrinkInterval.
+	// Their lookups would otherwise keep a link that has become slow from delivering it.
+	shrinkInterval = time.Second
 	// rangePieceTimeout is longer than DefaultTimeout, because nodes serve range
 	// requests only when no interactive read is waiting.
 	rangePieceTimeout = 30 * time.Second
@@ -57,6 +61,7 @@ func (c *Client) FetchRange(ctx context.Context, kind content.Kind, first, last 
 			return
 		}
 		pipeline := rangePipeline{client: c, kind: kind, next: first, last: min(last, max(first, commitment.MaxSize)), depth: minPipelineDepth}
+		pipeline.queue.deferred = make(chan struct{}, 1)
 		if c.options.PinnedRoot == nil {
 			pipeline.tileCount = checkpoint.Size / commitment.TileSize
 		}
@@ -64,13 +69,12 @@ func (c *Client) FetchRange(ctx context.Context, kind content.Kind, first, last 
 			pipeline.batcher = c.newHeaderBatcher(ctx)
 		}
 		var previous *content.Piece
-		number := first
-		for pipeline.startFetches(ctx); len(pipeline.queue) > 0; pipeline.startFetches(ctx) {
-			result := pipeline.refreshResult(ctx, number, pipeline.takeResult())
-			if number++; result.err == nil {
+		for number := first; ; number++ {
+			result := pipeline.refreshResult(ctx, number, pipeline.takeResult(ctx))
+			if result.err == nil {
 				previous, result.err = result.Piece, checkParent(result.Piece, previous)
 			}
-			if !yield(getPiece(result.Result, result.err)) || result.err != nil {
+			if !yield(getPiece(result.Result, result.err)) || result.err != nil || number == pipeline.last {
 				return
 			}
 		}
@@ -99,31 +103,60 @@ type rangePipeline struct {
 	// batcher is nil unless the pieces are headers.
 	batcher *headerbatch.Batcher
 	// getTile returns the tile of block next, or nil.
-	getTile  func() *fetch.Result
-	queue    []chan rangeResult
-	depth    int
-	meanSize int
+	getTile    func() *fetch.Result
+	queue      slotQueue
+	shrinkTime time.Time
+	depth      int
+	meanSize   int
 }
 
+// startFetches starts no further block while an earlier one is deferred.
 func (p *rangePipeline) startFetches(ctx context.Context) {
-	for ; !p.areAllStarted && len(p.queue) < p.depth; p.next++ {
+	for _, slot := range p.queue.resumeSlots(p.depth) {
+		p.startFetch(ctx, slot)
+	}
+	slots, hasDeferred := p.queue.listSlots()
+	for count := len(slots); !p.areAllStarted && count < p.depth && !hasDeferred; count, p.next = count+1, p.next+1 {
 		if p.getTile == nil || p.next%commitment.TileSize == 0 {
 			p.getTile = p.prepareTile(ctx)
 		}
-		number, getTile, queueTime, result := p.next, p.getTile, time.Now(), make(chan rangeResult, 1)
-		p.queue, p.areAllStarted = append(p.queue, result), number == p.last
-		go func() {
-			reference, tile := content.ByNumber(number), getTile()
-			if tile != nil {
-				reference = content.ByHash(tile.TileHashes[number%commitment.TileSize])
-			}
-			fetched := p.fetchBatchedHeader(tile, number)
-			if fetched.Result == nil {
-				fetched = p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: p.kind, Reference: reference}, QueueTime: queueTime})
-			}
-			result <- fetched
-		}()
+		slot := &rangeSlot{number: p.next, queueTime: time.Now(), getTile: p.getTile, result: make(chan rangeResult, 1)}
+		p.areAllStarted = p.next == p.last
+		p.queue.addSlot(slot)
+		p.startFetch(ctx, slot)
 	}
+}
+
+// startFetch sends the outcome to slot.result, or defers the slot if it has no room or is canceled.
+func (p *rangePipeline) startFetch(parent context.Context, slot *rangeSlot) {
+	ctx, cancel := context.WithCancel(parent)
+	slot.cancel, slot.startTime = cancel, time.Now()
+	go func() {
+		defer cancel()
+		reference, tile := content.ByNumber(slot.number), slot.getTile()
+		if tile != nil {
+			reference = content.ByHash(tile.TileHashes[slot.number%commitment.TileSize])
+		}
+		fetched := p.fetchBatchedHeader(tile, slot.number)
+		if fetched.Result == nil {
+			admitPayload := func(size int) bool { return p.queue.chargeSize(slot, expansionFactor*size) }
+			fetched = p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: p.kind, Reference: reference}, QueueTime: slot.queueTime, AdmitPayload: admitPayload})
+		}
+		isDeferred := errors.Is(fetched.err, fetch.ErrNotAdmitted) || fetched.err != nil && ctx.Err() != nil && parent.Err() == nil
+		if fetched.err == nil {
+			fetched.DiscardPayload()
+			isDeferred = !p.queue.chargeSize(slot, getPieceSize(fetched.Piece))
+		}
+		if isDeferred {
+			p.queue.deferSlot(slot)
+		} else {
+			slot.result <- fetched
+		}
+	}()
+}
+
+func getPieceSize(piece *content.Piece) int {
+	return len(piece.Header) + len(piece.Body) + len(piece.Receipts)
 }
 
 func (p *rangePipeline) prepareTile(ctx context.Context) func() *fetch.Result {
@@ -166,18 +199,39 @@ func (p *rangePipeline) refreshResult(ctx context.Context, number uint64, result
 	return result
 }
 
+// waitForFirst keeps the pipeline filled until the oldest fetch has an outcome.
+func (p *rangePipeline) waitForFirst(ctx context.Context) rangeResult {
+	for {
+		p.startFetches(ctx)
+		slots, _ := p.queue.listSlots()
+		if len(slots[0].result) > 0 {
+			return <-slots[0].result
+		}
+		select {
+		case result := <-slots[0].result:
+			return result
+		case <-p.queue.deferred:
+		case <-time.After(max(time.Until(slots[0].startTime.Add(2*maxQueueTime)), time.Until(p.shrinkTime.Add(shrinkInterval)))):
+			p.depth, p.shrinkTime = max(minPipelineDepth, min(p.depth, len(slots))/2), time.Now()
+			for _, slot := range slots[min(p.depth, len(slots)):] {
+				slot.cancel()
+			}
+		}
+	}
+}
+
 // takeResult waits for the oldest fetch, and adapts the depth.
-func (p *rangePipeline) takeResult() rangeResult {
-	result := <-p.queue[0]
-	p.queue = p.queue[1:]
+func (p *rangePipeline) takeResult(ctx context.Context) rangeResult {
+	result := p.waitForFirst(ctx)
+	p.queue.removeFirst()
 	if result.err == nil {
-		p.meanSize += (len(result.Header) + len(result.Body) + len(result.Receipts) - p.meanSize) / min(p.depth, 64)
+		p.meanSize += (getPieceSize(result.Piece) - p.meanSize) / min(p.depth, 64)
 		if result.duration > maxQueueTime {
 			p.depth--
 		} else if result.duration < maxQueueTime/4 {
 			p.depth += depthStep
 		}
-		p.depth = max(minPipelineDepth, min(p.depth, maxPipelineDepth, maxPipelineBytes/max(p.meanSize, 1)))
+		p.depth = max(minPipelineDepth, min(p.depth, maxPipelineDepth, maxPipelineBytes/2/max(p.meanSize, 1)))
 	}
 	return result
 }

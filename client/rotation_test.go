@@ -2,9 +2,15 @@ package client_test
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -146,5 +152,26 @@ func TestFetchSurvivesWithholdingPeersAndLaggingHolder(t *testing.T) {
 		}
 		holder.StoreRecords(state)
 		testmesh.RequireNoError(t, <-result)
+	})
+}
+
+func TestRotationFileKeepsTheRotationsOfAConcurrentWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signers, directory := commitmenttest.NewSigners(1), t.TempDir()
+		rotations := signers.Rotate(2).Rotate(3).Network.Policy().Rotations
+		options := client.Options{StateFile: filepath.Join(directory, "state"), RotationFile: filepath.Join(directory, "rotations")}
+		state, err := json.Marshal(map[string]any{"version": 2, "network_id": signers.Network.ID, "signer_rotations": commitment.EncodeRotations(rotations[0])})
+		testmesh.RequireNoError(t, errors.Join(err, os.WriteFile(options.StateFile, state, 0o600)))
+		otherWriter, longer := flock.New(options.RotationFile+".lock"), commitment.EncodeRotations(rotations...)
+		testmesh.RequireNoError(t, otherWriter.Lock())
+		time.AfterFunc(time.Second, func() { _ = errors.Join(os.WriteFile(options.RotationFile, longer, 0o600), otherWriter.Close()) })
+		config := *signers.Network
+		config.EntryURLs = []string{"http://entry.test"}
+		reader, err := client.New(&config, options)
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireNoError(t, reader.Close())
+		stored, err := os.ReadFile(options.RotationFile)
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "rotation file", stored, longer)
 	})
 }

@@ -1,12 +1,22 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
+)
+
+const (
+	// rotationLockTimeout covers another writer's fsync, and keeps a suspended one from blocking a fetch.
+	rotationLockTimeout  = 2 * time.Second
+	rotationLockInterval = 10 * time.Millisecond
 )
 
 func (c *Client) loadRotations() error {
@@ -31,20 +41,41 @@ func readRotationFile(path string, signers *commitment.PolicyTracker) error {
 
 // saveRotations adds the client's rotations to those that other processes have stored.
 func (c *Client) saveRotations() error {
-	path, hasChanged := c.options.RotationFile, false
+	path := c.options.RotationFile
 	if path == "" {
 		return nil
 	}
-	merged := commitment.NewPolicyTracker(c.filePolicy, func(commitment.Policy) { hasChanged = true })
-	if err := readRotationFile(path, merged); err != nil {
-		return err
-	}
-	hasChanged = false
-	if err := merged.ExtendEncoded(c.fetcher.Signers.EncodeRotations()); err != nil || !hasChanged {
+	if encoded, err := c.mergeRotations(path); encoded == nil {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return atomicfile.Write(path, merged.EncodeRotations(), 0o600)
+	// Without the lock, a writer with fewer rotations could replace the file of one with more.
+	ctx, cancel := context.WithTimeout(context.Background(), rotationLockTimeout)
+	defer cancel()
+	lock := flock.New(path + ".lock")
+	if _, err := lock.TryLockContext(ctx, rotationLockInterval); err != nil {
+		return fmt.Errorf("lock %s: %w", lock.Path(), err)
+	}
+	defer lock.Close()
+	encoded, err := c.mergeRotations(path)
+	if encoded == nil {
+		return err
+	}
+	return atomicfile.Write(path, encoded, 0o600)
+}
+
+// mergeRotations returns the content that the file at path needs, or nil if it has all of the client's rotations.
+func (c *Client) mergeRotations(path string) ([]byte, error) {
+	hasChanged := false
+	merged := commitment.NewPolicyTracker(c.filePolicy, func(commitment.Policy) { hasChanged = true })
+	if err := readRotationFile(path, merged); err != nil {
+		return nil, err
+	}
+	hasChanged = false
+	if err := merged.ExtendEncoded(c.fetcher.Signers.EncodeRotations()); err != nil || !hasChanged {
+		return nil, err
+	}
+	return merged.EncodeRotations(), nil
 }

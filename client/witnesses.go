@@ -52,8 +52,10 @@ type survey struct {
 }
 
 // surveyWitnesses is the client's fetch.VerifierConfig.RunSurvey.
-func (c *Client) surveyWitnesses(ctx context.Context, isOverHTTPS bool) bool {
-	for count := 1; !c.runSurvey(ctx, isOverHTTPS); count++ {
+func (c *Client) surveyWitnesses(ctx context.Context, isOverHTTPS bool, replyDelay time.Duration) bool {
+	// After an outage of the mesh, all waiting clients would otherwise connect to most entry nodes at once.
+	isUrgent := isOverHTTPS && (replyDelay < 2*lateEntryDelay || c.isUDPBlocked())
+	for count := 1; !c.runSurvey(ctx, isOverHTTPS, isUrgent); count++ {
 		if !c.options.RequiresWitnesses || count == requiredSurveyCount {
 			return false
 		}
@@ -61,14 +63,14 @@ func (c *Client) surveyWitnesses(ctx context.Context, isOverHTTPS bool) bool {
 	return true
 }
 
-func (c *Client) runSurvey(ctx context.Context, isOverHTTPS bool) bool {
+func (c *Client) runSurvey(ctx context.Context, isOverHTTPS, isUrgent bool) bool {
 	s, bootnodes := &survey{client: c}, *c.bootnodes.Load()
 	ctx, s.cancel = context.WithTimeout(ctx, fetch.SurveyTimeout)
 	defer s.cancel()
 	if entries := c.fallback.entries; entries != nil {
 		isEnough := entries.CountPeers() >= minPanelSize || len(bootnodes)+len(c.finder.Seeds) == 0
 		switch {
-		case isOverHTTPS && isEnough:
+		case isUrgent && isEnough:
 			s.askEntryNodes(ctx, 0)
 		case isOverHTTPS || isEnough && c.options.RequiresWitnesses:
 			s.askEntryNodes(ctx, lateEntryDelay)

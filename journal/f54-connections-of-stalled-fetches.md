@@ -6,6 +6,6 @@
 
 **Cause.** Each probe over HTTP/1.1 has its own connection and lived 4 s. A new wave followed each second, beside the probes for witnesses. A TLS handshake also outlived its request.
 
-**Fix.** While no entry node answers, one wave of probes is open, and after 2 s one connection. Witnesses are asked only after a valid reply. A request that gives up after a second without a connection ends its handshake. The cost: if the first 4 entry nodes are all silent, the others are tried one at a time, from the fourth second on.
+**Fix.** While no entry node answers, one wave of probes is open, and after 2 s one connection. Witnesses are asked only after a valid reply, and after an outage first over UDP; without that, the count peaked at 3.5 per fetch when the nodes resumed. A request that gives up after a second without a connection ends its handshake. The cost: if the first 4 entry nodes are all silent, the others are tried one at a time, from the fourth second on.
 
 **Test.** `TestStalledFetchesHoldFewConnections`, `TestHandshakeEndsWithItsRequestOrItsClient`.

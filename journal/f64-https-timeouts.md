@@ -6,6 +6,6 @@
 
 **Cause.** Once UDP had timed out, 2.5 s of silence ended HTTPS too. Each request used up one dead pooled connection. Any finished query restarted the timeout of later ones. A request could start after `Close` had closed the idle connections.
 
-**Fix.** A route that has received 16 KiB runs to its own timeout, and the error names both routes. A reused connection that stays silent closes the idle ones. Finished queries no longer extend one whose entry node has reported a failed lookup. Connections end with the client. The one unexplained timeout in 102,109 fetches has not been repeated, so it is not known to be among these.
+**Fix.** A route that has received 16 KiB runs to its own timeout, and the error names both routes. That alone failed one run of the script: a resumed response that broke was repeated from its own start, which is no progress. Its segments are now kept too. A reused connection that stays silent closes the idle ones. Finished queries no longer extend one that a later query has overtaken; waiting for a 504 as the evidence failed, because a request gives up sooner. Connections end with the client. The one unexplained timeout in 102,109 fetches has not been repeated, so it is not known to be among these.
 
-**Test.** `TestLongTransferOverHTTPSSurvivesAPause`, `TestOneDeadPooledConnectionDiscardsTheOthers`, `TestFinishedQueriesDoNotExtendOneWhoseLookupsFail`, `TestHandshakeEndsWithItsRequestOrItsClient`.
+**Test.** `TestLongTransferOverHTTPSSurvivesAPause`, `TestQueryKeepsTheSegmentsOfAResumedResponse`, `TestOneDeadPooledConnectionDiscardsTheOthers`, `TestFinishedQueriesDoNotExtendOneThatWasOvertaken`, `TestHandshakeEndsWithItsRequestOrItsClient`.

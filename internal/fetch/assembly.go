@@ -56,6 +56,10 @@ func (o *operation) addHolder(announcement *exchange) {
 		o.finishFetch(added, &Result{Piece: piece, Evidence: added.evidence, envelope: reply.Envelope})
 		return
 	}
+	if len(o.variants) == 0 && o.request.AdmitPayload != nil && !o.request.AdmitPayload(reply.Layout.GetSize()) {
+		o.err = ErrNotAdmitted
+		return
+	}
 	added.variant = o.findVariant(added)
 	added.variant.holders = append(added.variant.holders, added)
 	if o.download.startHolder(added, o.getFirstCreditTime(announcement)); reply.Layout.PartSizes[0] == 0 {

@@ -30,6 +30,9 @@ var (
 	ErrNotFound        = lookup.ErrNotFound
 )
 
+// ErrNotAdmitted ends a fetch whose Request.AdmitPayload has returned false. It matches ErrUnavailable.
+var ErrNotAdmitted = fmt.Errorf("%w: the caller has no room for the payload", ErrUnavailable)
+
 // AbsenceError carries the proof that has ended a fetch by hash.
 type AbsenceError = lookup.AbsenceError
 
@@ -98,6 +101,8 @@ type Request struct {
 	ProgressTimeout time.Duration
 	// PayloadBytes, if set, counts the payload bytes received, duplicates included.
 	PayloadBytes *atomic.Uint64
+	// AdmitPayload, if set, gets the size that the first holder announces. If it returns false, the fetch ends with ErrNotAdmitted.
+	AdmitPayload func(size int) bool
 	// OnSegment, if set, is called on the fetching goroutine with each segment
 	// that verifies. They come roughly in order.
 	OnSegment func(Segment)
@@ -115,17 +120,20 @@ func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, reque
 	if request.Key.Reference.IsLatest() {
 		return f.FetchLatest(f.BindEndpoint(ctx, endpoint), request, commitment.PendingConfirmations)
 	}
+	onAnswer := func() {}
 	if f.PacesStarts && request.Purpose == wire.PurposeInteractive {
-		if !f.pacer.waitForTurn(ctx, &f.engine, request.Key.Kind) {
+		var finishFetch func()
+		onAnswer, finishFetch = f.pacer.waitForTurn(ctx, &f.engine, request.Key.Kind)
+		if finishFetch == nil {
 			return nil, fmt.Errorf("%w: the client's other fetches occupied its link: %w", ErrUnavailable, cmp.Or(ctx.Err(), context.DeadlineExceeded))
 		}
-		defer f.pacer.finishFetch(request.Key.Kind)
+		defer finishFetch()
 	}
 	f.runningCount.Add(1)
 	defer f.runningCount.Add(-1)
 	return f.runUnderSigners(ctx, request, func(ctx context.Context, use *signerUse) (*Result, error) {
 		operation := newOperation(ctx, f, endpoint, request)
-		operation.signers = use
+		operation.signers, operation.onAnswer = use, onAnswer
 		defer operation.close()
 		result, err := operation.run(ctx)
 		if err == nil || errors.Is(err, ErrNotYetAvailable) || errors.Is(err, ErrNotFound) {

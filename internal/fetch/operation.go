@@ -33,6 +33,8 @@ type operation struct {
 	credited *exchange
 	download *download
 	assembly
+	// onAnswer is called with each reply.
+	onAnswer func()
 	// signers is nil unless the fetch follows rotations.
 	signers *signerUse
 	// unexplained has the replies of unknown signers. It is true for those that have not been handled again.
@@ -56,6 +58,10 @@ func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.End
 		Key: request.Key, Purpose: request.Purpose, Seeds: request.Seeds, MaxRounds: request.MaxRounds, HasCurrentCheckpoint: request.HasCurrentCheckpoint,
 		Directory: fetcher.Directory, Memory: &fetcher.Memory, BlockCountHint: fetcher.BlockCountHint,
 		ReadWallClock: fetcher.Now, IsExcluded: o.isExcluded,
+		GetDeadline: func() time.Time {
+			deadline, _ := ctx.Deadline()
+			return timing.GetEarlier(deadline, o.progressTime)
+		},
 	})
 	if request.ProgressTimeout > 0 {
 		o.progressTime = o.start.Add(request.ProgressTimeout)
@@ -180,6 +186,7 @@ func (o *operation) handleReply(received *exchange) {
 	if o.exchanges[received.query] == nil {
 		return // It was closed while this task waited.
 	}
+	o.onAnswer()
 	peer, reply := received.query.Contact, &received.reply
 	err := received.verifyReply(o.request.Anchor)
 	if o.observeSigners(received, err) {

@@ -19,6 +19,14 @@ const (
 	unmeasuredRate = 200_000
 	// A lookup starts once the downloads ahead of it need less than maxBacklogTime, which exceeds its own duration.
 	maxBacklogTime = time.Second
+	// A header has no transfer that would pace it, so a window limits those without an answer. It has at least minHeaderWindow.
+	minHeaderWindow = 8
+	// A header is late if its first answer takes lateHeaderDelay longer than lateHeaderFactor times the fastest. That shrinks the window by lateHeaderPenalty.
+	lateHeaderDelay   = 500 * time.Millisecond
+	lateHeaderFactor  = 3
+	lateHeaderPenalty = 4
+	// After maxWindowTime without any answer, the link is not full but down, and the window does not apply.
+	maxWindowTime = 2 * time.Second
 	// checkInterval is short beside a round trip.
 	checkInterval = 10 * time.Millisecond
 )
@@ -31,6 +39,11 @@ type startPacer struct {
 	// debt is the bytes of the running lookups that the link has not had time for, as of updateTime.
 	debt       float64
 	updateTime time.Time
+	// headerCount headers are in a window of minHeaderWindow + extraWindow.
+	headerCount, extraWindow int
+	// windowTime is when a header last entered an empty window, or had its first answer.
+	windowTime        time.Time
+	minHeaderDuration time.Duration
 	// turns admit one header and one other fetch at a time, each in order of arrival.
 	turns map[bool]chan struct{}
 }
@@ -42,8 +55,8 @@ func getLookupSize(kind content.Kind) float64 {
 	return lookupSize
 }
 
-// waitForTurn reports whether the fetch may start before ctx has ended. If so, call finishFetch after it.
-func (p *startPacer) waitForTurn(ctx context.Context, engine *sharedEngine, kind content.Kind) bool {
+// waitForTurn returns the functions to call at each answer and after the fetch, or nil if it may not start before ctx has ended.
+func (p *startPacer) waitForTurn(ctx context.Context, engine *sharedEngine, kind content.Kind) (onAnswer, finishFetch func()) {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// In a lasting queue, every fetch would otherwise start just too late to finish.
 		var cancel context.CancelFunc
@@ -60,14 +73,44 @@ func (p *startPacer) waitForTurn(ctx context.Context, engine *sharedEngine, kind
 	case turn <- struct{}{}:
 		defer func() { <-turn }()
 	case <-ctx.Done():
-		return false
+		return nil, nil
 	}
 	for !p.tryStart(engine, kind) {
 		if !timing.Sleep(ctx, checkInterval) {
-			return false
+			return nil, nil
 		}
 	}
-	return true
+	if kind != content.KindHeader {
+		return func() {}, func() { p.finishFetch(kind) }
+	}
+	startTime, isInWindow := time.Now(), true
+	leaveWindow := func(hasAnswer bool) {
+		if isInWindow {
+			isInWindow = false
+			p.adaptWindow(time.Since(startTime), hasAnswer)
+		}
+	}
+	return func() { leaveWindow(true) }, func() {
+		leaveWindow(false)
+		p.finishFetch(kind)
+	}
+}
+
+// adaptWindow takes a header out of the window, which grows only while it is in use.
+func (p *startPacer) adaptWindow(duration time.Duration, hasAnswer bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if hasAnswer {
+		p.windowTime, p.minHeaderDuration = time.Now(), min(cmp.Or(p.minHeaderDuration, duration), duration)
+	}
+	if duration > lateHeaderFactor*p.minHeaderDuration+lateHeaderDelay {
+		p.extraWindow = max(0, p.extraWindow-lateHeaderPenalty)
+	} else if hasAnswer && 2*p.headerCount >= minHeaderWindow+p.extraWindow {
+		p.extraWindow++
+	}
+	if p.headerCount--; p.headerCount == 0 {
+		p.minHeaderDuration = 0 // The next burst may be on another link.
+	}
 }
 
 func (p *startPacer) tryStart(engine *sharedEngine, kind content.Kind) bool {
@@ -78,6 +121,15 @@ func (p *startPacer) tryStart(engine *sharedEngine, kind content.Kind) bool {
 	p.debt, p.updateTime = max(0, p.debt-rate*max(now.Sub(p.updateTime), time.Nanosecond).Seconds()), now
 	if p.debt > burstSize || kind != content.KindHeader && backlogTime > maxBacklogTime {
 		return false
+	}
+	if kind == content.KindHeader {
+		if p.headerCount == 0 {
+			p.windowTime = now
+		}
+		if p.headerCount >= minHeaderWindow+p.extraWindow && now.Sub(p.windowTime) < maxWindowTime {
+			return false
+		}
+		p.headerCount++
 	}
 	p.debt += getLookupSize(kind)
 	return true

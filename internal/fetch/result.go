@@ -20,6 +20,9 @@ type Result struct {
 	parts [][]byte
 }
 
+// DiscardPayload frees the compressed form of the piece, which BuildRecord and BuildReply then compute again.
+func (r *Result) DiscardPayload() { r.parts = nil }
+
 // BuildRecord returns the record of a result of KindBlock or KindTile.
 func (r *Result) BuildRecord() *record.Record {
 	if r.TileHashes != nil {

@@ -58,9 +58,9 @@ func (u *signerUse) requestSurvey(isOverHTTPS bool) {
 		return
 	}
 	u.hasRequestedSurvey = true
+	elapsed := time.Since(u.startTime)
 	if !isWithin(u.holdEnd, witnessInterval) {
 		// On a slow link, the witnesses get twice the time of the first reply.
-		elapsed := time.Since(u.startTime)
 		u.holdEnd, u.surveyBackoff = time.Now().Add(min(max(minWitnessHold-elapsed, 2*elapsed), SurveyTimeout)), 0
 	}
 	if u.isSurveying || !verifier.RequiresWitnesses && isWithin(u.surveyEnd, u.surveyBackoff) && u.surveyBackoff > 0 {
@@ -68,7 +68,7 @@ func (u *signerUse) requestSurvey(isOverHTTPS bool) {
 	}
 	u.isSurveying = true
 	go func() {
-		hasMajority := verifier.RunSurvey(verifier.Lifetime, isOverHTTPS)
+		hasMajority := verifier.RunSurvey(verifier.Lifetime, isOverHTTPS, elapsed)
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
 		u.isSurveying, u.surveyEnd, u.surveyBackoff = false, time.Now(), min(max(2*u.surveyBackoff, minSurveyBackoff), maxSurveyBackoff)

@@ -122,21 +122,19 @@ func TestBusyGatewayIsNotAskedBeforeRetryAfter(t *testing.T) {
 	}
 }
 
-func TestFinishedQueriesDoNotExtendOneWhoseLookupsFail(t *testing.T) {
+func TestFinishedQueriesDoNotExtendOneThatWasOvertaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := createPool(3, func(ctx context.Context, request Request) (Response, error) {
-			if timing.Sleep(ctx, time.Second); request.Path == "/missing" {
-				return Response{Status: http.StatusGatewayTimeout}, ctx.Err()
-			}
 			delay, _ := time.ParseDuration(request.Path)
 			timing.Sleep(ctx, delay)
 			return validResponse, ctx.Err()
 		})
 		var others sync.WaitGroup
 		defer others.Wait()
-		other, missing, start := pieceQuery, pieceQuery, time.Now()
-		other.Path, missing.Path = "2s", "/missing"
-		others.Go(func() { runQueries(pool, 1, other) })
+		slow, missing, start := pieceQuery, pieceQuery, time.Now()
+		slow.Path, missing.Path = "3s", "1h"
+		others.Go(func() { runQueries(pool, 1, slow) })
+		time.AfterFunc(time.Second, func() { runQueries(pool, 1, pieceQuery) })
 		if runQueries(pool, 1, missing); time.Since(start) != pieceQuery.ProgressTimeout {
 			t.Errorf("the query took %v, expected %v", time.Since(start), pieceQuery.ProgressTimeout)
 		}

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// Each request and probe over HTTP/1.1 has its own connection. While no peer answers, a query
-// therefore keeps one wave of probes open, and after stallTimeout one connection in all.
+// Each request and probe over HTTP/1.1 has its own connection. A pool therefore keeps one
+// wave of probes open, and a query that no peer has answered for stallTimeout one connection in all.
 // stallTimeout covers the three round trips of a new connection on a weak link.
 const stallTimeout = 2 * time.Second
 
@@ -43,7 +43,7 @@ func (o *operation) claimProbe(now time.Time) bool {
 	switch {
 	case o.isStalled(now):
 		return len(o.attempts)+o.pool.countOpenProbes() == 0
-	case !o.isUnanswered() || o.pool.countOpenProbes() <= o.pool.WideProbeCount:
+	case slices.ContainsFunc(o.pool.peers, func(peer *Peer) bool { return peer.isSession }) || o.pool.countOpenProbes() <= o.pool.WideProbeCount:
 		return true
 	default:
 		o.cancelLateProbes(now)

@@ -72,8 +72,8 @@ type operation struct {
 	attempts  map[*Peer]*attempt
 	histories map[*Peer]*peerHistory
 	completed chan *attempt
-	// longestPrefix is the most that one peer has sent of a whole reply.
-	longestPrefix []byte
+	// furthest is the attempt, possibly ended, that has come closest to a whole reply, or nil.
+	furthest *attempt
 	// progressSizes has, by the index of the first segment, the size of a response when it last counted as progress.
 	progressSizes map[int]int64
 
@@ -83,8 +83,6 @@ type operation struct {
 	// backoffEnd is zero without a backoff.
 	startedAt, progressedAt, backoffEnd time.Time
 	lastErr                             error
-	// hasFailedLookup is true once a peer has answered that it could not get the piece in time. The link is then not the cause of the delay.
-	hasFailedLookup bool
 }
 
 // RunQuery asks one peer, probes the next ones, and asks a live one whenever an answer

@@ -142,7 +142,7 @@ func TestBadCachedResponseIsBypassedWithoutABan(t *testing.T) {
 func FuzzLeadingSegments(f *testing.F) {
 	f.Add((&content.Reply{Payload: []byte("\xc6\xc4\xc3\x03\x03\x80\xc0abc")}).Encode())
 	f.Fuzz(func(t *testing.T, received []byte) {
-		if found := findLeadingSegments(content.KindBody, received); !strings.Contains(string(received), string(found.data)) || found.manifestSize > len(found.data) {
+		if found := (leadingSegments{}).extend(content.KindBody, received); !strings.Contains(string(received), string(found.data)) || found.manifestSize > len(found.data) {
 			t.Errorf("got %+v, expected a part of the input", found)
 		}
 	})

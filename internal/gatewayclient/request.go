@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
@@ -18,8 +17,8 @@ func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 	o.getHistory(peer).wasAsked, o.attempts[peer] = true, a
 	peer.activeCount++
 	request := Request{Path: o.Path, SizeLimit: o.SizeLimit, BypassesCaches: o.getHistory(peer).hasResponded}
-	if o.isResumable {
-		if a.omitted = findLeadingSegments(o.key.Kind, o.longestPrefix); a.omitted.count > 0 {
+	if o.isResumable && o.furthest != nil {
+		if a.omitted = o.furthest.omitted.extend(o.key.Kind, o.furthest.received); a.omitted.count > 0 {
 			request.Path += fmt.Sprint("/from/", a.omitted.count)
 		}
 	}
@@ -71,8 +70,8 @@ func (o *operation) recordBytes(ctx context.Context, a *attempt, data []byte, si
 		}
 	}
 	if o.SizeLimit > MaxControlSize {
-		if a.received = append(a.received, data...); a.omitted.count == 0 && len(a.received) > len(o.longestPrefix) {
-			o.longestPrefix = a.received
+		if a.received = append(a.received, data...); o.furthest == nil || a.getPrefixSize() > o.furthest.getPrefixSize() {
+			o.furthest = a
 		}
 	}
 }
@@ -93,20 +92,16 @@ func (o *operation) restartTimeouts(now time.Time) {
 }
 
 // restartQueuedTimeouts is for a finished query, whose response may have been too short to occupy the link.
+// A query does not wait for the link if a later one has passed it at once.
 func (o *operation) restartQueuedTimeouts(now time.Time) {
+	if now.Sub(o.startedAt) < maxDeferral && o.startedAt.After(o.pool.promptStartTime) {
+		o.pool.promptStartTime = o.startedAt
+	}
 	for follower := range o.iterateFollowers {
-		if !follower.hasFailedLookup {
+		if o.pool.downlink.canWaitBehind(follower.startedAt, o.pool.promptStartTime) {
 			follower.progressedAt = now
 		}
 	}
-}
-
-// recordFailedLookup takes back the time that other queries have granted since a began.
-func (o *operation) recordFailedLookup(a *attempt) {
-	if !o.hasFailedLookup && len(o.progressSizes) == 0 && a.firstByteAt.Sub(a.startedAt) < maxLookupTime+silenceTimeout {
-		o.progressedAt = timing.GetEarlier(o.progressedAt, a.startedAt)
-	}
-	o.hasFailedLookup = true
 }
 
 func (o *operation) endAttempt(a *attempt) {
@@ -152,9 +147,7 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 		if isFinal {
 			o.allowance.Budget.RecordSuccess()
 			o.restartQueuedTimeouts(time.Now())
-		} else if response.Status == http.StatusGatewayTimeout {
-			o.recordFailedLookup(a)
-		} else if !history.isWitness {
+		} else if response.Status != http.StatusGatewayTimeout && !history.isWitness {
 			history.isWitness = true
 			o.recordWitness(time.Since(a.startedAt))
 		}

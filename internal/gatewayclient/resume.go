@@ -34,9 +34,14 @@ func splitReplyPrefix(received []byte) (envelope, payload []byte) {
 	return envelope, received[len(received)-reader.Len():]
 }
 
-// findLeadingSegments returns the whole segments in the first bytes of an encoded content.Reply.
-func findLeadingSegments(kind content.Kind, received []byte) (found leadingSegments) {
+// extend adds the whole segments in received, the first bytes of an encoded content.Reply that omits s.
+func (s leadingSegments) extend(kind content.Kind, received []byte) (found leadingSegments) {
 	_, payload := splitReplyPrefix(received)
+	rest, hasSameManifest := bytes.CutPrefix(payload, s.data[:s.manifestSize])
+	if !hasSameManifest {
+		return s
+	}
+	payload = slices.Concat(s.data, rest)
 	manifest, err := content.ParseManifest(kind, payload)
 	if err != nil {
 		return found

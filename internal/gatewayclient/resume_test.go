@@ -61,3 +61,22 @@ func TestQueryResumesAfterAStallAndDoesNotBlameTheSuccessor(t *testing.T) {
 		})
 	}
 }
+
+func TestQueryKeepsTheSegmentsOfAResumedResponse(t *testing.T) {
+	payload := content.EncodeBlockPayload(testmesh.NewSegmentedBlock(t, 1, 600_000))
+	synctest.Test(t, func(t *testing.T) {
+		pool := gatewayclient.NewPool(nil, http.DefaultClient)
+		for index, stallSize := range []int{200_000, 200_000, 0} {
+			pool.AddSession(strconv.Itoa(index), &payloadConnection{payload, stallSize})
+		}
+		query := gatewayclient.NewPieceQuery(content.Key{Kind: content.KindBlock, Reference: content.ByNumber(1)}, content.TrustHash(ledger.Hash{}))
+		query.Accept = func(_ string, response gatewayclient.Response) (bool, error) {
+			testmesh.RequireEqual(t, "reply", response.Body, (&content.Reply{Payload: payload}).Encode())
+			return true, nil
+		}
+		testmesh.RequireNoError(t, pool.RunQuery(t.Context(), query))
+		if size := pool.ReceivedBytes.Load(); size > 700_000 {
+			t.Errorf("received %d bytes, expected at most 700000", size)
+		}
+	})
+}

@@ -12,6 +12,10 @@ import (
 func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 	query, evidence := answer.Query, answer.Evidence
 	query.isAnswered, query.peer.isPending = true, false
+	if l.isAfterSilence {
+		l.isAfterSilence = false
+		l.search.forgetSilence(query.peer.wave)
+	}
 	l.config.Memory.observeAnswer(now, answer, slices.Contains(l.foundSeeds, query.Contact))
 	answer.Contacts = promoteEquidistant(answer)
 	l.verdict.isOutsideAnchor = l.verdict.isOutsideAnchor || answer.IsOutsideAnchor

@@ -32,6 +32,8 @@ const (
 	minRoundTokens = 2
 	// Each of the first rounds starts with swarmQueryCount free requests from the latest redirect, which names the newest caches of a hot block.
 	swarmQueryCount = 3
+	// lastRoundLead lets a round follow a referral and transfer a block before the fetch times out.
+	lastRoundLead = 800 * time.Millisecond
 	// queryTimeout exceeds a round trip through a full queue.
 	queryTimeout = 2 * time.Second
 )
@@ -68,6 +70,8 @@ type Config struct {
 	ReadWallClock func() time.Time
 	// IsExcluded reports whether a peer must not be asked.
 	IsExcluded func(wire.Contact) bool
+	// GetDeadline, if set, returns when the fetch times out unless it progresses, or zero.
+	GetDeadline func() time.Time
 }
 
 // Query is one Get.
@@ -104,6 +108,10 @@ type Lookup struct {
 	startedRound   int
 	allowance      retry.Allowance
 	hasCrowdTokens bool
+	// isAfterSilence is true from the second round without any answer until the next answer.
+	isAfterSilence bool
+	// lastRoundTime is the start of the round that was brought forward for the deadline, or zero.
+	lastRoundTime time.Time
 	// answeredCount requests of this round were answered, apart from busyCount with "busy".
 	answeredCount, busyCount int
 	// busyPeers are to be asked again, earliest first.
@@ -259,7 +267,22 @@ func (l *Lookup) scheduleRound(now time.Time) {
 		}
 	}
 	l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(l.config.Memory.GetHedgeDelay()))
+	if l.isAfterSilence = l.round > 1 && l.answeredCount+l.busyCount == 0; l.isAfterSilence {
+		l.scheduleLastRound(now)
+	}
 	l.answeredCount, l.busyCount = 0, 0
+}
+
+// scheduleLastRound shortens a backoff that would leave no time to notice that an outage has ended.
+func (l *Lookup) scheduleLastRound(now time.Time) {
+	if l.config.GetDeadline == nil || l.config.GetDeadline().IsZero() {
+		return
+	}
+	start := l.config.GetDeadline().Add(-lastRoundLead)
+	if start.Before(l.search.nextWaveTime) && !start.Equal(l.lastRoundTime) {
+		l.lastRoundTime, l.search.nextWaveTime = start, now.Add(max(start.Sub(now), 0))
+		l.allowance.AddTokens(minRoundTokens)
+	}
 }
 
 // countRoundTokens returns the requests of the next round. While holders are busy, only the other owners can help.

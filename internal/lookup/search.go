@@ -110,6 +110,16 @@ func (s *search) retarget(resolver *candidate, seeds []wire.Contact) {
 	}
 }
 
+// forgetSilence lets the peers that an outage has silenced before wave be asked again, and referrals to them be followed.
+func (s *search) forgetSilence(wave int) {
+	for _, known := range s.candidates {
+		if known.isPending && known.wave < wave {
+			known.wave, known.isPending = 0, false
+		}
+	}
+	s.followedCount = 0
+}
+
 // addContacts adds the contacts that referrer returned, to be asked in later waves.
 func (s *search) addContacts(referrer *candidate, contacts []wire.Contact, kind wire.ReferralKind) *path {
 	s.isCrowded = s.isCrowded || kind == wire.ReferralCrowd

@@ -1,0 +1,85 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+)
+
+const bytesPerKilobit = 125
+
+// startLinkedClient stores history on 6 nodes, and returns a client and the function that sets its link.
+func startLinkedClient(t *testing.T, mesh *testmesh.Mesh, history *testmesh.Ledger) (*client.Client, func(netsim.Config)) {
+	for _, holder := range mesh.StartNodes(6, nil) {
+		for records := range slices.Chunk(history.Records, 64) {
+			holder.StoreRecords(history.State, records...)
+		}
+	}
+	host := mesh.AllocateHost()
+	reader, err := client.New(mesh.Config, client.Options{WrapSocket: mesh.NewSocketWrapper(host)})
+	testmesh.RequireNoError(t, err)
+	t.Cleanup(func() { _ = reader.Close() })
+	return reader, func(link netsim.Config) { mesh.SetLink(host, link) }
+}
+
+func TestManyHeadersAtOnceDoNotTimeOutOnASlowLink(t *testing.T) {
+	for _, queue := range []time.Duration{100 * time.Millisecond, time.Second} {
+		for kilobits, fetchCount := range map[int64]int{128: 150, 1600: 1000} {
+			testmesh.RunSubtest(t, fmt.Sprint(kilobits, " kbit/s, queue of ", queue), func(t *testing.T, mesh *testmesh.Mesh) {
+				history := testmesh.NewLedger(t, mesh.Signers, 16, 16, 100)
+				reader, setLink := startLinkedClient(t, mesh, history)
+				testmesh.RequireNoError(t, fetchHeader(t, reader, 0)) // The client then overestimates the link.
+				setLink(netsim.Config{RTT: testmesh.RoundTrip, Downlink: kilobits * bytesPerKilobit, Queue: queue})
+				var fetches sync.WaitGroup
+				var failureCount atomic.Int64
+				for index := range fetchCount {
+					fetches.Go(func() {
+						if _, err := reader.Fetch(t.Context(), content.KindHeader, content.ByHash(history.Hashes[index%16])); err != nil {
+							failureCount.Add(1)
+						}
+					})
+				}
+				fetches.Wait()
+				testmesh.RequireEqual(t, "failure count", failureCount.Load(), 0)
+			})
+		}
+	}
+}
+
+func TestRangeContinuesWhenItsLinkBecomesSlow(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const rangeSize = 700
+		reader, setLink := startLinkedClient(t, mesh, testmesh.NewLedger(t, mesh.Signers, rangeSize, rangeSize, 3000))
+		for piece, err := range reader.FetchRange(t.Context(), content.KindBody, 0, rangeSize-1) {
+			if testmesh.RequireNoError(t, err); piece.Number == 70 {
+				setLink(netsim.Config{RTT: testmesh.RoundTrip, Downlink: 200 * bytesPerKilobit, Queue: 500 * time.Millisecond})
+			}
+		}
+	})
+}
+
+func TestFetchSucceedsIfOutageEndsASecondBeforeItsDeadline(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		history := testmesh.NewLedger(t, mesh.Signers, 4, 4, 100)
+		reader, setLink := startLinkedClient(t, mesh, history)
+		testmesh.RequireNoError(t, fetchHeader(t, reader, 0))
+		for index := range 20 {
+			timeout := 8*time.Second + time.Duration(index)*100*time.Millisecond
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			setLink(netsim.Config{AccessLossPercent: 100})
+			time.AfterFunc(timeout-time.Second, func() { setLink(netsim.Config{RTT: testmesh.RoundTrip}) })
+			_, err := reader.Fetch(ctx, content.KindBody, content.ByNumber(1))
+			cancel()
+			testmesh.RequireNoError(t, err)
+		}
+	})
+}

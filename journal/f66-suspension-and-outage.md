@@ -1,0 +1,11 @@
+# F66: failures after a suspension or an outage
+
+**Found by:** An independent, model-run test of the Go client.
+
+**Symptom.** A fetch was sometimes not repeated after a suspension, and timed out although an outage had ended a second earlier.
+
+**Cause.** The clock was read twice in each turn of the loop, and a suspension between the readings was missed. The last backoff could end after the deadline, and peers that were silent in the outage still counted as asked.
+
+**Fix.** One chain of clock readings covers the whole fetch. After silent rounds, one starts 0.8 s before the deadline, which costs up to 4 requests. The first answer makes silent peers eligible again.
+
+**Test.** `TestFetchSucceedsIfOutageEndsASecondBeforeItsDeadline`. The suspension has no test in the project: the virtual clock cannot stop a goroutine between two statements.
