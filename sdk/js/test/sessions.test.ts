@@ -88,3 +88,13 @@ test('nodes whose replies cannot be verified do not keep all sessions', async (t
   await assertFetchSucceeds(client);
   client.close();
 });
+
+test('a node whose reply cannot be verified is not dialed again by the same fetch', async (t) => {
+  const [mesh, ports] = [new Mesh(t), [1001, 1002, 1003, 1004, 1005]];
+  for (const port of ports) mesh.vectorNames.set(port, 'next signer set too early');
+  const client = (await mesh.createClientFactory(ports.map((port) => [port])))();
+  await assert.rejects(client.fetchPiece('block', BLOCK.number, { signal: AbortSignal.timeout(15_000) }));
+  const { rejectedCount, openedSessionCount } = client.getStats();
+  assert.deepEqual([rejectedCount, openedSessionCount], [ports.length, ports.length]);
+  client.close();
+});

@@ -19,6 +19,8 @@ const MAX_FAILED_HANDSHAKE_COUNT = 4;
 /** A client that no peer serves continues one handshake at a time, after a backoff that doubles between these bounds. */
 const MIN_BACKOFF_MS = 500;
 const MAX_BACKOFF_MS = 8000;
+/** A node whose last reply failed verification is not dialed again for this long, so that others get its session. */
+const SUSPECT_PENALTY_MS = 30_000;
 /** A saved referral is dialed at once while 9 in 10 such nodes are still up. An older one is only for when no referrer answers. */
 const MAX_REFERRAL_AGE_MS = 30 * 60_000;
 /** Bounds the saved state at a few kilobytes. */
@@ -35,6 +37,8 @@ export class SessionSet {
   readonly #urls = new Set<string>();
   /** The handshakes that have ended within the penalty time, oldest first. */
   #handshakes: { url: string; time: number; isFailed: boolean }[] = [];
+  /** By URL: when the session of a suspect node ended. */
+  readonly #suspectTimes = new Map<string, number>();
   /** The nodes that have accepted a session, newest first and failed ones last, and those of them that only an earlier client has dialed. */
   #saved: Referral[] = [];
   #restored: Referral[] = [];
@@ -62,6 +66,7 @@ export class SessionSet {
     const now = performance.now();
     const retired = [...this.pool.sessions].filter((peer) => peer.connection.needsRotation() || peer.failureCount >= MAX_FAILURE_COUNT || peer.isSuspect);
     this.#handshakes = this.#handshakes.filter(({ time }) => now - time < HANDSHAKE_PENALTY_MS);
+    for (const [url, time] of this.#suspectTimes) if (now - time >= SUSPECT_PENALTY_MS) this.#suspectTimes.delete(url);
     const ignoresPenalties = this.#ignoresPenalties(now);
     const allowedCount = Math.max(MAX_FAILED_HANDSHAKE_COUNT - this.#listFailures().length, Number(ignoresPenalties));
     const maxOpeningCount = Math.min(SESSION_COUNT - (this.pool.sessions.size - retired.length), allowedCount);
@@ -118,7 +123,7 @@ export class SessionSet {
   }
 
   #isAvailable({ url }: Referral): boolean {
-    return !this.#urls.has(url) && !this.pool.isBanned(url);
+    return !this.#urls.has(url) && !this.#suspectTimes.has(url) && !this.pool.isBanned(url);
   }
 
   /** If the list has no near node that has not failed, it passes on to a referrer that has not been asked since `startTime`, if there is one. */
@@ -158,6 +163,7 @@ export class SessionSet {
     void closed.then(() => {
       this.pool.sessions.delete(peer);
       this.#urls.delete(url);
+      if (peer.isSuspect) this.#suspectTimes.set(url, performance.now());
       if (this.pool.isBanned(url)) this.#replaceSaved(url, []);
       else if (peer.failureCount > 0 && !this.pool.lifetime.signal.aborted) this.#demoteSaved(url);
     });
