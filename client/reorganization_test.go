@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"iter"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -97,4 +99,27 @@ func TestSubscriptionDeliversReplacementsBelowItsFirstHead(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReplayOfAFreshCheckpointHidesNothing(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		mesh.StartNodes(3, nil)
+		publishFork(t, mesh, noFork, 2, 0)
+		// The signers replace block 2 and add block 3, and every node withholds that checkpoint.
+		expected, _ := buildChain(t, 100, 100, 101, 100)
+		mesh.Signers.BuildState(t, expected[:1], expected[1:])
+		reader := newClient(t, mesh, client.Options{})
+		replaced, err := reader.Fetch(t.Context(), content.KindHeader, content.ByNumber(2))
+		knownissue.ExpectFailure(t, "F93", func(t testing.TB) {
+			if err == nil && replaced.Hash != expected[2] {
+				t.Errorf("block 2 is %v, expected an error or %v", replaced.Hash, expected[2])
+			}
+		})
+		_, err = reader.Fetch(t.Context(), content.KindHeader, content.ByHash(expected[3]))
+		knownissue.ExpectFailure(t, "F93", func(t testing.TB) {
+			if errors.Is(err, client.ErrNotFound) {
+				t.Errorf("the error for block 3 is %v, expected no claim of absence", err)
+			}
+		})
+	})
 }

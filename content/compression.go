@@ -2,6 +2,7 @@ package content
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/nuvola-mesh/nuvola/internal/compression"
 )
@@ -13,7 +14,26 @@ const (
 	frameAllowance   = 64
 	// maxCompressionRatio is that of a Zstandard block that repeats one byte: 128 KiB in 4 bytes.
 	maxCompressionRatio = 32 << 10
+	// Segments are inflated if their claimed size exceeds minInflatedSize and inflationRatio times their bytes.
+	minInflatedSize = 1 << 20
+	inflationRatio  = 32
 )
+
+// inflatedMutex lets a process verify one inflated claim at a time. Each can make it allocate 32 MiB for 1 kB.
+var inflatedMutex sync.Mutex
+
+// reserveOutput waits until the claimed size of segments may be allocated, and returns the function to call after their verification.
+func reserveOutput(segments []Segment) (release func()) {
+	size, decodedSize := 0, 0
+	for index := range segments {
+		size, decodedSize = size+segments[index].Size, decodedSize+segments[index].DecodedSize
+	}
+	if decodedSize <= max(minInflatedSize, inflationRatio*size) {
+		return func() {}
+	}
+	inflatedMutex.Lock()
+	return inflatedMutex.Unlock
+}
 
 func computeMaxCompressedSize(decodedSize int) int {
 	return decodedSize + decodedSize/expansionDivisor + frameAllowance

@@ -74,6 +74,7 @@ func (m *Manifest) VerifySegment(index int, compressed []byte) (*VerifiedSegment
 	if m.evidence == nil {
 		return nil, errUnverified
 	}
+	defer reserveOutput(m.Segments[index : index+1])()
 	return m.verifySegmentInto(nil, index, compressed)
 }
 
@@ -128,6 +129,7 @@ func (m *Manifest) AssemblePiece(set *SegmentSet) (*Piece, error) {
 
 // verifyWholePayload checks every segment of a payload of m.PayloadSize bytes.
 func (m *Manifest) verifyWholePayload(payload []byte) (*Piece, error) {
+	defer reserveOutput(m.Segments)()
 	var set SegmentSet
 	addSegment := func(index int, output []byte) ([]byte, error) {
 		verified, err := m.verifySegmentInto(output, index, m.Segments[index].slicePayload(payload))

@@ -13,3 +13,4 @@
 **Test:** `TestHoldersPaddingIsNeitherStreamedNorCached`, `TestRunningFillServesNoPadding`.
 
 **The reader.** Caches of earlier releases still pass padded sizes on, so a Go fetch counts an inflated size without a ban: `TestInflatedSizeIsBypassedAndCountedWithoutBan`.
+A manifest can also claim 32 MiB for 1 kB. Reading the frame first would not help, because a run of one byte really has that size. A process verifies one such claim at a time: `TestInflatedSegmentsAreVerifiedOneAtATime`.

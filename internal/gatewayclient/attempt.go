@@ -47,7 +47,9 @@ type attempt struct {
 func (a *attempt) isStreaming() bool { return !a.firstByteAt.IsZero() }
 
 // getPrefixSize returns the size of the response so far, with the segments that it omits.
-func (a *attempt) getPrefixSize() int { return len(a.omitted.data) - a.omitted.manifestSize + len(a.received) }
+func (a *attempt) getPrefixSize() int {
+	return len(a.omitted.data) - a.omitted.manifestSize + len(a.received)
+}
 
 func (a *attempt) isDistanceUnknown() bool {
 	return a.peer.roundTrip == 0 && !a.peer.isLive(a.startedAt)

@@ -43,6 +43,8 @@ func (o *operation) claimProbe(now time.Time) bool {
 	switch {
 	case o.isStalled(now):
 		return len(o.attempts)+o.pool.countOpenProbes() == 0
+	case o.hasStalled:
+		return o.pool.countOpenProbes() == 0
 	case slices.ContainsFunc(o.pool.peers, func(peer *Peer) bool { return peer.isSession }) || o.pool.countOpenProbes() <= o.pool.WideProbeCount:
 		return true
 	default:

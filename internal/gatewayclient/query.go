@@ -83,6 +83,8 @@ type operation struct {
 	// backoffEnd is zero without a backoff.
 	startedAt, progressedAt, backoffEnd time.Time
 	lastErr                             error
+	// hasStalled keeps the query to one probe after the peers have returned, when all clients press on them.
+	hasStalled bool
 }
 
 // RunQuery asks one peer, probes the next ones, and asks a live one whenever an answer
@@ -166,6 +168,7 @@ func (o *operation) listCandidates(now time.Time) []*Peer {
 
 func (o *operation) reviewAttempts(ctx context.Context, now time.Time) {
 	if o.isStalled(now) {
+		o.hasStalled = true
 		o.cancelLateProbes(now)
 	}
 	candidates := o.listCandidates(now)
