@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -86,19 +87,30 @@ func (b *bridge) pollNodes(ctx context.Context, listed []crawl.Node) membership 
 			}
 		})
 		current := membership{nodes: nodes, pollTime: time.Now()}
-		current.poll = population.SelectPanel(nodes, b.Network.SubnetLimits).PollAll(ctx, b.mesh)
+		current.poll = b.selectPanel(nodes).PollAll(ctx, b.mesh)
 		b.size.followWeights(current.poll, keptCount)
 		current.rule = b.size.observePoll(current.poll, time.Now())
 		pings.Wait()
 		if !current.rule.isMetBy(current.poll) {
 			return current
 		}
-		if b.established = slices.Clone(nodes); len(batch) == 0 {
+		if b.established, b.size.countLimits = slices.Clone(nodes), current.poll.CountLimits; len(batch) == 0 {
 			return current
 		}
 		keptCount = current.poll.CountReached()
 		nodes, omitted = slices.DeleteFunc(nodes, func(node crawl.Node) bool { return isSilent[node.Contact] }), omitted[len(batch):]
 	}
+}
+
+// selectPanel keeps the stored weights while they give no quorum. After a restart, nodes lacks
+// the other side of a partition, which would raise the weight of the hosts on this side.
+func (b *bridge) selectPanel(nodes []crawl.Node) population.Panel {
+	if b.established == nil && b.size.countLimits.PerAddress > 0 {
+		if panel := population.SelectPanelWithin(nodes, b.Network.SubnetLimits, b.size.countLimits); !placement.HasQuorum(panel.ListedCount, b.size.knownCount) {
+			return panel
+		}
+	}
+	return population.SelectPanel(nodes, b.Network.SubnetLimits)
 }
 
 // mergeNodes returns listed with the established nodes whose keys it omits, and the contacts of those.

@@ -197,6 +197,26 @@ func TestLowerWeightsAreNoPartition(t *testing.T) {
 	})
 }
 
+func TestRestartInPartitionRaisesNoWeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 80, synthetic.Config{BlockCount: 10})
+		f.config.DataDirectory, f.config.Network.SubnetLimits = t.TempDir(), network.GetDefaultSubnetLimits()
+		// The even nodes share 8 hosts, and each odd one has its own.
+		f.updateNodes(func(index int, node *fakeNode) { node.Address = getHostAddress(max(index%16, index*(index%2)), index) })
+		f.publishRange(time.Minute)
+		f.updateNodes(func(index int, node *fakeNode) {
+			node.isUnreachable = index%2 == 1
+			clear(node.held)
+		})
+		f.updateListing()
+		b, waitForResult := f.startBridge(time.Minute)
+		if waitForResult() == nil {
+			t.Fatal("the side with under half of the weight saved the range")
+		}
+		assertCutOff(t, b, 0)
+	})
+}
+
 func TestStoredCountOfKeysIsConverted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 60, synthetic.Config{BlockCount: 10})
@@ -207,7 +227,7 @@ func TestStoredCountOfKeysIsConverted(t *testing.T) {
 			t.Fatal(err)
 		}
 		f.publishRange(time.Minute)
-		if stored, err := loadSizeFile(f.config.DataDirectory); err != nil || stored.getSize() != (meshSize{knownCount: 21}) {
+		if stored, err := loadSizeFile(f.config.DataDirectory); err != nil || stored.getSize().knownCount != 21 || stored.getSize().countsKeys {
 			t.Errorf("stored size is %+v with error %v, expected a weighted count of 21", stored, err)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/population"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const (
@@ -34,6 +35,8 @@ type meshSize struct {
 	knownCount int
 	// countsKeys means that knownCount has every key of each address, until a node has answered.
 	countsKeys bool
+	// countLimits are those of the latest poll with a quorum, or zero.
+	countLimits network.SubnetLimits
 	// overrideEnd is when the nodes have forgotten a loss that the operator has confirmed.
 	overrideEnd time.Time
 	// peak is nil until a node has answered.

@@ -3,6 +3,8 @@ package bridge
 import (
 	"fmt"
 	"path/filepath"
+
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const sizeFileName = "mesh-size.json"
@@ -12,6 +14,9 @@ type sizeDocument struct {
 	NodeCount uint32 `json:"node_count"`
 	// Without IsWeighted, NodeCount has every key of each address.
 	IsWeighted bool `json:"is_weighted"`
+	// AddressWeight and SubnetWeight are meshSize.countLimits.
+	AddressWeight uint32 `json:"address_weight"`
+	SubnetWeight  uint32 `json:"subnet_weight"`
 }
 
 // sizeFile stores the known size of the mesh, so that a restart does not end a partition.
@@ -30,11 +35,12 @@ func loadSizeFile(directory string) (*sizeFile, error) {
 }
 
 func (f *sizeFile) getSize() meshSize {
-	return meshSize{knownCount: int(f.document.NodeCount), countsKeys: !f.document.IsWeighted}
+	limits := network.SubnetLimits{PerAddress: int(f.document.AddressWeight), PerSubnet: int(f.document.SubnetWeight)}
+	return meshSize{knownCount: int(f.document.NodeCount), countsKeys: !f.document.IsWeighted, countLimits: limits}
 }
 
 func (f *sizeFile) saveSize(size meshSize) error {
-	document := sizeDocument{documentVersion, uint32(size.knownCount), !size.countsKeys}
+	document := sizeDocument{documentVersion, uint32(size.knownCount), !size.countsKeys, uint32(size.countLimits.PerAddress), uint32(size.countLimits.PerSubnet)}
 	if size.countsKeys || document == f.document {
 		return nil
 	}

@@ -66,6 +66,8 @@ func PingNodes(ctx context.Context, pinger Pinger, peers []wire.Contact) iter.Se
 type Panel struct {
 	// ListedCount is the length of the list, had it no crowds and no address or subnet with excess weight.
 	ListedCount int
+	// CountLimits are the largest weights that any neighborhood gives to an address and to a subnet.
+	CountLimits network.SubnetLimits
 	members     []wire.Contact
 	// surplusCount nodes exceed the weight of their address or subnet.
 	surplusCount int
@@ -73,9 +75,15 @@ type Panel struct {
 
 // SelectPanel draws a panel from nodes, which are in ascending order of position.
 func SelectPanel(nodes []crawl.Node, limits network.SubnetLimits) Panel {
-	counted := excludeSurplus(nodes, limits)
+	return SelectPanelWithin(nodes, limits, network.SubnetLimits{PerAddress: MaxNodeCount, PerSubnet: MaxNodeCount})
+}
+
+// SelectPanelWithin is like SelectPanel, but the panel's CountLimits do not exceed ceiling.
+func SelectPanelWithin(nodes []crawl.Node, limits, ceiling network.SubnetLimits) (panel Panel) {
+	counted := panel.excludeSurplus(nodes, limits, ceiling)
 	contacts, nodeCount := excludeCrowds(counted)
-	return Panel{ListedCount: nodeCount, members: routing.SampleSlice(contacts, panelSize), surplusCount: len(nodes) - len(counted)}
+	panel.ListedCount, panel.members, panel.surplusCount = nodeCount, routing.SampleSlice(contacts, panelSize), len(nodes)-len(counted)
+	return panel
 }
 
 // HasSurplus reports whether some nodes exceed the weight of their address or subnet.
@@ -87,7 +95,7 @@ func (p Panel) ConvertKeyCount(keyCount int) int {
 }
 
 // excludeSurplus bounds the weight of each address and subnet in each neighborhood, as the nodes' own counts do.
-func excludeSurplus(nodes []crawl.Node, limits network.SubnetLimits) []crawl.Node {
+func (p *Panel) excludeSurplus(nodes []crawl.Node, limits, ceiling network.SubnetLimits) []crawl.Node {
 	if len(nodes) == 0 {
 		return nil
 	}
@@ -95,13 +103,16 @@ func excludeSurplus(nodes []crawl.Node, limits network.SubnetLimits) []crawl.Nod
 	countCommonBits := func(index int) int { return placement.CountCommonBits(nodes[0].Position, nodes[index].Position) }
 	middle := sort.Search(len(nodes), func(index int) bool { return countCommonBits(index) == countCommonBits(len(nodes)-1) })
 	if placement.FillsNeighborhood(limits, nodes[:middle], getHost) && placement.FillsNeighborhood(limits, nodes[middle:], getHost) {
-		return append(excludeSurplus(nodes[:middle], limits), excludeSurplus(nodes[middle:], limits)...)
+		return append(p.excludeSurplus(nodes[:middle], limits, ceiling), p.excludeSurplus(nodes[middle:], limits, ceiling)...)
 	}
 	addresses := make([]netip.Addr, len(nodes))
 	for index, node := range nodes {
 		addresses[index] = getHost(node)
 	}
-	subnets := placement.SubnetCounter{Limits: placement.ComputeCountLimits(limits, addresses)}
+	limits = placement.ComputeCountLimits(limits, addresses)
+	limits.PerAddress, limits.PerSubnet = min(limits.PerAddress, ceiling.PerAddress), min(limits.PerSubnet, ceiling.PerSubnet)
+	p.CountLimits.PerAddress, p.CountLimits.PerSubnet = max(p.CountLimits.PerAddress, limits.PerAddress), max(p.CountLimits.PerSubnet, limits.PerSubnet)
+	subnets := placement.SubnetCounter{Limits: limits}
 	return slices.DeleteFunc(routing.SampleSlice(slices.Clone(nodes), len(nodes)), func(node crawl.Node) bool { return !subnets.Admit(getHost(node)) })
 }
 

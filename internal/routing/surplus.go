@@ -17,6 +17,9 @@ const neighborLimitFactor = 16
 
 func (p *Peer) getHost() netip.Addr { return p.Address.Addr() }
 
+// IsSurplus reports whether the peer exceeds the weight of its address or subnet, among the live peers or among the others.
+func (p *Peer) IsSurplus() bool { return p.isSurplus }
+
 // getBucketLimits returns the subnet limits of a position's bucket. Nodes that share addresses cannot fill the table.
 func (t *Table) getBucketLimits(position uint64) network.SubnetLimits {
 	limits := t.limits
@@ -53,7 +56,12 @@ func (t *Table) markSurplus() {
 	slices.SortFunc(neighbors, func(a, b *Peer) int {
 		return cmp.Compare(bits.Reverse64(a.Position^t.secret), bits.Reverse64(b.Position^t.secret))
 	})
+	downSubnets := placement.SubnetCounter{Limits: subnets.Limits}
 	for _, peer := range neighbors {
-		peer.isSurplus = peer.DownSince.IsZero() && !subnets.Admit(peer.getHost())
+		if peer.DownSince.IsZero() {
+			peer.isSurplus = !subnets.Admit(peer.getHost())
+		} else {
+			peer.isSurplus = !downSubnets.Admit(peer.getHost())
+		}
 	}
 }

@@ -39,9 +39,21 @@ type Node struct {
 // which needs at least 2. configure may be nil.
 func (m *Mesh) StartNodes(count int, configure func(*node.Config)) []*Node {
 	m.t.Helper()
+	return m.startNodes(count, m.AllocateHost, configure)
+}
+
+// StartNodesInSubnet is like StartNodes, but the nodes share one new subnet.
+func (m *Mesh) StartNodesInSubnet(count int) []*Node {
+	m.t.Helper()
+	host := m.AllocateHost()
+	return m.startNodes(count, func() netip.Addr { host = host.Next(); return host }, nil)
+}
+
+func (m *Mesh) startNodes(count int, allocateHost func() netip.Addr, configure func(*node.Config)) []*Node {
+	m.t.Helper()
 	nodes, networkFile := make([]*Node, count), new(network.Config)
 	for index := range nodes {
-		host := m.AllocateHost()
+		host := allocateHost()
 		config := node.Config{
 			Network: networkFile, DataDirectory: filepath.Join(m.t.TempDir(), "node"), Cap: DefaultCap, Logger: slog.New(slog.DiscardHandler),
 			Listen: netip.MustParseAddrPort("127.0.0.1:0"), WrapSocket: m.NewSocketWrapper(host),

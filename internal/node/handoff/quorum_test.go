@@ -3,6 +3,7 @@ package handoff_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -32,6 +33,22 @@ func TestKnownMeshSizeSurvivesCrash(t *testing.T) {
 			testmesh.RequireEqual(t, "FlagCutOff", isCutOff(nodes[0]), true)
 		}
 		testmesh.WaitUntil(t, placement.PartitionWindow, "a lasting loss is the new size", func() bool { return !isCutOff(nodes[0]) })
+	})
+}
+
+func TestFailedSubnetWithManyNodesCutsNoNodeOff(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		mesh.Config.SubnetLimits.IncludePrivate = true
+		nodes, _ := mesh.StartHolders(12, 40, 100)
+		crowded := mesh.StartNodesInSubnet(20)
+		time.Sleep(2 * time.Minute)
+		for _, stopped := range crowded {
+			stopped.Stop()
+		}
+		for range 12 {
+			time.Sleep(10 * time.Second)
+			testmesh.RequireEqual(t, "FlagCutOff on any node", slices.ContainsFunc(nodes, isCutOff), false)
+		}
 	})
 }
 

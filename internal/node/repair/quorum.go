@@ -78,7 +78,7 @@ func (r *Repairer) updateQuorum(now time.Time) (reachedCount int) {
 func (r *Repairer) areMostPartnersSilent(now time.Time) bool {
 	var counts [placement.Dead + 1]int
 	for peer := range r.Table.All() {
-		if peer.IsPartner {
+		if peer.IsPartner && !peer.IsSurplus() {
 			counts[peer.GetLiveness(now)]++
 		}
 	}
@@ -90,6 +90,9 @@ func (r *Repairer) areMostPartnersSilent(now time.Time) bool {
 func (r *Repairer) areMostProbesFailing(now time.Time) bool {
 	var failureTimes, answerTimes []time.Time
 	for peer := range r.Table.All() {
+		if peer.IsSurplus() {
+			continue
+		}
 		switch peer.GetLiveness(now) {
 		case placement.Live:
 			answerTimes = append(answerTimes, peer.LastSeen)
