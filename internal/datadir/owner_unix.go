@@ -16,14 +16,32 @@ func (d *Directory) restoreOwner() error {
 	if os.Geteuid() != 0 || !d.lock.Locked() || d.CheckLock() != nil {
 		return nil //nolint:nilerr // The path does not name a directory that root has locked.
 	}
-	root, err := os.OpenRoot(d.path)
+	info, err := d.lock.Stat()
+	if err != nil || info.Sys().(*syscall.Stat_t).Uid == 0 {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	entries, err := os.ReadDir(d.path)
+	for _, entry := range entries {
+		// A subdirectory may be a link to another disk.
+		if entry.Type() != fs.ModeSymlink {
+			continue
+		}
+		if target, statErr := os.Stat(d.JoinPath(entry.Name())); statErr == nil && target.IsDir() {
+			err = errors.Join(err, changeOwner(d.JoinPath(entry.Name()), owner))
+		}
+	}
+	return errors.Join(err, changeOwner(d.path, owner))
+}
+
+// changeOwner gives root's files below path to owner, but only if owner has that directory: it may have chosen path through a link.
+func changeOwner(path string, owner *syscall.Stat_t) error {
+	root, err := os.OpenRoot(path)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	directory, directoryErr := getSystemInfo(root, ".")
-	owner, err := getSystemInfo(root, LockFileName)
-	if err = errors.Join(directoryErr, err); err != nil || owner.Uid == 0 || owner.Uid != directory.Uid {
+	if directory, err := getSystemInfo(root, "."); err != nil || directory.Uid != owner.Uid {
 		return err
 	}
 	return fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
