@@ -11,3 +11,6 @@
 `mesh-size.metadata` has two more fields. An earlier release rejects it and counts its stored peers.
 
 **Tests.** `TestLongPartitionAllowsNoDeletion`, `TestStoredPeakExpiresAfterDeletionWindow`.
+
+On real processes, a side of 12 of 40 nodes deleted and saved nothing in 20 minutes, and every saved block kept 8 copies on disk. An audit 90 s after the healing found one with only 7 proofs, while the full
+mesh was trimming; the cause was not isolated. The sides had dropped each other from their tables, and in a simulated mesh took 4 minutes to merge.

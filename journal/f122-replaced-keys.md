@@ -9,3 +9,5 @@
 **Limit.** A node that also changes its port counts twice until that probe.
 
 **Test.** `TestRestartsWithNewKeysDoNotInflateMeshSize`.
+
+The first version also applied to simulated nodes, which have no address, and made `TestSeedDeterminesReport` fail.

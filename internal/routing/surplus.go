@@ -39,7 +39,7 @@ func (t *Table) markSurplus() {
 	peers := t.getPrefixPeers(t.self, t.depth)
 	newestTimes := make(map[netip.AddrPort]time.Time, len(peers))
 	for _, peer := range peers {
-		if peer.FirstSeen.After(newestTimes[peer.Address]) {
+		if peer.Address.IsValid() && peer.FirstSeen.After(newestTimes[peer.Address]) {
 			newestTimes[peer.Address] = peer.FirstSeen
 		}
 	}
