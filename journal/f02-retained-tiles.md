@@ -12,6 +12,9 @@ Found by independent, model-run tests of publishing, storage and the operator's 
   pass, and names the oldest in its status.
 - **Recovery.** A bridge whose source lacks a requested tile gets it from a signer. With real processes, 12 nodes that 9774ee6 had left with
   200 unprovable blocks served them again after an upgrade and one bridge run on a source without those blocks.
+- **Regression.** The first version stored up to 68 tiles. An independent, model-run test showed that they outgrew the reservation in a mesh
+  that stayed full, so that no node could store its state. The blob is now limited to the free capacity or one margin of the state's
+  reservation (TestRetainedTilesLeaveRoomForTheStateInFullStore). A full node of under 150 MB may therefore need a bridge after a restart.
 - **Rejected.** Publishing the skipped tile only as a record: a bridge that dies after its first delivery leaves no copy of it. Testing
   provability in `IsConfirmable` without a new epoch: neighbors would ban the holder.
 - **Cost.** 8 KiB of memory and disk per retained tile, and up to 280 kB more in a state that jumps. A node with a full disk that restarts

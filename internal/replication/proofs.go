@@ -37,7 +37,9 @@ func (a *Archive) ReviewProofs() (unproven map[uint64][]store.Entry, missingInde
 		}
 	}
 	unprovable := map[content.ID]bool{}
-	for _, index := range slices.Sorted(maps.Keys(unproven)) {
+	indexes := slices.Sorted(maps.Keys(unproven))
+	a.Keeper.PrioritizeTiles(indexes)
+	for _, index := range indexes {
 		if hashes, isRecent := state.GetTile(index); isRecent {
 			a.Keeper.RetainTile(index, hashes)
 		} else if _, isRetained := a.Keeper.GetRetainedTile(index); !isRetained && index*commitment.TileSize < state.FirstRecentNumber() {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -16,6 +17,9 @@ import (
 
 // tilesBlobName is the metadata blob of the retained tiles that are no longer recent. It is an encoded list of wire.Tile.
 const tilesBlobName = "tiles"
+
+// maxStoredTileLength bounds the length of one tile in that blob.
+const maxStoredTileLength = int64(commitment.TileSize*(1+len(commitment.Hash{})) + 16)
 
 // RetainedTile is a full tile that a node keeps beside its state. Hashes is shared, and must not be modified.
 type RetainedTile struct {
@@ -28,6 +32,8 @@ type RetainedTile struct {
 type tileSet struct {
 	mutex sync.RWMutex
 	tiles map[uint64]RetainedTile
+	// priorityIndexes are stored before the others.
+	priorityIndexes atomic.Pointer[[]uint64]
 }
 
 // listTiles returns the tiles in ascending order.
@@ -48,6 +54,12 @@ func (k *Keeper) RetainTile(index uint64, hashes []commitment.Hash) {
 	if _, isRetained := k.retained.tiles[index]; !isRetained {
 		k.retained.tiles[index] = RetainedTile{wire.Tile{Index: index, Hashes: hashes}, content.TileID(index), time.Now()}
 	}
+}
+
+// PrioritizeTiles names the tiles that the node's own blocks need. If the store has no
+// room for all retained tiles, it gets these and then the oldest, and the others stay in memory.
+func (k *Keeper) PrioritizeTiles(indexes []uint64) {
+	k.retained.priorityIndexes.Store(&indexes)
 }
 
 // ReleaseTile reverses RetainTile.
@@ -131,14 +143,22 @@ func (k *Keeper) loadTiles() error {
 	return nil
 }
 
-// persistTiles makes the retained tiles durable whose hashes state omits. It requires persistMutex.
+// persistTiles makes the retained tiles durable whose hashes state omits, as far as they fit. It requires persistMutex.
 func (k *Keeper) persistTiles(state *commitment.State) error {
-	var tiles []wire.Tile
+	var tiles, others []wire.Tile
+	priorityIndexes := k.retained.priorityIndexes.Load()
 	for _, tile := range k.retained.listTiles() {
-		if tile.Index*commitment.TileSize < state.FirstRecentNumber() || tile.Index >= countFullTiles(state) {
+		switch {
+		case tile.Index*commitment.TileSize >= state.FirstRecentNumber() && tile.Index < countFullTiles(state):
+		case priorityIndexes != nil && slices.Contains(*priorityIndexes, tile.Index):
 			tiles = append(tiles, tile.Tile)
+		default:
+			others = append(others, tile.Tile)
 		}
 	}
+	maxCount := k.store.GetOptionalBlobLimit(int64(len(k.durable.tiles))*maxStoredTileLength) / maxStoredTileLength
+	tiles = append(tiles, others...)
+	tiles = tiles[:min(len(tiles), int(maxCount))]
 	if slices.EqualFunc(tiles, k.durable.tiles, func(a, b wire.Tile) bool { return a.Index == b.Index && slices.Equal(a.Hashes, b.Hashes) }) {
 		return nil
 	}

@@ -108,12 +108,15 @@ func (b budget) computeFreeBytes() int64 {
 // The largest blob counts twice, because its old and new versions coexist during
 // a rewrite. Between rewrites, records and packs are rewritten in the second reservation.
 func (b budget) computeReservedBytes() int64 {
-	margin := min(max(b.capBytes/blobMarginDivisor, minBlobMargin), maxBlobMargin)
-	largestBlob := max(minBlobReservation, max(b.root.largestBlobBytes, b.refusedBlobBytes)+margin)
+	largestBlob := max(minBlobReservation, max(b.root.largestBlobBytes, b.refusedBlobBytes)+b.computeBlobMargin())
 	smallBlobs := max(smallBlobsReservation, b.root.blobBytes-b.root.largestBlobBytes)
 	return 2*b.blockSize.estimateAllocation(largestBlob) + smallBlobs +
 		b.root.otherBytes + b.packOverheadBytes + b.directoryBytes + b.unindexedBytes +
 		b.blockSize.countBytes(slackBlocks+replacementBlocks)
+}
+
+func (b budget) computeBlobMargin() int64 {
+	return min(max(b.capBytes/blobMarginDivisor, minBlobMargin), maxBlobMargin)
 }
 
 // computeRemovalHeadroom returns the free bytes that removing a record may need.

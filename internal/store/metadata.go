@@ -90,6 +90,14 @@ func (s *Store) ensureBlobSpace(length int64) error {
 	return nil
 }
 
+// GetOptionalBlobLimit returns the length up to which a blob of currentLength bytes can grow and leave the other
+// blobs their reservations. It gets the free record capacity, or in a full store one of the two margins of the largest blob.
+func (s *Store) GetOptionalBlobLimit(currentLength int64) int64 {
+	current := s.getBudget()
+	freeBytes := max(0, current.computeRecordCapacity()-current.recordBytes)
+	return min(max(currentLength+freeBytes, current.computeBlobMargin()), minBlobReservation)
+}
+
 // ReadMetadata returns the blob name. It returns ErrNotFound if there is none and
 // ErrCorrupt if verification fails; in both cases WriteMetadata can replace it.
 func (s *Store) ReadMetadata(name string) ([]byte, error) {
