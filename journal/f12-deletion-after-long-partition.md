@@ -4,11 +4,14 @@
 
 **Cause.** After 15 minutes each side took its own size for that of the mesh.
 
-**Fix.** Deletion needs a quorum of a second peak, over 7 days, which is stored with its date. Statuses report it, so that an audit or a new bridge on the smaller side has no quorum
-([F31](f31-minority-passes-for-mesh.md)). Repair keeps the 15 minutes, because a node that is cut off repairs only cores and last copies. A permanent peak was rejected: one burst of IDs would stop deletion for good.
+**Fix.** Deletion needs a quorum of a second peak, over 7 days, which is stored with its date.
+Repair keeps the 15 minutes, because a node that is cut off repairs only cores and last copies. A permanent peak was rejected: one burst of IDs would stop deletion for good.
 
-**Cost.** After a real loss of over 40%, or a burst of IDs of that size, full nodes decline offers, `drain` and `audit` fail, and a restarted bridge waits. That lasts a week, or until nodes start once with `--expected-nodes`.
+**Cost.** After a real loss of over 40%, or a burst of IDs of that size, full nodes decline offers and `drain` fails. That lasts a week, or until nodes start once with `--expected-nodes`.
 `mesh-size.metadata` has two more fields. An earlier release rejects it and counts its stored peers.
+
+**What failed.** Statuses first reported the long peak, so that an audit or a new bridge on the smaller side would have no quorum either ([F31](f31-minority-passes-for-mesh.md)). An independent, model-run test
+showed that a restarted bridge then adopted it and stopped publishing on a mesh that had shrunk gradually. Statuses report the count of 15 minutes again.
 
 **Tests.** `TestLongPartitionAllowsNoDeletion`, `TestStoredPeakExpiresAfterDeletionWindow`.
 

@@ -11,3 +11,6 @@
 **Cost and limits.** The window of seconds remains while most nodes run an earlier release.
 
 **Test:** `TestMinorityHasNoQuorumBeforeItsNodesSetTheirFlags`, `TestPanelBoundsTheWeightOfAnAddress`.
+
+**Still open.** After 15 minutes of partition, an audit or a bridge without a stored size takes its side for the mesh. It cannot tell that side from a mesh that has shrunk, and
+[a longer memory stopped publishing](f12-deletion-after-long-partition.md). `TestLongPartitionAllowsNoDeletion` expects that failure.

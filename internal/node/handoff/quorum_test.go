@@ -1,6 +1,7 @@
 package handoff_test
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -97,7 +101,17 @@ func TestLongPartitionAllowsNoDeletion(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		mesh.PartitionNodes(nodes[:minoritySize])
 		time.Sleep(placement.PartitionWindow + 5*time.Minute)
-		testmesh.RequireEqual(t, "KnownNodeCount", nodes[0].FetchStatus().KnownNodeCount, meshSize)
+		// A restarted bridge adopts the reported count, so that must follow a mesh that has shrunk.
+		testmesh.RequireEqual(t, "KnownNodeCount", nodes[0].FetchStatus().KnownNodeCount, minoritySize)
+		var listed []crawl.Node
+		for _, reached := range nodes[:minoritySize] {
+			listed = append(listed, crawl.Node{Contact: reached.Contact})
+		}
+		slices.SortFunc(listed, func(a, b crawl.Node) int { return cmp.Compare(a.Position, b.Position) })
+		poll := population.SelectPanel(listed, mesh.Config.SubnetLimits).PollAll(t.Context(), population.EndpointPinger{Endpoint: mesh.Requester.Endpoint})
+		knownissue.ExpectFailure(t, "F31", func(t testing.TB) {
+			testmesh.RequireEqual(t, "quorum of an observer without a history", poll.HasQuorum(poll.EstimateMeshSize()), false)
+		})
 		if err := drainNodes(t, nodes[:1], 0); err == nil || !strings.Contains(err.Error(), "--expected-nodes") {
 			t.Errorf("the drain's error is %v, expected it to name --expected-nodes", err)
 		}
