@@ -71,9 +71,12 @@ func (c *Client) runSurvey(ctx context.Context, isOverHTTPS, isUrgent bool) bool
 		isEnough := entries.CountPeers() >= minPanelSize || len(bootnodes)+len(c.finder.Seeds) == 0
 		switch {
 		case isUrgent && isEnough:
-			s.askEntryNodes(ctx, 0)
+			s.askEntryNodes(ctx, 0, func() bool { return true })
 		case isOverHTTPS || isEnough && c.options.RequiresWitnesses:
-			s.askEntryNodes(ctx, lateEntryDelay)
+			receivedBytes := c.socket.counters.ReceivedBytes.Load()
+			s.askEntryNodes(ctx, lateEntryDelay, func() bool {
+				return c.options.RequiresWitnesses || c.socket.counters.ReceivedBytes.Load() == receivedBytes // Otherwise the witnesses over UDP can be reached.
+			})
 		}
 	}
 	s.askNodes(ctx, bootnodes)
@@ -143,8 +146,8 @@ func sampleKeys(bootnodes []wire.Contact, seeds []network.Seed) (sampled [][32]b
 	return sampled
 }
 
-// askEntryNodes starts the requests over HTTPS after delay.
-func (s *survey) askEntryNodes(ctx context.Context, delay time.Duration) {
+// askEntryNodes starts the requests over HTTPS after delay, if isNeeded is then true.
+func (s *survey) askEntryNodes(ctx context.Context, delay time.Duration, isNeeded func() bool) {
 	entries := s.client.fallback.entries
 	target, peers := &panel{size: min(entries.CountPeers(), maxPanelSize), witnesses: map[string]bool{}}, entries.RankPeers()
 	if len(peers) > maxPanelSize {
@@ -156,7 +159,7 @@ func (s *survey) askEntryNodes(ctx context.Context, delay time.Duration) {
 			peerDelay += spareEntryDelay
 		}
 		s.tasks.Go(func() {
-			if timing.Sleep(ctx, peerDelay) && s.client.fetcher.AskEntryWitness(ctx, peer) == nil {
+			if timing.Sleep(ctx, peerDelay) && isNeeded() && s.client.fetcher.AskEntryWitness(ctx, peer) == nil {
 				s.recordAnswer(target, peer.URL)
 			}
 		})

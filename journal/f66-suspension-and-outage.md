@@ -6,6 +6,6 @@
 
 **Cause.** The clock was read twice in each turn of the loop, and a suspension between the readings was missed. The last backoff could end after the deadline, and peers that were silent in the outage still counted as asked.
 
-**Fix.** One chain of clock readings covers the whole fetch. After silent rounds, one starts 0.8 s before the deadline, which costs up to 4 requests. The first answer makes silent peers eligible again.
+**Fix.** One chain of clock readings covers the whole fetch. After silent rounds, one starts 0.8 s before the deadline, even if the first answers since were "busy" or had no referral, as those of restarted nodes are. That costs a few requests. The first answer makes silent peers eligible again.
 
 **Test.** `TestFetchSucceedsIfOutageEndsASecondBeforeItsDeadline`. The suspension has no test in the project: the virtual clock cannot stop a goroutine between two statements.

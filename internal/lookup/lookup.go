@@ -108,8 +108,8 @@ type Lookup struct {
 	startedRound   int
 	allowance      retry.Allowance
 	hasCrowdTokens bool
-	// isAfterSilence is true from the second round without any answer until the next answer.
-	isAfterSilence bool
+	// isAfterSilence is true from the second round without any answer until the next answer, and hasMetSilence for good.
+	isAfterSilence, hasMetSilence bool
 	// lastRoundTime is the start of the round that was brought forward for the deadline, or zero.
 	lastRoundTime time.Time
 	// answeredCount requests of this round were answered, apart from busyCount with "busy".
@@ -267,7 +267,9 @@ func (l *Lookup) scheduleRound(now time.Time) {
 		}
 	}
 	l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(l.config.Memory.GetHedgeDelay()))
-	if l.isAfterSilence = l.round > 1 && l.answeredCount+l.busyCount == 0; l.isAfterSilence {
+	l.isAfterSilence = l.round > 1 && l.answeredCount+l.busyCount == 0
+	// The first nodes to return may be busy, or know no peers yet.
+	if l.hasMetSilence = l.hasMetSilence || l.isAfterSilence; l.hasMetSilence {
 		l.scheduleLastRound(now)
 	}
 	l.answeredCount, l.busyCount = 0, 0

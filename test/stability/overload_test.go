@@ -22,7 +22,7 @@ func TestEightfoldCPUOverloadKeepsTheThroughput(t *testing.T) {
 		m.fetching.Wait()
 		// A fetch that fails takes its whole timeout.
 		verifiedCount := len(slices.DeleteFunc(slices.Clone(measured.latencies), func(latency time.Duration) bool { return latency > 2*time.Second }))
-		minVerifiedCount := len(measured.latencies)/overloadFactor*8/10
+		minVerifiedCount := len(measured.latencies) / overloadFactor * 8 / 10
 		knownissue.ExpectFailure(t, "F82", func(t testing.TB) {
 			if verifiedCount < minVerifiedCount {
 				t.Errorf("%d of %d fetches verified within 2 s, expected at least %d", verifiedCount, len(measured.latencies), minVerifiedCount)
