@@ -1,14 +1,17 @@
 import assert from 'node:assert/strict';
 import { test, type TestContext } from 'node:test';
+import { scheduler } from 'node:timers/promises';
 
 import { NuvolaClient, type StateStorage } from '../src/index.js';
 import { Body } from '../src/mesh/body.js';
 import type { GatewayRequest, GatewayResponse } from '../src/mesh/connection.js';
 import type { Referral } from '../src/mesh/directory.js';
 import { Session } from '../src/mesh/session.js';
-import { BLOCK, CHECKPOINT_TIME, getReply, NETWORK, startServer } from './fixtures.js';
+import { BLOCK, CHECKPOINT_TIME, getReply, NETWORK, startServer, waitUntil } from './fixtures.js';
 
 Object.assign(globalThis, { WebTransport: Object });
+
+const FAR_PORT = 2000;
 
 /** Nodes that accept sessions, and the entry nodes that refer to them. */
 class Mesh {
@@ -23,7 +26,7 @@ class Mesh {
   /** Each entry node refers to one list of ports. */
   async createClientFactory(portLists: number[][], storage: StateStorage | null = null): Promise<() => NuvolaClient> {
     const entryUrls = await Promise.all(portLists.map((ports) => startServer((request, response) => {
-      const referrals = ports.map((port) => ({ address: `127.0.0.1:${port}`, certificate_hashes: [BLOCK.hash] }));
+      const referrals = ports.map((port) => ({ address: `127.0.0.1:${port}`, certificate_hashes: [BLOCK.hash], round_trip_ms: port === FAR_PORT ? 900 : 0 }));
       if (this.hasEntryNodes) response.writeHead(200, { 'Content-Type': 'application/json' }).end(JSON.stringify(referrals));
       else request.destroy();
     })));
@@ -54,10 +57,9 @@ async function assertFetchSucceeds(client: NuvolaClient): Promise<void> {
 test('a client with only WebTransport keeps dialing after dead referrals', async (t) => {
   const mesh = new Mesh(t);
   mesh.vectorNames.set(1006, 'block by number');
-  const client = (await mesh.createClientFactory([[1001], [1002], [1003], [1004], [1005, 1006]]))();
-  t.mock.method(Math, 'random', () => 0.5); // Equally near referrals keep their order.
-  await assertFetchSucceeds(client);
-  assert.ok(client.getStats().failedHandshakeCount >= 5);
+  const lastPorts = [1005];
+  const client = (await mesh.createClientFactory([[1001], [1002], [1003], [1004], lastPorts]))();
+  await Promise.all([assertFetchSucceeds(client), waitUntil(() => client.getStats().failedHandshakeCount >= 4).then(() => lastPorts.push(1006))]);
   client.close();
 });
 
@@ -97,4 +99,14 @@ test('a node whose reply cannot be verified is not dialed again by the same fetc
   const { rejectedCount, openedSessionCount } = client.getStats();
   assert.deepEqual([rejectedCount, openedSessionCount], [ports.length, ports.length]);
   client.close();
+});
+
+test('a far node is dialed if the other referrers have none', async (t) => {
+  const [mesh, farPorts] = [new Mesh(t), [] as number[]];
+  mesh.vectorNames.set(FAR_PORT, 'block by number');
+  const createClient = await mesh.createClientFactory([farPorts, ...Array<number[]>(11).fill([])]);
+  const clients = Array.from({ length: 4 }, createClient);
+  // By then, every entry node is live and can be asked in place of another.
+  await Promise.all([...clients.map(assertFetchSucceeds), scheduler.wait(2000).then(() => farPorts.push(FAR_PORT))]);
+  for (const client of clients) client.close();
 });

@@ -103,41 +103,47 @@ export class SessionSet {
     this.pool.probePeer(peer, now);
   }
 
-  #startOpening(now: number): Promise<unknown> | undefined {
+  /** The result resolves to whether a node was dialed. */
+  #startOpening(now: number): Promise<boolean> | undefined {
     const [peers, [restored]] = [this.pool.rankAll(), this.#restored];
     if (restored && this.#listFailures().length === 0 && Math.abs(Date.now() - restored.time) <= MAX_REFERRAL_AGE_MS) {
       this.#restored.shift();
-      return this.#isAvailable(restored) ? this.#dialReferral(restored) : this.#startOpening(now);
+      return this.#isAvailable(restored) ? this.#dialReferral(restored).then(() => true) : this.#startOpening(now);
     }
     if (peers.every((peer) => isUnresponsive(peer, now))) {
       const recentUrls = this.#handshakes.filter(({ time }) => now - time < DISCOVERY_INTERVAL_MS).map(({ url }) => url);
       const saved = this.#saved.find((referral) => this.#isAvailable(referral) && !recentUrls.includes(referral.url));
-      if (saved) return this.#dialReferral(saved);
+      if (saved) return this.#dialReferral(saved).then(() => true);
     }
     // Each session comes from a different referrer, so one node cannot choose all of them. Its connection must be open.
     const reachable = peers.filter((peer) => this.#isDiscoveryAllowed && peer.countRoundTrips(now) === 1 && !peer.isSilent(now));
     const penalized = this.#ignoresPenalties(now) ? reachable.filter(({ nextDiscoveryTime }) => nextDiscoveryTime > performance.now() + DISCOVERY_INTERVAL_MS) : [];
     const referrer = reachable.find(({ nextDiscoveryTime }) => now >= nextDiscoveryTime) ?? penalized.sort((a, b) => a.nextDiscoveryTime - b.nextDiscoveryTime)[0];
     if (referrer) referrer.nextDiscoveryTime = now + DISCOVERY_INTERVAL_MS;
-    return referrer && this.#askReferrer(referrer, now).catch(() => referrer.recordFailure());
+    return referrer && this.#askReferrer(referrer, now).catch(() => {
+      referrer.recordFailure();
+      return false;
+    });
   }
 
   #isAvailable({ url }: Referral): boolean {
     return !this.#urls.has(url) && !this.#suspectTimes.has(url) && !this.pool.isBanned(url);
   }
 
-  /** If the list has no near node that has not failed, it passes on to a referrer that has not been asked since `startTime`, if there is one. */
-  async #askReferrer(referrer: Peer, startTime: number): Promise<unknown> {
+  /** If the list has no near node that has not failed, it first tries the referrers that have not been asked since `startTime`. */
+  async #askReferrer(referrer: Peer, startTime: number): Promise<boolean> {
     const listed = await runWithTimeout(DISCOVERY_TIMEOUT_MS, [this.pool.lifetime.signal], (signal) => fetchReferrals(referrer.connection, signal));
     const measuredMs = this.pool.rankAll().flatMap(({ roundTripMs }) => roundTripMs ?? []);
     const available = rankReferrals(listed, referrer.roundTripMs ?? 0, measuredMs).filter(({ referral }) => this.#isAvailable(referral));
     const failedUrls = this.#listFailures().map(({ url }) => url);
     const nearest = available.find(({ referral }) => !failedUrls.includes(referral.url)) ?? available[0];
-    const alternative = (!nearest?.isNear || failedUrls.includes(nearest.referral.url)) && this.#startOpening(startTime);
-    if (alternative) return alternative;
+    // A client that no peer serves takes a node at any distance.
+    const isAcceptable = nearest && !failedUrls.includes(nearest.referral.url) && (nearest.isNear || this.#ignoresPenalties(startTime));
+    if (!isAcceptable && await this.#startOpening(startTime)) return true;
+    if (!nearest || !this.#isAvailable(nearest.referral) || this.pool.lifetime.signal.aborted) return false;
     // One node's bad referrals must not use up the handshakes that may fail.
-    if (nearest && !(await this.#dialReferral(nearest.referral))) referrer.nextDiscoveryTime = performance.now() + HANDSHAKE_PENALTY_MS;
-    return undefined;
+    if (!(await this.#dialReferral(nearest.referral))) referrer.nextDiscoveryTime = performance.now() + HANDSHAKE_PENALTY_MS;
+    return true;
   }
 
   /** Returns whether the handshake succeeded. */
