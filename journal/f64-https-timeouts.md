@@ -9,3 +9,5 @@
 **Fix.** A route that has received 16 KiB runs to its own timeout, and the error names both routes. That alone failed one run of the script: a resumed response that broke was repeated from its own start, which is no progress. Its segments are now kept too. A reused connection that stays silent closes the idle ones. Finished queries no longer extend one that a later query has overtaken; waiting for a 504 as the evidence failed, because a request gives up sooner. Connections end with the client. The one unexplained timeout in 102,109 fetches has not been repeated, so it is not known to be among these.
 
 **Test.** `TestLongTransferOverHTTPSSurvivesAPause`, `TestQueryKeepsTheSegmentsOfAResumedResponse`, `TestOneDeadPooledConnectionDiscardsTheOthers`, `TestFinishedQueriesDoNotExtendOneThatWasOvertaken`, `TestHandshakeEndsWithItsRequestOrItsClient`.
+
+**Still open.** A query that nothing overtakes is still extended: 1 of 121 failed fetches lasted over 15 s, where 56 of 61 had. Counting prompt hedges as overtaking, except beside busy entry nodes, gave 179 of 249 and was removed. `TestFinishedQueriesDoNotExtendOneOnAnIdleLink` is expected to fail.

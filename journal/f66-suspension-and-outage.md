@@ -9,3 +9,5 @@
 **Fix.** One chain of clock readings covers the whole fetch. After silent rounds, one starts 0.8 s before the deadline, even if the first answers since were "busy" or had no referral, as those of restarted nodes are. That costs a few requests. The first answer makes silent peers eligible again.
 
 **Test.** `TestFetchSucceedsIfOutageEndsASecondBeforeItsDeadline`. The suspension has no test in the project: the virtual clock cannot stop a goroutine between two statements.
+
+**Result.** The script of the outage still failed 1 of 2,967 and 53 of 3,109 fetches, on a host with a load average of 65 or more. In the first, restarted nodes left the last four requests unanswered for 0.7 s. The second was not traced.

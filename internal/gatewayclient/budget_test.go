@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
@@ -122,21 +123,40 @@ func TestBusyGatewayIsNotAskedBeforeRetryAfter(t *testing.T) {
 	}
 }
 
+// measureQueryBesideSlowOne returns how long an unanswered query lasts that starts beside one of 3 s.
+func measureQueryBesideSlowOne(isOvertaken bool) time.Duration {
+	pool := createPool(3, func(ctx context.Context, request Request) (Response, error) {
+		delay, _ := time.ParseDuration(request.Path)
+		timing.Sleep(ctx, delay)
+		return validResponse, ctx.Err()
+	})
+	var others sync.WaitGroup
+	defer others.Wait()
+	slow, missing, start := pieceQuery, pieceQuery, time.Now()
+	slow.Path, missing.Path = "3s", "1h"
+	others.Go(func() { runQueries(pool, 1, slow) })
+	if isOvertaken {
+		time.AfterFunc(time.Second, func() { runQueries(pool, 1, pieceQuery) })
+	}
+	runQueries(pool, 1, missing)
+	return time.Since(start)
+}
+
 func TestFinishedQueriesDoNotExtendOneThatWasOvertaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := createPool(3, func(ctx context.Context, request Request) (Response, error) {
-			delay, _ := time.ParseDuration(request.Path)
-			timing.Sleep(ctx, delay)
-			return validResponse, ctx.Err()
-		})
-		var others sync.WaitGroup
-		defer others.Wait()
-		slow, missing, start := pieceQuery, pieceQuery, time.Now()
-		slow.Path, missing.Path = "3s", "1h"
-		others.Go(func() { runQueries(pool, 1, slow) })
-		time.AfterFunc(time.Second, func() { runQueries(pool, 1, pieceQuery) })
-		if runQueries(pool, 1, missing); time.Since(start) != pieceQuery.ProgressTimeout {
-			t.Errorf("the query took %v, expected %v", time.Since(start), pieceQuery.ProgressTimeout)
+		if duration := measureQueryBesideSlowOne(true); duration != pieceQuery.ProgressTimeout {
+			t.Errorf("the query took %v, expected %v", duration, pieceQuery.ProgressTimeout)
 		}
+	})
+}
+
+func TestFinishedQueriesDoNotExtendOneOnAnIdleLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		duration := measureQueryBesideSlowOne(false)
+		knownissue.ExpectFailure(t, "F64", func(t testing.TB) {
+			if duration != pieceQuery.ProgressTimeout {
+				t.Errorf("the query took %v, expected %v", duration, pieceQuery.ProgressTimeout)
+			}
+		})
 	})
 }

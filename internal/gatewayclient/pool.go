@@ -40,7 +40,7 @@ type Pool struct {
 	downlink    downlink
 	operations  map[*operation]struct{}
 	budget      retry.Budget
-	// promptStartTime is the latest start of a request that has ended its query within maxDeferral.
+	// promptStartTime is the latest start of a query that has finished within maxDeferral.
 	promptStartTime time.Time
 	// changed is closed and replaced when a session is added, a probe ends or a response begins.
 	changed chan struct{}

@@ -92,14 +92,13 @@ func (o *operation) restartTimeouts(now time.Time) {
 }
 
 // restartQueuedTimeouts is for a finished query, whose response may have been too short to occupy the link.
-// A query does not wait for the link if a later request has passed it at once, but may wait for a busy peer.
-func (o *operation) restartQueuedTimeouts(final *attempt, now time.Time) {
-	if now.Sub(final.startedAt) < maxDeferral && final.startedAt.After(o.pool.promptStartTime) {
-		o.pool.promptStartTime = final.startedAt
+// A query does not wait for the link if a later one has passed it at once.
+func (o *operation) restartQueuedTimeouts(now time.Time) {
+	if now.Sub(o.startedAt) < maxDeferral && o.startedAt.After(o.pool.promptStartTime) {
+		o.pool.promptStartTime = o.startedAt
 	}
 	for follower := range o.iterateFollowers {
-		hasMetBusyPeer := slices.ContainsFunc(o.pool.peers, func(peer *Peer) bool { return peer.busyUntil.After(follower.startedAt) })
-		if hasMetBusyPeer || o.pool.downlink.canWaitBehind(follower.startedAt, o.pool.promptStartTime) {
+		if o.pool.downlink.canWaitBehind(follower.startedAt, o.pool.promptStartTime) {
 			follower.progressedAt = now
 		}
 	}
@@ -147,7 +146,7 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 		}
 		if isFinal {
 			o.allowance.Budget.RecordSuccess()
-			o.restartQueuedTimeouts(a, time.Now())
+			o.restartQueuedTimeouts(time.Now())
 		} else if response.Status != http.StatusGatewayTimeout && !history.isWitness {
 			history.isWitness = true
 			o.recordWitness(time.Since(a.startedAt))
