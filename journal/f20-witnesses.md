@@ -13,3 +13,5 @@ There are three panels, because the bootnodes of a month-old file have mostly le
 **Cost.** The first fetch of each hour takes a round trip more, unless it is longer anyway, and sends up to 16 requests and one to each seed, which needs DNS also with saved contacts. It takes 1.5 s without a majority. The three commands refuse a file of which most listed nodes have left.
 
 **Test.** `TestSlowHonestMajorityShowsRotation`, `TestMissingWitnessesFailStrictClientAndAreAskedAgain`.
+
+With fewer than 3 entry nodes and no UDP, the first fetch waits 1 s for that panel, while its UDP route goes on asking. `TestAgedNetworkFile` therefore takes the route from the last verified step of the trace, instead of from its last line.

@@ -121,8 +121,14 @@ func TestAgedNetworkFile(t *testing.T) {
 	requireBody := func(t *testing.T, command *harness.Command, isOverHTTPS bool) {
 		t.Helper()
 		result := requireSuccess(t, command)
-		lastStep := result.Stderr[strings.LastIndexByte(strings.TrimRight(result.Stderr, "\n"), '\n')+1:]
-		if t.Log(len(expected), "bytes:", lastStep); result.Stdout != expected || strings.Contains(lastStep, "https://") != isOverHTTPS {
+		// The other route can go on asking while the result waits for the witnesses.
+		var lastStep string
+		for line := range strings.Lines(result.Stderr) {
+			if strings.Contains(line, "verified") {
+				lastStep = line
+			}
+		}
+		if t.Log(len(expected), "bytes:", lastStep); result.Stdout != expected || lastStep == "" || strings.Contains(lastStep, "https://") != isOverHTTPS {
 			t.Errorf("got %d bytes, expected %d with isOverHTTPS=%t:\n%s", len(result.Stdout), len(expected), isOverHTTPS, result.Stderr)
 		}
 	}
