@@ -193,6 +193,11 @@ func (c *Client) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, e
 		return &commitment.Checkpoint{Size: pin.Size, Root: pin.Root}, nil
 	}
 	checkpoint, err := c.fetcher.FetchCheckpoint(c.bindRoute(ctx), selectTimeout(ctx))
+	// Without any checkpoint, the fetch has asked no witness.
+	if c.options.RequiresWitnesses && errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnconfirmedSigners) && ctx.Err() == nil &&
+		!c.fetcher.AreSignersWitnessed() && !c.surveyWitnesses(ctx, false, 0) {
+		err = fmt.Errorf("%w; %w", err, ErrUnconfirmedSigners)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint: %w", err)
 	}

@@ -35,8 +35,8 @@ type entryNodes struct {
 	history *testmesh.Ledger
 	options client.Options
 
-	requestCount                atomic.Int64
-	isUDPBlocked, isUnreachable atomic.Bool
+	requestCount, rotationRequestCount atomic.Int64
+	isUDPBlocked, isUnreachable        atomic.Bool
 }
 
 func startEntryNodes(t *testing.T, mesh *testmesh.Mesh) *entryNodes {
@@ -71,6 +71,9 @@ func (e *entryNodes) ListPeers(ctx context.Context) []gateway.Peer {
 func (e *entryNodes) GetState() *commitment.State { return e.history.State }
 
 func (e *entryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasPrefix(request.URL.Path, "/v1/rotations/") && !strings.HasSuffix(request.URL.Path, "/checkpoint") {
+		e.rotationRequestCount.Add(1)
+	}
 	if e.requestCount.Add(1); e.isUnreachable.Load() {
 		return nil, syscall.ENETUNREACH
 	}
@@ -184,7 +187,8 @@ func TestSlowUDPDoesNotReachEntryNodes(t *testing.T) {
 		entries.isUDPBlocked.Store(true)
 		time.AfterFunc(time.Second, func() { entries.isUDPBlocked.Store(false) })
 		measureFetch(t, reader, content.KindBlock, content.ByNumber(2))
-		testmesh.RequireEqual(t, "HTTP request count", entries.requestCount.Load(), 0)
+		// The first outage also delays the witnesses, so the survey samples 2 entry nodes.
+		testmesh.RequireEqual(t, "HTTP requests, and those for rotations", []int64{entries.requestCount.Load(), entries.rotationRequestCount.Load()}, []int64{2, 2})
 
 		time.Sleep(time.Second)
 		entries.isUDPBlocked.Store(true)

@@ -18,7 +18,10 @@ const (
 	// maxPanelSize witnesses have a live majority in 93% of surveys while 30% of nodes are down.
 	maxPanelSize = 16
 	// Fewer than minPanelSize seeds or entry nodes would let one operator outvote the rest of the network file.
+	// Their majority counts only after the others have had lateEntryDelay to answer, or twice that with Options.RequiresWitnesses.
 	minPanelSize = 3
+	// Without a majority over UDP after sampleDelay, sampleSize entry nodes are asked. One honest answer shows a rotation.
+	sampleDelay, sampleSize = 500 * time.Millisecond, 2
 	// spareEntryDelay spares the entry nodes beyond a majority a connection. It covers the three round trips of a new one.
 	spareEntryDelay = 300 * time.Millisecond
 	// lateEntryDelay gives the witnesses over UDP precedence.
@@ -29,7 +32,9 @@ const (
 
 // panel is a set of witnesses, of which a majority confirms the signers.
 type panel struct {
-	size      int
+	size int
+	// Its majority counts from startTime.
+	startTime time.Time
 	mutex     sync.Mutex
 	witnesses map[string]bool
 }
@@ -68,15 +73,17 @@ func (c *Client) runSurvey(ctx context.Context, isOverHTTPS, isUrgent bool) bool
 	ctx, s.cancel = context.WithTimeout(ctx, fetch.SurveyTimeout)
 	defer s.cancel()
 	if entries := c.fallback.entries; entries != nil {
-		isEnough := entries.CountPeers() >= minPanelSize || len(bootnodes)+len(c.finder.Seeds) == 0
+		target := s.newPanel(min(entries.CountPeers(), maxPanelSize), len(bootnodes)+len(c.finder.Seeds) > 0)
 		switch {
-		case isUrgent && isEnough:
-			s.askEntryNodes(ctx, 0, func() bool { return true })
-		case isOverHTTPS || isEnough && c.options.RequiresWitnesses:
+		case isUrgent:
+			s.askEntryNodes(ctx, target, 0, func() bool { return true })
+		case isOverHTTPS || c.options.RequiresWitnesses:
 			receivedBytes := c.socket.counters.ReceivedBytes.Load()
-			s.askEntryNodes(ctx, lateEntryDelay, func() bool {
+			s.askEntryNodes(ctx, target, lateEntryDelay, func() bool {
 				return c.options.RequiresWitnesses || c.socket.counters.ReceivedBytes.Load() == receivedBytes // Otherwise the witnesses over UDP can be reached.
 			})
+		default:
+			s.sampleEntryNodes(ctx)
 		}
 	}
 	s.askNodes(ctx, bootnodes)
@@ -84,8 +91,19 @@ func (c *Client) runSurvey(ctx context.Context, isOverHTTPS, isUrgent bool) bool
 	return s.hasMajority.Load()
 }
 
-func (s *survey) recordAnswer(target *panel, name string) {
-	if target.addWitness(name) {
+// newPanel delays a small panel if the network file hasOthers.
+func (s *survey) newPanel(size int, hasOthers bool) *panel {
+	created := &panel{size: size, startTime: time.Now(), witnesses: map[string]bool{}}
+	if size < minPanelSize && hasOthers {
+		if created.startTime = created.startTime.Add(lateEntryDelay); s.client.options.RequiresWitnesses {
+			created.startTime = created.startTime.Add(lateEntryDelay)
+		}
+	}
+	return created
+}
+
+func (s *survey) recordAnswer(ctx context.Context, target *panel, name string) {
+	if target.addWitness(name) && timing.Sleep(ctx, time.Until(target.startTime)) {
 		s.hasMajority.Store(true)
 		s.cancel()
 	}
@@ -103,11 +121,11 @@ func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact) {
 		seedKeys[seed.PublicKey] = true
 	}
 	sampledKeys := sampleKeys(bootnodes, s.client.finder.Seeds)
-	sample, seeds := &panel{size: len(sampledKeys), witnesses: map[string]bool{}}, &panel{size: len(seedKeys), witnesses: map[string]bool{}}
+	sample, seeds := s.newPanel(len(sampledKeys), false), s.newPanel(len(seedKeys), true)
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	askNode := func(node wire.Contact) {
-		isSampled, isSeed := slices.Contains(sampledKeys, node.PublicKey), seedKeys[node.PublicKey] && seeds.size >= minPanelSize
+		isSampled, isSeed := slices.Contains(sampledKeys, node.PublicKey), seedKeys[node.PublicKey] && (seeds.size >= minPanelSize || s.client.options.RequiresWitnesses)
 		if !isSampled && !isSeed {
 			return
 		}
@@ -116,10 +134,10 @@ func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact) {
 				return
 			}
 			if isSampled {
-				s.recordAnswer(sample, string(node.PublicKey[:]))
+				s.recordAnswer(ctx, sample, string(node.PublicKey[:]))
 			}
 			if isSeed {
-				s.recordAnswer(seeds, string(node.PublicKey[:]))
+				s.recordAnswer(ctx, seeds, string(node.PublicKey[:]))
 			}
 		})
 	}
@@ -147,9 +165,8 @@ func sampleKeys(bootnodes []wire.Contact, seeds []network.Seed) (sampled [][32]b
 }
 
 // askEntryNodes starts the requests over HTTPS after delay, if isNeeded is then true.
-func (s *survey) askEntryNodes(ctx context.Context, delay time.Duration, isNeeded func() bool) {
-	entries := s.client.fallback.entries
-	target, peers := &panel{size: min(entries.CountPeers(), maxPanelSize), witnesses: map[string]bool{}}, entries.RankPeers()
+func (s *survey) askEntryNodes(ctx context.Context, target *panel, delay time.Duration, isNeeded func() bool) {
+	peers := s.client.fallback.entries.RankPeers()
 	if len(peers) > maxPanelSize {
 		peers = routing.SampleSlice(peers, maxPanelSize)
 	}
@@ -160,7 +177,18 @@ func (s *survey) askEntryNodes(ctx context.Context, delay time.Duration, isNeede
 		}
 		s.tasks.Go(func() {
 			if timing.Sleep(ctx, peerDelay) && isNeeded() && s.client.fetcher.AskEntryWitness(ctx, peer) == nil {
-				s.recordAnswer(target, peer.URL)
+				s.recordAnswer(ctx, target, peer.URL)
+			}
+		})
+	}
+}
+
+// sampleEntryNodes asks too few entry nodes for a majority, because every client of an overloaded mesh does so.
+func (s *survey) sampleEntryNodes(ctx context.Context) {
+	for _, peer := range routing.SampleSlice(s.client.fallback.entries.RankPeers(), sampleSize) {
+		s.tasks.Go(func() {
+			if timing.Sleep(ctx, sampleDelay) {
+				_ = s.client.fetcher.AskEntryWitness(ctx, peer) // The next survey draws others.
 			}
 		})
 	}

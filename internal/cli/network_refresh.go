@@ -66,7 +66,7 @@ func refreshCommitment(command *cobra.Command, config *network.Config, hooks *Ho
 	}
 	defer meshClient.Close()
 	checkpoint, err := meshClient.FetchCheckpoint(command.Context())
-	if errors.Is(err, client.ErrUnconfirmedSigners) {
+	if errors.Is(err, client.ErrUnconfirmedSigners) || errors.Is(err, client.ErrConflictingHistories) {
 		return err
 	}
 	if err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
 )
 
-// These are the constants of sdk/js/src/mesh/rotations.ts, which gives their reasons.
+// The SDK waits longer, for a majority, so an emulated page can finish its first fetch earlier than a real one.
 const (
 	witnessCount = 3
 	witnessDelay = 300 * time.Millisecond
