@@ -24,6 +24,8 @@ const (
 	sampleDelay, sampleSize = 500 * time.Millisecond, 2
 	// spareEntryDelay spares the entry nodes beyond a majority a connection. It covers the three round trips of a new one.
 	spareEntryDelay = 300 * time.Millisecond
+	// The second panel over UDP is asked after the time that the first reply took, and at least minSpareDelay.
+	minSpareDelay = 300 * time.Millisecond
 	// lateEntryDelay gives the witnesses over UDP precedence.
 	lateEntryDelay = time.Second
 	// requiredSurveyCount samples of the bootnodes are tried before Options.RequiresWitnesses fails a fetch.
@@ -60,7 +62,7 @@ type survey struct {
 func (c *Client) surveyWitnesses(ctx context.Context, isOverHTTPS bool, replyDelay time.Duration) bool {
 	// After an outage of the mesh, all waiting clients would otherwise connect to most entry nodes at once.
 	isUrgent := isOverHTTPS && (replyDelay < 2*lateEntryDelay || c.isUDPBlocked())
-	for count := 1; !c.runSurvey(ctx, isOverHTTPS, isUrgent); count++ {
+	for count := 1; !c.runSurvey(ctx, isOverHTTPS, isUrgent, max(replyDelay, minSpareDelay)); count++ {
 		if !c.options.RequiresWitnesses || count == requiredSurveyCount {
 			return false
 		}
@@ -68,7 +70,7 @@ func (c *Client) surveyWitnesses(ctx context.Context, isOverHTTPS bool, replyDel
 	return true
 }
 
-func (c *Client) runSurvey(ctx context.Context, isOverHTTPS, isUrgent bool) bool {
+func (c *Client) runSurvey(ctx context.Context, isOverHTTPS, isUrgent bool, spareDelay time.Duration) bool {
 	s, bootnodes := &survey{client: c}, *c.bootnodes.Load()
 	ctx, s.cancel = context.WithTimeout(ctx, fetch.SurveyTimeout)
 	defer s.cancel()
@@ -83,10 +85,10 @@ func (c *Client) runSurvey(ctx context.Context, isOverHTTPS, isUrgent bool) bool
 				return c.options.RequiresWitnesses || c.socket.counters.ReceivedBytes.Load() == receivedBytes // Otherwise the witnesses over UDP can be reached.
 			})
 		default:
-			s.sampleEntryNodes(ctx)
+			s.sampleEntryNodes(ctx, max(sampleDelay, spareDelay))
 		}
 	}
-	s.askNodes(ctx, bootnodes)
+	s.askNodes(ctx, bootnodes, spareDelay)
 	s.tasks.Wait()
 	return s.hasMajority.Load()
 }
@@ -109,8 +111,9 @@ func (s *survey) recordAnswer(ctx context.Context, target *panel, name string) {
 	}
 }
 
-// askNodes returns once the requests over UDP have ended.
-func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact) {
+// askNodes returns once the requests over UDP have ended. Each costs a handshake, so it
+// asks one panel first, and the other after spareDelay.
+func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact, spareDelay time.Duration) {
 	ctx, lease, err := s.client.socket.acquire(ctx)
 	if err != nil {
 		return
@@ -122,6 +125,10 @@ func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact) {
 	}
 	sampledKeys := sampleKeys(bootnodes, s.client.finder.Seeds)
 	sample, seeds := s.newPanel(len(sampledKeys), false), s.newPanel(len(seedKeys), true)
+	firstKeys, spareTime := sampledKeys, time.Now().Add(spareDelay)
+	if seeds.size >= minPanelSize {
+		firstKeys = sampleKeys(nil, s.client.finder.Seeds)
+	}
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	askNode := func(node wire.Contact) {
@@ -130,6 +137,9 @@ func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact) {
 			return
 		}
 		requests.Go(func() {
+			if !slices.Contains(firstKeys, node.PublicKey) && !timing.Sleep(ctx, time.Until(spareTime)) {
+				return
+			}
 			if s.client.fetcher.AskWitness(ctx, lease.endpoint, node) != nil {
 				return
 			}
@@ -184,10 +194,10 @@ func (s *survey) askEntryNodes(ctx context.Context, target *panel, delay time.Du
 }
 
 // sampleEntryNodes asks too few entry nodes for a majority, because every client of an overloaded mesh does so.
-func (s *survey) sampleEntryNodes(ctx context.Context) {
+func (s *survey) sampleEntryNodes(ctx context.Context, delay time.Duration) {
 	for _, peer := range routing.SampleSlice(s.client.fallback.entries.RankPeers(), sampleSize) {
 		s.tasks.Go(func() {
-			if timing.Sleep(ctx, sampleDelay) {
+			if timing.Sleep(ctx, delay) {
 				_ = s.client.fetcher.AskEntryWitness(ctx, peer) // The next survey draws others.
 			}
 		})

@@ -8,4 +8,6 @@
 
 The first fix probed `eth_syncing` again after any failure. An independent test showed that one internal error then ended the sync check, which reopened [F17](f17-syncing-source.md), and that no poll succeeded behind a round-robin balancer.
 
-**Tests:** `TestFailoverToServerWithoutOptionalMethods`, `TestRefusedSyncStatusEndsNoSync`.
+The second fix told a missing method from other errors by its code and words. Another test showed that servers refuse it in other words too, and that the first probe still took any error for its absence. There is no probe now. A refusal in unknown words counts as syncing for 30 s, and only while the head is old.
+
+**Tests:** `TestOnlyLastingRefusalMeansNoSyncStatus`, `TestFailoverToServerWithoutOptionalMethods`, `TestRefusedSyncStatusEndsNoSync`.

@@ -6,6 +6,8 @@ Found by an independent, model-run test of the store. With geth stalled at block
 
 **Fix.** While the upstream's chain ends below the committed blocks, the mesh answers for all of those. Logs are joined at a final block only if the upstream does not contradict it.
 
+A second test showed that logs still came from such an upstream while publishing had stopped or the mesh was unreachable. They are an error now.
+
 **Cost and limits.** One more upstream call for a committed block that the upstream would serve. While the upstream is behind and the checkpoint is stale, non-final blocks fail. Tags such as `latest`, and state calls, remain the upstream's.
 
-**Tests.** `TestUpstreamThatStalledOnReplacedBranchHidesNoCommittedBlock`, `TestLogsAreNotJoinedAcrossForks`.
+**Tests.** `TestUpstreamThatStalledOnReplacedBranchHidesNoCommittedBlock`, `TestStalledUpstreamGivesNoLogsOfBlocksThatTheMeshDoesNotServe`, `TestLogsAreNotJoinedAcrossForks`.

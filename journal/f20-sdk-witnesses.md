@@ -10,4 +10,4 @@ It was known from `retired-keys.md`; a model-written review showed that the limi
 
 **Cost and limits.** Up to 16 connections at the first fetch in place of 8, and one request per 30 s of activity. If half of the entry nodes are silent, the first fetch takes 1.5 s longer. Forgers that are a majority of the entry nodes, or that delay every honest one by 1.5 s, still win: a client that hears only them cannot know of the rotation.
 
-**Tests.** In sdk/js/test/rotation.test.ts: "a minority of forgers deceives no client while the honest entry nodes are 600 ms slower" and "a client keeps asking for rotations until a majority has answered". "forgers that are the only entry nodes to answer" is expected to fail.
+**Tests.** In sdk/js/test/rotation.test.ts: "a minority of forgers deceives no client while the honest entry nodes are a second slower" and "a client keeps asking for rotations until a majority has answered". "forgers that are the only entry nodes to answer" is expected to fail.

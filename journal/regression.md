@@ -23,3 +23,10 @@ At 4debe9b, `chosen-ids` (300 nodes), `byzantine` (150), `chaos`, `outage` and `
 `fill` was stopped after 400 s, before the mesh was full. An earlier `chosen-ids`, at ef3833a on a host with a load average above 100, missed P3 in its background load: one failure, and a p99 of 4.5 s.
 
 b654c61 came after these runs and the promise check. It fixes a panic that the race tests met once: in a full mesh, a node could offer a record to itself as a last resort.
+
+## After the fixes of F1 to F145
+
+These are single scenarios on a 32-core virtual machine, not the whole target.
+
+- `peak` failed three times on a quiet host, and once beside other load with 36,289 failed fetches. It passed its promises after [F145](f145-witnesses-overloaded-the-peak.md), which has the figures. CPU per fetch still misses its limit.
+- `recovery --nodes 400 --trigger delay-30,pause,load` completed with entry nodes and 20,000 descriptors, once, before F143 and F145 and beside other load. No fetch failed from 15 s after a trigger, and recovery took 0, 4 and 15 s. `load` missed the limit on requests per fetch, at **4.4x**, mostly through witnesses.

@@ -227,7 +227,7 @@ func TestStoredCountOfKeysIsConverted(t *testing.T) {
 			t.Fatal(err)
 		}
 		f.publishRange(time.Minute)
-		if stored, err := loadSizeFile(f.config.DataDirectory); err != nil || stored.getSize().knownCount != 21 || stored.getSize().countsKeys {
+		if stored, err := loadSizeFile(f.config.DataDirectory); err != nil || stored.getSize().knownCount != 21 || stored.getSize().countsKeys || stored.getSize().countLimits.PerAddress != 1 {
 			t.Errorf("stored size is %+v with error %v, expected a weighted count of 21", stored, err)
 		}
 	})

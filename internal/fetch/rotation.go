@@ -24,8 +24,8 @@ const (
 	pageAttemptCount = 3
 )
 
-// witnessTimeouts add up to SurveyTimeout, and fit three requests into the shortest hold.
-var witnessTimeouts = []time.Duration{300 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond, 1500 * time.Millisecond}
+// witnessTimeouts add up to SurveyTimeout. The other witnesses make up for a lost request, and more repeats would feed an overload.
+var witnessTimeouts = []time.Duration{800 * time.Millisecond, 2200 * time.Millisecond}
 
 // AskWitness adopts the rotations of peer. It returns nil if peer has answered.
 func (f *Fetcher) AskWitness(ctx context.Context, endpoint *transport.Endpoint, peer wire.Contact) error {

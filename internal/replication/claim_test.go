@@ -91,10 +91,9 @@ func TestSubnetCannotRenewClaimFromAnotherAddress(t *testing.T) {
 
 func TestOfferAndChallengeWaitForDecodeBudget(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		const delay = time.Second
 		f := newFixture(t, mesh, testmesh.DefaultCap, 1)
 		for index, checkRequest := range []func(...replication.Outcome){f.checkOffer, f.checkChallenge} {
-			start := time.Now()
+			start, delay := time.Now(), []time.Duration{3 * time.Second, time.Second}[index]
 			// The remainder covers the record's header, but not its decoded size.
 			time.AfterFunc(delay, f.receiver.ReserveDecodeBudget(10_000))
 			checkRequest(confirmed)

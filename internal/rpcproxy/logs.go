@@ -158,6 +158,9 @@ func (c *call) forwardLogs(ctx context.Context, filter logFilter, first, last ge
 		return reply{err: err, source: sourceUpstream}
 	}
 	answer := c.callUpstream(ctx, filter.withRange(first, last))
+	if committedCount := c.checkpoint.Load().CommittedCount(); answer.err == nil && uint64(first) < blockCount && blockCount < committedCount {
+		answer.err = fmt.Errorf("the mesh does not serve block %d, and the upstream, which lacks blocks %d-%d, may be on a replaced branch", first, blockCount, committedCount-1)
+	}
 	if answer.err == nil && uint64(last) >= blockCount {
 		var committedCount uint64
 		if committedCount, answer.err = c.findCommittedCount(ctx, blockCount); blockCount < committedCount {

@@ -59,6 +59,14 @@ func TestUpstreamThatStalledOnReplacedBranchHidesNoCommittedBlock(t *testing.T) 
 	}
 }
 
+func TestStalledUpstreamGivesNoLogsOfBlocksThatTheMeshDoesNotServe(t *testing.T) {
+	fetcher := createHalfFinalFetcher(t)
+	fetcher.checkpoint.Store(&commitment.Checkpoint{Size: 10, PendingCount: 5}) // The latest block is 9.
+	replaced := fmt.Sprintf(`{"number":"0xc","hash":%q}`, ledger.Hash{1})
+	url := startEndpoint(t, fetcher, Options{URL: startUpstream(t, replyTable{"eth_blockNumber": `"0xc"`, "eth_getBlockByNumber": replaced, "eth_getLogs": "[]"})}, rpc.Options{})
+	assertContains(t, postCall(t, url, "eth_getLogs", `{"fromBlock":"0xb","toBlock":"0xc"}`), "may be on a replaced branch")
+}
+
 func TestLogsAreNotJoinedAcrossForks(t *testing.T) {
 	fetcher, _ := createFetcher(t)
 	url := startEndpoint(t, fetcher, Options{URL: startUpstream(t, replyTable{

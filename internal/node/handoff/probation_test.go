@@ -17,9 +17,9 @@ func isOnProbation(asked *testmesh.Node) bool {
 func TestEmptyMeshStartsNoLateProbation(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		mesh.Config.TargetCopies = network.SavedCopies
-		mesh.StartNodes(26, func(config *node.Config) { config.InitialUptime = 58 * time.Minute })
+		mesh.StartNodes(26, func(config *node.Config) { config.InitialUptime = 54 * time.Minute })
 		younger := mesh.StartNodes(4, nil)
-		time.Sleep(20 * time.Minute)
+		time.Sleep(25 * time.Minute)
 		testmesh.RequireEqual(t, "index of a node on probation", slices.IndexFunc(younger, isOnProbation), -1)
 	})
 }

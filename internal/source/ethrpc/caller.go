@@ -198,7 +198,7 @@ type callError struct {
 	message string
 	// isErrorReply is set for a JSON-RPC error and for a null result.
 	isErrorReply bool
-	// isUnsupported means that the server lacks the method.
+	// isUnsupported means that the server lacks the method, or has no result for it.
 	isUnsupported bool
 	// kinds are errors of package source.
 	kinds []error
@@ -213,7 +213,7 @@ func (c *caller) wrapError(failed *call, err error) error {
 	isNull, class := errors.Is(err, errNullResult), classifyFailure(err)
 	wrapped := &callError{
 		call: failed, isErrorReply: hasCode || isNull,
-		isUnsupported: hasCode && isUnsupportedMethod(reply),
+		isUnsupported: isNull || hasCode && isUnsupportedMethod(reply),
 		message:       fmt.Sprintf("RPC source %s: %s%v: %s", c.endpoint.origin, failed.method, failed.arguments, c.endpoint.redactor.Replace(err.Error())),
 	}
 	if isNull || class == failurePermanent || class == failureBatchSize {

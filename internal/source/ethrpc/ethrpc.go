@@ -37,8 +37,9 @@ type Source struct {
 	extentMutex  sync.Mutex
 	extent       source.Extent
 	extentExpiry time.Time
-	// hasSyncStatus is set once the endpoint has answered eth_syncing.
-	hasSyncStatus bool
+	// wasSyncing is the result of the latest eth_syncing, and refusalTime the first refusal since then, or zero.
+	wasSyncing  bool
+	refusalTime time.Time
 }
 
 var _ source.Source = (*Source)(nil)

@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,8 @@ import (
 // block interval and of a provider's quota.
 const extentLifetime = time.Second
 
-const syncMethod = "eth_syncing"
+// Any refusal of eth_syncing that lasts for refusalPeriod means that the server lacks the method.
+const refusalPeriod = 30 * time.Second
 
 // GetExtent implements source.Source. The result was requested at most 1 s before the call.
 func (s *Source) GetExtent(ctx context.Context) (source.Extent, error) {
@@ -32,21 +34,24 @@ func (s *Source) GetExtent(ctx context.Context) (source.Extent, error) {
 	return s.extent, nil
 }
 
-// fetchExtent asks for the sync status, unless the server that answers lacks it, as after a failover.
+// fetchExtent asks for the sync status in every poll, because a failover can add or remove the method.
 func (s *Source) fetchExtent(ctx context.Context) (source.Extent, error) {
-	if err := s.probeSyncStatus(ctx); err != nil {
-		return source.Extent{}, err
+	extent, err := s.fetchExtentBatch(ctx, nil)
+	if err == nil {
+		s.wasSyncing, s.refusalTime = extent.IsSyncing, time.Time{}
 	}
-	extent, err := s.fetchExtentBatch(ctx, s.hasSyncStatus)
-	if failure, ok := errors.AsType[*callError](err); ok && failure.call.method == syncMethod && failure.isUnsupported {
-		return s.fetchExtentBatch(ctx, false)
+	failure, isCallError := errors.AsType[*callError](err)
+	if !isCallError || !errors.Is(err, source.ErrRefused) {
+		return extent, err
 	}
-	return extent, err
+	s.refusalTime = cmp.Or(s.refusalTime, time.Now())
+	maySync := s.wasSyncing || !failure.isUnsupported && time.Since(s.refusalTime) < refusalPeriod
+	return s.fetchExtentBatch(ctx, &syncReply{isObject: maySync})
 }
 
 // fetchExtentBatch sends its calls as one batch, which a load balancer usually gives to one server.
-// Without asksStatus, an endpoint that was syncing remains so while its head is old.
-func (s *Source) fetchExtentBatch(ctx context.Context, asksStatus bool) (source.Extent, error) {
+// It asks for the sync status only if assumedStatus is nil.
+func (s *Source) fetchExtentBatch(ctx context.Context, assumedStatus *syncReply) (source.Extent, error) {
 	var finalized headerReply
 	var status syncReply
 	var head hexutil.Uint64
@@ -55,10 +60,10 @@ func (s *Source) fetchExtentBatch(ctx context.Context, asksStatus bool) (source.
 	if s.options.Confirmations == nil {
 		calls = append(calls, finalizedCall)
 	}
-	if asksStatus {
-		calls = append(calls, newCall(&status, syncMethod))
+	if assumedStatus == nil {
+		calls = append(calls, newCall(&status, "eth_syncing"))
 	} else {
-		status.isObject = s.hasSyncStatus && s.extent.IsSyncing
+		status = *assumedStatus
 	}
 	err := s.caller.executeCalls(ctx, append(calls, newCall(&head, "eth_blockNumber"))...)
 	if failure, ok := errors.AsType[*callError](err); ok && failure.call == finalizedCall && failure.isErrorReply {
@@ -79,19 +84,6 @@ func (s *Source) fetchExtentBatch(ctx context.Context, asksStatus bool) (source.
 		extent.BlockCount, extent.IsSyncing = extent.FinalCount, true
 	}
 	return extent, nil
-}
-
-// probeSyncStatus repeats its call until it succeeds, because a refusal can be temporary.
-func (s *Source) probeSyncStatus(ctx context.Context) error {
-	if s.hasSyncStatus {
-		return nil
-	}
-	err := s.caller.executeCalls(ctx, newCall(new(syncReply), syncMethod))
-	s.hasSyncStatus = err == nil
-	if errors.Is(err, source.ErrRefused) {
-		return nil
-	}
-	return err
 }
 
 // checkSyncStatus reports whether status shows that the server lacks blocks. Some clients

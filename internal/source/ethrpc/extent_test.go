@@ -111,6 +111,22 @@ func TestFailoverToServerWithoutOptionalMethods(t *testing.T) {
 	})
 }
 
+func TestOnlyLastingRefusalMeansNoSyncStatus(t *testing.T) {
+	runWithFakeNode(t, func(t *testing.T, node *fakeNode, opened *Source) {
+		time.Sleep(time.Hour)
+		node.syncErr = errors.New("not implemented")
+		expectExtent(t, opened, 101, true)
+		time.Sleep(refusalPeriod)
+		expectExtent(t, opened, 101, false)
+		node.syncErr = nil
+		time.Sleep(2 * extentLifetime)
+		expectExtent(t, opened, 101, false)
+		node.syncErr, node.blockTime = errors.New("not implemented"), time.Now()
+		time.Sleep(2 * extentLifetime)
+		expectExtent(t, opened, 101, false)
+	})
+}
+
 func TestRefusedSyncStatusEndsNoSync(t *testing.T) {
 	runWithFakeNode(t, func(t *testing.T, node *fakeNode, opened *Source) {
 		node.syncStatus = map[string]string{"highestBlock": "0x70"}
@@ -118,9 +134,8 @@ func TestRefusedSyncStatusEndsNoSync(t *testing.T) {
 		time.Sleep(time.Hour)
 		node.syncErr = errors.New("internal error")
 		for range 2 {
-			if extent, err := opened.GetExtent(t.Context()); err == nil {
-				t.Fatalf("a poll whose eth_syncing failed gave %+v", extent)
-			}
+			expectExtent(t, opened, 101, true)
+			time.Sleep(2 * refusalPeriod)
 		}
 		node.syncErr = errors.New("method not allowed")
 		expectExtent(t, opened, 101, true)
@@ -132,7 +147,7 @@ func TestRefusedSyncStatusEndsNoSync(t *testing.T) {
 
 func TestDelayedExtentIsNotCached(t *testing.T) {
 	runWithFakeNode(t, func(t *testing.T, node *fakeNode, opened *Source) {
-		opened.hasSyncStatus, node.nextDelay = true, pollTimeout-time.Second
+		node.nextDelay = pollTimeout - time.Second
 		expectExtent(t, opened, 101, false)
 		node.head++
 		expectExtent(t, opened, 102, false)

@@ -102,9 +102,9 @@ test('three fast forgers among eight entry nodes do not end the wait for witness
   for (let count = 0; count < 6; count++) assert.equal((await (await createLedgerClient(gateways)).fetchPiece('header', 2)).hash, computeBlockHash(2));
 });
 
-test('a minority of forgers deceives no client while the honest entry nodes are 600 ms slower', async () => {
+test('a minority of forgers deceives no client while the honest entry nodes are a second slower', async () => {
   for (const [forgerCount, honestCount] of [[1, 2], [4, 4], [7, 9]] as const) {
-    const gateways = [{ ...FORGER, count: forgerCount }, { ...HONEST_GROUP, count: honestCount, delay_ms: 600 }].flatMap(createGateways);
+    const gateways = [{ ...FORGER, count: forgerCount }, { ...HONEST_GROUP, count: honestCount, delay_ms: 1000 }].flatMap(createGateways);
     await Promise.all(Array.from({ length: 3 }, async () => {
       assert.equal((await (await createLedgerClient(gateways)).fetchPiece('header', 2)).hash, computeBlockHash(2));
     }));
@@ -122,7 +122,7 @@ test('a client keeps asking for rotations until a majority has answered, and the
     // Only a request for rotations can expose the forger.
     const serveRequest: RequestListener = (request, response) => (request.url?.startsWith('/v1/rotations/') ? honest : forger)(request, response);
     const client = await createLedgerClient([forger, serveRequest, serveRequest], { timeoutMs: 4000 });
-    await client.fetchPiece('header', 2);
+    await client.fetchPiece('header', 2, { signal: AbortSignal.timeout(1400) }); // It is not held for 1.5 s.
     honest = rotated;
     await assert.rejects(async () => {
       for (let count = 0; count < 6; count++) {
