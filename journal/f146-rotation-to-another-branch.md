@@ -6,4 +6,4 @@
 
 **Cause.** The readiness check compares counts, and no root. By reading, nodes adopt the rotation from the new signers' announcement ([F50](f50-rotation-announcement.md)) but refuse its checkpoint, which leaves only a retired one.
 
-**State.** No fix has been tried, and the project has no test for it yet.
+**State.** No fix has been tried. `TestSignerWhoseSourceLeavesTheMeshIsNotReady` is expected to fail.

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/internal/chain"
 	"github.com/nuvola-mesh/nuvola/internal/chain/chaintest"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 )
 
 var (
@@ -188,6 +190,32 @@ func TestSignerWithEmptyDiskChecksMesh(t *testing.T) {
 			return signers.BuildCheckpoint(hashes[:300], nil), nil
 		}
 		expectConflictDetection(t, configs[0])
+	})
+}
+
+// A rotation trusts the readiness of the new signers.
+func TestSignerWhoseSourceLeavesTheMeshIsNotReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signers, configs := createConfigs(t)
+		startTime := time.Now()
+		configs[0].FetchMeshCheckpoint = func(context.Context) (*commitment.Checkpoint, error) {
+			if time.Since(startTime) < time.Minute {
+				return signers.BuildCheckpoint(hashes[:300], nil), nil
+			}
+			return signers.BuildCheckpoint(hashes[:350], nil), nil
+		}
+		s, _ := startService(t, configs[0])
+		time.Sleep(time.Minute)
+		if !s.getStatus().Ready {
+			t.Fatal("the signer is not ready while it has the mesh's chain")
+		}
+		setChain(configs[0], buildChain(slices.Concat(hashes[:320], otherHashes[320:]), 350))
+		time.Sleep(time.Minute)
+		knownissue.ExpectFailure(t, "F146", func(t testing.TB) {
+			if s.getStatus().Ready {
+				t.Error("the signer is ready although its final blocks contradict the mesh")
+			}
+		})
 	})
 }
 
