@@ -19,3 +19,5 @@
 The host's speed varied, and the runs did not alternate three times, so the order of the variants is uncertain.
 
 **Cost and limits.** Witnesses still add up to half to the CPU of that scenario. A forger that answers after over 2 s leaves the later witnesses too little of the survey's 3 s. No deterministic test covers the load.
+
+**Still open.** Two more runs of the seeds-first variant failed 6,210 and 6,105 fetches. 9774ee6 ran between them, and failed none at 11.7 ms of CPU per fetch. The pass in the table was 1 of 3.
