@@ -6,3 +6,4 @@ Found by an independent, model-run test of the operator's tools.
 - **Cause.** Every error of verification counted as corruption.
 - **Fix.** An error of the file system, or a block of an unknown fork, stops the export and leaves the file as it is.
 - **Test.** `TestUnreadableArchiveIsNotTreatedAsCorrupt`.
+- **Cost.** An export stops at an unreadable archive, until the operator makes it readable or removes it.

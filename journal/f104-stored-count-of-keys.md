@@ -7,3 +7,5 @@
 **Fix.** The file says whether its count is weighted. If not, the first poll scales it by the weights of the listed nodes, which keeps a partition visible. Nodes stored counts within the subnet limits, and need no conversion.
 
 **Test:** `TestStoredCountOfKeysIsConverted`.
+
+**Cost.** One more field in `mesh-size.json`.

@@ -11,3 +11,5 @@ The first fix probed `eth_syncing` again after any failure. An independent test 
 The second fix told a missing method from other errors by its code and words. Another test showed that servers refuse it in other words too, and that the first probe still took any error for its absence. There is no probe now. A refusal in unknown words counts as syncing for 30 s, and only while the head is old.
 
 **Tests:** `TestOnlyLastingRefusalMeansNoSyncStatus`, `TestFailoverToServerWithoutOptionalMethods`, `TestRefusedSyncStatusEndsNoSync`.
+
+**Cost.** One more call when a server refuses a method, and up to 30 s without signatures after a refusal in unknown words while the head is old.

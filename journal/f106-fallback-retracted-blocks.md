@@ -9,3 +9,5 @@
 **Limit.** Once the longer checkpoint is 20 s old, the prefix replaces it, so that checkpoints stay fresh. The omitted blocks are then "not yet available", within P4.
 
 **Test:** `TestFallbackRetractsNoSignedBlock`.
+
+**Cost.** While a needed signer lags, a checkpoint can be 20 s old before it is renewed.

@@ -7,3 +7,5 @@
 **Fix.** Reads do not count as failures while the source is syncing.
 
 **Test:** `TestBridgeWaitsForBodiesOfSyncingSource`.
+
+**Cost.** A source that reports syncing for good keeps the bridge waiting instead of ending it.

@@ -7,3 +7,5 @@
 **Fix.** Reads follow such a link. Writes still replace it.
 
 **Test:** `TestKeyMayBeSymbolicLink`.
+
+**Cost.** None.

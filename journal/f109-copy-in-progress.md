@@ -7,3 +7,5 @@
 **Fix.** The node restarts once `records/` has gained no file for 3 s. A copy that pauses for longer looks finished, so the manual says to stop the node first.
 
 **Test:** `TestNodeWaitsForCopyInProgress`.
+
+**Cost.** A late mount is served 3 s later.

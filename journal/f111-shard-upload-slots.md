@@ -7,3 +7,4 @@ Suspected by an independent, model-run test of peers' input, and reproduced with
 - **Fix.** They are a `transport.Quota`: 2 per sender, 3 per subnet.
 - **Limit.** A node that lacks shards still takes one offer of them at a time, so a slow sender leaves it to pull them from its neighbors.
 - **Test.** `TestOnePeerCannotHoldAllShardUploads`.
+- **Cost.** One peer pulls at most 2 shards at once from a node, instead of 4.

@@ -8,3 +8,4 @@ Suspected by an independent, model-run test of peers' input, and then reproduced
 - **Result.** Medians of 37 and 27 ms, at most 253 ms, and no failure. All four runs shared 3 cores with other tests.
 - **Limit.** The host still uses whatever CPU others leave.
 - **Tests.** `TestOfferAndChallengeWaitForDecodeBudget`, `TestDecodeBacklogOfOneSubnetDelaysOthersByOneRecord`.
+- **Cost.** The challenges of one subnet are answered one record at a time.

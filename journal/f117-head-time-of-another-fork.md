@@ -6,3 +6,4 @@ Found by an independent, model-run tester that read the code. It was not reprodu
   and so skip the 14 s for which an older fork must persist.
 - **Fix.** `ReadBlockTime` takes the expected hash, and the RPC source fails on another.
 - **Test.** TestBlockTimeIsThatOfTheExpectedBlock.
+- **Cost.** A poll that meets two forks fails, and is repeated.

@@ -7,3 +7,5 @@
 **Fix.** Probation begins only in the first 5 minutes, and its end only moves earlier.
 
 **Tests.** `TestEmptyMeshStartsNoLateProbation`, `TestProbationEndsAsAnnounced`.
+
+**Cost.** A node that has no peers in its first 5 minutes gets no probation.

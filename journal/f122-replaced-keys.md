@@ -11,3 +11,5 @@
 **Test.** `TestRestartsWithNewKeysDoNotInflateMeshSize`.
 
 The first version also applied to simulated nodes, which have no address, and made `TestSeedDeterminesReport` fail.
+
+**Cost.** None.

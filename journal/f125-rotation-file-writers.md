@@ -9,3 +9,5 @@
 **Fix.** Writers hold a lock file. They wait for it for at most 2 s, and `Close` tries again.
 
 **Test.** `TestRotationFileKeepsTheRotationsOfAConcurrentWriter`.
+
+**Cost.** A lock file, and a wait of at most 2 s.

@@ -9,3 +9,5 @@
 **Fix.** `mesh-size.json` stores the weights too. After a start they do not rise until the listed nodes are a quorum under them.
 
 **Test:** `TestRestartInPartitionRaisesNoWeight`.
+
+**Cost.** More fields in `mesh-size.json`.

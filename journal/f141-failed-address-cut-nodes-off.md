@@ -9,3 +9,5 @@
 **Fix.** It counts live and silent peers within the weight of their address.
 
 **Test:** `TestFailedSubnetWithManyNodesCutsNoNodeOff`.
+
+**Cost.** The loss of one address with many nodes is no longer an early sign of a partition.

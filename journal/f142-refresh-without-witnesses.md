@@ -9,3 +9,5 @@
 **Fix.** With `RequiresWitnesses`, a `FetchCheckpoint` that finds none runs the survey. Conflicting histories end the refresh too.
 
 **Test:** `TestMeshWithoutCheckpointNeedsWitnessesToo`.
+
+**Cost.** A refresh fails without witnesses in a mesh that has no checkpoint, too.

@@ -11,3 +11,5 @@ A record waits instead of being refused, because the holders of the budget wait 
 The sender is still not banned: `ErrUnknownLayout` proves no forgery. It can keep one core busy.
 
 **Tests.** `TestOfferAndChallengeWaitForDecodeBudget`, `TestDecodeBacklogOfOneSubnetDelaysOthersByOneRecord`.
+
+**Cost.** A node decompresses one record at a time for each subnet, so a bridge's offers to it no longer overlap in that step.

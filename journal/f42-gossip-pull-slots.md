@@ -8,3 +8,4 @@ Found by an independent, model-run test with hostile peers.
   failed stream, a peer must show a validly signed newer checkpoint by datagram.
 - **Limit.** Peers in 8 subnets can delay a pull of over 16 blocks by a minute each time that they change their addresses.
 - **Test.** TestSlowStreamsDoNotStopGossip.
+- **Cost.** A node pulls from one peer of a subnet at a time.

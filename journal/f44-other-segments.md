@@ -7,3 +7,5 @@ Found by an independent, model-run test. A valid manifest with other boundaries 
 **Fix.** After a mismatch, a peer resumes only from its own manifest, and is asked again once without a token or a demotion.
 
 **Test.** "no peer is asked to resume from a manifest that another has contradicted".
+
+**Cost.** After a mismatch, segments can be downloaded twice.

@@ -9,3 +9,5 @@
 **Fix.** Only failures since the start of this route count.
 
 **Test.** `TestFallbackWorksAfterAnOfflineFetch`.
+
+**Cost.** Each offline fetch tries the entry nodes again.

@@ -9,3 +9,4 @@ Found by an independent, model-run test of the operator's tools.
   A second test found that a linked `records/` was missed. Links at the top are now followed, if that user owns the target directory.
 - **Limit.** A command that is killed restores nothing. Running it again does.
 - **Test.** `TestRootLeavesFilesToOwnerOfDirectory`, which needs root.
+- **Cost.** A command that root runs lists the directory once more when it ends.

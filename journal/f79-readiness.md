@@ -7,3 +7,4 @@ Found by an independent, model-run test of the operator's tools, and by a model-
 - **Fix.** Readiness needs a usable peer. After joining, and then hourly, a node asks 3 neighbors for its own key. If they list another address, and a process
   with another epoch answers there, the node warns and is not ready. The epoch tells a copy from a translation or a relay of the node's own address.
 - **Tests.** `TestNodeWithoutPeersIsNotReady`, `TestCopyOfRunningNodeIsNotReady`.
+- **Cost.** 3 requests an hour for each node. A node without a peer is not ready.

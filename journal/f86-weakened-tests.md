@@ -9,3 +9,5 @@
 | `TestPromisedUplinkRedirectsToSwarm` | It lost the threshold of three hosts, whose message no longer exists | `TestBlockIsHotOnlyAfterThreeWalletsWereRefused` asserts that threshold |
 
 905d880 only fixed the order of a test's cases, e4ac566 restored limits, and 966f4dd changed no test.
+
+**Cost.** None.

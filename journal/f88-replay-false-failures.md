@@ -7,3 +7,5 @@
 **Fix.** The default is the client's own timeout, which the emulated page now has too. Scenarios keep their 10 s, except on the field profile, whose weak links need longer. A block that is labeled as not final is right if the source had it between 14 s before the request and the reply. That is the longest time for which signers accept an outdated chain. Only a synthetic source can tell its past.
 
 **Test:** `TestReplacedBlockIsRightOnlyWithinReplacementDelay`.
+
+**Cost.** The checker does not detect a block that is returned within 14 s of its replacement.

@@ -9,3 +9,5 @@ It failed once at a3d598d. The cause of that run is not known, and 120 runs of t
 | One failed handshake kept the only honest referrer from being asked for 5 minutes | A unit test with mocked sessions | See `f83-webtransport-pause.md` |
 
 The changed test passed 30 times on each transport.
+
+**Cost.** None.

@@ -12,3 +12,5 @@
 charge of a replaced one, and reads the others again after 10 s and then at doubling intervals. `TestRecordsReturnAfterReadOutage` shows both. On a real node, 10 records were back 8 s after a 12 s outage.
 
 **Test.** `TestPackSurvivesReadOutage`.
+
+**Cost.** An unreadable pack stays charged against the cap.

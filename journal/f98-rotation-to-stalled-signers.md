@@ -8,3 +8,4 @@ Found by an independent, model-run test of rotations.
 - **Rejected.** Comparing with the mesh alone: leaked keys could block their own rotation with a long forged checkpoint.
 - **Limit.** That block remains on a static ledger if no retiring signer answers truthfully.
 - **Test.** TestRotationNeedsSignersThatFollowTheLedger.
+- **Cost.** A rotation can wait 26 s, and needs new signers that have caught up.

@@ -7,3 +7,4 @@ Found by an independent, model-run test of the operator's tools.
 - **Fix.** A fleet records each node's failure, starts the rest, saves the manifest and exits with code 1. The file of another network, a new node
   whose key cannot be created, and an interrupt still fail the whole command. A devnet keeps its rule.
 - **Test.** `TestFailedNodesDoNotStopFleet`.
+- **Cost.** After exit code 1, part of a fleet can be running.
