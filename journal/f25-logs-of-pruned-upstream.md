@@ -4,8 +4,10 @@ Found by an independent, model-run test of the store. With `--prefer-upstream` a
 
 **Cause.** One unfiltered query by block hash stood for the whole range. An upstream without `eth_capabilities`, or with an error for it, was assumed to index all non-final transactions.
 
-**Fix.** Logs of committed blocks come from the mesh in both modes. A better probe was rejected for them: no sample detects pruning by contract. If the range includes non-final blocks, both sides must have the same hash at the boundary before and after the query. The upstream answers for the blocks that the mesh cannot serve, after a probe by address and topics whose logs must explain the probed block's whole bloom. That detects pruning by contract unless the probed block has no pruned log, so it remains a sample, and `TestUncommittedLogsNeedUpstreamLogIndex` has an expected failure. Probing every block would cost two calls for each, and a bloom still proves no completeness. An unreported transaction index is probed with the oldest non-final transaction.
+**Fix.** Logs of committed blocks come from the mesh in both modes. A better probe was rejected for them: no sample detects pruning by contract. If the range includes non-final blocks, both sides must have the same hash at the boundary before and after the query. The upstream answers for the blocks that the mesh cannot serve. An unreported transaction index is probed with the oldest non-final transaction.
 
-**Cost.** With `--prefer-upstream`, log queries lose the upstream's index, need the mesh, and fail above 10,000 committed blocks. `eth_getFilterLogs` refuses every filter of another process. `TestMeshSuppliesPrunedReceipts` required upstream logs while the mesh was down, and now requires an error.
+A first fix probed one of those blocks, and so missed pruning by contract in the others. A bloom proves no completeness either. Now every block whose bloom matches the filter has its receipts checked against the header's receipts root, and the reply must have as many logs of that block as they do. The headers are still the upstream's, so this detects omissions, and no forgery.
 
-**Tests.** `TestLogsOfCommittedBlocksComeFromMesh`, `TestUncommittedLogsNeedUpstreamLogIndex`, `TestUnreportedTransactionIndexIsProbed`.
+**Cost.** Each block that the upstream answers for costs one header, and its receipts if the bloom matches. The upstream needs `eth_getBlockReceipts`, its part of a range is limited to 10,000 blocks, and a reorganization during the check fails the query with -32603. With `--prefer-upstream`, log queries lose the upstream's index, need the mesh, and fail above 10,000 committed blocks. `eth_getFilterLogs` refuses every filter of another process. `TestMeshSuppliesPrunedReceipts` required upstream logs while the mesh was down, and now requires an error.
+
+**Tests.** `TestLogsOfCommittedBlocksComeFromMesh`, `TestUncommittedLogsNeedUpstreamLogIndex`, `TestUpstreamThatOmitsOneLogOfABlockIsRefused`, `TestUnreportedTransactionIndexIsProbed`.

@@ -61,6 +61,24 @@ func (f *logFilter) matchLog(log *types.Log) bool {
 	return f.addresses.matchValue(log.Address[:])
 }
 
+// LogMatcher applies the address and topics of an argument of eth_getLogs, from whose JSON it is decoded.
+type LogMatcher struct{ logFilter }
+
+// MatchBloom reports whether a block with that bloom can have a matching log.
+func (m *LogMatcher) MatchBloom(bloom *types.Bloom) bool { return m.matchBloom(bloom) }
+
+// CountLogs returns the number of matching logs in receipts.
+func (m *LogMatcher) CountLogs(receipts types.Receipts) (count int) {
+	for _, receipt := range receipts {
+		for _, log := range receipt.Logs {
+			if m.matchLog(log) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 func (f *logFilter) checkAlternativeCounts() error {
 	for _, values := range append([]alternatives{f.addresses}, f.topics...) {
 		if len(values) > maxAlternativeCount {

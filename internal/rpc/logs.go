@@ -150,7 +150,13 @@ func checkLogRange(first, last, head uint64) error {
 		return errInvalidRange
 	case last > head:
 		return codedError{codeInvalidParams, "block range extends beyond current head block"}
-	case last-first >= maxLogRange:
+	}
+	return CheckLogRangeSize(first, last)
+}
+
+// CheckLogRangeSize fails if one log query may not scan the blocks from first to last.
+func CheckLogRangeSize(first, last uint64) error {
+	if last >= first+maxLogRange {
 		return codedError{codeInvalidParams, fmt.Sprintf("block range %d-%d exceeds the limit of %d blocks", first, last, maxLogRange)}
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
@@ -21,8 +20,6 @@ import (
 // This file finds out which blocks, transactions and receipts the upstream has.
 
 const (
-	// maxProbeCount bounds the headers that one log query reads to find a block with logs.
-	maxProbeCount = 32
 	// maxIndexProbeCount bounds the headers that one lookup reads to find a transaction. It exceeds Ethereum's usual 96 non-final blocks.
 	maxIndexProbeCount = 128
 	// maxHeadAge is the age up to which the upstream's head shows that it is in sync.
@@ -41,6 +38,7 @@ type blockSummary struct {
 	Number       hexutil.Uint64
 	Hash         ledger.Hash
 	LogsBloom    types.Bloom
+	ReceiptsRoot ledger.Hash
 	Timestamp    hexutil.Uint64
 	Transactions []ledger.Hash
 }
@@ -158,56 +156,6 @@ func (p *Proxy) findIndexStart(ctx context.Context, blockCount uint64) (uint64, 
 	return first, nil
 }
 
-// hasLogsFrom reports whether the upstream has the logs of the blocks from first to end-1. Pruning
-// removes the oldest receipts, so the first block whose bloom shows logs stands for all later ones.
-// The result is not cached, and also holds for earlier queries, because pruning continues.
-func (p *Proxy) hasLogsFrom(ctx context.Context, first, end uint64) bool {
-	for number := first; number < end; number++ {
-		if number == first+maxProbeCount {
-			reported, _ := p.findCapabilities(ctx) // An error gives the zero value.
-			return reported.Receipts.OldestBlock != nil && uint64(*reported.Receipts.OldestBlock) <= number
-		}
-		block, err := p.findBlockByNumber(ctx, number)
-		if errors.Is(err, errUnknownBlock) && number > first {
-			break // No block up to the upstream's head has logs.
-		} else if err != nil || block.LogsBloom != (types.Bloom{}) {
-			return err == nil && (block.isRecent() || p.hasLogs(ctx, block))
-		}
-	}
-	return true
-}
-
-// hasLogs reports whether a range query finds a log of block by its address and topics. A node can keep receipts without that index.
-func (p *Proxy) hasLogs(ctx context.Context, block blockSummary) bool {
-	filter, ok := p.createLogProbe(ctx, block)
-	number := gethrpc.BlockNumber(block.Number)
-	var matches []ignoredValue
-	return ok && p.upstream.callMethod(ctx, &matches, "eth_getLogs", filter.withRange(number, number)) == nil && len(matches) > 0
-}
-
-// createLogProbe returns the address and topics of the first log of block, if the upstream's logs
-// of that block explain its whole bloom. They do not if it has pruned the receipts of some contracts.
-func (p *Proxy) createLogProbe(ctx context.Context, block blockSummary) (filter logFilter, ok bool) {
-	var logs []struct {
-		Address common.Address
-		Topics  []ledger.Hash
-	}
-	if p.upstream.callMethod(ctx, &logs, "eth_getLogs", logFilter{BlockHash: &block.Hash}) != nil || len(logs) == 0 {
-		return filter, false
-	}
-	var bloom types.Bloom
-	for _, log := range logs {
-		bloom.Add(log.Address[:])
-		for _, topic := range log.Topics {
-			bloom.Add(topic[:])
-		}
-	}
-	// Addresses and hashes can always be encoded.
-	filter.Address, _ = json.Marshal(logs[0].Address)
-	filter.Topics, _ = json.Marshal(logs[0].Topics)
-	return filter, bloom == block.LogsBloom
-}
-
 // allowsEmptyResult reports whether an existing block can give the empty result of answer.
 func (c *call) allowsEmptyResult(answer reply) bool {
 	return strings.HasSuffix(c.method, "AndIndex") || string(answer.result) == "[]"
@@ -215,10 +163,10 @@ func (c *call) allowsEmptyResult(answer reply) bool {
 
 // isComplete reports whether the upstream's answer about block number agrees with its own copy of that block.
 func (c *call) isComplete(ctx context.Context, answer reply, number uint64) bool {
-	isReceiptList := strings.HasSuffix(c.method, "Receipts")
+	isReceiptList, isLogList := strings.HasSuffix(c.method, "Receipts"), getSubject(c.method) == subjectLogs
 	if answer.err != nil || answer.isEmpty() && !c.allowsEmptyResult(answer) {
 		return false
-	} else if !answer.isEmpty() && !isReceiptList {
+	} else if !answer.isEmpty() && !isReceiptList && !isLogList {
 		return true
 	}
 	block, err := c.findBlock(ctx, gethrpc.BlockNumberOrHash{BlockHash: c.blockHash, BlockNumber: new(gethrpc.BlockNumber(number))})
@@ -226,9 +174,5 @@ func (c *call) isComplete(ctx context.Context, answer reply, number uint64) bool
 		var receipts []ignoredValue
 		return json.Unmarshal(answer.result, &receipts) == nil && len(receipts) >= len(block.Transactions)
 	}
-	if err != nil || getSubject(c.method) != subjectLogs || block.LogsBloom == (types.Bloom{}) {
-		return err == nil
-	}
-	_, hasReceipts := c.createLogProbe(ctx, block)
-	return hasReceipts
+	return err == nil && (!isLogList || c.checkBlockLogs(ctx, answer.result, block) == nil)
 }

@@ -11,6 +11,7 @@ import (
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/rpc"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -57,7 +58,7 @@ func (c *call) routeLogs(ctx context.Context, filter logFilter) reply {
 	if err != nil {
 		return reply{err: err, source: sourceUpstream}
 	}
-	return c.splitLogs(ctx, filter, first, last)
+	return c.splitLogs(ctx, filter.withRange(first, last))
 }
 
 // resolveLogBound returns the upstream's block for a tag, or the mesh's while the upstream is behind the mesh.
@@ -120,7 +121,8 @@ func (c *call) routeBlockLogs(ctx context.Context, number uint64) reply {
 	return c.routeNumber(ctx, number)
 }
 
-func (c *call) splitLogs(ctx context.Context, filter logFilter, first, last gethrpc.BlockNumber) reply {
+func (c *call) splitLogs(ctx context.Context, filter logFilter) reply {
+	first, last := *filter.FromBlock, *filter.ToBlock
 	boundary, err := c.findLogBoundary(ctx, uint64(first), uint64(last))
 	switch {
 	case err != nil:
@@ -157,6 +159,10 @@ func (c *call) forwardLogs(ctx context.Context, filter logFilter, first, last ge
 	if err != nil {
 		return reply{err: err, source: sourceUpstream}
 	}
+	end := min(blockCount, uint64(last)+1)
+	if rpc.CheckLogRangeSize(uint64(first), end-1) != nil { // The error must describe the whole query, which clients split by it.
+		return reply{err: rpc.CheckLogRangeSize(uint64(*filter.FromBlock), uint64(last)), source: sourceMesh}
+	}
 	answer := c.callUpstream(ctx, filter.withRange(first, last))
 	if committedCount := c.checkpoint.Load().CommittedCount(); answer.err == nil && uint64(first) < blockCount && blockCount < committedCount {
 		answer.err = fmt.Errorf("the mesh does not serve block %d, and the upstream, which lacks blocks %d-%d, may be on a replaced branch", first, blockCount, committedCount-1)
@@ -167,9 +173,15 @@ func (c *call) forwardLogs(ctx context.Context, filter logFilter, first, last ge
 			answer.err = fmt.Errorf("the upstream has not reached blocks %d-%d", blockCount, committedCount-1)
 		}
 	}
-	end := min(blockCount, uint64(last)+1)
-	if answer.err == nil && !c.hasLogsFrom(ctx, uint64(first), end) {
-		answer.err = fmt.Errorf("the upstream does not show that it has the logs of blocks %d-%d, and the mesh does not serve those blocks", first, end-1)
+	if answer.err == nil && uint64(last) >= blockCount { // The result may include blocks that arrived during the query.
+		blockCount, answer.err = c.findBlockCount(ctx)
+		end = max(end, min(blockCount, uint64(last)+1))
+	}
+	if answer.err != nil {
+		return answer
+	}
+	if err := c.checkRangeLogs(ctx, answer.result, uint64(first), end); err != nil {
+		answer.err = fmt.Errorf("the mesh does not serve the logs of blocks %d-%d, and the upstream does not show that it has all of them: %w", first, end-1, err)
 	}
 	return answer
 }
@@ -179,7 +191,7 @@ func concatenateLogs(older, newer json.RawMessage) (json.RawMessage, error) {
 	var newerLogs []struct{}
 	switch err := json.Unmarshal(newer, &newerLogs); {
 	case err != nil || newerLogs == nil:
-		return nil, errors.New("the upstream's reply to eth_getLogs is not an array of logs")
+		return nil, errNoLogArray
 	case len(newerLogs) == 0:
 		return older, nil
 	case string(older) == "[]":

@@ -4,49 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"strings"
 	"testing"
-
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/rpc"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
-
-func formatBlockWithLogs(number uint64, addresses ...common.Address) string {
-	var bloom types.Bloom
-	for _, address := range addresses {
-		bloom.Add(address[:])
-	}
-	return fmt.Sprintf(`{"number":"%#x","logsBloom":"%#x"}`, number, bloom[:])
-}
-
-func TestUncommittedLogsNeedUpstreamLogIndex(t *testing.T) {
-	fetcher, _ := createFetcher(t)
-	kept, pruned := common.Address{1}, common.Address{2}
-	keptLogs := fmt.Sprintf(`[{"address":%q,"topics":[],"blockNumber":"0xa"}]`, kept)
-	queryLogs := func(overrides replyTable) string {
-		replies := replyTable{"eth_blockNumber": `"0xf"`, "eth_getBlockByNumber": formatBlockWithLogs(10, kept), "eth_getLogs": keptLogs}
-		maps.Copy(replies, overrides)
-		return postCall(t, startEndpoint(t, fetcher, Options{URL: startUpstream(t, replies)}, rpc.Options{}), "eth_getLogs", `{"fromBlock":"0xa","toBlock":"0xf"}`)
-	}
-	assertContains(t, queryLogs(nil), keptLogs)
-	assertContains(t, queryLogs(replyTable{"eth_getLogs": "[]", `eth_getLogs[{"blockHash"`: keptLogs}), "logs of blocks 10-15")
-	assertContains(t, queryLogs(replyTable{"eth_getBlockByNumber": formatBlockWithLogs(10, kept, pruned)}), "logs of blocks 10-15")
-
-	reply := queryLogs(replyTable{`eth_getBlockByNumber["0xb"`: formatBlockWithLogs(11, pruned)})
-	knownissue.ExpectFailure(t, "F25", func(t testing.TB) {
-		if !strings.Contains(reply, `"error"`) {
-			t.Errorf("got %s, expected an error for the log of block 11, which is after the probed block", reply)
-		}
-	})
-}
 
 func TestUpstreamThatStalledOnReplacedBranchHidesNoCommittedBlock(t *testing.T) {
 	fetcher := createHalfFinalFetcher(t)
