@@ -10,4 +10,4 @@
 
 **Test.** `TestLongTransferOverHTTPSSurvivesAPause`, `TestQueryKeepsTheSegmentsOfAResumedResponse`, `TestOneDeadPooledConnectionDiscardsTheOthers`, `TestFinishedQueriesDoNotExtendOneThatWasOvertaken`, `TestHandshakeEndsWithItsRequestOrItsClient`.
 
-**Still open.** A query that nothing overtakes is still extended: 1 of 121 failed fetches lasted over 15 s, where 56 of 61 had. Counting prompt hedges as overtaking, except beside busy entry nodes, gave 179 of 249 and was removed. `TestFinishedQueriesDoNotExtendOneOnAnIdleLink` is expected to fail.
+**The timeout, again.** A query that nothing overtook was still restarted: 1 of 121 failed fetches lasted over 15 s, where 56 of 61 had. Counting prompt hedges as overtaking, except beside busy entry nodes, gave 179 of 249 and was removed. A finished query now restarts nothing. Those behind it outlast their timeout only while earlier ones finish at most 4 s apart. The cost: the last query of a real queue has 4 s after its predecessor, where it had 10. Tests: `TestFinishedQueriesDoNotExtendOneOnAnIdleLink`, `TestQueryOutlastsItsTimeoutOnlyWhileItsQueueMoves`.

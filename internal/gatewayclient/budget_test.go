@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
@@ -123,28 +122,33 @@ func TestBusyGatewayIsNotAskedBeforeRetryAfter(t *testing.T) {
 	}
 }
 
-// measureQueryBesideSlowOne returns how long an unanswered query lasts that starts beside one of 3 s.
-func measureQueryBesideSlowOne(isOvertaken bool) time.Duration {
+// measureQueryBesideOthers returns how long an unanswered query lasts that starts beside one for each of durations.
+func measureQueryBesideOthers(isOvertaken bool, durations ...string) time.Duration {
+	start := time.Now()
 	pool := createPool(3, func(ctx context.Context, request Request) (Response, error) {
 		delay, _ := time.ParseDuration(request.Path)
-		timing.Sleep(ctx, delay)
+		timing.Sleep(ctx, time.Until(start.Add(delay)))
 		return validResponse, ctx.Err()
 	})
 	var others sync.WaitGroup
 	defer others.Wait()
-	slow, missing, start := pieceQuery, pieceQuery, time.Now()
-	slow.Path, missing.Path = "3s", "1h"
-	others.Go(func() { runQueries(pool, 1, slow) })
+	for _, duration := range durations {
+		slow := pieceQuery
+		slow.Path = duration
+		others.Go(func() { runQueries(pool, 1, slow) })
+	}
 	if isOvertaken {
 		time.AfterFunc(time.Second, func() { runQueries(pool, 1, pieceQuery) })
 	}
+	missing := pieceQuery
+	missing.Path = "1h"
 	runQueries(pool, 1, missing)
 	return time.Since(start)
 }
 
 func TestFinishedQueriesDoNotExtendOneThatWasOvertaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if duration := measureQueryBesideSlowOne(true); duration != pieceQuery.ProgressTimeout {
+		if duration := measureQueryBesideOthers(true, "3s", "9s"); duration != pieceQuery.ProgressTimeout {
 			t.Errorf("the query took %v, expected %v", duration, pieceQuery.ProgressTimeout)
 		}
 	})
@@ -152,11 +156,16 @@ func TestFinishedQueriesDoNotExtendOneThatWasOvertaken(t *testing.T) {
 
 func TestFinishedQueriesDoNotExtendOneOnAnIdleLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		duration := measureQueryBesideSlowOne(false)
-		knownissue.ExpectFailure(t, "F64", func(t testing.TB) {
-			if duration != pieceQuery.ProgressTimeout {
-				t.Errorf("the query took %v, expected %v", duration, pieceQuery.ProgressTimeout)
-			}
-		})
+		if duration := measureQueryBesideOthers(false, "3s"); duration != pieceQuery.ProgressTimeout {
+			t.Errorf("the query took %v, expected %v", duration, pieceQuery.ProgressTimeout)
+		}
+	})
+}
+
+func TestQueryOutlastsItsTimeoutOnlyWhileItsQueueMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if duration, expected := measureQueryBesideOthers(false, "8s", "11s", "14s"), 14*time.Second+silenceTimeout; duration != expected {
+			t.Errorf("the query took %v, expected %v", duration, expected)
+		}
 	})
 }

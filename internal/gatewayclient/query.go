@@ -83,6 +83,8 @@ type operation struct {
 	// backoffEnd is zero without a backoff.
 	startedAt, progressedAt, backoffEnd time.Time
 	lastErr                             error
+	// queueDeadline follows the latest end of a query that this one can wait behind.
+	queueDeadline time.Time
 	// hasStalled keeps the query to one probe after the peers have returned, when all clients press on them.
 	hasStalled bool
 }
@@ -112,7 +114,7 @@ func (p *Pool) RunQuery(ctx context.Context, query Query) error {
 		}
 		p.mutex.Lock()
 		now := time.Now()
-		if o.reviewAttempts(ctx, now); o.ProgressTimeout == 0 || now.Sub(o.progressedAt) < o.ProgressTimeout {
+		if o.reviewAttempts(ctx, now); o.ProgressTimeout == 0 || now.Before(o.getProgressDeadline()) {
 			o.advanceRequests(ctx, now)
 		} else {
 			cancel()
@@ -150,7 +152,7 @@ func (o *operation) recordWitness(latency time.Duration) {
 
 func (o *operation) findNextCheckTime(now time.Time) time.Time {
 	// Arriving responses change these times, and race each other.
-	times := []time.Time{now.Add(o.pool.downlink.getHedgeDelay()), o.backoffEnd, o.startedAt.Add(stallTimeout), o.progressedAt.Add(o.ProgressTimeout)}
+	times := []time.Time{now.Add(o.pool.downlink.getHedgeDelay()), o.backoffEnd, o.startedAt.Add(stallTimeout), o.getProgressDeadline()}
 	for peer := range o.histories {
 		times = append(times, peer.probeDeadline, peer.busyUntil)
 	}

@@ -91,17 +91,25 @@ func (o *operation) restartTimeouts(now time.Time) {
 	}
 }
 
-// restartQueuedTimeouts is for a finished query, whose response may have been too short to occupy the link.
-// A query does not wait for the link if a later one has passed it at once.
-func (o *operation) restartQueuedTimeouts(now time.Time) {
+// deferQueuedTimeouts is for a finished query, whose response may have been too short to occupy the link.
+// That is no progress of the queries behind it, so they outlast their timeout only while the queue keeps moving.
+// A query is in no queue if a later one has passed it at once.
+func (o *operation) deferQueuedTimeouts(now time.Time) {
 	if now.Sub(o.startedAt) < maxDeferral && o.startedAt.After(o.pool.promptStartTime) {
 		o.pool.promptStartTime = o.startedAt
 	}
 	for follower := range o.iterateFollowers {
-		if o.pool.downlink.canWaitBehind(follower.startedAt, o.pool.promptStartTime) {
-			follower.progressedAt = now
-		}
+		follower.queueDeadline = now.Add(min(silenceTimeout, follower.ProgressTimeout))
 	}
+}
+
+// getProgressDeadline returns when a query with a ProgressTimeout ends.
+func (o *operation) getProgressDeadline() time.Time {
+	deadline := o.progressedAt.Add(o.ProgressTimeout)
+	if o.queueDeadline.After(deadline) && o.pool.downlink.canWaitBehind(o.startedAt, o.pool.promptStartTime) {
+		return o.queueDeadline
+	}
+	return deadline
 }
 
 func (o *operation) endAttempt(a *attempt) {
@@ -146,7 +154,7 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 		}
 		if isFinal {
 			o.allowance.Budget.RecordSuccess()
-			o.restartQueuedTimeouts(time.Now())
+			o.deferQueuedTimeouts(time.Now())
 		} else if response.Status != http.StatusGatewayTimeout && !history.isWitness {
 			history.isWitness = true
 			o.recordWitness(time.Since(a.startedAt))
