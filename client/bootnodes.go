@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -17,6 +19,9 @@ const (
 	minSweepWave = 16
 	maxSweepWave = 256
 )
+
+// silentSeedDelay after its first fetch, a client without any answer sweeps beside seeds and entry nodes too.
+const silentSeedDelay = DefaultTimeout + stallDelay
 
 // SetBootnodes replaces the bootnodes with those of a newer network file. A client
 // needs them only if the network has no seeds or entry nodes, and every node that
@@ -31,6 +36,18 @@ func (c *Client) SetBootnodes(bootnodes []network.Bootnode) error {
 	return nil
 }
 
+// joinSweep returns the outcome of the running sweep, or of a new one if none has started within retryInterval.
+// A sweep outlives the fetch that starts it, which may be about to end.
+func (c *Client) joinSweep() <-chan singleflight.Result {
+	return c.sweeps.DoChan("", func() (any, error) {
+		var found []wire.Contact
+		if c.fallback.sweepTurns.claimTurn() {
+			found = c.sweepBootnodes(c.socket.lifetime)
+		}
+		return found, nil
+	})
+}
+
 // sweepBootnodes pings all bootnodes in waves of doubling size, and returns the first that answers, or nil.
 // A lookup tries too few to find the last live ones, because it must not add to an overload.
 func (c *Client) sweepBootnodes(ctx context.Context) []wire.Contact {
@@ -41,7 +58,7 @@ func (c *Client) sweepBootnodes(ctx context.Context) []wire.Contact {
 	defer lease.release()
 	remaining, answered := slices.Clone(*c.bootnodes.Load()), make(chan wire.Contact)
 	remaining = routing.SampleSlice(remaining, len(remaining))
-	for size := minSweepWave; ; size = min(2*size, maxSweepWave) {
+	for size := minSweepWave; len(remaining) > 0; size = min(2*size, maxSweepWave) {
 		for _, bootnode := range remaining[:min(size, len(remaining))] {
 			go func() {
 				if lease.endpoint.ExchangeWithTimeouts(ctx, bootnode, &wire.Ping{}, &wire.Pong{}, 0, []time.Duration{stallDelay}) == nil {
@@ -52,15 +69,20 @@ func (c *Client) sweepBootnodes(ctx context.Context) []wire.Contact {
 				}
 			}()
 		}
-		remaining = remaining[min(size, len(remaining)):]
+		delay := minFallbackDelay
+		if remaining = remaining[min(size, len(remaining)):]; len(remaining) == 0 {
+			delay = stallDelay
+		}
 		select {
 		case bootnode := <-answered:
+			c.contacts.ReportAnswer(bootnode)
 			return []wire.Contact{bootnode}
-		case <-time.After(minFallbackDelay):
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return nil
 		}
 	}
+	return nil
 }
 
 type convertedBootnodes struct {

@@ -14,8 +14,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
@@ -121,6 +124,9 @@ type Client struct {
 	isPinChecked atomic.Bool
 	// bootnodes are those of the newest network file.
 	bootnodes atomic.Pointer[[]wire.Contact]
+	sweeps    singleflight.Group
+	// getFirstFetchTime returns the time of its first call.
+	getFirstFetchTime func() time.Time
 }
 
 // New returns a client of the given network.
@@ -130,6 +136,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 	}
 	c := &Client{options: options, networkID: config.ID, filePolicy: config.Policy(), contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
 	c.bootnodes.Store(new(convertBootnodes(config.Bootnodes)))
+	c.getFirstFetchTime = sync.OnceValue(time.Now)
 	c.socket.initialize(config.ID, options.WrapSocket)
 	c.fallback.initialize(c.socket.lifetime, config.EntryURLs, options.HTTPClient)
 	c.finder = bootstrap.Finder{Seeds: config.Seeds, Resolver: options.Resolver, Entries: c.fallback.entries}

@@ -83,6 +83,8 @@ type race struct {
 	tasks     sync.WaitGroup
 	// lookupDuration is how long the first seed took to resolve, or 0.
 	lookupDuration atomic.Int64
+	hasSeedAddress atomic.Bool
+	hasJoinedSweep bool
 
 	// The seeds are asked at seedTime unless the payload counter has passed initialPayloadBytes.
 	seedTime                              time.Time
@@ -97,9 +99,10 @@ type race struct {
 
 // fetchOnAnyRoute repeats a fetch whose time ran out while the process was suspended.
 func (c *Client) fetchOnAnyRoute(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
+	c.getFirstFetchTime()
 	for {
-		// The channel holds both addresses of each seed, and an entry node's list.
-		r := &race{client: c, request: request, startTime: time.Now(), outcomes: make(chan outcome, maxOutcomeCount), foundSeeds: make(chan []wire.Contact, 2*len(c.finder.Seeds)+1)}
+		// The channel holds all addresses of each seed, an entry node's list and the result of a sweep.
+		r := &race{client: c, request: request, startTime: time.Now(), outcomes: make(chan outcome, maxOutcomeCount), foundSeeds: make(chan []wire.Contact, c.finder.CountMaxSeedContacts()+2)}
 		r.request.LateSeeds = r.foundSeeds
 		r.udp = route{fetchPiece: c.fetchOverUDP, countReceived: c.socket.counters.ConclusiveReplies.Load}
 		r.datagrams = route{countReceived: c.socket.counters.ReceivedBytes.Load}
@@ -231,9 +234,9 @@ func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
 		if r.resolveSeeds(ctx); r.isFallbackDue(now) {
 			if r.startRoute(ctx, &r.https); r.https.fetchPiece == nil {
 				r.askEntryNodes()
-				r.sweepBootnodes(ctx, now)
 			}
 		}
+		r.sweepBootnodes(ctx, now)
 	}
 }
 
@@ -309,23 +312,40 @@ func (r *race) resolveSeeds(ctx context.Context) {
 		r.hasResolvedSeeds = true
 		start := time.Now()
 		go r.client.finder.ResolveSeeds(ctx, func(seed wire.Contact) {
+			r.hasSeedAddress.Store(true)
 			r.lookupDuration.CompareAndSwap(0, int64(time.Since(start)))
 			r.foundSeeds <- []wire.Contact{seed}
 		})
 	}
 }
 
-// sweepBootnodes is the last resort of a client that has never had an answer, and has no seeds or entry nodes.
+// sweepBootnodes is the last resort of a client that has never had an answer.
 func (r *race) sweepBootnodes(ctx context.Context, now time.Time) {
-	c := r.client
-	if len(c.finder.Seeds) == 0 && c.finder.Entries == nil && r.datagrams.receivedCount == 0 && now.Sub(r.startTime) >= stallDelay && c.fallback.peerQuery.claimTurn() {
-		r.tasks.Go(func() {
-			if found := c.sweepBootnodes(ctx); found != nil {
-				c.contacts.ReportAnswer(found[0])
+	if r.hasJoinedSweep || !r.isSweepDue(now) {
+		return
+	}
+	r.hasJoinedSweep = true
+	sweep := r.client.joinSweep()
+	r.tasks.Go(func() {
+		select {
+		case ended := <-sweep:
+			if found, _ := ended.Val.([]wire.Contact); found != nil {
 				r.foundSeeds <- found
 			}
-		})
+		case <-ctx.Done():
+		}
+	})
+}
+
+// isSweepDue waits for silentSeedDelay if a seed or an entry node may exist. Its silence looks
+// like a pause of the whole mesh, during which every new client would ping every bootnode.
+func (r *race) isSweepDue(now time.Time) bool {
+	c := r.client
+	if r.datagrams.receivedCount > 0 || now.Sub(r.startTime) < stallDelay || r.request.Purpose == wire.PurposeBulk {
+		return false
 	}
+	hasEntryNode := c.finder.Entries != nil && (r.https.startTime.IsZero() || !c.finder.Entries.IsUnreachable(r.https.startTime))
+	return !r.hasSeedAddress.Load() && !hasEntryNode || now.Sub(c.getFirstFetchTime()) >= silentSeedDelay
 }
 
 // askEntryNodes outlives the fetch, so that the next one can use UDP.

@@ -52,6 +52,9 @@ func NewFinder(config *network.Config) *Finder {
 	return finder
 }
 
+// CountMaxSeedContacts returns the most contacts that ResolveSeeds reports.
+func (f *Finder) CountMaxSeedContacts() int { return 2 * maxSeedAddressCount * len(f.Seeds) }
+
 // ResolveSeeds calls onFound concurrently with each seed as soon as its name
 // resolves, so that a slow name server delays no other seed. The further addresses
 // of all seeds come last.
