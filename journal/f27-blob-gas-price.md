@@ -6,9 +6,16 @@ Found by an independent, model-run test of the store. With a chain config that l
 
 **Fix.** The price is given only if the block's excess blob gas follows from its parent's under that schedule. `rpc --upstream` also compares the update fraction with `eth_config`. On a mismatch the field is omitted, as without a config. An error was rejected, because the other fields are verified.
 
-**Still open.** No header commits to the update fraction. Below the reserve price of EIP-7918, the excess depends only on the ratio of target to maximum, which is 2/3 in Prague, BPO1 and BPO2. The same two headers are then valid under both schedules, with different prices. Without an upstream, the only remedy is to omit the price for all such blocks, also under a correct config.
-A second independent, model-run test showed this on real processes: 91 instead of 15 in 20 of 20 blocks. That chain has no transition that tells the schedules apart, so searching further headers cannot help. Omitting every price without such evidence was rejected: it would drop the field from new blocks in correct use, to guard against a config that is outdated.
+**The reserve price.** No header commits to the update fraction. Below the reserve price of EIP-7918, the excess depends only on the ratio of target to maximum, which is 2/3 in Prague, BPO1 and BPO2. The same two headers are then valid under both schedules, with different prices.
+A second independent, model-run test showed this on real processes: 91 instead of 15 in 20 of 20 blocks.
+A chain with the fork and one without it can have equal blocks, checkpoints and config, so every rule either gives a wrong price on the first, or none on the second. The first fix chose the former; the second chooses the latter.
+Under the schedule's last entry, a price above the minimum now needs evidence that this entry was still in force: an upstream that had the block when it reported its fork, or a header, at most 128 blocks later, whose excess has subtracted the target.
+The excess rises at the reserve price until it leaves it, so such headers recur: by the formula, one in 40 with one blob per block, and one in 6 with five. That was not measured on mainnet.
 
-**Cost.** One more header fetch for a block with blobs and excess. Its receipts fail as JSON while the parent is unavailable.
+**What remains trusted.** A fork that the config lacks is assumed to raise both the target and the update fraction. One that changes only the fraction leaves every header above the reserve price valid, so the only defense would be never to give the field without an upstream.
 
-**Tests.** `TestBlobGasPriceIsOmittedIfHeadersContradictConfig`, `TestCurrentForkComesFromUpstream`, and sdk/js/test/provider-evidence.test.ts. `TestBlobGasPriceAfterForkThatHeadersDoNotShow` has the expected failure.
+**Cost.** For a block with blobs and excess: the parent's header, and up to 128 later ones, in sequence. Its receipts fail as JSON while one of those is unavailable, as near the end of a partial mesh or without signers.
+Also under a correct config, and unlike geth's, receipts without an upstream lack the field in the newest blocks at the reserve price, and early in a run of over 128 of them.
+The mobile bindings now fetch these headers in `FormatReceipts`, so that `Fetch` does not wait for them.
+
+**Tests.** `TestBlobGasPriceIsOmittedIfHeadersContradictConfig`, `TestBlobGasPriceAfterForkThatHeadersDoNotShow`, `TestBlobGasPriceFailsWhileDescendantIsUnavailable`, `TestCurrentForkComesFromUpstream`, and sdk/js/test/provider-evidence.test.ts.

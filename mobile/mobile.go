@@ -179,11 +179,7 @@ func (r *Request) fetchPiece(ctx context.Context) (*Piece, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", classifyError(errors.Join(err, r.ctx.Err())), err)
 	}
-	result := &Piece{piece: piece}
-	if r.key.Kind == content.KindBlock {
-		result.blobGasPrice, result.priceError = ethjson.FindBlobGasPrice(ctx, r.client.mesh, piece.Block, r.client.chainConfig, nil)
-	}
-	return result, nil
+	return &Piece{piece: piece, owner: r.client}, nil
 }
 
 // Cancel ends current and later calls of Fetch.

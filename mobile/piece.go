@@ -1,11 +1,12 @@
 package mobile
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/big"
 
+	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -14,9 +15,8 @@ import (
 // Piece is verified content.
 type Piece struct {
 	piece *content.Piece
-	// blobGasPrice and priceError are the result of ethjson.FindBlobGasPrice, which only FormatReceipts needs.
-	blobGasPrice *big.Int
-	priceError   error
+	// owner fetches the headers that FormatReceipts needs. It is nil for a head.
+	owner *Client
 }
 
 // GetNumber returns the block number.
@@ -56,14 +56,17 @@ func (p *Piece) FormatBlock(fullTransactions bool) (string, error) {
 	return encodeJSON(ethjson.FormatBlock(p.piece.Block, fullTransactions))
 }
 
-// FormatReceipts returns the JSON result of eth_getBlockReceipts.
+// FormatReceipts returns the JSON result of eth_getBlockReceipts. For a block with blobs it
+// blocks to fetch headers, or omits blobGasPrice if the client is closed.
 func (p *Piece) FormatReceipts() (string, error) {
 	if p.piece.Body == nil || p.piece.Receipts == nil {
 		return "", errors.New(`the JSON of receipts needs the transactions too: fetch kind "block"`)
-	} else if p.priceError != nil {
-		return "", fmt.Errorf("%s: %w", classifyError(p.priceError), p.priceError)
 	}
-	return encodeJSON(ethjson.FormatReceipts(p.piece.Block, p.blobGasPrice))
+	price, err := ethjson.FindBlobGasPrice(context.Background(), p.owner.mesh, p.piece.Block, p.owner.chainConfig, nil)
+	if err != nil && !errors.Is(err, client.ErrClosed) {
+		return "", fmt.Errorf("%s: %w", classifyError(err), err)
+	}
+	return encodeJSON(ethjson.FormatReceipts(p.piece.Block, price))
 }
 
 func encodeJSON(value any, err error) (string, error) {

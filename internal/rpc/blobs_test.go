@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"fmt"
 	"math/big"
 	"strings"
@@ -12,8 +13,9 @@ import (
 	"github.com/ethereum/go-ethereum/trie"
 	"github.com/holiman/uint256"
 
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -22,12 +24,13 @@ import (
 // With lowExcess, the reserve price of EIP-7918 applies under both schedules of createBlobChain, so they give equal headers.
 const highExcess, lowExcess = 300_000_000, 80_000_000
 
-// createBlobChain returns two blocks under mainnet's BPO2, the blob gas price of the second, and a config that lacks that fork.
-func createBlobChain(t *testing.T, excess uint64) (blocks []ledger.Block, price *big.Int, outdated *params.ChainConfig) {
+// createBlobChain returns blocks under mainnet's BPO2, the blob gas price of block 1, and a config that lacks that fork.
+// The first two have a base fee of 1 Gwei, and each of laterBaseFees adds a block.
+func createBlobChain(t *testing.T, excess uint64, laterBaseFees ...int64) (blocks []ledger.Block, price *big.Int, outdated *params.ChainConfig) {
 	config, parentHash := params.MainnetChainConfig, ledger.Hash{}
-	for number := range int64(2) {
+	for number, baseFee := range append([]int64{params.GWei, params.GWei}, laterBaseFees...) {
 		header := &types.Header{
-			ParentHash: parentHash, Number: big.NewInt(number), Time: *config.BPO2Time, BaseFee: big.NewInt(params.GWei),
+			ParentHash: parentHash, Number: big.NewInt(int64(number)), Time: *config.BPO2Time, BaseFee: big.NewInt(baseFee),
 			BlobGasUsed: new(uint64(params.BlobTxBlobGasPerBlob)), ExcessBlobGas: new(excess), ParentBeaconRoot: &ledger.Hash{},
 		}
 		receipts, transaction := types.Receipts{{Type: types.BlobTxType}}, types.NewTx(&types.BlobTx{ChainID: uint256.NewInt(1), BlobHashes: []ledger.Hash{{1}}})
@@ -35,7 +38,9 @@ func createBlobChain(t *testing.T, excess uint64) (blocks []ledger.Block, price 
 		encoded, err := ledger.EncodeBlock(block, receipts)
 		testmesh.RequireNoError(t, err)
 		blocks, parentHash = append(blocks, encoded), block.Hash()
-		price, excess = eip4844.CalcBlobFee(config, header), eip4844.CalcExcessBlobGas(config, header, header.Time)
+		if excess = eip4844.CalcExcessBlobGas(config, header, header.Time); number == 1 {
+			price = eip4844.CalcBlobFee(config, header)
+		}
 	}
 	outdated = new(*config)
 	outdated.BPO2Time = nil
@@ -53,20 +58,36 @@ func TestBlobGasPriceIsOmittedIfHeadersContradictConfig(t *testing.T) {
 }
 
 func TestBlobGasPriceAfterForkThatHeadersDoNotShow(t *testing.T) {
-	blocks, expected, outdated := createBlobChain(t, lowExcess)
-	findPrice := func(config *params.ChainConfig, fork *ethjson.Fork) *big.Int {
-		price, err := ethjson.FindBlobGasPrice(t.Context(), rpctest.NewFetcher(blocks), blocks[1], config, fork)
-		testmesh.RequireNoError(t, err)
-		return price
-	}
-	fork := &ethjson.Fork{ActivationTime: *params.MainnetChainConfig.BPO2Time, BlobSchedule: params.DefaultBPO2BlobConfig}
-	if current, contradicted := findPrice(nil, fork), findPrice(outdated, fork); current.String() != expected.String() || contradicted != nil {
-		t.Errorf("with the upstream's fork, the prices are %v and %v, expected %v and none", current, contradicted, expected)
-	}
-	price := findPrice(outdated, nil)
-	knownissue.ExpectFailure(t, "F27", func(t testing.TB) {
-		if price != nil && price.Cmp(expected) != 0 {
-			t.Errorf("without an upstream, the price is %v, expected %v or none", price, expected)
+	// The low base fee of block 3 ends the reserve price, so block 4 shows the target.
+	blocks, price, outdated := createBlobChain(t, lowExcess, params.GWei, 7, 7)
+	forkTime := *params.MainnetChainConfig.BPO2Time
+	for name, test := range map[string]struct {
+		blockCount int
+		fork       *ethjson.Fork
+		expected   *big.Int
+	}{
+		"no evidence":        {4, nil, nil},
+		"descendant":         {5, nil, price},
+		"upstream":           {2, &ethjson.Fork{ActivationTime: forkTime, BlobSchedule: params.DefaultBPO2BlobConfig, HeadTime: forkTime}, price},
+		"upstream too early": {2, &ethjson.Fork{ActivationTime: *outdated.BPO1Time, BlobSchedule: params.DefaultBPO1BlobConfig, HeadTime: forkTime - 1}, nil},
+	} {
+		for config, expected := range map[*params.ChainConfig]*big.Int{params.MainnetChainConfig: test.expected, outdated: nil} {
+			actual, err := ethjson.FindBlobGasPrice(t.Context(), rpctest.NewFetcher(blocks[:test.blockCount]), blocks[1], config, test.fork)
+			if err != nil || actual.String() != expected.String() {
+				t.Errorf("%s, outdated config %t: got %v, %v; expected %v", name, config == outdated, actual, err, expected)
+			}
 		}
-	})
+	}
+}
+
+func TestBlobGasPriceFailsWhileDescendantIsUnavailable(t *testing.T) {
+	blocks, _, _ := createBlobChain(t, lowExcess, 7, 7)
+	fetcher := rpctest.NewFetcher(blocks)
+	fetcher.InterceptFetch = func(_ context.Context, _ content.Kind, reference content.Reference) error {
+		if reference == content.ByNumber(3) {
+			return client.ErrUnavailable
+		}
+		return nil
+	}
+	assertReply(t, fetcher, "eth_getBlockReceipts", `"0x1"`, `"code":-32603`)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	gethrpc "github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
@@ -42,7 +43,12 @@ func (p *Proxy) refreshMesh(ctx context.Context) error {
 func (p *Proxy) refreshUpstream(ctx context.Context) (err error) {
 	ctx = withStallAbort(ctx)
 	var config struct{ Current *ethjson.Fork }
+	// The head is read first, so that the fork is at least as new. After an error, its time of 0 confirms no block.
+	head, _ := p.findBlock(ctx, gethrpc.BlockNumberOrHashWithNumber(gethrpc.LatestBlockNumber))
 	if err = p.upstream.callMethod(ctx, &config, "eth_config"); err == nil {
+		if config.Current != nil {
+			config.Current.HeadTime = uint64(head.Timestamp)
+		}
 		p.currentFork.Store(config.Current)
 	}
 	if p.preferUpstream {

@@ -42,14 +42,18 @@ test('requireCanonical checks a pending block by number', async (t) => {
   await assert.rejects(requestHeader(true), { code: -32603 });
 });
 
-/** Returns the prices of a mainnet block with one blob, by the full schedule and by one that lacks BPO2. */
-async function findPrices(t: TestContext, parentExcess: number, excess: number): Promise<(bigint | undefined)[]> {
+/** Returns the prices of block 1 by mainnet's schedule and by one that lacks BPO2. Each block has one blob, and from block 3 on the base fee is minimal. */
+async function findPrices(t: TestContext, ...excesses: number[]): Promise<(bigint | undefined)[]> {
   const mainnet = Object.values(PUBLIC_CHAINS)[0] ?? assert.fail();
   const createZeros = (...sizes: number[]): Uint8Array[] => sizes.map((size) => new Uint8Array(size));
-  const encodeHeader = (excessBlobGas: number): Uint8Array =>
-    RLP.encode([...createZeros(32, 32, 20, 32, 32, 32, 256), 0, 1, 0, 0, 1_800_000_000, ...createZeros(0, 32, 8), 1e9, ...createZeros(32), GAS_PER_BLOB, excessBlobGas, ...createZeros(32)]);
-  t.mock.method(client, 'fetchPiece', () => Promise.resolve({ header: encodeHeader(parentExcess) }));
-  return Promise.all([4, 3].map((count) => findBlobGasPrice(client, decodeHeader(encodeHeader(excess)), 1, { ...mainnet, blobSchedule: mainnet.blobSchedule.slice(0, count) })));
+  const headers = excesses.map((excess, number) =>
+    RLP.encode([...createZeros(32, 32, 20, 32, 32, 32, 256), 0, number, 0, 0, 1_800_000_000, ...createZeros(0, 32, 8), number < 3 ? 1e9 : 7, ...createZeros(32), GAS_PER_BLOB, excess, ...createZeros(32)]));
+  t.mock.method(client, 'fetchPiece', (_: string, reference: unknown) => {
+    const header = headers[typeof reference === 'number' ? reference : 0];
+    return header ? Promise.resolve({ header }) : Promise.reject(new NotYetAvailableError('absent'));
+  });
+  const header = decodeHeader(headers[1] ?? assert.fail());
+  return Promise.all([4, 3].map((count) => findBlobGasPrice(client, header, 1, { ...mainnet, blobSchedule: mainnet.blobSchedule.slice(0, count) })));
 }
 
 test('the blob gas price is omitted if the headers contradict the schedule', async (t) => {
@@ -59,10 +63,14 @@ test('the blob gas price is omitted if the headers contradict the schedule', asy
   assert.equal(outdated, undefined);
 });
 
-test('the blob gas price after a fork that the headers do not show', async (t) => {
-  const [current, outdated] = await findPrices(t, 80_000_000, 80_000_000 + Math.floor(GAS_PER_BLOB / 3));
-  assert.equal(current, 944n);
-  await expectFailure('F27', () => assert.equal(outdated ?? current, current));
+const RESERVE_EXCESSES = [0, 1, 2, 3].map((number) => 80_000_000 + number * Math.floor(GAS_PER_BLOB / 3));
+
+test('the blob gas price is omitted while no header shows the target', async (t) => {
+  assert.deepEqual(await findPrices(t, ...RESERVE_EXCESSES), [undefined, undefined]);
+});
+
+test('a descendant that shows the target confirms the blob gas price', async (t) => {
+  assert.deepEqual(await findPrices(t, ...RESERVE_EXCESSES, Math.max(...RESERVE_EXCESSES) - 13 * GAS_PER_BLOB), [944n, undefined]);
 });
 
 test('the provider accepts a log subscription', async () => {

@@ -1,5 +1,6 @@
 // Computes the blob base fee, by the rules of `nuvola rpc`.
 import type { NuvolaClient } from '../client.js';
+import { NotYetAvailableError, OutsideAnchorError } from '../errors.js';
 import { decodeHeader, type Header } from '../verify/header.js';
 import { type BlobParameters, type Chain, PUBLIC_CHAINS } from './chain.js';
 
@@ -8,6 +9,10 @@ export const GAS_PER_BLOB = 1 << 17;
 const BLOB_BASE_COST = 1n << 13n;
 /** Bounds the input of the blob fee's power series, whose running time grows with it. */
 const MAX_EXCESS_BLOB_GAS = 2 ** 34;
+/** Bounds the search for a header that shows the blob target. */
+const MAX_DESCENDANT_COUNT = 128;
+/** Configs disable a fork with a later time than this. */
+const MAX_FORK_TIME = 2 ** 32 - 1;
 
 /** The formula of EIP-4844. */
 function computePrice(excess: number, { updateFraction }: BlobParameters): bigint {
@@ -27,19 +32,49 @@ function computeExcess(parent: Header, parameters: BlobParameters, hasReservePri
   return excess + (isBelowReservePrice ? Math.floor((used * (max - target)) / max) : used - target * GAS_PER_BLOB);
 }
 
+function followsSchedule(parent: Header, header: Header, parameters: BlobParameters, { osakaTime }: Chain): boolean {
+  return Number(header.blobGasUsed) <= parameters.max * GAS_PER_BLOB && Number(header.excessBlobGas) === computeExcess(parent, parameters, Number(header.timestamp) >= osakaTime);
+}
+
+/** Reports whether `header` has subtracted the target from the excess. After a full parent, the rule of the reserve price gives the same excess. */
+function showsTarget(parent: Header, header: Header, { target, max }: BlobParameters): boolean {
+  const [excess, used] = [Number(header.excessBlobGas), Number(parent.blobGasUsed)];
+  return excess > 0 && used < max * GAS_PER_BLOB && excess + target * GAS_PER_BLOB === Number(parent.excessBlobGas) + used;
+}
+
+/**
+ * Reports whether a descendant of `ancestor` shows that the target was still in force.
+ * At the reserve price, headers show only the ratio of target to maximum, which forks keep.
+ */
+async function confirmTarget(client: NuvolaClient, ancestor: Header, parameters: BlobParameters, chain: Chain): Promise<boolean> {
+  try {
+    for (let offset = 1, parent = ancestor; offset <= MAX_DESCENDANT_COUNT; offset++) {
+      const header = decodeHeader((await client.fetchPiece('header', Number(ancestor.number) + offset)).header);
+      if (!followsSchedule(parent, header, parameters, chain)) return false;
+      if (showsTarget(parent, header, parameters)) return true;
+      parent = header;
+    }
+  } catch (error) {
+    if (!(error instanceof NotYetAvailableError || error instanceof OutsideAnchorError)) throw error;
+  }
+  return false;
+}
+
 /**
  * Returns undefined if the schedule of the chain with `chainId` is unknown, or the parent's header contradicts it.
- * A fork that changes only the schedule (EIP-7892) adds no header field.
+ * A fork that changes only the schedule (EIP-7892) adds no header field, so the schedule's last entry also needs the confirmation of a header.
  */
 export async function findBlobGasPrice(client: NuvolaClient, header: Header, chainId: number, configured: Chain | undefined): Promise<bigint | undefined> {
   const chain = [configured, ...Object.values(PUBLIC_CHAINS)].find((candidate) => candidate?.id === chainId);
   const fork = chain?.blobSchedule.findLast(({ time }) => time <= Number(header.timestamp));
   const excess = Number(header.excessBlobGas ?? Infinity);
   if (!chain || !fork || excess > MAX_EXCESS_BLOB_GAS) return undefined;
+  const price = computePrice(excess, fork);
   // Without excess, every schedule gives the minimum price.
-  if (excess > 0) {
-    const parent = decodeHeader((await client.fetchPiece('header', header.parentHash)).header);
-    if (Number(header.blobGasUsed) > fork.max * GAS_PER_BLOB || excess !== computeExcess(parent, fork, Number(header.timestamp) >= chain.osakaTime)) return undefined;
-  }
-  return computePrice(excess, fork);
+  if (excess === 0) return price;
+  const parent = decodeHeader((await client.fetchPiece('header', header.parentHash)).header);
+  if (!followsSchedule(parent, header, fork, chain)) return undefined;
+  const hasLaterFork = chain.blobSchedule.findLast(({ time }) => time <= MAX_FORK_TIME)?.max !== fork.max;
+  // A higher update fraction does not change the minimum price.
+  return price === 1n || hasLaterFork || showsTarget(parent, header, fork) || (await confirmTarget(client, header, fork, chain)) ? price : undefined;
 }
