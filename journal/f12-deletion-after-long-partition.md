@@ -11,7 +11,7 @@ Repair keeps the 15 minutes, because a node that is cut off repairs only cores a
 `mesh-size.metadata` has two more fields. An earlier release rejects it and counts its stored peers.
 
 **What failed.** Statuses first reported the long peak, so that an audit or a new bridge on the smaller side would have no quorum either ([F31](f31-minority-passes-for-mesh.md)). An independent, model-run test
-showed that a restarted bridge then adopted it and stopped publishing on a mesh that had shrunk gradually. Statuses report the count of 15 minutes again.
+showed that a restarted bridge then adopted it and stopped publishing on a mesh that had shrunk gradually. Statuses report the count of 15 minutes again, and flags for the rest.
 
 **Tests.** `TestLongPartitionAllowsNoDeletion`, `TestStoredPeakExpiresAfterDeletionWindow`.
 

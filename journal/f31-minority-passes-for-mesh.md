@@ -12,5 +12,14 @@
 
 **Test:** `TestMinorityHasNoQuorumBeforeItsNodesSetTheirFlags`, `TestPanelBoundsTheWeightOfAnAddress`.
 
-**Still open.** After 15 minutes of partition, an audit or a bridge without a stored size takes its side for the mesh. It cannot tell that side from a mesh that has shrunk, and
-[a longer memory stopped publishing](f12-deletion-after-long-partition.md). `TestLongPartitionAllowsNoDeletion` expects that failure.
+## After 15 minutes
+
+The nodes then report their side's size, so an audit or a bridge without a stored size took that side for the mesh. Reporting the peak of 7 days instead [stopped publishing](f12-deletion-after-long-partition.md) on a mesh that had shrunk gradually.
+
+**Fix.** The nodes can tell the two apart, so a status has two more flags. *Minority* means no quorum for deletion; a deletion audit fails if over a third of the answers have it. *Quorum lost* adds that the node was cut off and those peers have not returned. It is stored, and stops other audits, `network refresh` and a bridge without a stored size, which then stores none. A bridge with a stored size ignores both.
+
+**Cost.** A sudden, permanent loss of over 40% looks the same as a partition. For up to a week, or until the nodes restart with `--expected-nodes`, those three then need `--expected-nodes` themselves, and no deletion audit passes. The latter also holds after a gradual loss.
+
+**Limits.** Nodes of an earlier release, and nodes that first started inside the partition, set neither flag. A partition of over a week is the new mesh.
+
+**Tests:** `TestLongPartitionAllowsNoDeletion`, `TestGradualShrinkIsNoQuorumLoss`, `TestAuditsFollowLastingQuorumFlags`, `TestBridgeThatStartsInMinorityNeedsOperator`, `TestStoredSizeOverrulesReportedQuorumLoss`.

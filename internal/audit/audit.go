@@ -237,7 +237,7 @@ func (s *scan) checkChunks(ctx context.Context, chunks <-chan []*subject) error 
 }
 
 func (s *scan) checkQuorum(ctx context.Context) {
-	s.tally.CutOff = s.tally.CutOff || !s.census.checkQuorum(ctx)
+	s.tally.CutOff = s.tally.CutOff || !s.census.checkQuorum(ctx, s.expectedNodeCount, s.request.ForDeletion)
 }
 
 func (s *scan) reportProgress() {

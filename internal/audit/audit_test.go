@@ -55,7 +55,7 @@ func newFakeMesh(t *testing.T) *fakeMesh {
 	}
 	routing.SortByDistance(m.contacts, 0)
 	signers := commitmenttest.NewSigners(1)
-	m.state, m.Auditor = signers.BuildState(t, m.hashes[:finalCount], m.hashes[finalCount:]), &Auditor{signers.Network, m}
+	m.state, m.Auditor = signers.BuildState(t, m.hashes[:finalCount], m.hashes[finalCount:]), &Auditor{network: signers.Network, mesh: m}
 	return m
 }
 

@@ -28,6 +28,8 @@ type Options struct {
 	WrapSocket func(transport.Socket) transport.Socket
 	// RotationFile is client.Options.RotationFile.
 	RotationFile string
+	// ExpectedNodeCount, unless it is 0, is the size of the mesh after a permanent loss. It lets no deletion audit pass.
+	ExpectedNodeCount int
 }
 
 // mesh is all the I/O between an auditor and the nodes.
@@ -43,8 +45,9 @@ type mesh interface {
 
 // Auditor inspects one mesh. It runs one operation at a time.
 type Auditor struct {
-	network *network.Config
-	mesh    mesh
+	network           *network.Config
+	mesh              mesh
+	expectedNodeCount int
 }
 
 // New opens an auditor's socket. It contacts no node.
@@ -60,7 +63,7 @@ func New(_ context.Context, config *network.Config, options Options) (*Auditor, 
 	return &Auditor{config, &remoteMesh{
 		Client: fetcher, Crawler: crawl.New(endpoint, config),
 		EndpointPinger: population.EndpointPinger{Endpoint: endpoint}, streams: quicstream.NewStreams(endpoint),
-	}}, nil
+	}, options.ExpectedNodeCount}, nil
 }
 
 // Crawl lists the mesh's nodes in ascending order of ID.
@@ -71,7 +74,12 @@ func (a *Auditor) Crawl(ctx context.Context) ([]crawl.Node, error) {
 // CheckQuorum reports whether the auditor reaches most of the mesh whose crawl gave nodes.
 func (a *Auditor) CheckQuorum(ctx context.Context, nodes []crawl.Node) bool {
 	poll := population.SelectPanel(nodes, a.network.SubnetLimits).PollAll(ctx, a.mesh)
-	return poll.HasQuorum(poll.EstimateMeshSize())
+	return hasObserverQuorum(poll, poll.EstimateMeshSize(), a.expectedNodeCount)
+}
+
+// hasObserverQuorum judges a poll without a history. An expectedCount above 0 overrules the nodes' report of a lasting loss.
+func hasObserverQuorum(poll population.Poll, knownCount, expectedCount int) bool {
+	return poll.HasQuorum(max(knownCount, expectedCount)) && (expectedCount > 0 || !poll.IsQuorumLossReported())
 }
 
 // Close closes the auditor's sockets.

@@ -84,9 +84,11 @@ func (a *Auditor) newCensus(ctx context.Context, nodes []crawl.Node, targetCopie
 }
 
 // checkQuorum reports whether the auditor was on the larger side of any partition at the crawl, and still is.
-func (c *census) checkQuorum(ctx context.Context) bool {
+func (c *census) checkQuorum(ctx context.Context, expectedCount int, isForDeletion bool) bool {
 	knownCount := c.poll.EstimateMeshSize()
-	hasQuorum := func(poll population.Poll) bool { return poll.HasQuorum(knownCount) }
+	hasQuorum := func(poll population.Poll) bool {
+		return hasObserverQuorum(poll, knownCount, expectedCount) && (!isForDeletion || poll.AllowsDeletion())
+	}
 	return hasQuorum(c.poll) && hasQuorum(c.poll.PollUntil(ctx, c.mesh, hasQuorum))
 }
 

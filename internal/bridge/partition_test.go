@@ -138,6 +138,13 @@ func TestBridgeThatStartsInMinorityNeedsOperator(t *testing.T) {
 			f.updateListing()
 			f.setFlags(wire.FlagCutOff)
 		},
+		"after the nodes adopt the smaller size": func(f *fixture) {
+			f.keepReachable(10)
+			f.updateListing()
+			f.setFlags(wire.FlagMinority | wire.FlagQuorumLost)
+			_, waitForResult := f.startBridge(time.Hour) // This run must store no size.
+			_ = waitForResult()
+		},
 		"restart after the nodes forget": func(f *fixture) {
 			f.publishRange(time.Minute)
 			f.keepReachable(10)
@@ -156,6 +163,19 @@ func TestBridgeThatStartsInMinorityNeedsOperator(t *testing.T) {
 		f.updateListing()
 		f.config.ExpectedNodeCount = 20
 		f.publishRange(time.Minute)
+	})
+}
+
+func TestStoredSizeOverrulesReportedQuorumLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 20, synthetic.Config{BlockCount: 10})
+		f.config.DataDirectory = t.TempDir()
+		for _, flags := range []wire.Flags{wire.FlagMinority, wire.FlagMinority | wire.FlagQuorumLost} {
+			f.setFlags(flags)
+			f.updateNodes(func(_ int, node *fakeNode) { clear(node.held) })
+			f.publishRange(time.Minute)
+			f.checkCopies(10, 16)
+		}
 	})
 }
 

@@ -23,10 +23,12 @@ type quorumRule struct {
 	knownCount int
 	// ignoresFlags means that knownCount overrules the nodes' wire.FlagCutOff.
 	ignoresFlags bool
+	// isSizeUnknown means that knownCount may be the size of one side of a partition, so no poll has a quorum.
+	isSizeUnknown bool
 }
 
 func (r quorumRule) isMetBy(poll population.Poll) bool {
-	return poll.HasQuorum(r.knownCount) || r.ignoresFlags && placement.HasQuorum(poll.CountReached(), r.knownCount)
+	return !r.isSizeUnknown && (poll.HasQuorum(r.knownCount) || r.ignoresFlags && placement.HasQuorum(poll.CountReached(), r.knownCount))
 }
 
 // meshSize follows the size of the mesh through growth, churn and lasting losses, but not through partitions.
@@ -63,6 +65,9 @@ func (s *meshSize) followWeights(poll population.Poll, keptCount int) {
 // observePoll adds a complete poll, and returns the rule that applies until the next.
 func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 	reachedCount, isOverridden := poll.CountReached(), now.Before(s.overrideEnd)
+	if s.knownCount == 0 && poll.IsQuorumLossReported() && placement.HasQuorum(reachedCount, poll.EstimateMeshSize()) {
+		return quorumRule{knownCount: poll.EstimateMeshSize(), isSizeUnknown: true}
+	}
 	if s.peak == nil && reachedCount > 0 {
 		if s.countsKeys {
 			s.knownCount, s.countsKeys = poll.ConvertKeyCount(s.knownCount), false

@@ -35,6 +35,8 @@ target count of independent copies:
 	flags.IntVar(&request.SampleCount, "sample", 0, "check only `N` random blocks of the range")
 	flags.BoolVar(&request.ForDeletion, "for-deletion", false, "check that the range can be deleted from --source, which it requires")
 	flags.BoolVar(&request.IsRehearsal, "rehearsal", false, "with --for-deletion: accept dependent copies and a partial tile, as on a devnet")
+	var expectedNodeCount int
+	addExpectedNodesFlag(command, &expectedNodeCount)
 	sourceFlags := AddSourceFlags(command)
 	sourceFlag := flags.Lookup("source")
 	sourceFlag.DefValue = ""
@@ -47,12 +49,17 @@ target count of independent copies:
 			return NewUsageError("--for-deletion must check every block, so it refuses --sample")
 		case isSampled && request.SampleCount < 1:
 			return NewUsageError("--sample is %d, but must be at least 1", request.SampleCount)
+		case request.ForDeletion && expectedNodeCount != 0:
+			return NewUsageError("--for-deletion needs the nodes' own quorum for deletion, so it refuses --expected-nodes")
 		case request.ForDeletion && !hasSource:
 			return NewUsageError("--for-deletion requires --source: the rpc:URL or era:DIRECTORY from which the blocks are to be deleted")
 		case !request.ForDeletion && (sourceFlag.Changed || request.IsRehearsal):
 			return NewUsageError("--source and --rehearsal apply only with --for-deletion")
 		}
-		auditor, err := openAuditor(command, networkFlag, hooks)
+		if err := checkExpectedNodes(command, expectedNodeCount); err != nil {
+			return err
+		}
+		auditor, err := openAuditor(command, networkFlag, hooks, expectedNodeCount)
 		if err != nil {
 			return err
 		}
@@ -86,8 +93,11 @@ target count of independent copies:
 
 func explainFailedAudit(report audit.Report) error {
 	switch {
+	case report.CutOff && report.ForDeletion:
+		return errors.New("audit failed: this host is cut off from most of the past week's mesh; retry once the partition has healed, " +
+			"or if those nodes are permanently lost, after a week or once the remaining nodes have restarted with --expected-nodes")
 	case report.CutOff:
-		return errors.New("audit failed: this host is cut off from most of the mesh; repeat it once the partition has healed, or 15 minutes after a loss of nodes")
+		return errors.New("audit failed: " + cutOffAdvice)
 	case report.UncheckedCount > 0 && len(report.FailingRanges) == 0:
 		return fmt.Errorf("audit incomplete: %d blocks or tiles could not be fetched or counted, and none was found missing; check this host's connection and repeat it", report.UncheckedCount)
 	case report.ForDeletion && !report.Rehearsal && report.DependentCount > 0:
@@ -100,10 +110,10 @@ func explainFailedAudit(report audit.Report) error {
 	return errors.New("audit failed: republish each failing range with 'nuvola bridge --range'")
 }
 
-func openAuditor(command *cobra.Command, networkFlag *NetworkFlag, hooks *Hooks) (*audit.Auditor, error) {
+func openAuditor(command *cobra.Command, networkFlag *NetworkFlag, hooks *Hooks, expectedNodeCount int) (*audit.Auditor, error) {
 	config, err := networkFlag.Load()
 	if err != nil {
 		return nil, err
 	}
-	return audit.New(command.Context(), config, audit.Options{RotationFile: getRotationFile(config), WrapSocket: hooks.WrapSocket})
+	return audit.New(command.Context(), config, audit.Options{RotationFile: getRotationFile(config), WrapSocket: hooks.WrapSocket, ExpectedNodeCount: expectedNodeCount})
 }

@@ -22,7 +22,7 @@ func newLocateCommand(hooks *Hooks) *cobra.Command {
 		if err != nil {
 			return usageError{err}
 		}
-		auditor, err := openAuditor(command, networkFlag, hooks)
+		auditor, err := openAuditor(command, networkFlag, hooks, 0)
 		if err != nil {
 			return err
 		}

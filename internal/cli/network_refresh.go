@@ -24,12 +24,17 @@ The seeds stay unless --seed-node is given. Each one that the crawl missed is re
 		Example: "  nuvola network refresh --network network.json",
 		Args:    cobra.NoArgs,
 	}
+	var expectedNodeCount int
+	addExpectedNodesFlag(command, &expectedNodeCount)
 	bindBootnodeUpdate(command, func(config *network.Config, _ []string) error {
+		if err := checkExpectedNodes(command, expectedNodeCount); err != nil {
+			return err
+		}
 		// The witnesses of the signers must be the file's nodes, and not those that a crawl has found.
 		if err := refreshCommitment(command, config, hooks); err != nil {
 			return err
 		}
-		if err := refreshBootnodes(command.Context(), config, hooks); err != nil {
+		if err := refreshBootnodes(command.Context(), config, hooks, expectedNodeCount); err != nil {
 			return err
 		}
 		warnAboutSeeds(command, config)
@@ -38,8 +43,8 @@ The seeds stay unless --seed-node is given. Each one that the crawl missed is re
 	return command
 }
 
-func refreshBootnodes(ctx context.Context, config *network.Config, hooks *Hooks) error {
-	auditor, err := audit.New(ctx, new(*config), audit.Options{WrapSocket: hooks.WrapSocket})
+func refreshBootnodes(ctx context.Context, config *network.Config, hooks *Hooks, expectedNodeCount int) error {
+	auditor, err := audit.New(ctx, new(*config), audit.Options{ExpectedNodeCount: expectedNodeCount, WrapSocket: hooks.WrapSocket})
 	if err != nil {
 		return err
 	}
@@ -49,7 +54,7 @@ func refreshBootnodes(ctx context.Context, config *network.Config, hooks *Hooks)
 		return err
 	}
 	if !auditor.CheckQuorum(ctx, nodes) {
-		return fmt.Errorf("%w: this host is cut off from most of the mesh; repeat the refresh once the partition has healed, or 15 minutes after a loss of nodes", client.ErrUnavailable)
+		return fmt.Errorf("%w: %s", client.ErrUnavailable, cutOffAdvice)
 	}
 	config.Bootnodes = nil
 	for _, node := range nodes {

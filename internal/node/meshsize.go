@@ -24,7 +24,8 @@ type storedMeshSize struct {
 	NodeCount uint32
 	PeakCount uint32 `rlp:"optional"`
 	// PeakTime is in Unix seconds.
-	PeakTime uint64 `rlp:"optional"`
+	PeakTime    uint64 `rlp:"optional"`
+	CutOffCount uint32 `rlp:"optional"`
 }
 
 // loadMeshSize returns the node counts that the previous run knew, unless the operator has replaced them.
@@ -42,7 +43,7 @@ func (n *node) loadMeshSize() repair.MeshSize {
 	}
 	n.storedSize = repair.MeshSize{
 		KnownCount: int(min(stored.NodeCount, population.MaxNodeCount)), PeakCount: int(min(stored.PeakCount, population.MaxNodeCount)),
-		PeakTime: time.Unix(int64(min(stored.PeakTime, uint64(now.Unix()))), 0),
+		PeakTime: time.Unix(int64(min(stored.PeakTime, uint64(now.Unix()))), 0), CutOffCount: int(min(stored.CutOffCount, population.MaxNodeCount)),
 	}
 	return n.storedSize
 }
@@ -54,12 +55,13 @@ func (n *node) persistMeshSize() {
 	}
 	timing.RepeatAligned(n.ctx, tickInterval, func() {
 		known, stored := n.repairer.GetMeshSize(), n.storedSize
-		isCurrent := isClose(known.KnownCount, stored.KnownCount) && isClose(known.PeakCount, stored.PeakCount) && known.PeakTime.Sub(stored.PeakTime) <= peakTimeTolerance
+		isCurrent := isClose(known.KnownCount, stored.KnownCount) && isClose(known.PeakCount, stored.PeakCount) &&
+			known.CutOffCount == stored.CutOffCount && known.PeakTime.Sub(stored.PeakTime) <= peakTimeTolerance
 		if isCurrent || n.archive.GetUsage().WriteFault != nil {
 			return
 		}
 		// A failure starts a write fault, which monitorWrites reports.
-		encoded := wire.Encode(&storedMeshSize{uint32(known.KnownCount), uint32(known.PeakCount), uint64(known.PeakTime.Unix())})
+		encoded := wire.Encode(&storedMeshSize{uint32(known.KnownCount), uint32(known.PeakCount), uint64(known.PeakTime.Unix()), uint32(known.CutOffCount)})
 		if n.archive.WriteMetadata(meshSizeMetadataName, encoded) == nil {
 			n.storedSize = known
 		}

@@ -56,9 +56,7 @@ func (n *node) getFlags() wire.Flags {
 	if fill.IsReserved(uint8(n.archive.RankLimit.Load())) {
 		flags |= wire.FlagReserved
 	}
-	if n.repairer.GetSummary().IsCutOff {
-		flags |= wire.FlagCutOff
-	}
+	flags |= n.repairer.GetSummary().GetFlags()
 	if n.readyTime.Load() == nil {
 		flags |= wire.FlagSyncing
 	}

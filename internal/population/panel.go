@@ -172,15 +172,29 @@ func (p Poll) EstimateMeshSize() int {
 	return max(p.ListedCount, reportedCount)
 }
 
-// IsCutOffReported reports whether most answers have wire.FlagCutOff.
-func (p Poll) IsCutOffReported() bool {
-	flaggedCount := 0
+func (p Poll) countFlagged(mask wire.Flags) (flaggedCount int) {
 	for _, status := range p.answers {
-		if status.Flags.Has(wire.FlagCutOff) {
+		if status.Flags.Has(mask) {
 			flaggedCount++
 		}
 	}
-	return 2*flaggedCount > len(p.answers)
+	return flaggedCount
+}
+
+// IsCutOffReported reports whether most answers have wire.FlagCutOff.
+func (p Poll) IsCutOffReported() bool {
+	return 2*p.countFlagged(wire.FlagCutOff) > len(p.answers)
+}
+
+// IsQuorumLossReported is like IsCutOffReported, but lasts for up to placement.DeletionWindow.
+// It stands in for the history of an observer that has none.
+func (p Poll) IsQuorumLossReported() bool {
+	return 2*p.countFlagged(wire.FlagCutOff|wire.FlagQuorumLost) > len(p.answers)
+}
+
+// AllowsDeletion reports whether at least two thirds of the answers come from nodes that have the quorum for deletion.
+func (p Poll) AllowsDeletion() bool {
+	return 3*p.countFlagged(wire.QuorumFlags) <= len(p.answers)
 }
 
 // HasQuorum reports whether the observer is on the larger side of any partition of knownCount nodes.

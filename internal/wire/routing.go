@@ -21,7 +21,14 @@ const (
 	FlagCutOff
 	// FlagReserved means that the node keeps its remaining space for records that are not saved.
 	FlagReserved
+	// FlagMinority means that the node reaches only a minority of the largest mesh of the past week, and deletes nothing.
+	FlagMinority
+	// FlagQuorumLost accompanies FlagMinority if the missing nodes cut the node off. A mesh that shrinks gradually lacks it.
+	FlagQuorumLost
 )
+
+// QuorumFlags are the flags that describe the node's quorum. They do not affect placement.
+const QuorumFlags = FlagCutOff | FlagMinority | FlagQuorumLost
 
 // Has reports whether any flag of mask is set.
 func (f Flags) Has(mask Flags) bool { return f&mask != 0 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
@@ -23,6 +22,20 @@ const meshSize, minoritySize = 22, 10
 
 func isCutOff(asked *testmesh.Node) bool {
 	return asked.FetchStatus().Flags.Has(wire.FlagCutOff)
+}
+
+func getQuorumFlags(asked *testmesh.Node) wire.Flags {
+	return asked.FetchStatus().Flags & wire.QuorumFlags
+}
+
+// pollNodes returns the poll of an observer whose crawl lists nodes.
+func pollNodes(t *testing.T, mesh *testmesh.Mesh, nodes []*testmesh.Node) population.Poll {
+	var listed []crawl.Node
+	for _, reached := range nodes {
+		listed = append(listed, crawl.Node{Contact: reached.Contact})
+	}
+	slices.SortFunc(listed, func(a, b crawl.Node) int { return cmp.Compare(a.Position, b.Position) })
+	return population.SelectPanel(listed, mesh.Config.SubnetLimits).PollAll(t.Context(), population.EndpointPinger{Endpoint: mesh.Requester.Endpoint})
 }
 
 func TestKnownMeshSizeSurvivesCrash(t *testing.T) {
@@ -103,15 +116,13 @@ func TestLongPartitionAllowsNoDeletion(t *testing.T) {
 		time.Sleep(placement.PartitionWindow + 5*time.Minute)
 		// A restarted bridge adopts the reported count, so that must follow a mesh that has shrunk.
 		testmesh.RequireEqual(t, "KnownNodeCount", nodes[0].FetchStatus().KnownNodeCount, minoritySize)
-		var listed []crawl.Node
-		for _, reached := range nodes[:minoritySize] {
-			listed = append(listed, crawl.Node{Contact: reached.Contact})
-		}
-		slices.SortFunc(listed, func(a, b crawl.Node) int { return cmp.Compare(a.Position, b.Position) })
-		poll := population.SelectPanel(listed, mesh.Config.SubnetLimits).PollAll(t.Context(), population.EndpointPinger{Endpoint: mesh.Requester.Endpoint})
-		knownissue.ExpectFailure(t, "F31", func(t testing.TB) {
-			testmesh.RequireEqual(t, "quorum of an observer without a history", poll.HasQuorum(poll.EstimateMeshSize()), false)
-		})
+		poll := pollNodes(t, mesh, nodes[:minoritySize])
+		testmesh.RequireEqual(t, "IsQuorumLossReported", poll.IsQuorumLossReported(), true)
+		testmesh.RequireEqual(t, "AllowsDeletion", poll.AllowsDeletion(), false)
+		crashNode(t, nodes[1])
+		nodes[1].Start()
+		time.Sleep(time.Minute)
+		testmesh.RequireEqual(t, "flags after a restart", getQuorumFlags(nodes[1]), wire.FlagMinority|wire.FlagQuorumLost)
 		if err := drainNodes(t, nodes[:1], 0); err == nil || !strings.Contains(err.Error(), "--expected-nodes") {
 			t.Errorf("the drain's error is %v, expected it to name --expected-nodes", err)
 		}
@@ -119,6 +130,28 @@ func TestLongPartitionAllowsNoDeletion(t *testing.T) {
 
 		nodes[0].Config.ExpectedNodeCount = minoritySize
 		testmesh.RequireNoError(t, drainNodes(t, nodes[:1], 0))
+	})
+}
+
+func TestGradualShrinkIsNoQuorumLoss(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
+		time.Sleep(30 * time.Second)
+		for _, remainingCount := range []int{15, minoritySize} {
+			for _, lost := range nodes[remainingCount:] {
+				lost.Stop()
+			}
+			nodes = nodes[:remainingCount]
+			time.Sleep(placement.PartitionWindow + 5*time.Minute)
+		}
+		mesh.PartitionNodes(nodes[:1])
+		time.Sleep(3 * time.Minute)
+		testmesh.RequireEqual(t, "flags of an isolated node", getQuorumFlags(nodes[0]), wire.QuorumFlags)
+		mesh.PartitionNodes(nil)
+		time.Sleep(3 * time.Minute)
+		for _, remaining := range nodes {
+			testmesh.RequireEqual(t, "flags", getQuorumFlags(remaining), wire.FlagMinority)
+		}
 	})
 }
 

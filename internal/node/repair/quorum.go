@@ -21,6 +21,39 @@ const (
 	maxPollRate = 256
 )
 
+// Quorum compares the nodes that a node reaches with those that it knew.
+type Quorum struct {
+	// IsCutOff is true while the node reaches only a minority of the mesh that it knew.
+	IsCutOff bool
+	// KnownNodeCount is the size of that mesh.
+	KnownNodeCount int
+	// PeakNodeCount is the largest size within placement.DeletionWindow, and at least KnownNodeCount.
+	PeakNodeCount int
+	// IsMinority is true while the node reaches no quorum of PeakNodeCount.
+	IsMinority bool
+	// cutOffNodeCount is the KnownNodeCount against which the node was cut off, until it regains a quorum of that or of PeakNodeCount.
+	cutOffNodeCount int
+}
+
+// CanDelete reports whether the node is on the larger side of any partition of the latest placement.DeletionWindow.
+func (q Quorum) CanDelete() bool {
+	return !q.IsCutOff && !q.IsMinority
+}
+
+// GetFlags returns the wire.QuorumFlags that apply.
+func (q Quorum) GetFlags() (flags wire.Flags) {
+	if q.IsCutOff {
+		flags |= wire.FlagCutOff
+	}
+	if q.IsMinority {
+		flags |= wire.FlagMinority
+	}
+	if q.cutOffNodeCount > 0 {
+		flags |= wire.FlagQuorumLost
+	}
+	return flags
+}
+
 // MeshSize is what a node keeps of its node counts across a restart.
 type MeshSize struct {
 	// KnownCount is Summary.KnownNodeCount.
@@ -28,12 +61,15 @@ type MeshSize struct {
 	// PeakCount is the largest count within placement.DeletionWindow, last seen at PeakTime.
 	PeakCount int
 	PeakTime  time.Time
+	// CutOffCount is the size of which the node has lost its quorum, or 0.
+	CutOffCount int
 }
 
 // RestoreMeshSize applies the GetMeshSize of the previous run. Call it before the first pass.
 func (r *Repairer) RestoreMeshSize(size MeshSize) {
 	r.restoredNodeCount = size.KnownCount
 	r.deletionNodeCount.ObserveCount(size.PeakCount, size.PeakTime)
+	r.summary.Store(&Summary{Quorum: Quorum{cutOffNodeCount: size.CutOffCount}})
 }
 
 // GetMeshSize returns the node counts of the latest pass.
@@ -41,7 +77,7 @@ func (r *Repairer) GetMeshSize() MeshSize {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	peakCount := r.deletionNodeCount.ObserveCount(0, time.Now())
-	return MeshSize{r.GetSummary().KnownNodeCount, peakCount, r.deletionNodeCount.GetPeakTime()}
+	return MeshSize{r.GetSummary().KnownNodeCount, peakCount, r.deletionNodeCount.GetPeakTime(), r.GetSummary().cutOffNodeCount}
 }
 
 // updateQuorum decides from the table whether the node is cut off, and returns
@@ -57,6 +93,11 @@ func (r *Repairer) updateQuorum(now time.Time) (reachedCount int) {
 		updated.IsCutOff = !placement.CanRegainQuorum(reachedCount, updated.KnownNodeCount)
 	} else {
 		updated.IsCutOff = !placement.HasQuorum(reachedCount, updated.KnownNodeCount)
+	}
+	if updated.IsCutOff {
+		updated.cutOffNodeCount = max(updated.cutOffNodeCount, updated.KnownNodeCount)
+	} else if !updated.IsMinority || placement.HasQuorum(reachedCount, updated.cutOffNodeCount) {
+		updated.cutOffNodeCount = 0
 	}
 	// Silent partners show a partition within seconds, long before the node count does. They cannot
 	// show its end, because a node that is cut off plans with other partners.

@@ -74,25 +74,13 @@ type Node struct {
 type Summary struct {
 	// Neighborhood includes the node itself.
 	Neighborhood *placement.View
-	// IsCutOff is true while the node reaches only a minority of the mesh that it knew.
-	IsCutOff bool
-	// KnownNodeCount is the size of that mesh.
-	KnownNodeCount int
-	// PeakNodeCount is the largest size within placement.DeletionWindow, and at least KnownNodeCount.
-	PeakNodeCount int
-	// IsMinority is true while the node reaches no quorum of PeakNodeCount.
-	IsMinority bool
+	Quorum
 	// BelowTargetCount and BelowSavedCount are the records with fewer live copies than that.
 	BelowTargetCount, BelowSavedCount int
 
 	// BelowSavedCount takes unasked owners for holders. unconfirmedCount does not, and
 	// endangeredCount is those of its records that most of the owners that have answered lack.
 	unconfirmedCount, endangeredCount int
-}
-
-// CanDelete reports whether the node is on the larger side of any partition of the latest placement.DeletionWindow.
-func (s Summary) CanDelete() bool {
-	return !s.IsCutOff && !s.IsMinority
 }
 
 // Repairer runs a node's repair. It is safe for concurrent use.
@@ -217,8 +205,7 @@ func (r *Repairer) runPass(ctx context.Context, now time.Time) {
 	}
 	r.updateQuorum(now)
 	current := &pass{now: now, state: r.Archive.GetState(), nextTime: now.Add(idlePassInterval)}
-	quorum := r.GetSummary()
-	current.Summary = Summary{IsCutOff: quorum.IsCutOff, KnownNodeCount: quorum.KnownNodeCount, PeakNodeCount: quorum.PeakNodeCount, IsMinority: quorum.IsMinority}
+	current.Quorum = r.GetSummary().Quorum
 	r.buildRegions(current, status)
 	r.planPages(current)
 	r.dispatchTasks(ctx, current)
