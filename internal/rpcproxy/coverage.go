@@ -100,15 +100,34 @@ func (p *Proxy) findCommittedCount(ctx context.Context, blockCount uint64) (uint
 	return checkpoint.CommittedCount(), err
 }
 
-// isUpstreamBehind reports whether block number is committed, and the upstream's chain ends below the committed
-// blocks. It may then have stalled on a branch that the ledger has replaced, so its blocks are no evidence against the mesh.
+// isUpstreamBehind reports whether the mesh has signed block number, and isChainBehind holds for the upstream.
 func (p *Proxy) isUpstreamBehind(ctx context.Context, number uint64) bool {
-	committedCount := p.checkpoint.Load().CommittedCount()
-	if number >= committedCount {
+	if number >= p.checkpoint.Load().BlockCount() {
 		return false
 	}
 	blockCount, err := p.findBlockCount(ctx)
-	return err == nil && blockCount < committedCount
+	return err == nil && number < max(blockCount, p.checkpoint.Load().CommittedCount()) && p.isChainBehind(ctx, blockCount)
+}
+
+// isChainBehind reports whether the upstream's chain of blockCount blocks ends below the committed blocks, or below the signed ones
+// in another block than theirs. It may then have stalled on a branch that the ledger has replaced, so its blocks are no evidence against the mesh.
+func (p *Proxy) isChainBehind(ctx context.Context, blockCount uint64) bool {
+	checkpoint := p.checkpoint.Load()
+	if blockCount < checkpoint.CommittedCount() {
+		return true
+	} else if blockCount >= checkpoint.BlockCount() {
+		return false
+	}
+	signedHash, isUnconfirmed := checkpoint.GetUnconfirmedHash(blockCount - 1)
+	if !isUnconfirmed {
+		piece, err := p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(blockCount-1))
+		if err != nil {
+			return true
+		}
+		signedHash = piece.Hash
+	}
+	head, err := p.findBlockByNumber(ctx, blockCount-1)
+	return err != nil || head.Hash != signedHash
 }
 
 // capabilities is the result of eth_capabilities.

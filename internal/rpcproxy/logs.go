@@ -164,8 +164,8 @@ func (c *call) forwardLogs(ctx context.Context, filter logFilter, first, last ge
 		return reply{err: rpc.CheckLogRangeSize(uint64(*filter.FromBlock), uint64(last)), source: sourceMesh}
 	}
 	answer := c.callUpstream(ctx, filter.withRange(first, last))
-	if committedCount := c.checkpoint.Load().CommittedCount(); answer.err == nil && uint64(first) < blockCount && blockCount < committedCount {
-		answer.err = fmt.Errorf("the mesh does not serve block %d, and the upstream, which lacks blocks %d-%d, may be on a replaced branch", first, blockCount, committedCount-1)
+	if answer.err == nil && uint64(first) < blockCount && c.isChainBehind(ctx, blockCount) {
+		answer.err = fmt.Errorf("the mesh does not serve block %d, and the upstream, which lacks blocks %d-%d, may be on a replaced branch", first, blockCount, c.checkpoint.Load().BlockCount()-1)
 	}
 	if answer.err == nil && uint64(last) >= blockCount {
 		var committedCount uint64

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/client"
@@ -21,6 +22,26 @@ func TestUpstreamThatStalledOnReplacedBranchHidesNoCommittedBlock(t *testing.T) 
 		url := startEndpoint(t, fetcher, Options{URL: upstreamURL, PreferUpstream: preferUpstream}, rpc.Options{})
 		assertContains(t, postCall(t, url, "eth_getLogs", `{"fromBlock":"0x3","toBlock":"0x7"}`), `"blockNumber":"0x3"`, `"blockNumber":"0x7"`)
 		assertContains(t, postCall(t, url, "eth_getBlockByNumber", `"0x7",false`), getBlockHash(t, fetcher, 7).Hex())
+	}
+}
+
+func TestTagOfStalledUpstreamGivesNoReplacedBlock(t *testing.T) {
+	fetcher, replaced := createHalfFinalFetcher(t), fmt.Sprintf(`{"number":"0x7","hash":%q}`, ledger.Hash{1})
+	upstreamURL := startUpstream(t, replyTable{"eth_blockNumber": `"0x7"`, "eth_getBlockByNumber": replaced, "eth_getLogs": "[]"})
+	// The upstream's head is below the last committed block, at it, and among the unconfirmed blocks.
+	for _, pendingCount := range []uint16{5, 3, 2} {
+		checkpoint := &commitment.Checkpoint{Size: 5, PendingCount: pendingCount}
+		for checkpoint.BlockCount() < 10 {
+			checkpoint.Unconfirmed = append(checkpoint.Unconfirmed, getBlockHash(t, fetcher, checkpoint.BlockCount()))
+		}
+		fetcher.checkpoint.Store(checkpoint)
+		url := startEndpoint(t, fetcher, Options{URL: upstreamURL}, rpc.Options{})
+		for _, selector := range []string{"0x7", "latest", "safe"} {
+			assertContains(t, postCall(t, url, "eth_getBlockByNumber", "%q,false", selector), getBlockHash(t, fetcher, 7).Hex())
+		}
+		if reply := postCall(t, url, "eth_getLogs", `{"fromBlock":"0x7","toBlock":"0x7"}`); strings.Contains(reply, `"result":[]`) {
+			t.Errorf("with %d pending blocks, got %s, expected the log of the signed block or an error", pendingCount, reply)
+		}
 	}
 }
 

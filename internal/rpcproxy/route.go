@@ -116,17 +116,28 @@ func (c *call) routeBlock(ctx context.Context, selector gethrpc.BlockNumberOrHas
 	if !ok || number == gethrpc.EarliestBlockNumber {
 		return c.callMesh(ctx, c.parameters...)
 	}
-	if number < 0 {
-		answer := c.callUpstream(ctx, c.parameters...)
-		if !answer.isEmpty() || number == gethrpc.PendingBlockNumber {
-			return answer
-		}
-		var err error
-		if number, err = c.resolveTag(ctx, number); err != nil {
-			return answer
-		}
-		c.parameters[0] = number
+	if number == gethrpc.PendingBlockNumber {
+		return c.callUpstream(ctx, c.parameters...)
+	} else if number < 0 {
+		return c.routeTag(ctx, number)
 	}
+	return c.routeNumber(ctx, uint64(number))
+}
+
+// routeTag takes only the number of tag from an upstream that is behind the mesh, or lacks the result.
+func (c *call) routeTag(ctx context.Context, tag gethrpc.BlockNumber) reply {
+	isBehind := c.isUpstreamBehind(ctx, 0) // It goes first, because the upstream may catch up after its answer.
+	answer := c.callUpstream(ctx, c.parameters...)
+	if answer.err != nil || !answer.isEmpty() && !isBehind {
+		return answer
+	}
+	number, err := c.resolveTag(ctx, tag)
+	if _, isReply := errors.AsType[*callError](err); isReply && answer.isEmpty() { // The upstream lacks the tag.
+		return answer
+	} else if err != nil {
+		return reply{err: err, source: sourceUpstream}
+	}
+	c.parameters[0] = number
 	return c.routeNumber(ctx, uint64(number))
 }
 
