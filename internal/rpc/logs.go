@@ -157,7 +157,9 @@ func checkLogRange(first, last, head uint64) error {
 // CheckLogRangeSize fails if one log query may not scan the blocks from first to last.
 func CheckLogRangeSize(first, last uint64) error {
 	if last >= first+maxLogRange {
-		return codedError{codeInvalidParams, fmt.Sprintf("block range %d-%d exceeds the limit of %d blocks", first, last, maxLogRange)}
+		// Indexers match the second sentence, and split their query by its range.
+		const format = "block range %d-%d exceeds the limit of %d blocks. Try with this block range [%#x, %#x]."
+		return codedError{codeInvalidParams, fmt.Sprintf(format, first, last, maxLogRange, first, first+maxLogRange-1)}
 	}
 	return nil
 }

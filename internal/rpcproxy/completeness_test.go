@@ -96,3 +96,16 @@ func TestUpstreamThatOmitsOneLogOfABlockIsRefused(t *testing.T) {
 		t.Error("the test chain has no block with several logs")
 	}
 }
+
+func TestLongLogRangeSuggestsItsFirstPart(t *testing.T) {
+	t.Parallel()
+	blocks := eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 10_003})
+	options := Options{URL: startUpstream(t, replyTable{"eth_blockNumber": `"0x2712"`}), PreferUpstream: true}
+	// The excess is in the upstream's part of the range, and then in the mesh's.
+	var url string
+	for _, meshCount := range []int{2, len(blocks)} {
+		url = startEndpoint(t, rpctest.NewFetcher(blocks[:meshCount]), options, rpc.Options{})
+		assertContains(t, postCall(t, url, "eth_getLogs", `{"fromBlock":"0x1","toBlock":"0x2712"}`), `"code":-32602`, "Try with this block range [0x1, 0x2710]")
+	}
+	assertContains(t, postCall(t, url, "eth_getLogs", `{"fromBlock":"0x1","toBlock":"0x2710","address":%q}`, common.Address{1}), `"result":[]`)
+}

@@ -1,6 +1,6 @@
 import pLimit, { type LimitFunction } from 'p-limit';
 
-import { ADDRESS_SIZE, decodeHex, HASH_SIZE, type Hex } from '../bytes.js';
+import { ADDRESS_SIZE, decodeHex, formatQuantity, HASH_SIZE, type Hex } from '../bytes.js';
 import { MAX_CONCURRENT_FETCHES } from '../client.js';
 import { InvalidInputError, UnavailableError } from '../errors.js';
 import { parseArray, parseInteger, parseObject } from '../network.js';
@@ -80,7 +80,9 @@ class LogQuery {
     if (first > last || (from === 'latest' && to !== from)) throw new InvalidInputError('invalid block range params');
     if (last > (head?.number ?? (await this.backend.clampToHead(last)))) throw new InvalidInputError('block range extends beyond current head block');
     if (last - first >= MAX_LOG_RANGE) {
-      throw new InvalidInputError(`block range ${first}-${last} exceeds the limit of ${MAX_LOG_RANGE} blocks`);
+      // Indexers match this sentence, and split their query by its range.
+      const suggestion = `Try with this block range [${formatQuantity(first)}, ${formatQuantity(first + MAX_LOG_RANGE - 1)}].`;
+      throw new InvalidInputError(`block range ${first}-${last} exceeds the limit of ${MAX_LOG_RANGE} blocks. ${suggestion}`);
     }
     return Array.from({ length: last - first + 1 }, (_, index) => first + index);
   }

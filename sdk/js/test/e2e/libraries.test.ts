@@ -90,7 +90,7 @@ for (const [name, { createTransport, createEthersProvider }] of Object.entries(T
 
     test('viem does not retry a log query that exceeds a limit', async () => {
       let requestCount = 0;
-      await assert.rejects(createPublicClient({ transport: createTransport('long', () => { requestCount++; }) }).getLogs({ fromBlock: 0n }), /exceeds the limit/);
+      await assert.rejects(createPublicClient({ transport: createTransport('long', () => { requestCount++; }) }).getLogs({ fromBlock: 0n }), /exceeds the limit.* Try with this block range \[0x0, 0x(3e7|270f)\]/);
       assert.equal(requestCount, 1);
     });
   });
