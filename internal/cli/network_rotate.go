@@ -31,6 +31,7 @@ type rotateFlags struct {
 	threshold                      int
 	dataDirectories                []string
 	shouldReplace, skipsPublishing bool
+	skipsHistoryCheck              bool
 }
 
 func newRotateSignersCommand(hooks *Hooks) *cobra.Command {
@@ -47,8 +48,8 @@ Each run takes the rotation file as far as it can:
   2. Add the signature of the signer in each --data-dir. Pass the file on until a
      threshold of the current set has signed. The last signature is added only after
      some run has reached a threshold of the new signers, which prove their keys.
-  3. Once a threshold of the new set is running, publish the rotation, wait until
-     the mesh follows it, and record it in the network file.
+  3. Once a threshold of the new set is running and has the published blocks, publish
+     the rotation, wait until the mesh follows it, and record it in the network file.
 
 Start each new signer first, with "nuvola signer --standby".`,
 		Example: `  nuvola network rotate-signers --remove-key LOST_KEY --add-key NEW_KEY --data-dir signer-0
@@ -68,13 +69,14 @@ Start each new signer first, with "nuvola signer --standby".`,
 	flags.StringVar(&f.keyFile, "key", "", "private key `FILE` of the one --data-dir (default: "+devnet.SignerKeyFileName+" in it)")
 	flags.BoolVar(&f.shouldReplace, "replace-signed", false, "sign although the key has signed another successor, of which every copy must be deleted first")
 	flags.BoolVar(&f.skipsPublishing, "no-publish", false, "stop after signing, as on an offline machine")
+	flags.BoolVar(&f.skipsHistoryCheck, "no-history-check", false, "publish although the new signers may contradict the mesh, as after leaked keys have forged its checkpoint")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config, err := networkFlag.Load()
 		if err != nil {
 			return err
 		}
-		target := rotation.Network{Config: config, ClientOptions: client.Options{WrapSocket: hooks.WrapSocket}}
+		target := rotation.Network{Config: config, ClientOptions: client.Options{WrapSocket: hooks.WrapSocket}, SkipsHistoryCheck: f.skipsHistoryCheck}
 		proposal, err := f.openProposal(command, target)
 		if err != nil {
 			return err

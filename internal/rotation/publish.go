@@ -21,6 +21,8 @@ const queryTimeout = 3 * time.Second
 type Network struct {
 	Config        *network.Config
 	ClientOptions client.Options
+	// SkipsHistoryCheck lets Publish install signers that contradict the mesh, as is needed if leaked keys have forged its checkpoint.
+	SkipsHistoryCheck bool
 }
 
 // FetchPolicy returns the file's policy after the rotations that the mesh and the signers show, if they answer.
@@ -61,8 +63,8 @@ func (n Network) Publish(ctx context.Context, p *Proposal) (commitment.Policy, e
 	if err := errors.Join(err, p.checkConflict(policy)); err != nil {
 		return policy, err
 	}
-	fetch, retiredURLs := statusFetcher(fetchStatus), signer.ListURLs(p.Before, n.Config.SignerURLs)
-	if err := fetch.checkSigners(ctx, policy, fetch.findPublishedExtent(ctx, checkpoint, retiredURLs)); err != nil {
+	retiredURLs := signer.ListURLs(p.Before, n.Config.SignerURLs)
+	if err := n.checkSuccessors(ctx, policy, checkpoint, retiredURLs, p.Before.GetCurrentSet().Threshold); err != nil {
 		return policy, err
 	}
 	signers, urls := commitment.NewPolicyTracker(policy, nil), signer.ListURLs(policy, retiredURLs)
@@ -72,6 +74,20 @@ func (n Network) Publish(ctx context.Context, p *Proposal) (commitment.Policy, e
 		return policy, fmt.Errorf("the rotation was sent to the signers, but the mesh has no checkpoint of the new set yet; check that a bridge is running: %w", errors.Join(err, signerErr))
 	}
 	return policy, nil
+}
+
+// checkSuccessors fails unless the current set of policy can continue what its predecessor has published.
+func (n Network) checkSuccessors(ctx context.Context, policy commitment.Policy, checkpoint *commitment.Checkpoint, retiredURLs []string, retiredThreshold int) error {
+	fetch := statusFetcher(fetchStatus)
+	published := fetch.findPublishedExtent(ctx, checkpoint, retiredURLs)
+	if n.SkipsHistoryCheck {
+		return fetch.checkSigners(ctx, policy, published)
+	}
+	checkHistory, err := rootsFetcher(fetchRoots).buildHistoryCheck(ctx, checkpoint, published, retiredURLs, retiredThreshold)
+	if err != nil {
+		return err
+	}
+	return fetch.checkSigners(ctx, policy, published, checkHistory)
 }
 
 func exchangeRotations(ctx context.Context, urls []string, signers *commitment.PolicyTracker) error {

@@ -24,11 +24,15 @@ const (
 // statusFetcher returns the status of the signer at url.
 type statusFetcher func(ctx context.Context, url string) (signer.Status, error)
 
-func fetchStatus(ctx context.Context, url string) (status signer.Status, err error) {
+func fetchStatus(ctx context.Context, url string) (signer.Status, error) {
+	return fetchJSON[signer.Status](ctx, url+"/status")
+}
+
+func fetchJSON[T any](ctx context.Context, url string) (reply T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	err = devnet.FetchStatus(ctx, url+"/status", &status)
-	return status, err
+	err = devnet.FetchStatus(ctx, url, &reply)
+	return reply, err
 }
 
 // findPublishedExtent returns the blocks that both the mesh's checkpoint, unless it is nil, and a signer at
@@ -54,8 +58,8 @@ func (fetch statusFetcher) findPublishedExtent(ctx context.Context, checkpoint *
 	}
 }
 
-// checkSigners requires a threshold of the current set to be ready and to follow the ledger, because a rotation cannot be undone.
-func (fetch statusFetcher) checkSigners(ctx context.Context, policy commitment.Policy, published chain.Extent) error {
+// checkSigners requires a threshold of the current set to be ready, to follow the ledger and to pass checks, because a rotation cannot be undone.
+func (fetch statusFetcher) checkSigners(ctx context.Context, policy commitment.Policy, published chain.Extent, checks ...signerCheck) error {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -77,6 +81,11 @@ func (fetch statusFetcher) checkSigners(ctx context.Context, policy commitment.P
 		}
 		if err := fetch.waitUntilCurrent(ctx, url, status.Extent, published); err != nil {
 			return err
+		}
+		for _, check := range checks {
+			if err := check(ctx, url); err != nil {
+				return err
+			}
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -67,6 +67,7 @@ func newHandler(s *service) http.Handler {
 	mux.HandleFunc("POST "+rotationsPath, s.serveRotations)
 	mux.HandleFunc("POST "+keyProofPath, s.serveKeyProof)
 	mux.HandleFunc("POST "+tilePath, s.serveTile)
+	mux.HandleFunc("GET "+rootsPath, s.serveRoots)
 	return mux
 }
 

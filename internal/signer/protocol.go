@@ -22,6 +22,8 @@ const (
 	keyProofPath = "/v1/key-proof"
 	// tilePath takes a big-endian tile index of 8 bytes, and returns the hashes of that full tile.
 	tilePath = "/v1/tile"
+	// rootsPath takes the parameters of FormatRootsURL, and returns chain.Roots.
+	rootsPath = "/v1/roots"
 	// keyProofParameter of rotationsPath is a signer index and its key proof in hexadecimal. It is repeated.
 	keyProofParameter = "key_proof"
 	binaryContentType = "application/octet-stream"

@@ -20,7 +20,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/internal/chain"
 	"github.com/nuvola-mesh/nuvola/internal/chain/chaintest"
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 )
 
 var (
@@ -193,30 +192,25 @@ func TestSignerWithEmptyDiskChecksMesh(t *testing.T) {
 	})
 }
 
-// A rotation trusts the readiness of the new signers.
-func TestSignerWhoseSourceLeavesTheMeshIsNotReady(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		signers, configs := createConfigs(t)
-		startTime := time.Now()
-		configs[0].FetchMeshCheckpoint = func(context.Context) (*commitment.Checkpoint, error) {
-			if time.Since(startTime) < time.Minute {
-				return signers.BuildCheckpoint(hashes[:300], nil), nil
+func TestStartingSignerWaitsWhileFreshPendingBlocksDiffer(t *testing.T) {
+	for _, isReorganization := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			signers, configs := createConfigs(t)
+			checkpoint, branch := signers.BuildCheckpoint(hashes[:300], hashes[300:310]), slices.Concat(hashes[:305], otherHashes[305:])
+			configs[0].FetchMeshCheckpoint = func(context.Context) (*commitment.Checkpoint, error) { return checkpoint, nil }
+			setChain(configs[0], buildChain(branch, 300))
+			s, _ := startService(t, configs[0])
+			expectDecision(t, s, buildProposal(branch[:300], branch[300:310]), errStarting)
+			if isReorganization {
+				time.Sleep(maxPendingWaitAge)
+			} else {
+				branch = hashes
+				setChain(configs[0], buildChain(branch, 300))
 			}
-			return signers.BuildCheckpoint(hashes[:350], nil), nil
-		}
-		s, _ := startService(t, configs[0])
-		time.Sleep(time.Minute)
-		if !s.getStatus().Ready {
-			t.Fatal("the signer is not ready while it has the mesh's chain")
-		}
-		setChain(configs[0], buildChain(slices.Concat(hashes[:320], otherHashes[320:]), 350))
-		time.Sleep(time.Minute)
-		knownissue.ExpectFailure(t, "F146", func(t testing.TB) {
-			if s.getStatus().Ready {
-				t.Error("the signer is ready although its final blocks contradict the mesh")
-			}
+			time.Sleep(firstMeshTimeout)
+			expectDecision(t, s, buildProposal(branch[:300], branch[300:310]), nil)
 		})
-	})
+	}
 }
 
 func TestUnreachableMeshIsCheckedLater(t *testing.T) {

@@ -1,10 +1,12 @@
 package signer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/chain"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
@@ -15,6 +17,8 @@ const (
 	firstMeshTimeout = 2 * time.Second
 	// meshRetryInterval is the pause between later attempts, and their timeout.
 	meshRetryInterval = 10 * time.Second
+	// maxPendingWaitAge is the age from which a checkpoint's pending blocks need not match. Bridges renew one three times in that period.
+	maxPendingWaitAge = 45 * time.Second
 )
 
 // runStartupChecks compares the chain with the last signed tree and the mesh's
@@ -24,25 +28,44 @@ func (s *service) runStartupChecks(ctx context.Context) error {
 	if err := s.checkPrefix(ctx, "the last signed tree", s.signedAtStart, 0); err != nil {
 		return err
 	}
-	isChecked, err := s.checkMesh(ctx, firstMeshTimeout)
+	checkpoint, err := s.checkMesh(ctx, firstMeshTimeout)
+	for err == nil && checkpoint != nil && s.contradictsFreshCheckpoint(checkpoint) {
+		s.logger.Warn("not signing while the source contradicts the pending blocks of the mesh's fresh checkpoint")
+		if !timing.Sleep(ctx, firstMeshTimeout) {
+			return ctx.Err()
+		}
+		var next *commitment.Checkpoint
+		next, err = s.checkMesh(ctx, firstMeshTimeout)
+		checkpoint = cmp.Or(next, checkpoint)
+	}
 	if err != nil {
 		return err
 	}
 	s.openCheckCount.Add(-1)
-	s.logger.Info("signing enabled", "mesh_check_pending", !isChecked)
-	for !isChecked && err == nil {
+	isCheckPending := s.fetchMeshCheckpoint != nil && checkpoint == nil
+	s.logger.Info("signing enabled", "mesh_check_pending", isCheckPending)
+	for isCheckPending && checkpoint == nil && err == nil {
 		if !timing.Sleep(ctx, meshRetryInterval) {
 			return ctx.Err()
 		}
-		isChecked, err = s.checkMesh(ctx, meshRetryInterval)
+		checkpoint, err = s.checkMesh(ctx, meshRetryInterval)
 	}
 	return err
 }
 
-// checkMesh reports false if the mesh shows no valid checkpoint within timeout.
-func (s *service) checkMesh(ctx context.Context, timeout time.Duration) (bool, error) {
+// contradictsFreshCheckpoint ignores a stale checkpoint, because after a reorganization of its pending blocks nobody could replace it.
+func (s *service) contradictsFreshCheckpoint(checkpoint *commitment.Checkpoint) bool {
+	if s.now().Sub(time.UnixMilli(checkpoint.Time)).Abs() >= maxPendingWaitAge {
+		return false
+	}
+	roots, err := s.follower.ComputeRoots(chain.GetCheckpointExtent(checkpoint))
+	return err != nil || roots != chain.GetCheckpointRoots(checkpoint)
+}
+
+// checkMesh returns the checkpoint whose final blocks it has compared, or nil if the mesh shows no valid one within timeout.
+func (s *service) checkMesh(ctx context.Context, timeout time.Duration) (*commitment.Checkpoint, error) {
 	if s.fetchMeshCheckpoint == nil {
-		return true, nil
+		return nil, nil
 	}
 	fetchContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -58,9 +81,9 @@ func (s *service) checkMesh(ctx context.Context, timeout time.Duration) (bool, e
 	}
 	if err != nil {
 		s.logger.Debug("mesh has no valid checkpoint", "error", err)
-		return false, ctx.Err()
+		return nil, ctx.Err()
 	}
-	return true, s.checkPrefix(ctx, "the mesh's checkpoint", chain.Prefix{Size: checkpoint.Size, Root: checkpoint.Root}, checkpoint.CommittedCount())
+	return checkpoint, s.checkPrefix(ctx, "the mesh's checkpoint", chain.Prefix{Size: checkpoint.Size, Root: checkpoint.Root}, checkpoint.CommittedCount())
 }
 
 // checkPrefix suspends signing until the source has blockCount blocks, and has reached prefix and matches it.
