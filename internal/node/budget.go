@@ -29,15 +29,14 @@ func (n *node) openMeter(opened *store.Store) {
 		n.logger.Warn("the stored upload count is unusable; assuming that the budget up to now is spent", "error", err)
 		stored = uplink.ComputeMaxUsage(n.config.MonthlyUpload, time.Now())
 	}
-	if err := saveUsage(opened, stored); err != nil {
-		n.logger.Warn("the upload count cannot be saved, so it may be outdated; assuming that the budget up to now is spent", "error", err)
-		stored = uplink.ComputeMaxUsage(n.config.MonthlyUpload, time.Now())
-	}
-	n.meter = uplink.NewMeter(n.config.MonthlyUpload, stored, func(usage uplink.Usage) {
-		// A node whose disk refuses writes still has copies to serve, so it counts in memory.
-		if err := saveUsage(opened, usage); err != nil {
-			n.logger.Warn("saving the upload count failed; a restart would forget the latest traffic", "error", err)
+	hasFailed := false // The meter serializes its saves.
+	n.meter = uplink.NewMeter(n.config.MonthlyUpload, stored, func(usage uplink.Usage) error {
+		err := saveUsage(opened, usage)
+		if err != nil && !hasFailed {
+			n.logger.Warn("saving the count of --monthly-upload failed; until that succeeds, the node sends only what the stored count covers", "error", err)
 		}
+		hasFailed = err != nil
+		return err
 	})
 	n.closers = append(n.closers, n.meter)
 	n.tasks.Go(n.monitorBudget)

@@ -1,6 +1,9 @@
 package uplink
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Service is what a node does within its monthly budget.
 type Service string
@@ -38,6 +41,21 @@ type Usage struct {
 	MonthStart, SentBytes uint64
 	// LaterMonthStart is the month from which the clock has gone back, or 0.
 	LaterMonthStart uint64 `rlp:"optional"`
+	// Earlier has the counts of the months that the clock has left last, newest first. It may return to one.
+	Earlier [earlierMonthCount]monthUsage `rlp:"optional"`
+}
+
+// earlierMonthCount is the number of later months that a wrong clock may visit before its return.
+const earlierMonthCount = 4
+
+type monthUsage struct{ MonthStart, SentBytes uint64 }
+
+// findEarlier returns the entry of Earlier for the month that begins at start, or nil.
+func (u *Usage) findEarlier(start uint64) *monthUsage {
+	if index := slices.IndexFunc(u.Earlier[:], func(month monthUsage) bool { return month.MonthStart == start && month.SentBytes > 0 }); index >= 0 {
+		return &u.Earlier[index]
+	}
+	return nil
 }
 
 // moveToMonth follows the clock to the month that begins at start. A clock that goes back was
@@ -47,12 +65,17 @@ func (u *Usage) moveToMonth(start uint64) {
 	getNextStart := func(start uint64) uint64 { return uint64(time.Unix(int64(start), 0).UTC().AddDate(0, 1, 0).Unix()) }
 	switch {
 	case start == u.MonthStart || getNextStart(start) == u.MonthStart:
+		return
 	case start < u.MonthStart:
 		u.MonthStart, u.LaterMonthStart = start, max(u.LaterMonthStart, u.MonthStart)
 	case start <= u.LaterMonthStart && start != getNextStart(u.MonthStart):
 		u.MonthStart = start
 	default:
-		*u = Usage{MonthStart: start}
+		copy(u.Earlier[:], slices.Concat([]monthUsage{{u.MonthStart, u.SentBytes}}, u.Earlier[:]))
+		*u = Usage{MonthStart: start, Earlier: u.Earlier}
+	}
+	if earlier := u.findEarlier(start); earlier != nil {
+		u.SentBytes, *earlier = u.SentBytes+earlier.SentBytes, monthUsage{}
 	}
 }
 
@@ -73,11 +96,22 @@ type budget struct {
 // advanceMonth returns the bytes that may be sent at now, and the bytes per second by
 // which that number grows.
 func (b *budget) advanceMonth(now time.Time) (availableBytes, pace float64) {
-	b.usage.moveToMonth(uint64(max(0, getMonthStart(now).Unix())))
-	start := time.Unix(int64(b.usage.MonthStart), 0).UTC()
+	clockMonthStart := uint64(max(0, getMonthStart(now).Unix()))
+	b.usage.moveToMonth(clockMonthStart)
+	availableBytes, pace = b.computeAvailable(now, monthUsage{b.usage.MonthStart, b.usage.SentBytes})
+	// After a return by a single month, the budget of the clock's month applies too.
+	if earlier := b.usage.findEarlier(clockMonthStart); earlier != nil {
+		remainingBytes, _ := b.computeAvailable(now, monthUsage{clockMonthStart, earlier.SentBytes + b.usage.SentBytes})
+		availableBytes = min(availableBytes, remainingBytes)
+	}
+	return availableBytes, pace
+}
+
+func (b *budget) computeAvailable(now time.Time, month monthUsage) (availableBytes, pace float64) {
+	start := time.Unix(int64(month.MonthStart), 0).UTC()
 	end := start.AddDate(0, 1, 0)
 	pace = pacedShare * b.limit / end.Sub(start).Seconds()
-	return b.limit - float64(b.usage.SentBytes) - pace*min(end.Sub(now), end.Sub(start)).Seconds(), pace
+	return b.limit - float64(month.SentBytes) - pace*min(end.Sub(now), end.Sub(start)).Seconds(), pace
 }
 
 func (b *budget) chargeBytes(now time.Time, byteCount int) bool {

@@ -2,12 +2,13 @@ package uplink
 
 import (
 	"errors"
+	"io/fs"
 	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const testLimit = 100e9
@@ -66,7 +67,10 @@ func TestMeterKeepsBoundAcrossCrashes(t *testing.T) {
 		var stored Usage
 		var sentBytes uint64
 		for range 30 * 24 { // The clock starts on 1 January.
-			meter := NewMeter(limit, stored, func(usage Usage) { stored = usage })
+			meter := NewMeter(limit, stored, func(usage Usage) error {
+				stored = usage
+				return nil
+			})
 			for meter.chargePackets(packetSize, packetSize, 0) {
 				if sentBytes += packetSize; sentBytes > min(stored.SentBytes, limit) {
 					t.Fatalf("%d bytes were sent, and %d stored", sentBytes, stored.SentBytes)
@@ -81,7 +85,7 @@ func TestMeterKeepsBoundAcrossCrashes(t *testing.T) {
 }
 
 func TestMeterBoundsTCPWrites(t *testing.T) {
-	meter := NewMeter(1_000_000, Usage{}, func(Usage) {})
+	meter := NewMeter(1_000_000, Usage{}, func(Usage) error { return nil })
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -126,12 +130,47 @@ func TestCountFollowsCorrectedClock(t *testing.T) {
 }
 
 func TestCountSurvivesClockThatJumpsAheadAndReturns(t *testing.T) {
-	knownissue.ExpectFailure(t, "F75", func(t testing.TB) {
-		now := february.AddDate(0, 0, 15)
+	now := february.AddDate(0, 0, 15)
+	for _, monthOffsets := range [][]int{{1}, {2}, {12}, {1, 2}, {2, 1}, {12, 13, 24}, {12, -24}} {
 		b := budget{limit: testLimit, usage: ComputeMaxUsage(testLimit, now)}
-		b.updateService(now.AddDate(1, 0, 0))
-		if b.chargeBytes(now, 100) {
-			t.Error("a spent budget allowed bytes after the clock was a year ahead")
+		for _, offset := range monthOffsets {
+			b.updateService(now.AddDate(0, offset, 0))
+		}
+		restarted := budget{limit: testLimit}
+		if err := wire.Decode(wire.Encode(&b.usage), &restarted.usage); err != nil {
+			t.Fatal(err)
+		}
+		if restarted.chargeBytes(now, 100) {
+			t.Errorf("a spent budget allowed bytes after the clock was off by %v months", monthOffsets)
+		}
+		if !restarted.chargeBytes(now.Add(time.Hour), 100) || restarted.updateService(february.AddDate(0, 1, 0)) != ServiceFull {
+			t.Errorf("after the clock was off by %v months, the budget does not recover: %+v", monthOffsets, restarted.usage)
+		}
+	}
+}
+
+func TestMeterKeepsBoundWhileDiskIsReadOnly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const packetSize = 50_000
+		var stored Usage
+		var diskError error
+		meter := NewMeter(1_000_000_000, stored, func(usage Usage) error {
+			if diskError == nil {
+				stored = usage
+			}
+			return diskError
+		})
+		var sentBytes uint64
+		for meter.chargePackets(packetSize, packetSize, 0) {
+			sentBytes, diskError = sentBytes+packetSize, fs.ErrPermission
+			meter.RenewLease()
+		}
+		if service := meter.GetService(); sentBytes > stored.SentBytes || sentBytes+packetSize <= stored.SentBytes || service != ServiceWithdrawn {
+			t.Errorf("%d bytes were sent and %d stored, and service is %s", sentBytes, stored.SentBytes, service)
+		}
+		diskError = nil
+		if meter.RenewLease(); meter.GetService() != ServiceFull || !meter.chargePackets(packetSize, packetSize, 0) {
+			t.Errorf("on the repaired disk, service is %s, or a packet was refused", meter.GetService())
 		}
 	})
 }

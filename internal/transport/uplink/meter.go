@@ -30,11 +30,11 @@ const (
 )
 
 // Meter holds a node's traffic to a monthly budget. Bytes are stored as used before
-// they are sent, so the bound survives a crash. A nil *Meter allows everything. It
-// is safe for concurrent use.
+// they are sent, so the bound survives a crash and a disk that refuses writes. A nil
+// *Meter allows everything. It is safe for concurrent use.
 type Meter struct {
 	lease     uint64
-	saveUsage func(Usage)
+	saveUsage func(Usage) error
 	// saveMutex is held during saveUsage, which does not delay senders that the stored usage covers.
 	saveMutex sync.Mutex
 
@@ -42,11 +42,13 @@ type Meter struct {
 	budget   budget
 	stored   Usage
 	isClosed bool
+	// isBlocked is set from a failed save that a sender needed until the next successful one.
+	isBlocked bool
 }
 
 // NewMeter returns a meter of limit bytes per month. saveUsage must store its argument
 // durably, and stored is the last such value.
-func NewMeter(limit int64, stored Usage, saveUsage func(Usage)) *Meter {
+func NewMeter(limit int64, stored Usage, saveUsage func(Usage) error) *Meter {
 	return &Meter{
 		lease: uint64(max(limit/leaseDivisor, minLease)), saveUsage: saveUsage,
 		budget: budget{limit: float64(limit), usage: stored}, stored: stored,
@@ -67,6 +69,9 @@ func (m *Meter) GetService() Service {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.isBlocked {
+		return ServiceWithdrawn
+	}
 	return m.budget.updateService(time.Now())
 }
 
@@ -88,7 +93,7 @@ func (m *Meter) AdmitRead(isWalletRead bool) bool {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.budget.admitRead(time.Now(), isWalletRead)
+	return !m.isBlocked && m.budget.admitRead(time.Now(), isWalletRead)
 }
 
 // ChargeRead counts a reply of size bytes against the ration, if that applies to the read.
@@ -155,7 +160,8 @@ func (r rationedReplier) ReplyFragments(firstIndex, fragmentCount int, data []by
 	r.Replier.ReplyFragments(firstIndex, fragmentCount, data)
 }
 
-// RenewLease stores the usage early. Called regularly, it spares senders the wait for the disk.
+// RenewLease stores the usage early. Called regularly, it spares senders the wait for the disk,
+// and ends a block.
 func (m *Meter) RenewLease() {
 	m.storeUsage(m.lease / 2)
 }
@@ -165,25 +171,25 @@ func (m *Meter) isStored(margin uint64) bool {
 	return m.stored.MonthStart == m.budget.usage.MonthStart && m.stored.SentBytes >= m.budget.usage.SentBytes+margin
 }
 
-// storeUsage returns once the stored usage is at least margin ahead of the real one.
-func (m *Meter) storeUsage(margin uint64) {
+// storeUsage reports whether the stored usage is at least margin ahead of the real one, after saving it if necessary.
+func (m *Meter) storeUsage(margin uint64) bool {
 	m.saveMutex.Lock()
 	defer m.saveMutex.Unlock()
 	m.mutex.Lock()
-	isStored, leased := m.isStored(margin), m.budget.usage
+	isStored, leased := m.isStored(margin) && !m.isBlocked, m.budget.usage
 	m.mutex.Unlock()
-	if !isStored {
-		leased.SentBytes += m.lease
-		m.writeUsage(leased)
+	if isStored {
+		return true
 	}
-}
-
-// writeUsage requires m.saveMutex.
-func (m *Meter) writeUsage(usage Usage) {
-	m.saveUsage(usage)
+	leased.SentBytes += m.lease
+	err := m.saveUsage(leased)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.stored = usage
+	if err == nil {
+		m.stored = leased
+	}
+	m.isBlocked = err != nil && !m.isStored(0)
+	return err == nil
 }
 
 // Close stores the exact usage. The meter allows no traffic afterwards.
@@ -194,20 +200,17 @@ func (m *Meter) Close() error {
 	usage := m.budget.usage
 	m.isClosed = true
 	m.mutex.Unlock()
-	m.writeUsage(usage)
+	_ = m.saveUsage(usage) // After a failure, the stored usage still covers all sent bytes.
 	return nil
 }
 
 // chargePackets reports whether size bytes may be sent, in packets of segmentSize.
 func (m *Meter) chargePackets(size, segmentSize, headerSize int) bool {
 	m.mutex.Lock()
-	isAllowed := !m.isClosed && m.budget.chargeBytes(time.Now(), size+(size+segmentSize-1)/segmentSize*headerSize)
+	isAllowed := !m.isClosed && !m.isBlocked && m.budget.chargeBytes(time.Now(), size+(size+segmentSize-1)/segmentSize*headerSize)
 	isStored := m.isStored(0)
 	m.mutex.Unlock()
-	if isAllowed && !isStored {
-		m.storeUsage(0)
-	}
-	return isAllowed
+	return isAllowed && (isStored || m.storeUsage(0))
 }
 
 // WrapSocket returns a socket whose writes are charged, or fail with ErrBudgetSpent.
