@@ -59,7 +59,7 @@ test('a client with only WebTransport keeps dialing after dead referrals', async
   mesh.vectorNames.set(1006, 'block by number');
   const lastPorts = [1005];
   const client = (await mesh.createClientFactory([[1001], [1002], [1003], [1004], lastPorts]))();
-  await Promise.all([assertFetchSucceeds(client), waitUntil(() => client.getStats().failedHandshakeCount >= 4).then(() => lastPorts.push(1006))]);
+  await Promise.all([assertFetchSucceeds(client), waitUntil(() => client.getStats().failedHandshakeCount >= 5).then(() => lastPorts.push(1006))]);
   client.close();
 });
 
