@@ -34,10 +34,17 @@ func NewUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
 }
 
-// Execute runs root, prints its error and returns the exit code. The first
+// Execute runs root, prints its error and returns the exit code. SIGHUP or the first
 // SIGINT or SIGTERM cancels the command's context; a second ends the process.
 func Execute(root *cobra.Command) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx := context.Background()
+	// A closed terminal can send SIGHUP twice, so that never ends the process. It is ignored under nohup.
+	if !signal.Ignored(syscall.SIGHUP) {
+		var stopHangups context.CancelFunc
+		ctx, stopHangups = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stopHangups()
+	}
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
