@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
@@ -72,10 +71,8 @@ func TestSubscriptionInBatch(t *testing.T) {
 func TestLogSubscriptionWithoutUpstream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reply := startPipeServer(t, singleHeadFetcher{createFetcher(t)}).dialSocket(t).SendRequest(t, rpctest.FormatCall("eth_subscribe", `"logs",{}`))
-		knownissue.ExpectFailure(t, "F61", func(t testing.TB) {
-			if !strings.Contains(reply, `"result":"0x`) {
-				t.Errorf("got %s, expected a subscription ID", reply)
-			}
-		})
+		if !strings.Contains(reply, `"code":-32602`) || !strings.Contains(reply, "poll eth_getLogs") {
+			t.Errorf("got %s, expected a refusal that names the alternative", reply)
+		}
 	})
 }

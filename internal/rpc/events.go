@@ -65,7 +65,7 @@ func (h eventHandler) executeCall(ctx context.Context, call subscriptionCall) (a
 	case call.Method == "eth_unsubscribe":
 		return StopSubscription(ctx, argument), nil
 	case argument != "newHeads":
-		return nil, codedError{codeInvalidParams, "the only subscription type is newHeads"}
+		return nil, codedError{codeInvalidParams, "the only subscription type is newHeads, unless eth_subscribe is forwarded to --upstream; for logs, poll eth_getLogs"}
 	}
 	id, err := StartSubscription(ctx, maxSubscriptionCount, "", func(ctx context.Context) (iter.Seq2[json.RawMessage, error], error) { return encodeEvents(ctx), nil })
 	if err != nil {

@@ -1,9 +1,11 @@
 // The devnet produces blocks, and has more than the provider's log queries may cover.
 import assert from 'node:assert/strict';
+import { execFile } from 'node:child_process';
 import { after, describe, test } from 'node:test';
+import { promisify } from 'node:util';
 
 import { BrowserProvider, type JsonRpcApiProvider, JsonRpcProvider, type Log } from 'ethers';
-import { createPublicClient, custom, fallback, http, type Transport } from 'viem';
+import { createPublicClient, custom, fallback, http, type Transport, webSocket } from 'viem';
 
 import { NuvolaClient, NuvolaProvider } from '../../src/index.js';
 import { startServer } from '../fixtures.js';
@@ -95,3 +97,20 @@ for (const [name, { createTransport, createEthersProvider }] of Object.entries(T
     });
   });
 }
+
+await describe('nuvola rpc over WebSocket, without an upstream', { concurrency: true }, () => {
+  const socketUrl = MANIFEST.rpc_url.replace('http', 'ws');
+
+  test('viem reports a refused log subscription', SUBSCRIPTION_OPTIONS, async (t) => {
+    const viem = createPublicClient({ transport: webSocket(socketUrl, { reconnect: false }), pollingInterval: POLLING_INTERVAL_MS });
+    const socket = await viem.transport.getRpcClient();
+    t.after(() => socket.close());
+    const refusal = await new Promise<Error>((onError) => viem.watchEvent({ onLogs: () => assert.fail('a refused subscription delivered logs'), onError }));
+    assert.match(refusal.message, /poll eth_getLogs/);
+  });
+
+  test('ethers ends a program whose log subscription is refused', SUBSCRIPTION_OPTIONS, async (t) => {
+    const program = `import { WebSocketProvider } from 'ethers'; await new WebSocketProvider(process.argv[1]).on({ topics: [] }, console.log);`;
+    await assert.rejects(promisify(execFile)(process.execPath, ['--input-type=module', '--eval', program, socketUrl], { signal: t.signal }), { code: 1, stderr: /poll eth_getLogs/ });
+  });
+});
