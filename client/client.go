@@ -202,7 +202,7 @@ func (c *Client) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, e
 	checkpoint, err := c.fetcher.FetchCheckpoint(c.bindRoute(ctx), selectTimeout(ctx))
 	// Without any checkpoint, the fetch has asked no witness.
 	if c.options.RequiresWitnesses && errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnconfirmedSigners) && ctx.Err() == nil &&
-		!c.fetcher.AreSignersWitnessed() && !c.surveyWitnesses(ctx, false, 0) {
+		!c.fetcher.AreSignersWitnessed() && !c.surveyWitnesses(ctx, fetch.SurveyTrigger{}) {
 		err = fmt.Errorf("%w; %w", err, ErrUnconfirmedSigners)
 	}
 	if err != nil {

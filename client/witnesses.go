@@ -1,13 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -24,8 +27,15 @@ const (
 	sampleDelay, sampleSize = 500 * time.Millisecond, 2
 	// spareEntryDelay spares the entry nodes beyond a majority a connection. It covers the three round trips of a new one.
 	spareEntryDelay = 300 * time.Millisecond
-	// The second panel over UDP is asked after the time that the first reply took, and at least minSpareDelay.
+	// minSpareDelay is the least time after which the second panel over UDP is asked.
 	minSpareDelay = 300 * time.Millisecond
+	// The delays of the later requests grow with the round trip of the first reply, up to maxSurveyRoundTrip.
+	// After a prompt reply over HTTPS, defaultSurveyRoundTrip replaces it.
+	defaultSurveyRoundTrip, maxSurveyRoundTrip = 100 * time.Millisecond, 750 * time.Millisecond
+	// minAnswerTime is how long outcomes wait for a witness, however late it is asked.
+	minAnswerTime = time.Second
+	// sampleAnswerTime replaces it for a sampled entry node that has accepted a connection. A fetch then still ends within 2 s.
+	sampleAnswerTime = 1300 * time.Millisecond
 	// lateEntryDelay gives the witnesses over UDP precedence.
 	lateEntryDelay = time.Second
 	// requiredSurveyCount samples of the bootnodes are tried before Options.RequiresWitnesses fails a fetch.
@@ -53,16 +63,20 @@ func (p *panel) addWitness(name string) bool {
 // left: a sample of the bootnodes and seeds, the seeds alone, and the entry nodes.
 type survey struct {
 	client      *Client
+	trigger     fetch.SurveyTrigger
+	startTime   time.Time
 	tasks       sync.WaitGroup
 	cancel      context.CancelFunc
 	hasMajority atomic.Bool
+	// referenceCount is the number of holds, plus 1 until fetch.SurveyTimeout. The survey ends at 0.
+	referenceCount atomic.Int64
 }
 
 // surveyWitnesses is the client's fetch.VerifierConfig.RunSurvey.
-func (c *Client) surveyWitnesses(ctx context.Context, isOverHTTPS bool, replyDelay time.Duration) bool {
+func (c *Client) surveyWitnesses(ctx context.Context, trigger fetch.SurveyTrigger) bool {
 	// After an outage of the mesh, all waiting clients would otherwise connect to most entry nodes at once.
-	isUrgent := isOverHTTPS && (replyDelay < 2*lateEntryDelay || c.isUDPBlocked())
-	for count := 1; !c.runSurvey(ctx, isOverHTTPS, isUrgent, max(replyDelay, minSpareDelay)); count++ {
+	isUrgent := trigger.IsOverHTTPS && (trigger.ReplyDelay < 2*lateEntryDelay || c.isUDPBlocked())
+	for count := 1; !c.runSurvey(ctx, trigger, isUrgent); count++ {
 		if !c.options.RequiresWitnesses || count == requiredSurveyCount {
 			return false
 		}
@@ -70,27 +84,64 @@ func (c *Client) surveyWitnesses(ctx context.Context, isOverHTTPS bool, replyDel
 	return true
 }
 
-func (c *Client) runSurvey(ctx context.Context, isOverHTTPS, isUrgent bool, spareDelay time.Duration) bool {
-	s, bootnodes := &survey{client: c}, *c.bootnodes.Load()
-	ctx, s.cancel = context.WithTimeout(ctx, fetch.SurveyTimeout)
+func (c *Client) runSurvey(ctx context.Context, trigger fetch.SurveyTrigger, isUrgent bool) bool {
+	s, bootnodes := &survey{client: c, trigger: trigger, startTime: time.Now()}, *c.bootnodes.Load()
+	ctx, s.cancel = context.WithCancel(ctx)
 	defer s.cancel()
+	s.referenceCount.Store(1)
+	defer time.AfterFunc(fetch.SurveyTimeout, s.releaseReference).Stop()
+	roundTrip := defaultSurveyRoundTrip
+	if !isUrgent {
+		roundTrip = min(cmp.Or(trigger.RoundTrip, trigger.ReplyDelay), maxSurveyRoundTrip)
+	}
 	if entries := c.fallback.entries; entries != nil {
 		target := s.newPanel(min(entries.CountPeers(), maxPanelSize), len(bootnodes)+len(c.finder.Seeds) > 0)
 		switch {
 		case isUrgent:
 			s.askEntryNodes(ctx, target, 0, func() bool { return true })
-		case isOverHTTPS || c.options.RequiresWitnesses:
+		case trigger.IsOverHTTPS || c.options.RequiresWitnesses:
 			receivedBytes := c.socket.counters.ReceivedBytes.Load()
 			s.askEntryNodes(ctx, target, lateEntryDelay, func() bool {
 				return c.options.RequiresWitnesses || c.socket.counters.ReceivedBytes.Load() == receivedBytes // Otherwise the witnesses over UDP can be reached.
 			})
 		default:
-			s.sampleEntryNodes(ctx, max(sampleDelay, spareDelay))
+			s.sampleEntryNodes(ctx, max(sampleDelay, 4*roundTrip))
 		}
 	}
-	s.askNodes(ctx, bootnodes, spareDelay)
+	s.askNodes(ctx, bootnodes, roundTrip)
 	s.tasks.Wait()
 	return s.hasMajority.Load()
+}
+
+func (s *survey) releaseReference() {
+	if s.referenceCount.Add(-1) == 0 {
+		s.cancel()
+	}
+}
+
+// scheduleRequest calls sendRequest delay after the start of the survey. Outcomes and the survey wait
+// until it returns or holdTimer expires, which is minAnswerTime later unless sendRequest resets it.
+func (s *survey) scheduleRequest(ctx context.Context, tasks *sync.WaitGroup, delay time.Duration, sendRequest func(holdTimer *time.Timer)) {
+	s.referenceCount.Add(1)
+	releaseOutcomes := s.trigger.HoldOutcomes()
+	releaseHold := sync.OnceFunc(func() {
+		releaseOutcomes()
+		s.releaseReference()
+	})
+	delay = max(delay-time.Since(s.startTime), 0)
+	dueTime := time.Now().Add(delay)
+	tasks.Go(func() {
+		defer releaseHold()
+		// A late timer shows a busy host, on which the answers to the earlier requests are late too.
+		if delay > 0 && timing.Sleep(ctx, delay) {
+			timing.Sleep(ctx, min(wakeupCount*time.Since(dueTime), stallDelay))
+		}
+		if ctx.Err() == nil {
+			holdTimer := time.AfterFunc(minAnswerTime, releaseHold)
+			defer holdTimer.Stop()
+			sendRequest(holdTimer)
+		}
+	})
 }
 
 // newPanel delays a small panel if the network file hasOthers.
@@ -111,35 +162,40 @@ func (s *survey) recordAnswer(ctx context.Context, target *panel, name string) {
 	}
 }
 
-// askNodes returns once the requests over UDP have ended. Each costs a handshake, so it
-// asks one panel first, and the other after spareDelay.
-func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact, spareDelay time.Duration) {
+// askNodes returns once the requests over UDP have ended. It asks the smallest majority of one
+// panel, then the rest of that panel, and then the other panel, each once the earlier answers are overdue.
+func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact, roundTrip time.Duration) {
 	ctx, lease, err := s.client.socket.acquire(ctx)
 	if err != nil {
 		return
 	}
 	defer lease.release()
-	seedKeys := map[[32]byte]bool{}
-	for _, seed := range s.client.finder.Seeds {
-		seedKeys[seed.PublicKey] = true
-	}
-	sampledKeys := sampleKeys(bootnodes, s.client.finder.Seeds)
+	allSeeds := s.client.finder.Seeds
+	sampledKeys, seedKeys := sampleKeys(bootnodes, allSeeds, maxPanelSize), sampleKeys(nil, allSeeds, len(allSeeds))
 	sample, seeds := s.newPanel(len(sampledKeys), false), s.newPanel(len(seedKeys), true)
-	firstKeys, spareTime := sampledKeys, time.Now().Add(spareDelay)
+	firstKeys := sampledKeys
 	if seeds.size >= minPanelSize {
-		firstKeys = sampleKeys(nil, s.client.finder.Seeds)
+		firstKeys = s.sortBySession(seedKeys)
 	}
 	var requests sync.WaitGroup
 	defer requests.Wait()
+	var scheduled sync.Map // A seed may be a bootnode too.
 	askNode := func(node wire.Contact) {
-		isSampled, isSeed := slices.Contains(sampledKeys, node.PublicKey), seedKeys[node.PublicKey] && (seeds.size >= minPanelSize || s.client.options.RequiresWitnesses)
+		isSampled := slices.Contains(sampledKeys, node.PublicKey)
+		isSeed := slices.Contains(seedKeys, node.PublicKey) && (seeds.size >= minPanelSize || s.client.options.RequiresWitnesses)
 		if !isSampled && !isSeed {
 			return
 		}
-		requests.Go(func() {
-			if !slices.Contains(firstKeys, node.PublicKey) && !timing.Sleep(ctx, time.Until(spareTime)) {
-				return
-			}
+		if _, isDuplicate := scheduled.LoadOrStore(node, true); isDuplicate {
+			return
+		}
+		var delay time.Duration
+		if index := slices.Index(firstKeys, node.PublicKey); index < 0 {
+			delay = max(3*roundTrip, minSpareDelay)
+		} else if index > len(firstKeys)/2 {
+			delay = roundTrip * 3 / 2
+		}
+		s.scheduleRequest(ctx, &requests, delay, func(*time.Timer) {
 			if s.client.fetcher.AskWitness(ctx, lease.endpoint, node) != nil {
 				return
 			}
@@ -157,8 +213,21 @@ func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact, spareDe
 	s.client.finder.ResolveSeeds(ctx, askNode)
 }
 
-// sampleKeys returns the distinct keys of up to maxPanelSize random nodes.
-func sampleKeys(bootnodes []wire.Contact, seeds []network.Seed) (sampled [][32]byte) {
+// sortBySession returns keys with those first that need no key agreement, which is most of the cost of a request.
+func (s *survey) sortBySession(keys [][32]byte) [][32]byte {
+	var established, others [][32]byte
+	for _, key := range keys {
+		if s.client.socket.sessions.HasSession(key) {
+			established = append(established, key)
+		} else {
+			others = append(others, key)
+		}
+	}
+	return append(established, others...)
+}
+
+// sampleKeys returns the distinct keys of up to count random nodes.
+func sampleKeys(bootnodes []wire.Contact, seeds []network.Seed, count int) (sampled [][32]byte) {
 	keys := make([][32]byte, 0, len(bootnodes)+len(seeds))
 	for _, bootnode := range bootnodes {
 		keys = append(keys, bootnode.PublicKey)
@@ -167,7 +236,7 @@ func sampleKeys(bootnodes []wire.Contact, seeds []network.Seed) (sampled [][32]b
 		keys = append(keys, seed.PublicKey)
 	}
 	for _, key := range routing.SampleSlice(keys, len(keys)) {
-		if len(sampled) < maxPanelSize && !slices.Contains(sampled, key) {
+		if len(sampled) < count && !slices.Contains(sampled, key) {
 			sampled = append(sampled, key)
 		}
 	}
@@ -185,8 +254,8 @@ func (s *survey) askEntryNodes(ctx context.Context, target *panel, delay time.Du
 		if index > target.size/2 {
 			peerDelay += spareEntryDelay
 		}
-		s.tasks.Go(func() {
-			if timing.Sleep(ctx, peerDelay) && isNeeded() && s.client.fetcher.AskEntryWitness(ctx, peer) == nil {
+		s.scheduleRequest(ctx, &s.tasks, peerDelay, func(holdTimer *time.Timer) {
+			if isNeeded() && s.askEntryNode(ctx, peer, holdTimer, fetch.SurveyTimeout) == nil {
 				s.recordAnswer(ctx, target, peer.URL)
 			}
 		})
@@ -196,10 +265,22 @@ func (s *survey) askEntryNodes(ctx context.Context, target *panel, delay time.Du
 // sampleEntryNodes asks too few entry nodes for a majority, because every client of an overloaded mesh does so.
 func (s *survey) sampleEntryNodes(ctx context.Context, delay time.Duration) {
 	for _, peer := range routing.SampleSlice(s.client.fallback.entries.RankPeers(), sampleSize) {
-		s.tasks.Go(func() {
-			if timing.Sleep(ctx, delay) {
-				_ = s.client.fetcher.AskEntryWitness(ctx, peer) // The next survey draws others.
-			}
+		s.scheduleRequest(ctx, &s.tasks, delay, func(holdTimer *time.Timer) {
+			_ = s.askEntryNode(ctx, peer, holdTimer, sampleAnswerTime) // The next survey draws others.
 		})
 	}
+}
+
+// askEntryNode prolongs the hold to answerTime once peer has accepted a connection. Its
+// host is then live, but the handshake and the request take two more round trips.
+func (s *survey) askEntryNode(ctx context.Context, peer *gatewayclient.Peer, holdTimer *time.Timer, answerTime time.Duration) error {
+	holdEnd := time.Now().Add(answerTime)
+	return s.client.fetcher.AskEntryWitness(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectDone: func(_, _ string, err error) {
+			if err == nil {
+				holdTimer.Reset(time.Until(holdEnd))
+			}
+		},
+		GotConn: func(httptrace.GotConnInfo) { holdTimer.Reset(time.Until(holdEnd)) },
+	}), peer)
 }

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
+	"net/http/httptrace"
 	"net/netip"
 	"testing"
 	"time"
@@ -16,7 +18,7 @@ import (
 
 func (m *splitMesh) requireRealHeader(t *testing.T, options client.Options) {
 	t.Helper()
-	options.HTTPClient = &http.Client{Transport: m}
+	options.HTTPClient = cmp.Or(options.HTTPClient, &http.Client{Transport: m})
 	piece, err := newClient(t, m.Mesh, options).Fetch(t.Context(), content.KindHeader, content.ByNumber(3))
 	testmesh.RequireNoError(t, err)
 	testmesh.RequireEqual(t, "hash", piece.Hash, m.history.Hashes[3])
@@ -43,6 +45,48 @@ func TestSlowerOfTwoEntryNodesShowsRotation(t *testing.T) {
 			m.requireRealHeader(t, client.Options{})
 		}
 	})
+}
+
+// handshakeTransport gives each request the two round trips of a new TLS connection, and the forger a round trip of 80 ms.
+type handshakeTransport struct{ mesh *splitMesh }
+
+func (h handshakeTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	roundTrip := time.Duration(h.mesh.honestRoundTrip.Load())
+	if request.URL.Host == "10.9.0.5" {
+		roundTrip = 80 * time.Millisecond
+		defer time.Sleep(roundTrip)
+	}
+	time.Sleep(roundTrip)
+	if trace := httptrace.ContextClientTrace(request.Context()); trace.ConnectDone != nil {
+		trace.ConnectDone("tcp", request.URL.Host, nil)
+	}
+	time.Sleep(roundTrip)
+	return h.mesh.RoundTrip(request)
+}
+
+func TestDistantEntryNodesShowRotationOnNewConnections(t *testing.T) {
+	for name, test := range map[string]struct {
+		roundTrip         time.Duration
+		hasForgedBootnode bool
+	}{
+		"300 ms slower than an entry node": {380 * time.Millisecond, false},
+		"800 ms slower than an entry node": {880 * time.Millisecond, false},
+		"300 ms slower than a bootnode":    {380 * time.Millisecond, true},
+	} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), mesh.Signers, 6, nil)
+			m.honestRoundTrip.Store(int64(test.roundTrip))
+			if mesh.Config.Bootnodes = mesh.Config.Bootnodes[4:]; test.hasForgedBootnode {
+				mesh.Config.Bootnodes = append(mesh.Config.Bootnodes, network.Bootnode{PublicKey: mesh.Nodes[0].PublicKey})
+			}
+			mesh.Config.Bootnodes[len(mesh.Config.Bootnodes)-1].Address = netip.AddrPortFrom(mesh.AllocateHost(), 1)
+			mesh.Config.EntryURLs = []string{"http://10.9.0.1", "http://10.9.0.2", "http://10.9.0.5"}
+			for range newClientCount {
+				m.requireRealHeader(t, client.Options{HTTPClient: &http.Client{Transport: handshakeTransport{m}}})
+			}
+			time.Sleep(3 * test.roundTrip)
+		})
+	}
 }
 
 func TestTwoSeedsAreWitnessesOnceBootnodesHaveLeft(t *testing.T) {

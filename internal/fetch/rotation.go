@@ -51,7 +51,7 @@ func (o *operation) observeSigners(received *exchange, err error) bool {
 		o.unexplained[received] = false
 	}
 	if o.signers.observeEvidence(received.evidence); len(received.reply.Envelope.Checkpoint) > 0 {
-		o.signers.requestSurvey(false)
+		o.signers.requestSurvey(SurveyTrigger{RoundTrip: time.Since(received.sendTime)})
 	}
 	return shouldAsk
 }
@@ -176,7 +176,7 @@ func (o *entryOperation) verifyEnvelope(url string, envelope *content.Envelope) 
 	}
 	if err == nil {
 		o.signers.observeEvidence(evidence)
-		o.signers.requestSurvey(true)
+		o.signers.requestSurvey(SurveyTrigger{IsOverHTTPS: true})
 	}
 	return evidence, err
 }

@@ -27,8 +27,7 @@ const (
 // VerifierConfig makes a Fetcher wait for witnesses, and fail on conflicting histories.
 type VerifierConfig struct {
 	// RunSurvey asks the witnesses with AskWitness and AskEntryWitness, and reports whether a majority has answered.
-	// The other parameters describe the reply that has caused it.
-	RunSurvey func(ctx context.Context, isOverHTTPS bool, replyDelay time.Duration) bool
+	RunSurvey func(context.Context, SurveyTrigger) bool
 	// RequiresWitnesses makes a fetch fail with ErrUnconfirmedSigners after a survey without a majority.
 	RequiresWitnesses bool
 	// Lifetime ends the requests for rotations, on which other fetches than their own depend.

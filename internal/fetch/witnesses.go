@@ -24,11 +24,38 @@ const (
 // ErrUnconfirmedSigners means that no majority of the witnesses has answered.
 var ErrUnconfirmedSigners = errors.New("most of the network file's nodes did not answer, so its signers may have been retired")
 
+// SurveyTrigger describes the reply that starts a survey.
+type SurveyTrigger struct {
+	IsOverHTTPS bool
+	// ReplyDelay counts from the start of the fetch. RoundTrip counts from the reply's own request,
+	// includes the waits inside this host, and is 0 over HTTPS.
+	ReplyDelay, RoundTrip time.Duration
+	// watch is nil if no outcome waits for the survey.
+	watch *signerWatch
+}
+
+// HoldOutcomes keeps outcomes waiting for a majority until release is called. Call release once.
+func (t SurveyTrigger) HoldOutcomes() (release func()) {
+	addHolds := func(count int) {
+		if t.watch != nil {
+			t.watch.mutex.Lock()
+			defer t.watch.mutex.Unlock()
+			if t.watch.holdCount += count; t.watch.holdCount == 0 {
+				t.watch.wakeUses()
+			}
+		}
+	}
+	addHolds(1)
+	return func() { addHolds(-1) }
+}
+
 // witnessState is guarded by the mutex of its signerWatch.
 type witnessState struct {
 	// confirmTime is the end of the latest survey with a majority, and holdEnd that of the latest hold.
 	confirmTime, holdEnd time.Time
-	isSurveying          bool
+	// holdCount is the number of calls of HoldOutcomes that prolong it.
+	holdCount   int
+	isSurveying bool
 	// surveyEnd and surveyBackoff space the surveys after one has failed.
 	surveyEnd     time.Time
 	surveyBackoff time.Duration
@@ -50,7 +77,7 @@ func (f *Fetcher) AreSignersWitnessed() bool {
 
 // requestSurvey starts a survey if one is due. Call it with each valid checkpoint: before the first, a
 // survey would only add to an overload, or be lost in an outage.
-func (u *signerUse) requestSurvey(isOverHTTPS bool) {
+func (u *signerUse) requestSurvey(trigger SurveyTrigger) {
 	verifier := u.fetcher.Verifier
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -58,17 +85,18 @@ func (u *signerUse) requestSurvey(isOverHTTPS bool) {
 		return
 	}
 	u.hasRequestedSurvey = true
-	elapsed := time.Since(u.startTime)
+	trigger.ReplyDelay = time.Since(u.startTime)
 	if !isWithin(u.holdEnd, witnessInterval) {
 		// On a slow link, the witnesses get twice the time of the first reply.
-		u.holdEnd, u.surveyBackoff = time.Now().Add(min(max(minWitnessHold-elapsed, 2*elapsed), SurveyTimeout)), 0
+		u.holdEnd, u.surveyBackoff = time.Now().Add(min(max(minWitnessHold-trigger.ReplyDelay, 2*trigger.ReplyDelay), SurveyTimeout)), 0
+		trigger.watch = u.signerWatch
 	}
 	if u.isSurveying || !verifier.RequiresWitnesses && isWithin(u.surveyEnd, u.surveyBackoff) && u.surveyBackoff > 0 {
 		return
 	}
 	u.isSurveying = true
 	go func() {
-		hasMajority := verifier.RunSurvey(verifier.Lifetime, isOverHTTPS, elapsed)
+		hasMajority := verifier.RunSurvey(verifier.Lifetime, trigger)
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
 		u.isSurveying, u.surveyEnd, u.surveyBackoff = false, time.Now(), min(max(2*u.surveyBackoff, minSurveyBackoff), maxSurveyBackoff)
@@ -90,9 +118,9 @@ func (u *signerUse) getHoldDuration(outcomeTime time.Time) (duration time.Durati
 	switch {
 	case !u.hasRequestedSurvey || u.isConfirmed():
 		return duration, nil
-	case !u.fetcher.Verifier.RequiresWitnesses:
+	case !u.fetcher.Verifier.RequiresWitnesses && u.holdCount == 0:
 		return max(duration, min(time.Until(u.holdEnd), SurveyTimeout)), nil
-	case u.isSurveying:
+	case u.isSurveying || u.holdCount > 0:
 		return SurveyTimeout, nil
 	default:
 		return 0, fmt.Errorf("%w: %w", ErrUnavailable, ErrUnconfirmedSigners)

@@ -1,0 +1,67 @@
+package client_test
+
+import (
+	"crypto/ed25519"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+// queueingHandler serves each request after getDelay, or drops it if that is negative.
+type queueingHandler struct {
+	transport.Handler
+	getDelay func(wire.Request) time.Duration
+}
+
+func (h queueingHandler) HandleRequest(request *transport.Request) {
+	if delay := h.getDelay(request.Message); delay >= 0 {
+		time.AfterFunc(delay, func() { h.Handler.HandleRequest(request) })
+	}
+}
+
+func TestRequestCountOfASurveyIsBounded(t *testing.T) {
+	for name, test := range map[string]struct {
+		seedCount                 int
+		fetchDelay, rotationDelay time.Duration
+		maxCount                  int64
+	}{
+		"8 seeds":       {8, 0, 0, 5},
+		"no seeds":      {0, 0, 0, 9},
+		"growing queue": {8, 300 * time.Millisecond, 700 * time.Millisecond, 8},
+	} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			var requestCount atomic.Int64
+			getDelay := func(request wire.Request) time.Duration {
+				switch request.(type) {
+				case *wire.Get:
+					return test.fetchDelay
+				case *wire.GetRotations:
+					requestCount.Add(1)
+					return test.rotationDelay
+				}
+				return 0
+			}
+			history := testmesh.NewLedger(t, mesh.Signers, 4, 4, 100)
+			for _, holder := range mesh.StartNodes(24, func(config *node.Config) {
+				config.WrapHandler = func(inner transport.Handler, _ ed25519.PrivateKey) transport.Handler {
+					return queueingHandler{inner, getDelay}
+				}
+			}) {
+				holder.StoreRecords(history.State, history.Records...)
+			}
+			for _, bootnode := range mesh.Config.Bootnodes[:test.seedCount] {
+				mesh.Config.Seeds = append(mesh.Config.Seeds, bootnode.ConvertToSeed())
+			}
+			testmesh.RequireNoError(t, fetchHeader(t, newClient(t, mesh, client.Options{}), 3))
+			if time.Sleep(10 * time.Second); requestCount.Load() > test.maxCount {
+				t.Errorf("the nodes received %d requests for rotations, expected at most %d", requestCount.Load(), test.maxCount)
+			}
+		})
+	}
+}
