@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -75,6 +76,13 @@ func (b *bridge) pollNodes(ctx context.Context, listed []crawl.Node) membership 
 	nodes, omitted := mergeNodes(listed, b.established)
 	// keptCount is the earlier weight of nodes that are all still in the list.
 	keptCount := population.SelectPanel(b.established, b.Network.SubnetLimits).ListedCount
+	if stored := b.size.countLimits; b.established == nil && stored.PerAddress > 0 {
+		keptCount = population.SelectPanelWithin(nodes, b.Network.SubnetLimits, stored, stored).ListedCount
+	}
+	maps.DeleteFunc(b.size.isDraining, func(contact wire.Contact, _ bool) bool {
+		_, isListed := slices.BinarySearchFunc(nodes, crawl.Node{Contact: contact}, comparePositions)
+		return !isListed
+	})
 	for {
 		batch, isSilent := omitted[:min(len(omitted), maxPingCount)], map[wire.Contact]bool{}
 		for _, contact := range batch {
@@ -88,6 +96,7 @@ func (b *bridge) pollNodes(ctx context.Context, listed []crawl.Node) membership 
 		})
 		current := membership{nodes: nodes, pollTime: time.Now()}
 		current.poll = b.selectPanel(nodes).PollAll(ctx, b.mesh)
+		b.size.subtractDrained(current.poll)
 		b.size.followWeights(current.poll, keptCount)
 		current.rule = b.size.observePoll(current.poll, time.Now())
 		pings.Wait()
@@ -106,16 +115,17 @@ func (b *bridge) pollNodes(ctx context.Context, listed []crawl.Node) membership 
 // the other side of a partition, which would raise the weight of the hosts on this side.
 func (b *bridge) selectPanel(nodes []crawl.Node) population.Panel {
 	if b.established == nil && b.size.countLimits.PerAddress > 0 {
-		if panel := population.SelectPanelWithin(nodes, b.Network.SubnetLimits, b.size.countLimits); !placement.HasQuorum(panel.ListedCount, b.size.knownCount) {
+		if panel := population.SelectPanelWithin(nodes, b.Network.SubnetLimits, b.Network.SubnetLimits, b.size.countLimits); !placement.HasQuorum(panel.ListedCount, b.size.knownCount) {
 			return panel
 		}
 	}
 	return population.SelectPanel(nodes, b.Network.SubnetLimits)
 }
 
+func comparePositions(a, b crawl.Node) int { return cmp.Compare(a.Position, b.Position) }
+
 // mergeNodes returns listed with the established nodes whose keys it omits, and the contacts of those.
 func mergeNodes(listed, established []crawl.Node) (merged []crawl.Node, omitted []wire.Contact) {
-	comparePositions := func(a, b crawl.Node) int { return cmp.Compare(a.Position, b.Position) }
 	merged = slices.Clone(listed)
 	for _, node := range established {
 		if _, isListed := slices.BinarySearchFunc(listed, node, comparePositions); !isListed {

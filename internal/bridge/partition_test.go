@@ -189,10 +189,14 @@ func TestLowerWeightsAreNoPartition(t *testing.T) {
 		largeCount, nodesPerHost, smallCount int
 		// isJoin makes the small hosts join. Otherwise the first large host fails.
 		isJoin bool
+		// isRestart makes the change occur while the bridge is stopped.
+		isRestart bool
 	}
 	runCases(t, map[string]testCase{
-		"small hosts join":             {network.GetDefaultSubnetLimits(), 8, 16, 12, true},
-		"one of two large hosts fails": {network.SubnetLimits{PerAddress: 4, PerSubnet: 16}, 2, 10, 15, false},
+		"small hosts join":                    {network.GetDefaultSubnetLimits(), 8, 16, 12, true, false},
+		"small hosts join before a restart":   {network.GetDefaultSubnetLimits(), 8, 32, 12, true, true},
+		"one of two large hosts fails":        {network.SubnetLimits{PerAddress: 4, PerSubnet: 16}, 2, 10, 15, false, false},
+		"a large host fails before a restart": {network.SubnetLimits{PerAddress: 4, PerSubnet: 16}, 2, 10, 15, false, true},
 	}, func(t *testing.T, test testCase) {
 		sharedCount := test.largeCount * test.nodesPerHost
 		f := newFixture(t, sharedCount+test.smallCount, synthetic.Config{BlockCount: 10, BlockInterval: 10 * time.Second})
@@ -206,12 +210,22 @@ func TestLowerWeightsAreNoPartition(t *testing.T) {
 			}
 		})
 		f.updateListing()
+		changeHosts := func() {
+			f.updateNodes(func(_ int, node *fakeNode) {
+				node.isUnreachable = !test.isJoin && node.Address.Addr() == getHostAddress(0, 0).Addr()
+			})
+			f.updateListing()
+		}
+		if test.isRestart {
+			f.config.DataDirectory = t.TempDir()
+			previous, waitForResult := f.startBridge(time.Minute)
+			assertAllSaved(t, previous)
+			_ = waitForResult()
+			changeHosts()
+		}
 		b, _ := f.startBridge(time.Hour)
 		assertAllSaved(t, b)
-		f.updateNodes(func(_ int, node *fakeNode) {
-			node.isUnreachable = !test.isJoin && node.Address.Addr() == getHostAddress(0, 0).Addr()
-		})
-		f.updateListing()
+		changeHosts()
 		f.followSource(5 * time.Minute)
 		assertAllSaved(t, b)
 	})
@@ -249,6 +263,35 @@ func TestStoredCountOfKeysIsConverted(t *testing.T) {
 		f.publishRange(time.Minute)
 		if stored, err := loadSizeFile(f.config.DataDirectory); err != nil || stored.getSize().knownCount != 21 || stored.getSize().countsKeys || stored.getSize().countLimits.PerAddress != 1 {
 			t.Errorf("stored size is %+v with error %v, expected a weighted count of 21", stored, err)
+		}
+	})
+}
+
+func TestOnlyDrainedNodesLeaveMeshSize(t *testing.T) {
+	runCases(t, map[string]bool{"complete drain": false, "cancelled drain": true}, func(t *testing.T, isCancelled bool) {
+		f := newGrowingFixture(t, 10*time.Second)
+		b, _ := f.startBridge(time.Hour)
+		assertAllSaved(t, b)
+		updateHalf := func(update func(*fakeNode)) {
+			f.updateNodes(func(index int, node *fakeNode) {
+				if index%2 == 0 {
+					update(node)
+				}
+			})
+			f.updateListing()
+			time.Sleep(10 * time.Second)
+		}
+		storingStatus := f.nodes[0].status
+		updateHalf(func(node *fakeNode) { node.status.Radius, node.status.Flags = 0, wire.FlagLeaving })
+		if isCancelled {
+			updateHalf(func(node *fakeNode) { node.status = storingStatus })
+		}
+		updateHalf(func(node *fakeNode) { node.isUnreachable = true })
+		savedCount := b.getStatus().SavedCount
+		if f.followSource(time.Minute); isCancelled {
+			assertCutOff(t, b, savedCount)
+		} else if assertAllSaved(t, b); b.getStatus().KnownNodeCount != 100 {
+			t.Errorf("got status %+v, expected 100 known nodes", b.getStatus())
 		}
 	})
 }

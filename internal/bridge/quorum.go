@@ -5,6 +5,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/population"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -39,6 +40,8 @@ type meshSize struct {
 	countsKeys bool
 	// countLimits are those of the latest poll with a quorum, or zero.
 	countLimits network.SubnetLimits
+	// isDraining has the nodes whose latest answer showed a drain, and that knownCount still includes.
+	isDraining map[wire.Contact]bool
 	// overrideEnd is when the nodes have forgotten a loss that the operator has confirmed.
 	overrideEnd time.Time
 	// peak is nil until a node has answered.
@@ -53,12 +56,31 @@ type meshSize struct {
 // followWeights converts the known size to the weights of poll, whose list includes nodes that
 // weighed keptCount at the latest quorum. It requires a new quorum, so that no change is applied twice.
 func (s *meshSize) followWeights(poll population.Poll, keptCount int) {
-	if s.peak == nil || !poll.HasSurplus() || poll.ListedCount >= keptCount {
+	if !poll.HasSurplus() || poll.ListedCount >= keptCount {
 		return
 	}
 	if rule := (quorumRule{knownCount: s.knownCount * poll.ListedCount / keptCount, ignoresFlags: s.isVerified}); rule.isMetBy(poll) {
-		s.knownCount = rule.knownCount
-		s.peak.ScaleCounts(poll.ListedCount, keptCount)
+		if s.knownCount, s.countLimits = rule.knownCount, poll.CountLimits; s.peak != nil {
+			s.peak.ScaleCounts(poll.ListedCount, keptCount)
+		}
+	}
+}
+
+// subtractDrained removes from the known size the nodes that have gone silent after a drain. It
+// requires a quorum of the remainder, so that drains cannot turn one side of a partition into the mesh.
+func (s *meshSize) subtractDrained(poll population.Poll) {
+	if s.isDraining == nil {
+		s.isDraining = map[wire.Contact]bool{}
+	}
+	poll.UpdateDraining(s.isDraining)
+	drained, drainedCount := poll.ListDrained(s.isDraining)
+	if s.peak == nil || !placement.HasQuorum(poll.CountReached(), s.knownCount-drainedCount) || drainedCount >= s.knownCount {
+		return
+	}
+	s.knownCount -= drainedCount
+	s.peak.SubtractCount(drainedCount)
+	for _, contact := range drained {
+		delete(s.isDraining, contact)
 	}
 }
 

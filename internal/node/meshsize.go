@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const (
@@ -24,8 +25,21 @@ type storedMeshSize struct {
 	NodeCount uint32
 	PeakCount uint32 `rlp:"optional"`
 	// PeakTime is in Unix seconds.
-	PeakTime    uint64 `rlp:"optional"`
-	CutOffCount uint32 `rlp:"optional"`
+	PeakTime                uint64       `rlp:"optional"`
+	CutOffCount             uint32       `rlp:"optional"`
+	KnownLimits, PeakLimits storedLimits `rlp:"optional"`
+}
+
+type storedLimits struct {
+	PerAddress, PerSubnet uint32
+}
+
+func encodeLimits(limits network.SubnetLimits) storedLimits {
+	return storedLimits{uint32(min(limits.PerAddress, population.MaxNodeCount)), uint32(min(limits.PerSubnet, population.MaxNodeCount))}
+}
+
+func decodeLimits(stored storedLimits) network.SubnetLimits {
+	return network.SubnetLimits{PerAddress: int(stored.PerAddress), PerSubnet: int(stored.PerSubnet)}
 }
 
 // loadMeshSize returns the node counts that the previous run knew, unless the operator has replaced them.
@@ -44,6 +58,7 @@ func (n *node) loadMeshSize() repair.MeshSize {
 	n.storedSize = repair.MeshSize{
 		KnownCount: int(min(stored.NodeCount, population.MaxNodeCount)), PeakCount: int(min(stored.PeakCount, population.MaxNodeCount)),
 		PeakTime: time.Unix(int64(min(stored.PeakTime, uint64(now.Unix()))), 0), CutOffCount: int(min(stored.CutOffCount, population.MaxNodeCount)),
+		KnownLimits: decodeLimits(stored.KnownLimits), PeakLimits: decodeLimits(stored.PeakLimits),
 	}
 	return n.storedSize
 }
@@ -56,12 +71,16 @@ func (n *node) persistMeshSize() {
 	timing.RepeatAligned(n.ctx, tickInterval, func() {
 		known, stored := n.repairer.GetMeshSize(), n.storedSize
 		isCurrent := isClose(known.KnownCount, stored.KnownCount) && isClose(known.PeakCount, stored.PeakCount) &&
+			known.KnownLimits == stored.KnownLimits && known.PeakLimits == stored.PeakLimits &&
 			known.CutOffCount == stored.CutOffCount && known.PeakTime.Sub(stored.PeakTime) <= peakTimeTolerance
 		if isCurrent || n.archive.GetUsage().WriteFault != nil {
 			return
 		}
 		// A failure starts a write fault, which monitorWrites reports.
-		encoded := wire.Encode(&storedMeshSize{uint32(known.KnownCount), uint32(known.PeakCount), uint64(known.PeakTime.Unix()), uint32(known.CutOffCount)})
+		encoded := wire.Encode(&storedMeshSize{
+			uint32(known.KnownCount), uint32(known.PeakCount), uint64(known.PeakTime.Unix()), uint32(known.CutOffCount),
+			encodeLimits(known.KnownLimits), encodeLimits(known.PeakLimits),
+		})
 		if n.archive.WriteMetadata(meshSizeMetadataName, encoded) == nil {
 			n.storedSize = known
 		}

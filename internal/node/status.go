@@ -39,7 +39,7 @@ func (n *node) GetStatus() wire.Status {
 		Density:    n.table.MeasureDensity(time.Now()),
 
 		OldestNeededTile: n.archive.GetOldestNeededTile(),
-		KnownNodeCount:   uint32(n.repairer.GetSummary().KnownNodeCount),
+		KnownNodeCount:   uint32(n.repairer.GetSummary().ReportedNodeCount),
 		LossEpoch:        max(n.getLossEpoch(usage), 1),
 		KeySign:          n.self.GetKeySign(),
 	}

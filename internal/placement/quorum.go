@@ -59,6 +59,18 @@ func (p *PeakCount) ScaleCounts(numerator, denominator int) {
 	}
 }
 
+// SubtractCount lowers the observed counts by count.
+func (p *PeakCount) SubtractCount(count int) {
+	for index := range p.samples {
+		p.samples[index].count -= count
+	}
+}
+
+// GetPeak returns the peak. It requires a preceding ObserveCount.
+func (p *PeakCount) GetPeak() int {
+	return p.samples[0].count
+}
+
 // GetPeakTime returns when the peak was last observed. It requires a preceding ObserveCount.
 func (p *PeakCount) GetPeakTime() time.Time {
 	return p.samples[0].time

@@ -17,6 +17,9 @@ import (
 // meanFactor keeps a limit from falling when 30% of each host's nodes are down.
 const meanFactor = 2
 
+// MaxWeightFactor times its limit is the greatest weight of an address or subnet. A table admits no more of its nodes.
+const MaxWeightFactor = 16
+
 // ComputeCountLimits returns how many nodes of one address and of one subnet
 // count toward the size of the neighborhood whose nodes have addresses.
 func ComputeCountLimits(limits network.SubnetLimits, addresses []netip.Addr) network.SubnetLimits {
@@ -52,7 +55,7 @@ func widenLimit(limit int, groupSizes map[netip.Prefix]int) int {
 		share := math.Sqrt(float64(groupCount) / float64(savingGroupCount))
 		widened = max(widened, int(math.Ceil(share*float64(min(sizes[len(sizes)-groupCount], bound)))))
 	}
-	return widened
+	return min(widened, MaxWeightFactor*min(limit, math.MaxInt32))
 }
 
 // FillsNeighborhood reports whether MaxOwnerRank of nodes are within limits.

@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"net/netip"
@@ -75,12 +76,12 @@ type Panel struct {
 
 // SelectPanel draws a panel from nodes, which are in ascending order of position.
 func SelectPanel(nodes []crawl.Node, limits network.SubnetLimits) Panel {
-	return SelectPanelWithin(nodes, limits, network.SubnetLimits{PerAddress: MaxNodeCount, PerSubnet: MaxNodeCount})
+	return SelectPanelWithin(nodes, limits, limits, network.SubnetLimits{PerAddress: MaxNodeCount, PerSubnet: MaxNodeCount})
 }
 
-// SelectPanelWithin is like SelectPanel, but the panel's CountLimits do not exceed ceiling.
-func SelectPanelWithin(nodes []crawl.Node, limits, ceiling network.SubnetLimits) (panel Panel) {
-	counted := panel.excludeSurplus(nodes, limits, ceiling)
+// SelectPanelWithin is like SelectPanel, but the panel's CountLimits lie between floor and ceiling.
+func SelectPanelWithin(nodes []crawl.Node, limits, floor, ceiling network.SubnetLimits) (panel Panel) {
+	counted := panel.excludeSurplus(nodes, limits, floor, ceiling)
 	contacts, nodeCount := excludeCrowds(counted)
 	panel.ListedCount, panel.members, panel.surplusCount = nodeCount, routing.SampleSlice(contacts, panelSize), len(nodes)-len(counted)
 	return panel
@@ -95,7 +96,7 @@ func (p Panel) ConvertKeyCount(keyCount int) int {
 }
 
 // excludeSurplus bounds the weight of each address and subnet in each neighborhood, as the nodes' own counts do.
-func (p *Panel) excludeSurplus(nodes []crawl.Node, limits, ceiling network.SubnetLimits) []crawl.Node {
+func (p *Panel) excludeSurplus(nodes []crawl.Node, limits, floor, ceiling network.SubnetLimits) []crawl.Node {
 	if len(nodes) == 0 {
 		return nil
 	}
@@ -103,14 +104,14 @@ func (p *Panel) excludeSurplus(nodes []crawl.Node, limits, ceiling network.Subne
 	countCommonBits := func(index int) int { return placement.CountCommonBits(nodes[0].Position, nodes[index].Position) }
 	middle := sort.Search(len(nodes), func(index int) bool { return countCommonBits(index) == countCommonBits(len(nodes)-1) })
 	if placement.FillsNeighborhood(limits, nodes[:middle], getHost) && placement.FillsNeighborhood(limits, nodes[middle:], getHost) {
-		return append(p.excludeSurplus(nodes[:middle], limits, ceiling), p.excludeSurplus(nodes[middle:], limits, ceiling)...)
+		return append(p.excludeSurplus(nodes[:middle], limits, floor, ceiling), p.excludeSurplus(nodes[middle:], limits, floor, ceiling)...)
 	}
 	addresses := make([]netip.Addr, len(nodes))
 	for index, node := range nodes {
 		addresses[index] = getHost(node)
 	}
 	limits = placement.ComputeCountLimits(limits, addresses)
-	limits.PerAddress, limits.PerSubnet = min(limits.PerAddress, ceiling.PerAddress), min(limits.PerSubnet, ceiling.PerSubnet)
+	limits.PerAddress, limits.PerSubnet = min(max(limits.PerAddress, floor.PerAddress), ceiling.PerAddress), min(max(limits.PerSubnet, floor.PerSubnet), ceiling.PerSubnet)
 	p.CountLimits.PerAddress, p.CountLimits.PerSubnet = max(p.CountLimits.PerAddress, limits.PerAddress), max(p.CountLimits.PerSubnet, limits.PerSubnet)
 	subnets := placement.SubnetCounter{Limits: limits}
 	return slices.DeleteFunc(routing.SampleSlice(slices.Clone(nodes), len(nodes)), func(node crawl.Node) bool { return !subnets.Admit(getHost(node)) })
@@ -124,8 +125,8 @@ func (p Panel) PollAll(ctx context.Context, pinger Pinger) Poll {
 // PollUntil is like PollAll, but returns as soon as the answers so far satisfy isSufficient.
 func (p Panel) PollUntil(ctx context.Context, pinger Pinger, isSufficient func(Poll) bool) Poll {
 	poll := Poll{Panel: p}
-	for _, status := range PingNodes(ctx, pinger, p.members) {
-		if poll.answers = append(poll.answers, status); isSufficient(poll) {
+	for member, status := range PingNodes(ctx, pinger, p.members) {
+		if poll.answers, poll.answered = append(poll.answers, status), append(poll.answered, member); isSufficient(poll) {
 			break
 		}
 	}
@@ -136,6 +137,25 @@ func (p Panel) PollUntil(ctx context.Context, pinger Pinger, isSufficient func(P
 type Poll struct {
 	Panel
 	answers []wire.Status
+	// answered is parallel to answers.
+	answered []wire.Contact
+}
+
+// UpdateDraining sets or clears the entry of each member that has answered.
+func (p Poll) UpdateDraining(isDraining map[wire.Contact]bool) {
+	for index, member := range p.answered {
+		if p.answers[index].IsDraining() {
+			isDraining[member] = true
+		} else {
+			delete(isDraining, member)
+		}
+	}
+}
+
+// ListDrained returns the silent members that were draining, and the number of nodes that they stand for.
+func (p Poll) ListDrained(isDraining map[wire.Contact]bool) (drained []wire.Contact, drainedCount int) {
+	drained = slices.DeleteFunc(slices.Clone(p.members), func(member wire.Contact) bool { return !isDraining[member] || slices.Contains(p.answered, member) })
+	return drained, p.extrapolateCount(len(drained))
 }
 
 func (p Poll) extrapolateCount(answerCount int) int {
@@ -163,7 +183,7 @@ func (p Poll) MeasureStorage() (storingCount int, coreRadius uint64) {
 func (p Poll) EstimateMeshSize() int {
 	var reportedCounts []uint64
 	for _, status := range p.answers {
-		reportedCounts = append(reportedCounts, uint64(max(status.Density.StoringNodeCount, status.KnownNodeCount)))
+		reportedCounts = append(reportedCounts, uint64(cmp.Or(status.KnownNodeCount, status.Density.StoringNodeCount)))
 	}
 	reportedCount := int(min(computeMedian(reportedCounts), MaxNodeCount))
 	if p.HasSurplus() {

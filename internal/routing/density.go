@@ -59,7 +59,7 @@ func (t *Table) MeasureDensity(now time.Time) wire.Density {
 func (t *Table) measureDensity(now time.Time) wire.Density {
 	var cellCounts [1 << localCellBits]int
 	for _, peer := range t.getPrefixPeers(t.self, t.depth) {
-		if peer.isCounted(now) && peer.Status.Radius > 0 {
+		if peer.isCounted(now) && peer.isStoring() {
 			cellCounts[peer.Position<<t.depth>>(64-localCellBits)]++
 		}
 	}
@@ -111,8 +111,8 @@ func sortVotes(voters []*Peer, getVote func(wire.Density) int) []int {
 	return votes
 }
 
-// EstimateStoringNodeCount returns the number of live nodes with a radius above
-// 0 in the whole mesh. A crowd in a minority of the ID space cannot raise it.
+// EstimateStoringNodeCount returns the number of live nodes that are not on
+// probation in the whole mesh. A crowd in a minority of the ID space cannot raise it.
 // It falls with the node's own neighbors, without waiting for new votes.
 func (t *Table) EstimateStoringNodeCount(now time.Time) int {
 	t.mutex.RLock()

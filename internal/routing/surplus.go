@@ -13,7 +13,7 @@ import (
 
 // neighborLimitFactor multiplies the subnet limits within the neighborhood. Neighbors
 // agree on a record's owners only if each of them knows all nodes of a shared address.
-const neighborLimitFactor = 16
+const neighborLimitFactor = placement.MaxWeightFactor
 
 func (p *Peer) getHost() netip.Addr { return p.Address.Addr() }
 
@@ -51,7 +51,8 @@ func (t *Table) markSurplus() {
 			neighbors, addresses = append(neighbors, peer), append(addresses, peer.getHost())
 		}
 	}
-	subnets.Limits = placement.ComputeCountLimits(t.limits, addresses)
+	t.countLimits = placement.ComputeCountLimits(t.limits, addresses)
+	subnets.Limits = t.countLimits
 	// This order differs between tables, and favors no part of the ID space.
 	slices.SortFunc(neighbors, func(a, b *Peer) int {
 		return cmp.Compare(bits.Reverse64(a.Position^t.secret), bits.Reverse64(b.Position^t.secret))

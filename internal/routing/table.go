@@ -68,6 +68,9 @@ func (p *Peer) IsUsable(now time.Time) bool {
 
 func (p *Peer) isCounted(now time.Time) bool { return p.IsUsable(now) && !p.isSurplus }
 
+// isStoring includes a draining peer, which is part of the mesh until it stops.
+func (p *Peer) isStoring() bool { return p.Status.Radius > 0 || p.Status.IsDraining() }
+
 // Table is a node's routing table. It does no I/O and is safe for concurrent use.
 type Table struct {
 	self   uint64
@@ -81,6 +84,8 @@ type Table struct {
 	localDepth, depth       int
 	density                 densityState
 	generation, changeCount uint64
+	// countLimits are the weights of the latest markSurplus.
+	countLimits network.SubnetLimits
 	// nearLimit is the result of computeNearLimit at the latest UpdateDensity that followed a new round trip.
 	nearLimit       time.Duration
 	hasNewRoundTrip bool
@@ -88,7 +93,7 @@ type Table struct {
 
 // NewTable returns the empty table of the node at position self.
 func NewTable(self uint64, limits network.SubnetLimits) *Table {
-	return &Table{self: self, limits: limits, secret: rand.Uint64(), density: densityState{maxDepth: maxMeshDepth, maxOwnerCount: MaxTableSize}}
+	return &Table{self: self, limits: limits, countLimits: limits, secret: rand.Uint64(), density: densityState{maxDepth: maxMeshDepth, maxOwnerCount: MaxTableSize}}
 }
 
 // NewRemoteTable returns an empty table for another position, whose neighborhood is at least as wide as this one's.

@@ -78,6 +78,11 @@ type Status struct {
 	KeySign uint8 `rlp:"optional"`
 }
 
+// IsDraining reports whether the node is leaving and has given up its whole radius.
+func (s *Status) IsDraining() bool {
+	return s.Radius == 0 && s.Flags.Has(FlagLeaving)
+}
+
 // ContradictsKey reports whether the node that answered for peer has the negation of peer's key.
 func (s *Status) ContradictsKey(peer Contact) bool {
 	return s.KeySign != 0 && s.KeySign != peer.GetKeySign()

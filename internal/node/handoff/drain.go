@@ -19,10 +19,22 @@ const (
 	blockedDrainTimeout = 15 * time.Second
 	// cutOffDrainTimeout lets a new process probe its stored peers.
 	cutOffDrainTimeout = time.Minute
+	// departureDelay lets the neighbors and a bridge's next poll see that the node has drained.
+	departureDelay = 10 * time.Second
 )
 
 // Drain hands records off until the store is within its capacity. Call it in place of Run.
 func (c *Controller) Drain(ctx context.Context) error {
+	err := c.handOffRecords(ctx)
+	if err == nil && c.Archive.GetUsage().CapBytes == 0 {
+		c.Archive.LimitRadius(0)
+		c.Repairer.Prober.Announce(c.Repairer.Table.ListNeighbors()...)
+		timing.Sleep(ctx, departureDelay)
+	}
+	return err
+}
+
+func (c *Controller) handOffRecords(ctx context.Context) error {
 	progressTime, remaining := time.Now(), c.Archive.GetFill().Used
 	for remaining > c.Archive.GetFill().Capacity {
 		c.runStep(ctx, c.Repairer.GetSummary())

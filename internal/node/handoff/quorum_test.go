@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // A side of minoritySize nodes can confirm a deletion by itself.
@@ -207,4 +208,51 @@ func TestRestartsWithNewKeysDoNotInflateMeshSize(t *testing.T) {
 		time.Sleep(time.Minute)
 		testmesh.RequireEqual(t, "KnownNodeCount", nodes[0].FetchStatus().KnownNodeCount, nodeCount)
 	})
+}
+
+// requireQuorum checks the quorum of each of nodes, and that of an observer without a history.
+func requireQuorum(t *testing.T, mesh *testmesh.Mesh, nodes []*testmesh.Node) {
+	t.Helper()
+	for _, asked := range nodes {
+		testmesh.RequireEqual(t, "flags", getQuorumFlags(asked), 0)
+	}
+	if poll := pollNodes(t, mesh, nodes); !poll.HasQuorum(poll.EstimateMeshSize()) {
+		t.Fatalf("an observer reaches %d of an estimated %d nodes", poll.CountReached(), poll.EstimateMeshSize())
+	}
+}
+
+func TestFailureOfOneOfTwoLargeHostsEndsNoQuorum(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		mesh.Config.SubnetLimits = network.SubnetLimits{PerAddress: 4, PerSubnet: 4, IncludePrivate: true}
+		nodes, _ := mesh.StartHolders(15, 20, 100)
+		nodes = append(nodes, mesh.StartNodesInSubnet(10)...)
+		failed := mesh.StartNodesInSubnet(10)
+		time.Sleep(time.Minute)
+		for _, stopped := range failed {
+			stopped.Stop()
+		}
+		time.Sleep(2 * time.Minute)
+		requireQuorum(t, mesh, nodes)
+		nodes[0].Stop()
+		time.Sleep(placement.PartitionWindow + 5*time.Minute) // The tables drop the failed peers.
+		nodes[0].Start()
+		time.Sleep(time.Minute)
+		requireQuorum(t, mesh, nodes)
+	})
+}
+
+func TestDrainedNodesLeaveMeshSize(t *testing.T) {
+	const oldCount = 12
+	for name, batchSize := range map[string]int{"in turn": 1, "at once": oldCount} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			nodes, _ := mesh.StartHolders(oldCount+minoritySize, 5, 100)
+			time.Sleep(30 * time.Second)
+			for batch := range slices.Chunk(nodes[:oldCount], batchSize) {
+				testmesh.RequireNoError(t, drainNodes(t, batch, 0))
+			}
+			time.Sleep(placement.PartitionWindow + 5*time.Minute)
+			requireQuorum(t, mesh, nodes[oldCount:])
+			testmesh.RequireNoError(t, drainNodes(t, nodes[oldCount:][:1], 0))
+		})
+	}
 }

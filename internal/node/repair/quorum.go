@@ -7,6 +7,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const (
@@ -27,6 +28,8 @@ type Quorum struct {
 	IsCutOff bool
 	// KnownNodeCount is the size of that mesh.
 	KnownNodeCount int
+	// ReportedNodeCount is KnownNodeCount in the weights of a crawl, which lists only live nodes.
+	ReportedNodeCount int
 	// PeakNodeCount is the largest size within placement.DeletionWindow, and at least KnownNodeCount.
 	PeakNodeCount int
 	// IsMinority is true while the node reaches no quorum of PeakNodeCount.
@@ -63,11 +66,14 @@ type MeshSize struct {
 	PeakTime  time.Time
 	// CutOffCount is the size of which the node has lost its quorum, or 0.
 	CutOffCount int
+	// KnownLimits and PeakLimits are the weights of KnownCount and PeakCount, or zero for the current ones.
+	KnownLimits, PeakLimits network.SubnetLimits
 }
 
 // RestoreMeshSize applies the GetMeshSize of the previous run. Call it before the first pass.
 func (r *Repairer) RestoreMeshSize(size MeshSize) {
 	r.restoredNodeCount = size.KnownCount
+	r.nodeCount.limits, r.deletionNodeCount.limits = size.KnownLimits, size.PeakLimits
 	r.deletionNodeCount.ObserveCount(size.PeakCount, size.PeakTime)
 	r.summary.Store(&Summary{Quorum: Quorum{cutOffNodeCount: size.CutOffCount}})
 }
@@ -77,17 +83,23 @@ func (r *Repairer) GetMeshSize() MeshSize {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	peakCount := r.deletionNodeCount.ObserveCount(0, time.Now())
-	return MeshSize{r.GetSummary().KnownNodeCount, peakCount, r.deletionNodeCount.GetPeakTime(), r.GetSummary().cutOffNodeCount}
+	return MeshSize{
+		KnownCount: r.nodeCount.GetPeak(), PeakCount: peakCount, PeakTime: r.deletionNodeCount.GetPeakTime(),
+		CutOffCount: r.GetSummary().cutOffNodeCount, KnownLimits: r.nodeCount.limits, PeakLimits: r.deletionNodeCount.limits,
+	}
 }
 
 // updateQuorum decides from the table whether the node is cut off, and returns
 // the number of nodes that it reaches. The caller holds the mutex.
 func (r *Repairer) updateQuorum(now time.Time) (reachedCount int) {
-	previous, reachedCount := r.GetSummary(), r.Table.EstimateStoringNodeCount(now)
-	updated := previous
-	updated.KnownNodeCount = r.nodeCount.ObserveCount(max(reachedCount, r.restoredNodeCount), now)
+	previous, census := r.GetSummary(), r.Table.TakeCensus(now)
+	updated, reachedCount := previous, census.NodeCount
+	r.nodeCount.ObserveCount(r.restoredNodeCount, now)
 	r.restoredNodeCount = 0
-	updated.PeakNodeCount = max(updated.KnownNodeCount, r.deletionNodeCount.ObserveCount(reachedCount, now))
+	updated.KnownNodeCount = r.nodeCount.observeCensus(census, now)
+	crawledCount, _ := census.CountWithin(census.LiveLimits, nil)
+	updated.ReportedNodeCount = updated.KnownNodeCount * crawledCount / reachedCount
+	updated.PeakNodeCount = max(updated.KnownNodeCount, r.deletionNodeCount.observeCensus(census, now))
 	updated.IsMinority = !placement.HasQuorum(reachedCount, updated.PeakNodeCount)
 	if previous.IsCutOff {
 		updated.IsCutOff = !placement.CanRegainQuorum(reachedCount, updated.KnownNodeCount)

@@ -98,7 +98,7 @@ type Repairer struct {
 	partners                     map[uint64]*partner // By position.
 	regions                      []*region           // The node's own neighborhood first.
 	remoteTables                 []remoteTable
-	nodeCount, deletionNodeCount placement.PeakCount
+	nodeCount, deletionNodeCount meshPeak
 	// restoredNodeCount is the KnownNodeCount of the previous run, until the first pass takes it.
 	restoredNodeCount int
 	handOffRadius     uint64
@@ -122,8 +122,8 @@ type Repairer struct {
 func New(node Node) *Repairer {
 	r := &Repairer{
 		Node: node, pacer: pacer{phase: rand.N(maxRepairPhase)}, pages: newPageList(node.Archive, time.Now()),
-		nodeCount: placement.PeakCount{Window: placement.PartitionWindow}, handOffRadius: placement.MaxRadius, offerLimit: maxConcurrentOffers,
-		deletionNodeCount: placement.PeakCount{Window: placement.DeletionWindow},
+		nodeCount: meshPeak{PeakCount: placement.PeakCount{Window: placement.PartitionWindow}}, handOffRadius: placement.MaxRadius, offerLimit: maxConcurrentOffers,
+		deletionNodeCount: meshPeak{PeakCount: placement.PeakCount{Window: placement.DeletionWindow}},
 		replans:           rate.NewLimiter(rate.Every(replanInterval), replanBurst), inquiries: rate.NewLimiter(rate.Every(inquiryInterval), network.SavedCopies),
 	}
 	if node.Archive.GetUsage().RecordCount > 0 {

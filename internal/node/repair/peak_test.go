@@ -1,0 +1,102 @@
+package repair
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// peakFixture is a table, and the peak that follows it.
+type peakFixture struct {
+	table     *routing.Table
+	peak      meshPeak
+	now       time.Time
+	hostCount byte
+}
+
+func newPeakFixture() *peakFixture {
+	return &peakFixture{
+		table: routing.NewTable(0, network.GetDefaultSubnetLimits()), now: time.Unix(1e9, 0),
+		peak: meshPeak{PeakCount: placement.PeakCount{Window: placement.DeletionWindow}},
+	}
+}
+
+// addHosts adds hosts with their own subnets, whose nodes answer with status.
+func (f *peakFixture) addHosts(hostCount int, nodesPerHost byte, status wire.Status) (contacts []wire.Contact) {
+	for range hostCount {
+		f.hostCount++
+		for index := range nodesPerHost {
+			contact := wire.NewContact([32]byte{f.hostCount, index}, netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, f.hostCount, 1}), 1+uint16(index)))
+			f.table.RecordAnswer(contact, status, f.now)
+			contacts = append(contacts, contact)
+		}
+	}
+	return contacts
+}
+
+// failProbes lets 20 minutes pass, so the table drops a peer at its second failure.
+func (f *peakFixture) failProbes(contacts []wire.Contact) {
+	f.now = f.now.Add(20 * time.Minute)
+	for _, contact := range contacts {
+		f.table.RecordFailure(contact, f.now)
+	}
+}
+
+func (f *peakFixture) requireQuorum(t *testing.T, expected bool) {
+	t.Helper()
+	census := f.table.TakeCensus(f.now)
+	if peak := f.peak.observeCensus(census, f.now); placement.HasQuorum(census.NodeCount, peak) != expected {
+		t.Fatalf("the count is %d of %d after %d hosts, expected a quorum: %t", census.NodeCount, peak, f.hostCount, expected)
+	}
+}
+
+var storingStatus = wire.Status{Radius: 1}
+
+func TestJoiningHostsEndNoQuorum(t *testing.T) {
+	for _, batchSize := range []int{1, 12, 60} {
+		f := newPeakFixture()
+		f.addHosts(8, 16, storingStatus)
+		for range 120 / batchSize {
+			f.requireQuorum(t, true)
+			f.addHosts(batchSize, 1, storingStatus)
+		}
+	}
+}
+
+func TestMinorityGainsNoWeightWhenItDropsTheMajority(t *testing.T) {
+	f := newPeakFixture()
+	f.addHosts(8, 5, storingStatus)
+	majority := f.addHosts(40, 1, storingStatus)
+	f.requireQuorum(t, true)
+	for range 2 {
+		f.failProbes(majority)
+		f.requireQuorum(t, false)
+	}
+}
+
+func TestDrainedPeerLowersPeakOnceAndOnlyWithQuorum(t *testing.T) {
+	f := newPeakFixture()
+	peers := f.addHosts(29, 1, storingStatus)
+	f.requireQuorum(t, true)
+	drainHost := func() []wire.Contact {
+		drained := f.addHosts(1, 16, wire.Status{Flags: wire.FlagLeaving})
+		f.failProbes(drained)
+		return drained
+	}
+	drained := drainHost()
+	f.failProbes(peers[:10])
+	for range 10 {
+		f.requireQuorum(t, true)
+	}
+	f.failProbes(peers[10:15])
+	for range 10 {
+		f.failProbes(drained)
+		drained = drainHost()
+		f.requireQuorum(t, false)
+	}
+}
