@@ -3,6 +3,8 @@ export class FetchClock {
   readonly startTime = performance.now();
   /** When the timeout last restarted. */
   progressTime = this.startTime;
+  /** When a query that this fetch can wait behind last finished. */
+  queueTime = -Infinity;
   /** By the index of the first segment: the size of a response when it last restarted the timeout. */
   readonly progressSizes = new Map<number, number>();
 }

@@ -16,6 +16,9 @@ const SPARE_COUNT = 2;
 const WIDE_PROBE_COUNT = 7;
 /** A query checks its result at every multiple of this time. A timer that is this late shows that the page was suspended. */
 const SUSPENSION_MS = 2000;
+/** If no peer has sent anything for `OUTAGE_MS`, a query sends a new request `LAST_ATTEMPT_MS` before its timeout. */
+const OUTAGE_MS = 2000;
+const LAST_ATTEMPT_MS = 800;
 
 /** One step of a fetch. */
 export interface TraceEvent {
@@ -88,6 +91,7 @@ export class Operation<T> {
   /** When the answer is expected: at the start, unless the query is a long poll. */
   readonly #dueTime: number;
   #suspendedMs = 0;
+  #lastAttemptTime = this.startTime;
   #failureReason = 'no node answered';
   #resume: (() => void) | undefined;
 
@@ -137,14 +141,21 @@ export class Operation<T> {
     if (result !== undefined) {
       if (this.query.isIntermediate?.(result)) return result;
       this.pool.budget.recordSuccess();
-      this.#restartTimeouts(now);
+      // The response may have been too short to count as progress, although other queries waited behind it.
+      for (const { clock } of this.pool.listFollowers(this.clock.startTime)) clock.queueTime = now;
       return result;
     }
     const isExhausted = this.pool.isExhausted(this.#rejected);
     if (isExhausted) this.#failureReason = `every known node is banned for forgery or sent a reply that cannot be verified: ${this.#failureReason}`;
-    const isTimedOut = now >= this.clock.progressTime + this.query.timeoutMs && !this.#isBehindVerification();
+    const isTimedOut = now >= this.#getTimeoutTime() && !this.#isBehindVerification();
     if (this.signal.aborted || isTimedOut || isExhausted) throw new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
     return undefined;
+  }
+
+  /** A query outlasts its timeout while those ahead of it keep finishing. */
+  #getTimeoutTime(): number {
+    const { timeoutMs } = this.query;
+    return Math.max(this.clock.progressTime + timeoutMs, this.clock.queueTime + Math.min(timeoutMs, SILENCE_TIMEOUT_MS));
   }
 
   #restartTimeouts(now: number): void {
@@ -190,14 +201,15 @@ export class Operation<T> {
     const checkTimes = [...this.attempts.values()].flatMap((attempt) =>
       [attempt.getDeadline(), attempt.getOverdueTime(), this.pool.downlink.streamCount > 0 ? now + this.pool.downlink.getHedgeDelayMs() : 0]);
     const peerTimes = this.pool.rankPeers().flatMap((peer) => [peer.probeDeadline ?? 0, peer.busyEndTime]);
-    const times = [this.#dueTime, this.#allowance.backoffEndTime, ...checkTimes, ...peerTimes].filter((time) => time > now);
-    const timeoutTime = this.clock.progressTime + this.query.timeoutMs;
+    const timeoutTime = this.#getTimeoutTime();
+    const times = [this.#dueTime, this.#allowance.backoffEndTime, timeoutTime - LAST_ATTEMPT_MS, ...checkTimes, ...peerTimes].filter((time) => time > now);
     return Math.min(this.#isBehindVerification() ? now + MIN_HEDGE_DELAY_MS : timeoutTime, now + SUSPENSION_MS - ((now - this.startTime) % SUSPENSION_MS), ...times);
   }
 
   #advanceRequests(now: number): void {
     this.pool.maintainSessions?.();
     this.#reviewAttempts(now);
+    this.#allowLastAttempt(now);
     const attempts = [...this.attempts.values()];
     const overdueCount = attempts.filter(({ isOverdue }) => isOverdue).length;
     const unansweredCount = this.#allowance.neededCount - this.#answerCount;
@@ -220,6 +232,14 @@ export class Operation<T> {
     if (missingCount > 0 && this.pool.rankPeers().length > this.attempts.size) this.#allowance.startBackoff(this.pool.downlink.getHedgeDelayMs(), now);
     const isUnmeasured = this.pool.rankPeers().every(({ roundTripMs }) => roundTripMs === undefined);
     if (now >= this.#dueTime && (missingCount > 0 || width === 1 || isUnmeasured)) this.#probeSpares(now);
+  }
+
+  /** An outage may have ended during a backoff or on a hung connection, either of which can outlast the timeout. */
+  #allowLastAttempt(now: number): void {
+    if (this.query.holdMs !== undefined || now < this.#getTimeoutTime() - LAST_ATTEMPT_MS || this.#isBehindVerification()) return;
+    if (now - Math.max(this.#lastAttemptTime, ...this.pool.rankPeers().map(({ lastReceiveTime }) => lastReceiveTime)) < OUTAGE_MS) return;
+    this.#lastAttemptTime = this.#allowance.backoffEndTime = now;
+    for (const attempt of this.attempts.values()) if (!attempt.peer.isLive(attempt.startTime)) this.#cancelAttempt(attempt);
   }
 
   /** Returns the candidates that may be asked now. Tokens are few, so an extra request waits for the probe of a peer that may be dead. */

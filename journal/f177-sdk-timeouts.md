@@ -1,0 +1,12 @@
+# F177: the SDK's timeout came late, or without a last request
+
+Found by looking in the SDK for the mistakes of F64 and F66, and reproduced with mock entry nodes.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A stalled fetch lasted 15 s instead of 10 | Any earlier query that finished restarted its whole timeout | Such a query keeps those behind it alive for only 4 s |
+| A fetch timed out a second after an outage had ended | A backoff of up to 2 s, or a hung connection, covered that second | After 2 s without a byte from any peer, a new request starts 0.8 s before the timeout |
+
+**Cost.** One more request for a fetch that fails in an outage. The last query of a queue has 4 s after its predecessor, where it had 10. A deadline in `signal` is unknown to the SDK, and gets no last request.
+
+**Tests.** sdk/js/test/timeout.test.ts.
