@@ -55,10 +55,14 @@ func (b *bridge) refreshMembership(ctx context.Context) error {
 		if err != nil {
 			warnings.Do(func() { b.Logger.Warn("crawl failed, retrying", "error", err) })
 		}
-		if err := errors.Join(b.sizeFile.saveSize(b.size), b.neededTiles.observeNodes(current.nodes)); err != nil {
+		tilesErr := b.neededTiles.observeNodes(current.nodes)
+		if err := errors.Join(b.sizeFile.saveSize(b.size), tilesErr); err != nil {
 			warnings.Do(func() { b.Logger.Warn("writing to the data directory failed, retrying", "error", err) })
 		}
-		b.membership.setValue(current)
+		// An offer to these nodes would make them skip tiles that a restart forgets.
+		if tilesErr == nil {
+			b.membership.setValue(current)
+		}
 		interval := max(minCrawlInterval, time.Duration(len(listed))*crawlIntervalPerNode)
 		for range blockedCrawlSpeedup {
 			timing.Sleep(ctx, interval/blockedCrawlSpeedup)

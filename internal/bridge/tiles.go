@@ -118,7 +118,7 @@ func (n *neededTiles) addSkipped(size uint64) {
 	}
 }
 
-// storeSkipped makes the file list the skipped tiles that are not saved.
+// storeSkipped makes the file list the skipped tiles that are not saved. It fails only if the file lacks one of them.
 func (n *neededTiles) storeSkipped() error {
 	if n.hasMeshSize {
 		n.addSkipped(n.meshSize)
@@ -127,10 +127,11 @@ func (n *neededTiles) storeSkipped() error {
 	if slices.Equal(indexes, n.storedIndexes) {
 		return nil
 	}
-	if err := writeDocument(n.path, tilesDocument{documentVersion, indexes}); err != nil {
+	if err := writeDocument(n.path, tilesDocument{documentVersion, indexes}); err == nil {
+		n.storedIndexes = indexes
+	} else if slices.ContainsFunc(indexes, func(index uint64) bool { return !slices.Contains(n.storedIndexes, index) }) {
 		return fmt.Errorf("save the skipped tiles: %w", err)
 	}
-	n.storedIndexes = indexes
 	return nil
 }
 

@@ -126,14 +126,17 @@ func (n *node) buildMaintenance() {
 		Sender: sender, GetStatus: n.GetStatus, LookUpPeers: n.lookUpPeers, Reject: n.penalties.newRejecter(reasonStorage),
 	})
 	n.controller = &handoff.Controller{Archive: n.archive, Repairer: n.repairer, Logger: n.logger, StartTime: n.startTime}
-	parts := tiles.Node{Network: n.config.Network, Archive: n.archive, Table: n.table, Logger: n.logger, Fetch: n.fetchPiece}
+	parts := tiles.Node{
+		Network: n.config.Network, Archive: n.archive, Table: n.table, Logger: n.logger, Fetch: n.fetchPiece,
+		Endpoint: n.endpoint, Sender: sender, LookUpPeers: n.lookUpPeers,
+	}
 	n.tileFollower = tiles.NewFollower(parts, n.isDraining)
 	n.nearCopies = nearcopy.New(nearcopy.Node{
 		Archive: n.archive, Table: n.table, Prober: n.prober, Logger: n.logger,
 		GetIndex: n.shards.GetIndex, GetStatus: n.GetStatus, HasSpareCapacity: n.hasSpareCapacity, Fetch: n.fetchPiece,
 	})
 	n.migrator = migration.New(n.archive, n.logger)
-	n.auditor = &tiles.Auditor{Node: parts, Endpoint: n.endpoint, Sender: sender, LookUpPeers: n.lookUpPeers}
+	n.auditor = &tiles.Auditor{Node: parts}
 }
 
 // startListeners starts to answer peers, browsers and metrics requests.

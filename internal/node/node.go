@@ -164,7 +164,7 @@ func Run(ctx context.Context, config Config) error {
 func Drain(ctx context.Context, config Config) error {
 	const joinTimeout = 30 * time.Second
 	return runNode(ctx, config, true, func(n *node) error {
-		if fill := n.archive.GetFill(); fill.Used <= fill.Capacity {
+		if fill := n.archive.GetFill(); fill.Used <= fill.Capacity && !n.tileFollower.HasExcessTiles() {
 			return nil
 		}
 		joinCtx, cancel := context.WithTimeout(n.ctx, joinTimeout)
@@ -173,7 +173,10 @@ func Drain(ctx context.Context, config Config) error {
 			return fmt.Errorf("nothing was handed off, because no other node answered: %w", joinCtx.Err())
 		}
 		n.startRepair()
-		return n.controller.Drain(n.ctx)
+		if err := n.controller.Drain(n.ctx); err != nil {
+			return err
+		}
+		return n.tileFollower.DrainTiles(n.ctx)
 	})
 }
 

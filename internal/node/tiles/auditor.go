@@ -9,14 +9,11 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
-	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
-	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // auditInterval is the mean time between the blocks that one node audits. At
@@ -26,10 +23,6 @@ const auditInterval = 10 * time.Minute
 // Auditor is a node's coverage audit.
 type Auditor struct {
 	Node
-	Endpoint *transport.Endpoint
-	Sender   *replication.Sender
-	// LookUpPeers returns up to count other nodes, closest to position first.
-	LookUpPeers func(ctx context.Context, position uint64, count int) []wire.Contact
 	// AuditedCount is the blocks that were checked, and MissingCount those of which no copy was found.
 	AuditedCount, MissingCount atomic.Uint64
 }
@@ -69,25 +62,5 @@ func (a *Auditor) AuditBlock(ctx context.Context, hash ledger.Hash) {
 		}
 		return
 	}
-	items := []replication.Item{replication.NewMemoryItem(block.BuildRecord(), record.GetCanonicalBlock(block.Block))}
-	subnets, copyCount := placement.SubnetCounter{Limits: a.Network.SubnetLimits}, 0
-	for _, peer := range a.LookUpPeers(ctx, content.BlockID(hash).Position(), placement.MaxOwnerRank) {
-		if copyCount == network.SavedCopies {
-			return
-		}
-		if subnets.HasRoom(peer.Address.Addr()) && a.ensureCopy(ctx, peer, items) {
-			subnets.Add(peer.Address.Addr())
-			copyCount++
-		}
-	}
-}
-
-// ensureCopy reports whether peer proves that it holds the one item, if need be after an offer.
-func (a *Auditor) ensureCopy(ctx context.Context, peer wire.Contact, items []replication.Item) bool {
-	result, err := replication.Challenge(ctx, a.Endpoint, peer, items)
-	isCovered := peer.Position^items[0].Describe().ID.Position() <= result.Status.Radius
-	if err == nil && result.Outcomes[0] == replication.OutcomeDeclined && isCovered {
-		result, err = a.Sender.Offer(ctx, peer, a.Archive.GetState(), items, true)
-	}
-	return err == nil && result.Outcomes[0] == replication.OutcomeConfirmed
+	a.ensureSaved(ctx, replication.NewMemoryItem(block.BuildRecord(), record.GetCanonicalBlock(block.Block)))
 }

@@ -19,10 +19,10 @@ import (
 // newTileHolder returns the auditor of a node that holds tile 0, and whose fetches return source.
 func newTileHolder(mesh *testmesh.Mesh, history *testmesh.Ledger, source *fetch.Result) *tiles.Auditor {
 	return &tiles.Auditor{
-		Endpoint: mesh.Requester.Endpoint, Sender: &mesh.Requester.Sender,
-		LookUpPeers: func(context.Context, uint64, int) []wire.Contact { return mesh.ListContacts() },
 		Node: tiles.Node{
-			Network: mesh.Config, Table: mesh.NewTable(mesh.ListContacts()...), Logger: slog.New(slog.DiscardHandler),
+			Endpoint: mesh.Requester.Endpoint, Sender: &mesh.Requester.Sender,
+			LookUpPeers: func(context.Context, uint64, int) []wire.Contact { return mesh.ListContacts() },
+			Network:     mesh.Config, Table: mesh.NewTable(mesh.ListContacts()...), Logger: slog.New(slog.DiscardHandler),
 			Archive: mesh.OpenArchive(store.MinCap, history.State, history.GetTile(0)),
 			Fetch: func(context.Context, fetch.Request) (*fetch.Result, error) {
 				if source == nil {

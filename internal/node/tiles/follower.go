@@ -19,6 +19,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -41,17 +42,21 @@ const (
 
 // Node is the parts of a node that a Follower and an Auditor work with.
 type Node struct {
-	Network *network.Config
-	Archive *replication.Archive
-	Table   *routing.Table
-	Logger  *slog.Logger
-	Fetch   func(context.Context, fetch.Request) (*fetch.Result, error)
+	Network  *network.Config
+	Archive  *replication.Archive
+	Table    *routing.Table
+	Logger   *slog.Logger
+	Fetch    func(context.Context, fetch.Request) (*fetch.Result, error)
+	Endpoint *transport.Endpoint
+	Sender   *replication.Sender
+	// LookUpPeers returns up to count other nodes, closest to position first.
+	LookUpPeers func(ctx context.Context, position uint64, count int) []wire.Contact
 }
 
 // Follower keeps a node's records in step with the commitment.
 type Follower struct {
 	Node
-	// isDraining keeps the node from storing new tiles.
+	// isDraining keeps the node from storing new tiles, and from releasing retained ones.
 	isDraining bool
 	wakeups    chan struct{}
 	warnings   rate.Sometimes
@@ -62,7 +67,8 @@ type Follower struct {
 	checkedTileCount uint64
 	// unstored has the retained tiles that the node has owned and could not store. It keeps
 	// them when closer nodes join, because those get an old tile only by repair.
-	unstored map[uint64]bool
+	unstored         map[uint64]bool
+	handOffRetryTime time.Time
 }
 
 // tileVersion changes whenever the full tiles of a state do.
@@ -74,6 +80,9 @@ type tileVersion struct {
 // NewFollower returns the follower of a node whose stored state is loaded.
 func NewFollower(parts Node, isDraining bool) *Follower {
 	f := &Follower{Node: parts, isDraining: isDraining, unstored: map[uint64]bool{}, wakeups: make(chan struct{}, 1), warnings: rate.Sometimes{Interval: warningInterval}}
+	for _, tile := range f.listOldTiles() {
+		f.unstored[tile.Index] = true // The previous run may have owned it.
+	}
 	f.ObserveState()
 	return f
 }
@@ -121,21 +130,27 @@ func (f *Follower) runPass(ctx context.Context) bool {
 		f.fetchTiles(ctx, missingIndexes)
 		unproven, missingIndexes = f.Archive.ReviewProofs()
 	}
-	f.releaseTiles(unproven)
+	if !f.isDraining {
+		f.releaseTiles(unproven)
+	}
 	if err := errors.Join(f.completeProofs(unproven), f.Archive.Keeper.PersistTiles()); err != nil {
 		f.warnings.Do(func() { f.Logger.Warn("storing block proofs failed; serving them from memory", "error", err) })
 	}
+	f.handOffUncoveredTile(ctx)
 	return len(missingIndexes) == 0
 }
 
 // storeOwnedTiles stores the new and the retained tiles of which the node is an owner, in
 // case no bridge publishes them. Archive.WriteRecords retains those that it cannot store.
 func (f *Follower) storeOwnedTiles() {
+	if f.isDraining {
+		return
+	}
 	state := f.Archive.GetState()
 	var tiles []*record.Record
 	for _, retained := range f.Archive.Keeper.ListRetainedTiles() {
 		isChecked := retained.Index < f.checkedTileCount || retained.Index*commitment.TileSize < state.FirstRecentNumber()
-		if f.unstored[retained.Index] || isChecked && f.isOwnedAndMissing(retained.ID) {
+		if f.unstored[retained.Index] && !f.Archive.Has(retained.ID) || isChecked && f.isOwnedAndMissing(retained.ID) {
 			tiles = append(tiles, record.FromTile(retained.Index, retained.Hashes))
 		}
 	}
@@ -152,7 +167,7 @@ func (f *Follower) storeOwnedTiles() {
 }
 
 func (f *Follower) isOwnedAndMissing(id content.ID) bool {
-	if f.isDraining || !f.Archive.Covers(id.Position()) || f.Archive.Has(id) {
+	if !f.Archive.Covers(id.Position()) || f.Archive.Has(id) {
 		return false
 	}
 	targetCopies := f.Network.ComputeTargetCopies(f.Archive.GetState().Version().Size)
@@ -192,10 +207,14 @@ func (f *Follower) readTile(ctx context.Context, index uint64) ([]commitment.Has
 	return tile.TileHashes, nil
 }
 
+func (f *Follower) countSpareTiles() int64 {
+	return min(f.Archive.GetUsage().CapBytes/capBytesPerSpareTile, maxSpareTileCount)
+}
+
 // releaseTiles keeps the tiles of unproven, and the oldest others that peers or readers can need.
 // The oldest matter, because a mesh that is full saves no later blocks.
 func (f *Follower) releaseTiles(unproven map[uint64][]store.Entry) {
-	spareCount := min(f.Archive.GetUsage().CapBytes/capBytesPerSpareTile, maxSpareTileCount)
+	spareCount := f.countSpareTiles()
 	for _, tile := range f.Archive.Keeper.ListRetainedTiles() {
 		switch {
 		case len(unproven[tile.Index]) > 0:

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 func TestFormerOwnerStoresTileThatItHadNoRoomFor(t *testing.T) {
@@ -36,5 +37,18 @@ func TestFormerOwnerStoresTileThatItHadNoRoomFor(t *testing.T) {
 		testmesh.RequireEqual(t, "tile is in the full store", archive.Has(id), false)
 		testmesh.RequireNoError(t, archive.Discard(filler.ID))
 		testmesh.WaitUntil(t, time.Minute, "the tile is stored", func() bool { return archive.Has(id) })
+	})
+}
+
+func TestUnstoredTileOutsideTheRadiusIsHandedOff(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		history := testmesh.NewLedger(t, mesh.Signers, testmesh.LongLedgerSize, 0, 0)
+		parts := newTileHolder(mesh, history, nil).Node
+		parts.Archive = mesh.OpenArchive(store.MinCap, history.State)
+		testmesh.RequireNoError(t, parts.Archive.SetRadius(1))
+		parts.Archive.Keeper.RetainTile(0, history.Hashes[:commitment.TileSize])
+		nodes := mesh.StartNodes(network.SavedCopies, nil)
+		go tiles.NewFollower(parts, false).Run(t.Context())
+		testmesh.WaitUntil(t, time.Minute, "the tile is saved", func() bool { return testmesh.CountCopies(nodes, history.GetTile(0))[0] == network.SavedCopies })
 	})
 }
