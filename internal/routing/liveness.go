@@ -130,7 +130,7 @@ func (t *Table) RecordFailure(contact wire.Contact, now time.Time) (wasLive bool
 	}
 	// If nobody answers, the node's own link is down, and it keeps its table.
 	if now.Sub(peer.DownSince) >= removalDelay && countUsable(t.peers, now) > 0 {
-		t.removePeer(peer)
+		t.dropPeer(peer)
 	}
 	return wasLive
 }

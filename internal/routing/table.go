@@ -84,6 +84,8 @@ type Table struct {
 	localDepth, depth       int
 	density                 densityState
 	generation, changeCount uint64
+	// dropped are the latest peers that were removed for their downtime, oldest first.
+	dropped []wire.Contact
 	// countLimits are the weights of the latest markSurplus.
 	countLimits network.SubnetLimits
 	// nearLimit is the result of computeNearLimit at the latest UpdateDensity that followed a new round trip.

@@ -256,3 +256,16 @@ func TestDrainedNodesLeaveMeshSize(t *testing.T) {
 		})
 	}
 }
+
+func TestSidesMergeAfterLongPartition(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
+		time.Sleep(30 * time.Second)
+		mesh.PartitionNodes(nodes[:minoritySize])
+		time.Sleep(2 * placement.PartitionWindow)
+		mesh.PartitionNodes(nil)
+		testmesh.WaitUntil(t, time.Minute, "every node counts the whole mesh", func() bool {
+			return !slices.ContainsFunc(nodes, func(asked *testmesh.Node) bool { return asked.FetchStatus().KnownNodeCount < meshSize })
+		})
+	})
+}
