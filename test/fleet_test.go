@@ -51,16 +51,34 @@ func TestFleetAvoidsMetricsAddressOfAnotherFleet(t *testing.T) {
 	}
 }
 
-func TestRefusedFleetStartKeepsStoredFlags(t *testing.T) {
-	t.Parallel()
+func initSingleNodeFleet(t *testing.T) *harness.Devnet {
 	reservation := listenOnStaticPort(t)
-	defer reservation.Close()
+	t.Cleanup(func() { reservation.Close() })
 	port := netip.MustParseAddrPort(reservation.Addr().String()).Port()
 	networkFile := strings.TrimSpace(harness.MustRun(t, "network", "init", "--dir", t.TempDir()).Stdout)
 	fleet := harness.CreateDevnet(t)
 	identity := harness.MustRun(t, "fleet", "init", "--dir", fleet.Directory, "--network", networkFile,
 		"--nodes", "1", "--listen-ip", "127.0.0.1", "--first-port", fmt.Sprint(port)).Stdout
 	harness.MustRun(t, "network", "add-bootnodes", "--network", networkFile, strings.TrimSpace(identity))
+	return fleet
+}
+
+func TestFleetPassesExpectedNodesForOneStart(t *testing.T) {
+	t.Parallel()
+	fleet := initSingleNodeFleet(t)
+	for _, flags := range [][]string{{"--expected-nodes", "12"}, nil} {
+		harness.MustRun(t, append([]string{"fleet", "up", "--dir", fleet.Directory}, flags...)...)
+		argv, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", fleet.LoadManifest(t).Processes[0].PID))
+		if err != nil || strings.Contains(string(argv), "--expected-nodes\x0012") != (flags != nil) {
+			t.Errorf("with flags %q, the node's argv is %q with error %v", flags, argv, err)
+		}
+		harness.MustRun(t, "fleet", "down", "--dir", fleet.Directory)
+	}
+}
+
+func TestRefusedFleetStartKeepsStoredFlags(t *testing.T) {
+	t.Parallel()
+	fleet := initSingleNodeFleet(t)
 	harness.MustRun(t, "fleet", "up", "--dir", fleet.Directory)
 	readSettings := func() string {
 		data, err := os.ReadFile(filepath.Join(fleet.Directory, "settings.json"))

@@ -30,6 +30,9 @@ func addGroupFlags(command *cobra.Command, kind string) *devnet.Options {
 	flags.IntVar(&options.NodeCount, "nodes", devnet.DefaultNodeCount, "run `N` nodes")
 	flags.Var(units.SizeRange{Min: &options.MinCap, Max: &options.MaxCap}, "cap", "range from which each node's disk cap is drawn, or one size")
 	flags.Var((*units.Rate)(&options.UploadLimit), "upload-limit", "upload limit of each node, such as 20Mbit or none")
+	if command.Name() == "up" {
+		addExpectedNodesFlag(command, &options.ExpectedNodeCount)
+	}
 	return options
 }
 
@@ -56,7 +59,7 @@ func completeGroupOptions(command *cobra.Command, options *devnet.Options, confi
 	if err := options.Validate(); err != nil {
 		return usageError{err}
 	}
-	return nil
+	return checkExpectedNodes(command, options.ExpectedNodeCount)
 }
 
 // replaceDefaults calls overwrite, which assigns to the variables behind flags,

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 )
@@ -35,6 +36,8 @@ type launcher struct {
 	children []*child
 	progress io.Writer
 	failures *nodeFailures
+	// expectedNodeCount is Options.ExpectedNodeCount. It applies to one start, so the manifest omits it.
+	expectedNodeCount int
 }
 
 // start starts each of processes that has the given role and no PID, and sets
@@ -48,7 +51,7 @@ func (l *launcher) start(ctx context.Context, processes []Process, role string) 
 			return nil
 		}
 		reporter.Do(func() { fmt.Fprintf(l.progress, "starting %s\n", process.Name()) })
-		if started[index], err = startChild(*process); err != nil {
+		if started[index], err = l.startChild(*process); err != nil {
 			return l.failures.isolateError(process.Name(), fmt.Errorf("start %s: %w", process.Name(), err))
 		}
 		process.PID = started[index].PID
@@ -60,7 +63,7 @@ func (l *launcher) start(ctx context.Context, processes []Process, role string) 
 	return err
 }
 
-func startChild(process Process) (*child, error) {
+func (l *launcher) startChild(process Process) (*child, error) {
 	if err := os.MkdirAll(filepath.Dir(process.LogFile), 0o755); err != nil {
 		return nil, err
 	}
@@ -74,6 +77,9 @@ func startChild(process Process) (*child, error) {
 		return nil, err
 	}
 	command := exec.Command(process.Argv[0], process.Argv[1:]...)
+	if l.expectedNodeCount > 0 && (process.Role == RoleNode || process.Role == RoleBridge) {
+		command.Args = append(command.Args, "--expected-nodes", strconv.Itoa(l.expectedNodeCount))
+	}
 	command.Stdout, command.Stderr = logFile, logFile
 	if process.Role == RoleNode {
 		// The node command sets this too, but only after the runtime has allocated for every core.

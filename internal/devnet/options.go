@@ -68,6 +68,8 @@ type Options struct {
 	// Fleet, if set, makes the group a fleet: only nodes, of an existing network.
 	Fleet *FleetOptions `json:"fleet,omitempty"`
 
+	// ExpectedNodeCount, unless it is 0, is the --expected-nodes of the nodes and the bridge that Up starts.
+	ExpectedNodeCount int `json:"-"`
 	// ChainConfig, if set, is written to the network file.
 	ChainConfig json.RawMessage `json:"-"`
 	// ConfigureNetwork edits the network file before it is first saved.

@@ -46,7 +46,7 @@ func prepareGroup(ctx context.Context, options Options, isStart bool) (*group, e
 	if err := stored.adoptOptions(options); err != nil {
 		return nil, err
 	}
-	g := &group{settings: stored, launcher: launcher{progress: stored.Options.Progress}}
+	g := &group{settings: stored, launcher: launcher{progress: stored.Options.Progress, expectedNodeCount: options.ExpectedNodeCount}}
 	if g.runningPIDs, err = FindRunning(options.Directory); err != nil {
 		return nil, err
 	}
