@@ -64,7 +64,7 @@ func (f *fallback) initialize(lifetime context.Context, entryURLs []string, http
 		f.ownHTTPClient = httpClient
 	}
 	f.entries, f.bulkFetches = gatewayclient.NewPool(entryURLs, httpClient), semaphore.NewWeighted(maxBulkFetchCount)
-	f.trials = semaphore.NewWeighted(maxTrialCount)
+	f.trials, f.entries.ProbesFirst = semaphore.NewWeighted(maxTrialCount), true
 }
 
 func (f *fallback) countReceivedBytes() uint64 {

@@ -24,6 +24,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -272,7 +273,7 @@ func TestLongTransferOverHTTPSSurvivesAPause(t *testing.T) {
 }
 
 func TestStalledFetchesHoldFewConnections(t *testing.T) {
-	for fetchCount, limits := range map[int][2]int64{1: {5, 1}, 200: {12, 8}} {
+	for fetchCount, limits := range map[int][2]int64{1: {2, 1}, 200: {2, 2}} {
 		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 			entries := startEntryNodes(t, mesh)
 			entries.isUDPBlocked.Store(true)
@@ -299,6 +300,28 @@ func TestStalledFetchesHoldFewConnections(t *testing.T) {
 					t.Errorf("%d fetches have %d open requests after %d s, expected at most %d", fetchCount, count, second, limit)
 				}
 			}
+		})
+	}
+}
+
+func TestFirstFetchOverHTTPSOutlastsSlowHandshakes(t *testing.T) {
+	for _, handshakeTime := range []time.Duration{1500 * time.Millisecond, 3500 * time.Millisecond} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			entries := startEntryNodes(t, mesh)
+			entries.isUDPBlocked.Store(true)
+			mesh.Config.EntryURLs = nil
+			for index := range 12 {
+				mesh.Config.EntryURLs = append(mesh.Config.EntryURLs, fmt.Sprint("http://10.9.1.", index))
+			}
+			var connectedHosts sync.Map
+			entries.options.HTTPClient.Transport = transportFunction(func(request *http.Request) (*http.Response, error) {
+				if _, isConnected := connectedHosts.Load(request.URL.Host); !isConnected && !timing.Sleep(request.Context(), handshakeTime) {
+					return nil, request.Context().Err()
+				}
+				connectedHosts.Store(request.URL.Host, true)
+				return entries.RoundTrip(request)
+			})
+			testmesh.RequireNoError(t, fetchHeader(t, entries.newClient(t, mesh), 0))
 		})
 	}
 }

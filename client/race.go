@@ -289,10 +289,12 @@ func (r *race) hasFailed(now time.Time) bool {
 	case errors.Is(r.udp.err, ErrLocalNetwork):
 		return r.https.fetchPiece == nil || r.https.err != nil || r.https.cancel != nil && r.client.finder.Entries.IsUnreachable(r.https.startTime)
 	case r.udp.err != nil:
-		// A transfer has its own timeout, which a pause must not shorten.
-		return r.https.cancel == nil || !r.https.isLive(now) && r.https.receivedCount < r.https.initialCount+minTransferSize
+		// A transfer has its own timeout, which a pause must not shorten. A shorter reply may be waiting for witnesses.
+		return r.https.cancel == nil || now.Sub(r.https.lastReceipt) >= retry.OutageTime && r.https.receivedCount < r.https.initialCount+minTransferSize
 	default:
-		return r.https.err != nil && (r.udp.cancel == nil || !r.isUDPLive(now))
+		// A route that started earlier and is still running has had its timeout extended.
+		isExtended := r.udp.startTime.Before(r.https.startTime) && now.Sub(r.datagrams.lastReceipt) < retry.OutageTime
+		return r.https.err != nil && (r.udp.cancel == nil || !r.isUDPLive(now) && !isExtended)
 	}
 }
 

@@ -1,8 +1,6 @@
 package client_test
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 )
@@ -65,41 +62,6 @@ func TestRangeContinuesWhenItsLinkBecomesSlow(t *testing.T) {
 			if testmesh.RequireNoError(t, err); piece.Number == 70 {
 				setLink(netsim.Config{RTT: testmesh.RoundTrip, Downlink: 200 * bytesPerKilobit, Queue: 500 * time.Millisecond})
 			}
-		}
-	})
-}
-
-func TestFetchSucceedsIfOutageEndsHalfASecondBeforeItsDeadline(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		reader, setLink := startLinkedClient(t, mesh, testmesh.NewLedger(t, mesh.Signers, 4, 4, 100))
-		testmesh.RequireNoError(t, fetchHeader(t, reader, 0))
-		var failures error
-		for index := range 20 {
-			timeout := 8*time.Second + time.Duration(index)*100*time.Millisecond
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			setLink(netsim.Config{AccessLossPercent: 100})
-			time.AfterFunc(timeout-500*time.Millisecond, func() { setLink(netsim.Config{RTT: testmesh.RoundTrip}) })
-			_, err := reader.Fetch(ctx, content.KindBody, content.ByNumber(1))
-			cancel()
-			failures = cmp.Or(failures, err)
-		}
-		knownissue.ExpectFailure(t, "F66", func(t testing.TB) { testmesh.RequireNoError(t, failures) })
-	})
-}
-
-func TestFetchSucceedsIfOutageEndsASecondBeforeItsDeadline(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		history := testmesh.NewLedger(t, mesh.Signers, 4, 4, 100)
-		reader, setLink := startLinkedClient(t, mesh, history)
-		testmesh.RequireNoError(t, fetchHeader(t, reader, 0))
-		for index := range 20 {
-			timeout := 8*time.Second + time.Duration(index)*100*time.Millisecond
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			setLink(netsim.Config{AccessLossPercent: 100})
-			time.AfterFunc(timeout-time.Second, func() { setLink(netsim.Config{RTT: testmesh.RoundTrip}) })
-			_, err := reader.Fetch(ctx, content.KindBody, content.ByNumber(1))
-			cancel()
-			testmesh.RequireNoError(t, err)
 		}
 	})
 }

@@ -8,6 +8,10 @@
 
 **Fix.** While no entry node answers, one wave of probes is open, and after 2 s one connection. Witnesses are asked only after a valid reply, and after an outage first over UDP; without that, the count peaked at 3.5 per fetch when the nodes resumed. A request that gives up after a second without a connection ends its handshake. The cost: if the first 4 entry nodes are all silent, the others are tried one at a time, from the fourth second on.
 
-**Test.** `TestStalledFetchesHoldFewConnections`, `TestHandshakeEndsWithItsRequestOrItsClient`.
+**That was not enough.** A stalled fetch held 2.8 descriptors, where it had held 7.7, but the peak as the nodes resumed was 2.9, 3.0 and 3.5, against a limit of 3. Sending no request before one of 4 probes had answered gave 3.0 and 3.2. A goroutine dump showed two probes per fetch, a third of them still connecting: each fetch opened a connection per second, and a probe that timed out after 1 s had been silent for just under the second that ends its handshake.
 
-**Result.** On a host with a load average of 50 to 100, a stalled fetch holds 2.8 descriptors, where it held 7.7. As the nodes resume, the peak was 2.9 and 3.5 in two runs, against the limit of 3 in the script. `scenario recovery` has not been run on it.
+**Second fix.** A new client has at most two connections until an entry node answers. It probes two for 1 s, two others for 2 s, and then one at a time for 4 s. The request reuses the first connection that answers, so paused entry nodes also collect few lookups.
+
+**Cost.** The first fetch over HTTPS takes a round trip more, and a second more if both of the first entry nodes are silent, which is 9% of the time while 30% are.
+
+**Tests.** `TestStalledFetchesHoldFewConnections`, `TestFirstFetchOverHTTPSOutlastsSlowHandshakes`, `TestHandshakeEndsWithItsRequestOrItsClient`.

@@ -8,6 +8,10 @@
 
 **Fix.** One chain of clock readings covers the whole fetch. After silent rounds, one starts 0.8 s before the deadline, even if the first answers since were "busy" or had no referral, as those of restarted nodes are. That costs a few requests. The first answer makes silent peers eligible again.
 
-**Test.** `TestFetchSucceedsIfOutageEndsASecondBeforeItsDeadline`. The suspension has no test in the project: the virtual clock cannot stop a goroutine between two statements.
+**That was not enough.** The script of the outage still failed 1, 53 and 19 of about 3,000 fetches. In the traces, restarted nodes took 0.7 to 2.3 s to answer, so fetches timed out in the middle of their recovery. Others skipped the last round, because they were waiting for a hedge. HTTPS had no last round at all.
 
-**Result.** The script of the outage still failed 1 of 2,967 and 53 of 3,109 fetches, on a host with a load average of 65 or more. In the first, restarted nodes left the last four requests unanswered for 0.7 s. The second was not traced.
+**Second fix.** The first valid reply after 5 s of silence leaves a fetch under the default timeout at least 5 s. A second last round starts 0.4 s before the deadline, and no hedge delays either. With 3 requests in both together, 1 of 5,840 fetches still failed, so each has 3. Two of those are saved at the start: a client that has had answers before stops hedging after 9 silent requests instead of 11. Over HTTPS, a silent query replaces its connection 0.8 s before the deadline, and has the same extension.
+
+**Cost.** A fetch that fails after an outage can last 15 s. One that gets no answer sends one more request, or three if its client is new.
+
+**Tests.** `TestFetchSucceedsIfOutageEndsASecondBeforeItsDeadline`, `TestFetchSucceedsIfOutageEndsHalfASecondBeforeItsDeadline`, `TestFirstAnswerAfterAnOutageExtendsTheDefaultTimeout`, `TestFetchOverHTTPSSucceedsIfOutageEndsASecondBeforeItsDeadline`. The suspension has no test in the project: the virtual clock cannot stop a goroutine between two statements.

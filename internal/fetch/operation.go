@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/lookup"
+	"github.com/nuvola-mesh/nuvola/internal/retry"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transfer"
@@ -45,6 +46,9 @@ type operation struct {
 	// progressTime is when receivedSize must next have grown beyond checkedSize, or zero.
 	progressTime time.Time
 	checkedSize  int64
+	// answerTime is that of the latest valid reply, or zero.
+	answerTime   time.Time
+	hasMetOutage bool
 
 	// Either of result and err ends the fetch.
 	result *Result
@@ -118,6 +122,14 @@ func (o *operation) checkProgress() {
 		o.abortFetch(context.DeadlineExceeded)
 	}
 	o.progressTime, o.checkedSize = time.Now().Add(o.request.ProgressTimeout), receivedSize
+}
+
+// recordAnswer extends the timeout if a valid reply ends the first outage of the fetch.
+func (o *operation) recordAnswer(now time.Time) {
+	if end := now.Add(retry.OutageTime); !o.hasMetOutage && now.Sub(cmp.Or(o.answerTime, o.start)) >= retry.OutageTime && !o.progressTime.IsZero() && o.progressTime.Before(end) {
+		o.hasMetOutage, o.progressTime = true, end
+	}
+	o.answerTime = now
 }
 
 func (o *operation) abortFetch(cause error) {
@@ -198,6 +210,7 @@ func (o *operation) handleReply(received *exchange) {
 		o.stepLookup(lookup.Discarded{Query: received.query})
 		return
 	}
+	o.recordAnswer(time.Now())
 	o.traceStep(peer, cmp.Or(availabilitySteps[reply.Availability], StepReferred), nil)
 	if reply.UnixTime > 0 && !o.request.HasCurrentCheckpoint && o.request.Purpose != wire.PurposeCache {
 		o.fetcher.ObserveClock(time.Now(), peer.Address.Addr().String(), time.Unix(int64(min(reply.UnixTime, math.MaxUint32)), 0))

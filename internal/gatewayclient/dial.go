@@ -12,6 +12,9 @@ import (
 // A pooled connection that carries no response for maxReusedSilence may have been broken by a change of address.
 const maxReusedSilence = silenceTimeout - time.Second
 
+// maxHandshakeSilence is just below the timeout of a probe, whose clock starts before that of its request.
+const maxHandshakeSilence = initialTimeout * 3 / 4
+
 // handshakeKey is the context key of a channel that is closed when a request abandons its
 // handshake. Package http passes a request's values to the dialer, but not its cancellation.
 type handshakeKey struct{}
@@ -59,7 +62,7 @@ func sendHTTPRequest(client *http.Client, request *http.Request) (*http.Response
 	})
 	startTime := time.Now()
 	response, err := client.Do(request.WithContext(ctx))
-	if info, silence := obtained.Load(), time.Since(startTime); err != nil && info == nil && silence >= initialTimeout {
+	if info, silence := obtained.Load(), time.Since(startTime); err != nil && info == nil && silence >= maxHandshakeSilence {
 		close(abandoned)
 	} else if err != nil && info != nil && info.Reused && silence >= maxReusedSilence {
 		client.CloseIdleConnections()

@@ -33,6 +33,10 @@ type Pool struct {
 	// WideProbeCount spare peers are probed if no distance is known. The default is below the SDK's,
 	// because native clients also fall back during an overload, and each probe opens a connection.
 	WideProbeCount int
+	// ProbesFirst makes the request to a peer of unknown distance wait for a probe, and reuse its connection. That costs
+	// a round trip, and leaves no lookups queued at the entry nodes of a mesh that is paused or overloaded.
+	// Such probes run in pairs, and a late pair is replaced by one with twice the timeout.
+	ProbesFirst bool
 
 	mutex       sync.Mutex
 	peers       []*Peer
@@ -42,6 +46,8 @@ type Pool struct {
 	budget      retry.Budget
 	// promptStartTime is the latest start of a query that has finished within maxDeferral.
 	promptStartTime time.Time
+	// lateProbeCount probes have been canceled since the last answer to one.
+	lateProbeCount int
 	// changed is closed and replaced when a session is added, a probe ends or a response begins.
 	changed chan struct{}
 }
@@ -147,7 +153,9 @@ func (p *Pool) ProbePeer(ctx context.Context, peer *Peer) {
 // probePeer requires p.mutex. A probe tells a dead peer from one that is fetching.
 func (p *Pool) probePeer(ctx context.Context, peer *Peer, startTime time.Time) {
 	if now := time.Now(); !peer.isProbed() && !peer.isLive(startTime) {
-		peer.probeDeadline = now.Add(peer.getTimeout(now))
+		if peer.probeDeadline = now.Add(peer.getTimeout(now)); p.ProbesFirst && peer.roundTrip == 0 {
+			peer.probeDeadline = now.Add(initialTimeout << min(p.lateProbeCount/spareCount, maxProbeDoublings))
+		}
 		parent := cmp.Or(p.Lifetime, ctx)
 		ctx, cancel := context.WithTimeout(parent, silenceTimeout)
 		peer.cancelProbe = cancel
@@ -169,7 +177,7 @@ func (p *Pool) runProbe(parent, ctx context.Context, peer *Peer, startTime time.
 	isLive := false
 	p.update(func() {
 		if now := time.Now(); err == nil {
-			peer.lastReceived = now
+			peer.lastReceived, p.lateProbeCount = now, 0
 			peer.recordRoundTrip(scaleDuration(now.Sub(startTime), 1/roundTripCount))
 		} else if parent.Err() == nil || peer.isSilent(now) && !peer.isLive(startTime) {
 			peer.recordFailure()

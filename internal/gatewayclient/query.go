@@ -85,6 +85,8 @@ type operation struct {
 	lastErr                             error
 	// queueDeadline follows the latest end of a query that this one can wait behind.
 	queueDeadline time.Time
+	// receivedAt is when any peer last sent something, or startedAt. The others are zero before an outage.
+	receivedAt, lastAttemptTime, outageDeadline time.Time
 	// hasStalled keeps the query to one probe after the peers have returned, when all clients press on them.
 	hasStalled bool
 }
@@ -95,9 +97,10 @@ type operation struct {
 func (p *Pool) RunQuery(ctx context.Context, query Query) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	startTime := time.Now()
 	o := &operation{
 		Query: query, pool: p, attempts: map[*Peer]*attempt{}, histories: map[*Peer]*peerHistory{}, progressSizes: map[int]int64{},
-		completed: make(chan *attempt), startedAt: time.Now(), progressedAt: time.Now(),
+		completed: make(chan *attempt), startedAt: startTime, progressedAt: startTime, receivedAt: startTime,
 		neededCount: 1, freeCount: 1, allowance: retry.Allowance{Budget: cmp.Or(query.Budget, &p.budget)}, lastErr: errors.New("no node answered"),
 	}
 	if query.NeedsWitnesses {
@@ -115,11 +118,12 @@ func (p *Pool) RunQuery(ctx context.Context, query Query) error {
 		p.mutex.Lock()
 		now := time.Now()
 		if o.reviewAttempts(ctx, now); o.ProgressTimeout == 0 || now.Before(o.getProgressDeadline()) {
+			o.startLastAttempt(ctx, now)
 			o.advanceRequests(ctx, now)
 		} else {
 			cancel()
 		}
-		changed, checkTime := p.changed, o.findNextCheckTime(now)
+		changed, checkTime := p.changed, o.findNextCheckTime(ctx, now)
 		p.mutex.Unlock()
 		select {
 		case finished := <-o.completed:
@@ -150,9 +154,9 @@ func (o *operation) recordWitness(latency time.Duration) {
 	}
 }
 
-func (o *operation) findNextCheckTime(now time.Time) time.Time {
+func (o *operation) findNextCheckTime(ctx context.Context, now time.Time) time.Time {
 	// Arriving responses change these times, and race each other.
-	times := []time.Time{now.Add(o.pool.downlink.getHedgeDelay()), o.backoffEnd, o.startedAt.Add(stallTimeout), o.getProgressDeadline()}
+	times := []time.Time{now.Add(o.pool.downlink.getHedgeDelay()), o.backoffEnd, o.startedAt.Add(stallTimeout), o.getProgressDeadline(), o.findLastAttemptTime(ctx, now)}
 	for peer := range o.histories {
 		times = append(times, peer.probeDeadline, peer.busyUntil)
 	}
@@ -164,12 +168,16 @@ func (o *operation) findNextCheckTime(now time.Time) time.Time {
 
 func (o *operation) listCandidates(now time.Time) []*Peer {
 	return slices.DeleteFunc(o.pool.rankPeers(now), func(peer *Peer) bool {
-		return o.getHistory(peer).wasAsked || o.getHistory(peer).isExcluded || o.attempts[peer] != nil || now.Before(peer.busyUntil)
+		return o.getHistory(peer).wasAsked || !o.canAsk(peer, now)
 	})
 }
 
+func (o *operation) canAsk(peer *Peer, now time.Time) bool {
+	return !o.getHistory(peer).isExcluded && o.attempts[peer] == nil && !now.Before(peer.busyUntil)
+}
+
 func (o *operation) reviewAttempts(ctx context.Context, now time.Time) {
-	if o.isStalled(now) {
+	if o.observeReceipts(now); o.isStalled(now) {
 		o.hasStalled = true
 		o.cancelLateProbes(now)
 	}
@@ -228,7 +236,7 @@ func (o *operation) selectPeers(isHedge bool, now time.Time) []*Peer {
 	live := slices.DeleteFunc(slices.Clone(candidates), func(peer *Peer) bool { return peer.isSilent(now) || !peer.isLive(o.startedAt) })
 	awaitsProbe := slices.ContainsFunc(candidates, func(peer *Peer) bool { return !o.getHistory(peer).wasProbed || peer.isProbed() })
 	// While one request tries a peer of unknown distance, concurrent ones wait for the probes. Otherwise most would be sent twice.
-	mustWait := slices.ContainsFunc(candidates, func(peer *Peer) bool { return peer.activeCount > 0 }) && candidates[0].roundTrip == 0
+	mustWait := slices.ContainsFunc(candidates, func(peer *Peer) bool { return peer.activeCount > 0 || o.pool.ProbesFirst }) && candidates[0].roundTrip == 0
 	if o.freeCount > 0 && !isHedge && !mustWait && !o.isStalled(now) || len(live) == 0 && !awaitsProbe {
 		return candidates
 	}
@@ -245,7 +253,7 @@ func (o *operation) probeSpares(ctx context.Context, now time.Time) {
 	}
 	spares = slices.DeleteFunc(spares, func(peer *Peer) bool { return o.getHistory(peer).wasProbed })
 	count := spareCount
-	if len(spares) > 0 && spares[0].roundTrip == 0 {
+	if len(spares) > 0 && spares[0].roundTrip == 0 && !o.pool.ProbesFirst {
 		count = o.pool.WideProbeCount
 	}
 	for _, peer := range spares[:min(count, len(spares))] {

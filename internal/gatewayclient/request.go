@@ -105,11 +105,11 @@ func (o *operation) deferQueuedTimeouts(now time.Time) {
 
 // getProgressDeadline returns when a query with a ProgressTimeout ends.
 func (o *operation) getProgressDeadline() time.Time {
-	deadline := o.progressedAt.Add(o.ProgressTimeout)
-	if o.queueDeadline.After(deadline) && o.pool.downlink.canWaitBehind(o.startedAt, o.pool.promptStartTime) {
-		return o.queueDeadline
+	deadlines := []time.Time{o.progressedAt.Add(o.ProgressTimeout), o.outageDeadline}
+	if o.pool.downlink.canWaitBehind(o.startedAt, o.pool.promptStartTime) {
+		deadlines = append(deadlines, o.queueDeadline)
 	}
-	return deadline
+	return slices.MaxFunc(deadlines, time.Time.Compare)
 }
 
 func (o *operation) endAttempt(a *attempt) {

@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/retry"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transfer"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -30,10 +31,12 @@ const (
 	maxBusyRounds = 4
 	// minRoundTokens pay for a round after one in which nobody answered. With 30% of nodes down, 91% of such rounds reach a live one.
 	minRoundTokens = 2
+	// routeTokens are left for another route of the fetch.
+	routeTokens = retry.MaxFetchTokens / 3
 	// Each of the first rounds starts with swarmQueryCount free requests from the latest redirect, which names the newest caches of a hot block.
 	swarmQueryCount = 3
-	// lastRoundLead lets a round follow a referral and transfer a block before the fetch times out.
-	lastRoundLead = 800 * time.Millisecond
+	// A round that would start within maxRoundShift before one of the last rounds is merged with it.
+	maxRoundShift = 500 * time.Millisecond
 	// queryTimeout exceeds a round trip through a full queue.
 	queryTimeout = 2 * time.Second
 )
@@ -110,7 +113,7 @@ type Lookup struct {
 	hasCrowdTokens bool
 	// isAfterSilence is true from the second round without any answer until the next answer, and hasMetSilence for good.
 	isAfterSilence, hasMetSilence bool
-	// lastRoundTime is the start of the round that was brought forward for the deadline, or zero.
+	// lastRoundTime is the start of the latest round that was timed by the deadline, or zero.
 	lastRoundTime time.Time
 	// answeredCount requests of this round were answered, apart from busyCount with "busy".
 	answeredCount, busyCount int
@@ -137,7 +140,10 @@ func New(config Config) *Lookup {
 	if config.HasCurrentCheckpoint {
 		l.verdict.waivedWitnessCount = minWitnessCount - 1
 	}
-	l.allowance = retry.Allowance{Budget: &config.Memory.Budget, ReservedTokens: retry.MaxFetchTokens / 3} // The fetch may need another route.
+	l.allowance = retry.Allowance{Budget: &config.Memory.Budget, ReservedTokens: routeTokens}
+	if config.Memory.hasAnswer() {
+		l.allowance.ReservedTokens += minRoundTokens // Two silent waves show an outage, whose last rounds need them more.
+	}
 	l.allowance.RenewTokens()
 	l.startSearch()
 	return l
@@ -216,6 +222,7 @@ func (l *Lookup) advanceSearch(now time.Time) error {
 	}
 	if wave := l.takeWave(now); len(wave) > 0 {
 		l.askPeers(now, wave)
+		l.search.nextWaveTime = timing.GetEarlier(l.search.nextWaveTime, l.findLastRoundTime(now))
 		return nil
 	}
 	l.round++
@@ -269,22 +276,20 @@ func (l *Lookup) scheduleRound(now time.Time) {
 	l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(l.config.Memory.GetHedgeDelay()))
 	l.isAfterSilence = l.round > 1 && l.answeredCount+l.busyCount == 0
 	// The first nodes to return may be busy, or know no peers yet.
-	if l.hasMetSilence = l.hasMetSilence || l.isAfterSilence; l.hasMetSilence {
-		l.scheduleLastRound(now)
+	l.hasMetSilence = l.hasMetSilence || l.isAfterSilence
+	if start := l.findLastRoundTime(now); !start.IsZero() && start.Before(l.search.nextWaveTime.Add(maxRoundShift)) {
+		l.lastRoundTime, l.search.nextWaveTime = start, start
+		l.allowance.AddTokens(minRoundTokens)
 	}
 	l.answeredCount, l.busyCount = 0, 0
 }
 
-// scheduleLastRound shortens a backoff that would leave no time to notice that an outage has ended.
-func (l *Lookup) scheduleLastRound(now time.Time) {
-	if l.config.GetDeadline == nil || l.config.GetDeadline().IsZero() {
-		return
+// findLastRoundTime returns when the deadline next requires a round, to notice that an outage has ended, or zero.
+func (l *Lookup) findLastRoundTime(now time.Time) time.Time {
+	if !l.hasMetSilence || l.config.GetDeadline == nil {
+		return time.Time{}
 	}
-	start := l.config.GetDeadline().Add(-lastRoundLead)
-	if start.Before(l.search.nextWaveTime) && !start.Equal(l.lastRoundTime) {
-		l.lastRoundTime, l.search.nextWaveTime = start, now.Add(max(start.Sub(now), 0))
-		l.allowance.AddTokens(minRoundTokens)
-	}
+	return retry.FindLastAttemptTime(l.config.GetDeadline(), l.lastRoundTime, now)
 }
 
 // countRoundTokens returns the requests of the next round. While holders are busy, only the other owners can help.
