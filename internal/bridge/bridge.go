@@ -116,9 +116,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer b.closeFiles()
-	for _, sender := range remote.senders {
-		sender.GetTile = b.getFollowedTile
-	}
+	remote.setTileGetter(b.collector.GetFollowedTile)
 	if b.MetricsListen != "" {
 		server, err := httpserver.Start(b.MetricsListen, httpserver.NewStatusHandler(b.metrics.registry, func() any { return b.getStatus() }))
 		if err != nil {

@@ -73,6 +73,13 @@ func openRemoteMesh(config *network.Config, wrapSocket func(transport.Socket) tr
 	return m, nil
 }
 
+// setTileGetter must precede the first offer, so that each state comes with the tiles that it makes a node skip.
+func (m *remoteMesh) setTileGetter(getTile statesync.TileGetter) {
+	for _, sender := range m.senders {
+		sender.GetTile = getTile
+	}
+}
+
 func (m *remoteMesh) closeSockets() {
 	_ = m.client.Close()
 	for index, endpoint := range m.endpoints {

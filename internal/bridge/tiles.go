@@ -12,9 +12,9 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
-	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
 const (
@@ -80,26 +80,36 @@ func (n *neededTiles) observeState(state *commitment.State) error {
 func (n *neededTiles) observeNodes(nodes []crawl.Node) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	var nodeSizes []uint64
 	requestCounts := map[uint64]int{}
 	for _, node := range nodes {
-		if node.Status == nil || !node.Status.Version.IsNewerThan(commitment.Version{}) {
-			continue
-		}
-		nodeSizes = append(nodeSizes, node.Status.Version.Size)
-		if node.Status.OldestNeededTile > 0 {
+		if node.Status != nil && node.Status.OldestNeededTile > 0 {
 			requestCounts[node.Status.OldestNeededTile-1]++
 		}
 	}
-	if n.hasMeshSize = len(nodeSizes) > 0; n.hasMeshSize {
-		slices.Sort(nodeSizes)
-		n.meshSize = nodeSizes[len(nodeSizes)/2]
+	version, found := findMedianVersion(nodes)
+	if n.hasMeshSize = found; found {
+		n.meshSize = version.Size
 	}
 	// Ties are random, so that false requests cannot displace a true one in every crawl.
 	n.requested = routing.SampleSlice(slices.Collect(maps.Keys(requestCounts)), len(requestCounts))
 	slices.SortStableFunc(n.requested, func(a, b uint64) int { return cmp.Compare(requestCounts[b], requestCounts[a]) })
 	n.requested = n.requested[:min(len(n.requested), max(commitment.MaxUnprovenTileCount-len(n.isInFlight), 0))]
 	return n.storeSkipped()
+}
+
+// findMedianVersion returns the version with the median final size, among the nodes that show one.
+func findMedianVersion(nodes []crawl.Node) (median wire.Version, found bool) {
+	var versions []wire.Version
+	for _, node := range nodes {
+		if node.Status != nil && node.Status.Version.IsNewerThan(commitment.Version{}) {
+			versions = append(versions, node.Status.Version)
+		}
+	}
+	if len(versions) == 0 {
+		return median, false
+	}
+	slices.SortFunc(versions, func(a, b wire.Version) int { return cmp.Compare(a.Size, b.Size) })
+	return versions[len(versions)/2], true
 }
 
 func (n *neededTiles) getMeshSize() uint64 {
@@ -207,16 +217,10 @@ func (b *bridge) feedNeededTiles(ctx context.Context) error {
 	}
 }
 
-// getFollowedTile is the statesync.TileGetter of a bridge.
-func (b *bridge) getFollowedTile(index uint64) ([]commitment.Hash, bool) {
-	hashes, err := b.follower.GetTile(index)
-	return hashes, err == nil
-}
-
 func (b *bridge) newTileTask(index uint64, hashes []commitment.Hash) *task {
-	tile, isSaved := record.FromTile(index, hashes), false
+	item, isSaved := replication.NewTileItem(index, hashes), false
 	return &task{
-		item: replication.NewMemoryItem(tile, record.Canonical{tile.Payload}), position: tile.ID().Position(), priority: priorityLive,
+		item: item, position: item.Describe().ID.Position(), priority: priorityLive,
 		isRevoked:  func() bool { return false },
 		onSaved:    func() { isSaved = true },
 		onFinished: func() { b.neededTiles.finishTile(index, isSaved, time.Now()) },

@@ -149,11 +149,17 @@ func TestFullHolderServesAndRepairsBlocksWithoutRoomForProofs(t *testing.T) {
 }
 
 func TestFinalitySurvivesCrash(t *testing.T) {
+	t.Run("confirmed", func(t *testing.T) { checkFinalityAfterCrash(t, 0, 0) })
+	t.Run("gossiped", func(t *testing.T) { checkFinalityAfterCrash(t, 1, time.Second) })
+}
+
+// checkFinalityAfterCrash crashes the first of two nodes, delay after the one at recipientIndex has confirmed a state.
+func checkFinalityAfterCrash(t *testing.T, recipientIndex int, delay time.Duration) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		nodes, f := mesh.StartNodes(2, nil), newProofFixture(t, mesh, 20, 10)
 		nodes[0].StoreRecords(f.initial, f.unproven...)
-		nodes[0].StoreRecords(mesh.Signers.BuildState(t, f.Hashes[:20], nil))
-		time.Sleep(time.Second)
+		nodes[recipientIndex].StoreRecords(mesh.Signers.BuildState(t, f.Hashes[:20], nil))
+		time.Sleep(delay)
 		snapshot := t.TempDir()
 		testmesh.RequireNoError(t, os.CopyFS(snapshot, os.DirFS(nodes[0].Config.DataDirectory)))
 		for _, stopped := range nodes {

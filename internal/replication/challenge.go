@@ -31,6 +31,12 @@ type memoryItem struct {
 	canonical record.Canonical
 }
 
+// NewTileItem returns the Item of a full tile.
+func NewTileItem(index uint64, hashes []ledger.Hash) Item {
+	tile := record.FromTile(index, hashes)
+	return NewMemoryItem(tile, record.Canonical{tile.Payload})
+}
+
 // NewMemoryItem returns the Item for a record and its canonical bytes.
 func NewMemoryItem(source *record.Record, canonical record.Canonical) Item {
 	return &memoryItem{id: source.ID(), encoded: source.Encode(), canonical: canonical}

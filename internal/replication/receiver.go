@@ -68,6 +68,12 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 			return err
 		}
 	}
+	// A bridge ends its range on the version in this confirmation, and no record's write stores that.
+	if len(offer.Items) == 0 && r.archive.Keeper.HasVolatileFinality() {
+		if err := r.archive.Keeper.Persist(); err != nil {
+			return err
+		}
+	}
 	challenge := &wire.Challenge{Nonce: offer.Nonce}
 	for _, item := range offer.Items {
 		challenge.IDs = append(challenge.IDs, item.ID)

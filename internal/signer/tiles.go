@@ -27,6 +27,12 @@ func (s *service) serveTile(writer http.ResponseWriter, request *http.Request) {
 	_, _ = writer.Write(commitment.AppendHashes(nil, hashes))
 }
 
+// GetFollowedTile is the statesync.TileGetter of the collector's own chain.
+func (c *Collector) GetFollowedTile(index uint64) ([]commitment.Hash, bool) {
+	hashes, err := c.follower.GetTile(index)
+	return hashes, err == nil
+}
+
 // FetchTile returns a full tile from the first signer whose reply matches state. It needs no follower.
 func (c *Collector) FetchTile(ctx context.Context, state *commitment.State, index uint64) ([]commitment.Hash, error) {
 	failures := fmt.Errorf("no signer has tile %d", index)

@@ -120,11 +120,13 @@ func (k *Keeper) PersistTiles() error {
 // PersistFinality calls Persist whenever blocks become final, until ctx ends. Finality stores
 // no record, so a crash of all nodes would otherwise undo it. The store reports a failed write as a fault.
 func (k *Keeper) PersistFinality(ctx context.Context) {
-	isVolatile := func() bool {
-		k.persistMutex.Lock()
-		defer k.persistMutex.Unlock()
-		checkpoint := k.GetState().Checkpoint()
-		return checkpoint != nil && checkpoint.Root != k.durable.summary.root
-	}
-	k.searchWhileMissing(ctx, isVolatile, func() { _ = k.Persist() })
+	k.searchWhileMissing(ctx, k.HasVolatileFinality, func() { _ = k.Persist() })
+}
+
+// HasVolatileFinality reports whether the final blocks differ from those of the durable state.
+func (k *Keeper) HasVolatileFinality() bool {
+	k.persistMutex.Lock()
+	defer k.persistMutex.Unlock()
+	checkpoint := k.GetState().Checkpoint()
+	return checkpoint != nil && checkpoint.Root != k.durable.summary.root
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
 	"github.com/nuvola-mesh/nuvola/internal/statesync"
@@ -24,8 +23,7 @@ func (f *Follower) listOldTiles() []statesync.RetainedTile {
 }
 
 func (f *Follower) handOffTile(ctx context.Context, retained statesync.RetainedTile) bool {
-	tile := record.FromTile(retained.Index, retained.Hashes)
-	return f.ensureSaved(ctx, replication.NewMemoryItem(tile, record.Canonical{tile.Payload}))
+	return f.ensureSaved(ctx, replication.NewTileItem(retained.Index, retained.Hashes))
 }
 
 // handOffUncoveredTile hands off one unstored tile outside the radius. The node cannot store it, so repair never sees it.

@@ -1,0 +1,13 @@
+# F158: a rotation made saved blocks unprovable
+
+**Found by:** An independent, model-run test of the running programs.
+
+**Symptom.** The ledger grew by 9,000 blocks while no bridge ran, and one signer was replaced. The saved blocks of the mesh's last partial tile were then unavailable until a bridge ran.
+
+**Cause.** New signers deliver their first checkpoint themselves ([F50](f50-rotation-announcement.md)). That delivery lacked the tiles which the checkpoint makes nodes skip.
+
+**Fix.** The state carries those tiles. They are also offered as records to their 16 closest nodes, where nodes of earlier releases look for them.
+
+**Cost.** Such an announcement sends up to 34 tiles of 8 KiB to each recipient. The records are offered once per signer, without a retry.
+
+**Tests.** `TestAnnouncedJumpKeepsBlocksProvable`, `TestAnnouncementOffersSkippedTilesAsRecords`.
