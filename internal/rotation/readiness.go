@@ -77,7 +77,7 @@ func (fetch statusFetcher) checkSigners(ctx context.Context, policy commitment.P
 		case status.NetworkID != policy.NetworkID:
 			return fmt.Errorf("it belongs to network %v", status.NetworkID)
 		case !status.Ready:
-			return errors.New("it has not caught up with its source")
+			return errors.New("it has not caught up with its source, or cannot write to its data directory")
 		}
 		if err := fetch.waitUntilCurrent(ctx, url, status.Extent, published); err != nil {
 			return err

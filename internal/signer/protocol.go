@@ -47,7 +47,7 @@ type signResponse struct {
 
 // Status is the JSON body of /status.
 type Status struct {
-	// Ready reports that the start-up checks passed and the source is responding.
+	// Ready reports that the start-up checks passed, the source is responding and the data directory is writable.
 	Ready bool `json:"ready"`
 	// PublicKey is the signer's key in hexadecimal.
 	PublicKey string          `json:"public_key"`

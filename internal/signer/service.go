@@ -61,6 +61,7 @@ type service struct {
 	now       func() time.Time
 	directory *datadir.Directory
 	follower  *chain.Follower
+	disk      *diskProbe
 
 	largeBodyTokens *semaphore.Weighted
 
@@ -120,7 +121,7 @@ func openService(config Config) (*service, error) {
 	if s.directory, err = datadir.Open(config.DataDirectory, "signer", config.Network.ID); err != nil {
 		return nil, err
 	}
-	s.signedPath = s.directory.JoinPath(signedFileName)
+	s.signedPath, s.disk = s.directory.JoinPath(signedFileName), newDiskProbe(s.directory.JoinPath(probeFileName))
 	if s.signedAtStart, err = chain.LoadPrefix(s.signedPath); err == nil {
 		s.follower, err = chain.Open(chain.Config{Directory: config.DataDirectory, Source: config.Source, Logger: s.logger, Now: s.now})
 	}
@@ -171,7 +172,7 @@ func (s *service) getStatus() Status {
 	return Status{
 		NetworkID:  policy.NetworkID,
 		SetID:      policy.ComputeCurrentID(),
-		Ready:      s.openCheckCount.Load() == 0 && !snapshot.IsSyncing() && s.now().Sub(snapshot.PollTime()) < commitment.MaxSignerLag,
+		Ready:      s.openCheckCount.Load() == 0 && !snapshot.IsSyncing() && s.now().Sub(snapshot.PollTime()) < commitment.MaxSignerLag && s.disk.isWritable(),
 		PublicKey:  hex.EncodeToString(s.publicKey),
 		SignedSize: s.signedSize.Load(),
 		Extent:     snapshot.Extent(),

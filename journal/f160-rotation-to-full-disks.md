@@ -1,0 +1,13 @@
+# F160: a rotation to signers with full disks stopped publishing
+
+**Found by:** An independent, model-run test of the operator's tools.
+
+**Symptom.** Standby signers with full disks reported `ready`, so `rotate-signers` retired the healthy set. Every signature of the new set then failed.
+
+**Cause.** On a static ledger, a standby signer first writes with its first signature.
+
+**Fix.** `ready` requires a successful test write.
+
+**Cost.** Status requests cause at most one synced write of 4 KiB per second.
+
+**Test.** `TestSignerIsNotReadyWhileItsWritesFail`.
