@@ -17,15 +17,11 @@ import (
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// This file finds out which blocks, transactions and receipts the upstream has.
+// This file finds out which blocks and receipts the upstream has.
 
-const (
-	// maxIndexProbeCount bounds the headers that one lookup reads to find a transaction. It exceeds Ethereum's usual 96 non-final blocks.
-	maxIndexProbeCount = 128
-	// maxHeadAge is the age up to which the upstream's head shows that it is in sync.
-	// With a clock that is 30 s slow, every later block is still under 2 minutes old.
-	maxHeadAge = time.Minute
-)
+// maxHeadAge is the age up to which the upstream's head shows that it is in sync.
+// With a clock that is 30 s slow, every later block is still under 2 minutes old.
+const maxHeadAge = time.Minute
 
 var errUnknownBlock = &callError{Code: codeServerError, Message: "unknown block"}
 
@@ -128,51 +124,6 @@ func (p *Proxy) isChainBehind(ctx context.Context, blockCount uint64) bool {
 	}
 	head, err := p.findBlockByNumber(ctx, blockCount-1)
 	return err != nil || head.Hash != signedHash
-}
-
-// capabilities is the result of eth_capabilities.
-type capabilities struct {
-	Tx, Receipts struct {
-		Disabled    bool
-		OldestBlock *hexutil.Uint64
-	}
-}
-
-// findCapabilities returns the zero value if the upstream does not report any.
-func (p *Proxy) findCapabilities(ctx context.Context) (reported capabilities, err error) {
-	if err := p.upstream.callMethod(ctx, &reported, "eth_capabilities"); errors.Is(err, errUpstreamUnavailable) {
-		return capabilities{}, err
-	}
-	return reported, nil
-}
-
-// findIndexStart returns the first block of the transaction index of an upstream with blockCount blocks.
-// An upstream that does not report it covers the non-final blocks if it finds the oldest transaction of those.
-func (p *Proxy) findIndexStart(ctx context.Context, blockCount uint64) (uint64, error) {
-	switch reported, err := p.findCapabilities(ctx); {
-	case err != nil || reported.Tx.Disabled:
-		return blockCount, err
-	case reported.Tx.OldestBlock != nil:
-		return uint64(*reported.Tx.OldestBlock), nil
-	}
-	first, err := p.getFinalCount(ctx)
-	if err != nil {
-		return 0, err
-	}
-	for number := first; number < blockCount; number++ {
-		block, err := p.findBlockByNumber(ctx, number)
-		if err != nil || number == first+maxIndexProbeCount {
-			return blockCount, err
-		}
-		if len(block.Transactions) > 0 {
-			var location transactionLocation
-			if err := p.upstream.callMethod(ctx, &location, "eth_getTransactionByHash", block.Transactions[0]); err != nil || location.BlockNumber == nil {
-				return blockCount, err
-			}
-			break
-		}
-	}
-	return first, nil
 }
 
 // allowsEmptyResult reports whether an existing block can give the empty result of answer.

@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -74,8 +72,7 @@ func (c testChain) compareHistory(t *testing.T, url string, requests ...string) 
 
 // startRewriter returns the URL of an upstream that passes the results of target through rewriteResult.
 func startRewriter(t *testing.T, target string, rewriteResult func(call message, result json.RawMessage) json.RawMessage) string {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body)
+	server := httptest.NewServer(serveCalls(func(body []byte) []byte {
 		call, _, _ := parseMessage(body)
 		text := rpctest.PostRequest(t, target, string(body))
 		var response struct{ Result json.RawMessage }
@@ -83,7 +80,7 @@ func startRewriter(t *testing.T, target string, rewriteResult func(call message,
 		if result := rewriteResult(call, response.Result); result != nil {
 			text = fmt.Sprintf(`{"jsonrpc":"2.0","id":%s,"result":%s}`, call.ID, result)
 		}
-		fmt.Fprint(writer, text)
+		return []byte(text)
 	}))
 	t.Cleanup(server.Close)
 	return server.URL

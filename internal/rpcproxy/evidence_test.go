@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -38,8 +39,24 @@ func (r replyTable) formatReply(request []byte) []byte {
 }
 
 func (r replyTable) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	body, _ := io.ReadAll(request.Body)
-	_, _ = writer.Write(r.formatReply(body))
+	serveCalls(r.formatReply)(writer, request)
+}
+
+// serveCalls applies formatReply to a call, or to each call of a batch.
+func serveCalls(formatReply func(call []byte) []byte) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		var batch []json.RawMessage
+		if json.Unmarshal(body, &batch) != nil {
+			_, _ = writer.Write(formatReply(body))
+			return
+		}
+		for i, call := range batch {
+			batch[i] = formatReply(call)
+		}
+		slices.Reverse(batch) // JSON-RPC allows any order.
+		_ = json.NewEncoder(writer).Encode(batch)
+	}
 }
 
 func startUpstream(t *testing.T, handler http.Handler) string {

@@ -91,7 +91,7 @@ func TestUpstreamThatRestartsOnOtherChainIsRefused(t *testing.T) {
 	var genesisHash atomic.Value
 	genesisHash.Store(getBlockHash(t, fetcher, 0))
 	upstream := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		replyTable{"eth_chainId": `"0x1"`, "eth_getHeaderByNumber": fmt.Sprintf(`{"hash":%q}`, genesisHash.Load())}.ServeHTTP(writer, request)
+		replyTable{"eth_chainId": `"0x1"`, `eth_getHeaderByNumber["0x0"`: fmt.Sprintf(`{"hash":%q}`, genesisHash.Load())}.ServeHTTP(writer, request)
 	}))
 	defer upstream.Close()
 	proxy, url, runError := startMonitoredEndpoint(t, fetcher, upstream.URL)

@@ -32,13 +32,29 @@ func (p *Proxy) compareChains(ctx context.Context) error {
 			return err
 		}
 	}
-	return p.upstream.checkChain(withStallAbort(ctx))
+	if err := p.upstream.checkChain(withStallAbort(ctx)); err != nil || !p.refreshFinalBlock(ctx) {
+		return err
+	}
+	return p.upstream.checkFinalBlock(withStallAbort(ctx))
+}
+
+// refreshFinalBlock reports whether it has stored a newer final block.
+func (p *Proxy) refreshFinalBlock(ctx context.Context) bool {
+	checkpoint, err := p.getCheckpoint(ctx)
+	if known := p.upstream.finalBlock.Load(); err != nil || checkpoint.Size == 0 || known != nil && known.number == checkpoint.Size-1 {
+		return false
+	}
+	piece, err := p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(checkpoint.Size-1))
+	if err == nil {
+		p.upstream.finalBlock.Store(&referenceBlock{piece.Number, piece.Hash})
+	}
+	return err == nil
 }
 
 // checkNewConnections runs checkChain if a connection was opened since its last success. A restart closes all connections.
 func (u *upstream) checkNewConnections(ctx context.Context) error {
 	if u.reference.Load() == nil || u.checkedDialCount.Load() == u.dialer.dialCount.Load() {
-		return nil
+		return u.getDivergence()
 	}
 	return u.checkChain(ctx)
 }
@@ -46,20 +62,55 @@ func (u *upstream) checkNewConnections(ctx context.Context) error {
 // checkChain compares the upstream's block with the reference. An upstream that does not serve that block passes.
 func (u *upstream) checkChain(ctx context.Context) error {
 	dialCount, expected := u.dialer.dialCount.Load(), *u.reference.Load()
-	// A pruned node keeps its headers, but not every client has this method.
-	var block struct{ Hash ledger.Hash }
-	err := u.exchangeCall(ctx, &block, "eth_getHeaderByNumber", hexutil.Uint64(expected.number))
-	if block.Hash == (ledger.Hash{}) && !errors.Is(err, errUpstreamUnavailable) {
-		err = u.exchangeCall(ctx, &block, "eth_getBlockByNumber", hexutil.Uint64(expected.number), false)
-	}
+	hash, err := u.fetchBlockHash(ctx, expected.number)
 	if errors.Is(err, errUpstreamUnavailable) {
 		return err
-	} else if block.Hash != (ledger.Hash{}) && block.Hash != expected.hash {
+	} else if hash != (ledger.Hash{}) && hash != expected.hash {
 		if expected.number > 0 {
-			return fmt.Errorf("%w: its block %d has hash %s, expected %s", errOtherChain, expected.number, block.Hash, expected.hash)
+			return fmt.Errorf("%w: its block %d has hash %s, expected %s", errOtherChain, expected.number, hash, expected.hash)
 		}
-		return fmt.Errorf("%w: its genesis hash is %s, expected %s", errOtherChain, block.Hash, expected.hash)
+		return fmt.Errorf("%w: its genesis hash is %s, expected %s", errOtherChain, hash, expected.hash)
+	}
+	if err := u.checkFinalBlock(ctx); err != nil {
+		return err
 	}
 	u.checkedDialCount.Store(dialCount)
 	return nil
+}
+
+// checkFinalBlock updates and returns the result of getDivergence. An error reply leaves that unchanged.
+func (u *upstream) checkFinalBlock(ctx context.Context) error {
+	expected := u.finalBlock.Load()
+	if expected == nil {
+		return nil
+	}
+	switch hash, err := u.fetchBlockHash(ctx, expected.number); {
+	case errors.Is(err, errUpstreamUnavailable):
+		return err
+	case hash != (ledger.Hash{}) && hash != expected.hash:
+		u.divergence.Store(new(fmt.Errorf("%w: its block %d has hash %s, but the final block has %s", errUpstreamUnavailable, expected.number, hash, expected.hash)))
+		u.subscriptions.closeClient(u.subscriptions.client.Load())
+	case err == nil:
+		u.divergence.Store(nil)
+	}
+	return u.getDivergence()
+}
+
+// getDivergence returns an error while the upstream is on a branch that contradicts a final block.
+func (u *upstream) getDivergence() error {
+	if err := u.divergence.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// fetchBlockHash returns zero if the upstream does not serve block number.
+func (u *upstream) fetchBlockHash(ctx context.Context, number uint64) (ledger.Hash, error) {
+	// A pruned node keeps its headers, but not every client has this method.
+	var block struct{ Hash ledger.Hash }
+	err := u.exchangeCall(ctx, &block, "eth_getHeaderByNumber", hexutil.Uint64(number))
+	if block.Hash == (ledger.Hash{}) && !errors.Is(err, errUpstreamUnavailable) {
+		err = u.exchangeCall(ctx, &block, "eth_getBlockByNumber", hexutil.Uint64(number), false)
+	}
+	return block.Hash, err
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -68,14 +67,13 @@ func startIndex(t *testing.T, fetcher rpc.Fetcher) *txindex.Index {
 
 // startMock returns an upstream that answers with results[method], or "forwarded".
 func startMock(t *testing.T, results map[string]string) *httptest.Server {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body)
+	server := httptest.NewServer(serveCalls(func(body []byte) []byte {
 		parsed, _, _ := parseMessage(body)
 		result, ok := results[parsed.Method]
 		if !ok {
 			result = `"forwarded ` + parsed.Method + `"`
 		}
-		fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":%s,"result":%s}`, parsed.ID, result)
+		return fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%s,"result":%s}`, parsed.ID, result)
 	}))
 	t.Cleanup(server.Close)
 	return server

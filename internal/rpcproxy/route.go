@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -231,40 +230,4 @@ func (c *call) callMeshForBlock(ctx context.Context, number uint64) reply {
 		return answer
 	}
 	return reply{err: cmp.Or(err, fmt.Errorf("block %d exists, but the mesh did not return it by hash", number)), source: sourceMesh}
-}
-
-type transactionLocation struct {
-	// BlockNumber is nil for a transaction in the pool.
-	BlockNumber *hexutil.Uint64
-}
-
-// routeTransaction takes only the location of an old transaction from the upstream.
-func (c *call) routeTransaction(ctx context.Context, hash ledger.Hash) reply {
-	// The head is read first, so that the lookup covers at least the blocks up to it.
-	searchedEnd, _ := c.findBlockCount(ctx) // With an unknown head, it covers none.
-	var location *transactionLocation
-	err := c.upstream.callMethod(ctx, &location, "eth_getTransactionByHash", hash)
-	if err == nil && location != nil && location.BlockNumber != nil {
-		number := uint64(*location.BlockNumber)
-		return c.routeNumber(rpc.WithTransactionHint(ctx, rpc.TransactionHint{BlockNumber: &number}), number)
-	}
-	hint, isPooled := rpc.TransactionHint{SearchedEnd: searchedEnd}, err == nil && location != nil
-	if err == nil {
-		hint.CommittedCount, err = c.findCommittedCount(ctx, searchedEnd)
-	}
-	if err == nil && isPooled && searchedEnd >= hint.CommittedCount {
-		return c.callUpstream(ctx, c.parameters...)
-	} else if err == nil && !isPooled { // A transaction in the pool is in none of the upstream's blocks.
-		hint.SearchedFirst, err = c.findIndexStart(ctx, searchedEnd)
-	}
-	if err != nil {
-		hint = rpc.TransactionHint{UpstreamError: err}
-	}
-	answer := c.callMesh(rpc.WithTransactionHint(ctx, hint), c.parameters...)
-	if answer.isEmpty() && isPooled {
-		return c.callUpstream(ctx, c.parameters...)
-	} else if answer.isEmpty() {
-		answer.source = sourceMixed
-	}
-	return answer
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -41,8 +42,9 @@ type upstream struct {
 	lastID        atomic.Uint32
 	dialer        countingDialer
 	live          atomic.Pointer[livePeriod]
-	// reference is nil until it is known.
-	reference atomic.Pointer[referenceBlock]
+	// reference and the mesh's newest finalBlock are nil until they are known.
+	reference, finalBlock atomic.Pointer[referenceBlock]
+	divergence            atomic.Pointer[error]
 	// checkedDialCount is the dialer's count at the start of the last checkChain that passed.
 	checkedDialCount atomic.Uint64
 }
@@ -75,6 +77,9 @@ func newUpstream(location string) (*upstream, error) {
 
 // callMethod returns a *callError for an error reply. The reply stays reserved for the request of ctx only if result is a *json.RawMessage.
 func (u *upstream) callMethod(ctx context.Context, result any, method string, parameters ...any) error {
+	if err := u.getDivergence(); err != nil {
+		return err
+	}
 	err := u.exchangeCall(ctx, result, method, parameters...)
 	if err == nil && isReadOnly(method) { // The reply to another method confirms an effect.
 		return u.checkNewConnections(ctx)
@@ -82,47 +87,96 @@ func (u *upstream) callMethod(ctx context.Context, result any, method string, pa
 	return err
 }
 
-// exchangeCall is callMethod without the check of the upstream's chain.
+// upstreamResponse is the reply to one call.
+type upstreamResponse struct {
+	ID     json.Number
+	Result json.RawMessage
+	Error  *callError
+}
+
+func (r upstreamResponse) decodeResult(result any) error {
+	switch rawResult, isRaw := result.(*json.RawMessage); {
+	case r.Error != nil:
+		return r.Error
+	case r.Result == nil:
+		return errors.New("the upstream's reply has neither a result nor an error")
+	case isRaw:
+		*rawResult = r.Result
+		return nil
+	}
+	return json.Unmarshal(r.Result, result)
+}
+
+type upstreamRequest struct {
+	Version    string      `json:"jsonrpc"`
+	ID         json.Number `json:"id"`
+	Method     string      `json:"method"`
+	Parameters []any       `json:"params"`
+}
+
+func (u *upstream) createRequest(method string, parameters ...any) upstreamRequest {
+	return upstreamRequest{"2.0", json.Number(fmt.Sprint(u.lastID.Add(1))), method, append([]any{}, parameters...)}
+}
+
+// exchangeCall is callMethod without the checks of the upstream's chain.
 func (u *upstream) exchangeCall(ctx context.Context, result any, method string, parameters ...any) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	id := json.Number(fmt.Sprint(u.lastID.Add(1)))
-	request, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": id, "method": method, "params": append([]any{}, parameters...)})
+	request, response := u.createRequest(method, parameters...), upstreamResponse{}
+	err := u.exchangeJSON(ctx, request, func(data []byte) (isRetained bool, err error) {
+		// An error about the request as a whole has no ID.
+		if err = json.Unmarshal(data, &response); err == nil && response.ID != request.ID && response.Error == nil {
+			err = fmt.Errorf("its reply has ID %.20q, expected %s", response.ID, request.ID)
+		}
+		_, isRaw := result.(*json.RawMessage)
+		return isRaw || response.Error != nil, err
+	})
 	if err != nil {
 		return err
 	}
-	var response struct {
-		ID     json.Number
-		Result json.RawMessage
-		Error  *callError
+	return response.decodeResult(result)
+}
+
+// callBatch returns the responses to read-only requests, in their order. A load balancer gives a batch to one server.
+func (u *upstream) callBatch(ctx context.Context, requests ...upstreamRequest) ([]upstreamResponse, error) {
+	if err := u.getDivergence(); err != nil {
+		return nil, err
 	}
-	rawResult, isRaw := result.(*json.RawMessage)
-	decodeResponse := func(data []byte) (isRetained bool, err error) {
-		// An error about the request as a whole has no ID.
-		if err = json.Unmarshal(data, &response); err == nil && response.ID != id && response.Error == nil {
-			err = fmt.Errorf("its reply has ID %.20q, expected %s", response.ID, id)
+	var received []upstreamResponse
+	err := u.exchangeJSON(ctx, requests, func(data []byte) (isRetained bool, err error) {
+		if json.Unmarshal(data, &received) != nil {
+			err = fmt.Errorf("its reply to a batch is %.200q, expected an array of responses", data)
 		}
-		return isRaw || response.Error != nil, err
+		return false, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	responses := make([]upstreamResponse, len(requests))
+	for _, response := range received {
+		if index := slices.IndexFunc(requests, func(request upstreamRequest) bool { return request.ID == response.ID }); index >= 0 {
+			responses[index] = response
+		}
+	}
+	return responses, u.checkNewConnections(ctx)
+}
+
+// exchangeJSON sends message, and applies rpc.ReadReply with decode to the reply.
+func (u *upstream) exchangeJSON(ctx context.Context, message any, decode func([]byte) (isRetained bool, err error)) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request, err := json.Marshal(message)
+	if err != nil {
+		return err
 	}
 	err = u.runUntilStall(ctx, func(ctx context.Context) error {
-		return u.calls.exchangeMessages(ctx, request, func(body io.Reader) error { return rpc.ReadReply(ctx, body, decodeResponse) })
+		return u.calls.exchangeMessages(ctx, request, func(body io.Reader) error { return rpc.ReadReply(ctx, body, decode) })
 	})
 	switch {
-	case errors.Is(err, errStalled):
+	case err == nil || errors.Is(err, errStalled):
 		return err
 	case errors.Is(err, rpc.ErrTooLarge):
 		return &callError{Code: codeLimitExceeded, Message: "the upstream's reply was refused: " + err.Error()}
-	case err != nil:
-		return convertTransportError(err)
-	case response.Error != nil:
-		return response.Error
-	case response.Result == nil:
-		return errors.New("the upstream's reply has neither a result nor an error")
-	case isRaw:
-		*rawResult = response.Result
-		return nil
 	}
-	return json.Unmarshal(response.Result, result)
+	return convertTransportError(err)
 }
 
 func (u *upstream) closeConnections() {
