@@ -59,7 +59,7 @@ func TestLaggingBridgeRetractsNoSignedBlock(t *testing.T) {
 		f, b, hashes := openIdleBridge(t)
 		time.Sleep(test.age)
 		own := f.signers.BuildState(t, hashes[:10], slices.Concat(hashes[10:18], commitmenttest.GenerateHashes(2, test.forkCount)))
-		err := b.advanceUnlessPrefix(t.Context(), own)
+		err := b.advanceCollected(t.Context(), own, true)
 		if count := b.tracker.getState().Checkpoint().BlockCount(); err != nil || count != test.expectedCount {
 			t.Errorf("got error %v and a state of %d blocks, expected %d", err, count, test.expectedCount)
 		}

@@ -27,6 +27,7 @@ const (
 )
 
 // writeChecksums does not use the cache for verifiedPaths: damage can change an archive's bytes but not its decoded blocks.
+// It verifies each other archive that is new or has changed, because a checksum vouches for its file.
 func (d *outputDirectory) writeChecksums(ctx context.Context, verifiedPaths []string) error {
 	paths, err := era.ListFiles(d.path)
 	if err != nil {
@@ -35,6 +36,7 @@ func (d *outputDirectory) writeChecksums(ctx context.Context, verifiedPaths []st
 	cachePath := filepath.Join(d.path, cacheFileName)
 	oldCache, newCache := loadChecksumCache(cachePath), map[string]string{}
 	lines := make([]string, len(paths))
+	var verificationErr error
 	for i, path := range paths {
 		info, err := os.Stat(path)
 		if err := cmp.Or(err, ctx.Err()); err != nil {
@@ -42,7 +44,15 @@ func (d *outputDirectory) writeChecksums(ctx context.Context, verifiedPaths []st
 		}
 		key := fmt.Sprintf("%s %d %d", info.Name(), info.Size(), info.ModTime().UnixNano())
 		lines[i] = oldCache[key]
-		if lines[i] == "" || slices.Contains(verifiedPaths, path) {
+		isVerified := slices.Contains(verifiedPaths, path)
+		if lines[i] == "" && !isVerified {
+			epoch, _ := era.ParseEpoch(path) // An invalid name fails verification.
+			if _, err := verifyArchive(ctx, path, epoch); err != nil {
+				verificationErr = errors.Join(verificationErr, fmt.Errorf("%s is not written: %w; export the blocks of that archive again, or move it away", checksumsFileName, err))
+				continue
+			}
+		}
+		if lines[i] == "" || isVerified {
 			if lines[i], err = computeChecksum(path); err != nil {
 				return err
 			}
@@ -53,9 +63,10 @@ func (d *outputDirectory) writeChecksums(ctx context.Context, verifiedPaths []st
 	if err != nil {
 		return err
 	}
-	return errors.Join(
-		atomicfile.Write(filepath.Join(d.path, checksumsFileName), []byte(strings.Join(lines, "\n")), 0o644),
-		atomicfile.Write(cachePath, encodedCache, 0o644))
+	if err := errors.Join(verificationErr, atomicfile.Write(cachePath, encodedCache, 0o644)); err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(d.path, checksumsFileName), []byte(strings.Join(lines, "\n")), 0o644)
 }
 
 // loadChecksumCache treats a missing or invalid cache as empty.

@@ -54,7 +54,15 @@ func (d *outputDirectory) listArchives(format era.Format) error {
 	if err != nil {
 		return err
 	}
+	pathsByTarget := map[string]string{}
 	for _, path := range paths {
+		// Deleting one name as a duplicate could remove the other's target. Verification reports a dangling link.
+		if target, err := resolvePath(path); err == nil {
+			if other, isFound := pathsByTarget[target]; isFound {
+				return fmt.Errorf("%s and %s name one file: remove the symbolic link, and rename archives with --name", other, path)
+			}
+			pathsByTarget[target] = path
+		}
 		if !strings.EqualFold(filepath.Ext(path), "."+string(format)) {
 			return fmt.Errorf("cannot write %s files beside %s: geth refuses mixed formats; use another output directory", format, path)
 		}
@@ -65,6 +73,14 @@ func (d *outputDirectory) listArchives(format era.Format) error {
 		d.pathsByEpoch[epoch] = append(d.pathsByEpoch[epoch], path)
 	}
 	return nil
+}
+
+func resolvePath(path string) (string, error) {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolutePath)
 }
 
 // removeChecksums precedes each change of the archives, so that checksums.txt never describes others.

@@ -67,6 +67,8 @@ type exporter struct {
 	directory *outputDirectory
 	// finalCount is the number of final blocks in the mesh.
 	finalCount uint64
+	// lastHeader is the last result of fetchHeader.
+	lastHeader *content.Piece
 	// previous describes the archive that this run completed last.
 	previous        *era.Summary
 	progressLimiter rate.Sometimes
@@ -93,6 +95,9 @@ func Run(ctx context.Context, fetcher Fetcher, options Options) (paths []string,
 	}
 	e.extendRange()
 	if err := e.selectNetworkName(ctx); err != nil {
+		return nil, err
+	}
+	if err := e.checkAdjacentArchives(ctx); err != nil {
 		return nil, err
 	}
 	for epoch := e.First / era.EpochSize; epoch <= e.Last/era.EpochSize; epoch++ {
@@ -141,9 +146,16 @@ func (e *exporter) checkFinality(ctx context.Context) error {
 }
 
 func (e *exporter) fetchHeader(ctx context.Context, number uint64) (*content.Piece, error) {
+	if e.lastHeader != nil && e.lastHeader.Number == number {
+		return e.lastHeader, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	return e.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(number))
+	piece, err := e.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(number))
+	if err == nil {
+		e.lastHeader = piece
+	}
+	return piece, err
 }
 
 func (e *exporter) printProgress(format string, arguments ...any) {

@@ -96,7 +96,10 @@ func TestMissingEpochsAreReported(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(options.OutputDirectory, "nuvola-00003-00000000.ere"), nil, 0o644); err != nil {
 		t.Fatal(err)
 	}
-	runExport(t, rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 3})), options)
+	_, err := Run(t.Context(), rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 3})), options)
+	if err == nil || !strings.Contains(err.Error(), "nuvola-00003-00000000.ere") {
+		t.Errorf("error = %v, expected one that names the empty archive", err)
+	}
 	if expected := "lacks blocks 8192-24575"; !strings.Contains(progress.String(), expected) {
 		t.Errorf("progress = %q, expected %q", progress.String(), expected)
 	}

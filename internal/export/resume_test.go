@@ -57,3 +57,49 @@ func TestChecksumOfKeptArchiveIsComputedAgain(t *testing.T) {
 	})
 	assertDirectory(t, options.OutputDirectory, runExport(t, fetcher, options))
 }
+
+func TestTargetOfSymbolicLinkIsNotDeletedAsDuplicate(t *testing.T) {
+	fetcher := rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 3}))
+	options := Options{Last: 2, Format: era.FormatEre, OutputDirectory: t.TempDir()}
+	path := runExport(t, fetcher, options)[0]
+	linkPath := filepath.Join(options.OutputDirectory, "mainnet"+strings.TrimPrefix(filepath.Base(path), "nuvola"))
+	if err := os.Symlink(filepath.Base(path), linkPath); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Run(t.Context(), fetcher, options); err == nil || !strings.Contains(err.Error(), "remove the symbolic link") {
+		t.Errorf("error = %v, expected a refusal of the link", err)
+	}
+	eratest.ReadArchive(t, path)
+}
+
+func TestArchivesOutsideRangeAreChecked(t *testing.T) {
+	fetcher := rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: era.EpochSize + 3}))
+	otherChain := rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: era.EpochSize + 3, ParentHash: ledger.Hash{1}}))
+	createOptions := func(directory string, epoch uint64) Options {
+		return Options{First: epoch * era.EpochSize, Last: era.EpochSize - 1 + 3*epoch, Format: era.FormatEre, OutputDirectory: directory}
+	}
+	for name, test := range map[string]struct {
+		existingEpoch uint64
+		isTruncated   bool
+		expected      string
+	}{
+		"earlier epoch of another chain": {0, false, "another chain"},
+		"later epoch of another chain":   {1, false, "another chain"},
+		"truncated":                      {0, true, checksumsFileName + " is not written"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			if test.isTruncated {
+				eratest.ModifyFile(t, runExport(t, fetcher, createOptions(directory, test.existingEpoch))[0], func(data []byte) []byte { return data[:len(data)/2] })
+			} else {
+				runExport(t, otherChain, createOptions(directory, test.existingEpoch))
+			}
+			if _, err := Run(t.Context(), fetcher, createOptions(directory, 1-test.existingEpoch)); err == nil || !strings.Contains(err.Error(), test.expected) {
+				t.Errorf("error = %v, expected %q", err, test.expected)
+			}
+			if checksums, _ := os.ReadFile(filepath.Join(directory, checksumsFileName)); strings.Contains(string(checksums), "\n") {
+				t.Errorf("checksums = %q, expected no list of both archives", checksums)
+			}
+		})
+	}
+}

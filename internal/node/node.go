@@ -143,6 +143,7 @@ func InitDataDirectory(directory string, networkID ledger.Hash, capBytes int64) 
 func Run(ctx context.Context, config Config) error {
 	return runWithRestarts(ctx, config, func(n *node) error {
 		n.tasks.Go(func() { n.migrator.Run(n.ctx) })
+		n.tasks.Go(n.persistRecordsMarker)
 		if n.joinMesh(n.ctx) {
 			n.startRepair()
 			n.tasks.Go(n.persistMeshSize)
@@ -162,22 +163,24 @@ func Run(ctx context.Context, config Config) error {
 // Drain runs a node until it has handed off enough content for its directory
 // to fit config.Cap. With a cap of 0 it hands off everything.
 func Drain(ctx context.Context, config Config) error {
+	return runNode(ctx, config, true, (*node).drainIfRecordsArePresent)
+}
+
+func (n *node) drainContent() error {
 	const joinTimeout = 30 * time.Second
-	return runNode(ctx, config, true, func(n *node) error {
-		if fill := n.archive.GetFill(); fill.Used <= fill.Capacity && !n.tileFollower.HasExcessTiles() {
-			return nil
-		}
-		joinCtx, cancel := context.WithTimeout(n.ctx, joinTimeout)
-		defer cancel()
-		if !n.joinMesh(joinCtx) {
-			return fmt.Errorf("nothing was handed off, because no other node answered: %w", joinCtx.Err())
-		}
-		n.startRepair()
-		if err := n.controller.Drain(n.ctx); err != nil {
-			return err
-		}
-		return n.tileFollower.DrainTiles(n.ctx)
-	})
+	if fill := n.archive.GetFill(); fill.Used <= fill.Capacity && !n.tileFollower.HasExcessTiles() {
+		return nil
+	}
+	joinCtx, cancel := context.WithTimeout(n.ctx, joinTimeout)
+	defer cancel()
+	if !n.joinMesh(joinCtx) {
+		return fmt.Errorf("nothing was handed off, because no other node answered: %w", joinCtx.Err())
+	}
+	n.startRepair()
+	if err := n.controller.Drain(n.ctx); err != nil {
+		return err
+	}
+	return n.tileFollower.DrainTiles(n.ctx)
 }
 
 func (n *node) startRepair() {
