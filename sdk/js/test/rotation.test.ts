@@ -114,7 +114,8 @@ test('a minority of forgers deceives no client while the honest entry nodes are 
 test('a client keeps asking for rotations until a majority has answered, and then asks one entry node at a time', async (t) => {
   const readClock = performance.now.bind(performance);
   let offsetMs = 0;
-  t.mock.method(performance, 'now', () => readClock() + offsetMs);
+  let maxTime = Infinity;
+  t.mock.method(performance, 'now', () => Math.min(readClock() + offsetMs, maxTime));
   const [forger, rotated] = [createGateway(FORGER), createGateway(HONEST_GROUP)];
   const failRequest: RequestListener = (_, response) => response.writeHead(502).end();
   for (const [initial, intervalMs] of [[failRequest, 5000], [forger, 31_000]] as const) {
@@ -122,7 +123,10 @@ test('a client keeps asking for rotations until a majority has answered, and the
     // Only a request for rotations can expose the forger.
     const serveRequest: RequestListener = (request, response) => (request.url?.startsWith('/v1/rotations/') ? honest : forger)(request, response);
     const client = await createLedgerClient([forger, serveRequest, serveRequest], { timeoutMs: 4000 });
-    await client.fetchPiece('header', 2, { signal: AbortSignal.timeout(1400) }); // It is not held for 1.5 s.
+    // The client's clock stops after 500 ms, so a fetch that is held for longer never ends, however fast the machine is.
+    maxTime = performance.now() + 500;
+    await client.fetchPiece('header', 2, { signal: AbortSignal.timeout(10_000) });
+    maxTime = Infinity;
     honest = rotated;
     await assert.rejects(async () => {
       for (let count = 0; count < 6; count++) {
