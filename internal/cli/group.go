@@ -79,15 +79,11 @@ func replaceDefaults(flags *pflag.FlagSet, overwrite func()) error {
 	return nil
 }
 
-// CatchSupervisorSignals keeps a closed terminal, a closed pipe or a second
+// CatchSupervisorSignals keeps a closed pipe or a second
 // Ctrl-C from ending this process before it has stopped its children.
 func CatchSupervisorSignals(ctx context.Context) (context.Context, context.CancelFunc) {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
-	if !signal.Ignored(syscall.SIGHUP) { // It is ignored under nohup.
-		signals = append(signals, syscall.SIGHUP)
-	}
-	return signal.NotifyContext(ctx, signals...)
+	return signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 }
 
 func newDownCommand(kind string) *cobra.Command {
