@@ -177,24 +177,31 @@ func TestEntryURLsWorkAsSeeds(t *testing.T) {
 	})
 }
 
+// The fallback is due after 2.5 s of silence, of which the last request needs up to 0.3 s.
 func TestSlowUDPDoesNotReachEntryNodes(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		entries := startEntryNodes(t, mesh)
-		reader := entries.newClient(t, mesh)
-		time.AfterFunc(testmesh.RoundTrip/2, func() { entries.isUDPBlocked.Store(true) })
-		time.AfterFunc(time.Second, func() { entries.isUDPBlocked.Store(false) })
-		measureFetch(t, reader, content.KindBlock, content.ByNumber(1))
-		time.Sleep(time.Second)
-		entries.isUDPBlocked.Store(true)
-		time.AfterFunc(time.Second, func() { entries.isUDPBlocked.Store(false) })
-		measureFetch(t, reader, content.KindBlock, content.ByNumber(2))
-		// The first outage also delays the witnesses, so the survey samples 2 entry nodes.
-		testmesh.RequireEqual(t, "HTTP requests, and those for rotations", []int64{entries.requestCount.Load(), entries.rotationRequestCount.Load()}, []int64{2, 2})
+	for _, silence := range []time.Duration{time.Second, 1500 * time.Millisecond, 2 * time.Second, 2200 * time.Millisecond} {
+		testmesh.RunSubtest(t, silence.String(), func(t *testing.T, mesh *testmesh.Mesh) {
+			entries := startEntryNodes(t, mesh)
+			reader := entries.newClient(t, mesh)
+			time.AfterFunc(testmesh.RoundTrip/2, func() { entries.isUDPBlocked.Store(true) })
+			time.AfterFunc(silence, func() { entries.isUDPBlocked.Store(false) })
+			measureFetch(t, reader, content.KindBlock, content.ByNumber(1))
+			for range 4 {
+				time.Sleep(time.Second)
+				entries.isUDPBlocked.Store(true)
+				time.AfterFunc(silence, func() { entries.isUDPBlocked.Store(false) })
+				measureFetch(t, reader, content.KindBlock, content.ByNumber(2))
+			}
+			// The first outage also delays the witnesses, so the survey samples 2 entry nodes.
+			testmesh.RequireEqual(t, "HTTP requests, and those for rotations", []int64{entries.requestCount.Load(), entries.rotationRequestCount.Load()}, []int64{2, 2})
 
-		time.Sleep(time.Second)
-		entries.isUDPBlocked.Store(true)
-		measureFetch(t, reader, content.KindBlock, content.ByNumber(3))
-	})
+			time.Sleep(time.Second)
+			entries.isUDPBlocked.Store(true)
+			if elapsed := measureFetch(t, reader, content.KindBlock, content.ByNumber(3)); elapsed < 2500*time.Millisecond {
+				t.Errorf("the fetch over HTTPS took %v, expected at least 2.5s", elapsed)
+			}
+		})
+	}
 }
 
 func TestFetchFallsBackAfterItsFirstDatagrams(t *testing.T) {

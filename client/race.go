@@ -93,6 +93,9 @@ type race struct {
 	hasResolvedSeeds, hasAskedEntries     bool
 	wasSuspended, isFallbackPaid, isTrial bool
 	fallbackBackoff                       time.Duration
+	// backoffEnds receives one value, when hasEndedBackoff is set.
+	backoffEnds     chan struct{}
+	hasEndedBackoff bool
 	// lateness is the most by which a timer of the race was late.
 	lateness time.Duration
 }
@@ -103,7 +106,8 @@ func (c *Client) fetchOnAnyRoute(ctx context.Context, request fetch.Request) (*f
 	for {
 		// The channel holds all addresses of each seed, an entry node's list and the result of a sweep.
 		r := &race{client: c, request: request, startTime: time.Now(), outcomes: make(chan outcome, maxOutcomeCount), foundSeeds: make(chan []wire.Contact, c.finder.CountMaxSeedContacts()+2)}
-		r.request.LateSeeds = r.foundSeeds
+		r.backoffEnds = make(chan struct{}, 1)
+		r.request.LateSeeds, r.request.BackoffEnds = r.foundSeeds, r.backoffEnds
 		r.udp = route{fetchPiece: c.fetchOverUDP, countReceived: c.socket.counters.ConclusiveReplies.Load}
 		r.datagrams = route{countReceived: c.socket.counters.ReceivedBytes.Load}
 		r.https = route{countReceived: c.fallback.countReceivedBytes}
@@ -140,7 +144,7 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 	for now := r.startTime; !r.hasFailed(now); r.adjustRoutes(ctx, now) {
 		var ended outcome
 		var fallbackTimeout <-chan time.Time
-		if delay := time.Until(r.getFallbackTime()); delay > 0 && r.lookupDuration.Load() > 0 {
+		if delay := time.Until(r.getFallbackTime()); delay > 0 && r.lookupDuration.Load() > 0 && !r.hasEndedBackoff {
 			fallbackTimeout = time.After(delay)
 		}
 		var dueTime time.Time
@@ -244,6 +248,12 @@ func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
 func (r *race) isFallbackDue(now time.Time) bool {
 	if r.udp.err != nil || r.client.isUDPBlocked() {
 		return true
+	}
+	// Silence during a backoff shows nothing, so a path that has worked first gets a request, and a check interval for the reply.
+	if !r.hasEndedBackoff && r.https.fetchPiece != nil && r.datagrams.receivedCount > 0 && !now.Before(r.getFallbackTime().Add(-minFallbackDelay)) {
+		r.hasEndedBackoff = true
+		r.backoffEnds <- struct{}{}
+		return false
 	}
 	if now.Before(r.getFallbackTime().Add(r.fallbackBackoff)) {
 		return false

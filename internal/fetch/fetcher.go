@@ -83,6 +83,8 @@ type Request struct {
 	Seeds []wire.Contact
 	// LateSeeds, if set, delivers further contacts while the fetch runs.
 	LateSeeds <-chan []wire.Contact
+	// BackoffEnds, if set, brings the next round of the lookup forward with each value.
+	BackoffEnds <-chan struct{}
 	// Purpose selects how many peers are raced, and the priority at the holders and on the downlink.
 	Purpose wire.Purpose
 	// Cause, if set, labels all requests of the fetch in metrics.

@@ -87,6 +87,8 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		case contacts := <-o.request.LateSeeds:
 			o.foundSeeds = append(o.foundSeeds, contacts...)
 			o.stepLookup(lookup.SeedsFound{Contacts: contacts})
+		case <-o.request.BackoffEnds:
+			o.stepLookup(lookup.BackoffEnded{})
 		case <-timer.C:
 		case <-ctx.Done():
 			o.abortFetch(ctx.Err())

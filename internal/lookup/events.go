@@ -42,6 +42,9 @@ type DemandChanged struct{ Demand transfer.Demand }
 // Timeout reports that the deadline has passed. An early one is harmless.
 type Timeout struct{}
 
+// BackoffEnded starts the next round now. The backoff after it is longer by the time saved.
+type BackoffEnded struct{}
+
 // Closed ends the lookup.
 type Closed struct{}
 
@@ -49,6 +52,7 @@ func (Answered) isEvent()      {}
 func (Discarded) isEvent()     {}
 func (DemandChanged) isEvent() {}
 func (Timeout) isEvent()       {}
+func (BackoffEnded) isEvent()  {}
 func (Closed) isEvent()        {}
 
 // Action is an output of Lookup.Step.

@@ -111,6 +111,8 @@ type Lookup struct {
 	startedRound   int
 	allowance      retry.Allowance
 	hasCrowdTokens bool
+	// skippedBackoff is what BackoffEnded has cut from the latest backoff.
+	skippedBackoff time.Duration
 	// isAfterSilence is true from the second round without any answer until the next answer, and hasMetSilence for good.
 	isAfterSilence, hasMetSilence bool
 	// lastRoundTime is the start of the latest round that was timed by the deadline, or zero.
@@ -171,6 +173,10 @@ func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline ti
 			l.search.nextWaveTime = now
 		}
 		l.demand = event.Demand
+	case BackoffEnded:
+		if l.startedRound < l.round && l.needsHolder() && !l.search.nextWaveTime.Equal(l.lastRoundTime) {
+			l.skippedBackoff, l.search.nextWaveTime = max(l.search.nextWaveTime.Sub(now), 0), now
+		}
 	case Timeout:
 		var err error
 		if deadline, err = l.advance(now); err != nil {
@@ -273,7 +279,7 @@ func (l *Lookup) scheduleRound(now time.Time) {
 			l.busyPeers = append(l.busyPeers, busyPeer{holder, now})
 		}
 	}
-	l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(l.config.Memory.GetHedgeDelay()))
+	l.search.nextWaveTime, l.skippedBackoff = now.Add(l.skippedBackoff+l.allowance.StartBackoff(l.config.Memory.GetHedgeDelay())), 0
 	l.isAfterSilence = l.round > 1 && l.answeredCount+l.busyCount == 0
 	// The first nodes to return may be busy, or know no peers yet.
 	l.hasMetSilence = l.hasMetSilence || l.isAfterSilence
