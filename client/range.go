@@ -26,7 +26,7 @@ const (
 	// Each piece that took longer than maxQueueTime shortens the pipeline, so
 	// that fetches do not time out behind each other on a slow downlink.
 	maxQueueTime = 3 * time.Second
-	// Once the next piece is late by another maxQueueTime, the later half of the fetches is deferred every shrinkInterval.
+	// Once the next piece is late by another maxQueueTime, the later half of the fetches is deferred every shrinkInterval, until one is left.
 	// Their lookups would otherwise keep a link that has become slow from delivering it.
 	shrinkInterval = time.Second
 	// rangePieceTimeout is longer than DefaultTimeout, because nodes serve range
@@ -212,7 +212,7 @@ func (p *rangePipeline) waitForFirst(ctx context.Context) rangeResult {
 			return result
 		case <-p.queue.deferred:
 		case <-time.After(max(time.Until(slots[0].startTime.Add(2*maxQueueTime)), time.Until(p.shrinkTime.Add(shrinkInterval)))):
-			p.depth, p.shrinkTime = max(minPipelineDepth, min(p.depth, len(slots))/2), time.Now()
+			p.depth, p.shrinkTime = max(1, min(p.depth, len(slots))/2), time.Now()
 			for _, slot := range slots[min(p.depth, len(slots)):] {
 				slot.cancel()
 			}
@@ -227,11 +227,11 @@ func (p *rangePipeline) takeResult(ctx context.Context) rangeResult {
 	if result.err == nil {
 		p.meanSize += (getPieceSize(result.Piece) - p.meanSize) / min(p.depth, 64)
 		if result.duration > maxQueueTime {
-			p.depth--
-		} else if result.duration < maxQueueTime/4 {
-			p.depth += depthStep
+			p.depth = max(p.depth-1, min(p.depth, minPipelineDepth))
+		} else if result.duration < maxQueueTime/4 || p.depth < minPipelineDepth {
+			p.depth += min(depthStep, p.depth)
 		}
-		p.depth = max(minPipelineDepth, min(p.depth, maxPipelineDepth, maxPipelineBytes/2/max(p.meanSize, 1)))
+		p.depth = min(p.depth, maxPipelineDepth, max(minPipelineDepth, maxPipelineBytes/2/max(p.meanSize, 1)))
 	}
 	return result
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 )
@@ -54,14 +55,45 @@ func TestManyHeadersAtOnceDoNotTimeOutOnASlowLink(t *testing.T) {
 	}
 }
 
+// fetchRangeOverSlowingLink changes to link after 70 blocks, when the pipeline is deep.
+func fetchRangeOverSlowingLink(t *testing.T, mesh *testmesh.Mesh, rangeSize, blockSize int, link netsim.Config) error {
+	reader, setLink := startLinkedClient(t, mesh, testmesh.NewLedger(t, mesh.Signers, rangeSize, rangeSize, blockSize))
+	for piece, err := range reader.FetchRange(t.Context(), content.KindBody, 0, uint64(rangeSize-1)) {
+		if err != nil {
+			return err
+		}
+		if piece.Number == 70 {
+			setLink(link)
+		}
+	}
+	return nil
+}
+
 func TestRangeContinuesWhenItsLinkBecomesSlow(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		const rangeSize = 700
-		reader, setLink := startLinkedClient(t, mesh, testmesh.NewLedger(t, mesh.Signers, rangeSize, rangeSize, 3000))
-		for piece, err := range reader.FetchRange(t.Context(), content.KindBody, 0, rangeSize-1) {
-			if testmesh.RequireNoError(t, err); piece.Number == 70 {
-				setLink(netsim.Config{RTT: testmesh.RoundTrip, Downlink: 200 * bytesPerKilobit, Queue: 500 * time.Millisecond})
-			}
+		link := netsim.Config{RTT: testmesh.RoundTrip, Downlink: 200 * bytesPerKilobit, Queue: 500 * time.Millisecond}
+		testmesh.RequireNoError(t, fetchRangeOverSlowingLink(t, mesh, 700, 3000, link))
+	})
+}
+
+func newShallowLink(bufferSize int) netsim.Config {
+	const rate = 100 * bytesPerKilobit
+	return netsim.Config{RTT: testmesh.RoundTrip, Downlink: rate, Queue: time.Duration(bufferSize) * time.Second / rate}
+}
+
+func TestRangeContinuesOnALinkWhoseBufferIsSmallerThanAReply(t *testing.T) {
+	for blockSize, rangeSize := range map[int]int{3000: 300, 30_000: 160} {
+		for _, bufferSize := range []int{1500, 3000} {
+			testmesh.RunSubtest(t, fmt.Sprintf("blocks of %d bytes, buffer of %d", blockSize, bufferSize), func(t *testing.T, mesh *testmesh.Mesh) {
+				testmesh.RequireNoError(t, fetchRangeOverSlowingLink(t, mesh, rangeSize, blockSize, newShallowLink(bufferSize)))
+			})
 		}
+	}
+}
+
+func TestRangeContinuesOnALinkWhoseBufferIsSmallerThanADatagram(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		err := fetchRangeOverSlowingLink(t, mesh, 300, 3000, newShallowLink(1000))
+		knownissue.ExpectFailure(t, "F65", func(t testing.TB) { testmesh.RequireNoError(t, err) })
 	})
 }

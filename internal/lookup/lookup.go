@@ -108,9 +108,9 @@ type Lookup struct {
 	// round counts the backoffs, and failedSearchCount the searches whose owners had nothing to offer.
 	round, failedSearchCount int
 	// startedRound is the latest whose backoff has ended.
-	startedRound   int
-	allowance      retry.Allowance
-	hasCrowdTokens bool
+	startedRound              int
+	allowance                 retry.Allowance
+	hasCrowdTokens, hasAnswer bool
 	// skippedBackoff is what BackoffEnded has cut from the latest backoff.
 	skippedBackoff time.Duration
 	// isAfterSilence is true from the second round without any answer until the next answer, and hasMetSilence for good.
@@ -348,6 +348,10 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
 	get.Purpose, get.ReferralCount = l.config.Purpose, referralCounts[0]
 	if l.search.waveCount <= wideWaveCount {
 		get.ReferralCount = referralCounts[min(l.failedSearchCount, len(referralCounts)-1)]
+	}
+	// A reply arrives as one burst, so a link with a smaller buffer loses its end every time.
+	if l.round > 0 && (get.ReferralCount == referralCounts[0] || !l.hasAnswer) {
+		get.ReferralCount = wire.ShortReplyReferralCount
 	}
 	if newest := l.getView(now); l.verdict.isAbsent(newest) && newest.isFresh() {
 		get.AcceptsAbsenceProof, get.ReferralCount = false, minWitnessCount // Only witnesses are still missing.

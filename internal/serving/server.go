@@ -136,7 +136,9 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 		*reply = s.buildBusyReply(found, from, request, reply)
 		return
 	}
-	if replyLimit <= transport.MaxMessageSize {
+	if request.ReferralCount == wire.ShortReplyReferralCount {
+		replyLimit = min(replyLimit, pairSize)
+	} else if replyLimit <= transport.MaxMessageSize {
 		replyLimit = min(replyLimit, maxInlineSize)
 	}
 	if reply.Layout.MissingParts != nil {

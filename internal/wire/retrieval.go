@@ -65,6 +65,10 @@ type Get struct {
 	CacheKey *[32]byte `rlp:"optional"`
 }
 
+// ShortReplyReferralCount, as Get.ReferralCount, also asks a holder to keep its reply within two datagrams.
+// A field of its own would have to follow an empty Get.CacheKey, which released nodes reject.
+const ShortReplyReferralCount = 7
+
 // NewGet returns the request for key, whose reference is a number or a hash.
 func NewGet(key content.Key) *Get {
 	if hash, ok := key.Reference.Hash(); ok {
