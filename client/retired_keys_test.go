@@ -49,16 +49,22 @@ type splitMesh struct {
 
 // startSplitMesh lets forgers sign a ledger of forgedCount blocks. The real one has 4.
 func startSplitMesh(t *testing.T, mesh *testmesh.Mesh, signers, forgers *commitmenttest.Signers, forgedCount int, configureForger func(*node.Config)) *splitMesh {
+	m := startSplitNodes(mesh, configureForger)
+	m.history = testmesh.NewLedger(t, signers, 4, 4, 100)
+	m.honest = startGateway(mesh, signers, m.history, m.Nodes[:4]...)
+	m.forged = startGateway(mesh, forgers, testmesh.NewLedger(t, forgers, forgedCount, forgedCount, 200), m.forger)
+	m.setHonestLink(netsim.Config{RTT: 2*farRoundTrip - testmesh.RoundTrip})
+	return m
+}
+
+func startSplitNodes(mesh *testmesh.Mesh, configureForger func(*node.Config)) *splitMesh {
 	honest := mesh.StartNodes(4, nil)
-	m := &splitMesh{Mesh: mesh, history: testmesh.NewLedger(t, signers, 4, 4, 100), forger: mesh.StartNodes(1, configureForger)[0], blockedHost: mesh.AllocateHost()}
+	m := &splitMesh{Mesh: mesh, forger: mesh.StartNodes(1, configureForger)[0], blockedHost: mesh.AllocateHost()}
 	mesh.SetFilter(func(datagram testmesh.Datagram) bool {
 		hosts := []netip.Addr{datagram.From.Addr(), datagram.To.Addr()}
 		hasHonest := slices.ContainsFunc(honest, func(n *testmesh.Node) bool { return slices.Contains(hosts, n.Address.Addr()) })
 		return hosts[0] != m.blockedHost && (!hasHonest || !slices.Contains(hosts, m.forger.Address.Addr()))
 	})
-	m.honest = startGateway(mesh, signers, m.history, honest...)
-	m.forged = startGateway(mesh, forgers, testmesh.NewLedger(t, forgers, forgedCount, forgedCount, 200), m.forger)
-	m.setHonestLink(netsim.Config{RTT: 2*farRoundTrip - testmesh.RoundTrip})
 	return m
 }
 

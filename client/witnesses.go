@@ -105,7 +105,7 @@ func (c *Client) runSurvey(ctx context.Context, trigger fetch.SurveyTrigger, isU
 				return c.options.RequiresWitnesses || c.socket.counters.ReceivedBytes.Load() == receivedBytes // Otherwise the witnesses over UDP can be reached.
 			})
 		default:
-			s.sampleEntryNodes(ctx, max(sampleDelay, 4*roundTrip))
+			s.sampleEntryNodes(ctx, max(sampleDelay, 4*roundTrip, min(trigger.ReplyDelay, 2*lateEntryDelay)))
 		}
 	}
 	s.askNodes(ctx, bootnodes, roundTrip)

@@ -144,6 +144,11 @@ func (f *Fetcher) relabelResult(route Route, request Request, result *Result, mu
 	if result.Evidence.Checkpoint == nil || request.Key.Kind == content.KindTile {
 		return true, nil
 	}
+	if mustBeCanonical {
+		if areSignersCurrent, err := f.askCheckpointWitnesses(route, result); !areSignersCurrent {
+			return false, err
+		}
+	}
 	request.Key.Kind = content.KindHeader
 	hasAged := mustBeCanonical && !isWithin(result.startTime, maxUncheckedTime) && f.IsRenewalOverdue(time.Now(), f.Now())
 	proof, newest := result, f.GetNewestCheckpoint()

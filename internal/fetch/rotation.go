@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
+	"github.com/nuvola-mesh/nuvola/internal/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -52,6 +54,10 @@ func (o *operation) observeSigners(received *exchange, err error) bool {
 	}
 	if o.signers.observeEvidence(received.evidence); len(received.reply.Envelope.Checkpoint) > 0 {
 		o.signers.requestSurvey(SurveyTrigger{RoundTrip: time.Since(received.sendTime)})
+	}
+	if received.evidence.Checkpoint != nil && o.fetcher.Verifier != nil {
+		o.fetcher.ObserveCheckpoint(time.Now(), received.evidence) // The lookup sees no late reply.
+		o.signers.addCheckpointWitness(string(received.query.Contact.PublicKey[:]), received.sendTime, lookup.ComputeQuorum(math.MaxInt))
 	}
 	return shouldAsk
 }
@@ -98,7 +104,7 @@ func (o *operation) awaitSigners(ctx context.Context) {
 		if err != nil {
 			o.result, o.err = nil, err
 		}
-		if duration <= 0 {
+		if duration = max(duration, o.getLateReplyDuration()); duration <= 0 {
 			break
 		}
 		select {
@@ -177,6 +183,11 @@ func (o *entryOperation) verifyEnvelope(url string, envelope *content.Envelope) 
 	if err == nil {
 		o.signers.observeEvidence(evidence)
 		o.signers.requestSurvey(SurveyTrigger{IsOverHTTPS: true})
+	}
+	// A cache keeps a final piece, with its checkpoint, for a day.
+	if err == nil && evidence.Checkpoint != nil && (!evidence.IsProven || !evidence.IsFinalized()) {
+		o.fetcher.ObserveCheckpoint(time.Now(), evidence)
+		o.signers.addCheckpointWitness(url, o.start, lookup.ComputeQuorum(o.entries.CountPeers()))
 	}
 	return evidence, err
 }

@@ -40,6 +40,7 @@ type signerWatch struct {
 	uses      map[*signerUse]struct{}
 	inquiries []*inquiry
 	witnessState
+	checkpointWitnesses
 
 	finalClaims *simplelru.LRU[finalClaim, commitment.Hash]
 	// contradicted is the latest claim that was signed with two values, or zero.

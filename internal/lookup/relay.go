@@ -22,11 +22,13 @@ type Relay struct {
 	firstAnswerTime time.Time
 }
 
+// ComputeQuorum returns how many of peerCount peers must show their checkpoints. A majority
+// suffices where there are too few to lose one and keep minWitnessCount.
+func ComputeQuorum(peerCount int) int { return min(minWitnessCount, peerCount/2+1) }
+
 // NewRelay returns a relay for a client that knows gatewayCount gateways.
 func NewRelay(key content.Key, gatewayCount int, memory *Memory, readWallClock func() time.Time) *Relay {
-	// A majority suffices where there are too few gateways to lose one and keep minWitnessCount.
-	quorum := min(minWitnessCount, gatewayCount/2+1)
-	return &Relay{memory, readWallClock, verdict{key: key, waivedWitnessCount: minWitnessCount - quorum}, gatewayCount, map[string]bool{}, time.Time{}}
+	return &Relay{memory, readWallClock, verdict{key: key, waivedWitnessCount: minWitnessCount - ComputeQuorum(gatewayCount)}, gatewayCount, map[string]bool{}, time.Time{}}
 }
 
 // IsOutdated reports whether evidence has neither a final block nor a fresh checkpoint.
