@@ -10,7 +10,7 @@ import { type Copy, fetchCopies } from './mesh/directory.js';
 import { FetchClock } from './mesh/fetch-clock.js';
 import { Operation, type Query, type TraceEvent } from './mesh/operation.js';
 import { Pool, type Stats } from './mesh/pool.js';
-import { QueryBuilder } from './mesh/query.js';
+import { CHECKPOINT_WITNESS_TIMEOUT_MS, QueryBuilder } from './mesh/query.js';
 import { RotationFollower } from './mesh/rotations.js';
 import { SessionSet } from './mesh/sessions.js';
 import { raceSignal, runWithTimeout } from './mesh/timeout.js';
@@ -238,10 +238,23 @@ export class NuvolaClient {
         }
       };
       for (;;) {
-        const piece = refreshPiece(key, await this.#runUnderAnchor(anchor, signal, runQueries), this.#checkpoints.getView());
+        const startTime = performance.now();
+        const received = await this.#runUnderAnchor(anchor, signal, runQueries);
+        if (typeof key.block === 'number' && !received.finalized) await this.#askCheckpointWitnesses(startTime, signal, options.onTrace);
+        const piece = refreshPiece(key, received, this.#checkpoints.getView());
         if (piece) return piece;
       }
     }));
+  }
+
+  /** A holder may withhold the checkpoint that has replaced its block, so other peers get the time to show theirs. */
+  async #askCheckpointWitnesses(startTime: number, signal: AbortSignal, onTrace: FetchOptions['onTrace']): Promise<void> {
+    const hasWitnesses = (): true | undefined => this.#queries.hasRecentWitnesses(startTime, this.network.entryUrls.length) || undefined;
+    if (hasWitnesses()) return;
+    await runWithTimeout(CHECKPOINT_WITNESS_TIMEOUT_MS, [signal], (querySignal) =>
+      this.#runOperation(this.#queries.buildCheckpointQuery(this.#anchor, hasWitnesses, onTrace), querySignal).catch((error: unknown) => {
+        if (signal.aborted || !querySignal.aborted) throw error;
+      }));
   }
 
   #runQuery<T>(query: Query<T>, signal: AbortSignal | undefined): Promise<T> {

@@ -15,6 +15,11 @@ const CHECKPOINT_INTERVAL_MS = 16_000;
 /** Ends a long poll before the node does, after 25 s, so that it stays with the first few peers. */
 const HEAD_TIMEOUT_MS = 24_000;
 
+/** How long before a fetch a peer may have been asked for its checkpoint, to count as a witness. Gossip takes about as long. */
+const MAX_WITNESS_AGE_MS = 1000;
+/** After this long without enough witnesses, the holder's word suffices, because it may be the only peer left. */
+export const CHECKPOINT_WITNESS_TIMEOUT_MS = 1200;
+
 type Observer = Query<unknown>['onTrace'];
 
 const createEvidence = (): Evidence => ({ startTime: performance.now(), witnesses: new Map(), pieces: [], absence: undefined });
@@ -29,6 +34,9 @@ function discardRetired(evidence: Evidence, rotationCount: number): void {
 
 /** Builds the queries of one client, which share what they see of checkpoints. */
 export class QueryBuilder {
+  /** The latest peers to show a valid checkpoint, and the starts of their queries. */
+  #recentWitnesses: { url: string; time: number }[] = [];
+
   constructor(
     private readonly pool: Pool, private readonly checkpoints: CheckpointTracker, private readonly rotations: RotationFollower,
     private readonly minWitnessCount: number, private readonly timeoutMs: number,
@@ -48,6 +56,13 @@ export class QueryBuilder {
       },
       { ...this.buildCheckpointQuery(anchor, (observations) => (isUnwitnessedAbsence(key, observations) ? undefined : true), onTrace, evidence), isIntermediate: () => true },
     ];
+  }
+
+  /** Reports whether enough peers have shown their checkpoints for a fetch of `startTime`. A majority suffices where the entry nodes are few. */
+  hasRecentWitnesses(startTime: number, entryCount: number): boolean {
+    const witnesses = [...this.#recentWitnesses, ...[...this.rotations.probedCheckpoints].map(([url, { time }]) => ({ url, time }))];
+    const urls = new Set(witnesses.filter(({ time }) => time >= startTime - MAX_WITNESS_AGE_MS).map(({ url }) => url));
+    return urls.size >= this.minWitnessCount || 2 * urls.size > entryCount;
   }
 
   buildCheckpointQuery<T>(anchor: Anchor, decide: (observations: Observations) => T | undefined, onTrace: Observer, evidence?: Evidence): Query<T> {
@@ -87,6 +102,7 @@ export class QueryBuilder {
         if (!piece?.finalized) checkpoints.observeClock(url, date); // A cache keeps a final piece, with its date, for a day.
         if (mayBeCached && !(piece?.finalized && subject !== 'head') && !checkpoints.getView()?.isFresh(checkpoint)) throw new StaleResponseError('the checkpoint is not fresh');
         evidence.witnesses.set(url, { status, checkpoint });
+        if (!piece?.finalized) this.#recentWitnesses = [...this.#recentWitnesses.filter((known) => known.url !== url), { url, time: evidence.startTime }].slice(-minWitnessCount);
         if (isAbsent && !(evidence.absence && isNewer(evidence.absence, checkpoint))) evidence.absence = checkpoint;
       },
       decideResult: (progress) => {

@@ -1,0 +1,30 @@
+import assert from 'node:assert/strict';
+import type { RequestListener } from 'node:http';
+import { test } from 'node:test';
+import { setTimeout } from 'node:timers/promises';
+
+import { computeBlockHash, createClient, createGateway, type PeerGroup } from './gateways.js';
+
+const REPLAYER = { count: 1, age_ms: 10_000, final: 5, pending: 5, unconfirmed: 0, is_forked: true };
+const DISTANT_DELAY_MS = 200;
+
+/** Returns the hash of block 9 for a returning client, after the two distant peers of a near replayer have become `others`. */
+async function fetchBesideReplayer(others: PeerGroup): Promise<string> {
+  let other = createGateway({ ...REPLAYER, delay_ms: DISTANT_DELAY_MS });
+  const serveRequest: RequestListener = (request, response) => other(request, response);
+  const client = await createClient([createGateway(REPLAYER), serveRequest, serveRequest]);
+  await client.fetchPiece('header', 9);
+  await setTimeout(1500);
+  other = createGateway(others);
+  const { hash } = await client.fetchPiece('header', 9);
+  client.close();
+  return hash;
+}
+
+test('a lone replayer cannot revive a replaced block', async () => {
+  assert.equal(await fetchBesideReplayer({ ...REPLAYER, age_ms: 0, is_forked: false, delay_ms: DISTANT_DELAY_MS }), computeBlockHash(9));
+});
+
+test('the last entry node serves a pending block by number', async () => {
+  assert.equal(await fetchBesideReplayer({ ...REPLAYER, is_silent: true }), computeBlockHash(9, 9));
+});
