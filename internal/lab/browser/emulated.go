@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
+	"github.com/nuvola-mesh/nuvola/internal/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -39,7 +40,7 @@ type EmulatedPage struct {
 // NewEmulatedPage returns a page that uses httpClient for entry nodes, and owns socket for WebTransport.
 func NewEmulatedPage(config *network.Config, httpClient *http.Client, socket transport.Socket) *EmulatedPage {
 	pool := gatewayclient.NewPool(config.EntryURLs, httpClient)
-	round := newWitnessRound(config.Policy().ComputeCurrentID().Hex(), len(config.EntryURLs))
+	round := newWitnessRound(config.Policy().ComputeCurrentID().Hex(), pool)
 	pool.SendProbe, pool.WideProbeCount = round.sendProbe, wideProbeCount
 	return &EmulatedPage{round: round, anchor: content.TrustSigners(config.Policy()), pool: pool, sessions: newSessionSet(pool, socket)}
 }
@@ -66,19 +67,29 @@ func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference c
 		err = p.acceptResponse(key, url, response, &seen)
 		return seen.piece != nil || seen.denial != nil || len(seen.unplaced) >= witnessCount, err
 	}
+	p.round.advanceRequests(ctx)
 	err := p.pool.RunQuery(ctx, query)
-	if hasWitnesses := func() bool { return p.round.collectWitnesses(seen.witnesses, startTime) >= witnessCount }; seen.denial != nil && !hasWitnesses() {
-		err = p.pool.RunQuery(ctx, gatewayclient.Query{Path: "/v1/checkpoint", SizeLimit: gatewayclient.MaxControlSize, NeedsWitnesses: true, ProgressTimeout: client.DefaultTimeout,
+	askWitnesses := func(ctx context.Context, quorum int) error {
+		if p.round.collectWitnesses(seen.witnesses, startTime) >= quorum {
+			return nil
+		}
+		return p.pool.RunQuery(ctx, gatewayclient.Query{Path: "/v1/checkpoint", SizeLimit: gatewayclient.MaxControlSize, NeedsWitnesses: true, ProgressTimeout: client.DefaultTimeout,
 			Accept: func(url string, response gatewayclient.Response) (isFinal bool, err error) {
 				response.Status = http.StatusAccepted // It has no piece.
 				err = p.acceptResponse(key, url, response, &seen)
-				return hasWitnesses(), err
+				return p.round.collectWitnesses(seen.witnesses, startTime) >= quorum, err
 			}})
 	}
+	if seen.denial != nil {
+		err = askWitnesses(ctx, witnessCount)
+	}
 	if err == nil {
-		select {
-		case <-p.round.isEnded:
-		case <-ctx.Done():
+		err = p.round.holdOutcome(ctx)
+	}
+	if _, isByNumber := reference.Number(); err == nil && isByNumber && seen.piece != nil && !seen.piece.Finalized {
+		witnessContext, cancel := context.WithTimeout(ctx, checkpointWitnessTimeout)
+		defer cancel()
+		if askWitnesses(witnessContext, lookup.ComputeQuorum(len(p.round.candidates))) != nil {
 			err = ctx.Err()
 		}
 	}
@@ -98,7 +109,6 @@ func (p *EmulatedPage) acceptResponse(key content.Key, url string, response gate
 	if seen.witnesses[url] = true; response.Status == http.StatusAccepted {
 		seen.unplaced[url] = true
 	}
-	p.round.addWitness(url)
 	return nil
 }
 
