@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -117,5 +118,14 @@ func TestMeshWithoutCheckpointNeedsWitnessesToo(t *testing.T) {
 				t.Errorf("with %d of 5 nodes silent, the error is %v", silentCount, err)
 			}
 		}
+	})
+}
+
+func TestStrictClientWorksWithHalfOfTheSeedsDown(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		_, resolver := startAgedMesh(t, mesh)
+		mesh.Nodes[3].Stop()
+		err := fetchHeader(t, newClient(t, mesh, client.Options{RequiresWitnesses: true, Resolver: resolver}), 3)
+		knownissue.ExpectFailure(t, "F150", func(t testing.TB) { testmesh.RequireNoError(t, err) })
 	})
 }

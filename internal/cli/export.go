@@ -47,7 +47,15 @@ Repeating an interrupted export keeps the archives that are complete.`,
 		if err != nil {
 			return err
 		}
-		defer meshClient.Close()
+		defer func() { _ = meshClient.Close() }()
+		options.PinRoot = func(root client.PinnedRoot) (export.Fetcher, error) {
+			pinned, err := client.New(config, client.Options{PinnedRoot: &root, WrapSocket: hooks.WrapSocket})
+			if err == nil {
+				_ = meshClient.Close()
+				meshClient = pinned
+			}
+			return meshClient, err
+		}
 		options.First, options.Last, options.Progress = blocks.First, blocks.Last, command.ErrOrStderr()
 		paths, err := export.Run(command.Context(), meshClient, options)
 		for _, path := range paths {
