@@ -58,12 +58,17 @@ func (t *Table) MeasureDensity(now time.Time) wire.Density {
 
 func (t *Table) measureDensity(now time.Time) wire.Density {
 	var cellCounts [1 << localCellBits]int
+	largeHostPeerCount := 0
 	for _, peer := range t.getPrefixPeers(t.self, t.depth) {
-		if peer.isCounted(now) && peer.isStoring() {
+		switch {
+		case !peer.isCounted(now) || !peer.isStoring():
+		case peer.isOnLargeHost: // The table may hold only the host's nearest nodes, which would look like a crowd.
+			largeHostPeerCount++
+		default:
 			cellCounts[peer.Position<<t.depth>>(64-localCellBits)]++
 		}
 	}
-	count := (sumWithoutCrowds(cellCounts[:]) + 1) << min(t.depth, maxMeshDepth)
+	count := (sumWithoutCrowds(cellCounts[:]) + largeHostPeerCount + 1) << min(t.depth, maxMeshDepth)
 	return wire.Density{Depth: uint8(t.localDepth), StoringNodeCount: uint32(count)}
 }
 

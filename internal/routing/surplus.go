@@ -15,6 +15,14 @@ import (
 // agree on a record's owners only if each of them knows all nodes of a shared address.
 const neighborLimitFactor = placement.MaxWeightFactor
 
+// largeHostFactor times the subnet limits is the greatest weight among many small hosts.
+const largeHostFactor = 2
+
+func scaleLimits(limits network.SubnetLimits, factor int) network.SubnetLimits {
+	limits.PerAddress, limits.PerSubnet = min(limits.PerAddress, MaxTableSize)*factor, min(limits.PerSubnet, MaxTableSize)*factor
+	return limits
+}
+
 func (p *Peer) getHost() netip.Addr { return p.Address.Addr() }
 
 // IsSurplus reports whether the peer exceeds the weight of its address or subnet, among the live peers or among the others.
@@ -22,12 +30,10 @@ func (p *Peer) IsSurplus() bool { return p.isSurplus }
 
 // getBucketLimits returns the subnet limits of a position's bucket. Nodes that share addresses cannot fill the table.
 func (t *Table) getBucketLimits(position uint64) network.SubnetLimits {
-	limits := t.limits
 	if t.isNeighbor(position) && len(t.peers) < MaxTableSize/2 {
-		limits.PerAddress = min(limits.PerAddress, MaxTableSize) * neighborLimitFactor
-		limits.PerSubnet = min(limits.PerSubnet, MaxTableSize) * neighborLimitFactor
+		return scaleLimits(t.limits, neighborLimitFactor)
 	}
-	return limits
+	return t.limits
 }
 
 // markSurplus updates Peer.isSurplus. The limits derive from the peers that are
@@ -57,10 +63,11 @@ func (t *Table) markSurplus() {
 	slices.SortFunc(neighbors, func(a, b *Peer) int {
 		return cmp.Compare(bits.Reverse64(a.Position^t.secret), bits.Reverse64(b.Position^t.secret))
 	})
-	downSubnets := placement.SubnetCounter{Limits: subnets.Limits}
+	downSubnets, smallHosts := placement.SubnetCounter{Limits: subnets.Limits}, placement.SubnetCounter{Limits: scaleLimits(t.limits, largeHostFactor)}
 	for _, peer := range neighbors {
 		if peer.DownSince.IsZero() {
 			peer.isSurplus = !subnets.Admit(peer.getHost())
+			peer.isOnLargeHost = !peer.isSurplus && !smallHosts.Admit(peer.getHost())
 		} else {
 			peer.isSurplus = !downSubnets.Admit(peer.getHost())
 		}

@@ -81,3 +81,20 @@ func TestOneAddressDisplacesNoPeerFromReferrals(t *testing.T) {
 		}
 	}
 }
+
+func TestNearestNodesOfLargeHostsAreNoCrowd(t *testing.T) {
+	const hostCount = 8
+	table, random := NewTable(0, testLimits), rand.New(rand.NewPCG(1, 1))
+	// Discovery offers the nearest nodes first, so those fill the entries of each address.
+	for index := range hostCount * neighborLimitFactor {
+		contact := newContactAt(random.Uint64() >> 2)
+		if index < 2*hostCount {
+			contact = newContactAt(random.Uint64())
+		}
+		contact.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(index % hostCount), 1}), uint16(1+index))
+		table.RecordAnswer(contact, wire.Status{Radius: 1}, startTime)
+	}
+	if count, expected := table.EstimateStoringNodeCount(startTime), len(table.peers)*7/8; count < expected {
+		t.Errorf("the count is %d with %d peers, expected at least %d", count, len(table.peers), expected)
+	}
+}

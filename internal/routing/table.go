@@ -56,7 +56,9 @@ type Peer struct {
 	IsUnconfirmed bool
 	// isSurplus marks a peer beyond the weight of its address or subnet. It can own records, but is neither counted nor sampled.
 	isSurplus bool
-	banCount  uint8
+	// isOnLargeHost marks a peer beyond largeHostFactor times the subnet limits.
+	isOnLargeHost bool
+	banCount      uint8
 	// hasAddressBan is true if the latest ban came from BanAtAddress.
 	hasAddressBan bool
 }
