@@ -9,6 +9,8 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/internal/audit"
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -34,33 +36,44 @@ The seeds stay unless --seed-node is given. Each one that the crawl missed is re
 		if err := refreshCommitment(command, config, hooks); err != nil {
 			return err
 		}
-		if err := refreshBootnodes(command.Context(), config, hooks, expectedNodeCount); err != nil {
+		nodes, err := crawlWithQuorum(command.Context(), config, hooks, expectedNodeCount)
+		if err != nil {
 			return err
 		}
-		warnAboutSeeds(command, config)
+		replaceBootnodes(command, config, nodes)
 		return nil
 	})
 	return command
 }
 
-func refreshBootnodes(ctx context.Context, config *network.Config, hooks *Hooks, expectedNodeCount int) error {
+func crawlWithQuorum(ctx context.Context, config *network.Config, hooks *Hooks, expectedNodeCount int) ([]crawl.Node, error) {
 	auditor, err := audit.New(ctx, new(*config), audit.Options{ExpectedNodeCount: expectedNodeCount, WrapSocket: hooks.WrapSocket})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer auditor.Close()
 	nodes, err := auditor.Crawl(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !auditor.CheckQuorum(ctx, nodes) {
-		return fmt.Errorf("%w: %s", client.ErrUnavailable, cutOffAdvice)
+		return nil, fmt.Errorf("%w: %s", client.ErrUnavailable, cutOffAdvice)
 	}
-	config.Bootnodes = nil
+	return nodes, nil
+}
+
+// replaceBootnodes bounds the weight of each address, because clients draw their witnesses from the bootnodes.
+func replaceBootnodes(command *cobra.Command, config *network.Config, nodes []crawl.Node) {
+	config.Bootnodes = convertToBootnodes(nodes)
+	warnAboutSeeds(command, config)
+	config.Bootnodes = convertToBootnodes(population.ExcludeSurplus(nodes, config.SubnetLimits))
+}
+
+func convertToBootnodes(nodes []crawl.Node) (bootnodes []network.Bootnode) {
 	for _, node := range nodes {
-		config.Bootnodes = append(config.Bootnodes, network.Bootnode{PublicKey: node.PublicKey, Address: node.Address})
+		bootnodes = append(bootnodes, network.Bootnode{PublicKey: node.PublicKey, Address: node.Address})
 	}
-	return nil
+	return bootnodes
 }
 
 // refreshCommitment accepts a mesh to which nothing has been published yet.

@@ -22,6 +22,8 @@ const MaxNodeCount = 1_000_000
 // panelSize measures a share of the mesh with a standard deviation of at most 3 points.
 const panelSize = 256
 
+var maxCountLimits = network.SubnetLimits{PerAddress: MaxNodeCount, PerSubnet: MaxNodeCount}
+
 // Pinger asks nodes for their status.
 type Pinger interface {
 	PingNode(ctx context.Context, peer wire.Contact) (wire.Status, error)
@@ -76,7 +78,7 @@ type Panel struct {
 
 // SelectPanel draws a panel from nodes, which are in ascending order of position.
 func SelectPanel(nodes []crawl.Node, limits network.SubnetLimits) Panel {
-	return SelectPanelWithin(nodes, limits, limits, network.SubnetLimits{PerAddress: MaxNodeCount, PerSubnet: MaxNodeCount})
+	return SelectPanelWithin(nodes, limits, limits, maxCountLimits)
 }
 
 // SelectPanelWithin is like SelectPanel, but the panel's CountLimits lie between floor and ceiling.
@@ -93,6 +95,12 @@ func (p Panel) HasSurplus() bool { return p.surplusCount > 0 }
 // ConvertKeyCount scales a count that has every key of each address to the weights of ListedCount.
 func (p Panel) ConvertKeyCount(keyCount int) int {
 	return keyCount * p.ListedCount / max(p.ListedCount+p.surplusCount, 1)
+}
+
+// ExcludeSurplus returns a random subset of nodes in which no address or subnet exceeds its weight.
+// nodes are in ascending order of position.
+func ExcludeSurplus(nodes []crawl.Node, limits network.SubnetLimits) []crawl.Node {
+	return new(Panel).excludeSurplus(nodes, limits, limits, maxCountLimits)
 }
 
 // excludeSurplus bounds the weight of each address and subnet in each neighborhood, as the nodes' own counts do.

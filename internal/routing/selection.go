@@ -36,8 +36,12 @@ func (t *Table) FindClosest(target uint64, count int, now time.Time) []wire.Cont
 }
 
 // FindReferrals answers a FindNodes from requester. Only a neighbor, which must agree
-// on the owners of records, learns the surplus peers.
+// on the owners of records, learns the surplus peers, and a crawl, whose target is the node's own position.
 func (t *Table) FindReferrals(requester netip.AddrPort, target uint64, count int, now time.Time) []wire.Contact {
+	if target == t.self {
+		return t.findMatching(target, count, func(peer *Peer) bool { return peer.IsUsable(now) },
+			func(peer *Peer) bool { return !peer.isSurplus && t.isNeighbor(peer.Position) })
+	}
 	t.mutex.RLock()
 	isNeighbor := slices.ContainsFunc(t.getPrefixPeers(t.self, t.depth), func(peer *Peer) bool { return peer.Address == requester })
 	t.mutex.RUnlock()

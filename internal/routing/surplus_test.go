@@ -70,9 +70,11 @@ func TestOneAddressDisplacesNoPeerFromReferrals(t *testing.T) {
 		expectedCount int
 	}{
 		"holders":                 {table.FindHolders(0, hostCount+1, startTime), 1},
-		"short reply, a neighbor": {table.FindReferrals(neighbor, 0, hostCount+1, startTime), 1},
-		"long reply, a neighbor":  {table.FindReferrals(neighbor, 0, wire.MaxNodeCount, startTime), neighborLimitFactor},
-		"long reply, a stranger":  {table.FindReferrals(stranger, 0, wire.MaxNodeCount, startTime), 1},
+		"short reply, a neighbor": {table.FindReferrals(neighbor, 1, hostCount+1, startTime), 1},
+		"long reply, a neighbor":  {table.FindReferrals(neighbor, 1, wire.MaxNodeCount, startTime), neighborLimitFactor},
+		"long reply, a stranger":  {table.FindReferrals(stranger, 1, wire.MaxNodeCount, startTime), 1},
+		"short reply, a crawl":    {table.FindReferrals(stranger, 0, hostCount+1, startTime), 1},
+		"long reply, a crawl":     {table.FindReferrals(stranger, 0, wire.MaxNodeCount, startTime), neighborLimitFactor},
 	} {
 		totalCount := len(c.contacts)
 		otherCount := len(slices.DeleteFunc(c.contacts, func(contact wire.Contact) bool { return contact.Address.Addr() == crowdedHost }))

@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"io"
+	"net/netip"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+func TestRefreshBoundsTheBootnodesOfOneAddress(t *testing.T) {
+	const hostCount = 20
+	var nodes []crawl.Node
+	for index := range byte(3 * hostCount) {
+		host := netip.AddrFrom4([4]byte{198, 18, min(index, hostCount-1), 1})
+		nodes = append(nodes, crawl.Node{Contact: wire.Contact{Position: uint64(index), Address: netip.AddrPortFrom(host, 1+uint16(index))}})
+	}
+	command, config := new(cobra.Command), &network.Config{SubnetLimits: network.GetDefaultSubnetLimits()}
+	command.SetContext(t.Context())
+	command.SetErr(io.Discard)
+	if replaceBootnodes(command, config, nodes); len(config.Bootnodes) != hostCount {
+		t.Errorf("got %d bootnodes, expected %d", len(config.Bootnodes), hostCount)
+	}
+}
