@@ -195,5 +195,5 @@ func (c *Config) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("network file %s: %w", path, err)
 	}
-	return atomicfile.Write(path, data, 0o644)
+	return atomicfile.WriteTarget(path, data, 0o644)
 }

@@ -1,6 +1,7 @@
 package network_test
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -159,4 +160,18 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("round trip gives %+v, expected %+v", reparsed, config)
 		}
 	})
+}
+
+func TestSaveUpdatesTargetOfSymbolicLink(t *testing.T) {
+	target, link, config := filepath.Join(t.TempDir(), "shipped.json"), filepath.Join(t.TempDir(), "network.json"), parseText(t, sampleFile)
+	if err := errors.Join(config.Save(target), os.Symlink(target, link)); err != nil {
+		t.Fatal(err)
+	}
+	config.Bootnodes = nil
+	if err := config.Save(link); err != nil {
+		t.Fatal(err)
+	}
+	if loaded, err := network.Load(target); err != nil || len(loaded.Bootnodes) != 0 {
+		t.Errorf("the target is %+v with error %v, expected no bootnodes", loaded, err)
+	}
 }

@@ -137,5 +137,5 @@ func (f *RotationFile) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(path, append(data, '\n'), 0o644)
+	return atomicfile.WriteTarget(path, append(data, '\n'), 0o644)
 }

@@ -21,6 +21,17 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 	return writeAndPublish(path, data, mode, os.Rename)
 }
 
+// WriteTarget is like Write, but replaces the target of a symbolic link at path instead of the link.
+func WriteTarget(path string, data []byte, mode fs.FileMode) error {
+	target, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		target = path
+	} else if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return Write(target, data, mode)
+}
+
 // Create is like Write, but fails with fs.ErrExist if path exists.
 func Create(path string, data []byte, mode fs.FileMode) error {
 	return writeAndPublish(path, data, mode, os.Link)
