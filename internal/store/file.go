@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
@@ -73,7 +72,4 @@ func isDamage(err error) bool {
 	return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || isMediaError(err)
 }
 
-// isMediaError reports whether err is what a bad sector or a damaged inode causes.
-func isMediaError(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, vfs.ErrCorruptMetadata)
-}
+var isMediaError = vfs.IsMediaError

@@ -2,11 +2,13 @@ package txindex
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,6 +97,34 @@ func TestOnlyDamagedRunIsRebuilt(t *testing.T) {
 				t.Errorf("got %+v, %v after %d fetches, expected 14 blocks after 3", state, err, len(fetched))
 			}
 		})
+	}
+}
+
+func TestRunWithDamagedInodeIsRebuilt(t *testing.T) {
+	fetcher, index := rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 10})), openIndex(t, filepath.Join(t.TempDir(), "index"))
+	requireNoError(t, index.indexFinalBlocks(t.Context(), fetcher, func(_, _ uint64) {}))
+	// Like such a file, a directory with an entry can be neither deleted nor replaced.
+	damagedPath := index.runs[0].getPath()
+	requireNoError(t, errors.Join(os.Remove(damagedPath), os.MkdirAll(filepath.Join(damagedPath, "entry"), 0o700)))
+	t.Cleanup(func() { openFile = os.Open })
+	openFile = func(path string) (*os.File, error) {
+		if path == damagedPath {
+			return nil, syscall.EBADMSG
+		}
+		return os.Open(path)
+	}
+	if _, blockCount, err := index.FindCandidates(ledger.Hash{}); blockCount != 0 || err != nil {
+		t.Errorf("got %d indexed blocks, %v, expected 0 and no error", blockCount, err)
+	}
+	if index.removeDamagedRuns(slog.New(slog.DiscardHandler)) == nil {
+		t.Error("expected an error from the deletion of the damaged file")
+	}
+	requireNoError(t, index.indexFinalBlocks(t.Context(), fetcher, func(_, _ uint64) {}))
+	for _, current := range []*Index{index, reopenIndex(t, index)} {
+		current.verifyRuns(t.Context())
+		if state, err := current.GetState(); err != nil || state != (State{10, 10}) {
+			t.Errorf("got %+v, %v, expected 10 blocks", state, err)
+		}
 	}
 }
 

@@ -6,7 +6,8 @@
 // The index is a directory of runs. A run is an immutable file with the sorted
 // entries of a range of blocks, named FIRST-END-ENTRY_COUNT.run. No other file
 // describes the runs, so damage loses only the blocks of one, which are then
-// indexed again. A run is a sequence of 4,096-byte pages, of which the last has
+// indexed again; if the name is still in use, it gets a suffix such as ".1".
+// A run is a sequence of 4,096-byte pages, of which the last has
 // no padding. Integers are big-endian:
 //
 //	CRC-32 (4) | entry count (2) | entries (11 each) | zero padding
@@ -55,7 +56,7 @@ type State struct {
 // Index is an open index.
 type Index struct {
 	directory string
-	// conversionError describes the damage that Open found in a bbolt file.
+	// conversionError describes the damage that Open found in a bbolt file or at the start of a run.
 	conversionError error
 
 	// mutex is held for reading while the files of runs are read. Only the goroutine
@@ -93,7 +94,14 @@ func (x *Index) loadRuns() error {
 	files, err := os.ReadDir(x.directory)
 	var found, obsolete []*run
 	for _, file := range files {
-		if r := parseRunName(x.directory, file.Name()); r != nil {
+		r := parseRunName(x.directory, file.Name())
+		if r == nil {
+			continue
+		}
+		// A file with a damaged inode cannot be deleted, and must not displace the runs that have replaced it.
+		if damage := r.readPages(0, func(uint64, []entry) bool { return false }); errors.Is(damage, errDamaged) {
+			x.conversionError = errors.Join(x.conversionError, damage, removeFiles(r))
+		} else {
 			found = append(found, r)
 		}
 	}

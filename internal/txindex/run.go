@@ -13,9 +13,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
+	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -32,9 +32,14 @@ const (
 	meanPageLoad = 356
 
 	runNameFormat = "%d-%d-%d.run"
+	// maxGeneration bounds the search for an unused name.
+	maxGeneration = 16
 )
 
 var errDamaged = errors.New("the transaction index is damaged")
+
+// openFile is a variable so that tests can inject the errors of a damaged disk.
+var openFile = os.Open
 
 type entry [entrySize]byte
 
@@ -64,17 +69,26 @@ func appendEntries(entries []entry, encoded []byte) []entry {
 type run struct {
 	directory              string
 	first, end, entryCount uint64
+	// generation distinguishes the name from that of a damaged file that cannot be deleted.
+	generation int
 	// damage is set once a read has found the file damaged.
 	damage atomic.Pointer[error]
 }
 
-func (r *run) formatName() string { return fmt.Sprintf(runNameFormat, r.first, r.end, r.entryCount) }
-func (r *run) getPath() string    { return filepath.Join(r.directory, r.formatName()) }
+func (r *run) formatName() string {
+	name := fmt.Sprintf(runNameFormat, r.first, r.end, r.entryCount)
+	if r.generation > 0 {
+		return fmt.Sprintf("%s.%d", name, r.generation)
+	}
+	return name
+}
+
+func (r *run) getPath() string { return filepath.Join(r.directory, r.formatName()) }
 
 // parseRunName returns nil unless name is that of a run.
 func parseRunName(directory, name string) *run {
 	r := &run{directory: directory}
-	if count, _ := fmt.Sscanf(name, runNameFormat, &r.first, &r.end, &r.entryCount); count == 0 || r.first >= r.end || r.formatName() != name {
+	if count, _ := fmt.Sscanf(name, runNameFormat+".%d", &r.first, &r.end, &r.entryCount, &r.generation); count == 0 || r.first >= r.end || r.formatName() != name {
 		return nil
 	}
 	return r
@@ -116,13 +130,18 @@ func writeRun(directory string, first, end uint64, entries []entry) (*run, error
 	if err := os.MkdirAll(directory, 0o700); err != nil { // It may have been removed since Open.
 		return nil, err
 	}
+	for ; r.generation < maxGeneration; r.generation++ {
+		if _, err := os.Lstat(r.getPath()); errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
 	return r, atomicfile.Write(r.getPath(), data, 0o600)
 }
 
 // readPages passes the entries of each page from pageIndex on to visit, until that returns false.
 func (r *run) readPages(pageIndex uint64, visit func(pageIndex uint64, entries []entry) bool) error {
-	file, err := os.Open(r.getPath())
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	file, err := openFile(r.getPath())
+	if errors.Is(err, fs.ErrNotExist) || vfs.IsMediaError(err) {
 		return r.markDamaged(err)
 	} else if err != nil { // For example, the process has too many open files.
 		return err
