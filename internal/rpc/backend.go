@@ -179,6 +179,8 @@ func (b *backend) fetchPiece(ctx context.Context, kind content.Kind, reference c
 	}
 	if !piece.Finalized {
 		b.servedNumbers.Add(piece.Hash, piece.Number)
+	} else if b.proxy != nil {
+		b.proxy.RecordFinalBlock(piece.Number, piece.Hash)
 	}
 	return piece, nil
 }

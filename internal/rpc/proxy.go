@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // Proxy answers some calls from another source than the mesh.
@@ -16,6 +17,8 @@ type Proxy interface {
 	WrapCalls(mesh http.Handler) CallHandler
 	// GetCurrentFork returns the fork that the other source reports as active, or nil.
 	GetCurrentFork() *ethjson.Fork
+	// RecordFinalBlock receives final blocks that the mesh has served.
+	RecordFinalBlock(number uint64, hash ledger.Hash)
 }
 
 // CallHandler serves single calls, some of which have effects.

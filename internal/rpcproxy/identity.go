@@ -19,17 +19,16 @@ type referenceBlock struct {
 	hash   ledger.Hash
 }
 
-// compareChains uses block 0 as the reference. Until the mesh has served that, it uses a block that was the newest final one.
+// compareChains uses block 0 as the reference. Until the mesh has served that, it uses another final block.
 func (p *Proxy) compareChains(ctx context.Context) error {
 	if known := p.upstream.reference.Load(); known == nil || known.number > 0 {
-		piece, err := p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(0))
-		if checkpoint := p.checkpoint.Load(); err != nil && known == nil && checkpoint != nil && checkpoint.Size > 0 {
-			piece, err = p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(checkpoint.Size-1))
-		}
-		if err == nil {
-			p.upstream.reference.Store(&referenceBlock{piece.Number, piece.Hash})
+		if piece, err := p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(0)); err == nil {
+			p.upstream.reference.Store(&referenceBlock{0, piece.Hash})
 		} else if known == nil {
-			return err
+			if p.refreshFinalBlock(ctx); p.upstream.finalBlock.Load() == nil {
+				return err
+			}
+			p.upstream.reference.Store(p.upstream.finalBlock.Load())
 		}
 	}
 	if err := p.upstream.checkChain(withStallAbort(ctx)); err != nil || !p.refreshFinalBlock(ctx) {
@@ -41,14 +40,21 @@ func (p *Proxy) compareChains(ctx context.Context) error {
 // refreshFinalBlock reports whether it has stored a newer final block.
 func (p *Proxy) refreshFinalBlock(ctx context.Context) bool {
 	checkpoint, err := p.getCheckpoint(ctx)
-	if known := p.upstream.finalBlock.Load(); err != nil || checkpoint.Size == 0 || known != nil && known.number == checkpoint.Size-1 {
+	if known := p.upstream.finalBlock.Load(); err != nil || checkpoint.Size == 0 || known != nil && known.number >= checkpoint.Size-1 {
 		return false
 	}
 	piece, err := p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(checkpoint.Size-1))
 	if err == nil {
-		p.upstream.finalBlock.Store(&referenceBlock{piece.Number, piece.Hash})
+		p.RecordFinalBlock(piece.Number, piece.Hash)
 	}
 	return err == nil
+}
+
+// RecordFinalBlock implements rpc.Proxy. A mesh that holds only a range of the chain may serve no other reference.
+func (p *Proxy) RecordFinalBlock(number uint64, hash ledger.Hash) {
+	for known := p.upstream.finalBlock.Load(); known == nil || known.number < number; known = p.upstream.finalBlock.Load() {
+		p.upstream.finalBlock.CompareAndSwap(known, &referenceBlock{number, hash})
+	}
 }
 
 // checkNewConnections runs checkChain if a connection was opened since its last success. A restart closes all connections.

@@ -102,3 +102,19 @@ func TestUpstreamOfOtherChainIsRefusedWithoutGenesisBlock(t *testing.T) {
 		proxy.upstream.closeConnections()
 	}
 }
+
+func TestUpstreamOfOtherChainIsRefusedByServedBlock(t *testing.T) {
+	t.Parallel()
+	fetcher, _ := createFetcher(t)
+	fetcher.InterceptFetch = func(_ context.Context, _ content.Kind, reference content.Reference) error {
+		if reference != content.ByNumber(5) {
+			return client.ErrUnavailable
+		}
+		return nil
+	}
+	_, url, runError := startMonitoredEndpoint(t, fetcher, startUpstream(t, replyTable{"eth_getHeaderByNumber": fmt.Sprintf(`{"hash":%q}`, ledger.Hash{1})}))
+	assertContains(t, postCall(t, url, "eth_getHeaderByNumber", `"0x5"`), `"number":"0x5"`)
+	if err := <-runError; !errors.Is(err, errOtherChain) {
+		t.Errorf("Run returned %v, expected %v", err, errOtherChain)
+	}
+}
