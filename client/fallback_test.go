@@ -36,8 +36,8 @@ type entryNodes struct {
 	history *testmesh.Ledger
 	options client.Options
 
-	requestCount, rotationRequestCount atomic.Int64
-	isUDPBlocked, isUnreachable        atomic.Bool
+	requestCount                atomic.Int64
+	isUDPBlocked, isUnreachable atomic.Bool
 }
 
 func startEntryNodes(t *testing.T, mesh *testmesh.Mesh) *entryNodes {
@@ -72,9 +72,6 @@ func (e *entryNodes) ListPeers(ctx context.Context) []gateway.Peer {
 func (e *entryNodes) GetState() *commitment.State { return e.history.State }
 
 func (e *entryNodes) RoundTrip(request *http.Request) (*http.Response, error) {
-	if strings.HasPrefix(request.URL.Path, "/v1/rotations/") && !strings.HasSuffix(request.URL.Path, "/checkpoint") {
-		e.rotationRequestCount.Add(1)
-	}
 	if e.requestCount.Add(1); e.isUnreachable.Load() {
 		return nil, syscall.ENETUNREACH
 	}
@@ -192,8 +189,7 @@ func TestSlowUDPDoesNotReachEntryNodes(t *testing.T) {
 				time.AfterFunc(silence, func() { entries.isUDPBlocked.Store(false) })
 				measureFetch(t, reader, content.KindBlock, content.ByNumber(2))
 			}
-			// The first outage also delays the witnesses, so the survey samples 2 entry nodes.
-			testmesh.RequireEqual(t, "HTTP requests, and those for rotations", []int64{entries.requestCount.Load(), entries.rotationRequestCount.Load()}, []int64{2, 2})
+			testmesh.RequireEqual(t, "HTTP requests", entries.requestCount.Load(), 0)
 
 			time.Sleep(time.Second)
 			entries.isUDPBlocked.Store(true)

@@ -2,7 +2,10 @@ package client_test
 
 import (
 	"crypto/ed25519"
+	"net/http"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,15 +28,26 @@ func (h queueingHandler) HandleRequest(request *transport.Request) {
 	}
 }
 
+// unreachableEntries counts the requests for rotations, and fails every request.
+type unreachableEntries struct{ requestCount *atomic.Int64 }
+
+func (u unreachableEntries) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasPrefix(request.URL.Path, "/v1/rotations/") {
+		u.requestCount.Add(1)
+	}
+	return nil, syscall.ECONNREFUSED
+}
+
 func TestRequestCountOfASurveyIsBounded(t *testing.T) {
 	for name, test := range map[string]struct {
 		seedCount                 int
 		fetchDelay, rotationDelay time.Duration
-		maxCount                  int64
+		maxCount, maxEntryCount   int64
 	}{
-		"8 seeds":       {8, 0, 0, 5},
-		"no seeds":      {0, 0, 0, 9},
-		"growing queue": {8, 300 * time.Millisecond, 700 * time.Millisecond, 8},
+		"8 seeds":          {8, 0, 0, 2, 0},
+		"dropped requests": {8, 0, -1, 26, 2},
+		"no seeds":         {0, 0, 0, 9, 0},
+		"growing queue":    {8, 300 * time.Millisecond, 700 * time.Millisecond, 5, 0},
 	} {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
 			var requestCount atomic.Int64
@@ -58,9 +72,14 @@ func TestRequestCountOfASurveyIsBounded(t *testing.T) {
 			for _, bootnode := range mesh.Config.Bootnodes[:test.seedCount] {
 				mesh.Config.Seeds = append(mesh.Config.Seeds, bootnode.ConvertToSeed())
 			}
-			testmesh.RequireNoError(t, fetchHeader(t, newClient(t, mesh, client.Options{}), 3))
+			mesh.Config.EntryURLs = []string{"http://10.9.0.1", "http://10.9.0.2", "http://10.9.0.3", "http://10.9.0.4"}
+			var entryRequestCount atomic.Int64
+			testmesh.RequireNoError(t, fetchHeader(t, newClient(t, mesh, client.Options{HTTPClient: &http.Client{Transport: unreachableEntries{&entryRequestCount}}}), 3))
 			if time.Sleep(10 * time.Second); requestCount.Load() > test.maxCount {
 				t.Errorf("the nodes received %d requests for rotations, expected at most %d", requestCount.Load(), test.maxCount)
+			}
+			if entryRequestCount.Load() > test.maxEntryCount {
+				t.Errorf("the entry nodes received %d requests for rotations, expected at most %d", entryRequestCount.Load(), test.maxEntryCount)
 			}
 		})
 	}

@@ -119,9 +119,9 @@ func (s *survey) releaseReference() {
 	}
 }
 
-// scheduleRequest calls sendRequest delay after the start of the survey. Outcomes and the survey wait
-// until it returns or holdTimer expires, which is minAnswerTime later unless sendRequest resets it.
-func (s *survey) scheduleRequest(ctx context.Context, tasks *sync.WaitGroup, delay time.Duration, sendRequest func(holdTimer *time.Timer)) {
+// scheduleRequest calls sendRequest delay after the start of the survey, or once skipDelay is closed. Outcomes and the
+// survey wait until it returns or holdTimer expires, which is minAnswerTime later unless sendRequest resets it.
+func (s *survey) scheduleRequest(ctx context.Context, tasks *sync.WaitGroup, delay time.Duration, skipDelay <-chan struct{}, sendRequest func(holdTimer *time.Timer)) {
 	s.referenceCount.Add(1)
 	releaseOutcomes := s.trigger.HoldOutcomes()
 	releaseHold := sync.OnceFunc(func() {
@@ -130,11 +130,20 @@ func (s *survey) scheduleRequest(ctx context.Context, tasks *sync.WaitGroup, del
 	})
 	delay = max(delay-time.Since(s.startTime), 0)
 	dueTime := time.Now().Add(delay)
+	waitForDelay := func(duration time.Duration) bool {
+		select {
+		case <-time.After(duration):
+			return true
+		case <-skipDelay:
+		case <-ctx.Done():
+		}
+		return false
+	}
 	tasks.Go(func() {
 		defer releaseHold()
 		// A late timer shows a busy host, on which the answers to the earlier requests are late too.
-		if delay > 0 && timing.Sleep(ctx, delay) {
-			timing.Sleep(ctx, min(wakeupCount*time.Since(dueTime), stallDelay))
+		if delay > 0 && waitForDelay(delay) {
+			waitForDelay(min(wakeupCount*time.Since(dueTime), stallDelay))
 		}
 		if ctx.Err() == nil {
 			holdTimer := time.AfterFunc(minAnswerTime, releaseHold)
@@ -190,14 +199,22 @@ func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact, roundTr
 			return
 		}
 		var delay time.Duration
+		askWitness, confirmation := s.client.fetcher.AskWitness, s.trigger.Confirmations[node.PublicKey]
 		if index := slices.Index(firstKeys, node.PublicKey); index < 0 {
-			delay = max(3*roundTrip, minSpareDelay)
-		} else if index > len(firstKeys)/2 {
+			// A lost request only makes a random sample smaller, while repeats would double an overload of the seeds.
+			if delay = max(3*roundTrip, minSpareDelay); len(bootnodes) > maxPanelSize && !s.client.options.RequiresWitnesses {
+				askWitness = s.client.fetcher.AskWitnessOnce
+			}
+		} else if index > len(firstKeys)/2 || confirmation != nil {
 			delay = roundTrip * 3 / 2
 		}
-		s.scheduleRequest(ctx, &requests, delay, func(*time.Timer) {
-			if s.client.fetcher.AskWitness(ctx, lease.endpoint, node) != nil {
-				return
+		s.scheduleRequest(ctx, &requests, delay, confirmation, func(*time.Timer) {
+			select {
+			case <-confirmation:
+			default:
+				if askWitness(ctx, lease.endpoint, node) != nil {
+					return
+				}
 			}
 			if isSampled {
 				s.recordAnswer(ctx, sample, string(node.PublicKey[:]))
@@ -254,7 +271,7 @@ func (s *survey) askEntryNodes(ctx context.Context, target *panel, delay time.Du
 		if index > target.size/2 {
 			peerDelay += spareEntryDelay
 		}
-		s.scheduleRequest(ctx, &s.tasks, peerDelay, func(holdTimer *time.Timer) {
+		s.scheduleRequest(ctx, &s.tasks, peerDelay, nil, func(holdTimer *time.Timer) {
 			if isNeeded() && s.askEntryNode(ctx, peer, holdTimer, fetch.SurveyTimeout) == nil {
 				s.recordAnswer(ctx, target, peer.URL)
 			}
@@ -265,7 +282,7 @@ func (s *survey) askEntryNodes(ctx context.Context, target *panel, delay time.Du
 // sampleEntryNodes asks too few entry nodes for a majority, because every client of an overloaded mesh does so.
 func (s *survey) sampleEntryNodes(ctx context.Context, delay time.Duration) {
 	for _, peer := range routing.SampleSlice(s.client.fallback.entries.RankPeers(), sampleSize) {
-		s.scheduleRequest(ctx, &s.tasks, delay, func(holdTimer *time.Timer) {
+		s.scheduleRequest(ctx, &s.tasks, delay, nil, func(holdTimer *time.Timer) {
 			_ = s.askEntryNode(ctx, peer, holdTimer, sampleAnswerTime) // The next survey draws others.
 		})
 	}

@@ -129,3 +129,17 @@ func TestStrictClientWorksWithHalfOfTheSeedsDown(t *testing.T) {
 		knownissue.ExpectFailure(t, "F150", func(t testing.TB) { testmesh.RequireNoError(t, err) })
 	})
 }
+
+func TestReplyUnderARetiredCheckpointConfirmsNoSigners(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, _ := mesh.StartHolders(3, 4, 100)
+		// The nodes adopt the rotation, but not the checkpoint, which contradicts their final blocks.
+		foreign := testmesh.NewLedger(t, mesh.Signers.Rotate(2), 6, 6, 200)
+		for _, holder := range nodes {
+			_, _ = mesh.Requester.Offer(t.Context(), holder.Contact, foreign.State, testmesh.NewItems(foreign.Records...), true)
+		}
+		reader := newClient(t, mesh, client.Options{})
+		testmesh.RequireError(t, fetchHeader(t, reader, 3), client.ErrUnavailable)
+		testmesh.RequireEqual(t, "rotation count", len(reader.GetPolicy().Rotations), 1)
+	})
+}

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -34,6 +35,11 @@ func (f *Fetcher) AskWitness(ctx context.Context, endpoint *transport.Endpoint, 
 	return f.askWitness(ctx, bindDatagramPages(endpoint, peer, witnessReplySize, witnessTimeouts))
 }
 
+// AskWitnessOnce is AskWitness without a repeat of the request.
+func (f *Fetcher) AskWitnessOnce(ctx context.Context, endpoint *transport.Endpoint, peer wire.Contact) error {
+	return f.askWitness(ctx, bindDatagramPages(endpoint, peer, witnessReplySize, []time.Duration{SurveyTimeout}))
+}
+
 // AskEntryWitness is AskWitness for an entry node.
 func (f *Fetcher) AskEntryWitness(ctx context.Context, peer *gatewayclient.Peer) error {
 	return f.askWitness(ctx, bindEntryPages(peer))
@@ -53,13 +59,32 @@ func (o *operation) observeSigners(received *exchange, err error) bool {
 		o.unexplained[received] = false
 	}
 	if o.signers.observeEvidence(received.evidence); len(received.reply.Envelope.Checkpoint) > 0 {
-		o.signers.requestSurvey(SurveyTrigger{RoundTrip: time.Since(received.sendTime)})
+		o.signers.requestSurvey(func() SurveyTrigger { return o.buildSurveyTrigger(received) })
+	}
+	key, generation := received.query.Contact.PublicKey, received.evidence.SignerGeneration
+	if confirmation := o.signers.openConfirmations[key]; confirmation != nil && generation > 0 && generation == int(received.reply.SignerGeneration) {
+		close(confirmation)
+		delete(o.signers.openConfirmations, key)
 	}
 	if received.evidence.Checkpoint != nil && o.fetcher.Verifier != nil {
 		o.fetcher.ObserveCheckpoint(time.Now(), received.evidence) // The lookup sees no late reply.
-		o.signers.addCheckpointWitness(string(received.query.Contact.PublicKey[:]), received.sendTime, lookup.ComputeQuorum(math.MaxInt))
+		o.signers.addCheckpointWitness(string(key[:]), received.sendTime, lookup.ComputeQuorum(math.MaxInt))
 	}
 	return shouldAsk
+}
+
+// buildSurveyTrigger expects no confirmation after a reply of an earlier release, because the other nodes probably run it too.
+func (o *operation) buildSurveyTrigger(received *exchange) SurveyTrigger {
+	confirmations := map[[32]byte]chan struct{}{}
+	if received.reply.SignerGeneration > 0 {
+		for _, sent := range o.exchanges {
+			if sent == received || sent.evidence == nil {
+				confirmations[sent.query.Contact.PublicKey] = make(chan struct{})
+			}
+		}
+	}
+	o.signers.openConfirmations = maps.Clone(confirmations)
+	return SurveyTrigger{RoundTrip: time.Since(received.sendTime), Confirmations: confirmations}
 }
 
 func (o *operation) requestRotations(received *exchange) {
@@ -182,7 +207,7 @@ func (o *entryOperation) verifyEnvelope(url string, envelope *content.Envelope) 
 	}
 	if err == nil {
 		o.signers.observeEvidence(evidence)
-		o.signers.requestSurvey(SurveyTrigger{IsOverHTTPS: true})
+		o.signers.requestSurvey(func() SurveyTrigger { return SurveyTrigger{IsOverHTTPS: true} })
 	}
 	// A cache keeps a final piece, with its checkpoint, for a day.
 	if err == nil && evidence.Checkpoint != nil && (!evidence.IsProven || !evidence.IsFinalized()) {

@@ -78,6 +78,8 @@ type signerUse struct {
 	startTime  time.Time
 	// hasRequestedSurvey is true if the attempt has met a checkpoint while the signers were unconfirmed. The mutex guards it.
 	hasRequestedSurvey bool
+	// openConfirmations are the channels of SurveyTrigger.Confirmations that the attempt has yet to close.
+	openConfirmations map[[32]byte]chan struct{}
 }
 
 // pageFunction returns a peer's encoded rotations from the set with setID on.

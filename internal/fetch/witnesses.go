@@ -30,6 +30,9 @@ type SurveyTrigger struct {
 	// ReplyDelay counts from the start of the fetch. RoundTrip counts from the reply's own request,
 	// includes the waits inside this host, and is 0 over HTTPS.
 	ReplyDelay, RoundTrip time.Duration
+	// Confirmations has a channel for each node that the fetch has asked, by public key. It is closed if
+	// the node's reply shows that it knows no successor of the signers, which spares it AskWitness.
+	Confirmations map[[32]byte]chan struct{}
 	// watch is nil if no outcome waits for the survey.
 	watch *signerWatch
 }
@@ -77,7 +80,7 @@ func (f *Fetcher) AreSignersWitnessed() bool {
 
 // requestSurvey starts a survey if one is due. Call it with each valid checkpoint: before the first, a
 // survey would only add to an overload, or be lost in an outage.
-func (u *signerUse) requestSurvey(trigger SurveyTrigger) {
+func (u *signerUse) requestSurvey(buildTrigger func() SurveyTrigger) {
 	verifier := u.fetcher.Verifier
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -85,6 +88,7 @@ func (u *signerUse) requestSurvey(trigger SurveyTrigger) {
 		return
 	}
 	u.hasRequestedSurvey = true
+	trigger := buildTrigger()
 	trigger.ReplyDelay = time.Since(u.startTime)
 	if !isWithin(u.holdEnd, witnessInterval) {
 		// On a slow link, the witnesses get twice the time of the first reply.

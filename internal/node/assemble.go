@@ -93,6 +93,7 @@ func (n *node) buildParts() {
 		cache.Network{NodeKey: n.self.PublicKey, Endpoint: n.endpoint, Table: n.table, Fetcher: n.fetcher},
 		n.hasSpareCapacity)
 	n.server = serving.NewServer(n.archive, n.shards.Slice, n.table, n.uplink, n.filler, n.isReconciled)
+	n.server.IsCaughtUp = n.isCaughtUp.Load
 	n.headFeed = heads.NewFeed(heads.Node{Lifetime: n.ctx, Endpoint: n.endpoint, GetState: n.archive.GetState, FindReply: n.server.BuildReply, Fetch: n.fetchPiece})
 	n.buildMaintenance()
 	n.gateway = gateway.New(gateway.Config{

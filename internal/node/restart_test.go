@@ -76,7 +76,9 @@ func TestNodeServesOnlyFinalPiecesUntilItHasCaughtUp(t *testing.T) {
 			stopped.Stop()
 		}
 		checkReplies := func(expected error) {
-			nodes[0].Exchange(&wire.Get{Number: 9}, new(wire.GetReply))
+			var final wire.GetReply
+			nodes[0].Exchange(&wire.Get{Number: 9}, &final)
+			testmesh.RequireEqual(t, "whether the reply has a signer generation", final.SignerGeneration > 0, expected == nil)
 			for request, reply := range map[wire.Request]any{
 				&wire.Get{Number: 10}: new(wire.GetReply), &wire.Get{Number: 20}: new(wire.GetReply), new(wire.GetRotations): new(wire.Rotations),
 			} {

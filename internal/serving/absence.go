@@ -34,15 +34,18 @@ func (s *Server) buildAbsenceReply(request *wire.Get) *wire.GetReply {
 	if envelope == nil {
 		return nil
 	}
-	reply, count := newGetReply(request, *envelope), min(int(request.ReferralCount), witnessReferralCount)
+	reply, count := s.newGetReply(request, *envelope), min(int(request.ReferralCount), witnessReferralCount)
 	reply.Availability = wire.AvailabilityAbsent
 	reply.Contacts, reply.ReferralKind = s.table.SelectReferral(content.BlockID(*request.Hash).Position(), count, count, routing.SharedRandom, time.Now())
 	return reply
 }
 
 // newGetReply returns a reply with envelope, less the checkpoint if request has it.
-func newGetReply(request *wire.Get, envelope content.Envelope) *wire.GetReply {
+func (s *Server) newGetReply(request *wire.Get, envelope content.Envelope) *wire.GetReply {
 	reply := &wire.GetReply{Envelope: envelope, UnixTime: uint64(time.Now().Unix())}
+	if s.IsCaughtUp != nil && s.IsCaughtUp() {
+		reply.SignerGeneration = uint32(1 + len(s.archive.Keeper.Signers.GetPolicy().Rotations))
+	}
 	if request.KnownCheckpoint == wire.ComputeDigest(envelope.Checkpoint) {
 		reply.Envelope.Checkpoint, reply.OmitsCheckpoint = nil, true
 	}

@@ -35,6 +35,9 @@ const (
 
 // Server answers Get and GetRange. It is safe for concurrent use.
 type Server struct {
+	// IsCaughtUp, if set, reports whether the node knows the signer rotations of its peers.
+	IsCaughtUp func() bool
+
 	index   *statesync.Slice
 	archive *replication.Archive
 	table   *routing.Table
@@ -104,7 +107,7 @@ func (s *Server) BuildReferral(request *wire.Get, replyLimit int) *wire.GetReply
 }
 
 func (s *Server) buildGetReply(from requester, request *wire.Get, found resolution, replyLimit int) *wire.GetReply {
-	reply := newGetReply(request, found.envelope)
+	reply := s.newGetReply(request, found.envelope)
 	if found.entry != nil {
 		s.announcePayload(reply, from, request, found, replyLimit)
 		return reply

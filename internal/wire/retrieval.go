@@ -65,7 +65,7 @@ type Get struct {
 	CacheKey *[32]byte `rlp:"optional"`
 }
 
-// ShortReplyReferralCount, as Get.ReferralCount, also asks a holder to keep its reply within two datagrams.
+// ShortReplyReferralCount is the Get.ReferralCount that also asks a holder to keep its reply within two datagrams.
 // A field of its own would have to follow an empty Get.CacheKey, which released nodes reject.
 const ShortReplyReferralCount = 7
 
@@ -165,6 +165,8 @@ type GetReply struct {
 	RoundTrips []byte `rlp:"optional"`
 	// UnixTime is the sender's wall clock in seconds, or 0 if it does not report it.
 	UnixTime uint64 `rlp:"optional"`
+	// SignerGeneration is 1 plus the number of rotations that the sender knows, or 0 if it would not answer GetRotations yet.
+	SignerGeneration uint32 `rlp:"optional"`
 }
 
 // DecodeRoundTrips returns RoundTrips, or nil unless it has contactCount elements.

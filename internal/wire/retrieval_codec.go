@@ -98,11 +98,14 @@ func (m *GetReply) appendFields(buffer []byte) []byte {
 	buffer = appendLayout(buffer, m.Layout)
 	buffer = appendStrings(buffer, m.Payload)
 	buffer = appendIntegers(appendContacts(buffer, m.Contacts), uint64(m.ReferralKind))
-	if buffer = appendIntegers(appendBool(buffer, m.OmitsCheckpoint), uint64(m.PushedSize)); m.RoundTrips != nil || m.UnixTime != 0 {
+	if buffer = appendIntegers(appendBool(buffer, m.OmitsCheckpoint), uint64(m.PushedSize)); m.RoundTrips != nil || m.UnixTime != 0 || m.SignerGeneration != 0 {
 		buffer = appendStrings(buffer, m.RoundTrips)
 	}
-	if m.UnixTime != 0 {
+	if m.UnixTime != 0 || m.SignerGeneration != 0 {
 		buffer = appendIntegers(buffer, m.UnixTime)
+	}
+	if m.SignerGeneration != 0 {
+		buffer = appendIntegers(buffer, uint64(m.SignerGeneration))
 	}
 	return buffer
 }
@@ -129,6 +132,7 @@ func (m *GetReply) decodeFields(fields []byte) error {
 		m.RoundTrips = r.readString()
 	}
 	readOptionalInteger(&r, &m.UnixTime)
+	readOptionalInteger(&r, &m.SignerGeneration)
 	return r.err
 }
 
