@@ -6,8 +6,8 @@
 
 **Cause.** On a static ledger, a standby signer first writes with its first signature.
 
-**Fix.** `ready` requires a successful test write.
+**Fix.** `ready` requires a successful test write. A result cached for one second still let the script's rotation through.
 
-**Cost.** Status requests cause at most one synced write of 4 KiB per second.
+**Cost.** Status requests cause at most 10 synced writes of 4 KiB per second.
 
 **Test.** `TestSignerIsNotReadyWhileItsWritesFail`.

@@ -36,7 +36,8 @@ type admission struct {
 	deliveredBytes float64
 	deliveryTime   time.Time
 	// Each priority has its own limiter, so that new blocks cannot starve backfill.
-	dials [priorityCount]*rate.Limiter
+	dials  [priorityCount]*rate.Limiter
+	window congestionWindow
 }
 
 func newAdmission() admission {
@@ -51,6 +52,9 @@ func newAdmission() admission {
 func (a *admission) admitTransfer(owner *peer, level priority, now time.Time) bool {
 	count := a.transferCounts[level]
 	if count >= maxTransferCount || count >= minTransferCount && a.isByteLimitReached(level) {
+		return false
+	}
+	if level != priorityCrowd && a.window.isFull(count) {
 		return false
 	}
 	return now.Sub(owner.lastTransferTime) < connectionLinger || a.dials[level].AllowN(now, 1)

@@ -215,6 +215,7 @@ func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *comm
 		}
 		result.Outcomes = append(result.Outcomes, outcome)
 		if outcome == replication.OutcomeConfirmed {
+			result.RequestedBytes += len(encoded)
 			node.held[item.Describe().ID] = true
 		}
 	}

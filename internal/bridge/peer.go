@@ -80,8 +80,8 @@ func (q *queue) isReady(now time.Time) bool {
 }
 
 // removeBatch returns the copies of the next offer, and discards those that are no longer needed.
-func (q *queue) removeBatch() (batch []*copyAttempt, byteCount int) {
-	for len(q.copies) > 0 && len(batch) < wire.MaxOfferCount && (len(batch) == 0 || byteCount+q.sizes[0] <= replication.MaxBatchSize) {
+func (q *queue) removeBatch(maxByteCount int) (batch []*copyAttempt, byteCount int) {
+	for len(q.copies) > 0 && len(batch) < wire.MaxOfferCount && (len(batch) == 0 || byteCount+q.sizes[0] <= maxByteCount) {
 		if attempt := q.removeFirst(); attempt.isOwner && !attempt.task.isRevoked() {
 			attempt.state = copySending
 			batch, byteCount = append(batch, attempt), byteCount+attempt.task.getSize()

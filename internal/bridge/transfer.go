@@ -77,7 +77,7 @@ func (s *scheduler) listWaitingPeer(owner *peer, level priority) {
 
 // startTransfer returns nil if none of the queued copies is still needed.
 func (s *scheduler) startTransfer(owner *peer, level priority, now time.Time) *transfer {
-	copies, byteCount := owner.queues[level].removeBatch()
+	copies, byteCount := owner.queues[level].removeBatch(s.admission.window.getBatchSize())
 	if len(copies) == 0 {
 		return nil
 	}
@@ -97,6 +97,7 @@ func (s *scheduler) finishTransfer(result transferResult, now time.Time) {
 	delete(s.transfers, result.transfer)
 	owner.queues[result.priority].transferCount--
 	owner.lastTransferTime = now
+	s.admission.window.observeResult(result, now)
 	s.admission.removeTransfer(result.transfer, result.err == nil, now)
 	for _, attempt := range result.copies {
 		attempt.state, attempt.hasFailed = copyIdle, result.err != nil && !result.isDiscarded
@@ -148,6 +149,7 @@ func (s *scheduler) applyOutcomes(result transferResult, now time.Time) {
 func (s *scheduler) hedgeTransfers(now time.Time) (obsolete []*transfer) {
 	for _, overdue := range s.hedging.selectOverdue(s.transfers, now) {
 		overdue.isStalled = true
+		s.admission.window.increaseSize() // Otherwise a few slow peers could fill it.
 		for _, attempt := range overdue.copies {
 			attempt.hasFailed = true
 		}
@@ -155,7 +157,9 @@ func (s *scheduler) hedgeTransfers(now time.Time) (obsolete []*transfer) {
 	}
 	isUnfinished := func(carried *task) bool { return !carried.isFinished() }
 	for active := range s.transfers {
-		if active.isDiscarded || active.isStalled && (active.priority == priorityCrowd || !active.containsTask(isUnfinished)) {
+		// A congested uplink can fail a poll by itself, and would have to carry the records again.
+		isWorthFinishing := s.admission.window.size > 0 && now.Sub(active.startTime) < maxTransferAge
+		if active.isDiscarded && !isWorthFinishing || active.isStalled && (active.priority == priorityCrowd || !active.containsTask(isUnfinished)) {
 			obsolete = append(obsolete, active)
 		}
 	}

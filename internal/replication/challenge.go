@@ -84,7 +84,9 @@ const (
 
 // Result is a peer's answer to an offer or a challenge.
 type Result struct {
-	Status wire.Status
+	// RequestedBytes is the size of the offered records that the peer asked for. It is also set after an error.
+	RequestedBytes int
+	Status         wire.Status
 	// Outcomes has one entry for each item.
 	Outcomes []Outcome
 	// Pace is that of an offer by a Sender with a Throttle. It is also set after an error.

@@ -57,7 +57,7 @@ func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment
 	}
 	meter := &paceMeter{sender: s}
 	err = s.sendContent(transport.EnforceProgress(ctx, stream, meter.getThrottle()), &reply, state, items)
-	defer func(pace Pace) { result.Pace = pace }(meter.finishSample())
+	defer func(pace Pace) { result.Pace, result.RequestedBytes = pace, sumRequestedBytes(offer, &reply) }(meter.finishSample())
 	if err != nil {
 		return Result{}, err
 	}
@@ -76,6 +76,15 @@ func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment
 		}
 	}
 	return result, err
+}
+
+func sumRequestedBytes(offer *wire.Offer, reply *wire.OfferReply) (byteCount int) {
+	for index, item := range offer.Items {
+		if reply.Verdicts[index] == wire.VerdictSend {
+			byteCount += int(item.Size)
+		}
+	}
+	return byteCount
 }
 
 // sendContent writes what reply asked for. An empty frame stands for a record

@@ -3,9 +3,9 @@ package signer
 import (
 	"errors"
 	"os"
-	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
@@ -14,23 +14,25 @@ import (
 const (
 	probeFileName = "write-probe"
 	// probeInterval bounds the writes that unauthenticated status requests cause.
-	probeInterval = time.Second
+	probeInterval = 100 * time.Millisecond
 )
 
 // diskProbe tells whether a signer could record a signature. A standby signer of a static ledger has no other write that would show it.
 type diskProbe struct {
-	path      string
-	limiter   rate.Sometimes
-	hasPassed atomic.Bool
+	path    string
+	limiter *rate.Limiter
+	writes  singleflight.Group
 }
 
 func newDiskProbe(path string) *diskProbe {
-	return &diskProbe{path: path, limiter: rate.Sometimes{Interval: probeInterval}}
+	return &diskProbe{path: path, limiter: rate.NewLimiter(rate.Every(probeInterval), 1)}
 }
 
+// isWritable waits for a write, which concurrent callers share.
 func (p *diskProbe) isWritable() bool {
-	p.limiter.Do(func() {
-		p.hasPassed.Store(errors.Join(atomicfile.Write(p.path, make([]byte, 4<<10), 0o600), os.Remove(p.path)) == nil)
+	_, err, _ := p.writes.Do("", func() (any, error) {
+		time.Sleep(p.limiter.Reserve().Delay())
+		return nil, errors.Join(atomicfile.Write(p.path, make([]byte, 4<<10), 0o600), os.Remove(p.path))
 	})
-	return p.hasPassed.Load()
+	return err == nil
 }
