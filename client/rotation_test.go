@@ -175,3 +175,15 @@ func TestRotationFileKeepsTheRotationsOfAConcurrentWriter(t *testing.T) {
 		testmesh.RequireEqual(t, "rotation file", stored, longer)
 	})
 }
+
+func TestStateFileKeepsTheRotationsOfAnotherClient(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		history, options := startHolders(t, mesh), client.Options{StateFile: filepath.Join(t.TempDir(), "state")}
+		state, idle := rotateSigners(t, mesh, 1, history.Hashes), newClient(t, mesh, options)
+		mesh.Nodes[3].StoreRecords(state)
+		waitForState(t, state, 5*time.Second, mesh.Nodes...)
+		active := newClient(t, mesh, options)
+		testmesh.RequireNoError(t, errors.Join(fetchHeader(t, active, 0), active.Close(), idle.Close()))
+		testmesh.RequireEqual(t, "rotation count", len(newClient(t, mesh, options).GetPolicy().Rotations), 1)
+	})
+}

@@ -51,12 +51,9 @@ func (c *Client) saveRotations() error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	// Without the lock, a writer with fewer rotations could replace the file of one with more.
-	ctx, cancel := context.WithTimeout(context.Background(), rotationLockTimeout)
-	defer cancel()
-	lock := flock.New(path + ".lock")
-	if _, err := lock.TryLockContext(ctx, rotationLockInterval); err != nil {
-		return fmt.Errorf("lock %s: %w", lock.Path(), err)
+	lock, err := lockRotations(path)
+	if err != nil {
+		return err
 	}
 	defer lock.Close()
 	encoded, err := c.mergeRotations(path)
@@ -64,6 +61,17 @@ func (c *Client) saveRotations() error {
 		return err
 	}
 	return atomicfile.Write(path, encoded, 0o600)
+}
+
+// lockRotations keeps a writer with fewer rotations from replacing the file at path after one with more.
+func lockRotations(path string) (*flock.Flock, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), rotationLockTimeout)
+	defer cancel()
+	lock := flock.New(path + ".lock")
+	if _, err := lock.TryLockContext(ctx, rotationLockInterval); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", lock.Path(), err)
+	}
+	return lock, nil
 }
 
 // mergeRotations returns the content that the file at path needs, or nil if it has all of the client's rotations.

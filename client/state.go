@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/routing"
@@ -159,10 +160,15 @@ func (c *Client) saveState(isFinal bool) error {
 		return nil
 	}
 	c.writer.lastTime, c.writer.isOpen = time.Now(), !isFinal
+	lock, err := lockRotations(c.options.StateFile)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	state := stateFile{
 		Version: stateVersion, NetworkID: c.networkID, Tokens: c.socket.sessions.ExportTokens(),
 		Link: c.fetcher.GetLinkEstimates(), IsUDPBlocked: c.isUDPBlocked(),
-		Rotations: c.fetcher.Signers.EncodeRotations(),
+		Rotations: c.mergeStateRotations(),
 		Nodes:     convertContacts(c.contacts.ListLearned()), NearNodes: convertContacts(c.fetcher.ListNearPeers(time.Now(), 0)),
 	}
 	encoded, err := json.Marshal(state)
@@ -170,4 +176,19 @@ func (c *Client) saveState(isFinal bool) error {
 		return err
 	}
 	return atomicfile.Write(c.options.StateFile, encoded, 0o600)
+}
+
+// mergeStateRotations returns the client's rotations, and any later ones that another client has written to the state file.
+func (c *Client) mergeStateRotations() []byte {
+	own := c.fetcher.Signers.EncodeRotations()
+	file, err := os.Open(c.options.StateFile)
+	if err != nil {
+		return own
+	}
+	defer file.Close()
+	merged := commitment.NewPolicyTracker(c.filePolicy, nil)
+	if stored, err := decodeState(file); err != nil || merged.ExtendEncoded(own) != nil || merged.ExtendEncoded(stored.Rotations) != nil {
+		return own
+	}
+	return merged.EncodeRotations()
 }
