@@ -18,8 +18,10 @@ const (
 	ContactsPerPrefix = 4
 	// CachePrefixBits is the length of those prefixes.
 	CachePrefixBits = 8
-	// silenceDuration is how long a client avoids a node that did not answer.
+	// silenceDuration is how long a client doubts a node that did not answer.
 	silenceDuration = 2 * time.Minute
+	// An overload silences live nodes, so lookups skip one for only as long as it has been silent, and at least minSkipDuration.
+	minSkipDuration = 5 * time.Second
 	// maxAvoidedCount bounds the sets of silent and banned nodes.
 	maxAvoidedCount = 4096
 	// A contact is recent for maxRecentAge after it answered or was named. With 20% hourly churn, 64% are then still live.
@@ -79,13 +81,15 @@ type ContactCache struct {
 	seeds  []network.Seed
 	silent expiringSet
 	banned expiringSet
+	// skipped are the silent nodes that FindClosest omits, and silenceStarts has the times of their first silence.
+	skipped, silenceStarts expiringSet
 	// oldAnswers and oldSilences count the outcomes of requests to old contacts.
 	oldAnswers, oldSilences timing.DecayingSum
 }
 
 // NewContactCache returns a cache that starts with the result of ConvertBootnodes.
 func NewContactCache(bootnodes []wire.Contact, seeds ...network.Seed) *ContactCache {
-	c := &ContactCache{seeds: seeds, silent: expiringSet{}, banned: expiringSet{}}
+	c := &ContactCache{seeds: seeds, silent: expiringSet{}, banned: expiringSet{}, skipped: expiringSet{}, silenceStarts: expiringSet{}}
 	c.SetBootnodes(bootnodes)
 	return c
 }
@@ -136,7 +140,7 @@ func (c *ContactCache) FindClosest(target uint64, count int) []wire.Contact {
 			if len(closest) == limit {
 				break
 			}
-			if next := getContact(index); (offersOld || next.IsRecent(now)) && !c.silent.hasPosition(next.Position, now) {
+			if next := getContact(index); (offersOld || next.IsRecent(now)) && !c.skipped.hasPosition(next.Position, now) {
 				closest = append(closest, next.Contact)
 			}
 		}
@@ -180,6 +184,7 @@ func (c *ContactCache) ReportAnswer(contact wire.Contact) {
 	defer c.mutex.Unlock()
 	now := readWallClock()
 	delete(c.silent, contact.Position)
+	delete(c.skipped, contact.Position)
 	if c.isOld(contact, now) {
 		c.oldAnswers.AddValue(1, now)
 	}
@@ -282,6 +287,12 @@ func (c *ContactCache) ReportSilence(contact wire.Contact) {
 	}
 	index, isLearned := c.findLearned(contact)
 	if isLearned || c.isBootnode(contact) {
+		start, isKnown := c.silenceStarts[contact.Position]
+		if !isKnown || !c.silent.hasPosition(contact.Position, now) {
+			start = now
+		}
+		c.silenceStarts.addPosition(contact.Position, start)
+		c.skipped.addPosition(contact.Position, now.Add(min(max(now.Sub(start), minSkipDuration), silenceDuration)))
 		c.silent.addPosition(contact.Position, now.Add(silenceDuration))
 	}
 	if isLearned && !c.learned[index].HasAnswered {

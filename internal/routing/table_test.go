@@ -156,6 +156,9 @@ func TestContactCacheIsBoundedAndPenaltiesExpire(t *testing.T) {
 			t.Fatalf("the cache has %d learned and %d banned contacts", learnedCount, len(contacts.banned))
 		}
 		contacts.ReportAnswer(bootnode)
+		for start := time.Now(); time.Since(start) < silenceDuration; time.Sleep(time.Minute) {
+			contacts.ReportSilence(bootnode) // A shorter silence has a shorter penalty.
+		}
 		contacts.ReportSilence(bootnode)
 		contacts.Ban(bootnode)
 		for start := time.Now(); time.Since(start) <= banDuration; time.Sleep(time.Minute) {
