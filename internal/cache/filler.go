@@ -28,6 +28,9 @@ const (
 	// of 1.1 MB blocks, so requests cannot make a node download without bound.
 	fillRate  = 200_000
 	fillBurst = 8 << 20
+	// A transfer that lasts slowFillTime at under slowFillRate bytes per second shows that its holders have no capacity
+	// to spare. Misses then start no fill for fillPause, or fills would sustain the overload whose demand has started them.
+	slowFillTime, slowFillRate, fillPause = 2 * time.Second, 50_000, 30 * time.Second
 	// A fill is charged lookupCost bytes for its control messages, and failureCost more if it searches in vain.
 	lookupCost, failureCost = 10_000, 100_000
 )
@@ -66,6 +69,7 @@ type Filler struct {
 	demand   demand
 	active   map[content.ID]*fill
 	tipVotes votes
+	pauseEnd time.Time
 	// The latest tipRequestCount of those requests were for block tipNumber.
 	tipNumber, tipRequestCount uint64
 	// prefetchedCount is the number of committed blocks that PrefetchTip has seen.
@@ -84,7 +88,7 @@ func NewFiller(ctx context.Context, capacity int, network Network, hasSpareCapac
 func (f *Filler) ObserveMiss(miss Miss, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.active[miss.ID] == nil && f.demand.addMiss(miss, now) {
+	if f.active[miss.ID] == nil && f.demand.addMiss(miss, now) && !now.Before(f.pauseEnd) {
 		f.startFill(miss.ID, miss.Key, miss.Seeds...)
 	}
 }
@@ -128,6 +132,7 @@ func (f *Filler) cacheRecord(id content.ID, key content.Key, seeds []wire.Contac
 	defer cancel()
 	var receivedBytes atomic.Uint64
 	var starting sync.Once
+	startTime := time.Now()
 	request := fetch.Request{
 		Key: key, Purpose: wire.PurposeCache, Cause: transport.CauseFill, CacheKey: &f.network.NodeKey, MaxRounds: fillRoundCount, PayloadBytes: &receivedBytes,
 		OnSegment: func(segment fetch.Segment) {
@@ -167,4 +172,7 @@ func (f *Filler) cacheRecord(id content.ID, key content.Key, seeds []wire.Contac
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	delete(f.active, id)
+	if size, duration := receivedBytes.Load(), time.Since(startTime); size > 0 && duration >= slowFillTime && float64(size) < slowFillRate*duration.Seconds() {
+		f.pauseEnd = time.Now().Add(fillPause)
+	}
 }

@@ -75,6 +75,21 @@ func TestDemandCannotCauseUnboundedDownloads(t *testing.T) {
 	})
 }
 
+func TestSlowFillPausesFurtherOnes(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		hashes := startHolders(t, mesh, 3, 100_000).Hashes
+		filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
+		for _, holder := range mesh.Nodes {
+			mesh.SetLink(holder.Address.Addr(), netsim.Config{RTT: testmesh.RoundTrip, Uplink: 20_000, Queue: time.Second})
+		}
+		for number, isCached := range []bool{true, false, true} {
+			observeMisses(filler, hashes[number], 20, 0)
+			time.Sleep(25 * time.Second)
+			testmesh.RequireEqual(t, fmt.Sprintf("presence of block %d", number), filler.Get(content.BlockID(hashes[number])) != nil, isCached)
+		}
+	})
+}
+
 func TestTipIsPrefetchedOnlyUnderDemand(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		hashes := startHolders(t, mesh, 5, 100).Hashes

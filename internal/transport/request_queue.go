@@ -17,12 +17,12 @@ const (
 
 // queuedRequest is a request datagram on which no cryptography has been spent.
 type queuedRequest struct {
-	buffer      [MaxDatagramSize]byte
-	length      int
-	header      requestHeader
-	from        netip.AddrPort
-	arrivalTime time.Time
-	next        *queuedRequest
+	buffer         [MaxDatagramSize]byte
+	length         int
+	header         requestHeader
+	from           netip.AddrPort
+	arrivalTime    time.Time
+	previous, next *queuedRequest
 }
 
 var queuedRequests = sync.Pool{New: func() any { return new(queuedRequest) }}
@@ -51,7 +51,7 @@ func (q *requestQueue) addRequest(request *queuedRequest, now time.Time) (wasFul
 	if q.length == 0 {
 		*q = requestQueue{first: request, updateTime: now}
 	} else {
-		q.last.next = request
+		q.last.next, request.previous = request, q.last
 	}
 	q.last = request
 	q.length++
@@ -60,7 +60,20 @@ func (q *requestQueue) addRequest(request *queuedRequest, now time.Time) (wasFul
 
 func (q *requestQueue) removeFirst() *queuedRequest {
 	removed := q.first
-	q.first, removed.next = removed.next, nil
+	if q.first, removed.next = removed.next, nil; q.first != nil {
+		q.first.previous = nil
+	}
+	q.length--
+	return removed
+}
+
+func (q *requestQueue) removeLast() *queuedRequest {
+	if q.length == 1 {
+		return q.removeFirst()
+	}
+	removed := q.last
+	q.last, removed.previous = removed.previous, nil
+	q.last.next = nil
 	q.length--
 	return removed
 }

@@ -15,10 +15,11 @@ const (
 type requestClass int
 
 const (
+	// classPing keeps a node that sheds load from being taken for dead. It is
+	// first, because a starved node's whole round can outlast a probe.
+	classPing requestClass = iota
 	// classEstablished carries the running transfers.
-	classEstablished requestClass = iota
-	// classPing keeps a node that sheds load from being taken for dead.
-	classPing
+	classEstablished
 	classHandshake
 	classCount
 )
@@ -40,11 +41,15 @@ type roundRobin struct {
 	servedCounts [classCount]int
 }
 
-func (r *roundRobin) takeRequest() *queuedRequest {
+func (r *roundRobin) takeRequest(now time.Time) *queuedRequest {
 	for range 2 {
 		for class := range classCount {
 			if r.queues[class].length > 0 && r.servedCounts[class] < requestClasses[class].weight {
 				r.servedCounts[class]++
+				// Behind a backlog of pings, every prober would time out and repeat its own.
+				if queue := &r.queues[class]; class == classPing && now.Sub(queue.first.arrivalTime) > maxRequestAge {
+					return queue.removeLast()
+				}
 				return r.queues[class].removeFirst()
 			}
 		}
@@ -86,8 +91,8 @@ func (s *requestScheduler) takeRequest(now time.Time) (request *queuedRequest, s
 		return nil, staleCount
 	}
 	s.length--
-	if request = s.withinShare.takeRequest(); request == nil {
-		request = s.beyondShare.takeRequest()
+	if request = s.withinShare.takeRequest(now); request == nil {
+		request = s.beyondShare.takeRequest(now)
 	}
 	return request, staleCount
 }
