@@ -182,7 +182,7 @@ func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact, roundTr
 	allSeeds := s.client.finder.Seeds
 	sampledKeys, seedKeys := sampleKeys(bootnodes, allSeeds, maxPanelSize), sampleKeys(nil, allSeeds, len(allSeeds))
 	sample, seeds := s.newPanel(len(sampledKeys), false), s.newPanel(len(seedKeys), true)
-	firstKeys := sampledKeys
+	firstKeys, spareDelay := sampledKeys, max(3*roundTrip, minSpareDelay)
 	if seeds.size >= minPanelSize {
 		firstKeys = s.sortBySession(seedKeys)
 	}
@@ -202,7 +202,7 @@ func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact, roundTr
 		askWitness, confirmation := s.client.fetcher.AskWitness, s.trigger.Confirmations[node.PublicKey]
 		if index := slices.Index(firstKeys, node.PublicKey); index < 0 {
 			// A lost request only makes a random sample smaller, while repeats would double an overload of the seeds.
-			if delay = max(3*roundTrip, minSpareDelay); len(bootnodes) > maxPanelSize && !s.client.options.RequiresWitnesses {
+			if delay = spareDelay; len(bootnodes) > maxPanelSize && !s.client.options.RequiresWitnesses {
 				askWitness = s.client.fetcher.AskWitnessOnce
 			}
 		} else if index > len(firstKeys)/2 || confirmation != nil {
@@ -225,8 +225,16 @@ func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact, roundTr
 		})
 	}
 	for _, bootnode := range bootnodes {
-		askNode(bootnode)
+		if slices.Contains(firstKeys, bootnode.PublicKey) {
+			askNode(bootnode)
+		}
 	}
+	// Most surveys end before the second panel is due, so its nodes share one timer.
+	s.scheduleRequest(ctx, &requests, spareDelay, nil, func(*time.Timer) {
+		for _, bootnode := range bootnodes {
+			askNode(bootnode)
+		}
+	})
 	s.client.finder.ResolveSeeds(ctx, askNode)
 }
 

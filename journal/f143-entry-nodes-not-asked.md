@@ -6,6 +6,6 @@
 
 **Fix.** Without a majority after 0.5 s, a survey asks 2 random entry nodes. Asking for their majority was rejected, because each new client of an overloaded mesh would open up to 9 connections.
 
-**Cost and limit.** Up to 2 connections for each such survey. If both nodes are down, the rotation shows only in a later one. `TestSlowUDPDoesNotReachEntryNodes` required no HTTP request at all during a second of silence, and now requires exactly these two.
+**Cost and limit.** Up to 2 connections for each such survey. If both nodes are down, the rotation shows only in a later one. `TestSlowUDPDoesNotReachEntryNodes` required no HTTP request at all during a second of silence, then these two, and none again since [ordinary replies count](f145-witnesses-overloaded-the-peak.md).
 
 **Test:** `TestEntryNodesShowRotationIfOnlyForgedBootnodesRemain`.

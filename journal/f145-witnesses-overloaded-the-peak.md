@@ -4,9 +4,7 @@
 
 **Symptom.** Its warm-up, in which every client is new, saturated the host, and 78 to 2,063 of 59,645 fetches failed. 9774ee6 passed on that host.
 
-**Cause.** Each new client asked up to 24 witnesses at once, each with a handshake, and repeated an unanswered request three times. On 200 nodes, CPU per fetch was 16.0 ms at 9774ee6, 16.2 without surveys and 20.8 with them.
-
-**Fix.** A survey asks the seeds first, if they are a panel. The sample of bootnodes follows only after the time that the first reply took, and at least 300 ms. So do the sampled entry nodes, after at least 500 ms. A request is repeated once.
+**First attempt.** On 200 nodes, CPU per fetch was 16.0 ms at 9774ee6, 16.2 without surveys and 20.8 with them. A survey then asked the seeds first, and the sample of bootnodes after the time that the first reply took.
 
 | Variant, one run each | Failed fetches | p99, ms | CPU per fetch, ms |
 | --- | --- | --- | --- |
@@ -16,8 +14,43 @@
 | The bootnodes first | 0 | 343 | 14.6 |
 | The seeds first | 0 | 311 | 12.2 |
 
-The host's speed varied, and the runs did not alternate three times, so the order of the variants is uncertain.
+Two more runs of the last variant failed 6,210 and 6,105 fetches, and 9774ee6 none between them.
 
-**Cost and limits.** Witnesses still add up to half to the CPU of that scenario. A forger that answers after over 2 s leaves the later witnesses too little of the survey's 3 s. No deterministic test covers the load.
+**Cause.** The guess was that the seeds ran out of CPU. They used 0.2 cores each. The process of the clients was starved, for these reasons:
 
-**Still open.** Two more runs of the seeds-first variant failed 6,210 and 6,105 fetches. 9774ee6 ran between them, and failed none at 11.7 ms of CPU per fetch. The pass in the table was 1 of 3.
+- A seed that is also a bootnode, as in every devnet, was asked twice. A new client sent 26 requests in place of 10.
+- The sample followed after the delay of the *fastest* reply. On a busy host the fifth answer takes longer, so load added 16 handshakes and their repeats.
+- Past a threshold, the fallback to HTTPS opens about 5 connections per client and keeps the host saturated. 9774ee6 does that too. The witnesses lowered the threshold.
+
+**Fix.**
+
+- A `Get` reply states how many rotations its sender knows, and counts as a witness's answer if that matches its checkpoint. A new client has asked 4 seeds anyway.
+- A survey asks the smallest majority first, each node once, and prefers nodes with a session. The rest follow after 1.5 round trips, the other panel after 3, and 2 entry nodes after 4. A late timer lengthens each wait.
+- A wallet does not repeat its requests to a spare sample of over 16 bootnodes. Loss only makes that sample smaller.
+
+A cached, signed statement without key agreement was not built. Anybody could replay it until it expires, and only one key agreement is left to save.
+
+| 100 nodes, 300 new clients a second, three alternating runs | Requests per fetch | Client CPU per fetch, ms |
+| --- | --- | --- |
+| 9774ee6 | 10.6, 9.7, 9.6 | 3.30, 3.31, 3.23 |
+| Before | 26.5, 25.9, 25.8 | 4.54, 4.54, 4.59 |
+| After | 10.4, 10.3, 10.2 | 3.63, 3.67, 3.34 |
+
+Without the counted replies, it was 14.9 to 15.6 requests.
+
+| `peak`, 800 nodes, 32 shared cores, in order | Cores of other work in the warm-up | Failed fetches | p99 of the warm-up; after it, ms |
+| --- | --- | --- | --- |
+| Before | 12 to 16 | 43,770 | Infinite |
+| After | 7 to 11 | 0 | 680; 6,221 |
+| 9774ee6 | 10 to 14 | 0 | 973; 331 |
+| After | 11 to 15 | 42,449 | Infinite |
+| 9774ee6 | 15 to 18 | 21,216 | Infinite |
+| After | 2 to 9 | 0 | 2,150; 318 |
+
+The 6,221 ms came from a stall of the clients' process in the last 6 s, whose cause was not traced. The other work differed between the runs, so they do not show that the threshold is that of 9774ee6.
+
+`recovery --trigger load` ran only on 4 cores, before replies counted. With 100 nodes it gave 3.11 times the usual requests, and 9774ee6 ran out of descriptors. With 50 it gave 3.04 times and 8,400 failures during the trigger, against 1.56 times and none.
+
+**Cost and limits.** One optional byte in each reply. A new client still takes about 10% more CPU than at 9774ee6, and a round trip more if it has not asked a majority. Beside nodes of earlier releases it sends 5 requests. If one of the first five seeds is down, it waits 1.5 round trips longer.
+
+**Tests.** `TestRequestCountOfASurveyIsBounded`, `TestReplyUnderARetiredCheckpointConfirmsNoSigners`.

@@ -6,6 +6,12 @@
 
 **Why no fix exists.** The client receives exactly what it would if the signers had signed nothing since. Only a signature over a nonce of the client could tell the two apart, which would put the signers on the path of every fetch.
 
-**What was reduced.** The [age limit](f14-stale-checkpoint.md) bounds the replay, and the [peers' clocks](f35-block-age.md) keep a slow clock from extending it. A lone replayer that answers first still succeeds with a checkpoint under 20 s old. Three witnesses for every non-final block would stop that one; it was not built, and costs most fetches a wait for their third reply.
+**What was reduced.** The [age limit](f14-stale-checkpoint.md) bounds the replay, and the [peers' clocks](f35-block-age.md) keep a slow clock from extending it.
 
-**Test.** `TestReplayOfAFreshCheckpointHidesNothing` is expected to fail.
+A lone replayer that answered first succeeded with a checkpoint under 20 s old. Now, in Go and the SDK, a non-final block is returned by number only once 3 peers, or most of fewer than 4 entry nodes, have shown a checkpoint since 1 s before the fetch. The replies to all fetches count. Over UDP the result waits for the late replies of its own first wave, and the client fetches the checkpoint only if they are too few.
+
+After 1.2 s without those witnesses, the holder's word suffices. An error instead would fail 22% of such fetches with 3 entry nodes while 30% of nodes are down. So a replayer still succeeds if it has 3 of the fastest identities, or if no honest peer answers in that time. A pushed head, and the labels of a block by hash, need no witness.
+
+**Cost.** For non-final blocks by number only. Over UDP, the wait for the third reply, and usually no request. Over HTTPS, a round trip and about 3 requests. Without enough live peers, 1.2 s.
+
+**Tests.** `TestLoneReplayerCannotReviveReplacedBlock`, `TestLastNodeServesPendingBlockByNumber` and sdk/js/test/replay.test.ts pass. `TestReplayOfAFreshCheckpointHidesNothing`, in which every node replays, is expected to fail.

@@ -22,7 +22,7 @@ const (
 )
 
 // ErrUnconfirmedSigners means that no majority of the witnesses has answered.
-var ErrUnconfirmedSigners = errors.New("most of the network file's nodes did not answer, so its signers may have been retired")
+var ErrUnconfirmedSigners = errors.New("most of the network file's nodes did not answer, so its signers may have been retired; try again later, or get a current network file")
 
 // SurveyTrigger describes the reply that starts a survey.
 type SurveyTrigger struct {
