@@ -67,6 +67,16 @@ func (f *proofFixture) isServed(holder *testmesh.Node, blocks ...*record.Record)
 	return true
 }
 
+func restartTogether(nodes []*testmesh.Node) {
+	for _, holder := range nodes {
+		holder.Stop()
+	}
+	for _, holder := range nodes {
+		holder.Start()
+	}
+	nodes[0].WaitUntilReady()
+}
+
 func useMinCap(config *node.Config) { config.Cap = node.MinCap }
 
 func TestSkippedTilesTravelWithTheState(t *testing.T) {
@@ -130,13 +140,7 @@ func TestFullHolderServesAndRepairsBlocksWithoutRoomForProofs(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		time.Sleep(15 * time.Minute)
-		for _, holder := range nodes {
-			holder.Stop()
-		}
-		for _, holder := range nodes {
-			holder.Start()
-		}
-		nodes[0].WaitUntilReady()
+		restartTogether(nodes)
 		testmesh.RequireEqual(t, "blocks are served after a restart", f.isServed(nodes[0], stored...), true)
 
 		added := mesh.StartNodes(1, nil)
@@ -169,5 +173,37 @@ func checkFinalityAfterCrash(t *testing.T, recipientIndex int, delay time.Durati
 		nodes[0].Start()
 		time.Sleep(time.Second)
 		testmesh.RequireEqual(t, "final blocks", nodes[0].FetchStatus().Version.Size, 20)
+	})
+}
+
+// survivesFinalityStall fills a node with the first blocksPerTile blocks of up to 24 pending
+// tiles. It reports whether the node serves them after they have become old and it has restarted.
+func survivesFinalityStall(t *testing.T, mesh *testmesh.Mesh, blocksPerTile, dataSize int) bool {
+	const blockCount = 24 * commitment.TileSize
+	history := testmesh.NewLedger(t, mesh.Signers, blockCount+jumpSize, blockCount, dataSize)
+	f := &proofFixture{Ledger: history, t: t, mesh: mesh, initial: mesh.Signers.BuildState(t, history.Hashes[:1], history.Hashes[1:blockCount])}
+	for number, block := range f.Blocks {
+		if number%commitment.TileSize < blocksPerTile {
+			f.unproven = append(f.unproven, record.FromBlock(uint64(number), block, nil))
+		}
+	}
+	nodes := mesh.StartNodes(2, useMinCap)
+	stored := f.fillStore(nodes[0])
+	testmesh.RequireEqual(t, "the store has blocks of over 10 tiles", len(stored) > 10*blocksPerTile, true)
+	for _, size := range []int{blockCount, len(f.Hashes)} {
+		nodes[0].StoreRecords(mesh.Signers.BuildState(t, f.Hashes[:size], nil))
+		time.Sleep(time.Minute)
+	}
+	restartTogether(nodes)
+	time.Sleep(5 * time.Second)
+	return f.isServed(nodes[0], stored...)
+}
+
+func TestStoreThatFillsDuringFinalityStallKeepsItsTiles(t *testing.T) {
+	testmesh.RunSubtest(t, "small blocks", func(t *testing.T, mesh *testmesh.Mesh) {
+		testmesh.RequireEqual(t, "blocks are served", survivesFinalityStall(t, mesh, 64, 10), true)
+	})
+	testmesh.RunSubtest(t, "large blocks, whose proofs all fit", func(t *testing.T, mesh *testmesh.Mesh) {
+		testmesh.RequireEqual(t, "blocks are served", survivesFinalityStall(t, mesh, 8, 6000), true)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -50,6 +51,19 @@ func TestOneHostCannotTakeAllStreams(t *testing.T) {
 			testmesh.RequireEqual(t, "copy count", testmesh.CountCopies(nodes, history.Records[0])[0], 3)
 		})
 	}
+}
+
+func TestFourSubnetsCannotTakeAllStreams(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartNodes(3, nil), testmesh.NewLedger(t, mesh.Signers, 1, 1, 100)
+		for index := range 32 {
+			holdStreams(t.Context(), mesh.StartPeerAt(netip.MustParseAddr(fmt.Sprintf("198.18.%d.%d", index/8, 1+index%8)), testmesh.Script{}), nodes[1].Contact, 32)
+		}
+		nodes[0].StoreRecords(history.State, history.Records...)
+		time.Sleep(45 * time.Second)
+		copyCount := testmesh.CountCopies(nodes, history.Records[0])[0]
+		knownissue.ExpectFailure(t, "F162", func(t testing.TB) { testmesh.RequireEqual(t, "copy count", copyCount, 3) })
+	})
 }
 
 func TestNodeWithoutFreeStreamsIsNotBanned(t *testing.T) {

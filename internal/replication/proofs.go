@@ -21,6 +21,8 @@ import (
 // record, the state or a retained tile. Otherwise it withdraws the block and requests its tile.
 type proofReview struct {
 	mutex sync.Mutex
+	// tileIndexes are those for which the store keeps room. It is nil before the first review.
+	tileIndexes map[uint64]bool
 	// oldestNeededTile is wire.Status.OldestNeededTile.
 	oldestNeededTile atomic.Uint64
 }
@@ -31,11 +33,23 @@ func (a *Archive) ReviewProofs() (unproven map[uint64][]store.Entry, missingInde
 	a.review.mutex.Lock()
 	defer a.review.mutex.Unlock()
 	state, unproven := a.GetState(), map[uint64][]store.Entry{}
+	previous := a.review.tileIndexes
+	a.review.tileIndexes = map[uint64]bool{}
 	for entry := range a.All() {
-		if number, isUnproven := GetUnprovenNumber(entry); isUnproven && number < state.Version().Size {
-			unproven[number/commitment.TileSize] = append(unproven[number/commitment.TileSize], entry)
+		if number, isUnproven := GetUnprovenNumber(entry); isUnproven {
+			index := number / commitment.TileSize
+			if a.review.tileIndexes[index] = true; number < state.Version().Size {
+				unproven[index] = append(unproven[index], entry)
+			}
 		}
 	}
+	// A tile still resolves numbers once its blocks have their proofs, so it keeps its room until it is stored or released.
+	for _, tile := range a.Keeper.ListRetainedTiles() {
+		if (previous == nil || previous[tile.Index]) && !a.Has(tile.ID) && len(a.review.tileIndexes) < commitment.MaxUnprovenTileCount {
+			a.review.tileIndexes[tile.Index] = true
+		}
+	}
+	a.Keeper.ReserveTiles(len(a.review.tileIndexes))
 	unprovable := map[content.ID]bool{}
 	indexes := slices.Sorted(maps.Keys(unproven))
 	a.Keeper.PrioritizeTiles(indexes)
@@ -56,6 +70,23 @@ func (a *Archive) ReviewProofs() (unproven map[uint64][]store.Entry, missingInde
 		a.review.oldestNeededTile.Store(missingIndexes[0] + 1)
 	}
 	return unproven, missingIndexes
+}
+
+// reserveTile keeps room for the tile of a block that was stored without its proof.
+func (a *Archive) reserveTile(index uint64) {
+	a.review.mutex.Lock()
+	defer a.review.mutex.Unlock()
+	if a.review.tileIndexes != nil && !a.review.tileIndexes[index] {
+		a.review.tileIndexes[index] = true
+		a.Keeper.ReserveTiles(len(a.review.tileIndexes))
+	}
+}
+
+// IsTileReserved reports whether the store keeps room for a retained tile.
+func (a *Archive) IsTileReserved(index uint64) bool {
+	a.review.mutex.Lock()
+	defer a.review.mutex.Unlock()
+	return a.review.tileIndexes[index]
 }
 
 // GetOldestNeededTile returns wire.Status.OldestNeededTile as of the last ReviewProofs.

@@ -21,6 +21,9 @@ const tilesBlobName = "tiles"
 // maxStoredTileLength bounds the length of one tile in that blob.
 const maxStoredTileLength = int64(commitment.TileSize*(1+len(commitment.Hash{})) + 16)
 
+// spareReservedTileCount covers the tiles that the offer which fills the store can add.
+const spareReservedTileCount = 2
+
 // RetainedTile is a full tile that a node keeps beside its state. Hashes is shared, and must not be modified.
 type RetainedTile struct {
 	wire.Tile
@@ -34,6 +37,8 @@ type tileSet struct {
 	tiles map[uint64]RetainedTile
 	// priorityIndexes are stored before the others.
 	priorityIndexes atomic.Pointer[[]uint64]
+	// The store has room for reservedCount tiles, of which it holds durableCount.
+	reservedCount, durableCount int
 }
 
 // listTiles returns the tiles in ascending order.
@@ -60,6 +65,18 @@ func (k *Keeper) RetainTile(index uint64, hashes []commitment.Hash) {
 // room for all retained tiles, it gets these and then the oldest, and the others stay in memory.
 func (k *Keeper) PrioritizeTiles(indexes []uint64) {
 	k.retained.priorityIndexes.Store(&indexes)
+}
+
+// ReserveTiles keeps room in the store for tileCount tiles, which need not be full yet.
+func (k *Keeper) ReserveTiles(tileCount int) {
+	k.updateReservation(func() { k.retained.reservedCount = tileCount + spareReservedTileCount })
+}
+
+func (k *Keeper) updateReservation(update func()) {
+	k.retained.mutex.Lock()
+	defer k.retained.mutex.Unlock()
+	update()
+	k.store.ReserveOptionalBlob(int64(k.retained.durableCount)*maxStoredTileLength, int64(k.retained.reservedCount)*maxStoredTileLength)
 }
 
 // ReleaseTile reverses RetainTile.
@@ -140,6 +157,7 @@ func (k *Keeper) loadTiles() error {
 		k.RetainTile(tile.Index, tile.Hashes)
 		k.durable.tiles = append(k.durable.tiles, tile)
 	}
+	k.updateReservation(func() { k.retained.durableCount = len(tiles) })
 	return nil
 }
 
@@ -166,5 +184,6 @@ func (k *Keeper) persistTiles(state *commitment.State) error {
 		return fmt.Errorf("persist %d retained tiles: %w", len(tiles), err)
 	}
 	k.durable.tiles = tiles
+	k.updateReservation(func() { k.retained.durableCount = len(tiles) })
 	return nil
 }

@@ -86,6 +86,8 @@ type budget struct {
 	// refusedBlobBytes is the largest blob that did not fit. Its reservation lowers
 	// the record capacity, so that the node hands records off until it fits.
 	refusedBlobBytes int64
+	// optionalBlobBytes is the argument of ReserveOptionalBlob.
+	optionalBlobBytes int64
 	// packOverheadBytes is the allocated size of all packs minus their live records.
 	packOverheadBytes int64
 	hasPacks          bool
@@ -110,7 +112,7 @@ func (b budget) computeFreeBytes() int64 {
 func (b budget) computeReservedBytes() int64 {
 	largestBlob := max(minBlobReservation, max(b.root.largestBlobBytes, b.refusedBlobBytes)+b.computeBlobMargin())
 	smallBlobs := max(smallBlobsReservation, b.root.blobBytes-b.root.largestBlobBytes)
-	return 2*b.blockSize.estimateAllocation(largestBlob) + smallBlobs +
+	return 2*b.blockSize.estimateAllocation(largestBlob) + smallBlobs + b.optionalBlobBytes +
 		b.root.otherBytes + b.packOverheadBytes + b.directoryBytes + b.unindexedBytes +
 		b.blockSize.countBytes(slackBlocks+replacementBlocks)
 }

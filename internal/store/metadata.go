@@ -91,10 +91,15 @@ func (s *Store) ensureBlobSpace(length int64) error {
 }
 
 // GetOptionalBlobLimit returns the length up to which a blob of currentLength bytes can grow and leave the other
-// blobs their reservations. It gets the free record capacity, or in a full store one of the two margins of the largest blob.
+// blobs their reservations. It gets the free record capacity and what ReserveOptionalBlob has kept free,
+// or in a full store one of the two margins of the largest blob.
 func (s *Store) GetOptionalBlobLimit(currentLength int64) int64 {
 	current := s.getBudget()
-	freeBytes := max(0, current.computeRecordCapacity()-current.recordBytes)
+	freeBytes := current.computeRecordCapacity() - current.recordBytes
+	if freeBytes < 0 {
+		freeBytes = min(0, freeBytes+current.blockSize.countBytes(replacementBlocks)) // Replacements have their own reservation.
+	}
+	freeBytes = max(0, freeBytes+current.optionalBlobBytes)
 	return min(max(currentLength+freeBytes, current.computeBlobMargin()), minBlobReservation)
 }
 
@@ -197,4 +202,14 @@ func (s *Store) writeTemporaryFile(length int64, write func(io.Writer) error) (s
 		err = file.Sync()
 	}
 	return path, errors.Join(err, file.Close())
+}
+
+// ReserveOptionalBlob lowers the record capacity, so that a blob of currentLength bytes can grow to expectedLength in a full store.
+func (s *Store) ReserveOptionalBlob(currentLength, expectedLength int64) {
+	s.updateState(func() {
+		s.budget.optionalBlobBytes = 0
+		if expectedLength > s.budget.computeBlobMargin() {
+			s.budget.optionalBlobBytes = max(0, min(expectedLength, minBlobReservation)-currentLength)
+		}
+	})
 }

@@ -108,10 +108,13 @@ func (f *Follower) ObserveState() {
 // Run does the work that arises when blocks become final and tiles fill.
 func (f *Follower) Run(ctx context.Context) {
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
-		delay := checkInterval
-		if f.runPass(ctx) {
+		delay, neededTile := checkInterval, f.Archive.GetOldestNeededTile()
+		switch {
+		case f.runPass(ctx):
 			retryDelay = minRetryDelay
-		} else {
+		case f.Archive.GetOldestNeededTile() != neededTile:
+			delay, retryDelay = minRetryDelay, minRetryDelay // Bridges supply one tile after another.
+		default:
 			delay, retryDelay = retryDelay, min(2*retryDelay, checkInterval)
 		}
 		select {
@@ -220,6 +223,7 @@ func (f *Follower) releaseTiles(unproven map[uint64][]store.Entry) {
 		case len(unproven[tile.Index]) > 0:
 		case spareCount > 0 && (time.Since(tile.Since) < relayPeriod || f.unstored[tile.Index]):
 			spareCount--
+		case f.unstored[tile.Index] && f.Archive.IsTileReserved(tile.Index):
 		default:
 			f.Archive.Keeper.ReleaseTile(tile.Index)
 		}
