@@ -144,9 +144,11 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 		b.signers, err = signer.OpenPolicyTracker(config.Network.Policy(), directory, config.Logger)
 	}
 	if err == nil {
-		b.follower, err = chain.Open(chain.Config{
-			Directory: directory, Source: b.Source, Logger: b.Logger, PendingDelay: pendingDelay, StopsIfPruned: b.Last != units.NoLastBlock,
-		})
+		chainConfig := chain.Config{Directory: directory, Source: b.Source, Logger: b.Logger, PendingDelay: pendingDelay, StopsIfPruned: true}
+		if b.Last == units.NoLastBlock {
+			chainConfig.PrunedTimeout = prunedTimeout
+		}
+		b.follower, err = chain.Open(chainConfig)
 	}
 	if err != nil {
 		closeDirectory()

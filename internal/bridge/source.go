@@ -17,6 +17,9 @@ import (
 // meshDataTimeout is how long a finite range waits for a checkpoint or a tile that only the mesh can supply.
 const meshDataTimeout = 45 * time.Second
 
+// prunedTimeout is how long a bridge that follows its source asks for pruned blocks. Another server of the endpoint may have them.
+const prunedTimeout = time.Minute
+
 // followSource runs the follower and collects its checkpoints. That needs every
 // hash from block 0 on, so a finite range of a pruned source uses the mesh's checkpoints.
 func (b *bridge) followSource(ctx context.Context) error {
@@ -26,6 +29,9 @@ func (b *bridge) followSource(ctx context.Context) error {
 	err := group.Wait()
 	if !errors.Is(err, source.ErrPruned) {
 		return err
+	}
+	if b.Last == units.NoLastBlock {
+		return fmt.Errorf("following new blocks needs the hashes from block 0 on; use a source or --data-dir that has them, or a --range with a last block: %w", err)
 	}
 	b.Logger.Info("publishing under the mesh's checkpoint", "reason", err)
 	return b.followMesh(ctx)

@@ -149,3 +149,16 @@ func TestBridgeOutlastsFailedWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestOpenRangeOfPrunedSourceEndsWithAnError(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, 16, synthetic.Config{BlockCount: 1024})
+		f.limitSource(512, 768)
+		f.config.Last = units.NoLastBlock
+		startTime := time.Now()
+		_, waitForResult := f.startBridge(2 * prunedTimeout)
+		if err := waitForResult(); !errors.Is(err, source.ErrPruned) || time.Since(startTime) < prunedTimeout {
+			t.Errorf("got error %v after %v, expected %v after %v", err, time.Since(startTime), source.ErrPruned, prunedTimeout)
+		}
+	})
+}

@@ -75,6 +75,8 @@ type Config struct {
 	PendingDelay time.Duration
 	// StopsIfPruned makes Run return source.ErrPruned instead of retrying.
 	StopsIfPruned bool
+	// PrunedTimeout is how long that error must first recur without any progress.
+	PrunedTimeout time.Duration
 }
 
 // Follower tracks the canonical block hashes of a source.
@@ -86,6 +88,7 @@ type Follower struct {
 	pollRequests   chan struct{}
 	isHeadCheckDue atomic.Bool
 	indexes        indexCache
+	prunedTimeout  time.Duration
 	stopsIfPruned  bool
 
 	pollMutex sync.Mutex
@@ -120,7 +123,7 @@ func Open(config Config) (*Follower, error) {
 	f := &Follower{
 		source: config.Source, logger: cmp.Or(config.Logger, slog.Default()), store: files, tiles: tiles,
 		pollRequests: make(chan struct{}, 1), polled: make(chan struct{}), changed: make(chan struct{}),
-		lastState: new(commitment.State), stopsIfPruned: config.StopsIfPruned,
+		lastState: new(commitment.State), stopsIfPruned: config.StopsIfPruned, prunedTimeout: config.PrunedTimeout,
 	}
 	final, err := files.loadTree()
 	if errors.Is(err, errCorrupt) {
@@ -151,12 +154,17 @@ func (f *Follower) Run(ctx context.Context) error {
 	defer cancel()
 	indexer.Go(func() { f.maintainIndex(ctx) })
 	warnings := rate.Sometimes{Interval: logInterval}
-	for {
+	for progressTime := time.Now(); ; {
+		extent := f.GetExtent()
 		err := f.Poll(ctx)
 		if !timing.Sleep(ctx, minPollInterval) {
 			return nil
 		}
-		if f.stopsIfPruned && errors.Is(err, source.ErrPruned) {
+		isPruned := errors.Is(err, source.ErrPruned)
+		if !isPruned || f.GetExtent() != extent {
+			progressTime = time.Now()
+		}
+		if f.stopsIfPruned && isPruned && time.Since(progressTime) >= f.prunedTimeout {
 			return err
 		}
 		if isTransient(err) {
