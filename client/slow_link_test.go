@@ -33,7 +33,7 @@ func startLinkedClient(t *testing.T, mesh *testmesh.Mesh, history *testmesh.Ledg
 
 func TestManyHeadersAtOnceDoNotTimeOutOnASlowLink(t *testing.T) {
 	for _, queue := range []time.Duration{100 * time.Millisecond, time.Second} {
-		for kilobits, fetchCount := range map[int64]int{128: 150, 1600: 1000} {
+		for kilobits, fetchCount := range map[int64]int{128: 400, 1600: 3000} {
 			testmesh.RunSubtest(t, fmt.Sprint(kilobits, " kbit/s, queue of ", queue), func(t *testing.T, mesh *testmesh.Mesh) {
 				history := testmesh.NewLedger(t, mesh.Signers, 16, 16, 100)
 				reader, setLink := startLinkedClient(t, mesh, history)
