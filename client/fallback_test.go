@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"net/netip"
 	"path/filepath"
 	"strings"
@@ -287,6 +288,7 @@ func TestStalledFetchesHoldFewConnections(t *testing.T) {
 			entries.options.HTTPClient.Transport = transportFunction(func(request *http.Request) (*http.Response, error) {
 				openCount.Add(1)
 				defer openCount.Add(-1)
+				reportConnection(request)
 				<-request.Context().Done()
 				return nil, request.Context().Err()
 			})
@@ -307,24 +309,47 @@ func TestStalledFetchesHoldFewConnections(t *testing.T) {
 	}
 }
 
-func TestFirstFetchOverHTTPSOutlastsSlowHandshakes(t *testing.T) {
-	for _, handshakeTime := range []time.Duration{1500 * time.Millisecond, 3500 * time.Millisecond} {
-		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-			entries := startEntryNodes(t, mesh)
-			entries.isUDPBlocked.Store(true)
-			mesh.Config.EntryURLs = nil
-			for index := range 12 {
-				mesh.Config.EntryURLs = append(mesh.Config.EntryURLs, fmt.Sprint("http://10.9.1.", index))
-			}
-			var connectedHosts sync.Map
-			entries.options.HTTPClient.Transport = transportFunction(func(request *http.Request) (*http.Response, error) {
-				if _, isConnected := connectedHosts.Load(request.URL.Host); !isConnected && !timing.Sleep(request.Context(), handshakeTime) {
-					return nil, request.Context().Err()
+// reportConnection does what a transport does when the host of request accepts its connection.
+func reportConnection(request *http.Request) {
+	if trace := httptrace.ContextClientTrace(request.Context()); trace != nil && trace.ConnectDone != nil {
+		trace.ConnectDone("tcp", request.URL.Host, nil)
+	}
+}
+
+func TestFirstFetchOverHTTPSPassesSlowHandshakesAndDeadHosts(t *testing.T) {
+	for _, roundTrip := range []time.Duration{80 * time.Millisecond, 350 * time.Millisecond, 700 * time.Millisecond} {
+		for _, deadCount := range []int64{0, 2} {
+			testmesh.RunSubtest(t, fmt.Sprint(roundTrip, ", dead hosts: ", deadCount), func(t *testing.T, mesh *testmesh.Mesh) {
+				entries := startEntryNodes(t, mesh)
+				entries.isUDPBlocked.Store(true)
+				mesh.Config.EntryURLs = nil
+				for index := range 8 {
+					mesh.Config.EntryURLs = append(mesh.Config.EntryURLs, fmt.Sprint("http://10.9.1.", index))
 				}
-				connectedHosts.Store(request.URL.Host, true)
-				return entries.RoundTrip(request)
+				var connectedHosts sync.Map
+				var dialCount atomic.Int64
+				entries.options.HTTPClient.Transport = transportFunction(func(request *http.Request) (*http.Response, error) {
+					ctx := request.Context()
+					if _, isConnected := connectedHosts.Load(request.URL.Host); !isConnected {
+						if dialCount.Add(1) <= deadCount {
+							<-ctx.Done()
+						}
+						timing.Sleep(ctx, roundTrip)
+						reportConnection(request)
+						timing.Sleep(ctx, roundTrip)
+					}
+					if !timing.Sleep(ctx, roundTrip) {
+						return nil, ctx.Err()
+					}
+					connectedHosts.Store(request.URL.Host, true)
+					return entries.RoundTrip(request)
+				})
+				start := time.Now()
+				_, err := entries.newClient(t, mesh).FetchForHeader(t.Context(), content.KindBody, entries.history.Blocks[1].Header)
+				if limit := 4*roundTrip + 800*time.Millisecond; err != nil || time.Since(start) > limit {
+					t.Errorf("got error %v after %v, expected a piece within %v", err, time.Since(start), limit)
+				}
 			})
-			testmesh.RequireNoError(t, fetchHeader(t, entries.newClient(t, mesh), 0))
-		})
+		}
 	}
 }

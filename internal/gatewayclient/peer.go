@@ -30,6 +30,8 @@ type Peer struct {
 	roundTrip time.Duration
 	// probeDeadline is when the probe in progress becomes late. It is zero without one.
 	probeDeadline time.Time
+	// connectDeadline is when the connection of a first probe becomes late. It is zero once that has one.
+	connectDeadline time.Time
 	// cancelProbe is nil unless a probe is in progress and has not been canceled.
 	cancelProbe context.CancelFunc
 	failedAt    time.Time

@@ -153,12 +153,12 @@ func (p *Pool) ProbePeer(ctx context.Context, peer *Peer) {
 // probePeer requires p.mutex. A probe tells a dead peer from one that is fetching.
 func (p *Pool) probePeer(ctx context.Context, peer *Peer, startTime time.Time) {
 	if now := time.Now(); !peer.isProbed() && !peer.isLive(startTime) {
-		if peer.probeDeadline = now.Add(peer.getTimeout(now)); p.ProbesFirst && peer.roundTrip == 0 {
-			peer.probeDeadline = now.Add(initialTimeout << min(p.lateProbeCount/spareCount, maxProbeDoublings))
-		}
+		peer.probeDeadline = now.Add(peer.getTimeout(now))
 		parent := cmp.Or(p.Lifetime, ctx)
 		ctx, cancel := context.WithTimeout(parent, silenceTimeout)
-		peer.cancelProbe = cancel
+		if peer.cancelProbe = cancel; p.ProbesFirst && peer.roundTrip == 0 {
+			ctx = p.startFirstProbe(ctx, peer, now)
+		}
 		go func(roundTripCount float64) {
 			defer cancel()
 			p.runProbe(parent, ctx, peer, now, roundTripCount)
@@ -182,7 +182,7 @@ func (p *Pool) runProbe(parent, ctx context.Context, peer *Peer, startTime time.
 		} else if parent.Err() == nil || peer.isSilent(now) && !peer.isLive(startTime) {
 			peer.recordFailure()
 		}
-		peer.probeDeadline, peer.cancelProbe, isLive = time.Time{}, nil, peer.isLive(startTime)
+		peer.probeDeadline, peer.connectDeadline, peer.cancelProbe, isLive = time.Time{}, time.Time{}, nil, peer.isLive(startTime)
 		p.notifyQueries()
 	})
 	if p.OnProbe != nil && parent.Err() == nil {

@@ -1,6 +1,8 @@
 package gatewayclient
 
 import (
+	"context"
+	"net/http/httptrace"
 	"slices"
 	"time"
 )
@@ -12,6 +14,31 @@ const stallTimeout = 2 * time.Second
 
 // maxProbeDoublings take initialTimeout to silenceTimeout.
 const maxProbeDoublings = 2
+
+// A host that accepts no connection within connectDelay is dead or far. An overloaded one does accept it.
+const connectDelay = 250 * time.Millisecond
+
+// startFirstProbe sets the deadlines of a probe of unknown distance, and returns its context. The
+// time to connect is one round trip, which shows how long TLS and the request will take. It requires p.mutex.
+func (p *Pool) startFirstProbe(ctx context.Context, peer *Peer, startTime time.Time) context.Context {
+	timeout := initialTimeout << min(p.lateProbeCount/spareCount, maxProbeDoublings)
+	if peer.probeDeadline = startTime.Add(timeout); p.lateProbeCount == 0 {
+		peer.connectDeadline = startTime.Add(connectDelay)
+	}
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
+		p.update(func() {
+			if err == nil && ctx.Err() == nil && peer.isProbed() {
+				neededTime := min(2*newConnectionRoundTrips*time.Since(startTime), silenceTimeout)
+				peer.connectDeadline, peer.probeDeadline = time.Time{}, startTime.Add(max(timeout, neededTime))
+			}
+		})
+	}})
+}
+
+// canAnswerProbe reports whether the peer has a probe in progress whose connection is not late.
+func (p *Peer) canAnswerProbe(now time.Time) bool {
+	return p.isProbed() && (p.connectDeadline.IsZero() || now.Before(p.connectDeadline))
+}
 
 // isUnanswered reports whether every peer is an entry node that has sent nothing during the query.
 func (o *operation) isUnanswered() bool {
@@ -51,7 +78,11 @@ func (o *operation) claimProbe(now time.Time) bool {
 		return o.pool.countOpenProbes() == 0
 	case o.pool.ProbesFirst && len(o.attempts) == 0 && o.isUnanswered():
 		o.cancelLateProbes(now)
-		return o.pool.countOpenProbes() < spareCount
+		limit := spareCount
+		if slices.ContainsFunc(o.pool.peers, func(peer *Peer) bool { return peer.cancelProbe != nil && !peer.canAnswerProbe(now) }) {
+			limit += spareCount
+		}
+		return o.pool.countOpenProbes() < limit
 	case slices.ContainsFunc(o.pool.peers, func(peer *Peer) bool { return peer.isSession }) || o.pool.countOpenProbes() <= o.pool.WideProbeCount:
 		return true
 	default:

@@ -158,7 +158,7 @@ func (o *operation) findNextCheckTime(ctx context.Context, now time.Time) time.T
 	// Arriving responses change these times, and race each other.
 	times := []time.Time{now.Add(o.pool.downlink.getHedgeDelay()), o.backoffEnd, o.startedAt.Add(stallTimeout), o.getProgressDeadline(), o.findLastAttemptTime(ctx, now)}
 	for peer := range o.histories {
-		times = append(times, peer.probeDeadline, peer.busyUntil)
+		times = append(times, peer.probeDeadline, peer.connectDeadline, peer.busyUntil)
 	}
 	for _, current := range o.attempts {
 		times = append(times, current.getDeadline(), current.getOverdueTime())
@@ -247,7 +247,7 @@ func (o *operation) selectPeers(isHedge bool, now time.Time) []*Peer {
 func (o *operation) probeSpares(ctx context.Context, now time.Time) {
 	spares := slices.DeleteFunc(o.listCandidates(now), func(peer *Peer) bool { return peer.isSilent(now) })
 	if slices.ContainsFunc(spares, func(peer *Peer) bool {
-		return peer.isLive(o.startedAt) || o.getHistory(peer).wasProbed && peer.isProbed()
+		return peer.isLive(o.startedAt) || o.getHistory(peer).wasProbed && peer.canAnswerProbe(now)
 	}) {
 		return
 	}
