@@ -45,7 +45,8 @@ func TestTableKeepsOrderAndSubnetLimits(t *testing.T) {
 			"advance": func(*rapid.T) { now = now.Add(8 * time.Minute) },
 			"": func(t *rapid.T) {
 				peerCounts, previousPosition := map[netip.Prefix]int{}, uint64(0)
-				for _, contact := range table.FindReferrals(netip.AddrPort{}, 0, MaxTableSize, now) {
+				// Target 8 orders the contacts as 0 does, which is the node's own position and so asks for a crawl's reply.
+				for _, contact := range table.FindReferrals(netip.AddrPort{}, 8, MaxTableSize, now) {
 					host, subnet := wire.GetHostPrefix(contact.Address.Addr()), wire.GetSubnetPrefix(contact.Address.Addr())
 					peerCounts[host]++
 					peerCounts[subnet]++
