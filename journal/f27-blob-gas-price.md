@@ -14,8 +14,9 @@ The excess rises at the reserve price until it leaves it, so such headers recur:
 
 **What remains trusted.** A fork that the config lacks is assumed to raise both the target and the update fraction. One that changes only the fraction leaves every header above the reserve price valid, so the only defense would be never to give the field without an upstream.
 
-**Cost.** For a block with blobs and excess: the parent's header, and up to 128 later ones, in sequence. Its receipts fail as JSON while one of those is unavailable, as near the end of a partial mesh or without signers.
+**Cost.** For a block with blobs and excess: the parent's header, and up to 128 later ones, for at most 1 s, after which an unconfirmed price is omitted.
+A first version fetched them in sequence and failed without them; an independent, model-run test measured 8.7 s, and errors for final blocks while the bridge was down.
 Also under a correct config, and unlike geth's, receipts without an upstream lack the field in the newest blocks at the reserve price, and early in a run of over 128 of them.
 The mobile bindings now fetch these headers in `FormatReceipts`, so that `Fetch` does not wait for them.
 
-**Tests.** `TestBlobGasPriceIsOmittedIfHeadersContradictConfig`, `TestBlobGasPriceAfterForkThatHeadersDoNotShow`, `TestBlobGasPriceFailsWhileDescendantIsUnavailable`, `TestCurrentForkComesFromUpstream`, and sdk/js/test/provider-evidence.test.ts.
+**Tests.** `TestBlobGasPriceIsOmittedIfHeadersContradictConfig`, `TestBlobGasPriceAfterForkThatHeadersDoNotShow`, `TestUnavailableHeaderNeitherFailsNorDelaysReceipts`, `TestCurrentForkComesFromUpstream`, and sdk/js/test/provider-evidence.test.ts.

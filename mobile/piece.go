@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -57,13 +56,13 @@ func (p *Piece) FormatBlock(fullTransactions bool) (string, error) {
 }
 
 // FormatReceipts returns the JSON result of eth_getBlockReceipts. For a block with blobs it
-// blocks to fetch headers, or omits blobGasPrice if the client is closed.
+// blocks for up to 1 s, to fetch the headers that confirm blobGasPrice.
 func (p *Piece) FormatReceipts() (string, error) {
 	if p.piece.Body == nil || p.piece.Receipts == nil {
 		return "", errors.New(`the JSON of receipts needs the transactions too: fetch kind "block"`)
 	}
 	price, err := ethjson.FindBlobGasPrice(context.Background(), p.owner.mesh, p.piece.Block, p.owner.chainConfig, nil)
-	if err != nil && !errors.Is(err, client.ErrClosed) {
+	if err != nil {
 		return "", fmt.Errorf("%s: %w", classifyError(err), err)
 	}
 	return encodeJSON(ethjson.FormatReceipts(p.piece.Block, price))

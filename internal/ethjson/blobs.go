@@ -2,17 +2,16 @@ package ethjson
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"iter"
 	"math"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/consensus/misc/eip4844"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -25,9 +24,13 @@ const maxExcessBlobGas = 1 << 34
 // a steady base fee and only one blob per block, one header in 40 does.
 const maxDescendantCount = 128
 
+// confirmationTimeout bounds the fetches of other headers, so that receipts still arrive within 2 s.
+const confirmationTimeout = time.Second
+
 // Fetcher returns verified pieces. *client.Client implements it.
 type Fetcher interface {
 	Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error)
+	FetchRange(ctx context.Context, kind content.Kind, first, last uint64) iter.Seq2[*content.Piece, error]
 }
 
 // Fork is the part of a fork in the result of eth_config (EIP-7910) that the blob gas price depends on.
@@ -61,22 +64,28 @@ func FindBlobGasPrice(ctx context.Context, fetcher Fetcher, block ledger.Block, 
 	} else if currentFork.contradictsConfig(config, header) {
 		return nil, nil
 	}
-	piece, err := fetcher.Fetch(ctx, content.KindHeader, content.ByHash(header.ParentHash))
-	if err != nil {
-		return nil, fmt.Errorf("the blob gas price of block %d needs its parent's header: %w", header.Number, err)
-	}
-	parent, err := ledger.DecodeHeader(piece.Header)
-	if err != nil || !followsBlobSchedule(config, parent, header) {
-		return nil, err
-	}
 	isMinimum := price.Cmp(big.NewInt(params.BlobTxMinBlobGasprice)) == 0 // A higher update fraction gives the same.
-	if isMinimum || hasLaterBlobFork(config, header) || currentFork != nil && currentFork.BlobSchedule != nil && header.Time <= currentFork.HeadTime {
-		return price, nil
+	isConfirmed := isMinimum || hasLaterBlobFork(config, header) || currentFork != nil && currentFork.BlobSchedule != nil && header.Time <= currentFork.HeadTime
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	if parent := decodeFetchedHeader(fetcher.Fetch(ctx, content.KindHeader, content.ByHash(header.ParentHash))); parent != nil {
+		isConfirmed = followsBlobSchedule(config, parent, header) &&
+			(isConfirmed || showsBlobTarget(config, parent, header) || confirmBlobTarget(ctx, fetcher, config, header))
 	}
-	if isConfirmed, err := confirmBlobTarget(ctx, fetcher, config, parent, header); !isConfirmed {
-		return nil, err
+	if !isConfirmed {
+		return nil, nil
 	}
 	return price, nil
+}
+
+// decodeFetchedHeader returns nil for a header that is unavailable or of an unknown fork, which is no evidence.
+func decodeFetchedHeader(piece *content.Piece, fetchErr error) *types.Header {
+	if fetchErr == nil {
+		if header, err := ledger.DecodeHeader(piece.Header); err == nil {
+			return header
+		}
+	}
+	return nil
 }
 
 // hasLaterBlobFork ignores a fork that config disables with a time beyond 32 bits.
@@ -84,26 +93,19 @@ func hasLaterBlobFork(config *params.ChainConfig, header *types.Header) bool {
 	return eip4844.MaxBlobsPerBlock(config, header.Time) != eip4844.MaxBlobsPerBlock(config, math.MaxUint32)
 }
 
-// confirmBlobTarget reports whether header or a descendant shows that the blob target of config was still in force.
+// confirmBlobTarget reports whether a descendant of parent shows that the blob target of config was still in force.
 // At the reserve price (EIP-7918), headers show only the ratio of target to maximum, which forks keep.
-func confirmBlobTarget(ctx context.Context, fetcher Fetcher, config *params.ChainConfig, parent, header *types.Header) (bool, error) {
-	first := header.Number.Uint64()
-	for number := first + 1; !showsBlobTarget(config, parent, header); number++ {
-		if number > first+maxDescendantCount {
-			return false, nil
-		}
-		piece, err := fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(number))
-		if errors.Is(err, client.ErrNotYetAvailable) || errors.Is(err, content.ErrOutsideAnchor) {
-			return false, nil
-		} else if err != nil {
-			return false, fmt.Errorf("the blob gas price of block %d needs the header of block %d: %w", first, number, err)
+func confirmBlobTarget(ctx context.Context, fetcher Fetcher, config *params.ChainConfig, parent *types.Header) bool {
+	for piece, err := range fetcher.FetchRange(ctx, content.KindHeader, parent.Number.Uint64()+1, parent.Number.Uint64()+maxDescendantCount) {
+		header := decodeFetchedHeader(piece, err)
+		if header == nil || header.Time < parent.Time || !followsBlobSchedule(config, parent, header) {
+			break
+		} else if showsBlobTarget(config, parent, header) {
+			return true
 		}
 		parent = header
-		if header, err = ledger.DecodeHeader(piece.Header); err != nil || header.Time < parent.Time || !followsBlobSchedule(config, parent, header) {
-			return false, err
-		}
 	}
-	return true, nil
+	return false
 }
 
 // showsBlobTarget reports whether header, which follows the schedule of config, has subtracted the target

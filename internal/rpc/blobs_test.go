@@ -6,6 +6,8 @@ import (
 	"math/big"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ethereum/go-ethereum/consensus/misc/eip4844"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -18,6 +20,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
 	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -80,14 +83,22 @@ func TestBlobGasPriceAfterForkThatHeadersDoNotShow(t *testing.T) {
 	}
 }
 
-func TestBlobGasPriceFailsWhileDescendantIsUnavailable(t *testing.T) {
+func TestUnavailableHeaderNeitherFailsNorDelaysReceipts(t *testing.T) {
 	blocks, _, _ := createBlobChain(t, lowExcess, 7, 7)
-	fetcher := rpctest.NewFetcher(blocks)
-	fetcher.InterceptFetch = func(_ context.Context, _ content.Kind, reference content.Reference) error {
-		if reference == content.ByNumber(3) {
-			return client.ErrUnavailable
-		}
-		return nil
+	for _, unavailable := range []content.Reference{content.ByNumber(3), content.ByHash(ledger.HashHeader(blocks[0].Header))} {
+		synctest.Test(t, func(t *testing.T) {
+			fetcher, startTime := rpctest.NewFetcher(blocks), time.Now()
+			fetcher.InterceptFetch = func(ctx context.Context, _ content.Kind, reference content.Reference) error {
+				if reference != unavailable {
+					return nil
+				}
+				timing.Sleep(ctx, client.DefaultTimeout)
+				return client.ErrUnavailable
+			}
+			reply := serveRequest(createHandler(t, fetcher, Options{}), createRequest(rpctest.FormatCall("eth_getBlockReceipts", `"0x1"`))).Body.String()
+			if elapsed := time.Since(startTime); elapsed > time.Second || !strings.Contains(reply, "blobGasUsed") || strings.Contains(reply, "blobGasPrice") {
+				t.Errorf("without header %v, got %.200s after %v, expected receipts without blobGasPrice within 1 s", unavailable, reply, elapsed)
+			}
+		})
 	}
-	assertReply(t, fetcher, "eth_getBlockReceipts", `"0x1"`, `"code":-32603`)
 }

@@ -49,7 +49,7 @@ async function findPrices(t: TestContext, ...excesses: number[]): Promise<(bigin
     RLP.encode([...createZeros(32, 32, 20, 32, 32, 32, 256), 0, number, 0, 0, 1_800_000_000, ...createZeros(0, 32, 8), number < 3 ? 1e9 : 7, ...createZeros(32), GAS_PER_BLOB, excess, ...createZeros(32)]));
   t.mock.method(client, 'fetchPiece', (_: string, reference: unknown) => {
     const header = headers[typeof reference === 'number' ? reference : 0];
-    return header ? Promise.resolve({ header }) : Promise.reject(new NotYetAvailableError('absent'));
+    return header ? Promise.resolve({ header }) : Promise.reject(new UnavailableError('stale'));
   });
   const header = decodeHeader(headers[1] ?? assert.fail());
   return Promise.all([4, 3].map((count) => findBlobGasPrice(client, header, 1, { ...mainnet, blobSchedule: mainnet.blobSchedule.slice(0, count) })));

@@ -1,6 +1,7 @@
 // Computes the blob base fee, by the rules of `nuvola rpc`.
+import type { Hex } from '../bytes.js';
 import type { NuvolaClient } from '../client.js';
-import { NotYetAvailableError, OutsideAnchorError } from '../errors.js';
+import { runWithTimeout } from '../mesh/timeout.js';
 import { decodeHeader, type Header } from '../verify/header.js';
 import { type BlobParameters, type Chain, PUBLIC_CHAINS } from './chain.js';
 
@@ -11,8 +12,15 @@ const BLOB_BASE_COST = 1n << 13n;
 const MAX_EXCESS_BLOB_GAS = 2 ** 34;
 /** Bounds the search for a header that shows the blob target. */
 const MAX_DESCENDANT_COUNT = 128;
+/** The first headers that are fetched at once. Each further batch doubles the total. */
+const MIN_BATCH_SIZE = 8;
+/** Bounds the fetches of other headers, so that receipts still arrive within 2 s. */
+const CONFIRMATION_TIMEOUT_MS = 1000;
 /** Configs disable a fork with a later time than this. */
 const MAX_FORK_TIME = 2 ** 32 - 1;
+
+/** Resolves to undefined for a header that is unavailable or of an unknown fork, which is no evidence. */
+type HeaderFetcher = (reference: number | Hex) => Promise<Header | undefined>;
 
 /** The formula of EIP-4844. */
 function computePrice(excess: number, { updateFraction }: BlobParameters): bigint {
@@ -46,16 +54,15 @@ function showsTarget(parent: Header, header: Header, { target, max }: BlobParame
  * Reports whether a descendant of `ancestor` shows that the target was still in force.
  * At the reserve price, headers show only the ratio of target to maximum, which forks keep.
  */
-async function confirmTarget(client: NuvolaClient, ancestor: Header, parameters: BlobParameters, chain: Chain): Promise<boolean> {
-  try {
-    for (let offset = 1, parent = ancestor; offset <= MAX_DESCENDANT_COUNT; offset++) {
-      const header = decodeHeader((await client.fetchPiece('header', Number(ancestor.number) + offset)).header);
-      if (!followsSchedule(parent, header, parameters, chain)) return false;
+async function confirmTarget(fetchHeader: HeaderFetcher, ancestor: Header, parameters: BlobParameters, chain: Chain): Promise<boolean> {
+  let parent = ancestor;
+  for (let count = 0; count < MAX_DESCENDANT_COUNT; ) {
+    for (const fetched of Array.from({ length: Math.max(count, MIN_BATCH_SIZE) }, () => fetchHeader(Number(ancestor.number) + ++count))) {
+      const header = await fetched;
+      if (!header || !followsSchedule(parent, header, parameters, chain)) return false;
       if (showsTarget(parent, header, parameters)) return true;
       parent = header;
     }
-  } catch (error) {
-    if (!(error instanceof NotYetAvailableError || error instanceof OutsideAnchorError)) throw error;
   }
   return false;
 }
@@ -72,9 +79,14 @@ export async function findBlobGasPrice(client: NuvolaClient, header: Header, cha
   const price = computePrice(excess, fork);
   // Without excess, every schedule gives the minimum price.
   if (excess === 0) return price;
-  const parent = decodeHeader((await client.fetchPiece('header', header.parentHash)).header);
-  if (!followsSchedule(parent, header, fork, chain)) return undefined;
   const hasLaterFork = chain.blobSchedule.findLast(({ time }) => time <= MAX_FORK_TIME)?.max !== fork.max;
   // A higher update fraction does not change the minimum price.
-  return price === 1n || hasLaterFork || showsTarget(parent, header, fork) || (await confirmTarget(client, header, fork, chain)) ? price : undefined;
+  const needsHeader = price > 1n && !hasLaterFork;
+  const isConfirmed = await runWithTimeout(CONFIRMATION_TIMEOUT_MS, [], async (signal) => {
+    const fetchHeader: HeaderFetcher = (reference) => client.fetchPiece('header', reference, { signal }).then((piece) => decodeHeader(piece.header)).catch(() => undefined);
+    const parent = await fetchHeader(header.parentHash);
+    if (!parent) return !needsHeader;
+    return followsSchedule(parent, header, fork, chain) && (!needsHeader || showsTarget(parent, header, fork) || confirmTarget(fetchHeader, header, fork, chain));
+  });
+  return isConfirmed ? price : undefined;
 }
