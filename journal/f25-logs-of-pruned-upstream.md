@@ -8,6 +8,6 @@ Found by an independent, model-run test of the store. With `--prefer-upstream` a
 
 A first fix probed one of those blocks, and so missed pruning by contract in the others. A bloom proves no completeness either. Now every block whose bloom matches the filter has its receipts checked against the header's receipts root, and the reply must have as many logs of that block as they do. The headers are still the upstream's, so this detects omissions, and no forgery.
 
-**Cost.** Each block that the upstream answers for costs one header, and its receipts if the bloom matches. The upstream needs `eth_getBlockReceipts`, its part of a range is limited to 10,000 blocks, and a reorganization during the check fails the query with -32603. With `--prefer-upstream`, log queries lose the upstream's index, need the mesh, and fail above 10,000 committed blocks. That error names the first part of the query that fits, in the sentence that indexers' range splitters match (`TestLongLogRangeSuggestsItsFirstPart`). `eth_getFilterLogs` refuses every filter of another process. `TestMeshSuppliesPrunedReceipts` required upstream logs while the mesh was down, and now requires an error.
+**Cost.** Each block that the upstream answers for costs one header, and its receipts if the bloom matches. Headers come in batches of 100: one by one, 7,191 blocks at a round trip of 150 ms timed out in an independent, model-run test. The upstream needs `eth_getBlockReceipts`, its part of a range is limited to 10,000 blocks, and a reorganization during the check fails the query with -32603. With `--prefer-upstream`, log queries lose the upstream's index, need the mesh, and fail above 10,000 committed blocks. That error names the first part of the query that fits, in the sentence that indexers' range splitters match (`TestLongLogRangeSuggestsItsFirstPart`). `eth_getFilterLogs` refuses every filter of another process. `TestMeshSuppliesPrunedReceipts` required upstream logs while the mesh was down, and now requires an error.
 
 **Tests.** `TestLogsOfCommittedBlocksComeFromMesh`, `TestUncommittedLogsNeedUpstreamLogIndex`, `TestUpstreamThatOmitsOneLogOfABlockIsRefused`, `TestUnreportedTransactionIndexIsProbed`.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
 
@@ -17,8 +18,12 @@ import (
 
 // This file checks that a result of the upstream's eth_getLogs omits no log.
 
-// maxConcurrentChecks bounds the upstream calls, and so the connections, of one log query.
-const maxConcurrentChecks = 4
+const (
+	// maxConcurrentChecks bounds the upstream calls, and so the connections, of one log query.
+	maxConcurrentChecks = 8
+	// headerBatchSize is the usual limit of providers.
+	headerBatchSize = 100
+)
 
 var errNoLogArray = errors.New("the upstream's reply to eth_getLogs is not an array of logs")
 
@@ -63,9 +68,16 @@ func (c *call) checkRangeLogs(ctx context.Context, result json.RawMessage, first
 	var checkedCount atomic.Int64
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentChecks)
+	var batched map[uint64]blockSummary
 	for number := first; number < end && groupCtx.Err() == nil; number++ {
-		group.Go(func() error {
-			block, err := c.findBlockByNumber(groupCtx, number)
+		if (number-first)%headerBatchSize == 0 {
+			batched = c.findBlocks(groupCtx, number, min(number+headerBatchSize, end))
+		}
+		block, isBatched := batched[number]
+		group.Go(func() (err error) {
+			if !isBatched {
+				block, err = c.findBlockByNumber(groupCtx, number)
+			}
 			if err == nil {
 				checkedCount.Add(int64(check.logCounts[block.Hash]))
 				err = check.checkBlock(groupCtx, block)
@@ -82,6 +94,25 @@ func (c *call) checkRangeLogs(ctx context.Context, result json.RawMessage, first
 		return fmt.Errorf("%d logs belong to blocks that it has replaced", otherCount)
 	}
 	return nil
+}
+
+// findBlocks returns the blocks from first to end-1 that one batch yields. A server's limits can cut or refuse it.
+func (p *Proxy) findBlocks(ctx context.Context, first, end uint64) map[uint64]blockSummary {
+	var requests []upstreamRequest
+	for number := first; number < end; number++ {
+		requests = append(requests, p.upstream.createRequest("eth_getBlockByNumber", hexutil.Uint64(number), false))
+	}
+	responses, err := p.upstream.callBatch(ctx, requests...)
+	if err != nil {
+		return nil
+	}
+	blocks := map[uint64]blockSummary{}
+	for i, response := range responses {
+		if block := new(blockSummary); response.decodeResult(&block) == nil && block != nil {
+			blocks[first+uint64(i)] = *block
+		}
+	}
+	return blocks
 }
 
 func (l *logCheck) checkBlock(ctx context.Context, block blockSummary) error {

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -108,4 +110,24 @@ func TestLongLogRangeSuggestsItsFirstPart(t *testing.T) {
 		assertContains(t, postCall(t, url, "eth_getLogs", `{"fromBlock":"0x1","toBlock":"0x2712"}`), `"code":-32602`, "Try with this block range [0x1, 0x2710]")
 	}
 	assertContains(t, postCall(t, url, "eth_getLogs", `{"fromBlock":"0x1","toBlock":"0x2710","address":%q}`, common.Address{1}), `"result":[]`)
+}
+
+func TestLogCheckReadsHeadersInBatches(t *testing.T) {
+	blocks := eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 256})
+	replies, _ := createChainReplies(t, blocks)
+	replies["eth_getLogs"] = "[]"
+	for _, refusesBatches := range []bool{false, true} {
+		var requestCount atomic.Int64
+		url := startEndpoint(t, rpctest.NewFetcher(blocks[:1]), Options{URL: startUpstream(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1); refusesBatches && request.ContentLength > 1000 {
+				writer.WriteHeader(http.StatusRequestEntityTooLarge)
+				return
+			}
+			replies.ServeHTTP(writer, request)
+		}))}, rpc.Options{})
+		assertContains(t, postCall(t, url, "eth_getLogs", `{"fromBlock":"0x1","toBlock":"0xff","address":%q}`, common.Address{1}), `"result":[]`)
+		if !refusesBatches && requestCount.Load() > 5 {
+			t.Errorf("255 blocks took %d requests, expected the head, the logs and 3 batches", requestCount.Load())
+		}
+	}
 }
