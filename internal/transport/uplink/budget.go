@@ -50,12 +50,15 @@ const earlierMonthCount = 4
 
 type monthUsage struct{ MonthStart, SentBytes uint64 }
 
-// findEarlier returns the entry of Earlier for the month that begins at start, or nil.
-func (u *Usage) findEarlier(start uint64) *monthUsage {
-	if index := slices.IndexFunc(u.Earlier[:], func(month monthUsage) bool { return month.MonthStart == start && month.SentBytes > 0 }); index >= 0 {
-		return &u.Earlier[index]
+// sumEarlier returns the bytes that Earlier has for the month that begins at start. They count only
+// while the clock is in that month, because it may be wrong now.
+func (u *Usage) sumEarlier(start uint64) (sentBytes uint64) {
+	for _, month := range u.Earlier {
+		if month.MonthStart == start {
+			sentBytes += month.SentBytes
+		}
 	}
-	return nil
+	return sentBytes
 }
 
 // moveToMonth follows the clock to the month that begins at start. A clock that goes back was
@@ -65,7 +68,6 @@ func (u *Usage) moveToMonth(start uint64) {
 	getNextStart := func(start uint64) uint64 { return uint64(time.Unix(int64(start), 0).UTC().AddDate(0, 1, 0).Unix()) }
 	switch {
 	case start == u.MonthStart || getNextStart(start) == u.MonthStart:
-		return
 	case start < u.MonthStart:
 		u.MonthStart, u.LaterMonthStart = start, max(u.LaterMonthStart, u.MonthStart)
 	case start <= u.LaterMonthStart && start != getNextStart(u.MonthStart):
@@ -73,9 +75,6 @@ func (u *Usage) moveToMonth(start uint64) {
 	default:
 		copy(u.Earlier[:], slices.Concat([]monthUsage{{u.MonthStart, u.SentBytes}}, u.Earlier[:]))
 		*u = Usage{MonthStart: start, Earlier: u.Earlier}
-	}
-	if earlier := u.findEarlier(start); earlier != nil {
-		u.SentBytes, *earlier = u.SentBytes+earlier.SentBytes, monthUsage{}
 	}
 }
 
@@ -99,9 +98,9 @@ func (b *budget) advanceMonth(now time.Time) (availableBytes, pace float64) {
 	clockMonthStart := uint64(max(0, getMonthStart(now).Unix()))
 	b.usage.moveToMonth(clockMonthStart)
 	availableBytes, pace = b.computeAvailable(now, monthUsage{b.usage.MonthStart, b.usage.SentBytes})
-	// After a return by a single month, the budget of the clock's month applies too.
-	if earlier := b.usage.findEarlier(clockMonthStart); earlier != nil {
-		remainingBytes, _ := b.computeAvailable(now, monthUsage{clockMonthStart, earlier.SentBytes + b.usage.SentBytes})
+	// After a return of the clock, the earlier bytes of its month count too.
+	if earlierBytes := b.usage.sumEarlier(clockMonthStart); earlierBytes > 0 {
+		remainingBytes, _ := b.computeAvailable(now, monthUsage{clockMonthStart, earlierBytes + b.usage.SentBytes})
 		availableBytes = min(availableBytes, remainingBytes)
 	}
 	return availableBytes, pace

@@ -149,6 +149,15 @@ func TestCountSurvivesClockThatJumpsAheadAndReturns(t *testing.T) {
 	}
 }
 
+func TestClockThatVisitsAnEarlierMonthAddsNothing(t *testing.T) {
+	b, now := budget{limit: testLimit, usage: ComputeMaxUsage(testLimit, february.AddDate(0, 0, 27))}, february.AddDate(0, 2, 1)
+	b.chargeBytes(now, 100)
+	b.updateService(february)
+	if service := b.updateService(now); service != ServiceFull || b.usage.SentBytes != 100 {
+		t.Errorf("service is %s and usage %+v, expected 100 bytes", service, b.usage)
+	}
+}
+
 func TestMeterKeepsBoundWhileDiskIsReadOnly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const packetSize = 50_000

@@ -83,7 +83,7 @@ func (m *Meter) GetSentBytes() uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.budget.advanceMonth(time.Now())
-	return m.budget.usage.SentBytes
+	return m.budget.usage.SentBytes + m.budget.usage.sumEarlier(m.budget.usage.MonthStart)
 }
 
 // AdmitRead reports whether to serve a read. Pass the size of its reply to ChargeRead.
