@@ -4,7 +4,7 @@ Suspected by an independent, model-run test of the operator's tools, and reprodu
 
 **Cause.** The fix of F74 restores the owner when the directory is closed. Only SIGINT and SIGTERM led there.
 
-**Fix.** SIGHUP cancels every command like those, unless it is ignored, as under `nohup`. A second one does not end the process, because both the kernel and the shell can send it.
+**Fix.** SIGHUP cancels every command like those, unless it is ignored, as under `nohup`. A second one does not end the process, because both the kernel and the shell can send it. `drain` also catches SIGPIPE, which follows if its log goes to a pipe whose reader the hangup has ended.
 
 **Cost.** None.
 

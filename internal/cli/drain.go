@@ -26,6 +26,7 @@ func newDrainCommand(hooks *Hooks) *cobra.Command {
 		if _, err := os.Stat(filepath.Join(config.DataDirectory, datadir.MetadataFileName)); err != nil {
 			return fmt.Errorf("data directory %s is not initialized: %w", config.DataDirectory, err)
 		}
+		catchBrokenPipes() // Only closing the directory restores the owner of its files.
 		return node.Drain(ctx, config)
 	})
 	return command

@@ -82,9 +82,12 @@ func replaceDefaults(flags *pflag.FlagSet, overwrite func()) error {
 // CatchSupervisorSignals keeps a closed pipe or a second
 // Ctrl-C from ending this process before it has stopped its children.
 func CatchSupervisorSignals(ctx context.Context) (context.Context, context.CancelFunc) {
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	catchBrokenPipes()
 	return signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 }
+
+// catchBrokenPipes keeps a write to a closed standard output or error from ending the process.
+func catchBrokenPipes() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
 
 func newDownCommand(kind string) *cobra.Command {
 	var directory string

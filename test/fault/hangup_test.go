@@ -5,11 +5,13 @@ package fault
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/network"
+	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 
 // Only root can give the directory to another user. For others, the test checks the orderly exit.
@@ -46,4 +48,20 @@ func TestHangupDuringDrainLeavesFilesToTheirOwner(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestDrainOutlivesTheReaderOfItsLog(t *testing.T) {
+	t.Parallel()
+	m := createMesh(t, network.SavedCopies+1)
+	m.startAndPublish(m.nodes)
+	drained := m.nodes[0]
+	drained.stop()
+	reader, writer, err := os.Pipe()
+	requireNoError(t, err)
+	requireNoError(t, reader.Close())
+	defer writer.Close()
+	command := exec.CommandContext(t.Context(), harness.BuildExecutable(t, "nuvola"),
+		"drain", "--network", m.getNetworkFile(), "--data-dir", drained.directory, "--listen", drained.Address.String())
+	command.Stderr, command.Env = writer, append(os.Environ(), "HOME="+t.TempDir())
+	requireNoError(t, command.Run())
 }
