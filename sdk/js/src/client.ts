@@ -251,8 +251,10 @@ export class NuvolaClient {
   async #askCheckpointWitnesses(startTime: number, signal: AbortSignal, onTrace: FetchOptions['onTrace']): Promise<void> {
     const hasWitnesses = (): true | undefined => this.#queries.hasRecentWitnesses(startTime, this.network.entryUrls.length) || undefined;
     if (hasWitnesses()) return;
+    // The client's own timeout may be shorter, and would discard the verified block.
+    const query = { ...this.#queries.buildCheckpointQuery(this.#anchor, hasWitnesses, onTrace), timeoutMs: Infinity };
     await runWithTimeout(CHECKPOINT_WITNESS_TIMEOUT_MS, [signal], (querySignal) =>
-      this.#runOperation(this.#queries.buildCheckpointQuery(this.#anchor, hasWitnesses, onTrace), querySignal).catch((error: unknown) => {
+      this.#runOperation(query, querySignal).catch((error: unknown) => {
         if (signal.aborted || !querySignal.aborted) throw error;
       }));
   }

@@ -9,10 +9,10 @@ const REPLAYER = { count: 1, age_ms: 10_000, final: 5, pending: 5, unconfirmed: 
 const DISTANT_DELAY_MS = 200;
 
 /** Returns the hash of block 9 for a returning client, after the two distant peers of a near replayer have become `others`. */
-async function fetchBesideReplayer(others: PeerGroup): Promise<string> {
+async function fetchBesideReplayer(others: PeerGroup, timeoutMs = 30_000): Promise<string> {
   let other = createGateway({ ...REPLAYER, delay_ms: DISTANT_DELAY_MS });
   const serveRequest: RequestListener = (request, response) => other(request, response);
-  const client = await createClient([createGateway(REPLAYER), serveRequest, serveRequest]);
+  const client = await createClient([createGateway(REPLAYER), serveRequest, serveRequest], { timeoutMs });
   await client.fetchPiece('header', 9);
   await setTimeout(1500);
   other = createGateway(others);
@@ -25,6 +25,6 @@ test('a lone replayer cannot revive a replaced block', async () => {
   assert.equal(await fetchBesideReplayer({ ...REPLAYER, age_ms: 0, is_forked: false, delay_ms: DISTANT_DELAY_MS }), computeBlockHash(9));
 });
 
-test('the last entry node serves a pending block by number', async () => {
-  assert.equal(await fetchBesideReplayer({ ...REPLAYER, is_silent: true }), computeBlockHash(9, 9));
+test('the last entry node serves a pending block by number, also with a timeout below the wait for witnesses', async () => {
+  assert.equal(await fetchBesideReplayer({ ...REPLAYER, is_silent: true }, 1100), computeBlockHash(9, 9));
 });
