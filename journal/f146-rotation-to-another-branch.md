@@ -6,7 +6,7 @@
 
 **Cause.** The readiness check compared counts, and no root. Nodes adopt the rotation from the new signers' announcement ([F50](f50-rotation-announcement.md)) but refuse its checkpoint, which leaves only a retired one.
 
-**Fix.** Signers serve `GET /v1/roots`. A new signer counts toward the threshold only if its final and pending roots equal those of the mesh's checkpoint, however old, or those of a threshold of the current signers. The second case lets honest signers rotate away from a forged checkpoint.
+**Fix.** Signers serve `GET /v1/roots`. A new signer counts toward the threshold only if its final and pending roots equal those of the mesh's checkpoint, however old, or those of a threshold of ready current signers. The second case lets honest signers rotate away from a forged checkpoint. A first version also counted unready ones, and a second test showed that one stalled signer then shortened the comparison to blocks before the fork.
 
 **Rejected.**
 - A signer that keeps comparing itself with the mesh, as the expected failure `TestSignerWhoseSourceLeavesTheMeshIsNotReady` demanded. It misses a fork since its last comparison, and one forged checkpoint would make every honest signer unready just when a rotation is needed.

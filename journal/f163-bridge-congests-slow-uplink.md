@@ -6,10 +6,10 @@
 
 **Cause.** A bridge always ran up to 32 transfers. All fell below the 26 kbit/s at which a node aborts one. Their loss also failed the quorum polls, which canceled the others.
 
-**Fix.** If transfers fail after their node has asked for records, and none completes, their count and batch size halve. Each fast delivery adds one. While that limit applies, a failed poll still voids a transfer's confirmations, but lets it finish. The same run saved all 12 blocks within 304 s.
+**Fix.** If transfers fail after their node has asked for records, and none completes, their count and batch size halve. Each fast delivery adds one. While that limit applies, a failed poll still voids a transfer's confirmations, but lets it finish. The same run saved all 12 blocks within 306 s.
 
 **Rejected.** Counting offers of held records as fast deliveries brought the collapse back. Counting dead peers as congestion kept a bridge from reaching the live ones.
 
-**Cost.** After a partition that breaks 8 transfers, a bridge runs at most 16 to 31 until 16 have been fast. On such a link it still reports "cut off" every few seconds.
+**Cost.** After a partition that breaks 8 transfers, a bridge resumes with 16. On such a link it still reports "cut off" every few seconds.
 
 **Test.** `TestBridgesShareSlowUplink`.

@@ -34,28 +34,28 @@ type history struct {
 type signerCheck func(ctx context.Context, url string) error
 
 // buildHistoryCheck returns a check that a signer has the blocks of the mesh's checkpoint, which may be nil. Because leaked
-// keys can forge that, the signer may instead have those that threshold signers at retiredURLs have for published.
-func (fetch rootsFetcher) buildHistoryCheck(ctx context.Context, checkpoint *commitment.Checkpoint, published chain.Extent, retiredURLs []string, threshold int) (signerCheck, error) {
+// keys can forge that, the signer may instead have those that threshold ready signers have for published.
+func (fetch rootsFetcher) buildHistoryCheck(ctx context.Context, checkpoint *commitment.Checkpoint, published publishedExtent, threshold int) (signerCheck, error) {
 	var histories []history
 	if checkpoint != nil {
 		histories = append(histories, history{"the mesh", chain.GetCheckpointExtent(checkpoint), chain.GetCheckpointRoots(checkpoint)})
 	}
 	var mutex sync.Mutex
 	signerCounts := map[chain.Roots]int{}
-	err := askSigners(retiredURLs, func(url string) error {
-		roots, err := fetch(ctx, url, published)
+	err := askSigners(published.readyURLs, func(url string) error {
+		roots, err := fetch(ctx, url, published.Extent)
 		if err != nil || published.BlockCount == 0 {
 			return err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		if signerCounts[roots]++; signerCounts[roots] == threshold {
-			histories = append(histories, history{"the current signers", published, roots})
+			histories = append(histories, history{"the current signers", published.Extent, roots})
 		}
 		return nil
 	})
 	if len(histories) == 0 {
-		return nil, errors.Join(fmt.Errorf("the rotation is not published: %w: the mesh shows no checkpoint, and fewer than %d current signers agree", ErrUnverifiedHistory, threshold), err)
+		return nil, errors.Join(fmt.Errorf("the rotation is not published: %w: the mesh shows no checkpoint, and fewer than %d current signers are ready and agree", ErrUnverifiedHistory, threshold), err)
 	}
 	return func(ctx context.Context, url string) error { return fetch.waitForMatch(ctx, url, histories) }, nil
 }

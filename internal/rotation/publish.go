@@ -83,7 +83,7 @@ func (n Network) checkSuccessors(ctx context.Context, policy commitment.Policy, 
 	if n.SkipsHistoryCheck {
 		return fetch.checkSigners(ctx, policy, published)
 	}
-	checkHistory, err := rootsFetcher(fetchRoots).buildHistoryCheck(ctx, checkpoint, published, retiredURLs, retiredThreshold)
+	checkHistory, err := rootsFetcher(fetchRoots).buildHistoryCheck(ctx, checkpoint, published, retiredThreshold)
 	if err != nil {
 		return err
 	}

@@ -35,31 +35,40 @@ func fetchJSON[T any](ctx context.Context, url string) (reply T, err error) {
 	return reply, err
 }
 
+// publishedExtent is the result of findPublishedExtent.
+type publishedExtent struct {
+	chain.Extent
+	// readyURLs are the retiring signers that it rests on. The others may have signed more blocks.
+	readyURLs []string
+}
+
 // findPublishedExtent returns the blocks that both the mesh's checkpoint, unless it is nil, and a signer at
 // retiredURLs, if any answers, have. Either alone could block a rotation: with leaked keys, or by a false status.
-func (fetch statusFetcher) findPublishedExtent(ctx context.Context, checkpoint *commitment.Checkpoint, retiredURLs []string) (extent chain.Extent) {
+func (fetch statusFetcher) findPublishedExtent(ctx context.Context, checkpoint *commitment.Checkpoint, retiredURLs []string) (published publishedExtent) {
 	var mutex sync.Mutex
 	_ = askSigners(retiredURLs, func(url string) error {
 		status, err := fetch(ctx, url)
 		mutex.Lock()
 		defer mutex.Unlock()
-		if err == nil && status.Ready && status.BlockCount > extent.BlockCount {
-			extent = status.Extent
+		if err == nil && status.Ready {
+			if published.readyURLs = append(published.readyURLs, url); status.BlockCount > published.BlockCount {
+				published.Extent = status.Extent
+			}
 		}
 		return err
 	})
 	switch {
 	case checkpoint == nil:
-		return extent
-	case extent.BlockCount == 0:
-		return chain.GetCheckpointExtent(checkpoint)
+	case published.BlockCount == 0:
+		published.Extent = chain.GetCheckpointExtent(checkpoint)
 	default:
-		return extent.Intersect(chain.GetCheckpointExtent(checkpoint))
+		published.Extent = published.Intersect(chain.GetCheckpointExtent(checkpoint))
 	}
+	return published
 }
 
 // checkSigners requires a threshold of the current set to be ready, to follow the ledger and to pass checks, because a rotation cannot be undone.
-func (fetch statusFetcher) checkSigners(ctx context.Context, policy commitment.Policy, published chain.Extent, checks ...signerCheck) error {
+func (fetch statusFetcher) checkSigners(ctx context.Context, policy commitment.Policy, published publishedExtent, checks ...signerCheck) error {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -79,7 +88,7 @@ func (fetch statusFetcher) checkSigners(ctx context.Context, policy commitment.P
 		case !status.Ready:
 			return errors.New("it has not caught up with its source, or cannot write to its data directory")
 		}
-		if err := fetch.waitUntilCurrent(ctx, url, status.Extent, published); err != nil {
+		if err := fetch.waitUntilCurrent(ctx, url, status.Extent, published.Extent); err != nil {
 			return err
 		}
 		for _, check := range checks {
