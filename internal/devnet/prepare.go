@@ -31,6 +31,8 @@ type group struct {
 	runningPIDs map[string]int
 	// initialBlockCount is the source's count of final blocks at the start.
 	initialBlockCount uint64
+	// hasAddedNodes is true if this operation adds nodes to an existing group.
+	hasAddedNodes bool
 	// sourceChainConfig is the built-in config of the source's chain, if any.
 	sourceChainConfig *params.ChainConfig
 	launcher          launcher
@@ -42,11 +44,11 @@ func prepareGroup(ctx context.Context, options Options, isStart bool) (*group, e
 	if err != nil {
 		return nil, err
 	}
-	previousFleet := stored.Options.Fleet
+	previousFleet, hasAddedNodes := stored.Options.Fleet, stored.IsCreated && options.NodeCount > stored.Options.NodeCount
 	if err := stored.adoptOptions(options); err != nil {
 		return nil, err
 	}
-	g := &group{settings: stored, launcher: launcher{progress: stored.Options.Progress, expectedNodeCount: options.ExpectedNodeCount}}
+	g := &group{settings: stored, hasAddedNodes: hasAddedNodes, launcher: launcher{progress: stored.Options.Progress, expectedNodeCount: options.ExpectedNodeCount}}
 	if g.runningPIDs, err = FindRunning(options.Directory); err != nil {
 		return nil, err
 	}

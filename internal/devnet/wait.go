@@ -140,6 +140,10 @@ func (g *group) waitUntilSaved(ctx context.Context, manifest *Manifest) error {
 	}
 	var savedCount, cursor uint64
 	progressTime, reporter := time.Now(), createReporter()
+	var restorationEnd time.Time
+	if g.hasAddedNodes {
+		restorationEnd = progressTime.Add(stallTimeout) // Nodes that join a full mesh first take only repair.
+	}
 	for {
 		var status bridge.Status
 		if err := FetchStatus(ctx, bridgeProcess.StatusURL(), &status); err != nil {
@@ -163,7 +167,7 @@ func (g *group) waitUntilSaved(ctx context.Context, manifest *Manifest) error {
 			return err
 		}
 		summary := fmt.Sprintf("%d of %d blocks are saved (bridge: %s)", cursor, g.initialBlockCount, status.State)
-		if advice, isStalled := detectStall(status.State, time.Since(progressTime), hasStoppedProcess); isStalled && g.Options.Wait == WaitUntilSaved {
+		if advice, isStalled := detectStall(status.State, time.Since(progressTime), hasStoppedProcess); isStalled && g.Options.Wait == WaitUntilSaved && time.Now().After(restorationEnd) {
 			return fmt.Errorf("publishing stopped: %s; %s; %s", summary, advice, quoteLog(bridgeProcess.LogFile, 0))
 		}
 		reporter.Do(func() { fmt.Fprintln(g.Options.Progress, summary) })

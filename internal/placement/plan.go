@@ -189,6 +189,18 @@ func (v *View) addLastResorts(plan *Plan, position uint64, goal Goal, subnets *S
 	}
 }
 
+// IsRestoringOffer returns the wire.OfferItem.IsRestoring of plan.Offers[offerIndex]. It counts on
+// the earlier offers only where their members have room.
+func (v *View) IsRestoringOffer(plan *Plan, offerIndex int, wasSaved bool) bool {
+	copyCount := plan.CountCopies()
+	for _, index := range plan.Offers[:offerIndex] {
+		if !v.Members[index].Status.Flags.Has(wire.FlagNearlyFull) {
+			copyCount++
+		}
+	}
+	return copyCount < cutOffCopies || wasSaved && copyCount < network.SavedCopies
+}
+
 // NeedsLastResort reports whether too few members with room cover position, so that a last resort is plausible.
 func (v *View) NeedsLastResort(position uint64) bool {
 	var plan Plan

@@ -88,6 +88,7 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 		}
 		// The record is downloaded to verify its size, and its failed write then requests the space.
 		needsNoRoom = needsNoRoom || needsTrim && requestedBytes == 0 && len(granted.ids) == 0
+		isDeferred := !item.IsRestoring && a.archive.Restoration.IsRunning(now)
 		switch {
 		case status.Flags.Has(wire.FlagSyncing):
 			verdicts[index] = wire.VerdictRetry
@@ -95,7 +96,9 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 			verdicts[index] = wire.VerdictDeclined
 		case isCovered && a.archive.Has(item.ID) && !a.archive.isUnprovable(item.ID):
 			verdicts[index] = wire.VerdictHeld
-		case other != nil && other.isActive(now), needsTrim && !needsNoRoom:
+		case isDeferred && offer.IsPublished:
+			verdicts[index] = wire.VerdictDeclined
+		case isDeferred, other != nil && other.isActive(now), needsTrim && !needsNoRoom:
 			verdicts[index] = wire.VerdictRetry
 		case !needsNoRoom && (hasWriteFault || !fill.HasRoom(size, priority)):
 			verdicts[index] = wire.VerdictDeclined

@@ -27,6 +27,8 @@ type Archive struct {
 	RequestedRadius atomic.Uint64
 	// TrimmableBytes is the space that package handoff can free for a record that does not fit.
 	TrimmableBytes atomic.Int64
+	// Restoration is started by package handoff.
+	Restoration Restoration
 
 	spaceRequest atomic.Pointer[spaceRequest]
 	withdrawals  withdrawals

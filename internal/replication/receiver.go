@@ -89,6 +89,7 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	for index, writeErr := range r.archive.WriteRecords(records) {
 		if writeErr == nil {
 			r.StoredBytes.Add(uint64(records[index].GetSize()))
+			r.archive.Restoration.recordProgress(records[index].GetSize(), time.Now())
 		} else if refused := records[index]; errors.Is(writeErr, store.ErrFull) && !refused.IsTile {
 			r.archive.requestSpace(refused.ID(), len(refused.Encode()), time.Now())
 		}

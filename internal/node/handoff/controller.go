@@ -67,6 +67,11 @@ func (c *Controller) Run(ctx context.Context) {
 func (c *Controller) runStep(ctx context.Context, summary repair.Summary) {
 	trimmer := c.UpdateLimits()
 	if !summary.CanDelete() {
+		if !summary.IsCutOff && c.canGrowRadius(time.Now()) {
+			c.handOff.isRunning = false
+			c.setRadius(placement.MaxRadius)
+			c.Repairer.PlanHandOff(c.Archive.Radius())
+		}
 		return
 	}
 	isMakingSpace := !c.Repairer.IsDraining && c.trimCopies(ctx, trimmer)
@@ -77,6 +82,9 @@ func (c *Controller) runStep(ctx context.Context, summary repair.Summary) {
 // once before the node becomes ready, and not during Run.
 func (c *Controller) UpdateLimits() placement.Trimmer {
 	view, fill := c.Repairer.GetSummary().Neighborhood, c.Archive.GetFill()
+	if c.firstUpdateTime.IsZero() && c.Archive.GetUsage().RecordCount == 0 && view.IsSpaceScarce() {
+		c.Archive.Restoration.Start(time.Now())
+	}
 	c.updateProbation(view, time.Now())
 	desired := view.CoreRadius
 	if !fill.CanGrow() {

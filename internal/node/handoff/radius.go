@@ -43,7 +43,7 @@ func (c *Controller) advanceHandOff(ctx context.Context, isMakingSpace bool) {
 	case state.isRunning || isMakingSpace || now.Before(state.retryTime):
 	case fill.NeedsSpace():
 		state.isRunning, state.startTime, state.desiredRadius = true, now, fill.ComputeShrunkRadius(c.listStoredCopies())
-	case fill.CanGrow() && !c.Repairer.IsDraining && !now.Before(state.growTime) && c.GetProbationEnd() == nil:
+	case c.canGrowRadius(now):
 		c.setRadius(placement.MaxRadius)
 	}
 	previous := c.Archive.Radius()
@@ -77,6 +77,10 @@ func (c *Controller) advanceHandOff(ctx context.Context, isMakingSpace bool) {
 			state.isRadiusVolatile = c.Archive.SetRadius(c.Archive.Radius()) != nil
 		}
 	}
+}
+
+func (c *Controller) canGrowRadius(now time.Time) bool {
+	return c.Archive.GetFill().CanGrow() && !c.Repairer.IsDraining && !now.Before(c.handOff.growTime) && c.GetProbationEnd() == nil
 }
 
 // extendRadius covers the record of a last resort. Anybody can claim one, so the node's own view must agree.

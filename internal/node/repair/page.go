@@ -53,6 +53,8 @@ type recordState struct {
 	readiness       placement.Readiness
 	// isInherited is true for a record from before the node's start.
 	isInherited bool
+	// wasSaved is true once a plan of this run has found network.SavedCopies holders.
+	wasSaved bool
 }
 
 // page holds the state of the records in one range of distances. Those records

@@ -214,6 +214,7 @@ func (r *Repairer) applyPlan(current *pass, neighborhood *region, planned *page,
 			tracked.deficitTime = r.pages.encodeTime(current.now.Add(inquiryDelay))
 		}
 	}
+	tracked.wasSaved = tracked.wasSaved || len(plan.Holders) >= network.SavedCopies
 	r.planOffers(current, neighborhood, planned, slot)
 	if tracked.remotePlanTime = 0; neighborhood != r.regions[0] && plan.IsSettled() && len(plan.Holders) >= neighborhood.TargetCopies {
 		tracked.remotePlanTime = r.pages.encodeTime(current.now)

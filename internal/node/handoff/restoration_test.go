@@ -1,0 +1,61 @@
+package handoff_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+func TestEmptyDiskInFullMeshRestoresSavedRecordsFirst(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const recordCount, batchSize = 45, 35 // Each record is 2% of the capacity.
+		nodes := mesh.StartNodes(network.SavedCopies+3, func(config *node.Config) { config.Cap = node.MinCap })
+		history := testmesh.NewLedger(t, mesh.Signers, 200, 200, 18_000)
+		saved, neverSaved, backlog := history.Records[:recordCount], history.Records[50:99], history.Records[100:120]
+		var offers sync.WaitGroup
+		for index, holder := range nodes {
+			stored := saved
+			if index >= network.SavedCopies {
+				stored = neverSaved
+			}
+			offers.Go(func() {
+				holder.StoreRecords(history.State, stored[:batchSize]...)
+				for _, single := range stored[batchSize:] {
+					holder.StoreRecords(history.State, single)
+				}
+			})
+		}
+		offers.Wait()
+		time.Sleep(2 * time.Minute)
+
+		nodes[0].Stop()
+		replacement := mesh.StartNodes(1, func(config *node.Config) { config.Cap = node.MinCap })[0]
+		_, err := mesh.Requester.Offer(t.Context(), replacement.Contact, history.State, testmesh.NewItems(backlog...), true)
+		testmesh.RequireNoError(t, err)
+		testmesh.WaitUntil(t, 2*time.Minute, "every saved record has 8 copies", func() bool {
+			return slices.Min(testmesh.CountCopies(mesh.Nodes[1:], saved...)) >= network.SavedCopies
+		})
+	})
+}
+
+func TestRadiusGrowsWithoutQuorumForDeletion(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
+		time.Sleep(30 * time.Second)
+		for _, lost := range nodes[minoritySize:] {
+			lost.Stop()
+		}
+		opened := nodes[0].OpenStore()
+		testmesh.RequireNoError(t, opened.SetRadius(placement.MaxRadius/2))
+		testmesh.RequireNoError(t, opened.Close())
+		nodes[0].Start()
+		time.Sleep(placement.PartitionWindow + 5*time.Minute)
+		testmesh.RequireEqual(t, "radius", nodes[0].FetchStatus().Radius, placement.MaxRadius)
+	})
+}

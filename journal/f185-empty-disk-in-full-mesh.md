@@ -1,0 +1,18 @@
+# F185: in a full mesh, saved blocks lost the space of a replaced disk
+
+**Found by** an independent, model-run test of full meshes under faults.
+
+**Symptom.** 6 of 20 full nodes returned with empty disks. With every node up, 217 to 357 of 768 saved blocks then stayed below 8 copies, and each further replacement lowered them.
+
+**Cause.** Three kinds of copy reached the new nodes as fast as repair: the bridge's backlog, further copies of blocks that it had only partly placed, and surplus. None of that space returns, because no node trims its core or a rank below 8.
+
+**Fix.** A holder remembers which records it has seen with 8 holders, and marks just the offers that restore that count. It also marks the second copy of a last one. An empty node that joins where space is scarce takes only marked offers, until none has arrived for 40 s. A sender must deliver 4 kB/s to prolong that.
+
+The first version let a node store the tiles of its own state meanwhile. Each new node then stored all tiles of the backlog, and 46 to 173 copies stayed missing.
+A fixed reserve for repair was rejected: 30% of the nodes would need 30% of all space.
+
+**Cost.** Nodes that are added to a nearly full mesh take new blocks at least 40 s later. So do they take the repair of earlier releases, which mark nothing.
+
+**Limits.** The memory is not stored, so a record has no precedence if all its holders restarted after the loss. Neither a raised cap nor a partly lost disk starts the reservation.
+
+**Test.** `TestEmptyDiskInFullMeshRestoresSavedRecordsFirst`.
