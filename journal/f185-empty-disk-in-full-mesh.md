@@ -1,4 +1,4 @@
-# F185: in a full mesh, saved blocks lost the space of a replaced disk
+# F185: in a full mesh, saved blocks lost the space of a replaced disk (partly open)
 
 **Found by** an independent, model-run test of full meshes under faults.
 
@@ -13,6 +13,7 @@ A fixed reserve for repair was rejected: 30% of the nodes would need 30% of all 
 
 **Cost.** Nodes that are added to a nearly full mesh take new blocks at least 40 s later. So do they take the repair of earlier releases, which mark nothing.
 
-**Limits.** The memory is not stored, so a record has no precedence if all its holders restarted after the loss. Neither a raised cap nor a partly lost disk starts the reservation.
+**Open.** In two runs with 6 of 20 disks replaced, 10 and 39 of 768 blocks still stayed at 6 or 7 copies. Publishing fills the last percent of each node, so repair has no slack for records of uneven sizes, or for the few copies that the other nodes take meanwhile. Ending publishing at a lower fill than repair is untried.
+The memory is not stored, so a record has no precedence if all its holders restarted after the loss. Neither a raised cap nor a partly lost disk starts the reservation.
 
-**Test.** `TestEmptyDiskInFullMeshRestoresSavedRecordsFirst`.
+**Tests.** `TestEmptyDiskInFullMeshRestoresSavedRecordsFirst`, `TestOnlySteadyProgressProlongsRestoration`; `TestPartlyLostDiskInFullMeshRestoresSavedRecordsFirst` is expected to fail.
