@@ -266,7 +266,8 @@ func (l *Lookup) takeWave(now time.Time) []*candidate {
 // scheduleRound starts a backoff.
 func (l *Lookup) scheduleRound(now time.Time) {
 	l.closeQueries(now, queryTimeout)
-	if l.allowance.AddTokens(l.countRoundTokens()); !l.config.Memory.hasAnswer() {
+	tokenCount := l.countRoundTokens()
+	if l.allowance.AddTokens(tokenCount); !l.config.Memory.hasAnswer() {
 		l.allowance.ReservedTokens = 0 // Most nodes of the network file may have left.
 	}
 	// The busy peers may be lying, so they only delay the next search.
@@ -284,8 +285,12 @@ func (l *Lookup) scheduleRound(now time.Time) {
 	// The first nodes to return may be busy, or know no peers yet.
 	l.hasMetSilence = l.hasMetSilence || l.isAfterSilence
 	if start := l.findLastRoundTime(now); !start.IsZero() && start.Before(l.search.nextWaveTime.Add(maxRoundShift)) {
+		minCount := minRoundTokens
+		if !l.lastRoundTime.IsZero() {
+			minCount++ // No further round follows.
+		}
 		l.lastRoundTime, l.search.nextWaveTime = start, start
-		l.allowance.AddTokens(minRoundTokens)
+		l.allowance.AddTokens(max(minCount-tokenCount, 0))
 	}
 	l.answeredCount, l.busyCount = 0, 0
 }
