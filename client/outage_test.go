@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 )
@@ -38,15 +39,29 @@ func TestFetchSucceedsIfOutageEndsASecondBeforeItsDeadline(t *testing.T) {
 	requireFetchesAfterOutage(t, time.Second)
 }
 
+// fetchAcrossOutage changes from an outage to link a second before the default timeout.
+func fetchAcrossOutage(t *testing.T, mesh *testmesh.Mesh, link netsim.Config) (time.Duration, error) {
+	reader, setLink := startLinkedClient(t, mesh, testmesh.NewSegmentedLedger(t, mesh.Signers, 4, 4, 300_000))
+	testmesh.RequireNoError(t, fetchHeader(t, reader, 0))
+	setLink(netsim.Config{AccessLossPercent: 100})
+	time.AfterFunc(client.DefaultTimeout-time.Second, func() { setLink(link) })
+	start := time.Now()
+	_, err := reader.Fetch(t.Context(), content.KindBlock, content.ByNumber(1))
+	return time.Since(start), err
+}
+
 func TestFirstAnswerAfterAnOutageExtendsTheDefaultTimeout(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		reader, setLink := startLinkedClient(t, mesh, testmesh.NewSegmentedLedger(t, mesh.Signers, 4, 4, 300_000))
-		testmesh.RequireNoError(t, fetchHeader(t, reader, 0))
-		setLink(netsim.Config{AccessLossPercent: 100})
-		time.AfterFunc(client.DefaultTimeout-time.Second, func() { setLink(netsim.Config{RTT: time.Second}) })
-		if elapsed := measureFetch(t, reader, content.KindBlock, content.ByNumber(1)); elapsed <= client.DefaultTimeout {
-			t.Errorf("the fetch took %v, expected it to need more than %v", elapsed, client.DefaultTimeout)
+		if elapsed, err := fetchAcrossOutage(t, mesh, netsim.Config{RTT: time.Second}); err != nil || elapsed <= client.DefaultTimeout {
+			t.Errorf("got error %v after %v, expected a piece after more than %v", err, elapsed, client.DefaultTimeout)
 		}
+	})
+}
+
+func TestFetchWaitsForLateAnswersAfterAnOutage(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		_, err := fetchAcrossOutage(t, mesh, netsim.Config{RTT: 2 * time.Second})
+		knownissue.ExpectFailure(t, "F66", func(t testing.TB) { testmesh.RequireNoError(t, err) })
 	})
 }
 

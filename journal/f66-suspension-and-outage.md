@@ -12,6 +12,8 @@
 
 **Second fix.** The first valid reply after 5 s of silence leaves a fetch under the default timeout at least 5 s. A second last round starts 0.4 s before the deadline, and no hedge delays either. With 3 requests in both together, 1 of 5,840 fetches still failed, so they have 5. With 6, or 8 for a new client, a pause of 60 nodes took 3.01 times the usual requests, against a limit of 3; 9774ee6 took 3.38. Two of those are saved at the start: a client that has had answers before stops hedging after 9 silent requests instead of 11. Over HTTPS, a silent query replaces its connection 0.8 s before the deadline, and has the same extension.
 
-**Cost.** A fetch that fails after an outage can last 15 s. While other work saturated the nodes' cores, 9 to 15 of 3,000 fetches still failed, because no node answered their last rounds in time.
+**Cost.** A fetch that fails after an outage can last 15 s.
+
+**Still open.** On a saturated host, 2 to 15 of about 3,000 fetches still failed: no restarted node answered their last rounds before the deadline. Waiting longer for those replies would break the timeout of 10 s, and asking more nodes the limit of requests. `TestFetchWaitsForLateAnswersAfterAnOutage` is expected to fail.
 
 **Tests.** `TestFetchSucceedsIfOutageEndsASecondBeforeItsDeadline`, `TestFetchSucceedsIfOutageEndsHalfASecondBeforeItsDeadline`, `TestFirstAnswerAfterAnOutageExtendsTheDefaultTimeout`, `TestFetchOverHTTPSSucceedsIfOutageEndsASecondBeforeItsDeadline`. The suspension has no test in the project: the virtual clock cannot stop a goroutine between two statements.

@@ -34,14 +34,14 @@ func (o *operation) findLastAttemptTime(ctx context.Context, now time.Time) time
 	return retry.FindLastAttemptTime(deadline, o.lastAttemptTime, now)
 }
 
-// startLastAttempt replaces the requests of a query that is about to time out in silence. Neither
+// startLastAttempt sends a request, in place of old ones, for a query that is about to time out in silence. Neither
 // a backoff nor the retransmissions of TCP would notice in time that an outage has ended.
 func (o *operation) startLastAttempt(ctx context.Context, now time.Time) {
 	if !now.Equal(o.findLastAttemptTime(ctx, now)) {
 		return
 	}
 	o.lastAttemptTime = now
-	o.cancelAttempts(slices.DeleteFunc(o.listAttempts(), func(a *attempt) bool { return !a.isOverdue || a.peer.isLive(a.startedAt) }))
+	o.cancelAttempts(slices.DeleteFunc(o.listAttempts(), func(a *attempt) bool { return now.Sub(a.startedAt) < maxReusedSilence || a.peer.isLive(a.startedAt) }))
 	for _, peer := range o.pool.rankPeers(now) {
 		if o.canAsk(peer, now) {
 			o.askPeer(ctx, peer, now)
