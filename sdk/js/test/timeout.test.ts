@@ -17,6 +17,12 @@ await describe('the timeout of a fetch', { concurrency: true }, () => {
     assert.ok(elapsedMs < 14_000, `the stalled fetch ended after ${elapsedMs} ms, expected about 10,000`);
   });
 
+  test('leaves a slow first request running', async () => {
+    const client = await createClient([serveVector('header by hash', 200, 2400)], { timeoutMs: 3000 });
+    await Promise.allSettled([client.fetchPiece('header', BLOCK.hash)]);
+    assert.equal(client.getStats().requestCount.http, 1);
+  });
+
   for (const outage of ['refused', 'hung']) {
     test(`is preceded by a request after an outage with ${outage} connections`, async () => {
       // The ends of backoffs are random, so one client could pass by chance.

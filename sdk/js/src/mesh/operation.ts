@@ -16,8 +16,7 @@ const SPARE_COUNT = 2;
 const WIDE_PROBE_COUNT = 7;
 /** A query checks its result at every multiple of this time. A timer that is this late shows that the page was suspended. */
 const SUSPENSION_MS = 2000;
-/** If no peer has sent anything for `OUTAGE_MS`, a query sends a new request `LAST_ATTEMPT_MS` before its timeout. */
-const OUTAGE_MS = 2000;
+/** If no peer has sent anything for `SILENCE_TIMEOUT_MS`, a query sends a new request `LAST_ATTEMPT_MS` before its timeout. */
 const LAST_ATTEMPT_MS = 800;
 
 /** One step of a fetch. */
@@ -237,7 +236,7 @@ export class Operation<T> {
   /** An outage may have ended during a backoff or on a hung connection, either of which can outlast the timeout. */
   #allowLastAttempt(now: number): void {
     if (this.query.holdMs !== undefined || now < this.#getTimeoutTime() - LAST_ATTEMPT_MS || this.#isBehindVerification()) return;
-    if (now - Math.max(this.#lastAttemptTime, ...this.pool.rankPeers().map(({ lastReceiveTime }) => lastReceiveTime)) < OUTAGE_MS) return;
+    if (now - Math.max(this.#lastAttemptTime, ...this.pool.rankPeers().map(({ lastReceiveTime }) => lastReceiveTime)) < SILENCE_TIMEOUT_MS) return;
     this.#lastAttemptTime = this.#allowance.backoffEndTime = now;
     for (const attempt of this.attempts.values()) if (!attempt.peer.isLive(attempt.startTime)) this.#cancelAttempt(attempt);
   }
