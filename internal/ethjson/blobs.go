@@ -27,6 +27,9 @@ const maxDescendantCount = 128
 // confirmationTimeout bounds the fetches of other headers, so that receipts still arrive within 2 s.
 const confirmationTimeout = time.Second
 
+// builtInScheduleTime is 2026-10-23, the release date of go-ethereum 1.17.10, whose configs have all forks until then.
+const builtInScheduleTime = 1792713600
+
 // Fetcher returns verified pieces. *client.Client implements it.
 type Fetcher interface {
 	Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error)
@@ -65,7 +68,10 @@ func FindBlobGasPrice(ctx context.Context, fetcher Fetcher, block ledger.Block, 
 		return nil, nil
 	}
 	isMinimum := price.Cmp(big.NewInt(params.BlobTxMinBlobGasprice)) == 0 // A higher update fraction gives the same.
-	isConfirmed := isMinimum || hasLaterBlobFork(config, header) || currentFork != nil && currentFork.BlobSchedule != nil && header.Time <= currentFork.HeadTime
+	builtInPrice := computeBlobGasPrice(header, findConfigByChainID(config.ChainID))
+	isBuiltIn := header.Time <= builtInScheduleTime && builtInPrice != nil && builtInPrice.Cmp(price) == 0
+	isConfirmed := isMinimum || isBuiltIn || hasLaterBlobFork(config, header) ||
+		currentFork != nil && currentFork.BlobSchedule != nil && header.Time <= currentFork.HeadTime
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	if parent := decodeFetchedHeader(fetcher.Fetch(ctx, content.KindHeader, content.ByHash(header.ParentHash))); parent != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
@@ -27,13 +28,16 @@ import (
 // With lowExcess, the reserve price of EIP-7918 applies under both schedules of createBlobChain, so they give equal headers.
 const highExcess, lowExcess = 300_000_000, 80_000_000
 
+// recentTime is after the time up to which the built-in configs are known to be complete.
+const recentTime = 1_800_000_000
+
 // createBlobChain returns blocks under mainnet's BPO2, the blob gas price of block 1, and a config that lacks that fork.
 // The first two have a base fee of 1 Gwei, and each of laterBaseFees adds a block.
-func createBlobChain(t *testing.T, excess uint64, laterBaseFees ...int64) (blocks []ledger.Block, price *big.Int, outdated *params.ChainConfig) {
+func createBlobChain(t *testing.T, blockTime, excess uint64, laterBaseFees ...int64) (blocks []ledger.Block, price *big.Int, outdated *params.ChainConfig) {
 	config, parentHash := params.MainnetChainConfig, ledger.Hash{}
 	for number, baseFee := range append([]int64{params.GWei, params.GWei}, laterBaseFees...) {
 		header := &types.Header{
-			ParentHash: parentHash, Number: big.NewInt(int64(number)), Time: *config.BPO2Time, BaseFee: big.NewInt(baseFee),
+			ParentHash: parentHash, Number: big.NewInt(int64(number)), Time: blockTime, BaseFee: big.NewInt(baseFee),
 			BlobGasUsed: new(uint64(params.BlobTxBlobGasPerBlob)), ExcessBlobGas: new(excess), ParentBeaconRoot: &ledger.Hash{},
 		}
 		receipts, transaction := types.Receipts{{Type: types.BlobTxType}}, types.NewTx(&types.BlobTx{ChainID: uint256.NewInt(1), BlobHashes: []ledger.Hash{{1}}})
@@ -51,7 +55,7 @@ func createBlobChain(t *testing.T, excess uint64, laterBaseFees ...int64) (block
 }
 
 func TestBlobGasPriceIsOmittedIfHeadersContradictConfig(t *testing.T) {
-	blocks, price, outdated := createBlobChain(t, highExcess)
+	blocks, price, outdated := createBlobChain(t, recentTime, highExcess)
 	assertReply(t, rpctest.NewFetcher(blocks), "eth_getBlockReceipts", `"0x1"`, fmt.Sprintf(`"blobGasPrice":"%#x"`, price))
 	handler := createHandler(t, rpctest.NewFetcher(blocks), Options{ChainConfig: outdated})
 	reply := serveRequest(handler, createRequest(rpctest.FormatCall("eth_getBlockReceipts", `"0x1"`))).Body.String()
@@ -62,7 +66,7 @@ func TestBlobGasPriceIsOmittedIfHeadersContradictConfig(t *testing.T) {
 
 func TestBlobGasPriceAfterForkThatHeadersDoNotShow(t *testing.T) {
 	// The low base fee of block 3 ends the reserve price, so block 4 shows the target.
-	blocks, price, outdated := createBlobChain(t, lowExcess, params.GWei, 7, 7)
+	blocks, price, outdated := createBlobChain(t, recentTime, lowExcess, params.GWei, 7, 7)
 	forkTime := *params.MainnetChainConfig.BPO2Time
 	for name, test := range map[string]struct {
 		blockCount int
@@ -71,8 +75,8 @@ func TestBlobGasPriceAfterForkThatHeadersDoNotShow(t *testing.T) {
 	}{
 		"no evidence":        {4, nil, nil},
 		"descendant":         {5, nil, price},
-		"upstream":           {2, &ethjson.Fork{ActivationTime: forkTime, BlobSchedule: params.DefaultBPO2BlobConfig, HeadTime: forkTime}, price},
-		"upstream too early": {2, &ethjson.Fork{ActivationTime: *outdated.BPO1Time, BlobSchedule: params.DefaultBPO1BlobConfig, HeadTime: forkTime - 1}, nil},
+		"upstream":           {2, &ethjson.Fork{ActivationTime: forkTime, BlobSchedule: params.DefaultBPO2BlobConfig, HeadTime: recentTime}, price},
+		"upstream too early": {2, &ethjson.Fork{ActivationTime: *outdated.BPO1Time, BlobSchedule: params.DefaultBPO1BlobConfig, HeadTime: recentTime - 1}, nil},
 	} {
 		for config, expected := range map[*params.ChainConfig]*big.Int{params.MainnetChainConfig: test.expected, outdated: nil} {
 			actual, err := ethjson.FindBlobGasPrice(t.Context(), rpctest.NewFetcher(blocks[:test.blockCount]), blocks[1], config, test.fork)
@@ -84,7 +88,7 @@ func TestBlobGasPriceAfterForkThatHeadersDoNotShow(t *testing.T) {
 }
 
 func TestUnavailableHeaderNeitherFailsNorDelaysReceipts(t *testing.T) {
-	blocks, _, _ := createBlobChain(t, lowExcess, 7, 7)
+	blocks, _, _ := createBlobChain(t, recentTime, lowExcess, 7, 7)
 	for _, unavailable := range []content.Reference{content.ByNumber(3), content.ByHash(ledger.HashHeader(blocks[0].Header))} {
 		synctest.Test(t, func(t *testing.T) {
 			fetcher, startTime := rpctest.NewFetcher(blocks), time.Now()
@@ -101,4 +105,18 @@ func TestUnavailableHeaderNeitherFailsNorDelaysReceipts(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCorrectScheduleGivesBlobGasPriceWithoutEvidence(t *testing.T) {
+	assertPrice := func(reporter testing.TB, blockTime uint64) {
+		blocks, expected, outdated := createBlobChain(t, blockTime, lowExcess)
+		if price, err := ethjson.FindBlobGasPrice(t.Context(), rpctest.NewFetcher(blocks), blocks[1], outdated, nil); price != nil || err != nil {
+			t.Errorf("the outdated config gives %v, %v, expected no price", price, err)
+		}
+		if price, err := ethjson.FindBlobGasPrice(t.Context(), rpctest.NewFetcher(blocks), blocks[1], nil, nil); price.String() != expected.String() {
+			reporter.Errorf("got %v, %v, expected %v", price, err, expected)
+		}
+	}
+	assertPrice(t, *params.MainnetChainConfig.BPO2Time)
+	knownissue.ExpectFailure(t, "F27", func(t testing.TB) { assertPrice(t, recentTime) })
 }

@@ -8,6 +8,7 @@ import { findBlobGasPrice, GAS_PER_BLOB } from '../src/provider/blobs.js';
 import { PUBLIC_CHAINS } from '../src/provider/chain.js';
 import { decodeHeader } from '../src/verify/header.js';
 import { NETWORK, startServer } from './fixtures.js';
+import { expectFailure } from './known-issue.js';
 
 const entryUrl = await startServer((_, response) => response.writeHead(504).end());
 const client = new NuvolaClient({ ...NETWORK, entry_urls: [entryUrl] });
@@ -42,14 +43,14 @@ test('requireCanonical checks a pending block by number', async (t) => {
 });
 
 /** Returns the prices of block 1 by mainnet's schedule and by one that lacks BPO2. Each block has one blob, and from block 3 on the base fee is minimal. */
-async function findPrices(t: TestContext, ...excesses: number[]): Promise<(bigint | undefined)[]> {
+async function findPrices(t: TestContext, excesses: number[], { time = 1_800_000_000, absence = new NotYetAvailableError('absent') }: { time?: number; absence?: Error } = {}): Promise<(bigint | undefined)[]> {
   const mainnet = Object.values(PUBLIC_CHAINS)[0] ?? assert.fail();
   const createZeros = (...sizes: number[]): Uint8Array[] => sizes.map((size) => new Uint8Array(size));
   const headers = excesses.map((excess, number) =>
-    RLP.encode([...createZeros(32, 32, 20, 32, 32, 32, 256), 0, number, 0, 0, 1_800_000_000, ...createZeros(0, 32, 8), number < 3 ? 1e9 : 7, ...createZeros(32), GAS_PER_BLOB, excess, ...createZeros(32)]));
+    RLP.encode([...createZeros(32, 32, 20, 32, 32, 32, 256), 0, number, 0, 0, time, ...createZeros(0, 32, 8), number < 3 ? 1e9 : 7, ...createZeros(32), GAS_PER_BLOB, excess, ...createZeros(32)]));
   t.mock.method(client, 'fetchPiece', (_: string, reference: unknown) => {
     const header = headers[typeof reference === 'number' ? reference : 0];
-    return header ? Promise.resolve({ header }) : Promise.reject(new UnavailableError('stale'));
+    return header ? Promise.resolve({ header }) : Promise.reject(absence);
   });
   const header = decodeHeader(headers[1] ?? assert.fail());
   return Promise.all([4, 3].map((count) => findBlobGasPrice(client, header, 1, { ...mainnet, blobSchedule: mainnet.blobSchedule.slice(0, count) })));
@@ -57,7 +58,7 @@ async function findPrices(t: TestContext, ...excesses: number[]): Promise<(bigin
 
 test('the blob gas price is omitted if the headers contradict the schedule', async (t) => {
   const excess = 300_000_000 - 13 * GAS_PER_BLOB;
-  const [current, outdated] = await findPrices(t, 300_000_000, excess);
+  const [current, outdated] = await findPrices(t, [300_000_000, excess]);
   assert.ok(Math.abs(Math.log(Number(current)) - excess / 11684671) < 1e-6);
   assert.equal(outdated, undefined);
 });
@@ -65,11 +66,19 @@ test('the blob gas price is omitted if the headers contradict the schedule', asy
 const RESERVE_EXCESSES = [0, 1, 2, 3].map((number) => 80_000_000 + number * Math.floor(GAS_PER_BLOB / 3));
 
 test('the blob gas price is omitted while no header shows the target', async (t) => {
-  assert.deepEqual(await findPrices(t, ...RESERVE_EXCESSES), [undefined, undefined]);
+  for (const absence of [new NotYetAvailableError('absent'), new UnavailableError('stale')]) {
+    const [current, outdated] = await findPrices(t, RESERVE_EXCESSES, { absence });
+    assert.equal(outdated, undefined);
+    await expectFailure('F27', () => assert.equal(current, 944n));
+  }
+});
+
+test('a block of a built-in fork has its blob gas price without that header', async (t) => {
+  assert.deepEqual(await findPrices(t, RESERVE_EXCESSES, { time: 1_770_000_000 }), [944n, undefined]);
 });
 
 test('a descendant that shows the target confirms the blob gas price', async (t) => {
-  assert.deepEqual(await findPrices(t, ...RESERVE_EXCESSES, Math.max(...RESERVE_EXCESSES) - 13 * GAS_PER_BLOB), [944n, undefined]);
+  assert.deepEqual(await findPrices(t, [...RESERVE_EXCESSES, Math.max(...RESERVE_EXCESSES) - 13 * GAS_PER_BLOB]), [944n, undefined]);
 });
 
 test('the provider refuses a log subscription', async () => {

@@ -3,7 +3,7 @@ import type { Hex } from '../bytes.js';
 import type { NuvolaClient } from '../client.js';
 import { runWithTimeout } from '../mesh/timeout.js';
 import { decodeHeader, type Header } from '../verify/header.js';
-import { type BlobParameters, type Chain, PUBLIC_CHAINS } from './chain.js';
+import { type BlobParameters, type Chain, PUBLIC_CHAINS, PUBLIC_SCHEDULE_TIME } from './chain.js';
 
 export const GAS_PER_BLOB = 1 << 17;
 /** The execution gas whose price is the reserve price of a blob (EIP-7918). */
@@ -72,16 +72,18 @@ async function confirmTarget(fetchHeader: HeaderFetcher, ancestor: Header, param
  * A fork that changes only the schedule (EIP-7892) adds no header field, so the schedule's last entry also needs the confirmation of a header.
  */
 export async function findBlobGasPrice(client: NuvolaClient, header: Header, chainId: number, configured: Chain | undefined): Promise<bigint | undefined> {
-  const chain = [configured, ...Object.values(PUBLIC_CHAINS)].find((candidate) => candidate?.id === chainId);
-  const fork = chain?.blobSchedule.findLast(({ time }) => time <= Number(header.timestamp));
+  const publicChain = Object.values(PUBLIC_CHAINS).find(({ id }) => id === chainId);
+  const chain = configured?.id === chainId ? configured : publicChain;
+  const [fork, publicFork] = [chain, publicChain].map((candidate) => candidate?.blobSchedule.findLast(({ time }) => time <= Number(header.timestamp)));
   const excess = Number(header.excessBlobGas ?? Infinity);
   if (!chain || !fork || excess > MAX_EXCESS_BLOB_GAS) return undefined;
   const price = computePrice(excess, fork);
   // Without excess, every schedule gives the minimum price.
   if (excess === 0) return price;
   const hasLaterFork = chain.blobSchedule.findLast(({ time }) => time <= MAX_FORK_TIME)?.max !== fork.max;
+  const isBuiltIn = Number(header.timestamp) <= PUBLIC_SCHEDULE_TIME && publicFork?.updateFraction === fork.updateFraction;
   // A higher update fraction does not change the minimum price.
-  const needsHeader = price > 1n && !hasLaterFork;
+  const needsHeader = price > 1n && !hasLaterFork && !isBuiltIn;
   const isConfirmed = await runWithTimeout(CONFIRMATION_TIMEOUT_MS, [], async (signal) => {
     const fetchHeader: HeaderFetcher = (reference) => client.fetchPiece('header', reference, { signal }).then((piece) => decodeHeader(piece.header)).catch(() => undefined);
     const parent = await fetchHeader(header.parentHash);
