@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -61,8 +60,7 @@ func TestFourSubnetsCannotTakeAllStreams(t *testing.T) {
 		}
 		nodes[0].StoreRecords(history.State, history.Records...)
 		time.Sleep(45 * time.Second)
-		copyCount := testmesh.CountCopies(nodes, history.Records[0])[0]
-		knownissue.ExpectFailure(t, "F162", func(t testing.TB) { testmesh.RequireEqual(t, "copy count", copyCount, 3) })
+		testmesh.RequireEqual(t, "copy count", testmesh.CountCopies(nodes, history.Records[0])[0], 3)
 	})
 }
 
@@ -71,7 +69,7 @@ func TestNodeWithoutFreeStreamsIsNotBanned(t *testing.T) {
 		nodes, history := mesh.StartNodes(3, nil), testmesh.NewLedger(t, mesh.Signers, 1, 1, 100)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		for index := range 20 {
+		for index := range 20 + 128 { // 20 subnets fill the capacity, and 128 the overflow.
 			holdStreams(ctx, mesh.StartPeerAt(netip.MustParseAddr(fmt.Sprintf("198.18.%d.1", index)), testmesh.Script{}), nodes[1].Contact, 32)
 		}
 		nodes[0].StoreRecords(history.State, history.Records...)

@@ -21,7 +21,7 @@ const groupPercent = 75
 // that the others leave, so shares shrink as the resource fills, and the last
 // slots go to senders that hold none. It is safe for concurrent use.
 type Quota struct {
-	capacity, senderLimit int
+	capacity, senderLimit, overflowCapacity int
 
 	mutex         sync.Mutex
 	usedCount     int
@@ -43,8 +43,15 @@ func (u Usage) HasShareLeft(capacity, senderLimit int64) bool {
 // NewQuota returns a quota of capacity slots, of which a sender may hold
 // senderLimit while no other holds any.
 func NewQuota(capacity, senderLimit int) *Quota {
+	return NewQuotaWithOverflow(capacity, senderLimit, 0)
+}
+
+// NewQuotaWithOverflow is NewQuota with overflowCapacity further slots, which go
+// only to groups that hold no slot. A few groups can fill capacity, but excluding
+// another group takes more than overflowCapacity of them. No slot is revoked.
+func NewQuotaWithOverflow(capacity, senderLimit, overflowCapacity int) *Quota {
 	return &Quota{
-		capacity: capacity, senderLimit: senderLimit,
+		capacity: capacity, senderLimit: senderLimit, overflowCapacity: overflowCapacity,
 		countBySender: make(map[netip.AddrPort]int), countByGroup: make(map[netip.Prefix]int),
 	}
 }
@@ -63,7 +70,8 @@ func (q *Quota) TryAcquire(from netip.AddrPort) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	usage := Usage{Total: int64(q.usedCount), Sender: int64(q.countBySender[sender]), Group: int64(q.countByGroup[group])}
-	if !usage.HasShareLeft(int64(q.capacity), int64(q.senderLimit)) {
+	canOverflow := usage.Group == 0 && q.usedCount < q.capacity+q.overflowCapacity
+	if !canOverflow && !usage.HasShareLeft(int64(q.capacity), int64(q.senderLimit)) {
 		return false
 	}
 	q.usedCount++

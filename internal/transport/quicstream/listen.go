@@ -31,6 +31,9 @@ const (
 	// maxIncomingStreams bounds the streams that a node serves at once. One host
 	// may use as many as one connection carries.
 	maxIncomingStreams = 128
+	// overflowCapacity is the number of subnets that get one stream beyond
+	// maxIncomingStreams, and one connection beyond maxIncomingConnections.
+	overflowCapacity = 128
 )
 
 // SecondaryProtocol serves QUIC connections of another application protocol on the node's port.
@@ -65,8 +68,8 @@ func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler transport.Handler
 	config.EnableDatagrams, config.EnableStreamResetPartialDelivery, config.RequireStreamCreditRelease = true, true, true
 	// A stable key lets a restarted node reset its peers' old connections at once.
 	s.transport.StatelessResetKey = new(quic.StatelessResetKey(sha256.Sum256(append([]byte("nuvola stateless reset"), privateKey.Seed()...))))
-	s.limitConnections(transport.NewQuota(maxIncomingConnections, maxConnectionsPerHost))
-	streamQuota := transport.NewQuota(maxIncomingStreams, maxStreamsPerConnection)
+	s.limitConnections(transport.NewQuotaWithOverflow(maxIncomingConnections, maxConnectionsPerHost, overflowCapacity))
+	streamQuota := transport.NewQuotaWithOverflow(maxIncomingStreams, maxStreamsPerConnection, overflowCapacity)
 	listener, err := s.transport.Listen(tlsConfig, config)
 	if err != nil {
 		return fmt.Errorf("listen for QUIC: %w", err)
