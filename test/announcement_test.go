@@ -65,4 +65,27 @@ func TestRotationRefusesSignerOnAnotherBranch(t *testing.T) {
 		t.Errorf("the rotation was not refused for its branch: %s", result.Stderr)
 	}
 	harness.MustRun(t, "get", "header", "2", "--network", mesh.NetworkFile)
+	requireRotationWithoutHistoryCheck(t, arguments)
+}
+
+func TestRotationWithoutMeshOrRetiredSignersNeedsNoHistoryCheckFlag(t *testing.T) {
+	t.Parallel()
+	mesh, arguments := prepareLoneSuccessor(t, func(*harness.Devnet) []string { return nil })
+	harness.Kill(t, mesh.LoadManifest(t).Processes[4:]...)
+	if result := harness.Run(t, arguments...); !strings.Contains(result.Stderr, "the mesh shows no checkpoint") {
+		t.Errorf("the rotation was not refused for lack of a checkpoint: %s", result.Stderr)
+	}
+	requireRotationWithoutHistoryCheck(t, arguments)
+}
+
+// requireRotationWithoutHistoryCheck repeats the refused rotation of arguments with
+// --no-history-check, and requires that the new signer changes its set only then.
+func requireRotationWithoutHistoryCheck(t *testing.T, arguments []string) {
+	statusURL := arguments[slices.Index(arguments, "--signer-url")+1] + "/status"
+	var before, after signer.Status
+	harness.WaitUntil(t, "the new signer reports its set", func() bool { return devnet.FetchStatus(t.Context(), statusURL, &before) == nil })
+	harness.Start(t, append(arguments, "--no-history-check")...)
+	harness.WaitUntil(t, "the new signer adopts the rotation", func() bool {
+		return devnet.FetchStatus(t.Context(), statusURL, &after) == nil && after.SetID != before.SetID
+	})
 }
