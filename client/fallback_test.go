@@ -277,7 +277,13 @@ func TestLongTransferOverHTTPSSurvivesAPause(t *testing.T) {
 }
 
 func TestStalledFetchesHoldFewConnections(t *testing.T) {
-	for fetchCount, limits := range map[int][2]int64{1: {2, 1}, 200: {2, 2}} {
+	requireOpenRequestLimits(t, true, map[int][2]int64{1: {2, 1}, 200: {2, 2}})
+	requireOpenRequestLimits(t, false, map[int][2]int64{1: {4, 1}, 200: {4, 2}})
+}
+
+// requireOpenRequestLimits takes, for each count of fetches, the limits before and from the fifth second.
+func requireOpenRequestLimits(t *testing.T, acceptsConnections bool, limitsByCount map[int][2]int64) {
+	for fetchCount, limits := range limitsByCount {
 		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 			entries := startEntryNodes(t, mesh)
 			entries.isUDPBlocked.Store(true)
@@ -288,7 +294,9 @@ func TestStalledFetchesHoldFewConnections(t *testing.T) {
 			entries.options.HTTPClient.Transport = transportFunction(func(request *http.Request) (*http.Response, error) {
 				openCount.Add(1)
 				defer openCount.Add(-1)
-				reportConnection(request)
+				if acceptsConnections {
+					reportConnection(request)
+				}
 				<-request.Context().Done()
 				return nil, request.Context().Err()
 			})
@@ -351,5 +359,27 @@ func TestFirstFetchOverHTTPSPassesSlowHandshakesAndDeadHosts(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestFirstFetchOverHTTPSOutlastsSlowHandshakes(t *testing.T) {
+	for _, handshakeTime := range []time.Duration{1500 * time.Millisecond, 3500 * time.Millisecond} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			entries := startEntryNodes(t, mesh)
+			entries.isUDPBlocked.Store(true)
+			mesh.Config.EntryURLs = nil
+			for index := range 12 {
+				mesh.Config.EntryURLs = append(mesh.Config.EntryURLs, fmt.Sprint("http://10.9.1.", index))
+			}
+			var connectedHosts sync.Map
+			entries.options.HTTPClient.Transport = transportFunction(func(request *http.Request) (*http.Response, error) {
+				if _, isConnected := connectedHosts.Load(request.URL.Host); !isConnected && !timing.Sleep(request.Context(), handshakeTime) {
+					return nil, request.Context().Err()
+				}
+				connectedHosts.Store(request.URL.Host, true)
+				return entries.RoundTrip(request)
+			})
+			testmesh.RequireNoError(t, fetchHeader(t, entries.newClient(t, mesh), 0))
+		})
 	}
 }

@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"syscall"
 	"testing"
 	"time"
@@ -92,4 +94,30 @@ func TestFetchOverHTTPSSucceedsIfOutageEndsASecondBeforeItsDeadline(t *testing.T
 			}
 		})
 	}
+}
+
+func TestNewClientConnectsEverySecondDuringAnOutage(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		entries := startEntryNodes(t, mesh)
+		entries.isUDPBlocked.Store(true)
+		mesh.Config.EntryURLs = nil
+		for index := range 12 {
+			mesh.Config.EntryURLs = append(mesh.Config.EntryURLs, fmt.Sprint("http://10.9.1.", index))
+		}
+		outageEnd := time.Now().Add(6 * time.Second)
+		entries.options.HTTPClient.Transport = transportFunction(func(request *http.Request) (*http.Response, error) {
+			if trace := httptrace.ContextClientTrace(request.Context()); trace.ConnectStart != nil {
+				trace.ConnectStart("tcp", request.URL.Host)
+			}
+			if time.Now().Before(outageEnd) {
+				<-request.Context().Done()
+				return nil, request.Context().Err()
+			}
+			return entries.RoundTrip(request)
+		})
+		_, err := entries.newClient(t, mesh).FetchForHeader(t.Context(), content.KindBody, entries.history.Blocks[1].Header)
+		if delay := time.Since(outageEnd); err != nil || delay > 1500*time.Millisecond {
+			t.Errorf("got error %v at %v after the outage, expected a piece within 1.5s", err, delay)
+		}
+	})
 }

@@ -12,7 +12,7 @@
 
 **Second fix.** A new client has at most two connections until an entry node answers. It probes two for 1 s, two others for 2 s, and then one at a time for 4 s. The request reuses the first connection that answers, so paused entry nodes also collect few lookups.
 
-**A fault of that fix.** An independent, model-run test found that it discarded every first handshake from a round trip of 334 ms, and failed a quarter of the fetches at 700 ms with 2 of 8 entry nodes silent. A connected probe now gets six times the duration of its connect, up to 4 s. Two more probes start if the first two have no connection after 250 ms: a paused or overloaded host accepts one, and a dead one does not.
+**A fault of that fix.** An independent, model-run test found that it discarded every first handshake from a round trip of 334 ms, and failed a quarter of the fetches at 700 ms with 2 of 8 entry nodes silent. A connected probe now gets six times the duration of its connect, up to 4 s. Two more probes start if the first two have no connection after 250 ms: a paused or overloaded host accepts one, and a dead one does not. From the third wave on, a probe without a connection lasts only 1 s, because those of 4 s missed the end of an outage.
 
 **Cost.** The first fetch over HTTPS takes a round trip more, and 250 ms more if both of the first entry nodes are dead, or a second if they are paused.
 

@@ -11,3 +11,5 @@
 **Test.** `TestLongTransferOverHTTPSSurvivesAPause`, `TestQueryKeepsTheSegmentsOfAResumedResponse`, `TestOneDeadPooledConnectionDiscardsTheOthers`, `TestFinishedQueriesDoNotExtendOneThatWasOvertaken`, `TestHandshakeEndsWithItsRequestOrItsClient`.
 
 **The timeout, again.** A query that nothing overtook was still restarted: 1 of 121 failed fetches lasted over 15 s, where 56 of 61 had. Counting prompt hedges as overtaking, except beside busy entry nodes, gave 179 of 249 and was removed. A finished query now restarts nothing. Those behind it outlast their timeout only while earlier ones finish at most 4 s apart. The cost: the last query of a real queue has 4 s after its predecessor, where it had 10. Tests: `TestFinishedQueriesDoNotExtendOneOnAnIdleLink`, `TestQueryOutlastsItsTimeoutOnlyWhileItsQueueMoves`.
+
+**Still open.** On a saturated host, 1 of 244 failed fetches lasted 17.7 s. That was not traced; a chain of earlier fetches that finish late would explain it.

@@ -14,6 +14,6 @@
 
 **Cost.** A fetch that fails after an outage can last 15 s.
 
-**Still open.** On a saturated host, 2 to 15 of about 3,000 fetches still failed: no restarted node answered their last rounds before the deadline. Waiting longer for those replies would break the timeout of 10 s, and asking more nodes the limit of requests. `TestFetchWaitsForLateAnswersAfterAnOutage` is expected to fail.
+**Still open.** On a saturated host, 2 to 15 of about 3,000 fetches still failed: no restarted node answered their last rounds before the deadline. Waiting longer for those replies would break the timeout of 10 s, and asking more nodes the limit of requests. Beside two other scripts on 3 cores, 112 failed. A new client without UDP needs over 3 s after an outage at a round trip of 300 ms, about 2 s of it for witnesses, where 9774ee6 needed 1.6 s. `TestFetchWaitsForLateAnswersAfterAnOutage` is expected to fail.
 
 **Tests.** `TestFetchSucceedsIfOutageEndsASecondBeforeItsDeadline`, `TestFetchSucceedsIfOutageEndsHalfASecondBeforeItsDeadline`, `TestFirstAnswerAfterAnOutageExtendsTheDefaultTimeout`, `TestFetchOverHTTPSSucceedsIfOutageEndsASecondBeforeItsDeadline`. The suspension has no test in the project: the virtual clock cannot stop a goroutine between two statements.

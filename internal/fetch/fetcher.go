@@ -43,6 +43,8 @@ type Directory interface {
 	// ReportReferral reports the contacts in a valid reply. It must not retain them.
 	ReportReferral(contacts []wire.Contact)
 	ReportSilence(contact wire.Contact)
+	// ReportRejection reports an invalid reply that proves no forgery.
+	ReportRejection(contact wire.Contact)
 	// Ban reports a peer that sent forged data.
 	Ban(contact wire.Contact)
 	IsBanned(contact wire.Contact) bool

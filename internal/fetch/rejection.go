@@ -22,14 +22,14 @@ func (e *UpgradeError) Unwrap() error { return e.cause }
 
 // rejectPeer counts a reply that failed verification, and excludes its sender
 // from this fetch. Only proof of forgery bans the sender. Any other unusable
-// reply has the effect of no reply.
+// reply has the effect of a long silence.
 func (r *reporter) rejectPeer(peer wire.Contact, err error) {
 	r.fetcher.RejectedCount.Add(1)
 	r.rejectedKeys = append(r.rejectedKeys, peer.PublicKey)
 	if errors.Is(err, content.ErrForged) {
 		r.fetcher.Directory.Ban(peer)
 	} else {
-		r.fetcher.Directory.ReportSilence(peer)
+		r.fetcher.Directory.ReportRejection(peer)
 		r.unverifiableErr = err
 	}
 	r.traceStep(peer, StepRejected, err)

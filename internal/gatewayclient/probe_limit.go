@@ -25,14 +25,30 @@ func (p *Pool) startFirstProbe(ctx context.Context, peer *Peer, startTime time.T
 	if peer.probeDeadline = startTime.Add(timeout); p.lateProbeCount == 0 {
 		peer.connectDeadline = startTime.Add(connectDelay)
 	}
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
+	// The second wave has waited for a far host. From then on, a new connection notices the end of an outage sooner than TCP's backoff.
+	isInOutage := p.lateProbeCount > 2*spareCount
+	updateProbe := func(action func()) {
 		p.update(func() {
-			if err == nil && ctx.Err() == nil && peer.isProbed() {
-				neededTime := min(2*newConnectionRoundTrips*time.Since(startTime), silenceTimeout)
-				peer.connectDeadline, peer.probeDeadline = time.Time{}, startTime.Add(max(timeout, neededTime))
+			if ctx.Err() == nil && peer.isProbed() {
+				action()
+				p.notifyQueries()
 			}
 		})
-	}})
+	}
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectStart: func(_, _ string) {
+			if isInOutage {
+				updateProbe(func() { peer.probeDeadline = time.Now().Add(initialTimeout) })
+			}
+		},
+		ConnectDone: func(_, _ string, err error) {
+			if neededTime := min(2*newConnectionRoundTrips*time.Since(startTime), silenceTimeout); err == nil {
+				updateProbe(func() {
+					peer.connectDeadline, peer.probeDeadline = time.Time{}, startTime.Add(max(timeout, neededTime))
+				})
+			}
+		},
+	})
 }
 
 // canAnswerProbe reports whether the peer has a probe in progress whose connection is not late.

@@ -60,3 +60,5 @@ func (d tableDirectory) Ban(contact wire.Contact) {
 func (d tableDirectory) IsBanned(contact wire.Contact) bool {
 	return contact.PublicKey == d.self.PublicKey || d.table.IsBanned(contact, time.Now())
 }
+
+func (d tableDirectory) ReportRejection(contact wire.Contact) { d.ReportSilence(contact) }

@@ -277,7 +277,7 @@ func (c *ContactCache) isOld(contact wire.Contact, now time.Time) bool {
 	return c.isBootnode(contact) && !c.isSeed(contact)
 }
 
-// ReportSilence avoids a node that did not answer, for silenceDuration. One that has never answered is forgotten.
+// ReportSilence avoids a node that did not answer, for up to silenceDuration. One that has never answered is forgotten.
 func (c *ContactCache) ReportSilence(contact wire.Contact) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -298,6 +298,16 @@ func (c *ContactCache) ReportSilence(contact wire.Contact) {
 	if isLearned && !c.learned[index].HasAnswered {
 		c.learned = slices.Delete(c.learned, index, index+1)
 	}
+}
+
+// ReportRejection avoids a node whose reply was invalid, for all of silenceDuration.
+func (c *ContactCache) ReportRejection(contact wire.Contact) {
+	c.ReportSilence(contact)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := readWallClock()
+	c.silenceStarts.addPosition(contact.Position, now.Add(-silenceDuration))
+	c.skipped.addPosition(contact.Position, now.Add(silenceDuration))
 }
 
 // Ban excludes a node that sent forged data, for banDuration.
