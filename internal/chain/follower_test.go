@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -190,6 +191,19 @@ func TestCorruptFilesAreRepairedFromSource(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestOnlyLaterFormatVersionPreventsRebuild(t *testing.T) {
+	for field, isCorrupt := range map[string]bool{`"version":0`: true, `"wersion":1`: true, `"version":2`: false} {
+		files, err := openStore(storeChain(t, longChain))
+		requireSuccess(t, err)
+		data, err := os.ReadFile(files.prefixPath)
+		requireSuccess(t, errors.Join(err, os.WriteFile(files.prefixPath, bytes.Replace(data, []byte(`"version":1`), []byte(field), 1), 0o600)))
+		if _, err := files.loadTree(); err == nil || errors.Is(err, errCorrupt) != isCorrupt {
+			t.Errorf("%s: error is %v, expected one for which errCorrupt is %t", field, err, isCorrupt)
+		}
+		requireSuccess(t, errors.Join(files.hashes.Close(), files.roots.Close()))
 	}
 }
 

@@ -52,6 +52,10 @@ func loadDocument(path string) (document prefixDocument, _ error) {
 	if err := json.Unmarshal(data, &document); err != nil {
 		return document, fmt.Errorf("%w %s: %w", errCorrupt, path, err)
 	}
+	if document.Version < 1 {
+		return document, fmt.Errorf("%w %s: the format version is missing or below 1", errCorrupt, path)
+	}
+	// The files of a later release must not be overwritten.
 	if document.Version != formatVersion {
 		return document, fmt.Errorf("%s has format version %d, expected %d", path, document.Version, formatVersion)
 	}
