@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,8 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 )
 
 // echoServer is an in-memory transport whose only method returns its argument.
@@ -60,17 +63,34 @@ func (s *echoServer) RoundTrip(request *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(reply))}, nil
 }
 
-// runEchoCalls makes 100 calls in each of workerCount goroutines.
-func runEchoCalls(ctx context.Context, server *echoServer, workerCount int) error {
+// newRequestLimitedServer refuses a whole request that exceeds callRate calls per second.
+func newRequestLimitedServer(callRate int) *echoServer {
+	limiter := rate.NewLimiter(rate.Limit(callRate), callRate)
+	return &echoServer{admitRequest: func(callCount int) error {
+		if limiter.AllowN(time.Now(), callCount) {
+			return nil
+		}
+		return &statusError{code: http.StatusTooManyRequests}
+	}}
+}
+
+func newEchoCaller(ctx context.Context, server *echoServer) (*caller, error) {
 	target, _ := parseEndpoint("http://127.0.0.1")
 	sender, err := newCaller(ctx, target)
 	if err != nil {
-		return err
-	}
-	if sender.client, err = rpc.DialOptions(ctx, target.origin, rpc.WithHTTPClient(&http.Client{Transport: server})); err != nil {
-		return err
+		return nil, err
 	}
 	sender.attemptCount = readAttemptCount
+	sender.client, err = rpc.DialOptions(ctx, target.origin, rpc.WithHTTPClient(&http.Client{Transport: server}))
+	return sender, err
+}
+
+// runEchoCalls makes 100 calls in each of workerCount goroutines.
+func runEchoCalls(ctx context.Context, server *echoServer, workerCount int) error {
+	sender, err := newEchoCaller(ctx, server)
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	for range workerCount {
 		group.Go(func() error {
@@ -93,17 +113,9 @@ func runEchoCalls(ctx context.Context, server *echoServer, workerCount int) erro
 func TestCallsCompleteWithinServerLimits(t *testing.T) {
 	const callRate, workerCount = 25, 20
 	for name, createServer := range map[string]func() *echoServer{
-		"no batches":     func() *echoServer { return &echoServer{refuseBatches: true} },
-		"limit per call": func() *echoServer { return &echoServer{callLimiter: rate.NewLimiter(callRate, callRate)} },
-		"limit per request": func() *echoServer {
-			limiter := rate.NewLimiter(callRate, callRate)
-			return &echoServer{admitRequest: func(callCount int) error {
-				if limiter.AllowN(time.Now(), callCount) {
-					return nil
-				}
-				return &statusError{code: http.StatusTooManyRequests}
-			}}
-		},
+		"no batches":        func() *echoServer { return &echoServer{refuseBatches: true} },
+		"limit per call":    func() *echoServer { return &echoServer{callLimiter: rate.NewLimiter(callRate, callRate)} },
+		"limit per request": func() *echoServer { return newRequestLimitedServer(callRate) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -115,6 +127,47 @@ func TestCallsCompleteWithinServerLimits(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRateLimitedBackfillYieldsToOtherCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, err := newEchoCaller(t.Context(), newRequestLimitedServer(10))
+		if err != nil {
+			t.Fatal(err)
+		}
+		sendRequest := func(ctx context.Context) error {
+			return sender.executeCalls(ctx, newCall(new(int), "echo", 1), newCall(new(int), "echo", 2))
+		}
+		backfillContext, cancel := context.WithCancel(t.Context())
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		defer cancel()
+		for range maxConcurrentRequests {
+			workers.Go(func() {
+				for backfillContext.Err() == nil {
+					if err := sendRequest(backfillContext); err != nil && backfillContext.Err() == nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		var maxDuration time.Duration
+		for range 10 {
+			time.Sleep(time.Second)
+			start := time.Now()
+			for range 4 { // A new block needs the extent, its hash, its time and its content.
+				if err := sendRequest(t.Context()); err != nil {
+					t.Error(err)
+				}
+			}
+			maxDuration = max(maxDuration, time.Since(start))
+		}
+		knownissue.ExpectFailure(t, "F221", func(t testing.TB) {
+			if maxDuration > 2*time.Second {
+				t.Errorf("the requests for a new block took %v, expected at most 2 s", maxDuration)
+			}
+		})
+	})
 }
 
 func TestRetrySchedule(t *testing.T) {
