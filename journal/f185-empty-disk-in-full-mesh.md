@@ -11,7 +11,7 @@
 The first version let a node store the tiles of its own state meanwhile. Each new node then stored all tiles of the backlog, and 46 to 173 copies stayed missing.
 A fixed reserve for repair was rejected: 30% of the nodes would need 30% of all space.
 
-**Cost.** Nodes that are added to a nearly full mesh take new blocks at least 40 s later. So do they take the repair of earlier releases, which mark nothing.
+**Cost.** Nodes that are added to a nearly full mesh take new blocks only 40 s after their repair ends, unless they are [large](f187-reservation-of-large-disk.md). So do they take the repair of earlier releases, which mark nothing.
 
 **Open.** In two runs with 6 of 20 disks replaced, 10 and 39 of 768 blocks still stayed at 6 or 7 copies. Two further rounds of the first run left 2 and then 43, one of them with 4. Publishing fills the last percent of each node, so repair has no slack for records of uneven sizes, or for the few copies that the other nodes take meanwhile. Ending publishing at a lower fill than repair is untried.
 The memory is not stored, so a record has no precedence if all its holders restarted after the loss. Neither a raised cap nor a partly lost disk starts the reservation.

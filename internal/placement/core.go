@@ -26,6 +26,11 @@ func AdjustCoreRadius(current, desired uint64) uint64 {
 	return desired
 }
 
+// ComputeMaxOwnedShare returns the share of all records for which the planning node is among the MaxOwnerRank closest.
+func (v *View) ComputeMaxOwnedShare() float64 {
+	return min(1, float64(v.CoreRadius)/MaxRadius*MaxOwnerRank/float64(v.TargetCopies))
+}
+
 // getCoreLimit returns the largest core radius that the view honors. Honest
 // estimates differ by less than its margin of a half.
 func (v *View) getCoreLimit() uint64 {

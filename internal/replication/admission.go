@@ -88,7 +88,7 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 		}
 		// The record is downloaded to verify its size, and its failed write then requests the space.
 		needsNoRoom = needsNoRoom || needsTrim && requestedBytes == 0 && len(granted.ids) == 0
-		isDeferred := !item.IsRestoring && a.archive.Restoration.IsRunning(now)
+		isDeferred := !item.IsRestoring && a.archive.Restoration.isReserved(fill.Capacity-fill.Used-incoming.Total-size, status.Version.Size, now)
 		switch {
 		case status.Flags.Has(wire.FlagSyncing):
 			verdicts[index] = wire.VerdictRetry

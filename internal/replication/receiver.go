@@ -75,8 +75,9 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 		}
 	}
 	challenge := &wire.Challenge{Nonce: offer.Nonce}
+	isRestoring := make(map[content.ID]bool, len(offer.Items))
 	for _, item := range offer.Items {
-		challenge.IDs = append(challenge.IDs, item.ID)
+		challenge.IDs, isRestoring[item.ID] = append(challenge.IDs, item.ID), item.IsRestoring
 	}
 	proofs := make([][]byte, len(offer.Items))
 	records, err := r.receiveRecords(stream, offer, verdicts, proofs)
@@ -89,7 +90,9 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	for index, writeErr := range r.archive.WriteRecords(records) {
 		if writeErr == nil {
 			r.StoredBytes.Add(uint64(records[index].GetSize()))
-			r.archive.Restoration.recordProgress(records[index].GetSize(), time.Now())
+			if isRestoring[records[index].ID()] {
+				r.archive.Restoration.recordProgress(records[index].GetSize(), time.Now())
+			}
 		} else if refused := records[index]; errors.Is(writeErr, store.ErrFull) && !refused.IsTile {
 			r.archive.requestSpace(refused.ID(), len(refused.Encode()), time.Now())
 		}

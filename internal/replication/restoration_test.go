@@ -9,13 +9,30 @@ func TestOnlySteadyProgressProlongsRestoration(t *testing.T) {
 	for bytesPerSecond, expected := range map[int]bool{0: false, minRestorationRate / 4: false, minRestorationRate: true} {
 		var restoration Restoration
 		now := time.Unix(1e9, 0)
-		restoration.Start(now)
+		restoration.Start(1, now)
 		for range 60 {
 			now = now.Add(time.Second)
 			restoration.recordProgress(bytesPerSecond, now)
 		}
-		if isRunning := restoration.IsRunning(now); isRunning != expected {
-			t.Errorf("after a minute at %d bytes per second, IsRunning is %t, expected %t", bytesPerSecond, isRunning, expected)
+		if isReserved := restoration.isReserved(0, 1, now); isReserved != expected {
+			t.Errorf("after a minute at %d bytes per second, isReserved is %t, expected %t", bytesPerSecond, isReserved, expected)
+		}
+	}
+}
+
+func TestRestorationReservesOnlyWhatRepairCanNeed(t *testing.T) {
+	const blockCount, recordSize, maxOwnedShare, reservedBytes = 1000, 1 << 20, 0.25, 750 << 20
+	var restoration Restoration
+	now := time.Unix(1e9, 0)
+	restoration.Start(maxOwnedShare, now)
+	if !restoration.isReserved(1<<40, blockCount, now) {
+		t.Fatal("isReserved is false before the first restored record")
+	}
+	restoration.recordProgress(recordSize, now)
+	restoration.recordProgress(recordSize, now)
+	for freeBytes, expected := range map[int64]bool{reservedBytes - 1: true, reservedBytes: false} {
+		if isReserved := restoration.isReserved(freeBytes, blockCount, now); isReserved != expected {
+			t.Errorf("with %d free bytes, isReserved is %t, expected %t", freeBytes, isReserved, expected)
 		}
 	}
 }

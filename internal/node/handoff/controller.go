@@ -83,7 +83,7 @@ func (c *Controller) runStep(ctx context.Context, summary repair.Summary) {
 func (c *Controller) UpdateLimits() placement.Trimmer {
 	view, fill := c.Repairer.GetSummary().Neighborhood, c.Archive.GetFill()
 	if c.firstUpdateTime.IsZero() && c.Archive.GetUsage().RecordCount == 0 && view.IsSpaceScarce() {
-		c.Archive.Restoration.Start(time.Now())
+		c.Archive.Restoration.Start(view.ComputeMaxOwnedShare(), time.Now())
 	}
 	c.updateProbation(view, time.Now())
 	desired := view.CoreRadius

@@ -74,6 +74,18 @@ func TestEmptyDiskInFullMeshRestoresSavedRecordsFirst(t *testing.T) {
 	})
 }
 
+func TestLargeEmptyDiskAcceptsNewBlocksDuringRestoration(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, state, saved, backlog := startFullMesh(t, mesh)
+		nodes[0].Stop()
+		added := mesh.StartNodes(1, nil)
+		testmesh.WaitUntil(t, 2*time.Minute, "the added node holds half of the saved records", func() bool {
+			return slices.Sorted(slices.Values(testmesh.CountCopies(added, saved...)))[len(saved)/2] == 1
+		})
+		added[0].StoreRecords(state, backlog...)
+	})
+}
+
 func TestRadiusGrowsWithoutQuorumForDeletion(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		nodes, _ := mesh.StartHolders(meshSize, 5, 100)

@@ -146,7 +146,7 @@ func (f *Follower) runPass(ctx context.Context) bool {
 // storeOwnedTiles stores the new and the retained tiles of which the node is an owner, in
 // case no bridge publishes them. Archive.WriteRecords retains those that it cannot store.
 func (f *Follower) storeOwnedTiles() {
-	if f.isDraining || f.Archive.Restoration.IsRunning(time.Now()) {
+	if f.isDraining || f.Archive.IsSpaceReserved(time.Now()) {
 		return
 	}
 	state := f.Archive.GetState()
