@@ -104,3 +104,16 @@ func TestMissingEpochsAreReported(t *testing.T) {
 		t.Errorf("progress = %q, expected %q", progress.String(), expected)
 	}
 }
+
+func TestExportSucceedsBesideValidArchiveBeyondGap(t *testing.T) {
+	t.Parallel()
+	var progress strings.Builder
+	fetcher := rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 2*era.EpochSize + 1}))
+	options := Options{First: 2 * era.EpochSize, Last: 2 * era.EpochSize, Format: era.FormatEre, OutputDirectory: t.TempDir()}
+	laterPaths := runExport(t, fetcher, options)
+	options.First, options.Last, options.Progress = 0, 2, &progress
+	assertDirectory(t, options.OutputDirectory, append(runExport(t, fetcher, options), laterPaths...))
+	if expected := "lacks blocks 8192-16383"; !strings.Contains(progress.String(), expected) {
+		t.Errorf("progress = %q, expected %q", progress.String(), expected)
+	}
+}

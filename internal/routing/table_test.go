@@ -45,6 +45,12 @@ func TestTableKeepsOrderAndSubnetLimits(t *testing.T) {
 			"advance": func(*rapid.T) { now = now.Add(8 * time.Minute) },
 			"": func(t *rapid.T) {
 				peerCounts, previousPosition := map[netip.Prefix]int{}, uint64(0)
+				crawled := table.FindReferrals(netip.AddrPort{}, 0, MaxTableSize, now)
+				for index, contact := range crawled {
+					if table.IsBanned(contact, now) || slices.Index(crawled, contact) != index {
+						t.Fatalf("contact %v is banned or repeated in the reply to a crawl", contact)
+					}
+				}
 				// Target 8 orders the contacts as 0 does, which is the node's own position and so asks for a crawl's reply.
 				for _, contact := range table.FindReferrals(netip.AddrPort{}, 8, MaxTableSize, now) {
 					host, subnet := wire.GetHostPrefix(contact.Address.Addr()), wire.GetSubnetPrefix(contact.Address.Addr())
@@ -52,6 +58,9 @@ func TestTableKeepsOrderAndSubnetLimits(t *testing.T) {
 					peerCounts[subnet]++
 					if peerCounts[host] > 1 || peerCounts[subnet] > 2 || contact.Position <= previousPosition || table.IsBanned(contact, now) {
 						t.Fatalf("contact %v is banned, out of order or over a subnet limit: %v", contact, peerCounts)
+					}
+					if !slices.Contains(crawled, contact) {
+						t.Fatalf("the reply to a crawl, %v, omits contact %v", crawled, contact)
 					}
 					previousPosition = contact.Position
 				}
