@@ -17,3 +17,5 @@
 **Still open.** On a saturated host, 2 to 15 of about 3,000 fetches still failed: no restarted node answered their last rounds before the deadline. Waiting longer for those replies would break the timeout of 10 s, and asking more nodes the limit of requests. Beside two other scripts on 3 cores, 112 failed. A new client without UDP needs over 3 s after an outage at a round trip of 300 ms, about 2 s of it for witnesses, where 9774ee6 needed 1.6 s. `TestFetchWaitsForLateAnswersAfterAnOutage` is expected to fail.
 
 **Tests.** `TestFetchSucceedsIfOutageEndsASecondBeforeItsDeadline`, `TestFetchSucceedsIfOutageEndsHalfASecondBeforeItsDeadline`, `TestFirstAnswerAfterAnOutageExtendsTheDefaultTimeout`, `TestFetchOverHTTPSSucceedsIfOutageEndsASecondBeforeItsDeadline`. The suspension has no test in the project: the virtual clock cannot stop a goroutine between two statements.
+
+The first extension after an outage also applied to a trickling transfer, whose replies were 5 s apart. `TestOnlyProgressExtendsTheTimeout` then failed in 2 of 20 runs. Payload now counts as an answer, and it passed 300 runs.

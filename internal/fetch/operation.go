@@ -46,8 +46,9 @@ type operation struct {
 	// progressTime is when receivedSize must next have grown beyond checkedSize, or zero.
 	progressTime time.Time
 	checkedSize  int64
-	// answerTime is that of the latest valid reply, or zero.
+	// answerTime is that of the latest valid reply or payload, or zero. receivedSize was then answeredSize.
 	answerTime   time.Time
+	answeredSize int64
 	hasMetOutage bool
 
 	// Either of result and err ends the fetch.
@@ -102,6 +103,9 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 
 // advance handles what has arrived, which must not be taken for a timeout, and returns the next deadline.
 func (o *operation) advance() time.Time {
+	if size := o.download.receivedSize.Load(); size != o.answeredSize {
+		o.answerTime, o.answeredSize = time.Now(), size // A slow transfer is no outage.
+	}
 	for tasks := o.download.takeTasks(); len(tasks) > 0 && !o.isDone(); tasks = o.download.takeTasks() {
 		for _, run := range tasks {
 			if !o.isDone() {
