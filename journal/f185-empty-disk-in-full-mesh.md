@@ -13,7 +13,8 @@ A fixed reserve for repair was rejected: 30% of the nodes would need 30% of all 
 
 **Cost.** Nodes that are added to a nearly full mesh take new blocks only 40 s after their repair ends, unless they are [large](f187-reservation-of-large-disk.md). So do they take the repair of earlier releases, which mark nothing.
 
-**Open.** In two runs with 6 of 20 disks replaced, 10 and 39 of 768 blocks still stayed at 6 or 7 copies. Two further rounds of the first run left 2 and then 43, one of them with 4. Publishing fills the last percent of each node, so repair has no slack for records of uneven sizes, or for the few copies that the other nodes take meanwhile. Ending publishing at a lower fill than repair is untried.
+**Open.** In two runs with 6 of 20 disks replaced, 10 and 39 of 768 blocks still stayed at 6 or 7 copies. Two further rounds of the first run left 2 and then 43, one of them with 4.
+Listing every disk before and after three more runs showed why. They ended with 9, 3 and 70 copies missing, the last without a bridge. Records that had never been saved (partly placed blocks, and tiles) had gained 99, 37 and 52 copies, most of them on the 14 surviving nodes, which reserve nothing: those trim surplus, and any copy of rank below 8 may take that room. 70, 12 and 12 surplus copies also remained. The untried fix is to let only restoring copies use the last percents of every node, and make it trim. A lower limit for publishing alone would not suffice, because repair also spreads unsaved records.
 The memory is not stored, so a record has no precedence if all its holders restarted after the loss. Neither a raised cap nor a partly lost disk starts the reservation.
 
 **Tests.** `TestEmptyDiskInFullMeshRestoresSavedRecordsFirst`, `TestOnlySteadyProgressProlongsRestoration`; `TestPartlyLostDiskInFullMeshRestoresSavedRecordsFirst` is expected to fail.

@@ -33,6 +33,13 @@ func (r *Restoration) Start(maxOwnedShare float64, now time.Time) {
 	r.maxOwnedShare, r.endTime = maxOwnedShare, now.Add(restorationQuietTime)
 }
 
+// IsRunning reports whether the reservation has started and not expired.
+func (r *Restoration) IsRunning(now time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return now.Before(r.endTime)
+}
+
 // isReserved reports whether the repair of a ledger of blockCount blocks may still need freeBytes.
 func (r *Restoration) isReserved(freeBytes int64, blockCount uint64, now time.Time) bool {
 	r.mutex.Lock()

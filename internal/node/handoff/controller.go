@@ -48,6 +48,7 @@ type Controller struct {
 	// Only the goroutine that runs the steps uses these.
 	handOff         handOff
 	trim            trim
+	restoration     restoration
 	firstUpdateTime time.Time
 }
 
@@ -56,6 +57,7 @@ func (c *Controller) Run(ctx context.Context) {
 	var latest repair.Summary
 	timing.RepeatAligned(ctx, stepInterval, func() {
 		summary := c.Repairer.GetSummary()
+		c.advanceRestoration(summary, time.Now())
 		c.extendRadius(summary)
 		if summary != latest || c.Archive.GetFill().NeedsSpace() || c.Archive.GetRequestedBytes(time.Now()) > 0 || c.handOff.hasDepartures || !c.trim.surplusTime.IsZero() {
 			latest = summary
@@ -82,8 +84,8 @@ func (c *Controller) runStep(ctx context.Context, summary repair.Summary) {
 // once before the node becomes ready, and not during Run.
 func (c *Controller) UpdateLimits() placement.Trimmer {
 	view, fill := c.Repairer.GetSummary().Neighborhood, c.Archive.GetFill()
-	if c.firstUpdateTime.IsZero() && c.Archive.GetUsage().RecordCount == 0 && view.IsSpaceScarce() {
-		c.Archive.Restoration.Start(view.ComputeMaxOwnedShare(), time.Now())
+	if c.firstUpdateTime.IsZero() {
+		c.startRestoration(view, time.Now())
 	}
 	c.updateProbation(view, time.Now())
 	desired := view.CoreRadius

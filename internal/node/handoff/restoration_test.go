@@ -101,3 +101,36 @@ func TestRadiusGrowsWithoutQuorumForDeletion(t *testing.T) {
 		testmesh.RequireEqual(t, "radius", nodes[0].FetchStatus().Radius, placement.MaxRadius)
 	})
 }
+
+func TestInterruptedRestorationResumes(t *testing.T) {
+	for name, interruptNode := range map[string]func(*testmesh.Mesh, *testmesh.Node){
+		"restart": func(_ *testmesh.Mesh, added *testmesh.Node) {
+			added.Stop()
+			added.Start()
+			added.WaitUntilReady()
+		},
+		"partition": func(mesh *testmesh.Mesh, added *testmesh.Node) {
+			mesh.PartitionNodes([]*testmesh.Node{added})
+			time.Sleep(time.Minute)
+			mesh.PartitionNodes(nil)
+			time.Sleep(30 * time.Second)
+		},
+	} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			nodes, state, saved, backlog := startFullMesh(t, mesh)
+			nodes[0].Stop()
+			added := mesh.StartNodes(1, func(config *node.Config) { config.Cap = 3 * node.MinCap })
+			testmesh.WaitUntil(t, 2*time.Minute, "the added node holds a saved record", func() bool {
+				return slices.Contains(testmesh.CountCopies(added, saved...), 1)
+			})
+			interruptNode(mesh, added[0])
+			_, err := mesh.Requester.Offer(t.Context(), added[0].Contact, state, testmesh.NewItems(backlog[0]), true)
+			testmesh.RequireNoError(t, err)
+			testmesh.RequireEqual(t, "copies of a new block", testmesh.CountCopies(added, backlog[0])[0], 0)
+
+			time.Sleep(2 * time.Minute) // A completed reservation does not resume.
+			interruptNode(mesh, added[0])
+			added[0].StoreRecords(state, backlog[0])
+		})
+	}
+}
