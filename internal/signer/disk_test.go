@@ -24,3 +24,21 @@ func TestSignerIsNotReadyWhileItsWritesFail(t *testing.T) {
 		}
 	})
 }
+
+func TestSignerIsNotReadyWhileItsWriteHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, configs := createConfigs(t)
+		s, _ := startService(t, configs[0])
+		time.Sleep(probeInterval)
+		for _, writeDuration := range []time.Duration{time.Second, time.Minute, time.Second} {
+			finished := s.disk.writes.DoChan("", func() (any, error) {
+				time.Sleep(writeDuration)
+				return nil, nil
+			})
+			if isReady := s.getStatus().Ready; isReady != (writeDuration == time.Second) {
+				t.Errorf("Ready is %t during a write of %v", isReady, writeDuration)
+			}
+			<-finished
+		}
+	})
+}
