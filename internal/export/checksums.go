@@ -23,7 +23,8 @@ const (
 	checksumsFileName = "checksums.txt"
 	// cacheFileName maps an archive's name, size and modification time to its
 	// checksum, so that adding an epoch does not read the whole directory.
-	cacheFileName = ".export.checksums-v1.json"
+	// Version 1 also listed archives that were not verified.
+	cacheFileName = ".export.checksums-v2.json"
 )
 
 // writeChecksums does not use the cache for verifiedPaths: damage can change an archive's bytes but not its decoded blocks.

@@ -2,6 +2,7 @@ package export
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -101,5 +102,22 @@ func TestArchivesOutsideRangeAreChecked(t *testing.T) {
 				t.Errorf("checksums = %q, expected no list of both archives", checksums)
 			}
 		})
+	}
+}
+
+func TestCacheOfEarlierReleaseVouchesForNoArchive(t *testing.T) {
+	options := Options{Last: 2, Format: era.FormatEre, OutputDirectory: t.TempDir()}
+	path := filepath.Join(options.OutputDirectory, "nuvola-00003-00000000.ere")
+	if err := os.WriteFile(path, nil, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	info, _ := os.Stat(path)
+	cache := fmt.Appendf(nil, `{"%s 0 %d": "0x00"}`, info.Name(), info.ModTime().UnixNano())
+	if err := os.WriteFile(filepath.Join(options.OutputDirectory, ".export.checksums-v1.json"), cache, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	_, err := Run(t.Context(), rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 3})), options)
+	if err == nil || !strings.Contains(err.Error(), info.Name()) {
+		t.Errorf("error = %v, expected one that names the empty archive", err)
 	}
 }

@@ -163,11 +163,14 @@ func Run(ctx context.Context, config Config) error {
 // Drain runs a node until it has handed off enough content for its directory
 // to fit config.Cap. With a cap of 0 it hands off everything.
 func Drain(ctx context.Context, config Config) error {
-	return runNode(ctx, config, true, (*node).drainIfRecordsArePresent)
+	return runNode(ctx, config, true, (*node).drainContent)
 }
 
 func (n *node) drainContent() error {
 	const joinTimeout = 30 * time.Second
+	if err := n.checkRecordsMarker(); err != nil {
+		return err
+	}
 	if fill := n.archive.GetFill(); fill.Used <= fill.Capacity && !n.tileFollower.HasExcessTiles() {
 		return nil
 	}
@@ -177,7 +180,7 @@ func (n *node) drainContent() error {
 		return fmt.Errorf("nothing was handed off, because no other node answered: %w", joinCtx.Err())
 	}
 	n.startRepair()
-	if err := n.controller.Drain(n.ctx); err != nil {
+	if err := n.controller.Drain(n.ctx, n.clearRecordsMarker); err != nil {
 		return err
 	}
 	return n.tileFollower.DrainTiles(n.ctx)

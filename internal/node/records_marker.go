@@ -30,20 +30,20 @@ func (n *node) setRecordsMarker() bool {
 	return usage.RecordCount > 0 && (n.hasRecordsMarker() || usage.WriteFault == nil && n.archive.WriteMetadata(recordsMarkerName, []byte{1}) == nil)
 }
 
-// drainIfRecordsArePresent calls drainContent, unless all the records that the node has held are absent.
-func (n *node) drainIfRecordsArePresent() error {
-	if !n.hasRecordsMarker() {
-		return n.drainContent()
+// checkRecordsMarker fails if all the records that the node has held are absent.
+func (n *node) checkRecordsMarker() error {
+	if n.archive.GetUsage().RecordCount > 0 || !n.hasRecordsMarker() {
+		return nil
 	}
-	if n.archive.GetUsage().RecordCount == 0 {
-		return fmt.Errorf("nothing was handed off: the node in %s has held records, but its records directory has none; "+
-			"mount their volume, or delete %s.metadata if they are lost", n.config.DataDirectory, recordsMarkerName)
-	}
-	err := n.drainContent()
-	if n.archive.GetUsage().RecordCount == 0 {
+	return fmt.Errorf("nothing was handed off: the node in %s has held records, but its records directory has none; "+
+		"mount their volume, or delete %s.metadata if they are lost", n.config.DataDirectory, recordsMarkerName)
+}
+
+// clearRecordsMarker notes that a drain has removed the last record, if it has.
+func (n *node) clearRecordsMarker() {
+	if n.archive.GetUsage().RecordCount == 0 && n.hasRecordsMarker() {
 		if err := n.archive.OverwriteMetadata(recordsMarkerName, []byte{0}); err != nil {
 			n.logger.Warn("clearing the marker of held records failed", "error", err)
 		}
 	}
-	return err
 }

@@ -24,8 +24,10 @@ const (
 )
 
 // Drain hands records off until the store is within its capacity. Call it in place of Run.
-func (c *Controller) Drain(ctx context.Context) error {
+// It calls afterHandOff before it waits for the peers to notice.
+func (c *Controller) Drain(ctx context.Context, afterHandOff func()) error {
 	err := c.handOffRecords(ctx)
+	afterHandOff()
 	if err == nil && c.Archive.GetUsage().CapBytes == 0 {
 		c.Archive.LimitRadius(0)
 		c.Repairer.Prober.Announce(c.Repairer.Table.ListNeighbors()...)
