@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
@@ -80,6 +81,20 @@ func TestRequestCountOfASurveyIsBounded(t *testing.T) {
 			}
 			if entryRequestCount.Load() > test.maxEntryCount {
 				t.Errorf("the entry nodes received %d requests for rotations, expected at most %d", entryRequestCount.Load(), test.maxEntryCount)
+			}
+			if test.rotationDelay < 0 {
+				// The ordinary replies of a fetch sometimes give a majority, so further new clients follow.
+				count := requestCount.Swap(0)
+				for attempt := 0; attempt < 30 && count <= int64(test.seedCount); attempt++ {
+					testmesh.RequireNoError(t, fetchHeader(t, newClient(t, mesh, client.Options{HTTPClient: &http.Client{Transport: unreachableEntries{&entryRequestCount}}}), 3))
+					time.Sleep(10 * time.Second)
+					count = requestCount.Swap(0)
+				}
+				knownissue.ExpectFailure(t, "F145", func(t testing.TB) {
+					if count > int64(test.seedCount) {
+						t.Errorf("an overload raises a survey to %d requests, expected at most one for each of %d seeds", count, test.seedCount)
+					}
+				})
 			}
 		})
 	}
