@@ -13,17 +13,19 @@ import (
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
+// publishPendingChain returns a gateway in front of nodes, and the hash of block 2.
+func publishPendingChain(t *testing.T, mesh *testmesh.Mesh, nodes []*testmesh.Node, sizes ...int) (http.Handler, ledger.Hash) {
+	time.Sleep(3 * time.Second)
+	synctest.Wait()
+	hashes, records := buildChain(t, sizes...)
+	return startGateway(mesh, mesh.Signers, &testmesh.Ledger{Records: records, State: mesh.Signers.BuildState(t, hashes[:1], hashes[1:])}, nodes...), hashes[2]
+}
+
 func TestLoneReplayerCannotReviveReplacedBlock(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		publishChain := func(nodes []*testmesh.Node, sizes ...int) (http.Handler, ledger.Hash) {
-			time.Sleep(3 * time.Second)
-			synctest.Wait()
-			hashes, records := buildChain(t, sizes...)
-			return startGateway(mesh, mesh.Signers, &testmesh.Ledger{Records: records, State: mesh.Signers.BuildState(t, hashes[:1], hashes[1:])}, nodes...), hashes[2]
-		}
 		m, readers := startSplitNodes(mesh, nil), map[string]*client.Client{}
-		m.honest, _ = publishChain(m.Nodes[:4], 100, 100, 101)
-		m.forged, _ = publishChain(m.Nodes[4:], 100, 100, 101)
+		m.honest, _ = publishPendingChain(t, mesh, m.Nodes[:4], 100, 100, 101)
+		m.forged, _ = publishPendingChain(t, mesh, m.Nodes[4:], 100, 100, 101)
 		m.setHonestLink(netsim.Config{RTT: 2 * farRoundTrip})
 		mesh.Config.Bootnodes[0] = mesh.Config.Bootnodes[1] // The first wave of 4 then includes the replayer.
 		m.runOnEveryRoute(t, func(route string, createClient func(client.Options) *client.Client) {
@@ -31,7 +33,7 @@ func TestLoneReplayerCannotReviveReplacedBlock(t *testing.T) {
 			testmesh.RequireNoError(t, fetchHeader(t, readers[route], 2))
 		})
 		var expected ledger.Hash
-		m.honest, expected = publishChain(m.Nodes[:4], 100, 100, 100)
+		m.honest, expected = publishPendingChain(t, mesh, m.Nodes[:4], 100, 100, 100)
 		for route, reader := range readers {
 			if piece, err := reader.Fetch(t.Context(), content.KindHeader, content.ByNumber(2)); err != nil || piece.Hash != expected {
 				t.Errorf("%s: block 2 is not the replacement, error %v", route, err)
@@ -39,6 +41,41 @@ func TestLoneReplayerCannotReviveReplacedBlock(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 	})
+}
+
+func TestDistantEntryNodesShowReplacementOnNewConnections(t *testing.T) {
+	for _, roundTrip := range []time.Duration{450 * time.Millisecond, 600 * time.Millisecond} {
+		testmesh.RunSubtest(t, roundTrip.String(), func(t *testing.T, mesh *testmesh.Mesh) {
+			m := startSplitNodes(mesh, nil)
+			m.honest, _ = publishPendingChain(t, mesh, m.Nodes[:4], 100, 100, 101)
+			m.forged, _ = publishPendingChain(t, mesh, m.Nodes[4:], 100, 100, 101)
+			m.honestRoundTrip.Store(int64(roundTrip))
+			mesh.Config.EntryURLs = append(listEntryURLs(2), "http://10.9.0.5")
+			reader, err := client.New(mesh.Config, client.Options{
+				WrapSocket: mesh.NewSocketWrapper(m.blockedHost),
+				HTTPClient: &http.Client{Transport: transportFunction(func(request *http.Request) (*http.Response, error) {
+					if request.URL.Host != "10.9.0.5" {
+						if err := simulateHandshake(request, roundTrip); err != nil {
+							return nil, err
+						}
+					}
+					return m.RoundTrip(request)
+				})},
+			})
+			testmesh.RequireNoError(t, err)
+			t.Cleanup(func() { _ = reader.Close() })
+			for range 3 { // The client learns that the replayer is nearest.
+				_, err = reader.FetchCheckpoint(t.Context())
+				testmesh.RequireNoError(t, err)
+			}
+			var expected ledger.Hash
+			m.honest, expected = publishPendingChain(t, mesh, m.Nodes[:4], 100, 100, 100)
+			if piece, err := reader.Fetch(t.Context(), content.KindHeader, content.ByNumber(2)); err != nil || piece.Hash != expected {
+				t.Errorf("block 2 is not the replacement, error %v", err)
+			}
+			time.Sleep(3 * time.Second)
+		})
+	}
 }
 
 func TestLastNodeServesPendingBlockByNumber(t *testing.T) {

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,7 +33,7 @@ const (
 	defaultSurveyRoundTrip, maxSurveyRoundTrip = 100 * time.Millisecond, 750 * time.Millisecond
 	// minAnswerTime is how long outcomes wait for a witness, however late it is asked.
 	minAnswerTime = time.Second
-	// sampleAnswerTime replaces it for a sampled entry node that has accepted a connection. A fetch then still ends within 2 s.
+	// sampleAnswerTime replaces it for an entry node that has accepted a connection. A fetch over UDP then still ends within 2 s.
 	sampleAnswerTime = 1300 * time.Millisecond
 	// lateEntryDelay gives the witnesses over UDP precedence.
 	lateEntryDelay = time.Second
@@ -296,16 +295,11 @@ func (s *survey) sampleEntryNodes(ctx context.Context, delay time.Duration) {
 	}
 }
 
-// askEntryNode prolongs the hold to answerTime once peer has accepted a connection. Its
-// host is then live, but the handshake and the request take two more round trips.
-func (s *survey) askEntryNode(ctx context.Context, peer *gatewayclient.Peer, holdTimer *time.Timer, answerTime time.Duration) error {
-	holdEnd := time.Now().Add(answerTime)
-	return s.client.fetcher.AskEntryWitness(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		ConnectDone: func(_, _ string, err error) {
-			if err == nil {
-				holdTimer.Reset(time.Until(holdEnd))
-			}
-		},
-		GotConn: func(httptrace.GotConnInfo) { holdTimer.Reset(time.Until(holdEnd)) },
+// askEntryNode prolongs the hold to sampleAnswerTime once peer has accepted a connection, and up to maxAnswerTime
+// if its handshake is slow. A paused host accepts connections too, so a near one gets no more than it needs.
+func (s *survey) askEntryNode(ctx context.Context, peer *gatewayclient.Peer, holdTimer *time.Timer, maxAnswerTime time.Duration) error {
+	startTime := time.Now()
+	return s.client.fetcher.AskEntryWitness(gatewayclient.TraceHandshakes(ctx, func(answerTime time.Duration) {
+		holdTimer.Reset(min(max(answerTime, sampleAnswerTime), maxAnswerTime) - time.Since(startTime))
 	}), peer)
 }

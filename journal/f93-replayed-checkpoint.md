@@ -12,6 +12,8 @@ A lone replayer that answered first succeeded with a checkpoint under 20 s old. 
 
 After 1.2 s without those witnesses, the holder's word suffices. An error instead would fail 22% of such fetches with 3 entry nodes while 30% of nodes are down. So a replayer still succeeds if it has 3 of the fastest identities, or if no honest peer answers in that time. A pushed head, and the labels of a block by hash, need no witness.
 
+An independent, model-run test of the clients then got a replaced block in 6 of 24 fetches of running clients over HTTPS, whose other entry nodes were 450 ms away. A new TLS connection takes three round trips, which outlasted the 1.2 s. The Go client now waits 5 times the duration of a handshake, up to 3 s, and sends no additional kind of request. A distant, paused entry node can therefore cost 3 s if the quorum needs it. `TestDistantEntryNodesShowReplacementOnNewConnections` fails without this. The SDK still waits 1.2 s.
+
 **Cost.** For non-final blocks by number only. Over UDP, the wait for the third reply, and usually no request. Over HTTPS, a round trip and about 3 requests. Without enough live peers, 1.2 s.
 
 **Tests.** `TestLoneReplayerCannotReviveReplacedBlock`, `TestLastNodeServesPendingBlockByNumber` and sdk/js/test/replay.test.ts pass. `TestReplayOfAFreshCheckpointHidesNothing`, in which every node replays, is expected to fail.

@@ -1,8 +1,11 @@
 package fetch
 
 import (
+	"errors"
 	"slices"
 	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/lookup"
 )
 
 // A holder may withhold the checkpoint that has replaced its block. So a non-final block is returned by
@@ -11,6 +14,7 @@ const (
 	// maxWitnessAge is how long before a lookup a peer may have been asked. Gossip takes about as long.
 	maxWitnessAge = time.Second
 	// After checkpointWitnessTimeout the holder's word suffices, because it may be the only peer left.
+	// The handshake with a distant entry node prolongs it, up to SurveyTimeout.
 	checkpointWitnessTimeout = 1200 * time.Millisecond
 )
 
@@ -65,7 +69,8 @@ func (f *Fetcher) askCheckpointWitnesses(route Route, result *Result) (areSigner
 		return true, nil
 	}
 	startTime := time.Now()
-	if _, err := f.FetchCheckpoint(route, checkpointWitnessTimeout); err != nil && time.Since(startTime) < checkpointWitnessTimeout {
+	_, err = route(Request{Key: lookup.CheckpointKey, ProgressTimeout: checkpointWitnessTimeout, maxHandshakeTimeout: SurveyTimeout})
+	if err != nil && !errors.Is(err, ErrNotYetAvailable) && time.Since(startTime) < checkpointWitnessTimeout {
 		return false, err
 	}
 	result.hasAskedWitnesses = true

@@ -48,7 +48,7 @@ func (f *Fetcher) runEntryOperation(ctx context.Context, entries *gatewayclient.
 	o.entries, o.signers = entries, use
 	query := gatewayclient.NewPieceQuery(request.Key, request.Anchor)
 	if request.Key == lookup.CheckpointKey {
-		query.Path, query.NeedsWitnesses = "/v1/checkpoint", true
+		query.Path, query.NeedsWitnesses, query.MaxHandshakeTimeout = "/v1/checkpoint", true, request.maxHandshakeTimeout
 	}
 	query.Accept, query.ProgressTimeout, query.Budget = o.acceptResponse, request.ProgressTimeout, &f.Budget
 	if err := entries.RunQuery(ctx, query); err != nil {

@@ -98,6 +98,8 @@ type Request struct {
 	// MaxRounds limits the rounds of the lookup. With 0, the
 	// fetch continues until its context ends.
 	MaxRounds int
+	// maxHandshakeTimeout is the gatewayclient.Query.MaxHandshakeTimeout of a request for the checkpoint.
+	maxHandshakeTimeout time.Duration
 	// HasCurrentCheckpoint is as in lookup.Config.
 	HasCurrentCheckpoint bool
 	// ProgressTimeout, if set, ends the fetch with context.DeadlineExceeded after

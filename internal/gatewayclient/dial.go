@@ -52,6 +52,24 @@ func dialUntil(lifetime, ctx context.Context, network, address string) (net.Conn
 	return boundConnection{connection, cancel}, nil
 }
 
+// answerTimeFactor covers the round trips of TCP, TLS, a probe and a request, and a spare one.
+const answerTimeFactor = 5
+
+// TraceHandshakes returns a context whose requests call observe when a host accepts their connection, and when
+// they obtain one. answerTime counts from this call, and suffices for the response of a live host at that distance.
+func TraceHandshakes(ctx context.Context, observe func(answerTime time.Duration)) context.Context {
+	startTime := time.Now()
+	reportProgress := func() { observe(answerTimeFactor * time.Since(startTime)) }
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectDone: func(_, _ string, err error) {
+			if err == nil {
+				reportProgress()
+			}
+		},
+		GotConn: func(httptrace.GotConnInfo) { reportProgress() },
+	})
+}
+
 // sendHTTPRequest releases the connections that silence has discredited: the handshake
 // of a request that never got one, or the idle ones beside a reused one that was dead.
 func sendHTTPRequest(client *http.Client, request *http.Request) (*http.Response, error) {

@@ -38,6 +38,8 @@ type Query struct {
 	OnStep func()
 	// ProgressTimeout, unless 0, ends the query after this long without progress, its own or that of a query that it waits behind.
 	ProgressTimeout time.Duration
+	// MaxHandshakeTimeout, unless 0, lets a slow handshake defer ProgressTimeout until at most this long after the start.
+	MaxHandshakeTimeout time.Duration
 	// Budget pays for the requests that follow delay, silence or an error. The default is one for each Pool.
 	Budget *retry.Budget
 
@@ -85,6 +87,8 @@ type operation struct {
 	lastErr                             error
 	// queueDeadline follows the latest end of a query that this one can wait behind.
 	queueDeadline time.Time
+	// handshakeDeadline is when the peers that have accepted a connection should have answered.
+	handshakeDeadline time.Time
 	// receivedAt is when any peer last sent something, or startedAt. The others are zero before an outage.
 	receivedAt, lastAttemptTime, outageDeadline time.Time
 	// hasStalled keeps the query to one probe after the peers have returned, when all clients press on them.
@@ -105,6 +109,11 @@ func (p *Pool) RunQuery(ctx context.Context, query Query) error {
 	}
 	if query.NeedsWitnesses {
 		o.recordWitness(0)
+	}
+	if query.MaxHandshakeTimeout > 0 {
+		ctx = TraceHandshakes(ctx, func(answerTime time.Duration) {
+			p.update(func() { o.handshakeDeadline = startTime.Add(min(answerTime, query.MaxHandshakeTimeout)) })
+		})
 	}
 	p.update(func() { p.operations[o] = struct{}{} })
 	defer p.update(func() {

@@ -105,7 +105,7 @@ func (o *operation) deferQueuedTimeouts(now time.Time) {
 
 // getProgressDeadline returns when a query with a ProgressTimeout ends.
 func (o *operation) getProgressDeadline() time.Time {
-	deadlines := []time.Time{o.progressedAt.Add(o.ProgressTimeout), o.outageDeadline}
+	deadlines := []time.Time{o.progressedAt.Add(o.ProgressTimeout), o.outageDeadline, o.handshakeDeadline}
 	if o.pool.downlink.canWaitBehind(o.startedAt, o.pool.promptStartTime) {
 		deadlines = append(deadlines, o.queueDeadline)
 	}

@@ -1,0 +1,152 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptrace"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
+)
+
+func listEntryURLs(count int) (urls []string) {
+	for index := range count {
+		urls = append(urls, fmt.Sprint("http://10.9.1.", index))
+	}
+	return urls
+}
+
+// simulateHandshake takes the two round trips of a new TLS connection, and reports both to the trace of request.
+func simulateHandshake(request *http.Request, roundTrip time.Duration) error {
+	ctx := request.Context()
+	trace := httptrace.ContextClientTrace(ctx)
+	if timing.Sleep(ctx, roundTrip) && trace.ConnectDone != nil {
+		trace.ConnectDone("tcp", request.URL.Host, nil)
+	}
+	if timing.Sleep(ctx, roundTrip) {
+		trace.GotConn(httptrace.GotConnInfo{})
+	}
+	return ctx.Err()
+}
+
+// startHTTPSClient returns a client without UDP that has 8 entry nodes, each with one
+// pooled connection. None accepts it during outageDuration, and the first pausedCount are paused for the survey.
+func startHTTPSClient(t *testing.T, mesh *testmesh.Mesh, roundTrip, outageDuration time.Duration, pausedCount int) *client.Client {
+	entries := startEntryNodes(t, mesh)
+	entries.isUDPBlocked.Store(true)
+	mesh.Config.EntryURLs = listEntryURLs(8)
+	outageEnd := time.Now().Add(outageDuration)
+	var connectedHosts sync.Map
+	entries.options.HTTPClient.Transport = transportFunction(func(request *http.Request) (*http.Response, error) {
+		ctx, host := request.Context(), request.URL.Host
+		if _, isConnected := connectedHosts.LoadAndDelete(host); !isConnected {
+			if trace := httptrace.ContextClientTrace(ctx); trace.ConnectStart != nil {
+				trace.ConnectStart("tcp", host)
+			}
+			for time.Now().Before(outageEnd) && ctx.Err() == nil {
+				timing.Sleep(ctx, time.Second) // TCP retransmits its SYN.
+			}
+			if err := simulateHandshake(request, roundTrip); err != nil {
+				return nil, err
+			}
+		}
+		isPaused := int(netip.MustParseAddr(host).As4()[3]) < pausedCount && strings.HasPrefix(request.URL.Path, "/v1/rotations/")
+		if isPaused || !timing.Sleep(ctx, roundTrip-testmesh.RoundTrip/2) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		defer connectedHosts.Store(host, true)
+		return entries.RoundTrip(request)
+	})
+	return entries.newClient(t, mesh)
+}
+
+// traceVerification fetches a header, and returns when it was verified, or the zero time.
+func traceVerification(ctx context.Context, reader *client.Client) (verifyTime time.Time, err error) {
+	_, err = reader.Fetch(client.WithTrace(ctx, func(event client.TraceEvent) {
+		if event.Step == client.StepVerified {
+			verifyTime = time.Now()
+		}
+	}), content.KindHeader, content.ByNumber(1))
+	return verifyTime, err
+}
+
+// measureWitnessWait returns the duration of a first fetch with 4 of 8 entry nodes paused, and the part after its verification.
+func measureWitnessWait(t *testing.T, mesh *testmesh.Mesh) (fetchDuration, waitDuration time.Duration) {
+	reader := startHTTPSClient(t, mesh, 80*time.Millisecond, 0, 4)
+	startTime := time.Now()
+	verifyTime, err := traceVerification(t.Context(), reader)
+	testmesh.RequireNoError(t, err)
+	return time.Since(startTime), time.Since(verifyTime)
+}
+
+func TestWaitForPausedEntryNodesScalesWithTheirRoundTrip(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		if _, waitDuration := measureWitnessWait(t, mesh); waitDuration > 1600*time.Millisecond {
+			t.Errorf("the verified result was held for %v, expected at most 1.6s", waitDuration)
+		}
+	})
+}
+
+func TestFirstFetchOverHTTPSMeetsLatencyPromiseWithHalfOfTheEntryNodesPaused(t *testing.T) {
+	var maxDuration time.Duration
+	for range newClientCount {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			fetchDuration, _ := measureWitnessWait(t, mesh)
+			maxDuration = max(maxDuration, fetchDuration)
+		})
+	}
+	knownissue.ExpectFailure(t, "F152", func(t testing.TB) {
+		if maxDuration > 2*time.Second {
+			t.Errorf("the slowest fetch took %v, expected at most 2s", maxDuration)
+		}
+	})
+}
+
+func TestFirstFetchOverHTTPSHasTimeForWitnessesAfterAnOutage(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		reader := startHTTPSClient(t, mesh, 300*time.Millisecond, 7250*time.Millisecond, 0)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		verifyTime, err := traceVerification(ctx, reader)
+		if verifyTime.IsZero() {
+			t.Fatalf("no header was verified before the deadline: %v", err)
+		}
+		knownissue.ExpectFailure(t, "F153", func(t testing.TB) { testmesh.RequireNoError(t, err) })
+	})
+}
+
+func TestHonestMajorityOfEntryNodesShowsRotationBesideForgedBootnodes(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), mesh.Signers, 6, nil)
+		for index := range mesh.Config.Bootnodes[:4] {
+			mesh.Config.Bootnodes[index].Address = netip.AddrPortFrom(mesh.AllocateHost(), 1)
+		}
+		mesh.Config.EntryURLs = listEntryURLs(8)
+		// The first 3 hosts that the client asks are the forger's, which is the worst case of its random sample.
+		var hostCount atomic.Int64
+		var forgedByHost sync.Map
+		httpClient := &http.Client{Transport: transportFunction(func(request *http.Request) (*http.Response, error) {
+			isForged, _ := forgedByHost.LoadOrStore(request.URL.Host, sync.OnceValue(func() bool { return hostCount.Add(1) <= 3 }))
+			if request = request.Clone(request.Context()); isForged.(func() bool)() {
+				request.URL.Host = "10.9.0.5"
+			}
+			return m.RoundTrip(request)
+		})}
+		piece, err := newClient(t, mesh, client.Options{HTTPClient: httpClient}).Fetch(t.Context(), content.KindHeader, content.ByNumber(3))
+		testmesh.RequireNoError(t, err)
+		knownissue.ExpectFailure(t, "F20", func(t testing.TB) { testmesh.RequireEqual(t, "hash", piece.Hash, m.history.Hashes[3]) })
+		m.requireRealHeader(t, client.Options{HTTPClient: httpClient, RequiresWitnesses: true})
+		time.Sleep(time.Second)
+	})
+}
