@@ -24,6 +24,9 @@ type congestionWindow struct {
 	size         int
 	failureCount int
 	decreaseTime time.Time
+	// Deliveries count as one when deliveredBytes reaches failedBytes, the size of the largest transfer in the
+	// last series of failures. A small transfer completes even on an uplink on which all large ones fail.
+	failedBytes, deliveredBytes int
 }
 
 func (w *congestionWindow) isFull(transferCount int) bool {
@@ -46,13 +49,20 @@ func (w *congestionWindow) observeResult(finished transferResult, now time.Time)
 	case finished.priority == priorityCrowd || finished.RequestedBytes == 0:
 		// A dead peer, or one that holds the records, says nothing about the uplink.
 	case finished.err == nil:
-		w.failureCount = 0
+		if w.deliveredBytes += finished.RequestedBytes; w.deliveredBytes < min(w.failedBytes, replication.MaxBatchSize) {
+			return
+		}
+		w.failureCount, w.deliveredBytes = 0, 0
 		if now.Sub(finished.startTime) < transferSetupTime+time.Duration(finished.RequestedBytes)*time.Second/minSpareRate {
 			w.increaseSize()
 		}
 	case !finished.startTime.Before(w.decreaseTime):
+		if w.failureCount == 0 {
+			w.failedBytes = 0
+		}
+		w.failedBytes = max(w.failedBytes, finished.RequestedBytes)
 		if w.failureCount++; w.failureCount >= min(size, congestionFailureCount) {
-			*w = congestionWindow{size: max(size/2, minCongestionWindow), decreaseTime: now}
+			*w = congestionWindow{size: max(size/2, minCongestionWindow), decreaseTime: now, failedBytes: w.failedBytes}
 		}
 	}
 }
