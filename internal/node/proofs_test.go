@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -176,9 +178,9 @@ func checkFinalityAfterCrash(t *testing.T, recipientIndex int, delay time.Durati
 	})
 }
 
-// survivesFinalityStall fills a node with the first blocksPerTile blocks of up to 24 pending
-// tiles. It reports whether the node serves them after they have become old and it has restarted.
-func survivesFinalityStall(t *testing.T, mesh *testmesh.Mesh, blocksPerTile, dataSize int) bool {
+// fillDuringFinalityStall fills the first holderCount of nodeCount nodes with the first blocksPerTile blocks of up
+// to 24 pending tiles, and lets these become old. It returns the blocks that the first node has stored.
+func fillDuringFinalityStall(t *testing.T, mesh *testmesh.Mesh, nodeCount, holderCount, blocksPerTile, dataSize int) (*proofFixture, []*testmesh.Node, []*record.Record) {
 	const blockCount = 24 * commitment.TileSize
 	history := testmesh.NewLedger(t, mesh.Signers, blockCount+jumpSize, blockCount, dataSize)
 	f := &proofFixture{Ledger: history, t: t, mesh: mesh, initial: mesh.Signers.BuildState(t, history.Hashes[:1], history.Hashes[1:blockCount])}
@@ -187,13 +189,22 @@ func survivesFinalityStall(t *testing.T, mesh *testmesh.Mesh, blocksPerTile, dat
 			f.unproven = append(f.unproven, record.FromBlock(uint64(number), block, nil))
 		}
 	}
-	nodes := mesh.StartNodes(2, useMinCap)
+	nodes := mesh.StartNodes(nodeCount, useMinCap)
+	for _, holder := range nodes[1:holderCount] {
+		f.fillStore(holder)
+	}
 	stored := f.fillStore(nodes[0])
 	testmesh.RequireEqual(t, "the store has blocks of over 10 tiles", len(stored) > 10*blocksPerTile, true)
 	for _, size := range []int{blockCount, len(f.Hashes)} {
 		nodes[0].StoreRecords(mesh.Signers.BuildState(t, f.Hashes[:size], nil))
 		time.Sleep(time.Minute)
 	}
+	return f, nodes, stored
+}
+
+// survivesFinalityStall reports whether the node of fillDuringFinalityStall serves its blocks after a restart.
+func survivesFinalityStall(t *testing.T, mesh *testmesh.Mesh, blocksPerTile, dataSize int) bool {
+	f, nodes, stored := fillDuringFinalityStall(t, mesh, 2, 1, blocksPerTile, dataSize)
 	restartTogether(nodes)
 	time.Sleep(5 * time.Second)
 	return f.isServed(nodes[0], stored...)
@@ -205,5 +216,44 @@ func TestStoreThatFillsDuringFinalityStallKeepsItsTiles(t *testing.T) {
 	})
 	testmesh.RunSubtest(t, "large blocks, whose proofs all fit", func(t *testing.T, mesh *testmesh.Mesh) {
 		testmesh.RequireEqual(t, "blocks are served", survivesFinalityStall(t, mesh, 8, 6000), true)
+	})
+}
+
+// replaceDisk restarts a node with only its key and its directory's manifest.
+func replaceDisk(t *testing.T, replaced *testmesh.Node) {
+	replaced.Stop()
+	entries, err := os.ReadDir(replaced.Config.DataDirectory)
+	testmesh.RequireNoError(t, err)
+	for _, entry := range entries {
+		if name := entry.Name(); !strings.HasPrefix(name, "node.key") && !strings.HasPrefix(name, "directory.json") {
+			testmesh.RequireNoError(t, os.RemoveAll(filepath.Join(replaced.Config.DataDirectory, name)))
+		}
+	}
+	replaced.Start()
+}
+
+func TestRetainedTilesSurviveReplacementOfAllDisks(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		f, nodes, stored := fillDuringFinalityStall(t, mesh, 8, 8, 8, 6000)
+		expectedCounts := slices.Repeat([]int{len(nodes)}, len(stored))
+		testmesh.RequireEqual(t, "copies before the replacement", testmesh.CountCopies(nodes, stored...), expectedCounts)
+		for group := range slices.Chunk(nodes, 3) {
+			for _, replaced := range group {
+				replaceDisk(t, replaced)
+			}
+			time.Sleep(2 * time.Minute)
+		}
+		restartTogether(nodes)
+		time.Sleep(5 * time.Second)
+		testmesh.RequireEqual(t, "a block has no copy", slices.Contains(testmesh.CountCopies(nodes, stored...), 0), false)
+		unservedCount := 0
+		for _, holder := range nodes {
+			for index, copyCount := range testmesh.CountCopies([]*testmesh.Node{holder}, stored...) {
+				if copyCount > 0 && !f.isServed(holder, stored[index]) {
+					unservedCount++
+				}
+			}
+		}
+		testmesh.RequireEqual(t, "copies that are not served by hash and by number", unservedCount, 0)
 	})
 }

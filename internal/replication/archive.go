@@ -91,9 +91,7 @@ func (a *Archive) WriteRecords(records []*record.Record) []error {
 		case err == nil:
 			a.clearUnprovable(written.ID())
 			a.changes.addChanges(written.ID())
-			if !written.IsTile && len(written.TileProof) == 0 {
-				a.reserveTile(written.Number / commitment.TileSize)
-			}
+			a.updateTileReservation(written)
 		case written.IsTile && !errors.Is(err, store.ErrOutsideRadius):
 			a.Keeper.RetainTile(written.Number, commitment.SplitHashes(written.Payload))
 		}

@@ -23,6 +23,10 @@ type proofReview struct {
 	mutex sync.Mutex
 	// tileIndexes are those for which the store keeps room. It is nil before the first review.
 	tileIndexes map[uint64]bool
+	// pendingIndexes are the tileIndexes that were reserved for a block with a proof, until ClearPendingTile.
+	pendingIndexes map[uint64]bool
+	// isOwnedAndMissing is nil before TrackOwnedTiles.
+	isOwnedAndMissing func(content.ID) bool
 	// oldestNeededTile is wire.Status.OldestNeededTile.
 	oldestNeededTile atomic.Uint64
 }
@@ -35,6 +39,7 @@ func (a *Archive) ReviewProofs() (unproven map[uint64][]store.Entry, missingInde
 	state, unproven := a.GetState(), map[uint64][]store.Entry{}
 	previous := a.review.tileIndexes
 	a.review.tileIndexes = map[uint64]bool{}
+	maps.Copy(a.review.tileIndexes, a.review.pendingIndexes)
 	for entry := range a.All() {
 		if number, isUnproven := GetUnprovenNumber(entry); isUnproven {
 			index := number / commitment.TileSize
@@ -72,13 +77,50 @@ func (a *Archive) ReviewProofs() (unproven map[uint64][]store.Entry, missingInde
 	return unproven, missingIndexes
 }
 
-// reserveTile keeps room for the tile of a block that was stored without its proof.
-func (a *Archive) reserveTile(index uint64) {
+// TrackOwnedTiles makes the store keep room for each tile that satisfies isOwnedAndMissing when one of
+// its blocks arrives with a proof. In a full mesh that tile may exist only as a retained one, which repair does not copy.
+func (a *Archive) TrackOwnedTiles(isOwnedAndMissing func(content.ID) bool) {
 	a.review.mutex.Lock()
 	defer a.review.mutex.Unlock()
-	if a.review.tileIndexes != nil && !a.review.tileIndexes[index] {
-		a.review.tileIndexes[index] = true
-		a.Keeper.ReserveTiles(len(a.review.tileIndexes))
+	a.review.isOwnedAndMissing, a.review.pendingIndexes = isOwnedAndMissing, map[uint64]bool{}
+}
+
+// ListPendingTiles returns the indexes of the tiles of TrackOwnedTiles that the node has yet to obtain.
+func (a *Archive) ListPendingTiles() []uint64 {
+	a.review.mutex.Lock()
+	defer a.review.mutex.Unlock()
+	return slices.Collect(maps.Keys(a.review.pendingIndexes))
+}
+
+// ClearPendingTile removes index from ListPendingTiles. The next ReviewProofs frees its room, unless the tile is retained.
+func (a *Archive) ClearPendingTile(index uint64) {
+	a.review.mutex.Lock()
+	defer a.review.mutex.Unlock()
+	delete(a.review.pendingIndexes, index)
+}
+
+// updateTileReservation keeps room for the tile of a written block, or frees the room of a written pending tile.
+func (a *Archive) updateTileReservation(written *record.Record) {
+	review, index := &a.review, written.Number/commitment.TileSize
+	review.mutex.Lock()
+	defer review.mutex.Unlock()
+	previousCount := len(review.tileIndexes)
+	switch {
+	case review.tileIndexes == nil:
+	case written.IsTile:
+		if review.pendingIndexes[written.Number] {
+			delete(review.pendingIndexes, written.Number)
+			delete(review.tileIndexes, written.Number)
+		}
+	case len(written.TileProof) == 0:
+		review.tileIndexes[index] = true
+		delete(review.pendingIndexes, index) // ReviewProofs obtains it.
+	case review.tileIndexes[index] || review.isOwnedAndMissing == nil || previousCount >= commitment.MaxUnprovenTileCount:
+	case review.isOwnedAndMissing(content.TileID(index)):
+		review.tileIndexes[index], review.pendingIndexes[index] = true, true
+	}
+	if len(review.tileIndexes) != previousCount {
+		a.Keeper.ReserveTiles(len(review.tileIndexes))
 	}
 }
 

@@ -69,6 +69,8 @@ type Follower struct {
 	// them when closer nodes join, because those get an old tile only by repair.
 	unstored         map[uint64]bool
 	handOffRetryTime time.Time
+	// fetchFailureCounts has the failed attempts of obtainPendingTiles, by tile index.
+	fetchFailureCounts map[uint64]int
 }
 
 // tileVersion changes whenever the full tiles of a state do.
@@ -83,6 +85,7 @@ func NewFollower(parts Node, isDraining bool) *Follower {
 	for _, tile := range f.listOldTiles() {
 		f.unstored[tile.Index] = true // The previous run may have owned it.
 	}
+	f.Archive.TrackOwnedTiles(f.requestOwnedTile)
 	f.ObserveState()
 	return f
 }
@@ -99,6 +102,10 @@ func (f *Follower) ObserveState() {
 	}
 	f.observed = current
 	f.Archive.ReviewProofs()
+	f.schedulePass()
+}
+
+func (f *Follower) schedulePass() {
 	select {
 	case f.wakeups <- struct{}{}:
 	default:
@@ -127,10 +134,13 @@ func (f *Follower) Run(ctx context.Context) {
 
 // runPass reports whether the node has every tile that its blocks need.
 func (f *Follower) runPass(ctx context.Context) bool {
+	f.obtainPendingTiles(ctx)
 	f.storeOwnedTiles() // A tile resolves 256 numbers, so it gets free space before the proofs do.
 	unproven, missingIndexes := f.Archive.ReviewProofs()
 	if len(missingIndexes) > 0 {
-		f.fetchTiles(ctx, missingIndexes)
+		if err := f.fetchTiles(ctx, missingIndexes); err != nil && ctx.Err() == nil {
+			f.warnings.Do(func() { f.Logger.Warn("stored blocks lack their tile; requesting it from bridges", "error", err) })
+		}
 		unproven, missingIndexes = f.Archive.ReviewProofs()
 	}
 	if !f.isDraining {
@@ -179,7 +189,7 @@ func (f *Follower) isOwnedAndMissing(id content.ID) bool {
 }
 
 // fetchTiles retains the tiles that the store or the mesh has.
-func (f *Follower) fetchTiles(ctx context.Context, indexes []uint64) {
+func (f *Follower) fetchTiles(ctx context.Context, indexes []uint64) error {
 	var fetches errgroup.Group
 	fetches.SetLimit(maxConcurrentFetches)
 	for _, index := range indexes {
@@ -194,9 +204,7 @@ func (f *Follower) fetchTiles(ctx context.Context, indexes []uint64) {
 			return err
 		})
 	}
-	if err := fetches.Wait(); err != nil && ctx.Err() == nil {
-		f.warnings.Do(func() { f.Logger.Warn("stored blocks lack their tile; requesting it from bridges", "error", err) })
-	}
+	return fetches.Wait()
 }
 
 func (f *Follower) readTile(ctx context.Context, index uint64) ([]commitment.Hash, error) {
@@ -221,6 +229,8 @@ func (f *Follower) releaseTiles(unproven map[uint64][]store.Entry) {
 	for _, tile := range f.Archive.Keeper.ListRetainedTiles() {
 		switch {
 		case len(unproven[tile.Index]) > 0:
+		case f.unstored[tile.Index] && f.Archive.Has(tile.ID):
+			f.Archive.Keeper.ReleaseTile(tile.Index) // Repair has delivered its record, and needs the room.
 		case spareCount > 0 && (time.Since(tile.Since) < relayPeriod || f.unstored[tile.Index]):
 			spareCount--
 		case f.unstored[tile.Index] && f.Archive.IsTileReserved(tile.Index):
