@@ -55,6 +55,10 @@ func (n *node) loadMeshSize() repair.MeshSize {
 	if err != nil && (n.isDraining || !errors.Is(err, store.ErrNotFound)) {
 		return repair.MeshSize{KnownCount: len(n.loadPeers())}
 	}
+	if stored.NodeCount > 0 && stored.PeakCount == 0 { // An earlier release stored no peak, and counted every node of a subnet.
+		stored.PeakLimits = storedLimits{population.MaxNodeCount, population.MaxNodeCount}
+		stored.PeakCount, stored.PeakTime = stored.NodeCount, uint64(now.Unix())
+	}
 	n.storedSize = repair.MeshSize{
 		KnownCount: int(min(stored.NodeCount, population.MaxNodeCount)), PeakCount: int(min(stored.PeakCount, population.MaxNodeCount)),
 		PeakTime: time.Unix(int64(min(stored.PeakTime, uint64(now.Unix()))), 0), CutOffCount: int(min(stored.CutOffCount, population.MaxNodeCount)),
