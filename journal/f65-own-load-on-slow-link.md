@@ -13,3 +13,5 @@
 **Cost and limits.** Such a round gets 7 referrals instead of 10, and needs a round trip more for a payload of 2 to 4 kB. Older nodes still send long replies. A buffer that cannot hold one datagram passes no reply of two.
 
 **Test.** `TestManyHeadersAtOnceDoNotTimeOutOnASlowLink`, `TestRangeContinuesWhenItsLinkBecomesSlow`, `TestRangeContinuesOnALinkWhoseBufferIsSmallerThanAReply`. `TestRangeContinuesOnALinkWhoseBufferIsSmallerThanADatagram` is expected to fail.
+
+With 400 headers on 128 kbit/s, `TestManyHeadersAtOnceDoNotTimeOutOnASlowLink` failed in 6 of 80 runs: in the traced one, a fetch got no reply to 22 requests. The default timeout of a fetch without any answer now restarts once if the window was full meanwhile, and the test passed 200 runs. Such a fetch can take 20 s to fail.

@@ -50,6 +50,8 @@ type operation struct {
 	answerTime   time.Time
 	answeredSize int64
 	hasMetOutage bool
+	// hasMetFullLink is true once the client's other headers have restarted the timeout.
+	hasMetFullLink bool
 
 	// Either of result and err ends the fetch.
 	result *Result
@@ -124,7 +126,9 @@ func (o *operation) checkProgress() {
 		return
 	}
 	receivedSize := o.download.receivedSize.Load()
-	if float64(receivedSize-o.checkedSize) < minProgressRate*o.request.ProgressTimeout.Seconds() && !o.download.wasQueuedSince(o.progressTime.Add(-o.request.ProgressTimeout)) {
+	if o.answerTime.IsZero() && !o.hasMetFullLink && o.fetcher.pacer.wasLinkFullSince(o.start) {
+		o.hasMetFullLink = true // The link's queue may have dropped every reply.
+	} else if float64(receivedSize-o.checkedSize) < minProgressRate*o.request.ProgressTimeout.Seconds() && !o.download.wasQueuedSince(o.progressTime.Add(-o.request.ProgressTimeout)) {
 		o.abortFetch(context.DeadlineExceeded)
 	}
 	o.progressTime, o.checkedSize = time.Now().Add(o.request.ProgressTimeout), receivedSize

@@ -44,6 +44,8 @@ type startPacer struct {
 	// windowTime is when a header last entered an empty window, or had its first answer.
 	windowTime        time.Time
 	minHeaderDuration time.Duration
+	// fullWindowTime is when a header last had its first answer while the window was full.
+	fullWindowTime time.Time
 	// turns admit one header and one other fetch at a time, each in order of arrival.
 	turns map[bool]chan struct{}
 }
@@ -102,6 +104,9 @@ func (p *startPacer) adaptWindow(duration time.Duration, hasAnswer bool) {
 	defer p.mutex.Unlock()
 	if hasAnswer {
 		p.windowTime, p.minHeaderDuration = time.Now(), min(cmp.Or(p.minHeaderDuration, duration), duration)
+		if p.headerCount >= minHeaderWindow+p.extraWindow {
+			p.fullWindowTime = p.windowTime
+		}
 	}
 	if duration > lateHeaderFactor*p.minHeaderDuration+lateHeaderDelay {
 		p.extraWindow = max(0, p.extraWindow-lateHeaderPenalty)
@@ -111,6 +116,13 @@ func (p *startPacer) adaptWindow(duration time.Duration, hasAnswer bool) {
 	if p.headerCount--; p.headerCount == 0 {
 		p.minHeaderDuration = 0 // The next burst may be on another link.
 	}
+}
+
+// wasLinkFullSince reports whether headers have filled the link after instant.
+func (p *startPacer) wasLinkFullSince(instant time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.fullWindowTime.After(instant)
 }
 
 func (p *startPacer) tryStart(engine *sharedEngine, kind content.Kind) bool {
