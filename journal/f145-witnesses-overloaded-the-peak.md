@@ -1,4 +1,4 @@
-# F145: the witnesses of new clients overloaded `scenario peak`
+# F145: the witnesses of new clients overloaded `scenario peak` (open)
 
 **Found by:** `scenario peak` on 800 nodes, after the fix of [F20](f20-witnesses.md).
 
@@ -54,3 +54,15 @@ The 6,221 ms came from a stall of the clients' process in the last 6 s, whose ca
 **Cost and limits.** One optional byte in each reply. A new client still takes about 10% more CPU than at 9774ee6, and a round trip more if it has not asked a majority. Beside nodes of earlier releases it sends 5 requests. If one of the first five seeds is down, it waits 1.5 round trips longer.
 
 **Tests.** `TestRequestCountOfASurveyIsBounded`, `TestReplyUnderARetiredCheckpointConfirmsNoSigners`.
+
+## Still open
+
+With 8 to 20% of the host in other use, `peak` then failed 15,074 and 16,206 fetches, and 9774ee6 none between them. These runs had similar or more other work, so single results prove little:
+
+- Below saturation, a new client takes 13% more CPU than at 9774ee6, and the nodes 6%.
+- The warm-up coincides with the nodes' first inquiries about the new records, which take 9 to 15 cores in both builds.
+- At 1,400 new clients a second, 9774ee6 had no failure. Today's build collapsed even without surveys and without the witnesses of [F93](f93-replayed-checkpoint.md), so they are not the only cause.
+- Today's clients beside nodes of 9774ee6 failed 7,956 and 3,882 of 13,934 fetches. The reverse failed 10 and 4,773.
+- [F9](f09-unasked-owners.md) makes a late node plan each second while a new record has unasked owners. Limiting that to failed partners and negative answers left 28,793 failures. F9's script then failed, so that was undone.
+
+`TestRequestCountOfASurveyIsBounded` has an expected failure for one part: dropped requests make a survey send more.

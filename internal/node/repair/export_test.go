@@ -39,17 +39,3 @@ func (r *Repairer) RunWithLateness(ctx context.Context, lateness time.Duration) 
 	schedule := passSchedule{meanLateness: lateness}
 	timing.RepeatAligned(ctx, passInterval, func() { r.runDuePass(ctx, &schedule, lateness) })
 }
-
-// CountLatePasses is RunWithLateness for duration, and returns the number of passes that were not postponed.
-func (r *Repairer) CountLatePasses(ctx context.Context, lateness, duration time.Duration) (passCount int) {
-	defer r.tasks.Wait()
-	schedule := passSchedule{meanLateness: lateness}
-	for range duration / passInterval {
-		time.Sleep(passInterval)
-		previousTime := schedule.passTime
-		if r.runDuePass(ctx, &schedule, lateness); schedule.passTime.After(previousTime) {
-			passCount++
-		}
-	}
-	return passCount
-}

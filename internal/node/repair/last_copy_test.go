@@ -92,11 +92,3 @@ func TestRestartedNodeRepairsLastCopyAtOnce(t *testing.T) {
 		}
 	})
 }
-
-func TestLateNodePostponesPassesForNewRecordThatItsOwnersHold(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		_, history := mesh.StartHolders(2*network.SavedCopies, 1, 100)
-		repairer := newRepairer(t, mesh, history, mesh.ListContacts())
-		testmesh.RequireEqual(t, "pass count", repairer.CountLatePasses(t.Context(), 40*time.Millisecond, time.Minute), 3)
-	})
-}

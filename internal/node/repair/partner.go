@@ -96,12 +96,6 @@ func (r *Repairer) recordHoldings(peer recipient, status wire.Status, distances 
 		if slot < 0 || holding == placement.HoldingUnknown {
 			continue
 		}
-		switch holding {
-		case placement.HoldingMissing:
-			r.missingAnswerCount++
-		case placement.HoldingHeld:
-			r.heldAnswerCount++
-		}
 		answers := found.ensureHoldings(peer.partner)
 		isChanged := answers.setHolding(slot, holding)
 		if mayPrecedeCursor {

@@ -30,8 +30,8 @@ import (
 const (
 	// passInterval is the pace of passes while there is work.
 	passInterval = time.Second
-	// Timers that fire late show that the host is short of CPU. Unless a partner has failed or
-	// answers show a lack of copies, passes are then latenessFactor times the mean lateness apart, so that
+	// Timers that fire late show that the host is short of CPU. Unless a partner has failed or a
+	// record may be unsaved, passes are then latenessFactor times the mean lateness apart, so that
 	// repair leaves the processor to reads. It takes 2 ms to have an effect.
 	latenessFactor      = 500
 	latenessSampleCount = 8
@@ -107,8 +107,6 @@ type Repairer struct {
 	inquiries         *rate.Limiter // It applies until pacingEndTime.
 	pacingEndTime     time.Time
 	nextPassTime      time.Time
-	// These count the partners' answers for single records since the latest pass.
-	heldAnswerCount, missingAnswerCount int
 	// offerLimit is the number of concurrent offers that the uplink sustains.
 	offerLimit int32
 	// These are the earliest times for a HolderCheck.
@@ -163,28 +161,16 @@ func (r *Repairer) Run(ctx context.Context) {
 type passSchedule struct {
 	meanLateness time.Duration
 	passTime     time.Time
-	// isUrgent lasts from a sign of lost copies until every record has enough known holders.
-	isUrgent bool
 }
 
 // runDuePass runs a pass unless lateness, that of the caller's timer, postpones it.
 func (r *Repairer) runDuePass(ctx context.Context, schedule *passSchedule, lateness time.Duration) {
 	schedule.meanLateness += (lateness - schedule.meanLateness) / latenessSampleCount
-	summary := r.GetSummary()
-	isDue := time.Since(schedule.passTime) >= min(schedule.meanLateness*latenessFactor, maxPassInterval) || summary.BelowSavedCount > 0
-	// Unasked owners alone are no such sign, because every new record has them.
-	schedule.isUrgent = schedule.isUrgent || !isDue && (r.hasPartnerFailed() || summary.endangeredCount > 0 || summary.unconfirmedCount > 0 && r.areMostAnswersNegative())
-	if isDue || schedule.isUrgent {
+	if time.Since(schedule.passTime) >= min(schedule.meanLateness*latenessFactor, maxPassInterval) ||
+		r.GetSummary().unconfirmedCount > 0 || r.hasPartnerFailed() {
 		schedule.passTime = time.Now()
 		r.RunPass(ctx)
-		schedule.isUrgent = schedule.isUrgent && r.GetSummary().unconfirmedCount > 0
 	}
-}
-
-func (r *Repairer) areMostAnswersNegative() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.missingAnswerCount > r.heldAnswerCount
 }
 
 // hasPartnerFailed reports whether a partner that the latest plans take for live has gone silent.
@@ -217,7 +203,6 @@ func (r *Repairer) runPass(ctx context.Context, now time.Time) {
 	if now.Before(r.nextPassTime) {
 		return
 	}
-	r.heldAnswerCount, r.missingAnswerCount = 0, 0
 	r.updateQuorum(now)
 	current := &pass{now: now, state: r.Archive.GetState(), nextTime: now.Add(idlePassInterval)}
 	current.Quorum = r.GetSummary().Quorum
