@@ -18,3 +18,5 @@ Listing every disk before and after three more runs showed why. They ended with 
 The memory is not stored, so a record has no precedence if all its holders restarted after the loss. Neither a raised cap nor a partly lost disk starts the reservation.
 
 **Tests.** `TestEmptyDiskInFullMeshRestoresSavedRecordsFirst`, `TestOnlySteadyProgressProlongsRestoration`; `TestPartlyLostDiskInFullMeshRestoresSavedRecordsFirst` is expected to fail.
+
+In a simulated full mesh of only 2 nodes, where no block counts as saved, replacing both disks in turn lost 8 of 119 blocks. Tiles appear to have taken their room.
