@@ -127,6 +127,17 @@ func (n *Node) StoreRecords(state *commitment.State, records ...*record.Record) 
 	RequireEqual(t, "outcomes", result.Outcomes, slices.Repeat([]replication.Outcome{replication.OutcomeConfirmed}, len(records)))
 }
 
+// StoreRecordsBesideRepair is like StoreRecords, but repeats the offer while a neighbor's repair is sending one of the records.
+func (n *Node) StoreRecordsBesideRepair(state *commitment.State, records ...*record.Record) {
+	t := n.mesh.t
+	t.Helper()
+	WaitUntil(t, 30*time.Second, "every record is confirmed", func() bool {
+		result, err := n.mesh.Requester.Offer(t.Context(), n.Contact, state, NewItems(records...), true)
+		RequireNoError(t, err)
+		return slices.Equal(result.Outcomes, slices.Repeat([]replication.Outcome{replication.OutcomeConfirmed}, len(records)))
+	})
+}
+
 // CountCopies returns, for each record, how many of the running nodes hold it within their radius.
 func CountCopies(nodes []*Node, records ...*record.Record) []int {
 	inventory, copyCounts := new(wire.Inventory), make([]int, len(records))

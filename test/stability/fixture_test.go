@@ -35,7 +35,7 @@ func startMeshWithLedger(mesh *testmesh.Mesh, nodeCount int, link netsim.Config,
 		}
 	}
 	for _, owner := range mesh.Nodes {
-		owner.StoreRecords(history.State, owned[owner]...)
+		owner.StoreRecordsBesideRepair(history.State, owned[owner]...)
 	}
 	return history
 }
