@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/retry"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
@@ -25,8 +26,6 @@ const (
 	stallDelay = 2500 * time.Millisecond
 	// A DNS lookup is a new client's only measure of its link. A seed on another continent takes farSeedDelay longer.
 	farSeedDelay = 220 * time.Millisecond
-	// The first datagram takes about wakeupCount wakeups to reach the race, and on a busy host each is as late as a timer.
-	wakeupCount = 8
 	// A timer that is late by suspensionDelay shows that the process was suspended.
 	suspensionDelay = 2 * time.Second
 	// fallbackTokens is the first wave of the lookup that an entry node makes.
@@ -151,10 +150,11 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 		select {
 		case dueTime = <-fallbackTimeout:
 		case ended = <-r.outcomes:
-			dueTime = time.Now()
 		case dueTime = <-ticker.C:
 		}
-		r.lateness = max(r.lateness, time.Since(dueTime))
+		if ended.route == nil {
+			r.lateness = max(r.lateness, timing.MeasureLateness(dueTime))
+		}
 		// The wall clock, unlike the monotonic one, advances while a device sleeps.
 		previousTime := now.Round(0)
 		now = time.Now()
@@ -284,7 +284,7 @@ func (r *race) getFallbackTime() time.Time {
 	if r.datagrams.receivedCount > 0 {
 		return cmp.Or(r.udp.lastReceipt, r.startTime).Add(stallDelay)
 	}
-	return r.startTime.Add(min(max(2*time.Duration(r.lookupDuration.Load())+farSeedDelay, minFallbackDelay)+wakeupCount*r.lateness, stallDelay))
+	return r.startTime.Add(min(max(2*time.Duration(r.lookupDuration.Load())+farSeedDelay, minFallbackDelay)+timing.WakeupCount*r.lateness, stallDelay))
 }
 
 func (r *race) closeUnusedConnections() {

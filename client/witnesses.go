@@ -142,7 +142,7 @@ func (s *survey) scheduleRequest(ctx context.Context, tasks *sync.WaitGroup, del
 		defer releaseHold()
 		// A late timer shows a busy host, on which the answers to the earlier requests are late too.
 		if delay > 0 && waitForDelay(delay) {
-			waitForDelay(min(wakeupCount*time.Since(dueTime), stallDelay))
+			waitForDelay(min(timing.WakeupCount*timing.MeasureLateness(dueTime), stallDelay))
 		}
 		if ctx.Err() == nil {
 			holdTimer := time.AfterFunc(minAnswerTime, releaseHold)

@@ -21,6 +21,9 @@ import (
 // minProgressRate is 26 kbit/s, in bytes per second. A congested phone link passes, and a holder that trickles does not.
 const minProgressRate = 3250
 
+// The lateness of the host postpones a timeout by up to maxPostponement. The timeouts' own margins cover minPostponement.
+const minPostponement, maxPostponement = 25 * time.Millisecond, time.Second
+
 var availabilitySteps = map[wire.Availability]Step{wire.AvailabilityHeld: StepHolds, wire.AvailabilityPartial: StepHolds, wire.AvailabilityBusy: StepBusy}
 
 // operation is one fetch in progress.
@@ -92,7 +95,8 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 			o.stepLookup(lookup.SeedsFound{Contacts: contacts})
 		case <-o.request.BackoffEnds:
 			o.stepLookup(lookup.BackoffEnded{})
-		case <-timer.C:
+		case dueTime := <-timer.C:
+			o.waitForQueuedReplies(ctx, dueTime)
 		case <-ctx.Done():
 			o.abortFetch(ctx.Err())
 		}
@@ -101,6 +105,23 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		return o.result, nil
 	}
 	return nil, o.explainRejections(o.err)
+}
+
+// waitForQueuedReplies postpones a timeout on a host that is short of CPU. The replies
+// may be waiting inside the host, and further requests would only add to its load.
+func (o *operation) waitForQueuedReplies(ctx context.Context, dueTime time.Time) {
+	postponement := max(timing.WakeupCount*timing.MeasureLateness(dueTime), 2*o.endpoint.GetLateness())
+	if !o.progressTime.IsZero() {
+		postponement = min(postponement, time.Until(o.progressTime))
+	}
+	if postponement < minPostponement {
+		return
+	}
+	select {
+	case <-o.download.wake:
+	case <-time.After(min(postponement, maxPostponement)):
+	case <-ctx.Done():
+	}
 }
 
 // advance handles what has arrived, which must not be taken for a timeout, and returns the next deadline.

@@ -134,6 +134,9 @@ func (n *Node) StoreRecordsBesideRepair(state *commitment.State, records ...*rec
 	WaitUntil(t, 30*time.Second, "every record is confirmed", func() bool {
 		result, err := n.mesh.Requester.Offer(t.Context(), n.Contact, state, NewItems(records...), true)
 		RequireNoError(t, err)
+		if slices.Contains(result.Outcomes, replication.OutcomeDeclined) {
+			t.Fatalf("the node declined a record: outcomes %v", result.Outcomes)
+		}
 		return slices.Equal(result.Outcomes, slices.Repeat([]replication.Outcome{replication.OutcomeConfirmed}, len(records)))
 	})
 }
