@@ -87,6 +87,29 @@ func TestBlobGasPriceAfterForkThatHeadersDoNotShow(t *testing.T) {
 	}
 }
 
+func TestForkOfOnlyTheUpdateFractionGivesNoWrongBlobGasPrice(t *testing.T) {
+	blocks, unforkedPrice, _ := createBlobChain(t, recentTime, highExcess)
+	forked, schedule, entry := *params.MainnetChainConfig, *params.MainnetChainConfig.BlobScheduleConfig, *params.DefaultBPO2BlobConfig
+	entry.UpdateFraction, schedule.BPO3, forked.BlobScheduleConfig, forked.BPO3Time = 13_000_000, &entry, &schedule, new(uint64(recentTime))
+	findPrice := func(config *params.ChainConfig, currentFork *ethjson.Fork) *big.Int {
+		price, err := ethjson.FindBlobGasPrice(t.Context(), rpctest.NewFetcher(blocks), blocks[1], config, currentFork)
+		testmesh.RequireNoError(t, err)
+		return price
+	}
+	expected := findPrice(&forked, nil)
+	if expected == nil || expected.Cmp(unforkedPrice) >= 0 {
+		t.Fatalf("the price under the fork is %v, expected the same blocks to be valid with a price below %v", expected, unforkedPrice)
+	}
+	assertCorrectOrOmitted := func(t testing.TB, price *big.Int) {
+		if price != nil && price.Cmp(expected) != 0 {
+			t.Errorf("the price is %v, expected %v or none", price, expected)
+		}
+	}
+	assertCorrectOrOmitted(t, findPrice(params.MainnetChainConfig, &ethjson.Fork{ActivationTime: recentTime, BlobSchedule: &entry, HeadTime: recentTime}))
+	priceWithoutUpstream := findPrice(params.MainnetChainConfig, nil)
+	knownissue.ExpectFailure(t, "F27", func(t testing.TB) { assertCorrectOrOmitted(t, priceWithoutUpstream) })
+}
+
 func TestUnavailableHeaderNeitherFailsNorDelaysReceipts(t *testing.T) {
 	blocks, _, _ := createBlobChain(t, recentTime, lowExcess, 7, 7)
 	for _, unavailable := range []content.Reference{content.ByNumber(3), content.ByHash(ledger.HashHeader(blocks[0].Header))} {

@@ -5,7 +5,7 @@ import { RLP } from '@ethereumjs/rlp';
 
 import { NotFoundError, NotYetAvailableError, NuvolaClient, NuvolaProvider, UnavailableError } from '../src/index.js';
 import { findBlobGasPrice, GAS_PER_BLOB } from '../src/provider/blobs.js';
-import { PUBLIC_CHAINS } from '../src/provider/chain.js';
+import { type Chain, PUBLIC_CHAINS } from '../src/provider/chain.js';
 import { decodeHeader } from '../src/verify/header.js';
 import { NETWORK, startServer } from './fixtures.js';
 import { expectFailure } from './known-issue.js';
@@ -42,9 +42,13 @@ test('requireCanonical checks a pending block by number', async (t) => {
   await assert.rejects(requestHeader(true), { code: -32603 });
 });
 
-/** Returns the prices of block 1 by mainnet's schedule and by one that lacks BPO2. Each block has one blob, and from block 3 on the base fee is minimal. */
-async function findPrices(t: TestContext, excesses: number[], { time = 1_800_000_000, absence = new NotYetAvailableError('absent') }: { time?: number; absence?: Error } = {}): Promise<(bigint | undefined)[]> {
-  const mainnet = Object.values(PUBLIC_CHAINS)[0] ?? assert.fail();
+const MAINNET = Object.values(PUBLIC_CHAINS)[0] ?? assert.fail();
+
+/** Returns the prices of block 1 by `schedule`, with and without its last fork. Each block has one blob, and from block 3 on the base fee is minimal. */
+async function findPrices(
+  t: TestContext, excesses: number[],
+  { time = 1_800_000_000, absence = new NotYetAvailableError('absent'), schedule = MAINNET.blobSchedule }: { time?: number; absence?: Error; schedule?: Chain['blobSchedule'] } = {},
+): Promise<(bigint | undefined)[]> {
   const createZeros = (...sizes: number[]): Uint8Array[] => sizes.map((size) => new Uint8Array(size));
   const headers = excesses.map((excess, number) =>
     RLP.encode([...createZeros(32, 32, 20, 32, 32, 32, 256), 0, number, 0, 0, time, ...createZeros(0, 32, 8), number < 3 ? 1e9 : 7, ...createZeros(32), GAS_PER_BLOB, excess, ...createZeros(32)]));
@@ -53,7 +57,7 @@ async function findPrices(t: TestContext, excesses: number[], { time = 1_800_000
     return header ? Promise.resolve({ header }) : Promise.reject(absence);
   });
   const header = decodeHeader(headers[1] ?? assert.fail());
-  return Promise.all([4, 3].map((count) => findBlobGasPrice(client, header, 1, { ...mainnet, blobSchedule: mainnet.blobSchedule.slice(0, count) })));
+  return Promise.all([schedule, schedule.slice(0, -1)].map((blobSchedule) => findBlobGasPrice(client, header, 1, { ...MAINNET, blobSchedule })));
 }
 
 test('the blob gas price is omitted if the headers contradict the schedule', async (t) => {
@@ -63,12 +67,20 @@ test('the blob gas price is omitted if the headers contradict the schedule', asy
   assert.equal(outdated, undefined);
 });
 
+test('a fork that changes only the update fraction gives no wrong blob gas price', async (t) => {
+  const [excess, fork] = [300_000_000 - 13 * GAS_PER_BLOB, { time: 1_800_000_000, target: 14, max: 21, updateFraction: 13_000_000 }];
+  const [current, outdated] = await findPrices(t, [300_000_000, excess], { schedule: [...MAINNET.blobSchedule, fork] });
+  assert.ok(Math.abs(Math.log(Number(current)) - excess / fork.updateFraction) < 1e-6);
+  await expectFailure('F27', () => assert.ok(outdated === undefined || outdated === current, `the price is ${outdated}, expected ${current} or none`));
+});
+
 const RESERVE_EXCESSES = [0, 1, 2, 3].map((number) => 80_000_000 + number * Math.floor(GAS_PER_BLOB / 3));
 
 test('the blob gas price is omitted while no header shows the target', async (t) => {
   for (const absence of [new NotYetAvailableError('absent'), new UnavailableError('stale')]) {
     const [current, outdated] = await findPrices(t, RESERVE_EXCESSES, { absence });
     assert.equal(outdated, undefined);
+    assert.ok(current === undefined || current === 944n, `the price is ${current}, expected 944 or none`);
     await expectFailure('F27', () => assert.equal(current, 944n));
   }
 });
