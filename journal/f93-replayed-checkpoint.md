@@ -12,8 +12,10 @@ A lone replayer that answered first succeeded with a checkpoint under 20 s old. 
 
 After 1.2 s without those witnesses, the holder's word suffices. An error instead would fail 22% of such fetches with 3 entry nodes while 30% of nodes are down. So a replayer still succeeds if it has 3 of the fastest identities, or if no honest peer answers in that time. A pushed head, and the labels of a block by hash, need no witness.
 
-An independent, model-run test of the clients then got a replaced block in 6 of 24 fetches of running clients over HTTPS, whose other entry nodes were 450 ms away. A new TLS connection takes three round trips, which outlasted the 1.2 s. The Go client now waits 5 times the duration of a handshake, up to 3 s, and sends no additional kind of request. A distant, paused entry node can therefore cost 3 s if the quorum needs it. `TestDistantEntryNodesShowReplacementOnNewConnections` fails without this. The SDK still waits 1.2 s.
+An independent, model-run test of the clients then got a replaced block in 6 of 24 fetches of running clients over HTTPS, whose other entry nodes were 450 ms away. A new TLS connection takes three round trips, which outlasted the 1.2 s. The Go client now waits 5 times the duration of a handshake, up to 3 s, and sends no additional kind of request. A distant, paused entry node can therefore cost 3 s if the quorum needs it. `TestDistantEntryNodesShowReplacementOnNewConnections` fails without this.
 
-**Cost.** For non-final blocks by number only. Over UDP, the wait for the third reply, and usually no request. Over HTTPS, a round trip and about 3 requests. Without enough live peers, 1.2 s.
+The SDK cannot observe a handshake. It waits 5 times the longest round trip that its probes have measured, between 1.2 and 3 s, so a distant entry node that has stopped costs as much as a paused one. A peer that has never answered gets 1.2 s. An absence has no such timeout: it always needs 3 checkpoints, or those of all entry nodes if they are fewer.
+
+**Cost.** For non-final blocks by number only. Over UDP, the wait for the third reply, and usually no request. Over HTTPS, a round trip and about 3 requests. Without enough live peers, 1.2 s, or up to 3 s with a peer over 240 ms away.
 
 **Tests.** `TestLoneReplayerCannotReviveReplacedBlock`, `TestLastNodeServesPendingBlockByNumber` and sdk/js/test/replay.test.ts pass. `TestReplayOfAFreshCheckpointHidesNothing`, in which every node replays, is expected to fail.

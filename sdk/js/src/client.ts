@@ -10,7 +10,7 @@ import { type Copy, fetchCopies } from './mesh/directory.js';
 import { FetchClock } from './mesh/fetch-clock.js';
 import { Operation, type Query, type TraceEvent } from './mesh/operation.js';
 import { Pool, type Stats } from './mesh/pool.js';
-import { CHECKPOINT_WITNESS_TIMEOUT_MS, QueryBuilder } from './mesh/query.js';
+import { QueryBuilder } from './mesh/query.js';
 import { RotationFollower } from './mesh/rotations.js';
 import { SessionSet } from './mesh/sessions.js';
 import { raceSignal, runWithTimeout } from './mesh/timeout.js';
@@ -253,7 +253,7 @@ export class NuvolaClient {
     if (hasWitnesses()) return;
     // The client's own timeout may be shorter, and would discard the verified block.
     const query = { ...this.#queries.buildCheckpointQuery(this.#anchor, hasWitnesses, onTrace), timeoutMs: Infinity };
-    await runWithTimeout(CHECKPOINT_WITNESS_TIMEOUT_MS, [signal], (querySignal) =>
+    await runWithTimeout(this.#queries.getWitnessTimeoutMs(), [signal], (querySignal) =>
       this.#runOperation(query, querySignal).catch((error: unknown) => {
         if (signal.aborted || !querySignal.aborted) throw error;
       }));

@@ -7,10 +7,12 @@ import { computeBlockHash, createClient, createGateway, type PeerGroup } from '.
 
 const REPLAYER = { count: 1, age_ms: 10_000, final: 5, pending: 5, unconfirmed: 0, is_forked: true };
 const DISTANT_DELAY_MS = 200;
+/** TCP, TLS and the request, at a round trip of 600 ms. */
+const NEW_CONNECTION_DELAY_MS = 1800;
 
 /** Returns the hash of block 9 for a returning client, after the two distant peers of a near replayer have become `others`. */
-async function fetchBesideReplayer(others: PeerGroup, timeoutMs = 30_000): Promise<string> {
-  let other = createGateway({ ...REPLAYER, delay_ms: DISTANT_DELAY_MS });
+async function fetchBesideReplayer(others: PeerGroup, timeoutMs = 30_000, initialDelayMs = DISTANT_DELAY_MS): Promise<string> {
+  let other = createGateway({ ...REPLAYER, delay_ms: initialDelayMs });
   const serveRequest: RequestListener = (request, response) => other(request, response);
   const client = await createClient([createGateway(REPLAYER), serveRequest, serveRequest], { timeoutMs });
   await client.fetchPiece('header', 9);
@@ -23,6 +25,11 @@ async function fetchBesideReplayer(others: PeerGroup, timeoutMs = 30_000): Promi
 
 test('a lone replayer cannot revive a replaced block', async () => {
   assert.equal(await fetchBesideReplayer({ ...REPLAYER, age_ms: 0, is_forked: false, delay_ms: DISTANT_DELAY_MS }), computeBlockHash(9));
+});
+
+test('distant entry nodes show a replacement on new connections', async () => {
+  const others = { ...REPLAYER, age_ms: 0, is_forked: false, delay_ms: NEW_CONNECTION_DELAY_MS };
+  assert.equal(await fetchBesideReplayer(others, undefined, NEW_CONNECTION_DELAY_MS), computeBlockHash(9));
 });
 
 test('the last entry node serves a pending block by number, also with a timeout below the wait for witnesses', async () => {

@@ -17,8 +17,11 @@ const HEAD_TIMEOUT_MS = 24_000;
 
 /** How long before a fetch a peer may have been asked for its checkpoint, to count as a witness. Gossip takes about as long. */
 const MAX_WITNESS_AGE_MS = 1000;
-/** After this long without enough witnesses, the holder's word suffices, because it may be the only peer left. */
-export const CHECKPOINT_WITNESS_TIMEOUT_MS = 1200;
+/** The bounds of the wait for checkpoint witnesses. */
+const MIN_WITNESS_TIMEOUT_MS = 1200;
+const MAX_WITNESS_TIMEOUT_MS = 3000;
+/** Covers the round trips of TCP, TLS, a probe and a request, and a spare one. */
+const WITNESS_ROUND_TRIP_COUNT = 5;
 
 type Observer = Query<unknown>['onTrace'];
 
@@ -63,6 +66,15 @@ export class QueryBuilder {
     const witnesses = [...this.#recentWitnesses, ...[...this.rotations.probedCheckpoints].map(([url, { time }]) => ({ url, time }))];
     const urls = new Set(witnesses.filter(({ time }) => time >= startTime - MAX_WITNESS_AGE_MS).map(({ url }) => url));
     return urls.size >= this.minWitnessCount || 2 * urls.size > entryCount;
+  }
+
+  /**
+   * Returns the time without enough witnesses after which the holder's word suffices, because it may be the only peer left.
+   * `fetch` does not report handshakes, so the distance of a peer is that of its earlier probes.
+   */
+  getWitnessTimeoutMs(): number {
+    const answerTimesMs = this.pool.rankPeers().map(({ roundTripMs = 0 }) => WITNESS_ROUND_TRIP_COUNT * roundTripMs);
+    return Math.min(Math.max(MIN_WITNESS_TIMEOUT_MS, ...answerTimesMs), MAX_WITNESS_TIMEOUT_MS);
   }
 
   buildCheckpointQuery<T>(anchor: Anchor, decide: (observations: Observations) => T | undefined, onTrace: Observer, evidence?: Evidence): Query<T> {
