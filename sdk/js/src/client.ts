@@ -7,7 +7,7 @@ import { HeadFollower, type SubscriptionOptions } from './heads.js';
 import { type BlockReference, type Key, type Kind, parseKind, parseReference } from './key.js';
 import type { Transport } from './mesh/connection.js';
 import { type Copy, fetchCopies } from './mesh/directory.js';
-import { FetchClock } from './mesh/fetch-clock.js';
+import { FetchClock, type Stall } from './mesh/fetch-clock.js';
 import { Operation, type Query, type TraceEvent } from './mesh/operation.js';
 import { Pool, type Stats } from './mesh/pool.js';
 import { QueryBuilder } from './mesh/query.js';
@@ -192,11 +192,12 @@ export class NuvolaClient {
     return this.#fetchNewest(kind, Math.max(countEligibleBlocks(checkpoint, this.#confirmations) - 1, 0), options);
   }
 
-  /** Returns the piece of the highest available block up to `lastNumber`. */
+  /** Returns the piece of the highest available block up to `lastNumber`. The lookups of all blocks share one timeout. */
   async #fetchNewest(kind: Kind, lastNumber: number, options: FetchOptions): Promise<Piece> {
+    const stall: Stall = { durationMs: 0 };
     for (let block = lastNumber; ; block--) {
       try {
-        return await this.#fetchNumber(kind, block, options);
+        return await this.#fetchNumber(kind, block, options, stall);
       } catch (error) {
         if (!(error instanceof NotYetAvailableError) || block === 0) throw error;
       }
@@ -204,12 +205,13 @@ export class NuvolaClient {
   }
 
   /** No node proves an unconfirmed block by number, so its hash comes from the checkpoint. */
-  async #fetchNumber(kind: Kind, block: number, options: FetchOptions): Promise<Piece> {
-    const piece = await this.#fetchKey(this.#anchor, { kind, block }, options).catch((error: unknown) => {
+  async #fetchNumber(kind: Kind, block: number, options: FetchOptions, stall?: Stall): Promise<Piece> {
+    // A denial by number takes no lookup, so it does not add to `stall`.
+    const piece = await this.#fetchKey(this.#anchor, { kind, block }, options, stall && { ...stall }).catch((error: unknown) => {
       const checkpoint = this.#checkpoints.getView()?.checkpoint;
       const hash = checkpoint && block < countEligibleBlocks(checkpoint, this.#confirmations) && checkpoint.unconfirmed[block - checkpoint.committedCount];
       if (!hash || !(error instanceof NotYetAvailableError)) throw error;
-      return this.#fetchKey(this.#anchor, { kind, block: hash }, options);
+      return this.#fetchKey(this.#anchor, { kind, block: hash }, options, stall);
     }).catch((error: unknown) => {
       throw error instanceof NotFoundError ? new NotYetAvailableError(`${kind} ${block}: not yet available: the block was replaced during the fetch`) : error;
     });
@@ -226,15 +228,21 @@ export class NuvolaClient {
     return this.#fetchKey(this.#anchor, key, options);
   }
 
-  async #fetchKey(anchor: Anchor, key: Key, options: FetchOptions): Promise<Piece> {
+  async #fetchKey(anchor: Anchor, key: Key, options: FetchOptions, stall?: Stall): Promise<Piece> {
     await loadDecoder(key.kind); // No node is asked for a payload that cannot be decompressed here.
     const [pieceQuery, witnessQuery] = this.#queries.buildPieceQueries(anchor, key, options.onTrace);
     return requireKnownFork(await this.#runTask(options.signal, async (signal) => {
       const runQueries = async (): Promise<Piece> => {
-        for (const clock = new FetchClock(); ; ) {
-          const piece = await new Operation(this.#pool, pieceQuery, signal, clock).run();
-          if (piece) return piece;
-          await new Operation(this.#pool, witnessQuery, signal, clock).run();
+        const clock = new FetchClock();
+        clock.progressTime -= stall?.durationMs ?? 0;
+        try {
+          for (;;) {
+            const piece = await new Operation(this.#pool, pieceQuery, signal, clock).run();
+            if (piece) return piece;
+            await new Operation(this.#pool, witnessQuery, signal, clock).run();
+          }
+        } finally {
+          if (stall) stall.durationMs = performance.now() - clock.progressTime;
         }
       };
       for (;;) {

@@ -3,6 +3,7 @@ import { describe, test } from 'node:test';
 
 import type { TraceEvent } from '../src/index.js';
 import { BLOCK, createClient, serveVector } from './fixtures.js';
+import { createClient as createLedgerClient, createGateway } from './gateways.js';
 
 await describe('the timeout of a fetch', { concurrency: true }, () => {
   test('does not restart when an earlier fetch finishes', async () => {
@@ -15,6 +16,15 @@ await describe('the timeout of a fetch', { concurrency: true }, () => {
     await Promise.all([client.fetchPiece('header', BLOCK.hash), assert.rejects(client.fetchPiece('block', BLOCK.number), { name: 'UnavailableError' })]);
     const elapsedMs = performance.now() - startTime;
     assert.ok(elapsedMs < 14_000, `the stalled fetch ended after ${elapsedMs} ms, expected about 10,000`);
+  });
+
+  test('does not restart for each unconfirmed block that a fetch of the latest block skips', async () => {
+    const group = { count: 1, age_ms: 0, final: 5, pending: 5, unconfirmed: 5, missing: 1 };
+    const [answerAtOnce, answerAfterLookup] = [createGateway(group), createGateway({ ...group, delay_ms: 1500 })];
+    const client = await createLedgerClient([(request, response) => (request.url?.startsWith('/v1/header/0x') ? answerAfterLookup : answerAtOnce)(request, response)], { timeoutMs: 4000, confirmations: 0 });
+    const paths = new Set<string>();
+    await assert.rejects(client.fetchPiece('header', 'latest', { onTrace: ({ path }) => paths.add(path) }), { name: 'UnavailableError' });
+    assert.ok(!paths.has('/v1/header/9'), 'the fetch outlasted 5 lookups of 1,500 ms, expected its end after 4,000 ms');
   });
 
   test('leaves a slow first request running', async () => {

@@ -1,3 +1,8 @@
+/** The time without progress that the fetch of one block passes on to the next, in a search for the latest block. */
+export interface Stall {
+  durationMs: number;
+}
+
 /** The progress that all queries of one fetch share, so that none of them restarts the timeout. Times are values of `performance.now()`. */
 export class FetchClock {
   readonly startTime = performance.now();
