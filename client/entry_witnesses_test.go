@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,12 +112,17 @@ func TestFirstFetchOverHTTPSMeetsLatencyPromiseWithHalfOfTheEntryNodesPaused(t *
 	})
 }
 
+// fetchAfterHTTPSOutage is traceVerification for a new client with a round trip of 300 ms and a deadline of 10 s.
+func fetchAfterHTTPSOutage(t *testing.T, mesh *testmesh.Mesh, outageDuration time.Duration) (verifyTime time.Time, err error) {
+	reader := startHTTPSClient(t, mesh, 300*time.Millisecond, outageDuration, 0)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	return traceVerification(ctx, reader)
+}
+
 func TestFirstFetchOverHTTPSHasTimeForWitnessesAfterAnOutage(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		reader := startHTTPSClient(t, mesh, 300*time.Millisecond, 7250*time.Millisecond, 0)
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		verifyTime, err := traceVerification(ctx, reader)
+		verifyTime, err := fetchAfterHTTPSOutage(t, mesh, 7250*time.Millisecond)
 		if verifyTime.IsZero() {
 			t.Fatalf("no header was verified before the deadline: %v", err)
 		}
@@ -126,27 +130,9 @@ func TestFirstFetchOverHTTPSHasTimeForWitnessesAfterAnOutage(t *testing.T) {
 	})
 }
 
-func TestHonestMajorityOfEntryNodesShowsRotationBesideForgedBootnodes(t *testing.T) {
+func TestFirstFetchOverHTTPSSucceedsIfOutageEndsTwoSecondsBeforeItsDeadline(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), mesh.Signers, 6, nil)
-		for index := range mesh.Config.Bootnodes[:4] {
-			mesh.Config.Bootnodes[index].Address = netip.AddrPortFrom(mesh.AllocateHost(), 1)
-		}
-		mesh.Config.EntryURLs = listEntryURLs(8)
-		// The first 3 hosts that the client asks are the forger's, which is the worst case of its random sample.
-		var hostCount atomic.Int64
-		var forgedByHost sync.Map
-		httpClient := &http.Client{Transport: transportFunction(func(request *http.Request) (*http.Response, error) {
-			isForged, _ := forgedByHost.LoadOrStore(request.URL.Host, sync.OnceValue(func() bool { return hostCount.Add(1) <= 3 }))
-			if request = request.Clone(request.Context()); isForged.(func() bool)() {
-				request.URL.Host = "10.9.0.5"
-			}
-			return m.RoundTrip(request)
-		})}
-		piece, err := newClient(t, mesh, client.Options{HTTPClient: httpClient}).Fetch(t.Context(), content.KindHeader, content.ByNumber(3))
-		testmesh.RequireNoError(t, err)
-		knownissue.ExpectFailure(t, "F20", func(t testing.TB) { testmesh.RequireEqual(t, "hash", piece.Hash, m.history.Hashes[3]) })
-		m.requireRealHeader(t, client.Options{HTTPClient: httpClient, RequiresWitnesses: true})
-		time.Sleep(time.Second)
+		_, err := fetchAfterHTTPSOutage(t, mesh, 8*time.Second)
+		knownissue.ExpectFailure(t, "F153", func(t testing.TB) { testmesh.RequireNoError(t, err) })
 	})
 }

@@ -24,6 +24,8 @@ const (
 	minPanelSize = 3
 	// Without a majority over UDP after sampleDelay, sampleSize entry nodes are asked. One honest answer shows a rotation.
 	sampleDelay, sampleSize = 500 * time.Millisecond, 2
+	// An answer on a new connection within promptAnswerTime shows that neither the entry node nor this host is overloaded.
+	promptAnswerTime = 500 * time.Millisecond
 	// spareEntryDelay spares the entry nodes beyond a majority a connection. It covers the three round trips of a new one.
 	spareEntryDelay = 300 * time.Millisecond
 	// minSpareDelay is the least time after which the second panel over UDP is asked.
@@ -67,6 +69,8 @@ type survey struct {
 	tasks       sync.WaitGroup
 	cancel      context.CancelFunc
 	hasMajority atomic.Bool
+	// lacksSeeds is set once the DNS lookups have ended with too few seeds for a majority of a panel.
+	lacksSeeds atomic.Bool
 	// referenceCount is the number of holds, plus 1 until fetch.SurveyTimeout. The survey ends at 0.
 	referenceCount atomic.Int64
 }
@@ -234,7 +238,8 @@ func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact, roundTr
 			askNode(bootnode)
 		}
 	})
-	s.client.finder.ResolveSeeds(ctx, askNode)
+	resolvedCount := s.client.finder.ResolveSeeds(ctx, askNode)
+	s.lacksSeeds.Store(seeds.size < minPanelSize || 2*resolvedCount <= seeds.size)
 }
 
 // sortBySession returns keys with those first that need no key agreement, which is most of the cost of a request.
@@ -286,11 +291,35 @@ func (s *survey) askEntryNodes(ctx context.Context, target *panel, delay time.Du
 	}
 }
 
-// sampleEntryNodes asks too few entry nodes for a majority, because every client of an overloaded mesh does so.
+// sampleEntryNodes asks only sampleSize entry nodes if the mesh may be overloaded, because every client then does so.
+// After a prompt answer, or if the survey lacksSeeds, it extends the sample to a majority, which has a member of any honest
+// majority. The answers confirm nothing: a forged majority would otherwise end the wait for the witnesses over UDP.
 func (s *survey) sampleEntryNodes(ctx context.Context, delay time.Duration) {
-	for _, peer := range routing.SampleSlice(s.client.fallback.entries.RankPeers(), sampleSize) {
+	peers := routing.SampleSlice(s.client.fallback.entries.RankPeers(), maxPanelSize)
+	var isExtended atomic.Bool
+	extendSample := func() {
+		if majoritySize := len(peers)/2 + 1; majoritySize > sampleSize && s.trigger.HasWaitingOutcomes() && !isExtended.Swap(true) {
+			s.askSpareEntryNodes(ctx, peers[sampleSize:majoritySize], delay+spareEntryDelay)
+		}
+	}
+	for _, peer := range peers[:min(len(peers), sampleSize)] {
 		s.scheduleRequest(ctx, &s.tasks, delay, nil, func(holdTimer *time.Timer) {
-			_ = s.askEntryNode(ctx, peer, holdTimer, sampleAnswerTime) // The next survey draws others.
+			if s.lacksSeeds.Load() {
+				extendSample()
+			}
+			if startTime := time.Now(); s.askEntryNode(ctx, peer, holdTimer, sampleAnswerTime) == nil && time.Since(startTime) <= promptAnswerTime {
+				extendSample()
+			}
+		})
+	}
+}
+
+// askSpareEntryNodes shortens the holds by spareEntryDelay, so that they end with those of the first sampleSize entry nodes.
+func (s *survey) askSpareEntryNodes(ctx context.Context, peers []*gatewayclient.Peer, delay time.Duration) {
+	for _, peer := range peers {
+		s.scheduleRequest(ctx, &s.tasks, delay, nil, func(holdTimer *time.Timer) {
+			holdTimer.Reset(minAnswerTime - spareEntryDelay)
+			_ = s.askEntryNode(ctx, peer, holdTimer, sampleAnswerTime-spareEntryDelay) // The next survey draws others.
 		})
 	}
 }

@@ -8,4 +8,4 @@
 
 **Why it is open.** Returning the result at the deadline would let the holder of retired keys win by answering just before it. Without the 1 s, all waiting clients would connect to most entry nodes as an overloaded mesh recovers ([F145](f145-witnesses-overloaded-the-peak.md)), and the other seven round trips would still outlast the 2 s that an outage of 8 s leaves.
 
-**Test.** `TestFirstFetchOverHTTPSHasTimeForWitnessesAfterAnOutage` requires that the header was verified in time, and is expected to fail.
+**Test.** `TestFirstFetchOverHTTPSHasTimeForWitnessesAfterAnOutage` requires that the header was verified in time, and is expected to fail. So is `TestFirstFetchOverHTTPSSucceedsIfOutageEndsTwoSecondsBeforeItsDeadline`, for the outage of 8 s.

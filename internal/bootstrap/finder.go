@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
@@ -57,14 +58,16 @@ func (f *Finder) CountMaxSeedContacts() int { return 2 * maxSeedAddressCount * l
 
 // ResolveSeeds calls onFound concurrently with each seed as soon as its name
 // resolves, so that a slow name server delays no other seed. The further addresses
-// of all seeds come last.
-func (f *Finder) ResolveSeeds(ctx context.Context, onFound func(wire.Contact)) {
+// of all seeds come last. It returns the number of seeds that have an address.
+func (f *Finder) ResolveSeeds(ctx context.Context, onFound func(wire.Contact)) int {
+	var resolvedCount atomic.Int64
 	alternates := make([][]wire.Contact, len(f.Seeds))
 	var lookups sync.WaitGroup
 	for _, index := range rand.Perm(len(f.Seeds)) {
 		lookups.Go(func() {
 			contacts := f.resolveSeed(ctx, f.Seeds[index])
 			if len(contacts) > 0 {
+				resolvedCount.Add(1)
 				onFound(contacts[0])
 				alternates[index] = contacts[1:]
 			}
@@ -74,6 +77,7 @@ func (f *Finder) ResolveSeeds(ctx context.Context, onFound func(wire.Contact)) {
 	for _, contact := range slices.Concat(alternates...) {
 		onFound(contact)
 	}
+	return int(resolvedCount.Load())
 }
 
 // resolveSeed returns up to maxSeedAddressCount contacts for each address family, IPv4 first. It omits

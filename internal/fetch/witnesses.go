@@ -37,6 +37,9 @@ type SurveyTrigger struct {
 	watch *signerWatch
 }
 
+// HasWaitingOutcomes is false for the repeats of a survey without a majority.
+func (t SurveyTrigger) HasWaitingOutcomes() bool { return t.watch != nil }
+
 // HoldOutcomes keeps outcomes waiting for a majority until release is called. Call release once.
 func (t SurveyTrigger) HoldOutcomes() (release func()) {
 	addHolds := func(count int) {
