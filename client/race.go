@@ -202,6 +202,9 @@ func (r *race) startRoute(ctx context.Context, started *route) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	started.startTime, started.initialCount = time.Now(), started.countReceived()
+	// The time on the other route counts toward the timeout, but a late fallback still needs time for an answer.
+	request := r.request
+	request.InitialTimeout = max(request.ProgressTimeout-started.startTime.Sub(r.startTime), retry.OutageTime)
 	abandoned := make(chan struct{})
 	started.cancel = func() {
 		close(abandoned)
@@ -209,7 +212,7 @@ func (r *race) startRoute(ctx context.Context, started *route) {
 	}
 	r.tasks.Go(func() {
 		defer cancel()
-		result, err := started.fetchPiece(ctx, r.request)
+		result, err := started.fetchPiece(ctx, request)
 		select {
 		case <-abandoned:
 		default:

@@ -50,7 +50,8 @@ func (f *Fetcher) runEntryOperation(ctx context.Context, entries *gatewayclient.
 	if request.Key == lookup.CheckpointKey {
 		query.Path, query.NeedsWitnesses, query.MaxHandshakeTimeout = "/v1/checkpoint", true, request.maxHandshakeTimeout
 	}
-	query.Accept, query.ProgressTimeout, query.Budget = o.acceptResponse, request.ProgressTimeout, &f.Budget
+	query.Accept, query.Budget = o.acceptResponse, &f.Budget
+	query.ProgressTimeout, query.InitialTimeout = request.ProgressTimeout, request.InitialTimeout
 	if err := entries.RunQuery(ctx, query); err != nil {
 		return nil, fmt.Errorf("%w: entry nodes: %s: %w", ErrUnavailable, err.Error(), cmp.Or(context.Cause(ctx), context.DeadlineExceeded))
 	}

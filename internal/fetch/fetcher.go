@@ -105,6 +105,8 @@ type Request struct {
 	// ProgressTimeout, if set, ends the fetch with context.DeadlineExceeded after
 	// the first period of that length in which its transfer made no progress.
 	ProgressTimeout time.Duration
+	// InitialTimeout is the gatewayclient.Query.InitialTimeout of FetchFromEntries.
+	InitialTimeout time.Duration
 	// PayloadBytes, if set, counts the payload bytes received, duplicates included.
 	PayloadBytes *atomic.Uint64
 	// AdmitPayload, if set, gets the size that the first holder announces. If it returns false, the fetch ends with ErrNotAdmitted.

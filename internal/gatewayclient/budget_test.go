@@ -169,3 +169,16 @@ func TestQueryOutlastsItsTimeoutOnlyWhileItsQueueMoves(t *testing.T) {
 		}
 	})
 }
+
+func TestInitialTimeoutEndsOnlyAQueryWithoutAnArrivingResponse(t *testing.T) {
+	for bytesPerStep, expectedDuration := range map[int]time.Duration{0: 5 * time.Second, 250: 12 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			pool, query, startTime := NewPool(nil, http.DefaultClient), pieceQuery, time.Now()
+			pool.AddSession("only", scriptedConnection{120, bytesPerStep, "valid"})
+			query.InitialTimeout = 5 * time.Second
+			if err := pool.RunQuery(t.Context(), query); (err == nil) != (bytesPerStep > 0) || time.Since(startTime) != expectedDuration {
+				t.Errorf("%d bytes per step: got the error %v after %v, expected a duration of %v", bytesPerStep, err, time.Since(startTime), expectedDuration)
+			}
+		})
+	}
+}

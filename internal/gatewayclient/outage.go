@@ -29,7 +29,7 @@ func (o *operation) findLastAttemptTime(ctx context.Context, now time.Time) time
 	}
 	deadline, _ := ctx.Deadline()
 	if o.ProgressTimeout > 0 {
-		deadline = timing.GetEarlier(deadline, o.getProgressDeadline())
+		deadline = timing.GetEarlier(deadline, o.getProgressDeadline(o.ProgressTimeout)) // A late fallback earns no further request.
 	}
 	return retry.FindLastAttemptTime(deadline, o.lastAttemptTime, now)
 }

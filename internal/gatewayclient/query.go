@@ -38,6 +38,8 @@ type Query struct {
 	OnStep func()
 	// ProgressTimeout, unless 0, ends the query after this long without progress, its own or that of a query that it waits behind.
 	ProgressTimeout time.Duration
+	// InitialTimeout, unless 0, replaces ProgressTimeout before the first progress, except while a response is arriving.
+	InitialTimeout time.Duration
 	// MaxHandshakeTimeout, unless 0, lets a slow handshake defer ProgressTimeout until at most this long after the start.
 	MaxHandshakeTimeout time.Duration
 	// Budget pays for the requests that follow delay, silence or an error. The default is one for each Pool.
@@ -126,7 +128,7 @@ func (p *Pool) RunQuery(ctx context.Context, query Query) error {
 		}
 		p.mutex.Lock()
 		now := time.Now()
-		if o.reviewAttempts(ctx, now); o.ProgressTimeout == 0 || now.Before(o.getProgressDeadline()) {
+		if o.reviewAttempts(ctx, now); o.ProgressTimeout == 0 || now.Before(o.getProgressDeadline(o.selectTimeout())) {
 			o.startLastAttempt(ctx, now)
 			o.advanceRequests(ctx, now)
 		} else {
@@ -165,7 +167,7 @@ func (o *operation) recordWitness(latency time.Duration) {
 
 func (o *operation) findNextCheckTime(ctx context.Context, now time.Time) time.Time {
 	// Arriving responses change these times, and race each other.
-	times := []time.Time{now.Add(o.pool.downlink.getHedgeDelay()), o.backoffEnd, o.startedAt.Add(stallTimeout), o.getProgressDeadline(), o.findLastAttemptTime(ctx, now)}
+	times := []time.Time{now.Add(o.pool.downlink.getHedgeDelay()), o.backoffEnd, o.startedAt.Add(stallTimeout), o.getProgressDeadline(o.selectTimeout()), o.findLastAttemptTime(ctx, now)}
 	for peer := range o.histories {
 		times = append(times, peer.probeDeadline, peer.connectDeadline, peer.busyUntil)
 	}

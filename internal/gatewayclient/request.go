@@ -103,9 +103,16 @@ func (o *operation) deferQueuedTimeouts(now time.Time) {
 	}
 }
 
-// getProgressDeadline returns when a query with a ProgressTimeout ends.
-func (o *operation) getProgressDeadline() time.Time {
-	deadlines := []time.Time{o.progressedAt.Add(o.ProgressTimeout), o.outageDeadline, o.handshakeDeadline}
+func (o *operation) selectTimeout() time.Duration {
+	if o.InitialTimeout > 0 && o.progressedAt.Equal(o.startedAt) && o.pool.downlink.streamCount == 0 {
+		return min(o.InitialTimeout, o.ProgressTimeout)
+	}
+	return o.ProgressTimeout
+}
+
+// getProgressDeadline returns when the query ends if it may last for timeout without progress.
+func (o *operation) getProgressDeadline(timeout time.Duration) time.Time {
+	deadlines := []time.Time{o.progressedAt.Add(timeout), o.outageDeadline, o.handshakeDeadline}
 	if o.pool.downlink.canWaitBehind(o.startedAt, o.pool.promptStartTime) {
 		deadlines = append(deadlines, o.queueDeadline)
 	}
