@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"errors"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,4 +97,35 @@ func TestLastNodeServesPendingBlockByNumber(t *testing.T) {
 			t.Errorf("the fetch took %v, expected at most 1.5s", elapsed)
 		}
 	})
+}
+
+// Two of three entry nodes may deny a block only while it can be under 2 minutes old, and only as not yet available.
+func TestMajorityOfEntryNodesDeniesABlockOnlyUnderAFreshCheckpoint(t *testing.T) {
+	for _, age := range []time.Duration{0, time.Minute} {
+		testmesh.RunSubtest(t, age.String(), func(t *testing.T, mesh *testmesh.Mesh) {
+			m := startSplitNodes(mesh, nil)
+			// The 4 nodes behind the first two entry nodes lag, and the last node has the newer checkpoint.
+			laggingGateway, _ := publishPendingChain(t, mesh, m.Nodes[:4], 100, 100, 101)
+			time.Sleep(age)
+			currentGateway, expected := publishPendingChain(t, mesh, m.Nodes[4:], 100, 100, 100)
+			mesh.Config.EntryURLs = listEntryURLs(3)
+			httpClient := &http.Client{Transport: transportFunction(func(request *http.Request) (*http.Response, error) {
+				handler, roundTrip, recorder := laggingGateway, testmesh.RoundTrip, httptest.NewRecorder()
+				if request.URL.Host == "10.9.1.2" {
+					handler, roundTrip = currentGateway, 2*farRoundTrip
+				}
+				time.Sleep(roundTrip)
+				handler.ServeHTTP(recorder, request)
+				return recorder.Result(), nil
+			})}
+			reader, err := client.New(mesh.Config, client.Options{WrapSocket: mesh.NewSocketWrapper(m.blockedHost), HTTPClient: httpClient})
+			testmesh.RequireNoError(t, err)
+			t.Cleanup(func() { _ = reader.Close() })
+			_, err = reader.Fetch(t.Context(), content.KindHeader, content.ByHash(expected))
+			if age > 0 || !errors.Is(err, client.ErrNotYetAvailable) {
+				testmesh.RequireNoError(t, err)
+			}
+			time.Sleep(5 * time.Second)
+		})
+	}
 }

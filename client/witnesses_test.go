@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -141,5 +142,48 @@ func TestReplyUnderARetiredCheckpointConfirmsNoSigners(t *testing.T) {
 		reader := newClient(t, mesh, client.Options{})
 		testmesh.RequireError(t, fetchHeader(t, reader, 3), client.ErrUnavailable)
 		testmesh.RequireEqual(t, "rotation count", len(reader.GetPolicy().Rotations), 1)
+	})
+}
+
+func TestHonestBootnodesShowRotationBesideForgedMajorityOfSeeds(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes := mesh.StartNodes(5, nil) // The first wave of 4 then includes a forger.
+		forgers, honest := nodes[:2], nodes[2:]
+		isForger := func(address netip.AddrPort) bool {
+			return slices.ContainsFunc(forgers, func(forger *testmesh.Node) bool { return forger.Address == address })
+		}
+		isNode := func(address netip.AddrPort) bool {
+			return slices.ContainsFunc(nodes, func(node *testmesh.Node) bool { return node.Address == address })
+		}
+		mesh.SetFilter(func(datagram testmesh.Datagram) bool {
+			return !isNode(datagram.From) || !isNode(datagram.To) || isForger(datagram.From) == isForger(datagram.To)
+		})
+		history, forgery := testmesh.NewLedger(t, mesh.Signers.Rotate(2), 4, 4, 100), testmesh.NewLedger(t, mesh.Signers, 6, 6, 200)
+		for _, forger := range forgers {
+			forger.StoreRecords(forgery.State, forgery.Records...)
+		}
+		for _, holder := range honest {
+			holder.StoreRecords(history.State, history.Records...)
+			mesh.SetLink(holder.Address.Addr(), netsim.Config{RTT: 2 * farRoundTrip})
+		}
+		for forgedCount := 1; forgedCount <= 2; forgedCount++ {
+			mesh.Config.Seeds = nil
+			for _, bootnode := range mesh.Config.Bootnodes[2-forgedCount:][:3] {
+				mesh.Config.Seeds = append(mesh.Config.Seeds, bootnode.ConvertToSeed())
+			}
+			deceivedCount := 0
+			for range newClientCount {
+				piece, err := newClient(t, mesh, client.Options{}).Fetch(t.Context(), content.KindHeader, content.ByNumber(3))
+				if testmesh.RequireNoError(t, err); piece.Hash != history.Hashes[3] {
+					deceivedCount++
+				}
+			}
+			requireNoDeception := func(t testing.TB) { testmesh.RequireEqual(t, "count of deceived clients", deceivedCount, 0) }
+			if forgedCount == 1 {
+				requireNoDeception(t)
+			} else {
+				knownissue.ExpectFailure(t, "F250", requireNoDeception)
+			}
+		}
 	})
 }

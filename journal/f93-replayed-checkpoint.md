@@ -18,4 +18,4 @@ The SDK cannot observe a handshake. It waits 5 times the longest round trip that
 
 **Cost.** For non-final blocks by number only. Over UDP, the wait for the third reply, and usually no request. Over HTTPS, a round trip and about 3 requests. Without enough live peers, 1.2 s, or up to 3 s with a peer over 240 ms away.
 
-**Tests.** `TestLoneReplayerCannotReviveReplacedBlock`, `TestLastNodeServesPendingBlockByNumber` and sdk/js/test/replay.test.ts pass. `TestReplayOfAFreshCheckpointHidesNothing`, in which every node replays, is expected to fail.
+**Tests.** `TestLoneReplayerCannotReviveReplacedBlock`, `TestLastNodeServesPendingBlockByNumber` and sdk/js/test/replay.test.ts pass. `TestReplayOfAFreshCheckpointHidesNothing`, in which every node replays, is expected to fail. Two of 3 entry nodes also suffice for "not found". `TestMajorityOfEntryNodesDeniesABlockOnlyUnderAFreshCheckpoint` shows that this is a "not yet available" for a young block, which P4 allows.
