@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/source"
 )
 
 const (
@@ -55,7 +56,7 @@ func (b *bridge) feedLive(ctx context.Context) error {
 }
 
 func (b *bridge) feedBackfill(ctx context.Context) error {
-	return b.runFeeder(ctx, priorityBackfill, backfillMemoryBudget, func(f *feeder) error {
+	return b.runFeeder(source.MarkBackfill(ctx), priorityBackfill, backfillMemoryBudget, func(f *feeder) error {
 		liveStart := b.tracker.getLiveStart()
 		for first := b.tracker.getCursor(); first < min(liveStart, b.tracker.getCursor()+maxCursorLag) && first <= b.Last; {
 			nodes, err := b.waitForNodes(ctx)

@@ -24,6 +24,18 @@ var ErrCorrupt = errors.New("the source is corrupt")
 // ErrPruned marks a block that is older than the oldest one that the source keeps.
 var ErrPruned = errors.New("the source lacks old blocks")
 
+type backfillKey struct{}
+
+// MarkBackfill returns a context whose reads yield to others at a source of limited capacity.
+func MarkBackfill(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backfillKey{}, true)
+}
+
+// IsBackfill reports whether ctx derives from a result of MarkBackfill.
+func IsBackfill(ctx context.Context) bool {
+	return ctx.Value(backfillKey{}) != nil
+}
+
 // Extent is the range of blocks that a source has at one moment.
 type Extent struct {
 	// BlockCount is the head's number plus 1.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-mesh/nuvola/internal/source"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
@@ -50,12 +49,9 @@ func newCall(result any, method string, arguments ...any) *call {
 
 // caller sends calls in batches, with retries, within the server's limits.
 type caller struct {
-	endpoint      *endpoint
-	client        *rpc.Client
-	requestTokens *semaphore.Weighted
-	// rateLimitToken is held by one rate-limited goroutine until its calls are
-	// complete. The others queue for it, so none of them starves.
-	rateLimitToken *semaphore.Weighted
+	endpoint  *endpoint
+	client    *rpc.Client
+	scheduler *scheduler
 	// attemptCount is constant once Open has returned.
 	attemptCount int
 	// batchSize shrinks when the server refuses a batch as too large.
@@ -68,11 +64,10 @@ func newCaller(ctx context.Context, target *endpoint) (*caller, error) {
 		return nil, err
 	}
 	c := &caller{
-		endpoint:       target,
-		client:         client,
-		requestTokens:  semaphore.NewWeighted(maxConcurrentRequests),
-		attemptCount:   openAttemptCount,
-		rateLimitToken: semaphore.NewWeighted(1),
+		endpoint:     target,
+		client:       client,
+		scheduler:    newScheduler(),
+		attemptCount: openAttemptCount,
 	}
 	c.batchSize.Store(maxBatchSize)
 	return c, nil
@@ -88,10 +83,11 @@ func (c *caller) executeCalls(ctx context.Context, calls ...*call) error {
 	if len(calls) == 0 {
 		return nil
 	}
-	if err := c.requestTokens.Acquire(ctx, 1); err != nil {
+	finishRequest, err := c.scheduler.startRequest(ctx)
+	if err != nil {
 		return err
 	}
-	defer c.requestTokens.Release(1)
+	defer finishRequest()
 	if err := c.collectReplies(ctx, calls); err != nil {
 		return cmp.Or(ctx.Err(), err)
 	}
@@ -110,6 +106,7 @@ func (c *caller) executeCalls(ctx context.Context, calls ...*call) error {
 func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
 	failureCount, batchSize, isRateLimited := 0, maxBatchSize, false
 	for len(pending) > 0 {
+		c.scheduler.delayBackfill(ctx)
 		batch := pending[:min(len(pending), batchSize, int(c.batchSize.Load()))]
 		failed, err := c.sendBatch(ctx, batch, selectTimeout(batch, failureCount))
 		pending = slices.Concat(failed, pending[len(batch):])
@@ -136,10 +133,11 @@ func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
 			// A batch above the server's burst size would never be admitted.
 			batchSize = max(len(batch)/2, 1)
 			if !isRateLimited {
-				if err := c.rateLimitToken.Acquire(ctx, 1); err != nil {
+				finishRetries, err := c.scheduler.startRetries(ctx)
+				if err != nil {
 					return err
 				}
-				defer c.rateLimitToken.Release(1)
+				defer finishRetries()
 				isRateLimited = true
 			}
 		}

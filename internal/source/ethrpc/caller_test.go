@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
+	"github.com/nuvola-mesh/nuvola/internal/source"
 )
 
 // echoServer is an in-memory transport whose only method returns its argument.
@@ -138,7 +138,7 @@ func TestRateLimitedBackfillYieldsToOtherCalls(t *testing.T) {
 		sendRequest := func(ctx context.Context) error {
 			return sender.executeCalls(ctx, newCall(new(int), "echo", 1), newCall(new(int), "echo", 2))
 		}
-		backfillContext, cancel := context.WithCancel(t.Context())
+		backfillContext, cancel := context.WithCancel(source.MarkBackfill(t.Context()))
 		var workers sync.WaitGroup
 		defer workers.Wait()
 		defer cancel()
@@ -162,11 +162,9 @@ func TestRateLimitedBackfillYieldsToOtherCalls(t *testing.T) {
 			}
 			maxDuration = max(maxDuration, time.Since(start))
 		}
-		knownissue.ExpectFailure(t, "F221", func(t testing.TB) {
-			if maxDuration > 2*time.Second {
-				t.Errorf("the requests for a new block took %v, expected at most 2 s", maxDuration)
-			}
-		})
+		if maxDuration > 2*time.Second {
+			t.Errorf("the requests for a new block took %v, expected at most 2 s", maxDuration)
+		}
 	})
 }
 
