@@ -25,6 +25,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // runInBubble first empties the pool of zstd encoders, whose channels belong to
@@ -168,6 +169,15 @@ func (f *fixture) FetchTile(ctx context.Context, index uint64) ([]commitment.Has
 	}
 	_, hashes, err := f.source.ReadHashes(ctx, index*commitment.TileSize, commitment.TileSize)
 	return hashes, err
+}
+
+func (f *fixture) FetchBlock(ctx context.Context, hash ledger.Hash) (ledger.Block, error) {
+	state, _ := f.FetchState(ctx, nil)
+	number, isRecent := state.FindNumber(hash)
+	if !isRecent || f.listHolderRanks(content.BlockID(hash)) == nil {
+		return ledger.Block{}, transport.ErrTimeout
+	}
+	return f.source.ReadBlock(ctx, number)
 }
 
 func (*fixture) ProbeShards(context.Context, []wire.Contact) []statesync.ShardReport { return nil }

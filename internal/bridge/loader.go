@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/chain"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/source"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/units"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -21,6 +22,8 @@ const (
 	// pruned. If a quarter of an endpoint's servers lack it, all fail for 1 block in 10^9.
 	maxReadFailures = 15
 	readRetryDelay  = time.Second
+	// The mesh is asked for a missing block after one in meshReadPeriod of these failures, including the first and the last.
+	meshReadPeriod = maxReadFailures / 2
 )
 
 // errSuperseded means that a claim is revoked, or that a reorganization may have replaced its block.
@@ -169,6 +172,7 @@ func (b *bridge) loadRecord(ctx context.Context, described descriptor) (*record.
 }
 
 // readBlock retries a final block for as long as the whole source is unavailable, syncing or behind it.
+// It takes a block that the source has pruned from the mesh, because the cursor can be behind saved blocks.
 func (b *bridge) readBlock(ctx context.Context, number uint64, expected ledger.Hash, isFinal bool) (ledger.Block, error) {
 	for failureCount := 0; ; {
 		block, err := b.Source.ReadBlock(ctx, number)
@@ -180,6 +184,12 @@ func (b *bridge) readBlock(ctx context.Context, number uint64, expected ledger.H
 		}
 		if extent, extentError := b.Source.GetExtent(ctx); extentError == nil && !extent.IsSyncing && number < extent.FinalCount {
 			failureCount++
+			isMissing := errors.Is(err, source.ErrPruned) || errors.Is(err, source.ErrRefused)
+			if isMissing && failureCount%meshReadPeriod == 1 {
+				if block, meshErr := b.mesh.FetchBlock(ctx, expected); meshErr == nil {
+					return block, nil
+				}
+			}
 		}
 		if !isFinal || failureCount == maxReadFailures || !timing.Sleep(ctx, readRetryDelay) {
 			return ledger.Block{}, fmt.Errorf("read source block %d: %w", number, err)

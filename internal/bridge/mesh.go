@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -34,6 +35,7 @@ type mesh interface {
 	FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error)
 	FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, error)
 	FetchTile(ctx context.Context, index uint64) ([]commitment.Hash, error)
+	FetchBlock(ctx context.Context, hash ledger.Hash) (ledger.Block, error)
 	OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error)
 	ProbeShards(ctx context.Context, peers []wire.Contact) []statesync.ShardReport
 	OfferShards(ctx context.Context, peer wire.Contact, index *commitment.Index, shards []uint8) error
@@ -104,6 +106,14 @@ func (m *remoteMesh) FetchTile(ctx context.Context, index uint64) ([]commitment.
 		return nil, err
 	}
 	return piece.TileHashes, nil
+}
+
+func (m *remoteMesh) FetchBlock(ctx context.Context, hash ledger.Hash) (ledger.Block, error) {
+	piece, err := m.client.Fetch(ctx, content.KindBlock, content.ByHash(hash))
+	if err != nil {
+		return ledger.Block{}, err
+	}
+	return piece.Block, nil
 }
 
 // OfferItems gives concurrent offers to a peer separate connections, and consecutive ones the same.

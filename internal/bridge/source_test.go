@@ -162,3 +162,27 @@ func TestOpenRangeOfPrunedSourceEndsWithAnError(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartedBridgeTakesPrunedBlocksFromTheMesh(t *testing.T) {
+	runCases(t, map[string]error{"saved": nil, "one block is lost": source.ErrPruned}, func(t *testing.T, expected error) {
+		const blockCount = 100
+		f := newFixture(t, 16, synthetic.Config{BlockCount: blockCount})
+		f.config.Last, f.config.DataDirectory = units.NoLastBlock, t.TempDir()
+		killed, waitForResult := f.startBridge(10 * time.Second)
+		// A kill before the first write of the cursor leaves no file.
+		if err := errors.Join(waitForResult(), killed.cursor.removeFile()); err != nil {
+			t.Fatal(err)
+		}
+		f.limitSource(blockCount/2, blockCount)
+		f.config.First, f.config.Last = 0, units.NoLastBlock
+		id := f.getBlockID(7)
+		f.updateNodes(func(index int, node *fakeNode) { node.held[id] = index == 0 && expected == nil })
+		restarted, waitForResult := f.startBridge(time.Minute)
+		if err := waitForResult(); !errors.Is(err, expected) || (restarted.cursor.nextBlock == blockCount) != (expected == nil) {
+			t.Fatalf("got error %v and cursor %d, expected error %v", err, restarted.cursor.nextBlock, expected)
+		}
+		if expected == nil {
+			f.checkCopies(blockCount, 16)
+		}
+	})
+}
