@@ -21,7 +21,8 @@ const (
 	// as one batch at most, because an announced size costs a liar nothing.
 	maxIncomingBytes = 32 << 20
 	maxSenderBytes   = 8 << 20
-	// maxBufferedBytes bounds the received bytes in memory. It ends only transfers that exceed MaxBatchSize.
+	// maxBufferedBytes bounds the received bytes in memory beyond the first MaxBatchSize of each
+	// transfer. Those are never refused, so counting them would let one subnet take all.
 	maxBufferedBytes = 2 * wire.MaxRecordSize
 	// A transfer keeps other senders of its records waiting for claimGracePeriod
 	// plus the time that its bytes take at claimRate. After that a standby sender
@@ -178,7 +179,7 @@ func (a *admission) chargeBufferedBytes(granted *claim, byteCount int) bool {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	usage := a.sumUsage(granted.from, func(other *claim) (int64, bool) { return other.bufferedSize.Load(), true })
+	usage := a.sumUsage(granted.from, func(other *claim) (int64, bool) { return max(other.bufferedSize.Load()-MaxBatchSize, 0), true })
 	return usage.HasShareLeft(maxBufferedBytes, maxBufferedBytes)
 }
 

@@ -2,20 +2,23 @@ package statesync_test
 
 import (
 	"crypto/ed25519"
-	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
 
-// slowReaderHandler delays every write to one peer, as that peer can by reading a large shard slowly.
+// slowReaderHandler delays every write to slowPeers, as they can by reading a large shard slowly.
 type slowReaderHandler struct {
 	transport.Handler
-	slowAddress netip.AddrPort
+	slowPeers []*testmesh.Peer
 }
 
 type slowStream struct{ transport.Stream }
@@ -28,35 +31,52 @@ func (s slowStream) Write(data []byte) (int, error) {
 }
 
 func (h slowReaderHandler) HandleStream(request wire.Request, stream transport.Stream) {
-	if stream.RemoteAddress() == h.slowAddress {
+	if slices.ContainsFunc(h.slowPeers, func(peer *testmesh.Peer) bool { return peer.Address == stream.RemoteAddress() }) {
 		stream = slowStream{stream}
 	}
 	h.Handler.HandleStream(request, stream)
 }
 
+// readShardBesideSlowPeers stores a record on a node, and reads a shard from it, while peers in peerCount subnets read shards slowly.
+func readShardBesideSlowPeers(t *testing.T, mesh *testmesh.Mesh, peerCount int) error {
+	var slowPeers []*testmesh.Peer
+	for range peerCount {
+		slowPeers = append(slowPeers, mesh.StartPeer(testmesh.Script{}))
+	}
+	holder := mesh.StartNodes(2, func(config *node.Config) {
+		config.WrapHandler = func(handler transport.Handler, _ ed25519.PrivateKey) transport.Handler {
+			return slowReaderHandler{handler, slowPeers}
+		}
+	})[0]
+	state := mesh.Signers.BuildState(t, indexedHashes[:oldLedgerSize], nil)
+	holder.StoreRecords(state)
+	testmesh.RequireEqual(t, "acceptance of shards", offerShards(t, mesh, holder, indexedHashes[:oldLedgerSize]), true)
+	time.Sleep(time.Minute)
+	var status wire.ShardStatus
+	holder.Exchange(new(wire.GetShards), &status)
+	request := &wire.GetShards{Size: status.Size, Shards: status.Held[:1]}
+	for _, slowPeer := range slices.Repeat(slowPeers, 8) {
+		_, err := slowPeer.Streams.Open(t.Context(), holder.Contact, request)
+		testmesh.RequireNoError(t, err)
+	}
+	time.Sleep(time.Second)
+	holder.StoreRecords(state, record.FromTile(0, indexedHashes[:commitment.TileSize]))
+	stream, err := mesh.Requester.Streams.Open(t.Context(), holder.Contact, request)
+	testmesh.RequireNoError(t, err)
+	_, err = wire.ReadFrame(stream, wire.MaxStateSize)
+	time.Sleep(time.Minute) // The delayed writes end.
+	return err
+}
+
 func TestOnePeerCannotHoldAllShardUploads(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		slowPeer := mesh.StartPeer(testmesh.Script{})
-		holder := mesh.StartNodes(2, func(config *node.Config) {
-			config.WrapHandler = func(handler transport.Handler, _ ed25519.PrivateKey) transport.Handler {
-				return slowReaderHandler{handler, slowPeer.Address}
-			}
-		})[0]
-		holder.StoreRecords(mesh.Signers.BuildState(t, indexedHashes[:oldLedgerSize], nil))
-		testmesh.RequireEqual(t, "acceptance of shards", offerShards(t, mesh, holder, indexedHashes[:oldLedgerSize]), true)
-		time.Sleep(time.Minute)
-		var status wire.ShardStatus
-		holder.Exchange(new(wire.GetShards), &status)
-		request := &wire.GetShards{Size: status.Size, Shards: status.Held[:1]}
-		for range 8 {
-			_, err := slowPeer.Streams.Open(t.Context(), holder.Contact, request)
-			testmesh.RequireNoError(t, err)
-		}
-		time.Sleep(time.Second)
-		stream, err := mesh.Requester.Streams.Open(t.Context(), holder.Contact, request)
-		testmesh.RequireNoError(t, err)
-		_, err = wire.ReadFrame(stream, wire.MaxStateSize)
-		time.Sleep(time.Minute) // The delayed writes end.
-		testmesh.RequireNoError(t, err)
+		testmesh.RequireNoError(t, readShardBesideSlowPeers(t, mesh, 1))
+	})
+}
+
+func TestFourSubnetsCannotHoldAllShardUploads(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		err := readShardBesideSlowPeers(t, mesh, 4)
+		knownissue.ExpectFailure(t, "F246", func(t testing.TB) { testmesh.RequireNoError(t, err) })
 	})
 }
