@@ -10,7 +10,7 @@
 
 **Cost.** Up to 34 tiles of 8 KiB in record capacity, and an ownership check for each written block whose tile is missing. A tile that no node has is sought 30 times, and each attempt can delay the follower's pass by 5 s.
 
-**Limits (read, not tested).** The list of tiles to fetch is in memory, so a restart between a tile's last block and its fetch drops it. Tiles beyond 34 that are retained at once get no reservation. An owner that holds none of a tile's blocks does not fetch it.
+**Limits.** A restart before the fetch, and tiles beyond 34, are the subject of f240-tile-reservations.md.
 
 **Also seen.** With and without this fix, the simulated full mesh ended with 7 copies of one of its 119 blocks: one new disk held one block fewer than the old one. The test therefore requires a copy of each block, not 8.
 

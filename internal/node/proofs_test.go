@@ -102,6 +102,13 @@ func TestSkippedTilesTravelWithTheState(t *testing.T) {
 func TestFullHolderWithdrawsUnprovableBlockUntilItsTileArrives(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		nodes, f := mesh.StartNodes(2, useMinCap), newProofFixture(t, mesh, 1000, 1000)
+		// A reorganization replaces the last block of two tiles, so the initial state does not determine them.
+		forked := slices.Clone(f.Hashes[:len(f.Blocks)])
+		for _, number := range []int{2*commitment.TileSize - 1, commitment.TileSize - 1} {
+			forked[number][0]++
+			f.unproven = slices.Delete(f.unproven, number, number+1)
+		}
+		f.initial = mesh.Signers.BuildState(t, forked[:10], forked[10:])
 		for _, holder := range nodes {
 			f.fillStore(holder)
 		}

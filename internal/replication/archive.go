@@ -103,7 +103,11 @@ func (a *Archive) putRecords(records []*record.Record) []error {
 	if len(records) == 0 {
 		return nil
 	}
-	if err := a.Keeper.Persist(); err != nil {
+	err := a.Keeper.Persist()
+	if err == nil {
+		err = a.persistPendingTiles(records)
+	}
+	if err != nil {
 		return slices.Repeat([]error{err}, len(records))
 	}
 	batch := make([]store.Record, len(records))

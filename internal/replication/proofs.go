@@ -23,12 +23,16 @@ type proofReview struct {
 	mutex sync.Mutex
 	// tileIndexes are those for which the store keeps room. It is nil before the first review.
 	tileIndexes map[uint64]bool
-	// pendingIndexes are the tileIndexes that were reserved for a block with a proof, until ClearPendingTile.
+	// pendingIndexes are the tiles of TrackOwnedTiles, until ClearPendingTile.
 	pendingIndexes map[uint64]bool
 	// isOwnedAndMissing is nil before TrackOwnedTiles.
 	isOwnedAndMissing func(content.ID) bool
 	// oldestNeededTile is wire.Status.OldestNeededTile.
 	oldestNeededTile atomic.Uint64
+
+	persistMutex sync.Mutex
+	// durableIndexes is the content of pendingTilesBlobName.
+	durableIndexes []uint64
 }
 
 // ReviewProofs restores the invariant of proofReview. Call it whenever a tile fills or arrives.
@@ -37,7 +41,6 @@ func (a *Archive) ReviewProofs() (unproven map[uint64][]store.Entry, missingInde
 	a.review.mutex.Lock()
 	defer a.review.mutex.Unlock()
 	state, unproven := a.GetState(), map[uint64][]store.Entry{}
-	previous := a.review.tileIndexes
 	a.review.tileIndexes = map[uint64]bool{}
 	maps.Copy(a.review.tileIndexes, a.review.pendingIndexes)
 	for entry := range a.All() {
@@ -50,15 +53,14 @@ func (a *Archive) ReviewProofs() (unproven map[uint64][]store.Entry, missingInde
 	}
 	// A tile still resolves numbers once its blocks have their proofs, so it keeps its room until it is stored or released.
 	for _, tile := range a.Keeper.ListRetainedTiles() {
-		if (previous == nil || previous[tile.Index]) && !a.Has(tile.ID) && len(a.review.tileIndexes) < commitment.MaxUnprovenTileCount {
+		if !a.Has(tile.ID) && a.HasAnyBlock(tile.Hashes) {
 			a.review.tileIndexes[tile.Index] = true
 		}
 	}
 	a.Keeper.ReserveTiles(len(a.review.tileIndexes))
+	a.Keeper.PrioritizeTiles(slices.Collect(maps.Keys(a.review.tileIndexes)))
 	unprovable := map[content.ID]bool{}
-	indexes := slices.Sorted(maps.Keys(unproven))
-	a.Keeper.PrioritizeTiles(indexes)
-	for _, index := range indexes {
+	for _, index := range slices.Sorted(maps.Keys(unproven)) {
 		if hashes, isRecent := state.GetTile(index); isRecent {
 			a.Keeper.RetainTile(index, hashes)
 		} else if _, isRetained := a.Keeper.GetRetainedTile(index); !isRetained && index*commitment.TileSize < state.FirstRecentNumber() {
@@ -77,26 +79,9 @@ func (a *Archive) ReviewProofs() (unproven map[uint64][]store.Entry, missingInde
 	return unproven, missingIndexes
 }
 
-// TrackOwnedTiles makes the store keep room for each tile that satisfies isOwnedAndMissing when one of
-// its blocks arrives with a proof. In a full mesh that tile may exist only as a retained one, which repair does not copy.
-func (a *Archive) TrackOwnedTiles(isOwnedAndMissing func(content.ID) bool) {
-	a.review.mutex.Lock()
-	defer a.review.mutex.Unlock()
-	a.review.isOwnedAndMissing, a.review.pendingIndexes = isOwnedAndMissing, map[uint64]bool{}
-}
-
-// ListPendingTiles returns the indexes of the tiles of TrackOwnedTiles that the node has yet to obtain.
-func (a *Archive) ListPendingTiles() []uint64 {
-	a.review.mutex.Lock()
-	defer a.review.mutex.Unlock()
-	return slices.Collect(maps.Keys(a.review.pendingIndexes))
-}
-
-// ClearPendingTile removes index from ListPendingTiles. The next ReviewProofs frees its room, unless the tile is retained.
-func (a *Archive) ClearPendingTile(index uint64) {
-	a.review.mutex.Lock()
-	defer a.review.mutex.Unlock()
-	delete(a.review.pendingIndexes, index)
+// HasAnyBlock reports whether the store has a block with one of hashes.
+func (a *Archive) HasAnyBlock(hashes []commitment.Hash) bool {
+	return slices.ContainsFunc(hashes, func(hash commitment.Hash) bool { return a.Has(content.BlockID(hash)) })
 }
 
 // updateTileReservation keeps room for the tile of a written block, or frees the room of a written pending tile.
@@ -115,9 +100,8 @@ func (a *Archive) updateTileReservation(written *record.Record) {
 	case len(written.TileProof) == 0:
 		review.tileIndexes[index] = true
 		delete(review.pendingIndexes, index) // ReviewProofs obtains it.
-	case review.tileIndexes[index] || review.isOwnedAndMissing == nil || previousCount >= commitment.MaxUnprovenTileCount:
-	case review.isOwnedAndMissing(content.TileID(index)):
-		review.tileIndexes[index], review.pendingIndexes[index] = true, true
+	case review.pendingIndexes[index]:
+		review.tileIndexes[index] = true
 	}
 	if len(review.tileIndexes) != previousCount {
 		a.Keeper.ReserveTiles(len(review.tileIndexes))

@@ -27,6 +27,8 @@ type durableState struct {
 	summary stateSummary
 	// finalCounts has the number of final blocks after each layer. It is nil without a stored state.
 	finalCounts []uint64
+	// The layers have the hashes of the blocks in [firstRecentNumber, blockCount).
+	firstRecentNumber, blockCount uint64
 	// tiles is the content of tilesBlobName.
 	tiles []wire.Tile
 }
@@ -59,6 +61,7 @@ func (d *durableState) selectLayer(state *commitment.State) (int, *commitment.De
 // recordLayer notes that the layers up to index result in state.
 func (d *durableState) recordLayer(index int, state *commitment.State) {
 	d.summary, d.finalCounts = summarizeState(state), d.finalCounts[:index]
+	d.firstRecentNumber, d.blockCount = state.FirstRecentNumber(), state.Checkpoint().BlockCount()
 	for range stateLayers[index:] {
 		d.finalCounts = append(d.finalCounts, state.Version().Size)
 	}
@@ -99,7 +102,8 @@ func (k *Keeper) Persist() error {
 	if state.Checkpoint() == nil || k.durable.summary == summarizeState(state) {
 		return nil
 	}
-	if err := k.persistTiles(state); err != nil {
+	tiles, excess := k.selectTiles(state)
+	if err := errors.Join(k.writeTiles(tiles), k.checkStateReplacement(state, excess)); err != nil {
 		return err
 	}
 	index, delta := k.durable.selectLayer(state)
@@ -114,7 +118,8 @@ func (k *Keeper) Persist() error {
 func (k *Keeper) PersistTiles() error {
 	k.persistMutex.Lock()
 	defer k.persistMutex.Unlock()
-	return k.persistTiles(k.GetState())
+	tiles, _ := k.selectTiles(k.GetState())
+	return k.writeTiles(tiles)
 }
 
 // PersistFinality calls Persist whenever blocks become final, until ctx ends. Finality stores

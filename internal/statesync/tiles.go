@@ -63,6 +63,7 @@ func (k *Keeper) RetainTile(index uint64, hashes []commitment.Hash) {
 
 // PrioritizeTiles names the tiles that the node's own blocks need. If the store has no
 // room for all retained tiles, it gets these and then the oldest, and the others stay in memory.
+// Persist does not replace a state that has the only durable hashes of one of these.
 func (k *Keeper) PrioritizeTiles(indexes []uint64) {
 	k.retained.priorityIndexes.Store(&indexes)
 }
@@ -123,7 +124,8 @@ func ListSkippedTiles(state *commitment.State, version wire.Version, getTile Til
 }
 
 // updateTiles prepares the retained tiles for the change from previous to next. It releases those that next
-// contradicts, and retains those of skipped that cover a block of previous's partial tile or a non-final one.
+// contradicts, and retains those that next omits and that cover a block of previous's partial
+// tile or a non-final one. Their hashes come from skipped or from previous.
 func (k *Keeper) updateTiles(previous, next *commitment.State, skipped []wire.Tile) {
 	if countFullTiles(previous) == countFullTiles(next) && len(previous.Rotations()) == len(next.Rotations()) {
 		return
@@ -133,10 +135,24 @@ func (k *Keeper) updateTiles(previous, next *commitment.State, skipped []wire.Ti
 			k.ReleaseTile(tile.Index)
 		}
 	}
-	for _, tile := range skipped {
+	for _, tile := range slices.Concat(skipped, ListSkippedTiles(next, wire.NewVersion(previous.Version()), newSignedTileGetter(previous))) {
 		if tile.Index >= countFullTiles(previous) && next.CheckTile(tile.Index, tile.Hashes) == nil && tile.Index*commitment.TileSize < previous.Checkpoint().BlockCount() {
 			k.RetainTile(tile.Index, tile.Hashes)
 		}
+	}
+}
+
+// newSignedTileGetter returns the tiles of which state has all hashes, final or not.
+func newSignedTileGetter(state *commitment.State) TileGetter {
+	return func(index uint64) (hashes []commitment.Hash, isComplete bool) {
+		for offset := range uint64(commitment.TileSize) {
+			hash, isSigned := state.GetSignedHash(index*commitment.TileSize + offset)
+			if !isSigned {
+				return nil, false
+			}
+			hashes = append(hashes, hash)
+		}
+		return hashes, true
 	}
 }
 
@@ -161,8 +177,9 @@ func (k *Keeper) loadTiles() error {
 	return nil
 }
 
-// persistTiles makes the retained tiles durable whose hashes state omits, as far as they fit. It requires persistMutex.
-func (k *Keeper) persistTiles(state *commitment.State) error {
+// selectTiles returns the retained tiles whose hashes state omits, as far as they fit in
+// the store, and those of PrioritizeTiles that do not fit. It requires persistMutex.
+func (k *Keeper) selectTiles(state *commitment.State) (selected, excess []wire.Tile) {
 	var tiles, others []wire.Tile
 	priorityIndexes := k.retained.priorityIndexes.Load()
 	for _, tile := range k.retained.listTiles() {
@@ -174,9 +191,27 @@ func (k *Keeper) persistTiles(state *commitment.State) error {
 			others = append(others, tile.Tile)
 		}
 	}
-	maxCount := k.store.GetOptionalBlobLimit(int64(len(k.durable.tiles))*maxStoredTileLength) / maxStoredTileLength
-	tiles = append(tiles, others...)
-	tiles = tiles[:min(len(tiles), int(maxCount))]
+	maxCount := int(k.store.GetOptionalBlobLimit(int64(len(k.durable.tiles))*maxStoredTileLength) / maxStoredTileLength)
+	selected = slices.Concat(tiles, others)
+	return selected[:min(len(selected), maxCount)], tiles[min(len(tiles), maxCount):]
+}
+
+// checkStateReplacement returns an error if storing state would delete the only durable hashes of a tile in excess.
+// That applies only to a full store, which takes no record that needs state. A rotation is always stored.
+func (k *Keeper) checkStateReplacement(state *commitment.State, excess []wire.Tile) error {
+	if usage := k.store.GetUsage(); usage.RecordBytes < usage.RecordCapacity || len(state.Rotations()) != k.durable.summary.rotationCount {
+		return nil
+	}
+	for _, tile := range excess {
+		if first := tile.Index * commitment.TileSize; first >= k.durable.firstRecentNumber && first < k.durable.blockCount {
+			return fmt.Errorf("the stored state is kept, because tile %d has no other room: %w", tile.Index, store.ErrFull)
+		}
+	}
+	return nil
+}
+
+// writeTiles replaces the durable tiles. It requires persistMutex.
+func (k *Keeper) writeTiles(tiles []wire.Tile) error {
 	if slices.EqualFunc(tiles, k.durable.tiles, func(a, b wire.Tile) bool { return a.Index == b.Index && slices.Equal(a.Hashes, b.Hashes) }) {
 		return nil
 	}

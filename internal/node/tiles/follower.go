@@ -85,9 +85,22 @@ func NewFollower(parts Node, isDraining bool) *Follower {
 	for _, tile := range f.listOldTiles() {
 		f.unstored[tile.Index] = true // The previous run may have owned it.
 	}
+	f.retainRecentTiles()
 	f.Archive.TrackOwnedTiles(f.requestOwnedTile)
 	f.ObserveState()
 	return f
+}
+
+// retainRecentTiles restores the unstored tiles that the previous run had on disk only within its state.
+func (f *Follower) retainRecentTiles() {
+	state := f.Archive.GetState()
+	for index := state.FirstRecentNumber() / commitment.TileSize; index < state.Version().Size/commitment.TileSize; index++ {
+		hashes, _ := state.GetTile(index)
+		if id := content.TileID(index); !f.Archive.Has(id) && f.isAmongClosest(id) && f.Archive.HasAnyBlock(hashes) {
+			f.Archive.Keeper.RetainTile(index, hashes)
+			f.unstored[index] = true
+		}
+	}
 }
 
 // ObserveState must follow each change of the state, also before Run. It retains the hashes
@@ -134,7 +147,10 @@ func (f *Follower) Run(ctx context.Context) {
 
 // runPass reports whether the node has every tile that its blocks need.
 func (f *Follower) runPass(ctx context.Context) bool {
-	f.obtainPendingTiles(ctx)
+	if !f.isDraining {
+		f.obtainPendingTiles(ctx)
+		f.storeExcessTiles()
+	}
 	f.storeOwnedTiles() // A tile resolves 256 numbers, so it gets free space before the proofs do.
 	unproven, missingIndexes := f.Archive.ReviewProofs()
 	if len(missingIndexes) > 0 {
@@ -180,9 +196,11 @@ func (f *Follower) storeOwnedTiles() {
 }
 
 func (f *Follower) isOwnedAndMissing(id content.ID) bool {
-	if !f.Archive.Covers(id.Position()) || f.Archive.Has(id) {
-		return false
-	}
+	return f.Archive.Covers(id.Position()) && !f.Archive.Has(id) && f.isAmongClosest(id)
+}
+
+// isAmongClosest reports whether the node would own id if its radius covered it.
+func (f *Follower) isAmongClosest(id content.ID) bool {
 	targetCopies := f.Network.ComputeTargetCopies(f.Archive.GetState().Version().Size)
 	others := f.Table.FindHolders(id.Position(), targetCopies, time.Now())
 	return len(others) < targetCopies || f.Archive.GetDistance(id.Position()) < others[targetCopies-1].Position^id.Position()
