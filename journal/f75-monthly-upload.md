@@ -11,4 +11,4 @@ Found by an independent, model-run test of the operator's tools, and by a model-
 - **Cost.** A node with a budget is silent while its disk refuses the write, as a full copy-on-write file system can. A clock that was ahead by one month stops the accrual until that month begins. The file has one more optional field.
 - **Limit.** While the clock is in a wrong later month, the node sends by that month's budget. The bytes of the last such month count after the return.
 - **Tests.** `TestMonthlyUploadIsSavedWithoutFreeSpace`, `TestCountFollowsCorrectedClock`, `TestCountSurvivesClockThatJumpsAheadAndReturns`, `TestMeterKeepsBoundWhileDiskIsReadOnly`.
-- **A first budget on a full disk.** An independent, model-run test found such a node silent, because it has no file to overwrite. That stays: with nothing recorded, any allowance would repeat at each start.
+- **A first budget on a full disk.** An independent, model-run test found such a node silent, because it has no file to overwrite. See f244-first-budget-on-full-disk.md.

@@ -136,3 +136,21 @@ func TestMonthlyUploadIsSavedWithoutFreeSpace(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstMonthlyUploadWithoutFreeSpaceStillServes(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartNodes(2, useMinCap), testmesh.NewLedger(t, mesh.Signers, 1, 1, 100_000)
+		nodes[0].StoreRecords(history.State, history.Records...)
+		nodes[0].Stop()
+		nodes[0].Config.MonthlyUpload = 300e9
+		restartWithoutSpace(t, nodes[0])
+		time.Sleep(10 * time.Second)
+		nodes[1].Stop()
+		wallet, err := client.New(mesh.Config, client.Options{WrapSocket: mesh.NewSocketWrapper(mesh.AllocateHost())})
+		testmesh.RequireNoError(t, err)
+		defer wallet.Close()
+		piece, err := wallet.Fetch(t.Context(), content.KindBlock, content.ByNumber(0))
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "block", piece.Block, history.Blocks[0])
+	})
+}

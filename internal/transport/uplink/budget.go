@@ -90,6 +90,11 @@ type budget struct {
 	isWithdrawn bool
 	// The ration has been spent up to rationTime, and that of referrals up to referralTime.
 	rationTime, referralTime time.Time
+	// isUnrecorded means that no usage has ever been stored. The runBytes that were sent since startTime
+	// then stay within what has accrued since, so that a restart gains nothing.
+	isUnrecorded bool
+	startTime    time.Time
+	runBytes     float64
 }
 
 // advanceMonth returns the bytes that may be sent at now, and the bytes per second by
@@ -114,9 +119,14 @@ func (b *budget) computeAvailable(now time.Time, month monthUsage) (availableByt
 }
 
 func (b *budget) chargeBytes(now time.Time, byteCount int) bool {
-	if availableBytes, _ := b.advanceMonth(now); float64(byteCount) > availableBytes {
+	availableBytes, pace := b.advanceMonth(now)
+	if b.isUnrecorded {
+		availableBytes = min(availableBytes, pace*now.Sub(b.startTime).Seconds()-b.runBytes)
+	}
+	if float64(byteCount) > availableBytes {
 		return false
 	}
+	b.runBytes += float64(byteCount)
 	b.usage.SentBytes += uint64(byteCount)
 	return true
 }
@@ -128,7 +138,7 @@ func (b *budget) updateService(now time.Time) Service {
 	switch {
 	case b.isWithdrawn:
 		return ServiceWithdrawn
-	case share < rationedShare:
+	case share < rationedShare || b.isUnrecorded:
 		return ServiceRationed
 	case share < reducedShare:
 		return ServiceReduced

@@ -183,3 +183,33 @@ func TestMeterKeepsBoundWhileDiskIsReadOnly(t *testing.T) {
 		}
 	})
 }
+
+func TestUnrecordedMeterKeepsBoundAcrossRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, packetSize = 1_000_000_000, 50_000
+		var stored Usage
+		var meter *Meter
+		var sentBytes, runBytes uint64
+		diskError := fs.ErrPermission
+		for range 30 * 24 { // The clock starts on 1 January.
+			meter = NewMeter(limit, stored, func(usage Usage) error {
+				if diskError == nil {
+					stored = usage
+				}
+				return diskError
+			})
+			meter.RenewLease()
+			time.Sleep(time.Hour)
+			for runBytes = 0; meter.chargePackets(packetSize, packetSize, 0); runBytes += packetSize {
+				sentBytes += packetSize
+			}
+		}
+		if sentBytes < limit*3/4 || sentBytes > limit || !meter.AdmitRead(true) {
+			t.Errorf("%d bytes were sent with a limit of %d, and service is %s", sentBytes, limit, meter.GetService())
+		}
+		diskError = nil
+		if meter.RenewLease(); meter.GetService() != ServiceFull || stored.SentBytes < runBytes {
+			t.Errorf("on the repaired disk, service is %s, and %d of %d bytes are stored", meter.GetService(), stored.SentBytes, runBytes)
+		}
+	})
+}

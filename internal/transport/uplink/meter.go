@@ -30,7 +30,8 @@ const (
 )
 
 // Meter holds a node's traffic to a monthly budget. Bytes are stored as used before
-// they are sent, so the bound survives a crash and a disk that refuses writes. A nil
+// they are sent, so the bound survives a crash and a disk that refuses writes. Until its first
+// successful save, a meter without a stored usage allows only what accrues while it runs. A nil
 // *Meter allows everything. It is safe for concurrent use.
 type Meter struct {
 	lease     uint64
@@ -51,7 +52,7 @@ type Meter struct {
 func NewMeter(limit int64, stored Usage, saveUsage func(Usage) error) *Meter {
 	return &Meter{
 		lease: uint64(max(limit/leaseDivisor, minLease)), saveUsage: saveUsage,
-		budget: budget{limit: float64(limit), usage: stored}, stored: stored,
+		budget: budget{limit: float64(limit), usage: stored, startTime: time.Now()}, stored: stored,
 	}
 }
 
@@ -188,7 +189,8 @@ func (m *Meter) storeUsage(margin uint64) bool {
 	if err == nil {
 		m.stored = leased
 	}
-	m.isBlocked = err != nil && !m.isStored(0)
+	m.budget.isUnrecorded = m.stored == Usage{}
+	m.isBlocked = err != nil && !m.isStored(0) && !m.budget.isUnrecorded
 	return err == nil
 }
 
@@ -208,9 +210,9 @@ func (m *Meter) Close() error {
 func (m *Meter) chargePackets(size, segmentSize, headerSize int) bool {
 	m.mutex.Lock()
 	isAllowed := !m.isClosed && !m.isBlocked && m.budget.chargeBytes(time.Now(), size+(size+segmentSize-1)/segmentSize*headerSize)
-	isStored := m.isStored(0)
+	needsSave := !m.isStored(0) && !m.budget.isUnrecorded
 	m.mutex.Unlock()
-	return isAllowed && (isStored || m.storeUsage(0))
+	return isAllowed && (!needsSave || m.storeUsage(0))
 }
 
 // WrapSocket returns a socket whose writes are charged, or fail with ErrBudgetSpent.
