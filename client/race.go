@@ -354,9 +354,10 @@ func (r *race) sweepBootnodes(ctx context.Context, now time.Time) {
 
 // isSweepDue waits for silentSeedDelay if a seed or an entry node may exist. Its silence looks
 // like a pause of the whole mesh, during which every new client would ping every bootnode.
+// So does the lateness of the client's own host.
 func (r *race) isSweepDue(now time.Time) bool {
 	c := r.client
-	if r.datagrams.receivedCount > 0 || now.Sub(r.startTime) < stallDelay || r.request.Purpose == wire.PurposeBulk {
+	if r.datagrams.receivedCount > 0 || now.Sub(r.startTime) < stallDelay+timing.WakeupCount*r.lateness || r.request.Purpose == wire.PurposeBulk {
 		return false
 	}
 	hasEntryNode := c.finder.Entries != nil && (r.https.startTime.IsZero() || !c.finder.Entries.IsUnreachable(r.https.startTime))
