@@ -107,7 +107,8 @@ func (b *bridge) pollNodes(ctx context.Context, listed []crawl.Node) membership 
 		if !current.rule.isMetBy(current.poll) {
 			return current
 		}
-		if b.established, b.size.countLimits = slices.Clone(nodes), current.poll.CountLimits; len(batch) == 0 {
+		b.size.recordQuorum(current.poll)
+		if b.established = slices.Clone(nodes); len(batch) == 0 {
 			return current
 		}
 		keptCount = current.poll.CountReached()

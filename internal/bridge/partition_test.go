@@ -295,3 +295,34 @@ func TestOnlyDrainedNodesLeaveMeshSize(t *testing.T) {
 		}
 	})
 }
+
+func TestHalfOfEachSubnetIsNoQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 60, synthetic.Config{BlockCount: 10, BlockInterval: 10 * time.Second})
+		f.config.Last, f.config.DataDirectory, f.config.Network.SubnetLimits = units.NoLastBlock, t.TempDir(), network.GetDefaultSubnetLimits()
+		f.updateNodes(func(index int, node *fakeNode) {
+			if node.Address = getHostAddress(index, 0); index >= 16 {
+				node.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 19, byte(index / 2 % 2), byte(index)}), 1)
+			}
+		})
+		b, waitForResult := f.startBridge(7 * time.Minute)
+		assertAllSaved(t, b)
+		f.updateNodes(func(index int, node *fakeNode) { node.isUnreachable = index%2 == 1 })
+		f.updateListing()
+		savedCount := b.getStatus().SavedCount
+		f.followSource(6 * time.Minute)
+		assertCutOff(t, b, savedCount)
+		_ = waitForResult()
+
+		f.setFlags(wire.FlagMinority | wire.FlagQuorumLost)
+		b, _ = f.startBridge(time.Hour)
+		f.followSource(time.Minute)
+		if status := b.getStatus(); status.State != StateCutOff {
+			t.Fatalf("got status %+v after a restart, expected a cut-off bridge", status)
+		}
+		f.keepReachable(100)
+		f.updateListing()
+		f.followSource(time.Minute)
+		assertAllSaved(t, b)
+	})
+}

@@ -40,6 +40,8 @@ type meshSize struct {
 	countsKeys bool
 	// countLimits are those of the latest poll with a quorum, or zero.
 	countLimits network.SubnetLimits
+	// keyCount is the number of listed nodes in that poll if some exceeded countLimits, or 0.
+	keyCount int
 	// isDraining has the nodes whose latest answer showed a drain, and that knownCount still includes.
 	isDraining map[wire.Contact]bool
 	// overrideEnd is when the nodes have forgotten a loss that the operator has confirmed.
@@ -84,11 +86,27 @@ func (s *meshSize) subtractDrained(poll population.Poll) {
 	}
 }
 
+// isSurplusMissing reports whether the first crawl after a restart may have the full weight of subnets of which
+// it lists only one side. The nodes must confirm that, because one address can add any number of surplus nodes.
+func (s *meshSize) isSurplusMissing(poll population.Poll) bool {
+	return s.keyCount > 0 && poll.IsQuorumLossReported() && poll.CountKeys()*100 <= s.keyCount*maxMinorityPercent
+}
+
+// recordQuorum keeps what a restart needs to know about a poll with a quorum.
+func (s *meshSize) recordQuorum(poll population.Poll) {
+	if s.countLimits, s.keyCount = poll.CountLimits, 0; poll.HasSurplus() {
+		s.keyCount = poll.CountKeys()
+	}
+}
+
 // observePoll adds a complete poll, and returns the rule that applies until the next.
 func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 	reachedCount, isOverridden := poll.CountReached(), now.Before(s.overrideEnd)
 	if s.knownCount == 0 && poll.IsQuorumLossReported() && placement.HasQuorum(reachedCount, poll.EstimateMeshSize()) {
 		return quorumRule{knownCount: poll.EstimateMeshSize(), isSizeUnknown: true}
+	}
+	if s.peak == nil && s.isSurplusMissing(poll) {
+		return quorumRule{knownCount: s.knownCount, isSizeUnknown: true}
 	}
 	if s.peak == nil && reachedCount > 0 {
 		if s.countsKeys {

@@ -17,6 +17,8 @@ type sizeDocument struct {
 	// AddressWeight and SubnetWeight are meshSize.countLimits.
 	AddressWeight uint32 `json:"address_weight"`
 	SubnetWeight  uint32 `json:"subnet_weight"`
+	// KeyCount is meshSize.keyCount.
+	KeyCount uint32 `json:"key_count"`
 }
 
 // sizeFile stores the known size of the mesh, so that a restart does not end a partition.
@@ -36,11 +38,11 @@ func loadSizeFile(directory string) (*sizeFile, error) {
 
 func (f *sizeFile) getSize() meshSize {
 	limits := network.SubnetLimits{PerAddress: int(f.document.AddressWeight), PerSubnet: int(f.document.SubnetWeight)}
-	return meshSize{knownCount: int(f.document.NodeCount), countsKeys: !f.document.IsWeighted, countLimits: limits}
+	return meshSize{knownCount: int(f.document.NodeCount), countsKeys: !f.document.IsWeighted, countLimits: limits, keyCount: int(f.document.KeyCount)}
 }
 
 func (f *sizeFile) saveSize(size meshSize) error {
-	document := sizeDocument{documentVersion, uint32(size.knownCount), !size.countsKeys, uint32(size.countLimits.PerAddress), uint32(size.countLimits.PerSubnet)}
+	document := sizeDocument{documentVersion, uint32(size.knownCount), !size.countsKeys, uint32(size.countLimits.PerAddress), uint32(size.countLimits.PerSubnet), uint32(size.keyCount)}
 	if size.countsKeys || document == f.document {
 		return nil
 	}

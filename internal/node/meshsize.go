@@ -2,9 +2,11 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/node/repair"
+	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/population"
 	"github.com/nuvola-mesh/nuvola/internal/store"
 	"github.com/nuvola-mesh/nuvola/internal/timing"
@@ -18,6 +20,8 @@ const (
 	meshSizeToleranceDivisor = 32
 	// peakTimeTolerance does the same for the time of the peak.
 	peakTimeTolerance = 6 * time.Hour
+	// maxStoredGroupCount groups of each count keep the file within 4 kB.
+	maxStoredGroupCount = 64
 )
 
 // storedMeshSize keeps a node that restarts inside a partition from taking its side for the whole mesh.
@@ -25,9 +29,44 @@ type storedMeshSize struct {
 	NodeCount uint32
 	PeakCount uint32 `rlp:"optional"`
 	// PeakTime is in Unix seconds.
-	PeakTime                uint64       `rlp:"optional"`
-	CutOffCount             uint32       `rlp:"optional"`
-	KnownLimits, PeakLimits storedLimits `rlp:"optional"`
+	PeakTime                uint64        `rlp:"optional"`
+	CutOffCount             uint32        `rlp:"optional"`
+	KnownLimits, PeakLimits storedLimits  `rlp:"optional"`
+	KnownGroups, PeakGroups []storedGroup `rlp:"optional"`
+	GroupDepth              uint8         `rlp:"optional"`
+}
+
+// storedGroup is a placement.GroupPeak, with its time in Unix seconds.
+type storedGroup struct {
+	Prefix      []byte
+	CountsHosts bool
+	Size        uint32
+	Time        uint64
+}
+
+func encodeGroups(peaks []placement.GroupPeak) (stored []storedGroup) {
+	for _, peak := range peaks {
+		prefix, _ := peak.Prefix.MarshalBinary() // It cannot fail.
+		stored = append(stored, storedGroup{prefix, peak.CountsHosts, uint32(peak.Size), uint64(peak.Time.Unix())})
+	}
+	return stored
+}
+
+// decodeGroups returns the peaks with times between minTime and maxTime.
+func decodeGroups(stored []storedGroup, minTime, maxTime int64) (peaks []placement.GroupPeak) {
+	for _, group := range stored {
+		peak := placement.GroupPeak{Size: int(min(group.Size, population.MaxNodeCount)), Time: time.Unix(min(max(int64(group.Time), minTime), maxTime), 0)}
+		if peak.CountsHosts = group.CountsHosts; peak.Prefix.UnmarshalBinary(group.Prefix) == nil {
+			peaks = append(peaks, peak)
+		}
+	}
+	return peaks
+}
+
+func areGroupsCurrent(known, stored []placement.GroupPeak) bool {
+	return slices.EqualFunc(known, stored, func(a, b placement.GroupPeak) bool {
+		return a.Group == b.Group && a.Size == b.Size && a.Time.Sub(b.Time) <= peakTimeTolerance
+	})
 }
 
 type storedLimits struct {
@@ -57,12 +96,15 @@ func (n *node) loadMeshSize() repair.MeshSize {
 	}
 	if stored.NodeCount > 0 && stored.PeakCount == 0 { // An earlier release stored no peak, and counted every node of a subnet.
 		stored.PeakLimits = storedLimits{population.MaxNodeCount, population.MaxNodeCount}
+		stored.KnownLimits = stored.PeakLimits
 		stored.PeakCount, stored.PeakTime = stored.NodeCount, uint64(now.Unix())
 	}
 	n.storedSize = repair.MeshSize{
 		KnownCount: int(min(stored.NodeCount, population.MaxNodeCount)), PeakCount: int(min(stored.PeakCount, population.MaxNodeCount)),
 		PeakTime: time.Unix(int64(min(stored.PeakTime, uint64(now.Unix()))), 0), CutOffCount: int(min(stored.CutOffCount, population.MaxNodeCount)),
 		KnownLimits: decodeLimits(stored.KnownLimits), PeakLimits: decodeLimits(stored.PeakLimits),
+		KnownGroups: decodeGroups(stored.KnownGroups, now.Unix(), now.Unix()), PeakGroups: decodeGroups(stored.PeakGroups, 0, now.Unix()),
+		GroupDepth: int(stored.GroupDepth),
 	}
 	return n.storedSize
 }
@@ -74,8 +116,11 @@ func (n *node) persistMeshSize() {
 	}
 	timing.RepeatAligned(n.ctx, tickInterval, func() {
 		known, stored := n.repairer.GetMeshSize(), n.storedSize
+		known.KnownGroups = known.KnownGroups[:min(len(known.KnownGroups), maxStoredGroupCount)]
+		known.PeakGroups = known.PeakGroups[:min(len(known.PeakGroups), maxStoredGroupCount)]
 		isCurrent := isClose(known.KnownCount, stored.KnownCount) && isClose(known.PeakCount, stored.PeakCount) &&
-			known.KnownLimits == stored.KnownLimits && known.PeakLimits == stored.PeakLimits &&
+			known.KnownLimits == stored.KnownLimits && known.PeakLimits == stored.PeakLimits && known.GroupDepth == stored.GroupDepth &&
+			areGroupsCurrent(known.KnownGroups, stored.KnownGroups) && areGroupsCurrent(known.PeakGroups, stored.PeakGroups) &&
 			known.CutOffCount == stored.CutOffCount && known.PeakTime.Sub(stored.PeakTime) <= peakTimeTolerance
 		if isCurrent || n.archive.GetUsage().WriteFault != nil {
 			return
@@ -84,6 +129,7 @@ func (n *node) persistMeshSize() {
 		encoded := wire.Encode(&storedMeshSize{
 			uint32(known.KnownCount), uint32(known.PeakCount), uint64(known.PeakTime.Unix()), uint32(known.CutOffCount),
 			encodeLimits(known.KnownLimits), encodeLimits(known.PeakLimits),
+			encodeGroups(known.KnownGroups), encodeGroups(known.PeakGroups), uint8(known.GroupDepth),
 		})
 		if n.archive.WriteMetadata(meshSizeMetadataName, encoded) == nil {
 			n.storedSize = known

@@ -74,6 +74,10 @@ type Panel struct {
 	members     []wire.Contact
 	// surplusCount nodes exceed the weight of their address or subnet.
 	surplusCount int
+	// surplusMembers are surplus nodes of the members' subnets. They show which share of a subnet answers, and have no vote.
+	surplusMembers []wire.Contact
+	// weights divide the number of a subnet's members among those and its surplusMembers. Without an entry, a member weighs 1.
+	weights map[wire.Contact]float64
 }
 
 // SelectPanel draws a panel from nodes, which are in ascending order of position.
@@ -86,15 +90,56 @@ func SelectPanelWithin(nodes []crawl.Node, limits, floor, ceiling network.Subnet
 	counted := panel.excludeSurplus(nodes, limits, floor, ceiling)
 	contacts, nodeCount := excludeCrowds(counted)
 	panel.ListedCount, panel.members, panel.surplusCount = nodeCount, routing.SampleSlice(contacts, panelSize), len(nodes)-len(counted)
+	if panel.HasSurplus() && len(panel.members) < panelSize {
+		panel.addSurplusMembers(nodes, counted, limits)
+	}
 	return panel
 }
+
+// addSurplusMembers fills the panel with nodes that are not among counted. The few members of a large
+// subnet would otherwise give one side of a partition a quorum whenever most of them are drawn from it.
+func (p *Panel) addSurplusMembers(nodes, counted []crawl.Node, limits network.SubnetLimits) {
+	getSubnet := func(contact wire.Contact) netip.Prefix { return wire.GetSubnetPrefix(contact.Address.Addr()) }
+	memberCounts, isCounted := map[netip.Prefix]float64{}, map[wire.Contact]bool{}
+	for _, member := range p.members {
+		memberCounts[getSubnet(member)]++
+	}
+	for _, node := range counted {
+		isCounted[node.Contact] = true
+	}
+	for _, node := range nodes {
+		if !isCounted[node.Contact] && memberCounts[getSubnet(node.Contact)] > 0 {
+			p.surplusMembers = append(p.surplusMembers, node.Contact)
+		}
+	}
+	p.surplusMembers = routing.SampleSlice(p.surplusMembers, panelSize-len(p.members))
+	asked := slices.Concat(p.members, p.surplusMembers)
+	addresses := make([]netip.Addr, len(asked))
+	for index, contact := range asked {
+		addresses[index] = contact.Address.Addr()
+	}
+	limits.PerAddress = p.CountLimits.PerAddress
+	weights, subnetWeights := new(placement.GroupPeaks).WeighNodes(limits, addresses), map[netip.Prefix]float64{}
+	for index, contact := range asked {
+		subnetWeights[getSubnet(contact)] += weights[index]
+	}
+	p.weights = make(map[wire.Contact]float64, len(asked))
+	for index, contact := range asked {
+		p.weights[contact] = weights[index] * memberCounts[getSubnet(contact)] / subnetWeights[getSubnet(contact)]
+	}
+}
+
+func (p Panel) getWeight(contact wire.Contact) float64 { return cmp.Or(p.weights[contact], 1) }
+
+// CountKeys returns ListedCount plus the surplus nodes.
+func (p Panel) CountKeys() int { return p.ListedCount + p.surplusCount }
 
 // HasSurplus reports whether some nodes exceed the weight of their address or subnet.
 func (p Panel) HasSurplus() bool { return p.surplusCount > 0 }
 
 // ConvertKeyCount scales a count that has every key of each address to the weights of ListedCount.
 func (p Panel) ConvertKeyCount(keyCount int) int {
-	return keyCount * p.ListedCount / max(p.ListedCount+p.surplusCount, 1)
+	return keyCount * p.ListedCount / max(p.CountKeys(), 1)
 }
 
 // ExcludeSurplus returns a random subset of nodes in which no address or subnet exceeds its weight.
@@ -132,9 +177,14 @@ func (p Panel) PollAll(ctx context.Context, pinger Pinger) Poll {
 
 // PollUntil is like PollAll, but returns as soon as the answers so far satisfy isSufficient.
 func (p Panel) PollUntil(ctx context.Context, pinger Pinger, isSufficient func(Poll) bool) Poll {
-	poll := Poll{Panel: p}
-	for member, status := range PingNodes(ctx, pinger, p.members) {
-		if poll.answers, poll.answered = append(poll.answers, status), append(poll.answered, member); isSufficient(poll) {
+	poll := Poll{Panel: p, isDraining: map[wire.Contact]bool{}}
+	for contact, status := range PingNodes(ctx, pinger, slices.Concat(p.members, p.surplusMembers)) {
+		poll.isDraining[contact] = status.IsDraining()
+		if poll.weightCorrection += p.getWeight(contact); !slices.Contains(p.surplusMembers, contact) {
+			poll.answers = append(poll.answers, status)
+			poll.weightCorrection--
+		}
+		if isSufficient(poll) {
 			break
 		}
 	}
@@ -144,15 +194,18 @@ func (p Panel) PollUntil(ctx context.Context, pinger Pinger, isSufficient func(P
 // Poll is the answers of a panel at one moment.
 type Poll struct {
 	Panel
+	// answers are those of the members.
 	answers []wire.Status
-	// answered is parallel to answers.
-	answered []wire.Contact
+	// weightCorrection is the weight of all nodes that have answered, minus len(answers).
+	weightCorrection float64
+	// isDraining has an entry for each node that has answered.
+	isDraining map[wire.Contact]bool
 }
 
 // UpdateDraining sets or clears the entry of each member that has answered.
 func (p Poll) UpdateDraining(isDraining map[wire.Contact]bool) {
-	for index, member := range p.answered {
-		if p.answers[index].IsDraining() {
+	for member := range p.isDraining {
+		if p.isDraining[member] {
 			isDraining[member] = true
 		} else {
 			delete(isDraining, member)
@@ -162,17 +215,22 @@ func (p Poll) UpdateDraining(isDraining map[wire.Contact]bool) {
 
 // ListDrained returns the silent members that were draining, and the number of nodes that they stand for.
 func (p Poll) ListDrained(isDraining map[wire.Contact]bool) (drained []wire.Contact, drainedCount int) {
-	drained = slices.DeleteFunc(slices.Clone(p.members), func(member wire.Contact) bool { return !isDraining[member] || slices.Contains(p.answered, member) })
-	return drained, p.extrapolateCount(len(drained))
+	drainedWeight := 0.0
+	for _, member := range slices.Concat(p.members, p.surplusMembers) {
+		if _, hasAnswered := p.isDraining[member]; isDraining[member] && !hasAnswered {
+			drained, drainedWeight = append(drained, member), drainedWeight+p.getWeight(member)
+		}
+	}
+	return drained, p.extrapolateCount(drainedWeight)
 }
 
-func (p Poll) extrapolateCount(answerCount int) int {
-	return p.ListedCount * answerCount / max(len(p.members), 1)
+func (p Poll) extrapolateCount(weight float64) int {
+	return placement.TruncateWeight(float64(p.ListedCount) * weight / float64(max(len(p.members), 1)))
 }
 
 // CountReached estimates the number of nodes that the observer reaches.
 func (p Poll) CountReached() int {
-	return p.extrapolateCount(len(p.answers))
+	return p.extrapolateCount(float64(len(p.answers)) + p.weightCorrection)
 }
 
 // MeasureStorage estimates the number of reached nodes that are not on probation, and their median core radius.
@@ -183,7 +241,7 @@ func (p Poll) MeasureStorage() (storingCount int, coreRadius uint64) {
 			radii = append(radii, status.CoreRadius)
 		}
 	}
-	return p.extrapolateCount(len(radii)), computeMedian(radii)
+	return p.extrapolateCount(float64(len(radii))), computeMedian(radii)
 }
 
 // EstimateMeshSize returns the size of the mesh for an observer without a history. During

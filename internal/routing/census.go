@@ -17,21 +17,22 @@ type Census struct {
 	Limits, LiveLimits network.SubnetLimits
 	// Drained are the neighbors that have gone silent after a drain.
 	Drained []wire.Contact
-
-	// addresses are those of the live storing neighbors, surplus ones included.
-	addresses []netip.Addr
+	// Addresses are those of the live storing neighbors, surplus ones included.
+	Addresses []netip.Addr
+	// Depth is the length of the neighborhood's prefix.
+	Depth int
 }
 
 // TakeCensus returns the census at now.
 func (t *Table) TakeCensus(now time.Time) Census {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	census := Census{NodeCount: t.combineCounts(t.measureDensity(now), t.listVoters(now)), Limits: t.countLimits}
+	census := Census{NodeCount: t.combineCounts(t.measureDensity(now), t.listVoters(now)), Limits: t.countLimits, Depth: t.depth}
 	var liveAddresses []netip.Addr
 	for _, peer := range t.getPrefixPeers(t.self, t.depth) {
 		if peer.IsUsable(now) {
-			if liveAddresses = append(liveAddresses, peer.getHost()); peer.isStoring() {
-				census.addresses = append(census.addresses, peer.getHost())
+			if liveAddresses = append(liveAddresses, peer.getHost()); peer.isStoring() && !peer.isReplaced {
+				census.Addresses = append(census.Addresses, peer.getHost())
 			}
 		} else if peer.Status.IsDraining() {
 			census.Drained = append(census.Drained, peer.Contact)
@@ -45,7 +46,7 @@ func (t *Table) TakeCensus(now time.Time) Census {
 func (c Census) weighNeighbors(limits network.SubnetLimits, others []wire.Contact) (liveWeight, addedWeight int) {
 	subnets := placement.SubnetCounter{Limits: limits}
 	subnets.Limits.IncludePrivate = c.Limits.IncludePrivate
-	for _, address := range c.addresses {
+	for _, address := range c.Addresses {
 		if subnets.Admit(address) {
 			liveWeight++
 		}
@@ -63,4 +64,15 @@ func (c Census) CountWithin(limits network.SubnetLimits, silent []wire.Contact) 
 	currentWeight, _ := c.weighNeighbors(c.Limits, nil)
 	liveWeight, silentWeight := c.weighNeighbors(limits, silent)
 	return max(c.NodeCount*liveWeight/currentWeight, 1), c.NodeCount * silentWeight / currentWeight
+}
+
+// CountShares is like CountWithin, but an address or subnet weighs only as much as the live share of its size in groups.
+func (c Census) CountShares(limits network.SubnetLimits, groups *placement.GroupPeaks) int {
+	currentWeight, _ := c.weighNeighbors(c.Limits, nil)
+	limits.IncludePrivate = c.Limits.IncludePrivate
+	liveWeight := 1.0
+	for _, weight := range groups.WeighNodes(limits, c.Addresses) {
+		liveWeight += weight
+	}
+	return max(c.NodeCount*placement.TruncateWeight(liveWeight)/currentWeight, 1)
 }

@@ -52,7 +52,8 @@ func (t *Table) markSurplus() {
 	for _, peer := range peers {
 		// A node that restarts with an empty disk has a new key, and its old one is usable until a probe fails.
 		newestTime := newestTimes[peer.Address]
-		peer.isSurplus = peer.DownSince.IsZero() && peer.FirstSeen.Before(newestTime) && peer.LastSeen.Before(newestTime)
+		peer.isReplaced = peer.DownSince.IsZero() && peer.FirstSeen.Before(newestTime) && peer.LastSeen.Before(newestTime)
+		peer.isSurplus = peer.isReplaced
 		if !peer.isSurplus && subnets.IsLimited(peer.getHost()) {
 			neighbors, addresses = append(neighbors, peer), append(addresses, peer.getHost())
 		}

@@ -56,6 +56,8 @@ type Peer struct {
 	IsUnconfirmed bool
 	// isSurplus marks a peer beyond the weight of its address or subnet. It can own records, but is neither counted nor sampled.
 	isSurplus bool
+	// isReplaced marks a surplus peer at whose address and port a newer key has answered.
+	isReplaced bool
 	// isOnLargeHost marks a peer beyond largeHostFactor times the subnet limits.
 	isOnLargeHost bool
 	banCount      uint8

@@ -29,8 +29,10 @@ func TestUpgradeBesideLargeSubnetKeepsQuorum(t *testing.T) {
 		mesh.StartNodesInSubnet(16)
 		time.Sleep(time.Minute)
 		restartWithOldMeshSize(t, nodes[0], 24)
-		time.Sleep(placement.PartitionWindow + 5*time.Minute)
-		testmesh.RequireEqual(t, "flags", getQuorumFlags(nodes[0]), 0)
+		for _, delay := range []time.Duration{time.Minute, placement.PartitionWindow + 4*time.Minute} {
+			time.Sleep(delay)
+			testmesh.RequireEqual(t, "flags", getQuorumFlags(nodes[0]), 0)
+		}
 	})
 }
 
@@ -53,8 +55,17 @@ func TestPartitionThroughSubnetsLeavesAtMostOneQuorum(t *testing.T) {
 		time.Sleep(time.Minute)
 		mesh.PartitionNodes(slices.Concat(nodes[:4], first[:6], second[:6]))
 		time.Sleep(6 * time.Minute)
-		hasOneQuorum := isCutOff(nodes[0]) || isCutOff(nodes[4])
-		knownissue.ExpectFailure(t, "F196", func(t testing.TB) { testmesh.RequireEqual(t, "FlagCutOff on one side", hasOneQuorum, true) })
+		for _, asked := range []*testmesh.Node{nodes[0], nodes[4], first[0], first[6]} {
+			testmesh.RequireEqual(t, "FlagCutOff", isCutOff(asked), true)
+		}
+		time.Sleep(placement.PartitionWindow)
+		crashNode(t, nodes[0])
+		nodes[0].Start()
+		time.Sleep(time.Minute)
+		testmesh.RequireEqual(t, "flags after a restart", getQuorumFlags(nodes[0]), wire.FlagMinority|wire.FlagQuorumLost)
+		mesh.PartitionNodes(nil)
+		time.Sleep(5 * time.Minute)
+		requireQuorum(t, mesh, mesh.Nodes)
 	})
 }
 

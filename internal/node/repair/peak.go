@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -20,17 +21,62 @@ type meshPeak struct {
 	limits network.SubnetLimits
 	// drained are the peers that the observed counts already exclude.
 	drained []wire.Contact
+	// groups has the sizes of the addresses and subnets within a neighborhood of groupDepth, without groupDrained.
+	groups       placement.GroupPeaks
+	groupDepth   int
+	groupDrained []wire.Contact
 }
 
-// observeCensus adds the count at now, and returns the peak in the weights of census.
-func (p *meshPeak) observeCensus(census routing.Census, now time.Time) int {
-	drained := slices.DeleteFunc(slices.Clone(census.Drained), func(peer wire.Contact) bool { return slices.Contains(p.drained, peer) })
-	reachedCount, drainedCount := census.CountWithin(cmp.Or(p.limits, census.Limits), drained)
-	if peak := p.ObserveCount(min(reachedCount, census.NodeCount), now) - drainedCount; !placement.HasQuorum(reachedCount, peak) {
-		return (peak*census.NodeCount + reachedCount - 1) / reachedCount
+// meshShare is the part of a mesh that a node reaches.
+type meshShare struct {
+	reachedCount, knownCount int
+}
+
+func (s meshShare) isQuorum() bool { return placement.HasQuorum(s.reachedCount, s.knownCount) }
+
+func (s meshShare) isLessThan(other meshShare) bool {
+	return int64(s.reachedCount)*int64(other.knownCount) < int64(other.reachedCount)*int64(s.knownCount)
+}
+
+func subtractContacts(contacts, excluded []wire.Contact) []wire.Contact {
+	return slices.DeleteFunc(slices.Clone(contacts), func(peer wire.Contact) bool { return slices.Contains(excluded, peer) })
+}
+
+// observeCensus adds the count at now, and returns the reached share of the peak in the weights of census.
+func (p *meshPeak) observeCensus(census routing.Census, now time.Time) meshShare {
+	p.observeGroups(census, now)
+	limits := cmp.Or(p.limits, census.Limits)
+	liveCount, drainedCount := census.CountWithin(limits, subtractContacts(census.Drained, p.drained))
+	share := meshShare{census.CountShares(limits, &p.groups), p.ObserveCount(min(liveCount, census.NodeCount), now) - drainedCount}
+	if !share.isQuorum() {
+		return meshShare{share.reachedCount * census.NodeCount / liveCount, (share.knownCount*census.NodeCount + liveCount - 1) / liveCount}
 	}
+	reachedCount := census.CountShares(census.Limits, &p.groups)
 	p.SubtractCount(drainedCount)
-	p.ScaleCounts(min(census.NodeCount, reachedCount), reachedCount)
+	p.ScaleCounts(min(reachedCount, share.reachedCount), share.reachedCount)
 	p.limits, p.drained = census.Limits, census.Drained
-	return p.ObserveCount(census.NodeCount, now)
+	return meshShare{reachedCount, p.ObserveCount(census.NodeCount, now)}
+}
+
+func (p *meshPeak) observeGroups(census routing.Census, now time.Time) {
+	if census.Depth > p.groupDepth {
+		p.groups = placement.GroupPeaks{} // The nodes that have left the neighborhood are no loss.
+	} else {
+		p.groups.MultiplySizes(1 << (p.groupDepth - census.Depth))
+	}
+	var drained []netip.Addr
+	for _, peer := range subtractContacts(census.Drained, p.groupDrained) {
+		drained = append(drained, peer.Address.Addr())
+	}
+	subnets := placement.SubnetCounter{Limits: census.Limits}
+	limited := slices.DeleteFunc(slices.Clone(census.Addresses), func(address netip.Addr) bool { return !subnets.IsLimited(address) })
+	p.groups.ObserveAddresses(limited, drained, p.Window, now)
+	p.groupDepth, p.groupDrained = census.Depth, census.Drained
+}
+
+func (p *meshPeak) restoreGroups(peaks []placement.GroupPeak, depth int) {
+	p.groupDepth = depth
+	for _, peak := range peaks {
+		p.groups.ObservePeak(peak, p.Window)
+	}
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,8 +51,8 @@ func (f *peakFixture) failProbes(contacts []wire.Contact) {
 func (f *peakFixture) requireQuorum(t *testing.T, expected bool) {
 	t.Helper()
 	census := f.table.TakeCensus(f.now)
-	if peak := f.peak.observeCensus(census, f.now); placement.HasQuorum(census.NodeCount, peak) != expected {
-		t.Fatalf("the count is %d of %d after %d hosts, expected a quorum: %t", census.NodeCount, peak, f.hostCount, expected)
+	if share := f.peak.observeCensus(census, f.now); share.isQuorum() != expected {
+		t.Fatalf("the count is %d of %d after %d hosts, expected a quorum: %t", share.reachedCount, share.knownCount, f.hostCount, expected)
 	}
 }
 
@@ -98,5 +99,60 @@ func TestDrainedPeerLowersPeakOnceAndOnlyWithQuorum(t *testing.T) {
 		f.failProbes(drained)
 		drained = drainHost()
 		f.requireQuorum(t, false)
+	}
+}
+
+// selectNodes returns the nodes from start to end of each host of nodesPerHost contacts.
+func selectNodes(contacts []wire.Contact, nodesPerHost, start, end int) (selected []wire.Contact) {
+	for host := range slices.Chunk(contacts, nodesPerHost) {
+		selected = append(selected, host[start:end]...)
+	}
+	return selected
+}
+
+func TestLargeHostsWeighTheirLiveShare(t *testing.T) {
+	for _, singleCount := range []int{0, 24} {
+		f := newPeakFixture()
+		f.addHosts(singleCount, 1, storingStatus)
+		shared := f.addHosts(12, 16, storingStatus)
+		f.requireQuorum(t, true)
+		for _, failedCount := range []int{5, 11} {
+			for range 3 {
+				f.failProbes(selectNodes(shared, 16, 0, failedCount))
+				f.requireQuorum(t, failedCount == 5)
+			}
+		}
+		f.now = f.now.Add(placement.DeletionWindow)
+		f.requireQuorum(t, true)
+	}
+}
+
+func TestDrainedNodesLeaveTheSizeOfTheirHost(t *testing.T) {
+	f := newPeakFixture()
+	f.addHosts(24, 1, storingStatus)
+	shared := f.addHosts(12, 16, storingStatus)
+	for index := range 12 {
+		drained := selectNodes(shared, 16, index, index+1)
+		for _, contact := range drained {
+			f.table.RecordAnswer(contact, wire.Status{Flags: wire.FlagLeaving}, f.now)
+		}
+		f.requireQuorum(t, true)
+		f.failProbes(drained)
+		f.requireQuorum(t, true)
+	}
+}
+
+func TestReplacedKeysDoNotEnlargeTheirHost(t *testing.T) {
+	f := newPeakFixture()
+	replaced := f.addHosts(12, 8, storingStatus)
+	f.now = f.now.Add(time.Minute)
+	for _, contact := range replaced {
+		contact.PublicKey[2] = 1
+		f.table.RecordAnswer(wire.NewContact(contact.PublicKey, contact.Address), storingStatus, f.now)
+	}
+	f.requireQuorum(t, true)
+	for range 2 {
+		f.failProbes(replaced)
+		f.requireQuorum(t, true)
 	}
 }

@@ -68,12 +68,18 @@ type MeshSize struct {
 	CutOffCount int
 	// KnownLimits and PeakLimits are the weights of KnownCount and PeakCount, or zero for the current ones.
 	KnownLimits, PeakLimits network.SubnetLimits
+	// KnownGroups and PeakGroups are the sizes of the addresses and subnets
+	// of those counts, largest first, within a neighborhood of GroupDepth.
+	KnownGroups, PeakGroups []placement.GroupPeak
+	GroupDepth              int
 }
 
 // RestoreMeshSize applies the GetMeshSize of the previous run. Call it before the first pass.
 func (r *Repairer) RestoreMeshSize(size MeshSize) {
 	r.restoredNodeCount = size.KnownCount
 	r.nodeCount.limits, r.deletionNodeCount.limits = size.KnownLimits, size.PeakLimits
+	r.nodeCount.restoreGroups(size.KnownGroups, size.GroupDepth)
+	r.deletionNodeCount.restoreGroups(size.PeakGroups, size.GroupDepth)
 	r.deletionNodeCount.ObserveCount(size.PeakCount, size.PeakTime)
 	r.summary.Store(&Summary{Quorum: Quorum{cutOffNodeCount: size.CutOffCount}})
 }
@@ -86,21 +92,27 @@ func (r *Repairer) GetMeshSize() MeshSize {
 	return MeshSize{
 		KnownCount: r.nodeCount.GetPeak(), PeakCount: peakCount, PeakTime: r.deletionNodeCount.GetPeakTime(),
 		CutOffCount: r.GetSummary().cutOffNodeCount, KnownLimits: r.nodeCount.limits, PeakLimits: r.deletionNodeCount.limits,
+		KnownGroups: r.nodeCount.groups.ListPeaks(), PeakGroups: r.deletionNodeCount.groups.ListPeaks(), GroupDepth: r.nodeCount.groupDepth,
 	}
 }
 
 // updateQuorum decides from the table whether the node is cut off, and returns
-// the number of nodes that it reaches. The caller holds the mutex.
-func (r *Repairer) updateQuorum(now time.Time) (reachedCount int) {
+// the share on which a deletion depends. The caller holds the mutex.
+func (r *Repairer) updateQuorum(now time.Time) meshShare {
 	previous, census := r.GetSummary(), r.Table.TakeCensus(now)
-	updated, reachedCount := previous, census.NodeCount
+	updated := previous
 	r.nodeCount.ObserveCount(r.restoredNodeCount, now)
 	r.restoredNodeCount = 0
-	updated.KnownNodeCount = r.nodeCount.observeCensus(census, now)
+	recentShare, deletionShare := r.nodeCount.observeCensus(census, now), r.deletionNodeCount.observeCensus(census, now)
+	reachedCount := recentShare.reachedCount
+	updated.KnownNodeCount = recentShare.knownCount
 	crawledCount, _ := census.CountWithin(census.LiveLimits, nil)
-	updated.ReportedNodeCount = updated.KnownNodeCount * crawledCount / reachedCount
-	updated.PeakNodeCount = max(updated.KnownNodeCount, r.deletionNodeCount.observeCensus(census, now))
-	updated.IsMinority = !placement.HasQuorum(reachedCount, updated.PeakNodeCount)
+	updated.ReportedNodeCount = updated.KnownNodeCount * crawledCount / census.NodeCount
+	updated.PeakNodeCount = max(updated.KnownNodeCount, deletionShare.knownCount)
+	if recentShare.isLessThan(deletionShare) {
+		deletionShare = recentShare
+	}
+	updated.IsMinority = !deletionShare.isQuorum()
 	if previous.IsCutOff {
 		updated.IsCutOff = !placement.CanRegainQuorum(reachedCount, updated.KnownNodeCount)
 	} else {
@@ -123,9 +135,9 @@ func (r *Repairer) updateQuorum(now time.Time) (reachedCount int) {
 	}
 	if updated.IsMinority && !updated.IsCutOff && (previous.IsCutOff || !previous.IsMinority) {
 		r.Logger.Warn("the node reaches only a minority of the past week's mesh, and deletes nothing; if those nodes are permanently lost, restart it with --expected-nodes",
-			"reached_nodes", reachedCount, "peak_nodes", updated.PeakNodeCount)
+			"reached_nodes", deletionShare.reachedCount, "peak_nodes", updated.PeakNodeCount)
 	}
-	return reachedCount
+	return deletionShare
 }
 
 func (r *Repairer) areMostPartnersSilent(now time.Time) bool {
@@ -165,13 +177,13 @@ type quorumPoll struct {
 	// panel is a sample of the peers that the table lists as live. The first askedCount of them are pinged.
 	panel      []wire.Contact
 	askedCount int
-	// reachedCount and knownCount are the table's estimates for the whole mesh.
-	reachedCount, knownCount int
+	// meshShare has the table's estimates for the whole mesh.
+	meshShare
 }
 
 func (r *Repairer) planPoll() *quorumPoll {
 	r.mutex.Lock()
-	poll := &quorumPoll{reachedCount: r.updateQuorum(time.Now()), knownCount: r.GetSummary().PeakNodeCount}
+	poll := &quorumPoll{meshShare: r.updateQuorum(time.Now())}
 	r.mutex.Unlock()
 	for cell := range uint64(1 << pollCellBits) {
 		poll.panel = append(poll.panel, r.Table.SamplePeers(cell<<(64-pollCellBits), pollCellBits, 1, time.Now())...)
