@@ -61,6 +61,7 @@ func (n *node) announceState(state *commitment.State) {
 
 func (n *node) startDueProbes() {
 	n.prober.ScheduleRoutine(n.table.ListDueProbes(time.Now().Add(probeCheckInterval / 2))...)
+	n.repairer.RefreshQuorumVotes()
 	if n.repairer.GetSummary().IsMinority {
 		n.tasks.Go(n.prober.ProbeDropped)
 	}

@@ -34,6 +34,10 @@ type storedMeshSize struct {
 	KnownLimits, PeakLimits storedLimits  `rlp:"optional"`
 	KnownGroups, PeakGroups []storedGroup `rlp:"optional"`
 	GroupDepth              uint8         `rlp:"optional"`
+	// These are a repair.Inheritance, with its time in Unix seconds.
+	SizeState       wire.SizeState `rlp:"optional"`
+	InheritedFlags  wire.Flags     `rlp:"optional"`
+	InheritanceTime uint64         `rlp:"optional"`
 }
 
 // storedGroup is a placement.GroupPeak, with its time in Unix seconds.
@@ -81,6 +85,11 @@ func decodeLimits(stored storedLimits) network.SubnetLimits {
 	return network.SubnetLimits{PerAddress: int(stored.PerAddress), PerSubnet: int(stored.PerSubnet)}
 }
 
+// decodeTime returns a time that is not after now.
+func decodeTime(unixSeconds uint64, now time.Time) time.Time {
+	return time.Unix(int64(min(unixSeconds, uint64(now.Unix()))), 0)
+}
+
 // loadMeshSize returns the node counts that the previous run knew, unless the operator has replaced them.
 func (n *node) loadMeshSize() repair.MeshSize {
 	now := time.Now()
@@ -89,10 +98,17 @@ func (n *node) loadMeshSize() repair.MeshSize {
 	}
 	var stored storedMeshSize
 	err := loadMetadata(n.archive.Store, meshSizeMetadataName, &stored)
-	// The stored peers stand in for a lost size. They include nodes on probation, so
-	// they could cut off a node that is only upgraded from a release that stored none.
-	if err != nil && (n.isDraining || !errors.Is(err, store.ErrNotFound)) {
-		return repair.MeshSize{KnownCount: len(n.loadPeers())}
+	if err != nil {
+		peerCount, size := len(n.loadPeers()), repair.MeshSize{Inheritance: repair.Inheritance{SizeState: wire.SizeLost}}
+		if peerCount == 0 && n.archive.GetUsage().RecordCount == 0 {
+			size.SizeState = wire.SizeNew
+		}
+		// The stored peers stand in for a lost size. They include nodes on probation, so
+		// they could cut off a node that is only upgraded from a release that stored none.
+		if n.isDraining || !errors.Is(err, store.ErrNotFound) {
+			size.KnownCount = peerCount
+		}
+		return size
 	}
 	if stored.NodeCount > 0 && stored.PeakCount == 0 { // An earlier release stored no peak, and counted every node of a subnet.
 		stored.PeakLimits = storedLimits{population.MaxNodeCount, population.MaxNodeCount}
@@ -101,10 +117,13 @@ func (n *node) loadMeshSize() repair.MeshSize {
 	}
 	n.storedSize = repair.MeshSize{
 		KnownCount: int(min(stored.NodeCount, population.MaxNodeCount)), PeakCount: int(min(stored.PeakCount, population.MaxNodeCount)),
-		PeakTime: time.Unix(int64(min(stored.PeakTime, uint64(now.Unix()))), 0), CutOffCount: int(min(stored.CutOffCount, population.MaxNodeCount)),
+		PeakTime: decodeTime(stored.PeakTime, now), CutOffCount: int(min(stored.CutOffCount, population.MaxNodeCount)),
 		KnownLimits: decodeLimits(stored.KnownLimits), PeakLimits: decodeLimits(stored.PeakLimits),
 		KnownGroups: decodeGroups(stored.KnownGroups, now.Unix(), now.Unix()), PeakGroups: decodeGroups(stored.PeakGroups, 0, now.Unix()),
 		GroupDepth: int(stored.GroupDepth),
+		Inheritance: repair.Inheritance{
+			SizeState: stored.SizeState, InheritedFlags: stored.InheritedFlags & wire.QuorumFlags, InheritanceTime: decodeTime(stored.InheritanceTime, now),
+		},
 	}
 	return n.storedSize
 }
@@ -121,6 +140,7 @@ func (n *node) persistMeshSize() {
 		isCurrent := isClose(known.KnownCount, stored.KnownCount) && isClose(known.PeakCount, stored.PeakCount) &&
 			known.KnownLimits == stored.KnownLimits && known.PeakLimits == stored.PeakLimits && known.GroupDepth == stored.GroupDepth &&
 			areGroupsCurrent(known.KnownGroups, stored.KnownGroups) && areGroupsCurrent(known.PeakGroups, stored.PeakGroups) &&
+			known.SizeState == stored.SizeState && known.InheritedFlags == stored.InheritedFlags && known.InheritanceTime.Sub(stored.InheritanceTime) <= peakTimeTolerance &&
 			known.CutOffCount == stored.CutOffCount && known.PeakTime.Sub(stored.PeakTime) <= peakTimeTolerance
 		if isCurrent || n.archive.GetUsage().WriteFault != nil {
 			return
@@ -130,6 +150,7 @@ func (n *node) persistMeshSize() {
 			uint32(known.KnownCount), uint32(known.PeakCount), uint64(known.PeakTime.Unix()), uint32(known.CutOffCount),
 			encodeLimits(known.KnownLimits), encodeLimits(known.PeakLimits),
 			encodeGroups(known.KnownGroups), encodeGroups(known.PeakGroups), uint8(known.GroupDepth),
+			known.SizeState, known.InheritedFlags, uint64(max(known.InheritanceTime.Unix(), 0)),
 		})
 		if n.archive.WriteMetadata(meshSizeMetadataName, encoded) == nil {
 			n.storedSize = known

@@ -42,6 +42,7 @@ func (n *node) GetStatus() wire.Status {
 		KnownNodeCount:   uint32(n.repairer.GetSummary().ReportedNodeCount),
 		LossEpoch:        max(n.getLossEpoch(usage), 1),
 		KeySign:          n.self.GetKeySign(),
+		SizeState:        n.repairer.GetSummary().SizeState,
 	}
 }
 

@@ -249,7 +249,9 @@ func (p Poll) MeasureStorage() (storingCount int, coreRadius uint64) {
 func (p Poll) EstimateMeshSize() int {
 	var reportedCounts []uint64
 	for _, status := range p.answers {
-		reportedCounts = append(reportedCounts, uint64(cmp.Or(status.KnownNodeCount, status.Density.StoringNodeCount)))
+		if status.SizeState == wire.SizeKnown || !status.Flags.Has(wire.QuorumFlags) { // The others have only counted their side.
+			reportedCounts = append(reportedCounts, uint64(cmp.Or(status.KnownNodeCount, status.Density.StoringNodeCount)))
+		}
 	}
 	reportedCount := int(min(computeMedian(reportedCounts), MaxNodeCount))
 	if p.HasSurplus() {

@@ -76,7 +76,21 @@ type Status struct {
 	KnownNodeCount uint32 `rlp:"optional"`
 	// KeySign is Contact.GetKeySign of the node, or 0 if it does not report it.
 	KeySign uint8 `rlp:"optional"`
+	// SizeState is SizeKnown if the node does not report it.
+	SizeState SizeState `rlp:"optional"`
 }
+
+// SizeState says whether a node's QuorumFlags and KnownNodeCount rest on its own knowledge of the whole mesh.
+type SizeState uint8
+
+// With SizeLost or SizeNew, the node started without a stored size, and its peers have not confirmed a quorum since.
+const (
+	SizeKnown SizeState = iota
+	// SizeLost means that the node had stored peers or records.
+	SizeLost
+	// SizeNew means that it started empty.
+	SizeNew
+)
 
 // IsDraining reports whether the node is leaving and has given up its whole radius.
 func (s *Status) IsDraining() bool {

@@ -52,7 +52,7 @@ func appendStatus(buffer []byte, s *Status) []byte {
 	buffer = closeList(appendIntegers(buffer, s.Version.Size, s.Version.Time), len(buffer))
 	buffer = appendIntegers(buffer, s.CoreRadius, uint64(s.RankLimit), uint64(s.Uptime))
 	buffer = closeList(appendIntegers(buffer, uint64(s.Density.Depth), uint64(s.Density.StoringNodeCount)), len(buffer))
-	optional := []uint64{s.NearRadius, s.OldestNeededTile, uint64(s.LossEpoch), uint64(s.KnownNodeCount), uint64(s.KeySign)}
+	optional := []uint64{s.NearRadius, s.OldestNeededTile, uint64(s.LossEpoch), uint64(s.KnownNodeCount), uint64(s.KeySign), uint64(s.SizeState)}
 	for len(optional) > 0 && optional[len(optional)-1] == 0 {
 		optional = optional[:len(optional)-1]
 	}
@@ -75,6 +75,7 @@ func (r *fieldReader) readStatus() (s Status) {
 	readOptionalInteger(&list, &s.LossEpoch)
 	readOptionalInteger(&list, &s.KnownNodeCount)
 	readOptionalInteger(&list, &s.KeySign)
+	readOptionalInteger(&list, &s.SizeState)
 	r.recordError(list.err)
 	return s
 }

@@ -32,10 +32,13 @@ type Quorum struct {
 	ReportedNodeCount int
 	// PeakNodeCount is the largest size within placement.DeletionWindow, and at least KnownNodeCount.
 	PeakNodeCount int
-	// IsMinority is true while the node reaches no quorum of PeakNodeCount.
+	// IsMinority is true while the node reaches no quorum of PeakNodeCount, or has InheritedFlags.
 	IsMinority bool
 	// cutOffNodeCount is the KnownNodeCount against which the node was cut off, until it regains a quorum of that or of PeakNodeCount.
 	cutOffNodeCount int
+	Inheritance
+	// isSizeConfigured is MeshSize.IsConfigured.
+	isSizeConfigured bool
 }
 
 // CanDelete reports whether the node is on the larger side of any partition of the latest placement.DeletionWindow.
@@ -54,7 +57,7 @@ func (q Quorum) GetFlags() (flags wire.Flags) {
 	if q.cutOffNodeCount > 0 {
 		flags |= wire.FlagQuorumLost
 	}
-	return flags
+	return flags | q.InheritedFlags
 }
 
 // MeshSize is what a node keeps of its node counts across a restart.
@@ -72,6 +75,9 @@ type MeshSize struct {
 	// of those counts, largest first, within a neighborhood of GroupDepth.
 	KnownGroups, PeakGroups []placement.GroupPeak
 	GroupDepth              int
+	// IsConfigured means that the counts are the operator's, who has confirmed that the reached nodes are the mesh.
+	IsConfigured bool
+	Inheritance
 }
 
 // RestoreMeshSize applies the GetMeshSize of the previous run. Call it before the first pass.
@@ -81,7 +87,7 @@ func (r *Repairer) RestoreMeshSize(size MeshSize) {
 	r.nodeCount.restoreGroups(size.KnownGroups, size.GroupDepth)
 	r.deletionNodeCount.restoreGroups(size.PeakGroups, size.GroupDepth)
 	r.deletionNodeCount.ObserveCount(size.PeakCount, size.PeakTime)
-	r.summary.Store(&Summary{Quorum: Quorum{cutOffNodeCount: size.CutOffCount}})
+	r.summary.Store(&Summary{Quorum: Quorum{cutOffNodeCount: size.CutOffCount, Inheritance: size.Inheritance, isSizeConfigured: size.IsConfigured}})
 }
 
 // GetMeshSize returns the node counts of the latest pass.
@@ -93,6 +99,7 @@ func (r *Repairer) GetMeshSize() MeshSize {
 		KnownCount: r.nodeCount.GetPeak(), PeakCount: peakCount, PeakTime: r.deletionNodeCount.GetPeakTime(),
 		CutOffCount: r.GetSummary().cutOffNodeCount, KnownLimits: r.nodeCount.limits, PeakLimits: r.deletionNodeCount.limits,
 		KnownGroups: r.nodeCount.groups.ListPeaks(), PeakGroups: r.deletionNodeCount.groups.ListPeaks(), GroupDepth: r.nodeCount.groupDepth,
+		Inheritance: r.GetSummary().Inheritance,
 	}
 }
 
@@ -103,7 +110,11 @@ func (r *Repairer) updateQuorum(now time.Time) meshShare {
 	updated := previous
 	r.nodeCount.ObserveCount(r.restoredNodeCount, now)
 	r.restoredNodeCount = 0
-	recentShare, deletionShare := r.nodeCount.observeCensus(census, now), r.deletionNodeCount.observeCensus(census, now)
+	deletionCensus := census
+	if !updated.isSizeConfigured {
+		deletionCensus = census.ExcludeNewNodes() // Nodes that join the smaller side of a partition do not make it the larger.
+	}
+	recentShare, deletionShare := r.nodeCount.observeCensus(census, now), r.deletionNodeCount.observeCensus(deletionCensus, now)
 	reachedCount := recentShare.reachedCount
 	updated.KnownNodeCount = recentShare.knownCount
 	crawledCount, _ := census.CountWithin(census.LiveLimits, nil)
@@ -112,7 +123,10 @@ func (r *Repairer) updateQuorum(now time.Time) meshShare {
 	if recentShare.isLessThan(deletionShare) {
 		deletionShare = recentShare
 	}
-	updated.IsMinority = !deletionShare.isQuorum()
+	if updated.SizeState != wire.SizeKnown {
+		updated.Inheritance = updated.applyVotes(collectVotes(r.Table, census.NodeCount, now), now)
+	}
+	updated.IsMinority = !deletionShare.isQuorum() || updated.InheritedFlags != 0
 	if previous.IsCutOff {
 		updated.IsCutOff = !placement.CanRegainQuorum(reachedCount, updated.KnownNodeCount)
 	} else {

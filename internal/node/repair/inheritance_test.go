@@ -1,0 +1,42 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
+)
+
+func TestNewNodeInheritsTheFlagsOfMostPeersWithASize(t *testing.T) {
+	for name, test := range map[string]struct {
+		objectorCount, approvalCount, newCount int
+		keysPerObjector                        byte
+		expectedFlags                          wire.Flags
+	}{
+		"new mesh":                       {0, 0, 12, 1, 0},
+		"one address in a new mesh":      {1, 0, 7, 16, 0},
+		"two addresses in a larger one":  {2, 0, 20, 1, 0},
+		"objectors are a minority":       {5, 6, 0, 1, 0},
+		"most disks of a side are empty": {2, 0, 13, 1, wire.QuorumFlags},
+		"objectors are a majority":       {6, 5, 0, 1, wire.QuorumFlags},
+	} {
+		f := newPeakFixture()
+		f.addHosts(test.objectorCount, test.keysPerObjector, wire.Status{Radius: 1, Flags: wire.QuorumFlags})
+		f.addHosts(test.approvalCount, 1, storingStatus)
+		f.addHosts(test.newCount, 1, wire.Status{Radius: 1, Flags: wire.QuorumFlags, SizeState: wire.SizeNew})
+		actual := Inheritance{SizeState: wire.SizeNew}.applyVotes(collectVotes(f.table, f.table.EstimateStoringNodeCount(f.now), f.now), f.now)
+		if actual.InheritedFlags != test.expectedFlags || (actual.SizeState == wire.SizeKnown) != (test.expectedFlags == 0) {
+			t.Errorf("%s: got %+v, expected flags %d", name, actual, test.expectedFlags)
+		}
+	}
+}
+
+func TestInheritedFlagsExpireWithoutObjectors(t *testing.T) {
+	inherited := Inheritance{wire.SizeNew, wire.FlagMinority, time.Unix(1e9, 0)}
+	for age, expected := range map[time.Duration]Inheritance{placement.DeletionWindow: inherited, placement.DeletionWindow + 1: {}} {
+		if actual := inherited.applyVotes(quorumVotes{peerCount: 10}, inherited.InheritanceTime.Add(age)); actual != expected {
+			t.Errorf("got %+v after %v, expected %+v", actual, age, expected)
+		}
+	}
+}
