@@ -8,6 +8,8 @@ import (
 const (
 	// restorationQuietTime exceeds the time that neighbors take to notice a failed holder, and the pauses between their batches.
 	restorationQuietTime = 40 * time.Second
+	// A longer gap than maxCheckInterval between calls of IsRunning means that the node was paused or cut off.
+	maxCheckInterval = 5 * time.Second
 	// minRestorationRate, in bytes per second, keeps a sender from prolonging a Restoration with a few small records.
 	minRestorationRate = 4000
 	// The mean size of all blocks is taken as sizeMargin times that of the restored records.
@@ -21,6 +23,8 @@ const (
 type Restoration struct {
 	mutex   sync.Mutex
 	endTime time.Time
+	// checkTime is that of the latest IsRunning.
+	checkTime time.Time
 	// maxOwnedShare is the result of placement.View.ComputeMaxOwnedShare.
 	maxOwnedShare                float64
 	restoredCount, restoredBytes int64
@@ -33,18 +37,27 @@ func (r *Restoration) Start(maxOwnedShare float64, now time.Time) {
 	r.maxOwnedShare, r.endTime = maxOwnedShare, now.Add(restorationQuietTime)
 }
 
-// IsRunning reports whether the reservation has started and not expired.
+// IsRunning reports whether the reservation has started and not expired. Call it each second in
+// which repair can arrive: the reservation outlasts a gap between two calls, and then begins again.
 func (r *Restoration) IsRunning(now time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.isInterrupted(now) {
+		r.endTime = now.Add(restorationQuietTime)
+	}
+	r.checkTime = now
 	return now.Before(r.endTime)
+}
+
+func (r *Restoration) isInterrupted(now time.Time) bool {
+	return r.checkTime.Before(r.endTime) && now.Sub(r.checkTime) > maxCheckInterval
 }
 
 // isReserved reports whether the repair of a ledger of blockCount blocks may still need freeBytes.
 func (r *Restoration) isReserved(freeBytes int64, blockCount uint64, now time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !now.Before(r.endTime) {
+	if !now.Before(r.endTime) && (r.checkTime.IsZero() || !r.isInterrupted(now)) {
 		return false
 	}
 	if r.restoredCount == 0 {

@@ -36,3 +36,19 @@ func TestRestorationReservesOnlyWhatRepairCanNeed(t *testing.T) {
 		}
 	}
 }
+
+func TestRestorationOutlastsPause(t *testing.T) {
+	var restoration Restoration
+	now := time.Unix(1e9, 0)
+	restoration.Start(1, now)
+	restoration.IsRunning(now)
+	now = now.Add(2 * restorationQuietTime)
+	for end := now.Add(restorationQuietTime); now.Before(end); now = now.Add(time.Second) {
+		if !restoration.isReserved(0, 1, now) || !restoration.IsRunning(now) {
+			t.Fatalf("the reservation ended %v too early after a pause", end.Sub(now))
+		}
+	}
+	if later := now.Add(time.Hour); restoration.IsRunning(now) || restoration.isReserved(0, 1, later) || restoration.IsRunning(later) {
+		t.Error("the reservation did not expire, or a later pause resumed it")
+	}
+}
