@@ -94,7 +94,7 @@ func decodeTime(unixSeconds uint64, now time.Time) time.Time {
 func (n *node) loadMeshSize() repair.MeshSize {
 	now := time.Now()
 	if count := n.config.ExpectedNodeCount; count > 0 {
-		return repair.MeshSize{KnownCount: count, PeakCount: count, PeakTime: now}
+		return repair.MeshSize{KnownCount: count, PeakCount: count, PeakTime: now, IsConfigured: true}
 	}
 	var stored storedMeshSize
 	err := loadMetadata(n.archive.Store, meshSizeMetadataName, &stored)

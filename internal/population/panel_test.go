@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -83,4 +84,16 @@ func TestMinorityHasNoQuorumBeforeItsNodesSetTheirFlags(t *testing.T) {
 	if size := poll.EstimateMeshSize(); poll.HasQuorum(size) {
 		t.Errorf("18 of 37 nodes have a quorum of an estimated %d", size)
 	}
+}
+
+func TestHalfOfEachLargeHostHasNoQuorumBeforeItsNodesSetTheirFlags(t *testing.T) {
+	defaults := network.GetDefaultSubnetLimits()
+	knownCount, listedCount := countHosts(defaults, 12, 16, 24), countHosts(defaults, 12, 8, 12)
+	answers := slices.Repeat([]wire.Status{{KnownNodeCount: uint32(knownCount)}}, listedCount)
+	poll := Poll{Panel: Panel{ListedCount: listedCount, members: make([]wire.Contact, listedCount), surplusCount: 12*8 + 12 - listedCount}, answers: answers}
+	knownissue.ExpectFailure(t, "F231", func(t testing.TB) {
+		if size := poll.EstimateMeshSize(); poll.HasQuorum(size) {
+			t.Errorf("half of the nodes count as %d, which is a quorum of an estimated %d", listedCount, size)
+		}
+	})
 }

@@ -49,30 +49,13 @@ func TestUpgradeInsidePartitionKeepsPeakCount(t *testing.T) {
 	})
 }
 
-// partitionSubnets starts holders and two large subnets, and cuts side, which has half of each, off from the rest.
-func partitionSubnets(mesh *testmesh.Mesh) (holders, side []*testmesh.Node) {
-	mesh.Config.SubnetLimits = network.SubnetLimits{PerAddress: 1, PerSubnet: 1, IncludePrivate: true}
-	holders, _ = mesh.StartHolders(8, 5, 100)
-	first, second := mesh.StartNodesInSubnet(12), mesh.StartNodesInSubnet(12)
-	time.Sleep(time.Minute)
-	side = slices.Concat(holders[:4], first[:6], second[:6])
-	mesh.PartitionNodes(side)
-	return holders, side
-}
-
-func TestObserverHasNoQuorumJustAfterPartitionThroughSubnets(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		_, side := partitionSubnets(mesh)
-		poll := pollNodes(t, mesh, side)
-		knownissue.ExpectFailure(t, "F231", func(t testing.TB) {
-			testmesh.RequireEqual(t, "HasQuorum", poll.HasQuorum(poll.EstimateMeshSize()), false)
-		})
-	})
-}
-
 func TestPartitionThroughSubnetsLeavesAtMostOneQuorum(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, _ := partitionSubnets(mesh)
+		mesh.Config.SubnetLimits = network.SubnetLimits{PerAddress: 1, PerSubnet: 1, IncludePrivate: true}
+		nodes, _ := mesh.StartHolders(8, 5, 100)
+		first, second := mesh.StartNodesInSubnet(12), mesh.StartNodesInSubnet(12)
+		time.Sleep(time.Minute)
+		mesh.PartitionNodes(slices.Concat(nodes[:4], first[:6], second[:6]))
 		time.Sleep(6 * time.Minute)
 		for _, asked := range nodes {
 			testmesh.RequireEqual(t, "FlagCutOff", isCutOff(asked), true)

@@ -134,7 +134,7 @@ func (r *Repairer) updateQuorum(now time.Time) meshShare {
 	}
 	if updated.IsCutOff {
 		updated.cutOffNodeCount = max(updated.cutOffNodeCount, updated.KnownNodeCount)
-	} else if !updated.IsMinority || placement.HasQuorum(reachedCount, updated.cutOffNodeCount) {
+	} else if !updated.IsMinority || placement.HasQuorum(census.CountShares(census.Limits, &r.deletionNodeCount.groups), updated.cutOffNodeCount) {
 		updated.cutOffNodeCount = 0
 	}
 	// Silent partners show a partition within seconds, long before the node count does. They cannot
