@@ -8,4 +8,6 @@
 
 **Why it is open.** To the client, 4 honest seeds beside 4 dead ones look like 4 holders of retired keys beside 4 that are cut off. A lower threshold lets those forge an archive, a deletion audit or the next network file. Other nodes cannot stand in, because the answering seeds have named them. An entry node may be a seed too, so the panels cannot be added up. A current network file, or a majority of entry nodes, avoids the failure.
 
-**Test.** `TestStrictClientWorksWithHalfOfTheSeedsDown` is expected to fail.
+**Tried.** With half of a panel as the threshold, the first test below passes and the second fails: the client accepts retired signers. It receives the same replies in both, so no rule passes both.
+
+**Tests.** `TestStrictClientWorksWithHalfOfTheSeedsDown` is expected to fail. `TestHalfOfTheSeedsCannotConfirmRetiredSigners` passes.

@@ -12,6 +12,6 @@
 
 **Cost.** Two small writes. Such a node takes new blocks at least 40 s after it returns.
 
-**Limits.** The reservation can still expire in a process that is paused for 40 s. After a partition, other copies can arrive until the node has its quorum again.
+**A paused process.** The first fix let the reservation expire during a pause, and admitted other copies between the end of a partition and the return of the quorum. The node now checks the reservation each second in which it is not cut off. After a gap of over 5 s, it stays in force and begins again.
 
-**Test.** `TestInterruptedRestorationResumes`.
+**Tests.** `TestRestorationOutlastsPause`, `TestInterruptedRestorationResumes`.

@@ -20,6 +20,6 @@ The nodes then report their side's size, so an audit or a bridge without a store
 
 **Cost.** A sudden, permanent loss of over 40% looks the same as a partition. For up to a week, or until the nodes restart with `--expected-nodes`, those three then need `--expected-nodes` themselves, and no deletion audit passes. The latter also holds after a gradual loss.
 
-**Limits.** Nodes of an earlier release, and nodes that first started inside the partition, set neither flag. A partition of over a week is the new mesh.
+**Limits.** Nodes of an earlier release set neither flag. Nodes that first started inside the partition [inherit them](f197-empty-node-in-minority.md). A partition of over a week [is the new mesh](f230-partition-of-over-a-week.md).
 
 **Tests:** `TestLongPartitionAllowsNoDeletion`, `TestGradualShrinkIsNoQuorumLoss`, `TestAuditsFollowLastingQuorumFlags`, `TestBridgeThatStartsInMinorityNeedsOperator`, `TestStoredSizeOverrulesReportedQuorumLoss`.

@@ -78,7 +78,9 @@ func (c *Controller) isDrainBlocked() bool {
 }
 
 func (c *Controller) explainStoppedDrain() string {
-	if summary := c.Repairer.GetSummary(); !summary.CanDelete() {
+	if summary := c.Repairer.GetSummary(); summary.InheritedFlags != 0 {
+		return "the node's peers reach too few of their known nodes; retry once the partition ends, or if the mesh has shrunk, pass its size as --expected-nodes"
+	} else if !summary.CanDelete() {
 		return fmt.Sprintf("too few of the %d known nodes answer; check the connection and retry, or if the mesh has shrunk, pass its size as --expected-nodes",
 			summary.PeakNodeCount)
 	}

@@ -15,6 +15,8 @@ const (
 	// Objections from a minority of the peers need minObjectorCount addresses and 1/objectionDivisor
 	// of the peers, so that a few nodes cannot stop a new mesh, in which no other node has a size yet.
 	minObjectorCount, objectionDivisor = 2, 8
+	// Each cell of a poll has at most maxCellVoteCount votes, so that a crowd of chosen IDs has few.
+	maxCellVoteCount = 4
 	// voteRefreshCount objectors are asked again in each RefreshQuorumVotes.
 	voteRefreshCount = 8
 )
@@ -39,10 +41,13 @@ type quorumVotes struct {
 // collectVotes counts a peer as an objector if it lacks a quorum, has not judged its quorum since its
 // start, or knows a size of which nodeCount is no quorum: it may not have noticed the partition yet.
 func collectVotes(table *routing.Table, nodeCount int, now time.Time) (votes quorumVotes) {
+	var cellVoteCounts [1 << pollCellBits]int
 	for peer := range table.All() {
-		if !peer.IsUsable(now) || peer.IsSurplus() {
+		cell := peer.Position >> (64 - pollCellBits)
+		if !peer.IsUsable(now) || peer.IsSurplus() || cellVoteCounts[cell] == maxCellVoteCount {
 			continue
 		}
+		cellVoteCounts[cell]++
 		votes.peerCount++
 		switch status := &peer.Status; {
 		case status.SizeState != wire.SizeKnown:

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -29,6 +30,18 @@ func TestNewNodeInheritsTheFlagsOfMostPeersWithASize(t *testing.T) {
 		if actual.InheritedFlags != test.expectedFlags || (actual.SizeState == wire.SizeKnown) != (test.expectedFlags == 0) {
 			t.Errorf("%s: got %+v, expected flags %d", name, actual, test.expectedFlags)
 		}
+	}
+}
+
+func TestCrowdGivesNewNodeNoFlags(t *testing.T) {
+	f := newPeakFixture()
+	f.addHosts(20, 1, storingStatus)
+	for index := range byte(100) {
+		contact := wire.Contact{PublicKey: [32]byte{index}, Position: 1 + uint64(index), Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 19, index, 1}), 1)}
+		f.table.RecordAnswer(contact, wire.Status{Radius: 1, Flags: wire.QuorumFlags}, f.now)
+	}
+	if flags := collectVotes(f.table, 21, f.now).computeFlags(); flags != 0 {
+		t.Errorf("the inherited flags are %d, expected 0", flags)
 	}
 }
 
