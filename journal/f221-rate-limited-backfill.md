@@ -6,10 +6,10 @@
 
 **Cause.** Each request for a new block queued behind 16 backfill readers, first for a request token and then for the turn to retry. While its retry slept, backfill used up the server's allowance.
 
-**Failed attempt.** Limiting backfill to 15 request tokens, and to one entry of the retry queue, left the last cause. New blocks took 11, 17, 8 and 21 s.
+**Failed attempts.** Two versions left real processes at 8 to 21 s. Both marked a context that the backfill's reads did not use, which a trace of the endpoint's calls showed.
 
-**Fix.** Backfill gets at most 14 request tokens and its own retry queue. Each of its attempts waits for the other requests that are being retried, for at most 30 s.
+**Fix.** Backfill gets at most 14 request tokens and its own retry queue. Each of its attempts waits for the other requests that are being retried, for at most 30 s. After 4 failures it queues with them, because polls alone can use up a low limit. New blocks then took 1 to 3 s with real processes.
 
 **Cost.** Backfill runs 14 requests at once instead of 16, and gets only the allowance that polls and new blocks leave.
 
-**Test.** `TestRateLimitedBackfillYieldsToOtherCalls`.
+**Tests.** `TestPollsThatUseTheWholeRateLimitDoNotStarveBackfill`, `TestRateLimitedBackfillYieldsToOtherCalls`, `TestOnlyOldBlocksAreReadAsBackfill`.

@@ -56,7 +56,8 @@ func (b *bridge) feedLive(ctx context.Context) error {
 }
 
 func (b *bridge) feedBackfill(ctx context.Context) error {
-	return b.runFeeder(source.MarkBackfill(ctx), priorityBackfill, backfillMemoryBudget, func(f *feeder) error {
+	ctx = source.MarkBackfill(ctx)
+	return b.runFeeder(ctx, priorityBackfill, backfillMemoryBudget, func(f *feeder) error {
 		liveStart := b.tracker.getLiveStart()
 		for first := b.tracker.getCursor(); first < min(liveStart, b.tracker.getCursor()+maxCursorLag) && first <= b.Last; {
 			nodes, err := b.waitForNodes(ctx)

@@ -186,3 +186,36 @@ func TestRestartedBridgeTakesPrunedBlocksFromTheMesh(t *testing.T) {
 		}
 	})
 }
+
+// priorityCountingSource counts the block reads with and without source.MarkBackfill.
+type priorityCountingSource struct {
+	source.Source
+	backfillCount, liveCount atomic.Uint64
+}
+
+func (s *priorityCountingSource) ReadBlock(ctx context.Context, number uint64) (ledger.Block, error) {
+	if source.IsBackfill(ctx) {
+		s.backfillCount.Add(1)
+	} else {
+		s.liveCount.Add(1)
+	}
+	return s.Source.ReadBlock(ctx, number)
+}
+
+func TestOnlyOldBlocksAreReadAsBackfill(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const finalCount, pendingCount = 90, 10
+		f := newFixture(t, 16, synthetic.Config{BlockCount: finalCount + pendingCount})
+		_, hashes, err := f.source.ReadHashes(t.Context(), 0, finalCount+pendingCount)
+		if err != nil {
+			t.Fatal(err)
+		}
+		counter := &priorityCountingSource{Source: f.source}
+		f.state = f.signers.BuildState(t, hashes[:finalCount], hashes[finalCount:])
+		f.config.Source, f.config.Last = counter, units.NoLastBlock
+		_, waitForResult := f.startBridge(10 * time.Second)
+		if err := waitForResult(); err != nil || counter.backfillCount.Load() != finalCount || counter.liveCount.Load() != pendingCount {
+			t.Errorf("got error %v after %d backfill reads and %d others, expected %d and %d", err, counter.backfillCount.Load(), counter.liveCount.Load(), finalCount, pendingCount)
+		}
+	})
+}

@@ -105,8 +105,11 @@ func (c *caller) executeCalls(ctx context.Context, calls ...*call) error {
 // collectReplies sends the pending calls, and again those that fail.
 func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
 	failureCount, batchSize, isRateLimited := 0, maxBatchSize, false
+	isYielding := source.IsBackfill(ctx)
 	for len(pending) > 0 {
-		c.scheduler.delayBackfill(ctx)
+		if isYielding {
+			c.scheduler.delayBackfill(ctx)
+		}
 		batch := pending[:min(len(pending), batchSize, int(c.batchSize.Load()))]
 		failed, err := c.sendBatch(ctx, batch, selectTimeout(batch, failureCount))
 		pending = slices.Concat(failed, pending[len(batch):])
@@ -139,6 +142,14 @@ func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
 				}
 				defer finishRetries()
 				isRateLimited = true
+			}
+			if isYielding && failureCount >= maxBackfillFailureCount {
+				finishRetries, err := acquireTokens(ctx, c.scheduler.retryToken)
+				if err != nil {
+					return err
+				}
+				defer finishRetries()
+				isYielding = false
 			}
 		}
 		if !timing.Sleep(ctx, time.Until(retryTime)) {

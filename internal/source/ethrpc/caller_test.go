@@ -168,6 +168,29 @@ func TestRateLimitedBackfillYieldsToOtherCalls(t *testing.T) {
 	})
 }
 
+func TestPollsThatUseTheWholeRateLimitDoNotStarveBackfill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, err := newEchoCaller(t.Context(), newRequestLimitedServer(1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		pollContext, cancel := context.WithCancel(t.Context())
+		var poller sync.WaitGroup
+		defer poller.Wait()
+		defer cancel()
+		poller.Go(func() {
+			for pollContext.Err() == nil {
+				_ = sender.executeCalls(pollContext, newCall(new(int), "echo", 1))
+			}
+		})
+		for range 20 {
+			if err := sender.executeCalls(source.MarkBackfill(t.Context()), newCall(new(int), "echo", 1)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
 func TestRetrySchedule(t *testing.T) {
 	for name, test := range map[string]struct {
 		failure          error

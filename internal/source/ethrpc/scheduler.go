@@ -14,6 +14,9 @@ const (
 	reservedRequestCount = 2
 	// maxBackfillDelay bounds each wait of backfill for other requests, so that they cannot starve it.
 	maxBackfillDelay = 30 * time.Second
+	// After maxBackfillFailureCount consecutive failures, a backfill request is retried like any other.
+	// Polls alone can use up a low rate limit.
+	maxBackfillFailureCount = 4
 )
 
 // scheduler orders the requests of a caller, and makes those of source.MarkBackfill yield to the others.
@@ -66,11 +69,8 @@ func (s *scheduler) startRetries(ctx context.Context) (finishRetries func(), err
 	return acquireTokens(ctx, s.retryToken)
 }
 
-// delayBackfill precedes each attempt. It keeps backfill from using the allowance for which other requests are waiting.
+// delayBackfill keeps an attempt of backfill from using the allowance for which other requests are waiting.
 func (s *scheduler) delayBackfill(ctx context.Context) {
-	if !source.IsBackfill(ctx) {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, maxBackfillDelay)
 	defer cancel()
 	if s.retryToken.Acquire(ctx, 1) == nil {
