@@ -18,6 +18,7 @@
 // unfinished range, in cursor-FIRST-LAST.json: {"version": 1, "next_block": N}.
 // The known size of the mesh is in mesh-size.json: {"version": 1, "node_count": N}.
 // Tiles that the nodes need are in skipped-tiles.json: {"version": 1, "tile_indexes": [N, ...]}.
+// Each file also has "crc32", the checksum of its other fields as compact JSON with sorted keys.
 package bridge
 
 import (
@@ -134,7 +135,11 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 		return nil, err
 	}
 	b := &bridge{Config: config, mesh: destination, closeDirectory: closeDirectory, tasks: make(chan *task, loaderCount)}
-	if b.cursor, err = loadCursor(directory, b.getRange()); err == nil {
+	if b.cursor, err = loadCursor(directory, b.getRange()); errors.Is(err, errChecksum) {
+		b.Logger.Warn("the cursor is corrupt, publishing the range again", "path", b.cursor.path)
+		err = nil
+	}
+	if err == nil {
 		b.sizeFile, err = loadSizeFile(directory)
 	}
 	if err == nil {

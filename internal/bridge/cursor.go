@@ -27,6 +27,7 @@ type cursorFile struct {
 	nextBlock uint64
 }
 
+// loadCursor returns a cursor at the start of blocks if the file is missing, and also with an error.
 func loadCursor(directory string, blocks units.BlockRange) (*cursorFile, error) {
 	path := filepath.Join(directory, fmt.Sprintf("cursor-%v.json", blocks))
 	var document cursorDocument
@@ -38,7 +39,7 @@ func loadCursor(directory string, blocks units.BlockRange) (*cursorFile, error) 
 		err = fmt.Errorf("next_block %d is outside the range %v", next, blocks)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read cursor %s (delete it to publish the range again): %w", path, err)
+		return &cursorFile{path, blocks.First}, fmt.Errorf("read cursor %s (delete it to publish the range again): %w", path, err)
 	}
 	return &cursorFile{path, document.NextBlock}, nil
 }
