@@ -37,6 +37,7 @@ type blockSummary struct {
 	ReceiptsRoot ledger.Hash
 	Timestamp    hexutil.Uint64
 	Transactions []ledger.Hash
+	Uncles       []ledger.Hash
 }
 
 func (b blockSummary) isRecent() bool {
@@ -96,13 +97,13 @@ func (p *Proxy) findCommittedCount(ctx context.Context, blockCount uint64) (uint
 	return checkpoint.CommittedCount(), err
 }
 
-// isUpstreamBehind reports whether the mesh has signed block number, and isChainBehind holds for the upstream.
+// isUpstreamBehind reports whether the mesh has signed block number, and the upstream's head is unknown or isChainBehind holds for it.
 func (p *Proxy) isUpstreamBehind(ctx context.Context, number uint64) bool {
 	if number >= p.checkpoint.Load().BlockCount() {
 		return false
 	}
 	blockCount, err := p.findBlockCount(ctx)
-	return err == nil && number < max(blockCount, p.checkpoint.Load().CommittedCount()) && p.isChainBehind(ctx, blockCount)
+	return err != nil || number < max(blockCount, p.checkpoint.Load().CommittedCount()) && p.isChainBehind(ctx, blockCount)
 }
 
 // isChainBehind reports whether the upstream's chain of blockCount blocks ends below the committed blocks, or below the signed ones
@@ -136,13 +137,32 @@ func (c *call) isComplete(ctx context.Context, answer reply, number uint64) bool
 	isReceiptList, isLogList := strings.HasSuffix(c.method, "Receipts"), getSubject(c.method) == subjectLogs
 	if answer.err != nil || answer.isEmpty() && !c.allowsEmptyResult(answer) {
 		return false
+	} else if getSubject(c.method) == subjectTransaction { // A server that lacks the block can have the transaction in its pool.
+		var location transactionLocation
+		return json.Unmarshal(answer.result, &location) != nil || location.BlockNumber != nil // A raw transaction is a string.
 	} else if !answer.isEmpty() && !isReceiptList && !isLogList {
 		return true
 	}
 	block, err := c.findBlock(ctx, gethrpc.BlockNumberOrHash{BlockHash: c.blockHash, BlockNumber: new(gethrpc.BlockNumber(number))})
-	if err == nil && isReceiptList {
+	switch {
+	case err != nil:
+		return false
+	case isReceiptList:
 		var receipts []ignoredValue
 		return json.Unmarshal(answer.result, &receipts) == nil && len(receipts) >= len(block.Transactions)
+	case isLogList:
+		return c.checkBlockLogs(ctx, answer.result, block) == nil
 	}
-	return err == nil && (!isLogList || c.checkBlockLogs(ctx, answer.result, block) == nil)
+	return c.isIndexOutOfRange(block)
+}
+
+// isIndexOutOfRange reports whether block has no transaction or uncle at the index that is the call's last parameter.
+func (c *call) isIndexOutOfRange(block blockSummary) bool {
+	elements := block.Transactions
+	if strings.Contains(c.method, "Uncle") {
+		elements = block.Uncles
+	}
+	var index hexutil.Uint64
+	encoded, _ := c.parameters[len(c.parameters)-1].(json.RawMessage)
+	return json.Unmarshal(encoded, &index) == nil && uint64(index) >= uint64(len(elements))
 }

@@ -31,23 +31,39 @@ func (p *Proxy) compareChains(ctx context.Context) error {
 			p.upstream.reference.Store(p.upstream.finalBlock.Load())
 		}
 	}
-	if err := p.upstream.checkChain(withStallAbort(ctx)); err != nil || !p.refreshFinalBlock(ctx) {
+	if err := p.upstream.checkChain(withStallAbort(ctx)); errors.Is(err, errOtherChain) {
 		return err
 	}
-	return p.upstream.checkFinalBlock(withStallAbort(ctx))
+	p.refreshFinalBlock(ctx)
+	return p.compareFinalBlocks(withStallAbort(ctx))
 }
 
-// refreshFinalBlock reports whether it has stored a newer final block.
-func (p *Proxy) refreshFinalBlock(ctx context.Context) bool {
+// compareFinalBlocks compares the newest final block, or the upstream's head if that is below it.
+func (p *Proxy) compareFinalBlocks(ctx context.Context) error {
+	newest := p.upstream.finalBlock.Load()
+	if isCompared, err := p.upstream.checkFinalBlock(ctx, newest); isCompared || err != nil || newest == nil {
+		return err
+	}
+	var head hexutil.Uint64
+	if err := p.upstream.exchangeCall(ctx, &head, "eth_blockNumber"); err != nil || uint64(head) >= newest.number {
+		return err
+	}
+	piece, err := p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(uint64(head)))
+	if err == nil {
+		_, err = p.upstream.checkFinalBlock(ctx, &referenceBlock{piece.Number, piece.Hash})
+	}
+	return err
+}
+
+func (p *Proxy) refreshFinalBlock(ctx context.Context) {
 	checkpoint, err := p.getCheckpoint(ctx)
 	if known := p.upstream.finalBlock.Load(); err != nil || checkpoint.Size == 0 || known != nil && known.number >= checkpoint.Size-1 {
-		return false
+		return
 	}
 	piece, err := p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(checkpoint.Size-1))
 	if err == nil {
 		p.RecordFinalBlock(piece.Number, piece.Hash)
 	}
-	return err == nil
 }
 
 // RecordFinalBlock implements rpc.Proxy. A mesh that holds only a range of the chain may serve no other reference.
@@ -77,29 +93,30 @@ func (u *upstream) checkChain(ctx context.Context) error {
 		}
 		return fmt.Errorf("%w: its genesis hash is %s, expected %s", errOtherChain, hash, expected.hash)
 	}
-	if err := u.checkFinalBlock(ctx); err != nil {
+	if _, err := u.checkFinalBlock(ctx, u.finalBlock.Load()); err != nil {
 		return err
 	}
 	u.checkedDialCount.Store(dialCount)
-	return nil
+	return u.getDivergence()
 }
 
-// checkFinalBlock updates and returns the result of getDivergence. An error reply leaves that unchanged.
-func (u *upstream) checkFinalBlock(ctx context.Context) error {
-	expected := u.finalBlock.Load()
+// checkFinalBlock updates the result of getDivergence, unless expected is nil or the upstream serves no block of its number.
+func (u *upstream) checkFinalBlock(ctx context.Context, expected *referenceBlock) (isCompared bool, err error) {
 	if expected == nil {
-		return nil
+		return false, nil
 	}
 	switch hash, err := u.fetchBlockHash(ctx, expected.number); {
 	case errors.Is(err, errUpstreamUnavailable):
-		return err
-	case hash != (ledger.Hash{}) && hash != expected.hash:
+		return false, err
+	case hash == (ledger.Hash{}):
+		return false, nil
+	case hash == expected.hash:
+		u.divergence.Store(nil)
+	default:
 		u.divergence.Store(new(fmt.Errorf("%w: its block %d has hash %s, but the final block has %s", errUpstreamUnavailable, expected.number, hash, expected.hash)))
 		u.subscriptions.closeClient(u.subscriptions.client.Load())
-	case err == nil:
-		u.divergence.Store(nil)
 	}
-	return u.getDivergence()
+	return true, nil
 }
 
 // getDivergence returns an error while the upstream is on a branch that contradicts a final block.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -66,7 +67,7 @@ func (c *call) resolveLogBound(ctx context.Context, bound gethrpc.BlockNumber) (
 	if bound >= 0 {
 		return bound, nil
 	}
-	blockCount, err := c.findBlockCount(ctx)
+	blockCount, tagResponse, err := c.findBlockCountAndTag(ctx, bound)
 	if err != nil {
 		return 0, err
 	}
@@ -78,7 +79,26 @@ func (c *call) resolveLogBound(ctx context.Context, bound gethrpc.BlockNumber) (
 	case blockCount < committedCount && c.checkpoint.Load().Size > 0:
 		return gethrpc.BlockNumber(c.checkpoint.Load().Size - 1), nil
 	}
-	return c.resolveTag(ctx, bound)
+	var block *blockSummary
+	if err := tagResponse.decodeResult(&block); err != nil || block == nil {
+		return 0, cmp.Or(err, error(errUnknownBlock))
+	}
+	return gethrpc.BlockNumber(block.Number), nil
+}
+
+// findBlockCountAndTag is findBlockCount, with the same server's block for any tag but "latest".
+func (p *Proxy) findBlockCountAndTag(ctx context.Context, tag gethrpc.BlockNumber) (blockCount uint64, tagResponse upstreamResponse, err error) {
+	if tag == gethrpc.LatestBlockNumber {
+		blockCount, err = p.findBlockCount(ctx)
+		return blockCount, tagResponse, err
+	}
+	responses, err := p.upstream.callBatch(ctx, p.upstream.createRequest("eth_blockNumber"), p.upstream.createRequest("eth_getBlockByNumber", tag, false))
+	if err != nil {
+		return 0, tagResponse, err
+	}
+	var head hexutil.Uint64
+	err = responses[0].decodeResult(&head)
+	return uint64(head) + 1, responses[1], err
 }
 
 // logBoundary is the end of the blocks whose logs come from the mesh.
@@ -141,15 +161,25 @@ func (c *call) splitLogs(ctx context.Context, filter logFilter) reply {
 	if older.err != nil {
 		return older
 	}
-	if boundary.pendingHash != (ledger.Hash{}) {
-		if hash, ok := c.findSharedHash(ctx, uint64(boundary.end-1)); !ok || hash != boundary.pendingHash {
-			return reply{err: fmt.Errorf("block %d was replaced or became unavailable during the query", boundary.end-1), source: sourceMixed}
-		}
-	} else if _, ok := c.findSharedHash(ctx, uint64(boundary.end-1)); !ok {
-		return reply{err: fmt.Errorf("the upstream's chain is not shown to contain final block %d", boundary.end-1), source: sourceMixed}
+	if err := c.checkLogBoundary(ctx, boundary); err != nil {
+		return reply{err: err, source: sourceMixed}
 	}
 	result, err := concatenateLogs(older.result, newer.result)
 	return reply{result, err, sourceMixed}
+}
+
+// checkLogBoundary fails unless the mesh and the upstream show the same block before boundary.end, so that their logs are of one chain.
+func (p *Proxy) checkLogBoundary(ctx context.Context, boundary logBoundary) error {
+	number := uint64(boundary.end - 1)
+	piece, err := p.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(number))
+	upstreamHash, _ := p.upstream.fetchBlockHash(ctx, number) // An error gives zero.
+	isShared := err == nil && piece.Hash == upstreamHash
+	if boundary.pendingHash != (ledger.Hash{}) && (!isShared || upstreamHash != boundary.pendingHash) {
+		return fmt.Errorf("block %d was replaced or became unavailable during the query", number)
+	} else if !isShared {
+		return fmt.Errorf("the upstream's chain is not shown to contain final block %d", number)
+	}
+	return nil
 }
 
 // forwardLogs fails for blocks that the upstream has pruned or not reached. Some clients omit the logs of those without an error.

@@ -131,7 +131,7 @@ func (c *call) routeTag(ctx context.Context, tag gethrpc.BlockNumber) reply {
 		return answer
 	}
 	number, err := c.resolveTag(ctx, tag)
-	if _, isReply := errors.AsType[*callError](err); isReply && answer.isEmpty() { // The upstream lacks the tag.
+	if hasErrorCode(err, codeServerError) && tag != gethrpc.LatestBlockNumber && answer.isEmpty() { // The upstream lacks the tag.
 		return answer
 	} else if err != nil {
 		return reply{err: err, source: sourceUpstream}
