@@ -73,6 +73,15 @@ func TestHonestMajorityOfEntryNodesShowsRotationBesideForgedBootnodes(t *testing
 	}
 }
 
+func TestExtendedSampleWaitsForDistantEntryNodes(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		m := startForgedBootnode(t, mesh, "")
+		m.honestRoundTrip.Store(int64(380 * time.Millisecond))
+		m.requireRealHeader(t, m.newWorstCaseOptions(nil))
+		time.Sleep(5 * time.Second)
+	})
+}
+
 func TestHonestMajorityOfEntryNodesShowsRotationIfSeedsAndSampleFail(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		m := startForgedBootnode(t, mesh, silentHost)

@@ -284,7 +284,7 @@ func (s *survey) askEntryNodes(ctx context.Context, target *panel, delay time.Du
 			peerDelay += spareEntryDelay
 		}
 		s.scheduleRequest(ctx, &s.tasks, peerDelay, nil, func(holdTimer *time.Timer) {
-			if isNeeded() && s.askEntryNode(ctx, peer, holdTimer, fetch.SurveyTimeout) == nil {
+			if isNeeded() && s.askEntryNode(ctx, peer, holdTimer, sampleAnswerTime, fetch.SurveyTimeout) == nil {
 				s.recordAnswer(ctx, target, peer.URL)
 			}
 		})
@@ -307,28 +307,28 @@ func (s *survey) sampleEntryNodes(ctx context.Context, delay time.Duration) {
 			if s.lacksSeeds.Load() {
 				extendSample()
 			}
-			if startTime := time.Now(); s.askEntryNode(ctx, peer, holdTimer, sampleAnswerTime) == nil && time.Since(startTime) <= promptAnswerTime {
+			if startTime := time.Now(); s.askEntryNode(ctx, peer, holdTimer, sampleAnswerTime, sampleAnswerTime) == nil && time.Since(startTime) <= promptAnswerTime {
 				extendSample()
 			}
 		})
 	}
 }
 
-// askSpareEntryNodes shortens the holds by spareEntryDelay, so that they end with those of the first sampleSize entry nodes.
+// askSpareEntryNodes shortens the holds by spareEntryDelay, so that only a slow handshake outlasts those of the first sampleSize entry nodes.
 func (s *survey) askSpareEntryNodes(ctx context.Context, peers []*gatewayclient.Peer, delay time.Duration) {
 	for _, peer := range peers {
 		s.scheduleRequest(ctx, &s.tasks, delay, nil, func(holdTimer *time.Timer) {
 			holdTimer.Reset(minAnswerTime - spareEntryDelay)
-			_ = s.askEntryNode(ctx, peer, holdTimer, sampleAnswerTime-spareEntryDelay) // The next survey draws others.
+			_ = s.askEntryNode(ctx, peer, holdTimer, sampleAnswerTime-spareEntryDelay, sampleAnswerTime) // The next survey draws others.
 		})
 	}
 }
 
-// askEntryNode prolongs the hold to sampleAnswerTime once peer has accepted a connection, and up to maxAnswerTime
+// askEntryNode prolongs the hold to minHoldTime once peer has accepted a connection, and up to maxHoldTime
 // if its handshake is slow. A paused host accepts connections too, so a near one gets no more than it needs.
-func (s *survey) askEntryNode(ctx context.Context, peer *gatewayclient.Peer, holdTimer *time.Timer, maxAnswerTime time.Duration) error {
+func (s *survey) askEntryNode(ctx context.Context, peer *gatewayclient.Peer, holdTimer *time.Timer, minHoldTime, maxHoldTime time.Duration) error {
 	startTime := time.Now()
 	return s.client.fetcher.AskEntryWitness(gatewayclient.TraceHandshakes(ctx, func(answerTime time.Duration) {
-		holdTimer.Reset(min(max(answerTime, sampleAnswerTime), maxAnswerTime) - time.Since(startTime))
+		holdTimer.Reset(min(max(answerTime, minHoldTime), maxHoldTime) - time.Since(startTime))
 	}), peer)
 }
