@@ -14,7 +14,7 @@ After 1.2 s without those witnesses, the holder's word suffices. An error instea
 
 An independent, model-run test of the clients then got a replaced block in 6 of 24 fetches of running clients over HTTPS, whose other entry nodes were 450 ms away. A new TLS connection takes three round trips, which outlasted the 1.2 s. The Go client now waits 5 times the duration of a handshake, up to 3 s, and sends no additional kind of request. A distant, paused entry node can therefore cost 3 s if the quorum needs it. `TestDistantEntryNodesShowReplacementOnNewConnections` fails without this.
 
-The SDK cannot observe a handshake. It waits 5 times the longest round trip that its probes have measured, between 1.2 and 3 s, so a distant entry node that has stopped costs as much as a paused one. A peer that has never answered gets 1.2 s. An absence has no such timeout: it always needs 3 checkpoints, or those of all entry nodes if they are fewer.
+The SDK cannot observe a handshake. It waits 5 times the longest round trip that its probes have measured, between 1.2 and 3 s, so a distant entry node that has stopped costs as much as a paused one. A peer that has never answered gets 1.2 s. On real processes, with 8 entry nodes of which 7 were 450 or 600 ms away, 1 of 18 fetches gave a replaced block with the fixed wait, and 0 of 36 with this one. An absence has no such timeout: it always needs 3 checkpoints, or those of all entry nodes if they are fewer.
 
 **Cost.** For non-final blocks by number only. Over UDP, the wait for the third reply, and usually no request. Over HTTPS, a round trip and about 3 requests. Without enough live peers, 1.2 s, or up to 3 s with a peer over 240 ms away.
 
