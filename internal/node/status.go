@@ -91,5 +91,5 @@ func (n *node) isReconciled() bool {
 	readyTime, catchUpTime := n.readyTime.Load(), n.catchUpTime.Load()
 	return readyTime != nil && time.Since(*readyTime) >= firstOfferDelay &&
 		(catchUpTime == nil || time.Since(*catchUpTime) >= catchUpQuietTime) &&
-		!n.getFlags().Has(wire.FlagFull|wire.FlagLeaving)
+		!n.archive.HasOnlyRepairReserve() && !n.getFlags().Has(wire.FlagFull|wire.FlagLeaving)
 }

@@ -32,6 +32,7 @@ const (
 	// Moves stop at movePercent, so they start no hand-off even if metadata grows a little.
 	movePercent = shrinkPercent - 1
 	// Above essentialPercent the node accepts only the copies that make a record saved.
+	// That space is the repair reserve: only wire.OfferItem.IsRestoring copies may take it permanently.
 	essentialPercent = 96
 	// Above fullPercent the node asks for no more offers.
 	fullPercent = 99
@@ -91,6 +92,15 @@ func (f Fill) getLevel(percent int64) int64 {
 // HasRoom reports whether the store accepts size more bytes of the given priority.
 func (f Fill) HasRoom(size int64, priority Priority) bool {
 	return f.Used+size <= f.getLevel([...]int64{reservePercent, movePercent, essentialPercent, 100}[priority])
+}
+
+// HasOnlyRepairReserve reports whether a store that can trim trimmableBytes has no other room. Where the
+// neighbors' reserve isDepleted, it keeps more. Otherwise each repair would turn a part of the reserve into new blocks.
+func (f Fill) HasOnlyRepairReserve(trimmableBytes int64, isDepleted bool) bool {
+	if isDepleted {
+		return f.Used-trimmableBytes >= f.getLevel(reservePercent)
+	}
+	return f.Used-trimmableBytes >= f.getLevel(essentialPercent)
 }
 
 // GetFlags returns the flags that announce the fill level.

@@ -46,6 +46,8 @@ type Plan struct {
 	OfferRanks []uint8
 	// SuspectedCount is the number of owners whose return is awaited.
 	SuspectedCount int
+	// LastResortCount is the number of trailing Offers whose members must extend their radius.
+	LastResortCount int
 
 	// candidates lack the record, and become owners only if the walk finds too few others.
 	candidates []int
@@ -185,20 +187,29 @@ func (v *View) addLastResorts(plan *Plan, position uint64, goal Goal, subnets *S
 		isOutside := member.Status.Radius > 0 && distance > member.Status.Radius && distance != goal.RankedDistance
 		if isOutside && !member.Status.Flags.Has(wire.FlagFull|wire.FlagLeaving|wire.FlagSyncing) && getHolding(index) != HoldingDeclined && subnets.Admit(member.Address.Addr()) {
 			plan.addOffer(index)
+			plan.LastResortCount++
 		}
 	}
 }
 
-// IsRestoringOffer returns the wire.OfferItem.IsRestoring of plan.Offers[offerIndex]. It counts on
-// the earlier offers only where their members have room.
-func (v *View) IsRestoringOffer(plan *Plan, offerIndex int, wasSaved bool) bool {
-	copyCount := plan.CountCopies()
-	for _, index := range plan.Offers[:offerIndex] {
-		if !v.Members[index].Status.Flags.Has(wire.FlagNearlyFull) {
+// IsRestoringOffer returns the wire.OfferItem.IsRestoring of plan.Offers[offerIndex], for a record that has copyCount copies
+// and has had peakHolderCount. It marks one offer for each missing copy, and prefers members that are not nearly full.
+func (v *View) IsRestoringOffer(plan *Plan, offerIndex, copyCount, peakHolderCount int) bool {
+	getOrder := func(index int) int {
+		if v.Members[plan.Offers[index]].Status.Flags.Has(wire.FlagNearlyFull) {
+			return len(plan.Offers) + index
+		}
+		return index
+	}
+	for index := range plan.Offers {
+		if getOrder(index) < getOrder(offerIndex) {
 			copyCount++
 		}
 	}
-	return copyCount < cutOffCopies || wasSaved && copyCount < network.SavedCopies
+	if peakHolderCount >= network.SavedCopies {
+		return copyCount < network.SavedCopies
+	}
+	return copyCount < min(peakHolderCount, cutOffCopies)
 }
 
 // NeedsLastResort reports whether too few members with room cover position, so that a last resort is plausible.

@@ -84,12 +84,9 @@ func (t Trimmer) ComputeRankLimit() uint8 {
 	return uint8(rank - 1)
 }
 
-// SumTrimmableBytes returns the most that SelectForSpace can free.
-func (t Trimmer) SumTrimmableBytes() (byteCount int64) {
-	for held := range t.selectCopies(func(held Copy) bool { return held.Rank >= network.SavedCopies }) {
-		byteCount += held.Size
-	}
-	return byteCount
+// SelectTrimmable yields all copies that SelectForSpace can select.
+func (t Trimmer) SelectTrimmable() iter.Seq[Copy] {
+	return t.selectCopies(func(held Copy) bool { return held.Rank >= network.SavedCopies })
 }
 
 // SelectSurplus yields the copies that the node deletes even if it has room.

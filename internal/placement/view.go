@@ -11,6 +11,8 @@ import (
 const (
 	// Space is scarce once this share of the storing members is nearly full or has shrunk its radius.
 	scarceShare = 1.0 / 3
+	// The repair reserve is depleted once this share of the live members is full.
+	depletedShare = 1.0 / 5
 	// Below minMedianUptime the members started together, and uptime predicts nothing.
 	minMedianUptime = time.Hour
 	// maxProbation bounds what members can gain by overstating their uptime.
@@ -75,6 +77,20 @@ func (v *View) measureScarcity() (storingCount int, scarcity float64) {
 func (v *View) IsSpaceScarce() bool {
 	_, scarcity := v.measureScarcity()
 	return scarcity >= 1
+}
+
+// IsReserveDepleted reports whether many members have no repair reserve left.
+func (v *View) IsReserveDepleted() bool {
+	liveCount, fullCount := 0, 0
+	for index := range v.Members {
+		if member := &v.Members[index]; member.Liveness == Live {
+			liveCount++
+			if member.Status.Flags.Has(wire.FlagFull) {
+				fullCount++
+			}
+		}
+	}
+	return float64(fullCount) >= depletedShare*float64(max(liveCount, 1))
 }
 
 // ComputeProbation returns the uptime before which an empty node stores nothing.

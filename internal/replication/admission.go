@@ -75,6 +75,7 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 	fill, hasWriteFault := a.archive.GetFill(), a.archive.GetUsage().WriteFault != nil
 	requestedBytes := a.archive.GetRequestedBytes(now)
 	verdicts := make([]wire.Verdict, len(offer.Items))
+	var paddingBytes int64 // The part of granted.size that is free again once the records are packed. It must cause no refusal.
 	for index, item := range offer.Items {
 		grantedSize := granted.size + a.archive.EstimateSize(int(item.Size))
 		size := grantedSize
@@ -89,6 +90,10 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 		}
 		// The record is downloaded to verify its size, and its failed write then requests the space.
 		needsNoRoom = needsNoRoom || needsTrim && requestedBytes == 0 && len(granted.ids) == 0
+		// The last record may end inside the repair reserve, so that large ones still start a hand-off.
+		hasRoom := func(extraBytes int64) bool {
+			return fill.HasRoom(size+extraBytes, priority) && (item.IsRestoring || !a.archive.hasOnlyRepairReserve(fill, granted.size+extraBytes))
+		}
 		isDeferred := !item.IsRestoring && a.archive.Restoration.isReserved(fill.Capacity-fill.Used-incoming.Total-size, status.Version.Size, now)
 		switch {
 		case status.Flags.Has(wire.FlagSyncing):
@@ -101,15 +106,16 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 			verdicts[index] = wire.VerdictDeclined
 		case isDeferred, other != nil && other.isActive(now), needsTrim && !needsNoRoom:
 			verdicts[index] = wire.VerdictRetry
-		case !needsNoRoom && (hasWriteFault || !fill.HasRoom(size, priority)):
+		case !needsNoRoom && (hasWriteFault || !hasRoom(-paddingBytes)):
 			verdicts[index] = wire.VerdictDeclined
 		case !isCovered:
 			verdicts[index] = wire.VerdictRetry
 			a.archive.RequestedRadius.Store(max(a.archive.RequestedRadius.Load(), distance))
-		case !incoming.HasShareLeft(maxIncomingBytes, maxSenderBytes) || !needsNoRoom && !fill.HasRoom(incoming.Total+size, priority):
+		case !incoming.HasShareLeft(maxIncomingBytes, maxSenderBytes) || !needsNoRoom && !hasRoom(incoming.Total):
 			verdicts[index] = wire.VerdictRetry
 		default:
 			verdicts[index] = wire.VerdictSend
+			paddingBytes += grantedSize - granted.size - int64(item.Size)
 			granted.ids, granted.size = append(granted.ids, item.ID), grantedSize
 			a.byID[item.ID] = granted
 		}

@@ -27,6 +27,8 @@ type Archive struct {
 	RequestedRadius atomic.Uint64
 	// TrimmableBytes is the space that package handoff can free for a record that does not fit.
 	TrimmableBytes atomic.Int64
+	// IsReserveDepleted is the result of placement.View.IsReserveDepleted. Package handoff sets it.
+	IsReserveDepleted atomic.Bool
 	// Restoration is started by package handoff.
 	Restoration Restoration
 

@@ -164,11 +164,29 @@ func TestOnlyLowRanksUseReserve(t *testing.T) {
 			for index, item := range items {
 				items[index] = replication.RankItem(item, rank)
 			}
-			outcomes := f.offerItems(true, items)
+			var outcomes []replication.Outcome
+			testmesh.WaitUntil(t, 30*time.Second, "no record is postponed", func() bool {
+				outcomes = f.offerItems(true, items)
+				return !slices.Contains(outcomes, retry)
+			})
 			testmesh.RequireEqual(t, "index of the first declined record", slices.Index(outcomes, declined), f.archive.GetUsage().RecordCount)
 			if fill := f.archive.GetFill(); fill.Used == 0 || fill.Used > fill.Capacity || fill.HasRoom(0, placement.PriorityOptional) != (rank == 8) {
 				t.Fatalf("fill is %+v after an offer of rank %d", fill, rank)
 			}
+		}
+	})
+}
+
+func TestOfferDeclinesNoRecordThatFits(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		f := newFixture(t, mesh, store.MinCap, 100)
+		items := testmesh.NewItems(f.history.Records...)
+		firstOutcomes := f.offerItems(true, items)
+		for range 5 {
+			f.offerItems(true, items)
+		}
+		if recordCount := f.archive.GetUsage().RecordCount; recordCount == 0 || slices.Contains(firstOutcomes[:recordCount], declined) {
+			t.Errorf("the first offer has the outcomes %v, although %d records fit", firstOutcomes, recordCount)
 		}
 	})
 }

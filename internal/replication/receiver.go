@@ -87,7 +87,7 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	r.admission.retainClaim(granted)
 	// What arrived before a failure is verified, and worth keeping. A failed write
 	// starts a write fault in the store, during which admission declines offers.
-	for index, writeErr := range r.archive.WriteRecords(records) {
+	for index, writeErr := range r.archive.WriteOutsideReserve(records, isRestoring) {
 		if writeErr == nil {
 			r.StoredBytes.Add(uint64(records[index].GetSize()))
 			if isRestoring[records[index].ID()] {

@@ -93,7 +93,7 @@ type OfferItem struct {
 	IsSaved bool `rlp:"optional"`
 	// IsLastResort asks the receiver to extend its radius, because too few nodes that cover the record take it.
 	IsLastResort bool `rlp:"optional"`
-	// IsRestoring means that the record was saved and needs this copy to be saved again, or that the sender has its last copy.
+	// IsRestoring means that the record was saved and needs this copy to be saved again, or that it has lost all copies but the sender's.
 	IsRestoring bool `rlp:"optional"`
 }
 

@@ -140,6 +140,10 @@ func (m *mesh) maintainStore(n *node, isScarce bool) {
 		m.trimCopies(s, getTrimmer().SelectForSpace(true))
 	}
 	s.Status.RankLimit, s.isChanged = getTrimmer().ComputeRankLimit(), false
+	s.trimmableBytes = 0
+	for held := range getTrimmer().SelectTrimmable() {
+		s.trimmableBytes += held.Size
+	}
 }
 
 // countConfirmations returns the number of nodes besides the holder that would confirm its record.

@@ -56,7 +56,9 @@ type store struct {
 	// maxCoreRadius is outdated if isChanged, which means that a copy or its rank has changed since the latest maintenance.
 	maxCoreRadius uint64
 	isChanged     bool
-	shrinkTime    time.Duration
+	// trimmableBytes is as of the latest maintenance.
+	trimmableBytes int64
+	shrinkTime     time.Duration
 	// heldPlan equals mesh.planCount if the node holds the record of the latest plan.
 	heldPlan int
 	// The repair transfers so far occupy the node's links until these times.
@@ -81,7 +83,8 @@ func (m *mesh) hasRoom(owner *node, offered *record, rank int) bool {
 		}
 	}
 	priority := placement.PrioritizeCopy(owner.store.Status, owner.Position^offered.position, rank, liveCount >= network.SavedCopies)
-	return owner.store.HasRoom(m.recordSize, priority)
+	isRestoring := !m.isPublishing && liveCount < network.SavedCopies // All publishing precedes the failures, so it finds no depleted reserve.
+	return owner.store.HasRoom(m.recordSize, priority) && (isRestoring || !owner.store.HasOnlyRepairReserve(owner.store.trimmableBytes, false))
 }
 
 // storeCopy reports whether owner accepts a copy of the given rank.

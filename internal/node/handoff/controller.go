@@ -97,10 +97,15 @@ func (c *Controller) UpdateLimits() placement.Trimmer {
 	c.Archive.CoreRadius.Store(trimmer.CoreRadius)
 	c.Archive.RankLimit.Store(uint32(trimmer.ComputeRankLimit()))
 	var trimmableBytes int64
-	if !fill.HasRoom(c.Archive.EstimateSize(wire.MaxRecordSize), placement.PriorityEssential) {
-		trimmableBytes = trimmer.SumTrimmableBytes()
+	if !fill.HasRoom(c.Archive.EstimateSize(wire.MaxRecordSize), placement.PriorityOptional) {
+		for held := range trimmer.SelectTrimmable() {
+			if _, isStored := c.Archive.Find(c.Repairer.Self.Position ^ held.Distance); isStored { // Repair lists a deleted copy until its next plan.
+				trimmableBytes += held.Size
+			}
+		}
 	}
 	c.Archive.TrimmableBytes.Store(trimmableBytes)
+	c.Archive.IsReserveDepleted.Store(view.IsReserveDepleted())
 	return trimmer
 }
 

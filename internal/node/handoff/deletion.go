@@ -21,6 +21,8 @@ func (c *Controller) deleteRecords(ctx context.Context, distances []uint64, isOp
 		if isOutside(id) {
 			remove, counter = c.Archive.Evict, &c.EvictedCount
 		}
+		entry, _ := c.Archive.Find(id.Position())
+		c.Archive.TrimmableBytes.Store(max(0, c.Archive.TrimmableBytes.Load()-entry.Size)) // Admission must not count the space twice.
 		err := remove(id)
 		if err == nil {
 			counter.Add(1)

@@ -12,8 +12,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/record"
-	"github.com/nuvola-mesh/nuvola/internal/replication"
 	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -133,9 +133,7 @@ func TestRadiusPassesReplacedBlock(t *testing.T) {
 
 // offerRecord reports whether receiver confirms a copy that makes offered saved.
 func offerRecord(t *testing.T, mesh *testmesh.Mesh, receiver *testmesh.Node, state *commitment.State, offered *record.Record) bool {
-	result, err := mesh.Requester.Offer(t.Context(), receiver.Contact, state, testmesh.NewItems(offered), true)
-	testmesh.RequireNoError(t, err)
-	return result.Outcomes[0] == replication.OutcomeConfirmed
+	return offerRankedRecord(t, mesh, receiver, state, offered, wire.OfferItem{})
 }
 
 func TestDrainEndsWhenOnlyReplacedBlocksRemain(t *testing.T) {

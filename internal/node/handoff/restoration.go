@@ -7,21 +7,30 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 )
 
-// The blob restorationBlobName has one byte while a replication.Restoration is incomplete, and none after it.
-const restorationBlobName = "restoration"
+// The blob restorationBlobName is empty, or has one of the markers.
+const (
+	restorationBlobName = "restoration"
+	// incompleteMarker means that a replication.Restoration is incomplete.
+	incompleteMarker = "\x01"
+	// filledMarker means that the store has been nearly full since the latest one.
+	filledMarker = "\x02"
+)
 
 // restoration resumes a replication.Restoration after a restart or a partition, during which no repair can arrive.
 type restoration struct {
-	isIncomplete, wasCutOff bool
+	isIncomplete, wasCutOff, wasFilled bool
 }
 
-// startRestoration reserves the space of an empty node in a mesh that lacks space, or resumes the previous run's reservation.
+// startRestoration reserves the space of a node that is empty or has lost much of a nearly full store,
+// in a mesh that lacks space. It also resumes the previous run's reservation.
 func (c *Controller) startRestoration(view *placement.View, now time.Time) {
 	marker, _ := c.Archive.ReadMetadata(restorationBlobName) // A missing or corrupt blob resumes nothing.
-	if len(marker) > 0 || c.Archive.GetUsage().RecordCount == 0 && view.IsSpaceScarce() {
-		c.restoration.isIncomplete = true
+	c.restoration.wasFilled = string(marker) == filledMarker
+	needsRepair := c.Archive.GetUsage().RecordCount == 0 || c.restoration.wasFilled && c.Archive.GetFill().CanGrow()
+	if string(marker) == incompleteMarker || needsRepair && view.IsSpaceScarce() {
+		c.restoration = restoration{isIncomplete: true}
 		c.Archive.Restoration.Start(view.ComputeMaxOwnedShare(), now)
-		c.writeRestorationMarker([]byte{1})
+		c.writeRestorationMarker(incompleteMarker)
 	}
 }
 
@@ -29,18 +38,21 @@ func (c *Controller) startRestoration(view *placement.View, now time.Time) {
 func (c *Controller) advanceRestoration(summary repair.Summary, now time.Time) {
 	state := &c.restoration
 	switch {
+	case !state.isIncomplete && !state.wasFilled && c.Archive.GetFill().GetFlags() != 0 && !c.Repairer.IsDraining:
+		state.wasFilled = true
+		c.writeRestorationMarker(filledMarker)
 	case !state.isIncomplete || summary.IsCutOff:
 	case state.wasCutOff:
 		c.Archive.Restoration.Start(summary.Neighborhood.ComputeMaxOwnedShare(), now)
 	case !c.Archive.Restoration.IsRunning(now):
 		state.isIncomplete = false
-		c.writeRestorationMarker(nil)
+		c.writeRestorationMarker("")
 	}
 	state.wasCutOff = summary.IsCutOff
 }
 
-func (c *Controller) writeRestorationMarker(marker []byte) {
-	if err := c.Archive.WriteMetadata(restorationBlobName, marker); err != nil {
+func (c *Controller) writeRestorationMarker(marker string) {
+	if err := c.Archive.WriteMetadata(restorationBlobName, []byte(marker)); err != nil {
 		c.Logger.Warn("storing the state of the reservation for repair failed", "error", err)
 	}
 }

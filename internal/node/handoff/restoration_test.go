@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/record"
@@ -53,11 +52,9 @@ func TestPartlyLostDiskInFullMeshRestoresSavedRecordsFirst(t *testing.T) {
 		testmesh.RequireNoError(t, err)
 		time.Sleep(2 * time.Minute)
 		copyCount := slices.Min(testmesh.CountCopies(nodes, saved...))
-		knownissue.ExpectFailure(t, "F185", func(t testing.TB) {
-			if copyCount < network.SavedCopies {
-				t.Errorf("a saved record has %d copies, expected at least %d", copyCount, network.SavedCopies)
-			}
-		})
+		if copyCount < network.SavedCopies {
+			t.Errorf("a saved record has %d copies, expected at least %d", copyCount, network.SavedCopies)
+		}
 	})
 }
 

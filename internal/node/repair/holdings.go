@@ -8,6 +8,8 @@ type holdings struct {
 	partner *partner
 	// held and declined are disjoint subsets of known.
 	known, held, declined slotSet
+	// restoring are the slots whose latest offer could use the partner's repair reserve.
+	restoring slotSet
 	// stale slots are asked for again. Their last answer counts meanwhile, so that ranks stay steady.
 	stale             slotSet
 	inquiries, offers slotSet
@@ -89,6 +91,16 @@ func (p *page) repeatInquiries(slot int) {
 		lacking := h.known &^ h.held & (1 << slot)
 		h.stale, h.inquiries = h.stale|lacking, h.inquiries|lacking
 	}
+}
+
+// clearOrdinaryRefusals forgets the refusals of the record in slot, except those of restoring offers. It reports whether there was one.
+func (p *page) clearOrdinaryRefusals(slot int) (isChanged bool) {
+	for index := range p.holdings {
+		if h := &p.holdings[index]; (h.declined &^ h.restoring).hasSlot(slot) {
+			h.declined, isChanged = h.declined&^(1<<slot), true
+		}
+	}
+	return isChanged
 }
 
 // findHoldings returns the page's entry for known, or nil.

@@ -160,7 +160,11 @@ func (r *Repairer) takeBatch(peer recipient, queue []uint64) (items []replicatio
 		isSaved, isCovered := r.isSaved(&neighborhood.plan, distance), r.Self.Position^distance^peer.Position <= peer.partner.Status.Radius
 		ranking := wire.OfferItem{Rank: neighborhood.plan.OfferRanks[offerIndex], IsSaved: isSaved, IsLastResort: !isSaved && !isCovered}
 		found, slot := r.pages.findRecord(distance)
-		ranking.IsRestoring = neighborhood.IsRestoringOffer(&neighborhood.plan, offerIndex, found.records[slot].wasSaved)
+		ranking.IsRestoring = neighborhood.IsRestoringOffer(&neighborhood.plan, offerIndex, r.countCopies(&neighborhood.plan, distance), r.getPeakHolderCount(&found.records[slot]))
+		answers := found.ensureHoldings(peer.partner)
+		if answers.restoring &^= 1 << slot; ranking.IsRestoring {
+			answers.restoring |= 1 << slot
+		}
 		for _, entry := range entries {
 			items, size = append(items, replication.QualifyItem(r.Archive.NewOfferItem(entry), ranking)), size+entry.Size
 		}

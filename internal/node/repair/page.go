@@ -53,8 +53,8 @@ type recordState struct {
 	readiness       placement.Readiness
 	// isInherited is true for a record from before the node's start.
 	isInherited bool
-	// wasSaved is true once a plan of this run has found network.SavedCopies holders.
-	wasSaved bool
+	// peakHolderCount is the most holders that a plan of this run has found, up to network.SavedCopies.
+	peakHolderCount uint8
 }
 
 // page holds the state of the records in one range of distances. Those records
@@ -173,6 +173,7 @@ func (p *page) retainSlots(retained slotSet) {
 	for index := range p.holdings {
 		p.holdings[index].forgetSlots(^retained)
 		p.holdings[index].served &= retained
+		p.holdings[index].restoring &= retained
 	}
 }
 

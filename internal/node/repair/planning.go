@@ -148,11 +148,16 @@ func (r *Repairer) findOwners(neighborhood *region, distance uint64, isCutOff bo
 
 // isSaved reports whether the record at distance stays saved if every offer of its plan is declined.
 func (r *Repairer) isSaved(plan *placement.Plan, distance uint64) bool {
+	return r.countCopies(plan, distance) >= network.SavedCopies
+}
+
+// countCopies returns the copies of the record at distance if every offer of its plan is declined.
+func (r *Repairer) countCopies(plan *placement.Plan, distance uint64) int {
 	copyCount := plan.CountCopies()
 	if distance > r.plannedRadius && !r.IsDraining {
 		copyCount++ // The plan omits the node's own copy, which stays if the hand-off fails.
 	}
-	return copyCount >= network.SavedCopies
+	return copyCount
 }
 
 // replanRecord plans one record between passes, with no effect on its page. The result is nil if no region or page has it.
@@ -214,7 +219,12 @@ func (r *Repairer) applyPlan(current *pass, neighborhood *region, planned *page,
 			tracked.deficitTime = r.pages.encodeTime(current.now.Add(inquiryDelay))
 		}
 	}
-	tracked.wasSaved = tracked.wasSaved || len(plan.Holders) >= network.SavedCopies
+	tracked.peakHolderCount = max(tracked.peakHolderCount, uint8(min(len(plan.Holders), network.SavedCopies)))
+	// A partner that declined an ordinary offer may still have room in its repair reserve.
+	isShort := !r.isSaved(plan, tracked.distance) && plan.CountCopies()+len(plan.Offers)-plan.LastResortCount < network.SavedCopies
+	if isShort && !current.IsCutOff && r.getPeakHolderCount(tracked) == network.SavedCopies && planned.clearOrdinaryRefusals(slot) {
+		planned.dueTime = current.now
+	}
 	r.planOffers(current, neighborhood, planned, slot)
 	if tracked.remotePlanTime = 0; neighborhood != r.regions[0] && plan.IsSettled() && len(plan.Holders) >= neighborhood.TargetCopies {
 		tracked.remotePlanTime = r.pages.encodeTime(current.now)

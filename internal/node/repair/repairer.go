@@ -91,6 +91,7 @@ type Repairer struct {
 	tasks      sync.WaitGroup
 	offerCount atomic.Int32
 	pacer      pacer
+	unsaved    unsavedList
 
 	// mutex guards the fields below, and all pages, regions and partners. No I/O occurs under it.
 	mutex                        sync.Mutex
@@ -129,6 +130,7 @@ func New(node Node) *Repairer {
 	if node.Archive.GetUsage().RecordCount > 0 {
 		r.pacingEndTime = time.Now().Add(inquiryPacingDuration)
 	}
+	r.loadUnsavedList()
 	r.summary.Store(new(Summary))
 	return r
 }
@@ -153,6 +155,7 @@ func (r *Repairer) IsSending() bool {
 // Run works until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
 	defer r.tasks.Wait()
+	r.tasks.Go(func() { timing.RepeatAligned(ctx, unsavedListInterval, r.persistUnsavedList) })
 	var schedule passSchedule
 	timing.RepeatAligned(ctx, passInterval, func() { r.runDuePass(ctx, &schedule, timing.GetLateness(passInterval)) })
 }

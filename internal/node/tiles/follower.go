@@ -170,7 +170,7 @@ func (f *Follower) runPass(ctx context.Context) bool {
 }
 
 // storeOwnedTiles stores the new and the retained tiles of which the node is an owner, in
-// case no bridge publishes them. Archive.WriteRecords retains those that it cannot store.
+// case no bridge publishes them. The archive retains those that it cannot store.
 func (f *Follower) storeOwnedTiles() {
 	if f.isDraining || f.Archive.IsSpaceReserved(time.Now()) {
 		return
@@ -190,7 +190,7 @@ func (f *Follower) storeOwnedTiles() {
 		}
 	}
 	clear(f.unstored)
-	for index, err := range f.Archive.WriteRecords(tiles) {
+	for index, err := range f.Archive.WriteOutsideReserve(tiles, nil) {
 		f.unstored[tiles[index].Number] = err != nil && !f.Archive.Has(tiles[index].ID())
 	}
 }
