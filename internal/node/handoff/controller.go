@@ -49,6 +49,7 @@ type Controller struct {
 	handOff         handOff
 	trim            trim
 	restoration     restoration
+	lateRestoration lateRestoration
 	firstUpdateTime time.Time
 }
 
@@ -57,6 +58,7 @@ func (c *Controller) Run(ctx context.Context) {
 	var latest repair.Summary
 	timing.RepeatAligned(ctx, stepInterval, func() {
 		summary := c.Repairer.GetSummary()
+		c.startLateRestoration(summary.Neighborhood, time.Now())
 		c.advanceRestoration(summary, time.Now())
 		c.extendRadius(summary)
 		if summary != latest || c.Archive.GetFill().NeedsSpace() || c.Archive.GetRequestedBytes(time.Now()) > 0 || c.handOff.hasDepartures || !c.trim.surplusTime.IsZero() {
@@ -86,6 +88,7 @@ func (c *Controller) UpdateLimits() placement.Trimmer {
 	view, fill := c.Repairer.GetSummary().Neighborhood, c.Archive.GetFill()
 	if c.firstUpdateTime.IsZero() {
 		c.startRestoration(view, time.Now())
+		c.lateRestoration = lateRestoration{c.Archive.GetUsage().RecordCount == 0 && !view.IsSpaceScarce(), len(view.Members)}
 	}
 	c.updateProbation(view, time.Now())
 	desired := view.CoreRadius
