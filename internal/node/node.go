@@ -171,11 +171,11 @@ func (n *node) drainContent() error {
 	if err := n.checkRecordsMarker(); err != nil {
 		return err
 	}
-	if fill := n.archive.GetFill(); fill.Used <= fill.Capacity && !n.tileFollower.HasExcessTiles() {
-		return nil
-	}
 	joinCtx, cancel := context.WithTimeout(n.ctx, joinTimeout)
 	defer cancel()
+	if fill := n.archive.GetFill(); fill.Used <= fill.Capacity && !n.tileFollower.HasExcessTiles() {
+		return n.announceEmptyDrain(joinCtx)
+	}
 	if !n.joinMesh(joinCtx) {
 		return fmt.Errorf("nothing was handed off, because no other node answered: %w", joinCtx.Err())
 	}
@@ -184,6 +184,14 @@ func (n *node) drainContent() error {
 		return err
 	}
 	return n.tileFollower.DrainTiles(n.ctx)
+}
+
+// announceEmptyDrain keeps the peers from counting a departure without records as a loss. It succeeds even if none answers.
+func (n *node) announceEmptyDrain(joinCtx context.Context) error {
+	if n.config.Cap > 0 || len(n.loadPeers()) == 0 || !n.joinMesh(joinCtx) {
+		return nil
+	}
+	return n.controller.Drain(n.ctx, func() {})
 }
 
 func (n *node) startRepair() {

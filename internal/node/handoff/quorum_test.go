@@ -269,3 +269,15 @@ func TestSidesMergeAfterLongPartition(t *testing.T) {
 		})
 	})
 }
+
+func TestDrainedEmptyNodesLeaveMeshSize(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes := mesh.StartNodes(meshSize, nil)
+		time.Sleep(30 * time.Second)
+		testmesh.RequireNoError(t, drainNodes(t, nodes[minoritySize:], 0))
+		time.Sleep(2 * placement.PartitionWindow)
+		requireQuorum(t, mesh, nodes[:minoritySize])
+		mesh.PartitionNodes(nodes[:1])
+		testmesh.RequireNoError(t, drainNodes(t, nodes[:1], 0))
+	})
+}
