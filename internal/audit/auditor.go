@@ -9,6 +9,9 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -69,6 +72,25 @@ func New(_ context.Context, config *network.Config, options Options) (*Auditor, 
 // Crawl lists the mesh's nodes in ascending order of ID.
 func (a *Auditor) Crawl(ctx context.Context) ([]crawl.Node, error) {
 	return a.mesh.ListNodes(ctx)
+}
+
+// SelectLiveNodes returns those of nodes that answer a ping. A crawl also lists nodes whose peers have not noticed their failure.
+func (a *Auditor) SelectLiveNodes(ctx context.Context, nodes []crawl.Node) ([]crawl.Node, error) {
+	var pings errgroup.Group
+	pings.SetLimit(maxConcurrentNodes)
+	answered := make([]crawl.Node, len(nodes))
+	for index, node := range nodes {
+		pings.Go(func() error {
+			if status, err := a.mesh.PingNode(ctx, node.Contact); err == nil {
+				answered[index] = crawl.Node{Contact: node.Contact, Status: &status}
+			}
+			return ctx.Err()
+		})
+	}
+	if err := pings.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(answered, func(node crawl.Node) bool { return node.Status == nil }), nil
 }
 
 // CheckQuorum reports whether the auditor reaches most of the mesh whose crawl gave nodes.

@@ -56,10 +56,15 @@ func crawlWithQuorum(ctx context.Context, config *network.Config, hooks *Hooks, 
 	if err != nil {
 		return nil, err
 	}
-	if !auditor.CheckQuorum(ctx, nodes) {
+	liveNodes, err := auditor.SelectLiveNodes(ctx, nodes)
+	if err != nil {
+		return nil, err
+	}
+	// The second check fails if the host's own link was down during the pings.
+	if !auditor.CheckQuorum(ctx, nodes) || !auditor.CheckQuorum(ctx, liveNodes) {
 		return nil, fmt.Errorf("%w: %s", client.ErrUnavailable, cutOffAdvice)
 	}
-	return nodes, nil
+	return liveNodes, nil
 }
 
 // replaceBootnodes bounds the weight of each address, because clients draw their witnesses from the bootnodes.

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/internal/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -25,4 +26,16 @@ func TestRefreshBoundsTheBootnodesOfOneAddress(t *testing.T) {
 	if replaceBootnodes(command, config, nodes); len(config.Bootnodes) != hostCount {
 		t.Errorf("got %d bootnodes, expected %d", len(config.Bootnodes), hostCount)
 	}
+}
+
+func TestRefreshOmitsNodesThatHaveJustFailed(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const liveCount = 9
+		for _, failed := range mesh.StartNodes(liveCount+3, nil)[liveCount:] {
+			failed.Stop()
+		}
+		nodes, err := crawlWithQuorum(t.Context(), mesh.Config, &Hooks{WrapSocket: mesh.NewSocketWrapper(mesh.AllocateHost())}, 0)
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "node count", len(nodes), liveCount)
+	})
 }
