@@ -8,6 +8,6 @@
 
 **Fix.** The signer waits while the pending root of a checkpoint under 45 s old differs. An older one is not compared, because after a real reorganization nobody could replace it.
 
-**Cost.** If a signer that the threshold needs starts just after a reorganization of pending blocks, signing resumes up to 49 s later.
+**Cost.** If a signer that the threshold needs starts just after a reorganization of pending blocks, signing resumes up to 49 s later. f248-restart-across-reorganization.md shortens that.
 
 **Test.** `TestStartingSignerWaitsWhileFreshPendingBlocksDiffer`.

@@ -74,6 +74,7 @@ func (p *poller) readSnapshot(ctx context.Context, previous *Snapshot) (*Snapsho
 		p.headCheckTime = time.Time{} // The hashes of next are discarded.
 		return nil, err
 	}
+	next.headTime = time.UnixMilli(p.store.head.Time)
 	next.history = previous.buildHistory(next.current)
 	return next, nil
 }

@@ -64,6 +64,7 @@ type Snapshot struct {
 	nonFinal []commitment.Hash
 	current  observation
 	history  []observation
+	headTime time.Time
 }
 
 // Extent returns the blocks whose hashes the snapshot has. It ends below the
@@ -72,6 +73,9 @@ func (s *Snapshot) Extent() Extent { return s.current.extent.applyFormatLimits()
 
 // PollTime returns when the poll started, or the zero time before the first poll.
 func (s *Snapshot) PollTime() time.Time { return s.current.time }
+
+// HeadTime returns the timestamp of the head block. It may be the Unix epoch if that block is final.
+func (s *Snapshot) HeadTime() time.Time { return s.headTime }
 
 // IsSyncing reports whether the source knew that it lacked newer blocks.
 func (s *Snapshot) IsSyncing() bool { return s.current.isSyncing }

@@ -213,6 +213,21 @@ func TestStartingSignerWaitsWhileFreshPendingBlocksDiffer(t *testing.T) {
 	}
 }
 
+func TestStartingSignerFollowsOnlyAForkThatIsNewerThanTheCheckpoint(t *testing.T) {
+	for headOffset, expected := range map[time.Duration]error{-time.Second: errStarting, time.Second: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			signers, configs := createConfigs(t)
+			checkpoint := signers.BuildCheckpoint(hashes[:300], hashes[300:310])
+			fork := buildChain(slices.Concat(hashes[:305], otherHashes[305:]), 300)
+			fork.BlockTimes = map[commitment.Hash]time.Time{fork.Hashes[len(fork.Hashes)-1]: time.UnixMilli(checkpoint.Time).Add(headOffset)}
+			configs[0].FetchMeshCheckpoint = func(context.Context) (*commitment.Checkpoint, error) { return checkpoint, nil }
+			setChain(configs[0], fork)
+			s, _ := startService(t, configs[0])
+			expectDecision(t, s, buildProposal(fork.Hashes[:300], fork.Hashes[300:310]), expected)
+		})
+	}
+}
+
 func TestUnreachableMeshIsCheckedLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		signers, configs := createConfigs(t)

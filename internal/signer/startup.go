@@ -54,8 +54,11 @@ func (s *service) runStartupChecks(ctx context.Context) error {
 }
 
 // contradictsFreshCheckpoint ignores a stale checkpoint, because after a reorganization of its pending blocks nobody could replace it.
+// It also ignores one that predates the source's head, because that source is not on a stale fork.
 func (s *service) contradictsFreshCheckpoint(checkpoint *commitment.Checkpoint) bool {
-	if s.now().Sub(time.UnixMilli(checkpoint.Time)).Abs() >= maxPendingWaitAge {
+	signedTime, headTime := time.UnixMilli(checkpoint.Time), s.follower.GetSnapshot().HeadTime()
+	hasNewerHead := headTime.After(signedTime) && headTime.Sub(s.now()) <= maxClockSkew
+	if hasNewerHead || s.now().Sub(signedTime).Abs() >= maxPendingWaitAge {
 		return false
 	}
 	roots, err := s.follower.ComputeRoots(chain.GetCheckpointExtent(checkpoint))
