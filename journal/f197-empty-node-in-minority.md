@@ -16,6 +16,6 @@ Rejected: adopting the peers' peak as the node's own. Each new node would start 
 
 **Cost.** One optional field in a status. New nodes no longer restore deletions after a loss of over 40%: that takes a week or `--expected-nodes`, as it does without them.
 
-**Limits.** New nodes count toward the quorum of repair, of a bridge and of an audit that is not for deletion, because they may replace lost disks. If under an eighth of a side has a size, the side becomes the mesh ([F230](f230-partition-of-over-a-week.md)).
+**Limits.** New nodes count toward the quorum of repair, of a bridge and of an audit that is not for deletion, because they may replace lost disks ([F236](f236-new-nodes-on-smaller-side.md)). If under an eighth of a side has a size, the side becomes the mesh ([F230](f230-partition-of-over-a-week.md)).
 
 **Tests.** `TestNodeWithoutStoredSizeOnSmallerSideHasNoQuorum`, `TestEmptyNodesDoNotOutvoteTheSmallerSide`, `TestJoiningNodesGiveTheSmallerSideNoQuorumForDeletion`, `TestNewNodeInheritsTheFlagsOfMostPeersWithASize`, `TestCrowdGivesNewNodeNoFlags`, `TestInheritedFlagsExpireWithoutObjectors`.

@@ -146,6 +146,8 @@ func TestJoiningNodesGiveTheSmallerSideNoQuorumForDeletion(t *testing.T) {
 		for _, asked := range side {
 			testmesh.RequireEqual(t, "flags", getQuorumFlags(asked), wire.FlagMinority)
 		}
+		isLossReported := pollNodes(t, mesh, side).IsQuorumLossReported()
+		knownissue.ExpectFailure(t, "F236", func(t testing.TB) { testmesh.RequireEqual(t, "IsQuorumLossReported", isLossReported, true) })
 		for _, confirmed := range nodes[:minoritySize] {
 			confirmed.Stop()
 			confirmed.Config.ExpectedNodeCount = len(side)

@@ -1,0 +1,11 @@
+# F236: new nodes let the smaller side of a partition publish (open)
+
+**Found by** a model-run review of the fix of [F197](f197-empty-node-in-minority.md).
+
+**Symptom.** 8 nodes join 10 of 22. That side deletes nothing, but no longer reports a lost quorum, so a bridge can save there and an audit that is not for deletion can pass. Both still need 8 confirmed copies.
+
+**Cause.** Only the quorum for deletion excludes nodes that started empty.
+
+**Why it is open.** The side looks like a mesh whose lost disks were replaced. Excluding the new nodes there would limit repair for 15 minutes when it is needed most, and stop publishing until an operator intervenes.
+
+**Test.** One check of `TestJoiningNodesGiveTheSmallerSideNoQuorumForDeletion` is expected to fail.
