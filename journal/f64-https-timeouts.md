@@ -12,6 +12,12 @@
 
 **The timeout, again.** A query that nothing overtook was still restarted: 1 of 121 failed fetches lasted over 15 s, where 56 of 61 had. Counting prompt hedges as overtaking, except beside busy entry nodes, gave 179 of 249 and was removed. A finished query now restarts nothing. Those behind it outlast their timeout only while earlier ones finish at most 4 s apart. The cost: the last query of a real queue has 4 s after its predecessor, where it had 10. Tests: `TestFinishedQueriesDoNotExtendOneOnAnIdleLink`, `TestQueryOutlastsItsTimeoutOnlyWhileItsQueueMoves`.
 
-**The timeout, a third time.** On a saturated host, 1 of 244 failed fetches lasted 17.7 s. Its trace was not kept. No wait on that path ignores its context, but each route had a timeout of its own. Only 8 fetches of a new client try HTTPS until one succeeds, so a later one could start there just before its 10 s ended, and get 10 s more: 18.4 and 19.9 s in virtual time. The time before the fallback now counts, except while a response is arriving. The cost: a late fallback has 5 s for its first bytes, where it had 10, and its fetch can still last 15 s. Tests: `TestLateFallbackDoesNotRestartTheTimeout`, `TestInitialTimeoutEndsOnlyAQueryWithoutAnArrivingResponse`.
+**The timeout, a third time.** On a saturated host, 1 of 244 failed fetches lasted 17.7 s. No wait on that path ignores its context, and the records of new runs show no pause of the process. Three rules prolonged a fetch:
 
-Two documented rules can also prolong a fetch on such a host, and are kept: the chain of earlier fetches above, and the repeat after a suspension, which a timer that is 2 s late cannot be told from.
+| Cause | Evidence | Fix | Test |
+| --- | --- | --- | --- |
+| A fetch that found its holder late counted as a moving queue | The last fetches of two runs, which nothing overtook, ended 4.0 s after such a success, at 17.6 and 19.7 s | A prompt answer to the first request to a peer shows no queue | `TestQueryThatFindsItsHolderLateExtendsNoOther` |
+| Progress is 16 KiB divided by the open responses, and a busy host has many short ones open | In 9 runs under more load, most failed fetches lasted over 15 s, up to 44 s, and ended in groups | A response of up to 4 KiB restarts no timeout | `TestSimultaneousShortResponsesRestartNoTimeout` |
+| A fetch that waited for one of the 8 trials of HTTPS got a second timeout there | 19.9 s in virtual time | The time before the fallback counts, except while a response is arriving | `TestLateFallbackDoesNotRestartTheTimeout`, `TestInitialTimeoutEndsOnlyAQueryWithoutAnArrivingResponse` |
+
+The last was the first guess, and alone left 3 of 6 runs failing. The cost: a late fallback has 5 s for its first bytes, where it had 10, and its fetch can still last 15 s. A timer that is 2 s late still counts as a suspension, after which a fetch is repeated.

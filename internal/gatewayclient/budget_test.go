@@ -182,3 +182,45 @@ func TestInitialTimeoutEndsOnlyAQueryWithoutAnArrivingResponse(t *testing.T) {
 		})
 	}
 }
+
+func TestQueryThatFindsItsHolderLateExtendsNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		withholdResponse := scriptedConnection{stepCount: 1000}.SendRequest
+		pool, heldQuery, startTime := createPool(3, withholdResponse), pieceQuery, time.Now()
+		heldQuery.Path = "/held"
+		time.AfterFunc(6500*time.Millisecond, func() {
+			pool.AddSession("holder", liveConnection(func(ctx context.Context, request Request) (Response, error) {
+				if request.Path == heldQuery.Path {
+					return validResponse, nil
+				}
+				return withholdResponse(ctx, request)
+			}))
+		})
+		heldErr := make(chan error)
+		go func() { heldErr <- pool.RunQuery(t.Context(), heldQuery) }()
+		runQueries(pool, 1, pieceQuery)
+		if duration, err := time.Since(startTime), <-heldErr; err != nil || duration != pieceQuery.ProgressTimeout {
+			t.Errorf("the query took %v beside one with the error %v, expected %v and no error", duration, err, pieceQuery.ProgressTimeout)
+		}
+	})
+}
+
+func TestSimultaneousShortResponsesRestartNoTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shortQuery, startTime := pieceQuery, time.Now()
+		shortQuery.Path = "/short"
+		pool := createPool(1, func(ctx context.Context, request Request) (Response, error) {
+			if request.Path != shortQuery.Path {
+				<-ctx.Done()
+			} else if timing.Sleep(ctx, 3*time.Second) {
+				request.OnProgress(make([]byte, 1000), 1000)
+				time.Sleep(time.Millisecond) // A busy host reads all responses before it verifies one.
+			}
+			return validResponse, ctx.Err()
+		})
+		go runQueries(pool, 20, shortQuery)
+		if runQueries(pool, 1, pieceQuery); time.Since(startTime) != pieceQuery.ProgressTimeout {
+			t.Errorf("the query took %v, expected %v", time.Since(startTime), pieceQuery.ProgressTimeout)
+		}
+	})
+}

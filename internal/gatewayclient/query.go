@@ -66,6 +66,8 @@ func NewPieceQuery(key content.Key, anchor content.Anchor) Query {
 type peerHistory struct {
 	// wasAsked covers the current round. After hasResponded, requests bypass caches.
 	wasAsked, wasProbed, hasResponded, isWitness, isExcluded bool
+	// firstRequestTime is zero until the peer has been asked.
+	firstRequestTime time.Time
 }
 
 // operation is the state of one query. It belongs to the goroutine of RunQuery,

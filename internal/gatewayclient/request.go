@@ -1,6 +1,7 @@
 package gatewayclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,10 +12,14 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 )
 
+// A response of up to maxShortResponseSize, such as a header or a failure, is no transfer. Many at once show a busy host, not a full link.
+const maxShortResponseSize = 4 << 10
+
 func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 	ctx, cancel := context.WithCancel(parent)
 	a := &attempt{peer: peer, downlink: &o.pool.downlink, cancel: cancel, backoff: 1, startedAt: now, answerDeadline: now.Add(peer.getTimeout(now))}
 	o.getHistory(peer).wasAsked, o.attempts[peer] = true, a
+	o.getHistory(peer).firstRequestTime = cmp.Or(o.getHistory(peer).firstRequestTime, now)
 	peer.activeCount++
 	request := Request{Path: o.Path, SizeLimit: o.SizeLimit, BypassesCaches: o.getHistory(peer).hasResponded}
 	if o.isResumable && o.furthest != nil {
@@ -56,7 +61,7 @@ func (o *operation) recordBytes(ctx context.Context, a *attempt, data []byte, si
 	}
 	a.recordBytes(byteCount, size, now)
 	// Sending the same bytes again is no progress.
-	if (a.receivedSize-o.progressSizes[a.omitted.count])*int64(a.downlink.streamCount) >= flightSize {
+	if isShort := size > 0 && size <= maxShortResponseSize; !isShort && (a.receivedSize-o.progressSizes[a.omitted.count])*int64(a.downlink.streamCount) >= flightSize {
 		o.progressSizes[a.omitted.count] = a.receivedSize
 		o.restartTimeouts(now)
 	}
@@ -94,8 +99,12 @@ func (o *operation) restartTimeouts(now time.Time) {
 // deferQueuedTimeouts is for a finished query, whose response may have been too short to occupy the link.
 // That is no progress of the queries behind it, so they outlast their timeout only while the queue keeps moving.
 // A query is in no queue if a later one has passed it at once.
-func (o *operation) deferQueuedTimeouts(now time.Time) {
-	if now.Sub(o.startedAt) < maxDeferral && o.startedAt.After(o.pool.promptStartTime) {
+func (o *operation) deferQueuedTimeouts(sender *peerHistory, now time.Time) {
+	isPrompt := now.Sub(o.startedAt) < maxDeferral
+	if !isPrompt && now.Sub(sender.firstRequestTime) < maxDeferral {
+		return // Other peers have caused the delay, so it shows no queue.
+	}
+	if isPrompt && o.startedAt.After(o.pool.promptStartTime) {
 		o.pool.promptStartTime = o.startedAt
 	}
 	for follower := range o.iterateFollowers {
@@ -161,7 +170,7 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 		}
 		if isFinal {
 			o.allowance.Budget.RecordSuccess()
-			o.deferQueuedTimeouts(time.Now())
+			o.deferQueuedTimeouts(history, time.Now())
 		} else if response.Status != http.StatusGatewayTimeout && !history.isWitness {
 			history.isWitness = true
 			o.recordWitness(time.Since(a.startedAt))
