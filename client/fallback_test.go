@@ -252,6 +252,15 @@ func (b *pausingBody) Read(buffer []byte) (int, error) {
 	return b.ReadCloser.Read(buffer[:min(len(buffer), 700)])
 }
 
+// sendThrottledRequest gives the response for a block a pausingBody.
+func (e *entryNodes) sendThrottledRequest(request *http.Request) (*http.Response, error) {
+	response, err := e.RoundTrip(request)
+	if strings.HasPrefix(request.URL.Path, "/v1/block/") {
+		response.Body = &pausingBody{ReadCloser: response.Body}
+	}
+	return response, err
+}
+
 type transportFunction func(*http.Request) (*http.Response, error)
 
 func (send transportFunction) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -263,13 +272,7 @@ func TestLongTransferOverHTTPSSurvivesAPause(t *testing.T) {
 		entries := startEntryNodes(t, mesh)
 		entries.isUDPBlocked.Store(true)
 		mesh.Config.EntryURLs = mesh.Config.EntryURLs[:1]
-		entries.options.HTTPClient.Transport = transportFunction(func(request *http.Request) (*http.Response, error) {
-			response, err := entries.RoundTrip(request)
-			if strings.HasPrefix(request.URL.Path, "/v1/block/") {
-				response.Body = &pausingBody{ReadCloser: response.Body}
-			}
-			return response, err
-		})
+		entries.options.HTTPClient.Transport = transportFunction(entries.sendThrottledRequest)
 		if elapsed := measureFetch(t, entries.newClient(t, mesh), content.KindBlock, content.ByNumber(1)); elapsed < 15*time.Second {
 			t.Errorf("the transfer took %v, expected it to include the pause", elapsed)
 		}

@@ -60,6 +60,8 @@ func (r *route) observeReceipts(now time.Time) {
 	}
 }
 
+func (r *route) hasTransfer() bool { return r.receivedCount >= r.initialCount+minTransferSize }
+
 func (r *route) isLive(now time.Time) bool {
 	return r.err == nil && now.Sub(r.lastReceipt) < stallDelay
 }
@@ -108,6 +110,9 @@ func (c *Client) fetchOnAnyRoute(ctx context.Context, request fetch.Request) (*f
 		r.backoffEnds = make(chan struct{}, 1)
 		r.request.LateSeeds, r.request.BackoffEnds = r.foundSeeds, r.backoffEnds
 		r.udp = route{fetchPiece: c.fetchOverUDP, countReceived: c.socket.counters.ConclusiveReplies.Load}
+		if request.Key.Kind == content.KindHeader {
+			r.udp.countReceived = c.countHeaderReceipts
+		}
 		r.datagrams = route{countReceived: c.socket.counters.ReceivedBytes.Load}
 		r.https = route{countReceived: c.fallback.countReceivedBytes}
 		if c.finder.Entries != nil && request.Key.Kind != content.KindTile {
@@ -118,6 +123,11 @@ func (c *Client) fetchOnAnyRoute(ctx context.Context, request fetch.Request) (*f
 			return result, err
 		}
 	}
+}
+
+// countHeaderReceipts lets a burst of headers show that UDP works, although none of its datagrams may have the full size.
+func (c *Client) countHeaderReceipts() uint64 {
+	return c.socket.counters.ConclusiveReplies.Load() + c.fetcher.BurstHeaderCount.Load()
 }
 
 // isRouteFailure reports whether another route could succeed after err.
@@ -222,6 +232,9 @@ func (r *race) startRoute(ctx context.Context, started *route) {
 }
 
 func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
+	if r.https.hasTransfer() {
+		r.endTrial() // The waiting fetches would time out before a slow transfer ends.
+	}
 	switch {
 	case r.hasFailed(now):
 	case r.isUDPLive(now):
@@ -303,7 +316,7 @@ func (r *race) hasFailed(now time.Time) bool {
 		return r.https.fetchPiece == nil || r.https.err != nil || r.https.cancel != nil && r.client.finder.Entries.IsUnreachable(r.https.startTime)
 	case r.udp.err != nil:
 		// A transfer has its own timeout, which a pause must not shorten. A shorter reply may be waiting for witnesses.
-		return r.https.cancel == nil || now.Sub(r.https.lastReceipt) >= retry.OutageTime && r.https.receivedCount < r.https.initialCount+minTransferSize
+		return r.https.cancel == nil || now.Sub(r.https.lastReceipt) >= retry.OutageTime && !r.https.hasTransfer()
 	default:
 		// A route that started earlier and is still running has had its timeout extended.
 		isExtended := r.udp.startTime.Before(r.https.startTime) && now.Sub(r.datagrams.lastReceipt) < retry.OutageTime

@@ -68,6 +68,8 @@ type Fetcher struct {
 
 	// RejectedCount is the number of replies that failed verification.
 	RejectedCount atomic.Uint64
+	// BurstHeaderCount is the number of headers that Fetch has returned while headers filled the link.
+	BurstHeaderCount atomic.Uint64
 
 	lookup.Memory
 	watch        signerWatch
@@ -146,6 +148,9 @@ func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, reque
 		result, err := operation.run(ctx)
 		if err == nil || errors.Is(err, ErrNotYetAvailable) || errors.Is(err, ErrNotFound) {
 			f.Budget.RecordSuccess()
+		}
+		if err == nil && request.Key.Kind == content.KindHeader && f.PacesStarts && f.pacer.wasLinkFullSince(operation.start) {
+			f.BurstHeaderCount.Add(1)
 		}
 		request.Seeds = slices.Concat(operation.foundSeeds, request.Seeds) // A repeated attempt would miss them.
 		return result, err

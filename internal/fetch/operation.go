@@ -147,8 +147,8 @@ func (o *operation) checkProgress() {
 		return
 	}
 	receivedSize := o.download.receivedSize.Load()
-	if o.answerTime.IsZero() && !o.hasMetFullLink && o.fetcher.pacer.wasLinkFullSince(o.start) {
-		o.hasMetFullLink = true // The link's queue may have dropped every reply.
+	if !o.hasMetFullLink && o.fetcher.pacer.wasLinkFullSince(cmp.Or(o.answerTime, o.start)) {
+		o.hasMetFullLink = true // The link's queue may have dropped every reply since.
 	} else if float64(receivedSize-o.checkedSize) < minProgressRate*o.request.ProgressTimeout.Seconds() && !o.download.wasQueuedSince(o.progressTime.Add(-o.request.ProgressTimeout)) {
 		o.abortFetch(context.DeadlineExceeded)
 	}
