@@ -26,6 +26,8 @@ const (
 	stallDelay = 2500 * time.Millisecond
 	// A DNS lookup is a new client's only measure of its link. A seed on another continent takes farSeedDelay longer.
 	farSeedDelay = 220 * time.Millisecond
+	// While timers are late by more than maxLateness, the host's own lack of CPU explains a silence, and no sweep starts.
+	maxLateness = 100 * time.Millisecond
 	// A timer that is late by suspensionDelay shows that the process was suspended.
 	suspensionDelay = 2 * time.Second
 	// fallbackTokens is the first wave of the lookup that an entry node makes.
@@ -99,6 +101,8 @@ type race struct {
 	hasEndedBackoff bool
 	// lateness is the most by which a timer of the race was late.
 	lateness time.Duration
+	// isHostLate is true if the latest timer was late by more than maxLateness.
+	isHostLate bool
 }
 
 // fetchOnAnyRoute repeats a fetch whose time ran out while the process was suspended.
@@ -163,7 +167,7 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 		case dueTime = <-ticker.C:
 		}
 		if ended.route == nil {
-			r.lateness = max(r.lateness, timing.MeasureLateness(dueTime))
+			r.observeLateness(timing.MeasureLateness(dueTime))
 		}
 		// The wall clock, unlike the monotonic one, advances while a device sleeps.
 		previousTime := now.Round(0)
@@ -185,6 +189,10 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 		}
 	}
 	return nil, r.explainFailure()
+}
+
+func (r *race) observeLateness(lateness time.Duration) {
+	r.lateness, r.isHostLate = max(r.lateness, lateness), lateness > maxLateness
 }
 
 // isUDPLive trusts short datagrams only at the start of a fetch, because a path may drop the others.
@@ -367,10 +375,9 @@ func (r *race) sweepBootnodes(ctx context.Context, now time.Time) {
 
 // isSweepDue waits for silentSeedDelay if a seed or an entry node may exist. Its silence looks
 // like a pause of the whole mesh, during which every new client would ping every bootnode.
-// So does the lateness of the client's own host.
 func (r *race) isSweepDue(now time.Time) bool {
 	c := r.client
-	if r.datagrams.receivedCount > 0 || now.Sub(r.startTime) < stallDelay+timing.WakeupCount*r.lateness || r.request.Purpose == wire.PurposeBulk {
+	if r.datagrams.receivedCount > 0 || r.isHostLate || now.Sub(r.startTime) < stallDelay || r.request.Purpose == wire.PurposeBulk {
 		return false
 	}
 	hasEntryNode := c.finder.Entries != nil && (r.https.startTime.IsZero() || !c.finder.Entries.IsUnreachable(r.https.startTime))

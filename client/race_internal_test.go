@@ -5,18 +5,15 @@ import (
 	"time"
 )
 
-func TestLatenessOfTheHostPostponesTheSweep(t *testing.T) {
-	for _, test := range []struct {
-		lateness, silence time.Duration
-		isExpectedDue     bool
-	}{
-		{0, 3 * time.Second, true},
-		{time.Second, 3 * time.Second, false},
-		{100 * time.Millisecond, 4 * time.Second, true},
-	} {
-		silent := &race{client: new(Client), startTime: time.Now(), lateness: test.lateness}
-		if isDue := silent.isSweepDue(silent.startTime.Add(test.silence)); isDue != test.isExpectedDue {
-			t.Errorf("isSweepDue is %t for %+v", isDue, test)
+func TestOnlyCurrentLatenessOfTheHostPostponesTheSweep(t *testing.T) {
+	silent := &race{client: new(Client), startTime: time.Now()}
+	for _, step := range []struct {
+		lateness      time.Duration
+		isExpectedDue bool
+	}{{0, true}, {1500 * time.Millisecond, false}, {time.Millisecond, true}} {
+		silent.observeLateness(step.lateness)
+		if isDue := silent.isSweepDue(silent.startTime.Add(3 * time.Second)); isDue != step.isExpectedDue {
+			t.Errorf("isSweepDue is %t for %+v", isDue, step)
 		}
 	}
 }
