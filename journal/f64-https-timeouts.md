@@ -20,4 +20,4 @@
 | Progress is 16 KiB divided by the open responses, and a busy host has many short ones open | In 9 runs under more load, most failed fetches lasted over 15 s, up to 44 s, and ended in groups | A response of up to 4 KiB restarts no timeout | `TestSimultaneousShortResponsesRestartNoTimeout` |
 | A fetch that waited for one of the 8 trials of HTTPS got a second timeout there | 19.9 s in virtual time | The time before the fallback counts, except while a response is arriving | `TestLateFallbackDoesNotRestartTheTimeout`, `TestInitialTimeoutEndsOnlyAQueryWithoutAnArrivingResponse` |
 
-The last was the first guess, and alone left 3 of 6 runs failing. The cost: a late fallback has 5 s for its first bytes, where it had 10, and its fetch can still last 15 s. A timer that is 2 s late still counts as a suspension, after which a fetch is repeated.
+The last was the first guess, and alone left 3 of 6 runs failing. With all three, 6 of 6 such runs held, and the longest of 1,880 failed fetches took 13.9 s. The cost: a late fallback has 5 s for its first bytes, where it had 10, and its fetch can still last 15 s. A timer that is 2 s late still counts as a suspension, after which a fetch is repeated.
