@@ -30,3 +30,32 @@ Another such test opened the directories of all three releases whole, also of fu
 | --- | --- | --- |
 | 9774ee6 | 1,006; 294; 1,113 | No violation |
 | a3d598d | 1,097; 286; 1,055 | No wrong answer. Until the last node was upgraded, the new client called 24 unknown or replaced hashes "unavailable" |
+
+A later test at 63c2802 upgraded 24 nodes of 9774ee6 twice, with a rotation, and found no violation in 10,828 records. The directories of all three releases gave equal archives.
+
+## Records against the promises, at 63c2802
+
+Three runs of 15 minutes with overlapping faults recorded 114,184 requests and heads, through 926 replaced blocks.
+None of 143,837 pieces was wrong, and no cap was exceeded in 49,874 samples. All 32,770 fetches of final saved blocks outside whole-mesh crashes and even partitions succeeded.
+F232 broke P2, F247 K23, and F248 K29. Latencies were inconclusive, and most promises on JSON-RPC, exports and hostile peers were not exercised.
+
+## Cost against 9774ee6
+
+Each commit ran three times, in turn, on 32 idle cores. Cells list the runs in order.
+
+    nuvola-lab scenario peak --nodes 800 --blocks 2000 --churn 20% --duration 40s --dir /dev/shm
+    nuvola-lab scenario recovery --nodes 400 --trigger delay-30,pause,load --dir /dev/shm
+
+| Figure | 9774ee6 | 08f9941 |
+| --- | --- | --- |
+| `peak`: failed or wrong of 59,645 | 0; 0; 0 | 0; 0; 0 |
+| p50, ms | 174; 174; 174 | 182; 182; 182 |
+| p99, ms | 305; 305; 308 | 315; 314; 315 |
+| CPU per fetch, ms, with a target of 6 | 9.8; 9.4; 9.2 | 12.0; 10.2; 11.4 |
+| `recovery`: failed from 15 s after any trigger | 0; 0; 0 | 0; no report; 0 |
+| Requests around `pause`, with a limit of 3 times the usual | 2.95; 2.96; 3.01 | 3.16; no report; 3.17 |
+| Requests around `load` | 2.40; 2.24; 2.36 | 4.31; no report; 4.44 |
+| Failed during `load`, of about 90,000 | 1,103; 322; 598 | 72,829; no report; 66,912 |
+| Recovery from `load`, s | 3; 1; 3 | 15; no report; 14 |
+
+The second run of 08f9941 ended just after `load`, and its error was not kept. Smaller runs that ended at that point had used all 20,000 descriptors.

@@ -1,4 +1,4 @@
-# F145: the witnesses of new clients overloaded `scenario peak` (open)
+# F145: the witnesses of new clients overloaded `scenario peak` (partly open)
 
 **Found by:** `scenario peak` on 800 nodes, after the fix of [F20](f20-witnesses.md).
 
@@ -55,7 +55,7 @@ The 6,221 ms came from a stall of the clients' process in the last 6 s, whose ca
 
 **Tests.** `TestRequestCountOfASurveyIsBounded`, `TestReplyUnderARetiredCheckpointConfirmsNoSigners`.
 
-## Still open
+## That was not enough
 
 With 8 to 20% of the host in other use, `peak` then failed 15,074 and 16,206 fetches, and 9774ee6 none between them. These runs had similar or more other work, so single results prove little:
 
@@ -65,4 +65,37 @@ With 8 to 20% of the host in other use, `peak` then failed 15,074 and 16,206 fet
 - Today's clients beside nodes of 9774ee6 failed 7,956 and 3,882 of 13,934 fetches. The reverse failed 10 and 4,773.
 - [F9](f09-unasked-owners.md) makes a late node plan each second while a new record has unasked owners. Limiting that to failed partners and negative answers left 28,793 failures. F9's script then failed, so that was undone.
 
-`TestRequestCountOfASurveyIsBounded` has an expected failure for one part: dropped requests make a survey send more.
+On an idle host, 63c2802 failed 9,136, 3,434 and 5,397 fetches, and 9774ee6 none in the three runs between them.
+
+## Second fix: a late client waits
+
+3cb9b1d, the last commit before the surveys, cost as much as 9774ee6. The surveys bring the host to saturation sooner, and the client's own timers then kept it there.
+A reply that waited inside the host for 70 ms was taken for silence, and each hedge cost a key agreement. A timer of Go bypasses the queue in which the readers of sockets wait, so it fires first.
+
+A fetch now measures that queue when a timer expires, and postpones the timeout by 8 times its delay or twice that of its datagrams, up to 1 s. The sweep of the bootnodes waits while timers are over 100 ms late.
+
+| New clients a second, on 800 nodes and an idle host | Failed in the warm-up | Its p99, ms | Hedges and repeats |
+| --- | --- | --- | --- |
+| 1,700, before | 2,222 | Infinite | 116,000 |
+| 1,700, after; two runs | 0; 0 | 1,731; 444 | 18,000; 12,000 |
+| 1,700, 9774ee6 | 0 | 354 | 16,000 |
+| 2,100, an early form of the fix | 60 | 9,814 | 53,000 |
+| 2,100, 9774ee6 | 0 | 529 | 33,000 |
+
+The last column is extrapolated from 114 processes. `peak` itself has 1,200 a second, and [passes](checks-of-the-fixes.md#cost-against-9774ee6).
+
+**A fault of that fix.** An independent, model-run test found that one pause of 1.5 s postponed the sweep beyond the timeout, and 18 of 20 fetches failed. The sweep now depends on the latest timer alone, and none fails.
+
+**Cost.** On a late host, a dead peer is replaced up to 1 s later.
+
+**Tests.** `TestClientOnLateHostSendsNoExtraRequests`, `TestOnlyCurrentLatenessOfTheHostPostponesTheSweep`. Virtual time has no late timers, so only `peak` shows their effect on hedges.
+
+## Still open
+
+Witnesses leave about a fifth less capacity for new clients. Beyond it, dropped requests make a survey send up to 26, and every new client also tries HTTPS ([F54](f54-connections-of-stalled-fetches.md)).
+The tenfold load of `scenario recovery` is just within the capacity of 9774ee6, and beyond today's. Two attempts ran once each on 100 nodes at 1,600 fetches a second, where 9774ee6 runs out of descriptors:
+
+- Holding back spare witnesses and HTTPS while the client's host is late still ran out of them. The nodes saturate first.
+- Asking no spare witness at all, which would reopen F20, still failed 19,649 of 24,000 fetches.
+
+`TestRequestCountOfASurveyIsBounded` has the expected failure.
