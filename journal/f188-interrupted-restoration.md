@@ -8,7 +8,7 @@
 
 **Fix.** `restoration.metadata` marks a reservation until it expires on a node that is not cut off. Until then, a start or the end of a partition starts it again. Reserving at every start was rejected: it would pause publishing at each restart in a mesh that lacks space.
 
-**Measured.** 19 blocks stay below 8 copies after the restarts, and none after the partition, in one run each.
+**Measured.** 19 blocks stay below 8 copies after the restarts, and none after the partition, in one run each. Three later runs of the partition left 21 to 165, before the following change, whose effect was not measured.
 
 **Cost.** Two small writes. Such a node takes new blocks at least 40 s after it returns.
 

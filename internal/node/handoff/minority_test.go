@@ -176,3 +176,18 @@ func TestPartitionBeyondDeletionWindowAllowsNoDeletion(t *testing.T) {
 		knownissue.ExpectFailure(t, "F230", func(t testing.TB) { testmesh.RequireEqual(t, "a quorum on both sides", hasTwoQuorums, false) })
 	})
 }
+
+func TestExpectedNodeCountDoesNotApplyToLaterPartition(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
+		nodes[0].Stop()
+		nodes[0].Config.ExpectedNodeCount = meshSize
+		nodes[0].Start()
+		time.Sleep(30 * time.Second)
+		mesh.PartitionNodes(nodes[minoritySize:])
+		time.Sleep(3 * time.Minute)
+		mesh.StartNodes(8, nil)
+		time.Sleep(time.Minute)
+		testmesh.RequireEqual(t, "FlagMinority", getQuorumFlags(nodes[0]).Has(wire.FlagMinority), true)
+	})
+}

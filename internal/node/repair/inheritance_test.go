@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/placement"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
 )
@@ -52,4 +53,13 @@ func TestInheritedFlagsExpireWithoutObjectors(t *testing.T) {
 			t.Errorf("got %+v after %v, expected %+v", actual, age, expected)
 		}
 	}
+}
+
+func TestEmptyPeersAloneConfirmNoSize(t *testing.T) {
+	first := Inheritance{SizeState: wire.SizeNew}.applyVotes(quorumVotes{peerCount: 4}, time.Unix(1e9, 0))
+	knownissue.ExpectFailure(t, "F238", func(t testing.TB) {
+		if first == (Inheritance{}) {
+			t.Error("the first votes of 4 empty peers ended the inheritance, so later objections are ignored")
+		}
+	})
 }

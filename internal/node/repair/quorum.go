@@ -37,7 +37,7 @@ type Quorum struct {
 	// cutOffNodeCount is the KnownNodeCount against which the node was cut off, until it regains a quorum of that or of PeakNodeCount.
 	cutOffNodeCount int
 	Inheritance
-	// isSizeConfigured is MeshSize.IsConfigured.
+	// isSizeConfigured is MeshSize.IsConfigured, until the node has a quorum without the peers that have wire.SizeNew.
 	isSizeConfigured bool
 }
 
@@ -110,11 +110,12 @@ func (r *Repairer) updateQuorum(now time.Time) meshShare {
 	updated := previous
 	r.nodeCount.ObserveCount(r.restoredNodeCount, now)
 	r.restoredNodeCount = 0
-	deletionCensus := census
+	deletionCensus, establishedCensus := census, census.ExcludeNewNodes()
 	if !updated.isSizeConfigured {
-		deletionCensus = census.ExcludeNewNodes() // Nodes that join the smaller side of a partition do not make it the larger.
+		deletionCensus = establishedCensus // Nodes that join the smaller side of a partition do not make it the larger.
 	}
 	recentShare, deletionShare := r.nodeCount.observeCensus(census, now), r.deletionNodeCount.observeCensus(deletionCensus, now)
+	updated.isSizeConfigured = updated.isSizeConfigured && !placement.CanRegainQuorum(establishedCensus.NodeCount, deletionShare.knownCount)
 	reachedCount := recentShare.reachedCount
 	updated.KnownNodeCount = recentShare.knownCount
 	crawledCount, _ := census.CountWithin(census.LiveLimits, nil)
