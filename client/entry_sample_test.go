@@ -20,8 +20,8 @@ import (
 // The hosts of seeds that have left.
 const unresolvedHost, silentHost = "gone.test", "192.168.0.2"
 
-// startForgedBootnode lists 8 entry nodes, and 3 bootnodes of which only the forger is live. Unless seedHost is empty, it lists 3 seeds there.
-func startForgedBootnode(t *testing.T, mesh *testmesh.Mesh, seedHost string) *splitMesh {
+// startForgedBootnode lists 8 entry nodes, and bootnodeCount bootnodes of which only the forger is live. Unless seedHost is empty, it lists 3 seeds there.
+func startForgedBootnode(t *testing.T, mesh *testmesh.Mesh, bootnodeCount int, seedHost string) *splitMesh {
 	m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), mesh.Signers, 6, nil)
 	for index := range mesh.Config.Bootnodes[:4] {
 		mesh.Config.Bootnodes[index].Address = netip.AddrPortFrom(mesh.AllocateHost(), 1)
@@ -29,7 +29,7 @@ func startForgedBootnode(t *testing.T, mesh *testmesh.Mesh, seedHost string) *sp
 			mesh.Config.Seeds = append(mesh.Config.Seeds, network.Seed{PublicKey: mesh.Config.Bootnodes[index].PublicKey, Host: seedHost, Port: 1})
 		}
 	}
-	mesh.Config.Bootnodes, mesh.Config.EntryURLs = mesh.Config.Bootnodes[2:], listEntryURLs(8)
+	mesh.Config.Bootnodes, mesh.Config.EntryURLs = mesh.Config.Bootnodes[len(m.Nodes)-bootnodeCount:], listEntryURLs(8)
 	return m
 }
 
@@ -53,16 +53,17 @@ func (m *splitMesh) newWorstCaseOptions(forgerErr error) client.Options {
 
 func TestHonestMajorityOfEntryNodesShowsRotationBesideForgedBootnodes(t *testing.T) {
 	for name, test := range map[string]struct {
-		seedHost  string
-		forgerErr error
+		bootnodeCount int
+		seedHost      string
+		forgerErr     error
 	}{
-		"no seeds":                           {"", nil},
-		"silent seeds":                       {silentHost, nil},
-		"no seeds, refusing forgers":         {"", syscall.ECONNREFUSED},
-		"unresolved seeds, refusing forgers": {unresolvedHost, syscall.ECONNREFUSED},
+		"no seeds":                           {5, "", nil},
+		"silent seeds":                       {3, silentHost, nil},
+		"no seeds, refusing forgers":         {3, "", syscall.ECONNREFUSED},
+		"unresolved seeds, refusing forgers": {3, unresolvedHost, syscall.ECONNREFUSED},
 	} {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
-			m := startForgedBootnode(t, mesh, test.seedHost)
+			m := startForgedBootnode(t, mesh, test.bootnodeCount, test.seedHost)
 			for _, requiresWitnesses := range []bool{false, true} {
 				options := m.newWorstCaseOptions(test.forgerErr)
 				options.RequiresWitnesses = requiresWitnesses
@@ -75,7 +76,7 @@ func TestHonestMajorityOfEntryNodesShowsRotationBesideForgedBootnodes(t *testing
 
 func TestExtendedSampleWaitsForDistantEntryNodes(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		m := startForgedBootnode(t, mesh, "")
+		m := startForgedBootnode(t, mesh, 3, "")
 		m.honestRoundTrip.Store(int64(380 * time.Millisecond))
 		m.requireRealHeader(t, m.newWorstCaseOptions(nil))
 		time.Sleep(5 * time.Second)
@@ -84,7 +85,7 @@ func TestExtendedSampleWaitsForDistantEntryNodes(t *testing.T) {
 
 func TestHonestMajorityOfEntryNodesShowsRotationIfSeedsAndSampleFail(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		m := startForgedBootnode(t, mesh, silentHost)
+		m := startForgedBootnode(t, mesh, 3, silentHost)
 		piece, err := newClient(t, mesh, m.newWorstCaseOptions(syscall.ECONNREFUSED)).Fetch(t.Context(), content.KindHeader, content.ByNumber(3))
 		testmesh.RequireNoError(t, err)
 		knownissue.ExpectFailure(t, "F20", func(t testing.TB) { testmesh.RequireEqual(t, "hash", piece.Hash, m.history.Hashes[3]) })
@@ -94,7 +95,7 @@ func TestHonestMajorityOfEntryNodesShowsRotationIfSeedsAndSampleFail(t *testing.
 func TestExtendedSampleIsAskedOnceAndProlongsNoHold(t *testing.T) {
 	for acceptsConnections, maxDuration := range map[bool]time.Duration{false: 1500 * time.Millisecond, true: 1800 * time.Millisecond} {
 		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-			startForgedBootnode(t, mesh, "")
+			startForgedBootnode(t, mesh, 3, "")
 			var requestCount atomic.Int64
 			reader := newClient(t, mesh, client.Options{HTTPClient: &http.Client{Transport: transportFunction(func(request *http.Request) (*http.Response, error) {
 				if strings.HasPrefix(request.URL.Path, "/v1/rotations/") {

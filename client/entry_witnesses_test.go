@@ -133,6 +133,7 @@ func TestFirstFetchOverHTTPSHasTimeForWitnessesAfterAnOutage(t *testing.T) {
 func TestFirstFetchOverHTTPSSucceedsIfOutageEndsTwoSecondsBeforeItsDeadline(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		_, err := fetchAfterHTTPSOutage(t, mesh, 8*time.Second)
+		testmesh.RequireError(t, err, context.DeadlineExceeded)
 		knownissue.ExpectFailure(t, "F153", func(t testing.TB) { testmesh.RequireNoError(t, err) })
 	})
 }

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"sync"
@@ -16,14 +18,16 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
-// countFailedFetches runs fetchCount fetches at once.
+// countFailedFetches runs fetchCount fetches at once, and counts those that time out or are canceled.
 func countFailedFetches(t *testing.T, reader *client.Client, kind content.Kind, fetchCount uint64) int64 {
 	var fetches sync.WaitGroup
 	var failureCount atomic.Int64
 	for index := range fetchCount {
 		fetches.Go(func() {
-			if _, err := reader.Fetch(t.Context(), kind, content.ByNumber(index%blockCount)); err != nil {
+			if _, err := reader.Fetch(t.Context(), kind, content.ByNumber(index%blockCount)); errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 				failureCount.Add(1)
+			} else if err != nil {
+				t.Errorf("fetch %d has the error %v, expected none, a timeout or a cancellation", index, err)
 			}
 		})
 	}
