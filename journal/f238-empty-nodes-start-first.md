@@ -1,4 +1,4 @@
-# F238: empty nodes that first meet only each other inherit no quorum (open)
+# F238: empty nodes that first meet only each other inherit no quorum (partly open)
 
 **Found by** an independent, model-run test of the fix of [F197](f197-empty-node-in-minority.md).
 
@@ -6,6 +6,10 @@
 
 **Cause.** The empty nodes look like a new mesh, take its size for their own, and ignore later objections.
 
-**Fix.** None yet. Untried: keep such a size revocable for some minutes. A new mesh that splits in that time must not leave every node waiting for another's approval.
+**Fix.** For 15 minutes, the node inherits again if most peers have lost their quorum of a larger mesh than it has seen. A node that has lacked its own quorum never does, so the sides of a new mesh cannot end up waiting for each other's approval.
 
-**Test.** `TestEmptyPeersAloneConfirmNoSize` is expected to fail.
+**Cost.** One walk over the table in each pass of those 15 minutes.
+
+**Still open.** If such nodes are most of their side, they approve each other. So do those that restart first, or meet the others later.
+
+**Test.** `TestLaterObjectionsRevokeTheSizeOfEmptyNodes`, whose last check is expected to fail.

@@ -99,6 +99,33 @@ func (i Inheritance) applyVotes(votes quorumVotes, now time.Time) Inheritance {
 	return Inheritance{}
 }
 
+// updateInheritance applies the peers' votes. Empty nodes may first meet only each other, so the size stays provisional
+// for placement.PartitionWindow, or until the node lacks a quorum of it: most peers can show that they know a larger mesh.
+func (q *Quorum) updateInheritance(table *routing.Table, nodeCount int, hasOwnQuorum bool, now time.Time) {
+	switch {
+	case q.SizeState != wire.SizeKnown:
+		q.Inheritance, q.provisionalEndTime = q.applyVotes(collectVotes(table, nodeCount, now), now), now.Add(placement.PartitionWindow)
+	case !hasOwnQuorum:
+		q.provisionalEndTime = time.Time{}
+	case now.Before(q.provisionalEndTime):
+		votes, largerMeshCount := collectVotes(table, nodeCount, now), 0
+		for _, objector := range votes.objectors {
+			if peer, _ := table.GetPeer(objector); showsLargerMesh(peer.Status, q.PeakNodeCount) {
+				largerMeshCount++
+			}
+		}
+		if 2*largerMeshCount > votes.peerCount {
+			q.Inheritance = Inheritance{SizeState: wire.SizeLost}.applyVotes(votes, now)
+		}
+	}
+}
+
+// showsLargerMesh reports whether a peer has lost its quorum of a mesh of more than peakCount nodes.
+func showsLargerMesh(status wire.Status, peakCount int) bool {
+	return status.Flags.Has(wire.FlagQuorumLost) &&
+		(!placement.HasQuorum(peakCount, int(status.KnownNodeCount)) || placement.CanRegainQuorum(int(status.Density.StoringNodeCount), peakCount))
+}
+
 // RefreshQuorumVotes asks some objectors for their status, because nodes do not announce a change of their quorum.
 func (r *Repairer) RefreshQuorumVotes() {
 	if r.GetSummary().SizeState == wire.SizeKnown {

@@ -55,11 +55,20 @@ func TestInheritedFlagsExpireWithoutObjectors(t *testing.T) {
 	}
 }
 
-func TestEmptyPeersAloneConfirmNoSize(t *testing.T) {
-	first := Inheritance{SizeState: wire.SizeNew}.applyVotes(quorumVotes{peerCount: 4}, time.Unix(1e9, 0))
-	knownissue.ExpectFailure(t, "F238", func(t testing.TB) {
-		if first == (Inheritance{}) {
-			t.Error("the first votes of 4 empty peers ended the inheritance, so later objections are ignored")
+func TestLaterObjectionsRevokeTheSizeOfEmptyNodes(t *testing.T) {
+	requireFlags := func(t testing.TB, emptyCount int, objection wire.Status, expected wire.Flags) {
+		t.Helper()
+		f, quorum := newPeakFixture(), Quorum{PeakNodeCount: 10, Inheritance: Inheritance{SizeState: wire.SizeNew}}
+		f.addHosts(emptyCount, 1, storingStatus)
+		quorum.updateInheritance(f.table, emptyCount+1, true, f.now)
+		f.addHosts(9-emptyCount, 1, objection)
+		if quorum.updateInheritance(f.table, 10, true, f.now); quorum.InheritedFlags != expected {
+			t.Errorf("the flags beside %d empty peers are %d, expected %d", emptyCount, quorum.InheritedFlags, expected)
 		}
-	})
+	}
+	largerMesh := wire.Status{Flags: wire.QuorumFlags, KnownNodeCount: 26}
+	requireFlags(t, 4, largerMesh, wire.QuorumFlags)
+	requireFlags(t, 4, wire.Status{Flags: wire.QuorumFlags, KnownNodeCount: 10, Density: wire.Density{StoringNodeCount: 10}}, wire.QuorumFlags)
+	requireFlags(t, 4, wire.Status{Flags: wire.QuorumFlags, KnownNodeCount: 10, Density: wire.Density{StoringNodeCount: 5}}, 0)
+	knownissue.ExpectFailure(t, "F238", func(t testing.TB) { requireFlags(t, 6, largerMesh, wire.QuorumFlags) })
 }

@@ -39,6 +39,8 @@ type Quorum struct {
 	Inheritance
 	// isSizeConfigured is MeshSize.IsConfigured, until the node has a quorum without the peers that have wire.SizeNew.
 	isSizeConfigured bool
+	// provisionalEndTime bounds updateInheritance's return to an inherited quorum.
+	provisionalEndTime time.Time
 }
 
 // CanDelete reports whether the node is on the larger side of any partition of the latest placement.DeletionWindow.
@@ -124,9 +126,7 @@ func (r *Repairer) updateQuorum(now time.Time) meshShare {
 	if recentShare.isLessThan(deletionShare) {
 		deletionShare = recentShare
 	}
-	if updated.SizeState != wire.SizeKnown {
-		updated.Inheritance = updated.applyVotes(collectVotes(r.Table, census.NodeCount, now), now)
-	}
+	updated.updateInheritance(r.Table, census.NodeCount, deletionShare.isQuorum(), now)
 	updated.IsMinority = !deletionShare.isQuorum() || updated.InheritedFlags != 0
 	if previous.IsCutOff {
 		updated.IsCutOff = !placement.CanRegainQuorum(reachedCount, updated.KnownNodeCount)
