@@ -29,7 +29,7 @@ has_stable_node() { is_field && ((host_index < 2 * entry_count)); }
 
 load_plan() {
   read -r host_count block_count block_size start_time live_block_size link <"$plan_directory/parameters"
-  client_flags=(--link "$link")
+  client_flags=(--link "$link" --timeout 10s)
   # Bridges run in data centers, without an uplink limit or an access network.
   bridge_link=rtt=80ms,jitter=10ms,loss=0.05%
   if is_field; then bridge_link=regions=true,jitter=10ms,loss=0.05%,mtu=1280${link#field}; fi
