@@ -29,7 +29,7 @@ has_stable_node() { is_field && ((host_index < 2 * entry_count)); }
 
 load_plan() {
   read -r host_count block_count block_size start_time live_block_size link <"$plan_directory/parameters"
-  client_flags=(--link "$link" --timeout 10s)
+  client_flags=(--link "$link")
   # Bridges run in data centers, without an uplink limit or an access network.
   bridge_link=rtt=80ms,jitter=10ms,loss=0.05%
   if is_field; then bridge_link=regions=true,jitter=10ms,loss=0.05%,mtu=1280${link#field}; fi
@@ -168,7 +168,7 @@ run_load() {
   local time_flags=(--start-at "$(format_time "$start")" --fault-at "${fault_offset}s")
   write_trace "$start" "$rate" --warm-up "${warm_up_seconds}s" --duration "${seconds}s" --burst-factor "$factor" --burst-duration "${seconds}s"
   add_field_client_flags
-  nuvola-lab replay "${ledger_flags[@]}" "${time_flags[@]}" "${client_flags[@]}" --trace "$trace" --history "$history" >"$result_directory/replay"
+  nuvola-lab replay --timeout 10s "${ledger_flags[@]}" "${time_flags[@]}" "${client_flags[@]}" --trace "$trace" --history "$history" >"$result_directory/replay"
   stop_background
   if [[ $fault_pid ]]; then wait "$fault_pid"; fi
   nuvola-lab host reduce "${time_flags[@]}" "$history" >"$result_directory/latencies.json"
@@ -183,7 +183,7 @@ run_recovery() {
   open_results "$name"
   mkdir -p "$work_directory/fleet"
   write_trace "$start" "$rate" --warm-up "${warm_up_seconds}s" "${plan_flags[@]}"
-  taskset --cpu-list "$node_core_count-$(($(nproc) - 1))" nuvola-lab replay "${ledger_flags[@]}" --start-at "$(format_time "$start")" \
+  taskset --cpu-list "$node_core_count-$(($(nproc) - 1))" nuvola-lab replay --timeout 10s "${ledger_flags[@]}" --start-at "$(format_time "$start")" \
     "${client_flags[@]}" --control "$work_directory/fleet/replay-0" --trace "$trace" --history "$history" >"$result_directory/replay" &
   background_pids+=($!)
   nuvola-lab host inject "${fleet_flags[@]}" "${plan_flags[@]}" --start-at "$(format_time "$start")" --node-cores "$node_core_count" \
@@ -201,7 +201,7 @@ run_flash() {
   write_trace "$start" "$3" --warm-up 5s --duration 8s --recent-share 0 --whole-block \
     --flash-rate "$(($4 * 1000 / host_count))e-3" --flash-duration 3s --hot-block "$5" --hot-from 2s "${@:6}"
   if ((host_index < host_count)); then silence_nodes $((start + 5)) & fi
-  nuvola-lab replay "${ledger_flags[@]}" --start-at "$(format_time "$start")" "${client_flags[@]}" --trace "$trace" --history "$history" >"$result_directory/replay"
+  nuvola-lab replay --timeout 10s "${ledger_flags[@]}" --start-at "$(format_time "$start")" "${client_flags[@]}" --trace "$trace" --history "$history" >"$result_directory/replay"
   for part in crowd others; do
     mkdir -p "$result_directory/$part"
     jq -c --arg part "$part" 'select(.at_ms >= 7000 and .at_ms < 10000 and (.hot == true) == ($part == "crowd"))' "$history" >"$history.$part"
