@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,8 @@ import (
 )
 
 const rateLimitReply = `!{"code":-32005,"message":"rate limit exceeded"}`
+
+var emptyResultPattern = regexp.MustCompile(`"result":(null|"0x"|\[\])`)
 
 // startLoadBalancer returns the URL of an upstream at which each bit of schedule selects the server of one request.
 func startLoadBalancer(t *testing.T, servers [2]replyTable, schedule *atomic.Uint32) string {
@@ -136,4 +139,41 @@ func TestFailedCheckAcceptsNoReplacedBlock(t *testing.T) {
 	assertContains(t, postToUpstream(unknownTag, "eth_getBlockReceipts", `"latest"`), `"error"`)
 	unknownBranch := replyTable{"": rateLimitReply, "eth_blockNumber": `"0xa"`, "eth_getLogs": "[]", `eth_getBlockByNumber["0xa"`: "{}"}
 	assertContains(t, postToUpstream(unknownBranch, "eth_getLogs", `{"fromBlock":"0x1","toBlock":"0xa"}`), "not shown to contain")
+}
+
+func TestLaggingServerBehindLoadBalancerHidesNoTaggedBlock(t *testing.T) {
+	blocks := eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 11}) // The mesh lacks the last one.
+	current, logs := createChainReplies(t, blocks)
+	const headPrefix = `eth_getBlockByNumber["0xa"`
+	head := strings.Replace(current[headPrefix], "{", fmt.Sprintf(`{"transactions":[%q],`, logs[10].TxHash), 1)
+	maps.Copy(current, replyTable{
+		headPrefix: head, "eth_getBlockByNumber": head, "eth_getBlockTransactionCountByNumber": `"0x1"`, "eth_getTransactionBy": `{"blockNumber":"0xa"}`,
+		"debug_getRawBlock": `"0x01"`, "debug_getRawReceipts": `["0x01"]`, "eth_getLogs": encodeJSON(t, logs[10:]),
+	})
+	// The lagging server has no "safe" or "finalized" block.
+	for _, test := range []struct{ tag, laggingHead string }{{"latest", "0x1"}, {"latest", "0x9"}, {"safe", "0x1"}, {"finalized", "0x1"}} {
+		lagging := replyTable{
+			"": "null", "debug_getRawBlock": `"0x"`, "eth_getLogs": "[]", "eth_blockNumber": fmt.Sprintf("%q", test.laggingHead),
+			`eth_getBlockByNumber["latest"`: fmt.Sprintf(`{"number":%q}`, test.laggingHead),
+		}
+		var schedule atomic.Uint32
+		url := startEndpoint(t, rpctest.NewFetcher(blocks[:10]), Options{URL: startLoadBalancer(t, [2]replyTable{current, lagging}, &schedule)}, rpc.Options{})
+		for _, request := range []struct{ method, parameterFormat string }{
+			{"eth_getLogs", `{"fromBlock":%[1]q,"toBlock":%[1]q}`},
+			{"eth_getBlockByNumber", "%q,false"},
+			{"eth_getBlockTransactionCountByNumber", "%q"},
+			{"eth_getTransactionByBlockNumberAndIndex", `%q,"0x0"`},
+			{"debug_getRawBlock", "%q"},
+			{"debug_getRawReceipts", "%q"},
+		} {
+			for bits := range uint32(128) {
+				schedule.Store(bits)
+				reply := postCall(t, url, request.method, request.parameterFormat, test.tag)
+				if emptyResultPattern.MatchString(reply) || bits == 0 && strings.Contains(reply, `"error"`) {
+					t.Errorf("%s with %+v and schedule %07b gives %.200s, expected a non-empty result", request.method, test, bits, reply)
+					break
+				}
+			}
+		}
+	}
 }

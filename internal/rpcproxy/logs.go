@@ -59,6 +59,11 @@ func (c *call) routeLogs(ctx context.Context, filter logFilter) reply {
 	if err != nil {
 		return reply{err: err, source: sourceUpstream}
 	}
+	if to < 0 {
+		c.minBlockCount = uint64(last) + 1
+	} else if from < 0 {
+		c.minBlockCount = uint64(first) + 1
+	}
 	return c.splitLogs(ctx, filter.withRange(first, last))
 }
 
@@ -189,7 +194,7 @@ func (c *call) forwardLogs(ctx context.Context, filter logFilter, first, last ge
 	if err != nil {
 		return reply{err: err, source: sourceUpstream}
 	}
-	end := min(blockCount, uint64(last)+1)
+	end := min(max(blockCount, c.minBlockCount), uint64(last)+1)
 	if rpc.CheckLogRangeSize(uint64(first), end-1) != nil { // The error must describe the whole query, which clients split by it.
 		return reply{err: rpc.CheckLogRangeSize(uint64(*filter.FromBlock), uint64(last)), source: sourceMesh}
 	}

@@ -26,6 +26,8 @@ type call struct {
 	// blockHash is set if the call selects a block by hash.
 	blockHash         *ledger.Hash
 	requiresCanonical bool
+	// minBlockCount is the number of blocks that the call's tags show to exist, whatever head a lagging server reports later.
+	minBlockCount uint64
 }
 
 func (c *call) routeCall(ctx context.Context, encodedParameters json.RawMessage) reply {
@@ -131,13 +133,27 @@ func (c *call) routeTag(ctx context.Context, tag gethrpc.BlockNumber) reply {
 		return answer
 	}
 	number, err := c.resolveTag(ctx, tag)
-	if hasErrorCode(err, codeServerError) && tag != gethrpc.LatestBlockNumber && answer.isEmpty() { // The upstream lacks the tag.
+	if hasErrorCode(err, codeServerError) && tag != gethrpc.LatestBlockNumber && answer.isEmpty() && c.isTagAbsent(ctx, tag) {
 		return answer
 	} else if err != nil {
 		return reply{err: err, source: sourceUpstream}
 	}
-	c.parameters[0] = number
+	c.parameters[0], c.minBlockCount = number, uint64(number)+1
 	return c.routeNumber(ctx, uint64(number))
+}
+
+// isTagAbsent reports whether a server that has reached the committed blocks has no block for tag.
+func (p *Proxy) isTagAbsent(ctx context.Context, tag gethrpc.BlockNumber) bool {
+	blockCount, tagResponse, err := p.findBlockCountAndTag(ctx, tag)
+	if err != nil {
+		return false
+	}
+	var block *blockSummary
+	if err := tagResponse.decodeResult(&block); block != nil || err != nil && !hasErrorCode(err, codeServerError) {
+		return false
+	}
+	committedCount, err := p.findCommittedCount(ctx, blockCount)
+	return err == nil && blockCount >= committedCount
 }
 
 func (c *call) routeHash(ctx context.Context, hash ledger.Hash) reply {
@@ -183,7 +199,7 @@ func (c *call) routeNumber(ctx context.Context, number uint64) reply {
 		}
 		if err != nil {
 			return reply{err: err, source: sourceMixed}
-		} else if number >= max(blockCount, committedCount) {
+		} else if number >= max(blockCount, committedCount, c.minBlockCount) {
 			return answer
 		}
 		// The upstream may have received the block after its first reply.
