@@ -100,10 +100,11 @@ func loadVerdictCases(t *testing.T) (cases map[string]verdictCase) {
 	return cases
 }
 
+var routeOpeners = map[string]func(*fixture, []peerGroup) fetch.Route{"datagrams": (*fixture).openDatagramRoute, "HTTPS": (*fixture).openHTTPSRoute}
+
 func TestVerdictTable(t *testing.T) {
-	routes := map[string]func(*fixture, []peerGroup) fetch.Route{"datagrams": (*fixture).openDatagramRoute, "HTTPS": (*fixture).openHTTPSRoute}
 	for name, test := range loadVerdictCases(t) {
-		for routeName, openRoute := range routes {
+		for routeName, openRoute := range routeOpeners {
 			testmesh.RunSubtest(t, name+"/"+routeName, func(t *testing.T, mesh *testmesh.Mesh) {
 				f := newVerdictFixture(t, mesh)
 				// The wall clock advances in steps of 3 s, so that ages at a limit are exact.
