@@ -6,4 +6,6 @@
 
 **Cause.** Not traced, and no fix was tried. The suspicion is that false timeouts move a part between holders, whose duplicates then fill the queue.
 
-**Test.** None. In virtual time, a new client on that link received under 100 kB. One whose link had just been fast sometimes received the block twice, but a test with up to 60 such clients missed that in 1 of 40 runs, and was not kept.
+**In virtual time.** With 16 holders, and a header fetch just before the link became slow, 25 of 60 fetches on independent meshes took 593 to 1,049 kB, and the others 102 to 108 kB. With a queue of 250 ms, all 34 took under 100 kB. The bug was rare with 6 holders, and did not show in a client's first fetch. After a header fetch at a shorter round trip, the longest fetch took 78 s.
+
+**Test.** `TestBlockIsNotReceivedRepeatedlyBehindDeepQueue`, expected to fail. It tries up to 20 clients on each of 20 meshes, and stops at the first that receives over 3 times the block's size.
