@@ -129,6 +129,32 @@ func TestFullHolderWithdrawsUnprovableBlockUntilItsTileArrives(t *testing.T) {
 	})
 }
 
+func TestFullHolderKeepsBlockWhoseTileItsStateDetermines(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, f := mesh.StartNodes(2, useMinCap), newProofFixture(t, mesh, 1000, 1000)
+		for _, holder := range nodes {
+			f.fillStore(holder)
+		}
+		block := f.unproven[5]
+		requireBothCopies := func(stage string) {
+			testmesh.RequireEqual(t, "copies "+stage, testmesh.CountCopies(nodes, block), []int{2})
+		}
+		requireBothCopies("before the state")
+		for _, holder := range nodes {
+			holder.StoreRecords(f.State)
+			requireBothCopies("after the state")
+			testmesh.RequireEqual(t, "block is served before the tile is offered", f.isServed(holder, block), true)
+		}
+
+		_, err := mesh.Requester.Offer(t.Context(), nodes[1].Contact, f.State, testmesh.NewItems(f.GetTile(0)), true)
+		testmesh.RequireNoError(t, err)
+		for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(time.Second) {
+			requireBothCopies("after the tile")
+		}
+		testmesh.RequireEqual(t, "block is served", f.isServed(nodes[0], block), true)
+	})
+}
+
 func TestProvenCopyReplacesUnprovableBlock(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		holder, f := mesh.StartNodes(2, nil)[0], newProofFixture(t, mesh, 20, 10)

@@ -2,6 +2,8 @@ package statesync_test
 
 import (
 	"crypto/ed25519"
+	"errors"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -37,7 +39,7 @@ func (h slowReaderHandler) HandleStream(request wire.Request, stream transport.S
 	h.Handler.HandleStream(request, stream)
 }
 
-// readShardBesideSlowPeers stores a record on a node, and reads a shard from it, while peers in peerCount subnets read shards slowly.
+// readShardBesideSlowPeers reads a shard from a node, and stores a record on it, while peers in peerCount subnets read shards slowly.
 func readShardBesideSlowPeers(t *testing.T, mesh *testmesh.Mesh, peerCount int) error {
 	var slowPeers []*testmesh.Peer
 	for range peerCount {
@@ -60,10 +62,10 @@ func readShardBesideSlowPeers(t *testing.T, mesh *testmesh.Mesh, peerCount int) 
 		testmesh.RequireNoError(t, err)
 	}
 	time.Sleep(time.Second)
-	holder.StoreRecords(state, record.FromTile(0, indexedHashes[:commitment.TileSize]))
 	stream, err := mesh.Requester.Streams.Open(t.Context(), holder.Contact, request)
 	testmesh.RequireNoError(t, err)
 	_, err = wire.ReadFrame(stream, wire.MaxStateSize)
+	holder.StoreRecords(state, record.FromTile(0, indexedHashes[:commitment.TileSize]))
 	time.Sleep(time.Minute) // The delayed writes end.
 	return err
 }
@@ -77,6 +79,9 @@ func TestOnePeerCannotHoldAllShardUploads(t *testing.T) {
 func TestFourSubnetsCannotHoldAllShardUploads(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		err := readShardBesideSlowPeers(t, mesh, 4)
+		if err != nil && !errors.Is(err, io.EOF) { // A node without upload capacity closes the stream.
+			t.Fatalf("reading the shard gives error %v, expected nil or %v", err, io.EOF)
+		}
 		knownissue.ExpectFailure(t, "F246", func(t testing.TB) { testmesh.RequireNoError(t, err) })
 	})
 }
