@@ -8,7 +8,7 @@
 
 **Failed attempts.** Two versions left real processes at 8 to 21 s. Both marked a context that the backfill's reads did not use, which a trace of the endpoint's calls showed.
 
-**Fix.** Backfill gets at most 14 request tokens and its own retry queue. Each of its attempts waits for the other requests that are being retried, for at most 30 s. After 4 failures it queues with them, because polls alone can use up a low limit. New blocks then took 1 to 3 s with real processes.
+**Fix.** Backfill gets at most 14 request tokens and its own retry queue. Each of its attempts waits for the other requests that are being retried, for at most 30 s. After 4 failures it queues with them, because polls alone can use up a low limit. New blocks then took 1 to 3 s with real processes. The delay remains under a per-minute quota (F249).
 
 **Cost.** Backfill runs 14 requests at once instead of 16, and gets only the allowance that polls and new blocks leave.
 

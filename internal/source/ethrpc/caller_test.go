@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/source"
 )
 
@@ -129,42 +130,78 @@ func TestCallsCompleteWithinServerLimits(t *testing.T) {
 	}
 }
 
-func TestRateLimitedBackfillYieldsToOtherCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		sender, err := newEchoCaller(t.Context(), newRequestLimitedServer(10))
-		if err != nil {
-			t.Fatal(err)
-		}
-		sendRequest := func(ctx context.Context) error {
-			return sender.executeCalls(ctx, newCall(new(int), "echo", 1), newCall(new(int), "echo", 2))
-		}
-		backfillContext, cancel := context.WithCancel(source.MarkBackfill(t.Context()))
-		var workers sync.WaitGroup
-		defer workers.Wait()
-		defer cancel()
-		for range maxConcurrentRequests {
-			workers.Go(func() {
-				for backfillContext.Err() == nil {
-					if err := sendRequest(backfillContext); err != nil && backfillContext.Err() == nil {
-						t.Error(err)
-					}
-				}
-			})
-		}
-		var maxDuration time.Duration
-		for range 10 {
-			time.Sleep(time.Second)
-			start := time.Now()
-			for range 4 { // A new block needs the extent, its hash, its time and its content.
-				if err := sendRequest(t.Context()); err != nil {
-					t.Error(err)
+// measureNewBlockDuration returns the longest time that the requests for one of 10 new blocks take during backfill from server.
+// It passes the error of each failed request to checkError.
+func measureNewBlockDuration(t *testing.T, server *echoServer, checkError func(error)) time.Duration {
+	sender, err := newEchoCaller(t.Context(), server)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sendRequest := func(ctx context.Context) error {
+		return sender.executeCalls(ctx, newCall(new(int), "echo", 1), newCall(new(int), "echo", 2))
+	}
+	backfillContext, cancel := context.WithCancel(source.MarkBackfill(t.Context()))
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+	for range maxConcurrentRequests {
+		workers.Go(func() {
+			for backfillContext.Err() == nil {
+				if err := sendRequest(backfillContext); err != nil && backfillContext.Err() == nil {
+					checkError(err)
 				}
 			}
-			maxDuration = max(maxDuration, time.Since(start))
+		})
+	}
+	var maxDuration time.Duration
+	for range 10 {
+		time.Sleep(time.Second)
+		start := time.Now()
+		for range 4 { // A new block needs the extent, its hash, its time and its content.
+			if err := sendRequest(t.Context()); err != nil {
+				checkError(err)
+			}
 		}
-		if maxDuration > 2*time.Second {
-			t.Errorf("the requests for a new block took %v, expected at most 2 s", maxDuration)
-		}
+		maxDuration = max(maxDuration, time.Since(start))
+	}
+	return maxDuration
+}
+
+func assertNewBlockDuration(t testing.TB, duration time.Duration) {
+	t.Helper()
+	if duration > 2*time.Second {
+		t.Errorf("the requests for a new block took %v, expected at most 2 s", duration)
+	}
+}
+
+func TestRateLimitedBackfillYieldsToOtherCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		assertNewBlockDuration(t, measureNewBlockDuration(t, newRequestLimitedServer(10), func(err error) { t.Error(err) }))
+	})
+}
+
+func TestBackfillLeavesPerMinuteQuotaForOtherCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callsPerMinute = 1800
+		var mutex sync.Mutex
+		callCountsByMinute := map[int64]int{}
+		server := &echoServer{admitRequest: func(callCount int) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			minute := time.Now().Unix() / 60
+			if callCountsByMinute[minute]+callCount > callsPerMinute {
+				return &statusError{code: http.StatusTooManyRequests}
+			}
+			callCountsByMinute[minute] += callCount
+			return nil
+		}}
+		duration := measureNewBlockDuration(t, server, func(err error) {
+			// The retries of a request end before the quota is reset.
+			if !strings.Contains(err.Error(), "HTTP status 429") {
+				t.Errorf("error = %v, expected HTTP status 429", err)
+			}
+		})
+		knownissue.ExpectFailure(t, "F249", func(t testing.TB) { assertNewBlockDuration(t, duration) })
 	})
 }
 
