@@ -34,11 +34,11 @@ The rounding is the probable cause of 2 failures of `TestRestartWithAnotherCap` 
 **Measured**, before the last rule. One mesh of real processes had 6 of 20 disks replaced 9 times in turn, and no copy was missing 125 s after any round. Without the 88% limit, another lacked 7 copies after one of 9 rounds.
 
 **Cost.** A mesh is full up to 4% of its record capacity earlier: at 766 to 839 blocks in three runs, against 744 to 868 before. Neighbors that claim to be full can make that 12%.
-Nodes that are added to a nearly full mesh, or whose cap is raised, take new blocks only 40 s after their repair ends, unless they are [large](f187-reservation-of-large-disk.md). A node with unsaved records writes up to 8 kB every 20 s.
+Nodes that are added to a nearly full mesh take new blocks only 40 s after their repair ends, unless they are [large](f187-reservation-of-large-disk.md). A node with unsaved records writes up to 8 kB every 20 s.
 
 **Limits.** Earlier releases mark nothing and keep no reserve, and a mesh that they have filled has none until capacity is added. Any sender can mark an offer falsely.
 A record has no precedence if it loses a holder before the first plan, 10 s after its arrival, or if all its holders restart with 1,000 or more never-saved records each.
-The reserve does not replace disks that never return.
+The reserve does not replace disks that never return, or cover [large growth by proofs](f222-proofs-outgrow-replaced-disk.md).
 
 Before the second fix, a simulated full mesh of only 2 nodes, where no block counts as saved, lost 8 of 119 blocks when both disks were replaced in turn. That was not repeated.
 

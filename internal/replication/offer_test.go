@@ -165,10 +165,10 @@ func TestOnlyLowRanksUseReserve(t *testing.T) {
 				items[index] = replication.RankItem(item, rank)
 			}
 			var outcomes []replication.Outcome
-			testmesh.WaitUntil(t, 30*time.Second, "no record is postponed", func() bool {
+			for range 4 { // Each offer packs its records, which makes room for some of the postponed ones.
 				outcomes = f.offerItems(true, items)
-				return !slices.Contains(outcomes, retry)
-			})
+			}
+			testmesh.RequireEqual(t, "index of the first postponed record", slices.Index(outcomes, retry), -1)
 			testmesh.RequireEqual(t, "index of the first declined record", slices.Index(outcomes, declined), f.archive.GetUsage().RecordCount)
 			if fill := f.archive.GetFill(); fill.Used == 0 || fill.Used > fill.Capacity || fill.HasRoom(0, placement.PriorityOptional) != (rank == 8) {
 				t.Fatalf("fill is %+v after an offer of rank %d", fill, rank)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/record"
 	"github.com/nuvola-mesh/nuvola/internal/replication"
@@ -143,5 +144,35 @@ func TestFullNeighborEnlargesRepairReserve(t *testing.T) {
 		if percent := 100 * len(nodes[1].ReadStoredRecords()) / fullCount; percent < 80 || percent > 90 {
 			t.Errorf("records that were never saved take %d%% of the store, expected 80 to 90%%", percent)
 		}
+	})
+}
+
+// Blocks of a partial tile are stored without their in-tile proof, and repaired with it.
+func TestReplacedDiskHoldsSmallBlocksThatGainedProofs(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartNodes(network.SavedCopies, setMinCap), testmesh.NewLedger(t, mesh.Signers, 255, 255, 3200)
+		backlog := publishUntilFull(t, mesh, nodes, history.State, history.Records)
+		saved := history.Records[:len(history.Records)-len(backlog)]
+		nodes[0].StoreRecords(mesh.Signers.BuildState(t, append(history.Hashes, commitment.Hash{1}), nil))
+		time.Sleep(time.Minute)
+		nodes[0].Stop()
+		replacement := mesh.StartNodes(1, setMinCap)[0]
+		time.Sleep(3 * time.Minute)
+		stored := replacement.ReadStoredRecords()
+		missing := slices.DeleteFunc(slices.Clone(saved), func(listed *record.Record) bool { return stored[listed.ID()] != nil })
+		knownissue.ExpectFailure(t, "F222", func(t testing.TB) {
+			testmesh.RequireEqual(t, "saved records that the replacement lacks", len(missing), 0)
+		})
+	})
+}
+
+func TestRaisedCapAcceptsNewBlocksAtOnce(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, state, _, backlog := startFullMesh(t, mesh)
+		nodes[0].Stop()
+		nodes[0].Config.Cap = testmesh.DefaultCap
+		nodes[0].Start()
+		nodes[0].WaitUntilReady()
+		nodes[0].StoreRecords(state, backlog...)
 	})
 }
