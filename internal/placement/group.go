@@ -60,6 +60,7 @@ func (g *GroupPeaks) ObservePeak(observed GroupPeak, window time.Duration) {
 }
 
 // ObserveAddresses adds the sizes of the groups of the live nodes, after it has removed the drained ones from all earlier sizes.
+// Peaks rise only together with their sum, because those of different times would add up to a mesh that never existed.
 func (g *GroupPeaks) ObserveAddresses(live, drained []netip.Addr, window time.Duration, now time.Time) {
 	liveSizes, undrainedSizes := countGroups(live), countGroups(slices.Concat(live, drained))
 	hasExcess := len(g.peaks) > maxGroupCount
@@ -67,11 +68,30 @@ func (g *GroupPeaks) ObserveAddresses(live, drained []netip.Addr, window time.Du
 		peak.SubtractCount(undrainedSizes[group] - liveSizes[group])
 		return peak.ObserveCount(0, now) < 2 || hasExcess && liveSizes[group] == 0
 	})
+	maps.DeleteFunc(liveSizes, func(_ Group, size int) bool { return size < 2 })
+	isLargest := g.isTotalReached(liveSizes)
+	if isLargest {
+		clear(g.peaks)
+	}
 	for group, size := range liveSizes {
-		if size >= 2 {
+		if peak := g.peaks[group]; peak != nil {
+			peak.ObserveCount(min(size, peak.GetPeak()), now)
+		} else if isLargest {
 			g.ObservePeak(GroupPeak{group, size, now}, window)
 		}
 	}
+}
+
+// isTotalReached reports whether the sum of sizes is at least that of the peaks.
+func (g *GroupPeaks) isTotalReached(sizes map[Group]int) bool {
+	excess := 0
+	for _, size := range sizes {
+		excess += size
+	}
+	for _, peak := range g.peaks {
+		excess -= peak.GetPeak()
+	}
+	return excess >= 0
 }
 
 // MultiplySizes multiplies all observed sizes by factor.

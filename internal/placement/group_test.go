@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -14,6 +15,14 @@ func listHostAddresses(firstHost, hostCount byte, nodesPerHost int) (addresses [
 		addresses = append(addresses, netip.AddrFrom4([4]byte{198, 18, 0, firstHost + host}))
 	}
 	return slices.Repeat(addresses, nodesPerHost)
+}
+
+func sumWeights(groups *GroupPeaks, live []netip.Addr) int {
+	sum := 0.0
+	for _, weight := range groups.WeighNodes(network.SubnetLimits{PerAddress: 4, PerSubnet: 16}, live) {
+		sum += weight
+	}
+	return TruncateWeight(sum)
 }
 
 func TestSubnetWeighsItsLiveShare(t *testing.T) {
@@ -31,12 +40,20 @@ func TestSubnetWeighsItsLiveShare(t *testing.T) {
 		var groups GroupPeaks
 		groups.ObserveAddresses(test.earlier, nil, time.Hour, time.Unix(0, 0))
 		groups.ObserveAddresses(test.live, nil, time.Hour, time.Unix(1, 0))
-		sum := 0.0
-		for _, weight := range groups.WeighNodes(network.SubnetLimits{PerAddress: 4, PerSubnet: 16}, test.live) {
-			sum += weight
-		}
-		if TruncateWeight(sum) != test.expectedWeight {
-			t.Errorf("%s: the weight is %f, expected %d", name, sum, test.expectedWeight)
+		if weight := sumWeights(&groups, test.live); weight != test.expectedWeight {
+			t.Errorf("%s: the weight is %d, expected %d", name, weight, test.expectedWeight)
 		}
 	}
+}
+
+func TestSubnetThatGrewBelowThePeakWeighsItsLiveShare(t *testing.T) {
+	var groups GroupPeaks
+	groups.ObserveAddresses(slices.Repeat([]netip.Addr{netip.AddrFrom4([4]byte{198, 19, 0, 1})}, 500), nil, time.Hour, time.Unix(0, 0))
+	groups.ObserveAddresses(listHostAddresses(1, 8, 8), nil, time.Hour, time.Unix(1, 0))
+	weight := sumWeights(&groups, listHostAddresses(1, 4, 8))
+	knownissue.ExpectFailure(t, "F239", func(t testing.TB) {
+		if weight != 8 {
+			t.Errorf("half of the subnet weighs %d, expected 8", weight)
+		}
+	})
 }

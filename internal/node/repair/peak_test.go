@@ -156,3 +156,24 @@ func TestReplacedKeysDoNotEnlargeTheirHost(t *testing.T) {
 		f.requireQuorum(t, true)
 	}
 }
+
+func TestChurnInOneSubnetAtATimeEndsNoQuorum(t *testing.T) {
+	f := newPeakFixture()
+	addNodes := func(subnet, firstHost byte) (contacts []wire.Contact) {
+		for host := firstHost; host < firstHost+4; host++ {
+			contacts = append(contacts, wire.NewContact([32]byte{subnet, host}, netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, subnet, host}), 1)))
+			f.table.RecordAnswer(contacts[len(contacts)-1], storingStatus, f.now)
+		}
+		return contacts
+	}
+	for subnet := range byte(4) {
+		addNodes(subnet, 1)
+	}
+	for subnet := range byte(4) {
+		temporary := addNodes(subnet, 11)
+		for range 3 {
+			f.requireQuorum(t, true)
+			f.failProbes(temporary)
+		}
+	}
+}
