@@ -123,8 +123,8 @@ func (s *survey) releaseReference() {
 }
 
 // scheduleRequest calls sendRequest delay after the start of the survey, or once skipDelay is closed. Outcomes and the
-// survey wait until it returns or holdTimer expires, which is minAnswerTime later unless sendRequest resets it.
-func (s *survey) scheduleRequest(ctx context.Context, tasks *sync.WaitGroup, delay time.Duration, skipDelay <-chan struct{}, sendRequest func(holdTimer *time.Timer)) {
+// survey wait until it returns or holdTimer expires, which is minAnswerTime later unless sendRequest or a pause changes that.
+func (s *survey) scheduleRequest(ctx context.Context, tasks *sync.WaitGroup, delay time.Duration, skipDelay <-chan struct{}, sendRequest func(holdTimer *timing.RenewableTimer)) {
 	s.referenceCount.Add(1)
 	releaseOutcomes := s.trigger.HoldOutcomes()
 	releaseHold := sync.OnceFunc(func() {
@@ -149,7 +149,7 @@ func (s *survey) scheduleRequest(ctx context.Context, tasks *sync.WaitGroup, del
 			waitForDelay(min(timing.WakeupCount*timing.MeasureLateness(dueTime), stallDelay))
 		}
 		if ctx.Err() == nil {
-			holdTimer := time.AfterFunc(minAnswerTime, releaseHold)
+			holdTimer := timing.StartRenewableTimer(minAnswerTime, releaseHold)
 			defer holdTimer.Stop()
 			sendRequest(holdTimer)
 		}
@@ -211,7 +211,7 @@ func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact, roundTr
 		} else if index > len(firstKeys)/2 || confirmation != nil {
 			delay = roundTrip * 3 / 2
 		}
-		s.scheduleRequest(ctx, &requests, delay, confirmation, func(*time.Timer) {
+		s.scheduleRequest(ctx, &requests, delay, confirmation, func(*timing.RenewableTimer) {
 			select {
 			case <-confirmation:
 			default:
@@ -233,7 +233,7 @@ func (s *survey) askNodes(ctx context.Context, bootnodes []wire.Contact, roundTr
 		}
 	}
 	// Most surveys end before the second panel is due, so its nodes share one timer.
-	s.scheduleRequest(ctx, &requests, spareDelay, nil, func(*time.Timer) {
+	s.scheduleRequest(ctx, &requests, spareDelay, nil, func(*timing.RenewableTimer) {
 		for _, bootnode := range bootnodes {
 			askNode(bootnode)
 		}
@@ -283,7 +283,7 @@ func (s *survey) askEntryNodes(ctx context.Context, target *panel, delay time.Du
 		if index > target.size/2 {
 			peerDelay += spareEntryDelay
 		}
-		s.scheduleRequest(ctx, &s.tasks, peerDelay, nil, func(holdTimer *time.Timer) {
+		s.scheduleRequest(ctx, &s.tasks, peerDelay, nil, func(holdTimer *timing.RenewableTimer) {
 			if isNeeded() && s.askEntryNode(ctx, peer, holdTimer, sampleAnswerTime, fetch.SurveyTimeout) == nil {
 				s.recordAnswer(ctx, target, peer.URL)
 			}
@@ -303,7 +303,7 @@ func (s *survey) sampleEntryNodes(ctx context.Context, delay time.Duration) {
 		}
 	}
 	for _, peer := range peers[:min(len(peers), sampleSize)] {
-		s.scheduleRequest(ctx, &s.tasks, delay, nil, func(holdTimer *time.Timer) {
+		s.scheduleRequest(ctx, &s.tasks, delay, nil, func(holdTimer *timing.RenewableTimer) {
 			if s.lacksSeeds.Load() {
 				extendSample()
 			}
@@ -317,8 +317,8 @@ func (s *survey) sampleEntryNodes(ctx context.Context, delay time.Duration) {
 // askSpareEntryNodes shortens the holds by spareEntryDelay, so that only a slow handshake outlasts those of the first sampleSize entry nodes.
 func (s *survey) askSpareEntryNodes(ctx context.Context, peers []*gatewayclient.Peer, delay time.Duration) {
 	for _, peer := range peers {
-		s.scheduleRequest(ctx, &s.tasks, delay, nil, func(holdTimer *time.Timer) {
-			holdTimer.Reset(minAnswerTime - spareEntryDelay)
+		s.scheduleRequest(ctx, &s.tasks, delay, nil, func(holdTimer *timing.RenewableTimer) {
+			holdTimer.SetDuration(minAnswerTime - spareEntryDelay)
 			_ = s.askEntryNode(ctx, peer, holdTimer, sampleAnswerTime-spareEntryDelay, sampleAnswerTime) // The next survey draws others.
 		})
 	}
@@ -326,9 +326,8 @@ func (s *survey) askSpareEntryNodes(ctx context.Context, peers []*gatewayclient.
 
 // askEntryNode prolongs the hold to minHoldTime once peer has accepted a connection, and up to maxHoldTime
 // if its handshake is slow. A paused host accepts connections too, so a near one gets no more than it needs.
-func (s *survey) askEntryNode(ctx context.Context, peer *gatewayclient.Peer, holdTimer *time.Timer, minHoldTime, maxHoldTime time.Duration) error {
-	startTime := time.Now()
+func (s *survey) askEntryNode(ctx context.Context, peer *gatewayclient.Peer, holdTimer *timing.RenewableTimer, minHoldTime, maxHoldTime time.Duration) error {
 	return s.client.fetcher.AskEntryWitness(gatewayclient.TraceHandshakes(ctx, func(answerTime time.Duration) {
-		holdTimer.Reset(min(max(answerTime, minHoldTime), maxHoldTime) - time.Since(startTime))
+		holdTimer.SetDuration(min(max(answerTime, minHoldTime), maxHoldTime))
 	}), peer)
 }

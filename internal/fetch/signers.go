@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 // The keys of a retired signer set may have leaked, and their holder may be the first
@@ -49,8 +50,9 @@ type signerWatch struct {
 
 // inquiry is a request for the rotations that lead to the signers of one reply.
 type inquiry struct {
-	// deadline is when it stops holding outcomes.
-	deadline time.Time
+	// deadline is when it stops holding outcomes, unless a pause has postponed holdTimer.
+	deadline  time.Time
+	holdTimer *timing.RenewableTimer
 	// isExplained reports whether the signers have become known. It must be safe for concurrent use.
 	isExplained func() bool
 	cancel      context.CancelFunc
@@ -211,11 +213,13 @@ func (u *signerUse) startInquiry(key content.Key, envelope content.Envelope, hol
 		_, err := content.VerifyEnvelope(u.fetcher.Anchor, key, &envelope)
 		return !isOfUnknownSigners(err)
 	}}
+	started.holdTimer = timing.StartRenewableTimer(holdDuration, func() {})
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.inquiries = append(u.inquiries, started)
 	go func() {
 		defer cancel()
+		defer started.holdTimer.Stop()
 		u.fetcher.followRotations(ctx, fetchPage, started.isExplained)
 		onEnd()
 		u.mutex.Lock()

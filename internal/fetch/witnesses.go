@@ -119,9 +119,8 @@ func (u *signerUse) getHoldDuration(outcomeTime time.Time) (duration time.Durati
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	for _, pending := range u.inquiries {
-		duration = max(duration, time.Until(pending.deadline))
+		duration = max(duration, min(time.Until(pending.deadline), maxInquiryDelay-time.Since(outcomeTime))+pending.holdTimer.GetPostponement())
 	}
-	duration = min(duration, maxInquiryDelay-time.Since(outcomeTime))
 	switch {
 	case !u.hasRequestedSurvey || u.isConfirmed():
 		return duration, nil

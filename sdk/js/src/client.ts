@@ -11,6 +11,7 @@ import { FetchClock, type Stall } from './mesh/fetch-clock.js';
 import { Operation, type Query, type TraceEvent } from './mesh/operation.js';
 import { Pool, type Stats } from './mesh/pool.js';
 import { QueryBuilder } from './mesh/query.js';
+import { runWithRenewableTimeout } from './mesh/renewable-timer.js';
 import { RotationFollower } from './mesh/rotations.js';
 import { SessionSet } from './mesh/sessions.js';
 import { raceSignal, runWithTimeout } from './mesh/timeout.js';
@@ -261,7 +262,7 @@ export class NuvolaClient {
     if (hasWitnesses()) return;
     // The client's own timeout may be shorter, and would discard the verified block.
     const query = { ...this.#queries.buildCheckpointQuery(this.#anchor, hasWitnesses, onTrace), timeoutMs: Infinity };
-    await runWithTimeout(this.#queries.getWitnessTimeoutMs(), [signal], (querySignal) =>
+    await runWithRenewableTimeout(this.#queries.getWitnessTimeoutMs(), [signal], (querySignal) =>
       this.#runOperation(query, querySignal).catch((error: unknown) => {
         if (signal.aborted || !querySignal.aborted) throw error;
       }));

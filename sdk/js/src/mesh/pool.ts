@@ -5,8 +5,8 @@ import { type Connection, createHttpConnection, MAX_CONTROL_SIZE, type Transport
 import { Downlink } from './downlink.js';
 import type { FetchClock } from './fetch-clock.js';
 import { Peer, SILENCE_TIMEOUT_MS } from './peer.js';
+import { runWithRenewableTimeout } from './renewable-timer.js';
 import type { Session } from './session.js';
-import { runWithTimeout } from './timeout.js';
 
 /** Outlasts a page's visit, and still lets a repaired entry node return. */
 const BAN_MS = 60 * 60_000;
@@ -134,7 +134,7 @@ export class Pool {
     const [roundTripCount, isFirstSample] = [peer.countRoundTrips(startTime), peer.roundTripMs === undefined];
     peer.probeDeadline = startTime + peer.getTimeoutMs(startTime);
     try {
-      await runWithTimeout(SILENCE_TIMEOUT_MS, [this.lifetime.signal], (signal) => this.sendProbe(peer.connection, signal));
+      await runWithRenewableTimeout(SILENCE_TIMEOUT_MS, [this.lifetime.signal], (signal) => this.sendProbe(peer.connection, signal));
       peer.lastReceiveTime = performance.now();
       peer.recordRoundTrip((peer.lastReceiveTime - startTime) / roundTripCount);
       if (peer.connection.transport === 'http' && (isFirstSample || startTime >= this.#nextSaveTime)) this.#saveRoundTrips();

@@ -10,7 +10,8 @@ import type { SignerChain } from '../verify/rotation.js';
 import { type Connection, MAX_CONTROL_SIZE, STATUS_OK } from './connection.js';
 import { SILENCE_TIMEOUT_MS } from './peer.js';
 import type { Pool } from './pool.js';
-import { runWithTimeout, waitForDelay } from './timeout.js';
+import { RenewableTimer, runWithRenewableTimeout } from './renewable-timer.js';
+import { waitForDelay } from './timeout.js';
 import type { CheckpointTracker } from './view.js';
 import { MAX_HOLD_MS, WitnessRound } from './witnesses.js';
 
@@ -25,7 +26,7 @@ export class RotationFollower {
   readonly probedCheckpoints = new Map<string, { checkpoint: Checkpoint; time: number }>();
   #round: WitnessRound | undefined;
   /** The signatures whose senders are being asked for rotations, and when each stops holding outcomes. */
-  readonly #inquiries = new Map<UnknownSignersError, number>();
+  readonly #inquiries = new Map<UnknownSignersError, RenewableTimer>();
   /** Aborts, and is replaced, when an outcome may have been released. */
   #change = new AbortController();
   /** Values that the signers of one set may never change, oldest first. */
@@ -41,7 +42,7 @@ export class RotationFollower {
       try {
         await this.#askWitness(connection, signal);
       } finally {
-        round.pendingUrls.delete(connection.url);
+        round.finishRequest(connection.url);
         this.#notifyHolds();
       }
     };
@@ -94,8 +95,9 @@ export class RotationFollower {
    * whether they are known now. A peer that withholds them only loses its own reply.
    */
   async fetchRotations(connection: Connection, unknown: UnknownSignersError): Promise<boolean> {
-    this.#inquiries.set(unknown, performance.now() + MAX_HOLD_MS);
-    await Promise.allSettled([runWithTimeout(SILENCE_TIMEOUT_MS, [this.pool.lifetime.signal], async (signal) => {
+    const holdTimer = new RenewableTimer(MAX_HOLD_MS);
+    this.#inquiries.set(unknown, holdTimer);
+    await Promise.allSettled([runWithRenewableTimeout(SILENCE_TIMEOUT_MS, [this.pool.lifetime.signal], async (signal) => {
       const requestedIds = new Set<string>();
       // The peer's chain may branch off before the client's current set.
       for (let setId = this.chain.initialId; !requestedIds.has(setId) && !unknown.isExplained(); ) {
@@ -103,6 +105,7 @@ export class RotationFollower {
         setId = this.#adoptPage((await this.#fetchPage(connection, `/v1/rotations/${setId}`, signal)) ?? new Uint8Array());
       }
     })]);
+    holdTimer.stop();
     this.#inquiries.delete(unknown);
     this.#notifyHolds();
     return unknown.isExplained();
@@ -138,7 +141,7 @@ export class RotationFollower {
       // Gateways of earlier releases send only the rotations.
       const reply = (page[0] ?? 0) >= RLP_LIST_TAG ? decodeReply(page) : undefined;
       this.#adoptPage(reply?.payload ?? page);
-      this.#round?.recordReply(connection.url, performance.now());
+      this.#round?.recordReply(connection.url);
       if (!reply || !this.anchor.trustsSigners) return;
       const checkpoint = this.anchor.openCheckpoint(reply.checkpoint);
       this.observeEvidence(checkpoint);
@@ -149,13 +152,19 @@ export class RotationFollower {
   }
 
   async #holdOutcome(signal: AbortSignal): Promise<void> {
-    const outcomeTime = performance.now();
-    this.#round?.recordReply(undefined, outcomeTime);
-    for (;;) {
-      const durationMs = Math.min(Math.max(this.#round?.getHoldEndTime() ?? 0, ...this.#inquiries.values()), outcomeTime + MAX_HOLD_MS) - performance.now();
-      if (durationMs <= 0) return;
-      if (signal.aborted) throw new UnavailableError('other nodes have not confirmed that the signers of the reply are current');
-      await waitForDelay(Math.ceil(durationMs), AbortSignal.any([signal, this.#change.signal]));
+    this.#round?.recordReply(undefined);
+    const outcomeTimer = new RenewableTimer(MAX_HOLD_MS);
+    try {
+      for (;;) {
+        const now = performance.now();
+        const inquiryEndTimes = [...this.#inquiries.values()].map((timer) => timer.getEndTime());
+        const durationMs = Math.min(Math.max(this.#round?.getHoldEndTime() ?? 0, ...inquiryEndTimes), outcomeTimer.getEndTime()) - now;
+        if (durationMs <= 0) return;
+        if (signal.aborted) throw new UnavailableError('other nodes have not confirmed that the signers of the reply are current');
+        await waitForDelay(Math.ceil(durationMs), AbortSignal.any([signal, this.#change.signal]));
+      }
+    } finally {
+      outcomeTimer.stop();
     }
   }
 

@@ -2,10 +2,11 @@
 // count, because a forger can supply any number of others. Times are values of `performance.now()`.
 import type { Peer } from './peer.js';
 import type { Pool } from './pool.js';
+import { RenewableTimer } from './renewable-timer.js';
 
 const MAX_CANDIDATE_COUNT = 16;
 const ROUND_INTERVAL_MS = 60 * 60_000;
-/** The longest wait after the first reply. It keeps a fetch under 2 s while most entry nodes are down. */
+/** The longest wait after the first reply, unless a pause renews it. It keeps a fetch under 2 s while most entry nodes are down. */
 export const MAX_HOLD_MS = 1500;
 /** Until a majority has answered, the others are asked again at an interval that doubles between these bounds. */
 const MIN_RETRY_INTERVAL_MS = 4000;
@@ -22,7 +23,7 @@ export class WitnessRound {
   readonly #startWallTime = Date.now();
   readonly #candidates: Peer[];
   readonly #witnesses = new Set<Peer>();
-  #holdEndTime = Infinity;
+  #holdTimer: RenewableTimer | undefined;
   #lastRequestTime = -Infinity;
   #retryIntervalMs = MIN_RETRY_INTERVAL_MS / 2;
   #sampleCount = 0;
@@ -46,18 +47,30 @@ export class WitnessRound {
   }
 
   /** Notes a valid reply. `witnessUrl` is its sender, if it answers a request for rotations. */
-  recordReply(witnessUrl: string | undefined, now: number): void {
+  recordReply(witnessUrl: string | undefined): void {
     const witness = this.#candidates.find(({ connection }) => connection.url === witnessUrl);
     if (witness) this.#witnesses.add(witness);
-    if (this.#holdEndTime < Infinity) return;
-    this.#holdEndTime = now + MAX_HOLD_MS;
+    if (this.#holdTimer) return;
+    this.#holdTimer = new RenewableTimer(MAX_HOLD_MS);
     // The device may have been offline when the earlier requests failed.
     if (!this.#hasMajority()) this.#askMissing();
+    this.#stopIdleTimer();
+  }
+
+  /** Notes that the probe of `url` has ended, with or without a reply. */
+  finishRequest(url: string): void {
+    this.pendingUrls.delete(url);
+    this.#stopIdleTimer();
   }
 
   /** Returns when outcomes stop waiting for witnesses. */
   getHoldEndTime(): number {
-    return this.#hasMajority() || this.pendingUrls.size === 0 ? 0 : this.#holdEndTime;
+    return this.#hasMajority() || this.pendingUrls.size === 0 ? 0 : (this.#holdTimer?.getEndTime() ?? Infinity);
+  }
+
+  /** A running timer would delay the exit of a Node.js process. */
+  #stopIdleTimer(): void {
+    if (this.pendingUrls.size === 0) this.#holdTimer?.stop();
   }
 
   #hasMajority(): boolean {
