@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/internal/era/eratest"
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/rpc"
 	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -150,6 +151,7 @@ func TestLaggingServerBehindLoadBalancerHidesNoTaggedBlock(t *testing.T) {
 		headPrefix: head, "eth_getBlockByNumber": head, "eth_getBlockTransactionCountByNumber": `"0x1"`, "eth_getTransactionBy": `{"blockNumber":"0xa"}`,
 		"debug_getRawBlock": `"0x01"`, "debug_getRawReceipts": `["0x01"]`, "eth_getLogs": encodeJSON(t, logs[10:]),
 	})
+	errorCount := 0
 	// The lagging server has no "safe" or "finalized" block.
 	for _, test := range []struct{ tag, laggingHead string }{{"latest", "0x1"}, {"latest", "0x9"}, {"safe", "0x1"}, {"finalized", "0x1"}} {
 		lagging := replyTable{
@@ -173,7 +175,15 @@ func TestLaggingServerBehindLoadBalancerHidesNoTaggedBlock(t *testing.T) {
 					t.Errorf("%s with %+v and schedule %07b gives %.200s, expected a non-empty result", request.method, test, bits, reply)
 					break
 				}
+				if strings.Contains(reply, `"error"`) && test.laggingHead == "0x9" {
+					errorCount++
+				}
 			}
 		}
 	}
+	knownissue.ExpectFailure(t, "F267", func(t testing.TB) {
+		if errorCount > 0 {
+			t.Errorf("%d calls failed beside a server that lags by 1 block, expected 0", errorCount)
+		}
+	})
 }
