@@ -59,3 +59,17 @@ Each commit ran three times, in turn, on 32 idle cores. Cells list the runs in o
 | Recovery from `load`, s | 3; 1; 3 | 15; no report; 14 |
 
 The second run of 08f9941 ended just after `load`, and its error was not kept. Smaller runs that ended at that point had used all 20,000 descriptors.
+
+## Scripts and scenarios
+
+At d837fa8, 129 of the 131 scripts of F1 to F85 held. That of F67 refused to run on a busy host. F69's first script expects a non-final block by number without a fresh checkpoint, which is now an error.
+
+At 576a561, `chaos`, `outage`, `byzantine`, `chosen-ids` and `capacity` ran once each with their defaults, without a failed or wrong fetch or a missed target.
+
+## Leads that were not traced
+
+- After 4 of 20 nodes stopped, up to 7 of the others called themselves cut off, some for 50 s or more. Publishing continued.
+- After 6 of 32 nodes drained at once, the others knew 27 or 29 nodes instead of 26.
+- With exactly four subnets, an audit failed for 5 minutes after the nodes of one were replaced.
+- With write faults on 3 of 15 nodes, a mesh was full at 674 blocks, against 766 at 9774ee6.
+- `drain` can run for 4 minutes after its last record.

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/units"
 	"github.com/nuvola-mesh/nuvola/internal/wire"
@@ -324,5 +325,29 @@ func TestHalfOfEachSubnetIsNoQuorum(t *testing.T) {
 		f.updateListing()
 		f.followSource(time.Minute)
 		assertAllSaved(t, b)
+	})
+}
+
+func TestBridgeContinuesAfterDrainsThatItDidNotSee(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 40, synthetic.Config{BlockCount: 10})
+		f.config.DataDirectory = t.TempDir()
+		f.publishRange(time.Minute)
+		// The remaining nodes have seen the drains, so they report the smaller size and no lost quorum.
+		f.updateNodes(func(index int, node *fakeNode) {
+			node.isUnreachable, node.status.KnownNodeCount = index%2 == 1, 20
+			clear(node.held)
+		})
+		f.updateListing()
+		b, waitForResult := f.startBridge(time.Hour)
+		err := waitForResult()
+		if err != nil {
+			assertCutOff(t, b, 0)
+		}
+		knownissue.ExpectFailure(t, "F268", func(t testing.TB) {
+			if err != nil {
+				t.Errorf("the bridge failed with %v, expected it to save the range", err)
+			}
+		})
 	})
 }
