@@ -63,6 +63,7 @@ The second run of 08f9941 ended just after `load`, and its error was not kept. S
 ## Scripts and scenarios
 
 At d837fa8, 129 of the 131 scripts of F1 to F85 held. That of F67 refused to run on a busy host. F69's first script expects a non-final block by number without a fresh checkpoint, which is now an error.
+The seven scripts of F31, F33 and F65, whose bugs showed only sometimes, held in nine more runs at c3f7161.
 
 At 576a561, `chaos`, `outage`, `byzantine`, `chosen-ids` and `capacity` ran once each with their defaults, without a failed or wrong fetch or a missed target.
 

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/timing"
 	"github.com/nuvola-mesh/nuvola/internal/transport"
 )
 
@@ -15,6 +16,8 @@ const (
 	slowSampleTime = 2500 * time.Millisecond
 	// A transfer within fastSampleTime can lose half of its rate without becoming slow.
 	fastSampleTime = time.Second
+	// A sender from LimitRate writes one packet at a time, at 6 kB/s. That is nearly twice the receiver's minimum.
+	limitedGrantSize, limitedGrantInterval = 1080, 180 * time.Millisecond
 )
 
 // Pace describes the slowest paceSampleSize bytes of a transfer. It is zero if nothing was sent.
@@ -32,6 +35,20 @@ func (p Pace) IsFast() bool { return p.hasContent && p.sampleTime < fastSampleTi
 
 // IsThrottled reports whether the sender's own throttle made the transfer slow.
 func (p Pace) IsThrottled() bool { return p.IsSlow() && p.throttleTime > p.sampleTime/2 }
+
+// LimitRate returns a copy of s without bursts. A link with a short queue drops most of a
+// new connection's first window, and the receiver can time out before that is retransmitted.
+func (s Sender) LimitRate() *Sender {
+	if throttle := s.UrgentThrottle; throttle != nil {
+		s.Throttle, s.UrgentThrottle = func(ctx context.Context, to netip.AddrPort, byteCount int) (int, error) {
+			if !timing.Sleep(ctx, limitedGrantInterval) {
+				return 0, ctx.Err()
+			}
+			return throttle(ctx, to, min(byteCount, limitedGrantSize))
+		}, nil
+	}
+	return &s
+}
 
 // paceMeter measures one transfer between the calls of its throttle.
 type paceMeter struct {

@@ -19,6 +19,8 @@ func TestLastHolderRepairsOverSlowUplink(t *testing.T) {
 	for name, test := range map[string]struct{ uploadLimit, linkRate int64 }{
 		"upload limit": {uploadLimit: bytesPerSecond},
 		"link rate":    {linkRate: bytesPerSecond * 5 / 8},
+		"72 kbit link": {linkRate: 9000},
+		"64 kbit link": {linkRate: 8000},
 	} {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
 			others := mesh.StartNodes(12, nil)

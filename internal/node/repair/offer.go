@@ -18,6 +18,8 @@ import (
 const (
 	// Up to maxConcurrentOffers peers are offered records at once, which fills the repair share of an uplink.
 	maxConcurrentOffers = 6
+	// maxSlowFailureCount consecutive slow failures include offers that ran alone. One peer is excluded before it causes that many.
+	maxSlowFailureCount = maxConcurrentOffers + 2
 	// refusalBackoff gives other peers their turn after a paced batch that stored nothing.
 	refusalBackoff = 4 * time.Second
 	// offerTimeSlice is how long one peer is served before priorities are decided again.
@@ -108,7 +110,7 @@ func (r *Repairer) sendOffers(ctx context.Context, peer recipient, queue []uint6
 		if isPaced {
 			refund = r.pacer.chargeBatch(size, repairRate, &peer.partner.path, time.Now())
 		}
-		result, err := r.Sender.Offer(ctx, peer.Contact, r.Archive.GetState(), items, false)
+		result, err := r.selectSender().Offer(ctx, peer.Contact, r.Archive.GetState(), items, false)
 		isAccepted := slices.Contains(result.Outcomes, replication.OutcomeConfirmed)
 		if !isAccepted {
 			refund() // A peer that takes nothing must not delay the others.
@@ -127,12 +129,27 @@ func (r *Repairer) sendOffers(ctx context.Context, peer recipient, queue []uint6
 	return nil
 }
 
+// selectSender limits the rate of one offer after each maxSlowFailureCount.
+func (r *Repairer) selectSender() *replication.Sender {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.slowFailureCount < maxSlowFailureCount {
+		return r.Sender
+	}
+	r.slowFailureCount = 0
+	return r.Sender.LimitRate()
+}
+
 // adjustOfferLimit keeps concurrent offers from dividing the uplink into rates at which their receivers abort them.
 func (r *Repairer) adjustOfferLimit(pace replication.Pace, offerErr error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if offerErr == nil && pace != (replication.Pace{}) {
+		r.slowFailureCount = 0
+	}
 	switch {
 	case offerErr != nil && pace.IsSlow():
+		r.slowFailureCount++
 		r.offerLimit = max(r.offerLimit/2, 1)
 	case offerErr == nil && pace.IsFast():
 		r.offerLimit = min(r.offerLimit+1, maxConcurrentOffers)

@@ -110,6 +110,8 @@ type Repairer struct {
 	nextPassTime      time.Time
 	// offerLimit is the number of concurrent offers that the uplink sustains.
 	offerLimit int32
+	// slowFailureCount offers have failed slowly since the latest complete transfer.
+	slowFailureCount int
 	// These are the earliest times for a HolderCheck.
 	nextCheckTime, nextOptionalCheckTime time.Time
 	// plannedRadius is the node's own radius in regions; plans omit its copies beyond that.
