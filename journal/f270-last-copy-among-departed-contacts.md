@@ -8,4 +8,4 @@
 
 **Fix.** None was tried.
 
-**Test.** `TestClientFindsLastCopyWhenItsContactsHaveLeft` has that workload, and takes a timeout as the expected failure. The original test now gives every live seed a copy, and allows no failure.
+**Test.** `TestClientFindsLastCopyWhenItsContactsHaveLeft` has that workload, and takes a timeout as the expected failure. The original test now gives every live seed a copy, and allows no failure. An independent, model-run review found that less strict: neither test bounds the rate of timeouts.
