@@ -51,12 +51,12 @@ install-js:
 # those packages run on one thread. That exercises fewer interleavings, so the
 # store's concurrency test runs again on several.
 LIST_TEST_IMPORTS = go list -e -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImports}}' ./... | grep -v -E '^[^ ]*(/nuvola/test[/ ]|$(SCENARIO_PACKAGE))'
-SYNCTEST_IMPORTS = testing/synctest|internal/testmesh
+SYNCTEST_IMPORTS = testing/synctest|internal/testutil/testmesh
 race: race-threaded race-virtual-time race-handoff race-scenarios
 
 race-threaded: install-tools
 	CGO_ENABLED=1 go test -race -timeout 20m $$($(LIST_TEST_IMPORTS) | grep -v -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1)
-	CGO_ENABLED=1 go test -race -run TestCapHoldsDuringConcurrentChurn ./internal/store
+	CGO_ENABLED=1 go test -race -run TestCapHoldsDuringConcurrentChurn ./internal/storage/store
 
 race-virtual-time: install-tools
 	CGO_ENABLED=1 go test -race -timeout 20m -cpu 1 $$($(LIST_TEST_IMPORTS) | grep -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1 | grep -v $(HANDOFF_PACKAGE))

@@ -11,7 +11,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
 func TestOnlyTheHashOfNoCommittedBlockIsNotFound(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/client"
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
-	"github.com/nuvola-mesh/nuvola/internal/retry"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/retry"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
+	"github.com/nuvola-mesh/nuvola/internal/base/atomicfile"
 )
 
 const (

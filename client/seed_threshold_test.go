@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/client"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
 // The client receives the same replies as in TestStrictClientWorksWithHalfOfTheSeedsDown, but from holders of retired keys.

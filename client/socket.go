@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 

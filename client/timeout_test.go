@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
-	"github.com/nuvola-mesh/nuvola/internal/retry"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/retry"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
 // The first 8 fetches occupy all trials of HTTPS until they time out, so the later ones reach an entry node late.

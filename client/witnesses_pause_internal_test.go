@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 )
 
 // The virtual clock has no late timers, so this test stops its own process. It must not be parallel.

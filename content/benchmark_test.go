@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
-	"github.com/nuvola-mesh/nuvola/internal/testfixture"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testfixture"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/nuvola-mesh/nuvola/internal/compression"
+	"github.com/nuvola-mesh/nuvola/internal/base/compression"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/compression"
+	"github.com/nuvola-mesh/nuvola/internal/base/compression"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 

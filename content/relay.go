@@ -3,7 +3,7 @@ package content
 import (
 	"bytes"
 
-	"github.com/nuvola-mesh/nuvola/internal/compression"
+	"github.com/nuvola-mesh/nuvola/internal/base/compression"
 )
 
 // Verifiers of other releases and languages refuse some encodings that this one accepts,

@@ -5,7 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/nuvola-mesh/nuvola/internal/rlpfields"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpfields"
 )
 
 // Envelope ties a block or a tile to a checkpoint. A node fills in as much as

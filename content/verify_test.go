@@ -8,7 +8,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/testfixture"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testfixture"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 

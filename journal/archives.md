@@ -1,6 +1,6 @@
 # Archive verification and export ranges
 
-go-ethereum's era packages are internal, so `internal/era` implements the specification. Its checks against other
+go-ethereum's era packages are internal, so `internal/history/era` implements the specification. Its checks against other
 implementations are the accumulator roots of two mainnet epochs, an ere file written by geth, `eradb`, and
 `geth import-history`.
 

@@ -12,7 +12,7 @@ It asks one peer, and two more whenever an answer takes twice the mean time (150
 Dialing holders from the browser was not built or measured.
 
 A node derives its certificates from its key and the 10-day period, and signs them deterministically. The hashes survive a restart and nothing is stored.
-An idle gateway is 1 kB of heap plus 11 kB of package initialization, with no goroutine. The first request for the certificates takes 0.4 ms (`go test ./internal/gateway -bench .`).
+An idle gateway is 1 kB of heap plus 11 kB of package initialization, with no goroutine. The first request for the certificates takes 0.4 ms (`go test ./internal/node/gateway -bench .`).
 
 ## Latency
 

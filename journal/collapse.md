@@ -50,7 +50,7 @@ The cost: a client whose network file has no seeds or entry URLs tries about 26 
 
 The swarm had its own engine, with polls, timeouts and admission. A fill is now a fetch, and a holder may announce that it lacks some segments. Wallets use such holders too.
 
-`go test ./internal/serving -v -run BurstForUncached`, two runs for each row. With its default of 60 nodes and 40 requests/s:
+`go test ./internal/node/serving -v -run BurstForUncached`, two runs for each row. With its default of 60 nodes and 40 requests/s:
 
 | | p99 of the hot block, s | p99 of other blocks, s |
 | --- | --- | --- |

@@ -18,7 +18,7 @@ Only the last was built.
 
 ## Results
 
-`go test -v ./internal/crawl`: the first crawl, in simulated time, one run each. A crawl asks random nodes, so runs vary. The
+`go test -v ./internal/audit/crawl`: the first crawl, in simulated time, one run each. A crawl asks random nodes, so runs vary. The
 slowest crawl in 40 runs of the new code on the meshes with invented contacts took 5.1 s.
 
 | Mesh | Before | After |

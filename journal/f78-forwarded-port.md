@@ -10,4 +10,4 @@
 
 **Cost and limits.** Found by reading: a CDN that replaces the bodies of 404 and 504 removed their evidence. After such a page, a client now repeats the request with the nonce `wrapped`, and the gateway sends the same body under status 203. Changing the statuses for all would break released clients. It costs a second request, and a browser sees the error page's status only if that page allows its origin. No real CDN was tested.
 
-**Test:** `limits_test.go` in `internal/gateway`, `TestErrorStatusIsWrappedOnRequest`, `TestReplyPassesProxyThatReplacesErrorBodies`, and "an absence proof passes a proxy that replaces the bodies of errors".
+**Test:** `limits_test.go` in `internal/node/gateway`, `TestErrorStatusIsWrappedOnRequest`, `TestReplyPassesProxyThatReplacesErrorBodies`, and "an absence proof passes a proxy that replaces the bodies of errors".

@@ -86,5 +86,5 @@ The final SDK lost none of 480 blocks on `weak`. It received 1.12 and 1.17 bytes
 ### Size
 
 Gone are the rate windows, the rate per connection, the separate deferral, the spare witnesses, the rule that spread probes, and the pool's import of the session set.
-The code did not shrink: `internal/gateway`, `internal/gatewayclient` and `sdk/js/src/mesh` have 4,343 lines without tests, against 4,263 before and 3,807 at a3d598d.
+The code did not shrink: `internal/node/gateway`, `internal/fetch/gatewayclient` and `sdk/js/src/mesh` have 4,343 lines without tests, against 4,263 before and 3,807 at a3d598d.
 The checkpoints in probes and the choice of near sessions took what the deletions saved.

@@ -40,7 +40,7 @@ restored. Probes of dead peers load nobody, so a sweep is now paced only if some
 The unpaced sweep assumed that silence means death. With 430 live peers whose replies took 3.5 s, no probe was answered within its fixed 3 s, so
 the sweep ran at full speed and marked the whole table as down. A node that is short of CPU sees the same.
 
-`internal/liveness` now schedules every probe. Pings in the 30 s after one probe, and usable peers of 430, in virtual time
+`internal/p2p/liveness` now schedules every probe. Pings in the 30 s after one probe, and usable peers of 430, in virtual time
 (`TestSlowPeersStayUsableAndCauseFewPings`):
 
 | Replies take | 6ec52d7 | Now |

@@ -43,7 +43,7 @@ Not built: an append-only log. It writes less, but needs tombstones and a compac
 which is the space that packing should gain. Also not built: a migration. A record in its own file is valid at any size, so released
 directories open unchanged and no crash can interrupt a conversion. Their small records keep their padding until they are handed off.
 
-The costs, from `go test -bench . ./internal/store` on a busy shared ext4 disk. Each cell is the range of three alternating runs.
+The costs, from `go test -bench . ./internal/storage/store` on a busy shared ext4 disk. Each cell is the range of three alternating runs.
 
 | Operation | One file each | Packed |
 | --- | --- | --- |

@@ -18,7 +18,7 @@ Each ordering ends with the renames and one directory fsync.
 | concurrent | As writeback, with 8 fsyncs in parallel |
 | syncfs | Write all files, then one `syncfs` |
 
-`go test -bench Ordering ./internal/store/vfs` contains all five. The table gives records/s as the median (worst) of three
+`go test -bench Ordering ./internal/storage/store/vfs` contains all five. The table gives records/s as the median (worst) of three
 alternating runs, with 20 batches for 1 writer and 4 batches each for 32. Writers are goroutines with separate directories.
 The machine has 32 AMD EPYC cores and a virtual disk with ext4 **without a journal**. Other jobs shared it (load average up to 27), so
 differences under about 30% mean little. A journaled ext4 was not measured.

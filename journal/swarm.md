@@ -14,7 +14,7 @@ limit of any design in which clients read only complete caches. 2,400 whole bloc
   gets half of an uplink, and the leaves' uplinks are idle. Other fan-outs and several trees were not tried.
 - Pull swarm (7291cc1, kept): rarest segment first, from 12 peers.
 
-Both have the same admission and demand rules. `go test ./internal/serving -v -run BurstForUncached -burst-nodes 100 -burst-rate 40 -burst-duration 2s`:
+Both have the same admission and demand rules. `go test ./internal/node/serving -v -run BurstForUncached -burst-nodes 100 -burst-rate 40 -burst-duration 2s`:
 virtual time, reference link, 8 copies, 30% down, 80 requests, so the p99 is the maximum. Three runs each:
 
 | | Before | Push tree | Pull swarm |

@@ -9,7 +9,7 @@ The [design](../docs/architecture.md#transfer) has to find the downlink's rate b
 
 ## Each part removed alone
 
-The simulation of `internal/transfer`: a new client, 3 holders on the reference link, 50 ms queues, 40 seeds. Cells are p50 and p95 in ms, and bytes sent
+The simulation of `internal/fetch/transfer`: a new client, 3 holders on the reference link, 50 ms queues, 40 seeds. Cells are p50 and p95 in ms, and bytes sent
 toward the client per payload byte. The floor is 2 round trips plus the datagrams at the line rate, and 1.05 bytes.
 
 | Variant | `wifi`, 600 kB | `cellular`, 200 kB | `weak`, 200 kB | 20 Mbit/s, 600 kB | Its second fetch |

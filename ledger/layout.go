@@ -9,7 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/nuvola-mesh/nuvola/internal/rlpprefix"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpprefix"
 )
 
 // MaxSegmentCount limits the segments of a piece, at twice the number that SplitPiece can make.

@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/nuvola-mesh/nuvola/internal/testfixture"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testfixture"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 

@@ -3,7 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	"github.com/nuvola-mesh/nuvola/internal/rlpprefix"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpprefix"
 	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/nuvola-mesh/nuvola/internal/rlpprefix"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpprefix"
 	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
 

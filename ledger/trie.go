@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/nuvola-mesh/nuvola/internal/rlpprefix"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpprefix"
 	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
 

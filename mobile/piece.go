@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/ethjson"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 

@@ -9,7 +9,7 @@ import (
 	"os"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
+	"github.com/nuvola-mesh/nuvola/internal/base/atomicfile"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
+	"github.com/nuvola-mesh/nuvola/internal/base/atomicfile"
 )
 
 // RotationFile is a rotation that is passed between signers to collect their signatures.

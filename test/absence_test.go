@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc/rpctest"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/signer"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
 	"github.com/nuvola-mesh/nuvola/network"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )

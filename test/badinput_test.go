@@ -12,9 +12,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/era"
-	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/history/era"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/source/archive"
-	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/archive"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/network"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )

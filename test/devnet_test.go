@@ -17,8 +17,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/testgeth"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testgeth"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 

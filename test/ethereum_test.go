@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
-	"github.com/nuvola-mesh/nuvola/internal/testgeth"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc/rpctest"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testgeth"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 

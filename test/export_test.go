@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/nuvola-mesh/nuvola/internal/era"
-	"github.com/nuvola-mesh/nuvola/internal/era/eratest"
-	"github.com/nuvola-mesh/nuvola/internal/testfixture"
+	"github.com/nuvola-mesh/nuvola/internal/history/era"
+	"github.com/nuvola-mesh/nuvola/internal/history/era/eratest"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testfixture"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 

@@ -13,10 +13,10 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/era/eratest"
-	"github.com/nuvola-mesh/nuvola/internal/rpc"
-	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
-	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/history/era/eratest"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc/rpctest"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 

@@ -18,9 +18,9 @@ import (
 	// The tests build the executable themselves. This import makes "go test"
 	// discard cached results when its sources change.
 	_ "github.com/nuvola-mesh/nuvola/internal/cli"
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/internal/node"
-	"github.com/nuvola-mesh/nuvola/internal/source"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
-	"github.com/nuvola-mesh/nuvola/internal/testgeth"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc/rpctest"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testgeth"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/signer"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
 	"github.com/nuvola-mesh/nuvola/mobile"
 	"github.com/nuvola-mesh/nuvola/network"
 	"github.com/nuvola-mesh/nuvola/test/harness"

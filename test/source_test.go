@@ -17,10 +17,10 @@ import (
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
-	"github.com/nuvola-mesh/nuvola/internal/signer"
-	"github.com/nuvola-mesh/nuvola/internal/testgeth"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc/rpctest"
+	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testgeth"
 	"github.com/nuvola-mesh/nuvola/network"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )

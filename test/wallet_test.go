@@ -20,9 +20,9 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
-	"github.com/nuvola-mesh/nuvola/internal/gateway/gatewaytest"
-	"github.com/nuvola-mesh/nuvola/internal/rpc/rpctest"
-	"github.com/nuvola-mesh/nuvola/internal/testgeth"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc/rpctest"
+	"github.com/nuvola-mesh/nuvola/internal/node/gateway/gatewaytest"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testgeth"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/mobile"
 	"github.com/nuvola-mesh/nuvola/network"

@@ -6,7 +6,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/cli"
 	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
 	"github.com/nuvola-mesh/nuvola/internal/node"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 )
 
 // newNodeCommand returns the node command of nuvola with --behavior and --behind-nat.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
 	"github.com/nuvola-mesh/nuvola/test/harness"

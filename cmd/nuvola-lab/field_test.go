@@ -16,7 +16,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/jsonlines"
 	"github.com/nuvola-mesh/nuvola/internal/lab/kernelnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
-	"github.com/nuvola-mesh/nuvola/internal/testfixture"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testfixture"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 

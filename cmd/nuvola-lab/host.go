@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/internal/cli"
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/internal/lab/multihost"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scrape"
-	"github.com/nuvola-mesh/nuvola/internal/source"
 )
 
 func newHostCommand() *cobra.Command {

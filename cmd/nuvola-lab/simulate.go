@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/internal/cli"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/lab/simulator"
-	"github.com/nuvola-mesh/nuvola/internal/units"
 )
 
 // configureSimulation adds the flags that every simulation has, and makes command print the report of run.

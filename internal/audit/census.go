@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nuvola-mesh/nuvola/internal/crawl"
-	"github.com/nuvola-mesh/nuvola/internal/placement"
-	"github.com/nuvola-mesh/nuvola/internal/population"
-	"github.com/nuvola-mesh/nuvola/internal/replication"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/audit/population"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
+	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
-	"github.com/nuvola-mesh/nuvola/internal/crawl"
-	"github.com/nuvola-mesh/nuvola/internal/source"
+	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )

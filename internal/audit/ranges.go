@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 )
 
 // rangeSet collects block ranges in any order, in memory proportional to their merged number.

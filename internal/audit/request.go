@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/source"
-	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
 )
 
 // Request selects the blocks of an audit. Their full tiles are checked with them.

@@ -6,10 +6,10 @@ import (
 	"fmt"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/crawl"
-	"github.com/nuvola-mesh/nuvola/internal/population"
-	"github.com/nuvola-mesh/nuvola/internal/routing"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/audit/population"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 // stateSampleSize nodes are asked for their versions if those of the crawl yield an outdated state.

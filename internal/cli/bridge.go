@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-mesh/nuvola/internal/bridge"
-	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
+	"github.com/nuvola-mesh/nuvola/internal/publish/bridge"
 )
 
 // NewBridgeCommand returns the bridge command.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-mesh/nuvola/internal/datadir"
+	"github.com/nuvola-mesh/nuvola/internal/base/datadir"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 )
 

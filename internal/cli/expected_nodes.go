@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-mesh/nuvola/internal/population"
+	"github.com/nuvola-mesh/nuvola/internal/audit/population"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

@@ -6,9 +6,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/client"
-	"github.com/nuvola-mesh/nuvola/internal/era"
-	"github.com/nuvola-mesh/nuvola/internal/export"
-	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
+	"github.com/nuvola-mesh/nuvola/internal/history/era"
+	"github.com/nuvola-mesh/nuvola/internal/history/export"
 )
 
 func newExportCommand(hooks *Hooks) *cobra.Command {

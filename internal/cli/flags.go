@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/ethjson"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/ethjson"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/ethjson"
 )
 
 // NewGetCommand returns the get command.

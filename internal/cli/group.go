@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 )
 
 // This file holds what the two kinds of process group, devnet and fleet, share.

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/atomicfile"
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/base/atomicfile"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

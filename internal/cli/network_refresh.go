@@ -9,8 +9,8 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/internal/audit"
-	"github.com/nuvola-mesh/nuvola/internal/crawl"
-	"github.com/nuvola-mesh/nuvola/internal/population"
+	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/audit/population"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

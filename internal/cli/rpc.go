@@ -8,13 +8,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/client"
-	"github.com/nuvola-mesh/nuvola/internal/datadir"
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/ethjson"
-	"github.com/nuvola-mesh/nuvola/internal/httpserver"
-	"github.com/nuvola-mesh/nuvola/internal/rpc"
-	"github.com/nuvola-mesh/nuvola/internal/rpcproxy"
-	"github.com/nuvola-mesh/nuvola/internal/txindex"
+	"github.com/nuvola-mesh/nuvola/internal/base/datadir"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/ethjson"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpcproxy"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/txindex"
 )
 
 const (

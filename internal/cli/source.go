@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"github.com/nuvola-mesh/nuvola/internal/chain"
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/source"
-	"github.com/nuvola-mesh/nuvola/internal/source/sourceconfig"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/sourceconfig"
+	"github.com/nuvola-mesh/nuvola/internal/publish/chain"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/lookup"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
 )
 
 // A holder may withhold the checkpoint that has replaced its block. So a non-final block is returned by

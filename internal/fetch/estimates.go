@@ -3,7 +3,7 @@ package fetch
 import (
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/transfer"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/transfer"
 )
 
 // LinkEstimates is what a Fetcher has measured of its link, in a form that can be stored as JSON. Zero means unknown.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/lookup"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 )
 
 // maxUncheckedTime is how long after the start of its lookup a result needs no second look for a newer checkpoint.

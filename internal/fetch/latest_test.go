@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
 // The peers answer after 1.5 s, and lack the 5 unconfirmed blocks and the newest committed one.

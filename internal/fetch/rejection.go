@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 // UpgradeError ends the fetch of a committed block of an unknown fork. It

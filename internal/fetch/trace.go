@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 // Step is what happened with a peer during a fetch.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/cache"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/node/cache"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
 // spoofingSocket sends from source, and so receives no reply.

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/store"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/storage/store"
 )
 
 // WriteFault says why a node cannot write to its data directory.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/node"
-	"github.com/nuvola-mesh/nuvola/internal/replication"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
 // breakRecordsDirectory makes every write of a record fail, also for root.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
-	"github.com/nuvola-mesh/nuvola/internal/liveness"
-	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/liveness"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/uplink"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 // fetchTimeout bounds a node's own fetches while they make no progress.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/heapgoal"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/node/heapgoal"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
 // sendFalseVersion sends one ping that attributes a nonexistent checkpoint to claimed.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 )
 
 // recordsMarkerName is a blob that is 1 once the node has held a record, and 0 after a drain of all records.

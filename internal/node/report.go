@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/placement"
-	"github.com/nuvola-mesh/nuvola/internal/reachability"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/reachability"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

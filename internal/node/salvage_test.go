@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
 func TestNodeKeepsRecordsAfterCorruptPackHeader(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/reachability"
-	"github.com/nuvola-mesh/nuvola/internal/store"
-	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/reachability"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/uplink"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/store"
 )
 
 const (

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
-	"github.com/nuvola-mesh/nuvola/internal/record"
-	"github.com/nuvola-mesh/nuvola/internal/replication"
-	"github.com/nuvola-mesh/nuvola/internal/statesync"
-	"github.com/nuvola-mesh/nuvola/internal/store"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/storage/record"
+	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
+	"github.com/nuvola-mesh/nuvola/internal/storage/statesync"
+	"github.com/nuvola-mesh/nuvola/internal/storage/store"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 )
 
 // stableTickCount is how long a replaced directory must gain no file, so that a copy in progress is not opened.

@@ -25,11 +25,11 @@ import (
 	// The tests build the executable themselves. This import makes "go test"
 	// discard cached results when its sources change.
 	_ "github.com/nuvola-mesh/nuvola/internal/cli"
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/sourceconfig"
 	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
-	"github.com/nuvola-mesh/nuvola/internal/source/sourceconfig"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 	"github.com/nuvola-mesh/nuvola/test/harness"

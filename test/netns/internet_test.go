@@ -20,8 +20,8 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 
-	"github.com/nuvola-mesh/nuvola/internal/testfixture"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testfixture"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 

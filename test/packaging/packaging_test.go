@@ -15,8 +15,8 @@ import (
 
 	// This import makes "go test" discard cached results when the executable's dependencies change.
 	_ "github.com/nuvola-mesh/nuvola/internal/cli"
-	"github.com/nuvola-mesh/nuvola/internal/testfixture"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testfixture"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/test/harness"
 )
 

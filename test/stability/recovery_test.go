@@ -14,8 +14,8 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
 const (

@@ -15,9 +15,9 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
-	"github.com/nuvola-mesh/nuvola/internal/lookup"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/gatewayclient"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

@@ -17,7 +17,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/kernelnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 

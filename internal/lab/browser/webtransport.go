@@ -17,10 +17,10 @@ import (
 	"github.com/quic-go/quic-go/http3"
 	"github.com/quic-go/webtransport-go"
 
-	"github.com/nuvola-mesh/nuvola/internal/gateway"
-	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/gatewayclient"
+	"github.com/nuvola-mesh/nuvola/internal/node/gateway"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 // quicConfig has the packet size and keep-alive period of Chromium.

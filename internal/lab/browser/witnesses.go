@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/gatewayclient"
 )
 
 // These are the constants of witnesses.ts, verdict.ts, query.ts and operation.ts in sdk/js/src/mesh, which give their reasons.

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/gatewayclient"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/gatewayclient"
 )
 
 // delayingTransport answers with an empty page after the delay of the request's host.

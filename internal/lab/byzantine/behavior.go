@@ -13,7 +13,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/internal/node"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 )
 
 // Behavior names one way to misbehave. It implements pflag.Value.

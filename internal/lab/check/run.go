@@ -6,12 +6,12 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/bridge"
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/disks"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/jsonlines"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
+	"github.com/nuvola-mesh/nuvola/internal/publish/bridge"
 )
 
 // Input names the evidence of a run.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 )
 
 func TestFaultsApplyAndEnd(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/store/vfs"
+	"github.com/nuvola-mesh/nuvola/internal/storage/store/vfs"
 )
 
 // The storage format, restated from its documentation so that a defect in the

@@ -15,7 +15,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/source"
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

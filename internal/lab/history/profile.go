@@ -3,7 +3,7 @@ package history
 import (
 	"slices"
 
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
 // The client types of the field profile. Any other type names a real browser.

@@ -3,7 +3,7 @@ package link
 import (
 	"net/netip"
 
-	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 )
 
 var (

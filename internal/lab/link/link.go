@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 )
 
 // TranslateCarrierHosts returns a socket on which each peer in hosts has a port of

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 )
 
 // peerSocket reads from peer, and stores the destination of a write there.

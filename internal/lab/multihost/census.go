@@ -11,8 +11,8 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/internal/lab/disks"
-	"github.com/nuvola-mesh/nuvola/internal/source"
 )
 
 // Census lists the copies on one host. Pieces are indexed with the blocks

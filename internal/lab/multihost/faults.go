@@ -10,8 +10,8 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 )
 
 // Node is a node that the fleet runs or has run.

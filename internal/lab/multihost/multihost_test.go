@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
-	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
 )
 
 func writeLines[T any](t *testing.T, directory, name string, values ...T) string {

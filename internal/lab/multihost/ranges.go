@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
-	"github.com/nuvola-mesh/nuvola/internal/source"
-	"github.com/nuvola-mesh/nuvola/internal/units"
 )
 
 const (

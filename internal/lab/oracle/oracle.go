@@ -14,9 +14,9 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/source"
-	"github.com/nuvola-mesh/nuvola/internal/source/sourceconfig"
-	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/sourceconfig"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 

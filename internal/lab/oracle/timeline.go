@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/sourceconfig"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
-	"github.com/nuvola-mesh/nuvola/internal/source"
-	"github.com/nuvola-mesh/nuvola/internal/source/sourceconfig"
-	"github.com/nuvola-mesh/nuvola/internal/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"github.com/shirou/gopsutil/v4/cpu"
 
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scrape"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
 )
 
 // sampleLead lets a reading end before a fault stops the nodes.

@@ -12,8 +12,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/kernelnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
 func TestFieldDevicesHaveTheSharesOfTheProfile(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/kernelnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
 // maxIdleUpstreamCount is the number of requests that a gateway runs at once.

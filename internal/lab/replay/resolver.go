@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"strings"
 
-	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 )
 
 // SeedDomain follows an IP address in the DNS name that a replay's clients resolve to that address.

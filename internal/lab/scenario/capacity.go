@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/nuvola-mesh/nuvola/internal/bridge"
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/disks"
+	"github.com/nuvola-mesh/nuvola/internal/publish/bridge"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

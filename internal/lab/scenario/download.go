@@ -16,13 +16,13 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
-	"github.com/nuvola-mesh/nuvola/internal/units"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
 const (

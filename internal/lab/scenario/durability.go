@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/bridge"
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
+	"github.com/nuvola-mesh/nuvola/internal/publish/bridge"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

@@ -8,10 +8,10 @@ import (
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/disks"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scrape"
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
 func (h *Harness) waitForNearCopies() {

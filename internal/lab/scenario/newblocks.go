@@ -11,7 +11,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/recovery"
 	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
 func newNewBlocksScenario() Scenario {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/kernelnet"
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
 // webServer serves one file over HTTP and HTTPS. It has its own network, because

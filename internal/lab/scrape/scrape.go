@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/shirou/gopsutil/v4/process"
 
-	"github.com/nuvola-mesh/nuvola/internal/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
 )
 

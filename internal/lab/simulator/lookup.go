@@ -6,11 +6,11 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
-	"github.com/nuvola-mesh/nuvola/internal/lookup"
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
-	"github.com/nuvola-mesh/nuvola/internal/routing"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 

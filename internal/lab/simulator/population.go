@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/churn"
-	"github.com/nuvola-mesh/nuvola/internal/placement"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 // node is one simulated node. It answers during its sessions.

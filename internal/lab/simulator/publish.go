@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
-	"github.com/nuvola-mesh/nuvola/internal/units"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 )
 
 // SurroundReport has the copies of the targets on live honest nodes, which are

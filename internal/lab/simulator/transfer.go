@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/netsim"
-	"github.com/nuvola-mesh/nuvola/internal/placement"
-	"github.com/nuvola-mesh/nuvola/internal/transport/uplink"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/uplink"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
 // offer is a record that any of senders may transfer to each of owners.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/storage/store"
 )
 
 // deleteRecords takes the steps of the package comment for the records at distances, and returns how many it deleted.

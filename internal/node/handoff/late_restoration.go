@@ -3,7 +3,7 @@ package handoff
 import (
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 // lateRestoration covers a node that started empty where space was not scarce. It may have reached only other empty nodes.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/node"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
 func TestEmptyNodesThatStartInPartitionReserveSpaceAfterIt(t *testing.T) {

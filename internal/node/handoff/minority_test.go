@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/knownissue"
-	"github.com/nuvola-mesh/nuvola/internal/placement"
-	"github.com/nuvola-mesh/nuvola/internal/store"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
+	"github.com/nuvola-mesh/nuvola/internal/storage/store"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

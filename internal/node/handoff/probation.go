@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 // probationStartWindow gives a new node time to learn its neighborhood. No probation starts later: the nodes

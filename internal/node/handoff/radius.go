@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/node/repair"
-	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 const (

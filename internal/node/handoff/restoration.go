@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/node/repair"
-	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 // The blob restorationBlobName is empty, or has one of the markers.

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/node"
-	"github.com/nuvola-mesh/nuvola/internal/testmesh"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )

@@ -7,7 +7,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 const (

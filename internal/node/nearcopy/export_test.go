@@ -3,7 +3,7 @@ package nearcopy
 import (
 	"context"
 
-	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 )
 
 // CopyPrefix runs one sweep over the records that share bitCount leading bits with the node.

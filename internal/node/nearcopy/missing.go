@@ -6,7 +6,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/storage/store"
 )
 
 // missingRecord is a record of the scope that the node lacks. number is that of a block, or the index of a tile.

@@ -3,7 +3,7 @@ package nearcopy
 import (
 	"math/bits"
 
-	"github.com/nuvola-mesh/nuvola/internal/routing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 // changeFeed is how far the node has read a partner's log of changes. With it, a new status

@@ -3,7 +3,7 @@ package repair
 import (
 	"slices"
 
-	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/storage/store"
 )
 
 // listEntries returns the records at distance. A block producer can give two blocks one

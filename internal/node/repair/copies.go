@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 // This file tells package handoff about the node's copies.

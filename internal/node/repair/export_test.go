@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/placement"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 // RunDuePasses runs passes at now until no page is due, and calls afterPass after each. It starts no exchange.

@@ -1,6 +1,6 @@
 package repair
 
-import "github.com/nuvola-mesh/nuvola/internal/placement"
+import "github.com/nuvola-mesh/nuvola/internal/storage/placement"
 
 // holdings is what the node knows about one partner's copies of the records of
 // one page, and what the latest plans need from that partner.

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/placement"
-	"github.com/nuvola-mesh/nuvola/internal/replication"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
+	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/placement"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 func TestPauseFollowsRateAndCongestionOnTwoPaths(t *testing.T) {

@@ -3,7 +3,7 @@ package repair
 import (
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 // legacyProofLifetime is how long a proof outlasts a change of its signer's epoch if the signer reports no LossEpoch.

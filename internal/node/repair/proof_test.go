@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 func TestProofOutlastsTrimsButNoLoss(t *testing.T) {

@@ -18,12 +18,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/nuvola-mesh/nuvola/internal/placement"
-	"github.com/nuvola-mesh/nuvola/internal/replication"
-	"github.com/nuvola-mesh/nuvola/internal/routing"
-	"github.com/nuvola-mesh/nuvola/internal/timing"
-	"github.com/nuvola-mesh/nuvola/internal/transport"
-	"github.com/nuvola-mesh/nuvola/internal/wire"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
+	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 

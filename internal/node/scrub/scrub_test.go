@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/store"
+	"github.com/nuvola-mesh/nuvola/internal/storage/store"
 )
 
 const recordSize, filledCount = 1_000_000, 10_000

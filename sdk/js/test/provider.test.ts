@@ -9,7 +9,7 @@ const entryUrl = await startServer((_, response) => response.writeHead(504).end(
 const client = new NuvolaClient({ ...NETWORK, entry_urls: [entryUrl] }, { timeoutMs: 100 });
 
 test('the provider refuses the chain configs that Go refuses', () => {
-  const { base, valid, invalid } = readJson(PACKAGE_DIRECTORY, '../../internal/ethjson/testdata/chain-configs.json') as
+  const { base, valid, invalid } = readJson(PACKAGE_DIRECTORY, '../../internal/jsonrpc/ethjson/testdata/chain-configs.json') as
     Record<'base' | 'valid' | 'invalid', Record<string, object>>;
   const createProvider = (overrides: object): NuvolaProvider => new NuvolaProvider(client, { chainConfig: { ...base, ...overrides } });
   for (const [name, overrides] of Object.entries(valid)) assert.doesNotThrow(() => createProvider(overrides), name);

@@ -1,0 +1,94 @@
+package lookup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
+	query, evidence := answer.Query, answer.Evidence
+	query.isAnswered, query.peer.isPending, l.hasAnswer = true, false, true
+	l.allowance.ReservedTokens = min(l.allowance.ReservedTokens, routeTokens)
+	if l.isAfterSilence {
+		l.isAfterSilence = false
+		l.search.forgetSilence(query.peer.wave)
+	}
+	l.config.Memory.observeAnswer(now, answer, slices.Contains(l.foundSeeds, query.Contact))
+	answer.Contacts = promoteEquidistant(answer)
+	l.verdict.isOutsideAnchor = l.verdict.isOutsideAnchor || answer.IsOutsideAnchor
+	if evidence.Checkpoint != nil {
+		l.config.Memory.ObserveCheckpoint(now, evidence)
+		l.verdict.addWitness(query.Contact.Position, evidence)
+	}
+
+	isProven, wasByHash := evidence.IsProven && l.verdict.isCurrent(evidence, l.getView(now)), query.Request.Hash != nil
+	if err := evidence.CheckFork(); isProven && err != nil {
+		l.actions = append(l.actions, Fail{Err: err, Proof: query})
+		return
+	}
+	if isProven && l.resolution == nil {
+		l.adoptResolution(evidence, query.peer)
+		if !wasByHash && !answer.IsComplete {
+			answer.Contacts = l.improveReferral(answer.Contacts, answer.Position)
+		}
+	}
+	if isProven && evidence.Checkpoint.Version().IsNewerThan(l.resolution.Checkpoint.Version()) {
+		l.resolution = evidence
+	}
+	if _, isByHash := l.question.Reference.Hash(); isByHash && !wasByHash && !isProven {
+		query.peer.wave = 0 // It did not know the hash, so it may still hold the block.
+		return
+	}
+	l.classifyPeer(now, answer, isProven && answer.IsComplete)
+}
+
+// classifyPeer acts on the availability in an answer. isUsable is true if its evidence can verify a payload.
+func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
+	query := answer.Query
+	if answer.ReferralKind == wire.ReferralCrowd && !l.hasCrowdTokens {
+		l.hasCrowdTokens = true
+		l.allowance.AddTokens(crowdTokens)
+	}
+	switch {
+	case isUsable && (answer.Availability == wire.AvailabilityHeld || answer.Availability == wire.AvailabilityPartial):
+		l.actions = append(l.actions, UseHolder{query})
+		l.verdict.hasHolder, l.holders = true, append(l.holders, query.Contact)
+		l.answeredCount++
+		l.search.addContacts(query.peer, answer.Contacts, answer.ReferralKind)
+		return
+	case answer.Availability == wire.AvailabilityBusy:
+		l.addBusyPeer(now, answer)
+	default:
+		l.answeredCount++
+	}
+	// A key beyond the checkpoint needs only witnesses, and those are already asked.
+	isBeyond := answer.Evidence.Checkpoint != nil && l.verdict.isBeyond(l.config.Memory.GetNewestCheckpoint())
+	if l.needsHolder() && !isBeyond {
+		l.askPeers(now, l.search.addReferral(query.peer, answer.Contacts, answer.ReferralKind, now, ComputeGatherDelay(answer.RoundTrip)))
+	} else {
+		l.search.addContacts(query.peer, answer.Contacts, answer.ReferralKind)
+	}
+}
+
+func (l *Lookup) addBusyPeer(now time.Time, answer Answered) {
+	l.busyPeers = append(l.busyPeers, busyPeer{answer.Query.Contact, now.Add(answer.RetryDelay)})
+	slices.SortStableFunc(l.busyPeers, func(a, b busyPeer) int { return a.retryTime.Compare(b.retryTime) })
+	answer.Query.peer.isBusy = true
+	l.busyCount, l.busyTime, l.search.hasBusyPeer = l.busyCount+1, cmp.Or(l.busyTime, now), true
+	if l.round == 0 && !slices.ContainsFunc(l.queries, func(query *Query) bool { return !query.isAnswered }) {
+		l.search.nextWaveTime = now
+	}
+}
+
+// adoptResolution redirects a search by number to the holders of the proven hash.
+func (l *Lookup) adoptResolution(evidence *content.Evidence, resolver *candidate) {
+	l.resolution = evidence
+	if _, isByNumber := l.question.Reference.Number(); isByNumber && l.question.Kind != content.KindTile && !isRecent(evidence) {
+		l.question.Reference = content.ByHash(evidence.Hash)
+		l.search.retarget(resolver, l.selectSeeds())
+	}
+}

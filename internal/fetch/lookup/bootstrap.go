@@ -1,0 +1,63 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+// spareSeedCount more seeds are asked than must answer. It is 30% of 8, rounded up.
+const spareSeedCount = 3
+
+// SeedsFound reports contacts from outside the directory, such as a seed whose name has resolved.
+type SeedsFound struct{ Contacts []wire.Contact }
+
+func (SeedsFound) isEvent() {}
+
+// addFoundSeeds asks contacts at once if no peer has answered, so that a
+// directory of departed nodes costs no timeout. Otherwise they join later waves.
+func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
+	l.foundSeeds = append(l.foundSeeds, contacts...)
+	added := l.search.addPath(contacts)
+	if l.search.waveCount == 0 {
+		l.search.followed, l.search.nextWaveTime = added, now
+		return
+	}
+	hedgeDelay, missingCount := l.config.Memory.GetHedgeDelay(), 1+spareSeedCount
+	if !l.config.Memory.hasAnswer() && len(l.queries) > 0 {
+		// The name server's delay is the only measure of the link.
+		hedgeDelay = computeReplyTimeout(min(max(now.Sub(l.queries[0].sendTime), initialRoundTrip/2), 2*initialRoundTrip))
+	}
+	if l.question == CheckpointKey {
+		missingCount = minWitnessCount + spareSeedCount
+	}
+	for _, query := range l.queries {
+		if query.isAnswered && l.question != CheckpointKey {
+			return
+		}
+		if query.isAnswered || now.Sub(query.sendTime) < hedgeDelay && slices.Contains(l.foundSeeds, query.Contact) {
+			missingCount--
+		}
+	}
+	wave := l.search.takeSeveral(added, missingCount)
+	if l.askPeers(now, wave); len(wave) > 0 {
+		l.search.nextWaveTime = now.Add(hedgeDelay)
+	} else if len(l.foundSeeds) <= shortListLength {
+		l.allowance.AddTokens(1) // Departed bootnodes may have used up the others.
+	}
+}
+
+// GetRoundTrip returns the smoothed round trip of all peers, or 0.
+func (m *Memory) GetRoundTrip() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.roundTrip
+}
+
+// RestoreRoundTrip sets the round trip that is assumed until a peer has answered.
+func (m *Memory) RestoreRoundTrip(roundTrip time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.roundTrip = min(roundTrip, maxRoundTrip)
+}

@@ -1,0 +1,131 @@
+package lookup
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+// This file finds near peers from round trips: the client's own, and those that referrers report.
+// A report is a claim, so it only chooses some requests of a wave, and the first measurement replaces it.
+
+// NearPeer is a node that is about as near as the nearest one. Unless it has answered, only a near referrer says so.
+type NearPeer = routing.LearnedContact
+
+// getCell returns the key of peer among the near peers. At 50,000 nodes, each cell is one neighborhood.
+func getCell(peer wire.Contact) uint8 { return uint8(peer.Position >> 56) }
+
+// observeAnswer measures peer. If that is near, so are the contacts in answer that are near it.
+func (m *Memory) observeAnswer(now time.Time, answer Answered, isSeed bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	peer, sample := answer.Query.Contact, min(answer.RoundTrip, maxRoundTrip)
+	if m.nearRoundTrip == 0 {
+		m.roundTrip, m.nearRoundTrip = sample, sample
+	}
+	if sample+routing.NearMargin < m.nearRoundTrip {
+		clear(m.nearPeers)
+	}
+	m.roundTrip += (sample - m.roundTrip) / 8
+	wasNear := m.isNearPeer(peer)
+	if wasNear || len(m.nearPeers) == 0 {
+		m.nearRoundTrip += routing.NearMargin / 8 // The client's own link may have become slower.
+	}
+	if m.nearRoundTrip = max(min(sample, m.nearRoundTrip), 1); sample > m.nearRoundTrip+routing.NearMargin {
+		if wasNear {
+			delete(m.nearPeers, getCell(peer))
+		}
+		return
+	}
+	if !isSeed { // Seeds are few, and serve the clients that know no other node.
+		m.addNearPeer(NearPeer{Contact: peer, SeenTime: uint32(now.Unix()), HasAnswered: true})
+	}
+	for index, roundTrip := range answer.RoundTrips[:min(len(answer.RoundTrips), shortListLength/2)] {
+		if roundTrip <= min(sample, routing.NearMargin)+routing.NearMargin/2 {
+			m.addNearPeer(NearPeer{Contact: answer.Contacts[index], SeenTime: uint32(now.Unix())})
+		}
+	}
+}
+
+// isNearPeer requires m.mutex.
+func (m *Memory) isNearPeer(peer wire.Contact) bool {
+	return m.nearPeers[getCell(peer)].Contact == peer
+}
+
+// addNearPeer requires m.mutex.
+func (m *Memory) addNearPeer(added NearPeer) {
+	if m.nearPeers == nil {
+		m.nearPeers = make(map[uint8]NearPeer)
+	}
+	if added.HasAnswered || !m.nearPeers[getCell(added.Contact)].HasAnswered {
+		m.nearPeers[getCell(added.Contact)] = added
+	}
+}
+
+// RestoreNearPeer adds an element of an earlier run's ListNearPeers.
+func (m *Memory) RestoreNearPeer(peer NearPeer) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.addNearPeer(peer)
+}
+
+// ListNearPeers returns the recent near peers, closest to target first.
+func (m *Memory) ListNearPeers(now time.Time, target uint64) []NearPeer {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	maps.DeleteFunc(m.nearPeers, func(_ uint8, peer NearPeer) bool { return !peer.IsRecent(now) })
+	return slices.SortedFunc(maps.Values(m.nearPeers), func(a, b NearPeer) int { return cmp.Compare(a.Position^target, b.Position^target) })
+}
+
+// selectNearPeers returns up to count near peers, closest to target first. One of the first two has answered, if any has.
+func (m *Memory) selectNearPeers(now time.Time, target uint64, count int) (selected []wire.Contact) {
+	peers := m.ListNearPeers(now, target)
+	if index := slices.IndexFunc(peers, func(peer NearPeer) bool { return peer.HasAnswered }); index > 1 {
+		peers = slices.Insert(peers, 1, peers[index])
+	}
+	for _, peer := range peers[:min(count, len(peers))] {
+		selected = append(selected, peer.Contact)
+	}
+	return selected
+}
+
+// hasAnsweredNearby reports whether peer was measured to be near.
+func (m *Memory) hasAnsweredNearby(peer wire.Contact) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.isNearPeer(peer) && m.nearPeers[getCell(peer)].HasAnswered
+}
+
+// checkSilence reports whether peer should have answered a query of the given age, and then forgets that it is near.
+func (m *Memory) checkSilence(peer wire.Contact, age time.Duration) (isSilent bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isNearPeer(peer) && m.nearRoundTrip > 0 && age > computeReplyTimeout(m.nearRoundTrip) {
+		delete(m.nearPeers, getCell(peer))
+		return true
+	}
+	return age > computeReplyTimeout(cmp.Or(2*m.roundTrip-m.nearRoundTrip, initialRoundTrip)) // The mean includes near peers.
+}
+
+// promoteEquidistant moves two contacts of answer forward that are as far from the referrer as the client is, apart
+// from its access network. If the referrer is far, only those can be near the client.
+func promoteEquidistant(answer Answered) []wire.Contact {
+	contacts, remaining := answer.Contacts, slices.Clone(answer.RoundTrips)
+	for _, position := range []int{1, 3} {
+		best := -1
+		for index, roundTrip := range remaining {
+			if difference := answer.RoundTrip - roundTrip; difference > -routing.NearMargin/4 && difference < 2*routing.NearMargin &&
+				roundTrip > slices.Min(answer.RoundTrips)+routing.NearMargin && (best < 0 || roundTrip > remaining[best]+routing.NearMargin/4) {
+				best = index
+			}
+		}
+		if best >= 0 {
+			contacts, remaining[best] = slices.Insert(slices.Clone(contacts), min(position, len(contacts)), answer.Contacts[best]), 0
+		}
+	}
+	return contacts
+}

@@ -1,0 +1,114 @@
+package lookup
+
+import (
+	"slices"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+const (
+	// TipBlockCount is the number of newest blocks that any node may have cached in advance.
+	TipBlockCount = 12
+	// The first wave has this many of the closest contacts before a random one.
+	tipClosestCount    = 1
+	hashClosestCount   = 3
+	numberClosestCount = 5
+	// seedCount contacts of each sort cover the first waves if none answers.
+	seedCount = 12
+	// lateSeedCount random contacts join each later search, in case most known nodes are gone.
+	lateSeedCount = 128
+	// recentBlockCount is the number of blocks whose hashes every node knows.
+	recentBlockCount = commitment.RecentTileCount * commitment.TileSize
+)
+
+// nearSeedIndexes are those of the near peers among the seeds. Every wave also has others, because near ones may collude.
+var nearSeedIndexes = []int{0, 1, 4, 6, 8}
+
+// selectSeeds returns the peers to start from, best first. Across regions, a
+// near peer and the near holders that it names answer sooner than a far holder.
+func (l *Lookup) selectSeeds() []wire.Contact {
+	seeds := l.selectContacts()
+	if l.config.Purpose != wire.PurposeInteractive || l.question == CheckpointKey {
+		return seeds
+	}
+	for index, near := range l.config.Memory.selectNearPeers(l.config.ReadWallClock(), l.computeTarget(l.question), len(nearSeedIndexes)) {
+		seeds = slices.Insert(seeds, min(len(seeds), nearSeedIndexes[index]), near)
+	}
+	return seeds
+}
+
+// selectContacts returns the directory's contacts for the question, best first.
+func (l *Lookup) selectContacts() []wire.Contact {
+	key, sampleCount := l.question, seedCount
+	if l.failedSearchCount > 0 {
+		sampleCount = lateSeedCount
+	}
+	closest, sample := l.config.Directory.FindClosest(l.computeTarget(key), seedCount), l.config.Directory.SampleContacts(sampleCount)
+	if key == CheckpointKey {
+		return slices.Concat(sample, closest)
+	}
+	// A random node in the first wave is the way out when a hot key saturates the closest ones.
+	if _, isByHash := key.Reference.Hash(); isByHash {
+		return interleaveSeeds(closest, sample, hashClosestCount)
+	}
+	if number, ok := key.Reference.Number(); ok && key.Kind != content.KindTile && number >= max(l.estimateBlockCount(), TipBlockCount)-TipBlockCount {
+		// Random nodes spread the tip's load. The closest ones have it even when demand is low.
+		count := min(len(closest), tipClosestCount)
+		return slices.Concat(closest[:count], sample, closest[count:])
+	}
+	return interleaveSeeds(closest, sample, numberClosestCount)
+}
+
+// interleaveSeeds returns leadingCount of closest, and then sample and the rest
+// in turn, because the closest contacts may all be colluding.
+func interleaveSeeds(closest, sample []wire.Contact, leadingCount int) (seeds []wire.Contact) {
+	for index, contact := range closest {
+		if index >= leadingCount && len(sample) > 0 {
+			seeds, sample = append(seeds, sample[0]), sample[1:]
+		}
+		seeds = append(seeds, contact)
+	}
+	return append(seeds, sample...)
+}
+
+// computeTarget returns the position of the nodes that know most about key.
+func (l *Lookup) computeTarget(key content.Key) uint64 {
+	if hash, ok := key.Reference.Hash(); ok {
+		return content.BlockID(hash).Position()
+	}
+	number, _ := key.Reference.Number()
+	switch blockCount := l.estimateBlockCount(); {
+	case key.Kind == content.KindTile:
+		return content.TileID(number).Position()
+	case number < blockCount && blockCount-number > recentBlockCount:
+		return content.TileID(number / commitment.TileSize).Position()
+	default:
+		return content.NumberID(number).Position()
+	}
+}
+
+func (l *Lookup) estimateBlockCount() uint64 {
+	if newest := l.config.Memory.GetNewestCheckpoint(); newest != nil {
+		return newest.CommittedCount()
+	}
+	return l.config.BlockCountHint
+}
+
+// improveReferral puts the directory's contacts in front of a referral if they
+// are closer to target than most of it. A node that resolves a number may know
+// fewer peers near the block than the client does.
+func (l *Lookup) improveReferral(referral []wire.Contact, target uint64) []wire.Contact {
+	const maxAddedCount, maxCloserCount = 2, 2
+	added := slices.DeleteFunc(l.config.Directory.FindClosest(target, maxAddedCount), func(own wire.Contact) bool {
+		closerCount := 0
+		for _, referred := range referral {
+			if referred.Position^target < own.Position^target {
+				closerCount++
+			}
+		}
+		return closerCount > maxCloserCount || slices.Contains(referral, own)
+	})
+	return append(added, referral...)
+}

@@ -1,0 +1,221 @@
+package transfer
+
+import (
+	"math"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+const (
+	// queueTarget is the queue that a controller builds at its bottleneck. It
+	// bridges jitter and reveals spare capacity, and fits a 50 ms buffer.
+	queueTarget = 30 * time.Millisecond
+	// A credit arrives as one burst, which occupies the bottleneck for
+	// creditDuration. Shorter ones would cost more requests.
+	creditDuration  = queueTarget / 2
+	minCreditChunks = 2
+	// minInterval makes a measurement span several credits. A slow link gets up to four, to collect minTrainCount chunks.
+	minInterval = 3 * creditDuration
+	// A train exceeds the granularity of timers and of receive offload. It has
+	// minTrainCount datagrams, unless they take longer than a credit.
+	minTrainDuration = 4 * time.Millisecond
+	minTrainCount    = 12
+	// Two short measurements of one link differ by up to the factor rateTolerance.
+	rateTolerance = 1.2
+	// Losing over 1 in overflowLossRatio bytes, and more than a minimal credit,
+	// means that a queue overflows. Less is the random loss of a radio link.
+	overflowLossRatio = 8
+	// A queue under emptyQueueDelay is jitter. The headroom grows once minClearCount
+	// intervals, which span the time from a grant to its effect, have had no other.
+	emptyQueueDelay = 5 * time.Millisecond
+	minClearCount   = 3
+	// minGrowthFactor exceeds the error of the mean rate of an interval.
+	minGrowthFactor = 1.05
+	// lowestRate, in bytes per second, is below that of any usable link.
+	lowestRate = 2500
+)
+
+// controller estimates the rate of one bottleneck from arrivals, and paces the
+// credits that cross it. Sizes and rates count payload bytes.
+//
+// The window is the rate times the round trip and some headroom. If the
+// bottleneck is faster than estimated, the headroom raises the arrival rate. If
+// not, it becomes a queue, and the arrival rate behind a queue is the bottleneck's.
+type controller struct {
+	chunkSize     int
+	rate, minRate float64
+	// minCreditSize keeps the delays of a peer that lacks CPU from multiplying its requests.
+	minCreditSize int
+	// roundTrip is the mean of the bytes in flight, without queues.
+	roundTrip, headroom time.Duration
+	// renoWindow is the window that TCP Reno would have. It is the lower bound,
+	// so that a competing flow that fills the queue cannot starve this one.
+	renoWindow float64
+	// Losses until recoveryEnd belong to the window that was last halved.
+	recoveryEnd time.Time
+	// isStarting is true until the first sign of congestion.
+	isStarting bool
+	// clearCount consecutive intervals were limited by the controller, and yet had no queue.
+	clearCount int
+
+	inFlight int
+	// pacedUntil is when the granted bytes are paid for at the pacing rate.
+	pacedUntil time.Time
+
+	arrivalTime        time.Time
+	train              trainMeter
+	interval, previous interval
+}
+
+// interval accumulates the arrivals of about half a round trip.
+type interval struct {
+	start                 time.Time
+	arrivedSize, lostSize int
+	minDelay              time.Duration
+	// wasLimiting is true if the controller has held a credit back.
+	wasLimiting, hasOverflow bool
+	// wasIdle is true if a datagram was not yet waiting when the previous one arrived.
+	wasIdle  bool
+	peakRate float64
+}
+
+func newController(chunkSize int, rate float64) controller {
+	return controller{chunkSize: chunkSize, rate: rate, minRate: lowestRate, headroom: queueTarget, renoWindow: float64(minCreditChunks * chunkSize), isStarting: true}
+}
+
+// computeSize returns the bytes that cross the bottleneck in duration.
+func (c *controller) computeSize(duration time.Duration) int {
+	return int(c.rate * duration.Seconds())
+}
+
+// computeDuration is the inverse of computeSize.
+func (c *controller) computeDuration(size int) time.Duration {
+	return time.Duration(float64(size) / c.rate * float64(time.Second))
+}
+
+func (c *controller) getCreditSize() int {
+	if c.computeSize(queueTarget) < minCreditChunks*c.chunkSize {
+		return max(c.chunkSize, c.minCreditSize)
+	}
+	return min(max(max(c.computeSize(creditDuration), c.minCreditSize)/c.chunkSize, minCreditChunks), wire.MaxCreditSize/c.chunkSize-1) * c.chunkSize
+}
+
+func (c *controller) getWindow() int {
+	// A datagram that takes longer than a credit should needs that much more of the buffer itself.
+	reserve := min(max(c.computeDuration(c.chunkSize)-creditDuration, 0), creditDuration)
+	return max(c.computeSize(c.roundTrip+c.headroom-reserve), int(c.renoWindow))
+}
+
+// computePacingDelay spreads a window, apart from half a credit, over a round trip.
+func (c *controller) computePacingDelay(size int) time.Duration {
+	return c.roundTrip * time.Duration(size) / time.Duration(max(c.getWindow()-c.getCreditSize()/2, c.getCreditSize()))
+}
+
+// getGrantTime returns when pacing allows a credit of size bytes, unless the window is full.
+func (c *controller) getGrantTime(now time.Time, size int) (grantTime time.Time, hasRoom bool) {
+	if hasRoom = c.inFlight == 0 || c.inFlight+size <= c.getWindow(); hasRoom {
+		grantTime = c.pacedUntil.Add(-c.computePacingDelay(c.getCreditSize()*3/2 - size))
+	}
+	c.interval.wasLimiting = c.interval.wasLimiting || !hasRoom || now.Before(grantTime)
+	return grantTime, hasRoom
+}
+
+func (c *controller) addCredit(now time.Time, size int, roundTrip time.Duration) {
+	c.inFlight += size
+	c.roundTrip += (roundTrip - c.roundTrip) * time.Duration(size) / time.Duration(c.inFlight)
+	c.pacedUntil = now.Add(max(0, c.pacedUntil.Sub(now)) + c.computePacingDelay(size))
+}
+
+// observeArrival measures a datagram of size bytes that has waited for delay in queues.
+func (c *controller) observeArrival(now time.Time, size int, delay time.Duration) {
+	if c.inFlight+2*c.getCreditSize() >= int(c.renoWindow) {
+		c.renoWindow += float64(size*c.chunkSize) / float64(c.getWindow())
+	}
+	current := &c.interval
+	current.wasIdle, c.arrivalTime = current.wasIdle || now.Sub(c.arrivalTime) > delay+c.computeDuration(size), now
+	current.peakRate = max(current.peakRate, c.train.addArrival(now, size))
+	if c.isStarting && current.peakRate > c.rate*rateTolerance {
+		c.rate = current.peakRate
+	}
+	current.arrivedSize, current.minDelay = current.arrivedSize+size, min(current.minDelay, delay)
+	if !current.start.IsZero() {
+		elapsed := now.Sub(current.start)
+		if elapsed < max(minInterval, c.roundTrip/2) || elapsed < 4*minInterval && current.arrivedSize < minTrainCount*c.chunkSize {
+			return
+		}
+		c.updateRate(float64(current.arrivedSize) / elapsed.Seconds())
+	}
+	c.previous, c.interval = c.interval, interval{start: now, minDelay: math.MaxInt64}
+}
+
+// updateRate ends an interval. A low arrivalRate without a lasting queue shows
+// only a lack of demand, or delays elsewhere that the headroom must cover.
+func (c *controller) updateRate(arrivalRate float64) {
+	if c.isStarting {
+		c.renoWindow = max(c.renoWindow, arrivalRate*c.roundTrip.Seconds()/2)
+	}
+	switch excessDelay := c.interval.minDelay - (queueTarget - creditDuration); {
+	case excessDelay > 0 && !c.interval.wasIdle:
+		c.rate, c.isStarting, c.clearCount = arrivalRate, false, 0
+		c.headroom = max(c.headroom*7/8-excessDelay, queueTarget)
+	case !c.interval.wasLimiting || c.interval.hasOverflow || c.interval.minDelay > emptyQueueDelay:
+		c.clearCount = 0
+	case arrivalRate*rateTolerance > c.interval.peakRate && arrivalRate < c.rate*minGrowthFactor:
+		c.headroom = max(c.headroom*7/8, queueTarget) // The link is never idle, so the round trips hide a queue.
+	default:
+		if c.clearCount++; c.clearCount >= minClearCount {
+			c.headroom = min(c.headroom*3/2, c.roundTrip+queueTarget)
+		}
+	}
+	c.rate = max(c.rate, arrivalRate, c.minRate)
+}
+
+// getPeakRate returns the rate of the fastest recent train of datagrams, or 0.
+func (c *controller) getPeakRate() float64 {
+	return max(c.interval.peakRate, c.previous.peakRate)
+}
+
+// observeLoss counts size lost bytes, and reports whether a queue overflows. The
+// datagrams that pass such a queue arrive at the bottleneck's rate.
+func (c *controller) observeLoss(now time.Time, size int) (isOverflow bool) {
+	current, minCreditSize := &c.interval, minCreditChunks*c.chunkSize
+	if now.After(c.recoveryEnd) {
+		c.recoveryEnd = now.Add(c.roundTrip + min(max(c.previous.minDelay, 0), maxQueueDelay))
+		c.renoWindow = max(c.renoWindow/2, float64(minCreditSize))
+	}
+	current.lostSize += size
+	if (current.lostSize-minCreditSize)*overflowLossRatio <= current.lostSize+current.arrivedSize || c.getPeakRate() == 0 {
+		return false
+	}
+	if !current.hasOverflow && c.rate < c.getPeakRate()*rateTolerance {
+		c.pacedUntil = now.Add(max(0, c.pacedUntil.Sub(now)) + creditDuration) // The buffer has no room for the headroom.
+	}
+	current.hasOverflow = true
+	c.rate, c.headroom, c.isStarting = max(min(c.rate, c.getPeakRate()), c.minRate), queueTarget, false
+	return true
+}
+
+// trainMeter measures the arrival rate over a few milliseconds, so that one
+// burst shows the bottleneck's rate even if the mean demand is far lower.
+type trainMeter struct {
+	start        time.Time
+	size, count  int
+	previousRate float64
+}
+
+// addArrival returns a rate, or 0. It is the lower of two consecutive samples,
+// because datagrams that waited for a descheduled reader inflate one.
+func (m *trainMeter) addArrival(now time.Time, size int) float64 {
+	m.size, m.count = m.size+size, m.count+1
+	elapsed := now.Sub(m.start)
+	if elapsed < minTrainDuration || m.count < minTrainCount && elapsed < creditDuration {
+		return 0
+	}
+	previousRate, rate := m.previousRate, float64(m.size)/elapsed.Seconds()
+	if m.start.IsZero() {
+		rate = 0
+	}
+	*m = trainMeter{start: now, previousRate: rate}
+	return min(previousRate, rate)
+}

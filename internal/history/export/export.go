@@ -1,0 +1,173 @@
+// Package export writes verified blocks from the mesh to era1 or ere archives.
+//
+// An archive is written in a staging directory and renamed once it is durable,
+// so the output directory never holds an incomplete one. There is no state
+// file: a repeated run verifies the archives that it finds and keeps those that
+// match the mesh.
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"regexp"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/history/era"
+)
+
+const (
+	// fetchTimeout bounds a single fetch. It is generous because a failure ends
+	// a long job.
+	fetchTimeout = 30 * time.Second
+	// refetchInterval gives a checkpoint time to spread by gossip.
+	refetchInterval = time.Second
+	// progressInterval keeps progress output readable in a log file.
+	progressInterval = 2 * time.Second
+	// defaultNetworkName starts the file names of a chain that is not public.
+	defaultNetworkName = "nuvola"
+)
+
+// networkNamePattern excludes "-", which separates the fields of a file name.
+var networkNamePattern = regexp.MustCompile(`^\w*$`)
+
+// Fetcher returns verified pieces. *client.Client implements it.
+type Fetcher interface {
+	Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error)
+	FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, error)
+	FetchRange(ctx context.Context, kind content.Kind, first, last uint64) iter.Seq2[*content.Piece, error]
+}
+
+// Options describes an export.
+type Options struct {
+	// First and Last are inclusive. First is rounded down to the start of its
+	// epoch, as the formats require. The last archive may be partial. The range
+	// grows where a partial archive would precede that of the next epoch.
+	First, Last     uint64
+	Format          era.Format
+	OutputDirectory string
+	// NetworkName starts each file name. The default is that of the existing archives, or
+	// "mainnet", "sepolia" or "hoodi" according to the genesis hash, and otherwise "nuvola".
+	NetworkName string
+	// Progress receives progress lines. It may be nil.
+	Progress io.Writer
+	// PinRoot, if set, returns a fetcher that trusts only root. The export continues with it
+	// after client.ErrUnconfirmedSigners, under the checkpoint that the witnesses confirmed at its start.
+	PinRoot func(root client.PinnedRoot) (Fetcher, error)
+}
+
+// exporter is the state of one run.
+type exporter struct {
+	Options
+	fetcher   Fetcher
+	directory *outputDirectory
+	// finalCount is the number of final blocks in the mesh, and finalRoot their root.
+	finalCount uint64
+	finalRoot  commitment.Hash
+	// lastHeader is the last result of fetchHeader.
+	lastHeader *content.Piece
+	// previous describes the archive that this run completed last.
+	previous        *era.Summary
+	progressLimiter rate.Sometimes
+}
+
+// Run exports the range and returns the paths of the archives that hold it. A
+// range that is not finalized gives an error that matches
+// client.ErrNotYetAvailable.
+func Run(ctx context.Context, fetcher Fetcher, options Options) (paths []string, err error) {
+	if options, err = normalizeOptions(options); err != nil {
+		return nil, err
+	}
+	e := &exporter{Options: options, fetcher: fetcher, progressLimiter: rate.Sometimes{Interval: progressInterval}}
+	if err := e.checkFinality(ctx); err != nil {
+		return nil, err
+	}
+	if e.directory, err = openOutputDirectory(e.OutputDirectory, e.Format); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, e.directory.releaseLock()) }()
+	if offset := e.First % era.EpochSize; offset != 0 {
+		e.printProgress("starting at block %d instead of %d: archives start at a multiple of %d", e.First-offset, e.First, era.EpochSize)
+		e.First -= offset
+	}
+	e.extendRange()
+	if err := e.selectNetworkName(ctx); err != nil {
+		return nil, err
+	}
+	if err := e.checkAdjacentArchives(ctx); err != nil {
+		return nil, err
+	}
+	for epoch := e.First / era.EpochSize; epoch <= e.Last/era.EpochSize; epoch++ {
+		completed, err := e.exportEpoch(ctx, epoch)
+		if errors.Is(err, client.ErrUnconfirmedSigners) && e.PinRoot != nil {
+			e.printProgress("most witnesses have stopped answering: repeating epoch %d under the root that they confirmed at the start", epoch)
+			if e.fetcher, err = e.PinRoot(client.PinnedRoot{Size: e.finalCount, Root: e.finalRoot}); err == nil {
+				completed, err = e.exportEpoch(ctx, epoch)
+			}
+		}
+		if err != nil {
+			return paths, fmt.Errorf("export epoch %d: %w", epoch, err)
+		}
+		paths, e.previous = append(paths, completed.path), completed.summary
+	}
+	e.reportMissingEpochs()
+	return paths, e.directory.writeChecksums(ctx, paths)
+}
+
+func normalizeOptions(options Options) (Options, error) {
+	switch {
+	case options.First > options.Last:
+		return options, fmt.Errorf("invalid range %d-%d: the first block is above the last", options.First, options.Last)
+	case options.OutputDirectory == "":
+		return options, errors.New("the output directory is not set")
+	case !networkNamePattern.MatchString(options.NetworkName):
+		return options, fmt.Errorf("invalid network name %q: expected only letters, digits and underscores", options.NetworkName)
+	}
+	if options.Progress == nil {
+		options.Progress = io.Discard
+	}
+	var err error
+	options.Format, err = era.ParseFormat(string(options.Format))
+	return options, err
+}
+
+func (e *exporter) checkFinality(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	checkpoint, err := e.fetcher.FetchCheckpoint(ctx)
+	if err != nil {
+		return fmt.Errorf("fetch checkpoint: %w", err)
+	}
+	if e.finalCount, e.finalRoot = checkpoint.Size, checkpoint.Root; e.Last >= checkpoint.Size {
+		// The latest block resolves only while the checkpoint is fresh enough to tell what is final.
+		if _, err := e.fetcher.Fetch(ctx, content.KindHeader, content.Latest()); err != nil {
+			return fmt.Errorf("check finality of block %d: %w", e.Last, err)
+		}
+		return fmt.Errorf("block %d is %w for export: only blocks below %d are finalized", e.Last, client.ErrNotYetAvailable, checkpoint.Size)
+	}
+	return nil
+}
+
+func (e *exporter) fetchHeader(ctx context.Context, number uint64) (*content.Piece, error) {
+	if e.lastHeader != nil && e.lastHeader.Number == number {
+		return e.lastHeader, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	piece, err := e.fetcher.Fetch(ctx, content.KindHeader, content.ByNumber(number))
+	if err == nil {
+		e.lastHeader = piece
+	}
+	return piece, err
+}
+
+func (e *exporter) printProgress(format string, arguments ...any) {
+	fmt.Fprintf(e.Progress, format+"\n", arguments...)
+}

@@ -1,0 +1,45 @@
+package export
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/nuvola-mesh/nuvola/internal/history/era"
+)
+
+// extendRange widens the range so that no partial archive precedes the archive of
+// the next epoch. Readers that check only file names would not notice that gap.
+func (e *exporter) extendRange() {
+	for e.First > 0 && slices.ContainsFunc(e.directory.pathsByEpoch[e.First/era.EpochSize-1], isPartialArchive) {
+		e.First -= era.EpochSize
+		e.printProgress("starting at block %d: the existing archive of its epoch is partial", e.First)
+	}
+	lastEpoch := e.Last / era.EpochSize
+	if end := min((lastEpoch+1)*era.EpochSize, e.finalCount) - 1; e.Last < end && len(e.directory.pathsByEpoch[lastEpoch+1]) > 0 {
+		e.Last = end
+		e.printProgress("ending at block %d: an archive of the next epoch exists", e.Last)
+	}
+}
+
+func isPartialArchive(path string) bool {
+	reader, err := era.Open(path)
+	if err != nil {
+		return false // Only the archives of the range are verified.
+	}
+	defer reader.Close()
+	return (reader.LastNumber()+1)%era.EpochSize != 0
+}
+
+// reportMissingEpochs names the blocks between archives of ranges that are not adjacent.
+func (e *exporter) reportMissingEpochs() {
+	epochs := slices.Collect(maps.Keys(e.directory.pathsByEpoch))
+	for epoch := e.First / era.EpochSize; epoch <= e.Last/era.EpochSize; epoch++ {
+		epochs = append(epochs, epoch)
+	}
+	slices.Sort(epochs)
+	for index, epoch := range epochs[1:] {
+		if expected := epochs[index] + 1; epoch > expected {
+			e.printProgress("%s lacks blocks %d-%d: export them before importing the directory", e.OutputDirectory, expected*era.EpochSize, epoch*era.EpochSize-1)
+		}
+	}
+}

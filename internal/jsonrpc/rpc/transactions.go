@@ -1,0 +1,189 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	gethrpc "github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/ethjson"
+	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/txindex"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// TransactionHint is what a full node reported about the transaction of a call.
+type TransactionHint struct {
+	// BlockNumber is the block in which it found the transaction, or nil.
+	BlockNumber *uint64
+	// It searched the blocks from SearchedFirst to SearchedEnd-1 without success.
+	SearchedFirst, SearchedEnd uint64
+	// CommittedCount is the number of blocks in the mesh's checkpoint, which the full node may not have reached.
+	CommittedCount uint64
+	// UpstreamError is set if it could not search.
+	UpstreamError error
+}
+
+type hintKey struct{}
+
+// WithTransactionHint returns a context whose lookups by transaction hash use hint.
+func WithTransactionHint(ctx context.Context, hint TransactionHint) context.Context {
+	return context.WithValue(ctx, hintKey{}, hint)
+}
+
+// transactionAPI has the eth methods that find a transaction by hash or return its encoding.
+type transactionAPI struct {
+	backend *backend
+	// index is nil without --index-transactions.
+	index *txindex.Index
+}
+
+// debugTransactionAPI has debug_getRawTransaction.
+type debugTransactionAPI struct{ transactions *transactionAPI }
+
+func (a debugTransactionAPI) GetRawTransaction(ctx context.Context, hash ledger.Hash) (json.RawMessage, error) {
+	return a.transactions.GetRawTransactionByHash(ctx, hash)
+}
+
+// transactionFormatter formats the transaction at index, which is in range.
+type transactionFormatter func(block ledger.Block, decoded *types.Block, index int) (any, error)
+
+func (a *transactionAPI) GetTransactionByHash(ctx context.Context, hash ledger.Hash) (json.RawMessage, error) {
+	return a.findTransaction(ctx, content.KindBody, hash, func(_ ledger.Block, decoded *types.Block, index int) (any, error) {
+		return ethjson.FormatTransaction(decoded, index), nil
+	})
+}
+
+func (a *transactionAPI) GetTransactionReceipt(ctx context.Context, hash ledger.Hash) (json.RawMessage, error) {
+	return a.findTransaction(ctx, content.KindBlock, hash, func(block ledger.Block, _ *types.Block, index int) (any, error) {
+		receipts, err := a.backend.formatReceipts(ctx, block)
+		if err != nil {
+			return nil, err
+		}
+		return receipts[index], nil
+	})
+}
+
+func (a *transactionAPI) GetRawTransactionByHash(ctx context.Context, hash ledger.Hash) (json.RawMessage, error) {
+	return replaceAbsentEncoding(a.findTransaction(ctx, content.KindBody, hash, encodeTransaction))
+}
+
+func (a *transactionAPI) GetRawTransactionByBlockNumberAndIndex(ctx context.Context, number gethrpc.BlockNumber, index hexutil.Uint) (json.RawMessage, error) {
+	return a.fetchEncoding(ctx, selectNumber(number), index)
+}
+
+func (a *transactionAPI) GetRawTransactionByBlockHashAndIndex(ctx context.Context, hash ledger.Hash, index hexutil.Uint) (json.RawMessage, error) {
+	return a.fetchEncoding(ctx, selectHash(hash), index)
+}
+
+func (a *transactionAPI) fetchEncoding(ctx context.Context, selected selector, index hexutil.Uint) (json.RawMessage, error) {
+	return replaceAbsentEncoding(findAndEncode(ctx, a.backend, content.KindBody, selected, func(block ledger.Block) (any, error) {
+		decoded, err := ethjson.DecodeBlock(block)
+		if err != nil || index >= hexutil.Uint(len(decoded.Transactions())) {
+			return hexutil.Bytes{}, err
+		}
+		return encodeTransaction(block, decoded, int(index))
+	}))
+}
+
+func encodeTransaction(_ ledger.Block, decoded *types.Block, index int) (any, error) {
+	encoded, err := decoded.Transactions()[index].MarshalBinary()
+	return hexutil.Bytes(encoded), err
+}
+
+// replaceAbsentEncoding gives geth's reply for the encoding of an absent transaction.
+func replaceAbsentEncoding(result json.RawMessage, err error) (json.RawMessage, error) {
+	if result == nil && err == nil {
+		return json.RawMessage(`"0x"`), nil
+	}
+	return result, err
+}
+
+// findTransaction returns nil without an error only if no block has the transaction.
+func (a *transactionAPI) findTransaction(ctx context.Context, kind content.Kind, hash ledger.Hash, format transactionFormatter) (json.RawMessage, error) {
+	hint, hasHint := ctx.Value(hintKey{}).(TransactionHint)
+	if a.index == nil && !hasHint {
+		return nil, errNeedsTransactionIndex
+	}
+	var candidates []uint64
+	var indexedCount uint64
+	if a.index != nil {
+		var err error
+		if candidates, indexedCount, err = a.index.FindCandidates(hash); err != nil {
+			return nil, err
+		}
+	}
+	if hint.BlockNumber != nil {
+		candidates = append(candidates, *hint.BlockNumber)
+	}
+	for _, number := range candidates {
+		if result, err := a.searchBlock(ctx, kind, number, hash, format); result != nil || err != nil {
+			return result, err
+		}
+	}
+	if !hasHint {
+		head, err := a.backend.fetchHeadNumber(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// The head is below the committed blocks that have not reached their owners.
+		checkpointCtx, cancel := a.backend.applyTimeout(ctx)
+		defer cancel()
+		checkpoint, err := a.backend.fetcher.FetchCheckpoint(checkpointCtx)
+		if err != nil {
+			return nil, wrapFetchError(err)
+		}
+		hint.CommittedCount = max(head+1, checkpoint.CommittedCount())
+	}
+	return nil, a.checkAbsence(hint, indexedCount)
+}
+
+func (a *transactionAPI) searchBlock(ctx context.Context, kind content.Kind, number uint64, hash ledger.Hash, format transactionFormatter) (json.RawMessage, error) {
+	index := -1
+	fetchBlock := func() (*content.Piece, error) { return a.backend.requirePiece(ctx, kind, content.ByNumber(number)) }
+	result, err := fetchAndEncode(ctx, fetchBlock, func(block ledger.Block) (any, error) {
+		decoded, err := ethjson.DecodeBlock(block)
+		if err != nil {
+			return nil, err
+		}
+		if index = slices.IndexFunc(decoded.Transactions(), func(tx *types.Transaction) bool { return tx.Hash() == hash }); index < 0 {
+			return nil, nil
+		}
+		return format(block, decoded, index)
+	})
+	if index < 0 {
+		return nil, err
+	}
+	return result, err
+}
+
+// checkAbsence returns an error unless the index and the hint together exclude every block.
+func (a *transactionAPI) checkAbsence(hint TransactionHint, indexedCount uint64) error {
+	if hint.BlockNumber != nil {
+		return fmt.Errorf("the upstream reports the transaction in block %d, but the verified block does not contain it", *hint.BlockNumber)
+	}
+	if hint.UpstreamError != nil {
+		return keepErrorCode(hint.UpstreamError)
+	}
+	blockCount := max(hint.CommittedCount, a.backend.seenCount.Load())
+	// The blocks from first to end-1 are the lowest that neither has searched.
+	first, end := indexedCount, hint.SearchedFirst
+	if first >= end {
+		first, end = max(indexedCount, hint.SearchedEnd), blockCount
+	}
+	switch {
+	case first >= end:
+		return nil
+	case a.index != nil:
+		// The prefix is geth's message.
+		return fmt.Errorf("transaction indexing is in progress: blocks %d-%d are not indexed", first, end-1)
+	case first >= hint.SearchedFirst:
+		return wrapFetchError(fmt.Errorf("the transaction was not found, but the upstream has not reached blocks %d-%d", first, end-1))
+	default:
+		return fmt.Errorf("the transaction was not found, but blocks %d-%d have no transaction index: start the endpoint with --index-transactions", first, end-1)
+	}
+}

@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/quic-go/quic-go"
+	"github.com/quic-go/quic-go/http3"
+	"github.com/quic-go/webtransport-go"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+// SessionPath is the URL path of WebTransport sessions.
+const SessionPath = "/v1/session"
+
+const (
+	// maxPathSize holds the longest kind, a hash, a segment index and a nonce.
+	maxPathSize = 128
+	// maxHeaderSize holds a browser's CONNECT request.
+	maxHeaderSize = 8 << 10
+	// sessionIdleTimeout frees the connection of a page that has stopped fetching.
+	sessionIdleTimeout = 5 * time.Minute
+	// maxConnectionAge frees connections without a session. The SDK rotates its sessions earlier.
+	maxConnectionAge = time.Hour
+)
+
+// Safari refuses a server that announces no session limits (quic-go/webtransport-go#355).
+var sessionLimits = webtransport.Config{MaxIncomingStreams: 31, MaxIncomingUniStreams: 1, MaxIncomingData: 1 << 20}
+
+// GetTLSConfig implements quicstream.SecondaryProtocol.
+func (g *Gateway) GetTLSConfig() *tls.Config {
+	return &tls.Config{
+		NextProtos:             []string{http3.NextProtoH3},
+		MinVersion:             tls.VersionTLS13,
+		SessionTicketsDisabled: true,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			certificates, err := g.certificates.getCertificates(time.Now())
+			if err != nil {
+				return nil, err
+			}
+			return &certificates[0], nil
+		},
+	}
+}
+
+// ServeConnection implements quicstream.SecondaryProtocol.
+func (g *Gateway) ServeConnection(conn *quic.Conn) {
+	closeConnection := func(code http3.ErrCode, reason string) {
+		_ = conn.CloseWithError(quic.ApplicationErrorCode(code), reason)
+	}
+	if !g.limits.connections.TryAcquire(1) {
+		closeConnection(http3.ErrCodeExcessiveLoad, "connection limit exceeded")
+		return
+	}
+	defer g.limits.connections.Release(1)
+	defer time.AfterFunc(maxConnectionAge, func() { closeConnection(http3.ErrCodeNoError, "connection age limit reached") }).Stop()
+	if err := g.getServer().ServeQUICConn(conn); err != nil {
+		closeConnection(http3.ErrCodeInternalError, err.Error())
+	}
+}
+
+func (g *Gateway) newWebTransportServer() *webtransport.Server {
+	mux := http.NewServeMux()
+	mux.HandleFunc(SessionPath, g.serveSession)
+	return &webtransport.Server{
+		H3:          &http3.Server{Handler: mux, MaxHeaderBytes: maxHeaderSize},
+		Config:      &sessionLimits,
+		CheckOrigin: func(*http.Request) bool { return true },
+	}
+}
+
+func (g *Gateway) serveSession(writer http.ResponseWriter, request *http.Request) {
+	session, err := g.getServer().Upgrade(writer, request)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // It is a UDP address.
+	for {
+		ctx, cancel := context.WithTimeout(session.Context(), sessionIdleTimeout)
+		stream, err := session.AcceptStream(ctx)
+		cancel()
+		if err != nil {
+			_ = session.CloseWithError(0, "idle timeout")
+			return
+		}
+		go g.serveStream(sessionStream{stream, remote})
+	}
+}
+
+// serveStream answers one request. The stream's context ends when the browser cancels it.
+func (g *Gateway) serveStream(stream sessionStream) {
+	defer stream.Close()
+	path, err := wire.ReadFrame(transport.EnforceProgress(stream.Context(), stream, nil), maxPathSize)
+	stream.CancelRead(0)
+	if err != nil {
+		return
+	}
+	g.serveRequest(stream.Context(), stream.remote.Addr(), string(path), func(result response) {
+		header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(nil, uint16(result.status)), uint32(result.size))
+		result.prefix = append(header, result.prefix...)
+		g.writeBody(stream.Context(), stream, result)
+	})
+}
+
+// sessionStream adapts a WebTransport stream to transport.Stream.
+type sessionStream struct {
+	*webtransport.Stream
+	remote netip.AddrPort
+}
+
+func (s sessionStream) RemoteAddress() netip.AddrPort { return s.remote }

@@ -1,0 +1,89 @@
+package serving
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/node/cache"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/uplink"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+// notificationInterval lets the segments that arrive together share a notification.
+const notificationInterval = 30 * time.Millisecond
+
+func getPriority(purpose wire.Purpose) uplink.Priority {
+	switch purpose {
+	case wire.PurposeBulk:
+		return uplink.PriorityBulk
+	case wire.PurposeCache:
+		return uplink.PriorityFill
+	default:
+		return uplink.PriorityInteractive
+	}
+}
+
+// ServeRange passes the bytes that message, which is that of the validated request, asks for to the
+// uplink. It does not block: a request without a session may need the disk, and goes to startTask.
+//
+// Requesters take a range that is overtaken for lost, so calls should be in the order of arrival.
+func (s *Server) ServeRange(request *transport.Request, message *wire.GetRange, startTask func(func())) {
+	key := readKey{request.From, message.ID, message.Kind}
+	if len(message.Spans) == 0 {
+		s.uplink.CancelReplies(request.From, getPriority(message.Purpose), func(queued wire.Request) bool {
+			other, isRange := queued.(*wire.GetRange)
+			return isRange && other.ID == message.ID && other.Kind == message.Kind && other.TransferID == message.TransferID
+		})
+	} else if entry := s.admission.findEntry(key, message.Checksum); entry != nil {
+		s.queueRange(request, message, entry)
+	} else {
+		startTask(func() { s.queueRange(request, message, s.resumeSession(key, message.Checksum)) })
+	}
+}
+
+// queueRange refuses the range with one empty datagram if entry is nil.
+func (s *Server) queueRange(request *transport.Request, message *wire.GetRange, entry *cache.Entry) {
+	var data []byte
+	if entry != nil && s.uplink.GetBacklog(request.From, getPriority(message.Purpose)) <= wire.MaxBacklog {
+		data = entry.ReadRange(message)
+	}
+	if len(data) == 0 {
+		request.ReplyFragments(0, 1, nil)
+		return
+	}
+	if cacheKey := s.admission.observeRange(readKey{request.From, message.ID, message.Kind}, s.uplink.ComputeSendTime(len(data)), time.Now()); cacheKey != nil {
+		s.tracker.addMember(message.ID, wire.NewContact(*cacheKey, request.From))
+	}
+	s.uplink.SendFragments(request, getPriority(message.Purpose), 0, transport.CountFragments(len(data)), data)
+}
+
+// resumeSession returns the record of the session key, or nil. A running transfer
+// whose session has ended, or whose address has changed, goes before every new read.
+func (s *Server) resumeSession(key readKey, checksum uint32) *cache.Entry {
+	entry := s.findEntry(key.id)
+	if entry == nil || entry.Checksum != checksum {
+		return nil
+	}
+	resumed := read{readKey: key, isValidated: true, entry: entry, sendTime: s.uplink.ComputeSendTime(entry.GetSize()), maxBacklog: wire.MaxBacklog}
+	if _, isAdmitted := s.admission.admitRead(resumed, time.Now()); !isAdmitted {
+		return nil
+	}
+	return entry
+}
+
+// ServeWatch answers message, which is that of the validated request, until the payload no longer changes.
+func (s *Server) ServeWatch(ctx context.Context, request *transport.Request, message *wire.WatchParts) {
+	entry := s.admission.findEntry(readKey{request.From, message.ID, message.Kind}, message.Checksum)
+	for isOpen := entry != nil; isOpen; {
+		layout, changed := entry.WatchLayout(message.Kind)
+		request.ReplyFragments(0, 1, layout.MissingParts)
+		if isOpen = changed != nil && timing.Sleep(ctx, notificationInterval); isOpen {
+			<-changed // Every fill has a timeout.
+		}
+	}
+}
+
+// ReleaseRecords frees the memory of ended reads. Call it regularly.
+func (s *Server) ReleaseRecords() { s.admission.releaseRecords(time.Now()) }

@@ -1,0 +1,233 @@
+// Package serving answers clients' reads on a node: it builds self-contained
+// replies from the node's records and commitment state, and refers the client
+// to other nodes for what the node lacks.
+package serving
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/node/cache"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/uplink"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
+	"github.com/nuvola-mesh/nuvola/internal/storage/statesync"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// readCacheSize keeps popular stored records in memory.
+	readCacheSize = 2 << 20
+	// alternativeCount other holders accompany a payload that needs a transfer.
+	alternativeCount = 6
+	// A holder fills its reply up to pairSize with the start of the payload. The
+	// gap between the two datagrams gives the client a first estimate of its downlink.
+	pairSize = 2 * transport.FragmentSize
+	// maxInlineSize bounds a reply that has the whole payload. Every holder that is
+	// asked sends it, and one lost fragment loses all of it.
+	maxInlineSize = 4 * transport.FragmentSize
+	// A holder uses the credit of a Get for at most maxPushTime. One round trip later, others can help.
+	maxPushTime = 80 * time.Millisecond
+)
+
+// Server answers Get and GetRange. It is safe for concurrent use.
+type Server struct {
+	// IsCaughtUp, if set, reports whether the node knows the signer rotations of its peers.
+	IsCaughtUp func() bool
+
+	index   *statesync.Slice
+	archive *replication.Archive
+	table   *routing.Table
+	uplink  *uplink.Uplink
+	// isReconciled reports whether the node holds everything that it should.
+	isReconciled func() bool
+	readCache    *cache.Cache
+	headerCache  *cache.Cache
+	filler       *cache.Filler
+	tracker      *tracker
+	admission    admission
+}
+
+// NewServer returns the server of a node.
+func NewServer(archive *replication.Archive, index *statesync.Slice, table *routing.Table, sender *uplink.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
+	return &Server{
+		archive: archive, index: index, table: table, uplink: sender, filler: filler, isReconciled: isReconciled,
+		readCache: cache.New(readCacheSize), headerCache: cache.New(headerCacheSize), tracker: newTracker(),
+	}
+}
+
+// ServeGet answers message, which is that of request, and returns the reply. It may read the disk.
+func (s *Server) ServeGet(ctx context.Context, request *transport.Request, message *wire.Get) *wire.GetReply {
+	if reply := s.buildAbsenceReply(message); reply != nil {
+		request.Reply(reply)
+		return reply
+	}
+	found := s.resolveKey(message.Key())
+	from := requester{request.From, request.IsValidated}
+	if s.observeRequest(from, message, found); found.entry == nil && message.IsContended() && s.waitForFill(ctx, found.id) {
+		found = s.resolveKey(message.Key())
+	}
+	reply := s.buildGetReply(from, message, found, request.ReplyLimit)
+	start := len(reply.Payload)
+	if !request.IsValidated || message.Credit == 0 || reply.Availability != wire.AvailabilityHeld || start == reply.Layout.GetSize() {
+		request.Reply(reply)
+		return reply
+	}
+	pushed := found.entry.GetPayloadRange(message.Kind, start, start+min(int(message.Credit), int(s.uplink.GetRate()*maxPushTime.Seconds())+1))
+	reply.PushedSize = uint32(len(pushed))
+	s.admission.observeRange(readKey{request.From, found.id, message.Kind}, s.uplink.ComputeSendTime(len(pushed)), time.Now())
+	encoded, priority := wire.Encode(reply), getPriority(message.Purpose)
+	firstIndex := transport.CountFragments(len(encoded))
+	fragmentCount := firstIndex + transport.CountFragments(len(pushed))
+	s.uplink.SendFragments(request, uplink.PriorityReply, 0, fragmentCount, encoded)
+	s.uplink.SendFragments(request, priority, firstIndex, fragmentCount, pushed)
+	return reply
+}
+
+// AnswerGet returns the reply to a request without a credit. A replyLimit above
+// transport.MaxMessageSize is that of a local caller, and includes any payload that fits.
+func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
+	return s.buildGetReply(requester{}, request, s.resolveKey(request.Key()), replyLimit)
+}
+
+// BuildReferral answers request as a node that lacks the payload. It may read the disk.
+func (s *Server) BuildReferral(request *wire.Get, replyLimit int) *wire.GetReply {
+	if reply := s.buildAbsenceReply(request); reply != nil {
+		return reply
+	}
+	found := s.resolveKey(request.Key())
+	if found.entry = nil; len(found.envelope.Header) > 0 {
+		hash, _ := found.missingKey.Reference.Hash()
+		found.envelope.Hash, found.envelope.Header = hash[:], nil
+	}
+	return s.buildGetReply(requester{}, request, found, replyLimit)
+}
+
+func (s *Server) buildGetReply(from requester, request *wire.Get, found resolution, replyLimit int) *wire.GetReply {
+	reply := s.newGetReply(request, found.envelope)
+	if found.entry != nil {
+		s.announcePayload(reply, from, request, found, replyLimit)
+		return reply
+	}
+	if s.isAbsent(found) {
+		reply.Availability = wire.AvailabilityAbsent
+	}
+	s.addReferral(reply, found.id, int(request.ReferralCount), replyLimit)
+	return reply
+}
+
+// countFittingContacts returns how many more contacts, each with its round trip, keep reply within sizeLimit bytes.
+func countFittingContacts(reply *wire.GetReply, sizeLimit int) int {
+	return max(0, sizeLimit-reply.BoundSize()) / (wire.MaxContactSize + 1)
+}
+
+// addReferral names count peers for the record id. Of a crowd it names as many as keep reply within crowdLimit bytes.
+func (s *Server) addReferral(reply *wire.GetReply, id content.ID, count, crowdLimit int) {
+	maxCount := min(countFittingContacts(reply, crowdLimit), wire.MaxReferralCount)
+	reply.Contacts, reply.ReferralKind = s.table.SelectReferral(id.Position(), count, maxCount, routing.SharedRandom, time.Now())
+	reply.RoundTrips = s.table.EncodeRoundTrips(reply.Contacts)
+}
+
+// announcePayload completes the reply of a holder.
+func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *wire.Get, found resolution, replyLimit int) {
+	reply.Availability, reply.Layout = wire.AvailabilityHeld, found.entry.BuildLayout(request.Kind)
+	size, referralCount := reply.Layout.GetSize(), min(int(request.ReferralCount), alternativeCount)
+	if (size > transport.FragmentSize || reply.Layout.MissingParts != nil) && !s.admitRead(reply, from, request, found) {
+		*reply = s.buildBusyReply(found, from, request, reply)
+		return
+	}
+	if request.ReferralCount == wire.ShortReplyReferralCount {
+		replyLimit = min(replyLimit, pairSize)
+	} else if replyLimit <= transport.MaxMessageSize {
+		replyLimit = min(replyLimit, maxInlineSize)
+	}
+	if reply.Layout.MissingParts != nil {
+		reply.Availability, size = wire.AvailabilityPartial, int(reply.Layout.PartSizes[0])
+	} else if size <= max(0, replyLimit-reply.BoundSize()) {
+		// A new client would otherwise need the seeds for its next fetch too.
+		if reply.Payload = found.entry.GetPayload(request.Kind); request.KnownCheckpoint == (wire.Digest{}) {
+			s.addReferral(reply, found.id, min(referralCount, countFittingContacts(reply, replyLimit)), 0)
+		}
+		return
+	}
+	if request.IsContended() {
+		reply.Contacts = s.selectAlternatives(found.id, referralCount)
+	} else {
+		s.addReferral(reply, found.id, referralCount, 0)
+	}
+	reply.Payload = found.entry.GetPayloadRange(request.Kind, 0, min(size, min(replyLimit, pairSize)-reply.BoundSize()))
+}
+
+// admitRead sets the backlog of reply, and reports whether to offer the payload of its layout.
+func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.Get, found resolution) bool {
+	size, isStored := reply.Layout.GetSize(), s.archive.CanServe(found.id)
+	requested := read{
+		readKey: readKey{from.address, found.id, request.Kind}, isValidated: from.isValidated, entry: found.entry, cacheKey: request.CacheKey,
+		sendTime: s.uplink.ComputeSendTime(size), share: 1,
+		queueTime: s.uplink.GetBacklog(from.address, getPriority(request.Purpose)), maxBacklog: computeMaxBacklog(request, isStored),
+	}
+	switch {
+	case request.Purpose == wire.PurposeBulk:
+		requested.sendTime = 0 // It yields on the uplink.
+	case request.IsContended():
+		requested.share = wire.ContendedShare
+	case !isStored && !s.uplink.HasSpareCapacity():
+		requested.queueTime += horizon // Bootnodes see every hot key first, and would otherwise serve them all.
+	}
+	backlog, isAdmitted := s.admission.admitRead(requested, time.Now())
+	reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
+	return isAdmitted
+}
+
+// BuildReply returns the self-contained reply for key, or nil if the node lacks the piece.
+func (s *Server) BuildReply(key content.Key) *content.Reply {
+	found := s.resolveKey(key)
+	if found.entry == nil || found.entry.IsPartial() {
+		return nil
+	}
+	return &content.Reply{Envelope: found.envelope, Payload: found.entry.GetPayload(key.Kind)}
+}
+
+// HasFinalPiece reports whether the node can serve key, and prove it final. It may read the disk.
+func (s *Server) HasFinalPiece(key content.Key) bool {
+	found := s.resolveKey(key)
+	return found.entry != nil && found.envelope.Number < s.archive.GetState().Version().Size
+}
+
+// isAbsent reports whether the node can say that it would hold the record if
+// it were saved, which only its core and the closest nodes must. It cannot
+// while enough nodes to hold every copy are down.
+func (s *Server) isAbsent(found resolution) bool {
+	position := found.id.Position()
+	return s.isReconciled() && s.archive.Covers(position) && (found.isReplaced || !s.archive.Has(found.id)) &&
+		(position^s.table.GetPosition() <= s.archive.CoreRadius.Load() || s.table.IsAmongClosest(position, network.SavedCopies, time.Now())) &&
+		s.table.CountDown(position, 2*network.SavedCopies) < network.SavedCopies
+}
+
+// findEntry returns a record from memory or from the store, or nil.
+func (s *Server) findEntry(id content.ID) *cache.Entry {
+	if entry := s.readCache.Get(id); entry != nil {
+		return entry
+	}
+	if !s.archive.CanServe(id) {
+		entry, _ := s.filler.FindEntry(id)
+		return entry
+	}
+	if entry := s.admission.findPinned(id); entry != nil {
+		return entry
+	}
+	return s.loadEntry(id)
+}
+
+func (s *Server) loadEntry(id content.ID) *cache.Entry {
+	stored, err := s.archive.ReadServedRecord(id)
+	if err != nil {
+		return nil
+	}
+	entry := cache.NewEntry(stored)
+	s.readCache.Add(id, entry)
+	return entry
+}

@@ -1,0 +1,84 @@
+package serving
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
+	"github.com/nuvola-mesh/nuvola/internal/node/cache"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// observeRequest counts a wallet's request or a holder's invitation as demand, and a node that sends its key as a member of the swarm.
+func (s *Server) observeRequest(from requester, request *wire.Get, found resolution) {
+	var seeds []wire.Contact
+	if request.CacheKey != nil {
+		// Clients and fills must not be sent to an address that anybody can forge.
+		sender := wire.NewContact(*request.CacheKey, from.address)
+		if known, _ := s.table.GetPeer(sender); from.isValidated || known.Contact == sender {
+			s.tracker.addMember(found.id, sender)
+			seeds = append(seeds, sender)
+		}
+	}
+	if request.Purpose != wire.PurposeInteractive {
+		return
+	}
+	if found.entry == nil && found.missingKey != nil {
+		s.filler.ObserveMiss(cache.Miss{ID: found.id, Key: *found.missingKey, Requester: from.address, IsProven: found.isCommitted, IsInvitation: request.CacheKey != nil, Seeds: seeds}, time.Now())
+	}
+	hasPayload := request.Kind != content.KindHeader && request.Kind != content.KindTile
+	if hasPayload && request.WaitMilliseconds == 0 && found.envelope.IsProven && found.envelope.Number+lookup.TipBlockCount >= s.archive.GetState().Checkpoint().CommittedCount() {
+		s.filler.ObserveTipRequest(found.envelope.Number, from.address, time.Now())
+	}
+}
+
+// waitForFill reports whether a fill of the record id that had nothing to offer has advanced.
+// A requester that was sent here would otherwise have to poll.
+func (s *Server) waitForFill(ctx context.Context, id content.ID) bool {
+	entry, started := s.filler.FindEntry(id)
+	if started == nil {
+		return entry != nil
+	}
+	select {
+	case <-started:
+		return true
+	case <-time.After(wire.MaxBacklog):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// selectAlternatives returns members of the swarm of the record id, or else its owners.
+func (s *Server) selectAlternatives(id content.ID, count int) []wire.Contact {
+	members := s.tracker.sampleMembers(id, count)
+	owners, _ := s.table.SelectReferral(id.Position(), count-len(members), 0, routing.SharedRandom, time.Now())
+	return append(members, owners...)
+}
+
+// buildBusyReply sends a requester to other holders. An envelope would be 80% of the
+// reply, and displace the transfers that end the overload.
+func (s *Server) buildBusyReply(found resolution, from requester, request *wire.Get, offer *wire.GetReply) wire.GetReply {
+	reply := wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: offer.BacklogMilliseconds}
+	// Only its first refusals count, so a wallet causes few copies however long it waits.
+	if request.Purpose == wire.PurposeInteractive && request.WaitMilliseconds == 0 && !found.entry.IsTile {
+		if count := s.tracker.observeRefusal(found.id, from.address, s.uplink.ComputeSendTime(offer.Layout.GetSize()), time.Now()); count > 0 {
+			s.filler.InvitePeers(ledger.HashHeader(found.entry.Header), s.table.SamplePeers(0, 0, count, time.Now()))
+		}
+	}
+	if request.Purpose == wire.PurposeInteractive && s.tracker.isHot(found.id, time.Now()) {
+		reply.BacklogMilliseconds = uint16(wire.MaxBacklog.Milliseconds()) // Other wallets will take the capacity that becomes free.
+	}
+	// Contacts are three quarters of the reply. In a general overload no other node has room either.
+	if request.WaitMilliseconds == 0 || len(s.tracker.sampleMembers(found.id, 1)) > 0 {
+		reply.Contacts = s.selectAlternatives(found.id, min(int(request.ReferralCount), alternativeCount))
+	}
+	return reply
+}
+
+// IsOwned reports whether the node stores the record id, or is in the core to which it is offered.
+func (s *Server) IsOwned(id content.ID) bool {
+	return s.archive.CanServe(id) || s.archive.Covers(id.Position()) && id.Position()^s.table.GetPosition() <= s.archive.CoreRadius.Load()
+}

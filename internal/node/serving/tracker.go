@@ -1,0 +1,114 @@
+package serving
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+const (
+	// A node remembers up to maxMemberCount members of the swarms of trackedSwarmCount blocks.
+	trackedSwarmCount = 32
+	maxMemberCount    = 128
+	// A block is hot once a holder has turned hotWalletCount wallets away, until it turns none away for hotTimeout.
+	hotWalletCount = 3
+	hotTimeout     = 500 * time.Millisecond
+	// Each missing uplink earns invitationFactor invitations: some nodes are down, and the swarm must also supply its own fills.
+	invitationFactor = 3
+)
+
+// trackedSwarm is what a node knows about the spread of one block.
+type trackedSwarm struct {
+	members []wire.Contact
+	crowd
+}
+
+// crowd is the refusals since a pause of hotTimeout.
+type crowd struct {
+	// wallets are the first distinct ones.
+	wallets            []netip.AddrPort
+	startTime, endTime time.Time
+	invitationCount    int
+}
+
+// tracker follows the swarms that a node takes part in. It does no I/O and is safe for concurrent use.
+type tracker struct {
+	mutex  sync.Mutex
+	swarms *simplelru.LRU[content.ID, *trackedSwarm]
+}
+
+func newTracker() *tracker {
+	swarms, _ := simplelru.NewLRU[content.ID, *trackedSwarm](trackedSwarmCount, nil)
+	return &tracker{swarms: swarms}
+}
+
+// getSwarm requires t.mutex.
+func (t *tracker) getSwarm(id content.ID) *trackedSwarm {
+	swarm, exists := t.swarms.Get(id)
+	if !exists {
+		swarm = new(trackedSwarm)
+		t.swarms.Add(id, swarm)
+	}
+	return swarm
+}
+
+// addMember gives a host one entry, whatever keys it claims.
+func (t *tracker) addMember(id content.ID, added wire.Contact) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	swarm, host := t.getSwarm(id), wire.GetSenderKey(added.Address)
+	switch index := slices.IndexFunc(swarm.members, func(member wire.Contact) bool { return wire.GetSenderKey(member.Address) == host }); {
+	case index >= 0:
+		swarm.members[index] = added
+	case len(swarm.members) == maxMemberCount:
+		swarm.members[rand.IntN(maxMemberCount)] = added
+	default:
+		swarm.members = append(swarm.members, added)
+	}
+}
+
+// sampleMembers returns up to count random members.
+func (t *tracker) sampleMembers(id content.ID, count int) []wire.Contact {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if swarm, exists := t.swarms.Get(id); exists {
+		return slices.Clone(routing.SampleSlice(swarm.members, count))
+	}
+	return nil
+}
+
+// observeRefusal notes that the wallet at address was turned away from a read of sendTime, and
+// returns how many more nodes to invite. Their total follows the number of uplinks that the refused reads would fill.
+func (t *tracker) observeRefusal(id content.ID, address netip.AddrPort, sendTime time.Duration, now time.Time) (invitationCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	swarm := t.getSwarm(id)
+	if now.Sub(swarm.endTime) > hotTimeout {
+		swarm.crowd = crowd{startTime: now}
+	}
+	if swarm.endTime = now; len(swarm.wallets) < maxMemberCount && !slices.Contains(swarm.wallets, address) {
+		swarm.wallets = append(swarm.wallets, address)
+	}
+	if len(swarm.wallets) < hotWalletCount {
+		return 0
+	}
+	uplinkCount := float64(len(swarm.wallets)) * min(sendTime, hotTimeout).Seconds() / max(now.Sub(swarm.startTime), horizon).Seconds()
+	invitationCount = max(0, min(int(invitationFactor*uplinkCount), maxMemberCount)-swarm.invitationCount)
+	swarm.invitationCount += invitationCount
+	return invitationCount
+}
+
+func (t *tracker) isHot(id content.ID, now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	swarm, exists := t.swarms.Get(id)
+	return exists && len(swarm.wallets) >= hotWalletCount && now.Sub(swarm.endTime) <= hotTimeout
+}

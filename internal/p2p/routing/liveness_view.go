@@ -1,0 +1,45 @@
+package routing
+
+import (
+	"iter"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/liveness"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+// livenessView implements liveness.Table.
+type livenessView struct {
+	*Table
+}
+
+func convertPeer(peer *Peer) liveness.Peer {
+	converted := liveness.Peer{
+		Contact: peer.Contact, IsLive: peer.DownSince.IsZero(), IsPartner: peer.IsPartner, LastProbeTime: peer.LastFailure, RoundTrip: peer.RoundTrip,
+	}
+	if converted.IsLive {
+		converted.LastProbeTime = peer.LastSeen
+	}
+	return converted
+}
+
+func (v livenessView) GetPeer(contact wire.Contact) (liveness.Peer, bool) {
+	if peer, isKnown := v.Table.GetPeer(contact); isKnown && peer.Address == contact.Address {
+		return convertPeer(&peer), true
+	}
+	return liveness.Peer{}, false
+}
+
+func (v livenessView) WalkPeers() iter.Seq[liveness.Peer] {
+	return func(yield func(liveness.Peer) bool) {
+		for peer := range v.WalkClosest(v.self) {
+			if !yield(convertPeer(peer)) {
+				return
+			}
+		}
+	}
+}
+
+func (v livenessView) NeedsContact(contact wire.Contact, now time.Time) bool {
+	return v.NeedsProbe(contact, nil, now)
+}

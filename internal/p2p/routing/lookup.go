@@ -1,0 +1,146 @@
+package routing
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+const (
+	// lookupHedgeDelay is when an unanswered request stops holding up a lookup.
+	lookupHedgeDelay = 600 * time.Millisecond
+	// maxLookupContacts and maxLookupRequests bound what lying peers can make a lookup do.
+	maxLookupContacts = 4096
+	maxLookupRequests = 256
+)
+
+// AskForNodes sends one FindNodes, and drops the contacts that peer may not refer to.
+func AskForNodes(ctx context.Context, endpoint *transport.Endpoint, peer wire.Contact, request *wire.FindNodes) (*wire.Nodes, error) {
+	var reply wire.Nodes
+	if err := endpoint.WithCause(transport.CauseDiscovery).Exchange(ctx, peer, request, &reply); err != nil {
+		return nil, err
+	}
+	if reply.Status.ContradictsKey(peer) {
+		return nil, fmt.Errorf("node %v has the negated key", peer)
+	}
+	reply.Contacts = FilterReferrals(peer, reply.Contacts[:min(len(reply.Contacts), int(request.Count))])
+	return &reply, nil
+}
+
+type queryResult struct {
+	peer  wire.Contact
+	reply *wire.Nodes // nil after a failure
+}
+
+// nodeLookup is the state of one iterative Kademlia lookup.
+type nodeLookup struct {
+	target   uint64
+	contacts []wire.Contact // Closest first.
+	states   map[wire.Contact]QueryState
+	// referrers has the score of the first answer that named each contact.
+	referrers map[wire.Contact]*ReferralScore
+}
+
+// LookUpNodes walks from seeds toward request.Target until the closest
+// answerCount responsive nodes have answered request. It returns every contact
+// that it learned, closest first; most have not been contacted. If nobody
+// answered it returns none, because probing the rest of an old network file would delay live contacts by minutes.
+func LookUpNodes(ctx context.Context, endpoint *transport.Endpoint, seeds []wire.Contact, request *wire.FindNodes, answerCount int) []wire.Contact {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	lookup := &nodeLookup{target: request.Target, states: make(map[wire.Contact]QueryState), referrers: make(map[wire.Contact]*ReferralScore)}
+	lookup.addContacts(seeds, nil)
+	results := make(chan queryResult, maxLookupRequests)
+	width, requestCount := answerCount, 0
+	for ctx.Err() == nil {
+		unsent, isDone := lookup.selectQueries(answerCount, width)
+		requestCount += len(unsent)
+		if isDone || requestCount > maxLookupRequests {
+			break
+		}
+		for _, peer := range unsent {
+			lookup.states[peer] = QueryPending
+			go func() {
+				reply, _ := AskForNodes(ctx, endpoint, peer, request)
+				results <- queryResult{peer, reply}
+			}()
+		}
+		select {
+		case result := <-results:
+			lookup.applyResult(result)
+		case <-time.After(lookupHedgeDelay):
+			lookup.markOverdue()
+			width = min(2*width, maxLookupRequests/4)
+		}
+	}
+	if !slices.ContainsFunc(lookup.contacts, func(contact wire.Contact) bool { return lookup.states[contact] == QueryAnswered }) {
+		return nil
+	}
+	return slices.DeleteFunc(lookup.contacts, func(contact wire.Contact) bool {
+		state := lookup.states[contact]
+		return state == QueryFailed || state != QueryAnswered && lookup.referrers[contact].IsDiscredited()
+	})
+}
+
+func (l *nodeLookup) addContacts(contacts []wire.Contact, referrer *ReferralScore) {
+	for _, contact := range contacts {
+		if _, isKnown := l.states[contact]; !isKnown && len(l.contacts) < maxLookupContacts {
+			l.states[contact], l.referrers[contact] = QueryUnsent, referrer
+			l.contacts = append(l.contacts, contact)
+		} else if l.referrers[contact].IsDiscredited() {
+			l.referrers[contact] = referrer
+		}
+	}
+	SortByDistance(l.contacts, l.target)
+}
+
+func (l *nodeLookup) applyResult(result queryResult) {
+	if result.reply == nil {
+		l.setState(result.peer, QueryFailed)
+		return
+	}
+	l.setState(result.peer, QueryAnswered)
+	l.addContacts(result.reply.Contacts, new(ReferralScore))
+}
+
+func (l *nodeLookup) setState(contact wire.Contact, state QueryState) {
+	if referrer := l.referrers[contact]; referrer != nil && state == QueryAnswered {
+		referrer.AnsweredCount++
+	} else if referrer != nil && l.states[contact] == QueryPending {
+		referrer.SilentCount++
+	}
+	l.states[contact] = state
+}
+
+func (l *nodeLookup) markOverdue() {
+	for contact, state := range l.states {
+		if state == QueryPending {
+			l.setState(contact, QueryOverdue)
+		}
+	}
+}
+
+// selectQueries returns the contacts to ask so that width requests are pending
+// among those closer than the last needed answer. Overdue requests are awaited
+// only while nobody has answered.
+func (l *nodeLookup) selectQueries(answerCount, width int) (unsent []wire.Contact, isDone bool) {
+	var counts QueryCounts
+	for _, contact := range l.contacts {
+		if counts[QueryAnswered] == answerCount || counts[QueryPending]+len(unsent) == width {
+			break
+		}
+		state := l.states[contact]
+		if state == QueryUnsent && l.referrers[contact].IsDiscredited() {
+			continue
+		}
+		counts[state]++
+		if state == QueryUnsent {
+			unsent = append(unsent, contact)
+		}
+	}
+	return unsent, counts[QueryPending]+len(unsent) == 0 && (counts[QueryAnswered] > 0 || counts[QueryOverdue] == 0)
+}

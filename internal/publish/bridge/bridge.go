@@ -1,0 +1,216 @@
+// Package bridge publishes a source to a mesh: it collects checkpoints from the
+// signers, and places every committed block and full tile on its owners.
+//
+// # Concurrency
+//
+// Each stage is a goroutine:
+//
+//	follower -> checkpoints -> tracker -> live and backfill feeders -> scheduler -> transfers
+//	                                                        crawler -> scheduler
+//
+// The tracker holds the commitment state and which records are saved, under one
+// mutex. The scheduler decides what is sent where; it does no I/O, and only the
+// goroutine of runScheduler uses it.
+//
+// # Files
+//
+// Beside the files of package chain, the data directory has one cursor for each
+// unfinished range, in cursor-FIRST-LAST.json: {"version": 1, "next_block": N}.
+// The known size of the mesh is in mesh-size.json: {"version": 1, "node_count": N}.
+// Tiles that the nodes need are in skipped-tiles.json: {"version": 1, "tile_indexes": [N, ...]}.
+// Each file also has "crc32", the checksum of its other fields as compact JSON with sorted keys.
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/base/datadir"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/publish/chain"
+	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// Config configures Run.
+type Config struct {
+	Network *network.Config
+	// DataDirectory keeps the block hashes and the cursor. If it is empty, nothing is kept.
+	DataDirectory string
+	// Source is the ledger to publish. The caller closes it.
+	Source source.Source
+	// SignerURLs defaults to those of Network.
+	SignerURLs []string
+	// First and Last are the inclusive range to publish. If Last is
+	// math.MaxUint64, the bridge follows the source.
+	First, Last uint64
+	// ExpectedNodeCount, unless it is 0, replaces the size of the mesh that the
+	// bridge and the nodes remember. It ends StateCutOff after a lasting loss.
+	ExpectedNodeCount int
+	// MetricsListen is the TCP address of /metrics and /status, or empty.
+	MetricsListen string
+	// Progress, if set, receives progress lines.
+	Progress io.Writer
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// WrapSocket, if set, wraps each UDP socket.
+	WrapSocket func(transport.Socket) transport.Socket
+}
+
+// errRangePublished stops the stages once a finite range is complete.
+var errRangePublished = errors.New("range is published")
+
+type bridge struct {
+	Config
+	mesh        mesh
+	follower    *chain.Follower
+	signers     *commitment.PolicyTracker
+	collector   *signer.Collector
+	tracker     *tracker
+	cursor      *cursorFile
+	metrics     *metrics
+	tasks       chan *task
+	membership  observable[membership]
+	neededTiles *neededTiles
+	// prunedExtent is set once the follower has stopped, because the source lacks old blocks.
+	prunedExtent observable[chain.Extent]
+	// isSuperseded is set when a node claims a newer state than the tracker's.
+	isSuperseded atomic.Bool
+	// Only the goroutine of refreshMembership uses size, sizeFile and established.
+	size     meshSize
+	sizeFile *sizeFile
+	// established is the node list of the latest quorum.
+	established []crawl.Node
+	// blockedState is StateCutOff, StateMeshFull, StateTooFewNodes or empty.
+	blockedState   observable[string]
+	closeDirectory func()
+}
+
+// Run publishes until a finite range is final and saved, or until ctx ends. The
+// end of ctx is an error only if it leaves a finite range incomplete.
+func Run(ctx context.Context, config Config) error {
+	if config.First > config.Last {
+		return fmt.Errorf("first block %d is above last block %d", config.First, config.Last)
+	}
+	remote, err := openRemoteMesh(config.Network, config.WrapSocket)
+	if err != nil {
+		return err
+	}
+	defer remote.closeSockets()
+	b, err := openBridge(config, remote, &remote.counters)
+	if err != nil {
+		return err
+	}
+	defer b.closeFiles()
+	remote.setTileGetter(b.collector.GetFollowedTile)
+	if b.MetricsListen != "" {
+		server, err := httpserver.Start(b.MetricsListen, httpserver.NewStatusHandler(b.metrics.registry, func() any { return b.getStatus() }))
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	return b.runStages(ctx)
+}
+
+func openBridge(config Config, destination mesh, traffic *transport.Counters) (*bridge, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	directory, closeDirectory, err := openDirectory(config)
+	if err != nil {
+		return nil, err
+	}
+	b := &bridge{Config: config, mesh: destination, closeDirectory: closeDirectory, tasks: make(chan *task, loaderCount)}
+	if b.cursor, err = loadCursor(directory, b.getRange()); errors.Is(err, errChecksum) {
+		b.Logger.Warn("the cursor is corrupt, publishing the range again", "path", b.cursor.path)
+		err = nil
+	}
+	if err == nil {
+		b.sizeFile, err = loadSizeFile(directory)
+	}
+	if err == nil {
+		b.neededTiles, err = loadNeededTiles(directory)
+	}
+	if err == nil {
+		b.signers, err = signer.OpenPolicyTracker(config.Network.Policy(), directory, config.Logger)
+	}
+	if err == nil {
+		chainConfig := chain.Config{Directory: directory, Source: b.Source, Logger: b.Logger, PendingDelay: pendingDelay, StopsIfPruned: true}
+		if b.Last == units.NoLastBlock {
+			chainConfig.PrunedTimeout = prunedTimeout
+		}
+		b.follower, err = chain.Open(chainConfig)
+	}
+	if err != nil {
+		closeDirectory()
+		return nil, err
+	}
+	b.size = b.sizeFile.getSize()
+	if b.ExpectedNodeCount > 0 {
+		b.size = meshSize{knownCount: b.ExpectedNodeCount, overrideEnd: time.Now().Add(placement.PartitionWindow)}
+	}
+	signerURLs := b.SignerURLs
+	if len(signerURLs) == 0 {
+		signerURLs = b.Network.SignerURLs
+	}
+	b.collector = signer.NewCollector(b.signers, signerURLs, b.follower)
+	b.tracker = newTracker(b.getRange(), b.cursor.nextBlock)
+	b.metrics = newMetrics(b.getStatus, traffic)
+	return b, nil
+}
+
+func (b *bridge) closeFiles() {
+	_ = b.follower.Close() // It syncs what it needs as it writes.
+	b.closeDirectory()
+}
+
+// openDirectory locks the data directory, or creates a temporary one.
+func openDirectory(config Config) (path string, closeDirectory func(), err error) {
+	if config.DataDirectory == "" {
+		path, err = os.MkdirTemp("", "nuvola-bridge-")
+		return path, func() { _ = os.RemoveAll(path) }, err
+	}
+	directory, err := datadir.Open(config.DataDirectory, "bridge", config.Network.ID)
+	return config.DataDirectory, func() { _ = directory.Close() }, err
+}
+
+func (b *bridge) getRange() units.BlockRange {
+	return units.BlockRange{First: b.First, Last: b.Last}
+}
+
+func (b *bridge) runStages(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, runStage := range []func(context.Context) error{
+		b.followSource, b.followMeshTiles, b.deliverCheckpoints, b.seedShards, b.refreshMembership,
+		b.feedLive, b.feedBackfill, b.feedNeededTiles, b.runScheduler, b.finishRange, b.persistCursor, b.reportProgress,
+	} {
+		group.Go(func() error {
+			if err := runStage(groupContext); groupContext.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	if errors.Is(err, errRangePublished) {
+		return b.cursor.removeFile()
+	}
+	if err == nil && b.Last != units.NoLastBlock {
+		err = fmt.Errorf("range %v is incomplete, with %d blocks saved: %w", b.getRange(), b.getStatus().SavedCount, ctx.Err())
+	}
+	return errors.Join(err, b.cursor.saveNextBlock(b.tracker.getCursor()))
+}

@@ -1,0 +1,138 @@
+package bridge
+
+import (
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/audit/population"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// No wait turns maxMinorityPercent of the known nodes, or fewer, into the whole
+	// mesh, so at most one side of a partition resumes.
+	maxMinorityPercent = 50
+	// Nodes notice a partition within flagPeriod. A bridge that has had a quorum
+	// for that long did not start in a minority, and relies on its own count.
+	flagPeriod = time.Minute
+)
+
+// quorumRule judges polls.
+type quorumRule struct {
+	// knownCount is the size of the whole mesh, or 0 until a node has answered.
+	knownCount int
+	// ignoresFlags means that knownCount overrules the nodes' wire.FlagCutOff.
+	ignoresFlags bool
+	// isSizeUnknown means that knownCount may be the size of one side of a partition, so no poll has a quorum.
+	isSizeUnknown bool
+}
+
+func (r quorumRule) isMetBy(poll population.Poll) bool {
+	return !r.isSizeUnknown && (poll.HasQuorum(r.knownCount) || r.ignoresFlags && placement.HasQuorum(poll.CountReached(), r.knownCount))
+}
+
+// meshSize follows the size of the mesh through growth, churn and lasting losses, but not through partitions.
+type meshSize struct {
+	// knownCount starts as the stored or the operator's count.
+	knownCount int
+	// countsKeys means that knownCount has every key of each address, until a node has answered.
+	countsKeys bool
+	// countLimits are those of the latest poll with a quorum, or zero.
+	countLimits network.SubnetLimits
+	// keyCount is the number of listed nodes in that poll if some exceeded countLimits, or 0.
+	keyCount int
+	// isDraining has the nodes whose latest answer showed a drain, and that knownCount still includes.
+	isDraining map[wire.Contact]bool
+	// overrideEnd is when the nodes have forgotten a loss that the operator has confirmed.
+	overrideEnd time.Time
+	// peak is nil until a node has answered.
+	peak *placement.PeakCount
+	// lossTime is since when every poll has exceeded maxMinorityPercent without a quorum, or zero.
+	lossTime time.Time
+	// quorumTime is since when every poll has had a quorum, or zero. After flagPeriod it sets isVerified.
+	quorumTime time.Time
+	isVerified bool
+}
+
+// followWeights converts the known size to the weights of poll, whose list includes nodes that
+// weighed keptCount at the latest quorum. It requires a new quorum, so that no change is applied twice.
+func (s *meshSize) followWeights(poll population.Poll, keptCount int) {
+	if !poll.HasSurplus() || poll.ListedCount >= keptCount {
+		return
+	}
+	if rule := (quorumRule{knownCount: s.knownCount * poll.ListedCount / keptCount, ignoresFlags: s.isVerified}); rule.isMetBy(poll) {
+		if s.knownCount, s.countLimits = rule.knownCount, poll.CountLimits; s.peak != nil {
+			s.peak.ScaleCounts(poll.ListedCount, keptCount)
+		}
+	}
+}
+
+// subtractDrained removes from the known size the nodes that have gone silent after a drain. It
+// requires a quorum of the remainder, so that drains cannot turn one side of a partition into the mesh.
+func (s *meshSize) subtractDrained(poll population.Poll) {
+	if s.isDraining == nil {
+		s.isDraining = map[wire.Contact]bool{}
+	}
+	poll.UpdateDraining(s.isDraining)
+	drained, drainedCount := poll.ListDrained(s.isDraining)
+	if s.peak == nil || !placement.HasQuorum(poll.CountReached(), s.knownCount-drainedCount) || drainedCount >= s.knownCount {
+		return
+	}
+	s.knownCount -= drainedCount
+	s.peak.SubtractCount(drainedCount)
+	for _, contact := range drained {
+		delete(s.isDraining, contact)
+	}
+}
+
+// isSurplusMissing reports whether the first crawl after a restart may have the full weight of subnets of which
+// it lists only one side. The nodes must confirm that, because one address can add any number of surplus nodes.
+func (s *meshSize) isSurplusMissing(poll population.Poll) bool {
+	return s.keyCount > 0 && poll.IsQuorumLossReported() && poll.CountKeys()*100 <= s.keyCount*maxMinorityPercent
+}
+
+// recordQuorum keeps what a restart needs to know about a poll with a quorum.
+func (s *meshSize) recordQuorum(poll population.Poll) {
+	if s.countLimits, s.keyCount = poll.CountLimits, 0; poll.HasSurplus() {
+		s.keyCount = poll.CountKeys()
+	}
+}
+
+// observePoll adds a complete poll, and returns the rule that applies until the next.
+func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
+	reachedCount, isOverridden := poll.CountReached(), now.Before(s.overrideEnd)
+	if s.knownCount == 0 && poll.IsQuorumLossReported() && placement.HasQuorum(reachedCount, poll.EstimateMeshSize()) {
+		return quorumRule{knownCount: poll.EstimateMeshSize(), isSizeUnknown: true}
+	}
+	if s.peak == nil && s.isSurplusMissing(poll) {
+		return quorumRule{knownCount: s.knownCount, isSizeUnknown: true}
+	}
+	if s.peak == nil && reachedCount > 0 {
+		if s.countsKeys {
+			s.knownCount, s.countsKeys = poll.ConvertKeyCount(s.knownCount), false
+		}
+		if !isOverridden {
+			s.knownCount = max(s.knownCount, poll.EstimateMeshSize())
+		}
+		s.peak = &placement.PeakCount{Window: placement.PartitionWindow}
+		s.peak.ObserveCount(s.knownCount, now)
+	}
+	switch {
+	case reachedCount*100 <= s.knownCount*maxMinorityPercent:
+		s.lossTime = time.Time{}
+	case placement.HasQuorum(reachedCount, s.knownCount) || !s.lossTime.IsZero() && now.Sub(s.lossTime) > placement.PartitionWindow:
+		s.knownCount, s.lossTime = s.peak.ObserveCount(reachedCount, now), time.Time{}
+	case s.lossTime.IsZero():
+		s.lossTime = now
+	}
+	switch {
+	case !poll.HasQuorum(s.knownCount):
+		s.quorumTime = time.Time{}
+	case s.quorumTime.IsZero():
+		s.quorumTime = now
+	case now.Sub(s.quorumTime) >= flagPeriod:
+		s.isVerified = true
+	}
+	return quorumRule{knownCount: s.knownCount, ignoresFlags: isOverridden || s.isVerified}
+}

@@ -1,0 +1,24 @@
+package replication
+
+import (
+	"bytes"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/storage/record"
+)
+
+// headerPrefixSize holds a record's tile proof and a header of twice mainnet's size.
+const headerPrefixSize = 1700
+
+// ReadHeader returns the record of block id, or its near copy, without its payload, which it usually does not read.
+func (a *Archive) ReadHeader(id content.ID) (*record.Record, error) {
+	// The commitment covers what the store's checksum would: the header, the number and an old block's proof.
+	stored, err := record.DecodePrefix(a.ReadUnverifiedPrefix(id, headerPrefixSize))
+	if err != nil || stored.IsTile || stored.ID() != id || stored.CheckCommitment(a.GetState()) != nil {
+		if stored, err = a.ReadServedRecord(id); err != nil {
+			return nil, err
+		}
+	}
+	stored.Header, stored.Payload = bytes.Clone(stored.Header), nil
+	return stored, nil
+}
