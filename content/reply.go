@@ -5,7 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/rlpfields"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpcodec"
 )
 
 // Envelope ties a block or a tile to a checkpoint. A node fills in as much as
@@ -44,7 +44,7 @@ func (r *Reply) Encode() []byte {
 // of the reply and of its envelope, and does not verify the reply.
 func DecodeReply(encoded []byte) (*Reply, error) {
 	reply := new(Reply)
-	if err := rlpfields.DecodeKnown(encoded, reply); err != nil {
+	if err := rlpcodec.DecodeKnown(encoded, reply); err != nil {
 		return nil, fmt.Errorf("decode reply: %w", err)
 	}
 	return reply, nil

@@ -9,7 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/rlpprefix"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpcodec"
 )
 
 // MaxSegmentCount limits the segments of a piece, at twice the number that SplitPiece can make.
@@ -202,9 +202,9 @@ func (l *Layout) EncodePrefix(segments [][]byte) []byte {
 	}
 	var innerPrefix []byte
 	if l.list == Transactions {
-		innerPrefix = rlpprefix.Append(nil, listTag, size-len(skipItems(segments[last], l.spans[last].ItemCount)))
+		innerPrefix = rlpcodec.AppendPrefix(nil, listTag, size-len(skipItems(segments[last], l.spans[last].ItemCount)))
 	}
-	return append(rlpprefix.Append(nil, listTag, len(innerPrefix)+size), innerPrefix...)
+	return append(rlpcodec.AppendPrefix(nil, listTag, len(innerPrefix)+size), innerPrefix...)
 }
 
 // CheckTypes returns ErrUpgradeRequired if a verified segment has a transaction of an unknown type.

@@ -3,7 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/rlpprefix"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpcodec"
 	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
 
@@ -51,9 +51,9 @@ func (t *listTrie) hashNextLeaves() error {
 // encodeLeaf returns the node [path, value], where path is key from depth on.
 func (b *leafBatch) encodeLeaf(key trieKey, depth int, value keccak.Message) keccak.Message {
 	framing := key.appendPath(make([]byte, 0, 16), leafFlag, depth, key.nibbleCount)
-	framing = rlpprefix.Append(framing, stringTag, value.Size())
+	framing = rlpcodec.AppendPrefix(framing, stringTag, value.Size())
 	start := len(b.nodePrefixes)
-	b.nodePrefixes = rlpprefix.Append(b.nodePrefixes, listTag, len(framing)+value.Size())
+	b.nodePrefixes = rlpcodec.AppendPrefix(b.nodePrefixes, listTag, len(framing)+value.Size())
 	b.nodePrefixes = append(append(b.nodePrefixes, framing...), value.Prefix...)
 	return keccak.Message{Prefix: b.nodePrefixes[start:], Suffix: value.Suffix}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/rlpprefix"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpcodec"
 	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
 
@@ -61,7 +61,7 @@ func (l *Layout) ProveItems(indexes []uint64, readSegment func(index int) ([]byt
 	if err := collectNodes(h, builder, readSegment); err != nil {
 		return nil, err
 	}
-	return append(rlpprefix.Append(nil, listTag, len(builder.nodes)), builder.nodes...), nil
+	return append(rlpcodec.AppendPrefix(nil, listTag, len(builder.nodes)), builder.nodes...), nil
 }
 
 func (l *Layout) collectPieceNodes(h *hasher, builder *proofBuilder, readSegment func(int) ([]byte, error)) error {

@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/rlpprefix"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpcodec"
 	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
 
@@ -68,9 +68,9 @@ func (h *hasher) expandReceipt(items []byte) (keccak.Message, []byte, error) {
 		output = append(output, receiptType)
 	}
 	var emptyBloom types.Bloom
-	output = rlpprefix.Append(output, listTag, len(statusAndGas)+int(rlp.BytesSize(emptyBloom[:]))+len(logs))
+	output = rlpcodec.AppendPrefix(output, listTag, len(statusAndGas)+int(rlp.BytesSize(emptyBloom[:]))+len(logs))
 	output = append(output, statusAndGas...)
-	output = append(rlpprefix.Append(output, stringTag, len(emptyBloom)), emptyBloom[:]...)
+	output = append(rlpcodec.AppendPrefix(output, stringTag, len(emptyBloom)), emptyBloom[:]...)
 	h.leaves.valuePrefixes = output
 	bloom := (*types.Bloom)(output[len(output)-len(emptyBloom):])
 	return keccak.Message{Prefix: output[start:], Suffix: logs}, rest, h.addLogsToBloom(bloom, logs)

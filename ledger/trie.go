@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/rlpprefix"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpcodec"
 	"github.com/nuvola-mesh/nuvola/ledger/internal/keccak"
 )
 
@@ -59,7 +59,7 @@ func (k trieKey) appendPath(output []byte, flags byte, start, end int) []byte {
 		start++
 	}
 	if start < end {
-		output = rlpprefix.Append(output, stringTag, 1+(end-start)/2)
+		output = rlpcodec.AppendPrefix(output, stringTag, 1+(end-start)/2)
 	}
 	output = append(output, flags)
 	for ; start < end; start += 2 {
@@ -208,7 +208,7 @@ func (t *listTrie) pushLeaf(node trieNode) error {
 // finishNode replaces the content of node in nodeStack[offset:] with its reference.
 func (t *listTrie) finishNode(node trieNode, offset int) {
 	content := t.nodeStack[offset:]
-	t.encodedNode = append(rlpprefix.Append(t.encodedNode[:0], listTag, len(content)), content...)
+	t.encodedNode = append(rlpcodec.AppendPrefix(t.encodedNode[:0], listTag, len(content)), content...)
 	encoded := keccak.Message{Suffix: t.encodedNode}
 	t.nodeStack = t.nodeStack[:offset]
 	t.pushReference(node, encoded, t.keccak.HashMessage(encoded))
@@ -222,6 +222,6 @@ func (t *listTrie) pushReference(node trieNode, encoded keccak.Message, digest H
 	if encoded.Size() < common.HashLength {
 		t.nodeStack = append(append(t.nodeStack, encoded.Prefix...), encoded.Suffix...)
 	} else {
-		t.nodeStack = append(rlpprefix.Append(t.nodeStack, stringTag, len(digest)), digest[:]...)
+		t.nodeStack = append(rlpcodec.AppendPrefix(t.nodeStack, stringTag, len(digest)), digest[:]...)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/internal/base/datadir"
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/ethjson"
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc"
@@ -105,8 +105,8 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 
 func serveRPC(ctx context.Context, meshClient *client.Client, proxy *rpcproxy.Proxy, options rpc.Options, metricsListen string) error {
 	if metricsListen != "" {
-		handler := httpserver.NewStatusHandler(createClientRegistry(meshClient), func() any { return meshClient.GetStats() })
-		server, err := httpserver.Start(metricsListen, handler)
+		handler := httpio.NewStatusHandler(createClientRegistry(meshClient), func() any { return meshClient.GetStats() })
+		server, err := httpio.StartServer(metricsListen, handler)
 		if err != nil {
 			return err
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/node/cache"
 	"github.com/nuvola-mesh/nuvola/internal/node/gateway"
@@ -143,14 +143,14 @@ func (n *node) buildMaintenance() {
 // startListeners starts to answer peers, browsers and metrics requests.
 func (n *node) startListeners() error {
 	if n.config.MetricsListen != "" {
-		metrics, err := httpserver.Start(n.config.MetricsListen, httpserver.NewStatusHandler(n.newRegistry(), func() any { return n.buildReport() }))
+		metrics, err := httpio.StartServer(n.config.MetricsListen, httpio.NewStatusHandler(n.newRegistry(), func() any { return n.buildReport() }))
 		if err != nil {
 			return err
 		}
 		n.closers = append(n.closers, metrics)
 	}
 	if n.config.HTTPListen != "" {
-		entry, err := httpserver.StartWrapped(n.config.HTTPListen, n.meter.WrapListener, n.gateway)
+		entry, err := httpio.StartWrappedServer(n.config.HTTPListen, n.meter.WrapListener, n.gateway)
 		if err != nil {
 			return err
 		}

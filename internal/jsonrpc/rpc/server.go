@@ -22,7 +22,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/txindex"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -122,7 +122,7 @@ func Run(ctx context.Context, fetcher Fetcher, options Options) error {
 		return err
 	}
 	limitConnections := func(listener net.Listener) net.Listener { return netutil.LimitListener(listener, maxConnectionCount) }
-	server, err := httpserver.StartWrapped(cmp.Or(options.Listen, DefaultListen), limitConnections, handler)
+	server, err := httpio.StartWrappedServer(cmp.Or(options.Listen, DefaultListen), limitConnections, handler)
 	if err != nil {
 		return err
 	}

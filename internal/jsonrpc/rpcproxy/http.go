@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"net/url"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/httpclient"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 )
 
 // maxErrorSize bounds the body of a response with an error status, which is read outside the memory budget.
@@ -29,7 +29,7 @@ type httpTransport struct {
 }
 
 func newHTTPTransport(location *url.URL, dialer *countingDialer) httpTransport {
-	transport := httpclient.NewTransport()
+	transport := httpio.NewTransport()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
 	transport.DialContext = dialer.dialContext
 	// Without TLS the node is near, and compression would only add delay.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -79,9 +79,9 @@ func (r fetchResult) buildPiece() (*content.Piece, error) {
 func (p *RealPage) serveCommand(writer http.ResponseWriter, request *http.Request) {
 	select {
 	case next := <-p.commands:
-		httpserver.WriteJSON(writer, http.StatusOK, next)
+		httpio.WriteJSON(writer, http.StatusOK, next)
 	case <-p.closed:
-		httpserver.WriteJSON(writer, http.StatusOK, command{NextURL: p.process.allocatePageURL()})
+		httpio.WriteJSON(writer, http.StatusOK, command{NextURL: p.process.allocatePageURL()})
 	case <-request.Context().Done():
 	}
 }

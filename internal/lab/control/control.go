@@ -22,7 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
@@ -71,13 +71,13 @@ const URLFileSuffix = ".control"
 func getURLFile(dataDirectory string) string { return filepath.Clean(dataDirectory) + URLFileSuffix }
 
 // StartServer starts the listener of the process that uses dataDirectory.
-func (i *Injector) StartServer(dataDirectory string) (*httpserver.Server, error) {
+func (i *Injector) StartServer(dataDirectory string) (*httpio.Server, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /faults", i.handleFaults)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	server, err := httpserver.Start("127.0.0.1:0", mux)
+	server, err := httpio.StartServer("127.0.0.1:0", mux)
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/base/rlpprefix"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpcodec"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 )
 
@@ -67,8 +67,8 @@ func newPieceResponse(envelope *content.Envelope, manifest []byte, segmentsSize 
 func encodeReplyPrefix(envelope *content.Envelope, payloadSize int) []byte {
 	const stringTag, listTag = 0x80, 0xc0
 	fields, _ := rlp.EncodeToBytes(envelope) // RLP can encode every envelope.
-	fields = rlpprefix.Append(fields, stringTag, payloadSize)
-	return append(rlpprefix.Append(nil, listTag, len(fields)+payloadSize), fields...)
+	fields = rlpcodec.AppendPrefix(fields, stringTag, payloadSize)
+	return append(rlpcodec.AppendPrefix(nil, listTag, len(fields)+payloadSize), fields...)
 }
 
 // findOffset returns the payload's size for an index beyond the last segment.

@@ -18,7 +18,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/rlpfields"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpcodec"
 )
 
 // Request is a message that opens an exchange.
@@ -103,7 +103,7 @@ func Decode(encoded []byte, message any) (err error) {
 	if direct, ok := message.(directMessage); ok {
 		err = decodeDirect(encoded, direct)
 	} else {
-		err = rlpfields.DecodeKnown(encoded, message)
+		err = rlpcodec.DecodeKnown(encoded, message)
 	}
 	if limited, ok := message.(interface{ checkLimits() error }); ok && err == nil {
 		err = limited.checkLimits()

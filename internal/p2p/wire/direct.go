@@ -6,7 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/rlpprefix"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpcodec"
 )
 
 // directMessage is a message with a codec that needs no reflection. Its encoding
@@ -42,13 +42,13 @@ func decodeDirect(encoded []byte, message directMessage) error {
 // closeList makes buffer[start:] the content of a list.
 func closeList(buffer []byte, start int) []byte {
 	var header [maxScalarSize]byte
-	return slices.Insert(buffer, start, rlpprefix.Append(header[:0], listOffset, len(buffer)-start)...)
+	return slices.Insert(buffer, start, rlpcodec.AppendPrefix(header[:0], listOffset, len(buffer)-start)...)
 }
 
 func appendStrings(buffer []byte, values ...[]byte) []byte {
 	for _, value := range values {
 		if len(value) != 1 || value[0] >= stringOffset {
-			buffer = rlpprefix.Append(buffer, stringOffset, len(value))
+			buffer = rlpcodec.AppendPrefix(buffer, stringOffset, len(value))
 		}
 		buffer = append(buffer, value...)
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"pgregory.net/rapid"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/rlpfields"
+	"github.com/nuvola-mesh/nuvola/internal/base/rlpcodec"
 )
 
 var directMessages = rapid.Custom(func(t *rapid.T) directMessage {
@@ -31,7 +31,7 @@ var directMessages = rapid.Custom(func(t *rapid.T) directMessage {
 // compareDecoders requires that both decoders reject encoded, or give the same message.
 func compareDecoders(t rapid.TB, encoded []byte) {
 	for _, pair := range [][2]directMessage{{new(Get), new(Get)}, {new(GetRange), new(GetRange)}, {new(GetReply), new(GetReply)}, {new(Ping), new(Ping)}, {new(Pong), new(Pong)}} {
-		actualErr, expectedErr := decodeDirect(encoded, pair[0]), rlpfields.DecodeKnown(encoded, pair[1])
+		actualErr, expectedErr := decodeDirect(encoded, pair[0]), rlpcodec.DecodeKnown(encoded, pair[1])
 		if (actualErr == nil) != (expectedErr == nil) || actualErr == nil && !reflect.DeepEqual(pair[0], pair[1]) {
 			t.Fatalf("%x decodes as %+v with error %v, expected %+v with error %v", encoded, pair[0], actualErr, pair[1], expectedErr)
 		}

@@ -37,7 +37,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/base/datadir"
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
@@ -119,7 +119,7 @@ func Run(ctx context.Context, config Config) error {
 	defer b.closeFiles()
 	remote.setTileGetter(b.collector.GetFollowedTile)
 	if b.MetricsListen != "" {
-		server, err := httpserver.Start(b.MetricsListen, httpserver.NewStatusHandler(b.metrics.registry, func() any { return b.getStatus() }))
+		server, err := httpio.StartServer(b.MetricsListen, httpio.NewStatusHandler(b.metrics.registry, func() any { return b.getStatus() }))
 		if err != nil {
 			return err
 		}

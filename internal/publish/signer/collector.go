@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/base/httpclient"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/publish/chain"
 )
 
@@ -47,7 +47,7 @@ type Collector struct {
 // It exchanges rotations between them and signers. The caller runs follower.
 func NewCollector(signers *commitment.PolicyTracker, signerURLs []string, follower *chain.Follower) *Collector {
 	return &Collector{signers: signers, configuredURLs: slices.Clone(signerURLs), follower: follower, httpClient: &http.Client{
-		Transport: httpclient.NewTransport(),
+		Transport: httpio.NewTransport(),
 		// A signer must not be able to direct the bridge's requests to another host.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}

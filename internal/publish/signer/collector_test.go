@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/publish/chain"
 	"github.com/nuvola-mesh/nuvola/internal/publish/chain/chaintest"
 )
@@ -56,7 +56,7 @@ func createPausedSigner(*testing.T, Config) http.Handler {
 
 func createForgingSigner(*testing.T, Config) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		httpserver.WriteJSON(writer, http.StatusOK, signResponse{SignerIndex: 1, Signature: make([]byte, 64)})
+		httpio.WriteJSON(writer, http.StatusOK, signResponse{SignerIndex: 1, Signature: make([]byte, 64)})
 	})
 }
 
@@ -64,7 +64,7 @@ func createForgingSigner(*testing.T, Config) http.Handler {
 func createLyingSigner(*testing.T, Config) http.Handler {
 	var requestCount atomic.Uint64
 	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		httpserver.WriteJSON(writer, http.StatusConflict, signResponse{Time: time.Now().UnixMilli(), Extent: buildExtent(300 - requestCount.Add(1))})
+		httpio.WriteJSON(writer, http.StatusConflict, signResponse{Time: time.Now().UnixMilli(), Extent: buildExtent(300 - requestCount.Add(1))})
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 )
 
 // outcomes maps the result of a request to its metric label and HTTP status.
@@ -42,7 +42,7 @@ func classifyOutcome(err error) (label string, statusCode int) {
 func newHandler(s *service) http.Handler {
 	registry := prometheus.NewRegistry()
 	requestCounts := registerMetrics(registry, s)
-	mux := httpserver.NewStatusHandler(registry, func() any { return s.getStatus() })
+	mux := httpio.NewStatusHandler(registry, func() any { return s.getStatus() })
 	mux.HandleFunc("POST "+signPath, func(writer http.ResponseWriter, request *http.Request) {
 		setID := s.signers.GetPolicy().ComputeCurrentID()
 		signature, err := s.signRequest(request)
@@ -62,7 +62,7 @@ func newHandler(s *service) http.Handler {
 		default:
 			response.Error = err.Error()
 		}
-		httpserver.WriteJSON(writer, statusCode, response)
+		httpio.WriteJSON(writer, statusCode, response)
 	})
 	mux.HandleFunc("POST "+rotationsPath, s.serveRotations)
 	mux.HandleFunc("POST "+keyProofPath, s.serveKeyProof)

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/publish/chain"
 )
 
@@ -28,5 +28,5 @@ func (s *service) serveRoots(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, fmt.Sprintf("%d blocks, %d of them final, are not available", committedCount, finalCount), http.StatusConflict)
 		return
 	}
-	httpserver.WriteJSON(writer, http.StatusOK, roots)
+	httpio.WriteJSON(writer, http.StatusOK, roots)
 }

@@ -17,7 +17,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/base/datadir"
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/internal/publish/chain"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -88,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer s.closeFiles()
-	server, err := httpserver.Start(config.Listen, newHandler(s))
+	server, err := httpio.StartServer(config.Listen, newHandler(s))
 	if err != nil {
 		return err
 	}

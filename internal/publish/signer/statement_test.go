@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 )
 
@@ -22,7 +22,7 @@ func replaceStatementSignature(signature []byte) signerFactory {
 			honest.ServeHTTP(recorder, request)
 			_ = json.Unmarshal(recorder.Body.Bytes(), response)
 			response.StatementSignature = signature
-			httpserver.WriteJSON(writer, recorder.Code, response)
+			httpio.WriteJSON(writer, recorder.Code, response)
 		})
 	}
 }

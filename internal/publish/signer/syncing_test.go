@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/history/source/ethrpc"
 )
 
@@ -28,7 +28,7 @@ func TestSignerCommitsOldHeadOfRPCSourceUnlessItIsSyncing(t *testing.T) {
 					Method string
 				}
 				_ = json.NewDecoder(request.Body).Decode(&call)
-				httpserver.WriteJSON(writer, http.StatusOK, map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": results[call.Method]})
+				httpio.WriteJSON(writer, http.StatusOK, map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": results[call.Method]})
 			}))
 			t.Cleanup(server.Close)
 			source, err := ethrpc.Open(t.Context(), server.URL, ethrpc.Options{Confirmations: new(uint64(64))})

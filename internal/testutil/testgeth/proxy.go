@@ -11,7 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/httpserver"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 )
 
 // Object is a decoded JSON object.
@@ -57,17 +57,17 @@ func (p proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	isBatch := bytes.HasPrefix(body, []byte("["))
 	switch {
 	case !isBatch && json.Unmarshal(body, &calls[0]) == nil:
-		httpserver.WriteJSON(writer, http.StatusOK, p.answerCall(calls[0]))
+		httpio.WriteJSON(writer, http.StatusOK, p.answerCall(calls[0]))
 	case json.Unmarshal(body, &calls) != nil:
 		writer.WriteHeader(http.StatusBadRequest)
 	case p.MaxBatchSize > 0 && len(calls) > p.MaxBatchSize:
-		httpserver.WriteJSON(writer, http.StatusOK, buildErrorReply(nil, p.BatchErrorCode, "batch refused"))
+		httpio.WriteJSON(writer, http.StatusOK, buildErrorReply(nil, p.BatchErrorCode, "batch refused"))
 	default:
 		replies := make([]Object, len(calls))
 		for i, call := range calls {
 			replies[i] = p.answerCall(call)
 		}
-		httpserver.WriteJSON(writer, http.StatusOK, replies)
+		httpio.WriteJSON(writer, http.StatusOK, replies)
 	}
 }
 

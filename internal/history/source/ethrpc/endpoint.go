@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/base/httpclient"
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 )
 
 const (
@@ -38,7 +38,7 @@ func parseEndpoint(rawURL string) (*endpoint, error) {
 	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, errors.New("invalid RPC URL (not shown, since it may contain credentials): expected http[s]://HOST[:PORT][/PATH]")
 	}
-	transport := httpclient.NewTransport()
+	transport := httpio.NewTransport()
 	transport.MaxIdleConnsPerHost = maxConcurrentRequests
 	return &endpoint{url: parsed, origin: parsed.Scheme + "://" + parsed.Host, redactor: newRedactor(parsed), transport: transport}, nil
 }

@@ -1,6 +1,6 @@
-// Package httpserver runs HTTP listeners with timeouts, and provides the
-// /metrics and /status endpoints that every role serves.
-package httpserver
+// Package httpio runs HTTP listeners with timeouts, provides the /metrics and /status
+// endpoints that every role serves, and configures the transport of long-running clients.
+package httpio
 
 import (
 	"context"
@@ -41,14 +41,14 @@ type Server struct {
 	serving errgroup.Group
 }
 
-// Start listens on the TCP address, where port 0 selects a free port, and serves
+// StartServer listens on the TCP address, where port 0 selects a free port, and serves
 // handler in the background.
-func Start(address string, handler http.Handler) (*Server, error) {
+func StartServer(address string, handler http.Handler) (*Server, error) {
 	return startServer(address, func(listener net.Listener) net.Listener { return listener }, handler, maxServiceConnections)
 }
 
-// StartWrapped is like Start for a port that serves wallets. It accepts more connections, through wrapListener.
-func StartWrapped(address string, wrapListener func(net.Listener) net.Listener, handler http.Handler) (*Server, error) {
+// StartWrappedServer is like StartServer for a port that serves wallets. It accepts more connections, through wrapListener.
+func StartWrappedServer(address string, wrapListener func(net.Listener) net.Listener, handler http.Handler) (*Server, error) {
 	return startServer(address, wrapListener, handler, maxWalletConnections)
 }
 

@@ -1,4 +1,4 @@
-package httpclient
+package httpio
 
 import (
 	"context"

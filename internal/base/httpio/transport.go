@@ -1,5 +1,4 @@
-// Package httpclient configures the HTTP transport of long-running services.
-package httpclient
+package httpio
 
 import (
 	"net/http"

@@ -1,11 +1,10 @@
-// Package rlpprefix writes RLP length prefixes, which package rlp does not export.
-package rlpprefix
+package rlpcodec
 
 import "math/bits"
 
-// Append appends the prefix of a value with size bytes of content. tag is 0x80
+// AppendPrefix appends the prefix of a value with size bytes of content. tag is 0x80
 // for a string and 0xc0 for a list.
-func Append(output []byte, tag byte, size int) []byte {
+func AppendPrefix(output []byte, tag byte, size int) []byte {
 	const maxShortSize = 55
 	if size <= maxShortSize {
 		return append(output, tag+byte(size))

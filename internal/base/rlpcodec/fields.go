@@ -1,13 +1,12 @@
-// Package rlpfields decodes RLP structs to which a later version may have appended fields.
-package rlpfields
+// Package rlpcodec has what package rlp lacks: length prefixes, and the decoding of structs to
+// which a later version may have appended fields.
+package rlpcodec
 
 import (
 	"reflect"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
-
-	"github.com/nuvola-mesh/nuvola/internal/base/rlpprefix"
 )
 
 // DecodeKnown is rlp.DecodeBytes, except that it ignores the items that
@@ -53,5 +52,5 @@ func appendKnownFields(buffer, encoded []byte, valueType reflect.Type) (extended
 		return nil, nil, err
 	}
 	const listOffset = 0xc0
-	return slices.Insert(buffer, start, rlpprefix.Append(nil, listOffset, len(buffer)-start)...), rest, nil
+	return slices.Insert(buffer, start, AppendPrefix(nil, listOffset, len(buffer)-start)...), rest, nil
 }

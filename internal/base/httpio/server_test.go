@@ -1,4 +1,4 @@
-package httpserver
+package httpio
 
 import (
 	"errors"
@@ -16,7 +16,7 @@ func TestServerLifecycle(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "peer_count"}, func() float64 { return 7 }))
 	handler := NewStatusHandler(registry, func() any { return map[string]bool{"ready": true} })
-	server, err := Start("127.0.0.1:0", handler)
+	server, err := StartServer("127.0.0.1:0", handler)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,7 +26,7 @@ func TestServerLifecycle(t *testing.T) {
 			t.Errorf("%s returned %q, %v, expected %q", path, body, err, expected)
 		}
 	}
-	if _, err := Start(server.address.String(), handler); err == nil || !strings.Contains(err.Error(), server.address.String()) {
+	if _, err := StartServer(server.address.String(), handler); err == nil || !strings.Contains(err.Error(), server.address.String()) {
 		t.Errorf("error for a port in use is %v, expected it to name the address", err)
 	}
 	if err := server.Close(); err != nil {
@@ -48,7 +48,7 @@ func fetchBody(url string) (string, error) {
 }
 
 func TestIdleConnectionsAreBoundedAndLockNobodyOut(t *testing.T) {
-	server, err := Start("127.0.0.1:0", http.NotFoundHandler())
+	server, err := StartServer("127.0.0.1:0", http.NotFoundHandler())
 	if err != nil {
 		t.Fatal(err)
 	}
