@@ -28,6 +28,6 @@ b654c61 came after these runs and the promise check. It fixes a panic that the r
 
 These are single scenarios on a 32-core virtual machine, not the whole target.
 
-- `peak` failed three times on a quiet host, and once beside other load with 36,289 failed fetches. After [F145](f145-witnesses-overloaded-the-peak.md), which has the figures, it kept its promises in only 1 of 3 runs. CPU per fetch still misses its limit.
+- `peak` failed three times on a quiet host, and once beside other load with 36,289 failed fetches. After [F145](bugs/f145-witnesses-overloaded-the-peak.md), which has the figures, it kept its promises in only 1 of 3 runs. CPU per fetch still misses its limit.
 - `recovery --nodes 400 --trigger delay-30,pause,load` completed with entry nodes and 20,000 descriptors, once, before F143 and F145 and beside other load. No fetch failed from 15 s after a trigger, and recovery took 0, 4 and 15 s. `load` missed the limit on requests per fetch, at **4.4x**, mostly through witnesses.
 - At a6c6e71, `byzantine`, `chaos`, `outage`, `capacity` and `chosen-ids` passed once each at their default sizes, beside other load, with no failed fetch.

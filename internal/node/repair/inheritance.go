@@ -10,7 +10,7 @@ import (
 )
 
 // A node without a stored size cannot tell one side of a partition from the mesh, so it
-// has the quorum of the peers that can. See journal/f197-empty-node-in-minority.md.
+// has the quorum of the peers that can. See journal/bugs/f197-empty-node-in-minority.md.
 const (
 	// Objections from a minority of the peers need minObjectorCount addresses and 1/objectionDivisor
 	// of the peers, so that a few nodes cannot stop a new mesh, in which no other node has a size yet.

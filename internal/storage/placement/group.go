@@ -13,7 +13,7 @@ import (
 
 // A part of a large address or subnet still reaches its limit, so capped counts do not add
 // up across a partition. For a quorum, all nodes of a group divide its weight among them.
-// See journal/f196-partition-through-subnets.md.
+// See journal/bugs/f196-partition-through-subnets.md.
 
 // With more than maxGroupCount groups, GroupPeaks deletes those without a live node.
 const maxGroupCount = 1024

@@ -12,7 +12,7 @@ import (
 
 // The subnet limits apply to the owners of one record. A count of nodes needs wider
 // ones: a mesh may consist of a few hosts with many nodes each, but one host must not
-// outweigh the others. See journal/f36-nodes-that-share-addresses.md.
+// outweigh the others. See journal/bugs/f36-nodes-that-share-addresses.md.
 
 // meanFactor keeps a limit from falling when 30% of each host's nodes are down.
 const meanFactor = 2

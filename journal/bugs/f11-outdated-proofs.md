@@ -1,6 +1,6 @@
 # F11: deletions relied on proofs of lost copies
 
-**Found by** an independent, model-run [check of the promises](promise-check.md): 76 of 5,019 deletions left under 8 reachable copies.
+**Found by** an independent, model-run [check of the promises](../promise-check.md): 76 of 5,019 deletions left under 8 reachable copies.
 
 **Cause.** A heartbeat showed only that a confirmer was up, so one that had lost its copy counted for a minute. Exactly 8 proofs left no margin for a failure after the last heartbeat.
 

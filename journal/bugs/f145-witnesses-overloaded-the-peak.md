@@ -82,7 +82,7 @@ A fetch now measures that queue when a timer expires, and postpones the timeout 
 | 2,100, an early form of the fix | 60 | 9,814 | 53,000 |
 | 2,100, 9774ee6 | 0 | 529 | 33,000 |
 
-The last column is extrapolated from 114 processes. `peak` itself has 1,200 a second, and [passes](checks-of-the-fixes.md#cost-against-9774ee6).
+The last column is extrapolated from 114 processes. `peak` itself has 1,200 a second, and [passes](../checks-of-the-fixes.md#cost-against-9774ee6).
 
 **A fault of that fix.** An independent, model-run test found that one pause of 1.5 s postponed the sweep beyond the timeout, and 18 of 20 fetches failed. The sweep now depends on the latest timer alone, and none fails.
 

@@ -1,6 +1,6 @@
 # F82: an overload wastes throughput, and its effects outlast it (partly open)
 
-**Found by:** `scenario recovery`; the runs are in [recovery-runs.md](recovery-runs.md) and [own-lateness.md](own-lateness.md). All figures below are from virtual time, in `test/stability`.
+**Found by:** `scenario recovery`; the runs are in [recovery-runs.md](../recovery-runs.md) and [own-lateness.md](../own-lateness.md). All figures below are from virtual time, in `test/stability`.
 
 ## Fetches fail after an uplink overload
 

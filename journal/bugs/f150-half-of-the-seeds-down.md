@@ -2,7 +2,7 @@
 
 **Found by:** An independent, model-run test of the fix of [F20](f20-witnesses.md).
 
-**Symptom.** The file's bootnodes have left, it lists no entry node, and 4 of its 8 seeds are down. That happens in 19% of outages of 30%. The commands exit with code 4, while `get` works. The same holds for a file without seeds once half of its bootnodes are lost. [Deployment](../docs/deployment.md) has the recovery.
+**Symptom.** The file's bootnodes have left, it lists no entry node, and 4 of its 8 seeds are down. That happens in 19% of outages of 30%. The commands exit with code 4, while `get` works. The same holds for a file without seeds once half of its bootnodes are lost. [Deployment](../../docs/deployment.md) has the recovery.
 
 **Cause.** They need a majority of one panel of witnesses.
 

@@ -13,6 +13,6 @@ No placement helps: under independent failures, any 8 holders are all down with 
 Test: `TestNearlyFullMeshKeepsEveryBlockReachableInAnOutage`.
 
 **Surplus copies inside cores stay (F91).** A node that trims its core must believe confirmations, which is F90 for every record.
-[full-mesh.md](full-mesh.md) has that attempt, 901d00c, and its removal: the only independent holder deleted a surrounded record in 3 of 3 runs. Refusing a block loses nothing. Test: `TestFullMeshHasNoSurplusCopies`.
+[full-mesh.md](../full-mesh.md) has that attempt, 901d00c, and its removal: the only independent holder deleted a surrounded record in 3 of 3 runs. Refusing a block loses nothing. Test: `TestFullMeshHasNoSurplusCopies`.
 
 All three tests are expected to fail.
