@@ -25,7 +25,7 @@ const (
 	urlFilePrefix = "@"
 )
 
-// Config describes a source. The fields from BlockCount to HashCacheFile are
+// Config describes a source. The fields from BlockCount to FastPhase are
 // those of synthetic.Config and apply only to the synthetic ledger.
 type Config struct {
 	// Spec is "synthetic" (or empty), "era:DIRECTORY", "rpc:URL" or "rpc:@FILE".
@@ -39,6 +39,10 @@ type Config struct {
 	FinalityDepth uint64        `json:"finality_depth"`
 	StartTime     time.Time     `json:"start_time,omitzero"`
 	HashCacheFile string        `json:"hash_cache_file,omitempty"`
+
+	EmptyCount uint64              `json:"empty_count,omitempty"`
+	FastPhase  synthetic.FastPhase `json:"fast_phase,omitzero"`
+
 	// BlockLimit, unless it is 0, ends an era: or rpc: source after that many blocks.
 	BlockLimit uint64 `json:"block_limit,omitempty"`
 	// Confirmations is that of ethrpc.Options.
@@ -67,6 +71,8 @@ func (c Config) BuildSyntheticConfig() synthetic.Config {
 		FinalityDepth: cmp.Or(c.FinalityDepth, synthetic.DefaultFinalityDepth),
 		StartTime:     c.StartTime,
 		HashCacheFile: c.HashCacheFile,
+		EmptyCount:    c.EmptyCount,
+		FastPhase:     c.FastPhase,
 	}
 }
 
@@ -89,6 +95,9 @@ func (c Config) Validate() error {
 func (c Config) FormatArguments() []string {
 	if c.IsSynthetic() {
 		arguments := c.formatLedgerArguments()
+		if c.EmptyCount != 0 || c.FastPhase != (synthetic.FastPhase{}) {
+			arguments = append(arguments, c.formatPhaseArguments()...)
+		}
 		if !c.StartTime.IsZero() {
 			arguments = append(arguments, "--start-time", c.StartTime.Format(time.RFC3339Nano))
 		}
@@ -108,7 +117,7 @@ func (c Config) FormatArguments() []string {
 }
 
 // formatLedgerArguments returns flag names and values, alternating, for
-// everything that determines a synthetic ledger's blocks and their schedule.
+// everything but the phases that determines a synthetic ledger's blocks and their schedule.
 func (c Config) formatLedgerArguments() []string {
 	config := c.BuildSyntheticConfig()
 	return []string{
@@ -122,6 +131,16 @@ func (c Config) formatLedgerArguments() []string {
 	}
 }
 
+// formatPhaseArguments is like formatLedgerArguments, for the empty and the fast blocks.
+func (c Config) formatPhaseArguments() []string {
+	return []string{
+		"--empty-blocks", strconv.FormatUint(c.EmptyCount, 10),
+		"--fast-offset", strconv.FormatUint(c.FastPhase.Offset, 10),
+		"--fast-blocks", strconv.FormatUint(c.FastPhase.Count, 10),
+		"--fast-interval", c.FastPhase.Interval.String(),
+	}
+}
+
 // CheckSameLedger names the first flag by which c selects another ledger than
 // original. Archives and endpoints are interchangeable here; the signers refuse
 // one that contradicts a final block.
@@ -131,7 +150,8 @@ func (c Config) CheckSameLedger(original Config) error {
 		originalKind, _ := original.splitSpec()
 		return fmt.Errorf("--source is %s, but was %s", kind, originalKind)
 	}
-	actual, expected := c.formatLedgerArguments(), original.formatLedgerArguments()
+	actual := append(c.formatLedgerArguments(), c.formatPhaseArguments()...)
+	expected := append(original.formatLedgerArguments(), original.formatPhaseArguments()...)
 	if !c.IsSynthetic() || slices.Equal(actual, expected) {
 		return nil
 	}

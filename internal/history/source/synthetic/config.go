@@ -33,8 +33,16 @@ const (
 	defaultReorgPeriod = 16
 )
 
+// FastPhase makes the Count live blocks after the first Offset appear Interval
+// apart, so that a test need not wait for them. The zero value has no effect.
+type FastPhase struct {
+	Offset   uint64        `json:"offset"`
+	Count    uint64        `json:"count"`
+	Interval time.Duration `json:"interval_ns"`
+}
+
 // Config describes a synthetic ledger. The hashes of final blocks depend only on
-// Seed, BlockCount, BlockSize and LiveBlockSize.
+// Seed, BlockCount, BlockSize, LiveBlockSize and EmptyCount.
 type Config struct {
 	// Seed selects the ledger.
 	Seed uint64
@@ -46,8 +54,12 @@ type Config struct {
 	// LiveBlockSize is that mean over the blocks after the initial ones. 0 means
 	// DefaultLiveBlockSize.
 	LiveBlockSize int64
+	// EmptyCount is the number of first live blocks that have no transactions.
+	EmptyCount uint64
 	// BlockInterval is the time between live blocks. 0 means no live blocks.
 	BlockInterval time.Duration
+	// FastPhase is a run of live blocks with another interval.
+	FastPhase FastPhase
 	// StartTime is when the last initial block was published. Processes with the
 	// same StartTime agree on the head. The zero value means the time of Open.
 	StartTime time.Time
@@ -92,6 +104,12 @@ func (c Config) Validate() error {
 		return fmt.Errorf("live block size is %d bytes, expected %d to %d", c.LiveBlockSize, MinBlockSize, MaxBlockSize)
 	case c.BlockInterval < 0:
 		return fmt.Errorf("block interval is %s, expected 0 or more", c.BlockInterval)
+	case c.FastPhase.Count > 0 && (c.FastPhase.Interval <= 0 || c.FastPhase.Interval > c.BlockInterval):
+		return fmt.Errorf("fast interval is %s, expected more than 0 and at most the block interval %s",
+			c.FastPhase.Interval, c.BlockInterval)
+	case max(c.FastPhase.Offset, c.FastPhase.Count) > MaxBlockCount:
+		return fmt.Errorf("fast offset is %d and fast block count is %d, limit is %d",
+			c.FastPhase.Offset, c.FastPhase.Count, MaxBlockCount)
 	case c.FinalityDepth > MaxFinalityDepth:
 		return fmt.Errorf("finality depth is %d, limit is %d", c.FinalityDepth, MaxFinalityDepth)
 	case c.ReorgDepth >= c.FinalityDepth:

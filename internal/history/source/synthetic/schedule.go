@@ -19,7 +19,17 @@ func (c Config) getBlockCountAt(at time.Time) uint64 {
 	if c.BlockInterval == 0 || at.Before(c.StartTime) {
 		return c.BlockCount
 	}
-	return c.BlockCount + uint64(at.Sub(c.StartTime)/c.BlockInterval)
+	elapsed := at.Sub(c.StartTime)
+	fast := c.FastPhase
+	if liveCount := uint64(elapsed / c.BlockInterval); fast.Count == 0 || liveCount < fast.Offset {
+		return c.BlockCount + liveCount
+	}
+	elapsed -= c.BlockInterval * time.Duration(fast.Offset)
+	if fastCount := uint64(elapsed / fast.Interval); fastCount < fast.Count {
+		return c.BlockCount + fast.Offset + fastCount
+	}
+	elapsed -= fast.Interval * time.Duration(fast.Count)
+	return c.BlockCount + fast.Offset + fast.Count + uint64(elapsed/c.BlockInterval)
 }
 
 func (c Config) getExtent(blockCount uint64) source.Extent {
@@ -32,7 +42,9 @@ func (c Config) getPublishTime(number uint64) time.Time {
 	if number < c.BlockCount {
 		return c.StartTime.Add(-interval * time.Duration(min(c.BlockCount-1-number, maxDistance)))
 	}
-	return c.StartTime.Add(interval * time.Duration(min(number-c.BlockCount, maxDistance)+1))
+	liveCount := min(number-c.BlockCount, maxDistance) + 1
+	fastCount := min(liveCount-min(liveCount, c.FastPhase.Offset), c.FastPhase.Count)
+	return c.StartTime.Add(interval*time.Duration(liveCount-fastCount) + c.FastPhase.Interval*time.Duration(fastCount))
 }
 
 // findFirstOrphan returns the number of the first block that will be replaced in

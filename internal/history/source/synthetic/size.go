@@ -29,6 +29,7 @@ const (
 // sizeModel assigns a payload size to each block.
 type sizeModel struct {
 	initialCount uint64
+	emptyCount   uint64
 	// initialScale and liveScale are the payload bytes of a block of weight 1.
 	initialScale, liveScale float64
 }
@@ -36,7 +37,11 @@ type sizeModel struct {
 // newSizeModel chooses initialScale so that the blocks of this seed have the
 // configured mean size, even if they are few or truncated at maxPayloadSize.
 func newSizeModel(config Config) sizeModel {
-	model := sizeModel{initialCount: config.BlockCount, liveScale: float64(config.LiveBlockSize - emptyBlockSize)}
+	model := sizeModel{
+		initialCount: config.BlockCount,
+		emptyCount:   config.EmptyCount,
+		liveScale:    float64(config.LiveBlockSize - emptyBlockSize),
+	}
 	weights := make([]float64, min(config.BlockCount, calibrationSampleSize))
 	for index := range weights {
 		id := blockID{number: uint64(index) * config.BlockCount / uint64(len(weights))}
@@ -57,6 +62,8 @@ func (m sizeModel) computePayloadSize(number uint64, key stream) int {
 	scale := m.liveScale
 	if number < m.initialCount {
 		scale = m.initialScale
+	} else if number-m.initialCount < m.emptyCount {
+		return 0
 	}
 	return clampPayloadSize(m.computeWeight(number, key) * scale)
 }
