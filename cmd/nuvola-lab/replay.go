@@ -94,6 +94,7 @@ func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, e
 	}
 	defer config.Oracle.Close()
 	f.factory.NetworkFile, config.NewClient = f.network.GetPath(), f.factory.NewClient
+	config.CountProxyBytes = f.factory.CountProxyBytes
 	defer func() { err = errors.Join(err, f.factory.Close()) }()
 	if err := f.factory.Start(); err != nil {
 		return report, err

@@ -48,8 +48,10 @@ type Statistics struct {
 	FailureCount         int       `json:"failure_count"`
 	NotYetAvailableCount int       `json:"not_yet_available_count"`
 	LatencyMs            Quantiles `json:"latency_ms"`
-	// FloorMs and InboundRatio cover the entries that have a floor.
+	// FloorMs, ExcessMs and InboundRatio cover the entries that have a floor.
 	FloorMs Quantiles `json:"floor_ms,omitzero"`
+	// ExcessMs describes each request's latency minus its own floor.
+	ExcessMs Quantiles `json:"excess_ms,omitzero"`
 	// InboundRatio is the inbound bytes per verified byte of the pieces over
 	// InboundPieceSize, failed ones included, or 0 if there are none.
 	InboundRatio Value `json:"inbound_bytes_per_verified_byte,omitempty"`
@@ -62,7 +64,7 @@ const InboundPieceSize = 50_000
 // Distribution accumulates Statistics. A failure is infinitely slow.
 type Distribution struct {
 	statistics                  Statistics
-	latencies, floors           []float64
+	latencies, floors, excesses []float64
 	inboundBytes, verifiedBytes uint64
 }
 
@@ -79,6 +81,7 @@ func (d *Distribution) Add(entry Entry) {
 	d.latencies = append(d.latencies, entry.LatencyMs)
 	if entry.FloorMs > 0 {
 		d.floors = append(d.floors, entry.FloorMs)
+		d.excesses = append(d.excesses, entry.LatencyMs-entry.FloorMs)
 	}
 	if entry.InboundBytes > 0 && entry.GetPieceBytes() > InboundPieceSize {
 		d.inboundBytes, d.verifiedBytes = d.inboundBytes+entry.InboundBytes, d.verifiedBytes+entry.VerifiedBytes
@@ -88,6 +91,7 @@ func (d *Distribution) Add(entry Entry) {
 // ComputeStatistics describes the requests added so far.
 func (d *Distribution) ComputeStatistics() Statistics {
 	d.statistics.LatencyMs, d.statistics.FloorMs = ComputeQuantiles(d.latencies), ComputeQuantiles(d.floors)
+	d.statistics.ExcessMs = ComputeQuantiles(d.excesses)
 	if d.inboundBytes > 0 {
 		d.statistics.InboundRatio = Value(d.inboundBytes) / Value(d.verifiedBytes)
 	}

@@ -67,6 +67,23 @@ type Entry struct {
 	SessionCount uint64 `json:"session_count,omitempty"`
 	// MissedBytes is the size of the source's piece, if the outcome is Unavailable.
 	MissedBytes uint64 `json:"missed_bytes,omitempty"`
+	// EncodedBytes is the size of the piece's header and compressed payload. It is set with FloorMs.
+	EncodedBytes uint64 `json:"encoded_bytes,omitempty"`
+	// Steps is empty for a page, which has no trace events.
+	Steps Steps `json:"steps,omitzero"`
+}
+
+// Steps condenses the trace events of one fetch. Times count from AtMs, and are 0 if the step did not occur.
+type Steps struct {
+	// HolderMs is the time of the first answer from a node that has the piece.
+	HolderMs float64 `json:"holder_ms,omitempty"`
+	// VerifiedMs is the time at which the piece first verified.
+	VerifiedMs float64 `json:"verified_ms,omitempty"`
+	// BusyCount and StallCount count refusals and overdue payloads.
+	BusyCount  int `json:"busy_count,omitempty"`
+	StallCount int `json:"stall_count,omitempty"`
+	// UsedHTTPS is set if an entry node answered.
+	UsedHTTPS bool `json:"https,omitempty"`
 }
 
 // GetPieceBytes returns the size of the piece that the client got or failed to get.
@@ -96,6 +113,11 @@ func (e Entry) IsTip() bool { return !e.IsNonexistent() && !e.IsBelowTip() }
 // IsBelowTip reports whether the block was at least TipAge old.
 func (e Entry) IsBelowTip() bool { return e.hasAge(TipAge) }
 
+// IsRecent reports whether the block existed and was under a day old. Like GetPieceBytes, it reads no other field.
+func (e *Entry) IsRecent() bool {
+	return e.BlockAgeMs != nil && *e.BlockAgeMs < workload.ToMilliseconds(workload.RecentAge)
+}
+
 func (e Entry) hasAge(minimum time.Duration) bool {
 	return !e.IsNonexistent() && *e.BlockAgeMs >= workload.ToMilliseconds(minimum)
 }
@@ -106,7 +128,7 @@ func (e Entry) IsFailure() bool {
 	case OK:
 		return false
 	case NotYetAvailable:
-		return e.IsBelowTip()
+		return e.IsBelowTip() || e.IsPoll()
 	}
 	return true
 }

@@ -27,6 +27,7 @@ const (
 
 	ClassOverall     = "overall"
 	ClassTip         = "under 2 min old"
+	ClassPoll        = "latest"
 	ClassNonexistent = "nonexistent"
 	ClassWarmUp      = "warm-up"
 )
@@ -54,13 +55,14 @@ var Subclasses = []Subset{
 
 // ListClasses returns the classes of a summary, in the order of its rows.
 func ListClasses() []Subset {
-	isOverall := func(e Entry) bool { return !e.IsWarmUp && e.IsBelowTip() }
+	isOverall := func(e Entry) bool { return !e.IsWarmUp && !e.IsPoll() && e.IsBelowTip() }
 	classes := []Subset{{ClassOverall, isOverall}}
 	for _, subclass := range slices.Concat(Subclasses, listProfileClasses()) {
 		classes = append(classes, Subset{subclass.Name, func(e Entry) bool { return isOverall(e) && subclass.Contains(e) }})
 	}
 	return append(classes,
-		Subset{ClassTip, func(e Entry) bool { return !e.IsWarmUp && e.IsTip() }},
+		Subset{ClassTip, func(e Entry) bool { return !e.IsWarmUp && !e.IsPoll() && e.IsTip() }},
+		Subset{ClassPoll, func(e Entry) bool { return !e.IsWarmUp && e.IsPoll() }},
 		Subset{ClassNonexistent, func(e Entry) bool { return !e.IsWarmUp && e.IsNonexistent() }},
 		Subset{ClassWarmUp, func(e Entry) bool { return e.IsWarmUp }})
 }

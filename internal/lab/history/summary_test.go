@@ -26,11 +26,11 @@ func TestSummarySeparatesPhasesAndCountsFailuresAsInfinite(t *testing.T) {
 
 	infinity := Value(math.Inf(1))
 	for _, expected := range []Row{
-		{PhaseBeforeFault, ClassOverall, Statistics{100, 0, 0, Quantiles{50, 99, 100}, Quantiles{}, 0}},
-		{PhaseAll, ClassOverall, Statistics{102, 2, 1, Quantiles{51, infinity, infinity}, Quantiles{}, 0}},
-		{PhaseAfterFault, ClassTip, Statistics{2, 1, 1, Quantiles{7, infinity, infinity}, Quantiles{}, 0}},
-		{PhaseEarlyFault, ClassOverall, Statistics{1, 1, 1, Quantiles{infinity, infinity, infinity}, Quantiles{}, 0}},
-		{PhaseAll, "old block", Statistics{1, 1, 0, Quantiles{infinity, infinity, infinity}, Quantiles{}, 0}},
+		{PhaseBeforeFault, ClassOverall, Statistics{100, 0, 0, Quantiles{50, 99, 100}, Quantiles{}, Quantiles{}, 0}},
+		{PhaseAll, ClassOverall, Statistics{102, 2, 1, Quantiles{51, infinity, infinity}, Quantiles{}, Quantiles{}, 0}},
+		{PhaseAfterFault, ClassTip, Statistics{2, 1, 1, Quantiles{7, infinity, infinity}, Quantiles{}, Quantiles{}, 0}},
+		{PhaseEarlyFault, ClassOverall, Statistics{1, 1, 1, Quantiles{infinity, infinity, infinity}, Quantiles{}, Quantiles{}, 0}},
+		{PhaseAll, "old block", Statistics{1, 1, 0, Quantiles{infinity, infinity, infinity}, Quantiles{}, Quantiles{}, 0}},
 	} {
 		if actual := summary.GetStatistics(expected.Phase, expected.Class); actual != expected.Statistics {
 			t.Errorf("statistics are %+v, expected %+v", actual, expected)

@@ -39,7 +39,10 @@ type Timeline interface {
 // Oracle is a Timeline with a cache of digests.
 type Oracle struct {
 	Timeline
-	digests *lru.Cache[digestKey, func() (string, error)]
+	digests      *lru.Cache[digestKey, func() (string, error)]
+	encodedSizes *lru.Cache[digestKey, uint64]
+	// blockInterval is 0 unless the source is synthetic.
+	blockInterval time.Duration
 }
 
 type digestKey struct {
@@ -60,11 +63,40 @@ func Open(ctx context.Context, config sourceconfig.Config) (*Oracle, error) {
 	if err != nil {
 		return nil, err
 	}
+	encodedSizes, err := lru.New[digestKey, uint64](digestCacheSize)
+	if err != nil {
+		return nil, err
+	}
 	timeline, err := openTimeline(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	return &Oracle{Timeline: timeline, digests: digests}, nil
+	opened := &Oracle{Timeline: timeline, digests: digests, encodedSizes: encodedSizes}
+	if config.IsSynthetic() {
+		opened.blockInterval = config.BlockInterval
+	}
+	return opened, nil
+}
+
+// ComputeAge returns the age of a block at the given time, at which the ledger has blockCount blocks.
+// The blocks of a synthetic.FastPhase count as one block interval apart, like those that they stand for.
+func (o *Oracle) ComputeAge(number, blockCount uint64, at time.Time) time.Duration {
+	return max(at.Sub(o.GetPublishTime(number)), time.Duration(blockCount-1-number)*o.blockInterval)
+}
+
+// ComputeEncodedSize returns the size of the header and the compressed payload of a piece of the given kind.
+func (o *Oracle) ComputeEncodedSize(kind content.Kind, piece *content.Piece) uint64 {
+	size := uint64(len(piece.Header))
+	if kind == content.KindHeader {
+		return size
+	}
+	key := digestKey{piece.Hash, kind}
+	payloadSize, isCached := o.encodedSizes.Get(key)
+	if !isCached {
+		payloadSize = uint64(len(content.EncodeBlockPayload(piece.Block)))
+		o.encodedSizes.Add(key, payloadSize)
+	}
+	return size + payloadSize
 }
 
 // ComputeDigest returns the hexadecimal SHA-256 of a piece's number, hash,

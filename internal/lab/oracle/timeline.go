@@ -23,6 +23,10 @@ func openTimeline(ctx context.Context, config sourceconfig.Config) (Timeline, er
 		return nil, err
 	}
 	if generated, ok := opened.(*synthetic.Source); ok {
+		// The source hashes its live blocks on first use, which must not delay a timed request.
+		if _, _, err := generated.ReadHashes(ctx, generated.GetExtentAt(time.Now()).BlockCount, 0); err != nil {
+			return nil, errors.Join(err, opened.Close())
+		}
 		return syntheticTimeline{generated}, nil
 	}
 	extent, err := opened.GetExtent(ctx)

@@ -35,7 +35,9 @@ func TestFloorCountsRoundTripsAndBytes(t *testing.T) {
 		expected   time.Duration
 	}{{history.TypeNative, true, 3*80 + 100}, {history.TypeBrowser, false, 80 + 3*30 + 100}, {history.TypeBrowser, true, 3*80 + 3*30 + 100}} {
 		phone := device{Profile: history.Profile{ClientType: test.clientType}, linkConfig: config}
-		entry := history.Entry{Request: workload.Request{Kind: workload.KindBody, Number: new(uint64(1))}, IsNewClient: test.isNew, VerifiedBytes: 100_000}
+		entry := history.Entry{Request: workload.Request{Kind: workload.KindBody, Number: new(uint64(1))}, IsNewClient: test.isNew}
+		// With their 82 packet headers, these bytes take 100 ms at 8 Mbit/s.
+		entry.EncodedBytes = 100_000 - 82*57
 		if floor := phone.computeFloor(&entry); floor != test.expected*time.Millisecond {
 			t.Errorf("the floor of %+v is %s", test, floor)
 		}

@@ -28,6 +28,7 @@ type entryProxies struct {
 	network *kernelnet.Network
 	servers []*kernelnet.HTTPSServer
 	urls    []string
+	links   []*link.Link
 	roots   *x509.CertPool
 }
 
@@ -50,8 +51,9 @@ func (p *entryProxies) start(networkFile string, entryURLs []string, clientLink 
 		proxy.Transport, proxy.FlushInterval = &http.Transport{MaxIdleConnsPerHost: maxIdleUpstreamCount}, -1
 		proxy.ErrorLog = log.New(io.Discard, "", 0) // The client sees the failure.
 		random := rand.New(rand.NewPCG(uint64(index), 2))
+		p.links = append(p.links, link.New(proxyLink.DrawNodeLink(random), random.Uint64()))
 		server, err := p.network.AddServer(kernelnet.Attachment{
-			Link: link.New(proxyLink.DrawNodeLink(random), random.Uint64()), PublicAddress: findEntryAddress(networkFile, target),
+			Link: p.links[index], PublicAddress: findEntryAddress(networkFile, target),
 		}).StartHTTPSServer(proxy)
 		if err != nil {
 			return err

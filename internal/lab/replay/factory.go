@@ -89,6 +89,22 @@ func (f *Factory) Close() (err error) {
 	return errors.Join(err, f.entries.close())
 }
 
+// CountProxyBytes returns the bytes that the HTTPS proxies have sent, with IP and TCP headers.
+func (f *Factory) CountProxyBytes() (byteCount uint64) {
+	for _, proxyLink := range f.entries.links {
+		uplink, _ := proxyLink.GetCounters()
+		byteCount += uplink.OfferedBytes
+	}
+	return byteCount
+}
+
+// IsPage reports whether NewClient returns a page for value, in a devnet on the loopback interface.
+func (f *Factory) IsPage(value int64) bool {
+	return drawDevice(newClientRandom(value), f.Link, f.ClientType, true).IsBrowser()
+}
+
+func newClientRandom(value int64) *rand.Rand { return rand.New(rand.NewPCG(uint64(value), 1)) }
+
 // NewClient returns a client whose type, link and clock offset are drawn from value.
 func (f *Factory) NewClient(value int64) (Client, error) {
 	config, d, err := f.prepareDevice(value)
@@ -125,7 +141,7 @@ func (f *Factory) prepareDevice(value int64) (*network.Config, *device, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	random := rand.New(rand.NewPCG(uint64(value), 1))
+	random := newClientRandom(value)
 	d := drawDevice(random, f.Link, f.ClientType, len(config.Bootnodes) > 0 && config.Bootnodes[0].Address.Addr().IsLoopback())
 	d.Link.Impairer = f.Impairer
 	if f.HasCarrier && value >= workload.FirstCarrierClient {

@@ -11,15 +11,31 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
-// liveOwnerCount of a record's 17 owners remain after an outage of 30%.
-const liveOwnerCount = 12
+const (
+	// liveOwnerCount of a record's 17 owners remain after an outage of 30%.
+	liveOwnerCount = 12
+	// A packet carries packetDataSize bytes of a piece, and packetOverhead bytes of IP, UDP and transport headers
+	// and authentication tag. They are fixed here, so that floors stay comparable between releases.
+	packetDataSize = 1171
+	packetOverhead = 57
+)
+
+// computeWireSize returns the bytes that encodedSize bytes of a piece occupy on a link.
+func computeWireSize(encodedSize uint64) int64 {
+	packetCount := (encodedSize + packetDataSize - 1) / packetDataSize
+	return int64(encodedSize + packetCount*packetOverhead)
+}
 
 // computeFloor returns the latency of entry without loss, failure or computation,
 // with a referrer and a gateway in the client's region, and the nearest live owner.
 func (d *device) computeFloor(entry *history.Entry) time.Duration {
 	// After the referral, a header takes one exchange with the owner, and a payload two.
 	localCount, ownerCount := time.Duration(1), time.Duration(2)
-	if entry.Kind == workload.KindHeader {
+	switch isHeader := entry.Kind == workload.KindHeader; {
+	case entry.Outcome == history.NotYetAvailable, isHeader && entry.IsRecent():
+		// Any node can keep the checkpoint and a day of headers, and so answer in place of a referral.
+		ownerCount = 0
+	case isHeader:
 		ownerCount = 1
 	}
 	accessCount := localCount + ownerCount
@@ -31,7 +47,7 @@ func (d *device) computeFloor(entry *history.Entry) time.Duration {
 		localCount += accessCount
 	}
 	return localCount*d.getLocalRoundTrip() + ownerCount*d.drawOwnerRoundTrip(*entry.Number) +
-		accessCount*d.linkConfig.AccessRTT + d.linkConfig.ComputeDownloadTime(int64(entry.GetPieceBytes()))
+		accessCount*d.linkConfig.AccessRTT + d.linkConfig.ComputeDownloadTime(computeWireSize(entry.EncodedBytes))
 }
 
 // drawOwnerRoundTrip returns the round trip to the nearest live owner of a block. Placement ignores

@@ -44,7 +44,10 @@ type Config struct {
 	// StartAt is trace time 0. The zero value starts at once.
 	StartAt time.Time
 	// FaultAt, unless it is 0, divides the summary into phases.
-	FaultAt  time.Duration
+	FaultAt time.Duration
+	// CountProxyBytes, if set, returns the bytes that the HTTPS proxies have sent.
+	CountProxyBytes func() uint64
+
 	History  io.Writer
 	Progress io.Writer
 }
@@ -57,6 +60,8 @@ type Report struct {
 	ClientCPUMs float64 `json:"client_cpu_ms_per_fetch"`
 	// ComparisonCPUMs is the CPU time per request of comparing with the source.
 	ComparisonCPUMs float64 `json:"comparison_cpu_ms_per_fetch"`
+	// Usage has the totals at each whole second of trace time, from 0.
+	Usage []Usage `json:"usage,omitempty"`
 }
 
 // FormatTable returns the report as lines of text.
@@ -69,6 +74,7 @@ type replayer struct {
 	Config
 	comparisons cpuMeter
 	completed   chan *history.Entry
+	usage       []Usage
 }
 
 // Run replays config.Requests. If ctx is cancelled, it sends no further request,
@@ -91,7 +97,7 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	if err := errors.Join(replayErr, recordErr, beforeErr, afterErr); err != nil {
 		return Report{}, err
 	}
-	report := Report{Summary: summarizer.ComputeSummary()}
+	report := Report{Summary: summarizer.ComputeSummary(), Usage: r.usage}
 	comparisonCPU, requestCount := time.Duration(r.comparisons.total.Load()), float64(max(report.RequestCount, 1))
 	report.ClientCPUMs = workload.ToMilliseconds(max(cpuAfter-cpuBefore-comparisonCPU, 0)) / requestCount
 	report.ComparisonCPUMs = workload.ToMilliseconds(comparisonCPU) / requestCount
@@ -113,6 +119,7 @@ func (r *replayer) sendRequests(ctx context.Context) error {
 		return nil
 	}
 	fmt.Fprint(r.Progress, StartedLine)
+	defer r.startUsageSampler()()
 
 	group, scheduleContext := errgroup.WithContext(ctx)
 	requestContext := context.WithoutCancel(ctx)

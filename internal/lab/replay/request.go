@@ -69,15 +69,18 @@ func (r *replayer) resolveQuery(ctx context.Context, entry *history.Entry) (q qu
 	if err != nil {
 		return q, err
 	}
-	if entry.Number == nil {
-		head := max(extent.BlockCount, 1) - 1
+	if head := max(extent.BlockCount, 1) - 1; entry.IsPoll() {
+		entry.Number = &head
+	} else if entry.Number == nil {
 		entry.Number = new(head - min(head, *entry.BehindHead))
 	}
 	q.number, q.isFinal = *entry.Number, *entry.Number < extent.FinalCount
 	if q.number < extent.BlockCount {
-		entry.BlockAgeMs = new(workload.ToMilliseconds(max(q.scheduledAt.Sub(r.Oracle.GetPublishTime(q.number)), 0)))
+		entry.BlockAgeMs = new(workload.ToMilliseconds(r.Oracle.ComputeAge(q.number, extent.BlockCount, q.scheduledAt)))
 	}
 	switch {
+	case entry.IsPoll():
+		q.Reference = content.Latest()
 	case entry.By == workload.ByNumber:
 		q.Reference = content.ByNumber(q.number)
 	case entry.IsNonexistent():
@@ -95,6 +98,9 @@ func (r *replayer) fetchAndCompare(ctx context.Context, fetcher Client, entry *h
 	q, err := r.resolveQuery(ctx, entry)
 	if err != nil {
 		return err
+	}
+	if entry.IsPoll() {
+		return r.pollAndCompare(ctx, fetcher, q, entry)
 	}
 	var requestDigest string
 	var requestErr error
@@ -116,15 +122,50 @@ func (r *replayer) fetchAndCompare(ctx context.Context, fetcher Client, entry *h
 		return requestErr
 	}
 	r.comparisons.measure(func() {
-		var replyDigest string
-		var isFinalAtReply bool
-		replyDigest, isFinalAtReply, err = r.Oracle.ReadDigest(ctx, q.Kind, q.number, repliedAt)
-		digests := []string{requestDigest, replyDigest}
-		if err == nil && !q.isFinal && !piece.Finalized && !slices.Contains(digests, oracle.ComputeDigest(piece)) {
-			digests, err = r.appendRecentDigests(ctx, digests, q, repliedAt)
+		err = r.compareAnswer(ctx, q, entry, piece, requestDigest, repliedAt)
+		if hasDownlink(fetcher) && entry.Outcome == history.OK {
+			entry.EncodedBytes = r.Oracle.ComputeEncodedSize(q.Kind, piece)
 		}
-		q.judgeAnswer(entry, piece, slices.Compact(digests), isFinalAtReply)
 	})
+	return err
+}
+
+// compareAnswer judges piece by requestDigest and by the source's digests until repliedAt.
+func (r *replayer) compareAnswer(
+	ctx context.Context, q query, entry *history.Entry, piece *content.Piece, requestDigest string, repliedAt time.Time,
+) error {
+	replyDigest, isFinalAtReply, err := r.Oracle.ReadDigest(ctx, q.Kind, q.number, repliedAt)
+	digests := []string{requestDigest, replyDigest}
+	if err == nil && !q.isFinal && !piece.Finalized && !slices.Contains(digests, oracle.ComputeDigest(piece)) {
+		digests, err = r.appendRecentDigests(ctx, digests, q, repliedAt)
+	}
+	q.judgeAnswer(entry, piece, slices.Compact(digests), isFinalAtReply)
+	return err
+}
+
+// pollAndCompare is fetchAndCompare for the latest block, where q.number is the head. The answer sets the entry's
+// number. It is wrong if its successor was history.TipAge old at request time.
+func (r *replayer) pollAndCompare(ctx context.Context, fetcher Client, q query, entry *history.Entry) (err error) {
+	piece := r.fetchPiece(ctx, fetcher, q, entry)
+	if piece == nil {
+		return nil
+	}
+	repliedAt := time.Now()
+	head := q.number
+	q.number = piece.Number
+	q.isFinal = false
+	entry.Number = new(piece.Number)
+	r.comparisons.measure(func() {
+		var requestDigest string
+		if requestDigest, _, err = r.Oracle.ReadDigest(ctx, q.Kind, q.number, q.scheduledAt); err == nil {
+			err = r.compareAnswer(ctx, q, entry, piece, requestDigest, repliedAt)
+		}
+		entry.EncodedBytes = r.Oracle.ComputeEncodedSize(q.Kind, piece)
+	})
+	if piece.Number < head && q.scheduledAt.Sub(r.Oracle.GetPublishTime(piece.Number+1)) >= history.TipAge {
+		entry.Outcome = history.Wrong
+		entry.Error = fmt.Sprintf("block %d, the successor of the answer, is over %s old", piece.Number+1, history.TipAge)
+	}
 	return err
 }
 
@@ -152,6 +193,7 @@ func (r *replayer) measureMissedPiece(ctx context.Context, q query, entry *histo
 		// A reorganization can have removed the block.
 		if piece, err := r.Oracle.ReadPiece(ctx, q.Kind, q.number, q.scheduledAt); err == nil {
 			entry.MissedBytes = oracle.CountBytes(piece.Block)
+			entry.EncodedBytes = r.Oracle.ComputeEncodedSize(q.Kind, piece)
 		}
 	})
 }
@@ -165,7 +207,9 @@ func (r *replayer) fetchPiece(ctx context.Context, fetcher Client, q query, entr
 		defer cancel()
 	}
 	entry.LagMs = workload.ToMilliseconds(time.Since(q.scheduledAt))
-	piece, err := fetcher.Fetch(ctx, q.Kind, q.Reference)
+	steps := stepRecorder{scheduledAt: q.scheduledAt}
+	piece, err := fetcher.Fetch(client.WithTrace(ctx, steps.observeEvent), q.Kind, q.Reference)
+	entry.Steps = steps.getSteps()
 	entry.LatencyMs = workload.ToMilliseconds(time.Since(q.scheduledAt))
 	switch {
 	case err == nil:

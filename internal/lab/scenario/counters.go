@@ -26,6 +26,7 @@ const (
 	MetricRecordReceivedBytes = "nuvola_record_received_bytes_total"
 	MetricRecordStoredBytes   = "nuvola_record_stored_bytes_total"
 	MetricCacheReceivedBytes  = "nuvola_cache_received_bytes_total"
+	MetricNearCopyBacklog     = "nuvola_near_copy_backlog"
 	MetricCacheStoredBytes    = "nuvola_cache_stored_bytes_total"
 )
 

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/churn"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
+	"github.com/nuvola-mesh/nuvola/internal/lab/scrape"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -71,16 +72,10 @@ func configureStableNodes(options *devnet.Options) {
 }
 
 func (h *Harness) runField(sdkBundle string) {
-	nodes := h.ListLive(devnet.RoleNode)
-	if len(nodes) <= stableNodeCount {
-		h.cancel(fmt.Errorf("--nodes is %d, but must exceed the %d seeds and entry nodes", len(nodes), stableNodeCount))
-		return
-	}
-	h.stableNodes = nodes[:stableNodeCount]
+	h.selectStableNodes()
 	h.WaitUntilPublished()
-	h.waitForNearCopies()
-	h.RunStep("age the network file", func(ctx context.Context) error { return h.ageNetworkFile(ctx, h.stableNodes[entryCount:]) })
-	clientArguments := append(h.Options.Source.FormatArguments(), "--network", h.getPath(agedNetworkFileName))
+	h.waitForNearCopies(scrape.NearCopyTimeout)
+	clientArguments := h.prepareAgedClients()
 	reportSample := func() {}
 	if sdkBundle != "" {
 		reportSample = h.startBrowserSample(slices.Concat(clientArguments, []string{"--sdk-bundle", sdkBundle}))
@@ -106,6 +101,25 @@ func (h *Harness) runField(sdkBundle string) {
 	}
 	h.Require("scheduling lag of the replay, p99 ms", float64(summary.SchedulingLagMs.P99), Below(maxSchedulingLagMs))
 	reportSample()
+}
+
+func (h *Harness) selectStableNodes() {
+	h.RunStep("select the stable nodes", func(context.Context) error {
+		nodes := h.ListLive(devnet.RoleNode)
+		if len(nodes) <= stableNodeCount {
+			return fmt.Errorf("--nodes is %d, but must exceed the %d seeds and entry nodes", len(nodes), stableNodeCount)
+		}
+		h.stableNodes = nodes[:stableNodeCount]
+		return nil
+	})
+}
+
+// prepareAgedClients returns the arguments of a replay whose clients have an old network file.
+func (h *Harness) prepareAgedClients() []string {
+	h.RunStep("age the network file", func(ctx context.Context) error {
+		return h.ageNetworkFile(ctx, h.stableNodes[entryCount:])
+	})
+	return append(h.Options.Source.FormatArguments(), "--network", h.getPath(agedNetworkFileName))
 }
 
 // pickFieldOutage draws the entry nodes, the seeds and the volunteers separately,

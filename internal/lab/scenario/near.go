@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
@@ -14,13 +15,13 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
-func (h *Harness) waitForNearCopies() {
+func (h *Harness) waitForNearCopies(timeout time.Duration) {
 	var nodes []devnet.Process
 	for _, node := range h.copyProcesses(h.ListLive(devnet.RoleNode)) {
 		nodes = append(nodes, node.Process)
 	}
 	h.RunStep("wait for the near copies", func(ctx context.Context) error {
-		h.Logf("%s", scrape.WaitForNearCopies(ctx, nodes, scrape.NearCopyTimeout))
+		h.Logf("%s", scrape.WaitForNearCopies(ctx, nodes, timeout))
 		return nil
 	})
 }

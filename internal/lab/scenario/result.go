@@ -90,6 +90,8 @@ type Result struct {
 	Verdicts     check.Verdicts    `json:"promises"`
 	// Recovery is set only by the scenario of that name.
 	Recovery *recovery.Report `json:"recovery,omitempty"`
+	// Production is set only by the scenario of that name.
+	Production *ProductionReport `json:"production,omitempty"`
 	// Misses names the violated promises and the missed requirements.
 	Misses []string `json:"misses"`
 }
@@ -132,7 +134,13 @@ func (r Result) FormatReport() string {
 		}
 		text.WriteString("\n")
 	}
-	fmt.Fprintf(&text, "\n%s\nscenario=%s nodes=%d misses=%d %s cpu_ms_per_fetch=%.3f\n",
-		r.Verdicts.FormatTable(), r.Scenario, r.NodeCount, len(r.Misses), r.Load.FormatTotals(), r.sumCPUMs())
+	fmt.Fprintf(&text, "\n%s\n", r.Verdicts.FormatTable())
+	costs := fmt.Sprintf("cpu_ms_per_fetch=%.3f", r.sumCPUMs())
+	if r.Production != nil {
+		text.WriteString(r.Production.Digest)
+		costs = r.Production.Costs.formatFields()
+	}
+	fmt.Fprintf(&text, "scenario=%s nodes=%d misses=%d %s %s\n",
+		r.Scenario, r.NodeCount, len(r.Misses), r.Load.FormatTotals(), costs)
 	return text.String()
 }

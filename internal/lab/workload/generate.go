@@ -39,6 +39,11 @@ func Write(output io.Writer, mix Mix) error {
 				return err
 			}
 		}
+		for poll := range g.drawPolls(at) {
+			if err := encoder.Encode(poll); err != nil {
+				return err
+			}
+		}
 		if math.IsInf(at, 1) {
 			return buffered.Flush()
 		}
@@ -62,12 +67,21 @@ type generator struct {
 	// clients lists the clients that can return, least recently used first.
 	clients    []int64
 	nextClient int64
+	// Polls have their own random numbers. nextPollAt is in seconds.
+	pollRandom *rand.Rand
+	nextPollAt float64
 }
 
 func newGenerator(mix Mix) *generator {
 	g := &generator{mix: mix, random: rand.New(rand.NewPCG(mix.Seed, 0)), nextClient: mix.FirstClient}
+	g.pollRandom = rand.New(rand.NewPCG(mix.Seed, 1))
+	g.nextPollAt = g.pollRandom.ExpFloat64() / mix.PollRate
+	recentCount := min(mix.BlockCount, RecentBlockCount)
+	if mix.ScaledDay != nil {
+		recentCount = RecentBlockCount
+	}
 	sum := 0.0
-	for depth := range min(mix.BlockCount, RecentBlockCount) {
+	for depth := range recentCount {
 		sum += 1 / float64(depth+1)
 		g.cumulativeWeights = append(g.cumulativeWeights, sum)
 	}
@@ -138,9 +152,12 @@ func (g *generator) drawRequest(at time.Duration, isBunched bool) Request {
 		request.Number, request.IsHot = new(g.mix.HotBlock), true
 	case g.drawBool(g.mix.RecentShare):
 		depth, _ := slices.BinarySearch(g.cumulativeWeights, g.random.Float64()*g.cumulativeWeights[len(g.cumulativeWeights)-1])
-		if g.mix.IgnoresNewBlocks {
+		switch day := g.mix.ScaledDay; {
+		case day != nil && uint64(depth) >= day.NewestCount:
+			request.Number = new(day.mapDepth(uint64(depth)))
+		case g.mix.IgnoresNewBlocks:
 			request.Number = new(g.mix.BlockCount - 1 - uint64(depth))
-		} else {
+		default:
 			request.BehindHead = new(uint64(depth))
 		}
 	default:

@@ -46,6 +46,13 @@ type Mix struct {
 	UnknownShare float64
 	// IgnoresNewBlocks counts the age of recent blocks from the last of BlockCount, not from the head.
 	IgnoresNewBlocks bool
+	// ScaledDay, if set, maps the recent blocks onto a smaller ledger. BlockCount then counts only the old blocks.
+	ScaledDay *ScaledDay
+
+	// PollRate further requests per second are for the latest header. They leave the other requests unchanged.
+	PollRate float64
+	// CanPoll, if set, selects the clients that send them.
+	CanPoll func(client int64) bool
 
 	// HotShare of the requests from HotFrom on are for HotBlock.
 	HotShare float64
@@ -73,6 +80,20 @@ type Mix struct {
 
 	// Changes are ordered by time, and do not overlap.
 	Changes []Change
+}
+
+// ScaledDay keeps the request shares of a day of blocks on a ledger that has fewer. The NewestCount
+// newest blocks keep their distance from the head. The others are mapped linearly, in their
+// order, onto the OlderCount blocks from number FirstOlder on.
+type ScaledDay struct {
+	NewestCount uint64
+	FirstOlder  uint64
+	OlderCount  uint64
+}
+
+// mapDepth returns the number of the block that stands for depth, which is at least NewestCount.
+func (d ScaledDay) mapDepth(depth uint64) uint64 {
+	return d.FirstOlder + d.OlderCount - 1 - (depth-d.NewestCount)*d.OlderCount/(RecentBlockCount-d.NewestCount)
 }
 
 // Change replaces the shares and multiplies the rate from trace time From until To.
@@ -124,6 +145,7 @@ func (m *Mix) AddFlags(flags *pflag.FlagSet) {
 	for _, share := range m.listShareFlags() {
 		flags.Float64Var(share.value, share.name, *share.value, "fraction of requests "+share.usage)
 	}
+	flags.Float64Var(&m.PollRate, "poll-rate", m.PollRate, "further requests per second for the latest header")
 	flags.Uint64Var(&m.HotBlock, "hot-block", m.HotBlock, "number of the hot block")
 	flags.DurationVar(&m.HotFrom, "hot-from", m.HotFrom, "time at which the block becomes hot")
 	flags.Float64Var(&m.FlashRate, "flash-rate", m.FlashRate, "further requests per second for --hot-block, from --hot-from on")
@@ -150,6 +172,8 @@ func (m Mix) Validate() error {
 		return fmt.Errorf("--rate %g must be above 0 and at most %.0f", m.Rate, maxRate)
 	case !isInRange(m.FlashRate, 0, maxRate) || m.FlashDuration > m.Duration:
 		return fmt.Errorf("--flash-rate %g must be between 0 and %.0f, and --flash-duration %s at most --duration", m.FlashRate, maxRate, m.FlashDuration)
+	case !isInRange(m.PollRate, 0, maxRate):
+		return fmt.Errorf("--poll-rate %g must be between 0 and %.0f", m.PollRate, maxRate)
 	case !isInRange(m.BurstFactor, 1, maxRate/m.Rate):
 		return fmt.Errorf("--burst-factor %g is not between 1 and %g", m.BurstFactor, maxRate/m.Rate)
 	case m.Duration <= 0 || m.WarmUp < 0 || m.Duration > maxTraceDuration-m.WarmUp:

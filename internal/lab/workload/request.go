@@ -27,6 +27,7 @@ const (
 	KindBlock    Keyword = "block"
 	ByNumber     Keyword = "number"
 	ByHash       Keyword = "hash"
+	ByLatest     Keyword = "latest"
 )
 
 // FirstCarrierClient is the lowest Request.Client of a flash crowd behind one carrier address.
@@ -49,7 +50,7 @@ type Request struct {
 	Client int64   `json:"client"`
 	Kind   Keyword `json:"kind"`
 	By     Keyword `json:"by"`
-	// A trace sets exactly one of Number and BehindHead.
+	// A trace sets exactly one of Number and BehindHead, unless By is ByLatest.
 	Number     *uint64 `json:"number,omitempty"`
 	BehindHead *uint64 `json:"behind_head,omitempty"`
 	// IsWarmUp marks a request that only creates a future returning client.
@@ -68,6 +69,9 @@ func (r Request) GetOffset() time.Duration {
 	return time.Duration(r.AtMs * float64(time.Millisecond))
 }
 
+// IsPoll reports whether the request is for the latest block.
+func (r Request) IsPoll() bool { return r.By == ByLatest }
+
 // Validate reports the first invalid field.
 func (r Request) Validate() error {
 	switch {
@@ -75,8 +79,10 @@ func (r Request) Validate() error {
 		return fmt.Errorf("at_ms %g is not between 0 and one year", r.AtMs)
 	case !slices.Contains([]Keyword{KindHeader, KindBody, KindReceipts, KindBlock}, r.Kind):
 		return fmt.Errorf("kind %q is not header, body, receipts or block", r.Kind)
+	case r.IsPoll():
+		return nil
 	case r.By != ByNumber && r.By != ByHash:
-		return fmt.Errorf("by %q is not number or hash", r.By)
+		return fmt.Errorf("by %q is not number, hash or latest", r.By)
 	case (r.Number == nil) == (r.BehindHead == nil):
 		return errors.New("expected exactly one of number and behind_head")
 	}
