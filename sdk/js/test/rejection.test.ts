@@ -2,8 +2,8 @@ import assert from 'node:assert/strict';
 import type { RequestListener } from 'node:http';
 import { test } from 'node:test';
 
-import { NuvolaProvider } from '../src/index.js';
-import { BLOCK, CHECKPOINT_TIME, createClient, getVector, serveVector } from './fixtures.js';
+import { NuvolaProvider, type TraceEvent } from '../src/index.js';
+import { BLOCK, CHECKPOINT_TIME, createClient, getVector, serveVector, waitUntil } from './fixtures.js';
 
 const OTHER_HASH = getVector('legacy body').expected?.hash ?? assert.fail();
 
@@ -26,6 +26,20 @@ for (const [name, message] of [
     assert.equal((await client.fetchPiece('body', OTHER_HASH)).number, 1);
   });
 }
+
+test('a request to a distant node continues until its hedge has verified, and is not repeated', async () => {
+  const name = 'unknown receipt layout: receipts';
+  const events: TraceEvent[] = [];
+  const serveRequest: RequestListener = (request, response) => {
+    const isFirstAsked = events[0]?.url === `http://${request.headers.host ?? ''}`;
+    const canAnswer = (): boolean => !isFirstAsked || events.some(({ step }) => step === 'rejected');
+    void waitUntil(canAnswer).then(() => serveVector(name)(request, response));
+  };
+  const client = await createClient([serveRequest, serveRequest]);
+  const fetched = client.fetchPiece('receipts', getVector(name).reference, { onTrace: (event) => events.push(event) });
+  await assert.rejects(fetched, { name: 'UnavailableError' });
+  assert.deepEqual(events.map(({ step }) => step), ['asked', 'asked', 'rejected', 'rejected']);
+});
 
 test('a forged header of an unknown fork bans its sender', async () => {
   const client = await createClient([serveWithKnownBlock('unknown header field: not committed')]);

@@ -223,8 +223,6 @@ export class Operation<T> {
     }
     for (const peer of this.#selectPeers(overdueCount > 0, now).slice(0, missingCount)) {
       if (!this.#allowance.takeRequest()) break;
-      // A far peer would still send the whole payload.
-      for (const attempt of this.attempts.values()) if (attempt.isOverdue && attempt.isDistanceUnknown() && this.query.findFirstMissing) this.#cancelAttempt(attempt);
       void this.#askPeer(peer, Math.max(now, this.#dueTime));
       missingCount--;
     }
