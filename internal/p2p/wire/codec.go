@@ -48,6 +48,11 @@ const (
 	typeWatchHead
 )
 
+const (
+	typeGetRecentHeaders requestType = iota + 20
+	typeWatchSlot
+)
+
 func (*Ping) getType() requestType         { return typePing }
 func (*FindNodes) getType() requestType    { return typeFindNodes }
 func (*Get) getType() requestType          { return typeGet }
@@ -75,6 +80,9 @@ var requestConstructors = [math.MaxUint8 + 1]func() Request{
 	typeWatchHead:    func() Request { return new(WatchHead) },
 	typeGetShards:    func() Request { return new(GetShards) },
 	typeOfferShards:  func() Request { return new(OfferShards) },
+
+	typeGetRecentHeaders: func() Request { return new(GetRecentHeaders) },
+	typeWatchSlot:        func() Request { return new(WatchSlot) },
 }
 
 // ErrMalformed marks a message that does not decode or that exceeds a limit.

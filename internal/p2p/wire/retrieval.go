@@ -167,6 +167,11 @@ type GetReply struct {
 	UnixTime uint64 `rlp:"optional"`
 	// SignerGeneration is 1 plus the number of rotations that the sender knows, or 0 if it would not answer GetRotations yet.
 	SignerGeneration uint32 `rlp:"optional"`
+	// SlotStart is the sender's own.
+	SlotStart SlotStart `rlp:"optional"`
+	// SlotPeers answers SlotPeersReferralCount: the sender's best peer of each slot, then its second best, and
+	// so on, as far as the reply has room. It is empty if the mesh is too small for slots.
+	SlotPeers []SlotPeer `rlp:"optional"`
 }
 
 // DecodeRoundTrips returns RoundTrips, or nil unless it has contactCount elements.
@@ -188,7 +193,11 @@ func (m *GetReply) checkLimits() error {
 	if size := m.Layout.GetSize(); uint64(len(m.Payload))+uint64(m.PushedSize) > uint64(size) {
 		return fmt.Errorf("%d included and %d pushed bytes exceed the payload size of %d", len(m.Payload), m.PushedSize, size)
 	}
-	return errors.Join(m.Layout.checkLimits(), checkCount("contact", len(m.Contacts), MaxReferralCount))
+	return errors.Join(
+		m.Layout.checkLimits(),
+		checkCount("contact", len(m.Contacts), MaxReferralCount),
+		checkCount("slot peer", len(m.SlotPeers), SlotCount*MaxPeersPerSlot),
+	)
 }
 
 // GetRange asks for bytes of a payload that a GetReply announced. The reply is

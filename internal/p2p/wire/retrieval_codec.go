@@ -77,7 +77,8 @@ func (m *GetRange) decodeFields(fields []byte) error {
 func (m *GetReply) estimateSize() int {
 	e := &m.Envelope
 	return maxFixedSize + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(e.AbsenceProof) + len(m.Payload) +
-		len(m.Contacts)*MaxContactSize + len(m.RoundTrips) + len(m.Layout.PartSizes)*maxUint32Size + len(m.Layout.MissingParts)
+		len(m.Contacts)*MaxContactSize + len(m.RoundTrips) + len(m.Layout.PartSizes)*maxUint32Size + len(m.Layout.MissingParts) +
+		maxScalarSize + len(m.SlotPeers)*maxSlotPeerSize
 }
 
 // BoundSize returns an upper bound of the reply's encoded size.
@@ -98,16 +99,24 @@ func (m *GetReply) appendFields(buffer []byte) []byte {
 	buffer = appendLayout(buffer, m.Layout)
 	buffer = appendStrings(buffer, m.Payload)
 	buffer = appendIntegers(appendContacts(buffer, m.Contacts), uint64(m.ReferralKind))
-	if buffer = appendIntegers(appendBool(buffer, m.OmitsCheckpoint), uint64(m.PushedSize)); m.RoundTrips != nil || m.UnixTime != 0 || m.SignerGeneration != 0 {
-		buffer = appendStrings(buffer, m.RoundTrips)
+	buffer = appendIntegers(appendBool(buffer, m.OmitsCheckpoint), uint64(m.PushedSize))
+
+	// The message ends after the last optional field that is set.
+	end := len(buffer)
+	keepIf := func(isSet bool) {
+		if isSet {
+			end = len(buffer)
+		}
 	}
-	if m.UnixTime != 0 || m.SignerGeneration != 0 {
-		buffer = appendIntegers(buffer, m.UnixTime)
+	buffer = appendStrings(buffer, m.RoundTrips)
+	keepIf(m.RoundTrips != nil)
+	for _, value := range [...]uint64{m.UnixTime, uint64(m.SignerGeneration), uint64(m.SlotStart)} {
+		buffer = appendIntegers(buffer, value)
+		keepIf(value != 0)
 	}
-	if m.SignerGeneration != 0 {
-		buffer = appendIntegers(buffer, uint64(m.SignerGeneration))
-	}
-	return buffer
+	buffer = appendSlotPeers(buffer, m.SlotPeers)
+	keepIf(m.SlotPeers != nil)
+	return buffer[:end]
 }
 
 func (m *GetReply) decodeFields(fields []byte) error {
@@ -133,6 +142,10 @@ func (m *GetReply) decodeFields(fields []byte) error {
 	}
 	readOptionalInteger(&r, &m.UnixTime)
 	readOptionalInteger(&r, &m.SignerGeneration)
+	readOptionalInteger(&r, &m.SlotStart)
+	if m.SlotPeers = nil; r.hasMore() {
+		m.SlotPeers = readItems(&r, readSlotPeer)
+	}
 	return r.err
 }
 

@@ -78,6 +78,10 @@ type Status struct {
 	KeySign uint8 `rlp:"optional"`
 	// SizeState is SizeKnown if the node does not report it.
 	SizeState SizeState `rlp:"optional"`
+	// KeepsHeaders is true if the node answers GetRecentHeaders and WatchSlot.
+	KeepsHeaders bool `rlp:"optional"`
+	// SlotStart is not announced when it changes. It is 0 while the node is syncing.
+	SlotStart SlotStart `rlp:"optional"`
 }
 
 // SizeState says whether a node's QuorumFlags and KnownNodeCount rest on its own knowledge of the whole mesh.

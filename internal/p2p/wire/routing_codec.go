@@ -3,7 +3,7 @@ package wire
 // This file makes Ping and Pong directMessages. They are most of what nodes send each other.
 
 // maxStatusSize bounds a Status with its headers.
-const maxStatusSize = 120
+const maxStatusSize = 130
 
 func (m *Ping) estimateSize() int { return MaxContactSize + maxStatusSize }
 
@@ -52,7 +52,14 @@ func appendStatus(buffer []byte, s *Status) []byte {
 	buffer = closeList(appendIntegers(buffer, s.Version.Size, s.Version.Time), len(buffer))
 	buffer = appendIntegers(buffer, s.CoreRadius, uint64(s.RankLimit), uint64(s.Uptime))
 	buffer = closeList(appendIntegers(buffer, uint64(s.Density.Depth), uint64(s.Density.StoringNodeCount)), len(buffer))
-	optional := []uint64{s.NearRadius, s.OldestNeededTile, uint64(s.LossEpoch), uint64(s.KnownNodeCount), uint64(s.KeySign), uint64(s.SizeState)}
+	var keepsHeaders uint64
+	if s.KeepsHeaders {
+		keepsHeaders = 1
+	}
+	optional := []uint64{
+		s.NearRadius, s.OldestNeededTile, uint64(s.LossEpoch), uint64(s.KnownNodeCount), uint64(s.KeySign), uint64(s.SizeState),
+		keepsHeaders, uint64(s.SlotStart),
+	}
 	for len(optional) > 0 && optional[len(optional)-1] == 0 {
 		optional = optional[:len(optional)-1]
 	}
@@ -76,6 +83,8 @@ func (r *fieldReader) readStatus() (s Status) {
 	readOptionalInteger(&list, &s.KnownNodeCount)
 	readOptionalInteger(&list, &s.KeySign)
 	readOptionalInteger(&list, &s.SizeState)
+	s.KeepsHeaders = list.hasMore() && list.readUint64(1) == 1
+	readOptionalInteger(&list, &s.SlotStart)
 	r.recordError(list.err)
 	return s
 }

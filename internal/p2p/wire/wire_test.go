@@ -29,6 +29,10 @@ func listLimitedMessages(excess int) []any {
 		&GetRange{ParitySize: uint16(minParitySize - excess)},
 		&Get{Credit: uint32(MaxCreditSize + excess)},
 		&GetRange{Kind: content.KindTile + content.Kind(excess)},
+		&GetRecentHeaders{Missing: make(PartSet, RecentHeaderCount/8+excess)},
+		&GetRecentHeaders{MaxCount: uint8(MaxRecentHeaderCount + excess)},
+		&RecentHeaders{Headers: make([]NumberedHeader, MaxRecentHeaderCount+excess)},
+		&GetReply{SlotPeers: slices.Repeat([]SlotPeer{{Contact: testContact}}, SlotCount*MaxPeersPerSlot+excess)},
 		&Inventory{Positions: make([]uint64, MaxInventoryCount+excess)},
 		&Challenge{IDs: make([]content.ID, MaxChallengeCount+excess)},
 		&Offer{Items: make([]OfferItem, MaxOfferCount+excess)},
@@ -66,7 +70,7 @@ func TestRequestTypeBytesAreStable(t *testing.T) {
 }
 
 func FuzzDecodeRequest(f *testing.F) {
-	for _, message := range append(listLimitedMessages(0), &Ping{Sender: &testContact}, new(Ping), &DialBack{testContact}, new(GetState), new(WatchHead)) {
+	for _, message := range append(listLimitedMessages(0), &Ping{Sender: &testContact}, new(Ping), &DialBack{testContact}, new(GetState), new(WatchHead), new(WatchSlot)) {
 		f.Add(Encode(message))
 		f.Add(append(Encode(message), 1))
 	}
@@ -79,7 +83,7 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzDecodeReply(f *testing.F) {
 	newReplies := func() []any {
-		return []any{new(Pong), new(Nodes), new(GetReply), new(State), new(InventoryReply), new(Confirmation), new(OfferReply), new(DialBackResult), new(Head)}
+		return []any{new(Pong), new(Nodes), new(GetReply), new(State), new(InventoryReply), new(Confirmation), new(OfferReply), new(DialBackResult), new(Head), new(RecentHeaders)}
 	}
 	for _, reply := range append(newReplies(), &Nodes{Contacts: []Contact{testContact}}, &Pong{Advertised: Address{testContact.Address}}) {
 		f.Add(Encode(reply))
