@@ -67,7 +67,7 @@ func (m *Manifest) bindEvidence(evidence *Evidence) error {
 }
 
 // VerifySegment decompresses and checks Segments[index], and does not retain compressed.
-// The error matches ErrForged, or ledger.ErrUnknownLayout, which proves no forgery.
+// The error matches ErrForged, or is a DisputedError, which proves no forgery yet.
 // ErrForged means that the manifest or the segment is false, so it identifies the
 // forger only if one peer sent both.
 func (m *Manifest) VerifySegment(index int, compressed []byte) (*VerifiedSegment, error) {

@@ -223,14 +223,6 @@ func (e *Evidence) explainMissingHeader() error {
 	return cmp.Or(e.headerErr, errors.New("reply has no proven header"))
 }
 
-// markInvalid marks an error in a payload as forgery, unless an honest peer can cause it.
-func (e *Evidence) markInvalid(err error) error {
-	if err = markForged(err, ErrShortPrefix, ledger.ErrUnknownLayout); errors.Is(err, ErrForged) {
-		return fmt.Errorf("invalid %v %d: %w", e.kind, e.Number, err)
-	}
-	return err
-}
-
 // markForged wraps err in ErrForged, unless it is nil or matches one of honestCauses.
 func markForged(err error, honestCauses ...error) error {
 	if err == nil || slices.ContainsFunc(honestCauses, func(cause error) bool { return errors.Is(err, cause) }) {

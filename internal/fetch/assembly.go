@@ -201,6 +201,7 @@ func (o *operation) rejectInflatedSizes(result *Result) {
 
 func (o *operation) finishFetch(lastSender *holder, result *Result) {
 	o.result, result.startTime = result, o.start
+	o.resolveDisputes(result.Piece)
 	o.traceStep(lastSender.query.Contact, StepVerified, nil)
 }
 

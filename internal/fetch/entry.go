@@ -53,7 +53,8 @@ func (f *Fetcher) runEntryOperation(ctx context.Context, entries *gatewayclient.
 	query.Accept, query.Budget = o.acceptResponse, &f.Budget
 	query.ProgressTimeout, query.InitialTimeout = request.ProgressTimeout, request.InitialTimeout
 	if err := entries.RunQuery(ctx, query); err != nil {
-		return nil, fmt.Errorf("%w: entry nodes: %s: %w", ErrUnavailable, err.Error(), cmp.Or(context.Cause(ctx), context.DeadlineExceeded))
+		cause := cmp.Or(context.Cause(ctx), context.DeadlineExceeded)
+		return nil, o.explainRejections(fmt.Errorf("%w: entry nodes: %s: %w", ErrUnavailable, err.Error(), cause))
 	}
 	return o.result, o.err
 }
@@ -98,8 +99,12 @@ func (o *entryOperation) verifyResponse(url string, response gatewayclient.Respo
 	} else if response.Status == http.StatusOK {
 		piece, err := evidence.VerifyPayload(reply.Payload)
 		if err != nil {
+			if !response.MayBeCached && !response.IsJoined {
+				o.recordUnverifiable(err, func() { o.entries.BanPeer(url) })
+			}
 			return err
 		}
+		o.resolveDisputes(piece)
 		o.result = &Result{Piece: piece, Evidence: evidence, startTime: o.start, envelope: reply.Envelope, parts: [][]byte{reply.Payload}}
 	}
 	return nil

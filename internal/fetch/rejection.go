@@ -7,7 +7,18 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
+
+// minDisputeCount is the number of peers whose payloads must fail for an upgrade to be the likely cause
+// of an unavailable piece. It changes only the error of a fetch that has failed anyway.
+const minDisputeCount = 3
+
+// dispute is a content.DisputedError of one peer.
+type dispute struct {
+	blockHash ledger.Hash
+	banSender func()
+}
 
 // UpgradeError ends the fetch of a committed block of an unknown fork. It
 // matches ledger.ErrUpgradeRequired.
@@ -30,9 +41,26 @@ func (r *reporter) rejectPeer(peer wire.Contact, err error) {
 		r.fetcher.Directory.Ban(peer)
 	} else {
 		r.fetcher.Directory.ReportRejection(peer)
-		r.unverifiableErr = err
+		r.recordUnverifiable(err, func() { r.fetcher.Directory.Ban(peer) })
 	}
 	r.traceStep(peer, StepRejected, err)
+}
+
+// recordUnverifiable keeps a failure that is no proof of forgery.
+func (r *reporter) recordUnverifiable(err error, banSender func()) {
+	r.unverifiableErr = err
+	if disputed, isDisputed := errors.AsType[*content.DisputedError](err); isDisputed {
+		r.disputes = append(r.disputes, dispute{blockHash: disputed.BlockHash, banSender: banSender})
+	}
+}
+
+// resolveDisputes bans the peers that sent another payload for the block of a verified piece.
+func (r *reporter) resolveDisputes(verified *content.Piece) {
+	for _, candidate := range r.disputes {
+		if candidate.blockHash == verified.Hash {
+			candidate.banSender()
+		}
+	}
 }
 
 // isExcluded reports whether this fetch must not ask peer.
@@ -45,6 +73,10 @@ func (r *reporter) isExcluded(peer wire.Contact) bool {
 func (r *reporter) explainRejections(err error) error {
 	if r.unverifiableErr == nil || !errors.Is(err, ErrUnavailable) {
 		return err
+	}
+	if len(r.disputes) >= minDisputeCount {
+		return fmt.Errorf("%w, probably: %d nodes sent a payload that this version cannot verify (%s): %w",
+			ledger.ErrUpgradeRequired, len(r.disputes), r.unverifiableErr.Error(), err)
 	}
 	return fmt.Errorf("%w; a reply could not be verified: %s", err, r.unverifiableErr.Error())
 }

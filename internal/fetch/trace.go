@@ -71,6 +71,8 @@ type reporter struct {
 	rejectedKeys [][32]byte
 	// unverifiableErr is the latest such failure that is no proof of forgery.
 	unverifiableErr error
+	// disputes are the failures among those that a verified result proves to be forgeries.
+	disputes []dispute
 }
 
 func newReporter(ctx context.Context, fetcher *Fetcher) *reporter {

@@ -52,6 +52,8 @@ type Response struct {
 	Body   []byte
 	// MayBeCached is true if a cache, and not the node, may be the source.
 	MayBeCached bool
+	// IsJoined is true if the leading segments of Body came from another peer.
+	IsJoined bool
 	// Date is the sender's wall clock, or zero.
 	Date       time.Time
 	retryAfter time.Duration

@@ -147,6 +147,7 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 	peer, response, err, isRejected := a.peer, a.response, a.err, false
 	isJoined := err == nil && response.Status == http.StatusOK && a.omitted.count > 0
 	if isJoined {
+		response.IsJoined = true
 		response.Body, err = a.omitted.completeReply(response.Body)
 	}
 	// A cache, or the sender of the leading segments, may have caused a failure.

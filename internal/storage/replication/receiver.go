@@ -98,7 +98,7 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 		}
 	}
 	releaseClaim() // The sender can delay the confirmation.
-	if err != nil && !errors.Is(err, ledger.ErrUpgradeRequired) {
+	if err != nil && !mayNeedUpgrade(err) {
 		return err
 	}
 	return cmp.Or(wire.WriteMessage(stream, r.buildConfirmation(challenge, proofs, stream.RemoteAddress())), err)
@@ -120,8 +120,13 @@ func (r *Receiver) receiveState(stream transport.Stream, hasStatement bool) (err
 	return err
 }
 
+// mayNeedUpgrade reports whether err concerns one block, which may be of an unknown fork.
+func mayNeedUpgrade(err error) bool {
+	return errors.Is(err, ledger.ErrUpgradeRequired) || errors.As(err, new(*content.DisputedError))
+}
+
 // receiveRecords reads and verifies the requested records, and fills in their storage proofs.
-// It skips a block of an unknown fork, and returns its ledger.ErrUpgradeRequired after the other records.
+// It skips a block that may be of an unknown fork, and returns its error after the other records.
 func (r *Receiver) receiveRecords(stream transport.Stream, offer *wire.Offer, verdicts []wire.Verdict, proofs [][]byte) (records []*record.Record, upgradeErr error) {
 	for index, item := range offer.Items {
 		if verdicts[index] != wire.VerdictSend {
@@ -138,7 +143,7 @@ func (r *Receiver) receiveRecords(stream transport.Stream, offer *wire.Offer, ve
 		if errors.Is(err, record.ErrUncommitted) {
 			continue
 		}
-		if errors.Is(err, ledger.ErrUpgradeRequired) {
+		if mayNeedUpgrade(err) {
 			upgradeErr = fmt.Errorf("%w: %w", ErrRejected, err)
 			continue
 		}

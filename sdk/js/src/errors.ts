@@ -21,6 +21,19 @@ export class VerificationError extends NuvolaError {
 /** A contradiction that an honest node can cause, so that `markForged` leaves it unmarked. */
 export class InconclusiveError extends VerificationError {}
 
+/** A receipt of an unknown type has other fields than the known types. */
+export class UnknownLayoutError extends InconclusiveError {}
+
+/**
+ * A payload fails against a committed header, and a forger and a later fork are both possible causes.
+ * The sender is a forger once the same piece has verified from another peer.
+ */
+export class DisputedError extends InconclusiveError {
+  constructor(reason: string, readonly blockHash: string) {
+    super(`${reason}: the sender is a forger, or this program may need an upgrade`);
+  }
+}
+
 /** Signatures that are not those of the client's current signer set. `isExplained` reports whether a later rotation has led to theirs. */
 export class UnknownSignersError extends VerificationError {
   constructor(reason: string, readonly isExplained: () => boolean) {

@@ -17,6 +17,7 @@ import { requireKnownFork } from '../src/verify/reply.js';
 import { runToEnd, type Task } from '../src/verify/task.js';
 import { computeListRoot, encodeReference, ListTrie, type TrieNode } from '../src/verify/trie.js';
 import { BLOCK, CHECKPOINT_TIME, createClient, getReply, isProbe, NETWORK, REPLY_HEADERS, serveVector, startServer, VECTORS, waitUntil } from './fixtures.js';
+import { encodeFrame } from './zstd.js';
 
 const TRANSACTIONS = Array.from({ length: 128 }, () => RLP.encode([randomBytes(2000)]));
 const EMPTY_LIST = RLP.encode([]);
@@ -27,13 +28,6 @@ const HEADER = RLP.encode([
 const HASH = encodeHex(keccak_256(HEADER));
 const BODY = RLP.encode([TRANSACTIONS.map((encoded) => RLP.decode(encoded)), []]);
 const [[CHECKPOINT]] = RLP.decode(getReply('block by hash')) as [[Uint8Array]];
-
-/** Returns a Zstandard frame of one raw block. */
-function encodeFrame(data: Uint8Array): Buffer {
-  const prefix = Buffer.from('28b52ffd0038000000', 'hex');
-  prefix.writeUIntLE(8 * data.length + 1, 6, 3);
-  return Buffer.concat([prefix, data]);
-}
 
 /** Returns the reply for the body, in segments of `itemCount` transactions. */
 function encodeReply(firstIndex: number, itemCount = 16): Uint8Array {

@@ -54,6 +54,8 @@ export interface Query<T> {
   rotations: RotationFollower;
   /** Returns the result, throws the final error, or returns undefined to continue. */
   decideResult: (progress: Progress) => T | undefined;
+  /** Returns the error with which the query ends without a result, if that is not `error`. */
+  explainFailure?: (error: UnavailableError) => Error;
   /** Reports whether a result only leads to the next query of its fetch, which is no progress. */
   isIntermediate?: (result: T) => boolean;
   onTrace: ((event: TraceEvent) => void) | undefined;
@@ -147,8 +149,9 @@ export class Operation<T> {
     const isExhausted = this.pool.isExhausted(this.#rejected);
     if (isExhausted) this.#failureReason = `every known node is banned for forgery or sent a reply that cannot be verified: ${this.#failureReason}`;
     const isTimedOut = now >= this.#getTimeoutTime() && !this.#isBehindVerification();
-    if (this.signal.aborted || isTimedOut || isExhausted) throw new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
-    return undefined;
+    if (!this.signal.aborted && !isTimedOut && !isExhausted) return undefined;
+    const error = new UnavailableError(`${this.query.description}: unavailable: ${this.#failureReason}`);
+    throw this.query.explainFailure?.(error) ?? error;
   }
 
   /** A query outlasts its timeout while those ahead of it keep finishing. */

@@ -111,6 +111,11 @@ export class Pool {
     this.#dropSession(peer);
   }
 
+  /** Bans the entry node or session at `url`. A session that has ended needs no ban. */
+  banUrl(url: string): void {
+    for (const peer of this.rankAll()) if (peer.connection.url === url) this.banPeer(peer);
+  }
+
   /** Measures the round trip to `peer`, unless it is known to be live at `startTime`. That tells a dead peer from one that is fetching. */
   probePeer(peer: Peer, startTime: number): void {
     if (peer.probeDeadline === undefined && !peer.isLive(startTime)) void this.#runProbe(peer, performance.now());

@@ -3,6 +3,7 @@ import type { Anchor } from '../verify/anchor.js';
 import { type Checkpoint, isNewer } from '../verify/checkpoint.js';
 import { MAX_REPLY_SIZE, type Piece, type ProvenPiece, verifyResponse } from '../verify/reply.js';
 import { MAX_CONTROL_SIZE, STATUS_OK } from './connection.js';
+import { Disputes } from './disputes.js';
 import { Download } from './download.js';
 import { type Query, StaleResponseError } from './operation.js';
 import type { Pool } from './pool.js';
@@ -98,14 +99,17 @@ export class QueryBuilder {
     const { checkpoints, rotations, minWitnessCount, timeoutMs } = this;
     const observeProof = (piece: Piece): void => piece.checkpoint && rotations.observeEvidence(piece.checkpoint, piece);
     const download = typeof subject === 'object' && subject.kind !== 'header' ? new Download(anchor, subject, observeProof) : undefined;
+    const disputes = new Disputes((url) => this.pool.banUrl(url));
     return {
+      explainFailure: (error) => disputes.explainFailure(error),
       sizeLimit: download ? MAX_REPLY_SIZE : MAX_CONTROL_SIZE,
       timeoutMs,
       rotations,
       witnessCount: minWitnessCount,
       ...(download && { findFirstMissing: (url) => download.findFirstMissing(url) }),
       acceptResponse: async (url, { status, body, mayBeCached, date }, firstIndex, observer) => {
-        const streamed = status === STATUS_OK ? await download?.readReply(url, body, firstIndex, observer) : undefined;
+        const reading = status === STATUS_OK ? download?.readReply(url, body, firstIndex, observer) : undefined;
+        const streamed = reading && (await disputes.observeReply(url, mayBeCached, reading));
         const { piece, checkpoint, isAbsent } = streamed
           ? { piece: streamed, checkpoint: streamed.checkpoint, isAbsent: false } : await verifyResponse(anchor, subject, status === STATUS_OK, await body.peekBytes());
         if (piece) evidence.pieces.push(piece);

@@ -6,6 +6,8 @@ import { BLOOM_SIZE } from './bloom.js';
 import { type Item, iterateList, parseItem, readInteger, readString } from './rlp.js';
 
 export const MAX_HEADER_SIZE = 16 << 10;
+/** 2026-10-23, which is `KnownForkTime` of the Go package ledger. This version knows every fork that was active by then. */
+const KNOWN_FORK_TIME = 1792713600;
 
 type FieldReader = (item: Item | undefined) => Hex;
 
@@ -46,6 +48,11 @@ const FIELDS = Object.entries({ ...REQUIRED_FIELDS, ...OPTIONAL_FIELDS });
 
 /** A block header in the form of `eth_getHeaderByNumber`. */
 export type Header = Record<keyof typeof REQUIRED_FIELDS | 'hash', Hex> & Partial<Record<keyof typeof OPTIONAL_FIELDS, Hex>>;
+
+/** Reports whether `header` is new enough to follow rules that this version lacks. A fork need not add a header field. */
+export function mayHaveUnknownFork(header: Header): boolean {
+  return Number(header.timestamp) > KNOWN_FORK_TIME;
+}
 
 export function hashHeader(encoded: Uint8Array): Hex {
   return encodeHex(keccak_256(encoded));

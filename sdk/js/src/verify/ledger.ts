@@ -3,7 +3,7 @@
 import { RLP } from '@ethereumjs/rlp';
 
 import { ADDRESS_SIZE, concatBytes, encodeHex, HASH_SIZE, type Hex } from '../bytes.js';
-import { assertValid, InconclusiveError, UpgradeRequiredError, VerificationError } from '../errors.js';
+import { assertValid, UnknownLayoutError, UpgradeRequiredError, VerificationError } from '../errors.js';
 import { addToBloom, BLOOM_SIZE } from './bloom.js';
 import type { Header } from './header.js';
 import { encodeListPrefix, type Item, iterateList, parseItem, readInteger, readList, readString, requireList } from './rlp.js';
@@ -55,7 +55,7 @@ export function* encodeReceipt(receipt: Item, isUnknownFork: boolean): Task<Uint
   } catch (error) {
     const [typeItem] = iterateList(receipt);
     if (!(error instanceof VerificationError && isUnknownType(readInteger(typeItem, 1)[0]))) throw error;
-    throw isUnknownFork ? new UpgradeRequiredError('transaction type not supported') : new InconclusiveError('unknown receipt layout, which may need an upgrade');
+    throw isUnknownFork ? new UpgradeRequiredError('transaction type not supported') : new UnknownLayoutError('unknown receipt layout');
   }
 }
 

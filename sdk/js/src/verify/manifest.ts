@@ -3,9 +3,12 @@
 import type { ZSTDDecoder } from 'zstddec';
 
 import { decodeInteger } from '../bytes.js';
-import { addErrorContext, assertValid, InconclusiveError, InvalidInputError, markForged } from '../errors.js';
+import {
+  addErrorContext, assertValid, convertFailure, DisputedError, InconclusiveError, InvalidInputError, markForged,
+  UnknownLayoutError,
+} from '../errors.js';
 import type { Kind } from '../key.js';
-import type { Header } from './header.js';
+import { type Header, mayHaveUnknownFork } from './header.js';
 import { joinSegments, type PartName, type Span, verifyBodySegment, verifyLayout, verifyReceiptsSegment } from './layout.js';
 import { type Item, iterateList, parseItem, readInteger, readList, readPrefix } from './rlp.js';
 import type { Task } from './task.js';
@@ -80,7 +83,11 @@ export class Manifest {
 }
 
 function checkPayload<T>(header: Header, kind: Kind, verify: () => T): T {
-  return markForged(() => addErrorContext(`invalid ${kind} ${BigInt(header.number)}`, verify));
+  const verifyAndMark = (): T => markForged(() => addErrorContext(`invalid ${kind} ${BigInt(header.number)}`, verify));
+  return convertFailure(verifyAndMark, (error) => {
+    const isDisputed = error instanceof UnknownLayoutError || (error.isForged && mayHaveUnknownFork(header));
+    return isDisputed ? new DisputedError(error.message, header.hash) : error;
+  });
 }
 
 function decompressSegment(decoder: ZSTDDecoder, compressed: Uint8Array, decodedSize: number): Uint8Array {

@@ -1,0 +1,33 @@
+package testmesh
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// RehashedNumber is the block of NewLaterLedger whose tries hold other values than the encoded items.
+const RehashedNumber = 1
+
+// NewLaterLedger returns a ledger of 3 blocks that are dated after ledger.KnownForkTime. Block RehashedNumber
+// is of a fork that adds no header field and no type, and so resembles a forgery.
+func NewLaterLedger(t testing.TB, signers *commitmenttest.Signers, dataSize int) *Ledger {
+	const blockCount = 3
+	return BuildLedger(t, signers, blockCount, blockCount, func(number int) ledger.Block {
+		block := NewSegmentedBlock(t, number, dataSize)
+		header, err := ledger.DecodeHeader(block.Header)
+		RequireNoError(t, err)
+		header.Time = ledger.KnownForkTime + 1
+		if number == RehashedNumber {
+			header.TxHash = crypto.Keccak256Hash(block.Body)
+			header.ReceiptHash = crypto.Keccak256Hash(block.Receipts)
+		}
+		block.Header, err = rlp.EncodeToBytes(header)
+		RequireNoError(t, err)
+		return block
+	})
+}
