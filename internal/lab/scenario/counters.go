@@ -19,6 +19,8 @@ const (
 	MetricSentBytes           = "nuvola_sent_bytes_total"
 	MetricReceivedBytes       = "nuvola_received_bytes_total"
 	MetricRequestsSent        = "nuvola_requests_sent_total"
+	MetricRequestsReceived    = "nuvola_requests_received_total"
+	MetricDroppedRequests     = "nuvola_dropped_requests_total"
 	MetricGatewayRequests     = "nuvola_gateway_requests_total"
 	MetricRadiusRatio         = "nuvola_radius_ratio"
 	MetricRadiusChanges       = "nuvola_radius_changes_total"

@@ -147,7 +147,7 @@ func (r *productionRun) runScript(h *Harness) {
 	h.SleepUntilLoadTime(h.Options.Duration)
 	end := h.sampleResources()
 	h.WaitForLoad()
-	h.RunStep("report the load", func(context.Context) error { return h.reportProduction(start, fault, end, r.hasPolls) })
+	h.reportProduction(start, fault, end, r.hasPolls)
 }
 
 // waitForFastBlocks waits until the last fast block has appeared, and all but the unconfirmed ones are saved.

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -45,36 +46,6 @@ type ProductionReport struct {
 	Costs Costs `json:"costs"`
 	// Digest has the main figures in at most 1,800 characters.
 	Digest string `json:"digest"`
-}
-
-// entrySet is a part of a history.
-type entrySet []history.Entry
-
-func (s entrySet) selectEntries(conditions ...func(history.Entry) bool) (selected entrySet) {
-	for _, entry := range s {
-		isExcluded := slices.ContainsFunc(conditions, func(isMet func(history.Entry) bool) bool { return !isMet(entry) })
-		if !isExcluded {
-			selected = append(selected, entry)
-		}
-	}
-	return selected
-}
-
-func (s entrySet) computeStatistics() history.Statistics {
-	var distribution history.Distribution
-	for _, entry := range s {
-		distribution.Add(entry)
-	}
-	return distribution.ComputeStatistics()
-}
-
-// computeMeanRequestCount is NaN for an empty set.
-func (s entrySet) computeMeanRequestCount() float64 {
-	var sum uint64
-	for _, entry := range s {
-		sum += entry.SentRequestCount
-	}
-	return float64(sum) / float64(len(s))
 }
 
 // isTooNew reports whether the right answer was "not yet available", which has no piece.
@@ -130,10 +101,10 @@ type productionReporter struct {
 	digest             strings.Builder
 }
 
-func (h *Harness) reportProduction(start, fault, end resourceSample, hasPolls bool) error {
-	r := &productionReporter{Harness: h}
-	if err := h.readHistory(func(entry history.Entry) error { r.all = append(r.all, entry); return nil }); err != nil {
-		return err
+func (h *Harness) reportProduction(start, fault, end resourceSample, hasPolls bool) {
+	r := &productionReporter{Harness: h, all: h.loadEntries()}
+	if !h.IsRunning() {
+		return
 	}
 	r.before = r.all.selectEntries(func(e history.Entry) bool { return !e.IsWarmUp && e.GetOffset() < h.load.faultAt })
 	r.after = r.all.selectEntries(func(e history.Entry) bool { return e.GetOffset() >= h.load.faultAt })
@@ -145,13 +116,12 @@ func (h *Harness) reportProduction(start, fault, end resourceSample, hasPolls bo
 	if hasPolls {
 		r.reportPolls()
 	}
-	r.reportHealth(measureResidentMegabytes(start, fault, end))
+	r.reportHealth(findLargestResidentMegabytes(start, fault, end))
 	h.Report("near copies that nodes had yet to fetch after the warm-up", start.counters.ComputeSum(MetricNearCopyBacklog))
 	h.result.Production = &ProductionReport{
 		Costs:  computeCosts(start, end, r.all, h.load.reports),
 		Digest: r.digest.String(),
 	}
-	return nil
 }
 
 func (r *productionReporter) addDigestLine(format string, arguments ...any) {
@@ -308,7 +278,12 @@ func (r *productionReporter) reportPolls() {
 		formatQuantiles(after.computeStatistics().LatencyMs), after.selectEntries(hasUDP).computeMeanRequestCount())
 }
 
-func (r *productionReporter) reportHealth(residentMegabytes history.Quantiles) {
+func (r *productionReporter) reportHealth(residentMegabytesByPID map[int]float64) {
+	resident := history.ComputeQuantiles(slices.Collect(maps.Values(residentMegabytesByPID)))
+	for _, node := range r.stableNodes {
+		delete(residentMegabytesByPID, node.PID)
+	}
+	volunteerResident := history.ComputeQuantiles(slices.Collect(maps.Values(residentMegabytesByPID)))
 	failed := r.all.selectEntries(history.Entry.IsFailure, isFloorBelow(maxCoveredFloorMs))
 	for _, entry := range failed[:min(len(failed), maxLoggedFailureCount)] {
 		r.Logf("failed, %s on %s with a floor of %.0f ms: %s", entry.ClientType, entry.LinkClass, entry.FloorMs, entry)
@@ -316,16 +291,9 @@ func (r *productionReporter) reportHealth(residentMegabytes history.Quantiles) {
 	lag := slices.Concat(r.before, r.after).computeLagQuantiles()
 	r.Require("failed requests whose floor is under 5 s", float64(len(failed)), AtMost(0))
 	r.Require("wrong answers", float64(r.result.Load.WrongCount), AtMost(0))
-	r.Require("resident MB of a node, maximum", float64(residentMegabytes.Max), Below(maxResidentMegabytes))
+	r.Require("resident MB of a node, maximum", float64(resident.Max), Below(maxResidentMegabytes))
+	r.Report("resident MB of a node that is no seed or entry node, maximum", float64(volunteerResident.Max))
 	r.Require("scheduling lag of the replay, p99 ms", float64(lag.P99), Below(maxSchedulingLagMs))
-	r.addDigestLine("failed with floor<5s %d; node MB p50 %.0f max %.0f; lag ms p99 %.0f max %.0f",
-		len(failed), residentMegabytes.P50, residentMegabytes.Max, lag.P99, lag.Max)
-}
-
-func (s entrySet) computeLagQuantiles() history.Quantiles {
-	lags := make([]float64, len(s))
-	for index, entry := range s {
-		lags[index] = entry.LagMs
-	}
-	return history.ComputeQuantiles(lags)
+	r.addDigestLine("failed with floor<5s %d; MB p50 %.0f, volunteer max %.0f, max %.0f; lag ms p99 %.0f max %.0f",
+		len(failed), resident.P50, volunteerResident.Max, resident.Max, lag.P99, lag.Max)
 }

@@ -115,7 +115,7 @@ func hasUDP(entry history.Entry) bool {
 	return entry.ClientType == history.TypeNative || entry.ClientType == ""
 }
 
-// getUsageAt returns the last usage of a replay that ended before offset.
+// getUsageAt returns the usage of a replay at offset, or at its end if that came first.
 func getUsageAt(report replay.Report, offset time.Duration) replay.Usage {
 	if len(report.Usage) == 0 {
 		return replay.Usage{}
@@ -174,13 +174,13 @@ func (s machineShares) String() string {
 	return fmt.Sprintf("%.0f/%.0f/%.0f/%.1f/%.0f", s.user, s.system, s.ioWait, s.steal, s.idle)
 }
 
-// measureResidentMegabytes describes the largest resident size that the samples have for each node.
-func measureResidentMegabytes(samples ...resourceSample) history.Quantiles {
+// findLargestResidentMegabytes returns the largest resident size that the samples have for each node, by PID.
+func findLargestResidentMegabytes(samples ...resourceSample) map[int]float64 {
 	largest := map[int]float64{}
 	for _, sample := range samples {
 		for pid, reading := range sample.counters {
 			largest[pid] = max(largest[pid], reading.Values[MetricResidentBytes]/1e6)
 		}
 	}
-	return history.ComputeQuantiles(slices.Collect(maps.Values(largest)))
+	return largest
 }
