@@ -134,7 +134,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 	if count := options.Confirmations; count != nil && *count > commitment.PendingConfirmations {
 		return nil, fmt.Errorf("confirmations is %d, expected 0 to %d", *count, commitment.PendingConfirmations)
 	}
-	c := &Client{options: options, networkID: config.ID, filePolicy: config.Policy(), contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
+	c := &Client{options: options, networkID: config.ID, filePolicy: config.Policy().WithoutLease(), contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
 	c.bootnodes.Store(new(convertBootnodes(config.Bootnodes)))
 	c.getFirstFetchTime = sync.OnceValue(time.Now)
 	c.socket.initialize(config.ID, options.WrapSocket)
@@ -144,7 +144,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 		c.finder.Resolver = net.DefaultResolver
 	}
 	c.fetcher.Directory, c.fetcher.BlockCountHint, c.fetcher.PacesStarts = c.contacts, config.BlockCountHint, true
-	c.fetcher.Signers = commitment.NewPolicyTracker(config.Policy(), func(commitment.Policy) {
+	c.fetcher.Signers = commitment.NewPolicyTracker(c.filePolicy, func(commitment.Policy) {
 		_ = errors.Join(c.saveState(false), c.saveRotations()) // Close tries again, and reports a lasting error.
 	})
 	c.fetcher.Anchor, c.fetcher.Now = content.TrustRotatingSigners(c.fetcher.Signers), time.Now

@@ -44,7 +44,7 @@ type entryNodes struct {
 func startEntryNodes(t *testing.T, mesh *testmesh.Mesh) *entryNodes {
 	e := &entryNodes{history: startHolders(t, mesh)}
 	e.Endpoint, e.Table = mesh.Requester.Endpoint, mesh.NewTable(mesh.ListContacts()...)
-	e.fetcher.Signers = commitment.NewPolicyTracker(mesh.Config.Policy(), nil)
+	e.fetcher.Signers = commitment.NewPolicyTracker(mesh.Config.Policy().WithoutLease(), nil)
 	e.fetcher.Directory, e.fetcher.Anchor, e.fetcher.Now = routing.NewContactCache(mesh.ListContacts()), content.TrustRotatingSigners(e.fetcher.Signers), time.Now
 	e.handler = gateway.New(gateway.Config{Backend: e, Signers: e.fetcher.Signers, PrivateKey: make(ed25519.PrivateKey, ed25519.PrivateKeySize)})
 	mesh.Config.EntryURLs = []string{"http://10.9.0.1", "http://10.9.0.2", "http://10.9.0.3", "http://forger.test"}

@@ -203,11 +203,12 @@ func TestTwoLedgersOfCurrentSignersAreAnError(t *testing.T) {
 
 func TestWithheldRotationDelaysFetchOnlyBriefly(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		liars := commitmenttest.NewSigners(7)
+		liars := commitmenttest.NewSigners(7).WithoutLease()
 		liars.Network.ID = mesh.Config.ID
 		m := startSplitMesh(t, mesh, mesh.Signers, liars, 6, func(config *node.Config) {
 			config.Network = new(*mesh.Config)
 			config.Network.SignerSets = liars.Network.SignerSets
+			config.Network.SetPolicy(liars.Network.Policy())
 			config.WrapHandler = func(handler transport.Handler, _ ed25519.PrivateKey) transport.Handler {
 				return filteringHandler{handler, func(request wire.Request) bool { _, isMatch := request.(*wire.GetRotations); return isMatch }}
 			}

@@ -110,9 +110,9 @@ func TestOutdatedShardOrStatementProvesNothing(t *testing.T) {
 	if next.ProveAbsence(oldBase, hashes[400]) != nil || current.ProveAbsence(oldBase, hashes[400]) != nil || current.ProveAbsence(base.RetainShards(nil), otherHashes[0]) != nil {
 		t.Error("a state without its statement or the current shard has produced a proof")
 	}
-	expectError(t, "old statement", discardValue(next.AttachStatement(policy, old.Statement(), nil)), commitment.ErrMismatch)
-	expectError(t, "old shard roots", discardValue(next.AttachStatement(policy, current.Statement(), old.ShardRoots())), commitment.ErrMismatch)
-	expectError(t, "current shard roots", discardValue(next.AttachStatement(policy, current.Statement(), current.ShardRoots())), nil)
+	expectError(t, "old statement", discardValue(next.AttachStatement(old.Statement(), nil)), commitment.ErrMismatch)
+	expectError(t, "old shard roots", discardValue(next.AttachStatement(current.Statement(), old.ShardRoots())), commitment.ErrMismatch)
+	expectError(t, "current shard roots", discardValue(next.AttachStatement(current.Statement(), current.ShardRoots())), nil)
 }
 
 func FuzzAbsenceProofAndShard(f *testing.F) {

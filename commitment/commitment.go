@@ -26,6 +26,12 @@
 // signatures of a set that a rotation has installed, it takes the place of the network ID.
 // A key proof is a member's signature of "nuvola key proof\n" | set ID [32].
 //
+// A lease is a body followed by signatures of root keys, which cover "nuvola lease\n" | body. Those of
+// a succession cover "nuvola root succession\n" | network ID [32] | succession index u8 | set:
+//
+//	body:  format=1 u8 | network ID [32] | version u32 | expiry u64 | is rotated u8 | set |
+//	       size u64 | peak [32]..., largest first | succession count u8 | (set | signatures)...
+//
 // An absence proof is an index statement and two paths, in its base tree and its tip tree. The
 // statement's signatures cover "nuvola index\n" | network or set ID [32] | checkpoint body | body:
 //
@@ -95,7 +101,7 @@ var (
 	ErrIncomplete = errors.New("delta is incomplete")
 	// ErrMalformed reports an encoding or a field outside the format's limits.
 	ErrMalformed = errors.New("malformed encoding")
-	// ErrRetiredSigners reports a checkpoint of the set that the latest rotation
+	// ErrRetiredSigners reports a checkpoint of the set that the latest lease or rotation
 	// retired. An honest node shows one until the new set's first checkpoint reaches it.
 	ErrRetiredSigners = errors.New("signed by a retired signer set")
 	// ErrSignature reports signatures that do not satisfy the policy. Those of a

@@ -1,6 +1,7 @@
 package commitment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,7 +33,7 @@ func (s *State) BuildDelta(fromSize uint64) *Delta {
 		Checkpoint: s.checkpoint,
 		TileRoots:  collectHashes(fromSize/TileSize, s.FirstRecentNumber()/TileSize, s.final.GetTileRoot),
 		Hashes:     collectHashes(firstNumber, s.checkpoint.CommittedCount(), s.GetHash),
-		Rotations:  s.rotations,
+		Rotations:  s.Rotations(),
 	}
 }
 
@@ -69,11 +70,14 @@ func (s *State) Apply(policy Policy, delta *Delta) (*State, error) {
 	if delta == nil {
 		return nil, ErrStale
 	}
-	policy, err := policy.Extend(slices.Concat(s.rotations, delta.Rotations))
+	if policy.Lease != nil && s.policy.GetLeaseVersion() > policy.GetLeaseVersion() {
+		policy = s.policy
+	}
+	policy, err := policy.Extend(slices.Concat(s.Rotations(), delta.Rotations))
 	if err != nil {
 		return nil, err
 	}
-	isRetired := len(policy.Rotations) > len(s.rotations)
+	isRetired := s.IsRetiredBy(policy)
 	if s.checkpoint != nil && !isRetired && !delta.Checkpoint.Version().IsNewerThan(s.Version()) {
 		return nil, ErrStale
 	}
@@ -81,14 +85,41 @@ func (s *State) Apply(policy Policy, delta *Delta) (*State, error) {
 		return nil, err
 	}
 	if delta.Checkpoint.Size >= s.final.size {
-		if next, err := s.extendTrees(delta, policy.Rotations); !isRetired || !errors.Is(err, ErrMismatch) {
+		if next, err := s.extendTrees(delta, policy); !isRetired || !isContradiction(err) {
 			return next, err
 		}
 	}
-	return new(State).extendTrees(delta, policy.Rotations)
+	return new(State).extendTrees(delta, policy)
 }
 
-func (s *State) extendTrees(delta *Delta, rotations []*Rotation) (*State, error) {
+func isContradiction(err error) bool {
+	return errors.Is(err, ErrMismatch) || errors.Is(err, ErrConflictingHistories)
+}
+
+// IsRetiredBy reports whether the state has a checkpoint that has no authority under policy: one of
+// other signers, or one whose final blocks contradict the lease.
+func (s *State) IsRetiredBy(policy Policy) bool {
+	return s.checkpoint != nil && (!s.policy.HasSameSigners(policy) || s.contradictsLease(policy.Lease))
+}
+
+// Supersedes reports whether s has more authority than other. Both must derive from one network file.
+func (s *State) Supersedes(other *State) bool {
+	order := cmp.Or(cmp.Compare(s.policy.GetLeaseVersion(), other.policy.GetLeaseVersion()),
+		cmp.Compare(s.policy.GetGeneration(), other.policy.GetGeneration()))
+	switch {
+	case order > 0 && other.IsRetiredBy(s.policy):
+		return true
+	case order < 0 && s.IsRetiredBy(other.policy):
+		return false
+	}
+	return cmp.Or(s.Version().Compare(other.Version()), order) > 0
+}
+
+func (s *State) contradictsLease(lease *Lease) bool {
+	return lease != nil && s.final.Contradicts(&lease.Tree)
+}
+
+func (s *State) extendTrees(delta *Delta, policy Policy) (*State, error) {
 	checkpoint := delta.Checkpoint.Clone()
 	base, err := s.applyTileRoots(delta)
 	if err != nil {
@@ -99,9 +130,13 @@ func (s *State) extendTrees(delta *Delta, rotations []*Rotation) (*State, error)
 		return nil, err
 	}
 	finalCount := checkpoint.Size - base.size
-	next := &State{checkpoint, *base.Append(hashes[:finalCount]), *new(Tree).Append(hashes[finalCount:]), rotations, stateIndex{table: s.index.table}}
+	next := &State{checkpoint, *base.Append(hashes[:finalCount]), *new(Tree).Append(hashes[finalCount:]), policy, stateIndex{table: s.index.table}}
 	switch {
 	case next.final.Root() == checkpoint.Root && (checkpoint.PendingCount == 0 || next.pending.Root() == checkpoint.PendingRoot):
+		if next.contradictsLease(policy.Lease) {
+			return nil, fmt.Errorf("%w: the checkpoint of size %d contradicts the root of lease %d",
+				ErrConflictingHistories, checkpoint.Size, policy.Lease.Version)
+		}
 		return next, nil
 	case reusedCount > 0:
 		return nil, fmt.Errorf("%w: a reorganization may have replaced %d pending hashes", ErrIncomplete, reusedCount)

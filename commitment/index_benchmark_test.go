@@ -31,7 +31,7 @@ func BenchmarkProductionIndex(b *testing.B) {
 	for index, key := range signers.Keys[:3] {
 		statement.Signatures = append(statement.Signatures, statement.Sign(policy.ComputeSigningID(), state.Checkpoint(), uint8(index), key))
 	}
-	state, err := state.AttachStatement(policy, statement, complete.ListShardRoots())
+	state, err := state.AttachStatement(statement, complete.ListShardRoots())
 	if err != nil {
 		b.Fatal(err)
 	}

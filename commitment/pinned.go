@@ -2,13 +2,14 @@ package commitment
 
 import (
 	"fmt"
+	"iter"
 	"math/bits"
 )
 
 // PinnedTree verifies blocks against a root that the user supplies, and so trusts
 // no signer. It holds the peaks of the pinned tree: its maximal complete subtrees.
 // Every larger tree contains them, so a proof in any larger tree begins with the
-// path to a peak.
+// path to a peak. The zero value is the empty tree.
 type PinnedTree struct {
 	size uint64
 	// peaks[level] is valid if bit level of size is set.
@@ -27,11 +28,8 @@ func NewPinnedTree(size uint64, root, lastHash Hash, proofOfLastLeaf []Hash, pro
 		return nil, wrapBlockError(size-1, ErrNotCommitted)
 	}
 	tree := &PinnedTree{size: size}
-	if tree.derivePeaks(lastHash, proofOfLastLeaf, proofTreeSize) {
-		edge := computeRightEdge(size, func(level int, _ uint64) Hash { return tree.peaks[level] })
-		if edge[len(edge)-1] == root {
-			return tree, nil
-		}
+	if tree.derivePeaks(lastHash, proofOfLastLeaf, proofTreeSize) && tree.Root() == root {
+		return tree, nil
 	}
 	return nil, fmt.Errorf("proof of block %d for pinned root %s: %w", size-1, root, ErrMismatch)
 }
@@ -71,4 +69,73 @@ func (t *PinnedTree) CheckInclusion(number uint64, hash Hash, proof []Hash) erro
 	level := bits.Len64(number^t.size) - 1
 	peakSize := uint64(1) << level
 	return wrapBlockError(number, checkProof(proof[:min(level, len(proof))], peakSize, t.peaks[level], number%peakSize, hashLeaf(hash)))
+}
+
+// Root returns the root of the pinned blocks.
+func (t *PinnedTree) Root() Hash {
+	edge := computeRightEdge(t.size, func(level int, _ uint64) Hash { return t.peaks[level] })
+	return edge[len(edge)-1]
+}
+
+// listPeakLevels yields the level of each peak and the number of its first block, largest peak first.
+func (t *PinnedTree) listPeakLevels() iter.Seq2[int, uint64] {
+	return func(yield func(int, uint64) bool) {
+		for firstNumber := uint64(0); firstNumber < t.size; {
+			level := bits.Len64(t.size-firstNumber) - 1
+			if !yield(level, firstNumber) {
+				return
+			}
+			firstNumber += 1 << level
+		}
+	}
+}
+
+// CanCheckProof reports whether block number is pinned, and a final tree of proofTreeSize leaves contains its peak.
+func (t *PinnedTree) CanCheckProof(number, proofTreeSize uint64) bool {
+	if number >= t.size {
+		return false
+	}
+	level := bits.Len64(number^t.size) - 1
+	return number>>level < proofTreeSize>>level
+}
+
+// CheckTile verifies that the full tile index agrees with the pinned tree, in as many blocks as that has.
+// proof is the one that Checkpoint.CheckTile takes. Errors match ErrMismatch.
+func (t *PinnedTree) CheckTile(index uint64, hashes, proof []Hash) error {
+	isValid := len(hashes) == TileSize
+	switch fullTileCount := t.size / TileSize; {
+	case isValid && index < fullTileCount:
+		isValid = t.CheckInclusion(index*TileSize, hashes[0], append(ProveInTile(hashes, 0), proof...)) == nil
+	case isValid && index == fullTileCount:
+		for level, firstNumber := range t.listPeakLevels() {
+			if level < TileHeight && ComputeRoot(hashes[firstNumber%TileSize:][:1<<level]) != t.peaks[level] {
+				isValid = false
+			}
+		}
+	}
+	if !isValid {
+		return fmt.Errorf("tile %d with %d hashes and the pinned tree: %w", index, len(hashes), ErrMismatch)
+	}
+	return nil
+}
+
+// Pin returns the peaks of t.
+func (t *Tree) Pin() PinnedTree {
+	pinned := PinnedTree{size: t.size}
+	for level, firstNumber := range pinned.listPeakLevels() {
+		pinned.peaks[level] = t.getNode(level, firstNumber>>level)
+	}
+	return pinned
+}
+
+// Contradicts reports whether t has another subtree in place of a peak of pinned. It skips the
+// peaks that end beyond t, and those inside a tile whose hashes t no longer retains.
+func (t *Tree) Contradicts(pinned *PinnedTree) bool {
+	for level, firstNumber := range pinned.listPeakLevels() {
+		isKnown := firstNumber+1<<level <= t.size && (level >= TileHeight || t.hasHash(firstNumber))
+		if isKnown && t.getNode(level, firstNumber>>level) != pinned.peaks[level] {
+			return true
+		}
+	}
+	return false
 }

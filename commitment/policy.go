@@ -29,7 +29,8 @@ func (s SignerSet) FindKey(key ed25519.PublicKey) (uint8, bool) {
 	return uint8(index), index >= 0
 }
 
-func (s SignerSet) validateFields() error {
+// Validate checks the keys and the threshold.
+func (s SignerSet) Validate() error {
 	if len(s.Keys) == 0 || len(s.Keys) > MaxSignerCount {
 		return fmt.Errorf("has %d keys, expected 1 to %d", len(s.Keys), MaxSignerCount)
 	}
@@ -54,7 +55,16 @@ type Policy struct {
 	// SignerSets is in ascending order of FromSize.
 	SignerSets []SignerSet
 	// Rotations is the verified chain that Extend builds. The first one retires all of SignerSets.
+	// With a lease, they have no authority, and are only passed on to parties without root keys.
 	Rotations []*Rotation
+	// Roots are the keys that have signed Lease, and that may sign the next one. They may be empty.
+	Roots SignerSet
+	// Lease is the highest verified one, or nil without Roots. Its signers override SignerSets and Rotations.
+	Lease *Lease
+
+	// revokedLease is the latest one with other signers, and revocationCount counts such changes.
+	revokedLease    *Lease
+	revocationCount int
 }
 
 // Validate checks the signer sets and their order.
@@ -63,7 +73,7 @@ func (p Policy) Validate() error {
 		return errors.New("at least one signer set is required")
 	}
 	for index, set := range p.SignerSets {
-		if err := set.validateFields(); err != nil {
+		if err := set.Validate(); err != nil {
 			return fmt.Errorf("signer set %d: %w", index, err)
 		}
 		if index > 0 && set.FromSize <= p.SignerSets[index-1].FromSize {
@@ -79,7 +89,7 @@ func (p Policy) SelectSignerSet(checkpoint *Checkpoint) (SignerSet, error) {
 	if err := p.Validate(); err != nil {
 		return SignerSet{}, err
 	}
-	if len(p.Rotations) > 0 {
+	if p.Lease != nil || len(p.Rotations) > 0 {
 		return p.GetCurrentSet(), nil
 	}
 	for _, set := range slices.Backward(p.SignerSets) {
@@ -92,7 +102,8 @@ func (p Policy) SelectSignerSet(checkpoint *Checkpoint) (SignerSet, error) {
 }
 
 // Verify checks that checkpoint has at least the threshold of signatures, and that
-// all are valid and from distinct members of the responsible signer set.
+// all are valid and from distinct members of the responsible signer set. It uses no clock, so
+// it ignores the lease's expiry.
 func (p Policy) Verify(checkpoint *Checkpoint) error {
 	if checkpoint == nil {
 		return fmt.Errorf("%w: checkpoint is missing", ErrMalformed)
@@ -101,12 +112,28 @@ func (p Policy) Verify(checkpoint *Checkpoint) error {
 		return err
 	}
 	err := p.verifyThreshold(checkpoint)
-	if err != nil && len(p.Rotations) > 0 {
-		if p.Rotations = p.Rotations[:len(p.Rotations)-1]; p.verifyThreshold(checkpoint) == nil {
-			return ErrRetiredSigners
-		}
+	if err == nil {
+		return nil
+	}
+	if previous, exists := p.getPrevious(); exists && previous.verifyThreshold(checkpoint) == nil {
+		return ErrRetiredSigners
 	}
 	return err
+}
+
+// getPrevious returns a policy whose signers are those that the current ones replaced.
+func (p Policy) getPrevious() (previous Policy, exists bool) {
+	previous = p.WithoutLease()
+	switch {
+	case p.revokedLease != nil:
+		previous.Lease = p.revokedLease
+	case p.LacksRotations():
+	case len(p.Rotations) > 0:
+		previous.Rotations = p.Rotations[:len(p.Rotations)-1]
+	default:
+		return previous, false
+	}
+	return previous, true
 }
 
 func (p Policy) verifyThreshold(checkpoint *Checkpoint) error {

@@ -65,7 +65,7 @@ func (r *Rotation) buildSignedMessage(networkID Hash) []byte {
 }
 
 func (r *Rotation) checkLimits() error {
-	switch err := r.Successor.validateFields(); {
+	switch err := r.Successor.Validate(); {
 	case err != nil:
 		return fmt.Errorf("%w: the new signer set: %w", ErrMalformed, err)
 	case len(r.SignerURLs) > MaxSignerCount:
@@ -81,6 +81,8 @@ func (r *Rotation) checkLimits() error {
 // GetCurrentSet returns the only set that may sign the next rotation.
 func (p Policy) GetCurrentSet() SignerSet {
 	switch {
+	case p.Lease != nil:
+		return p.Lease.Signers
 	case len(p.Rotations) > 0:
 		return p.Rotations[len(p.Rotations)-1].Successor
 	case len(p.SignerSets) > 0:
@@ -99,7 +101,11 @@ func (p Policy) ComputeCurrentID() Hash {
 // after a rotation the current set's ID. So no checkpoint is valid for two sets,
 // and a verifier notices a rotation even if the sets share a threshold of keys.
 func (p Policy) ComputeSigningID() Hash {
-	if len(p.Rotations) == 0 {
+	isRotated := len(p.Rotations) > 0
+	if p.Lease != nil {
+		isRotated = p.Lease.IsRotated
+	}
+	if !isRotated {
 		return p.NetworkID
 	}
 	return p.ComputeCurrentID()
@@ -108,7 +114,11 @@ func (p Policy) ComputeSigningID() Hash {
 // Extend returns the policy after untrusted rotations, or after those before the
 // first error. It skips any rotation that does not retire the then current set:
 // a known one, or the second successor of a retired set, which has no authority.
+// A policy with a lease keeps its signers, and takes only rotations that lead to them.
 func (p Policy) Extend(rotations []*Rotation) (Policy, error) {
+	if p.Lease != nil {
+		return p.extendToLease(rotations)
+	}
 	currentID := p.ComputeCurrentID()
 	for _, rotation := range rotations {
 		if rotation.RetiredID != currentID {
@@ -121,6 +131,20 @@ func (p Policy) Extend(rotations []*Rotation) (Policy, error) {
 		currentID = p.ComputeCurrentID()
 	}
 	return p, nil
+}
+
+func (p Policy) extendToLease(rotations []*Rotation) (Policy, error) {
+	if len(rotations) == 0 || !p.LacksRotations() {
+		return p, nil
+	}
+	extended, err := p.WithoutLease().Extend(rotations)
+	for ; len(extended.Rotations) > len(p.Rotations); extended.Rotations = extended.Rotations[:len(extended.Rotations)-1] {
+		if extended.HasSameSigners(p) {
+			p.Rotations = extended.Rotations
+			return p, nil
+		}
+	}
+	return p, err
 }
 
 // CheckProposal checks that rotation extends the policy once it has a threshold of signatures.

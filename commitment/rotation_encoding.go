@@ -62,13 +62,20 @@ func DecodeRotations(data []byte) (rotations []*Rotation, err error) {
 	return rotations, nil
 }
 
-func (r *Rotation) readBody(input *cryptobyte.String) bool {
+func (s *SignerSet) readFields(input *cryptobyte.String) bool {
 	var threshold, count uint8
-	ok := input.CopyBytes(r.RetiredID[:]) && input.ReadUint8(&threshold) && input.ReadUint8(&count)
-	for r.Successor.Threshold = int(threshold); ok && count > 0; count-- {
+	ok := input.ReadUint8(&threshold) && input.ReadUint8(&count)
+	for s.Threshold = int(threshold); ok && count > 0; count-- {
 		key := make(ed25519.PublicKey, ed25519.PublicKeySize)
-		ok, r.Successor.Keys = input.CopyBytes(key), append(r.Successor.Keys, key)
+		ok = input.CopyBytes(key)
+		s.Keys = append(s.Keys, key)
 	}
+	return ok
+}
+
+func (r *Rotation) readBody(input *cryptobyte.String) bool {
+	var count uint8
+	ok := input.CopyBytes(r.RetiredID[:]) && r.Successor.readFields(input)
 	for ok = ok && input.ReadUint8(&count); ok && count > 0; count-- {
 		var url cryptobyte.String
 		ok = input.ReadUint8LengthPrefixed(&url)

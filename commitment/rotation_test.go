@@ -44,7 +44,7 @@ func encodeChain(signers *commitmenttest.Signers) []byte {
 }
 
 func generateRotationVectors() rotationVectors {
-	a := commitmenttest.NewSigners(1)
+	a := commitmenttest.NewSigners(1).WithoutLease()
 	b, x := a.Rotate(2), a.Rotate(9)
 	c := b.Rotate(3)
 	first, second := encodeChain(b), encodeChain(c)[len(encodeChain(b)):]
@@ -139,13 +139,20 @@ func TestRotationVectors(t *testing.T) {
 }
 
 func TestStateOfRetiredSignersIsExtendedOrReplaced(t *testing.T) {
-	retired, hashes, forgedHashes := commitmenttest.NewSigners(1), commitmenttest.GenerateHashes(1, 300), commitmenttest.GenerateHashes(2, 900)
-	current, policy := retired.Rotate(2), retired.Network.Policy()
+	retired := commitmenttest.NewSigners(1)
+	current := retired.Rotate(2)
+	for _, policy := range []commitment.Policy{retired.Network.Policy().WithoutLease(), current.Network.Policy()} {
+		checkStateReplacement(t, policy, retired, current)
+	}
+}
+
+func checkStateReplacement(t *testing.T, policy commitment.Policy, retired, current *commitmenttest.Signers) {
+	hashes, forgedHashes := commitmenttest.GenerateHashes(1, 300), commitmenttest.GenerateHashes(2, 900)
 	expected := current.BuildState(t, hashes, nil)
 	for name, known := range map[string][]commitment.Hash{"prefix": hashes[:200], "fork": forgedHashes[:200], "longer fork": forgedHashes} {
 		delta, err := commitment.DecodeDelta(expected.BuildDelta(0).Encode())
 		expectError(t, name, err, nil)
-		state, err := retired.BuildState(t, known, nil).Apply(policy, delta)
+		state, err := retired.WithoutLease().BuildState(t, known, nil).Apply(policy, delta)
 		expectError(t, name, err, nil)
 		if !bytes.Equal(state.BuildDelta(0).Encode(), expected.BuildDelta(0).Encode()) {
 			t.Errorf("%s: the state differs from that of the new set", name)

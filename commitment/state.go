@@ -12,12 +12,19 @@ type State struct {
 	checkpoint *Checkpoint
 	final      Tree
 	pending    Tree
-	rotations  []*Rotation
-	index      stateIndex
+	// policy is the one under which checkpoint has verified.
+	policy Policy
+	index  stateIndex
 }
 
 // Rotations returns the chain that leads to the checkpoint's signers. The caller must not modify it.
-func (s *State) Rotations() []*Rotation { return s.rotations }
+func (s *State) Rotations() []*Rotation { return s.policy.Rotations }
+
+// GetPolicy returns the policy under which the checkpoint has verified. It is zero for the empty state.
+func (s *State) GetPolicy() Policy { return s.policy }
+
+// FinalTree returns the tree of the final blocks.
+func (s *State) FinalTree() *Tree { return &s.final }
 
 // Checkpoint returns the verified checkpoint, or nil for the empty state. The
 // caller must not modify it.

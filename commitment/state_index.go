@@ -36,12 +36,11 @@ func (s *State) BaseRoot() Hash { return s.getShardTable().getRoot() }
 
 // AttachStatement verifies an untrusted statement of the checkpoint, and returns the state
 // with it. shardRoots is ignored if the statement has s.BaseRoot. Errors match ErrMismatch.
-func (s *State) AttachStatement(policy Policy, statement *IndexStatement, shardRoots []Hash) (*State, error) {
+func (s *State) AttachStatement(statement *IndexStatement, shardRoots []Hash) (*State, error) {
 	if s.checkpoint == nil {
 		return nil, fmt.Errorf("index statement %w: the state has no checkpoint", ErrMismatch)
 	}
-	policy.Rotations = s.rotations
-	if err := policy.VerifyStatement(s.checkpoint, statement); err != nil {
+	if err := s.policy.VerifyStatement(s.checkpoint, statement); err != nil {
 		return nil, err
 	}
 	table := s.getShardTable()

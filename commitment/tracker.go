@@ -10,11 +10,11 @@ import (
 // ErrConflictingHistories reports two validly signed statements that cannot both be true. A threshold of keys has leaked or is dishonest.
 var ErrConflictingHistories = errors.New("two signed histories conflict")
 
-// PolicyTracker holds a policy that follows rotations, and never goes back. It is safe for concurrent use.
+// PolicyTracker holds a policy that follows leases, or without root keys rotations, and never goes back. It is safe for concurrent use.
 type PolicyTracker struct {
-	onRotation func(Policy)
-	// extendMutex orders the calls of onRotation.
-	extendMutex sync.Mutex
+	onChange func(Policy)
+	// updateMutex orders the calls of onChange.
+	updateMutex sync.Mutex
 
 	// initial is the trusted policy that the tracker started from.
 	initial Policy
@@ -25,10 +25,10 @@ type PolicyTracker struct {
 	conflict *Rotation
 }
 
-// NewPolicyTracker returns a tracker that starts from policy. onRotation, unless
-// it is nil, is called before Extend returns if that has adopted a rotation or found a conflict.
-func NewPolicyTracker(policy Policy, onRotation func(Policy)) *PolicyTracker {
-	return &PolicyTracker{initial: policy, policy: policy, onRotation: onRotation}
+// NewPolicyTracker returns a tracker that starts from policy. onChange, unless
+// it is nil, is called before AdoptLease or Extend returns, if that has adopted something or found a conflict.
+func NewPolicyTracker(policy Policy, onChange func(Policy)) *PolicyTracker {
+	return &PolicyTracker{initial: policy, policy: policy, onChange: onChange}
 }
 
 // GetPolicy returns the current policy.
@@ -63,21 +63,52 @@ func (t *PolicyTracker) EncodeRotations() []byte {
 	return encoded
 }
 
+// EncodeLease returns what AdoptLease needs to bring another tracker to this one's lease, or nil without one.
+func (t *PolicyTracker) EncodeLease() []byte { return t.GetPolicy().Lease.Encode() }
+
+// AdoptLease adopts the result of Policy.AdoptLease for an encoded lease. It returns nil, and changes
+// nothing, if encoded is empty, if its version is not higher, or if the tracker has no root keys.
+func (t *PolicyTracker) AdoptLease(encoded []byte) error {
+	if len(encoded) == 0 || t.initial.Lease == nil {
+		return nil
+	}
+	lease, err := DecodeLease(encoded)
+	if err != nil {
+		return err
+	}
+	t.updateMutex.Lock()
+	defer t.updateMutex.Unlock()
+	policy, err := t.policy.AdoptLease(lease)
+	if errors.Is(err, ErrStaleLease) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	t.policy = policy
+	t.mutex.Unlock()
+	if t.onChange != nil {
+		t.onChange(policy)
+	}
+	return nil
+}
+
 // Extend adopts the result of Policy.Extend, and records the first conflict with it.
 func (t *PolicyTracker) Extend(rotations []*Rotation) error {
-	t.extendMutex.Lock()
-	defer t.extendMutex.Unlock()
+	t.updateMutex.Lock()
+	defer t.updateMutex.Unlock()
 	policy, err := t.policy.Extend(rotations)
 	conflict := t.conflict
-	if conflict == nil && err == nil {
+	if conflict == nil && err == nil && policy.Lease == nil {
 		conflict, err = findConflict(policy, len(t.initial.Rotations), rotations)
 	}
 	hasChanged := len(policy.Rotations) > len(t.policy.Rotations) || conflict != t.conflict
 	t.mutex.Lock()
 	t.policy, t.conflict = policy, conflict
 	t.mutex.Unlock()
-	if hasChanged && t.onRotation != nil {
-		t.onRotation(policy)
+	if hasChanged && t.onChange != nil {
+		t.onChange(policy)
 	}
 	return err
 }

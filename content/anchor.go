@@ -14,15 +14,24 @@ import (
 // Anchor is what a verifier trusts: a signer threshold, a pinned root or one
 // block hash. Anchors are safe for concurrent use.
 type Anchor interface {
-	// openCheckpoint decodes a checkpoint, and returns Evidence.SignerGeneration,
-	// which is 0 unless the anchor vouches for it.
-	openCheckpoint(encoded []byte) (checkpoint *commitment.Checkpoint, generation int, err error)
-	checkInclusion(checkpoint *commitment.Checkpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error
+	openCheckpoint(encoded []byte) (openedCheckpoint, error)
+	checkInclusion(checkpoint openedCheckpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error
 	// checkAbsence reports whether it has verified proof, which needs trust in the signers of evidence.
 	checkAbsence(evidence *Evidence, hash ledger.Hash, proof []byte) (bool, error)
 }
 
-// ErrOutsideAnchor means that a block cannot be checked against a pinned root,
+// openedCheckpoint is a decoded checkpoint, and what the anchor trusted when it read it.
+type openedCheckpoint struct {
+	*commitment.Checkpoint
+	// generation is Evidence.SignerGeneration. It is 0 unless the anchor vouches for the checkpoint.
+	generation int
+	// lease is the one whose tree the blocks must match, or nil.
+	lease *commitment.Lease
+	// leaseErr is why only the lease's tree counts, or nil.
+	leaseErr error
+}
+
+// ErrOutsideAnchor means that a block cannot be checked against a pinned root or a lease's,
 // because it is newer than the root or the peer's tree is older. The peer is
 // not at fault.
 var ErrOutsideAnchor = errors.New("block is outside the pinned tree")
@@ -52,43 +61,47 @@ func TrustSigners(policy commitment.Policy) Anchor {
 }
 
 // TrustRotatingSigners is like TrustSigners, with the policy that signers has at the time of each check.
+// Neither uses a clock, so both ignore the expiry of a lease. Wallets use TrustLeasedSigners.
 func TrustRotatingSigners(signers *commitment.PolicyTracker) Anchor {
 	return &signerAnchor{signers: signers}
 }
 
-func (a *signerAnchor) openCheckpoint(encoded []byte) (*commitment.Checkpoint, int, error) {
-	policy := a.signers.GetPolicy()
-	generation := 1 + len(policy.Rotations)
+func (a *signerAnchor) openCheckpoint(encoded []byte) (openedCheckpoint, error) {
+	return a.verifyCheckpoint(a.signers.GetPolicy(), encoded)
+}
+
+func (a *signerAnchor) verifyCheckpoint(policy commitment.Policy, encoded []byte) (openedCheckpoint, error) {
+	generation := policy.GetGeneration()
 	a.mutex.Lock()
 	verified := a.verified
 	a.mutex.Unlock()
 	for _, entry := range verified {
 		if entry.generation == generation && bytes.Equal(entry.encoded, encoded) {
-			return entry.checkpoint, generation, nil
+			return openedCheckpoint{Checkpoint: entry.checkpoint, generation: generation}, nil
 		}
 	}
 	checkpoint, err := commitment.DecodeCheckpoint(encoded)
 	if err != nil {
-		return nil, 0, err
+		return openedCheckpoint{}, err
 	}
 	if err := policy.Verify(checkpoint); err != nil {
-		return nil, 0, err
+		return openedCheckpoint{}, err
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	copy(a.verified[1:], a.verified[:])
 	a.verified[0] = verifiedCheckpoint{bytes.Clone(encoded), checkpoint, generation}
-	return checkpoint, generation, nil
+	return openedCheckpoint{Checkpoint: checkpoint, generation: generation}, nil
 }
 
-func (*signerAnchor) checkInclusion(checkpoint *commitment.Checkpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error {
+func (*signerAnchor) checkInclusion(checkpoint openedCheckpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error {
 	return checkpoint.CheckInclusion(number, hash, proof)
 }
 
 func (a *signerAnchor) checkAbsence(evidence *Evidence, hash ledger.Hash, proof []byte) (bool, error) {
 	policy := a.signers.GetPolicy()
-	if evidence.SignerGeneration != 1+len(policy.Rotations) {
-		return false, commitment.ErrRetiredSigners // A concurrent fetch has seen a rotation.
+	if evidence.SignerGeneration != policy.GetGeneration() {
+		return false, commitment.ErrRetiredSigners // A concurrent fetch has seen other signers.
 	}
 	err := policy.CheckAbsence(evidence.Checkpoint, hash, proof)
 	return err == nil, markForged(err, commitment.ErrMalformed)
@@ -97,9 +110,9 @@ func (a *signerAnchor) checkAbsence(evidence *Evidence, hash ledger.Hash, proof 
 // unsignedAnchor reads a checkpoint only for the shape of its tree.
 type unsignedAnchor struct{}
 
-func (unsignedAnchor) openCheckpoint(encoded []byte) (*commitment.Checkpoint, int, error) {
+func (unsignedAnchor) openCheckpoint(encoded []byte) (openedCheckpoint, error) {
 	checkpoint, err := commitment.DecodeCheckpoint(encoded)
-	return checkpoint, 0, err
+	return openedCheckpoint{Checkpoint: checkpoint}, err
 }
 
 func (unsignedAnchor) checkAbsence(*Evidence, ledger.Hash, []byte) (bool, error) { return false, nil }
@@ -114,7 +127,7 @@ func TrustHash(hash ledger.Hash) Anchor {
 	return hashAnchor{hash: hash}
 }
 
-func (a hashAnchor) checkInclusion(_ *commitment.Checkpoint, _ uint64, hash ledger.Hash, _ []ledger.Hash) error {
+func (a hashAnchor) checkInclusion(_ openedCheckpoint, _ uint64, hash ledger.Hash, _ []ledger.Hash) error {
 	if hash != a.hash {
 		return fmt.Errorf("block hash %v is not the trusted hash %v", hash, a.hash)
 	}
@@ -135,7 +148,7 @@ func TrustRoot(size uint64, root ledger.Hash) Anchor {
 	return &rootAnchor{size: size, root: root}
 }
 
-func (a *rootAnchor) checkInclusion(checkpoint *commitment.Checkpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error {
+func (a *rootAnchor) checkInclusion(checkpoint openedCheckpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error {
 	if number >= a.size || checkpoint.Size < a.size {
 		return ErrOutsideAnchor
 	}

@@ -65,7 +65,7 @@ func generateVectors(t *testing.T) vectorFile {
 	g.addAnchorVectors()
 	g.addNewerVersionVectors()
 
-	config, nextSet := *g.signers.Network, g.nextSigners.Network.SignerSets[0]
+	config, nextSet := *g.signers.WithoutLease().Network, g.nextSigners.Network.SignerSets[0]
 	nextSet.FromSize = rotationSize
 	config.SignerSets = append(slices.Clone(config.SignerSets), nextSet)
 	path := filepath.Join(t.TempDir(), "network.json")
@@ -325,7 +325,7 @@ func (g *generator) addAnchorVectors() {
 func (g *generator) addNewerVersionVectors() {
 	extended := g.addValidNumber("reply with unknown fields", content.KindBlock, g.subject)
 	extended.Reply = g.editList(extended.Reply, func(fields []any) []any {
-		fields[0] = append(fields[0].([]any), "", []any{uint(1)})
+		fields[0] = append(fields[0].([]any), "", uint(1), []any{uint(1)})
 		return append(fields, "newer")
 	})
 	g.addEdited("checkpoint: unknown format", "invalid checkpoint", content.KindHeader, func(r *content.Reply) { r.Envelope.Checkpoint[0] = 0xff })

@@ -25,6 +25,8 @@ type Envelope struct {
 	Header []byte
 	// AbsenceProof shows that no block of the checkpoint has the requested hash. IsProven is then false.
 	AbsenceProof []byte `rlp:"optional"`
+	// LeaseVersion is that of the sender's lease, or 0 if it has none or may lack a newer one. It is only a claim.
+	LeaseVersion uint32 `rlp:"optional"`
 }
 
 // Reply is a self-contained answer: it can be verified with nothing but the

@@ -92,7 +92,7 @@ func (s *Segment) verifyData(evidence *Evidence, output, compressed []byte) ([]b
 		return nil, fmt.Errorf("size is %d bytes, expected %d", len(compressed), s.Size)
 	}
 	if s.ID.isTile {
-		return bytes.Clone(compressed), evidence.Checkpoint.CheckTile(evidence.Number, commitment.SplitHashes(compressed), evidence.proof)
+		return bytes.Clone(compressed), evidence.checkTile(commitment.SplitHashes(compressed))
 	}
 	data, err := decompressSegment(output, compressed, s.DecodedSize)
 	if err != nil {

@@ -19,10 +19,10 @@ var ErrForged = errors.New("forged data")
 
 // Evidence is what an envelope proves about a requested key.
 type Evidence struct {
-	// Checkpoint is nil if the anchor trusts no signer.
+	// Checkpoint is nil if the anchor trusts no signer, or only the root of a lease.
 	Checkpoint *commitment.Checkpoint
-	// SignerGeneration is 1 for the signers of the network file's signer_sets, and grows
-	// with each rotation. A checkpoint supersedes all those of earlier generations.
+	// SignerGeneration is commitment.Policy.GetGeneration, which grows with each change of
+	// the signers. A checkpoint supersedes all those of earlier generations.
 	SignerGeneration int
 	// IsProven is true if Number and Hash are committed and match the key. For
 	// a tile it means only that the index matches, because a tile's proof is
@@ -34,6 +34,7 @@ type Evidence struct {
 	AbsenceProof []byte
 
 	kind      Kind
+	lease     *commitment.Lease
 	proof     []ledger.Hash
 	header    *types.Header
 	headerErr error
@@ -51,13 +52,17 @@ func VerifyReply(anchor Anchor, key Key, reply *Reply) (*Piece, error) {
 
 // VerifyEnvelope checks everything that envelope states, and binds it to key.
 func VerifyEnvelope(anchor Anchor, key Key, envelope *Envelope) (*Evidence, error) {
-	checkpoint, generation, err := anchor.openCheckpoint(envelope.Checkpoint)
+	checkpoint, err := anchor.openCheckpoint(envelope.Checkpoint)
 	if err != nil {
 		return nil, fmt.Errorf("invalid checkpoint: %w", err)
 	}
-	evidence := &Evidence{kind: key.Kind}
-	if generation > 0 {
-		evidence.Checkpoint, evidence.SignerGeneration = checkpoint, generation
+	if err := checkpoint.checkLeaseCoverage(key, envelope); err != nil {
+		return nil, err
+	}
+	evidence := &Evidence{kind: key.Kind, lease: checkpoint.lease}
+	if checkpoint.generation > 0 {
+		evidence.Checkpoint = checkpoint.Checkpoint
+		evidence.SignerGeneration = checkpoint.generation
 	}
 	if hash, isByHash := key.Reference.Hash(); isByHash && !envelope.IsProven && len(envelope.AbsenceProof) > 0 {
 		if isAbsent, err := anchor.checkAbsence(evidence, hash, envelope.AbsenceProof); err != nil {
@@ -70,14 +75,14 @@ func VerifyEnvelope(anchor Anchor, key Key, envelope *Envelope) (*Evidence, erro
 		return evidence, nil
 	}
 	if err := evidence.proveKey(anchor, checkpoint, key, envelope); err != nil {
-		return nil, markForged(err, ErrOutsideAnchor, errUnconfirmedRoot)
+		return nil, markForged(err, ErrOutsideAnchor, errUnconfirmedRoot, commitment.ErrLeaseExpired)
 	}
 	return evidence, nil
 }
 
 // proveKey checks the fields of a proven envelope. It decodes the header only
 // after the inclusion proof of its bytes has verified.
-func (e *Evidence) proveKey(anchor Anchor, checkpoint *commitment.Checkpoint, key Key, envelope *Envelope) (err error) {
+func (e *Evidence) proveKey(anchor Anchor, checkpoint openedCheckpoint, key Key, envelope *Envelope) (err error) {
 	e.IsProven, e.Number = true, envelope.Number
 	if number, ok := key.Reference.Number(); ok && number != e.Number {
 		return fmt.Errorf("reply is for number %d, expected %d", e.Number, number)

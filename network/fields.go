@@ -15,6 +15,9 @@ const maxTypoDistance = 2
 // valueType lacks. A name that resembles an absent known field is an error,
 // because ignoring it would silently select that field's default.
 func listUnknownFields(path string, value any, valueType reflect.Type) (unknown []string, err error) {
+	if valueType.Kind() == reflect.Pointer {
+		valueType = valueType.Elem()
+	}
 	if elements, isArray := value.([]any); isArray && valueType.Kind() == reflect.Slice {
 		for index, element := range elements {
 			nested, err := listUnknownFields(fmt.Sprintf("%s[%d]", path, index), element, valueType.Elem())

@@ -28,6 +28,8 @@ type document struct {
 	NetworkID       string              `json:"network_id"`
 	SignerSets      []signerSetDocument `json:"signer_sets"`
 	SignerRotations []string            `json:"signer_rotations,omitempty"`
+	RootKeys        *rootKeysDocument   `json:"root_keys,omitempty"`
+	Lease           string              `json:"lease,omitempty"`
 	SignerURLs      []string            `json:"signer_urls,omitempty"`
 	Seeds           []string            `json:"seeds,omitempty"`
 	Bootnodes       []string            `json:"bootnodes"`
@@ -110,6 +112,9 @@ func (d *document) buildConfig(unknownFields []string) (config *Config, err erro
 	if _, err = parseList("signer_rotations", d.SignerRotations, config.appendRotation); err != nil {
 		return nil, err
 	}
+	if err = config.parseLease(d.RootKeys, d.Lease); err != nil {
+		return nil, err
+	}
 	if config.SignerURLs, err = parseList("signer_urls", d.SignerURLs, ParseURL); err != nil {
 		return nil, err
 	}
@@ -168,6 +173,10 @@ func (c *Config) Encode() ([]byte, error) {
 		SignerURLs: c.SignerURLs, Bootnodes: []string{}, EntryURLs: c.EntryURLs,
 		BlockCountHint: c.BlockCountHint, TargetCopies: c.TargetCopies,
 		SubnetLimits: c.SubnetLimits, ChainConfig: c.ChainConfig,
+	}
+	if c.Lease != nil {
+		content.RootKeys = &rootKeysDocument{Threshold: c.Roots.Threshold, Keys: formatKeys(c.Roots)}
+		content.Lease = hex.EncodeToString(c.Lease.Encode())
 	}
 	for _, set := range c.SignerSets {
 		content.SignerSets = append(content.SignerSets, signerSetDocument{set.FromSize, set.Threshold, formatKeys(set)})

@@ -35,6 +35,10 @@ type Config struct {
 	SignerSets []commitment.SignerSet
 	// SignerRotations is the verified chain from the last of SignerSets to the signers at the time of writing.
 	SignerRotations []*commitment.Rotation
+	// Roots are the offline keys that have signed Lease. They are empty in a file that predates leases.
+	Roots commitment.SignerSet
+	// Lease is the verified lease at the time of writing, or nil without Roots.
+	Lease *commitment.Lease
 	// SignerURLs are the HTTP(S) endpoints that bridges ask for signatures.
 	SignerURLs []string
 	// Seeds are a few stable nodes, through which a program with an old file finds the mesh.
@@ -73,7 +77,9 @@ func GetDefaultSubnetLimits() SubnetLimits { return SubnetLimits{PerAddress: 1, 
 
 // Policy returns the policy that verifies this network's checkpoints.
 func (c *Config) Policy() commitment.Policy {
-	return commitment.Policy{NetworkID: c.ID, SignerSets: c.SignerSets, Rotations: c.SignerRotations}
+	return commitment.Policy{
+		NetworkID: c.ID, SignerSets: c.SignerSets, Rotations: c.SignerRotations, Roots: c.Roots, Lease: c.Lease,
+	}
 }
 
 // ComputeTargetCopies returns TargetCopies if it is set. Otherwise it returns the

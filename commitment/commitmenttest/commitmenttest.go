@@ -30,10 +30,12 @@ const (
 // Signers is a network whose 3-of-4 signer keys are known. Its methods are safe
 // for concurrent use.
 type Signers struct {
-	// Network has one signer set and no bootnodes.
+	// Network has one signer set, root keys, a lease until DefaultExpiry, and no bootnodes.
 	Network *network.Config
 	// Keys is in signer index order.
 	Keys []ed25519.PrivateKey
+	// RootKeys are those of Network.Roots, in order.
+	RootKeys []ed25519.PrivateKey
 
 	mutex    sync.Mutex
 	lastTime int64
@@ -56,18 +58,29 @@ func GenerateHashes(seed uint64, count int) []commitment.Hash {
 // NewSigners derives a network ID and signer keys from seed.
 func NewSigners(seed uint64) *Signers {
 	signers := new(Signers)
-	set := commitment.SignerSet{Threshold: threshold}
-	for index := range signerCount {
-		key := ed25519.NewKeyFromSeed(deriveHash("key", seed, index).Bytes())
-		signers.Keys = append(signers.Keys, key)
-		set.Keys = append(set.Keys, key.Public().(ed25519.PublicKey))
-	}
+	var set commitment.SignerSet
+	set, signers.Keys = deriveKeys("key", seed, threshold, signerCount)
 	signers.Network = &network.Config{
 		ID:           deriveHash("network", seed, 0),
 		SignerSets:   []commitment.SignerSet{set},
 		SubnetLimits: network.GetDefaultSubnetLimits(),
 	}
+	signers.Network.Roots, signers.RootKeys = deriveKeys("root", seed, rootThreshold, rootCount)
+	signers.Network.Lease = &commitment.Lease{
+		NetworkID: signers.Network.ID, Version: 1, Expiry: DefaultExpiry.Unix(), Signers: set,
+	}
+	signers.SignLease(signers.Network.Lease)
 	return signers
+}
+
+func deriveKeys(purpose string, seed uint64, threshold, count int) (set commitment.SignerSet, keys []ed25519.PrivateKey) {
+	set.Threshold = threshold
+	for index := range count {
+		key := ed25519.NewKeyFromSeed(deriveHash(purpose, seed, index).Bytes())
+		keys = append(keys, key)
+		set.Keys = append(set.Keys, key.Public().(ed25519.PublicKey))
+	}
+	return set, keys
 }
 
 // Sign replaces the signatures of checkpoint with a threshold of valid ones.
@@ -86,13 +99,20 @@ func (s *Signers) SignRotation(rotation *commitment.Rotation) {
 	}
 }
 
-// Rotate returns the successors whose keys derive from seed. Their Network is a copy with the rotation.
+// Rotate returns the successors whose keys derive from seed. Their Network is a copy with the rotation,
+// and with the next lease, which keeps the expiry and the tree.
 func (s *Signers) Rotate(seed uint64) *Signers {
 	next := NewSigners(seed)
 	rotation := &commitment.Rotation{RetiredID: s.Network.Policy().ComputeCurrentID(), Successor: next.Network.SignerSets[0]}
 	s.SignRotation(rotation)
 	*next.Network, next.lastTime = *s.Network, s.advanceTime()
 	next.Network.SignerRotations = append(slices.Clip(s.Network.SignerRotations), rotation)
+	if next.RootKeys = s.RootKeys; s.Network.Lease != nil {
+		next.replaceLease(func(lease *commitment.Lease) {
+			lease.Signers = rotation.Successor
+			lease.IsRotated = true
+		})
+	}
 	return next
 }
 

@@ -25,7 +25,7 @@ func (s *Signers) AttachStatement(t testing.TB, state *commitment.State, hashes 
 	for index, key := range s.Keys[:threshold] {
 		statement.Signatures = append(statement.Signatures, statement.Sign(policy.ComputeSigningID(), checkpoint, uint8(index), key))
 	}
-	state, err := state.AttachStatement(policy, statement, base.ListShardRoots())
+	state, err := state.AttachStatement(statement, base.ListShardRoots())
 	if err != nil {
 		t.Fatalf("attach the statement of %d blocks: %v", checkpoint.BlockCount(), err)
 	}

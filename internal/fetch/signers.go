@@ -116,7 +116,7 @@ func (f *Fetcher) checkRotationConflict() error {
 }
 
 // getGeneration returns the content.Evidence.SignerGeneration of the current signers.
-func (f *Fetcher) getGeneration() int { return 1 + len(f.Signers.GetPolicy().Rotations) }
+func (f *Fetcher) getGeneration() int { return f.Signers.GetPolicy().GetGeneration() }
 
 func (f *Fetcher) startUse(ctx context.Context) (context.Context, *signerUse) {
 	use := &signerUse{signerWatch: &f.watch, fetcher: f, lifetime: ctx, startTime: time.Now(), wake: make(chan struct{}, 1)}

@@ -172,7 +172,7 @@ func (s scriptedGateways) RoundTrip(request *http.Request) (*http.Response, erro
 	}
 	if _, isByHash := reference.Hash(); reply.Availability != wire.AvailabilityHeld && parts[2] != "checkpoint" {
 		status := http.StatusAccepted
-		if reply.Envelope.AbsenceProof != nil || isByHash && script.HasNoIndex {
+		if len(reply.Envelope.AbsenceProof) > 0 || isByHash && script.HasNoIndex {
 			status = http.StatusNotFound
 		}
 		reply.Envelope = content.Envelope{Checkpoint: reply.Envelope.Checkpoint, AbsenceProof: reply.Envelope.AbsenceProof}

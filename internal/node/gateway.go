@@ -57,7 +57,11 @@ func (b gatewayBackend) shareCheckpoint() bool {
 	if state.Checkpoint() == nil {
 		return false
 	}
-	fetcher.ObserveCheckpoint(time.Now(), &content.Evidence{Checkpoint: state.Checkpoint(), SignerGeneration: 1 + len(state.Rotations())})
+	policy := fetcher.Signers.GetPolicy()
+	if state.IsRetiredBy(policy) {
+		return false
+	}
+	fetcher.ObserveCheckpoint(time.Now(), &content.Evidence{Checkpoint: state.Checkpoint(), SignerGeneration: policy.GetGeneration()})
 	return fetcher.Now().Sub(time.UnixMilli(state.Checkpoint().Time)).Abs() <= maxCurrentAge
 }
 

@@ -100,6 +100,8 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		h.startTask(h.polls, request, func() { request.Reply(h.shards.UpdateStatus()) })
 	case *wire.GetRotations:
 		request.Reply(h.archive.Keeper.ListRotations(message))
+	case *wire.GetLease:
+		request.Reply(h.archive.Keeper.AnswerGetLease(message))
 	case *wire.Inventory:
 		request.Reply(h.receiver.AnswerInventory(message))
 	case *wire.Get:
@@ -114,7 +116,7 @@ func (h *handler) HandleRequest(request *transport.Request) {
 // isVote reports whether a client counts the reply as evidence that no newer signer set or checkpoint exists.
 func isVote(message wire.Request) bool {
 	switch message.(type) {
-	case *wire.GetRotations, *wire.WatchHead:
+	case *wire.GetLease, *wire.GetRotations, *wire.WatchHead:
 		return true
 	default:
 		return false
@@ -125,7 +127,7 @@ func isVote(message wire.Request) bool {
 // node, so that flooding it with reads cannot get it banned.
 func isSheddable(message wire.Request) bool {
 	switch message.(type) {
-	case *wire.Get, *wire.GetRotations, *wire.FindNodes:
+	case *wire.Get, *wire.GetLease, *wire.GetRotations, *wire.FindNodes:
 		return true
 	default:
 		return false
@@ -146,6 +148,7 @@ func (h *handler) handleValidated(request *transport.Request) {
 	case *wire.WatchHead:
 		h.startTask(h.watches, request, func() {
 			if head := h.headFeed.WaitForHead(message); head != nil {
+				head.Envelope.LeaseVersion = h.archive.Keeper.GetLeaseVersion()
 				request.Reply(head)
 			}
 		})
@@ -242,7 +245,7 @@ func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
 	if needsProbe && !mayProbe && h.prober.PromoteProbe(sender) {
 		needsProbe = false // Nodes that start together probe each other anyway.
 	}
-	if needsProbe && !mayProbe || !request.IsValidated && ping.Status.Version.IsNewerThan(h.archive.GetState().Version()) {
+	if needsProbe && !mayProbe || !request.IsValidated && h.syncer.IsAhead(&ping.Status) {
 		request.RequireValidation() // Acting on the ping sends more than the amplification limit.
 		return
 	}
@@ -250,7 +253,7 @@ func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
 	if needsProbe && wire.CanRefer(request.From.Addr(), sender.Address) {
 		h.prober.Schedule(sender)
 	}
-	h.syncer.ObserveVersion(wire.Contact{PublicKey: sender.PublicKey, Address: request.From, Position: sender.Position}, ping.Status.Version)
+	h.syncer.ObserveStatus(wire.Contact{PublicKey: sender.PublicKey, Address: request.From, Position: sender.Position}, &ping.Status)
 }
 
 // HandleStream implements transport.Handler.
@@ -270,6 +273,12 @@ func (h *handler) HandleStream(request wire.Request, stream transport.Stream) {
 		}
 	case *wire.GetState:
 		_ = wire.WriteMessage(transport.EnforceProgress(ctx, stream, h.uplink.NewThrottle(uplink.PriorityBackground)), h.archive.Keeper.BuildReply(message, true))
+	case *wire.OfferLease:
+		if err := h.archive.Keeper.AdoptLease(message.Encoded); err != nil {
+			h.penalties.rejectSender(stream.RemoteAddress(), err)
+		}
+		reply := &wire.LeaseReply{Version: h.archive.Keeper.GetLeaseVersion()}
+		_ = wire.WriteMessage(transport.EnforceProgress(ctx, stream, nil), reply)
 	case *wire.GetShards:
 		h.shards.ServeShards(message, transport.EnforceProgress(ctx, stream, h.uplink.NewThrottle(uplink.PriorityBackground)))
 	case *wire.OfferShards:

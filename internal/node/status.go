@@ -41,6 +41,7 @@ func (n *node) GetStatus() wire.Status {
 		OldestNeededTile: n.archive.GetOldestNeededTile(),
 		KnownNodeCount:   uint32(n.repairer.GetSummary().ReportedNodeCount),
 		LossEpoch:        max(n.getLossEpoch(usage), 1),
+		LeaseVersion:     n.archive.Keeper.GetLeaseVersion(),
 		KeySign:          n.self.GetKeySign(),
 		SizeState:        n.repairer.GetSummary().SizeState,
 	}
@@ -77,7 +78,7 @@ func (n *node) isReady() bool {
 
 // ObservePong implements routing.Identity.
 func (n *node) ObservePong(peer wire.Contact, pong *wire.Pong) {
-	n.syncer.ObserveVersion(peer, pong.Status.Version)
+	n.syncer.ObserveStatus(peer, &pong.Status)
 }
 
 // observeRepair extends the node's catch-up, unless that has ended.

@@ -60,7 +60,7 @@ func selectNewestState(ctx context.Context, nodes []Node, request func(context.C
 		case <-time.After(hedgeDelay * time.Duration(pendingCount)):
 		case result := <-results:
 			pendingCount--
-			if result.state != nil && cmp.Or(len(result.state.Rotations())-len(newest.Rotations()), result.state.Version().Compare(newest.Version())) > 0 {
+			if result.state != nil && result.state.Supersedes(newest) {
 				newest = result.state
 			}
 			if result.claimed.IsNewerThan(newest.Version()) {
@@ -98,7 +98,7 @@ func interleaveSubnets(nodes []Node) []Node {
 }
 
 func requestState(ctx context.Context, streams *quicstream.Streams, policy commitment.Policy, peer wire.Contact) (*commitment.State, error) {
-	stream, err := streams.Open(ctx, peer, new(wire.GetState))
+	stream, err := streams.Open(ctx, peer, &wire.GetState{LeaseVersion: policy.GetLeaseVersion()})
 	if err != nil {
 		return nil, err
 	}
@@ -111,5 +111,9 @@ func requestState(ctx context.Context, streams *quicstream.Streams, policy commi
 	if err != nil {
 		return nil, err
 	}
-	return new(commitment.State).Apply(policy, delta)
+	signers := commitment.NewPolicyTracker(policy, nil)
+	if err := signers.AdoptLease(reply.Lease); err != nil {
+		return nil, err
+	}
+	return new(commitment.State).Apply(signers.GetPolicy(), delta)
 }

@@ -10,6 +10,7 @@
 //	/v1/KIND/BLOCK/from/INDEX          the same, without the segments before INDEX
 //	/v1/checkpoint                     a content.Reply with only the checkpoint
 //	/v1/head/TIME                      a content.Reply with the last committed header
+//	/v1/lease/KNOWN_VERSION            the same as /v1/checkpoint, with the lease as payload if it is higher
 //	/v1/rotations/0xSET_ID             the encoded rotations from that signer set on
 //	/v1/ping                           an empty body
 //	/v1/peers                          JSON: a list of Peer
@@ -21,6 +22,8 @@
 // of a fork that the node does not know, the body of status 504 also has the proven
 // header. The statuses 400 and 429 have a text body. Segments are sent as the node
 // verifies them, so a fetch that fails midway leaves the body shorter than its length.
+//
+// The envelope of every content.Reply has the version of the node's lease.
 //
 // Status 429 means that the node is busy. A client does not ask it again before
 // Retry-After, which is 1 s where a transport has no headers.
@@ -88,7 +91,7 @@ type Config struct {
 	Backend Backend
 	// PrivateKey is the node key, from which the certificates are derived.
 	PrivateKey ed25519.PrivateKey
-	// Signers has the rotations to serve. It may be nil.
+	// Signers has the lease and the rotations to serve. It may be nil.
 	Signers *commitment.PolicyTracker
 	// BroadcastThrottle paces heads, which must arrive even under overload, and Throttle paces other responses. Either may be nil.
 	Throttle, BroadcastThrottle transport.Throttle
@@ -169,6 +172,9 @@ func (g *Gateway) routeRequest(ctx context.Context, client netip.Addr, path stri
 	if err != nil {
 		return newTextResponse(http.StatusBadRequest, err.Error())
 	}
+	if result.envelope != nil {
+		result.prependEnvelope(g.getCurrentLease().GetVersion())
+	}
 	if hasNonce {
 		result.cacheControl = cacheNever
 	}
@@ -182,16 +188,18 @@ func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path, non
 	switch {
 	case path == "/v1/ping":
 		return newResponse(http.StatusOK, replyContentType, cacheBriefly, nil), nil
-	case (name == "checkpoint" || name == "head" || name == "rotations") && g.config.IsCaughtUp != nil && !g.config.IsCaughtUp():
+	case (name == "checkpoint" || name == "head" || name == "lease" || name == "rotations") && g.config.IsCaughtUp != nil && !g.config.IsCaughtUp():
 		return newTextResponse(http.StatusTooManyRequests, "the node is catching up with its peers: retry later or use another node"), nil
 	case path == "/v1/checkpoint":
 		return g.newCheckpointResponse(http.StatusOK, cacheBriefly), nil
 	case path == "/v1/peers":
 		return newJSONResponse(g.config.Backend.ListPeers(ctx)), nil
 	case !hasVersion || !hasArgument:
-		return response{}, fmt.Errorf("unknown path %.80q: expected /v1/KIND/BLOCK, /v1/checkpoint, /v1/head/TIME, /v1/rotations/SET_ID, /v1/ping, /v1/peers or /v1/copies/HASH", path)
+		return response{}, fmt.Errorf("unknown path %.80q: expected /v1/KIND/BLOCK, /v1/checkpoint, /v1/head/TIME, /v1/lease/VERSION, /v1/rotations/SET_ID, /v1/ping, /v1/peers or /v1/copies/HASH", path)
 	case name == "head":
 		return g.waitForHead(ctx, argument)
+	case name == "lease":
+		return g.serveLease(argument)
 	case name == "rotations":
 		return g.listRotations(argument, strings.HasPrefix(nonce, "checkpoint"))
 	case name == "copies":
@@ -232,9 +240,9 @@ func (g *Gateway) listCopies(ctx context.Context, block string) (response, error
 }
 
 func (g *Gateway) newCheckpointResponse(status int, cacheControl string, payload ...byte) response {
-	reply := content.Reply{Payload: payload}
+	envelope := new(content.Envelope)
 	if checkpoint := g.config.Backend.GetState().Checkpoint(); checkpoint != nil {
-		reply.Envelope.Checkpoint = checkpoint.Encode()
+		envelope.Checkpoint = checkpoint.Encode()
 	}
-	return newResponse(status, replyContentType, cacheControl, reply.Encode())
+	return newReplyResponse(status, cacheControl, envelope, payload)
 }

@@ -106,7 +106,7 @@ func (f *headFeed) runUpdates() {
 		reply := f.fetchHead(state)
 		f.mutex.Lock()
 		if reply != nil {
-			f.checkpoint, f.response = state.Checkpoint(), newResponse(http.StatusOK, replyContentType, cacheBriefly, reply.Encode())
+			f.checkpoint, f.response = state.Checkpoint(), newReplyResponse(http.StatusOK, cacheBriefly, &reply.Envelope, nil)
 			close(f.updated)
 			f.updated = make(chan struct{})
 		}

@@ -32,7 +32,7 @@ func (g *Gateway) fetchPiece(ctx context.Context, client netip.Addr, key content
 	var absence *fetch.AbsenceError
 	switch progress := shared.waitUntil(ctx, func() bool { return shared.encoding != nil }); {
 	case errors.As(progress.err, &upgrade):
-		return newResponse(http.StatusGatewayTimeout, replyContentType, cacheNever, (&content.Reply{Envelope: upgrade.Envelope}).Encode())
+		return newReplyResponse(http.StatusGatewayTimeout, cacheNever, &upgrade.Envelope, nil)
 	case errors.As(progress.err, &absence):
 		return newAbsenceResponse(absence)
 	case errors.Is(progress.err, fetch.ErrNotYetAvailable):
@@ -51,12 +51,12 @@ func newAbsenceResponse(absence *fetch.AbsenceError) response {
 	if errors.Is(absence, fetch.ErrNotFound) {
 		status = http.StatusNotFound
 	}
-	return newResponse(status, replyContentType, cacheNever, (&content.Reply{Envelope: absence.Envelope}).Encode())
+	return newReplyResponse(status, cacheNever, &absence.Envelope, nil)
 }
 
 // newPieceResponse returns a response that still lacks the segmentsSize bytes after the manifest.
 func newPieceResponse(envelope *content.Envelope, manifest []byte, segmentsSize int) response {
-	result := newResponse(http.StatusOK, replyContentType, cacheBriefly, append(encodeReplyPrefix(envelope, len(manifest)+segmentsSize), manifest...))
+	result := newReplyResponse(http.StatusOK, cacheBriefly, envelope, manifest)
 	if result.size += segmentsSize; envelope.Number < countFinalBlocks(envelope) {
 		result.cacheControl = cacheFinal
 	}

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/http"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 )
 
@@ -27,6 +28,8 @@ type response struct {
 	// size is the length of the body, which is prefix and then the parts of rest.
 	size   int
 	prefix []byte
+	// envelope is nil unless the body is a content.Reply. Until prependEnvelope, size and prefix describe its payload.
+	envelope *content.Envelope
 	// rest may be nil. It may block, and may end early.
 	rest iter.Seq[[]byte]
 	// isBroadcast marks a response that many clients get at the same instant.
@@ -35,6 +38,22 @@ type response struct {
 
 func newResponse(status int, contentType, cacheControl string, body []byte) response {
 	return response{status: status, contentType: contentType, cacheControl: cacheControl, size: len(body), prefix: body}
+}
+
+// newReplyResponse returns a response that still needs prependEnvelope. It does not modify envelope.
+func newReplyResponse(status int, cacheControl string, envelope *content.Envelope, payload []byte) response {
+	result := newResponse(status, replyContentType, cacheControl, payload)
+	result.envelope = envelope
+	return result
+}
+
+// prependEnvelope completes a content.Reply. It sets the lease version last, because responses are cached and relayed.
+func (r *response) prependEnvelope(leaseVersion uint32) {
+	envelope := *r.envelope
+	envelope.LeaseVersion = leaseVersion
+	header := encodeReplyPrefix(&envelope, r.size)
+	r.size += len(header)
+	r.prefix = append(header, r.prefix...)
 }
 
 func newTextResponse(status int, text string) response {

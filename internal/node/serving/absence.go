@@ -44,7 +44,9 @@ func (s *Server) buildAbsenceReply(request *wire.Get) *wire.GetReply {
 func (s *Server) newGetReply(request *wire.Get, envelope content.Envelope) *wire.GetReply {
 	reply := &wire.GetReply{Envelope: envelope, UnixTime: uint64(time.Now().Unix())}
 	if s.IsCaughtUp != nil && s.IsCaughtUp() {
-		reply.SignerGeneration = uint32(1 + len(s.archive.Keeper.Signers.GetPolicy().Rotations))
+		policy := s.archive.Keeper.Signers.GetPolicy()
+		reply.SignerGeneration = uint32(1 + len(policy.Rotations))
+		reply.Envelope.LeaseVersion = policy.GetLeaseVersion()
 	}
 	if request.KnownCheckpoint == wire.ComputeDigest(envelope.Checkpoint) {
 		reply.Envelope.Checkpoint, reply.OmitsCheckpoint = nil, true

@@ -75,8 +75,8 @@ type Follower struct {
 
 // tileVersion changes whenever the full tiles of a state do.
 type tileVersion struct {
-	tileCount     uint64
-	rotationCount int
+	tileCount uint64
+	signingID commitment.Hash
 }
 
 // NewFollower returns the follower of a node whose stored state is loaded.
@@ -109,7 +109,7 @@ func (f *Follower) ObserveState() {
 	f.observedMutex.Lock()
 	defer f.observedMutex.Unlock()
 	state := f.Archive.GetState()
-	current := tileVersion{state.Version().Size / commitment.TileSize, len(state.Rotations())}
+	current := tileVersion{state.Version().Size / commitment.TileSize, state.GetPolicy().ComputeSigningID()}
 	if current == f.observed {
 		return
 	}

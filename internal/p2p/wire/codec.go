@@ -75,6 +75,8 @@ var requestConstructors = [math.MaxUint8 + 1]func() Request{
 	typeOffer:        func() Request { return new(Offer) },
 	typeDialBack:     func() Request { return new(DialBack) },
 	typeGetRotations: func() Request { return new(GetRotations) },
+	typeGetLease:     func() Request { return new(GetLease) },
+	typeOfferLease:   func() Request { return new(OfferLease) },
 	typeWatchParts:   func() Request { return new(WatchParts) },
 	typeGetHeaders:   func() Request { return new(GetHeaders) },
 	typeWatchHead:    func() Request { return new(WatchHead) },

@@ -76,7 +76,7 @@ func (m *GetRange) decodeFields(fields []byte) error {
 
 func (m *GetReply) estimateSize() int {
 	e := &m.Envelope
-	return maxFixedSize + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(e.AbsenceProof) + len(m.Payload) +
+	return maxFixedSize + 1 + maxUint32Size + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(e.AbsenceProof) + len(m.Payload) +
 		len(m.Contacts)*MaxContactSize + len(m.RoundTrips) + len(m.Layout.PartSizes)*maxUint32Size + len(m.Layout.MissingParts) +
 		maxScalarSize + len(m.SlotPeers)*maxSlotPeerSize
 }
@@ -91,8 +91,11 @@ func (m *GetReply) appendFields(buffer []byte) []byte {
 	buffer = appendStrings(buffer, e.Checkpoint)
 	buffer = appendBool(buffer, e.IsProven)
 	buffer = appendIntegers(buffer, e.Number)
-	if buffer = appendStrings(buffer, e.Proof, e.Hash, e.Header); e.AbsenceProof != nil {
+	if buffer = appendStrings(buffer, e.Proof, e.Hash, e.Header); e.AbsenceProof != nil || e.LeaseVersion != 0 {
 		buffer = appendStrings(buffer, e.AbsenceProof)
+	}
+	if e.LeaseVersion != 0 {
+		buffer = appendIntegers(buffer, uint64(e.LeaseVersion))
 	}
 	buffer = closeList(buffer, envelopeStart)
 
@@ -131,6 +134,7 @@ func (m *GetReply) decodeFields(fields []byte) error {
 	if e.AbsenceProof = nil; list.hasMore() {
 		e.AbsenceProof = list.readString()
 	}
+	readOptionalInteger(&list, &e.LeaseVersion)
 	r.recordError(list.err)
 
 	m.Layout, m.Payload, m.Contacts = r.readLayout(), r.readString(), r.readContacts()

@@ -82,6 +82,8 @@ type Status struct {
 	KeepsHeaders bool `rlp:"optional"`
 	// SlotStart is not announced when it changes. It is 0 while the node is syncing.
 	SlotStart SlotStart `rlp:"optional"`
+	// LeaseVersion is that of the node's lease, or 0 if its network file has no root keys.
+	LeaseVersion uint32 `rlp:"optional"`
 }
 
 // SizeState says whether a node's QuorumFlags and KnownNodeCount rest on its own knowledge of the whole mesh.
@@ -179,6 +181,8 @@ type GetState struct {
 	SetID commitment.Hash
 	// BaseRoot is the sender's commitment.State.BaseRoot. Without it, the reply has no statement.
 	BaseRoot commitment.Hash `rlp:"optional"`
+	// LeaseVersion is that of the sender's lease. Without it, the reply has no lease.
+	LeaseVersion uint32 `rlp:"optional"`
 }
 
 // State answers GetState.
@@ -192,6 +196,8 @@ type State struct {
 	ShardRoots []commitment.Hash `rlp:"optional"`
 	// SkippedTiles are those that the receiver's blocks can need for their proofs, and whose hashes Delta omits.
 	SkippedTiles []Tile `rlp:"optional"`
+	// Lease is the sender's encoded commitment.Lease, unless the receiver has shown that it needs none. Delta may be empty.
+	Lease []byte `rlp:"optional"`
 }
 
 // Tile is the block hashes of a full tile.

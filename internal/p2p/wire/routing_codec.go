@@ -3,7 +3,7 @@ package wire
 // This file makes Ping and Pong directMessages. They are most of what nodes send each other.
 
 // maxStatusSize bounds a Status with its headers.
-const maxStatusSize = 130
+const maxStatusSize = 135
 
 func (m *Ping) estimateSize() int { return MaxContactSize + maxStatusSize }
 
@@ -58,7 +58,7 @@ func appendStatus(buffer []byte, s *Status) []byte {
 	}
 	optional := []uint64{
 		s.NearRadius, s.OldestNeededTile, uint64(s.LossEpoch), uint64(s.KnownNodeCount), uint64(s.KeySign), uint64(s.SizeState),
-		keepsHeaders, uint64(s.SlotStart),
+		keepsHeaders, uint64(s.SlotStart), uint64(s.LeaseVersion),
 	}
 	for len(optional) > 0 && optional[len(optional)-1] == 0 {
 		optional = optional[:len(optional)-1]
@@ -85,6 +85,7 @@ func (r *fieldReader) readStatus() (s Status) {
 	readOptionalInteger(&list, &s.SizeState)
 	s.KeepsHeaders = list.hasMore() && list.readUint64(1) == 1
 	readOptionalInteger(&list, &s.SlotStart)
+	readOptionalInteger(&list, &s.LeaseVersion)
 	r.recordError(list.err)
 	return s
 }

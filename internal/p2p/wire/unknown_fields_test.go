@@ -40,14 +40,14 @@ func listStructPaths(value reflect.Value, encoded any, path []int) (paths [][]in
 }
 
 func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
-	contacts, status := []Contact{testContact, testContact}, Status{KeySign: 1, SizeState: SizeNew, SlotStart: 1}
+	contacts, status := []Contact{testContact, testContact}, Status{KeySign: 1, SizeState: SizeNew, SlotStart: 1, LeaseVersion: 1}
 	for _, message := range []any{
 		&Ping{Sender: &testContact, Status: status}, &Ping{Status: status}, &Pong{Status: status}, &DialBack{Sender: testContact}, new(DialBackResult), new(WatchHead), &FindNodes{Count: 3},
-		&Nodes{Status: status, Contacts: contacts}, new(GetRotations), new(Rotations), &GetState{BaseRoot: ledger.Hash{1}}, &State{Delta: []byte{1, 2}, ShardRoots: []ledger.Hash{{1}}, SkippedTiles: []Tile{{Index: 1, Hashes: []ledger.Hash{{1}}}}},
+		&Nodes{Status: status, Contacts: contacts}, new(GetRotations), new(Rotations), new(GetLease), new(OfferLease), new(LeaseReply), &GetState{LeaseVersion: 1, BaseRoot: ledger.Hash{1}}, &State{Lease: []byte{1, 2}, Delta: []byte{1, 2}, ShardRoots: []ledger.Hash{{1}}, SkippedTiles: []Tile{{Index: 1, Hashes: []ledger.Hash{{1}}}}},
 		new(GetShards), new(OfferShards), new(ShardStatus), new(GetRange),
 		new(WatchSlot), new(SlotOffer), new(GetRecentHeaders), &RecentHeaders{Headers: make([]NumberedHeader, 1)},
 		&Get{Number: 5, AcceptsAbsenceProof: true, CacheKey: new([32]byte)},
-		&GetReply{Contacts: contacts, RoundTrips: []byte{1, 2}, UnixTime: 1, SignerGeneration: 1, SlotPeers: []SlotPeer{{Contact: testContact}}, Layout: PayloadLayout{MissingParts: PartSet{2}}, Envelope: content.Envelope{AbsenceProof: []byte{1}}},
+		&GetReply{Contacts: contacts, RoundTrips: []byte{1, 2}, UnixTime: 1, SignerGeneration: 1, SlotPeers: []SlotPeer{{Contact: testContact}}, Layout: PayloadLayout{MissingParts: PartSet{2}}, Envelope: content.Envelope{LeaseVersion: 1, AbsenceProof: []byte{1}}},
 		&Inventory{Positions: []uint64{1}, Since: new(ChangeCursor)}, &InventoryReply{Status: status, Changes: new(Changes)}, new(Challenge), &Confirmation{Status: status}, &Offer{Items: []OfferItem{{IsLastResort: true, IsRestoring: true}, {IsLastResort: true, IsRestoring: true}}, HasStatement: true}, &OfferReply{Status: status, BaseRoot: ledger.Hash{1}},
 	} {
 		original, _ := rlp.EncodeToBytes(message)

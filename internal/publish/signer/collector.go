@@ -75,7 +75,7 @@ func (c *Collector) BuildState(signed *Signed) (*commitment.State, error) {
 	if err != nil || signed.Statement == nil {
 		return state, err
 	}
-	return state.AttachStatement(c.signers.GetPolicy(), signed.Statement, signed.ShardRoots)
+	return state.AttachStatement(signed.Statement, signed.ShardRoots)
 }
 
 func (c *Collector) collectFromCurrentSet(ctx context.Context, snapshot *chain.Snapshot) (*Signed, error) {

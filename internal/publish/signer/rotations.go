@@ -33,7 +33,7 @@ var errBusy = errors.New("too many large requests are in progress")
 
 // LoadPolicy returns policy after the rotations in the data directory of a signer or bridge.
 func LoadPolicy(policy commitment.Policy, directory string) (commitment.Policy, error) {
-	path, signers := filepath.Join(directory, rotationsFileName), commitment.NewPolicyTracker(policy, nil)
+	path, signers := filepath.Join(directory, rotationsFileName), commitment.NewPolicyTracker(policy.WithoutLease(), nil)
 	encoded, err := os.ReadFile(path)
 	if err == nil {
 		err = signers.ExtendEncoded(encoded)

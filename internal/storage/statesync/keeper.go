@@ -5,6 +5,9 @@
 // delta. Every other ping and pong shows the version too, which catches the
 // nodes that the gossip missed.
 //
+// A lease spreads in the same way, and precedes the checkpoints of its signers. A node whose
+// network file has no root keys ignores leases, and follows rotations.
+//
 // A checkpoint's index statement travels with its delta. With the shards of the
 // node's neighborhood, which it copies once from a neighbor, it proves absence.
 package statesync
@@ -24,7 +27,7 @@ import (
 
 // Keeper holds the newest verified state. It is safe for concurrent use.
 type Keeper struct {
-	// Signers can be ahead of the state, with which its rotations are stored.
+	// Signers can be ahead of the state, with which its rotations are stored. The lease is stored on its own.
 	Signers *commitment.PolicyTracker
 
 	store    *store.Store
@@ -72,8 +75,11 @@ func (k *Keeper) watchState() <-chan struct{} {
 // Apply verifies a message and adopts the result. Of one that is not newer, it takes only a missing statement.
 // Hashes that contradict a validly signed checkpoint give content.ErrForged.
 func (k *Keeper) Apply(message *wire.State) error {
+	if err := k.AdoptLease(message.Lease); err != nil || len(message.Delta) == 0 && len(message.Lease) > 0 {
+		return err
+	}
 	previous := k.GetState()
-	state, err := k.applyMessage(message)
+	state, err := k.applyMessage(k.Signers, message)
 	if errors.Is(err, commitment.ErrStale) {
 		return nil
 	}
@@ -83,32 +89,33 @@ func (k *Keeper) Apply(message *wire.State) error {
 	if err != nil {
 		return err
 	}
-	if k.onChange(state); len(state.Rotations()) > len(previous.Rotations()) {
+	if k.onChange(state); previous.IsRetiredBy(state.GetPolicy()) || len(state.Rotations()) > len(previous.Rotations()) {
 		_ = k.Persist() // The sender is not at fault, and the next call reports the error.
 	}
 	return nil
 }
 
-func (k *Keeper) applyMessage(message *wire.State) (*commitment.State, error) {
+func (k *Keeper) applyMessage(signers *commitment.PolicyTracker, message *wire.State) (*commitment.State, error) {
 	delta, err := commitment.DecodeDelta(message.Delta)
 	if err != nil {
 		return nil, err
 	}
 	k.applyMutex.Lock()
 	defer k.applyMutex.Unlock()
-	knownCount := len(k.Signers.GetPolicy().Rotations)
-	if err := k.Signers.Extend(delta.Rotations); err != nil {
+	knownCount := len(signers.GetPolicy().Rotations)
+	// A stored state can have rotations whose lease has arrived only now.
+	if err := errors.Join(signers.Extend(k.GetState().Rotations()), signers.Extend(delta.Rotations)); err != nil {
 		return nil, err
 	}
-	policy := k.Signers.GetPolicy()
+	policy := signers.GetPolicy()
 	state, err := k.GetState().Apply(policy, delta)
-	if next := attachStatement(policy, cmp.Or(state, k.GetState()), message); next != k.GetState() {
+	if next := attachStatement(cmp.Or(state, k.GetState()), message); next != k.GetState() {
 		k.updateTiles(k.GetState(), next, message.SkippedTiles)
 		k.current.Store(next)
 		close(k.changed)
 		state, k.changed = next, make(chan struct{})
 	}
-	// An honest sender may lack the latest rotation, or have more than fit in a datagram.
+	// An honest sender may lack the latest lease or rotation, or have more rotations than fit in a datagram.
 	if errors.Is(err, commitment.ErrRetiredSigners) || errors.Is(err, commitment.ErrSignature) && len(policy.Rotations) > knownCount {
 		return nil, fmt.Errorf("%w: %w", commitment.ErrIncomplete, err)
 	}
@@ -119,6 +126,14 @@ func (k *Keeper) applyMessage(message *wire.State) (*commitment.State, error) {
 // Otherwise it has only the newest hashes, and the peer falls back to a stream
 // if they do not suffice.
 func (k *Keeper) BuildReply(request *wire.GetState, isStream bool) *wire.State {
+	message := k.buildStateMessage(request, isStream)
+	if message.Lease = nil; request.LeaseVersion > 0 {
+		message.Lease = encodeHigherLease(k.Signers.GetPolicy().Lease, request.LeaseVersion)
+	}
+	return message
+}
+
+func (k *Keeper) buildStateMessage(request *wire.GetState, isStream bool) *wire.State {
 	state, fromSize := k.GetState(), request.Version.Size
 	// The version of a peer with retired signers means nothing, because their keys may have leaked.
 	missingRotations := commitment.Policy{Rotations: state.Rotations()}.ListRotationsFrom(request.SetID)
@@ -145,10 +160,17 @@ func (k *Keeper) BuildReply(request *wire.GetState, isStream bool) *wire.State {
 // buildRequest describes the current state, whose signers Signers may have retired.
 func (k *Keeper) buildRequest() *wire.GetState {
 	state, policy := k.GetState(), k.Signers.GetPolicy()
-	if state.Checkpoint() != nil {
+	request := &wire.GetState{
+		Version: wire.NewVersion(state.Version()), CommittedCount: state.Checkpoint().CommittedCount(),
+		BaseRoot: state.BaseRoot(), LeaseVersion: policy.GetLeaseVersion(),
+	}
+	if policy.Lease != nil && state.IsRetiredBy(policy) {
+		request.Version = wire.Version{} // Leaked keys may have signed it, and the peer cannot tell.
+	} else if state.Checkpoint() != nil {
 		policy.Rotations = state.Rotations()
 	}
-	return &wire.GetState{Version: wire.NewVersion(state.Version()), CommittedCount: state.Checkpoint().CommittedCount(), SetID: policy.ComputeCurrentID(), BaseRoot: state.BaseRoot()}
+	request.SetID = policy.WithoutLease().ComputeCurrentID()
+	return request
 }
 
 // ListRotations answers a client's GetRotations.

@@ -29,24 +29,37 @@ type durableState struct {
 	finalCounts []uint64
 	// The layers have the hashes of the blocks in [firstRecentNumber, blockCount).
 	firstRecentNumber, blockCount uint64
+	// tree is the final tree that they result in.
+	tree commitment.PinnedTree
 	// tiles is the content of tilesBlobName.
 	tiles []wire.Tile
+	// leaseVersion is that of leaseBlobName, or of the network file.
+	leaseVersion uint32
 }
 
 // stateSummary is what must not differ between the current state and the durable one.
 type stateSummary struct {
 	root, pendingRoot, unconfirmedRoot commitment.Hash
-	rotationCount                      int
+	signers                            signerSummary
+}
+
+type signerSummary struct {
+	signingID     commitment.Hash
+	rotationCount int
 }
 
 func summarizeState(state *commitment.State) stateSummary {
-	return stateSummary{state.Checkpoint().Root, state.Checkpoint().PendingRoot, commitment.ComputeRoot(state.Checkpoint().Unconfirmed), len(state.Rotations())}
+	checkpoint := state.Checkpoint()
+	signers := signerSummary{state.GetPolicy().ComputeSigningID(), len(state.Rotations())}
+	return stateSummary{checkpoint.Root, checkpoint.PendingRoot, commitment.ComputeRoot(checkpoint.Unconfirmed), signers}
 }
 
 // selectLayer returns the index of the last layer that can hold the change to state, and its new content.
 func (d *durableState) selectLayer(state *commitment.State) (int, *commitment.Delta) {
-	// A rotation can replace the whole history.
-	if len(state.Rotations()) == d.summary.rotationCount && state.Checkpoint().PendingCount <= maxLayerPendingCount {
+	// A lease or a rotation can replace the whole history.
+	isExtension := summarizeState(state).signers == d.summary.signers && !state.FinalTree().Contradicts(&d.tree) &&
+		state.Version().Size >= d.tree.Size()
+	if isExtension && state.Checkpoint().PendingCount <= maxLayerPendingCount {
 		for index := len(d.finalCounts) - 1; index > 0; index-- {
 			if fromSize := d.finalCounts[index-1]; state.Version().Size-fromSize <= stateLayers[index].maxBlockCount {
 				delta := state.BuildDelta(fromSize)
@@ -62,22 +75,30 @@ func (d *durableState) selectLayer(state *commitment.State) (int, *commitment.De
 func (d *durableState) recordLayer(index int, state *commitment.State) {
 	d.summary, d.finalCounts = summarizeState(state), d.finalCounts[:index]
 	d.firstRecentNumber, d.blockCount = state.FirstRecentNumber(), state.Checkpoint().BlockCount()
+	d.tree = state.FinalTree().Pin()
 	for range stateLayers[index:] {
 		d.finalCounts = append(d.finalCounts, state.Version().Size)
 	}
 }
 
-// Load adopts the stored state and the retained tiles, if there are any.
+// Load adopts the stored lease, state and retained tiles, if there are any.
 func (k *Keeper) Load() error {
-	return errors.Join(k.loadTiles(), k.loadState())
+	return errors.Join(k.loadLease(), k.loadTiles(), k.loadState())
 }
 
 // loadState skips a delta that is stale or damaged: the store counts the damage, and peers supply the missing blocks.
 func (k *Keeper) loadState() error {
+	signers := k.Signers
 	for index, layer := range stateLayers {
 		encoded, err := k.store.ReadMetadata(layer.name)
 		if err == nil {
-			_, err = k.applyMessage(&wire.State{Delta: encoded})
+			_, err = k.applyMessage(signers, &wire.State{Delta: encoded})
+		}
+		// The lease can be ahead of the state, or behind one that an earlier release stored. That state then has no
+		// authority, but its hashes may be the only proofs of the newest stored blocks.
+		if policy := signers.GetPolicy(); index == 0 && encoded != nil && err != nil && policy.Lease != nil {
+			signers = commitment.NewPolicyTracker(policy.WithoutLease(), nil)
+			_, err = k.applyMessage(signers, &wire.State{Delta: encoded})
 		}
 		switch {
 		case err == nil:
@@ -92,12 +113,17 @@ func (k *Keeper) loadState() error {
 	return nil
 }
 
-// Persist makes the current state durable, unless the durable one commits to
+// Persist makes the lease and the current state durable, unless the durable one commits to
 // the same blocks and signers. A node calls it before it stores a record, so that it can
 // prove the record after a restart with no bridge or signer.
 func (k *Keeper) Persist() error {
 	k.persistMutex.Lock()
 	defer k.persistMutex.Unlock()
+	return errors.Join(k.persistLease(), k.persistState())
+}
+
+// persistState requires persistMutex.
+func (k *Keeper) persistState() error {
 	state := k.GetState()
 	if state.Checkpoint() == nil || k.durable.summary == summarizeState(state) {
 		return nil

@@ -26,7 +26,7 @@ func countProvers(t *testing.T, mesh *testmesh.Mesh, state *commitment.State, no
 	return len(slices.DeleteFunc(slices.Clone(nodes), func(asked *testmesh.Node) bool {
 		return slices.ContainsFunc(unknownHashes, func(hash commitment.Hash) bool {
 			request, reply := &wire.Get{Hash: &hash, AcceptsAbsenceProof: true}, new(wire.GetReply)
-			if asked.Exchange(request, reply); reply.Envelope.AbsenceProof == nil {
+			if asked.Exchange(request, reply); len(reply.Envelope.AbsenceProof) == 0 {
 				return true
 			}
 			evidence, err := content.VerifyEnvelope(content.TrustSigners(mesh.Signers.Network.Policy()), request.Key(), &reply.Envelope)

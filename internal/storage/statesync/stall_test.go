@@ -46,7 +46,7 @@ func TestSlowStreamsDoNotStopGossip(t *testing.T) {
 			}
 			for range 9 {
 				for _, peer := range slowPeers {
-					syncer.ObserveVersion(peer, wire.Version{Size: commitment.MaxSize})
+					syncer.ObserveStatus(peer, &wire.Status{Version: wire.Version{Size: commitment.MaxSize}})
 				}
 				time.Sleep(6 * time.Second)
 			}
@@ -55,7 +55,7 @@ func TestSlowStreamsDoNotStopGossip(t *testing.T) {
 			reply := &wire.State{Delta: state.BuildDelta(10).Encode()}
 			honest := testmesh.NewReplyScript(reply)
 			honest.OnStream = func(_ wire.Request, stream transport.Stream) { _ = wire.WriteMessage(stream, reply) }
-			syncer.ObserveVersion(mesh.StartPeer(honest).Contact, wire.NewVersion(state.Version()))
+			syncer.ObserveStatus(mesh.StartPeer(honest).Contact, &wire.Status{Version: wire.NewVersion(state.Version())})
 			time.Sleep(3 * time.Second)
 			testmesh.RequireEqual(t, "version", keeper.GetState().Version(), state.Version())
 		})

@@ -21,7 +21,7 @@ const (
 
 // NewStateMessage returns delta, which leads to state, for a peer that has shown baseRoot.
 func NewStateMessage(state *commitment.State, delta *commitment.Delta, baseRoot commitment.Hash) *wire.State {
-	message := &wire.State{Delta: delta.Encode()}
+	message := &wire.State{Delta: delta.Encode(), Lease: state.GetPolicy().Lease.Encode()}
 	if baseRoot != (commitment.Hash{}) && state.Statement() != nil {
 		if message.Statement = state.Statement().Encode(); baseRoot != state.BaseRoot() {
 			message.ShardRoots = state.ShardRoots()
@@ -32,9 +32,9 @@ func NewStateMessage(state *commitment.State, delta *commitment.Delta, baseRoot 
 
 // attachStatement returns state with the statement of message. It ignores one that
 // does not verify, because the message may be that of another checkpoint.
-func attachStatement(policy commitment.Policy, state *commitment.State, message *wire.State) *commitment.State {
+func attachStatement(state *commitment.State, message *wire.State) *commitment.State {
 	if statement, err := commitment.DecodeIndexStatement(message.Statement); err == nil && state.Statement() == nil {
-		if attached, err := state.AttachStatement(policy, statement, message.ShardRoots); err == nil {
+		if attached, err := state.AttachStatement(statement, message.ShardRoots); err == nil {
 			return attached
 		}
 	}
@@ -74,7 +74,7 @@ func (s *Syncer) pullMissingStatements(ctx context.Context) {
 		var pulls sync.WaitGroup
 		for _, peer := range peers {
 			if failure, _ := s.failures.Get(peer.Address); !failure.isRejected {
-				pulls.Go(func() { _ = s.pullState(ctx, peer, s.endpoint.Exchange) })
+				pulls.Go(func() { _ = s.pullState(ctx, peer, s.exchangeByDatagram) })
 			}
 		}
 		pulls.Wait()

@@ -41,10 +41,15 @@ const (
 	rotationCheckInterval = 5 * time.Minute
 )
 
-// hint is a peer's claim to have a checkpoint.
+// hint is a peer's claim to have a checkpoint and a lease.
 type hint struct {
-	peer    wire.Contact
-	version wire.Version
+	peer         wire.Contact
+	version      wire.Version
+	leaseVersion uint32
+}
+
+func newHint(peer wire.Contact, status *wire.Status) hint {
+	return hint{peer, status.Version, status.LeaseVersion}
 }
 
 // Syncer pulls newer states from peers.
@@ -100,9 +105,23 @@ func NewSyncer(keeper *Keeper, endpoint *transport.Endpoint, streams *quicstream
 	}
 }
 
-// ObserveVersion notes the version that a peer shows. It does not block.
-func (s *Syncer) ObserveVersion(peer wire.Contact, version wire.Version) {
-	next, target := hint{peer, version}, s.unknownSenderQueue
+// IsAhead reports whether status shows a newer checkpoint or a higher lease than the node has.
+func (s *Syncer) IsAhead(status *wire.Status) bool {
+	return s.isAhead(newHint(wire.Contact{}, status))
+}
+
+func (s *Syncer) isAhead(shown hint) bool {
+	return shown.version.IsNewerThan(s.keeper.GetState().Version()) || s.lacksLease(shown)
+}
+
+func (s *Syncer) lacksLease(shown hint) bool {
+	ownVersion := s.keeper.GetLeaseVersion()
+	return ownVersion > 0 && shown.leaseVersion > ownVersion
+}
+
+// ObserveStatus notes the versions that a peer shows. It does not block.
+func (s *Syncer) ObserveStatus(peer wire.Contact, status *wire.Status) {
+	next, target := newHint(peer, status), s.unknownSenderQueue
 	if !s.isPromising(next) {
 		return
 	}
@@ -121,14 +140,14 @@ func (s *Syncer) GetStateSource() *wire.Contact {
 }
 
 func (s *Syncer) isPromising(next hint) bool {
-	if !next.version.IsNewerThan(s.keeper.GetState().Version()) {
+	if !s.isAhead(next) {
 		return false
 	}
 	failure, _ := s.failures.Get(next.peer.Address)
 	return !time.Now().Before(failure.retryTime) && !s.table.IsBanned(next.peer, time.Now())
 }
 
-// Run pulls from the peers that ObserveVersion reports, until ctx ends.
+// Run pulls from the peers that ObserveStatus reports, until ctx ends.
 func (s *Syncer) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -167,7 +186,13 @@ func (s *Syncer) checkForRotation(ctx context.Context) {
 }
 
 func (s *Syncer) pullFromPeer(ctx context.Context, queue hintQueue, peer wire.Contact, startsWithTip bool) {
-	if startsWithTip && !errors.Is(s.pullState(ctx, peer, s.endpoint.Exchange), commitment.ErrIncomplete) || !queue.streams.TryAcquire(getPullKey(peer)) {
+	if startsWithTip {
+		err := s.pullState(ctx, peer, s.exchangeByDatagram)
+		if !errors.Is(err, commitment.ErrIncomplete) || errors.Is(err, commitment.ErrRetiredSigners) {
+			return
+		}
+	}
+	if !queue.streams.TryAcquire(getPullKey(peer)) {
 		return
 	}
 	defer queue.streams.Release(getPullKey(peer))
@@ -190,17 +215,17 @@ func (s *Syncer) processHints(ctx context.Context, queue hintQueue) {
 }
 
 // CatchUp pulls from peers in the table that show a newer version. It reports
-// whether peers have answered in this run, and most of them show no more blocks than it has.
+// whether peers have answered in this run, and most of them show no more blocks and no higher lease than it has.
 func (s *Syncer) CatchUp(ctx context.Context) bool {
 	var hints []hint
 	confirmedCount := 0
-	now, version := time.Now(), s.keeper.GetState().Version()
+	now := time.Now()
 	for peer := range s.table.All() {
 		if !peer.IsUsable(now) || peer.IsUnconfirmed {
 			continue
 		}
-		if confirmedCount++; peer.Status.Version.IsNewerThan(version) {
-			hints = append(hints, hint{peer.Contact, peer.Status.Version})
+		if confirmedCount++; s.IsAhead(&peer.Status) {
+			hints = append(hints, newHint(peer.Contact, &peer.Status))
 		}
 	}
 	for _, next := range routing.SampleSlice(hints, catchUpPeerCount) {
@@ -208,7 +233,7 @@ func (s *Syncer) CatchUp(ctx context.Context) bool {
 	}
 	aheadCount := 0
 	for _, shown := range hints {
-		if shown.version.Size > s.keeper.GetState().Version().Size {
+		if shown.version.Size > s.keeper.GetState().Version().Size || s.lacksLease(shown) {
 			aheadCount++
 		}
 	}
@@ -233,7 +258,7 @@ func (s *Syncer) followHint(ctx context.Context, queue hintQueue, next hint) {
 		defer cancel()
 		defer queue.pulls.Release(getPullKey(next.peer))
 		s.pullFromPeer(pullCtx, queue, next.peer, startsWithTip)
-		if !next.version.IsNewerThan(s.keeper.GetState().Version()) {
+		if !s.isAhead(next) {
 			s.failures.Remove(next.peer.Address)
 		}
 	}()
@@ -243,11 +268,11 @@ func (s *Syncer) followHint(ctx context.Context, queue hintQueue, next hint) {
 	}
 }
 
-type exchangeFunction func(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error
+type exchangeFunction func(ctx context.Context, peer wire.Contact, request wire.Request, reply *wire.State) error
 
 func (s *Syncer) pullState(ctx context.Context, peer wire.Contact, exchange exchangeFunction) error {
 	var reply wire.State
-	if err := exchange(ctx, peer, s.keeper.buildRequest(), &reply); err != nil || len(reply.Delta) == 0 {
+	if err := exchange(ctx, peer, s.keeper.buildRequest(), &reply); err != nil || len(reply.Delta)+len(reply.Lease) == 0 {
 		return err
 	}
 	s.stateSource.Store(&peer)
@@ -263,7 +288,17 @@ func (s *Syncer) pullState(ctx context.Context, peer wire.Contact, exchange exch
 	return err
 }
 
-func (s *Syncer) exchangeOnStream(ctx context.Context, peer wire.Contact, request wire.Request, reply any) error {
+// exchangeByDatagram leaves a page of rotations that may be truncated to a stream. Under a lease, the
+// checkpoint would verify without the remaining ones, which parties without root keys need.
+func (s *Syncer) exchangeByDatagram(ctx context.Context, peer wire.Contact, request wire.Request, reply *wire.State) error {
+	err := s.endpoint.Exchange(ctx, peer, request, reply)
+	if err == nil && len(reply.Delta) > commitment.MaxRotationPageSize/2 {
+		return commitment.ErrIncomplete
+	}
+	return err
+}
+
+func (s *Syncer) exchangeOnStream(ctx context.Context, peer wire.Contact, request wire.Request, reply *wire.State) error {
 	stream, err := s.streams.Open(ctx, peer, request)
 	if err != nil {
 		return err

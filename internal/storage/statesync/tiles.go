@@ -127,7 +127,7 @@ func ListSkippedTiles(state *commitment.State, version wire.Version, getTile Til
 // contradicts, and retains those that next omits and that cover a block of previous's partial
 // tile or a non-final one. Their hashes come from skipped or from previous.
 func (k *Keeper) updateTiles(previous, next *commitment.State, skipped []wire.Tile) {
-	if countFullTiles(previous) == countFullTiles(next) && len(previous.Rotations()) == len(next.Rotations()) {
+	if countFullTiles(previous) == countFullTiles(next) && !previous.IsRetiredBy(next.GetPolicy()) {
 		return
 	}
 	for _, tile := range k.retained.listTiles() {
@@ -199,7 +199,7 @@ func (k *Keeper) selectTiles(state *commitment.State) (selected, excess []wire.T
 // checkStateReplacement returns an error if storing state would delete the only durable hashes of a tile in excess.
 // That applies only to a full store, which takes no record that needs state. A rotation is always stored.
 func (k *Keeper) checkStateReplacement(state *commitment.State, excess []wire.Tile) error {
-	if usage := k.store.GetUsage(); usage.RecordBytes < usage.RecordCapacity || len(state.Rotations()) != k.durable.summary.rotationCount {
+	if usage := k.store.GetUsage(); usage.RecordBytes < usage.RecordCapacity || summarizeState(state).signers != k.durable.summary.signers {
 		return nil
 	}
 	for _, tile := range excess {
