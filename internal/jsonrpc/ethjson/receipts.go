@@ -13,8 +13,13 @@ import (
 
 // FormatReceipts returns the result of eth_getBlockReceipts. It needs all three
 // pieces of block. blobGasPrice is the result of FindBlobGasPrice, and is omitted if it is nil.
+// gasUsed and cumulativeGasUsed are omitted where ledger.CheckCumulativeGas cannot prove them.
 func FormatReceipts(block ledger.Block, blobGasPrice *big.Int) ([]Object, error) {
 	decoded, receipts, err := decodeReceipts(block)
+	if err != nil {
+		return nil, err
+	}
+	isGasProven, err := ledger.CheckCumulativeGas(decoded, receipts)
 	if err != nil {
 		return nil, err
 	}
@@ -23,6 +28,10 @@ func FormatReceipts(block ledger.Block, blobGasPrice *big.Int) ([]Object, error)
 	for i, transaction := range formatTransactions(decoded) {
 		results[i] = formatReceipt(receipts[i], transaction, previousGasUsed)
 		previousGasUsed = receipts[i].CumulativeGasUsed
+		if i > 0 && !isGasProven {
+			delete(results[i], "gasUsed")
+			delete(results[i], "cumulativeGasUsed")
+		}
 		if transaction.Type == types.BlobTxType {
 			results[i]["blobGasUsed"] = hexutil.Uint64(decoded.Transactions()[i].BlobGas())
 			setOptionalField(results[i], "blobGasPrice", (*hexutil.Big)(blobGasPrice))
@@ -34,12 +43,18 @@ func FormatReceipts(block ledger.Block, blobGasPrice *big.Int) ([]Object, error)
 // DecodeLogs returns all logs of block, as eth_getLogs reports them. It needs
 // all three pieces of block.
 func DecodeLogs(block ledger.Block) ([]*types.Log, error) {
-	_, receipts, err := decodeReceipts(block)
+	decoded, receipts, err := decodeReceipts(block)
+	if err == nil {
+		_, err = ledger.CheckCumulativeGas(decoded, receipts) // EIP-8116 changes logIndex too.
+	}
+	if err != nil {
+		return nil, err
+	}
 	var logs []*types.Log
 	for _, receipt := range receipts {
 		logs = append(logs, receipt.Logs...)
 	}
-	return logs, err
+	return logs, nil
 }
 
 // decodeReceipts decodes block and fills in the position of each log.

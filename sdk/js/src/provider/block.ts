@@ -9,7 +9,8 @@ import { encodeListPrefix, type Item, iterateList, parseItem, readString, requir
 import { runToEnd } from '../verify/task.js';
 import type { Backend } from './backend.js';
 import { findBlobGasPrice, GAS_PER_BLOB } from './blobs.js';
-import { deriveAddress, formatPosition, formatRecords, formatTransaction, hashTransaction, type Transaction } from './transaction.js';
+import { checkCumulativeGas } from './gas.js';
+import { decodeGasFields, deriveAddress, formatPosition, formatRecords, formatTransaction, hashTransaction, type Transaction } from './transaction.js';
 
 export type EncodedBlock = Pick<Piece, 'header' | 'body' | 'receipts'>;
 
@@ -73,13 +74,25 @@ function listOutcomes(header: Header, block: EncodedBlock): { transaction: Uint8
   });
 }
 
+function checkOutcomes(header: Header, outcomes: ReturnType<typeof listOutcomes>): boolean {
+  return checkCumulativeGas(header, outcomes.map(({ transaction, receipt }) => {
+    const [, , gasItem] = iterateList(receipt);
+    return { ...decodeGasFields(transaction), receiptGas: decodeInteger(readString(gasItem)) };
+  }));
+}
+
 export function formatLogs(block: EncodedBlock): Log[] {
-  return listOutcomes(decodeHeader(block.header), block).flatMap(({ logs }) => logs);
+  const header = decodeHeader(block.header);
+  const outcomes = listOutcomes(header, block);
+  checkOutcomes(header, outcomes); // EIP-8116 changes logIndex too.
+  return outcomes.flatMap(({ logs }) => logs);
 }
 
 export async function formatReceipts(block: EncodedBlock, { client, chain }: Backend): Promise<object[]> {
   const header = decodeHeader(block.header);
-  const outcomes = listOutcomes(header, block).map((outcome, index) => ({ ...outcome, transaction: formatTransaction(header, outcome.transaction, index) }));
+  const encodedOutcomes = listOutcomes(header, block);
+  const isGasProven = checkOutcomes(header, encodedOutcomes);
+  const outcomes = encodedOutcomes.map((outcome, index) => ({ ...outcome, transaction: formatTransaction(header, outcome.transaction, index) }));
   const blobTransaction = outcomes.find(({ transaction }) => transaction.blobVersionedHashes)?.transaction;
   const blobGasPrice = blobTransaction && (await findBlobGasPrice(client, header, Number(blobTransaction.chainId), chain));
   let cumulativeGas = 0n;
@@ -96,8 +109,7 @@ export async function formatReceipts(block: EncodedBlock, { client, chain }: Bac
       transactionIndex: formatQuantity(index),
       from, to, type, logs,
       contractAddress: to ? null : deriveAddress(RLP.encode([decodeHex(from), BigInt(nonce)])),
-      cumulativeGasUsed: formatQuantity(cumulativeGas),
-      gasUsed: formatQuantity(gasUsed),
+      ...((isGasProven || index === 0) && { cumulativeGasUsed: formatQuantity(cumulativeGas), gasUsed: formatQuantity(gasUsed) }),
       effectiveGasPrice: transaction.gasPrice,
       logsBloom: encodeHex(runToEnd(expandReceipt(receipt)).bloom),
       ...(status.length === HASH_SIZE ? { root: encodeHex(status) } : { status: formatQuantity(status) }),

@@ -3,9 +3,10 @@ import { type Input, type NestedUint8Array, RLP } from '@ethereumjs/rlp';
 import { secp256k1 } from '@noble/curves/secp256k1.js';
 import { keccak_256 } from '@noble/hashes/sha3.js';
 
-import { ADDRESS_SIZE, concatBytes, EMPTY_BYTES, encodeHex, formatQuantity, type Hex } from '../bytes.js';
+import { ADDRESS_SIZE, concatBytes, decodeInteger, EMPTY_BYTES, encodeHex, formatQuantity, type Hex } from '../bytes.js';
 import { UpgradeRequiredError } from '../errors.js';
 import type { Header } from '../verify/header.js';
+import { iterateList, parseItem, readString } from '../verify/rlp.js';
 
 const CALL_FIELDS = ['gas', 'to', 'value', 'input'];
 const DYNAMIC_FEE_FIELDS = ['chainId', 'nonce', 'maxPriorityFeePerGas', 'maxFeePerGas', ...CALL_FIELDS, 'accessList'];
@@ -71,12 +72,26 @@ export function formatPosition(header: Header, index: number): Record<'blockHash
   return { blockHash: header.hash, blockNumber: header.number, blockTimestamp: header.timestamp, transactionIndex: formatQuantity(index) };
 }
 
-/** Returns the result of `eth_getTransactionByBlockNumberAndIndex` for a consensus encoding. */
-export function formatTransaction(header: Header, encoded: Uint8Array, index: number): Transaction {
+function splitEnvelope(encoded: Uint8Array): { typePrefix: Uint8Array; type: number; names: string[] } {
   const typePrefix = (encoded[0] ?? 0) < 0x80 ? encoded.subarray(0, 1) : EMPTY_BYTES;
   const type = typePrefix[0] ?? 0;
   const names = FIELDS_BY_TYPE[type];
   if (!names) throw new UpgradeRequiredError(`transaction type ${type} is not supported`);
+  return { typePrefix, type, names };
+}
+
+/** Reads two fields of a consensus encoding, without copying the others. */
+export function decodeGasFields(encoded: Uint8Array): Record<'gasLimit' | 'blobCount', bigint> {
+  const { typePrefix, names } = splitEnvelope(encoded);
+  const items = [...iterateList(parseItem(encoded.subarray(typePrefix.length)))];
+  const blobHashes = items[names.indexOf('blobVersionedHashes')];
+  const blobCount = blobHashes ? [...iterateList(blobHashes)].length : 0;
+  return { gasLimit: decodeInteger(readString(items[names.indexOf('gas')])), blobCount: BigInt(blobCount) };
+}
+
+/** Returns the result of `eth_getTransactionByBlockNumberAndIndex` for a consensus encoding. */
+export function formatTransaction(header: Header, encoded: Uint8Array, index: number): Transaction {
+  const { typePrefix, type, names } = splitEnvelope(encoded);
   const values = RLP.decode(encoded.subarray(typePrefix.length)) as Value[];
   const transaction = formatRecord([...names, 'v', 'r', 's'], values) as unknown as Transaction;
   const signedValues: Input[] = values.slice(0, names.length);
