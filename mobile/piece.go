@@ -56,7 +56,7 @@ func (p *Piece) FormatBlock(fullTransactions bool) (string, error) {
 }
 
 // FormatReceipts returns the JSON result of eth_getBlockReceipts. For a block with blobs it
-// blocks for up to 1 s, to fetch the headers that confirm blobGasPrice.
+// blocks for up to 1 s, to fetch the parent's header for blobGasPrice.
 func (p *Piece) FormatReceipts() (string, error) {
 	if p.piece.Body == nil || p.piece.Receipts == nil {
 		return "", errors.New(`the JSON of receipts needs the transactions too: fetch kind "block"`)

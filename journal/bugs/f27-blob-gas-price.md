@@ -13,19 +13,27 @@ Under the schedule's last entry, a price above the minimum now needs evidence th
 Blocks of the public chains from before the release of the built-in configs need none; raise that date with each upgrade of go-ethereum.
 The excess rises at the reserve price until it leaves it, so such headers recur: by the formula, one in 40 with one blob per block, and one in 6 with five. That was not measured on mainnet.
 
-**A fork of only the update fraction (open).** A fork that the config lacks is assumed to raise both the target and the update fraction. Without an upstream, one that changes only the fraction gives a wrong price. With one, `eth_config` exposes it and the field is omitted.
-The ledger allows no fix. The fraction enters a header only through the comparison with the reserve price, so blocks on the same side of it under both fractions are valid under both: the tests use one pair of blocks for mainnet's config and for such a fork.
-A client with mainnet's config then has the same input on both chains, and must give the price on the first and withhold it on the second. Three rules were considered, and none was built:
+**A fork of only the update fraction.** That second fix assumed that a fork raises both the target and the update fraction. One that changed only the fraction still gave a wrong price without an upstream.
+The ledger has no evidence of it. The fraction enters a header only through the comparison with the reserve price, so blocks on the same side of it under both fractions are valid under both: the tests use one pair of blocks for mainnet's config and for such a fork.
+A client with mainnet's config then has the same input on both chains, and must give the price on the first and withhold it on the second. Three rules were considered:
 
-| Rule | Why it is no fix |
+| Rule | Verdict |
 | --- | --- |
 | Require headers on both sides of the reserve price | They bound the fraction only to an interval, and a chain can stay on one side indefinitely |
 | Omit a price above a transaction's `maxFeePerBlobGas` | It misses every price that is too low, and every one below the senders' caps: the first reproduction had 23,800 wei against a cap of 1,000 Gwei |
-| Never give the field under the schedule's last entry without an upstream | Recent blob receipts would differ from geth's for every user with a correct config, and always in the SDK, which has no upstream. The wrong price needs an outdated config, and a kind of fork that no built-in config has |
+| Never give the field under the schedule's last entry without an upstream | Chosen in the third fix, although first rejected for its cost: a missing field is visible, and a wrong one is not |
 
-**Cost.** For a block with blobs and excess: the parent's header, and up to 128 later ones, for at most 1 s, after which an unconfirmed price is omitted.
-A first version fetched them in sequence and failed without them; an independent, model-run test measured 8.7 s, and errors for final blocks while the bridge was down.
-Also under a correct config, and unlike geth's, receipts without an upstream lack the field in the newest blocks at the reserve price, and early in a run of over 128 of them.
-The mobile bindings now fetch these headers in `FormatReceipts`, so that `Fetch` does not wait for them.
+The search of 128 descendants is therefore deleted, and so is the exemption for a price of 1, which assumed that fractions only rise. The parent's header remains as a check of a config that lists a later fork, or that an upstream confirms.
 
-**Tests.** `TestBlobGasPriceIsOmittedIfHeadersContradictConfig`, `TestBlobGasPriceAfterForkThatHeadersDoNotShow`, `TestUnavailableHeaderNeitherFailsNorDelaysReceipts`, `TestCurrentForkComesFromUpstream`, and sdk/js/test/provider-evidence.test.ts. The omission under a correct config is an expected failure there and in `TestCorrectScheduleGivesBlobGasPriceWithoutEvidence`. So is the wrong price, there and in `TestForkOfOnlyTheUpdateFractionGivesNoWrongBlobGasPrice`.
+**Cost.** Without an upstream, and so always in the SDK, blob receipts after 2026-10-23 lack the field unless the block has no excess or the config lists a later blob fork. In return, a block of a built-in fork needs no further header, and no block more than one.
+Two assumptions remain: the minimum price is 1, and a config has every fork before its last one.
+A first version of the search fetched headers in sequence and failed without them; an independent, model-run test measured 8.7 s, and errors for final blocks while the bridge was down.
+
+**Tests.** internal/jsonrpc/rpc/blobs_test.go and sdk/js/test/provider-evidence.test.ts. These tests of the removed search were replaced:
+
+| Old | New |
+| --- | --- |
+| The case "descendant" of `TestBlobGasPriceAfterForkThatHeadersDoNotShow`, and "a descendant that shows the target confirms the blob gas price" | The same blocks give no price |
+| The expected failures of `TestCorrectScheduleGivesBlobGasPriceWithoutEvidence` and "the blob gas price is omitted while no header shows the target" | The omission is the rule. `TestBlockOfABuiltInForkHasItsBlobGasPrice` keeps the other half |
+| The expected failures of `TestForkOfOnlyTheUpdateFractionGivesNoWrongBlobGasPrice` and its SDK twin | They assert the omission |
+| `TestUnavailableHeaderNeitherFailsNorDelaysReceipts` with a hung descendant or parent | With a hung parent, the only header that is still fetched |

@@ -2,7 +2,6 @@ package ethjson
 
 import (
 	"context"
-	"iter"
 	"math"
 	"math/big"
 	"slices"
@@ -20,20 +19,12 @@ import (
 // running time grows with it. On mainnet the fee at this value exceeds 2^256.
 const maxExcessBlobGas = 1 << 34
 
-// maxDescendantCount bounds the search for a header that shows the blob target. With a target of 14,
-// a steady base fee and only one blob per block, one header in 40 does.
-const maxDescendantCount = 128
-
-// confirmationTimeout bounds the fetches of other headers, so that receipts still arrive within 2 s.
-const confirmationTimeout = time.Second
-
-// builtInScheduleTime is 2026-10-23, the release date of go-ethereum 1.17.10, whose configs have all forks until then.
-const builtInScheduleTime = 1792713600
+// parentTimeout bounds the fetch of the parent's header, so that receipts still arrive within 2 s.
+const parentTimeout = time.Second
 
 // Fetcher returns verified pieces. *client.Client implements it.
 type Fetcher interface {
 	Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error)
-	FetchRange(ctx context.Context, kind content.Kind, first, last uint64) iter.Seq2[*content.Piece, error]
 }
 
 // Fork is the part of a fork in the result of eth_config (EIP-7910) that the blob gas price depends on.
@@ -44,9 +35,12 @@ type Fork struct {
 	HeadTime uint64 `json:"-"`
 }
 
-// FindBlobGasPrice returns the blob base fee of block, which needs its body. The result is nil if the block has no blobs, if neither config
-// nor a built-in config has its blob schedule, or if that schedule is contradicted by the parent's header or by currentFork, which may be nil.
-// A fork that changes only the schedule (EIP-7892) adds no header field, so the schedule's last entry also needs the confirmation of currentFork or of a header.
+// FindBlobGasPrice returns the blob base fee of block, which needs its body. The result is nil if the block
+// has no blobs, if neither config nor a built-in config has its blob schedule, or if that schedule is
+// contradicted by the parent's header or by currentFork, which may be nil.
+//
+// No header commits to the update fraction, and a fork can change it alone (EIP-7892). So the schedule's last
+// entry applies only up to ledger.KnownForkTime on a public chain, or as far as currentFork confirms it.
 func FindBlobGasPrice(ctx context.Context, fetcher Fetcher, block ledger.Block, config *params.ChainConfig, currentFork *Fork) (*big.Int, error) {
 	header, err := ledger.DecodeHeader(block.Header)
 	if err != nil || header.BlobGasUsed == nil || *header.BlobGasUsed == 0 {
@@ -67,59 +61,35 @@ func FindBlobGasPrice(ctx context.Context, fetcher Fetcher, block ledger.Block, 
 	} else if currentFork.contradictsConfig(config, header) {
 		return nil, nil
 	}
-	isMinimum := price.Cmp(big.NewInt(params.BlobTxMinBlobGasprice)) == 0 // A higher update fraction gives the same.
 	builtInPrice := computeBlobGasPrice(header, findConfigByChainID(config.ChainID))
-	isBuiltIn := header.Time <= builtInScheduleTime && builtInPrice != nil && builtInPrice.Cmp(price) == 0
-	isConfirmed := isMinimum || isBuiltIn || hasLaterBlobFork(config, header) ||
-		currentFork != nil && currentFork.BlobSchedule != nil && header.Time <= currentFork.HeadTime
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	if parent := decodeFetchedHeader(fetcher.Fetch(ctx, content.KindHeader, content.ByHash(header.ParentHash))); parent != nil {
-		isConfirmed = followsBlobSchedule(config, parent, header) &&
-			(isConfirmed || showsBlobTarget(config, parent, header) || confirmBlobTarget(ctx, fetcher, config, header))
+	if !ledger.MayHaveUnknownFork(header) && builtInPrice != nil && builtInPrice.Cmp(price) == 0 {
+		return price, nil
 	}
-	if !isConfirmed {
+	isReported := currentFork != nil && currentFork.BlobSchedule != nil && header.Time <= currentFork.HeadTime
+	if !isReported && !hasLaterBlobFork(config, header) || isContradictedByParent(ctx, fetcher, config, header) {
 		return nil, nil
 	}
 	return price, nil
 }
 
-// decodeFetchedHeader returns nil for a header that is unavailable or of an unknown fork, which is no evidence.
-func decodeFetchedHeader(piece *content.Piece, fetchErr error) *types.Header {
-	if fetchErr == nil {
-		if header, err := ledger.DecodeHeader(piece.Header); err == nil {
-			return header
-		}
+// isContradictedByParent reports false if the parent's header is unavailable or of an unknown fork.
+func isContradictedByParent(ctx context.Context, fetcher Fetcher, config *params.ChainConfig, header *types.Header) bool {
+	ctx, cancel := context.WithTimeout(ctx, parentTimeout)
+	defer cancel()
+	piece, err := fetcher.Fetch(ctx, content.KindHeader, content.ByHash(header.ParentHash))
+	if err != nil {
+		return false
 	}
-	return nil
+	parent, err := ledger.DecodeHeader(piece.Header)
+	return err == nil && !followsBlobSchedule(config, parent, header)
 }
 
 // hasLaterBlobFork ignores a fork that config disables with a time beyond 32 bits.
 func hasLaterBlobFork(config *params.ChainConfig, header *types.Header) bool {
-	return eip4844.MaxBlobsPerBlock(config, header.Time) != eip4844.MaxBlobsPerBlock(config, math.MaxUint32)
-}
-
-// confirmBlobTarget reports whether a descendant of parent shows that the blob target of config was still in force.
-// At the reserve price (EIP-7918), headers show only the ratio of target to maximum, which forks keep.
-func confirmBlobTarget(ctx context.Context, fetcher Fetcher, config *params.ChainConfig, parent *types.Header) bool {
-	for piece, err := range fetcher.FetchRange(ctx, content.KindHeader, parent.Number.Uint64()+1, parent.Number.Uint64()+maxDescendantCount) {
-		header := decodeFetchedHeader(piece, err)
-		if header == nil || header.Time < parent.Time || !followsBlobSchedule(config, parent, header) {
-			break
-		} else if showsBlobTarget(config, parent, header) {
-			return true
-		}
-		parent = header
-	}
-	return false
-}
-
-// showsBlobTarget reports whether header, which follows the schedule of config, has subtracted the target
-// from the excess blob gas. After a full parent, the rule of the reserve price gives the same excess.
-func showsBlobTarget(config *params.ChainConfig, parent, header *types.Header) bool {
-	targetGas := uint64(eip4844.TargetBlobsPerBlock(config, header.Time)) * params.BlobTxBlobGasPerBlob
-	return parent.ExcessBlobGas != nil && *header.ExcessBlobGas > 0 && *parent.BlobGasUsed < eip4844.MaxBlobGasPerBlock(config, header.Time) &&
-		*header.ExcessBlobGas+targetGas == *parent.ExcessBlobGas+*parent.BlobGasUsed
+	forkTimes := []*uint64{config.PragueTime, config.BPO1Time, config.BPO2Time, config.BPO3Time, config.BPO4Time, config.BPO5Time}
+	return slices.ContainsFunc(forkTimes, func(forkTime *uint64) bool {
+		return forkTime != nil && *forkTime > header.Time && *forkTime <= math.MaxUint32
+	})
 }
 
 // selectConfig ignores a config of another chain, which would give a wrong price.

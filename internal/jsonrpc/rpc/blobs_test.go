@@ -20,7 +20,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/ethjson"
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc/rpctest"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -54,12 +53,27 @@ func createBlobChain(t *testing.T, blockTime, excess uint64, laterBaseFees ...in
 	return blocks, price, outdated
 }
 
+// addLaterFork returns config with a fork at forkTime that changes only the update fraction.
+func addLaterFork(config *params.ChainConfig, forkTime uint64) *params.ChainConfig {
+	entry := *params.DefaultBPO2BlobConfig
+	entry.UpdateFraction = 13_000_000
+	extended := *config
+	extended.BlobScheduleConfig = new(*config.BlobScheduleConfig)
+	extended.BlobScheduleConfig.BPO3 = &entry
+	extended.BPO3Time = &forkTime
+	return &extended
+}
+
 func TestBlobGasPriceIsOmittedIfHeadersContradictConfig(t *testing.T) {
 	blocks, price, outdated := createBlobChain(t, recentTime, highExcess)
-	assertReply(t, rpctest.NewFetcher(blocks), "eth_getBlockReceipts", `"0x1"`, fmt.Sprintf(`"blobGasPrice":"%#x"`, price))
-	handler := createHandler(t, rpctest.NewFetcher(blocks), Options{ChainConfig: outdated})
-	reply := serveRequest(handler, createRequest(rpctest.FormatCall("eth_getBlockReceipts", `"0x1"`))).Body.String()
-	if !strings.Contains(reply, "blobGasUsed") || strings.Contains(reply, "blobGasPrice") {
+	readReceipts := func(config *params.ChainConfig) string {
+		handler := createHandler(t, rpctest.NewFetcher(blocks), Options{ChainConfig: addLaterFork(config, recentTime+1)})
+		return serveRequest(handler, createRequest(rpctest.FormatCall("eth_getBlockReceipts", `"0x1"`))).Body.String()
+	}
+	if reply := readReceipts(params.MainnetChainConfig); !strings.Contains(reply, fmt.Sprintf(`"blobGasPrice":"%#x"`, price)) {
+		t.Errorf("got %.200s, expected the price %#x", reply, price)
+	}
+	if reply := readReceipts(outdated); !strings.Contains(reply, "blobGasUsed") || strings.Contains(reply, "blobGasPrice") {
 		t.Errorf("got %.200s, expected receipts without blobGasPrice", reply)
 	}
 }
@@ -74,7 +88,7 @@ func TestBlobGasPriceAfterForkThatHeadersDoNotShow(t *testing.T) {
 		expected   *big.Int
 	}{
 		"no evidence":        {4, nil, nil},
-		"descendant":         {5, nil, price},
+		"descendant":         {5, nil, nil},
 		"upstream":           {2, &ethjson.Fork{ActivationTime: forkTime, BlobSchedule: params.DefaultBPO2BlobConfig, HeadTime: recentTime}, price},
 		"upstream too early": {2, &ethjson.Fork{ActivationTime: *outdated.BPO1Time, BlobSchedule: params.DefaultBPO1BlobConfig, HeadTime: recentTime - 1}, nil},
 	} {
@@ -88,58 +102,49 @@ func TestBlobGasPriceAfterForkThatHeadersDoNotShow(t *testing.T) {
 }
 
 func TestForkOfOnlyTheUpdateFractionGivesNoWrongBlobGasPrice(t *testing.T) {
-	blocks, unforkedPrice, _ := createBlobChain(t, recentTime, highExcess)
-	forked, schedule, entry := *params.MainnetChainConfig, *params.MainnetChainConfig.BlobScheduleConfig, *params.DefaultBPO2BlobConfig
-	entry.UpdateFraction, schedule.BPO3, forked.BlobScheduleConfig, forked.BPO3Time = 13_000_000, &entry, &schedule, new(uint64(recentTime))
-	findPrice := func(config *params.ChainConfig, currentFork *ethjson.Fork) *big.Int {
-		price, err := ethjson.FindBlobGasPrice(t.Context(), rpctest.NewFetcher(blocks), blocks[1], config, currentFork)
-		testmesh.RequireNoError(t, err)
-		return price
-	}
-	expected := findPrice(&forked, nil)
-	if expected == nil || expected.Cmp(unforkedPrice) >= 0 {
-		t.Fatalf("the price under the fork is %v, expected the same blocks to be valid with a price below %v", expected, unforkedPrice)
-	}
-	assertCorrectOrOmitted := func(t testing.TB, price *big.Int) {
-		if price != nil && price.Cmp(expected) != 0 {
-			t.Errorf("the price is %v, expected %v or none", price, expected)
+	// The lower excess gives the minimum price under mainnet's fraction, but not under every other.
+	for _, excess := range []uint64{highExcess, 5_000_000} {
+		blocks, _, _ := createBlobChain(t, recentTime, excess)
+		forked := addLaterFork(params.MainnetChainConfig, recentTime)
+		reported := &ethjson.Fork{ActivationTime: recentTime, BlobSchedule: forked.BlobScheduleConfig.BPO3, HeadTime: recentTime}
+		findPrice := func(config *params.ChainConfig, currentFork *ethjson.Fork) *big.Int {
+			price, err := ethjson.FindBlobGasPrice(t.Context(), rpctest.NewFetcher(blocks), blocks[1], config, currentFork)
+			testmesh.RequireNoError(t, err)
+			return price
 		}
+		header, err := ledger.DecodeHeader(blocks[1].Header)
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "price under the fork", findPrice(forked, reported), eip4844.CalcBlobFee(forked, header))
+		testmesh.RequireEqual(t, "price with an upstream", findPrice(params.MainnetChainConfig, reported), nil)
+		testmesh.RequireEqual(t, "price without an upstream", findPrice(params.MainnetChainConfig, nil), nil)
 	}
-	assertCorrectOrOmitted(t, findPrice(params.MainnetChainConfig, &ethjson.Fork{ActivationTime: recentTime, BlobSchedule: &entry, HeadTime: recentTime}))
-	priceWithoutUpstream := findPrice(params.MainnetChainConfig, nil)
-	knownissue.ExpectFailure(t, "F27", func(t testing.TB) { assertCorrectOrOmitted(t, priceWithoutUpstream) })
 }
 
 func TestUnavailableHeaderNeitherFailsNorDelaysReceipts(t *testing.T) {
-	blocks, _, _ := createBlobChain(t, recentTime, lowExcess, 7, 7)
-	for _, unavailable := range []content.Reference{content.ByNumber(3), content.ByHash(ledger.HashHeader(blocks[0].Header))} {
-		synctest.Test(t, func(t *testing.T) {
-			fetcher, startTime := rpctest.NewFetcher(blocks), time.Now()
-			fetcher.InterceptFetch = func(ctx context.Context, _ content.Kind, reference content.Reference) error {
-				if reference != unavailable {
-					return nil
-				}
-				timing.Sleep(ctx, client.DefaultTimeout)
-				return client.ErrUnavailable
+	blocks, price, _ := createBlobChain(t, recentTime, lowExcess)
+	synctest.Test(t, func(t *testing.T) {
+		fetcher, startTime := rpctest.NewFetcher(blocks), time.Now()
+		fetcher.InterceptFetch = func(ctx context.Context, _ content.Kind, reference content.Reference) error {
+			if reference != content.ByHash(ledger.HashHeader(blocks[0].Header)) {
+				return nil
 			}
-			reply := serveRequest(createHandler(t, fetcher, Options{}), createRequest(rpctest.FormatCall("eth_getBlockReceipts", `"0x1"`))).Body.String()
-			if elapsed := time.Since(startTime); elapsed > time.Second || !strings.Contains(reply, "blobGasUsed") || strings.Contains(reply, "blobGasPrice") {
-				t.Errorf("without header %v, got %.200s after %v, expected receipts without blobGasPrice within 1 s", unavailable, reply, elapsed)
-			}
-		})
-	}
+			timing.Sleep(ctx, client.DefaultTimeout)
+			return client.ErrUnavailable
+		}
+		handler := createHandler(t, fetcher, Options{ChainConfig: addLaterFork(params.MainnetChainConfig, recentTime+1)})
+		reply := serveRequest(handler, createRequest(rpctest.FormatCall("eth_getBlockReceipts", `"0x1"`))).Body.String()
+		if elapsed := time.Since(startTime); elapsed > time.Second || !strings.Contains(reply, fmt.Sprintf(`"%#x"`, price)) {
+			t.Errorf("got %.200s after %v, expected receipts with the price %#x within 1 s", reply, elapsed, price)
+		}
+	})
 }
 
-func TestCorrectScheduleGivesBlobGasPriceWithoutEvidence(t *testing.T) {
-	assertPrice := func(reporter testing.TB, blockTime uint64) {
-		blocks, expected, outdated := createBlobChain(t, blockTime, lowExcess)
-		if price, err := ethjson.FindBlobGasPrice(t.Context(), rpctest.NewFetcher(blocks), blocks[1], outdated, nil); price != nil || err != nil {
-			t.Errorf("the outdated config gives %v, %v, expected no price", price, err)
-		}
-		if price, err := ethjson.FindBlobGasPrice(t.Context(), rpctest.NewFetcher(blocks), blocks[1], nil, nil); price.String() != expected.String() {
-			reporter.Errorf("got %v, %v, expected %v", price, err, expected)
+func TestBlockOfABuiltInForkHasItsBlobGasPrice(t *testing.T) {
+	blocks, expected, outdated := createBlobChain(t, *params.MainnetChainConfig.BPO2Time, lowExcess)
+	for config, expected := range map[*params.ChainConfig]*big.Int{nil: expected, outdated: nil} {
+		price, err := ethjson.FindBlobGasPrice(t.Context(), rpctest.NewFetcher(blocks), blocks[1], config, nil)
+		if err != nil || price.String() != expected.String() {
+			t.Errorf("outdated config %t: got %v, %v; expected %v", config == outdated, price, err, expected)
 		}
 	}
-	assertPrice(t, *params.MainnetChainConfig.BPO2Time)
-	knownissue.ExpectFailure(t, "F27", func(t testing.TB) { assertPrice(t, recentTime) })
 }

@@ -8,7 +8,6 @@ import { findBlobGasPrice, GAS_PER_BLOB } from '../src/provider/blobs.js';
 import { type Chain, PUBLIC_CHAINS } from '../src/provider/chain.js';
 import { decodeHeader } from '../src/verify/header.js';
 import { NETWORK, startServer } from './fixtures.js';
-import { expectFailure } from './known-issue.js';
 
 const entryUrl = await startServer((_, response) => response.writeHead(504).end());
 const client = new NuvolaClient({ ...NETWORK, entry_urls: [entryUrl] });
@@ -47,50 +46,46 @@ const MAINNET = Object.values(PUBLIC_CHAINS)[0] ?? assert.fail();
 /** Returns the prices of block 1 by `schedule`, with and without its last fork. Each block has one blob, and from block 3 on the base fee is minimal. */
 async function findPrices(
   t: TestContext, excesses: number[],
-  { time = 1_800_000_000, absence = new NotYetAvailableError('absent'), schedule = MAINNET.blobSchedule }: { time?: number; absence?: Error; schedule?: Chain['blobSchedule'] } = {},
+  { time = 1_800_000_000, schedule = MAINNET.blobSchedule }: { time?: number; schedule?: Chain['blobSchedule'] } = {},
 ): Promise<(bigint | undefined)[]> {
   const createZeros = (...sizes: number[]): Uint8Array[] => sizes.map((size) => new Uint8Array(size));
   const headers = excesses.map((excess, number) =>
     RLP.encode([...createZeros(32, 32, 20, 32, 32, 32, 256), 0, number, 0, 0, time, ...createZeros(0, 32, 8), number < 3 ? 1e9 : 7, ...createZeros(32), GAS_PER_BLOB, excess, ...createZeros(32)]));
   t.mock.method(client, 'fetchPiece', (_: string, reference: unknown) => {
     const header = headers[typeof reference === 'number' ? reference : 0];
-    return header ? Promise.resolve({ header }) : Promise.reject(absence);
+    return header ? Promise.resolve({ header }) : Promise.reject(new NotYetAvailableError('absent'));
   });
   const header = decodeHeader(headers[1] ?? assert.fail());
   return Promise.all([schedule, schedule.slice(0, -1)].map((blobSchedule) => findBlobGasPrice(client, header, 1, { ...MAINNET, blobSchedule })));
 }
 
+const HIGH_EXCESSES = [300_000_000, 300_000_000 - 13 * GAS_PER_BLOB];
+const FRACTION_FORK = { time: 1_800_000_000, target: 14, max: 21, updateFraction: 13_000_000 };
+
 test('the blob gas price is omitted if the headers contradict the schedule', async (t) => {
-  const excess = 300_000_000 - 13 * GAS_PER_BLOB;
-  const [current, outdated] = await findPrices(t, [300_000_000, excess]);
-  assert.ok(Math.abs(Math.log(Number(current)) - excess / 11684671) < 1e-6);
+  const laterFork = { ...FRACTION_FORK, time: 1_900_000_000 };
+  const [current] = await findPrices(t, HIGH_EXCESSES, { schedule: [...MAINNET.blobSchedule, laterFork] });
+  assert.ok(Math.abs(Math.log(Number(current)) - Math.min(...HIGH_EXCESSES) / 11684671) < 1e-6);
+  const [outdated] = await findPrices(t, HIGH_EXCESSES, { schedule: [...MAINNET.blobSchedule.slice(0, -1), laterFork] });
   assert.equal(outdated, undefined);
 });
 
 test('a fork that changes only the update fraction gives no wrong blob gas price', async (t) => {
-  const [excess, fork] = [300_000_000 - 13 * GAS_PER_BLOB, { time: 1_800_000_000, target: 14, max: 21, updateFraction: 13_000_000 }];
-  const [current, outdated] = await findPrices(t, [300_000_000, excess], { schedule: [...MAINNET.blobSchedule, fork] });
-  assert.ok(Math.abs(Math.log(Number(current)) - excess / fork.updateFraction) < 1e-6);
-  await expectFailure('F27', () => assert.ok(outdated === undefined || outdated === current, `the price is ${outdated}, expected ${current} or none`));
+  for (const excesses of [HIGH_EXCESSES, [5_000_000, 5_000_000 + Math.floor(GAS_PER_BLOB / 3)]]) {
+    assert.deepEqual(await findPrices(t, excesses, { schedule: [...MAINNET.blobSchedule, FRACTION_FORK] }), [undefined, undefined]);
+  }
 });
 
 const RESERVE_EXCESSES = [0, 1, 2, 3].map((number) => 80_000_000 + number * Math.floor(GAS_PER_BLOB / 3));
 
-test('the blob gas price is omitted while no header shows the target', async (t) => {
-  for (const absence of [new NotYetAvailableError('absent'), new UnavailableError('stale')]) {
-    const [current, outdated] = await findPrices(t, RESERVE_EXCESSES, { absence });
-    assert.equal(outdated, undefined);
-    assert.ok(current === undefined || current === 944n, `the price is ${current}, expected 944 or none`);
-    await expectFailure('F27', () => assert.equal(current, 944n));
+test("no header confirms the blob gas price under the schedule's last entry", async (t) => {
+  for (const excesses of [RESERVE_EXCESSES, [...RESERVE_EXCESSES, Math.max(...RESERVE_EXCESSES) - 13 * GAS_PER_BLOB]]) {
+    assert.deepEqual(await findPrices(t, excesses), [undefined, undefined]);
   }
 });
 
-test('a block of a built-in fork has its blob gas price without that header', async (t) => {
+test('a block of a built-in fork has its blob gas price', async (t) => {
   assert.deepEqual(await findPrices(t, RESERVE_EXCESSES, { time: 1_770_000_000 }), [944n, undefined]);
-});
-
-test('a descendant that shows the target confirms the blob gas price', async (t) => {
-  assert.deepEqual(await findPrices(t, [...RESERVE_EXCESSES, Math.max(...RESERVE_EXCESSES) - 13 * GAS_PER_BLOB]), [944n, undefined]);
 });
 
 test('the provider refuses a log subscription', async () => {

@@ -21,9 +21,6 @@ function createPublicChain(id: number, osakaTime: number, forkTimes: number[]): 
   return { id, osakaTime, blobSchedule: PUBLIC_BLOB_PARAMETERS.map((parameters, index) => ({ time: forkTimes[index] ?? Infinity, ...parameters })) };
 }
 
-/** 2026-10-23: `PUBLIC_CHAINS` has all blob forks until then, as of go-ethereum 1.17.10. */
-export const PUBLIC_SCHEDULE_TIME = 1792713600;
-
 /** Mainnet, Sepolia and Hoodi, by genesis hash. */
 export const PUBLIC_CHAINS: Record<Hex, Chain> = {
   '0xd4e56740f876aef8c010b86a40d5f56745a118d0906a34e69aec8c0db1cb8fa3': createPublicChain(1, 1764798551, [1710338135, 1746612311, 1765290071, 1767747671]),
