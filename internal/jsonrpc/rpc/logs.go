@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	maxLogRange = 10_000
 	// logQueryTimeout ends a query before the HTTP server's write timeout does.
 	logQueryTimeout = 4 * time.Minute
+	// RangeSuggestionPrefix starts the sentence by which indexers split a log query.
+	RangeSuggestionPrefix = "Try with this block range"
 )
 
 var errInvalidRange = codedError{codeInvalidParams, "invalid block range params"}
@@ -55,7 +58,7 @@ func (a *logAPI) GetLogs(ctx context.Context, filter logFilter) (json.RawMessage
 		query.discardLogs()
 	}
 	if !timer.Stop() && err != nil {
-		return nil, wrapFetchError(fmt.Errorf("the log query exceeded its timeout of %s", logQueryTimeout))
+		return nil, query.suggestRange(codeInternalError, fmt.Sprintf("the log query exceeded its timeout of %s", logQueryTimeout))
 	} else if err != nil {
 		return nil, err
 	}
@@ -81,6 +84,7 @@ type logQuery struct {
 	// responseSize is the size of logsByNumber, and is counted in account.
 	responseSize int
 	limitError   error
+	progress     scanProgress
 }
 
 func (q *logQuery) scanHash(ctx context.Context) error {
@@ -98,6 +102,7 @@ func (q *logQuery) scanRange(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	q.progress.startRange(first, last)
 	var previousHash ledger.Hash
 	for piece, err := range q.backend.fetcher.FetchRange(ctx, content.KindHeader, first, last) {
 		if err != nil {
@@ -157,15 +162,28 @@ func checkLogRange(first, last, head uint64) error {
 // CheckLogRangeSize fails if one log query may not scan the blocks from first to last.
 func CheckLogRangeSize(first, last uint64) error {
 	if last >= first+maxLogRange {
-		// Indexers match the second sentence, and split their query by its range.
-		const format = "block range %d-%d exceeds the limit of %d blocks. Try with this block range [%#x, %#x]."
-		return codedError{codeInvalidParams, fmt.Sprintf(format, first, last, maxLogRange, first, first+maxLogRange-1)}
+		message := fmt.Sprintf("block range %d-%d exceeds the limit of %d blocks", first, last, maxLogRange)
+		return codedError{codeInvalidParams, AppendRangeSuggestion(message, first, first+maxLogRange-1)}
 	}
 	return nil
 }
 
+// AppendRangeSuggestion ends message with the sentence that suggests the blocks from first to last.
+func AppendRangeSuggestion(message string, first, last uint64) string {
+	return fmt.Sprintf("%s. %s [%#x, %#x].", strings.TrimRight(message, ". "), RangeSuggestionPrefix, first, last)
+}
+
+// suggestRange returns the error of a query that has exceeded a limit, with the blocks that were within it.
+func (q *logQuery) suggestRange(code int, message string) error {
+	if first, last, exists := q.progress.findCompletePrefix(); exists {
+		message = AppendRangeSuggestion(message, first, last)
+	}
+	return codedError{code, message}
+}
+
 func (q *logQuery) scanBlock(ctx context.Context, hash ledger.Hash, header *types.Header) {
 	if !q.filter.matchBloom(&header.Bloom) {
+		q.progress.markComplete(header.Number.Uint64())
 		return
 	}
 	q.group.Go(func() error {
@@ -195,11 +213,15 @@ func (q *logQuery) addLogs(number uint64, encoded []byte) error {
 	q.responseSize += len(encoded)
 	// The calls of a batch run concurrently, so their results are counted together while they grow.
 	if q.account.replySize.Add(int64(len(encoded))) <= maxResponseSize {
+		q.progress.markComplete(number)
 		return nil
 	}
-	if q.limitError = errBatchTooLarge; q.responseSize > maxResponseSize {
-		q.limitError = codedError{codeInvalidParams, fmt.Sprintf("the logs exceed the limit of %d bytes: narrow the block range or the filter", maxResponseSize)}
+	limit := errBatchTooLarge
+	if q.responseSize > maxResponseSize {
+		const format = "the logs exceed the limit of %d bytes: narrow the block range or the filter"
+		limit = codedError{codeInvalidParams, fmt.Sprintf(format, maxResponseSize)}
 	}
+	q.limitError = q.suggestRange(limit.code, limit.message)
 	q.discardLogs()
 	return q.limitError
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
@@ -199,6 +200,7 @@ func (c *call) forwardLogs(ctx context.Context, filter logFilter, first, last ge
 		return reply{err: rpc.CheckLogRangeSize(uint64(*filter.FromBlock), uint64(last)), source: sourceMesh}
 	}
 	answer := c.callUpstream(ctx, filter.withRange(first, last))
+	answer.err = suggestLogRange(answer.err, uint64(*filter.FromBlock), uint64(first), uint64(last))
 	if answer.err == nil && uint64(first) < blockCount && c.isChainBehind(ctx, blockCount) {
 		answer.err = fmt.Errorf("the mesh does not serve block %d, and the upstream, which lacks blocks %d-%d, may be on a replaced branch", first, blockCount, c.checkpoint.Load().BlockCount()-1)
 	}
@@ -219,6 +221,26 @@ func (c *call) forwardLogs(ctx context.Context, filter logFilter, first, last ge
 		answer.err = fmt.Errorf("the mesh does not serve the logs of blocks %d-%d, and the upstream does not show that it has all of them: %w", first, end-1, err)
 	}
 	return answer
+}
+
+// suggestLogRange makes the error of an oversized query for the blocks from first to last suggest a smaller range.
+// That must start at queryFirst, where the client's query does, or the client would skip the mesh's blocks.
+func suggestLogRange(err error, queryFirst, first, last uint64) error {
+	refusal, isReply := errors.AsType[*callError](err)
+	if !isReply {
+		return err
+	}
+	message, _, hasSuggestion := strings.Cut(refusal.Message, rpc.RangeSuggestionPrefix)
+	isOversized := strings.HasPrefix(message, oversizedReplyPrefix)
+	switch {
+	case (hasSuggestion || isOversized) && queryFirst < first:
+		last = first - 1
+	case isOversized && first < last:
+		last = first + (last-first)/2
+	default:
+		return err
+	}
+	return &callError{Code: refusal.Code, Message: rpc.AppendRangeSuggestion(message, queryFirst, last)}
 }
 
 // concatenateLogs joins the mesh's array, which is compact JSON, and the upstream's.

@@ -159,6 +159,9 @@ func (u *upstream) callBatch(ctx context.Context, requests ...upstreamRequest) (
 	return responses, u.checkNewConnections(ctx)
 }
 
+// oversizedReplyPrefix starts the error for a reply above the limits of package rpc.
+const oversizedReplyPrefix = "the upstream's reply was refused: "
+
 // exchangeJSON sends message, and applies rpc.ReadReply with decode to the reply.
 func (u *upstream) exchangeJSON(ctx context.Context, message any, decode func([]byte) (isRetained bool, err error)) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -174,7 +177,7 @@ func (u *upstream) exchangeJSON(ctx context.Context, message any, decode func([]
 	case err == nil || errors.Is(err, errStalled):
 		return err
 	case errors.Is(err, rpc.ErrTooLarge):
-		return &callError{Code: codeLimitExceeded, Message: "the upstream's reply was refused: " + err.Error()}
+		return &callError{Code: codeLimitExceeded, Message: oversizedReplyPrefix + err.Error()}
 	}
 	return convertTransportError(err)
 }

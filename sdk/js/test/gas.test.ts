@@ -3,9 +3,8 @@ import { test } from 'node:test';
 
 import { RLP } from '@ethereumjs/rlp';
 
-import type { Backend } from '../src/provider/backend.js';
 import { type EncodedBlock, formatLogs, formatReceipts } from '../src/provider/block.js';
-import { PACKAGE_DIRECTORY, readJson } from './fixtures.js';
+import { createClient, PACKAGE_DIRECTORY, readJson } from './fixtures.js';
 
 /** internal/jsonrpc/ethjson/gas_test.go documents the format. */
 interface GasCase {
@@ -18,8 +17,8 @@ interface GasCase {
 }
 
 const CASES = readJson(PACKAGE_DIRECTORY, '../../internal/jsonrpc/ethjson/testdata/receipt-gas.json') as Record<string, GasCase>;
-/** A block without blobs needs no backend. */
-const BACKEND = {} as Backend;
+/** A block without blobs needs no fetch. */
+const BACKEND = { client: await createClient([(_, response) => response.writeHead(504).end()]), chain: undefined };
 
 function encodeBlock(gasCase: GasCase, blobGas = 0): EncodedBlock {
   const createZeros = (...sizes: number[]): Uint8Array[] => sizes.map((size) => new Uint8Array(size));

@@ -88,7 +88,7 @@ export function formatLogs(block: EncodedBlock): Log[] {
   return outcomes.flatMap(({ logs }) => logs);
 }
 
-export async function formatReceipts(block: EncodedBlock, { client, chain }: Backend): Promise<object[]> {
+export async function formatReceipts(block: EncodedBlock, { client, chain }: Pick<Backend, 'client' | 'chain'>): Promise<object[]> {
   const header = decodeHeader(block.header);
   const encodedOutcomes = listOutcomes(header, block);
   const isGasProven = checkOutcomes(header, encodedOutcomes);

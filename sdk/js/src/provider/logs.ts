@@ -48,9 +48,17 @@ function parseTopic(name: string, value: unknown): Alternatives {
   return parseAlternatives(name, Array.isArray(value) && value.includes(null) ? null : value, HASH_SIZE);
 }
 
+/** Indexers match this sentence, and split their query by its range. */
+function suggestRange(first: number, last: number): string {
+  return `Try with this block range [${formatQuantity(first)}, ${formatQuantity(last)}].`;
+}
+
 /** Any failure fails the whole query, so a result is never incomplete. */
 class LogQuery {
   #resultSize = 0;
+  /** The blocks of a range, and those whose logs are within the limit of the result. */
+  #numbers: number[] = [];
+  readonly #completeNumbers = new Set<number>();
 
   /** `positions` constrains the address and then each topic. */
   constructor(readonly backend: Backend, readonly positions: Alternatives[], readonly signal: AbortSignal) {}
@@ -63,9 +71,12 @@ class LogQuery {
 
   async scanRange(from: NumberOrTag, to: NumberOrTag): Promise<Log[]> {
     const numbers = await this.#listNumbers(from, to);
+    this.#numbers = numbers;
     const blocks = await getScanQueue(this.backend, numbers.length).map(numbers, async (number) => {
       const header = decodeHeader((await this.backend.client.fetchPiece('header', number, { signal: this.signal })).header);
-      return { header, logs: await this.#scanBlock(header) };
+      const logs = await this.#scanBlock(header);
+      this.#completeNumbers.add(number);
+      return { header, logs };
     });
     const unlinked = blocks.slice(1).find(({ header }, index) => header.parentHash !== blocks[index]?.header.hash);
     if (unlinked) throw new UnavailableError(`the chain was reorganized at block ${Number(unlinked.header.number)} during the query`);
@@ -80,8 +91,7 @@ class LogQuery {
     if (first > last || (from === 'latest' && to !== from)) throw new InvalidInputError('invalid block range params');
     if (last > (head?.number ?? (await this.backend.clampToHead(last)))) throw new InvalidInputError('block range extends beyond current head block');
     if (last - first >= MAX_LOG_RANGE) {
-      // Indexers match this sentence, and split their query by its range.
-      const suggestion = `Try with this block range [${formatQuantity(first)}, ${formatQuantity(first + MAX_LOG_RANGE - 1)}].`;
+      const suggestion = suggestRange(first, first + MAX_LOG_RANGE - 1);
       throw new InvalidInputError(`block range ${first}-${last} exceeds the limit of ${MAX_LOG_RANGE} blocks. ${suggestion}`);
     }
     return Array.from({ length: last - first + 1 }, (_, index) => first + index);
@@ -93,9 +103,16 @@ class LogQuery {
     const logs = formatLogs(block).filter((log) => this.#matchLog(log));
     for (const { data } of logs) this.#resultSize += LOG_JSON_SIZE + data.length;
     if (this.#resultSize > MAX_RESULT_SIZE) {
-      throw new InvalidInputError(`the logs exceed the limit of ${MAX_RESULT_SIZE} bytes: narrow the block range or the filter`);
+      throw new InvalidInputError(`the logs exceed the limit of ${MAX_RESULT_SIZE} bytes: narrow the block range or the filter.${this.#suggestPrefix()}`);
     }
     return logs;
+  }
+
+  /** Suggests the leading blocks that are complete, or else the first block. */
+  #suggestPrefix(): string {
+    const [first = 0, second] = this.#numbers;
+    const count = Math.max(this.#numbers.findIndex((number) => !this.#completeNumbers.has(number)), 1);
+    return second === undefined ? '' : ` ${suggestRange(first, first + count - 1)}`;
   }
 
   #matchBloom(bloom: Uint8Array): boolean {
