@@ -35,6 +35,8 @@ type document struct {
 	Bootnodes       []string            `json:"bootnodes"`
 	EntryURLs       []string            `json:"entry_urls,omitempty"`
 	BlockCountHint  uint64              `json:"block_count_hint,omitempty"`
+	NodeCount       int                 `json:"expected_node_count,omitempty"`
+	KeyCount        int                 `json:"expected_key_count,omitempty"`
 	TargetCopies    int                 `json:"target_copies,omitempty"`
 	SubnetLimits    SubnetLimits        `json:"subnet_limits,omitzero"`
 	ChainConfig     json.RawMessage     `json:"chain_config,omitempty"`
@@ -95,11 +97,12 @@ func (d *document) checkRanges() error {
 	case d.SubnetLimits.PerSubnet < 1:
 		return fmt.Errorf("subnet_limits.per_subnet is %d, expected at least 1", d.SubnetLimits.PerSubnet)
 	}
-	return nil
+	return MeshSize{d.NodeCount, d.KeyCount}.checkFields()
 }
 
 func (d *document) buildConfig(unknownFields []string) (config *Config, err error) {
 	config = &Config{BlockCountHint: d.BlockCountHint, TargetCopies: d.TargetCopies, SubnetLimits: d.SubnetLimits, unknownFields: unknownFields}
+	config.ExpectedSize = MeshSize{d.NodeCount, d.KeyCount}
 	if config.ID, err = ParseHex32(d.NetworkID); err != nil {
 		return nil, fmt.Errorf("network_id: %w", err)
 	}
@@ -172,6 +175,7 @@ func (c *Config) Encode() ([]byte, error) {
 		Version: FormatVersion, NetworkID: hex.EncodeToString(c.ID[:]), SignerRotations: formatRotations(c.SignerRotations),
 		SignerURLs: c.SignerURLs, Bootnodes: []string{}, EntryURLs: c.EntryURLs,
 		BlockCountHint: c.BlockCountHint, TargetCopies: c.TargetCopies,
+		NodeCount: c.ExpectedSize.NodeCount, KeyCount: c.ExpectedSize.KeyCount,
 		SubnetLimits: c.SubnetLimits, ChainConfig: c.ChainConfig,
 	}
 	if c.Lease != nil {

@@ -50,6 +50,8 @@ type Config struct {
 	EntryURLs []string
 	// BlockCountHint is a lower bound of the ledger's length.
 	BlockCountHint uint64
+	// ExpectedSize is that of the mesh at the latest refresh of the file.
+	ExpectedSize MeshSize
 	// TargetCopies is the number of copies to maintain, or 0 for automatic.
 	TargetCopies int
 	// SubnetLimits limits the owners of one piece by IP address.

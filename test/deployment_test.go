@@ -59,8 +59,10 @@ func TestMultiHostDeployment(t *testing.T) {
 	blockRange := fmt.Sprintf("0-%d", blockCount-1)
 	auditArguments := append(addNetwork("audit", "--for-deletion", "--rehearsal", "--range", blockRange), sourceFlags...)
 	harness.MustRun(t, append(addNetwork("bridge", "--range", blockRange), sourceFlags...)...)
-	harness.MustRun(t, auditArguments...)
+	assertFailure(t, harness.Run(t, auditArguments...), 2, "expected_node_count")
+	harness.MustRun(t, append(auditArguments, "--expected-nodes", fmt.Sprint(nodeCount))...)
 	harness.MustRun(t, addNetwork("network", "refresh")...)
+	harness.MustRun(t, auditArguments...)
 	config, err := network.Load(networkFile)
 	requireNoError(t, err)
 	if len(config.Bootnodes) != nodeCount || config.BlockCountHint != blockCount {

@@ -89,6 +89,9 @@ func (a *Auditor) prepareScan(ctx context.Context, request Request) (*scan, erro
 	report := Report{NetworkID: a.network.ID, StartTime: time.Now().UTC().Truncate(time.Second), ForDeletion: request.ForDeletion, Rehearsal: request.IsRehearsal}
 	var expectedFinalCount uint64
 	if request.ForDeletion {
+		if a.getExpectedSize().NodeCount == 0 {
+			return nil, ErrNoExpectedSize
+		}
 		last, hash, err := request.readLastBlock(ctx)
 		if err != nil {
 			return nil, err
@@ -234,10 +237,6 @@ func (s *scan) checkChunks(ctx context.Context, chunks <-chan []*subject) error 
 	}
 	s.checkQuorum(ctx)
 	return nil
-}
-
-func (s *scan) checkQuorum(ctx context.Context) {
-	s.tally.CutOff = s.tally.CutOff || !s.census.checkQuorum(ctx, s.expectedNodeCount, s.request.ForDeletion)
 }
 
 func (s *scan) reportProgress() {

@@ -43,6 +43,8 @@ type fakeMesh struct {
 	mutex           sync.Mutex
 	holders         map[content.ID][]wire.Contact
 	challengeCounts map[wire.Contact]int
+	// cutOffUptime is that of every status.
+	cutOffUptime uint32
 }
 
 func newFakeMesh(t *testing.T) *fakeMesh {
@@ -55,6 +57,7 @@ func newFakeMesh(t *testing.T) *fakeMesh {
 	}
 	routing.SortByDistance(m.contacts, 0)
 	signers := commitmenttest.NewSigners(1)
+	signers.Network.ExpectedSize.NodeCount = len(m.contacts)
 	m.state, m.Auditor = signers.BuildState(t, m.hashes[:finalCount], m.hashes[finalCount:]), &Auditor{network: signers.Network, mesh: m}
 	return m
 }
@@ -109,7 +112,7 @@ func (m *fakeMesh) Fetch(_ context.Context, kind content.Kind, reference content
 }
 
 func (m *fakeMesh) getStatus() wire.Status {
-	return wire.Status{Radius: placement.MaxRadius, CoreRadius: m.coreRadius, Flags: m.flags}
+	return wire.Status{Radius: placement.MaxRadius, CoreRadius: m.coreRadius, Flags: m.flags, CutOffUptime: m.cutOffUptime}
 }
 
 func (m *fakeMesh) PingNode(_ context.Context, peer wire.Contact) (wire.Status, error) {

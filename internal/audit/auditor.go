@@ -31,7 +31,7 @@ type Options struct {
 	WrapSocket func(transport.Socket) transport.Socket
 	// RotationFile is client.Options.RotationFile.
 	RotationFile string
-	// ExpectedNodeCount, unless it is 0, is the size of the mesh after a permanent loss. It lets no deletion audit pass.
+	// ExpectedNodeCount, unless it is 0, replaces the network file's ExpectedSize.
 	ExpectedNodeCount int
 }
 
@@ -91,17 +91,6 @@ func (a *Auditor) SelectLiveNodes(ctx context.Context, nodes []crawl.Node) ([]cr
 		return nil, err
 	}
 	return slices.DeleteFunc(answered, func(node crawl.Node) bool { return node.Status == nil }), nil
-}
-
-// CheckQuorum reports whether the auditor reaches most of the mesh whose crawl gave nodes.
-func (a *Auditor) CheckQuorum(ctx context.Context, nodes []crawl.Node) bool {
-	poll := population.SelectPanel(nodes, a.network.SubnetLimits).PollAll(ctx, a.mesh)
-	return hasObserverQuorum(poll, poll.EstimateMeshSize(), a.expectedNodeCount)
-}
-
-// hasObserverQuorum judges a poll without a history. An expectedCount above 0 overrules the nodes' report of a lasting loss.
-func hasObserverQuorum(poll population.Poll, knownCount, expectedCount int) bool {
-	return poll.HasQuorum(max(knownCount, expectedCount)) && (expectedCount > 0 || !poll.IsQuorumLossReported())
 }
 
 // Close closes the auditor's sockets.

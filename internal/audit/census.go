@@ -83,15 +83,6 @@ func (a *Auditor) newCensus(ctx context.Context, nodes []crawl.Node, targetCopie
 	return c
 }
 
-// checkQuorum reports whether the auditor was on the larger side of any partition at the crawl, and still is.
-func (c *census) checkQuorum(ctx context.Context, expectedCount int, isForDeletion bool) bool {
-	knownCount := c.poll.EstimateMeshSize()
-	hasQuorum := func(poll population.Poll) bool {
-		return hasObserverQuorum(poll, knownCount, expectedCount) && (!isForDeletion || poll.AllowsDeletion())
-	}
-	return hasQuorum(c.poll) && hasQuorum(c.poll.PollUntil(ctx, c.mesh, hasQuorum))
-}
-
 // challengeMembers counts the copies on the members that have not failed. It starts
 // with the closest nodes, and goes further only for subjects below the target.
 func (c *census) challengeMembers(ctx context.Context, subjects []*subject) error {

@@ -136,28 +136,3 @@ func TestQuorumCheckFailsOnMinority(t *testing.T) {
 		}
 	}
 }
-
-func TestAuditsFollowLastingQuorumFlags(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		flags             wire.Flags
-		expectedNodeCount int
-		hasQuorum         bool
-	}{
-		"gradual shrink":                   {wire.FlagMinority, 0, true},
-		"long partition":                   {wire.FlagMinority | wire.FlagQuorumLost, 0, false},
-		"confirmed loss":                   {wire.FlagMinority | wire.FlagQuorumLost, 200, true},
-		"partition after a confirmed loss": {wire.FlagMinority | wire.FlagQuorumLost, 400, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			m := newFakeMesh(t)
-			m.flags, m.expectedNodeCount = testCase.flags, testCase.expectedNodeCount
-			if report := m.runAudit(t, deletionOfBlock); report.Passed || !report.CutOff {
-				t.Errorf("expected a deletion audit with cut_off; report:\n%v", report)
-			}
-			nodes, _ := m.ListNodes(t.Context())
-			if isPassed, hasQuorum := m.runAudit(t, Request{First: 5, Last: 5}).Passed, m.CheckQuorum(t.Context(), nodes); isPassed != testCase.hasQuorum || hasQuorum != testCase.hasQuorum {
-				t.Errorf("Passed is %t and CheckQuorum is %t, expected %t", isPassed, hasQuorum, testCase.hasQuorum)
-			}
-		})
-	}
-}

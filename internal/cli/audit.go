@@ -22,7 +22,8 @@ ranges in the form that 'nuvola bridge --range' takes.
 --for-deletion checks that a full node can delete the range. Every block must be
 in a full tile of 256 final blocks, have the hash that --source has, and have the
 target count of independent copies:
-1 per public address, 2 per subnet, and 1 on all private addresses together.`,
+1 per public address, 2 per subnet, and 1 on all private addresses together.
+Most of the network file's expected_node_count, or of --expected-nodes, must answer.`,
 		Example: `  nuvola audit --sample 1000
   nuvola audit --range 0-8191 --for-deletion --source rpc:http://127.0.0.1:8545 --json`,
 		Args: cobra.NoArgs,
@@ -49,8 +50,6 @@ target count of independent copies:
 			return NewUsageError("--for-deletion must check every block, so it refuses --sample")
 		case isSampled && request.SampleCount < 1:
 			return NewUsageError("--sample is %d, but must be at least 1", request.SampleCount)
-		case request.ForDeletion && expectedNodeCount != 0:
-			return NewUsageError("--for-deletion needs the nodes' own quorum for deletion, so it refuses --expected-nodes")
 		case request.ForDeletion && !hasSource:
 			return NewUsageError("--for-deletion requires --source: the rpc:URL or era:DIRECTORY from which the blocks are to be deleted")
 		case !request.ForDeletion && (sourceFlag.Changed || request.IsRehearsal):
@@ -72,6 +71,9 @@ target count of independent copies:
 		}
 		request.First, request.Last, request.Progress = blocks.First, blocks.Last, command.ErrOrStderr()
 		report, err := auditor.Audit(command.Context(), request)
+		if errors.Is(err, audit.ErrNoExpectedSize) {
+			return NewUsageError("%v: run 'nuvola network refresh' while the whole mesh is reachable, or pass --expected-nodes", err)
+		}
 		if errors.Is(err, audit.ErrOtherChain) {
 			return fmt.Errorf("audit failed: %w; the network file is %s", err, networkFlag.GetPath())
 		}
@@ -93,9 +95,6 @@ target count of independent copies:
 
 func explainFailedAudit(report audit.Report) error {
 	switch {
-	case report.CutOff && report.ForDeletion:
-		return errors.New("audit failed: this host is cut off from most of the past week's mesh; retry once the partition has healed, " +
-			"or if those nodes are permanently lost, after a week or once the remaining nodes have restarted with --expected-nodes")
 	case report.CutOff:
 		return errors.New("audit failed: " + cutOffAdvice)
 	case report.UncheckedCount > 0 && len(report.FailingRanges) == 0:

@@ -9,10 +9,11 @@ import (
 
 // cutOffAdvice explains the failure of a command that observes the mesh without a quorum.
 const cutOffAdvice = "this host is cut off from most of the mesh; retry once the partition has healed, " +
-	"or if those nodes are permanently lost, 15 minutes after the loss and with --expected-nodes"
+	"or if those nodes have left permanently, 15 minutes after that and with --expected-nodes"
 
 func addExpectedNodesFlag(command *cobra.Command, nodeCount *int) {
-	command.Flags().IntVar(nodeCount, "expected-nodes", 0, "after a permanent loss of most nodes, take `N` for the size of the mesh; a node or bridge needs it for one start only")
+	command.Flags().IntVar(nodeCount, "expected-nodes", 0,
+		"take `N` for the size of the mesh, in place of the stored one or the network file's")
 }
 
 func checkExpectedNodes(command *cobra.Command, nodeCount int) error {

@@ -40,6 +40,7 @@ The seeds stay unless --seed-node is given. Each one that the crawl missed is re
 		if err != nil {
 			return err
 		}
+		config.ExpectedSize = population.SelectPanel(nodes, config.SubnetLimits).GetSize()
 		replaceBootnodes(command, config, nodes)
 		return nil
 	})

@@ -61,10 +61,6 @@ func (n *node) announceState(state *commitment.State) {
 
 func (n *node) startDueProbes() {
 	n.prober.ScheduleRoutine(n.table.ListDueProbes(time.Now().Add(probeCheckInterval / 2))...)
-	n.repairer.RefreshQuorumVotes()
-	if n.repairer.GetSummary().IsMinority {
-		n.tasks.Go(n.prober.ProbeDropped)
-	}
 }
 
 // runTick follows the demand for the tip and the size of the mesh, and tells the neighbors about a change of status.

@@ -57,7 +57,7 @@ type Config struct {
 	UploadLimit int64
 	// MonthlyUpload bounds the bytes sent per calendar month; 0 means no bound.
 	MonthlyUpload int64
-	// ExpectedNodeCount, unless it is 0, replaces the stored size of the mesh.
+	// ExpectedNodeCount, unless it is 0, is the size of the mesh that the node knows at its start.
 	ExpectedNodeCount int
 	// MetricsListen is the TCP address of /metrics and /status; empty means none.
 	MetricsListen string
@@ -98,8 +98,7 @@ type node struct {
 	// catchUpTime is when a neighbor last sent what the node missed before its start, or nil.
 	catchUpTime atomic.Pointer[time.Time]
 	announcer   announcer
-	// storedSize is the mesh size on disk.
-	storedSize       repair.MeshSize
+
 	duplicateAddress atomic.Pointer[netip.AddrPort]
 
 	archive         *replication.Archive
@@ -146,7 +145,6 @@ func Run(ctx context.Context, config Config) error {
 		n.tasks.Go(n.persistRecordsMarker)
 		if n.joinMesh(n.ctx) {
 			n.startRepair()
-			n.tasks.Go(n.persistMeshSize)
 			n.tasks.Go(n.persistPeers)
 			n.tasks.Go(func() { n.controller.Run(n.ctx) })
 			n.tasks.Go(func() { n.nearCopies.Run(n.ctx) })
@@ -214,7 +212,7 @@ func runNode(ctx context.Context, config Config, isDraining bool, work func(*nod
 		return err
 	}
 	n.repairer.IsDraining = isDraining
-	n.repairer.RestoreMeshSize(n.loadMeshSize())
+	n.repairer.ExpectedNodeCount = config.ExpectedNodeCount
 	if err := n.startListeners(); err != nil {
 		return err
 	}

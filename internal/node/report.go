@@ -35,7 +35,7 @@ type Status struct {
 	ReceivedBytes uint64  `json:"received_bytes"`
 	// ProbationEnd is when a new node expects to begin storing records.
 	ProbationEnd *time.Time `json:"probation_end,omitempty"`
-	// IsCutOff is true while the node reaches only a minority of the mesh that it knew in the past week.
+	// IsCutOff is true while the node reaches only a minority of the mesh that it knew in the last 15 minutes.
 	IsCutOff bool `json:"is_cut_off"`
 	// DuplicateAddress is where peers reach another process with the node's key.
 	DuplicateAddress netip.AddrPort `json:"duplicate_address,omitzero"`
@@ -66,7 +66,7 @@ func (n *node) buildReport() Status {
 		SentBytes:             n.counters.SentBytes.Load(),
 		ReceivedBytes:         n.counters.ReceivedBytes.Load(),
 		ProbationEnd:          n.controller.GetProbationEnd(),
-		IsCutOff:              !n.repairer.GetSummary().CanDelete(),
+		IsCutOff:              n.repairer.GetSummary().IsCutOff,
 		DuplicateAddress:      n.getDuplicateAddress(),
 		UploadLimit:           n.config.UploadLimit,
 		UploadRate:            int64(n.uplink.GetRate()),

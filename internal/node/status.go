@@ -43,8 +43,16 @@ func (n *node) GetStatus() wire.Status {
 		LossEpoch:        max(n.getLossEpoch(usage), 1),
 		LeaseVersion:     n.archive.Keeper.GetLeaseVersion(),
 		KeySign:          n.self.GetKeySign(),
-		SizeState:        n.repairer.GetSummary().SizeState,
+		CutOffUptime:     n.getCutOffUptime(),
 	}
+}
+
+func (n *node) getCutOffUptime() uint32 {
+	endTime := n.repairer.GetSummary().CutOffEndTime
+	if endTime.IsZero() {
+		return 0
+	}
+	return uint32(endTime.Sub(n.startTime).Seconds()) + 1
 }
 
 // getLossEpoch returns the part of the epoch that advances when the node may lack a record that it did not delete.
@@ -58,7 +66,9 @@ func (n *node) getFlags() wire.Flags {
 	if fill.IsReserved(uint8(n.archive.RankLimit.Load())) {
 		flags |= wire.FlagReserved
 	}
-	flags |= n.repairer.GetSummary().GetFlags()
+	if n.repairer.GetSummary().IsCutOff {
+		flags |= wire.FlagCutOff
+	}
 	if n.readyTime.Load() == nil {
 		flags |= wire.FlagSyncing
 	}

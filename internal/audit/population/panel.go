@@ -17,7 +17,7 @@ import (
 )
 
 // MaxNodeCount exceeds what a crawl can list.
-const MaxNodeCount = 1_000_000
+const MaxNodeCount = network.MaxNodeCount
 
 // panelSize measures a share of the mesh with a standard deviation of at most 3 points.
 const panelSize = 256
@@ -242,52 +242,6 @@ func (p Poll) MeasureStorage() (storingCount int, coreRadius uint64) {
 		}
 	}
 	return p.extrapolateCount(float64(len(radii))), computeMedian(radii)
-}
-
-// EstimateMeshSize returns the size of the mesh for an observer without a history. During
-// a partition, the nodes still know of peers that a crawl finds silent and omits.
-func (p Poll) EstimateMeshSize() int {
-	var reportedCounts []uint64
-	for _, status := range p.answers {
-		if status.SizeState == wire.SizeKnown || !status.Flags.Has(wire.QuorumFlags) { // The others have only counted their side.
-			reportedCounts = append(reportedCounts, uint64(cmp.Or(status.KnownNodeCount, status.Density.StoringNodeCount)))
-		}
-	}
-	reportedCount := int(min(computeMedian(reportedCounts), MaxNodeCount))
-	if p.HasSurplus() {
-		reportedCount-- // A node counts itself even if it is surplus.
-	}
-	return max(p.ListedCount, reportedCount)
-}
-
-func (p Poll) countFlagged(mask wire.Flags) (flaggedCount int) {
-	for _, status := range p.answers {
-		if status.Flags.Has(mask) {
-			flaggedCount++
-		}
-	}
-	return flaggedCount
-}
-
-// IsCutOffReported reports whether most answers have wire.FlagCutOff.
-func (p Poll) IsCutOffReported() bool {
-	return 2*p.countFlagged(wire.FlagCutOff) > len(p.answers)
-}
-
-// IsQuorumLossReported is like IsCutOffReported, but lasts for up to placement.DeletionWindow.
-// It stands in for the history of an observer that has none.
-func (p Poll) IsQuorumLossReported() bool {
-	return 2*p.countFlagged(wire.FlagCutOff|wire.FlagQuorumLost) > len(p.answers)
-}
-
-// AllowsDeletion reports whether at least two thirds of the answers come from nodes that have the quorum for deletion.
-func (p Poll) AllowsDeletion() bool {
-	return 3*p.countFlagged(wire.QuorumFlags) <= len(p.answers)
-}
-
-// HasQuorum reports whether the observer is on the larger side of any partition of knownCount nodes.
-func (p Poll) HasQuorum(knownCount int) bool {
-	return placement.HasQuorum(p.CountReached(), max(knownCount, 1)) && !p.IsCutOffReported()
 }
 
 // computeMedian sorts values, and returns 0 if there are none.

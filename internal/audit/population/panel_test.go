@@ -9,7 +9,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -91,9 +90,8 @@ func TestHalfOfEachLargeHostHasNoQuorumBeforeItsNodesSetTheirFlags(t *testing.T)
 	knownCount, listedCount := countHosts(defaults, 12, 16, 24), countHosts(defaults, 12, 8, 12)
 	answers := slices.Repeat([]wire.Status{{KnownNodeCount: uint32(knownCount)}}, listedCount)
 	poll := Poll{Panel: Panel{ListedCount: listedCount, members: make([]wire.Contact, listedCount), surplusCount: 12*8 + 12 - listedCount}, answers: answers}
-	knownissue.ExpectFailure(t, "F231", func(t testing.TB) {
-		if size := poll.EstimateMeshSize(); poll.HasQuorum(size) {
-			t.Errorf("half of the nodes count as %d, which is a quorum of an estimated %d", listedCount, size)
-		}
-	})
+	whole := Panel{ListedCount: knownCount, surplusCount: 12*16 + 24 - knownCount}
+	if size := whole.GetSize(); poll.ReachesSize(size) {
+		t.Errorf("half of the nodes count as %d, which is a quorum of %+v", listedCount, size)
+	}
 }

@@ -215,6 +215,7 @@ func (g *group) createNetworkFile() (err error) {
 		ID:             g.NetworkID,
 		Bootnodes:      g.listIdentities(g.Options.BootnodeCount),
 		BlockCountHint: g.initialBlockCount,
+		ExpectedSize:   network.MeshSize{NodeCount: g.Options.NodeCount},
 		SubnetLimits:   network.GetDefaultSubnetLimits(),
 		ChainConfig:    g.Options.ChainConfig,
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/churn"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const partitionDuration = 5 * time.Minute
@@ -17,6 +18,8 @@ type PartitionReport struct {
 	Before    Copies `json:"copies_before"`
 	AtHealing Copies `json:"copies_at_healing"`
 	After     Copies `json:"copies_after"`
+	// MinorityDeficit is the mean number of copies that bring the smaller side's records to network.SavedCopies.
+	MinorityDeficit float64 `json:"minority_deficit"`
 }
 
 // RunPartition cuts OutagePercent of a mesh without churn off for partitionDuration, after Duration.
@@ -32,6 +35,17 @@ func RunPartition(ctx context.Context, config Config) (PartitionReport, error) {
 	sides := make(map[bool][]*node)
 	for _, n := range m.sliceNodes {
 		sides[n.isLive(m.Duration)] = append(sides[n.isLive(m.Duration)], n)
+	}
+	for _, sampled := range m.records {
+		copyCount := 0
+		for _, holder := range sampled.holders {
+			if !holder.isLive(m.Duration) {
+				copyCount++
+			}
+		}
+		if copyCount > 0 {
+			report.MinorityDeficit += float64(max(network.SavedCopies-copyCount, 0)) / float64(len(m.records))
+		}
 	}
 	// The sides share no state, so each runs through the same interval while the other is silent.
 	for _, isMajority := range []bool{true, false} {

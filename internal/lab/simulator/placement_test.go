@@ -34,7 +34,7 @@ func TestPartitionAddsFewCopiesAndLeavesNoSurplus(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		assertBetween(t, "mean copies at healing", report.AtHealing.Mean, report.Before.Mean, 1.1*report.Before.Mean)
+		assertBetween(t, "mean copies at healing", report.AtHealing.Mean, report.Before.Mean, 1.1*report.Before.Mean+report.MinorityDeficit)
 		if report.After != report.Before || cutPercent == 30 && report.AtHealing == report.Before {
 			t.Errorf("%g%% cut off: copies are %v, then %v, then %v; expected a surplus that ends", cutPercent, report.Before, report.AtHealing, report.After)
 		}

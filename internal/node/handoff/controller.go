@@ -3,10 +3,9 @@
 //
 // Every deletion takes the same steps, in an order that keeps two nodes from each
 // relying on the other: stop confirming the record, collect network.SavedCopies
-// fresh confirmations, delete while those holders and a quorum answer pings.
-// A node stops confirming by shrinking its radius,
-// or else by withdrawing the record. Of all nodes that delete one
-// record, the last to stop confirming got its confirmations from nodes that keep it.
+// fresh confirmations, delete while those holders answer and still confirm it.
+// A node stops confirming by shrinking its radius, or else by withdrawing the record.
+// Of all nodes that delete one record, the last to stop confirming got its confirmations from nodes that keep it.
 package handoff
 
 import (
@@ -70,12 +69,7 @@ func (c *Controller) Run(ctx context.Context) {
 
 func (c *Controller) runStep(ctx context.Context, summary repair.Summary) {
 	trimmer := c.UpdateLimits()
-	if !summary.CanDelete() {
-		if !summary.IsCutOff && c.canGrowRadius(time.Now()) {
-			c.handOff.isRunning = false
-			c.setRadius(placement.MaxRadius)
-			c.Repairer.PlanHandOff(c.Archive.Radius())
-		}
+	if summary.IsCutOff {
 		return
 	}
 	isMakingSpace := !c.Repairer.IsDraining && c.trimCopies(ctx, trimmer)

@@ -17,8 +17,6 @@ import (
 const (
 	drainTimeout        = routing.AbsenceGracePeriod + 2*time.Minute
 	blockedDrainTimeout = 15 * time.Second
-	// cutOffDrainTimeout lets a new process probe its stored peers.
-	cutOffDrainTimeout = time.Minute
 	// departureDelay lets the neighbors and a bridge's next poll see that the node has drained.
 	departureDelay = 10 * time.Second
 )
@@ -40,7 +38,7 @@ func (c *Controller) handOffRecords(ctx context.Context) error {
 	progressTime, remaining := time.Now(), c.Archive.GetFill().Used
 	for remaining > c.Archive.GetFill().Capacity {
 		c.runStep(ctx, c.Repairer.GetSummary())
-		isCutOff := !c.Repairer.GetSummary().CanDelete()
+		isCutOff := c.Repairer.GetSummary().IsCutOff
 		switch usage, idleTime := c.Archive.GetUsage(), time.Since(progressTime); {
 		case usage.RecordBytes < remaining:
 			progressTime, remaining = time.Now(), usage.RecordBytes
@@ -51,7 +49,7 @@ func (c *Controller) handOffRecords(ctx context.Context) error {
 			return nil
 		case c.Repairer.IsSending() && !isCutOff:
 			progressTime = time.Now()
-		case idleTime > drainTimeout || idleTime > blockedDrainTimeout && c.isDrainBlocked() || isCutOff && idleTime > cutOffDrainTimeout:
+		case idleTime > drainTimeout || idleTime > blockedDrainTimeout && c.isDrainBlocked():
 			return fmt.Errorf("drain stopped with %d records (%d bytes) kept: %s", usage.RecordCount, remaining, c.explainStoppedDrain())
 		}
 		if !timing.Sleep(ctx, stepInterval) {
@@ -78,11 +76,8 @@ func (c *Controller) isDrainBlocked() bool {
 }
 
 func (c *Controller) explainStoppedDrain() string {
-	if summary := c.Repairer.GetSummary(); summary.InheritedFlags != 0 {
-		return "the node's peers reach too few of their known nodes; retry once the partition ends, or if the mesh has shrunk, pass its size as --expected-nodes"
-	} else if !summary.CanDelete() {
-		return fmt.Sprintf("too few of the %d known nodes answer; check the connection and retry, or if the mesh has shrunk, pass its size as --expected-nodes",
-			summary.PeakNodeCount)
+	if summary := c.Repairer.GetSummary(); summary.IsCutOff {
+		return fmt.Sprintf("too few of the %d known nodes answer; check the connection and retry", summary.KnownNodeCount)
 	}
 	if err := c.handOff.removalError; err != nil {
 		return fmt.Sprintf("the node cannot delete from its data directory: %v", err)

@@ -11,12 +11,34 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 	"github.com/nuvola-mesh/nuvola/internal/storage/store"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// restartWithOldMeshSize restarts a node with the mesh size in the format of 9774ee6.
+// requireSavedCopies fails the test unless the disks of side have network.SavedCopies of each record.
+func requireSavedCopies(t *testing.T, side []*testmesh.Node, history *testmesh.Ledger) {
+	t.Helper()
+	counts := countDiskCopies(t, side)
+	for _, saved := range history.Records {
+		if count := counts[saved.ID()]; count < network.SavedCopies {
+			t.Fatalf("block %d has %d copies on a side of %d nodes", saved.Number, count, len(side))
+		}
+	}
+}
+
+// drainSide drains one node of a side of a partition, which must succeed. It then drains so many
+// at once that 7 remain, which must not. Each record must keep network.SavedCopies on that side.
+func drainSide(t *testing.T, side []*testmesh.Node, history *testmesh.Ledger) {
+	t.Helper()
+	testmesh.RequireNoError(t, drainNodes(t, side[:1], 0))
+	requireSavedCopies(t, side, history)
+	if drainNodes(t, side[1:len(side)-network.SavedCopies+1], 0) == nil {
+		t.Error("all drains succeeded, although only 7 nodes remain on their side")
+	}
+	requireSavedCopies(t, side, history)
+}
+
+// restartWithOldMeshSize restarts a node with the mesh size that earlier releases stored, in the format of 9774ee6.
 func restartWithOldMeshSize(t *testing.T, upgraded *testmesh.Node, nodeCount uint32) {
 	opened := upgraded.OpenStore()
 	testmesh.RequireNoError(t, opened.WriteMetadata("mesh-size", wire.Encode(&struct{ NodeCount uint32 }{nodeCount})))
@@ -38,63 +60,73 @@ func TestUpgradeBesideLargeSubnetKeepsQuorum(t *testing.T) {
 	})
 }
 
-func TestUpgradeInsidePartitionKeepsPeakCount(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
-		time.Sleep(30 * time.Second)
-		mesh.PartitionNodes(nodes[:minoritySize])
-		restartWithOldMeshSize(t, nodes[0], meshSize)
-		time.Sleep(placement.PartitionWindow + 5*time.Minute)
-		testmesh.RequireEqual(t, "flags", getQuorumFlags(nodes[0]), wire.FlagMinority|wire.FlagQuorumLost)
-	})
+// What a node has stored about the mesh, if anything, does not change its drain.
+func TestDrainInPartitionIgnoresStoredState(t *testing.T) {
+	writeFile := func(t *testing.T, restarted *testmesh.Node, name, text string) {
+		restarted.Stop()
+		testmesh.RequireNoError(t, os.WriteFile(filepath.Join(restarted.Config.DataDirectory, name), []byte(text), 0o600))
+		restarted.Start()
+	}
+	for name, restartNode := range map[string]func(*testing.T, *testmesh.Node){
+		"size of the mesh":       func(t *testing.T, n *testmesh.Node) { restartWithOldMeshSize(t, n, meshSize) },
+		"size before its growth": func(t *testing.T, n *testmesh.Node) { restartWithOldMeshSize(t, n, minoritySize) },
+		"corrupt size":           func(t *testing.T, n *testmesh.Node) { writeFile(t, n, "mesh-size.metadata", "corrupt") },
+		"no peers":               func(t *testing.T, n *testmesh.Node) { writeFile(t, n, "peers.metadata", "") },
+	} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			nodes, history := mesh.StartHolders(meshSize, 5, 100)
+			time.Sleep(30 * time.Second)
+			mesh.PartitionNodes(nodes[:minoritySize])
+			restartNode(t, nodes[0])
+			time.Sleep(3 * time.Minute)
+			drainSide(t, nodes[:minoritySize], history)
+		})
+	}
 }
 
-func TestPartitionThroughSubnetsLeavesAtMostOneQuorum(t *testing.T) {
+func TestPartitionThroughSubnetsCutsBothSidesOff(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		mesh.Config.SubnetLimits = network.SubnetLimits{PerAddress: 1, PerSubnet: 1, IncludePrivate: true}
-		nodes, _ := mesh.StartHolders(8, 5, 100)
+		nodes, history := mesh.StartHolders(8, 5, 100)
 		first, second := mesh.StartNodesInSubnet(12), mesh.StartNodesInSubnet(12)
 		time.Sleep(time.Minute)
-		mesh.PartitionNodes(slices.Concat(nodes[:4], first[:6], second[:6]))
+		size := pollNodes(t, mesh, mesh.Nodes).GetSize()
+		side := slices.Concat(nodes[:4], first[:6], second[:6])
+		mesh.PartitionNodes(side)
 		time.Sleep(6 * time.Minute)
 		for _, asked := range nodes {
 			testmesh.RequireEqual(t, "FlagCutOff", isCutOff(asked), true)
 		}
 		time.Sleep(placement.PartitionWindow) // A node that owns no record probes its peers that rarely.
-		for _, asked := range mesh.Nodes {
-			testmesh.RequireEqual(t, "FlagMinority", getQuorumFlags(asked).Has(wire.FlagMinority), true)
-		}
+		testmesh.RequireEqual(t, "ReachesSize", pollNodes(t, mesh, side).ReachesSize(size), false)
 		crashNode(t, nodes[0])
+		// The side has 16 nodes, but only 6 within the subnet limits.
+		if err := drainNodes(t, nodes[:1], 0); err == nil || len(nodes[0].ReadStoredRecords()) < len(history.Records) {
+			t.Errorf("the drain deleted records, with error %v", err)
+		}
 		nodes[0].Start()
-		time.Sleep(time.Minute)
-		testmesh.RequireEqual(t, "flags after a restart", getQuorumFlags(nodes[0]), wire.FlagMinority|wire.FlagQuorumLost)
 		mesh.PartitionNodes(nil)
 		time.Sleep(5 * time.Minute)
 		requireQuorum(t, mesh, mesh.Nodes)
 	})
 }
 
-func TestNodeWithoutStoredSizeOnSmallerSideHasNoQuorum(t *testing.T) {
+func TestPartitionThroughGrownSubnetsLeavesSavedCopies(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
-		time.Sleep(30 * time.Second)
-		mesh.PartitionNodes(nodes[:minoritySize])
-		time.Sleep(3 * time.Minute)
-		emptied := nodes[minoritySize-1]
-		emptied.Stop()
-		for _, name := range []string{"mesh-size.metadata", "peers.metadata"} {
-			testmesh.RequireNoError(t, os.Remove(filepath.Join(emptied.Config.DataDirectory, name)))
+		mesh.Config.SubnetLimits.IncludePrivate, mesh.Config.TargetCopies = true, meshSize
+		nodes, history := mesh.StartHolders(18, 5, 100)
+		departed := mesh.StartNodesInSubnet(16)
+		time.Sleep(time.Minute)
+		for _, stopped := range departed {
+			stopped.Stop()
 		}
-		emptied.Start()
-		time.Sleep(time.Minute)
-		testmesh.RequireEqual(t, "flags without a size file", getQuorumFlags(emptied), wire.QuorumFlags)
-
-		time.Sleep(2 * placement.PartitionWindow) // The stored peers are then those of one side.
-		nodes[0].Stop()
-		testmesh.RequireNoError(t, os.WriteFile(filepath.Join(nodes[0].Config.DataDirectory, "mesh-size.metadata"), []byte("corrupt"), 0o600))
-		nodes[0].Start()
-		time.Sleep(time.Minute)
-		testmesh.RequireEqual(t, "flags with a corrupt size file", getQuorumFlags(nodes[0]), wire.FlagMinority|wire.FlagQuorumLost)
+		grown := mesh.StartNodesInSubnet(4)
+		time.Sleep(7 * time.Minute)
+		sides := [][]*testmesh.Node{slices.Concat(nodes[:9], grown[:2]), slices.Concat(nodes[9:], grown[2:])}
+		mesh.PartitionNodes(sides[0])
+		for _, side := range sides {
+			drainSide(t, side, history)
+		}
 	})
 }
 
@@ -110,84 +142,67 @@ func restartWithEmptyDisks(t *testing.T, nodes []*testmesh.Node) {
 	}
 }
 
-func TestEmptyNodesDoNotOutvoteTheSmallerSide(t *testing.T) {
+func TestEmptyNodesOnSmallerSideLeaveSavedCopies(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"before it is noticed": 0, "after the partition window": placement.PartitionWindow + 5*time.Minute} {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
-			nodes, _ := mesh.StartHolders(meshSize, 5, 100)
+			nodes, history := mesh.StartHolders(meshSize, 5, 100)
 			time.Sleep(30 * time.Second)
 			mesh.PartitionNodes(nodes[:minoritySize])
 			time.Sleep(delay)
-			restartWithEmptyDisks(t, nodes[3:minoritySize])
+			emptied := nodes[3:minoritySize]
+			restartWithEmptyDisks(t, emptied)
 			time.Sleep(3 * time.Minute)
-			poll := pollNodes(t, mesh, nodes[:minoritySize])
-			testmesh.RequireEqual(t, "IsQuorumLossReported", poll.IsQuorumLossReported(), true)
-			testmesh.RequireEqual(t, "AllowsDeletion", poll.AllowsDeletion(), false)
+			isReached := pollNodes(t, mesh, nodes[:minoritySize]).ReachesSize(network.MeshSize{NodeCount: meshSize})
+			testmesh.RequireEqual(t, "ReachesSize", isReached, false)
+			requireSavedCopies(t, nodes[:minoritySize], history)
 
-			mesh.PartitionNodes(nodes[3:minoritySize])
-			crashNode(t, nodes[3])
-			nodes[3].Start()
-			time.Sleep(3 * time.Minute)
-			testmesh.RequireEqual(t, "FlagMinority beside only empty nodes", getQuorumFlags(nodes[3]).Has(wire.FlagMinority), true)
-			mesh.PartitionNodes(nil)
-			time.Sleep(5 * time.Minute)
-			requireQuorum(t, mesh, nodes)
+			mesh.PartitionNodes(emptied) // They now meet only each other.
+			crashNode(t, emptied[0])
+			before := countDiskCopies(t, emptied)
+			_ = drainNodes(t, emptied[:1], 0)
+			for id, count := range countDiskCopies(t, emptied) {
+				testmesh.RequireEqual(t, "absence of a deletion beside only 6 nodes", count >= before[id], true)
+			}
+			emptied[0].Start()
+			mesh.PartitionNodes(nodes[:minoritySize])
+			time.Sleep(time.Minute)
+			drainSide(t, nodes[:minoritySize], history)
 		})
 	}
 }
 
-func TestJoiningNodesGiveTheSmallerSideNoQuorumForDeletion(t *testing.T) {
+func TestJoiningNodesOnSmallerSideLeaveSavedCopies(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
-		time.Sleep(30 * time.Second)
-		mesh.PartitionNodes(nodes[minoritySize:])
-		time.Sleep(3 * time.Minute)
-		side := slices.Concat(nodes[:minoritySize], mesh.StartNodes(8, nil))
-		time.Sleep(2 * placement.PartitionWindow)
-		for _, asked := range side {
-			testmesh.RequireEqual(t, "flags", getQuorumFlags(asked), wire.FlagMinority)
-		}
-		isLossReported := pollNodes(t, mesh, side).IsQuorumLossReported()
-		knownissue.ExpectFailure(t, "F236", func(t testing.TB) { testmesh.RequireEqual(t, "IsQuorumLossReported", isLossReported, true) })
-		for _, confirmed := range nodes[:minoritySize] {
-			confirmed.Stop()
-			confirmed.Config.ExpectedNodeCount = len(side)
-			confirmed.Start()
-		}
-		time.Sleep(time.Minute)
-		requireQuorum(t, mesh, side)
-	})
-}
-
-func TestPartitionBeyondDeletionWindowAllowsNoDeletion(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
-		time.Sleep(30 * time.Second)
-		mesh.PartitionNodes(nodes[:minoritySize])
-		time.Sleep(placement.PartitionWindow + 5*time.Minute)
-		for _, stopped := range nodes { // A week of probes would take minutes to simulate.
-			stopped.Stop()
-		}
-		time.Sleep(placement.DeletionWindow)
-		for _, started := range nodes {
-			started.Start()
-		}
-		time.Sleep(3 * time.Minute)
-		hasTwoQuorums := getQuorumFlags(nodes[0])|getQuorumFlags(nodes[minoritySize]) == 0
-		knownissue.ExpectFailure(t, "F230", func(t testing.TB) { testmesh.RequireEqual(t, "a quorum on both sides", hasTwoQuorums, false) })
-	})
-}
-
-func TestExpectedNodeCountDoesNotApplyToLaterPartition(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
+		nodes, history := mesh.StartHolders(meshSize, 5, 100)
 		nodes[0].Stop()
 		nodes[0].Config.ExpectedNodeCount = meshSize
 		nodes[0].Start()
 		time.Sleep(30 * time.Second)
 		mesh.PartitionNodes(nodes[minoritySize:])
 		time.Sleep(3 * time.Minute)
-		mesh.StartNodes(8, nil)
-		time.Sleep(time.Minute)
-		testmesh.RequireEqual(t, "FlagMinority", getQuorumFlags(nodes[0]).Has(wire.FlagMinority), true)
+		side := slices.Concat(nodes[:minoritySize], mesh.StartNodes(8, nil))
+		time.Sleep(2 * placement.PartitionWindow)
+		testmesh.RequireEqual(t, "IsLossReported", pollNodes(t, mesh, side).IsLossReported(), true)
+		requireQuorum(t, mesh, side)
+		drainSide(t, side, history)
+	})
+}
+
+func TestPartitionOfAWeekLeavesSavedCopiesOnBothSides(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartHolders(meshSize, 5, 100)
+		time.Sleep(30 * time.Second)
+		mesh.PartitionNodes(nodes[:minoritySize])
+		time.Sleep(placement.PartitionWindow + 5*time.Minute)
+		for _, stopped := range nodes { // A week of probes would take minutes to simulate.
+			stopped.Stop()
+		}
+		time.Sleep(7 * 24 * time.Hour)
+		for _, started := range nodes {
+			started.Start()
+		}
+		time.Sleep(3 * time.Minute)
+		drainSide(t, nodes[:minoritySize], history)
+		drainSide(t, nodes[minoritySize:], history)
 	})
 }

@@ -2,7 +2,7 @@ package handoff_test
 
 import (
 	"cmp"
-	"os"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -39,18 +39,35 @@ func pollNodes(t *testing.T, mesh *testmesh.Mesh, nodes []*testmesh.Node) popula
 	return population.SelectPanel(listed, mesh.Config.SubnetLimits).PollAll(t.Context(), population.EndpointPinger{Endpoint: mesh.Requester.Endpoint})
 }
 
-func TestKnownMeshSizeSurvivesCrash(t *testing.T) {
+func TestCrashedNodeKeepsCopiesOfItsSide(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
+		nodes, history := mesh.StartHolders(meshSize, 5, 100)
 		time.Sleep(30 * time.Second)
 		mesh.PartitionNodes(nodes[:minoritySize])
 		for range 2 {
 			crashNode(t, nodes[0])
 			nodes[0].Start()
 			time.Sleep(6 * time.Minute) // The stored peers are then no longer suspected, but dead.
-			testmesh.RequireEqual(t, "FlagCutOff", isCutOff(nodes[0]), true)
+			testmesh.RequireEqual(t, "FlagCutOff of a running node", isCutOff(nodes[1]), true)
+			requireSavedCopies(t, nodes[:minoritySize], history)
 		}
-		testmesh.WaitUntil(t, placement.PartitionWindow, "a lasting loss is the new size", func() bool { return !isCutOff(nodes[0]) })
+		testmesh.WaitUntil(t, placement.PartitionWindow, "a lasting loss is the new size", func() bool {
+			return !slices.ContainsFunc(nodes, isCutOff)
+		})
+		drainSide(t, nodes[:minoritySize], history)
+	})
+}
+
+func TestExpectedNodeCountCutsStartingNodeOff(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartHolders(minoritySize, 5, 100)
+		nodes[0].Config.ExpectedNodeCount = meshSize
+		if err := drainNodes(t, nodes[:1], 0); err == nil || !strings.Contains(err.Error(), "22 known nodes") {
+			t.Errorf("the drain's error is %v, expected it to name the known nodes", err)
+		}
+		testmesh.RequireEqual(t, "record count", len(nodes[0].ReadStoredRecords()), len(history.Records))
+		nodes[0].Config.ExpectedNodeCount = minoritySize
+		testmesh.RequireNoError(t, drainNodes(t, nodes[:1], 0))
 	})
 }
 
@@ -70,46 +87,41 @@ func TestFailedSubnetWithManyNodesCutsNoNodeOff(t *testing.T) {
 	})
 }
 
-func TestDrainWithoutQuorumDeletesNothing(t *testing.T) {
-	for name, removedFile := range map[string]string{"stored size": "none", "directory of an earlier release": "mesh-size.metadata"} {
-		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
-			nodes, history := mesh.StartHolders(meshSize, 5, 100)
-			time.Sleep(30 * time.Second)
-			nodes[0].Stop()
-			testmesh.RequireNoError(t, os.RemoveAll(filepath.Join(nodes[0].Config.DataDirectory, removedFile)))
-			mesh.PartitionNodes(nodes[:meshSize/2+1])
-			if err := drainNodes(t, nodes[:1], 0); err == nil || !strings.Contains(err.Error(), "known nodes") {
-				t.Errorf("the drain's error is %v, expected it to name the known nodes", err)
+func TestDrainsInPartitionLeaveSavedCopies(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, history := mesh.StartHolders(meshSize, 5, 100)
+		time.Sleep(30 * time.Second)
+		nodes[0].Stop()
+		mesh.PartitionNodes(nodes[:meshSize/2+1])
+		drainSide(t, nodes[:meshSize/2+1], history)
+		drainSide(t, nodes[meshSize/2+1:], history)
+	})
+}
+
+func TestPartitionDuringConfirmationsLeavesSavedCopies(t *testing.T) {
+	for _, sideSize := range []int{network.SavedCopies, minoritySize} {
+		testmesh.RunSubtest(t, fmt.Sprint(sideSize, " nodes"), func(t *testing.T, mesh *testmesh.Mesh) {
+			partitionOnce := sync.OnceFunc(func() { mesh.PartitionNodes(mesh.Nodes[:sideSize]) })
+			mesh.Config.TargetCopies = meshSize
+			nodes := mesh.StartNodes(meshSize, observeRequests(func(request wire.Request) {
+				if challenge, isChallenge := request.(*wire.Challenge); isChallenge && len(challenge.IDs) > 2 { // A spot check has 2.
+					partitionOnce()
+				}
+			}))
+			history := testmesh.NewLedger(t, mesh.Signers, 8, 8, 100)
+			for _, holder := range nodes {
+				holder.StoreRecords(history.State, history.Records...)
 			}
-			testmesh.RequireEqual(t, "record count", len(nodes[0].ReadStoredRecords()), len(history.Records))
-			mesh.PartitionNodes(nil)
-			testmesh.RequireNoError(t, drainNodes(t, nodes[:1], 0))
+			time.Sleep(30 * time.Second)
+			if err := drainNodes(t, nodes[:1], 0); err == nil && sideSize == network.SavedCopies {
+				t.Error("the drain succeeded with 7 other holders on its side")
+			}
+			requireSavedCopies(t, nodes[:sideSize], history)
 		})
 	}
 }
 
-func TestPartitionDuringConfirmationsStopsDeletion(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		partitionOnce := sync.OnceFunc(func() { mesh.PartitionNodes(mesh.Nodes[:minoritySize]) })
-		mesh.Config.TargetCopies = meshSize
-		nodes := mesh.StartNodes(meshSize, observeRequests(func(request wire.Request) {
-			if challenge, isChallenge := request.(*wire.Challenge); isChallenge && len(challenge.IDs) > 2 { // A spot check has 2.
-				partitionOnce()
-			}
-		}))
-		history := testmesh.NewLedger(t, mesh.Signers, 8, 8, 100)
-		for _, holder := range nodes {
-			holder.StoreRecords(history.State, history.Records...)
-		}
-		time.Sleep(30 * time.Second)
-		err := drainNodes(t, nodes[:1], 0)
-		if count := len(nodes[0].ReadStoredRecords()); err == nil || count < len(history.Records) {
-			t.Fatalf("the drain kept %d of %d records with error %v", count, len(history.Records), err)
-		}
-	})
-}
-
-func TestLongPartitionAllowsNoDeletion(t *testing.T) {
+func TestLongPartitionEndsCutOffAndLeavesSavedCopies(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		nodes, history := mesh.StartHolders(meshSize, 5, 100)
 		time.Sleep(30 * time.Second)
@@ -118,26 +130,22 @@ func TestLongPartitionAllowsNoDeletion(t *testing.T) {
 		// A restarted bridge adopts the reported count, so that must follow a mesh that has shrunk.
 		testmesh.RequireEqual(t, "KnownNodeCount", nodes[0].FetchStatus().KnownNodeCount, minoritySize)
 		poll := pollNodes(t, mesh, nodes[:minoritySize])
-		testmesh.RequireEqual(t, "IsQuorumLossReported", poll.IsQuorumLossReported(), true)
-		testmesh.RequireEqual(t, "AllowsDeletion", poll.AllowsDeletion(), false)
+		testmesh.RequireEqual(t, "IsLossReported", poll.IsLossReported(), true)
+		testmesh.RequireEqual(t, "HasStayedConnected", poll.HasStayedConnected(placement.PartitionWindow), false)
+		testmesh.RequireEqual(t, "ReachesSize", poll.ReachesSize(network.MeshSize{NodeCount: meshSize}), false)
 		crashNode(t, nodes[1])
 		nodes[1].Start()
 		time.Sleep(time.Minute)
-		testmesh.RequireEqual(t, "flags after a restart", getQuorumFlags(nodes[1]), wire.FlagMinority|wire.FlagQuorumLost)
-		if err := drainNodes(t, nodes[:1], 0); err == nil || !strings.Contains(err.Error(), "--expected-nodes") {
-			t.Errorf("the drain's error is %v, expected it to name --expected-nodes", err)
-		}
-		testmesh.RequireEqual(t, "record count", len(nodes[0].ReadStoredRecords()), len(history.Records))
-
-		nodes[0].Config.ExpectedNodeCount = minoritySize
-		testmesh.RequireNoError(t, drainNodes(t, nodes[:1], 0))
+		requireQuorum(t, mesh, nodes[:minoritySize])
+		drainSide(t, nodes[:minoritySize], history)
 	})
 }
 
-func TestGradualShrinkIsNoQuorumLoss(t *testing.T) {
+func TestGradualShrinkIsNoLoss(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
 		time.Sleep(30 * time.Second)
+		startTime := time.Now()
 		for _, remainingCount := range []int{15, minoritySize} {
 			for _, lost := range nodes[remainingCount:] {
 				lost.Stop()
@@ -147,31 +155,13 @@ func TestGradualShrinkIsNoQuorumLoss(t *testing.T) {
 		}
 		mesh.PartitionNodes(nodes[:1])
 		time.Sleep(3 * time.Minute)
-		testmesh.RequireEqual(t, "flags of an isolated node", getQuorumFlags(nodes[0]), wire.QuorumFlags)
+		testmesh.RequireEqual(t, "flags of an isolated node", getQuorumFlags(nodes[0]), wire.FlagCutOff)
 		mesh.PartitionNodes(nil)
 		time.Sleep(3 * time.Minute)
-		for _, remaining := range nodes {
-			testmesh.RequireEqual(t, "flags", getQuorumFlags(remaining), wire.FlagMinority)
-		}
-	})
-}
-
-func TestStoredPeakExpiresAfterDeletionWindow(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
-		time.Sleep(30 * time.Second)
-		for _, lost := range nodes[minoritySize:] {
-			lost.Stop()
-		}
-		time.Sleep(placement.PartitionWindow + 5*time.Minute)
-		for _, survivor := range nodes[:minoritySize] {
-			survivor.Stop()
-		}
-		time.Sleep(placement.DeletionWindow)
-		for _, survivor := range nodes[1:minoritySize] {
-			survivor.Start()
-		}
-		testmesh.RequireNoError(t, drainNodes(t, nodes[:1], 0))
+		requireQuorum(t, mesh, nodes)
+		poll := pollNodes(t, mesh, nodes)
+		testmesh.RequireEqual(t, "IsLossReported", poll.IsLossReported(), false)
+		testmesh.RequireEqual(t, "HasStayedConnected", poll.HasStayedConnected(time.Since(startTime)), true)
 	})
 }
 
@@ -247,10 +237,13 @@ func TestDrainedNodesLeaveMeshSize(t *testing.T) {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
 			nodes, _ := mesh.StartHolders(oldCount+minoritySize, 5, 100)
 			time.Sleep(30 * time.Second)
+			startTime := time.Now()
 			for batch := range slices.Chunk(nodes[:oldCount], batchSize) {
 				testmesh.RequireNoError(t, drainNodes(t, batch, 0))
 			}
 			time.Sleep(placement.PartitionWindow + 5*time.Minute)
+			isConnected := pollNodes(t, mesh, nodes[oldCount:]).HasStayedConnected(time.Since(startTime))
+			testmesh.RequireEqual(t, "HasStayedConnected", isConnected, true)
 			requireQuorum(t, mesh, nodes[oldCount:])
 			testmesh.RequireNoError(t, drainNodes(t, nodes[oldCount:][:1], 0))
 		})

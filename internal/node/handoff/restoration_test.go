@@ -83,7 +83,7 @@ func TestLargeEmptyDiskAcceptsNewBlocksDuringRestoration(t *testing.T) {
 	})
 }
 
-func TestRadiusGrowsWithoutQuorumForDeletion(t *testing.T) {
+func TestRadiusGrowsAfterLossOfMostNodes(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
 		time.Sleep(30 * time.Second)

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -32,8 +31,8 @@ const (
 )
 
 var (
-	errMissedHeartbeat = errors.New("the holder confirmed a record, and then did not answer pings in time")
-	errOutdatedProof   = errors.New("the holder confirmed a record, and then reported a loss")
+	errMissedHeartbeat = errors.New("the holder confirmed a record, and then did not answer heartbeats in time")
+	errVoidProof       = errors.New("the holder confirmed a record, and then withdrew it or reported a loss")
 )
 
 // HolderCheck is the challenges that show whether records are saved without the node.
@@ -105,63 +104,55 @@ func (r *Repairer) listOtherHolders(distance uint64) (holders []recipient) {
 }
 
 // DeleteRecords collects confirmations, and calls deleteRecord for each confirmed record at an instant at which
-// all of its confirmers and a quorum answer heartbeats, and no confirmer reports a loss. It ends after heartbeatTimeout without such an instant.
+// all of its proofs are current. It ends after heartbeatTimeout without such an instant.
 func (c *HolderCheck) DeleteRecords(ctx context.Context, deleteRecord func(content.ID)) {
 	remaining := c.collectConfirmations(ctx)
 	if len(remaining) == 0 {
 		return
 	}
-	startTime, poll := time.Now(), c.repairer.planPoll()
+	startTime := time.Now()
 	monitor := newHeartbeats(ctx, c.repairer.Endpoint)
-	hasTimedOut := false
-	defer func() { c.delayNextCheck(monitor.stopPings(), hasTimedOut) }()
-	monitor.watchPeers(slices.Collect(maps.Keys(c.pendingConfirmers)), heartbeatInterval)
-	monitor.watchPeers(poll.getAskedPeers(), poll.getPingInterval())
+	for _, id := range remaining {
+		monitor.addProofs(c.records[id].proofs)
+	}
+	monitor.startPings()
 	isValid := func() bool {
-		return ctx.Err() == nil && c.repairer.GetSummary().CanDelete() && measureAge(startTime) <= confirmationLifetime && (!c.isOptional || !liveness.IsEndpointLate(c.repairer.Endpoint))
+		isPostponed := c.isOptional && liveness.IsEndpointLate(c.repairer.Endpoint) || c.repairer.GetSummary().IsCutOff
+		return ctx.Err() == nil && !isPostponed && measureAge(startTime) <= confirmationLifetime
 	}
-	hasQuorum := func() bool { return poll.hasQuorum(len(monitor.listSilentPeers(poll.getAskedPeers()))) }
-	for progressTime := startTime; len(remaining) > 0 && isValid(); {
+	var withdrawers []wire.Contact
+	// The first deletion needs two exchanges in a row: a ping and an inventory.
+	deadline := startTime.Add(2 * heartbeatTimeout)
+	for len(remaining) > 0 && isValid() && time.Now().Before(deadline) {
 		monitor.awaitAnswer()
-		switch idleTime := time.Since(progressTime); {
-		case idleTime > heartbeatTimeout:
-			hasTimedOut = true
-			monitor.stopPings()
-			c.repairer.Prober.Schedule(monitor.listSilentPeers(poll.getAskedPeers())...) // Later polls omit them.
-			c.recordHeartbeats(ctx, monitor.listSilentPeers(slices.Collect(maps.Keys(c.pendingConfirmers))), errMissedHeartbeat)
-			// A peer that reports no LossEpoch also voids its proofs by trimming, which is no failure.
-			c.recordHeartbeats(ctx, slices.DeleteFunc(c.listOutdatedConfirmers(monitor, remaining...), func(peer wire.Contact) bool {
-				return monitor.getStatus(peer).LossEpoch == 0
-			}), errOutdatedProof)
-			return
-		case hasQuorum():
-			remaining = slices.DeleteFunc(remaining, func(id content.ID) bool {
-				confirmers := c.records[id].listConfirmers()
-				if len(monitor.listSilentPeers(confirmers)) > 0 || len(c.listOutdatedConfirmers(monitor, id)) > 0 || !hasQuorum() || !isValid() {
-					return false
-				}
+		remaining = slices.DeleteFunc(remaining, func(id content.ID) bool {
+			checked := c.records[id]
+			pending, void := monitor.listUnusableSigners(checked.proofs)
+			switch {
+			case len(void) > 0:
+				withdrawers = append(withdrawers, void...)
+			case len(pending) > 0 || !isValid():
+				return false
+			default:
 				deleteRecord(id)
-				c.recordHeartbeats(ctx, confirmers, nil)
-				progressTime = time.Now()
-				return true
-			})
-		case idleTime > firstWaveTimeout:
-			poll.askedCount = len(poll.panel)
-			monitor.watchPeers(poll.panel, poll.getPingInterval())
-		}
-	}
-}
-
-// listOutdatedConfirmers returns the signers of those proofs of ids that their latest heartbeat has voided.
-func (c *HolderCheck) listOutdatedConfirmers(monitor *heartbeats, ids ...content.ID) (outdated []wire.Contact) {
-	for _, id := range ids {
-		for _, proof := range c.records[id].proofs {
-			if !proof.isCurrent(monitor.getStatus(proof.signer)) {
-				outdated = append(outdated, proof.signer)
+				c.recordHeartbeats(ctx, checked.listConfirmers(), nil)
+				deadline = time.Now().Add(heartbeatTimeout)
 			}
-		}
+			monitor.removeProofs(checked.proofs)
+			return true
+		})
 	}
-	return outdated
+	hasTimedOut := len(remaining) > 0 && isValid()
+	var silent []wire.Contact
+	for _, id := range remaining {
+		pending, _ := monitor.listUnusableSigners(c.records[id].proofs)
+		silent = append(silent, pending...)
+	}
+	c.delayNextCheck(monitor.stopPings(), hasTimedOut)
+	if hasTimedOut {
+		c.recordHeartbeats(ctx, silent, errMissedHeartbeat)
+	}
+	c.recordHeartbeats(ctx, withdrawers, errVoidProof)
 }
 
 func (c *HolderCheck) delayNextCheck(pingCount int64, hasTimedOut bool) {
@@ -225,7 +216,6 @@ func (c *HolderCheck) takeRound() map[recipient][]replication.Item {
 func (r *Repairer) challengeHolder(ctx context.Context, holder recipient, items []replication.Item) (map[content.ID]storageProof, error) {
 	confirmed := make(map[content.ID]storageProof)
 	for batch := range slices.Chunk(items, challengeSize) {
-		challengeTime := time.Now()
 		result, err := replication.Challenge(ctx, r.Endpoint, holder.Contact, batch)
 		if err != nil {
 			return confirmed, err
@@ -233,7 +223,8 @@ func (r *Repairer) challengeHolder(ctx context.Context, holder recipient, items 
 		r.recordOutcomes(holder, batch, result, placement.HoldingMissing, placement.HoldingUnknown)
 		for index, outcome := range result.Outcomes {
 			if outcome == replication.OutcomeConfirmed {
-				confirmed[batch[index].Describe().ID] = storageProof{holder.Contact, challengeTime, result.Status.Epoch, result.Status.LossEpoch}
+				id := batch[index].Describe().ID
+				confirmed[id] = storageProof{holder.Contact, id.Position(), result.Status.LossEpoch}
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/p2p/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
@@ -46,6 +47,10 @@ func (r *Repairer) dispatchOffers(ctx context.Context, current *pass, offering [
 		isPaced := demands[known].offerOrder >= firstPacedOrder
 		if batchTime := r.pacer.getNextBatchTime(); isPaced && current.now.Before(batchTime) {
 			advanceDeadline(&current.nextTime, batchTime)
+			return
+		}
+		if isPaced && current.IsCutOff && liveness.IsEndpointLate(r.Endpoint) {
+			advanceDeadline(&current.nextTime, current.now) // An overload can make a node take its peers for lost.
 			return
 		}
 		if r.offerCount.Load() >= r.offerLimit {
@@ -177,7 +182,12 @@ func (r *Repairer) takeBatch(peer recipient, queue []uint64) (items []replicatio
 		isSaved, isCovered := r.isSaved(&neighborhood.plan, distance), r.Self.Position^distance^peer.Position <= peer.partner.Status.Radius
 		ranking := wire.OfferItem{Rank: neighborhood.plan.OfferRanks[offerIndex], IsSaved: isSaved, IsLastResort: !isSaved && !isCovered}
 		found, slot := r.pages.findRecord(distance)
-		ranking.IsRestoring = neighborhood.IsRestoringOffer(&neighborhood.plan, offerIndex, r.countCopies(&neighborhood.plan, distance), r.getPeakHolderCount(&found.records[slot]))
+		restoredCount := r.getPeakHolderCount(&found.records[slot])
+		if r.GetSummary().IsCutOff {
+			restoredCount = min(restoredCount, placement.LastCopyGoal)
+		}
+		copyCount := r.countCopies(&neighborhood.plan, distance)
+		ranking.IsRestoring = neighborhood.IsRestoringOffer(&neighborhood.plan, offerIndex, copyCount, restoredCount)
 		answers := found.ensureHoldings(peer.partner)
 		if answers.restoring &^= 1 << slot; ranking.IsRestoring {
 			answers.restoring |= 1 << slot

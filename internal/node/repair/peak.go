@@ -34,10 +34,6 @@ type meshShare struct {
 
 func (s meshShare) isQuorum() bool { return placement.HasQuorum(s.reachedCount, s.knownCount) }
 
-func (s meshShare) isLessThan(other meshShare) bool {
-	return int64(s.reachedCount)*int64(other.knownCount) < int64(other.reachedCount)*int64(s.knownCount)
-}
-
 func subtractContacts(contacts, excluded []wire.Contact) []wire.Contact {
 	return slices.DeleteFunc(slices.Clone(contacts), func(peer wire.Contact) bool { return slices.Contains(excluded, peer) })
 }
@@ -72,11 +68,4 @@ func (p *meshPeak) observeGroups(census routing.Census, now time.Time) {
 	limited := slices.DeleteFunc(slices.Clone(census.Addresses), func(address netip.Addr) bool { return !subnets.IsLimited(address) })
 	p.groups.ObserveAddresses(limited, drained, p.Window, now)
 	p.groupDepth, p.groupDrained = census.Depth, census.Drained
-}
-
-func (p *meshPeak) restoreGroups(peaks []placement.GroupPeak, depth int) {
-	p.groupDepth = depth
-	for _, peak := range peaks {
-		p.groups.ObservePeak(peak, p.Window)
-	}
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
+// fixtureWindow outlasts the steps of a test, each of which lets the table drop peers.
+const fixtureWindow = 7 * 24 * time.Hour
+
 // peakFixture is a table, and the peak that follows it.
 type peakFixture struct {
 	table     *routing.Table
@@ -23,7 +26,7 @@ type peakFixture struct {
 func newPeakFixture() *peakFixture {
 	return &peakFixture{
 		table: routing.NewTable(0, network.GetDefaultSubnetLimits()), now: time.Unix(1e9, 0),
-		peak: meshPeak{PeakCount: placement.PeakCount{Window: placement.DeletionWindow}},
+		peak: meshPeak{PeakCount: placement.PeakCount{Window: fixtureWindow}},
 	}
 }
 
@@ -122,7 +125,7 @@ func TestLargeHostsWeighTheirLiveShare(t *testing.T) {
 				f.requireQuorum(t, failedCount == 5)
 			}
 		}
-		f.now = f.now.Add(placement.DeletionWindow)
+		f.now = f.now.Add(fixtureWindow)
 		f.requireQuorum(t, true)
 	}
 }

@@ -120,30 +120,36 @@ func IsReplaced(entry store.Entry, state *commitment.State) bool {
 
 // findOwners plans the record at distance from the node, into the region's plan.
 func (r *Repairer) findOwners(neighborhood *region, distance uint64, isCutOff bool, getHolding func(*partner) placement.Holding) *placement.Plan {
-	goal := neighborhood.GetRepairGoal()
-	if isCutOff {
-		goal = neighborhood.GetCutOffGoal()
-	}
-	goal.RankedDistance, goal.CountedCopies = distance, goal.ClosestCopies
-	goal.HasLastResort = distance <= r.plannedRadius || r.IsDraining
-	for _, skipsReserved := range []bool{true, false} {
-		hasSkipped := false
-		neighborhood.PlanRecord(&neighborhood.plan, r.Self.Position^distance, goal, func(index int) placement.Holding {
+	plan := &neighborhood.plan
+	// planRecord takes the members that lack the record and have one of skippedFlags for declining it.
+	planRecord := func(goal placement.Goal, skippedFlags wire.Flags) (hasSkipped bool) {
+		goal.RankedDistance, goal.CountedCopies = distance, goal.ClosestCopies
+		goal.HasLastResort = distance <= r.plannedRadius || r.IsDraining
+		neighborhood.PlanRecord(plan, r.Self.Position^distance, goal, func(index int) placement.Holding {
 			known := neighborhood.partners[index]
 			if known == nil {
 				return placement.HoldingHeld
 			}
 			holding := getHolding(known)
-			if skipsReserved && holding == placement.HoldingMissing && known.Status.Flags.Has(wire.FlagReserved) {
-				holding, hasSkipped = placement.HoldingDeclined, true
+			if holding == placement.HoldingMissing && known.Status.Flags.Has(skippedFlags) {
+				hasSkipped = true
+				return placement.HoldingDeclined
 			}
 			return holding
 		})
-		if !hasSkipped || r.isSaved(&neighborhood.plan, distance) {
-			break
-		}
+		return hasSkipped
 	}
-	return &neighborhood.plan
+	if !isCutOff {
+		if goal := neighborhood.GetRepairGoal(); planRecord(goal, wire.FlagReserved) && !r.isSaved(plan, distance) {
+			planRecord(goal, 0)
+		}
+		return plan
+	}
+	// A member that is not cut off itself would accept these copies until its reserve is used up.
+	if planRecord(neighborhood.GetCutOffGoal(), wire.FlagNearlyFull); plan.IsLastCopy() {
+		planRecord(placement.Goal{Copies: placement.LastCopyGoal, LiveCopies: placement.LastCopyGoal}, 0)
+	}
+	return plan
 }
 
 // isSaved reports whether the record at distance stays saved if every offer of its plan is declined.
@@ -222,7 +228,10 @@ func (r *Repairer) applyPlan(current *pass, neighborhood *region, planned *page,
 	tracked.peakHolderCount = max(tracked.peakHolderCount, uint8(min(len(plan.Holders), network.SavedCopies)))
 	// A partner that declined an ordinary offer may still have room in its repair reserve.
 	isShort := !r.isSaved(plan, tracked.distance) && plan.CountCopies()+len(plan.Offers)-plan.LastResortCount < network.SavedCopies
-	if isShort && !current.IsCutOff && r.getPeakHolderCount(tracked) == network.SavedCopies && planned.clearOrdinaryRefusals(slot) {
+	if current.IsCutOff {
+		isShort = plan.CountCopies()+len(plan.Offers) < placement.LastCopyGoal
+	}
+	if isShort && r.getPeakHolderCount(tracked) == network.SavedCopies && planned.clearOrdinaryRefusals(slot) {
 		planned.dueTime = current.now
 	}
 	r.planOffers(current, neighborhood, planned, slot)
@@ -259,12 +268,15 @@ func (r *Repairer) planOffers(current *pass, neighborhood *region, planned *page
 	}
 	deficitTime, isDeparting := r.pages.decodeTime(tracked.deficitTime), tracked.distance > r.plannedRadius
 	offerTime := deficitTime.Add(neighborhood.ComputeOfferDelay(plan, r.Self.Position))
-	if plan.IsPaced() && !isDeparting {
+	switch {
+	case current.IsCutOff && !plan.IsLastCopy():
+		planned.repairRate += plan.ComputeCutOffRepairRate(int64(tracked.size), current.now.Sub(deficitTime))
+	case !current.IsCutOff && plan.IsPaced() && !isDeparting:
 		planned.repairRate += neighborhood.ComputeRepairRate(plan, int64(tracked.size), current.now.Sub(deficitTime))
 		if plan.CountCopies() < neighborhood.TargetCopies && len(plan.Offers)+plan.SuspectedCount > 1 {
 			offerTime = offerTime.Add(r.pacer.phase)
 		}
-	} else {
+	default:
 		planned.unpaced |= 1 << slot
 	}
 	for _, index := range plan.Offers {

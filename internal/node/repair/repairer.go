@@ -68,13 +68,15 @@ type Node struct {
 	Reject func(wire.Contact, error)
 	// IsDraining lets hand-offs use all of the receivers' space.
 	IsDraining bool
+	// ExpectedNodeCount is the initial peak of the node count, or 0.
+	ExpectedNodeCount int
 }
 
 // Summary is the outcome of the latest pass.
 type Summary struct {
 	// Neighborhood includes the node itself.
 	Neighborhood *placement.View
-	Quorum
+	Connectivity
 	// BelowTargetCount and BelowSavedCount are the records with fewer live copies than that.
 	BelowTargetCount, BelowSavedCount int
 
@@ -94,20 +96,18 @@ type Repairer struct {
 	unsaved    unsavedList
 
 	// mutex guards the fields below, and all pages, regions and partners. No I/O occurs under it.
-	mutex                        sync.Mutex
-	pages                        pageList
-	partners                     map[uint64]*partner // By position.
-	regions                      []*region           // The node's own neighborhood first.
-	remoteTables                 []remoteTable
-	nodeCount, deletionNodeCount meshPeak
-	// restoredNodeCount is the KnownNodeCount of the previous run, until the first pass takes it.
-	restoredNodeCount int
-	handOffRadius     uint64
-	planned           inputs
-	replans           *rate.Limiter
-	inquiries         *rate.Limiter // It applies until pacingEndTime.
-	pacingEndTime     time.Time
-	nextPassTime      time.Time
+	mutex         sync.Mutex
+	pages         pageList
+	partners      map[uint64]*partner // By position.
+	regions       []*region           // The node's own neighborhood first.
+	remoteTables  []remoteTable
+	nodeCount     meshPeak
+	handOffRadius uint64
+	planned       inputs
+	replans       *rate.Limiter
+	inquiries     *rate.Limiter // It applies until pacingEndTime.
+	pacingEndTime time.Time
+	nextPassTime  time.Time
 	// offerLimit is the number of concurrent offers that the uplink sustains.
 	offerLimit int32
 	// slowFailureCount offers have failed slowly since the latest complete transfer.
@@ -126,8 +126,7 @@ func New(node Node) *Repairer {
 	r := &Repairer{
 		Node: node, pacer: pacer{phase: rand.N(maxRepairPhase)}, pages: newPageList(node.Archive, time.Now()),
 		nodeCount: meshPeak{PeakCount: placement.PeakCount{Window: placement.PartitionWindow}}, handOffRadius: placement.MaxRadius, offerLimit: maxConcurrentOffers,
-		deletionNodeCount: meshPeak{PeakCount: placement.PeakCount{Window: placement.DeletionWindow}},
-		replans:           rate.NewLimiter(rate.Every(replanInterval), replanBurst), inquiries: rate.NewLimiter(rate.Every(inquiryInterval), network.SavedCopies),
+		replans: rate.NewLimiter(rate.Every(replanInterval), replanBurst), inquiries: rate.NewLimiter(rate.Every(inquiryInterval), network.SavedCopies),
 	}
 	if node.Archive.GetUsage().RecordCount > 0 {
 		r.pacingEndTime = time.Now().Add(inquiryPacingDuration)
@@ -158,6 +157,7 @@ func (r *Repairer) IsSending() bool {
 func (r *Repairer) Run(ctx context.Context) {
 	defer r.tasks.Wait()
 	r.tasks.Go(func() { timing.RepeatAligned(ctx, unsavedListInterval, r.persistUnsavedList) })
+	r.tasks.Go(func() { r.probeDroppedPeers(ctx) })
 	var schedule passSchedule
 	timing.RepeatAligned(ctx, passInterval, func() { r.runDuePass(ctx, &schedule, timing.GetLateness(passInterval)) })
 }
@@ -208,9 +208,8 @@ func (r *Repairer) runPass(ctx context.Context, now time.Time) {
 	if now.Before(r.nextPassTime) {
 		return
 	}
-	r.updateQuorum(now)
 	current := &pass{now: now, state: r.Archive.GetState(), nextTime: now.Add(idlePassInterval)}
-	current.Quorum = r.GetSummary().Quorum
+	current.Connectivity = r.updateConnectivity(now)
 	r.buildRegions(current, status)
 	r.planPages(current)
 	r.dispatchTasks(ctx, current)

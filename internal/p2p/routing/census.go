@@ -21,9 +21,6 @@ type Census struct {
 	Addresses []netip.Addr
 	// Depth is the length of the neighborhood's prefix.
 	Depth int
-
-	// establishedAddresses are Addresses without those of the peers with wire.SizeNew.
-	establishedAddresses []netip.Addr
 }
 
 // TakeCensus returns the census at now.
@@ -36,25 +33,13 @@ func (t *Table) TakeCensus(now time.Time) Census {
 		if peer.IsUsable(now) {
 			if liveAddresses = append(liveAddresses, peer.getHost()); peer.isStoring() && !peer.isReplaced {
 				census.Addresses = append(census.Addresses, peer.getHost())
-				if peer.Status.SizeState != wire.SizeNew {
-					census.establishedAddresses = append(census.establishedAddresses, peer.getHost())
-				}
 			}
-		} else if peer.Status.IsDraining() && peer.Status.SizeState != wire.SizeNew {
+		} else if peer.Status.IsDraining() {
 			census.Drained = append(census.Drained, peer.Contact)
 		}
 	}
 	census.LiveLimits = placement.ComputeCountLimits(t.limits, liveAddresses)
 	return census
-}
-
-// ExcludeNewNodes returns the census without the peers that have wire.SizeNew.
-func (c Census) ExcludeNewNodes() Census {
-	currentWeight, _ := c.weighNeighbors(c.Limits, nil)
-	c.Addresses = c.establishedAddresses
-	establishedWeight, _ := c.weighNeighbors(c.Limits, nil)
-	c.NodeCount = max(c.NodeCount*establishedWeight/currentWeight, 1)
-	return c
 }
 
 // weighNeighbors returns the weight under limits of the node and its live storing neighbors, and the weight that others would add.

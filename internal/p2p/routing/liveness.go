@@ -46,8 +46,7 @@ func (p *Peer) GetLiveness(now time.Time) placement.Liveness {
 
 // IsPlacementEqual compares the fields of a status that placement depends on.
 func IsPlacementEqual(a, b wire.Status) bool {
-	return a.Radius == b.Radius && a.Epoch == b.Epoch && (a.Flags^b.Flags)&^wire.QuorumFlags == 0 && a.CoreRadius == b.CoreRadius && a.RankLimit == b.RankLimit &&
-		a.SizeState == b.SizeState
+	return a.Radius == b.Radius && a.Epoch == b.Epoch && (a.Flags^b.Flags)&^wire.QuorumFlags == 0 && a.CoreRadius == b.CoreRadius && a.RankLimit == b.RankLimit
 }
 
 // NeedsProbe reports whether an answer from contact would add, move or restore an entry, or change placement.

@@ -21,9 +21,9 @@ const (
 	FlagCutOff
 	// FlagReserved means that the node keeps its remaining space for records that are not saved.
 	FlagReserved
-	// FlagMinority means that the node reaches only a minority of the largest mesh of the past week, and deletes nothing.
+	// Only nodes of e161c7d set FlagMinority and FlagQuorumLost: for a week after they lost 40% of
+	// their peers, and the latter only if that loss cut them off.
 	FlagMinority
-	// FlagQuorumLost accompanies FlagMinority if the missing nodes cut the node off. A mesh that shrinks gradually lacks it.
 	FlagQuorumLost
 )
 
@@ -76,27 +76,17 @@ type Status struct {
 	KnownNodeCount uint32 `rlp:"optional"`
 	// KeySign is Contact.GetKeySign of the node, or 0 if it does not report it.
 	KeySign uint8 `rlp:"optional"`
-	// SizeState is SizeKnown if the node does not report it.
-	SizeState SizeState `rlp:"optional"`
+	// SizeState is ignored. Only nodes of e161c7d set it.
+	SizeState uint8 `rlp:"optional"`
 	// KeepsHeaders is true if the node answers GetRecentHeaders and WatchSlot.
 	KeepsHeaders bool `rlp:"optional"`
 	// SlotStart is not announced when it changes. It is 0 while the node is syncing.
 	SlotStart SlotStart `rlp:"optional"`
 	// LeaseVersion is that of the node's lease, or 0 if its network file has no root keys.
 	LeaseVersion uint32 `rlp:"optional"`
+	// CutOffUptime is the Uptime, rounded up, at which the node last ceased to be cut off, or 0.
+	CutOffUptime uint32 `rlp:"optional"`
 }
-
-// SizeState says whether a node's QuorumFlags and KnownNodeCount rest on its own knowledge of the whole mesh.
-type SizeState uint8
-
-// With SizeLost or SizeNew, the node started without a stored size, and its peers have not confirmed a quorum since.
-const (
-	SizeKnown SizeState = iota
-	// SizeLost means that the node had stored peers or records.
-	SizeLost
-	// SizeNew means that it started empty.
-	SizeNew
-)
 
 // IsDraining reports whether the node is leaving and has given up its whole radius.
 func (s *Status) IsDraining() bool {

@@ -58,7 +58,7 @@ func appendStatus(buffer []byte, s *Status) []byte {
 	}
 	optional := []uint64{
 		s.NearRadius, s.OldestNeededTile, uint64(s.LossEpoch), uint64(s.KnownNodeCount), uint64(s.KeySign), uint64(s.SizeState),
-		keepsHeaders, uint64(s.SlotStart), uint64(s.LeaseVersion),
+		keepsHeaders, uint64(s.SlotStart), uint64(s.LeaseVersion), uint64(s.CutOffUptime),
 	}
 	for len(optional) > 0 && optional[len(optional)-1] == 0 {
 		optional = optional[:len(optional)-1]
@@ -86,6 +86,7 @@ func (r *fieldReader) readStatus() (s Status) {
 	s.KeepsHeaders = list.hasMore() && list.readUint64(1) == 1
 	readOptionalInteger(&list, &s.SlotStart)
 	readOptionalInteger(&list, &s.LeaseVersion)
+	readOptionalInteger(&list, &s.CutOffUptime)
 	r.recordError(list.err)
 	return s
 }

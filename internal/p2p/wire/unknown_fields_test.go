@@ -40,7 +40,7 @@ func listStructPaths(value reflect.Value, encoded any, path []int) (paths [][]in
 }
 
 func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
-	contacts, status := []Contact{testContact, testContact}, Status{KeySign: 1, SizeState: SizeNew, SlotStart: 1, LeaseVersion: 1}
+	contacts, status := []Contact{testContact, testContact}, Status{KeySign: 1, SizeState: 2, SlotStart: 1, LeaseVersion: 1, CutOffUptime: 1}
 	for _, message := range []any{
 		&Ping{Sender: &testContact, Status: status}, &Ping{Status: status}, &Pong{Status: status}, &DialBack{Sender: testContact}, new(DialBackResult), new(WatchHead), &FindNodes{Count: 3},
 		&Nodes{Status: status, Contacts: contacts}, new(GetRotations), new(Rotations), new(GetLease), new(OfferLease), new(LeaseReply), &GetState{LeaseVersion: 1, BaseRoot: ledger.Hash{1}}, &State{Lease: []byte{1, 2}, Delta: []byte{1, 2}, ShardRoots: []ledger.Hash{{1}}, SkippedTiles: []Tile{{Index: 1, Hashes: []ledger.Hash{{1}}}}},

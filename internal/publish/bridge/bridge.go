@@ -91,11 +91,15 @@ type bridge struct {
 	prunedExtent observable[chain.Extent]
 	// isSuperseded is set when a node claims a newer state than the tracker's.
 	isSuperseded atomic.Bool
-	// Only the goroutine of refreshMembership uses size, sizeFile and established.
+	// isCutOff is true while the scheduler lacks a quorum.
+	isCutOff atomic.Bool
+	// Only the goroutine of refreshMembership uses size, sizeFile, established and wasIsolated.
 	size     meshSize
 	sizeFile *sizeFile
 	// established is the node list of the latest quorum.
 	established []crawl.Node
+	// wasIsolated is true if none of those has answered some poll since.
+	wasIsolated bool
 	// blockedState is StateCutOff, StateMeshFull, StateTooFewNodes or empty.
 	blockedState   observable[string]
 	closeDirectory func()
@@ -160,6 +164,7 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 		return nil, err
 	}
 	b.size = b.sizeFile.getSize()
+	b.size.fileSize = b.Network.ExpectedSize
 	if b.ExpectedNodeCount > 0 {
 		b.size = meshSize{knownCount: b.ExpectedNodeCount, overrideEnd: time.Now().Add(placement.PartitionWindow)}
 	}
@@ -196,7 +201,8 @@ func (b *bridge) runStages(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, runStage := range []func(context.Context) error{
 		b.followSource, b.followMeshTiles, b.deliverCheckpoints, b.seedShards, b.refreshMembership,
-		b.feedLive, b.feedBackfill, b.feedNeededTiles, b.runScheduler, b.finishRange, b.persistCursor, b.reportProgress,
+		b.feedLive, b.feedBackfill, b.feedUnsaved, b.feedNeededTiles,
+		b.runScheduler, b.finishRange, b.persistCursor, b.reportProgress,
 	} {
 		group.Go(func() error {
 			if err := runStage(groupContext); groupContext.Err() == nil {

@@ -91,6 +91,7 @@ func (d *dispatcher) handleTick(now time.Time) {
 		}
 	}
 	d.scheduler.resumeExpiredPeers(now)
+	d.isCutOff.Store(d.scheduler.isCutOff())
 	state := d.scheduler.getBlockedState()
 	if state == StateCutOff && d.current.rule.knownCount < network.SavedCopies {
 		state = StateTooFewNodes
@@ -107,7 +108,8 @@ func (d *dispatcher) handleTick(now time.Time) {
 	case "":
 		d.Logger.Info("publishing resumed")
 	case StateCutOff:
-		d.Logger.Warn("the bridge is cut off from most of the mesh, and saves nothing; if those nodes are permanently lost, restart it with --expected-nodes",
+		d.Logger.Warn("the bridge is cut off from most of the mesh: it sends blocks, but reports none as saved; "+
+			"if those nodes are permanently lost, restart it with --expected-nodes",
 			"known_node_count", d.current.rule.knownCount)
 	default:
 		d.Logger.Warn("publishing is blocked until more nodes confirm offers", "reason", state, "node_count", len(d.scheduler.peers))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -30,7 +31,7 @@ const (
 
 // membership is what the bridge knows about the mesh after a crawl.
 type membership struct {
-	// nodes is in ascending order of position.
+	// nodes is in ascending order of position. Without a quorum, it has only those of the latest crawl.
 	nodes []crawl.Node
 	// poll began at pollTime.
 	poll     population.Poll
@@ -75,9 +76,14 @@ func (b *bridge) refreshMembership(ctx context.Context) error {
 
 // pollNodes combines a crawl with the established nodes. During a partition and just
 // after it, a crawl omits live nodes. An omitted node is therefore removed only if
-// it is silent while a quorum answers.
+// it is silent while a quorum answers. A new node counts only once the established ones have
+// a quorum, because nodes can join the smaller side too.
 func (b *bridge) pollNodes(ctx context.Context, listed []crawl.Node) membership {
-	nodes, omitted := mergeNodes(listed, b.established)
+	nodes, joined := listed, []crawl.Node(nil)
+	if b.established != nil && !b.wasIsolated {
+		nodes, joined = separateJoined(listed, b.established)
+	}
+	nodes, omitted := mergeNodes(nodes, b.established)
 	// keptCount is the earlier weight of nodes that are all still in the list.
 	keptCount := population.SelectPanel(b.established, b.Network.SubnetLimits).ListedCount
 	if stored := b.size.countLimits; b.established == nil && stored.PerAddress > 0 {
@@ -105,15 +111,42 @@ func (b *bridge) pollNodes(ctx context.Context, listed []crawl.Node) membership 
 		current.rule = b.size.observePoll(current.poll, time.Now())
 		pings.Wait()
 		if !current.rule.isMetBy(current.poll) {
+			// The established nodes may all be replaced while the bridge's own link is down.
+			b.wasIsolated = b.wasIsolated || current.poll.CountReached() == 0
+			current.nodes = listed
 			return current
 		}
-		b.size.recordQuorum(current.poll)
-		if b.established = slices.Clone(nodes); len(batch) == 0 {
+		b.size.recordQuorum(current.poll, current.pollTime)
+		b.established = slices.Clone(nodes)
+		b.wasIsolated = false
+		if len(batch)+len(joined) == 0 {
 			return current
 		}
 		keptCount = current.poll.CountReached()
-		nodes, omitted = slices.DeleteFunc(nodes, func(node crawl.Node) bool { return isSilent[node.Contact] }), omitted[len(batch):]
+		nodes = slices.DeleteFunc(append(nodes, joined...), func(node crawl.Node) bool { return isSilent[node.Contact] })
+		slices.SortFunc(nodes, comparePositions)
+		omitted = omitted[len(batch):]
+		joined = nil
 	}
+}
+
+// separateJoined divides listed into the nodes that have the key or the address of an established one, and the
+// others. A new key at a known address is a replaced disk, so its predecessor is on no other side of a partition.
+func separateJoined(listed, established []crawl.Node) (known, joined []crawl.Node) {
+	isVacated := map[netip.AddrPort]bool{}
+	for _, node := range established {
+		if _, isListed := slices.BinarySearchFunc(listed, node, comparePositions); !isListed {
+			isVacated[node.Address] = true
+		}
+	}
+	for _, node := range listed {
+		if _, isKnown := slices.BinarySearchFunc(established, node, comparePositions); isKnown || isVacated[node.Address] {
+			known = append(known, node)
+		} else {
+			joined = append(joined, node)
+		}
+	}
+	return known, joined
 }
 
 // selectPanel keeps the stored weights while they give no quorum. After a restart, nodes lacks

@@ -4,15 +4,14 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/audit/population"
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -77,6 +76,7 @@ func TestMinoritySavesNothingAndHealsOntoClosestNodes(t *testing.T) {
 		f.followSource(testCase.duration / 2)
 		assertCutOff(t, b, savedCount)
 
+		f.discardBlocks(savedCount, b.getStatus().CommittedCount)
 		f.keepReachable(100) // Crawls still list only the minority.
 		assertAllSaved(t, b)
 		f.checkCopies(b.getStatus().SavedCount, 16)
@@ -99,7 +99,7 @@ func TestMajorityKeepsPublishing(t *testing.T) {
 }
 
 func TestFlagsStopOnlyNewBridge(t *testing.T) {
-	runCases(t, map[string]time.Duration{"new": 0, "established": flagPeriod}, func(t *testing.T, age time.Duration) {
+	runCases(t, map[string]time.Duration{"new": 0, "established": population.DetectionPeriod}, func(t *testing.T, age time.Duration) {
 		f := newGrowingFixture(t, time.Second)
 		b, _ := f.startBridge(time.Hour)
 		time.Sleep(age)
@@ -142,7 +142,8 @@ func TestBridgeThatStartsInMinorityNeedsOperator(t *testing.T) {
 		"after the nodes adopt the smaller size": func(f *fixture) {
 			f.keepReachable(10)
 			f.updateListing()
-			f.setFlags(wire.FlagMinority | wire.FlagQuorumLost)
+			f.config.Network.ExpectedSize.NodeCount = 200
+			f.updateNodes(func(_ int, node *fakeNode) { node.status.CutOffUptime = 1 })
 			_, waitForResult := f.startBridge(time.Hour) // This run must store no size.
 			_ = waitForResult()
 		},
@@ -157,9 +158,10 @@ func TestBridgeThatStartsInMinorityNeedsOperator(t *testing.T) {
 		cutMesh(f)
 		f.updateNodes(func(_ int, node *fakeNode) { clear(node.held) })
 		b, waitForResult := f.startBridge(time.Minute)
-		if err := waitForResult(); err == nil || slices.ContainsFunc(f.nodes, func(node *fakeNode) bool { return len(node.held) > 0 }) {
-			t.Fatalf("got error %v, expected an incomplete range and no copies", err)
+		if waitForResult() == nil {
+			t.Fatal("the range is complete")
 		}
+		f.requireSentBlocks(0, 10)
 		assertCutOff(t, b, 0)
 		f.updateListing()
 		f.config.ExpectedNodeCount = 20
@@ -329,25 +331,77 @@ func TestHalfOfEachSubnetIsNoQuorum(t *testing.T) {
 }
 
 func TestBridgeContinuesAfterDrainsThatItDidNotSee(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	const downtime = 600
+	type testCase struct {
+		uptime, cutOffUptime, knownNodeCount uint32
+		isSaved                              bool
+	}
+	runCases(t, map[string]testCase{
+		"drains":                     {2 * downtime, 0, 20, true},
+		"drains after an old outage": {3 * downtime, downtime, 20, true},
+		"new partition":              {2 * downtime, 0, 40, false},
+		"long partition":             {2 * downtime, 2*downtime - 1, 20, false},
+		"nodes that have restarted":  {downtime / 2, 0, 20, false},
+	}, func(t *testing.T, test testCase) {
 		f := newFixture(t, 40, synthetic.Config{BlockCount: 10})
 		f.config.DataDirectory = t.TempDir()
 		f.publishRange(time.Minute)
-		// The remaining nodes have seen the drains, so they report the smaller size and no lost quorum.
+		time.Sleep(downtime * time.Second)
 		f.updateNodes(func(index int, node *fakeNode) {
-			node.isUnreachable, node.status.KnownNodeCount = index%2 == 1, 20
+			node.isUnreachable = index%2 == 1
+			node.status.Uptime, node.status.CutOffUptime = test.uptime, test.cutOffUptime
+			node.status.KnownNodeCount = test.knownNodeCount
 			clear(node.held)
 		})
 		f.updateListing()
-		b, waitForResult := f.startBridge(time.Hour)
-		err := waitForResult()
-		if err != nil {
-			assertCutOff(t, b, 0)
+		_, waitForResult := f.startBridge(time.Hour)
+		if err := waitForResult(); (err == nil) != test.isSaved {
+			t.Errorf("the bridge ended with error %v, expected it to save the range: %t", err, test.isSaved)
 		}
-		knownissue.ExpectFailure(t, "F268", func(t testing.TB) {
-			if err != nil {
-				t.Errorf("the bridge failed with %v, expected it to save the range", err)
+	})
+}
+
+func TestNewNodesGiveTheSmallerSideNoQuorum(t *testing.T) {
+	runCases(t, map[string]bool{"new addresses": false, "replaced disks": true}, func(t *testing.T, isReplacement bool) {
+		f := newFixture(t, 34, synthetic.Config{BlockCount: 10, BlockInterval: 10 * time.Second})
+		f.config.Last = units.NoLastBlock
+		// Of the 22 original nodes, 12 vanish. 12 others then join.
+		isLost := func(index int) bool { return index%3 == 0 }
+		isNew := func(index int) bool { return index%3 == 1 || index == 2 }
+		f.updateNodes(func(index int, node *fakeNode) {
+			node.Address, node.isUnreachable = getHostAddress(index, 0), isNew(index)
+			if isReplacement && index%3 == 1 {
+				node.Address = getHostAddress(index-1, 0)
 			}
 		})
+		f.updateListing()
+		b, _ := f.startBridge(time.Hour)
+		assertAllSaved(t, b)
+		savedCount := b.getStatus().SavedCount
+		f.updateNodes(func(index int, node *fakeNode) { node.isUnreachable = isLost(index) })
+		f.updateListing()
+		if f.followSource(20 * time.Minute); isReplacement {
+			assertAllSaved(t, b)
+			return
+		}
+		assertCutOff(t, b, savedCount)
+		f.keepReachable(100)
+		f.updateListing()
+		f.followSource(time.Minute)
+		assertAllSaved(t, b)
+	})
+}
+
+func TestStartingBridgeWaitsUntilNodesNoticePartitionThroughSubnets(t *testing.T) {
+	runCases(t, map[string]wire.Flags{"partition": wire.FlagCutOff, "old network file": 0}, func(t *testing.T, flags wire.Flags) {
+		f := newFixture(t, 40, synthetic.Config{BlockCount: 10})
+		f.config.Network.ExpectedSize = network.MeshSize{NodeCount: 50, KeyCount: 80}
+		b, waitForResult := f.startBridge(5 * time.Minute)
+		time.Sleep(population.DetectionPeriod - time.Second)
+		assertCutOff(t, b, 0)
+		f.setFlags(flags)
+		if err := waitForResult(); (err == nil) != (flags == 0) {
+			t.Errorf("the bridge ended with error %v", err)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/audit/population"
@@ -9,14 +10,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-const (
-	// No wait turns maxMinorityPercent of the known nodes, or fewer, into the whole
-	// mesh, so at most one side of a partition resumes.
-	maxMinorityPercent = 50
-	// Nodes notice a partition within flagPeriod. A bridge that has had a quorum
-	// for that long did not start in a minority, and relies on its own count.
-	flagPeriod = time.Minute
-)
+// No wait turns maxMinorityPercent of the known nodes, or fewer, into the whole
+// mesh, so at most one side of a partition resumes.
+const maxMinorityPercent = 50
 
 // quorumRule judges polls.
 type quorumRule struct {
@@ -42,6 +38,12 @@ type meshSize struct {
 	countLimits network.SubnetLimits
 	// keyCount is the number of listed nodes in that poll if some exceeded countLimits, or 0.
 	keyCount int
+	// validTime is when knownCount was last the size of the mesh, or zero if the bridge has not seen that itself.
+	validTime time.Time
+	// fileSize is that of the network file, for a bridge that has no other.
+	fileSize network.MeshSize
+	// firstPollTime is when a node first answered.
+	firstPollTime time.Time
 	// isDraining has the nodes whose latest answer showed a drain, and that knownCount still includes.
 	isDraining map[wire.Contact]bool
 	// overrideEnd is when the nodes have forgotten a loss that the operator has confirmed.
@@ -50,7 +52,8 @@ type meshSize struct {
 	peak *placement.PeakCount
 	// lossTime is since when every poll has exceeded maxMinorityPercent without a quorum, or zero.
 	lossTime time.Time
-	// quorumTime is since when every poll has had a quorum, or zero. After flagPeriod it sets isVerified.
+	// quorumTime is since when every poll has had a quorum, or zero. After population.DetectionPeriod it sets
+	// isVerified: the bridge did not start in a minority, and relies on its own count.
 	quorumTime time.Time
 	isVerified bool
 }
@@ -86,38 +89,61 @@ func (s *meshSize) subtractDrained(poll population.Poll) {
 	}
 }
 
-// isSurplusMissing reports whether the first crawl after a restart may have the full weight of subnets of which
-// it lists only one side. The nodes must confirm that, because one address can add any number of surplus nodes.
-func (s *meshSize) isSurplusMissing(poll population.Poll) bool {
-	return s.keyCount > 0 && poll.IsQuorumLossReported() && poll.CountKeys()*100 <= s.keyCount*maxMinorityPercent
+// mayStartInMinority reports whether the crawls since the start fall short of a size that knownCount does not cover.
+// The nodes decide whether the mesh has shrunk, because the file may be old, and one address can add any number of keys.
+func (s *meshSize) mayStartInMinority(poll population.Poll, now time.Time) bool {
+	expected := network.MeshSize{KeyCount: s.keyCount}
+	if s.knownCount == 0 {
+		expected = s.fileSize
+	}
+	return !poll.ReachesSize(expected) && (poll.IsLossReported() || now.Sub(s.firstPollTime) < population.DetectionPeriod)
 }
 
-// recordQuorum keeps what a restart needs to know about a poll with a quorum.
-func (s *meshSize) recordQuorum(poll population.Poll) {
-	if s.countLimits, s.keyCount = poll.CountLimits, 0; poll.HasSurplus() {
-		s.keyCount = poll.CountKeys()
+// followNodes adopts the nodes' smaller size if they have not been cut off since the bridge last had a quorum.
+// The mesh has then shrunk in steps that the bridge would have followed, had it seen them.
+func (s *meshSize) followNodes(poll population.Poll, now time.Time) {
+	reportedCount := poll.GetReportedSize()
+	isShrunk := reportedCount > 0 && reportedCount < s.knownCount && !placement.HasQuorum(poll.CountReached(), s.knownCount)
+	if isShrunk && poll.HasQuorum(reportedCount) && !s.validTime.IsZero() && poll.HasStayedConnected(now.Sub(s.validTime)) {
+		s.resetPeak(reportedCount, now)
 	}
+}
+
+func (s *meshSize) resetPeak(knownCount int, now time.Time) {
+	s.knownCount = knownCount
+	s.peak = &placement.PeakCount{Window: placement.PartitionWindow}
+	s.peak.ObserveCount(knownCount, now)
+}
+
+// recordQuorum keeps what a restart needs to know about a poll with a quorum, which began at pollTime.
+func (s *meshSize) recordQuorum(poll population.Poll, pollTime time.Time) {
+	s.countLimits = poll.CountLimits
+	s.keyCount = poll.GetSize().KeyCount
+	s.validTime = pollTime
 }
 
 // observePoll adds a complete poll, and returns the rule that applies until the next.
 func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 	reachedCount, isOverridden := poll.CountReached(), now.Before(s.overrideEnd)
-	if s.knownCount == 0 && poll.IsQuorumLossReported() && placement.HasQuorum(reachedCount, poll.EstimateMeshSize()) {
-		return quorumRule{knownCount: poll.EstimateMeshSize(), isSizeUnknown: true}
+	if reachedCount > 0 {
+		s.firstPollTime = cmp.Or(s.firstPollTime, now)
 	}
-	if s.peak == nil && s.isSurplusMissing(poll) {
-		return quorumRule{knownCount: s.knownCount, isSizeUnknown: true}
+	if s.peak == nil && (reachedCount == 0 || s.mayStartInMinority(poll, now)) {
+		return quorumRule{knownCount: cmp.Or(s.knownCount, s.fileSize.NodeCount), isSizeUnknown: true}
 	}
-	if s.peak == nil && reachedCount > 0 {
+	if s.peak == nil {
 		if s.countsKeys {
 			s.knownCount, s.countsKeys = poll.ConvertKeyCount(s.knownCount), false
+		}
+		if s.knownCount == 0 {
+			s.validTime = now
 		}
 		if !isOverridden {
 			s.knownCount = max(s.knownCount, poll.EstimateMeshSize())
 		}
-		s.peak = &placement.PeakCount{Window: placement.PartitionWindow}
-		s.peak.ObserveCount(s.knownCount, now)
+		s.resetPeak(s.knownCount, now)
 	}
+	s.followNodes(poll, now)
 	switch {
 	case reachedCount*100 <= s.knownCount*maxMinorityPercent:
 		s.lossTime = time.Time{}
@@ -131,7 +157,7 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 		s.quorumTime = time.Time{}
 	case s.quorumTime.IsZero():
 		s.quorumTime = now
-	case now.Sub(s.quorumTime) >= flagPeriod:
+	case now.Sub(s.quorumTime) >= population.DetectionPeriod:
 		s.isVerified = true
 	}
 	return quorumRule{knownCount: s.knownCount, ignoresFlags: isOverridden || s.isVerified}

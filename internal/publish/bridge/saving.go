@@ -10,6 +10,7 @@ import (
 // in their stead. Confirmations therefore save a record only once a poll that
 // began after them has reached a quorum. Polls also run during all transfers, so
 // a partition that heals just before the last poll is noticed too.
+// Without a quorum the bridge still sends every record, and then releases it: see unsaved.go.
 
 // pollInterval bounds polls to about 1,000 pings per second, and the delay of "saved".
 const pollInterval = 250 * time.Millisecond
@@ -63,15 +64,18 @@ func (s *scheduler) countHoldersOutsideCrowds() (holderCount int) {
 
 // finishPoll applies the result of a poll that began at startTime.
 func (s *scheduler) finishPoll(startTime time.Time, hasQuorum bool, now time.Time) {
-	if !hasQuorum {
+	switch {
+	case !hasQuorum:
 		s.cutOffTime = now
-	} else if startTime.After(s.quorumTime) {
+	case startTime.After(s.quorumTime):
 		s.quorumTime = startTime
-		awaiting := s.awaiting
-		s.awaiting = map[*task]struct{}{}
-		for ready := range awaiting {
-			s.planTask(ready, now)
-		}
+	default:
+		return
+	}
+	awaiting := s.awaiting
+	s.awaiting = map[*task]struct{}{}
+	for ready := range awaiting {
+		s.planTask(ready, now)
 	}
 }
 

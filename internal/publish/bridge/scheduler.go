@@ -77,14 +77,22 @@ func (s *scheduler) planTask(planned *task, now time.Time) {
 		return planned.getHolding(s.peers[index])
 	})
 	s.updateSaved(planned, now)
-	if !planned.isSaved && len(s.plan.Holders)+len(s.plan.Offers) < network.SavedCopies {
+	// Without a quorum no number of copies saves a record, so any owner is worth sending to.
+	requiredCount, canRelease := network.SavedCopies, s.isCutOff() && planned.onSent != nil
+	if canRelease {
+		requiredCount = 1
+	}
+	if !planned.isSaved && len(s.plan.Holders)+len(s.plan.Offers) < requiredCount {
 		s.blocked[planned], planned.blockedTime = s.diagnoseShortage(planned), cmp.Or(planned.blockedTime, now)
 		return
 	}
 	if len(s.plan.Holders) >= network.SavedCopies {
 		delete(s.blocked, planned)
 	}
-	if s.plan.IsSettled() && planned.isSaved {
+	if s.plan.IsSettled() && (planned.isSaved || canRelease) {
+		if !planned.isSaved {
+			planned.onSent()
+		}
 		s.finishTask(planned)
 	}
 	for offerIndex, index := range s.plan.Offers {
@@ -163,10 +171,7 @@ func (s *scheduler) removeRevokedTasks(now time.Time) {
 // setMembership applies a crawl and its poll. Only this ends a cut-off, because
 // the node list from before it may be outdated.
 func (s *scheduler) setMembership(current membership, targetCopies int, now time.Time) {
-	if !current.rule.isMetBy(current.poll) {
-		s.finishPoll(current.pollTime, false, now)
-		return
-	}
+	hasQuorum := current.rule.isMetBy(current.poll)
 	storingCount, medianCoreRadius := current.poll.MeasureStorage()
 	s.view.TargetCopies, s.view.CoreRadius = targetCopies, placement.ComputeCoreRadius(targetCopies, storingCount)
 	// Cores are smaller than the count implies on full nodes, and soon after a loss of nodes.
@@ -174,13 +179,15 @@ func (s *scheduler) setMembership(current membership, targetCopies int, now time
 	for index, isInCrowd := range population.MarkCrowds(current.nodes) {
 		s.peers[index].isInCrowd = isInCrowd
 	}
-	if s.isCutOff() && current.pollTime.After(s.cutOffTime) {
+	if !hasQuorum {
+		s.cutOffTime = now
+	} else if s.isCutOff() && current.pollTime.After(s.cutOffTime) {
 		s.resumePublishing()
 	}
 	for planned := range s.tasks {
 		s.planTask(planned, now)
 	}
-	s.finishPoll(current.pollTime, true, now)
+	s.finishPoll(current.pollTime, hasQuorum, now)
 }
 
 // setNodes replaces the members of the view. While publishing is blocked it also

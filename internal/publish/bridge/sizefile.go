@@ -3,6 +3,7 @@ package bridge
 import (
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -19,6 +20,8 @@ type sizeDocument struct {
 	SubnetWeight  uint32 `json:"subnet_weight"`
 	// KeyCount is meshSize.keyCount.
 	KeyCount uint32 `json:"key_count"`
+	// ValidTime is meshSize.validTime.
+	ValidTime time.Time `json:"valid_time,omitzero"`
 }
 
 // sizeFile stores the known size of the mesh, so that a restart does not end a partition.
@@ -38,11 +41,18 @@ func loadSizeFile(directory string) (*sizeFile, error) {
 
 func (f *sizeFile) getSize() meshSize {
 	limits := network.SubnetLimits{PerAddress: int(f.document.AddressWeight), PerSubnet: int(f.document.SubnetWeight)}
-	return meshSize{knownCount: int(f.document.NodeCount), countsKeys: !f.document.IsWeighted, countLimits: limits, keyCount: int(f.document.KeyCount)}
+	return meshSize{
+		knownCount: int(f.document.NodeCount), countsKeys: !f.document.IsWeighted, countLimits: limits,
+		keyCount: int(f.document.KeyCount), validTime: f.document.ValidTime,
+	}
 }
 
 func (f *sizeFile) saveSize(size meshSize) error {
-	document := sizeDocument{documentVersion, uint32(size.knownCount), !size.countsKeys, uint32(size.countLimits.PerAddress), uint32(size.countLimits.PerSubnet), uint32(size.keyCount)}
+	document := sizeDocument{
+		Version: documentVersion, NodeCount: uint32(size.knownCount), IsWeighted: !size.countsKeys,
+		AddressWeight: uint32(size.countLimits.PerAddress), SubnetWeight: uint32(size.countLimits.PerSubnet),
+		KeyCount: uint32(size.keyCount), ValidTime: size.validTime.UTC(),
+	}
 	if size.countsKeys || document == f.document {
 		return nil
 	}

@@ -29,6 +29,8 @@ type task struct {
 	isRevoked func() bool
 	// onSaved and onFinished are each called at most once, in that order.
 	onSaved, onFinished func()
+	// onSent replaces onSaved if the record is placed without a quorum. If it is nil, the task waits for one.
+	onSent func()
 
 	copies map[*peer]*copyAttempt
 	// confirmedTime is when network.SavedCopies owners had first confirmed the record.

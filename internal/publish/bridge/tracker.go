@@ -36,8 +36,8 @@ type claim struct {
 	hash ledger.Hash
 	// isRevoked is set once the record must be claimed and read again.
 	isRevoked atomic.Bool
-	// tracker.mutex guards isSaved.
-	isSaved bool
+	// tracker.mutex guards isSaved, and isSent, which means that the record was placed without a quorum.
+	isSaved, isSent bool
 }
 
 // tracker holds the commitment state, the cursor and the claims above the
@@ -56,6 +56,8 @@ type tracker struct {
 	savedCount    uint64
 	inFlightCount int
 	ordering      ordering
+	// hasSentClaims is false only if no claim has isSent.
+	hasSentClaims bool
 }
 
 func newTracker(blocks units.BlockRange, cursor uint64) *tracker {
@@ -81,8 +83,10 @@ func (t *tracker) advanceState(state *commitment.State) {
 	if previous.Checkpoint() == nil {
 		t.initialSize = state.Version().Size
 	}
+	t.forgetDistantClaims()
 	for _, claimed := range t.claims {
-		if claimed.hash == (ledger.Hash{}) || claimed.isSaved && claimed.number < previous.Version().Size {
+		isPlaced := claimed.isSaved || claimed.isSent
+		if claimed.hash == (ledger.Hash{}) || isPlaced && claimed.number < previous.Version().Size {
 			continue
 		}
 		if hash, _ := state.GetSignedHash(claimed.number); hash != claimed.hash {
@@ -108,6 +112,10 @@ func (t *tracker) revokeClaim(claimed *claim) {
 func (t *tracker) getLiveStart() uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.computeLiveStart()
+}
+
+func (t *tracker) computeLiveStart() uint64 {
 	return max(t.initialSize+commitment.TileSize, t.getState().Version().Size) - commitment.TileSize
 }
 
@@ -120,15 +128,20 @@ func (t *tracker) claimSpan(first, end uint64) []*claim {
 	state := t.getState()
 	end = min(end, state.Checkpoint().BlockCount(), t.ordering.computeEnd(t.findOldestUnsaved(), time.Now()))
 	for number := max(first, t.cursor); number < end && number <= t.blocks.Last; number++ {
-		var hash ledger.Hash
-		if isTileFull(state, number) {
-			claims = t.appendClaim(claims, getTileKey(number), hash)
-		} else {
-			hash, _ = state.GetSignedHash(number)
-		}
-		claims = t.appendClaim(claims, recordKey{number: number}, hash)
+		claims = t.appendBlockClaims(claims, state, number)
 	}
 	return claims
+}
+
+// appendBlockClaims claims a block and its full tile, unless they are claimed.
+func (t *tracker) appendBlockClaims(claims []*claim, state *commitment.State, number uint64) []*claim {
+	var hash ledger.Hash
+	if isTileFull(state, number) {
+		claims = t.appendClaim(claims, getTileKey(number), hash)
+	} else {
+		hash, _ = state.GetSignedHash(number)
+	}
+	return t.appendClaim(claims, recordKey{number: number}, hash)
 }
 
 func (t *tracker) appendClaim(claims []*claim, key recordKey, hash ledger.Hash) []*claim {
@@ -157,12 +170,12 @@ func (t *tracker) markSaved(claimed *claim) {
 	t.advanceCursor()
 }
 
-// finishClaim ends the work on a record. If it is not saved, it can be claimed again.
+// finishClaim ends the work on a record. If it is neither saved nor sent, it can be claimed again.
 func (t *tracker) finishClaim(claimed *claim) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.inFlightCount--
-	if !claimed.isSaved {
+	if !claimed.isSaved && !claimed.isSent {
 		t.revokeClaim(claimed)
 	}
 }

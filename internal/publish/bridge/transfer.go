@@ -43,9 +43,6 @@ type transferResult struct {
 // startTransfers returns the offers to send now, new blocks first. The caller
 // must pass the outcome of each to finishTransfer.
 func (s *scheduler) startTransfers(now time.Time) []*transfer {
-	if s.isCutOff() {
-		return nil // The copies would be surplus once the partition heals.
-	}
 	var started []*transfer
 	for level := range priorityCount {
 		s.waiting[level] = slices.DeleteFunc(s.waiting[level], func(owner *peer) bool {

@@ -23,6 +23,8 @@ const (
 	corePercent = 70
 	// Below growPercent the radius returns to the maximum.
 	growPercent = 70
+	// A node that is cut off accepts repair up to cutOffPercent, so that a partition starts no trim or hand-off.
+	cutOffPercent = 80
 	// Any copy is accepted up to reservePercent. The rest is the reserve.
 	reservePercent = 88
 	// Above shrinkPercent a node trims or hands off copies, down to releasePercent.
@@ -42,8 +44,10 @@ const (
 type Priority uint8
 
 const (
+	// PriorityCutOff copies are surplus if the missing nodes return, and stay well below the reserve.
+	PriorityCutOff Priority = iota
 	// PriorityOptional copies use none of it.
-	PriorityOptional Priority = iota
+	PriorityOptional
 	// PriorityMove copies use the part that needs no deletion.
 	PriorityMove
 	// PriorityDisplacing copies are worth the deletion of another.
@@ -91,7 +95,7 @@ func (f Fill) getLevel(percent int64) int64 {
 
 // HasRoom reports whether the store accepts size more bytes of the given priority.
 func (f Fill) HasRoom(size int64, priority Priority) bool {
-	return f.Used+size <= f.getLevel([...]int64{reservePercent, movePercent, essentialPercent, 100}[priority])
+	return f.Used+size <= f.getLevel([...]int64{cutOffPercent, reservePercent, movePercent, essentialPercent, 100}[priority])
 }
 
 // HasOnlyRepairReserve reports whether a store that can trim trimmableBytes has no other room. Where the

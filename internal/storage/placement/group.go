@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -24,13 +23,6 @@ type Group struct {
 	CountsHosts bool
 }
 
-// GroupPeak is the largest size of a group, last observed at Time.
-type GroupPeak struct {
-	Group
-	Size int
-	Time time.Time
-}
-
 // GroupPeaks has the sizes that groups of at least 2 members had within a window. Its zero value is empty.
 type GroupPeaks struct {
 	peaks map[Group]*PeakCount
@@ -48,17 +40,6 @@ func countGroups(addresses []netip.Addr) map[Group]int {
 	return sizes
 }
 
-// ObservePeak adds a size that stays valid for window.
-func (g *GroupPeaks) ObservePeak(observed GroupPeak, window time.Duration) {
-	if g.peaks == nil {
-		g.peaks = map[Group]*PeakCount{}
-	}
-	if g.peaks[observed.Group] == nil {
-		g.peaks[observed.Group] = &PeakCount{Window: window}
-	}
-	g.peaks[observed.Group].ObserveCount(observed.Size, observed.Time)
-}
-
 // ObserveAddresses adds the sizes of the groups of the live nodes, after it has removed the drained ones from all earlier sizes.
 // Peaks rise only together with their sum, because those of different times would add up to a mesh that never existed.
 func (g *GroupPeaks) ObserveAddresses(live, drained []netip.Addr, window time.Duration, now time.Time) {
@@ -71,13 +52,14 @@ func (g *GroupPeaks) ObserveAddresses(live, drained []netip.Addr, window time.Du
 	maps.DeleteFunc(liveSizes, func(_ Group, size int) bool { return size < 2 })
 	isLargest := g.isTotalReached(liveSizes)
 	if isLargest {
-		clear(g.peaks)
+		g.peaks = make(map[Group]*PeakCount, len(liveSizes))
 	}
 	for group, size := range liveSizes {
 		if peak := g.peaks[group]; peak != nil {
 			peak.ObserveCount(min(size, peak.GetPeak()), now)
 		} else if isLargest {
-			g.ObservePeak(GroupPeak{group, size, now}, window)
+			g.peaks[group] = &PeakCount{Window: window}
+			g.peaks[group].ObserveCount(size, now)
 		}
 	}
 }
@@ -99,19 +81,6 @@ func (g *GroupPeaks) MultiplySizes(factor int) {
 	for _, peak := range g.peaks {
 		peak.ScaleCounts(factor, 1)
 	}
-}
-
-// ListPeaks returns the peaks in descending order of size, and then in a fixed order.
-func (g *GroupPeaks) ListPeaks() (peaks []GroupPeak) {
-	for _, countsHosts := range []bool{false, true} {
-		for group, peak := range g.peaks {
-			if group.CountsHosts == countsHosts {
-				peaks = append(peaks, GroupPeak{group, peak.GetPeak(), peak.GetPeakTime()})
-			}
-		}
-	}
-	slices.SortStableFunc(peaks, func(a, b GroupPeak) int { return cmp.Or(b.Size-a.Size, a.Prefix.Compare(b.Prefix)) })
-	return peaks
 }
 
 // WeighNodes returns the weight of the node at each of addresses: its share, among all

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -44,16 +43,4 @@ func TestSubnetWeighsItsLiveShare(t *testing.T) {
 			t.Errorf("%s: the weight is %d, expected %d", name, weight, test.expectedWeight)
 		}
 	}
-}
-
-func TestSubnetThatGrewBelowThePeakWeighsItsLiveShare(t *testing.T) {
-	var groups GroupPeaks
-	groups.ObserveAddresses(slices.Repeat([]netip.Addr{netip.AddrFrom4([4]byte{198, 19, 0, 1})}, 500), nil, time.Hour, time.Unix(0, 0))
-	groups.ObserveAddresses(listHostAddresses(1, 8, 8), nil, time.Hour, time.Unix(1, 0))
-	weight := sumWeights(&groups, listHostAddresses(1, 4, 8))
-	knownissue.ExpectFailure(t, "F239", func(t testing.TB) {
-		if weight != 8 {
-			t.Errorf("half of the subnet weighs %d, expected 8", weight)
-		}
-	})
 }

@@ -20,6 +20,10 @@ const (
 	overdueRepairPeriod = time.Minute
 	// overdueEarlyPeriod is shorter, because during the grace period no other copies add to the rate.
 	overdueEarlyPeriod = 20 * time.Second
+	// A node that is cut off spreads the repair to network.SavedCopies over cutOffRepairPeriod, and what
+	// remains over overdueCutOffPeriod. With the detection of the loss, that takes under 90 s. See journal/mass-failures.md.
+	cutOffRepairPeriod  = 30 * time.Second
+	overdueCutOffPeriod = 5 * time.Second
 	// MinRepairRate, in bytes per second, finishes a small backlog early.
 	MinRepairRate = 64_000
 )
@@ -39,6 +43,12 @@ func (v *View) ComputeRepairRate(plan *Plan, size int64, elapsed time.Duration) 
 	earlyCount := min(len(plan.Offers), max(0, v.GetRepairGoal().LiveCopies-plan.CountCopies()))
 	return float64(earlyCount)*computeCopyRate(earlyRepairPeriod, overdueEarlyPeriod) +
 		float64(len(plan.Offers)-earlyCount)*computeCopyRate(fullRepairPeriod, overdueRepairPeriod)
+}
+
+// ComputeCutOffRepairRate is ComputeRepairRate for a plan of View.GetCutOffGoal that has at least 1 holder.
+func (p *Plan) ComputeCutOffRepairRate(size int64, elapsed time.Duration) float64 {
+	period := max(cutOffRepairPeriod-elapsed, overdueCutOffPeriod)
+	return float64(size) * float64(len(p.Offers)) / float64(len(p.Holders)) / period.Seconds()
 }
 
 // ComputeOfferDelay returns how long the holder at position waits before it

@@ -12,8 +12,8 @@ import (
 const (
 	// MaxOwnerRank is the greatest distance rank of an owner outside the core. A lookup reaches that far.
 	MaxOwnerRank = wire.MaxReferralCount
-	// cutOffCopies is what the smaller side of a partition maintains: it only doubles a last copy.
-	cutOffCopies = 2
+	// LastCopyGoal is the count up to which a node that is cut off repairs without limits: it doubles a last copy.
+	LastCopyGoal = 2
 )
 
 // Holding is what the planning party knows about one node's copy of one record.
@@ -77,6 +77,11 @@ func (p *Plan) IsEndangered() bool {
 	return len(p.Holders) < network.SavedCopies && len(p.Offers)+len(p.candidates) > len(p.Holders)
 }
 
+// IsLastCopy reports whether the record has at most one known holder.
+func (p *Plan) IsLastCopy() bool {
+	return len(p.Holders) < LastCopyGoal
+}
+
 func (p *Plan) countProjectedCopies() int {
 	return p.CountCopies() + len(p.Offers)
 }
@@ -117,9 +122,9 @@ func (v *View) GetRepairGoal() Goal {
 	return Goal{Copies: v.TargetCopies, LiveCopies: (v.TargetCopies + network.SavedCopies) / 2, ClosestCopies: network.SavedCopies}
 }
 
-// GetCutOffGoal returns the goal of a node without a quorum, whose further copies would all be surplus.
+// GetCutOffGoal returns the goal of a node that is cut off. Further copies would be surplus after a partition.
 func (v *View) GetCutOffGoal() Goal {
-	return Goal{Copies: cutOffCopies, LiveCopies: cutOffCopies}
+	return Goal{Copies: network.SavedCopies, LiveCopies: network.SavedCopies}
 }
 
 // PlanRecord finds the owners of the record at position, among the nodes within
@@ -209,7 +214,7 @@ func (v *View) IsRestoringOffer(plan *Plan, offerIndex, copyCount, peakHolderCou
 	if peakHolderCount >= network.SavedCopies {
 		return copyCount < network.SavedCopies
 	}
-	return copyCount < min(peakHolderCount, cutOffCopies)
+	return copyCount < min(peakHolderCount, LastCopyGoal)
 }
 
 // NeedsLastResort reports whether too few members with room cover position, so that a last resort is plausible.

@@ -16,10 +16,6 @@ const regainedQuorumPercent = 65
 // PartitionWindow is how long a node takes the loss of most nodes for a partition.
 const PartitionWindow = 15 * time.Minute
 
-// DeletionWindow is how long a node deletes nothing after the loss of most nodes. It is finite,
-// because otherwise one burst of node IDs would stop deletions permanently.
-const DeletionWindow = 7 * 24 * time.Hour
-
 // HasQuorum reports whether a party that reaches reachedCount of knownCount nodes is on the larger side of any partition.
 func HasQuorum(reachedCount, knownCount int) bool {
 	return reachedCount*100 >= knownCount*quorumPercent
@@ -69,9 +65,4 @@ func (p *PeakCount) SubtractCount(count int) {
 // GetPeak returns the peak. It requires a preceding ObserveCount.
 func (p *PeakCount) GetPeak() int {
 	return p.samples[0].count
-}
-
-// GetPeakTime returns when the peak was last observed. It requires a preceding ObserveCount.
-func (p *PeakCount) GetPeakTime() time.Time {
-	return p.samples[0].time
 }

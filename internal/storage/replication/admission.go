@@ -83,6 +83,9 @@ func (a *admission) decideVerdicts(offer *wire.Offer, from netip.AddrPort, statu
 		distance := a.archive.GetDistance(item.ID.Position())
 		isCovered := distance <= a.archive.Radius()
 		priority := placement.PrioritizeCopy(status, distance, int(item.Rank), item.IsSaved)
+		if status.Flags.Has(wire.FlagCutOff) && !offer.IsPublished && !item.IsRestoring {
+			priority = placement.PriorityCutOff
+		}
 		needsNoRoom := offer.IsPublished && isCovered && a.archive.canRetain(item)
 		needsTrim := isCovered && !hasWriteFault && priority == placement.PriorityEssential && a.archive.canMakeRoom(fill, item)
 		if priority != placement.PriorityEssential {

@@ -1,0 +1,84 @@
+package population
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// This file decides from a poll whether an observer is on the larger side of any partition.
+
+// DetectionPeriod is the time within which most nodes of a minority set wire.FlagCutOff.
+const DetectionPeriod = time.Minute
+
+// GetSize returns the size of the panel's node list, for a later ReachesSize.
+func (p Panel) GetSize() network.MeshSize {
+	size := network.MeshSize{NodeCount: p.ListedCount}
+	if p.HasSurplus() {
+		size.KeyCount = p.CountKeys()
+	}
+	return size
+}
+
+// ReachesSize reports whether the observer reaches a quorum of a mesh of size. Half of a large subnet has the
+// weight of the whole once a crawl omits the rest, so the crawl must also list over half of the keys.
+func (p Poll) ReachesSize(size network.MeshSize) bool {
+	return placement.HasQuorum(p.CountReached(), size.NodeCount) && (size.KeyCount == 0 || 2*p.CountKeys() > size.KeyCount)
+}
+
+// HasQuorum reports whether the observer is on the larger side of any partition of knownCount nodes.
+func (p Poll) HasQuorum(knownCount int) bool {
+	isCutOffReported := p.isMajority(func(status *wire.Status) bool { return status.Flags.Has(wire.FlagCutOff) })
+	return placement.HasQuorum(p.CountReached(), max(knownCount, 1)) && !isCutOffReported
+}
+
+// GetReportedSize returns the median of the nodes' own peak counts, or 0.
+func (p Poll) GetReportedSize() int {
+	var reportedCounts []uint64
+	for _, status := range p.answers {
+		reportedCounts = append(reportedCounts, uint64(cmp.Or(status.KnownNodeCount, status.Density.StoringNodeCount)))
+	}
+	reportedCount := int(min(computeMedian(reportedCounts), MaxNodeCount))
+	if p.HasSurplus() && reportedCount > 0 {
+		reportedCount-- // A node counts itself even if it is surplus.
+	}
+	return reportedCount
+}
+
+// EstimateMeshSize returns the size of the mesh for an observer without a history. During
+// a partition, the nodes still know of peers that a crawl finds silent and omits.
+func (p Poll) EstimateMeshSize() int {
+	return max(p.ListedCount, p.GetReportedSize())
+}
+
+// IsLossReported reports whether most answers are from nodes that have been cut off since their start.
+// A mesh that has shrunk gradually, or through drains, has few of them.
+func (p Poll) IsLossReported() bool {
+	return p.isMajority(func(status *wire.Status) bool { return isMinority(status) || status.CutOffUptime > 0 })
+}
+
+// HasStayedConnected reports whether most answers are from nodes that have run, and have not been cut off, for
+// the latest duration. Those have then followed the mesh through any change of its size.
+func (p Poll) HasStayedConnected(duration time.Duration) bool {
+	return p.isMajority(func(status *wire.Status) bool {
+		connectedTime := time.Duration(int64(status.Uptime)-int64(status.CutOffUptime)) * time.Second
+		return !isMinority(status) && connectedTime > duration
+	})
+}
+
+func isMinority(status *wire.Status) bool {
+	return status.Flags.Has(wire.FlagCutOff | wire.FlagQuorumLost)
+}
+
+func (p Poll) isMajority(isCounted func(*wire.Status) bool) bool {
+	count := 0
+	for index := range p.answers {
+		if isCounted(&p.answers[index]) {
+			count++
+		}
+	}
+	return 2*count > len(p.answers)
+}

@@ -1,0 +1,117 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
+)
+
+// A table drops the other side of a long partition. After a cut-off, the node probes one dropped peer at intervals
+// of 1/mergeBackoffDivisor of the time since, and at least minMergeInterval: 36 s after an hour.
+const (
+	minMergeInterval    = 5 * time.Second
+	mergeBackoffDivisor = 100
+)
+
+// Connectivity compares the nodes that a node reaches with those that it knew. None of it is stored.
+type Connectivity struct {
+	// IsCutOff is true while the node reaches only a minority of KnownNodeCount.
+	IsCutOff bool
+	// CutOffEndTime is when IsCutOff last became false, or zero.
+	CutOffEndTime time.Time
+	// KnownNodeCount is the largest size of the mesh within placement.PartitionWindow.
+	KnownNodeCount int
+	// ReportedNodeCount is KnownNodeCount in the weights of a crawl, which lists only live nodes.
+	ReportedNodeCount int
+}
+
+// updateConnectivity decides from the table whether the node is cut off. The caller holds the mutex.
+func (r *Repairer) updateConnectivity(now time.Time) Connectivity {
+	previous := r.GetSummary().Connectivity
+	if previous.KnownNodeCount == 0 {
+		r.nodeCount.ObserveCount(r.ExpectedNodeCount, now)
+	}
+	census := r.Table.TakeCensus(now)
+	share := r.nodeCount.observeCensus(census, now)
+	crawledCount, _ := census.CountWithin(census.LiveLimits, nil)
+	updated := Connectivity{
+		IsCutOff:          !share.isQuorum(),
+		CutOffEndTime:     previous.CutOffEndTime,
+		KnownNodeCount:    share.knownCount,
+		ReportedNodeCount: share.knownCount * crawledCount / census.NodeCount,
+	}
+	if previous.IsCutOff {
+		updated.IsCutOff = !placement.CanRegainQuorum(share.reachedCount, share.knownCount)
+	}
+	// Silent partners show a partition within seconds, long before the node count does. They cannot
+	// show its end, because a node that is cut off plans with other partners.
+	r.isMajoritySilent = (r.isMajoritySilent || r.areMostPartnersSilent(now)) && r.areMostProbesFailing(now)
+	updated.IsCutOff = updated.IsCutOff || r.isMajoritySilent
+	if updated.IsCutOff == previous.IsCutOff {
+		return updated
+	}
+	if previous.IsCutOff {
+		updated.CutOffEndTime = now
+		for _, known := range r.partners {
+			known.hasNewStatus = true // It may accept the records that it declined during the cut-off.
+		}
+	}
+	r.Logger.Info("the node's connectivity changed; while cut off it deletes nothing, and repairs only to 8 copies",
+		"is_cut_off", updated.IsCutOff, "reached_nodes", share.reachedCount, "known_nodes", share.knownCount)
+	r.invalidatePlans()
+	return updated
+}
+
+// isMergeProbeDue reports whether to probe a dropped peer, if the previous such probe was at probeTime.
+func (c Connectivity) isMergeProbeDue(probeTime, now time.Time) bool {
+	if c.IsCutOff {
+		return true
+	}
+	return !c.CutOffEndTime.IsZero() && now.Sub(probeTime) >= now.Sub(c.CutOffEndTime)/mergeBackoffDivisor
+}
+
+// probeDroppedPeers lets the sides of a long partition merge. It runs until ctx ends.
+func (r *Repairer) probeDroppedPeers(ctx context.Context) {
+	var probeTime time.Time
+	timing.RepeatAligned(ctx, minMergeInterval, func() {
+		if now := time.Now(); r.GetSummary().isMergeProbeDue(probeTime, now) {
+			probeTime = now
+			r.Prober.ProbeDropped()
+		}
+	})
+}
+
+func (r *Repairer) areMostPartnersSilent(now time.Time) bool {
+	var counts [placement.Dead + 1]int
+	for peer := range r.Table.All() {
+		if peer.IsPartner && !peer.IsSurplus() {
+			counts[peer.GetLiveness(now)]++
+		}
+	}
+	return counts[placement.Suspected] > counts[placement.Live]
+}
+
+// areMostProbesFailing reports whether the suspected peers outnumber those that have answered since. It releases
+// the few nodes that lose most of their partners in a smaller outage, whose records need repair the most.
+func (r *Repairer) areMostProbesFailing(now time.Time) bool {
+	var failureTimes, answerTimes []time.Time
+	for peer := range r.Table.All() {
+		if peer.IsSurplus() {
+			continue
+		}
+		switch peer.GetLiveness(now) {
+		case placement.Live:
+			answerTimes = append(answerTimes, peer.LastSeen)
+		case placement.Suspected:
+			failureTimes = append(failureTimes, peer.DownSince)
+		}
+	}
+	if len(failureTimes) == 0 {
+		return false
+	}
+	slices.SortFunc(failureTimes, time.Time.Compare)
+	return len(failureTimes) > len(slices.DeleteFunc(answerTimes, failureTimes[len(failureTimes)/2].After))
+}
