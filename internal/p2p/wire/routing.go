@@ -86,6 +86,8 @@ type Status struct {
 	LeaseVersion uint32 `rlp:"optional"`
 	// CutOffUptime is the Uptime, rounded up, at which the node last ceased to be cut off, or 0.
 	CutOffUptime uint32 `rlp:"optional"`
+	// Reachability decides whether the node belongs in routing tables.
+	Reachability Reachability `rlp:"optional"`
 }
 
 // IsDraining reports whether the node is leaving and has given up its whole radius.
@@ -107,13 +109,15 @@ type Density struct {
 }
 
 // Ping asks for a Pong. A node also introduces itself with it, and announces
-// a new checkpoint or radius. A request is not authenticated, so the receiver
-// takes Sender and Status only as a reason to ask the sender itself.
+// a new checkpoint or radius. Unless it comes in the session of Pong.SessionKey,
+// the receiver takes Sender and Status only as a reason to ask the sender itself.
 type Ping struct {
 	// Sender is nil for a client. An invalid address stands for the source
 	// address of the datagram.
 	Sender *Contact `rlp:"nil"`
 	Status Status
+	// Suspect is the position of a partner that has just failed the sender's probe, or 0.
+	Suspect uint64 `rlp:"optional"`
 }
 
 // Pong answers Ping. The transport authenticates it with the node key, so it
@@ -125,6 +129,9 @@ type Pong struct {
 	// CertificateHashes are SHA-256 of the current and the next WebTransport
 	// certificate. They are sent only when the Ping has no Sender.
 	CertificateHashes [][32]byte
+	// SessionKey is the ephemeral key of the node's own session with the Ping's Sender, or zero.
+	// It lets that peer authenticate the node's requests.
+	SessionKey [32]byte `rlp:"optional"`
 }
 
 // DialBack asks a node to ping the sender from a new socket. The answer is a DialBackResult.
@@ -137,6 +144,8 @@ type DialBack struct {
 // DialBackResult answers DialBack.
 type DialBackResult struct {
 	IsReachable bool
+	// Source is the address from which the request came.
+	Source Address `rlp:"optional"`
 }
 
 // MaxNodeCount bounds a Nodes reply. It holds a whole neighborhood.

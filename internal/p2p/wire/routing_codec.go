@@ -3,15 +3,20 @@ package wire
 // This file makes Ping and Pong directMessages. They are most of what nodes send each other.
 
 // maxStatusSize bounds a Status with its headers.
-const maxStatusSize = 135
+const maxStatusSize = 137
 
-func (m *Ping) estimateSize() int { return MaxContactSize + maxStatusSize }
+func (m *Ping) estimateSize() int { return MaxContactSize + maxStatusSize + maxScalarSize }
 
 func (m *Ping) appendFields(buffer []byte) []byte {
 	if m.Sender == nil {
-		return appendStatus(append(buffer, listOffset), &m.Status)
+		buffer = append(buffer, listOffset)
+	} else {
+		buffer = appendContact(buffer, *m.Sender)
 	}
-	return appendStatus(appendContact(buffer, *m.Sender), &m.Status)
+	if buffer = appendStatus(buffer, &m.Status); m.Suspect == 0 {
+		return buffer
+	}
+	return appendIntegers(buffer, m.Suspect)
 }
 
 func (m *Ping) decodeFields(fields []byte) error {
@@ -22,11 +27,12 @@ func (m *Ping) decodeFields(fields []byte) error {
 		m.Sender = new(r.readContact())
 	}
 	m.Status = r.readStatus()
+	readOptionalInteger(&r, &m.Suspect)
 	return r.err
 }
 
 func (m *Pong) estimateSize() int {
-	return maxStatusSize + maxFixedSize + len(m.CertificateHashes)*(1+len([32]byte{}))
+	return maxStatusSize + maxFixedSize + (len(m.CertificateHashes)+1)*(1+len([32]byte{}))
 }
 
 func (m *Pong) appendFields(buffer []byte) []byte {
@@ -35,7 +41,10 @@ func (m *Pong) appendFields(buffer []byte) []byte {
 	for _, hash := range m.CertificateHashes {
 		buffer = appendStrings(buffer, hash[:])
 	}
-	return closeList(buffer, start)
+	if buffer = closeList(buffer, start); m.SessionKey == [32]byte{} {
+		return buffer
+	}
+	return appendStrings(buffer, m.SessionKey[:])
 }
 
 func (m *Pong) decodeFields(fields []byte) error {
@@ -43,6 +52,9 @@ func (m *Pong) decodeFields(fields []byte) error {
 	m.Status = r.readStatus()
 	r.recordError(m.Advertised.decodeBytes(r.readString()))
 	m.CertificateHashes = readItems(&r, func(list *fieldReader, hash *[32]byte) { list.copyArray(hash[:], list.readString()) })
+	if m.SessionKey = [32]byte{}; r.hasMore() {
+		m.SessionKey = r.convertArray(r.readString())
+	}
 	return r.err
 }
 
@@ -58,7 +70,7 @@ func appendStatus(buffer []byte, s *Status) []byte {
 	}
 	optional := []uint64{
 		s.NearRadius, s.OldestNeededTile, uint64(s.LossEpoch), uint64(s.KnownNodeCount), uint64(s.KeySign), uint64(s.SizeState),
-		keepsHeaders, uint64(s.SlotStart), uint64(s.LeaseVersion), uint64(s.CutOffUptime),
+		keepsHeaders, uint64(s.SlotStart), uint64(s.LeaseVersion), uint64(s.CutOffUptime), uint64(s.Reachability),
 	}
 	for len(optional) > 0 && optional[len(optional)-1] == 0 {
 		optional = optional[:len(optional)-1]
@@ -87,6 +99,7 @@ func (r *fieldReader) readStatus() (s Status) {
 	readOptionalInteger(&list, &s.SlotStart)
 	readOptionalInteger(&list, &s.LeaseVersion)
 	readOptionalInteger(&list, &s.CutOffUptime)
+	readOptionalInteger(&list, &s.Reachability)
 	r.recordError(list.err)
 	return s
 }
