@@ -85,6 +85,8 @@ type Fragment struct {
 	Data         []byte
 	// ArrivalTime is when the datagram reached this host, however much later it was read.
 	ArrivalTime time.Time
+	// SendClock is the counter of the datagram. That of a holder with a wire.GetReply.UplinkRate is a clock.
+	SendClock SendClock
 }
 
 // The fragment indexes of the signals, whose fragment count is 0.
@@ -220,7 +222,8 @@ func parseReplyRequestID(datagram []byte) (uint32, bool) {
 // openReply decrypts, in place, a datagram that parseReplyRequestID accepted. addressToken may be nil.
 func (c replyCipher) openReply(datagram []byte) (addressToken *token, fragment Fragment, ok bool) {
 	header, sealed := datagram[:replyHeaderSize], datagram[replyHeaderSize:]
-	plaintext, err := c.aead.Open(sealed[:0], makeNonce(c.sequence, binary.BigEndian.Uint64(header[1+requestIDSize:])), sealed, header)
+	counter := binary.BigEndian.Uint64(header[1+requestIDSize:])
+	plaintext, err := c.aead.Open(sealed[:0], makeNonce(c.sequence, counter), sealed, header)
 	if err != nil {
 		return nil, Fragment{}, false
 	}
@@ -231,5 +234,6 @@ func (c replyCipher) openReply(datagram []byte) (addressToken *token, fragment F
 		}
 		addressToken, data = (*token)(data), data[tokenSize:]
 	}
-	return addressToken, Fragment{Index: int(index &^ tokenFlag), Count: int(binary.BigEndian.Uint16(plaintext[2:])), Data: data}, true
+	count := binary.BigEndian.Uint16(plaintext[2:])
+	return addressToken, Fragment{Index: int(index &^ tokenFlag), Count: int(count), Data: data, SendClock: SendClock(counter)}, true
 }

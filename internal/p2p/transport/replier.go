@@ -43,6 +43,7 @@ func (r *replier) ReplyFragments(firstIndex, fragmentCount int, data []byte) {
 	buffer := batchBuffers.Get().(*[batchBufferSize]byte)
 	defer batchBuffers.Put(buffer)
 	batch := buffer[:0]
+	firstCounter := r.server.replyCounter.reserveValues(time.Now(), CountFragments(len(data)))
 	for index, count := 0, CountFragments(len(data)); index < count; index++ {
 		fragment := Fragment{Index: firstIndex + index, Count: fragmentCount, Data: data[index*FragmentSize : min(len(data), (index+1)*FragmentSize)]}
 		var addressToken *token
@@ -50,7 +51,7 @@ func (r *replier) ReplyFragments(firstIndex, fragmentCount int, data []byte) {
 			addressToken = &r.token
 			r.needsToken.Store(false)
 		}
-		batch = r.cipher.appendReply(batch, r.server.nonceCounter.Add(1), addressToken, fragment)
+		batch = r.cipher.appendReply(batch, firstCounter+uint64(index), addressToken, fragment)
 		if index == count-1 || len(batch) == maxBatchFragments*MaxDatagramSize {
 			_ = r.server.endpoint.sendDatagrams(batch, MaxDatagramSize, r.to)
 			batch = buffer[:0]

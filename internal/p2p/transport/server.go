@@ -2,11 +2,8 @@ package transport
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
@@ -57,7 +54,7 @@ type server struct {
 	limiter      *AddressLimiter
 	hostShares   *AddressLimiter
 	startTime    time.Time
-	nonceCounter atomic.Uint64
+	replyCounter *replyCounter
 	allowances   allowances
 	// Only the read goroutine uses these.
 	validator *validator
@@ -70,10 +67,7 @@ func (e *Endpoint) Serve(privateKey ed25519.PrivateKey, limiter *AddressLimiter,
 	s := &server{endpoint: e, handler: handler, keyPair: convertPrivateKey(privateKey), limiter: limiter, startTime: time.Now(), validator: newValidator()}
 	s.hostShares = NewAddressLimiter(hostRequestRate, hostRequestBurst, false)
 	s.allowances.fullTimes = newLRU[netip.Prefix, time.Time](trackedAddressCount)
-	// A request can be replayed after a restart, so the counter starts at a random value.
-	var firstCounter [counterSize]byte
-	_, _ = rand.Read(firstCounter[:])
-	s.nonceCounter.Store(binary.BigEndian.Uint64(firstCounter[:]))
+	s.replyCounter = newReplyCounter(s.startTime)
 	if !e.server.CompareAndSwap(nil, s) {
 		return errors.New("the endpoint already has a handler")
 	}

@@ -62,6 +62,14 @@ func appendIntegers(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
+// appendOptionalIntegers omits trailing zeros, as package rlp does for optional fields.
+func appendOptionalIntegers(buffer []byte, values ...uint64) []byte {
+	for len(values) > 0 && values[len(values)-1] == 0 {
+		values = values[:len(values)-1]
+	}
+	return appendIntegers(buffer, values...)
+}
+
 func appendBool(buffer []byte, value bool) []byte {
 	if value {
 		return appendIntegers(buffer, 1)

@@ -25,6 +25,8 @@ const (
 	// MaxBacklog is the backlog above which a node refuses ranges, so that an
 	// overload ends as soon as the load does.
 	MaxBacklog = 600 * time.Millisecond
+	// MaxCreditDuration bounds the time over which a holder spreads a range, and so the memory that slow readers occupy.
+	MaxCreditDuration = time.Second
 	// RoundTripUnit lets one byte span a second.
 	RoundTripUnit = 4 * time.Millisecond
 	// ContendedShare is the share of a holder's uplink that a read can expect if it IsContended.
@@ -167,6 +169,9 @@ type GetReply struct {
 	UnixTime uint64 `rlp:"optional"`
 	// SignerGeneration is 1 plus the number of rotations that the sender knows, or 0 if it would not answer GetRotations yet.
 	SignerGeneration uint32 `rlp:"optional"`
+	// UplinkRate is the payload bytes per second that a holder can send, or 0. A holder that
+	// reports it obeys the bursts of a GetRange, and the counter of its datagrams is a clock.
+	UplinkRate uint32 `rlp:"optional"`
 	// SlotStart is the sender's own.
 	SlotStart SlotStart `rlp:"optional"`
 	// SlotPeers answers SlotPeersReferralCount: the sender's best peer of each slot, then its second best, and
@@ -214,6 +219,14 @@ type GetRange struct {
 	TransferID uint32
 	// ParitySize, unless it is 0, makes the reply start with the XOR of its other blocks of that size.
 	ParitySize uint16
+	// BurstLength, unless it is 0, makes the holder send only that many fragments every BurstMicroseconds.
+	BurstLength       uint16 `rlp:"optional"`
+	BurstMicroseconds uint32 `rlp:"optional"`
+}
+
+// GetBurstInterval returns BurstMicroseconds.
+func (m *GetRange) GetBurstInterval() time.Duration {
+	return time.Duration(m.BurstMicroseconds) * time.Microsecond
 }
 
 // JoinSpans returns the reply to m, or nil if readRange lacks a byte of it. The result may be that of readRange.

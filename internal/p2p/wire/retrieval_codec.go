@@ -59,7 +59,8 @@ func (m *GetRange) appendFields(buffer []byte) []byte {
 	buffer = appendIntegers(buffer, uint64(m.Kind))
 	buffer = appendStrings(buffer, m.ID[:])
 	buffer = appendSpans(appendIntegers(buffer, uint64(m.Checksum)), m.Spans)
-	return appendIntegers(buffer, uint64(m.Purpose), uint64(m.TransferID), uint64(m.ParitySize))
+	buffer = appendIntegers(buffer, uint64(m.Purpose), uint64(m.TransferID), uint64(m.ParitySize))
+	return appendOptionalIntegers(buffer, uint64(m.BurstLength), uint64(m.BurstMicroseconds))
 }
 
 func (m *GetRange) decodeFields(fields []byte) error {
@@ -71,6 +72,8 @@ func (m *GetRange) decodeFields(fields []byte) error {
 	readInteger(&r, &m.Purpose)
 	readInteger(&r, &m.TransferID)
 	readInteger(&r, &m.ParitySize)
+	readOptionalInteger(&r, &m.BurstLength)
+	readOptionalInteger(&r, &m.BurstMicroseconds)
 	return r.err
 }
 
@@ -113,7 +116,7 @@ func (m *GetReply) appendFields(buffer []byte) []byte {
 	}
 	buffer = appendStrings(buffer, m.RoundTrips)
 	keepIf(m.RoundTrips != nil)
-	for _, value := range [...]uint64{m.UnixTime, uint64(m.SignerGeneration), uint64(m.SlotStart)} {
+	for _, value := range [...]uint64{m.UnixTime, uint64(m.SignerGeneration), uint64(m.UplinkRate), uint64(m.SlotStart)} {
 		buffer = appendIntegers(buffer, value)
 		keepIf(value != 0)
 	}
@@ -146,6 +149,7 @@ func (m *GetReply) decodeFields(fields []byte) error {
 	}
 	readOptionalInteger(&r, &m.UnixTime)
 	readOptionalInteger(&r, &m.SignerGeneration)
+	readOptionalInteger(&r, &m.UplinkRate)
 	readOptionalInteger(&r, &m.SlotStart)
 	if m.SlotPeers = nil; r.hasMore() {
 		m.SlotPeers = readItems(&r, readSlotPeer)

@@ -56,6 +56,9 @@ type transfer struct {
 	offset, size int
 	// isSingleBatch ends the transfer after its first batch.
 	isSingleBatch bool
+	pacing        Pacing
+	// pacedQueue is set if the transfer is one burst of a paced one.
+	pacedQueue *pacedQueue
 
 	// The scheduler does not use these.
 	write   func(offset, size int)
@@ -130,10 +133,15 @@ type scheduler struct {
 	classes                     [priorityCount]class
 	virtualTime                 float64
 	total, yielding, background pacer
+	pacedQueues                 []*pacedQueue
 	transferCount               int
 }
 
 func (s *scheduler) addTransfer(added *transfer) {
+	if added.pacing.BurstLength > 0 && added.pacedQueue == nil {
+		s.addPacedTransfer(added)
+		return
+	}
 	c := &s.classes[added.priority]
 	if c.flows == nil {
 		c.flows = make(map[netip.AddrPort]*flow)
@@ -149,6 +157,11 @@ func (s *scheduler) addTransfer(added *transfer) {
 }
 
 func (s *scheduler) removeTransfers(host netip.AddrPort, priority Priority, isRemoved func(*transfer) bool) {
+	s.removePacedTransfers(host, priority, isRemoved)
+	s.removeFromFlow(host, priority, isRemoved)
+}
+
+func (s *scheduler) removeFromFlow(host netip.AddrPort, priority Priority, isRemoved func(*transfer) bool) {
 	c := &s.classes[priority]
 	f := c.flows[host]
 	if f == nil {
@@ -170,7 +183,19 @@ func (s *scheduler) removeTransfers(host netip.AddrPort, priority Priority, isRe
 // takeBatch returns the batch to send at now. If none is due, its transfer is
 // nil, and delay is the time until the next call, or 0 if nothing is queued.
 func (s *scheduler) takeBatch(now time.Time, rate float64) (due batch, delay time.Duration) {
-	if s.transferCount == 0 {
+	burstTime := s.releaseBursts(now)
+	due, delay = s.takeReleasedBatch(now, rate)
+	if due.transfer == nil && !burstTime.IsZero() && (delay == 0 || burstTime.Sub(now) < delay) {
+		delay = burstTime.Sub(now)
+	}
+	if due.isLast && due.transfer.pacedQueue != nil {
+		s.finishBurst(due.transfer.pacedQueue)
+	}
+	return due, delay
+}
+
+func (s *scheduler) takeReleasedBatch(now time.Time, rate float64) (due batch, delay time.Duration) {
+	if !slices.ContainsFunc(s.classes[:], func(c class) bool { return len(c.order) > 0 }) {
 		return batch{}, 0
 	}
 	priority, isDue := s.selectPriority(now)
@@ -246,7 +271,7 @@ func (s *scheduler) cutBatch(priority Priority, rate float64) batch {
 	}
 	f.turnBytes += transport.CountReplyBytes(due.size)
 	if due.isLast = head.isSingleBatch || due.offset+due.size == head.size; due.isLast {
-		s.removeTransfers(head.host, priority, func(queued *transfer) bool { return queued == head })
+		s.removeFromFlow(head.host, priority, func(queued *transfer) bool { return queued == head })
 	} else {
 		head.offset += due.size
 		f.queuedBytes -= transport.CountReplyBytes(due.size)
@@ -262,17 +287,16 @@ const nominalTransferTime = 50 * time.Millisecond
 // getBacklog returns the time for which the queued data of priority or above would delay a new transfer to host.
 // Short replies delay only each other: an overload always fills their queue, and their weight leaves most of the rate.
 func (s *scheduler) getBacklog(now time.Time, rate float64, host netip.AddrPort, priority Priority) time.Duration {
-	if own := s.classes[priority].flows[host]; s.transferCount >= maxTransferCount || own != nil && len(own.transfers) >= maxTransferCount/8 {
-		return time.Hour
-	}
 	byteCount := 0
-	for _, c := range s.classes[min(priority, PriorityInteractive) : priority+1] {
-		fairShare := int(rate * nominalTransferTime.Seconds())
-		if own := c.flows[host]; own != nil {
-			fairShare += own.queuedBytes
+	for counted := min(priority, PriorityInteractive); counted <= priority; counted++ {
+		byHost := make(map[netip.AddrPort]int)
+		ownCount := s.countQueuedBytes(counted, host, byHost)
+		if s.transferCount >= maxTransferCount || counted == priority && ownCount >= maxTransferCount/8 {
+			return time.Hour
 		}
-		for _, f := range c.order {
-			byteCount += min(f.queuedBytes, fairShare)
+		fairShare := int(rate*nominalTransferTime.Seconds()) + byHost[host]
+		for _, queuedBytes := range byHost {
+			byteCount += min(queuedBytes, fairShare)
 		}
 	}
 	if priority == PriorityReply && len(s.classes[PriorityInteractive].order) > 0 {

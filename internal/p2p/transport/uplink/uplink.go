@@ -9,6 +9,7 @@ package uplink
 
 import (
 	"context"
+	"math"
 	"net/netip"
 	"sync"
 	"time"
@@ -60,6 +61,11 @@ func (u *Uplink) GetRate() float64 {
 	return u.estimator.getRate(time.Now())
 }
 
+// GetPayloadRate is like GetRate, without the headers of the datagrams.
+func (u *Uplink) GetPayloadRate() uint32 {
+	return uint32(min(u.GetRate()*transport.FragmentSize/float64(transport.CountReplyBytes(transport.FragmentSize)), math.MaxUint32))
+}
+
 // HasSpareCapacity reports whether data above PriorityBulk has recently left most of the rate unused.
 func (u *Uplink) HasSpareCapacity() bool {
 	u.mutex.Lock()
@@ -85,9 +91,20 @@ func (u *Uplink) ComputeSendTime(byteCount int) time.Duration {
 // SendFragments queues data as the fragments from firstIndex on of the reply to request, which has
 // fragmentCount in all. It does not block. The transfers of one address and priority leave in the order of the calls.
 func (u *Uplink) SendFragments(request *transport.Request, priority Priority, firstIndex, fragmentCount int, data []byte) {
-	u.submitTransfer(request.From, &transfer{priority: priority, size: len(data), message: request.Message, write: func(offset, size int) {
+	u.submitTransfer(request.From, newReplyTransfer(request, priority, firstIndex, fragmentCount, data))
+}
+
+// SendRange is like SendFragments for a whole reply. Paced replies keep their order only among themselves.
+func (u *Uplink) SendRange(request *transport.Request, priority Priority, pacing Pacing, data []byte) {
+	paced := newReplyTransfer(request, priority, 0, transport.CountFragments(len(data)), data)
+	paced.pacing = pacing
+	u.submitTransfer(request.From, paced)
+}
+
+func newReplyTransfer(request *transport.Request, priority Priority, firstIndex, fragmentCount int, data []byte) *transfer {
+	return &transfer{priority: priority, size: len(data), message: request.Message, write: func(offset, size int) {
 		request.ReplyFragments(firstIndex+offset/transport.FragmentSize, fragmentCount, data[offset:offset+size])
-	}})
+	}}
 }
 
 // CancelReplies discards what is queued for those requests from the address to that isCanceled selects.
