@@ -73,6 +73,7 @@ func computeMaxBacklog(request *wire.Get, isStored bool) time.Duration {
 // session is an admitted read.
 type session struct {
 	read
+	// activeTime is that of its latest request, or of the last burst of a paced one, which may be ahead.
 	activeTime time.Time
 	// requestedTime is the send time of the ranges that it has requested since startTime.
 	requestedTime time.Duration
@@ -81,7 +82,7 @@ type session struct {
 
 // measureShare returns the fraction of the uplink that the session uses, once it has read for horizon.
 func (s *session) measureShare(now time.Time) (share float64, isMeasured bool) {
-	if elapsed := now.Sub(s.startTime); !s.startTime.IsZero() && elapsed > horizon {
+	if elapsed := max(now.Sub(s.startTime), s.activeTime.Sub(s.startTime)); !s.startTime.IsZero() && elapsed > horizon {
 		return s.requestedTime.Seconds() / elapsed.Seconds(), true
 	}
 	return 0, false
@@ -168,9 +169,9 @@ func (a *admission) findPinned(id content.ID) *cache.Entry {
 	return nil
 }
 
-// observeRange moves sendTime from the demand of the session key to the uplink's queue.
+// observeRange moves sendTime from the demand of the session key to the uplink's queue, which spreads it over duration.
 // For the first range of a fill, which proves its address, it returns the wire.Get.CacheKey.
-func (a *admission) observeRange(key readKey, sendTime time.Duration, now time.Time) (cacheKey *[32]byte) {
+func (a *admission) observeRange(key readKey, sendTime, duration time.Duration, now time.Time) (cacheKey *[32]byte) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	active := a.sessions[key]
@@ -182,7 +183,7 @@ func (a *admission) observeRange(key readKey, sendTime time.Duration, now time.T
 		sample := min(now.Sub(active.activeTime), wire.MaxBacklog)
 		a.roundTrip = max(sample, a.getRoundTrip()-a.getRoundTrip()/32, horizon/2)
 	}
-	active.activeTime, active.isValidated, active.requestedTime = now, true, active.requestedTime+sendTime
+	active.activeTime, active.isValidated, active.requestedTime = now.Add(duration), true, active.requestedTime+sendTime
 	return cacheKey
 }
 

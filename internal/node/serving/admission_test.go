@@ -27,7 +27,7 @@ func TestReaderMakesANodeBusyOnlyIfItUsesTheUplink(t *testing.T) {
 		a.admitRead(first, now)
 		for range 20 {
 			now = now.Add(period)
-			a.observeRange(first.readKey, rangeTime, now)
+			a.observeRange(first.readKey, rangeTime, 0, now)
 		}
 		if _, isAdmitted := a.admitRead(second, now); isAdmitted != expected {
 			t.Errorf("beside ranges of %v in each %v, isAdmitted is %t, expected %t", rangeTime, period, isAdmitted, expected)
@@ -49,7 +49,7 @@ func TestAdmissionMatchesUplinkAtAnyRoundTrip(t *testing.T) {
 			}
 			for _, reader := range reading {
 				reader.sendTime -= step / time.Duration(len(reading))
-				a.observeRange(reader.readKey, step/time.Duration(len(reading)), now)
+				a.observeRange(reader.readKey, step/time.Duration(len(reading)), 0, now)
 			}
 			requested := newRead(int(elapsed/step), 1, sendTime)
 			if _, isAdmitted := a.admitRead(requested, now); isAdmitted {

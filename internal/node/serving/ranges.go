@@ -53,10 +53,12 @@ func (s *Server) queueRange(request *transport.Request, message *wire.GetRange, 
 		request.ReplyFragments(0, 1, nil)
 		return
 	}
-	if cacheKey := s.admission.observeRange(readKey{request.From, message.ID, message.Kind}, s.uplink.ComputeSendTime(len(data)), time.Now()); cacheKey != nil {
+	pacing := uplink.GetPacing(message, len(data))
+	key := readKey{request.From, message.ID, message.Kind}
+	if cacheKey := s.admission.observeRange(key, s.uplink.ComputeSendTime(len(data)), pacing.ComputeDuration(len(data)), time.Now()); cacheKey != nil {
 		s.tracker.addMember(message.ID, wire.NewContact(*cacheKey, request.From))
 	}
-	s.uplink.SendFragments(request, getPriority(message.Purpose), 0, transport.CountFragments(len(data)), data)
+	s.uplink.SendRange(request, getPriority(message.Purpose), pacing, data)
 }
 
 // resumeSession returns the record of the session key, or nil. A running transfer

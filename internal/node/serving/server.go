@@ -78,7 +78,7 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 	}
 	pushed := found.entry.GetPayloadRange(message.Kind, start, start+min(int(message.Credit), int(s.uplink.GetRate()*maxPushTime.Seconds())+1))
 	reply.PushedSize = uint32(len(pushed))
-	s.admission.observeRange(readKey{request.From, found.id, message.Kind}, s.uplink.ComputeSendTime(len(pushed)), time.Now())
+	s.admission.observeRange(readKey{request.From, found.id, message.Kind}, s.uplink.ComputeSendTime(len(pushed)), 0, time.Now())
 	encoded, priority := wire.Encode(reply), getPriority(message.Purpose)
 	firstIndex := transport.CountFragments(len(encoded))
 	fragmentCount := firstIndex + transport.CountFragments(len(pushed))
@@ -178,6 +178,7 @@ func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.G
 		requested.queueTime += horizon // Bootnodes see every hot key first, and would otherwise serve them all.
 	}
 	backlog, isAdmitted := s.admission.admitRead(requested, time.Now())
+	reply.UplinkRate = s.uplink.GetPayloadRate()
 	reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
 	return isAdmitted
 }
