@@ -56,16 +56,24 @@ func (q *pacedQueue) isFor(host netip.AddrPort, priority Priority) bool {
 	return q.transfers[0].host == host && q.transfers[0].priority == priority
 }
 
-func (s *scheduler) addPacedTransfer(added *transfer) {
+// addPacedTransfer reports whether added is paced, or must wait behind a paced transfer.
+func (s *scheduler) addPacedTransfer(added *transfer) bool {
 	index := slices.IndexFunc(s.pacedQueues, func(queue *pacedQueue) bool {
 		return queue.isFor(added.host, added.priority) && queue.transfers[0].port == added.port
 	})
+	if added.pacing.BurstLength == 0 {
+		if index < 0 || added.isSingleBatch {
+			return false
+		}
+		added.pacing.BurstLength = transport.CountFragments(added.size)
+	}
 	if index < 0 {
 		index = len(s.pacedQueues)
 		s.pacedQueues = append(s.pacedQueues, new(pacedQueue))
 	}
 	s.pacedQueues[index].transfers = append(s.pacedQueues[index].transfers, added)
 	s.transferCount++
+	return true
 }
 
 // releaseBursts passes the bursts that are due to the flows, and returns when the next is due, or zero.
@@ -89,7 +97,7 @@ func (s *scheduler) releaseBursts(now time.Time) (nextTime time.Time) {
 		}
 		queue.dueTime = queue.dueTime.Add(head.pacing.BurstInterval)
 		queue.released = &burst
-		s.addTransfer(&burst)
+		s.addToFlow(&burst)
 	}
 	return nextTime
 }

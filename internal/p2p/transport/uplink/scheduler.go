@@ -138,10 +138,12 @@ type scheduler struct {
 }
 
 func (s *scheduler) addTransfer(added *transfer) {
-	if added.pacing.BurstLength > 0 && added.pacedQueue == nil {
-		s.addPacedTransfer(added)
-		return
+	if !s.addPacedTransfer(added) {
+		s.addToFlow(added)
 	}
+}
+
+func (s *scheduler) addToFlow(added *transfer) {
 	c := &s.classes[added.priority]
 	if c.flows == nil {
 		c.flows = make(map[netip.AddrPort]*flow)

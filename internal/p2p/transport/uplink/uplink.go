@@ -94,7 +94,7 @@ func (u *Uplink) SendFragments(request *transport.Request, priority Priority, fi
 	u.submitTransfer(request.From, newReplyTransfer(request, priority, firstIndex, fragmentCount, data))
 }
 
-// SendRange is like SendFragments for a whole reply. Paced replies keep their order only among themselves.
+// SendRange is like SendFragments for a whole reply.
 func (u *Uplink) SendRange(request *transport.Request, priority Priority, pacing Pacing, data []byte) {
 	paced := newReplyTransfer(request, priority, 0, transport.CountFragments(len(data)), data)
 	paced.pacing = pacing
