@@ -47,3 +47,21 @@ would leave a holder that does not serve for hours after one repair burst, so ha
 
 On a devnet of 12 nodes at MTU 1,280, one bootnode had 100 MB on the 8th of a month, when 33 MB were available. Under 150 fetches/s for 25 s it sent 30 MB and rationed its reads.
 None of 3,728 fetches failed. After SIGKILL it still counted 30 MB, and an audit found 12 copies of every checked block.
+
+## Fewer probes
+
+On production's traffic, time requests were 11 of a fetch's requests. Every saturated sample reset the spacing of probes, and a transfer of a large piece
+always saturates a slow uplink. The rate also returned to 20 Mbit/s with a doubling time of 2 minutes, so a 5 Mbit/s node overshot again and again.
+
+A sample below the full rate cannot change the estimate, so those probes are gone, and with them the spacing. Short transfers now draw theirs from a budget.
+Half a second at full rate, or a congested sample, makes them free, because only then can the node harm its owner. The doubling time is 20 minutes.
+
+`TestShortTransfersNeedFewProbes`, in virtual time: 200 kB, a pause of 1 s, and so on for 5 minutes, after 1 minute of learning. The queues are 50 ms and 1 s.
+
+| Link | Time requests per second, before; after | Learned rate, Mbit/s | p95 of the link's queue, ms |
+| --- | --- | --- | --- |
+| 5 Mbit/s | 14.3; 0.5 | 4.8 to 4.9; 5.2 to 5.3 | 15; 19 to 25 |
+| 20 Mbit/s | 5.6; 0.6 | 19.0; 20.5 | 12; 11 |
+| 100 Mbit/s | 1.2; 0.1 | 48.8; 48.8 | 0; 0 |
+
+The two changes were not measured apart. The cost: a short transfer can meet a changed link for about 10 s before a probe shows that.

@@ -27,8 +27,9 @@ const (
 	// minGain after congestion, and grows by gainFactor per sample, to maxGain in about 5 s.
 	minGain, maxGain, gainFactor = 0.002, 0.25, 1.045
 	// recoveryDoublingTime returns a reduced capacity to its initial value, for a
-	// node with too little load to notice that the other traffic has ended.
-	recoveryDoublingTime = 2 * time.Minute
+	// node with too little load to notice that the other traffic has ended. A link that
+	// is really slow must learn that again each time, at the cost of a reader's latency.
+	recoveryDoublingTime = 20 * time.Minute
 	// The first congested sample, and one in pausePeriod after it, is tested with a pause. So many span a round trip.
 	pausePeriod = 6
 )
@@ -55,7 +56,7 @@ type estimator struct {
 
 // newEstimator returns an estimator that starts at ceiling, or has none for 0.
 func newEstimator(ceiling float64, now time.Time) estimator {
-	e := estimator{ceiling: ceiling, initial: ceiling, gain: maxGain, recoveredAt: now}
+	e := estimator{ceiling: ceiling, initial: ceiling, gain: maxGain, recoveredAt: now, planner: newProbePlanner()}
 	if ceiling == 0 {
 		e.ceiling, e.initial = math.Inf(1), initialRate
 	}
@@ -103,14 +104,15 @@ func (e *estimator) addSample(now time.Time, sampled *probe, delay time.Duration
 			e.reduceRate(now, sampled, delay)
 		}
 		e.planner.needsPause = e.planner.needsPause || e.congestedCount%pausePeriod == 0
-		e.congestedCount, e.planner.spacing = e.congestedCount+1, 0
+		e.congestedCount++
 	case sampled.isSaturated() && e.capacity < e.ceiling:
 		e.capacity = e.clampRate(max(e.capacity, sampled.rate*(1+e.gain)))
 		e.gain = min(e.gain*gainFactor, maxGain)
-		e.congestedCount, e.planner.spacing = 0, 0
+		e.congestedCount = 0
 	default:
-		e.congestedCount, e.planner.spacing = 0, min(2*e.planner.spacing+minProbedBytes, maxProbeSpacing)
+		e.congestedCount = 0
 	}
+	e.planner.isUrgent = e.congestedCount > 0 && sampled.isSaturated()
 	if e.congestedCount == 0 {
 		e.drainEnd = now
 	}

@@ -35,6 +35,7 @@ type testbed struct {
 	socket   transport.Socket
 	client   netip.AddrPort
 	peers    []*testmesh.Peer
+	counters *transport.Counters
 	priority uplink.Priority
 
 	mutex       sync.Mutex
@@ -45,6 +46,7 @@ func newTestbed(t *testing.T, mesh *testmesh.Mesh, link string) *testbed {
 	sender := mesh.StartPeer(testmesh.Script{})
 	b := &testbed{sent: make(chan struct{}, 1), t: t, mesh: mesh, priority: uplink.PriorityInteractive, link: netsim.MustParse(fmt.Sprintf("rtt=%v,jitter=%v,mtu=1280,%s", 2*pathDelay, 2*pathJitter, link))}
 	mesh.SetLink(sender.Address.Addr(), b.link)
+	b.counters = sender.Endpoint.Counters()
 	var contacts []wire.Contact
 	for index := range 6 {
 		peer := mesh.StartPeer(testmesh.Script{})
@@ -287,6 +289,20 @@ func TestRepairLeavesOwnerMostOfLink(t *testing.T) {
 		time.Sleep(duration)
 		if share := float64(deliveredBytes.Load()) / duration.Seconds() / float64(b.link.Uplink); share < 2.0/3 {
 			b.t.Errorf("the owner's upload gets %.2f of the link, expected at least two thirds", share)
+		}
+	})
+}
+
+func TestShortTransfersNeedFewProbes(t *testing.T) {
+	runOnLinks(t, []string{"5Mbit", "20Mbit", "100Mbit"}, func(b *testbed) {
+		const duration = 5 * time.Minute
+		b.startLoad(time.Second)
+		time.Sleep(time.Minute)
+		before := b.counters.SentRequests.Load()
+		b.checkLink(duration, 0)
+		requestRate := float64(b.counters.SentRequests.Load()-before) / duration.Seconds()
+		if b.t.Logf("%.2f requests per second", requestRate); requestRate > 0.8 {
+			b.t.Errorf("the node sends %.2f time requests per second, expected at most 0.8", requestRate)
 		}
 	})
 }

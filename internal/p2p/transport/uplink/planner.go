@@ -3,6 +3,8 @@ package uplink
 import (
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -11,8 +13,11 @@ const (
 	// minProbedBytes within historyTime can congest a link of 2 Mbit/s. Less traffic is not probed.
 	minProbedBytes = 8 << 10
 	historyTime    = 200 * time.Millisecond
-	// maxProbeSpacing is the bytes between probes while the uplink is neither full nor congested.
-	maxProbeSpacing = 512 << 10
+	// A short transfer delays its owner's traffic little, and the rate rarely changes. Its probes therefore come
+	// from a budget, which suffices to learn the rate after a start. After sustainedTime at full rate they are free.
+	probeBudget       = 60
+	probeBudgetPeriod = 10 * time.Second
+	sustainedTime     = 500 * time.Millisecond
 	// Once per baselineLifetime, a burst begins with a probe, while the queue is empty.
 	// A transfer below minBaselineSize, such as a pong, is not worth one.
 	baselineLifetime = 30 * time.Second
@@ -61,8 +66,9 @@ func (p *probe) isSaturated() bool {
 
 // probePlanner decides when to probe. An idle node sends no probes.
 type probePlanner struct {
-	// spacing is the least number of bytes between two probes for a sample.
-	spacing int64
+	// budget has the probes of short transfers. isUrgent makes them free, and also probes traffic below the full rate.
+	budget   *rate.Limiter
+	isUrgent bool
 	// needsPause asks for a probe after a pause, as soon as possible.
 	needsPause bool
 
@@ -70,11 +76,17 @@ type probePlanner struct {
 	history                     []mark
 	lastProbe                   mark
 	lastBatchTime, baselineTime time.Time
+	// The rate has been in full use since saturationStart, apart from gaps under historyTime.
+	saturationStart, lastSaturation time.Time
 	// A burst is the batches since the last gap of pauseTime.
 	burstStart     time.Time
 	burstStartRate float64
 	// pauseEnd is zero outside a pause.
 	pauseEnd time.Time
+}
+
+func newProbePlanner() probePlanner {
+	return probePlanner{budget: rate.NewLimiter(rate.Every(probeBudgetPeriod), probeBudget)}
 }
 
 // addBatch counts byteCount bytes of a transfer that had transferSize left. It returns
@@ -96,12 +108,23 @@ func (p *probePlanner) addBatch(now time.Time, rate float64, byteCount, transfer
 		return nil, true
 	case isPauseEnd || isBurstStart && transferSize >= minBaselineSize && (p.needsPause || now.Sub(p.baselineTime) >= baselineLifetime):
 		p.baselineTime, p.pauseEnd, p.needsPause = now, time.Time{}, false
-	case now.Sub(p.lastProbe.time) < probeInterval || current.sentBytes-p.lastProbe.sentBytes < p.spacing ||
-		current.countRecentBytes(historyTime) < minProbedBytes:
+	case now.Sub(p.lastProbe.time) < probeInterval || current.countRecentBytes(historyTime) < minProbedBytes || !p.isSampleUseful(&current):
 		return nil, false
 	}
 	p.lastProbe = current.mark
 	return &probe{current.mark, slices.Clone(p.history), rate, isBurstStart}, false
+}
+
+// isSampleUseful charges the budget if it needs that. Only traffic at full rate can change the estimate.
+func (p *probePlanner) isSampleUseful(current *probe) bool {
+	if !current.isSaturated() {
+		return p.isUrgent
+	}
+	if current.time.Sub(p.lastSaturation) > historyTime {
+		p.saturationStart = current.time
+	}
+	p.lastSaturation = current.time
+	return p.isUrgent || current.time.Sub(p.saturationStart) >= sustainedTime || p.budget.AllowN(current.time, 1)
 }
 
 func (p *probePlanner) updateHistory(now time.Time) {
