@@ -43,7 +43,7 @@ func encodeArchive(t testing.TB, format era.Format, blocks []ledger.Block) (path
 }
 
 func generateMergeBlocks(t testing.TB) []ledger.Block {
-	return eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 2, MergeNumber: 1})
+	return eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 3, MergeNumber: 2})
 }
 
 func TestEveryTruncationAndByteChangeIsDetected(t *testing.T) {
@@ -72,7 +72,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 		for expected, offset := range map[string]int{
 			"not an " + string(format) + " file": 0,
 			"above the limit":                    13, // The high byte of the first header's length.
-			"block 1: total difficulty is":       findWord(0x06),
+			"block 2: total difficulty is":       findWord(0x06),
 			"accumulator root is":                findWord(0x07),
 			"truncated or corrupt":               len(data) - 1,
 		} {

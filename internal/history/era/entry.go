@@ -20,6 +20,7 @@ const (
 	typeTotalDifficulty entryType = 0x06
 	typeAccumulator     entryType = 0x07
 	typeSlimReceipts    entryType = 0x0a
+	typeProof           entryType = 0x0b
 	typeVersion         entryType = 0x3265
 	typeEra1Index       entryType = 0x3266
 	typeEreIndex        entryType = 0x3267

@@ -72,7 +72,8 @@ func TestRoundTrip(t *testing.T) {
 			r.Fatal("blocks differ")
 		}
 		expectedTotal := new(big.Int).SetUint64(mergeNumber * eratest.Difficulty)
-		if format == era.FormatEre && mergeNumber == first {
+		isGenesisOnly := mergeNumber == 1 && blockCount > 1
+		if format == era.FormatEre && (mergeNumber == first || isGenesisOnly) {
 			expectedTotal = nil
 		}
 		if summary.TotalDifficulty.String() != expectedTotal.String() {

@@ -10,9 +10,9 @@
 // Headers, bodies and receipts are RLP in Snappy frames. era1 receipts include
 // blooms; ere receipts use the encoding of package ledger. Offsets are relative
 // to the start of the index entry. An era1 index points to headers only, an ere
-// index to every entry of a block. An ere archive has total difficulties and an
-// accumulator only if it contains proof-of-work blocks. Proof entries are
-// neither read nor written.
+// index to every entry of a block. An ere archive is written with total difficulties and
+// an accumulator only if it contains proof-of-work blocks, and is read with or
+// without each. Proof entries are neither read nor written.
 //
 // A Reader is safe for concurrent use. A Writer is not.
 package era

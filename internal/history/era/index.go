@@ -19,6 +19,9 @@ const (
 // era1EntryOrder is the order of one block's entries in an era1 archive.
 var era1EntryOrder = []entryType{typeHeader, typeBody, typeReceipts, typeTotalDifficulty}
 
+// columnTypes are the entries to which an index can point.
+var columnTypes = []entryType{typeHeader, typeBody, typeSlimReceipts, typeTotalDifficulty, typeProof}
+
 // index describes the last entry of an archive: a table of offsets with one row
 // per block. The rows stay on disk, so opening an archive takes constant time.
 type index struct {
@@ -77,6 +80,9 @@ func (t *index) readColumnTypes() error {
 		found, err := t.entries.readEntry(offset)
 		if err != nil {
 			return err
+		}
+		if !slices.Contains(columnTypes, found.entryType) {
+			return fmt.Errorf("component %d has entries of the unexpected type %#04x", column, found.entryType)
 		}
 		t.columns[column] = found.entryType
 	}

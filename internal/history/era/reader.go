@@ -4,11 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/big"
 	"os"
 	"slices"
-
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -66,15 +65,15 @@ func (r *Reader) FirstNumber() uint64 { return r.index.firstNumber }
 // LastNumber returns the number of the last block.
 func (r *Reader) LastNumber() uint64 { return r.index.firstNumber + r.index.blockCount - 1 }
 
-// ReadHeader returns a block's header and hash.
-func (r *Reader) ReadHeader(number uint64) (*types.Header, ledger.Hash, error) {
+// ReadHeader returns the leading fields and the hash of a block's header, which may be of an unknown fork.
+func (r *Reader) ReadHeader(number uint64) (ledger.HeaderLink, ledger.Hash, error) {
 	encoded, err := r.readPiece(number, typeHeader, ledger.MaxHeaderSize)
 	if err != nil {
-		return nil, ledger.Hash{}, r.wrapError(number, err)
+		return ledger.HeaderLink{}, ledger.Hash{}, r.wrapError(number, err)
 	}
-	header, err := ledger.DecodeHeader(encoded)
+	header, err := ledger.DecodeHeaderLink(encoded)
 	if err == nil {
-		err = checkNumber(header, number)
+		err = checkNumber(header.Number, number)
 	}
 	return header, ledger.HashHeader(encoded), r.wrapError(number, err)
 }
@@ -86,9 +85,9 @@ func (r *Reader) ReadBlock(number uint64) (ledger.Block, error) {
 	if err != nil {
 		return ledger.Block{}, r.wrapError(number, err)
 	}
-	header, err := ledger.VerifyBlock(block)
+	header, err := ledger.VerifySourceBlock(block)
 	if err == nil {
-		err = checkNumber(header, number)
+		err = checkNumber(header.Number.Uint64(), number)
 	}
 	if err != nil {
 		return ledger.Block{}, r.wrapError(number, err)
@@ -135,7 +134,7 @@ func (r *Reader) VerifyHeaders() (*Summary, error) {
 			return nil, r.wrapError(number, err)
 		}
 	}
-	summary := chain.buildSummary(r.index.format)
+	summary := chain.buildSummary(r.index.format, r.index.hasTotalDifficulty())
 	if err := r.checkAccumulator(summary); err != nil {
 		return nil, fmt.Errorf("archive %s: %w", r.path, err)
 	}
@@ -157,11 +156,11 @@ func (r *Reader) VerifyBlocks(ctx context.Context) (*Summary, error) {
 }
 
 // extendChain appends header to chain and checks its stored total difficulty.
-func (r *Reader) extendChain(chain *headerChain, header *types.Header, hash ledger.Hash) error {
+func (r *Reader) extendChain(chain *headerChain, header ledger.HeaderLink, hash ledger.Hash) error {
 	if !r.index.hasTotalDifficulty() {
 		return chain.appendHeader(header, hash)
 	}
-	number := header.Number.Uint64()
+	number := header.Number
 	stored, err := r.readTotalDifficulty(number)
 	if err != nil {
 		return err
@@ -193,10 +192,17 @@ func (r *Reader) checkAccumulator(summary *Summary) error {
 	if summary.TotalDifficulty == nil {
 		return nil
 	}
-	if !r.index.hasTotalDifficulty() {
-		return errors.New("the file has proof-of-work blocks but no total difficulty entries")
+	offset := r.index.offset - wordSize - entryHeaderSize
+	if r.index.format == FormatEre {
+		found, err := r.index.entries.readEntry(offset)
+		if errors.As(err, new(*fs.PathError)) {
+			return err
+		}
+		if err != nil || found.entryType != typeAccumulator {
+			return nil // The root is optional.
+		}
 	}
-	stored, err := r.index.entries.readWord(r.index.offset-wordSize-entryHeaderSize, typeAccumulator)
+	stored, err := r.index.entries.readWord(offset, typeAccumulator)
 	if err != nil {
 		return fmt.Errorf("read accumulator root: %w", err)
 	}

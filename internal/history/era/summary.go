@@ -7,8 +7,6 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/core/types"
-
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -21,7 +19,7 @@ type Summary struct {
 	// Hashes holds the hash of each block.
 	Hashes []ledger.Hash
 	// TotalDifficulty includes the last block. It is nil for an ere archive
-	// without proof-of-work blocks.
+	// without proof-of-work blocks or without total difficulties.
 	TotalDifficulty *big.Int
 	// Accumulator is the accumulator root. It is zero if TotalDifficulty is nil.
 	Accumulator ledger.Hash
@@ -48,8 +46,8 @@ func newHeaderChain(firstNumber uint64, parentTotalDifficulty *big.Int) *headerC
 	return &headerChain{summary: Summary{FirstNumber: firstNumber, TotalDifficulty: parentTotalDifficulty}}
 }
 
-func (c *headerChain) appendHeader(header *types.Header, hash ledger.Hash) error {
-	if err := checkNumber(header, c.summary.FirstNumber+uint64(len(c.summary.Hashes))); err != nil {
+func (c *headerChain) appendHeader(header ledger.HeaderLink, hash ledger.Hash) error {
+	if err := checkNumber(header.Number, c.summary.FirstNumber+uint64(len(c.summary.Hashes))); err != nil {
 		return err
 	}
 	if len(c.summary.Hashes) == 0 {
@@ -72,13 +70,19 @@ func (c *headerChain) appendHeader(header *types.Header, hash ledger.Hash) error
 	return nil
 }
 
-func (c *headerChain) buildSummary(format Format) *Summary {
+// hasProofOfWork ignores the difficulty of the genesis block of a network that starts with proof of stake, such as Hoodi.
+func (c *headerChain) hasProofOfWork() bool {
+	isGenesisOnly := c.summary.FirstNumber == 0 && c.proofOfWorkCount == 1 && len(c.summary.Hashes) > 1
+	return c.proofOfWorkCount > 0 && !isGenesisOnly
+}
+
+func (c *headerChain) buildSummary(format Format, hasTotalDifficulty bool) *Summary {
 	summary := c.summary
 	recordCount := len(summary.Hashes)
 	if format == FormatEre {
 		recordCount = c.proofOfWorkCount
 	}
-	if recordCount == 0 {
+	if recordCount == 0 || !hasTotalDifficulty {
 		summary.TotalDifficulty = nil
 	} else {
 		summary.Accumulator = computeAccumulator(summary.Hashes[:recordCount], c.totalDifficulties)
@@ -86,9 +90,9 @@ func (c *headerChain) buildSummary(format Format) *Summary {
 	return &summary
 }
 
-func checkNumber(header *types.Header, expected uint64) error {
-	if !header.Number.IsUint64() || header.Number.Uint64() != expected {
-		return fmt.Errorf("header has number %d, expected %d", header.Number, expected)
+func checkNumber(number, expected uint64) error {
+	if number != expected {
+		return fmt.Errorf("header has number %d, expected %d", number, expected)
 	}
 	return nil
 }

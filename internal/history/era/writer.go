@@ -81,7 +81,7 @@ func (w *Writer) AddBlock(block ledger.Block) error {
 	if len(w.headerOffsets) == EpochSize {
 		return fmt.Errorf("the archive already has %d blocks", EpochSize)
 	}
-	header, err := ledger.DecodeHeader(block.Header)
+	header, err := ledger.DecodeHeaderLink(block.Header)
 	if err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ func (w *Writer) Finish() (*Summary, error) {
 	if len(w.headerOffsets) == 0 {
 		return nil, errors.New("an archive needs at least 1 block")
 	}
-	summary := w.chain.buildSummary(w.options.Format)
+	summary := w.chain.buildSummary(w.options.Format, w.options.Format == FormatEra1 || w.chain.hasProofOfWork())
 	hasAccumulator := summary.TotalDifficulty != nil
 	if hasAccumulator && w.options.Epoch > 0 && w.options.ParentTotalDifficulty == nil {
 		return nil, fmt.Errorf("epoch %d stores total difficulties, but ParentTotalDifficulty is nil", w.options.Epoch)

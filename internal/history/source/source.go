@@ -48,6 +48,8 @@ type Extent struct {
 	FinalHash ledger.Hash
 	// IsSyncing is true if the source knows that the ledger is longer than BlockCount.
 	IsSyncing bool
+	// HasUnknownFork is true once the source has returned the hash of a header that this version cannot decode.
+	HasUnknownFork bool
 }
 
 // Source yields the canonical blocks of a ledger, starting at block 0. Results
@@ -63,7 +65,8 @@ type Source interface {
 	// ReadBlockTime returns when block number was produced. A source whose reads
 	// can come from several servers fails if that block has another hash.
 	ReadBlockTime(ctx context.Context, number uint64, hash ledger.Hash) (time.Time, error)
-	// ReadBlock returns the canonical bytes of one block.
+	// ReadBlock returns the canonical bytes of one block. If a fork
+	// that this version lacks may be the cause, the error matches ledger.ErrUpgradeRequired.
 	ReadBlock(ctx context.Context, number uint64) (ledger.Block, error)
 	// Close releases the source's files and connections.
 	Close() error

@@ -99,7 +99,8 @@ type bridge struct {
 	// established is the node list of the latest quorum.
 	established []crawl.Node
 	// wasIsolated is true if none of those has answered some poll since.
-	wasIsolated bool
+	wasIsolated    bool
+	upgradeBacklog upgradeBacklog
 	// blockedState is StateCutOff, StateMeshFull, StateTooFewNodes or empty.
 	blockedState   observable[string]
 	closeDirectory func()

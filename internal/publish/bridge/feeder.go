@@ -15,6 +15,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/history/source"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 const (
@@ -120,6 +121,9 @@ func (f *feeder) feedClaims(ctx context.Context, claims []*claim) error {
 
 func (f *feeder) submitRecord(ctx context.Context, described descriptor) error {
 	item, memorySize, err := f.loadItem(ctx, described)
+	if errors.Is(err, ledger.ErrUpgradeRequired) {
+		return f.postponeUnknownFork(described.claim, err)
+	}
 	if errors.Is(err, errSuperseded) {
 		f.Logger.Debug("postponing a block", "number", described.number, "error", err)
 		f.tracker.finishClaim(described.claim)

@@ -161,9 +161,10 @@ func (b *bridge) loadRecord(ctx context.Context, described descriptor) (*record.
 	if err != nil {
 		return nil, nil, err
 	}
-	if _, err := ledger.VerifyBlock(block); err != nil {
+	if _, err := ledger.VerifySourceBlock(block); err != nil {
 		return nil, nil, fmt.Errorf("source block %d does not verify: %w", number, err)
 	}
+	b.upgradeBacklog.removeBlock(number)
 	var tileProof []ledger.Hash
 	if described.tile != nil {
 		tileProof = described.tile.prover.ProveBlock(number)
@@ -191,7 +192,8 @@ func (b *bridge) readBlock(ctx context.Context, number uint64, expected ledger.H
 				}
 			}
 		}
-		if !isFinal || failureCount == maxReadFailures || !timing.Sleep(ctx, readRetryDelay) {
+		canRetry := isFinal && failureCount < maxReadFailures && !errors.Is(err, ledger.ErrUpgradeRequired)
+		if !canRetry || !timing.Sleep(ctx, readRetryDelay) {
 			return ledger.Block{}, fmt.Errorf("read source block %d: %w", number, err)
 		}
 	}

@@ -38,11 +38,12 @@ type poller struct {
 	// unlinked are the hashes after final that are not yet known to lead to the finalized block.
 	unlinked []commitment.Hash
 	// forkTime is since when every poll has found a fork that is older than the known head, or zero.
-	forkTime      time.Time
-	batchSize     uint64
-	headCheckTime time.Time
-	pendingAge    time.Duration
-	blockTimes    *lru.Cache[commitment.Hash, time.Time]
+	forkTime           time.Time
+	batchSize          uint64
+	headCheckTime      time.Time
+	upgradeWarningTime time.Time
+	pendingAge         time.Duration
+	blockTimes         *lru.Cache[commitment.Hash, time.Time]
 }
 
 func wrapSourceError(err error) error {
@@ -58,6 +59,10 @@ func (p *poller) readSnapshot(ctx context.Context, previous *Snapshot) (*Snapsho
 	reported, err := p.readExtent(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if reported.HasUnknownFork && startTime.Sub(p.upgradeWarningTime).Abs() >= logInterval {
+		p.upgradeWarningTime = startTime
+		p.logger.Warn("upgrade required: the source has headers of an unknown fork; only their hashes can be read")
 	}
 	extent := reported
 	extent.FinalCount = max(extent.FinalCount, p.final.Size())

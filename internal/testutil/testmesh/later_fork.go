@@ -31,3 +31,25 @@ func NewLaterLedger(t testing.TB, signers *commitmenttest.Signers, dataSize int)
 		return block
 	})
 }
+
+// FirstUnsupportedNumber is the first block of NewForkedChain that this version cannot verify.
+const FirstUnsupportedNumber = UnknownReceiptLayoutNumber
+
+// NewForkedChain returns the blocks of NewForkedLedger with parent links, dated after ledger.KnownForkTime.
+func NewForkedChain(t testing.TB) (blocks []ledger.Block) {
+	const parentIndex, timeIndex = 0, 11
+	var parentHash ledger.Hash
+	for number := range UnknownHeaderFieldNumber + 1 {
+		block := buildForkedBlock(t, number)
+		var fields []any
+		RequireNoError(t, rlp.DecodeBytes(block.Header, &fields))
+		fields[parentIndex] = parentHash
+		fields[timeIndex] = uint64(ledger.KnownForkTime + 1)
+		var err error
+		block.Header, err = rlp.EncodeToBytes(fields)
+		RequireNoError(t, err)
+		parentHash = ledger.HashHeader(block.Header)
+		blocks = append(blocks, block)
+	}
+	return blocks
+}

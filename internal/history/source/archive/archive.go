@@ -112,15 +112,19 @@ func (s *Source) ReadBlock(ctx context.Context, number uint64) (block ledger.Blo
 
 // ReadBlockTime implements source.Source.
 func (s *Source) ReadBlockTime(ctx context.Context, number uint64, _ ledger.Hash) (time.Time, error) {
-	block, err := s.ReadBlock(ctx, number)
+	file, err := s.findFile(number)
+	if err == nil {
+		err = s.verifyFile(ctx, file)
+	}
 	if err != nil {
 		return time.Time{}, err
 	}
-	header, err := ledger.DecodeHeader(block.Header)
-	if err != nil {
-		return time.Time{}, err
-	}
-	return time.Unix(int64(header.Time), 0), nil
+	var header ledger.HeaderLink
+	err = s.readFile(ctx, file, func(reader *era.Reader) (err error) {
+		header, _, err = reader.ReadHeader(number)
+		return err
+	})
+	return time.Unix(int64(header.Time), 0), err
 }
 
 // Close implements source.Source. No file is open between reads.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/history/source"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 const (
@@ -54,8 +54,7 @@ type caller struct {
 	scheduler *scheduler
 	// attemptCount is constant once Open has returned.
 	attemptCount int
-	// batchSize shrinks when the server refuses a batch as too large.
-	batchSize atomic.Int64
+	batchLimit   batchLimit
 }
 
 func newCaller(ctx context.Context, target *endpoint) (*caller, error) {
@@ -63,14 +62,12 @@ func newCaller(ctx context.Context, target *endpoint) (*caller, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &caller{
+	return &caller{
 		endpoint:     target,
 		client:       client,
 		scheduler:    newScheduler(),
 		attemptCount: openAttemptCount,
-	}
-	c.batchSize.Store(maxBatchSize)
-	return c, nil
+	}, nil
 }
 
 func (c *caller) closeConnections() {
@@ -106,23 +103,32 @@ func (c *caller) executeCalls(ctx context.Context, calls ...*call) error {
 func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
 	failureCount, batchSize, isRateLimited := 0, maxBatchSize, false
 	isYielding := source.IsBackfill(ctx)
+	wasRefused := false
 	for len(pending) > 0 {
 		if isYielding {
 			c.scheduler.delayBackfill(ctx)
 		}
-		batch := pending[:min(len(pending), batchSize, int(c.batchSize.Load()))]
+		batch := pending[:min(len(pending), batchSize, c.batchLimit.getSize())]
 		failed, err := c.sendBatch(ctx, batch, selectTimeout(batch, failureCount))
 		pending = slices.Concat(failed, pending[len(batch):])
 		if len(failed) < len(batch) {
 			failureCount = 0
 		}
 		if err == nil {
+			c.batchLimit.recordSuccess(len(batch), wasRefused, time.Now())
+			if wasRefused {
+				batchSize = maxBatchSize // The limit applies from here on.
+			}
+			wasRefused = false
 			continue
 		}
 		class := classifyFailure(err)
-		if class == failureBatchSize && len(batch) > 1 {
-			c.batchSize.Store(int64(len(batch) / 2))
-			continue
+		if smallerSize := computeSmallerSize(len(batch), len(failed), err); smallerSize < len(batch) && class != failureRateLimit {
+			batchSize = smallerSize
+			wasRefused = true
+			if class != failureTransient {
+				continue
+			}
 		}
 		failureCount++
 		if class == failurePermanent || class == failureBatchSize {
@@ -135,6 +141,7 @@ func (c *caller) collectReplies(ctx context.Context, pending []*call) error {
 		if class == failureRateLimit {
 			// A batch above the server's burst size would never be admitted.
 			batchSize = max(len(batch)/2, 1)
+			wasRefused = false
 			if !isRateLimited {
 				finishRetries, err := c.scheduler.startRetries(ctx)
 				if err != nil {
@@ -168,7 +175,7 @@ func selectTimeout(batch []*call, failureCount int) time.Duration {
 
 func (c *call) hasLargeReply() bool {
 	switch c.result.(type) {
-	case *headerReply, *syncReply, *hexutil.Uint64:
+	case *headerReply, *rawHeaderReply, *syncReply, *hexutil.Uint64:
 		return false
 	}
 	return true
@@ -209,7 +216,7 @@ type callError struct {
 	isErrorReply bool
 	// isUnsupported means that the server lacks the method, or has no result for it.
 	isUnsupported bool
-	// kinds are errors of package source.
+	// kinds are errors of the packages source and ledger.
 	kinds []error
 }
 
@@ -230,6 +237,9 @@ func (c *caller) wrapError(failed *call, err error) error {
 	}
 	if hasCode && reply.ErrorCode() == codePruned {
 		wrapped.kinds = append(wrapped.kinds, source.ErrPruned)
+	}
+	if errors.Is(err, ledger.ErrUpgradeRequired) {
+		wrapped.kinds = append(wrapped.kinds, ledger.ErrUpgradeRequired)
 	}
 	return wrapped
 }

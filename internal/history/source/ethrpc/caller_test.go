@@ -28,6 +28,8 @@ type echoServer struct {
 	// callLimiter, if set, refuses single calls inside a batch.
 	callLimiter   *rate.Limiter
 	refuseBatches bool
+	// A batch above maxBatchSize, unless that is 0, gets refusalStatus, or else refusalCode for each call.
+	maxBatchSize, refusalStatus, refusalCode int
 }
 
 func (s *echoServer) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -48,9 +50,16 @@ func (s *echoServer) RoundTrip(request *http.Request) (*http.Response, error) {
 			return nil, err
 		}
 	}
+	isRefused := s.maxBatchSize > 0 && len(calls) > s.maxBatchSize
+	if isRefused && s.refusalStatus != 0 {
+		return nil, &statusError{code: s.refusalStatus}
+	}
 	replies := make([]string, len(calls))
 	for i, received := range calls {
 		replies[i] = fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"result":%d}`, received.ID, received.Params[0])
+		if isRefused {
+			replies[i] = fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"error":{"code":%d,"message":"refused"}}`, received.ID, s.refusalCode)
+		}
 		if s.callLimiter != nil && !s.callLimiter.Allow() {
 			replies[i] = fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"error":{"code":-32005,"message":"limit"}}`, received.ID)
 		}

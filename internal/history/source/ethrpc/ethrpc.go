@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -33,6 +34,7 @@ type Source struct {
 	options Options
 	// Optional methods, probed once by Open.
 	hasDebugAPI, hasBlockReceipts, hasHeaderMethod bool
+	hasUnknownFork                                 atomic.Bool
 
 	extentMutex  sync.Mutex
 	extent       source.Extent
@@ -88,10 +90,10 @@ func (s *Source) ReadHashes(ctx context.Context, first uint64, count int) (paren
 		}
 		for _, reply := range replies {
 			if len(hashes) == 0 {
-				parent = reply.header.ParentHash
-			} else if previous := hashes[len(hashes)-1]; reply.header.ParentHash != previous {
-				return ledger.Hash{}, nil, s.wrapError(reply.header.Number.Uint64(),
-					fmt.Errorf("broken parent link: parent hash is %s, but the previous block's hash is %s", reply.header.ParentHash, previous))
+				parent = reply.parentHash
+			} else if previous := hashes[len(hashes)-1]; reply.parentHash != previous {
+				return ledger.Hash{}, nil, s.wrapError(reply.number,
+					fmt.Errorf("broken parent link: parent hash is %s, but the previous block's hash is %s", reply.parentHash, previous))
 			}
 			hashes = append(hashes, reply.hash)
 		}
@@ -108,36 +110,40 @@ func (s *Source) ReadBlockTime(ctx context.Context, number uint64, hash ledger.H
 	if replies[0].hash != hash {
 		return time.Time{}, s.wrapError(number, fmt.Errorf("hash is %s, but an earlier reply had %s", replies[0].hash, hash))
 	}
-	return time.Unix(int64(replies[0].header.Time), 0), nil
+	return time.Unix(int64(replies[0].time), 0), nil
 }
 
 // readHeaders prefers eth_getHeaderByNumber, which geth answers without reading
 // the body, and so also after the body is pruned. After a failover, the endpoint may lack it.
-func (s *Source) readHeaders(ctx context.Context, first uint64, count int) ([]headerReply, error) {
+func (s *Source) readHeaders(ctx context.Context, first uint64, count int) ([]*headerReply, error) {
 	replies, err := s.fetchHeaders(ctx, first, count, s.hasHeaderMethod)
 	if errors.Is(err, source.ErrRefused) {
 		if replies, otherErr := s.fetchHeaders(ctx, first, count, !s.hasHeaderMethod); otherErr == nil {
-			return replies, nil
+			return replies, s.confirmHeaders(ctx, replies...)
 		}
 	}
-	return replies, err
+	if err != nil {
+		return nil, err
+	}
+	return replies, s.confirmHeaders(ctx, replies...)
 }
 
-func (s *Source) fetchHeaders(ctx context.Context, first uint64, count int, usesHeaderMethod bool) ([]headerReply, error) {
-	replies := make([]headerReply, count)
+func (s *Source) fetchHeaders(ctx context.Context, first uint64, count int, usesHeaderMethod bool) ([]*headerReply, error) {
+	replies := make([]*headerReply, count)
 	calls := make([]*call, count)
 	for i := range calls {
+		replies[i] = new(headerReply)
 		if number := hexutil.Uint64(first + uint64(i)); usesHeaderMethod {
-			calls[i] = newCall(&replies[i], "eth_getHeaderByNumber", number)
+			calls[i] = newCall(replies[i], "eth_getHeaderByNumber", number)
 		} else {
-			calls[i] = newCall(&replies[i], "eth_getBlockByNumber", number, false)
+			calls[i] = newCall(replies[i], "eth_getBlockByNumber", number, false)
 		}
 	}
 	if err := s.caller.executeCalls(ctx, calls...); err != nil {
 		return nil, err
 	}
 	for i := range replies {
-		if err := checkNumber(&replies[i].header, first+uint64(i)); err != nil {
+		if err := checkNumber(replies[i].number, first+uint64(i)); err != nil {
 			return nil, s.wrapError(first+uint64(i), err)
 		}
 	}

@@ -29,6 +29,7 @@ func (s *Source) GetExtent(ctx context.Context) (source.Extent, error) {
 		if err != nil {
 			return source.Extent{}, err
 		}
+		extent.HasUnknownFork = s.hasUnknownFork.Load()
 		s.extent, s.extentExpiry = extent, startTime.Add(extentLifetime)
 	}
 	return s.extent, nil
@@ -79,7 +80,10 @@ func (s *Source) fetchExtentBatch(ctx context.Context, assumedStatus *syncReply)
 	if s.options.Confirmations != nil {
 		return s.applyConfirmations(ctx, extent)
 	}
-	extent.FinalCount, extent.FinalHash = finalized.header.Number.Uint64()+1, finalized.hash
+	if err := s.confirmHeaders(ctx, &finalized); err != nil {
+		return source.Extent{}, markTransient(err)
+	}
+	extent.FinalCount, extent.FinalHash = finalized.number+1, finalized.hash
 	if extent.FinalCount > extent.BlockCount {
 		extent.BlockCount, extent.IsSyncing = extent.FinalCount, true
 	}
@@ -96,7 +100,7 @@ func (s *Source) checkSyncStatus(ctx context.Context, status syncReply, head uin
 	if err != nil {
 		return false, markTransient(err)
 	}
-	return time.Since(time.Unix(int64(replies[0].header.Time), 0)) >= commitment.PendingAge, nil
+	return time.Since(time.Unix(int64(replies[0].time), 0)) >= commitment.PendingAge, nil
 }
 
 func (s *Source) applyConfirmations(ctx context.Context, extent source.Extent) (source.Extent, error) {

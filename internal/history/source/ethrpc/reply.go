@@ -2,7 +2,6 @@ package ethrpc
 
 import (
 	"bytes"
-	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,25 +14,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
-
-// headerReply is the header of a JSON header or block. Decoding checks that its
-// fields hash to the reported hash, which detects a field of an unknown fork.
-type headerReply struct {
-	header types.Header
-	hash   ledger.Hash
-}
-
-func (r *headerReply) UnmarshalJSON(data []byte) error {
-	var reported struct{ Hash ledger.Hash }
-	if err := errors.Join(r.header.UnmarshalJSON(data), json.Unmarshal(data, &reported)); err != nil {
-		return err
-	}
-	r.hash = r.header.Hash()
-	if r.hash != reported.Hash {
-		return fmt.Errorf("the header fields hash to %s, but the reported hash is %s", r.hash, reported.Hash)
-	}
-	return nil
-}
 
 // syncReply is the result of eth_syncing: an object, or false.
 type syncReply struct {
@@ -64,6 +44,9 @@ func (r *blockReply) UnmarshalJSON(data []byte) error {
 	if err := errors.Join(r.headerReply.UnmarshalJSON(data), json.Unmarshal(data, &r.body)); err != nil {
 		return err
 	}
+	if r.formatErr != nil {
+		return r.formatErr
+	}
 	if slices.Contains(r.body.Withdrawals, nil) {
 		return errors.New("a withdrawal is null")
 	}
@@ -82,29 +65,50 @@ func decodeHexString(data []byte, decode func([]byte) error) error {
 	return decode(encoded)
 }
 
-// decodeEnvelope decodes a transaction or receipt of EIP-2718 from a hexadecimal
-// JSON string. Some clients wrap a typed one in an RLP string, as in a block.
-func decodeEnvelope(data []byte, value encoding.BinaryUnmarshaler) error {
+// decodeEnvelope passes a transaction or receipt of EIP-2718 in a hexadecimal JSON string
+// to decode. Some clients wrap a typed one in an RLP string, as in a block.
+func decodeEnvelope(data []byte, decode func([]byte) error) error {
 	return decodeHexString(data, func(encoded []byte) error {
-		if content, rest, err := rlp.SplitString(encoded); err == nil && len(rest) == 0 {
+		if content, rest, err := rlp.SplitString(encoded); err == nil && len(rest) == 0 && len(content) > 0 {
 			encoded = content
 		}
-		return value.UnmarshalBinary(encoded)
+		return decode(encoded)
 	})
 }
 
-// rawBlockReply is a block as a string of hexadecimal RLP.
-type rawBlockReply struct{ block types.Block }
+// rawBlockReply is a block as a string of hexadecimal RLP. Its transactions stay encoded, so they can have any type.
+type rawBlockReply struct {
+	header []byte
+	// body has the transactions, the ommers and any later lists.
+	body []rlp.RawValue
+}
 
 func (r *rawBlockReply) UnmarshalJSON(data []byte) error {
-	return decodeHexString(data, func(encoded []byte) error { return rlp.DecodeBytes(encoded, &r.block) })
+	return decodeHexString(data, func(encoded []byte) error {
+		var fields struct {
+			Header rlp.RawValue
+			Body   []rlp.RawValue `rlp:"tail"`
+		}
+		if err := rlp.DecodeBytes(encoded, &fields); err != nil {
+			return err
+		}
+		r.header, r.body = fields.Header, fields.Body
+		link, err := ledger.DecodeHeaderLink(r.header)
+		if err == nil {
+			_, err = ledger.DecodeHeader(r.header)
+		}
+		return ledger.ExplainSourceError(link.Time, err)
+	})
 }
 
 // rawTransactionReply is a transaction as a hexadecimal string.
-type rawTransactionReply struct{ transaction types.Transaction }
+type rawTransactionReply struct{ encoded []byte }
 
 func (r *rawTransactionReply) UnmarshalJSON(data []byte) error {
-	return decodeEnvelope(data, &r.transaction)
+	return decodeEnvelope(data, func(encoded []byte) error {
+		r.encoded = encoded
+		return nil
+	})
 }
 
 // receiptReply is a receipt as a JSON object or as a hexadecimal string. Of an
@@ -113,7 +117,7 @@ type receiptReply struct{ receipt types.Receipt }
 
 func (r *receiptReply) UnmarshalJSON(data []byte) error {
 	if bytes.HasPrefix(data, []byte(`"`)) {
-		return decodeEnvelope(data, &r.receipt)
+		return decodeEnvelope(data, r.decodeConsensusEncoding)
 	}
 	var fields struct {
 		Root                      *hexutil.Bytes
@@ -136,4 +140,26 @@ func (r *receiptReply) UnmarshalJSON(data []byte) error {
 		r.receipt.Logs = append(r.receipt.Logs, &types.Log{Address: log.Address, Topics: log.Topics, Data: log.Data})
 	}
 	return nil
+}
+
+// decodeConsensusEncoding reads a receipt of any type that has the fields of the known types.
+func (r *receiptReply) decodeConsensusEncoding(encoded []byte) error {
+	receiptType := getEnvelopeType(encoded)
+	if receiptType != types.LegacyTxType {
+		encoded = encoded[1:]
+	}
+	err := r.receipt.UnmarshalBinary(encoded)
+	if err != nil && receiptType > types.SetCodeTxType {
+		return fmt.Errorf("%w: a receipt has the unknown type %#x, and other fields: %w", ledger.ErrUpgradeRequired, receiptType, err)
+	}
+	return err
+}
+
+// getEnvelopeType returns the type of a consensus encoding, which must not be empty.
+func getEnvelopeType(encoded []byte) byte {
+	const maxType = 0x7f
+	if encoded[0] > maxType {
+		return types.LegacyTxType
+	}
+	return encoded[0]
 }

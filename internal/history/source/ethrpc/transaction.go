@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -64,11 +65,11 @@ func (r *transactionReply) listFields() ([]any, error) {
 		}
 		return r.appendTypedSignature(append(dynamicFeeFields, authorizations)...), nil
 	}
-	return nil, fmt.Errorf("type %#x is unknown to this version", &r.Type.value)
+	return nil, fmt.Errorf("%w: type %#x is unknown to this version", ledger.ErrUpgradeRequired, &r.Type.value)
 }
 
-// buildTransaction returns the transaction only if it has the reported hash.
-func (r *transactionReply) buildTransaction() (*types.Transaction, error) {
+// buildTransaction returns the consensus encoding only if it has the reported hash.
+func (r *transactionReply) buildTransaction() ([]byte, error) {
 	fields, err := r.listFields()
 	if err != nil {
 		return nil, err
@@ -80,12 +81,8 @@ func (r *transactionReply) buildTransaction() (*types.Transaction, error) {
 	if transactionType := byte(r.Type.value.Uint64()); transactionType != types.LegacyTxType {
 		encoded = append([]byte{transactionType}, encoded...)
 	}
-	transaction := new(types.Transaction)
-	if err := transaction.UnmarshalBinary(encoded); err != nil {
-		return nil, err
+	if hash := crypto.Keccak256Hash(encoded); hash != r.Hash {
+		return nil, fmt.Errorf("its fields hash to %s, but the reported hash is %s", hash, r.Hash)
 	}
-	if transaction.Hash() != r.Hash {
-		return nil, fmt.Errorf("its fields hash to %s, but the reported hash is %s", transaction.Hash(), r.Hash)
-	}
-	return transaction, nil
+	return encoded, nil
 }
