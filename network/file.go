@@ -28,11 +28,15 @@ type document struct {
 	NetworkID       string              `json:"network_id"`
 	SignerSets      []signerSetDocument `json:"signer_sets"`
 	SignerRotations []string            `json:"signer_rotations,omitempty"`
+	RootKeys        *rootKeysDocument   `json:"root_keys,omitempty"`
+	Lease           string              `json:"lease,omitempty"`
 	SignerURLs      []string            `json:"signer_urls,omitempty"`
 	Seeds           []string            `json:"seeds,omitempty"`
 	Bootnodes       []string            `json:"bootnodes"`
 	EntryURLs       []string            `json:"entry_urls,omitempty"`
 	BlockCountHint  uint64              `json:"block_count_hint,omitempty"`
+	NodeCount       int                 `json:"expected_node_count,omitempty"`
+	KeyCount        int                 `json:"expected_key_count,omitempty"`
 	TargetCopies    int                 `json:"target_copies,omitempty"`
 	SubnetLimits    SubnetLimits        `json:"subnet_limits,omitzero"`
 	ChainConfig     json.RawMessage     `json:"chain_config,omitempty"`
@@ -93,11 +97,12 @@ func (d *document) checkRanges() error {
 	case d.SubnetLimits.PerSubnet < 1:
 		return fmt.Errorf("subnet_limits.per_subnet is %d, expected at least 1", d.SubnetLimits.PerSubnet)
 	}
-	return nil
+	return MeshSize{d.NodeCount, d.KeyCount}.checkFields()
 }
 
 func (d *document) buildConfig(unknownFields []string) (config *Config, err error) {
 	config = &Config{BlockCountHint: d.BlockCountHint, TargetCopies: d.TargetCopies, SubnetLimits: d.SubnetLimits, unknownFields: unknownFields}
+	config.ExpectedSize = MeshSize{d.NodeCount, d.KeyCount}
 	if config.ID, err = ParseHex32(d.NetworkID); err != nil {
 		return nil, fmt.Errorf("network_id: %w", err)
 	}
@@ -108,6 +113,9 @@ func (d *document) buildConfig(unknownFields []string) (config *Config, err erro
 		return nil, fmt.Errorf("signer_sets: %w", err)
 	}
 	if _, err = parseList("signer_rotations", d.SignerRotations, config.appendRotation); err != nil {
+		return nil, err
+	}
+	if err = config.parseLease(d.RootKeys, d.Lease); err != nil {
 		return nil, err
 	}
 	if config.SignerURLs, err = parseList("signer_urls", d.SignerURLs, ParseURL); err != nil {
@@ -167,7 +175,12 @@ func (c *Config) Encode() ([]byte, error) {
 		Version: FormatVersion, NetworkID: hex.EncodeToString(c.ID[:]), SignerRotations: formatRotations(c.SignerRotations),
 		SignerURLs: c.SignerURLs, Bootnodes: []string{}, EntryURLs: c.EntryURLs,
 		BlockCountHint: c.BlockCountHint, TargetCopies: c.TargetCopies,
+		NodeCount: c.ExpectedSize.NodeCount, KeyCount: c.ExpectedSize.KeyCount,
 		SubnetLimits: c.SubnetLimits, ChainConfig: c.ChainConfig,
+	}
+	if c.Lease != nil {
+		content.RootKeys = &rootKeysDocument{Threshold: c.Roots.Threshold, Keys: formatKeys(c.Roots)}
+		content.Lease = hex.EncodeToString(c.Lease.Encode())
 	}
 	for _, set := range c.SignerSets {
 		content.SignerSets = append(content.SignerSets, signerSetDocument{set.FromSize, set.Threshold, formatKeys(set)})

@@ -59,7 +59,8 @@ func (m *GetRange) appendFields(buffer []byte) []byte {
 	buffer = appendIntegers(buffer, uint64(m.Kind))
 	buffer = appendStrings(buffer, m.ID[:])
 	buffer = appendSpans(appendIntegers(buffer, uint64(m.Checksum)), m.Spans)
-	return appendIntegers(buffer, uint64(m.Purpose), uint64(m.TransferID), uint64(m.ParitySize))
+	buffer = appendIntegers(buffer, uint64(m.Purpose), uint64(m.TransferID), uint64(m.ParitySize))
+	return appendOptionalIntegers(buffer, uint64(m.BurstLength), uint64(m.BurstMicroseconds))
 }
 
 func (m *GetRange) decodeFields(fields []byte) error {
@@ -71,12 +72,14 @@ func (m *GetRange) decodeFields(fields []byte) error {
 	readInteger(&r, &m.Purpose)
 	readInteger(&r, &m.TransferID)
 	readInteger(&r, &m.ParitySize)
+	readOptionalInteger(&r, &m.BurstLength)
+	readOptionalInteger(&r, &m.BurstMicroseconds)
 	return r.err
 }
 
 func (m *GetReply) estimateSize() int {
 	e := &m.Envelope
-	return maxFixedSize + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(e.AbsenceProof) + len(m.Payload) +
+	return maxFixedSize + 1 + maxUint32Size + len(e.Checkpoint) + len(e.Proof) + len(e.Hash) + len(e.Header) + len(e.AbsenceProof) + len(m.Payload) +
 		len(m.Contacts)*MaxContactSize + len(m.RoundTrips) + len(m.Layout.PartSizes)*maxUint32Size + len(m.Layout.MissingParts) +
 		maxScalarSize + len(m.SlotPeers)*maxSlotPeerSize
 }
@@ -91,8 +94,11 @@ func (m *GetReply) appendFields(buffer []byte) []byte {
 	buffer = appendStrings(buffer, e.Checkpoint)
 	buffer = appendBool(buffer, e.IsProven)
 	buffer = appendIntegers(buffer, e.Number)
-	if buffer = appendStrings(buffer, e.Proof, e.Hash, e.Header); e.AbsenceProof != nil {
+	if buffer = appendStrings(buffer, e.Proof, e.Hash, e.Header); e.AbsenceProof != nil || e.LeaseVersion != 0 {
 		buffer = appendStrings(buffer, e.AbsenceProof)
+	}
+	if e.LeaseVersion != 0 {
+		buffer = appendIntegers(buffer, uint64(e.LeaseVersion))
 	}
 	buffer = closeList(buffer, envelopeStart)
 
@@ -110,7 +116,7 @@ func (m *GetReply) appendFields(buffer []byte) []byte {
 	}
 	buffer = appendStrings(buffer, m.RoundTrips)
 	keepIf(m.RoundTrips != nil)
-	for _, value := range [...]uint64{m.UnixTime, uint64(m.SignerGeneration), uint64(m.SlotStart)} {
+	for _, value := range [...]uint64{m.UnixTime, uint64(m.SignerGeneration), uint64(m.UplinkRate), uint64(m.SlotStart)} {
 		buffer = appendIntegers(buffer, value)
 		keepIf(value != 0)
 	}
@@ -131,6 +137,7 @@ func (m *GetReply) decodeFields(fields []byte) error {
 	if e.AbsenceProof = nil; list.hasMore() {
 		e.AbsenceProof = list.readString()
 	}
+	readOptionalInteger(&list, &e.LeaseVersion)
 	r.recordError(list.err)
 
 	m.Layout, m.Payload, m.Contacts = r.readLayout(), r.readString(), r.readContacts()
@@ -142,6 +149,7 @@ func (m *GetReply) decodeFields(fields []byte) error {
 	}
 	readOptionalInteger(&r, &m.UnixTime)
 	readOptionalInteger(&r, &m.SignerGeneration)
+	readOptionalInteger(&r, &m.UplinkRate)
 	readOptionalInteger(&r, &m.SlotStart)
 	if m.SlotPeers = nil; r.hasMore() {
 		m.SlotPeers = readItems(&r, readSlotPeer)

@@ -21,9 +21,9 @@ const (
 	FlagCutOff
 	// FlagReserved means that the node keeps its remaining space for records that are not saved.
 	FlagReserved
-	// FlagMinority means that the node reaches only a minority of the largest mesh of the past week, and deletes nothing.
+	// Only nodes of e161c7d set FlagMinority and FlagQuorumLost: for a week after they lost 40% of
+	// their peers, and the latter only if that loss cut them off.
 	FlagMinority
-	// FlagQuorumLost accompanies FlagMinority if the missing nodes cut the node off. A mesh that shrinks gradually lacks it.
 	FlagQuorumLost
 )
 
@@ -76,25 +76,19 @@ type Status struct {
 	KnownNodeCount uint32 `rlp:"optional"`
 	// KeySign is Contact.GetKeySign of the node, or 0 if it does not report it.
 	KeySign uint8 `rlp:"optional"`
-	// SizeState is SizeKnown if the node does not report it.
-	SizeState SizeState `rlp:"optional"`
+	// SizeState is ignored. Only nodes of e161c7d set it.
+	SizeState uint8 `rlp:"optional"`
 	// KeepsHeaders is true if the node answers GetRecentHeaders and WatchSlot.
 	KeepsHeaders bool `rlp:"optional"`
 	// SlotStart is not announced when it changes. It is 0 while the node is syncing.
 	SlotStart SlotStart `rlp:"optional"`
+	// LeaseVersion is that of the node's lease, or 0 if its network file has no root keys.
+	LeaseVersion uint32 `rlp:"optional"`
+	// CutOffUptime is the Uptime, rounded up, at which the node last ceased to be cut off, or 0.
+	CutOffUptime uint32 `rlp:"optional"`
+	// Reachability decides whether the node belongs in routing tables.
+	Reachability Reachability `rlp:"optional"`
 }
-
-// SizeState says whether a node's QuorumFlags and KnownNodeCount rest on its own knowledge of the whole mesh.
-type SizeState uint8
-
-// With SizeLost or SizeNew, the node started without a stored size, and its peers have not confirmed a quorum since.
-const (
-	SizeKnown SizeState = iota
-	// SizeLost means that the node had stored peers or records.
-	SizeLost
-	// SizeNew means that it started empty.
-	SizeNew
-)
 
 // IsDraining reports whether the node is leaving and has given up its whole radius.
 func (s *Status) IsDraining() bool {
@@ -115,13 +109,15 @@ type Density struct {
 }
 
 // Ping asks for a Pong. A node also introduces itself with it, and announces
-// a new checkpoint or radius. A request is not authenticated, so the receiver
-// takes Sender and Status only as a reason to ask the sender itself.
+// a new checkpoint or radius. Unless it comes in the session of Pong.SessionKey,
+// the receiver takes Sender and Status only as a reason to ask the sender itself.
 type Ping struct {
 	// Sender is nil for a client. An invalid address stands for the source
 	// address of the datagram.
 	Sender *Contact `rlp:"nil"`
 	Status Status
+	// Suspect is the position of a partner that has just failed the sender's probe, or 0.
+	Suspect uint64 `rlp:"optional"`
 }
 
 // Pong answers Ping. The transport authenticates it with the node key, so it
@@ -133,6 +129,9 @@ type Pong struct {
 	// CertificateHashes are SHA-256 of the current and the next WebTransport
 	// certificate. They are sent only when the Ping has no Sender.
 	CertificateHashes [][32]byte
+	// SessionKey is the ephemeral key of the node's own session with the Ping's Sender, or zero.
+	// It lets that peer authenticate the node's requests.
+	SessionKey [32]byte `rlp:"optional"`
 }
 
 // DialBack asks a node to ping the sender from a new socket. The answer is a DialBackResult.
@@ -145,6 +144,8 @@ type DialBack struct {
 // DialBackResult answers DialBack.
 type DialBackResult struct {
 	IsReachable bool
+	// Source is the address from which the request came.
+	Source Address `rlp:"optional"`
 }
 
 // MaxNodeCount bounds a Nodes reply. It holds a whole neighborhood.
@@ -179,6 +180,8 @@ type GetState struct {
 	SetID commitment.Hash
 	// BaseRoot is the sender's commitment.State.BaseRoot. Without it, the reply has no statement.
 	BaseRoot commitment.Hash `rlp:"optional"`
+	// LeaseVersion is that of the sender's lease. Without it, the reply has no lease.
+	LeaseVersion uint32 `rlp:"optional"`
 }
 
 // State answers GetState.
@@ -192,6 +195,8 @@ type State struct {
 	ShardRoots []commitment.Hash `rlp:"optional"`
 	// SkippedTiles are those that the receiver's blocks can need for their proofs, and whose hashes Delta omits.
 	SkippedTiles []Tile `rlp:"optional"`
+	// Lease is the sender's encoded commitment.Lease, unless the receiver has shown that it needs none. Delta may be empty.
+	Lease []byte `rlp:"optional"`
 }
 
 // Tile is the block hashes of a full tile.
