@@ -42,7 +42,11 @@ type entryNodes struct {
 }
 
 func startEntryNodes(t *testing.T, mesh *testmesh.Mesh) *entryNodes {
-	e := &entryNodes{history: startHolders(t, mesh)}
+	return startEntryNodesFor(mesh, startHolders(t, mesh))
+}
+
+func startEntryNodesFor(mesh *testmesh.Mesh, history *testmesh.Ledger) *entryNodes {
+	e := &entryNodes{history: history}
 	e.Endpoint, e.Table = mesh.Requester.Endpoint, mesh.NewTable(mesh.ListContacts()...)
 	e.fetcher.Signers = commitment.NewPolicyTracker(mesh.Config.Policy().WithoutLease(), nil)
 	e.fetcher.Directory, e.fetcher.Anchor, e.fetcher.Now = routing.NewContactCache(mesh.ListContacts()), content.TrustRotatingSigners(e.fetcher.Signers), time.Now

@@ -13,7 +13,9 @@ import (
 type DisputedError struct {
 	// BlockHash is zero in an error of VerifyBlockPayload.
 	BlockHash ledger.Hash
-	cause     error
+	// Kind is that of the payload.
+	Kind  Kind
+	cause error
 }
 
 func (e *DisputedError) Error() string {
@@ -28,7 +30,7 @@ func (e *Evidence) markInvalid(err error) error {
 		return err
 	}
 	if errors.Is(err, ledger.ErrUnknownLayout) || e.header != nil && ledger.MayHaveUnknownFork(e.header) {
-		err = &DisputedError{BlockHash: e.Hash, cause: err}
+		err = &DisputedError{BlockHash: e.Hash, Kind: e.kind, cause: err}
 	} else {
 		err = markForged(err)
 	}

@@ -22,9 +22,11 @@ const (
 	KindBlock
 	// KindTile is 256 consecutive block hashes. Its reference is the tile index.
 	KindTile
+	// KindItem is the header, and one transaction with its receipt.
+	KindItem
 )
 
-var kindNames = []string{"header", "body", "receipts", "block", "tile"}
+var kindNames = []string{"header", "body", "receipts", "block", "tile", "item"}
 
 // ParseKind parses "header", "body", "receipts" or "block".
 func ParseKind(text string) (Kind, error) {
@@ -37,7 +39,7 @@ func ParseKind(text string) (Kind, error) {
 
 // String returns the name of the kind.
 func (k Kind) String() string {
-	if k > KindTile {
+	if k > KindItem {
 		return fmt.Sprintf("kind %d", uint8(k))
 	}
 	return kindNames[k]
@@ -124,10 +126,15 @@ func normalizeText(text string) string {
 type Key struct {
 	Kind      Kind
 	Reference Reference
+	// Index is that of the transaction, for KindItem only.
+	Index uint64
 }
 
 // String returns the kind and the reference.
 func (k Key) String() string {
+	if k.Kind == KindItem {
+		return fmt.Sprintf("item %d of block %v", k.Index, k.Reference)
+	}
 	return k.Kind.String() + " " + k.Reference.String()
 }
 
@@ -148,4 +155,6 @@ type Piece struct {
 	ledger.Block
 	// TileHashes is set for KindTile only.
 	TileHashes []ledger.Hash
+	// Item is set for KindItem only.
+	Item *Item
 }

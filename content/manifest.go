@@ -48,6 +48,7 @@ type Manifest struct {
 type SegmentID struct {
 	record ID
 	isTile bool
+	isItem bool
 	span   ledger.Span
 }
 
@@ -86,6 +87,9 @@ func parseManifest(record ID, kind Kind, prefix []byte) (*Manifest, error) {
 	if kind == KindTile {
 		segment := Segment{ID: SegmentID{record: record, isTile: true}, Size: tilePayloadSize, DecodedSize: tilePayloadSize}
 		return &Manifest{PayloadSize: tilePayloadSize, Segments: []Segment{segment}}, nil
+	}
+	if kind == KindItem {
+		return parseItemManifest(record, prefix)
 	}
 	pieces, rest, err := splitManifests(kind, prefix)
 	if err != nil {

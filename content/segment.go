@@ -45,7 +45,7 @@ func (s *SegmentSet) Has(id SegmentID) bool {
 func (s *SegmentSet) ExplainError(err error) error {
 	if errors.Is(err, ledger.ErrUnknownLayout) {
 		for id, data := range s.dataByID {
-			if id.isTile {
+			if id.isTile || id.isItem {
 				continue
 			}
 			if upgradeErr := id.span.CheckTypes(data); upgradeErr != nil {
@@ -98,6 +98,10 @@ func (s *Segment) verifyData(evidence *Evidence, output, compressed []byte) ([]b
 	if err != nil {
 		return nil, err
 	}
+	if s.ID.isItem {
+		_, err := verifyItemSegment(evidence.header, evidence.itemIndex, data)
+		return data, err
+	}
 	return data, s.layout.VerifySegment(evidence.header, s.indexInPiece, data)
 }
 
@@ -116,6 +120,12 @@ func (m *Manifest) AssemblePiece(set *SegmentSet) (*Piece, error) {
 	piece := m.evidence.newPiece(ledger.Block{})
 	if m.evidence.kind == KindTile {
 		piece.TileHashes = commitment.SplitHashes(segments[0])
+	}
+	if m.evidence.kind == KindItem {
+		var err error
+		if piece.Item, err = verifyItemSegment(m.evidence.header, m.evidence.itemIndex, segments[0]); err != nil {
+			return nil, err // The set is that of another index.
+		}
 	}
 	for _, layout := range m.layouts {
 		count, joined := layout.CountSegments(), segments[0]
@@ -139,7 +149,7 @@ func (m *Manifest) verifyWholePayload(payload []byte) (*Piece, error) {
 		set.Add(verified)
 		return verified.data, nil
 	}
-	if m.evidence.kind == KindTile {
+	if m.evidence.kind == KindTile || m.evidence.kind == KindItem {
 		if _, err := addSegment(0, nil); err != nil {
 			return nil, err
 		}

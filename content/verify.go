@@ -34,6 +34,7 @@ type Evidence struct {
 	AbsenceProof []byte
 
 	kind      Kind
+	itemIndex uint64
 	lease     *commitment.Lease
 	proof     []ledger.Hash
 	header    *types.Header
@@ -59,7 +60,7 @@ func VerifyEnvelope(anchor Anchor, key Key, envelope *Envelope) (*Evidence, erro
 	if err := checkpoint.checkLeaseCoverage(key, envelope); err != nil {
 		return nil, err
 	}
-	evidence := &Evidence{kind: key.Kind, lease: checkpoint.lease}
+	evidence := &Evidence{kind: key.Kind, itemIndex: min(key.Index, ledger.MaxItemCount), lease: checkpoint.lease}
 	if checkpoint.generation > 0 {
 		evidence.Checkpoint = checkpoint.Checkpoint
 		evidence.SignerGeneration = checkpoint.generation

@@ -153,7 +153,7 @@ func (l *Layout) VerifySegment(header *types.Header, index int, segment []byte) 
 	}
 	h := hasherPool.Get().(*hasher)
 	defer releaseHasher(h)
-	trailer, err := l.checkSubtrees(h, index, segment, nil)
+	trailer, err := l.checkSubtrees(h, index, segment)
 	switch {
 	case err != nil:
 		return err
@@ -170,10 +170,10 @@ func (l *Layout) VerifySegment(header *types.Header, index int, segment []byte) 
 }
 
 // checkSubtrees compares the items of segment with their references, and returns what follows them.
-func (l *Layout) checkSubtrees(h *hasher, index int, segment []byte, proof *proofBuilder) (trailer []byte, err error) {
+func (l *Layout) checkSubtrees(h *hasher, index int, segment []byte) (trailer []byte, err error) {
 	span := l.spans[index]
 	trie := listTrie{
-		hasher: h, split: l.list.getSplitFunc(h), itemCount: span.ListLength, proof: proof,
+		hasher: h, split: l.list.getSplitFunc(h), itemCount: span.ListLength,
 		unreadItems: segment, readCount: span.First, omittedCount: span.ListLength - span.getEnd(),
 	}
 	for _, expected := range l.subtrees[index] {

@@ -29,10 +29,12 @@ type proofBuilder struct {
 	// paths has every prefix of every key.
 	paths map[trieKey]bool
 	nodes []byte
+	// added has the digests of nodes. Equal items at two indexes can have equal leaves.
+	added map[Hash]bool
 }
 
 func newProofBuilder(indexes []uint64) *proofBuilder {
-	builder := &proofBuilder{paths: make(map[trieKey]bool)}
+	builder := &proofBuilder{paths: make(map[trieKey]bool), added: make(map[Hash]bool)}
 	for _, index := range indexes {
 		key := encodeProofKey(index)
 		for depth := range key.nibbleCount + 1 {
@@ -43,8 +45,9 @@ func newProofBuilder(indexes []uint64) *proofBuilder {
 }
 
 // addNode adds the node at the first depth nibbles of key, if it is on a path and not embedded in its parent.
-func (b *proofBuilder) addNode(key trieKey, depth int, encoded keccak.Message) {
-	if b.paths[key.getPrefix(depth)] && (depth == 0 || encoded.Size() >= common.HashLength) {
+func (b *proofBuilder) addNode(key trieKey, depth int, encoded keccak.Message, digest Hash) {
+	if b.paths[key.getPrefix(depth)] && (depth == 0 || encoded.Size() >= common.HashLength) && !b.added[digest] {
+		b.added[digest] = true
 		b.nodes = append(append(b.nodes, encoded.Prefix...), encoded.Suffix...)
 	}
 }
@@ -80,68 +83,127 @@ func (l *Layout) collectSegmentNodes(h *hasher, builder *proofBuilder, readSegme
 	if _, _, err := l.hashReferences(builder); err != nil {
 		return err
 	}
-	trie := listTrie{itemCount: l.spans[0].ListLength}
-	isOnPath := func(s subtree) bool { return builder.paths[trie.getKey(s.node.start).getPrefix(s.node.depth)] }
-	for index, subtrees := range l.subtrees {
-		if !slices.ContainsFunc(subtrees, isOnPath) {
-			continue
-		}
+	for _, index := range l.selectSegments(builder) {
 		segment, err := readSegment(index)
 		if err != nil {
 			return err
 		}
-		if _, err := l.checkSubtrees(h, index, segment, builder); err != nil {
-			return err
+		for _, candidate := range l.subtrees[index] {
+			if !l.isOnPath(builder, candidate) {
+				continue
+			}
+			if err := l.collectSubtreeNodes(h, builder, l.spans[index], segment, candidate); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// collectSubtreeNodes hashes only the items of one subtree, which are usually a third of their segment.
+func (l *Layout) collectSubtreeNodes(h *hasher, builder *proofBuilder, span Span, segment []byte, expected subtree) error {
+	trie := listTrie{hasher: h, split: l.list.getSplitFunc(h), itemCount: span.ListLength, proof: builder}
+	trie.readCount = trie.getIndex(expected.node.start)
+	trie.omittedCount = span.ListLength - trie.getIndex(expected.node.end-1) - 1
+	trie.unreadItems = skipItems(segment, trie.readCount-span.First)
+	if err := trie.pushNode(expected.node); err != nil {
+		return wrapMalformed(l.list.getPieceName(), err)
+	}
+	if !bytes.Equal(h.popReference(), expected.reference) {
+		return fmt.Errorf("%w: subtree at item %d differs from its reference", ErrMismatch, trie.getIndex(expected.node.start))
+	}
+	return nil
+}
+
+func (l *Layout) isOnPath(builder *proofBuilder, candidate subtree) bool {
+	trie := listTrie{itemCount: l.spans[0].ListLength}
+	return builder.paths[trie.getKey(candidate.node.start).getPrefix(candidate.node.depth)]
+}
+
+// ListProofSegments returns the segments that ProveItems reads for indexes, in ascending order.
+func (l *Layout) ListProofSegments(indexes []uint64) []int {
+	return l.selectSegments(newProofBuilder(indexes))
+}
+
+func (l *Layout) selectSegments(builder *proofBuilder) (selected []int) {
+	if l.spans[0].isWhole() {
+		return []int{0}
+	}
+	for index, subtrees := range l.subtrees {
+		if slices.ContainsFunc(subtrees, func(candidate subtree) bool { return l.isOnPath(builder, candidate) }) {
+			selected = append(selected, index)
+		}
+	}
+	return selected
 }
 
 // VerifyItems checks a result of ProveItems against header. For each index it returns
 // the consensus encoding of the transaction or receipt, which is a subslice of proof,
 // or nil if the list has no such index. The error matches ErrMalformed or ErrMismatch.
 func (l List) VerifyItems(header *types.Header, indexes []uint64, proof []byte) ([][]byte, error) {
+	values, _, err := l.verifyProof(header, indexes, proof)
+	return values, err
+}
+
+// VerifyMinimalProof is VerifyItems, but also rejects a proof with a node that no index
+// needs. A peer could otherwise pad a proof that others pass on.
+func (l List) VerifyMinimalProof(header *types.Header, indexes []uint64, proof []byte) ([][]byte, error) {
+	values, unusedCount, err := l.verifyProof(header, indexes, proof)
+	if unusedCount > 0 {
+		return nil, wrapMalformed("proof", fmt.Errorf("%d nodes are on no path", unusedCount))
+	}
+	return values, err
+}
+
+func (l List) verifyProof(header *types.Header, indexes []uint64, proof []byte) (values [][]byte, unusedCount int, err error) {
 	nodes, err := parseProof(proof, len(indexes)*maxPathLength)
 	if err != nil {
-		return nil, wrapMalformed("proof", err)
+		return nil, 0, wrapMalformed("proof", err)
 	}
-	values := make([][]byte, len(indexes))
+	values = make([][]byte, len(indexes))
 	for position, index := range indexes {
 		values[position], err = nodes.findValue(l.getRoot(header), encodeProofKey(index))
 		if err == nil && index >= MaxItemCount && values[position] != nil {
 			err = fmt.Errorf("item count exceeds the limit of %d", MaxItemCount)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%w: proof of item %d: %w", ErrMismatch, index, err)
+			return nil, 0, fmt.Errorf("%w: proof of item %d: %w", ErrMismatch, index, err)
 		}
 	}
-	return values, nil
+	return values, nodes.count - len(nodes.isUsed), nil
 }
 
-// proofNodes maps the hash of each node to its concatenated fields.
-type proofNodes map[Hash][]byte
+// proofNodes is a parsed proof.
+type proofNodes struct {
+	// fields maps the hash of each node to its concatenated fields.
+	fields map[Hash][]byte
+	isUsed map[Hash]bool
+	// count includes repeated nodes.
+	count int
+}
 
-func parseProof(proof []byte, maxNodeCount int) (proofNodes, error) {
+func parseProof(proof []byte, maxNodeCount int) (*proofNodes, error) {
 	unread, err := unwrapPiece(proof)
 	if err != nil {
 		return nil, err
 	}
-	nodes := make(proofNodes)
-	for nodeCount := 0; len(unread) > 0; nodeCount++ {
-		if nodeCount == maxNodeCount {
+	nodes := &proofNodes{fields: make(map[Hash][]byte), isUsed: make(map[Hash]bool)}
+	for ; len(unread) > 0; nodes.count++ {
+		if nodes.count == maxNodeCount {
 			return nil, fmt.Errorf("node count exceeds the limit of %d", maxNodeCount)
 		}
 		fields, rest, err := rlp.SplitList(unread)
 		if err != nil {
-			return nil, fmt.Errorf("node %d: %w", nodeCount, err)
+			return nil, fmt.Errorf("node %d: %w", nodes.count, err)
 		}
-		nodes[crypto.Keccak256Hash(unread[:len(unread)-len(rest)])], unread = fields, rest
+		nodes.fields[crypto.Keccak256Hash(unread[:len(unread)-len(rest)])] = fields
+		unread = rest
 	}
 	return nodes, nil
 }
 
 // findValue returns the value at key, or nil if the nodes show that there is none.
-func (n proofNodes) findValue(root Hash, key trieKey) ([]byte, error) {
+func (n *proofNodes) findValue(root Hash, key trieKey) ([]byte, error) {
 	if root == types.EmptyRootHash {
 		return nil, nil
 	}
@@ -172,15 +234,16 @@ func (n proofNodes) findValue(root Hash, key trieKey) ([]byte, error) {
 }
 
 // resolveNode returns the encoded fields of an embedded node, or of the node whose hash is content.
-func (n proofNodes) resolveNode(kind rlp.Kind, content []byte) (fields [][]byte, err error) {
+func (n *proofNodes) resolveNode(kind rlp.Kind, content []byte) (fields [][]byte, err error) {
 	if kind != rlp.List {
 		if len(content) != common.HashLength {
 			return nil, errors.New("reference is neither a node nor a hash")
 		}
 		hash := Hash(content)
-		if content = n[hash]; content == nil {
+		if content = n.fields[hash]; content == nil {
 			return nil, fmt.Errorf("node %s is missing", hash)
 		}
+		n.isUsed[hash] = true
 	}
 	for len(content) > 0 && len(fields) <= branchWidth+1 {
 		_, _, rest, err := rlp.Split(content)

@@ -217,7 +217,7 @@ func (t *listTrie) finishNode(node trieNode, offset int) {
 // pushReference pushes encoded if it is under 32 bytes, otherwise its digest.
 func (t *listTrie) pushReference(node trieNode, encoded keccak.Message, digest Hash) {
 	if t.proof != nil {
-		t.proof.addNode(t.getKey(node.start), node.depth, encoded)
+		t.proof.addNode(t.getKey(node.start), node.depth, encoded, digest)
 	}
 	if encoded.Size() < common.HashLength {
 		t.nodeStack = append(append(t.nodeStack, encoded.Prefix...), encoded.Suffix...)

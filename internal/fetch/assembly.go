@@ -46,6 +46,7 @@ func (o *operation) addHolder(announcement *exchange) {
 		return
 	}
 	o.request.PayloadBytes.Add(uint64(len(reply.Payload)))
+	announcement.selectPayloadKind()
 	added := &holder{exchange: announcement}
 	if o.request.Key.Kind == content.KindHeader || len(reply.Layout.PartSizes) == 0 {
 		piece, err := added.evidence.VerifyPayload(reply.Payload)
@@ -108,6 +109,7 @@ func (o *operation) verifyManifest(part receivedPart) {
 		return
 	}
 	part.sender.variant.encoding = encoding
+	o.skipUnneededSegments(part.sender)
 	o.acceptPart(part)
 }
 
@@ -126,7 +128,7 @@ func (o *operation) verifySegment(part receivedPart) {
 	case err != nil:
 		o.rejectHolder(part.sender, err)
 	default:
-		if o.segments.Add(verified); o.request.OnSegment != nil {
+		if o.segments.Add(verified); o.request.OnSegment != nil && o.request.Key.Kind != content.KindItem {
 			o.request.OnSegment(Segment{target.encoding, segmentIndex, part.data})
 		}
 		o.acceptPart(part)
@@ -169,6 +171,10 @@ func (o *operation) markSharedSegments(target *variant) {
 }
 
 func (o *operation) assemblePiece(lastSender *holder, complete *variant) {
+	if o.request.Key.Kind == content.KindItem {
+		o.assembleItem(lastSender, complete.encoding)
+		return
+	}
 	piece, err := complete.encoding.Manifest.AssemblePiece(&o.segments)
 	if o.err = err; err != nil {
 		return

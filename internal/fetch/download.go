@@ -129,7 +129,7 @@ func (d *download) wasQueuedSince(start time.Time) bool {
 func (d *download) startHolder(added *holder, notBefore time.Time) {
 	reply := &added.reply
 	found := transfer.HolderFound{
-		Download: &d.Download, Holder: &added.Holder, ID: added.evidence.ID(), Layout: reply.Layout, Timing: added.timing,
+		Download: &d.Download, Holder: &added.Holder, ID: added.evidence.ID(), Layout: d.operation.restrictLayout(added), Timing: added.timing,
 		Backlog: min(reply.GetBacklog(), wire.BusyBacklog), Prefix: reply.Payload, NotBefore: notBefore,
 		IsContended: added.query.Request.IsContended(),
 	}
@@ -149,7 +149,7 @@ func (d *download) startHolder(added *holder, notBefore time.Time) {
 
 // watchParts requires the engine's mutex. If the request is lost, source offers only what it has announced.
 func (d *download) watchParts(source *holder) {
-	request := &wire.WatchParts{Kind: d.operation.request.Key.Kind, ID: source.evidence.ID(), Checksum: source.reply.Layout.Checksum}
+	request := &wire.WatchParts{Kind: source.evidence.GetKind(), ID: source.evidence.ID(), Checksum: source.reply.Layout.Checksum}
 	call := d.sendRequest(source, request, func(fragment transport.Fragment) {
 		if !fragment.IsBusy() {
 			d.engine.applyEvent(transfer.PartsAnnounced{Holder: &source.Holder, MissingParts: fragment.Data})
@@ -222,8 +222,9 @@ func (d *download) sendCredit(credit *transfer.Credit) {
 func (d *download) requestRange(source *holder, spans []wire.Span, paritySize int, onFragment func(transport.Fragment)) *transport.Call {
 	o := d.operation
 	request := &wire.GetRange{
-		Kind: o.request.Key.Kind, ID: source.evidence.ID(), Checksum: source.reply.Layout.Checksum,
+		Kind: source.evidence.GetKind(), ID: source.evidence.ID(), Checksum: source.reply.Layout.Checksum,
 		Spans: spans, Purpose: o.request.Purpose, TransferID: d.id, ParitySize: uint16(paritySize),
+		ItemIndex: uint32(source.query.Request.GetItemIndex()),
 	}
 	return d.sendRequest(source, request, onFragment)
 }

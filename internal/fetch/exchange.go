@@ -45,7 +45,7 @@ type exchange struct {
 // start sends the request. onReply runs on the fetching goroutine.
 func (e *exchange) start(endpoint *transport.Endpoint, cause transport.Cause, onReply func(*exchange)) (err error) {
 	e.sendTime = time.Now()
-	e.call, err = endpoint.WithCause(cause).Start(e.query.Contact, &e.query.Request, expectedReplySize, func(fragment transport.Fragment) {
+	e.call, err = endpoint.WithCause(cause).Start(e.query.Contact, &e.query.Request, e.estimateReplySize(), func(fragment transport.Fragment) {
 		e.download.engine.mutex.Lock()
 		defer e.download.engine.mutex.Unlock()
 		if e.credit != nil {

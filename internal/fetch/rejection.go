@@ -17,6 +17,7 @@ const minDisputeCount = 3
 // dispute is a content.DisputedError of one peer.
 type dispute struct {
 	blockHash ledger.Hash
+	kind      content.Kind
 	banSender func()
 }
 
@@ -50,14 +51,15 @@ func (r *reporter) rejectPeer(peer wire.Contact, err error) {
 func (r *reporter) recordUnverifiable(err error, banSender func()) {
 	r.unverifiableErr = err
 	if disputed, isDisputed := errors.AsType[*content.DisputedError](err); isDisputed {
-		r.disputes = append(r.disputes, dispute{blockHash: disputed.BlockHash, banSender: banSender})
+		r.disputes = append(r.disputes, dispute{blockHash: disputed.BlockHash, kind: disputed.Kind, banSender: banSender})
 	}
 }
 
 // resolveDisputes bans the peers that sent another payload for the block of a verified piece.
 func (r *reporter) resolveDisputes(verified *content.Piece) {
 	for _, candidate := range r.disputes {
-		if candidate.blockHash == verified.Hash {
+		// An item says nothing about the other items in a segment of its block.
+		if candidate.blockHash == verified.Hash && (verified.Item == nil || candidate.kind == content.KindItem) {
 			candidate.banSender()
 		}
 	}

@@ -38,6 +38,9 @@ func (r *Result) BuildRecord() *record.Record {
 
 // BuildReply returns a self-contained reply for the result, whose kind is given.
 func (r *Result) BuildReply(kind content.Kind) *content.Reply {
+	if kind == content.KindItem {
+		return &content.Reply{Envelope: r.envelope, Payload: r.Item.EncodePayload()}
+	}
 	if r.parts == nil && kind != content.KindHeader {
 		return &content.Reply{Envelope: r.envelope, Payload: r.BuildRecord().GetPayload(kind)}
 	}

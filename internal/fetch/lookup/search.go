@@ -83,7 +83,7 @@ type search struct {
 // newSearch returns a search without candidates.
 func newSearch(purpose wire.Purpose, kind content.Kind, allowance *retry.Allowance, isFirst bool) *search {
 	created := &search{widths: waveWidths[purpose], candidates: make(map[wire.Contact]*candidate), allowance: allowance, isFirst: isFirst}
-	if purpose == wire.PurposeInteractive && kind == content.KindHeader {
+	if purpose == wire.PurposeInteractive && (kind == content.KindHeader || kind == content.KindItem) {
 		created.widths = headerWaveWidths
 	}
 	return created

@@ -25,7 +25,7 @@ type Entry struct {
 	encoding *fetch.Encoding
 	mutex    sync.Mutex
 	// layouts caches those of each kind, because parsing a manifest hashes it.
-	layouts [content.KindTile + 1]wire.PayloadLayout
+	layouts [content.KindItem + 1]wire.PayloadLayout
 	// isHeld has an element for each segment of the block.
 	isHeld []bool
 	// changed is closed when a segment is added. It is nil once none will be.

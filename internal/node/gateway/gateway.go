@@ -8,6 +8,7 @@
 //
 //	/v1/KIND/NUMBER, /v1/KIND/0xHASH   an encoded content.Reply
 //	/v1/KIND/BLOCK/from/INDEX          the same, without the segments before INDEX
+//	/v1/item/BLOCK/INDEX               a content.Reply with one transaction and its receipt
 //	/v1/checkpoint                     a content.Reply with only the checkpoint
 //	/v1/head/TIME                      a content.Reply with the last committed header
 //	/v1/lease/KNOWN_VERSION            the same as /v1/checkpoint, with the lease as payload if it is higher
@@ -195,7 +196,7 @@ func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path, non
 	case path == "/v1/peers":
 		return newJSONResponse(g.config.Backend.ListPeers(ctx)), nil
 	case !hasVersion || !hasArgument:
-		return response{}, fmt.Errorf("unknown path %.80q: expected /v1/KIND/BLOCK, /v1/checkpoint, /v1/head/TIME, /v1/lease/VERSION, /v1/rotations/SET_ID, /v1/ping, /v1/peers or /v1/copies/HASH", path)
+		return response{}, fmt.Errorf("unknown path %.80q: expected /v1/KIND/BLOCK, /v1/item/BLOCK/INDEX, /v1/checkpoint, /v1/head/TIME, /v1/lease/VERSION, /v1/rotations/SET_ID, /v1/ping, /v1/peers or /v1/copies/HASH", path)
 	case name == "head":
 		return g.waitForHead(ctx, argument)
 	case name == "lease":
@@ -213,6 +214,10 @@ func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path, non
 }
 
 func parsePiecePath(kind, argument string) (key content.Key, firstIndex int, err error) {
+	if kind == content.KindItem.String() {
+		key, err = parseItemPath(argument)
+		return key, 0, err
+	}
 	block, index, hasIndex := strings.Cut(argument, "/from/")
 	if firstIndex, err = strconv.Atoi(index); hasIndex && (err != nil || firstIndex < 0) {
 		return key, 0, fmt.Errorf("segment index is %q, expected an integer of at least 0", index)

@@ -112,6 +112,9 @@ func TestBothTransportsGiveTheSameResponses(t *testing.T) {
 				text   string
 			}{
 				{"/v1/receipts/7", http.StatusOK, "receipts 7" + string(payload)},
+				{"/v1/item/7/130", http.StatusOK, "item 130 of block 7" + string(payload)},
+				{"/v1/item/7", http.StatusBadRequest, "transaction index"},
+				{"/v1/item/latest/0", http.StatusBadRequest, "/v1/checkpoint"},
 				{"/v1/header/8", http.StatusAccepted, checkpoint},
 				{"/v1/body/9", http.StatusGatewayTimeout, checkpoint},
 				{"/v1/block/" + hash.Hex(), http.StatusNotFound, checkpoint},

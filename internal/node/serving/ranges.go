@@ -39,7 +39,7 @@ func (s *Server) ServeRange(request *transport.Request, message *wire.GetRange, 
 	} else if entry := s.admission.findEntry(key, message.Checksum); entry != nil {
 		s.queueRange(request, message, entry)
 	} else {
-		startTask(func() { s.queueRange(request, message, s.resumeSession(key, message.Checksum)) })
+		startTask(func() { s.queueRange(request, message, s.resumeSession(key, message)) })
 	}
 }
 
@@ -63,9 +63,9 @@ func (s *Server) queueRange(request *transport.Request, message *wire.GetRange, 
 
 // resumeSession returns the record of the session key, or nil. A running transfer
 // whose session has ended, or whose address has changed, goes before every new read.
-func (s *Server) resumeSession(key readKey, checksum uint32) *cache.Entry {
-	entry := s.findEntry(key.id)
-	if entry == nil || entry.Checksum != checksum {
+func (s *Server) resumeSession(key readKey, message *wire.GetRange) *cache.Entry {
+	entry := s.findRangeEntry(message)
+	if entry == nil || entry.Checksum != message.Checksum {
 		return nil
 	}
 	resumed := read{readKey: key, isValidated: true, entry: entry, sendTime: s.uplink.ComputeSendTime(entry.GetSize()), maxBacklog: wire.MaxBacklog}

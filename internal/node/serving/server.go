@@ -46,6 +46,7 @@ type Server struct {
 	isReconciled func() bool
 	readCache    *cache.Cache
 	headerCache  *cache.Cache
+	itemCache    *cache.Cache
 	filler       *cache.Filler
 	tracker      *tracker
 	admission    admission
@@ -56,6 +57,7 @@ func NewServer(archive *replication.Archive, index *statesync.Slice, table *rout
 	return &Server{
 		archive: archive, index: index, table: table, uplink: sender, filler: filler, isReconciled: isReconciled,
 		readCache: cache.New(readCacheSize), headerCache: cache.New(headerCacheSize), tracker: newTracker(),
+		itemCache: cache.New(itemCacheSize),
 	}
 }
 
@@ -70,6 +72,7 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 	if s.observeRequest(from, message, found); found.entry == nil && message.IsContended() && s.waitForFill(ctx, found.id) {
 		found = s.resolveKey(message.Key())
 	}
+	message, found = s.resolveItem(message, found)
 	reply := s.buildGetReply(from, message, found, request.ReplyLimit)
 	start := len(reply.Payload)
 	if !request.IsValidated || message.Credit == 0 || reply.Availability != wire.AvailabilityHeld || start == reply.Layout.GetSize() {
@@ -90,7 +93,8 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 // AnswerGet returns the reply to a request without a credit. A replyLimit above
 // transport.MaxMessageSize is that of a local caller, and includes any payload that fits.
 func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
-	return s.buildGetReply(requester{}, request, s.resolveKey(request.Key()), replyLimit)
+	request, found := s.resolveItem(request, s.resolveKey(request.Key()))
+	return s.buildGetReply(requester{}, request, found, replyLimit)
 }
 
 // BuildReferral answers request as a node that lacks the payload. It may read the disk.
@@ -185,7 +189,7 @@ func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.G
 
 // BuildReply returns the self-contained reply for key, or nil if the node lacks the piece.
 func (s *Server) BuildReply(key content.Key) *content.Reply {
-	found := s.resolveKey(key)
+	found := s.resolveWholeKey(key)
 	if found.entry == nil || found.entry.IsPartial() {
 		return nil
 	}

@@ -92,6 +92,9 @@ var ErrMalformed = errors.New("malformed message")
 
 // Encode returns the encoding of a pointer to a message of this package.
 func Encode(message any) []byte {
+	if get, isGet := message.(*Get); isGet {
+		message = get.encodeItem()
+	}
 	prefix := make([]byte, 0, 1)
 	if request, ok := message.(Request); ok {
 		prefix = append(prefix, byte(request.getType()))
@@ -142,6 +145,9 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	request := construct()
 	if err := Decode(encoded[1:], request); err != nil {
 		return nil, err
+	}
+	if get, isGet := request.(*Get); isGet {
+		get.decodeItem()
 	}
 	return request, nil
 }

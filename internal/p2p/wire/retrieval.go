@@ -57,6 +57,7 @@ type Get struct {
 	// KnownCheckpoint is the digest of an encoded checkpoint that the sender has, or zero.
 	KnownCheckpoint Digest
 	// Credit is the number of payload bytes that a holder may send after its reply.
+	// For content.KindItem it is the index, and only a node of an earlier release sends those bytes.
 	Credit uint32
 	// WaitMilliseconds is the time since a busy holder first turned the fetch away, rounded up, or 0.
 	WaitMilliseconds uint16
@@ -73,19 +74,23 @@ const ShortReplyReferralCount = 7
 
 // NewGet returns the request for key, whose reference is a number or a hash.
 func NewGet(key content.Key) *Get {
+	get := &Get{Kind: key.Kind}
 	if hash, ok := key.Reference.Hash(); ok {
-		return &Get{Kind: key.Kind, Hash: &hash}
+		get.Hash = &hash
 	}
-	number, _ := key.Reference.Number()
-	return &Get{Kind: key.Kind, Number: number}
+	if key.Kind == content.KindItem {
+		get.Credit = uint32(min(key.Index, ledger.MaxItemCount))
+	}
+	get.Number, _ = key.Reference.Number()
+	return get
 }
 
 // Key returns the requested key.
 func (m *Get) Key() content.Key {
 	if m.Hash != nil {
-		return content.Key{Kind: m.Kind, Reference: content.ByHash(*m.Hash)}
+		return content.Key{Kind: m.Kind, Reference: content.ByHash(*m.Hash), Index: m.GetItemIndex()}
 	}
-	return content.Key{Kind: m.Kind, Reference: content.ByNumber(m.Number)}
+	return content.Key{Kind: m.Kind, Reference: content.ByNumber(m.Number), Index: m.GetItemIndex()}
 }
 
 // GetWaitTime returns WaitMilliseconds.
@@ -222,6 +227,8 @@ type GetRange struct {
 	// BurstLength, unless it is 0, makes the holder send only that many fragments every BurstMicroseconds.
 	BurstLength       uint16 `rlp:"optional"`
 	BurstMicroseconds uint32 `rlp:"optional"`
+	// ItemIndex is the index for content.KindItem.
+	ItemIndex uint32 `rlp:"optional"`
 }
 
 // GetBurstInterval returns BurstMicroseconds.
@@ -259,5 +266,9 @@ func (m *GetRange) checkLimits() error {
 	for _, span := range m.Spans {
 		size += uint64(span.Size)
 	}
-	return errors.Join(checkKind(m.Kind), checkCount("span", len(m.Spans), MaxSpanCount), checkCredit(size))
+	err := errors.Join(checkCount("span", len(m.Spans), MaxSpanCount), checkCredit(size))
+	if m.Kind == content.KindItem {
+		return err
+	}
+	return errors.Join(checkKind(m.Kind), err)
 }

@@ -60,7 +60,7 @@ func (m *GetRange) appendFields(buffer []byte) []byte {
 	buffer = appendStrings(buffer, m.ID[:])
 	buffer = appendSpans(appendIntegers(buffer, uint64(m.Checksum)), m.Spans)
 	buffer = appendIntegers(buffer, uint64(m.Purpose), uint64(m.TransferID), uint64(m.ParitySize))
-	return appendOptionalIntegers(buffer, uint64(m.BurstLength), uint64(m.BurstMicroseconds))
+	return appendOptionalIntegers(buffer, uint64(m.BurstLength), uint64(m.BurstMicroseconds), uint64(m.ItemIndex))
 }
 
 func (m *GetRange) decodeFields(fields []byte) error {
@@ -74,6 +74,7 @@ func (m *GetRange) decodeFields(fields []byte) error {
 	readInteger(&r, &m.ParitySize)
 	readOptionalInteger(&r, &m.BurstLength)
 	readOptionalInteger(&r, &m.BurstMicroseconds)
+	readOptionalInteger(&r, &m.ItemIndex)
 	return r.err
 }
 

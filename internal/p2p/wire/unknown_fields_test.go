@@ -44,7 +44,7 @@ func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
 	for _, message := range []any{
 		&Ping{Sender: &testContact, Status: status, Suspect: 1}, &Ping{Status: status, Suspect: 1}, &Pong{Status: status, SessionKey: [32]byte{1}}, &DialBack{Sender: testContact}, &DialBackResult{Source: Address{testContact.Address}}, new(WatchHead), &FindNodes{Count: 3},
 		&Nodes{Status: status, Contacts: contacts}, new(GetRotations), new(Rotations), new(GetLease), new(OfferLease), new(LeaseReply), &GetState{LeaseVersion: 1, BaseRoot: ledger.Hash{1}}, &State{Lease: []byte{1, 2}, Delta: []byte{1, 2}, ShardRoots: []ledger.Hash{{1}}, SkippedTiles: []Tile{{Index: 1, Hashes: []ledger.Hash{{1}}}}},
-		new(GetShards), new(OfferShards), new(ShardStatus), &GetRange{BurstLength: 1, BurstMicroseconds: 1},
+		new(GetShards), new(OfferShards), new(ShardStatus), &GetRange{BurstLength: 1, BurstMicroseconds: 1, ItemIndex: 1},
 		new(WatchSlot), new(SlotOffer), new(GetRecentHeaders), &RecentHeaders{Headers: make([]NumberedHeader, 1)},
 		&Get{Number: 5, AcceptsAbsenceProof: true, CacheKey: new([32]byte)},
 		&GetReply{Contacts: contacts, RoundTrips: []byte{1, 2}, UnixTime: 1, SignerGeneration: 1, SlotPeers: []SlotPeer{{Contact: testContact}}, Layout: PayloadLayout{MissingParts: PartSet{2}}, Envelope: content.Envelope{LeaseVersion: 1, AbsenceProof: []byte{1}}},

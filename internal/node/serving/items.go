@@ -1,0 +1,73 @@
+package serving
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/node/cache"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/record"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+// itemCacheSize keeps about 30 items, for the wallets that poll one and for transfers that outlast their session.
+const itemCacheSize = 128 << 10
+
+// maxItemInputSize bounds the decompressed segments, and so the CPU time, of one request for an item. It
+// admits four full segments of several items. A larger segment is one item, which the client may as well read itself.
+const maxItemInputSize = 512 << 10
+
+// resolveItem converts a request for an item, and the resolution of its block, to the payload that the node
+// announces: the item, or the block if that is partial or the item is too large. Other requests are unchanged.
+func (s *Server) resolveItem(request *wire.Get, found resolution) (*wire.Get, resolution) {
+	if request.Kind != content.KindItem {
+		return request, found
+	}
+	converted := *request
+	converted.Credit = 0
+	if item := s.findItem(found.id, found.entry, request.GetItemIndex(), maxItemInputSize); item != nil {
+		found.entry = item
+	} else {
+		converted.Kind = content.KindBlock
+	}
+	return &converted, found
+}
+
+// findItem returns an entry whose payload is the item at index of the block id, or nil. block may be nil.
+func (s *Server) findItem(id content.ID, block *cache.Entry, index uint64, sizeLimit int) *cache.Entry {
+	if block == nil || block.IsTile || block.IsPartial() {
+		return nil
+	}
+	itemID := content.ID(sha256.Sum256(binary.BigEndian.AppendUint64(id[:], index)))
+	if entry := s.itemCache.Get(itemID); entry != nil {
+		return entry
+	}
+	item, err := content.BuildItem(block.Header, block.Payload, index, sizeLimit)
+	if err != nil {
+		return nil
+	}
+	// A copy of the header lets the block's memory be freed.
+	entry := cache.NewEntry(&record.Record{Header: bytes.Clone(block.Header), Payload: item.EncodePayload()})
+	s.itemCache.Add(itemID, entry)
+	return entry
+}
+
+// findRangeEntry returns the record or the item that message reads, or nil.
+func (s *Server) findRangeEntry(message *wire.GetRange) *cache.Entry {
+	entry := s.findEntry(message.ID)
+	if message.Kind == content.KindItem {
+		return s.findItem(message.ID, entry, uint64(message.ItemIndex), maxItemInputSize)
+	}
+	return entry
+}
+
+// resolveWholeKey is resolveKey for a caller that cannot read segments, so an item has the largest limit.
+func (s *Server) resolveWholeKey(key content.Key) resolution {
+	found := s.resolveKey(key)
+	if key.Kind == content.KindItem {
+		found.entry = s.findItem(found.id, found.entry, key.Index, ledger.MaxPieceSize)
+	}
+	return found
+}
