@@ -21,7 +21,7 @@ const (
 	depthStep        = 8
 	minPipelineDepth = 8
 	maxPipelineDepth = 2048
-	// expansionFactor estimates the size of a piece from that of its compressed payload.
+	// expansionFactor estimates the size of a piece from that of its compressed payload, until its manifest has arrived.
 	expansionFactor = 2
 	// Each piece that took longer than maxQueueTime shortens the pipeline, so
 	// that fetches do not time out behind each other on a slow downlink.
@@ -139,7 +139,9 @@ func (p *rangePipeline) startFetch(parent context.Context, slot *rangeSlot) {
 		}
 		fetched := p.fetchBatchedHeader(tile, slot.number)
 		if fetched.Result == nil {
-			admitPayload := func(size int) bool { return p.queue.chargeSize(slot, expansionFactor*size) }
+			admitPayload := func(size, decodedSize int) bool {
+				return p.queue.raiseCharge(slot, max(expansionFactor*size, size+decodedSize))
+			}
 			fetched = p.fetchPiece(ctx, fetch.Request{Key: content.Key{Kind: p.kind, Reference: reference}, QueueTime: slot.queueTime, AdmitPayload: admitPayload})
 		}
 		isDeferred := errors.Is(fetched.err, fetch.ErrNotAdmitted) || fetched.err != nil && ctx.Err() != nil && parent.Err() == nil

@@ -66,8 +66,21 @@ func (q *slotQueue) chargeSize(slot *rangeSlot, size int) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	slot.size = size
+	return q.chargeSlot(slot)
+}
+
+// raiseCharge is chargeSize for an estimate, which never lowers an earlier one: a deferred slot knows its decoded size.
+func (q *slotQueue) raiseCharge(slot *rangeSlot, size int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	slot.size = max(slot.size, size)
+	return q.chargeSlot(slot)
+}
+
+// chargeSlot requires the mutex.
+func (q *slotQueue) chargeSlot(slot *rangeSlot) bool {
 	leadingSize := 0
-	if q.chargedSize+size > maxPipelineBytes-leadingBytes {
+	if q.chargedSize+slot.size > maxPipelineBytes-leadingBytes {
 		for _, earlier := range q.slots[:slot.number-q.slots[0].number] {
 			leadingSize += earlier.size
 		}

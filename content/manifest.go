@@ -43,6 +43,14 @@ type Manifest struct {
 	evidence *Evidence
 }
 
+// GetDecodedSize returns the bytes that decoding all segments yields.
+func (m *Manifest) GetDecodedSize() (size int) {
+	for index := range m.Segments {
+		size += m.Segments[index].DecodedSize
+	}
+	return size
+}
+
 // SegmentID identifies the uncompressed content of a segment. Segments with equal
 // IDs are interchangeable, whichever manifests they verified with.
 type SegmentID struct {

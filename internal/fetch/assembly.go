@@ -49,6 +49,10 @@ func (o *operation) addHolder(announcement *exchange) {
 	announcement.selectPayloadKind()
 	added := &holder{exchange: announcement}
 	if o.request.Key.Kind == content.KindHeader || len(reply.Layout.PartSizes) == 0 {
+		if !o.request.admitWholePayload(reply.Payload) {
+			o.err = ErrNotAdmitted
+			return
+		}
 		piece, err := added.evidence.VerifyPayload(reply.Payload)
 		if err != nil {
 			o.rejectPeer(peer, err)
@@ -57,7 +61,7 @@ func (o *operation) addHolder(announcement *exchange) {
 		o.finishFetch(added, &Result{Piece: piece, Evidence: added.evidence, envelope: reply.Envelope})
 		return
 	}
-	if len(o.variants) == 0 && o.request.AdmitPayload != nil && !o.request.AdmitPayload(reply.Layout.GetSize()) {
+	if len(o.variants) == 0 && o.request.AdmitPayload != nil && !o.request.AdmitPayload(reply.Layout.GetSize(), 0) {
 		o.err = ErrNotAdmitted
 		return
 	}
@@ -106,6 +110,10 @@ func (o *operation) verifyManifest(part receivedPart) {
 	encoding, err := openEncoding(part.sender, part.data)
 	if err != nil {
 		o.rejectHolder(part.sender, err)
+		return
+	}
+	if !o.request.admitManifest(encoding.Manifest) {
+		o.err = ErrNotAdmitted
 		return
 	}
 	part.sender.variant.encoding = encoding

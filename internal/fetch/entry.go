@@ -96,6 +96,8 @@ func (o *entryOperation) verifyResponse(url string, response gatewayclient.Respo
 	}
 	if err := evidence.CheckFork(); err != nil {
 		o.err = &UpgradeError{Envelope: reply.Envelope, cause: err}
+	} else if response.Status == http.StatusOK && !o.request.admitWholePayload(reply.Payload) {
+		o.err = ErrNotAdmitted
 	} else if response.Status == http.StatusOK {
 		piece, err := evidence.VerifyPayload(reply.Payload)
 		if err != nil {

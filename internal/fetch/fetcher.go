@@ -111,8 +111,9 @@ type Request struct {
 	InitialTimeout time.Duration
 	// PayloadBytes, if set, counts the payload bytes received, duplicates included.
 	PayloadBytes *atomic.Uint64
-	// AdmitPayload, if set, gets the size that the first holder announces. If it returns false, the fetch ends with ErrNotAdmitted.
-	AdmitPayload func(size int) bool
+	// AdmitPayload, if set, gets the size that the first holder announces, with a decodedSize of 0. It gets both sizes
+	// of each manifest before any of its segments is decoded. If it returns false, the fetch ends with ErrNotAdmitted.
+	AdmitPayload func(size, decodedSize int) bool
 	// OnSegment, if set, is called on the fetching goroutine with each segment
 	// that verifies. They come roughly in order.
 	OnSegment func(Segment)
