@@ -165,7 +165,7 @@ func (p Policy) AdoptLease(lease *Lease) (Policy, error) {
 }
 
 // CheckLeaseProposal checks that AdoptLease accepts lease once it has a threshold of
-// signatures, and returns the root keys that must give them.
+// signatures, and returns the root keys that must give them. While it has none, its last succession may lack some too.
 func (p Policy) CheckLeaseProposal(lease *Lease) (SignerSet, error) {
 	switch {
 	case len(p.Roots.Keys) == 0:
@@ -198,9 +198,9 @@ func (p Policy) followSuccessions(lease *Lease) (SignerSet, error) {
 	}
 	for index := len(p.Lease.Successions); index < len(lease.Successions); index++ {
 		succession := lease.Successions[index]
-		err := roots.checkThreshold(succession.Signatures)
-		if err == nil {
-			err = roots.verifySignatures(lease.buildSuccessionMessage(index), succession.Signatures...)
+		err := roots.verifySignatures(lease.buildSuccessionMessage(index), succession.Signatures...)
+		if isProposal := index == len(lease.Successions)-1 && len(lease.Signatures) == 0; err == nil && !isProposal {
+			err = roots.checkThreshold(succession.Signatures)
 		}
 		if err != nil {
 			return SignerSet{}, fmt.Errorf("%w: root succession %d: %w", ErrLeaseSignature, index, err)

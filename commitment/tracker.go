@@ -66,32 +66,44 @@ func (t *PolicyTracker) EncodeRotations() []byte {
 // EncodeLease returns what AdoptLease needs to bring another tracker to this one's lease, or nil without one.
 func (t *PolicyTracker) EncodeLease() []byte { return t.GetPolicy().Lease.Encode() }
 
-// AdoptLease adopts the result of Policy.AdoptLease for an encoded lease. It returns nil, and changes
-// nothing, if encoded is empty, if its version is not higher, or if the tracker has no root keys.
-func (t *PolicyTracker) AdoptLease(encoded []byte) error {
-	if len(encoded) == 0 || t.initial.Lease == nil {
+// AdoptLease adopts an encoded lease and, in the same step, those of rotations that lead to its signers. It returns
+// nil and keeps its lease if encoded is empty or not higher. A tracker without root keys ignores both arguments.
+func (t *PolicyTracker) AdoptLease(encoded []byte, rotations ...*Rotation) (err error) {
+	if t.initial.Lease == nil {
 		return nil
-	}
-	lease, err := DecodeLease(encoded)
-	if err != nil {
-		return err
 	}
 	t.updateMutex.Lock()
 	defer t.updateMutex.Unlock()
-	policy, err := t.policy.AdoptLease(lease)
-	if errors.Is(err, ErrStaleLease) {
-		return nil
+	policy := t.policy
+	if len(encoded) > 0 {
+		lease, err := DecodeLease(encoded)
+		if err == nil {
+			policy, err = policy.AdoptLease(lease)
+		}
+		if err != nil && !errors.Is(err, ErrStaleLease) {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
+	policy, err = policy.Extend(rotations)
+	t.replacePolicy(policy, t.conflict)
+	return err
+}
+
+// Merge adopts the lease and the rotations of other, which derives from any file of the same network.
+func (t *PolicyTracker) Merge(other Policy) error {
+	return errors.Join(t.AdoptLease(other.Lease.Encode(), other.Rotations...), t.Extend(other.Rotations))
+}
+
+// replacePolicy requires updateMutex.
+func (t *PolicyTracker) replacePolicy(policy Policy, conflict *Rotation) {
+	hasChanged := policy.Lease != t.policy.Lease || len(policy.Rotations) > len(t.policy.Rotations) || conflict != t.conflict
 	t.mutex.Lock()
 	t.policy = policy
+	t.conflict = conflict
 	t.mutex.Unlock()
-	if t.onChange != nil {
+	if hasChanged && t.onChange != nil {
 		t.onChange(policy)
 	}
-	return nil
 }
 
 // Extend adopts the result of Policy.Extend, and records the first conflict with it.
@@ -103,13 +115,7 @@ func (t *PolicyTracker) Extend(rotations []*Rotation) error {
 	if conflict == nil && err == nil && policy.Lease == nil {
 		conflict, err = findConflict(policy, len(t.initial.Rotations), rotations)
 	}
-	hasChanged := len(policy.Rotations) > len(t.policy.Rotations) || conflict != t.conflict
-	t.mutex.Lock()
-	t.policy, t.conflict = policy, conflict
-	t.mutex.Unlock()
-	if hasChanged && t.onChange != nil {
-		t.onChange(policy)
-	}
+	t.replacePolicy(policy, conflict)
 	return err
 }
 

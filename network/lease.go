@@ -1,6 +1,7 @@
 package network
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 
@@ -75,4 +76,26 @@ func decodeLeaseText(text string) (*commitment.Lease, error) {
 		return nil, err
 	}
 	return commitment.DecodeLease(data)
+}
+
+// leaseDocument is a file that is passed between the holders of root keys to collect their signatures.
+type leaseDocument struct {
+	Version int    `json:"version"`
+	Lease   string `json:"lease"`
+}
+
+// LoadLeaseFile reads the file at path. Policy.CheckLeaseProposal verifies the result.
+func LoadLeaseFile(path string) (*commitment.Lease, error) {
+	return loadFile("lease file", path, func(data []byte) (*commitment.Lease, error) {
+		var document leaseDocument
+		if _, err := decodeDocument("lease file", data, &document); err != nil {
+			return nil, err
+		}
+		return decodeLeaseText(document.Lease)
+	})
+}
+
+// SaveLeaseFile atomically replaces the file at path.
+func SaveLeaseFile(path string, lease *commitment.Lease) error {
+	return saveDocument(path, leaseDocument{FormatVersion, hex.EncodeToString(lease.Encode())})
 }

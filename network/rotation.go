@@ -17,6 +17,8 @@ type RotationFile struct {
 	Rotation *commitment.Rotation
 	// KeyProofs are those of the successor's members. They are not part of the published rotation.
 	KeyProofs []commitment.Signature
+	// Lease names the successor, and collects the signatures of the root keys. It may be nil.
+	Lease *commitment.Lease
 }
 
 // rotationDocument is the JSON form of a RotationFile.
@@ -30,6 +32,7 @@ type rotationDocument struct {
 	SignerURLs       []string            `json:"signer_urls"`
 	Signatures       []signatureDocument `json:"signatures,omitempty"`
 	KeyProofs        []signatureDocument `json:"key_proofs,omitempty"`
+	Lease            string              `json:"lease,omitempty"`
 }
 
 type signatureDocument struct {
@@ -68,6 +71,11 @@ func parseRotationFile(data []byte) (file *RotationFile, err error) {
 	}
 	if file.KeyProofs, err = parseList("key_proofs", d.KeyProofs, parseSignature); err != nil {
 		return nil, err
+	}
+	if d.Lease != "" {
+		if file.Lease, err = decodeLeaseText(d.Lease); err != nil {
+			return nil, fmt.Errorf("lease: %w", err)
+		}
 	}
 	rotation.Signatures, err = parseList("signatures", d.Signatures, parseSignature)
 	return file, err
@@ -132,7 +140,12 @@ func (f *RotationFile) Save(path string) error {
 		RetiredSetID: hex.EncodeToString(f.Rotation.RetiredID[:]), Threshold: f.Rotation.Successor.Threshold,
 		Keys: formatKeys(f.Rotation.Successor), SignerURLs: f.Rotation.SignerURLs,
 		Signatures: formatSignatures(f.Rotation.Signatures), KeyProofs: formatSignatures(f.KeyProofs),
+		Lease: hex.EncodeToString(f.Lease.Encode()),
 	}
+	return saveDocument(path, document)
+}
+
+func saveDocument(path string, document any) error {
 	data, err := json.MarshalIndent(document, "", "  ")
 	if err != nil {
 		return err

@@ -28,6 +28,7 @@ func prepareLoneSuccessor(t *testing.T, listFlags func(*harness.Devnet) []string
 		"network", "rotate-signers", "--network", mesh.NetworkFile, "--rotation", filepath.Join(t.TempDir(), "rotation.json"),
 		"--add-key", readKey(directory), "--threshold", "1", "--signer-url", "http://" + address,
 	}
+	arguments = append(arguments, listRootFlags(mesh.NetworkFile, 0, 1)...)
 	for _, process := range retired {
 		arguments = append(arguments, "--remove-key", readKey(process.DataDirectory))
 	}
@@ -65,7 +66,10 @@ func TestRotationRefusesSignerOnAnotherBranch(t *testing.T) {
 		t.Errorf("the rotation was not refused for its branch: %s", result.Stderr)
 	}
 	harness.MustRun(t, "get", "header", "2", "--network", mesh.NetworkFile)
-	requireRotationWithoutHistoryCheck(t, arguments)
+	// The flag overrides only a checkpoint. The lease has the first blocks, so nobody would accept this signer.
+	if result := harness.Run(t, append(arguments, "--no-history-check", "--timeout", "5s")...); !strings.Contains(result.Stderr, "its source contradicts the lease") {
+		t.Errorf("the rotation was not refused for the lease's root: %s", result.Stderr)
+	}
 }
 
 func TestRotationWithoutMeshOrRetiredSignersNeedsNoHistoryCheckFlag(t *testing.T) {

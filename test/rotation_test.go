@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/publish/lease"
 	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
 	"github.com/nuvola-mesh/nuvola/mobile"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -24,6 +25,14 @@ import (
 )
 
 const rotationBlockCount = 40
+
+// listRootFlags returns the flags for the given root keys beside networkFile.
+func listRootFlags(networkFile string, indexes ...int) (flags []string) {
+	for _, index := range indexes {
+		flags = append(flags, "--root-dir", lease.ListRootDirectories(filepath.Dir(networkFile))[index])
+	}
+	return flags
+}
 
 // startWalletLoad fetches open loop, with one lasting wallet and new ones in turn, until the returned function is called.
 func startWalletLoad(t *testing.T, networkJSON string) (stop func()) {
@@ -97,12 +106,13 @@ func TestRotationReachesRunningMeshAndShippedWallets(t *testing.T) {
 	assertFailure(t, rotateSigners(maintainedFile, "first", 2, "--threshold", "4"), 2, "holds another change")
 	assertFailure(t, rotateSigners(maintainedFile, "first", 4), 1, "is not in the signer set")
 	assertFailure(t, rotateSigners(maintainedFile, "first", 2), 0, "missing signatures: 1")
-	assertFailure(t, rotateSigners(maintainedFile, "first", 3), 0, "published: the mesh")
+	assertFailure(t, rotateSigners(maintainedFile, "first", 3, listRootFlags(mesh.NetworkFile, 0)...), 0, "missing signatures: 0; too few root keys")
+	assertFailure(t, rotateSigners(maintainedFile, "first", 3, listRootFlags(mesh.NetworkFile, 2)...), 0, "published: the mesh")
 	firstStandby := startStandby(4)
 
 	// The second rotation replaces every signer. Two of them have only the shipped file.
 	assertFailure(t, rotateSigners(mesh.NetworkFile, "second", 4, "--remove-key", strings.Join(keys[1:5], ","), "--add-key", keys[5]+","+keys[6], "--threshold", "2", "--signer-url", urls[5]+","+urls[6]), 0, "missing signatures: 2")
-	assertFailure(t, rotateSigners(mesh.NetworkFile, "second", 1), 0, "missing signatures: 1")
+	assertFailure(t, rotateSigners(mesh.NetworkFile, "second", 1, listRootFlags(mesh.NetworkFile, 0, 1)...), 0, "missing signatures: 1")
 	assertFailure(t, rotateSigners(maintainedFile, "second", 2), 1, "0 signers of the new set are ready")
 	startStandby(5)
 	startStandby(6)
@@ -122,7 +132,7 @@ func TestRotationReachesRunningMeshAndShippedWallets(t *testing.T) {
 		return err == nil && checkpoint.Time > restartTime.UnixMilli()
 	})
 	if stopLoad(); len(maintained.SignerRotations) != 2 || reader.GetPolicy().ComputeCurrentID() != maintained.Policy().ComputeCurrentID() {
-		t.Errorf("the file has %d rotations and the client %d, expected the same 2", len(maintained.SignerRotations), len(reader.GetPolicy().Rotations))
+		t.Errorf("the file has %d rotations and the client lease %d, expected 2 and the same signers", len(maintained.SignerRotations), reader.GetPolicy().GetLeaseVersion())
 	}
 	assertAllSaved(t, mesh.NetworkFile, rotationBlockCount)
 	t.Run("SDK", func(t *testing.T) {

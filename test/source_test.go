@@ -117,6 +117,7 @@ func TestSignersStartDuringRotation(t *testing.T) {
 	requireNoError(t, err)
 	newKey, err := hex.DecodeString(strings.TrimSpace(harness.MustRun(t, "signer", "init", "--data-dir", hosts.getDataDirectory(4)).Stdout))
 	requireNoError(t, err)
+	config.SetPolicy(config.Policy().WithoutLease()) // Only a file without root keys can schedule a set.
 	oldKeys := config.SignerSets[0].Keys
 	sets := append(config.SignerSets, commitment.SignerSet{FromSize: 5, Threshold: 3, Keys: []ed25519.PublicKey{oldKeys[1], oldKeys[2], oldKeys[3], newKey}})
 	for removedCount := range 2 {

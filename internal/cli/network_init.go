@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/base/atomicfile"
 	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/publish/lease"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -25,7 +27,9 @@ const (
 
 func newNetworkCommand(hooks *Hooks) *cobra.Command {
 	command := &cobra.Command{Use: "network", Short: "Create and maintain a network file"}
-	command.AddCommand(newNetworkInitCommand(), newAddBootnodesCommand(), newRefreshCommand(hooks), newRotateSignersCommand(hooks))
+	command.AddCommand(
+		newNetworkInitCommand(), newInitRootCommand(hooks), newAddBootnodesCommand(), newRefreshCommand(hooks),
+		newRenewCommand(hooks), newRotateSignersCommand(hooks), newCreateRootKeyCommand())
 	return command
 }
 
@@ -38,11 +42,14 @@ type signerFlags struct {
 func newNetworkInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
-		Short: "Create signer keys and a network file",
+		Short: "Create signer keys, root keys and a network file",
 		Long: `Create network.json with a new network ID, and print its path.
 
 Unless --signer-key is given, this also creates a data directory with a private key
-for each signer: signer-0, signer-1 and so on.`,
+for each signer: signer-0, signer-1 and so on.
+
+The keys in root-0 to root-2 sign the signers' lease, which "nuvola network renew"
+renews with any two of them. Move those directories offline.`,
 		Example: `  nuvola network init --dir mesh
   nuvola network init --dir mesh --signer-url http://192.0.2.1:8700,http://192.0.2.2:8700,http://192.0.2.3:8700 --threshold 2`,
 		Args: cobra.NoArgs,
@@ -51,6 +58,7 @@ for each signer: signer-0, signer-1 and so on.`,
 	var signers signerFlags
 	config := &network.Config{SubnetLimits: network.GetDefaultSubnetLimits()}
 	applyChainConfig, applySeeds := addChainConfigFlag(command), addSeedFlag(command)
+	duration := addValidityFlag(command)
 	addDirectoryFlag(command, &directory, "dir", ".", "directory of the new files")
 	flags := command.Flags()
 	flags.IntVar(&signers.count, "signers", defaultSignerCount, "create `N` signers, unless --signer-url or --signer-key gives their number")
@@ -73,7 +81,7 @@ for each signer: signer-0, signer-1 and so on.`,
 		if err := applySeeds(config); err != nil {
 			return err
 		}
-		path, err := createNetwork(directory, config, signers)
+		path, err := createNetwork(directory, config, signers, *duration)
 		if err == nil {
 			_, err = fmt.Fprintln(command.OutOrStdout(), path)
 		}
@@ -128,7 +136,7 @@ func (f *signerFlags) obtainKey(directory string, index int) ([]byte, error) {
 	return key[:], nil
 }
 
-func createNetwork(directory string, config *network.Config, signers signerFlags) (path string, err error) {
+func createNetwork(directory string, config *network.Config, signers signerFlags, leaseDuration time.Duration) (path string, err error) {
 	path = filepath.Join(directory, devnet.NetworkFileName)
 	if _, err := os.Stat(path); err == nil {
 		return "", fmt.Errorf("%s already exists: use another --dir for a new network", path)
@@ -146,9 +154,15 @@ func createNetwork(directory string, config *network.Config, signers signerFlags
 	}
 	rand.Read(config.ID[:])
 	config.SignerSets, config.SignerURLs = []commitment.SignerSet{set}, signers.urls
+	if _, err := config.Encode(); err != nil {
+		return "", usageError{err}
+	}
+	if err := lease.InitRoots(config, directory, commitment.PinnedTree{}, leaseDuration); err != nil {
+		return "", err
+	}
 	encoded, err := config.Encode()
 	if err != nil {
-		return "", usageError{err}
+		return "", err
 	}
 	return path, atomicfile.Create(path, encoded, 0o644)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/audit"
 	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/audit/population"
+	"github.com/nuvola-mesh/nuvola/internal/publish/lease"
+	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -19,8 +22,8 @@ func newRefreshCommand(hooks *Hooks) *cobra.Command {
 		Use:   "refresh",
 		Short: "Update the network file's bootnodes and block count from a crawl",
 		Long: `Crawl the mesh, replace the network file's bootnodes with live nodes spread over the
-ID space, and record the ledger's length and any signer rotations. Each saves a new
-client round trips.
+ID space, and record the ledger's length and the highest signer lease. Each saves
+a new client round trips.
 
 The seeds stay unless --seed-node is given. Each one that the crawl missed is reported.`,
 		Example: "  nuvola network refresh --network network.json",
@@ -32,7 +35,7 @@ The seeds stay unless --seed-node is given. Each one that the crawl missed is re
 		if err := checkExpectedNodes(command, expectedNodeCount); err != nil {
 			return err
 		}
-		// The witnesses of the signers must be the file's nodes, and not those that a crawl has found.
+		// The lease must come from the file's nodes, and not from those that a crawl has found.
 		if err := refreshCommitment(command, config, hooks); err != nil {
 			return err
 		}
@@ -82,22 +85,26 @@ func convertToBootnodes(nodes []crawl.Node) (bootnodes []network.Bootnode) {
 	return bootnodes
 }
 
-// refreshCommitment accepts a mesh to which nothing has been published yet.
+// refreshCommitment takes the highest lease that any seed or sampled node shows. It accepts a mesh to which nothing has been published yet.
 func refreshCommitment(command *cobra.Command, config *network.Config, hooks *Hooks) error {
-	meshClient, err := client.New(new(*config), client.Options{RequiresWitnesses: true, RotationFile: getRotationFile(config), WrapSocket: hooks.WrapSocket})
+	mesh, err := lease.OpenMesh(new(*config), hooks.WrapSocket)
 	if err != nil {
 		return err
 	}
-	defer meshClient.Close()
-	checkpoint, err := meshClient.FetchCheckpoint(command.Context())
-	if errors.Is(err, client.ErrUnconfirmedSigners) || errors.Is(err, client.ErrConflictingHistories) {
+	defer mesh.Close()
+	sample := mesh.Query(command.Context())
+	if err := errors.Join(command.Context().Err(), mesh.Signers.CheckConflict()); err != nil {
 		return err
 	}
-	if err != nil {
-		command.PrintErrf("keeping the block count %d: %v\n", config.BlockCountHint, err)
-		return command.Context().Err()
+	lease.RecordPolicy(config, mesh.Signers.GetPolicy())
+	if warning := signer.NewLeaseStatus(config.Lease, time.Now()).Warning; warning != "" {
+		command.PrintErrln(warning)
 	}
-	config.BlockCountHint = max(config.BlockCountHint, checkpoint.Size)
-	recordRotations(config, meshClient.GetPolicy())
+	switch {
+	case sample.Checkpoint == nil:
+		command.PrintErrf("keeping the block count %d: no node shows a checkpoint of the current signers\n", config.BlockCountHint)
+	case config.Lease == nil || !config.Lease.IsExpired(time.Now()):
+		config.BlockCountHint = max(config.BlockCountHint, sample.Checkpoint.Size)
+	}
 	return nil
 }

@@ -13,9 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-mesh/nuvola/client"
-	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/internal/publish/lease"
 	"github.com/nuvola-mesh/nuvola/internal/publish/rotation"
 	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -32,6 +31,8 @@ type rotateFlags struct {
 	dataDirectories                []string
 	shouldReplace, skipsPublishing bool
 	skipsHistoryCheck              bool
+	rootDirectories                *[]string
+	duration                       *time.Duration
 }
 
 func newRotateSignersCommand(hooks *Hooks) *cobra.Command {
@@ -45,19 +46,21 @@ Each run takes the rotation file as far as it can:
 
   1. If the file does not exist, create it from --add-key, --remove-key,
      --threshold and --signer-url.
-  2. Add the signature of the signer in each --data-dir. Pass the file on until a
-     threshold of the current set has signed. The last signature is added only after
-     some run has reached a threshold of the new signers, which prove their keys.
+  2. Add the signature of the signer in each --data-dir, and sign the new set's lease
+     with the key in each --root-dir. Pass the file on until a threshold of each has
+     signed. The last signer's signature is added only after some run has reached a
+     threshold of the new signers, which prove their keys.
   3. Once a threshold of the new set is running and has the published blocks, publish
-     the rotation, wait until the mesh follows it, and record it in the network file.
+     both, wait until the mesh follows them, and record them in the network file.
 
 Start each new signer first, with "nuvola signer --standby".`,
 		Example: `  nuvola network rotate-signers --remove-key LOST_KEY --add-key NEW_KEY --data-dir signer-0
   nuvola network rotate-signers --data-dir signer-1
-  nuvola network rotate-signers --data-dir signer-2`,
+  nuvola network rotate-signers --data-dir signer-2
+  nuvola network rotate-signers --root-dir root-0 --root-dir root-1`,
 		Args: cobra.NoArgs,
 	}
-	var f rotateFlags
+	f := rotateFlags{rootDirectories: addRootDirectoriesFlag(command), duration: addValidityFlag(command)}
 	networkFlag, flags := AddNetworkFlag(command), command.Flags()
 	timeout := addTimeoutFlag(command, defaultPublishTimeout, "time limit of publishing")
 	flags.StringVar(&f.path, "rotation", "rotation.json", "`FILE` that collects the signatures")
@@ -76,21 +79,25 @@ Start each new signer first, with "nuvola signer --standby".`,
 		if err != nil {
 			return err
 		}
-		target := rotation.Network{Config: config, ClientOptions: client.Options{WrapSocket: hooks.WrapSocket}, SkipsHistoryCheck: f.skipsHistoryCheck}
-		proposal, err := f.openProposal(command, target)
+		if err := config.RequireLease(); err != nil {
+			return err
+		}
+		mesh, err := lease.OpenMesh(config, hooks.WrapSocket)
 		if err != nil {
 			return err
 		}
-		proofErr := proposal.CollectKeyProofs(command.Context())
-		if err := f.signProposal(proposal); errors.Is(err, rotation.ErrUnprovenKeys) {
-			return errors.Join(fmt.Errorf("%w: %w", rotation.ErrUnprovenKeys, proofErr), proposal.Save(f.path))
-		} else if err != nil {
+		defer mesh.Close()
+		proposal, err := f.collectSignatures(command, mesh, config.SignerURLs)
+		if err != nil {
 			return err
 		}
-		if printProposal(command, proposal); proposal.CountMissingSignatures() > 0 || f.skipsPublishing {
-			command.PrintErrf("not published: run this command with %s again; missing signatures: %d\n", f.path, proposal.CountMissingSignatures())
+		printProposal(command, proposal)
+		if leaseErr := proposal.LeaseProposal.CheckSignatures(); proposal.CountMissingSignatures() > 0 || leaseErr != nil || f.skipsPublishing {
+			command.PrintErrf("not published: run this command with %s again; missing signatures: %d; %s\n",
+				f.path, proposal.CountMissingSignatures(), describeMissingSignatures(leaseErr))
 			return nil
 		}
+		target := rotation.Network{Mesh: mesh, SignerURLs: config.SignerURLs, SkipsHistoryCheck: f.skipsHistoryCheck}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
 		policy, err := target.Publish(ctx, proposal)
@@ -98,21 +105,37 @@ Start each new signer first, with "nuvola signer --standby".`,
 			return err
 		}
 		command.PrintErrln("published: the mesh has a checkpoint of the new set, and the retired signers can stop")
-		recordRotations(config, policy)
+		lease.RecordPolicy(config, policy)
 		return config.Save(networkFlag.GetPath())
 	}
 	return command
 }
 
-// recordRotations spares the programs that start from config the search for its current signers.
-func recordRotations(config *network.Config, policy commitment.Policy) {
-	if len(policy.Rotations) > len(config.SignerRotations) {
-		config.SignerRotations, config.SignerURLs = policy.Rotations, signer.ListURLs(policy, nil)
+// collectSignatures opens or creates the rotation file, adds the signatures of the given keys, and saves it.
+func (f *rotateFlags) collectSignatures(command *cobra.Command, mesh *lease.Mesh, signerURLs []string) (*rotation.Proposal, error) {
+	rootKeys, err := lease.LoadKeys(*f.rootDirectories)
+	if err != nil {
+		return nil, err
 	}
+	proposal, err := f.openProposal(command, mesh, signerURLs)
+	if err != nil {
+		return nil, err
+	}
+	if err := proposal.OpenLease(mesh.Signers.GetPolicy(), *f.duration); err != nil {
+		return nil, err
+	}
+	if err := proposal.LeaseProposal.Sign(rootKeys); err != nil {
+		return nil, err
+	}
+	proofErr := proposal.CollectKeyProofs(command.Context())
+	if err = f.signProposal(proposal); errors.Is(err, rotation.ErrUnprovenKeys) {
+		err = errors.Join(fmt.Errorf("%w: %w", rotation.ErrUnprovenKeys, proofErr), proposal.Save(f.path))
+	}
+	return proposal, err
 }
 
 // openProposal accepts the flags that created the file again, so that a failed command can be repeated.
-func (f *rotateFlags) openProposal(command *cobra.Command, target rotation.Network) (*rotation.Proposal, error) {
+func (f *rotateFlags) openProposal(command *cobra.Command, mesh *lease.Mesh, signerURLs []string) (*rotation.Proposal, error) {
 	hasChange := slices.ContainsFunc([]string{"add-key", "remove-key", "threshold", "signer-url"}, command.Flags().Changed)
 	change, err := f.parseChange(command.Flags().Changed("threshold"))
 	if err != nil {
@@ -121,13 +144,17 @@ func (f *rotateFlags) openProposal(command *cobra.Command, target rotation.Netwo
 	file, err := network.LoadRotationFile(f.path)
 	switch isMissing := errors.Is(err, fs.ErrNotExist); {
 	case isMissing && hasChange:
-		return rotation.Propose(target.FetchPolicy(command.Context()), target.Config.SignerURLs, change)
+		mesh.QueryAll(command.Context())
+		return rotation.Propose(mesh.Signers.GetPolicy(), signerURLs, change)
 	case isMissing:
 		return nil, NewUsageError("%s does not exist: create it with --add-key, --remove-key or --threshold", f.path)
 	case err != nil:
 		return nil, err
 	}
-	proposal, err := rotation.Open(target.Config.Policy(), file)
+	if file.Lease == nil {
+		mesh.QueryAll(command.Context()) // The new lease must follow the mesh's.
+	}
+	proposal, err := rotation.Open(mesh.Signers.GetPolicy(), file)
 	if err != nil || !hasChange {
 		return proposal, err
 	}
@@ -199,4 +226,5 @@ func printProposal(command *cobra.Command, proposal *rotation.Proposal) {
 		fmt.Fprintf(output, "URL         %s\n", url)
 	}
 	fmt.Fprintf(output, "signatures  %d of %d\n", len(proposal.Rotation.Signatures), retired.Threshold)
+	printLease(command, proposal.LeaseProposal.Lease)
 }

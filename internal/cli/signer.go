@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/publish/bridge"
+	"github.com/nuvola-mesh/nuvola/internal/publish/lease"
 	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -48,12 +48,15 @@ func NewSignerCommand(hooks *Hooks) *cobra.Command {
 			return err
 		}
 		defer config.Source.Close()
-		meshClient, err := client.New(config.Network, client.Options{WrapSocket: hooks.WrapSocket})
+		mesh, err := lease.OpenMesh(config.Network, hooks.WrapSocket)
 		if err != nil {
 			return err
 		}
-		defer meshClient.Close()
-		config.FetchMeshCheckpoint, config.GetMeshPolicy, config.Now = meshClient.FetchCheckpoint, meshClient.GetPolicy, hooks.Now
+		defer mesh.Close()
+		config.FetchMeshCheckpoint = mesh.FetchCheckpoint
+		config.GetMeshPolicy = mesh.Signers.GetPolicy
+		config.FetchMeshPolicy = mesh.FetchPolicy
+		config.Now = hooks.Now
 		config.AnnounceRotations = func(ctx context.Context, collector *signer.Collector, rotationCount int) error {
 			return bridge.AnnounceRotations(ctx, config.Network, hooks.WrapSocket, collector, rotationCount)
 		}
@@ -73,7 +76,7 @@ func addSignerDirectoryFlag(command *cobra.Command, directory *string) {
 // The search starts at the key's own index, since "network init" lists URLs in
 // the order of keys; that also separates the signers of one host.
 func findSignerAddress(config *network.Config, keyFile string) (string, error) {
-	publicKey, err := devnet.LoadSignerPublicKey(keyFile)
+	publicKey, err := signer.LoadPublicKey(keyFile)
 	if err != nil {
 		return "", err
 	}

@@ -135,6 +135,7 @@ func TestSignerDirectoryKeepsKeyHashesAndSignedTree(t *testing.T) {
 
 func TestBridgeDirectoryKeepsCursorAndHashes(t *testing.T) {
 	files := extractFixture(t)
+	files.addRootKeys(t)
 	arguments := files.formatArguments("bridge", "bridge-0", "--metrics-listen", bridgeAddress)
 	assertOtherLedgerIsRefused(t, arguments)
 	process := harness.Start(t, slices.Concat(arguments, configureSource(finalCount).FormatArguments())...)

@@ -22,9 +22,12 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	// This import makes "go test" discard cached results when the executable's sources change.
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	_ "github.com/nuvola-mesh/nuvola/internal/cli"
 	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/history/source/sourceconfig"
+	"github.com/nuvola-mesh/nuvola/internal/publish/lease"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/network"
 	"github.com/nuvola-mesh/nuvola/test/harness"
@@ -94,9 +97,19 @@ func (f fixture) readJSON(t *testing.T, name string, value any) {
 	testmesh.RequireNoError(t, errors.Join(err, json.Unmarshal(data, value)))
 }
 
-// loadNetwork returns the fixture's network with one bootnode that never answers.
+// addRootKeys takes the upgrade step that the changelog requires of a network file.
+func (f fixture) addRootKeys(t *testing.T) {
+	t.Helper()
+	config, err := network.Load(f.joinPath("network.json"))
+	testmesh.RequireNoError(t, err)
+	testmesh.RequireNoError(t, lease.InitRoots(config, string(f), commitment.PinnedTree{}, time.Until(commitmenttest.DefaultExpiry)))
+	testmesh.RequireNoError(t, config.Save(f.joinPath("network.json")))
+}
+
+// loadNetwork returns the fixture's network with root keys, and with one bootnode that never answers.
 func (f fixture) loadNetwork(t *testing.T) *network.Config {
 	t.Helper()
+	f.addRootKeys(t)
 	config, err := network.Load(f.joinPath("network.json"))
 	testmesh.RequireNoError(t, err)
 	config.Bootnodes = []network.Bootnode{{PublicKey: [32]byte(config.SignerSets[0].Keys[0]), Address: netip.MustParseAddrPort(unusedAddress)}}

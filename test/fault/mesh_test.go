@@ -30,6 +30,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
+	"github.com/nuvola-mesh/nuvola/internal/publish/lease"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 	"github.com/nuvola-mesh/nuvola/test/harness"
@@ -97,13 +98,24 @@ func (m *mesh) getSignerDirectory(index int) string {
 	return filepath.Join(m.directory, fmt.Sprint("signer-", index))
 }
 
-// addSignerSet appends a set of one new signer.
+// issueLease gives the network file the next lease, for the last of its signer sets and rotations.
+func (m *mesh) issueLease() {
+	roots, policy := commitmenttest.NewSigners(1), m.config.Policy()
+	next := lease.Propose(policy.WithoutLease(), commitment.PinnedTree{}, commitmenttest.DefaultExpiry).Lease
+	next.Version = policy.GetLeaseVersion() + 1
+	roots.SignLease(next)
+	m.config.Roots = roots.Network.Roots
+	m.config.Lease = next
+}
+
+// addSignerSet appends a set of one new signer, and leases it.
 func (m *mesh) addSignerSet(fromSize uint64) {
 	index := len(m.config.SignerSets)
 	key, err := devnet.InitSignerDirectory(m.getSignerDirectory(index))
 	requireNoError(m.t, err)
 	m.config.SignerSets = append(m.config.SignerSets, commitment.SignerSet{FromSize: fromSize, Threshold: 1, Keys: []ed25519.PublicKey{key}})
 	m.config.SignerURLs = append(m.config.SignerURLs, "http://"+m.getAddress(0, index+1).String())
+	m.issueLease()
 }
 
 // startCommand starts a command of nuvola-lab on this network.

@@ -109,6 +109,9 @@ func TestCommandIgnoresBootnodeOfRetiredKey(t *testing.T) {
 	rotation := &commitment.Rotation{RetiredID: forged.config.Policy().ComputeCurrentID(), Successor: m.config.SignerSets[0]}
 	rotation.Signatures = append(rotation.Signatures, rotation.Sign(forged.config.ID, 0, retiredKey))
 	m.config.SignerSets, m.config.SignerRotations = forged.config.SignerSets, []*commitment.Rotation{rotation}
+	forged.issueLease()
+	m.config.Lease = forged.config.Lease
+	m.issueLease()
 	forged.source.Seed++
 	m.startAndPublish(m.nodes)
 	forged.startAndPublish(forged.nodes)
@@ -142,6 +145,8 @@ func TestPinnedRootAndTrustedHeaderNeedNoSigner(t *testing.T) {
 	m.startAndPublish(m.nodes)
 	// These clients trust other keys than the one that signed the mesh's checkpoint.
 	m.config.SignerSets = commitmenttest.NewSigners(1).Network.SignerSets
+	m.config.Lease = nil
+	m.issueLease()
 	pin := client.PinnedRoot{Size: pinnedSize, Root: commitment.ComputeRoot(m.readHashes(pinnedSize))}
 	pinned, unpinned := m.openClient(client.Options{PinnedRoot: &pin}, m.nodes...), m.openClient(client.Options{}, m.nodes...)
 	for _, number := range []uint64{0, commitment.TileSize - 1, commitment.TileSize, pinnedSize - 1} {

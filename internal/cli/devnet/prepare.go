@@ -117,6 +117,9 @@ func (g *group) prepareFleet(ctx context.Context, isStart bool) (err error) {
 	if g.network, err = network.Load(g.getNetworkFile()); err != nil {
 		return err
 	}
+	if err := g.network.RequireLease(); err != nil {
+		fmt.Fprintf(g.Options.Progress, "the nodes will serve no signer lease, because %v\n", err)
+	}
 	// The file of another network must fail before it is stored.
 	if isStart && (!g.IsCreated || g.NetworkID == g.network.ID) {
 		g.launcher.failures = &nodeFailures{byName: make(map[string]error)}
@@ -243,10 +246,13 @@ func (g *group) createNetworkFile() (err error) {
 	if g.Options.ConfigureNetwork != nil {
 		g.Options.ConfigureNetwork(g.network)
 	}
+	if err := g.initRoots(); err != nil {
+		return err
+	}
 	return g.network.Save(g.getNetworkFile())
 }
 
-// updateNetworkFile rewrites the file only to replace its chain config.
+// updateNetworkFile rewrites the file only to replace its chain config, or to add root keys.
 func (g *group) updateNetworkFile() (err error) {
 	if g.network, err = network.Load(g.getNetworkFile()); err != nil {
 		return err
@@ -254,9 +260,16 @@ func (g *group) updateNetworkFile() (err error) {
 	if g.network.ID != g.NetworkID {
 		return fmt.Errorf("%s is for network %s, but the devnet's data belongs to network %s", g.getNetworkFile(), g.network.ID, g.NetworkID)
 	}
-	if g.Options.ChainConfig == nil {
+	if g.Options.ChainConfig == nil && g.network.Lease != nil {
 		return nil
 	}
-	g.network.ChainConfig = g.Options.ChainConfig
+	if g.Options.ChainConfig != nil {
+		g.network.ChainConfig = g.Options.ChainConfig
+	}
+	if g.network.Lease == nil {
+		if err := g.initRoots(); err != nil {
+			return err
+		}
+	}
 	return g.network.Save(g.getNetworkFile())
 }

@@ -89,10 +89,15 @@ func (g *group) start(ctx context.Context) (*Manifest, error) {
 	if err := manifest.save(g.Options.Directory); err != nil {
 		return nil, err
 	}
-	if g.Options.Fleet != nil || g.Options.Wait == WaitUntilStarted {
+	if g.Options.Fleet != nil {
 		return manifest, nil
 	}
-	return manifest, g.waitUntilSaved(ctx, manifest)
+	if g.Options.Wait != WaitUntilStarted {
+		if err := g.waitUntilSaved(ctx, manifest); err != nil {
+			return manifest, err
+		}
+	}
+	return manifest, g.renewLease(ctx)
 }
 
 // AddNodes adds count empty nodes to the devnet or fleet in directory and returns

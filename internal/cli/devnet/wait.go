@@ -6,12 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/publish/bridge"
@@ -31,27 +31,11 @@ const (
 	blockedTimeout = 15 * time.Second
 )
 
-// statusClient keeps no connections: it contacts thousands of processes once.
-var statusClient = &http.Client{Timeout: statusTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-
 // FetchStatus decodes the JSON at a process's status URL into status.
 func FetchStatus(ctx context.Context, url string, status any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := statusClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answered %s", url, response.Status)
-	}
-	if err := json.NewDecoder(response.Body).Decode(status); err != nil {
-		return fmt.Errorf("parse the reply of %s: %w", url, err)
-	}
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return httpio.FetchJSON(ctx, url, status)
 }
 
 // checkReady requires only an answer from a fleet's node, because the hosts of

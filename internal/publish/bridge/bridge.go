@@ -130,6 +130,11 @@ func Run(ctx context.Context, config Config) error {
 		}
 		defer server.Close()
 	}
+	stopFollowingLease, err := b.startFollowingLease(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopFollowingLease()
 	return b.runStages(ctx)
 }
 

@@ -140,7 +140,7 @@ func (b *bridge) advanceUnlessPrefix(ctx context.Context, state *commitment.Stat
 	}
 	current := b.tracker.getState()
 	head, _ := state.GetSignedHash(blockCount - 1)
-	if hash, found := current.GetSignedHash(blockCount - 1); found && hash != head || len(state.Rotations()) > len(current.Rotations()) {
+	if hash, found := current.GetSignedHash(blockCount - 1); found && hash != head || current.IsRetiredBy(state.GetPolicy()) {
 		return b.advanceState(state)
 	}
 	return nil
@@ -176,7 +176,7 @@ func (b *bridge) fetchMeshState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(b.signers.Extend(state.Rotations()), b.signers.GetPolicy().Verify(state.Checkpoint())); err != nil {
+	if err := errors.Join(b.signers.Merge(state.GetPolicy()), b.signers.GetPolicy().Verify(state.Checkpoint())); err != nil {
 		return err
 	}
 	return b.advanceState(state)

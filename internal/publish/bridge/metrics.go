@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
 	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
 )
@@ -31,6 +32,7 @@ func newMetrics(getStatus func() Status, traffic *transport.Counters) *metrics {
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, registry))
 	registerStatusGauges(factory, getStatus)
+	signer.RegisterLeaseMetrics(factory, func() signer.LeaseStatus { return getStatus().Lease })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "sent_bytes_total", Help: "UDP bytes sent, with IP headers."},
 		func() float64 { return float64(traffic.SentBytes.Load()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "received_bytes_total", Help: "UDP bytes received, with IP headers."},

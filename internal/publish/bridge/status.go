@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
 )
 
 // The values of Status.State.
@@ -50,6 +51,7 @@ type Status struct {
 	Cursor uint64
 	// CheckpointTime is the newest checkpoint's timestamp in Unix milliseconds, or 0.
 	CheckpointTime int64
+	Lease          signer.LeaseStatus `json:",omitzero"`
 }
 
 func newWarningLimiter() *rate.Sometimes {
@@ -58,6 +60,7 @@ func newWarningLimiter() *rate.Sometimes {
 
 func (b *bridge) getStatus() Status {
 	status := b.tracker.getStatus()
+	status.Lease = signer.NewLeaseStatus(b.signers.GetPolicy().Lease, time.Now())
 	current, isCrawled := b.membership.getValue()
 	status.NodeCount, status.ReachedNodeCount, status.KnownNodeCount = len(current.nodes), current.poll.CountReached(), current.rule.knownCount
 	switch blockedState, _ := b.blockedState.getValue(); {

@@ -19,10 +19,6 @@ var ErrUnverifiedHistory = errors.New("no match with the published blocks")
 // rootsFetcher returns the roots of extent on the chain of the signer at url.
 type rootsFetcher func(ctx context.Context, url string, extent chain.Extent) (chain.Roots, error)
 
-func fetchRoots(ctx context.Context, url string, extent chain.Extent) (chain.Roots, error) {
-	return fetchJSON[chain.Roots](ctx, signer.FormatRootsURL(url, extent))
-}
-
 // history is a chain prefix that the new signers may continue.
 type history struct {
 	origin string
@@ -42,7 +38,7 @@ func (fetch rootsFetcher) buildHistoryCheck(ctx context.Context, checkpoint *com
 	}
 	var mutex sync.Mutex
 	signerCounts := map[chain.Roots]int{}
-	err := askSigners(published.readyURLs, func(url string) error {
+	err := signer.AskAll(published.readyURLs, func(url string) error {
 		roots, err := fetch(ctx, url, published.Extent)
 		if err != nil || published.BlockCount == 0 {
 			return err
@@ -58,6 +54,13 @@ func (fetch rootsFetcher) buildHistoryCheck(ctx context.Context, checkpoint *com
 		return nil, errors.Join(fmt.Errorf("the rotation is not published: %w: the mesh shows no checkpoint, and fewer than %d current signers are ready and agree", ErrUnverifiedHistory, threshold), err)
 	}
 	return func(ctx context.Context, url string) error { return fetch.waitForMatch(ctx, url, histories) }, nil
+}
+
+// buildLeaseCheck returns a check that a signer has the blocks under the root of lease. Nobody would accept its checkpoints otherwise.
+func (fetch rootsFetcher) buildLeaseCheck(lease *commitment.Lease) signerCheck {
+	extent := chain.Extent{FinalCount: lease.Size(), CommittedCount: lease.Size(), BlockCount: lease.Size()}
+	leased := history{"the lease", extent, chain.Roots{Root: lease.Tree.Root()}}
+	return func(ctx context.Context, url string) error { return fetch.waitForMatch(ctx, url, []history{leased}) }
 }
 
 // waitForMatch waits until the signer at url has one of histories.

@@ -1,5 +1,5 @@
 // Package rotation takes a change of the signer set through its three steps: a
-// proposal, the signatures of a threshold of the current set, and publication.
+// proposal, the signatures of a threshold of the current set and of the root keys, and publication.
 package rotation
 
 import (
@@ -12,12 +12,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/base/atomicfile"
+	"github.com/nuvola-mesh/nuvola/internal/publish/lease"
 	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
 	"github.com/nuvola-mesh/nuvola/network"
 )
+
+// keyProofTimeout bounds the wait for a new signer that is down.
+const keyProofTimeout = 3 * time.Second
 
 // ErrSignedAnother means that a key has signed a different successor of the same set.
 var ErrSignedAnother = errors.New("the key has signed another successor of this signer set")
@@ -36,12 +41,17 @@ type Change struct {
 // Proposal is a rotation file that is valid, except that it may lack signatures.
 type Proposal struct {
 	*network.RotationFile
-	// Before is the policy whose current set the rotation retires.
+	// Before is the policy whose current set the rotation retires. It has no lease.
 	Before commitment.Policy
+	// LeaseProposal is the file's lease, once OpenLease has verified or created it.
+	LeaseProposal *lease.Proposal
 }
 
 // Propose applies change to the current set of policy, whose signers are at signerURLs unless a rotation lists them.
 func Propose(policy commitment.Policy, signerURLs []string, change Change) (*Proposal, error) {
+	if policy.LacksRotations() {
+		return nil, fmt.Errorf("the rotations that lead to the signers of lease %d are unknown: run 'nuvola network refresh'", policy.GetLeaseVersion())
+	}
 	set := commitment.SignerSet{Threshold: policy.GetCurrentSet().Threshold, Keys: slices.Clone(policy.GetCurrentSet().Keys)}
 	for _, key := range change.RemovedKeys {
 		index, isMember := set.FindKey(key)
@@ -73,8 +83,8 @@ func Open(policy commitment.Policy, file *network.RotationFile) (*Proposal, erro
 	if file.NetworkID != policy.NetworkID {
 		return nil, fmt.Errorf("the rotation is for network %v, expected %v", file.NetworkID, policy.NetworkID)
 	}
-	policy, err := policy.Extend(file.Earlier)
-	p := &Proposal{file, policy}
+	policy, err := policy.WithoutLease().Extend(file.Earlier)
+	p := &Proposal{RotationFile: file, Before: policy}
 	if index := slices.IndexFunc(policy.Rotations, func(known *commitment.Rotation) bool { return known.RetiredID == file.Rotation.RetiredID }); index >= 0 {
 		p.Before.Rotations = policy.Rotations[:index]
 	}
@@ -82,6 +92,38 @@ func Open(policy commitment.Policy, file *network.RotationFile) (*Proposal, erro
 		return nil, fmt.Errorf("invalid rotation: %w", err)
 	}
 	return p, nil
+}
+
+// OpenLease verifies the file's lease against policy. If the file has none, it adds the one that follows policy's, valid
+// for duration from now. That keeps the tree, because the retiring keys may have forged the mesh's.
+func (p *Proposal) OpenLease(policy commitment.Policy, duration time.Duration) (err error) {
+	switch {
+	case p.isAppliedIn(policy):
+		p.LeaseProposal, err = lease.Open(policy, policy.Lease)
+		return err
+	case p.Lease == nil:
+		p.LeaseProposal = lease.Propose(policy, policy.Lease.Tree, time.Now().Add(duration))
+		p.Lease = p.LeaseProposal.Lease
+		p.Lease.Signers = p.Rotation.Successor
+		p.Lease.IsRotated = true
+		return nil
+	}
+	if p.LeaseProposal, err = lease.Open(policy, p.Lease); err != nil {
+		return explainUnusableLease(err)
+	}
+	if !p.Lease.IsRotated || p.Lease.Signers.ComputeID(p.NetworkID) != p.ComputeSuccessorID() {
+		return explainUnusableLease(errors.New("it names other signers than the rotation"))
+	}
+	return nil
+}
+
+func explainUnusableLease(err error) error {
+	return fmt.Errorf(`the rotation file's lease is unusable; delete its field "lease" to start another: %w`, err)
+}
+
+// isAppliedIn reports whether the lease of policy names the proposed set, or a later one.
+func (p *Proposal) isAppliedIn(policy commitment.Policy) bool {
+	return policy.ComputeCurrentID() == p.ComputeSuccessorID() || len(policy.ListRotationsFrom(p.ComputeSuccessorID())) > 0
 }
 
 // ComputeSuccessorID returns the ID of the proposed set.
@@ -106,7 +148,7 @@ func (p *Proposal) CollectKeyProofs(ctx context.Context) (err error) {
 	if p.checkKeyProofs() == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, keyProofTimeout)
 	defer cancel()
 	proposed := p.Before
 	proposed.Rotations = append(slices.Clip(proposed.Rotations), p.Rotation)

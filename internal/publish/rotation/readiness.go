@@ -9,7 +9,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
-	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
 	"github.com/nuvola-mesh/nuvola/internal/publish/chain"
 	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -24,17 +23,6 @@ const (
 // statusFetcher returns the status of the signer at url.
 type statusFetcher func(ctx context.Context, url string) (signer.Status, error)
 
-func fetchStatus(ctx context.Context, url string) (signer.Status, error) {
-	return fetchJSON[signer.Status](ctx, url+"/status")
-}
-
-func fetchJSON[T any](ctx context.Context, url string) (reply T, err error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	err = devnet.FetchStatus(ctx, url, &reply)
-	return reply, err
-}
-
 // publishedExtent is the result of findPublishedExtent.
 type publishedExtent struct {
 	chain.Extent
@@ -46,7 +34,7 @@ type publishedExtent struct {
 // retiredURLs, if any answers, have. Either alone could block a rotation: with leaked keys, or by a false status.
 func (fetch statusFetcher) findPublishedExtent(ctx context.Context, checkpoint *commitment.Checkpoint, retiredURLs []string) (published publishedExtent) {
 	var mutex sync.Mutex
-	_ = askSigners(retiredURLs, func(url string) error {
+	_ = signer.AskAll(retiredURLs, func(url string) error {
 		status, err := fetch(ctx, url)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -73,7 +61,7 @@ func (fetch statusFetcher) checkSigners(ctx context.Context, policy commitment.P
 	defer cancel()
 	var mutex sync.Mutex
 	set, readyIndexes := policy.GetCurrentSet(), map[uint8]bool{}
-	err := askSigners(signer.ListURLs(policy, nil), func(url string) error {
+	err := signer.AskAll(signer.ListURLs(policy, nil), func(url string) error {
 		status, err := fetch(ctx, url)
 		if err != nil {
 			return err

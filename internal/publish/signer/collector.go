@@ -44,7 +44,7 @@ type Collector struct {
 
 // NewCollector returns a collector that asks the signers at signerURLs, which may
 // be in any order and belong to any signer set, and those of the latest rotation.
-// It exchanges rotations between them and signers. The caller runs follower.
+// It exchanges leases and rotations between them and signers. The caller runs follower.
 func NewCollector(signers *commitment.PolicyTracker, signerURLs []string, follower *chain.Follower) *Collector {
 	return &Collector{signers: signers, configuredURLs: slices.Clone(signerURLs), follower: follower, httpClient: &http.Client{
 		Transport: httpio.NewTransport(),
@@ -136,7 +136,7 @@ func (c *collection) runRounds(ctx context.Context) (*Signed, error) {
 			// A lying signer can name a prefix for which no proposal can be built.
 			_ = c.startRound(ctx)
 		case result := <-c.results:
-			if len(c.signers.GetPolicy().Rotations) > len(c.policy.Rotations) {
+			if c.signers.GetPolicy().GetGeneration() > c.policy.GetGeneration() {
 				return nil, errRotated
 			}
 			if c.recordResult(result); len(result.round.signatures) >= result.round.threshold {

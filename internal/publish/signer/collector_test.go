@@ -78,7 +78,7 @@ func createCollector(t *testing.T, config Config, signerURLs []string) *Collecto
 	expectError(t, err, nil)
 	t.Cleanup(func() { follower.Close() })
 	expectError(t, follower.Poll(t.Context()), nil)
-	return NewCollector(commitment.NewPolicyTracker(config.Network.Policy().WithoutLease(), nil), signerURLs, follower)
+	return NewCollector(commitment.NewPolicyTracker(config.Network.Policy(), nil), signerURLs, follower)
 }
 
 func connectSigners(t *testing.T, factories ...signerFactory) *Collector {
@@ -183,7 +183,7 @@ func TestCollectorOverHTTPIgnoresRedirects(t *testing.T) {
 func TestCollectorSpreadsRotationThatOneSignerHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		signers, configs := createConfigs(t)
-		policy, transport := signers.Network.Policy().WithoutLease(), handlerTransport{}
+		policy, transport := signers.Network.Policy(), handlerTransport{}
 		rotation := &commitment.Rotation{RetiredID: policy.ComputeCurrentID(), Successor: commitment.SignerSet{Threshold: 4, Keys: policy.GetCurrentSet().Keys}}
 		for index, config := range configs {
 			host := fmt.Sprintf("signer%d.test", index)
@@ -193,7 +193,7 @@ func TestCollectorSpreadsRotationThatOneSignerHas(t *testing.T) {
 		publisher, collector := createCollector(t, configs[0], nil), createCollector(t, configs[0], rotation.SignerURLs[:1])
 		publisher.httpClient.Transport, collector.httpClient.Transport = transport, transport
 		expectError(t, publisher.signers.Extend([]*commitment.Rotation{rotation}), nil)
-		expectError(t, publisher.ExchangeRotations(t.Context(), rotation.SignerURLs[0]), nil)
+		expectError(t, publisher.ExchangePolicy(t.Context(), rotation.SignerURLs[0]), nil)
 		synctest.Wait()
 
 		checkpoint, err := collector.CollectCheckpoint(t.Context())

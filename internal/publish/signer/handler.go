@@ -44,11 +44,14 @@ func newHandler(s *service) http.Handler {
 	requestCounts := registerMetrics(registry, s)
 	mux := httpio.NewStatusHandler(registry, func() any { return s.getStatus() })
 	mux.HandleFunc("POST "+signPath, func(writer http.ResponseWriter, request *http.Request) {
-		setID := s.signers.GetPolicy().ComputeCurrentID()
+		policy := s.signers.GetPolicy()
 		signature, err := s.signRequest(request)
 		label, statusCode := classifyOutcome(err)
 		requestCounts.WithLabelValues(label).Inc()
-		response := signResponse{Time: s.now().UnixMilli(), Extent: s.follower.GetExtent(), SetID: setID}
+		response := signResponse{
+			Time: s.now().UnixMilli(), Extent: s.follower.GetExtent(),
+			SetID: policy.ComputeCurrentID(), LeaseVersion: policy.GetLeaseVersion(),
+		}
 		switch statusCode {
 		case http.StatusOK:
 			response.SignerIndex, response.Signature = signature.SignerIndex, signature.Bytes[:]
@@ -65,6 +68,7 @@ func newHandler(s *service) http.Handler {
 		httpio.WriteJSON(writer, statusCode, response)
 	})
 	mux.HandleFunc("POST "+rotationsPath, s.serveRotations)
+	mux.HandleFunc("POST "+leasePath, s.serveLease)
 	mux.HandleFunc("POST "+keyProofPath, s.serveKeyProof)
 	mux.HandleFunc("POST "+tilePath, s.serveTile)
 	mux.HandleFunc("GET "+rootsPath, s.serveRoots)
@@ -93,5 +97,6 @@ func registerMetrics(registry *prometheus.Registry, s *service) *prometheus.Coun
 		func() float64 { return float64(s.signedSize.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "last_poll_timestamp_seconds", Help: "Unix time of the last successful poll of the source."},
 		func() float64 { return float64(max(s.follower.GetSnapshot().PollTime().Unix(), 0)) })
+	RegisterLeaseMetrics(factory, func() LeaseStatus { return NewLeaseStatus(s.signers.GetPolicy().Lease, s.now()) })
 	return factory.NewCounterVec(prometheus.CounterOpts{Name: "requests_total", Help: "Signature requests by outcome."}, []string{"outcome"})
 }

@@ -4,9 +4,12 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
 
 	"golang.org/x/text/encoding/unicode"
@@ -37,6 +40,27 @@ func GenerateKeyFile(path string) (ed25519.PublicKey, error) {
 		return nil, err
 	}
 	return publicKey, nil
+}
+
+// InitKeyFile returns the public key of the key file at path, and creates the file and its directory if they do not exist.
+func InitKeyFile(path string) (ed25519.PublicKey, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	publicKey, err := GenerateKeyFile(path)
+	if errors.Is(err, fs.ErrExist) {
+		return LoadPublicKey(path)
+	}
+	return publicKey, err
+}
+
+// LoadPublicKey returns the public key of the key file at path.
+func LoadPublicKey(path string) (ed25519.PublicKey, error) {
+	privateKey, err := LoadKeyFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return privateKey.Public().(ed25519.PublicKey), nil
 }
 
 // LoadKeyFile reads a key file. It refuses one that other users can access.

@@ -18,11 +18,13 @@ const (
 	signPath = "/v1/sign"
 	// rotationsPath takes all rotations that the caller knows, and returns all that the signer knows.
 	rotationsPath = "/v1/rotations"
+	// leasePath takes the caller's lease and rotations, and returns the signer's. A signer without root keys answers 404.
+	leasePath = "/v1/lease"
 	// keyProofPath takes a set ID, and returns the signer's public key and its commitment.ProveKey.
 	keyProofPath = "/v1/key-proof"
 	// tilePath takes a big-endian tile index of 8 bytes, and returns the hashes of that full tile.
 	tilePath = "/v1/tile"
-	// rootsPath takes the parameters of FormatRootsURL, and returns chain.Roots.
+	// rootsPath takes the parameters final_count and committed_count, and returns chain.Roots.
 	rootsPath = "/v1/roots"
 	// keyProofParameter of rotationsPath is a signer index and its key proof in hexadecimal. It is repeated.
 	keyProofParameter = "key_proof"
@@ -43,6 +45,8 @@ type signResponse struct {
 	Extent chain.Extent `json:"extent"`
 	// SetID is that of the signer's current set.
 	SetID commitment.Hash `json:"signer_set"`
+	// LeaseVersion is that of the signer's lease, or 0.
+	LeaseVersion uint32 `json:"lease_version,omitempty"`
 }
 
 // Status is the JSON body of /status.
@@ -55,6 +59,7 @@ type Status struct {
 	// SetID is that of the signer's current set.
 	SetID commitment.Hash `json:"signer_set"`
 	// SignedSize is the largest final tree that the signer has signed.
-	SignedSize uint64 `json:"signed_size"`
+	SignedSize uint64      `json:"signed_size"`
+	Lease      LeaseStatus `json:"lease,omitzero"`
 	chain.Extent
 }

@@ -21,12 +21,13 @@ func (e *refusalError) Error() string {
 }
 
 // requestSignature returns one signer's verified signatures for a round. If the
-// signer is at another signer set, the two first exchange their rotations.
+// signer is at another signer set, the two first exchange their leases and rotations.
 func (c *collection) requestSignature(ctx context.Context, signerURL string, current *round) (endorsement, error) {
 	proposal := current.proposal
 	content, err := c.sendProposal(ctx, signerURL, proposal)
-	if content.SetID != (commitment.Hash{}) && content.SetID != c.policy.ComputeCurrentID() &&
-		c.ExchangeRotations(context.WithoutCancel(ctx), signerURL) == nil {
+	hasOtherSet := content.SetID != (commitment.Hash{}) && content.SetID != c.policy.ComputeCurrentID()
+	hasOtherLease := content.LeaseVersion > 0 && c.policy.Lease != nil && content.LeaseVersion != c.policy.Lease.Version
+	if (hasOtherSet || hasOtherLease) && c.ExchangePolicy(context.WithoutCancel(ctx), signerURL) == nil && hasOtherSet {
 		content, err = c.sendProposal(ctx, signerURL, proposal)
 	}
 	if err != nil {

@@ -10,11 +10,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/publish/chain"
 )
 
-// FormatRootsURL returns the URL at which a signer serves the chain.Roots of extent as JSON.
-func FormatRootsURL(signerURL string, extent chain.Extent) string {
-	return fmt.Sprintf("%s%s?final_count=%d&committed_count=%d", signerURL, rootsPath, extent.FinalCount, extent.CommittedCount)
-}
-
 // serveRoots lets a rotation compare the chain of a signer that may not sign yet.
 func (s *service) serveRoots(writer http.ResponseWriter, request *http.Request) {
 	finalCount, finalErr := strconv.ParseUint(request.FormValue("final_count"), 10, 64)

@@ -48,7 +48,7 @@ func TestSignersRefuseRotationToMistypedKeys(t *testing.T) {
 		publisher, collector := createCollector(t, configs[0], nil), createCollector(t, configs[0], rotation.SignerURLs)
 		publisher.httpClient.Transport, collector.httpClient.Transport = transport, transport
 		expectError(t, publisher.signers.Extend([]*commitment.Rotation{rotation}), nil)
-		if err := publisher.ExchangeRotations(t.Context(), rotation.SignerURLs[1]); err == nil {
+		if err := publisher.ExchangePolicy(t.Context(), rotation.SignerURLs[1]); err == nil {
 			t.Error("the exchange of the rotation succeeded")
 		}
 		checkpoint, err := collector.CollectCheckpoint(t.Context())

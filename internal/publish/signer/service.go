@@ -49,6 +49,8 @@ type Config struct {
 	FetchMeshCheckpoint func(ctx context.Context) (*commitment.Checkpoint, error)
 	// GetMeshPolicy, if set, returns the policy under which that checkpoint has verified.
 	GetMeshPolicy func() commitment.Policy
+	// FetchMeshPolicy, if set, returns a policy with the mesh's highest lease.
+	FetchMeshPolicy func(context.Context) commitment.Policy
 	// AnnounceRotations, if set, returns nil once the mesh knows rotationCount rotations.
 	AnnounceRotations func(ctx context.Context, collector *Collector, rotationCount int) error
 }
@@ -67,6 +69,7 @@ type service struct {
 
 	fetchMeshCheckpoint func(context.Context) (*commitment.Checkpoint, error)
 	getMeshPolicy       func() commitment.Policy
+	fetchMeshPolicy     func(context.Context) commitment.Policy
 	announceRotations   func(context.Context, *Collector, int) error
 	// announcedCount rotations are known to the mesh. Only runAnnouncements uses it.
 	announcedCount int
@@ -108,6 +111,7 @@ func openService(config Config) (*service, error) {
 	s := &service{
 		key: key, publicKey: key.Public().(ed25519.PublicKey), getMeshPolicy: config.GetMeshPolicy,
 		logger: cmp.Or(config.Logger, slog.Default()), now: config.Now, fetchMeshCheckpoint: config.FetchMeshCheckpoint,
+		fetchMeshPolicy:   config.FetchMeshPolicy,
 		largeBodyTokens:   semaphore.NewWeighted(maxLargeBodyCount),
 		announceRotations: config.AnnounceRotations, announcedCount: len(config.Network.SignerRotations),
 	}
@@ -139,7 +143,7 @@ func ListKeys(policy commitment.Policy) (keys []string) {
 	for _, rotation := range policy.Rotations {
 		sets = append(sets, rotation.Successor)
 	}
-	for _, set := range sets {
+	for _, set := range append(sets, policy.GetCurrentSet()) {
 		for _, key := range set.Keys {
 			if !slices.Contains(keys, string(key)) {
 				keys = append(keys, string(key))
@@ -161,6 +165,10 @@ func (s *service) followSource(ctx context.Context) error {
 	group.Go(func() error { return s.follower.Run(groupContext) })
 	group.Go(func() error { return s.runStartupChecks(groupContext) })
 	group.Go(func() error { return s.runAnnouncements(groupContext) })
+	group.Go(func() error {
+		FollowLease(groupContext, s.signers, s.fetchMeshPolicy, s.now, s.logger)
+		return nil
+	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -175,6 +183,7 @@ func (s *service) getStatus() Status {
 		Ready:      s.openCheckCount.Load() == 0 && !snapshot.IsSyncing() && s.now().Sub(snapshot.PollTime()) < commitment.MaxSignerLag && s.disk.isWritable(),
 		PublicKey:  hex.EncodeToString(s.publicKey),
 		SignedSize: s.signedSize.Load(),
+		Lease:      NewLeaseStatus(policy.Lease, s.now()),
 		Extent:     snapshot.Extent(),
 	}
 }

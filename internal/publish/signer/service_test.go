@@ -49,7 +49,7 @@ func expectError(t testing.TB, actual, expected error) {
 // createConfigs generates the key files of a 3-of-4 network whose sources report
 // buildChain(hashes, 300).
 func createConfigs(t testing.TB) (*commitmenttest.Signers, []Config) {
-	signers := commitmenttest.NewSigners(1)
+	signers := commitmenttest.NewSigners(1).WithoutLease()
 	configs := make([]Config, len(signers.Keys))
 	for index := range configs {
 		keyFile := filepath.Join(t.TempDir(), "signer.key")

@@ -76,7 +76,7 @@ func (s *service) checkMesh(ctx context.Context, timeout time.Duration) (*commit
 	if err == nil && s.getMeshPolicy != nil {
 		// A checkpoint proves a threshold of its set's keys.
 		if policy := s.getMeshPolicy(); policy.Verify(checkpoint) == nil {
-			err = s.signers.Extend(policy.Rotations)
+			err = s.signers.Merge(policy)
 		}
 	}
 	if err == nil {
