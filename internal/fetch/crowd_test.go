@@ -19,7 +19,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/node/cache"
+	"github.com/nuvola-mesh/nuvola/internal/node/headers"
 	"github.com/nuvola-mesh/nuvola/internal/node/serving"
+	"github.com/nuvola-mesh/nuvola/internal/node/slots"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/uplink"
@@ -152,7 +154,8 @@ func (m *crowdedMesh) startServer(host netip.Addr, key ed25519.PrivateKey, answe
 }
 
 func (m *crowdedMesh) newServer(archive *replication.Archive, table *routing.Table) *serving.Server {
-	return serving.NewServer(archive, statesync.NewSlice(archive.Keeper, table, 0), table, uplink.New(uplinkRate, nil, func() []wire.Contact { return nil }), m.filler, func() bool { return true })
+	recent := serving.Recent{Headers: headers.New(headers.Node{}), Slots: slots.New(slots.Node{Table: table}), RefreshPeers: func(...wire.Contact) {}}
+	return serving.NewServer(archive, statesync.NewSlice(archive.Keeper, table, 0), table, uplink.New(uplinkRate, nil, func() []wire.Contact { return nil }), m.filler, recent, func() bool { return true })
 }
 
 func (m *crowdedMesh) startHonestNode() (self wire.Contact) {

@@ -29,11 +29,12 @@ import (
 )
 
 const (
-	// The memory cache of records that the node does not own grows with its cap.
-	// It fills only under demand. The slice of the hash index has the same bound.
-	cacheCapDivisor = 32
-	minCacheSize    = 16 << 20
-	maxCacheSize    = 64 << 20
+	// fillCacheSize holds a dozen blocks that are hot at once. It fills only when their holders turn wallets away.
+	fillCacheSize = 16 << 20
+	// The memory for the slice of the hash index grows with the node's cap.
+	sliceCapDivisor = 32
+	minSliceSize    = 16 << 20
+	maxSliceSize    = 64 << 20
 	// One public address may send requestsPerSecond requests, more than any carrier's crowd
 	// does. Below that, the transport gives a host's excess only idle CPU.
 	requestsPerSecond = 5000
@@ -87,14 +88,15 @@ func (n *node) buildParts() {
 	if config.Now != nil {
 		n.fetcher.Now = config.Now
 	}
-	cacheSize := int(min(max(config.Cap/cacheCapDivisor, minCacheSize), maxCacheSize))
-	n.shards = statesync.NewShardSyncer(statesync.NewSlice(n.archive.Keeper, n.table, cacheSize), n.syncer)
-	n.filler = cache.NewFiller(n.ctx, cacheSize,
+	sliceSize := int(min(max(config.Cap/sliceCapDivisor, minSliceSize), maxSliceSize))
+	n.shards = statesync.NewShardSyncer(statesync.NewSlice(n.archive.Keeper, n.table, sliceSize), n.syncer)
+	n.filler = cache.NewFiller(n.ctx, fillCacheSize,
 		cache.Network{NodeKey: n.self.PublicKey, Endpoint: n.endpoint, Table: n.table, Fetcher: n.fetcher},
 		n.hasSpareCapacity)
-	n.server = serving.NewServer(n.archive, n.shards.Slice, n.table, n.uplink, n.filler, n.isReconciled)
+	n.buildRecent()
+	n.server = serving.NewServer(n.archive, n.shards.Slice, n.table, n.uplink, n.filler, n.recent, n.isReconciled)
 	n.server.IsCaughtUp = n.isCaughtUp.Load
-	n.headFeed = heads.NewFeed(heads.Node{Lifetime: n.ctx, Endpoint: n.endpoint, GetState: n.archive.GetState, FindReply: n.server.BuildReply, Fetch: n.fetchPiece})
+	n.headFeed = heads.NewFeed(heads.Node{Lifetime: n.ctx, GetState: n.archive.GetState, WaitForHeader: n.recent.Headers.WaitForHeader, Fetch: n.fetchPiece})
 	n.buildMaintenance()
 	n.gateway = gateway.New(gateway.Config{
 		Backend:    gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n},

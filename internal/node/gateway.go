@@ -8,7 +8,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/node/gateway"
-	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
@@ -36,14 +35,8 @@ func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key, onSegme
 			return nil, err
 		}
 	}
-	// The node follows its own referral, which has near owners first. For a recent number, that saves the round trip that resolves it.
-	hash, isKnown := key.Reference.Hash()
-	if number, isByNumber := key.Reference.Number(); isByNumber {
-		hash, isKnown = b.GetState().GetHash(number)
-	}
-	if isKnown {
-		request.Seeds, _ = b.node.table.SelectReferral(content.BlockID(hash).Position(), gatewaySeedCount, gatewaySeedCount, routing.SharedRandom, time.Now())
-	}
+	// The node follows its own referral, which has near slot holders and owners first. For a recent number, that saves the round trip that resolves it.
+	request.Seeds = b.node.server.SelectHolders(key, gatewaySeedCount)
 	result, err := b.node.fetchForCache(ctx, request)
 	if err != nil {
 		return nil, err
@@ -84,7 +77,7 @@ func (n *node) handleStateChange(state *commitment.State) {
 	n.tileFollower.ObserveState()
 	n.announceState(state)
 	n.gateway.AnnounceState()
-	n.headFeed.AnnounceState(n.syncer.GetStateSource())
+	n.headFeed.AnnounceState()
 }
 
 // listReflectors returns the peers with which the uplink learns its rate. An entry node with an upload

@@ -23,6 +23,8 @@ const (
 	maxConcurrentDialBacks, maxDialBacksPerSender   = 8, 2
 	// A node of the production mesh holds 40 watches on average.
 	maxConcurrentWatches, maxWatchesPerSender = 512, 64
+	// Peers hold about 10 requests for new headers and blocks at a node, and a neighborhood 20 at an owner.
+	maxConcurrentPeerWatches, maxPeerWatchesPerSender = 256, 32
 )
 
 // maxStreamDuration lets the largest record arrive at 3 Mbit/s.
@@ -35,6 +37,7 @@ const failureLogInterval = time.Minute
 type handler struct {
 	*node
 	reads, polls, challenges, dialBacks, watches *transport.Quota
+	peerWatches                                  *transport.Quota
 	idleWorker                                   chan func()
 }
 
@@ -46,6 +49,8 @@ func newHandler(n *node) *handler {
 		challenges: transport.NewQuota(maxConcurrentChallenges, maxChallengesPerSender),
 		dialBacks:  transport.NewQuota(maxConcurrentDialBacks, maxDialBacksPerSender),
 		watches:    transport.NewQuota(maxConcurrentWatches, maxWatchesPerSender),
+
+		peerWatches: transport.NewQuota(maxConcurrentPeerWatches, maxPeerWatchesPerSender),
 	}
 	n.tasks.Go(h.runWorker)
 	failureLogLimiter := &rate.Sometimes{Interval: failureLogInterval}
@@ -152,6 +157,10 @@ func (h *handler) handleValidated(request *transport.Request) {
 				request.Reply(head)
 			}
 		})
+	case *wire.GetRecentHeaders:
+		h.startTask(h.peerWatches, request, func() { h.recent.Headers.ServeHeaders(h.ctx, request, message) })
+	case *wire.WatchSlot:
+		h.startTask(h.peerWatches, request, func() { h.recent.Slots.ServeWatch(h.ctx, request, message) })
 	case *wire.Challenge:
 		h.startTask(h.challenges, request, func() { request.Reply(h.receiver.AnswerChallenge(message, request.From)) })
 	case *wire.DialBack:

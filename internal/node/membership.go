@@ -55,7 +55,8 @@ func (n *node) joinMesh(ctx context.Context) bool {
 // announceState gossips a checkpoint that the node has just adopted.
 func (n *node) announceState(state *commitment.State) {
 	n.nearCopies.ObserveState(state)
-	n.filler.PrefetchTip(state, n.server.IsOwned)
+	n.recent.Headers.ObserveState(n.syncer.GetStateSource())
+	n.recent.Slots.ObserveState()
 	n.prober.Schedule(n.table.SelectGossipPeers(time.Now())...)
 }
 
@@ -63,10 +64,10 @@ func (n *node) startDueProbes() {
 	n.prober.ScheduleRoutine(n.table.ListDueProbes(time.Now().Add(probeCheckInterval / 2))...)
 }
 
-// runTick follows the demand for the tip and the size of the mesh, and tells the neighbors about a change of status.
+// runTick follows the uplink and the size of the mesh, and tells the neighbors about a change of status.
 func (n *node) runTick() {
 	n.server.ReleaseRecords()
-	n.filler.PrefetchTip(n.archive.GetState(), n.server.IsOwned) // Demand may have begun since the checkpoint.
+	n.recent.Slots.UpdateEligibility()
 	n.prober.Refresh(n.table.UpdateDensity(n.config.Network.ComputeTargetCopies(n.archive.GetState().Version().Size), time.Now())...)
 	n.announceStatus()
 }

@@ -36,6 +36,7 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addCounter("nuvola_record_stored_bytes_total", "Bytes of offered records stored.", n.receiver.StoredBytes.Load)
 	addCounter("nuvola_cache_received_bytes_total", "Payload bytes received by cache fills.", n.filler.ReceivedBytes.Load)
 	addCounter("nuvola_cache_stored_bytes_total", "Payload bytes of the records that were cached.", n.filler.StoredBytes.Load)
+	n.addRecentMetrics(addCounter, addGauge)
 	addCounter("nuvola_corrupt_records_total", "Corrupt files found and deleted.", func() uint64 { return n.archive.GetUsage().CorruptCount })
 	addCounter("nuvola_unreadable_records_total", "Records dropped from the index after an I/O error.", func() uint64 { return n.archive.GetUsage().UnreadableCount })
 	addCounter("nuvola_gateway_requests_total", "Requests from browsers.", n.gateway.RequestCount.Load)

@@ -115,6 +115,7 @@ type node struct {
 	receiver        *replication.Receiver
 	server          *serving.Server
 	filler          *cache.Filler
+	recent          serving.Recent
 	penalties       *penalties
 	fetcher         *fetch.Fetcher
 	repairer        *repair.Repairer
@@ -145,6 +146,7 @@ func Run(ctx context.Context, config Config) error {
 		n.tasks.Go(n.persistRecordsMarker)
 		if n.joinMesh(n.ctx) {
 			n.startRepair()
+			n.startRecent()
 			n.tasks.Go(n.persistPeers)
 			n.tasks.Go(func() { n.controller.Run(n.ctx) })
 			n.tasks.Go(func() { n.nearCopies.Run(n.ctx) })

@@ -42,6 +42,8 @@ func (n *node) GetStatus() wire.Status {
 		KnownNodeCount:   uint32(n.repairer.GetSummary().ReportedNodeCount),
 		LossEpoch:        max(n.getLossEpoch(usage), 1),
 		LeaseVersion:     n.archive.Keeper.GetLeaseVersion(),
+		KeepsHeaders:     true,
+		SlotStart:        n.recent.Slots.GetStart(),
 		KeySign:          n.self.GetKeySign(),
 		CutOffUptime:     n.getCutOffUptime(),
 	}

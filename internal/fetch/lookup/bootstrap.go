@@ -20,6 +20,11 @@ func (SeedsFound) isEvent() {}
 func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	l.foundSeeds = append(l.foundSeeds, contacts...)
 	added := l.search.addPath(contacts)
+	// A single contact of a bulk read is a peer that has just offered the block to the node's slot.
+	if l.config.Purpose == wire.PurposeBulk && len(contacts) == 1 && l.search.waveCount > 0 {
+		l.askPeers(now, l.search.takeSeveral(added, 1))
+		return
+	}
 	if l.search.waveCount == 0 {
 		l.search.followed, l.search.nextWaveTime = added, now
 		return

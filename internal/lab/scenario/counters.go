@@ -29,6 +29,8 @@ const (
 	MetricRecordStoredBytes   = "nuvola_record_stored_bytes_total"
 	MetricCacheReceivedBytes  = "nuvola_cache_received_bytes_total"
 	MetricNearCopyBacklog     = "nuvola_near_copy_backlog"
+	MetricSlotReceivedBytes   = "nuvola_slot_received_bytes_total"
+	MetricSlotStoredBytes     = "nuvola_slot_stored_bytes_total"
 	MetricCacheStoredBytes    = "nuvola_cache_stored_bytes_total"
 )
 

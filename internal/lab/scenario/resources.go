@@ -102,7 +102,7 @@ func computeCosts(from, to resourceSample, entries []history.Entry, reports []re
 		GatewayRequestsPerFetch: history.Value(nodes.ComputeSum(MetricGatewayRequests) / max(fetchCount-nativeCount, 1)),
 		UploadRatio:             history.Value((nodes.ComputeSum(MetricSentBytes) + proxyBytes) / verifiedBytes),
 		HTTPSRatio:              history.Value(proxyBytes / verifiedBytes),
-		FillRatio:               history.Value(nodes.ComputeSum(MetricCacheReceivedBytes) / verifiedBytes),
+		FillRatio:               history.Value((nodes.ComputeSum(MetricCacheReceivedBytes) + nodes.ComputeSum(MetricSlotReceivedBytes)) / verifiedBytes),
 		NodeCPUMs:               history.Value(1000 * nodes.ComputeSum(MetricCPUSeconds) / requestCount),
 		ClientCPUMs:             history.Value(clientCPUMs / requestCount),
 		VerifiedKilobytes:       history.Value(verifiedBytes / fetchCount / 1000),

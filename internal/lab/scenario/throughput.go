@@ -56,8 +56,8 @@ var bridgesScenario = Scenario{
 }
 
 func computeRedundancy(c Counters) float64 {
-	return (c.ComputeSum(MetricRecordReceivedBytes) + c.ComputeSum(MetricCacheReceivedBytes)) /
-		(c.ComputeSum(MetricRecordStoredBytes) + c.ComputeSum(MetricCacheStoredBytes))
+	return (c.ComputeSum(MetricRecordReceivedBytes) + c.ComputeSum(MetricCacheReceivedBytes) + c.ComputeSum(MetricSlotReceivedBytes)) /
+		(c.ComputeSum(MetricRecordStoredBytes) + c.ComputeSum(MetricCacheStoredBytes) + c.ComputeSum(MetricSlotStoredBytes))
 }
 
 // startBridge runs another bridge, with the arguments of the devnet's, until the
@@ -100,9 +100,13 @@ var idleScenario = Scenario{
 		increase := after.Subtract(before)
 		computeRate := func(key string, scale float64) float64 { return computeMean(increase.ListRates(key, scale)) }
 		h.Require("exchanges started per second, mean", computeRate(MetricRequestsSent, 1), AtMost(2))
-		h.Require("kB sent per second, mean", computeRate(MetricSentBytes, 1e-3), AtMost(2))
+		// The nodes of a slot pass on as many copies as they keep.
+		slotRate := computeRate(MetricSlotStoredBytes, 1e-3)
+		h.Report("kB of slot copies per second, mean", slotRate)
+		h.Require("kB sent per second beyond slot copies, mean", computeRate(MetricSentBytes, 1e-3)-slotRate, AtMost(2))
 		// A node's share of the new blocks grows as the mesh gets smaller.
-		h.Require("kB received per second beyond new records, mean", computeRate(MetricReceivedBytes, 1e-3)-computeRate(MetricRecordStoredBytes, 1e-3), AtMost(2))
+		recordRate := computeRate(MetricRecordStoredBytes, 1e-3)
+		h.Require("kB received per second beyond new records and slot copies, mean", computeRate(MetricReceivedBytes, 1e-3)-recordRate-slotRate, AtMost(2))
 		h.Require("CPU, % of a core, mean", computeRate(MetricCPUSeconds, 100), AtMost(0.3))
 		residentMB := after.ListValues(MetricResidentBytes, func(value float64, _ Reading) float64 { return value / 1e6 })
 		h.Require("resident MB, mean", computeMean(residentMB), AtMost(30))

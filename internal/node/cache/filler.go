@@ -1,13 +1,13 @@
 package cache
 
 import (
-	"bytes"
 	"context"
-	"slices"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -29,10 +29,13 @@ const (
 	fillRate  = 200_000
 	fillBurst = 8 << 20
 	// A transfer that lasts slowFillTime at under slowFillRate bytes per second shows that its holders have no capacity
-	// to spare. Misses then start no fill for fillPause, or fills would sustain the overload whose demand has started them.
+	// to spare. Invitations then start no fill for fillPause, or fills would sustain the overload whose demand has started them.
 	slowFillTime, slowFillRate, fillPause = 2 * time.Second, 50_000, 30 * time.Second
 	// A fill is charged lookupCost bytes for its control messages, and failureCost more if it searches in vain.
 	lookupCost, failureCost = 10_000, 100_000
+	// Anybody can send invitations, so one host starts one fill per invitationInterval. A node remembers trackedHostCount hosts.
+	invitationInterval = 90 * time.Second
+	trackedHostCount   = 2048
 )
 
 // Network is the parts of a node through which a Filler reaches the mesh.
@@ -43,18 +46,16 @@ type Network struct {
 	Fetcher  *fetch.Fetcher
 }
 
-// fill is a running download.
-type fill struct {
-	// started is closed when the first segment has verified, or the fill has ended. Only then may others read partial.
-	started chan struct{}
-	// partial is nil if the fill serves no segments.
-	partial *Entry
+// Invitation is the request of a holder, which turns wallets away, to cache a block that the node lacks.
+type Invitation struct {
+	Hash   ledger.Hash
+	Sender netip.AddrPort
+	// Seeds are asked before the owners. Their addresses must be validated, because a fill sends more than the amplification limit.
+	Seeds []wire.Contact
 }
 
-// Filler caches the records that a node is often asked for but does not own.
-// Overloaded holders redirect wallets to other nodes, so a key's serving set widens
-// with its demand. A fill is an ordinary fetch whose segments are served as soon as
-// they verify, so the fills of one block form a swarm. A Filler is safe for concurrent use.
+// Filler caches the blocks for which overloaded holders invite the node. They redirect
+// wallets to it, so a block's serving set widens with its demand. A Filler is safe for concurrent use.
 type Filler struct {
 	*Cache
 	// ReceivedBytes and StoredBytes count the payload bytes that fills received and cached.
@@ -65,31 +66,38 @@ type Filler struct {
 	hasSpareCapacity func() bool
 	budget           *rate.Limiter
 
-	mutex    sync.Mutex
-	demand   demand
-	active   map[content.ID]*fill
-	tipVotes votes
-	pauseEnd time.Time
-	// The latest tipRequestCount of those requests were for block tipNumber.
-	tipNumber, tipRequestCount uint64
-	// prefetchedCount is the number of committed blocks that PrefetchTip has seen.
-	prefetchedCount uint64
+	mutex sync.Mutex
+	// acceptTimes has the latest accepted invitation of each host.
+	acceptTimes *simplelru.LRU[netip.AddrPort, time.Time]
+	active      map[content.ID]*Fill
+	pauseEnd    time.Time
 }
 
 // NewFiller returns a filler with a cache of capacity bytes. Its fills start only while hasSpareCapacity, and stop when ctx ends.
 func NewFiller(ctx context.Context, capacity int, network Network, hasSpareCapacity func() bool) *Filler {
+	acceptTimes, _ := simplelru.NewLRU[netip.AddrPort, time.Time](trackedHostCount, nil) // It fails only if the size is not positive.
 	return &Filler{
 		Cache: New(capacity), ctx: ctx, network: network, hasSpareCapacity: hasSpareCapacity,
-		budget: rate.NewLimiter(fillRate, fillBurst), demand: newDemand(), active: make(map[content.ID]*fill),
+		budget: rate.NewLimiter(fillRate, fillBurst), acceptTimes: acceptTimes, active: make(map[content.ID]*Fill),
 	}
 }
 
-// ObserveMiss counts miss as demand.
-func (f *Filler) ObserveMiss(miss Miss, now time.Time) {
+// AcceptInvitation starts a fill, unless the block's is running, or the node's budget or that of the sender's host is spent.
+func (f *Filler) AcceptInvitation(invitation Invitation, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.active[miss.ID] == nil && f.demand.addMiss(miss, now) && !now.Before(f.pauseEnd) {
-		f.startFill(miss.ID, miss.Key, miss.Seeds...)
+	id := content.BlockID(invitation.Hash)
+	host := wire.GetSenderKey(invitation.Sender)
+	if acceptTime, _ := f.acceptTimes.Peek(host); now.Sub(acceptTime) < invitationInterval || now.Before(f.pauseEnd) {
+		return
+	}
+	if f.active[id] != nil || len(f.active) >= maxConcurrentFills || f.Get(id) != nil {
+		return
+	}
+	if f.hasSpareCapacity() && f.budget.AllowN(now, lookupCost) {
+		f.acceptTimes.Add(host, now)
+		f.active[id] = NewFill()
+		go f.cacheBlock(invitation, f.active[id])
 	}
 }
 
@@ -111,61 +119,27 @@ func (f *Filler) FindEntry(id content.ID) (_ *Entry, started <-chan struct{}) {
 	if entry := f.Get(id); entry != nil || running == nil {
 		return entry, nil
 	}
-	select {
-	case <-running.started:
-		return running.partial, nil
-	default:
-		return nil, running.started
-	}
+	return running.GetEntry()
 }
 
-// startFill caches a record, unless its transfer is already running or the budget is spent. It requires f.mutex.
-func (f *Filler) startFill(id content.ID, key content.Key, seeds ...wire.Contact) {
-	if f.active[id] == nil && len(f.active) < maxConcurrentFills && f.Get(id) == nil && f.hasSpareCapacity() && f.budget.AllowN(time.Now(), lookupCost) {
-		f.active[id] = &fill{started: make(chan struct{})}
-		go f.cacheRecord(id, key, seeds, f.active[id])
-	}
-}
-
-func (f *Filler) cacheRecord(id content.ID, key content.Key, seeds []wire.Contact, running *fill) {
+func (f *Filler) cacheBlock(invitation Invitation, running *Fill) {
 	ctx, cancel := context.WithTimeout(f.ctx, fillTimeout)
 	defer cancel()
 	var receivedBytes atomic.Uint64
-	var starting sync.Once
+	id := content.BlockID(invitation.Hash)
 	startTime := time.Now()
-	request := fetch.Request{
-		Key: key, Purpose: wire.PurposeCache, Cause: transport.CauseFill, CacheKey: &f.network.NodeKey, MaxRounds: fillRoundCount, PayloadBytes: &receivedBytes,
-		OnSegment: func(segment fetch.Segment) {
-			starting.Do(func() {
-				// The size is still a claim.
-				if key.Kind == content.KindBlock && segment.Manifest.PayloadSize <= fillBurst && content.CanRelayManifest(key.Kind, segment.EncodedManifest) {
-					running.partial = newPartialEntry(segment.Encoding)
-				}
-				close(running.started)
-			})
-			if running.partial != nil {
-				running.partial.addSegment(segment)
-			}
-		},
-	}
 	// A referral is in random order, so simultaneous fills start at different owners.
 	owners, _ := f.network.Table.SelectReferral(id.Position(), network.SavedCopies, network.SavedCopies, routing.SharedRandom, time.Now())
-	request.Seeds = append(seeds, owners...)
-	if result, err := f.network.Fetcher.Fetch(ctx, f.network.Endpoint, request); err == nil {
-		// The record is compressed again, because a peer's payload can carry padding or other boundaries.
-		downloaded := result.BuildRecord()
-		downloaded.Header = slices.Clone(downloaded.Header)
-		entry := NewEntry(downloaded)
-		if running.partial != nil && bytes.Equal(running.partial.Payload, entry.Payload) {
-			entry.Checksum = running.partial.Checksum // Its readers may return after their sessions have ended.
-		}
+	result, _ := f.network.Fetcher.Fetch(ctx, f.network.Endpoint, fetch.Request{
+		Key: content.Key{Kind: content.KindBlock, Reference: content.ByHash(invitation.Hash)}, Seeds: append(invitation.Seeds, owners...),
+		Purpose: wire.PurposeCache, Cause: transport.CauseFill, CacheKey: &f.network.NodeKey, MaxRounds: fillRoundCount,
+		PayloadBytes: &receivedBytes, OnSegment: running.AddSegment,
+	})
+	if entry := running.Finish(result); entry != nil {
 		f.Add(id, entry)
-		f.StoredBytes.Add(uint64(len(downloaded.Payload)))
+		f.StoredBytes.Add(uint64(len(entry.Payload)))
 	} else {
 		f.budget.ReserveN(time.Now(), failureCost)
-	}
-	if starting.Do(func() { close(running.started) }); running.partial != nil {
-		running.partial.endFill()
 	}
 	f.ReceivedBytes.Add(receivedBytes.Load())
 	f.budget.ReserveN(time.Now(), int(min(receivedBytes.Load(), fillBurst)))

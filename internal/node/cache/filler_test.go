@@ -34,30 +34,28 @@ func newFiller(t *testing.T, mesh *testmesh.Mesh, peers ...wire.Contact) (*cache
 	return cache.NewFiller(t.Context(), 4<<20, network, func() bool { return true }), fetcher
 }
 
-func getHost(index int) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 168, 0, byte(index)}), 1)
+// inviteFill sends an invitation from a host that depends on hash.
+func inviteFill(filler *cache.Filler, hash ledger.Hash) {
+	filler.AcceptInvitation(cache.Invitation{Hash: hash, Sender: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, hash[0], hash[1], 1}), 1)}, time.Now())
 }
 
-func observeMisses(filler *cache.Filler, hash ledger.Hash, hostCount int, interval time.Duration) {
-	for index := range 20 {
-		key := content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)}
-		filler.ObserveMiss(cache.Miss{ID: content.BlockID(hash), Key: key, Requester: getHost(index % hostCount), IsProven: true}, time.Now())
-		time.Sleep(interval)
-	}
-}
-
-func TestOnlyFrequentMissesOfSeveralHostsFillCacheOnce(t *testing.T) {
+func TestInvitationsFillCacheOnceAndOneAddressCausesFewFills(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		history := startHolders(t, mesh, 1, 200_000)
-		for _, test := range []struct {
-			hostCount int
-			interval  time.Duration
+		history := startHolders(t, mesh, 10, 20_000)
+		getHost := func(index int) netip.AddrPort {
+			return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, byte(index), 1}), 1)
+		}
+		getPort := func(index int) netip.AddrPort { return netip.AddrPortFrom(getHost(0).Addr(), uint16(1+index)) }
+		for name, test := range map[string]struct {
+			getSender func(index int) netip.AddrPort
 			fillCount int
-		}{{20, 50 * time.Millisecond, 1}, {20, time.Minute, 0}, {7, time.Second, 0}, {1, time.Second, 0}} {
+		}{"many hosts": {getHost, 10}, "ports of one address": {getPort, 1}} {
 			filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
-			observeMisses(filler, history.Hashes[0], test.hostCount, test.interval)
-			testmesh.RequireEqual(t, fmt.Sprintf("bytes received for %+v", test), int(filler.ReceivedBytes.Load()) >= 200_000, test.fillCount > 0)
-			testmesh.RequireEqual(t, fmt.Sprintf("bytes cached for %+v", test), int(filler.StoredBytes.Load()), test.fillCount*len(history.Records[0].Payload))
+			for index := range 100 {
+				filler.AcceptInvitation(cache.Invitation{Hash: history.Hashes[index/10], Sender: test.getSender(index)}, time.Now())
+				time.Sleep(100 * time.Millisecond)
+			}
+			testmesh.RequireEqual(t, "fills for "+name, int(filler.StoredBytes.Load()/20_000), test.fillCount)
 		}
 	})
 }
@@ -67,7 +65,8 @@ func TestDemandCannotCauseUnboundedDownloads(t *testing.T) {
 		history := startHolders(t, mesh, 40, 1_000_000)
 		filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
 		for _, hash := range history.Hashes {
-			observeMisses(filler, hash, 20, 75*time.Millisecond)
+			inviteFill(filler, hash)
+			time.Sleep(1500 * time.Millisecond)
 		}
 		if count := filler.ReceivedBytes.Load() / 1_000_000; count < 10 || count > 30 {
 			t.Fatalf("%d blocks of 1 MB were fetched in 1 minute, expected 10 to 30", count)
@@ -83,27 +82,9 @@ func TestSlowFillPausesFurtherOnes(t *testing.T) {
 			mesh.SetLink(holder.Address.Addr(), netsim.Config{RTT: testmesh.RoundTrip, Uplink: 20_000, Queue: time.Second})
 		}
 		for number, isCached := range []bool{true, false, true} {
-			observeMisses(filler, hashes[number], 20, 0)
+			inviteFill(filler, hashes[number])
 			time.Sleep(25 * time.Second)
 			testmesh.RequireEqual(t, fmt.Sprintf("presence of block %d", number), filler.Get(content.BlockID(hashes[number])) != nil, isCached)
-		}
-	})
-}
-
-func TestTipIsPrefetchedOnlyUnderDemand(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		hashes := startHolders(t, mesh, 5, 100).Hashes
-		filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
-		for number, step := range []struct {
-			hostCount, blockCount int
-			isOwned, isCached     bool
-		}{{1, 2, false, false}, {100, 2, false, true}, {100, 2, true, false}, {0, 2, false, false}, {100, 1, false, false}} {
-			for index := range 100 * step.hostCount {
-				filler.ObserveTipRequest(uint64(index%step.blockCount), getHost(index%step.hostCount), time.Now())
-			}
-			filler.PrefetchTip(mesh.Signers.BuildState(t, nil, hashes[:number+1]), func(content.ID) bool { return step.isOwned })
-			time.Sleep(2 * time.Minute)
-			testmesh.RequireEqual(t, fmt.Sprintf("presence of block %d", number), filler.Get(content.BlockID(hashes[number])) != nil, step.isCached)
 		}
 	})
 }
@@ -113,7 +94,8 @@ func TestFillOffersSegmentsEarlyAndRepeatsOnlyLostFragments(t *testing.T) {
 		history := startHolders(t, mesh, 1, 3_000_000)
 		filler, _ := newFiller(t, mesh, mesh.ListContacts()...)
 		mesh.SetLink(mesh.Requester.Address.Addr(), netsim.Config{AccessLossPercent: 1})
-		observeMisses(filler, history.Hashes[0], 20, 20*time.Millisecond)
+		inviteFill(filler, history.Hashes[0])
+		time.Sleep(260 * time.Millisecond)
 		expected := history.Records[0]
 		partial, _ := filler.FindEntry(expected.ID())
 		missingSize := partial.BuildLayout(content.KindBlock).CountMissingBytes(0, len(expected.Payload))
@@ -155,7 +137,7 @@ func TestFillOutlastsForgersAndWithholders(t *testing.T) {
 				mesh.SetLink(holder.Address.Addr(), netsim.Config{RTT: 200 * time.Millisecond})
 			}
 			filler, fetcher := newFiller(t, mesh, liar.Contact)
-			observeMisses(filler, history.Hashes[0], 20, 0)
+			inviteFill(filler, history.Hashes[0])
 			testmesh.WaitUntil(t, 5*time.Second, "the block is cached", func() bool { return filler.StoredBytes.Load() > 0 })
 			testmesh.RequireEqual(t, "payload", filler.Get(history.Records[0].ID()).Payload, history.Records[0].Payload)
 			testmesh.RequireEqual(t, "ban", fetcher.Directory.IsBanned(liar.Contact), isForger)
@@ -181,7 +163,7 @@ func TestRunningFillServesNoPadding(t *testing.T) {
 			}})
 			filler, fetcher := newFiller(t, mesh, source.Contact)
 			fetcher.Directory = routing.NewContactCache([]wire.Contact{source.Contact})
-			observeMisses(filler, history.Hashes[0], 20, 0)
+			inviteFill(filler, history.Hashes[0])
 			for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 				if found, _ := filler.FindEntry(padded.ID()); found != nil && found.IsPartial() && !found.BuildLayout(content.KindBlock).MissingParts.Contains(1) {
 					t.Fatalf("%s: the fill serves its source's manifest and first segment", name)

@@ -15,18 +15,23 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
-func TestWaitersShareOneHeaderFromTheSourceOrTheOwners(t *testing.T) {
-	for name, expectedFetchCount := range map[string]int32{"honest source": 0, "source with another header": 1} {
+func TestWaitersShareOneHeaderFromPeersOrTheOwners(t *testing.T) {
+	for name, expectedFetchCount := range map[string]int32{"recent header": 0, "no recent header": 1} {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
 			history := testmesh.NewLedger(t, mesh.Signers, 2, 2, 100)
 			header := history.Records[1].Header
-			source := mesh.StartPeer(testmesh.NewReplyScript(&wire.Head{Envelope: content.Envelope{Header: history.Records[1-expectedFetchCount].Header}}))
 			var state atomic.Pointer[commitment.State]
 			var fetchCount atomic.Int32
 			state.Store(new(commitment.State))
 			feed := heads.NewFeed(heads.Node{
-				Lifetime: t.Context(), Endpoint: mesh.Requester.Endpoint, GetState: state.Load,
-				FindReply: func(content.Key) *content.Reply { return nil },
+				Lifetime: t.Context(), GetState: state.Load,
+				WaitForHeader: func(ctx context.Context, _ content.ID) []byte {
+					if expectedFetchCount == 0 {
+						return header
+					}
+					<-ctx.Done()
+					return nil
+				},
 				Fetch: func(context.Context, fetch.Request) (*fetch.Result, error) {
 					fetchCount.Add(1)
 					result := &fetch.Result{Piece: new(content.Piece)}
@@ -45,7 +50,7 @@ func TestWaitersShareOneHeaderFromTheSourceOrTheOwners(t *testing.T) {
 			}
 			time.Sleep(10 * time.Second)
 			state.Store(history.State)
-			feed.AnnounceState(&source.Contact)
+			feed.AnnounceState()
 			waiters.Wait()
 			testmesh.RequireEqual(t, "fetch count", fetchCount.Load(), expectedFetchCount)
 

@@ -19,7 +19,13 @@ const headerCacheSize = 64 << 10
 
 // findPiece is findEntry, but the entry for content.KindHeader may lack the payload.
 func (s *Server) findPiece(kind content.Kind, id content.ID) *cache.Entry {
-	if kind != content.KindHeader || !s.archive.CanServe(id) {
+	if kind != content.KindHeader {
+		return s.findEntry(id)
+	}
+	if recent := s.recent.Headers.FindHeader(id); recent != nil {
+		return cache.NewEntry(recent)
+	}
+	if !s.archive.CanServe(id) {
 		return s.findEntry(id)
 	}
 	if entry := cmp.Or(s.readCache.Get(id), s.headerCache.Get(id)); entry != nil {
@@ -34,7 +40,7 @@ func (s *Server) findPiece(kind content.Kind, id content.ID) *cache.Entry {
 	return entry
 }
 
-// ServeHeaders answers message, which is that of request, from the disk.
+// ServeHeaders answers message, which is that of request, from the recent headers and the disk.
 func (s *Server) ServeHeaders(request *transport.Request, message *wire.GetHeaders) {
 	if !request.IsValidated && len(message.IDs) > 1 {
 		request.RequireValidation() // A forged source address earns no more disk reads than with a Get.
@@ -48,8 +54,12 @@ func (s *Server) ServeHeaders(request *transport.Request, message *wire.GetHeade
 	blocks := make([]*record.Record, len(message.IDs))
 	for index, id := range message.IDs {
 		// A scan bypasses the caches, from which it would evict the popular records.
-		if stored, err := s.archive.ReadHeader(id); err == nil && headerbatch.CanPack(stored) {
-			blocks[index] = stored
+		block := s.recent.Headers.FindHeader(id)
+		if block == nil {
+			block, _ = s.archive.ReadHeader(id)
+		}
+		if block != nil && headerbatch.CanPack(block) {
+			blocks[index] = block
 		} else {
 			contacts, _ := s.table.SelectReferral(id.Position(), 1, 1, routing.SharedRandom, time.Now())
 			reply.Contacts = append(reply.Contacts, contacts...)

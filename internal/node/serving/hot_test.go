@@ -86,9 +86,7 @@ func TestSustainedLoadLeavesCachesButNotOwners(t *testing.T) {
 		nodes[len(nodes)-1].StoreRecords(history.State)
 		for asked, expected := range map[*testmesh.Node]wire.Availability{nodes[0]: wire.AvailabilityHeld, nodes[len(nodes)-1]: wire.AvailabilityBusy} {
 			getBody := func() *wire.GetReply { return sendGet(asked, content.KindBody, content.ByNumber(0)) }
-			for range 8 {
-				sendFromNewHost(t, mesh, asked, 0)
-			}
+			asked.Exchange(&wire.Get{Hash: &history.Hashes[0], CacheKey: &mesh.Requester.PublicKey}, new(wire.GetReply))
 			testmesh.WaitUntil(t, time.Minute, "the node serves the body", func() bool { return getBody().Availability == wire.AvailabilityHeld })
 			request := wire.GetRange{Kind: content.KindBody, ID: id, Checksum: getBody().Layout.Checksum, Spans: []wire.Span{{Size: 12_310}}}
 			for range 150 {

@@ -48,14 +48,15 @@ type Server struct {
 	headerCache  *cache.Cache
 	itemCache    *cache.Cache
 	filler       *cache.Filler
+	recent       Recent
 	tracker      *tracker
 	admission    admission
 }
 
 // NewServer returns the server of a node.
-func NewServer(archive *replication.Archive, index *statesync.Slice, table *routing.Table, sender *uplink.Uplink, filler *cache.Filler, isReconciled func() bool) *Server {
+func NewServer(archive *replication.Archive, index *statesync.Slice, table *routing.Table, sender *uplink.Uplink, filler *cache.Filler, recent Recent, isReconciled func() bool) *Server {
 	return &Server{
-		archive: archive, index: index, table: table, uplink: sender, filler: filler, isReconciled: isReconciled,
+		archive: archive, index: index, table: table, uplink: sender, filler: filler, recent: recent, isReconciled: isReconciled,
 		readCache: cache.New(readCacheSize), headerCache: cache.New(headerCacheSize), tracker: newTracker(),
 		itemCache: cache.New(itemCacheSize),
 	}
@@ -112,14 +113,18 @@ func (s *Server) BuildReferral(request *wire.Get, replyLimit int) *wire.GetReply
 
 func (s *Server) buildGetReply(from requester, request *wire.Get, found resolution, replyLimit int) *wire.GetReply {
 	reply := s.newGetReply(request, found.envelope)
+	reply.SlotStart = s.recent.Slots.GetStart()
 	if found.entry != nil {
 		s.announcePayload(reply, from, request, found, replyLimit)
-		return reply
+	} else {
+		if s.isAbsent(found) {
+			reply.Availability = wire.AvailabilityAbsent
+		}
+		s.addReferral(reply, request, found, int(request.ReferralCount), replyLimit)
 	}
-	if s.isAbsent(found) {
-		reply.Availability = wire.AvailabilityAbsent
+	if request.ReferralCount == wire.SlotPeersReferralCount && reply.Availability != wire.AvailabilityBusy {
+		s.addSlotPeers(reply, replyLimit)
 	}
-	s.addReferral(reply, found.id, int(request.ReferralCount), replyLimit)
 	return reply
 }
 
@@ -128,10 +133,10 @@ func countFittingContacts(reply *wire.GetReply, sizeLimit int) int {
 	return max(0, sizeLimit-reply.BoundSize()) / (wire.MaxContactSize + 1)
 }
 
-// addReferral names count peers for the record id. Of a crowd it names as many as keep reply within crowdLimit bytes.
-func (s *Server) addReferral(reply *wire.GetReply, id content.ID, count, crowdLimit int) {
+// addReferral names count peers for the record of found. Of a crowd it names as many as keep reply within crowdLimit bytes.
+func (s *Server) addReferral(reply *wire.GetReply, request *wire.Get, found resolution, count, crowdLimit int) {
 	maxCount := min(countFittingContacts(reply, crowdLimit), wire.MaxReferralCount)
-	reply.Contacts, reply.ReferralKind = s.table.SelectReferral(id.Position(), count, maxCount, routing.SharedRandom, time.Now())
+	reply.Contacts, reply.ReferralKind = s.selectReferral(found, request.Purpose, count, maxCount)
 	reply.RoundTrips = s.table.EncodeRoundTrips(reply.Contacts)
 }
 
@@ -151,23 +156,29 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 	if reply.Layout.MissingParts != nil {
 		reply.Availability, size = wire.AvailabilityPartial, int(reply.Layout.PartSizes[0])
 	} else if size <= max(0, replyLimit-reply.BoundSize()) {
-		// A new client would otherwise need the seeds for its next fetch too.
-		if reply.Payload = found.entry.GetPayload(request.Kind); request.KnownCheckpoint == (wire.Digest{}) {
-			s.addReferral(reply, found.id, min(referralCount, countFittingContacts(reply, replyLimit)), 0)
+		reply.Payload = found.entry.GetPayload(request.Kind)
+		switch {
+		case request.Kind == content.KindHeader && s.recent.Headers.FindHeader(found.id) != nil:
+			// A client that reads only recent headers gets no other referral, and would stay on the seeds.
+			s.addReferral(reply, request, found, min(int(request.ReferralCount), countFittingContacts(reply, min(replyLimit, pairSize))), 0)
+		case request.KnownCheckpoint == (wire.Digest{}):
+			// A new client would otherwise need the seeds for its next fetch too.
+			s.addReferral(reply, request, found, min(referralCount, countFittingContacts(reply, replyLimit)), 0)
 		}
 		return
 	}
 	if request.IsContended() {
-		reply.Contacts = s.selectAlternatives(found.id, referralCount)
+		reply.Contacts = s.selectAlternatives(found, referralCount)
 	} else {
-		s.addReferral(reply, found.id, referralCount, 0)
+		s.addReferral(reply, request, found, referralCount, 0)
 	}
 	reply.Payload = found.entry.GetPayloadRange(request.Kind, 0, min(size, min(replyLimit, pairSize)-reply.BoundSize()))
 }
 
 // admitRead sets the backlog of reply, and reports whether to offer the payload of its layout.
 func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.Get, found resolution) bool {
-	size, isStored := reply.Layout.GetSize(), s.archive.CanServe(found.id)
+	size := reply.Layout.GetSize()
+	isStored := s.archive.CanServe(found.id) || s.recent.Slots.FindEntry(found.id) != nil
 	requested := read{
 		readKey: readKey{from.address, found.id, request.Kind}, isValidated: from.isValidated, entry: found.entry, cacheKey: request.CacheKey,
 		sendTime: s.uplink.ComputeSendTime(size), share: 1,
@@ -218,13 +229,24 @@ func (s *Server) findEntry(id content.ID) *cache.Entry {
 		return entry
 	}
 	if !s.archive.CanServe(id) {
-		entry, _ := s.filler.FindEntry(id)
-		return entry
+		return s.findCopy(id)
 	}
 	if entry := s.admission.findPinned(id); entry != nil {
 		return entry
 	}
 	return s.loadEntry(id)
+}
+
+// findCopy returns the slot's or the cache's entry of the record id, or nil. It prefers a complete one.
+func (s *Server) findCopy(id content.ID) *cache.Entry {
+	inSlot := s.recent.Slots.FindEntry(id)
+	if inSlot != nil && !inSlot.IsPartial() {
+		return inSlot
+	}
+	if cached, _ := s.filler.FindEntry(id); cached != nil {
+		return cached
+	}
+	return inSlot
 }
 
 func (s *Server) loadEntry(id content.ID) *cache.Entry {

@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/node/cache"
-	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// observeRequest counts a wallet's request or a holder's invitation as demand, and a node that sends its key as a member of the swarm.
+// observeRequest passes a holder's invitation on, and counts a node that sends its key as a member of the swarm.
 func (s *Server) observeRequest(from requester, request *wire.Get, found resolution) {
 	var seeds []wire.Contact
 	if request.CacheKey != nil {
@@ -23,15 +21,9 @@ func (s *Server) observeRequest(from requester, request *wire.Get, found resolut
 			seeds = append(seeds, sender)
 		}
 	}
-	if request.Purpose != wire.PurposeInteractive {
-		return
-	}
-	if found.entry == nil && found.missingKey != nil {
-		s.filler.ObserveMiss(cache.Miss{ID: found.id, Key: *found.missingKey, Requester: from.address, IsProven: found.isCommitted, IsInvitation: request.CacheKey != nil, Seeds: seeds}, time.Now())
-	}
-	hasPayload := request.Kind != content.KindHeader && request.Kind != content.KindTile
-	if hasPayload && request.WaitMilliseconds == 0 && found.envelope.IsProven && found.envelope.Number+lookup.TipBlockCount >= s.archive.GetState().Checkpoint().CommittedCount() {
-		s.filler.ObserveTipRequest(found.envelope.Number, from.address, time.Now())
+	isInvitation := request.Purpose == wire.PurposeInteractive && request.CacheKey != nil && request.Hash != nil
+	if isInvitation && !s.archive.CanServe(found.id) && s.findCopy(found.id) == nil {
+		s.filler.AcceptInvitation(cache.Invitation{Hash: *request.Hash, Sender: from.address, Seeds: seeds}, time.Now())
 	}
 }
 
@@ -51,11 +43,11 @@ func (s *Server) waitForFill(ctx context.Context, id content.ID) bool {
 	return false
 }
 
-// selectAlternatives returns members of the swarm of the record id, or else its owners.
-func (s *Server) selectAlternatives(id content.ID, count int) []wire.Contact {
-	members := s.tracker.sampleMembers(id, count)
-	owners, _ := s.table.SelectReferral(id.Position(), count-len(members), 0, routing.SharedRandom, time.Now())
-	return append(members, owners...)
+// selectAlternatives returns members of the swarm of the record of found, or else its slot holders and owners.
+func (s *Server) selectAlternatives(found resolution, count int) []wire.Contact {
+	members := s.tracker.sampleMembers(found.id, count)
+	holders, _ := s.selectReferral(found, wire.PurposeInteractive, count-len(members), 0)
+	return append(members, holders...)
 }
 
 // buildBusyReply sends a requester to other holders. An envelope would be 80% of the
@@ -73,7 +65,7 @@ func (s *Server) buildBusyReply(found resolution, from requester, request *wire.
 	}
 	// Contacts are three quarters of the reply. In a general overload no other node has room either.
 	if request.WaitMilliseconds == 0 || len(s.tracker.sampleMembers(found.id, 1)) > 0 {
-		reply.Contacts = s.selectAlternatives(found.id, min(int(request.ReferralCount), alternativeCount))
+		reply.Contacts = s.selectAlternatives(found, min(int(request.ReferralCount), alternativeCount))
 	}
 	return reply
 }

@@ -31,6 +31,8 @@ type Archive struct {
 	IsReserveDepleted atomic.Bool
 	// Restoration is started by package handoff.
 	Restoration Restoration
+	// OnWrite, if set, is called with each record that WriteRecords has stored. It must not block.
+	OnWrite func(*record.Record)
 
 	spaceRequest atomic.Pointer[spaceRequest]
 	withdrawals  withdrawals
@@ -94,6 +96,9 @@ func (a *Archive) WriteRecords(records []*record.Record) []error {
 			a.clearUnprovable(written.ID())
 			a.changes.addChanges(written.ID())
 			a.updateTileReservation(written)
+			if a.OnWrite != nil {
+				a.OnWrite(written)
+			}
 		case written.IsTile && !errors.Is(err, store.ErrOutsideRadius):
 			a.Keeper.RetainTile(written.Number, commitment.SplitHashes(written.Payload))
 		}
