@@ -25,6 +25,8 @@ const (
 	trimAllocation = 256 << 10
 	// recordStateSize is a lower bound of the heap that the index and repair keep for one record.
 	recordStateSize = 90
+	// headerStateSize is that of one recent header.
+	headerStateSize = 600
 )
 
 // memoryPolicy decides between CPU and memory at each check.
@@ -62,7 +64,9 @@ func (n *node) manageMemory() {
 	timing.RepeatAligned(n.ctx, memoryCheckInterval, func() {
 		metrics.Read(sample)
 		minHeapSize, shouldTrim := policy.planCheck(n.walletReadCount.Swap(0), sample[0].Value.Uint64())
-		heapgoal.SetMinimum(minHeapSize, uint64(n.archive.GetUsage().RecordCount)*recordStateSize)
+		headerCount, _ := n.recent.Headers.CountHeaders()
+		staticSize := n.archive.GetUsage().RecordCount*recordStateSize + headerCount*headerStateSize + n.recent.Slots.GetUsage().MemorySize
+		heapgoal.SetMinimum(minHeapSize, uint64(staticSize))
 		if minHeapSize > 0 {
 			hugePages.Do(mapCodeWithHugePages) // It makes all code resident, so an idle node does without.
 		}
