@@ -70,6 +70,8 @@ func (s Sample) Validate() error {
 type Sampler struct {
 	Source    source.Source
 	ListNodes func() []Node
+	// HiddenIDs are the pieces that a fault beyond P2 has left no live copy. Sample.Live omits them.
+	HiddenIDs []content.ID
 
 	blockCount uint64
 	pieces     []content.Key
@@ -127,11 +129,16 @@ func (s *Sampler) TakeSample(verifiesChecksums bool) (Sample, error) {
 			storedCounts[index] = max(storedCounts[index], count)
 		}
 	}
-	sample.Live, sample.Stored = s.findMinimum(liveCounts), s.findMinimum(storedCounts)
 	sample.MaxLiveCopies = slices.Max(liveCounts)
 	for _, count := range liveCounts {
 		sample.MeanLiveCopies += float64(count) / float64(len(liveCounts))
 	}
+	for _, id := range s.HiddenIDs {
+		if index, isSaved := s.pieceIndexes[id]; isSaved {
+			liveCounts[index] = sample.MaxLiveCopies
+		}
+	}
+	sample.Live, sample.Stored = s.findMinimum(liveCounts), s.findMinimum(storedCounts)
 	return sample, nil
 }
 

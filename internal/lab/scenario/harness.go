@@ -50,6 +50,8 @@ type Harness struct {
 	result      Result
 	// shardCount, if set, is the number of replay processes on other links than the field profile.
 	shardCount int
+	// exceedsOutage is set by a script whose faults P3 does not cover.
+	exceedsOutage bool
 	// replacesP3 is set by a script whose own requirements judge failures and latency.
 	replacesP3 bool
 
@@ -182,7 +184,7 @@ func (h *Harness) judgeRun() {
 	h.WaitForLoad()
 	h.stopBackground()
 	// The triggers exceed the faults that P3 covers, and their verdicts replace it.
-	coversAvailability := h.result.Recovery == nil && !h.replacesP3
+	coversAvailability := h.result.Recovery == nil && !h.exceedsOutage && !h.replacesP3
 	if coversAvailability {
 		h.Require("failed requests", float64(h.result.Load.FailureCount), AtMost(0))
 	}

@@ -25,17 +25,27 @@ func (h *Harness) readBlockID(number uint64) (id content.ID) {
 }
 
 // countHolders returns how many of nodes have id on their disks.
-func (h *Harness) countHolders(nodes []*Process, id content.ID) (holderCount int) {
+func (h *Harness) countHolders(nodes []*Process, id content.ID) int {
+	return h.countCopies(nodes)[id]
+}
+
+// countCopies returns the number of copies of each record on the disks of nodes.
+func (h *Harness) countCopies(nodes []*Process) map[content.ID]int {
+	counts := map[content.ID]int{}
 	for _, p := range nodes {
 		h.RunStep("list "+p.Name(), func(context.Context) error {
 			listing, err := disks.ListDirectory(p.DataDirectory, false)
-			if slices.ContainsFunc(listing.Records, func(held disks.Record) bool { return held.ID == id }) {
-				holderCount++
+			isCounted := map[content.ID]bool{} // A record is in two files while it is packed.
+			for _, held := range listing.Records {
+				if !isCounted[held.ID] {
+					isCounted[held.ID] = true
+					counts[held.ID]++
+				}
 			}
 			return err
 		})
 	}
-	return holderCount
+	return counts
 }
 
 func (p *Process) getDistance(id content.ID) uint64 {

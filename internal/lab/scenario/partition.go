@@ -64,8 +64,8 @@ func (r *partitionRun) runScript(h *Harness) {
 		return nil
 	})
 	h.StartLoad(WithMix(func(m *workload.Mix) {
-		if r.includesBridge || r.losesHalf {
-			m.RecentShare = 0 // A bridge that is cut off publishes no new blocks.
+		if r.includesBridge {
+			m.RecentShare = 0 // Its checkpoints then reach only the smaller side.
 		}
 	}))
 	h.SleepUntilLoadTime(steadyPeriod)
@@ -97,6 +97,12 @@ func (r *partitionRun) runCut(h *Harness, percent uint) {
 	if r.includesBridge {
 		hiddenFromBridge = majority
 	}
+	// The smaller side cannot tell the partition from a loss, so it repairs to network.SavedCopies.
+	repairedCount, pieceCount := 0, h.getLastSample().PieceCount
+	for _, copyCount := range h.countCopies(minority) {
+		repairedCount += max(min(network.SavedCopies, len(minority))-copyCount, 0)
+	}
+	repairedPercent := 100 * float64(repairedCount) / float64(pieceCount) / initialCopies
 	healBridge := h.startFaults(h.ListLive(devnet.RoleBridge), buildIsolation(hiddenFromBridge))
 	judge := newSaveJudge(h, majority)
 	healNodes := h.startFaults(minority, buildIsolation(majority))
@@ -119,7 +125,8 @@ func (r *partitionRun) runCut(h *Harness, percent uint) {
 		return time.Since(healTime) > healingPeriod && status.Cursor >= committedCount && measureSurplus() <= surplusPercent
 	})
 	judge.requireCopies(phase)
-	h.Require(phase+"most surplus after healing, %", maxSurplus, AtMost(10))
+	h.Report(phase+"most surplus after healing, %", maxSurplus)
+	h.Require(phase+"that surplus beyond 8 copies on the smaller side, %", maxSurplus-repairedPercent, AtMost(10))
 	h.Require(phase+"seconds until all blocks are saved and the surplus is gone", seconds, AtMost(surplusTimeout.Seconds()))
 }
 
