@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -389,6 +390,26 @@ func TestNewNodesGiveTheSmallerSideNoQuorum(t *testing.T) {
 		f.updateListing()
 		f.followSource(time.Minute)
 		assertAllSaved(t, b)
+	})
+}
+
+func TestBridgeThatStartsBesideNewNodesOnSmallerSideSavesNothing(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		// The nodes are 10 of 22, and 8 that have joined them since.
+		f := newFixture(t, 18, synthetic.Config{BlockCount: 10})
+		f.config.Network.ExpectedSize.NodeCount = 22
+		f.updateNodes(func(index int, node *fakeNode) {
+			if index < 10 {
+				node.status.CutOffUptime = 1
+			}
+		})
+		_, waitForResult := f.startBridge(5 * time.Minute)
+		err := waitForResult()
+		knownissue.ExpectFailure(t, "F236", func(t testing.TB) {
+			if err == nil {
+				t.Error("the bridge saved the range")
+			}
+		})
 	})
 }
 
