@@ -19,8 +19,9 @@ follows the source. With --data-dir it resumes where it stopped; otherwise it
 offers every block again, and nodes accept those that they lack.
 For a devnet's network file, the source flags default to that devnet's.
 
-A bridge that reaches under 60% of the mesh is cut off, and saves nothing. With
-over 50% it resumes after 15 minutes; with fewer it needs --expected-nodes.`,
+A bridge that reaches under 60% of the mesh is cut off: it sends blocks, but
+reports none as saved. With over 50% that ends after 15 minutes; with fewer it
+needs --expected-nodes.`,
 		Example: `  nuvola bridge --network network.json --source rpc:http://127.0.0.1:8545 --data-dir bridge
   nuvola bridge --network network.json --source era:./era1 --range 8192-16383`,
 		Args: cobra.NoArgs,

@@ -25,6 +25,9 @@ func newRefreshCommand(hooks *Hooks) *cobra.Command {
 ID space, and record the ledger's length and the highest signer lease. Each saves
 a new client round trips.
 
+It also records the number of nodes, which a deletion audit needs. If under 60% of the
+recorded number answer, it fails unless --expected-nodes gives the number that is left.
+
 The seeds stay unless --seed-node is given. Each one that the crawl missed is reported.`,
 		Example: "  nuvola network refresh --network network.json",
 		Args:    cobra.NoArgs,
