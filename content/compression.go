@@ -19,7 +19,7 @@ const (
 	inflationRatio  = 32
 )
 
-// inflatedMutex lets a process verify one inflated claim at a time. Each can make it allocate 32 MiB for 1 kB.
+// inflatedMutex lets a process verify one inflated claim at a time. Each can make it allocate 32 MiB per kB.
 var inflatedMutex sync.Mutex
 
 // reserveOutput waits until the claimed size of segments may be allocated, and returns the function to call after their verification.
@@ -41,6 +41,10 @@ func computeMaxCompressedSize(decodedSize int) int {
 
 // decompressSegment stops as soon as the result exceeds decodedSize. It uses the capacity of output if that suffices.
 func decompressSegment(output, compressed []byte, decodedSize int) ([]byte, error) {
+	compressed, err := unwrapSegment(compressed)
+	if err != nil {
+		return nil, fmt.Errorf("decompress segment: %w", err)
+	}
 	capacity := decodedSize + compression.DecoderSlack
 	if cap(output) < capacity {
 		output = make([]byte, capacity)

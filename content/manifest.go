@@ -78,6 +78,9 @@ func (s *Segment) slicePayload(payload []byte) []byte {
 // manifestEntry is the encoded description of a segment.
 type manifestEntry struct {
 	Size, DecodedSize, ItemCount uint64
+	// Wrapper has the decoded size of a wrapped segment, whose DecodedSize is that of its placeholder.
+	// Parsing moves it to DecodedSize.
+	Wrapper []uint64 `rlp:"optional"`
 }
 
 func encodePieceManifest(entries []manifestEntry, references []byte) []byte {
@@ -109,6 +112,9 @@ func parseManifest(record ID, kind Kind, prefix []byte) (*Manifest, error) {
 		if err := manifest.appendPiece(record, list, pieces[index]); err != nil {
 			return nil, err
 		}
+	}
+	if decodedSize := manifest.GetDecodedSize(); decodedSize > ledger.MaxBlockSize {
+		return nil, fmt.Errorf("manifest: decoded size is %d bytes, limit is %d", decodedSize, ledger.MaxBlockSize)
 	}
 	return manifest, nil
 }
@@ -195,7 +201,7 @@ func scanPieceManifest(encoded []byte, visit func(manifestEntry)) (references []
 	if err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
-	for index, remainingSize := 0, uint64(ledger.MaxPieceSize); len(entries) > 0; index++ {
+	for index, remainingSize := 0, uint64(ledger.MaxBlockSize); len(entries) > 0; index++ {
 		if index == ledger.MaxSegmentCount {
 			return nil, fmt.Errorf("manifest: segment count exceeds the limit of %d", ledger.MaxSegmentCount)
 		}
@@ -216,11 +222,16 @@ func splitManifestEntry(entries []byte, maxDecodedSize uint64) (entry manifestEn
 			*value, fields, err = rlp.SplitUint64(fields)
 		}
 	}
+	allowance := 0
+	if wrapper, _, listErr := rlp.SplitList(fields); err == nil && listErr == nil {
+		entry.DecodedSize, _, err = rlp.SplitUint64(wrapper)
+		allowance = frameAllowance
+	}
 	switch {
 	case err != nil:
 	case entry.DecodedSize > maxDecodedSize:
 		err = fmt.Errorf("decoded size is %d bytes, limit is %d", entry.DecodedSize, maxDecodedSize)
-	case entry.Size > uint64(computeMaxCompressedSize(int(entry.DecodedSize))):
+	case entry.Size > uint64(computeMaxCompressedSize(int(entry.DecodedSize))+allowance):
 		err = fmt.Errorf("compressed size is %d bytes for %d decoded bytes", entry.Size, entry.DecodedSize)
 	case entry.DecodedSize/maxCompressionRatio > entry.Size:
 		err = fmt.Errorf("decoded size is %d bytes, more than %d compressed bytes can encode", entry.DecodedSize, entry.Size)

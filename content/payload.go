@@ -13,6 +13,9 @@ import (
 // MaxPayloadSize bounds a payload: two incompressible pieces and their manifests.
 const MaxPayloadSize = 2 * (MaxManifestSize + ledger.MaxPieceSize + ledger.MaxPieceSize/expansionDivisor + ledger.MaxSegmentCount*frameAllowance)
 
+// maxReservedSize bounds the output that an encoder allocates in advance. Larger blocks mostly compress well.
+const maxReservedSize = 8 << 20
+
 // EncodeBlockPayload returns the payload of KindBlock: the manifests of the body
 // and of the receipts, then the segments of each.
 func EncodeBlockPayload(block ledger.Block) []byte {
@@ -32,7 +35,8 @@ func ReencodeBlockPayload(block ledger.Block, verifiedPayload []byte) ([]byte, e
 type splitFunc func(piece []byte) (ledger.Outline, [][]byte)
 
 func encodePieces(block ledger.Block, splitBody, splitReceipts splitFunc) []byte {
-	segments := bytes.NewBuffer(make([]byte, 0, computeMaxCompressedSize(len(block.Body)+len(block.Receipts))))
+	capacity := computeMaxCompressedSize(min(len(block.Body)+len(block.Receipts), maxReservedSize))
+	segments := bytes.NewBuffer(make([]byte, 0, capacity))
 	bodyManifest := compressPiece(segments, splitBody, block.Body)
 	receiptsManifest := compressPiece(segments, splitReceipts, block.Receipts)
 	return bytes.Join([][]byte{bodyManifest, receiptsManifest, segments.Bytes()}, nil)
@@ -44,8 +48,15 @@ func compressPiece(output *bytes.Buffer, split splitFunc, piece []byte) []byte {
 	entries := make([]manifestEntry, len(segments))
 	for index, segment := range segments {
 		offset := output.Len()
-		compression.WriteFrame(output, segment)
-		entries[index] = manifestEntry{uint64(output.Len() - offset), uint64(len(segment)), uint64(outline.ItemCounts[index])}
+		entry := manifestEntry{DecodedSize: uint64(len(segment)), ItemCount: uint64(outline.ItemCounts[index])}
+		if len(piece) > ledger.MaxPieceSize {
+			entry.Wrapper = []uint64{entry.DecodedSize}
+			entry.DecodedSize = uint64(writeWrappedSegment(output, segment, outline.ItemCounts[index]))
+		} else {
+			compression.WriteFrame(output, segment)
+		}
+		entry.Size = uint64(output.Len() - offset)
+		entries[index] = entry
 	}
 	return encodePieceManifest(entries, outline.References)
 }

@@ -2,8 +2,11 @@ package content
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -58,11 +61,25 @@ func (s *SegmentSet) ExplainError(err error) error {
 
 func (m *Manifest) bindEvidence(evidence *Evidence) error {
 	for _, layout := range m.layouts {
-		if err := layout.VerifyRoot(evidence.header); err != nil {
+		if err := cmp.Or(m.checkPieceSize(layout, evidence.header), layout.VerifyRoot(evidence.header)); err != nil {
 			return err
 		}
 	}
 	m.evidence = evidence
+	return nil
+}
+
+// checkPieceSize keeps a forger from making a verifier allocate more than the block's gas can have paid for.
+func (m *Manifest) checkPieceSize(layout *ledger.Layout, header *types.Header) error {
+	size := 0
+	for index := range m.Segments {
+		if m.Segments[index].layout == layout {
+			size += m.Segments[index].DecodedSize
+		}
+	}
+	if limit := layout.GetSpan(0).List.GetMaxSize(header); size > limit {
+		return fmt.Errorf("manifest: decoded size is %d bytes, limit is %d", size, limit)
+	}
 	return nil
 }
 

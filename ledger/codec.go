@@ -67,7 +67,7 @@ func DecodeBody(encoded []byte) (*types.Body, error) {
 // untrusted input first, as for DecodeBody.
 func DecodeReceipts(encoded []byte) (types.Receipts, error) {
 	var slimReceipts []*types.SlimReceipt
-	if err := decodeWithLimit(encoded, MaxPieceSize, &slimReceipts); err != nil {
+	if err := decodeWithLimit(encoded, MaxBlockSize, &slimReceipts); err != nil {
 		return nil, wrapMalformed("receipts", err)
 	}
 	receipts := make(types.Receipts, len(slimReceipts))

@@ -12,8 +12,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/base/rlpcodec"
 )
 
-// MaxSegmentCount limits the segments of a piece, at twice the number that SplitPiece can make.
-const MaxSegmentCount = 2 * MaxPieceSize / targetSegmentSize
+// MaxSegmentCount limits the segments of a piece, at the number that SplitPiece can make.
+const MaxSegmentCount = MaxBlockSize / targetSegmentSize
 
 // Span identifies a segment within a block. At most one byte string verifies for
 // a header and a Span, so segments combine across layouts wherever spans are equal.

@@ -39,10 +39,12 @@ import (
 )
 
 const (
-	// MaxPieceSize limits a body or a receipt list, in bytes. It bounds the
-	// memory that one reply can take, and is 4 times the block size limit of
-	// EIP-7934.
+	// MaxPieceSize limits a body, in bytes, and receipts unless their block has used enough gas
+	// for more. It is 4 times the block size limit of EIP-7934.
 	MaxPieceSize = 32 << 20
+	// MaxBlockSize limits a body and its receipts together. It bounds the memory that
+	// one reply or record can take. Logs of this size cost 536 million gas.
+	MaxBlockSize = 2 * MaxPieceSize
 	// MaxHeaderSize limits a header, in bytes. Mainnet headers are under 1 KiB;
 	// proof-of-authority chains also list their validators in the header.
 	MaxHeaderSize = 16 << 10
@@ -132,6 +134,9 @@ func VerifyBlock(block Block) (*types.Header, error) {
 // VerifyBodyAndReceipts verifies both pieces against header. ErrUnknownLayout
 // becomes ErrUpgradeRequired if the verified body shows an unknown fork too.
 func VerifyBodyAndReceipts(header *types.Header, block Block) error {
+	if size := len(block.Body) + len(block.Receipts); size > MaxBlockSize {
+		return wrapMalformed("block", fmt.Errorf("body and receipts have %d bytes, limit is %d", size, MaxBlockSize))
+	}
 	if err := VerifyBody(header, block.Body); err != nil {
 		return err
 	}

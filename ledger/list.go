@@ -31,6 +31,16 @@ func (l List) getRoot(header *types.Header) Hash {
 	return header.ReceiptHash
 }
 
+// GetMaxSize returns the most bytes that the piece of the list can have in the block of header.
+func (l List) GetMaxSize(header *types.Header) int {
+	// A byte of a log costs 8 gas, of which up to a fifth is refunded.
+	const minGasPerByte = 6
+	if l == Transactions {
+		return MaxPieceSize
+	}
+	return int(min(max(header.GasUsed/minGasPerByte, MaxPieceSize), MaxBlockSize))
+}
+
 func (l List) getSplitFunc(h *hasher) splitFunc {
 	if l == Transactions {
 		return splitTransaction
@@ -48,8 +58,12 @@ func (l List) verifyPiece(header *types.Header, piece []byte) error {
 // unwrapItems returns the concatenated items of piece, and the trailer that
 // follows them: the ommers and withdrawals of a body.
 func (l List) unwrapItems(piece []byte) (items, trailer []byte, err error) {
-	if items, err = unwrapPiece(piece); err != nil || l == Receipts {
+	if l == Receipts {
+		items, err = unwrapPiece(piece, MaxBlockSize)
 		return items, nil, err
+	}
+	if items, err = unwrapPiece(piece, MaxPieceSize); err != nil {
+		return nil, nil, err
 	}
 	if items, trailer, err = rlp.SplitList(items); err != nil {
 		return nil, nil, fmt.Errorf("transactions: %w", err)

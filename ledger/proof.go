@@ -183,7 +183,7 @@ type proofNodes struct {
 }
 
 func parseProof(proof []byte, maxNodeCount int) (*proofNodes, error) {
-	unread, err := unwrapPiece(proof)
+	unread, err := unwrapPiece(proof, MaxPieceSize)
 	if err != nil {
 		return nil, err
 	}

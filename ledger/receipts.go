@@ -14,6 +14,9 @@ import (
 // VerifyReceipts checks that receipts is the canonical receipt list of header.
 // The error matches ErrMalformed or ErrMismatch.
 func VerifyReceipts(header *types.Header, receipts []byte) error {
+	if err := checkSize(receipts, Receipts.GetMaxSize(header)); err != nil {
+		return wrapMalformed("receipts", err)
+	}
 	root, _, err := ComputeReceiptsRoot(receipts)
 	if err != nil {
 		return err
@@ -24,7 +27,7 @@ func VerifyReceipts(header *types.Header, receipts []byte) error {
 // ComputeReceiptsRoot returns the receipts root and the logs bloom of a header
 // that commits to receipts. The error matches ErrMalformed.
 func ComputeReceiptsRoot(receipts []byte) (Hash, types.Bloom, error) {
-	items, err := unwrapPiece(receipts)
+	items, err := unwrapPiece(receipts, MaxBlockSize)
 	if err != nil {
 		return Hash{}, types.Bloom{}, wrapMalformed("receipts", err)
 	}

@@ -7,8 +7,8 @@ import (
 )
 
 // unwrapPiece returns the content of the outer list of a body or receipt list.
-func unwrapPiece(encoded []byte) ([]byte, error) {
-	if err := checkSize(encoded, MaxPieceSize); err != nil {
+func unwrapPiece(encoded []byte, limit int) ([]byte, error) {
+	if err := checkSize(encoded, limit); err != nil {
 		return nil, err
 	}
 	return unwrapList(encoded)

@@ -26,7 +26,7 @@ var (
 		return encoder
 	}}
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(ledger.MaxPieceSize),
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(ledger.MaxBlockSize),
 			zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0))
 		return decoder
 	})

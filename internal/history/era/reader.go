@@ -103,7 +103,7 @@ func (r *Reader) readPieces(number uint64) (block ledger.Block, err error) {
 		return block, err
 	}
 	if r.index.format == FormatEre {
-		block.Receipts, err = r.readPiece(number, typeSlimReceipts, ledger.MaxPieceSize)
+		block.Receipts, err = r.readPiece(number, typeSlimReceipts, ledger.MaxBlockSize)
 		return block, err
 	}
 	if block.Receipts, err = r.readPiece(number, typeReceipts, maxConsensusReceiptsSize); err != nil {

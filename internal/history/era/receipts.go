@@ -11,7 +11,7 @@ import (
 
 // maxConsensusReceiptsSize bounds an era1 receipt list. It leaves room for the
 // 259-byte blooms of 129,000 receipts on top of the largest piece.
-const maxConsensusReceiptsSize = 2 * ledger.MaxPieceSize
+const maxConsensusReceiptsSize = ledger.MaxBlockSize + ledger.MaxPieceSize
 
 // removeBlooms converts a receipt list from era1's encoding to the ledger's.
 func removeBlooms(encoded []byte) ([]byte, error) {

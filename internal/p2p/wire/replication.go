@@ -147,4 +147,6 @@ type OfferReply struct {
 	Verdicts   []Verdict
 	// BaseRoot is as in GetState, and is set only after Offer.HasStatement. It asks for a State in place of the bare delta.
 	BaseRoot ledger.Hash `rlp:"optional"`
+	// AcceptsLargeReceipts is false for a node of the fourth release, which abandons an offer at receipts above ledger.MaxPieceSize.
+	AcceptsLargeReceipts bool `rlp:"optional"`
 }

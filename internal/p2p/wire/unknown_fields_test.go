@@ -48,7 +48,7 @@ func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
 		new(WatchSlot), new(SlotOffer), new(GetRecentHeaders), &RecentHeaders{Headers: make([]NumberedHeader, 1)},
 		&Get{Number: 5, AcceptsAbsenceProof: true, CacheKey: new([32]byte)},
 		&GetReply{Contacts: contacts, RoundTrips: []byte{1, 2}, UnixTime: 1, SignerGeneration: 1, SlotPeers: []SlotPeer{{Contact: testContact}}, Layout: PayloadLayout{MissingParts: PartSet{2}}, Envelope: content.Envelope{LeaseVersion: 1, AbsenceProof: []byte{1}}},
-		&Inventory{Positions: []uint64{1}, Since: new(ChangeCursor)}, &InventoryReply{Status: status, Changes: new(Changes)}, new(Challenge), &Confirmation{Status: status}, &Offer{Items: []OfferItem{{IsLastResort: true, IsRestoring: true}, {IsLastResort: true, IsRestoring: true}}, HasStatement: true}, &OfferReply{Status: status, BaseRoot: ledger.Hash{1}},
+		&Inventory{Positions: []uint64{1}, Since: new(ChangeCursor)}, &InventoryReply{Status: status, Changes: new(Changes)}, new(Challenge), &Confirmation{Status: status}, &Offer{Items: []OfferItem{{IsLastResort: true, IsRestoring: true}, {IsLastResort: true, IsRestoring: true}}, HasStatement: true}, &OfferReply{Status: status, AcceptsLargeReceipts: true, BaseRoot: ledger.Hash{1}},
 	} {
 		original, _ := rlp.EncodeToBytes(message)
 		decodeTree := func() (tree any) {

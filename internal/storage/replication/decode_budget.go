@@ -60,9 +60,7 @@ func getDecodedSize(source *record.Record) (size int64) {
 		return 0
 	}
 	if manifest, err := content.ParseManifest(content.KindBlock, source.Payload); err == nil {
-		for _, segment := range manifest.Segments {
-			size += int64(segment.DecodedSize)
-		}
+		size = int64(manifest.GetDecodedSize())
 	}
 	return size
 }

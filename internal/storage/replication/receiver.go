@@ -57,6 +57,7 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	releaseClaim := sync.OnceFunc(func() { r.admission.releaseClaim(granted, time.Now()) })
 	defer releaseClaim()
 	stream, reply.Verdicts = bufferedStream{Stream: stream, admission: &r.admission, granted: granted}, verdicts
+	reply.AcceptsLargeReceipts = true
 	if reply.NeedsState && offer.HasStatement {
 		reply.BaseRoot = r.archive.GetState().BaseRoot()
 	}

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/record"
 	"github.com/nuvola-mesh/nuvola/internal/storage/statesync"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -88,7 +90,7 @@ func sumRequestedBytes(offer *wire.Offer, reply *wire.OfferReply) (byteCount int
 }
 
 // sendContent writes what reply asked for. An empty frame stands for a record
-// that can no longer be read.
+// that can no longer be read, or that the peer cannot verify.
 func (s *Sender) sendContent(stream transport.Stream, reply *wire.OfferReply, state *commitment.State, items []Item) error {
 	if reply.NeedsState {
 		message := statesync.NewStateMessage(state, state.BuildDelta(reply.Status.Version.Size), reply.BaseRoot)
@@ -109,9 +111,17 @@ func (s *Sender) sendContent(stream transport.Stream, reply *wire.OfferReply, st
 		if len(encoded) > int(item.Describe().Size) {
 			encoded = nil // It gained its tile proof after the offer.
 		}
+		if !reply.AcceptsLargeReceipts && hasLargeReceipts(encoded) {
+			encoded = nil
+		}
 		if err := wire.WriteFrame(stream, encoded); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func hasLargeReceipts(encoded []byte) bool {
+	decoded, err := record.Decode(encoded)
+	return err == nil && !decoded.IsTile && content.HasLargeReceipts(decoded.Payload)
 }

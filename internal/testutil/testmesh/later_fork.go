@@ -1,10 +1,13 @@
 package testmesh
 
 import (
+	"math/big"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/ethereum/go-ethereum/trie"
 
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -52,4 +55,20 @@ func NewForkedChain(t testing.TB) (blocks []ledger.Block) {
 		blocks = append(blocks, block)
 	}
 	return blocks
+}
+
+// NewLargeReceiptsBlock returns a block of gasUsed gas whose receiptCount receipts together exceed ledger.MaxPieceSize.
+func NewLargeReceiptsBlock(t testing.TB, number, receiptCount int, gasUsed uint64) ledger.Block {
+	var body types.Body
+	var receipts types.Receipts
+	for index := range receiptCount {
+		receipt := &types.Receipt{Logs: []*types.Log{{Data: make([]byte, ledger.MaxPieceSize/receiptCount+1)}}}
+		receipt.Bloom = types.CreateBloom(receipt)
+		receipts = append(receipts, receipt)
+		body.Transactions = append(body.Transactions, types.NewTx(&types.LegacyTx{Nonce: uint64(index)}))
+	}
+	header := &types.Header{Number: big.NewInt(int64(number)), GasUsed: gasUsed}
+	block, err := ledger.EncodeBlock(types.NewBlock(header, &body, receipts, trie.NewStackTrie(nil)), receipts)
+	RequireNoError(t, err)
+	return block
 }

@@ -17,6 +17,12 @@ import type { Task } from './task.js';
 export const MAX_PIECE_SIZE = 32 << 20;
 const MAX_MANIFEST_SIZE = 1 << 20;
 const MAX_SEGMENT_COUNT = 2048;
+/** Limits a body and its receipts together. Receipts may exceed MAX_PIECE_SIZE as far as the block's gas can have paid for them. */
+const MAX_BLOCK_SIZE = 2 * MAX_PIECE_SIZE;
+const MIN_GAS_PER_BYTE = 6;
+/** Starts a segment of such receipts: a skippable Zstandard frame around the segment's own. */
+const WRAPPER_MAGIC = 0x184d2a5e;
+const WRAPPER_HEADER_SIZE = 8;
 // Compression may grow a segment by this share plus this many bytes. More would be padding.
 const EXPANSION_DIVISOR = 256;
 const FRAME_ALLOWANCE = 64;
@@ -90,9 +96,17 @@ function checkPayload<T>(header: Header, kind: Kind, verify: () => T): T {
   });
 }
 
+function unwrapSegment(compressed: Uint8Array): Uint8Array {
+  const view = new DataView(compressed.buffer, compressed.byteOffset, compressed.length);
+  if (compressed.length < WRAPPER_HEADER_SIZE || view.getUint32(0, true) !== WRAPPER_MAGIC) return compressed;
+  const end = WRAPPER_HEADER_SIZE + view.getUint32(WRAPPER_HEADER_SIZE / 2, true);
+  assertValid(end <= compressed.length, 'the wrapped frame exceeds its segment');
+  return compressed.subarray(WRAPPER_HEADER_SIZE, end);
+}
+
 function decompressSegment(decoder: ZSTDDecoder, compressed: Uint8Array, decodedSize: number): Uint8Array {
   // The second argument is the output capacity. The decoder returns no bytes on any error.
-  const data = decoder.decode(compressed, decodedSize);
+  const data = decoder.decode(unwrapSegment(compressed), decodedSize);
   // Gateways of earlier releases pass on a holder's frames, and their decoder accepts some that this one refuses.
   if (data.length !== decodedSize) throw new InconclusiveError(`decompress segment: expected Zstandard data of ${decodedSize} bytes`);
   return data;
@@ -127,7 +141,10 @@ function readManifest(header: Header, kind: Kind, prefix: Uint8Array): Manifest 
   let offset = size;
   for (const [part, piece] of pieces) {
     const [entries, references] = iterateList(piece);
-    for (const span of verifyLayout(header, part, readEntries(entries), references)) {
+    const paidSize = part === 'receipts' ? Math.floor(Number(header.gasUsed) / MIN_GAS_PER_BYTE) : 0;
+    const unusedSize = segments.reduce((rest, { decodedSize }) => rest - decodedSize, MAX_BLOCK_SIZE);
+    const maxSize = Math.min(Math.max(paidSize, MAX_PIECE_SIZE), unusedSize);
+    for (const span of verifyLayout(header, part, readEntries(entries, maxSize), references)) {
       segments.push({ ...span, offset, id: [header.hash, part, span.first, span.itemCount, span.listLength].join('/') });
       offset += span.size;
     }
@@ -144,14 +161,18 @@ function slicePieceManifest(prefix: Uint8Array): Uint8Array | undefined {
   return undefined;
 }
 
-function readEntries(entries: Item | undefined): Pick<Segment, 'size' | 'decodedSize' | 'itemCount'>[] {
+function readEntries(entries: Item | undefined, maxSize: number): Pick<Segment, 'size' | 'decodedSize' | 'itemCount'>[] {
   const readNumber = (item: Item | undefined): number => Number(decodeInteger(readInteger(item)));
-  let remainingSize = MAX_PIECE_SIZE;
+  let remainingSize = maxSize;
   return readList(entries, MAX_SEGMENT_COUNT).map((entry) => {
-    const [sizeItem, decodedSizeItem, itemCountItem] = iterateList(entry);
-    const [size, decodedSize, itemCount] = [readNumber(sizeItem), readNumber(decodedSizeItem), readNumber(itemCountItem)];
+    const [sizeItem, decodedSizeItem, itemCountItem, wrapper] = iterateList(entry);
+    const [size, plainSize, itemCount] = [readNumber(sizeItem), readNumber(decodedSizeItem), readNumber(itemCountItem)];
+    // The second field of a wrapped segment's entry is the size of its placeholder.
+    const [decodedSizeInWrapper] = wrapper?.isList ? iterateList(wrapper) : [];
+    const decodedSize = wrapper?.isList ? readNumber(decodedSizeInWrapper) : plainSize;
+    const allowance = wrapper?.isList ? 2 * FRAME_ALLOWANCE : FRAME_ALLOWANCE;
     assertValid(decodedSize > 0 && decodedSize <= remainingSize, `decoded size is ${decodedSize} bytes, expected 1 to ${remainingSize}`);
-    assertValid(size > 0 && size <= decodedSize + decodedSize / EXPANSION_DIVISOR + FRAME_ALLOWANCE, `compressed size is ${size} bytes for ${decodedSize} decoded bytes`);
+    assertValid(size > 0 && size <= decodedSize + decodedSize / EXPANSION_DIVISOR + allowance, `compressed size is ${size} bytes for ${decodedSize} decoded bytes`);
     assertValid(itemCount <= decodedSize, `item count is ${itemCount} for ${decodedSize} decoded bytes`);
     remainingSize -= decodedSize;
     return { size, decodedSize, itemCount };
