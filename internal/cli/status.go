@@ -53,10 +53,15 @@ The argument is the node's metrics address, which it logs at start. The default,
 	return command
 }
 
-var reachabilityTexts = map[reachability.State]string{
-	reachability.Unknown:     "not known yet",
-	reachability.Reachable:   "reachable",
-	reachability.Unreachable: "UNREACHABLE, so it holds nothing for the mesh: open or forward its UDP port, or correct --advertise",
+func formatReachability(status node.Status) string {
+	switch status.Reachability {
+	case reachability.Reachable:
+		return "reachable"
+	case reachability.Unreachable:
+		return "UNREACHABLE, so it stores and serves nothing for the mesh: " + status.UnreachableCause.GetAdvice()
+	default:
+		return "not known yet"
+	}
 }
 
 func formatNodeRows(status node.Status) [][]string {
@@ -65,6 +70,8 @@ func formatNodeRows(status node.Status) [][]string {
 	if fault := status.WriteFault; fault != nil {
 		state = "NOT READY"
 		writes = fmt.Sprintf("FAILING since %s, so it declines offers: %s (%s)", fault.Since.Format(time.RFC3339), fault.Advice, fault.Error)
+	} else if status.Reachability == reachability.Unreachable {
+		state = "NOT CONTRIBUTING"
 	} else if status.Ready {
 		state = "ready"
 	} else if status.DuplicateAddress.IsValid() {
@@ -80,7 +87,7 @@ func formatNodeRows(status node.Status) [][]string {
 	return [][]string{
 		{"Identity:", status.Identity},
 		{"State:", fmt.Sprintf("%s, up for %s, knows %d blocks", state, time.Duration(status.UptimeSeconds)*time.Second, status.BlockCount)},
-		{"Reachability:", reachabilityTexts[status.Reachability]},
+		{"Reachability:", formatReachability(status)},
 		{"Disk:", fmt.Sprintf("%s of %s, %d records", units.FormatRoundedSize(status.UsedBytes), units.FormatRoundedSize(status.CapBytes), status.RecordCount)},
 		{"Writes:", writes},
 		{"Radius:", radius},

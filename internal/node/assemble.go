@@ -112,10 +112,9 @@ func (n *node) buildParts() {
 	})
 	n.reachability = &reachability.Monitor{
 		Self: n.self, Endpoint: n.endpoint, Table: n.table, Mapping: config.PortMapping, Logger: n.logger,
-		OpenEndpoint: func() (*transport.Endpoint, error) {
-			return transport.OpenEndpoint(netip.AddrPortFrom(config.Listen.Addr(), 0), n.wrapSocket, config.Network.ID, &n.counters)
-		},
+		OpenEndpoint: n.openSecondEndpoint,
 	}
+	n.prober.SetVerifier(n.openSecondEndpoint)
 }
 
 // buildMaintenance builds the parts that keep the stored records complete and within the cap.

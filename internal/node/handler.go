@@ -170,22 +170,6 @@ func (h *handler) handleValidated(request *transport.Request) {
 	}
 }
 
-// handleDialBack pings only the requester's own host, or an address at which the
-// sender's key has answered before, so that nobody can aim the node at a third party.
-func (h *handler) handleDialBack(request *transport.Request, sender wire.Contact) {
-	if peer, _ := h.table.GetPeer(sender); sender.Address.Addr() != request.From.Addr() && peer.Contact != sender {
-		request.Reply(&wire.DialBackResult{IsReachable: false})
-		return
-	}
-	h.startTask(h.dialBacks, request, func() {
-		if result := h.reachability.DialBack(h.ctx, sender); result != nil {
-			request.Reply(result)
-		} else {
-			request.ReplyBusy()
-		}
-	})
-}
-
 func (h *handler) handleGet(request *transport.Request, message *wire.Get) {
 	// Only a final piece is as valid under an outdated state as under the current one.
 	if !h.isCaughtUp.Load() && !h.server.HasFinalPiece(message.Key()) {
@@ -198,14 +182,6 @@ func (h *handler) handleGet(request *transport.Request, message *wire.Get) {
 	if h.server.ServeGet(h.ctx, request, message).Availability != wire.AvailabilityHeld {
 		h.prober.ObserveReferral()
 	}
-}
-
-// resolveSender fills in the source address for a sender that advertises none.
-func resolveSender(sender wire.Contact, request *transport.Request) wire.Contact {
-	if !sender.Address.IsValid() {
-		sender.Address = request.From
-	}
-	return sender
 }
 
 // startTask runs task in the background, or refuses request if its sender has no share of quota left.
@@ -237,32 +213,6 @@ func (h *handler) runWorker() {
 			return
 		}
 	}
-}
-
-func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
-	pong := &wire.Pong{Status: h.GetStatus(), Advertised: wire.Address{AddrPort: h.GetContact().Address}}
-	if ping.Sender == nil {
-		pong.CertificateHashes = h.gateway.GetCertificateHashes(time.Now())
-		request.Reply(pong)
-		return
-	}
-	sender := resolveSender(*ping.Sender, request)
-	needsProbe := h.table.NeedsProbe(sender, &ping.Status, time.Now())
-	// Validation protects third parties, and a table entry has answered at its address.
-	known, _ := h.table.GetPeer(sender)
-	mayProbe := request.IsValidated || known.Contact == sender && sender.Address == request.From
-	if needsProbe && !mayProbe && h.prober.PromoteProbe(sender) {
-		needsProbe = false // Nodes that start together probe each other anyway.
-	}
-	if needsProbe && !mayProbe || !request.IsValidated && h.syncer.IsAhead(&ping.Status) {
-		request.RequireValidation() // Acting on the ping sends more than the amplification limit.
-		return
-	}
-	request.Reply(pong)
-	if needsProbe && wire.CanRefer(request.From.Addr(), sender.Address) {
-		h.prober.Schedule(sender)
-	}
-	h.syncer.ObserveStatus(wire.Contact{PublicKey: sender.PublicKey, Address: request.From, Position: sender.Position}, &ping.Status)
 }
 
 // HandleStream implements transport.Handler.

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/bootstrap"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/reachability"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
@@ -27,10 +28,18 @@ const (
 // returns false if ctx ended first.
 func (n *node) joinMesh(ctx context.Context) bool {
 	known, finder := routing.ConvertBootnodes(n.config.Network.Bootnodes), bootstrap.NewFinder(n.config.Network)
+	if meshAddress := finder.FindIPv4Address(ctx, known); meshAddress.IsValid() {
+		n.reachability.RequireIPv4(meshAddress)
+	}
 	known = append(known, n.table.ListContacts(func(*routing.Peer) bool { return true })...)
-	discovery := &routing.Discovery{Prober: n.prober, IsTableFilled: n.prober.ConfirmTable(), SelectSeeds: func(ctx context.Context) []wire.Contact {
-		return finder.SelectContacts(ctx, n.endpoint, n.self.PublicKey, known)
-	}}
+	discovery := &routing.Discovery{
+		Prober:        n.prober,
+		IsTableFilled: n.prober.ConfirmTable(),
+		SelectSeeds: func(ctx context.Context) []wire.Contact {
+			return finder.SelectContacts(ctx, n.endpoint, n.self.PublicKey, known)
+		},
+		PrepareJoin: n.reachability.CheckBeforeJoin,
+	}
 	discovery.FindNeighbors(ctx)
 	n.tasks.Go(func() { discovery.Run(n.ctx) })
 	for !n.syncer.CatchUp(ctx) {
@@ -42,7 +51,9 @@ func (n *node) joinMesh(ctx context.Context) bool {
 	n.isCaughtUp.Store(true)
 	n.tasks.Go(func() { n.syncer.Run(n.ctx) })
 	n.tasks.Go(func() { n.shards.Run(n.ctx) })
-	n.reachability.Check(ctx)
+	if n.reachability.GetState() == reachability.Unknown {
+		n.reachability.Check(ctx)
+	}
 	n.repairer.RunPass(n.ctx)
 	n.controller.UpdateLimits()
 	n.readyTime.Store(new(time.Now()))
@@ -57,7 +68,9 @@ func (n *node) announceState(state *commitment.State) {
 	n.nearCopies.ObserveState(state)
 	n.recent.Headers.ObserveState(n.syncer.GetStateSource())
 	n.recent.Slots.ObserveState()
-	n.prober.Schedule(n.table.SelectGossipPeers(time.Now())...)
+	if n.reachability.GetReachability() != wire.ReachabilityFailed {
+		n.prober.Schedule(n.table.SelectGossipPeers(time.Now())...)
+	}
 }
 
 func (n *node) startDueProbes() {
@@ -70,6 +83,10 @@ func (n *node) runTick() {
 	n.recent.Slots.UpdateEligibility()
 	n.prober.Refresh(n.table.UpdateDensity(n.config.Network.ComputeTargetCopies(n.archive.GetState().Version().Size), time.Now())...)
 	n.announceStatus()
+	// No gossip reaches an unreachable node, but an entry node's browsers need each checkpoint.
+	if n.config.HTTPListen != "" && n.reachability.GetState() != reachability.Reachable {
+		n.prober.Refresh(n.table.SamplePeers(0, 0, 1, time.Now())...)
+	}
 }
 
 func (n *node) saveMetadata() {

@@ -16,11 +16,13 @@ type Status struct {
 	// Identity is the node's key and address in the form of a bootnode entry.
 	Identity string `json:"identity"`
 	// Ready is true while the node has peers and has caught up with their checkpoint, unless it has a WriteFault or a DuplicateAddress.
-	Ready         bool               `json:"ready"`
-	WriteFault    *WriteFault        `json:"write_fault,omitempty"`
-	Reachability  reachability.State `json:"reachability"`
-	UptimeSeconds float64            `json:"uptime_seconds"`
-	PeerCount     int                `json:"peer_count"`
+	Ready        bool               `json:"ready"`
+	WriteFault   *WriteFault        `json:"write_fault,omitempty"`
+	Reachability reachability.State `json:"reachability"`
+	// UnreachableCause is empty unless the node is unreachable, and thus contributes nothing.
+	UnreachableCause reachability.Cause `json:"unreachable_cause,omitempty"`
+	UptimeSeconds    float64            `json:"uptime_seconds"`
+	PeerCount        int                `json:"peer_count"`
 	// NetworkSize is an estimate of the number of live nodes.
 	NetworkSize int    `json:"network_size"`
 	BlockCount  uint64 `json:"block_count"`
@@ -54,6 +56,7 @@ func (n *node) buildReport() Status {
 		Ready:                 n.isReady(),
 		WriteFault:            n.getWriteFault(),
 		Reachability:          n.reachability.GetState(),
+		UnreachableCause:      n.reachability.GetCause(),
 		UptimeSeconds:         now.Sub(n.startTime).Seconds(),
 		PeerCount:             n.table.CountUsable(now),
 		NetworkSize:           n.table.EstimateNetworkSize(now),

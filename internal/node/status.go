@@ -45,6 +45,7 @@ func (n *node) GetStatus() wire.Status {
 		KeepsHeaders:     true,
 		SlotStart:        n.recent.Slots.GetStart(),
 		KeySign:          n.self.GetKeySign(),
+		Reachability:     n.reachability.GetReachability(),
 		CutOffUptime:     n.getCutOffUptime(),
 	}
 }

@@ -70,11 +70,12 @@ func startInternet(t *testing.T) {
 		testfixture.FindProgram(t, program)
 	}
 	t.Setenv("NO_PROXY", "*")
-	host(nil).runScript(t, "ip link set lo up; ip address add 10.1.0.1/24 dev lo; ip address add 2001:db8::53 dev lo nodad")
+	host(nil).runScript(t, "ip link set lo up; ip address replace 10.1.0.1/24 dev lo; ip address replace 2001:db8::53 dev lo nodad")
 	path := filepath.Join(t.TempDir(), "resolv.conf")
 	requireNoError(t, errors.Join(
 		os.WriteFile(path, []byte("nameserver 10.1.0.53\nnameserver 2001:db8::53\n"), 0o644),
 		syscall.Mount(path, "/etc/resolv.conf", "", syscall.MS_BIND, "")))
+	t.Cleanup(func() { requireNoError(t, syscall.Unmount("/etc/resolv.conf", 0)) })
 	for _, address := range []string{"10.1.0.53:53", "[2001:db8::53]:53"} {
 		server := listenUDP(t, address)
 		go readDatagrams(server, func(query []byte, from netip.AddrPort) {

@@ -190,6 +190,10 @@ func (t *traversal) awaitQuery(awaited query) routing.QueryState {
 }
 
 // listConfirmed returns the contacts that have answered, or that enough peers list.
+// A node that strangers cannot reach may still answer a crawl from its own network.
 func (t *traversal) listConfirmed() []*candidate {
-	return slices.DeleteFunc(t.candidates, func(entry *candidate) bool { return entry.getConfidence() < minReferralCount })
+	return slices.DeleteFunc(t.candidates, func(entry *candidate) bool {
+		isUnreachable := entry.Status != nil && entry.Status.Reachability == wire.ReachabilityFailed
+		return isUnreachable || entry.getConfidence() < minReferralCount
+	})
 }

@@ -14,6 +14,9 @@ const (
 	// mappingLifetime is short, so that a crashed node's mapping expires. It is renewed halfway.
 	mappingLifetime = 20 * time.Minute
 	mappingProtocol = "UDP"
+	mappingName     = "nuvola"
+	// permanentLifetime is the only one that some UPnP routers accept.
+	permanentLifetime time.Duration = 0
 )
 
 // maintainMapping keeps the node's port mapped on the router until ctx ends, and then removes the mapping.
@@ -22,11 +25,21 @@ func (m *Monitor) maintainMapping(ctx context.Context, renewals <-chan struct{})
 	localPort := int(m.Endpoint.LocalAddress().Port())
 	externalPort := localPort
 	var router nat.Interface
+	lifetime := mappingLifetime
+	// grantedPort is that of the mapping that the router holds, or 0.
+	grantedPort := 0
 	for isRunning := true; isRunning; isRunning = waitForRenewal(ctx, renewals) {
 		if m.mappedAddress.Load() == nil {
 			router = m.Mapping.NewRouter() // A nat.Interface runs its discovery only once.
+			lifetime = mappingLifetime
 		}
-		mapped, err := addMapping(router, externalPort, localPort)
+		port, err := addMapping(router, externalPort, localPort, &lifetime)
+		var mapped netip.AddrPort
+		if err == nil {
+			grantedPort = int(port)
+			externalPort = grantedPort
+			mapped, err = getExternalAddress(router, port)
+		}
 		if err != nil {
 			m.mappedAddress.Store(nil)
 			m.Logger.Warn("port mapping failed", "router", router.String(), "error", err)
@@ -35,10 +48,12 @@ func (m *Monitor) maintainMapping(ctx context.Context, renewals <-chan struct{})
 		if previous := m.mappedAddress.Swap(&mapped); previous == nil || *previous != mapped {
 			m.Logger.Info("port mapped", "external_address", mapped)
 		}
-		externalPort = int(mapped.Port())
 	}
-	if m.mappedAddress.Load() != nil {
-		_ = router.DeleteMapping(mappingProtocol, externalPort, localPort) // It expires anyway.
+	if grantedPort == 0 {
+		return
+	}
+	if err := router.DeleteMapping(mappingProtocol, grantedPort, localPort); err != nil && lifetime == permanentLifetime {
+		m.Logger.Warn("the router keeps the permanent port mapping", "external_port", grantedPort, "error", err)
 	}
 }
 
@@ -52,11 +67,22 @@ func waitForRenewal(ctx context.Context, renewals <-chan struct{}) bool {
 	return ctx.Err() == nil
 }
 
-func addMapping(router nat.Interface, externalPort, localPort int) (netip.AddrPort, error) {
-	grantedPort, err := router.AddMapping(mappingProtocol, externalPort, localPort, "nuvola", mappingLifetime)
-	if err != nil {
-		return netip.AddrPort{}, err
+// addMapping returns the granted port. If only a permanent mapping succeeds, it sets lifetime to
+// permanentLifetime. It tries that after any refusal, because routers report this limit with different codes.
+func addMapping(router nat.Interface, externalPort, localPort int, lifetime *time.Duration) (uint16, error) {
+	port, err := router.AddMapping(mappingProtocol, externalPort, localPort, mappingName, *lifetime)
+	if err == nil || *lifetime == permanentLifetime {
+		return port, err
 	}
+	port, permanentErr := router.AddMapping(mappingProtocol, externalPort, localPort, mappingName, permanentLifetime)
+	if permanentErr != nil {
+		return 0, err
+	}
+	*lifetime = permanentLifetime
+	return port, nil
+}
+
+func getExternalAddress(router nat.Interface, grantedPort uint16) (netip.AddrPort, error) {
 	externalIP, err := router.ExternalIP()
 	if err != nil {
 		return netip.AddrPort{}, err

@@ -7,6 +7,7 @@
 package reachability
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/netip"
@@ -41,6 +42,12 @@ const (
 	// retryInterval. A node that loses its address thus knows it within 2 minutes.
 	recheckInterval = time.Minute
 	retryInterval   = 15 * time.Second
+	// An operator or a router opens the port within retryPeriod, if soon at all. Most volunteers may be unreachable.
+	retryPeriod = 10 * time.Minute
+	// joinCheckTimeout admits the reports of failure of the witnesses that start after witnessDelay.
+	joinCheckTimeout = witnessDelay + maxFailureDelay
+	// joinCandidateCount nodes closest to a joining one include those that have just answered its lookup.
+	joinCandidateCount = 2 * witnessCount
 )
 
 // State is a node's reachability, or the result of one check.
@@ -88,26 +95,82 @@ type Monitor struct {
 	// OpenEndpoint opens the temporary endpoint from which the node dials a peer back.
 	OpenEndpoint func() (*transport.Endpoint, error)
 
-	state            atomic.Value
-	hasPublicWitness atomic.Bool
-	mappedAddress    atomic.Pointer[netip.AddrPort]
+	// updateMutex serializes the changes of findings.
+	updateMutex   sync.Mutex
+	findings      atomic.Pointer[findings]
+	mappedAddress atomic.Pointer[netip.AddrPort]
+	// meshAddress is the argument of RequireIPv4.
+	meshAddress atomic.Pointer[netip.Addr]
+}
+
+// findings are what the checks so far have shown.
+type findings struct {
+	state     State
+	stateTime time.Time
+	// cause is empty unless state is Unreachable.
+	cause Cause
+	// witness is the latest node that has reported a failure, and observed the source address that it saw.
+	witness, observed netip.Addr
+}
+
+func (m *Monitor) getFindings() findings {
+	if current := m.findings.Load(); current != nil {
+		return *current
+	}
+	return findings{state: Unknown}
 }
 
 // GetState returns the node's reachability.
 func (m *Monitor) GetState() State {
-	if state, ok := m.state.Load().(State); ok {
-		return state
+	return m.getFindings().state
+}
+
+// GetCause returns why the node is unreachable, or else "".
+func (m *Monitor) GetCause() Cause {
+	return m.getFindings().cause
+}
+
+// GetReachability returns what the node tells its peers.
+func (m *Monitor) GetReachability() wire.Reachability {
+	switch current := m.getFindings(); {
+	case current.state == Reachable:
+		return wire.ReachabilityConfirmed
+	case current.cause == CauseIPv6Only || current.state == Unreachable && !m.isAsymmetric(current):
+		return wire.ReachabilityFailed
+	default:
+		return wire.ReachabilityUnknown
 	}
-	return Unknown
+}
+
+// isAsymmetric reports whether the node may advertise another IP address than it sends from. Only the peers that
+// have it in their tables dial that address back, so it must keep introducing itself. Their probes are the test.
+func (m *Monitor) isAsymmetric(current findings) bool {
+	advertised := m.getAdvertised(current).Addr()
+	return advertised.IsValid() && advertised != cmp.Or(current.observed, m.Endpoint.LocalAddress().Addr())
+}
+
+// RequireIPv4 tells the monitor that the mesh runs on IPv4, and that meshAddress is one of its addresses.
+func (m *Monitor) RequireIPv4(meshAddress netip.Addr) {
+	m.meshAddress.Store(&meshAddress)
+	m.Table.RequireIPv4()
 }
 
 // GetContact returns the node's key, and its configured or mapped address if it has one.
 func (m *Monitor) GetContact() wire.Contact {
 	contact := m.Self
-	if mapped := m.mappedAddress.Load(); mapped != nil && !contact.Address.IsValid() {
-		contact.Address = *mapped
-	}
+	contact.Address = m.getAdvertised(m.getFindings())
 	return contact
+}
+
+func (m *Monitor) getAdvertised(current findings) netip.AddrPort {
+	mapped := m.mappedAddress.Load()
+	if m.Self.Address.IsValid() || mapped == nil {
+		return m.Self.Address
+	}
+	if (addresses{router: mapped.Addr(), observed: current.observed}).isRouterTranslated() {
+		return netip.AddrPort{}
+	}
+	return *mapped
 }
 
 // Run repeats the check and keeps the port mapped until ctx ends.
@@ -124,10 +187,11 @@ func (m *Monitor) Run(ctx context.Context) {
 		startMapping()
 	}
 	for {
-		state, interval := m.GetState(), retryInterval
-		if state == Reachable {
+		previous, interval := m.getFindings(), retryInterval
+		if previous.state == Reachable || previous.state == Unreachable && time.Since(previous.stateTime) >= retryPeriod {
 			interval = recheckInterval
-		} else if state == Unreachable && m.hasPublicWitness.Load() {
+		}
+		if previous.state == Unreachable && previous.cause != CauseIPv6Only && wire.IsPublic(previous.witness) {
 			startMapping()
 		}
 		if !timing.Sleep(ctx, interval) {
@@ -136,7 +200,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		m.Check(ctx)
 		m.reportForeignVersion()
 		m.expireStaleTranslations(ctx)
-		if state != Unreachable && m.GetState() == Unreachable && m.mappedAddress.Load() != nil {
+		if previous.state != Unreachable && m.GetState() == Unreachable && m.mappedAddress.Load() != nil {
 			// The router may have restarted, or have a new external address.
 			select {
 			case renewals <- struct{}{}:
@@ -154,80 +218,138 @@ func (m *Monitor) reportForeignVersion() {
 }
 
 // Check asks neighbors to dial the node back, and updates the state. A node
-// calls it once before it accepts content, and then Run.
+// calls it before it accepts content, unless CheckBeforeJoin has decided, and then Run.
+// Other peers may not have the node in their tables, and then ping no other host than the source of the request.
 func (m *Monitor) Check(ctx context.Context) {
-	if result := m.askWitnesses(ctx); ctx.Err() == nil {
-		m.setState(m.GetState().applyResult(result))
+	now := time.Now()
+	neighbors := slices.DeleteFunc(m.Table.ListNeighbors(), func(neighbor wire.Contact) bool {
+		return m.Table.IsBanned(neighbor, now)
+	})
+	if result := m.askWitnesses(ctx, neighbors); ctx.Err() == nil {
+		m.applyFindings(result)
 	}
 }
 
-// selectWitnesses samples the neighbors. Other peers may not have the node in
-// their tables, and then ping no other host than the source of the request.
-func (m *Monitor) selectWitnesses(now time.Time) []wire.Contact {
-	return routing.SampleSlice(slices.DeleteFunc(m.Table.ListNeighbors(), func(neighbor wire.Contact) bool {
-		peer, _ := m.Table.GetPeer(neighbor)
-		return !peer.IsUsable(now)
-	}), witnessCount)
+// CheckBeforeJoin is like Check for a node without peers. closest are the nodes that it has found.
+func (m *Monitor) CheckBeforeJoin(ctx context.Context, closest []wire.Contact) {
+	checkCtx, cancel := context.WithTimeout(ctx, joinCheckTimeout)
+	defer cancel()
+	result := m.askWitnesses(checkCtx, slices.Clone(closest[:min(len(closest), joinCandidateCount)]))
+	if result.state == Unreachable && result.cause != CauseIPv6Only && m.isAsymmetric(result) {
+		result.state = Unknown // The witnesses have refused to dial.
+	}
+	if ctx.Err() == nil {
+		m.applyFindings(result)
+	}
 }
 
-// askWitnesses returns Unknown if the answers are inconclusive.
-func (m *Monitor) askWitnesses(ctx context.Context) State {
+// isIPv6Only reports whether the mesh runs on IPv4, and the node cannot have an address in it.
+func (m *Monitor) isIPv6Only() bool {
+	meshAddress := m.meshAddress.Load()
+	if meshAddress == nil || m.Self.Address.Addr().Is4() {
+		return false
+	}
+	return m.Self.Address.Addr().Is6() || m.GetState() != Reachable && hasOnlyIPv6(m.Endpoint, *meshAddress)
+}
+
+// selectWitnesses samples candidates. An unreachable node needs only one success, so it asks one.
+func (m *Monitor) selectWitnesses(candidates []wire.Contact) []wire.Contact {
+	requiresIPv4 := m.meshAddress.Load() != nil
+	candidates = slices.DeleteFunc(candidates, func(candidate wire.Contact) bool {
+		return candidate.PublicKey == m.Self.PublicKey || requiresIPv4 && !candidate.Address.Addr().Is4()
+	})
+	if m.GetState() == Unreachable {
+		return routing.SampleSlice(candidates, 1)
+	}
+	return routing.SampleSlice(candidates, witnessCount)
+}
+
+// askWitnesses returns the result of one check. Its state is Unknown if the answers are inconclusive.
+func (m *Monitor) askWitnesses(ctx context.Context, candidates []wire.Contact) findings {
+	if m.isIPv6Only() {
+		return findings{state: Unreachable, cause: CauseIPv6Only}
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peers := m.selectWitnesses(time.Now())
-	verdicts := make(chan State, len(peers))
+	peers := m.selectWitnesses(candidates)
+	verdicts := make(chan findings, len(peers))
 	for index, peer := range peers {
 		go func() { verdicts <- m.askPeer(ctx, peer, time.Duration(min(index, 1))*witnessDelay) }()
 	}
+	var result findings
 	failureCount := 0
 	for range peers {
-		switch <-verdicts {
+		switch verdict := <-verdicts; verdict.state {
 		case Reachable:
-			return Reachable
+			return verdict
 		case Unreachable:
 			failureCount++
+			if verdict.observed.IsValid() || !result.observed.IsValid() {
+				result = verdict
+			}
 		}
 	}
 	// Witnesses that answer late or never show congestion, which also makes a dial-back fail.
-	if failureCount >= max(minWitnessCount, len(peers)-maxSilentCount) {
-		return Unreachable
+	if failureCount < max(minWitnessCount, len(peers)-maxSilentCount) {
+		result.state = Unknown
 	}
-	return Unknown
+	return result
 }
 
-func (m *Monitor) setState(state State) {
-	if m.GetState() == state {
-		return
+func (m *Monitor) applyFindings(result findings) {
+	m.updateMutex.Lock()
+	defer m.updateMutex.Unlock()
+	previous := m.getFindings()
+	next := findings{
+		state:     previous.state.applyResult(result.state),
+		stateTime: previous.stateTime,
+		witness:   cmp.Or(result.witness, previous.witness),
+		observed:  cmp.Or(result.observed, previous.observed),
 	}
-	m.state.Store(state)
-	switch state {
-	case Reachable:
+	if next.state == Unreachable {
+		next.cause = cmp.Or(result.cause, m.findCause(next))
+	}
+	if next.state != previous.state {
+		next.stateTime = time.Now()
+	}
+	m.findings.Store(&next)
+	switch {
+	case next.state == previous.state && next.cause == previous.cause:
+	case next.state == Reachable:
 		m.Logger.Info("the node is reachable")
-	case Unknown:
+	case next.state == Unknown:
 		m.Logger.Info("no peer has confirmed that the node is still reachable")
-	case Unreachable:
-		m.Logger.Warn("the node is unreachable, so it accepts no content and does not count as a holder: "+
-			"open its UDP port in the firewall, forward it on the router, or correct --advertise", "port", m.Endpoint.LocalAddress().Port())
+	default:
+		m.Logger.Warn("the node is unreachable, so it stores and serves nothing for the mesh: "+next.cause.GetAdvice(),
+			"port", m.Endpoint.LocalAddress().Port())
 	}
 }
 
-func (m *Monitor) askPeer(ctx context.Context, peer wire.Contact, delay time.Duration) State {
-	var result wire.DialBackResult
+func (m *Monitor) findCause(current findings) Cause {
+	known := addresses{advertised: m.Self.Address.Addr(), observed: current.observed}
+	known.local = findLocalAddress(m.Endpoint, current.witness)
+	if mapped := m.mappedAddress.Load(); mapped != nil {
+		known.router = mapped.Addr()
+	}
+	return known.findCause()
+}
+
+func (m *Monitor) askPeer(ctx context.Context, peer wire.Contact, delay time.Duration) findings {
 	sendTime := time.Now().Add(delay)
 	// A late node would discard the failures that further witnesses report.
-	if !timing.Sleep(ctx, delay) || delay > 0 && liveness.IsEndpointLate(m.Endpoint) || m.Endpoint.WithCause(transport.CauseProbe).Exchange(ctx, peer, &wire.DialBack{Sender: m.GetContact()}, &result) != nil {
-		return Unknown
+	if !timing.Sleep(ctx, delay) || delay > 0 && liveness.IsEndpointLate(m.Endpoint) {
+		return findings{state: Unknown}
 	}
-	if result.IsReachable {
-		return Reachable
+	var result wire.DialBackResult
+	err := m.Endpoint.WithCause(transport.CauseProbe).Exchange(ctx, peer, &wire.DialBack{Sender: m.GetContact()}, &result)
+	switch {
+	case err == nil && result.IsReachable:
+		return findings{state: Reachable, observed: result.Source.Addr()}
+	case err != nil || time.Since(sendTime) >= maxFailureDelay || liveness.IsEndpointLate(m.Endpoint):
+		return findings{state: Unknown}
+	default:
+		return findings{state: Unreachable, witness: peer.Address.Addr(), observed: result.Source.Addr()}
 	}
-	if time.Since(sendTime) >= maxFailureDelay || liveness.IsEndpointLate(m.Endpoint) {
-		return Unknown
-	}
-	if wire.IsPublic(peer.Address.Addr()) {
-		m.hasPublicWitness.Store(true)
-	}
-	return Unreachable
 }
 
 // DialBack pings peer from a new socket. It returns nil if it cannot open one, or is too late to judge.

@@ -26,11 +26,13 @@ var externalAddress = netip.MustParseAddrPort("198.51.100.1:40000")
 type mockRouter struct {
 	addCount, deletedPort atomic.Int32
 	isFailing             atomic.Bool
+	// isPermanentOnly refuses every lifetime but 0.
+	isPermanentOnly bool
 }
 
-func (r *mockRouter) AddMapping(string, int, int, string, time.Duration) (uint16, error) {
+func (r *mockRouter) AddMapping(_ string, _, _ int, _ string, lifetime time.Duration) (uint16, error) {
 	r.addCount.Add(1)
-	if r.isFailing.Load() {
+	if r.isFailing.Load() || r.isPermanentOnly && lifetime != 0 {
 		return 0, errors.New("mapping refused")
 	}
 	return externalAddress.Port(), nil
@@ -67,7 +69,21 @@ func TestMappingIsRenewedWithdrawnAndDeleted(t *testing.T) {
 		}
 		cancel()
 		synctest.Wait()
-		testmesh.RequireEqual(t, "mapping request count", router.addCount.Load(), 4)
+		testmesh.RequireEqual(t, "mapping request count", router.addCount.Load(), 5) // The refusal is followed by a permanent one.
+		testmesh.RequireEqual(t, "deleted port", router.deletedPort.Load(), int32(externalAddress.Port()))
+	})
+}
+
+func TestPermanentMappingIsAddedAndDeleted(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		ctx, cancel := context.WithCancel(t.Context())
+		router := &mockRouter{isPermanentOnly: true}
+		monitor := startMonitor(ctx, mesh, reachability.PortMapping{NewRouter: router.getInterface})
+		time.Sleep(10 * time.Minute)
+		testmesh.RequireEqual(t, "advertised address", monitor.GetContact().Address, externalAddress)
+		cancel()
+		synctest.Wait()
+		testmesh.RequireEqual(t, "mapping request count", router.addCount.Load(), 3)
 		testmesh.RequireEqual(t, "deleted port", router.deletedPort.Load(), int32(externalAddress.Port()))
 	})
 }

@@ -42,6 +42,8 @@ type Discovery struct {
 	SelectSeeds func(context.Context) []wire.Contact
 	// IsTableFilled skips the first SelectSeeds, and the early lookups of Run if the neighborhood is complete.
 	IsTableFilled bool
+	// PrepareJoin, if set, gets the closest nodes before a node without a usable peer introduces itself to them.
+	PrepareJoin func(context.Context, []wire.Contact)
 }
 
 // FindNeighbors looks up the node's own position and probes the nodes around it.
@@ -53,7 +55,12 @@ func (d *Discovery) FindNeighbors(ctx context.Context) {
 	}
 	seeds := slices.Concat(table.FindClosest(table.self, seedCount, time.Now()), d.Seeds)
 	// The node may be referred to itself, and its own answer must not count.
-	contacts := d.probeLookupResult(ctx, seeds, &wire.FindNodes{Target: table.self, Count: wire.MaxNodeCount}, NeighborhoodAnswerCount+1)
+	request := &wire.FindNodes{Target: table.self, Count: wire.MaxNodeCount}
+	contacts := d.lookUpCandidates(ctx, seeds, request, NeighborhoodAnswerCount+1)
+	if isJoining && d.PrepareJoin != nil {
+		d.PrepareJoin(ctx, contacts)
+	}
+	d.Prober.scheduleCandidates(contacts)
 	if !isJoining { // A survey needs the depth.
 		d.Prober.scheduleCandidates(SurveyNeighborhood(ctx, d.Prober.endpoint, table, table.self, contacts))
 	}
@@ -70,12 +77,10 @@ func (d *Discovery) FindNeighbors(ctx context.Context) {
 	}
 }
 
-func (d *Discovery) probeLookupResult(ctx context.Context, seeds []wire.Contact, request *wire.FindNodes, answerCount int) []wire.Contact {
+func (d *Discovery) lookUpCandidates(ctx context.Context, seeds []wire.Contact, request *wire.FindNodes, answerCount int) []wire.Contact {
 	contacts := LookUpNodes(ctx, d.Prober.endpoint, seeds, request, answerCount)
 	// Each answer can consist of invented contacts, so all of them get their share.
-	contacts = contacts[:min(len(contacts), answerCount*int(request.Count))]
-	d.Prober.scheduleCandidates(contacts)
-	return contacts
+	return contacts[:min(len(contacts), answerCount*int(request.Count))]
 }
 
 // fillBuckets looks up contacts for up to limit random buckets that lack them.
@@ -84,7 +89,7 @@ func (d *Discovery) fillBuckets(ctx context.Context, limit int) {
 	for _, request := range SampleSlice(table.ListSparseBuckets(time.Now()), limit) {
 		SortByDistance(d.Seeds, request.Target)
 		seeds := slices.Concat(table.FindClosest(request.Target, seedCount, time.Now()), d.Seeds[:min(len(d.Seeds), minBucketCapacity)])
-		d.probeLookupResult(ctx, seeds, &request, 1)
+		d.Prober.scheduleCandidates(d.lookUpCandidates(ctx, seeds, &request, 1))
 	}
 }
 
@@ -96,7 +101,14 @@ func (d *Discovery) Run(ctx context.Context) {
 	if d.IsTableFilled && len(table.CopyNeighborhood()) >= MinNeighborhoodSize {
 		interval *= SettledGrowthFactor * SettledGrowthFactor
 	}
+	wasLeaving := false
 	for timing.Sleep(ctx, min(interval, isolatedDiscoveryInterval)) {
+		// While a node was unreachable, no newcomer could introduce itself to it.
+		isLeaving := d.Prober.identity.GetStatus().Flags.Has(wire.FlagLeaving)
+		if wasLeaving && !isLeaving {
+			interval = isolatedDiscoveryInterval
+		}
+		wasLeaving = isLeaving
 		now, previousDepth := time.Now(), depth
 		depth = table.GetDepth()
 		switch {

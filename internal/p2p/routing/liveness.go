@@ -46,19 +46,21 @@ func (p *Peer) GetLiveness(now time.Time) placement.Liveness {
 
 // IsPlacementEqual compares the fields of a status that placement depends on.
 func IsPlacementEqual(a, b wire.Status) bool {
-	return a.Radius == b.Radius && a.Epoch == b.Epoch && (a.Flags^b.Flags)&^wire.QuorumFlags == 0 && a.CoreRadius == b.CoreRadius && a.RankLimit == b.RankLimit
+	return a.Radius == b.Radius && a.Epoch == b.Epoch && (a.Flags^b.Flags)&^wire.QuorumFlags == 0 &&
+		a.CoreRadius == b.CoreRadius && a.RankLimit == b.RankLimit && a.IsUnreachable() == b.IsUnreachable()
 }
 
-// NeedsProbe reports whether an answer from contact would add, move or restore an entry, or change placement.
+// NeedsProbe reports whether an answer from contact would add, move, restore or remove an entry, or change placement.
 // claimed is the status that contact is said to have, or nil.
 func (t *Table) NeedsProbe(contact wire.Contact, claimed *wire.Status, now time.Time) bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	peer := t.findPeer(contact)
-	if peer == nil {
-		return t.hasRoom(contact, now)
-	}
 	switch {
+	case t.isExcluded(contact, claimed):
+		return claimed != nil && peer != nil && peer.Address == contact.Address // The answer removes the entry.
+	case peer == nil:
+		return t.hasRoom(contact, now)
 	case peer.Address != contact.Address:
 		return true
 	case !peer.DownSince.IsZero():
@@ -70,12 +72,20 @@ func (t *Table) NeedsProbe(contact wire.Contact, claimed *wire.Status, now time.
 }
 
 // RecordAnswer notes an authenticated answer from contact at its address, and
-// admits an unknown contact if its bucket has room.
+// admits an unknown contact if its bucket has room. It removes a peer that strangers cannot reach.
 func (t *Table) RecordAnswer(contact wire.Contact, status wire.Status, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	status.NearRadius = t.clampNearRadius(contact.Position, status.NearRadius)
 	peer := t.findPeer(contact)
+	if t.isExcluded(contact, &status) {
+		// A banned peer is unusable already, and its entry holds the ban.
+		if peer != nil && peer.Address == contact.Address && !now.Before(peer.BannedUntil) {
+			t.noteChange(peer)
+			t.removePeer(peer)
+		}
+		return
+	}
 	if peer == nil {
 		if t.hasRoom(contact, now) {
 			t.insertPeer(&Peer{Contact: contact, Status: status, FirstSeen: now, LastSeen: now})

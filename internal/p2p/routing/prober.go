@@ -33,6 +33,7 @@ type Prober struct {
 	scheduler *liveness.Scheduler
 	replies   []pingReply
 	waiters   map[wire.Contact][]chan<- bool
+	verifier  verifier
 
 	// Only the goroutine of runLoop uses the rest.
 	calls map[wire.Contact][]*transport.Call
@@ -180,6 +181,9 @@ func (p *Prober) runLoop() {
 		case <-p.ctx.Done():
 		}
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.verifier.closeEndpoint()
 }
 
 // runStep applies the replies before the timeouts, and returns the scheduler's next deadline.
@@ -192,6 +196,7 @@ func (p *Prober) runStep() time.Time {
 		p.applyReply(&replies[index])
 	}
 	p.mutex.Lock()
+	p.verifier.releaseExpired(time.Now())
 	p.scheduler.SetLateness(p.endpoint.GetLateness())
 	actions := p.scheduler.Step(time.Now())
 	for _, contact := range actions.Timeouts {
@@ -207,21 +212,43 @@ func (p *Prober) runStep() time.Time {
 	return actions.Deadline
 }
 
+// buildPing returns the endpoint and the message of the next ping of contact.
+func (p *Prober) buildPing(contact wire.Contact, status wire.Status, now time.Time) (*transport.Endpoint, *wire.Ping) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// The contact knows the node already, and would take the second socket for its address.
+	if second := p.verifier.selectEndpoint(contact, len(p.calls[contact]), now); second != nil {
+		if len(p.calls[contact]) > 0 && p.verifier.claimSelfTest(now) {
+			p.testVerifier(second)
+		}
+		return second, new(wire.Ping)
+	}
+	// A node of an earlier release would admit an unreachable sender.
+	peer, _ := p.table.GetPeer(contact)
+	if status.Reachability == wire.ReachabilityFailed && peer.Status.Reachability == wire.ReachabilityUnreported {
+		return p.endpoint, new(wire.Ping)
+	}
+	return p.endpoint, &wire.Ping{Sender: new(p.identity.GetContact()), Status: status}
+}
+
 // sendPing treats an invalid key or reply as silence, so that it costs the same budget.
 func (p *Prober) sendPing(contact wire.Contact) {
-	self := p.identity.GetContact()
 	reply := pingReply{contact: contact, sentStatus: p.identity.GetStatus(), sendTime: time.Now()}
-	call, err := p.endpoint.WithCause(transport.CauseProbe).StartTimedMessage(contact, &wire.Ping{Sender: &self, Status: reply.sentStatus}, 0, func(data []byte, arrivalTime time.Time) {
+	endpoint, ping := p.buildPing(contact, reply.sentStatus, reply.sendTime)
+	queueReply := func(data []byte, arrivalTime time.Time) {
 		reply.receiveTime = arrivalTime
 		if wire.Decode(data, &reply.pong) != nil || !isOwnAddress(&reply.pong, contact.Address) {
 			return
 		}
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
+		if endpoint != p.endpoint {
+			p.verifier.answerTime = arrivalTime
+		}
 		p.replies = append(p.replies, reply)
 		p.wakeLoop()
-	})
-	if err == nil {
+	}
+	if call, err := endpoint.WithCause(transport.CauseProbe).StartTimedMessage(contact, ping, 0, queueReply); err == nil {
 		p.calls[contact] = append(p.calls[contact], call)
 	}
 }
@@ -240,6 +267,7 @@ func (p *Prober) applyReply(reply *pingReply) {
 	isNegated := reply.pong.Status.ContradictsKey(contact)
 	p.mutex.Lock()
 	p.scheduler.RecordAnswer(contact, roundTrip, now)
+	p.verifier.forgetIntroducer(contact)
 	if !mayBeRelayed && !isNegated {
 		p.table.RecordAnswer(contact, reply.pong.Status, now)
 		p.table.recordRoundTrip(contact, roundTrip)

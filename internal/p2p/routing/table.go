@@ -95,6 +95,7 @@ type Table struct {
 	// nearLimit is the result of computeNearLimit at the latest UpdateDensity that followed a new round trip.
 	nearLimit       time.Duration
 	hasNewRoundTrip bool
+	isIPv4Required  bool
 }
 
 // NewTable returns the empty table of the node at position self.
@@ -105,7 +106,10 @@ func NewTable(self uint64, limits network.SubnetLimits) *Table {
 // NewRemoteTable returns an empty table for another position, whose neighborhood is at least as wide as this one's.
 func (t *Table) NewRemoteTable(position uint64) *Table {
 	remote := NewTable(position, t.limits)
-	remote.density.maxDepth = t.GetDepth()
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	remote.density.maxDepth = t.depth
+	remote.isIPv4Required = t.isIPv4Required
 	return remote
 }
 

@@ -77,6 +77,11 @@ func (e *Endpoint) SetSessions(sessions *Sessions) {
 	e.sessions = sessions
 }
 
+// GetSessions returns the endpoint's sessions, which another endpoint of the process can share.
+func (e *Endpoint) GetSessions() *Sessions {
+	return e.sessions
+}
+
 // SetRequestsPaused selects whether requests are dropped instead of sent. Replies are always sent.
 func (e *Endpoint) SetRequestsPaused(isPaused bool) {
 	e.areRequestsPaused.Store(isPaused)
