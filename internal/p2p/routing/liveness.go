@@ -96,7 +96,7 @@ func (t *Table) RecordAnswer(contact wire.Contact, status wire.Status, now time.
 		peer.BannedUntil, peer.hasAddressBan = time.Time{}, false
 	}
 	if peer.Address != contact.Address || !peer.DownSince.IsZero() {
-		defer t.markSurplus()
+		defer t.updateNeighborhood(peer)
 		t.noteChange(peer)
 		// The bucket or the subnet may have filled while the peer was away.
 		if !t.hasRoom(contact, now) {
@@ -132,7 +132,7 @@ func (t *Table) RecordFailure(contact wire.Contact, now time.Time) (wasLive bool
 	wasLive = peer.DownSince.IsZero()
 	if wasLive {
 		peer.DownSince = now
-		t.markSurplus()
+		t.updateNeighborhood(peer)
 	}
 	peer.LastFailure, peer.IsUnconfirmed = now, false
 	if peer.GetLiveness(now) != previous {
@@ -147,8 +147,7 @@ func (t *Table) RecordFailure(contact wire.Contact, now time.Time) (wasLive bool
 
 func (t *Table) removePeer(peer *Peer) {
 	t.peers = slices.DeleteFunc(t.peers, func(known *Peer) bool { return known == peer })
-	t.updateDepth()
-	t.markSurplus()
+	t.updateNeighborhood(peer)
 }
 
 // Ban excludes a misbehaving peer from referrals and ownership for a while.

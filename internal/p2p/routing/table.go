@@ -220,20 +220,33 @@ func (t *Table) insertPeer(peer *Peer) {
 			return
 		}
 		t.noteChange(t.peers[evictionIndex])
-		t.peers = slices.Delete(t.peers, evictionIndex, evictionIndex+1)
+		t.removePeer(t.peers[evictionIndex])
 	}
 	index, _ := findPrefixRange(len(t.peers), t.getPosition, peer.Position, 64)
 	t.peers = slices.Insert(t.peers, index, peer)
-	t.updateDepth()
-	t.markSurplus()
+	t.updateNeighborhood(peer)
 	t.noteChange(peer)
 }
 
-func (t *Table) updateDepth() {
-	t.localDepth = 0
-	for t.localDepth < 63 && placement.FillsNeighborhood(t.limits, t.getPrefixPeers(t.self, t.localDepth+1), (*Peer).getHost) {
+// updateNeighborhood follows the insertion, removal, move, failure or return of changed.
+func (t *Table) updateNeighborhood(changed *Peer) {
+	if !t.isNeighbor(changed.Position) {
+		return // The local depth is at least the depth, so it does not depend on this peer either.
+	}
+	isFilled := func(depth int) bool {
+		return placement.FillsNeighborhood(t.limits, t.getPrefixPeers(t.self, depth), (*Peer).getHost)
+	}
+	for t.localDepth > 0 && !isFilled(t.localDepth) {
+		t.localDepth--
+	}
+	for t.localDepth < 63 && isFilled(t.localDepth+1) {
 		t.localDepth++
 	}
+	t.updateDepth()
+	t.markSurplus()
+}
+
+func (t *Table) updateDepth() {
 	if depth := min(t.localDepth, t.density.maxDepth); depth != t.depth {
 		t.depth = depth
 		t.generation++
@@ -305,7 +318,11 @@ func (t *Table) GetPeer(contact wire.Contact) (Peer, bool) {
 // All yields the entries in ascending order of position, under the table's
 // read lock. The loop body must not modify or retain them, or call the table.
 func (t *Table) All() iter.Seq[*Peer] {
-	return t.WalkClosest(0)
+	return func(yield func(*Peer) bool) {
+		t.mutex.RLock()
+		defer t.mutex.RUnlock()
+		slices.Values(t.peers)(yield)
+	}
 }
 
 // WalkClosest is like All, in order of distance to target.
