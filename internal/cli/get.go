@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
 
 	"github.com/spf13/cobra"
@@ -16,11 +17,15 @@ import (
 // NewGetCommand returns the get command.
 func NewGetCommand(hooks *Hooks) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "get header|body|receipts|block NUMBER|HASH|latest",
+		Use:   "get {header|body|receipts|block NUMBER|HASH|latest | transaction|receipt [HASH]}",
 		Short: "Fetch, verify and print part of a block",
 		Long: `Fetch part of a block from the mesh, verify it, and print it as JSON with the field
 names of Ethereum's JSON-RPC API. "block" prints the header's and the body's fields
 and "receipts".
+
+"transaction" and "receipt" print one of those, and need its position: --block and
+--index, or --hint-url. With a transaction's HASH, the position is only a hint, and the
+result is verified to have that hash.
 
 A block that a reorganization can still replace has the field "finalized": false.
 The exit code is 3 if the block is not yet available, and 4 if no verified reply
@@ -28,18 +33,24 @@ arrived before the timeout.`,
 		Example: `  nuvola get header latest
   nuvola get block 100 --trace
   nuvola get receipts 0xd4e56740f876aef8c010b86a40d5f56745a118d0906a34e69aec8c0db1cb8fa3
-  nuvola get body 100 --raw > body.rlp`,
-		Args:              cobra.ExactArgs(2),
+  nuvola get body 100 --raw > body.rlp
+  nuvola get receipt --block 100 --index 0`,
+		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeGetArguments,
 	}
 	networkFlag := AddNetworkFlag(command)
 	timeout := addTimeoutFlag(command, client.DefaultTimeout, "time limit of the fetch; the default starts again while the piece keeps arriving")
 	confirmations := addConfirmationsFlag(command)
-	isRaw := command.Flags().Bool("raw", false, "print the uncompressed RLP bytes of a header, body or receipt list")
+	isRaw := command.Flags().Bool("raw", false, "print the uncompressed RLP bytes of a header, body or receipt list, or the consensus encoding of a transaction or receipt")
 	isTraced := command.Flags().Bool("trace", false, "show each peer contacted, with timings, on standard error")
+	parseItem := addItemFlags(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		key, err := parseKey(arguments, *isRaw)
+		item, err := parseItem(arguments)
+		var key content.Key
+		if item == nil && err == nil {
+			key, err = parseKey(arguments, *isRaw)
+		}
 		if err != nil {
 			return usageError{err}
 		}
@@ -65,7 +76,12 @@ arrived before the timeout.`,
 		if *isTraced {
 			ctx = client.WithTrace(ctx, func(event client.TraceEvent) { command.PrintErrln(event) })
 		}
-		piece, err := meshClient.Fetch(ctx, selectFetchKind(key.Kind, *isRaw), key.Reference)
+		var piece *content.Piece
+		if item != nil {
+			piece, err = item.fetchPiece(ctx, meshClient)
+		} else {
+			piece, err = meshClient.Fetch(ctx, selectFetchKind(key.Kind, *isRaw), key.Reference)
+		}
 		if err != nil {
 			return err
 		}
@@ -74,6 +90,9 @@ arrived before the timeout.`,
 		}
 		if piece.Unconfirmed {
 			command.PrintErrf("block %d is unconfirmed: it has %d of %d confirmations\n", piece.Number, piece.Confirmations, commitment.PendingConfirmations)
+		}
+		if item != nil {
+			return item.printPiece(ctx, command, meshClient, piece, chainConfig)
 		}
 		if *isRaw {
 			return printRaw(command, key.Kind, piece)
@@ -98,13 +117,16 @@ func addConfirmationsFlag(command *cobra.Command) *uint64 {
 }
 
 func completeGetArguments(_ *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
-	choices := map[int][]string{0: {"header", "body", "receipts", "block"}, 1: {"latest"}}
+	choices := map[int][]string{0: {"header", "body", "receipts", "block", "transaction", "receipt"}, 1: {"latest"}}
 	return choices[len(arguments)], cobra.ShellCompDirectiveNoFileComp
 }
 
 func parseKey(arguments []string, isRaw bool) (key content.Key, err error) {
 	if key.Kind, err = content.ParseKind(arguments[0]); err != nil {
-		return key, err
+		return key, fmt.Errorf("%w; or transaction or receipt", err)
+	}
+	if len(arguments) < 2 {
+		return key, fmt.Errorf("get %v needs a block: a number, a hash or latest", key.Kind)
 	}
 	if isRaw && key.Kind == content.KindBlock {
 		return key, errors.New("--raw prints one piece: get the block's header, body or receipts")

@@ -41,6 +41,7 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 	addDirectoryFlag(command, &dataDirectory, "data-dir", "", "directory in which to keep known peers and the transaction index")
 	addMetricsFlag(command, &metricsListen, "none")
 	confirmations := addConfirmationsFlag(command)
+	openHints := addHintFlag(command)
 	flags := command.Flags()
 	flags.StringVar(&options.Listen, "listen", rpc.DefaultListen, "`HOST:PORT` of the endpoint")
 	flags.StringSliceVar(&options.AllowedHosts, "allow-host", nil, "accept `NAME` in the Host header, besides localhost and IP addresses")
@@ -57,8 +58,14 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 		if !flags.Changed("upstream") && (flags.Changed("upstream-methods") || proxyOptions.PreferUpstream) {
 			return NewUsageError("--upstream-methods and --prefer-upstream need --upstream")
 		}
+		if flags.Changed("upstream") && flags.Changed("hint-url") {
+			return NewUsageError("--hint-url and --upstream exclude each other: the upstream reports positions too")
+		}
 		config, err := networkFlag.Load()
 		if err != nil {
+			return err
+		}
+		if options.Hints, err = openHints(); err != nil {
 			return err
 		}
 		networkChain, _ := ethjson.ParseChainConfig(config.ChainConfig) // --chain-config may replace an invalid one.

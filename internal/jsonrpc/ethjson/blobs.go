@@ -54,22 +54,34 @@ func FindBlobGasPrice(ctx context.Context, fetcher Fetcher, block ledger.Block, 
 	if index < 0 {
 		return nil, nil
 	}
-	config = selectConfig(body.Transactions[index].ChainId(), config)
+	return findHeaderBlobGasPrice(ctx, fetcher, header, selectConfig(body.Transactions[index].ChainId(), config), currentFork), nil
+}
+
+// findHeaderBlobGasPrice is FindBlobGasPrice with the config of the header's chain.
+func findHeaderBlobGasPrice(ctx context.Context, fetcher Fetcher, header *types.Header, config *params.ChainConfig, currentFork *Fork) *big.Int {
 	price := computeBlobGasPrice(header, config)
 	if price == nil || *header.ExcessBlobGas == 0 { // Without excess, every schedule gives the minimum price.
-		return price, nil
-	} else if currentFork.contradictsConfig(config, header) {
-		return nil, nil
+		return price
 	}
-	builtInPrice := computeBlobGasPrice(header, findConfigByChainID(config.ChainID))
-	if !ledger.MayHaveUnknownFork(header) && builtInPrice != nil && builtInPrice.Cmp(price) == 0 {
-		return price, nil
+	if !isBlobScheduleKnown(header, config, currentFork) || !isBuiltInSchedule(header, config) && isContradictedByParent(ctx, fetcher, config, header) {
+		return nil
+	}
+	return price
+}
+
+// isBlobScheduleKnown reports whether the entry of config for header was in force, unless other headers contradict it.
+func isBlobScheduleKnown(header *types.Header, config *params.ChainConfig, currentFork *Fork) bool {
+	if computeBlobGasPrice(header, config) == nil || currentFork.contradictsConfig(config, header) {
+		return false
 	}
 	isReported := currentFork != nil && currentFork.BlobSchedule != nil && header.Time <= currentFork.HeadTime
-	if !isReported && !hasLaterBlobFork(config, header) || isContradictedByParent(ctx, fetcher, config, header) {
-		return nil, nil
-	}
-	return price, nil
+	return isReported || isBuiltInSchedule(header, config) || hasLaterBlobFork(config, header)
+}
+
+func isBuiltInSchedule(header *types.Header, config *params.ChainConfig) bool {
+	builtIn := findConfigByChainID(config.ChainID)
+	return !ledger.MayHaveUnknownFork(header) && computeBlobGasPrice(header, builtIn) != nil &&
+		*builtIn.BlobConfig(builtIn.LatestFork(header.Time)) == *config.BlobConfig(config.LatestFork(header.Time))
 }
 
 // isContradictedByParent reports false if the parent's header is unavailable or of an unknown fork.

@@ -32,12 +32,16 @@ func FormatReceipts(block ledger.Block, blobGasPrice *big.Int) ([]Object, error)
 			delete(results[i], "gasUsed")
 			delete(results[i], "cumulativeGasUsed")
 		}
-		if transaction.Type == types.BlobTxType {
-			results[i]["blobGasUsed"] = hexutil.Uint64(decoded.Transactions()[i].BlobGas())
-			setOptionalField(results[i], "blobGasPrice", (*hexutil.Big)(blobGasPrice))
-		}
+		addBlobFields(results[i], decoded.Transactions()[i], blobGasPrice)
 	}
 	return results, nil
+}
+
+func addBlobFields(receipt Object, transaction *types.Transaction, blobGasPrice *big.Int) {
+	if transaction.Type() == types.BlobTxType {
+		receipt["blobGasUsed"] = hexutil.Uint64(transaction.BlobGas())
+		setOptionalField(receipt, "blobGasPrice", (*hexutil.Big)(blobGasPrice))
+	}
 }
 
 // DecodeLogs returns all logs of block, as eth_getLogs reports them. It needs
@@ -73,13 +77,18 @@ func decodeReceipts(block ledger.Block) (*types.Block, types.Receipts, error) {
 	}
 	var logIndex uint
 	for i, receipt := range receipts {
-		for _, log := range receipt.Logs {
-			log.BlockNumber, log.BlockHash, log.BlockTimestamp = decoded.NumberU64(), decoded.Hash(), decoded.Time()
-			log.TxHash, log.TxIndex, log.Index = transactions[i].Hash(), uint(i), logIndex
-			logIndex++
-		}
+		locateLogs(receipt, decoded, transactions[i], i, logIndex)
+		logIndex += uint(len(receipt.Logs))
 	}
 	return decoded, receipts, nil
+}
+
+// locateLogs fills in the position of the logs of the transaction at index. It needs only the header of block.
+func locateLogs(receipt *types.Receipt, block *types.Block, transaction *types.Transaction, index int, firstLogIndex uint) {
+	for offset, log := range receipt.Logs {
+		log.BlockNumber, log.BlockHash, log.BlockTimestamp = block.NumberU64(), block.Hash(), block.Time()
+		log.TxHash, log.TxIndex, log.Index = transaction.Hash(), uint(index), firstLogIndex+uint(offset)
+	}
 }
 
 func formatReceipt(receipt *types.Receipt, transaction *Transaction, previousGasUsed uint64) Object {

@@ -41,7 +41,11 @@ type Transaction struct {
 
 // FormatTransaction returns the transaction at index, which must be in range.
 func FormatTransaction(block *types.Block, index int) *Transaction {
-	transaction := block.Transactions()[index]
+	return formatTransactionAt(block, block.Transactions()[index], index)
+}
+
+// formatTransactionAt needs only the header of block.
+func formatTransactionAt(block *types.Block, transaction *types.Transaction, index int) *Transaction {
 	v, r, s := transaction.RawSignatureValues()
 	result := &Transaction{
 		BlockHash:           block.Hash(),

@@ -62,25 +62,32 @@ func fetchAndFormat[T any](ctx context.Context, b *backend, kind content.Kind, s
 
 // findPiece returns nil without an error only if the block does not exist.
 func (b *backend) findPiece(ctx context.Context, kind content.Kind, selected selector) (*content.Piece, error) {
+	return b.findKey(ctx, content.Key{Kind: kind}, selected)
+}
+
+// findKey is findPiece for the kind and the index of key.
+func (b *backend) findKey(ctx context.Context, key content.Key, selected selector) (*content.Piece, error) {
 	if hash, ok := selected.Hash(); ok {
-		return b.findPieceByHash(ctx, kind, hash, selected.RequireCanonical)
+		return b.findPieceByHash(ctx, key, hash, selected.RequireCanonical)
 	}
 	tag, _ := selected.Number()
 	if tag >= 0 {
-		return b.findPieceByNumber(ctx, kind, uint64(tag))
+		return b.findPieceByNumber(ctx, key, uint64(tag))
 	}
-	if tag == gethrpc.LatestBlockNumber {
-		return b.requirePiece(ctx, kind, content.Latest())
+	if key.Reference = content.Latest(); tag != gethrpc.LatestBlockNumber {
+		number, err := b.resolveTag(ctx, tag)
+		if err != nil {
+			return nil, err
+		}
+		key.Reference = content.ByNumber(number)
 	}
-	number, err := b.resolveTag(ctx, tag)
-	if err != nil {
-		return nil, err
-	}
-	return b.requirePiece(ctx, kind, content.ByNumber(number))
+	piece, err := b.fetchKey(ctx, key)
+	return piece, wrapFetchError(err)
 }
 
-func (b *backend) findPieceByHash(ctx context.Context, kind content.Kind, hash ledger.Hash, requiresCanonical bool) (*content.Piece, error) {
-	switch piece, err := b.fetchPiece(ctx, kind, content.ByHash(hash)); {
+func (b *backend) findPieceByHash(ctx context.Context, key content.Key, hash ledger.Hash, requiresCanonical bool) (*content.Piece, error) {
+	key.Reference = content.ByHash(hash)
+	switch piece, err := b.fetchKey(ctx, key); {
 	case errors.Is(err, client.ErrNotFound):
 		if number, wasServed := b.servedNumbers.Get(hash); wasServed {
 			if isReplaced, err := b.isReplaced(ctx, number, hash); isReplaced || err != nil {
@@ -139,8 +146,9 @@ func createOmissionError(number uint64) error {
 
 // findPieceByNumber reports a block as absent only above the head, so that null
 // never contradicts eth_blockNumber.
-func (b *backend) findPieceByNumber(ctx context.Context, kind content.Kind, number uint64) (*content.Piece, error) {
-	piece, err := b.fetchPiece(ctx, kind, content.ByNumber(number))
+func (b *backend) findPieceByNumber(ctx context.Context, key content.Key, number uint64) (*content.Piece, error) {
+	key.Reference = content.ByNumber(number)
+	piece, err := b.fetchKey(ctx, key)
 	if !errors.Is(err, client.ErrNotYetAvailable) {
 		return piece, wrapFetchError(err)
 	}
@@ -149,7 +157,8 @@ func (b *backend) findPieceByNumber(ctx context.Context, kind content.Kind, numb
 	} else if number > head {
 		return nil, createOmissionError(number)
 	}
-	return b.requirePiece(ctx, kind, content.ByNumber(number))
+	piece, err = b.fetchKey(ctx, key)
+	return piece, wrapFetchError(err)
 }
 
 // requirePiece fetches a piece that is known to exist.
@@ -167,14 +176,25 @@ func (b *backend) applyTimeout(ctx context.Context) (context.Context, context.Ca
 }
 
 func (b *backend) fetchPiece(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+	return b.fetchKey(ctx, content.Key{Kind: kind, Reference: reference})
+}
+
+// fetchKey gives an index past the end as a piece that has only an absent item.
+func (b *backend) fetchKey(ctx context.Context, key content.Key) (piece *content.Piece, err error) {
 	ctx, cancel := b.applyTimeout(ctx)
 	defer cancel()
-	piece, err := b.fetcher.Fetch(ctx, kind, reference)
-	if err != nil {
+	if key.Kind == content.KindItem {
+		piece, err = b.fetcher.FetchItem(ctx, key.Reference, key.Index)
+	} else {
+		piece, err = b.fetcher.Fetch(ctx, key.Kind, key.Reference)
+	}
+	if errors.Is(err, client.ErrNoSuchIndex) {
+		return &content.Piece{Finalized: true, Item: new(content.Item)}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	raiseCount(&b.seenCount, piece.Number+1)
-	if _, isByHash := reference.Hash(); !isByHash {
+	if _, isByHash := key.Reference.Hash(); !isByHash {
 		raiseCount(&b.canonicalCount, piece.Number+1)
 	}
 	if !piece.Finalized {

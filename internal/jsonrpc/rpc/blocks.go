@@ -45,15 +45,19 @@ func (a *blockAPI) GetBlockReceipts(ctx context.Context, selected selector) (jso
 func (b *backend) formatReceipts(ctx context.Context, block ledger.Block) ([]ethjson.Object, error) {
 	ctx, cancel := b.applyTimeout(ctx)
 	defer cancel()
-	var currentFork *ethjson.Fork
-	if b.proxy != nil {
-		currentFork = b.proxy.GetCurrentFork()
-	}
-	price, err := ethjson.FindBlobGasPrice(ctx, b.fetcher, block, b.chainConfig.Load(), currentFork)
+	price, err := ethjson.FindBlobGasPrice(ctx, b.fetcher, block, b.chainConfig.Load(), b.getCurrentFork())
 	if err != nil {
 		return nil, wrapFetchError(err)
 	}
 	return ethjson.FormatReceipts(block, price)
+}
+
+// getCurrentFork returns the fork that the upstream reports, or nil.
+func (b *backend) getCurrentFork() *ethjson.Fork {
+	if b.proxy == nil {
+		return nil
+	}
+	return b.proxy.GetCurrentFork()
 }
 
 func (a *blockAPI) GetBlockTransactionCountByNumber(ctx context.Context, number gethrpc.BlockNumber) (json.RawMessage, error) {
@@ -65,11 +69,11 @@ func (a *blockAPI) GetBlockTransactionCountByHash(ctx context.Context, hash ledg
 }
 
 func (a *blockAPI) GetTransactionByBlockNumberAndIndex(ctx context.Context, number gethrpc.BlockNumber, index hexutil.Uint) (json.RawMessage, error) {
-	return a.queryBody(ctx, selectNumber(number), selectTransaction(index))
+	return a.backend.encodeByIndex(ctx, formatTransaction, selectNumber(number), index)
 }
 
 func (a *blockAPI) GetTransactionByBlockHashAndIndex(ctx context.Context, hash ledger.Hash, index hexutil.Uint) (json.RawMessage, error) {
-	return a.queryBody(ctx, selectHash(hash), selectTransaction(index))
+	return a.backend.encodeByIndex(ctx, formatTransaction, selectHash(hash), index)
 }
 
 func (a *blockAPI) GetUncleCountByBlockNumber(ctx context.Context, number gethrpc.BlockNumber) (json.RawMessage, error) {
@@ -109,15 +113,6 @@ func (a *blockAPI) queryBody(ctx context.Context, selected selector, query bodyQ
 
 func countTransactions(block *types.Block) any { return hexutil.Uint(len(block.Transactions())) }
 func countUncles(block *types.Block) any       { return hexutil.Uint(len(block.Uncles())) }
-
-func selectTransaction(index hexutil.Uint) bodyQuery {
-	return func(block *types.Block) any {
-		if index >= hexutil.Uint(len(block.Transactions())) {
-			return nil
-		}
-		return ethjson.FormatTransaction(block, int(index))
-	}
-}
 
 func selectUncle(index hexutil.Uint) bodyQuery {
 	return func(block *types.Block) any {

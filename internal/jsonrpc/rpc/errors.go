@@ -41,5 +41,11 @@ func wrapFetchError(err error) error {
 	if err == nil || errors.Is(err, ledger.ErrUpgradeRequired) {
 		return err
 	}
-	return codedError{codeInternalError, err.Error()}
+	return fetchError{err}
 }
+
+// fetchError is a failed fetch that a retry may resolve.
+type fetchError struct{ error }
+
+func (fetchError) ErrorCode() int  { return codeInternalError }
+func (e fetchError) Unwrap() error { return e.error }

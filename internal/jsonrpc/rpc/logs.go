@@ -37,7 +37,7 @@ var errInvalidRange = codedError{codeInvalidParams, "invalid block range params"
 type logAPI struct{ backend *backend }
 
 func (a *logAPI) GetLogs(ctx context.Context, filter logFilter) (json.RawMessage, error) {
-	if err := filter.checkAlternativeCounts(); err != nil {
+	if err := filter.CheckAlternativeCounts(); err != nil {
 		return nil, err
 	}
 	// A deadline in ctx would replace the progress timeout of each fetch.
@@ -182,7 +182,7 @@ func (q *logQuery) suggestRange(code int, message string) error {
 }
 
 func (q *logQuery) scanBlock(ctx context.Context, hash ledger.Hash, header *types.Header) {
-	if !q.filter.matchBloom(&header.Bloom) {
+	if !q.filter.MatchBloom(&header.Bloom) {
 		q.progress.markComplete(header.Number.Uint64())
 		return
 	}
@@ -200,7 +200,7 @@ func (q *logQuery) scanBlock(ctx context.Context, hash ledger.Hash, header *type
 
 func (q *logQuery) selectLogs(block ledger.Block) ([]*types.Log, error) {
 	logs, err := ethjson.DecodeLogs(block)
-	return append([]*types.Log{}, slices.DeleteFunc(logs, func(log *types.Log) bool { return !q.filter.matchLog(log) })...), err
+	return append([]*types.Log{}, slices.DeleteFunc(logs, func(log *types.Log) bool { return !q.filter.MatchLog(log) })...), err
 }
 
 func (q *logQuery) addLogs(number uint64, encoded []byte) error {

@@ -111,6 +111,11 @@ func fetchAndEncode[T any](ctx context.Context, fetch func() (*content.Piece, er
 // findAndEncode is fetchAndEncode for the selected block.
 func findAndEncode[T any](ctx context.Context, b *backend, kind content.Kind, selected selector, format func(ledger.Block) (T, error)) (json.RawMessage, error) {
 	encoded, err := fetchAndEncode(ctx, func() (*content.Piece, error) { return b.findPiece(ctx, kind, selected) }, format)
+	return countReply(ctx, encoded, err)
+}
+
+// countReply adds a result of fetchAndEncode to the replies of the request, or refuses it.
+func countReply(ctx context.Context, encoded json.RawMessage, err error) (json.RawMessage, error) {
 	// A request's only result passes at any size, because a block cannot be requested in parts.
 	replySize, size := &createReservation(ctx).account.replySize, int64(len(encoded))
 	if replySize.Add(size) > max(maxResponseSize, size) && size > smallMessageSize {

@@ -268,7 +268,7 @@ func FuzzLogFilter(f *testing.F) {
 	f.Add(fmt.Sprintf(`{"address":[%q],"topics":[null,[%q]],"fromBlock":"0x1"}`, log.Address, log.Topics[1]))
 	f.Fuzz(func(t *testing.T, text string) {
 		var filter logFilter
-		if json.Unmarshal([]byte(text), &filter) == nil && filter.matchLog(log) && !filter.matchBloom(&bloom) {
+		if json.Unmarshal([]byte(text), &filter) == nil && filter.MatchLog(log) && !filter.MatchBloom(&bloom) {
 			t.Fatal("the filter matches the log but not its bloom")
 		}
 	})

@@ -36,6 +36,7 @@ const maxConnectionCount = 8192
 // Fetcher returns verified pieces. *client.Client implements it.
 type Fetcher interface {
 	Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error)
+	FetchItem(ctx context.Context, reference content.Reference, index uint64) (*content.Piece, error)
 	FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, error)
 	FetchRange(ctx context.Context, kind content.Kind, first, last uint64) iter.Seq2[*content.Piece, error]
 }
@@ -61,6 +62,8 @@ type Options struct {
 	AllowedOrigins []string
 	// Index, if set, answers lookups by transaction hash.
 	Index *txindex.Index
+	// Hints, if set, gives the positions for such lookups that Index cannot answer.
+	Hints *HintSource
 	// Proxy, if set, routes the calls.
 	Proxy Proxy
 	// Version is reported by web3_clientVersion.
@@ -88,6 +91,7 @@ func newHandler(mesh *backend, options Options) (http.Handler, error) {
 	if err := errors.Join(
 		server.RegisterName("eth", &blockAPI{mesh}),
 		server.RegisterName("eth", &chainAPI{mesh}),
+		server.RegisterName("eth", &feeAPI{mesh}),
 		server.RegisterName("eth", &logAPI{mesh}),
 		server.RegisterName("eth", unsupportedAPI{}),
 		server.RegisterName("debug", &debugAPI{mesh}),
@@ -96,9 +100,9 @@ func newHandler(mesh *backend, options Options) (http.Handler, error) {
 	); err != nil {
 		return nil, err
 	}
-	if options.Index != nil || options.Proxy != nil {
+	if options.Index != nil || options.Hints != nil || options.Proxy != nil {
 		// These replace the methods that report errNeedsTransactionIndex.
-		transactions := &transactionAPI{mesh, options.Index}
+		transactions := &transactionAPI{mesh, options.Index, options.Hints}
 		if err := errors.Join(server.RegisterName("eth", transactions), server.RegisterName("debug", debugTransactionAPI{transactions})); err != nil {
 			return nil, err
 		}

@@ -11,7 +11,6 @@ import (
 	gethrpc "github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/ethjson"
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/txindex"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -20,6 +19,8 @@ import (
 type TransactionHint struct {
 	// BlockNumber is the block in which it found the transaction, or nil.
 	BlockNumber *uint64
+	// Index is that of the transaction in that block, or nil.
+	Index *uint64
 	// It searched the blocks from SearchedFirst to SearchedEnd-1 without success.
 	SearchedFirst, SearchedEnd uint64
 	// CommittedCount is the number of blocks in the mesh's checkpoint, which the full node may not have reached.
@@ -40,6 +41,8 @@ type transactionAPI struct {
 	backend *backend
 	// index is nil without --index-transactions.
 	index *txindex.Index
+	// hints is nil without --hint-url.
+	hints *HintSource
 }
 
 // debugTransactionAPI has debug_getRawTransaction.
@@ -49,50 +52,24 @@ func (a debugTransactionAPI) GetRawTransaction(ctx context.Context, hash ledger.
 	return a.transactions.GetRawTransactionByHash(ctx, hash)
 }
 
-// transactionFormatter formats the transaction at index, which is in range.
-type transactionFormatter func(block ledger.Block, decoded *types.Block, index int) (any, error)
-
 func (a *transactionAPI) GetTransactionByHash(ctx context.Context, hash ledger.Hash) (json.RawMessage, error) {
-	return a.findTransaction(ctx, content.KindBody, hash, func(_ ledger.Block, decoded *types.Block, index int) (any, error) {
-		return ethjson.FormatTransaction(decoded, index), nil
-	})
+	return a.findTransaction(ctx, formatTransaction, hash)
 }
 
 func (a *transactionAPI) GetTransactionReceipt(ctx context.Context, hash ledger.Hash) (json.RawMessage, error) {
-	return a.findTransaction(ctx, content.KindBlock, hash, func(block ledger.Block, _ *types.Block, index int) (any, error) {
-		receipts, err := a.backend.formatReceipts(ctx, block)
-		if err != nil {
-			return nil, err
-		}
-		return receipts[index], nil
-	})
+	return a.findTransaction(ctx, formatReceipt, hash)
 }
 
 func (a *transactionAPI) GetRawTransactionByHash(ctx context.Context, hash ledger.Hash) (json.RawMessage, error) {
-	return replaceAbsentEncoding(a.findTransaction(ctx, content.KindBody, hash, encodeTransaction))
+	return replaceAbsentEncoding(a.findTransaction(ctx, formatEncoding, hash))
 }
 
 func (a *transactionAPI) GetRawTransactionByBlockNumberAndIndex(ctx context.Context, number gethrpc.BlockNumber, index hexutil.Uint) (json.RawMessage, error) {
-	return a.fetchEncoding(ctx, selectNumber(number), index)
+	return replaceAbsentEncoding(a.backend.encodeByIndex(ctx, formatEncoding, selectNumber(number), index))
 }
 
 func (a *transactionAPI) GetRawTransactionByBlockHashAndIndex(ctx context.Context, hash ledger.Hash, index hexutil.Uint) (json.RawMessage, error) {
-	return a.fetchEncoding(ctx, selectHash(hash), index)
-}
-
-func (a *transactionAPI) fetchEncoding(ctx context.Context, selected selector, index hexutil.Uint) (json.RawMessage, error) {
-	return replaceAbsentEncoding(findAndEncode(ctx, a.backend, content.KindBody, selected, func(block ledger.Block) (any, error) {
-		decoded, err := ethjson.DecodeBlock(block)
-		if err != nil || index >= hexutil.Uint(len(decoded.Transactions())) {
-			return hexutil.Bytes{}, err
-		}
-		return encodeTransaction(block, decoded, int(index))
-	}))
-}
-
-func encodeTransaction(_ ledger.Block, decoded *types.Block, index int) (any, error) {
-	encoded, err := decoded.Transactions()[index].MarshalBinary()
-	return hexutil.Bytes(encoded), err
+	return replaceAbsentEncoding(a.backend.encodeByIndex(ctx, formatEncoding, selectHash(hash), index))
 }
 
 // replaceAbsentEncoding gives geth's reply for the encoding of an absent transaction.
@@ -104,10 +81,24 @@ func replaceAbsentEncoding(result json.RawMessage, err error) (json.RawMessage, 
 }
 
 // findTransaction returns nil without an error only if no block has the transaction.
-func (a *transactionAPI) findTransaction(ctx context.Context, kind content.Kind, hash ledger.Hash, format transactionFormatter) (json.RawMessage, error) {
+func (a *transactionAPI) findTransaction(ctx context.Context, format itemFormat, hash ledger.Hash) (json.RawMessage, error) {
+	result, err := a.searchIndexes(ctx, format, hash)
+	if err != nil && a.hints != nil {
+		return a.backend.encodeByHint(ctx, format, hash, a.hints)
+	}
+	return result, err
+}
+
+// searchIndexes is findTransaction with the local index and the upstream's.
+func (a *transactionAPI) searchIndexes(ctx context.Context, format itemFormat, hash ledger.Hash) (json.RawMessage, error) {
 	hint, hasHint := ctx.Value(hintKey{}).(TransactionHint)
 	if a.index == nil && !hasHint {
 		return nil, errNeedsTransactionIndex
+	}
+	if hint.BlockNumber != nil && hint.Index != nil {
+		if result, err := a.backend.encodeByPosition(ctx, format, hash, Position{*hint.BlockNumber, *hint.Index}); result != nil || err != nil {
+			return result, err
+		}
 	}
 	var candidates []uint64
 	var indexedCount uint64
@@ -121,7 +112,7 @@ func (a *transactionAPI) findTransaction(ctx context.Context, kind content.Kind,
 		candidates = append(candidates, *hint.BlockNumber)
 	}
 	for _, number := range candidates {
-		if result, err := a.searchBlock(ctx, kind, number, hash, format); result != nil || err != nil {
+		if result, err := a.searchBlock(ctx, format, number, hash); result != nil || err != nil {
 			return result, err
 		}
 	}
@@ -142,21 +133,25 @@ func (a *transactionAPI) findTransaction(ctx context.Context, kind content.Kind,
 	return nil, a.checkAbsence(hint, indexedCount)
 }
 
-func (a *transactionAPI) searchBlock(ctx context.Context, kind content.Kind, number uint64, hash ledger.Hash, format transactionFormatter) (json.RawMessage, error) {
+// searchBlock finds the index in the body, because the local index has only block numbers.
+func (a *transactionAPI) searchBlock(ctx context.Context, format itemFormat, number uint64, hash ledger.Hash) (json.RawMessage, error) {
 	index := -1
-	fetchBlock := func() (*content.Piece, error) { return a.backend.requirePiece(ctx, kind, content.ByNumber(number)) }
-	result, err := fetchAndEncode(ctx, fetchBlock, func(block ledger.Block) (any, error) {
-		decoded, err := ethjson.DecodeBlock(block)
-		if err != nil {
-			return nil, err
+	fetchBody := func() (*content.Piece, error) {
+		return a.backend.requirePiece(ctx, content.KindBody, content.ByNumber(number))
+	}
+	_, err := fetchAndEncode(ctx, fetchBody, func(block ledger.Block) (any, error) {
+		body, err := ledger.DecodeBody(block.Body)
+		if err == nil {
+			index = slices.IndexFunc(body.Transactions, func(tx *types.Transaction) bool { return tx.Hash() == hash })
 		}
-		if index = slices.IndexFunc(decoded.Transactions(), func(tx *types.Transaction) bool { return tx.Hash() == hash }); index < 0 {
-			return nil, nil
-		}
-		return format(block, decoded, index)
-	})
-	if index < 0 {
 		return nil, err
+	})
+	if index < 0 || err != nil {
+		return nil, err
+	}
+	result, err := a.backend.encodeByPosition(ctx, format, hash, Position{number, uint64(index)})
+	if result == nil && err == nil {
+		err = wrapFetchError(fmt.Errorf("block %d was replaced during the call", number))
 	}
 	return result, err
 }

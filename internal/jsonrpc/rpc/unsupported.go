@@ -10,7 +10,7 @@ var (
 	errNeedsState            = codedError{codeMethodNotFound, unsupportedPrefix + "account state; use a full node"}
 	errNeedsTransactionPool  = codedError{codeMethodNotFound, unsupportedPrefix + "a transaction pool; use a full node"}
 	errNeedsTransactionIndex = codedError{codeMethodNotFound, unsupportedPrefix +
-		"a transaction index; use eth_getTransactionByBlockNumberAndIndex or eth_getBlockReceipts, or start the endpoint with --index-transactions"}
+		"a transaction index; use eth_getTransactionByBlockNumberAndIndex or eth_getBlockReceipts, or start the endpoint with --hint-url or --index-transactions"}
 )
 
 // ignored is an optional argument of any type.

@@ -15,7 +15,8 @@ const maxIndexProbeCount = 128
 
 type transactionLocation struct {
 	// BlockNumber is nil for a transaction in the pool.
-	BlockNumber *hexutil.Uint64
+	BlockNumber      *hexutil.Uint64
+	TransactionIndex *hexutil.Uint64
 }
 
 // transactionSearch is what one server reports about a transaction, and about the blocks that it has searched.
@@ -59,7 +60,8 @@ func (c *call) routeTransaction(ctx context.Context, hash ledger.Hash) reply {
 	search, err := c.searchTransaction(ctx, hash)
 	if err == nil && search.isMined() {
 		number := uint64(*search.location.BlockNumber)
-		return c.routeNumber(rpc.WithTransactionHint(ctx, rpc.TransactionHint{BlockNumber: &number}), number)
+		hint := rpc.TransactionHint{BlockNumber: &number, Index: (*uint64)(search.location.TransactionIndex)}
+		return c.routeNumber(rpc.WithTransactionHint(ctx, hint), number)
 	}
 	hint, isPooled := rpc.TransactionHint{SearchedEnd: search.blockCount}, err == nil && search.location != nil
 	if err == nil {

@@ -61,6 +61,22 @@ func (f *Fetcher) Fetch(ctx context.Context, kind content.Kind, reference conten
 	return &content.Piece{Number: number, Hash: ledger.HashHeader(block.Header), Finalized: number < f.FinalCount, Block: block}, nil
 }
 
+// FetchItem builds the item from its block.
+func (f *Fetcher) FetchItem(ctx context.Context, reference content.Reference, index uint64) (*content.Piece, error) {
+	piece, err := f.Fetch(ctx, content.KindItem, reference)
+	if err != nil {
+		return nil, err
+	}
+	piece.Item, err = content.BuildItem(piece.Header, content.EncodeBlockPayload(f.blocks[piece.Number]), index, ledger.MaxPieceSize)
+	if err == nil && piece.Item.Transaction == nil {
+		err = client.ErrNoSuchIndex
+	}
+	if err != nil {
+		return nil, err
+	}
+	return piece, nil
+}
+
 // FetchCheckpoint returns an unsigned checkpoint of size FinalCount.
 func (f *Fetcher) FetchCheckpoint(context.Context) (*commitment.Checkpoint, error) {
 	return &commitment.Checkpoint{Size: f.FinalCount}, nil
