@@ -36,6 +36,8 @@ const (
 	CodeUpgradeRequired = "UPGRADE_REQUIRED"
 	// CodeConflictingHistories means that the signers have signed two histories. The app needs a newer network file.
 	CodeConflictingHistories = "CONFLICTING_HISTORIES"
+	// CodeWrongPosition means that a proof shows no transaction, or another one, at the given block and index.
+	CodeWrongPosition = "WRONG_POSITION"
 	// CodeCanceled means that the request was canceled or the client was closed.
 	CodeCanceled = "CANCELED"
 	// CodeInvalidArgument means that a retry with the same arguments cannot succeed.
@@ -143,8 +145,9 @@ func (c *Client) Close() error { return c.mesh.Close() }
 
 // Request is a fetch that another thread can cancel.
 type Request struct {
-	client  *Client
-	key     content.Key
+	client *Client
+	// fetch is the call of package client.
+	fetch   func(context.Context) (*content.Piece, error)
 	timeout time.Duration
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -155,16 +158,22 @@ type Request struct {
 func NewRequest(owner *Client, kind, reference string, timeoutMilliseconds int64) (*Request, error) {
 	parsedKind, kindError := content.ParseKind(kind)
 	parsedReference, referenceError := content.ParseReference(reference)
-	switch err := errors.Join(kindError, referenceError); {
-	case err != nil:
-		return nil, fmt.Errorf("%s: %w", CodeInvalidArgument, err)
+	return createRequest(owner, timeoutMilliseconds, errors.Join(kindError, referenceError), func(ctx context.Context) (*content.Piece, error) {
+		return owner.mesh.Fetch(ctx, parsedKind, parsedReference)
+	})
+}
+
+func createRequest(owner *Client, timeoutMilliseconds int64, argumentError error, fetch func(context.Context) (*content.Piece, error)) (*Request, error) {
+	switch {
+	case argumentError != nil:
+		return nil, fmt.Errorf("%s: %w", CodeInvalidArgument, argumentError)
 	case owner == nil:
 		return nil, fmt.Errorf("%s: the client is null", CodeInvalidArgument)
 	case timeoutMilliseconds < 1 || timeoutMilliseconds > maxTimeout.Milliseconds():
 		return nil, fmt.Errorf("%s: timeoutMilliseconds is %d, expected 1 to %d", CodeInvalidArgument, timeoutMilliseconds, maxTimeout.Milliseconds())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Request{owner, content.Key{Kind: parsedKind, Reference: parsedReference}, time.Duration(timeoutMilliseconds) * time.Millisecond, ctx, cancel}, nil
+	return &Request{owner, fetch, time.Duration(timeoutMilliseconds) * time.Millisecond, ctx, cancel}, nil
 }
 
 // Fetch returns the verified piece. It may be called again after a failure.
@@ -175,7 +184,7 @@ func (r *Request) Fetch() (*Piece, error) {
 }
 
 func (r *Request) fetchPiece(ctx context.Context) (*Piece, error) {
-	piece, err := r.client.mesh.Fetch(ctx, r.key.Kind, r.key.Reference)
+	piece, err := r.fetch(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", classifyError(errors.Join(err, r.ctx.Err())), err)
 	}
@@ -195,6 +204,8 @@ func classifyError(err error) string {
 		return CodeNotYetAvailable
 	case errors.Is(err, ledger.ErrUpgradeRequired):
 		return CodeUpgradeRequired
+	case errors.Is(err, client.ErrNoSuchIndex), errors.Is(err, client.ErrWrongPosition):
+		return CodeWrongPosition
 	case errors.Is(err, content.ErrOutsideAnchor):
 		return CodeInvalidArgument
 	default:

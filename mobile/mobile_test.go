@@ -50,6 +50,16 @@ func TestErrorCodes(t *testing.T) {
 	}
 	_, err = NewRequest(wallet, "header", "1", 0)
 	assertCode(CodeInvalidArgument, err)
+	_, err = wallet.FetchItem("12", "1", 0)
+	assertCode(CodeInvalidArgument, err)
+	_, err = wallet.FetchItem("", "1", -1)
+	assertCode(CodeInvalidArgument, err)
+	_, err = wallet.OpenRange("header", 2, 1)
+	assertCode(CodeInvalidArgument, err)
+	for _, filter := range []string{"", "{} {}", `{"fromBlock":"0x1"}`, `{"address":"0x12"}`} {
+		_, err = wallet.OpenLogScan(filter, 0, 1)
+		assertCode(CodeInvalidArgument, err)
+	}
 	_, err = NewRequest(nil, "header", "1", 1)
 	assertCode(CodeInvalidArgument, err)
 
@@ -77,7 +87,7 @@ func TestGobindBindsTheWholeAPI(t *testing.T) {
 	}
 	for _, name := range []string{
 		"java/mobile/Mobile.java", "java/mobile/Client.java", "java/mobile/Request.java", "java/mobile/Piece.java",
-		"java/mobile/HeadListener.java", "java/mobile/Subscription.java",
+		"java/mobile/HeadListener.java", "java/mobile/Subscription.java", "java/mobile/Range.java", "java/mobile/LogScan.java",
 		"java/mobile/Options.java", "java/mobile/Stats.java", "src/gobind/Mobile.objc.h", "src/gobind/go_mobilemain.go",
 	} {
 		if generated, err := os.ReadFile(filepath.Join(directory, name)); err != nil || strings.Contains(string(generated), "// skipped") {
