@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/node"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -57,4 +58,44 @@ func TestOnlyLastCopiesFillCutOffNodesBeyond80Percent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCutOffRepairIsPacedAndPausesOnLateNodes(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		mesh.Config.TargetCopies = network.SavedCopies
+		var processors []*testmesh.Processor
+		nodes := mesh.StartNodes(minoritySize, func(config *node.Config) {
+			config.ExpectedNodeCount = meshSize
+			processors = append(processors, new(testmesh.Processor))
+			processors[len(processors)-1].AttachNode(config)
+		})
+		setRequestTime := func(requestTime time.Duration) {
+			for _, processor := range processors {
+				processor.SetRequestTime(requestTime)
+			}
+		}
+		history := testmesh.NewLedger(t, mesh.Signers, 21, 21, 50_000)
+		nodes[0].StoreRecords(history.State, history.Records...)
+
+		setRequestTime(30 * time.Millisecond)
+		for range 60 {
+			for _, pinged := range slices.Repeat(nodes, 8) { // The last of each burst waits over 100 ms.
+				go func() {
+					_ = mesh.Requester.Endpoint.Exchange(t.Context(), pinged.Contact, new(wire.Ping), new(wire.Pong))
+				}()
+			}
+			time.Sleep(time.Second)
+		}
+		// A node that has not yet heard from the other holder takes its copy for the last.
+		counts := testmesh.CountCopies(nodes, history.Records...)
+		if slices.Min(counts) < 2 || slices.Max(counts) > 4 {
+			t.Fatalf("late nodes made %v copies, expected only last copies to be doubled", counts)
+		}
+
+		setRequestTime(0)
+		isRepaired := func() bool { return slices.Min(testmesh.CountCopies(nodes, history.Records...)) >= network.SavedCopies }
+		time.Sleep(8 * time.Second)
+		testmesh.RequireEqual(t, "completion within 8 s", isRepaired(), false)
+		testmesh.WaitUntil(t, time.Minute, "every record has 8 copies", isRepaired)
+	})
 }

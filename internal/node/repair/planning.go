@@ -148,6 +148,7 @@ func (r *Repairer) findOwners(neighborhood *region, distance uint64, isCutOff bo
 	// A member that is not cut off itself would accept these copies until its reserve is used up.
 	if planRecord(neighborhood.GetCutOffGoal(), wire.FlagNearlyFull); plan.IsLastCopy() {
 		planRecord(placement.Goal{Copies: placement.LastCopyGoal, LiveCopies: placement.LastCopyGoal}, 0)
+		plan.Offers = plan.Offers[:min(len(plan.Offers), 1)] // The rest of its core can wait for paced repair.
 	}
 	return plan
 }
