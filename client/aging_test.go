@@ -97,7 +97,7 @@ func TestStateIsSavedWithoutCloseAndReplacesSeeds(t *testing.T) {
 		resolver.queryCount.Store(0)
 		restarted := newClient(t, mesh, options)
 		testmesh.RequireNoError(t, fetchHeader(t, restarted, 1))
-		testmesh.RequireEqual(t, "DNS query count, which only the witnesses need", resolver.queryCount.Load(), int64(len(mesh.Config.Seeds)))
+		testmesh.RequireEqual(t, "DNS query count", resolver.queryCount.Load(), 0)
 	})
 }
 

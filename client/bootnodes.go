@@ -25,7 +25,7 @@ const silentSeedDelay = DefaultTimeout + stallDelay
 
 // SetBootnodes replaces the bootnodes with those of a newer network file. A client
 // needs them only if the network has no seeds or entry nodes, and every node that
-// it knows has left. They also become its witnesses of signer rotations, so take them only from a network file.
+// it knows has left. It also learns of revoked signers from them, so take them only from a network file.
 func (c *Client) SetBootnodes(bootnodes []network.Bootnode) error {
 	if len(bootnodes) == 0 {
 		return errors.New("bootnodes is empty, expected at least 1")

@@ -49,13 +49,12 @@ var (
 	// ErrUpgradeRequired means that the block is committed, but is of a fork that
 	// this version cannot verify or decode. Other blocks are unaffected.
 	ErrUpgradeRequired = ledger.ErrUpgradeRequired
-	// ErrConflictingHistories means that the signers have signed two successors, or two final
-	// blocks of one number. Only a newer network file ends the former, and the latter ends with
-	// the client or with that signer set. Such an error also matches ErrUnavailable.
+	// ErrConflictingHistories means that the signers have signed two final blocks of one number. It
+	// ends with the client or with that signer set. Such an error also matches ErrUnavailable.
 	ErrConflictingHistories = commitment.ErrConflictingHistories
-	// ErrUnconfirmedSigners means that Options.RequiresWitnesses is set, and most of the
-	// network file's nodes did not answer. Such an error also matches ErrUnavailable.
-	ErrUnconfirmedSigners = fetch.ErrUnconfirmedSigners
+	// ErrLeaseExpired means that the signers' lease has expired, and no node has supplied a
+	// renewal. Only the blocks under its root can be fetched. Such an error also matches ErrUnavailable.
+	ErrLeaseExpired = commitment.ErrLeaseExpired
 	// ErrClosed means that the client is closed.
 	ErrClosed = errors.New("client is closed")
 )
@@ -77,12 +76,9 @@ type Options struct {
 	// StateFile, if set, keeps what the client has learned between runs. It is
 	// read by New, and written after fetches and by Close.
 	StateFile string
-	// RotationFile, if set, keeps only the signer rotations, which StateFile has too. It
+	// LeaseFile, if set, keeps only the highest signer lease, which StateFile has too. It
 	// is written when one is seen, and the clients of a network may share it.
-	RotationFile string
-	// RequiresWitnesses makes fetches fail unless most of the network file's nodes have shown their signer
-	// rotations. Otherwise the client waits about 1.5 s for them, once an hour.
-	RequiresWitnesses bool
+	LeaseFile string
 	// PinnedRoot, if set, replaces the network's signers as the source of
 	// trust. Only the blocks under it can be fetched.
 	PinnedRoot *PinnedRoot
@@ -96,7 +92,7 @@ type Options struct {
 	Resolver Resolver
 	// WrapSocket, if set, wraps every socket that the client opens.
 	WrapSocket func(Socket) Socket
-	// Now, if set, replaces the clock that judges the age of checkpoints.
+	// Now, if set, replaces the clock that judges the age of checkpoints and leases.
 	Now func() time.Time
 }
 
@@ -115,6 +111,7 @@ type Client struct {
 	options      Options
 	networkID    ledger.Hash
 	filePolicy   commitment.Policy
+	signers      *commitment.PolicyTracker
 	contacts     *routing.ContactCache
 	fetcher      fetch.Fetcher
 	socket       lazySocket
@@ -134,7 +131,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 	if count := options.Confirmations; count != nil && *count > commitment.PendingConfirmations {
 		return nil, fmt.Errorf("confirmations is %d, expected 0 to %d", *count, commitment.PendingConfirmations)
 	}
-	c := &Client{options: options, networkID: config.ID, filePolicy: config.Policy().WithoutLease(), contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
+	c := &Client{options: options, networkID: config.ID, filePolicy: config.Policy(), contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
 	c.bootnodes.Store(new(convertBootnodes(config.Bootnodes)))
 	c.getFirstFetchTime = sync.OnceValue(time.Now)
 	c.socket.initialize(config.ID, options.WrapSocket)
@@ -144,10 +141,10 @@ func New(config *network.Config, options Options) (*Client, error) {
 		c.finder.Resolver = net.DefaultResolver
 	}
 	c.fetcher.Directory, c.fetcher.BlockCountHint, c.fetcher.PacesStarts = c.contacts, config.BlockCountHint, true
-	c.fetcher.Signers = commitment.NewPolicyTracker(c.filePolicy, func(commitment.Policy) {
-		_ = errors.Join(c.saveState(false), c.saveRotations()) // Close tries again, and reports a lasting error.
+	c.signers = commitment.NewPolicyTracker(c.filePolicy, func(commitment.Policy) {
+		_ = errors.Join(c.saveState(false), c.saveLease()) // Close tries again, and reports a lasting error.
 	})
-	c.fetcher.Anchor, c.fetcher.Now = content.TrustRotatingSigners(c.fetcher.Signers), time.Now
+	c.fetcher.Now = time.Now
 	if options.Now != nil {
 		c.fetcher.Now = options.Now
 	}
@@ -157,9 +154,14 @@ func New(config *network.Config, options Options) (*Client, error) {
 		}
 		c.fetcher.Anchor = content.TrustRoot(pin.Size, pin.Root)
 	} else {
-		c.fetcher.Verifier = &fetch.VerifierConfig{RunSurvey: c.surveyWitnesses, RequiresWitnesses: options.RequiresWitnesses, Lifetime: c.socket.lifetime}
+		if err := config.RequireLease(); err != nil {
+			return nil, err
+		}
+		c.fetcher.Anchor = content.TrustLeasedSigners(c.signers, c.fetcher.Now)
+		c.fetcher.Signers = c.signers
+		c.fetcher.Lifetime = c.socket.lifetime
 	}
-	if err := errors.Join(c.loadState(), c.loadRotations()); err != nil {
+	if err := errors.Join(c.loadState(), readLeaseFile(options.LeaseFile, c.signers)); err != nil {
 		return nil, err
 	}
 	if len(c.contacts.SampleContacts(1))+len(config.Seeds)+len(config.EntryURLs) == 0 {
@@ -200,11 +202,6 @@ func (c *Client) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, e
 		return &commitment.Checkpoint{Size: pin.Size, Root: pin.Root}, nil
 	}
 	checkpoint, err := c.fetcher.FetchCheckpoint(c.bindRoute(ctx), selectTimeout(ctx))
-	// Without any checkpoint, the fetch has asked no witness.
-	if c.options.RequiresWitnesses && errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnconfirmedSigners) && ctx.Err() == nil &&
-		!c.fetcher.AreSignersWitnessed() && !c.surveyWitnesses(ctx, fetch.SurveyTrigger{}) {
-		err = fmt.Errorf("%w; %w", err, ErrUnconfirmedSigners)
-	}
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint: %w", err)
 	}
@@ -259,7 +256,9 @@ func (c *Client) bindRoute(ctx context.Context) fetch.Route {
 		defer cancel()
 		defer context.AfterFunc(c.socket.lifetime, cancel)()
 		defer c.scheduleSave()
-		return c.fetchOnAnyRoute(ctx, request)
+		return c.fetcher.FetchUnderLease(ctx, request, func(request fetch.Request) (*fetch.Result, error) {
+			return c.fetchOnAnyRoute(ctx, request)
+		})
 	}
 }
 
@@ -271,9 +270,9 @@ func selectTimeout(ctx context.Context) time.Duration {
 	return DefaultTimeout
 }
 
-// GetPolicy returns the network file's signers, after the rotations that the client has seen.
+// GetPolicy returns the network file's policy, with the highest lease that the client has seen.
 func (c *Client) GetPolicy() commitment.Policy {
-	return c.fetcher.Signers.GetPolicy()
+	return c.signers.GetPolicy()
 }
 
 // GetStats returns the client's counters.
@@ -290,5 +289,5 @@ func (c *Client) GetStats() Stats {
 // Close cancels the fetches in progress, closes the socket and writes the state file.
 func (c *Client) Close() error {
 	c.socket.close()
-	return errors.Join(c.saveState(true), c.saveRotations())
+	return errors.Join(c.saveState(true), c.saveLease())
 }

@@ -113,7 +113,9 @@ func TestLatestWaitsForTheNewestPendingBlock(t *testing.T) {
 func TestPinnedRootAndTrustedHeaderReplaceSigners(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		history := startHolders(t, mesh)
-		mesh.Config.SignerSets = commitmenttest.NewSigners(2).Network.SignerSets
+		foreign := commitmenttest.NewSigners(2).Network
+		mesh.Config.SignerSets = foreign.SignerSets
+		mesh.Config.Lease = foreign.Lease
 		for _, pin := range []*client.PinnedRoot{nil, {Size: 7, Root: ledger.Hash{1}}} {
 			reader := newClient(t, mesh, client.Options{PinnedRoot: pin})
 			testmesh.RequireError(t, fetchHeader(t, reader, 2), client.ErrUnavailable)

@@ -31,6 +31,7 @@ import (
 
 // entryNodes is 4 gateways behind an http.RoundTripper, and the firewall of their client. forger.test corrupts every piece.
 type entryNodes struct {
+	signers *commitment.PolicyTracker
 	gateway.Survey
 	fetcher fetch.Fetcher
 	handler http.Handler
@@ -48,9 +49,9 @@ func startEntryNodes(t *testing.T, mesh *testmesh.Mesh) *entryNodes {
 func startEntryNodesFor(mesh *testmesh.Mesh, history *testmesh.Ledger) *entryNodes {
 	e := &entryNodes{history: history}
 	e.Endpoint, e.Table = mesh.Requester.Endpoint, mesh.NewTable(mesh.ListContacts()...)
-	e.fetcher.Signers = commitment.NewPolicyTracker(mesh.Config.Policy().WithoutLease(), nil)
-	e.fetcher.Directory, e.fetcher.Anchor, e.fetcher.Now = routing.NewContactCache(mesh.ListContacts()), content.TrustRotatingSigners(e.fetcher.Signers), time.Now
-	e.handler = gateway.New(gateway.Config{Backend: e, Signers: e.fetcher.Signers, PrivateKey: make(ed25519.PrivateKey, ed25519.PrivateKeySize)})
+	e.signers = commitment.NewPolicyTracker(mesh.Config.Policy(), nil)
+	e.fetcher.Directory, e.fetcher.Anchor, e.fetcher.Now = routing.NewContactCache(mesh.ListContacts()), content.TrustRotatingSigners(e.signers), time.Now
+	e.handler = gateway.New(gateway.Config{Backend: e, Signers: e.signers, PrivateKey: make(ed25519.PrivateKey, ed25519.PrivateKeySize)})
 	mesh.Config.EntryURLs = []string{"http://10.9.0.1", "http://10.9.0.2", "http://10.9.0.3", "http://forger.test"}
 	host := mesh.AllocateHost()
 	mesh.SetFilter(func(datagram testmesh.Datagram) bool { return datagram.From.Addr() != host || !e.isUDPBlocked.Load() })

@@ -19,8 +19,8 @@ import (
 const (
 	// watchDuration bounds how long one node can delay heads.
 	watchDuration = 5 * time.Minute
-	// rotationCheckInterval is under a block interval, so that another node is asked for rotations with each head.
-	rotationCheckInterval = 10 * time.Second
+	// leaseCheckInterval is under a block interval, so that another node is asked for its lease with each head.
+	leaseCheckInterval = 10 * time.Second
 	// watchCandidateCount is the size of the smallest bucket of a routing table.
 	watchCandidateCount = 4
 )
@@ -52,9 +52,9 @@ func (c *Client) watchHeads(ctx context.Context) iter.Seq2[*content.Piece, error
 				return
 			}
 			now := time.Now()
-			if now.Sub(checkTime) >= rotationCheckInterval {
+			if now.Sub(checkTime) >= leaseCheckInterval {
 				checkTime = now
-				go c.checkRotations(ctx, lease.endpoint)
+				go c.checkLease(ctx, lease.endpoint)
 			}
 			c.fetcher.ObserveCheckpoint(now, evidence)
 			lag := time.Duration(c.fetcher.GetNewestCheckpoint().Time-evidence.Checkpoint.Time) * time.Millisecond
@@ -77,10 +77,11 @@ func (c *Client) watchHeads(ctx context.Context) iter.Seq2[*content.Piece, error
 	}
 }
 
-// checkRotations keeps the watched node from hiding a rotation.
-func (c *Client) checkRotations(ctx context.Context, endpoint *transport.Endpoint) {
+// checkLease keeps the watched node from hiding a higher lease.
+func (c *Client) checkLease(ctx context.Context, endpoint *transport.Endpoint) {
 	for _, contact := range c.contacts.SampleContacts(1) {
-		_ = c.fetcher.AskWitness(ctx, endpoint, contact) // The next head is checked with another node.
+		// After an error, the next head is checked with another node.
+		_ = c.fetcher.FetchLease(ctx, fetch.NewNodeLeaseSource(endpoint, contact, fetch.MaxLeaseTimeout))
 	}
 }
 
@@ -108,7 +109,7 @@ func (c *Client) selectHeadNode(ctx context.Context, endpoint *transport.Endpoin
 }
 
 // verifyHead returns nil unless envelope proves the head that request waits for. It
-// leaves unknown and possibly retired signers to a poll, which follows their rotations.
+// leaves unknown and possibly revoked signers to a poll, which follows leases.
 func (c *Client) verifyHead(node wire.Contact, request *wire.WatchHead, envelope *content.Envelope) (*content.Piece, *content.Evidence) {
 	key := content.Key{Kind: content.KindHeader, Reference: content.ByHash(ledger.HashHeader(envelope.Header))}
 	evidence, err := content.VerifyEnvelope(c.fetcher.Anchor, key, envelope)
@@ -116,7 +117,8 @@ func (c *Client) verifyHead(node wire.Contact, request *wire.WatchHead, envelope
 		c.fetcher.RejectedCount.Add(1)
 		c.contacts.Ban(node)
 	}
-	if err != nil || !evidence.IsProven || !c.fetcher.AreSignersWitnessed() || !c.fetcher.AcceptEvidence(evidence) || !request.IsAnsweredBy(evidence.Checkpoint, evidence.Hash) ||
+	if err != nil || !evidence.IsProven || evidence.Checkpoint == nil || !c.fetcher.HasLeaseQuorum() ||
+		!c.fetcher.AcceptEvidence(evidence) || !request.IsAnsweredBy(evidence.Checkpoint, evidence.Hash) ||
 		evidence.Number+1 != fetch.CountEligibleBlocks(evidence.Checkpoint, c.getMinConfirmations()) {
 		return nil, nil
 	}

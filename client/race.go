@@ -152,6 +152,9 @@ func (r *race) run(ctx context.Context) (*fetch.Result, error) {
 	r.startPreferredRoutes(ctx)
 	checkInterval := max(minFallbackDelay, 2*r.client.fetcher.GetHedgeDelay())
 	r.seedTime = time.Now().Add(seedCheckCount * checkInterval)
+	if r.request.EndsAtLeaseQuorum {
+		r.seedTime = time.Now().Add(checkInterval)
+	}
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	for now := r.startTime; !r.hasFailed(now); r.adjustRoutes(ctx, now) {
@@ -203,12 +206,14 @@ func (r *race) isUDPLive(now time.Time) bool {
 func (r *race) startPreferredRoutes(ctx context.Context) {
 	r.datagrams.receivedCount = r.datagrams.countReceived()
 	r.udp.receivedCount, r.https.receivedCount = r.udp.countReceived(), r.https.countReceived()
+	needsSeeds := r.client.contacts.NeedsSeeds()
+	r.request.ExpectsSeeds = needsSeeds && len(r.client.finder.Seeds) > 0 && r.request.Purpose != wire.PurposeBulk
 	if r.client.isUDPBlocked() {
 		r.startRoute(ctx, &r.https)
 	}
 	if r.https.cancel != nil && !r.client.fallback.udpRetries.claimTurn() {
 		r.https.lastReceipt = time.Now() // UDP has failed recently, so it waits for stallDelay.
-	} else if r.startRoute(ctx, &r.udp); r.client.contacts.NeedsSeeds() {
+	} else if r.startRoute(ctx, &r.udp); needsSeeds {
 		r.resolveSeeds(ctx)
 	}
 }
@@ -245,6 +250,12 @@ func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
 	}
 	switch {
 	case r.hasFailed(now):
+	case r.isUDPLive(now) && r.mayLackLease() && !now.Before(r.seedTime.Add(r.fallbackBackoff)):
+		// The nodes that answer may all hide a higher lease.
+		r.resolveSeeds(ctx)
+		if r.https.fetchPiece != nil && r.payForFallback() && r.claimTrial() {
+			r.startRoute(ctx, &r.https)
+		}
 	case r.isUDPLive(now):
 		// Entry nodes are few, so a slow first answer over UDP must not cost them a transfer.
 		if r.startRoute(ctx, &r.udp); r.https.cancel != nil && !r.https.isLive(now) {
@@ -282,17 +293,28 @@ func (r *race) isFallbackDue(now time.Time) bool {
 	if now.Before(r.getFallbackTime().Add(r.fallbackBackoff)) {
 		return false
 	}
+	return r.payForFallback() && (r.https.fetchPiece == nil || r.claimTrial())
+}
+
+// mayLackLease reports whether the fetch is waiting for lease versions, or for the renewal of an expired lease.
+func (r *race) mayLackLease() bool {
+	hasPayload := r.request.PayloadBytes.Load() > r.initialPayloadBytes
+	return r.request.EndsAtLeaseQuorum || !hasPayload && r.request.Anchor == nil && r.client.fetcher.IsLeaseExpired()
+}
+
+// payForFallback takes the tokens of an extra request. Without tokens, it returns false once, and sets a backoff.
+func (r *race) payForFallback() bool {
 	if !r.isFallbackPaid {
-		// The fallback is an extra request. Without tokens, it waits for a backoff.
 		allowance := retry.Allowance{Budget: &r.client.fetcher.Budget}
 		if r.isFallbackPaid = true; allowance.TakeTokens(fallbackTokens, fallbackTokens) == 0 {
 			r.fallbackBackoff = allowance.StartBackoff(stallDelay)
 			return false
 		}
 	}
-	if r.https.fetchPiece == nil {
-		return true
-	}
+	return true
+}
+
+func (r *race) claimTrial() bool {
 	r.isTrial = r.isTrial || r.client.fallback.trials.TryAcquire(1)
 	return r.isTrial
 }
@@ -322,8 +344,10 @@ func (r *race) hasFailed(now time.Time) bool {
 	switch {
 	case errors.Is(r.udp.err, ErrLocalNetwork):
 		return r.https.fetchPiece == nil || r.https.err != nil || r.https.cancel != nil && r.client.finder.Entries.IsUnreachable(r.https.startTime)
+	case r.udp.err != nil && r.request.EndsAtLeaseQuorum:
+		return r.https.cancel == nil
 	case r.udp.err != nil:
-		// A transfer has its own timeout, which a pause must not shorten. A shorter reply may be waiting for witnesses.
+		// A transfer has its own timeout, which a pause must not shorten.
 		return r.https.cancel == nil || now.Sub(r.https.lastReceipt) >= retry.OutageTime && !r.https.hasTransfer()
 	default:
 		// A route that started earlier and is still running has had its timeout extended.

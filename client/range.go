@@ -55,16 +55,14 @@ func (c *Client) FetchRange(ctx context.Context, kind content.Kind, first, last 
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		checkpoint, err := c.FetchCheckpoint(ctx)
+		tileCount, err := c.countTiles(ctx, last)
 		if err != nil {
 			yield(nil, err)
 			return
 		}
 		pipeline := rangePipeline{client: c, kind: kind, next: first, last: min(last, max(first, commitment.MaxSize)), depth: minPipelineDepth}
 		pipeline.queue.deferred = make(chan struct{}, 1)
-		if c.options.PinnedRoot == nil {
-			pipeline.tileCount = checkpoint.Size / commitment.TileSize
-		}
+		pipeline.tileCount = tileCount
 		if kind == content.KindHeader {
 			pipeline.batcher = c.newHeaderBatcher(ctx)
 		}
@@ -79,6 +77,18 @@ func (c *Client) FetchRange(ctx context.Context, kind content.Kind, first, last 
 			}
 		}
 	}
+}
+
+// countTiles returns the number of tiles that a range up to block last can use. They need a checkpoint.
+func (c *Client) countTiles(ctx context.Context, last uint64) (uint64, error) {
+	if c.options.PinnedRoot != nil || c.fetcher.IsLeaseExpired() && last < c.GetPolicy().Lease.Size() {
+		return 0, nil
+	}
+	checkpoint, err := c.FetchCheckpoint(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return checkpoint.Size / commitment.TileSize, nil
 }
 
 // checkParent detects a reorganization between the fetches of two consecutive pieces.

@@ -89,7 +89,7 @@ func TestLastNodeServesPendingBlockByNumber(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		sentCount := reader.GetStats().SentRequestCount
 		testmesh.RequireNoError(t, fetchHeader(t, reader, 2))
-		testmesh.RequireEqual(t, "request count while the first wave has enough witnesses", reader.GetStats().SentRequestCount-sentCount, 3)
+		testmesh.RequireEqual(t, "request count while the first wave has a quorum", reader.GetStats().SentRequestCount-sentCount, 3)
 		nodes[0].Stop()
 		nodes[1].Stop()
 		time.Sleep(2 * time.Second)

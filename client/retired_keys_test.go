@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,7 +24,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -99,7 +99,7 @@ func (m *splitMesh) RoundTrip(request *http.Request) (*http.Response, error) {
 	return recorder.Result(), nil
 }
 
-// runOnEveryRoute passes test a function that creates new clients of a network file without rotations.
+// runOnEveryRoute passes test a function that creates new clients of a network file with the first lease.
 func (m *splitMesh) runOnEveryRoute(t *testing.T, test func(route string, createClient func(client.Options) *client.Client)) {
 	resolver := &seedResolver{addresses: map[string]netip.Addr{}}
 	entries, aged := *m.Config, *m.Config
@@ -160,33 +160,91 @@ func requireConflict(t *testing.T, route string, reader *client.Client) {
 	}
 }
 
-func TestSecondSuccessorIsAnErrorUntilNetworkFileDecides(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		signers := mesh.Signers.Rotate(2)
-		m := startSplitMesh(t, mesh, signers, mesh.Signers.Rotate(3).Rotate(4), 6, nil)
-		var options client.Options
-		m.runOnEveryRoute(t, func(route string, createClient func(client.Options) *client.Client) {
-			// The first run reaches only the forger.
-			options = client.Options{StateFile: filepath.Join(t.TempDir(), "state"), WrapSocket: mesh.NewSocketWrapper(mesh.AllocateHost())}
+// forgeLease returns the mesh's signers under root keys of their own, and the configuration of a node that trusts those.
+func forgeLease(mesh *testmesh.Mesh) (*commitmenttest.Signers, func(*node.Config)) {
+	forgers := commitmenttest.NewSigners(7)
+	roots := forgers.Network.Roots
+	forgers.Keys = mesh.Signers.Keys
+	*forgers.Network = *mesh.Config
+	forgers.Network.Roots = roots
+	forgers.Network.Lease = new(*mesh.Config.Lease)
+	forgers.SignLease(forgers.Network.Lease)
+	return forgers, func(config *node.Config) {
+		config.Network = new(*mesh.Config)
+		config.Network.SetPolicy(forgers.Network.Policy())
+	}
+}
+
+// expireLease ends the lease of the network file, and returns the successors of its signers, whose lease is valid.
+func expireLease(mesh *testmesh.Mesh) *commitmenttest.Signers {
+	mesh.Config.Lease.Expiry = time.Now().Unix()
+	mesh.Signers.SignLease(mesh.Config.Lease)
+	return mesh.Signers.Rotate(2).Renew(nil, commitmenttest.DefaultExpiry)
+}
+
+// runUnderBothLeases runs test with a network file whose lease is revoked, and with one whose lease has expired too.
+func runUnderBothLeases(t *testing.T, test func(t *testing.T, mesh *testmesh.Mesh, successors *commitmenttest.Signers)) {
+	testmesh.RunSubtest(t, "revoked", func(t *testing.T, mesh *testmesh.Mesh) { test(t, mesh, mesh.Signers.Rotate(2)) })
+	testmesh.RunSubtest(t, "expired", func(t *testing.T, mesh *testmesh.Mesh) { test(t, mesh, expireLease(mesh)) })
+}
+
+func (m *splitMesh) requireRealHeader(t *testing.T, reader *client.Client) {
+	t.Helper()
+	piece, err := reader.Fetch(t.Context(), content.KindHeader, content.ByNumber(3))
+	testmesh.RequireNoError(t, err)
+	testmesh.RequireEqual(t, "hash", piece.Hash, m.history.Hashes[3])
+}
+
+func TestSecondSuccessorNeitherDeceivesNorStopsAClient(t *testing.T) {
+	runUnderBothLeases(t, func(t *testing.T, mesh *testmesh.Mesh, successors *commitmenttest.Signers) {
+		forgers, configureForger := forgeLease(mesh)
+		m := startSplitMesh(t, mesh, successors, forgers.Rotate(3).Rotate(4).Rotate(5), 6, configureForger)
+		m.runOnEveryRoute(t, func(_ string, createClient func(client.Options) *client.Client) {
+			// The first run starts from the forger.
+			options := client.Options{StateFile: filepath.Join(t.TempDir(), "state")}
+			options.WrapSocket = mesh.NewSocketWrapper(mesh.AllocateHost())
 			eclipsed := *mesh.Config
 			eclipsed.Bootnodes = eclipsed.Bootnodes[4:]
 			first, err := client.New(&eclipsed, options)
 			testmesh.RequireNoError(t, err)
-			testmesh.RequireNoError(t, fetchHeader(t, first, 1))
+			if piece, err := first.Fetch(t.Context(), content.KindHeader, content.ByNumber(3)); err == nil {
+				testmesh.RequireEqual(t, "hash", piece.Hash, m.history.Hashes[3]) // The forger has named an honest node.
+			}
 			testmesh.RequireNoError(t, first.Close())
-
-			second := createClient(options)
-			requireConflict(t, route, second)
-			testmesh.RequireNoError(t, second.Close())
-			third, err := client.New(&eclipsed, options)
-			testmesh.RequireNoError(t, err)
-			requireConflict(t, route, third)
-			testmesh.RequireNoError(t, third.Close())
+			m.requireRealHeader(t, createClient(options))
 		})
-		mesh.Config.SignerRotations = signers.Network.SignerRotations
-		piece, err := newClient(t, mesh, options).Fetch(t.Context(), content.KindHeader, content.ByNumber(1))
+	})
+}
+
+func TestConflictOfRevokedSignersDoesNotStopAClient(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), mesh.Signers, 6, nil)
+		mesh.Config.EntryURLs = []string{"http://10.9.0.1", "http://10.9.0.2", "http://10.9.0.5"}
+		otherForgery := testmesh.NewLedger(t, mesh.Signers, 6, 6, 300)
+		var isOtherLedger, areHonestReachable atomic.Bool
+		reader, err := client.New(mesh.Config, client.Options{
+			WrapSocket: mesh.NewSocketWrapper(m.blockedHost),
+			HTTPClient: &http.Client{Transport: transportFunction(func(request *http.Request) (*http.Response, error) {
+				if request.URL.Host != "10.9.0.5" && !areHonestReachable.Load() {
+					return nil, syscall.ECONNREFUSED
+				}
+				if request.URL.Host != "10.9.0.5" || !isOtherLedger.Load() {
+					return m.RoundTrip(request)
+				}
+				recorder := httptest.NewRecorder()
+				startGateway(mesh, mesh.Signers, otherForgery).ServeHTTP(recorder, request)
+				return recorder.Result(), nil
+			})},
+		})
 		testmesh.RequireNoError(t, err)
-		testmesh.RequireEqual(t, "hash", piece.Hash, m.history.Hashes[1])
+		defer reader.Close()
+		testmesh.RequireNoError(t, fetchHeader(t, reader, 1))
+		isOtherLedger.Store(true)
+		_, err = reader.FetchCheckpoint(t.Context())
+		testmesh.RequireError(t, err, client.ErrUnavailable)
+		time.Sleep(15 * time.Second)
+		areHonestReachable.Store(true)
+		m.requireRealHeader(t, reader)
 	})
 }
 
@@ -201,25 +259,43 @@ func TestTwoLedgersOfCurrentSignersAreAnError(t *testing.T) {
 	}
 }
 
-func TestWithheldRotationDelaysFetchOnlyBriefly(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		liars := commitmenttest.NewSigners(7).WithoutLease()
-		liars.Network.ID = mesh.Config.ID
-		m := startSplitMesh(t, mesh, mesh.Signers, liars, 6, func(config *node.Config) {
-			config.Network = new(*mesh.Config)
-			config.Network.SignerSets = liars.Network.SignerSets
-			config.Network.SetPolicy(liars.Network.Policy())
-			config.WrapHandler = func(handler transport.Handler, _ ed25519.PrivateKey) transport.Handler {
-				return filteringHandler{handler, func(request wire.Request) bool { _, isMatch := request.(*wire.GetRotations); return isMatch }}
+func TestWithheldLeaseDelaysFetchOnlyBriefly(t *testing.T) {
+	for name, hasOtherSigners := range map[string]bool{"other signers": true, "same signers": false} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			liars, configureLiar := forgeLease(mesh)
+			liars = liars.Renew(nil, commitmenttest.DefaultExpiry)
+			m := startSplitNodes(mesh, func(config *node.Config) {
+				configureLiar(config)
+				config.Network.Lease = liars.Network.Lease
+				config.WrapHandler = ignoreLeaseRequests
+			})
+			m.history = testmesh.NewLedger(t, mesh.Signers, 4, 4, 100)
+			startGateway(mesh, mesh.Signers, m.history, m.Nodes[:4]...)
+			if hasOtherSigners {
+				startGateway(mesh, liars, testmesh.NewLedger(t, liars.Rotate(3), 6, 6, 200), m.forger)
+			} else {
+				startGateway(mesh, liars, m.history, m.forger)
 			}
+			m.setHonestLink(netsim.Config{RTT: 2*farRoundTrip - testmesh.RoundTrip})
+			mesh.Config.Bootnodes = mesh.Config.Bootnodes[2:]
+			reader := newClient(t, m.Mesh, client.Options{})
+			for _, limit := range []time.Duration{350 * time.Millisecond, farRoundTrip} {
+				startTime := time.Now()
+				if m.requireRealHeader(t, reader); time.Since(startTime) > limit {
+					t.Errorf("the fetch took %v, expected at most %v", time.Since(startTime), limit)
+				}
+			}
+			testmesh.RequireEqual(t, "lease version", reader.GetPolicy().GetLeaseVersion(), 1)
+			testmesh.RequireEqual(t, "whether one reply was rejected", reader.GetStats().RejectedCount == 1, hasOtherSigners)
 		})
-		mesh.Config.Bootnodes = mesh.Config.Bootnodes[2:]
-		reader := newClient(t, m.Mesh, client.Options{})
-		if elapsed := measureFetch(t, reader, content.KindHeader, content.ByNumber(1)); elapsed > 350*time.Millisecond {
-			t.Errorf("the fetch took %v, expected at most 350ms", elapsed)
-		}
-		testmesh.RequireEqual(t, "rejected count", reader.GetStats().RejectedCount, 1)
-	})
+	}
+}
+
+func ignoreLeaseRequests(handler transport.Handler, _ ed25519.PrivateKey) transport.Handler {
+	return filteringHandler{handler, func(request wire.Request) bool {
+		_, isMatch := request.(*wire.GetLease)
+		return isMatch
+	}}
 }
 
 type pushOnlyHandler struct{ transport.Handler }
@@ -230,7 +306,7 @@ func (h pushOnlyHandler) HandleRequest(request *transport.Request) {
 	}
 }
 
-func TestPushedHeadNeedsWitnessedSigners(t *testing.T) {
+func TestPushedHeadNeedsALeaseQuorum(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		nodes := mesh.StartNodes(4, func(config *node.Config) {
 			config.WrapHandler = func(inner transport.Handler, _ ed25519.PrivateKey) transport.Handler { return pushOnlyHandler{inner} }
@@ -251,57 +327,48 @@ func TestPushedHeadNeedsWitnessedSigners(t *testing.T) {
 	})
 }
 
-func TestSlowHonestMajorityShowsRotation(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), mesh.Signers, 6, nil)
+func TestSlowHonestNodesShowLease(t *testing.T) {
+	runUnderBothLeases(t, func(t *testing.T, mesh *testmesh.Mesh, successors *commitmenttest.Signers) {
+		m := startSplitMesh(t, mesh, successors, mesh.Signers, 6, nil)
 		m.setHonestLink(netsim.Config{RTT: 1500 * time.Millisecond})
-		m.runOnEveryRoute(t, func(route string, createClient func(client.Options) *client.Client) {
-			piece, err := createClient(client.Options{}).Fetch(t.Context(), content.KindHeader, content.ByNumber(3))
-			testmesh.RequireNoError(t, err)
-			testmesh.RequireEqual(t, route+": hash", piece.Hash, m.history.Hashes[3])
+		m.runOnEveryRoute(t, func(_ string, createClient func(client.Options) *client.Client) {
+			m.requireRealHeader(t, createClient(client.Options{}))
 		})
 	})
 }
 
-func TestMissingWitnessesFailStrictClientAndAreAskedAgain(t *testing.T) {
+func TestMissingQuorumIsAskedAgain(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), mesh.Signers, 6, nil)
 		m.setHonestLink(netsim.Config{AccessLossPercent: 100})
 		mesh.Config.Bootnodes = mesh.Config.Bootnodes[2:]
-		strict, wallet := newClient(t, mesh, client.Options{RequiresWitnesses: true}), newClient(t, mesh, client.Options{})
-		testmesh.RequireError(t, fetchHeader(t, strict, 3), client.ErrUnconfirmedSigners)
-		testmesh.RequireEqual(t, "duration of the first fetch", measureFetch(t, wallet, content.KindHeader, content.ByNumber(3)), 1500*time.Millisecond)
+		wallet := newClient(t, mesh, client.Options{})
+		for _, limit := range []time.Duration{1500 * time.Millisecond, farRoundTrip} {
+			if elapsed := measureFetch(t, wallet, content.KindHeader, content.ByNumber(3)); elapsed > limit {
+				t.Errorf("the fetch took %v, expected at most %v", elapsed, limit)
+			}
+		}
 		time.Sleep(15 * time.Second)
 		m.setHonestLink(netsim.Config{RTT: farRoundTrip})
-		for _, reader := range []*client.Client{strict, wallet} {
-			testmesh.RequireNoError(t, fetchHeader(t, reader, 3))
-			time.Sleep(time.Second)
-			testmesh.RequireEqual(t, "rotation count", len(reader.GetPolicy().Rotations), 1)
-		}
+		m.requireRealHeader(t, wallet)
 	})
 }
 
-func TestRetiredKeysNeitherDeceiveNorStopAClient(t *testing.T) {
-	for name, test := range map[string]struct {
-		honestLink   netsim.Config
-		hasSuccessor bool
-	}{
-		"no honest node":   {netsim.Config{AccessLossPercent: 100}, false},
-		"second successor": {netsim.Config{RTT: farRoundTrip}, true},
-	} {
-		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
-			forgers := mesh.Signers
-			if test.hasSuccessor {
-				forgers = forgers.Rotate(3)
-			}
-			m := startSplitMesh(t, mesh, mesh.Signers.Rotate(2), forgers, 6, nil)
-			m.setHonestLink(test.honestLink)
-			mesh.Config.Bootnodes = mesh.Config.Bootnodes[2:]
-			piece, err := newClient(t, mesh, client.Options{}).Fetch(t.Context(), content.KindHeader, content.ByNumber(3))
-			knownissue.ExpectFailure(t, "F92", func(t testing.TB) {
-				testmesh.RequireNoError(t, err)
-				testmesh.RequireEqual(t, "hash", piece.Hash, m.history.Hashes[3])
-			})
-		})
-	}
+func TestExpiredKeysDeceiveNoClientWithoutHonestNodes(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		m := startSplitMesh(t, mesh, expireLease(mesh), mesh.Signers, 6, nil)
+		m.setHonestLink(netsim.Config{AccessLossPercent: 100})
+		mesh.Config.Bootnodes = mesh.Config.Bootnodes[2:]
+		reader := newClient(t, mesh, client.Options{})
+		// The references are a forged block, one that the forger denies, and a hash that it lacks.
+		for _, reference := range []content.Reference{
+			content.ByNumber(3), content.ByNumber(9), content.ByHash(m.history.Hashes[3]), content.Latest(),
+		} {
+			_, err := reader.Fetch(t.Context(), content.KindHeader, reference)
+			testmesh.RequireError(t, err, client.ErrLeaseExpired)
+			testmesh.RequireError(t, err, client.ErrUnavailable)
+		}
+		m.setHonestLink(netsim.Config{RTT: farRoundTrip})
+		m.requireRealHeader(t, reader)
+	})
 }

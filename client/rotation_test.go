@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"os"
@@ -39,7 +38,7 @@ func waitForState(t *testing.T, state *commitment.State, timeout time.Duration, 
 }
 
 func TestRotationsReachNodesAndClientsOfOldFile(t *testing.T) {
-	// The second count needs three pages.
+	// The rotations of the second count need three pages.
 	for _, rotationCount := range []int{1, 100} {
 		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 			entries := startEntryNodes(t, mesh)
@@ -50,9 +49,10 @@ func TestRotationsReachNodesAndClientsOfOldFile(t *testing.T) {
 			mesh.Nodes[3].StoreRecords(state)
 			waitForState(t, state, 5*time.Second, mesh.Nodes...)
 			entries.history.State = state
+			testmesh.RequireNoError(t, entries.signers.AdoptLease(state.GetPolicy().Lease.Encode()))
 			for _, reader := range []*client.Client{running, blocked} {
 				measureFetch(t, reader, content.KindBlock, content.ByNumber(1))
-				testmesh.RequireEqual(t, "rotation count", len(reader.GetPolicy().Rotations), rotationCount)
+				testmesh.RequireEqual(t, "lease version", int(reader.GetPolicy().GetLeaseVersion()), 1+rotationCount)
 			}
 			testmesh.RequireEqual(t, "rejected count", running.GetStats().RejectedCount, 0)
 		})
@@ -124,9 +124,7 @@ func TestFetchSurvivesWithholdingPeersAndLaggingHolder(t *testing.T) {
 		history := testmesh.NewLedger(t, mesh.Signers, 4, 1, 100)
 		holder := mesh.StartNodes(2, nil)[0]
 		mesh.StartNodes(6, func(config *node.Config) {
-			config.WrapHandler = func(handler transport.Handler, _ ed25519.PrivateKey) transport.Handler {
-				return filteringHandler{handler, func(request wire.Request) bool { _, isMatch := request.(*wire.GetRotations); return isMatch }}
-			}
+			config.WrapHandler = ignoreLeaseRequests
 		})
 		holder.StoreRecords(history.State, history.Records...)
 		host, state := mesh.AllocateHost(), rotateSigners(t, mesh, 1, history.Hashes)
@@ -155,28 +153,28 @@ func TestFetchSurvivesWithholdingPeersAndLaggingHolder(t *testing.T) {
 	})
 }
 
-func TestRotationFileKeepsTheRotationsOfAConcurrentWriter(t *testing.T) {
+func TestLeaseFileKeepsTheLeaseOfAConcurrentWriter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		signers, directory := commitmenttest.NewSigners(1), t.TempDir()
-		rotations := signers.Rotate(2).Rotate(3).Network.Policy().Rotations
-		options := client.Options{StateFile: filepath.Join(directory, "state"), RotationFile: filepath.Join(directory, "rotations")}
-		state, err := json.Marshal(map[string]any{"version": 2, "network_id": signers.Network.ID, "signer_rotations": commitment.EncodeRotations(rotations[0])})
+		rotated := signers.Rotate(2)
+		options := client.Options{StateFile: filepath.Join(directory, "state"), LeaseFile: filepath.Join(directory, "lease")}
+		state, err := json.Marshal(map[string]any{"version": 2, "network_id": signers.Network.ID, "signer_lease": rotated.Network.Lease.Encode()})
 		testmesh.RequireNoError(t, errors.Join(err, os.WriteFile(options.StateFile, state, 0o600)))
-		otherWriter, longer := flock.New(options.RotationFile+".lock"), commitment.EncodeRotations(rotations...)
+		otherWriter, higher := flock.New(options.LeaseFile+".lock"), rotated.Rotate(3).Network.Lease.Encode()
 		testmesh.RequireNoError(t, otherWriter.Lock())
-		time.AfterFunc(time.Second, func() { _ = errors.Join(os.WriteFile(options.RotationFile, longer, 0o600), otherWriter.Close()) })
+		time.AfterFunc(time.Second, func() { _ = errors.Join(os.WriteFile(options.LeaseFile, higher, 0o600), otherWriter.Close()) })
 		config := *signers.Network
 		config.EntryURLs = []string{"http://entry.test"}
 		reader, err := client.New(&config, options)
 		testmesh.RequireNoError(t, err)
 		testmesh.RequireNoError(t, reader.Close())
-		stored, err := os.ReadFile(options.RotationFile)
+		stored, err := os.ReadFile(options.LeaseFile)
 		testmesh.RequireNoError(t, err)
-		testmesh.RequireEqual(t, "rotation file", stored, longer)
+		testmesh.RequireEqual(t, "lease file", stored, higher)
 	})
 }
 
-func TestStateFileKeepsTheRotationsOfAnotherClient(t *testing.T) {
+func TestStateFileKeepsTheLeaseOfAnotherClient(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		history, options := startHolders(t, mesh), client.Options{StateFile: filepath.Join(t.TempDir(), "state")}
 		state, idle := rotateSigners(t, mesh, 1, history.Hashes), newClient(t, mesh, options)
@@ -184,6 +182,6 @@ func TestStateFileKeepsTheRotationsOfAnotherClient(t *testing.T) {
 		waitForState(t, state, 5*time.Second, mesh.Nodes...)
 		active := newClient(t, mesh, options)
 		testmesh.RequireNoError(t, errors.Join(fetchHeader(t, active, 0), active.Close(), idle.Close()))
-		testmesh.RequireEqual(t, "rotation count", len(newClient(t, mesh, options).GetPolicy().Rotations), 1)
+		testmesh.RequireEqual(t, "lease version", newClient(t, mesh, options).GetPolicy().GetLeaseVersion(), 2)
 	})
 }

@@ -26,7 +26,7 @@ import (
 const (
 	// stateVersion 1 had only the list Contacts. Readers ignore unknown fields.
 	stateVersion = 2
-	// maxStateSize is over twice the size with full lists of contacts, tokens and rotations.
+	// maxStateSize is over twice the size with full lists of contacts, tokens and a lease.
 	maxStateSize = 8 << 20
 	// saveDelay lets the fetches of one screen share a write.
 	saveDelay = time.Second
@@ -45,8 +45,8 @@ type stateFile struct {
 	Tokens       []transport.SavedToken `json:"address_tokens"`
 	Link         fetch.LinkEstimates    `json:"link"`
 	IsUDPBlocked bool                   `json:"udp_blocked"`
-	// Rotations are verified again when they are read.
-	Rotations []byte `json:"signer_rotations"`
+	// Lease is verified again when it is read. It supersedes the signer_rotations of earlier releases.
+	Lease []byte `json:"signer_lease"`
 }
 
 type savedNode struct {
@@ -99,7 +99,7 @@ func (c *Client) loadState() error {
 		return fmt.Errorf("client state %s has version %d and network %v, expected version 1 to %d and network %v",
 			path, state.Version, state.NetworkID, stateVersion, c.networkID)
 	}
-	if err := c.fetcher.Signers.ExtendEncoded(state.Rotations); err != nil {
+	if err := c.signers.AdoptLease(state.Lease); err != nil {
 		return fmt.Errorf("client state %s: %w", path, err)
 	}
 	for _, node := range state.Nodes {
@@ -160,7 +160,7 @@ func (c *Client) saveState(isFinal bool) error {
 		return nil
 	}
 	c.writer.lastTime, c.writer.isOpen = time.Now(), !isFinal
-	lock, err := lockRotations(c.options.StateFile)
+	lock, err := lockFile(c.options.StateFile)
 	if err != nil {
 		return err
 	}
@@ -168,8 +168,8 @@ func (c *Client) saveState(isFinal bool) error {
 	state := stateFile{
 		Version: stateVersion, NetworkID: c.networkID, Tokens: c.socket.sessions.ExportTokens(),
 		Link: c.fetcher.GetLinkEstimates(), IsUDPBlocked: c.isUDPBlocked(),
-		Rotations: c.mergeStateRotations(),
-		Nodes:     convertContacts(c.contacts.ListLearned()), NearNodes: convertContacts(c.fetcher.ListNearPeers(time.Now(), 0)),
+		Lease: c.mergeStateLease(),
+		Nodes: convertContacts(c.contacts.ListLearned()), NearNodes: convertContacts(c.fetcher.ListNearPeers(time.Now(), 0)),
 	}
 	encoded, err := json.Marshal(state)
 	if err != nil {
@@ -178,17 +178,14 @@ func (c *Client) saveState(isFinal bool) error {
 	return atomicfile.Write(c.options.StateFile, encoded, 0o600)
 }
 
-// mergeStateRotations returns the client's rotations, and any later ones that another client has written to the state file.
-func (c *Client) mergeStateRotations() []byte {
-	own := c.fetcher.Signers.EncodeRotations()
-	file, err := os.Open(c.options.StateFile)
-	if err != nil {
-		return own
+// mergeStateLease returns the client's lease, or a higher one that another client has written to the state file.
+func (c *Client) mergeStateLease() []byte {
+	merged := commitment.NewPolicyTracker(c.GetPolicy(), nil)
+	if file, err := os.Open(c.options.StateFile); err == nil {
+		defer file.Close()
+		if stored, err := decodeState(file); err == nil {
+			_ = merged.AdoptLease(stored.Lease) // An invalid one is overwritten.
+		}
 	}
-	defer file.Close()
-	merged := commitment.NewPolicyTracker(c.filePolicy, nil)
-	if stored, err := decodeState(file); err != nil || merged.ExtendEncoded(own) != nil || merged.ExtendEncoded(stored.Rotations) != nil {
-		return own
-	}
-	return merged.EncodeRotations()
+	return merged.EncodeLease()
 }

@@ -34,7 +34,7 @@ const (
 	// CodeUpgradeRequired means that the block is of a fork that this version cannot
 	// decode. Other blocks are unaffected. The Format methods of Piece return it too.
 	CodeUpgradeRequired = "UPGRADE_REQUIRED"
-	// CodeConflictingHistories means that the signers have signed two histories. The app needs a newer network file.
+	// CodeConflictingHistories means that the signers have signed two final blocks of one number.
 	CodeConflictingHistories = "CONFLICTING_HISTORIES"
 	// CodeWrongPosition means that a proof shows no transaction, or another one, at the given block and index.
 	CodeWrongPosition = "WRONG_POSITION"

@@ -29,8 +29,8 @@ import (
 type Options struct {
 	// WrapSocket, if set, wraps each UDP socket.
 	WrapSocket func(transport.Socket) transport.Socket
-	// RotationFile is client.Options.RotationFile.
-	RotationFile string
+	// LeaseFile is client.Options.LeaseFile.
+	LeaseFile string
 	// ExpectedNodeCount, unless it is 0, replaces the network file's ExpectedSize.
 	ExpectedNodeCount int
 }
@@ -55,7 +55,7 @@ type Auditor struct {
 
 // New opens an auditor's socket. It contacts no node.
 func New(_ context.Context, config *network.Config, options Options) (*Auditor, error) {
-	fetcher, err := client.New(config, client.Options{RequiresWitnesses: true, RotationFile: options.RotationFile, WrapSocket: options.WrapSocket})
+	fetcher, err := client.New(config, client.Options{LeaseFile: options.LeaseFile, WrapSocket: options.WrapSocket})
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +104,14 @@ type remoteMesh struct {
 	*crawl.Crawler
 	population.EndpointPinger
 	streams *quicstream.Streams
+}
+
+// FetchCheckpoint first asks the seeds and other nodes for a lease that revokes the signers.
+func (m *remoteMesh) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, error) {
+	if err := m.RefreshLease(ctx); err != nil {
+		return nil, err
+	}
+	return m.Client.FetchCheckpoint(ctx)
 }
 
 func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error) {

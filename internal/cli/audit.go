@@ -114,5 +114,5 @@ func openAuditor(command *cobra.Command, networkFlag *NetworkFlag, hooks *Hooks,
 	if err != nil {
 		return nil, err
 	}
-	return audit.New(command.Context(), config, audit.Options{RotationFile: getRotationFile(config), WrapSocket: hooks.WrapSocket, ExpectedNodeCount: expectedNodeCount})
+	return audit.New(command.Context(), config, audit.Options{LeaseFile: getLeaseFile(config), WrapSocket: hooks.WrapSocket, ExpectedNodeCount: expectedNodeCount})
 }

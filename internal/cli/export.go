@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -9,6 +12,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/era"
 	"github.com/nuvola-mesh/nuvola/internal/history/export"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 func newExportCommand(hooks *Hooks) *cobra.Command {
@@ -43,19 +47,11 @@ Repeating an interrupted export keeps the archives that are complete.`,
 		if err != nil {
 			return err
 		}
-		meshClient, err := client.New(config, client.Options{RequiresWitnesses: true, RotationFile: getRotationFile(config), WrapSocket: hooks.WrapSocket})
+		meshClient, err := openExportClient(command.Context(), config, hooks, blocks.Last)
 		if err != nil {
 			return err
 		}
-		defer func() { _ = meshClient.Close() }()
-		options.PinRoot = func(root client.PinnedRoot) (export.Fetcher, error) {
-			pinned, err := client.New(config, client.Options{PinnedRoot: &root, WrapSocket: hooks.WrapSocket})
-			if err == nil {
-				_ = meshClient.Close()
-				meshClient = pinned
-			}
-			return meshClient, err
-		}
+		defer meshClient.Close()
 		options.First, options.Last, options.Progress = blocks.First, blocks.Last, command.ErrOrStderr()
 		paths, err := export.Run(command.Context(), meshClient, options)
 		for _, path := range paths {
@@ -64,4 +60,25 @@ Repeating an interrupted export keeps the archives that are complete.`,
 		return err
 	}
 	return command
+}
+
+// openExportClient returns a client with the highest lease of the mesh. An export needs a checkpoint, so
+// if that lease has expired, the client pins its root instead, provided that block lastNumber is under it.
+func openExportClient(ctx context.Context, config *network.Config, hooks *Hooks, lastNumber uint64) (*client.Client, error) {
+	meshClient, err := client.New(config, client.Options{LeaseFile: getLeaseFile(config), WrapSocket: hooks.WrapSocket})
+	if err != nil {
+		return nil, err
+	}
+	if err := meshClient.RefreshLease(ctx); err != nil {
+		return nil, errors.Join(err, meshClient.Close())
+	}
+	lease := meshClient.GetPolicy().Lease
+	if !lease.IsExpired(time.Now()) || lastNumber >= lease.Size() {
+		return meshClient, nil
+	}
+	if err := meshClient.Close(); err != nil {
+		return nil, err
+	}
+	root := client.PinnedRoot{Size: lease.Size(), Root: lease.Tree.Root()}
+	return client.New(config, client.Options{PinnedRoot: &root, WrapSocket: hooks.WrapSocket})
 }

@@ -58,9 +58,9 @@ func getDefaultDirectory(name string) string {
 	return filepath.Join(home, ".nuvola", name)
 }
 
-// getRotationFile returns the file in which all commands of a user keep the rotations that they have seen.
-func getRotationFile(config *network.Config) string {
-	return filepath.Join(getDefaultDirectory("rotations"), fmt.Sprintf("%x", config.ID))
+// getLeaseFile returns the file in which all commands of a user keep the highest signer lease that they have seen.
+func getLeaseFile(config *network.Config) string {
+	return filepath.Join(getDefaultDirectory("leases"), fmt.Sprintf("%x", config.ID))
 }
 
 // directoryFlag refuses an empty path, which usually comes from an unset variable.

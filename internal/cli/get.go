@@ -62,7 +62,7 @@ arrived before the timeout.`,
 		if err != nil {
 			return err
 		}
-		meshClient, err := client.New(config, client.Options{RotationFile: getRotationFile(config), Confirmations: confirmations, WrapSocket: hooks.WrapSocket})
+		meshClient, err := client.New(config, client.Options{LeaseFile: getLeaseFile(config), Confirmations: confirmations, WrapSocket: hooks.WrapSocket})
 		if err != nil {
 			return err
 		}

@@ -74,7 +74,7 @@ func crawlWithQuorum(ctx context.Context, config *network.Config, hooks *Hooks, 
 	return liveNodes, nil
 }
 
-// replaceBootnodes bounds the weight of each address, because clients draw their witnesses from the bootnodes.
+// replaceBootnodes bounds the weight of each address, because clients ask random bootnodes for leases.
 func replaceBootnodes(command *cobra.Command, config *network.Config, nodes []crawl.Node) {
 	config.Bootnodes = convertToBootnodes(nodes)
 	warnAboutSeeds(command, config)

@@ -76,7 +76,7 @@ func NewRPCCommand(hooks *Hooks) *cobra.Command {
 			return err
 		}
 		options.IsNetworkChainID = networkChain != nil && networkChain.ChainID.Cmp(options.ChainConfig.ChainID) == 0
-		clientOptions := client.Options{RotationFile: getRotationFile(config), Confirmations: confirmations, WrapSocket: hooks.WrapSocket}
+		clientOptions := client.Options{LeaseFile: getLeaseFile(config), Confirmations: confirmations, WrapSocket: hooks.WrapSocket}
 		if dataDirectory != "" {
 			directory, err := datadir.Open(dataDirectory, devnet.RoleRPC, config.ID)
 			if err != nil {

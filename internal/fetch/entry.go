@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/gatewayclient"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
@@ -23,8 +22,10 @@ type entryOperation struct {
 	request Request
 	relay   *lookup.Relay
 	entries *gatewayclient.Pool
-	// signers is nil unless the fetch follows rotations.
+	// signers is nil unless the fetch follows leases.
 	signers *signerUse
+	// leaseDeadline ends all waits for leases, during which the query handles no other response. It is zero before the first.
+	leaseDeadline time.Time
 
 	// Either of result and err ends the fetch.
 	result *Result
@@ -38,8 +39,7 @@ func (f *Fetcher) FetchFromEntries(ctx context.Context, entries *gatewayclient.P
 		request.Anchor = f.Anchor
 	}
 	return f.runUnderSigners(ctx, request, func(ctx context.Context, use *signerUse) (*Result, error) {
-		result, err := f.runEntryOperation(ctx, entries, request, use)
-		return use.holdEntryOutcome(ctx, result, err)
+		return f.runEntryOperation(ctx, entries, request, use)
 	})
 }
 
@@ -49,6 +49,10 @@ func (f *Fetcher) runEntryOperation(ctx context.Context, entries *gatewayclient.
 	query := gatewayclient.NewPieceQuery(request.Key, request.Anchor)
 	if request.Key == lookup.CheckpointKey {
 		query.Path, query.NeedsWitnesses, query.MaxHandshakeTimeout = "/v1/checkpoint", true, request.maxHandshakeTimeout
+	}
+	if request.EndsAtLeaseQuorum {
+		query.Path = formatLeasePath(f.getLeaseVersion())
+		query.SpareCount = lookup.SparePeerCount
 	}
 	query.Accept, query.Budget = o.acceptResponse, &f.Budget
 	query.ProgressTimeout, query.InitialTimeout = request.ProgressTimeout, request.InitialTimeout
@@ -67,6 +71,11 @@ func (o *entryOperation) acceptResponse(url string, response gatewayclient.Respo
 		step = StepRejected
 		o.fetcher.RejectedCount.Add(1)
 	}
+	if o.request.EndsAtLeaseQuorum {
+		if o.err = nil; o.fetcher.HasLeaseQuorum() {
+			o.err = errQuorumReached
+		}
+	}
 	if o.observe != nil {
 		o.observe(TraceEvent{Elapsed: time.Since(o.start), EntryURL: url, Step: step, Err: err})
 	}
@@ -78,11 +87,16 @@ func (o *entryOperation) verifyResponse(url string, response gatewayclient.Respo
 	if err != nil {
 		return err
 	}
-	evidence, err := o.verifyEnvelope(url, &reply.Envelope)
+	if o.request.EndsAtLeaseQuorum {
+		if err := o.fetcher.adoptLease(reply.Payload); err != nil {
+			return err
+		}
+	}
+	evidence, err := o.verifyEnvelope(url, &reply.Envelope, response.MayBeCached)
 	if err == nil && (!evidence.IsProven || !evidence.IsFinalized()) { // A cache keeps a final piece, with its date, for a day.
 		o.fetcher.ObserveClock(time.Now(), url, response.Date)
 	}
-	switch isRetired := errors.Is(err, commitment.ErrRetiredSigners); {
+	switch isRetired := isOutdatedSignature(err); {
 	case response.MayBeCached && (isRetired || err == nil && o.relay.IsOutdated(time.Now(), evidence)):
 		return errStaleCache
 	case isRetired:

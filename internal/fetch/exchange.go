@@ -2,11 +2,9 @@ package fetch
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/transfer"
@@ -40,6 +38,8 @@ type exchange struct {
 	// verifyReply sets these.
 	reply    wire.GetReply
 	evidence *content.Evidence
+	// wasDeferred is true once the reply has waited for its sender's lease.
+	wasDeferred bool
 }
 
 // start sends the request. onReply runs on the fetching goroutine.
@@ -123,7 +123,7 @@ func (e *exchange) verifyReply(anchor content.Anchor) error {
 	evidence, err := content.VerifyEnvelope(anchor, e.query.Request.Key(), &reply.Envelope)
 	if err == nil {
 		e.evidence = evidence
-	} else if errors.Is(err, commitment.ErrRetiredSigners) {
+	} else if isOutdatedSignature(err) {
 		return nil // A later round asks the peer again.
 	}
 	return err

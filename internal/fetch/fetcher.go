@@ -55,10 +55,11 @@ type Directory interface {
 type Fetcher struct {
 	Directory Directory
 	Anchor    content.Anchor
-	// Signers, if set, is the tracker behind Anchor. It gets the rotations of peers whose checkpoints do not verify.
+	// Signers, if set, is the tracker behind Anchor, and gets the higher leases that peers show.
+	// It is nil if others verify the results again, as the clients of a node do.
 	Signers *commitment.PolicyTracker
-	// Verifier is set if nobody verifies the results again, as the clients of a node do.
-	Verifier *VerifierConfig
+	// Lifetime ends the requests for leases, which outlive their fetch. Signers requires it.
+	Lifetime context.Context
 	// BlockCountHint is a lower bound of the ledger's length.
 	BlockCountHint uint64
 	// Now is the wall clock that checkpoint timestamps are compared with.
@@ -102,6 +103,12 @@ type Request struct {
 	MaxRounds int
 	// maxHandshakeTimeout is the gatewayclient.Query.MaxHandshakeTimeout of a request for the checkpoint.
 	maxHandshakeTimeout time.Duration
+	// needsLeaseQuorum is true if the outcome will wait for the lease versions of several peers.
+	needsLeaseQuorum bool
+	// EndsAtLeaseQuorum marks a request for the checkpoint that only collects those.
+	EndsAtLeaseQuorum bool
+	// ExpectsSeeds is true if the seeds of the network file are about to arrive on LateSeeds.
+	ExpectsSeeds bool
 	// HasCurrentCheckpoint is as in lookup.Config.
 	HasCurrentCheckpoint bool
 	// ProgressTimeout, if set, ends the fetch with context.DeadlineExceeded after

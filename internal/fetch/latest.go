@@ -145,7 +145,7 @@ func (f *Fetcher) relabelResult(route Route, request Request, result *Result, mu
 		return true, nil
 	}
 	if mustBeCanonical {
-		if areSignersCurrent, err := f.askCheckpointWitnesses(route, result); !areSignersCurrent {
+		if areSignersCurrent, err := f.askCheckpointQuorum(route, result); !areSignersCurrent {
 			return false, err
 		}
 	}

@@ -39,10 +39,8 @@ type operation struct {
 	assembly
 	// onAnswer is called with each reply.
 	onAnswer func()
-	// signers is nil unless the fetch follows rotations.
+	// signers is nil unless the fetch follows leases.
 	signers *signerUse
-	// unexplained has the replies of unknown signers. It is true for those that have not been handled again.
-	unexplained map[*exchange]bool
 	// foundSeeds are the contacts from request.LateSeeds.
 	foundSeeds []wire.Contact
 
@@ -68,6 +66,7 @@ func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.End
 		Key: request.Key, Purpose: request.Purpose, Seeds: request.Seeds, MaxRounds: request.MaxRounds, HasCurrentCheckpoint: request.HasCurrentCheckpoint,
 		Directory: fetcher.Directory, Memory: &fetcher.Memory, BlockCountHint: fetcher.BlockCountHint,
 		ReadWallClock: fetcher.Now, IsExcluded: o.isExcluded,
+		NeedsQuorum: request.needsLeaseQuorum, ExpectsSeeds: request.ExpectsSeeds, IsEndless: request.EndsAtLeaseQuorum,
 		GetDeadline: func() time.Time {
 			deadline, _ := ctx.Deadline()
 			return timing.GetEarlier(deadline, o.progressTime)
@@ -101,7 +100,8 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 			o.abortFetch(ctx.Err())
 		}
 	}
-	if o.awaitSigners(ctx); o.result != nil {
+	// The replies that are due may spare a lookup for a quorum.
+	if o.waitForLateReplies(ctx, o.fetcher.GetHedgeDelay()); o.result != nil {
 		return o.result, nil
 	}
 	return nil, o.explainRejections(o.err)
@@ -135,6 +135,9 @@ func (o *operation) advance() time.Time {
 				run()
 			}
 		}
+	}
+	if o.request.EndsAtLeaseQuorum && o.fetcher.HasLeaseQuorum() {
+		o.err = errQuorumReached
 	}
 	if o.checkProgress(); o.isDone() {
 		return time.Time{}
@@ -231,8 +234,8 @@ func (o *operation) handleReply(received *exchange) {
 	}
 	o.onAnswer()
 	peer, reply := received.query.Contact, &received.reply
-	err := received.verifyReply(o.request.Anchor)
-	if o.observeSigners(received, err) {
+	isDeferred, err := o.verifyReply(received)
+	if isDeferred {
 		return
 	}
 	isOutsideAnchor := errors.Is(err, content.ErrOutsideAnchor)
@@ -258,9 +261,28 @@ func (o *operation) handleReply(received *exchange) {
 }
 
 func (o *operation) close() {
+	if o.signers == nil || o.result == nil || !o.request.needsLeaseQuorum || !o.lacksQuorum() {
+		o.closeExchanges()
+		o.download.close()
+		return
+	}
+	// Peers that are farther than the first to answer still count, while a lookup replaces the silent ones.
+	for _, sent := range o.exchanges {
+		if sent.evidence != nil {
+			sent.call.Close()
+		}
+	}
+	o.download.close()
+	o.result = nil // The caller owns it.
+	go func() {
+		o.waitForLateReplies(o.fetcher.Lifetime, quorumTimeout)
+		o.closeExchanges()
+	}()
+}
+
+func (o *operation) closeExchanges() {
 	o.stepLookup(lookup.Closed{})
 	for _, sent := range o.exchanges {
 		sent.call.Close()
 	}
-	o.download.close()
 }

@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/base/timing"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 )
 
 // pauseProcess stops the test's own process, because the virtual clock has no late timers. Its callers must not be parallel.
@@ -21,32 +19,29 @@ func pauseProcess(t *testing.T) {
 	}
 }
 
-func TestPauseDoesNotEndTheHoldOfAnInquiry(t *testing.T) {
-	_, use := new(Fetcher).startUse(t.Context())
-	defer use.cancel()
-	outcomeTime, holdTimer := time.Now(), timing.StartRenewableTimer(maxInquiryDelay, func() {})
-	defer holdTimer.Stop()
-	use.inquiries = []*inquiry{{deadline: outcomeTime.Add(maxInquiryDelay), holdTimer: holdTimer}}
+func TestPauseDoesNotEndTheWaitForALease(t *testing.T) {
+	policy := commitmenttest.NewSigners(1).Network.Policy()
+	fetcher := &Fetcher{Signers: commitment.NewPolicyTracker(policy, nil), Lifetime: t.Context()}
+	fetcher.observeClaim(leaseClaim{version: 2}, MaxLeaseTimeout, func(ctx context.Context, _ uint32) ([]byte, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
 	pauseProcess(t)
-	if duration, err := use.getHoldDuration(outcomeTime); err != nil || duration <= 0 {
-		t.Errorf("hold duration %v and error %v, expected a positive duration", duration, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	if fetcher.waitForLeases(ctx, true); ctx.Err() == nil {
+		t.Error("the wait ended with the pause")
 	}
 }
 
-func TestPauseDoesNotEndTheWaitForCheckpointWitnesses(t *testing.T) {
-	fetcher := &Fetcher{Signers: commitment.NewPolicyTracker(commitment.Policy{}, nil), Verifier: &VerifierConfig{}}
-	result := &Result{Piece: &content.Piece{}, startTime: time.Now()}
-	result.Evidence = &content.Evidence{}
+func TestWaitForAQuorumIsRepeatedAfterAtMostTwoPauses(t *testing.T) {
 	requestCount := 0
-	isAccepted, _ := fetcher.askCheckpointWitnesses(func(Request) (*Result, error) {
-		if requestCount++; requestCount == 1 {
-			pauseProcess(t)
-		}
+	err := waitForQuorum(func(Request) (*Result, error) {
+		requestCount++
+		pauseProcess(t)
 		return nil, context.DeadlineExceeded
-	}, result)
-	knownissue.ExpectFailure(t, "F265", func(t testing.TB) {
-		if isAccepted && requestCount == 1 {
-			t.Error("the result was accepted after one request that timed out during a pause")
-		}
-	})
+	}, Request{})
+	if err != nil || requestCount != 3 {
+		t.Errorf("the wait ended with error %v after %d requests that timed out during a pause, expected 3", err, requestCount)
+	}
 }

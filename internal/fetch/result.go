@@ -16,8 +16,8 @@ type Result struct {
 	// startTime is that of the lookup.
 	startTime time.Time
 	envelope  content.Envelope
-	// hasAskedWitnesses is set by askCheckpointWitnesses.
-	hasAskedWitnesses bool
+	// hasAskedQuorum is set by askCheckpointQuorum.
+	hasAskedQuorum bool
 	// parts is the payload that verified. It is nil if the segments came from different encodings.
 	parts [][]byte
 }

@@ -83,7 +83,6 @@ func (n *node) buildParts() {
 	n.receiver = replication.NewReceiver(n.archive, config.Network.ID, n.GetStatus, n.observeRepair)
 	n.fetcher = &fetch.Fetcher{
 		Directory: tableDirectory{n}, Anchor: content.TrustRotatingSigners(n.archive.Keeper.Signers), BlockCountHint: config.Network.BlockCountHint, Now: time.Now,
-		Signers: n.archive.Keeper.Signers,
 	}
 	if config.Now != nil {
 		n.fetcher.Now = config.Now

@@ -50,7 +50,7 @@ func (b gatewayBackend) shareCheckpoint() bool {
 	if state.Checkpoint() == nil {
 		return false
 	}
-	policy := fetcher.Signers.GetPolicy()
+	policy := b.node.archive.Keeper.Signers.GetPolicy()
 	if state.IsRetiredBy(policy) {
 		return false
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/publish/bridge"
@@ -106,13 +107,25 @@ func TestNodeDirectoryKeepsKeyStatePeersAndRecords(t *testing.T) {
 			waitForStatus(t, witness, witnessAddress, func(status node.Status) bool { return status.PeerCount == 2 && status.BlockCount == committedCount })
 
 			getTime := func() time.Time { return time.UnixMilli(checkpointTime) }
-			reader, err := client.New(config, client.Options{StateFile: files.joinPath(clientStateName), Now: getTime})
+			reader, err := client.New(addLease(config), client.Options{StateFile: files.joinPath(clientStateName), Now: getTime})
 			testmesh.RequireNoError(t, err)
 			assertContent(t, reader, stored)
 			testmesh.RequireNoError(t, reader.Close())
 			waitForStatus(t, holder, holderAddress, func(status node.Status) bool { return status.UnmigratedRecordCount == 0 })
 		})
 	}
+}
+
+// addLease returns config with root keys and a first lease, as network init-root adds them.
+func addLease(config *network.Config) *network.Config {
+	roots := commitmenttest.NewSigners(1)
+	leased := new(*config)
+	leased.Roots = roots.Network.Roots
+	leased.Lease = new(*roots.Network.Lease)
+	leased.Lease.NetworkID = config.ID
+	leased.Lease.Signers = config.SignerSets[0]
+	roots.SignLease(leased.Lease)
+	return leased
 }
 
 func TestSignerDirectoryKeepsKeyHashesAndSignedTree(t *testing.T) {
@@ -177,7 +190,7 @@ func TestClientStateFileKeepsEveryContact(t *testing.T) {
 	files := extractFixture(t)
 	var original struct{ Contacts []string }
 	files.readJSON(t, clientStateName, &original)
-	reader, err := client.New(files.loadNetwork(t), client.Options{StateFile: files.joinPath(clientStateName)})
+	reader, err := client.New(addLease(files.loadNetwork(t)), client.Options{StateFile: files.joinPath(clientStateName)})
 	testmesh.RequireNoError(t, err)
 	testmesh.RequireNoError(t, os.Remove(files.joinPath(clientStateName)))
 	testmesh.RequireNoError(t, reader.Close())

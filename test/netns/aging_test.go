@@ -121,7 +121,7 @@ func TestAgedNetworkFile(t *testing.T) {
 	requireBody := func(t *testing.T, command *harness.Command, isOverHTTPS bool) {
 		t.Helper()
 		result := requireSuccess(t, command)
-		// The other route can go on asking while the result waits for the witnesses.
+		// The other route can go on asking while the result waits for a quorum.
 		var lastStep string
 		for line := range strings.Lines(result.Stderr) {
 			if strings.Contains(line, "verified") {

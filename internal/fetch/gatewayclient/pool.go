@@ -150,6 +150,11 @@ func (p *Pool) ProbePeer(ctx context.Context, peer *Peer) {
 	p.update(func() { p.probePeer(ctx, peer, time.Now()) })
 }
 
+// ProbePeerAgain is ProbePeer, even if peer is known to be live.
+func (p *Pool) ProbePeerAgain(ctx context.Context, peer *Peer) {
+	p.update(func() { p.probePeer(ctx, peer, time.Now().Add(2*livenessTime)) })
+}
+
 // probePeer requires p.mutex. A probe tells a dead peer from one that is fetching.
 func (p *Pool) probePeer(ctx context.Context, peer *Peer, startTime time.Time) {
 	if now := time.Now(); !peer.isProbed() && !peer.isLive(startTime) {

@@ -34,6 +34,8 @@ type Query struct {
 	Accept func(url string, response Response) (isFinal bool, err error)
 	// NeedsWitnesses asks three peers at once. Otherwise that takes a first answer that does not end the query.
 	NeedsWitnesses bool
+	// SpareCount further peers are then asked, without probes. It is for requests that start no lookup.
+	SpareCount int
 	// OnStep, if set, is called before each decision about whom to ask.
 	OnStep func()
 	// ProgressTimeout, unless 0, ends the query after this long without progress, its own or that of a query that it waits behind.
@@ -112,7 +114,7 @@ func (p *Pool) RunQuery(ctx context.Context, query Query) error {
 	o := &operation{
 		Query: query, pool: p, attempts: map[*Peer]*attempt{}, histories: map[*Peer]*peerHistory{}, progressSizes: map[int]int64{},
 		completed: make(chan *attempt), startedAt: startTime, progressedAt: startTime, receivedAt: startTime,
-		neededCount: 1, freeCount: 1, allowance: retry.Allowance{Budget: cmp.Or(query.Budget, &p.budget)}, lastErr: errors.New("no node answered"),
+		neededCount: 1, freeCount: 1 + query.SpareCount, allowance: retry.Allowance{Budget: cmp.Or(query.Budget, &p.budget)}, lastErr: errors.New("no node answered"),
 	}
 	if query.NeedsWitnesses {
 		o.recordWitness(0)
@@ -213,7 +215,7 @@ func (o *operation) advanceRequests(ctx context.Context, now time.Time) {
 	overdueCount := len(slices.DeleteFunc(o.listAttempts(), func(a *attempt) bool { return !a.isOverdue }))
 	width := spareCount
 	if o.answerCount < o.neededCount {
-		width = max(o.neededCount-o.answerCount, min(overdueCount, spareCount))
+		width = max(o.neededCount+o.SpareCount-o.answerCount, min(overdueCount, spareCount))
 	}
 	missingCount := width + overdueCount - len(o.attempts)
 	if missingCount <= 0 {
@@ -253,7 +255,7 @@ func (o *operation) selectPeers(isHedge bool, now time.Time) []*Peer {
 	awaitsProbe := slices.ContainsFunc(candidates, func(peer *Peer) bool { return !o.getHistory(peer).wasProbed || peer.isProbed() })
 	// While one request tries a peer of unknown distance, concurrent ones wait for the probes. Otherwise most would be sent twice.
 	mustWait := slices.ContainsFunc(candidates, func(peer *Peer) bool { return peer.activeCount > 0 || o.pool.ProbesFirst }) && candidates[0].roundTrip == 0
-	if o.freeCount > 0 && !isHedge && !mustWait && !o.isStalled(now) || len(live) == 0 && !awaitsProbe {
+	if o.freeCount > 0 && !isHedge && (!mustWait || o.SpareCount > 0) && !o.isStalled(now) || len(live) == 0 && !awaitsProbe {
 		return candidates
 	}
 	return live

@@ -41,7 +41,7 @@ func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 		case <-ctx.Done():
 		}
 	}()
-	if !o.hasStalled {
+	if !o.hasStalled && o.SpareCount == 0 {
 		o.pool.probePeer(parent, peer, now)
 	}
 }

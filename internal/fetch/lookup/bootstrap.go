@@ -35,10 +35,10 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 		hedgeDelay = computeReplyTimeout(min(max(now.Sub(l.queries[0].sendTime), initialRoundTrip/2), 2*initialRoundTrip))
 	}
 	if l.question == CheckpointKey {
-		missingCount = minWitnessCount + spareSeedCount
+		missingCount = QuorumSize + spareSeedCount
 	}
 	for _, query := range l.queries {
-		if query.isAnswered && l.question != CheckpointKey {
+		if query.isAnswered && l.question != CheckpointKey && (!l.config.NeedsQuorum || l.verdict.hasWitnesses()) {
 			return
 		}
 		if query.isAnswered || now.Sub(query.sendTime) < hedgeDelay && slices.Contains(l.foundSeeds, query.Contact) {

@@ -64,6 +64,10 @@ type Config struct {
 	MaxRounds int
 	// HasCurrentCheckpoint is true if Memory follows the mesh's checkpoints, so that one answer suffices for a verdict.
 	HasCurrentCheckpoint bool
+	// NeedsQuorum adds peers to the first wave that no referrer has chosen: random ones, or the seeds if ExpectsSeeds.
+	NeedsQuorum, ExpectsSeeds bool
+	// IsEndless leaves the end of a lookup for CheckpointKey to the caller.
+	IsEndless bool
 
 	Directory Directory
 	Memory    *Memory
@@ -140,7 +144,7 @@ type Lookup struct {
 func New(config Config) *Lookup {
 	l := &Lookup{config: config, question: config.Key, verdict: verdict{key: config.Key}}
 	if config.HasCurrentCheckpoint {
-		l.verdict.waivedWitnessCount = minWitnessCount - 1
+		l.verdict.waivedWitnessCount = QuorumSize - 1
 	}
 	l.allowance = retry.Allowance{Budget: &config.Memory.Budget, ReservedTokens: routeTokens}
 	if config.Memory.hasAnswer() {
@@ -201,8 +205,11 @@ func (l *Lookup) getView(now time.Time) view {
 func (l *Lookup) needsHolder() bool { return l.demand <= transfer.DemandReplacement }
 
 func (l *Lookup) advance(now time.Time) (deadline time.Time, err error) {
-	if err := l.verdict.checkCommitment(l.getView(now)); err != nil || l.demand == transfer.DemandNone {
+	if err := l.verdict.checkCommitment(l.getView(now)); err != nil && !l.config.IsEndless {
 		return time.Time{}, err
+	}
+	if l.demand == transfer.DemandNone {
+		return time.Time{}, nil
 	}
 	if l.needsHolder() {
 		err := l.advanceSearch(now)
@@ -218,7 +225,11 @@ func (l *Lookup) advance(now time.Time) (deadline time.Time, err error) {
 func (l *Lookup) startSearch() {
 	l.search = newSearch(l.config.Purpose, l.question.Kind, &l.allowance, l.search == nil)
 	l.search.hasBusyPeer = !l.busyTime.IsZero()
-	l.search.addPath(slices.Concat(l.config.Seeds, l.selectSeeds()))
+	seeds := slices.Concat(l.config.Seeds, l.selectSeeds())
+	if l.config.NeedsQuorum && l.search.isFirst {
+		seeds = l.planQuorumWave(seeds)
+	}
+	l.search.addPath(seeds)
 	l.search.addPath(l.foundSeeds)
 }
 
@@ -359,7 +370,7 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
 		get.ReferralCount = wire.ShortReplyReferralCount
 	}
 	if newest := l.getView(now); l.verdict.isAbsent(newest) && newest.isFresh() {
-		get.AcceptsAbsenceProof, get.ReferralCount = false, minWitnessCount // Only witnesses are still missing.
+		get.AcceptsAbsenceProof, get.ReferralCount = false, QuorumSize // Only witnesses are still missing.
 	}
 	if !l.busyTime.IsZero() {
 		get.WaitMilliseconds = uint16(min(now.Sub(l.busyTime).Milliseconds()+1, math.MaxUint16))

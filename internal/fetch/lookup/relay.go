@@ -23,12 +23,12 @@ type Relay struct {
 }
 
 // ComputeQuorum returns how many of peerCount peers must show their checkpoints. A majority
-// suffices where there are too few to lose one and keep minWitnessCount.
-func ComputeQuorum(peerCount int) int { return min(minWitnessCount, peerCount/2+1) }
+// suffices where there are too few to lose one and keep QuorumSize.
+func ComputeQuorum(peerCount int) int { return min(QuorumSize, peerCount/2+1) }
 
 // NewRelay returns a relay for a client that knows gatewayCount gateways.
 func NewRelay(key content.Key, gatewayCount int, memory *Memory, readWallClock func() time.Time) *Relay {
-	return &Relay{memory, readWallClock, verdict{key: key, waivedWitnessCount: minWitnessCount - ComputeQuorum(gatewayCount)}, gatewayCount, map[string]bool{}, time.Time{}}
+	return &Relay{memory, readWallClock, verdict{key: key, waivedWitnessCount: QuorumSize - ComputeQuorum(gatewayCount)}, gatewayCount, map[string]bool{}, time.Time{}}
 }
 
 // IsOutdated reports whether evidence has neither a final block nor a fresh checkpoint.

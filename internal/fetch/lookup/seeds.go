@@ -17,6 +17,8 @@ const (
 	numberClosestCount = 5
 	// seedCount contacts of each sort cover the first waves if none answers.
 	seedCount = 12
+	// SparePeerCount more peers are asked than a quorum needs. With 30% of nodes down, 3 of 5 answer in 84% of waves.
+	SparePeerCount = 2
 	// lateSeedCount random contacts join each later search, in case most known nodes are gone.
 	lateSeedCount = 128
 	// recentBlockCount is the number of blocks whose hashes every node knows.
@@ -36,6 +38,17 @@ func (l *Lookup) selectSeeds() []wire.Contact {
 	for index, near := range l.config.Memory.selectNearPeers(l.config.ReadWallClock(), l.computeTarget(l.question), len(nearSeedIndexes)) {
 		seeds = slices.Insert(seeds, min(len(seeds), nearSeedIndexes[index]), near)
 	}
+	return seeds
+}
+
+// planQuorumWave sets the width of the first wave, and returns seeds with its random peers in their positions.
+func (l *Lookup) planQuorumWave(seeds []wire.Contact) []wire.Contact {
+	width := QuorumSize
+	if !l.config.ExpectsSeeds {
+		width += SparePeerCount
+		seeds = slices.Insert(seeds, min(len(seeds), QuorumSize), l.config.Directory.SampleContacts(SparePeerCount)...)
+	}
+	l.search.widths = slices.Concat([]int{width}, l.search.widths[1:])
 	return seeds
 }
 

@@ -36,9 +36,9 @@ var errUnplaced = fmt.Errorf("%w: the block is committed but has not reached its
 var CheckpointKey = content.Key{Kind: content.KindHeader, Reference: content.ByNumber(math.MaxUint64)}
 
 const (
-	// minWitnessCount peers must show a valid checkpoint before the newest of
+	// QuorumSize peers must show a valid checkpoint before the newest of
 	// them is taken as the mesh's.
-	minWitnessCount = 3
+	QuorumSize = 3
 	// maxPendingLag is how far behind the newest checkpoint the proof of a
 	// pending block may be. It exceeds the 15 s at which checkpoints are renewed.
 	maxPendingLag = 20 * time.Second
@@ -53,7 +53,7 @@ type verdict struct {
 	absence *content.Evidence
 	// witnesses are the first peers that showed a valid checkpoint.
 	witnesses []uint64
-	// waivedWitnessCount lowers minWitnessCount.
+	// waivedWitnessCount lowers QuorumSize.
 	waivedWitnessCount int
 	// hasAskedAll is true once a whole round is over. The fastest peers may all
 	// replay an old checkpoint, so only then is one that is not fresh believed.
@@ -76,7 +76,7 @@ func (v *verdict) addWitness(id uint64, evidence *content.Evidence) {
 }
 
 func (v *verdict) hasWitnesses() bool {
-	return len(v.witnesses)+v.waivedWitnessCount >= minWitnessCount
+	return len(v.witnesses)+v.waivedWitnessCount >= QuorumSize
 }
 
 // isRecent reports whether every node can resolve the block's number itself.
@@ -203,7 +203,7 @@ func (v *verdict) explainFailure(newest view) string {
 	case !newest.isFresh() && v.isNonFinal(newest.Checkpoint):
 		return "the block is not final and may have been replaced: " + newest.explainStaleness()
 	case v.isBeyond(newest.Checkpoint) || v.isAbsent(newest):
-		return fmt.Sprintf("%d nodes showed a valid checkpoint, expected at least %d", len(v.witnesses), minWitnessCount)
+		return fmt.Sprintf("%d nodes showed a valid checkpoint, expected at least %d", len(v.witnesses), QuorumSize)
 	case isByHash:
 		return "no node that answered holds it or proved its absence"
 	default:

@@ -58,9 +58,6 @@ type Options struct {
 	NetworkName string
 	// Progress receives progress lines. It may be nil.
 	Progress io.Writer
-	// PinRoot, if set, returns a fetcher that trusts only root. The export continues with it
-	// after client.ErrUnconfirmedSigners, under the checkpoint that the witnesses confirmed at its start.
-	PinRoot func(root client.PinnedRoot) (Fetcher, error)
 }
 
 // exporter is the state of one run.
@@ -68,9 +65,8 @@ type exporter struct {
 	Options
 	fetcher   Fetcher
 	directory *outputDirectory
-	// finalCount is the number of final blocks in the mesh, and finalRoot their root.
+	// finalCount is the number of final blocks in the mesh.
 	finalCount uint64
-	finalRoot  commitment.Hash
 	// lastHeader is the last result of fetchHeader.
 	lastHeader *content.Piece
 	// previous describes the archive that this run completed last.
@@ -106,12 +102,6 @@ func Run(ctx context.Context, fetcher Fetcher, options Options) (paths []string,
 	}
 	for epoch := e.First / era.EpochSize; epoch <= e.Last/era.EpochSize; epoch++ {
 		completed, err := e.exportEpoch(ctx, epoch)
-		if errors.Is(err, client.ErrUnconfirmedSigners) && e.PinRoot != nil {
-			e.printProgress("most witnesses have stopped answering: repeating epoch %d under the root that they confirmed at the start", epoch)
-			if e.fetcher, err = e.PinRoot(client.PinnedRoot{Size: e.finalCount, Root: e.finalRoot}); err == nil {
-				completed, err = e.exportEpoch(ctx, epoch)
-			}
-		}
 		if err != nil {
 			return paths, fmt.Errorf("export epoch %d: %w", epoch, err)
 		}
@@ -145,7 +135,7 @@ func (e *exporter) checkFinality(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("fetch checkpoint: %w", err)
 	}
-	if e.finalCount, e.finalRoot = checkpoint.Size, checkpoint.Root; e.Last >= checkpoint.Size {
+	if e.finalCount = checkpoint.Size; e.Last >= checkpoint.Size {
 		// The latest block resolves only while the checkpoint is fresh enough to tell what is final.
 		if _, err := e.fetcher.Fetch(ctx, content.KindHeader, content.Latest()); err != nil {
 			return fmt.Errorf("check finality of block %d: %w", e.Last, err)

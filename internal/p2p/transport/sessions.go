@@ -70,11 +70,6 @@ func (s *Sessions) getState(nodeKey [32]byte) (copied responderState) {
 	return copied
 }
 
-// HasSession reports whether a request to the node with nodeKey needs no key agreement.
-func (s *Sessions) HasSession(nodeKey [32]byte) bool {
-	return s.getState(nodeKey).session != nil
-}
-
 func (s *Sessions) getSession(nodeKey [32]byte, networkID ledger.Hash) (*session, error) {
 	cached := s.getState(nodeKey).session
 	if cached != nil && cached.lastSequence.Load() < maxSessionSequence {

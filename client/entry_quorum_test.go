@@ -39,7 +39,7 @@ func simulateHandshake(request *http.Request, roundTrip time.Duration) error {
 }
 
 // startHTTPSClient returns a client without UDP that has 8 entry nodes, each with one
-// pooled connection. None accepts it during outageDuration, and the first pausedCount are paused for the survey.
+// pooled connection. None accepts it during outageDuration, and the first pausedCount are paused for the quorum.
 func startHTTPSClient(t *testing.T, mesh *testmesh.Mesh, roundTrip, outageDuration time.Duration, pausedCount int) *client.Client {
 	entries := startEntryNodes(t, mesh)
 	entries.isUDPBlocked.Store(true)
@@ -59,7 +59,7 @@ func startHTTPSClient(t *testing.T, mesh *testmesh.Mesh, roundTrip, outageDurati
 				return nil, err
 			}
 		}
-		isPaused := int(netip.MustParseAddr(host).As4()[3]) < pausedCount && strings.HasPrefix(request.URL.Path, "/v1/rotations/")
+		isPaused := int(netip.MustParseAddr(host).As4()[3]) < pausedCount && strings.HasPrefix(request.URL.Path, "/v1/lease/")
 		if isPaused || !timing.Sleep(ctx, roundTrip-testmesh.RoundTrip/2) {
 			<-ctx.Done()
 			return nil, ctx.Err()
@@ -80,8 +80,8 @@ func traceVerification(ctx context.Context, reader *client.Client) (verifyTime t
 	return verifyTime, err
 }
 
-// measureWitnessWait returns the duration of a first fetch with 4 of 8 entry nodes paused, and the part after its verification.
-func measureWitnessWait(t *testing.T, mesh *testmesh.Mesh) (fetchDuration, waitDuration time.Duration) {
+// measureQuorumWait returns the duration of a first fetch with 4 of 8 entry nodes paused, and the part after its verification.
+func measureQuorumWait(t *testing.T, mesh *testmesh.Mesh) (fetchDuration, waitDuration time.Duration) {
 	reader := startHTTPSClient(t, mesh, 80*time.Millisecond, 0, 4)
 	startTime := time.Now()
 	verifyTime, err := traceVerification(t.Context(), reader)
@@ -91,7 +91,7 @@ func measureWitnessWait(t *testing.T, mesh *testmesh.Mesh) (fetchDuration, waitD
 
 func TestWaitForPausedEntryNodesScalesWithTheirRoundTrip(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		if _, waitDuration := measureWitnessWait(t, mesh); waitDuration > 1600*time.Millisecond {
+		if _, waitDuration := measureQuorumWait(t, mesh); waitDuration > 1600*time.Millisecond {
 			t.Errorf("the verified result was held for %v, expected at most 1.6s", waitDuration)
 		}
 	})
@@ -101,15 +101,13 @@ func TestFirstFetchOverHTTPSMeetsLatencyPromiseWithHalfOfTheEntryNodesPaused(t *
 	var maxDuration time.Duration
 	for range newClientCount {
 		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-			fetchDuration, _ := measureWitnessWait(t, mesh)
+			fetchDuration, _ := measureQuorumWait(t, mesh)
 			maxDuration = max(maxDuration, fetchDuration)
 		})
 	}
-	knownissue.ExpectFailure(t, "F152", func(t testing.TB) {
-		if maxDuration > 2*time.Second {
-			t.Errorf("the slowest fetch took %v, expected at most 2s", maxDuration)
-		}
-	})
+	if maxDuration > 2*time.Second {
+		t.Errorf("the slowest fetch took %v, expected at most 2s", maxDuration)
+	}
 }
 
 // fetchAfterHTTPSOutage is traceVerification for a new client with a round trip of 300 ms and a deadline of 10 s.
@@ -120,13 +118,13 @@ func fetchAfterHTTPSOutage(t *testing.T, mesh *testmesh.Mesh, outageDuration tim
 	return traceVerification(ctx, reader)
 }
 
-func TestFirstFetchOverHTTPSHasTimeForWitnessesAfterAnOutage(t *testing.T) {
+func TestFirstFetchOverHTTPSHasTimeForAQuorumAfterAnOutage(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		verifyTime, err := fetchAfterHTTPSOutage(t, mesh, 7250*time.Millisecond)
 		if verifyTime.IsZero() {
 			t.Fatalf("no header was verified before the deadline: %v", err)
 		}
-		knownissue.ExpectFailure(t, "F153", func(t testing.TB) { testmesh.RequireNoError(t, err) })
+		testmesh.RequireNoError(t, err)
 	})
 }
 

@@ -26,7 +26,7 @@ func (f hookedFetcher) FetchRange(ctx context.Context, kind content.Kind, first,
 	return f.Fetcher.FetchRange(ctx, kind, first, last)
 }
 
-func TestExportOutlivesItsWitnesses(t *testing.T) {
+func TestExportOutlivesHalfOfTheBootnodes(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		blocks, nodes := eratest.GenerateBlocks(t, eratest.Chain{BlockCount: 7, MergeNumber: 7}), mesh.StartNodes(6, nil)
 		publishBlocks := func(count int) {
@@ -40,25 +40,18 @@ func TestExportOutlivesItsWitnesses(t *testing.T) {
 				holder.StoreRecords(state, records...)
 			}
 		}
-		createClient := func(options client.Options) (Fetcher, error) {
-			options.WrapSocket = mesh.NewSocketWrapper(mesh.AllocateHost())
-			created, err := client.New(mesh.Config, options)
-			t.Cleanup(func() { _ = created.Close() })
-			return created, err
-		}
 		publishBlocks(5)
-		strict, err := createClient(client.Options{RequiresWitnesses: true})
+		reader, err := client.New(mesh.Config, client.Options{WrapSocket: mesh.NewSocketWrapper(mesh.AllocateHost())})
 		testmesh.RequireNoError(t, err)
-		paths := runExport(t, hookedFetcher{strict, func() {
+		defer reader.Close()
+		paths := runExport(t, hookedFetcher{reader, func() {
 			time.Sleep(time.Second)
 			publishBlocks(7)
-			for _, witness := range nodes[3:] {
-				witness.Stop()
+			for _, stopped := range nodes[3:] {
+				stopped.Stop()
 			}
 			time.Sleep(time.Hour)
-		}}, Options{Last: 4, Format: era.FormatEre, OutputDirectory: t.TempDir(), PinRoot: func(root client.PinnedRoot) (Fetcher, error) {
-			return createClient(client.Options{PinnedRoot: &root})
-		}})
+		}}, Options{Last: 4, Format: era.FormatEre, OutputDirectory: t.TempDir()})
 		_, exported := eratest.ReadArchive(t, paths[0])
 		testmesh.RequireEqual(t, "blocks", exported, blocks[:5])
 	})
