@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/gatewayclient"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
@@ -33,16 +34,19 @@ type EmulatedPage struct {
 	anchor        content.Anchor
 	pool          *gatewayclient.Pool
 	sessions      *sessionSet
-	round         *witnessRound
+	quorum        *leaseQuorum
 	rejectedCount atomic.Uint64
 }
 
 // NewEmulatedPage returns a page that uses httpClient for entry nodes, and owns socket for WebTransport.
 func NewEmulatedPage(config *network.Config, httpClient *http.Client, socket transport.Socket) *EmulatedPage {
 	pool := gatewayclient.NewPool(config.EntryURLs, httpClient)
-	round := newWitnessRound(config.Policy().ComputeCurrentID().Hex(), pool)
-	pool.SendProbe, pool.WideProbeCount = round.sendProbe, wideProbeCount
-	return &EmulatedPage{round: round, anchor: content.TrustSigners(config.Policy()), pool: pool, sessions: newSessionSet(pool, socket)}
+	signers := commitment.NewPolicyTracker(config.Policy(), nil)
+	quorum := newLeaseQuorum(signers, pool)
+	pool.SendProbe = quorum.sendProbe
+	pool.WideProbeCount = wideProbeCount
+	anchor := content.TrustLeasedSigners(signers, time.Now)
+	return &EmulatedPage{quorum: quorum, anchor: anchor, pool: pool, sessions: newSessionSet(pool, socket)}
 }
 
 var errAbsent = errors.Join(client.ErrNotYetAvailable, client.ErrNotFound)
@@ -67,29 +71,30 @@ func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference c
 		err = p.acceptResponse(key, url, response, &seen)
 		return seen.piece != nil || seen.denial != nil || len(seen.unplaced) >= witnessCount, err
 	}
-	p.round.advanceRequests(ctx)
+	leaseSize := p.quorum.signers.GetPolicy().Lease.Size()
+	p.quorum.askCandidates(ctx, false)
 	err := p.pool.RunQuery(ctx, query)
 	askWitnesses := func(ctx context.Context, quorum int) error {
-		if p.round.collectWitnesses(seen.witnesses, startTime) >= quorum {
+		if p.quorum.collectWitnesses(seen.witnesses, startTime) >= quorum {
 			return nil
 		}
 		return p.pool.RunQuery(ctx, gatewayclient.Query{Path: "/v1/checkpoint", SizeLimit: gatewayclient.MaxControlSize, NeedsWitnesses: true, ProgressTimeout: client.DefaultTimeout,
 			Accept: func(url string, response gatewayclient.Response) (isFinal bool, err error) {
 				response.Status = http.StatusAccepted // It has no piece.
 				err = p.acceptResponse(key, url, response, &seen)
-				return p.round.collectWitnesses(seen.witnesses, startTime) >= quorum, err
+				return p.quorum.collectWitnesses(seen.witnesses, startTime) >= quorum, err
 			}})
 	}
 	if seen.denial != nil {
 		err = askWitnesses(ctx, witnessCount)
 	}
-	if err == nil {
-		err = p.round.holdOutcome(ctx)
+	if err == nil && (seen.piece == nil || seen.piece.Number >= leaseSize) {
+		err = p.quorum.holdOutcome(ctx)
 	}
 	if _, isByNumber := reference.Number(); err == nil && isByNumber && seen.piece != nil && !seen.piece.Finalized {
 		witnessContext, cancel := context.WithTimeout(ctx, checkpointWitnessTimeout)
 		defer cancel()
-		if askWitnesses(witnessContext, lookup.ComputeQuorum(len(p.round.candidates))) != nil {
+		if askWitnesses(witnessContext, lookup.ComputeQuorum(len(p.quorum.candidates))) != nil {
 			err = ctx.Err()
 		}
 	}

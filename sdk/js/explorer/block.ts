@@ -14,7 +14,7 @@ function abbreviateHash(hash: string): string {
 function listCommitmentChecks({ finalized, unconfirmed, proofLength, number }: Piece, checkpoint: Checkpoint): Record<string, string> {
   const root = finalized ? `final root ${abbreviateHash(checkpoint.root)}` : `pending root ${abbreviateHash(checkpoint.pendingRoot)}`;
   return {
-    Checkpoint: `${formatCount(checkpoint.signatures.length, 'signer')} of the network file signed ${formatCount(checkpoint.committedCount, 'block')} at ${formatTime(checkpoint.time)}`,
+    Checkpoint: `${formatCount(checkpoint.signatures.length, 'signer')} of the current lease signed ${formatCount(checkpoint.committedCount, 'block')} at ${formatTime(checkpoint.time)}`,
     'Inclusion proof': unconfirmed ? `The checkpoint lists the hash of block ${number}` : `A path of ${formatCount(proofLength, 'hash', 'hashes')} links block ${number} to the ${root}`,
   };
 }

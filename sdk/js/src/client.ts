@@ -8,22 +8,22 @@ import { type BlockReference, type Key, type Kind, parseKind, parseReference } f
 import type { Transport } from './mesh/connection.js';
 import { type Copy, fetchCopies } from './mesh/directory.js';
 import { FetchClock, type Stall } from './mesh/fetch-clock.js';
+import { LeaseFollower } from './mesh/leases.js';
 import { Operation, type Query, type TraceEvent } from './mesh/operation.js';
 import { Pool, type Stats } from './mesh/pool.js';
 import { QueryBuilder } from './mesh/query.js';
 import { runWithRenewableTimeout } from './mesh/renewable-timer.js';
-import { RotationFollower } from './mesh/rotations.js';
 import { SessionSet } from './mesh/sessions.js';
 import { raceSignal, runWithTimeout } from './mesh/timeout.js';
 import { decideCheckpoint, decideFreshCheckpoint, MIN_WITNESS_COUNT, refreshPiece } from './mesh/verdict.js';
 import { CheckpointTracker } from './mesh/view.js';
 import { type Network, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
 import { SavedState, type StateStorage } from './storage.js';
-import { type Anchor, type PinnedRoot, trustHash, trustRoot, trustRotatingSigners } from './verify/anchor.js';
+import { type Anchor, type PinnedRoot, trustHash, trustLeasedSigners, trustRoot } from './verify/anchor.js';
 import { type Checkpoint, countEligibleBlocks, MAX_UNCONFIRMED_COUNT } from './verify/checkpoint.js';
 import { loadDecoder } from './verify/decoder.js';
+import { LeaseTracker } from './verify/lease.js';
 import { hasConfirmations, type Piece, requireKnownFork } from './verify/reply.js';
-import { SignerChain } from './verify/rotation.js';
 
 /** Five times the promised p99 latency of a fetch. */
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -45,7 +45,7 @@ export interface ClientOptions {
   pinnedRoot?: PinnedRoot;
   /** The descendants with which a block is returned by number or as the latest, from 0 to the default of 5. A block that is about a minute old needs none. */
   confirmations?: number;
-  /** Replaces `Date.now` as the clock that judges the age of checkpoints. */
+  /** Replaces `Date.now` as the clock that judges the age of checkpoints and leases. */
   now?: () => number;
   /** Where the client keeps what it learns. The default is `localStorage` in a page, and none elsewhere. Null saves nothing. */
   storage?: StateStorage | null;
@@ -75,7 +75,8 @@ export class NuvolaClient {
   readonly #anchor: Anchor;
   readonly #pool: Pool;
   readonly #sessions: SessionSet;
-  readonly #rotations: RotationFollower;
+  /** Undefined with a pinned root. */
+  readonly #leases: LeaseFollower | undefined;
   readonly #timeoutMs: number;
   readonly #confirmations: number;
   readonly #checkpoints: CheckpointTracker;
@@ -98,17 +99,22 @@ export class NuvolaClient {
     if (transport === 'webtransport' && !hasWebTransport) throw new InvalidInputError('transport is "webtransport", which this runtime lacks');
     this.pinnedSize = pinnedRoot?.size;
     this.#state = new SavedState(this.network.id, storage);
-    const signers = new SignerChain(this.network);
-    this.#anchor = pinnedRoot ? trustRoot(pinnedRoot) : trustRotatingSigners(signers);
     this.#pool = new Pool(this.network.entryUrls, hasWebTransport ? transport : 'http', this.#state);
     this.#sessions = new SessionSet(this.#pool);
     this.#timeoutMs = parseInteger('timeoutMs', timeoutMs, 1, MAX_TIMEOUT_MS);
     this.#confirmations = parseInteger('confirmations', confirmations, 0, MAX_UNCONFIRMED_COUNT);
-    this.#checkpoints = new CheckpointTracker(now, signers);
-    this.#rotations = new RotationFollower(signers, this.#pool, this.#anchor, this.#checkpoints);
-    this.#restored = Promise.all([this.#pool.restoreState(), this.#sessions.restoreState(), this.#rotations.restoreState()]);
+    if (pinnedRoot) {
+      this.#anchor = trustRoot(pinnedRoot);
+      this.#checkpoints = new CheckpointTracker(now, { signerGeneration: 1 });
+    } else {
+      const tracker = new LeaseTracker(this.network, now);
+      this.#anchor = trustLeasedSigners(tracker);
+      this.#checkpoints = new CheckpointTracker(now, tracker);
+      this.#leases = new LeaseFollower(tracker, this.#pool, this.#anchor, this.#checkpoints);
+    }
+    this.#restored = Promise.all([this.#pool.restoreState(), this.#sessions.restoreState(), this.#leases?.restoreState()]);
     // Fewer entry nodes choose all other peers, so more witnesses would add no assurance.
-    this.#queries = new QueryBuilder(this.#pool, this.#checkpoints, this.#rotations, Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length), this.#timeoutMs);
+    this.#queries = new QueryBuilder(this.#pool, this.#checkpoints, this.#leases, Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length), this.#timeoutMs);
     this.#heads = new HeadFollower({
       getView: () => this.#checkpoints.getView(),
       fetchHeader: (block, signal) => {
@@ -117,6 +123,7 @@ export class NuvolaClient {
       },
       // A long poll takes none of the slots of fetches.
       waitForHead: async (knownTime, signal) => {
+        this.#leases?.sampleEntryNode();
         const head = requireKnownFork(await this.#runOperation(this.#queries.buildHeadQuery(this.#anchor, knownTime), signal));
         const lastNumber = head.checkpoint ? countEligibleBlocks(head.checkpoint, this.#confirmations) - 1 : 0;
         return lastNumber > head.number ? this.#fetchNewest('header', lastNumber, { signal }) : head;
@@ -135,7 +142,7 @@ export class NuvolaClient {
     this.#throwIfCanceled(options.signal);
     const head = this.#heads.recordPoll();
     if (!head) return this.#fetchLatest(kind, options);
-    this.#rotations.throwIfContradicted();
+    this.#leases?.throwIfContradicted();
     return kind === 'header' ? head : this.#heads.getPiece(kind, head, () => this.#fetchNewest(kind, head.number, options));
   }
 
@@ -248,7 +255,7 @@ export class NuvolaClient {
       };
       for (;;) {
         const startTime = performance.now();
-        const received = await this.#runUnderAnchor(anchor, signal, runQueries);
+        const received = await this.#runUnderAnchor(anchor, signal, runQueries, ({ number }) => number);
         if (typeof key.block === 'number' && !received.finalized) await this.#askCheckpointWitnesses(startTime, signal, options.onTrace);
         const piece = refreshPiece(key, received, this.#checkpoints.getView());
         if (piece) return piece;
@@ -276,8 +283,8 @@ export class NuvolaClient {
     return this.#runUnderAnchor(this.#anchor, signal, () => new Operation(this.#pool, query, signal).run());
   }
 
-  #runUnderAnchor<T>(anchor: Anchor, signal: AbortSignal, runQueries: () => Promise<T>): Promise<T> {
-    return anchor.trustsSigners ? this.#rotations.runUnderSigners(runQueries, signal) : runQueries();
+  #runUnderAnchor<T>(anchor: Anchor, signal: AbortSignal, runQueries: () => Promise<T>, getNumber?: (result: T) => number): Promise<T> {
+    return anchor.trustsSigners && this.#leases ? this.#leases.runUnderSigners(runQueries, signal, getNumber) : runQueries();
   }
 
   #throwIfCanceled(signal: AbortSignal | undefined): void {

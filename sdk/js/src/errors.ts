@@ -34,14 +34,7 @@ export class DisputedError extends InconclusiveError {
   }
 }
 
-/** Signatures that are not those of the client's current signer set. `isExplained` reports whether a later rotation has led to theirs. */
-export class UnknownSignersError extends VerificationError {
-  constructor(reason: string, readonly isExplained: () => boolean) {
-    super(`signatures do not match the network file, which may lack a newer signer set: ${reason}`);
-  }
-}
-
-/** Signatures of the set that the latest rotation retired. An honest node shows them until the new set's first checkpoint reaches it. */
+/** Signatures of the set that the lease has revoked. An honest node shows them until the new set's first checkpoint reaches it. */
 export class RetiredSignersError extends VerificationError {}
 
 /** The block is committed, but is of a fork that this version cannot decode. Other blocks are unaffected. */
@@ -73,7 +66,7 @@ export class NotFoundError extends NotYetAvailableError {
   override name = 'NotFoundError';
 }
 
-/** The signers have signed two successors, or two final blocks of one number. The app needs a newer network file. */
+/** The signers have signed two final blocks of one number. It ends with the client, or with a lease for other signers. */
 export class ConflictingHistoriesError extends UnavailableError {
   override name = 'ConflictingHistoriesError';
 
@@ -82,9 +75,14 @@ export class ConflictingHistoriesError extends UnavailableError {
   }
 }
 
-/** The block is newer than the pinned root, or the node's tree is older. The node is not at fault. */
+/** The block is newer than the pinned root or a lease's, or the node's tree is older. The node is not at fault. */
 export class OutsideAnchorError extends UnavailableError {
   override name = 'OutsideAnchorError';
+}
+
+/** The signers' lease has expired, and no node has supplied a renewal. Only the blocks under its root can be fetched. */
+export class LeaseExpiredError extends OutsideAnchorError {
+  override name = 'LeaseExpiredError';
 }
 
 /** Throws a `VerificationError` with `message` unless `condition` holds. */

@@ -1,8 +1,8 @@
 export type { Hex } from './bytes.js';
 export { type ClientOptions, type CopyReport, type FetchOptions, NuvolaClient } from './client.js';
 export {
-  ConflictingHistoriesError, InvalidInputError, NotFoundError, NotYetAvailableError, NuvolaError, OutsideAnchorError, UnavailableError,
-  UnsupportedEnvironmentError, UpgradeRequiredError, VerificationError,
+  ConflictingHistoriesError, InvalidInputError, LeaseExpiredError, NotFoundError, NotYetAvailableError, NuvolaError, OutsideAnchorError,
+  UnavailableError, UnsupportedEnvironmentError, UpgradeRequiredError, VerificationError,
 } from './errors.js';
 export type { SubscriptionOptions } from './heads.js';
 export type { BlockReference, Key, Kind } from './key.js';

@@ -18,8 +18,12 @@ export interface SignerSet {
 export interface Network {
   id: Uint8Array;
   signerSets: SignerSet[];
-  /** The encoded rotations from the last of `signerSets` on. Clients and `trustSigners` verify them. */
-  signerRotations?: Uint8Array[];
+  /** The keys that have signed `lease`. A file of an earlier release has neither. */
+  rootKeys?: SignerSet;
+  /** The encoded lease, whose signers replace `signerSets`. Clients and `trustSigners` verify it. */
+  lease?: Uint8Array;
+  /** Whether `signerSets` have been retired, so that only a lease can name the current signers. */
+  hasRotations?: boolean;
   entryUrls: string[];
   chainConfig: unknown;
 }
@@ -28,7 +32,7 @@ export interface Network {
 export function parseNetwork(file: unknown): Network {
   const fields = parseObject('network file', typeof file === 'string' ? parseJson(file) : file);
   if (fields.version !== 1) rejectValue('version', fields.version, '1');
-  checkSpelling('', fields, ['network_id', 'signer_sets', 'signer_rotations', 'entry_urls', 'chain_config']);
+  checkSpelling('', fields, ['network_id', 'signer_sets', 'signer_rotations', 'root_keys', 'lease', 'entry_urls', 'chain_config']);
   const signerSets = parseArray('signer_sets', fields.signer_sets, parseSignerSet);
   if (signerSets.length === 0) throw new InvalidInputError('signer_sets is empty');
   signerSets.forEach((set, index) => {
@@ -37,7 +41,11 @@ export function parseNetwork(file: unknown): Network {
   return {
     id: parseHash('network_id', fields.network_id),
     signerSets,
-    signerRotations: parseArray('signer_rotations', fields.signer_rotations ?? [], parseBytes),
+    ...((fields.root_keys ?? fields.lease ?? null) !== null && {
+      rootKeys: parseSignerSet('root_keys', fields.root_keys),
+      lease: parseBytes('lease', fields.lease),
+    }),
+    hasRotations: parseArray('signer_rotations', fields.signer_rotations ?? [], parseBytes).length > 0,
     entryUrls: [...new Set(parseArray('entry_urls', fields.entry_urls ?? [], parseEntryUrl))],
     chainConfig: fields.chain_config,
   };

@@ -8,7 +8,8 @@ import { scheduler } from 'node:timers/promises';
 
 import { hexToBytes } from '@noble/hashes/utils.js';
 
-import { type ClientOptions, NuvolaClient } from '../src/index.js';
+import { type ClientOptions, NuvolaClient, parseNetwork } from '../src/index.js';
+import { buildLease, ROOT_KEYS } from './leases.js';
 
 export const PACKAGE_DIRECTORY = join(import.meta.dirname, '..');
 export const TESTDATA_DIRECTORY = join(PACKAGE_DIRECTORY, '../../../shared/testdata');
@@ -31,9 +32,15 @@ export function readJson(...path: string[]): unknown {
   return JSON.parse(readFileSync(join(...path), 'utf8'));
 }
 
-export const { network: NETWORK, vectors: VECTORS } = readJson(PACKAGE_DIRECTORY, '../../content/testdata/vectors.json') as {
+export const { network: VECTOR_NETWORK, vectors: VECTORS } = readJson(PACKAGE_DIRECTORY, '../../content/testdata/vectors.json') as {
   network: Record<string, unknown>;
   vectors: Record<string, Vector>;
+};
+
+const { id, signerSets: [firstSet = assert.fail()] } = parseNetwork(VECTOR_NETWORK);
+/** The vectors' network, with a lease for its first signers. */
+export const NETWORK: Record<string, unknown> = {
+  ...VECTOR_NETWORK, root_keys: ROOT_KEYS, lease: buildLease({ networkId: id, ...firstSet }).toString('hex'),
 };
 
 export function getVector(name: string): Vector {
@@ -68,7 +75,7 @@ export const CHECKPOINT_TIME = 1_800_000_000_000;
 export const REPLY_HEADERS = { 'Content-Type': 'application/vnd.nuvola.reply' };
 export const BLOCK = getVector('block by number').expected ?? assert.fail();
 
-export const isProbe = (path = ''): boolean => /^\/v1\/(ping|rotations)/.test(path);
+export const isProbe = (path = ''): boolean => /^\/v1\/(ping|lease)/.test(path);
 
 export const serveVector = (name: string, status = 200, delayMs = 0): RequestListener => (_, response) => {
   setTimeout(() => response.writeHead(status, REPLY_HEADERS).end(getReply(name)), delayMs);

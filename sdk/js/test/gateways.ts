@@ -9,6 +9,7 @@ import { keccak_256 } from '@noble/hashes/sha3.js';
 import { encodeHex } from '../src/bytes.js';
 import { type ClientOptions, NuvolaClient } from '../src/index.js';
 import { REPLY_HEADERS, startServer } from './fixtures.js';
+import { buildLease, encodeInteger, type LeaseFields, ROOT_KEYS } from './leases.js';
 
 export interface PeerGroup extends Record<'count' | 'age_ms' | 'final' | 'pending' | 'unconfirmed', number> {
   missing?: number;
@@ -20,7 +21,10 @@ export interface PeerGroup extends Record<'count' | 'age_ms' | 'final' | 'pendin
   has_no_index?: boolean;
   /** The seed of the signer to which the network file's has rotated. */
   successor?: number;
-  /** Makes the gateway send its rotations without the checkpoint. */
+  /** Replaces fields of the gateway's lease, which has version 2 after a rotation. `lease_size` blocks are under its root. */
+  lease?: Partial<LeaseFields>;
+  lease_size?: number;
+  /** Makes the gateway show no lease version, and serve no lease. */
   is_earlier_release?: boolean;
   is_silent?: boolean;
   delay_ms?: number;
@@ -39,7 +43,6 @@ function buildHeader(number: number, forkNumber = Infinity): Uint8Array {
 }
 
 export const computeBlockHash = (number: number, forkNumber?: number): string => encodeHex(keccak_256(buildHeader(number, forkNumber)));
-const encodeInteger = (value: number, size: number): Buffer => Buffer.from(value.toString(16).padStart(2 * size, '0'), 'hex');
 const hashParts = (...parts: Uint8Array[]): Buffer => createHash('sha256').update(Buffer.concat(parts)).digest();
 
 /** Returns the RFC 6962 root of `leaves`, and the proof of the leaf at `index`. */
@@ -64,7 +67,7 @@ function buildIndex(entries: Buffer[], target: Buffer, minDepth: number, depth =
 }
 
 /** A set of one key: the network file's, or its successor with `seed`. */
-function createSigner(seed?: number): { appendSignature: (domain: string, body: Buffer, context?: Buffer) => Buffer; rotations: Buffer } {
+function createSigner(seed?: number): { appendSignature: (domain: string, body: Buffer, context?: Buffer) => Buffer; leaseFields: LeaseFields } {
   const encodeSet = (key: Buffer): Buffer => Buffer.concat([Buffer.of(1, 1), ed25519.getPublicKey(key)]);
   const computeSetId = (key: Buffer): Buffer => hashParts(Buffer.from('nuvola signer set\n'), NETWORK_ID, encodeSet(key));
   const key = seed === undefined ? SIGNER_KEY : Buffer.alloc(32, seed);
@@ -72,7 +75,9 @@ function createSigner(seed?: number): { appendSignature: (domain: string, body: 
   return {
     appendSignature: (domain, body, context = Buffer.of()) =>
       Buffer.concat([body, Buffer.of(1, 0), ed25519.sign(Buffer.concat([Buffer.from(`nuvola ${domain}\n`), signingId, context, body]), key)]),
-    rotations: seed === undefined ? Buffer.of() : createSigner().appendSignature('rotation', Buffer.concat([Buffer.of(1), computeSetId(SIGNER_KEY), encodeSet(key), Buffer.of(0)])),
+    leaseFields: {
+      networkId: NETWORK_ID, threshold: 1, keys: [ed25519.getPublicKey(key)], isRotated: seed !== undefined, version: seed === undefined ? 1 : 2,
+    },
   };
 }
 
@@ -89,6 +94,10 @@ export function createGateway(group: PeerGroup): RequestListener {
   ]);
   const signer = createSigner(group.successor);
   const checkpoint = signer.appendSignature('checkpoint', body);
+  const tree = group.lease_size && { size: group.lease_size, peak: buildTree(final.slice(0, group.lease_size)).root };
+  const leaseFields = { ...signer.leaseFields, ...tree, ...group.lease };
+  const lease = buildLease(leaseFields);
+  const leaseVersion = group.is_earlier_release ? 0 : leaseFields.version;
   const entries = hashes.map((hash, number) => Buffer.concat([computeFingerprint(hash), encodeInteger(number, 5)])).sort((a, b) => a.compare(b));
   const proveAbsence = (hash: string): Buffer => {
     const target = computeFingerprint(Buffer.from(hash.slice(2), 'hex'));
@@ -100,30 +109,32 @@ export function createGateway(group: PeerGroup): RequestListener {
     if (group.is_silent) return;
     if (group.clock_offset_ms !== undefined) response.setHeader('Date', new Date(TRUE_TIME + group.clock_offset_ms).toUTCString());
     const sendResponse = (status: number, data: Uint8Array): void => void setTimeout(() => response.writeHead(status, REPLY_HEADERS).end(data), group.delay_ms);
-    if (request.url?.startsWith('/v1/rotations/')) {
-      const includesCheckpoint = request.url.includes('/nonce/checkpoint') && !group.is_earlier_release;
-      sendResponse(200, includesCheckpoint ? RLP.encode([[checkpoint, 0, 0, '', '', ''], signer.rotations]) : signer.rotations);
+    const reference = request.url?.split('/')[3] ?? '';
+    if (request.url?.startsWith('/v1/lease/')) {
+      const payload = (leaseVersion ?? 0) > Number(reference) ? lease : '';
+      sendResponse(group.is_earlier_release ? 400 : 200, RLP.encode([[checkpoint, 0, 0, '', '', '', '', leaseVersion], payload]));
       return;
     }
-    const reference = request.url?.split('/')[3] ?? '';
     const number = hashes.findIndex((hash, index) => reference === String(index) || reference === encodeHex(hash));
     const header = headers.slice(0, committedCount - (group.missing ?? 0) + (reference.startsWith('0x') ? (group.held_unconfirmed ?? 0) : 0))[number];
     const { proof } = number < group.final ? buildTree(final, number) : buildTree(number < committedCount ? pending : [], number - group.final);
     const isDenied = reference.startsWith('0x') && (number < 0 || group.has_no_index);
-    const absenceProofs = isDenied && !group.has_no_index ? [proveAbsence(reference)] : [];
-    const envelope = header ? [checkpoint, 1, number, Buffer.concat(proof), '', header] : [checkpoint, 0, 0, '', '', '', ...absenceProofs];
+    const absenceProof = isDenied && !group.has_no_index ? proveAbsence(reference) : '';
+    const envelope = header ? [checkpoint, 1, number, Buffer.concat(proof), '', header, ''] : [checkpoint, 0, 0, '', '', '', absenceProof];
     const denialStatus = isDenied ? 404 : 202;
-    sendResponse(header ? 200 : denialStatus, RLP.encode([envelope, '']));
+    sendResponse(header ? 200 : denialStatus, RLP.encode([[...envelope, leaseVersion], '']));
   };
 }
 
 export const createGateways = (group: PeerGroup): RequestListener[] => Array<RequestListener>(group.count).fill(createGateway(group));
 
-export async function createClient(gateways: RequestListener[], options: ClientOptions = {}): Promise<NuvolaClient> {
+export async function createClient(gateways: RequestListener[], options: ClientOptions = {}, lease: Partial<LeaseFields> = {}): Promise<NuvolaClient> {
   return new NuvolaClient({
     version: 1,
     network_id: encodeHex(NETWORK_ID),
     signer_sets: [{ threshold: 1, keys: [encodeHex(ed25519.getPublicKey(SIGNER_KEY))] }],
+    root_keys: ROOT_KEYS,
+    lease: buildLease({ ...createSigner().leaseFields, ...lease }).toString('hex'),
     entry_urls: await Promise.all(gateways.map(startServer)),
   }, { now: () => TRUE_TIME, timeoutMs: 30_000, ...options });
 }

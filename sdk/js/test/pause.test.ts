@@ -17,13 +17,13 @@ function serveAfterPause(gateway: RequestListener, pauseMs: number): RequestList
   };
 }
 
-// The longer pause also exceeds the timeout of the requests for rotations.
+// The longer pause also exceeds the timeout of the requests for leases.
 for (const pauseMs of [2000, 4500]) {
-  test(`a pause of ${pauseMs} ms does not end the wait for rotations`, async () => {
+  test(`a pause of ${pauseMs} ms does not end the wait for leases`, async () => {
     const ledger = { count: 1, age_ms: 0, final: 8, pending: 0, unconfirmed: 0 };
     const honest = serveAfterPause(createGateway({ ...ledger, successor: 3 }), pauseMs);
     const forger = createGateway({ ...ledger, fork_number: 0 });
-    const witness: RequestListener = (request, response) => (request.url?.startsWith('/v1/rotations/') === true || hasForgedReply ? honest : forger)(request, response);
+    const witness: RequestListener = (request, response) => (request.url?.startsWith('/v1/lease/') === true || hasForgedReply ? honest : forger)(request, response);
     let hasForgedReply = false;
     const client = await createClient([forger, witness, witness]);
     const { hash } = await client.fetchPiece('header', 2, { onTrace: ({ step }) => void (hasForgedReply ||= step === 'verified') });

@@ -187,6 +187,7 @@ test('a fetch survives a suspension that breaks its connections and exceeds its 
     else if (!isProbe(request.url)) suspendedMs = 3_600_000;
   }]);
   assert.equal((await client.fetchPiece('block', BLOCK.hash)).number, BLOCK.number);
+  client.close(); // A probe's timer would otherwise keep the mocked clock's deadline.
 });
 
 test('a request on a connection that a change of address has broken is sent again', async () => {

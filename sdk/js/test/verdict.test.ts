@@ -106,7 +106,7 @@ test('requireCanonical accepts an unconfirmed block only if it is served by numb
 test('the provider gives null for a replayed hash of a replaced block', async () => {
   const group = { ...STALE_GROUP, age_ms: 0, held_unconfirmed: 5 };
   const [current, replaying] = [createGateway(group), createGateway({ ...group, age_ms: 5000, fork_number: 14 })];
-  const client = await createClient([(request, response) => (request.url?.includes('/0x') ? replaying : current)(request, response)]);
+  const client = await createClient([(request, response) => (/\/(0x|lease)/.test(request.url ?? '') ? replaying : current)(request, response)]);
   assert.equal(await new NuvolaProvider(client).request({ method: 'eth_getHeaderByHash', params: [computeBlockHash(14, 14)] }), null);
 });
 
@@ -161,5 +161,5 @@ test('a held piece is fetched again once its signers are retired', async () => {
   const checkpoint = piece.checkpoint ?? assert.fail();
   const refreshUnder = (view: View | undefined): unknown => refreshPiece({ kind: 'header', block: 2 }, piece, view)?.hash;
   assert.equal(refreshUnder(new View(checkpoint, 0, 0, 0)), piece.hash);
-  for (const view of [undefined, new View({ ...checkpoint, rotationCount: 1 }, 0, 0, 0)]) assert.equal(refreshUnder(view), undefined);
+  for (const view of [undefined, new View({ ...checkpoint, signerGeneration: checkpoint.signerGeneration + 1 }, 0, 0, 0)]) assert.equal(refreshUnder(view), undefined);
 });

@@ -12,10 +12,10 @@ import { verifyBody, verifyReceipts } from '../src/verify/ledger.js';
 import { checkInclusion, checkPinnedInclusion, derivePinnedSubtrees, type Inclusion } from '../src/verify/merkle.js';
 import { runToEnd } from '../src/verify/task.js';
 import { computeListRoot } from '../src/verify/trie.js';
-import { getReply, getVector, loadMainnetBlocks, NEEDS_TESTDATA, NETWORK, VECTORS } from './fixtures.js';
+import { getReply, getVector, loadMainnetBlocks, NEEDS_TESTDATA, VECTOR_NETWORK, VECTORS } from './fixtures.js';
 import { flipBit } from './mutations.js';
 
-const signerAnchor = trustSigners(parseNetwork(NETWORK));
+const signerAnchor = trustSigners(parseNetwork(VECTOR_NETWORK));
 
 function hashValues(...values: (Uint8Array | string | undefined)[]): Buffer {
   return values.reduce((hash, value) => hash.update(value ?? ''), createHash('sha256')).digest();

@@ -16,6 +16,8 @@ export class ManifestMismatchError extends Error {}
 
 /** Follows the verification of one reply. */
 export interface PayloadObserver {
+  /** Precedes all verification, and gets the lease version that the reply claims. */
+  followClaim: (leaseVersion: number) => Promise<void>;
   /** Follows the manifest and each segment, with the reply's claimed size. */
   onVerified: (replySize: number) => void;
   /** Runs the check of one segment. */
@@ -50,6 +52,7 @@ export class Download {
     const { start, size } = await peekValue(body, true);
     const encodedEnvelope = await readBytes(body, start + size);
     const envelope = addErrorContext('decode reply', () => decodeEnvelope(parseItem(encodedEnvelope)));
+    await observer?.followClaim(envelope.leaseVersion);
     const payload = await peekValue(body, false);
     body.consumeBytes(payload.start);
     const payloadEnd = body.consumedSize + payload.size;

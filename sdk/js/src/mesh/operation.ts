@@ -1,13 +1,13 @@
-import { describeError, OutsideAnchorError, RetiredSignersError, UnavailableError, UnknownSignersError, VerificationError } from '../errors.js';
+import { describeError, OutsideAnchorError, RetiredSignersError, UnavailableError, VerificationError } from '../errors.js';
 import { Attempt, FLIGHT_SIZE } from './attempt.js';
 import { Allowance } from './budget.js';
 import { type GatewayResponse, REPLY_STATUSES, STATUS_OK, STATUS_UNAVAILABLE, type Transport } from './connection.js';
 import { MAX_DEFERRAL_MS, MIN_HEDGE_DELAY_MS } from './downlink.js';
 import { ManifestMismatchError, type PayloadObserver } from './download.js';
 import { FetchClock } from './fetch-clock.js';
+import type { LeaseFollower } from './leases.js';
 import { LIVENESS_MS, type Peer, SILENCE_TIMEOUT_MS } from './peer.js';
 import type { Pool } from './pool.js';
-import type { RotationFollower } from './rotations.js';
 import type { Progress } from './verdict.js';
 
 /** The spare peers that are probed beside a request, and the most that a hedge asks. With 30% of nodes down, both are down in 9% of cases. */
@@ -51,7 +51,8 @@ export interface Query<T> {
   findFirstMissing?: (url: string) => number;
   /** Reads, verifies and records a response. */
   acceptResponse: (url: string, response: GatewayResponse, firstIndex: number, observer: PayloadObserver) => Promise<void>;
-  rotations: RotationFollower;
+  /** Set if the anchor trusts signers. */
+  leases: LeaseFollower | undefined;
   /** Returns the result, throws the final error, or returns undefined to continue. */
   decideResult: (progress: Progress) => T | undefined;
   /** Returns the error with which the query ends without a result, if that is not `error`. */
@@ -300,6 +301,7 @@ export class Operation<T> {
       if (dueTime <= performance.now()) this.pool.probePeer(peer, dueTime);
       response = await sent;
       await this.query.acceptResponse(peer.connection.url, response, firstIndex, {
+        followClaim: async (version) => this.query.leases?.followClaim(peer.connection, version),
         onVerified: (replySize) => {
           attempt.recordVerification(replySize, performance.now());
           this.#resume?.();
@@ -308,11 +310,7 @@ export class Operation<T> {
       });
       if (this.#endAttempt(attempt)) this.#handleAnswer(attempt, response.status);
     } catch (error) {
-      if (error instanceof UnknownSignersError && await this.query.rotations.fetchRotations(peer.connection, error)) {
-        if (this.#endAttempt(attempt)) void this.#askPeer(peer, performance.now());
-      } else {
-        this.#handleError(attempt, error instanceof RetiredSignersError ? new StaleResponseError(error.message) : error, response);
-      }
+      this.#handleError(attempt, error instanceof RetiredSignersError ? new StaleResponseError(error.message) : error, response);
     }
     this.#resume?.();
   }

@@ -1,13 +1,13 @@
 import type { Key } from '../key.js';
 import type { Anchor } from '../verify/anchor.js';
 import { type Checkpoint, isNewer } from '../verify/checkpoint.js';
-import { MAX_REPLY_SIZE, type Piece, type ProvenPiece, verifyResponse } from '../verify/reply.js';
+import { decodeReply, MAX_REPLY_SIZE, type Piece, type ProvenPiece, verifyResponse } from '../verify/reply.js';
 import { MAX_CONTROL_SIZE, STATUS_OK } from './connection.js';
 import { Disputes } from './disputes.js';
 import { Download } from './download.js';
+import type { LeaseFollower } from './leases.js';
 import { type Query, StaleResponseError } from './operation.js';
 import type { Pool } from './pool.js';
-import type { RotationFollower } from './rotations.js';
 import { decideHead, decidePiece, type Evidence, isUnwitnessedAbsence, type Observations } from './verdict.js';
 import type { CheckpointTracker } from './view.js';
 
@@ -28,9 +28,9 @@ type Observer = Query<unknown>['onTrace'];
 
 const createEvidence = (): Evidence => ({ startTime: performance.now(), witnesses: new Map(), pieces: [], absence: undefined });
 
-/** Keeps only the evidence of the signers that `rotationCount` rotations lead to. */
-function discardRetired(evidence: Evidence, rotationCount: number): void {
-  const isRetired = (checkpoint: Checkpoint | undefined): boolean => checkpoint !== undefined && checkpoint.rotationCount < rotationCount;
+/** Keeps only the evidence of the signers from `signerGeneration` on. */
+function discardRetired(evidence: Evidence, signerGeneration: number): void {
+  const isRetired = (checkpoint: Checkpoint | undefined): boolean => checkpoint !== undefined && checkpoint.signerGeneration < signerGeneration;
   for (const [url, { checkpoint }] of evidence.witnesses) if (isRetired(checkpoint)) evidence.witnesses.delete(url);
   evidence.pieces = evidence.pieces.filter(({ checkpoint }) => !isRetired(checkpoint));
   if (isRetired(evidence.absence)) evidence.absence = undefined;
@@ -42,7 +42,7 @@ export class QueryBuilder {
   #recentWitnesses: { url: string; time: number }[] = [];
 
   constructor(
-    private readonly pool: Pool, private readonly checkpoints: CheckpointTracker, private readonly rotations: RotationFollower,
+    private readonly pool: Pool, private readonly checkpoints: CheckpointTracker, private readonly leases: LeaseFollower | undefined,
     private readonly minWitnessCount: number, private readonly timeoutMs: number,
   ) {}
 
@@ -64,7 +64,7 @@ export class QueryBuilder {
 
   /** Reports whether enough peers have shown their checkpoints for a fetch of `startTime`. A majority suffices where the entry nodes are few. */
   hasRecentWitnesses(startTime: number, entryCount: number): boolean {
-    const witnesses = [...this.#recentWitnesses, ...[...this.rotations.probedCheckpoints].map(([url, { time }]) => ({ url, time }))];
+    const witnesses = [...this.#recentWitnesses, ...[...this.leases?.probedCheckpoints ?? []].map(([url, { time }]) => ({ url, time }))];
     const urls = new Set(witnesses.filter(({ time }) => time >= startTime - MAX_WITNESS_AGE_MS).map(({ url }) => url));
     return urls.size >= this.minWitnessCount || 2 * urls.size > entryCount;
   }
@@ -96,25 +96,27 @@ export class QueryBuilder {
     anchor: Anchor, subject: Key | 'head' | undefined, decide: (observations: Observations) => T | undefined, onTrace: Observer,
     evidence = createEvidence(),
   ): Omit<Query<T>, 'description' | 'path' | 'initialWidth'> {
-    const { checkpoints, rotations, minWitnessCount, timeoutMs } = this;
-    const observeProof = (piece: Piece): void => piece.checkpoint && rotations.observeEvidence(piece.checkpoint, piece);
+    const { checkpoints, minWitnessCount, timeoutMs } = this;
+    const leases = anchor.trustsSigners ? this.leases : undefined;
+    const observeProof = (piece: Piece): void => piece.checkpoint && leases?.observeEvidence(piece.checkpoint, piece);
     const download = typeof subject === 'object' && subject.kind !== 'header' ? new Download(anchor, subject, observeProof) : undefined;
     const disputes = new Disputes((url) => this.pool.banUrl(url));
     return {
       explainFailure: (error) => disputes.explainFailure(error),
       sizeLimit: download ? MAX_REPLY_SIZE : MAX_CONTROL_SIZE,
       timeoutMs,
-      rotations,
+      leases,
       witnessCount: minWitnessCount,
       ...(download && { findFirstMissing: (url) => download.findFirstMissing(url) }),
       acceptResponse: async (url, { status, body, mayBeCached, date }, firstIndex, observer) => {
         const reading = status === STATUS_OK ? download?.readReply(url, body, firstIndex, observer) : undefined;
         const streamed = reading && (await disputes.observeReply(url, mayBeCached, reading));
+        if (!streamed) await observer.followClaim(decodeReply(await body.peekBytes()).leaseVersion);
         const { piece, checkpoint, isAbsent } = streamed
           ? { piece: streamed, checkpoint: streamed.checkpoint, isAbsent: false } : await verifyResponse(anchor, subject, status === STATUS_OK, await body.peekBytes());
         if (piece) evidence.pieces.push(piece);
         if (!checkpoint) return;
-        rotations.observeEvidence(checkpoint, piece);
+        leases?.observeEvidence(checkpoint, piece);
         if (!piece?.finalized) checkpoints.observeClock(url, date); // A cache keeps a final piece, with its date, for a day.
         if (mayBeCached && !(piece?.finalized && subject !== 'head') && !checkpoints.getView()?.isFresh(checkpoint)) throw new StaleResponseError('the checkpoint is not fresh');
         evidence.witnesses.set(url, { status, checkpoint });
@@ -122,11 +124,10 @@ export class QueryBuilder {
         if (isAbsent && !(evidence.absence && isNewer(evidence.absence, checkpoint))) evidence.absence = checkpoint;
       },
       decideResult: (progress) => {
-        if (anchor.trustsSigners) rotations.throwIfConflicting();
-        for (const [url, { checkpoint, time }] of anchor.trustsSigners ? rotations.probedCheckpoints : []) {
+        for (const [url, { checkpoint, time }] of leases?.probedCheckpoints ?? []) {
           if (time >= evidence.startTime && !evidence.witnesses.has(url)) evidence.witnesses.set(url, { status: STATUS_OK, checkpoint });
         }
-        discardRetired(evidence, rotations.chain.rotationCount);
+        if (leases) discardRetired(evidence, leases.getMinGeneration());
         return decide({ ...progress, ...evidence, minWitnessCount, newest: checkpoints.getView() });
       },
       onTrace,

@@ -147,7 +147,7 @@ function isCurrent({ block }: Key, { finalized, number, checkpoint }: Piece, obs
 export function refreshPiece({ block }: Key, piece: Piece, newest: View | undefined): Piece | undefined {
   const { finalized, number, checkpoint } = piece;
   if (!checkpoint) return piece;
-  if (newest?.checkpoint.rotationCount !== checkpoint.rotationCount) return undefined; // Its signers were retired meanwhile.
+  if (newest?.checkpoint.signerGeneration !== checkpoint.signerGeneration) return undefined; // Its signers were retired meanwhile.
   const isOutdated = !finalized && (isRevoked(number, checkpoint, newest.checkpoint) || (typeof block === 'number' && !newest.isFresh()));
   return isOutdated ? undefined : relabelPiece(piece, newest.checkpoint);
 }

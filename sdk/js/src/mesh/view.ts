@@ -56,12 +56,12 @@ export class CheckpointTracker {
   #clocks: { url: string; clock: number; receiveTime: number }[] = [];
 
   /** `now` is the wall clock, in Unix milliseconds. */
-  constructor(readonly now: () => number, private readonly signers: Pick<Checkpoint, 'rotationCount'>) {}
+  constructor(readonly now: () => number, private readonly signers: Pick<Checkpoint, 'signerGeneration'>) {}
 
   observeCheckpoint(checkpoint: Checkpoint): void {
     const previous = this.#newest;
     if (previous && !isNewer(checkpoint, previous.checkpoint)) return;
-    const inherited = previous?.checkpoint.rotationCount === checkpoint.rotationCount ? previous.signedBy + (checkpoint.time - previous.checkpoint.time) * MAX_CLOCK_RATE : Infinity;
+    const inherited = previous?.checkpoint.signerGeneration === checkpoint.signerGeneration ? previous.signedBy + (checkpoint.time - previous.checkpoint.time) * MAX_CLOCK_RATE : Infinity;
     this.#newest = { checkpoint, signedBy: Math.min(performance.now(), inherited) };
   }
 
@@ -73,7 +73,7 @@ export class CheckpointTracker {
   /** Returns undefined until the current signers have shown a checkpoint. */
   getView(): View | undefined {
     const newest = this.#newest;
-    if (newest?.checkpoint.rotationCount !== this.signers.rotationCount) return undefined;
+    if (newest?.checkpoint.signerGeneration !== this.signers.signerGeneration) return undefined;
     const [now, { time }] = [performance.now(), newest.checkpoint];
     const peerAges = this.#clocks.filter(({ receiveTime }) => now - receiveTime <= CLOCK_LIFETIME_MS).map(({ clock, receiveTime }) => clock + now - receiveTime - time).sort((a, b) => a - b);
     return new View(newest.checkpoint, this.now() - time, now - newest.signedBy, peerAges[(peerAges.length - 1) >> 1] ?? 0);

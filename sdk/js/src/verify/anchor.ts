@@ -1,16 +1,17 @@
 import { encodeHex, equalBytes, type Hex } from '../bytes.js';
 import { assertValid, convertFailure, InconclusiveError, OutsideAnchorError } from '../errors.js';
 import { MAX_TREE_SIZE, type Network, parseHash, parseInteger } from '../network.js';
-import { type Checkpoint, decodeCheckpoint } from './checkpoint.js';
+import { checkAbsence } from './absence.js';
+import { type Checkpoint, decodeCheckpoint, verifySignatures } from './checkpoint.js';
+import { explainMissingLease, LeaseTracker } from './lease.js';
 import { checkInclusion, checkPinnedInclusion, derivePinnedSubtrees, type Inclusion, type Subtree } from './merkle.js';
-import { SignerChain } from './rotation.js';
 
 /** Covers the checkpoints that circulate at one time. */
 const VERIFIED_CHECKPOINT_COUNT = 4;
 
 /** What a verifier trusts: a signer threshold, a pinned root or one block hash. */
 export interface Anchor {
-  /** Whether `openCheckpoint` verifies signatures. Otherwise a checkpoint gives only the shape of its tree. */
+  /** Whether `openCheckpoint` can verify signatures. A checkpoint without a `signerGeneration` gives only the shape of its tree. */
   readonly trustsSigners: boolean;
   openCheckpoint: (encoded: Uint8Array) => Checkpoint;
   /** `inclusion` has the block number and the size of the checkpoint's final tree. */
@@ -25,31 +26,65 @@ export interface PinnedRoot {
   root: string;
 }
 
-/** Returns the anchor that accepts checkpoints from the network's signers. */
-export function trustSigners(network: Network): Anchor {
-  return trustRotatingSigners(new SignerChain(network));
-}
-
-/** Returns the anchor that accepts checkpoints from the signers that `chain` has at the time of each check. */
-export function trustRotatingSigners(chain: SignerChain): Anchor {
-  let verified: { encoded: Uint8Array; checkpoint: Checkpoint }[] = [];
+/** Returns the anchor of the network file's lease, whose expiry `now` judges. Without a lease, it accepts the file's first signers. */
+export function trustSigners(network: Network, now: () => number = Date.now): Anchor {
+  if (network.lease) return trustLeasedSigners(new LeaseTracker(network, now));
+  if (network.hasRotations) throw explainMissingLease();
   return {
     trustsSigners: true,
-    checkAbsence: (checkpoint, hash, proof) => chain.checkAbsence(checkpoint, hash, proof),
+    checkAbsence: (checkpoint, hash, proof) => checkAbsence(network, checkpoint, hash, proof),
     openCheckpoint(encoded) {
-      const cached = verified.find((entry) => equalBytes(entry.encoded, encoded));
-      if (cached?.checkpoint.rotationCount === chain.rotationCount) return cached.checkpoint;
-      const checkpoint = { ...decodeCheckpoint(encoded), rotationCount: chain.rotationCount };
-      chain.verifyCheckpoint(checkpoint);
-      verified = [{ encoded: Uint8Array.from(encoded), checkpoint }, ...verified].slice(0, VERIFIED_CHECKPOINT_COUNT);
-      return checkpoint;
+      const checkpoint = decodeCheckpoint(encoded);
+      verifySignatures(network, checkpoint);
+      return { ...checkpoint, signerGeneration: 1 };
     },
-    checkBlock(inclusion, { size, root, committedCount, pendingRoot, unconfirmed }) {
-      if (inclusion.index < size) checkInclusion(inclusion, root);
-      else if (inclusion.index < committedCount) checkInclusion({ ...inclusion, index: inclusion.index - size, size: committedCount - size }, pendingRoot);
-      else assertValid(unconfirmed[inclusion.index - committedCount] === inclusion.hash && inclusion.proof.length === 0, 'not committed by the checkpoint');
+    checkBlock: checkSignedBlock,
+  };
+}
+
+/**
+ * Returns the anchor of the lease that `tracker` has at the time of each check. A block under the lease's root must match
+ * that root, and verifies for ever. Anything else needs a checkpoint of its signers that is at least as large, before the expiry.
+ */
+export function trustLeasedSigners(tracker: LeaseTracker): Anchor {
+  let verified: { encoded: Uint8Array; checkpoint: Checkpoint }[] = [];
+  const verifyCheckpoint = (encoded: Uint8Array): Checkpoint => {
+    const { signerGeneration } = tracker;
+    const cached = verified.find((entry) => equalBytes(entry.encoded, encoded));
+    if (cached?.checkpoint.signerGeneration === signerGeneration) return cached.checkpoint;
+    const checkpoint = { ...decodeCheckpoint(encoded), signerGeneration };
+    tracker.verifyCheckpoint(checkpoint);
+    verified = [{ encoded: Uint8Array.from(encoded), checkpoint }, ...verified].slice(0, VERIFIED_CHECKPOINT_COUNT);
+    return checkpoint;
+  };
+  return {
+    trustsSigners: true,
+    checkAbsence: (checkpoint, hash, proof) => checkAbsence(tracker.lease.policy, checkpoint, hash, proof),
+    openCheckpoint(encoded) {
+      if (tracker.checkExpiry()) return decodeCheckpoint(encoded);
+      const checkpoint = verifyCheckpoint(encoded);
+      // Leaked keys could otherwise deny a block under the root, or replace it with a pending one.
+      return checkpoint.size < tracker.lease.size ? { ...checkpoint, signerGeneration: 0 } : checkpoint;
+    },
+    checkBlock(inclusion, checkpoint) {
+      const { peaks, version, size } = tracker.lease;
+      const hasPeak = peaks.some(({ start, end }) => start <= inclusion.index && inclusion.index < end && end <= inclusion.size);
+      if (hasPeak) checkPinnedInclusion(inclusion, peaks);
+      if (checkpoint.signerGeneration > 0) {
+        checkSignedBlock(inclusion, checkpoint);
+      } else if (!hasPeak) {
+        const expiryError = tracker.checkExpiry();
+        if (expiryError) throw expiryError;
+        throw new OutsideAnchorError(`the checkpoint has ${checkpoint.size} final blocks, and lease ${version} has ${size}`);
+      }
     },
   };
+}
+
+function checkSignedBlock(inclusion: Inclusion, { size, root, committedCount, pendingRoot, unconfirmed }: Checkpoint): void {
+  if (inclusion.index < size) checkInclusion(inclusion, root);
+  else if (inclusion.index < committedCount) checkInclusion({ ...inclusion, index: inclusion.index - size, size: committedCount - size }, pendingRoot);
+  else assertValid(unconfirmed[inclusion.index - committedCount] === inclusion.hash && inclusion.proof.length === 0, 'not committed by the checkpoint');
 }
 
 /** Returns the anchor that accepts only the block with `trustedHash`. */

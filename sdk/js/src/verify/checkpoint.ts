@@ -2,7 +2,7 @@
 import { utf8ToBytes } from '@noble/hashes/utils.js';
 
 import { concatBytes, encodeHex, HASH_SIZE, type Hex, splitBytes } from '../bytes.js';
-import { assertValid } from '../errors.js';
+import { addErrorContext, assertValid } from '../errors.js';
 import { MAX_TREE_SIZE, type Network, type SignerSet } from '../network.js';
 import { FieldReader, type Signed, verifyThreshold } from './signed.js';
 
@@ -26,11 +26,11 @@ export interface Checkpoint extends Signed {
   readonly pendingRoot: Hex;
   /** The hashes of the blocks that follow the pending ones. */
   readonly unconfirmed: readonly Hex[];
-  /** The number of rotations that lead to its signers, once it is verified. */
-  readonly rotationCount: number;
+  /** 1 for the signers of the network file, and 1 more after each change that the client has seen. It is 0 unless they vouch for it. */
+  readonly signerGeneration: number;
 }
 
-/** The network file's signers, or a set that a rotation has installed, whose ID replaces the network's. */
+/** The network's first signers, or a later set, whose ID replaces the network's. */
 export type SigningPolicy = Pick<Network, 'id' | 'signerSets'>;
 
 /** Parses exactly one checkpoint, without verifying its signatures. */
@@ -45,7 +45,7 @@ export function decodeCheckpoint(encoded: Uint8Array): Checkpoint {
   const { body, signatures } = reader.readSignatures();
   reader.requireEnd();
   const unconfirmed = reader.version === 1 ? [] : splitBytes(hashes, HASH_SIZE).map(encodeHex);
-  return { size, root, time, committedCount, pendingRoot, unconfirmed, signatures, body, rotationCount: 0 };
+  return { size, root, time, committedCount, pendingRoot, unconfirmed, signatures, body, signerGeneration: 0 };
 }
 
 /** Returns the number of final, pending and unconfirmed blocks. */
@@ -76,10 +76,12 @@ export function selectSignerSet({ signerSets }: SigningPolicy, checkpoint: Check
 
 /** Requires a threshold of signatures, all valid and from distinct members of the responsible signer set. */
 export function verifySignatures(policy: SigningPolicy, checkpoint: Checkpoint): void {
-  verifyThreshold(selectSignerSet(policy, checkpoint), concatBytes(utf8ToBytes(SIGNATURE_DOMAIN), policy.id), checkpoint);
+  addErrorContext('signatures do not match the network file, which may lack a newer signer set', () => {
+    verifyThreshold(selectSignerSet(policy, checkpoint), concatBytes(utf8ToBytes(SIGNATURE_DOMAIN), policy.id), checkpoint);
+  });
 }
 
 /** A checkpoint supersedes all those of retired signers. */
 export function isNewer(checkpoint: Checkpoint, other: Checkpoint): boolean {
-  return (checkpoint.rotationCount - other.rotationCount || checkpoint.size - other.size || checkpoint.time - other.time) > 0;
+  return (checkpoint.signerGeneration - other.signerGeneration || checkpoint.size - other.size || checkpoint.time - other.time) > 0;
 }

@@ -1,4 +1,4 @@
-// A reply is the RLP list [[checkpoint, is proven, number, proof, hash, header, optional absence proof], payload].
+// A reply is the RLP list [[checkpoint, is proven, number, proof, hash, header, optional absence proof and lease version], payload].
 // Unknown trailing fields of both lists are ignored.
 import { decodeInteger, HASH_SIZE, type Hex, splitBytes } from '../bytes.js';
 import { addErrorContext, assertValid, markForged, UpgradeRequiredError } from '../errors.js';
@@ -31,7 +31,7 @@ export interface Piece {
   body?: Uint8Array;
   /** Set for the kinds `receipts` and `block`. Receipts have no bloom field. */
   receipts?: Uint8Array;
-  /** The signed checkpoint that commits to the block, unless the anchor trusts no signer. */
+  /** The signed checkpoint that commits to the block, unless the anchor trusts no signer, or only the root of a lease. */
   checkpoint?: Checkpoint;
   /** The number of hashes in the inclusion proof. */
   proofLength: number;
@@ -45,10 +45,12 @@ export function hasConfirmations({ unconfirmed, confirmations }: Piece, minConfi
 interface Envelope extends Record<'checkpoint' | 'proof' | 'hash' | 'header' | 'absenceProof', Uint8Array> {
   isProven: boolean;
   number: bigint;
+  /** That of the sender's lease, or 0. It is only a claim. */
+  leaseVersion: number;
 }
 
 export function decodeEnvelope(envelope: Item | undefined): Envelope {
-  const [checkpoint, isProven, number, proof, hash, header, absenceProof] = iterateList(envelope);
+  const [checkpoint, isProven, number, proof, hash, header, absenceProof, leaseVersion] = iterateList(envelope);
   const flag = decodeInteger(readInteger(isProven));
   assertValid(flag <= 1, `boolean is ${flag}, expected 0 or 1`);
   return {
@@ -59,6 +61,7 @@ export function decodeEnvelope(envelope: Item | undefined): Envelope {
     hash: readString(hash),
     header: readString(header),
     absenceProof: absenceProof ? readString(absenceProof) : new Uint8Array(),
+    leaseVersion: leaseVersion ? Number(decodeInteger(readInteger(leaseVersion))) : 0,
   };
 }
 
@@ -102,6 +105,7 @@ export async function verifyResponse(
   if (block === undefined || (!hasPiece && !reply.isProven)) {
     if (!anchor.trustsSigners || reply.checkpoint.length === 0) return {};
     const [checkpoint, { checkAbsence }] = [openCheckpoint(anchor, reply), anchor];
+    if (checkpoint.signerGeneration === 0) return {};
     if (typeof block !== 'string' || reply.absenceProof.length === 0 || !checkAbsence) return { checkpoint };
     addErrorContext(`invalid absence proof of hash ${block}`, () => checkAbsence(checkpoint, block, reply.absenceProof));
     return { checkpoint, isAbsent: true };
@@ -140,16 +144,17 @@ function proveInclusion(anchor: Anchor, { block }: Key, reply: Envelope, checkpo
     assertValid(Number.isInteger(proofLength) && proofLength <= MAX_PROOF_LENGTH, `size is ${reply.proof.length} bytes`);
     anchor.checkBlock({ index: number, size: checkpoint.size, hash, proof: splitBytes(reply.proof, HASH_SIZE) }, checkpoint);
   });
-  const unconfirmed = anchor.trustsSigners && number >= checkpoint.committedCount;
+  const isSigned = checkpoint.signerGeneration > 0;
+  const unconfirmed = isSigned && number >= checkpoint.committedCount;
   assertValid(!unconfirmed || typeof block !== 'number', `block ${number} is unconfirmed, and was requested by number`);
   return {
     number,
     hash,
-    finalized: !anchor.trustsSigners || number < checkpoint.size,
+    finalized: !isSigned || number < checkpoint.size,
     unconfirmed,
-    confirmations: anchor.trustsSigners ? countBlocks(checkpoint) - 1 - number : 0,
+    confirmations: isSigned ? countBlocks(checkpoint) - 1 - number : 0,
     header: Uint8Array.from(reply.header),
-    ...(anchor.trustsSigners && { checkpoint }),
+    ...(isSigned && { checkpoint }),
     proofLength,
   };
 }

@@ -1,4 +1,4 @@
-// What checkpoints and rotations share: a format version, big-endian fields, and a threshold of signatures.
+// What checkpoints and leases share: a format version, big-endian fields, and a threshold of signatures.
 import { ed25519 } from '@noble/curves/ed25519.js';
 
 import { concatBytes, decodeInteger } from '../bytes.js';
