@@ -87,11 +87,8 @@ func (p itemProver) buildItem(index uint64) (*Item, error) {
 		return nil, fmt.Errorf("item %d: %w", index, err)
 	}
 	for distance := uint64(1); item.Transaction != nil && item.GasUsed == 0 && distance <= maxWitnessDistance; distance *= 2 {
-		witnessed, err := p.proveItem(index, index+distance)
-		if err != nil {
-			break // The witness is in a segment that readSegment refuses.
-		}
-		if witnessed.GasUsed > 0 {
+		// It fails if readSegment refuses the witness's segment.
+		if witnessed, err := p.proveItem(index, index+distance); err == nil && witnessed.GasUsed > 0 {
 			item = witnessed
 		}
 	}

@@ -130,7 +130,7 @@ func TestReceiptFetchesOnlyWhatItsProofsLack(t *testing.T) {
 		if reply := callHandler(handler, "eth_getTransactionReceipt", "%q", listTransactionHashes(t, block)[index]); !strings.Contains(reply, `"gasUsed":"0x5208"`) {
 			t.Errorf("receipt %d is %.300s, expected 21,000 gas", index, reply)
 		}
-		testmesh.RequireEqual(t, fmt.Sprint("fetches for receipt ", index), fmt.Sprint(kinds), expected)
+		testmesh.RequireEqual(t, fmt.Sprint("fetches for receipt ", index), fmt.Sprintf("%v", kinds), expected)
 	}
 }
 
