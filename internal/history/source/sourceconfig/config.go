@@ -40,8 +40,9 @@ type Config struct {
 	StartTime     time.Time     `json:"start_time,omitzero"`
 	HashCacheFile string        `json:"hash_cache_file,omitempty"`
 
-	EmptyCount uint64              `json:"empty_count,omitempty"`
-	FastPhase  synthetic.FastPhase `json:"fast_phase,omitzero"`
+	HasTransfers bool                `json:"transfers,omitempty"`
+	EmptyCount   uint64              `json:"empty_count,omitempty"`
+	FastPhase    synthetic.FastPhase `json:"fast_phase,omitzero"`
 
 	// BlockLimit, unless it is 0, ends an era: or rpc: source after that many blocks.
 	BlockLimit uint64 `json:"block_limit,omitempty"`
@@ -72,6 +73,7 @@ func (c Config) BuildSyntheticConfig() synthetic.Config {
 		StartTime:     c.StartTime,
 		HashCacheFile: c.HashCacheFile,
 		EmptyCount:    c.EmptyCount,
+		HasTransfers:  c.HasTransfers,
 		FastPhase:     c.FastPhase,
 	}
 }
@@ -97,6 +99,9 @@ func (c Config) FormatArguments() []string {
 		arguments := c.formatLedgerArguments()
 		if c.EmptyCount != 0 || c.FastPhase != (synthetic.FastPhase{}) {
 			arguments = append(arguments, c.formatPhaseArguments()...)
+		}
+		if c.HasTransfers {
+			arguments = append(arguments, "--transfers")
 		}
 		if !c.StartTime.IsZero() {
 			arguments = append(arguments, "--start-time", c.StartTime.Format(time.RFC3339Nano))
@@ -149,6 +154,9 @@ func (c Config) CheckSameLedger(original Config) error {
 		kind, _ := c.splitSpec()
 		originalKind, _ := original.splitSpec()
 		return fmt.Errorf("--source is %s, but was %s", kind, originalKind)
+	}
+	if c.IsSynthetic() && c.HasTransfers != original.HasTransfers {
+		return fmt.Errorf("--transfers is %t, but was %t", c.HasTransfers, original.HasTransfers)
 	}
 	actual := append(c.formatLedgerArguments(), c.formatPhaseArguments()...)
 	expected := append(original.formatLedgerArguments(), original.formatPhaseArguments()...)

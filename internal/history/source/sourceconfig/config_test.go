@@ -28,7 +28,7 @@ func TestArgumentsAndJSONRoundTrip(t *testing.T) {
 	for _, arguments := range []string{
 		"--blocks 0 --block-interval 0",
 		"--blocks 7 --seed 0 --block-size 1.5KiB --live-block-size 1.1MB --block-interval 250ms --finality-depth 75 --start-time 2026-01-02T03:04:05.678Z --hash-cache /a",
-		"--blocks 7 --empty-blocks 9 --fast-offset 12 --fast-blocks 30 --fast-interval 400ms",
+		"--blocks 7 --transfers --empty-blocks 9 --fast-offset 12 --fast-blocks 30 --fast-interval 400ms",
 		"--source era:/archives --blocks 100",
 		"--source rpc:@/url --confirmations 0",
 	} {

@@ -31,7 +31,7 @@ type chain struct {
 }
 
 func openChain(ctx context.Context, config Config) (*chain, error) {
-	c := &chain{generator: generator{config.Seed, newSizeModel(config)}, config: config, appendLock: semaphore.NewWeighted(1)}
+	c := &chain{generator: generator{config.Seed, newSizeModel(config), config.HasTransfers}, config: config, appendLock: semaphore.NewWeighted(1)}
 	c.liveLinks.Store(new([]byte))
 	size := int64(config.BlockCount) * linkSize
 	if config.HashCacheFile == "" {

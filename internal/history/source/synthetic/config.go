@@ -42,7 +42,7 @@ type FastPhase struct {
 }
 
 // Config describes a synthetic ledger. The hashes of final blocks depend only on
-// Seed, BlockCount, BlockSize, LiveBlockSize and EmptyCount.
+// Seed, BlockCount, BlockSize, LiveBlockSize, EmptyCount and HasTransfers.
 type Config struct {
 	// Seed selects the ledger.
 	Seed uint64
@@ -56,6 +56,9 @@ type Config struct {
 	LiveBlockSize int64
 	// EmptyCount is the number of first live blocks that have no transactions.
 	EmptyCount uint64
+	// HasTransfers makes every second transaction an ERC-20 transfer, and draws senders, recipients and tokens
+	// by Zipf's law. Otherwise no address of a transaction repeats, and generating a block is about 3 times faster.
+	HasTransfers bool
 	// BlockInterval is the time between live blocks. 0 means no live blocks.
 	BlockInterval time.Duration
 	// FastPhase is a run of live blocks with another interval.

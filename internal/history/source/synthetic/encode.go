@@ -66,6 +66,7 @@ func (p blockPlan) computeBloom() (bloom types.Bloom) {
 	for index := range p.logCount {
 		bitutil.ORBytes(bloom[:], bloom[:], p.getEvent(index).bloom[:])
 	}
+	p.addTransfersToBloom(&bloom)
 	return bloom
 }
 
@@ -97,9 +98,12 @@ func (p blockPlan) appendBody(output []byte) []byte {
 		transactions := buffer.List()
 		remainingSize := p.callDataSize
 		for index := range p.transactionCount {
-			dataSize := e.random.drawShare(remainingSize, p.transactionCount-index)
+			dataSize := 0
+			if !p.isTransfer(index) {
+				dataSize = e.random.drawShare(remainingSize, p.countOtherTransactions(index))
+			}
 			remainingSize -= dataSize
-			e.writeTransaction(buffer, p.getTransactionType(index), dataSize, p.getCurvePoint(index))
+			e.writeTransaction(buffer, p, index, dataSize)
 		}
 		buffer.ListEnd(transactions)
 		buffer.ListEnd(buffer.List()) // ommers
@@ -107,10 +111,15 @@ func (p blockPlan) appendBody(output []byte) []byte {
 	})
 }
 
-func (e *encoder) writeTransaction(buffer rlp.EncoderBuffer, transactionType byte, dataSize int, curvePoint []byte) {
+func (e *encoder) writeTransaction(buffer rlp.EncoderBuffer, p blockPlan, index, dataSize int) {
+	transactionType := p.getTransactionType(index)
 	e.envelope = appendList(append(e.envelope[:0], transactionType), func(fields rlp.EncoderBuffer) {
+		if p.hasTransfers {
+			e.writeSignedFields(fields, p, index, dataSize)
+			return
+		}
 		e.writeUnsignedFields(fields, transactionType, dataSize)
-		e.writeSignature(fields, transactionType, curvePoint)
+		e.writeSignature(fields, transactionType, p.getCurvePoint(index))
 	})
 	if transactionType == types.LegacyTxType {
 		_, _ = buffer.Write(e.envelope[1:]) // Writes to memory do not fail.
@@ -119,7 +128,8 @@ func (e *encoder) writeTransaction(buffer rlp.EncoderBuffer, transactionType byt
 	}
 }
 
-func (e *encoder) writeUnsignedFields(buffer rlp.EncoderBuffer, transactionType byte, dataSize int) {
+// writeFeeFields writes the fields before the recipient.
+func (e *encoder) writeFeeFields(buffer rlp.EncoderBuffer, transactionType byte) {
 	if transactionType != types.LegacyTxType {
 		buffer.WriteUint64(ChainID)
 	}
@@ -129,8 +139,12 @@ func (e *encoder) writeUnsignedFields(buffer rlp.EncoderBuffer, transactionType 
 	}
 	buffer.WriteUint64(baseFee + e.random.drawBelow(3*baseFee))                    // gas price or fee cap
 	buffer.WriteUint64(meanTransactionGas + gasSpread + e.random.drawBelow(1<<20)) // gas limit
-	buffer.WriteBytes(e.drawBytes(common.AddressLength))                           // recipient
-	buffer.WriteUint64(e.random.drawUint64())                                      // value
+}
+
+func (e *encoder) writeUnsignedFields(buffer rlp.EncoderBuffer, transactionType byte, dataSize int) {
+	e.writeFeeFields(buffer, transactionType)
+	buffer.WriteBytes(e.drawBytes(common.AddressLength)) // recipient
+	buffer.WriteUint64(e.random.drawUint64())            // value
 	buffer.WriteBytes(e.drawBytes(dataSize))
 	if transactionType != types.LegacyTxType {
 		buffer.ListEnd(buffer.List()) // access list
@@ -154,7 +168,11 @@ func (p blockPlan) appendReceipts(output []byte) []byte {
 	return appendPiece(output, p.key.deriveStream(labelReceipts), func(e *encoder, buffer rlp.EncoderBuffer) {
 		logIndex, remainingSize := 0, p.logDataSize
 		for index := range p.transactionCount {
-			logCount := e.random.drawShare(p.logCount-logIndex, p.transactionCount-index)
+			if p.isTransfer(index) {
+				p.writeTransferReceipt(buffer, index)
+				continue
+			}
+			logCount := e.random.drawShare(p.logCount-logIndex, p.countOtherTransactions(index))
 			receipt := buffer.List()
 			buffer.WriteUint64(uint64(p.getTransactionType(index)))
 			buffer.WriteBool(logCount > 0 || e.random.drawBelow(failurePeriod) != 0) // status

@@ -43,8 +43,9 @@ func (id blockID) deriveKey(seed uint64) stream {
 
 // generator maps block IDs to plans. It is immutable.
 type generator struct {
-	seed  uint64
-	sizes sizeModel
+	seed         uint64
+	sizes        sizeModel
+	hasTransfers bool
 }
 
 // blockPlan holds everything on which the header, the body and the receipts of
@@ -54,6 +55,8 @@ type blockPlan struct {
 	key                        stream
 	transactionCount, logCount int
 	callDataSize, logDataSize  int
+	// With hasTransfers, the logs and sizes above are those of the other transactions.
+	hasTransfers bool
 }
 
 func (g generator) planBlock(id blockID) blockPlan {
@@ -69,6 +72,9 @@ func (g generator) planBlock(id blockID) blockPlan {
 		plan.logDataSize = dataSize / logDataDivisor
 	}
 	plan.callDataSize = dataSize - plan.logDataSize
+	if g.hasTransfers {
+		plan.reserveTransfers()
+	}
 	return plan
 }
 

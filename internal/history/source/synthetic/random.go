@@ -23,6 +23,10 @@ const (
 	labelGas
 	labelType
 	labelTables
+	labelAccounts
+	labelParties
+	labelRecipients
+	labelTokens
 )
 
 const streamIncrement = 0x9e3779b97f4a7c15
