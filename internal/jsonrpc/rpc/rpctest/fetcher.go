@@ -25,11 +25,14 @@ type Fetcher struct {
 
 	blocks  []ledger.Block
 	numbers map[content.Reference]uint64
+	// Only functions passed to runOutsideBubble use payloads.
+	payloads [][]byte
 }
 
 // NewFetcher returns a Fetcher for blocks, which start at block 0.
 func NewFetcher(blocks []ledger.Block) *Fetcher {
 	f := &Fetcher{FinalCount: uint64(len(blocks)), blocks: blocks, numbers: map[content.Reference]uint64{}}
+	f.payloads = make([][]byte, len(blocks))
 	for number := range f.FinalCount {
 		f.numbers[content.ByNumber(number)] = number
 		f.numbers[content.ByHash(ledger.HashHeader(blocks[number].Header))] = number
@@ -61,13 +64,35 @@ func (f *Fetcher) Fetch(ctx context.Context, kind content.Kind, reference conten
 	return &content.Piece{Number: number, Hash: ledger.HashHeader(block.Header), Finalized: number < f.FinalCount, Block: block}, nil
 }
 
+// outsideTasks is read by a goroutine that belongs to no synctest bubble.
+var outsideTasks = func() chan<- func() {
+	tasks := make(chan func())
+	go func() {
+		for task := range tasks {
+			task()
+		}
+	}()
+	return tasks
+}()
+
+// runOutsideBubble keeps the channels of the shared zstd codecs from belonging to one test's bubble.
+func runOutsideBubble(task func()) {
+	outsideTasks <- task
+	outsideTasks <- func() {} // It is received once task has returned.
+}
+
 // FetchItem builds the item from its block.
 func (f *Fetcher) FetchItem(ctx context.Context, reference content.Reference, index uint64) (*content.Piece, error) {
 	piece, err := f.Fetch(ctx, content.KindItem, reference)
 	if err != nil {
 		return nil, err
 	}
-	piece.Item, err = content.BuildItem(piece.Header, content.EncodeBlockPayload(f.blocks[piece.Number]), index, ledger.MaxPieceSize)
+	runOutsideBubble(func() {
+		if f.payloads[piece.Number] == nil {
+			f.payloads[piece.Number] = content.EncodeBlockPayload(f.blocks[piece.Number])
+		}
+		piece.Item, err = content.BuildItem(piece.Header, f.payloads[piece.Number], index, ledger.MaxPieceSize)
+	})
 	if err == nil && piece.Item.Transaction == nil {
 		err = client.ErrNoSuchIndex
 	}
