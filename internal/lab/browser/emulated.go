@@ -62,7 +62,16 @@ type evidence struct {
 
 // Fetch returns one verified piece, by number or hash.
 func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
-	key, startTime := content.Key{Kind: kind, Reference: reference}, time.Now()
+	return p.fetchKey(ctx, content.Key{Kind: kind, Reference: reference})
+}
+
+// FetchItem returns one verified item, which may be absent.
+func (p *EmulatedPage) FetchItem(ctx context.Context, reference content.Reference, index uint64) (*content.Piece, error) {
+	return p.fetchKey(ctx, content.Key{Kind: content.KindItem, Reference: reference, Index: index})
+}
+
+func (p *EmulatedPage) fetchKey(ctx context.Context, key content.Key) (*content.Piece, error) {
+	reference, startTime := key.Reference, time.Now()
 	seen := evidence{witnesses: map[string]bool{}, unplaced: map[string]bool{}}
 	defer func() { p.sessions.recordFetchEnd(seen.piece != nil) }()
 	query := gatewayclient.NewPieceQuery(key, p.anchor)

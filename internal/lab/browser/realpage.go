@@ -3,6 +3,7 @@ package browser
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -62,6 +63,11 @@ func (p *RealPage) Fetch(ctx context.Context, kind content.Kind, reference conte
 			return nil, fmt.Errorf("%w: %w", client.ErrUnavailable, ctx.Err())
 		}
 	}
+}
+
+// FetchItem fails, because the page's script has no command for items.
+func (p *RealPage) FetchItem(context.Context, content.Reference, uint64) (*content.Piece, error) {
+	return nil, fmt.Errorf("items in a real browser: %w", errors.ErrUnsupported)
 }
 
 func (r fetchResult) buildPiece() (*content.Piece, error) {

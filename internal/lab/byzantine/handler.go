@@ -64,7 +64,7 @@ func interceptStreams[M wire.Request](h *handler, serve func(M, transport.Stream
 func editReplies[M wire.Request, R any](h *handler, edit func(M, *R)) {
 	next := h.onRequest
 	interceptRequests(h, func(message M, request *transport.Request) {
-		if get, isGet := request.Message.(*wire.Get); isGet {
+		if get, isGet := request.Message.(*wire.Get); isGet && get.Kind != content.KindItem {
 			get.Credit = 0 // A reply with a credit is sent as fragments.
 		}
 		original := request.Replier

@@ -12,13 +12,13 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/lab/disks"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
@@ -124,11 +124,12 @@ func (c *Checker) AddEntry(ctx context.Context, entry history.Entry) error {
 // compareDigest accepts a block that a reorganization has since replaced only
 // if the replay saw it in the source and the client did not call it finalized.
 func (c *Checker) compareDigest(ctx context.Context, entry history.Entry) (isEqual bool, err error) {
-	kind, err := content.ParseKind(string(entry.Kind))
+	kind, err := entry.ParseKind()
 	if err != nil || entry.Digest == "" {
 		return false, err
 	}
-	digest, _, err := c.oracle.ReadDigest(ctx, kind, *entry.Number, time.Now())
+	part := oracle.Part{Kind: kind, Index: *cmp.Or(entry.Index, new(uint64))}
+	digest, _, err := c.oracle.ReadPartDigest(ctx, part, *entry.Number, time.Now())
 	return entry.Digest == digest || (!entry.IsFinalized && slices.Contains(entry.SourceDigests, entry.Digest)), err
 }
 

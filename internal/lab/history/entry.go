@@ -28,7 +28,7 @@ const (
 	Wrong           Outcome = "wrong"
 )
 
-// Entry is one line of a history. Request.Number is always set.
+// Entry is one line of a history. Request.Number is always set, and so is Request.Index for an item.
 type Entry struct {
 	workload.Request
 	Profile
@@ -100,7 +100,7 @@ func (e Entry) Validate() error {
 	case !slices.Contains([]Outcome{OK, NotYetAvailable, Unavailable, Wrong}, e.Outcome):
 		return fmt.Errorf("outcome %q is not ok, not_yet_available, unavailable or wrong", e.Outcome)
 	}
-	e.BehindHead = nil
+	e.BehindHead, e.IndexShare = nil, nil
 	return e.Request.Validate()
 }
 

@@ -44,6 +44,7 @@ var Subclasses = []Subset{
 	{"body", func(e Entry) bool { return e.Kind == workload.KindBody }},
 	{"receipts", func(e Entry) bool { return e.Kind == workload.KindReceipts }},
 	{"block", func(e Entry) bool { return e.Kind == workload.KindBlock }},
+	{"item", func(e Entry) bool { return e.Kind == workload.KindItem }},
 	{"by number", func(e Entry) bool { return e.By == workload.ByNumber }},
 	{"by hash", func(e Entry) bool { return e.By == workload.ByHash }},
 	{"new client", func(e Entry) bool { return e.IsNewClient }},

@@ -47,7 +47,7 @@ type Oracle struct {
 
 type digestKey struct {
 	hash ledger.Hash
-	kind content.Kind
+	part Part
 }
 
 var partsOfKind = map[content.Kind]synthetic.Parts{
@@ -55,6 +55,7 @@ var partsOfKind = map[content.Kind]synthetic.Parts{
 	content.KindBody:     synthetic.PartHeader | synthetic.PartBody,
 	content.KindReceipts: synthetic.PartHeader | synthetic.PartReceipts,
 	content.KindBlock:    synthetic.AllParts,
+	content.KindItem:     synthetic.AllParts,
 }
 
 // Open opens the source that config describes.
@@ -90,7 +91,10 @@ func (o *Oracle) ComputeEncodedSize(kind content.Kind, piece *content.Piece) uin
 	if kind == content.KindHeader {
 		return size
 	}
-	key := digestKey{piece.Hash, kind}
+	if kind == content.KindItem {
+		return size + uint64(len(piece.Item.EncodePayload()))
+	}
+	key := digestKey{piece.Hash, Part{Kind: kind}}
 	payloadSize, isCached := o.encodedSizes.Get(key)
 	if !isCached {
 		payloadSize = uint64(len(content.EncodeBlockPayload(piece.Block)))
@@ -101,12 +105,18 @@ func (o *Oracle) ComputeEncodedSize(kind content.Kind, piece *content.Piece) uin
 
 // ComputeDigest returns the hexadecimal SHA-256 of a piece's number, hash,
 // header, body and receipts. The number, and the length that precedes each of
-// the last three, are big-endian uint64 values.
+// the last three, are big-endian uint64 values. An item adds further such parts.
 func ComputeDigest(piece *content.Piece) string {
+	parts := [][]byte{piece.Header, piece.Body, piece.Receipts}
+	if piece.Item != nil && piece.Item.Transaction == nil {
+		return absentItemDigest
+	} else if piece.Item != nil {
+		parts = append(parts, listItemParts(piece.Item)...)
+	}
 	hasher := sha256.New()
 	hasher.Write(binary.BigEndian.AppendUint64(nil, piece.Number))
 	hasher.Write(piece.Hash[:])
-	for _, part := range [][]byte{piece.Header, piece.Body, piece.Receipts} {
+	for _, part := range parts {
 		hasher.Write(binary.BigEndian.AppendUint64(nil, uint64(len(part))))
 		hasher.Write(part)
 	}
@@ -120,13 +130,28 @@ func CountBytes(block ledger.Block) uint64 {
 
 // ReadPiece returns the answer that is right at the given time.
 func (o *Oracle) ReadPiece(ctx context.Context, kind content.Kind, number uint64, at time.Time) (*content.Piece, error) {
-	block, err := o.ReadBlockAt(ctx, number, at, partsOfKind[kind])
-	return &content.Piece{Number: number, Hash: ledger.HashHeader(block.Header), Block: block}, err
+	return o.ReadPart(ctx, Part{Kind: kind}, number, at)
+}
+
+// ReadPart is ReadPiece for any part.
+func (o *Oracle) ReadPart(ctx context.Context, part Part, number uint64, at time.Time) (*content.Piece, error) {
+	block, err := o.ReadBlockAt(ctx, number, at, partsOfKind[part.Kind])
+	piece := &content.Piece{Number: number, Hash: ledger.HashHeader(block.Header), Block: block}
+	if err == nil && part.Kind == content.KindItem {
+		piece.Block = ledger.Block{Header: block.Header}
+		piece.Item, err = extractItem(block, part.Index)
+	}
+	return piece, err
 }
 
 // ReadDigest returns the digest of the answer that is right at the given time,
 // or "" if the block does not exist then, and whether the block is final then.
 func (o *Oracle) ReadDigest(ctx context.Context, kind content.Kind, number uint64, at time.Time) (digest string, isFinal bool, err error) {
+	return o.ReadPartDigest(ctx, Part{Kind: kind}, number, at)
+}
+
+// ReadPartDigest is ReadDigest for any part.
+func (o *Oracle) ReadPartDigest(ctx context.Context, part Part, number uint64, at time.Time) (digest string, isFinal bool, err error) {
 	extent, err := o.ReadExtentAt(ctx, at)
 	if err != nil || number >= extent.BlockCount {
 		return "", false, err
@@ -135,13 +160,13 @@ func (o *Oracle) ReadDigest(ctx context.Context, kind content.Kind, number uint6
 	if err != nil {
 		return "", false, err
 	}
-	getDigest, isCached := o.digests.Get(digestKey{hash, kind})
+	getDigest, isCached := o.digests.Get(digestKey{hash, part})
 	if !isCached {
 		getDigest = sync.OnceValues(func() (string, error) {
-			piece, err := o.ReadPiece(ctx, kind, number, at)
+			piece, err := o.ReadPart(ctx, part, number, at)
 			return ComputeDigest(piece), err
 		})
-		o.digests.Add(digestKey{hash, kind}, getDigest)
+		o.digests.Add(digestKey{hash, part}, getDigest)
 	}
 	digest, err = getDigest()
 	return digest, number < extent.FinalCount, err

@@ -12,6 +12,7 @@ import (
 // Client is the part of *client.Client that a replay uses.
 type Client interface {
 	Fetch(context.Context, content.Kind, content.Reference) (*content.Piece, error)
+	FetchItem(ctx context.Context, reference content.Reference, index uint64) (*content.Piece, error)
 	GetStats() client.Stats
 	Close() error
 }

@@ -29,13 +29,13 @@ func computeWireSize(encodedSize uint64) int64 {
 // computeFloor returns the latency of entry without loss, failure or computation,
 // with a referrer and a gateway in the client's region, and the nearest live owner.
 func (d *device) computeFloor(entry *history.Entry) time.Duration {
-	// After the referral, a header takes one exchange with the owner, and a payload two.
+	// After the referral, a header or an item takes one exchange with the owner, and a payload two.
 	localCount, ownerCount := time.Duration(1), time.Duration(2)
 	switch isHeader := entry.Kind == workload.KindHeader; {
 	case entry.Outcome == history.NotYetAvailable, isHeader && entry.IsRecent():
 		// Any node can keep the checkpoint and a day of headers, and so answer in place of a referral.
 		ownerCount = 0
-	case isHeader:
+	case isHeader, entry.Kind == workload.KindItem:
 		ownerCount = 1
 	}
 	accessCount := localCount + ownerCount

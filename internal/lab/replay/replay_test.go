@@ -32,7 +32,15 @@ type fakeClient struct {
 }
 
 func (c *fakeClient) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
-	piece, err := c.fetch(ctx, c.source, content.Key{Kind: kind, Reference: reference})
+	return c.fetchKey(ctx, content.Key{Kind: kind, Reference: reference})
+}
+
+func (c *fakeClient) FetchItem(ctx context.Context, reference content.Reference, index uint64) (*content.Piece, error) {
+	return c.fetchKey(ctx, content.Key{Kind: content.KindItem, Reference: reference, Index: index})
+}
+
+func (c *fakeClient) fetchKey(ctx context.Context, key content.Key) (*content.Piece, error) {
+	piece, err := c.fetch(ctx, c.source, key)
 	c.fetchCount.Add(1)
 	if c.closeCount.Load() > 0 {
 		return nil, client.ErrClosed

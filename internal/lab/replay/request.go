@@ -62,7 +62,7 @@ func (r *replayer) runRequest(ctx context.Context, current *clientState, entry *
 // reaches below block 0 selects block 0.
 func (r *replayer) resolveQuery(ctx context.Context, entry *history.Entry) (q query, err error) {
 	q.scheduledAt = r.StartAt.Add(entry.GetOffset())
-	if q.Kind, err = content.ParseKind(string(entry.Kind)); err != nil {
+	if q.Kind, err = entry.ParseKind(); err != nil {
 		return q, err
 	}
 	extent, err := r.Oracle.ReadExtentAt(ctx, q.scheduledAt)
@@ -77,6 +77,9 @@ func (r *replayer) resolveQuery(ctx context.Context, entry *history.Entry) (q qu
 	q.number, q.isFinal = *entry.Number, *entry.Number < extent.FinalCount
 	if q.number < extent.BlockCount {
 		entry.BlockAgeMs = new(workload.ToMilliseconds(r.Oracle.ComputeAge(q.number, extent.BlockCount, q.scheduledAt)))
+	}
+	if q.Index, err = r.resolveIndex(ctx, entry, q); err != nil {
+		return q, err
 	}
 	switch {
 	case entry.IsPoll():
@@ -105,7 +108,9 @@ func (r *replayer) fetchAndCompare(ctx context.Context, fetcher Client, entry *h
 	var requestDigest string
 	var requestErr error
 	readRequestDigest := sync.OnceFunc(func() {
-		r.comparisons.measure(func() { requestDigest, _, requestErr = r.Oracle.ReadDigest(ctx, q.Kind, q.number, q.scheduledAt) })
+		r.comparisons.measure(func() {
+			requestDigest, _, requestErr = r.Oracle.ReadPartDigest(ctx, q.getPart(), q.number, q.scheduledAt)
+		})
 	})
 	if !q.isFinal {
 		// A reorganization can remove the block from the source before the reply.
@@ -134,7 +139,7 @@ func (r *replayer) fetchAndCompare(ctx context.Context, fetcher Client, entry *h
 func (r *replayer) compareAnswer(
 	ctx context.Context, q query, entry *history.Entry, piece *content.Piece, requestDigest string, repliedAt time.Time,
 ) error {
-	replyDigest, isFinalAtReply, err := r.Oracle.ReadDigest(ctx, q.Kind, q.number, repliedAt)
+	replyDigest, isFinalAtReply, err := r.Oracle.ReadPartDigest(ctx, q.getPart(), q.number, repliedAt)
 	digests := []string{requestDigest, replyDigest}
 	if err == nil && !q.isFinal && !piece.Finalized && !slices.Contains(digests, oracle.ComputeDigest(piece)) {
 		digests, err = r.appendRecentDigests(ctx, digests, q, repliedAt)
@@ -157,7 +162,7 @@ func (r *replayer) pollAndCompare(ctx context.Context, fetcher Client, q query, 
 	entry.Number = new(piece.Number)
 	r.comparisons.measure(func() {
 		var requestDigest string
-		if requestDigest, _, err = r.Oracle.ReadDigest(ctx, q.Kind, q.number, q.scheduledAt); err == nil {
+		if requestDigest, _, err = r.Oracle.ReadPartDigest(ctx, q.getPart(), q.number, q.scheduledAt); err == nil {
 			err = r.compareAnswer(ctx, q, entry, piece, requestDigest, repliedAt)
 		}
 		entry.EncodedBytes = r.Oracle.ComputeEncodedSize(q.Kind, piece)
@@ -173,7 +178,7 @@ func (r *replayer) pollAndCompare(ctx context.Context, fetcher Client, q query, 
 func (r *replayer) appendRecentDigests(ctx context.Context, digests []string, q query, repliedAt time.Time) ([]string, error) {
 	const step = 100 * time.Millisecond
 	for at := q.scheduledAt.Add(-replacementDelay); at.Before(repliedAt); at = at.Add(step) {
-		digest, _, err := r.Oracle.ReadDigest(ctx, q.Kind, q.number, at)
+		digest, _, err := r.Oracle.ReadPartDigest(ctx, q.getPart(), q.number, at)
 		if err != nil {
 			return digests, err
 		}
@@ -191,8 +196,8 @@ func (r *replayer) measureMissedPiece(ctx context.Context, q query, entry *histo
 	}
 	r.comparisons.measure(func() {
 		// A reorganization can have removed the block.
-		if piece, err := r.Oracle.ReadPiece(ctx, q.Kind, q.number, q.scheduledAt); err == nil {
-			entry.MissedBytes = oracle.CountBytes(piece.Block)
+		if piece, err := r.Oracle.ReadPart(ctx, q.getPart(), q.number, q.scheduledAt); err == nil {
+			entry.MissedBytes = uint64(piece.Size())
 			entry.EncodedBytes = r.Oracle.ComputeEncodedSize(q.Kind, piece)
 		}
 	})
@@ -208,7 +213,7 @@ func (r *replayer) fetchPiece(ctx context.Context, fetcher Client, q query, entr
 	}
 	entry.LagMs = workload.ToMilliseconds(time.Since(q.scheduledAt))
 	steps := stepRecorder{scheduledAt: q.scheduledAt}
-	piece, err := fetcher.Fetch(client.WithTrace(ctx, steps.observeEvent), q.Kind, q.Reference)
+	piece, err := q.fetchKey(client.WithTrace(ctx, steps.observeEvent), fetcher)
 	entry.Steps = steps.getSteps()
 	entry.LatencyMs = workload.ToMilliseconds(time.Since(q.scheduledAt))
 	switch {
@@ -223,7 +228,7 @@ func (r *replayer) fetchPiece(ctx context.Context, fetcher Client, q query, entr
 }
 
 func (q query) judgeAnswer(entry *history.Entry, piece *content.Piece, sourceDigests []string, isFinalAtReply bool) {
-	entry.Digest, entry.VerifiedBytes, entry.IsFinalized = oracle.ComputeDigest(piece), oracle.CountBytes(piece.Block), piece.Finalized
+	entry.Digest, entry.VerifiedBytes, entry.IsFinalized = oracle.ComputeDigest(piece), uint64(piece.Size()), piece.Finalized
 	if !q.isFinal {
 		entry.SourceDigests = sourceDigests
 	}

@@ -30,12 +30,23 @@ type Wallet struct {
 // Fetch is client.Client.Fetch, except that it starts again on the current
 // bootnodes if the wallet's are outdated and no node at all answers.
 func (w *Wallet) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+	return w.runFetch(ctx, func(ctx context.Context) (*content.Piece, error) { return w.Client.Fetch(ctx, kind, reference) })
+}
+
+// FetchItem is client.Client.FetchItem, with the exception of Fetch.
+func (w *Wallet) FetchItem(ctx context.Context, reference content.Reference, index uint64) (*content.Piece, error) {
+	return w.runFetch(ctx, func(ctx context.Context) (*content.Piece, error) { return w.Client.FetchItem(ctx, reference, index) })
+}
+
+type clientCall func(context.Context) (*content.Piece, error)
+
+func (w *Wallet) runFetch(ctx context.Context, fetch clientCall) (*content.Piece, error) {
 	current, err := w.factory.loadNetwork()
 	if err != nil {
 		return nil, err
 	}
 	if own := w.network.Load(); own != current && !slices.Equal(current.Bootnodes, own.Bootnodes) {
-		if piece, err := w.fetchUnlessSilent(ctx, kind, reference); !errors.Is(err, context.Canceled) {
+		if piece, err := fetchUnlessSilent(ctx, fetch); !errors.Is(err, context.Canceled) {
 			return piece, err
 		}
 		if err := w.SetBootnodes(current.Bootnodes); err != nil {
@@ -43,18 +54,18 @@ func (w *Wallet) Fetch(ctx context.Context, kind content.Kind, reference content
 		}
 		w.network.Store(current)
 	}
-	return w.Client.Fetch(ctx, kind, reference)
+	return fetch(ctx)
 }
 
 // fetchUnlessSilent cancels the fetch if no node answers within staleContactTimeout.
-func (w *Wallet) fetchUnlessSilent(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+func fetchUnlessSilent(ctx context.Context, fetch clientCall) (*content.Piece, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(staleContactTimeout, cancel)
 	defer silence.Stop()
-	return w.Client.Fetch(client.WithTrace(ctx, func(event client.TraceEvent) {
+	return fetch(client.WithTrace(ctx, func(event client.TraceEvent) {
 		if event.Step != client.StepAsked {
 			silence.Stop()
 		}
-	}), kind, reference)
+	}))
 }

@@ -55,6 +55,7 @@ const (
 type productionRun struct {
 	hasOnlyNativeClients bool
 	hasPolls             bool
+	hasOnlyItems         bool
 	setupTime            time.Duration
 	settleTime           time.Duration
 	day                  workload.ScaledDay
@@ -93,6 +94,7 @@ func setProductionDefaults(o *Options) {
 func (r *productionRun) addFlags(flags *pflag.FlagSet) {
 	flags.Lookup("rate").Usage = "fetches per second (default: 0.6 per node)"
 	flags.BoolVar(&r.hasOnlyNativeClients, "native", false, "all clients are native and have UDP")
+	flags.BoolVar(&r.hasOnlyItems, "items", false, "every fetch is for one transaction with its receipt")
 	flags.BoolVar(&r.hasPolls, "polls", false, "add 1.4 polls for the latest header per node and second")
 	flags.DurationVar(&r.setupTime, "setup-time", defaultSetupTime,
 		"time to start the mesh and publish its ledger, before the --fast-blocks; it sets --fast-offset and --start-time")
@@ -133,6 +135,9 @@ func (r *productionRun) runScript(h *Harness) {
 	h.StartLoad(WithReplayArguments(arguments...), WithMix(func(mix *workload.Mix) {
 		mix.BlockCount = h.Options.Source.BlockCount
 		mix.ScaledDay = &r.day
+		if r.hasOnlyItems {
+			requestOnlyItems(mix)
+		}
 		if r.hasPolls {
 			mix.PollRate = productionPollRatePerNode * float64(h.Options.NodeCount)
 			// An emulated page cannot ask for the latest block.
@@ -147,7 +152,11 @@ func (r *productionRun) runScript(h *Harness) {
 	h.SleepUntilLoadTime(h.Options.Duration)
 	end := h.sampleResources()
 	h.WaitForLoad()
-	h.reportProduction(start, fault, end, r.hasPolls)
+	if r.hasOnlyItems {
+		h.reportItems(start, fault, end)
+	} else {
+		h.reportProduction(start, fault, end, r.hasPolls)
+	}
 }
 
 // waitForFastBlocks waits until the last fast block has appeared, and all but the unconfirmed ones are saved.

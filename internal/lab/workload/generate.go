@@ -140,6 +140,9 @@ func (g *generator) drawRequest(at time.Duration, isBunched bool) Request {
 	}
 	request := Request{AtMs: ToMilliseconds(at), Kind: g.drawKind(), By: ByNumber, IsWarmUp: at < g.mix.WarmUp}
 	request.Client = g.drawClient(request.IsWarmUp || g.drawBool(g.mix.NewClientShare))
+	if request.Kind == KindItem {
+		request.IndexShare = new(g.random.Float64())
+	}
 	if g.drawBool(g.mix.HashShare) {
 		request.By = ByHash
 	}
@@ -172,6 +175,7 @@ func (g *generator) drawFlashRequest(offset time.Duration) Request {
 		request.Client = FirstCarrierClient + offset.Microseconds()
 	}
 	request.Number, request.BehindHead, request.IsHot = new(g.mix.HotBlock), nil, true
+	request.IndexShare = nil
 	switch {
 	case g.mix.IsFlashWhole:
 		request.Kind = KindBlock
@@ -191,6 +195,8 @@ func (g *generator) drawKind() Keyword {
 		return KindReceipts
 	case value < g.mix.BodyShare+g.mix.ReceiptsShare+g.mix.BlockShare:
 		return KindBlock
+	case value < g.mix.BodyShare+g.mix.ReceiptsShare+g.mix.BlockShare+g.mix.ItemShare:
+		return KindItem
 	}
 	return KindHeader
 }

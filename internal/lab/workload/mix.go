@@ -36,7 +36,7 @@ type Mix struct {
 	BlockCount uint64
 
 	// Requests that are for no other kind are for headers.
-	BodyShare, ReceiptsShare, BlockShare float64
+	BodyShare, ReceiptsShare, BlockShare, ItemShare float64
 	// RecentShare of the requests are for recent blocks, Zipf by age with
 	// exponent 1. The others are uniform over the ledger.
 	RecentShare    float64
@@ -124,6 +124,7 @@ func (m *Mix) listShareFlags() []shareFlag {
 	return []shareFlag{
 		{&m.BodyShare, "body-share", "for bodies"},
 		{&m.ReceiptsShare, "receipts-share", "for receipts"},
+		{&m.ItemShare, "item-share", "for one transaction with its receipt"},
 		{&m.BlockShare, "block-share", "for whole blocks; the remainder is for headers"},
 		{&m.RecentShare, "recent-share", "for the last day's blocks"},
 		{&m.HashShare, "hash-share", "by hash"},
@@ -165,9 +166,9 @@ func (m Mix) Validate() error {
 			return fmt.Errorf("--%s %g is not between 0 and 1", share.name, *share.value)
 		}
 	}
-	switch kindShare := float32(m.BodyShare + m.ReceiptsShare + m.BlockShare); {
+	switch kindShare := float32(m.BodyShare + m.ReceiptsShare + m.BlockShare + m.ItemShare); {
 	case kindShare > 1:
-		return fmt.Errorf("--body-share, --receipts-share and --block-share sum to %g, which exceeds 1", kindShare)
+		return fmt.Errorf("--body-share, --receipts-share, --block-share and --item-share sum to %g, which exceeds 1", kindShare)
 	case m.Rate == 0 || !isInRange(m.Rate, 0, maxRate):
 		return fmt.Errorf("--rate %g must be above 0 and at most %.0f", m.Rate, maxRate)
 	case !isInRange(m.FlashRate, 0, maxRate) || m.FlashDuration > m.Duration:

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/lab/jsonlines"
 )
 
@@ -25,6 +26,7 @@ const (
 	KindBody     Keyword = "body"
 	KindReceipts Keyword = "receipts"
 	KindBlock    Keyword = "block"
+	KindItem     Keyword = "item"
 	ByNumber     Keyword = "number"
 	ByHash       Keyword = "hash"
 	ByLatest     Keyword = "latest"
@@ -53,6 +55,10 @@ type Request struct {
 	// A trace sets exactly one of Number and BehindHead, unless By is ByLatest.
 	Number     *uint64 `json:"number,omitempty"`
 	BehindHead *uint64 `json:"behind_head,omitempty"`
+	// A trace sets exactly one of Index and IndexShare for KindItem. IndexShare, from 0 to below 1,
+	// is the part of the block's transactions that precede the item.
+	Index      *uint64  `json:"index,omitempty"`
+	IndexShare *float64 `json:"index_share,omitempty"`
 	// IsWarmUp marks a request that only creates a future returning client.
 	IsWarmUp bool `json:"warm_up,omitempty"`
 	// IsHot marks a request for the hot block.
@@ -69,6 +75,14 @@ func (r Request) GetOffset() time.Duration {
 	return time.Duration(r.AtMs * float64(time.Millisecond))
 }
 
+// ParseKind returns the kind of content that the request asks for.
+func (r Request) ParseKind() (content.Kind, error) {
+	if r.Kind == KindItem {
+		return content.KindItem, nil
+	}
+	return content.ParseKind(string(r.Kind))
+}
+
 // IsPoll reports whether the request is for the latest block.
 func (r Request) IsPoll() bool { return r.By == ByLatest }
 
@@ -77,8 +91,14 @@ func (r Request) Validate() error {
 	switch {
 	case r.AtMs < 0 || r.AtMs > ToMilliseconds(maxTraceDuration):
 		return fmt.Errorf("at_ms %g is not between 0 and one year", r.AtMs)
-	case !slices.Contains([]Keyword{KindHeader, KindBody, KindReceipts, KindBlock}, r.Kind):
-		return fmt.Errorf("kind %q is not header, body, receipts or block", r.Kind)
+	case !slices.Contains([]Keyword{KindHeader, KindBody, KindReceipts, KindBlock, KindItem}, r.Kind):
+		return fmt.Errorf("kind %q is not header, body, receipts, block or item", r.Kind)
+	case r.Kind != KindItem && (r.Index != nil || r.IndexShare != nil):
+		return fmt.Errorf("kind %q has no index or index_share", r.Kind)
+	case r.Kind == KindItem && ((r.Index == nil) == (r.IndexShare == nil) || r.IsPoll()):
+		return errors.New("an item needs exactly one of index and index_share, and a block by number or hash")
+	case r.IndexShare != nil && (*r.IndexShare < 0 || *r.IndexShare >= 1):
+		return fmt.Errorf("index_share %g is not from 0 to below 1", *r.IndexShare)
 	case r.IsPoll():
 		return nil
 	case r.By != ByNumber && r.By != ByHash:
