@@ -16,6 +16,9 @@ Doubling the limit of each piece was rejected, because it doubles a small node's
 Each segment's frame is inside a skippable frame, followed by a placeholder that compresses to a few bytes. The manifest's old fields describe the placeholder, and a fourth field has the true size.
 An old node would still abandon the rest of an offer at such a record, so a reply to an offer now says whether its sender accepts them. Otherwise the record is skipped, and is saved once 8 upgraded nodes hold it.
 
+**Measured** once, on 10 upgraded nodes and 10 of the fourth release, with 36 MB of receipts that compress 20-fold. All 40 blocks were saved, and no node logged a rejection. The old `get` and SDK failed with "may need an upgrade" for those receipts alone, and then read other blocks.
+The upgraded nodes' resident memory peaked at 82 to 124 MB, and the others' at 31 to 45.
+
 **Limit.** If the receipts exceed about 32 MiB even compressed, the placeholders do too, and a wallet of the fourth release bans the holders that it asks.
 
 **Tests.** `TestLargeReceiptsVerifyAndProveNoForgeryToTheFourthRelease`, `TestBodyAndReceiptsShareOneSizeLimit`, `TestLargeReceiptsGoOnlyToNodesThatAcceptThem` and sdk/js/test/large-receipts.test.ts. `TestLimits` has the new limit of decoded receipts.
