@@ -2,9 +2,8 @@ package era
 
 import (
 	"context"
-	"errors"
+	"encoding/binary"
 	"fmt"
-	"io/fs"
 	"math/big"
 	"os"
 	"slices"
@@ -194,12 +193,13 @@ func (r *Reader) checkAccumulator(summary *Summary) error {
 	}
 	offset := r.index.offset - wordSize - entryHeaderSize
 	if r.index.format == FormatEre {
-		found, err := r.index.entries.readEntry(offset)
-		if errors.As(err, new(*fs.PathError)) {
+		// The root is optional. Without it, these bytes belong to another entry.
+		entryHeader, err := r.index.entries.readBytes(offset, entryHeaderSize)
+		if err != nil {
 			return err
 		}
-		if err != nil || found.entryType != typeAccumulator {
-			return nil // The root is optional.
+		if binary.LittleEndian.Uint64(entryHeader) != uint64(typeAccumulator)|wordSize<<16 {
+			return nil
 		}
 	}
 	stored, err := r.index.entries.readWord(offset, typeAccumulator)
