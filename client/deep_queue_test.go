@@ -5,7 +5,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
@@ -25,7 +24,7 @@ func measureInboundSize(t *testing.T, mesh *testmesh.Mesh, link netsim.Config) i
 	return int(downlink.OfferedBytes - downlink.DroppedBytes)
 }
 
-// About 4 in 10 fetches receive duplicates, so the test tries new clients and meshes until one does.
+// Duplicates depend on the order of replies, so the test tries many clients and meshes.
 func TestBlockIsNotReceivedRepeatedlyBehindDeepQueue(t *testing.T) {
 	const blockSize, maxInboundSize, maxMeshCount, maxClientCount = 75_000, 225_000, 20, 20
 	link, inboundSize := netsim.MustParse("rtt=80ms,downlink=256kbit,uplink=256kbit,queue=1s"), 0
@@ -37,13 +36,10 @@ func TestBlockIsNotReceivedRepeatedlyBehindDeepQueue(t *testing.T) {
 			}
 			for clientIndex := 0; clientIndex < maxClientCount && inboundSize <= maxInboundSize; clientIndex++ {
 				inboundSize = measureInboundSize(t, mesh, link)
-				t.Logf("mesh %d, client %d: %d inbound bytes", meshIndex, clientIndex, inboundSize)
 			}
 		})
 	}
-	knownissue.ExpectFailure(t, "F254", func(t testing.TB) {
-		if inboundSize > maxInboundSize {
-			t.Errorf("a block of %d bytes took %d inbound bytes, expected at most %d", blockSize, inboundSize, maxInboundSize)
-		}
-	})
+	if inboundSize > maxInboundSize {
+		t.Errorf("a block of %d bytes took %d inbound bytes, expected at most %d", blockSize, inboundSize, maxInboundSize)
+	}
 }

@@ -129,7 +129,7 @@ func (d *download) wasQueuedSince(start time.Time) bool {
 func (d *download) startHolder(added *holder, notBefore time.Time) {
 	reply := &added.reply
 	found := transfer.HolderFound{
-		Download: &d.Download, Holder: &added.Holder, ID: added.evidence.ID(), Layout: d.operation.restrictLayout(added), Timing: added.timing,
+		Download: &d.Download, Holder: &added.Holder, ID: added.evidence.ID(), Layout: d.operation.restrictLayout(added), Timing: added.getTiming(),
 		Backlog: min(reply.GetBacklog(), wire.BusyBacklog), Prefix: reply.Payload, NotBefore: notBefore,
 		IsContended: added.query.Request.IsContended(),
 	}
@@ -172,7 +172,8 @@ func (d *download) performAction(action transfer.Action) {
 			delete(d.calls, action.Credit)
 		}
 	case transfer.CancelCredits:
-		if call := d.requestRange(d.holders[action.Holder], nil, 0, func(transport.Fragment) {}); call != nil {
+		source := d.holders[action.Holder]
+		if call := d.sendRequest(source, d.newRangeRequest(source), func(transport.Fragment) {}); call != nil {
 			call.Close()
 		}
 	case transfer.VerifyPart:
@@ -202,13 +203,15 @@ func (d *download) findHolder(peer wire.Contact) *holder {
 
 func (d *download) sendCredit(credit *transfer.Credit) {
 	source := d.holders[credit.Holder]
-	call := d.requestRange(source, credit.ListSpans(), credit.GetParitySize(), func(fragment transport.Fragment) {
+	request := d.newRangeRequest(source)
+	credit.FillRequest(request)
+	call := d.sendRequest(source, request, func(fragment transport.Fragment) {
 		d.engine.mutex.Lock()
 		defer d.engine.mutex.Unlock()
 		if len(fragment.Data) == 0 {
 			d.engine.step(transfer.CreditRefused{Credit: credit})
 		} else {
-			d.receiveChunk(credit, fragment.Index, fragment.Data)
+			d.receiveChunk(transfer.ChunkReceived{Credit: credit, Index: fragment.Index, Data: fragment.Data, SendTime: source.convertClock(fragment.SendClock)})
 		}
 	})
 	if call != nil {
@@ -219,14 +222,13 @@ func (d *download) sendCredit(credit *transfer.Credit) {
 	}
 }
 
-func (d *download) requestRange(source *holder, spans []wire.Span, paritySize int, onFragment func(transport.Fragment)) *transport.Call {
-	o := d.operation
-	request := &wire.GetRange{
+// newRangeRequest returns a request without spans, which cancels the earlier ones.
+func (d *download) newRangeRequest(source *holder) *wire.GetRange {
+	return &wire.GetRange{
 		Kind: source.evidence.GetKind(), ID: source.evidence.ID(), Checksum: source.reply.Layout.Checksum,
-		Spans: spans, Purpose: o.request.Purpose, TransferID: d.id, ParitySize: uint16(paritySize),
+		Purpose: d.operation.request.Purpose, TransferID: d.id,
 		ItemIndex: uint32(source.query.Request.GetItemIndex()),
 	}
-	return d.sendRequest(source, request, onFragment)
 }
 
 // sendRequest returns nil if the request could not be sent, which has the effect of its loss.
@@ -237,10 +239,10 @@ func (d *download) sendRequest(source *holder, request wire.Request, onFragment 
 }
 
 // receiveChunk requires the engine's mutex.
-func (d *download) receiveChunk(credit *transfer.Credit, index int, data []byte) {
-	d.receivedSize.Add(int64(len(data)))
-	d.operation.request.PayloadBytes.Add(uint64(len(data)))
-	d.engine.step(transfer.ChunkReceived{Credit: credit, Index: index, Data: data})
+func (d *download) receiveChunk(chunk transfer.ChunkReceived) {
+	d.receivedSize.Add(int64(len(chunk.Data)))
+	d.operation.request.PayloadBytes.Add(uint64(len(chunk.Data)))
+	d.engine.step(chunk)
 }
 
 func (d *download) close() {

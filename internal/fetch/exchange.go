@@ -26,8 +26,10 @@ type exchange struct {
 	knownCheckpoint []byte
 
 	// The engine's mutex guards these. Those up to isBusy no longer change once hasMessage is true.
-	message            []byte
-	timing             transfer.Timing
+	message []byte
+	timing  transfer.Timing
+	// replyClock is that of the first datagram.
+	replyClock         transport.SendClock
 	hasMessage, isBusy bool
 	// messageCount fragments are in message, and early has those that cannot be used yet, by index.
 	messageCount int
@@ -49,7 +51,7 @@ func (e *exchange) start(endpoint *transport.Endpoint, cause transport.Cause, on
 		e.download.engine.mutex.Lock()
 		defer e.download.engine.mutex.Unlock()
 		if e.credit != nil {
-			e.download.receiveChunk(e.credit, fragment.Index-e.messageCount, fragment.Data)
+			e.download.receiveChunk(transfer.ChunkReceived{Credit: e.credit, Index: fragment.Index - e.messageCount, Data: fragment.Data})
 		} else if e.addFragment(fragment, fragment.ArrivalTime) {
 			e.timing.Peer, e.timing.RoundTrip = e.query.Contact.Position, max(e.timing.ArrivalTime.Sub(e.sendTime), 0)
 			e.download.postTask(func() { onReply(e) })
@@ -66,6 +68,7 @@ func (e *exchange) addFragment(fragment transport.Fragment, now time.Time) bool 
 	}
 	if e.early == nil {
 		e.early, e.timing.ArrivalTime, e.timing.FirstSize = make(map[int][]byte), now, len(fragment.Data)
+		e.replyClock = fragment.SendClock
 	} else if !e.hasMessage {
 		e.timing.TrainSize, e.timing.TrainDuration = e.timing.TrainSize+len(fragment.Data), now.Sub(e.timing.ArrivalTime)
 	}
@@ -88,11 +91,26 @@ func (e *exchange) addFragment(fragment transport.Fragment, now time.Time) bool 
 	return e.hasMessage
 }
 
+// getTiming requires a verified reply.
+func (e *exchange) getTiming() transfer.Timing {
+	timing := e.timing
+	timing.UplinkRate = e.reply.UplinkRate
+	return timing
+}
+
+// convertClock returns the transfer.ChunkReceived.SendTime of a later datagram of the peer.
+func (e *exchange) convertClock(clock transport.SendClock) time.Time {
+	if e.reply.UplinkRate == 0 {
+		return time.Time{}
+	}
+	return e.sendTime.Add(clock.Sub(e.replyClock))
+}
+
 // forwardChunks passes the fragments after the message to credit. It requires the engine's mutex.
 func (e *exchange) forwardChunks(credit *transfer.Credit) {
 	for index := range credit.CountChunks() {
 		if data := e.early[e.messageCount+index]; data != nil {
-			e.download.receiveChunk(credit, index, data)
+			e.download.receiveChunk(transfer.ChunkReceived{Credit: credit, Index: index, Data: data})
 		}
 	}
 	e.credit, e.early = credit, nil

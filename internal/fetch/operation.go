@@ -252,7 +252,7 @@ func (o *operation) handleReply(received *exchange) {
 	contacts := routing.FilterReferrals(peer, reply.Contacts)
 	o.fetcher.Directory.ReportAnswer(peer)
 	o.fetcher.Directory.ReportReferral(contacts)
-	o.fetcher.engine.applyEvent(transfer.ReplyReceived(received.timing))
+	o.fetcher.engine.applyEvent(transfer.ReplyReceived(received.getTiming()))
 	o.stepLookup(lookup.Answered{
 		Query: received.query, RoundTrip: received.timing.RoundTrip, Availability: reply.Availability,
 		Contacts: contacts, RoundTrips: reply.DecodeRoundTrips(len(contacts)), ReferralKind: reply.ReferralKind, RetryDelay: reply.GetBacklog(),

@@ -87,11 +87,11 @@ func (p *bulkPolicy) endBackoff() {
 // arrive in the order of their pacing. Otherwise their bursts would collide.
 func (p *bulkPolicy) addCredit(now time.Time, size int, roundTrip time.Duration, link *downlink) time.Duration {
 	if !p.backoffEnd.IsZero() {
-		p.pacedUntil = now.Add(max(p.pacedUntil.Sub(now), -creditDuration) + time.Duration(float64(size)/(backoffShare*max(p.peakRate, link.rate))*float64(time.Second)))
+		p.pacedUntil = now.Add(max(p.pacedUntil.Sub(now), -burstDuration) + time.Duration(float64(size)/(backoffShare*max(p.peakRate, link.rate))*float64(time.Second)))
 	}
 	decay := link.computeDuration(size) * maxSendDelay / backoffDuration
 	p.roundTrip = max(p.roundTrip-decay, min(roundTrip, link.minRoundTrip+maxSendDelay))
-	if delay := p.roundTrip - roundTrip; delay > creditDuration {
+	if delay := p.roundTrip - roundTrip; delay > burstDuration {
 		return delay
 	}
 	return 0
@@ -111,7 +111,7 @@ func (e *Engine) sendDueCredits(now time.Time) time.Time {
 	for ; len(e.bulk.delayed) > 0; e.bulk.delayed = slices.Delete(e.bulk.delayed, 0, 1) {
 		if credit := e.bulk.delayed[0]; now.Before(credit.sendTime) {
 			return credit.sendTime
-		} else if credit.openSize > 0 {
+		} else if credit.isOpen() {
 			e.addAction(SendCredit{credit})
 		}
 	}

@@ -11,12 +11,11 @@ const (
 	// queueTarget is the queue that a controller builds at its bottleneck. It
 	// bridges jitter and reveals spare capacity, and fits a 50 ms buffer.
 	queueTarget = 30 * time.Millisecond
-	// A credit arrives as one burst, which occupies the bottleneck for
-	// creditDuration. Shorter ones would cost more requests.
-	creditDuration  = queueTarget / 2
-	minCreditChunks = 2
+	// A burst occupies the bottleneck for burstDuration. Shorter ones would cost more wakeups.
+	burstDuration  = queueTarget / 2
+	minBurstChunks = 2
 	// minInterval makes a measurement span several credits. A slow link gets up to four, to collect minTrainCount chunks.
-	minInterval = 3 * creditDuration
+	minInterval = 3 * burstDuration
 	// A train exceeds the granularity of timers and of receive offload. It has
 	// minTrainCount datagrams, unless they take longer than a credit.
 	minTrainDuration = 4 * time.Millisecond
@@ -45,8 +44,8 @@ const (
 type controller struct {
 	chunkSize     int
 	rate, minRate float64
-	// minCreditSize keeps the delays of a peer that lacks CPU from multiplying its requests.
-	minCreditSize int
+	// minBurstSize keeps the delays of a peer that lacks CPU from multiplying its requests.
+	minBurstSize int
 	// roundTrip is the mean of the bytes in flight, without queues.
 	roundTrip, headroom time.Duration
 	// renoWindow is the window that TCP Reno would have. It is the lower bound,
@@ -59,7 +58,12 @@ type controller struct {
 	// clearCount consecutive intervals were limited by the controller, and yet had no queue.
 	clearCount int
 
-	inFlight int
+	// The rate has been within rateTolerance of stableRate since the arrival at stableTime.
+	stableRate float64
+	stableTime time.Time
+
+	// inFlight bytes are due to have been sent, and deliveredSize have arrived.
+	inFlight, deliveredSize int
 	// pacedUntil is when the granted bytes are paid for at the pacing rate.
 	pacedUntil time.Time
 
@@ -81,7 +85,7 @@ type interval struct {
 }
 
 func newController(chunkSize int, rate float64) controller {
-	return controller{chunkSize: chunkSize, rate: rate, minRate: lowestRate, headroom: queueTarget, renoWindow: float64(minCreditChunks * chunkSize), isStarting: true}
+	return controller{chunkSize: chunkSize, rate: rate, minRate: lowestRate, headroom: queueTarget, renoWindow: float64(minBurstChunks * chunkSize), isStarting: true}
 }
 
 // computeSize returns the bytes that cross the bottleneck in duration.
@@ -94,34 +98,55 @@ func (c *controller) computeDuration(size int) time.Duration {
 	return time.Duration(float64(size) / c.rate * float64(time.Second))
 }
 
-func (c *controller) getCreditSize() int {
-	if c.computeSize(queueTarget) < minCreditChunks*c.chunkSize {
-		return max(c.chunkSize, c.minCreditSize)
+func (c *controller) getBurstSize() int {
+	if c.computeSize(queueTarget) < minBurstChunks*c.chunkSize {
+		return max(c.chunkSize, c.minBurstSize)
 	}
-	return min(max(max(c.computeSize(creditDuration), c.minCreditSize)/c.chunkSize, minCreditChunks), wire.MaxCreditSize/c.chunkSize-1) * c.chunkSize
+	return min(max(max(c.computeSize(burstDuration), c.minBurstSize)/c.chunkSize, minBurstChunks), wire.MaxCreditSize/c.chunkSize-1) * c.chunkSize
 }
 
 func (c *controller) getWindow() int {
 	// A datagram that takes longer than a credit should needs that much more of the buffer itself.
-	reserve := min(max(c.computeDuration(c.chunkSize)-creditDuration, 0), creditDuration)
+	reserve := min(max(c.computeDuration(c.chunkSize)-burstDuration, 0), burstDuration)
 	return max(c.computeSize(c.roundTrip+c.headroom-reserve), int(c.renoWindow))
 }
 
 // computePacingDelay spreads a window, apart from half a credit, over a round trip.
 func (c *controller) computePacingDelay(size int) time.Duration {
-	return c.roundTrip * time.Duration(size) / time.Duration(max(c.getWindow()-c.getCreditSize()/2, c.getCreditSize()))
+	return c.roundTrip * time.Duration(size) / time.Duration(max(c.getWindow()-c.getBurstSize()/2, c.getBurstSize()))
+}
+
+// computeCreditRate returns the rate at which bursts fill the window within duration. roundTrip applies if nothing is in flight.
+func (c *controller) computeCreditRate(duration, roundTrip time.Duration) float64 {
+	if c.inFlight == 0 {
+		c.roundTrip = roundTrip
+	}
+	room := c.getWindow() - c.getBurstSize()/2 - max(c.inFlight, c.computeSize(c.roundTrip))
+	return max(c.rate+float64(room)/duration.Seconds(), c.rate/2)
+}
+
+// getStableDuration returns for how long arrivals have confirmed the rate.
+func (c *controller) getStableDuration() time.Duration {
+	if !c.isNearStableRate() {
+		return 0
+	}
+	return min(c.arrivalTime.Sub(c.stableTime), 2*c.computeDuration(c.deliveredSize))
+}
+
+func (c *controller) isNearStableRate() bool {
+	return max(c.rate, c.stableRate) <= min(c.rate, c.stableRate)*rateTolerance
 }
 
 // getGrantTime returns when pacing allows a credit of size bytes, unless the window is full.
 func (c *controller) getGrantTime(now time.Time, size int) (grantTime time.Time, hasRoom bool) {
 	if hasRoom = c.inFlight == 0 || c.inFlight+size <= c.getWindow(); hasRoom {
-		grantTime = c.pacedUntil.Add(-c.computePacingDelay(c.getCreditSize()*3/2 - size))
+		grantTime = c.pacedUntil.Add(-c.computePacingDelay(c.getBurstSize()*3/2 - size))
 	}
 	c.interval.wasLimiting = c.interval.wasLimiting || !hasRoom || now.Before(grantTime)
 	return grantTime, hasRoom
 }
 
-func (c *controller) addCredit(now time.Time, size int, roundTrip time.Duration) {
+func (c *controller) addBurst(now time.Time, size int, roundTrip time.Duration) {
 	c.inFlight += size
 	c.roundTrip += (roundTrip - c.roundTrip) * time.Duration(size) / time.Duration(c.inFlight)
 	c.pacedUntil = now.Add(max(0, c.pacedUntil.Sub(now)) + c.computePacingDelay(size))
@@ -129,14 +154,19 @@ func (c *controller) addCredit(now time.Time, size int, roundTrip time.Duration)
 
 // observeArrival measures a datagram of size bytes that has waited for delay in queues.
 func (c *controller) observeArrival(now time.Time, size int, delay time.Duration) {
-	if c.inFlight+2*c.getCreditSize() >= int(c.renoWindow) {
+	if c.inFlight+2*c.getBurstSize() >= int(c.renoWindow) {
 		c.renoWindow += float64(size*c.chunkSize) / float64(c.getWindow())
 	}
+	c.deliveredSize += size
 	current := &c.interval
 	current.wasIdle, c.arrivalTime = current.wasIdle || now.Sub(c.arrivalTime) > delay+c.computeDuration(size), now
 	current.peakRate = max(current.peakRate, c.train.addArrival(now, size))
 	if c.isStarting && current.peakRate > c.rate*rateTolerance {
 		c.rate = current.peakRate
+	}
+	if !c.isNearStableRate() {
+		c.stableRate = c.rate
+		c.stableTime = now
 	}
 	current.arrivedSize, current.minDelay = current.arrivedSize+size, min(current.minDelay, delay)
 	if !current.start.IsZero() {
@@ -152,10 +182,13 @@ func (c *controller) observeArrival(now time.Time, size int, delay time.Duration
 // updateRate ends an interval. A low arrivalRate without a lasting queue shows
 // only a lack of demand, or delays elsewhere that the headroom must cover.
 func (c *controller) updateRate(arrivalRate float64) {
+	if c.interval.minDelay > 2*c.headroom {
+		c.stableTime = c.arrivalTime
+	}
 	if c.isStarting {
 		c.renoWindow = max(c.renoWindow, arrivalRate*c.roundTrip.Seconds()/2)
 	}
-	switch excessDelay := c.interval.minDelay - (queueTarget - creditDuration); {
+	switch excessDelay := c.interval.minDelay - (queueTarget - burstDuration); {
 	case excessDelay > 0 && !c.interval.wasIdle:
 		c.rate, c.isStarting, c.clearCount = arrivalRate, false, 0
 		c.headroom = max(c.headroom*7/8-excessDelay, queueTarget)
@@ -179,17 +212,17 @@ func (c *controller) getPeakRate() float64 {
 // observeLoss counts size lost bytes, and reports whether a queue overflows. The
 // datagrams that pass such a queue arrive at the bottleneck's rate.
 func (c *controller) observeLoss(now time.Time, size int) (isOverflow bool) {
-	current, minCreditSize := &c.interval, minCreditChunks*c.chunkSize
+	current, minBurstSize := &c.interval, minBurstChunks*c.chunkSize
 	if now.After(c.recoveryEnd) {
 		c.recoveryEnd = now.Add(c.roundTrip + min(max(c.previous.minDelay, 0), maxQueueDelay))
-		c.renoWindow = max(c.renoWindow/2, float64(minCreditSize))
+		c.renoWindow = max(c.renoWindow/2, float64(minBurstSize))
 	}
 	current.lostSize += size
-	if (current.lostSize-minCreditSize)*overflowLossRatio <= current.lostSize+current.arrivedSize || c.getPeakRate() == 0 {
+	if (current.lostSize-minBurstSize)*overflowLossRatio <= current.lostSize+current.arrivedSize || c.getPeakRate() == 0 {
 		return false
 	}
 	if !current.hasOverflow && c.rate < c.getPeakRate()*rateTolerance {
-		c.pacedUntil = now.Add(max(0, c.pacedUntil.Sub(now)) + creditDuration) // The buffer has no room for the headroom.
+		c.pacedUntil = now.Add(max(0, c.pacedUntil.Sub(now)) + burstDuration) // The buffer has no room for the headroom.
 	}
 	current.hasOverflow = true
 	c.rate, c.headroom, c.isStarting = max(min(c.rate, c.getPeakRate()), c.minRate), queueTarget, false
@@ -209,7 +242,7 @@ type trainMeter struct {
 func (m *trainMeter) addArrival(now time.Time, size int) float64 {
 	m.size, m.count = m.size+size, m.count+1
 	elapsed := now.Sub(m.start)
-	if elapsed < minTrainDuration || m.count < minTrainCount && elapsed < creditDuration {
+	if elapsed < minTrainDuration || m.count < minTrainCount && elapsed < burstDuration {
 		return 0
 	}
 	previousRate, rate := m.previousRate, float64(m.size)/elapsed.Seconds()

@@ -15,6 +15,9 @@ const (
 	// A packet pair is wrong by at most the factor maxPairError. The lower bound that
 	// follows keeps a holder that fakes congestion from slowing the others down.
 	maxPairError = 4
+	// If two holders meet a queue of longQueueDelay, a radio has hidden the pairs, and the bound falls to sharedQueueMinRate.
+	longQueueDelay     = 3 * queueTarget
+	sharedQueueMinRate = bytesPerMegabit / 2
 	// While the replies of a wave arrive, the rate is at most unconfirmedRate, doubled for each that confirms it.
 	unconfirmedRate = maxPairRate / maxPairError
 	// Equally near peers answer within 1/confirmationDivisor of the round trip of each other.
@@ -48,6 +51,10 @@ type downlink struct {
 	// gapSize bytes arrived in gapDuration behind another chunk of their credit. Both sums decay.
 	gapSize     float64
 	gapDuration time.Duration
+
+	// The latest chunk came from lastPeer, and had waited for lastDelay.
+	lastPeer  uint64
+	lastDelay time.Duration
 
 	lastArrival time.Time
 	// Whatever reached the link before drainedTime has arrived or is lost, because its queue is FIFO.
@@ -96,6 +103,9 @@ func (d *downlink) observeReply(now time.Time, timing Timing) {
 	if d.interval.start.IsZero() {
 		d.startRate = max(min(d.estimateRate(pairRates), d.getMaxStartRate()), d.minRate)
 		d.applyStartRate(now)
+	} else if d.isStarting {
+		// The first holders may have been slower than the downlink.
+		d.rate = max(d.rate, min(d.estimateRate(pairRates), d.getMaxStartRate()))
 	}
 	d.rate = max(d.rate, d.minRate)
 }
@@ -109,6 +119,11 @@ func (d *downlink) estimateRate(pairRates []float64) float64 {
 	rate := min(fastest, 2*median)
 	if burstRate := d.replies.computeBurstRate(time.Duration(2 * float64(d.chunkSize) / median * float64(time.Second))); burstRate > 0 {
 		rate = min(max(burstRate, slowest, median/2), median*maxPairError)
+	}
+	if !slices.ContainsFunc(d.replies, func(reply Timing) bool {
+		return reply.computePairRate(d.chunkSize) > 0 && !reply.isLimitedBySender(d.chunkSize)
+	}) {
+		return max(rate, 2*fastest, d.provenRate)
 	}
 	return max(rate, min(fastest, d.provenRate))
 }
@@ -183,11 +198,16 @@ func (d *downlink) markArrival(now, entryTime time.Time) {
 
 // getIdleTime returns when the queue is known to be empty, if nothing more arrives.
 func (d *downlink) getIdleTime() time.Time {
-	return d.lastArrival.Add(d.computeDuration(d.getCreditSize()))
+	return d.lastArrival.Add(d.computeDuration(d.getBurstSize()))
 }
 
 // observeChunk measures a chunk of a credit that was sent at sendTime.
-func (d *downlink) observeChunk(now, sendTime time.Time, size int, delay time.Duration) {
+func (d *downlink) observeChunk(now, sendTime time.Time, size int, delay time.Duration, peer uint64) {
+	if delay > longQueueDelay && d.lastDelay > longQueueDelay && peer != d.lastPeer {
+		d.minRate = min(d.minRate, sharedQueueMinRate)
+	}
+	d.lastDelay = delay
+	d.lastPeer = peer
 	d.markArrival(now, sendTime.Add(d.minRoundTrip))
 	d.observeArrival(now, size, delay)
 	d.defendShare(size, delay)

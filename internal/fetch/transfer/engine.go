@@ -30,6 +30,8 @@ type Engine struct {
 	// downloads have a holder, and waiting may be able to use a credit. Both are in order of priority.
 	downloads, waiting []*Download
 	downloadCount      uint64
+	// pacedCredits have bursts that their holders have yet to send.
+	pacedCredits []*Credit
 	// deadline is not after that of any download.
 	deadline time.Time
 	// wakeTime is the latest result of Step. A much later call shows that the process did not
@@ -51,6 +53,7 @@ func (e *Engine) Step(now time.Time, event Event) (actions []Action, deadline ti
 	if lateness := now.Sub(e.wakeTime); !e.wakeTime.IsZero() && lateness > minTrainDuration && now.Sub(e.catchUpEnd) > lateness {
 		e.catchUpEnd = now.Add(min(lateness, queueTarget))
 	}
+	e.advancePacedCredits(now)
 	if changed := e.applyEvent(now, event); changed != nil && !changed.isClosed {
 		e.advanceDownload(changed, now)
 	}
@@ -58,7 +61,7 @@ func (e *Engine) Step(now time.Time, event Event) (actions []Action, deadline ti
 	if len(e.waiting) > 0 && now.Before(e.downlink.confirmationTime) {
 		grantTime = timing.GetEarlier(grantTime, e.downlink.confirmationTime)
 	}
-	e.wakeTime = timing.GetEarlier(e.deadline, grantTime)
+	e.wakeTime = timing.GetEarlier(timing.GetEarlier(e.deadline, grantTime), e.getPacingDeadline())
 	return e.actions, e.wakeTime
 }
 
@@ -78,7 +81,7 @@ func (e *Engine) applyEvent(now time.Time, event Event) *Download {
 			return download
 		}
 	case CreditRefused:
-		if holder := event.Credit.Holder; event.Credit.openSize > 0 {
+		if holder := event.Credit.Holder; event.Credit.isOpen() {
 			e.failHolder(holder)
 			holder.retryTime = now.Add(holder.roundTrip.smoothed + holder.computeMargin())
 			return holder.Download
@@ -120,6 +123,7 @@ func (e *Engine) advanceDownload(d *Download, now time.Time) {
 	for index := len(d.holders) - 1; index >= 0; index-- {
 		holder := d.holders[index]
 		e.detectLosses(holder, now)
+		e.truncateIfTooFast(holder)
 		if holder.isOutpaced(&e.downlink.controller) {
 			e.failHolder(holder)
 		}
@@ -146,12 +150,15 @@ func (e *Engine) grantCredits(now time.Time) time.Time {
 		if e.waiting[0].Purpose == wire.PurposeBulk && now.Before(e.bulk.pacedUntil) {
 			return e.bulk.pacedUntil
 		}
+		if e.isDownlinkReserved(e.waiting[0]) {
+			return time.Time{}
+		}
 		next, exists := e.planCredit(e.waiting[0], now)
 		if !exists {
 			e.waiting = slices.Delete(e.waiting, 0, 1)
 			continue
 		}
-		if grantTime, hasRoom := e.downlink.getGrantTime(now, next.size); !hasRoom || now.Before(grantTime) {
+		if grantTime, hasRoom := e.downlink.getGrantTime(now, next.getFirstBurstSize()); !hasRoom || now.Before(grantTime) {
 			return grantTime
 		}
 		e.grantCredit(next, now)

@@ -156,7 +156,7 @@ func TestMisbehavingNearestHolderCostsFewRoundTrips(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			latency, byteRatio := measureMedians(t, losslessLink, func(s *simulation) (time.Duration, float64) {
 				peers := append(s.addPeers(1, losslessLink+",rtt=20ms"), s.addPeers(2, losslessLink)...)
-				script.address = peers[0].address
+				script.address, script.uplinkRate, script.announcedRate = peers[0].address, peers[0].uplinkRate, peers[0].announcedRate
 				*peers[0] = script
 				return s.measureFetch(size, peers)
 			})
@@ -330,4 +330,28 @@ func TestSpanSetMatchesBitmap(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLargePieceNeedsFewCreditsFromHoldersThatPace(t *testing.T) {
+	if !holdersPace {
+		return
+	}
+	for text, maxCount := range map[string]int{"wifi": 9, "cellular": 8, "weak": 14} {
+		_, count := measureMedians(t, text, func(s *simulation) (time.Duration, float64) {
+			latency, _ := s.measureFetch(600_000, s.addPeers(3, "reference"))
+			return latency, float64(s.requestCount)
+		})
+		requireAtMost(t, text+": credits", int(count), maxCount)
+	}
+}
+
+func TestSlowHolderDoesNotLowerTheEstimateOfTheDownlink(t *testing.T) {
+	if !holdersPace {
+		return
+	}
+	const size = 1_500_000
+	latency, _ := measureMedians(t, "wifi,rtt=30ms", func(s *simulation) (time.Duration, float64) {
+		return s.measureFetch(size, append(s.addPeers(1, "reference,rtt=30ms,uplink=5Mbit"), s.addPeers(1, "reference,rtt=130ms,uplink=100Mbit")...))
+	})
+	requireAtMost(t, "latency", latency, computeFloor(netsim.Wifi, size, netsim.Wifi.Downlink)*3/2)
 }

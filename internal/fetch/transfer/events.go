@@ -20,6 +20,8 @@ type Timing struct {
 	// TrainSize bytes followed the FirstSize of the first datagram, within TrainDuration.
 	FirstSize, TrainSize int
 	TrainDuration        time.Duration
+	// UplinkRate is that in the reply. Unless it is 0, the peer paces credits and reports when it has sent each chunk.
+	UplinkRate uint32
 }
 
 // ReplyReceived reports any reply to a lookup. It precedes the HolderFound of that reply.
@@ -54,6 +56,9 @@ type ChunkReceived struct {
 	Credit *Credit
 	Index  int
 	Data   []byte
+	// SendTime is when the holder sent the chunk, or zero if unknown. On that clock,
+	// it sent its reply to the lookup at the time at which the lookup's request was sent.
+	SendTime time.Time
 }
 
 // CreditRefused reports that the holder is busy, or no longer has the payload.
@@ -97,7 +102,7 @@ type Action interface {
 	GetDownload() *Download
 }
 
-// SendCredit requests Credit.Spans from Credit.Holder. Credits must be sent in order.
+// SendCredit requests Credit from Credit.Holder. Credits must be sent in order.
 type SendCredit struct{ Credit *Credit }
 
 // CloseCredit reports that every chunk of a credit has arrived. The chunks of

@@ -25,6 +25,8 @@ type Holder struct {
 	layout    *layout
 	roundTrip roundTripEstimator
 	backlog   time.Duration
+	// replyDelay is by how much its reply to the lookup has taken longer than a credit.
+	replyDelay time.Duration
 	// missingParts are those that it does not have yet.
 	missingParts wire.PartSet
 
@@ -38,14 +40,14 @@ type Holder struct {
 	// assignedSize is the size of the parts that it is expected to complete.
 	assignedSize int
 
-	credits     []*Credit // In flight, oldest first.
-	openSize    int       // The sum of that of credits.
-	gaps        []gap     // Oldest first.
+	bursts      []*burst // In flight, oldest first.
+	openSize    int      // The sum of that of all bursts, released or not.
+	gaps        []gap    // Oldest first.
 	lastArrival time.Time
 
-	// The latest lostCreditCount credits, sent from firstLossTime to lastLossTime, have lost most of their bytes.
-	firstLossTime, lastLossTime   time.Time
-	lostCreditCount, failureCount int
+	// The latest lostBurstCount bursts, sent from firstLossTime to lastLossTime, have lost most of their bytes.
+	firstLossTime, lastLossTime  time.Time
+	lostBurstCount, failureCount int
 	// isStalled is true from a failure until a credit arrives.
 	isStalled bool
 	// isProven is true once a segment from it has verified.
@@ -73,7 +75,7 @@ func (e *Engine) addHolder(now time.Time, found HolderFound) {
 	if h.isContended = found.IsContended; h.isContended {
 		// The holder's scheduler divides its uplink. A window for twice the share uses what other readers leave.
 		h.rate = min(h.rate, 2*wire.ContendedShare*assumedUplinkRate)
-		h.minRate, h.minCreditSize = h.rate, 0
+		h.minRate, h.minBurstSize = h.rate, 0
 		e.downlink.rate = max(e.downlink.rate, min(e.downlink.startRate, e.downlink.rememberedRate))
 	}
 	whole := span{0, h.layout.getSize()}
@@ -90,7 +92,8 @@ func (e *Engine) addHolder(now time.Time, found HolderFound) {
 			h.assignPart(index)
 		}
 	}
-	e.openCredit(found.Pushed, h, spanSet{pushed}, now.Add(-found.Timing.RoundTrip))
+	*found.Pushed = Credit{Holder: h, spans: spanSet{pushed}}
+	e.openCredit(found.Pushed, now.Add(-found.Timing.RoundTrip))
 }
 
 // isContentionLikely reports whether a delay or loss of h is due to its other readers. Chunks
@@ -122,6 +125,21 @@ func (h *Holder) isReliable() bool {
 // getLatency returns the time from a credit to its first chunk at an otherwise idle holder.
 func (h *Holder) getLatency() time.Duration {
 	return h.roundTrip.base + h.backlog
+}
+
+// getWindowRoundTrip returns the round trip that the holder's own window covers.
+func (h *Holder) getWindowRoundTrip() time.Duration {
+	base := h.roundTrip.base
+	switch {
+	case h.Download.Purpose == wire.PurposeBulk:
+		// A holder serves other reads first, which adds a delay that no lower rate would remove.
+		return min(h.roundTrip.smoothed, base+2*queueTarget)
+	case !h.isProven:
+		// A forger wastes its first window, so that has half of the headroom, unless a short path keeps it small.
+		return max(base-queueTarget/2, min(base, queueTarget))
+	default:
+		return base
+	}
 }
 
 func (h *Holder) assignPart(index int) {
@@ -203,7 +221,7 @@ func (e *Engine) failHolder(h *Holder) {
 	e.addAction(CancelCredits{h})
 	e.addAction(ReportStall{h})
 	h.failureCount++
-	h.lostCreditCount, h.isStalled = 0, true
+	h.lostBurstCount, h.isStalled = 0, true
 	h.countIfFalse()
 	for _, other := range h.layout.holders {
 		if !other.isStalled {
@@ -225,8 +243,11 @@ func (e *Engine) releaseParts(h *Holder) {
 			released.unassign()
 		}
 	}
-	for len(h.credits) > 0 {
-		e.abandonChunks(h.credits[0], 0, len(h.credits[0].chunks))
+	if paced := e.findPacedCredit(h.uplink); paced != nil && paced.Holder == h {
+		e.abandonCredit(paced)
+	}
+	for len(h.bursts) > 0 {
+		e.abandonCredit(h.bursts[0].credit)
 	}
 	h.gaps, h.layout.firstUnassigned = nil, 0
 }
@@ -235,7 +256,7 @@ func (e *Engine) removeHolder(h *Holder) {
 	if h.isRemoved {
 		return
 	}
-	if h.openSize > minCreditChunks*e.chunkSize {
+	if h.openSize > minBurstChunks*e.chunkSize {
 		e.addAction(CancelCredits{h})
 	}
 	e.releaseParts(h)

@@ -14,8 +14,8 @@ const (
 	// takes 3 round trips. A fetch has few samples, and a false timeout costs only
 	// duplicates, so it starts at 1/initialVariationDivisor.
 	initialVariationDivisor = 16
-	// At 3% loss, minLostCreditCount requests in a row are lost once in 37,000.
-	minLostCreditCount = 3
+	// At 3% loss, minLostBurstCount bursts in a row are lost once in 37,000.
+	minLostBurstCount = 3
 )
 
 // roundTripEstimator is that of RFC 9002, section 5.
@@ -35,29 +35,29 @@ func (r *roundTripEstimator) addSample(sample time.Duration) {
 	r.smoothed += (sample - r.smoothed) / 8
 }
 
-// gap is the chunks [first, end) of a credit, which a later chunk has overtaken.
+// gap is the chunks [first, end) of a burst, which a later chunk has overtaken.
 type gap struct {
-	credit        *Credit
+	burst         *burst
 	first, end    int
 	overtakenTime time.Time
 }
 
 // markOvertaken notes the chunks that the holder should have sent before chunk
 // index of arrived, and reports whether there are new ones.
-func (h *Holder) markOvertaken(now time.Time, arrived *Credit, index int) (hasNewGap bool) {
+func (h *Holder) markOvertaken(now time.Time, arrived *burst, index int) (hasNewGap bool) {
 	if arrived.openSize == 0 {
 		return false
 	}
-	for _, credit := range h.credits {
-		end := len(credit.chunks)
-		if credit == arrived {
+	for _, earlier := range h.bursts {
+		end := len(earlier.chunks)
+		if earlier == arrived {
 			end = index
 		}
-		if credit.nextIndex < end {
-			h.gaps = append(h.gaps, gap{credit, credit.nextIndex, end, now})
-			credit.nextIndex, credit.overtakenTime, hasNewGap = end, now, true
+		if earlier.nextIndex < end {
+			h.gaps = append(h.gaps, gap{earlier, earlier.nextIndex, end, now})
+			earlier.nextIndex, earlier.overtakenTime, hasNewGap = end, now, true
 		}
-		if credit == arrived {
+		if earlier == arrived {
 			break
 		}
 	}
@@ -65,9 +65,9 @@ func (h *Holder) markOvertaken(now time.Time, arrived *Credit, index int) (hasNe
 	return hasNewGap
 }
 
-// getDueTime returns when the next chunk is expected. The holder must have a credit in flight.
+// getDueTime returns when the next chunk is expected. The holder must have a burst in flight.
 func (h *Holder) getDueTime() time.Time {
-	if dueTime := h.credits[0].sendTime.Add(h.roundTrip.smoothed); dueTime.After(h.lastArrival) {
+	if dueTime := h.bursts[0].sendTime.Add(h.roundTrip.smoothed); dueTime.After(h.lastArrival) {
 		return dueTime
 	}
 	return h.lastArrival
@@ -90,40 +90,57 @@ func (e *Engine) detectLosses(h *Holder, now time.Time) {
 			e.scheduleAdvance(h.Download, deadline)
 			break
 		}
-		size := e.abandonChunks(oldest.credit, oldest.first, oldest.end)
+		size := e.abandonChunks(oldest.burst, oldest.first, oldest.end)
 		if e.reportLoss(now, h, size); size > 0 && h.Download.Purpose == wire.PurposeBulk {
 			e.bulk.observeLoss(now, &e.downlink)
 		}
 	}
-	for len(h.credits) > 0 {
+	for len(h.bursts) > 0 {
 		if deadline := e.computeTimeout(h); now.Before(deadline) {
 			e.scheduleAdvance(h.Download, deadline)
 			break
 		}
-		e.reportLoss(now, h, e.abandonChunks(h.credits[0], 0, len(h.credits[0].chunks)))
+		e.abandonOverdueBurst(h, now)
+	}
+	if paced := e.findPacedCredit(h.uplink); paced != nil && len(h.bursts) == 0 && paced.releasedCount < len(paced.bursts) {
+		e.scheduleAdvance(h.Download, paced.bursts[paced.releasedCount].sendTime.Add(h.roundTrip.smoothed+h.computeMargin()))
 	}
 	if h.hasPersistentLoss() {
 		e.failHolder(h)
 	}
 }
 
+// abandonOverdueBurst gives up the oldest burst of h, and its whole credit if the request was probably lost.
+func (e *Engine) abandonOverdueBurst(h *Holder, now time.Time) {
+	overdue := h.bursts[0]
+	e.reportLoss(now, h, e.abandonChunks(overdue, 0, len(overdue.chunks)))
+	if credit := overdue.credit; len(credit.bursts) > 1 && credit.receivedCount == 0 {
+		lostBurstCount := h.lostBurstCount
+		e.abandonCredit(credit)
+		h.lostBurstCount = lostBurstCount + 1 // A second such loss in a row is persistent.
+		if !h.hasPersistentLoss() {
+			e.addAction(CancelCredits{h})
+		}
+	}
+}
+
 // hasPersistentLoss follows RFC 9002's persistent congestion: one lost request or
 // overflow cannot span a round trip. A holder that has shown nothing gets only one chance.
 func (h *Holder) hasPersistentLoss() bool {
-	if h.lostCreditCount == 0 {
+	if h.lostBurstCount == 0 {
 		return false
 	}
 	duration := h.lastLossTime.Sub(h.firstLossTime)
-	return h.lostCreditCount >= minLostCreditCount && duration >= h.roundTrip.base ||
-		(!h.isReliable() || h.lastArrival.IsZero()) && (len(h.credits) == 0 || duration >= queueTarget)
+	return h.lostBurstCount >= minLostBurstCount && duration >= h.roundTrip.base ||
+		(!h.isReliable() || h.lastArrival.IsZero()) && (len(h.bursts) == 0 || duration >= queueTarget)
 }
 
-// computeTimeout returns when the oldest credit of h times out. That waits while
+// computeTimeout returns when the oldest burst of h times out. That waits while
 // its chunks may be in the downlink's queue, behind those of other holders.
 func (e *Engine) computeTimeout(h *Holder) time.Time {
 	dueTime, margin := h.getDueTime(), h.computeMargin()
 	if h.isStalled && slices.ContainsFunc(h.Download.holders, func(other *Holder) bool { return other.failureCount == 0 }) {
-		dueTime, margin = h.credits[0].sendTime.Add(h.roundTrip.base), creditDuration+maxReplyDelay // It was asked again only for lack of another.
+		dueTime, margin = h.bursts[0].sendTime.Add(h.roundTrip.base), burstDuration+maxReplyDelay // It was asked again only for lack of another.
 	}
 	timeout := dueTime.Add(max(margin, e.catchUpEnd.Sub(dueTime)))
 	if e.downlink.drainedTime.After(dueTime) {
@@ -133,21 +150,21 @@ func (e *Engine) computeTimeout(h *Holder) time.Time {
 }
 
 // abandonChunks makes those of the chunks [first, end) that are in flight requestable again, and returns their size.
-func (e *Engine) abandonChunks(credit *Credit, first, end int) (size int) {
+func (e *Engine) abandonChunks(abandoned *burst, first, end int) (size int) {
 	for index := first; index < end; index++ {
-		if credit.chunks[index] != chunkInFlight {
+		if abandoned.chunks[index] != chunkInFlight {
 			continue
 		}
-		credit.chunks[index] = chunkLost
-		for _, lost := range credit.appendChunkSpans(nil, index) {
-			credit.Holder.requeueSpan(lost)
+		abandoned.chunks[index] = chunkLost
+		for _, lost := range abandoned.appendChunkSpans(nil, index) {
+			abandoned.credit.Holder.requeueSpan(lost)
 			size += lost.getSize()
 		}
 	}
 	if size > 0 {
-		credit.lostSize += size
-		credit.Holder.lostSize += size
-		e.settleBytes(credit, size)
+		abandoned.lostSize += size
+		abandoned.credit.Holder.lostSize += size
+		e.settleBytes(abandoned, size)
 	}
 	return size
 }

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"crypto/subtle"
-	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
@@ -19,37 +18,41 @@ type parity struct {
 	hasArrived   bool
 }
 
-// needsParity reports whether a loss in credit would probably add a round trip to
+// needsParity reports whether a loss in the next size bytes of holder would probably add a round trip to
 // its download. A short credit qualifies only if it repeats lost bytes. A parity chunk
 // would cost more time than it saves on a narrow link, or while other downloads wait.
-func (e *Engine) needsParity(credit *Credit, isRepetition bool) bool {
-	l := credit.Holder.layout
-	return credit.Holder.Download.Purpose == wire.PurposeInteractive && l.getSize()-l.grantedSize < e.downlink.getWindow() &&
-		len(e.waiting) == 1 && e.downlink.getCreditSize() > minCreditChunks*e.chunkSize &&
-		(isRepetition || len(credit.chunks) >= minParityChunks)
+func (e *Engine) needsParity(holder *Holder, size int) bool {
+	l := holder.layout
+	return holder.Download.Purpose == wire.PurposeInteractive && l.getSize()-l.grantedSize-size < e.downlink.computeSize(holder.roundTrip.base+queueTarget) &&
+		len(e.waiting) == 1 && e.downlink.getBurstSize() > minBurstChunks*e.chunkSize &&
+		(holder.lostSize > 0 || size > (minParityChunks-1)*e.chunkSize)
 }
 
-// GetParitySize returns the wire.GetRange.ParitySize of the credit.
-func (c *Credit) GetParitySize() int { return len(c.parity.sum) }
+func (p *parity) countDatagrams() int { return min(len(p.sum), 1) }
 
 // receiveDatagram reports whether the datagram calls for a decision at once.
 func (e *Engine) receiveDatagram(now time.Time, datagram ChunkReceived) (isUrgent bool) {
 	credit, p := datagram.Credit, &datagram.Credit.parity
 	if p.sum == nil {
-		return e.receiveChunk(now, datagram)
+		return e.acceptChunk(now, datagram, true)
 	}
 	switch datagram.Index--; {
 	case datagram.Index == -1 && !p.hasArrived:
 		p.hasArrived = true
-	case datagram.Index < 0 || datagram.Index >= len(credit.chunks) || credit.chunks[datagram.Index] == chunkReceived:
+	case datagram.Index < 0 || datagram.Index >= credit.chunkCount || credit.hasChunk(datagram.Index):
 		return false
 	default:
-		isUrgent = e.receiveChunk(now, datagram)
+		isUrgent = e.acceptChunk(now, datagram, true)
 	}
 	subtle.XORBytes(p.sum, p.sum, datagram.Data)
-	if p.arrivedCount++; !p.hasArrived || p.arrivedCount != len(credit.chunks) {
+	if p.arrivedCount++; !p.hasArrived || p.arrivedCount != credit.chunkCount {
 		return isUrgent
 	}
-	index := slices.IndexFunc(credit.chunks, func(state chunkState) bool { return state != chunkReceived })
-	return e.receiveChunk(now, ChunkReceived{credit, index, p.sum[:credit.appendChunkSpans(nil, index).getSize()]})
+	for index := range credit.chunkCount {
+		if !credit.hasChunk(index) {
+			size := min(credit.spans.getSize()-index*e.chunkSize, e.chunkSize)
+			e.acceptChunk(now, ChunkReceived{Credit: credit, Index: index, Data: p.sum[:size]}, false)
+		}
+	}
+	return true
 }

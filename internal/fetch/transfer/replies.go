@@ -29,6 +29,12 @@ func (t Timing) computePairRate(chunkSize int) float64 {
 	return math.Inf(1)
 }
 
+// isLimitedBySender reports whether the pair has the rate of its sender's uplink, which is only a lower bound of the downlink's.
+func (t Timing) isLimitedBySender(chunkSize int) bool {
+	rate := t.computePairRate(chunkSize)
+	return t.UplinkRate > 0 && rate <= maxPairRate && rate*rateTolerance > float64(t.UplinkRate)
+}
+
 // getTrainDuration bounds the effect of a peer that delays a datagram on purpose. Arrival times
 // are converted from the kernel's clock, so those of consecutive datagrams can also be out of order.
 func (t Timing) getTrainDuration() time.Duration { return min(max(t.TrainDuration, 0), 2*queueTarget) }
@@ -40,6 +46,9 @@ type replyHistory []Timing
 // shortens some gaps and lengthens others, so a batched pair counts as the mean of all.
 func (h replyHistory) listPairRates(chunkSize int) (rates []float64) {
 	pairs := slices.DeleteFunc(slices.Clone(h), func(reply Timing) bool { return reply.computePairRate(chunkSize) == 0 })
+	if slices.ContainsFunc(pairs, func(pair Timing) bool { return !pair.isLimitedBySender(chunkSize) }) {
+		pairs = slices.DeleteFunc(pairs, func(pair Timing) bool { return pair.isLimitedBySender(chunkSize) })
+	}
 	var mean Timing
 	for _, pair := range pairs {
 		mean.TrainSize, mean.TrainDuration = mean.TrainSize+pair.TrainSize, mean.TrainDuration+pair.getTrainDuration()

@@ -16,6 +16,14 @@ type creditPlan struct {
 	partIndexes []int
 	// trial, if set, is requested instead of assigned parts.
 	trial spanSet
+	pace  pace
+}
+
+func (p *creditPlan) getFirstBurstSize() int {
+	if p.pace.burstLength == 0 {
+		return p.size
+	}
+	return p.pace.burstLength * p.holder.chunkSize
 }
 
 // planCredit returns the next credit of d. Its layouts get equal shares of the
@@ -51,34 +59,90 @@ func (d *Download) getResumeTime(deferred *layout, now time.Time) (resumeTime ti
 	return resumeTime
 }
 
-// planLayoutCredit lets the holders take turns. If their own uplinks are the
-// limit, that leaves no queue, and so reveals the downlink's spare capacity.
+// planLayoutCredit prefers the best holder that paces. Holders that do not pace take turns: if their own
+// uplinks are the limit, that leaves no queue, and so reveals the downlink's spare capacity.
 func (e *Engine) planLayoutCredit(l *layout, now time.Time) (best creditPlan, exists bool) {
 	active := l.selectActiveHolders(&e.downlink.controller)
 	for index, holder := range l.holders {
-		if exists && !holder.pacedUntil.Before(best.holder.pacedUntil) {
+		if exists && (best.holder.canPace() || !holder.pacedUntil.Before(best.holder.pacedUntil)) || e.findPacedCredit(holder.uplink) != nil {
 			continue
 		}
-		maxSize := holder.getCreditSize()
-		if holder.isContended {
-			maxSize = int(float64(maxSize) / wire.ContendedShare) // The holder spreads a credit over its turns, and each costs it CPU time.
+		competitors := active
+		if index >= len(active) {
+			competitors = nil
 		}
-		maxSize = min(maxSize, e.downlink.getCreditSize())
-		plan := creditPlan{holder: holder, size: holder.unrequested.getSize()}
-		if index < len(active) && now.Before(e.downlink.confirmationTime) {
-			plan.addParts(active, min(maxSize, minParityChunks*e.chunkSize)-1) // The remainder of a split part would have no parity.
-		} else if index < len(active) {
-			plan.addParts(active, maxSize/2)
+		var plan creditPlan
+		if holder.canPace() {
+			plan = e.planPacedCredit(holder, competitors, now)
+		} else {
+			plan = e.planShortCredit(holder, competitors, now)
 		}
-		if plan.size = min(plan.size, maxSize); plan.size == 0 {
-			plan.trial = holder.planTrial(maxSize)
-			plan.size = plan.trial.getSize()
-		}
-		if plan.size > 0 && e.isHolderReady(holder, plan.size, now) {
+		if plan.size > 0 && e.isHolderReady(holder, plan.getFirstBurstSize(), now) {
 			best, exists = plan, true
 		}
 	}
 	return best, exists
+}
+
+// planShortCredit plans one burst. The holder competes with the active ones for new parts, unless there are none.
+func (e *Engine) planShortCredit(holder *Holder, active []*Holder, now time.Time) creditPlan {
+	maxSize := holder.getBurstSize()
+	if holder.isContended {
+		maxSize = int(float64(maxSize) / wire.ContendedShare) // The holder spreads a credit over its turns, and each costs it CPU time.
+	}
+	maxSize = min(maxSize, e.downlink.getBurstSize())
+	minSize := maxSize / 2
+	if now.Before(e.downlink.confirmationTime) {
+		minSize = min(maxSize, minParityChunks*e.chunkSize) - 1 // The remainder of a split part would have no parity.
+	}
+	plan := creditPlan{holder: holder, size: holder.unrequested.getSize()}
+	var suppliers [maxHolderCount]supplier
+	for index, other := range active {
+		suppliers[index] = e.estimateSupplier(other, now)
+	}
+	plan.addParts(suppliers[:len(active)], minSize)
+	if plan.size = min(plan.size, maxSize); plan.size == 0 {
+		plan.trial = holder.planTrial(maxSize)
+		plan.size = plan.trial.getSize()
+	}
+	return plan
+}
+
+// planPacedCredit is like planShortCredit for any number of bursts. It splits a part only if that is very long.
+func (e *Engine) planPacedCredit(holder *Holder, active []*Holder, now time.Time) creditPlan {
+	plan := creditPlan{holder: holder, size: holder.unrequested.getSize()}
+	allowed, exists := e.computeOffer(holder, now)
+	if now.Before(e.downlink.confirmationTime) && e.downlink.rate < e.downlink.startRate {
+		e.scheduleAdvance(holder.Download, e.downlink.confirmationTime) // A long credit at the provisional rate would occupy the holder.
+		exists = false
+	}
+	if !exists {
+		if plan.size > e.downlink.getBurstSize() {
+			plan.size = 0
+		}
+		return plan
+	}
+	var suppliers [maxHolderCount]supplier
+	spareRate := allowed.spareRate
+	for index, other := range active {
+		suppliers[index] = e.estimateSupplier(other, now)
+		if other == holder {
+			suppliers[index].rate = allowed.rate
+		} else if e.findPacedCredit(other.uplink) == nil {
+			suppliers[index].rate = min(other.rate, spareRate)
+			if spareRate -= suppliers[index].rate; suppliers[index].rate*minShareDivisor < e.downlink.rate && spareRate == 0 {
+				suppliers[index].rate = lowestRate
+			}
+		}
+	}
+	targetSize := allowed.size
+	maxSize := min(targetSize*5/4, (wire.MaxCreditSize/e.chunkSize-1)*e.chunkSize)
+	plan.addParts(suppliers[:len(active)], min(targetSize, maxSize*7/8))
+	plan.size = min(plan.size, max(maxSize, allowed.burstLength*e.chunkSize))
+	if plan.size > allowed.burstLength*e.chunkSize {
+		plan.pace = allowed.pace
+	}
+	return plan
 }
 
 // planTrial returns the bytes with which a doubtful holder can prove itself: the
@@ -137,7 +201,7 @@ func (l *layout) selectActiveHolders(downlink *controller) []*Holder {
 	remainingTime := downlink.computeDuration(l.getSize() - l.grantedSize)
 	for index, holder := range l.holders {
 		isUseful := rate*rateTolerance < downlink.rate || previousRate*rateTolerance < downlink.rate &&
-			(holder.getLatency() < l.holders[index-1].getLatency()+creditDuration || remainingTime > recruitRoundTrips*holder.getLatency())
+			(holder.getLatency() < l.holders[index-1].getLatency()+burstDuration || remainingTime > recruitRoundTrips*holder.getLatency())
 		if (!isUseful || index >= sufficientHolderCount || holder.getRank() > l.holders[0].getRank()) && l.isCovered(l.holders[:index]) {
 			return l.holders[:index]
 		}
@@ -146,67 +210,76 @@ func (l *layout) selectActiveHolders(downlink *controller) []*Holder {
 	return l.holders
 }
 
-// addParts gives each unassigned part in turn to the active holder that would
+// supplier is an active holder, with the time until it could deliver the first byte of a further part, and its rate from then on.
+type supplier struct {
+	holder   *Holder
+	busyTime time.Duration
+	rate     float64
+}
+
+func (e *Engine) estimateSupplier(h *Holder, now time.Time) supplier {
+	result := supplier{holder: h, rate: h.rate}
+	for _, open := range h.bursts {
+		result.busyTime = max(result.busyTime, open.sendTime.Add(h.getLatency()).Sub(now)) + h.computeDuration(open.openSize)
+	}
+	if paced := e.findPacedCredit(h.uplink); paced != nil {
+		result.rate = paced.getReservedRate()
+		result.busyTime = max(result.busyTime, paced.getEndTime().Sub(now)+h.getLatency())
+	}
+	otherSize := (h.holderCount - 1) * h.getBurstSize() // Each other download from this peer needs a burst or more.
+	result.busyTime = max(result.busyTime, h.getLatency()) + h.computeDuration(h.unrequested.getSize()+otherSize)
+	return result
+}
+
+// addParts gives each unassigned part in turn to the supplier that would
 // complete it first. It keeps those of the plan's holder, until they exceed minSize bytes.
-func (p *creditPlan) addParts(active []*Holder, minSize int) {
+func (p *creditPlan) addParts(suppliers []supplier, minSize int) {
 	l := p.holder.layout
 	for l.firstUnassigned < len(l.parts) && !l.parts[l.order[l.firstUnassigned]].isUnassigned() {
 		l.firstUnassigned++
 	}
-	var busyTimes [maxHolderCount]time.Duration
-	for index, holder := range active {
-		busyTimes[index] = holder.estimateBusyTime()
-	}
 	for _, partIndex := range l.order[l.firstUnassigned:] {
-		if p.size > minSize {
+		if p.size > minSize || len(suppliers) == 0 {
 			return
 		}
 		if !l.parts[partIndex].isUnassigned() {
 			continue
 		}
-		bestIndex, bestSize, bestTime := -1, 0, time.Duration(0)
-		for index, holder := range active {
-			if holder.missingParts.Contains(partIndex) {
+		var best *supplier
+		var bestSize int
+		var bestTime time.Duration
+		for index, candidate := range suppliers {
+			if candidate.holder.missingParts.Contains(partIndex) {
 				continue
 			}
-			size := holder.missing.countOverlap(l.parts[partIndex].span)
-			if endTime := busyTimes[index] + holder.computeDuration(size); bestIndex < 0 || endTime < bestTime {
-				bestIndex, bestSize, bestTime = index, size, endTime
+			size := candidate.holder.missing.countOverlap(l.parts[partIndex].span)
+			if endTime := candidate.busyTime + time.Duration(float64(size)/candidate.rate*float64(time.Second)); best == nil || endTime < bestTime {
+				best, bestSize, bestTime = &suppliers[index], size, endTime
 			}
 		}
-		if bestIndex < 0 {
+		if best == nil {
 			continue
 		}
-		busyTimes[bestIndex] = bestTime
-		if active[bestIndex] == p.holder {
+		best.busyTime = bestTime
+		if best.holder == p.holder {
 			p.partIndexes, p.size = append(p.partIndexes, partIndex), p.size+bestSize
 		}
 	}
 }
 
-// estimateBusyTime returns the time until the holder could deliver the first byte of a further part.
-func (h *Holder) estimateBusyTime() time.Duration {
-	var busyTime time.Duration
-	for _, credit := range h.credits {
-		busyTime = max(busyTime, credit.sendTime.Add(h.getLatency()).Sub(h.Download.advanceTime)) + h.computeDuration(credit.openSize)
-	}
-	otherSize := (h.holderCount - 1) * h.getCreditSize() // Each other download from this peer needs a credit or more.
-	return max(busyTime, h.getLatency()) + h.computeDuration(h.unrequested.getSize()+otherSize)
-}
-
 func (e *Engine) grantCredit(plan creditPlan, now time.Time) {
-	holder, credit := plan.holder, new(Credit)
+	holder := plan.holder
 	for _, index := range plan.partIndexes {
 		holder.assignPart(index)
 	}
-	spans := plan.trial
-	if spans == nil {
-		spans = limitSpans(holder.unrequested, plan.size)
+	credit := &Credit{Holder: holder, spans: plan.trial, pace: plan.pace}
+	if credit.spans == nil {
+		credit.spans = limitSpans(holder.unrequested, plan.size)
 	}
-	e.openCredit(credit, holder, spans, now)
-	if e.needsParity(credit, holder.lostSize > 0) {
+	if credit.pace.burstLength != 1 && e.needsParity(holder, credit.spans.getSize()) {
 		credit.parity.sum = make([]byte, e.chunkSize)
 	}
 	holder.lostSize = 0
+	e.openCredit(credit, now)
 	e.sendCredit(credit)
 }

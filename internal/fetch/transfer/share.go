@@ -21,7 +21,7 @@ func (d *downlink) observeGap(size int, gap time.Duration) {
 
 // getCapacity returns an estimate that a slow or contended uplink can only lower.
 func (d *downlink) getCapacity() float64 {
-	return d.gapSize / (d.gapDuration + creditDuration).Seconds()
+	return d.gapSize / (d.gapDuration + burstDuration).Seconds()
 }
 
 // defendShare lets renoWindow grow as fast behind a long queue as it would without,

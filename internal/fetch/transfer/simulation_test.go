@@ -3,9 +3,11 @@ package transfer
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -17,7 +19,10 @@ import (
 const (
 	chunkSize, datagramOverhead, requestSize = 1171, 29, 130
 	manifestSize, segmentSize                = 600, 25_000
-	maxSimulatedTime                         = 5 * time.Minute
+	payloadShare                             = float64(chunkSize) / (chunkSize + datagramOverhead + 28)
+	// A node's scheduler sends batchTime of its uplink at once.
+	batchTime        = 8 * time.Millisecond
+	maxSimulatedTime = 5 * time.Minute
 )
 
 var (
@@ -29,6 +34,17 @@ var (
 		return data
 	}()
 )
+
+// holdersPace selects the kind of the simulated holders.
+var holdersPace = true
+
+// TestMain runs every test again with holders of the fourth release, which send each credit at once.
+func TestMain(m *testing.M) {
+	pacingCode := m.Run()
+	fmt.Println("with holders that do not pace:")
+	holdersPace = false
+	os.Exit(max(pacingCode, m.Run()))
+}
 
 func getAddress(index int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)}), 1)
@@ -48,6 +64,8 @@ type simulation struct {
 	fetches      map[*Download]*simulatedFetch
 	peers        map[*Holder]*simulatedPeer
 	requestCount int
+	// clockOffsets has for each holder the time from the request of its lookup to the reply's departure.
+	clockOffsets map[*Holder]time.Duration
 }
 
 type simulatedPeer struct {
@@ -56,10 +74,15 @@ type simulatedPeer struct {
 	getChunkDelay func(index, count int) time.Duration
 	distortTiming func(*Timing)
 	// claimedSize, if set, replaces the payload's size, and makes every part invalid.
-	claimedSize           int
-	isForger, isRefusing  bool
-	isContended           bool
-	sentSize, cancelCount int
+	claimedSize          int
+	isForger, isRefusing bool
+	isContended          bool
+	// uplinkRate is the payload rate at which the peer's scheduler sends, and announcedRate the one in its replies.
+	// With 0, it is a node of the fourth release, which sends each credit at once.
+	uplinkRate, announcedRate float64
+	// freeTime is when the scheduler has sent all bursts, and dueTime when it may release the next.
+	freeTime, dueTime, releaseTime, batchEnd time.Duration
+	sentSize, cancelCount                    int
 }
 
 type simulatedFetch struct {
@@ -71,7 +94,7 @@ type simulatedFetch struct {
 }
 
 func newSimulation(t testing.TB, clientLink string, seed uint64) *simulation {
-	s := &simulation{t: t, engine: NewEngine(chunkSize), hostCount: 1, fetches: map[*Download]*simulatedFetch{}, peers: map[*Holder]*simulatedPeer{}}
+	s := &simulation{t: t, engine: NewEngine(chunkSize), hostCount: 1, fetches: map[*Download]*simulatedFetch{}, peers: map[*Holder]*simulatedPeer{}, clockOffsets: map[*Holder]time.Duration{}}
 	s.network.Seed = seed
 	s.network.SetLink(0, clientAddress.Addr(), netsim.MustParse(clientLink))
 	return s
@@ -81,6 +104,9 @@ func (s *simulation) addPeers(count int, link string) (peers []*simulatedPeer) {
 	for range count {
 		s.hostCount++
 		peers = append(peers, &simulatedPeer{address: getAddress(s.hostCount)})
+		if rate := float64(cmp.Or(netsim.MustParse(link).Uplink, 1000*netsim.Mbit)) * payloadShare; holdersPace {
+			peers[len(peers)-1].uplinkRate, peers[len(peers)-1].announcedRate = rate, rate
+		}
 		s.network.SetLink(s.now, getAddress(s.hostCount).Addr(), netsim.MustParse(link))
 	}
 	return peers
@@ -116,22 +142,23 @@ func (s *simulation) askPeer(f *simulatedFetch, peer *simulatedPeer, hasAnswered
 		return
 	}
 	s.timers.Add(s.now+time.Second, func() { s.askPeer(f, peer, hasAnswered) })
-	sendTime, firstTime := s.now, time.Duration(0)
+	sendTime, firstTime, replyTime := s.now, time.Duration(0), time.Duration(0)
 	receiveFragment := func() {
 		if firstTime == 0 || *hasAnswered || f.end != 0 {
 			firstTime = s.now
 			return
 		}
 		ip, holder := peer.address.Addr().As4(), new(Holder)
-		timing := Timing{Peer: uint64(ip[2])<<8 | uint64(ip[3]), RoundTrip: firstTime - sendTime, ArrivalTime: epoch.Add(firstTime), FirstSize: chunkSize, TrainSize: chunkSize, TrainDuration: s.now - firstTime}
+		timing := Timing{Peer: uint64(ip[2])<<8 | uint64(ip[3]), RoundTrip: firstTime - sendTime, ArrivalTime: epoch.Add(firstTime), FirstSize: chunkSize, TrainSize: chunkSize, TrainDuration: s.now - firstTime, UplinkRate: uint32(peer.announcedRate)}
 		if peer.distortTiming != nil {
 			peer.distortTiming(&timing)
 		}
-		*hasAnswered, s.peers[holder] = true, peer
+		*hasAnswered, s.peers[holder], s.clockOffsets[holder] = true, peer, replyTime-sendTime
 		s.step(ReplyReceived(timing))
 		s.step(HolderFound{Download: &f.download, Holder: holder, Timing: timing, IsContended: peer.isContended, Layout: newLayout(cmp.Or(peer.claimedSize, f.layout.GetSize()))})
 	}
 	s.sendDatagram(clientAddress, peer.address, 2*(chunkSize+datagramOverhead)/3, func() {
+		replyTime = s.now
 		for range 2 {
 			s.sendDatagram(peer.address, clientAddress, chunkSize+datagramOverhead, receiveFragment)
 		}
@@ -153,7 +180,8 @@ func (s *simulation) step(event Event) {
 			s.timers.Add(s.now, func() { s.verifyPart(action) })
 		case CancelCredits:
 			peer := s.peers[action.Holder]
-			s.sendDatagram(clientAddress, peer.address, requestSize, func() { peer.cancelCount++ })
+			s.requestCount++
+			s.sendDatagram(clientAddress, peer.address, requestSize, func() { peer.cancelCount, peer.freeTime, peer.releaseTime = peer.cancelCount+1, 0, 0 })
 		case ReportRemoval:
 			if peer := s.peers[action.Holder]; !peer.isForger && peer.claimedSize == 0 {
 				s.askPeer(s.fetches[action.GetDownload()], peer, new(bool))
@@ -168,7 +196,8 @@ func (s *simulation) answerCredit(credit *Credit) {
 		s.sendDatagram(peer.address, clientAddress, datagramOverhead, func() { s.step(CreditRefused{credit}) })
 		return
 	}
-	request := wire.GetRange{Spans: credit.ListSpans(), ParitySize: uint16(credit.GetParitySize())}
+	var request wire.GetRange
+	credit.FillRequest(&request)
 	data := request.JoinSpans(func(start, end int) []byte { return payload[start:end] })
 	for index, chunk := range slices.Collect(slices.Chunk(data, chunkSize)) {
 		cancelCount := peer.cancelCount
@@ -177,14 +206,46 @@ func (s *simulation) answerCredit(credit *Credit) {
 				return
 			}
 			peer.sentSize += len(chunk)
-			s.sendDatagram(peer.address, clientAddress, len(chunk)+datagramOverhead, func() { s.step(ChunkReceived{credit, index, chunk}) })
+			event := ChunkReceived{Credit: credit, Index: index, Data: chunk}
+			if peer.announcedRate > 0 {
+				event.SendTime = epoch.Add(s.now - s.clockOffsets[credit.Holder])
+			}
+			s.sendDatagram(peer.address, clientAddress, len(chunk)+datagramOverhead, func() { s.step(event) })
 		}
-		if peer.getChunkDelay == nil {
+		delay := peer.scheduleChunk(s.now, &request, index, len(chunk)) - s.now
+		if peer.getChunkDelay != nil {
+			scripted := peer.getChunkDelay(index, credit.CountChunks())
+			if delay = max(delay, scripted); scripted < 0 {
+				continue
+			}
+		}
+		if delay == 0 {
 			sendChunk()
-		} else if delay := peer.getChunkDelay(index, credit.CountChunks()); delay >= 0 {
+		} else {
 			s.timers.Add(s.now+delay, sendChunk)
 		}
 	}
+}
+
+// scheduleChunk returns when the peer sends datagram index of its reply to request, as package uplink would.
+func (p *simulatedPeer) scheduleChunk(now time.Duration, request *wire.GetRange, index, size int) time.Duration {
+	if p.uplinkRate == 0 {
+		return now
+	}
+	if index == 0 && p.releaseTime <= now {
+		p.dueTime = now
+	}
+	if index == 0 || request.BurstLength > 0 && index%int(request.BurstLength) == 0 {
+		p.releaseTime = max(p.dueTime, p.releaseTime, now)
+		p.dueTime = p.releaseTime + request.GetBurstInterval()
+		p.batchEnd = 0
+	}
+	if p.freeTime = max(p.freeTime, p.releaseTime-batchTime); p.freeTime >= p.batchEnd {
+		p.releaseTime = max(p.releaseTime, p.freeTime)
+		p.batchEnd = p.freeTime + batchTime
+	}
+	p.freeTime += time.Duration(float64(size) / p.uplinkRate * float64(time.Second))
+	return p.releaseTime
 }
 
 func (s *simulation) verifyPart(part VerifyPart) {

@@ -125,8 +125,10 @@ func (d *simulatedDownload) stepTransfer(event transfer.Event) {
 }
 
 func (d *simulatedDownload) sendCredit(credit *transfer.Credit) {
-	replySize := credit.GetParitySize()
-	for _, span := range credit.ListSpans() {
+	var request wire.GetRange
+	credit.FillRequest(&request)
+	replySize := int(request.ParitySize)
+	for _, span := range request.Spans {
 		replySize += int(span.Size)
 	}
 	d.sendRequest(d.holders[credit.Holder], replySize, func(index, size int) {
