@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/base/atomicfile"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
@@ -54,17 +55,29 @@ type savedNode struct {
 	// SeenTime is in Unix seconds.
 	SeenTime    uint32 `json:"seen_time"`
 	HasAnswered bool   `json:"answered"`
+	// SlotStart is set only for near nodes.
+	SlotStart wire.SlotStart `json:"slot_start,omitempty"`
 }
 
 func (n savedNode) restoreContact() routing.LearnedContact {
 	return routing.LearnedContact{Contact: wire.NewContact(n.Identity.PublicKey, n.Identity.Address), SeenTime: n.SeenTime, HasAnswered: n.HasAnswered}
 }
 
-func convertContacts(contacts []routing.LearnedContact) (nodes []savedNode) {
-	for _, learned := range contacts {
-		nodes = append(nodes, savedNode{network.Bootnode{PublicKey: learned.PublicKey, Address: learned.Address}, learned.SeenTime, learned.HasAnswered})
+func convertContact(learned routing.LearnedContact) savedNode {
+	identity := network.Bootnode{PublicKey: learned.PublicKey, Address: learned.Address}
+	return savedNode{Identity: identity, SeenTime: learned.SeenTime, HasAnswered: learned.HasAnswered}
+}
+
+// exportNodes sets the lists of nodes in state.
+func (c *Client) exportNodes(state *stateFile) {
+	for _, learned := range c.contacts.ListLearned() {
+		state.Nodes = append(state.Nodes, convertContact(learned))
 	}
-	return nodes
+	for _, near := range c.fetcher.ListNearPeers(time.Now(), 0) {
+		node := convertContact(near.LearnedContact)
+		node.SlotStart = near.SlotStart
+		state.NearNodes = append(state.NearNodes, node)
+	}
 }
 
 // stateWriter orders the writes of the state file.
@@ -106,7 +119,7 @@ func (c *Client) loadState() error {
 		c.contacts.RestoreContact(node.restoreContact())
 	}
 	for _, node := range state.NearNodes {
-		c.fetcher.RestoreNearPeer(node.restoreContact())
+		c.fetcher.RestoreNearPeer(lookup.NearPeer{LearnedContact: node.restoreContact(), SlotStart: node.SlotStart})
 	}
 	c.socket.sessions.ImportTokens(slices.DeleteFunc(state.Tokens, func(token transport.SavedToken) bool { return token.ReceivedAt.After(time.Now()) }))
 	c.fetcher.RestoreLinkEstimates(state.Link)
@@ -169,8 +182,8 @@ func (c *Client) saveState(isFinal bool) error {
 		Version: stateVersion, NetworkID: c.networkID, Tokens: c.socket.sessions.ExportTokens(),
 		Link: c.fetcher.GetLinkEstimates(), IsUDPBlocked: c.isUDPBlocked(),
 		Lease: c.mergeStateLease(),
-		Nodes: convertContacts(c.contacts.ListLearned()), NearNodes: convertContacts(c.fetcher.ListNearPeers(time.Now(), 0)),
 	}
+	c.exportNodes(&state)
 	encoded, err := json.Marshal(state)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -41,6 +42,8 @@ type operation struct {
 	onAnswer func()
 	// signers is nil unless the fetch follows leases.
 	signers *signerUse
+	// checkpointCount replies have shown a valid checkpoint.
+	checkpointCount int
 	// foundSeeds are the contacts from request.LateSeeds.
 	foundSeeds []wire.Contact
 
@@ -66,7 +69,7 @@ func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.End
 		Key: request.Key, Purpose: request.Purpose, Seeds: request.Seeds, MaxRounds: request.MaxRounds, HasCurrentCheckpoint: request.HasCurrentCheckpoint,
 		Directory: fetcher.Directory, Memory: &fetcher.Memory, BlockCountHint: fetcher.BlockCountHint,
 		ReadWallClock: fetcher.Now, IsExcluded: o.isExcluded,
-		NeedsQuorum: request.needsLeaseQuorum, ExpectsSeeds: request.ExpectsSeeds, IsEndless: request.EndsAtLeaseQuorum,
+		NeedsQuorum: request.needsLeaseQuorum || o.mayBeNonFinal() && !fetcher.hasCheckpointQuorum(o.start), ExpectsSeeds: request.ExpectsSeeds, IsEndless: request.EndsAtLeaseQuorum,
 		GetDeadline: func() time.Time {
 			deadline, _ := ctx.Deadline()
 			return timing.GetEarlier(deadline, o.progressTime)
@@ -142,7 +145,11 @@ func (o *operation) advance() time.Time {
 	if o.checkProgress(); o.isDone() {
 		return time.Time{}
 	}
-	return timing.GetEarlier(o.stepLookup(lookup.Timeout{}), o.progressTime)
+	deadline := timing.GetEarlier(o.stepLookup(lookup.Timeout{}), o.progressTime)
+	if o.isDone() {
+		return time.Time{}
+	}
+	return timing.GetEarlier(deadline, o.replaceSilentPeers())
 }
 
 func (o *operation) checkProgress() {
@@ -256,7 +263,15 @@ func (o *operation) handleReply(received *exchange) {
 	o.stepLookup(lookup.Answered{
 		Query: received.query, RoundTrip: received.timing.RoundTrip, Availability: reply.Availability,
 		Contacts: contacts, RoundTrips: reply.DecodeRoundTrips(len(contacts)), ReferralKind: reply.ReferralKind, RetryDelay: reply.GetBacklog(),
+		SlotStart: reply.SlotStart, SlotPeers: filterSlotPeers(peer, reply.SlotPeers),
 		Evidence: received.evidence, IsComplete: received.evidence.IsComplete(), Position: received.evidence.ID().Position(), IsOutsideAnchor: isOutsideAnchor,
+	})
+}
+
+// filterSlotPeers applies routing.FilterReferrals to peers.
+func filterSlotPeers(referrer wire.Contact, peers []wire.SlotPeer) []wire.SlotPeer {
+	return slices.DeleteFunc(peers, func(named wire.SlotPeer) bool {
+		return len(routing.FilterReferrals(referrer, []wire.Contact{named.Contact})) == 0
 	})
 }
 

@@ -170,12 +170,16 @@ func waitForQuorum(route Route, request Request) error {
 
 // lacksCheckpointQuorum reports whether result is not final, and too few peers have shown their checkpoints for it.
 func (f *Fetcher) lacksCheckpointQuorum(result *Result) bool {
+	return f.Signers != nil && !result.Finalized && !result.hasAskedQuorum && !f.hasCheckpointQuorum(result.startTime)
+}
+
+// hasCheckpointQuorum reports whether enough peers have shown their checkpoints for a lookup of startTime.
+func (f *Fetcher) hasCheckpointQuorum(startTime time.Time) bool {
 	f.watch.mutex.Lock()
 	defer f.watch.mutex.Unlock()
 	// A later askTime shows that the wall clock was set back.
 	askTime := f.watch.checkpointQuorum.askTime
-	hasQuorum := result.startTime.Sub(askTime) <= maxAnswerAge && !askTime.After(time.Now())
-	return f.Signers != nil && !result.Finalized && !result.hasAskedQuorum && !hasQuorum
+	return startTime.Sub(askTime) <= maxAnswerAge && !askTime.After(time.Now())
 }
 
 // askCheckpointQuorum fetches the checkpoint if result needs that, and reports whether its signers are still current.

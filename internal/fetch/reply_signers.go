@@ -52,6 +52,7 @@ func (o *operation) observeSigners(received *exchange, err error) (isDeferred bo
 	o.signers.observeEvidence(received.evidence)
 	if received.evidence.Checkpoint != nil {
 		o.fetcher.observeCheckpoint(answer, received.evidence)
+		o.checkpointCount++
 	}
 	if received.wasDeferred || errors.Is(err, content.ErrForged) {
 		return false
@@ -96,7 +97,15 @@ func (o *operation) waitForLateReplies(ctx context.Context, timeout time.Duratio
 				_, _ = o.verifyReply(sent) // The outcome needs only its signers.
 			}
 		}
-		if duration <= 0 || !o.lacksQuorum() {
+		if !o.lacksQuorum() {
+			return
+		}
+		if o.result != nil {
+			if nextTime := o.replaceSilentPeers(); !nextTime.IsZero() {
+				duration = max(time.Until(nextTime), time.Nanosecond)
+			}
+		}
+		if duration <= 0 {
 			return
 		}
 		select {
@@ -105,6 +114,26 @@ func (o *operation) waitForLateReplies(ctx context.Context, timeout time.Duratio
 		case <-ctx.Done():
 		}
 	}
+}
+
+// replaceSilentPeers tells the lookup how many answers are missing, and returns when to do that again, or zero.
+func (o *operation) replaceSilentPeers() time.Time {
+	missing := lookup.AnswersMissing{}
+	if o.answerTime.IsZero() {
+		missing.Count = 1
+	}
+	if o.signers != nil && (o.lacksQuorum() || o.mayBeNonFinal() && !o.fetcher.hasCheckpointQuorum(o.start)) {
+		missing.Count = max(lookup.QuorumSize-o.checkpointCount, 1)
+	}
+	return o.stepLookup(missing)
+}
+
+// mayBeNonFinal reports whether the fetch is by a number that the newest known checkpoint does not finalize.
+func (o *operation) mayBeNonFinal() bool {
+	number, isByNumber := o.request.Key.Reference.Number()
+	newest := o.fetcher.GetNewestCheckpoint()
+	followsSigners := o.fetcher.Signers != nil && o.request.Anchor == o.fetcher.Anchor
+	return followsSigners && isByNumber && o.request.Key.Kind != content.KindTile && newest != nil && number >= newest.Size
 }
 
 func (o *operation) lacksQuorum() bool {

@@ -32,7 +32,7 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 	}
 	if isProven && l.resolution == nil {
 		l.adoptResolution(evidence, query.peer)
-		if !wasByHash && !answer.IsComplete {
+		if !wasByHash && !answer.IsComplete && !l.startsWithSlot(answer.Contacts) {
 			answer.Contacts = l.improveReferral(answer.Contacts, answer.Position)
 		}
 	}
@@ -68,7 +68,7 @@ func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
 	// A key beyond the checkpoint needs only witnesses, and those are already asked.
 	isBeyond := answer.Evidence.Checkpoint != nil && l.verdict.isBeyond(l.config.Memory.GetNewestCheckpoint())
 	if l.needsHolder() && !isBeyond {
-		l.askPeers(now, l.search.addReferral(query.peer, answer.Contacts, answer.ReferralKind, now, ComputeGatherDelay(answer.RoundTrip)))
+		l.askPeers(now, l.search.addReferral(query.peer, answer.Contacts, answer.ReferralKind, now, ComputeGatherDelay(answer.RoundTrip)), l.getCause())
 	} else {
 		l.search.addContacts(query.peer, answer.Contacts, answer.ReferralKind)
 	}

@@ -22,7 +22,7 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	added := l.search.addPath(contacts)
 	// A single contact of a bulk read is a peer that has just offered the block to the node's slot.
 	if l.config.Purpose == wire.PurposeBulk && len(contacts) == 1 && l.search.waveCount > 0 {
-		l.askPeers(now, l.search.takeSeveral(added, 1))
+		l.askPeers(now, l.search.takeSeveral(added, 1), l.getCause())
 		return
 	}
 	if l.search.waveCount == 0 {
@@ -46,7 +46,7 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 		}
 	}
 	wave := l.search.takeSeveral(added, missingCount)
-	if l.askPeers(now, wave); len(wave) > 0 {
+	if l.askPeers(now, wave, l.getCause()); len(wave) > 0 {
 		l.search.nextWaveTime = now.Add(hedgeDelay)
 	} else if len(l.foundSeeds) <= shortListLength {
 		l.allowance.AddTokens(1) // Departed bootnodes may have used up the others.

@@ -21,6 +21,9 @@ type Answered struct {
 	ReferralKind wire.ReferralKind
 	// RoundTrips is empty, or has the one that the peer reports for each of Contacts.
 	RoundTrips []time.Duration
+	// SlotStart is the peer's own, and SlotPeers are those that it names.
+	SlotStart wire.SlotStart
+	SlotPeers []wire.SlotPeer
 	// Evidence is empty, not nil, if the reply proves nothing.
 	Evidence *content.Evidence
 	// IsComplete is true if Evidence suffices to verify a payload.

@@ -130,6 +130,11 @@ type Lookup struct {
 	// busyTime is when a holder was first busy, or zero.
 	busyTime time.Time
 
+	// replacementCount waves have replaced silent peers, and slotListCount requests have asked for slot peers.
+	replacementCount, slotListCount int
+	// lacksSlotPeers is true if the block is in a slot of which the client knows too few nodes.
+	lacksSlotPeers bool
+
 	queries []*Query
 	verdict verdict
 	actions []Action
@@ -186,6 +191,8 @@ func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline ti
 		if deadline, err = l.advance(now); err != nil {
 			l.actions = append(l.actions, Fail{Err: err})
 		}
+	case AnswersMissing:
+		deadline = l.replaceSilentPeers(now, event.Count)
 	case Closed:
 		l.closeQueries(now, 0)
 		deadline = time.Time{}
@@ -225,8 +232,12 @@ func (l *Lookup) advance(now time.Time) (deadline time.Time, err error) {
 func (l *Lookup) startSearch() {
 	l.search = newSearch(l.config.Purpose, l.question.Kind, &l.allowance, l.search == nil)
 	l.search.hasBusyPeer = !l.busyTime.IsZero()
-	seeds := slices.Concat(l.config.Seeds, l.selectSeeds())
-	if l.config.NeedsQuorum && l.search.isFirst {
+	seeds := l.selectSeeds()
+	if l.search.isFirst && !l.config.IsEndless {
+		seeds = l.prependLikelyHolders(seeds)
+	}
+	seeds = slices.Concat(l.config.Seeds, seeds)
+	if l.search.isFirst && (l.config.NeedsQuorum || l.question == CheckpointKey && !l.config.HasCurrentCheckpoint) {
 		seeds = l.planQuorumWave(seeds)
 	}
 	l.search.addPath(seeds)
@@ -238,7 +249,7 @@ func (l *Lookup) advanceSearch(now time.Time) error {
 		return nil
 	}
 	if wave := l.takeWave(now); len(wave) > 0 {
-		l.askPeers(now, wave)
+		l.askPeers(now, wave, l.getCause())
 		l.search.nextWaveTime = timing.GetEarlier(l.search.nextWaveTime, l.findLastRoundTime(now))
 		return nil
 	}
@@ -353,12 +364,12 @@ func (l *Lookup) extendSearch(now time.Time) {
 		l.extensionTime = l.search.nextWaveTime
 		return
 	}
-	l.askPeers(now, wave)
+	l.askPeers(now, wave, l.getCause())
 	l.extensionCount++
 	l.extensionTime = now.Add(l.config.Memory.GetHedgeDelay() * time.Duration(1+l.extensionCount*l.extensionCount))
 }
 
-func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
+func (l *Lookup) askPeers(now time.Time, peers []*candidate, cause transport.Cause) {
 	get := wire.NewGet(l.question)
 	get.AcceptsAbsenceProof = get.Hash != nil && l.question == l.config.Key
 	get.Purpose, get.ReferralCount = l.config.Purpose, referralCounts[0]
@@ -375,12 +386,16 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate) {
 	if !l.busyTime.IsZero() {
 		get.WaitMilliseconds = uint16(min(now.Sub(l.busyTime).Milliseconds()+1, math.MaxUint16))
 	}
+	firstIndex := len(l.queries)
 	nearIndex := slices.IndexFunc(peers, func(peer *candidate) bool { return l.config.Memory.hasAnsweredNearby(peer.contact) })
 	for index, peer := range peers {
 		if peer.isPending = !l.config.IsExcluded(peer.contact); peer.isPending {
 			query := &Query{Contact: peer.contact, Request: *get, peer: peer, sendTime: now}
-			l.queries, l.actions = append(l.queries, query), append(l.actions, Ask{query, index == nearIndex, l.getCause()})
+			l.queries, l.actions = append(l.queries, query), append(l.actions, Ask{query, index == nearIndex, cause})
 		}
+	}
+	if get.ReferralCount == referralCounts[0] {
+		l.requestSlotLists(now, l.queries[firstIndex:])
 	}
 }
 

@@ -36,6 +36,8 @@ type Memory struct {
 	// roundTrip is smoothed over all peers. nearRoundTrip follows the shortest ones, and is 0 until a peer has answered.
 	roundTrip, nearRoundTrip time.Duration
 	nearPeers                map[uint8]NearPeer
+	// slotListTime is the wall-clock time at which a near peer last answered a request for its slot peers.
+	slotListTime time.Time
 	// clocks has one reading for each peer, oldest first.
 	clocks []clockReading
 }
@@ -95,6 +97,13 @@ func (m *Memory) GetHedgeDelay() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return computeReplyTimeout(cmp.Or(m.roundTrip, initialRoundTrip))
+}
+
+// getNearTimeout is like GetHedgeDelay for a near peer.
+func (m *Memory) getNearTimeout() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return computeReplyTimeout(cmp.Or(m.nearRoundTrip, m.roundTrip, initialRoundTrip))
 }
 
 func computeReplyTimeout(roundTrip time.Duration) time.Duration {

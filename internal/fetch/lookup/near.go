@@ -14,7 +14,19 @@ import (
 // A report is a claim, so it only chooses some requests of a wave, and the first measurement replaces it.
 
 // NearPeer is a node that is about as near as the nearest one. Unless it has answered, only a near referrer says so.
-type NearPeer = routing.LearnedContact
+type NearPeer struct {
+	routing.LearnedContact
+	SlotStart wire.SlotStart
+}
+
+// HasSlotBlock reports whether the peer keeps block number in its slot, if that is recent enough.
+func (p NearPeer) HasSlotBlock(number uint64) bool {
+	return wire.GetNodeSlot(p.Position) == wire.GetBlockSlot(number) && p.SlotStart.Covers(number)
+}
+
+func newNearPeer(now time.Time, peer wire.Contact, hasAnswered bool, start wire.SlotStart) NearPeer {
+	return NearPeer{routing.LearnedContact{Contact: peer, SeenTime: uint32(now.Unix()), HasAnswered: hasAnswered}, start}
+}
 
 // getCell returns the key of peer among the near peers. At 50,000 nodes, each cell is one neighborhood.
 func getCell(peer wire.Contact) uint8 { return uint8(peer.Position >> 56) }
@@ -42,11 +54,21 @@ func (m *Memory) observeAnswer(now time.Time, answer Answered, isSeed bool) {
 		return
 	}
 	if !isSeed { // Seeds are few, and serve the clients that know no other node.
-		m.addNearPeer(NearPeer{Contact: peer, SeenTime: uint32(now.Unix()), HasAnswered: true})
+		m.addNearPeer(newNearPeer(now, peer, true, answer.SlotStart))
 	}
+	maxRoundTrip := min(sample, routing.NearMargin) + routing.NearMargin/2
 	for index, roundTrip := range answer.RoundTrips[:min(len(answer.RoundTrips), shortListLength/2)] {
-		if roundTrip <= min(sample, routing.NearMargin)+routing.NearMargin/2 {
-			m.addNearPeer(NearPeer{Contact: answer.Contacts[index], SeenTime: uint32(now.Unix())})
+		if roundTrip <= maxRoundTrip && !m.isNearPeer(answer.Contacts[index]) {
+			m.addNearPeer(newNearPeer(now, answer.Contacts[index], false, 0))
+		}
+	}
+	if answer.Query.Request.ReferralCount != wire.SlotPeersReferralCount || answer.Availability == wire.AvailabilityBusy {
+		return
+	}
+	m.slotListTime = now.Round(0)
+	for _, named := range answer.SlotPeers[:min(len(answer.SlotPeers), wire.SlotCount*wire.MaxPeersPerSlot)] {
+		if time.Duration(named.RoundTrip)*wire.RoundTripUnit <= maxRoundTrip {
+			m.addNearPeer(newNearPeer(now, named.Contact, false, named.Start))
 		}
 	}
 }
@@ -61,7 +83,8 @@ func (m *Memory) addNearPeer(added NearPeer) {
 	if m.nearPeers == nil {
 		m.nearPeers = make(map[uint8]NearPeer)
 	}
-	if added.HasAnswered || !m.nearPeers[getCell(added.Contact)].HasAnswered {
+	known := m.nearPeers[getCell(added.Contact)]
+	if added.HasAnswered || !known.HasAnswered && (added.SlotStart != 0 || known.SlotStart == 0) {
 		m.nearPeers[getCell(added.Contact)] = added
 	}
 }
@@ -91,6 +114,12 @@ func (m *Memory) selectNearPeers(now time.Time, target uint64, count int) (selec
 		selected = append(selected, peer.Contact)
 	}
 	return selected
+}
+
+func (m *Memory) hasNearPeer(peer wire.Contact) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.isNearPeer(peer)
 }
 
 // hasAnsweredNearby reports whether peer was measured to be near.

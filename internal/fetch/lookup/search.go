@@ -89,6 +89,8 @@ func newSearch(purpose wire.Purpose, kind content.Kind, allowance *retry.Allowan
 	return created
 }
 
+func (s *search) setFirstWidth(width int) { s.widths = slices.Concat([]int{width}, s.widths[1:]) }
+
 // addPath adds seeds, best first, to be asked in later waves.
 func (s *search) addPath(seeds []wire.Contact) *path {
 	added := &path{class: classRoute}

@@ -9,10 +9,7 @@ import (
 )
 
 const (
-	// TipBlockCount is the number of newest blocks that any node may have cached in advance.
-	TipBlockCount = 12
 	// The first wave has this many of the closest contacts before a random one.
-	tipClosestCount    = 1
 	hashClosestCount   = 3
 	numberClosestCount = 5
 	// seedCount contacts of each sort cover the first waves if none answers.
@@ -48,7 +45,7 @@ func (l *Lookup) planQuorumWave(seeds []wire.Contact) []wire.Contact {
 		width += SparePeerCount
 		seeds = slices.Insert(seeds, min(len(seeds), QuorumSize), l.config.Directory.SampleContacts(SparePeerCount)...)
 	}
-	l.search.widths = slices.Concat([]int{width}, l.search.widths[1:])
+	l.search.setFirstWidth(width)
 	return seeds
 }
 
@@ -66,10 +63,8 @@ func (l *Lookup) selectContacts() []wire.Contact {
 	if _, isByHash := key.Reference.Hash(); isByHash {
 		return interleaveSeeds(closest, sample, hashClosestCount)
 	}
-	if number, ok := key.Reference.Number(); ok && key.Kind != content.KindTile && number >= max(l.estimateBlockCount(), TipBlockCount)-TipBlockCount {
-		// Random nodes spread the tip's load. The closest ones have it even when demand is low.
-		count := min(len(closest), tipClosestCount)
-		return slices.Concat(closest[:count], sample, closest[count:])
+	if _, isRecent := l.getRecentNumber(recentBlockCount); isRecent {
+		return slices.Concat(sample, closest) // Any node resolves the number, and random ones spread the load of the tip.
 	}
 	return interleaveSeeds(closest, sample, numberClosestCount)
 }
