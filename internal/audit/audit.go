@@ -118,6 +118,8 @@ func (a *Auditor) prepareScan(ctx context.Context, request Request) (*scan, erro
 	if end+commitment.PendingConfirmations > checkpoint.CommittedCount() {
 		timing.Sleep(ctx, min(placementDelay, placementDelay-time.Since(time.UnixMilli(checkpoint.Time))))
 	}
+	report.LeaseVersion = state.GetPolicy().GetLeaseVersion()
+	report.LeasedCount = state.GetPolicy().Lease.Size()
 	targetCopies := a.network.ComputeTargetCopies(checkpoint.Size)
 	return &scan{
 		Auditor: a, request: request, state: state, end: end, startTime: time.Now(), progressTime: time.Now(),

@@ -56,7 +56,7 @@ func newFakeMesh(t *testing.T) *fakeMesh {
 		m.contacts = append(m.contacts, wire.NewContact([32]byte{index}, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, index % 3, index}), 9000)))
 	}
 	routing.SortByDistance(m.contacts, 0)
-	signers := commitmenttest.NewSigners(1)
+	signers := commitmenttest.NewSigners(1).Renew(m.hashes[:finalCount], commitmenttest.DefaultExpiry)
 	signers.Network.ExpectedSize.NodeCount = len(m.contacts)
 	m.state, m.Auditor = signers.BuildState(t, m.hashes[:finalCount], m.hashes[finalCount:]), &Auditor{network: signers.Network, mesh: m}
 	return m

@@ -60,6 +60,22 @@ func TestDeletionAuditComparesEveryHashWithSource(t *testing.T) {
 	}
 }
 
+func TestDeletionAuditPassesOnlyUnderTheLeaseRoot(t *testing.T) {
+	const leasedCount = 300
+	m := newFakeMesh(t)
+	signers := commitmenttest.NewSigners(1).Renew(m.hashes[:leasedCount], commitmenttest.DefaultExpiry)
+	m.state = signers.BuildState(t, m.hashes[:finalCount], m.hashes[finalCount:])
+	for last, expectedCount := range map[uint64]uint64{leasedCount - 1: 0, leasedCount: 1, leasedCount + 9: 10} {
+		report := m.runAudit(t, Request{First: 290, Last: last, ForDeletion: true, IsRehearsal: true})
+		if report.UnleasedCount != expectedCount || report.Passed != (expectedCount == 0) || len(report.FailingRanges) > 0 {
+			t.Errorf("expected %d blocks beyond the lease, and none to republish; report:\n%v", expectedCount, report)
+		}
+		if report := m.runAudit(t, Request{First: 290, Last: last}); !report.Passed {
+			t.Errorf("expected an ordinary audit to pass; report:\n%v", report)
+		}
+	}
+}
+
 // laggingMesh finalizes its pending blocks at updateTime.
 type laggingMesh struct {
 	*fakeMesh

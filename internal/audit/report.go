@@ -19,7 +19,7 @@ const maxPrintedRanges = 20
 // Report is the result of an audit. Copies are counted up to TargetCopies.
 type Report struct {
 	// Passed is true if every checked block and tile has RequiredCopies, none is unchecked, and CutOff is false.
-	// A deletion audit that is no rehearsal also needs a PartialTileCount of 0.
+	// A deletion audit also needs an UnleasedCount of 0 and, unless it is a rehearsal, a PartialTileCount of 0.
 	Passed      bool   `json:"passed"`
 	Range       string `json:"range"`
 	ForDeletion bool   `json:"for_deletion"`
@@ -66,6 +66,11 @@ type Report struct {
 	// PartialTileCount is the final blocks of a deletion audit whose tile is not yet full and final.
 	// Their lasting proofs need that tile, which only a bridge with a source can publish.
 	PartialTileCount uint64 `json:"partial_tile_count"`
+	// LeasedCount blocks are under the root of the highest lease, which has LeaseVersion.
+	LeaseVersion uint32 `json:"lease_version"`
+	LeasedCount  uint64 `json:"leased_count"`
+	// UnleasedCount is the final blocks of a deletion audit beyond that root. They verify only while some lease is valid.
+	UnleasedCount uint64 `json:"unleased_count"`
 	// CopiesHistogram maps a number of copies to the number of blocks that have it.
 	CopiesHistogram  map[int]uint64 `json:"copies_histogram"`
 	TilesChecked     uint64         `json:"tiles_checked"`
@@ -102,6 +107,7 @@ func (r Report) String() string {
 		{r.IncompleteCoreCount, "blocks and tiles that many nodes of their core lack"},
 		{r.UncommittedCount, "blocks beyond the checkpoint"}, {r.NotFinalCount, "blocks that are not final"},
 		{r.PartialTileCount, "blocks that must be kept until their tile is full and final"},
+		{r.UnleasedCount, "blocks that must be kept until a lease covers them"},
 		{r.FailingTileCount, "tiles with too few copies"},
 	} {
 		if line.count > 0 {
@@ -190,6 +196,9 @@ func (t *tally) addSubject(counted *subject) {
 	} else if t.ForDeletion && counted.number >= roundDownToTile(t.finalCount) {
 		t.PartialTileCount++
 	}
+	if t.ForDeletion && counted.number >= t.LeasedCount && counted.number < t.finalCount {
+		t.UnleasedCount++
+	}
 }
 
 func (t *tally) isUnchecked(counted *subject) bool {
@@ -236,7 +245,8 @@ func (t *tally) addBlocks(blocks units.BlockRange, copyCount int) {
 func (t *tally) buildReport() Report {
 	report := t.Report
 	report.FailingRanges, report.UncheckedRanges = t.failing.listRanges(), t.unchecked.listRanges()
-	report.Passed = len(report.FailingRanges) == 0 && t.UncheckedCount == 0 && !t.CutOff && (t.PartialTileCount == 0 || t.Rehearsal)
+	report.Passed = len(report.FailingRanges) == 0 && t.UncheckedCount == 0 && !t.CutOff && t.UnleasedCount == 0 &&
+		(t.PartialTileCount == 0 || t.Rehearsal)
 	if t.BlocksChecked == 0 {
 		report.MinCopies = 0
 	}

@@ -105,6 +105,9 @@ func explainFailedAudit(report audit.Report) error {
 		return fmt.Errorf("audit failed: chosen IDs surround %d blocks or tiles, and their copies do not count; keep the ranges that still fail after 'nuvola bridge --range'", report.CrowdedCount)
 	case report.PartialTileCount > 0 && len(report.FailingRanges) == 0:
 		return fmt.Errorf("audit failed: the last %d blocks can still lose their proofs, because their tile of 256 blocks is not full and final in the mesh: keep them, and end --range before them", report.PartialTileCount)
+	case report.UnleasedCount > 0 && len(report.FailingRanges) == 0:
+		return fmt.Errorf("audit failed: lease %d covers only the first %d blocks, and the others verify only while a lease is valid: "+
+			"keep them and end --range before them, or have 'nuvola network renew' run", report.LeaseVersion, report.LeasedCount)
 	}
 	return errors.New("audit failed: republish each failing range with 'nuvola bridge --range'")
 }
