@@ -40,6 +40,7 @@ func (n *node) joinMesh(ctx context.Context) bool {
 		},
 		PrepareJoin: n.reachability.CheckBeforeJoin,
 	}
+	n.tasks.Go(func() { n.followLeases(finder) })
 	discovery.FindNeighbors(ctx)
 	n.tasks.Go(func() { discovery.Run(n.ctx) })
 	for !n.syncer.CatchUp(ctx) {

@@ -49,6 +49,7 @@ func (n *node) newRegistry() *prometheus.Registry {
 	}
 	addCounter("nuvola_evicted_records_total", "Records deleted after a hand-off.", n.controller.EvictedCount.Load)
 	addCounter("nuvola_trimmed_records_total", "Copies deleted inside the radius, as surplus or for space.", n.controller.TrimmedCount.Load)
+	addGauge("nuvola_lease_version", "Version of the highest signer lease, or 0 without root keys.", func() float64 { return float64(n.archive.Keeper.GetLeaseVersion()) })
 	addGauge("nuvola_cut_off", "1 while the node reaches only a minority of the mesh that it knew.", func() float64 { return convertBool(n.repairer.GetSummary().IsCutOff) })
 	addGauge("nuvola_core_radius_ratio", "Fraction of the ID space of which the node keeps every record.", func() float64 {
 		return float64(min(n.archive.CoreRadius.Load(), n.archive.Radius())) / placement.MaxRadius

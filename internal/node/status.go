@@ -31,7 +31,7 @@ func (n *node) GetStatus() wire.Status {
 		Reach:      max(radius, usage.Reach),
 		Epoch:      n.getLossEpoch(usage) + n.archive.GetWithdrawalEpoch(),
 		Flags:      n.getFlags(),
-		Version:    wire.NewVersion(n.archive.GetState().Version()),
+		Version:    wire.NewVersion(n.archive.Keeper.GetVersion()),
 		CoreRadius: n.archive.CoreRadius.Load(),
 		RankLimit:  uint8(n.archive.RankLimit.Load()),
 		Uptime:     uint32(time.Since(n.startTime).Seconds()),

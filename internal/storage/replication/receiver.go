@@ -53,6 +53,7 @@ func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Sta
 // ReceiveOffer runs the receiving side of an offer on a stream that enforces progress.
 func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) error {
 	reply := &wire.OfferReply{Status: r.getStatus(), NeedsState: offer.Version.IsNewerThan(r.archive.GetState().Version())}
+	reply.NeedsState = reply.NeedsState || offer.IsPublished && r.archive.Keeper.IsRetired()
 	verdicts, granted := r.admission.decideVerdicts(offer, stream.RemoteAddress(), reply.Status, time.Now())
 	releaseClaim := sync.OnceFunc(func() { r.admission.releaseClaim(granted, time.Now()) })
 	defer releaseClaim()

@@ -40,6 +40,9 @@ type Keeper struct {
 	// changed is closed and replaced at each change of current. applyMutex guards it.
 	changed chan struct{}
 
+	// retirement caches the result of IsRetired, which every status needs.
+	retirement atomic.Pointer[retirement]
+
 	retained tileSet
 
 	persistMutex sync.Mutex
@@ -137,8 +140,11 @@ func (k *Keeper) buildStateMessage(request *wire.GetState, isStream bool) *wire.
 	state, fromSize := k.GetState(), request.Version.Size
 	// The version of a peer with retired signers means nothing, because their keys may have leaked.
 	missingRotations := commitment.Policy{Rotations: state.Rotations()}.ListRotationsFrom(request.SetID)
+	mayBeRetired := request.LeaseVersion > 0 && request.LeaseVersion < k.GetLeaseVersion()
 	switch isRetired := len(missingRotations) > 0; {
-	case state.Checkpoint() == nil || !isRetired && request.Version.IsNewerThan(state.Version()):
+	case state.Checkpoint() == nil || k.IsRetired():
+		return new(wire.State)
+	case !isRetired && !mayBeRetired && request.Version.IsNewerThan(state.Version()):
 		return new(wire.State)
 	case isStream && isRetired:
 		fromSize = 0
@@ -161,12 +167,10 @@ func (k *Keeper) buildStateMessage(request *wire.GetState, isStream bool) *wire.
 func (k *Keeper) buildRequest() *wire.GetState {
 	state, policy := k.GetState(), k.Signers.GetPolicy()
 	request := &wire.GetState{
-		Version: wire.NewVersion(state.Version()), CommittedCount: state.Checkpoint().CommittedCount(),
+		Version: wire.NewVersion(k.GetVersion()), CommittedCount: state.Checkpoint().CommittedCount(),
 		BaseRoot: state.BaseRoot(), LeaseVersion: policy.GetLeaseVersion(),
 	}
-	if policy.Lease != nil && state.IsRetiredBy(policy) {
-		request.Version = wire.Version{} // Leaked keys may have signed it, and the peer cannot tell.
-	} else if state.Checkpoint() != nil {
+	if !k.IsRetired() && state.Checkpoint() != nil {
 		policy.Rotations = state.Rotations()
 	}
 	request.SetID = policy.WithoutLease().ComputeCurrentID()

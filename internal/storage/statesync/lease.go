@@ -15,6 +15,33 @@ const leaseBlobName = "lease"
 // GetLeaseVersion returns the version of the highest lease, or 0 if the network file has no root keys.
 func (k *Keeper) GetLeaseVersion() uint32 { return k.Signers.GetPolicy().GetLeaseVersion() }
 
+// retirement is whether a lease has retired a state.
+type retirement struct {
+	state     *commitment.State
+	lease     *commitment.Lease
+	isRetired bool
+}
+
+// IsRetired reports whether the lease has taken the authority from the state: it names other signers, or another root.
+func (k *Keeper) IsRetired() bool {
+	state, policy := k.GetState(), k.Signers.GetPolicy()
+	known := k.retirement.Load()
+	if known == nil || known.state != state || known.lease != policy.Lease {
+		known = &retirement{state, policy.Lease, policy.Lease != nil && state.IsRetiredBy(policy)}
+		k.retirement.Store(known)
+	}
+	return known.isRetired
+}
+
+// GetVersion returns the version that a checkpoint must exceed to be of interest. That of
+// a retired state is zero, because leaked keys may have signed any size and time.
+func (k *Keeper) GetVersion() commitment.Version {
+	if k.IsRetired() {
+		return commitment.Version{}
+	}
+	return k.GetState().Version()
+}
+
 // AnswerGetLease answers a client's GetLease.
 func (k *Keeper) AnswerGetLease(request *wire.GetLease) *wire.LeaseReply {
 	lease := k.Signers.GetPolicy().Lease

@@ -44,13 +44,13 @@ type stateSummary struct {
 }
 
 type signerSummary struct {
-	signingID     commitment.Hash
-	rotationCount int
+	setID, signingID commitment.Hash
+	rotationCount    int
 }
 
 func summarizeState(state *commitment.State) stateSummary {
 	checkpoint := state.Checkpoint()
-	signers := signerSummary{state.GetPolicy().ComputeSigningID(), len(state.Rotations())}
+	signers := signerSummary{state.GetPolicy().ComputeCurrentID(), state.GetPolicy().ComputeSigningID(), len(state.Rotations())}
 	return stateSummary{checkpoint.Root, checkpoint.PendingRoot, commitment.ComputeRoot(checkpoint.Unconfirmed), signers}
 }
 

@@ -61,6 +61,8 @@ type Syncer struct {
 	reject   func(wire.Contact, error)
 	// Anybody can send hints, so those of unknown senders have a queue of their own.
 	peerQueue, unknownSenderQueue hintQueue
+	// unknownSigners is signaled by a checkpoint whose signatures do not match.
+	unknownSigners chan struct{}
 	// failures holds the addresses whose latest pull brought nothing.
 	failures *lru.Cache[netip.AddrPort, pullFailure]
 	// statementSource is the latest peer that sent a statement, or nil.
@@ -101,7 +103,7 @@ func NewSyncer(keeper *Keeper, endpoint *transport.Endpoint, streams *quicstream
 	failures, _ := lru.New[netip.AddrPort, pullFailure](routing.MaxTableSize)
 	return &Syncer{
 		keeper: keeper, endpoint: endpoint, streams: streams, table: table, reject: reject,
-		peerQueue: newHintQueue(), unknownSenderQueue: newHintQueue(), failures: failures,
+		peerQueue: newHintQueue(), unknownSenderQueue: newHintQueue(), failures: failures, unknownSigners: make(chan struct{}, 1),
 	}
 }
 
@@ -111,7 +113,7 @@ func (s *Syncer) IsAhead(status *wire.Status) bool {
 }
 
 func (s *Syncer) isAhead(shown hint) bool {
-	return shown.version.IsNewerThan(s.keeper.GetState().Version()) || s.lacksLease(shown)
+	return shown.version.IsNewerThan(s.keeper.GetVersion()) || s.lacksLease(shown)
 }
 
 func (s *Syncer) lacksLease(shown hint) bool {
@@ -233,7 +235,7 @@ func (s *Syncer) CatchUp(ctx context.Context) bool {
 	}
 	aheadCount := 0
 	for _, shown := range hints {
-		if shown.version.Size > s.keeper.GetState().Version().Size || s.lacksLease(shown) {
+		if shown.version.Size > s.keeper.GetVersion().Size || s.lacksLease(shown) {
 			aheadCount++
 		}
 	}
@@ -280,6 +282,9 @@ func (s *Syncer) pullState(ctx context.Context, peer wire.Contact, exchange exch
 	s.stateSource.CompareAndSwap(&peer, nil)
 	if len(reply.Statement) > 0 && s.keeper.GetState().Statement() != nil {
 		s.statementSource.Store(&peer)
+	}
+	if errors.Is(err, commitment.ErrSignature) {
+		s.reportUnknownSigners()
 	}
 	if err != nil && !errors.Is(err, commitment.ErrIncomplete) {
 		s.failures.Add(peer.Address, pullFailure{retryTime: time.Now().Add(rejectionRetryDelay), isRejected: true})
