@@ -74,3 +74,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The signer is not current with its source, so it signs nothing. Check the source."}
+      - alert: NuvolaLeaseRenewalDue
+        expr: ({__name__=~"nuvola_(signer|bridge)_lease_expiry_timestamp_seconds"} > 0) - time() < 20 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The signer lease expires within 20 days, and wallets then get no newer blocks. Run nuvola network renew."}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,7 +61,10 @@ func TestMultiHostDeployment(t *testing.T) {
 	auditArguments := append(addNetwork("audit", "--for-deletion", "--rehearsal", "--range", blockRange), sourceFlags...)
 	harness.MustRun(t, append(addNetwork("bridge", "--range", blockRange), sourceFlags...)...)
 	assertFailure(t, harness.Run(t, auditArguments...), 2, "expected_node_count")
-	harness.MustRun(t, append(auditArguments, "--expected-nodes", fmt.Sprint(nodeCount))...)
+	sizedArguments := slices.Concat(auditArguments, []string{"--expected-nodes", fmt.Sprint(nodeCount)})
+	assertFailure(t, harness.Run(t, sizedArguments...), 1, "lease 1 covers only the first 0 blocks")
+	harness.MustRun(t, append(addNetwork("network", "renew"), listRootFlags(networkFile, 0, 1)...)...)
+	harness.MustRun(t, sizedArguments...)
 	harness.MustRun(t, addNetwork("network", "refresh")...)
 	harness.MustRun(t, auditArguments...)
 	config, err := network.Load(networkFile)

@@ -92,11 +92,19 @@ func formatNodeRows(status node.Status) [][]string {
 		{"Writes:", writes},
 		{"Radius:", radius},
 		{"Peers:", peers},
+		{"Signer lease:", formatLeaseVersion(status.LeaseVersion)},
 		{"Traffic:", fmt.Sprintf("%s sent, %s received, uplink of about %.1f Mbit/s, upload limit %s",
 			units.FormatRoundedSize(int64(status.SentBytes)), units.FormatRoundedSize(int64(status.ReceivedBytes)),
 			float64(status.UploadRate)/bytesPerMegabit, units.FormatRate(status.UploadLimit))},
 		{"Monthly upload:", formatMonthlyUpload(status.MonthlyUpload)},
 	}
+}
+
+func formatLeaseVersion(version uint32) string {
+	if version == 0 {
+		return "NONE, so it cannot tell wallets the current signers: get a network file with root keys"
+	}
+	return fmt.Sprintf("version %d", version)
 }
 
 var serviceTexts = map[uplink.Service]string{

@@ -26,9 +26,11 @@ type Status struct {
 	// NetworkSize is an estimate of the number of live nodes.
 	NetworkSize int    `json:"network_size"`
 	BlockCount  uint64 `json:"block_count"`
-	RecordCount int    `json:"record_count"`
-	UsedBytes   int64  `json:"used_bytes"`
-	CapBytes    int64  `json:"cap_bytes"`
+	// LeaseVersion is that of the highest signer lease, or 0 if the network file has no root keys.
+	LeaseVersion uint32 `json:"lease_version"`
+	RecordCount  int    `json:"record_count"`
+	UsedBytes    int64  `json:"used_bytes"`
+	CapBytes     int64  `json:"cap_bytes"`
 	// UnmigratedRecordCount records still have the format of an earlier release.
 	UnmigratedRecordCount int `json:"unmigrated_record_count"`
 	// Radius is the fraction of the ID space that the node accepts.
@@ -61,6 +63,7 @@ func (n *node) buildReport() Status {
 		PeerCount:             n.table.CountUsable(now),
 		NetworkSize:           n.table.EstimateNetworkSize(now),
 		BlockCount:            n.archive.GetState().Checkpoint().CommittedCount(),
+		LeaseVersion:          n.archive.Keeper.GetLeaseVersion(),
 		RecordCount:           usage.RecordCount,
 		UnmigratedRecordCount: n.migrator.CountRemaining(),
 		UsedBytes:             usage.UsedBytes,

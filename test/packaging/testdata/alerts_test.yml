@@ -44,3 +44,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="NuvolaWriteFault", instance="full"}', value: 1}
           - {labels: '{alertname="NuvolaNodeIsolated", instance="isolated"}', value: 1}
+  - name: a lease alerts from 20 days before its expiry
+    interval: 1m
+    input_series:
+      - {series: 'nuvola_signer_lease_expiry_timestamp_seconds{instance="due"}', values: 1728000+0x10}
+      - {series: 'nuvola_bridge_lease_expiry_timestamp_seconds{instance="expired"}', values: 1+0x10}
+      - {series: 'nuvola_signer_lease_expiry_timestamp_seconds{instance="renewed"}', values: 1729000+0x10}
+      - {series: 'nuvola_signer_lease_expiry_timestamp_seconds{instance="no-root-keys"}', values: 0+0x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="NuvolaLeaseRenewalDue", instance="due"}', value: 1}
+          - {labels: '{alertname="NuvolaLeaseRenewalDue", instance="expired"}', value: 1}
