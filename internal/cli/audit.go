@@ -103,7 +103,7 @@ func explainFailedAudit(report audit.Report) error {
 		return fmt.Errorf("audit failed: %d blocks have copies that are not independent: add nodes in other public subnets, or pass --rehearsal for a test mesh", report.DependentCount)
 	case report.ForDeletion && report.CrowdedCount > 0:
 		return fmt.Errorf("audit failed: chosen IDs surround %d blocks or tiles, and their copies do not count; keep the ranges that still fail after 'nuvola bridge --range'", report.CrowdedCount)
-	case report.PartialTileCount > 0 && len(report.FailingRanges) == 0:
+	case report.PartialTileCount > 0 && !report.Rehearsal && len(report.FailingRanges) == 0:
 		return fmt.Errorf("audit failed: the last %d blocks can still lose their proofs, because their tile of 256 blocks is not full and final in the mesh: keep them, and end --range before them", report.PartialTileCount)
 	case report.UnleasedCount > 0 && len(report.FailingRanges) == 0:
 		return fmt.Errorf("audit failed: lease %d covers only the first %d blocks, and the others verify only while a lease is valid: "+
