@@ -7,6 +7,8 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -97,10 +99,18 @@ func checkRefusedRenewals(t *testing.T, mesh *harness.Devnet) {
 	}
 	assertFailure(t, harness.Run(t, "network", "init-root", "--network", mesh.NetworkFile), 1, "already has root keys")
 
-	unreachable, unreachableFile := *config, filepath.Join(directory, "unreachable.json")
+	unreachable, editedFile := *config, filepath.Join(directory, "edited.json")
 	unreachable.Bootnodes, unreachable.Seeds, unreachable.EntryURLs = nil, nil, nil
-	requireNoError(t, unreachable.Save(unreachableFile))
-	assertFailure(t, renewLease(t, unreachableFile, listRoots(0, 1)), 1, "no seed, bootnode or entry node")
+	requireNoError(t, unreachable.Save(editedFile))
+	assertFailure(t, renewLease(t, editedFile, listRoots(0, 1)), 1, "no seed, bootnode or entry node")
+
+	// These signers show that the mesh's root is forged.
+	dissenter := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") }))
+	defer dissenter.Close()
+	contradicted := *config
+	contradicted.SignerURLs = []string{dissenter.URL}
+	requireNoError(t, contradicted.Save(editedFile))
+	assertFailure(t, renewLease(t, editedFile, listRoots(0, 1)), 1, "1 signers have another root")
 	if after, _ := os.ReadFile(mesh.NetworkFile); !bytes.Equal(after, before) {
 		t.Error("a refused command changed the network file")
 	}
