@@ -3,8 +3,10 @@ package routing
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 // RequireIPv4 keeps IPv6 contacts out of the table while it has a live IPv4 peer. In
@@ -26,4 +28,32 @@ func (t *Table) isFamilyExcluded(address netip.AddrPort) bool {
 // isExcluded reports whether strangers cannot reach the node at contact. status may be nil.
 func (t *Table) isExcluded(contact wire.Contact, status *wire.Status) bool {
 	return status != nil && status.IsUnreachable() || t.isFamilyExcluded(contact.Address)
+}
+
+// isInBucket reports whether position lies in the bucket of target.
+func (t *Table) isInBucket(position, target uint64) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return placement.CountCommonBits(position, target) >= t.getBucketBits(target)
+}
+
+// selectCandidates divides those of contacts that need a probe into the first for each free slot, and the rest.
+func (t *Table) selectCandidates(contacts []wire.Contact, now time.Time) (selected, spares []wire.Contact) {
+	contacts = slices.DeleteFunc(slices.Clone(contacts), func(contact wire.Contact) bool {
+		return !t.NeedsProbe(contact, nil, now)
+	})
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	selectedCounts := make(map[uint64]int)
+	for _, contact := range contacts {
+		bucket, capacity := t.getBucket(contact.Position)
+		prefix := contact.Position &^ (placement.MaxRadius >> t.getBucketBits(contact.Position))
+		if countUsable(bucket, now)+selectedCounts[prefix] < capacity {
+			selected = append(selected, contact)
+			selectedCounts[prefix]++
+		} else {
+			spares = append(spares, contact)
+		}
+	}
+	return selected, spares
 }

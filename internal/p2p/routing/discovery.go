@@ -1,12 +1,15 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 const (
@@ -60,10 +63,32 @@ func (d *Discovery) FindNeighbors(ctx context.Context) {
 	if isJoining && d.PrepareJoin != nil {
 		d.PrepareJoin(ctx, contacts)
 	}
-	d.Prober.scheduleCandidates(contacts)
+	// The closest contacts establish the depth, and with it how many of the others have room.
+	nearCount := countInNeighborhood(contacts, table.self)
+	d.Prober.scheduleCandidates(contacts[:nearCount])
 	if !isJoining { // A survey needs the depth.
 		d.Prober.scheduleCandidates(SurveyNeighborhood(ctx, d.Prober.endpoint, table, table.self, contacts))
 	}
+	d.waitForCandidates(ctx)
+	if selected, _ := table.selectCandidates(contacts[nearCount:], time.Now()); len(selected) > 0 {
+		d.Prober.scheduleCandidates(selected)
+		d.waitForCandidates(ctx)
+	}
+}
+
+// countInNeighborhood returns how many of contacts, which are closest to position first, share the longest
+// prefix with it that MinNeighborhoodSize of them share. That is all of them unless they exceed one reply.
+func countInNeighborhood(contacts []wire.Contact, position uint64) int {
+	if len(contacts) <= wire.MaxNodeCount {
+		return len(contacts)
+	}
+	depth := placement.CountCommonBits(contacts[MinNeighborhoodSize].Position, position)
+	return sort.Search(len(contacts), func(index int) bool {
+		return placement.CountCommonBits(contacts[index].Position, position) < depth
+	})
+}
+
+func (d *Discovery) waitForCandidates(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxProbeWait)
 	defer cancel()
 	for settleEnd := time.Now().Add(probeSettleTime); time.Now().Before(settleEnd) && timing.Sleep(ctx, probePollInterval); {
@@ -83,14 +108,35 @@ func (d *Discovery) lookUpCandidates(ctx context.Context, seeds []wire.Contact, 
 	return contacts[:min(len(contacts), answerCount*int(request.Count))]
 }
 
-// fillBuckets looks up contacts for up to limit random buckets that lack them.
+// fillBuckets looks up contacts for up to limit random buckets that lack them. It
+// probes one for each free slot, and the spare ones only where a slot has stayed free.
 func (d *Discovery) fillBuckets(ctx context.Context, limit int) {
 	table := d.Prober.table
+	slices.SortFunc(d.Seeds, func(a, b wire.Contact) int { return cmp.Compare(a.Position, b.Position) })
+	var spares []wire.Contact
 	for _, request := range SampleSlice(table.ListSparseBuckets(time.Now()), limit) {
-		SortByDistance(d.Seeds, request.Target)
-		seeds := slices.Concat(table.FindClosest(request.Target, seedCount, time.Now()), d.Seeds[:min(len(d.Seeds), minBucketCapacity)])
-		d.Prober.scheduleCandidates(d.lookUpCandidates(ctx, seeds, &request, 1))
+		seeds := slices.Concat(table.FindClosest(request.Target, seedCount, time.Now()), d.findSeeds(request.Target))
+		contacts := slices.DeleteFunc(d.lookUpCandidates(ctx, seeds, &request, 1), func(contact wire.Contact) bool {
+			return !table.isInBucket(contact.Position, request.Target)
+		})
+		selected, unselected := table.selectCandidates(contacts, time.Now())
+		d.Prober.scheduleCandidates(selected)
+		spares = append(spares, unselected...)
 	}
+	if len(spares) > 0 && timing.Sleep(ctx, probeSettleTime) {
+		d.Prober.scheduleCandidates(spares)
+	}
+}
+
+// findSeeds returns the seeds closest to target. d.Seeds must be in ascending order of position.
+func (d *Discovery) findSeeds(target uint64) (closest []wire.Contact) {
+	getPosition := func(index int) uint64 { return d.Seeds[index].Position }
+	for index := range placement.WalkClosest(len(d.Seeds), getPosition, target) {
+		if closest = append(closest, d.Seeds[index]); len(closest) == minBucketCapacity {
+			break
+		}
+	}
+	return closest
 }
 
 // Run repeats discovery until ctx ends.

@@ -16,12 +16,22 @@ const (
 	// maxLookupContacts and maxLookupRequests bound what lying peers can make a lookup do.
 	maxLookupContacts = 4096
 	maxLookupRequests = 256
+	// Padding saves a request for up to maxPaddedCount contacts the round trip of a validation.
+	maxPaddedCount = 48
+	// The status in a reply is no longer than replyHeaderContactCount contacts.
+	replyHeaderContactCount = 3
 )
 
 // AskForNodes sends one FindNodes, and drops the contacts that peer may not refer to.
 func AskForNodes(ctx context.Context, endpoint *transport.Endpoint, peer wire.Contact, request *wire.FindNodes) (*wire.Nodes, error) {
 	var reply wire.Nodes
-	if err := endpoint.WithCause(transport.CauseDiscovery).Exchange(ctx, peer, request, &reply); err != nil {
+	paddedSize := wire.MaxContactSize * (int(request.Count) + replyHeaderContactCount)
+	if request.Count > maxPaddedCount {
+		paddedSize = 0
+	}
+	requester := endpoint.WithCause(transport.CauseDiscovery)
+	err := requester.ExchangeWithTimeouts(ctx, peer, request, &reply, paddedSize, transport.ExchangeTimeouts)
+	if err != nil {
 		return nil, err
 	}
 	if reply.Status.ContradictsKey(peer) {
