@@ -9,7 +9,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
-// An announcement costs two exchanges with every neighbor, and the status of a
+// An announcement costs an exchange with every neighbor, and the status of a
 // filling node keeps changing. Every reply carries it too, so it can wait.
 const (
 	announcementInterval = 30 * time.Second

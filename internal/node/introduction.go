@@ -45,15 +45,19 @@ func (h *handler) handleDialBack(request *transport.Request, sender wire.Contact
 	})
 }
 
+func (h *handler) buildPong() *wire.Pong {
+	return &wire.Pong{Status: h.GetStatus(), Advertised: wire.Address{AddrPort: h.GetContact().Address}}
+}
+
 func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
-	pong := &wire.Pong{Status: h.GetStatus(), Advertised: wire.Address{AddrPort: h.GetContact().Address}}
 	if ping.Sender == nil {
+		pong := h.buildPong()
 		pong.CertificateHashes = h.gateway.GetCertificateHashes(time.Now())
 		request.Reply(pong)
 		return
 	}
 	sender := resolveSender(*ping.Sender, request)
-	needsProbe := h.table.NeedsProbe(sender, &ping.Status, time.Now())
+	needsProbe := !h.prober.ObservePing(sender, ping, request) && h.table.NeedsProbe(sender, &ping.Status, time.Now())
 	known, _ := h.table.GetPeer(sender)
 	if known.Contact != sender || !known.DownSince.IsZero() {
 		h.prober.ObserveIntroduction(sender, &ping.Status)
@@ -67,6 +71,8 @@ func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
 		request.RequireValidation() // Acting on the ping sends more than the amplification limit.
 		return
 	}
+	pong := h.buildPong()
+	pong.SessionKey = h.endpoint.GetSessions().GetSessionKey(sender.PublicKey)
 	request.Reply(pong)
 	if needsProbe && wire.CanRefer(request.From.Addr(), sender.Address) {
 		h.prober.Schedule(sender)

@@ -27,7 +27,7 @@ type Peer struct {
 	IsLive bool
 	// IsPartner marks a peer that shares records with this node.
 	IsPartner bool
-	// LastProbeTime is when the latest probe was answered or failed.
+	// LastProbeTime is when the latest probe was answered or failed, or a ping of the peer replaced one.
 	LastProbeTime time.Time
 	// RoundTrip is the estimate of UpdateRoundTrip.
 	RoundTrip time.Duration
@@ -107,6 +107,12 @@ func (s *Scheduler) EnqueueProbe(contact wire.Contact, class Class) bool {
 // EnqueueAnnouncements adds probes of contacts, in order and before earlier announcements.
 func (s *Scheduler) EnqueueAnnouncements(contacts []wire.Contact) {
 	s.queues[ClassAnnouncement].prependContacts(contacts)
+}
+
+// CancelPacedProbes removes the waiting announcement and refresh of contact, after an exchange of statuses with it.
+func (s *Scheduler) CancelPacedProbes(contact wire.Contact) {
+	s.queues[ClassAnnouncement].removeContact(contact)
+	s.queues[ClassRefresh].removeContact(contact)
 }
 
 // PromoteProbe reports whether a contact that is not live will get another ping unless it answers

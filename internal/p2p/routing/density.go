@@ -162,7 +162,7 @@ func (t *Table) UpdateDensity(targetCopies int, now time.Time) (staleVoters []wi
 		state.counted, state.changeTime = local, now
 	}
 	for _, voter := range voters {
-		if t.localDepth > 0 && state.isVoteStale(voter.LastSeen, now) {
+		if t.localDepth > 0 && state.isVoteStale(voter.getContactTime(), now) {
 			staleVoters = append(staleVoters, voter.Contact)
 		}
 	}

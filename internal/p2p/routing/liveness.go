@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ const (
 	partnerProbeInterval  = time.Minute
 	neighborProbeInterval = 15 * time.Minute
 	farProbeInterval      = time.Hour
+	// A peer's own pings postpone its probe by up to maxPostponementFactor intervals.
+	// They do not show that it receives datagrams, or what the round trip is.
+	maxPostponementFactor = 2
 	// A peer that is down is probed again after half its downtime, within these bounds.
 	minRetryInterval = 10 * time.Second
 	maxRetryInterval = 5 * time.Minute
@@ -110,11 +114,13 @@ func (t *Table) RecordAnswer(contact wire.Contact, status wire.Status, now time.
 	peer.DownSince, peer.LastFailure, peer.IsUnconfirmed = time.Time{}, time.Time{}, false
 }
 
-func (t *Table) recordRoundTrip(contact wire.Contact, sample time.Duration) {
+// recordPong notes an answer that took duration, of which sample is the last round trip.
+func (t *Table) recordPong(contact wire.Contact, sessionKey [32]byte, duration, sample time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if peer := t.findPeer(contact); peer != nil {
-		peer.RoundTrip = liveness.UpdateRoundTrip(peer.RoundTrip, sample)
+		peer.sessionKey = cmp.Or(sessionKey, peer.sessionKey)
+		peer.RoundTrip = liveness.UpdateRoundTrip(peer.RoundTrip, duration)
 		t.hasNewRoundTrip = t.hasNewRoundTrip || t.nearLimit == 0 || min(sample, peer.minRoundTrip.value)+NearMargin <= t.nearLimit
 		peer.minRoundTrip.addSample(sample, peer.LastSeen)
 	}
@@ -256,5 +262,6 @@ func (t *Table) getProbeTime(peer *Peer) time.Time {
 	// Peers that were admitted together must not fall due together, so each
 	// interval is scaled by a fixed factor between 0.75 and 1.25.
 	spread := time.Duration(uint8(peer.Position ^ t.self>>8))
-	return peer.LastSeen.Add(interval*3/4 + interval/512*spread)
+	postponement := min(peer.getContactTime().Sub(peer.LastSeen), maxPostponementFactor*interval)
+	return peer.LastSeen.Add(postponement + interval*3/4 + interval/512*spread)
 }

@@ -18,7 +18,7 @@ func convertPeer(peer *Peer) liveness.Peer {
 		Contact: peer.Contact, IsLive: peer.DownSince.IsZero(), IsPartner: peer.IsPartner, LastProbeTime: peer.LastFailure, RoundTrip: peer.RoundTrip,
 	}
 	if converted.IsLive {
-		converted.LastProbeTime = peer.LastSeen
+		converted.LastProbeTime = peer.getContactTime()
 	}
 	return converted
 }

@@ -31,7 +31,7 @@ type Prober struct {
 
 	mutex     sync.Mutex
 	scheduler *liveness.Scheduler
-	replies   []pingReply
+	replies   []*pingReply
 	waiters   map[wire.Contact][]chan<- bool
 	verifier  verifier
 
@@ -46,6 +46,8 @@ type pingReply struct {
 	sentStatus            wire.Status
 	sendTime, receiveTime time.Time
 	pong                  wire.Pong
+	// call is set before the next step applies the reply.
+	call *transport.Call
 }
 
 // NewProber returns a prober that works until ctx ends.
@@ -192,8 +194,8 @@ func (p *Prober) runStep() time.Time {
 	replies := p.replies
 	p.replies = nil
 	p.mutex.Unlock()
-	for index := range replies {
-		p.applyReply(&replies[index])
+	for _, reply := range replies {
+		p.applyReply(reply)
 	}
 	p.mutex.Lock()
 	p.verifier.releaseExpired(time.Now())
@@ -233,7 +235,7 @@ func (p *Prober) buildPing(contact wire.Contact, status wire.Status, now time.Ti
 
 // sendPing treats an invalid key or reply as silence, so that it costs the same budget.
 func (p *Prober) sendPing(contact wire.Contact) {
-	reply := pingReply{contact: contact, sentStatus: p.identity.GetStatus(), sendTime: time.Now()}
+	reply := &pingReply{contact: contact, sentStatus: p.identity.GetStatus(), sendTime: time.Now()}
 	endpoint, ping := p.buildPing(contact, reply.sentStatus, reply.sendTime)
 	queueReply := func(data []byte, arrivalTime time.Time) {
 		reply.receiveTime = arrivalTime
@@ -249,12 +251,14 @@ func (p *Prober) sendPing(contact wire.Contact) {
 		p.wakeLoop()
 	}
 	if call, err := endpoint.WithCause(transport.CauseProbe).StartTimedMessage(contact, ping, 0, queueReply); err == nil {
+		reply.call = call
 		p.calls[contact] = append(p.calls[contact], call)
 	}
 }
 
 func (p *Prober) applyReply(reply *pingReply) {
 	contact, now, roundTrip := reply.contact, time.Now(), reply.receiveTime.Sub(reply.sendTime)
+	lastRoundTrip := max(reply.receiveTime.Sub(reply.call.GetSendTime()), time.Nanosecond)
 	closeCalls(p.calls[contact])
 	delete(p.calls, contact)
 	delete(p.moves, contact)
@@ -264,13 +268,15 @@ func (p *Prober) applyReply(reply *pingReply) {
 	if known.LastSeen.After(reply.sendTime) {
 		reply.pong.Status = known.Status // This reply may have been overtaken by a newer one.
 	}
+	// A ping may have overtaken it too. Only another probe tells which status is newer.
+	isBesidePing := known.lastPingTime.After(reply.sendTime) && !IsPlacementEqual(known.Status, reply.pong.Status)
 	isNegated := reply.pong.Status.ContradictsKey(contact)
 	p.mutex.Lock()
 	p.scheduler.RecordAnswer(contact, roundTrip, now)
 	p.verifier.forgetIntroducer(contact)
 	if !mayBeRelayed && !isNegated {
 		p.table.RecordAnswer(contact, reply.pong.Status, now)
-		p.table.recordRoundTrip(contact, roundTrip)
+		p.table.recordPong(contact, reply.pong.SessionKey, roundTrip, lastRoundTrip)
 	}
 	p.notifyWaiters(contact, !mayBeRelayed && !isNegated)
 	p.mutex.Unlock()
@@ -287,6 +293,9 @@ func (p *Prober) applyReply(reply *pingReply) {
 		return
 	}
 	p.identity.ObservePong(contact, &reply.pong)
+	if isBesidePing {
+		p.Refresh(contact)
+	}
 	// A contact gets no other probe during one, so the peer may have missed an announcement.
 	if current := p.identity.GetStatus(); current.Version != reply.sentStatus.Version && current.Version != reply.pong.Status.Version ||
 		!IsPlacementEqual(current, reply.sentStatus) && (known.IsPartner || p.table.IsNeighbor(contact.Position)) {

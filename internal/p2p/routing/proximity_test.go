@@ -18,7 +18,7 @@ func TestReferralStartsWithNearHoldersAndCoversEveryDistance(t *testing.T) {
 			status.NearRadius = placement.MaxRadius
 		}
 		table.RecordAnswer(contact, status, startTime)
-		table.recordRoundTrip(contact, roundTripMs*time.Millisecond)
+		table.recordPong(contact, [32]byte{}, time.Second, roundTripMs*time.Millisecond)
 	}
 	table.UpdateDensity(testTargetCopies, startTime)
 	contacts, _ := table.SelectReferral(1, 5, 5, SharedRandom, startTime)

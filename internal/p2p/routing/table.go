@@ -43,6 +43,9 @@ type Peer struct {
 	Status wire.Status
 	// FirstSeen and LastSeen are the times of the first and the latest answer.
 	FirstSeen, LastSeen time.Time
+	// lastPingTime is that of the latest ping in the session with sessionKey, which the peer's latest Pong has named.
+	lastPingTime time.Time
+	sessionKey   [32]byte
 	// DownSince and LastFailure are the first and the latest failed probe since
 	// LastSeen. They are zero for a live peer.
 	DownSince, LastFailure time.Time

@@ -119,6 +119,13 @@ func (c *Call) Close() {
 	c.unregister()
 }
 
+// GetSendTime returns when the call was last transmitted, which is after the validation if the peer has asked for one.
+func (c *Call) GetSendTime() time.Time {
+	c.endpoint.mutex.Lock()
+	defer c.endpoint.mutex.Unlock()
+	return c.sendTime
+}
+
 // unregister requires Endpoint.mutex.
 func (c *Call) unregister() {
 	if c.endpoint.calls[c.cipher.requestID] == c {

@@ -39,6 +39,8 @@ type Request struct {
 	IsValidated bool
 	// ReplyLimit is the largest reply that needs no further round trip.
 	ReplyLimit int
+	// SessionKey is the requester's ephemeral key. Only its owner can send requests with it.
+	SessionKey [32]byte
 }
 
 // ReplyBusy tells the requester that the node has no capacity for the request.
@@ -139,6 +141,7 @@ func (s *server) serveRequest(queued *queuedRequest, now time.Time) bool {
 	}}
 	request := &state.request
 	*request = Request{Replier: &state.replier, Message: message, From: from, IsValidated: isValidated, ReplyLimit: MaxMessageSize}
+	request.SessionKey = header.key
 	isReceiptCurrent := isValidated && sealed.token.hasReceipt(state.replier.token[receiptOffset:])
 	state.replier.needsToken.Store(!isReceiptCurrent)
 	switch {

@@ -70,6 +70,18 @@ func (s *Sessions) getState(nodeKey [32]byte) (copied responderState) {
 	return copied
 }
 
+// GetSessionKey returns the Request.SessionKey of the requests to the node with nodeKey, or zero without a session.
+func (s *Sessions) GetSessionKey(nodeKey [32]byte) [32]byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.states != nil {
+		if state, exists := s.states.Peek(nodeKey); exists && state.session != nil {
+			return state.session.ephemeral
+		}
+	}
+	return [32]byte{}
+}
+
 func (s *Sessions) getSession(nodeKey [32]byte, networkID ledger.Hash) (*session, error) {
 	cached := s.getState(nodeKey).session
 	if cached != nil && cached.lastSequence.Load() < maxSessionSequence {
