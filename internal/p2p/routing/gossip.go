@@ -7,8 +7,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
-// A checkpoint is announced to 5 peers. The random ones carry it across the
-// network, and the partners double as the liveness probes that are due next.
+// A checkpoint is announced to 5 peers. Those of random cells of the ID space carry it
+// across the network, and all double as the liveness probes that are due next.
 const (
 	randomGossipCount  = 3
 	PartnerGossipCount = 2
@@ -16,19 +16,43 @@ const (
 
 // SelectGossipPeers returns the peers to tell about a new checkpoint.
 func (t *Table) SelectGossipPeers(now time.Time) []wire.Contact {
-	var partners []Peer
-	for peer := range t.All() {
-		if peer.IsPartner && peer.IsUsable(now) {
-			partners = append(partners, *peer)
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	var partners, others []wire.Contact
+	for range PartnerGossipCount {
+		if next := t.findNextDue(t.peers, now, func(peer *Peer) bool {
+			return peer.IsPartner && !slices.Contains(partners, peer.Contact)
+		}); next != nil {
+			partners = append(partners, next.Contact)
 		}
 	}
-	slices.SortFunc(partners, func(a, b Peer) int { return a.LastSeen.Compare(b.LastSeen) })
-	partners = partners[:min(len(partners), PartnerGossipCount)]
-	contacts := t.SamplePeers(0, 0, randomGossipCount+PartnerGossipCount-len(partners), now)
-	for _, partner := range partners {
-		contacts = append(contacts, partner.Contact)
+	sample := t.appendSample(slices.Clone(partners), 0, 0, randomGossipCount+PartnerGossipCount, SharedRandom, now)
+	for _, drawn := range sample[len(partners):] {
+		// The draw selects only the cell, so a crowd still gets no more than its share of the ID space.
+		if next := t.findNextDue(t.getPrefixPeers(drawn.Position, sampleCellBits), now, func(peer *Peer) bool {
+			isTaken := slices.Contains(others, peer.Contact) || slices.Contains(sample, peer.Contact)
+			return peer.Contact == drawn || !peer.IsPartner && !peer.isSurplus && !isTaken
+		}); next != nil {
+			drawn = next.Contact
+		}
+		others = append(others, drawn)
 	}
-	return contacts
+	return append(others, partners...)
+}
+
+// findNextDue returns the usable one of peers that matches and whose probe is due first, or nil.
+func (t *Table) findNextDue(peers []*Peer, now time.Time, matches func(*Peer) bool) (next *Peer) {
+	var nextTime time.Time
+	for _, peer := range peers {
+		if !matches(peer) || !peer.IsUsable(now) {
+			continue
+		}
+		if probeTime := t.getProbeTime(peer); next == nil || probeTime.Before(nextTime) {
+			next = peer
+			nextTime = probeTime
+		}
+	}
+	return next
 }
 
 // ListNeighbors returns the live peers that must learn of a change in this node's radius or flags, closest first.
