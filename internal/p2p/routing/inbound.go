@@ -3,6 +3,7 @@ package routing
 import (
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/p2p/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
@@ -54,5 +55,8 @@ func (p *Prober) ObservePing(sender wire.Contact, ping *wire.Ping, request *tran
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.scheduler.CancelPacedProbes(sender)
+	if suspect, isFound := p.table.findSuspect(ping.Suspect, now); isFound && !liveness.IsEndpointLate(p.endpoint) {
+		p.enqueueProbe(suspect, liveness.ClassLive)
+	}
 	return true
 }

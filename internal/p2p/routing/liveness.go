@@ -11,11 +11,15 @@ import (
 )
 
 const (
-	// The probe intervals add up to about 0.8 probes per second without churn.
+	// The probe intervals add up to about 0.6 probes per second at 50,000 nodes without churn.
 	// Partners come first, because their failure is what starts repair.
-	partnerProbeInterval  = time.Minute
-	neighborProbeInterval = 15 * time.Minute
-	farProbeInterval      = time.Hour
+	partnerProbeInterval = time.Minute
+	// Partners tell each other of failures, so many of them share the work: each adds
+	// partnerProbeSpacing to the interval, and a partner gets a probe from somebody about that often.
+	partnerProbeSpacing     = 4 * time.Second
+	maxPartnerProbeInterval = 4 * time.Minute
+	neighborProbeInterval   = 15 * time.Minute
+	farProbeInterval        = time.Hour
 	// A peer's own pings postpone its probe by up to maxPostponementFactor intervals.
 	// They do not show that it receives datagrams, or what the round trip is.
 	maxPostponementFactor = 2
@@ -190,8 +194,12 @@ func (t *Table) IsBanned(contact wire.Contact, now time.Time) bool {
 func (t *Table) SetPartners(isPartner func(wire.Contact) bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.reportingPartnerCount = 0
 	for _, peer := range t.peers {
 		peer.IsPartner = isPartner(peer.Contact)
+		if peer.IsPartner && peer.Status.Reachability != wire.ReachabilityUnreported {
+			t.reportingPartnerCount++
+		}
 	}
 }
 
@@ -255,7 +263,8 @@ func (t *Table) getProbeTime(peer *Peer) time.Time {
 	case peer.Status.Flags.Has(wire.FlagSyncing) && peer.IsPartner:
 		interval = minRetryInterval
 	case peer.IsPartner:
-		interval = partnerProbeInterval
+		interval = time.Duration(t.reportingPartnerCount) * partnerProbeSpacing
+		interval = min(max(interval, partnerProbeInterval), maxPartnerProbeInterval)
 	case t.isNeighbor(peer.Position):
 		interval = neighborProbeInterval
 	}

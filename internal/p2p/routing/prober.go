@@ -38,7 +38,8 @@ type Prober struct {
 	// Only the goroutine of runLoop uses the rest.
 	calls map[wire.Contact][]*transport.Call
 	// moves maps a peer's known contact to one at another address that has answered.
-	moves map[wire.Contact]wire.Contact
+	moves    map[wire.Contact]wire.Contact
+	suspects suspectList
 }
 
 type pingReply struct {
@@ -230,7 +231,7 @@ func (p *Prober) buildPing(contact wire.Contact, status wire.Status, now time.Ti
 	if status.Reachability == wire.ReachabilityFailed && peer.Status.Reachability == wire.ReachabilityUnreported {
 		return p.endpoint, new(wire.Ping)
 	}
-	return p.endpoint, &wire.Ping{Sender: new(p.identity.GetContact()), Status: status}
+	return p.endpoint, &wire.Ping{Sender: new(p.identity.GetContact()), Status: status, Suspect: p.suspects.drawSuspect(now)}
 }
 
 // sendPing treats an invalid key or reply as silence, so that it costs the same budget.
@@ -307,6 +308,11 @@ func (p *Prober) applyTimeout(contact wire.Contact) {
 	calls := p.calls[contact]
 	delete(p.calls, contact)
 	time.AfterFunc(liveness.LateReplyWindow, func() { closeCalls(calls) })
+	peer, _ := p.table.GetPeer(contact)
+	isFirstFailure := peer.Contact == contact && peer.LastFailure.Equal(peer.DownSince)
+	if peer.IsPartner && isFirstFailure && !liveness.IsEndpointLate(p.endpoint) {
+		p.suspects.addSuspect(contact.Position, time.Now())
+	}
 	if moved, hasMoved := p.moves[contact]; hasMoved {
 		delete(p.moves, contact)
 		p.Schedule(moved)

@@ -99,6 +99,8 @@ type Table struct {
 	nearLimit       time.Duration
 	hasNewRoundTrip bool
 	isIPv4Required  bool
+	// reportingPartnerCount partners can name a suspect in an authenticated ping. One of an earlier release cannot.
+	reportingPartnerCount int
 }
 
 // NewTable returns the empty table of the node at position self.

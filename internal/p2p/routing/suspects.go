@@ -1,0 +1,53 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/liveness"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+// The first node that notices a partner's failure pings its other partners anyway. Those pings
+// name the suspect, and each receiver probes it itself. So one node's probe stands for those of all.
+
+const (
+	// suspectLifetime covers the pings that a failure causes.
+	suspectLifetime = 2 * liveness.MinProbeTimeout
+	// maxSuspectCount covers the partners that fail in one outage.
+	maxSuspectCount = 16
+)
+
+// suspectList has the partners that have just failed. Only the goroutine of Prober.runLoop uses it.
+type suspectList struct {
+	positions  []uint64
+	expiryTime time.Time
+}
+
+func (l *suspectList) addSuspect(position uint64, now time.Time) {
+	if now.After(l.expiryTime) {
+		l.positions = nil
+	}
+	l.positions = append(l.positions[max(len(l.positions)+1-maxSuspectCount, 0):], position)
+	l.expiryTime = now.Add(suspectLifetime)
+}
+
+// drawSuspect returns a value for wire.Ping.Suspect.
+func (l *suspectList) drawSuspect(now time.Time) uint64 {
+	if now.After(l.expiryTime) {
+		return 0
+	}
+	return l.positions[rand.IntN(len(l.positions))]
+}
+
+// findSuspect returns the live partner at position, unless it has answered within suspectLifetime.
+func (t *Table) findSuspect(position uint64, now time.Time) (suspect wire.Contact, isFound bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, peer := range t.getPrefixPeers(position, 64) {
+		if peer.IsPartner && peer.DownSince.IsZero() && now.Sub(peer.LastSeen) >= suspectLifetime {
+			return peer.Contact, true
+		}
+	}
+	return wire.Contact{}, false
+}
