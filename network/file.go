@@ -20,6 +20,8 @@ const (
 	MaxFileSize = 1 << 20
 	// MaxSeedCount bounds the DNS queries of a new client, which resolves all seeds at once.
 	MaxSeedCount = 32
+	// MaxStableNodeCount bounds the requests of a program that tries all stable nodes at once.
+	MaxStableNodeCount = 64
 )
 
 // document is the JSON form of a Config.
@@ -33,6 +35,7 @@ type document struct {
 	SignerURLs      []string            `json:"signer_urls,omitempty"`
 	Seeds           []string            `json:"seeds,omitempty"`
 	Bootnodes       []string            `json:"bootnodes"`
+	StableNodes     []string            `json:"stable_nodes,omitempty"`
 	EntryURLs       []string            `json:"entry_urls,omitempty"`
 	BlockCountHint  uint64              `json:"block_count_hint,omitempty"`
 	NodeCount       int                 `json:"expected_node_count,omitempty"`
@@ -127,6 +130,12 @@ func (d *document) buildConfig(unknownFields []string) (config *Config, err erro
 	if config.Bootnodes, err = parseList("bootnodes", d.Bootnodes, ParseBootnode); err != nil {
 		return nil, err
 	}
+	if len(d.StableNodes) > MaxStableNodeCount {
+		return nil, fmt.Errorf("stable_nodes has %d entries, expected at most %d", len(d.StableNodes), MaxStableNodeCount)
+	}
+	if config.StableNodes, err = parseList("stable_nodes", d.StableNodes, ParseBootnode); err != nil {
+		return nil, err
+	}
 	if config.EntryURLs, err = parseList("entry_urls", d.EntryURLs, ParseURL); err != nil {
 		return nil, err
 	}
@@ -190,6 +199,9 @@ func (c *Config) Encode() ([]byte, error) {
 	}
 	for _, bootnode := range c.Bootnodes {
 		content.Bootnodes = append(content.Bootnodes, bootnode.String())
+	}
+	for _, stable := range c.StableNodes {
+		content.StableNodes = append(content.StableNodes, stable.String())
 	}
 	data, err := json.MarshalIndent(content, "", "  ")
 	if err != nil {

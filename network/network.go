@@ -45,6 +45,8 @@ type Config struct {
 	Seeds []Seed
 	// Bootnodes are a snapshot of volunteers. They save a new client a round trip for as long as they are live.
 	Bootnodes []Bootnode
+	// StableNodes are volunteers with long uptimes. They lead into the mesh when no bootnode, seed or entry node does.
+	StableNodes []Bootnode
 	// EntryURLs are the HTTP(S) entry nodes. They serve browsers and clients
 	// without UDP, and list live nodes if no seed answers.
 	EntryURLs []string

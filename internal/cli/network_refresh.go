@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/audit"
 	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/audit/population"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/publish/lease"
 	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -28,6 +30,7 @@ a new client round trips.
 It also records the number of nodes, which a deletion audit needs. If under 60% of the
 recorded number answer, it fails unless --expected-nodes gives the number that is left.
 
+It lists up to 64 volunteers with long uptimes, for when no seed or entry node answers.
 The seeds stay unless --seed-node is given. Each one that the crawl missed is reported.`,
 		Example: "  nuvola network refresh --network network.json",
 		Args:    cobra.NoArgs,
@@ -48,6 +51,7 @@ The seeds stay unless --seed-node is given. Each one that the crawl missed is re
 		}
 		config.ExpectedSize = population.SelectPanel(nodes, config.SubnetLimits).GetSize()
 		replaceBootnodes(command, config, nodes)
+		replaceStableNodes(config, nodes)
 		return nil
 	})
 	return command
@@ -79,6 +83,15 @@ func replaceBootnodes(command *cobra.Command, config *network.Config, nodes []cr
 	config.Bootnodes = convertToBootnodes(nodes)
 	warnAboutSeeds(command, config)
 	config.Bootnodes = convertToBootnodes(population.ExcludeSurplus(nodes, config.SubnetLimits))
+}
+
+// replaceStableNodes omits the seeds, because the stable nodes stand in for them.
+func replaceStableNodes(config *network.Config, nodes []crawl.Node) {
+	volunteers := slices.DeleteFunc(slices.Clone(nodes), func(node crawl.Node) bool {
+		return slices.ContainsFunc(config.Seeds, func(seed network.Seed) bool { return seed.PublicKey == node.PublicKey })
+	})
+	stable := crawl.SelectStableNodes(volunteers, network.MaxStableNodeCount, routing.SharedRandom)
+	config.StableNodes = convertToBootnodes(stable)
 }
 
 func convertToBootnodes(nodes []crawl.Node) (bootnodes []network.Bootnode) {

@@ -39,3 +39,22 @@ func TestRefreshOmitsNodesThatHaveJustFailed(t *testing.T) {
 		testmesh.RequireEqual(t, "node count", len(nodes), liveCount)
 	})
 }
+
+func TestStableNodesLeadIntoMeshWhoseSeedsAndBootnodesAreDown(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const liveCount = 9
+		seed := mesh.StartNodes(liveCount+1, nil)[0]
+		hooks, config := &Hooks{WrapSocket: mesh.NewSocketWrapper(mesh.AllocateHost())}, new(*mesh.Config)
+		config.Seeds = []network.Seed{{PublicKey: seed.PublicKey, Host: seed.Address.Addr().String(), Port: seed.Address.Port()}}
+		nodes, err := crawlWithQuorum(t.Context(), config, hooks, 0)
+		testmesh.RequireNoError(t, err)
+		replaceStableNodes(config, nodes)
+		testmesh.RequireEqual(t, "stable node count", len(config.StableNodes), liveCount)
+
+		seed.Stop()
+		config.Bootnodes = config.Bootnodes[:1]
+		nodes, err = crawlWithQuorum(t.Context(), config, hooks, 0)
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "node count", len(nodes), liveCount)
+	})
+}

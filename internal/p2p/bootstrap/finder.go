@@ -1,6 +1,7 @@
 // Package bootstrap finds live nodes for a program whose own contacts have left
 // the mesh. It asks the two parts of a network file that do not age: the seeds,
-// which have DNS names, and the entry nodes. Neither is trusted.
+// which have DNS names, and the entry nodes. The file's stable nodes stand in
+// for both. None is trusted.
 package bootstrap
 
 import (
@@ -17,6 +18,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/fetch/gatewayclient"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/nat64"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -41,12 +43,14 @@ type Finder struct {
 	Seeds    []network.Seed
 	Resolver Resolver
 	// Entries is nil if the network has no entry nodes.
-	Entries *gatewayclient.Pool
+	Entries     *gatewayclient.Pool
+	StableNodes []wire.Contact
 }
 
 // NewFinder returns a finder that uses the system's resolver and certificate roots.
 func NewFinder(config *network.Config) *Finder {
 	finder := &Finder{Seeds: config.Seeds, Resolver: net.DefaultResolver}
+	finder.StableNodes = routing.ConvertBootnodes(config.StableNodes)
 	if len(config.EntryURLs) > 0 {
 		finder.Entries = gatewayclient.NewPool(config.EntryURLs, gatewayclient.NewHTTPClient())
 	}

@@ -36,11 +36,11 @@ type selection struct {
 }
 
 // SelectContacts returns the contacts from which a node or a crawl starts. That
-// is known, unless a sample shows that most of them have left while a seed, or a
-// node that an entry node lists, answers. Those then replace all but the sample,
+// is known, unless a sample shows that most of them have left while a seed, a stable
+// node or a node that an entry node lists answers. Those then replace all but the sample,
 // because a lookup would wait for each dead contact. ownKey is zero for a tool.
 func (f *Finder) SelectContacts(ctx context.Context, endpoint *transport.Endpoint, ownKey [32]byte, known []wire.Contact) []wire.Contact {
-	if len(f.Seeds) == 0 && f.Entries == nil {
+	if len(f.Seeds) == 0 && f.Entries == nil && len(f.StableNodes) == 0 {
 		return known
 	}
 	ctx, cancel := context.WithTimeout(ctx, selectionTimeout)
@@ -51,17 +51,24 @@ func (f *Finder) SelectContacts(ctx context.Context, endpoint *transport.Endpoin
 		s.startPing(ctx, contact, s.countSampleAnswer)
 	}
 	hasAlternative := false
+	acceptAlternative := func() {
+		hasAlternative = true
+		time.AfterFunc(answerDelay, cancel)
+	}
 	addAlternative := func(contact wire.Contact) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.found = append(s.found, contact)
-		s.startPing(ctx, contact, func() {
-			hasAlternative = true
-			time.AfterFunc(answerDelay, cancel)
-		})
+		s.startPing(ctx, contact, acceptAlternative)
 	}
 	s.tasks.Go(func() { f.ResolveSeeds(ctx, addAlternative) })
 	if timing.Sleep(ctx, 2*answerDelay) {
+		for _, contact := range f.StableNodes {
+			s.startPing(ctx, contact, func() { // Most may have left, so only an answer adds one.
+				s.found = append(s.found, contact)
+				acceptAlternative()
+			})
+		}
 		for _, contact := range f.AskEntryNodes(ctx) {
 			addAlternative(contact)
 		}
