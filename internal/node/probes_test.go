@@ -1,0 +1,67 @@
+package node_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
+)
+
+func TestOnlyAPingInThePeersSessionReplacesAProbe(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		asked := mesh.StartNodes(2, nil)[0]
+		var probeCount atomic.Int32
+		var peer *testmesh.Peer
+		peer = mesh.StartPeer(testmesh.Script{OnRequest: func(request *transport.Request) {
+			if _, isPing := request.Message.(*wire.Ping); isPing {
+				probeCount.Add(1)
+				status := wire.Status{Radius: 1, Uptime: 1, KeySign: peer.GetKeySign()}
+				request.Reply(&wire.Pong{Status: status, SessionKey: peer.Endpoint.GetSessions().GetSessionKey(asked.PublicKey)})
+			}
+		}})
+		// countProbes sends a ping in the name of peer, and returns how many probes it has caused.
+		countProbes := func(sender *testmesh.Peer, radius uint64, uptime uint32) int32 {
+			status := wire.Status{Radius: radius, Uptime: uptime, Reachability: wire.ReachabilityConfirmed}
+			ping := &wire.Ping{Sender: &peer.Contact, Status: status}
+			probeCount.Store(0)
+			testmesh.RequireNoError(t, sender.Endpoint.Exchange(t.Context(), asked.Contact, ping, new(wire.Pong)))
+			time.Sleep(100 * time.Millisecond)
+			return probeCount.Load()
+		}
+		time.Sleep(time.Minute)
+		testmesh.RequireEqual(t, "probes after the introduction", countProbes(peer, 1, 1), 1)
+		testmesh.RequireEqual(t, "probes after a change", countProbes(peer, 2, 3), 0)
+		testmesh.RequireEqual(t, "probes after an overtaken ping", countProbes(peer, 3, 2), 1)
+		impostor := mesh.StartPeerAt(peer.Address.Addr(), testmesh.Script{})
+		testmesh.RequireEqual(t, "probes after a ping in another session", countProbes(impostor, 4, 9), 1)
+	})
+}
+
+// Each node probes a given partner only every few minutes.
+func TestPartnersTellEachOtherOfAFailure(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes, _ := mesh.StartHolders(24, 8, 100)
+		time.Sleep(5 * time.Minute)
+		failed, others := nodes[0], nodes[1:]
+		failed.Stop()
+		countListings := func() (count int) {
+			for _, asked := range others {
+				var reply wire.Nodes
+				asked.Exchange(&wire.FindNodes{Target: failed.Position, Count: 1}, &reply)
+				if slices.Contains(reply.Contacts, failed.Contact) {
+					count++
+				}
+			}
+			return count
+		}
+		testmesh.WaitUntil(t, time.Minute, "one node has noticed", func() bool { return countListings() < len(others) })
+		time.Sleep(5 * time.Second)
+		if count := countListings(); count > len(others)/3 {
+			t.Errorf("%d of %d nodes still list the failed one, expected at most a third", count, len(others))
+		}
+	})
+}
