@@ -130,8 +130,8 @@ func (d *document) buildConfig(unknownFields []string) (config *Config, err erro
 	if config.Bootnodes, err = parseList("bootnodes", d.Bootnodes, ParseBootnode); err != nil {
 		return nil, err
 	}
-	if len(d.StableNodes) > MaxStableNodeCount {
-		return nil, fmt.Errorf("stable_nodes has %d entries, expected at most %d", len(d.StableNodes), MaxStableNodeCount)
+	if count := len(d.StableNodes); count > MaxStableNodeCount {
+		return nil, fmt.Errorf("stable_nodes has %d entries, but the limit is %d", count, MaxStableNodeCount)
 	}
 	if config.StableNodes, err = parseList("stable_nodes", d.StableNodes, ParseBootnode); err != nil {
 		return nil, err

@@ -88,7 +88,8 @@ func replaceBootnodes(command *cobra.Command, config *network.Config, nodes []cr
 // replaceStableNodes omits the seeds, because the stable nodes stand in for them.
 func replaceStableNodes(config *network.Config, nodes []crawl.Node) {
 	volunteers := slices.DeleteFunc(slices.Clone(nodes), func(node crawl.Node) bool {
-		return slices.ContainsFunc(config.Seeds, func(seed network.Seed) bool { return seed.PublicKey == node.PublicKey })
+		isNode := func(seed network.Seed) bool { return seed.PublicKey == node.PublicKey }
+		return slices.ContainsFunc(config.Seeds, isNode)
 	})
 	stable := crawl.SelectStableNodes(volunteers, network.MaxStableNodeCount, routing.SharedRandom)
 	config.StableNodes = convertToBootnodes(stable)

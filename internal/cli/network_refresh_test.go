@@ -45,7 +45,8 @@ func TestStableNodesLeadIntoMeshWhoseSeedsAndBootnodesAreDown(t *testing.T) {
 		const liveCount = 9
 		seed := mesh.StartNodes(liveCount+1, nil)[0]
 		hooks, config := &Hooks{WrapSocket: mesh.NewSocketWrapper(mesh.AllocateHost())}, new(*mesh.Config)
-		config.Seeds = []network.Seed{{PublicKey: seed.PublicKey, Host: seed.Address.Addr().String(), Port: seed.Address.Port()}}
+		host := seed.Address.Addr().String()
+		config.Seeds = []network.Seed{{PublicKey: seed.PublicKey, Host: host, Port: seed.Address.Port()}}
 		nodes, err := crawlWithQuorum(t.Context(), config, hooks, 0)
 		testmesh.RequireNoError(t, err)
 		replaceStableNodes(config, nodes)

@@ -157,7 +157,7 @@ func TestBackgroundRequestsInLargeMesh(t *testing.T) {
 			target := prefix << (64 - largeMeshDepth)
 			var reply wire.Nodes
 			measured.Exchange(&wire.FindNodes{Target: target, Count: farBucketSize}, &reply)
-			if last := reply.Contacts[farBucketSize-1]; placement.CountCommonBits(last.Position, target) < largeMeshDepth {
+			if placement.CountCommonBits(reply.Contacts[farBucketSize-1].Position, target) < largeMeshDepth {
 				t.Errorf("prefix %d has fewer than %d contacts", prefix, farBucketSize)
 			}
 		}

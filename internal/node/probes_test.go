@@ -20,7 +20,8 @@ func TestOnlyAPingInThePeersSessionReplacesAProbe(t *testing.T) {
 			if _, isPing := request.Message.(*wire.Ping); isPing {
 				probeCount.Add(1)
 				status := wire.Status{Radius: 1, Uptime: 1, KeySign: peer.GetKeySign()}
-				request.Reply(&wire.Pong{Status: status, SessionKey: peer.Endpoint.GetSessions().GetSessionKey(asked.PublicKey)})
+				sessionKey := peer.Endpoint.GetSessions().GetSessionKey(asked.PublicKey)
+				request.Reply(&wire.Pong{Status: status, SessionKey: sessionKey})
 			}
 		}})
 		// countProbes sends a ping in the name of peer, and returns how many probes it has caused.

@@ -70,7 +70,8 @@ func startInternet(t *testing.T) {
 		testfixture.FindProgram(t, program)
 	}
 	t.Setenv("NO_PROXY", "*")
-	host(nil).runScript(t, "ip link set lo up; ip address replace 10.1.0.1/24 dev lo; ip address replace 2001:db8::53 dev lo nodad")
+	host(nil).runScript(t, "ip link set lo up; ip address replace 10.1.0.1/24 dev lo")
+	host(nil).runScript(t, "ip address replace 2001:db8::53 dev lo nodad")
 	path := filepath.Join(t.TempDir(), "resolv.conf")
 	requireNoError(t, errors.Join(
 		os.WriteFile(path, []byte("nameserver 10.1.0.53\nnameserver 2001:db8::53\n"), 0o644),

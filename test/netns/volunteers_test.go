@@ -41,7 +41,8 @@ type volunteerMesh struct {
 func startVolunteerMesh(t *testing.T) *volunteerMesh {
 	startInternet(t)
 	m := &volunteerMesh{directory: t.TempDir()}
-	m.networkFile = strings.TrimSpace(harness.MustRun(t, "network", "init", "--dir", m.directory, "--signers", "1").Stdout)
+	result := harness.MustRun(t, "network", "init", "--dir", m.directory, "--signers", "1")
+	m.networkFile = strings.TrimSpace(result.Stdout)
 	var err error
 	m.config, err = network.Load(m.networkFile)
 	requireNoError(t, err)
@@ -50,7 +51,8 @@ func startVolunteerMesh(t *testing.T) *volunteerMesh {
 		requireNoError(t, err)
 		m.addBootnode(t, key, getNodeAddress(index))
 	}
-	host(nil).startNuvola(t, m.networkFile, "signer --data-dir "+filepath.Join(m.directory, "signer-0")+volunteerSourceFlags)
+	signerDirectory := filepath.Join(m.directory, "signer-0")
+	host(nil).startNuvola(t, m.networkFile, "signer --data-dir "+signerDirectory+volunteerSourceFlags)
 	for index := range publicCount {
 		host(nil).startNuvola(t, m.networkFile, m.formatNodeArguments(index, "--listen "+getNodeAddress(index).String()))
 	}
@@ -161,7 +163,8 @@ func TestVolunteersWithIPv6OrCarrierNAT(t *testing.T) {
 		return func(texts ...string) {
 			t.Helper()
 			harness.WaitUntil(t, fmt.Sprintf("the status of node %d has %q", index, texts), func() bool {
-				output := harness.StartArgv(t, append(volunteer, harness.BuildExecutable(t, "nuvola"), "status")...).Wait(t).Stdout
+				argv := append(volunteer, harness.BuildExecutable(t, "nuvola"), "status")
+				output := harness.StartArgv(t, argv...).Wait(t).Stdout
 				return regexp.MustCompile("(?s)" + strings.Join(texts, ".*")).MatchString(output)
 			})
 		}

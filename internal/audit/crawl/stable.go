@@ -8,8 +8,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
-// tournamentSizes are used in turn. An uptime is only a claim, so liars win every tournament that they are drawn into.
-// The large ones find the longest uptimes among few liars, and the small ones leave honest nodes on the list among many.
+// tournamentSizes are used in turn. An uptime is only a claim, so liars win every tournament that they enter.
+// The large ones find the longest uptimes among few liars. The small ones leave honest nodes among many.
 var tournamentSizes = []int{64, 16, 4}
 
 // getProviderKey returns the same value for the nodes of a public IPv4 /16 or IPv6 /32.

@@ -52,7 +52,8 @@ func (m *Monitor) maintainMapping(ctx context.Context, renewals <-chan struct{})
 	if grantedPort == 0 {
 		return
 	}
-	if err := router.DeleteMapping(mappingProtocol, grantedPort, localPort); err != nil && lifetime == permanentLifetime {
+	err := router.DeleteMapping(mappingProtocol, grantedPort, localPort)
+	if err != nil && lifetime == permanentLifetime {
 		m.Logger.Warn("the router keeps the permanent port mapping", "external_port", grantedPort, "error", err)
 	}
 }
@@ -68,7 +69,7 @@ func waitForRenewal(ctx context.Context, renewals <-chan struct{}) bool {
 }
 
 // addMapping returns the granted port. If only a permanent mapping succeeds, it sets lifetime to
-// permanentLifetime. It tries that after any refusal, because routers report this limit with different codes.
+// permanentLifetime. It tries that after any refusal, so that it relies on no error code.
 func addMapping(router nat.Interface, externalPort, localPort int, lifetime *time.Duration) (uint16, error) {
 	port, err := router.AddMapping(mappingProtocol, externalPort, localPort, mappingName, *lifetime)
 	if err == nil || *lifetime == permanentLifetime {

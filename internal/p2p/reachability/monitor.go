@@ -188,7 +188,8 @@ func (m *Monitor) Run(ctx context.Context) {
 	}
 	for {
 		previous, interval := m.getFindings(), retryInterval
-		if previous.state == Reachable || previous.state == Unreachable && time.Since(previous.stateTime) >= retryPeriod {
+		isLasting := time.Since(previous.stateTime) >= retryPeriod
+		if previous.state == Reachable || previous.state == Unreachable && isLasting {
 			interval = recheckInterval
 		}
 		if previous.state == Unreachable && previous.cause != CauseIPv6Only && wire.IsPublic(previous.witness) {
@@ -341,7 +342,8 @@ func (m *Monitor) askPeer(ctx context.Context, peer wire.Contact, delay time.Dur
 		return findings{state: Unknown}
 	}
 	var result wire.DialBackResult
-	err := m.Endpoint.WithCause(transport.CauseProbe).Exchange(ctx, peer, &wire.DialBack{Sender: m.GetContact()}, &result)
+	request := &wire.DialBack{Sender: m.GetContact()}
+	err := m.Endpoint.WithCause(transport.CauseProbe).Exchange(ctx, peer, request, &result)
 	switch {
 	case err == nil && result.IsReachable:
 		return findings{state: Reachable, observed: result.Source.Addr()}

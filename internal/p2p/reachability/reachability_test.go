@@ -69,7 +69,8 @@ func TestMappingIsRenewedWithdrawnAndDeleted(t *testing.T) {
 		}
 		cancel()
 		synctest.Wait()
-		testmesh.RequireEqual(t, "mapping request count", router.addCount.Load(), 5) // The refusal is followed by a permanent one.
+		// The refusal is followed by a request for a permanent mapping.
+		testmesh.RequireEqual(t, "mapping request count", router.addCount.Load(), 5)
 		testmesh.RequireEqual(t, "deleted port", router.deletedPort.Load(), int32(externalAddress.Port()))
 	})
 }

@@ -102,7 +102,9 @@ func (d *Discovery) waitForCandidates(ctx context.Context) {
 	}
 }
 
-func (d *Discovery) lookUpCandidates(ctx context.Context, seeds []wire.Contact, request *wire.FindNodes, answerCount int) []wire.Contact {
+func (d *Discovery) lookUpCandidates(
+	ctx context.Context, seeds []wire.Contact, request *wire.FindNodes, answerCount int,
+) []wire.Contact {
 	contacts := LookUpNodes(ctx, d.Prober.endpoint, seeds, request, answerCount)
 	// Each answer can consist of invented contacts, so all of them get their share.
 	return contacts[:min(len(contacts), answerCount*int(request.Count))]
@@ -139,6 +141,14 @@ func (d *Discovery) findSeeds(target uint64) (closest []wire.Contact) {
 	return closest
 }
 
+// waitForDiscoveryCheck returns false if ctx ended first. A settled node's check shares the wakeup of its other tasks.
+func waitForDiscoveryCheck(ctx context.Context, interval time.Duration) bool {
+	if interval <= BucketRefreshInterval {
+		return timing.Sleep(ctx, min(interval, isolatedDiscoveryInterval))
+	}
+	return timing.SleepAligned(ctx, isolatedDiscoveryInterval)
+}
+
 // Run repeats discovery until ctx ends.
 func (d *Discovery) Run(ctx context.Context) {
 	table := d.Prober.table
@@ -148,7 +158,7 @@ func (d *Discovery) Run(ctx context.Context) {
 		interval *= SettledGrowthFactor * SettledGrowthFactor
 	}
 	wasLeaving := false
-	for timing.Sleep(ctx, min(interval, isolatedDiscoveryInterval)) {
+	for waitForDiscoveryCheck(ctx, interval) {
 		// While a node was unreachable, no newcomer could introduce itself to it.
 		isLeaving := d.Prober.identity.GetStatus().Flags.Has(wire.FlagLeaving)
 		if wasLeaving && !isLeaving {

@@ -11,7 +11,7 @@ import (
 const (
 	// A minimum round trip rises by 1/minimumDriftDivisor of its age, or 5 ms an hour.
 	minimumDriftDivisor = 720_000
-	// A peer's first round trip includes a key agreement in a burst of probes, so it is far only after minFarSampleCount.
+	// A peer's first round trip is part of a burst of probes, so it is far only after minFarSampleCount.
 	minFarSampleCount = 2
 	// The nearest 1/outlierDivisor of a table, such as other nodes of one host, do not define its region.
 	outlierDivisor = 64

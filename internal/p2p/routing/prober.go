@@ -231,7 +231,8 @@ func (p *Prober) buildPing(contact wire.Contact, status wire.Status, now time.Ti
 	if status.Reachability == wire.ReachabilityFailed && peer.Status.Reachability == wire.ReachabilityUnreported {
 		return p.endpoint, new(wire.Ping)
 	}
-	return p.endpoint, &wire.Ping{Sender: new(p.identity.GetContact()), Status: status, Suspect: p.suspects.drawSuspect(now)}
+	self := p.identity.GetContact()
+	return p.endpoint, &wire.Ping{Sender: &self, Status: status, Suspect: p.suspects.drawSuspect(now)}
 }
 
 // sendPing treats an invalid key or reply as silence, so that it costs the same budget.
@@ -251,7 +252,8 @@ func (p *Prober) sendPing(contact wire.Contact) {
 		p.replies = append(p.replies, reply)
 		p.wakeLoop()
 	}
-	if call, err := endpoint.WithCause(transport.CauseProbe).StartTimedMessage(contact, ping, 0, queueReply); err == nil {
+	call, err := endpoint.WithCause(transport.CauseProbe).StartTimedMessage(contact, ping, 0, queueReply)
+	if err == nil {
 		reply.call = call
 		p.calls[contact] = append(p.calls[contact], call)
 	}
