@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -16,11 +18,15 @@ import (
 // A refused file stays unchanged. An accepted one is rewritten in a form that
 // the next client accepts and rewrites identically.
 func FuzzStateFile(f *testing.F) {
-	config := &network.Config{ID: [32]byte{1}, Bootnodes: make([]network.Bootnode, 1)}
+	signers := commitmenttest.NewSigners(1)
+	config := signers.Network
+	config.Bootnodes = make([]network.Bootnode, 1)
 	key := strings.Repeat("ab", 32)
 	for _, contacts := range []string{`null`, `[null]`, `[""]`, `[1]`, `["KEY@127.0.0.1:9000","KEY@[::1]:1"]`, `["KEY@0.0.0.0:0"]`, `[]} {`} {
 		f.Add(fmt.Appendf(nil, `{"version":1,"network_id":"%v","contacts":%s}`, config.ID, strings.ReplaceAll(contacts, "KEY", key)))
 	}
+	lease := base64.StdEncoding.EncodeToString(signers.Rotate(2).Network.Lease.Encode())
+	f.Add(fmt.Appendf(nil, `{"version":2,"network_id":"%v","signer_lease":%q}`, config.ID, lease))
 	for _, text := range []string{``, `null`, `{}`, `{"version":1`, `{"wallet":"seed"}`} {
 		f.Add([]byte(text))
 	}
