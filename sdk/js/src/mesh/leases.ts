@@ -176,7 +176,8 @@ export class LeaseFollower {
   #explainFailure(error: unknown): unknown {
     const expiryError = error instanceof UnavailableError && this.tracker.checkExpiry();
     if (!expiryError) return error;
-    return new LeaseExpiredError(`${error.message}; no node has supplied a renewal, and ${expiryError.message}`);
+    const cause = error.message.includes(expiryError.message) ? '' : `; ${expiryError.message}`;
+    return new LeaseExpiredError(`${error.message}${cause}; no node has supplied a renewal`);
   }
 
   #notifyHolds(): void {
