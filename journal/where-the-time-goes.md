@@ -1,0 +1,58 @@
+# Where the time goes
+
+The main job is a client's verified fetch at peak load while nodes fail. Each section measures it for one commit. Times are in ms unless stated, and no run had a wrong answer.
+
+## e161c7d on 20,000 nodes
+
+One run on 160 virtual machines of 8 cores, with 150 GB of 75 kB blocks, the `reference` link and 20% hourly churn. Clients sent 30,000 fetches/s for 220 s, and 30% of the nodes were paused at 70 s.
+The machines also carried the tunnels between them. The core counts cover the time until 90% had finished, out of 1,280.
+
+| Phase | Half; 90%; last | Limit | Computing | Sending | Disk | Stolen | Idle | The last ones |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Join | 14; 21; 44 s | 3 s, for 940 peers at 0.2 ms | 711 | 194 | 4 | 202 | 166 | Were on slow machines |
+| Publish | 517; 640; 661 s | 345 s, for 2.7 TB at the tunnels' best rate of 7.8 GB/s | 634 | 217 | 13 | 141 | 273 | Were bridges on slow machines, at 3 blocks/s. The ranges of 22 were reassigned manually |
+
+| Fetches | p50; p99 | Limit | Computing | Sending | Disk | Stolen | Idle | The slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| All up | 210; 473 | 170; about 400, for a referral, the read and one unanswered wave | 420 | 120 | 9 | 216 | 514 | Transferred payloads |
+| From 30 s after the fault | 251; 1,491 | The same | 480 | 137 | 5 | 203 | 451 | Were new clients without a majority of 16 witnesses, which wait for a timer. That hit 7% of the new clients; returning ones took 210; 532 |
+
+The fetch rows omit the 27 and 47 machines whose load generator lagged 50 ms or more at p99. With them, the p99 after the fault was 3.6 s and 0.7% failed, nearly all on the 4 machines with the most steal.
+
+**With recent blocks of 1.1 MB only,** on `field` links with all nodes up, 50,080 nodes served 7,500 fetches/s, a third of production's rate for such blocks, with their machines 71% busy.
+The p50 was 464, and 2.8% failed; up to 5 of 160 ranges were not fully published. A fetch took 43 requests, 28 of them credits, and 66 + 21 ms of CPU in nodes and clients.
+For its 264 kB, nodes uploaded 768 kB, of which 390 filled caches.
+
+**The limit of the CPU cost** is that of one exchange with X25519 and a prepared reply, on loopback, between a client and 200 mostly idle servers: 0.7 to 0.8 ms for 2 kB, and 1.7 to 1.9 ms for 500 kB.
+It omits verification and link emulation.
+
+## e161c7d in `scenario production`
+
+Three runs of 480 nodes on one 32-core virtual machine, at 288 fetches/s; [the record](regression.md#runs-of-scenario-production) has each. The limit is the [floor](../docs/lab.md#the-field-profile).
+[The scale-down](production-scenario.md) makes lookups shorter than in production. Ranges cover the three runs.
+
+| Fetch | All up: p50; p99 | 30% down: p50; p99 | Limit, 30% down | The slowest 1% with 30% down: lookup + transfer + hold, of a floor | Why |
+| --- | --- | --- | --- | --- | --- |
+| Recent header, native, `wifi` | 96-97; 470-472 | 98-101; 800-807 | 40; 40 | 255-355 + 0 + 485-614, of 40 | All are new clients, which wait for witnesses and checkpoints |
+| The same, `cellular` | 184-185; 586-591 | 186-191; 989-1,001 | 81; 81 | 333-390 + 0 + 742-826, of 81 | The same |
+| Payload, native, `wifi` | 261-265; 791-903 | 292-306; 998-1,347 | 186; 580 | 141-224 + 1,146-1,418 + 0-132, of 230-242 | The transfer. A holder refused 33 to 71% of them, against 11 to 13% of all, and 10 to 24% stalled |
+| The same, `cellular` | 763-770; 1,935-2,035 | 751-763; 1,905-2,118 | 650; 1,597 | 363-432 + 1,338-1,804 + 57-99, of 692-878 | The transfer. 33 to 44% were refused |
+| The same, `weak` | 2,858-2,999; 8,653-9,307 | 2,909-2,971; 8,568-9,133 | 2,552-2,590; 7,327-7,810 | 502-662 + 6,259-8,128 + 0-5, of 3,405-5,577 | Mostly the downlink. The 1% is 4 requests |
+| Payload, page, `wifi` | 443-457; 2,090-2,252 | 540-546; 2,517-3,069 | 210; 620-633 | Not measured: pages have no trace events | |
+| The same, `cellular` | 916-928; 4,252-4,605 | 1,047-1,057; 4,487-4,658 | 619-626; 1,673 | Not measured | |
+
+The mean recent header on `wifi` spends 111 to 116 ms in the lookup and 72 to 74 in the hold. The mean payload there spends 114 to 117 in the lookup, 201 to 213 in the transfer, and 20 in the hold.
+
+| The machine, 30% down, % | User | System | I/O wait | Stolen | Idle | Lag, p99 | CPU per fetch: nodes + clients |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Run 1 | 34 | 19 | 0 | 0.4 | 46 | 3 | 29.2 + 27.6 |
+| Run 2 | 31 | 19 | 0 | 0 | 50 | 3 | 27.9 + 24.4 |
+| Run 3 | 35 | 18 | 0 | 16 | 31 | 4 | 34.4 + 30.4 |
+
+System time includes sending. The data directories were in memory, so disks took no time.
+
+- **Fetches wait; the machine is not the limit.** Half of it is idle, and the latencies barely moved with 16% steal. Headers wait for a referral and for other nodes' checkpoints. Slow payloads wait for their holders.
+- **Requests.** A native fetch sends 28 to 29. Per fetch of any client, nodes receive 11 credits, 4 uplink probes, and after the fault 4 liveness probes and 4 inventories. First waves and referrals are 3.4 to 4.9.
+- **Upload.** Nodes send 2.1 to 2.3 bytes per verified one. Cache fills take 0.4 to 0.6, and HTTPS 0.16. With polls for the latest header, fills rise to 0.8 to 0.9: requests for headers move payloads.
+- **CPU** is about 40 times the bare exchange. In the profile of one replay, the Go scheduler has 23%, system calls 18%, the emulated links' delivery with the sends that it makes 15%,
+  trie hashing 10% and TLS handshakes 6%. These shares overlap. So a part of the clients' cost is the lab's, and no change of the product removes it.
