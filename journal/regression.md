@@ -31,3 +31,22 @@ These are single scenarios on a 32-core virtual machine, not the whole target.
 - `peak` failed three times on a quiet host, and once beside other load with 36,289 failed fetches. After [F145](bugs/f145-witnesses-overloaded-the-peak.md), which has the figures, it kept its promises in only 1 of 3 runs. CPU per fetch still misses its limit.
 - `recovery --nodes 400 --trigger delay-30,pause,load` completed with entry nodes and 20,000 descriptors, once, before F143 and F145 and beside other load. No fetch failed from 15 s after a trigger, and recovery took 0, 4 and 15 s. `load` missed the limit on requests per fetch, at **4.4x**, mostly through witnesses.
 - At a6c6e71, `byzantine`, `chaos`, `outage`, `capacity` and `chosen-ids` passed once each at their default sizes, beside other load, with no failed fetch.
+
+## Runs of `scenario production`
+
+The target now starts with this scenario. Each row is one run of 480 nodes on a 32-core virtual machine that ran nothing else, with 30% of the nodes down.
+6ea45e3 and its parent 02e0b31 are the product of e161c7d with the scenario; they differ only in what the lab reports. No run had a wrong answer or violated P1, P2, P4 or P5.
+
+| Commit | Requests per fetch | Upload per byte | CPU ms, nodes + clients; steal | Recent header, `wifi`: p50; p99 | Payload p99 over its floor's on `wifi`, `cellular`, `weak`: native; all clients | First header: requests | Failed, floor under 5 s | Largest node, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Target | 10 | 1.25 | A third | 60; 300 | 1.3 | 8 | 0 | 100 |
+| 02e0b31 | **28.8** | **2.12** | 29.2 + 27.6; 0.4% | **98; 802** | **2.01**, 1.23, 1.25; **3.86, 2.41, 2.13** | **25.2** | **1** | **256** |
+| 6ea45e3 | **28.9** | **2.21** | 27.9 + 24.4; 0% | **98; 800** | **2.32, 1.33**, 1.17; **4.04, 2.34, 2.21** | **25.1** | 0 | **267** |
+| 6ea45e3, one replay profiled | **28.6** | **2.15** | 34.4 + 30.4; 16% | **101; 807** | **1.72**, 1.19, 1.16; **3.86, 2.38, 1.83** | **25.1** | 0 | **261** |
+| 6ea45e3, `--polls` | **28.5** | **2.62** | 12.0 + 10.0 per fetch or poll; 1.4% | **96; 771** | **2.11**, 1.25, 1.16; **3.76, 2.37, 2.22** | **25.0** | 0 | **259** |
+
+- The failure was an emulated page on `weak`, which got no answer for 10 s. All four runs missed the 2 s of P3 by 32 to 45 ms, among requests whose floor is under 1 s.
+- Polls took 248; **620** ms before the fault and 276; **944** after it, at 10.7 requests each.
+- `seed-outage` at 6ea45e3, once: p50 479, **p99 1,897** ms, and 32.8 requests per fetch. Before the fault: 180; 315.
+- `seed-load` at 6ea45e3, once: the seeds **dropped 3,662** requests, 0.4% of what they received, and no fetch failed. A wallet cost them 7.9 requests and 1.04 ms, and the busiest used 79% of its core.
+  The machine was 9% idle and the lag's p99 29 ms, so 6,000 wallets a second is also this machine's limit. At `--rate 2000` they dropped nothing.

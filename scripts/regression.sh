@@ -38,6 +38,7 @@ run_scenario() {
 
 mkdir -p "$output_directory"
 printf 'scenario\tfigure\tvalue\trequired\tverdict\n' >"$output_directory/table.tsv"
+run_scenario production production
 run_scenario peak peak --nodes 800 --blocks 2000 --churn 20% --duration 40s
 run_scenario field field --nodes 800 --blocks 2000 --rate 600
 run_scenario flash flash --nodes 800
@@ -45,7 +46,7 @@ run_scenario carrier flash --nodes 800 --carrier
 run_scenario recovery recovery --nodes 400 --trigger delay-30,pause,load
 run_scenario idle idle --blocks 2000
 
-awk -F '\t' '{ printf "%-9s %-68s %-30s %-15s %s\n", $1, $2, $3, $4, $5 }' "$output_directory/table.tsv"
+awk -F '\t' '{ printf "%-10s %-68s %-30s %-15s %s\n", $1, $2, $3, $4, $5 }' "$output_directory/table.tsv"
 if ((${#failed_names[@]} > 0)); then
   echo "FAILED in $SECONDS s: ${failed_names[*]}. The reports are in $output_directory."
   exit 1
