@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"math"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -101,6 +104,26 @@ func TestConcurrentItemsOfOneBlock(t *testing.T) {
 		testmesh.RequireNoError(t, err)
 		testmesh.RequireEqual(t, "block", piece.Block, history.Blocks[0])
 		testmesh.RequireEqual(t, "rejected count", reader.GetStats().RejectedCount, 0)
+	})
+}
+
+// The item's own verification replaces the checksum of the record, which a holder therefore need not read whole.
+func TestDamageOnDiskAffectsOnlyItsOwnItemsAndCausesNoRejection(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		history, items := startItemHolders(t, mesh, nil)
+		for _, holder := range mesh.Nodes {
+			paths, _ := filepath.Glob(filepath.Join(holder.Config.DataDirectory, "*", history.Records[0].ID().String()))
+			data, err := os.ReadFile(paths[0])
+			testmesh.RequireNoError(t, err)
+			data[bytes.Index(data, items[12].Transaction[1000:1020])] ^= 1
+			testmesh.RequireNoError(t, os.WriteFile(paths[0], data, 0o600))
+		}
+		reader := newClient(t, mesh, client.Options{})
+		requireItem(t, reader, content.ByNumber(0), 130, items)
+		_, err := reader.FetchItem(t.Context(), content.ByNumber(0), 12)
+		testmesh.RequireError(t, err, client.ErrUnavailable)
+		testmesh.RequireEqual(t, "rejected count", reader.GetStats().RejectedCount, 0)
+		testmesh.RequireEqual(t, "copies", testmesh.CountCopies(mesh.Nodes, history.Records[0]), []int{0})
 	})
 }
 

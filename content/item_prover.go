@@ -28,24 +28,30 @@ type itemProver struct {
 // BuildItem returns the item at index from a trusted header and payload of KindBlock. It decompresses
 // only the segments that it needs, and returns ErrItemTooLarge before they exceed sizeLimit bytes.
 func BuildItem(header, blockPayload []byte, index uint64, sizeLimit int) (*Item, error) {
-	decodedHeader, err := ledger.DecodeCommittedHeader(header)
-	if err != nil {
-		return nil, err
-	}
 	manifest, err := parseWholePayload(KindBlock, blockPayload)
 	if err != nil {
 		return nil, err
 	}
+	return manifest.BuildItem(header, func(offset, size int) []byte { return blockPayload[offset:][:size] }, index, sizeLimit)
+}
+
+// BuildItem is the function of that name for a payload of KindBlock that is not in memory. It verifies the result
+// against header, so neither m nor the bytes from readRange need a checksum.
+func (m *Manifest) BuildItem(header []byte, readRange func(offset, size int) []byte, index uint64, sizeLimit int) (*Item, error) {
+	decodedHeader, err := ledger.DecodeCommittedHeader(header)
+	if err != nil {
+		return nil, err
+	}
 	decompressed := make(map[int][]byte)
-	prover := itemProver{decodedHeader, manifest, func(segmentIndex int) (data []byte, err error) {
+	prover := itemProver{decodedHeader, m, func(segmentIndex int) (data []byte, err error) {
 		if data = decompressed[segmentIndex]; data != nil {
 			return data, nil
 		}
-		segment := &manifest.Segments[segmentIndex]
+		segment := &m.Segments[segmentIndex]
 		if sizeLimit -= segment.DecodedSize; sizeLimit < 0 {
 			return nil, ErrItemTooLarge
 		}
-		decompressed[segmentIndex], err = decompressSegment(nil, segment.slicePayload(blockPayload), segment.DecodedSize)
+		decompressed[segmentIndex], err = decompressSegment(nil, readRange(segment.Offset, segment.Size), segment.DecodedSize)
 		return decompressed[segmentIndex], err
 	}}
 	return prover.buildItem(min(index, ledger.MaxItemCount))

@@ -24,7 +24,7 @@ func TestUsageErrors(t *testing.T) {
 		"":                  "missing command",
 		"fetch":             `unknown command "fetch"`,
 		"devnet start":      `unknown command "start"`,
-		"get header":        "2 arg",
+		"get header":        "needs a block",
 		"get uncle 1":       "uncle",
 		"get header 1,000":  "1,000",
 		"get header abc123": "abc123",

@@ -17,8 +17,11 @@ import (
 // headerCacheSize keeps about 100 popular headers in memory.
 const headerCacheSize = 64 << 10
 
-// findPiece is findEntry, but the entry for content.KindHeader may lack the payload.
+// findPiece is findEntry, but the entry for a header or an item may lack the payload.
 func (s *Server) findPiece(kind content.Kind, id content.ID) *cache.Entry {
+	if kind == content.KindItem {
+		return s.findItemSource(id)
+	}
 	if kind != content.KindHeader {
 		return s.findEntry(id)
 	}

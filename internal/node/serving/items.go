@@ -2,8 +2,10 @@ package serving
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/node/cache"
@@ -19,6 +21,11 @@ const itemCacheSize = 128 << 10
 // admits four full segments of several items. A larger segment is one item, which the client may as well read itself.
 const maxItemInputSize = 512 << 10
 
+// manifestReadSize holds the manifests of a block with about 3,000 transactions.
+const manifestReadSize = 16 << 10
+
+var errLostRecord = errors.New("the record is no longer readable")
+
 // resolveItem converts a request for an item, and the resolution of its block, to the payload that the node
 // announces: the item, or the block if that is partial or the item is too large. Other requests are unchanged.
 func (s *Server) resolveItem(request *wire.Get, found resolution) (*wire.Get, resolution) {
@@ -29,10 +36,44 @@ func (s *Server) resolveItem(request *wire.Get, found resolution) (*wire.Get, re
 	converted.Credit = 0
 	if item := s.findItem(found.id, found.entry, request.GetItemIndex(), maxItemInputSize); item != nil {
 		found.entry = item
-	} else {
-		converted.Kind = content.KindBlock
+		return &converted, found
+	}
+	converted.Kind = content.KindBlock
+	if found.entry != nil && found.entry.Payload == nil {
+		found.entry = s.findEntry(found.id)
 	}
 	return &converted, found
+}
+
+// findItemSource is findEntry, but leaves the payload of a stored block on the disk, and nil in the entry.
+func (s *Server) findItemSource(id content.ID) *cache.Entry {
+	if entry := cmp.Or(s.readCache.Get(id), s.findCopy(id)); entry != nil && !entry.IsPartial() {
+		return entry
+	}
+	if s.archive.CanServe(id) {
+		if stored := s.archive.ReadHeaderAlone(id); stored != nil {
+			return cache.NewEntry(stored)
+		}
+	}
+	return s.findEntry(id)
+}
+
+// buildItem reads only the manifest and the item's segments of a block whose payload is on the disk. If they
+// do not verify, it reads the whole record, whose checksum tells the store of any damage.
+func (s *Server) buildItem(id content.ID, block *cache.Entry, index uint64, sizeLimit int) (*content.Item, error) {
+	if block.Payload == nil {
+		payloadOffset := len(block.Encode())
+		readRange := func(offset, size int) []byte { return s.archive.ReadUnverifiedRange(id, payloadOffset+offset, size) }
+		if manifest, err := content.ParseManifest(content.KindBlock, readRange(0, manifestReadSize)); err == nil {
+			if item, err := manifest.BuildItem(block.Header, readRange, index, sizeLimit); err == nil {
+				return item, nil
+			}
+		}
+		if block = s.findEntry(id); block == nil || block.IsPartial() {
+			return nil, errLostRecord
+		}
+	}
+	return content.BuildItem(block.Header, block.Payload, index, sizeLimit)
 }
 
 // findItem returns an entry whose payload is the item at index of the block id, or nil. block may be nil.
@@ -44,7 +85,7 @@ func (s *Server) findItem(id content.ID, block *cache.Entry, index uint64, sizeL
 	if entry := s.itemCache.Get(itemID); entry != nil {
 		return entry
 	}
-	item, err := content.BuildItem(block.Header, block.Payload, index, sizeLimit)
+	item, err := s.buildItem(id, block, index, sizeLimit)
 	if err != nil {
 		return nil
 	}
@@ -56,11 +97,10 @@ func (s *Server) findItem(id content.ID, block *cache.Entry, index uint64, sizeL
 
 // findRangeEntry returns the record or the item that message reads, or nil.
 func (s *Server) findRangeEntry(message *wire.GetRange) *cache.Entry {
-	entry := s.findEntry(message.ID)
 	if message.Kind == content.KindItem {
-		return s.findItem(message.ID, entry, uint64(message.ItemIndex), maxItemInputSize)
+		return s.findItem(message.ID, s.findItemSource(message.ID), uint64(message.ItemIndex), maxItemInputSize)
 	}
-	return entry
+	return s.findEntry(message.ID)
 }
 
 // resolveWholeKey is resolveKey for a caller that cannot read segments, so an item has the largest limit.

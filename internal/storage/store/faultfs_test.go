@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -112,7 +111,7 @@ func (f *faultFS) ListDirectory(path string, visit func(string) error) error {
 	return f.OS.ListDirectory(path, visit)
 }
 
-func (f *faultFS) Open(path string) (io.ReadCloser, error) {
+func (f *faultFS) Open(path string) (vfs.Reader, error) {
 	if err := f.injectError("open", path); err != nil {
 		return nil, err
 	}
@@ -146,7 +145,7 @@ func (f *faultFS) simulatePowerLoss(keepEntry func() bool) (err error) {
 }
 
 type faultReader struct {
-	io.ReadCloser
+	vfs.Reader
 	fileSystem *faultFS
 	path       string
 }
@@ -155,7 +154,7 @@ func (r faultReader) Read(buffer []byte) (int, error) {
 	if err := r.fileSystem.injectError("read", r.path); err != nil {
 		return 0, err
 	}
-	return r.ReadCloser.Read(buffer)
+	return r.Reader.Read(buffer)
 }
 
 type faultFile struct {

@@ -35,7 +35,7 @@ func TestNearCopiesAreNoRecordsAndSurviveRestart(t *testing.T) {
 		for _, stored := range copies {
 			data, err := f.GetNearCopy(stored.ID)
 			requireSuccess(t, err)
-			requireEqual(t, "data equality", bytes.Equal(data, stored.Data) && bytes.Equal(f.ReadUnverifiedPrefix(stored.ID, 9), data[:9]), true)
+			requireEqual(t, "data equality", bytes.Equal(data, stored.Data) && bytes.Equal(f.ReadUnverifiedRange(stored.ID, 2, 7), data[2:9]), true)
 			_, err = f.Get(stored.ID)
 			requireError(t, err, ErrNotFound)
 		}

@@ -2,9 +2,9 @@ package store
 
 import "github.com/nuvola-mesh/nuvola/content"
 
-// ReadUnverifiedPrefix returns up to size leading bytes of record id or of its near copy, which no checksum has
+// ReadUnverifiedRange returns up to size bytes from offset on of record id or of its near copy, which no checksum has
 // covered. It returns none for a packed record or after an error, which Get then handles.
-func (s *Store) ReadUnverifiedPrefix(id content.ID, size int) []byte {
+func (s *Store) ReadUnverifiedRange(id content.ID, offset, size int) []byte {
 	getPath := s.getRecordPath
 	entry, found := s.getEntry(id)
 	if !found {
@@ -18,7 +18,7 @@ func (s *Store) ReadUnverifiedPrefix(id content.ID, size int) []byte {
 		return nil
 	}
 	defer file.Close()
-	buffer := make([]byte, headerSize+size)
-	length, _ := file.Read(buffer)
-	return buffer[min(headerSize, length):length]
+	buffer := make([]byte, size)
+	length, _ := file.ReadAt(buffer, int64(headerSize+offset))
+	return buffer[:length]
 }

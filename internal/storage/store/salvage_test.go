@@ -8,6 +8,8 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+
+	"github.com/nuvola-mesh/nuvola/internal/storage/store/vfs"
 )
 
 // badSectorFS fails the reads of one sector of one inode, so a rewritten file is readable again.
@@ -34,7 +36,7 @@ func (f *fixture) damageSector(t *testing.T, path string, sector int) {
 	requireSuccess(t, err)
 }
 
-func (f *badSectorFS) Open(path string) (io.ReadCloser, error) {
+func (f *badSectorFS) Open(path string) (vfs.Reader, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err

@@ -3,7 +3,6 @@ package vfs
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -119,7 +118,7 @@ func (p *Pinned) Overwrite(path string, data []byte) error {
 }
 
 // Open implements FS. Unlike an os.Root, it follows a symbolic link out of the directory, such as one to a key.
-func (p *Pinned) Open(path string) (file io.ReadCloser, err error) {
+func (p *Pinned) Open(path string) (file Reader, err error) {
 	err = p.runOperation(path, func(root *os.Root, name string) error {
 		if file, err = root.Open(name); err != nil {
 			if _, linkErr := root.Readlink(name); linkErr == nil {

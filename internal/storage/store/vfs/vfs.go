@@ -28,7 +28,7 @@ type FS interface {
 	// Create creates a file with mode 0600 and fails if path exists.
 	Create(path string) (File, error)
 	// Open opens path for reading. The store reads past a bad sector if the result is an io.Seeker.
-	Open(path string) (io.ReadCloser, error)
+	Open(path string) (Reader, error)
 	// Rename atomically replaces newPath with oldPath.
 	Rename(oldPath, newPath string) error
 	// Remove deletes a file or an empty directory.
@@ -44,6 +44,12 @@ type FS interface {
 	Stat(path string) (Info, error)
 	// GetBlockSize returns the allocation unit of the file system of path.
 	GetBlockSize(path string) (int64, error)
+}
+
+// Reader is a file that is open for reading.
+type Reader interface {
+	io.ReadCloser
+	io.ReaderAt
 }
 
 // File is a new file that is open for writing.
@@ -80,7 +86,7 @@ func (OS) Create(path string) (File, error) {
 }
 
 // Open implements FS.
-func (OS) Open(path string) (io.ReadCloser, error) { return os.Open(path) }
+func (OS) Open(path string) (Reader, error) { return os.Open(path) }
 
 // Rename implements FS.
 func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
