@@ -62,8 +62,8 @@ func (s *sources) IsBanned(contact wire.Contact) bool {
 
 // fetchBlock runs one fill, and returns its entry or nil. It is a bulk read, which yields to wallets at its
 // holders and keeps the queue of the node's downlink short.
-func (k *Keeper) fetchBlock(ctx context.Context, hash ledger.Hash, fill *cache.Fill) *cache.Entry {
-	ctx, cancel := context.WithCancel(ctx)
+func (k *Keeper) fetchBlock(whileNeeded context.Context, hash ledger.Hash, fill *cache.Fill) *cache.Entry {
+	ctx, cancel := context.WithCancel(whileNeeded)
 	defer cancel()
 	known := &sources{Directory: k.node.Directory, found: make(chan []wire.Contact, maxSourceCount)}
 	var verifiedSize, receivedSize atomic.Uint64
@@ -94,7 +94,9 @@ func (k *Keeper) fetchBlock(ctx context.Context, hash ledger.Hash, fill *cache.F
 	k.budget.ReserveN(time.Now(), int(min(receivedSize.Load(), fillBurst)))
 	entry := fill.Finish(result)
 	if entry == nil {
-		k.FailedFillCount.Add(1)
+		if whileNeeded.Err() == nil {
+			k.FailedFillCount.Add(1)
+		}
 		return nil
 	}
 	k.StoredBytes.Add(uint64(len(entry.Payload)))

@@ -14,7 +14,7 @@ const (
 	// A round that verifies under minRoundSize bytes, a tenth of a 20 Mbit/s uplink, asks watchCount further peers.
 	minRoundSize = 250_000
 	watchCount   = 2
-	// In each round, rootCount of all the slot's nodes that have nothing turn to the owners, on average.
+	// In each round, rootCount of the slot's nodes turn to the owners on average, if all are that slow.
 	// The owners' load therefore does not depend on the size of the slot, however late the block is.
 	rootCount = 2
 	// A fill fails after maxIdleRounds rounds without a segment, and after maxRounds in all.
@@ -54,7 +54,7 @@ func (s *search) planRound(verifiedSize uint64, peers []wire.Contact, memberCoun
 	if addedSize >= minRoundSize {
 		return round{}
 	}
-	if addedSize == 0 && !s.hasAskedOwners && s.random.IntN(max(memberCount, 1)) < rootCount {
+	if !s.hasAskedOwners && s.random.IntN(max(memberCount, 1)) < rootCount {
 		s.hasAskedOwners = true
 		next.asksOwners = true
 	}
