@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	// fillCacheSize holds a dozen blocks that are hot at once. It fills only when their holders turn wallets away.
-	fillCacheSize = 16 << 20
+	// fillCacheSize holds 7 large blocks that are hot at once. It fills only when their holders turn wallets away.
+	fillCacheSize = 8 << 20
 	// The memory for the slice of the hash index grows with the node's cap.
 	sliceCapDivisor = 32
 	minSliceSize    = 16 << 20

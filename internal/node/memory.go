@@ -65,7 +65,8 @@ func (n *node) manageMemory() {
 		metrics.Read(sample)
 		minHeapSize, shouldTrim := policy.planCheck(n.walletReadCount.Swap(0), sample[0].Value.Uint64())
 		headerCount, _ := n.recent.Headers.CountHeaders()
-		staticSize := n.archive.GetUsage().RecordCount*recordStateSize + headerCount*headerStateSize + n.recent.Slots.GetUsage().MemorySize
+		staticSize := n.archive.GetUsage().RecordCount*recordStateSize + headerCount*headerStateSize
+		staticSize += n.recent.Slots.GetUsage().MemorySize + n.filler.GetSize()
 		heapgoal.SetMinimum(minHeapSize, uint64(staticSize))
 		if minHeapSize > 0 {
 			hugePages.Do(mapCodeWithHugePages) // It makes all code resident, so an idle node does without.

@@ -40,6 +40,13 @@ func (c *Cache) Get(id content.ID) *Entry {
 	return entry
 }
 
+// GetSize returns the bytes of all entries.
+func (c *Cache) GetSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.size
+}
+
 // Add inserts or replaces an entry.
 func (c *Cache) Add(id content.ID, entry *Entry) {
 	c.mutex.Lock()

@@ -18,7 +18,8 @@ const (
 	// maxHeldSize is the memory of a slot. It fits the whole window while blocks average under 1.5 MB.
 	maxHeldSize = 26 << 20
 	// maxActiveFills lets a burst of blocks overlap the waits of its fills, and an unavailable block delay no other.
-	maxActiveFills = 3
+	// Each takes about 8 times the size of its block in memory.
+	maxActiveFills = 2
 	// A failed fill is repeated after minRetryDelay, which doubles up to maxRetryDoublings times, to 2 minutes.
 	minRetryDelay     = 2 * time.Second
 	maxRetryDoublings = 6
