@@ -36,10 +36,6 @@ const (
 	fillBurst = maxHeldSize
 	// fillCost is the bytes that a fill is charged for its control messages.
 	fillCost = 10_000
-	// A node makes offerBurst offers at once, and then one per offerInterval, half the send time of a
-	// 1.1 MB block at 20 Mbit/s. Further watchers meanwhile get the block from other peers.
-	offerBurst    = 2
-	offerInterval = 250 * time.Millisecond
 )
 
 // Node is the parts of a node that a Keeper works with.
@@ -64,11 +60,10 @@ type Keeper struct {
 	// OwnerFillCount counts the fills that have turned to the owners, and FailedFillCount those that brought no block.
 	OwnerFillCount, FailedFillCount atomic.Uint64
 
-	node         Node
-	budget       *rate.Limiter
-	offerLimiter *rate.Limiter
-	start        atomic.Uint64
-	isEligible   atomic.Bool
+	node       Node
+	budget     *rate.Limiter
+	start      atomic.Uint64
+	isEligible atomic.Bool
 	// slowCheckCount counts the latest consecutive checks below minUplinkRate.
 	slowCheckCount atomic.Uint64
 	needsPlanning  timing.Signal
@@ -82,10 +77,9 @@ type Keeper struct {
 // New returns a keeper without blocks.
 func New(node Node) *Keeper {
 	return &Keeper{
-		node:         node,
-		budget:       rate.NewLimiter(fillRate, fillBurst),
-		offerLimiter: rate.NewLimiter(rate.Every(offerInterval), offerBurst),
-		window:       window{slot: wire.GetNodeSlot(node.Table.GetPosition())},
+		node:   node,
+		budget: rate.NewLimiter(fillRate, fillBurst),
+		window: window{slot: wire.GetNodeSlot(node.Table.GetPosition())},
 	}
 }
 
@@ -238,7 +232,7 @@ func (k *Keeper) ServeWatch(ctx context.Context, request *transport.Request, mes
 	defer cancel()
 	id := content.BlockID(message.Hash)
 	canOffer := func() bool { return k.FindEntry(id) != nil || k.node.IsStored(id) }
-	if k.blockAdded.WaitUntil(ctx, canOffer) && k.offerLimiter.Wait(ctx) == nil {
+	if k.blockAdded.WaitUntil(ctx, canOffer) {
 		request.Reply(&wire.SlotOffer{IsOffered: true})
 	}
 }
