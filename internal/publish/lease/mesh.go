@@ -96,6 +96,9 @@ func (m *Mesh) Query(ctx context.Context) Sample {
 	})
 	if len(q.nodes) == 0 {
 		q.askContacts(ctx, func(ctx context.Context, ask func(wire.Contact)) {
+			for _, contact := range routing.ConvertBootnodes(m.config.StableNodes) {
+				ask(contact)
+			}
 			for _, contact := range m.finder.AskEntryNodes(ctx) {
 				ask(contact)
 			}
