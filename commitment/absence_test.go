@@ -111,8 +111,18 @@ func TestOutdatedShardOrStatementProvesNothing(t *testing.T) {
 		t.Error("a state without its statement or the current shard has produced a proof")
 	}
 	expectError(t, "old statement", discardValue(next.AttachStatement(old.Statement(), nil)), commitment.ErrMismatch)
-	expectError(t, "old shard roots", discardValue(next.AttachStatement(current.Statement(), old.ShardRoots())), commitment.ErrMismatch)
-	expectError(t, "current shard roots", discardValue(next.AttachStatement(current.Statement(), current.ShardRoots())), nil)
+	expectError(
+		t,
+		"old shard roots",
+		discardValue(next.AttachStatement(current.Statement(), old.ShardRoots())),
+		commitment.ErrMismatch,
+	)
+	expectError(
+		t,
+		"current shard roots",
+		discardValue(next.AttachStatement(current.Statement(), current.ShardRoots())),
+		nil,
+	)
 }
 
 func FuzzAbsenceProofAndShard(f *testing.F) {

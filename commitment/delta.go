@@ -130,7 +130,13 @@ func (s *State) extendTrees(delta *Delta, policy Policy) (*State, error) {
 		return nil, err
 	}
 	finalCount := checkpoint.Size - base.size
-	next := &State{checkpoint, *base.Append(hashes[:finalCount]), *new(Tree).Append(hashes[finalCount:]), policy, stateIndex{table: s.index.table}}
+	next := &State{
+		checkpoint,
+		*base.Append(hashes[:finalCount]),
+		*new(Tree).Append(hashes[finalCount:]),
+		policy,
+		stateIndex{table: s.index.table},
+	}
 	switch {
 	case next.final.Root() == checkpoint.Root && (checkpoint.PendingCount == 0 || next.pending.Root() == checkpoint.PendingRoot):
 		if next.contradictsLease(policy.Lease) {

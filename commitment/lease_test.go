@@ -23,9 +23,20 @@ func TestLeaseTreeVerifiesProofsOfEveryOtherSize(t *testing.T) {
 				proof, _ := state.ProveBlock(number, nil)
 				isValid := tree.CheckInclusion(number, hashes[number], proof) == nil
 				if isValid != tree.CanCheckProof(number, uint64(proofSize)) || !isValid && proofSize >= leaseSize {
-					t.Fatalf("block %d of size %d under a lease of size %d: is valid %v", number, proofSize, leaseSize, isValid)
+					t.Fatalf(
+						"block %d of size %d under a lease of size %d: is valid %v",
+						number,
+						proofSize,
+						leaseSize,
+						isValid,
+					)
 				}
-				expectError(t, "other hash", tree.CheckInclusion(number, commitment.Hash{1}, proof), commitment.ErrMismatch)
+				expectError(
+					t,
+					"other hash",
+					tree.CheckInclusion(number, commitment.Hash{1}, proof),
+					commitment.ErrMismatch,
+				)
 			}
 		}
 	}
@@ -53,7 +64,12 @@ func TestRotationTakesEffectOnlyWithItsLease(t *testing.T) {
 	tracker := commitment.NewPolicyTracker(a.Network.Policy(), nil)
 	for _, successor := range []*commitmenttest.Signers{rival, b} {
 		expectError(t, "rotation", tracker.Extend(successor.Network.SignerRotations), nil)
-		expectError(t, "successor", tracker.GetPolicy().Verify(successor.BuildCheckpoint(nil, nil)), commitment.ErrSignature)
+		expectError(
+			t,
+			"successor",
+			tracker.GetPolicy().Verify(successor.BuildCheckpoint(nil, nil)),
+			commitment.ErrSignature,
+		)
 	}
 	expectError(t, "lease", tracker.AdoptLease(b.Network.Lease.Encode()), nil)
 	for _, successor := range []*commitmenttest.Signers{rival, b.Rotate(3), rival} {
@@ -64,7 +80,11 @@ func TestRotationTakesEffectOnlyWithItsLease(t *testing.T) {
 	expectError(t, "leased set", policy.Verify(b.BuildCheckpoint(nil, nil)), nil)
 	expectError(t, "revoked set", policy.Verify(a.BuildCheckpoint(nil, nil)), commitment.ErrRetiredSigners)
 	if !bytes.Equal(commitment.EncodeRotations(policy.Rotations...), encodeChain(b)) || policy.GetGeneration() != 2 {
-		t.Errorf("policy has %d rotations at generation %d, expected only the leased one", len(policy.Rotations), policy.GetGeneration())
+		t.Errorf(
+			"policy has %d rotations at generation %d, expected only the leased one",
+			len(policy.Rotations),
+			policy.GetGeneration(),
+		)
 	}
 }
 
@@ -101,7 +121,10 @@ func FuzzDecodeLease(f *testing.F) {
 		unsigned := *lease
 		unsigned.Signatures = nil
 		body := unsigned.Encode()
-		isKnown := slices.ContainsFunc(valid, func(known []byte) bool { return bytes.HasPrefix(known, body[:len(body)-1]) })
+		isKnown := slices.ContainsFunc(
+			valid,
+			func(known []byte) bool { return bytes.HasPrefix(known, body[:len(body)-1]) },
+		)
 		if _, err := signers.Network.Policy().AdoptLease(lease); err == nil && !isKnown {
 			t.Fatalf("lease %x verifies, although the root keys did not sign it", encoded)
 		}

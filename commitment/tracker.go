@@ -10,7 +10,8 @@ import (
 // ErrConflictingHistories reports two validly signed statements that cannot both be true. A threshold of keys has leaked or is dishonest.
 var ErrConflictingHistories = errors.New("two signed histories conflict")
 
-// PolicyTracker holds a policy that follows leases, or without root keys rotations, and never goes back. It is safe for concurrent use.
+// PolicyTracker holds a policy that follows leases, or without root keys rotations, and never goes back. It is safe
+// for concurrent use.
 type PolicyTracker struct {
 	onChange func(Policy)
 	// updateMutex orders the calls of onChange.
@@ -96,7 +97,8 @@ func (t *PolicyTracker) Merge(other Policy) error {
 
 // replacePolicy requires updateMutex.
 func (t *PolicyTracker) replacePolicy(policy Policy, conflict *Rotation) {
-	hasChanged := policy.Lease != t.policy.Lease || len(policy.Rotations) > len(t.policy.Rotations) || conflict != t.conflict
+	hasChanged := policy.Lease != t.policy.Lease || len(policy.Rotations) > len(t.policy.Rotations) ||
+		conflict != t.conflict
 	t.mutex.Lock()
 	t.policy = policy
 	t.conflict = conflict

@@ -44,7 +44,12 @@ func (a *leaseAnchor) openCheckpoint(encoded []byte) (opened openedCheckpoint, e
 	return opened, nil
 }
 
-func (*leaseAnchor) checkInclusion(checkpoint openedCheckpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error {
+func (*leaseAnchor) checkInclusion(
+	checkpoint openedCheckpoint,
+	number uint64,
+	hash ledger.Hash,
+	proof []ledger.Hash,
+) error {
 	if tree := &checkpoint.lease.Tree; tree.CanCheckProof(number, checkpoint.Size) {
 		if err := tree.CheckInclusion(number, hash, proof); err != nil || checkpoint.leaseErr != nil {
 			return err

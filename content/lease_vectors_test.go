@@ -81,33 +81,59 @@ func generateAdoptionVectors(a, b *commitmenttest.Signers) map[string]adoptionVe
 	beyondRange := editLease(a, a, func(l *commitment.Lease) { l.Version = 2*commitment.VersionsPerRootSet + 1 })
 	stranger := commitmenttest.NewSigners(9)
 	return map[string]adoptionVector{
-		"renewal":                       {[][]byte{encodeLease(renewed)}, "ok", 2, "a"},
-		"rotation":                      {[][]byte{encodeLease(b)}, "ok", 2, "b"},
-		"skipped version":               {[][]byte{encodeLease(b.Renew(nil, expiry))}, "ok", 3, "b"},
-		"rollback":                      {[][]byte{encodeLease(b), encodeLease(a)}, "ok", 2, "b"},
-		"equal version":                 {[][]byte{encodeLease(b), encodeLease(renewed)}, "ok", 2, "b"},
-		"expired, and revokes":          {[][]byte{encodeLease(b.Renew(nil, time.Unix(1, 0)))}, "ok", 3, "b"},
-		"root succession":               {[][]byte{encodeLease(secondRoots)}, "ok", 1_000_001, "b"},
-		"two root successions":          {[][]byte{encodeLease(thirdRoots)}, "ok", 2_000_001, "b"},
-		"successions in turn":           {[][]byte{encodeLease(secondRoots), encodeLease(thirdRoots)}, "ok", 2_000_001, "b"},
+		"renewal":              {[][]byte{encodeLease(renewed)}, "ok", 2, "a"},
+		"rotation":             {[][]byte{encodeLease(b)}, "ok", 2, "b"},
+		"skipped version":      {[][]byte{encodeLease(b.Renew(nil, expiry))}, "ok", 3, "b"},
+		"rollback":             {[][]byte{encodeLease(b), encodeLease(a)}, "ok", 2, "b"},
+		"equal version":        {[][]byte{encodeLease(b), encodeLease(renewed)}, "ok", 2, "b"},
+		"expired, and revokes": {[][]byte{encodeLease(b.Renew(nil, time.Unix(1, 0)))}, "ok", 3, "b"},
+		"root succession":      {[][]byte{encodeLease(secondRoots)}, "ok", 1_000_001, "b"},
+		"two root successions": {[][]byte{encodeLease(thirdRoots)}, "ok", 2_000_001, "b"},
+		"successions in turn": {
+			[][]byte{encodeLease(secondRoots), encodeLease(thirdRoots)},
+			"ok",
+			2_000_001,
+			"b",
+		},
 		"fast-forward by retired roots": {[][]byte{lastVersion, encodeLease(secondRoots)}, "ok", 1_000_001, "b"},
 		"rival succession by retired roots": {
-			[][]byte{encodeLease(secondRoots), encodeLease(a.RotateRoots(5).RotateRoots(6))}, "signature", 1_000_001, "b",
+			[][]byte{
+				encodeLease(secondRoots),
+				encodeLease(a.RotateRoots(5).RotateRoots(6)),
+			},
+			"signature",
+			1_000_001,
+			"b",
 		},
 		"version beyond the root set's range": newRefusal("malformed", beyondRange),
-		"succession without the successors":   newRefusal("signature", editLease(secondRoots, a, func(*commitment.Lease) {})),
-		"succession below the threshold": newRefusal("signature", editLease(secondRoots, secondRoots, func(l *commitment.Lease) {
-			l.Successions[0].Signatures = l.Successions[0].Signatures[:1]
-		})),
-		"other root keys":     newRefusal("signature", editLease(b, stranger, func(*commitment.Lease) {})),
-		"other network":       newRefusal("foreign", encodeLease(stranger.Renew(nil, expiry))),
-		"changed expiry":      newRefusal("signature", editLease(b, nil, func(l *commitment.Lease) { l.Expiry++ })),
-		"below the threshold": newRefusal("signature", editLease(b, nil, func(l *commitment.Lease) { l.Signatures = l.Signatures[:1] })),
-		"repeated root key":   newRefusal("signature", editLease(b, nil, func(l *commitment.Lease) { l.Signatures[1] = l.Signatures[0] })),
-		"signer threshold 0":  newRefusal("malformed", editLease(b, b, func(l *commitment.Lease) { l.Signers.Threshold = 0 })),
-		"truncated":           newRefusal("malformed", encodeLease(b)[:len(encodeLease(b))-1]),
-		"trailing byte":       newRefusal("malformed", append(encodeLease(b), 0)),
-		"unknown format":      newRefusal("malformed", slices.Concat([]byte{2}, encodeLease(b)[1:])),
+		"succession without the successors": newRefusal(
+			"signature",
+			editLease(secondRoots, a, func(*commitment.Lease) {}),
+		),
+		"succession below the threshold": newRefusal(
+			"signature",
+			editLease(secondRoots, secondRoots, func(l *commitment.Lease) {
+				l.Successions[0].Signatures = l.Successions[0].Signatures[:1]
+			}),
+		),
+		"other root keys": newRefusal("signature", editLease(b, stranger, func(*commitment.Lease) {})),
+		"other network":   newRefusal("foreign", encodeLease(stranger.Renew(nil, expiry))),
+		"changed expiry":  newRefusal("signature", editLease(b, nil, func(l *commitment.Lease) { l.Expiry++ })),
+		"below the threshold": newRefusal(
+			"signature",
+			editLease(b, nil, func(l *commitment.Lease) { l.Signatures = l.Signatures[:1] }),
+		),
+		"repeated root key": newRefusal(
+			"signature",
+			editLease(b, nil, func(l *commitment.Lease) { l.Signatures[1] = l.Signatures[0] }),
+		),
+		"signer threshold 0": newRefusal(
+			"malformed",
+			editLease(b, b, func(l *commitment.Lease) { l.Signers.Threshold = 0 }),
+		),
+		"truncated":      newRefusal("malformed", encodeLease(b)[:len(encodeLease(b))-1]),
+		"trailing byte":  newRefusal("malformed", append(encodeLease(b), 0)),
+		"unknown format": newRefusal("malformed", slices.Concat([]byte{2}, encodeLease(b)[1:])),
 	}
 }
 
@@ -187,11 +213,20 @@ func checkAdoptionVector(t *testing.T, config *network.Config, vector adoptionVe
 		err = tracker.AdoptLease(lease)
 	}
 	result := classifyLeaseError(err, map[string]error{
-		"ok": nil, "malformed": commitment.ErrMalformed, "foreign": commitment.ErrForeignLease, "signature": commitment.ErrLeaseSignature,
+		"ok":        nil,
+		"malformed": commitment.ErrMalformed,
+		"foreign":   commitment.ErrForeignLease,
+		"signature": commitment.ErrLeaseSignature,
 	})
 	policy := tracker.GetPolicy()
 	if result != vector.Result || policy.GetLeaseVersion() != vector.Version {
-		t.Errorf("result is %q at version %d, expected %q at %d", result, policy.GetLeaseVersion(), vector.Result, vector.Version)
+		t.Errorf(
+			"result is %q at version %d, expected %q at %d",
+			result,
+			policy.GetLeaseVersion(),
+			vector.Result,
+			vector.Version,
+		)
 	}
 	for name, encoded := range checkpoints {
 		checkpoint, _ := commitment.DecodeCheckpoint(encoded)
@@ -211,7 +246,11 @@ func checkBlockVector(t *testing.T, config *network.Config, vector blockVector) 
 		Checkpoint: vector.Checkpoint, IsProven: true, Number: vector.Number, Proof: vector.Proof, Hash: vector.Hash[:],
 	}
 	for _, reference := range []content.Reference{content.ByNumber(vector.Number), content.ByHash(vector.Hash)} {
-		evidence, err := content.VerifyEnvelope(anchor, content.Key{Kind: content.KindHeader, Reference: reference}, envelope)
+		evidence, err := content.VerifyEnvelope(
+			anchor,
+			content.Key{Kind: content.KindHeader, Reference: reference},
+			envelope,
+		)
 		result := classifyLeaseError(err, map[string]error{
 			"signed": nil, "expired": commitment.ErrLeaseExpired, "behind": content.ErrOutsideAnchor,
 			"signature": commitment.ErrRetiredSigners, "forged": content.ErrForged,

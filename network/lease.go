@@ -18,8 +18,10 @@ func (c *Config) RequireLease() error {
 	if c.Lease != nil {
 		return nil
 	}
-	return fmt.Errorf("%w: get a current file from the network's operator, who adds them with 'nuvola network init-root'",
-		commitment.ErrNoRootKeys)
+	return fmt.Errorf(
+		"%w: get a current file from the network's operator, who adds them with 'nuvola network init-root'",
+		commitment.ErrNoRootKeys,
+	)
 }
 
 // SetPolicy records the lease, the root keys and the rotations of policy, which derives from c.Policy.

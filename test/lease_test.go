@@ -36,30 +36,38 @@ func loadNetworkFile(t *testing.T, path string) *network.Config {
 }
 
 func renewLease(t *testing.T, networkFile string, flagLists ...[]string) harness.Result {
-	return harness.Run(t, append([]string{"network", "renew", "--network", networkFile}, slices.Concat(flagLists...)...)...)
+	return harness.Run(
+		t,
+		append([]string{"network", "renew", "--network", networkFile}, slices.Concat(flagLists...)...)...)
 }
 
 // waitForLeaseStatus waits until every signer and the bridge report version, and a warning with expectedText or none.
 func waitForLeaseStatus(t *testing.T, mesh *harness.Devnet, version uint32, expectedText string) {
 	t.Helper()
 	isExpected := func(status signer.LeaseStatus) bool {
-		return status.Version == version && strings.Contains(status.Warning, expectedText) && (status.Warning == "") == (expectedText == "")
+		return status.Version == version && strings.Contains(status.Warning, expectedText) &&
+			(status.Warning == "") == (expectedText == "")
 	}
 	manifest := mesh.LoadManifest(t)
 	harness.WaitUntil(t, fmt.Sprintf("the signers and the bridge report lease %d", version), func() bool {
 		var bridgeStatus bridge.Status
 		err := devnet.FetchStatus(t.Context(), manifest.SelectRole(devnet.RoleBridge)[0].StatusURL(), &bridgeStatus)
-		return err == nil && isExpected(bridgeStatus.Lease) && !slices.ContainsFunc(manifest.SelectRole(devnet.RoleSigner), func(process devnet.Process) bool {
-			var status signer.Status
-			return devnet.FetchStatus(t.Context(), process.StatusURL(), &status) != nil || !isExpected(status.Lease)
-		})
+		return err == nil && isExpected(bridgeStatus.Lease) &&
+			!slices.ContainsFunc(manifest.SelectRole(devnet.RoleSigner), func(process devnet.Process) bool {
+				var status signer.Status
+				return devnet.FetchStatus(t.Context(), process.StatusURL(), &status) != nil || !isExpected(status.Lease)
+			})
 	})
 }
 
 func TestLeaseCommands(t *testing.T) {
 	t.Parallel()
 	const blockCount = 20
-	mesh := harness.StartDevnet(t, strings.Fields(fmt.Sprintf("--nodes 8 --blocks %d --block-size 3kB --live-block-size 3kB --block-interval 1s", blockCount))...)
+	mesh := harness.StartDevnet(
+		t,
+		strings.Fields(
+			fmt.Sprintf("--nodes 8 --blocks %d --block-size 3kB --live-block-size 3kB --block-interval 1s", blockCount),
+		)...)
 	shipped := loadNetworkFile(t, mesh.NetworkFile)
 	if shipped.Lease.Size() < blockCount {
 		t.Fatalf("the devnet's lease covers %d blocks, expected at least %d", shipped.Lease.Size(), blockCount)
@@ -105,7 +113,9 @@ func checkRefusedRenewals(t *testing.T, mesh *harness.Devnet) {
 	assertFailure(t, renewLease(t, editedFile, listRoots(0, 1)), 1, "no seed, bootnode or entry node")
 
 	// These signers show that the mesh's root is forged.
-	dissenter := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") }))
+	dissenter := httptest.NewServer(
+		http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") }),
+	)
 	defer dissenter.Close()
 	contradicted := *config
 	contradicted.SignerURLs = []string{dissenter.URL}
@@ -135,10 +145,22 @@ func checkMissedRenewal(t *testing.T, mesh *harness.Devnet, shipped *network.Con
 	}
 	requireNoError(t, fetchBlock(0))
 	requireNoError(t, fetchBlock(expiring.Size()-1))
-	if err := fetchBlock(expiring.Size()); err == nil || !strings.Contains(err.Error(), fmt.Sprint("lease has expired: version ", expiring.Version)) {
-		t.Errorf("the first block beyond the lease gives error %v, expected one that names lease %d", err, expiring.Version)
+	if err := fetchBlock(
+		expiring.Size(),
+	); err == nil ||
+		!strings.Contains(err.Error(), fmt.Sprint("lease has expired: version ", expiring.Version)) {
+		t.Errorf(
+			"the first block beyond the lease gives error %v, expected one that names lease %d",
+			err,
+			expiring.Version,
+		)
 	}
-	assertFailure(t, harness.Run(t, "get", "header", "latest", "--network", mesh.NetworkFile, "--timeout", "3s"), 4, "lease has expired")
+	assertFailure(
+		t,
+		harness.Run(t, "get", "header", "latest", "--network", mesh.NetworkFile, "--timeout", "3s"),
+		4,
+		"lease has expired",
+	)
 
 	assertFailure(t, renewLease(t, mesh.NetworkFile, roots), 0, "published: 8 nodes")
 	requireNoError(t, fetchBlock(expiring.Size()))
@@ -147,18 +169,32 @@ func checkMissedRenewal(t *testing.T, mesh *harness.Devnet, shipped *network.Con
 
 func checkRootSuccession(t *testing.T, mesh *harness.Devnet, shipped *network.Config) {
 	directory := t.TempDir()
-	leaseFlags, offlineFile := []string{"--lease", filepath.Join(directory, "lease.json")}, filepath.Join(directory, "network.json")
+	leaseFlags, offlineFile := []string{
+		"--lease",
+		filepath.Join(directory, "lease.json"),
+	}, filepath.Join(
+		directory,
+		"network.json",
+	)
 	offline := *shipped
 	offline.Bootnodes, offline.Seeds, offline.EntryURLs, offline.SignerURLs = nil, nil, nil, nil
 	requireNoError(t, offline.Save(offlineFile))
 	var newKeys []string
 	for _, created := range lease.ListRootDirectories(directory) {
-		newKeys = append(newKeys, strings.TrimSpace(harness.MustRun(t, "network", "create-root-key", "--root-dir", created).Stdout))
+		newKeys = append(
+			newKeys,
+			strings.TrimSpace(harness.MustRun(t, "network", "create-root-key", "--root-dir", created).Stdout),
+		)
 	}
 	signOffline := func(rootFlags []string) harness.Result {
 		return renewLease(t, offlineFile, leaseFlags, rootFlags, []string{"--no-publish"})
 	}
-	assertFailure(t, renewLease(t, mesh.NetworkFile, leaseFlags, []string{"--new-root-key", strings.Join(newKeys, ",")}), 0, "0 of 2 signatures of the retiring")
+	assertFailure(
+		t,
+		renewLease(t, mesh.NetworkFile, leaseFlags, []string{"--new-root-key", strings.Join(newKeys, ",")}),
+		0,
+		"0 of 2 signatures of the retiring",
+	)
 	assertFailure(t, signOffline(listRootFlags(offlineFile, 0, 1)), 0, "0 of 2 signatures of the retiring")
 	assertFailure(t, signOffline(listRootFlags(mesh.NetworkFile, 0)), 0, "1 of 2 signatures of the retiring")
 	assertFailure(t, signOffline(listRootFlags(mesh.NetworkFile, 2)), 0, "0 of 2 signatures of the new")
@@ -173,8 +209,16 @@ func checkRootSuccession(t *testing.T, mesh *harness.Devnet, shipped *network.Co
 	assertFailure(t, renewLease(t, offlineFile, listRootFlags(offlineFile, 1, 2)), 0, "published: 8 nodes")
 	waitForLeaseStatus(t, mesh, commitment.VersionsPerRootSet+2, "")
 	harness.MustRun(t, "network", "refresh", "--network", mesh.NetworkFile)
-	if refreshed := loadNetworkFile(t, mesh.NetworkFile); refreshed.Lease.Version != commitment.VersionsPerRootSet+2 || hex.EncodeToString(refreshed.Roots.Keys[0]) != newKeys[0] {
-		t.Errorf("the refreshed file has lease %d and root key %x, expected the mesh's", refreshed.Lease.Version, refreshed.Roots.Keys[0])
+	if refreshed := loadNetworkFile(
+		t,
+		mesh.NetworkFile,
+	); refreshed.Lease.Version != commitment.VersionsPerRootSet+2 ||
+		hex.EncodeToString(refreshed.Roots.Keys[0]) != newKeys[0] {
+		t.Errorf(
+			"the refreshed file has lease %d and root key %x, expected the mesh's",
+			refreshed.Lease.Version,
+			refreshed.Roots.Keys[0],
+		)
 	}
 }
 
@@ -189,7 +233,13 @@ func TestNetworkWithoutRootKeysGetsThem(t *testing.T) {
 	assertFailure(t, renewLease(t, copied, listRootFlags(copied, 0, 1)), 1, "nuvola network init-root")
 	harness.MustRun(t, "network", "init-root", "--network", copied)
 	if config := loadNetworkFile(t, copied); config.ID != original.ID || config.Lease.Size() != blockCount {
-		t.Errorf("init-root gives network %v and a lease of %d blocks, expected %v and %d", config.ID, config.Lease.Size(), original.ID, blockCount)
+		t.Errorf(
+			"init-root gives network %v and a lease of %d blocks, expected %v and %d",
+			config.ID,
+			config.Lease.Size(),
+			original.ID,
+			blockCount,
+		)
 	}
 
 	// The devnet's directory becomes that of the previous release.

@@ -73,7 +73,11 @@ func NewSigners(seed uint64) *Signers {
 	return signers
 }
 
-func deriveKeys(purpose string, seed uint64, threshold, count int) (set commitment.SignerSet, keys []ed25519.PrivateKey) {
+func deriveKeys(
+	purpose string,
+	seed uint64,
+	threshold, count int,
+) (set commitment.SignerSet, keys []ed25519.PrivateKey) {
 	set.Threshold = threshold
 	for index := range count {
 		key := ed25519.NewKeyFromSeed(deriveHash(purpose, seed, index).Bytes())

@@ -136,7 +136,12 @@ func (f *signerFlags) obtainKey(directory string, index int) ([]byte, error) {
 	return key[:], nil
 }
 
-func createNetwork(directory string, config *network.Config, signers signerFlags, leaseDuration time.Duration) (path string, err error) {
+func createNetwork(
+	directory string,
+	config *network.Config,
+	signers signerFlags,
+	leaseDuration time.Duration,
+) (path string, err error) {
 	path = filepath.Join(directory, devnet.NetworkFileName)
 	if _, err := os.Stat(path); err == nil {
 		return "", fmt.Errorf("%s already exists: use another --dir for a new network", path)

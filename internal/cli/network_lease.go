@@ -26,6 +26,19 @@ func addRootDirectoriesFlag(command *cobra.Command) *[]string {
 	return command.Flags().StringArray("root-dir", nil, "`DIRECTORY` of a root key that signs the lease; repeatable")
 }
 
+// openLeasedMesh loads a network file that must have root keys. The caller closes the mesh.
+func openLeasedMesh(networkFlag *NetworkFlag, hooks *Hooks) (*network.Config, *lease.Mesh, error) {
+	config, err := networkFlag.Load()
+	if err == nil {
+		err = config.RequireLease()
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	mesh, err := lease.OpenMesh(config, hooks.WrapSocket)
+	return config, mesh, err
+}
+
 func newInitRootCommand(hooks *Hooks) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init-root",
@@ -38,7 +51,8 @@ Give the file to every signer, bridge, node and wallet, and move the keys offlin
 		Example: "  nuvola network init-root --network network.json",
 		Args:    cobra.NoArgs,
 	}
-	networkFlag, duration := AddNetworkFlag(command), addValidityFlag(command)
+	networkFlag := AddNetworkFlag(command)
+	duration := addValidityFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config, err := networkFlag.Load()
 		if err != nil {
@@ -46,7 +60,10 @@ Give the file to every signer, bridge, node and wallet, and move the keys offlin
 		}
 		path := networkFlag.GetPath()
 		if config.Lease != nil {
-			return fmt.Errorf("%s already has root keys: 'nuvola network renew' renews its lease, or replaces them", path)
+			return fmt.Errorf(
+				"%s already has root keys: 'nuvola network renew' renews its lease, or replaces them",
+				path,
+			)
 		}
 		if _, err := config.Encode(); err != nil {
 			return fmt.Errorf("network file %s: %w", path, err)
@@ -62,14 +79,22 @@ Give the file to every signer, bridge, node and wallet, and move the keys offlin
 			return err
 		}
 		printLease(command, config.Lease)
-		command.PrintErrf("%s has the root keys in %q: move those directories offline\n", path, lease.ListRootDirectories(filepath.Dir(path)))
+		command.PrintErrf(
+			"%s has the root keys in %q: move those directories offline\n",
+			path,
+			lease.ListRootDirectories(filepath.Dir(path)),
+		)
 		return nil
 	}
 	return command
 }
 
 // readFirstTree records the mesh's rotations in config, and returns its final tree.
-func readFirstTree(command *cobra.Command, config *network.Config, hooks *Hooks) (tree commitment.PinnedTree, err error) {
+func readFirstTree(
+	command *cobra.Command,
+	config *network.Config,
+	hooks *Hooks,
+) (tree commitment.PinnedTree, err error) {
 	mesh, err := lease.OpenMesh(config, hooks.WrapSocket)
 	if err != nil {
 		return tree, err
@@ -81,10 +106,15 @@ func readFirstTree(command *cobra.Command, config *network.Config, hooks *Hooks)
 	}
 	policy := mesh.Signers.GetPolicy()
 	if sample.Checkpoint == nil {
-		command.PrintErrln("the mesh shows no checkpoint, so the lease covers no blocks until 'nuvola network renew': check its signers below")
+		command.PrintErrln(
+			"the mesh shows no checkpoint, so the lease covers no blocks until 'nuvola network renew': check its signers below",
+		)
 	} else if fromSize := policy.GetCurrentSet().FromSize; sample.Checkpoint.BlockCount() < fromSize {
-		return tree, fmt.Errorf("a lease names one signer set, but the last of signer_sets starts only at block %d, and the mesh has %d blocks",
-			fromSize, sample.Checkpoint.BlockCount())
+		return tree, fmt.Errorf(
+			"a lease names one signer set, but the last of signer_sets starts only at block %d, and the mesh has %d blocks",
+			fromSize,
+			sample.Checkpoint.BlockCount(),
+		)
 	}
 	if tree, err = mesh.FetchTree(command.Context(), sample); err == nil {
 		lease.RecordPolicy(config, policy)
@@ -156,24 +186,33 @@ ones signs first, and then a threshold of the new ones.`,
   nuvola network renew --network network.json --lease lease.json --root-dir root-0 --no-publish`,
 		Args: cobra.NoArgs,
 	}
-	networkFlag, flags := AddNetworkFlag(command), command.Flags()
+	networkFlag := AddNetworkFlag(command)
+	flags := command.Flags()
 	f := renewFlags{duration: addValidityFlag(command), rootDirectories: addRootDirectoriesFlag(command)}
 	flags.StringVar(&f.leasePath, "lease", "", "`FILE` that collects the signatures of several runs")
-	flags.BoolVar(&f.skipsPublishing, "no-publish", false, "stop after signing the --lease file, as on an offline machine")
-	flags.StringSliceVar(&f.successorKeys, "new-root-key", nil, "public `KEY` of every root key from this lease on, from 'nuvola network create-root-key'")
-	flags.IntVar(&f.successor.Threshold, "new-root-threshold", 0, "require `N` of the new root keys (default: a majority)")
+	flags.BoolVar(
+		&f.skipsPublishing,
+		"no-publish",
+		false,
+		"stop after signing the --lease file, as on an offline machine",
+	)
+	flags.StringSliceVar(
+		&f.successorKeys,
+		"new-root-key",
+		nil,
+		"public `KEY` of every root key from this lease on, from 'nuvola network create-root-key'",
+	)
+	flags.IntVar(
+		&f.successor.Threshold,
+		"new-root-threshold",
+		0,
+		"require `N` of the new root keys (default: a majority)",
+	)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := f.checkFlags(command); err != nil {
 			return usageError{err}
 		}
-		config, err := networkFlag.Load()
-		if err != nil {
-			return err
-		}
-		if err := config.RequireLease(); err != nil {
-			return err
-		}
-		mesh, err := lease.OpenMesh(config, hooks.WrapSocket)
+		_, mesh, err := openLeasedMesh(networkFlag, hooks)
 		if err != nil {
 			return err
 		}
@@ -239,7 +278,11 @@ func (f *renewFlags) renewLease(command *cobra.Command, mesh *lease.Mesh, networ
 	}
 	if missingErr != nil || f.skipsPublishing {
 		printLease(command, proposal.Lease)
-		command.PrintErrf("not published: run this command with %s again; %s\n", f.leasePath, describeMissingSignatures(missingErr))
+		command.PrintErrf(
+			"not published: run this command with %s again; %s\n",
+			f.leasePath,
+			describeMissingSignatures(missingErr),
+		)
 		return nil
 	}
 	nodeCount, err := mesh.PublishRenewal(command.Context(), sample, proposal, networkPath)
@@ -247,7 +290,10 @@ func (f *renewFlags) renewLease(command *cobra.Command, mesh *lease.Mesh, networ
 		return err
 	}
 	if printLease(command, proposal.Lease); nodeCount == 0 {
-		command.PrintErrf("%s has the lease, but no node that answered has root keys: give that file to the seeds and entry nodes\n", networkPath)
+		command.PrintErrf(
+			"%s has the lease, but no node that answered has root keys: give that file to the seeds and entry nodes\n",
+			networkPath,
+		)
 	} else {
 		command.PrintErrf("published: %d nodes and %s have the lease\n", nodeCount, networkPath)
 	}
@@ -274,7 +320,10 @@ func (f *renewFlags) openProposal(command *cobra.Command, policy commitment.Poli
 		return nil, err
 	}
 	if command.Flags().Changed("valid-for") || len(f.successorKeys) > 0 {
-		return nil, NewUsageError("%s exists, so --valid-for and --new-root-key would have no effect: omit them, or choose a new --lease", f.leasePath)
+		return nil, NewUsageError(
+			"%s exists, so --valid-for and --new-root-key would have no effect: omit them, or choose a new --lease",
+			f.leasePath,
+		)
 	}
 	proposal, err := lease.Open(policy, stored)
 	if err != nil {
@@ -283,13 +332,20 @@ func (f *renewFlags) openProposal(command *cobra.Command, policy commitment.Poli
 	return proposal, nil
 }
 
-func (f *renewFlags) createProposal(command *cobra.Command, mesh *lease.Mesh, sample lease.Sample) (*lease.Proposal, error) {
+func (f *renewFlags) createProposal(
+	command *cobra.Command,
+	mesh *lease.Mesh,
+	sample lease.Sample,
+) (*lease.Proposal, error) {
 	proposal, err := mesh.ProposeRenewal(command.Context(), sample, *f.duration)
 	if err != nil {
 		return nil, err
 	}
 	if sample.Checkpoint == nil {
-		command.PrintErrf("the mesh shows no checkpoint of the current signers, so the lease keeps its %d blocks\n", proposal.Size())
+		command.PrintErrf(
+			"the mesh shows no checkpoint of the current signers, so the lease keeps its %d blocks\n",
+			proposal.Size(),
+		)
 	}
 	if len(f.successorKeys) > 0 {
 		err = proposal.ReplaceRoots(f.successor)

@@ -102,7 +102,8 @@ func convertToBootnodes(nodes []crawl.Node) (bootnodes []network.Bootnode) {
 	return bootnodes
 }
 
-// refreshCommitment takes the highest lease that any seed or sampled node shows. It accepts a mesh to which nothing has been published yet.
+// refreshCommitment takes the highest lease that any seed or sampled node shows. It accepts a mesh to which nothing
+// has been published yet.
 func refreshCommitment(command *cobra.Command, config *network.Config, hooks *Hooks) error {
 	mesh, err := lease.OpenMesh(new(*config), hooks.WrapSocket)
 	if err != nil {
@@ -119,7 +120,10 @@ func refreshCommitment(command *cobra.Command, config *network.Config, hooks *Ho
 	}
 	switch {
 	case sample.Checkpoint == nil:
-		command.PrintErrf("keeping the block count %d: no node shows a checkpoint of the current signers\n", config.BlockCountHint)
+		command.PrintErrf(
+			"keeping the block count %d: no node shows a checkpoint of the current signers\n",
+			config.BlockCountHint,
+		)
 	case config.Lease == nil || !config.Lease.IsExpired(time.Now()):
 		config.BlockCountHint = max(config.BlockCountHint, sample.Checkpoint.Size)
 	}

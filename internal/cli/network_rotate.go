@@ -75,14 +75,7 @@ Start each new signer first, with "nuvola signer --standby".`,
 	flags.BoolVar(&f.skipsHistoryCheck, "no-history-check", false, "publish although the new signers may contradict the mesh, as after leaked keys have forged its checkpoint")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		config, err := networkFlag.Load()
-		if err != nil {
-			return err
-		}
-		if err := config.RequireLease(); err != nil {
-			return err
-		}
-		mesh, err := lease.OpenMesh(config, hooks.WrapSocket)
+		config, mesh, err := openLeasedMesh(networkFlag, hooks)
 		if err != nil {
 			return err
 		}
@@ -92,7 +85,9 @@ Start each new signer first, with "nuvola signer --standby".`,
 			return err
 		}
 		printProposal(command, proposal)
-		if leaseErr := proposal.LeaseProposal.CheckSignatures(); proposal.CountMissingSignatures() > 0 || leaseErr != nil || f.skipsPublishing {
+		if leaseErr := proposal.LeaseProposal.CheckSignatures(); proposal.CountMissingSignatures() > 0 ||
+			leaseErr != nil ||
+			f.skipsPublishing {
 			command.PrintErrf("not published: run this command with %s again; missing signatures: %d; %s\n",
 				f.path, proposal.CountMissingSignatures(), describeMissingSignatures(leaseErr))
 			return nil
@@ -112,7 +107,11 @@ Start each new signer first, with "nuvola signer --standby".`,
 }
 
 // collectSignatures opens or creates the rotation file, adds the signatures of the given keys, and saves it.
-func (f *rotateFlags) collectSignatures(command *cobra.Command, mesh *lease.Mesh, signerURLs []string) (*rotation.Proposal, error) {
+func (f *rotateFlags) collectSignatures(
+	command *cobra.Command,
+	mesh *lease.Mesh,
+	signerURLs []string,
+) (*rotation.Proposal, error) {
 	rootKeys, err := lease.LoadKeys(*f.rootDirectories)
 	if err != nil {
 		return nil, err
@@ -135,8 +134,15 @@ func (f *rotateFlags) collectSignatures(command *cobra.Command, mesh *lease.Mesh
 }
 
 // openProposal accepts the flags that created the file again, so that a failed command can be repeated.
-func (f *rotateFlags) openProposal(command *cobra.Command, mesh *lease.Mesh, signerURLs []string) (*rotation.Proposal, error) {
-	hasChange := slices.ContainsFunc([]string{"add-key", "remove-key", "threshold", "signer-url"}, command.Flags().Changed)
+func (f *rotateFlags) openProposal(
+	command *cobra.Command,
+	mesh *lease.Mesh,
+	signerURLs []string,
+) (*rotation.Proposal, error) {
+	hasChange := slices.ContainsFunc(
+		[]string{"add-key", "remove-key", "threshold", "signer-url"},
+		command.Flags().Changed,
+	)
 	change, err := f.parseChange(command.Flags().Changed("threshold"))
 	if err != nil {
 		return nil, usageError{err}

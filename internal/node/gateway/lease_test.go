@@ -55,8 +55,16 @@ func TestRepliesShowOnlyTheOwnLeaseOfANodeThatHasCaughtUp(t *testing.T) {
 			continue
 		}
 		reply, err := content.DecodeReply(response.Body.Bytes())
-		if err != nil || reply.Envelope.LeaseVersion != test.expectedVersion || !bytes.Equal(reply.Payload, test.expectedPayload) {
-			t.Errorf("%s: got %+v and error %v, expected version %d and payload %x", test.path, reply, err, test.expectedVersion, test.expectedPayload)
+		if err != nil || reply.Envelope.LeaseVersion != test.expectedVersion ||
+			!bytes.Equal(reply.Payload, test.expectedPayload) {
+			t.Errorf(
+				"%s: got %+v and error %v, expected version %d and payload %x",
+				test.path,
+				reply,
+				err,
+				test.expectedVersion,
+				test.expectedPayload,
+			)
 		}
 	}
 }

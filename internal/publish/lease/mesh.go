@@ -51,7 +51,11 @@ type Mesh struct {
 
 // OpenMesh opens a socket. wrapSocket may be nil.
 func OpenMesh(config *network.Config, wrapSocket func(transport.Socket) transport.Socket) (m *Mesh, err error) {
-	m = &Mesh{Signers: commitment.NewPolicyTracker(config.Policy(), nil), config: config, finder: bootstrap.NewFinder(config)}
+	m = &Mesh{
+		Signers: commitment.NewPolicyTracker(config.Policy(), nil),
+		config:  config,
+		finder:  bootstrap.NewFinder(config),
+	}
 	if m.endpoint, err = transport.OpenEndpoint(netip.AddrPort{}, wrapSocket, config.ID, &m.counters); err != nil {
 		return nil, err
 	}
@@ -104,7 +108,8 @@ func (m *Mesh) Query(ctx context.Context) Sample {
 			}
 		})
 	}
-	sample, policy := Sample{Nodes: q.nodes}, m.Signers.GetPolicy()
+	sample := Sample{Nodes: q.nodes}
+	policy := m.Signers.GetPolicy()
 	for _, checkpoint := range q.checkpoints {
 		if checkpoint.Version().IsNewerThan(sample.Checkpoint.Version()) && policy.Verify(checkpoint) == nil {
 			sample.Checkpoint = checkpoint
@@ -134,7 +139,12 @@ func (q *query) startRequest(ctx context.Context, contact wire.Contact, isReferr
 }
 
 func (q *query) askNode(ctx context.Context, contact wire.Contact) {
-	reply, err := routing.AskForNodes(ctx, q.endpoint, contact, &wire.FindNodes{Target: rand.Uint64(), Count: referralCount})
+	reply, err := routing.AskForNodes(
+		ctx,
+		q.endpoint,
+		contact,
+		&wire.FindNodes{Target: rand.Uint64(), Count: referralCount},
+	)
 	if err != nil {
 		return
 	}
@@ -154,7 +164,9 @@ func (q *query) askNode(ctx context.Context, contact wire.Contact) {
 func (m *Mesh) requestCheckpoint(ctx context.Context, contact wire.Contact) *commitment.Checkpoint {
 	policy := m.config.Policy() // A node's chain may branch off before the current set.
 	request := &wire.GetState{
-		CommittedCount: math.MaxUint64, SetID: policy.WithoutLease().ComputeCurrentID(), LeaseVersion: policy.GetLeaseVersion(),
+		CommittedCount: math.MaxUint64,
+		SetID:          policy.WithoutLease().ComputeCurrentID(),
+		LeaseVersion:   policy.GetLeaseVersion(),
 	}
 	var reply wire.State
 	if m.endpoint.Exchange(ctx, contact, request, &reply) != nil {

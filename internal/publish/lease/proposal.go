@@ -21,7 +21,8 @@ type Proposal struct {
 	before commitment.Policy
 }
 
-// Propose returns the next lease for the current signers of policy. It takes tree only if that is larger than the lease's.
+// Propose returns the next lease for the current signers of policy. It takes tree only if that is larger than the
+// lease's.
 func Propose(policy commitment.Policy, tree commitment.PinnedTree, expiry time.Time) *Proposal {
 	next := &commitment.Lease{
 		NetworkID: policy.NetworkID, Version: policy.GetLeaseVersion() + 1, Expiry: expiry.Unix(), Tree: tree,
@@ -102,7 +103,10 @@ func (p *Proposal) Sign(keys []RootKey) error {
 	for _, step := range steps {
 		for _, key := range keys {
 			index, isMember := step.roots.FindKey(key.GetPublicKey())
-			hasSigned := slices.ContainsFunc(*step.signatures, func(s commitment.Signature) bool { return s.SignerIndex == index })
+			hasSigned := slices.ContainsFunc(
+				*step.signatures,
+				func(s commitment.Signature) bool { return s.SignerIndex == index },
+			)
 			if isMember && !hasSigned && step.countMissing() > 0 {
 				*step.signatures = append(*step.signatures, step.sign(index, key.PrivateKey))
 			}

@@ -59,8 +59,13 @@ func (m *Mesh) FetchTree(ctx context.Context, sample Sample) (tree commitment.Pi
 		return err
 	})
 	if contradictedCount.Load() > confirmedCount.Load() {
-		return commitment.PinnedTree{}, fmt.Errorf("%w: %d signers have another root of the first %d blocks than the mesh, and %d the same",
-			commitment.ErrConflictingHistories, contradictedCount.Load(), tree.Size(), confirmedCount.Load())
+		return commitment.PinnedTree{}, fmt.Errorf(
+			"%w: %d signers have another root of the first %d blocks than the mesh, and %d the same",
+			commitment.ErrConflictingHistories,
+			contradictedCount.Load(),
+			tree.Size(),
+			confirmedCount.Load(),
+		)
 	}
 	return tree, nil
 }
@@ -79,7 +84,12 @@ func (m *Mesh) ProposeRenewal(ctx context.Context, sample Sample, duration time.
 
 // PublishRenewal writes a fully signed proposal to the network file at path, and then gives it to the signers and
 // the sampled nodes. It returns the number of nodes that have it, which is 0 if none has root keys yet.
-func (m *Mesh) PublishRenewal(ctx context.Context, sample Sample, proposal *Proposal, path string) (nodeCount int, err error) {
+func (m *Mesh) PublishRenewal(
+	ctx context.Context,
+	sample Sample,
+	proposal *Proposal,
+	path string,
+) (nodeCount int, err error) {
 	if len(sample.Nodes) == 0 {
 		return 0, ErrNoAnswer
 	}
@@ -89,8 +99,10 @@ func (m *Mesh) PublishRenewal(ctx context.Context, sample Sample, proposal *Prop
 		return 0, err
 	}
 	if !renewed.HasSameSigners(current) {
-		return 0, fmt.Errorf("lease %d names other signers than the current ones: only 'nuvola network rotate-signers' changes them",
-			proposal.Version)
+		return 0, fmt.Errorf(
+			"lease %d names other signers than the current ones: only 'nuvola network rotate-signers' changes them",
+			proposal.Version,
+		)
 	}
 	// The file comes first, so that a later run cannot give another lease the same version.
 	updated := *m.config
@@ -104,7 +116,12 @@ func (m *Mesh) PublishRenewal(ctx context.Context, sample Sample, proposal *Prop
 	offeredCount, nodeCount := m.OfferLease(ctx, sample.Nodes)
 	_ = m.ExchangeWithSigners(ctx, updated.SignerURLs) // They also take it from bridges and from the mesh.
 	if offeredCount > 0 && nodeCount == 0 {
-		return 0, fmt.Errorf("lease %d is in %s, but none of %d nodes took it: repeat the command", proposal.Version, path, offeredCount)
+		return 0, fmt.Errorf(
+			"lease %d is in %s, but none of %d nodes took it: repeat the command",
+			proposal.Version,
+			path,
+			offeredCount,
+		)
 	}
 	return nodeCount, nil
 }

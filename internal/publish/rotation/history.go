@@ -56,7 +56,8 @@ func (fetch rootsFetcher) buildHistoryCheck(ctx context.Context, checkpoint *com
 	return func(ctx context.Context, url string) error { return fetch.waitForMatch(ctx, url, histories) }, nil
 }
 
-// buildLeaseCheck returns a check that a signer has the blocks under the root of lease. Nobody would accept its checkpoints otherwise.
+// buildLeaseCheck returns a check that a signer has the blocks under the root of lease. Nobody would accept its
+// checkpoints otherwise.
 func (fetch rootsFetcher) buildLeaseCheck(lease *commitment.Lease) signerCheck {
 	extent := chain.Extent{FinalCount: lease.Size(), CommittedCount: lease.Size(), BlockCount: lease.Size()}
 	leased := history{"the lease", extent, chain.Roots{Root: lease.Tree.Root()}}

@@ -50,7 +50,10 @@ type Proposal struct {
 // Propose applies change to the current set of policy, whose signers are at signerURLs unless a rotation lists them.
 func Propose(policy commitment.Policy, signerURLs []string, change Change) (*Proposal, error) {
 	if policy.LacksRotations() {
-		return nil, fmt.Errorf("the rotations that lead to the signers of lease %d are unknown: run 'nuvola network refresh'", policy.GetLeaseVersion())
+		return nil, fmt.Errorf(
+			"the rotations that lead to the signers of lease %d are unknown: run 'nuvola network refresh'",
+			policy.GetLeaseVersion(),
+		)
 	}
 	set := commitment.SignerSet{Threshold: policy.GetCurrentSet().Threshold, Keys: slices.Clone(policy.GetCurrentSet().Keys)}
 	for _, key := range change.RemovedKeys {
@@ -94,8 +97,8 @@ func Open(policy commitment.Policy, file *network.RotationFile) (*Proposal, erro
 	return p, nil
 }
 
-// OpenLease verifies the file's lease against policy. If the file has none, it adds the one that follows policy's, valid
-// for duration from now. That keeps the tree, because the retiring keys may have forged the mesh's.
+// OpenLease verifies the file's lease against policy. If the file has none, it adds the one that follows policy's,
+// valid for duration from now. That keeps the tree, because the retiring keys may have forged the mesh's.
 func (p *Proposal) OpenLease(policy commitment.Policy, duration time.Duration) (err error) {
 	switch {
 	case p.isAppliedIn(policy):
@@ -123,7 +126,8 @@ func explainUnusableLease(err error) error {
 
 // isAppliedIn reports whether the lease of policy names the proposed set, or a later one.
 func (p *Proposal) isAppliedIn(policy commitment.Policy) bool {
-	return policy.ComputeCurrentID() == p.ComputeSuccessorID() || len(policy.ListRotationsFrom(p.ComputeSuccessorID())) > 0
+	return policy.ComputeCurrentID() == p.ComputeSuccessorID() ||
+		len(policy.ListRotationsFrom(p.ComputeSuccessorID())) > 0
 }
 
 // ComputeSuccessorID returns the ID of the proposed set.

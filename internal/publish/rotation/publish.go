@@ -35,7 +35,13 @@ func (n Network) Publish(ctx context.Context, p *Proposal) (commitment.Policy, e
 		return policy, err
 	}
 	retiredURLs := signer.ListURLs(p.Before, n.SignerURLs)
-	if err := n.checkSuccessors(ctx, policy, sample.Checkpoint, retiredURLs, p.Before.GetCurrentSet().Threshold); err != nil {
+	if err := n.checkSuccessors(
+		ctx,
+		policy,
+		sample.Checkpoint,
+		retiredURLs,
+		p.Before.GetCurrentSet().Threshold,
+	); err != nil {
 		return policy, err
 	}
 	if err := n.Mesh.Signers.Merge(policy); err != nil {
@@ -70,7 +76,13 @@ func (p *Proposal) apply(known commitment.Policy) (policy commitment.Policy, err
 }
 
 // checkSuccessors fails unless the current set of policy can continue what its predecessor has published.
-func (n Network) checkSuccessors(ctx context.Context, policy commitment.Policy, checkpoint *commitment.Checkpoint, retiredURLs []string, retiredThreshold int) error {
+func (n Network) checkSuccessors(
+	ctx context.Context,
+	policy commitment.Policy,
+	checkpoint *commitment.Checkpoint,
+	retiredURLs []string,
+	retiredThreshold int,
+) error {
 	fetch := statusFetcher(signer.FetchStatus)
 	published := fetch.findPublishedExtent(ctx, checkpoint, retiredURLs)
 	var checks []signerCheck
@@ -78,7 +90,14 @@ func (n Network) checkSuccessors(ctx context.Context, policy commitment.Policy, 
 		checks = append(checks, rootsFetcher(signer.FetchRoots).buildLeaseCheck(policy.Lease))
 	}
 	if !n.SkipsHistoryCheck {
-		checkHistory, err := rootsFetcher(signer.FetchRoots).buildHistoryCheck(ctx, checkpoint, published, retiredThreshold)
+		checkHistory, err := rootsFetcher(
+			signer.FetchRoots,
+		).buildHistoryCheck(
+			ctx,
+			checkpoint,
+			published,
+			retiredThreshold,
+		)
 		if err != nil {
 			return err
 		}

@@ -42,7 +42,8 @@ func GenerateKeyFile(path string) (ed25519.PublicKey, error) {
 	return publicKey, nil
 }
 
-// InitKeyFile returns the public key of the key file at path, and creates the file and its directory if they do not exist.
+// InitKeyFile returns the public key of the key file at path, and creates the file and its directory if they do not
+// exist.
 func InitKeyFile(path string) (ed25519.PublicKey, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err

@@ -42,23 +42,38 @@ func NewLeaseStatus(lease *commitment.Lease, now time.Time) LeaseStatus {
 		if lease.IsExpired(now) {
 			verb = "expired"
 		}
-		status.Warning = fmt.Sprintf("the signer lease %s at %s, after which wallets accept only the first %d blocks: run 'nuvola network renew'",
-			verb, status.Expiry.Format(time.RFC3339), lease.Size())
+		status.Warning = fmt.Sprintf(
+			"the signer lease %s at %s, after which wallets accept only the first %d blocks: run 'nuvola network renew'",
+			verb,
+			status.Expiry.Format(time.RFC3339),
+			lease.Size(),
+		)
 	}
 	return status
 }
 
 // RegisterLeaseMetrics adds the gauges of a LeaseStatus.
 func RegisterLeaseMetrics(factory promauto.Factory, getStatus func() LeaseStatus) {
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lease_version", Help: "Version of the highest signer lease, or 0."},
-		func() float64 { return float64(getStatus().Version) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lease_expiry_timestamp_seconds", Help: "Unix time at which that lease expires, or 0."},
-		func() float64 { return float64(max(getStatus().Expiry.Unix(), 0)) })
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "lease_version", Help: "Version of the highest signer lease, or 0."},
+		func() float64 { return float64(getStatus().Version) },
+	)
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{
+			Name: "lease_expiry_timestamp_seconds",
+			Help: "Unix time at which that lease expires, or 0.",
+		},
+		func() float64 { return float64(max(getStatus().Expiry.Unix(), 0)) },
+	)
 }
 
 // FollowLease gives signers the lease of fetchMeshPolicy, and warns while its renewal is due, until ctx ends.
-func FollowLease(ctx context.Context, signers *commitment.PolicyTracker, fetchMeshPolicy func(context.Context) commitment.Policy,
-	now func() time.Time, logger *slog.Logger,
+func FollowLease(
+	ctx context.Context,
+	signers *commitment.PolicyTracker,
+	fetchMeshPolicy func(context.Context) commitment.Policy,
+	now func() time.Time,
+	logger *slog.Logger,
 ) {
 	if signers.GetPolicy().Lease == nil {
 		logger.Warn("following no signer lease", "error", commitment.ErrNoRootKeys)

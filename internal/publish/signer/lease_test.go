@@ -23,7 +23,10 @@ func TestCollectorSpreadsLeaseAndRotationThatOneSignerHas(t *testing.T) {
 		signers.SignLease(leased.Lease)
 		signers.Network.SetPolicy(leased.Policy())
 		policy, transport := signers.Network.Policy(), handlerTransport{}
-		rotation := &commitment.Rotation{RetiredID: policy.ComputeCurrentID(), Successor: commitment.SignerSet{Threshold: 4, Keys: policy.GetCurrentSet().Keys}}
+		rotation := &commitment.Rotation{
+			RetiredID: policy.ComputeCurrentID(),
+			Successor: commitment.SignerSet{Threshold: 4, Keys: policy.GetCurrentSet().Keys},
+		}
 		for index, config := range configs {
 			host := fmt.Sprintf("signer%d.test", index)
 			transport[host] = followSize(300)(t, config)
@@ -35,7 +38,15 @@ func TestCollectorSpreadsLeaseAndRotationThatOneSignerHas(t *testing.T) {
 		next.Signers = rotation.Successor
 		next.IsRotated = true
 		signers.SignLease(&next)
-		publisher, collector := createCollector(t, configs[0], nil), createCollector(t, configs[0], rotation.SignerURLs[:1])
+		publisher, collector := createCollector(
+			t,
+			configs[0],
+			nil,
+		), createCollector(
+			t,
+			configs[0],
+			rotation.SignerURLs[:1],
+		)
 		publisher.httpClient.Transport = transport
 		collector.httpClient.Transport = transport
 		expectError(t, publisher.signers.AdoptLease(next.Encode(), rotation), nil)
@@ -63,8 +74,13 @@ func TestWarningsStartTwentyDaysBeforeExpiryAndEndWithRenewal(t *testing.T) {
 		var log bytes.Buffer
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		go FollowLease(ctx, commitment.NewPolicyTracker(current.Network.Policy(), nil),
-			func(context.Context) commitment.Policy { return *meshPolicy.Load() }, time.Now, slog.New(slog.NewTextHandler(&log, nil)))
+		go FollowLease(
+			ctx,
+			commitment.NewPolicyTracker(current.Network.Policy(), nil),
+			func(context.Context) commitment.Policy { return *meshPolicy.Load() },
+			time.Now,
+			slog.New(slog.NewTextHandler(&log, nil)),
+		)
 		requireLog := func(duration time.Duration, expectedText string) {
 			t.Helper()
 			time.Sleep(duration)

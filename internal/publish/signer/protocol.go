@@ -18,7 +18,8 @@ const (
 	signPath = "/v1/sign"
 	// rotationsPath takes all rotations that the caller knows, and returns all that the signer knows.
 	rotationsPath = "/v1/rotations"
-	// leasePath takes the caller's lease and rotations, and returns the signer's. A signer without root keys answers 404.
+	// leasePath takes the caller's lease and rotations, and returns the signer's. A signer without root keys answers
+	// 404.
 	leasePath = "/v1/lease"
 	// keyProofPath takes a set ID, and returns the signer's public key and its commitment.ProveKey.
 	keyProofPath = "/v1/key-proof"

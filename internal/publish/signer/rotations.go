@@ -64,7 +64,13 @@ func OpenPolicyTracker(policy commitment.Policy, directory string, logger *slog.
 		if err := signers.CheckConflict(); err != nil {
 			logger.Error("keeping the first of two rotations", "error", err)
 		}
-		logger.Info("adopted a signer lease or rotation", "signer_set", changed.ComputeCurrentID(), "lease_version", changed.GetLeaseVersion())
+		logger.Info(
+			"adopted a signer lease or rotation",
+			"signer_set",
+			changed.ComputeCurrentID(),
+			"lease_version",
+			changed.GetLeaseVersion(),
+		)
 		if err := storePolicy(changed, directory); err != nil {
 			logger.Error("storing the lease or rotation failed", "error", err)
 		}
@@ -75,7 +81,11 @@ func OpenPolicyTracker(policy commitment.Policy, directory string, logger *slog.
 // storePolicy writes the rotations first, because those have no effect without their lease.
 func storePolicy(policy commitment.Policy, directory string) (err error) {
 	if len(policy.Rotations) > 0 && !policy.LacksRotations() {
-		err = atomicfile.Write(filepath.Join(directory, rotationsFileName), commitment.EncodeRotations(policy.Rotations...), 0o644)
+		err = atomicfile.Write(
+			filepath.Join(directory, rotationsFileName),
+			commitment.EncodeRotations(policy.Rotations...),
+			0o644,
+		)
 	}
 	if err == nil && policy.Lease != nil {
 		err = atomicfile.Write(filepath.Join(directory, leaseFileName), policy.Lease.Encode(), 0o644)
@@ -161,7 +171,12 @@ func (s *service) serveRotations(writer http.ResponseWriter, request *http.Reque
 }
 
 // serveExchange answers with the encoding of the policy that results from adopt, which reads the request's body.
-func (s *service) serveExchange(writer http.ResponseWriter, request *http.Request, adopt func() error, encode func(commitment.Policy) []byte) {
+func (s *service) serveExchange(
+	writer http.ResponseWriter,
+	request *http.Request,
+	adopt func() error,
+	encode func(commitment.Policy) []byte,
+) {
 	if request.ContentLength < 0 || request.ContentLength > commitment.MaxRotationPageSize {
 		if !s.largeBodyTokens.TryAcquire(1) {
 			http.Error(writer, errBusy.Error(), http.StatusServiceUnavailable)

@@ -92,7 +92,10 @@ func (k *Keeper) Apply(message *wire.State) error {
 	if err != nil {
 		return err
 	}
-	if k.onChange(state); previous.IsRetiredBy(state.GetPolicy()) || len(state.Rotations()) > len(previous.Rotations()) {
+	if k.onChange(
+		state,
+	); previous.IsRetiredBy(state.GetPolicy()) ||
+		len(state.Rotations()) > len(previous.Rotations()) {
 		_ = k.Persist() // The sender is not at fault, and the next call reports the error.
 	}
 	return nil

@@ -24,7 +24,8 @@ type retirement struct {
 
 // IsRetired reports whether the lease has taken the authority from the state: it names other signers, or another root.
 func (k *Keeper) IsRetired() bool {
-	state, policy := k.GetState(), k.Signers.GetPolicy()
+	state := k.GetState()
+	policy := k.Signers.GetPolicy()
 	known := k.retirement.Load()
 	if known == nil || known.state != state || known.lease != policy.Lease {
 		known = &retirement{state, policy.Lease, policy.Lease != nil && state.IsRetiredBy(policy)}

@@ -37,11 +37,17 @@ func (s *Syncer) SearchLeases(ctx context.Context, listSeeds func(context.Contex
 	}
 }
 
-func (s *Syncer) searchLease(ctx context.Context, hasUnknownSigners bool, listSeeds func(context.Context) []wire.Contact) {
+func (s *Syncer) searchLease(
+	ctx context.Context,
+	hasUnknownSigners bool,
+	listSeeds func(context.Context) []wire.Contact,
+) {
 	ctx, cancel := context.WithTimeout(ctx, minLeaseSearchInterval)
 	defer cancel()
 	now := time.Now()
-	peers := s.table.ListContacts(func(peer *routing.Peer) bool { return peer.IsUsable(now) && peer.Status.LeaseVersion > 0 })
+	peers := s.table.ListContacts(
+		func(peer *routing.Peer) bool { return peer.IsUsable(now) && peer.Status.LeaseVersion > 0 },
+	)
 	var asked []wire.Contact
 	if len(peers) < minLeasePeerCount {
 		asked = routing.SampleSlice(listSeeds(ctx), 1)

@@ -18,7 +18,13 @@ import (
 )
 
 // waitForVersions waits until each of nodes has leaseVersion and the checkpoint of state.
-func waitForVersions(t *testing.T, timeout time.Duration, leaseVersion uint32, state *commitment.State, nodes ...*testmesh.Node) {
+func waitForVersions(
+	t *testing.T,
+	timeout time.Duration,
+	leaseVersion uint32,
+	state *commitment.State,
+	nodes ...*testmesh.Node,
+) {
 	t.Helper()
 	testmesh.WaitUntil(t, timeout, "every node has the lease and the checkpoint", func() bool {
 		return !slices.ContainsFunc(nodes, func(asked *testmesh.Node) bool {
@@ -101,7 +107,9 @@ func TestRotationWithoutItsLeaseMovesOnlyNodesWithoutRootKeys(t *testing.T) {
 		withoutRoots := mesh.StartNodes(4, nil)
 		signers := commitmenttest.NewSigners(1)
 		mesh.Config.SetPolicy(signers.Network.Policy())
-		mesh.Config.Seeds = []network.Seed{network.Bootnode{PublicKey: seed.PublicKey, Address: seed.Address}.ConvertToSeed()}
+		mesh.Config.Seeds = []network.Seed{
+			network.Bootnode{PublicKey: seed.PublicKey, Address: seed.Address}.ConvertToSeed(),
+		}
 		withRoots := mesh.StartNodes(1, nil)[0]
 		hashes := commitmenttest.GenerateHashes(1, 20)
 		first := signers.BuildState(t, hashes[:10], nil)
@@ -124,7 +132,12 @@ func TestRotationWithoutItsLeaseMovesOnlyNodesWithoutRootKeys(t *testing.T) {
 		waitForVersions(t, 5*time.Second, 2, rotated, withRoots)
 		var reply wire.Rotations
 		withRoots.Exchange(&wire.GetRotations{SetID: signers.Network.Policy().ComputeCurrentID()}, &reply)
-		testmesh.RequireEqual(t, "served rotations", reply.Encoded, commitment.EncodeRotations(successors.Network.SignerRotations...))
+		testmesh.RequireEqual(
+			t,
+			"served rotations",
+			reply.Encoded,
+			commitment.EncodeRotations(successors.Network.SignerRotations...),
+		)
 	})
 }
 
@@ -146,7 +159,10 @@ func TestStoredStateOpensUnderEveryLease(t *testing.T) {
 			keeper := statesync.NewKeeper(test.writer.Network.Policy(), nodeStore, func(*commitment.State) {})
 			for _, size := range []int{10, 20} {
 				state := test.signers.BuildState(t, hashes[:size], nil)
-				testmesh.RequireNoError(t, keeper.Apply(statesync.NewStateMessage(state, state.BuildDelta(0), commitment.Hash{})))
+				testmesh.RequireNoError(
+					t,
+					keeper.Apply(statesync.NewStateMessage(state, state.BuildDelta(0), commitment.Hash{})),
+				)
 				testmesh.RequireNoError(t, keeper.Persist())
 			}
 			testmesh.RequireNoError(t, keeper.AdoptLease(test.lease.Encode()))

@@ -50,8 +50,17 @@ type signerSummary struct {
 
 func summarizeState(state *commitment.State) stateSummary {
 	checkpoint := state.Checkpoint()
-	signers := signerSummary{state.GetPolicy().ComputeCurrentID(), state.GetPolicy().ComputeSigningID(), len(state.Rotations())}
-	return stateSummary{checkpoint.Root, checkpoint.PendingRoot, commitment.ComputeRoot(checkpoint.Unconfirmed), signers}
+	signers := signerSummary{
+		state.GetPolicy().ComputeCurrentID(),
+		state.GetPolicy().ComputeSigningID(),
+		len(state.Rotations()),
+	}
+	return stateSummary{
+		checkpoint.Root,
+		checkpoint.PendingRoot,
+		commitment.ComputeRoot(checkpoint.Unconfirmed),
+		signers,
+	}
 }
 
 // selectLayer returns the index of the last layer that can hold the change to state, and its new content.

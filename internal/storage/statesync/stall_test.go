@@ -55,7 +55,10 @@ func TestSlowStreamsDoNotStopGossip(t *testing.T) {
 			reply := &wire.State{Delta: state.BuildDelta(10).Encode()}
 			honest := testmesh.NewReplyScript(reply)
 			honest.OnStream = func(_ wire.Request, stream transport.Stream) { _ = wire.WriteMessage(stream, reply) }
-			syncer.ObserveStatus(mesh.StartPeer(honest).Contact, &wire.Status{Version: wire.NewVersion(state.Version())})
+			syncer.ObserveStatus(
+				mesh.StartPeer(honest).Contact,
+				&wire.Status{Version: wire.NewVersion(state.Version())},
+			)
 			time.Sleep(3 * time.Second)
 			testmesh.RequireEqual(t, "version", keeper.GetState().Version(), state.Version())
 		})

@@ -102,8 +102,15 @@ func getPullKey(peer wire.Contact) netip.AddrPort {
 func NewSyncer(keeper *Keeper, endpoint *transport.Endpoint, streams *quicstream.Streams, table *routing.Table, reject func(wire.Contact, error)) *Syncer {
 	failures, _ := lru.New[netip.AddrPort, pullFailure](routing.MaxTableSize)
 	return &Syncer{
-		keeper: keeper, endpoint: endpoint, streams: streams, table: table, reject: reject,
-		peerQueue: newHintQueue(), unknownSenderQueue: newHintQueue(), failures: failures, unknownSigners: make(chan struct{}, 1),
+		keeper:             keeper,
+		endpoint:           endpoint,
+		streams:            streams,
+		table:              table,
+		reject:             reject,
+		peerQueue:          newHintQueue(),
+		unknownSenderQueue: newHintQueue(),
+		failures:           failures,
+		unknownSigners:     make(chan struct{}, 1),
 	}
 }
 
@@ -274,7 +281,13 @@ type exchangeFunction func(ctx context.Context, peer wire.Contact, request wire.
 
 func (s *Syncer) pullState(ctx context.Context, peer wire.Contact, exchange exchangeFunction) error {
 	var reply wire.State
-	if err := exchange(ctx, peer, s.keeper.buildRequest(), &reply); err != nil || len(reply.Delta)+len(reply.Lease) == 0 {
+	if err := exchange(
+		ctx,
+		peer,
+		s.keeper.buildRequest(),
+		&reply,
+	); err != nil ||
+		len(reply.Delta)+len(reply.Lease) == 0 {
 		return err
 	}
 	s.stateSource.Store(&peer)
@@ -295,7 +308,12 @@ func (s *Syncer) pullState(ctx context.Context, peer wire.Contact, exchange exch
 
 // exchangeByDatagram leaves a page of rotations that may be truncated to a stream. Under a lease, the
 // checkpoint would verify without the remaining ones, which parties without root keys need.
-func (s *Syncer) exchangeByDatagram(ctx context.Context, peer wire.Contact, request wire.Request, reply *wire.State) error {
+func (s *Syncer) exchangeByDatagram(
+	ctx context.Context,
+	peer wire.Contact,
+	request wire.Request,
+	reply *wire.State,
+) error {
 	err := s.endpoint.Exchange(ctx, peer, request, reply)
 	if err == nil && len(reply.Delta) > commitment.MaxRotationPageSize/2 {
 		return commitment.ErrIncomplete
@@ -303,7 +321,12 @@ func (s *Syncer) exchangeByDatagram(ctx context.Context, peer wire.Contact, requ
 	return err
 }
 
-func (s *Syncer) exchangeOnStream(ctx context.Context, peer wire.Contact, request wire.Request, reply *wire.State) error {
+func (s *Syncer) exchangeOnStream(
+	ctx context.Context,
+	peer wire.Contact,
+	request wire.Request,
+	reply *wire.State,
+) error {
 	stream, err := s.streams.Open(ctx, peer, request)
 	if err != nil {
 		return err

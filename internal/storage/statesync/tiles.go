@@ -199,7 +199,8 @@ func (k *Keeper) selectTiles(state *commitment.State) (selected, excess []wire.T
 // checkStateReplacement returns an error if storing state would delete the only durable hashes of a tile in excess.
 // That applies only to a full store, which takes no record that needs state. A rotation is always stored.
 func (k *Keeper) checkStateReplacement(state *commitment.State, excess []wire.Tile) error {
-	if usage := k.store.GetUsage(); usage.RecordBytes < usage.RecordCapacity || summarizeState(state).signers != k.durable.summary.signers {
+	if usage := k.store.GetUsage(); usage.RecordBytes < usage.RecordCapacity ||
+		summarizeState(state).signers != k.durable.summary.signers {
 		return nil
 	}
 	for _, tile := range excess {
