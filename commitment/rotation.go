@@ -138,7 +138,8 @@ func (p Policy) extendToLease(rotations []*Rotation) (Policy, error) {
 		return p, nil
 	}
 	extended, err := p.WithoutLease().Extend(rotations)
-	for ; len(extended.Rotations) > len(p.Rotations); extended.Rotations = extended.Rotations[:len(extended.Rotations)-1] {
+	for count := len(extended.Rotations); count > len(p.Rotations); count-- {
+		extended.Rotations = extended.Rotations[:count]
 		if extended.HasSameSigners(p) {
 			p.Rotations = extended.Rotations
 			return p, nil

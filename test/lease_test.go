@@ -112,15 +112,18 @@ func checkRefusedRenewals(t *testing.T, mesh *harness.Devnet) {
 	requireNoError(t, unreachable.Save(editedFile))
 	assertFailure(t, renewLease(t, editedFile, listRoots(0, 1)), 1, "no seed, bootnode or entry node")
 
-	// These signers show that the mesh's root is forged.
-	dissenter := httptest.NewServer(
-		http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") }),
-	)
-	defer dissenter.Close()
-	contradicted := *config
-	contradicted.SignerURLs = []string{dissenter.URL}
-	requireNoError(t, contradicted.Save(editedFile))
-	assertFailure(t, renewLease(t, editedFile, listRoots(0, 1)), 1, "1 signers have another root")
+	// Each of these signers shows that leaked keys have signed the mesh's tree.
+	for _, dissenter := range []http.HandlerFunc{
+		func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, `{}`) },
+		func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusConflict) },
+	} {
+		server := httptest.NewServer(dissenter)
+		defer server.Close()
+		contradicted := *config
+		contradicted.SignerURLs = []string{server.URL}
+		requireNoError(t, contradicted.Save(editedFile))
+		assertFailure(t, renewLease(t, editedFile, listRoots(0, 1)), 1, "1 signers lack the mesh's")
+	}
 	if after, _ := os.ReadFile(mesh.NetworkFile); !bytes.Equal(after, before) {
 		t.Error("a refused command changed the network file")
 	}
@@ -231,7 +234,7 @@ func TestNetworkWithoutRootKeysGetsThem(t *testing.T) {
 	copied := filepath.Join(t.TempDir(), "network.json")
 	requireNoError(t, original.Save(copied))
 	assertFailure(t, renewLease(t, copied, listRootFlags(copied, 0, 1)), 1, "nuvola network init-root")
-	harness.MustRun(t, "network", "init-root", "--network", copied)
+	assertFailure(t, harness.Run(t, "network", "init-root", "--network", copied), 0, "8 nodes already have a lease")
 	if config := loadNetworkFile(t, copied); config.ID != original.ID || config.Lease.Size() != blockCount {
 		t.Errorf(
 			"init-root gives network %v and a lease of %d blocks, expected %v and %d",

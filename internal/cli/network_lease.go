@@ -105,18 +105,15 @@ func readFirstTree(
 		return tree, err
 	}
 	policy := mesh.Signers.GetPolicy()
-	if sample.Checkpoint == nil {
-		command.PrintErrln(
-			"the mesh shows no checkpoint, so the lease covers no blocks until 'nuvola network renew': check its signers below",
-		)
-	} else if fromSize := policy.GetCurrentSet().FromSize; sample.Checkpoint.BlockCount() < fromSize {
-		return tree, fmt.Errorf(
-			"a lease names one signer set, but the last of signer_sets starts only at block %d, and the mesh has %d blocks",
-			fromSize,
-			sample.Checkpoint.BlockCount(),
-		)
+	if fromSize := policy.GetCurrentSet().FromSize; sample.Checkpoint != nil && sample.Checkpoint.BlockCount() < fromSize {
+		return tree, fmt.Errorf("a lease names only the last of signer_sets, which starts at block %d, "+
+			"but the mesh has %d blocks", fromSize, sample.Checkpoint.BlockCount())
 	}
-	if tree, err = mesh.FetchTree(command.Context(), sample); err == nil {
+	if count := len(sample.ListLeaseNodes()); count > 0 {
+		command.PrintErrf("%d nodes already have a lease: unless you are replacing its root keys, "+
+			"use the network file that has them\n", count)
+	}
+	if tree, err = mesh.FetchTree(command.Context(), sample, command.ErrOrStderr()); err == nil {
 		lease.RecordPolicy(config, policy)
 	}
 	return tree, err
@@ -337,15 +334,9 @@ func (f *renewFlags) createProposal(
 	mesh *lease.Mesh,
 	sample lease.Sample,
 ) (*lease.Proposal, error) {
-	proposal, err := mesh.ProposeRenewal(command.Context(), sample, *f.duration)
+	proposal, err := mesh.ProposeRenewal(command.Context(), sample, *f.duration, command.ErrOrStderr())
 	if err != nil {
 		return nil, err
-	}
-	if sample.Checkpoint == nil {
-		command.PrintErrf(
-			"the mesh shows no checkpoint of the current signers, so the lease keeps its %d blocks\n",
-			proposal.Size(),
-		)
 	}
 	if len(f.successorKeys) > 0 {
 		err = proposal.ReplaceRoots(f.successor)

@@ -10,6 +10,16 @@ import (
 // statusClient keeps no connections: it contacts thousands of processes once.
 var statusClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
+// StatusError is a response whose status is not 200.
+type StatusError struct {
+	URL  string
+	Code int
+}
+
+func (e *StatusError) Error() string {
+	return fmt.Sprintf("%s answered %d %s", e.URL, e.Code, http.StatusText(e.Code))
+}
+
 // FetchJSON decodes the JSON at url into value. It uses no proxy, and no timeout but that of ctx.
 func FetchJSON(ctx context.Context, url string, value any) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
@@ -22,7 +32,7 @@ func FetchJSON(ctx context.Context, url string, value any) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answered %s", url, response.Status)
+		return &StatusError{URL: url, Code: response.StatusCode}
 	}
 	if err := json.NewDecoder(response.Body).Decode(value); err != nil {
 		return fmt.Errorf("parse the reply of %s: %w", url, err)

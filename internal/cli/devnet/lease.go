@@ -3,6 +3,7 @@ package devnet
 import (
 	"context"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -53,7 +54,7 @@ func (g *group) publishRenewal(ctx context.Context) error {
 	}
 	defer mesh.Close()
 	sample := mesh.QueryAll(ctx)
-	proposal, err := mesh.ProposeRenewal(ctx, sample, commitment.DefaultLeaseDuration)
+	proposal, err := mesh.ProposeRenewal(ctx, sample, commitment.DefaultLeaseDuration, io.Discard)
 	if err != nil {
 		return err
 	}

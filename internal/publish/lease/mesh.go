@@ -77,6 +77,11 @@ type Sample struct {
 	Checkpoint *commitment.Checkpoint
 }
 
+// ListLeaseNodes returns those of Nodes that have root keys.
+func (s Sample) ListLeaseNodes() []crawl.Node {
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(node crawl.Node) bool { return node.Status.LeaseVersion == 0 })
+}
+
 // query is one run of Query.
 type query struct {
 	*Mesh
@@ -198,13 +203,13 @@ func (m *Mesh) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, err
 	}
 }
 
-// OfferLease gives the lease of Signers to those of nodes that have root keys. It returns how many those
+// OfferLease gives the lease of Signers to the sampled nodes that have root keys. It returns how many those
 // are, and how many of them have it or a higher one afterwards. Gossip takes it to the rest of the mesh.
-func (m *Mesh) OfferLease(ctx context.Context, nodes []crawl.Node) (offeredCount, adoptedCount int) {
+func (m *Mesh) OfferLease(ctx context.Context, sample Sample) (offeredCount, adoptedCount int) {
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
 	lease := m.Signers.GetPolicy().Lease
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node crawl.Node) bool { return node.Status.LeaseVersion == 0 })
+	nodes := sample.ListLeaseNodes()
 	var offers sync.WaitGroup
 	var adoptions atomic.Int64
 	for _, node := range nodes {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -37,45 +38,53 @@ func (m *Mesh) ExchangeWithSigners(ctx context.Context, urls []string) error {
 }
 
 // FetchTree returns the final tree of the sampled nodes, which is empty if they have no valid checkpoint.
-// Because the root keys make it permanent, it fails if more signers contradict it than confirm it.
-func (m *Mesh) FetchTree(ctx context.Context, sample Sample) (tree commitment.PinnedTree, err error) {
+// It writes a line to warnings if it has no tree, or none that a signer has confirmed.
+func (m *Mesh) FetchTree(ctx context.Context, sample Sample, warnings io.Writer) (commitment.PinnedTree, error) {
 	if sample.Checkpoint == nil {
-		return tree, nil
+		fmt.Fprintln(warnings, "the mesh shows no checkpoint of the current signers, so the lease gains no blocks")
+		return commitment.PinnedTree{}, nil
 	}
-	policy := m.Signers.GetPolicy()
-	state, err := crawl.FetchState(ctx, m.streams, policy, sample.Nodes)
+	state, err := crawl.FetchState(ctx, m.streams, m.Signers.GetPolicy(), sample.Nodes)
 	if err != nil {
-		return tree, fmt.Errorf("read the mesh's final tree: %w", err)
+		return commitment.PinnedTree{}, fmt.Errorf("read the mesh's final tree: %w", err)
 	}
-	tree = state.FinalTree().Pin()
-	var confirmedCount, contradictedCount atomic.Int64
-	_ = signer.AskAll(signer.ListURLs(policy, m.config.SignerURLs), func(url string) error {
-		roots, err := signer.FetchRoots(ctx, url, chain.Extent{FinalCount: tree.Size(), CommittedCount: tree.Size()})
-		if err == nil && roots.Root == tree.Root() {
-			confirmedCount.Add(1)
-		} else if err == nil {
-			contradictedCount.Add(1)
-		}
-		return err
-	})
-	if contradictedCount.Load() > confirmedCount.Load() {
+	tree := state.FinalTree().Pin()
+	confirmedCount, contradictedCount := m.compareWithSigners(ctx, &tree)
+	switch {
+	// Leaked keys can sign blocks that no ledger has, and the root keys would make those permanent.
+	case contradictedCount > 0 && contradictedCount >= confirmedCount:
 		return commitment.PinnedTree{}, fmt.Errorf(
-			"%w: %d signers have another root of the first %d blocks than the mesh, and %d the same",
-			commitment.ErrConflictingHistories,
-			contradictedCount.Load(),
-			tree.Size(),
-			confirmedCount.Load(),
-		)
+			"%d signers lack the mesh's %d final blocks, and %d have them: their sources are behind, "+
+				"or leaked keys have signed the mesh's checkpoint", contradictedCount, tree.Size(), confirmedCount)
+	case confirmedCount == 0:
+		fmt.Fprintln(warnings, "no signer answered, so the lease's root rests on the mesh's checkpoint alone")
 	}
 	return tree, nil
 }
 
+// compareWithSigners counts the signers that have tree, and those that have other blocks or too few.
+func (m *Mesh) compareWithSigners(ctx context.Context, tree *commitment.PinnedTree) (confirmed, contradicted int64) {
+	var confirmations, contradictions atomic.Int64
+	_ = signer.AskAll(signer.ListURLs(m.Signers.GetPolicy(), m.config.SignerURLs), func(url string) error {
+		roots, err := signer.FetchRoots(ctx, url, chain.Extent{FinalCount: tree.Size(), CommittedCount: tree.Size()})
+		if err == nil && roots.Root == tree.Root() {
+			confirmations.Add(1)
+		} else if err == nil || errors.Is(err, chain.ErrUnknownBlock) {
+			contradictions.Add(1)
+		}
+		return err
+	})
+	return confirmations.Load(), contradictions.Load()
+}
+
 // ProposeRenewal returns the lease that follows the highest one of sample, for the same signers and the mesh's tree.
-func (m *Mesh) ProposeRenewal(ctx context.Context, sample Sample, duration time.Duration) (*Proposal, error) {
+func (m *Mesh) ProposeRenewal(
+	ctx context.Context, sample Sample, duration time.Duration, warnings io.Writer,
+) (*Proposal, error) {
 	if len(sample.Nodes) == 0 {
 		return nil, ErrNoAnswer
 	}
-	tree, err := m.FetchTree(ctx, sample)
+	tree, err := m.FetchTree(ctx, sample, warnings)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +122,7 @@ func (m *Mesh) PublishRenewal(
 	if err := m.Signers.AdoptLease(proposal.Encode()); err != nil {
 		return 0, err
 	}
-	offeredCount, nodeCount := m.OfferLease(ctx, sample.Nodes)
+	offeredCount, nodeCount := m.OfferLease(ctx, sample)
 	_ = m.ExchangeWithSigners(ctx, updated.SignerURLs) // They also take it from bridges and from the mesh.
 	if offeredCount > 0 && nodeCount == 0 {
 		return 0, fmt.Errorf(

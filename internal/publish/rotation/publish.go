@@ -52,7 +52,7 @@ func (n Network) Publish(ctx context.Context, p *Proposal) (commitment.Policy, e
 	bridgeContext, cancel := context.WithTimeout(ctx, bridgeTimeout)
 	defer cancel()
 	_, err = n.Mesh.FetchCheckpoint(bridgeContext)
-	n.Mesh.OfferLease(ctx, sample.Nodes) // A bridge of an earlier release delivers no lease.
+	n.Mesh.OfferLease(ctx, sample) // A bridge of an earlier release delivers no lease.
 	if err != nil {
 		_, err = n.Mesh.FetchCheckpoint(ctx)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
@@ -20,9 +21,14 @@ func FetchStatus(ctx context.Context, url string) (Status, error) {
 }
 
 // FetchRoots returns the roots of extent on the chain of the signer at url.
+// The error matches chain.ErrUnknownBlock if that chain is too short.
 func FetchRoots(ctx context.Context, url string, extent chain.Extent) (chain.Roots, error) {
 	query := fmt.Sprintf("?final_count=%d&committed_count=%d", extent.FinalCount, extent.CommittedCount)
-	return fetchJSON[chain.Roots](ctx, url+rootsPath+query)
+	roots, err := fetchJSON[chain.Roots](ctx, url+rootsPath+query)
+	if refusal, isRefused := errors.AsType[*httpio.StatusError](err); isRefused && refusal.Code == http.StatusConflict {
+		err = fmt.Errorf("%w: %w", chain.ErrUnknownBlock, err)
+	}
+	return roots, err
 }
 
 func fetchJSON[T any](ctx context.Context, url string) (reply T, err error) {
