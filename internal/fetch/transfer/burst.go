@@ -132,7 +132,7 @@ func (e *Engine) measureChunk(now time.Time, arrived *burst, index int, chunk Ch
 	if holder.Download.Purpose == wire.PurposeBulk {
 		e.bulk.observeChunk(now)
 	}
-	if e.isContentionLikely(holder) && chunk.SendTime.IsZero() {
+	if e.isContentionLikely(holder) && chunk.SendTime.IsZero() || e.isSlowerThanOthers(holder) {
 		delay = 0
 	}
 	e.downlink.observeChunk(now, arrived.sendTime, size, delay, holder.peer)
@@ -158,7 +158,8 @@ func (e *Engine) settleBytes(settled *burst, size int) {
 		return
 	}
 	holder.bursts = slices.DeleteFunc(holder.bursts, func(open *burst) bool { return open == settled })
-	e.unblockDownloads(holder.uplink)
+	e.unblockDownloads(&holder.blocked)
+	e.unblockDownloads(&e.unconfirmed)
 	if 2*settled.lostSize <= settled.size {
 		holder.lostBurstCount, holder.isStalled = 0, false
 		return

@@ -48,6 +48,9 @@ type downlink struct {
 	replies          replyHistory
 	confirmationTime time.Time
 
+	// fastestPairRate is that of replies.
+	fastestPairRate float64
+
 	// gapSize bytes arrived in gapDuration behind another chunk of their credit. Both sums decay.
 	gapSize     float64
 	gapDuration time.Duration
@@ -96,6 +99,10 @@ func (d *downlink) observeReply(now time.Time, timing Timing) {
 	}
 	pairRates := d.replies.listPairRates(d.chunkSize)
 	d.isMeasured = true
+	d.fastestPairRate = 0
+	for _, reply := range d.replies {
+		d.fastestPairRate = max(d.fastestPairRate, reply.computePairRate(d.chunkSize))
+	}
 	if d.inFlight == 0 {
 		d.controller, d.confirmationTime = newController(d.chunkSize, d.rate), now.Add(d.minRoundTrip/confirmationDivisor)
 	}

@@ -152,6 +152,8 @@ func (l *layout) computeDemand(downlinkRate float64, isProven bool) Demand {
 	if rate*rateTolerance >= downlinkRate && downlinkRate < maxPairRate {
 		// The downlink is the more certainly the limit, the more holders share it. Replies would only add to its load.
 		minDuration *= float64(count * count)
+	} else if rate*rateTolerance < downlinkRate {
+		minDuration /= float64(max(count, 1)) // The holders are the limit, however many they are.
 	}
 	if len(l.holders) == 1 {
 		rate /= float64(l.holders[0].holderCount) // Other downloads queue at the same peer.

@@ -29,7 +29,9 @@ type Engine struct {
 	uplinks   map[uint64]*uplink
 	// downloads have a holder, and waiting may be able to use a credit. Both are in order of priority.
 	downloads, waiting []*Download
-	downloadCount      uint64
+	// unconfirmed are the downloads that wait for arrivals to confirm the first window.
+	unconfirmed   []*Download
+	downloadCount uint64
 	// pacedCredits have bursts that their holders have yet to send.
 	pacedCredits []*Credit
 	// deadline is not after that of any download.
@@ -171,6 +173,7 @@ func (e *Engine) closeDownload(d *Download) {
 		e.removeHolder(d.holders[0])
 	}
 	d.isClosed, e.downloads, e.waiting = true, deleteDownload(e.downloads, d), deleteDownload(e.waiting, d)
+	e.unconfirmed = deleteDownload(e.unconfirmed, d)
 	if len(e.downloads) == 0 {
 		e.deadline = time.Time{}
 	} else if compareDownloads(d, e.downloads[0]) < 0 {

@@ -355,3 +355,15 @@ func TestSlowHolderDoesNotLowerTheEstimateOfTheDownlink(t *testing.T) {
 	})
 	requireAtMost(t, "latency", latency, computeFloor(netsim.Wifi, size, netsim.Wifi.Downlink)*3/2)
 }
+
+func TestConcurrentSmallFetchesAllComplete(t *testing.T) {
+	property.Check(t, func(r *rapid.T) {
+		s := newSimulation(t, rapid.SampledFrom([]string{"wifi", "cellular", "weak", "reference"}).Draw(r, "link"), rapid.Uint64().Draw(r, "seed"))
+		var fetches []*simulatedFetch
+		for range rapid.IntRange(2, 60).Draw(r, "fetchCount") {
+			size := rapid.IntRange(manifestSize+1, 12_000).Draw(r, "size")
+			fetches = append(fetches, s.startFetch(size, wire.PurposeInteractive, s.addPeers(1, "reference")))
+		}
+		s.runUntil(func() bool { return !slices.ContainsFunc(fetches, func(f *simulatedFetch) bool { return f.end == 0 }) })
+	})
+}

@@ -175,7 +175,7 @@ func (e *Engine) reportLoss(now time.Time, h *Holder, size int) {
 	if size == 0 || h.lastArrival.IsZero() {
 		return
 	}
-	if h.observeLoss(now, size); h.isStalled || e.isContentionLikely(h) {
+	if h.observeLoss(now, size); h.isStalled || e.isContentionLikely(h) || e.isSlowerThanOthers(h) {
 		return
 	}
 	e.downlink.observeLostChunk(now, size)

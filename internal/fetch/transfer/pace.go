@@ -71,6 +71,7 @@ func (e *Engine) computeOffer(h *Holder, now time.Time) (_ offer, exists bool) {
 	result.size = min(int(result.rate*result.duration.Seconds()), wire.MaxCreditSize)
 	room := e.computeBlindRoom()
 	if room < result.size/2 && link.inFlight > 0 {
+		e.unconfirmed = insertDownload(e.unconfirmed, h.Download)
 		return offer{}, false
 	}
 	result.size = min(result.size, room)

@@ -1,9 +1,16 @@
 package transfer
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
 
 // assumedUplinkRate is that of a typical volunteer.
 const assumedUplinkRate = 20 * bytesPerMegabit
+
+// Two pairs that have crossed the same bottleneck differ by less than slowPeerFactor, unless one was batched.
+const slowPeerFactor = 2
 
 // uplink is the state of one peer's link, which all downloads from that peer share.
 type uplink struct {
@@ -14,6 +21,8 @@ type uplink struct {
 	pairRate float64
 	// announcedRate is 0 unless the peer paces credits.
 	announcedRate float64
+	// pathRate is that of the pair in its reply, which may be infinite, or 0.
+	pathRate float64
 	// blocked are the downloads that found the window full.
 	blocked []*Download
 }
@@ -27,6 +36,7 @@ func (e *Engine) acquireUplink(timing Timing) *uplink {
 			rate = min(max(rate, e.downlink.rate), assumedRate) // Other chunks may have come between the pair.
 		}
 		shared = &uplink{controller: newController(e.chunkSize, rate), peer: timing.Peer, announcedRate: float64(timing.UplinkRate)}
+		shared.pathRate = timing.computePairRate(e.chunkSize)
 		if shared.minBurstSize = shared.getBurstSize(); rate <= maxPairRate {
 			shared.pairRate = rate
 		}
@@ -42,9 +52,16 @@ func (e *Engine) releaseUplink(shared *uplink) {
 	}
 }
 
-func (e *Engine) unblockDownloads(shared *uplink) {
-	for _, blocked := range shared.blocked {
-		e.waiting = insertDownload(e.waiting, blocked)
+// unblockDownloads queues the downloads of blocked for credits again, and empties it.
+func (e *Engine) unblockDownloads(blocked *[]*Download) {
+	for _, download := range *blocked {
+		e.waiting = insertDownload(e.waiting, download)
 	}
-	shared.blocked = shared.blocked[:0]
+	*blocked = nil
+}
+
+// isSlowerThanOthers reports whether the peer's own link explains its delays and losses, because another reply came much faster.
+// The pairs of a range download are too often split by its other chunks.
+func (e *Engine) isSlowerThanOthers(h *Holder) bool {
+	return h.Download.Purpose != wire.PurposeBulk && h.pathRate > 0 && slowPeerFactor*h.pathRate < e.downlink.fastestPairRate
 }
