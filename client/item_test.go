@@ -200,7 +200,7 @@ func TestOneHonestHolderSufficesForAnItem(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		_, items := startItemHolders(t, mesh, func(nodeIndex int, request *transport.Request) {
 			if get, isGet := request.Message.(*wire.Get); isGet && get.Kind == content.KindItem && nodeIndex > 0 {
-				get.Credit++
+				get.Credit = 1 // That item needs no transfer, so it arrives before the honest one.
 			}
 		})
 		reader := newClient(t, mesh, client.Options{})

@@ -172,6 +172,9 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 	} else {
 		s.addReferral(reply, request, found, referralCount, 0)
 	}
+	if request.Kind == content.KindItem {
+		size = int(reply.Layout.PartSizes[0]) // One credit brings the rest, so it needs no rate, and every holder would repeat these bytes.
+	}
 	reply.Payload = found.entry.GetPayloadRange(request.Kind, 0, min(size, min(replyLimit, pairSize)-reply.BoundSize()))
 }
 
