@@ -65,3 +65,11 @@ Half a second at full rate, or a congested sample, makes them free, because only
 | 100 Mbit/s | 1.2; 0.1 | 48.8; 48.8 | 0; 0 |
 
 The two changes were not measured apart. The cost: a short transfer can meet a changed link for about 10 s before a probe shows that.
+
+## A train after the start
+
+With [paced credits](paced-credits.md), a 5 Mbit/s node often never learned its rate. A reader measures the pair in its reply and asks for 4.6 Mbit/s, which is a quarter of the assumed 20, so the node never sends at
+full rate and never probes. It went on reporting 19 Mbit/s and kept its slot. In timelines of the slowest fetches on `wifi`, such holders were the most frequent cause.
+
+A node now sends 24 time requests of full size at once, and reads the rate from their arrival times. Jitter of 5 ms makes 20 Mbit/s look like 15, so only a result under 12 Mbit/s from two peers counts.
+It costs 29 kB, or twice that on a slow link. In virtual time, links of 2 and 5 Mbit/s are measured to within 15%, and faster ones keep 20 Mbit/s. Its gain on real processes was not measured alone.

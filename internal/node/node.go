@@ -148,6 +148,7 @@ func Run(ctx context.Context, config Config) error {
 			n.startRepair()
 			n.startRecent()
 			n.tasks.Go(n.persistPeers)
+			n.tasks.Go(func() { n.uplink.MeasureCapacity(n.ctx) })
 			n.tasks.Go(func() { n.controller.Run(n.ctx) })
 			n.tasks.Go(func() { n.nearCopies.Run(n.ctx) })
 			n.tasks.Go(func() { n.auditor.Run(n.ctx) })

@@ -30,11 +30,13 @@ const tokenTrustTime = 5 * time.Minute
 type Requester struct {
 	endpoint *Endpoint
 	cause    Cause
+	// isFullSize pads each request to MaxDatagramSize.
+	isFullSize bool
 }
 
 // WithCause returns a requester whose requests both sides count under cause. It allocates nothing.
 func (e *Endpoint) WithCause(cause Cause) Requester {
-	return Requester{e, cause}
+	return Requester{endpoint: e, cause: cause}
 }
 
 // Call is one request whose reply is awaited.
@@ -44,9 +46,11 @@ type Call struct {
 	body        []byte
 	messageType reflect.Type
 	isPing      bool
-	session     *session
-	onFragment  func(Fragment)
-	isPeerBusy  atomic.Bool
+	// isFullSize pads the request to MaxDatagramSize.
+	isFullSize bool
+	session    *session
+	onFragment func(Fragment)
+	isPeerBusy atomic.Bool
 	// sendError is that of the first transmission.
 	sendError error
 
@@ -79,6 +83,7 @@ func (r Requester) Start(peer wire.Contact, request wire.Request, expectedReplyS
 		return nil, err
 	}
 	call := &Call{endpoint: e, peer: peer, body: body, messageType: reflect.TypeOf(request), session: session, cipher: replyCipher{aead: session.keys.reply.newAEAD()}, onFragment: onFragment}
+	call.isFullSize = r.isFullSize
 	_, call.isPing = request.(*wire.Ping)
 	call.sendError = call.sendRequest(r.cause, (computeWireSize(expectedReplySize)+amplificationFactor-1)/amplificationFactor)
 	return call, nil
@@ -103,7 +108,9 @@ func (c *Call) sendRequest(cause Cause, paddedSize int) error {
 	e.mutex.Unlock()
 
 	state := e.sessions.getState(c.peer.PublicKey)
-	if time.Since(state.tokenTime) < tokenTrustTime {
+	if c.isFullSize {
+		paddedSize = MaxDatagramSize
+	} else if time.Since(state.tokenTime) < tokenTrustTime {
 		paddedSize = 0
 	}
 	datagram := sealRequest(c.session.keys.request.newAEAD(), header, requestContent{state.token, c.body, cause}, paddedSize)

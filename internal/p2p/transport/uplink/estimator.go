@@ -83,6 +83,13 @@ func (e *estimator) getYieldingRate(now time.Time) float64 {
 	return e.getRate(now)
 }
 
+// limitInitialRate also lowers the rate to which the estimate returns by itself.
+func (e *estimator) limitInitialRate(rate float64) {
+	e.initial = min(e.initial, e.clampRate(rate))
+	e.capacity = min(e.capacity, e.initial)
+	e.gain = minGain
+}
+
 func (e *estimator) clampRate(rate float64) float64 {
 	return min(max(rate, minRate), e.ceiling)
 }

@@ -306,3 +306,25 @@ func TestShortTransfersNeedFewProbes(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleNodeMeasuresASlowUplink(t *testing.T) {
+	runOnLinks(t, []string{"2Mbit", "5Mbit", "20Mbit", "100Mbit"}, func(b *testbed) {
+		b.peers[0].Stop()
+		b.MeasureCapacity(b.t.Context())
+		time.Sleep(time.Hour)
+		expected := min(float64(b.link.Uplink), 20*netsim.Mbit)
+		if ratio := b.GetRate() / expected; ratio < 0.85 || ratio > 1.15 {
+			b.t.Errorf("the rate is %.2f of the expected one", ratio)
+		}
+	})
+}
+
+func TestOneSlowPeerDoesNotLowerTheMeasuredCapacity(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		b := newTestbed(t, mesh, "uplink=20Mbit,queue=1s")
+		mesh.SetLink(b.peers[0].Address.Addr(), netsim.MustParse("downlink=2Mbit,queue=1s"))
+		if b.MeasureCapacity(t.Context()); b.GetRate() != 20*netsim.Mbit {
+			t.Errorf("the rate is %.0f bytes per second, expected 20 Mbit/s", b.GetRate())
+		}
+	})
+}
