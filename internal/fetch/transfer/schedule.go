@@ -127,7 +127,8 @@ func (e *Engine) planPacedCredit(holder *Holder, active []*Holder, now time.Time
 	for index, other := range active {
 		suppliers[index] = e.estimateSupplier(other, now)
 		if other == holder {
-			suppliers[index].rate = allowed.rate
+			// Others assume no higher rate for it, so two holders cannot both leave a part to the other.
+			suppliers[index].rate = max(allowed.rate, min(holder.rate, allowed.rate+allowed.spareRate))
 		} else if e.findPacedCredit(other.uplink) == nil {
 			suppliers[index].rate = min(other.rate, spareRate)
 			if spareRate -= suppliers[index].rate; suppliers[index].rate*minShareDivisor < e.downlink.rate && spareRate == 0 {
