@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/retry"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
@@ -24,8 +25,6 @@ const (
 	seedCheckCount = 3
 	// stallDelay replaces minFallbackDelay once the route has worked. It exceeds the longest pause of a lookup.
 	stallDelay = 2500 * time.Millisecond
-	// A DNS lookup is a new client's only measure of its link. A seed on another continent takes farSeedDelay longer.
-	farSeedDelay = 220 * time.Millisecond
 	// While timers are late by more than maxLateness, the host's own lack of CPU explains a silence, and no sweep starts.
 	maxLateness = 100 * time.Millisecond
 	// A timer that is late by suspensionDelay shows that the process was suspended.
@@ -207,7 +206,9 @@ func (r *race) startPreferredRoutes(ctx context.Context) {
 	r.datagrams.receivedCount = r.datagrams.countReceived()
 	r.udp.receivedCount, r.https.receivedCount = r.udp.countReceived(), r.https.countReceived()
 	needsSeeds := r.client.contacts.NeedsSeeds()
-	r.request.ExpectsSeeds = needsSeeds && len(r.client.finder.Seeds) > 0 && r.request.Purpose != wire.PurposeBulk
+	if needsSeeds && r.request.Purpose != wire.PurposeBulk {
+		r.request.LateSeedCount = len(r.client.finder.Seeds)
+	}
 	if r.client.isUDPBlocked() {
 		r.startRoute(ctx, &r.https)
 	}
@@ -330,7 +331,8 @@ func (r *race) getFallbackTime() time.Time {
 	if r.datagrams.receivedCount > 0 {
 		return cmp.Or(r.udp.lastReceipt, r.startTime).Add(stallDelay)
 	}
-	return r.startTime.Add(min(max(2*time.Duration(r.lookupDuration.Load())+farSeedDelay, minFallbackDelay)+timing.WakeupCount*r.lateness, stallDelay))
+	// A DNS lookup is a new client's only measure of its link.
+	return r.startTime.Add(min(max(2*time.Duration(r.lookupDuration.Load())+lookup.FarSeedDelay, minFallbackDelay)+timing.WakeupCount*r.lateness, stallDelay))
 }
 
 func (r *race) closeUnusedConnections() {

@@ -107,8 +107,8 @@ type Request struct {
 	needsLeaseQuorum bool
 	// EndsAtLeaseQuorum marks a request for the checkpoint that only collects those.
 	EndsAtLeaseQuorum bool
-	// ExpectsSeeds is true if the seeds of the network file are about to arrive on LateSeeds.
-	ExpectsSeeds bool
+	// LateSeedCount seeds of the network file are about to arrive on LateSeeds.
+	LateSeedCount int
 	// HasCurrentCheckpoint is as in lookup.Config.
 	HasCurrentCheckpoint bool
 	// ProgressTimeout, if set, ends the fetch with context.DeadlineExceeded after

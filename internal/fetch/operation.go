@@ -69,7 +69,7 @@ func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.End
 		Key: request.Key, Purpose: request.Purpose, Seeds: request.Seeds, MaxRounds: request.MaxRounds, HasCurrentCheckpoint: request.HasCurrentCheckpoint,
 		Directory: fetcher.Directory, Memory: &fetcher.Memory, BlockCountHint: fetcher.BlockCountHint,
 		ReadWallClock: fetcher.Now, IsExcluded: o.isExcluded,
-		NeedsQuorum: request.needsLeaseQuorum || o.mayBeNonFinal() && !fetcher.hasCheckpointQuorum(o.start), ExpectsSeeds: request.ExpectsSeeds, IsEndless: request.EndsAtLeaseQuorum,
+		NeedsQuorum: request.needsLeaseQuorum || o.mayBeNonFinal() && !fetcher.hasCheckpointQuorum(o.start), LateSeedCount: request.LateSeedCount, IsEndless: request.EndsAtLeaseQuorum,
 		GetDeadline: func() time.Time {
 			deadline, _ := ctx.Deadline()
 			return timing.GetEarlier(deadline, o.progressTime)
@@ -104,7 +104,11 @@ func (o *operation) run(ctx context.Context) (*Result, error) {
 		}
 	}
 	// The replies that are due may spare a lookup for a quorum.
-	if o.waitForLateReplies(ctx, o.fetcher.GetHedgeDelay()); o.result != nil {
+	timeout := o.fetcher.GetHedgeDelay()
+	if o.request.LateSeedCount > 0 {
+		timeout = max(timeout, o.fetcher.GetNearTimeout()+lookup.FarSeedDelay*3/4)
+	}
+	if o.waitForLateReplies(ctx, timeout); o.result != nil {
 		return o.result, nil
 	}
 	return nil, o.explainRejections(o.err)

@@ -10,6 +10,9 @@ import (
 // spareSeedCount more seeds are asked than must answer. It is 30% of 8, rounded up.
 const spareSeedCount = 3
 
+// FarSeedDelay is by how much the round trip to another continent exceeds a local one.
+const FarSeedDelay = 220 * time.Millisecond
+
 // SeedsFound reports contacts from outside the directory, such as a seed whose name has resolved.
 type SeedsFound struct{ Contacts []wire.Contact }
 
@@ -34,7 +37,7 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 		// The name server's delay is the only measure of the link.
 		hedgeDelay = computeReplyTimeout(min(max(now.Sub(l.queries[0].sendTime), initialRoundTrip/2), 2*initialRoundTrip))
 	}
-	if l.question == CheckpointKey {
+	if l.question == CheckpointKey || l.config.NeedsQuorum {
 		missingCount = QuorumSize + spareSeedCount
 	}
 	for _, query := range l.queries {
@@ -48,6 +51,9 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	wave := l.search.takeSeveral(added, missingCount)
 	if l.askPeers(now, wave, l.getCause()); len(wave) > 0 {
 		l.search.nextWaveTime = now.Add(hedgeDelay)
+		if l.config.NeedsQuorum {
+			l.search.nextWaveTime = now.Add(max(hedgeDelay, FarSeedDelay)) // So many seeds include a live one.
+		}
 	} else if len(l.foundSeeds) <= shortListLength {
 		l.allowance.AddTokens(1) // Departed bootnodes may have used up the others.
 	}

@@ -64,8 +64,9 @@ type Config struct {
 	MaxRounds int
 	// HasCurrentCheckpoint is true if Memory follows the mesh's checkpoints, so that one answer suffices for a verdict.
 	HasCurrentCheckpoint bool
-	// NeedsQuorum adds peers to the first wave that no referrer has chosen: random ones, or the seeds if ExpectsSeeds.
-	NeedsQuorum, ExpectsSeeds bool
+	// NeedsQuorum adds peers to the first wave that no referrer has chosen: random ones, or the LateSeedCount seeds that are about to be found.
+	NeedsQuorum   bool
+	LateSeedCount int
 	// IsEndless leaves the end of a lookup for CheckpointKey to the caller.
 	IsEndless bool
 

@@ -99,8 +99,8 @@ func (m *Memory) GetHedgeDelay() time.Duration {
 	return computeReplyTimeout(cmp.Or(m.roundTrip, initialRoundTrip))
 }
 
-// getNearTimeout is like GetHedgeDelay for a near peer.
-func (m *Memory) getNearTimeout() time.Duration {
+// GetNearTimeout is like GetHedgeDelay for a near peer.
+func (m *Memory) GetNearTimeout() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return computeReplyTimeout(cmp.Or(m.nearRoundTrip, m.roundTrip, initialRoundTrip))

@@ -31,7 +31,7 @@ func (l *Lookup) replaceSilentPeers(now time.Time, missingCount int) time.Time {
 	if len(near.candidates) == 0 {
 		return time.Time{}
 	}
-	timeout := memory.getNearTimeout()
+	timeout := memory.GetNearTimeout()
 	if !l.needsHolder() {
 		timeout = memory.GetHedgeDelay() // The transfer leaves time for far peers.
 	}

@@ -40,13 +40,13 @@ func (l *Lookup) selectSeeds() []wire.Contact {
 
 // planQuorumWave sets the width of the first wave, and returns seeds with its random peers in their positions.
 func (l *Lookup) planQuorumWave(seeds []wire.Contact) []wire.Contact {
-	width := QuorumSize
-	if !l.config.ExpectsSeeds {
-		width += SparePeerCount
-		seeds = slices.Insert(seeds, min(len(seeds), QuorumSize), l.config.Directory.SampleContacts(SparePeerCount)...)
+	if seedCount := l.config.LateSeedCount; seedCount > 0 {
+		// The more seeds there are, the less depends on the directory, whose nodes may all have left.
+		l.search.setFirstWidth(min(max(QuorumSize+spareSeedCount+1-seedCount, 1), QuorumSize))
+		return seeds
 	}
-	l.search.setFirstWidth(width)
-	return seeds
+	l.search.setFirstWidth(QuorumSize + SparePeerCount)
+	return slices.Insert(seeds, min(len(seeds), QuorumSize), l.config.Directory.SampleContacts(SparePeerCount)...)
 }
 
 // selectContacts returns the directory's contacts for the question, best first.
