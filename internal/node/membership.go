@@ -60,6 +60,7 @@ func (n *node) joinMesh(ctx context.Context) bool {
 	n.readyTime.Store(new(time.Now()))
 	n.logger.Info("joined the mesh", "peers", n.table.CountUsable(time.Now()), "blocks", n.archive.GetState().Version().Size)
 	n.tasks.Go(n.monitorDuplicates)
+	n.tasks.Go(func() { timing.RepeatAligned(n.ctx, routing.PartnerSampleInterval, n.probePartner) })
 	n.saveMetadata()
 	return true
 }
@@ -76,6 +77,10 @@ func (n *node) announceState(state *commitment.State) {
 
 func (n *node) startDueProbes() {
 	n.prober.ScheduleRoutine(n.table.ListDueProbes(time.Now().Add(probeCheckInterval / 2))...)
+}
+
+func (n *node) probePartner() {
+	n.prober.Schedule(n.table.SamplePartner(time.Now())...)
 }
 
 // runTick follows the uplink and the size of the mesh, and tells the neighbors about a change of status.

@@ -263,8 +263,7 @@ func (t *Table) getProbeTime(peer *Peer) time.Time {
 	case peer.Status.Flags.Has(wire.FlagSyncing) && peer.IsPartner:
 		interval = minRetryInterval
 	case peer.IsPartner:
-		interval = time.Duration(t.reportingPartnerCount) * partnerProbeSpacing
-		interval = min(max(interval, partnerProbeInterval), maxPartnerProbeInterval)
+		interval = t.getPartnerInterval()
 	case t.isNeighbor(peer.Position):
 		interval = neighborProbeInterval
 	}

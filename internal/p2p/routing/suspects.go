@@ -16,6 +16,9 @@ const (
 	suspectLifetime = 2 * liveness.MinProbeTimeout
 	// maxSuspectCount covers the partners that fail in one outage.
 	maxSuspectCount = 16
+	// Gossip replaces most probes of partners, and all nodes send it at the same time. So each also probes one
+	// partner per PartnerSampleInterval, at its own phase. Among 40 partners, that meets a 30% outage within 2 s.
+	PartnerSampleInterval = 20 * time.Second
 )
 
 // suspectList has the partners that have just failed. Only the goroutine of Prober.runLoop uses it.
@@ -38,6 +41,22 @@ func (l *suspectList) drawSuspect(now time.Time) uint64 {
 		return 0
 	}
 	return l.positions[rand.IntN(len(l.positions))]
+}
+
+// SamplePartner returns the partner whose probe is due next, or none if the partners are too few to share the work.
+func (t *Table) SamplePartner(now time.Time) []wire.Contact {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	next := t.findNextDue(t.peers, now, func(peer *Peer) bool { return peer.IsPartner })
+	if next == nil || t.getPartnerInterval() == partnerProbeInterval {
+		return nil
+	}
+	return []wire.Contact{next.Contact}
+}
+
+func (t *Table) getPartnerInterval() time.Duration {
+	interval := time.Duration(t.reportingPartnerCount) * partnerProbeSpacing
+	return min(max(interval, partnerProbeInterval), maxPartnerProbeInterval)
 }
 
 // findSuspect returns the live partner at position, unless it has answered within suspectLifetime.
