@@ -23,7 +23,7 @@ a used nonce if the two random ranges overlap, which has a probability of 2 in a
 
 ## Results
 
-`go test ./internal/fetch/transfer -run - -bench FieldTransfers`, in virtual time: a new client, 600 pieces of 550 kB on average, 3 holders. The floor is 2 round trips to the nearest holder and the datagrams at the
+`BenchmarkFieldTransfers` as of 622fd65, in virtual time: a new client, 600 pieces of 550 kB on average, 3 holders. The floor is 2 round trips to the nearest holder and the datagrams at the
 downlink's rate. "Slot" holders are near and have 20 or 100 Mbit/s; "owners" include 5 Mbit/s and other regions. 30% do not know their rate yet, and 10 to 25% share their uplink.
 
 | Holders; link | Credits, before; after | p50 over the floor's | p99 over the floor's |
@@ -46,8 +46,21 @@ Steps, each against the one before:
 | No second window before arrivals confirm the first; the lower bound from pairs falls if two holders meet one long queue | A 1 Mbit/s link with hidden pairs: 2.6 bytes per byte to under 1.7, as before |
 | Cancel a credit when the estimate collapses | A rate that falls to a quarter: 1.152 bytes per byte to under 1.15 |
 
+## What real processes added
+
+Timelines of the slowest fetches on `wifi`, from `scenario production --native` on 160 nodes and a busy host, showed causes that the simulation lacked. The benchmark now has three fetches per client,
+batched pairs, and a floor at the rate that the three holders allow. It reports quantiles of each fetch's ratio to its floor.
+
+| Cause | Change | Gain by itself |
+| --- | --- | --- |
+| A 5 Mbit/s holder that reports 20 fills its modem's queue. The client took that for its own, and remembered the rate | A holder whose pair is under half of another's answers for its own delays and losses. Nodes also [measure their uplink](uplink.md#a-train-after-the-start) | p99 of the ratio on `wifi`: 2.88 to 2.71 with holders that do not know their rate, and 3.55 to 3.40 with owners |
+| After one overflow the client started at 4 to 8 Mbit/s, and needed 700 ms to reach 21. Bursts at such a rate are shorter than a train | The gaps inside one holder's bursts raise the first estimate | 2 MB from a remembered 4 Mbit/s: 1,698 to 803 ms, against 1,023 with short credits. None in the benchmark, which nearly got this change dropped |
+| A holder waited up to a round trip for a request with a credit that a later wave had sent | It waits only for its own wave | 237 ms in the one timeline that showed it |
+| Holders that together were far slower than the downlink recruited no other, because the threshold grew with their number | It does not grow while they are the limit | Not measured alone |
+
 ## What failed
 
 - Range downloads kept their turns beside a wallet's long credit, because the wallet no longer waited at the head of the queue. A reservation now blocks other downloads.
 - Taking a holder's reported rate whenever other chunks were in flight made every idle holder look 40 times faster than the active one on a narrow link, and the client switched holders: 1.35 bytes per byte.
 - Two tiny chunks 400 ms apart counted as a stable rate. The next credit was then larger than the unconfirmed window, and waited for ever. The simulation missed that, and the test with a crowd of false holders found it.
+- Concurrent small downloads waited until their timeout. One that found the unconfirmed window full left the queue, and only the end of a long credit put it back. Item reads found that; a property test now covers it.

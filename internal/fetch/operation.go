@@ -222,10 +222,12 @@ func (o *operation) sendQuery(ask lookup.Ask) {
 // getFirstCreditTime lets the holder that sent announcement wait for an equally
 // near one that has a credit already. Both would otherwise send the same segments.
 func (o *operation) getFirstCreditTime(announcement *exchange) time.Time {
-	if o.credited == nil || o.credited.evidence != nil {
+	gatherDelay := lookup.ComputeGatherDelay(announcement.timing.RoundTrip)
+	// A request of a later wave would cost up to a round trip of waiting.
+	if o.credited == nil || o.credited.evidence != nil || o.credited.sendTime.Sub(announcement.sendTime) > gatherDelay {
 		return time.Time{}
 	}
-	return o.credited.sendTime.Add(announcement.timing.RoundTrip + lookup.ComputeGatherDelay(announcement.timing.RoundTrip))
+	return o.credited.sendTime.Add(announcement.timing.RoundTrip + gatherDelay)
 }
 
 func (o *operation) closeQuery(closed lookup.CloseQuery) {

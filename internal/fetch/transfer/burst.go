@@ -120,7 +120,7 @@ func (e *Engine) measureChunk(now time.Time, arrived *burst, index int, chunk Ch
 		e.downlink.observeQueueDelay(max(0, delay))
 	}
 	if index > 0 && index == arrived.nextIndex {
-		e.downlink.observeGap(size, now.Sub(holder.lastArrival))
+		e.observeGap(holder, size, now.Sub(holder.lastArrival))
 	}
 	holder.lastArrival = now
 	// The downlink's queue is common to all holders, and is measured only to within a minimal burst.
@@ -136,6 +136,14 @@ func (e *Engine) measureChunk(now time.Time, arrived *burst, index int, chunk Ch
 		delay = 0
 	}
 	e.downlink.observeChunk(now, arrived.sendTime, size, delay, holder.peer)
+}
+
+// observeGap raises a first estimate that is far too low. The bursts of such a rate are too short for a train.
+func (e *Engine) observeGap(holder *Holder, size int, gap time.Duration) {
+	e.downlink.observeGap(size, gap)
+	if holder.uplink.gaps.observeGap(size, gap); e.downlink.isStarting && holder.canPace() {
+		e.downlink.rate = max(e.downlink.rate, holder.uplink.gaps.getCapacity())
+	}
 }
 
 // correctSendTime takes a chunk that seems to precede its request as evidence that the reply to the lookup was delayed.

@@ -51,9 +51,7 @@ type downlink struct {
 	// fastestPairRate is that of replies.
 	fastestPairRate float64
 
-	// gapSize bytes arrived in gapDuration behind another chunk of their credit. Both sums decay.
-	gapSize     float64
-	gapDuration time.Duration
+	gapMeter
 
 	// The latest chunk came from lastPeer, and had waited for lastDelay.
 	lastPeer  uint64

@@ -367,3 +367,15 @@ func TestConcurrentSmallFetchesAllComplete(t *testing.T) {
 		s.runUntil(func() bool { return !slices.ContainsFunc(fetches, func(f *simulatedFetch) bool { return f.end == 0 }) })
 	})
 }
+
+func TestLowRememberedRateIsCorrectedQuickly(t *testing.T) {
+	const size = 2_000_000
+	latency, _ := measureMedians(t, "wifi", func(s *simulation) (time.Duration, float64) {
+		s.step(RateRestored{BytesPerSecond: 4 * netsim.Mbit})
+		s.getWakeTime = func(due time.Duration) time.Duration { return (due + time.Millisecond - 1).Truncate(time.Millisecond) }
+		return s.measureFetch(size, s.addPeers(2, "reference,uplink=100Mbit"))
+	})
+	if holdersPace {
+		requireAtMost(t, "latency", latency, computeFloor(netsim.Wifi, size, netsim.Wifi.Downlink)+4*netsim.Reference.RTT)
+	}
+}

@@ -12,16 +12,22 @@ const (
 	gapSampleCount = 256
 )
 
-// observeGap measures the link's capacity. The chunks of a credit enter
+// gapMeter measures the capacity of a path. The chunks of a burst enter
 // its queue together, so few datagrams of other flows come between them.
-func (d *downlink) observeGap(size int, gap time.Duration) {
-	d.gapSize += float64(size) - d.gapSize/gapSampleCount
-	d.gapDuration += gap - d.gapDuration/gapSampleCount
+type gapMeter struct {
+	// size bytes arrived in duration behind another chunk of their burst. Both sums decay.
+	size     float64
+	duration time.Duration
 }
 
-// getCapacity returns an estimate that a slow or contended uplink can only lower.
-func (d *downlink) getCapacity() float64 {
-	return d.gapSize / (d.gapDuration + burstDuration).Seconds()
+func (m *gapMeter) observeGap(size int, gap time.Duration) {
+	m.size += float64(size) - m.size/gapSampleCount
+	m.duration += gap - m.duration/gapSampleCount
+}
+
+// getCapacity returns an estimate that a slow or contended uplink can only lower, as does a lack of samples.
+func (m *gapMeter) getCapacity() float64 {
+	return m.size / (m.duration + burstDuration).Seconds()
 }
 
 // defendShare lets renoWindow grow as fast behind a long queue as it would without,

@@ -23,6 +23,7 @@ type uplink struct {
 	announcedRate float64
 	// pathRate is that of the pair in its reply, which may be infinite, or 0.
 	pathRate float64
+	gaps     gapMeter
 	// blocked are the downloads that found the window full.
 	blocked []*Download
 }
