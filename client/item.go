@@ -31,7 +31,12 @@ func (c *Client) FetchItem(ctx context.Context, reference content.Reference, ind
 
 // FetchTransaction is FetchItem for the transaction with the given hash, whose position may
 // come from an untrusted source. No error shows that the transaction does not exist.
-func (c *Client) FetchTransaction(ctx context.Context, hash ledger.Hash, reference content.Reference, index uint64) (*content.Piece, error) {
+func (c *Client) FetchTransaction(
+	ctx context.Context,
+	hash ledger.Hash,
+	reference content.Reference,
+	index uint64,
+) (*content.Piece, error) {
 	piece, err := c.FetchItem(ctx, reference, index)
 	hasHash := false
 	if err == nil {

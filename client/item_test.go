@@ -27,13 +27,23 @@ const (
 )
 
 // startItemHolders starts 3 nodes that hold a block of 2 MB. editRequest, if set, sees their requests first.
-func startItemHolders(t *testing.T, mesh *testmesh.Mesh, editRequest func(nodeIndex int, request *transport.Request)) (*testmesh.Ledger, []content.Item) {
+func startItemHolders(
+	t *testing.T,
+	mesh *testmesh.Mesh,
+	editRequest func(nodeIndex int, request *transport.Request),
+) (*testmesh.Ledger, []content.Item) {
 	plans := testmesh.PlanTransfers(itemCount, 100)
 	for index := 0; index < itemCount; index += 8 {
 		plans[index+4].DataSize = 20_000
 	}
 	plans[mediumIndex].LogSize, plans[largeIndex].LogSize = 40_000, 1_000_000
-	history := testmesh.BuildLedger(t, mesh.Signers, 1, 1, func(int) ledger.Block { return testmesh.NewItemBlock(t, 0, plans) })
+	history := testmesh.BuildLedger(
+		t,
+		mesh.Signers,
+		1,
+		1,
+		func(int) ledger.Block { return testmesh.NewItemBlock(t, 0, plans) },
+	)
 	nodeCount := 0
 	for _, holder := range mesh.StartNodes(3, func(config *node.Config) {
 		nodeIndex := nodeCount
@@ -53,7 +63,13 @@ func startItemHolders(t *testing.T, mesh *testmesh.Mesh, editRequest func(nodeIn
 }
 
 // requireItem returns the bytes that the fetch has received.
-func requireItem(t *testing.T, reader *client.Client, reference content.Reference, index int, items []content.Item) int {
+func requireItem(
+	t *testing.T,
+	reader *client.Client,
+	reference content.Reference,
+	index int,
+	items []content.Item,
+) int {
 	t.Helper()
 	initialSize := reader.GetStats().ReceivedBytes
 	piece, err := reader.FetchItem(t.Context(), reference, uint64(index))
@@ -82,7 +98,13 @@ func TestItemsOfEverySizeCostTheirOwnBytes(t *testing.T) {
 		} {
 			for _, reference := range []content.Reference{content.ByNumber(0), content.ByHash(history.Hashes[0])} {
 				if size := requireItem(t, reader, reference, test.index, items); size > test.maxSize {
-					t.Errorf("item %d of block %v took %d bytes, expected at most %d", test.index, reference, size, test.maxSize)
+					t.Errorf(
+						"item %d of block %v took %d bytes, expected at most %d",
+						test.index,
+						reference,
+						size,
+						test.maxSize,
+					)
 				}
 			}
 		}
@@ -112,7 +134,9 @@ func TestDamageOnDiskAffectsOnlyItsOwnItemsAndCausesNoRejection(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		history, items := startItemHolders(t, mesh, nil)
 		for _, holder := range mesh.Nodes {
-			paths, _ := filepath.Glob(filepath.Join(holder.Config.DataDirectory, "*", history.Records[0].ID().String()))
+			paths, _ := filepath.Glob(
+				filepath.Join(holder.Config.DataDirectory, "*", history.Records[0].ID().String()),
+			)
 			data, err := os.ReadFile(paths[0])
 			testmesh.RequireNoError(t, err)
 			data[bytes.Index(data, items[12].Transaction[1000:1020])] ^= 1
@@ -131,7 +155,10 @@ func TestItemFromHoldersThatKnowOnlyBlocks(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		_, items := startItemHolders(t, mesh, func(_ int, request *transport.Request) {
 			if get, isGet := request.Message.(*wire.Get); isGet {
-				testmesh.RequireNoError(t, wire.Decode(wire.Encode(get)[1:], get)) // It leaves the fields as they were sent.
+				testmesh.RequireNoError(
+					t,
+					wire.Decode(wire.Encode(get)[1:], get),
+				) // It leaves the fields as they were sent.
 			}
 		})
 		reader := newClient(t, mesh, client.Options{})

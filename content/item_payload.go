@@ -134,7 +134,8 @@ func (p itemProofs) verifyItem(header *types.Header, index uint64) (*Item, error
 	return item, nil
 }
 
-// deriveGasUsed returns the gas of transactions[0], or 0 if it is not proven. receipts starts with those of transactions.
+// deriveGasUsed returns the gas of transactions[0], or 0 if it is not proven. receipts starts with those of
+// transactions.
 //
 // No header field shows whether a receipt holds the block's running sum, or its transaction's own gas as
 // EIP-8116 proposes. Both agree at index 0. Elsewhere only a running sum can exceed its transaction's gas limit.

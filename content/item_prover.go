@@ -32,12 +32,22 @@ func BuildItem(header, blockPayload []byte, index uint64, sizeLimit int) (*Item,
 	if err != nil {
 		return nil, err
 	}
-	return manifest.BuildItem(header, func(offset, size int) []byte { return blockPayload[offset:][:size] }, index, sizeLimit)
+	return manifest.BuildItem(
+		header,
+		func(offset, size int) []byte { return blockPayload[offset:][:size] },
+		index,
+		sizeLimit,
+	)
 }
 
 // BuildItem is the function of that name for a payload of KindBlock that is not in memory. It verifies the result
 // against header, so neither m nor the bytes from readRange need a checksum.
-func (m *Manifest) BuildItem(header []byte, readRange func(offset, size int) []byte, index uint64, sizeLimit int) (*Item, error) {
+func (m *Manifest) BuildItem(
+	header []byte,
+	readRange func(offset, size int) []byte,
+	index uint64,
+	sizeLimit int,
+) (*Item, error) {
 	decodedHeader, err := ledger.DecodeCommittedHeader(header)
 	if err != nil {
 		return nil, err
@@ -51,7 +61,11 @@ func (m *Manifest) BuildItem(header []byte, readRange func(offset, size int) []b
 		if sizeLimit -= segment.DecodedSize; sizeLimit < 0 {
 			return nil, ErrItemTooLarge
 		}
-		decompressed[segmentIndex], err = decompressSegment(nil, readRange(segment.Offset, segment.Size), segment.DecodedSize)
+		decompressed[segmentIndex], err = decompressSegment(
+			nil,
+			readRange(segment.Offset, segment.Size),
+			segment.DecodedSize,
+		)
 		return decompressed[segmentIndex], err
 	}}
 	return prover.buildItem(min(index, ledger.MaxItemCount))
@@ -92,7 +106,10 @@ func (p itemProver) buildItem(index uint64) (*Item, error) {
 	if err != nil {
 		return nil, fmt.Errorf("item %d: %w", index, err)
 	}
-	for distance := uint64(1); item.Transaction != nil && item.GasUsed == 0 && distance <= maxWitnessDistance; distance *= 2 {
+	if item.Transaction == nil {
+		return item, nil
+	}
+	for distance := uint64(1); item.GasUsed == 0 && distance <= maxWitnessDistance; distance *= 2 {
 		// It fails if readSegment refuses the witness's segment.
 		if witnessed, err := p.proveItem(index, index+distance); err == nil && witnessed.GasUsed > 0 {
 			item = witnessed

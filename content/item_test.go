@@ -14,7 +14,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// checkEveryItem compares each item, and one past the end, with the whole block. It returns the sizes of their payloads.
+// checkEveryItem compares each item, and one past the end, with the whole block. It returns the sizes of their
+// payloads.
 func checkEveryItem(t *testing.T, block ledger.Block) (sizes []int) {
 	blockPayload := content.EncodeBlockPayload(block)
 	manifest, err := proveHeader(t, content.KindBlock, block.Header).VerifyManifest(blockPayload)
@@ -50,7 +51,14 @@ func TestEveryMainnetItemEqualsTheWholeBlock(t *testing.T) {
 		sizes = append(sizes, checkEveryItem(t, block)...)
 	}
 	slices.Sort(sizes)
-	t.Logf("%d payloads: p50 %d, p90 %d, p99 %d, max %d bytes", len(sizes), sizes[len(sizes)/2], sizes[len(sizes)*9/10], sizes[len(sizes)*99/100], slices.Max(sizes))
+	t.Logf(
+		"%d payloads: p50 %d, p90 %d, p99 %d, max %d bytes",
+		len(sizes),
+		sizes[len(sizes)/2],
+		sizes[len(sizes)*9/10],
+		sizes[len(sizes)*99/100],
+		slices.Max(sizes),
+	)
 }
 
 func TestEveryItemOfASegmentedBlock(t *testing.T) {
@@ -73,14 +81,25 @@ func TestBuildItemCountsOnlyTheSegmentsThatItNeeds(t *testing.T) {
 func FuzzItemSegment(f *testing.F) {
 	block := testmesh.NewItemBlock(f, 5, testmesh.PlanTransfers(20, 10))
 	items, signers := append(testmesh.ListItems(f, block), content.Item{}), commitmenttest.NewSigners(1)
-	anchor, reply := content.TrustSigners(signers.Network.Policy()), buildSparseReply(f, signers, content.KindHeader, block)
+	anchor, reply := content.TrustSigners(
+		signers.Network.Policy(),
+	), buildSparseReply(
+		f,
+		signers,
+		content.KindHeader,
+		block,
+	)
 	for _, index := range []uint64{0, 17, 20} {
 		f.Add(encodeValue(f, decodeProofs(f, buildItemPayload(f, block, index))), index)
 	}
 	f.Add(rlp.EmptyList, uint64(1))
 	f.Fuzz(func(t *testing.T, segment []byte, index uint64) {
 		key := content.Key{Kind: content.KindItem, Reference: content.ByNumber(5), Index: index}
-		piece, err := content.VerifyReply(anchor, key, &content.Reply{Envelope: reply.Envelope, Payload: encodePieces(t, newWholePiece(segment))})
+		piece, err := content.VerifyReply(
+			anchor,
+			key,
+			&content.Reply{Envelope: reply.Envelope, Payload: encodePieces(t, newWholePiece(segment))},
+		)
 		if err == nil {
 			testmesh.RequireItem(t, piece.Item, items[min(index, 20)])
 		} else if !errors.Is(err, content.ErrForged) {

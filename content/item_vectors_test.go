@@ -71,8 +71,15 @@ func (v itemVectors) addValid(t *testing.T, name string, block ledger.Block, ind
 		expected = items[index]
 	}
 	v[name] = &itemVector{
-		Header: block.Header, Index: index, Payload: buildItemPayload(t, block, index),
-		Digests: hashValues(expected.Transaction, expected.Receipt, expected.PreviousReceipt), GasUsed: expected.GasUsed,
+		Header:  block.Header,
+		Index:   index,
+		Payload: buildItemPayload(t, block, index),
+		Digests: hashValues(
+			expected.Transaction,
+			expected.Receipt,
+			expected.PreviousReceipt,
+		),
+		GasUsed: expected.GasUsed,
 	}
 	return v[name]
 }
@@ -156,7 +163,12 @@ func (v itemVectors) addEdits(t *testing.T) {
 		"the body":         encodePayload(t, content.KindBody, block),
 		"several segments": encodePayload(t, content.KindBody, buildOpaqueBlock(t, []int{200_000, 1}).Block),
 	} {
-		v["payload: "+name] = &itemVector{Header: block.Header, Index: index, Payload: payload, Error: "invalid item 5"}
+		v["payload: "+name] = &itemVector{
+			Header:  block.Header,
+			Index:   index,
+			Payload: payload,
+			Error:   "invalid item 5",
+		}
 	}
 }
 

@@ -29,9 +29,14 @@ func (c *Client) FetchItem(transactionHash, reference string, index int64) (*Pie
 	return request.fetchPiece(request.ctx)
 }
 
-// NewItemRequest prepares the fetch of the transaction at index of a block, with its receipt. That takes a few kilobytes.
+// NewItemRequest prepares the fetch of the transaction at index of a block, with its receipt. That takes a few
+// kilobytes.
 // Unless transactionHash is empty, the result has that hash, so the position may come from an untrusted source.
-func NewItemRequest(owner *Client, transactionHash, reference string, index, timeoutMilliseconds int64) (*Request, error) {
+func NewItemRequest(
+	owner *Client,
+	transactionHash, reference string,
+	index, timeoutMilliseconds int64,
+) (*Request, error) {
 	block, err := content.ParseReference(reference)
 	parsedHash, _ := content.ParseReference(transactionHash) // An invalid reference is not a hash.
 	hash, hasHash := parsedHash.Hash()

@@ -27,7 +27,8 @@ type LogScan struct {
 }
 
 // OpenLogScan prepares a scan of the blocks from first to last, inclusive. filterJSON is an object with the
-// fields "address" and "topics" of eth_getLogs. The scan reads every header, and the receipts of each block whose bloom matches.
+// fields "address" and "topics" of eth_getLogs. The scan reads every header, and the receipts of each block whose
+// bloom matches.
 func (c *Client) OpenLogScan(filterJSON string, first, last int64) (*LogScan, error) {
 	filter, err := parseLogFilter(filterJSON)
 	if err != nil {
@@ -99,7 +100,9 @@ func (s *LogScan) findLogs(piece *content.Piece) ([]*types.Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	logs, err := ethjson.DecodeLogs(ledger.Block{Header: piece.Header, Body: withBody.Body, Receipts: withReceipts.Receipts})
+	logs, err := ethjson.DecodeLogs(
+		ledger.Block{Header: piece.Header, Body: withBody.Body, Receipts: withReceipts.Receipts},
+	)
 	return slices.DeleteFunc(logs, func(log *types.Log) bool { return !s.filter.MatchLog(log) }), err
 }
 

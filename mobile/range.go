@@ -9,7 +9,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 )
 
-// Range reads the pieces of consecutive blocks, and fetches ahead. Cancel it unless Next has returned null or an error.
+// Range reads the pieces of consecutive blocks, and fetches ahead. Cancel it unless Next has returned null or an
+// error.
 type Range struct {
 	owner  *Client
 	ctx    context.Context
@@ -43,7 +44,8 @@ func (c *Client) OpenRange(kind string, first, last int64) (*Range, error) {
 	return r, nil
 }
 
-// Next returns the next piece, or null after the last. The pieces belong to one chain. After an error, it repeats that error.
+// Next returns the next piece, or null after the last. The pieces belong to one chain. After an error, it repeats that
+// error.
 func (r *Range) Next() (*Piece, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

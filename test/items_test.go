@@ -41,10 +41,18 @@ func findItem(t *testing.T, origin *synthetic.Source, number uint64) expectedIte
 		requireNoError(t, err)
 		for index, receipt := range slices.Backward(receipts) {
 			item := expectedItem{
-				number: number, index: uint64(index), count: uint64(len(receipts)), hash: decoded.Transactions()[index].Hash().Hex(),
-				transaction: encodeJSON(t, ethjson.FormatTransaction(decoded, index)), receipt: encodeJSON(t, receipt),
+				number:      number,
+				index:       uint64(index),
+				count:       uint64(len(receipts)),
+				hash:        decoded.Transactions()[index].Hash().Hex(),
+				transaction: encodeJSON(t, ethjson.FormatTransaction(decoded, index)),
+				receipt:     encodeJSON(t, receipt),
 			}
-			if requireNoError(t, json.Unmarshal([]byte(encodeJSON(t, receipt["logs"])), &item.logs)); index > 1 && len(item.logs) > 0 {
+			if requireNoError(
+				t,
+				json.Unmarshal([]byte(encodeJSON(t, receipt["logs"])), &item.logs),
+			); index > 1 &&
+				len(item.logs) > 0 {
 				return item
 			}
 		}
@@ -86,7 +94,9 @@ func startHintEndpoint(t *testing.T, origin *synthetic.Source, items ...expected
 
 func TestItemsThroughEveryInterface(t *testing.T) {
 	t.Parallel()
-	mesh := harness.StartDevnet(t, strings.Fields("--nodes 10 --blocks 20 --block-size 40kB --live-block-size 20kB --block-interval 1s")...)
+	mesh := harness.StartDevnet(
+		t,
+		strings.Fields("--nodes 10 --blocks 20 --block-size 40kB --live-block-size 20kB --block-interval 1s")...)
 	sourceConfig, err := devnet.LoadSourceConfig(mesh.Directory)
 	requireNoError(t, err)
 	origin, err := synthetic.Open(sourceConfig.BuildSyntheticConfig())
@@ -101,7 +111,14 @@ func TestItemsThroughEveryInterface(t *testing.T) {
 		extent, err := origin.GetExtent(t.Context())
 		requireNoError(t, err)
 		pending := findItem(t, origin, extent.BlockCount+6)
-		_, url := startProxy(t, mesh, "--hint-url", startHintEndpoint(t, origin, pending), "--chain-config", writeSyntheticChainConfig(t))
+		_, url := startProxy(
+			t,
+			mesh,
+			"--hint-url",
+			startHintEndpoint(t, origin, pending),
+			"--chain-config",
+			writeSyntheticChainConfig(t),
+		)
 		runSDKTests(t, "hints.test.ts", mesh, "NUVOLA_HINTED_RPC_URL="+url, "NUVOLA_RECEIPT="+pending.receipt)
 	})
 }
@@ -119,7 +136,10 @@ func checkGetItem(t *testing.T, mesh *harness.Devnet, item expectedItem, hintURL
 	position := fmt.Sprintf("--block %d --index %#x", item.number, item.index)
 	for kind, expected := range map[string]string{"transaction": item.transaction, "receipt": item.receipt} {
 		for _, arguments := range []string{position, item.hash + " " + position, item.hash + " --hint-url " + hintURL} {
-			if result := runGet(kind + " " + arguments); result.ExitCode != 0 || normalizeJSON(t, result.Stdout) != normalizeJSON(t, expected) {
+			if result := runGet(
+				kind + " " + arguments,
+			); result.ExitCode != 0 ||
+				normalizeJSON(t, result.Stdout) != normalizeJSON(t, expected) {
 				t.Errorf("get %s %s gave %+.500v, expected %.500s", kind, arguments, result, expected)
 			}
 		}
@@ -137,7 +157,10 @@ func checkGetItem(t *testing.T, mesh *harness.Devnet, item expectedItem, hintURL
 		"--block 1 --index last": {2, `--index is "last"`},
 		"17 " + position:         {2, "transaction hash"},
 	} {
-		if result := runGet("receipt " + arguments); result.ExitCode != expected.exitCode || result.Stdout != "" || !strings.Contains(result.Stderr, expected.text) {
+		if result := runGet(
+			"receipt " + arguments,
+		); result.ExitCode != expected.exitCode || result.Stdout != "" ||
+			!strings.Contains(result.Stderr, expected.text) {
 			t.Errorf("get receipt %s gave %+.500v, expected %+v", arguments, result, expected)
 		}
 	}
@@ -157,17 +180,30 @@ func checkMobileItems(t *testing.T, mesh *harness.Devnet, item expectedItem) {
 		}
 	}
 	status, err := piece.GetStatus()
-	if status != mobile.StatusSucceeded || !strings.Contains(item.receipt, fmt.Sprintf(`"gasUsed":"%v"`, hexutil.Uint64(piece.GetGasUsed()))) {
-		t.Errorf("status is %d with error %v, and gas %d, expected those of %.600s", status, err, piece.GetGasUsed(), item.receipt)
+	if status != mobile.StatusSucceeded ||
+		!strings.Contains(item.receipt, fmt.Sprintf(`"gasUsed":"%v"`, hexutil.Uint64(piece.GetGasUsed()))) {
+		t.Errorf(
+			"status is %d with error %v, and gas %d, expected those of %.600s",
+			status,
+			err,
+			piece.GetGasUsed(),
+			item.receipt,
+		)
 	}
-	if _, err := wallet.FetchItem(item.hash, fmt.Sprint(item.number), 0); err == nil || mobile.GetErrorCode(err.Error()) != mobile.CodeWrongPosition {
+	if _, err := wallet.FetchItem(
+		item.hash,
+		fmt.Sprint(item.number),
+		0,
+	); err == nil ||
+		mobile.GetErrorCode(err.Error()) != mobile.CodeWrongPosition {
 		t.Errorf("the error for a false position is %v, expected code %s", err, mobile.CodeWrongPosition)
 	}
 
 	pieces, err := wallet.OpenRange("body", 3, 5)
 	requireNoError(t, err)
 	for expected := int64(3); expected <= 7; expected++ {
-		if piece, err := pieces.Next(); err != nil || (piece == nil) != (expected > 5) || piece != nil && (piece.GetNumber() != expected || piece.GetBody() == nil) {
+		if piece, err := pieces.Next(); err != nil || (piece == nil) != (expected > 5) ||
+			piece != nil && (piece.GetNumber() != expected || piece.GetBody() == nil) {
 			t.Fatalf("got %v with error %v in place of block %d", piece, err, expected)
 		}
 	}
@@ -185,7 +221,11 @@ func checkMobileItems(t *testing.T, mesh *harness.Devnet, item expectedItem) {
 		requireNoError(t, err)
 		logs = append(logs, strings.Trim(blockLogs, "[]"))
 	}
-	expected := rpctest.PostRequest(t, mesh.LoadManifest(t).RPCURL, rpctest.FormatCall("eth_getLogs", `{"fromBlock":"0x0","toBlock":"0x13","address":%q}`, item.logs[0].Address))
+	expected := rpctest.PostRequest(
+		t,
+		mesh.LoadManifest(t).RPCURL,
+		rpctest.FormatCall("eth_getLogs", `{"fromBlock":"0x0","toBlock":"0x13","address":%q}`, item.logs[0].Address),
+	)
 	if len(logs) == 0 || !strings.HasSuffix(expected, `"result":[`+strings.Join(logs, ",")+"]}") {
 		t.Errorf("the logs are %.500s, expected %.500s", logs, expected)
 	}

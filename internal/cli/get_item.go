@@ -30,7 +30,8 @@ type itemQuery struct {
 
 // addHintFlag returns the function that gives the source of --hint-url, or nil without that flag.
 func addHintFlag(command *cobra.Command) func() (*rpc.HintSource, error) {
-	location := command.Flags().String("hint-url", "", "ask the untrusted JSON-RPC endpoint at `URL` for the position of a transaction, and verify the result")
+	location := command.Flags().
+		String("hint-url", "", "ask the untrusted JSON-RPC endpoint at `URL` for the position of a transaction, and verify the result")
 	return func() (*rpc.HintSource, error) {
 		if !command.Flags().Changed("hint-url") {
 			return nil, nil
@@ -74,7 +75,10 @@ func addItemFlags(command *cobra.Command) func(arguments []string) (*itemQuery, 
 		case query.hints != nil && query.hash != nil && !hasPartOfPosition:
 			return query, nil
 		default:
-			return nil, fmt.Errorf("the mesh has no index of transaction hashes, so get %s needs either --block and --index, or a HASH and --hint-url", kind)
+			return nil, fmt.Errorf(
+				"the mesh has no index of transaction hashes, so get %s needs either --block and --index, or a HASH and --hint-url",
+				kind,
+			)
 		}
 	}
 }
@@ -100,7 +104,8 @@ func (q *itemQuery) parsePosition(block, index string) (err error) {
 	return err
 }
 
-// fetchPiece gives the exit code "not yet available" only where no signed block has the transaction, which a hint cannot show.
+// fetchPiece gives the exit code "not yet available" only where no signed block has the transaction, which a hint
+// cannot show.
 func (q *itemQuery) fetchPiece(ctx context.Context, meshClient *client.Client) (*content.Piece, error) {
 	if q.hash == nil {
 		piece, err := meshClient.FetchItem(ctx, q.reference, q.index)
@@ -131,13 +136,22 @@ type exitCodeError struct {
 
 func (e exitCodeError) Unwrap() error { return e.class }
 
-func (q *itemQuery) printPiece(ctx context.Context, command *cobra.Command, meshClient *client.Client, piece *content.Piece, config *params.ChainConfig) error {
+func (q *itemQuery) printPiece(
+	ctx context.Context,
+	command *cobra.Command,
+	meshClient *client.Client,
+	piece *content.Piece,
+	config *params.ChainConfig,
+) error {
 	if isRaw, _ := command.Flags().GetBool("raw"); isRaw { // The flag exists.
 		return q.printEncoding(command, piece.Item)
 	}
 	object, err := q.formatPiece(ctx, meshClient, piece, config)
 	if errors.Is(err, client.ErrNotYetAvailable) {
-		return exitCodeError{err, client.ErrUnavailable} // A reorganization has replaced the block between two fetches.
+		return exitCodeError{
+			err,
+			client.ErrUnavailable,
+		} // A reorganization has replaced the block between two fetches.
 	} else if err != nil {
 		return err
 	}
@@ -157,7 +171,12 @@ func (q *itemQuery) printEncoding(command *cobra.Command, item *content.Item) er
 	return err
 }
 
-func (q *itemQuery) formatPiece(ctx context.Context, meshClient *client.Client, piece *content.Piece, config *params.ChainConfig) (object ethjson.Object, err error) {
+func (q *itemQuery) formatPiece(
+	ctx context.Context,
+	meshClient *client.Client,
+	piece *content.Piece,
+	config *params.ChainConfig,
+) (object ethjson.Object, err error) {
 	if q.isReceipt {
 		if piece, err = ethjson.CompleteItem(ctx, meshClient, piece); err != nil {
 			return nil, err

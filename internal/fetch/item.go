@@ -61,7 +61,9 @@ func (o *operation) skipUnneededSegments(source *holder) {
 		}
 	}
 	for _, other := range source.variant.holders {
-		o.fetcher.engine.applyEvent(transfer.PartsAnnounced{Holder: &other.Holder, MissingParts: other.reply.Layout.MissingParts})
+		o.fetcher.engine.applyEvent(
+			transfer.PartsAnnounced{Holder: &other.Holder, MissingParts: other.reply.Layout.MissingParts},
+		)
 	}
 }
 

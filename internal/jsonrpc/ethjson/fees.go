@@ -14,7 +14,9 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 )
 
-var errUnknownBlobSchedule = errors.New("the blob base fee is not proven: no chain config, or one whose blob schedule may be outdated")
+var errUnknownBlobSchedule = errors.New(
+	"the blob base fee is not proven: no chain config, or one whose blob schedule may be outdated",
+)
 
 // FeeHistory is the result of eth_feeHistory without percentiles. The field order is that of geth's replies.
 type FeeHistory struct {
@@ -28,7 +30,13 @@ type FeeHistory struct {
 
 // FindBlobBaseFee returns the result of eth_blobBaseFee for the latest header, which is nil
 // before blobs existed. Its other arguments are those of FindBlobGasPrice.
-func FindBlobBaseFee(ctx context.Context, fetcher Fetcher, header *types.Header, config *params.ChainConfig, currentFork *Fork) (*big.Int, error) {
+func FindBlobBaseFee(
+	ctx context.Context,
+	fetcher Fetcher,
+	header *types.Header,
+	config *params.ChainConfig,
+	currentFork *Fork,
+) (*big.Int, error) {
 	if header.ExcessBlobGas == nil {
 		return nil, nil
 	}
@@ -107,7 +115,8 @@ func (r FeeRange) predictBaseFee(config *params.ChainConfig) *big.Int {
 func (r FeeRange) followsBlobSchedule(config *params.ChainConfig) bool {
 	headers := r.listKnownHeaders()
 	for index, header := range headers[1:] {
-		if header.ExcessBlobGas != nil && (computeBlobGasPrice(header, config) == nil || !followsBlobSchedule(config, headers[index], header)) {
+		if header.ExcessBlobGas != nil &&
+			(computeBlobGasPrice(header, config) == nil || !followsBlobSchedule(config, headers[index], header)) {
 			return false
 		}
 	}
@@ -125,7 +134,11 @@ func (r FeeRange) predictBlobHeader(config *params.ChainConfig, currentFork *For
 	case last.BaseFee == nil || !isBlobScheduleKnown(last, config, currentFork):
 		return nil
 	default:
-		return &types.Header{Number: last.Number, Time: last.Time, ExcessBlobGas: new(eip4844.CalcExcessBlobGas(config, last, last.Time))}
+		return &types.Header{
+			Number:        last.Number,
+			Time:          last.Time,
+			ExcessBlobGas: new(eip4844.CalcExcessBlobGas(config, last, last.Time)),
+		}
 	}
 }
 
@@ -153,7 +166,10 @@ func (r FeeRange) listBlobGasRatios(config *params.ChainConfig, currentFork *For
 		case header.BlobGasUsed == nil || *header.BlobGasUsed == 0:
 			ratios = append(ratios, 0)
 		case isBlobScheduleKnown(header, config, currentFork):
-			ratios = append(ratios, float64(*header.BlobGasUsed)/float64(eip4844.MaxBlobGasPerBlock(config, header.Time)))
+			ratios = append(
+				ratios,
+				float64(*header.BlobGasUsed)/float64(eip4844.MaxBlobGasPerBlock(config, header.Time)),
+			)
 		default:
 			return nil
 		}

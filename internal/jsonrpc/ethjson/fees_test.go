@@ -43,11 +43,21 @@ func TestFeeHistoryOmitsWhatIsNotProven(t *testing.T) {
 		"headers contradict EIP-1559":  {otherBaseFee, mainnet, [3]int{1, 2, 1}},
 	} {
 		history := FormatFeeHistory(test.fees, test.config, nil)
-		if actual := [3]int{len(history.BaseFee), len(history.BlobBaseFee), len(history.BlobGasUsedRatio)}; actual != test.expected {
+		if actual := [3]int{
+			len(history.BaseFee),
+			len(history.BlobBaseFee),
+			len(history.BlobGasUsedRatio),
+		}; actual != test.expected {
 			t.Errorf("%s: the lengths are %v, expected %v", name, actual, test.expected)
 		}
 	}
-	if fee, err := FindBlobBaseFee(t.Context(), nil, buildFeeRange(known+12, excess, blobGas).Headers[0], mainnet, nil); err == nil {
+	if fee, err := FindBlobBaseFee(
+		t.Context(),
+		nil,
+		buildFeeRange(known+12, excess, blobGas).Headers[0],
+		mainnet,
+		nil,
+	); err == nil {
 		t.Errorf("the blob base fee is %v under a schedule that may be outdated, expected an error", fee)
 	}
 }

@@ -38,8 +38,9 @@ func FormatItemTransaction(piece *content.Piece) (*Transaction, error) {
 	return formatTransactionAt(decoded.block, decoded.transaction, int(piece.Item.Index)), nil
 }
 
-// CompleteItem returns piece, whose item exists, with the other pieces that FormatItemReceipt needs. Those are the whole
-// block if the proofs do not show gasUsed, and else the receipts if logIndex depends on the logs before the previous receipt.
+// CompleteItem returns piece, whose item exists, with the other pieces that FormatItemReceipt needs. Those are the
+// whole block if the proofs do not show gasUsed, and else the receipts if logIndex depends on the logs before the
+// previous receipt.
 func CompleteItem(ctx context.Context, fetcher Fetcher, piece *content.Piece) (*content.Piece, error) {
 	_, receipt, err := piece.Item.Decode()
 	if err != nil {
@@ -62,7 +63,13 @@ func CompleteItem(ctx context.Context, fetcher Fetcher, piece *content.Piece) (*
 
 // FormatItemReceipt returns the result of eth_getTransactionReceipt for a result
 // of CompleteItem. Its other arguments are those of FindBlobGasPrice.
-func FormatItemReceipt(ctx context.Context, fetcher Fetcher, piece *content.Piece, config *params.ChainConfig, currentFork *Fork) (Object, error) {
+func FormatItemReceipt(
+	ctx context.Context,
+	fetcher Fetcher,
+	piece *content.Piece,
+	config *params.ChainConfig,
+	currentFork *Fork,
+) (Object, error) {
 	decoded, err := decodeItem(piece)
 	if err != nil {
 		return nil, err

@@ -21,7 +21,10 @@ const (
 	decodedHeaderSize = 2 << 10
 )
 
-var errNeedsBlocks = codedError{codeInvalidParams, "reward percentiles need whole blocks: pass an empty list, or use a full node"}
+var errNeedsBlocks = codedError{
+	codeInvalidParams,
+	"reward percentiles need whole blocks: pass an empty list, or use a full node",
+}
 
 // feeAPI has the eth methods that derive fees from headers.
 type feeAPI struct{ backend *backend }
@@ -39,7 +42,12 @@ func (a *feeAPI) BlobBaseFee(ctx context.Context) (*hexutil.Big, error) {
 	return (*hexutil.Big)(fee), err
 }
 
-func (a *feeAPI) FeeHistory(ctx context.Context, count math.HexOrDecimal64, newest gethrpc.BlockNumber, percentiles *[]float64) (*ethjson.FeeHistory, error) {
+func (a *feeAPI) FeeHistory(
+	ctx context.Context,
+	count math.HexOrDecimal64,
+	newest gethrpc.BlockNumber,
+	percentiles *[]float64,
+) (*ethjson.FeeHistory, error) {
 	if percentiles != nil && len(*percentiles) > 0 {
 		return nil, errNeedsBlocks
 	}
@@ -60,7 +68,11 @@ func (a *feeAPI) FeeHistory(ctx context.Context, count math.HexOrDecimal64, newe
 		}
 	}
 	if end < last {
-		return nil, fmt.Errorf("request beyond head block: requested %d, head %d", last, end) // This is geth's message.
+		return nil, fmt.Errorf(
+			"request beyond head block: requested %d, head %d",
+			last,
+			end,
+		) // This is geth's message.
 	}
 	fees, err := a.fetchFeeRange(ctx, last+1-min(uint64(count), last+1), last, end)
 	if err != nil {
@@ -69,7 +81,8 @@ func (a *feeAPI) FeeHistory(ctx context.Context, count math.HexOrDecimal64, newe
 	return ethjson.FormatFeeHistory(fees, a.findVerifiedConfig(ctx), a.backend.getCurrentFork()), nil
 }
 
-// fetchFeeRange returns the headers from first to last, with their parent. end is last, or the next block if that exists.
+// fetchFeeRange returns the headers from first to last, with their parent. end is last, or the next block if that
+// exists.
 func (a *feeAPI) fetchFeeRange(ctx context.Context, first, last, end uint64) (fees ethjson.FeeRange, err error) {
 	if err := createReservation(ctx).setSize(ctx, int(end-first+2)*decodedHeaderSize); err != nil {
 		return fees, err

@@ -47,11 +47,16 @@ type HintSource struct {
 func NewHintSource(location string) (*HintSource, error) {
 	parsed, err := url.Parse(strings.TrimSpace(location))
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return nil, errors.New("invalid hint URL (not shown, since it may contain credentials): expected http[s]://HOST[:PORT][/PATH]")
+		return nil, errors.New(
+			"invalid hint URL (not shown, since it may contain credentials): expected http[s]://HOST[:PORT][/PATH]",
+		)
 	}
 	// A redirect would let the endpoint aim requests at other hosts.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &HintSource{parsed.String(), http.Client{Transport: httpio.NewTransport(), Timeout: hintTimeout, CheckRedirect: refuseRedirect}}, nil
+	return &HintSource{
+		parsed.String(),
+		http.Client{Transport: httpio.NewTransport(), Timeout: hintTimeout, CheckRedirect: refuseRedirect},
+	}, nil
 }
 
 // FindPosition returns the endpoint's claim, or an error that matches ErrNoHint.
@@ -87,7 +92,11 @@ func (s *HintSource) callMethod(ctx context.Context, hash ledger.Hash, reply any
 	}
 	defer response.Body.Close()
 	if json.NewDecoder(io.LimitReader(response.Body, maxHintSize)).Decode(reply) != nil {
-		return fmt.Errorf("its reply has HTTP status %d, and is no transaction of at most %d bytes", response.StatusCode, maxHintSize)
+		return fmt.Errorf(
+			"its reply has HTTP status %d, and is no transaction of at most %d bytes",
+			response.StatusCode,
+			maxHintSize,
+		)
 	}
 	return nil
 }

@@ -35,7 +35,11 @@ const (
 )
 
 // encodeItem returns the JSON for the result of fetchItem, or nil if there is no such block or index.
-func (b *backend) encodeItem(ctx context.Context, format itemFormat, fetchItem func() (*content.Piece, error)) (json.RawMessage, error) {
+func (b *backend) encodeItem(
+	ctx context.Context,
+	format itemFormat,
+	fetchItem func() (*content.Piece, error),
+) (json.RawMessage, error) {
 	var piece *content.Piece
 	fetchPieces := func() (_ *content.Piece, err error) {
 		if piece, err = fetchItem(); piece == nil || piece.Item.Transaction == nil {
@@ -62,7 +66,12 @@ func (b *backend) encodeItem(ctx context.Context, format itemFormat, fetchItem f
 }
 
 // encodeByIndex answers the methods that name a block and an index.
-func (b *backend) encodeByIndex(ctx context.Context, format itemFormat, selected selector, index hexutil.Uint) (json.RawMessage, error) {
+func (b *backend) encodeByIndex(
+	ctx context.Context,
+	format itemFormat,
+	selected selector,
+	index hexutil.Uint,
+) (json.RawMessage, error) {
 	return b.encodeItem(ctx, format, func() (*content.Piece, error) {
 		return b.findKey(ctx, content.Key{Kind: content.KindItem, Index: uint64(index)}, selected)
 	})
@@ -70,9 +79,21 @@ func (b *backend) encodeByIndex(ctx context.Context, format itemFormat, selected
 
 // encodeByPosition returns nil without an error if the transaction with the given hash is not at position.
 // It fetches by number, because a block that a reorganization has replaced would still verify by hash.
-func (b *backend) encodeByPosition(ctx context.Context, format itemFormat, hash ledger.Hash, position Position) (json.RawMessage, error) {
+func (b *backend) encodeByPosition(
+	ctx context.Context,
+	format itemFormat,
+	hash ledger.Hash,
+	position Position,
+) (json.RawMessage, error) {
 	return b.encodeItem(ctx, format, func() (*content.Piece, error) {
-		piece, err := b.fetchKey(ctx, content.Key{Kind: content.KindItem, Reference: content.ByNumber(position.BlockNumber), Index: position.Index})
+		piece, err := b.fetchKey(
+			ctx,
+			content.Key{
+				Kind:      content.KindItem,
+				Reference: content.ByNumber(position.BlockNumber),
+				Index:     position.Index,
+			},
+		)
 		if err != nil {
 			return nil, wrapFetchError(err)
 		}
@@ -84,7 +105,12 @@ func (b *backend) encodeByPosition(ctx context.Context, format itemFormat, hash 
 }
 
 // encodeByHint returns the verified transaction at the position that source claims, or an error.
-func (b *backend) encodeByHint(ctx context.Context, format itemFormat, hash ledger.Hash, source *HintSource) (json.RawMessage, error) {
+func (b *backend) encodeByHint(
+	ctx context.Context,
+	format itemFormat,
+	hash ledger.Hash,
+	source *HintSource,
+) (json.RawMessage, error) {
 	deadline := time.Now().Add(maxHintWait)
 	for {
 		var result json.RawMessage
@@ -93,7 +119,12 @@ func (b *backend) encodeByHint(ctx context.Context, format itemFormat, hash ledg
 			result, err = b.encodeByPosition(ctx, format, hash, position)
 		}
 		if result == nil && err == nil {
-			err = fmt.Errorf("%w: the hint endpoint reports index %d of block %d", client.ErrWrongPosition, position.Index, position.BlockNumber)
+			err = fmt.Errorf(
+				"%w: the hint endpoint reports index %d of block %d",
+				client.ErrWrongPosition,
+				position.Index,
+				position.BlockNumber,
+			)
 		}
 		isOnItsWay := errors.Is(err, errPendingHint) || errors.Is(err, client.ErrNotYetAvailable)
 		if !isOnItsWay || time.Until(deadline) < hintPollInterval || !timing.Sleep(ctx, hintPollInterval) {

@@ -41,7 +41,9 @@ func formatHint(number, index uint64) string {
 }
 
 func callHandler(handler http.Handler, method, format string, values ...any) string {
-	return strings.TrimSpace(serveRequest(handler, createRequest(rpctest.FormatCall(method, format, values...))).Body.String())
+	return strings.TrimSpace(
+		serveRequest(handler, createRequest(rpctest.FormatCall(method, format, values...))).Body.String(),
+	)
 }
 
 func listTransactionHashes(t *testing.T, block ledger.Block) (hashes []ledger.Hash) {
@@ -82,8 +84,16 @@ func TestHintedTransactionsAndFeesEqualGeth(t *testing.T) {
 		compareCall("eth_feeHistory", "%s", parameters)
 	}
 	// Nothing confirms the last entry of the blob schedule.
-	expected, _, _ := strings.Cut(rpctest.PostRequest(t, node.URL, rpctest.FormatCall("eth_feeHistory", `99,"latest",[]`)), `,"baseFeePerBlobGas"`)
-	testmesh.RequireEqual(t, "history up to the head", callHandler(handler, "eth_feeHistory", `99,"latest"`), expected+"}}")
+	expected, _, _ := strings.Cut(
+		rpctest.PostRequest(t, node.URL, rpctest.FormatCall("eth_feeHistory", `99,"latest",[]`)),
+		`,"baseFeePerBlobGas"`,
+	)
+	testmesh.RequireEqual(
+		t,
+		"history up to the head",
+		callHandler(handler, "eth_feeHistory", `99,"latest"`),
+		expected+"}}",
+	)
 	if reply := callHandler(handler, "eth_feeHistory", `1,"latest",[50]`); !strings.Contains(reply, `"code":-32602`) {
 		t.Errorf("the reply with percentiles is %s, expected code -32602", reply)
 	}
@@ -110,7 +120,12 @@ func TestEveryMainnetItemFormatsAsItsBlock(t *testing.T) {
 			testmesh.RequireNoError(t, err)
 			actual, _ := json.Marshal([]any{transaction, receipt})
 			expected, _ := json.Marshal([]any{ethjson.FormatTransaction(decoded, index), expectedReceipt})
-			testmesh.RequireEqual(t, fmt.Sprintf("item %d of block %d", index, decoded.Number()), string(actual), string(expected))
+			testmesh.RequireEqual(
+				t,
+				fmt.Sprintf("item %d of block %d", index, decoded.Number()),
+				string(actual),
+				string(expected),
+			)
 		}
 	}
 }
@@ -127,7 +142,15 @@ func TestReceiptFetchesOnlyWhatItsProofsLack(t *testing.T) {
 			return nil
 		}
 		handler := createHintedHandler(t, fetcher, func() string { return formatHint(0, uint64(index)) })
-		if reply := callHandler(handler, "eth_getTransactionReceipt", "%q", listTransactionHashes(t, block)[index]); !strings.Contains(reply, `"gasUsed":"0x5208"`) {
+		if reply := callHandler(
+			handler,
+			"eth_getTransactionReceipt",
+			"%q",
+			listTransactionHashes(t, block)[index],
+		); !strings.Contains(
+			reply,
+			`"gasUsed":"0x5208"`,
+		) {
 			t.Errorf("receipt %d is %.300s, expected 21,000 gas", index, reply)
 		}
 		testmesh.RequireEqual(t, fmt.Sprint("fetches for receipt ", index), fmt.Sprintf("%v", kinds), expected)
@@ -135,7 +158,10 @@ func TestReceiptFetchesOnlyWhatItsProofsLack(t *testing.T) {
 }
 
 func TestFalseOrMissingHintIsAnError(t *testing.T) {
-	blocks := []ledger.Block{testmesh.NewItemBlock(t, 0, testmesh.PlanTransfers(5, 10)), testmesh.NewItemBlock(t, 1, testmesh.PlanTransfers(5, 10))}
+	blocks := []ledger.Block{
+		testmesh.NewItemBlock(t, 0, testmesh.PlanTransfers(5, 10)),
+		testmesh.NewItemBlock(t, 1, testmesh.PlanTransfers(5, 10)),
+	}
 	fetcher, hash := rpctest.NewFetcher(blocks), listTransactionHashes(t, blocks[0])[3]
 	for reply, expected := range map[string]string{
 		formatHint(0, 4): "not at the given position", formatHint(1, 3): "not at the given position",
@@ -149,14 +175,29 @@ func TestFalseOrMissingHintIsAnError(t *testing.T) {
 			handler := createHintedHandler(t, fetcher, func() string { return reply })
 			for _, method := range []string{"eth_getTransactionByHash", "eth_getTransactionReceipt", "eth_getRawTransactionByHash"} {
 				actual := callHandler(handler, method, "%q", hash)
-				if !strings.Contains(actual, `"code":-32603`) || !strings.Contains(actual, expected) || strings.Contains(actual, "secret") {
-					t.Errorf("%s with the hint %.100s is %.300s, expected code -32603 with %q", method, reply, actual, expected)
+				if !strings.Contains(actual, `"code":-32603`) || !strings.Contains(actual, expected) ||
+					strings.Contains(actual, "secret") {
+					t.Errorf(
+						"%s with the hint %.100s is %.300s, expected code -32603 with %q",
+						method,
+						reply,
+						actual,
+						expected,
+					)
 				}
 			}
 		})
 	}
 	honest := createHintedHandler(t, fetcher, func() string { return formatHint(0, 3) })
-	if reply := callHandler(honest, "eth_getTransactionReceipt", "%q", hash); !strings.Contains(reply, `"status":"0x0"`) {
+	if reply := callHandler(
+		honest,
+		"eth_getTransactionReceipt",
+		"%q",
+		hash,
+	); !strings.Contains(
+		reply,
+		`"status":"0x0"`,
+	) {
 		t.Errorf("the receipt is %.900s, expected the verified failure", reply)
 	}
 }
@@ -200,7 +241,12 @@ func TestHintSourceHidesItsURLAndFollowsNoRedirect(t *testing.T) {
 	for range 2 {
 		_, err = hints.FindPosition(t.Context(), ledger.Hash{})
 		testmesh.RequireError(t, err, ErrNoHint)
-		testmesh.RequireEqual(t, "presence of the secret in "+err.Error(), strings.Contains(err.Error(), "secret"), false)
+		testmesh.RequireEqual(
+			t,
+			"presence of the secret in "+err.Error(),
+			strings.Contains(err.Error(), "secret"),
+			false,
+		)
 		server.Close()
 	}
 	testmesh.RequireEqual(t, "request count", requestCount, 1)

@@ -75,7 +75,10 @@ func listItemParts(item *content.Item) [][]byte {
 	gasUsed := item.GasUsed
 	if gasUsed == 0 {
 		var receipt, previous types.Receipt
-		_ = errors.Join(receipt.UnmarshalBinary(item.Receipt), previous.UnmarshalBinary(item.PreviousReceipt)) // Index 0 has no previous one.
+		_ = errors.Join(
+			receipt.UnmarshalBinary(item.Receipt),
+			previous.UnmarshalBinary(item.PreviousReceipt),
+		) // Index 0 has no previous one.
 		gasUsed = receipt.CumulativeGasUsed - previous.CumulativeGasUsed
 	}
 	return [][]byte{item.Transaction, item.Receipt, item.PreviousReceipt, fmt.Append(nil, item.Index, gasUsed)}

@@ -12,7 +12,8 @@ import (
 
 func (q query) getPart() oracle.Part { return oracle.Part{Kind: q.Kind, Index: q.Index} }
 
-// resolveIndex returns the index of an item, and sets it in entry. An index_share of a block without transactions is index 0.
+// resolveIndex returns the index of an item, and sets it in entry. An index_share of a block without transactions is
+// index 0.
 func (r *replayer) resolveIndex(ctx context.Context, entry *history.Entry, q query) (index uint64, err error) {
 	if q.Kind != content.KindItem {
 		return 0, nil

@@ -29,7 +29,12 @@ func TestItemsAreJudgedByTheSource(t *testing.T) {
 		"previous receipt": {nil, func(item *content.Item) { item.Receipt = item.PreviousReceipt }, history.Wrong},
 		"false absence":    {nil, func(item *content.Item) { item.Transaction = nil }, history.Wrong},
 	} {
-		request := workload.Request{Kind: workload.KindItem, By: workload.ByHash, Number: new(uint64(number)), Index: test.index}
+		request := workload.Request{
+			Kind:   workload.KindItem,
+			By:     workload.ByHash,
+			Number: new(uint64(number)),
+			Index:  test.index,
+		}
 		if test.index == nil {
 			request.IndexShare = new(0.99)
 		}

@@ -19,7 +19,9 @@ const (
 )
 
 var maxItemP99ByLink = map[string]time.Duration{
-	netsim.ClassWifi: 500 * time.Millisecond, netsim.ClassCellular: 700 * time.Millisecond, netsim.ClassWeak: 1500 * time.Millisecond,
+	netsim.ClassWifi:     500 * time.Millisecond,
+	netsim.ClassCellular: 700 * time.Millisecond,
+	netsim.ClassWeak:     1500 * time.Millisecond,
 }
 
 func requestOnlyItems(mix *workload.Mix) {
@@ -41,10 +43,23 @@ func (h *Harness) reportItems(start, fault, end resourceSample) {
 	if !h.IsRunning() {
 		return
 	}
-	judged := r.all.selectEntries(func(e history.Entry) bool { return !e.IsWarmUp && !e.IsNewClient && e.IsRecent() && !isTooNew(e) })
+	judged := r.all.selectEntries(
+		func(e history.Entry) bool { return !e.IsWarmUp && !e.IsNewClient && e.IsRecent() && !isTooNew(e) },
+	)
 	r.before = judged.selectEntries(func(e history.Entry) bool { return e.GetOffset() < h.load.faultAt })
 	r.after = judged.selectEntries(func(e history.Entry) bool { return e.GetOffset() >= h.load.faultAt })
-	table := Table{{"returning client, recent item; p50/p99", "link", "requests", "before ms", "30% down ms", "failed", "inbound kB", "requests sent"}}
+	table := Table{
+		{
+			"returning client, recent item; p50/p99",
+			"link",
+			"requests",
+			"before ms",
+			"30% down ms",
+			"failed",
+			"inbound kB",
+			"requests sent",
+		},
+	}
 	for _, client := range clientClasses {
 		for _, link := range history.LinkClasses {
 			after := r.after.selectEntries(client.Contains, isOnLink(link))
@@ -52,16 +67,35 @@ func (h *Harness) reportItems(start, fault, end resourceSample) {
 				continue
 			}
 			statistics, inbound := after.computeStatistics(), after.computeInboundKilobytes()
-			table.AddRow("%s\t%s\t%d\t%s\t%s\t%d\t%.1f/%.1f\t%.1f", client.Name, link, len(after),
+			table.AddRow(
+				"%s\t%s\t%d\t%s\t%s\t%d\t%.1f/%.1f\t%.1f",
+				client.Name,
+				link,
+				len(after),
 				formatQuantiles(r.before.selectEntries(client.Contains, isOnLink(link)).computeStatistics().LatencyMs),
-				formatQuantiles(statistics.LatencyMs), statistics.FailureCount, inbound.P50, inbound.P99, after.computeMeanRequestCount())
+				formatQuantiles(
+					statistics.LatencyMs,
+				),
+				statistics.FailureCount,
+				inbound.P50,
+				inbound.P99,
+				after.computeMeanRequestCount(),
+			)
 			if factor := map[string]float64{nativeClients.Name: 1, pageClients.Name: pageItemFactor}[client.Name]; factor > 0 {
-				r.RequireP99(fmt.Sprintf("item, %s %s", client.Name, link), statistics, time.Duration(factor*float64(maxItemP99ByLink[link])))
+				r.RequireP99(
+					fmt.Sprintf("item, %s %s", client.Name, link),
+					statistics,
+					time.Duration(factor*float64(maxItemP99ByLink[link])),
+				)
 			}
 		}
 	}
 	r.ReportTable(table)
-	r.Require("inbound kB of an item, native, p50", float64(r.after.selectEntries(hasUDP).computeInboundKilobytes().P50), AtMost(maxItemInboundKilobytes))
+	r.Require(
+		"inbound kB of an item, native, p50",
+		float64(r.after.selectEntries(hasUDP).computeInboundKilobytes().P50),
+		AtMost(maxItemInboundKilobytes),
+	)
 	r.Report("node CPU ms per fetch, before", float64(computeCosts(start, fault, r.all, h.load.reports).NodeCPUMs))
 	costs := computeCosts(fault, end, r.all, h.load.reports)
 	r.Report("node CPU ms per fetch, 30% down", float64(costs.NodeCPUMs))

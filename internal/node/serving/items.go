@@ -63,7 +63,9 @@ func (s *Server) findItemSource(id content.ID) *cache.Entry {
 func (s *Server) buildItem(id content.ID, block *cache.Entry, index uint64, sizeLimit int) (*content.Item, error) {
 	if block.Payload == nil {
 		payloadOffset := len(block.Encode())
-		readRange := func(offset, size int) []byte { return s.archive.ReadUnverifiedRange(id, payloadOffset+offset, size) }
+		readRange := func(offset, size int) []byte {
+			return s.archive.ReadUnverifiedRange(id, payloadOffset+offset, size)
+		}
 		if manifest, err := content.ParseManifest(content.KindBlock, readRange(0, manifestReadSize)); err == nil {
 			if item, err := manifest.BuildItem(block.Header, readRange, index, sizeLimit); err == nil {
 				return item, nil

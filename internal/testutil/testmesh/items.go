@@ -41,7 +41,10 @@ func NewItemBlock(t testing.TB, number int, plans []TransactionPlan) ledger.Bloc
 	body, receipts := new(types.Body), types.Receipts{}
 	for index, plan := range plans {
 		transaction := &types.LegacyTx{Nonce: uint64(index), Gas: plan.GasLimit, Data: generateBytes(plan.DataSize)}
-		receipt := &types.Receipt{Status: min(uint64(index%3), types.ReceiptStatusSuccessful), CumulativeGasUsed: plan.ReceiptGas}
+		receipt := &types.Receipt{
+			Status:            min(uint64(index%3), types.ReceiptStatusSuccessful),
+			CumulativeGasUsed: plan.ReceiptGas,
+		}
 		if plan.LogSize > 0 {
 			receipt.Logs = []*types.Log{{Data: generateBytes(plan.LogSize)}}
 		}
@@ -80,7 +83,10 @@ func ListItems(t testing.TB, block ledger.Block) (items []content.Item) {
 func RequireItem(t testing.TB, actual *content.Item, expected content.Item) {
 	t.Helper()
 	exported := content.Item{
-		Transaction: actual.Transaction, Receipt: actual.Receipt, PreviousReceipt: actual.PreviousReceipt, GasUsed: actual.GasUsed,
+		Transaction:     actual.Transaction,
+		Receipt:         actual.Receipt,
+		PreviousReceipt: actual.PreviousReceipt,
+		GasUsed:         actual.GasUsed,
 	}
 	RequireEqual(t, "item", exported, expected)
 }

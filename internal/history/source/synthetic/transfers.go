@@ -50,8 +50,13 @@ var getAccounts = sync.OnceValue(func() []account {
 		key := crypto.ToECDSAUnsafe(secret[:]) // All but 2^-128 of the values are valid.
 		encoded, scalar := crypto.FromECDSAPub(&key.PublicKey), new(big.Int).SetBytes(secret[:])
 		accounts[index] = account{
-			address: crypto.PubkeyToAddress(key.PublicKey), key: scalar, inverse: new(big.Int).ModInverse(scalar, crypto.S256().Params().N),
-			x: new(big.Int).SetBytes(encoded[1:33]), yParity: uint(encoded[64] & 1),
+			address: crypto.PubkeyToAddress(
+				key.PublicKey,
+			),
+			key:     scalar,
+			inverse: new(big.Int).ModInverse(scalar, crypto.S256().Params().N),
+			x:       new(big.Int).SetBytes(encoded[1:33]),
+			yParity: uint(encoded[64] & 1),
 		}
 	}
 	return accounts
@@ -161,7 +166,9 @@ func (e *encoder) writeSignedFields(buffer rlp.EncoderBuffer, p blockPlan, index
 		if p.isTransfer(index) {
 			fields.WriteBytes(drawn.token[:])
 			fields.WriteUint64(0) // value
-			fields.WriteBytes(slices.Concat(transferSelector, common.BytesToHash(drawn.recipient[:]).Bytes(), drawn.amount[:]))
+			fields.WriteBytes(
+				slices.Concat(transferSelector, common.BytesToHash(drawn.recipient[:]).Bytes(), drawn.amount[:]),
+			)
 		} else {
 			fields.WriteBytes(drawn.recipient[:])
 			fields.WriteUint64(e.random.drawUint64()) // value
@@ -181,7 +188,10 @@ func (e *encoder) writeSignedFields(buffer rlp.EncoderBuffer, p blockPlan, index
 			extended.WriteUint64(0)
 		}), 35+2*ChainID
 	}
-	yParity, r, s := drawn.sender.signDigest(crypto.Keccak256(signed), &getAccounts()[(uint64(p.key)+uint64(index))%senderCount])
+	yParity, r, s := drawn.sender.signDigest(
+		crypto.Keccak256(signed),
+		&getAccounts()[(uint64(p.key)+uint64(index))%senderCount],
+	)
 	_, _ = buffer.Write(fields)
 	buffer.WriteUint64(firstV + uint64(yParity))
 	buffer.WriteBigInt(r)

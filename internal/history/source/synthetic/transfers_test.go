@@ -15,7 +15,13 @@ import (
 )
 
 func TestTransfersMatchTheirLogsAndAddressesAreSkewed(t *testing.T) {
-	config := Config{Seed: 7, BlockCount: 40, BlockSize: 100_000, HasTransfers: true, HashCacheFile: filepath.Join(t.TempDir(), "cache")}
+	config := Config{
+		Seed:          7,
+		BlockCount:    40,
+		BlockSize:     100_000,
+		HasTransfers:  true,
+		HashCacheFile: filepath.Join(t.TempDir(), "cache"),
+	}
 	source, err := Open(config)
 	if err != nil {
 		t.Fatal(err)
@@ -47,7 +53,9 @@ func TestTransfersMatchTheirLogsAndAddressesAreSkewed(t *testing.T) {
 			case receipts[index].Status == types.ReceiptStatusFailed && len(logs) == 0:
 				failureCount++
 			case logs[0].Address != *transaction.To() || !strings.HasPrefix(logs[0].Topics[0].Hex(), "0xddf252ad1be2c89b") ||
-				common.BytesToAddress(logs[0].Topics[1][:]) != sender || !bytes.Equal(data[4:], append(logs[0].Topics[2].Bytes(), logs[0].Data...)):
+				common.BytesToAddress(
+					logs[0].Topics[1][:],
+				) != sender || !bytes.Equal(data[4:], append(logs[0].Topics[2].Bytes(), logs[0].Data...)):
 				t.Fatalf("transfer %d of block %d has the log %+v", index, number, logs[0])
 			default:
 				transferCount++
@@ -55,7 +63,8 @@ func TestTransfersMatchTheirLogsAndAddressesAreSkewed(t *testing.T) {
 		}
 	}
 	busiestCount := slices.Max(slices.Collect(maps.Values(senderCounts)))
-	if transferCount < transactionCount*4/10 || failureCount == 0 || busiestCount < transactionCount/15 || len(senderCounts) < 300 {
+	if transferCount < transactionCount*4/10 || failureCount == 0 || busiestCount < transactionCount/15 ||
+		len(senderCounts) < 300 {
 		t.Errorf("of %d transactions, %d are transfers, %d failed ones, and %d from the busiest of %d senders",
 			transactionCount, transferCount, failureCount, busiestCount, len(senderCounts))
 	}
