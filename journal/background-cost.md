@@ -90,3 +90,8 @@ From `perf record` over 300 processes of e161c7d, at 1.9 ms of CPU per second an
 The trim is the largest part. It was left: it buys memory that is over its limit, and a node that serves wallets does not trim. The only periodic timer under a minute that had a wakeup of its own was discovery's, every 5 s. It is now aligned, which was not measured alone.
 
 The other pings in these meshes, 0.45 per second and node, have no cause label. Their sum is about 100 per second with 200 nodes and with 300, which fits the bridge's poll.
+
+## Under load
+
+One run of `scenario peak --nodes 120 --blocks 400 --churn 20% --duration 40s` at e099102, on 4 cores of a busy host: no failure in 8,900 requests, and a p99 of 340 ms, 330 ms after the fault.
+It missed the limit of 6 ms of CPU per fetch, with 7.4. No run without these changes accompanied it, and its probes were not counted.
