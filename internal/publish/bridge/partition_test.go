@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -355,7 +356,7 @@ func TestBridgeContinuesAfterDrainsThatItDidNotSee(t *testing.T) {
 			clear(node.held)
 		})
 		f.updateListing()
-		_, waitForResult := f.startBridge(time.Hour)
+		_, waitForResult := f.startBridge(placement.PartitionWindow + 2*time.Minute)
 		if err := waitForResult(); (err == nil) != test.isSaved {
 			t.Errorf("the bridge ended with error %v, expected it to save the range: %t", err, test.isSaved)
 		}

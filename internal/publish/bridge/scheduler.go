@@ -71,17 +71,17 @@ func (s *scheduler) planTask(planned *task, now time.Time) {
 		s.finishTask(planned)
 		return
 	}
-	goal := s.view.GetPublishGoal()
+	goal, requiredCount := s.view.GetPublishGoal(), network.SavedCopies
+	canRelease := s.isCutOff() && planned.onSent != nil
+	if canRelease && !planned.isSaved {
+		// More copies would be surplus after a partition. No number of them saves the record, so any owner is worth sending to.
+		goal.Copies, goal.LiveCopies, requiredCount = network.SavedCopies, network.SavedCopies, 1
+	}
 	goal.HasLastResort = !planned.blockedTime.IsZero() && now.Sub(planned.blockedTime) >= lastResortDelay
 	s.view.PlanRecord(&s.plan, planned.position, goal, func(index int) placement.Holding {
 		return planned.getHolding(s.peers[index])
 	})
 	s.updateSaved(planned, now)
-	// Without a quorum no number of copies saves a record, so any owner is worth sending to.
-	requiredCount, canRelease := network.SavedCopies, s.isCutOff() && planned.onSent != nil
-	if canRelease {
-		requiredCount = 1
-	}
 	if !planned.isSaved && len(s.plan.Holders)+len(s.plan.Offers) < requiredCount {
 		s.blocked[planned], planned.blockedTime = s.diagnoseShortage(planned), cmp.Or(planned.blockedTime, now)
 		return
