@@ -213,11 +213,19 @@ func (p Poll) UpdateDraining(isDraining map[wire.Contact]bool) {
 	}
 }
 
+// ListSilent returns the nodes that were asked and have not answered.
+func (p Poll) ListSilent() []wire.Contact {
+	return slices.DeleteFunc(slices.Concat(p.members, p.surplusMembers), func(asked wire.Contact) bool {
+		_, hasAnswered := p.isDraining[asked]
+		return hasAnswered
+	})
+}
+
 // ListDrained returns the silent members that were draining, and the number of nodes that they stand for.
 func (p Poll) ListDrained(isDraining map[wire.Contact]bool) (drained []wire.Contact, drainedCount int) {
 	drainedWeight := 0.0
-	for _, member := range slices.Concat(p.members, p.surplusMembers) {
-		if _, hasAnswered := p.isDraining[member]; isDraining[member] && !hasAnswered {
+	for _, member := range p.ListSilent() {
+		if isDraining[member] {
 			drained, drainedWeight = append(drained, member), drainedWeight+p.getWeight(member)
 		}
 	}

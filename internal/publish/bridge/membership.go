@@ -31,7 +31,7 @@ const (
 
 // membership is what the bridge knows about the mesh after a crawl.
 type membership struct {
-	// nodes is in ascending order of position. Without a quorum, it has only those of the latest crawl.
+	// nodes is in ascending order of position. Without a quorum, it omits those that the latest crawl or poll has missed.
 	nodes []crawl.Node
 	// poll began at pollTime.
 	poll     population.Poll
@@ -113,7 +113,10 @@ func (b *bridge) pollNodes(ctx context.Context, listed []crawl.Node) membership 
 		if !current.rule.isMetBy(current.poll) {
 			// The established nodes may all be replaced while the bridge's own link is down.
 			b.wasIsolated = b.wasIsolated || current.poll.CountReached() == 0
-			current.nodes = listed
+			for _, contact := range current.poll.ListSilent() {
+				isSilent[contact] = true
+			}
+			current.nodes = slices.DeleteFunc(slices.Clone(listed), func(node crawl.Node) bool { return isSilent[node.Contact] })
 			return current
 		}
 		b.size.recordQuorum(current.poll, current.pollTime)
