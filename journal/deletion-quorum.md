@@ -1,5 +1,7 @@
 # The quorum at the moment of a deletion
 
+The heartbeats of the confirmers remain. The quorum was [removed](mass-failures.md).
+
 60 real nodes were split in half while they trimmed. A node took 7 to 20 s to notice, and a batch that had begun ran to its end, because its own half
 supplied 8 confirmations. Each row is one run, sampled from the metrics.
 

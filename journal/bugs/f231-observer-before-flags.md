@@ -1,4 +1,4 @@
-# F231: an observer can miss a new partition through large subnets (open)
+# F231: an observer can miss a new partition through large subnets
 
 **Found by** a model-run review of the fix of [F196](f196-partition-through-subnets.md). It was not shown on the running programs.
 
@@ -9,3 +9,5 @@
 **Why it is open.** Only a count of keys shows the difference, and one address could then stop audits ([F37](f37-one-address-inflates-mesh-size.md)). A status has no room for the size of each subnet.
 
 **Test.** `TestHalfOfEachLargeHostHasNoQuorumBeforeItsNodesSetTheirFlags` is expected to fail.
+
+**Since then.** The network file now has a count of keys. See [mass-failures.md](../mass-failures.md).

@@ -1,4 +1,4 @@
-# F236: new nodes let the smaller side of a partition publish (open)
+# F236: new nodes let the smaller side of a partition publish (partly open)
 
 **Found by** a model-run review of the fix of [F197](f197-empty-node-in-minority.md).
 
@@ -9,3 +9,5 @@
 **Why it is open.** The side looks like a mesh whose lost disks were replaced. Excluding the new nodes there would limit repair for 15 minutes when it is needed most, and stop publishing until an operator intervenes.
 
 **Test.** One check of `TestJoiningNodesGiveTheSmallerSideNoQuorumForDeletion` is expected to fail.
+
+**Since then.** A running bridge no longer counts such nodes. A starting bridge and an audit still do: `TestBridgeThatStartsBesideNewNodesOnSmallerSideSavesNothing`. See [mass-failures.md](../mass-failures.md).

@@ -1,4 +1,4 @@
-# F238: empty nodes that first meet only each other inherit no quorum (partly open)
+# F238: empty nodes that first meet only each other inherit no quorum
 
 **Found by** an independent, model-run test of the fix of [F197](f197-empty-node-in-minority.md).
 
@@ -13,3 +13,5 @@
 **Still open.** If such nodes are most of their side, they approve each other. So do those that restart first, or meet the others later.
 
 **Test.** `TestLaterObjectionsRevokeTheSizeOfEmptyNodes`, whose last check is expected to fail.
+
+**Since then.** Nodes inherit nothing any more: a deletion needs only its 8 proofs. See [mass-failures.md](../mass-failures.md).

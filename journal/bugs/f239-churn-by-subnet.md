@@ -11,3 +11,5 @@
 **Cost.** While the sum is below its peak, a subnet that grows is divided only by its earlier or its live size. A partition through such subnets can leave both sides a quorum, as before F196's fix. One address with many keys can keep the sum below its peak.
 
 **Tests.** `TestChurnInOneSubnetAtATimeEndsNoQuorum`. `TestSubnetThatGrewBelowThePeakWeighsItsLiveShare` shows the cost as an expected failure.
+
+**Since then.** The remaining cost no longer affects deletions, which need only their 8 proofs. See [mass-failures.md](../mass-failures.md).

@@ -1,4 +1,4 @@
-# F268: a bridge counts drains that it did not see as a loss (open)
+# F268: a bridge counts drains that it did not see as a loss
 
 **Found by** an independent, model-run test of the fix of F233.
 
@@ -9,3 +9,5 @@
 **Fix.** None was tried. Taking the nodes' word for a smaller size would let empty nodes on the smaller side of a partition restart publishing.
 
 **Test.** `TestBridgeContinuesAfterDrainsThatItDidNotSee`, an expected failure.
+
+**Since then.** A bridge now follows nodes that have stayed connected since its last quorum. See [mass-failures.md](../mass-failures.md).

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
@@ -58,11 +59,23 @@ func (r *Repairer) updateConnectivity(now time.Time) Connectivity {
 		for _, known := range r.partners {
 			known.hasNewStatus = true // It may accept the records that it declined during the cut-off.
 		}
+	} else if !liveness.IsEndpointLate(r.Endpoint) {
+		r.probeNeighbors(now)
 	}
 	r.Logger.Info("the node's connectivity changed; while cut off it deletes nothing, and repairs only to 8 copies",
 		"is_cut_off", updated.IsCutOff, "reached_nodes", share.reachedCount, "known_nodes", share.knownCount)
 	r.invalidatePlans()
 	return updated
+}
+
+// probeNeighbors finds the dead among the next owners at once, within the prober's
+// budget. They are no partners, and an offer to each in turn would wait for its timeout.
+func (r *Repairer) probeNeighbors(now time.Time) {
+	for _, peer := range r.Table.CopyNeighborhood() {
+		if peer.IsUsable(now) && !peer.IsPartner {
+			r.Prober.Schedule(peer.Contact)
+		}
+	}
 }
 
 // isMergeProbeDue reports whether to probe a dropped peer, if the previous such probe was at probeTime.
