@@ -32,7 +32,7 @@ A drain is a new process without a peak, so it now waits out the grace period of
 | 3ed68ca, `--phases kill --blocks 1000` | 67 s; 11 MB | 0 of 157 |
 | 3ed68ca, all phases | 68 s; 16 MB | 0 of 160 |
 | 3b575fc, all phases, on overloaded cores: the load lagged 2.9 s at p99 | **96 s** | **6 of 148** |
-@KILLROW@
+| With the probe below, and 8 copies from the bridge, `--phases kill` | 63 s; 14 MB | 0 of 160 |
 
 In the two runs with all phases, the erasure of 40% lost nothing, and 8 copies were back after 41 and 23 s. With 60% hung, the p99 was 1,957 ms while clients still waited for witnesses, and 469 ms afterwards.
 
@@ -104,3 +104,6 @@ Each new test applies the same fault. "8 on its side" means that one drain succe
 | `TestBridgeThatStartsInMinorityNeedsOperator`: no copies, and flags of 7 days | The same name, with a stated size | 8 copies of each block, and none saved |
 | `TestMinoritySavesNothingAndHealsOntoClosestNodes`: no copy beyond the owners | The same name | No such copy is sent after the healing |
 | `TestPartitionLeavesNoSurplus`, `TestPartitionAddsFewCopiesAndLeavesNoSurplus`, `scenario partition`: at most 10% surplus | The same names | At most 10% beyond the copies that bring the smaller side to 8. All of it still ends |
+
+Small versions of the other scenarios missed nothing, in one run each: `outage` on 40 nodes, `capacity --outage` on 30, `fill` on 24, and `chosen-ids` on 60 with 40 chosen IDs.
+In a devnet with 8 nodes of each release, 2 drains of each succeeded together. Of 6 further ones, which would have left 6 nodes, all failed, and every record kept 12 copies.
