@@ -53,7 +53,9 @@ func (n *node) readStoredHeader(id content.ID) []byte {
 }
 
 // addRecentMetrics registers the coverage of the recent headers and of the slot, and the cost of their distribution.
-func (n *node) addRecentMetrics(addCounter func(name, help string, read func() uint64), addGauge func(name, help string, read func() float64)) {
+func (n *node) addRecentMetrics(
+	addCounter func(name, help string, read func() uint64), addGauge func(name, help string, read func() float64),
+) {
 	recentHeaders, slot := n.recent.Headers, n.recent.Slots
 	addGauge("nuvola_recent_headers", "Headers of the newest 8,000 blocks that the node has in memory.", func() float64 {
 		heldCount, _ := recentHeaders.CountHeaders()
@@ -63,15 +65,21 @@ func (n *node) addRecentMetrics(addCounter func(name, help string, read func() u
 		_, missingCount := recentHeaders.CountHeaders()
 		return float64(missingCount)
 	})
-	addCounter("nuvola_recent_header_received_bytes_total", "Bytes of recent headers received from peers.", recentHeaders.ReceivedBytes.Load)
-	addGauge("nuvola_slot_kept", "1 while the node keeps a slot.", func() float64 { return convertBool(slot.GetStart() != 0) })
-	addGauge("nuvola_slot_blocks", "Recent blocks of its slot that the node has.", func() float64 { return float64(slot.GetUsage().HeldCount) })
+	addCounter("nuvola_recent_header_received_bytes_total", "Bytes of recent headers received from peers.",
+		recentHeaders.ReceivedBytes.Load)
+	addGauge("nuvola_slot_kept", "1 while the node keeps a slot.",
+		func() float64 { return convertBool(slot.GetStart() != 0) })
+	addGauge("nuvola_slot_blocks", "Recent blocks of its slot that the node has.",
+		func() float64 { return float64(slot.GetUsage().HeldCount) })
 	addGauge("nuvola_slot_blocks_missing", "Recent blocks of its slot that the node has yet to fetch.", func() float64 {
 		return float64(slot.GetUsage().MissingCount)
 	})
-	addGauge("nuvola_slot_bytes", "Memory of the slot's blocks.", func() float64 { return float64(slot.GetUsage().MemorySize) })
+	addGauge("nuvola_slot_bytes", "Memory of the slot's blocks.",
+		func() float64 { return float64(slot.GetUsage().MemorySize) })
 	addCounter("nuvola_slot_received_bytes_total", "Payload bytes received for the slot.", slot.ReceivedBytes.Load)
-	addCounter("nuvola_slot_stored_bytes_total", "Payload bytes of the blocks that entered the slot.", slot.StoredBytes.Load)
-	addCounter("nuvola_slot_owner_fills_total", "Fills of the slot that turned to the block's owners.", slot.OwnerFillCount.Load)
+	addCounter("nuvola_slot_stored_bytes_total", "Payload bytes of the blocks that entered the slot.",
+		slot.StoredBytes.Load)
+	addCounter("nuvola_slot_owner_fills_total", "Fills of the slot that turned to the block's owners.",
+		slot.OwnerFillCount.Load)
 	addCounter("nuvola_slot_failed_fills_total", "Fills of the slot that brought no block.", slot.FailedFillCount.Load)
 }

@@ -5,7 +5,8 @@ import (
 	"sync"
 )
 
-// Signal wakes all goroutines that wait for an event. The zero value is ready to use, and it is safe for concurrent use.
+// Signal wakes all goroutines that wait for an event. The zero value is ready to use, and it is safe for concurrent
+// use.
 type Signal struct {
 	mutex   sync.Mutex
 	channel chan struct{}

@@ -39,7 +39,8 @@ func (f *Fill) GetEntry() (_ *Entry, started <-chan struct{}) {
 // AddSegment is the fetch.Request.OnSegment of a fetch of content.KindBlock.
 func (f *Fill) AddSegment(segment fetch.Segment) {
 	f.starting.Do(func() {
-		if segment.Manifest.PayloadSize <= maxPartialSize && content.CanRelayManifest(content.KindBlock, segment.EncodedManifest) {
+		if segment.Manifest.PayloadSize <= maxPartialSize &&
+			content.CanRelayManifest(content.KindBlock, segment.EncodedManifest) {
 			f.partial = newPartialEntry(segment.Encoding)
 		}
 		close(f.started)

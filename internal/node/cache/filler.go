@@ -28,12 +28,14 @@ const (
 	// of 1.1 MB blocks, so requests cannot make a node download without bound.
 	fillRate  = 200_000
 	fillBurst = 8 << 20
-	// A transfer that lasts slowFillTime at under slowFillRate bytes per second shows that its holders have no capacity
-	// to spare. Invitations then start no fill for fillPause, or fills would sustain the overload whose demand has started them.
+	// A transfer that lasts slowFillTime at under slowFillRate bytes per second shows that its holders have no
+	// capacity to spare. Invitations then start no fill for fillPause, or fills would sustain the overload whose
+	// demand has started them.
 	slowFillTime, slowFillRate, fillPause = 2 * time.Second, 50_000, 30 * time.Second
 	// A fill is charged lookupCost bytes for its control messages, and failureCost more if it searches in vain.
 	lookupCost, failureCost = 10_000, 100_000
-	// Anybody can send invitations, so one host starts one fill per invitationInterval. A node remembers trackedHostCount hosts.
+	// Anybody can send invitations, so one host starts one fill per invitationInterval. A node remembers
+	// trackedHostCount hosts.
 	invitationInterval = 90 * time.Second
 	trackedHostCount   = 2048
 )
@@ -50,7 +52,8 @@ type Network struct {
 type Invitation struct {
 	Hash   ledger.Hash
 	Sender netip.AddrPort
-	// Seeds are asked before the owners. Their addresses must be validated, because a fill sends more than the amplification limit.
+	// Seeds are asked before the owners. Their addresses must be validated, because a fill sends more than the
+	// amplification limit.
 	Seeds []wire.Contact
 }
 
@@ -73,7 +76,8 @@ type Filler struct {
 	pauseEnd    time.Time
 }
 
-// NewFiller returns a filler with a cache of capacity bytes. Its fills start only while hasSpareCapacity, and stop when ctx ends.
+// NewFiller returns a filler with a cache of capacity bytes. Its fills start only while hasSpareCapacity, and stop
+// when ctx ends.
 func NewFiller(ctx context.Context, capacity int, network Network, hasSpareCapacity func() bool) *Filler {
 	acceptTimes, _ := simplelru.NewLRU[netip.AddrPort, time.Time](trackedHostCount, nil) // It fails only if the size is not positive.
 	return &Filler{
@@ -82,7 +86,8 @@ func NewFiller(ctx context.Context, capacity int, network Network, hasSpareCapac
 	}
 }
 
-// AcceptInvitation starts a fill, unless the block's is running, or the node's budget or that of the sender's host is spent.
+// AcceptInvitation starts a fill, unless the block's is running, or the node's budget or that of the sender's host is
+// spent.
 func (f *Filler) AcceptInvitation(invitation Invitation, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -1,4 +1,5 @@
-// Package headers keeps the newest wire.RecentHeaderCount headers in a node's memory, so that any node answers for them.
+// Package headers keeps the newest wire.RecentHeaderCount headers in a node's memory, so that any node answers for
+// them.
 //
 // A header enters the mesh at the owners of its block, and each other node gets it from one peer. It is
 // accepted only if it has the hash to which the node's own state commits. See journal/recent-headers.md.
@@ -20,7 +21,8 @@ import (
 )
 
 const (
-	// A reply with up to shortReplyCount headers is as urgent and as cheap as a referral. A longer one is bulk traffic.
+	// A reply with up to shortReplyCount headers is as urgent and as cheap as a referral. A longer one is bulk
+	// traffic.
 	shortReplyCount = 4
 	// maxReplyHeaderSize leaves room for the two list prefixes of a reply.
 	maxReplyHeaderSize = transport.MaxMessageSize - 6
@@ -121,8 +123,8 @@ func (k *Keeper) CountHeaders() (heldCount, missingCount int) {
 // ServeHeaders answers message, which is that of the validated request. It blocks for up to wire.MaxRecentHeaderWait.
 func (k *Keeper) ServeHeaders(ctx context.Context, request *transport.Request, message *wire.GetRecentHeaders) {
 	maxCount := int(message.MaxCount)
-	if maxCount > shortReplyCount && (!k.node.HasSpareCapacity() || k.node.Uplink.GetBacklog(request.From, uplink.PriorityBulk) > wire.BusyBacklog) {
-		maxCount = shortReplyCount
+	if !k.node.HasSpareCapacity() || k.node.Uplink.GetBacklog(request.From, uplink.PriorityBulk) > wire.BusyBacklog {
+		maxCount = min(maxCount, shortReplyCount)
 	}
 	ctx, cancel := context.WithTimeout(ctx, wire.MaxRecentHeaderWait)
 	defer cancel()

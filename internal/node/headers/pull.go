@@ -33,7 +33,9 @@ const (
 
 // tipHedgeDelays are the waits after each request for the tip that brings nothing. The first
 // exceeds the time from a checkpoint until the owners have its block, so most headers cost one request.
-var tipHedgeDelays = []time.Duration{time.Second, time.Second, 2 * time.Second, wire.MaxRecentHeaderWait + replyTimeout}
+var tipHedgeDelays = []time.Duration{
+	time.Second, time.Second, 2 * time.Second, wire.MaxRecentHeaderWait + replyTimeout,
+}
 
 // Run fetches the missing headers until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {

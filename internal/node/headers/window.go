@@ -10,7 +10,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// maxHeaderSize is 3 times that of a mainnet header, and bounds the window to 16 MB. Only its owners serve a larger one.
+// maxHeaderSize is 3 times that of a mainnet header, and bounds the window to 16 MB. Only its owners serve a larger
+// one.
 const maxHeaderSize = 2048
 
 // entry is one block of the window. header is nil while it is missing.
@@ -153,7 +154,8 @@ func (w *window) buildRequest(minDepth, endDepth uint64) (request *wire.GetRecen
 }
 
 // selectHeaders returns up to maxCount of the headers that request lacks, newest first, with at most maxSize bytes.
-func (w *window) selectHeaders(request *wire.GetRecentHeaders, maxCount, maxSize int) (selected []wire.NumberedHeader) {
+func (w *window) selectHeaders(request *wire.GetRecentHeaders, maxCount, maxSize int) []wire.NumberedHeader {
+	var selected []wire.NumberedHeader
 	// encodingOverhead bounds the list prefix, the number and the string prefix.
 	const encodingOverhead = 3 + 9 + 3
 	for index := 0; index < 8*len(request.Missing) && len(selected) < maxCount; index++ {

@@ -32,7 +32,8 @@ type Recent struct {
 func (s *Server) selectSlotHolders(found resolution, count int) (holders []wire.Contact) {
 	number := found.envelope.Number
 	isBlock := found.envelope.IsProven && found.missingKey.Kind == content.KindBlock
-	if !isBlock || !wire.IsInSlotWindow(number, s.archive.GetState().Checkpoint().CommittedCount()) || !slots.HasSlots(s.table) {
+	committedCount := s.archive.GetState().Checkpoint().CommittedCount()
+	if !isBlock || !wire.IsInSlotWindow(number, committedCount) || !slots.HasSlots(s.table) {
 		return nil
 	}
 	peers, stale := s.table.SelectSlotPeers(wire.GetBlockSlot(number), number, min(count, slotReferralCount), time.Now())
@@ -44,8 +45,11 @@ func (s *Server) selectSlotHolders(found resolution, count int) (holders []wire.
 }
 
 // selectReferral is routing.Table.SelectReferral with the slot holders of a recent block in front, for a wallet's
-// read. They follow the first owners if this node should have the block in its slot, because the slot may then be empty.
-func (s *Server) selectReferral(found resolution, purpose wire.Purpose, count, maxCount int) ([]wire.Contact, wire.ReferralKind) {
+// read. They follow the first owners if this node should have the block in its slot, because the slot may then be
+// empty.
+func (s *Server) selectReferral(
+	found resolution, purpose wire.Purpose, count, maxCount int,
+) ([]wire.Contact, wire.ReferralKind) {
 	contacts, kind := s.table.SelectReferral(found.id.Position(), count, maxCount, routing.SharedRandom, time.Now())
 	if purpose != wire.PurposeInteractive {
 		return contacts, kind
@@ -58,7 +62,8 @@ func (s *Server) selectReferral(found resolution, purpose wire.Purpose, count, m
 	contacts = slices.DeleteFunc(contacts, func(contact wire.Contact) bool { return slices.Contains(holders, contact) })
 	index := 0
 	number := found.envelope.Number
-	if found.entry == nil && wire.GetBlockSlot(number) == wire.GetNodeSlot(s.table.GetPosition()) && s.recent.Slots.GetStart().Covers(number) {
+	isOwnSlot := wire.GetBlockSlot(number) == wire.GetNodeSlot(s.table.GetPosition())
+	if found.entry == nil && isOwnSlot && s.recent.Slots.GetStart().Covers(number) {
 		index = min(len(holders), len(contacts))
 	}
 	contacts = slices.Insert(contacts, index, holders...)

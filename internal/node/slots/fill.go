@@ -116,7 +116,8 @@ func (k *Keeper) searchSources(ctx context.Context, hash ledger.Hash, known *sou
 		if round.asksOwners {
 			k.OwnerFillCount.Add(1)
 			position := content.BlockID(hash).Position()
-			owners, _ := table.SelectReferral(position, network.SavedCopies, network.SavedCopies, routing.SharedRandom, time.Now())
+			const count = network.SavedCopies
+			owners, _ := table.SelectReferral(position, count, count, routing.SharedRandom, time.Now())
 			// The fetch asks a single contact at once, even while another source trickles.
 			first := min(len(owners), 1)
 			known.addContacts(true, owners[:first]...)
@@ -137,7 +138,8 @@ func (k *Keeper) searchSources(ctx context.Context, hash ledger.Hash, known *sou
 func (k *Keeper) watchPeer(ctx context.Context, peer wire.Contact, hash ledger.Hash, known *sources) {
 	var offer wire.SlotOffer
 	timeouts := []time.Duration{wire.MaxSlotWait + roundInterval}
-	err := k.node.Endpoint.WithCause(transport.CauseFill).ExchangeWithTimeouts(ctx, peer, &wire.WatchSlot{Hash: hash}, &offer, 0, timeouts)
+	requester := k.node.Endpoint.WithCause(transport.CauseFill)
+	err := requester.ExchangeWithTimeouts(ctx, peer, &wire.WatchSlot{Hash: hash}, &offer, 0, timeouts)
 	if err == nil && offer.IsOffered {
 		known.addContacts(false, peer)
 	}

@@ -76,7 +76,8 @@ type slotMesh struct {
 	emptyArchive, fullArchive *replication.Archive
 }
 
-// startSlot starts the members of slot 0. getBehavior takes the index of a member, and ownerPosition is near all owners.
+// startSlot starts the members of slot 0. getBehavior takes the index of a member, and ownerPosition is near all
+// owners.
 func startSlot(t *testing.T, mesh *testmesh.Mesh, memberCount int, ownerPosition uint64, getBehavior func(int) behavior) *slotMesh {
 	m := &slotMesh{Mesh: mesh, t: t, random: rand.New(rand.NewPCG(1, 2))}
 	m.emptyArchive = mesh.OpenArchive(testmesh.DefaultCap, new(commitment.State))
@@ -244,7 +245,8 @@ func (m *slotMesh) storeAtOwners(block *record.Record) {
 	testmesh.RequireNoError(m.t, m.fullArchive.WriteRecords([]*record.Record{block})[0])
 }
 
-// measureFillTimes returns when each honest member had all of block, in ascending order. It fails the test after timeout.
+// measureFillTimes returns when each honest member had all of block, in ascending order. It fails the test after
+// timeout.
 func (m *slotMesh) measureFillTimes(block *record.Record, timeout time.Duration) (times []time.Duration) {
 	m.t.Helper()
 	const resolution = 100 * time.Millisecond
@@ -266,7 +268,8 @@ func (m *slotMesh) measureFillTimes(block *record.Record, timeout time.Duration)
 	return times
 }
 
-// listUploads returns the bytes that each of senders has sent, in copies of block and in ascending order, and their sum.
+// listUploads returns the bytes that each of senders has sent, in copies of block and in ascending order, and their
+// sum.
 func listUploads(senders []*member, block *record.Record) (uploads []float64, sum float64) {
 	for _, sender := range senders {
 		upload := float64(sender.Counters.SentBytes.Load()) / float64(len(block.Payload))

@@ -1,8 +1,8 @@
 // Package slots keeps a sixteenth of the newest blocks in a node's memory: those whose number
 // ends in the bits with which the node's ID starts. A client can thus compute who holds a recent block.
 //
-// The nodes of a slot pull each new block from each other, and a few of them from its owners, so
-// each receives and sends about one copy in a mesh of any size. Slot copies never count as saved. See journal/slots.md.
+// The nodes of a slot pull each new block from each other, and a few of them from its owners, so each receives and
+// sends about one copy in a mesh of any size. Slot copies never count as saved. See journal/slots.md.
 package slots
 
 import (
@@ -25,13 +25,15 @@ import (
 )
 
 const (
-	// MinNodeCount is the smallest mesh with slots. In a smaller one a slot has under 4 nodes, and a quarter of all own each block.
+	// MinNodeCount is the smallest mesh with slots. In a smaller one a slot has under 4 nodes, and a quarter of all
+	// own each block.
 	MinNodeCount = 64
 	// minUplinkRate is 8 Mbit/s. A slower holder delays its readers more than its nearness gains them.
 	minUplinkRate = 1_000_000
 	// A rate that is low for up to maxSlowChecks seconds only drains a queue.
 	maxSlowChecks = 3
-	// Fills may download fillRate bytes per second, 16 times what 1.1 MB blocks need, after a burst of one whole window.
+	// Fills may download fillRate bytes per second, 16 times what 1.1 MB blocks need, after a burst of one whole
+	// window.
 	fillRate  = 90_000
 	fillBurst = maxHeldSize
 	// fillCost is the bytes that a fill is charged for its control messages.
@@ -45,7 +47,8 @@ type Node struct {
 	// Directory is that of the node's other fetches.
 	Directory fetch.Directory
 	GetState  func() *commitment.State
-	// IsStored reports whether the node serves a block from its disk, and IsOwned whether it does or will be offered it.
+	// IsStored reports whether the node serves a block from its disk, and IsOwned whether it does or will be offered
+	// it.
 	IsStored, IsOwned func(content.ID) bool
 	// GetUplinkRate is in bytes per second.
 	GetUplinkRate func() float64

@@ -69,6 +69,7 @@ func (s *search) planRound(verifiedSize uint64, peers []wire.Contact, memberCoun
 		}
 	}
 	s.watched = append(s.watched, next.watched...)
-	s.watched = append(s.watched, make([]wire.Contact, watchCount-len(next.watched))...) // Each round has watchCount elements.
+	// Each round has watchCount elements.
+	s.watched = append(s.watched, make([]wire.Contact, watchCount-len(next.watched))...)
 	return next
 }

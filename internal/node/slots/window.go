@@ -72,7 +72,8 @@ func (w *window) applyState(state *commitment.State, isOwned func(content.ID) bo
 	w.blockCount = checkpoint.BlockCount()
 	removed = w.blocks
 	w.blocks = nil
-	for number := max(w.firstNumber, w.committedCount-min(w.committedCount, wire.SlotDepth+depthMargin)); number < w.blockCount; number++ {
+	oldestNumber := w.committedCount - min(w.committedCount, wire.SlotDepth+depthMargin)
+	for number := max(w.firstNumber, oldestNumber); number < w.blockCount; number++ {
 		if wire.GetBlockSlot(number) != w.slot {
 			continue
 		}
@@ -129,7 +130,8 @@ func (w *window) selectFill(now time.Time) (selected *block, dueTime time.Time) 
 	return selected, dueTime
 }
 
-// finishFill stores the result of the fill of filled, which is nil after a failure, and drops the oldest blocks beyond maxHeldSize.
+// finishFill stores the result of the fill of filled, which is nil after a failure, and drops the oldest blocks beyond
+// maxHeldSize.
 func (w *window) finishFill(filled *block, entry *cache.Entry, now time.Time) {
 	filled.fill = nil
 	filled.cancelFill = nil

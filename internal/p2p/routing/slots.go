@@ -50,7 +50,8 @@ func (p *Peer) isSlotStatusStale(now time.Time) bool {
 func (t *Table) SampleSlotMembers(count int, now time.Time) (members []wire.Contact, memberCount int) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	members = slices.DeleteFunc(t.appendSample(nil, t.self, wire.SlotBits, count, SharedRandom, now), func(contact wire.Contact) bool {
+	sample := t.appendSample(nil, t.self, wire.SlotBits, count, SharedRandom, now)
+	members = slices.DeleteFunc(sample, func(contact wire.Contact) bool {
 		return !t.findPeer(contact).mayKeepSlot()
 	})
 	usableCount, keeperCount := 1, 1
@@ -71,7 +72,9 @@ func (t *Table) SampleSlotMembers(count int, now time.Time) (members []wire.Cont
 
 // SelectSlotPeers returns up to count live peers that hold the blocks of slot from firstNumber
 // on, nearest first. It also returns those peers up to that distance whose status should be renewed.
-func (t *Table) SelectSlotPeers(slot int, firstNumber uint64, count int, now time.Time) (selected []wire.SlotPeer, stale []wire.Contact) {
+func (t *Table) SelectSlotPeers(
+	slot int, firstNumber uint64, count int, now time.Time,
+) (selected []wire.SlotPeer, stale []wire.Contact) {
 	type rankedPeer struct {
 		*Peer
 		rank time.Duration
@@ -95,7 +98,9 @@ func (t *Table) SelectSlotPeers(slot int, firstNumber uint64, count int, now tim
 		}
 		if peer.Status.SlotStart.Covers(firstNumber) {
 			roundTrip := min(cmp.Or(peer.minRoundTrip.value, time.Hour)/wire.RoundTripUnit, math.MaxUint8)
-			selected = append(selected, wire.SlotPeer{Contact: peer.Contact, RoundTrip: uint8(roundTrip), Start: peer.Status.SlotStart})
+			selected = append(selected, wire.SlotPeer{
+				Contact: peer.Contact, RoundTrip: uint8(roundTrip), Start: peer.Status.SlotStart,
+			})
 		}
 	}
 	return selected, stale
