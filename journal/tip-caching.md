@@ -1,5 +1,7 @@
 # Pre-positioning new blocks
 
+[Slots](slots.md) have replaced both options.
+
 ## Problem
 
 Requests for a new 1.1 MB block arrive together, and its 16 owners can upload only 36 copies per second. A cache that

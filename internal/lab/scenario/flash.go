@@ -33,7 +33,7 @@ func newFlashScenario() Scenario {
 	c := new(flashCrowd)
 	return Scenario{
 		Name:    "flash",
-		Summary: "A sudden crowd for a large block that no node has cached",
+		Summary: "A sudden crowd for a large block that only its owners and its slot have",
 		SetDefaults: func(o *Options) {
 			o.Source.BlockCount, o.Source.LiveBlockSize, o.Duration, o.WarmUp = 500, 1_100_000, 8*time.Second, 5*time.Second
 		},
