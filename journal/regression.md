@@ -44,8 +44,12 @@ The target now starts with this scenario. Each row is one run of 480 nodes on a 
 | 6ea45e3 | **28.9** | **2.21** | 27.9 + 24.4; 0% | **98; 800** | **2.32, 1.33**, 1.17; **4.04, 2.34, 2.21** | **25.1** | 0 | **267** |
 | 6ea45e3, one replay profiled | **28.6** | **2.15** | 34.4 + 30.4; 16% | **101; 807** | **1.72**, 1.19, 1.16; **3.86, 2.38, 1.83** | **25.1** | 0 | **261** |
 | 6ea45e3, `--polls` | **28.5** | **2.62** | 12.0 + 10.0 per fetch or poll; 1.4% | **96; 771** | **2.11**, 1.25, 1.16; **3.76, 2.37, 2.22** | **25.0** | 0 | **259** |
+| ef2df02: slots, recent headers and leases | **25.4** | **1.74** | 25.3 + 26.1; 0.1% | 51; **379** | **1.55**, 1.22, 1.13; **3.56, 2.22, 2.07** | **12.1** | 0 | **262** |
+| c29472a: also paced credits and slot lookups | 9.7 | **1.72** | 28.4 + 26.4; 16% | 51; 284 | **1.56**, 1.24, 1.08; **3.41, 2.07, 2.04** | **9.0** | 0 | **265** |
 
-- The failure was an emulated page on `weak`, which got no answer for 10 s. All four runs missed the 2 s of P3 by 32 to 45 ms, among requests whose floor is under 1 s.
+- The failure was an emulated page on `weak`, which got no answer for 10 s. The first four runs missed the 2 s of P3 by 32 to 45 ms, among requests whose floor is under 1 s. The last two met it, at 1,929 and 1,932.
+- The run of c29472a had 29% steal before the fault, so its CPU time says little. Its nodes still lacked 25,775 near copies after the warm-up, against at most 4,100 in the others. The cause was not traced.
+- `peak --nodes 400 --blocks 1500 --churn 20% --duration 40s` at c29472a, once: no failure, p50 92, p99 349, and **11.0 ms of CPU per fetch,** 7.7 of them in nodes.
 - Polls took 248; **620** ms before the fault and 276; **944** after it, at 10.7 requests each.
 - `seed-outage` at 6ea45e3, once: p50 479, **p99 1,897** ms, and 32.8 requests per fetch. Before the fault: 180; 315.
 - `seed-load` at 6ea45e3, once: the seeds **dropped 3,662** requests, 0.4% of what they received, and no fetch failed. A wallet cost them 7.9 requests and 1.04 ms, and the busiest used 79% of its core.
