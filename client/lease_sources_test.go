@@ -130,12 +130,9 @@ func TestHalfOfTheSeedsCannotConfirmExpiredSigners(t *testing.T) {
 
 func TestReplyUnderARetiredCheckpointConfirmsNoSigners(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		nodes, _ := mesh.StartHolders(3, 4, 100)
-		// The nodes adopt the lease, but not the checkpoint, which contradicts their final blocks.
-		foreign := testmesh.NewLedger(t, mesh.Signers.Rotate(2), 6, 6, 200)
-		for _, holder := range nodes {
-			_, _ = mesh.Requester.Offer(t.Context(), holder.Contact, foreign.State, testmesh.NewItems(foreign.Records...), true)
-		}
+		mesh.StartHolders(3, 4, 100)
+		// The nodes have the lease, but no checkpoint of its signers.
+		mesh.PublishLease(mesh.Signers.Rotate(2).Network.Lease)
 		reader := newClient(t, mesh, client.Options{})
 		testmesh.RequireError(t, fetchHeader(t, reader, 3), client.ErrUnavailable)
 		testmesh.RequireEqual(t, "lease version", reader.GetPolicy().GetLeaseVersion(), 2)
