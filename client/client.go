@@ -160,6 +160,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 		c.fetcher.Anchor = content.TrustLeasedSigners(c.signers, c.fetcher.Now)
 		c.fetcher.Signers = c.signers
 		c.fetcher.Lifetime = c.socket.lifetime
+		c.fetcher.RetainEndpoint = c.socket.retainEndpoint
 	}
 	if err := errors.Join(c.loadState(), readLeaseFile(options.LeaseFile, c.signers)); err != nil {
 		return nil, err

@@ -97,6 +97,14 @@ func (s *lazySocket) acquire(ctx context.Context) (context.Context, lease, error
 	}}, nil
 }
 
+// retainEndpoint keeps an open endpoint from closing as idle, and opens none.
+func (s *lazySocket) retainEndpoint() (release func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.leaseCount++
+	return s.endLease
+}
+
 // openEndpoint requires s.mutex.
 func (s *lazySocket) openEndpoint() error {
 	s.closeEndpoint()

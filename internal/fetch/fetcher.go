@@ -60,6 +60,8 @@ type Fetcher struct {
 	Signers *commitment.PolicyTracker
 	// Lifetime ends the requests for leases, which outlive their fetch. Signers requires it.
 	Lifetime context.Context
+	// RetainEndpoint keeps the endpoint of a fetch open for such a request. Signers requires it.
+	RetainEndpoint func() (release func())
 	// BlockCountHint is a lower bound of the ledger's length.
 	BlockCountHint uint64
 	// Now is the wall clock that checkpoint timestamps are compared with.

@@ -151,7 +151,9 @@ func (f *Fetcher) observeClaim(claim leaseClaim, timeout time.Duration, source L
 		}
 		releaseOutcomes()
 	})
+	releaseEndpoint := f.RetainEndpoint()
 	go func() {
+		defer releaseEndpoint()
 		defer close(started.done)
 		defer releaseOutcomes()
 		defer holdTimer.Stop()
@@ -171,7 +173,11 @@ func (f *Fetcher) observeClaim(claim leaseClaim, timeout time.Duration, source L
 func (f *Fetcher) countClaim(claim leaseClaim) (isKnown bool) {
 	isKnown = claim.version <= f.getLeaseVersion()
 	if isKnown && claim.version > 0 && !claim.askTime.IsZero() {
-		f.watch.leaseQuorum.addAnswer(claim.peerAnswer)
+		answer := claim.peerAnswer
+		if wire.IsPublic(answer.host) {
+			answer.peerName = wire.GetSubnetPrefix(answer.host).String() // Keys and ports cost a forger nothing.
+		}
+		f.watch.leaseQuorum.addAnswer(answer)
 	}
 	return isKnown
 }

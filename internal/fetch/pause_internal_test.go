@@ -22,6 +22,7 @@ func pauseProcess(t *testing.T) {
 func TestPauseDoesNotEndTheWaitForALease(t *testing.T) {
 	policy := commitmenttest.NewSigners(1).Network.Policy()
 	fetcher := &Fetcher{Signers: commitment.NewPolicyTracker(policy, nil), Lifetime: t.Context()}
+	fetcher.RetainEndpoint = func() func() { return func() {} }
 	fetcher.observeClaim(leaseClaim{version: 2}, MaxLeaseTimeout, func(ctx context.Context, _ uint32) ([]byte, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ var errQuorumReached = errors.New("a quorum of peers has answered")
 type peerAnswer struct {
 	peerName string
 	askTime  time.Time
+	// host is the address of a node, and is zero for an entry node.
+	host netip.Addr
 	// entryCount is the number of entry nodes, or 0 if the peer is not one.
 	entryCount int
 }

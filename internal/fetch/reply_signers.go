@@ -48,7 +48,7 @@ func (o *operation) verifyReply(received *exchange) (isDeferred bool, err error)
 // observeSigners takes the result err of verifying received.
 func (o *operation) observeSigners(received *exchange, err error) (isDeferred bool) {
 	peer := received.query.Contact
-	answer := peerAnswer{peerName: string(peer.PublicKey[:]), askTime: received.sendTime}
+	answer := peerAnswer{peerName: string(peer.PublicKey[:]), askTime: received.sendTime, host: peer.Address.Addr()}
 	o.signers.observeEvidence(received.evidence)
 	if received.evidence.Checkpoint != nil {
 		o.fetcher.observeCheckpoint(answer, received.evidence)
