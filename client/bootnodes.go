@@ -36,27 +36,33 @@ func (c *Client) SetBootnodes(bootnodes []network.Bootnode) error {
 	return nil
 }
 
+// sweeper finds a live node in one list of the network file.
+type sweeper struct {
+	running singleflight.Group
+	turns   intervalGate
+}
+
 // joinSweep returns the outcome of the running sweep, or of a new one if none has started within retryInterval.
 // A sweep outlives the fetch that starts it, which may be about to end.
-func (c *Client) joinSweep() <-chan singleflight.Result {
-	return c.sweeps.DoChan("", func() (any, error) {
+func (c *Client) joinSweep(joined *sweeper, contacts []wire.Contact) <-chan singleflight.Result {
+	return joined.running.DoChan("", func() (any, error) {
 		var found []wire.Contact
-		if c.fallback.sweepTurns.claimTurn() {
-			found = c.sweepBootnodes(c.socket.lifetime)
+		if joined.turns.claimTurn() {
+			found = c.sweepContacts(c.socket.lifetime, contacts)
 		}
 		return found, nil
 	})
 }
 
-// sweepBootnodes pings all bootnodes in waves of doubling size, and returns the first that answers, or nil.
+// sweepContacts pings all contacts in waves of doubling size, and returns the first that answers, or nil.
 // A lookup tries too few to find the last live ones, because it must not add to an overload.
-func (c *Client) sweepBootnodes(ctx context.Context) []wire.Contact {
+func (c *Client) sweepContacts(ctx context.Context, contacts []wire.Contact) []wire.Contact {
 	ctx, lease, err := c.socket.acquire(ctx)
 	if err != nil {
 		return nil
 	}
 	defer lease.release()
-	remaining, answered := slices.Clone(*c.bootnodes.Load()), make(chan wire.Contact)
+	remaining, answered := slices.Clone(contacts), make(chan wire.Contact)
 	remaining = routing.SampleSlice(remaining, len(remaining))
 	for size := minSweepWave; len(remaining) > 0; size = min(2*size, maxSweepWave) {
 		for _, bootnode := range remaining[:min(size, len(remaining))] {

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -77,5 +80,26 @@ func TestOneLiveBootnodeSufficesBesideSilentSeeds(t *testing.T) {
 			testmesh.RequireNoError(t, fetchHeader(t, reader, number))
 		}
 		knownissue.ExpectFailure(t, "F83", func(t testing.TB) { testmesh.RequireNoError(t, errors.Join(firstErrors...)) })
+	})
+}
+
+func TestStableNodeSufficesForTheFirstFetchBesideSilentSeedsAndEntryNodes(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		startHolders(t, mesh)
+		live := mesh.Config.Bootnodes[3]
+		ageBootnodes(mesh)
+		mesh.Config.StableNodes = append(slices.Clone(mesh.Config.Bootnodes[:network.MaxStableNodeCount-1]), live)
+		mesh.Config.Seeds = []network.Seed{{PublicKey: mesh.Requester.PublicKey, Host: "192.168.0.2", Port: 1}}
+		mesh.Config.EntryURLs = listEntryURLs(8)
+		silent := &http.Client{Transport: transportFunction(func(request *http.Request) (*http.Response, error) {
+			<-request.Context().Done()
+			return nil, request.Context().Err()
+		})}
+		for number := range uint64(8) {
+			reader := newClient(t, mesh, client.Options{HTTPClient: silent})
+			if elapsed := measureFetch(t, reader, content.KindHeader, content.ByNumber(number)); elapsed > 5*time.Second {
+				t.Errorf("the first fetch took %v, expected at most 5s", elapsed)
+			}
+		}
 	})
 }

@@ -18,8 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
@@ -120,8 +118,8 @@ type Client struct {
 	writer       stateWriter
 	isPinChecked atomic.Bool
 	// bootnodes are those of the newest network file.
-	bootnodes atomic.Pointer[[]wire.Contact]
-	sweeps    singleflight.Group
+	bootnodes                      atomic.Pointer[[]wire.Contact]
+	bootnodeSweeper, stableSweeper sweeper
 	// getFirstFetchTime returns the time of its first call.
 	getFirstFetchTime func() time.Time
 }
@@ -137,6 +135,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 	c.socket.initialize(config.ID, options.WrapSocket)
 	c.fallback.initialize(c.socket.lifetime, config.EntryURLs, options.HTTPClient)
 	c.finder = bootstrap.Finder{Seeds: config.Seeds, Resolver: options.Resolver, Entries: c.fallback.entries}
+	c.finder.StableNodes = routing.ConvertBootnodes(config.StableNodes)
 	if options.Resolver == nil {
 		c.finder.Resolver = net.DefaultResolver
 	}

@@ -34,8 +34,8 @@ type fallback struct {
 	// trials limits the fetches that try HTTPS before it is known that UDP is blocked.
 	trials *semaphore.Weighted
 	// block is nil unless UDP has appeared to be blocked.
-	block                             atomic.Pointer[udpBlock]
-	udpRetries, peerQuery, sweepTurns intervalGate
+	block                 atomic.Pointer[udpBlock]
+	udpRetries, peerQuery intervalGate
 }
 
 // udpBlock has the socket's counters at the time when UDP appeared to be blocked.

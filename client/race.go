@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -86,7 +87,7 @@ type race struct {
 	// lookupDuration is how long the first seed took to resolve, or 0.
 	lookupDuration atomic.Int64
 	hasSeedAddress atomic.Bool
-	hasJoinedSweep bool
+	joinedSweepers []*sweeper
 
 	// The seeds are asked at seedTime unless the payload counter has passed initialPayloadBytes.
 	seedTime                              time.Time
@@ -108,8 +109,8 @@ type race struct {
 func (c *Client) fetchOnAnyRoute(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
 	c.getFirstFetchTime()
 	for {
-		// The channel holds all addresses of each seed, an entry node's list and the result of a sweep.
-		r := &race{client: c, request: request, startTime: time.Now(), outcomes: make(chan outcome, maxOutcomeCount), foundSeeds: make(chan []wire.Contact, c.finder.CountMaxSeedContacts()+2)}
+		// The channel holds all addresses of each seed, an entry node's list and the results of two sweeps.
+		r := &race{client: c, request: request, startTime: time.Now(), outcomes: make(chan outcome, maxOutcomeCount), foundSeeds: make(chan []wire.Contact, c.finder.CountMaxSeedContacts()+3)}
 		r.backoffEnds = make(chan struct{}, 1)
 		r.request.LateSeeds, r.request.BackoffEnds = r.foundSeeds, r.backoffEnds
 		r.udp = route{fetchPiece: c.fetchOverUDP, countReceived: c.socket.counters.ConclusiveReplies.Load}
@@ -276,7 +277,7 @@ func (r *race) adjustRoutes(ctx context.Context, now time.Time) {
 				r.askEntryNodes()
 			}
 		}
-		r.sweepBootnodes(ctx, now)
+		r.startSweeps(ctx, now)
 	}
 }
 
@@ -381,13 +382,26 @@ func (r *race) resolveSeeds(ctx context.Context) {
 	}
 }
 
-// sweepBootnodes is the last resort of a client that has never had an answer.
-func (r *race) sweepBootnodes(ctx context.Context, now time.Time) {
-	if r.hasJoinedSweep || !r.isSweepDue(now) {
+// startSweeps is the last resort of a client that gets no answer: first the few stable nodes, and then all bootnodes.
+func (r *race) startSweeps(ctx context.Context, now time.Time) {
+	c := r.client
+	if r.isHostLate || now.Sub(r.startTime) < stallDelay || r.request.Purpose == wire.PurposeBulk {
 		return
 	}
-	r.hasJoinedSweep = true
-	sweep := r.client.joinSweep()
+	if len(c.finder.StableNodes) > 0 && r.datagrams.lastReceipt.IsZero() && c.contacts.NeedsSeeds() {
+		r.joinSweep(ctx, &c.stableSweeper, c.finder.StableNodes)
+	}
+	if r.isSweepDue(now) {
+		r.joinSweep(ctx, &c.bootnodeSweeper, *c.bootnodes.Load())
+	}
+}
+
+func (r *race) joinSweep(ctx context.Context, joined *sweeper, contacts []wire.Contact) {
+	if slices.Contains(r.joinedSweepers, joined) {
+		return
+	}
+	r.joinedSweepers = append(r.joinedSweepers, joined)
+	sweep := r.client.joinSweep(joined, contacts)
 	r.tasks.Go(func() {
 		select {
 		case ended := <-sweep:
@@ -403,7 +417,7 @@ func (r *race) sweepBootnodes(ctx context.Context, now time.Time) {
 // like a pause of the whole mesh, during which every new client would ping every bootnode.
 func (r *race) isSweepDue(now time.Time) bool {
 	c := r.client
-	if r.datagrams.receivedCount > 0 || r.isHostLate || now.Sub(r.startTime) < stallDelay || r.request.Purpose == wire.PurposeBulk {
+	if r.datagrams.receivedCount > 0 {
 		return false
 	}
 	hasEntryNode := c.finder.Entries != nil && (r.https.startTime.IsZero() || !c.finder.Entries.IsUnreachable(r.https.startTime))

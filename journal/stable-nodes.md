@@ -29,3 +29,6 @@ Only the last was built. Each entry wins a tournament of 64, 16 or 4 ranges in t
 The price is that a third of the entries have ordinary uptimes even without liars. How many entries survive a month was not measured: that needs a real mesh's distribution of uptimes.
 
 The list is a field of its own, because a client stops asking the bootnodes once a sample of them is silent. Nodes and tools ask all stable nodes after 1 s without a live bootnode or seed, together with the entry nodes.
+
+A Go wallet reuses its sweep of the bootnodes for them, after 2.5 s without a datagram. One second would be sooner, but every new wallet of a briefly paused mesh would then ping the same 64 volunteers.
+With one live node among 64, and silent seeds and entry nodes, a first fetch takes under 5 s in virtual time. Pages cannot use them.
