@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// The newest tipBlockCount blocks are asked of random contacts, because the closest ones would get all of their load.
+	tipBlockCount = 12
 	// The first wave has this many of the closest contacts before a random one.
 	hashClosestCount   = 3
 	numberClosestCount = 5
@@ -63,8 +65,8 @@ func (l *Lookup) selectContacts() []wire.Contact {
 	if _, isByHash := key.Reference.Hash(); isByHash {
 		return interleaveSeeds(closest, sample, hashClosestCount)
 	}
-	if _, isRecent := l.getRecentNumber(recentBlockCount); isRecent {
-		return slices.Concat(sample, closest) // Any node resolves the number, and random ones spread the load of the tip.
+	if _, isRecent := l.getRecentNumber(tipBlockCount); isRecent {
+		return slices.Concat(sample, closest)
 	}
 	return interleaveSeeds(closest, sample, numberClosestCount)
 }
