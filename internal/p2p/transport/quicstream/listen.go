@@ -66,6 +66,7 @@ func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler transport.Handler
 	config := newQUICConfig()
 	// WebTransport requires these three.
 	config.EnableDatagrams, config.EnableStreamResetPartialDelivery, config.RequireStreamCreditRelease = true, true, true
+	config.Tracer = newWindowHook
 	// A stable key lets a restarted node reset its peers' old connections at once.
 	s.transport.StatelessResetKey = new(quic.StatelessResetKey(sha256.Sum256(append([]byte("nuvola stateless reset"), privateKey.Seed()...))))
 	s.limitConnections(transport.NewQuotaWithOverflow(maxIncomingConnections, maxConnectionsPerHost, overflowCapacity))
@@ -83,6 +84,8 @@ func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler transport.Handler
 			case conn.ConnectionState().TLS.NegotiatedProtocol == protocolName:
 				go s.acceptStreams(conn, streamQuota, handler)
 			default:
+				// Transfers between nodes keep plain Reno, because nobody waits for them.
+				enableWindowFloor(conn)
 				go secondary.ServeConnection(conn)
 			}
 		}
