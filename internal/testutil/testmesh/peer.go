@@ -20,6 +20,8 @@ type Script struct {
 	OnStream  func(wire.Request, transport.Stream)
 	// PrivateKey is the peer's key. If it is nil, the key derives from the peer's address.
 	PrivateKey ed25519.PrivateKey
+	// Secondary may be nil.
+	Secondary quicstream.SecondaryProtocol
 }
 
 // HandleRequest implements transport.Handler.
@@ -67,7 +69,7 @@ func (m *Mesh) StartPeerAt(host netip.Addr, script Script) *Peer {
 	peer.Endpoint = transport.NewEndpoint(socket, m.Config.ID, &peer.Counters)
 	peer.Streams, peer.NetworkID = quicstream.NewStreams(peer.Endpoint), m.Config.ID
 	m.t.Cleanup(peer.Stop)
-	RequireNoError(m.t, peer.Streams.Serve(peer.PrivateKey, script, nil))
+	RequireNoError(m.t, peer.Streams.Serve(peer.PrivateKey, script, script.Secondary))
 	RequireNoError(m.t, peer.Endpoint.Serve(peer.PrivateKey, transport.NewAddressLimiter(0, PeerRequestBurst, false), script))
 	return peer
 }

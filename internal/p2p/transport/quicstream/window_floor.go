@@ -6,17 +6,16 @@ import (
 )
 
 const (
-	// The floor is recomputed stepsPerRoundTrip times in a round trip, so that it can double in each.
+	// The floor is recomputed stepsPerRoundTrip times in a round trip, so that it can grow in each.
 	stepsPerRoundTrip = 4
 	// maxStepCount covers 4 round trips, which outlast the recovery from a loss, and soon forget a former link.
 	maxStepCount = 4 * stepsPerRoundTrip
-	// queueDelay is the queue that the floor allows. It covers jitter and delayed acknowledgments, and fits a buffer of 50 ms.
-	queueDelay = 35 * time.Millisecond
-	// While the rate rises by minGrowth in a round trip and no queue forms, the floor is startupGain times the delivered bytes.
-	minGrowth   = 1.15
-	startupGain = 2.0
-	// Above maxLossShare, the floor itself probably overflows a short queue or a policer. A weak radio loses 2 to 3%.
-	maxLossShare = 0.08
+	// The floor allows a queue of maxQueueDelay, or of one round trip if that is shorter. This excess raises
+	// the rate until a link limits it, covers jitter and delayed acknowledgments, and fits a buffer of 50 ms.
+	maxQueueDelay = 45 * time.Millisecond
+	// Above maxLossShare, the floor itself probably overflows a short queue or a policer.
+	// A weak radio loses 2%, and up to 8% by chance in 4 round trips.
+	maxLossShare = 0.12
 )
 
 // sendProgress is the state of a connection's sender at one time. The byte counts are cumulative.
@@ -53,18 +52,17 @@ func (f *windowFloor) updateSize(progress sendProgress) int64 {
 		return f.size
 	}
 	previous := f.steps[max(count-stepsPerRoundTrip, 0)]
-	elapsed := max(progress.time.Sub(previous.time), progress.minRoundTrip)
+	elapsed := max(progress.time.Sub(previous.time), progress.minRoundTrip) // The first steps span less.
 	newest := progressStep{progress, float64(progress.ackedBytes-previous.ackedBytes) / elapsed.Seconds()}
 	if count == maxStepCount {
 		f.steps = slices.Delete(f.steps, 0, 1)
 	}
 	f.steps = append(f.steps, newest)
-	f.size = f.computeSize(newest, previous)
+	f.size = f.computeSize(newest)
 	return f.size
 }
 
-// computeSize takes the newest step, and that of one round trip before.
-func (f *windowFloor) computeSize(newest, previous progressStep) int64 {
+func (f *windowFloor) computeSize(newest progressStep) int64 {
 	lostBytes := newest.lostBytes - f.steps[0].lostBytes
 	ackedBytes := newest.ackedBytes - f.steps[0].ackedBytes
 	if float64(lostBytes) > maxLossShare*float64(lostBytes+ackedBytes) {
@@ -74,10 +72,6 @@ func (f *windowFloor) computeSize(newest, previous progressStep) int64 {
 	for _, step := range f.steps {
 		maxRate = max(maxRate, step.deliveryRate)
 	}
-	targetRoundTrip := newest.minRoundTrip + queueDelay
-	size := maxRate * targetRoundTrip.Seconds()
-	if newest.latestRoundTrip < targetRoundTrip && newest.deliveryRate >= minGrowth*previous.deliveryRate {
-		size = max(size, startupGain*newest.deliveryRate*newest.latestRoundTrip.Seconds())
-	}
-	return int64(size)
+	roundTrip := newest.minRoundTrip + min(newest.minRoundTrip, maxQueueDelay)
+	return int64(maxRate * roundTrip.Seconds())
 }
