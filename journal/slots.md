@@ -79,7 +79,11 @@ Single runs on 4 cores of a busy host, so only counts are meaningful.
 | `scenario byzantine`, 72 nodes, of which 40% withhold and 20% forge | No block missing from a slot, at 1.15 bytes received per byte kept. No failure, and no honest node rejected |
 
 In the first run, volunteers had up to 94 MB resident and a seed or entry node 102 MB, of which 29 MB is the executable. Three nodes' peaks during the fast blocks were 89 to 112 MB. The slot and the headers already
-got no headroom from the garbage collector. Afterwards the cache went from up to 64 MiB to 8 MiB, and concurrent fills from 3 to 2; that was not measured again.
+got no headroom from the garbage collector. Afterwards the cache went from up to 64 MiB to 8 MiB, and concurrent fills from 3 to 2.
+**A second run still missed 100 MB:** the median was 77 MB, and one volunteer had 105. In the first run, nodes with a full slot had about 38 MB of heap in use and 48 to 58 MB of anonymous memory.
+A soft memory limit would return that slack sooner, but could slow a node that receives large offers. It was not tried.
+
+In the second run, 22% of the nodes had given up their slot when the load began. The profile gives 25% an uplink of 5 Mbit/s.
 
 ## Replaced tests
 
