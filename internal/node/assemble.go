@@ -48,6 +48,7 @@ func (n *node) openResources() error {
 	config := &n.config
 	opened, err := store.Open(store.Options{
 		Directory: config.DataDirectory, NetworkID: config.Network.ID, Cap: config.Cap, AllowOverCap: n.isDraining,
+		LacksProof:  replication.LacksProof,
 		IsAuthentic: func(salvaged store.Record) bool { return n.archive.IsAuthentic(salvaged) },
 	})
 	if err != nil {

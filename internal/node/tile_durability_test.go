@@ -11,7 +11,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
 	"github.com/nuvola-mesh/nuvola/internal/storage/statesync"
 	"github.com/nuvola-mesh/nuvola/internal/storage/store"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -154,7 +153,7 @@ func (f *proofFixture) startWithoutReservation(lastState *commitment.State) (hol
 	return nodes[0], stored
 }
 
-func TestStoreWithoutRoomForTilesKeepsTheStateThatHasThem(t *testing.T) {
+func TestStoreFilledWithoutReservationStoresTilesAndState(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		f := newSparseFixture(t, mesh, stalledTileCount, 3, 11_000)
 		holder, stored := f.startWithoutReservation(f.initial)
@@ -168,13 +167,11 @@ func TestStoreWithoutRoomForTilesKeepsTheStateThatHasThem(t *testing.T) {
 		_, _ = mesh.Requester.Offer(t.Context(), holder.Contact, f.State, nil, true)
 		time.Sleep(time.Minute)
 		testmesh.RequireEqual(t, "the blocks are served after a restart", f.isServed(holder, stored...), true)
-		testmesh.RequireEqual(t, "the state was confirmed as durable", offerErr == nil, false)
+		testmesh.RequireEqual(t, "the state was confirmed as durable", offerErr == nil, true)
 
-		holder.Stop()
-		holder.Config.Cap *= 2
 		restartTogether(mesh.Nodes)
 		f.finalizeBlocks(holder, len(f.Hashes))
-		testmesh.RequireEqual(t, "the blocks are served with a larger cap", f.isServedFromDisk(stored), true)
+		testmesh.RequireEqual(t, "the blocks are served from one disk", f.isServedFromDisk(stored), true)
 	})
 }
 
@@ -185,9 +182,6 @@ func TestStoreWithoutRoomKeepsRecoveredTiles(t *testing.T) {
 		f.offerTiles(holder, stalledTileCount)
 		time.Sleep(time.Minute)
 		testmesh.RequireEqual(t, "the blocks are served", f.isServed(holder, stored...), true)
-		isServed := f.isServedFromDisk(stored)
-		knownissue.ExpectFailure(t, "F242", func(t testing.TB) {
-			testmesh.RequireEqual(t, "the blocks are served after a restart", isServed, true)
-		})
+		testmesh.RequireEqual(t, "the blocks are served after a restart", f.isServedFromDisk(stored), true)
 	})
 }

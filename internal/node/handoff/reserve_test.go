@@ -13,7 +13,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
 	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -160,9 +159,7 @@ func TestReplacedDiskHoldsSmallBlocksThatGainedProofs(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		stored := replacement.ReadStoredRecords()
 		missing := slices.DeleteFunc(slices.Clone(saved), func(listed *record.Record) bool { return stored[listed.ID()] != nil })
-		knownissue.ExpectFailure(t, "F222", func(t testing.TB) {
-			testmesh.RequireEqual(t, "saved records that the replacement lacks", len(missing), 0)
-		})
+		testmesh.RequireEqual(t, "saved records that the replacement lacks", len(missing), 0)
 	})
 }
 

@@ -86,7 +86,7 @@ func NewFollower(parts Node, isDraining bool) *Follower {
 		f.unstored[tile.Index] = true // The previous run may have owned it.
 	}
 	f.retainRecentTiles()
-	f.Archive.TrackOwnedTiles(f.requestOwnedTile)
+	f.Archive.PendingTiles = replication.LoadPendingTiles(f.Archive, f.requestOwnedTile)
 	f.ObserveState()
 	return f
 }
@@ -96,7 +96,7 @@ func (f *Follower) retainRecentTiles() {
 	state := f.Archive.GetState()
 	for index := state.FirstRecentNumber() / commitment.TileSize; index < state.Version().Size/commitment.TileSize; index++ {
 		hashes, _ := state.GetTile(index)
-		if id := content.TileID(index); !f.Archive.Has(id) && f.isAmongClosest(id) && f.Archive.HasAnyBlock(hashes) {
+		if f.isAmongClosest(content.TileID(index)) && f.Archive.Keeper.IsTileRequired(wire.Tile{Index: index, Hashes: hashes}) {
 			f.Archive.Keeper.RetainTile(index, hashes)
 			f.unstored[index] = true
 		}
@@ -248,10 +248,10 @@ func (f *Follower) releaseTiles(unproven map[uint64][]store.Entry) {
 		switch {
 		case len(unproven[tile.Index]) > 0:
 		case f.unstored[tile.Index] && f.Archive.Has(tile.ID):
-			f.Archive.Keeper.ReleaseTile(tile.Index) // Repair has delivered its record, and needs the room.
+			f.Archive.Keeper.ReleaseTile(tile.Index) // Repair has delivered its record.
 		case spareCount > 0 && (time.Since(tile.Since) < relayPeriod || f.unstored[tile.Index]):
 			spareCount--
-		case f.unstored[tile.Index] && f.Archive.IsTileReserved(tile.Index):
+		case f.unstored[tile.Index] && f.Archive.Keeper.IsTileRequired(tile.Tile):
 		default:
 			f.Archive.Keeper.ReleaseTile(tile.Index)
 		}

@@ -19,8 +19,8 @@ const (
 	maxPassFetchCount = commitment.MaxUnprovenTileCount
 )
 
-// requestOwnedTile is the callback of Archive.TrackOwnedTiles. A restoration gets an immediate
-// pass, because a reservation takes more record capacity than the persisted tile does.
+// requestOwnedTile is the callback of replication.LoadPendingTiles. A restoration gets an
+// immediate pass, because the disks that still have the tile may be replaced next.
 func (f *Follower) requestOwnedTile(id content.ID) bool {
 	isMissing := f.isOwnedAndMissing(id)
 	if isMissing && f.Archive.IsSpaceReserved(time.Now()) {
@@ -29,14 +29,14 @@ func (f *Follower) requestOwnedTile(id content.ID) bool {
 	return isMissing
 }
 
-// obtainPendingTiles retains the tiles of Archive.ListPendingTiles as unstored ones.
+// obtainPendingTiles retains the tiles of Archive.PendingTiles as unstored ones.
 func (f *Follower) obtainPendingTiles(ctx context.Context) {
 	var missingIndexes []uint64
-	for _, index := range f.Archive.ListPendingTiles() {
+	for _, index := range f.Archive.PendingTiles.ListIndexes() {
 		_, isRetained := f.Archive.Keeper.GetRetainedTile(index)
 		switch hashes, isRecent := f.Archive.GetState().GetTile(index); {
 		case f.fetchFailureCounts[index] >= maxPendingFetchCount || !f.isOwnedAndMissing(content.TileID(index)):
-			f.Archive.ClearPendingTile(index)
+			f.Archive.PendingTiles.RemoveIndex(index)
 		case isRecent:
 			f.Archive.Keeper.RetainTile(index, hashes)
 		case !isRetained:
@@ -51,10 +51,10 @@ func (f *Follower) obtainPendingTiles(ctx context.Context) {
 		f.Logger.Debug("fetching an owned tile failed", "error", err)
 	}
 	failureCounts := map[uint64]int{}
-	for _, index := range f.Archive.ListPendingTiles() {
+	for _, index := range f.Archive.PendingTiles.ListIndexes() {
 		if _, isRetained := f.Archive.Keeper.GetRetainedTile(index); isRetained {
 			f.unstored[index] = true
-			f.Archive.ClearPendingTile(index)
+			f.Archive.PendingTiles.RemoveIndex(index)
 		} else if failureCounts[index] = f.fetchFailureCounts[index]; slices.Contains(missingIndexes, index) {
 			failureCounts[index]++
 		}
@@ -62,12 +62,12 @@ func (f *Follower) obtainPendingTiles(ctx context.Context) {
 	f.fetchFailureCounts = failureCounts
 }
 
-// storeExcessTiles stores the oldest tiles as records while more are reserved than the store
-// can retain durably. Unlike storeOwnedTiles, it also does so during a restoration.
+// storeExcessTiles stores the oldest tiles as records while more are required than the store's
+// reservation holds. Unlike storeOwnedTiles, it also does so during a restoration.
 func (f *Follower) storeExcessTiles() {
 	var tiles []*record.Record
 	for _, tile := range f.Archive.Keeper.ListRetainedTiles() {
-		if f.unstored[tile.Index] && f.Archive.IsTileReserved(tile.Index) && !f.Archive.Has(tile.ID) {
+		if f.unstored[tile.Index] && f.Archive.Keeper.IsTileRequired(tile.Tile) {
 			tiles = append(tiles, record.FromTile(tile.Index, tile.Hashes))
 		}
 	}

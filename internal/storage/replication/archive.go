@@ -38,6 +38,8 @@ type Archive struct {
 	withdrawals  withdrawals
 	changes      changeLog
 	review       proofReview
+	// PendingTiles, if set, learns of each block before its write.
+	PendingTiles *PendingTiles
 	// rewriteMutex keeps two rewrites of a record from undoing each other.
 	rewriteMutex sync.Mutex
 }
@@ -95,7 +97,6 @@ func (a *Archive) WriteRecords(records []*record.Record) []error {
 		case err == nil:
 			a.clearUnprovable(written.ID())
 			a.changes.addChanges(written.ID())
-			a.updateTileReservation(written)
 			if a.OnWrite != nil {
 				a.OnWrite(written)
 			}
@@ -111,8 +112,8 @@ func (a *Archive) putRecords(records []*record.Record) []error {
 		return nil
 	}
 	err := a.Keeper.Persist()
-	if err == nil {
-		err = a.persistPendingTiles(records)
+	if err == nil && a.PendingTiles != nil {
+		err = a.PendingTiles.addBlocks(records)
 	}
 	if err != nil {
 		return slices.Repeat([]error{err}, len(records))
@@ -136,10 +137,14 @@ func encodeRecord(verified *record.Record) store.Record {
 	return encoded
 }
 
+// LacksProof implements store.Options.LacksProof.
+func LacksProof(tag uint64) bool {
+	return tag&^currentFormatTag != 0
+}
+
 // GetUnprovenNumber returns the number of a stored block that has no in-tile proof yet.
 func GetUnprovenNumber(entry store.Entry) (uint64, bool) {
-	tag := entry.Tag &^ currentFormatTag
-	return tag - 1, tag != 0
+	return entry.Tag&^currentFormatTag - 1, LacksProof(entry.Tag)
 }
 
 // NeedsMigration reports whether an earlier release wrote the record.
@@ -185,8 +190,8 @@ type storedItem struct {
 
 func (s storedItem) Describe() wire.OfferItem {
 	size := s.entry.Size
-	if _, isUnproven := GetUnprovenNumber(s.entry); isUnproven {
-		size += int64(commitment.TileHeight * len(commitment.Hash{})) // ReadRecord can add the proof.
+	if LacksProof(s.entry.Tag) {
+		size += store.ProofLength // ReadRecord can add the proof.
 	}
 	return wire.OfferItem{ID: s.entry.ID, Size: uint32(min(size, wire.MaxRecordSize))}
 }

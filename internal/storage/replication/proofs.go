@@ -21,18 +21,8 @@ import (
 // record, the state or a retained tile. Otherwise it withdraws the block and requests its tile.
 type proofReview struct {
 	mutex sync.Mutex
-	// tileIndexes are those for which the store keeps room. It is nil before the first review.
-	tileIndexes map[uint64]bool
-	// pendingIndexes are the tiles of TrackOwnedTiles, until ClearPendingTile.
-	pendingIndexes map[uint64]bool
-	// isOwnedAndMissing is nil before TrackOwnedTiles.
-	isOwnedAndMissing func(content.ID) bool
 	// oldestNeededTile is wire.Status.OldestNeededTile.
 	oldestNeededTile atomic.Uint64
-
-	persistMutex sync.Mutex
-	// durableIndexes is the content of pendingTilesBlobName.
-	durableIndexes []uint64
 }
 
 // ReviewProofs restores the invariant of proofReview. Call it whenever a tile fills or arrives.
@@ -41,24 +31,12 @@ func (a *Archive) ReviewProofs() (unproven map[uint64][]store.Entry, missingInde
 	a.review.mutex.Lock()
 	defer a.review.mutex.Unlock()
 	state, unproven := a.GetState(), map[uint64][]store.Entry{}
-	a.review.tileIndexes = map[uint64]bool{}
-	maps.Copy(a.review.tileIndexes, a.review.pendingIndexes)
 	for entry := range a.All() {
-		if number, isUnproven := GetUnprovenNumber(entry); isUnproven {
+		if number, isUnproven := GetUnprovenNumber(entry); isUnproven && number < state.Version().Size {
 			index := number / commitment.TileSize
-			if a.review.tileIndexes[index] = true; number < state.Version().Size {
-				unproven[index] = append(unproven[index], entry)
-			}
+			unproven[index] = append(unproven[index], entry)
 		}
 	}
-	// A tile still resolves numbers once its blocks have their proofs, so it keeps its room until it is stored or released.
-	for _, tile := range a.Keeper.ListRetainedTiles() {
-		if !a.Has(tile.ID) && a.HasAnyBlock(tile.Hashes) {
-			a.review.tileIndexes[tile.Index] = true
-		}
-	}
-	a.Keeper.ReserveTiles(len(a.review.tileIndexes))
-	a.Keeper.PrioritizeTiles(slices.Collect(maps.Keys(a.review.tileIndexes)))
 	unprovable := map[content.ID]bool{}
 	for _, index := range slices.Sorted(maps.Keys(unproven)) {
 		if hashes, isRecent := state.GetTile(index); isRecent {
@@ -77,42 +55,6 @@ func (a *Archive) ReviewProofs() (unproven map[uint64][]store.Entry, missingInde
 		a.review.oldestNeededTile.Store(missingIndexes[0] + 1)
 	}
 	return unproven, missingIndexes
-}
-
-// HasAnyBlock reports whether the store has a block with one of hashes.
-func (a *Archive) HasAnyBlock(hashes []commitment.Hash) bool {
-	return slices.ContainsFunc(hashes, func(hash commitment.Hash) bool { return a.Has(content.BlockID(hash)) })
-}
-
-// updateTileReservation keeps room for the tile of a written block, or frees the room of a written pending tile.
-func (a *Archive) updateTileReservation(written *record.Record) {
-	review, index := &a.review, written.Number/commitment.TileSize
-	review.mutex.Lock()
-	defer review.mutex.Unlock()
-	previousCount := len(review.tileIndexes)
-	switch {
-	case review.tileIndexes == nil:
-	case written.IsTile:
-		if review.pendingIndexes[written.Number] {
-			delete(review.pendingIndexes, written.Number)
-			delete(review.tileIndexes, written.Number)
-		}
-	case len(written.TileProof) == 0:
-		review.tileIndexes[index] = true
-		delete(review.pendingIndexes, index) // ReviewProofs obtains it.
-	case review.pendingIndexes[index]:
-		review.tileIndexes[index] = true
-	}
-	if len(review.tileIndexes) != previousCount {
-		a.Keeper.ReserveTiles(len(review.tileIndexes))
-	}
-}
-
-// IsTileReserved reports whether the store keeps room for a retained tile.
-func (a *Archive) IsTileReserved(index uint64) bool {
-	a.review.mutex.Lock()
-	defer a.review.mutex.Unlock()
-	return a.review.tileIndexes[index]
 }
 
 // GetOldestNeededTile returns wire.Status.OldestNeededTile as of the last ReviewProofs.

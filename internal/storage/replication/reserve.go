@@ -19,13 +19,13 @@ func (a *Archive) hasOnlyRepairReserve(fill placement.Fill, incomingBytes int64)
 }
 
 // WriteOutsideReserve is like WriteRecords, but gives store.ErrFull for each tile that would take the repair reserve. A tile
-// needs this check because it can arrive without admission. It does not apply to the tile of stored blocks, or if isRestoring has its ID.
+// needs this check because it can arrive without admission. It does not apply if isRestoring has its ID.
 func (a *Archive) WriteOutsideReserve(records []*record.Record, isRestoring map[content.ID]bool) []error {
 	fill, results := a.GetFill(), make([]error, len(records))
 	var admitted []*record.Record
 	var admittedIndexes []int
 	for index, written := range records {
-		if written.IsTile && !isRestoring[written.ID()] && a.hasOnlyRepairReserve(fill, 0) && !a.IsTileReserved(written.Number) {
+		if written.IsTile && !isRestoring[written.ID()] && a.hasOnlyRepairReserve(fill, 0) {
 			results[index] = store.ErrFull
 			a.Keeper.RetainTile(written.Number, commitment.SplitHashes(written.Payload))
 			continue

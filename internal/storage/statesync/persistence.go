@@ -27,11 +27,9 @@ type durableState struct {
 	summary stateSummary
 	// finalCounts has the number of final blocks after each layer. It is nil without a stored state.
 	finalCounts []uint64
-	// The layers have the hashes of the blocks in [firstRecentNumber, blockCount).
-	firstRecentNumber, blockCount uint64
 	// tree is the final tree that they result in.
 	tree commitment.PinnedTree
-	// tiles is the content of tilesBlobName.
+	// tiles is the content of store.TilesBlobName.
 	tiles []wire.Tile
 	// leaseVersion is that of leaseBlobName, or of the network file.
 	leaseVersion uint32
@@ -83,7 +81,6 @@ func (d *durableState) selectLayer(state *commitment.State) (int, *commitment.De
 // recordLayer notes that the layers up to index result in state.
 func (d *durableState) recordLayer(index int, state *commitment.State) {
 	d.summary, d.finalCounts = summarizeState(state), d.finalCounts[:index]
-	d.firstRecentNumber, d.blockCount = state.FirstRecentNumber(), state.Checkpoint().BlockCount()
 	d.tree = state.FinalTree().Pin()
 	for range stateLayers[index:] {
 		d.finalCounts = append(d.finalCounts, state.Version().Size)
@@ -137,8 +134,7 @@ func (k *Keeper) persistState() error {
 	if state.Checkpoint() == nil || k.durable.summary == summarizeState(state) {
 		return nil
 	}
-	tiles, excess := k.selectTiles(state)
-	if err := errors.Join(k.writeTiles(tiles), k.checkStateReplacement(state, excess)); err != nil {
+	if err := k.writeTiles(k.selectTiles(state)); err != nil {
 		return err
 	}
 	index, delta := k.durable.selectLayer(state)
@@ -153,8 +149,7 @@ func (k *Keeper) persistState() error {
 func (k *Keeper) PersistTiles() error {
 	k.persistMutex.Lock()
 	defer k.persistMutex.Unlock()
-	tiles, _ := k.selectTiles(k.GetState())
-	return k.writeTiles(tiles)
+	return k.writeTiles(k.selectTiles(k.GetState()))
 }
 
 // PersistFinality calls Persist whenever blocks become final, until ctx ends. Finality stores

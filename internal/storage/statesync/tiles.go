@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -15,14 +14,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/storage/store"
 )
 
-// tilesBlobName is the metadata blob of the retained tiles that are no longer recent. It is an encoded list of wire.Tile.
-const tilesBlobName = "tiles"
-
-// maxStoredTileLength bounds the length of one tile in that blob.
+// maxStoredTileLength bounds the length of one tile in the blob store.TilesBlobName,
+// which is the encoded list of the wire.Tile of the retained tiles that are no longer recent.
 const maxStoredTileLength = int64(commitment.TileSize*(1+len(commitment.Hash{})) + 16)
-
-// spareReservedTileCount covers the tiles that the offer which fills the store can add.
-const spareReservedTileCount = 2
 
 // RetainedTile is a full tile that a node keeps beside its state. Hashes is shared, and must not be modified.
 type RetainedTile struct {
@@ -35,10 +29,6 @@ type RetainedTile struct {
 type tileSet struct {
 	mutex sync.RWMutex
 	tiles map[uint64]RetainedTile
-	// priorityIndexes are stored before the others.
-	priorityIndexes atomic.Pointer[[]uint64]
-	// The store has room for reservedCount tiles, of which it holds durableCount.
-	reservedCount, durableCount int
 }
 
 // listTiles returns the tiles in ascending order.
@@ -61,23 +51,11 @@ func (k *Keeper) RetainTile(index uint64, hashes []commitment.Hash) {
 	}
 }
 
-// PrioritizeTiles names the tiles that the node's own blocks need. If the store has no
-// room for all retained tiles, it gets these and then the oldest, and the others stay in memory.
-// Persist does not replace a state that has the only durable hashes of one of these.
-func (k *Keeper) PrioritizeTiles(indexes []uint64) {
-	k.retained.priorityIndexes.Store(&indexes)
-}
-
-// ReserveTiles keeps room in the store for tileCount tiles, which need not be full yet.
-func (k *Keeper) ReserveTiles(tileCount int) {
-	k.updateReservation(func() { k.retained.reservedCount = tileCount + spareReservedTileCount })
-}
-
-func (k *Keeper) updateReservation(update func()) {
-	k.retained.mutex.Lock()
-	defer k.retained.mutex.Unlock()
-	update()
-	k.store.ReserveOptionalBlob(int64(k.retained.durableCount)*maxStoredTileLength, int64(k.retained.reservedCount)*maxStoredTileLength)
+// IsTileRequired reports whether the store has a block of tile, but not its record.
+// The retained copy may then be the only one that proves the block or resolves its number.
+func (k *Keeper) IsTileRequired(tile wire.Tile) bool {
+	isStored := func(hash commitment.Hash) bool { return k.store.Has(content.BlockID(hash)) }
+	return !k.store.Has(content.TileID(tile.Index)) && slices.ContainsFunc(tile.Hashes, isStored)
 }
 
 // ReleaseTile reverses RetainTile.
@@ -158,7 +136,7 @@ func newSignedTileGetter(state *commitment.State) TileGetter {
 
 // loadTiles must precede the first state, which checks the tiles. After a crash they can be ahead of the stored state.
 func (k *Keeper) loadTiles() error {
-	encoded, err := k.store.ReadMetadata(tilesBlobName)
+	encoded, err := k.store.ReadMetadata(store.TilesBlobName)
 	if errors.Is(err, store.ErrNotFound) {
 		return nil
 	}
@@ -173,42 +151,26 @@ func (k *Keeper) loadTiles() error {
 		k.RetainTile(tile.Index, tile.Hashes)
 		k.durable.tiles = append(k.durable.tiles, tile)
 	}
-	k.updateReservation(func() { k.retained.durableCount = len(tiles) })
 	return nil
 }
 
-// selectTiles returns the retained tiles whose hashes state omits, as far as they fit in
-// the store, and those of PrioritizeTiles that do not fit. It requires persistMutex.
-func (k *Keeper) selectTiles(state *commitment.State) (selected, excess []wire.Tile) {
-	var tiles, others []wire.Tile
-	priorityIndexes := k.retained.priorityIndexes.Load()
+// selectTiles returns the retained tiles whose hashes state omits: all required ones, and the oldest others that the
+// reservation holds. A store without the reservation thus keeps its previous state rather than lose a required tile.
+// It requires persistMutex.
+func (k *Keeper) selectTiles(state *commitment.State) []wire.Tile {
+	var required, others []wire.Tile
 	for _, tile := range k.retained.listTiles() {
 		switch {
 		case tile.Index*commitment.TileSize >= state.FirstRecentNumber() && tile.Index < countFullTiles(state):
-		case priorityIndexes != nil && slices.Contains(*priorityIndexes, tile.Index):
-			tiles = append(tiles, tile.Tile)
+		case k.IsTileRequired(tile.Tile):
+			required = append(required, tile.Tile)
 		default:
 			others = append(others, tile.Tile)
 		}
 	}
-	maxCount := int(k.store.GetOptionalBlobLimit(int64(len(k.durable.tiles))*maxStoredTileLength) / maxStoredTileLength)
-	selected = slices.Concat(tiles, others)
-	return selected[:min(len(selected), maxCount)], tiles[min(len(tiles), maxCount):]
-}
-
-// checkStateReplacement returns an error if storing state would delete the only durable hashes of a tile in excess.
-// That applies only to a full store, which takes no record that needs state. A rotation is always stored.
-func (k *Keeper) checkStateReplacement(state *commitment.State, excess []wire.Tile) error {
-	if usage := k.store.GetUsage(); usage.RecordBytes < usage.RecordCapacity ||
-		summarizeState(state).signers != k.durable.summary.signers {
-		return nil
-	}
-	for _, tile := range excess {
-		if first := tile.Index * commitment.TileSize; first >= k.durable.firstRecentNumber && first < k.durable.blockCount {
-			return fmt.Errorf("the stored state is kept, because tile %d has no other room: %w", tile.Index, store.ErrFull)
-		}
-	}
-	return nil
+	maxCount := max(len(required), len(k.durable.tiles), int(k.store.GetTilesBlobLimit()/maxStoredTileLength))
+	selected := slices.Concat(required, others)
+	return selected[:min(len(selected), maxCount)]
 }
 
 // writeTiles replaces the durable tiles. It requires persistMutex.
@@ -216,10 +178,9 @@ func (k *Keeper) writeTiles(tiles []wire.Tile) error {
 	if slices.EqualFunc(tiles, k.durable.tiles, func(a, b wire.Tile) bool { return a.Index == b.Index && slices.Equal(a.Hashes, b.Hashes) }) {
 		return nil
 	}
-	if err := k.store.WriteMetadata(tilesBlobName, wire.Encode(tiles)); err != nil {
+	if err := k.store.WriteMetadata(store.TilesBlobName, wire.Encode(tiles)); err != nil {
 		return fmt.Errorf("persist %d retained tiles: %w", len(tiles), err)
 	}
 	k.durable.tiles = tiles
-	k.updateReservation(func() { k.retained.durableCount = len(tiles) })
 	return nil
 }

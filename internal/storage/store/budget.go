@@ -13,9 +13,11 @@ const (
 	// can allocate a leaf block, two index blocks and two extent blocks; the
 	// remainder holds the temporary file of SetRadius.
 	slackBlocks = 8
-	// replacementBlocks is the total by which replacements may grow a full store:
-	// 256 bytes of proof for each of the 256 blocks of a tile, at 4 KiB a block.
+	// replacementBlocks is the total by which replacements may grow a full store
+	// beyond what their records were charged. It covers the rounding of packs.
 	replacementBlocks = 16
+	// ProofLength is the growth of a record that satisfies Options.LacksProof.
+	ProofLength = 256
 
 	// minBlobReservation is for the largest metadata blob: a state of 300 kB.
 	minBlobReservation = 384 << 10
@@ -27,6 +29,12 @@ const (
 	maxBlobMargin     = 3 << 20
 	// smallBlobsReservation covers all other blobs: a peer table of 100 kB.
 	smallBlobsReservation = 128 << 10
+	// With one minBlobMargin, maxTilesReservation holds 36 tiles in the blob TilesBlobName:
+	// the 34 that blocks without a proof can span, and 2 that a last offer can add.
+	maxTilesReservation = 240 << 10
+	// Small stores reserve 1/tilesReservationDivisor of their cap above MinCap. That is less than the repair reserve,
+	// so their share of a full mesh still fits. Their other tiles use what the state leaves of minBlobReservation.
+	tilesReservationDivisor = 32
 
 	// An ext4 inode holds inodeExtentCount extents. More need extent blocks, whose
 	// header and entries have extentSize bytes each.
@@ -62,7 +70,8 @@ func (s blockSize) computeCharge(info vfs.Info) int64 {
 
 // rootUsage is the size of everything outside the records directory.
 type rootUsage struct {
-	blobBytes        int64 // all metadata blobs
+	tilesBytes       int64 // the blob TilesBlobName
+	blobBytes        int64 // all other metadata blobs
 	largestBlobBytes int64
 	otherBytes       int64 // the directory itself, keys, radius and foreign files
 	foreignBytes     int64 // the part of otherBytes that the store did not write
@@ -86,8 +95,8 @@ type budget struct {
 	// refusedBlobBytes is the largest blob that did not fit. Its reservation lowers
 	// the record capacity, so that the node hands records off until it fits.
 	refusedBlobBytes int64
-	// optionalBlobBytes is the argument of ReserveOptionalBlob.
-	optionalBlobBytes int64
+	// proofBytes is the sum of catalog.proofCharges.
+	proofBytes int64
 	// packOverheadBytes is the allocated size of all packs minus their live records.
 	packOverheadBytes int64
 	hasPacks          bool
@@ -97,7 +106,8 @@ type budget struct {
 }
 
 func (b budget) computeUsedBytes() int64 {
-	return b.root.blobBytes + b.root.otherBytes + b.rootWriteBytes + b.nearBytes + b.nearDirectoryBytes +
+	return b.root.blobBytes + b.root.tilesBytes + b.root.otherBytes + b.rootWriteBytes +
+		b.nearBytes + b.nearDirectoryBytes +
 		b.recordBytes + b.packOverheadBytes + b.directoryBytes + b.unindexedBytes + b.stagedBytes
 }
 
@@ -106,15 +116,24 @@ func (b budget) computeFreeBytes() int64 {
 	return b.limitBytes - b.computeUsedBytes() - b.blockSize.countBytes(slackBlocks)
 }
 
-// computeReservedBytes returns the part of the cap that new records cannot use.
+// computeReservedBytes returns the part of the cap that the files beside the records need.
 // The largest blob counts twice, because its old and new versions coexist during
 // a rewrite. Between rewrites, records and packs are rewritten in the second reservation.
-func (b budget) computeReservedBytes() int64 {
-	largestBlob := max(minBlobReservation, max(b.root.largestBlobBytes, b.refusedBlobBytes)+b.computeBlobMargin())
-	smallBlobs := max(smallBlobsReservation, b.root.blobBytes-b.root.largestBlobBytes)
-	return 2*b.blockSize.estimateAllocation(largestBlob) + smallBlobs + b.optionalBlobBytes +
+// Tiles increase the result only if they fit neither tilesReservation nor the unused part of the others.
+func (b budget) computeReservedBytes(tilesReservation int64) int64 {
+	largestBlob := max(b.root.largestBlobBytes, b.refusedBlobBytes)
+	smallBlobs := b.root.blobBytes - b.root.largestBlobBytes
+	plannedBytes := 2*b.blockSize.estimateAllocation(max(minBlobReservation, largestBlob+b.computeBlobMargin())) +
+		max(smallBlobsReservation, smallBlobs) + tilesReservation
+	requiredBytes := largestBlob + smallBlobs + b.root.tilesBytes +
+		b.blockSize.estimateAllocation(max(largestBlob, b.root.tilesBytes))
+	return max(plannedBytes, requiredBytes) +
 		b.root.otherBytes + b.packOverheadBytes + b.directoryBytes + b.unindexedBytes +
 		b.blockSize.countBytes(slackBlocks+replacementBlocks)
+}
+
+func (b budget) computeTilesReservation() int64 {
+	return min(max(0, b.capBytes-MinCap)/tilesReservationDivisor, maxTilesReservation)
 }
 
 func (b budget) computeBlobMargin() int64 {
@@ -129,16 +148,22 @@ func (b budget) computeRemovalHeadroom() int64 {
 	return b.blockSize.estimateAllocation(maxPackLength)
 }
 
-// computeRecordCapacity is negative if the reservations exceed the cap.
-func (b budget) computeRecordCapacity() int64 { return b.capBytes - b.computeReservedBytes() }
+// computeRecordCapacity is negative if the reservations exceed the cap. It excludes all that
+// the stored records will need later, so it does not decrease when their proofs and tiles arrive.
+func (b budget) computeRecordCapacity() int64 {
+	return b.capBytes - b.computeReservedBytes(b.computeTilesReservation()) - b.proofBytes
+}
 
 // canGrowRecords reports whether recordBytes may increase by growth.
 func (b budget) canGrowRecords(growth int64, isReplacement bool) bool {
 	available := b.computeRecordCapacity() - b.recordBytes
-	if isReplacement {
-		// A drain must be able to add a tile proof, or it cannot hand that record off.
-		drainAllowance := b.limitBytes - b.capBytes
-		available = max(0, available+drainAllowance+b.blockSize.countBytes(replacementBlocks))
+	if !isReplacement {
+		return growth <= available
 	}
-	return growth <= available
+	available += b.proofBytes
+	if b.limitBytes > b.capBytes {
+		// A drain must be able to add a tile proof, or it cannot hand that record off.
+		available = b.limitBytes - b.computeReservedBytes(0) - b.recordBytes
+	}
+	return growth <= max(0, available+b.blockSize.countBytes(replacementBlocks))
 }

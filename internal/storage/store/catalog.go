@@ -10,23 +10,47 @@ type catalog struct {
 	budget budget
 	// unindexedFiles are those that RereadFiles retries.
 	unindexedFiles map[fileKey]unindexedFile
+	// lacksProof is Options.LacksProof.
+	lacksProof func(tag uint64) bool
+	// proofCharges has the result of computeProofCharge for each entry for which it is not 0.
+	proofCharges map[content.ID]int64
 }
 
-// setEntry inserts entry, or replaces the entry with the same ID.
-func (c *catalog) setEntry(entry indexEntry) {
+// computeProofCharge returns the bytes by which Entry.Size will grow for a record whose length includes its header.
+func (c *catalog) computeProofCharge(tag uint64, length int64, isPacked bool) int64 {
+	size := c.budget.blockSize
+	switch {
+	case c.lacksProof == nil || !c.lacksProof(tag):
+		return 0
+	case isPacked && length+ProofLength <= maxPackedLength:
+		return ProofLength
+	case isPacked:
+		return size.roundUp(length+ProofLength) - length // It will move to its own file.
+	default:
+		return size.roundUp(length+ProofLength) - size.roundUp(length)
+	}
+}
+
+// setEntry inserts entry, or replaces the entry with the same ID. length includes the record's header.
+func (c *catalog) setEntry(entry indexEntry, length int64) {
 	c.dropEntry(entry.id)
 	if entry.pack == noPack {
 		c.dropUnindexedFile(fileKey{id: entry.id})
 	}
 	c.index.setEntry(entry)
 	c.chargeEntry(entry, 1)
+	if charge := c.computeProofCharge(entry.tag, length, entry.pack != noPack); charge > 0 {
+		c.proofCharges[entry.id] = charge
+		c.budget.proofBytes += charge
+	}
 }
 
 // addPackedRecords inserts those records of a pack that the index lacks.
 func (c *catalog) addPackedRecords(number packNumber, records []Record) {
 	for _, record := range records {
 		if _, isDuplicate := c.index.getEntry(record.ID); !isDuplicate {
-			c.setEntry(indexEntry{id: record.ID, tag: record.Tag, size: uint32(record.getLength()), pack: number})
+			length := record.getLength()
+			c.setEntry(indexEntry{id: record.ID, tag: record.Tag, size: uint32(length), pack: number}, length)
 		}
 	}
 }
@@ -40,6 +64,8 @@ func (c *catalog) dropEntry(id content.ID) {
 	}
 	c.index.removeEntry(id)
 	c.chargeEntry(entry, -1)
+	c.budget.proofBytes -= c.proofCharges[id]
+	delete(c.proofCharges, id)
 	if entry.pack == noPack {
 		c.budget.removedBytes += int64(entry.size)
 	}

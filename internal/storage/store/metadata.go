@@ -12,6 +12,9 @@ import (
 	"time"
 )
 
+// TilesBlobName is the metadata blob that has its own reservation.
+const TilesBlobName = "tiles"
+
 const (
 	radiusFileName = "radius"
 	radiusSize     = 8
@@ -90,17 +93,13 @@ func (s *Store) ensureBlobSpace(length int64) error {
 	return nil
 }
 
-// GetOptionalBlobLimit returns the length up to which a blob of currentLength bytes can grow and leave the other
-// blobs their reservations. It gets the free record capacity and what ReserveOptionalBlob has kept free,
-// or in a full store one of the two margins of the largest blob.
-func (s *Store) GetOptionalBlobLimit(currentLength int64) int64 {
+// GetTilesBlobLimit returns the length up to which the blob TilesBlobName leaves the other blobs their
+// reservations. It is lower while the records exceed their capacity, as after an earlier release has filled the store.
+func (s *Store) GetTilesBlobLimit() int64 {
 	current := s.getBudget()
-	freeBytes := current.computeRecordCapacity() - current.recordBytes
-	if freeBytes < 0 {
-		freeBytes = min(0, freeBytes+current.blockSize.countBytes(replacementBlocks)) // Replacements have their own reservation.
-	}
-	freeBytes = max(0, freeBytes+current.optionalBlobBytes)
-	return min(max(currentLength+freeBytes, current.computeBlobMargin()), minBlobReservation)
+	freeBytes := current.computeRecordCapacity() + current.proofBytes - current.recordBytes
+	excessBytes := max(0, -freeBytes-current.blockSize.countBytes(replacementBlocks))
+	return min(current.computeBlobMargin()+max(0, current.computeTilesReservation()-excessBytes), minBlobReservation)
 }
 
 // ReadMetadata returns the blob name. It returns ErrNotFound if there is none and
@@ -202,14 +201,4 @@ func (s *Store) writeTemporaryFile(length int64, write func(io.Writer) error) (s
 		err = file.Sync()
 	}
 	return path, errors.Join(err, file.Close())
-}
-
-// ReserveOptionalBlob lowers the record capacity, so that a blob of currentLength bytes can grow to expectedLength in a full store.
-func (s *Store) ReserveOptionalBlob(currentLength, expectedLength int64) {
-	s.updateState(func() {
-		s.budget.optionalBlobBytes = 0
-		if expectedLength > s.budget.computeBlobMargin() {
-			s.budget.optionalBlobBytes = max(0, min(expectedLength, minBlobReservation)-currentLength)
-		}
-	})
 }

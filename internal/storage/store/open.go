@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/base/datadir"
 	"github.com/nuvola-mesh/nuvola/internal/storage/store/vfs"
 )
@@ -33,6 +34,9 @@ type Options struct {
 	// a record like one from a peer, and not use the store. A record that it rejects stays in the pack, because
 	// it may verify later. Open does not call it; see RepairPacks.
 	IsAuthentic func(Record) bool
+	// LacksProof, if set, reports whether the record with tag will be replaced by one that is ProofLength
+	// bytes longer. That growth lowers the record capacity from the record's first write.
+	LacksProof func(tag uint64) bool
 }
 
 // Open locks the data directory, loads or creates the node's key and rebuilds the
@@ -91,6 +95,9 @@ func openDirectory(options Options, load func(*Store) error) (*Store, error) {
 		catalog: catalog{
 			packs:  packTable{byNumber: make(map[packNumber]pack)},
 			budget: budget{blockSize: size, capBytes: options.Cap, limitBytes: options.Cap},
+
+			lacksProof:   options.LacksProof,
+			proofCharges: make(map[content.ID]int64),
 		},
 	}
 	if err = s.pinDirectory(options.Directory); err == nil {
@@ -158,7 +165,7 @@ func (s *Store) loadDirectory(options Options) error {
 	requiredBytes -= s.budget.nearBytes + s.budget.nearDirectoryBytes
 	if options.AllowOverCap {
 		s.budget.isNearDisabled = true
-		s.budget.limitBytes = max(options.Cap, s.budget.recordBytes+s.budget.computeReservedBytes())
+		s.budget.limitBytes = max(options.Cap, s.budget.recordBytes+s.budget.computeReservedBytes(0))
 	} else if requiredBytes > options.Cap {
 		return fmt.Errorf("%w: %s needs %d bytes and the cap is %d bytes; raise --cap, or hand records off "+
 			"with `nuvola drain --network FILE --data-dir %[2]s --cap %[4]dB`",

@@ -14,8 +14,8 @@ const (
 	maxPackLength   = 128 << 10
 	maxPackRecords  = 32
 	// packGrowthMargin stays unused by new records, so that each record of a pack
-	// can gain its 256 bytes of proof without leaving the pack.
-	packGrowthMargin = maxPackRecords * 256
+	// can gain its proof without leaving the pack.
+	packGrowthMargin = maxPackRecords * ProofLength
 
 	packPrefix = "pack-"
 )

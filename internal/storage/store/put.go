@@ -130,6 +130,7 @@ func (s *Store) stageRecord(current *group, request *putRequest) error {
 	growth := s.blockSize.estimateAllocation(length)
 	switch {
 	case !isReplacement:
+		growth += s.computeProofCharge(record.Tag, length, isPacked)
 	case isPacked:
 		growth = s.blockSize.roundUp(newPackLength) - s.blockSize.roundUp(packLength)
 	case previous.pack != noPack:

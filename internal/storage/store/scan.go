@@ -71,6 +71,8 @@ func (s *Store) scanRoot() (usage rootUsage, obsoletePaths []string, err error) 
 		case name == recordsDirectoryName || name == nearDirectoryName && info.Mode.IsDir():
 		case info.Mode.IsRegular() && isTemporaryName(name):
 			obsoletePaths = append(obsoletePaths, path)
+		case info.Mode.IsRegular() && name == TilesBlobName+metadataSuffix:
+			usage.tilesBytes = s.blockSize.computeCharge(info)
 		case info.Mode.IsRegular() && strings.HasSuffix(name, metadataSuffix):
 			size := s.blockSize.computeCharge(info)
 			usage.blobBytes += size
@@ -170,7 +172,7 @@ func (s *Store) scanRecordFile(scan *recordScan, id content.ID, info vfs.Info) e
 	if packed, found := s.index.getEntry(id); found {
 		s.dirtyPacks = append(s.dirtyPacks, packed.pack)
 	}
-	s.setEntry(indexEntry{id: id, tag: decoded.tag, size: uint32(s.blockSize.computeCharge(info))})
+	s.setEntry(indexEntry{id: id, tag: decoded.tag, size: uint32(s.blockSize.computeCharge(info))}, info.ApparentSize)
 	return nil
 }
 

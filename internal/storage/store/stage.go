@@ -162,7 +162,7 @@ func (s *Store) publishStagedFile(staged *stagedFile) {
 			entry.size = uint32(staged.allocatedSize)
 		}
 		if _, isReplacement := s.index.getEntry(entry.id); isReplacement || staged.err == nil {
-			s.setEntry(entry)
+			s.setEntry(entry, request.record.getLength())
 		}
 	}
 	if staged.number != noPack {

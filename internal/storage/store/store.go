@@ -89,8 +89,9 @@ type Usage struct {
 	UsedBytes   int64 // the whole directory, including writes in progress
 	RecordBytes int64 // the sum of Entry.Size
 	// RecordCapacity is the value of RecordBytes up to which Put accepts new
-	// records. It decreases as metadata, the directory and the padding of packs
-	// grow, so RecordBytes can exceed it.
+	// records. It excludes the proofs that records lack. It decreases as
+	// metadata, the directory and the padding of packs grow,
+	// so RecordBytes can exceed it.
 	// A drain is complete when RecordBytes <= RecordCapacity.
 	RecordCapacity   int64
 	RecordCount      int

@@ -100,7 +100,7 @@ func (s *Store) reindexRecordFile(id content.ID) (recoveredIDs []content.ID) {
 	s.namespaceMutex.Lock()
 	defer s.namespaceMutex.Unlock()
 	s.updateState(func() {
-		s.setEntry(indexEntry{id: id, tag: decoded.tag, size: uint32(s.blockSize.computeCharge(info))})
+		s.setEntry(indexEntry{id: id, tag: decoded.tag, size: uint32(s.blockSize.computeCharge(info))}, info.ApparentSize)
 	})
 	return []content.ID{id}
 }
