@@ -6,8 +6,8 @@
 
 **Cause.** New signers deliver their first checkpoint themselves ([F50](f50-rotation-announcement.md)). That delivery lacked the tiles which the checkpoint makes nodes skip.
 
-**Fix.** The state carries those tiles. They are also offered as records to their 16 closest nodes, where nodes of earlier releases look for them.
+**Fix.** The state carries those tiles. Their owners store them as records.
 
-**Cost.** Such an announcement sends up to 34 tiles of 8 KiB to each recipient. The records are offered once per signer, without a retry.
+**Cost.** Such an announcement sends up to 34 tiles of 8 KiB to each recipient.
 
-**Tests.** `TestAnnouncedJumpKeepsBlocksProvable`, `TestAnnouncementOffersSkippedTilesAsRecords`.
+**Tests.** `TestAnnouncedJumpKeepsBlocksProvable`. It replaced `TestAnnouncementOffersSkippedTilesAsRecords` when the separate offer of those records, which only nodes before e161c7d needed, was removed.

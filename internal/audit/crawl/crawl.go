@@ -55,9 +55,7 @@ func New(endpoint *transport.Endpoint, config *network.Config) *Crawler {
 		return routing.AskForNodes(ctx, endpoint, peer, request)
 	}
 	pingNode := func(ctx context.Context, peer wire.Contact) (pong wire.Pong, err error) {
-		if err = endpoint.WithCause(transport.CauseDiscovery).Exchange(ctx, peer, new(wire.Ping), &pong); err == nil && pong.Status.KeySign == 0 {
-			pong.Status.KeySign = routing.AskForKeySign(ctx, endpoint, peer)
-		}
+		err = endpoint.WithCause(transport.CauseDiscovery).Exchange(ctx, peer, new(wire.Ping), &pong)
 		return pong, err
 	}
 	finder, bootnodes := bootstrap.NewFinder(config), routing.ConvertBootnodes(config.Bootnodes)

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/publish/signer"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
@@ -34,15 +32,8 @@ func TestAnnouncedJumpKeepsBlocksProvable(t *testing.T) {
 		time.Sleep(time.Minute)
 		testmesh.RequireNoError(t, AnnounceRotations(t.Context(), mesh.Config, mesh.NewSocketWrapper(mesh.AllocateHost()), ledgerCollector{history}, 1))
 		testmesh.RequireEqual(t, "copy counts", testmesh.CountCopies(nodes, block), []int{len(nodes)})
-	})
-}
-
-func TestAnnouncementOffersSkippedTilesAsRecords(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		f := newFixture(t, 20, synthetic.Config{BlockCount: 1})
-		history := testmesh.NewLedger(t, f.signers, testmesh.LongLedgerSize, 0, 0)
-		nodes, _ := f.ListNodes(t.Context())
-		offerSkippedTiles(t.Context(), f, nodes, history.State, ledgerCollector{history}.GetFollowedTile)
-		f.checkRecord(content.TileID(0), 16)
+		testmesh.WaitUntil(t, time.Minute, "the owners store the skipped tile", func() bool {
+			return testmesh.CountCopies(nodes, history.GetTile(0))[0] == len(nodes)
+		})
 	})
 }
