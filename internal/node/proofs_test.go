@@ -225,12 +225,14 @@ func fillDuringFinalityStall(t *testing.T, mesh *testmesh.Mesh, nodeCount, holde
 	nodes := mesh.StartNodes(nodeCount, useMinCap)
 	stored := f.fillStore(nodes[0])
 	for _, holder := range nodes[1:holderCount] {
-		// Concurrent repair can defer an offer, so fillStore would give the holders different blocks.
-		testmesh.WaitUntil(t, time.Minute, "the holder confirms all blocks", func() bool {
-			result, err := mesh.Requester.Offer(t.Context(), holder.Contact, f.initial, testmesh.NewItems(stored...), true)
-			testmesh.RequireNoError(t, err)
-			return !slices.ContainsFunc(result.Outcomes, func(outcome replication.Outcome) bool { return outcome != replication.OutcomeConfirmed })
-		})
+		for batch := range slices.Chunk(stored, wire.MaxOfferCount) {
+			// Concurrent repair can defer an offer, so fillStore would give the holders different blocks.
+			testmesh.WaitUntil(t, time.Minute, "the holder confirms all blocks", func() bool {
+				result, err := mesh.Requester.Offer(t.Context(), holder.Contact, f.initial, testmesh.NewItems(batch...), true)
+				testmesh.RequireNoError(t, err)
+				return !slices.ContainsFunc(result.Outcomes, func(outcome replication.Outcome) bool { return outcome != replication.OutcomeConfirmed })
+			})
+		}
 	}
 	testmesh.RequireEqual(t, "the store has blocks of over 10 tiles", len(stored) > 10*blocksPerTile, true)
 	for _, size := range []int{blockCount, len(f.Hashes)} {

@@ -15,7 +15,7 @@ const (
 	slackBlocks = 8
 	// replacementBlocks is the total by which replacements may grow a full store
 	// beyond what their records were charged. It covers the rounding of packs.
-	replacementBlocks = 16
+	replacementBlocks = 13
 	// ProofLength is the growth of a record that satisfies Options.LacksProof.
 	ProofLength = 256
 

@@ -143,6 +143,9 @@ func (n *Node) StoreRecordsBesideRepair(state *commitment.State, records ...*rec
 
 // CountCopies returns, for each record, how many of the running nodes hold it within their radius.
 func CountCopies(nodes []*Node, records ...*record.Record) []int {
+	if limit := wire.MaxInventoryCount; len(records) > limit {
+		return append(CountCopies(nodes, records[:limit]...), CountCopies(nodes, records[limit:]...)...)
+	}
 	inventory, copyCounts := new(wire.Inventory), make([]int, len(records))
 	for _, counted := range records {
 		inventory.Positions = append(inventory.Positions, counted.ID().Position())
