@@ -1,4 +1,4 @@
-# F222: small blocks that gained proofs do not fit a replaced disk (open)
+# F222: small blocks that gained proofs do not fit a replaced disk
 
 **Found by** a model-run check of the [repair reserve](f185-empty-disk-in-full-mesh.md).
 
@@ -6,6 +6,6 @@
 
 **Cause**, by reading. A block of a partial tile is stored without its in-tile proof of 256 bytes, and repair sends it with that proof. For blocks under about 6 kB, that exceeds the reserve of 4%.
 
-**Open.** No fix was attempted, for lack of time. Admission could charge each unproven block for its later proof.
+**Fix.** The store [charges each block for its proof](../growth-after-admission.md) when it accepts it.
 
-**Test.** `TestReplacedDiskHoldsSmallBlocksThatGainedProofs` is expected to fail: 5 of 234 blocks stay missing.
+**Test.** `TestReplacedDiskHoldsSmallBlocksThatGainedProofs`. Without the fix, 5 of 234 blocks stay missing.
