@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -62,6 +63,14 @@ func (c *Client) RefreshLease(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// adoptStoredLease ignores a lease of other root keys. A new network file replaces keys that have leaked or are lost.
+func adoptStoredLease(signers *commitment.PolicyTracker, encoded []byte) error {
+	if err := signers.AdoptLease(encoded); !errors.Is(err, commitment.ErrLeaseSignature) {
+		return err
+	}
+	return nil
+}
+
 // readLeaseFile offers signers the file at path, if there is one.
 func readLeaseFile(path string, signers *commitment.PolicyTracker) error {
 	// A user whose home directory is missing or inaccessible has no file.
@@ -70,7 +79,7 @@ func readLeaseFile(path string, signers *commitment.PolicyTracker) error {
 	}
 	encoded, err := os.ReadFile(path)
 	if err == nil {
-		err = signers.AdoptLease(encoded)
+		err = adoptStoredLease(signers, encoded)
 	}
 	if err != nil {
 		return fmt.Errorf("read the signer lease from %s: %w", path, err)

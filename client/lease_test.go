@@ -123,3 +123,25 @@ func TestStateFileWithRotationsOpens(t *testing.T) {
 		testmesh.RequireNoError(t, fetchHeader(t, newClient(t, mesh, client.Options{StateFile: path}), 3))
 	})
 }
+
+// A network gets new root keys and starts its versions again if the old keys have leaked or are lost.
+func TestStoredLeaseOfReplacedRootKeysDoesNotStopAClient(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		mesh.StartHolders(3, 4, 100)
+		replaced, _ := forgeLease(mesh)
+		stored := replaced.RotateRoots(8).Network.Lease.Encode()
+		directory := t.TempDir()
+		options := client.Options{StateFile: filepath.Join(directory, "state"), LeaseFile: filepath.Join(directory, "lease")}
+		state, err := json.Marshal(map[string]any{"version": 2, "network_id": mesh.Config.ID, "signer_lease": stored})
+		testmesh.RequireNoError(t, errors.Join(err, os.WriteFile(options.StateFile, state, 0o600)))
+		testmesh.RequireNoError(t, os.WriteFile(options.LeaseFile, stored, 0o600))
+		mesh.PublishLease(mesh.Signers.Renew(nil, commitmenttest.DefaultExpiry).Network.Lease)
+
+		reader := newClient(t, mesh, options)
+		testmesh.RequireEqual(t, "first lease version", reader.GetPolicy().GetLeaseVersion(), 1)
+		testmesh.RequireNoError(t, errors.Join(fetchHeader(t, reader, 3), reader.Close()))
+		for _, restored := range []client.Options{{StateFile: options.StateFile}, {LeaseFile: options.LeaseFile}} {
+			testmesh.RequireEqual(t, "stored lease version", newClient(t, mesh, restored).GetPolicy().GetLeaseVersion(), 2)
+		}
+	})
+}

@@ -112,7 +112,7 @@ func (c *Client) loadState() error {
 		return fmt.Errorf("client state %s has version %d and network %v, expected version 1 to %d and network %v",
 			path, state.Version, state.NetworkID, stateVersion, c.networkID)
 	}
-	if err := c.signers.AdoptLease(state.Lease); err != nil {
+	if err := adoptStoredLease(c.signers, state.Lease); err != nil {
 		return fmt.Errorf("client state %s: %w", path, err)
 	}
 	for _, node := range state.Nodes {
