@@ -95,7 +95,10 @@ type query struct {
 }
 
 // Query asks every seed and a sample of other nodes, and updates Signers. If ctx ends, it returns the answers so far.
-func (m *Mesh) Query(ctx context.Context) Sample {
+func (m *Mesh) Query(ctx context.Context) Sample { return m.runQuery(ctx, false) }
+
+// runQuery also asks the stable nodes and those that an entry node lists, if asksAllSources or if no other answers.
+func (m *Mesh) runQuery(ctx context.Context, asksAllSources bool) Sample {
 	q := &query{Mesh: m, asked: map[wire.Contact]bool{}}
 	q.askContacts(ctx, func(ctx context.Context, ask func(wire.Contact)) {
 		for _, contact := range routing.SampleSlice(routing.ConvertBootnodes(m.config.Bootnodes), sampleSize) {
@@ -103,7 +106,7 @@ func (m *Mesh) Query(ctx context.Context) Sample {
 		}
 		m.finder.ResolveSeeds(ctx, ask)
 	})
-	if len(q.nodes) == 0 {
+	if asksAllSources || len(q.nodes) == 0 {
 		q.askContacts(ctx, func(ctx context.Context, ask func(wire.Contact)) {
 			for _, contact := range routing.ConvertBootnodes(m.config.StableNodes) {
 				ask(contact)

@@ -18,9 +18,10 @@ import (
 // ErrNoAnswer means that the mesh's lease is unknown. A new one could then repeat its version, or name retired signers.
 var ErrNoAnswer = errors.New("no seed, bootnode or entry node of the network file answered")
 
-// QueryAll is like Query, but also updates Signers from the signers.
+// QueryAll is like Query, but also asks the signers and every other source of the network file. The only
+// bootnode that answers may hold retired keys, for which the root keys would then sign.
 func (m *Mesh) QueryAll(ctx context.Context) Sample {
-	sample := m.Query(ctx)
+	sample := m.runQuery(ctx, true)
 	_ = m.ExchangeWithSigners(ctx, m.config.SignerURLs) // The mesh suffices.
 	if sample.Checkpoint != nil && m.Signers.GetPolicy().Verify(sample.Checkpoint) != nil {
 		sample.Checkpoint = nil
