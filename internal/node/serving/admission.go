@@ -24,8 +24,6 @@ const (
 	lateWaitTime = 3 * time.Second
 	// Readers that together use over saturatedShare of the uplink are limited by it, and would take more.
 	saturatedShare = 0.7
-	// A reader asks several holders and uses some, so until its first range it counts with initialShare of the uplink.
-	initialShare = 0.5
 	// A session pins its record until it has been idle for sessionTimeout, which exceeds any round trip.
 	sessionTimeout = 2 * time.Second
 	// Beyond maxSessionCount sessions or maxPinnedSize bytes of records, the idlest session ends.
@@ -184,9 +182,6 @@ func (a *admission) observeRange(key readKey, sendTime, duration time.Duration, 
 		active.startTime, cacheKey = now, active.cacheKey
 		sample := min(now.Sub(active.activeTime), wire.MaxBacklog)
 		a.roundTrip = max(sample, a.getRoundTrip()-a.getRoundTrip()/32, horizon/2)
-	}
-	if duration > 0 {
-		active.share = min(sendTime.Seconds()/duration.Seconds(), 1)
 	}
 	active.activeTime, active.isValidated, active.requestedTime = now.Add(duration), true, active.requestedTime+sendTime
 	return cacheKey

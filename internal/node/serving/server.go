@@ -184,7 +184,7 @@ func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.G
 	isStored := s.archive.CanServe(found.id) || s.recent.Slots.FindEntry(found.id) != nil
 	requested := read{
 		readKey: readKey{from.address, found.id, request.Kind}, isValidated: from.isValidated, entry: found.entry, cacheKey: request.CacheKey,
-		sendTime: s.uplink.ComputeSendTime(size), share: initialShare,
+		sendTime: s.uplink.ComputeSendTime(size), share: 1,
 		queueTime: s.uplink.GetBacklog(from.address, getPriority(request.Purpose)), maxBacklog: computeMaxBacklog(request, isStored),
 	}
 	switch {
