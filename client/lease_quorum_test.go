@@ -37,8 +37,9 @@ func TestForgersOfOneSubnetAreNoLeaseQuorum(t *testing.T) {
 				return slices.ContainsFunc(honest, func(node *testmesh.Node) bool { return node.Address == address })
 			}
 			mesh.SetFilter(func(datagram testmesh.Datagram) bool {
-				return !(isHonest(datagram.From) && slices.Contains(hosts, datagram.To.Addr())) &&
-					!(isHonest(datagram.To) && slices.Contains(hosts, datagram.From.Addr()))
+				isBlocked := isHonest(datagram.From) && slices.Contains(hosts, datagram.To.Addr()) ||
+					isHonest(datagram.To) && slices.Contains(hosts, datagram.From.Addr())
+				return !isBlocked
 			})
 			forgery := testmesh.NewLedger(t, mesh.Signers, 6, 6, 200)
 			for _, forger := range mesh.StartNodesAt(hosts...) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
@@ -51,7 +52,7 @@ func (c *controller) computeCreditDuration(roundTrip time.Duration) time.Duratio
 }
 
 // computeOffer returns false if the paced credits of other holders leave too little of the downlink.
-func (e *Engine) computeOffer(h *Holder, now time.Time) (_ offer, exists bool) {
+func (e *Engine) computeOffer(h *Holder) (_ offer, exists bool) {
 	link := &e.downlink.controller
 	duration := link.computeCreditDuration(h.roundTrip.base)
 	totalRate := link.computeCreditRate(duration, h.getLatency())
@@ -186,12 +187,10 @@ func (e *Engine) findPacedCredit(link *uplink) *Credit {
 	return nil
 }
 
-// getPacingDeadline returns when the next reservation ends, or when a burst that is not yet released would be overdue.
+// getPacingDeadline returns when the next reservation ends, or zero.
 func (e *Engine) getPacingDeadline() (deadline time.Time) {
 	for _, credit := range e.pacedCredits {
-		if end := credit.getEndTime(); deadline.IsZero() || end.Before(deadline) {
-			deadline = end
-		}
+		deadline = timing.GetEarlier(deadline, credit.getEndTime())
 	}
 	return deadline
 }

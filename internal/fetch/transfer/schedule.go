@@ -111,7 +111,7 @@ func (e *Engine) planShortCredit(holder *Holder, active []*Holder, now time.Time
 // planPacedCredit is like planShortCredit for any number of bursts. It splits a part only if that is very long.
 func (e *Engine) planPacedCredit(holder *Holder, active []*Holder, now time.Time) creditPlan {
 	plan := creditPlan{holder: holder, size: holder.unrequested.getSize()}
-	allowed, exists := e.computeOffer(holder, now)
+	allowed, exists := e.computeOffer(holder)
 	if now.Before(e.downlink.confirmationTime) && e.downlink.rate < e.downlink.startRate {
 		e.scheduleAdvance(holder.Download, e.downlink.confirmationTime) // A long credit at the provisional rate would occupy the holder.
 		exists = false

@@ -16,8 +16,8 @@ const (
 	suspectLifetime = 2 * liveness.MinProbeTimeout
 	// maxSuspectCount covers the partners that fail in one outage.
 	maxSuspectCount = 16
-	// Gossip replaces most probes of partners, and all nodes send it at the same time. So each also probes one
-	// partner per PartnerSampleInterval, at its own phase. Among 40 partners, that meets a 30% outage within 2 s.
+	// PartnerSampleInterval is how often a node probes one partner at its own phase. Gossip replaces most such probes,
+	// but all nodes send it at the same time. Among 40 partners, the sample meets a 30% outage within 2 s.
 	PartnerSampleInterval = 20 * time.Second
 )
 

@@ -21,9 +21,9 @@ const (
 	FlagCutOff
 	// FlagReserved means that the node keeps its remaining space for records that are not saved.
 	FlagReserved
-	// Only nodes of e161c7d set FlagMinority and FlagQuorumLost: for a week after they lost 40% of
-	// their peers, and the latter only if that loss cut them off.
+	// FlagMinority is set only by nodes of e161c7d, for a week after they lost 40% of their peers.
 	FlagMinority
+	// FlagQuorumLost accompanies FlagMinority if that loss cut the node off.
 	FlagQuorumLost
 )
 

@@ -8,7 +8,8 @@ import (
 
 const (
 	// SlotBits leading bits of a node's ID select its slot, which keeps the blocks whose number ends in those bits.
-	SlotBits  = 4
+	SlotBits = 4
+	// SlotCount does not depend on the size of the mesh.
 	SlotCount = 1 << SlotBits
 	// SlotDepth is the number of newest committed blocks that the slots keep, beside the unconfirmed ones.
 	SlotDepth = 256
