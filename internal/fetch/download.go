@@ -211,7 +211,9 @@ func (d *download) sendCredit(credit *transfer.Credit) {
 		if len(fragment.Data) == 0 {
 			d.engine.step(transfer.CreditRefused{Credit: credit})
 		} else {
-			d.receiveChunk(transfer.ChunkReceived{Credit: credit, Index: fragment.Index, Data: fragment.Data, SendTime: source.convertClock(fragment.SendClock)})
+			chunk := transfer.ChunkReceived{Credit: credit, Index: fragment.Index, Data: fragment.Data}
+			chunk.SendTime = source.convertClock(fragment.SendClock)
+			d.receiveChunk(chunk)
 		}
 	})
 	if call != nil {

@@ -51,7 +51,8 @@ func (e *exchange) start(endpoint *transport.Endpoint, cause transport.Cause, on
 		e.download.engine.mutex.Lock()
 		defer e.download.engine.mutex.Unlock()
 		if e.credit != nil {
-			e.download.receiveChunk(transfer.ChunkReceived{Credit: e.credit, Index: fragment.Index - e.messageCount, Data: fragment.Data})
+			index := fragment.Index - e.messageCount
+			e.download.receiveChunk(transfer.ChunkReceived{Credit: e.credit, Index: index, Data: fragment.Data})
 		} else if e.addFragment(fragment, fragment.ArrivalTime) {
 			e.timing.Peer, e.timing.RoundTrip = e.query.Contact.Position, max(e.timing.ArrivalTime.Sub(e.sendTime), 0)
 			e.download.postTask(func() { onReply(e) })

@@ -69,7 +69,8 @@ func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.End
 		Key: request.Key, Purpose: request.Purpose, Seeds: request.Seeds, MaxRounds: request.MaxRounds, HasCurrentCheckpoint: request.HasCurrentCheckpoint,
 		Directory: fetcher.Directory, Memory: &fetcher.Memory, BlockCountHint: fetcher.BlockCountHint,
 		ReadWallClock: fetcher.Now, IsExcluded: o.isExcluded,
-		NeedsQuorum: request.needsLeaseQuorum || o.mayBeNonFinal() && !fetcher.hasCheckpointQuorum(o.start), LateSeedCount: request.LateSeedCount, IsEndless: request.EndsAtLeaseQuorum,
+		NeedsQuorum:   request.needsLeaseQuorum || o.mayBeNonFinal() && !fetcher.hasCheckpointQuorum(o.start),
+		LateSeedCount: request.LateSeedCount, IsEndless: request.EndsAtLeaseQuorum,
 		GetDeadline: func() time.Time {
 			deadline, _ := ctx.Deadline()
 			return timing.GetEarlier(deadline, o.progressTime)

@@ -64,7 +64,8 @@ func (l *Lookup) selectLikelyHolders() []wire.Contact {
 	return append(answered, reported...)
 }
 
-// prependLikelyHolders gives them the first wave. In later waves they take turns with seeds, because near peers may collude.
+// prependLikelyHolders gives them the first wave. In later waves they take turns with
+// seeds, because near peers may collude.
 func (l *Lookup) prependLikelyHolders(seeds []wire.Contact) []wire.Contact {
 	holders := l.selectLikelyHolders()
 	if l.question.Kind == content.KindHeader && len(holders) >= recentHeaderWidth {
@@ -86,9 +87,10 @@ func (l *Lookup) startsWithSlot(referral []wire.Contact) bool {
 	return isInSlot && len(referral) > 0 && wire.GetNodeSlot(referral[0].Position) == wire.GetBlockSlot(number)
 }
 
-// requestSlotLists makes some near peers of the first wave name the nodes of every slot, if the client needs that.
+// requestSlotLists makes some near peers of the first two waves name the nodes of every slot, if the client needs that.
 func (l *Lookup) requestSlotLists(now time.Time, queries []*Query) {
-	if l.config.Purpose != wire.PurposeInteractive || l.config.HasCurrentCheckpoint || l.search.waveCount > 2 || l.round > 0 {
+	isWallet := l.config.Purpose == wire.PurposeInteractive && !l.config.HasCurrentCheckpoint
+	if !isWallet || l.search.waveCount > 2 || l.round > 0 {
 		return
 	}
 	for _, query := range queries {

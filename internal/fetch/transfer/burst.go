@@ -85,7 +85,8 @@ func (e *Engine) acceptChunk(now time.Time, chunk ChunkReceived, hasArrived bool
 		e.settleBytes(arrived, len(data))
 	} else if hasArrived && !arrived.overtakenTime.IsZero() {
 		// RFC 9002 tolerates an eighth of the round trip, and RFC 8985 up to all of it.
-		e.downlink.reorderWindow = max(e.downlink.reorderWindow, min(now.Sub(arrived.overtakenTime)+minReorderWindow, burstDuration))
+		neededWindow := min(now.Sub(arrived.overtakenTime)+minReorderWindow, burstDuration)
+		e.downlink.reorderWindow = max(e.downlink.reorderWindow, neededWindow)
 	}
 	arrived.chunks[index] = chunkReceived
 	for _, received := range spans {
@@ -102,7 +103,8 @@ func (e *Engine) acceptChunk(now time.Time, chunk ChunkReceived, hasArrived bool
 func (e *Engine) measureChunk(now time.Time, arrived *burst, index int, chunk ChunkReceived) {
 	holder := arrived.credit.Holder
 	size := len(chunk.Data)
-	isFirst := !arrived.hasArrival && size == e.chunkSize // A short chunk crosses a slow link sooner, which would make all others look queued.
+	// A short chunk crosses a slow link sooner, which would make all others look queued.
+	isFirst := !arrived.hasArrival && size == e.chunkSize
 	sendTime := arrived.sendTime.Add(holder.computeDuration(index * e.chunkSize))
 	if !chunk.SendTime.IsZero() {
 		sendTime = holder.correctSendTime(chunk.SendTime, arrived.credit.sendTime, now)

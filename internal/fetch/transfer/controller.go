@@ -95,7 +95,11 @@ func (c *controller) computeSize(duration time.Duration) int {
 
 // computeDuration is the inverse of computeSize.
 func (c *controller) computeDuration(size int) time.Duration {
-	return time.Duration(float64(size) / c.rate * float64(time.Second))
+	return computeSendTime(size, c.rate)
+}
+
+func computeSendTime(size int, rate float64) time.Duration {
+	return time.Duration(float64(size) / rate * float64(time.Second))
 }
 
 func (c *controller) getBurstSize() int {

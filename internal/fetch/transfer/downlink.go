@@ -15,7 +15,8 @@ const (
 	// A packet pair is wrong by at most the factor maxPairError. The lower bound that
 	// follows keeps a holder that fakes congestion from slowing the others down.
 	maxPairError = 4
-	// If two holders meet a queue of longQueueDelay, a radio has hidden the pairs, and the bound falls to sharedQueueMinRate.
+	// If two holders meet a queue of longQueueDelay, a radio has hidden the pairs, and the
+	// bound falls to sharedQueueMinRate.
 	longQueueDelay     = 3 * queueTarget
 	sharedQueueMinRate = bytesPerMegabit / 2
 	// While the replies of a wave arrive, the rate is at most unconfirmedRate, doubled for each that confirms it.

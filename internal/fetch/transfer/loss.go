@@ -103,7 +103,8 @@ func (e *Engine) detectLosses(h *Holder, now time.Time) {
 		e.abandonOverdueBurst(h, now)
 	}
 	if paced := e.findPacedCredit(h.uplink); paced != nil && len(h.bursts) == 0 && paced.releasedCount < len(paced.bursts) {
-		e.scheduleAdvance(h.Download, paced.bursts[paced.releasedCount].sendTime.Add(h.roundTrip.smoothed+h.computeMargin()))
+		next := paced.bursts[paced.releasedCount]
+		e.scheduleAdvance(h.Download, next.sendTime.Add(h.roundTrip.smoothed+h.computeMargin()))
 	}
 	if h.hasPersistentLoss() {
 		e.failHolder(h)

@@ -8,7 +8,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
-// This file handles the credits that a holder spreads over several bursts. Each reserves a share of the downlink's rate.
+// This file handles the credits that a holder spreads over several bursts. Each reserves
+// a share of the downlink's rate.
 
 const (
 	// A credit runs without feedback. It lasts a round trip, or stabilityFactor times as long as the downlink's
@@ -17,7 +18,8 @@ const (
 	maxCreditDuration = 400 * time.Millisecond
 	// A share below 1/minShareDivisor of the downlink is not worth a request.
 	minShareDivisor = 6
-	// A credit is canceled if the bytes in flight exceed the window by truncationFactor while minTruncatedCount bursts remain.
+	// A credit is canceled if the bytes in flight exceed the window by truncationFactor while
+	// minTruncatedCount bursts remain.
 	truncationFactor  = 1.5
 	minTruncatedCount = 3
 	// Each byte that arrives allows confirmationFactor more to be requested beyond the first window.
@@ -61,7 +63,8 @@ func (e *Engine) computeOffer(h *Holder) (_ offer, exists bool) {
 		spareRate -= other.getReservedRate()
 	}
 	result := offer{pace: pace{rate: spareRate, limiter: link}, duration: duration}
-	if holderRate := min(h.computeCreditRate(duration, h.getWindowRoundTrip()), max(h.rate, h.announcedRate)); holderRate < spareRate {
+	holderRate := min(h.computeCreditRate(duration, h.getWindowRoundTrip()), max(h.rate, h.announcedRate))
+	if holderRate < spareRate {
 		result.pace = pace{rate: holderRate, limiter: &h.controller}
 		if h.rate*rateTolerance < h.announcedRate {
 			result.duration = min(duration, h.computeCreditDuration(h.roundTrip.base))
@@ -79,7 +82,7 @@ func (e *Engine) computeOffer(h *Holder) (_ offer, exists bool) {
 	result.spareRate = spareRate - result.rate
 	burstSize := min(int(result.rate*burstDuration.Seconds()), h.getBurstSize(), link.getBurstSize())
 	result.burstLength = max(burstSize/e.chunkSize, min(minBurstChunks, link.getBurstSize()/e.chunkSize))
-	result.interval = time.Duration(float64(result.burstLength*e.chunkSize) / result.rate * float64(time.Second)).Truncate(time.Microsecond)
+	result.interval = computeSendTime(result.burstLength*e.chunkSize, result.rate).Truncate(time.Microsecond)
 	return result, true
 }
 
@@ -102,10 +105,11 @@ func (c *Credit) getReservedRate() float64 {
 // getEndTime returns when a request would continue the bursts of c without a gap.
 func (c *Credit) getEndTime() time.Time {
 	last := c.bursts[len(c.bursts)-1]
-	return last.sendTime.Add(time.Duration(float64(last.size) / c.pace.rate * float64(time.Second)))
+	return last.sendTime.Add(computeSendTime(last.size, c.pace.rate))
 }
 
-// followLag moves b to the time at which its holder has sent it. A holder never catches up, so the later bursts move too.
+// followLag moves b to the time at which its holder has sent it. A holder never catches
+// up, so the later bursts move too.
 func (b *burst) followLag(sendTime time.Time) {
 	credit := b.credit
 	if credit.pace.burstLength == 0 {
@@ -128,7 +132,8 @@ func (c *Credit) measureHolder(index int, sendTime time.Time) {
 	}
 }
 
-// truncateIfTooFast cancels the bursts that h has yet to send, if the downlink has turned out to be much slower than assumed.
+// truncateIfTooFast cancels the bursts that h has yet to send, if the downlink has turned
+// out to be much slower than assumed.
 func (e *Engine) truncateIfTooFast(h *Holder) {
 	credit := e.findPacedCredit(h.uplink)
 	if credit == nil || credit.Holder != h || len(credit.bursts)-credit.releasedCount < minTruncatedCount {

@@ -23,7 +23,8 @@ type parity struct {
 // would cost more time than it saves on a narrow link, or while other downloads wait.
 func (e *Engine) needsParity(holder *Holder, size int) bool {
 	l := holder.layout
-	return holder.Download.Purpose == wire.PurposeInteractive && l.getSize()-l.grantedSize-size < e.downlink.computeSize(holder.roundTrip.base+queueTarget) &&
+	isInLastWindow := l.getSize()-l.grantedSize-size < e.downlink.computeSize(holder.roundTrip.base+queueTarget)
+	return holder.Download.Purpose == wire.PurposeInteractive && isInLastWindow &&
 		len(e.waiting) == 1 && e.downlink.getBurstSize() > minBurstChunks*e.chunkSize &&
 		(holder.lostSize > 0 || size > (minParityChunks-1)*e.chunkSize)
 }

@@ -29,7 +29,8 @@ func (t Timing) computePairRate(chunkSize int) float64 {
 	return math.Inf(1)
 }
 
-// isLimitedBySender reports whether the pair has the rate of its sender's uplink, which is only a lower bound of the downlink's.
+// isLimitedBySender reports whether the pair has the rate of its sender's uplink, which is
+// only a lower bound of the downlink's.
 func (t Timing) isLimitedBySender(chunkSize int) bool {
 	rate := t.computePairRate(chunkSize)
 	return t.UplinkRate > 0 && rate <= maxPairRate && rate*rateTolerance > float64(t.UplinkRate)

@@ -64,7 +64,8 @@ func (d *Download) getResumeTime(deferred *layout, now time.Time) (resumeTime ti
 func (e *Engine) planLayoutCredit(l *layout, now time.Time) (best creditPlan, exists bool) {
 	active := l.selectActiveHolders(&e.downlink.controller)
 	for index, holder := range l.holders {
-		if exists && (best.holder.canPace() || !holder.pacedUntil.Before(best.holder.pacedUntil)) || e.findPacedCredit(holder.uplink) != nil {
+		isOutranked := exists && (best.holder.canPace() || !holder.pacedUntil.Before(best.holder.pacedUntil))
+		if isOutranked || e.findPacedCredit(holder.uplink) != nil {
 			continue
 		}
 		competitors := active
@@ -113,7 +114,8 @@ func (e *Engine) planPacedCredit(holder *Holder, active []*Holder, now time.Time
 	plan := creditPlan{holder: holder, size: holder.unrequested.getSize()}
 	allowed, exists := e.computeOffer(holder)
 	if now.Before(e.downlink.confirmationTime) && e.downlink.rate < e.downlink.startRate {
-		e.scheduleAdvance(holder.Download, e.downlink.confirmationTime) // A long credit at the provisional rate would occupy the holder.
+		// A long credit at the provisional rate would occupy the holder.
+		e.scheduleAdvance(holder.Download, e.downlink.confirmationTime)
 		exists = false
 	}
 	if !exists {
@@ -131,7 +133,8 @@ func (e *Engine) planPacedCredit(holder *Holder, active []*Holder, now time.Time
 			suppliers[index].rate = max(allowed.rate, min(holder.rate, allowed.rate+allowed.spareRate))
 		} else if e.findPacedCredit(other.uplink) == nil {
 			suppliers[index].rate = min(other.rate, spareRate)
-			if spareRate -= suppliers[index].rate; suppliers[index].rate*minShareDivisor < e.downlink.rate && spareRate == 0 {
+			spareRate -= suppliers[index].rate
+			if suppliers[index].rate*minShareDivisor < e.downlink.rate && spareRate == 0 {
 				suppliers[index].rate = lowestRate
 			}
 		}
@@ -211,7 +214,8 @@ func (l *layout) selectActiveHolders(downlink *controller) []*Holder {
 	return l.holders
 }
 
-// supplier is an active holder, with the time until it could deliver the first byte of a further part, and its rate from then on.
+// supplier is an active holder, with the time until it could deliver the first byte of a
+// further part, and its rate from then on.
 type supplier struct {
 	holder   *Holder
 	busyTime time.Duration
@@ -221,7 +225,8 @@ type supplier struct {
 func (e *Engine) estimateSupplier(h *Holder, now time.Time) supplier {
 	result := supplier{holder: h, rate: h.rate}
 	for _, open := range h.bursts {
-		result.busyTime = max(result.busyTime, open.sendTime.Add(h.getLatency()).Sub(now)) + h.computeDuration(open.openSize)
+		startDelay := open.sendTime.Add(h.getLatency()).Sub(now)
+		result.busyTime = max(result.busyTime, startDelay) + h.computeDuration(open.openSize)
 	}
 	if paced := e.findPacedCredit(h.uplink); paced != nil {
 		result.rate = paced.getReservedRate()
@@ -254,7 +259,7 @@ func (p *creditPlan) addParts(suppliers []supplier, minSize int) {
 				continue
 			}
 			size := candidate.holder.missing.countOverlap(l.parts[partIndex].span)
-			if endTime := candidate.busyTime + time.Duration(float64(size)/candidate.rate*float64(time.Second)); best == nil || endTime < bestTime {
+			if endTime := candidate.busyTime + computeSendTime(size, candidate.rate); best == nil || endTime < bestTime {
 				best, bestSize, bestTime = &suppliers[index], size, endTime
 			}
 		}

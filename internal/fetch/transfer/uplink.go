@@ -36,7 +36,8 @@ func (e *Engine) acquireUplink(timing Timing) *uplink {
 		if timing.UplinkRate > 0 && e.downlink.inFlight > 0 {
 			rate = min(max(rate, e.downlink.rate), assumedRate) // Other chunks may have come between the pair.
 		}
-		shared = &uplink{controller: newController(e.chunkSize, rate), peer: timing.Peer, announcedRate: float64(timing.UplinkRate)}
+		shared = &uplink{controller: newController(e.chunkSize, rate), peer: timing.Peer}
+		shared.announcedRate = float64(timing.UplinkRate)
 		shared.pathRate = timing.computePairRate(e.chunkSize)
 		if shared.minBurstSize = shared.getBurstSize(); rate <= maxPairRate {
 			shared.pairRate = rate
@@ -61,8 +62,10 @@ func (e *Engine) unblockDownloads(blocked *[]*Download) {
 	*blocked = nil
 }
 
-// isSlowerThanOthers reports whether the peer's own link explains its delays and losses, because another reply came much faster.
+// isSlowerThanOthers reports whether the peer's own link explains its delays and losses,
+// because another reply came much faster.
 // The pairs of a range download are too often split by its other chunks.
 func (e *Engine) isSlowerThanOthers(h *Holder) bool {
-	return h.Download.Purpose != wire.PurposeBulk && h.pathRate > 0 && slowPeerFactor*h.pathRate < e.downlink.fastestPairRate
+	isSlower := h.pathRate > 0 && slowPeerFactor*h.pathRate < e.downlink.fastestPairRate
+	return isSlower && h.Download.Purpose != wire.PurposeBulk
 }

@@ -141,7 +141,8 @@ func (s *scheduler) countQueuedBytes(priority Priority, ownHost netip.AddrPort, 
 		}
 		for _, queued := range queue.transfers {
 			byteCount := queued.countWireBytes()
-			if duration := queued.pacing.ComputeDuration(queued.size - queued.offset); head.host != ownHost && duration > nominalTransferTime {
+			duration := queued.pacing.ComputeDuration(queued.size - queued.offset)
+			if head.host != ownHost && duration > nominalTransferTime {
 				byteCount = int(time.Duration(byteCount) * nominalTransferTime / duration)
 			}
 			byHost[head.host] += byteCount

@@ -108,7 +108,8 @@ func (p *probePlanner) addBatch(now time.Time, rate float64, byteCount, transfer
 		return nil, true
 	case isPauseEnd || isBurstStart && transferSize >= minBaselineSize && (p.needsPause || now.Sub(p.baselineTime) >= baselineLifetime):
 		p.baselineTime, p.pauseEnd, p.needsPause = now, time.Time{}, false
-	case now.Sub(p.lastProbe.time) < probeInterval || current.countRecentBytes(historyTime) < minProbedBytes || !p.isSampleUseful(&current):
+	case now.Sub(p.lastProbe.time) < probeInterval || current.countRecentBytes(historyTime) < minProbedBytes ||
+		!p.isSampleUseful(&current):
 		return nil, false
 	}
 	p.lastProbe = current.mark

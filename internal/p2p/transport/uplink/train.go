@@ -16,7 +16,8 @@ import (
 const (
 	// trainLength datagrams fit a queue of 50 ms at 5 Mbit/s.
 	trainLength = 24
-	// Jitter makes a link look slower, so only a train below maxSlowShare of the rate counts, and only to slowTrainCount peers.
+	// Jitter makes a link look slower, so only a train below maxSlowShare of the rate counts,
+	// and only to slowTrainCount peers.
 	maxSlowShare   = 0.6
 	slowTrainCount = 2
 	// A measurement without a result is repeated after firstTrainDelay, and then at doubling intervals.
