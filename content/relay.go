@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/nuvola-mesh/nuvola/internal/base/compression"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // Verifiers of other releases and languages refuse some encodings that this one accepts,
@@ -39,6 +40,36 @@ func CanRelayManifest(kind Kind, encoded []byte) bool {
 		}
 	}
 	return true
+}
+
+// HasOwnBoundaries reports whether this encoder would write the manifest encoded for block, which has verified
+// with it, given segments of the same sizes. If CanRelaySegment also holds for each segment, then the payload
+// equals that of EncodeBlockPayload, and need not be compressed again.
+func HasOwnBoundaries(block ledger.Block, encoded []byte) bool {
+	manifest, err := ParseManifest(KindBlock, encoded)
+	if err != nil {
+		return false
+	}
+	var own []byte
+	remaining := manifest.Segments
+	for _, layout := range manifest.layouts {
+		piece := *selectPiece(&block, layout)
+		outline, segments := layout.SplitVerifiedPiece(piece)
+		if len(segments) != layout.CountSegments() || len(piece) > ledger.MaxPieceSize {
+			return false
+		}
+		entries := make([]manifestEntry, len(segments))
+		for index, segment := range segments {
+			entries[index] = manifestEntry{
+				Size:        uint64(remaining[index].Size),
+				DecodedSize: uint64(len(segment)),
+				ItemCount:   uint64(outline.ItemCounts[index]),
+			}
+		}
+		own = append(own, encodePieceManifest(entries, outline.References)...)
+		remaining = remaining[len(segments):]
+	}
+	return bytes.Equal(own, encoded)
 }
 
 // CanRelaySegment reports whether this encoder compresses the content of Segments[index] to exactly compressed.

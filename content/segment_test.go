@@ -195,3 +195,21 @@ func FuzzSegmentedPayload(f *testing.F) {
 		_, _ = content.BuildItemProof(content.KindReceipts, payload, []uint64{0, 20}) // It must not panic.
 	})
 }
+
+func TestOnlyTheCanonicalManifestHasOwnBoundaries(t *testing.T) {
+	block := buildOpaqueBlock(t, slices.Repeat([]int{700}, 300)).Block
+	wholeBody := newWholePiece(block.Body)
+	for name, test := range map[string]struct {
+		payload  []byte
+		expected bool
+	}{
+		"own encoding":        {content.EncodeBlockPayload(block), true},
+		"body in one segment": {encodePieces(t, wholeBody, newEditablePiece(t, ledger.Receipts, block.Receipts)), false},
+	} {
+		manifest, err := content.ParseManifest(content.KindBlock, test.payload)
+		requireNoError(t, err)
+		if actual := content.HasOwnBoundaries(block, test.payload[:manifest.Size]); actual != test.expected {
+			t.Errorf("%s: HasOwnBoundaries is %t, expected %t", name, actual, test.expected)
+		}
+	}
+}

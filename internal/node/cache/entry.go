@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"bytes"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -64,6 +66,14 @@ func (e *Entry) endFill() {
 	defer e.mutex.Unlock()
 	close(e.changed)
 	e.changed = nil
+}
+
+// hasOwnEncoding reports whether the payload of a partial entry is complete, and equals this encoder's for block.
+func (e *Entry) hasOwnEncoding(block ledger.Block) bool {
+	e.mutex.Lock()
+	isComplete := !slices.Contains(e.isHeld, false)
+	e.mutex.Unlock()
+	return isComplete && bytes.Equal(e.Header, block.Header) && content.HasOwnBoundaries(block, e.encoding.EncodedManifest)
 }
 
 // IsPartial reports whether the entry may lack segments.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/storage/record"
 )
 
 // maxPartialSize bounds the memory that a manifest, whose sizes are claims, makes a fill allocate.
@@ -59,10 +60,14 @@ func (f *Fill) Finish(result *fetch.Result) *Entry {
 	if result == nil {
 		return nil
 	}
-	// The record is compressed again, because a peer's payload can carry padding or other boundaries.
-	downloaded := result.BuildRecord()
-	downloaded.Header = slices.Clone(downloaded.Header)
-	entry := NewEntry(downloaded)
+	var complete *record.Record
+	if f.partial != nil && f.partial.hasOwnEncoding(result.Block) {
+		complete = &record.Record{Number: result.Number, TileProof: result.Evidence.TileProof(), Payload: f.partial.Payload}
+	} else {
+		complete = result.BuildRecord() // It compresses again, because a payload can carry padding or other boundaries.
+	}
+	complete.Header = slices.Clone(result.Header)
+	entry := NewEntry(complete)
 	if f.partial != nil && bytes.Equal(f.partial.Payload, entry.Payload) {
 		entry.Checksum = f.partial.Checksum // Its readers may return after their sessions have ended.
 	}
