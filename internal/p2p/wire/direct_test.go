@@ -25,12 +25,16 @@ var directMessages = rapid.Custom(func(t *rapid.T) directMessage {
 	return rapid.SampledFrom([]directMessage{
 		new(rapid.Make[Get]().Draw(t, "get")), new(rapid.Make[GetRange]().Draw(t, "range")), new(rapid.MakeCustom[GetReply](config).Draw(t, "reply")),
 		new(rapid.MakeCustom[Ping](config).Draw(t, "ping")), new(rapid.MakeCustom[Pong](config).Draw(t, "pong")),
+		new(rapid.Make[Inventory]().Draw(t, "inventory")), new(rapid.Make[InventoryReply]().Draw(t, "inventory reply")),
 	}).Draw(t, "message")
 })
 
 // compareDecoders requires that both decoders reject encoded, or give the same message.
 func compareDecoders(t rapid.TB, encoded []byte) {
-	for _, pair := range [][2]directMessage{{new(Get), new(Get)}, {new(GetRange), new(GetRange)}, {new(GetReply), new(GetReply)}, {new(Ping), new(Ping)}, {new(Pong), new(Pong)}} {
+	for _, pair := range [][2]directMessage{
+		{new(Get), new(Get)}, {new(GetRange), new(GetRange)}, {new(GetReply), new(GetReply)}, {new(Ping), new(Ping)},
+		{new(Pong), new(Pong)}, {new(Inventory), new(Inventory)}, {new(InventoryReply), new(InventoryReply)},
+	} {
 		actualErr, expectedErr := decodeDirect(encoded, pair[0]), rlpcodec.DecodeKnown(encoded, pair[1])
 		if (actualErr == nil) != (expectedErr == nil) || actualErr == nil && !reflect.DeepEqual(pair[0], pair[1]) {
 			t.Fatalf("%x decodes as %+v with error %v, expected %+v with error %v", encoded, pair[0], actualErr, pair[1], expectedErr)
@@ -61,5 +65,7 @@ func FuzzDirectDecoder(f *testing.F) {
 	for _, message := range []directMessage{new(Get), new(GetRange), &GetReply{Contacts: []Contact{testContact}}, &Ping{Sender: &testContact}, new(Pong)} {
 		f.Add(encodeDirect(message, nil))
 	}
+	f.Add(Encode(&InventoryReply{IsHeld: []bool{true, false}, Changes: &Changes{Positions: []uint64{1}}}))
+	f.Add(encodeDirect(&Inventory{Positions: []uint64{1 << 63}, Since: new(ChangeCursor)}, nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) { compareDecoders(t, encoded) })
 }
