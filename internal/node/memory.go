@@ -22,7 +22,9 @@ const (
 	// busyAllocation in one interval exceeds what the scrub and a new block allocate.
 	busyAllocation = 8 << 20
 	// trimAllocation since the last trim is worth the two collections of another.
+	// A heap with static data needs 1/trimDivisor of that, because a collection costs more and frees a smaller share.
 	trimAllocation = 256 << 10
+	trimDivisor    = 8
 	// recordStateSize is a lower bound of the heap that the index and repair keep for one record.
 	recordStateSize = 90
 	// headerStateSize is that of one recent header.
@@ -35,8 +37,8 @@ type memoryPolicy struct {
 	allocatedAtCheck, allocatedAtTrim uint64
 }
 
-// planCheck takes the reads since the last check and the cumulative bytes allocated.
-func (p *memoryPolicy) planCheck(readCount, allocated uint64) (minHeapSize uint64, shouldTrim bool) {
+// planCheck takes the reads since the last check, the cumulative bytes allocated, and the size of the static data.
+func (p *memoryPolicy) planCheck(readCount, allocated, staticSize uint64) (minHeapSize uint64, shouldTrim bool) {
 	isBusy := allocated-p.allocatedAtCheck >= busyAllocation
 	p.allocatedAtCheck = allocated
 	if readCount >= servingReadCount {
@@ -46,7 +48,7 @@ func (p *memoryPolicy) planCheck(readCount, allocated uint64) (minHeapSize uint6
 		p.remainingServingChecks--
 		return servingHeapSize, false
 	}
-	if isBusy || allocated-p.allocatedAtTrim < trimAllocation {
+	if isBusy || allocated-p.allocatedAtTrim < max(trimAllocation, staticSize/trimDivisor) {
 		return 0, false
 	}
 	p.allocatedAtTrim = allocated
@@ -63,10 +65,10 @@ func (n *node) manageMemory() {
 	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	timing.RepeatAligned(n.ctx, memoryCheckInterval, func() {
 		metrics.Read(sample)
-		minHeapSize, shouldTrim := policy.planCheck(n.walletReadCount.Swap(0), sample[0].Value.Uint64())
 		headerCount, _ := n.recent.Headers.CountHeaders()
 		staticSize := n.archive.GetUsage().RecordCount*recordStateSize + headerCount*headerStateSize
-		staticSize += n.recent.Slots.GetUsage().MemorySize + n.filler.GetSize()
+		staticSize += n.recent.Slots.GetUsage().MemorySize + n.filler.GetSize() + n.gateway.GetCacheSize()
+		minHeapSize, shouldTrim := policy.planCheck(n.walletReadCount.Swap(0), sample[0].Value.Uint64(), uint64(staticSize))
 		heapgoal.SetMinimum(minHeapSize, uint64(staticSize))
 		if minHeapSize > 0 {
 			hugePages.Do(mapCodeWithHugePages) // It makes all code resident, so an idle node does without.

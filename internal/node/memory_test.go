@@ -4,10 +4,10 @@ import "testing"
 
 func TestMemoryPolicyTrimsOnlyIdleNode(t *testing.T) {
 	var policy memoryPolicy
-	var allocated uint64
+	var allocated, staticSize uint64
 	check := func(name string, readCount, allocation, expectedHeapSize uint64, expectsTrim bool) {
 		allocated += allocation
-		if heapSize, shouldTrim := policy.planCheck(readCount, allocated); heapSize != expectedHeapSize || shouldTrim != expectsTrim {
+		if heapSize, shouldTrim := policy.planCheck(readCount, allocated, staticSize); heapSize != expectedHeapSize || shouldTrim != expectsTrim {
 			t.Errorf("%s: heap size %d and trim %t, expected %d and %t", name, heapSize, shouldTrim, expectedHeapSize, expectsTrim)
 		}
 	}
@@ -20,4 +20,7 @@ func TestMemoryPolicyTrimsOnlyIdleNode(t *testing.T) {
 		check("pause in demand", 0, 0, servingHeapSize, false)
 	}
 	check("after serving", 0, 0, 0, true)
+	staticSize = 24 << 20
+	check("garbage that is small beside a slot", 0, staticSize/trimDivisor-1, 0, false)
+	check("more garbage beside a slot", 0, 1, 0, true)
 }
