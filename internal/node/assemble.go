@@ -105,6 +105,7 @@ func (n *node) buildParts() {
 		Meter:      n.meter,
 		IsCaughtUp: n.isCaughtUp.Load,
 		IsEntry:    config.HTTPListen != "", IsHTTPUnpaced: config.UploadLimit == 0, TrustedProxies: config.TrustedProxies,
+		BuildLocalReply: n.server.BuildReply,
 		IsUplinkBusy: func() bool {
 			return n.uplink.GetBacklog(netip.AddrPort{}, uplink.PriorityInteractive) > wire.BusyBacklog
 		},

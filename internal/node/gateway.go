@@ -26,9 +26,6 @@ type gatewayBackend struct {
 }
 
 func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key, onSegment func(fetch.Segment)) (*content.Reply, error) {
-	if reply := b.node.server.BuildReply(key); reply != nil {
-		return reply, nil
-	}
 	request := fetch.Request{Key: key, Cause: transport.CauseGateway, OnSegment: onSegment}
 	if request.HasCurrentCheckpoint = b.shareCheckpoint(); request.HasCurrentCheckpoint {
 		if err := b.checkCommitment(key); err != nil {

@@ -90,6 +90,8 @@ type Backend interface {
 // Config configures a Gateway.
 type Config struct {
 	Backend Backend
+	// BuildLocalReply returns the reply for a piece that the node itself has encoded, or nil. It may be nil.
+	BuildLocalReply func(content.Key) *content.Reply
 	// PrivateKey is the node key, from which the certificates are derived.
 	PrivateKey ed25519.PrivateKey
 	// Signers has the lease and the rotations to serve. It may be nil.

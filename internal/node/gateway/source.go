@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/node/cache"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -125,9 +126,11 @@ func (s *pieceSource) joinFetch(ctx context.Context, client netip.Addr, key cont
 }
 
 func (s *pieceSource) runFetch(ctx context.Context, client netip.Addr, key content.Key, shared *sharedFetch) {
-	reply, err := s.config.Backend.FetchReply(ctx, key, shared.addSegment)
+	reply, isLocal, err := s.obtainReply(ctx, key, shared.addSegment)
 	if err == nil {
-		reply = shared.reencodeReply(reply)
+		if !isLocal {
+			reply = shared.reencodeReply(reply)
+		}
 		s.cacheReply(key, reply)
 	}
 	s.limits.fetches.release(client, 1)
@@ -136,6 +139,22 @@ func (s *pieceSource) runFetch(ctx context.Context, client netip.Addr, key conte
 	s.removeFetch(key, shared)
 	shared.setResult(reply, err)
 }
+
+// obtainReply returns the node's own reply for key, or else fetches one.
+func (s *pieceSource) obtainReply(
+	ctx context.Context, key content.Key, onSegment func(fetch.Segment),
+) (reply *content.Reply, isLocal bool, err error) {
+	if s.config.BuildLocalReply != nil {
+		if reply := s.config.BuildLocalReply(key); reply != nil {
+			return reply, true, nil
+		}
+	}
+	reply, err = s.config.Backend.FetchReply(ctx, key, onSegment)
+	return reply, false, err
+}
+
+// GetCacheSize returns the bytes of the cached pieces.
+func (g *Gateway) GetCacheSize() int { return g.pieces.cache.GetSize() }
 
 // removeFetch requires s.mutex.
 func (s *pieceSource) removeFetch(key content.Key, shared *sharedFetch) {
