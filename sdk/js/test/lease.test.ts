@@ -138,6 +138,12 @@ test('forgers deceive no client while the honest entry nodes are a second slower
   }
 });
 
+test('many forgers with an expired lease do not use up the default timeout', async () => {
+  const gateways = [{ ...FORGER, count: 31 }, { ...HONEST_GROUP, count: 1 }].flatMap(createGateways);
+  const createNewClient = (): Promise<NuvolaClient> => createClient(gateways, { timeoutMs: 10_000 }, EXPIRED);
+  await Promise.all(Array.from({ length: 6 }, () => requireRealHeader(createNewClient())));
+});
+
 test('a client asks for leases again 10 s after a wait without a quorum, and an hour after one with it', async (t) => {
   const readClock = Date.now;
   let offsetMs = 0;

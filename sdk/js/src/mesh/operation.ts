@@ -1,4 +1,6 @@
-import { describeError, OutsideAnchorError, RetiredSignersError, UnavailableError, VerificationError } from '../errors.js';
+import {
+  describeError, LeaseExpiredError, OutsideAnchorError, RetiredSignersError, UnavailableError, VerificationError,
+} from '../errors.js';
 import { Attempt, FLIGHT_SIZE } from './attempt.js';
 import { Allowance } from './budget.js';
 import { type GatewayResponse, REPLY_STATUSES, STATUS_OK, STATUS_UNAVAILABLE, type Transport } from './connection.js';
@@ -310,6 +312,9 @@ export class Operation<T> {
       });
       if (this.#endAttempt(attempt)) this.#handleAnswer(attempt, response.status);
     } catch (error) {
+      // Load cannot cause a reply of outdated signers, whose keys may answer for most peers.
+      const hasOutdatedSigners = error instanceof LeaseExpiredError || error instanceof RetiredSignersError;
+      if (hasOutdatedSigners && !this.#finished.has(peer)) this.#allowance.freeCount++;
       this.#handleError(attempt, error instanceof RetiredSignersError ? new StaleResponseError(error.message) : error, response);
     }
     this.#resume?.();
