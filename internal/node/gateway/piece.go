@@ -135,12 +135,23 @@ func (f *sharedFetch) addSegment(segment fetch.Segment) {
 	})
 }
 
+// hasStreamed reports whether payload is the manifest and the segments that addSegment has accepted.
+func (f *sharedFetch) hasStreamed(payload []byte) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.encoding == nil {
+		return false
+	}
+	rest, isEqual := bytes.CutPrefix(payload, f.encoding.EncodedManifest)
+	for index := 0; isEqual && index < len(f.segments); index++ {
+		rest, isEqual = bytes.CutPrefix(rest, f.segments[index])
+	}
+	return isEqual && len(rest) == 0
+}
+
 // reencodeReply returns reply with a payload that the node may relay.
 func (f *sharedFetch) reencodeReply(reply *content.Reply) *content.Reply {
-	f.mutex.Lock()
-	isStreamed := f.encoding != nil && bytes.Equal(reply.Payload, slices.Concat(f.encoding.EncodedManifest, slices.Concat(f.segments...)))
-	f.mutex.Unlock()
-	if isStreamed {
+	if f.hasStreamed(reply.Payload) {
 		return reply
 	}
 	return &content.Reply{Envelope: reply.Envelope, Payload: content.ReencodePayload(f.kind, reply.Payload)}

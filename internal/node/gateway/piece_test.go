@@ -247,3 +247,22 @@ func TestErrorStatusIsWrappedOnRequest(t *testing.T) {
 		testmesh.RequireNoError(t, err)
 	}
 }
+
+func TestLocalPieceIsServedWithoutAFetch(t *testing.T) {
+	holder := startLedgerServer(t, 3, nil)
+	key := content.Key{Kind: content.KindBody, Reference: content.ByNumber(1)}
+	local, err := holder.fetchReply(t.Context(), key, func(fetch.Segment) {})
+	testmesh.RequireNoError(t, err)
+	holder.Server = (&gatewaytest.Server{Fetch: holder.fetchReply, BuildLocalReply: func(requested content.Key) *content.Reply {
+		if requested == key {
+			return local
+		}
+		return nil
+	}}).Start(t)
+	holder.SetState(holder.State)
+	holder.fetchCount.Store(0)
+	holder.checkReply(t, holder.readResponse(t, "/v1/body/1"), content.KindBody, 1)
+	testmesh.RequireEqual(t, "fetch count after a local piece", holder.fetchCount.Load(), 0)
+	holder.checkReply(t, holder.readResponse(t, "/v1/body/2"), content.KindBody, 2)
+	testmesh.RequireEqual(t, "fetch count after another piece", holder.fetchCount.Load(), 1)
+}

@@ -22,8 +22,9 @@ import (
 
 // Server is a gateway without a node. It names itself as the only peer and holder.
 type Server struct {
-	// IsUplinkBusy is that of gateway.Config.
-	IsUplinkBusy func() bool
+	// IsUplinkBusy and BuildLocalReply are those of gateway.Config.
+	IsUplinkBusy    func() bool
+	BuildLocalReply func(content.Key) *content.Reply
 	// Fetch and Throttle are inputs of Start. Throttle is optional.
 	Fetch    func(context.Context, content.Key, func(fetch.Segment)) (*content.Reply, error)
 	Throttle transport.Throttle
@@ -51,7 +52,10 @@ func (s *Server) Start(t testing.TB) *Server {
 	if err := errors.Join(keyError, err); err != nil {
 		t.Fatal(err)
 	}
-	served := gateway.New(gateway.Config{IsUplinkBusy: s.IsUplinkBusy, Backend: backend{s}, PrivateKey: privateKey, Throttle: s.Throttle})
+	served := gateway.New(gateway.Config{
+		IsUplinkBusy: s.IsUplinkBusy, BuildLocalReply: s.BuildLocalReply,
+		Backend: backend{s}, PrivateKey: privateKey, Throttle: s.Throttle,
+	})
 	s.Gateway = served
 	s.SetState(new(commitment.State))
 	s.Peer = gateway.Peer{NodeID: content.NodeID([32]byte(publicKey)), Address: endpoint.LocalAddress()}
