@@ -10,8 +10,14 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
-// minBurstInterval bounds the wakeups that one range causes.
-const minBurstInterval = 4 * time.Millisecond
+const (
+	// minBurstInterval bounds the wakeups that one range causes.
+	minBurstInterval = 4 * time.Millisecond
+	// A reader decides how long its paced transfers wait, at no cost to itself. They are therefore limited to
+	// maxPacedCount, which leaves most of maxTransferCount to replies, and to maxPacedSize bytes of memory.
+	maxPacedCount = maxTransferCount / 4
+	maxPacedSize  = 16 << 20
+)
 
 // Pacing spreads a reply for the sake of its receiver's downlink: BurstLength fragments
 // leave every BurstInterval. The zero value sends the reply as fast as the uplink allows.
@@ -73,7 +79,36 @@ func (s *scheduler) addPacedTransfer(added *transfer) bool {
 	}
 	s.pacedQueues[index].transfers = append(s.pacedQueues[index].transfers, added)
 	s.transferCount++
+	for s.exceedsPacingLimits() {
+		s.flushOldestQueue()
+	}
 	return true
+}
+
+func (s *scheduler) exceedsPacingLimits() bool {
+	count, size := 0, 0
+	for _, queue := range s.pacedQueues {
+		count += len(queue.transfers)
+		for _, queued := range queue.transfers {
+			size += queued.size
+		}
+	}
+	return count > maxPacedCount || size > maxPacedSize
+}
+
+// flushOldestQueue passes the unsent bytes of that queue to the flows, where they count fully as backlog.
+func (s *scheduler) flushOldestQueue() {
+	oldest := s.pacedQueues[0]
+	s.pacedQueues = slices.Delete(s.pacedQueues, 0, 1)
+	s.transferCount -= len(oldest.transfers)
+	if oldest.released != nil {
+		oldest.released.pacedQueue = nil
+	}
+	for _, queued := range oldest.transfers {
+		if queued.offset < queued.size {
+			s.addToFlow(queued)
+		}
+	}
 }
 
 // releaseBursts passes the bursts that are due to the flows, and returns when the next is due, or zero.
