@@ -45,6 +45,8 @@ func TestWalletLibraries(t *testing.T) {
 	server := httptest.NewServer(handler)
 	defer server.Close()
 	runSDKTests(t, "libraries.test.ts", mesh, "NUVOLA_HEADER_ONLY_RPC_URL="+server.URL)
+	prepareSDK(t, cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
+	runSDKTests(t, "transactions.test.ts", mesh)
 }
 
 func TestBrowsersFollowTheHeadAndUseCaches(t *testing.T) {

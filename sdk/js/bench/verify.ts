@@ -7,7 +7,7 @@ import { scheduler } from 'node:timers/promises';
 import { createMPT } from '@ethereumjs/mpt';
 import { RLP } from '@ethereumjs/rlp';
 
-import { formatBlock } from '../src/provider/block.js';
+import { formatBlock, formatReceipts } from '../src/decode/block.js';
 import { decodeHeader } from '../src/verify/header.js';
 import { encodeReceipt, expandReceipt, verifyBody, verifyReceipts } from '../src/verify/ledger.js';
 import { parseItem } from '../src/verify/rlp.js';
@@ -41,7 +41,8 @@ for (const block of loadMainnetBlocks()) {
   await printMedian(`${name}, body of ${block.body.length} bytes`, () => runToEnd(verifyBody(header, block.body)));
   await printMedian(`${name}, receipts of ${block.receipts.length} bytes`, () => runToEnd(verifyReceipts(header, block.receipts)));
   await printLongestPause(`${name}, receipts`, verifyReceipts(header, block.receipts));
-  await printMedian(`${name}, JSON with ${RLP.decode(block.receipts).length} senders`, () => formatBlock(block, true));
+  await printMedian(`${name}, JSON with ${RLP.decode(block.receipts).length} senders`, () => runToEnd(formatBlock(block, true)));
+  await printLongestPause(`${name}, JSON of the receipts`, formatReceipts(block));
 }
 
 const values = Array.from({ length: 300 }, () => randomBytes(500));

@@ -2,9 +2,13 @@ import { sha256 } from '@noble/hashes/sha2.js';
 import pLimit from 'p-limit';
 
 import { encodeHex, type Hex } from './bytes.js';
-import { describeError, InvalidInputError, NotFoundError, NotYetAvailableError, NuvolaError, OutsideAnchorError, UnavailableError } from './errors.js';
+import { computeItemHash, type ItemPiece } from './decode/item.js';
+import {
+  describeError, InvalidInputError, NoSuchIndexError, NotFoundError, NotYetAvailableError, NuvolaError,
+  OutsideAnchorError, UnavailableError, WrongPositionError,
+} from './errors.js';
 import { HeadFollower, type SubscriptionOptions } from './heads.js';
-import { type BlockReference, type Key, type Kind, parseKind, parseReference } from './key.js';
+import { type BlockReference, type Key, type Kind, parseKind, parseReference, type PieceType } from './key.js';
 import type { Transport } from './mesh/connection.js';
 import { type Copy, fetchCopies } from './mesh/directory.js';
 import { FetchClock, type Stall } from './mesh/fetch-clock.js';
@@ -118,15 +122,15 @@ export class NuvolaClient {
     this.#heads = new HeadFollower({
       getView: () => this.#checkpoints.getView(),
       fetchHeader: (block, signal) => {
-        if (typeof block === 'number') return this.#fetchNumber('header', block, { signal });
-        return block === 'latest' ? this.#fetchLatest('header', { signal }) : this.#fetchKey(this.#anchor, { kind: 'header', block }, { signal });
+        if (typeof block === 'number') return this.#fetchNumber({ kind: 'header' }, block, { signal });
+        return block === 'latest' ? this.#fetchLatest({ kind: 'header' }, { signal }) : this.#fetchKey(this.#anchor, { kind: 'header', block }, { signal });
       },
       // A long poll takes none of the slots of fetches.
       waitForHead: async (knownTime, signal) => {
         this.#leases?.sampleEntryNode();
         const head = requireKnownFork(await this.#runOperation(this.#queries.buildHeadQuery(this.#anchor, knownTime), signal));
         const lastNumber = head.checkpoint ? countEligibleBlocks(head.checkpoint, this.#confirmations) - 1 : 0;
-        return lastNumber > head.number ? this.#fetchNewest('header', lastNumber, { signal }) : head;
+        return lastNumber > head.number ? this.#fetchNewest({ kind: 'header' }, lastNumber, { signal }) : head;
       },
       confirmations: this.#confirmations,
     });
@@ -134,16 +138,32 @@ export class NuvolaClient {
 
   /** Returns one verified piece, or rejects with `NotYetAvailableError`, `NotFoundError`, `UnavailableError`, `UpgradeRequiredError` or `UnsupportedEnvironmentError`. */
   async fetchPiece(kind: Kind, reference: BlockReference, options: FetchOptions = {}): Promise<Piece> {
-    parseKind(kind);
-    const block = parseReference(reference);
-    if (this.pinnedSize !== undefined) return this.#fetchPinned({ kind, block: block === 'latest' ? this.pinnedSize - 1 : block }, this.pinnedSize, options);
-    if (typeof block === 'number') return this.#fetchNumber(kind, block, options);
-    if (block !== 'latest') return this.#fetchKey(this.#anchor, { kind, block }, options);
-    this.#throwIfCanceled(options.signal);
-    const head = this.#heads.recordPoll();
-    if (!head) return this.#fetchLatest(kind, options);
-    this.#leases?.throwIfContradicted();
-    return kind === 'header' ? head : this.#heads.getPiece(kind, head, () => this.#fetchNewest(kind, head.number, options));
+    return this.#fetchReference({ kind: parseKind(kind) }, reference, options);
+  }
+
+  /**
+   * Returns a block's header, and the transaction at `index` with its receipt. It reads a few kilobytes, whatever
+   * the size of the block. Rejects like `fetchPiece`, or with `NoSuchIndexError`.
+   */
+  async fetchItem(reference: BlockReference, index: number, options: FetchOptions = {}): Promise<ItemPiece> {
+    const piece = await this.#fetchReference({ kind: 'item', index: parseInteger('index', index, 0) }, reference, options);
+    if (!piece.item) throw new NoSuchIndexError(`block ${piece.number} has no transaction at index ${index}`);
+    return { ...piece, item: piece.item };
+  }
+
+  /**
+   * Like `fetchItem`, for the transaction with `hash`, whose position may come from an untrusted source.
+   * A false position gives `WrongPositionError`. No error shows that the transaction does not exist.
+   */
+  async fetchTransaction(hash: string, reference: BlockReference, index: number, options: FetchOptions = {}): Promise<ItemPiece> {
+    const expectedHash = encodeHex(parseHash('hash', hash));
+    try {
+      const piece = await this.fetchItem(reference, index, options);
+      if ((await computeItemHash(piece.item)) === expectedHash) return piece;
+    } catch (error) {
+      if (!(error instanceof NoSuchIndexError)) throw error;
+    }
+    throw new WrongPositionError(`transaction ${expectedHash} is not at index ${index} of block ${reference}`);
   }
 
   /**
@@ -194,18 +214,32 @@ export class NuvolaClient {
     this.#pool.close();
   }
 
+  async #fetchReference(type: PieceType, reference: BlockReference, options: FetchOptions): Promise<Piece> {
+    const block = parseReference(reference);
+    if (this.pinnedSize !== undefined) return this.#fetchPinned({ ...type, block: block === 'latest' ? this.pinnedSize - 1 : block }, this.pinnedSize, options);
+    if (typeof block === 'number') return this.#fetchNumber(type, block, options);
+    if (block !== 'latest') return this.#fetchKey(this.#anchor, { ...type, block }, options);
+    this.#throwIfCanceled(options.signal);
+    const head = this.#heads.recordPoll();
+    if (!head) return this.#fetchLatest(type, options);
+    this.#leases?.throwIfContradicted();
+    if (type.kind === 'header') return head;
+    const fetchNewest = (): Promise<Piece> => this.#fetchNewest(type, head.number, options);
+    return type.kind === 'item' ? fetchNewest() : this.#heads.getPiece(type.kind, head, fetchNewest);
+  }
+
   /** Requires a fresh checkpoint and skips only blocks that are neither final nor pending, so every block above the result is under 2 minutes old. */
-  async #fetchLatest(kind: Kind, options: FetchOptions): Promise<Piece> {
+  async #fetchLatest(type: PieceType, options: FetchOptions): Promise<Piece> {
     const checkpoint = await this.#runQuery(this.#queries.buildCheckpointQuery(this.#anchor, decideFreshCheckpoint, options.onTrace), options.signal);
-    return this.#fetchNewest(kind, Math.max(countEligibleBlocks(checkpoint, this.#confirmations) - 1, 0), options);
+    return this.#fetchNewest(type, Math.max(countEligibleBlocks(checkpoint, this.#confirmations) - 1, 0), options);
   }
 
   /** Returns the piece of the highest available block up to `lastNumber`. The lookups of all blocks share one timeout. */
-  async #fetchNewest(kind: Kind, lastNumber: number, options: FetchOptions): Promise<Piece> {
+  async #fetchNewest(type: PieceType, lastNumber: number, options: FetchOptions): Promise<Piece> {
     const stall: Stall = { durationMs: 0 };
     for (let block = lastNumber; ; block--) {
       try {
-        return await this.#fetchNumber(kind, block, options, stall);
+        return await this.#fetchNumber(type, block, options, stall);
       } catch (error) {
         if (!(error instanceof NotYetAvailableError) || block === 0) throw error;
       }
@@ -213,20 +247,20 @@ export class NuvolaClient {
   }
 
   /** No node proves an unconfirmed block by number, so its hash comes from the checkpoint. */
-  async #fetchNumber(kind: Kind, block: number, options: FetchOptions, stall?: Stall): Promise<Piece> {
+  async #fetchNumber(type: PieceType, block: number, options: FetchOptions, stall?: Stall): Promise<Piece> {
     // A denial by number takes no lookup, so it does not add to `stall`.
-    const piece = await this.#fetchKey(this.#anchor, { kind, block }, options, stall && { ...stall }).catch((error: unknown) => {
+    const piece = await this.#fetchKey(this.#anchor, { ...type, block }, options, stall && { ...stall }).catch((error: unknown) => {
       const checkpoint = this.#checkpoints.getView()?.checkpoint;
       const hash = checkpoint && block < countEligibleBlocks(checkpoint, this.#confirmations) && checkpoint.unconfirmed[block - checkpoint.committedCount];
       if (!hash || !(error instanceof NotYetAvailableError)) throw error;
-      return this.#fetchKey(this.#anchor, { kind, block: hash }, options, stall);
+      return this.#fetchKey(this.#anchor, { ...type, block: hash }, options, stall);
     }).catch((error: unknown) => {
-      throw error instanceof NotFoundError ? new NotYetAvailableError(`${kind} ${block}: not yet available: the block was replaced during the fetch`) : error;
+      throw error instanceof NotFoundError ? new NotYetAvailableError(`${type.kind} ${block}: not yet available: the block was replaced during the fetch`) : error;
     });
     const view = this.#checkpoints.getView();
-    if (!piece.finalized && view && !view.isFresh()) throw new UnavailableError(`${kind} ${block}: unavailable: ${view.explainStaleness()}`);
+    if (!piece.finalized && view && !view.isFresh()) throw new UnavailableError(`${type.kind} ${block}: unavailable: ${view.explainStaleness()}`);
     if (hasConfirmations(piece, this.#confirmations)) return piece;
-    throw new NotYetAvailableError(`${kind} ${block}: not yet available: it has ${piece.confirmations} confirmations after a reorganization, expected ${this.#confirmations}`);
+    throw new NotYetAvailableError(`${type.kind} ${block}: not yet available: it has ${piece.confirmations} confirmations after a reorganization, expected ${this.#confirmations}`);
   }
 
   async #fetchPinned(key: Key, size: number, options: FetchOptions): Promise<Piece> {

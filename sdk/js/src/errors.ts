@@ -66,6 +66,16 @@ export class NotFoundError extends NotYetAvailableError {
   override name = 'NotFoundError';
 }
 
+/** A proof shows that the index is past the block's last transaction. */
+export class NoSuchIndexError extends NuvolaError {
+  override name = 'NoSuchIndexError';
+}
+
+/** A proof shows that the transaction is not at the given position. It may be anywhere else. */
+export class WrongPositionError extends NuvolaError {
+  override name = 'WrongPositionError';
+}
+
 /** The signers have signed two final blocks of one number. It ends with the client, or with a lease for other signers. */
 export class ConflictingHistoriesError extends UnavailableError {
   override name = 'ConflictingHistoriesError';

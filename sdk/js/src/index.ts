@@ -1,8 +1,13 @@
 export type { Hex } from './bytes.js';
 export { type ClientOptions, type CopyReport, type FetchOptions, NuvolaClient } from './client.js';
+export { decodeReceipts, decodeTransactions } from './decode/block.js';
+export { decodeReceipt, decodeTransaction, type ItemPiece } from './decode/item.js';
+export type { Log, Receipt } from './decode/receipt.js';
+export type { Transaction } from './decode/transaction.js';
 export {
-  ConflictingHistoriesError, InvalidInputError, LeaseExpiredError, NotFoundError, NotYetAvailableError, NuvolaError, OutsideAnchorError,
-  UnavailableError, UnsupportedEnvironmentError, UpgradeRequiredError, VerificationError,
+  ConflictingHistoriesError, InvalidInputError, LeaseExpiredError, NoSuchIndexError, NotFoundError,
+  NotYetAvailableError, NuvolaError, OutsideAnchorError, UnavailableError, UnsupportedEnvironmentError,
+  UpgradeRequiredError, VerificationError, WrongPositionError,
 } from './errors.js';
 export type { SubscriptionOptions } from './heads.js';
 export type { BlockReference, Key, Kind } from './key.js';
@@ -17,4 +22,5 @@ export type { StateStorage } from './storage.js';
 export { type Anchor, type PinnedRoot, trustHash, trustRoot, trustSigners } from './verify/anchor.js';
 export type { Checkpoint } from './verify/checkpoint.js';
 export { decodeHeader, type Header } from './verify/header.js';
+export type { ProvenItem } from './verify/item.js';
 export { type Piece, verifyReply } from './verify/reply.js';

@@ -11,8 +11,19 @@ export type BlockReference = number | bigint | string;
 
 /** One kind of piece of the block with a given number or hash. */
 export interface Key {
-  kind: Kind;
+  /** `item` is one transaction with its receipt. */
+  kind: Kind | 'item';
   block: number | Hex;
+  /** The index of an item's transaction. */
+  index?: number;
+}
+
+/** What a key asks of its block. */
+export type PieceType = Omit<Key, 'block'>;
+
+/** Returns the path at which a gateway serves `key`. */
+export function formatKeyPath({ kind, block, index = 0 }: Key): string {
+  return kind === 'item' ? `/v1/item/${block}/${index}` : `/v1/${kind}/${block}`;
 }
 
 export function parseKind(kind: unknown): Kind {

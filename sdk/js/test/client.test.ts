@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import type { RequestListener } from 'node:http';
 import { test } from 'node:test';
 
-import { type NuvolaClient, NuvolaProvider, type TraceEvent } from '../src/index.js';
+import { NoSuchIndexError, type NuvolaClient, NuvolaProvider, type TraceEvent } from '../src/index.js';
 import { BLOCK, CHECKPOINT_TIME, createClient, getVector, REPLY_HEADERS, serveVector, startServer } from './fixtures.js';
 
 const SILENT_STORAGE = { getItem: () => new Promise<null>(() => undefined), setItem: () => undefined };
@@ -140,7 +140,8 @@ test('the provider reports a timeout as an error, never as null', async () => {
 test('the provider announces its chain once', async (t) => {
   const client = await createClient([ignoreRequest]);
   // A private ledger of one empty block does not contradict the chain ID.
-  t.mock.method(client, 'fetchPiece', () => Promise.resolve({ ...BLOCK, number: 0, body: Uint8Array.of(0xc2, 0xc0, 0xc0) }));
+  t.mock.method(client, 'fetchPiece', () => Promise.resolve({ ...BLOCK, number: 0 }));
+  t.mock.method(client, 'fetchItem', () => Promise.reject(new NoSuchIndexError('the block is empty')));
   const provider = new NuvolaProvider(client, { chainConfig: { config: { chainId: 17 } } });
   const events: unknown[] = [];
   const removedListener = (): number => events.push('removed');

@@ -3,8 +3,9 @@ import { test } from 'node:test';
 
 import { RLP } from '@ethereumjs/rlp';
 
-import { type EncodedBlock, formatLogs, formatReceipts } from '../src/provider/block.js';
-import { createClient, PACKAGE_DIRECTORY, readJson } from './fixtures.js';
+import { decodeReceipts, type EncodedBlock, formatLogs } from '../src/decode/block.js';
+import { runToEnd } from '../src/verify/task.js';
+import { PACKAGE_DIRECTORY, readJson } from './fixtures.js';
 
 /** internal/jsonrpc/ethjson/gas_test.go documents the format. */
 interface GasCase {
@@ -17,8 +18,6 @@ interface GasCase {
 }
 
 const CASES = readJson(PACKAGE_DIRECTORY, '../../internal/jsonrpc/ethjson/testdata/receipt-gas.json') as Record<string, GasCase>;
-/** A block without blobs needs no fetch. */
-const BACKEND = { client: await createClient([(_, response) => response.writeHead(504).end()]), chain: undefined };
 
 function encodeBlock(gasCase: GasCase, blobGas = 0): EncodedBlock {
   const createZeros = (...sizes: number[]): Uint8Array[] => sizes.map((size) => new Uint8Array(size));
@@ -37,10 +36,10 @@ for (const [name, gasCase] of Object.entries(CASES)) {
   test(`gasUsed is true or absent: ${name}`, async () => {
     const block = encodeBlock(gasCase);
     if (!gasCase.gas_used) {
-      assert.throws(() => formatLogs(block), { name: 'UpgradeRequiredError' });
-      return assert.rejects(formatReceipts(block, BACKEND), { name: 'UpgradeRequiredError' });
+      assert.throws(() => runToEnd(formatLogs(block, new Set([0]))), { name: 'UpgradeRequiredError' });
+      return assert.rejects(decodeReceipts(block), { name: 'UpgradeRequiredError' });
     }
-    const receipts = (await formatReceipts(block, BACKEND)) as Record<string, string | undefined>[];
+    const receipts = await decodeReceipts(block);
     assert.deepEqual(receipts.map(({ gasUsed }) => (gasUsed ? Number(gasUsed) : null)), gasCase.gas_used);
     assert.ok(receipts.every((receipt) => 'gasUsed' in receipt === 'cumulativeGasUsed' in receipt));
   });
@@ -48,5 +47,5 @@ for (const [name, gasCase] of Object.entries(CASES)) {
 
 test('blob gas that differs from the header needs an upgrade', async () => {
   const block = encodeBlock({ gas_limits: [], receipt_gas: [], header_gas: 0 }, 1 << 17);
-  await assert.rejects(formatReceipts(block, BACKEND), { name: 'UpgradeRequiredError' });
+  await assert.rejects(decodeReceipts(block), { name: 'UpgradeRequiredError' });
 });

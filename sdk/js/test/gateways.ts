@@ -30,6 +30,8 @@ export interface PeerGroup extends Record<'count' | 'age_ms' | 'final' | 'pendin
   delay_ms?: number;
   /** Makes the gateway report a clock with this error. */
   clock_offset_ms?: number;
+  /** Replaces the header of one block, and gives its replies a payload. */
+  block?: { number: number; header: Uint8Array; payload: Uint8Array };
 }
 
 export const TRUE_TIME = 1_800_000_000_000;
@@ -86,6 +88,7 @@ export function createGateway(group: PeerGroup): RequestListener {
   const committedCount = group.final + group.pending;
   const headers = Array.from({ length: committedCount + group.unconfirmed }, (_, number) =>
     buildHeader(number, group.is_forked ? committedCount - 1 : group.fork_number));
+  if (group.block) headers[group.block.number] = group.block.header;
   const hashes = headers.map((header) => keccak_256(header));
   const [final, pending] = [hashes.slice(0, group.final), hashes.slice(group.final, committedCount)];
   const body = Buffer.concat([
@@ -122,7 +125,8 @@ export function createGateway(group: PeerGroup): RequestListener {
     const absenceProof = isDenied && !group.has_no_index ? proveAbsence(reference) : '';
     const envelope = header ? [checkpoint, 1, number, Buffer.concat(proof), '', header, ''] : [checkpoint, 0, 0, '', '', '', absenceProof];
     const denialStatus = isDenied ? 404 : 202;
-    sendResponse(header ? 200 : denialStatus, RLP.encode([[...envelope, leaseVersion], '']));
+    const hasPayload = header && number === group.block?.number && !request.url?.startsWith('/v1/header/');
+    sendResponse(header ? 200 : denialStatus, RLP.encode([[...envelope, leaseVersion], hasPayload ? group.block?.payload : '']));
   };
 }
 

@@ -1,7 +1,8 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { NuvolaClient, NuvolaProvider, UnavailableError } from '../src/index.js';
+import { splitBody } from '../src/decode/block.js';
+import { NoSuchIndexError, NuvolaClient, NuvolaProvider, UnavailableError } from '../src/index.js';
 import { decodeHeader } from '../src/verify/header.js';
 import { loadMainnetBlocks, NEEDS_TESTDATA, NETWORK, startServer } from './fixtures.js';
 
@@ -32,11 +33,15 @@ const CASES: Record<string, Case> = {
 for (const [name, { genesisHash, hasTransactions, chainId, expectedError }] of Object.entries(CASES)) {
   test(`the provider ${expectedError ? 'refuses' : 'serves'} ${name}`, NEEDS_TESTDATA, async (t) => {
     const client = new NuvolaClient({ ...NETWORK, entry_urls: [entryUrl], chain_config: { chainId: 1337 } });
-    const head = hasTransactions
-      ? loadMainnetBlocks().find(({ header }) => Number(decodeHeader(header).number) > 15_000_000)
-      : { number: 20, body: Uint8Array.of(0xc2, 0xc0, 0xc0) };
-    t.mock.method(client, 'fetchPiece', (kind: string) => {
-      if (kind === 'body') return Promise.resolve(head);
+    const head = loadMainnetBlocks().find(({ header }) => Number(decodeHeader(header).number) > 15_000_000);
+    const transactions = hasTransactions && head ? splitBody(head).transactions : [];
+    t.mock.method(client, 'fetchItem', (_: number, index: number) => {
+      const transaction = transactions[index];
+      return transaction ? Promise.resolve({ item: { transaction } }) : Promise.reject(new NoSuchIndexError('absent'));
+    });
+    t.mock.method(client, 'fetchPiece', (kind: string, reference: unknown) => {
+      assert.equal(kind, 'header');
+      if (reference === 'latest') return Promise.resolve({ number: 20 });
       return genesisHash ? Promise.resolve({ hash: genesisHash }) : Promise.reject(new UnavailableError('no block 0'));
     });
     const events: unknown[] = [];
@@ -54,6 +59,7 @@ test("without the blocks for a comparison, the provider serves only the network 
   const rejectFetch = (): Promise<never> => Promise.reject(new UnavailableError('no such piece'));
   const requestVersion = (chainId: number): Promise<unknown> => new NuvolaProvider(client, { chainConfig: { chainId } }).request({ method: 'net_version' });
   t.mock.method(client, 'fetchPiece', rejectFetch);
+  t.mock.method(client, 'fetchItem', rejectFetch);
   const { mock } = t.mock.method(client, 'fetchCheckpoint', () => Promise.resolve({ size: 100 }));
   assert.equal(await requestVersion(1337), '1337');
   for (const chainId of [1, 7]) await assert.rejects(requestVersion(chainId), /no such piece/);

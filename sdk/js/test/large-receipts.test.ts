@@ -22,5 +22,5 @@ test('receipts above 32 MiB verify', async () => {
 });
 
 test("receipts that the block's gas cannot have paid for are refused before they are decoded", () => {
-  assert.throws(() => verifyManifest({ ...decodeHeader(HEADER), gasUsed: '0x8f0d180' }, 'receipts', PAYLOAD), /decoded size/);
+  assert.throws(() => verifyManifest({ ...decodeHeader(HEADER), gasUsed: '0x8f0d180' }, { kind: 'receipts' }, PAYLOAD), /decoded size/);
 });

@@ -20,7 +20,7 @@ test('the error for too many logs suggests a range that fits', async (t) => {
   t.mock.method(client, 'fetchPiece', (_: string, reference: unknown, options?: { signal?: AbortSignal }) => {
     const header = headers.find((encoded, number) => reference === number || reference === hashHeader(encoded)) ?? headers.at(-1);
     queue = queue.then(() => setImmediate());
-    return queue.then(() => options?.signal?.throwIfAborted()).then(() => ({ header, body, receipts, number: 7, finalized: true }));
+    return queue.then(() => options?.signal?.throwIfAborted()).then(() => ({ header, hash: header && hashHeader(header), body, receipts, number: 7, finalized: true }));
   });
   const logs = new NuvolaProvider(client, { chainConfig: null }).request({ method: 'eth_getLogs', params: [{ fromBlock: '0x1', toBlock: '0x7' }] });
   await assert.rejects(logs, /exceed the limit.* Try with this block range \[0x1, 0x4\]\.$/);

@@ -4,7 +4,8 @@ import { test, type TestContext } from 'node:test';
 import { RLP } from '@ethereumjs/rlp';
 
 import { NotFoundError, NotYetAvailableError, NuvolaClient, NuvolaProvider, UnavailableError } from '../src/index.js';
-import { findBlobGasPrice, GAS_PER_BLOB } from '../src/provider/blobs.js';
+import { GAS_PER_BLOB } from '../src/decode/transaction.js';
+import { findBlobGasPrice } from '../src/provider/blobs.js';
 import { type Chain, PUBLIC_CHAINS } from '../src/provider/chain.js';
 import { decodeHeader } from '../src/verify/header.js';
 import { NETWORK, startServer } from './fixtures.js';

@@ -8,6 +8,7 @@ import { encodeHex } from '../src/bytes.js';
 import { decodeHeader, InvalidInputError, VerificationError } from '../src/index.js';
 import { loadDecoder } from '../src/verify/decoder.js';
 import { type Manifest, type SegmentSet, verifyManifest, verifyWholeManifest } from '../src/verify/manifest.js';
+import { addErrorContext, markForged } from '../src/errors.js';
 import { verifyItemProof } from '../src/verify/proof.js';
 import { runToEnd } from '../src/verify/task.js';
 import { PACKAGE_DIRECTORY, readJson } from './fixtures.js';
@@ -42,8 +43,11 @@ function addSegment(manifest: Manifest, index: number, payload: Uint8Array, veri
 }
 
 function verifyVector({ header, kind, indexes, data }: ReturnType<typeof loadVector>, input: Uint8Array = data): (string | null)[] {
-  if (indexes && kind !== 'block') return hashValues(verifyItemProof(header, kind, indexes, input));
-  const manifest = verifyWholeManifest(header, kind, input);
+  if (indexes && kind !== 'block') {
+    const task = verifyItemProof(header, kind, indexes, input);
+    return hashValues(markForged(() => addErrorContext('invalid item proof', () => runToEnd(task))).values);
+  }
+  const manifest = verifyWholeManifest(header, { kind }, input);
   const verified: SegmentSet = new Map();
   for (const index of manifest.segments.keys()) addSegment(manifest, index, input, verified);
   const { body, receipts } = manifest.assembleParts(verified);
@@ -61,11 +65,11 @@ for (const [name, { digests, error = '', is_forged: isForged = false }] of Objec
 
 test('a manifest verifies from any prefix that contains it', () => {
   const { header, kind, data } = loadVector('129 items');
-  const { size } = verifyWholeManifest(header, kind, data);
+  const { size } = verifyWholeManifest(header, { kind }, data);
   for (let length = 0; length < size + 3; length++) {
-    assert.equal(verifyManifest(header, kind, data.subarray(0, length))?.payloadSize, length < size ? undefined : data.length);
+    assert.equal(verifyManifest(header, { kind }, data.subarray(0, length))?.payloadSize, length < size ? undefined : data.length);
   }
-  assert.throws(() => verifyManifest(header, kind, Buffer.alloc(1 << 20, 0xfb)), { message: /manifest exceeds the limit/, isForged: true });
+  assert.throws(() => verifyManifest(header, { kind }, Buffer.alloc(1 << 20, 0xfb)), { message: /manifest exceeds the limit/, isForged: true });
 });
 
 test('segments combine across manifests of one block only', () => {
@@ -75,14 +79,14 @@ test('segments combine across manifests of one block only', () => {
   for (const index of [2, 1, 0]) {
     const { header, kind, data } = holders[index % 2] ?? assert.fail();
     const prefix = Buffer.from(data);
-    const manifest = verifyWholeManifest(header, kind, prefix);
+    const manifest = verifyWholeManifest(header, { kind }, prefix);
     prefix.fill(0); // A caller may reuse its buffers.
     assert.throws(() => manifest.assembleParts(verified), InvalidInputError);
     addSegment(manifest, index, data, verified);
   }
   for (const { header, kind, data, digests } of holders) {
-    assert.deepEqual(hashValues([verifyWholeManifest(header, kind, data).assembleParts(verified).body, undefined]), digests);
-    assert.throws(() => verifyWholeManifest({ ...header, hash: header.parentHash }, kind, data).assembleParts(verified), InvalidInputError);
+    assert.deepEqual(hashValues([verifyWholeManifest(header, { kind }, data).assembleParts(verified).body, undefined]), digests);
+    assert.throws(() => verifyWholeManifest({ ...header, hash: header.parentHash }, { kind }, data).assembleParts(verified), InvalidInputError);
   }
 });
 
@@ -100,8 +104,3 @@ for (const name of ['manifest: own compressor', 'embedded references: proof in b
     fc.assert(fc.property(spliceBytes(vector.data), checkMutation));
   });
 }
-
-test('an invalid item index is the error of the caller', () => {
-  const { header, data } = loadVector('proof: root under 32 bytes');
-  for (const index of [-1, 0.5, NaN]) assert.throws(() => verifyItemProof(header, 'body', [index], data), InvalidInputError);
-});

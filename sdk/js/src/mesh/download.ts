@@ -36,6 +36,7 @@ export class Download {
 
   /** Returns the index of the first segment to request from the peer at `url`. */
   findFirstMissing(url: string): number {
+    if (this.key.kind === 'item') return 0; // Its path takes no segment index.
     const own = this.#manifests.get(url);
     if (!own && this.#hasMismatch) return 0;
     return Math.max(0, ...(own ? [own] : [...this.#manifests.values()]).map(({ segments }) => {
@@ -78,7 +79,7 @@ export class Download {
   async #readManifest(header: Header, body: Body, payloadSize: number): Promise<Manifest> {
     for (let minSize = 1; ; ) {
       const prefix = (await requireBytes(body, Math.min(minSize, payloadSize))).subarray(0, payloadSize);
-      const manifest = verifyManifest(header, this.key.kind, prefix) ?? (prefix.length === payloadSize && verifyWholeManifest(header, this.key.kind, prefix));
+      const manifest = verifyManifest(header, this.key, prefix) ?? (prefix.length === payloadSize && verifyWholeManifest(header, this.key, prefix));
       if (manifest) return manifest;
       minSize = prefix.length + 1;
     }

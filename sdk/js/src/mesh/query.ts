@@ -1,4 +1,4 @@
-import type { Key } from '../key.js';
+import { formatKeyPath, type Key } from '../key.js';
 import type { Anchor } from '../verify/anchor.js';
 import { type Checkpoint, isNewer } from '../verify/checkpoint.js';
 import { decodeReply, MAX_REPLY_SIZE, type Piece, type ProvenPiece, verifyResponse } from '../verify/reply.js';
@@ -56,7 +56,7 @@ export class QueryBuilder {
     return [
       {
         ...this.#buildQuery(anchor, key, decide, onTrace, evidence),
-        description: `${key.kind} ${key.block}`, path: `/v1/${key.kind}/${key.block}`, initialWidth: 1, isIntermediate: (piece) => piece === null,
+        description: `${key.kind} ${key.block}`, path: formatKeyPath(key), initialWidth: 1, isIntermediate: (piece) => piece === null,
       },
       { ...this.buildCheckpointQuery(anchor, (observations) => (isUnwitnessedAbsence(key, observations) ? undefined : true), onTrace, evidence), isIntermediate: () => true },
     ];

@@ -58,5 +58,10 @@ export function parseChainConfig(value: unknown): Chain {
   const fields = parseObject('chain config', parseObject('chain config', value).config ?? value);
   const id = parseInteger('chainId', fields.chainid, 1);
   checkForkOrder(fields);
-  return { id, osakaTime: Number(fields.osakatime ?? Infinity), blobSchedule: parseBlobSchedule(fields) };
+  return {
+    id,
+    londonBlock: Number(fields.londonblock ?? Infinity),
+    osakaTime: Number(fields.osakatime ?? Infinity),
+    blobSchedule: parseBlobSchedule(fields),
+  };
 }

@@ -1,4 +1,7 @@
-import { describeError, InvalidInputError, NotYetAvailableError, NuvolaError, UnavailableError } from '../errors.js';
+import {
+  describeError, InvalidInputError, NoSuchIndexError, NotYetAvailableError, NuvolaError, UnavailableError,
+  WrongPositionError,
+} from '../errors.js';
 
 /** The codes of EIP-1474 that `nuvola rpc` uses too. viem retries only `internal`, so it marks what a retry may resolve. */
 export const ERROR_CODES = {
@@ -7,6 +10,8 @@ export const ERROR_CODES = {
   invalidParams: -32602,
   internal: -32603,
 } as const;
+
+const RETRYABLE_ERRORS = [UnavailableError, NotYetAvailableError, WrongPositionError];
 
 /** The error of EIP-1193. */
 export class ProviderRpcError extends NuvolaError {
@@ -21,6 +26,12 @@ export function convertError(error: unknown): ProviderRpcError {
   if (error instanceof ProviderRpcError) return error;
   let code: number = ERROR_CODES.server;
   if (error instanceof InvalidInputError) code = ERROR_CODES.invalidParams;
-  if (error instanceof UnavailableError || error instanceof NotYetAvailableError) code = ERROR_CODES.internal;
+  if (RETRYABLE_ERRORS.some((errorClass) => error instanceof errorClass)) code = ERROR_CODES.internal;
   return new ProviderRpcError(code, describeError(error), { cause: error });
+}
+
+/** Returns null for `NoSuchIndexError`, and throws any other error. */
+export function ignoreAbsentIndex(error: unknown): null {
+  if (error instanceof NoSuchIndexError) return null;
+  throw error;
 }

@@ -1,15 +1,14 @@
 // Compares a configured chain ID with the ledger, by the rules of `nuvola rpc`.
 import type { NuvolaClient } from '../client.js';
+import { decodeChainId } from '../decode/transaction.js';
 import { NuvolaError } from '../errors.js';
-import { decodeHeader } from '../verify/header.js';
-import type { Piece } from '../verify/reply.js';
-import { splitBody } from './block.js';
 import { PUBLIC_CHAINS } from './chain.js';
 import { parseChainConfig } from './config.js';
-import { formatTransaction } from './transaction.js';
+import { ignoreAbsentIndex } from './errors.js';
 
-/** Bounds the bodies that are searched for a transaction with a chain ID. */
+/** These bound the blocks, and the transactions of each, that are searched for a chain ID. */
 const SEARCH_DEPTH = 16;
+const SEARCH_WIDTH = 4;
 
 /** Returns undefined for an invalid chain config too, which the provider's option may replace. */
 function getNetworkChainId({ network }: NuvolaClient): number | undefined {
@@ -20,28 +19,29 @@ function getNetworkChainId({ network }: NuvolaClient): number | undefined {
   }
 }
 
-/** Returns the body of the latest block, or else of the newest final one, which needs no fresh checkpoint. */
-async function fetchNewestBody(client: NuvolaClient): Promise<Piece> {
+/** Returns the number of the latest block, or else of the newest final one, which needs no fresh checkpoint. */
+async function findNewestNumber(client: NuvolaClient): Promise<number> {
   try {
-    return await client.fetchPiece('body', 'latest');
+    return (await client.fetchPiece('header', 'latest')).number;
   } catch (error) {
     const { size } = await client.fetchCheckpoint().catch(() => ({ size: 0 }));
     if (size === 0) throw error;
-    return client.fetchPiece('body', size - 1);
+    return size - 1;
   }
 }
 
-/** Returns the chain ID of a transaction in the newest blocks, or undefined if none has one. */
+/** Returns the chain ID of one of the first transactions of the newest blocks, or undefined if none has one. */
 async function findSignedChainId(client: NuvolaClient): Promise<number | undefined> {
-  let piece = await fetchNewestBody(client);
-  for (let depth = 1; ; depth++) {
-    for (const [index, encoded] of splitBody(piece).transactions.entries()) {
-      const { chainId } = formatTransaction(decodeHeader(piece.header), encoded, index);
-      if (chainId) return Number(chainId);
+  const newestNumber = await findNewestNumber(client);
+  for (let number = newestNumber; number >= 0 && number > newestNumber - SEARCH_DEPTH; number--) {
+    for (let index = 0; index < SEARCH_WIDTH; index++) {
+      const piece = await client.fetchItem(number, index).catch(ignoreAbsentIndex);
+      if (!piece) break;
+      const chainId = decodeChainId(piece.item.transaction);
+      if (chainId !== undefined) return Number(chainId);
     }
-    if (depth === SEARCH_DEPTH || piece.number === 0) return undefined;
-    piece = await client.fetchPiece('body', piece.number - 1);
   }
+  return undefined;
 }
 
 /** Returns why block 0 contradicts `chainId`, whose genesis hash is `expectedHash` if it is public. */

@@ -1,14 +1,17 @@
-import pLimit, { type LimitFunction } from 'p-limit';
-
-import { ADDRESS_SIZE, decodeHex, formatQuantity, HASH_SIZE, type Hex } from '../bytes.js';
-import { MAX_CONCURRENT_FETCHES } from '../client.js';
-import { InvalidInputError, UnavailableError } from '../errors.js';
+import { ADDRESS_SIZE, decodeHex, EMPTY_BYTES, formatQuantity, HASH_SIZE, type Hex } from '../bytes.js';
+import { formatLogs } from '../decode/block.js';
+import { decodeLogKeys, type Log, type LogContent, splitPieceReceipt } from '../decode/receipt.js';
+import { InvalidInputError } from '../errors.js';
 import { parseArray, parseInteger, parseObject } from '../network.js';
 import { type BloomBits, computeBloomBits, hasBloomBits } from '../verify/bloom.js';
 import { decodeHeader, type Header } from '../verify/header.js';
+import { splitReceipts } from '../verify/ledger.js';
+import type { Piece } from '../verify/reply.js';
+import { iterateList } from '../verify/rlp.js';
+import { runInSlices, type Task } from '../verify/task.js';
 import type { Backend } from './backend.js';
-import { formatLogs, type Log } from './block.js';
 import { type NumberOrTag, parseBlockHash, parseData, parseNumberOrTag } from './parameters.js';
+import { listNumbers, scanHeaders } from './scan.js';
 
 /** Each block costs one request, and a node accepts 50 per second from one address. */
 const MAX_LOG_RANGE = 1000;
@@ -18,21 +21,6 @@ const MAX_ALTERNATIVE_COUNT = 1000;
 /** Bounds the memory of one result. A log counts as LOG_JSON_SIZE plus its data. */
 const MAX_RESULT_SIZE = 100_000_000;
 const LOG_JSON_SIZE = 640;
-
-/** Covers the 60 blocks that an ethers subscription polls. */
-const MAX_SHORT_RANGE = 64;
-
-const scanQueues = new WeakMap<Backend, Record<'short' | 'long', LimitFunction>>();
-
-/**
- * The queries of a provider share a queue, so they finish in order and only those at its head hold partial results.
- * It also keeps them from filling the client's queue ahead of other requests. Short ones have their own, so that polling never waits for a long scan.
- */
-function getScanQueue(backend: Backend, blockCount: number): LimitFunction {
-  const queues = scanQueues.get(backend) ?? { short: pLimit(MAX_CONCURRENT_FETCHES), long: pLimit(MAX_CONCURRENT_FETCHES) };
-  scanQueues.set(backend, queues);
-  return blockCount <= MAX_SHORT_RANGE ? queues.short : queues.long;
-}
 
 /** The accepted values of one position. An empty map accepts all. */
 type Alternatives = Map<Hex, BloomBits>;
@@ -72,15 +60,12 @@ class LogQuery {
   async scanRange(from: NumberOrTag, to: NumberOrTag): Promise<Log[]> {
     const numbers = await this.#listNumbers(from, to);
     this.#numbers = numbers;
-    const blocks = await getScanQueue(this.backend, numbers.length).map(numbers, async (number) => {
-      const header = decodeHeader((await this.backend.client.fetchPiece('header', number, { signal: this.signal })).header);
+    const lists = await scanHeaders(this.backend, numbers, this.signal, async (header) => {
       const logs = await this.#scanBlock(header);
-      this.#completeNumbers.add(number);
-      return { header, logs };
+      this.#completeNumbers.add(Number(header.number));
+      return logs;
     });
-    const unlinked = blocks.slice(1).find(({ header }, index) => header.parentHash !== blocks[index]?.header.hash);
-    if (unlinked) throw new UnavailableError(`the chain was reorganized at block ${Number(unlinked.header.number)} during the query`);
-    return blocks.flatMap(({ logs }) => logs);
+    return lists.flat();
   }
 
   async #listNumbers(from: NumberOrTag, to: NumberOrTag): Promise<number[]> {
@@ -94,18 +79,35 @@ class LogQuery {
       const suggestion = suggestRange(first, first + MAX_LOG_RANGE - 1);
       throw new InvalidInputError(`block range ${first}-${last} exceeds the limit of ${MAX_LOG_RANGE} blocks. ${suggestion}`);
     }
-    return Array.from({ length: last - first + 1 }, (_, index) => first + index);
+    return listNumbers(first, last);
   }
 
   async #scanBlock(header: Header): Promise<Log[]> {
     if (!this.#matchBloom(decodeHex(header.logsBloom))) return [];
-    const block = await this.backend.client.fetchPiece('block', header.hash, { signal: this.signal });
-    const logs = formatLogs(block).filter((log) => this.#matchLog(log));
+    const { pieces } = this.backend;
+    // A bloom has false positives, and only a match needs the body, for its transaction's hash.
+    const isMatchCertain = this.positions.length === 1 && this.positions[0]?.size === 0;
+    const piece = await pieces.fetchPiece(isMatchCertain ? 'block' : 'receipts', header.hash, this.signal);
+    const indexes = await runInSlices(this.#findMatchingReceipts(piece), this.signal);
+    if (indexes.size === 0) return [];
+    const block = { ...piece, body: piece.body ?? (await pieces.fetchPiece('body', header.hash, this.signal)).body };
+    const logs = (await runInSlices(formatLogs(block, indexes), this.signal)).filter((log) => this.#matchLog(log));
     for (const { data } of logs) this.#resultSize += LOG_JSON_SIZE + data.length;
     if (this.#resultSize > MAX_RESULT_SIZE) {
       throw new InvalidInputError(`the logs exceed the limit of ${MAX_RESULT_SIZE} bytes: narrow the block range or the filter.${this.#suggestPrefix()}`);
     }
     return logs;
+  }
+
+  *#findMatchingReceipts({ receipts = EMPTY_BYTES }: Piece): Task<Set<number>> {
+    const indexes = new Set<number>();
+    for (const [index, receipt] of splitReceipts(receipts).entries()) {
+      for (const log of iterateList(splitPieceReceipt(receipt).logs)) {
+        if (this.#matchLog(decodeLogKeys(log))) indexes.add(index);
+        yield;
+      }
+    }
+    return indexes;
   }
 
   /** Suggests the leading blocks that are complete, or else the first block. */
@@ -119,7 +121,7 @@ class LogQuery {
     return bloom.some(Boolean) && this.positions.every((accepted) => accepted.size === 0 || [...accepted.values()].some((bits) => hasBloomBits(bloom, bits)));
   }
 
-  #matchLog({ address, topics }: Log): boolean {
+  #matchLog({ address, topics }: Omit<LogContent, 'data'>): boolean {
     const values = [address, ...topics];
     return this.positions.every((accepted, index) => values[index] !== undefined && (accepted.size === 0 || accepted.has(values[index])));
   }

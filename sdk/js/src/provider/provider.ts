@@ -6,13 +6,20 @@ import type { Header } from '../verify/header.js';
 import { Backend } from './backend.js';
 import { parseChainConfig } from './config.js';
 import { convertError, ERROR_CODES, ProviderRpcError } from './errors.js';
-import { METHODS } from './methods.js';
+import { HintSource } from './hints.js';
+import { createHashMethods } from './items.js';
+import { METHODS, OPTIONAL_PARAMETER_METHODS } from './methods.js';
 import { createSubscriptionMethods } from './subscriptions.js';
 
 /** Configures a `NuvolaProvider`. */
 export interface ProviderOptions {
   /** A parsed geth genesis file or its `config`. The default is the network file's, or else that of a public chain with the same block 0. */
   chainConfig?: unknown;
+  /**
+   * An untrusted JSON-RPC endpoint, which is asked only for the block number and the index of a transaction.
+   * It enables the methods that take a transaction's hash.
+   */
+  hintUrl?: string;
 }
 
 /** The argument of the `message` event. */
@@ -30,9 +37,13 @@ export class NuvolaProvider {
   readonly #listeners = new Map<string, Set<(value: never) => void>>([['connect', new Set()], ['message', new Set()]]);
   #isAnnouncementStarted = false;
 
-  constructor(client: NuvolaClient, { chainConfig = client.network.chainConfig }: ProviderOptions = {}) {
+  constructor(client: NuvolaClient, { chainConfig = client.network.chainConfig, hintUrl }: ProviderOptions = {}) {
     this.#backend = new Backend(client, chainConfig == null ? undefined : parseChainConfig(chainConfig));
-    this.#methods = new Map([...METHODS, ...createSubscriptionMethods(client, (data) => this.#emitEvent('message', { type: 'eth_subscription', data }))]);
+    this.#methods = new Map([
+      ...METHODS,
+      ...createHashMethods(hintUrl === undefined ? undefined : new HintSource(hintUrl)),
+      ...createSubscriptionMethods(client, (data) => this.#emitEvent('message', { type: 'eth_subscription', data })),
+    ]);
   }
 
   /** Runs one JSON-RPC method. Rejects with `ProviderRpcError`. */
@@ -40,13 +51,15 @@ export class NuvolaProvider {
     const runMethod = this.#methods.get(method);
     if (!runMethod) {
       // ethers ignores the code. It replaces filters by polling only if the message matches "the method .* does not exist".
-      const message = `the method ${quoteValue(method)} does not exist here: Nuvola serves block history only, without account state or a transaction index; use a full node`;
+      const message = `the method ${quoteValue(method)} does not exist here: Nuvola serves block history only, without account state; use a full node`;
       throw new ProviderRpcError(ERROR_CODES.methodNotFound, message);
     }
     try {
       const values = parseArray('params', params ?? [], (_, value) => value);
-      if (values.length !== Math.max(runMethod.length - 1, 0)) rejectValue('params.length', values.length, `${Math.max(runMethod.length - 1, 0)}`);
-      const result = await runMethod(this.#backend, values[0], values[1]);
+      const maxCount = Math.max(runMethod.length - 1, 0);
+      const omitsOptional = OPTIONAL_PARAMETER_METHODS.has(method) && values.length === maxCount - 1;
+      if (values.length !== maxCount && !omitsOptional) rejectValue('params.length', values.length, `${maxCount}`);
+      const result = await runMethod(this.#backend, values[0], values[1], values[2]);
       this.#announceConnection();
       return result;
     } catch (error) {

@@ -1,10 +1,10 @@
 import { ZSTDDecoder } from 'zstddec';
 
 import { describeError, UnsupportedEnvironmentError } from '../errors.js';
-import type { Kind } from '../key.js';
+import type { Key } from '../key.js';
 
 /** Returns a decoder for the payloads of `kind`. All decoders share one WebAssembly instance, which a header does not need. */
-export async function loadDecoder(kind: Kind): Promise<ZSTDDecoder> {
+export async function loadDecoder(kind: Key['kind']): Promise<ZSTDDecoder> {
   const decoder = new ZSTDDecoder();
   try {
     if (kind !== 'header') await decoder.init();

@@ -7,14 +7,15 @@ import {
   addErrorContext, assertValid, convertFailure, DisputedError, InconclusiveError, InvalidInputError, markForged,
   UnknownLayoutError,
 } from '../errors.js';
-import type { Kind } from '../key.js';
+import type { Key, PieceType } from '../key.js';
 import { type Header, mayHaveUnknownFork } from './header.js';
+import { type ProvenItem, verifyItemSegment } from './item.js';
 import { joinSegments, type PartName, type Span, verifyBodySegment, verifyLayout, verifyReceiptsSegment } from './layout.js';
 import { type Item, iterateList, parseItem, readInteger, readList, readPrefix } from './rlp.js';
 import type { Task } from './task.js';
 
 // These three limits apply to each piece.
-export const MAX_PIECE_SIZE = 32 << 20;
+const MAX_PIECE_SIZE = 32 << 20;
 const MAX_MANIFEST_SIZE = 1 << 20;
 const MAX_SEGMENT_COUNT = 2048;
 /** Limits a body and its receipts together. Receipts may exceed MAX_PIECE_SIZE as far as the block's gas can have paid for them. */
@@ -28,9 +29,12 @@ const EXPANSION_DIVISOR = 256;
 const FRAME_ALLOWANCE = 64;
 export const MAX_PAYLOAD_SIZE = 2 * (MAX_MANIFEST_SIZE + MAX_PIECE_SIZE + MAX_PIECE_SIZE / EXPANSION_DIVISOR + MAX_SEGMENT_COUNT * FRAME_ALLOWANCE);
 
-const PARTS_BY_KIND: Record<Kind, PartName[]> = { header: [], body: ['body'], receipts: ['receipts'], block: ['body', 'receipts'] };
+/** The payload of an item has the format of a body with one segment. */
+export const PARTS_BY_KIND: Record<Key['kind'], PartName[]> = {
+  header: [], body: ['body'], receipts: ['receipts'], block: ['body', 'receipts'], item: ['body'],
+};
 
-export type Parts = Partial<Record<PartName, Uint8Array>>;
+export type Parts = Partial<Record<PartName, Uint8Array>> & { item?: ProvenItem };
 
 /** A part of a payload that verifies alone. */
 export interface Segment extends Span {
@@ -43,21 +47,21 @@ export interface Segment extends Span {
 }
 
 /** Verified segments by ID, from any number of manifests. Only `Manifest.checkSegment` may add to it. */
-export type SegmentSet = Map<string, { data: Uint8Array; isUnknownFork: boolean }>;
+export type SegmentSet = Map<string, { data: Uint8Array; isUnknownFork: boolean; item?: ProvenItem }>;
 
 /** Locates the segments of one holder's payload. Its sizes and boundaries are claims, which only a verified segment confirms. */
 export class Manifest {
   readonly payloadSize: number;
 
   /** `size` is the length of the manifest, and so the offset of the first segment. */
-  constructor(private readonly header: Header, private readonly kind: Kind, readonly size: number, readonly segments: readonly Segment[]) {
+  constructor(private readonly header: Header, private readonly type: PieceType, readonly size: number, readonly segments: readonly Segment[]) {
     this.payloadSize = segments.reduce((sum, segment) => sum + segment.size, size);
   }
 
   /** Requires the size of the payload without its first `omittedCount` segments. */
   checkPayloadSize(size: number, omittedCount = 0): void {
     const expectedSize = this.size + this.payloadSize - (this.segments[omittedCount]?.offset ?? this.payloadSize);
-    checkPayload(this.header, this.kind, () => assertValid(size === expectedSize, `payload has ${size} bytes, expected ${expectedSize}`));
+    checkPayload(this.header, this.type, () => assertValid(size === expectedSize, `payload has ${size} bytes, expected ${expectedSize}`));
   }
 
   /** Decompresses and checks `segments[index]`, and adds it to `verified`. */
@@ -65,13 +69,18 @@ export class Manifest {
     const segment = this.segments[index];
     if (!segment) throw new InvalidInputError(`segment index is ${index}, expected less than ${this.segments.length}`);
     const task = this.addSegment(decoder, segment, compressed, verified);
-    while (!checkPayload(this.header, this.kind, () => addErrorContext(`segment ${index}`, () => task.next().done))) yield;
+    while (!checkPayload(this.header, this.type, () => addErrorContext(`segment ${index}`, () => task.next().done))) yield;
   }
 
   private *addSegment(decoder: ZSTDDecoder, segment: Segment, compressed: Uint8Array, verified: SegmentSet): Task {
     assertValid(compressed.length === segment.size, `size is ${compressed.length} bytes, expected ${segment.size}`);
     const data = decompressSegment(decoder, compressed, segment.decodedSize);
     yield;
+    if (this.type.kind === 'item') {
+      const item = yield* verifyItemSegment(this.header, this.type.index ?? 0, data);
+      verified.set(segment.id, { data, isUnknownFork: false, item });
+      return;
+    }
     const isUnknownFork = segment.part === 'body' && (yield* verifyBodySegment(this.header, segment, data));
     if (segment.part === 'receipts') yield* verifyReceiptsSegment(this.header, segment, data, [...verified.values()].some((other) => other.isUnknownFork));
     verified.set(segment.id, { data, isUnknownFork });
@@ -80,15 +89,16 @@ export class Manifest {
   /** Joins the manifest's segments, all of which must be in `verified`. */
   assembleParts(verified: SegmentSet): Parts {
     const segments = this.segments.map((span, index) => {
-      const data = verified.get(span.id)?.data;
-      if (!data) throw new InvalidInputError(`segment ${index} of the manifest is missing`);
-      return { span, data };
+      const segment = verified.get(span.id);
+      if (!segment) throw new InvalidInputError(`segment ${index} of the manifest is missing`);
+      return { span, ...segment };
     });
-    return Object.fromEntries(PARTS_BY_KIND[this.kind].map((part) => [part, joinSegments(segments.filter(({ span }) => span.part === part))]));
+    if (this.type.kind === 'item') return { item: segments[0]?.item };
+    return Object.fromEntries(PARTS_BY_KIND[this.type.kind].map((part) => [part, joinSegments(segments.filter(({ span }) => span.part === part))]));
   }
 }
 
-function checkPayload<T>(header: Header, kind: Kind, verify: () => T): T {
+function checkPayload<T>(header: Header, { kind }: PieceType, verify: () => T): T {
   const verifyAndMark = (): T => markForged(() => addErrorContext(`invalid ${kind} ${BigInt(header.number)}`, verify));
   return convertFailure(verifyAndMark, (error) => {
     const isDisputed = error instanceof UnknownLayoutError || (error.isForged && mayHaveUnknownFork(header));
@@ -113,14 +123,14 @@ function decompressSegment(decoder: ZSTDDecoder, compressed: Uint8Array, decoded
 }
 
 /** Checks the manifest at the start of a payload against an authenticated header. Returns undefined until `prefix` has all of it. */
-export function verifyManifest(header: Header, kind: Kind, prefix: Uint8Array): Manifest | undefined {
-  return checkPayload(header, kind, () => readManifest(header, kind, prefix));
+export function verifyManifest(header: Header, type: PieceType, prefix: Uint8Array): Manifest | undefined {
+  return checkPayload(header, type, () => readManifest(header, type, prefix));
 }
 
 /** Like `verifyManifest`, and checks that `payload` is neither truncated nor extended. */
-export function verifyWholeManifest(header: Header, kind: Kind, payload: Uint8Array): Manifest {
-  const manifest = checkPayload(header, kind, () => {
-    const complete = readManifest(header, kind, payload);
+export function verifyWholeManifest(header: Header, type: PieceType, payload: Uint8Array): Manifest {
+  const manifest = checkPayload(header, type, () => {
+    const complete = readManifest(header, type, payload);
     assertValid(complete !== undefined, `payload of ${payload.length} bytes ends inside its manifest`);
     return complete;
   });
@@ -128,10 +138,10 @@ export function verifyWholeManifest(header: Header, kind: Kind, payload: Uint8Ar
   return manifest;
 }
 
-function readManifest(header: Header, kind: Kind, prefix: Uint8Array): Manifest | undefined {
+function readManifest(header: Header, type: PieceType, prefix: Uint8Array): Manifest | undefined {
   const pieces = new Map<PartName, Item>();
   let size = 0;
-  for (const part of PARTS_BY_KIND[kind]) {
+  for (const part of PARTS_BY_KIND[type.kind]) {
     const encoded = slicePieceManifest(prefix.subarray(size, size + MAX_MANIFEST_SIZE));
     if (!encoded) return undefined;
     pieces.set(part, parseItem(encoded));
@@ -149,7 +159,8 @@ function readManifest(header: Header, kind: Kind, prefix: Uint8Array): Manifest 
       offset += span.size;
     }
   }
-  return new Manifest(header, kind, size, segments);
+  assertValid(type.kind !== 'item' || segments.length === 1, `segment count is ${segments.length}, expected 1`);
+  return new Manifest(header, type, size, segments);
 }
 
 function slicePieceManifest(prefix: Uint8Array): Uint8Array | undefined {

@@ -2,11 +2,12 @@
 // Unknown trailing fields of both lists are ignored.
 import { decodeInteger, HASH_SIZE, type Hex, splitBytes } from '../bytes.js';
 import { addErrorContext, assertValid, markForged, UpgradeRequiredError } from '../errors.js';
-import type { Key, Kind } from '../key.js';
+import type { Key, PieceType } from '../key.js';
 import type { Anchor } from './anchor.js';
 import { type Checkpoint, countBlocks } from './checkpoint.js';
 import { loadDecoder } from './decoder.js';
 import { decodeCommittedHeader, hashHeader, type Header, MAX_HEADER_SIZE } from './header.js';
+import type { ProvenItem } from './item.js';
 import { MAX_PAYLOAD_SIZE, type Parts, type SegmentSet, verifyWholeManifest } from './manifest.js';
 import { type Item, iterateList, parseItem, readInteger, readString } from './rlp.js';
 import { runInSlices } from './task.js';
@@ -31,6 +32,8 @@ export interface Piece {
   body?: Uint8Array;
   /** Set for the kinds `receipts` and `block`. Receipts have no bloom field. */
   receipts?: Uint8Array;
+  /** Set for the kind `item`, unless the block has no such index. */
+  item?: ProvenItem;
   /** The signed checkpoint that commits to the block, unless the anchor trusts no signer, or only the root of a lease. */
   checkpoint?: Checkpoint;
   /** The number of hashes in the inclusion proof. */
@@ -90,7 +93,7 @@ export function requireKnownFork(piece: ProvenPiece): Piece {
  */
 export async function verifyReply(anchor: Anchor, key: Key, encoded: Uint8Array): Promise<Piece> {
   const reply = decodeReply(encoded);
-  return requireKnownFork(await provePiece(anchor, key, reply, (header) => verifyPayload(key.kind, header, reply.payload)));
+  return requireKnownFork(await provePiece(anchor, key, reply, (header) => verifyPayload(key, header, reply.payload)));
 }
 
 /**
@@ -111,7 +114,7 @@ export async function verifyResponse(
     return { checkpoint, isAbsent: true };
   }
   // A node that does not know a block's fork sends only the proven header.
-  const piece = await provePiece(anchor, { kind: 'header', block }, reply, (header) => verifyPayload('header', header, reply.payload));
+  const piece = await provePiece(anchor, { kind: 'header', block }, reply, (header) => verifyPayload({ kind: 'header' }, header, reply.payload));
   return { checkpoint: piece.checkpoint, ...((hasPiece || piece.upgradeError) && { piece }) };
 }
 
@@ -159,9 +162,9 @@ function proveInclusion(anchor: Anchor, { block }: Key, reply: Envelope, checkpo
   };
 }
 
-async function verifyPayload(kind: Kind, header: Header, payload: Uint8Array): Promise<Parts> {
-  const decoder = await loadDecoder(kind);
-  const manifest = verifyWholeManifest(header, kind, payload);
+async function verifyPayload(type: PieceType, header: Header, payload: Uint8Array): Promise<Parts> {
+  const decoder = await loadDecoder(type.kind);
+  const manifest = verifyWholeManifest(header, type, payload);
   const verified: SegmentSet = new Map();
   for (const [index, { offset, size }] of manifest.segments.entries()) {
     await runInSlices(manifest.checkSegment(decoder, index, payload.subarray(offset, offset + size), verified));

@@ -37,3 +37,13 @@ export function runToEnd<T>(task: Task<T>): T {
     if (step.done) return step.value;
   }
 }
+
+/** Runs one task for each element, in order, and can be paused between them. */
+export function* mapTasks<T, R>(elements: readonly T[], createTask: (element: T, index: number) => Task<R>): Task<R[]> {
+  const results: R[] = [];
+  for (const [index, element] of elements.entries()) {
+    results.push(yield* createTask(element, index));
+    yield;
+  }
+  return results;
+}

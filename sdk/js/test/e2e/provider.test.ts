@@ -11,12 +11,17 @@ import { createPublicClient, custom, http, type Transport } from 'viem';
 import { NuvolaClient, NuvolaProvider, type ProviderRpcError } from '../../src/index.js';
 import { readJson, TESTDATA_DIRECTORY } from '../fixtures.js';
 import { type Call, callEndpoint, convertResponse, DEVNET_NETWORK, MANIFEST, type Outcome } from './devnet.js';
+import { startHintEndpoint } from './hint-endpoint.js';
 
 const CASES_DIRECTORY = join(TESTDATA_DIRECTORY, 'execution-apis');
 const BLOCK_COUNT = 61;
 const UNKNOWN_HASH = `0x${'ab'.repeat(32)}`;
 
-const provider = new NuvolaProvider(new NuvolaClient(DEVNET_NETWORK, { timeoutMs: 120_000 }), { chainConfig: readJson(CASES_DIRECTORY, 'genesis.json') });
+const positionsByHash = new Map<string, unknown>();
+const provider = new NuvolaProvider(new NuvolaClient(DEVNET_NETWORK, { timeoutMs: 120_000 }), {
+  chainConfig: readJson(CASES_DIRECTORY, 'genesis.json'),
+  hintUrl: await startHintEndpoint((hash) => positionsByHash.get(hash)),
+});
 
 function callProvider(method: string, ...params: unknown[]): Promise<Outcome> {
   return provider.request({ method, params }).then((result) => ({ result }), (error: unknown) => ({ errorCode: (error as ProviderRpcError).code }));
@@ -60,6 +65,28 @@ test('every method equals nuvola rpc on every block', async (t) => {
     calls.push(...listBlockCalls('Number', number, transactions.length, uncles.length), ...listBlockCalls('Hash', hash));
   }
   t.diagnostic(await compareCalls(calls));
+});
+
+test('every transaction and receipt by hash equals that of its whole block from nuvola rpc', async (t) => {
+  await pLimit(8).map(Array(BLOCK_COUNT).keys(), async (number) => {
+    const block = `0x${number.toString(16)}`;
+    const { transactions } = (await callEndpoint('eth_getBlockByNumber', block, true)).result as { transactions: { hash: string }[] };
+    const receipts = (await callEndpoint('eth_getBlockReceipts', block)).result as unknown[];
+    for (const [index, transaction] of transactions.entries()) {
+      positionsByHash.set(transaction.hash, transaction);
+      assert.deepEqual(await callProvider('eth_getTransactionByHash', transaction.hash), { result: transaction });
+      assert.deepEqual(await callProvider('eth_getTransactionReceipt', transaction.hash), { result: receipts[index] });
+    }
+  });
+  assert.ok(positionsByHash.size > BLOCK_COUNT);
+  t.diagnostic(`compared ${positionsByHash.size} transactions`);
+});
+
+test('fees equal nuvola rpc', async (t) => {
+  const blocks = ['earliest', 'latest', 'pending', 'finalized', '0x1', '0x1a', '0x1b', '0x2a', '0x2d', '0x3b', '0x3c', '0x3d', '0x7fffffffffffffff'];
+  const calls = blocks.flatMap((block) => ['0x0', '0x1', 3].map((count): Call => ['eth_feeHistory', count, block, []]));
+  const otherParameters = [['0x500', 'latest'], ['10', 'latest', null], [1, 'latest', [50]], [-1, 'latest'], [1.5, 'latest'], [1], [1, 'latest', [], 1]];
+  t.diagnostic(await compareCalls([...calls, ...otherParameters.map((params): Call => ['eth_feeHistory', ...params]), ['eth_blobBaseFee']]));
 });
 
 test('tags, absent blocks and invalid parameters equal nuvola rpc', async (t) => {

@@ -4,9 +4,13 @@ import { secp256k1 } from '@noble/curves/secp256k1.js';
 import { keccak_256 } from '@noble/hashes/sha3.js';
 
 import { ADDRESS_SIZE, concatBytes, decodeInteger, EMPTY_BYTES, encodeHex, formatQuantity, type Hex } from '../bytes.js';
-import { UpgradeRequiredError } from '../errors.js';
+import { assertValid, convertFailure, UpgradeRequiredError } from '../errors.js';
 import type { Header } from '../verify/header.js';
-import { iterateList, parseItem, readString } from '../verify/rlp.js';
+import { type Item, iterateList, parseItem, readInteger } from '../verify/rlp.js';
+import type { Task } from '../verify/task.js';
+import { hashBytes } from '../verify/trie.js';
+
+export const GAS_PER_BLOB = 1 << 17;
 
 const CALL_FIELDS = ['gas', 'to', 'value', 'input'];
 const DYNAMIC_FEE_FIELDS = ['chainId', 'nonce', 'maxPriorityFeePerGas', 'maxFeePerGas', ...CALL_FIELDS, 'accessList'];
@@ -18,9 +22,11 @@ const FIELDS_BY_TYPE = [
   [...DYNAMIC_FEE_FIELDS, 'maxFeePerBlobGas', 'blobVersionedHashes'],
   [...DYNAMIC_FEE_FIELDS, 'authorizationList'],
 ];
+const SIGNATURE_FIELDS = ['v', 'r', 's'];
 /** The lowest v of a legacy transaction without and with the chain ID of EIP-155. */
 const UNPROTECTED_V = 27n;
 const PROTECTED_V = 35n;
+const MAX_INTEGER_SIZE = 32;
 
 type Value = Uint8Array | NestedUint8Array;
 
@@ -30,10 +36,8 @@ const formatDataList = (value: Value): Hex[] => (value as Value[]).map(formatDat
 /** The formats of the fields that are not quantities. */
 const FIELD_FORMATS: Record<string, (value: Value) => unknown> = {
   address: formatData,
-  data: formatData,
   input: formatData,
   to: (value) => (value.length > 0 ? formatData(value) : null),
-  topics: formatDataList,
   storageKeys: formatDataList,
   blobVersionedHashes: formatDataList,
   accessList: (value) => formatRecords(['address', 'storageKeys'], value),
@@ -50,68 +54,110 @@ export function formatRecords(names: string[], records: Value): Record<string, u
   return (records as Value[]).map((record) => formatRecord(names, record));
 }
 
-/** The fields of a transaction's JSON that other results are derived from. */
-export interface Transaction extends Record<'type' | 'hash' | 'from' | 'nonce' | 'gasPrice' | 'v' | 'r' | 's', Hex> {
+/** Where a transaction is. */
+export type Position = Record<'blockHash' | 'blockNumber' | 'blockTimestamp' | 'transactionIndex', Hex>;
+
+/** A transaction in the form of `eth_getTransactionByHash`. */
+export interface Transaction extends Position, Record<'type' | 'hash' | 'from' | 'nonce' | 'value' | 'input', Hex> {
+  /** Null for the creation of a contract. */
   to: Hex | null;
+  gas: Hex;
+  /** The price that the sender paid. */
+  gasPrice: Hex;
+  v: Hex;
+  r: Hex;
+  s: Hex;
   chainId?: Hex;
   yParity?: Hex;
   maxFeePerGas?: Hex;
   maxPriorityFeePerGas?: Hex;
+  maxFeePerBlobGas?: Hex;
   blobVersionedHashes?: Hex[];
+  accessList?: { address: Hex; storageKeys: Hex[] }[];
+  authorizationList?: Record<'chainId' | 'address' | 'nonce' | 'yParity' | 'r' | 's', Hex>[];
 }
 
-export function hashTransaction(encoded: Uint8Array): Hex {
-  return encodeHex(keccak_256(encoded));
+export function* hashTransaction(encoded: Uint8Array): Task<Hex> {
+  return encodeHex(yield* hashBytes(encoded));
 }
 
 export function deriveAddress(preimage: Uint8Array): Hex {
   return encodeHex(keccak_256(preimage).subarray(-ADDRESS_SIZE));
 }
 
-export function formatPosition(header: Header, index: number): Record<'blockHash' | 'blockNumber' | 'blockTimestamp' | 'transactionIndex', Hex> {
+export function formatPosition(header: Header, index: number): Position {
   return { blockHash: header.hash, blockNumber: header.number, blockTimestamp: header.timestamp, transactionIndex: formatQuantity(index) };
 }
 
-function splitEnvelope(encoded: Uint8Array): { typePrefix: Uint8Array; type: number; names: string[] } {
-  const typePrefix = (encoded[0] ?? 0) < 0x80 ? encoded.subarray(0, 1) : EMPTY_BYTES;
-  const type = typePrefix[0] ?? 0;
-  const names = FIELDS_BY_TYPE[type];
-  if (!names) throw new UpgradeRequiredError(`transaction type ${type} is not supported`);
-  return { typePrefix, type, names };
+/**
+ * Passes the type and the payload of a committed envelope of EIP-2718 to `readPayload`.
+ * Consensus accepted those bytes, so every error is an `UpgradeRequiredError`.
+ */
+export function splitEnvelope<T>(name: string, encoded: Uint8Array, readPayload: (type: number, payload: Item) => T): T {
+  const isTyped = (encoded[0] ?? 0) < 0x80;
+  const type = isTyped ? (encoded[0] ?? 0) : 0;
+  if (type >= FIELDS_BY_TYPE.length || (isTyped && type === 0)) {
+    throw new UpgradeRequiredError(`${name} type ${type} is not supported`);
+  }
+  return convertFailure(
+    () => readPayload(type, parseItem(encoded.subarray(Number(isTyped)))),
+    ({ message }) => new UpgradeRequiredError(`${name} has an unknown format: ${message}`),
+  );
 }
 
-/** Reads two fields of a consensus encoding, without copying the others. */
+/** Passes the encoded fields of a transaction to `readFields`, without copying them. */
+function splitTransaction<T>(encoded: Uint8Array, readFields: (type: number, fields: Record<string, Item | undefined>) => T): T {
+  return splitEnvelope('transaction', encoded, (type, payload) => {
+    const names = [...(FIELDS_BY_TYPE[type] ?? []), ...SIGNATURE_FIELDS];
+    const items = [...iterateList(payload)];
+    assertValid(items.length === names.length, `it has ${items.length} fields, expected ${names.length}`);
+    return readFields(type, Object.fromEntries(names.map((name, index) => [name, items[index]])));
+  });
+}
+
 export function decodeGasFields(encoded: Uint8Array): Record<'gasLimit' | 'blobCount', bigint> {
-  const { typePrefix, names } = splitEnvelope(encoded);
-  const items = [...iterateList(parseItem(encoded.subarray(typePrefix.length)))];
-  const blobHashes = items[names.indexOf('blobVersionedHashes')];
-  const blobCount = blobHashes ? [...iterateList(blobHashes)].length : 0;
-  return { gasLimit: decodeInteger(readString(items[names.indexOf('gas')])), blobCount: BigInt(blobCount) };
+  return splitTransaction(encoded, (_, { gas, blobVersionedHashes }) => ({
+    gasLimit: decodeInteger(readInteger(gas)),
+    blobCount: BigInt(blobVersionedHashes ? [...iterateList(blobVersionedHashes)].length : 0),
+  }));
+}
+
+/** Returns undefined for a legacy transaction without the chain ID of EIP-155. */
+export function decodeChainId(encoded: Uint8Array): bigint | undefined {
+  return splitTransaction(encoded, (type, { chainId, v }) => {
+    const value = decodeInteger(readInteger(type > 0 ? chainId : v, MAX_INTEGER_SIZE));
+    if (type > 0) return value;
+    return value >= PROTECTED_V ? (value - PROTECTED_V) / 2n : undefined;
+  });
 }
 
 /** Returns the result of `eth_getTransactionByBlockNumberAndIndex` for a consensus encoding. */
-export function formatTransaction(header: Header, encoded: Uint8Array, index: number): Transaction {
-  const { typePrefix, type, names } = splitEnvelope(encoded);
+export function* formatTransaction(header: Header, encoded: Uint8Array, index: number): Task<Transaction> {
+  const type = splitTransaction(encoded, (knownType) => knownType);
+  const names = FIELDS_BY_TYPE[type] ?? [];
+  const typePrefix = type > 0 ? encoded.subarray(0, 1) : EMPTY_BYTES;
   const values = RLP.decode(encoded.subarray(typePrefix.length)) as Value[];
-  const transaction = formatRecord([...names, 'v', 'r', 's'], values) as unknown as Transaction;
+  const transaction = formatRecord([...names, ...SIGNATURE_FIELDS], values) as unknown as Transaction;
   const signedValues: Input[] = values.slice(0, names.length);
+  const chainId = decodeChainId(encoded);
   let parity = BigInt(transaction.v);
   if (type > 0) {
     transaction.yParity = transaction.v;
-  } else if (parity >= PROTECTED_V) {
-    const chainId = (parity - PROTECTED_V) / 2n;
+  } else if (chainId === undefined) {
+    parity -= UNPROTECTED_V;
+  } else {
     transaction.chainId = formatQuantity(chainId);
     signedValues.push(chainId, 0, 0);
     parity = (parity - PROTECTED_V) % 2n;
-  } else {
-    parity -= UNPROTECTED_V;
   }
+  const hash = yield* hashTransaction(encoded);
+  const digest = yield* hashBytes(concatBytes(typePrefix, RLP.encode(signedValues)));
   return {
     ...formatPosition(header, index),
     ...transaction,
     type: formatQuantity(type),
-    hash: hashTransaction(encoded),
-    from: recoverSender(transaction, Number(parity), keccak_256(concatBytes(typePrefix, RLP.encode(signedValues)))),
+    hash,
+    from: recoverSender(transaction, Number(parity), digest),
     gasPrice: computeGasPrice(transaction, header),
   };
 }

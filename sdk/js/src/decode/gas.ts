@@ -1,7 +1,7 @@
 // Checks the gas of a block's receipts against its header, by the rules of CheckCumulativeGas in the Go package ledger.
 import { UpgradeRequiredError } from '../errors.js';
 import { type Header, mayHaveUnknownFork } from '../verify/header.js';
-import { GAS_PER_BLOB } from './blobs.js';
+import { GAS_PER_BLOB } from './transaction.js';
 
 /** A transaction's gas limit and blob count, and the gas in its receipt. */
 type GasFields = Record<'gasLimit' | 'blobCount' | 'receiptGas', bigint>;
