@@ -15,12 +15,16 @@ import (
 )
 
 const (
-	// sampledPeerCount leaves a browser spare candidates for its few sessions.
-	sampledPeerCount = 12
+	// listedPeerCount leaves a browser spare candidates for its few sessions.
+	listedPeerCount = 12
+	// sampledPeerCount peers include that many with a slot when a quarter have a slow uplink.
+	sampledPeerCount = 16
+	// If under 1/minKeeperShare of the peers keep a slot, the mesh is small or mostly slow, and all must carry sessions.
+	minKeeperShare = 3
 	// peerListLifetime is short because Chrome penalizes each handshake with a dead node.
 	peerListLifetime = 5 * time.Second
 	// maxPeerListUses spreads the sessions of a crowd of new pages over many nodes.
-	maxPeerListUses = 2 * sampledPeerCount
+	maxPeerListUses = 2 * listedPeerCount
 	// answerTimeout admits one round trip across the world.
 	answerTimeout = 500 * time.Millisecond
 	// surveyedNodeCount covers the owners of a record and the former owners beyond them.
@@ -39,6 +43,8 @@ type Peer struct {
 	CertificateHashes []ledger.Hash  `json:"certificate_hashes"`
 	// RoundTripMilliseconds is measured by the node that lists the peer.
 	RoundTripMilliseconds int64 `json:"round_trip_ms"`
+
+	keepsSlot bool
 }
 
 // Copy is a node's unproven statement about holding a record.
@@ -89,6 +95,7 @@ func (s *Survey) renewPeers(ctx context.Context) {
 		peer, pong := Peer{NodeID: contact.ID(), PublicKey: contact.PublicKey, Address: contact.Address}, new(wire.Pong)
 		if s.Endpoint.Exchange(ctx, contact, new(wire.Ping), pong) == nil {
 			peer.RoundTripMilliseconds = time.Since(startTime).Milliseconds()
+			peer.keepsSlot = pong.Status.SlotStart != 0
 			for _, hash := range pong.CertificateHashes[:min(2, len(pong.CertificateHashes))] {
 				peer.CertificateHashes = append(peer.CertificateHashes, hash)
 			}
@@ -97,9 +104,19 @@ func (s *Survey) renewPeers(ctx context.Context) {
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.peers = slices.DeleteFunc(peers, func(peer Peer) bool { return peer.CertificateHashes == nil })
+	s.peers = selectGateways(slices.DeleteFunc(peers, func(peer Peer) bool { return peer.CertificateHashes == nil }))
 	close(s.renewed)
 	s.surveyTime, s.useCount, s.renewed = time.Now(), 0, nil
+}
+
+// selectGateways prefers the peers that keep a slot, because they have a fast uplink and monthly upload to spare.
+// A page receives a whole piece through one uplink, which at 5 Mbit/s takes 2 s for 1.1 MB.
+func selectGateways(peers []Peer) []Peer {
+	keepers := slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return !peer.keepsSlot })
+	if len(keepers)*minKeeperShare >= len(peers) {
+		peers = keepers
+	}
+	return peers[:min(len(peers), listedPeerCount)]
 }
 
 // ListCopies asks the nodes closest to id whether they hold it, closest first.
