@@ -17,7 +17,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/gatewayclient"
-	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -36,6 +35,10 @@ type EmulatedPage struct {
 	sessions      *sessionSet
 	quorum        *leaseQuorum
 	rejectedCount atomic.Uint64
+	// finalCount is the size of the latest checkpoint that a peer has shown, or 0.
+	finalCount atomic.Uint64
+	// isAskingEarly is true while a fetch asks for checkpoints beside its piece.
+	isAskingEarly atomic.Bool
 }
 
 // NewEmulatedPage returns a page that uses httpClient for entry nodes, and owns socket for WebTransport.
@@ -60,6 +63,10 @@ type evidence struct {
 	witnesses, unplaced map[string]bool
 }
 
+func newEvidence() *evidence {
+	return &evidence{witnesses: map[string]bool{}, unplaced: map[string]bool{}}
+}
+
 // Fetch returns one verified piece, by number or hash.
 func (p *EmulatedPage) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
 	return p.fetchKey(ctx, content.Key{Kind: kind, Reference: reference})
@@ -71,41 +78,31 @@ func (p *EmulatedPage) FetchItem(ctx context.Context, reference content.Referenc
 }
 
 func (p *EmulatedPage) fetchKey(ctx context.Context, key content.Key) (*content.Piece, error) {
-	reference, startTime := key.Reference, time.Now()
-	seen := evidence{witnesses: map[string]bool{}, unplaced: map[string]bool{}}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	seen := newEvidence()
+	witnesses := &witnessSet{page: p, key: key, startTime: time.Now(), urls: map[string]bool{}}
 	defer func() { p.sessions.recordFetchEnd(seen.piece != nil) }()
 	query := gatewayclient.NewPieceQuery(key, p.anchor)
 	query.OnStep, query.ProgressTimeout = p.sessions.openMissing, client.DefaultTimeout
 	query.Accept = func(url string, response gatewayclient.Response) (isFinal bool, err error) {
-		err = p.acceptResponse(key, url, response, &seen)
+		err = p.acceptResponse(key, url, response, seen)
+		witnesses.addWitnesses(seen.witnesses)
 		return seen.piece != nil || seen.denial != nil || len(seen.unplaced) >= witnessCount, err
 	}
 	leaseSize := p.quorum.signers.GetPolicy().Lease.Size()
 	p.quorum.askCandidates(ctx, false)
+	witnesses.askEarly(ctx)
 	err := p.pool.RunQuery(ctx, query)
-	askWitnesses := func(ctx context.Context, quorum int) error {
-		if p.quorum.collectWitnesses(seen.witnesses, startTime) >= quorum {
-			return nil
-		}
-		return p.pool.RunQuery(ctx, gatewayclient.Query{Path: "/v1/checkpoint", SizeLimit: gatewayclient.MaxControlSize, NeedsWitnesses: true, ProgressTimeout: client.DefaultTimeout,
-			Accept: func(url string, response gatewayclient.Response) (isFinal bool, err error) {
-				response.Status = http.StatusAccepted // It has no piece.
-				err = p.acceptResponse(key, url, response, &seen)
-				return p.quorum.collectWitnesses(seen.witnesses, startTime) >= quorum, err
-			}})
-	}
 	if seen.denial != nil {
-		err = askWitnesses(ctx, witnessCount)
+		err = witnesses.runQuery(ctx, witnessCount)
 	}
 	if err == nil && (seen.piece == nil || seen.piece.Number >= leaseSize) {
 		err = p.quorum.holdOutcome(ctx)
 	}
-	if _, isByNumber := reference.Number(); err == nil && isByNumber && seen.piece != nil && !seen.piece.Finalized {
-		witnessContext, cancel := context.WithTimeout(ctx, checkpointWitnessTimeout)
-		defer cancel()
-		if askWitnesses(witnessContext, lookup.ComputeQuorum(len(p.quorum.candidates))) != nil {
-			err = ctx.Err()
-		}
+	if _, isByNumber := key.Reference.Number(); err == nil && isByNumber && seen.piece != nil && !seen.piece.Finalized {
+		witnesses.waitForWitnesses(ctx)
+		err = ctx.Err()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrUnavailable, err)
@@ -130,6 +127,9 @@ func (p *EmulatedPage) verifyResponse(key content.Key, response gatewayclient.Re
 	reply, err := content.DecodeReply(response.Body)
 	if err != nil {
 		return err
+	}
+	if checkpoint, err := commitment.DecodeCheckpoint(reply.Envelope.Checkpoint); err == nil {
+		p.finalCount.Store(checkpoint.Size) // It only predicts which fetches need witnesses.
 	}
 	if response.Status == http.StatusOK {
 		seen.piece, err = content.VerifyReply(p.anchor, key, reply)

@@ -16,11 +16,11 @@ import { LeaseFollower } from './mesh/leases.js';
 import { Operation, type Query, type TraceEvent } from './mesh/operation.js';
 import { Pool, type Stats } from './mesh/pool.js';
 import { QueryBuilder } from './mesh/query.js';
-import { runWithRenewableTimeout } from './mesh/renewable-timer.js';
 import { SessionSet } from './mesh/sessions.js';
 import { raceSignal, runWithTimeout } from './mesh/timeout.js';
 import { decideCheckpoint, decideFreshCheckpoint, MIN_WITNESS_COUNT, refreshPiece } from './mesh/verdict.js';
 import { CheckpointTracker } from './mesh/view.js';
+import { WitnessCollector } from './mesh/witnesses.js';
 import { type Network, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
 import { SavedState, type StateStorage } from './storage.js';
 import { type Anchor, type PinnedRoot, trustHash, trustLeasedSigners, trustRoot } from './verify/anchor.js';
@@ -88,6 +88,7 @@ export class NuvolaClient {
   /** Resolves once the saved state is in use. */
   readonly #restored: Promise<unknown>;
   readonly #queries: QueryBuilder;
+  readonly #witnesses: WitnessCollector;
   readonly #heads: HeadFollower;
   readonly #limitConcurrency = pLimit(MAX_CONCURRENT_FETCHES);
   readonly #controllers = new Set<AbortController>();
@@ -119,6 +120,13 @@ export class NuvolaClient {
     this.#restored = Promise.all([this.#pool.restoreState(), this.#sessions.restoreState(), this.#leases?.restoreState()]);
     // Fewer entry nodes choose all other peers, so more witnesses would add no assurance.
     this.#queries = new QueryBuilder(this.#pool, this.#checkpoints, this.#leases, Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length), this.#timeoutMs);
+    this.#witnesses = new WitnessCollector({
+      anchor: this.#anchor,
+      queries: this.#queries,
+      checkpoints: this.#checkpoints,
+      entryCount: this.network.entryUrls.length,
+      runQuery: (query, signal) => this.#runOperation(query, signal),
+    });
     this.#heads = new HeadFollower({
       getView: () => this.#checkpoints.getView(),
       fetchHeader: (block, signal) => {
@@ -287,26 +295,13 @@ export class NuvolaClient {
           if (stall) stall.durationMs = performance.now() - clock.progressTime;
         }
       };
+      const fetchPiece = (): Promise<Piece> => this.#runUnderAnchor(anchor, signal, runQueries, ({ number }) => number);
       for (;;) {
-        const startTime = performance.now();
-        const received = await this.#runUnderAnchor(anchor, signal, runQueries, ({ number }) => number);
-        if (typeof key.block === 'number' && !received.finalized) await this.#askCheckpointWitnesses(startTime, signal, options.onTrace);
+        const received = await this.#witnesses.fetchWithWitnesses(key, fetchPiece, signal, options.onTrace);
         const piece = refreshPiece(key, received, this.#checkpoints.getView());
         if (piece) return piece;
       }
     }));
-  }
-
-  /** A holder may withhold the checkpoint that has replaced its block, so other peers get the time to show theirs. */
-  async #askCheckpointWitnesses(startTime: number, signal: AbortSignal, onTrace: FetchOptions['onTrace']): Promise<void> {
-    const hasWitnesses = (): true | undefined => this.#queries.hasRecentWitnesses(startTime, this.network.entryUrls.length) || undefined;
-    if (hasWitnesses()) return;
-    // The client's own timeout may be shorter, and would discard the verified block.
-    const query = { ...this.#queries.buildCheckpointQuery(this.#anchor, hasWitnesses, onTrace), timeoutMs: Infinity };
-    await runWithRenewableTimeout(this.#queries.getWitnessTimeoutMs(), [signal], (querySignal) =>
-      this.#runOperation(query, querySignal).catch((error: unknown) => {
-        if (signal.aborted || !querySignal.aborted) throw error;
-      }));
   }
 
   #runQuery<T>(query: Query<T>, signal: AbortSignal | undefined): Promise<T> {

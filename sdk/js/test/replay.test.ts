@@ -3,7 +3,8 @@ import type { RequestListener } from 'node:http';
 import { test } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
 
-import { computeBlockHash, createClient, createGateway, type PeerGroup } from './gateways.js';
+import type { TraceEvent } from '../src/index.js';
+import { computeBlockHash, createClient, createGateway, createGateways, type PeerGroup } from './gateways.js';
 
 const REPLAYER = { count: 1, age_ms: 10_000, final: 5, pending: 5, unconfirmed: 0, is_forked: true };
 const DISTANT_DELAY_MS = 200;
@@ -34,4 +35,18 @@ test('distant entry nodes show a replacement on new connections', async () => {
 
 test('the last entry node serves a pending block by number, also with a timeout below the wait for witnesses', async () => {
   assert.equal(await fetchBesideReplayer({ ...REPLAYER, is_silent: true }, 1100), computeBlockHash(9, 9));
+});
+
+test('a returning client asks for witnesses beside a block that it expects to be pending, and not beside a final one', async () => {
+  const client = await createClient(createGateways({ ...REPLAYER, count: 3, age_ms: 0, delay_ms: DISTANT_DELAY_MS }));
+  const countEarlyRequests = async (block: number): Promise<number> => {
+    await setTimeout(1500); // Earlier witnesses expire.
+    const events: TraceEvent[] = [];
+    await client.fetchPiece('header', block, { onTrace: (event) => events.push(event) });
+    const earlyEvents = events.slice(0, events.findIndex(({ step }) => step !== 'asked'));
+    return earlyEvents.filter(({ path }) => path === '/v1/checkpoint').length;
+  };
+  await client.fetchPiece('header', 9);
+  assert.deepEqual([await countEarlyRequests(9), await countEarlyRequests(1)], [3, 0]);
+  client.close();
 });
