@@ -26,7 +26,7 @@ func (a *Auditor) getExpectedSize() network.MeshSize {
 // CheckQuorum reports whether the auditor reaches most of the mesh whose crawl gave nodes, and of the expected size.
 func (a *Auditor) CheckQuorum(ctx context.Context, nodes []crawl.Node) bool {
 	poll := population.SelectPanel(nodes, a.network.SubnetLimits).PollAll(ctx, a.mesh)
-	return poll.HasQuorum(poll.EstimateMeshSize()) && poll.ReachesSize(a.getExpectedSize())
+	return poll.HasQuorum(poll.EstimateMeshSize()) && poll.MatchesStatedSize(a.getExpectedSize())
 }
 
 // checkQuorum fails the audit unless the auditor was on the larger side of any partition at the latest crawl, and still is.
@@ -36,14 +36,15 @@ func (s *scan) checkQuorum(ctx context.Context) {
 	knownCount := first.EstimateMeshSize()
 	isSizeBinding := s.request.ForDeletion || s.expectedNodeCount > 0
 	hasQuorum := func(poll population.Poll) bool {
-		return poll.HasQuorum(knownCount) && (poll.ReachesSize(expectedSize) || !isSizeBinding && !poll.IsLossReported())
+		return poll.HasQuorum(knownCount) &&
+			(poll.MatchesStatedSize(expectedSize) || !isSizeBinding && !poll.IsLossReported())
 	}
 	switch {
 	case s.tally.CutOff || !hasQuorum(first):
 		s.tally.CutOff = true
-	case first.ReachesSize(expectedSize):
+	case first.MatchesStatedSize(expectedSize):
 		s.tally.CutOff = !hasQuorum(first.PollUntil(ctx, s.mesh, func(poll population.Poll) bool {
-			return hasQuorum(poll) && poll.ReachesSize(expectedSize)
+			return hasQuorum(poll) && poll.MatchesStatedSize(expectedSize)
 		}))
 	default:
 		timing.Sleep(ctx, population.DetectionPeriod-time.Since(s.census.crawlTime))

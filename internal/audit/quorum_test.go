@@ -57,6 +57,32 @@ func TestDeletionAuditNeedsExpectedSize(t *testing.T) {
 	}
 }
 
+func TestObserverWithoutExpectedSizeFollowsTheNodes(t *testing.T) {
+	for name, test := range map[string]struct {
+		flags        wire.Flags
+		cutOffUptime uint32
+		hasQuorum    bool
+	}{
+		"gradual shrink":            {hasQuorum: true},
+		"gradual shrink of e161c7d": {flags: wire.FlagMinority, hasQuorum: true},
+		"long partition":            {cutOffUptime: 1},
+		"long partition of e161c7d": {flags: wire.FlagMinority | wire.FlagQuorumLost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newFakeMesh(t)
+			m.network.ExpectedSize = network.MeshSize{}
+			m.flags = test.flags
+			m.cutOffUptime = test.cutOffUptime
+			if report := m.runAudit(t, Request{First: 5, Last: 5}); report.Passed != test.hasQuorum {
+				t.Errorf("expected an audit with passed %t; report:\n%v", test.hasQuorum, report)
+			}
+			if nodes, _ := m.ListNodes(t.Context()); m.CheckQuorum(t.Context(), nodes) != test.hasQuorum {
+				t.Errorf("CheckQuorum is %t", !test.hasQuorum)
+			}
+		})
+	}
+}
+
 // noticingMesh sets wire.FlagCutOff at flagTime.
 type noticingMesh struct {
 	*fakeMesh

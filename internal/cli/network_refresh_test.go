@@ -4,11 +4,14 @@ import (
 	"io"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -37,6 +40,22 @@ func TestRefreshOmitsNodesThatHaveJustFailed(t *testing.T) {
 		nodes, err := crawlWithQuorum(t.Context(), mesh.Config, &Hooks{WrapSocket: mesh.NewSocketWrapper(mesh.AllocateHost())}, 0)
 		testmesh.RequireNoError(t, err)
 		testmesh.RequireEqual(t, "node count", len(nodes), liveCount)
+	})
+}
+
+// The size that such a refresh records would let a deletion audit pass on the smaller side.
+func TestFirstRefreshFailsOnSmallerSideOfLongPartition(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const nodeCount, sideCount = 22, 10
+		nodes, _ := mesh.StartHolders(nodeCount, 5, 100)
+		time.Sleep(30 * time.Second)
+		mesh.PartitionNodes(nodes[sideCount:])
+		time.Sleep(placement.PartitionWindow + 5*time.Minute)
+		hooks := &Hooks{WrapSocket: mesh.NewSocketWrapper(mesh.AllocateHost())}
+		_, err := crawlWithQuorum(t.Context(), mesh.Config, hooks, 0)
+		testmesh.RequireError(t, err, client.ErrUnavailable)
+		_, err = crawlWithQuorum(t.Context(), mesh.Config, hooks, sideCount)
+		testmesh.RequireNoError(t, err)
 	})
 }
 

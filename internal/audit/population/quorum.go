@@ -29,6 +29,12 @@ func (p Poll) ReachesSize(size network.MeshSize) bool {
 	return placement.HasQuorum(p.CountReached(), size.NodeCount) && (size.KeyCount == 0 || 2*p.CountKeys() > size.KeyCount)
 }
 
+// MatchesStatedSize is ReachesSize for an observer without a history. If no size is stated, only the nodes
+// can show a partition of over placement.PartitionWindow, and they cannot tell whether it has healed.
+func (p Poll) MatchesStatedSize(size network.MeshSize) bool {
+	return p.ReachesSize(size) && (size.NodeCount > 0 || !p.IsLossReported())
+}
+
 // HasQuorum reports whether the observer is on the larger side of any partition of knownCount nodes.
 func (p Poll) HasQuorum(knownCount int) bool {
 	isCutOffReported := p.isMajority(func(status *wire.Status) bool { return status.Flags.Has(wire.FlagCutOff) })

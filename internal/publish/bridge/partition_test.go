@@ -149,6 +149,20 @@ func TestBridgeThatStartsInMinorityNeedsOperator(t *testing.T) {
 			_, waitForResult := f.startBridge(time.Hour) // This run must store no size.
 			_ = waitForResult()
 		},
+		"after that, without an expected size": func(f *fixture) {
+			f.keepReachable(10)
+			f.updateListing()
+			f.updateNodes(func(_ int, node *fakeNode) { node.status.CutOffUptime = 1 })
+			_, waitForResult := f.startBridge(time.Hour)
+			_ = waitForResult()
+		},
+		"among nodes of e161c7d, without an expected size": func(f *fixture) {
+			f.keepReachable(10)
+			f.updateListing()
+			f.setFlags(wire.FlagMinority | wire.FlagQuorumLost)
+			_, waitForResult := f.startBridge(time.Hour)
+			_ = waitForResult()
+		},
 		"restart after the nodes forget": func(f *fixture) {
 			f.publishRange(time.Minute)
 			f.keepReachable(10)
@@ -407,6 +421,31 @@ func TestBridgeThatStartsBesideNewNodesOnSmallerSideSavesNothing(t *testing.T) {
 		_, waitForResult := f.startBridge(5 * time.Minute)
 		err := waitForResult()
 		knownissue.ExpectFailure(t, "F236", func(t testing.TB) {
+			if err == nil {
+				t.Error("the bridge saved the range")
+			}
+		})
+	})
+}
+
+func TestBridgeWithOldDiskOnSmallerSideSavesNothing(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, 200, synthetic.Config{BlockCount: 10})
+		f.config.DataDirectory = t.TempDir()
+		f.keepReachable(30)
+		f.updateListing()
+		f.publishRange(time.Minute)
+		// The mesh has since grown from 60 to 200 nodes, and a long partition has separated 60 again.
+		time.Sleep(24 * time.Hour)
+		f.config.Network.ExpectedSize.NodeCount = 200
+		f.updateNodes(func(_ int, node *fakeNode) {
+			node.status.Uptime = 7200
+			node.status.CutOffUptime = 7000
+			clear(node.held)
+		})
+		_, waitForResult := f.startBridge(5 * time.Minute)
+		err := waitForResult()
+		knownissue.ExpectFailure(t, "F341", func(t testing.TB) {
 			if err == nil {
 				t.Error("the bridge saved the range")
 			}

@@ -92,11 +92,11 @@ func (s *meshSize) subtractDrained(poll population.Poll) {
 // mayStartInMinority reports whether the crawls since the start fall short of a size that knownCount does not cover.
 // The nodes decide whether the mesh has shrunk, because the file may be old, and one address can add any number of keys.
 func (s *meshSize) mayStartInMinority(poll population.Poll, now time.Time) bool {
-	expected := network.MeshSize{KeyCount: s.keyCount}
+	isReached := poll.ReachesSize(network.MeshSize{KeyCount: s.keyCount})
 	if s.knownCount == 0 {
-		expected = s.fileSize
+		isReached = poll.MatchesStatedSize(s.fileSize)
 	}
-	return !poll.ReachesSize(expected) && (poll.IsLossReported() || now.Sub(s.firstPollTime) < population.DetectionPeriod)
+	return !isReached && (poll.IsLossReported() || now.Sub(s.firstPollTime) < population.DetectionPeriod)
 }
 
 // followNodes adopts the nodes' smaller size if they have not been cut off since the bridge last had a quorum.
@@ -129,7 +129,8 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 		s.firstPollTime = cmp.Or(s.firstPollTime, now)
 	}
 	if s.peak == nil && (reachedCount == 0 || s.mayStartInMinority(poll, now)) {
-		return quorumRule{knownCount: cmp.Or(s.knownCount, s.fileSize.NodeCount), isSizeUnknown: true}
+		knownCount := cmp.Or(s.knownCount, s.fileSize.NodeCount, reachedCount)
+		return quorumRule{knownCount: knownCount, isSizeUnknown: true}
 	}
 	if s.peak == nil {
 		if s.countsKeys {
