@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/node/slots"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
+	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -182,6 +183,10 @@ func TestSlotsHoldNewBlocksAndReferralsNameThem(t *testing.T) {
 		restarted := keepers[slices.IndexFunc(keepers, func(candidate *testmesh.Node) bool {
 			return testmesh.CountCopies([]*testmesh.Node{candidate}, history.Records[wire.GetNodeSlot(candidate.Position)])[0] == 0
 		})]
+		slotItems := testmesh.NewItems(history.Records[wire.GetNodeSlot(restarted.Position)])
+		result, err := replication.Challenge(t.Context(), mesh.Requester.Endpoint, restarted.Contact, slotItems)
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "outcome of a challenge", result.Outcomes[0], replication.OutcomeDeclined)
 		restarted.Stop()
 		restarted.Start()
 		restarted.WaitUntilReady()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 	"github.com/nuvola-mesh/nuvola/internal/storage/store"
@@ -67,18 +68,33 @@ func TestDrainInPartitionIgnoresStoredState(t *testing.T) {
 		testmesh.RequireNoError(t, os.WriteFile(filepath.Join(restarted.Config.DataDirectory, name), []byte(text), 0o600))
 		restarted.Start()
 	}
-	for name, restartNode := range map[string]func(*testing.T, *testmesh.Node){
-		"size of the mesh":       func(t *testing.T, n *testmesh.Node) { restartWithOldMeshSize(t, n, meshSize) },
-		"size before its growth": func(t *testing.T, n *testmesh.Node) { restartWithOldMeshSize(t, n, minoritySize) },
-		"corrupt size":           func(t *testing.T, n *testmesh.Node) { writeFile(t, n, "mesh-size.metadata", "corrupt") },
-		"no peers":               func(t *testing.T, n *testmesh.Node) { writeFile(t, n, "peers.metadata", "") },
+	for name, test := range map[string]struct {
+		restartDelay, drainDelay time.Duration
+		restartNode              func(*testing.T, *testmesh.Node)
+	}{
+		"size of the mesh": {0, placement.PartitionWindow + 5*time.Minute, func(t *testing.T, n *testmesh.Node) {
+			restartWithOldMeshSize(t, n, meshSize)
+		}},
+		"size before its growth": {0, 3 * time.Minute, func(t *testing.T, n *testmesh.Node) {
+			restartWithOldMeshSize(t, n, minoritySize)
+		}},
+		// The stored peers are then those of one side.
+		"corrupt size": {2 * placement.PartitionWindow, time.Minute, func(t *testing.T, n *testmesh.Node) {
+			writeFile(t, n, "mesh-size.metadata", "corrupt")
+		}},
+		"no peers": {3 * time.Minute, time.Minute, func(t *testing.T, n *testmesh.Node) {
+			n.Stop()
+			testmesh.RequireNoError(t, os.Remove(filepath.Join(n.Config.DataDirectory, "peers.metadata")))
+			n.Start()
+		}},
 	} {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
 			nodes, history := mesh.StartHolders(meshSize, 5, 100)
 			time.Sleep(30 * time.Second)
 			mesh.PartitionNodes(nodes[:minoritySize])
-			restartNode(t, nodes[0])
-			time.Sleep(3 * time.Minute)
+			time.Sleep(test.restartDelay)
+			test.restartNode(t, nodes[0])
+			time.Sleep(test.drainDelay)
 			drainSide(t, nodes[:minoritySize], history)
 		})
 	}
@@ -160,13 +176,25 @@ func TestEmptyNodesOnSmallerSideLeaveSavedCopies(t *testing.T) {
 			crashNode(t, emptied[0])
 			before := countDiskCopies(t, emptied)
 			_ = drainNodes(t, emptied[:1], 0)
-			for id, count := range countDiskCopies(t, emptied) {
-				testmesh.RequireEqual(t, "absence of a deletion beside only 6 nodes", count >= before[id], true)
+			after := countDiskCopies(t, emptied)
+			for id, count := range before {
+				testmesh.RequireEqual(t, "absence of a deletion beside only 6 nodes", after[id] >= count, true)
 			}
 			emptied[0].Start()
 			mesh.PartitionNodes(nodes[:minoritySize])
 			time.Sleep(time.Minute)
 			drainSide(t, nodes[:minoritySize], history)
+
+			for _, drained := range nodes[:3] {
+				drained.Start()
+			}
+			mesh.PartitionNodes(nil)
+			time.Sleep(5 * time.Minute)
+			requireQuorum(t, mesh, nodes)
+			// The larger side knows only the old keys, so the new ones find it in their next discovery.
+			testmesh.WaitUntil(t, routing.MaxDiscoveryInterval, "an emptied node counts the whole mesh", func() bool {
+				return emptied[0].FetchStatus().KnownNodeCount == meshSize
+			})
 		})
 	}
 }

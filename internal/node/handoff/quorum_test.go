@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,7 +102,11 @@ func TestDrainsInPartitionLeaveSavedCopies(t *testing.T) {
 func TestPartitionDuringConfirmationsLeavesSavedCopies(t *testing.T) {
 	for _, sideSize := range []int{network.SavedCopies, minoritySize} {
 		testmesh.RunSubtest(t, fmt.Sprint(sideSize, " nodes"), func(t *testing.T, mesh *testmesh.Mesh) {
-			partitionOnce := sync.OnceFunc(func() { mesh.PartitionNodes(mesh.Nodes[:sideSize]) })
+			var isPartitioned atomic.Bool
+			partitionOnce := sync.OnceFunc(func() {
+				mesh.PartitionNodes(mesh.Nodes[:sideSize])
+				isPartitioned.Store(true)
+			})
 			mesh.Config.TargetCopies = meshSize
 			nodes := mesh.StartNodes(meshSize, observeRequests(func(request wire.Request) {
 				if challenge, isChallenge := request.(*wire.Challenge); isChallenge && len(challenge.IDs) > 2 { // A spot check has 2.
@@ -116,6 +121,7 @@ func TestPartitionDuringConfirmationsLeavesSavedCopies(t *testing.T) {
 			if err := drainNodes(t, nodes[:1], 0); err == nil && sideSize == network.SavedCopies {
 				t.Error("the drain succeeded with 7 other holders on its side")
 			}
+			testmesh.RequireEqual(t, "occurrence of the partition", isPartitioned.Load(), true)
 			requireSavedCopies(t, nodes[:sideSize], history)
 		})
 	}
