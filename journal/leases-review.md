@@ -34,6 +34,9 @@ Most cells have 3 or 4 fetches, so they show failures that are common, and exclu
 - If all nodes drop requests for a renewed lease, a new client sends 72 of them, 54 for the block and 8 to entry nodes (24 nodes, virtual time). The survey's limit under that fault was 26 and 2. A cap on those requests would let liars hide an honest claim.
 - `audit` needs a checkpoint, so during a missed renewal it fails for blocks under the root too. The error names the lease.
 - With 7 of 8 seeds and 8 of 9 bootnodes forged, 3 of 8 audits failed on a healthy mesh. Two had counted 1 or 2 copies, and one of those had crawled only 10 of 22 nodes. The third printed no report, and its error was not recorded. None passed wrongly.
+- Against nodes that are all of e161c7d, a block beyond the root takes 1.2 s without entry URLs and 3.3 s with them, above the documented 3 s. A deadline of 3 s fails. Blocks under the root take 20 ms, also after the nodes restart without a bridge.
+- Two tests are intermittent on busy cores, before and after these fixes. `TestRotationReachesRunningMeshAndShippedWallets` counted rejected replies, with right results, in 1 of 5 runs before and 4 of 6 after; the cause is unknown.
+  `TestFirstFetchOverHTTPSMeetsLatencyPromiseWithHalfOfTheEntryNodesPaused` exceeded its 2 s in 3 of 12 runs before and 1 of 12 after, so F152 is not closed.
 - By reading only: `network renew` with an outdated file still renews retired signers if no honest party answers, and asks only one entry node for peers.
 
 ## What held
