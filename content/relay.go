@@ -27,15 +27,19 @@ func ReencodePayload(kind Kind, verifiedPayload []byte) []byte {
 }
 
 // CanRelayManifest reports whether a verified manifest has no unknown field, and announces no piece at over twice its size.
+// A piece above ledger.MaxPieceSize is relayed only after ReencodePayload, which wraps its segments.
 func CanRelayManifest(kind Kind, encoded []byte) bool {
 	pieces, _, _ := splitManifests(kind, encoded) // A verified manifest parses.
 	for _, piece := range pieces[:len(listsByKind[kind])] {
 		var entries []manifestEntry
 		excessSize := len(piece) - frameAllowance
+		var decodedSize uint64
 		references, _ := scanPieceManifest(piece, func(entry manifestEntry) {
+			decodedSize += entry.DecodedSize
 			entries, excessSize = append(entries, entry), excessSize+int(entry.Size)-2*int(entry.DecodedSize)
 		})
-		if excessSize > 0 || !bytes.Equal(piece, encodePieceManifest(entries, references)) {
+		if excessSize > 0 || decodedSize > ledger.MaxPieceSize ||
+			!bytes.Equal(piece, encodePieceManifest(entries, references)) {
 			return false
 		}
 	}

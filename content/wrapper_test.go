@@ -89,3 +89,21 @@ func TestBodyAndReceiptsShareOneSizeLimit(t *testing.T) {
 		t.Errorf("error is %v, expected the limit of the decoded size", err)
 	}
 }
+
+// A forger can send large receipts without their wrappers. They verify, but the fourth release bans whoever relays them.
+func TestLargeReceiptsAreRelayedOnlyInWrappers(t *testing.T) {
+	block := testmesh.NewLargeReceiptsBlock(t, 0, 1, largeBlockGas)
+	header, err := ledger.VerifyBlock(block)
+	requireNoError(t, err)
+	var frame bytes.Buffer
+	compression.WriteFrame(&frame, block.Receipts)
+	manifest := testmesh.EncodeWholeManifest(frame.Len(), len(block.Receipts))
+	unwrapped := append(bytes.Clone(manifest), frame.Bytes()...)
+	_, err = content.VerifyBlockPayload(header, content.KindReceipts, unwrapped)
+	requireNoError(t, err)
+	testmesh.RequireEqual(t, "CanRelayManifest", content.CanRelayManifest(content.KindReceipts, manifest), false)
+
+	for _, err := range verifyAsFourthRelease(t, block, content.ReencodePayload(content.KindReceipts, unwrapped)) {
+		testmesh.RequireError(t, err, ledger.ErrUnknownLayout)
+	}
+}
