@@ -9,7 +9,7 @@ It found two faults, now fixed: [F350](bugs/f350-paced-ranges-silence-a-node.md)
 | --- | --- |
 | A manifest with a false item count and empty references, whose root still verifies. An error in the assembly would end the fetch | The true item, or a needed segment fails first (`TestFalseItemCountsGiveTheTrueItemOrFailAtASegment`) |
 | Each bit of a stored manifest flipped | The true item or an error, and no panic (`TestDamagedPayloadGivesTheTrueItemOrAnError`) |
-| Real processes: 10 nodes, blocks of 900 kB. Then 20 flipped bits in every record of 7 nodes | 30 of 30 receipts equalled those of the whole block, both times. No rejection or ban was logged |
+| Real processes: 10 nodes, blocks of 900 kB. Then 20 flipped bits in every record of 7 nodes | 30 of 30 receipts equalled those of the whole block, both times |
 | The same with 10 intact nodes of e161c7d | 29 of 29 |
 | `get receipt --hint-url` with 9 false positions, up to 2^64-1 in either field, on both meshes | Always exit code 4. The true position gave the receipt |
 
