@@ -298,3 +298,102 @@ For the highest rate with a p99 under 1 s, a devnet of 60 nodes was pinned to on
 | --- | --- | --- | --- |
 | That of the second set | 400, 550, 700, 850, 1,000, 1,200 | 1,000; under 400; 850 | 2213c61: 400; under 400; 400 |
 | A busy one | 200 to 700 | 600; at least 700; 600 | 9ac0edc: 300; at least 700; 500 |
+
+## Production's traffic
+
+The target for `scenario production` is a third of the baseline's 52 ms. Client requests fell from 29 to under 10 per
+fetch, and the CPU stayed near 50 ms. **The target is missed.** This section says why.
+
+### Method
+
+`perf record -g` on all CPUs, with each sample assigned to the first matching cause of its stack. The system calls and
+the scheduler are rows of their own, because a stack does not show what a wakeup was for.
+
+The 72-node runs used 4 cores of a busy host, at 4d3dfed. They are single runs, so trust their shares more than their
+times. "Settled" had 32 fast blocks and no empty ones, so its near copies were complete. The other two had 128 and 7,900.
+
+| Nodes, % | 72, settled | 72, during sweeps | 72, after the fault |
+| --- | --- | --- | --- |
+| Scheduler, network poller and monitor thread | 19.4 | 17.2 | 17.6 |
+| `sendmsg`, which on loopback wakes the receiver, and `recvmsg` | 16.2 | 14.2 | 14.3 |
+| The link emulator's own code and timer | 7.1 | 6.1 | 6.5 |
+| QUIC, TLS and HTTP, mostly for pages | 12.5 | 8.9 | 6.3 |
+| Gateway, with its verification and compression | 7.3 | 5.3 | 3.6 |
+| Datagram transport, handshakes and uplink | 9.0 | 8.4 | 12.9 |
+| Serving | 6.1 | 7.1 | 2.9 |
+| Reading records | 3.4 | 6.0 | 2.6 |
+| Garbage collection and stack growth | 10.0 | 10.2 | 7.9 |
+| Near copies, at the node that fetches them | 0.8 | 8.2 | 1.7 |
+| Repair and received offers | 1.8 | 2.8 | 18.4 |
+| Probes | 1.7 | 0.9 | 2.1 |
+| Checkpoint gossip and its file | 1.8 | 0.8 | 1.0 |
+| Slot distribution and recent headers | 0.5 | 0.1 | 0.3 |
+| Periodic timers, and the rest | 2.4 | 3.6 | 1.8 |
+| **ms per fetch** | **13** | **21** | **29** |
+
+In the settled run, the clients' 21 ms were: scheduler 24%, link emulator 24%, emulated pages with TLS and QUIC 23%,
+the native client 14%, garbage collection and stack growth 9%, and verification 5%.
+
+### Wakeups follow datagrams, not requests
+
+Tracepoints counted these per fetch, in the nodes of the settled run:
+
+| Event | Count |
+| --- | --- |
+| Sleeps in the network poller | 140 |
+| Settings of the emulator's timer, nearly each of which ends one of those sleeps | 71 |
+| `sendmsg` calls; those that carry more than one datagram | 75; 34 |
+| `recvmsg` calls with data; those under 60 bytes, which fits QUIC's acknowledgments | 55; 20 |
+| Context switches | 203 |
+
+A fetch has 9 client requests, but moves 170 kB over up to two hops. A holder sends that in bursts, and the emulator cuts
+each burst into runs of 2 ms. Paced credits removed requests, and left the bursts. Half of a node's wakeups exist only
+in the lab, because a real link delays a packet without the sender's help.
+
+### Near copies are still being made during the load
+
+One run had a backlog of 25,775 near copies after its warm-up, against 2,700 to 4,100 in others. The suspects were the
+uplink's new estimator and the changes to probing. A build that logged each copy and each wait showed neither:
+
+- The backlog is in the few nodes of the small regions. Four of 72 lacked over 6,000 records each.
+- They copied exactly 25 records per second, which is the pace of a sweep, so they need 4 minutes. `--settle-time` is 1.
+- Sweeps waited for capacity only while the setup saturated the cores. One datagram that is 150 ms late pauses a sweep
+  for 5 s, and the run with the large backlog had 29% steal. That this was its cause is an inference.
+
+A copy already asks a single owner. The cost is that of a mesh which is minutes old, and of a node that joins.
+
+### Changes
+
+Each is measured by a microbenchmark on one core, 3 times. The shares are those of the profiles above. Together they are
+below what two meshes differ by, so no scenario can show them. All are in the product, and the emulator is unchanged.
+
+| Change | Before | After | Share of the nodes' CPU that it affects |
+| --- | --- | --- | --- |
+| A fill whose segments and boundaries are the encoder's own is not compressed again (1 MB) | 1.1 to 2.1 ms, 3.2 MB allocated | 0.12 to 0.13 ms, 48 kB | Under 0.2% |
+| The gateway relays the node's own pieces without encoding them again (1 MB) | 2.5 to 3.1 ms before the first byte, 5.3 MB allocated | None | 0.8% |
+| It compares a streamed payload in place | 2 copies of the payload | None | 0.2% |
+| Inventories without reflection (120 positions, both ends) | 22 to 33 µs | 15 to 17 µs | 6% after the fault |
+| A node without readers trims its heap after an eighth of its static data, not after 256 kB | | Not measured | Trims were a third of an [idle node's CPU](background-cost.md#an-idle-node) |
+
+Wrong guesses, from an earlier profile that included the setup: that compressing again took 8%, and that slots and recent
+headers were costly. All of Zstandard is 1.5%.
+
+### What stands in the way
+
+- **The floor of this lab is about the target.** The scheduler, the system calls and the emulator are 43% of the nodes' time
+  and 48% of the clients'. At 25 + 25 ms that is 23 ms, against 17, even if all other code were free. Only fewer bursts,
+  or a link emulated in the kernel, would lower it. Longer bursts would overflow the 50 ms queues of the field's links.
+- **Pages.** A third of the fetches pass through a gateway, and take two hops, QUIC's acknowledgments, and a compression
+  to compare. They are about a fifth of both sides before their wakeups.
+- **Holders read a whole record to answer a Get,** also when another holder will send it. A checksum for each part would end that.
+- **Inventories after an outage grow with the records of a node:** 11 per fetch at 2,000 records, and 4 at 370. When a
+  record's count falls, repair asks again every partner that lacked it, although that partner's change feed would tell.
+  The share of those repeats was not measured, and the rule was left unchanged.
+
+### Memory
+
+A volunteer with 87 MB resident had 31 MB of the lab's executable, which all processes of a host share, and a live heap
+of 30 to 35 MB: its slot 15, and by their limits, headers 5 and caches 6. The collector's headroom and the runtime were
+the other 20. A slot may take 26 MiB, which alone puts a node near 100 MB. Lowering that limit would drop a slot's oldest
+blocks from all of its nodes at once, so it stayed. An entry node's cache of 128 MiB got as much headroom again from the
+collector, and now counts as static data.

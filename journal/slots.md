@@ -40,7 +40,7 @@ The block has 1.1 MB, and nodes learn of it within 1 s. Single runs. Copies incl
 A block is committed by number a minute after its first checkpoint. Each forger that a node meets costs it a window of bytes before the ban: 1.3 to 1.9 copies received where half forge.
 
 A fill costs about 45 ms of CPU at both ends, of which a third is compressing the block twice: each segment before it is passed on, and then the whole.
-A node fills once in 192 s, in which it serves 115 of production's fetches. That is 0.4 ms and 0.6 requests per fetch, so the second compression stayed.
+A node fills once in 192 s, in which it serves 115 of production's fetches. That is 0.4 ms and 0.6 requests per fetch. The second compression was [removed later](cpu-per-fetch.md#changes).
 
 ## Steps
 
