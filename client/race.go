@@ -385,15 +385,16 @@ func (r *race) resolveSeeds(ctx context.Context) {
 // startSweeps is the last resort of a client that gets no answer: first the few stable nodes, and then all bootnodes.
 func (r *race) startSweeps(ctx context.Context, now time.Time) {
 	c := r.client
-	if r.isHostLate || now.Sub(r.startTime) < stallDelay || r.request.Purpose == wire.PurposeBulk {
-		return
-	}
-	if len(c.finder.StableNodes) > 0 && r.datagrams.lastReceipt.IsZero() && c.contacts.NeedsSeeds() {
+	if r.maySweep(now) && len(c.finder.StableNodes) > 0 && r.datagrams.lastReceipt.IsZero() && c.contacts.NeedsSeeds() {
 		r.joinSweep(ctx, &c.stableSweeper, c.finder.StableNodes)
 	}
 	if r.isSweepDue(now) {
 		r.joinSweep(ctx, &c.bootnodeSweeper, *c.bootnodes.Load())
 	}
+}
+
+func (r *race) maySweep(now time.Time) bool {
+	return !r.isHostLate && now.Sub(r.startTime) >= stallDelay && r.request.Purpose != wire.PurposeBulk
 }
 
 func (r *race) joinSweep(ctx context.Context, joined *sweeper, contacts []wire.Contact) {
@@ -417,7 +418,7 @@ func (r *race) joinSweep(ctx context.Context, joined *sweeper, contacts []wire.C
 // like a pause of the whole mesh, during which every new client would ping every bootnode.
 func (r *race) isSweepDue(now time.Time) bool {
 	c := r.client
-	if r.datagrams.receivedCount > 0 {
+	if r.datagrams.receivedCount > 0 || !r.maySweep(now) {
 		return false
 	}
 	hasEntryNode := c.finder.Entries != nil && (r.https.startTime.IsZero() || !c.finder.Entries.IsUnreachable(r.https.startTime))
