@@ -60,7 +60,7 @@ func (n *node) joinMesh(ctx context.Context) bool {
 	n.readyTime.Store(new(time.Now()))
 	n.logger.Info("joined the mesh", "peers", n.table.CountUsable(time.Now()), "blocks", n.archive.GetState().Version().Size)
 	n.tasks.Go(n.monitorDuplicates)
-	n.tasks.Go(func() { timing.RepeatAligned(n.ctx, routing.PartnerSampleInterval, n.probePartner) })
+	n.tasks.Go(func() { timing.RepeatAligned(n.ctx, routing.PartnerSampleInterval, n.probeSamples) })
 	n.saveMetadata()
 	return true
 }
@@ -79,8 +79,9 @@ func (n *node) startDueProbes() {
 	n.prober.ScheduleRoutine(n.table.ListDueProbes(time.Now().Add(probeCheckInterval / 2))...)
 }
 
-func (n *node) probePartner() {
+func (n *node) probeSamples() {
 	n.prober.Schedule(n.table.SamplePartner(time.Now())...)
+	n.prober.Schedule(n.table.SampleAfterSilence(time.Now())...)
 }
 
 // runTick follows the uplink and the size of the mesh, and tells the neighbors about a change of status.

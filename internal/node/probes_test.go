@@ -66,3 +66,15 @@ func TestPartnersTellEachOtherOfAFailure(t *testing.T) {
 		}
 	})
 }
+
+// Nodes without records have no partners, and probe a neighbor only every 15 minutes.
+func TestNodeWithoutPartnersNoticesThatNoPeerIsLeft(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		nodes := mesh.StartNodes(2, nil)
+		time.Sleep(10 * time.Second)
+		nodes[1].Stop()
+		testmesh.WaitUntil(t, 90*time.Second, "the node lists no peer", func() bool {
+			return countListings(nodes[:1], nodes[1].Contact) == 0
+		})
+	})
+}

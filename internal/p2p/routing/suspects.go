@@ -2,6 +2,7 @@ package routing
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/liveness"
@@ -52,6 +53,21 @@ func (t *Table) SamplePartner(now time.Time) []wire.Contact {
 		return nil
 	}
 	return []wire.Contact{next.Contact}
+}
+
+// SampleAfterSilence returns the peer whose probe is due next, if no peer has shown its status for
+// partnerProbeInterval. A node without partners has no other probe that soon, and would not notice its isolation.
+func (t *Table) SampleAfterSilence(now time.Time) []wire.Contact {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	isRecent := func(peer *Peer) bool { return now.Sub(peer.getContactTime()) < partnerProbeInterval }
+	if slices.ContainsFunc(t.peers, isRecent) {
+		return nil
+	}
+	if next := t.findNextDue(t.peers, now, func(*Peer) bool { return true }); next != nil {
+		return []wire.Contact{next.Contact}
+	}
+	return nil
 }
 
 func (t *Table) getPartnerInterval() time.Duration {
