@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"crypto/ed25519"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,7 +59,7 @@ func startLyingPeerMesh(t *testing.T, mesh *testmesh.Mesh) *lyingPeerMesh {
 		m.sendPing(pinged, &wire.Ping{Sender: &m.liar.Contact, Status: m.getLiarStatus()})
 	}
 	time.Sleep(time.Minute)
-	testmesh.RequireEqual(t, "tables with the peer", countListings(nodes, m.liar.Contact), len(nodes))
+	testmesh.RequireEqual(t, "tables with the peer", testmesh.CountListings(nodes, m.liar.Contact), len(nodes))
 	return m
 }
 
@@ -70,18 +69,6 @@ func (m *lyingPeerMesh) sendPing(pinged *testmesh.Node, ping *wire.Ping) {
 
 func (m *lyingPeerMesh) sendSuspect(pinged, suspect *testmesh.Node) {
 	m.sendPing(pinged, &wire.Ping{Sender: &m.liar.Contact, Status: m.getLiarStatus(), Suspect: suspect.Position})
-}
-
-// countListings returns how many of nodes refer a client to listed.
-func countListings(nodes []*testmesh.Node, listed wire.Contact) (count int) {
-	for _, asked := range nodes {
-		var reply wire.Nodes
-		asked.Exchange(&wire.FindNodes{Target: listed.Position, Count: 1}, &reply)
-		if slices.Contains(reply.Contacts, listed) {
-			count++
-		}
-	}
-	return count
 }
 
 func TestLyingPeerRemovesNoLiveNode(t *testing.T) {
@@ -101,7 +88,8 @@ func TestLyingPeerRemovesNoLiveNode(t *testing.T) {
 				m.sendSuspect(pinged, target)
 			}
 			time.Sleep(5 * time.Second)
-			testmesh.RequireEqual(t, "tables with the node", countListings(others, target.Contact), len(others))
+			listingCount := testmesh.CountListings(others, target.Contact)
+			testmesh.RequireEqual(t, "tables with the node", listingCount, len(others))
 			testmesh.RequireEqual(t, "IsUnreachable", new(target.FetchStatus()).IsUnreachable(), false)
 		}
 	})
@@ -118,7 +106,7 @@ func TestLyingPeerKeepsNoDeadNodeListed(t *testing.T) {
 			for _, pinged := range others {
 				m.sendPing(pinged, &wire.Ping{Sender: &failed.Contact, Status: status})
 			}
-			return countListings(others, failed.Contact) == 0
+			return testmesh.CountListings(others, failed.Contact) == 0
 		})
 	})
 }

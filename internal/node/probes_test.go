@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,19 +48,11 @@ func TestPartnersTellEachOtherOfAFailure(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		failed, others := nodes[0], nodes[1:]
 		failed.Stop()
-		countListings := func() (count int) {
-			for _, asked := range others {
-				var reply wire.Nodes
-				asked.Exchange(&wire.FindNodes{Target: failed.Position, Count: 1}, &reply)
-				if slices.Contains(reply.Contacts, failed.Contact) {
-					count++
-				}
-			}
-			return count
-		}
-		testmesh.WaitUntil(t, time.Minute, "one node has noticed", func() bool { return countListings() < len(others) })
+		testmesh.WaitUntil(t, time.Minute, "one node has noticed", func() bool {
+			return testmesh.CountListings(others, failed.Contact) < len(others)
+		})
 		time.Sleep(5 * time.Second)
-		if count := countListings(); count > len(others)/3 {
+		if count := testmesh.CountListings(others, failed.Contact); count > len(others)/3 {
 			t.Errorf("%d of %d nodes still list the failed one, expected at most a third", count, len(others))
 		}
 	})
@@ -74,7 +65,7 @@ func TestNodeWithoutPartnersNoticesThatNoPeerIsLeft(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		nodes[1].Stop()
 		testmesh.WaitUntil(t, 90*time.Second, "the node lists no peer", func() bool {
-			return countListings(nodes[:1], nodes[1].Contact) == 0
+			return testmesh.CountListings(nodes[:1], nodes[1].Contact) == 0
 		})
 	})
 }

@@ -2,7 +2,6 @@ package reachability_test
 
 import (
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,22 +30,10 @@ func startFirewall(mesh *testmesh.Mesh) *firewall {
 	return f
 }
 
-// countListings returns how many of nodes refer a stranger to contact.
-func countListings(nodes []*testmesh.Node, contact wire.Contact) (count int) {
-	for _, asked := range nodes {
-		var reply wire.Nodes
-		asked.Exchange(&wire.FindNodes{Target: contact.Position, Count: 1}, &reply)
-		if slices.Contains(reply.Contacts, contact) {
-			count++
-		}
-	}
-	return count
-}
-
 func waitForListings(t *testing.T, timeout time.Duration, nodes []*testmesh.Node, contact wire.Contact, expected int) {
 	t.Helper()
 	testmesh.WaitUntil(t, timeout, "the listings are as expected", func() bool {
-		return countListings(nodes, contact) == expected
+		return testmesh.CountListings(nodes, contact) == expected
 	})
 }
 
@@ -77,7 +64,7 @@ func TestNodeLeavesTablesWhileItIsUnreachable(t *testing.T) {
 		waitForListings(t, 2*time.Minute, others, hidden.Contact, 0)
 		for range 20 {
 			time.Sleep(time.Minute)
-			testmesh.RequireEqual(t, "listing count", countListings(others, hidden.Contact), 0)
+			testmesh.RequireEqual(t, "listing count", testmesh.CountListings(others, hidden.Contact), 0)
 		}
 		rules.isProtected.Clear()
 		waitForListings(t, 70*time.Second, others, hidden.Contact, len(others))
@@ -90,12 +77,12 @@ func TestFirewalledNodeOfEarlierReleaseIsNotAdmitted(t *testing.T) {
 		peer, pingNodes := startEarlierRelease(t, mesh)
 		rules.isProtected.Store(peer.Address.Addr(), true)
 		pingNodes(nodes, 0)
-		testmesh.RequireEqual(t, "listings behind the firewall", countListings(nodes, peer.Contact), 0)
+		testmesh.RequireEqual(t, "listings behind the firewall", testmesh.CountListings(nodes, peer.Contact), 0)
 		rules.isProtected.Clear()
 		pingNodes(nodes, 0)
-		testmesh.RequireEqual(t, "listings without the firewall", countListings(nodes, peer.Contact), len(nodes))
+		testmesh.RequireEqual(t, "listings without the firewall", testmesh.CountListings(nodes, peer.Contact), len(nodes))
 		pingNodes(nodes, wire.FlagLeaving)
-		testmesh.RequireEqual(t, "listings with FlagLeaving", countListings(nodes, peer.Contact), 0)
+		testmesh.RequireEqual(t, "listings with FlagLeaving", testmesh.CountListings(nodes, peer.Contact), 0)
 	})
 }
 
@@ -108,7 +95,7 @@ func TestNodeThatMayUseOnlyItsOwnPortAdmitsPeers(t *testing.T) {
 		time.Sleep(11 * time.Minute)
 		peer, pingNodes := startEarlierRelease(t, mesh)
 		pingNodes(nodes[:1], 0)
-		testmesh.RequireEqual(t, "listing count", countListings(nodes[:1], peer.Contact), 1)
+		testmesh.RequireEqual(t, "listing count", testmesh.CountListings(nodes[:1], peer.Contact), 1)
 	})
 }
 
@@ -133,7 +120,7 @@ func TestIPv6NodeIsNotAdmittedToMeshOnIPv4(t *testing.T) {
 			ping := &wire.Ping{Sender: &peer.Contact, Status: status}
 			testmesh.RequireNoError(t, peer.Endpoint.Exchange(t.Context(), nodes[0].Contact, ping, new(wire.Pong)))
 			time.Sleep(time.Second)
-			testmesh.RequireEqual(t, "listings of "+host, countListings(nodes[:1], peer.Contact), expected)
+			testmesh.RequireEqual(t, "listings of "+host, testmesh.CountListings(nodes[:1], peer.Contact), expected)
 		}
 	})
 }
