@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/consensus/misc/eip1559"
 	"github.com/ethereum/go-ethereum/consensus/misc/eip4844"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
@@ -98,18 +97,12 @@ func (r FeeRange) predictBaseFee(config *params.ChainConfig) *big.Int {
 		}
 		return new(big.Int)
 	}
-	computeNext := func(header *types.Header) *big.Int {
-		if header.GasLimit < params.MinGasLimit {
-			return nil // go-ethereum would divide by zero.
-		}
-		return eip1559.CalcBaseFee(&params.ChainConfig{LondonBlock: new(big.Int)}, header)
-	}
 	if count := len(headers); count > 1 && headers[count-2].BaseFee != nil {
-		if expected := computeNext(headers[count-2]); expected == nil || expected.Cmp(last.BaseFee) != 0 {
+		if expected := computeNextBaseFee(headers[count-2]); expected == nil || expected.Cmp(last.BaseFee) != 0 {
 			return nil
 		}
 	}
-	return computeNext(last)
+	return computeNextBaseFee(last)
 }
 
 func (r FeeRange) followsBlobSchedule(config *params.ChainConfig) bool {
