@@ -217,7 +217,7 @@ func TestSecretsAreOnlyInPrivateFiles(t *testing.T) {
 		}
 		return err
 	}))
-	if secretFileCount != 8*2+4+1 {
-		t.Errorf("got %d secret files, expected 8 node keys with their backups, 4 signer keys and the URL", secretFileCount)
+	if secretFileCount != 8*2+4+3+1 {
+		t.Errorf("got %d secret files, expected 8 node keys with their backups, 4 signer keys, 3 root keys and the URL", secretFileCount)
 	}
 }
