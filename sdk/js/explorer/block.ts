@@ -1,13 +1,12 @@
-import { RLP } from '@ethereumjs/rlp';
-
+import { splitBody } from '../src/decode/block.js';
 import { type Checkpoint, decodeHeader, type Piece } from '../src/index.js';
-import { createElement, findElement, formatCount } from './dom.js';
+import { createElement, createFields, findElement, formatCount } from './dom.js';
 
 function formatTime(milliseconds: number): string {
   return `${new Date(milliseconds).toLocaleString('sv', { timeZone: 'UTC' })} UTC`; // The Swedish format is that of ISO 8601.
 }
 
-function abbreviateHash(hash: string): string {
+export function abbreviateHash(hash: string): string {
   return `${hash.slice(0, 10)}…`;
 }
 
@@ -19,13 +18,28 @@ function listCommitmentChecks({ finalized, unconfirmed, proofLength, number }: P
   };
 }
 
+export function describeState({ finalized, unconfirmed, confirmations }: Piece): string {
+  const state = unconfirmed ? `unconfirmed, with ${formatCount(confirmations, 'confirmation')}` : 'pending';
+  return finalized ? 'final' : `${state}: a reorganization can replace it`;
+}
+
+/** Lists the checks of the header, and then `payloadChecks`. */
+export function renderChecks(piece: Piece, payloadChecks: Record<string, string>): void {
+  const checks = {
+    ...(piece.checkpoint && listCommitmentChecks(piece, piece.checkpoint)),
+    Header: `Its Keccak-256 is the block hash ${abbreviateHash(piece.hash)}`,
+    ...payloadChecks,
+  };
+  findElement('check-list').replaceChildren(...Object.entries(checks).map(([name, text]) => createElement('li', '', createElement('strong', '', name), createElement('p', '', text))));
+  findElement('checks').hidden = false;
+}
+
 export function renderBlock(piece: Piece): void {
   const header = decodeHeader(piece.header);
-  const transactionCount = RLP.decode(piece.receipts).length;
-  const state = piece.unconfirmed ? `unconfirmed, with ${formatCount(piece.confirmations, 'confirmation')}` : 'pending';
+  const transactionCount = splitBody(piece).transactions.length;
   const fields = {
     Number: String(piece.number),
-    State: piece.finalized ? 'final' : `${state}: a reorganization can replace it`,
+    State: describeState(piece),
     Hash: piece.hash,
     Parent: header.parentHash,
     Time: formatTime(1000 * Number(header.timestamp)),
@@ -34,13 +48,10 @@ export function renderBlock(piece: Piece): void {
     Body: formatCount(piece.body?.length ?? 0, 'byte'),
     Receipts: formatCount(piece.receipts?.length ?? 0, 'byte'),
   };
-  const checks = {
-    ...(piece.checkpoint && listCommitmentChecks(piece, piece.checkpoint)),
-    Header: `Its Keccak-256 is the block hash ${abbreviateHash(piece.hash)}`,
+  renderChecks(piece, {
     Body: `${formatCount(transactionCount, 'transaction')}${header.withdrawalsRoot ? ', the withdrawals' : ''} and the ommers match the header`,
     Receipts: `With recomputed blooms, they match the root ${abbreviateHash(header.receiptsRoot)}`,
-  };
-  findElement('block-fields').replaceChildren(...Object.entries(fields).flatMap(([name, value]) => [createElement('dt', '', name), createElement('dd', '', value)]));
-  findElement('check-list').replaceChildren(...Object.entries(checks).map(([name, text]) => createElement('li', '', createElement('strong', '', name), createElement('p', '', text))));
-  findElement('block').hidden = findElement('checks').hidden = false;
+  });
+  findElement('block-fields').replaceChildren(...createFields(fields));
+  findElement('block').hidden = false;
 }

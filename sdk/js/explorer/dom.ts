@@ -12,6 +12,11 @@ export function createElement<Tag extends keyof HTMLElementTagNameMap>(tag: Tag,
   return element;
 }
 
+/** Returns the children of a description list. */
+export function createFields(fields: Record<string, Node | string>): HTMLElement[] {
+  return Object.entries(fields).flatMap(([name, value]) => [createElement('dt', '', name), createElement('dd', '', value)]);
+}
+
 /** Sets style properties to fractions of the parent's size. */
 export function positionElement(element: HTMLElement, fractions: Record<string, number>): HTMLElement {
   for (const [property, fraction] of Object.entries(fractions)) element.style.setProperty(property, `${100 * fraction}%`);

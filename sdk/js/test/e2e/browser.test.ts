@@ -144,3 +144,27 @@ test('the explorer shows markup from a peer as text', async () => {
   await page.getByText(markup).waitFor();
   assert.equal(await page.locator('img').count(), 0);
 });
+
+test("the explorer lists transactions and opens one, at a phone's width and after a reload", async () => {
+  const page = await exploreBlock(DEVNET_NETWORK, '5');
+  await page.setViewportSize({ width: 320, height: 640 });
+  const assertFitsWidth = async (): Promise<void> => assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320);
+  const receipts = (await callEndpoint('eth_getBlockReceipts', '0x5')).result as Record<'transactionHash' | 'from' | 'status', string>[];
+  const { transactionHash, from, status } = receipts[1] ?? assert.fail('block 5 has under 2 transactions');
+  const statusText = status === '0x1' ? 'success' : 'failed';
+  const row = page.locator('#transaction-rows tr').nth(1);
+  assert.equal(await row.locator('.sender span').getAttribute('title'), from);
+  assert.equal(await row.locator('.status').innerText(), statusText);
+  await assertFitsWidth();
+  for (const navigate of [() => row.getByRole('link').click(), () => page.reload()]) {
+    await navigate();
+    await page.locator('#transaction').waitFor();
+    assert.match(await page.locator('#transaction').innerText(), new RegExp(`${transactionHash}.*${statusText}.*${from}`, 's'));
+    await assertFitsWidth();
+  }
+  await page.goBack();
+  await row.waitFor();
+  await page.goto(`${siteUrl}/index.html#block=${encodeURIComponent('<img src=x>')}`);
+  await page.locator('#status').getByText('<img src=x>').waitFor();
+  assert.deepEqual([await page.locator('img').count(), await page.pageErrors()], [0, []]);
+});
