@@ -69,3 +69,43 @@ So a call waits 7 s for a transaction that the endpoint reports as pending or to
 Fetching by the hinted block hash would answer sooner, but a replaced block still verifies by hash.
 
 The local transaction index has block numbers only. It finds the index in the body and then reads the item, so that one code path formats every result.
+
+## The TypeScript SDK
+
+An item is a kind of key there too, so hedging, bans, leases and disputes apply unchanged. The one exception is resumption: an item's path takes no segment index.
+The verifier passes Go's vectors. As a second prover, `@ethereumjs/mpt` proves the 416 mainnet transactions, and each result equals that of its whole block. So do the 272 of `execution-apis`, by hash through a devnet.
+
+All figures are from Chromium against 14 node processes on loopback, on 4 cores of a host with a load average above 60. The synthetic blocks have up to 1,024 transactions and 2.5 MB.
+One hundred items of five large blocks took 5.5 kB and 7 ms at p50, and at most 15 kB and 25 ms, including the decoded receipt. Those bytes are response bodies, without the transport's. Slow links and failed nodes were not measured here.
+
+### The provider's downloads and pauses
+
+Three alternating runs in new pages, each on other blocks. A pause is the longest gap of a 1 ms timer.
+
+| Calls | Before | After | The change that does it |
+| --- | --- | --- | --- |
+| First `eth_chainId`, kB | 2,539 | 12.5 | The chain ID comes from an item |
+| Block twice, receipts, then logs, kB | 642, 765, 5,069 | 201, 239, 1,532 | Shared downloads and the cache |
+| The raw block and receipts of that block, kB | 197, 234, 1,528 | 2 | The cache |
+| Logs of a bloom's false positive, kB | 375, 941, 688 | 140, 349, 255 | Receipts first |
+| `eth_getBlockReceipts`, pause in ms | 815, 486, 525 | 22, 32, 25 | The JSON is built in slices |
+| Its duration in ms | 1,108, 597, 618 | 1,048, 704, 766 | The cost of slicing: up to a quarter |
+
+The block, receipts and logs of three blocks of about 1,000 transactions caused 7 tasks of 78 to 938 ms before, and none above 50 ms after. With the CPU slowed 4 times, the longest was 3,861 ms before and 58 ms after.
+Receipts first costs a matching block one more round trip, so a query without a filter still fetches the block at once.
+
+**Not fixed:** a page that creates a client and calls it at once has one task of 60 to 90 ms, before and after. The constructor takes 45 ms of it, and half of that is the Ed25519 library's table for the first signature.
+A smaller table would change that library for the whole page, and an asynchronous check would move the error for an invalid lease out of the constructor.
+
+| Key of the cache | Outcome |
+| --- | --- |
+| Whole pieces by number, with invalidation | Not built. A reorganization, a stale checkpoint, a revoked or expired lease and a conflict would each need a rule, and a missed one is a wrong answer |
+| Always the header first, then the payload by hash | Not built. Every miss would take one more round trip |
+| **Bytes by hash, and a new header only on a predicted hit** | A hit costs about 1 kB and a round trip. The client's rules judge every result |
+
+A request for `latest` never joins a download of `latest` directly. That download may have chosen its block before `eth_blockNumber` returned a later one.
+
+**Wrong guess:** the first test of `waitForTransactionReceipt` took a transaction of the newest unconfirmed block. The devnet reorganizes every 16 blocks, and both libraries got "is not at index 3" until they gave up.
+That is the right answer for an orphan. The test now uses a final block, whose hint says pending for 9 s and then names a future block for 2 s.
+
+A transaction by index now costs one request each, against a gateway's limit of 50 uncached fetches per second. A program that needs all of a block's should ask for the block.
