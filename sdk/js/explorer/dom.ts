@@ -14,7 +14,8 @@ export function createElement<Tag extends keyof HTMLElementTagNameMap>(tag: Tag,
 
 /** Returns the children of a description list. */
 export function createFields(fields: Record<string, Node | string>): HTMLElement[] {
-  return Object.entries(fields).flatMap(([name, value]) => [createElement('dt', '', name), createElement('dd', '', value)]);
+  return Object.entries(fields)
+    .flatMap(([name, value]) => [createElement('dt', '', name), createElement('dd', '', value)]);
 }
 
 /** Sets style properties to fractions of the parent's size. */

@@ -59,7 +59,9 @@ function loadNetwork(text: string): void {
 }
 
 /** Shows the requests of `fetchPiece` while it runs. Afterwards the URL names the block that it has returned. */
-async function traceFetch<T extends Piece>(route: Route, signal: AbortSignal, fetchPiece: (options: FetchOptions) => Promise<T>): Promise<T> {
+async function traceFetch<T extends Piece>(
+  route: Route, signal: AbortSignal, fetchPiece: (options: FetchOptions) => Promise<T>,
+): Promise<T> {
   renderStatus('', 'Fetching…');
   const startTime = performance.now();
   const renderTrace = createTraceRenderer();
@@ -93,9 +95,14 @@ async function exploreRoute(signal: AbortSignal): Promise<void> {
   if (!route) return;
   const { reference, index } = route;
   referenceInput.value = reference;
-  if (!mesh) renderStatus('', 'Choose the network file to open this link.');
-  else if (index === undefined) await exploreBlock(mesh, route, signal);
-  else await renderTransaction(await traceFetch(route, signal, (options) => mesh.fetchItem(reference, index, options)), signal);
+  if (!mesh) {
+    renderStatus('', 'Choose the network file to open this link.');
+  } else if (index === undefined) {
+    await exploreBlock(mesh, route, signal);
+  } else {
+    const piece = await traceFetch(route, signal, (options) => mesh.fetchItem(reference, index, options));
+    await renderTransaction(piece, signal);
+  }
 }
 
 fileInput.addEventListener('change', () => {

@@ -30,7 +30,12 @@ function formatEther(value: Hex): string {
 function formatData(data: Hex): string {
   const byteCount = data.length / 2 - 1;
   if (byteCount === 0) return 'none';
-  return byteCount > MAX_SHOWN_BYTE_COUNT ? `${data.slice(0, 2 + 2 * MAX_SHOWN_BYTE_COUNT)}… (${formatCount(byteCount, 'byte')})` : data;
+  if (byteCount <= MAX_SHOWN_BYTE_COUNT) return data;
+  return `${data.slice(0, 2 + 2 * MAX_SHOWN_BYTE_COUNT)}… (${formatCount(byteCount, 'byte')})`;
+}
+
+function formatShownCount(maxCount: number, totalCount: number, noun: string): string {
+  return `${maxCount < totalCount ? `${maxCount} of ` : ''}${formatCount(totalCount, noun)}`;
 }
 
 function createStatus({ status }: Receipt): HTMLElement {
@@ -56,7 +61,8 @@ function createRow(piece: Piece, transaction: Transaction, receipt: Receipt): HT
     value: formatEther(transaction.value),
     status: createStatus(receipt),
   };
-  return createElement('tr', '', ...Object.entries(cells).map(([className, content]) => createElement('td', className, content)));
+  const elements = Object.entries(cells).map(([className, content]) => createElement('td', className, content));
+  return createElement('tr', '', ...elements);
 }
 
 /** Lists the first page of a block's transactions, with a button that appends the next. */
@@ -73,8 +79,10 @@ export async function renderTransactionList(piece: Piece, signal: AbortSignal): 
       const transactions = await decodeTransactions(piece, start, end);
       const receipts = await decodeReceipts(piece, start, end);
       if (signal.aborted) return;
-      rows.append(...transactions.flatMap((transaction, offset) => (receipts[offset] ? createRow(piece, transaction, receipts[offset]) : [])));
-      summary.textContent = `${end < totalCount ? `${end} of ` : ''}${formatCount(totalCount, 'transaction')}`;
+      for (const [offset, transaction] of transactions.entries()) {
+        if (receipts[offset]) rows.append(createRow(piece, transaction, receipts[offset]));
+      }
+      summary.textContent = formatShownCount(end, totalCount, 'transaction');
       moreButton.hidden = end === totalCount;
     } catch (error) {
       if (!signal.aborted) summary.textContent = describeError(error);
@@ -112,7 +120,7 @@ export async function renderTransaction(piece: ItemPiece, signal: AbortSignal): 
     Input: formatData(transaction.input),
   }));
   const logCount = receipt.logs.length;
-  findElement('log-summary').textContent = `${logCount > MAX_SHOWN_LOG_COUNT ? `${MAX_SHOWN_LOG_COUNT} of ` : ''}${formatCount(logCount, 'log')}`;
+  findElement('log-summary').textContent = formatShownCount(MAX_SHOWN_LOG_COUNT, logCount, 'log');
   findElement('log-list').replaceChildren(...receipt.logs.slice(0, MAX_SHOWN_LOG_COUNT).map(createLog));
   renderChecks(piece, {
     Transaction: `A trie proof links it to index ${piece.item.index} of the header's transactions root`,

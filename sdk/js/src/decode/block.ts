@@ -81,7 +81,8 @@ function* listOutcomes(header: Header, block: EncodedBlock): Task<Outcome[]> {
   for (const [index, transaction] of splitBody(block).transactions.entries()) {
     const receipt = requireList(receipts[index]);
     const fields = splitPieceReceipt(receipt);
-    outcomes.push({ ...fields, transaction, receipt, firstLogIndex, gasUsed: fields.gas - (outcomes.at(-1)?.gas ?? 0n) });
+    const gasUsed = fields.gas - (outcomes.at(-1)?.gas ?? 0n);
+    outcomes.push({ ...fields, transaction, receipt, firstLogIndex, gasUsed });
     gasFields.push({ ...decodeGasFields(transaction), receiptGas: fields.gas });
     firstLogIndex += countLogs(fields);
     yield;
@@ -108,7 +109,8 @@ export function* formatReceipts(block: EncodedBlock, start = 0, end = Infinity):
   return yield* mapTasks(outcomes.slice(start, end), function* (outcome, offset) {
     const index = start + offset;
     const transaction = yield* formatTransaction(header, outcome.transaction, index);
-    const logs = yield* formatReceiptLogs(outcome, formatPosition(header, index), transaction.hash, outcome.firstLogIndex);
+    const position = formatPosition(header, index);
+    const logs = yield* formatReceiptLogs(outcome, position, transaction.hash, outcome.firstLogIndex);
     const { bloom } = yield* expandReceipt(outcome.receipt);
     return formatReceipt(transaction, { ...outcome, bloom }, logs, outcome.gasUsed);
   });
@@ -133,7 +135,7 @@ export async function decodeTransactions(piece: EncodedBlock, start = 0, end = I
 
 /** Like `decodeTransactions`, for the receipts of a piece of kind `block`. */
 export async function decodeReceipts(piece: EncodedBlock, start = 0, end = Infinity): Promise<Receipt[]> {
-  if (!piece.body || !piece.receipts) throw new InvalidInputError('the piece lacks its body or receipts, expected one of kind block');
+  if (!piece.body || !piece.receipts) throw new InvalidInputError('the piece is partial, expected one of kind block');
   checkRange(start, end);
   return runInSlices(formatReceipts(piece, start, end));
 }

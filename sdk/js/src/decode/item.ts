@@ -8,7 +8,9 @@ import { runInSlices, type Task } from '../verify/task.js';
 import {
   countLogs, formatReceipt, formatReceiptLogs, type Receipt, splitConsensusReceipt, splitPieceReceipt,
 } from './receipt.js';
-import { decodeGasFields, formatPosition, formatTransaction, hashTransaction, type Transaction } from './transaction.js';
+import {
+  decodeGasFields, formatPosition, formatTransaction, hashTransaction, type Transaction,
+} from './transaction.js';
 
 /** A header, and one transaction of its block with the receipt. */
 export type ItemPiece = Piece & { item: ProvenItem };

@@ -93,7 +93,9 @@ export function formatPosition(header: Header, index: number): Position {
  * Passes the type and the payload of a committed envelope of EIP-2718 to `readPayload`.
  * Consensus accepted those bytes, so every error is an `UpgradeRequiredError`.
  */
-export function splitEnvelope<T>(name: string, encoded: Uint8Array, readPayload: (type: number, payload: Item) => T): T {
+export function splitEnvelope<T>(
+  name: string, encoded: Uint8Array, readPayload: (type: number, payload: Item) => T,
+): T {
   const isTyped = (encoded[0] ?? 0) < 0x80;
   const type = isTyped ? (encoded[0] ?? 0) : 0;
   if (type >= FIELDS_BY_TYPE.length || (isTyped && type === 0)) {
@@ -106,7 +108,9 @@ export function splitEnvelope<T>(name: string, encoded: Uint8Array, readPayload:
 }
 
 /** Passes the encoded fields of a transaction to `readFields`, without copying them. */
-function splitTransaction<T>(encoded: Uint8Array, readFields: (type: number, fields: Record<string, Item | undefined>) => T): T {
+function splitTransaction<T>(
+  encoded: Uint8Array, readFields: (type: number, fields: Record<string, Item | undefined>) => T,
+): T {
   return splitEnvelope('transaction', encoded, (type, payload) => {
     const names = [...(FIELDS_BY_TYPE[type] ?? []), ...SIGNATURE_FIELDS];
     const items = [...iterateList(payload)];

@@ -39,7 +39,8 @@ export class Backend {
 
   /** Returns null only if the block or the index does not exist. */
   findItem(selector: Selector, index: number): Promise<ItemPiece | null> {
-    return this.#findBlock((reference) => this.client.fetchItem(reference, index), selector, false).catch(ignoreAbsentIndex);
+    return this.#findBlock((reference) => this.client.fetchItem(reference, index), selector, false)
+      .catch(ignoreAbsentIndex);
   }
 
   /** Fetches by number, because a block that a reorganization has replaced would still verify by hash. */
@@ -47,7 +48,9 @@ export class Backend {
     return this.#fetchAndRecord((reference) => this.client.fetchTransaction(hash, reference, index), number);
   }
 
-  async #findBlock<T extends Piece>(fetchPiece: Fetcher<T>, selector: Selector, requiresCanonical: boolean): Promise<T | null> {
+  async #findBlock<T extends Piece>(
+    fetchPiece: Fetcher<T>, selector: Selector, requiresCanonical: boolean,
+  ): Promise<T | null> {
     if (isHash(selector)) return this.#findBlockByHash(fetchPiece, selector, requiresCanonical);
     if (typeof selector === 'string') return this.#fetchAndRecord(fetchPiece, selector === 'latest' ? selector : await this.resolveTag(selector));
     try {
@@ -60,7 +63,9 @@ export class Backend {
     return selector < this.#canonicalCount ? rejectOmission(selector) : null;
   }
 
-  async #findBlockByHash<T extends Piece>(fetchPiece: Fetcher<T>, hash: Hex, requiresCanonical: boolean): Promise<T | null> {
+  async #findBlockByHash<T extends Piece>(
+    fetchPiece: Fetcher<T>, hash: Hex, requiresCanonical: boolean,
+  ): Promise<T | null> {
     try {
       const piece = await this.#fetchAndRecord(fetchPiece, hash);
       if (requiresCanonical && !piece.finalized) return await this.#requireCanonical(piece);

@@ -48,7 +48,8 @@ export function findScheduleEntry(header: Header, chain: Chain | undefined): Blo
 
 function isBuiltInEntry(header: Header, { target, max, updateFraction }: BlobParameters, chain: Chain): boolean {
   const builtIn = findScheduleEntry(header, findPublicChain(chain.id));
-  return !mayHaveUnknownFork(header) && builtIn?.updateFraction === updateFraction && builtIn.target === target && builtIn.max === max;
+  return !mayHaveUnknownFork(header) && builtIn?.updateFraction === updateFraction
+    && builtIn.target === target && builtIn.max === max;
 }
 
 /**

@@ -50,11 +50,14 @@ export async function findBlobBaseFee(backend: Backend): Promise<Hex | null> {
 function parseBlockCount(value: unknown): number {
   const text = typeof value === 'string' || typeof value === 'number' ? String(value) : '';
   const isValid = /^(0x[\da-f]{1,16}|\d{1,19})$/i.test(text);
-  return isValid ? Math.min(Number(text), MAX_HISTORY_COUNT) : rejectValue('block count', value, 'an unsigned 64-bit integer');
+  if (!isValid) rejectValue('block count', value, 'an unsigned 64-bit integer');
+  return Math.min(Number(text), MAX_HISTORY_COUNT);
 }
 
 /** Returns the result of `eth_feeHistory`. */
-export async function queryFeeHistory(backend: Backend, blockCount: unknown, newestBlock: unknown, percentiles: unknown): Promise<FeeHistory> {
+export async function queryFeeHistory(
+  backend: Backend, blockCount: unknown, newestBlock: unknown, percentiles: unknown,
+): Promise<FeeHistory> {
   const tag = parseNumberOrTag(newestBlock);
   // Without a pending block, geth ends at the latest one too.
   const count = parseBlockCount(blockCount) - Number(tag === 'pending');
@@ -65,7 +68,7 @@ export async function queryFeeHistory(backend: Backend, blockCount: unknown, new
   if (count <= 0) return { oldestBlock: '0x0', gasUsedRatio: null };
   const last = await backend.resolveTag(newest);
   const end = newest === 'latest' ? last : await backend.clampToHead(Math.min(last + 1, Number.MAX_SAFE_INTEGER));
-  if (end < last) throw new Error(`request beyond head block: requested ${last}, head ${end}`); // This is geth's message.
+  if (end < last) throw new Error(`request beyond head block: requested ${last}, head ${end}`); // As in geth.
   const first = Math.max(last + 1 - count, 0);
   const controller = new AbortController();
   const [headers, chain] = await Promise.all([
@@ -126,7 +129,8 @@ function predictBlobHeader(head: Header, chain: Chain | undefined): Header | und
   if (Number(head.excessBlobGas ?? 0) === 0 && Number(head.blobGasUsed ?? 0) === 0) return head;
   const entry = findKnownEntry(head, chain);
   if (!chain || !entry) return undefined;
-  return { ...head, excessBlobGas: formatQuantity(computeExcess(head, entry, Number(head.timestamp) >= chain.osakaTime)) };
+  const excess = computeExcess(head, entry, Number(head.timestamp) >= chain.osakaTime);
+  return { ...head, excessBlobGas: formatQuantity(excess) };
 }
 
 function findBlobFee(header: Header, chain: Chain | undefined): bigint | undefined {

@@ -45,7 +45,7 @@ export function parseHint(text: string): Hint {
   }
 }
 
-/** Asks an untrusted JSON-RPC endpoint where transactions are. Its errors never contain the URL, which may hold a key. */
+/** Asks an untrusted JSON-RPC endpoint where transactions are. Its errors omit the URL, which may hold a key. */
 export class HintSource {
   readonly #url: URL;
   readonly #headers: Record<string, string> = { 'Content-Type': 'application/json' };
@@ -56,10 +56,13 @@ export class HintSource {
       if (!['http:', 'https:'].includes(this.#url.protocol)) throw new TypeError('the scheme is not HTTP');
       const { username, password } = this.#url;
       // `fetch` refuses a URL with credentials.
-      if (username || password) this.#headers.Authorization = `Basic ${btoa(decodeURIComponent(`${username}:${password}`))}`;
+      const credentials = decodeURIComponent(`${username}:${password}`);
+      if (username || password) this.#headers.Authorization = `Basic ${btoa(credentials)}`;
       Object.assign(this.#url, { username: '', password: '' });
     } catch {
-      throw new InvalidInputError('hintUrl is invalid (not shown, since it may contain credentials), expected http[s]://HOST[:PORT][/PATH]');
+      throw new InvalidInputError(
+        'hintUrl is invalid (not shown, since it may contain credentials), expected http[s]://HOST[:PORT][/PATH]',
+      );
     }
   }
 

@@ -75,7 +75,9 @@ export const METHODS = new Map(Object.entries<Method>({
   debug_getRawBlock: createRawMethod('body', encodeBlock),
   debug_getRawReceipts: async (backend, block) => {
     const selector = parseSelector(block);
-    return (await formatPiece(backend, 'receipts', selector, (piece) => runInSlices(encodeReceipts(piece)), parseRequireCanonical(block))) ?? (isHash(selector) ? [] : null);
+    const piece = await backend.findPiece('receipts', selector, parseRequireCanonical(block));
+    if (piece) return runInSlices(encodeReceipts(piece));
+    return isHash(selector) ? [] : null;
   },
   eth_blockNumber: async (backend) => formatQuantity(await backend.resolveTag('latest')),
   eth_chainId: async (backend) => formatQuantity(await backend.findChainId()),

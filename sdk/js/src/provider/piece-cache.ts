@@ -43,7 +43,9 @@ export class PieceCache {
 
   /** Like the client's `fetchPiece`. Callers share the byte arrays, and must not modify them. */
   async fetchPiece(kind: Kind, reference: Reference, signal?: AbortSignal): Promise<Piece> {
-    if (kind === 'header') return this.#recordPiece(reference, await this.client.fetchPiece(kind, reference, { signal }));
+    if (kind === 'header') {
+      return this.#recordPiece(reference, await this.client.fetchPiece(kind, reference, { signal }));
+    }
     const keys = this.#listKeys(kind, reference);
     const isMiss = !keys.some((key) => this.#parts.has(key) || this.#downloads.has(key));
     // A download of the latest block may have chosen its number before a later head was returned.
@@ -70,7 +72,8 @@ export class PieceCache {
     for (const part of PARTS_BY_KIND[kind]) piece[part] = this.#readPart(formatKey(head.hash, part));
     if (PARTS_BY_KIND[kind].every((part) => piece[part])) return piece;
     // The failure of another download, for example of another part, says nothing about this request.
-    for (const outcome of await Promise.allSettled([...downloads].map((download) => this.#waitForDownload(download, signal)))) {
+    const results = [...downloads].map((download) => this.#waitForDownload(download, signal));
+    for (const outcome of await Promise.allSettled(results)) {
       if (outcome.status === 'rejected' || outcome.value.hash !== head.hash) continue;
       for (const part of PARTS_BY_KIND[kind]) piece[part] ??= outcome.value[part];
     }

@@ -10,7 +10,7 @@ import { runInSlices } from '../verify/task.js';
 import type { Backend } from './backend.js';
 import { findBlobGasPrice } from './blobs.js';
 
-/** Adds `blobGasPrice` where it is proven. `getTransaction` returns the consensus encoding at an index of `receipts`. */
+/** Adds `blobGasPrice` where it is proven. `getTransaction` returns the encoding at an index of `receipts`. */
 async function addBlobGasPrice(
   backend: Backend, piece: Piece, receipts: Receipt[], getTransaction: (index: number) => Uint8Array | undefined,
 ): Promise<Receipt[]> {
@@ -20,7 +20,8 @@ async function addBlobGasPrice(
   const chainId = Number(decodeChainId(transaction));
   const price = await findBlobGasPrice(backend.client, decodeHeader(piece.header), chainId, backend.chain);
   if (price === undefined) return receipts;
-  return receipts.map((receipt) => (receipt.blobGasUsed ? { ...receipt, blobGasPrice: formatQuantity(price) } : receipt));
+  const blobGasPrice = formatQuantity(price);
+  return receipts.map((receipt) => (receipt.blobGasUsed ? { ...receipt, blobGasPrice } : receipt));
 }
 
 /** Returns the result of `eth_getBlockReceipts`. */
@@ -35,7 +36,7 @@ export async function formatItemReceipt(piece: ItemPiece, backend: Backend): Pro
   return (await addBlobGasPrice(backend, piece, receipts, () => piece.item.transaction))[0];
 }
 
-/** Returns a list of one receipt. It fetches the block if the proofs do not show `gasUsed`, and the receipts for `logIndex`. */
+/** Returns a list of one receipt. It fetches the block for an unproven `gasUsed`, or the receipts for `logIndex`. */
 async function fetchItemReceipt(piece: ItemPiece, { pieces }: Backend): Promise<Receipt[]> {
   const { hash, item } = piece;
   if (item.gasUsed === undefined) {

@@ -25,7 +25,7 @@ export function listNumbers(first: number, last: number): number[] {
   return Array.from({ length: last - first + 1 }, (_, index) => first + index);
 }
 
-/** Returns the result of `scanBlock` for each of the consecutive `numbers`. It rejects unless their headers form one chain. */
+/** Returns the result of `scanBlock` for each of the consecutive `numbers`. Their headers must form one chain. */
 export async function scanHeaders<T>(
   backend: Backend, numbers: number[], signal: AbortSignal, scanBlock: (header: Header) => T | Promise<T>,
 ): Promise<T[]> {

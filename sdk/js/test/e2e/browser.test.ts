@@ -146,11 +146,13 @@ test('the explorer shows markup from a peer as text', async () => {
 });
 
 test("the explorer lists transactions and opens one, at a phone's width and after a reload", async () => {
-  const page = await exploreBlock(DEVNET_NETWORK, '5');
+  let number = 0;
+  let receipts: Record<'transactionHash' | 'from' | 'status', string>[] = [];
+  while (receipts.length < 2) receipts = (await callEndpoint('eth_getBlockReceipts', `0x${(++number).toString(16)}`)).result as typeof receipts;
+  const page = await exploreBlock(DEVNET_NETWORK, String(number));
   await page.setViewportSize({ width: 320, height: 640 });
   const assertFitsWidth = async (): Promise<void> => assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320);
-  const receipts = (await callEndpoint('eth_getBlockReceipts', '0x5')).result as Record<'transactionHash' | 'from' | 'status', string>[];
-  const { transactionHash, from, status } = receipts[1] ?? assert.fail('block 5 has under 2 transactions');
+  const { transactionHash, from, status } = receipts[1] ?? assert.fail();
   const statusText = status === '0x1' ? 'success' : 'failed';
   const row = page.locator('#transaction-rows tr').nth(1);
   assert.equal(await row.locator('.sender span').getAttribute('title'), from);
