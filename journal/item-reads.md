@@ -106,6 +106,11 @@ A smaller table would change that library for the whole page, and an asynchronou
 A request for `latest` never joins a download of `latest` directly. That download may have chosen its block before `eth_blockNumber` returned a later one.
 
 **Wrong guess:** the first test of `waitForTransactionReceipt` took a transaction of the newest unconfirmed block. The devnet reorganizes every 16 blocks, and both libraries got "is not at index 3" until they gave up.
-That is the right answer for an orphan. The test now uses a final block, whose hint says pending for 9 s and then names a future block for 2 s.
+That is the right answer for an orphan. In a run over 17 new blocks of 2 s, both libraries returned the receipt of each of the 16 canonical ones after 8 to 12 s, and the orphan gave that error. The test now uses a final block, whose hint says pending for 9 s and then names a future block for 2 s.
+
+**Failed first:** these features took the bundle to 103.7 kB gzipped, above its limit of 100. `@ethereumjs/rlp` cost about 6 kB, most of it the text of its license, and the SDK already had a reader and a list encoder.
+Two short encoders replaced it, and it stays as the oracle of their test.
+
+With 17 of 20 nodes at e161c7d and three upgraded entry nodes, three pages fetched 60 items each without a failure. Each session to an old node answered 400 once, and was not asked again.
 
 A transaction by index now costs one request each, against a gateway's limit of 50 uncached fetches per second. A program that needs all of a block's should ask for the block.

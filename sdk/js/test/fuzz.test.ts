@@ -10,7 +10,7 @@ import { decodeHeader, InvalidInputError, parseNetwork, trustSigners, UpgradeReq
 import { parseKind, parseReference } from '../src/key.js';
 import { type Checkpoint, decodeCheckpoint } from '../src/verify/checkpoint.js';
 import { verifyBody, verifyReceipts } from '../src/verify/ledger.js';
-import { type Item, iterateList, parseItem } from '../src/verify/rlp.js';
+import { encodeInteger, encodeList, encodeString, type Item, iterateList, parseItem } from '../src/verify/rlp.js';
 import { runToEnd } from '../src/verify/task.js';
 import { BLOCK, getReply, NETWORK } from './fixtures.js';
 import { shortStrings, spliceBytes } from './mutations.js';
@@ -59,6 +59,13 @@ function decodeTree(item: Item): Tree {
 
 test('RLP: every value that @ethereumjs/rlp encodes is decoded', () => {
   fc.assert(fc.property(trees, (tree) => assert.deepEqual(decodeTree(parseItem(RLP.encode(tree))), tree)));
+});
+
+test('RLP: encodings equal those of @ethereumjs/rlp', () => {
+  const encodeTree = (tree: Tree): Uint8Array => (Array.isArray(tree) ? encodeList(tree.map(encodeTree)) : encodeString(tree));
+  fc.assert(fc.property(trees, (tree) => assert.deepEqual(encodeTree(tree), RLP.encode(tree))));
+  const integers = fc.oneof(fc.nat(300), fc.maxSafeNat(), fc.bigInt(0n, 2n ** 256n));
+  fc.assert(fc.property(integers, (value) => assert.deepEqual(encodeInteger(value), RLP.encode(value))));
 });
 
 test('RLP: only canonical encodings are accepted', () => {

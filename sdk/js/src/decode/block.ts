@@ -1,13 +1,11 @@
 // Converts verified pieces to the JSON of Ethereum's API.
-import { RLP } from '@ethereumjs/rlp';
-
 import { concatBytes, EMPTY_BYTES, encodeHex, formatQuantity, type Hex } from '../bytes.js';
 import { InvalidInputError } from '../errors.js';
 import { parseInteger } from '../network.js';
 import { decodeHeader, type Header } from '../verify/header.js';
 import { expandReceipt, splitReceipts, unwrapTransaction } from '../verify/ledger.js';
 import type { Piece } from '../verify/reply.js';
-import { encodeListPrefix, type Item, iterateList, parseItem, requireList } from '../verify/rlp.js';
+import { encodeList, encodeListPrefix, type Item, iterateList, parseItem, requireList } from '../verify/rlp.js';
 import { mapTasks, runInSlices, type Task } from '../verify/task.js';
 import { checkCumulativeGas } from './gas.js';
 import {
@@ -55,12 +53,13 @@ export function* formatBlock(block: EncodedBlock, hasFullTransactions: boolean):
     transactions: yield* mapTasks<Uint8Array, Transaction | Hex>(transactions, (encoded, index) =>
       (hasFullTransactions ? formatTransaction(header, encoded, index) : hashTransaction(encoded))),
     uncles: uncles.map((uncle) => decodeHeader(uncle).hash),
-    ...(withdrawals && { withdrawals: formatRecords(['index', 'validatorIndex', 'address', 'amount'], RLP.decode(withdrawals.encoded)) }),
+    ...(withdrawals && { withdrawals: formatRecords(['index', 'validatorIndex', 'address', 'amount'], withdrawals) }),
   };
 }
 
 export function formatUncle(header: Uint8Array): object {
-  return { ...decodeHeader(header), size: formatQuantity(encodeBlock({ header, body: RLP.encode([[], []]) }).length), uncles: [] };
+  const body = encodeList([encodeList([]), encodeList([])]);
+  return { ...decodeHeader(header), size: formatQuantity(encodeBlock({ header, body }).length), uncles: [] };
 }
 
 /** A transaction with its receipt. */

@@ -1,8 +1,8 @@
 // Converts verified receipts to the JSON of Ethereum's API.
-import { RLP } from '@ethereumjs/rlp';
-
 import { decodeHex, decodeInteger, encodeHex, formatQuantity, HASH_SIZE, type Hex } from '../bytes.js';
-import { type Item, iterateList, readInteger, readList, readString, requireList } from '../verify/rlp.js';
+import {
+  encodeInteger, encodeList, encodeString, type Item, iterateList, readInteger, readList, readString, requireList,
+} from '../verify/rlp.js';
 import type { Task } from '../verify/task.js';
 import { deriveAddress, GAS_PER_BLOB, type Position, splitEnvelope, type Transaction } from './transaction.js';
 
@@ -104,7 +104,7 @@ export function formatReceipt(
     transactionHash: transaction.hash,
     transactionIndex,
     from, to, type, logs,
-    contractAddress: to ? null : deriveAddress(RLP.encode([decodeHex(from), BigInt(nonce)])),
+    contractAddress: to ? null : deriveAddress(encodeList([encodeString(decodeHex(from)), encodeInteger(BigInt(nonce))])),
     ...(gasUsed !== undefined && { cumulativeGasUsed: formatQuantity(gas), gasUsed: formatQuantity(gasUsed) }),
     effectiveGasPrice: transaction.gasPrice,
     logsBloom: encodeHex(bloom),

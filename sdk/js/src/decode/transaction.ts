@@ -1,12 +1,11 @@
 // The input is verified, so its structure is the one that consensus accepted.
-import { type Input, type NestedUint8Array, RLP } from '@ethereumjs/rlp';
 import { secp256k1 } from '@noble/curves/secp256k1.js';
 import { keccak_256 } from '@noble/hashes/sha3.js';
 
 import { ADDRESS_SIZE, concatBytes, decodeInteger, EMPTY_BYTES, encodeHex, formatQuantity, type Hex } from '../bytes.js';
 import { assertValid, convertFailure, UpgradeRequiredError } from '../errors.js';
 import type { Header } from '../verify/header.js';
-import { type Item, iterateList, parseItem, readInteger } from '../verify/rlp.js';
+import { encodeInteger, encodeList, type Item, iterateList, parseItem, readInteger, readString } from '../verify/rlp.js';
 import type { Task } from '../verify/task.js';
 import { hashBytes } from '../verify/trie.js';
 
@@ -28,30 +27,33 @@ const UNPROTECTED_V = 27n;
 const PROTECTED_V = 35n;
 const MAX_INTEGER_SIZE = 32;
 
-type Value = Uint8Array | NestedUint8Array;
-
-const formatData = (value: Value): Hex => encodeHex(value as Uint8Array);
-const formatDataList = (value: Value): Hex[] => (value as Value[]).map(formatData);
+const formatData = (value: Item): Hex => encodeHex(readString(value));
+const formatDataList = (value: Item): Hex[] => Array.from(iterateList(value), formatData);
+const formatInteger = (value: Item): Hex => formatQuantity(readString(value));
 
 /** The formats of the fields that are not quantities. */
-const FIELD_FORMATS: Record<string, (value: Value) => unknown> = {
+const FIELD_FORMATS: Record<string, (value: Item) => unknown> = {
   address: formatData,
   input: formatData,
-  to: (value) => (value.length > 0 ? formatData(value) : null),
+  to: (value) => (value.content.length > 0 ? formatData(value) : null),
   storageKeys: formatDataList,
   blobVersionedHashes: formatDataList,
   accessList: (value) => formatRecords(['address', 'storageKeys'], value),
   authorizationList: (value) => formatRecords(['chainId', 'address', 'nonce', 'yParity', 'r', 's'], value),
 };
 
-function formatRecord(names: string[], record: Value): Record<string, unknown> {
-  if (record.length !== names.length) throw new Error(`record has ${record.length} fields, expected ${names.join(', ')}`);
-  return Object.fromEntries(names.map((name, index) => [name, (FIELD_FORMATS[name] ?? formatQuantity)(record[index] as Uint8Array)]));
+function formatRecord(names: string[], record: Item): Record<string, unknown> {
+  const fields = [...iterateList(record)];
+  assertValid(fields.length === names.length, `record has ${fields.length} fields, expected ${names.join(', ')}`);
+  return Object.fromEntries(fields.map((field, index) => {
+    const name = names[index] ?? '';
+    return [name, (FIELD_FORMATS[name] ?? formatInteger)(field)];
+  }));
 }
 
-/** Converts a decoded list of RLP lists to JSON objects with the given field names. */
-export function formatRecords(names: string[], records: Value): Record<string, unknown>[] {
-  return (records as Value[]).map((record) => formatRecord(names, record));
+/** Converts a list of RLP lists to JSON objects with the given field names. */
+export function formatRecords(names: string[], records: Item): Record<string, unknown>[] {
+  return Array.from(iterateList(records), (record) => formatRecord(names, record));
 }
 
 /** Where a transaction is. */
@@ -107,12 +109,16 @@ export function splitEnvelope<T>(
   );
 }
 
+function listFieldNames(type: number): string[] {
+  return [...(FIELDS_BY_TYPE[type] ?? []), ...SIGNATURE_FIELDS];
+}
+
 /** Passes the encoded fields of a transaction to `readFields`, without copying them. */
 function splitTransaction<T>(
   encoded: Uint8Array, readFields: (type: number, fields: Record<string, Item | undefined>) => T,
 ): T {
   return splitEnvelope('transaction', encoded, (type, payload) => {
-    const names = [...(FIELDS_BY_TYPE[type] ?? []), ...SIGNATURE_FIELDS];
+    const names = listFieldNames(type);
     const items = [...iterateList(payload)];
     assertValid(items.length === names.length, `it has ${items.length} fields, expected ${names.length}`);
     return readFields(type, Object.fromEntries(names.map((name, index) => [name, items[index]])));
@@ -137,12 +143,12 @@ export function decodeChainId(encoded: Uint8Array): bigint | undefined {
 
 /** Returns the result of `eth_getTransactionByBlockNumberAndIndex` for a consensus encoding. */
 export function* formatTransaction(header: Header, encoded: Uint8Array, index: number): Task<Transaction> {
-  const type = splitTransaction(encoded, (knownType) => knownType);
-  const names = FIELDS_BY_TYPE[type] ?? [];
+  const { type, transaction, signedFields } = splitEnvelope('transaction', encoded, (knownType, payload) => ({
+    type: knownType,
+    transaction: formatRecord(listFieldNames(knownType), payload) as unknown as Transaction,
+    signedFields: Array.from(iterateList(payload), (field) => field.encoded).slice(0, -SIGNATURE_FIELDS.length),
+  }));
   const typePrefix = type > 0 ? encoded.subarray(0, 1) : EMPTY_BYTES;
-  const values = RLP.decode(encoded.subarray(typePrefix.length)) as Value[];
-  const transaction = formatRecord([...names, ...SIGNATURE_FIELDS], values) as unknown as Transaction;
-  const signedValues: Input[] = values.slice(0, names.length);
   const chainId = decodeChainId(encoded);
   let parity = BigInt(transaction.v);
   if (type > 0) {
@@ -151,11 +157,11 @@ export function* formatTransaction(header: Header, encoded: Uint8Array, index: n
     parity -= UNPROTECTED_V;
   } else {
     transaction.chainId = formatQuantity(chainId);
-    signedValues.push(chainId, 0, 0);
+    signedFields.push(...[chainId, 0, 0].map(encodeInteger));
     parity = (parity - PROTECTED_V) % 2n;
   }
   const hash = yield* hashTransaction(encoded);
-  const digest = yield* hashBytes(concatBytes(typePrefix, RLP.encode(signedValues)));
+  const digest = yield* hashBytes(concatBytes(typePrefix, encodeList(signedFields)));
   return {
     ...formatPosition(header, index),
     ...transaction,

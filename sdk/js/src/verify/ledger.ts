@@ -1,12 +1,12 @@
 // Exactly one byte string verifies as the body of a header, and exactly one as
 // its receipts. The Go package ledger documents the encodings.
-import { RLP } from '@ethereumjs/rlp';
-
 import { ADDRESS_SIZE, concatBytes, encodeHex, HASH_SIZE, type Hex } from '../bytes.js';
 import { assertValid, UnknownLayoutError, UpgradeRequiredError, VerificationError } from '../errors.js';
 import { addToBloom, BLOOM_SIZE } from './bloom.js';
 import type { Header } from './header.js';
-import { encodeListPrefix, type Item, iterateList, parseItem, readInteger, readList, readString, requireList } from './rlp.js';
+import {
+  encodeListPrefix, encodeString, type Item, iterateList, parseItem, readInteger, readList, readString, requireList,
+} from './rlp.js';
 import type { Task } from './task.js';
 import { computeListRoot, hashBytes } from './trie.js';
 
@@ -96,6 +96,6 @@ export function* expandReceipt(item: Item): Task<{ bloom: Uint8Array; encoded: U
     if (++hashCount % BLOOM_STEP_COUNT === 0) yield;
     readString(data);
   }
-  const fields = concatBytes(RLP.encode(status), RLP.encode(readInteger(gasItem)), RLP.encode(bloom), requireList(logs).encoded);
+  const fields = concatBytes(encodeString(status), encodeString(readInteger(gasItem)), encodeString(bloom), requireList(logs).encoded);
   return { bloom, encoded: concatBytes(type, encodeListPrefix(fields.length), fields) };
 }

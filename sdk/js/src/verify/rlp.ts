@@ -1,6 +1,6 @@
 // Reads untrusted RLP one item at a time. A full decoder would allocate millions
 // of objects for a forged piece that compresses to a kilobyte.
-import { concatBytes } from '../bytes.js';
+import { concatBytes, decodeHex } from '../bytes.js';
 import { assertValid } from '../errors.js';
 
 const STRING_TAG = 0x80;
@@ -90,12 +90,27 @@ export function readInteger(item: Item | undefined, maxSize = 8): Uint8Array {
   return bytes;
 }
 
-/** Returns the prefix of a list whose encoded items have `size` bytes in total. */
-export function encodeListPrefix(size: number): Uint8Array {
-  if (size <= MAX_SHORT_SIZE) return Uint8Array.of(LIST_TAG + size);
+function encodePrefix(tag: number, size: number): Uint8Array {
+  if (size <= MAX_SHORT_SIZE) return Uint8Array.of(tag + size);
   const digits: number[] = [];
   for (let rest = size; rest > 0; rest >>>= 8) digits.unshift(rest & 0xff);
-  return Uint8Array.of(LIST_TAG + MAX_SHORT_SIZE + digits.length, ...digits);
+  return Uint8Array.of(tag + MAX_SHORT_SIZE + digits.length, ...digits);
+}
+
+export function encodeString(bytes: Uint8Array): Uint8Array {
+  const isOwnEncoding = bytes.length === 1 && (bytes[0] ?? 0) < STRING_TAG;
+  return isOwnEncoding ? bytes : concatBytes(encodePrefix(STRING_TAG, bytes.length), bytes);
+}
+
+/** `value` must not be negative. */
+export function encodeInteger(value: number | bigint): Uint8Array {
+  const digits = value > 0 ? value.toString(16) : '';
+  return encodeString(decodeHex(digits.length % 2 ? `0x0${digits}` : `0x${digits}`));
+}
+
+/** Returns the prefix of a list whose encoded items have `size` bytes in total. */
+export function encodeListPrefix(size: number): Uint8Array {
+  return encodePrefix(LIST_TAG, size);
 }
 
 /** Returns the list whose content is the concatenation of `parts`. */

@@ -1,10 +1,9 @@
 // The Merkle Patricia trie that maps the RLP of each index to a list item. Its shape
 // follows from the list's length. No key is a prefix of another.
-import { RLP } from '@ethereumjs/rlp';
 import { keccak_256 } from '@noble/hashes/sha3.js';
 
 import { decodeHex, EMPTY_BYTES, encodeHex, HASH_SIZE, type Hex } from '../bytes.js';
-import { encodeList } from './rlp.js';
+import { encodeInteger, encodeList, encodeString } from './rlp.js';
 import type { Task } from './task.js';
 
 // The first nibble of a hex-prefix path (Yellow Paper, appendix C).
@@ -14,7 +13,7 @@ const LEAF_FLAG = 2;
 export const BRANCH_WIDTH = 16;
 /** The first index whose key has a length prefix. The key of index 0 sorts just before it. */
 const FIRST_LONG_INDEX = 128;
-const EMPTY_NODE = RLP.encode(EMPTY_BYTES);
+const EMPTY_NODE = encodeString(EMPTY_BYTES);
 /** Hashing this many bytes takes about a millisecond. */
 const HASH_STEP_SIZE = 64 << 10;
 
@@ -30,7 +29,7 @@ export interface TrieNode {
 
 /** Returns one hexadecimal digit per nibble. */
 export function encodeKey(index: number): string {
-  return encodeHex(RLP.encode(index)).slice(2);
+  return encodeHex(encodeInteger(index)).slice(2);
 }
 
 export class ListTrie {
@@ -45,7 +44,8 @@ export class ListTrie {
   /** Returns the RLP of `node`, computed from the values of its items. */
   *encodeNode(node: TrieNode, getValue: (index: number) => Value): Task<Uint8Array> {
     if (node.end - node.start > 1) return yield* this.encodeParent(node, (child) => this.encodeReference(child, getValue));
-    return RLP.encode([encodePath(LEAF_FLAG, this.getKey(node.start).slice(node.depth)), yield* resolveValue(getValue(this.getIndex(node.start)))]);
+    const path = encodePath(LEAF_FLAG, this.getKey(node.start).slice(node.depth));
+    return encodeList([path, yield* resolveValue(getValue(this.getIndex(node.start)))].map(encodeString));
   }
 
   *encodeReference(node: TrieNode, getValue: (index: number) => Value): Task<Uint8Array> {
@@ -65,7 +65,7 @@ export class ListTrie {
       start = end;
     }
     const branch = encodeList(fields);
-    return depth === node.depth ? branch : encodeList([RLP.encode(encodePath(EXTENSION_FLAG, firstKey.slice(node.depth, depth))), yield* encodeReference(branch)]);
+    return depth === node.depth ? branch : encodeList([encodeString(encodePath(EXTENSION_FLAG, firstKey.slice(node.depth, depth))), yield* encodeReference(branch)]);
   }
 
   private getKey(rank: number): string {
@@ -110,7 +110,7 @@ export function hashNode(encoded: Uint8Array): Hex {
 
 /** Returns the RLP by which a parent refers to a node: the node itself if it is short, otherwise its hash. */
 export function* encodeReference(encoded: Uint8Array): Task<Uint8Array> {
-  return encoded.length < HASH_SIZE ? encoded : RLP.encode(yield* hashBytes(encoded));
+  return encoded.length < HASH_SIZE ? encoded : encodeString(yield* hashBytes(encoded));
 }
 
 function encodePath(flag: number, nibbles: string): Uint8Array {
