@@ -74,11 +74,23 @@ Each row is one run, and adds to the one before. A phase has about 100 payloads 
 | Gateways with a slot | 18 to 55% | 461 / 1,444; 414 / 2,144 | 1,049 / 2,949; 807 / 3,097 | 110 / 552; 252 / 1,033 |
 | Early witnesses | 0 to 1% | 459 / 2,324; 428 / 1,342 | 1,004 / 3,575; 806 / 2,924 | 76 / 635; 189 / 730 |
 
+The old and the new build then ran alternately on two other seeds, with the host 3 to 74% idle. Other work landed between the builds. The last column has all client types, with 30% down, and a target of 1.3.
+
+| Seed; build | Payload, `wifi` | Payload, `cellular` | Recent header, `wifi` | Payload p99 over its floor's: `wifi`, `cellular`, `weak` |
+| --- | --- | --- | --- | --- |
+| 2; old | 359 / 2,194; 505 / 2,417 | 897 / 3,781; 1,045 / 5,235 | 96 / 541; 235 / 729 | 2.69, 3.05, 1.42 |
+| 2; new | 340 / 2,262; 374 / **3,101** | 684 / 1,935; 836 / 2,743 | 53 / 589; 181 / 729 | 1.89, 1.49, 1.02 |
+| 3; old | 404 / 3,883; 565 / 3,449 | 1,033 / 5,142; 1,071 / 3,870 | 103 / 734; 132 / 1,218 | 3.73, 2.66, 2.02 |
+| 3; new | 318 / 770; 377 / 1,793 | 712 / 2,568; 758 / 1,877 | 51 / 730; 136 / 1,161 | 2.04, 1.55, 1.10 |
+
+Bytes uploaded per verified byte did not improve: 1.78 and 1.96 before, and 1.91 and 1.93 after.
+
 ## What stands in the way
 
 - **Far gateways.** Most of the slowest fetches now have a round trip of 230 to 280 ms. They are from region D, which has no entry node and about 4 nodes in this mesh, or from a page whose near sessions have died.
   The floor assumes a near gateway. A page keeps a far session for 30 minutes, and asks it before a near entry node.
+  On such a path the window grows by only a fifth per round trip, so 0.8 MB took 2.8 s. That was the one p99 that rose by much.
 - **One uplink.** The floor of `wifi` assumes 50 Mbit/s. Half of the volunteers have 20, at which 1.4 MB takes 0.58 s against 0.24, and the window needs about 6 round trips to grow.
-- **Two hops.** Nodes still upload 1.5 to 2.0 bytes per verified one. With 1.1 bytes per byte on each hop and 30% pages, the least is 1.1 plus 0.33 times the share of the pages' bytes that their gateway lacks, and cache fills come on top.
+- **Two hops.** Nodes still upload 1.5 to 2.2 bytes per verified one. With 1.1 bytes per byte on each hop and 30% pages, the least is 1.1 plus 0.33 times the share of the pages' bytes that their gateway lacks, and cache fills come on top.
   So 1.25 needs most pages to reach a holder. Choosing among 3 sessions by slot would raise the hits from 1 in 16 to 3 in 16 for some requests, and save about 0.02; it was not built.
   A session with a holder for each large piece would do it, but costs 3 more round trips for the redirection and the handshake, and Chrome's penalty for each dead holder. It was not built either.
