@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -65,13 +66,32 @@ func TestCollectorSpreadsLeaseAndRotationThatOneSignerHas(t *testing.T) {
 	})
 }
 
+// lockedLog is a log that one goroutine writes while another reads it.
+type lockedLog struct {
+	mutex  sync.Mutex
+	buffer bytes.Buffer
+}
+
+func (l *lockedLog) Write(data []byte) (int, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.buffer.Write(data)
+}
+
+// takeText returns what was written since the previous call.
+func (l *lockedLog) takeText() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return string(l.buffer.Next(l.buffer.Len()))
+}
+
 func TestWarningsStartTwentyDaysBeforeExpiryAndEndWithRenewal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const day = 24 * time.Hour
 		current := commitmenttest.NewSigners(1).Renew(nil, time.Now().Add(21*day))
 		var meshPolicy atomic.Pointer[commitment.Policy]
 		meshPolicy.Store(new(current.Network.Policy()))
-		var log bytes.Buffer
+		var log lockedLog
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go FollowLease(
@@ -85,10 +105,9 @@ func TestWarningsStartTwentyDaysBeforeExpiryAndEndWithRenewal(t *testing.T) {
 			t.Helper()
 			time.Sleep(duration)
 			synctest.Wait()
-			if text := log.String(); !strings.Contains(text, expectedText) || (text == "") != (expectedText == "") {
+			if text := log.takeText(); !strings.Contains(text, expectedText) || (text == "") != (expectedText == "") {
 				t.Fatalf("the log is %.200q, expected %q", text, expectedText)
 			}
-			log.Reset()
 		}
 		requireLog(day-time.Minute, "")
 		requireLog(leaseCheckInterval, "the signer lease expires at")
