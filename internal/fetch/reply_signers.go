@@ -29,6 +29,17 @@ func isOutdatedSignature(err error) bool {
 		errors.Is(err, errLeasePending)
 }
 
+// mayHaveSkippedSigners reports whether err, of a reply that claims leaseVersion, may be that of signers between the
+// network file's and the lease's. The client never learns their keys, and an honest node shows their checkpoint
+// until it has one of the current signers.
+func (f *Fetcher) mayHaveSkippedSigners(leaseVersion uint32, err error) bool {
+	if !errors.Is(err, commitment.ErrSignature) {
+		return false
+	}
+	policy := f.Signers.GetPolicy()
+	return leaseVersion <= policy.GetLeaseVersion() && policy.LacksRotations()
+}
+
 // verifyReply verifies received, and reports whether it waits for its sender's lease, after which it is handled again.
 func (o *operation) verifyReply(received *exchange) (isDeferred bool, err error) {
 	if o.signers == nil {
@@ -37,6 +48,9 @@ func (o *operation) verifyReply(received *exchange) (isDeferred bool, err error)
 	for {
 		version := o.fetcher.getLeaseVersion()
 		err := received.verifyReply(o.request.Anchor)
+		if o.fetcher.mayHaveSkippedSigners(received.reply.Envelope.LeaseVersion, err) {
+			err = nil // As with retired signers, the evidence is empty and a later round asks the peer again.
+		}
 		isDeferred := o.observeSigners(received, err)
 		// Another reply's lease may have arrived during the verification.
 		if isDeferred || !needsLease(received.evidence, err) || version == o.fetcher.getLeaseVersion() {
@@ -169,6 +183,9 @@ func (o *entryOperation) verifyEnvelope(url string, envelope *content.Envelope, 
 	}
 	if claim.needsHold && claim.version > 0 { // The lease may also have come from another fetch.
 		evidence, err = content.VerifyEnvelope(o.request.Anchor, o.request.Key, envelope)
+	}
+	if o.fetcher.mayHaveSkippedSigners(claim.version, err) {
+		return nil, commitment.ErrRetiredSigners
 	}
 	if err == nil {
 		o.signers.observeEvidence(evidence)
