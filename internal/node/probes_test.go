@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/p2p/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
@@ -51,9 +52,11 @@ func TestPartnersTellEachOtherOfAFailure(t *testing.T) {
 		testmesh.WaitUntil(t, time.Minute, "one node has noticed", func() bool {
 			return testmesh.CountListings(others, failed.Contact) < len(others)
 		})
-		time.Sleep(5 * time.Second)
-		if count := testmesh.CountListings(others, failed.Contact); count > len(others)/3 {
-			t.Errorf("%d of %d nodes still list the failed one, expected at most a third", count, len(others))
+		// A node does not ping the partners that it has just heard from, so some are told only by the next that notices.
+		const hopCount, nonPartnerCount = 3, 4
+		time.Sleep(hopCount * liveness.MinProbeTimeout)
+		if count := testmesh.CountListings(others, failed.Contact); count > nonPartnerCount {
+			t.Errorf("%d nodes still list the failed one, expected only the %d that share no record", count, nonPartnerCount)
 		}
 	})
 }
