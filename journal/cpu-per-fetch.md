@@ -334,6 +334,32 @@ times. "Settled" had 32 fast blocks and no empty ones, so its near copies were c
 In the settled run, the clients' 21 ms were: scheduler 24%, link emulator 24%, emulated pages with TLS and QUIC 23%,
 the native client 14%, garbage collection and stack growth 9%, and verification 5%.
 
+### At full size
+
+One run each at 62a57d3 on 32 idle cores, with under 0.3% steal: `production --settle-time 100s --duration 60s`, and
+`peak --nodes 400 --blocks 1500 --churn 20% --duration 40s`. The columns are windows of 15 and 10 s.
+
+| Nodes, % | Production | 30% down | Peak | 30% down |
+| --- | --- | --- | --- | --- |
+| Scheduler, network poller and monitor thread | 18.9 | 20.9 | 19.5 | 20.8 |
+| `sendmsg` and `recvmsg` | 14.8 | 16.9 | 16.4 | 18.0 |
+| Link emulator | 5.8 | 6.5 | 5.2 | 6.6 |
+| QUIC, TLS, HTTP and gateway | 14.8 | 12.3 | 0.4 | 0.7 |
+| Datagram transport, handshakes and uplink | 7.4 | 7.9 | 16.1 | 14.7 |
+| Serving and reading records | 11.7 | 5.4 | 18.9 | 12.9 |
+| Garbage collection and stack growth | 7.8 | 6.3 | 4.7 | 4.8 |
+| Near copies | 3.1 | 0.8 | 0 | 0 |
+| Repair and received offers | 3.8 | 11.2 | 5.2 | 7.3 |
+| Probes | 1.5 | 4.9 | 5.8 | 9.3 |
+| Checkpoint gossip | 1.3 | 0.9 | 3.2 | 1.9 |
+| Slots and recent headers | 0.9 | 0.4 | 0.9 | 0.4 |
+| Periodic timers, Keccak and the rest | 8.4 | 5.7 | 3.7 | 2.5 |
+| **Nodes; clients, ms per fetch** | **17; 22** | **26; 23** | **4.2; 3.0** | **4.7; 2.7** |
+
+By its own count, production took 19.1 + 22.5 ms before the fault and 24.5 + 23.6 after it. That is not comparable with
+runs at the default options. Peak reported 7.0 + 3.1 ms. **Its nodes' 7.0 ms are far above both windows,** so something
+outside them, or uncounted by `perf`, takes over a third. That was not found. Neither run had a failure or a wrong answer.
+
 ### Wakeups follow datagrams, not requests
 
 Tracepoints counted these per fetch, in the nodes of the settled run:
@@ -353,12 +379,16 @@ in the lab, because a real link delays a packet without the sender's help.
 ### Near copies are still being made during the load
 
 One run had a backlog of 25,775 near copies after its warm-up, against 2,700 to 4,100 in others. The suspects were the
-uplink's new estimator and the changes to probing. A build that logged each copy and each wait showed neither:
+uplink's new estimator and the changes to probing. A build that logged each copy and each wait showed this, at 72 nodes:
 
 - The backlog is in the few nodes of the small regions. Four of 72 lacked over 6,000 records each.
 - They copied exactly 25 records per second, which is the pace of a sweep, so they need 4 minutes. `--settle-time` is 1.
-- Sweeps waited for capacity only while the setup saturated the cores. One datagram that is 150 ms late pauses a sweep
-  for 5 s, and the run with the large backlog had 29% steal. That this was its cause is an inference.
+- Sweeps waited for capacity only while the setup saturated the cores. One datagram that is 150 ms late pauses a sweep for 5 s.
+
+A wrong guess: that the run's 29% steal was therefore the cause. The full-size run above had none, and still a backlog of
+10,585 after its warm-up. At 90 s only 5 nodes had a backlog, and at 180 s 39 had 34,619. The largest fell by 12 records
+in 30 s, which is a sweep's 500 kB/s spent on the blocks of 1.1 MB, which come first. So the sweeps keep their pace, and
+most begin late. Whether they began earlier before the changes to probing, for whose round trips they wait, is open.
 
 A copy already asks a single owner. The cost is that of a mesh which is minutes old, and of a node that joins.
 
@@ -373,15 +403,17 @@ below what two meshes differ by, so no scenario can show them. All are in the pr
 | The gateway relays the node's own pieces without encoding them again (1 MB) | 2.5 to 3.1 ms before the first byte, 5.3 MB allocated | None | 0.8% |
 | It compares a streamed payload in place | 2 copies of the payload | None | 0.2% |
 | Inventories without reflection (120 positions, both ends) | 22 to 33 µs | 15 to 17 µs | 6% after the fault |
-| A node without readers trims its heap after an eighth of its static data, not after 256 kB | | Not measured | Trims were a third of an [idle node's CPU](background-cost.md#an-idle-node) |
+| A node without readers trims its heap after an eighth of its static data, not after 256 kB | 0.47% of a core, 50.0 MB | 0.44%, 49.7 MB | Idle nodes only |
 
-Wrong guesses, from an earlier profile that included the setup: that compressing again took 8%, and that slots and recent
+The last row is instead one concurrent pair of `scenario idle --nodes 24 --blocks 8200 --block-size 2kB --duration 72s`.
+
+Wrong guesses from an earlier profile: that compressing again took 8%, and that slots and recent
 headers were costly. All of Zstandard is 1.5%.
 
 ### What stands in the way
 
-- **The floor of this lab is about the target.** The scheduler, the system calls and the emulator are 43% of the nodes' time
-  and 48% of the clients'. At 25 + 25 ms that is 23 ms, against 17, even if all other code were free. Only fewer bursts,
+- **The floor of this lab is above the target.** The scheduler, the system calls and the emulator are 44% of the nodes' time
+  and 49% of the clients', with 30% down. That is 22 ms, against 17, even if all other code were free. Only fewer bursts,
   or a link emulated in the kernel, would lower it. Longer bursts would overflow the 50 ms queues of the field's links.
 - **Pages.** A third of the fetches pass through a gateway, and take two hops, QUIC's acknowledgments, and a compression
   to compare. They are about a fifth of both sides before their wakeups.
@@ -396,4 +428,5 @@ A volunteer with 87 MB resident had 31 MB of the lab's executable, which all pro
 of 30 to 35 MB: its slot 15, and by their limits, headers 5 and caches 6. The collector's headroom and the runtime were
 the other 20. A slot may take 26 MiB, which alone puts a node near 100 MB. Lowering that limit would drop a slot's oldest
 blocks from all of its nodes at once, so it stayed. An entry node's cache of 128 MiB got as much headroom again from the
-collector, and now counts as static data.
+collector, and now counts as static data: the largest node went from 265 to 189 MB, under a shorter load. **Volunteers
+still miss the 100 MB:** their median is 84 and their maximum 112.
