@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
@@ -26,6 +28,8 @@ const (
 	shortReplyCount = 4
 	// maxReplyHeaderSize leaves room for the two list prefixes of a reply.
 	maxReplyHeaderSize = transport.MaxMessageSize - 6
+	// falseSenderCount is about the size of a routing table.
+	falseSenderCount = 256
 )
 
 // Node is the parts of a node that a Keeper works with.
@@ -47,6 +51,8 @@ type Keeper struct {
 	node Node
 	// headerAdded and stateChanged wake the goroutines that wait for those events.
 	headerAdded, stateChanged timing.Signal
+	// falseSenders has the positions of the peers whose latest headers did not verify.
+	falseSenders *lru.Cache[uint64, struct{}]
 
 	mutex  sync.Mutex
 	window window
@@ -58,7 +64,9 @@ type Keeper struct {
 
 // New returns a keeper without headers.
 func New(node Node) *Keeper {
-	return &Keeper{node: node}
+	// New fails only if the size is not positive.
+	falseSenders, _ := lru.New[uint64, struct{}](falseSenderCount)
+	return &Keeper{node: node, falseSenders: falseSenders}
 }
 
 // ObserveState tells the keeper that the node has adopted a state from source, which may be nil. It does no I/O.

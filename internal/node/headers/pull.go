@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -126,14 +127,22 @@ func (k *Keeper) selectTipPeer(source *wire.Contact, id content.ID) (_ wire.Cont
 }
 
 // selectPeer returns the first of preferred that answers GetRecentHeaders, or else a random peer that does.
-func (k *Keeper) selectPeer(preferred []wire.Contact) (_ wire.Contact, isFound bool) {
+// Senders of false headers come last. They are not banned, because an honest node may be on another fork.
+func (k *Keeper) selectPeer(preferred []wire.Contact) (fallback wire.Contact, isFound bool) {
 	table := k.node.Table
 	for _, contact := range append(preferred, table.SamplePeers(0, 0, peerSampleSize, time.Now())...) {
-		if peer, _ := table.GetPeer(contact); peer.Status.KeepsHeaders {
+		if peer, _ := table.GetPeer(contact); !peer.Status.KeepsHeaders {
+			continue
+		}
+		if !k.falseSenders.Contains(contact.Position) {
 			return contact, true
 		}
+		if !isFound {
+			fallback = contact
+			isFound = true
+		}
 	}
-	return wire.Contact{}, false
+	return fallback, isFound
 }
 
 // exchangeHeaders sends request once, and returns the number of headers that it has added.
@@ -150,7 +159,23 @@ func (k *Keeper) exchangeHeaders(ctx context.Context, peer wire.Contact, request
 	for _, received := range reply.Headers {
 		k.ReceivedBytes.Add(uint64(len(received.Header)))
 	}
-	return k.addHeaders(reply.Headers...)
+	addedCount := k.addHeaders(reply.Headers...)
+	if addedCount > 0 {
+		k.falseSenders.Remove(peer.Position)
+	} else if k.hasFalseHeader(reply.Headers) {
+		k.falseSenders.Add(peer.Position, struct{}{})
+	}
+	return addedCount
+}
+
+// hasFalseHeader reports whether one of headers, which addHeaders has seen, was refused although it is missing.
+func (k *Keeper) hasFalseHeader(headers []wire.NumberedHeader) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return slices.ContainsFunc(headers, func(received wire.NumberedHeader) bool {
+		target := k.window.getEntry(received.Number)
+		return target != nil && target.header == nil
+	})
 }
 
 // backlogPacer decides when, and for how many headers, the next request for the backlog asks. It does no I/O.
