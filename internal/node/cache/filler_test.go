@@ -81,6 +81,8 @@ func TestSlowFillPausesFurtherOnes(t *testing.T) {
 		for _, holder := range mesh.Nodes {
 			mesh.SetLink(holder.Address.Addr(), netsim.Config{RTT: testmesh.RoundTrip, Uplink: 20_000, Queue: time.Second})
 		}
+		// The train with which each holder measures its uplink after the start overflows that queue once.
+		time.Sleep(10 * time.Second)
 		for number, isCached := range []bool{true, false, true} {
 			inviteFill(filler, hashes[number])
 			time.Sleep(25 * time.Second)
