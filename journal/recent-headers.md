@@ -57,4 +57,4 @@ other nodes than the seeds. Adding 6 contacts at nodes that do not own the block
 
 ## Senders of false headers
 
-A node chose each peer at random, or among the owners, whatever that peer had sent before. With half of the nodes lying, one honest node still lacked a header after 48 s in 2 of 11 runs of `TestFalseRecentHeadersNeitherSpreadNorBlockTheTrueOnes`. It now asks the senders of false headers last, until they send a true one, and the unchanged test passed 60 of 60 runs. A ban would also hit honest nodes on another fork. Peers that stay silent are still chosen at random.
+A node chose each peer at random, or among the owners, whatever that peer had sent before. With half of the nodes lying, one honest node still lacked a header after 48 s in 2 of 11 runs of `TestFalseRecentHeadersNeitherSpreadNorBlockTheTrueOnes`. It now asks the senders of false headers last, until they send a true one, which left 1 failure in 171 runs. A sender's first false reply then stopped lengthening the backlog's interval, and the unchanged test passed 364 of 364 runs. A ban would also hit honest nodes on another fork. Peers that stay silent are still chosen at random.

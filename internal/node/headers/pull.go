@@ -230,10 +230,15 @@ func (k *Keeper) pullBacklog(ctx context.Context) {
 			request.MaxCount = uint8(pacer.maxCount)
 			addedCount := 0
 			peer, isFound := k.selectPeer(preferred)
+			wasFalseSender := k.falseSenders.Contains(peer.Position)
 			if isFound && k.node.HasSpareCapacity() {
 				addedCount = k.exchangeHeaders(ctx, peer, request)
 			}
-			if preferred = nil; pacer.observeReply(addedCount, time.Now()) {
+			preferred = nil
+			if !wasFalseSender && k.falseSenders.Contains(peer.Position) {
+				// Its reply does not show that no node has the headers, so the interval stays.
+				pacer.dueTime = time.Now().Add(pacer.interval)
+			} else if pacer.observeReply(addedCount, time.Now()) {
 				preferred = []wire.Contact{peer}
 			}
 			continue
