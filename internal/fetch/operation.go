@@ -216,6 +216,9 @@ func (o *operation) sendQuery(ask lookup.Ask) {
 		o.stepLookup(lookup.Discarded{Query: ask.Query})
 		return
 	}
+	if len(o.variants) == 0 && get.Purpose == wire.PurposeInteractive {
+		o.fetcher.engine.applyEvent(transfer.RepliesExpected{})
+	}
 	o.exchanges[ask.Query] = sent
 	o.traceStep(ask.Query.Contact, StepAsked, nil)
 }

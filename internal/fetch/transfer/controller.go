@@ -31,6 +31,9 @@ const (
 	minClearCount   = 3
 	// minGrowthFactor exceeds the error of the mean rate of an interval.
 	minGrowthFactor = 1.05
+	// drainDuration spans the backoff of a lookup and its next round. drainSize holds the replies of two holders.
+	drainDuration = 2 * time.Second
+	drainSize     = 8000
 	// lowestRate, in bytes per second, is below that of any usable link.
 	lowestRate = 2500
 )
@@ -53,6 +56,8 @@ type controller struct {
 	renoWindow float64
 	// Losses until recoveryEnd belong to the window that was last halved.
 	recoveryEnd time.Time
+	// Until drainEnd, the headroom is drainSize smaller, so that a short buffer has room for replies of several datagrams.
+	drainEnd time.Time
 	// isStarting is true until the first sign of congestion.
 	isStarting bool
 	// clearCount consecutive intervals were limited by the controller, and yet had no queue.
@@ -112,6 +117,9 @@ func (c *controller) getBurstSize() int {
 func (c *controller) getWindow() int {
 	// A datagram that takes longer than a credit should needs that much more of the buffer itself.
 	reserve := min(max(c.computeDuration(c.chunkSize)-burstDuration, 0), burstDuration)
+	if c.arrivalTime.Before(c.drainEnd) {
+		reserve = min(c.computeDuration(drainSize), c.headroom)
+	}
 	return max(c.computeSize(c.roundTrip+c.headroom-reserve), int(c.renoWindow))
 }
 

@@ -72,6 +72,10 @@ func (e *Engine) applyEvent(now time.Time, event Event) *Download {
 	switch event := event.(type) {
 	case ReplyReceived:
 		e.downlink.observeReply(now, Timing(event))
+	case RepliesExpected:
+		if len(e.downloads) > 0 {
+			e.downlink.drainEnd = now.Add(drainDuration)
+		}
 	case RateRestored:
 		e.downlink.restoreRate(event)
 	case HolderFound:

@@ -27,6 +27,9 @@ type Timing struct {
 // ReplyReceived reports any reply to a lookup. It precedes the HolderFound of that reply.
 type ReplyReceived Timing
 
+// RepliesExpected reports that a fetch without a holder has sent a request. The queue of the other downloads must leave room for the reply.
+type RepliesExpected struct{}
+
 // HolderFound adds a holder to a download, and starts the download with its first one.
 type HolderFound struct {
 	Download *Download
@@ -86,15 +89,16 @@ type DownloadClosed struct{ Download *Download }
 // Timeout reports that the deadline has passed. An early one is harmless.
 type Timeout struct{}
 
-func (ReplyReceived) isEvent()  {}
-func (HolderFound) isEvent()    {}
-func (ChunkReceived) isEvent()  {}
-func (CreditRefused) isEvent()  {}
-func (PartsAnnounced) isEvent() {}
-func (PartVerified) isEvent()   {}
-func (HolderRejected) isEvent() {}
-func (DownloadClosed) isEvent() {}
-func (Timeout) isEvent()        {}
+func (RepliesExpected) isEvent() {}
+func (ReplyReceived) isEvent()   {}
+func (HolderFound) isEvent()     {}
+func (ChunkReceived) isEvent()   {}
+func (CreditRefused) isEvent()   {}
+func (PartsAnnounced) isEvent()  {}
+func (PartVerified) isEvent()    {}
+func (HolderRejected) isEvent()  {}
+func (DownloadClosed) isEvent()  {}
+func (Timeout) isEvent()         {}
 
 // Action is an output of Engine.Step.
 type Action interface {
