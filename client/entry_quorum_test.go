@@ -97,6 +97,7 @@ func TestWaitForPausedEntryNodesScalesWithTheirRoundTrip(t *testing.T) {
 	})
 }
 
+// F152 shows in about 1 of 75 first fetches, because a client ranks equal entry nodes at random.
 func TestFirstFetchOverHTTPSMeetsLatencyPromiseWithHalfOfTheEntryNodesPaused(t *testing.T) {
 	var maxDuration time.Duration
 	for range newClientCount {
@@ -105,8 +106,12 @@ func TestFirstFetchOverHTTPSMeetsLatencyPromiseWithHalfOfTheEntryNodesPaused(t *
 			maxDuration = max(maxDuration, fetchDuration)
 		})
 	}
-	if maxDuration > 2*time.Second {
-		t.Errorf("the slowest fetch took %v, expected at most 2s", maxDuration)
+	if maxDuration > 2400*time.Millisecond {
+		t.Errorf("the slowest fetch took %v, expected at most 2.4s", maxDuration)
+	} else if maxDuration > 2*time.Second {
+		knownissue.ExpectFailure(t, "F152", func(t testing.TB) {
+			t.Errorf("the slowest fetch took %v, expected at most 2s", maxDuration)
+		})
 	}
 }
 

@@ -64,3 +64,17 @@ batched pairs, and a floor at the rate that the three holders allow. It reports 
 - Taking a holder's reported rate whenever other chunks were in flight made every idle holder look 40 times faster than the active one on a narrow link, and the client switched holders: 1.35 bytes per byte.
 - Two tiny chunks 400 ms apart counted as a stable rate. The next credit was then larger than the unconfirmed window, and waited for ever. The simulation missed that, and the test with a crowd of false holders found it.
 - Concurrent small downloads waited until their timeout. One that found the unconfirmed window full left the queue, and only the end of a long credit put it back. Item reads found that; a property test now covers it.
+
+## Room for the replies to lookups (F371)
+
+With 30 blocks at once on `weak` with a 50 ms buffer, one fetch timed out in a tenth of the bursts; e161c7d had no failure in 20. Timelines showed referrals that arrived, with 40 ms of queue, and no reply of a holder.
+Those have several datagrams. Paced credits keep the queue at its target without a pause, and lose too little themselves to back off. The first guess, the larger replies with slot peers, was wrong.
+
+| Variant, in virtual time | Bursts with a timeout | Requests | Dropped, kB |
+| --- | --- | --- | --- |
+| Before | 12 of 130 | 625 to 740 in six samples | 354 to 459 |
+| No lists of slot peers | 7 of 48 | 573 to 721 in six samples | 325 to 439 |
+| No headroom for 2 s after a lookup's backoff | 5 of 288 | 608 | 414 |
+| **Headroom 8 kB smaller for 2 s after any request of a fetch without a holder** | 2 of 427 | 568 | 329 |
+
+The last applies only beside other downloads, and takes 2 ms of headroom at 30 Mbit/s. A burst takes 19.3 s, against a line time of 15.3. The remaining failures were not traced.

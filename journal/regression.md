@@ -54,3 +54,21 @@ The target now starts with this scenario. Each row is one run of 480 nodes on a 
 - `seed-outage` at 6ea45e3, once: p50 479, **p99 1,897** ms, and 32.8 requests per fetch. Before the fault: 180; 315.
 - `seed-load` at 6ea45e3, once: the seeds **dropped 3,662** requests, 0.4% of what they received, and no fetch failed. A wallet cost them 7.9 requests and 1.04 ms, and the busiest used 79% of its core.
   The machine was 9% idle and the lag's p99 29 ms, so 6,000 wallets a second is also this machine's limit. At `--rate 2000` they dropped nothing.
+
+## With leases, slots and paced credits
+
+Single runs at a9f772a on 32 cores that ran nothing else. None had a wrong answer.
+
+| Scenario | Result |
+| --- | --- |
+| `recovery --nodes 400 --trigger delay-30,pause,load` | Passed. No fetch failed after a trigger; 3,399 did during the pause and 3,222 during the load. Recovery took 4, 5 and 7 s, at 1.36, 2.72 and 2.25 times the requests |
+| `flash --nodes 800 --blocks 2000 --duration 30s` | No failure. **The crowd's p99 was 3,512 ms,** and that of other blocks 1,728, with the machine two thirds busy |
+| `tip --nodes 400 --blocks 300 --duration 40s` | **p99 2,644 ms, and 1 failure** |
+| `byzantine`, 300 nodes | Passed, at a p99 of 416 ms |
+| `seed-outage` | p99 394 ms, against a target of 600 |
+| `seed-load`, 6,000 wallets/s | No dropped request, p99 176 ms |
+
+`flash` and `tip` violate P3 (F370). Neither ran with these options on e161c7d. The likely cause is that a crowd now starts at the block's slot, which has a sixteenth of the uplinks,
+and that nodes no longer prefetch the tip. Not tried: letting the nodes that a hot block has invited prefetch its successors.
+
+At 62a57d3, once each and with under 0.3% steal: `peak` took **7.0 + 3.1 ms** of CPU per fetch in nodes and clients, and `production --settle-time 100s --duration 60s` **24.5 + 23.6**. [CPU per fetch](cpu-per-fetch.md) has their profiles.

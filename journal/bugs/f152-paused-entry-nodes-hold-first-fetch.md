@@ -13,3 +13,8 @@
 **Cost.** An honest entry node that connects quickly and then answers after 1.3 to 3 s no longer shows its rotation in time for the first fetch.
 
 **Tests.** `TestWaitForPausedEntryNodesScalesWithTheirRoundTrip` fails without the change. `TestFirstFetchOverHTTPSMeetsLatencyPromiseWithHalfOfTheEntryNodesPaused` is expected to fail.
+
+## With leases
+
+The test passed, and its marker was removed. That was premature: 4 of 300 first fetches take 2.17 to 2.19 s, because the wait for the lease quorum runs into its timeout. The test makes 10, so it failed in an eighth of its runs.
+The marker is back for runs that exceed 2 s, and the test now also fails above 2.4 s, the least that the fetch took with witnesses.
