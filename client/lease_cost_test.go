@@ -16,6 +16,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
@@ -39,11 +41,12 @@ func TestRequestCountOfANewClientIsBounded(t *testing.T) {
 		// maxLeaseCount requests for the lease are allowed, beside maxGetCount others.
 		maxGetCount, maxLeaseCount int64
 	}{
-		"8 seeds":          {8, 0, 0, false, 7, 0},
-		"no seeds":         {0, 0, 0, false, 5, 0},
-		"renewed lease":    {8, 0, 0, true, 7, 1},
-		"dropped requests": {8, 0, -1, false, 7, 0},
-		"growing queue":    {8, 300 * time.Millisecond, 700 * time.Millisecond, false, 7 + retry.MaxFetchTokens, 0},
+		"8 seeds":                              {8, 0, 0, false, 7, 0},
+		"no seeds":                             {0, 0, 0, false, 5, 0},
+		"renewed lease":                        {8, 0, 0, true, 7, 1},
+		"dropped requests":                     {8, 0, -1, false, 7, 0},
+		"dropped requests for a renewed lease": {8, 0, -1, true, 7, 19},
+		"growing queue":                        {8, 300 * time.Millisecond, 700 * time.Millisecond, false, 7 + retry.MaxFetchTokens, 0},
 	} {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
 			var leaseCount, entryCount atomic.Int64
@@ -84,9 +87,16 @@ func TestRequestCountOfANewClientIsBounded(t *testing.T) {
 				testmesh.RequireNoError(t, fetchHeader(t, reader, 3))
 				time.Sleep(4 * time.Second)
 				getCount := int64(reader.GetStats().SentRequestCount) - leaseCount.Load()
-				if getCount > test.maxGetCount || leaseCount.Load() > test.maxLeaseCount || entryCount.Load() > 0 {
-					t.Fatalf("the client sent %d requests for the block, %d for the lease and %d to entry nodes, expected at most %d, %d and 0",
-						getCount, leaseCount.Load(), entryCount.Load(), test.maxGetCount, test.maxLeaseCount)
+				checkCounts := func(t testing.TB) {
+					if getCount > test.maxGetCount || leaseCount.Load() > test.maxLeaseCount || entryCount.Load() > 0 {
+						t.Fatalf("the client sent %d requests for the block, %d for the lease and %d to entry nodes, expected at most %d, %d and 0",
+							getCount, leaseCount.Load(), entryCount.Load(), test.maxGetCount, test.maxLeaseCount)
+					}
+				}
+				if test.isRenewed && test.leaseDelay < 0 {
+					knownissue.ExpectFailure(t, "F145", checkCounts)
+				} else {
+					checkCounts(t)
 				}
 			}
 		})
@@ -109,4 +119,21 @@ func TestNewClientsWaitForNoTimerWithNodesAndSeedsSilent(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestMeshWithoutCheckpointShowsItsLease(t *testing.T) {
+	for _, silentCount := range []int{0, 3} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			nodes := mesh.StartNodes(5, nil)
+			mesh.PublishLease(mesh.Signers.Rotate(2).Network.Lease)
+			for _, silent := range nodes[:silentCount] {
+				mesh.SetLink(silent.Address.Addr(), netsim.Config{AccessLossPercent: 100})
+			}
+			reader := newClient(t, mesh, client.Options{})
+			testmesh.RequireNoError(t, reader.RefreshLease(t.Context()))
+			testmesh.RequireEqual(t, "lease version", reader.GetPolicy().GetLeaseVersion(), 2)
+			_, err := reader.FetchCheckpoint(t.Context())
+			testmesh.RequireEqual(t, "whether FetchCheckpoint failed", err != nil, true)
+		})
+	}
 }

@@ -259,11 +259,15 @@ func TestSilentEntryNodesProlongTheWaitForAQuorumOnlyBriefly(t *testing.T) {
 				<-request.Context().Done()
 				return nil, request.Context().Err()
 			})}})
-			if duration := measureFetch(t, reader, content.KindHeader, content.ByNumber(3)) - testmesh.RoundTrip; duration > maxDuration {
-				t.Errorf("the result was held for %v, expected at most %v", duration, maxDuration)
-			}
-			if time.Sleep(15 * time.Second); requestCount.Load() > 5 {
-				t.Errorf("the entry nodes received %d requests, expected at most 5", requestCount.Load())
+			for _, maxCount := range []int64{5, 2} {
+				duration := measureFetch(t, reader, content.KindHeader, content.ByNumber(3)) - testmesh.RoundTrip
+				if duration > maxDuration {
+					t.Errorf("the result was held for %v, expected at most %v", duration, maxDuration)
+				}
+				time.Sleep(15 * time.Second)
+				if count := requestCount.Swap(0); count > maxCount {
+					t.Errorf("the entry nodes received %d requests, expected at most %d", count, maxCount)
+				}
 			}
 		})
 	}

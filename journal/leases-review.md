@@ -64,12 +64,12 @@ The pairs in [leases-in-wallets.md](leases-in-wallets.md#replaced-tests), and th
 
 | Test | Weakness | Now |
 | --- | --- | --- |
-| `TestRequestCountOfANewClientIsBounded`, "dropped requests" and "growing queue" | They drop or delay requests for the lease, but the lease is not renewed, so none is sent. F145's fault is not applied | Open. With a renewal it fails, with the counts above |
+| `TestRequestCountOfANewClientIsBounded`, "dropped requests" and "growing queue" | They drop or delay requests for the lease, but the lease is not renewed, so none is sent. F145's fault is not applied | Added a case with a renewal, as an expected failure under F145 |
 | `TestEntryNodesRenewExpiredLeaseBesideForgedBootnodeAndEntryNodes`, "refusing forgers" | One forger must fail under a revoked lease too, and the old test asserted that | Added `TestEntryNodesShowLeaseBesideOneForgerAndRefusingEntryNodes`, which passes |
 | SDK, "forgers deceive no client while the honest entry nodes are a second slower" | Its timeout of 30 s hid that 15 forgers stop a client with the default of 10 s | The new test above |
-| `TestSilentEntryNodesProlongTheWaitForAQuorumOnlyBriefly` | The second fetch, with its limits of time and of 2 requests, is gone | Open |
+| `TestSilentEntryNodesProlongTheWaitForAQuorumOnlyBriefly` | The second fetch, with its limits of time and of 2 requests, is gone | Restored |
 | SDK, "a client asks for leases again" | The limit of 500 ms on the first hold is gone | Open |
-| `TestMeshWithoutCheckpointNeedsWitnessesToo` | No successor has a mesh without a checkpoint | Open |
+| `TestMeshWithoutCheckpointNeedsWitnessesToo` | No successor has a mesh without a checkpoint | Added `TestMeshWithoutCheckpointShowsItsLease` |
 | None | The Go client's hourly check had no test | Added `TestLeaseQuorumIsAskedAgainAfterAnHour`, which fails with a longer interval |
 
 `TestReplyUnderARetiredCheckpointConfirmsNoSigners` failed every time, because its setup was outdated. It offered nodes the successors' state and expected them to keep the retired one.
