@@ -57,3 +57,9 @@ Not tried: several lying peers, and a replay of a dead node's own datagrams.
 | The other pairs of [mass-failures.md](mass-failures.md#replaced-tests) | The same fault, and the new invariant | Unchanged |
 | Routing, liveness and `test/fault` | No fault test was loosened for these changes | |
 | The pairs of [growth-after-admission.md](growth-after-admission.md#tests) | As strict or stricter. The test of tile 50 fails without its block. No workload changed, but `replacementBlocks` was chosen to fit them | Unchanged |
+
+## One partition that replaces another
+
+On one thread, seed 2 of that test later failed 10 of 42 runs, always at the same deletion. The test moved a partition from one set of nodes to another in one instant. The deleting node had 7 holders on its side before and 7 after, and deleted within 0.2 s of the change, with 9 copies left on disks. Two holders had just left its side and two had just returned, so all 9 were reachable within the heartbeat's delay, though never at once. The heartbeats themselves were not traced. No node can tell this from a healing that is followed by a new partition.
+
+The check demanded one instant with 8. It now counts each holder that was on the node's side within the same 0.85 s, which differs only if one holder returns while another leaves. Seeds, faults and limits are unchanged. With ignored heartbeats, the old check failed 6 of 10 seeds and the new one 5 of 9.

@@ -73,26 +73,24 @@ func (r *faultRun) takeSample(erasedNode *testmesh.Node) {
 	r.copies = current
 }
 
-// checkDeletion accepts any state within detectionTime, because no deletion can depend on a later fault.
+// checkDeletion counts each holder that was on the deleting node's side at some time within detectionTime, because no
+// deletion can depend on a later fault. If one partition replaces another, those times differ between holders.
 func (r *faultRun) checkDeletion(deleted copyKey, current map[copyKey]bool) {
-	maxCount := 0
-	for _, sample := range r.samples {
-		count := 0
-		for _, holder := range r.mesh.Nodes {
-			key := copyKey{holder.Address, deleted.id}
-			isHeld := current[key] || slices.ContainsFunc(r.samples, func(s meshSample) bool { return s.erased[key] })
-			if isHeld && sample.sides[holder.Address] == sample.sides[deleted.holder] {
-				count++
-			}
+	holderCount := 0
+	for _, holder := range r.mesh.Nodes {
+		key := copyKey{holder.Address, deleted.id}
+		isHeld := current[key] || slices.ContainsFunc(r.samples, func(s meshSample) bool { return s.erased[key] })
+		isOnSameSide := func(s meshSample) bool { return s.sides[holder.Address] == s.sides[deleted.holder] }
+		if isHeld && slices.ContainsFunc(r.samples, isOnSameSide) {
+			holderCount++
 		}
-		maxCount = max(maxCount, count)
 	}
 	r.deletedCount++
-	if maxCount == network.SavedCopies {
+	if holderCount == network.SavedCopies {
 		r.marginalCount++
 	}
-	if maxCount < network.SavedCopies {
-		r.t.Fatalf("%v deleted %v, and left %d running holders on its side", deleted.holder, deleted.id, maxCount)
+	if holderCount < network.SavedCopies {
+		r.t.Fatalf("%v deleted %v, and left %d running holders on its side", deleted.holder, deleted.id, holderCount)
 	}
 }
 
