@@ -61,6 +61,16 @@ test('a cached block is not returned after a reorganization, or once the client 
   assert.equal((await client.cache.fetchPiece('block', 3)).hash, '0x32');
 });
 
+test('a request after a reorganization does not return the block of a download that started before it', async () => {
+  for (const reference of [3, 'latest'] as const) {
+    const client = new FakeClient();
+    const earlier = client.cache.fetchPiece('body', reference);
+    client.version = 2;
+    const pieces = await Promise.all([earlier, client.cache.fetchPiece('body', reference)]);
+    assert.deepEqual(pieces.map(({ body }) => body), [Uint8Array.of(0x31), Uint8Array.of(0x32)]);
+  }
+});
+
 test('a download ends with its last waiter, and not with its first', async () => {
   const client = new FakeClient();
   const controller = new AbortController();

@@ -48,6 +48,8 @@ export class PieceCache {
     }
     const keys = this.#listKeys(kind, reference);
     const isMiss = !keys.some((key) => this.#parts.has(key) || this.#downloads.has(key));
+    const download = typeof reference === 'number' && this.#findDownload(kind, reference);
+    if (download) return this.#joinIfCurrent(download, signal);
     // A download of the latest block may have chosen its number before a later head was returned.
     const isInFlight = reference !== 'latest' && this.#findDownload(kind, reference) !== undefined;
     if (isMiss || isInFlight) return this.#joinDownload(kind, reference, signal);
@@ -63,6 +65,15 @@ export class PieceCache {
       if (error instanceof NotYetAvailableError) return this.#joinDownload(kind, reference, signal);
       throw error;
     });
+  }
+
+  /** `download` may have selected its block before a reorganization, so a new header must have the same hash. */
+  async #joinIfCurrent(download: Download, signal: AbortSignal | undefined): Promise<Piece> {
+    const { kind, reference } = download;
+    const [piece, head] = await Promise.all([
+      this.#waitForDownload(download, signal), this.fetchPiece('header', reference, signal),
+    ]);
+    return piece.hash === head.hash ? piece : this.#joinDownload(kind, reference, signal);
   }
 
   /** Returns `head` with those parts of `kind` that are cached, or that a download in progress delivers. */
