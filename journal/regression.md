@@ -72,3 +72,18 @@ Single runs at a9f772a on 32 cores that ran nothing else. None had a wrong answe
 and that nodes no longer prefetch the tip. Not tried: letting the nodes that a hot block has invited prefetch its successors.
 
 At 62a57d3, once each and with under 0.3% steal: `peak` took **7.0 + 3.1 ms** of CPU per fetch in nodes and clients, and `production --settle-time 100s --duration 60s` **24.5 + 23.6**. [CPU per fetch](cpu-per-fetch.md) has their profiles.
+
+## `scenario production`, alternating
+
+Three runs each, in turns, with the columns and the machine of [the runs above](#runs-of-scenario-production). No fetch failed or was wrong, and P1, P2, P4 and P5 held. The result of P3 was not recorded.
+
+| Commit | Requests per fetch | Upload per byte | CPU ms, nodes + clients; steal | Recent header, `wifi`: p50; p99 | Payload p99 over its floor's: native; all clients | First header: requests | Largest node; volunteer, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6ea45e3 | **28.6** | **2.20** | 34.0 + 28.2; 16% | **102; 784** | **2.19**, 1.22, 1.17; **4.06, 2.49, 2.21** | **24.8** | **261**; 99.6 |
+| 6ea45e3 | **28.7** | **2.16** | 27.0 + 25.2; 0.1% | **98; 773** | **2.13**, 1.30, 1.08; **3.80, 2.12, 2.07** | **24.7** | **243**; 99.7 |
+| 6ea45e3 | **28.4** | **2.15** | 27.3 + 25.8; 0.1% | **98; 805** | **1.71**, 1.19, 1.17; **3.23, 2.26, 1.94** | **24.9** | **254**; 98.5 |
+| 09c6d2d | 9.7 | **1.78** | **25.1 + 23.6**; 0.8% | 50; 285 | **1.52**, 1.19, 1.13; **2.56, 1.44**, 1.17 | **9.0** | **204; 101.2** |
+| 09c6d2d | 9.7 | **1.74** | **23.0 + 22.9**; 0% | 50; 283 | **1.60**, 1.21, 1.14; **2.50, 1.45**, 1.19 | **8.9** | **204**; 94.2 |
+| 09c6d2d | 9.7 | **1.73** | **21.9 + 21.8**; 0% | 50; 284 | **1.36**, 1.21, 1.11; **2.65, 1.46**, 1.21 | **9.0** | **207**; 96.5 |
+
+Two figures got worse. A whole run, with its set-up, took 5,151 to 5,459 s of CPU, against 4,726 to 5,207. After the warm-up, nodes still lacked 11,288 to 15,482 near copies, against 3,484 to 11,864.

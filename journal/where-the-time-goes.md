@@ -56,3 +56,24 @@ System time includes sending. The data directories were in memory, so disks took
 - **Upload.** Nodes send 2.1 to 2.3 bytes per verified one. Cache fills take 0.4 to 0.6, and HTTPS 0.16. With polls for the latest header, fills rise to 0.8 to 0.9: requests for headers move payloads.
 - **CPU** is about 40 times the bare exchange. In the profile of one replay, the Go scheduler has 23%, system calls 18%, the emulated links' delivery with the sends that it makes 15%,
   trie hashing 10% and TLS handshakes 6%. These shares overlap. So a part of the clients' cost is the lab's, and no change of the product removes it.
+
+## 09c6d2d in `scenario production`
+
+This has leases, slots and paced credits. The method is that of the previous section, and [the record](regression.md#scenario-production-alternating) has the three runs.
+
+| Fetch | All up: p50; p99 | 30% down: p50; p99 | Limit, 30% down | The slowest 1% with 30% down: lookup + transfer + hold, of a floor | Why |
+| --- | --- | --- | --- | --- | --- |
+| Recent header, native, `wifi` | 49-50; 277-278 | 50; 283-285 | 40; 40 | 123-169 + 0 + 193-231, of 40 | They wait for a quorum. 38 to 56% are new clients |
+| The same, `cellular` | 94; 355-363 | 95; 378-382 | 81; 81 | Not recorded | |
+| Payload, native, `wifi` | 235-238; 686-778 | 252-253; 790-931 | 186; 581 | 327-445 + 555-774 + 0, of 211-261 | 48 to 67% are new clients, and a holder refused 29 to 67% |
+| The same, `cellular` | 737-743; 1,789-1,897 | 713-725; 1,905-1,939 | 642-650; 1,597 | 419-522 + 1,302-1,464 + 0, of 822-981 | 39 to 72% are new clients, and 6 to 33% stalled |
+| The same, `weak` | 2,819-2,916; 8,331-9,318 | 2,761-2,890; 8,297-8,650 | 2,552-2,590; 7,327-7,810 | 747-866 + 5,264-6,862 + 0, of 4,162-5,944 | The downlink |
+| Payload, page, `wifi` | 374-378; 1,318-1,392 | 376-386; 1,514-1,707 | 210; 620-633 | Not measured | [Far gateways](page-throughput.md), in a smaller run |
+| The same, `cellular` | 751-758; 2,259-2,307 | 787-810; 2,264-2,517 | 621-630; 1,673-1,687 | Not measured | |
+
+With 30% down, the machine was 27 to 29% in user mode, 15 to 16% in the system and 53 to 59% idle, with no I/O wait and under 1% steal.
+
+- **Within twice the limit at p99:** native payloads on every link, and pages on `cellular`. **Not within it:** recent headers, at 7 times on `wifi` and 4.7 on `cellular`, and pages on `wifi`, at 2.4 to 2.8.
+- **Requests.** Per fetch of any client, nodes now receive 1.4 credits and 2 first-wave requests, but still 4 inventories and 4 liveness probes. Background work after the fault is the larger part.
+- **Upload.** Fills fell from 0.43 to 0.05 bytes per verified byte. A third of the fetches pass through a gateway, which sends them a second time, so 1.25 needs pages that fetch from holders.
+- **CPU** fell by an eighth. [The scheduler, system calls and the link emulator](cpu-per-fetch.md#productions-traffic) alone exceed the target.
