@@ -7,7 +7,7 @@ mkdir -p "${1:?usage: scripts/release.sh OUTPUT_DIRECTORY OS/ARCH...}"
 output_directory=$(cd "$1" && pwd)
 shift
 version=${VERSION:-$(git describe --tags --match 'v*' --always --dirty)}
-linker_flags="-s -w -X $(go list -m)/internal/cli.releaseVersion=$version"
+linker_flags="-s -w -X $(go list -m)/internal/base/release.version=$version"
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 

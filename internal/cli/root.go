@@ -3,11 +3,11 @@ package cli
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/nuvola-mesh/nuvola/internal/base/release"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 )
@@ -53,14 +53,6 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	}
 }
 
-// releaseVersion is set by scripts/release.sh, through the linker.
-var releaseVersion string
-
-// formatVersion defaults to the module version, which Go derives from git.
 func formatVersion() string {
-	version := releaseVersion
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		version = info.Main.Version
-	}
-	return fmt.Sprintf("%s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s %s %s/%s", release.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

@@ -53,6 +53,9 @@ func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
 	if ping.Sender == nil {
 		pong := h.buildPong()
 		pong.CertificateHashes = h.gateway.GetCertificateHashes(time.Now())
+		if ping.WantsReport {
+			pong.Report = h.buildNodeReport()
+		}
 		request.Reply(pong)
 		return
 	}

@@ -118,6 +118,8 @@ type Ping struct {
 	Status Status
 	// Suspect is the position of a partner that has just failed the sender's probe, or 0.
 	Suspect uint64 `rlp:"optional"`
+	// WantsReport asks for Pong.Report. It is ignored if the Ping has a Sender.
+	WantsReport bool `rlp:"optional"`
 }
 
 // Pong answers Ping. The transport authenticates it with the node key, so it
@@ -132,6 +134,16 @@ type Pong struct {
 	// SessionKey is the ephemeral key of the node's own session with the Ping's Sender, or zero.
 	// It lets that peer authenticate the node's requests.
 	SessionKey [32]byte `rlp:"optional"`
+	// Report answers Ping.WantsReport. Nodes of e161c7d omit it.
+	Report *NodeReport `rlp:"optional"`
+}
+
+// NodeReport is what a node tells a monitor about itself. None of it can be verified.
+type NodeReport struct {
+	// CapacityBytes is the space for records, of which they take UsedBytes. Near copies count as free space.
+	CapacityBytes, UsedBytes uint64
+	// Release is the version of the node's executable.
+	Release string
 }
 
 // DialBack asks a node to ping the sender from a new socket. The answer is a DialBackResult.

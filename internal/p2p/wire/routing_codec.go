@@ -5,7 +5,7 @@ package wire
 // maxStatusSize bounds a Status with its headers.
 const maxStatusSize = 137
 
-func (m *Ping) estimateSize() int { return MaxContactSize + maxStatusSize + maxScalarSize }
+func (m *Ping) estimateSize() int { return MaxContactSize + maxStatusSize + 2*maxScalarSize }
 
 func (m *Ping) appendFields(buffer []byte) []byte {
 	if m.Sender == nil {
@@ -13,10 +13,11 @@ func (m *Ping) appendFields(buffer []byte) []byte {
 	} else {
 		buffer = appendContact(buffer, *m.Sender)
 	}
-	if buffer = appendStatus(buffer, &m.Status); m.Suspect == 0 {
-		return buffer
+	buffer = appendStatus(buffer, &m.Status)
+	if m.WantsReport {
+		return appendBool(appendIntegers(buffer, m.Suspect), true)
 	}
-	return appendIntegers(buffer, m.Suspect)
+	return appendOptionalIntegers(buffer, m.Suspect)
 }
 
 func (m *Ping) decodeFields(fields []byte) error {
@@ -28,11 +29,16 @@ func (m *Ping) decodeFields(fields []byte) error {
 	}
 	m.Status = r.readStatus()
 	readOptionalInteger(&r, &m.Suspect)
+	m.WantsReport = r.hasMore() && r.readUint64(1) == 1
 	return r.err
 }
 
 func (m *Pong) estimateSize() int {
-	return maxStatusSize + maxFixedSize + (len(m.CertificateHashes)+1)*(1+len([32]byte{}))
+	size := maxStatusSize + maxFixedSize + (len(m.CertificateHashes)+1)*(1+len([32]byte{}))
+	if m.Report != nil {
+		size += 4*maxScalarSize + len(m.Report.Release)
+	}
+	return size
 }
 
 func (m *Pong) appendFields(buffer []byte) []byte {
@@ -41,10 +47,15 @@ func (m *Pong) appendFields(buffer []byte) []byte {
 	for _, hash := range m.CertificateHashes {
 		buffer = appendStrings(buffer, hash[:])
 	}
-	if buffer = closeList(buffer, start); m.SessionKey == [32]byte{} {
+	if buffer = closeList(buffer, start); m.SessionKey == [32]byte{} && m.Report == nil {
 		return buffer
 	}
-	return appendStrings(buffer, m.SessionKey[:])
+	if buffer = appendStrings(buffer, m.SessionKey[:]); m.Report == nil {
+		return buffer
+	}
+	start = len(buffer)
+	buffer = appendIntegers(buffer, m.Report.CapacityBytes, m.Report.UsedBytes)
+	return closeList(appendStrings(buffer, []byte(m.Report.Release)), start)
 }
 
 func (m *Pong) decodeFields(fields []byte) error {
@@ -54,6 +65,14 @@ func (m *Pong) decodeFields(fields []byte) error {
 	m.CertificateHashes = readItems(&r, func(list *fieldReader, hash *[32]byte) { list.copyArray(hash[:], list.readString()) })
 	if m.SessionKey = [32]byte{}; r.hasMore() {
 		m.SessionKey = r.convertArray(r.readString())
+	}
+	if m.Report = nil; r.hasMore() {
+		list := r.readList()
+		m.Report = new(NodeReport)
+		readInteger(&list, &m.Report.CapacityBytes)
+		readInteger(&list, &m.Report.UsedBytes)
+		m.Report.Release = string(list.readString())
+		r.recordError(list.err)
 	}
 	return r.err
 }
