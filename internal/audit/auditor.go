@@ -51,6 +51,7 @@ type Auditor struct {
 	network           *network.Config
 	mesh              mesh
 	expectedNodeCount int
+	endpoint          *transport.Endpoint
 }
 
 // New opens an auditor's socket. It contacts no node.
@@ -66,7 +67,7 @@ func New(_ context.Context, config *network.Config, options Options) (*Auditor, 
 	return &Auditor{config, &remoteMesh{
 		Client: fetcher, Crawler: crawl.New(endpoint, config),
 		EndpointPinger: population.EndpointPinger{Endpoint: endpoint}, streams: quicstream.NewStreams(endpoint),
-	}, options.ExpectedNodeCount}, nil
+	}, options.ExpectedNodeCount, endpoint}, nil
 }
 
 // Crawl lists the mesh's nodes in ascending order of ID.
