@@ -54,6 +54,7 @@ const (
 // productionRun holds the flags of the scenario, and the ledger that follows from them.
 type productionRun struct {
 	hasOnlyNativeClients bool
+	hasOnlyPages         bool
 	hasPolls             bool
 	hasOnlyItems         bool
 	setupTime            time.Duration
@@ -94,6 +95,7 @@ func setProductionDefaults(o *Options) {
 func (r *productionRun) addFlags(flags *pflag.FlagSet) {
 	flags.Lookup("rate").Usage = "fetches per second (default: 0.6 per node)"
 	flags.BoolVar(&r.hasOnlyNativeClients, "native", false, "all clients are native and have UDP")
+	flags.BoolVar(&r.hasOnlyPages, "pages", false, "all clients are emulated pages")
 	flags.BoolVar(&r.hasOnlyItems, "items", false, "every fetch is for one transaction with its receipt")
 	flags.BoolVar(&r.hasPolls, "polls", false, "add 1.4 polls for the latest header per node and second")
 	flags.DurationVar(&r.setupTime, "setup-time", defaultSetupTime,
@@ -130,6 +132,8 @@ func (r *productionRun) runScript(h *Harness) {
 	clients := &replay.Factory{Link: h.Options.Link}
 	if r.hasOnlyNativeClients {
 		clients.ClientType = history.TypeNative
+	} else if r.hasOnlyPages {
+		clients.ClientType = history.TypeBrowser
 	}
 	arguments := append(h.prepareAgedClients(), "--client-type="+clients.ClientType)
 	h.StartLoad(WithReplayArguments(arguments...), WithMix(func(mix *workload.Mix) {
