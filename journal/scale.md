@@ -119,3 +119,12 @@ so up to 128 could wait in memory. A received batch now counts until it is store
 
 A 250-node rehearsal on 2 hosts failed 3,981 requests, because its load began 2 minutes before publishing ended. It was discarded, and the 200-node
 run used one host.
+
+## With leases and slots
+
+Questions that one machine cannot answer, written before the runs:
+
+1. Does the scripted sequence publish and load without help, on 20 machines and then on 160?
+2. At e161c7d, 0.7% of the fetches failed, nearly all on the 4 machines with the most steal. Does a 5 s measurement predict which machines those are?
+3. Witnesses caused the p99 of 1,491 ms. What do the slowest 1% wait for now, with tables of 940 peers and lookups of production's length?
+4. Which requests make up the background after the fault, and what do joining and publishing cost?

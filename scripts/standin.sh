@@ -1,23 +1,31 @@
 #!/usr/bin/env bash
-# Runs one step of the scale test on one host. See docs/scale-test.md.
+# Runs the scale test, or one further step of it, on one host. See docs/scale-test.md.
 set -euo pipefail
 
-readonly usage='usage: standin.sh plan PLAN_DIRECTORY HOST_COUNT BLOCK_COUNT BLOCK_SIZE SIGNER_ADDRESS...
-       standin.sh bootstrap PLAN_DIRECTORY IDENTITIES_FILE...
-       standin.sh STEP PLAN_DIRECTORY WORK_DIRECTORY HOST_INDEX [ARGUMENT...]
+readonly usage='usage: standin.sh plan PLAN_DIRECTORY HOST_COUNT NODES_PER_HOST BLOCK_COUNT BLOCK_SIZE
+       standin.sh run PLAN_DIRECTORY WORK_DIRECTORY ADDRESS COORDINATOR_ADDRESS TOTAL_RATE SECONDS FAULT_SECOND [FLEET_FLAG...]
+       standin.sh start PLAN_DIRECTORY WORK_DIRECTORY ADDRESS COORDINATOR_ADDRESS [FLEET_FLAG...]
+       standin.sh STEP PLAN_DIRECTORY WORK_DIRECTORY [ARGUMENT...]
 
-steps: init ADDRESS NODES_PER_HOST [FLEET_FLAG...] | up | publish | settle | status | census NAME [--verify] | down
-       load NAME START_UNIX_TIME TOTAL_RATE SECONDS [RATE_FACTOR [FAULT_SECOND]]
-       flash NAME START_UNIX_TIME TOTAL_RATE CROWD_RATE BLOCK_NUMBER [TRACE_FLAG...]
+steps: status | down | restart NAME | settle NAME | census NAME [--verify]
+       load NAME TOTAL_RATE SECONDS [FAULT_SECOND [TRACE_FLAG...]]
+       flash NAME TOTAL_RATE CROWD_RATE BLOCK_NUMBER [TRACE_FLAG...]
        new-blocks NAME SECONDS
-       recovery NAME START_UNIX_TIME TOTAL_RATE NODE_CORES --trigger=NAME,... [--down=SHARE]
+       recovery NAME TOTAL_RATE NODE_CORES --trigger=NAME,... [--down=SHARE]
 
-environment: LIVE_BLOCK_SIZE and LINK (reference, field or field,layout=1) for plan; ENTRY_PORT for init and bootstrap'
+environment: LIVE_BLOCK_SIZE and LINK (reference, field or field,layout=1) for plan; DOWN_SHARE (0.3) for load'
 # The warm-up creates the returning clients. It is one interval of the timeline.
 readonly warm_up_seconds=10
-# In the field profile, node-0 is an entry node on the first entry_count hosts, and a seed on
+# A load starts at least this long after the hosts have met, in which each writes its trace and opens the ledger.
+readonly preparation_seconds=12
+# In the field profile, node-0 is an entry node on the entry_count fastest hosts, and a seed on
 # as many more. An outage silences the first silenced_stable_count of each.
-readonly entry_count=8 silenced_stable_count=3 entry_port=${ENTRY_PORT:-8600}
+readonly entry_count=8 silenced_stable_count=3
+readonly coordinator_port=8500 entry_port=8600 first_signer_port=8700 signer_count=4
+# Only this share of the hosts, the fastest, run clients, signers and bridges. All run nodes.
+readonly fast_percent=75
+# Bridges claim whole chunks. The last ones take about a tenth of the publishing time.
+readonly chunks_per_bridge=10 max_bridge_failures=3
 # Nodes yield to the load generator, whose scheduling lag counts as latency.
 readonly node_niceness=10
 
@@ -25,211 +33,344 @@ format_time() { TZ=UTC printf '%(%Y-%m-%dT%H:%M:%SZ)T' "$1"; }
 
 is_field() { [[ $link == field* ]]; }
 
+is_fast() { ((host_index < fast_count)); }
+
 has_stable_node() { is_field && ((host_index < 2 * entry_count)); }
 
+count_fast_hosts() { echo $((($1 * fast_percent + 99) / 100)); }
+
 load_plan() {
-  read -r host_count block_count block_size start_time live_block_size link <"$plan_directory/parameters"
-  client_flags=(--link "$link")
+  read -r host_count nodes_per_host block_count block_size start_time live_block_size link <"$plan_directory/parameters"
   # Bridges run in data centers, without an uplink limit or an access network.
   bridge_link=rtt=80ms,jitter=10ms,loss=0.05%
   if is_field; then bridge_link=regions=true,jitter=10ms,loss=0.05%,mtu=1280${link#field}; fi
-  network_flags=(--network "$plan_directory/network.json")
-  ledger_flags=("${network_flags[@]}" --blocks "$block_count" --block-size "$block_size" --start-time "$start_time"
-    --live-block-size "$live_block_size" --hash-cache "$plan_directory.hashes")
+  ledger_flags=(--network "$network_file" --blocks "$block_count" --block-size "$block_size" --start-time "$start_time"
+    --live-block-size "$live_block_size" --hash-cache "$plan_directory/hashes")
 }
 
+# host_index is the host's rank by speed, from 0.
+load_host() {
+  read -r address coordinator_address speed host_index fast_count <"$work_directory/host"
+  client_flags=(--link "$link")
+  if is_field; then client_flags+=(--network "$work_directory/aged-network.json" --source-ip "$address"); fi
+  volunteer_flags=("${fleet_flags[@]}")
+  if has_stable_node; then volunteer_flags+=(--except node-0); fi
+}
+
+# The signers' URLs are replaced once the hosts are ranked.
 run_plan() {
-  local signer_flags=() address network
-  for address in "${@:4}"; do signer_flags+=(--signer-url "http://$address"); done
+  local signer_flags=() index network_file=$plan_directory/network.json
+  for ((index = 0; index < signer_count; index++)); do signer_flags+=(--signer-url "http://127.0.0.1:$((first_signer_port + index))"); done
   nuvola network init --dir "$plan_directory" "${signer_flags[@]}"
-  network=$(jq ".block_count_hint = $2" "$plan_directory/network.json")
-  echo "$network" >"$plan_directory/network.json"
-  echo "$1 $2 $3 $(format_time -1) ${LIVE_BLOCK_SIZE:-200kB} ${LINK:-reference}" >"$plan_directory/parameters"
+  echo "$1 $2 $3 $4 $(format_time -1) ${LIVE_BLOCK_SIZE:-200kB} ${LINK:-reference}" >"$plan_directory/parameters"
   load_plan
-  nuvola-lab host split "${ledger_flags[@]}" --ranges "$host_count" >"$plan_directory/ranges"
+  nuvola-lab host split "${ledger_flags[@]}" --ranges $(($(count_fast_hosts "$1") * chunks_per_bridge)) >"$plan_directory/ranges"
 }
 
-# The files are in the order of the hosts. The clients' file of the field profile has
-# seeds, and bootnodes whose ports no node uses.
-run_bootstrap() {
-  load_plan
-  local quarter=$((($(cat "$@" | wc -l) + 3) / 4))
-  cat "$@" | nuvola network add-bootnodes "${network_flags[@]}" --bootnodes $((quarter < 2048 ? quarter : 2048))
-  is_field || return 0
-  local network jq_flags=(--arg stable "$(head -qn 1 "$@")" --argjson count "$entry_count")
-  network=$(jq "${jq_flags[@]}" --arg port "$entry_port" \
-    '.entry_urls = [($stable / "\n")[:$count][] | sub(".*@"; "http://") | sub("[0-9]+$"; $port)]' "$plan_directory/network.json")
-  echo "$network" >"$plan_directory/network.json"
-  jq "${jq_flags[@]}" '.seeds = [($stable / "\n")[$count:2 * $count][] | sub(":"; ".seed.test:")] |
-    .bootnodes[] |= (. / ":" | "\(.[0]):\(.[1] | tonumber + 5000)")' <<<"$network" >"$plan_directory/aged-network.json"
+# Takes the method, the path and flags of curl.
+call_coordinator() {
+  curl --silent --show-error --fail --noproxy '*' --max-time 30 --retry 120 --retry-delay 1 --retry-connrefused \
+    --request "$1" "${@:3}" "http://$coordinator_address:$coordinator_port/$2"
 }
 
-# Creates the result directory of a step, and sends the step's messages there.
-open_results() {
-  result_directory=$work_directory/results/$1
-  mkdir -p "$result_directory"
-  exec 2>>"$result_directory/log"
+# Waits for all hosts. Sets barrier_time, which is the same on each, and barrier_text to the lines $2 of all.
+wait_for_hosts() {
+  local result
+  while result=$(call_coordinator PUT "barriers/$1/$address" --data-binary @- <<<"${2:-}") && [[ -z $result ]]; do sleep 0.5; done
+  barrier_time=${result%%$'\n'*}
+  barrier_text=$(tail -n +2 <<<"$result")
+  [[ $barrier_time ]]
 }
 
-start_monitor() {
-  nuvola-lab host monitor "${fleet_flags[@]}" >"$result_directory/samples.jsonl" &
+start_background() {
+  "$@" &
   background_pids+=($!)
 }
 
 stop_background() {
   if ((${#background_pids[@]} > 0)); then
-    kill "${background_pids[@]}" || true
+    kill "${background_pids[@]}" 2>/dev/null || true
     wait "${background_pids[@]}" || true
     background_pids=()
   fi
 }
 
-# Starts a signer or bridge. Its data directory is in the fleet's, so that
-# "fleet down" stops it.
+# Runs a command on all hosts at the same time, with $result_directory for its results. The coordinator merges them.
+# A host on which it fails has no timing.json, but delays no other, and its nodes stay in the test.
+run_phase() {
+  local name=$1 start file
+  result_directory=$work_directory/phases/$name
+  mkdir -p "$result_directory"
+  wait_for_hosts "$name-start"
+  start=$barrier_time
+  start_background nuvola-lab host monitor "${fleet_flags[@]}" >"$result_directory/samples.jsonl"
+  (
+    background_pids=()
+    trap stop_background EXIT
+    "${@:2}"
+    echo "{\"start\": $start, \"end\": $EPOCHSECONDS, \"speed\": $speed}" >"$result_directory/timing.json"
+  ) &
+  wait $! || echo "$name failed: $(tail -n 1 "$work_directory/log")" | tee "$result_directory/failure"
+  wait_for_hosts "$name-end"
+  stop_background
+  for file in "$result_directory"/*; do
+    [[ ! -s $file ]] || call_coordinator PUT "results/$name/$host_index/${file##*/}" --data-binary "@$file"
+  done
+  wait_for_hosts "$name-results"
+  if [[ $address == "$coordinator_address" ]]; then
+    nuvola-lab host merge "$work_directory/results/$name"/* >"$work_directory/results/$name.txt"
+    echo "$name took $((barrier_time - start)) s: $work_directory/results/$name.txt"
+  fi
+}
+
+# Starts a process that outlives the script. Its data directory is in the fleet's, so that "fleet down" stops it.
 start_service() {
   nohup nuvola-lab "$1" "${ledger_flags[@]}" --data-dir "$work_directory/fleet/data/$2" "${@:3}" \
-    >"$work_directory/fleet/logs/$2.log" 2>&1 &
+    >>"$work_directory/fleet/logs/$2.log" 2>&1 &
 }
 
-run_init() {
-  open_results init
-  local stable_flags=()
+start_coordinator() {
+  local ranges
+  mapfile -t ranges <"$plan_directory/ranges"
+  mkdir -p "$work_directory/results"
+  nohup nuvola-lab host coordinate --listen "$address:$coordinator_port" --results "$work_directory/results" \
+    --hosts "$host_count" --bridges "$(count_fast_hosts "$host_count")" "${ranges[@]}" >>"$work_directory/log" 2>&1 &
+  echo $! >"$work_directory/coordinator.pid"
+}
+
+# All hosts measure at once, because those that share a physical machine slow each other.
+rank_hosts() {
+  local addresses
+  wait_for_hosts arrival
+  speed=$(nuvola-lab host speed)
+  wait_for_hosts speed "$speed $address"
+  sort -rn <<<"$barrier_text" >"$work_directory/speeds"
+  mapfile -t addresses < <(cut -d ' ' -f 2 "$work_directory/speeds")
+  host_index=$(($(grep -nxF "$speed $address" "$work_directory/speeds" | cut -d : -f 1) - 1))
+  echo "$address $coordinator_address $speed $host_index $(count_fast_hosts ${#addresses[@]})" >"$work_directory/host"
+  jq --argjson blocks "$block_count" '.block_count_hint = $blocks | $ARGS.positional as $hosts |
+    .signer_urls |= (to_entries | map(.key as $index | .value | sub("127.0.0.1"; $hosts[$index % ($hosts | length)])))' \
+    "$plan_directory/network.json" --args "${addresses[@]}" >"$network_file"
+}
+
+# The clients' file of the field profile has seeds, and bootnodes whose ports no node uses.
+create_nodes() {
+  local stable_flags=() identities quarter network
   if has_stable_node; then stable_flags=("--first-node-argument=--link=$link,uplink=100Mbit"); fi
-  if has_stable_node && ((host_index < entry_count)); then stable_flags+=("--first-node-argument=--http-listen=$1:$entry_port"); fi
-  echo "$1" >"$work_directory/address"
-  nuvola-lab fleet init "${fleet_flags[@]}" "${network_flags[@]}" --listen-ip "$1" --nodes "$2" \
-    --seed "$((host_index + 1))" --link "$link" "${stable_flags[@]}" "${@:3}" >"$result_directory/identities"
+  if has_stable_node && ((host_index < entry_count)); then stable_flags+=("--first-node-argument=--http-listen=$address:$entry_port"); fi
+  identities=$(nuvola-lab fleet init "${fleet_flags[@]}" --network "$network_file" --listen-ip "$address" --nodes "$nodes_per_host" \
+    --seed "$((host_index + 1))" --link "$link" "${stable_flags[@]}" "$@")
+  wait_for_hosts identities "$identities"
+  quarter=$((($(wc -l <<<"$barrier_text") + 3) / 4))
+  nuvola network add-bootnodes --network "$network_file" --bootnodes $((quarter < 2048 ? quarter : 2048)) <<<"$barrier_text"
+  is_field || return 0
+  wait_for_hosts stable-nodes "$host_index ${identities%%$'\n'*}"
+  local jq_flags=(--arg stable "$(sort -n <<<"$barrier_text" | cut -d ' ' -f 2)" --argjson count "$entry_count")
+  network=$(jq "${jq_flags[@]}" --arg port "$entry_port" \
+    '.entry_urls = [($stable / "\n")[:$count][] | sub(".*@"; "http://") | sub("[0-9]+$"; $port)]' "$network_file")
+  echo "$network" >"$network_file"
+  jq "${jq_flags[@]}" '.seeds = [($stable / "\n")[$count:2 * $count][] | sub(":"; ".seed.test:")] |
+    .bootnodes[] |= (. / ":" | "\(.[0]):\(.[1] | tonumber + 5000)")' <<<"$network" >"$work_directory/aged-network.json"
 }
 
-run_up() {
-  open_results up
-  nice -n "$node_niceness" nuvola-lab fleet up "${fleet_flags[@]}"
+start_nodes() {
+  nice -n "$node_niceness" nuvola-lab fleet up "${fleet_flags[@]}" >&2
+  nuvola-lab host joined "${fleet_flags[@]}"
+}
+
+start_services() {
   local index
-  for ((index = host_index; ; index += host_count)); do
-    [[ -d $plan_directory/signer-$index ]] || break
+  for ((index = host_index; index < signer_count; index += $(wc -l <"$work_directory/speeds"))); do
     cp -Rp "$plan_directory/signer-$index" "$work_directory/fleet/data/"
     chmod -R go= "$work_directory/fleet/data/signer-$index"
-    start_service signer "signer-$index"
+    start_service signer "signer-$index" --listen "$address:$((first_signer_port + index))"
   done
-}
-
-run_publish() {
-  open_results publish
-  start_monitor
   if ((host_index == 0)); then start_service bridge bridge-0 --link "$bridge_link" --range "$block_count-"; fi
-  start_service bridge bridge-1 --link "$bridge_link" --range "$(sed -n "$((host_index + 1))p" "$plan_directory/ranges")"
-  wait $!
-  echo "published in $SECONDS s" | tee "$result_directory/duration"
 }
 
-run_settle() { nuvola-lab host settle "${fleet_flags[@]}"; }
+# Ends once every range is saved. A bridge stops when others have saved its range.
+publish_ranges() {
+  local range pid failure_count=0
+  is_fast || return 0
+  while ((failure_count < max_bridge_failures)) && range=$(call_coordinator POST ranges) && [[ $range ]]; do
+    echo "$EPOCHSECONDS claimed $range"
+    rm -rf "$work_directory/fleet/data/bridge-1"
+    start_service bridge bridge-1 --link "$bridge_link" --range "$range"
+    pid=$!
+    while kill -0 "$pid" 2>/dev/null && [[ $(call_coordinator GET "ranges/$range") == unsaved ]]; do sleep 1; done
+    if kill "$pid" 2>/dev/null; then
+      wait "$pid" || true
+    elif wait "$pid"; then
+      echo "$EPOCHSECONDS $(call_coordinator PUT "ranges/$range") $range"
+    else
+      failure_count=$((failure_count + 1))
+    fi
+  done >"$result_directory/ranges"
+}
+
+check_ledger_saved() {
+  [[ $(call_coordinator GET "ranges/0-$((block_count - 1))") == saved ]] && return
+  echo "the ledger is not saved; see fleet/logs/bridge-1.log" >&2
+  return 1
+}
+
+run_start() {
+  address=$1 coordinator_address=$2
+  if [[ $address == "$coordinator_address" ]]; then start_coordinator; fi
+  rank_hosts
+  load_host
+  create_nodes "${@:3}"
+  run_phase join start_nodes
+  start_services
+  run_phase publish publish_ranges
+  check_ledger_saved
+}
+
+run_run() {
+  run_start "$1" "$2" "${@:6}"
+  if is_field; then run_settle settle; fi
+  run_load peak "$3" "$4" "$5"
+  run_census census
+}
+
+# Paused and replaced nodes start too.
+run_restart() {
+  nuvola-lab fleet down "${fleet_flags[@]}" >&2
+  run_phase "$1" start_nodes
+  start_services
+}
+
+run_settle() { run_phase "$1" nuvola-lab host settle "${fleet_flags[@]}" >&2; }
 
 run_status() {
   echo "$(nuvola-lab fleet status "${fleet_flags[@]}" | grep -c '^node-.* running') nodes;" \
     "$(grep -lE '^(panic|fatal error):' "$work_directory"/fleet/logs/* | wc -l) crashes;" \
-    "$(tail -n 1 "$work_directory/fleet/logs/bridge-1.log")"
+    "$(tail -qn 1 "$work_directory"/fleet/logs/bridge-1.log 2>/dev/null)"
 }
 
-run_census() {
-  open_results "$1"
-  nice -n "$node_niceness" nuvola-lab host census "${fleet_flags[@]}" "${ledger_flags[@]}" "${@:2}" >"$result_directory/census.json"
+take_census() {
+  nice -n "$node_niceness" nuvola-lab host census "${fleet_flags[@]}" "${ledger_flags[@]}" "$@" >"$result_directory/census.json"
 }
 
-add_field_client_flags() {
-  if is_field; then client_flags+=(--network "$plan_directory/aged-network.json" --source-ip "$(<"$work_directory/address")"); fi
+run_census() { run_phase "$1" take_census "${@:2}"; }
+
+# Sets load_start to the first multiple of 10 s that leaves time to prepare, and names the files of a replay.
+schedule_load() {
+  load_start=$(((barrier_time + preparation_seconds + 9) / 10 * 10))
+  start_flags=(--start-at "$(format_time "$load_start")")
+  trace=$result_directory.trace.jsonl
+  history=$result_directory.history.jsonl
 }
 
-# Takes the start time, the total rate and flags. Each host draws its own trace: a sum of Poisson processes is a Poisson process.
+# Takes the total rate and flags. Each host draws its own trace: a sum of Poisson processes is a Poisson process.
 write_trace() {
-  nuvola-lab trace --seed "$(($1 * host_count + host_index))" --first-client $((host_index << 24)) \
-    --blocks "$block_count" --rate "$(($2 * 1000 / host_count))e-3" "${@:3}" >"$trace"
+  nuvola-lab trace --seed "$((load_start * host_count + host_index))" --first-client $((host_index << 24)) \
+    --blocks "$block_count" --rate "$(divide_rate "$1")" "${@:2}" >"$trace"
 }
+
+divide_rate() { echo "$(($1 * 1000 / fast_count))e-3"; }
+
+replay_trace() {
+  nuvola-lab replay --timeout 10s "${ledger_flags[@]}" "${start_flags[@]}" "${client_flags[@]}" --trace "$trace" --history "$history" "$@" \
+    >"$result_directory/replay"
+}
+
+sleep_until() { sleep $(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0)); }
 
 silence_nodes() {
-  nuvola-lab host silence "${volunteer_flags[@]}" --at "$(format_time "$1")"
+  nuvola-lab host silence "${volunteer_flags[@]}" --share "${DOWN_SHARE:-0.3}" --at "$(format_time "$1")"
   if has_stable_node && ((host_index % entry_count < silenced_stable_count)); then
     nuvola-lab host silence "${fleet_flags[@]}" --only node-0 --share 1
   fi
 }
 
-run_load() {
-  local name=$1 start=$2 rate=$3 seconds=$4 factor=${5:-1} fault_offset=0 fault_pid=
-  local trace=$work_directory/$name.trace.jsonl history=$work_directory/$name.history.jsonl
-  open_results "$name"
-  start_monitor
-  nice -n "$node_niceness" nuvola-lab host churn "${volunteer_flags[@]}" &
-  background_pids+=($!)
-  if (($# > 5)); then
-    fault_offset=$((warm_up_seconds + $6))
+apply_load() {
+  local rate=$1 seconds=$2 fault_offset=0 fault_pid=
+  schedule_load
+  start_background nice -n "$node_niceness" nuvola-lab host churn "${volunteer_flags[@]}"
+  if ((${3:-0} > 0)); then
+    fault_offset=$((warm_up_seconds + $3))
     # The census precedes repair, so it finds the fewest live copies.
-    silence_nodes $((start + fault_offset)) && run_census "$name" &
+    silence_nodes $((load_start + fault_offset)) && take_census &
     fault_pid=$!
   fi
-  local time_flags=(--start-at "$(format_time "$start")" --fault-at "${fault_offset}s")
-  write_trace "$start" "$rate" --warm-up "${warm_up_seconds}s" --duration "${seconds}s" --burst-factor "$factor" --burst-duration "${seconds}s"
-  add_field_client_flags
-  nuvola-lab replay --timeout 10s "${ledger_flags[@]}" "${time_flags[@]}" "${client_flags[@]}" --trace "$trace" --history "$history" >"$result_directory/replay"
-  stop_background
+  if is_fast; then
+    write_trace "$rate" --warm-up "${warm_up_seconds}s" --duration "${seconds}s" "${@:4}"
+    replay_trace --fault-at "${fault_offset}s"
+    nice nuvola-lab host reduce "${start_flags[@]}" --fault-at "${fault_offset}s" "$history" >"$result_directory/latencies.json"
+    # The report has the verdicts.
+    nice nuvola-lab check "${ledger_flags[@]}" --json "$history" >"$result_directory/check.json" || true
+  fi
   if [[ $fault_pid ]]; then wait "$fault_pid"; fi
-  nuvola-lab host reduce "${time_flags[@]}" "$history" >"$result_directory/latencies.json"
-  tail -n 1 "$result_directory/replay"
-  nuvola-lab check "${ledger_flags[@]}" --json "$history" >"$result_directory/check.json"
+  sleep_until $((load_start + warm_up_seconds + seconds))
 }
 
-# A host without nodes has 0 node cores, and only adds load.
-run_recovery() {
-  local name=$1 start=$2 rate=$3 node_core_count=$4 plan_flags=("${@:5}")
-  local trace=$work_directory/$name.trace.jsonl history=$work_directory/$name.history.jsonl
-  open_results "$name"
-  mkdir -p "$work_directory/fleet"
-  write_trace "$start" "$rate" --warm-up "${warm_up_seconds}s" "${plan_flags[@]}"
-  taskset --cpu-list "$node_core_count-$(($(nproc) - 1))" nuvola-lab replay --timeout 10s "${ledger_flags[@]}" --start-at "$(format_time "$start")" \
-    "${client_flags[@]}" --control "$work_directory/fleet/replay-0" --trace "$trace" --history "$history" >"$result_directory/replay" &
-  background_pids+=($!)
-  nuvola-lab host inject "${fleet_flags[@]}" "${plan_flags[@]}" --start-at "$(format_time "$start")" --node-cores "$node_core_count" \
-    >"$result_directory/nodes.timeline.json"
-  wait "${background_pids[@]}"
-  background_pids=()
-  nuvola-lab host timeline "$history" >"$result_directory/clients.timeline.json"
-  tail -n 1 "$result_directory/replay"
+run_load() {
+  check_ledger_saved
+  run_phase "$1" apply_load "${@:2}"
 }
+
+apply_triggers() {
+  local rate=$1 node_core_count=$2 plan_flags=("${@:3}") replay_pid=
+  schedule_load
+  if is_fast; then
+    write_trace "$rate" --warm-up "${warm_up_seconds}s" "${plan_flags[@]}"
+    (taskset --cpu-list --pid "$node_core_count-$(($(nproc) - 1))" "$BASHPID" >&2 && replay_trace --control "$work_directory/fleet/replay-0") &
+    replay_pid=$!
+  fi
+  nuvola-lab host inject "${fleet_flags[@]}" "${plan_flags[@]}" "${start_flags[@]}" --node-cores "$node_core_count" \
+    >"$result_directory/nodes.timeline.json"
+  if [[ $replay_pid ]]; then
+    wait "$replay_pid"
+    nuvola-lab host timeline "$history" >"$result_directory/clients.timeline.json"
+  fi
+}
+
+run_recovery() { run_phase "$1" apply_triggers "${@:2}"; }
 
 # The times are those of "scenario flash": 30% of the nodes go silent at 5 s, and the crowd lasts from 7 to 10 s.
-run_flash() {
-  local name=$1 start=$2 trace=$work_directory/$1.trace.jsonl history=$work_directory/$1.history.jsonl part
-  open_results "$name"
-  write_trace "$start" "$3" --warm-up 5s --duration 8s --recent-share 0 --whole-block \
-    --flash-rate "$(($4 * 1000 / host_count))e-3" --flash-duration 3s --hot-block "$5" --hot-from 2s "${@:6}"
-  if ((host_index < host_count)); then silence_nodes $((start + 5)) & fi
-  nuvola-lab replay --timeout 10s "${ledger_flags[@]}" --start-at "$(format_time "$start")" "${client_flags[@]}" --trace "$trace" --history "$history" >"$result_directory/replay"
-  for part in crowd others; do
-    mkdir -p "$result_directory/$part"
-    jq -c --arg part "$part" 'select(.at_ms >= 7000 and .at_ms < 10000 and (.hot == true) == ($part == "crowd"))' "$history" >"$history.$part"
-    nuvola-lab host reduce --start-at "$(format_time "$start")" "$history.$part" >"$result_directory/$part/latencies.json"
-  done
+apply_crowd() {
+  schedule_load
+  start_background silence_nodes $((load_start + 5))
+  if is_fast; then
+    write_trace "$1" --warm-up 5s --duration 8s --recent-share 0 --whole-block \
+      --flash-rate "$(divide_rate "$2")" --flash-duration 3s --hot-block "$3" --hot-from 2s "${@:4}"
+    replay_trace
+    nuvola-lab host reduce "${start_flags[@]}" "$history" >"$result_directory/latencies.json"
+  fi
 }
 
+run_flash() { run_phase "$1" apply_crowd "${@:2}"; }
+
+# It waits for no other host, so that it can run beside a load.
 run_new_blocks() {
-  open_results "$1"
-  add_field_client_flags
-  nuvola-lab host new-blocks "${ledger_flags[@]}" "${client_flags[@]}" --duration "$2s" --first-client $((host_index << 24)) >"$result_directory/excesses"
+  is_fast || return 0
+  nuvola-lab host new-blocks "${ledger_flags[@]}" "${client_flags[@]}" --duration "$2s" --first-client $((host_index << 24)) |
+    call_coordinator PUT "results/$1/$host_index/excesses" --data-binary @-
 }
 
-run_down() { nuvola-lab fleet down "${fleet_flags[@]}"; }
+run_down() {
+  nuvola-lab fleet down "${fleet_flags[@]}"
+  if [[ $address == "$coordinator_address" ]]; then kill "$(<"$work_directory/coordinator.pid")"; fi
+}
 
-step=${1:-} plan_directory=${2:-} background_pids=()
-plan_directory=${plan_directory%/}
+step=${1:-} background_pids=()
 case $step:$# in
-plan:[6-9] | plan:??) run_plan "${@:3}" ;;
-bootstrap:[3-9] | bootstrap:??*) run_bootstrap "${@:3}" ;;
-init:[6-9] | init:?? | flash:9 | flash:?? | new-blocks:6 | up:4 | publish:4 | settle:4 | status:4 | census:[56] | load:[89] | load:10 | recovery:9 | recovery:10 | down:4)
-  work_directory=$3 host_index=$4
+plan:6)
+  plan_directory=$2
+  run_plan "${@:3}"
+  ;;
+run:[89] | run:?? | start:[5-9] | start:?? | status:3 | down:3 | restart:4 | settle:4 | census:[45] | load:[6-9] | load:?? | flash:[7-9] | flash:?? | new-blocks:5 | recovery:[78])
+  mkdir -p "$3"
+  plan_directory=$(realpath "$2")
+  work_directory=$(realpath "$3")
+  network_file=$work_directory/network.json
   fleet_flags=(--dir "$work_directory/fleet")
   load_plan
-  volunteer_flags=("${fleet_flags[@]}")
-  if has_stable_node; then volunteer_flags+=(--except node-0); fi
-  trap 'code=$?; stop_background; ((code == 0)) || echo "$step failed: $(tail -n 1 "${result_directory:-}/log")"' EXIT
-  "run_${step/-/_}" "${@:5}"
+  [[ $step == run || $step == start ]] || load_host
+  exec 2>>"$work_directory/log"
+  trap 'code=$?; stop_background; ((code == 0)) || echo "$step failed: $(tail -n 1 "$work_directory/log")"' EXIT
+  "run_${step/-/_}" "${@:4}"
   ;;
 *)
   echo "$usage" >&2

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -17,7 +18,7 @@ import (
 func newHostCommand() *cobra.Command {
 	command := &cobra.Command{Use: "host", Short: "Run the steps of a test on many hosts; see scripts/standin.sh"}
 	command.AddCommand(newSplitCommand(), newMonitorCommand(), newSettleCommand(), newChurnCommand(), newSilenceCommand(), newCensusCommand(), newReduceCommand(), newMergeCommand(),
-		newInjectCommand(), newTimelineCommand(), newJudgeCommand(), newBlockProbeCommand())
+		newInjectCommand(), newTimelineCommand(), newJudgeCommand(), newBlockProbeCommand(), newSpeedCommand(), newJoinedCommand(), newCoordinateCommand())
 	return command
 }
 
@@ -58,6 +59,15 @@ func newSplitCommand() *cobra.Command {
 	})
 }
 
+func newSpeedCommand() *cobra.Command {
+	command := &cobra.Command{Use: "speed", Short: "Print the key agreements per second of all cores", Args: cobra.NoArgs}
+	duration := command.Flags().Duration("duration", 5*time.Second, "`TIME` of the measurement")
+	command.Run = func(command *cobra.Command, _ []string) {
+		fmt.Fprintln(command.OutOrStdout(), multihost.MeasureSpeed(*duration))
+	}
+	return command
+}
+
 func newCensusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "census", Short: "Print which pieces a fleet's disks hold", Args: cobra.NoArgs}
 	directory := addFleetFlag(command)
@@ -76,6 +86,18 @@ func newMonitorCommand() *cobra.Command {
 	directory := addFleetFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return multihost.MonitorFleet(command.Context(), *directory, command.OutOrStdout())
+	}
+	return command
+}
+
+func newJoinedCommand() *cobra.Command {
+	command := &cobra.Command{Use: "joined", Short: "Wait until a fleet's nodes have joined the mesh", Args: cobra.NoArgs}
+	directory := addFleetFlag(command)
+	timeout := command.Flags().Duration("timeout", 5*time.Minute, "longest `TIME` to wait")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		return multihost.WaitUntilJoined(ctx, *directory)
 	}
 	return command
 }

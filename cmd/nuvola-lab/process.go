@@ -15,7 +15,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/byzantine"
 	"github.com/nuvola-mesh/nuvola/internal/lab/control"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
-	"github.com/nuvola-mesh/nuvola/internal/lab/multihost"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scenario"
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
@@ -32,7 +31,6 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 	var linkConfig netsim.Config
 	var injector control.Injector
 	var initialUptime time.Duration
-	var carrierHosts netip.Prefix
 	hooks := &cli.Hooks{Now: injector.Now, ConfigureNode: func(config *node.Config) error {
 		config.Now, config.InitialUptime = injector.Now, initialUptime
 		byzantine.EnableCensorship(config, injector.GetAccomplices)
@@ -42,7 +40,6 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 	addLinkFlag(command, &linkConfig)
 	if command.Name() == devnet.RoleNode {
 		command.Flags().DurationVar(&initialUptime, scenario.InitialUptimeFlag, 0, "uptime with which the node first starts")
-		command.Flags().TextVar(&carrierHosts, "carrier-hosts", netip.Prefix{}, "see all peers in this `PREFIX` behind one public address")
 	}
 
 	run := command.RunE
@@ -53,7 +50,7 @@ func newProcessCommand(newCommand func(*cli.Hooks) *cobra.Command) *cobra.Comman
 		}
 		uplink.Impairer = &injector.Impairer
 		hooks.WrapSocket = func(socket transport.Socket) transport.Socket {
-			return uplink.WrapSocket(injector.WrapSocket(link.TranslateCarrier(multihost.TranslateCarrierHosts(socket, carrierHosts))))
+			return uplink.WrapSocket(injector.WrapSocket(link.TranslateCarrier(socket)))
 		}
 		if command.Flags().Changed("data-dir") {
 			dataDirectory := command.Flag("data-dir").Value.String()

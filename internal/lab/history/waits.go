@@ -2,8 +2,10 @@ package history
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
 )
@@ -68,4 +70,28 @@ func ComputeWaits(entries []Entry) Waits {
 		addPercent(&waits.HTTPSPercent, entry.Steps.UsedHTTPS)
 	}
 	return waits
+}
+
+// MergeWaits describes the requests of a and b together.
+func MergeWaits(a, b Waits) Waits {
+	requestCount := a.RequestCount + b.RequestCount
+	weight := float64(b.RequestCount) / float64(max(requestCount, 1))
+	mix := func(x, y float64) float64 { return x + weight*(y-x) }
+	return Waits{
+		RequestCount: requestCount, LatencyMs: mix(a.LatencyMs, b.LatencyMs), FloorMs: mix(a.FloorMs, b.FloorMs),
+		LagMs: mix(a.LagMs, b.LagMs), LookupMs: mix(a.LookupMs, b.LookupMs),
+		TransferMs: mix(a.TransferMs, b.TransferMs), HoldMs: mix(a.HoldMs, b.HoldMs),
+		FailedPercent: mix(a.FailedPercent, b.FailedPercent), NewClientPercent: mix(a.NewClientPercent, b.NewClientPercent),
+		ByHashPercent: mix(a.ByHashPercent, b.ByHashPercent), BusyPercent: mix(a.BusyPercent, b.BusyPercent),
+		StalledPercent: mix(a.StalledPercent, b.StalledPercent), HTTPSPercent: mix(a.HTTPSPercent, b.HTTPSPercent),
+	}
+}
+
+// WaitColumns names the cells of FormatColumns.
+const WaitColumns = "requests\tlatency\tfloor\tlag\tlookup\ttransfer\thold\tfailed %\tnew client %\tby hash %\tbusy %\tstalled %\tHTTPS %"
+
+// FormatColumns returns the fields as cells, separated by tabs.
+func (w Waits) FormatColumns() string {
+	return fmt.Sprintf("%d"+strings.Repeat("\t%.0f", 12), w.RequestCount, w.LatencyMs, w.FloorMs, w.LagMs, w.LookupMs, w.TransferMs, w.HoldMs,
+		w.FailedPercent, w.NewClientPercent, w.ByHashPercent, w.BusyPercent, w.StalledPercent, w.HTTPSPercent)
 }

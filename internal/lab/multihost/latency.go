@@ -1,7 +1,7 @@
 // Package multihost holds the steps of a test that spans many hosts. Each host
 // injects faults into its own fleet and reduces its evidence to a few hundred
-// kilobytes of JSON. Merge combines the files of all hosts. Hosts share nothing
-// but synchronized clocks.
+// kilobytes of JSON. Merge combines the files of all hosts. Hosts share
+// synchronized clocks and a coordinator.
 package multihost
 
 import (
@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
-	"github.com/nuvola-mesh/nuvola/internal/lab/jsonlines"
 )
 
 const (
@@ -37,7 +36,11 @@ func (h *Histogram) AddLatency(latencyMs float64, isFailure bool) {
 		h.FailureCount++
 		return
 	}
-	h.Buckets[int(math.Ceil(math.Log(max(latencyMs, 1))/math.Log(bucketRatio)))]++
+	h.Buckets[computeBucket(latencyMs)]++
+}
+
+func computeBucket(latencyMs float64) int {
+	return int(math.Ceil(math.Log(max(latencyMs, 1)) / math.Log(bucketRatio)))
 }
 
 // ComputePercentile returns the upper bound of the nearest-rank percentile, or
@@ -77,51 +80,4 @@ func (h Histograms[Key]) AddHistograms(others Histograms[Key]) {
 			sum.Buckets[bucket] += count
 		}
 	}
-}
-
-// Latencies is a reduced history.
-type Latencies struct {
-	// Rows and Floors are keyed by formatRowName.
-	Rows   Histograms[string] `json:"rows"`
-	Floors Histograms[string] `json:"floors"`
-	// Intervals holds history.ClassOverall by the Unix time of each interval.
-	Intervals Histograms[int64] `json:"intervals"`
-}
-
-// lagRowName is the row of the load generator's own delay.
-const lagRowName = "scheduling lag"
-
-func formatRowName(phase, class history.Subset) string { return phase.Name + ": " + class.Name }
-
-func newLatencies() Latencies {
-	return Latencies{Rows: Histograms[string]{}, Floors: Histograms[string]{}, Intervals: Histograms[int64]{}}
-}
-
-// ReduceHistory reads the history of a replay that started at startAt, with a
-// fault at trace time faultAt unless that is 0.
-func ReduceHistory(path string, startAt time.Time, faultAt time.Duration) (Latencies, error) {
-	latencies, phases, classes := newLatencies(), history.ListPhases(faultAt), history.ListClasses()
-	return latencies, jsonlines.ReadFile(path, func(entry history.Entry) error {
-		latencies.Rows.GetHistogram(lagRowName).AddLatency(entry.LagMs, false)
-		for _, class := range classes {
-			if !class.Contains(entry) {
-				continue
-			}
-			for _, phase := range phases {
-				if !phase.Contains(entry) {
-					continue
-				}
-				name := formatRowName(phase, class)
-				latencies.Rows.GetHistogram(name).AddLatency(entry.LatencyMs, entry.IsFailure())
-				if entry.FloorMs > 0 {
-					latencies.Floors.GetHistogram(name).AddLatency(entry.FloorMs, false)
-				}
-			}
-			if class.Name == history.ClassOverall {
-				interval := startAt.Add(entry.GetOffset()).Truncate(Interval).Unix()
-				latencies.Intervals.GetHistogram(interval).AddLatency(entry.LatencyMs, entry.IsFailure())
-			}
-		}
-		return nil
-	})
 }

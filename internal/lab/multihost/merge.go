@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/check"
+	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/jsonlines"
 )
 
@@ -15,22 +16,27 @@ import (
 type merger struct {
 	fileCounts               map[string]int
 	latencies                Latencies
-	samples                  map[int64]Sample
+	samples                  map[int64]*Sample
 	verdicts                 map[string]check.Verdict
 	liveCopies, storedCopies []int
+	// host is the one whose files are being read. hosts has those with a timing.json.
+	host  Host
+	hosts []Host
 }
 
 // Merge combines the result directories of one step, one for each host. It reads
-// the files latencies.json, samples.jsonl, census.json and check.json.
+// the files latencies.json, samples.jsonl, census.json, check.json and timing.json.
 func Merge(directories []string) (Report, error) {
-	m := &merger{fileCounts: map[string]int{}, latencies: newLatencies(), samples: map[int64]Sample{}, verdicts: map[string]check.Verdict{}}
+	m := &merger{fileCounts: map[string]int{}, latencies: newLatencies(), samples: map[int64]*Sample{}, verdicts: map[string]check.Verdict{}}
 	readers := map[string]func(path string) error{
 		"latencies.json": func(path string) error { return VisitJSON(path, m.addLatencies) },
 		"census.json":    func(path string) error { return VisitJSON(path, m.addCensus) },
 		"check.json":     func(path string) error { return VisitJSON(path, m.addVerdicts) },
+		"timing.json":    func(path string) error { return VisitJSON(path, m.setTiming) },
 		"samples.jsonl":  func(path string) error { return jsonlines.ReadFile(path, m.addSample) },
 	}
 	for _, directory := range directories {
+		m.host = Host{Row: Row{Name: filepath.Base(directory)}}
 		entries, err := os.ReadDir(directory)
 		if err != nil {
 			return Report{}, err
@@ -42,6 +48,11 @@ func Merge(directories []string) (Report, error) {
 				}
 				m.fileCounts[entry.Name()]++
 			}
+		}
+		if m.host.End > 0 {
+			m.host.BusyPercent = computeBusyPercent(m.host.coreSeconds)
+			m.host.StolenPercent = computeCorePercent(m.host.coreSeconds, useStolen)
+			m.hosts = append(m.hosts, m.host)
 		}
 	}
 	return m.buildReport(), nil
@@ -63,15 +74,26 @@ func VisitJSON[T any](path string, visit func(T) error) error {
 	return nil
 }
 
+func (m *merger) setTiming(timing Timing) error {
+	m.host.Timing = timing
+	return nil
+}
+
 func (m *merger) addLatencies(latencies Latencies) error {
-	m.latencies.Rows.AddHistograms(latencies.Rows)
-	m.latencies.Floors.AddHistograms(latencies.Floors)
-	m.latencies.Intervals.AddHistograms(latencies.Intervals)
+	m.latencies.addLatencies(latencies)
+	if overall := latencies.Rows[formatRowName(history.PhaseAll, history.ClassOverall)]; overall != nil {
+		m.host.Row = buildRow(m.host.Name, overall)
+		m.host.LagP99Ms = latencies.Rows.GetHistogram(lagRowName).ComputePercentile(99)
+	}
 	return nil
 }
 
 func (m *merger) addSample(sample Sample) error {
-	m.samples[sample.UnixTime] = sumSamples(m.samples[sample.UnixTime], sample)
+	if m.samples[sample.UnixTime] == nil {
+		m.samples[sample.UnixTime] = &Sample{}
+	}
+	m.samples[sample.UnixTime].addSample(sample)
+	m.host.coreSeconds = addValues(m.host.coreSeconds, sample.CoreSeconds)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package multihost
 import (
 	"encoding/json"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/scrape"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
 )
 
@@ -34,6 +36,7 @@ func TestMergedQuantilesBoundExactOnes(t *testing.T) {
 	for _, failureShare := range []float64{0, 0.005, 0.05} {
 		random, exact := rand.New(rand.NewPCG(1, 1)), history.NewSummarizer(time.Second)
 		directories := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+		var allEntries []history.Entry
 		for hostIndex, directory := range directories {
 			entries := make([]history.Entry, 2000)
 			for index := range entries {
@@ -46,6 +49,7 @@ func TestMergedQuantilesBoundExactOnes(t *testing.T) {
 				}
 				exact.Add(entries[index])
 			}
+			allEntries = append(allEntries, entries...)
 			latencies, err := ReduceHistory(writeLines(t, directory, "history.jsonl", entries...), time.Unix(1000, 0), time.Second)
 			if err != nil {
 				t.Fatal(err)
@@ -55,6 +59,12 @@ func TestMergedQuantilesBoundExactOnes(t *testing.T) {
 		report, err := Merge(directories)
 		if err != nil {
 			t.Fatal(err)
+		}
+		// Failures are one bucket, which can hold more than 1%.
+		slowest, expectedSlowest := report.Waits["all, slowest 1%"], history.ComputeWaits(history.SelectSlowest(allEntries))
+		if failureShare < 0.01 && math.Abs(slowest.LatencyMs/expectedSlowest.LatencyMs-1) > 0.02 ||
+			math.Abs(slowest.FailedPercent-expectedSlowest.FailedPercent) > 5 || report.Waits["all"].RequestCount != len(allEntries) {
+			t.Errorf("failure share %g: the slowest are %+v, expected %+v", failureShare, slowest, expectedSlowest)
 		}
 		isBounded := func(merged, exact history.Value) bool { return merged >= exact && merged <= exact*bucketRatio }
 		for index, expected := range exact.ComputeSummary().Rows {
@@ -70,8 +80,8 @@ func TestMergeCountsCopiesAndWeighsHostsByNodes(t *testing.T) {
 	first, second := t.TempDir(), t.TempDir()
 	writeLines(t, first, "census.json", Census{4, encodeDeltas([]int{3, 0, 3}), encodeDeltas([]int{1})})
 	writeLines(t, second, "census.json", Census{4, encodeDeltas([]int{3, 0}), nil})
-	writeLines(t, first, "samples.jsonl", Sample{UnixTime: 10, NodeCount: 3, NodeSeconds: 30, CPUSeconds: 3, Maxima: Maxima{MaxCapRatio: 1.5}})
-	writeLines(t, second, "samples.jsonl", Sample{UnixTime: 10, NodeCount: 1, NodeSeconds: 10, CPUSeconds: 5, Maxima: Maxima{MaxCapRatio: 0.5}})
+	writeLines(t, first, "samples.jsonl", Sample{UnixTime: 10, NodeCount: 3, NodeSeconds: 30, Metrics: map[string]float64{scrape.CPUSeconds: 3}, Maxima: Maxima{MaxCapRatio: 1.5}})
+	writeLines(t, second, "samples.jsonl", Sample{UnixTime: 10, NodeCount: 1, NodeSeconds: 10, Metrics: map[string]float64{scrape.CPUSeconds: 5}, Maxima: Maxima{MaxCapRatio: 0.5}})
 	report, err := Merge([]string{first, second})
 	if err != nil {
 		t.Fatal(err)
@@ -109,5 +119,35 @@ func TestSplitLedgerCoversEveryBlockOnce(t *testing.T) {
 		if err != nil || next != blockCount || uint64(len(ranges)) != rangeCount {
 			t.Errorf("%d of %d ranges end at block %d, with error %v", len(ranges), rangeCount, next, err)
 		}
+	}
+}
+
+func TestCostsCoverTheTimeUntilMostHostsHaveFinished(t *testing.T) {
+	var directories []string
+	for index := range int64(10) {
+		directory := t.TempDir()
+		writeLines(t, directory, "timing.json", Timing{Start: 105, End: 110 + index*index/8, Speed: uint64(index)})
+		writeLines(t, directory, "samples.jsonl",
+			Sample{UnixTime: 100, HostCount: 1, HostSeconds: 5, CoreSeconds: map[string]float64{useNode: 20}},
+			Sample{
+				UnixTime: 110, HostCount: 1, HostSeconds: 10, CoreSeconds: map[string]float64{useNode: 10, useStolen: 30},
+				NodeSeconds: 30, Metrics: map[string]float64{metricSentBytes: 600, metricPeers: 9},
+			},
+			Sample{UnixTime: 120, HostCount: 1, HostSeconds: 10, CoreSeconds: map[string]float64{useIdle: 40}})
+		directories = append(directories, directory)
+	}
+	report, err := Merge(directories)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cost := report.Costs[0]
+	if !maps.Equal(cost.Cores, map[string]float64{useNode: 20, useStolen: 20}) || !maps.Equal(cost.Rates, map[string]float64{"sent_bytes_total": 20}) {
+		t.Errorf("cost is %+v, expected 20 cores each for nodes and stolen, and 20 bytes/s", cost)
+	}
+	if last := report.Hosts[0]; last.Speed != 9 || last.StolenPercent != 30 || last.BusyPercent != 60 {
+		t.Errorf("the slowest host is %+v", last)
+	}
+	if text := report.FormatReport(); !strings.Contains(text, "after 7 s, 90% after 13 s and the last after 15 s") {
+		t.Errorf("the report lacks the finish times:\n%s", text)
 	}
 }

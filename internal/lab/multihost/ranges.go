@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// samplesPerRange estimates a range's size to within about a tenth.
-	samplesPerRange = 400
+	// samplesPerRange estimates a range's size to within about a third.
+	samplesPerRange = 40
 	// recordCostBytes is a rough equivalent of a record's fixed cost: a file, an
 	// fsync and, in a large mesh, a connection.
 	recordCostBytes = 75_000

@@ -2,14 +2,20 @@ package multihost
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/check"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/scrape"
 )
+
+// printedErrorCount is the number of most frequent errors in the text.
+const printedErrorCount = 5
 
 // Row describes a set of requests.
 type Row struct {
@@ -27,15 +33,18 @@ type Row struct {
 // are per live node, except for the counts and those of hosts.
 type Period struct {
 	Row
-	NodeCount      float64 `json:"node_count"`
-	ReadyCount     float64 `json:"ready_count"`
-	PeerCount      float64 `json:"peer_count"`
-	CPUPercent     float64 `json:"cpu_percent"`
-	ResidentMB     float64 `json:"resident_mb"`
-	UsedMB         float64 `json:"used_mb"`
-	SentKbit       float64 `json:"sent_kbit_per_s"`
-	ReceivedKbit   float64 `json:"received_kbit_per_s"`
-	HostCPUPercent float64 `json:"host_cpu_percent"`
+	NodeCount   float64 `json:"node_count"`
+	ReadyCount  float64 `json:"ready_count"`
+	CutOffCount float64 `json:"cut_off_count"`
+	// BelowSavedCount sums the nodes' own counts, so it has a record once for each of its holders.
+	BelowSavedCount float64 `json:"below_saved_count"`
+	PeerCount       float64 `json:"peer_count"`
+	CPUPercent      float64 `json:"cpu_percent"`
+	ResidentMB      float64 `json:"resident_mb"`
+	UsedMB          float64 `json:"used_mb"`
+	SentKbit        float64 `json:"sent_kbit_per_s"`
+	ReceivedKbit    float64 `json:"received_kbit_per_s"`
+	HostCPUPercent  float64 `json:"host_cpu_percent"`
 	Maxima
 }
 
@@ -45,6 +54,13 @@ type Report struct {
 	FileCounts map[string]int `json:"file_counts"`
 	Rows       []Row          `json:"rows"`
 	Timeline   []Period       `json:"timeline"`
+	// Hosts has the slowest host first.
+	Hosts []Host `json:"hosts"`
+	// Costs has one entry for each phase of a load, or else one for the time until 90% of the hosts had finished.
+	Costs []Cost `json:"costs"`
+	// Waits has the typical and the slowest requests of each phase.
+	Waits  map[string]history.Waits `json:"waits"`
+	Errors map[string]int           `json:"errors"`
 	// LiveCopies and StoredCopies count pieces by their number of copies: on live
 	// nodes, and on all disks.
 	LiveCopies   map[int]int    `json:"live_copies"`
@@ -56,20 +72,24 @@ func buildRow(name string, histogram *Histogram) Row {
 	return Row{name, histogram.RequestCount, histogram.FailureCount, histogram.ComputePercentile(50), histogram.ComputePercentile(99), 0, 0}
 }
 
-func buildPeriod(row Row, sample Sample) Period {
-	nodeCount, nodeSeconds := max(sample.NodeCount, 1), max(sample.NodeSeconds, 1)
+func buildPeriod(row Row, sample *Sample) Period {
+	nodeCount := max(sample.NodeCount, 1)
+	nodeSeconds := max(sample.NodeSeconds, 1)
+	metrics := sample.Metrics
 	return Period{
-		Row: row, NodeCount: sample.NodeCount, ReadyCount: sample.ReadyCount, PeerCount: sample.PeerCount / nodeCount,
-		CPUPercent: 100 * sample.CPUSeconds / nodeSeconds, ResidentMB: sample.ResidentBytes / 1e6 / nodeCount, UsedMB: sample.UsedBytes / 1e6 / nodeCount,
-		SentKbit: sample.SentBytes * 8 / 1000 / nodeSeconds, ReceivedKbit: sample.ReceivedBytes * 8 / 1000 / nodeSeconds,
-		HostCPUPercent: sample.HostCPUPercent / max(sample.HostCount, 1), Maxima: sample.Maxima,
+		Row: row, NodeCount: sample.NodeCount, ReadyCount: metrics[metricReady], PeerCount: metrics[metricPeers] / nodeCount,
+		CutOffCount: metrics[metricCutOff], BelowSavedCount: metrics[metricBelowSaved],
+		CPUPercent: 100 * metrics[scrape.CPUSeconds] / nodeSeconds,
+		ResidentMB: metrics[scrape.ResidentBytes] / 1e6 / nodeCount, UsedMB: metrics[metricUsedBytes] / 1e6 / nodeCount,
+		SentKbit: metrics[metricSentBytes] * 8 / 1000 / nodeSeconds, ReceivedKbit: metrics[metricReceivedBytes] * 8 / 1000 / nodeSeconds,
+		HostCPUPercent: computeBusyPercent(sample.CoreSeconds), Maxima: sample.Maxima,
 	}
 }
 
 func listRowNames() (names []string) {
 	for _, phase := range history.ListPhases(Interval) { // Any fault time gives all phases.
 		for _, class := range history.ListClasses() {
-			names = append(names, formatRowName(phase, class))
+			names = append(names, formatRowName(phase.Name, class.Name))
 		}
 	}
 	return append(names, lagRowName)
@@ -93,7 +113,45 @@ func (m *merger) buildReport() Report {
 	for _, promise := range slices.Sorted(maps.Keys(m.verdicts)) {
 		report.Verdicts = append(report.Verdicts, m.verdicts[promise])
 	}
+	m.addBreakdown(&report)
 	return report
+}
+
+// addBreakdown adds where the time went: by host, by the use of cores, and by the steps of requests.
+func (m *merger) addBreakdown(report *Report) {
+	sortHosts(m.hosts)
+	report.Hosts = m.hosts
+	report.Errors = m.latencies.Errors
+	report.Waits = map[string]history.Waits{}
+	for _, phase := range history.ListPhases(Interval) {
+		if window, exists := m.latencies.Windows[phase.Name]; exists {
+			report.Costs = append(report.Costs, m.computeCost(window))
+			report.Waits[phase.Name], report.Waits[phase.Name+", slowest 1%"] = m.latencies.Waits[phase.Name].computeWaits()
+		}
+	}
+	if len(report.Costs) == 0 && len(m.hosts) > 0 {
+		report.Costs = []Cost{m.computeCost(Window{"until 90% had finished", m.hosts[0].Start, computeFinishTime(m.hosts, 90)})}
+	}
+}
+
+func (r Report) writeBreakdown(output io.Writer) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	if len(r.Hosts) > 0 {
+		writeHosts(table, r.Hosts)
+	}
+	if len(r.Costs) > 0 {
+		writeCosts(table, r.Costs)
+	}
+	for index, name := range slices.Sorted(maps.Keys(r.Waits)) {
+		if index == 0 {
+			fmt.Fprintln(table, "\nmean ms\t"+history.WaitColumns)
+		}
+		fmt.Fprintln(table, name+"\t"+r.Waits[name].FormatColumns())
+	}
+	for _, message := range sortKeysByValue(r.Errors)[:min(len(r.Errors), printedErrorCount)] {
+		fmt.Fprintf(table, "%d failures: %q\n", r.Errors[message], message)
+	}
+	_ = table.Flush() // output is in memory.
 }
 
 // FormatReport returns the report as text.
@@ -108,12 +166,13 @@ func (r Report) FormatReport() string {
 	}
 	for index, p := range r.Timeline {
 		if index == 0 {
-			text.WriteString("UTC      requests p50 ms p99 ms failures  nodes  ready peers CPU % RSS MB disk MB up kbit/s host CPU % max cap %\n")
+			text.WriteString("UTC      requests p50 ms p99 ms failures  nodes  ready cut off below 8 peers CPU % RSS MB disk MB up kbit/s host CPU % max cap %\n")
 		}
-		fmt.Fprintf(&text, "%s %8d %6.0f %6.0f %8d %6.0f %6.0f %5.0f %5.2f %6.1f %7.1f %9.0f %10.0f %9.2f\n",
-			p.Name, p.RequestCount, p.P50Ms, p.P99Ms, p.FailureCount, p.NodeCount, p.ReadyCount, p.PeerCount,
+		fmt.Fprintf(&text, "%s %8d %6.0f %6.0f %8d %6.0f %6.0f %7.0f %7.0f %5.0f %5.2f %6.1f %7.1f %9.0f %10.0f %9.2f\n",
+			p.Name, p.RequestCount, p.P50Ms, p.P99Ms, p.FailureCount, p.NodeCount, p.ReadyCount, p.CutOffCount, p.BelowSavedCount, p.PeerCount,
 			p.CPUPercent, p.ResidentMB, p.UsedMB, p.SentKbit, p.HostCPUPercent, 100*p.MaxCapRatio)
 	}
+	r.writeBreakdown(&text)
 	if len(r.LiveCopies) > 0 {
 		fmt.Fprintf(&text, "pieces by copies on live nodes: %v\npieces by copies on all disks: %v\n", r.LiveCopies, r.StoredCopies)
 	}

@@ -197,14 +197,9 @@ func (r *productionReporter) requireLatencies() {
 
 // reportWaits covers only native clients with UDP, because the others have few or no trace events.
 func (r *productionReporter) reportWaits() {
-	table := Table{{
-		"native, 30% down; mean ms", "link", "set", "requests", "latency", "floor", "lag", "lookup", "transfer", "hold",
-		"failed %", "new client %", "by hash %", "busy %", "stalled %", "HTTPS %",
-	}}
+	table := Table{strings.Split("native, 30% down; mean ms\tlink\tset\t"+history.WaitColumns, "\t")}
 	addRow := func(piece, link, set string, w history.Waits) {
-		table.AddRow("%s\t%s\t%s\t%d"+strings.Repeat("\t%.0f", 12), piece, link, set, w.RequestCount,
-			w.LatencyMs, w.FloorMs, w.LagMs, w.LookupMs, w.TransferMs, w.HoldMs,
-			w.FailedPercent, w.NewClientPercent, w.ByHashPercent, w.BusyPercent, w.StalledPercent, w.HTTPSPercent)
+		table.AddRow("%s\t%s\t%s\t%s", piece, link, set, w.FormatColumns())
 	}
 	r.addDigestLine("slowest 1%%, native, down: lookup+transfer+hold ms (floor); %% new/busy/stalled/https")
 	for _, piece := range []history.Subset{recentHeaders, oldHeaders, payloads} {
