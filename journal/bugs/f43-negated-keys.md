@@ -11,3 +11,5 @@
 **Cost and limits.** One challenge for each new peer of an earlier release, whose negated key stays in the table for that exchange.
 
 **Test:** `TestNegatedKeyIsReplacedByTheRealOne`, `TestFalseContactsThatAnswerDisplaceNoRealOnes`.
+
+The challenge was removed later: every supported release reports the sign.

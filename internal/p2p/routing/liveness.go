@@ -160,6 +160,15 @@ func (t *Table) removePeer(peer *Peer) {
 	t.updateNeighborhood(peer)
 }
 
+func (t *Table) removeContact(contact wire.Contact) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if peer := t.findPeer(contact); peer != nil {
+		t.noteChange(peer)
+		t.removePeer(peer)
+	}
+}
+
 // Ban excludes a misbehaving peer from referrals and ownership for a while.
 func (t *Table) Ban(contact wire.Contact, now time.Time) {
 	t.banPeer(contact, now, false)

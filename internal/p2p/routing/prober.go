@@ -284,11 +284,9 @@ func (p *Prober) applyReply(reply *pingReply) {
 	p.notifyWaiters(contact, !mayBeRelayed && !isNegated)
 	p.mutex.Unlock()
 	if isNegated {
-		p.replaceNegatedKey(contact)
+		p.table.removeContact(contact)
+		p.scheduleCandidates([]wire.Contact{contact.NegateKey()})
 		return
-	}
-	if reply.pong.Status.KeySign == 0 && (!isKnown || now.Before(known.BannedUntil)) {
-		go p.checkKeySign(contact)
 	}
 	if mayBeRelayed {
 		p.moves[known.Contact] = contact
