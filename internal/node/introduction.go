@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
@@ -65,8 +66,9 @@ func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
 	if known.Contact != sender || !known.DownSince.IsZero() {
 		h.prober.ObserveIntroduction(sender, &ping.Status)
 	}
-	// Validation protects third parties, and a table entry has answered at its address.
-	mayProbe := request.IsValidated || known.Contact == sender && sender.Address == request.From
+	// Validation protects third parties. A table entry has answered at its address, and padding pays for the probe.
+	isPaid := known.Contact == sender || request.ReplyLimit >= routing.IntroductionReplyLimit
+	mayProbe := request.IsValidated || isPaid && sender.Address == request.From
 	if needsProbe && !mayProbe && h.prober.PromoteProbe(sender) {
 		needsProbe = false // Nodes that start together probe each other anyway.
 	}

@@ -1,11 +1,16 @@
 package node_test
 
 import (
+	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/liveness"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
@@ -44,4 +49,34 @@ func TestFalseVersionsDoNotStopGossip(t *testing.T) {
 		}
 		testmesh.RequireEqual(t, "version", nodes[1].FetchStatus().Version, wire.NewVersion(state.Version()))
 	})
+}
+
+func TestPaddedPingEarnsProbeWithinAmplificationLimit(t *testing.T) {
+	for _, replyLimit := range []int{routing.IntroductionReplyLimit - 3, routing.IntroductionReplyLimit} {
+		testmesh.RunSubtest(t, fmt.Sprint(replyLimit), func(t *testing.T, mesh *testmesh.Mesh) {
+			asked := mesh.StartNodes(2, nil)[0]
+			victim := wire.NewContact(mesh.Requester.PublicKey, netip.AddrPortFrom(mesh.AllocateHost(), 1))
+			var counters transport.Counters
+			socket := spoofingSocket{mesh.OpenSocket(mesh.AllocateHost()), mesh, victim.Address}
+			spoofer := transport.NewEndpoint(socket, mesh.Config.ID, &counters)
+			defer spoofer.Close()
+			captured := mesh.CaptureDatagrams(func() {
+				_, err := spoofer.Start(asked.Contact, &wire.Ping{Sender: &victim}, replyLimit, nil)
+				testmesh.RequireNoError(t, err)
+				time.Sleep(time.Minute)
+			})
+			captured = slices.DeleteFunc(captured, func(sent testmesh.Datagram) bool { return sent.To != victim.Address })
+			expectedCount := 1
+			if replyLimit == routing.IntroductionReplyLimit {
+				expectedCount += liveness.PingsPerProbe
+			}
+			testmesh.RequireEqual(t, "datagrams to the victim", len(captured), expectedCount)
+			for _, sent := range captured {
+				// A node that stalls sends the most pings.
+				if worstSize := (liveness.MaxPingsPerProbe + 1) * len(sent.Data); worstSize > replyLimit {
+					t.Errorf("a datagram of %d bytes allows %d bytes in all, expected at most %d", len(sent.Data), worstSize, replyLimit)
+				}
+			}
+		})
+	}
 }

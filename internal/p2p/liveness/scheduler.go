@@ -125,6 +125,13 @@ func (s *Scheduler) PromoteProbe(contact wire.Contact) bool {
 	return isWaiting && s.queues[ClassIntroduced].pushContact(contact)
 }
 
+// IsIntroducing reports whether the latest ping of contact is the first of a probe of ClassReferred.
+// The contact probably does not know this node yet.
+func (s *Scheduler) IsIntroducing(contact wire.Contact) bool {
+	index := s.findRunning(contact)
+	return index >= 0 && s.running[index].class == ClassReferred && s.running[index].pingCount == 1
+}
+
 // CountProbes returns the numbers of waiting and running probes of class.
 func (s *Scheduler) CountProbes(class Class) (waitingCount, runningCount int) {
 	return len(s.queues[class].waiting), s.queues[class].runningCount
@@ -220,7 +227,7 @@ func (s *Scheduler) advanceRunning(actions *Actions, now time.Time) (failed []*p
 		if delay > MaxLateness || running.isPingOutdated || running.waitStart.Before(s.sweeper.recoveryTime) {
 			running.inconclusiveCount++
 		}
-		if running.pingCount == min(PingsPerProbe+running.inconclusiveCount, maxPingsPerProbe) {
+		if running.pingCount == min(PingsPerProbe+running.inconclusiveCount, MaxPingsPerProbe) {
 			failed = append(failed, running)
 			return true
 		}

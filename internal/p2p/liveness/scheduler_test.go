@@ -205,7 +205,7 @@ func TestLateNodeKeepsLivePeersAndStillDetectsDeadOnes(t *testing.T) {
 		})
 		s.SetLateness(2 * MaxLateness)
 		s.EnqueueProbe(newContact(0), ClassLive)
-		if s.advanceClock(18500 * time.Millisecond); s.timeoutCount != test.expectedTimeoutCount || s.pingCount > maxPingsPerProbe {
+		if s.advanceClock(18500 * time.Millisecond); s.timeoutCount != test.expectedTimeoutCount || s.pingCount > MaxPingsPerProbe {
 			t.Errorf("%+v: %d timeouts and %d pings", test, s.timeoutCount, s.pingCount)
 		}
 	}

@@ -9,9 +9,9 @@ import (
 const (
 	// PingsPerProbe pings must all go unanswered before a probe fails.
 	PingsPerProbe = 3
-	// maxPingsPerProbe includes the pings whose timeouts proved nothing. A node that
+	// MaxPingsPerProbe includes the pings whose timeouts proved nothing. A node that
 	// keeps stalling thus still detects a failure.
-	maxPingsPerProbe = 8
+	MaxPingsPerProbe = 8
 	// latePingTimeout is the least timeout of a late node. Its peers may be short of CPU
 	// too, and keep pings for LateReplyWindow, so a repeated one would only add to their work.
 	latePingTimeout = 6 * time.Second

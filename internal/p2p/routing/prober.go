@@ -11,6 +11,13 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
+// IntroductionReplyLimit is the transport.Request.ReplyLimit of a ping that pays for its Pong and for all pings of a
+// probe of its source. Such a ping needs no validation, which would be a third exchange for each pair of nodes.
+const IntroductionReplyLimit = (liveness.MaxPingsPerProbe + 1) * maxPingSize
+
+// maxPingSize bounds the datagram of a ping without padding, and that of its Pong.
+const maxPingSize = 280
+
 // Identity tells a Prober about the local node.
 type Identity interface {
 	// GetContact returns the node's key, and its address if it knows one.
@@ -235,6 +242,16 @@ func (p *Prober) buildPing(contact wire.Contact, status wire.Status, now time.Ti
 	return p.endpoint, &wire.Ping{Sender: &self, Status: status, Suspect: p.suspects.drawSuspect(now)}
 }
 
+// getReplyLimit returns the reply size for which the next ping of contact is padded. A ping back is never padded.
+func (p *Prober) getReplyLimit(contact wire.Contact) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.scheduler.IsIntroducing(contact) {
+		return IntroductionReplyLimit
+	}
+	return 0
+}
+
 // sendPing treats an invalid key or reply as silence, so that it costs the same budget.
 func (p *Prober) sendPing(contact wire.Contact) {
 	reply := &pingReply{contact: contact, sentStatus: p.identity.GetStatus(), sendTime: time.Now()}
@@ -252,7 +269,8 @@ func (p *Prober) sendPing(contact wire.Contact) {
 		p.replies = append(p.replies, reply)
 		p.wakeLoop()
 	}
-	call, err := endpoint.WithCause(transport.CauseProbe).StartTimedMessage(contact, ping, 0, queueReply)
+	requester := endpoint.WithCause(transport.CauseProbe)
+	call, err := requester.StartTimedMessage(contact, ping, p.getReplyLimit(contact), queueReply)
 	if err == nil {
 		reply.call = call
 		p.calls[contact] = append(p.calls[contact], call)
