@@ -30,11 +30,11 @@ func (t *Table) isExcluded(contact wire.Contact, status *wire.Status) bool {
 	return status != nil && status.IsUnreachable() || t.isFamilyExcluded(contact.Address)
 }
 
-// isInBucket reports whether position lies in the bucket of target.
-func (t *Table) isInBucket(position, target uint64) bool {
+// countBucketBits is getBucketBits for a caller without the lock.
+func (t *Table) countBucketBits(position uint64) int {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return placement.CountCommonBits(position, target) >= t.getBucketBits(target)
+	return t.getBucketBits(position)
 }
 
 // selectCandidates divides those of contacts that need a probe into the first for each free slot, and the rest.

@@ -3,6 +3,7 @@ package routing
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -31,9 +32,8 @@ const (
 	// seedCount is the number of table entries that start a lookup.
 	seedCount = 16
 	// probeSettleTime is how long discovery waits for its last probes. Live peers answer within it.
-	probeSettleTime   = 500 * time.Millisecond
-	maxProbeWait      = 4 * time.Second
-	probePollInterval = 25 * time.Millisecond
+	probeSettleTime = 500 * time.Millisecond
+	maxProbeWait    = 4 * time.Second
 )
 
 // Discovery fills a table and keeps it filled.
@@ -59,7 +59,7 @@ func (d *Discovery) FindNeighbors(ctx context.Context) {
 	seeds := slices.Concat(table.FindClosest(table.self, seedCount, time.Now()), d.Seeds)
 	// The node may be referred to itself, and its own answer must not count.
 	request := &wire.FindNodes{Target: table.self, Count: wire.MaxNodeCount}
-	contacts := d.lookUpCandidates(ctx, seeds, request, NeighborhoodAnswerCount+1)
+	contacts := d.lookUpCandidates(ctx, seeds, request, NeighborhoodAnswerCount+1, math.MaxInt)
 	if isJoining && d.PrepareJoin != nil {
 		d.PrepareJoin(ctx, contacts)
 	}
@@ -88,24 +88,28 @@ func countInNeighborhood(contacts []wire.Contact, position uint64) int {
 	})
 }
 
+// waitForCandidates returns once the candidates' probes have ended, or probeSettleTime after the last has begun.
 func (d *Discovery) waitForCandidates(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxProbeWait)
 	defer cancel()
-	for settleEnd := time.Now().Add(probeSettleTime); time.Now().Before(settleEnd) && timing.Sleep(ctx, probePollInterval); {
+	d.Prober.stepped.WaitUntil(ctx, func() bool {
+		waitingCount, _ := d.Prober.countCandidates()
+		return waitingCount == 0
+	})
+	ctx, cancelSettling := context.WithTimeout(ctx, probeSettleTime)
+	defer cancelSettling()
+	d.Prober.stepped.WaitUntil(ctx, func() bool {
 		waitingCount, runningCount := d.Prober.countCandidates()
-		if waitingCount+runningCount == 0 {
-			break
-		}
-		if waitingCount > 0 {
-			settleEnd = time.Now().Add(probeSettleTime)
-		}
-	}
+		return waitingCount+runningCount == 0
+	})
 }
 
+// lookUpCandidates ends early if a node that shares finalBitCount bits with the target answers.
 func (d *Discovery) lookUpCandidates(
-	ctx context.Context, seeds []wire.Contact, request *wire.FindNodes, answerCount int,
+	ctx context.Context, seeds []wire.Contact, request *wire.FindNodes, answerCount, finalBitCount int,
 ) []wire.Contact {
-	contacts := LookUpNodes(ctx, d.Prober.endpoint, seeds, request, answerCount)
+	lookup := newNodeLookup(request.Target, seeds, finalBitCount)
+	contacts := lookup.runQueries(ctx, d.Prober.endpoint, request, answerCount)
 	// Each answer can consist of invented contacts, so all of them get their share.
 	return contacts[:min(len(contacts), answerCount*int(request.Count))]
 }
@@ -118,8 +122,10 @@ func (d *Discovery) fillBuckets(ctx context.Context, limit int) {
 	var spares []wire.Contact
 	for _, request := range SampleSlice(table.ListSparseBuckets(time.Now()), limit) {
 		seeds := slices.Concat(table.FindClosest(request.Target, seedCount, time.Now()), d.findSeeds(request.Target))
-		contacts := slices.DeleteFunc(d.lookUpCandidates(ctx, seeds, &request, 1), func(contact wire.Contact) bool {
-			return !table.isInBucket(contact.Position, request.Target)
+		// Any member of a bucket knows the others.
+		bitCount := table.countBucketBits(request.Target)
+		contacts := slices.DeleteFunc(d.lookUpCandidates(ctx, seeds, &request, 1, bitCount), func(contact wire.Contact) bool {
+			return placement.CountCommonBits(contact.Position, request.Target) < bitCount
 		})
 		selected, unselected := table.selectCandidates(contacts, time.Now())
 		d.Prober.scheduleCandidates(selected)

@@ -3,11 +3,13 @@ package routing
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 const (
@@ -53,6 +55,9 @@ type nodeLookup struct {
 	states   map[wire.Contact]QueryState
 	// referrers has the score of the first answer that named each contact.
 	referrers map[wire.Contact]*ReferralScore
+	// The answer of a node that shares finalBitCount bits with target ends the lookup.
+	finalBitCount  int
+	hasFinalAnswer bool
 }
 
 // LookUpNodes walks from seeds toward request.Target until the closest
@@ -60,20 +65,33 @@ type nodeLookup struct {
 // that it learned, closest first; most have not been contacted. If nobody
 // answered it returns none, because probing the rest of an old network file would delay live contacts by minutes.
 func LookUpNodes(ctx context.Context, endpoint *transport.Endpoint, seeds []wire.Contact, request *wire.FindNodes, answerCount int) []wire.Contact {
+	return newNodeLookup(request.Target, seeds, math.MaxInt).runQueries(ctx, endpoint, request, answerCount)
+}
+
+func newNodeLookup(target uint64, seeds []wire.Contact, finalBitCount int) *nodeLookup {
+	lookup := &nodeLookup{target: target, finalBitCount: finalBitCount}
+	lookup.states = make(map[wire.Contact]QueryState)
+	lookup.referrers = make(map[wire.Contact]*ReferralScore)
+	lookup.addContacts(seeds, nil)
+	return lookup
+}
+
+// runQueries implements LookUpNodes.
+func (l *nodeLookup) runQueries(
+	ctx context.Context, endpoint *transport.Endpoint, request *wire.FindNodes, answerCount int,
+) []wire.Contact {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	lookup := &nodeLookup{target: request.Target, states: make(map[wire.Contact]QueryState), referrers: make(map[wire.Contact]*ReferralScore)}
-	lookup.addContacts(seeds, nil)
 	results := make(chan queryResult, maxLookupRequests)
 	width, requestCount := answerCount, 0
-	for ctx.Err() == nil {
-		unsent, isDone := lookup.selectQueries(answerCount, width)
+	for ctx.Err() == nil && !l.hasFinalAnswer {
+		unsent, isDone := l.selectQueries(answerCount, width)
 		requestCount += len(unsent)
 		if isDone || requestCount > maxLookupRequests {
 			break
 		}
 		for _, peer := range unsent {
-			lookup.states[peer] = QueryPending
+			l.states[peer] = QueryPending
 			go func() {
 				reply, _ := AskForNodes(ctx, endpoint, peer, request)
 				results <- queryResult{peer, reply}
@@ -81,18 +99,18 @@ func LookUpNodes(ctx context.Context, endpoint *transport.Endpoint, seeds []wire
 		}
 		select {
 		case result := <-results:
-			lookup.applyResult(result)
+			l.applyResult(result)
 		case <-time.After(lookupHedgeDelay):
-			lookup.markOverdue()
+			l.markOverdue()
 			width = min(2*width, maxLookupRequests/4)
 		}
 	}
-	if !slices.ContainsFunc(lookup.contacts, func(contact wire.Contact) bool { return lookup.states[contact] == QueryAnswered }) {
+	if !slices.ContainsFunc(l.contacts, func(contact wire.Contact) bool { return l.states[contact] == QueryAnswered }) {
 		return nil
 	}
-	return slices.DeleteFunc(lookup.contacts, func(contact wire.Contact) bool {
-		state := lookup.states[contact]
-		return state == QueryFailed || state != QueryAnswered && lookup.referrers[contact].IsDiscredited()
+	return slices.DeleteFunc(l.contacts, func(contact wire.Contact) bool {
+		state := l.states[contact]
+		return state == QueryFailed || state != QueryAnswered && l.referrers[contact].IsDiscredited()
 	})
 }
 
@@ -115,6 +133,7 @@ func (l *nodeLookup) applyResult(result queryResult) {
 	}
 	l.setState(result.peer, QueryAnswered)
 	l.addContacts(result.reply.Contacts, new(ReferralScore))
+	l.hasFinalAnswer = placement.CountCommonBits(result.peer.Position, l.target) >= l.finalBitCount
 }
 
 func (l *nodeLookup) setState(contact wire.Contact, state QueryState) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/liveness"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
@@ -35,6 +36,8 @@ type Prober struct {
 	table    *Table
 	identity Identity
 	wakeup   chan struct{}
+	// stepped is notified after each step.
+	stepped timing.Signal
 
 	mutex     sync.Mutex
 	scheduler *liveness.Scheduler
@@ -185,6 +188,7 @@ func (p *Prober) runLoop() {
 		if deadline := p.runStep(); !deadline.IsZero() {
 			timeout = time.After(time.Until(deadline))
 		}
+		p.stepped.Notify()
 		select {
 		case <-p.wakeup:
 		case <-timeout:
