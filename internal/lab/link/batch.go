@@ -18,6 +18,8 @@ type batch struct {
 	deliver func(*batch)
 	// receiveDelay is how long a received batch had waited in the kernel.
 	receiveDelay time.Duration
+	// arrivalTime is when a batch that its receiver delays reaches the downlink.
+	arrivalTime time.Duration
 }
 
 // batchPools[i] holds batches whose buffer has a capacity of 1<<i bytes.
@@ -39,10 +41,22 @@ func (b *batch) free() {
 	batchPools[bits.Len(uint(len(b.data)))].Put(b)
 }
 
-// splitIntoRuns calls pass with the size of each packet, and emit with a copy of
+// splitIntoRuns is like findRuns, and passes a copy of each run.
+func (b batch) splitIntoRuns(maxSpan time.Duration, pass passFunction, emit func(time.Duration, *batch)) (runCount int) {
+	b.findRuns(maxSpan, pass, func(due time.Duration, start, end int) {
+		emit(due, b.cloneRange(start, end))
+		runCount++
+	})
+	return runCount
+}
+
+// passFunction returns when a packet of size bytes is due, unless it is lost.
+type passFunction func(size int) (due time.Duration, isDelivered bool)
+
+// findRuns calls pass with the size of each packet, and emit with the offsets of
 // each run of delivered packets whose due times ascend and differ by at most
 // maxSpan. A run is due when its last packet is.
-func (b batch) splitIntoRuns(maxSpan time.Duration, pass func(size int) (time.Duration, bool), emit func(time.Duration, *batch)) (runCount int) {
+func (b batch) findRuns(maxSpan time.Duration, pass passFunction, emit func(due time.Duration, start, end int)) {
 	if maxSpan == maxBatchSpan && len(b.data) <= maxShortBatchCount*b.segmentSize {
 		maxSpan = maxShortBatchSpan
 	}
@@ -50,8 +64,7 @@ func (b batch) splitIntoRuns(maxSpan time.Duration, pass func(size int) (time.Du
 	var firstDue, lastDue time.Duration
 	endRun := func(end int) {
 		if start < end {
-			emit(lastDue, b.cloneRange(start, end))
-			runCount++
+			emit(lastDue, start, end)
 		}
 		start = end
 	}
@@ -69,5 +82,4 @@ func (b batch) splitIntoRuns(maxSpan time.Duration, pass func(size int) (time.Du
 		lastDue = due
 	}
 	endRun(len(b.data))
-	return runCount
 }

@@ -25,8 +25,25 @@ func (l *Link) WrapSocket(inner transport.Socket) transport.Socket {
 		return inner
 	case l.config.ShapesIngress():
 		return newDuplexSocket(newSendingSocket(inner, l))
-	case l.config.Uplink != 0:
-		return newSendingSocket(inner, l)
+	}
+	return newSendingSocket(inner, l.selectSocketLink())
+}
+
+// WrapClientSocket is like WrapSocket, but the socket also delays what it receives, in place of the senders' links.
+// That is cheaper if one process has many such sockets, and each of their peers has its own.
+func (l *Link) WrapClientSocket(inner transport.Socket) transport.Socket {
+	if l.config == (netsim.Config{}) {
+		return inner
+	}
+	sending := newSendingSocket(inner, l.selectSocketLink())
+	sending.isOffering = true
+	return newDuplexSocket(sending)
+}
+
+// selectSocketLink returns l, or a copy for a new socket.
+func (l *Link) selectSocketLink() *Link {
+	if l.config.Uplink != 0 || l.config.ShapesIngress() {
+		return l
 	}
 	// Without a rate limit the sockets share no state, and one sending
 	// goroutine for all of them would be a bandwidth limit of its own.
@@ -34,7 +51,7 @@ func (l *Link) WrapSocket(inner transport.Socket) transport.Socket {
 	defer l.mutex.Unlock()
 	own := New(l.config, l.seeds.Uint64())
 	own.Impairer = l.Impairer
-	return newSendingSocket(inner, own)
+	return own
 }
 
 // sendingSocket passes only its writes through the link, so its reads cost nothing extra.
@@ -44,8 +61,11 @@ type sendingSocket struct {
 	address netip.Addr
 	// deliver is writeBatch, allocated once.
 	deliver func(*batch)
-	// isClosed is guarded by link.mutex.
+	// isOffering adds an offer to each write.
+	isOffering bool
+	// link.mutex guards isClosed, and offers, which is nil until the first.
 	isClosed bool
+	offers   *offerTable
 	// referenceCount is the number of queued batches, minus 1 after Close.
 	referenceCount atomic.Int64
 }
@@ -56,19 +76,42 @@ func newSendingSocket(inner transport.Socket, link *Link) *sendingSocket {
 	return s
 }
 
+func (s *sendingSocket) ReadSegments(buffer []byte) (length, segmentSize int, from netip.AddrPort, err error) {
+	if length, segmentSize, from, err = s.Socket.ReadSegments(buffer); err != nil {
+		return 0, 0, from, err
+	}
+	return s.removeOffer(buffer[:length], segmentSize, from), segmentSize, from, nil
+}
+
 func (s *sendingSocket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {
+	if segmentSize <= 0 || segmentSize > len(data) {
+		segmentSize = max(len(data), 1)
+	}
+	b := batch{data: data, segmentSize: segmentSize, peer: to, overhead: netsim.GetUDPOverhead(to.Addr()), deliver: s.deliver}
 	s.link.mutex.Lock()
 	defer s.link.mutex.Unlock()
-	if s.isClosed {
+	switch {
+	case s.isClosed:
 		return net.ErrClosed
+	case s.canDelayRemotely(b):
+		buffer := packetBuffers.Get().(*packetBuffer)
+		defer packetBuffers.Put(buffer)
+		if delayed := s.appendDelayed(buffer[:0], b); len(delayed) > 0 {
+			_ = s.Socket.WriteSegments(delayed, segmentSize+delayHeaderSize, to) // As in writeBatch.
+		}
+	default:
+		s.referenceCount.Add(int64(s.link.sendBatch(s.address, b)))
 	}
-	s.referenceCount.Add(int64(s.link.sendBatch(s.address, batch{data, segmentSize, to, netsim.GetUDPOverhead(to.Addr()), s.deliver, 0})))
 	return nil
 }
 
 func (s *sendingSocket) writeBatch(b *batch) {
+	data, segmentSize := b.data, b.segmentSize
+	if s.isOffering {
+		data, segmentSize = b.appendOffer()
+	}
 	// The writer has returned, so an error is equivalent to loss on the path.
-	_ = s.Socket.WriteSegments(b.data, b.segmentSize, b.peer)
+	_ = s.Socket.WriteSegments(data, segmentSize, b.peer)
 	_ = s.releaseReference()
 	b.free()
 }
@@ -102,10 +145,10 @@ func (s *sendingSocket) releaseReference() error {
 // receiveQueueLength corresponds to a kernel's socket buffer, in batches.
 const receiveQueueLength = 1024
 
-// readBuffer holds the largest result of receive offload.
-type readBuffer [1 << 16]byte
+// packetBuffer holds the largest packet of segmentation or receive offload.
+type packetBuffer [1 << 16]byte
 
-var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
+var packetBuffers = sync.Pool{New: func() any { return new(packetBuffer) }}
 
 // duplexSocket also passes its reads through the link.
 type duplexSocket struct {
@@ -125,15 +168,26 @@ func newDuplexSocket(sending *sendingSocket) *duplexSocket {
 }
 
 func (s *duplexSocket) readContinuously() {
-	buffer, deliver := readBuffers.Get().(*readBuffer), s.enqueueBatch
-	defer readBuffers.Put(buffer)
+	buffer, deliver := packetBuffers.Get().(*packetBuffer), s.enqueueBatch
+	defer packetBuffers.Put(buffer)
+	var order arrivalOrder
 	for {
-		length, segmentSize, from, err := s.Socket.ReadSegments(buffer[:])
+		length, segmentSize, from, err := s.sendingSocket.ReadSegments(buffer[:])
 		if err != nil {
 			s.cancel(err)
 			return
 		}
-		s.link.receiveBatch(batch{buffer[:length], segmentSize, from, netsim.GetUDPOverhead(from.Addr()), deliver, s.Socket.GetReceiveDelay()})
+		b := batch{data: buffer[:length], segmentSize: segmentSize, peer: from, deliver: deliver}
+		b.overhead = netsim.GetUDPOverhead(from.Addr())
+		b.receiveDelay = s.Socket.GetReceiveDelay()
+		switch {
+		case s.isOffering && b.isDelayed():
+			s.link.receiveDelayed(b, &order)
+		case s.link.config.ShapesIngress():
+			s.link.receiveBatch(b)
+		default:
+			deliver(b.cloneRange(0, length))
+		}
 	}
 }
 
