@@ -10,6 +10,7 @@ import (
 	"runtime/pprof"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,6 +35,9 @@ type largeMesh struct {
 	contacts []wire.Contact // In ascending order of position.
 	keys     map[wire.Contact]ed25519.PrivateKey
 	counters transport.Counters
+
+	// While hasOutage is set, 30% of the peers are silent.
+	hasOutage atomic.Bool
 
 	mutex     sync.Mutex
 	endpoints map[wire.Contact]*transport.Endpoint
@@ -113,6 +117,9 @@ func (m *largeMesh) listKnown(position, target uint64, count int) (known []wire.
 }
 
 func (m *largeMesh) answerRequest(self wire.Contact, request *transport.Request) {
+	if m.hasOutage.Load() && self.Position%10 < 3 {
+		return
+	}
 	status := wire.Status{
 		Radius: placement.MaxRadius >> largeMeshDepth, KeySign: self.GetKeySign(),
 		Reachability: wire.ReachabilityConfirmed,
@@ -164,5 +171,6 @@ func TestBackgroundRequestsInLargeMesh(t *testing.T) {
 		m.limitRequests("idle", 2000, time.Hour, func() {})
 		measured.Stop()
 		m.limitRequests("restart", 250, time.Minute, measured.Start)
+		m.limitRequests("outage", 7000, 25*time.Minute, func() { m.hasOutage.Store(true) })
 	})
 }

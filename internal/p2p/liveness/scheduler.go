@@ -29,6 +29,8 @@ type Peer struct {
 	IsPartner bool
 	// LastProbeTime is when the latest probe was answered or failed, or a ping of the peer replaced one.
 	LastProbeTime time.Time
+	// DownSince is when a peer that is not live failed its first probe.
+	DownSince time.Time
 	// RoundTrip is the estimate of UpdateRoundTrip.
 	RoundTrip time.Duration
 }
@@ -65,6 +67,8 @@ type probe struct {
 	contact   wire.Contact
 	class     Class
 	roundTrip time.Duration
+	// The probe fails after requiredCount conclusive pings.
+	requiredCount int
 	// inconclusiveCount of the pingCount pings are not held against the peer.
 	pingCount, inconclusiveCount int
 	// isPingOutdated means that the contact has introduced itself since the latest ping.
@@ -100,6 +104,7 @@ func (s *Scheduler) EnqueueProbe(contact wire.Contact, class Class) bool {
 	index := s.findRunning(contact)
 	if index >= 0 && class == ClassIntroduced {
 		s.running[index].isPingOutdated = true
+		s.running[index].requiredCount = PingsPerProbe
 	}
 	return index >= 0 || s.queues[class].pushContact(contact)
 }
@@ -119,7 +124,8 @@ func (s *Scheduler) CancelPacedProbes(contact wire.Contact) {
 // first. It moves a waiting probe to ClassIntroduced, and never adds a ping.
 func (s *Scheduler) PromoteProbe(contact wire.Contact) bool {
 	if index := s.findRunning(contact); index >= 0 {
-		return s.running[index].class != ClassLive && s.running[index].pingCount < PingsPerProbe
+		running := s.running[index]
+		return running.class != ClassLive && running.pingCount < running.requiredCount
 	}
 	_, isWaiting := s.queues[ClassDown].waiting[contact]
 	return isWaiting && s.queues[ClassIntroduced].pushContact(contact)
@@ -227,7 +233,7 @@ func (s *Scheduler) advanceRunning(actions *Actions, now time.Time) (failed []*p
 		if delay > MaxLateness || running.isPingOutdated || running.waitStart.Before(s.sweeper.recoveryTime) {
 			running.inconclusiveCount++
 		}
-		if running.pingCount == min(PingsPerProbe+running.inconclusiveCount, MaxPingsPerProbe) {
+		if running.pingCount == min(running.requiredCount+running.inconclusiveCount, MaxPingsPerProbe) {
 			failed = append(failed, running)
 			return true
 		}
@@ -314,12 +320,22 @@ func (s *Scheduler) takeContact(class Class, now time.Time) (contact wire.Contac
 	return contact, class != ClassReferred || s.table.NeedsContact(contact, now)
 }
 
+// countRequiredPings returns 1 for the routine retry of a peer whose failure changes nothing. A partner's starts repair.
+func countRequiredPings(peer Peer, class Class, now time.Time) int {
+	if class == ClassDown && !peer.IsPartner && !peer.DownSince.IsZero() && now.Sub(peer.DownSince) >= singlePingDowntime {
+		return 1
+	}
+	return PingsPerProbe
+}
+
 func (s *Scheduler) startProbe(contact wire.Contact, class Class, now time.Time) {
 	for other := range classCount {
 		s.queues[other].removeContact(contact)
 	}
 	peer, _ := s.table.GetPeer(contact)
-	s.running = append(s.running, &probe{contact: contact, class: class, roundTrip: peer.RoundTrip, pingCount: 1, waitStart: now})
+	started := &probe{contact: contact, class: class, roundTrip: peer.RoundTrip, pingCount: 1, waitStart: now}
+	started.requiredCount = countRequiredPings(peer, class, now)
+	s.running = append(s.running, started)
 	s.queues[class].runningCount++
 	s.chargeClass(class, 1, now)
 	if class.isPaced() {

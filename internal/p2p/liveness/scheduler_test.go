@@ -284,3 +284,24 @@ func TestLateNodeRepeatsNoPingToSlowPeers(t *testing.T) {
 		t.Errorf("%d pings and %d timeouts, expected %d and 0", s.pingCount, s.timeoutCount, peerCount)
 	}
 }
+
+func TestRoutineRetryOfLongSilentPeerIsOnePing(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		downtime      time.Duration
+		isPartner     bool
+		class         Class
+		expectedCount int
+	}{
+		"long silent":     {singlePingDowntime, false, ClassDown, 1},
+		"recently failed": {singlePingDowntime - time.Second, false, ClassDown, PingsPerProbe},
+		"partner":         {singlePingDowntime, true, ClassDown, PingsPerProbe},
+		"introduced":      {singlePingDowntime, false, ClassIntroduced, PingsPerProbe},
+	} {
+		s := newSimulation(1, answerRange(0, 0))
+		s.peers[0] = Peer{Contact: newContact(0), IsPartner: testCase.isPartner, DownSince: s.now.Add(-testCase.downtime)}
+		s.enqueueRange(0, 1, testCase.class)
+		if s.advanceClock(time.Minute); s.pingCount != testCase.expectedCount || s.timeoutCount != 1 {
+			t.Errorf("%s: %d pings and %d timeouts, expected %d and 1", name, s.pingCount, s.timeoutCount, testCase.expectedCount)
+		}
+	}
+}

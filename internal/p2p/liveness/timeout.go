@@ -9,6 +9,8 @@ import (
 const (
 	// PingsPerProbe pings must all go unanswered before a probe fails.
 	PingsPerProbe = 3
+	// After singlePingDowntime, packet loss no longer explains a failure. A peer that returns introduces itself.
+	singlePingDowntime = time.Minute
 	// MaxPingsPerProbe includes the pings whose timeouts proved nothing. A node that
 	// keeps stalling thus still detects a failure.
 	MaxPingsPerProbe = 8

@@ -15,7 +15,8 @@ type livenessView struct {
 
 func convertPeer(peer *Peer) liveness.Peer {
 	converted := liveness.Peer{
-		Contact: peer.Contact, IsLive: peer.DownSince.IsZero(), IsPartner: peer.IsPartner, LastProbeTime: peer.LastFailure, RoundTrip: peer.RoundTrip,
+		Contact: peer.Contact, IsLive: peer.DownSince.IsZero(), IsPartner: peer.IsPartner,
+		LastProbeTime: peer.LastFailure, DownSince: peer.DownSince, RoundTrip: peer.RoundTrip,
 	}
 	if converted.IsLive {
 		converted.LastProbeTime = peer.getContactTime()
