@@ -231,7 +231,7 @@ func (c *Client) fetchKey(ctx context.Context, request fetch.Request) (*fetch.Re
 }
 
 func (c *Client) runRequest(ctx context.Context, request fetch.Request) (result *fetch.Result, err error) {
-	if _, isByNumber := request.Key.Reference.Number(); request.Key.Kind > content.KindItem || request.Key.Kind == content.KindTile && !isByNumber {
+	if _, isByNumber := request.Key.Reference.Number(); request.Key.Kind >= content.KindCount || request.Key.Kind == content.KindTile && !isByNumber {
 		return nil, fmt.Errorf("invalid key: %v", request.Key)
 	}
 	request.ProgressTimeout = cmp.Or(request.ProgressTimeout, selectTimeout(ctx))

@@ -18,6 +18,8 @@ type Anchor interface {
 	checkInclusion(checkpoint openedCheckpoint, number uint64, hash ledger.Hash, proof []ledger.Hash) error
 	// checkAbsence reports whether it has verified proof, which needs trust in the signers of evidence.
 	checkAbsence(evidence *Evidence, hash ledger.Hash, proof []byte) (bool, error)
+	// verifyRunRoot checks that the signers of evidence have signed root.
+	verifyRunRoot(evidence *Evidence, root *commitment.RunRoot) error
 }
 
 // openedCheckpoint is a decoded checkpoint, and what the anchor trusted when it read it.

@@ -29,7 +29,9 @@ func (e *Evidence) markInvalid(err error) error {
 	if errors.Is(err, ErrShortPrefix) {
 		return err
 	}
-	if errors.Is(err, ledger.ErrUnknownLayout) || e.header != nil && ledger.MayHaveUnknownFork(e.header) {
+	if e.kind == KindBucket {
+		err = markInvalidBuckets(err)
+	} else if errors.Is(err, ledger.ErrUnknownLayout) || e.header != nil && ledger.MayHaveUnknownFork(e.header) {
 		err = &DisputedError{BlockHash: e.Hash, Kind: e.kind, cause: err}
 	} else {
 		err = markForged(err)

@@ -58,6 +58,11 @@ func (p *Piece) Size() int {
 // EncodePayload returns the payload of KindItem.
 func (i *Item) EncodePayload() []byte {
 	encoded, _ := rlp.EncodeToBytes(&i.proofs) // RLP can encode every value of these field types.
+	return encodeDerivedPayload(encoded)
+}
+
+// encodeDerivedPayload returns the payload whose only segment is encoded.
+func encodeDerivedPayload(encoded []byte) []byte {
 	var segment bytes.Buffer
 	manifest := compressPiece(&segment, func(whole []byte) (ledger.Outline, [][]byte) {
 		return ledger.Outline{ItemCounts: []int{0}}, [][]byte{whole}
@@ -86,8 +91,8 @@ func listItemIndexes(index, witnessIndex uint64) (transactions, receipts []uint6
 	return transactions, receipts
 }
 
-// parseItemManifest accepts the manifest of a piece with one segment.
-func parseItemManifest(record ID, prefix []byte) (*Manifest, error) {
+// parseDerivedManifest accepts the manifest of a piece with one segment.
+func parseDerivedManifest(record ID, prefix []byte) (*Manifest, error) {
 	manifest, err := parseManifest(record, KindBody, prefix)
 	if err != nil {
 		return nil, err
@@ -96,7 +101,7 @@ func parseItemManifest(record ID, prefix []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("manifest: segment count is %d, expected 1", len(manifest.Segments))
 	}
 	manifest.layouts = nil
-	manifest.Segments[0].ID = SegmentID{record: record, isItem: true}
+	manifest.Segments[0].ID = SegmentID{record: record, isDerived: true}
 	return manifest, nil
 }
 

@@ -24,9 +24,17 @@ const (
 	KindTile
 	// KindItem is the header, and one transaction with its receipt.
 	KindItem
+	// KindBucket is the header, and buckets of the transaction index that a BucketQuery selects.
+	KindBucket
+	// KindCount is the number of kinds.
+	KindCount
 )
 
-var kindNames = []string{"header", "body", "receipts", "block", "tile", "item"}
+var kindNames = []string{"header", "body", "receipts", "block", "tile", "item", "bucket"}
+
+// IsDerived reports whether a holder builds the payload for each request, from a block and Key.Index.
+// Such a payload is small, and has one segment.
+func (k Kind) IsDerived() bool { return k == KindItem || k == KindBucket }
 
 // ParseKind parses "header", "body", "receipts" or "block".
 func ParseKind(text string) (Kind, error) {
@@ -39,7 +47,7 @@ func ParseKind(text string) (Kind, error) {
 
 // String returns the name of the kind.
 func (k Kind) String() string {
-	if k > KindItem {
+	if k >= KindCount {
 		return fmt.Sprintf("kind %d", uint8(k))
 	}
 	return kindNames[k]
@@ -126,14 +134,14 @@ func normalizeText(text string) string {
 type Key struct {
 	Kind      Kind
 	Reference Reference
-	// Index is that of the transaction, for KindItem only.
+	// Index is that of the transaction for KindItem, and an encoded BucketQuery for KindBucket.
 	Index uint64
 }
 
 // String returns the kind and the reference.
 func (k Key) String() string {
-	if k.Kind == KindItem {
-		return fmt.Sprintf("item %d of block %v", k.Index, k.Reference)
+	if k.Kind.IsDerived() {
+		return fmt.Sprintf("%v %d of block %v", k.Kind, k.Index, k.Reference)
 	}
 	return k.Kind.String() + " " + k.Reference.String()
 }
@@ -157,4 +165,6 @@ type Piece struct {
 	TileHashes []ledger.Hash
 	// Item is set for KindItem only.
 	Item *Item
+	// Buckets is set for KindBucket only. The first is that of this block.
+	Buckets []Bucket
 }

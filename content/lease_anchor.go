@@ -64,7 +64,8 @@ func (*leaseAnchor) checkInclusion(
 // checkLeaseCoverage returns leaseErr unless the lease's tree alone can answer key, or envelope only refers.
 func (c openedCheckpoint) checkLeaseCoverage(key Key, envelope *Envelope) error {
 	number, isByNumber := key.Reference.Number()
-	if key.Kind == KindTile || isByNumber && number >= c.lease.Size() || len(envelope.AbsenceProof) > 0 {
+	needsSigners := key.Kind == KindTile || key.Kind == KindBucket || len(envelope.AbsenceProof) > 0
+	if needsSigners || isByNumber && number >= c.lease.Size() {
 		return c.leaseErr
 	}
 	return nil

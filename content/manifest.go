@@ -54,10 +54,10 @@ func (m *Manifest) GetDecodedSize() (size int) {
 // SegmentID identifies the uncompressed content of a segment. Segments with equal
 // IDs are interchangeable, whichever manifests they verified with.
 type SegmentID struct {
-	record ID
-	isTile bool
-	isItem bool
-	span   ledger.Span
+	record    ID
+	isTile    bool
+	isDerived bool
+	span      ledger.Span
 }
 
 // Segment is a part of a payload that verifies alone.
@@ -99,8 +99,8 @@ func parseManifest(record ID, kind Kind, prefix []byte) (*Manifest, error) {
 		segment := Segment{ID: SegmentID{record: record, isTile: true}, Size: tilePayloadSize, DecodedSize: tilePayloadSize}
 		return &Manifest{PayloadSize: tilePayloadSize, Segments: []Segment{segment}}, nil
 	}
-	if kind == KindItem {
-		return parseItemManifest(record, prefix)
+	if kind.IsDerived() {
+		return parseDerivedManifest(record, prefix)
 	}
 	pieces, rest, err := splitManifests(kind, prefix)
 	if err != nil {

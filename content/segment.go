@@ -48,7 +48,7 @@ func (s *SegmentSet) Has(id SegmentID) bool {
 func (s *SegmentSet) ExplainError(err error) error {
 	if errors.Is(err, ledger.ErrUnknownLayout) {
 		for id, data := range s.dataByID {
-			if id.isTile || id.isItem {
+			if id.isTile || id.isDerived {
 				continue
 			}
 			if upgradeErr := id.span.CheckTypes(data); upgradeErr != nil {
@@ -115,8 +115,11 @@ func (s *Segment) verifyData(evidence *Evidence, output, compressed []byte) ([]b
 	if err != nil {
 		return nil, err
 	}
-	if s.ID.isItem {
-		_, err := verifyItemSegment(evidence.header, evidence.itemIndex, data)
+	if evidence.kind == KindBucket {
+		return data, evidence.verifyBucketSegment(data)
+	}
+	if evidence.kind == KindItem {
+		_, err := verifyItemSegment(evidence.header, evidence.keyIndex, data)
 		return data, err
 	}
 	return data, s.layout.VerifySegment(evidence.header, s.indexInPiece, data)
@@ -138,11 +141,15 @@ func (m *Manifest) AssemblePiece(set *SegmentSet) (*Piece, error) {
 	if m.evidence.kind == KindTile {
 		piece.TileHashes = commitment.SplitHashes(segments[0])
 	}
-	if m.evidence.kind == KindItem {
-		var err error
-		if piece.Item, err = verifyItemSegment(m.evidence.header, m.evidence.itemIndex, segments[0]); err != nil {
-			return nil, err // The set is that of another index.
-		}
+	var err error
+	switch m.evidence.kind {
+	case KindItem:
+		piece.Item, err = verifyItemSegment(m.evidence.header, m.evidence.keyIndex, segments[0])
+	case KindBucket:
+		piece.Buckets, err = m.evidence.decodeBuckets(segments[0])
+	}
+	if err != nil {
+		return nil, err // The set is that of another index.
 	}
 	for _, layout := range m.layouts {
 		count, joined := layout.CountSegments(), segments[0]
@@ -166,7 +173,7 @@ func (m *Manifest) verifyWholePayload(payload []byte) (*Piece, error) {
 		set.Add(verified)
 		return verified.data, nil
 	}
-	if m.evidence.kind == KindTile || m.evidence.kind == KindItem {
+	if m.evidence.kind == KindTile || m.evidence.kind.IsDerived() {
 		if _, err := addSegment(0, nil); err != nil {
 			return nil, err
 		}

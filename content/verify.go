@@ -34,7 +34,8 @@ type Evidence struct {
 	AbsenceProof []byte
 
 	kind      Kind
-	itemIndex uint64
+	keyIndex  uint64
+	anchor    Anchor
 	lease     *commitment.Lease
 	proof     []ledger.Hash
 	header    *types.Header
@@ -60,7 +61,9 @@ func VerifyEnvelope(anchor Anchor, key Key, envelope *Envelope) (*Evidence, erro
 	if err := checkpoint.checkLeaseCoverage(key, envelope); err != nil {
 		return nil, err
 	}
-	evidence := &Evidence{kind: key.Kind, itemIndex: min(key.Index, ledger.MaxItemCount), lease: checkpoint.lease}
+	evidence := &Evidence{
+		kind: key.Kind, keyIndex: min(key.Index, ledger.MaxItemCount), anchor: anchor, lease: checkpoint.lease,
+	}
 	if checkpoint.generation > 0 {
 		evidence.Checkpoint = checkpoint.Checkpoint
 		evidence.SignerGeneration = checkpoint.generation

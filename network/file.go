@@ -2,6 +2,7 @@ package network
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -26,23 +27,24 @@ const (
 
 // document is the JSON form of a Config.
 type document struct {
-	Version         int                 `json:"version"`
-	NetworkID       string              `json:"network_id"`
-	SignerSets      []signerSetDocument `json:"signer_sets"`
-	SignerRotations []string            `json:"signer_rotations,omitempty"`
-	RootKeys        *rootKeysDocument   `json:"root_keys,omitempty"`
-	Lease           string              `json:"lease,omitempty"`
-	SignerURLs      []string            `json:"signer_urls,omitempty"`
-	Seeds           []string            `json:"seeds,omitempty"`
-	Bootnodes       []string            `json:"bootnodes"`
-	StableNodes     []string            `json:"stable_nodes,omitempty"`
-	EntryURLs       []string            `json:"entry_urls,omitempty"`
-	BlockCountHint  uint64              `json:"block_count_hint,omitempty"`
-	NodeCount       int                 `json:"expected_node_count,omitempty"`
-	KeyCount        int                 `json:"expected_key_count,omitempty"`
-	TargetCopies    int                 `json:"target_copies,omitempty"`
-	SubnetLimits    SubnetLimits        `json:"subnet_limits,omitzero"`
-	ChainConfig     json.RawMessage     `json:"chain_config,omitempty"`
+	Version          int                 `json:"version"`
+	NetworkID        string              `json:"network_id"`
+	SignerSets       []signerSetDocument `json:"signer_sets"`
+	SignerRotations  []string            `json:"signer_rotations,omitempty"`
+	RootKeys         *rootKeysDocument   `json:"root_keys,omitempty"`
+	Lease            string              `json:"lease,omitempty"`
+	SignerURLs       []string            `json:"signer_urls,omitempty"`
+	Seeds            []string            `json:"seeds,omitempty"`
+	Bootnodes        []string            `json:"bootnodes"`
+	StableNodes      []string            `json:"stable_nodes,omitempty"`
+	EntryURLs        []string            `json:"entry_urls,omitempty"`
+	BlockCountHint   uint64              `json:"block_count_hint,omitempty"`
+	NodeCount        int                 `json:"expected_node_count,omitempty"`
+	KeyCount         int                 `json:"expected_key_count,omitempty"`
+	TargetCopies     int                 `json:"target_copies,omitempty"`
+	SubnetLimits     SubnetLimits        `json:"subnet_limits,omitzero"`
+	TransactionIndex *TransactionIndex   `json:"transaction_index,omitempty"`
+	ChainConfig      json.RawMessage     `json:"chain_config,omitempty"`
 }
 
 type signerSetDocument struct {
@@ -100,11 +102,12 @@ func (d *document) checkRanges() error {
 	case d.SubnetLimits.PerSubnet < 1:
 		return fmt.Errorf("subnet_limits.per_subnet is %d, expected at least 1", d.SubnetLimits.PerSubnet)
 	}
-	return MeshSize{d.NodeCount, d.KeyCount}.checkFields()
+	return cmp.Or(MeshSize{d.NodeCount, d.KeyCount}.checkFields(), d.TransactionIndex.checkFields())
 }
 
 func (d *document) buildConfig(unknownFields []string) (config *Config, err error) {
 	config = &Config{BlockCountHint: d.BlockCountHint, TargetCopies: d.TargetCopies, SubnetLimits: d.SubnetLimits, unknownFields: unknownFields}
+	config.TransactionIndex = d.TransactionIndex
 	config.ExpectedSize = MeshSize{d.NodeCount, d.KeyCount}
 	if config.ID, err = ParseHex32(d.NetworkID); err != nil {
 		return nil, fmt.Errorf("network_id: %w", err)
@@ -185,7 +188,7 @@ func (c *Config) Encode() ([]byte, error) {
 		SignerURLs: c.SignerURLs, Bootnodes: []string{}, EntryURLs: c.EntryURLs,
 		BlockCountHint: c.BlockCountHint, TargetCopies: c.TargetCopies,
 		NodeCount: c.ExpectedSize.NodeCount, KeyCount: c.ExpectedSize.KeyCount,
-		SubnetLimits: c.SubnetLimits, ChainConfig: c.ChainConfig,
+		SubnetLimits: c.SubnetLimits, ChainConfig: c.ChainConfig, TransactionIndex: c.TransactionIndex,
 	}
 	if c.Lease != nil {
 		content.RootKeys = &rootKeysDocument{Threshold: c.Roots.Threshold, Keys: formatKeys(c.Roots)}

@@ -58,6 +58,8 @@ type Config struct {
 	TargetCopies int
 	// SubnetLimits limits the owners of one piece by IP address.
 	SubnetLimits SubnetLimits
+	// TransactionIndex is nil if the network has no index.
+	TransactionIndex *TransactionIndex
 	// ChainConfig is an optional JSON object with the chain ID and fork rules.
 	ChainConfig json.RawMessage
 

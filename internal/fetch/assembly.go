@@ -136,7 +136,7 @@ func (o *operation) verifySegment(part receivedPart) {
 	case err != nil:
 		o.rejectHolder(part.sender, err)
 	default:
-		if o.segments.Add(verified); o.request.OnSegment != nil && o.request.Key.Kind != content.KindItem {
+		if o.segments.Add(verified); o.request.OnSegment != nil && !o.request.Key.Kind.IsDerived() {
 			o.request.OnSegment(Segment{target.encoding, segmentIndex, part.data})
 		}
 		o.acceptPart(part)
@@ -191,7 +191,9 @@ func (o *operation) assemblePiece(lastSender *holder, complete *variant) {
 	if !slices.ContainsFunc(complete.parts[1:], func(data []byte) bool { return data == nil }) {
 		result.parts = complete.parts
 	}
-	o.rejectInflatedSizes(result)
+	if !o.request.Key.Kind.IsDerived() {
+		o.rejectInflatedSizes(result)
+	}
 	o.finishFetch(lastSender, result)
 }
 

@@ -132,6 +132,9 @@ func (e *exchange) verifyReply(anchor content.Anchor) error {
 	if reply.PushedSize > e.query.Request.Credit {
 		return fmt.Errorf("%w: %d bytes follow the reply, above the credit of %d", wire.ErrMalformed, reply.PushedSize, e.query.Request.Credit)
 	}
+	if reply.IsHeaderForBucket(&e.query.Request) {
+		reply.Availability = wire.AvailabilityUnknown
+	}
 	if reply.OmitsCheckpoint {
 		reply.Envelope.Checkpoint = e.knownCheckpoint
 	}

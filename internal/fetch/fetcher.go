@@ -84,6 +84,8 @@ type Fetcher struct {
 // Request describes one fetch.
 type Request struct {
 	Key content.Key
+	// NumberHint is as in lookup.Config.
+	NumberHint uint64
 	// Anchor overrides Fetcher.Anchor.
 	Anchor content.Anchor
 	// Seeds are asked before the directory's contacts.

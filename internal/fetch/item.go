@@ -17,7 +17,7 @@ const expectedItemReplySize = 3*transport.FragmentSize - 32
 
 // estimateReplySize returns the size of the reply for which the request is padded.
 func (e *exchange) estimateReplySize() int {
-	if e.query.Request.Kind == content.KindItem {
+	if e.query.Request.Kind.IsDerived() {
 		return expectedItemReplySize
 	}
 	return expectedReplySize

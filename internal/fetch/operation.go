@@ -70,6 +70,7 @@ func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.End
 		Directory: fetcher.Directory, Memory: &fetcher.Memory, BlockCountHint: fetcher.BlockCountHint,
 		ReadWallClock: fetcher.Now, IsExcluded: o.isExcluded,
 		NeedsQuorum:   request.needsLeaseQuorum || o.mayBeNonFinal() && !fetcher.hasCheckpointQuorum(o.start),
+		NumberHint:    request.NumberHint,
 		LateSeedCount: request.LateSeedCount, IsEndless: request.EndsAtLeaseQuorum,
 		GetDeadline: func() time.Time {
 			deadline, _ := ctx.Deadline()
@@ -209,7 +210,7 @@ func (o *operation) sendQuery(ask lookup.Ask) {
 		get.KnownCheckpoint = wire.ComputeDigest(sent.knownCheckpoint)
 	}
 	isDownlinkIdle := len(o.variants) == 0 && o.fetcher.runningCount.Load() == 1
-	if ask.IsPreferred && get.Purpose == wire.PurposeInteractive && get.Kind != content.KindHeader && get.Kind != content.KindItem && isDownlinkIdle && o.endpoint.HasToken(ask.Query.Contact) {
+	if ask.IsPreferred && get.Purpose == wire.PurposeInteractive && get.Kind != content.KindHeader && !get.Kind.IsDerived() && isDownlinkIdle && o.endpoint.HasToken(ask.Query.Contact) {
 		get.Credit, o.credited = uint32(o.fetcher.engine.getFirstCredit()), sent
 	}
 	if err := sent.start(o.endpoint, cmp.Or(o.request.Cause, ask.Cause), o.handleReply); err != nil {

@@ -41,6 +41,9 @@ func (r *Result) BuildReply(kind content.Kind) *content.Reply {
 	if kind == content.KindItem {
 		return &content.Reply{Envelope: r.envelope, Payload: r.Item.EncodePayload()}
 	}
+	if kind == content.KindBucket {
+		return &content.Reply{Envelope: r.envelope, Payload: content.EncodeBucketPayload(r.Buckets)}
+	}
 	if r.parts == nil && kind != content.KindHeader {
 		return &content.Reply{Envelope: r.envelope, Payload: r.BuildRecord().GetPayload(kind)}
 	}

@@ -59,9 +59,9 @@ func NewPieceQuery(key content.Key, anchor content.Anchor) Query {
 	query := Query{Path: fmt.Sprintf("/v1/%v/%v", key.Kind, key.Reference), SizeLimit: MaxControlSize, key: key, anchor: anchor}
 	if key.Kind != content.KindHeader {
 		query.SizeLimit += content.MaxPayloadSize
-		query.isResumable = key.Kind != content.KindItem
+		query.isResumable = !key.Kind.IsDerived()
 	}
-	if key.Kind == content.KindItem {
+	if key.Kind.IsDerived() {
 		query.Path += fmt.Sprint("/", key.Index)
 	}
 	return query

@@ -56,6 +56,8 @@ type Directory interface {
 // Config describes one lookup.
 type Config struct {
 	Key content.Key
+	// NumberHint, unless it is 0, is the number of a block that Key names by hash. It selects the slot.
+	NumberHint uint64
 	// Purpose selects how many peers are raced.
 	Purpose wire.Purpose
 	// Seeds are asked before the contacts of Directory.

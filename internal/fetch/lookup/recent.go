@@ -30,7 +30,10 @@ const (
 // getRecentNumber returns the number of the block, if the question is a wallet's for one of the newest depth blocks.
 func (l *Lookup) getRecentNumber(depth uint64) (number uint64, isRecent bool) {
 	number, isKnown := l.question.Reference.Number()
-	if hash, isByHash := l.question.Reference.Hash(); isByHash {
+	if hash, isByHash := l.question.Reference.Hash(); isByHash && l.config.NumberHint > 0 {
+		number = l.config.NumberHint
+		isKnown = true
+	} else if isByHash {
 		if newest := l.config.Memory.GetNewestCheckpoint(); newest != nil {
 			index := slices.Index(newest.Unconfirmed, hash)
 			number, isKnown = newest.CommittedCount()+uint64(index), index >= 0

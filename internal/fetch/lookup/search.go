@@ -21,6 +21,9 @@ var waveWidths = map[wire.Purpose][]int{
 // A header needs no transfer, so even after a silent wave it arrives about as soon as a body.
 var headerWaveWidths = []int{4, 3, 4, 6, 12, 24}
 
+// A wallet that follows the head reads a bucket of every block, and each asked holder sends it.
+var bucketWaveWidths = []int{1, 2, 4, 6, 12, 24}
+
 const (
 	// maxRoundQueries bounds what lying referrers can make a round send and remember. It is 7
 	// times the queries that find one of 16 holders among 256 liars with 99% probability.
@@ -85,6 +88,9 @@ func newSearch(purpose wire.Purpose, kind content.Kind, allowance *retry.Allowan
 	created := &search{widths: waveWidths[purpose], candidates: make(map[wire.Contact]*candidate), allowance: allowance, isFirst: isFirst}
 	if purpose == wire.PurposeInteractive && (kind == content.KindHeader || kind == content.KindItem) {
 		created.widths = headerWaveWidths
+	}
+	if purpose == wire.PurposeInteractive && kind == content.KindBucket {
+		created.widths = bucketWaveWidths
 	}
 	return created
 }

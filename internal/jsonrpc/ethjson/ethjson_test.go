@@ -77,10 +77,10 @@ func TestRecoverSenderAcceptsFrontierSignature(t *testing.T) {
 	key := crypto.ToECDSAUnsafe(common.Hash{1}.Bytes())
 	v, r, s := types.MustSignNewTx(key, types.FrontierSigner{}, &types.LegacyTx{}).RawSignatureValues()
 	transaction := types.NewTx(&types.LegacyTx{V: big.NewInt(27 + 28 - v.Int64()), R: r, S: new(big.Int).Sub(crypto.S256().Params().N, s)})
-	if sender := recoverSender(transaction); sender != crypto.PubkeyToAddress(key.PublicKey) {
+	if sender := ledger.RecoverSender(transaction); sender != crypto.PubkeyToAddress(key.PublicKey) {
 		t.Errorf("sender = %s", sender)
 	}
-	if sender := recoverSender(types.NewTx(&types.DynamicFeeTx{})); sender != (common.Address{}) {
+	if sender := ledger.RecoverSender(types.NewTx(&types.DynamicFeeTx{})); sender != (common.Address{}) {
 		t.Errorf("sender of an unsigned transaction = %s", sender)
 	}
 }

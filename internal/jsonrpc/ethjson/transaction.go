@@ -8,6 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // Transaction is a transaction in a block. The field order is that of geth's
@@ -51,7 +53,7 @@ func formatTransactionAt(block *types.Block, transaction *types.Transaction, ind
 		BlockHash:           block.Hash(),
 		BlockNumber:         hexutil.Uint64(block.NumberU64()),
 		BlockTimestamp:      hexutil.Uint64(block.Time()),
-		From:                recoverSender(transaction),
+		From:                ledger.RecoverSender(transaction),
 		Gas:                 hexutil.Uint64(transaction.Gas()),
 		GasPrice:            (*hexutil.Big)(computeGasPrice(transaction, block.BaseFee())),
 		MaxFeePerBlobGas:    (*hexutil.Big)(transaction.BlobGasFeeCap()),
@@ -108,20 +110,4 @@ func computeGasPrice(transaction *types.Transaction, baseFee *big.Int) *big.Int 
 		}
 	}
 	return transaction.GasFeeCap()
-}
-
-// recoverSender returns the sender or, like geth, the zero address if the
-// signature is invalid, which happens only in generated ledgers. Consensus has
-// already checked the chain ID and the fork rules, so the most permissive
-// signer gives the same sender as the fork's own.
-func recoverSender(transaction *types.Transaction) common.Address {
-	var signer types.Signer = types.FrontierSigner{}
-	if transaction.Protected() && transaction.ChainId().Sign() > 0 {
-		signer = types.LatestSignerForChainID(transaction.ChainId())
-	}
-	sender, err := signer.Sender(transaction)
-	if err != nil {
-		return common.Address{}
-	}
-	return sender
 }

@@ -27,7 +27,7 @@ type Entry struct {
 	encoding *fetch.Encoding
 	mutex    sync.Mutex
 	// layouts caches those of each kind, because parsing a manifest hashes it.
-	layouts [content.KindItem + 1]wire.PayloadLayout
+	layouts [content.KindCount]wire.PayloadLayout
 	// isHeld has an element for each segment of the block.
 	isHeld []bool
 	// changed is closed when a segment is added. It is nil once none will be.

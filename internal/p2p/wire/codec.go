@@ -85,6 +85,7 @@ var requestConstructors = [math.MaxUint8 + 1]func() Request{
 
 	typeGetRecentHeaders: func() Request { return new(GetRecentHeaders) },
 	typeWatchSlot:        func() Request { return new(WatchSlot) },
+	typeExchangeRoots:    func() Request { return new(ExchangeRoots) },
 }
 
 // ErrMalformed marks a message that does not decode or that exceeds a limit.

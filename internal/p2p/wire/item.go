@@ -9,17 +9,26 @@ import (
 // credit. A node that does not know the flag announces the block, of which the client reads a few segments.
 const itemFlag Purpose = 0x80
 
+// A request for buckets is encoded likewise, as one for the header with bucketFlag. A node that
+// does not know the flag sends the header or a referral, and no payload.
+const bucketFlag Purpose = 0x40
+
 // itemPartCount is the manifest and one segment. A block has a segment for each of its two pieces.
 const itemPartCount = 2
 
 // encodeItem returns m as it is sent.
 func (m *Get) encodeItem() *Get {
-	if m.Kind != content.KindItem {
+	if !m.Kind.IsDerived() {
 		return m
 	}
 	sent := *m
-	sent.Kind = content.KindBlock
-	sent.Purpose |= itemFlag
+	if m.Kind == content.KindItem {
+		sent.Kind = content.KindBlock
+		sent.Purpose |= itemFlag
+	} else {
+		sent.Kind = content.KindHeader
+		sent.Purpose |= bucketFlag
+	}
 	return &sent
 }
 
@@ -29,11 +38,15 @@ func (m *Get) decodeItem() {
 		m.Kind = content.KindItem
 		m.Purpose &^= itemFlag
 	}
+	if m.Kind == content.KindHeader && m.Purpose&bucketFlag != 0 {
+		m.Kind = content.KindBucket
+		m.Purpose &^= bucketFlag
+	}
 }
 
-// GetItemIndex returns the index of a request for content.KindItem, and 0 for any other.
+// GetItemIndex returns the content.Key.Index of a request for a derived kind, and 0 for any other.
 func (m *Get) GetItemIndex() uint64 {
-	if m.Kind != content.KindItem {
+	if !m.Kind.IsDerived() {
 		return 0
 	}
 	return uint64(m.Credit)

@@ -57,7 +57,7 @@ type Get struct {
 	// KnownCheckpoint is the digest of an encoded checkpoint that the sender has, or zero.
 	KnownCheckpoint Digest
 	// Credit is the number of payload bytes that a holder may send after its reply.
-	// For content.KindItem it is the index, and only a node of an earlier release sends those bytes.
+	// For a derived kind it is content.Key.Index, and only a node of an earlier release sends those bytes.
 	Credit uint32
 	// WaitMilliseconds is the time since a busy holder first turned the fetch away, rounded up, or 0.
 	WaitMilliseconds uint16
@@ -78,7 +78,7 @@ func NewGet(key content.Key) *Get {
 	if hash, ok := key.Reference.Hash(); ok {
 		get.Hash = &hash
 	}
-	if key.Kind == content.KindItem {
+	if key.Kind.IsDerived() {
 		get.Credit = uint32(min(key.Index, ledger.MaxItemCount))
 	}
 	get.Number, _ = key.Reference.Number()
@@ -227,7 +227,7 @@ type GetRange struct {
 	// BurstLength, unless it is 0, makes the holder send only that many fragments every BurstMicroseconds.
 	BurstLength       uint16 `rlp:"optional"`
 	BurstMicroseconds uint32 `rlp:"optional"`
-	// ItemIndex is the index for content.KindItem.
+	// ItemIndex is content.Key.Index.
 	ItemIndex uint32 `rlp:"optional"`
 }
 
@@ -267,7 +267,7 @@ func (m *GetRange) checkLimits() error {
 		size += uint64(span.Size)
 	}
 	err := errors.Join(checkCount("span", len(m.Spans), MaxSpanCount), checkCredit(size))
-	if m.Kind == content.KindItem {
+	if m.Kind.IsDerived() {
 		return err
 	}
 	return errors.Join(checkKind(m.Kind), err)

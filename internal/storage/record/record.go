@@ -121,7 +121,7 @@ func decodeFields(encoded []byte) (*Record, uint8, error) {
 // SplitPayload returns the two subslices of Payload whose concatenation answers a request of the given kind.
 func (r *Record) SplitPayload(kind content.Kind) (manifest, segments []byte) {
 	switch {
-	case kind == content.KindItem: // The record was built for one item, and is never stored.
+	case kind.IsDerived(): // The record was built for one request, and is never stored.
 		manifest = r.Payload
 	case !r.IsTile:
 		manifest, segments, _ = content.SliceBlockPayload(kind, r.Payload) // Decode has checked the payload.
