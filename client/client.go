@@ -116,6 +116,7 @@ type Client struct {
 	finder       bootstrap.Finder
 	fallback     fallback
 	writer       stateWriter
+	index        indexState
 	isPinChecked atomic.Bool
 	// bootnodes are those of the newest network file.
 	bootnodes                      atomic.Pointer[[]wire.Contact]
@@ -131,6 +132,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 	}
 	c := &Client{options: options, networkID: config.ID, filePolicy: config.Policy(), contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
 	c.bootnodes.Store(new(convertBootnodes(config.Bootnodes)))
+	c.index = newIndexState(config.TransactionIndex)
 	c.getFirstFetchTime = sync.OnceValue(time.Now)
 	c.socket.initialize(config.ID, options.WrapSocket)
 	c.fallback.initialize(c.socket.lifetime, config.EntryURLs, options.HTTPClient)

@@ -13,6 +13,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -93,6 +94,11 @@ func ListAddresses(transaction *types.Transaction, receipt *types.Receipt) []com
 	return addresses
 }
 
+// TouchesAddress reports whether ListAddresses has address.
+func TouchesAddress(transaction *types.Transaction, receipt *types.Receipt, address common.Address) bool {
+	return slices.Contains(ListAddresses(transaction, receipt), address)
+}
+
 // BuildBlockRun returns the run of one verified block. It takes about 0.2 ms per transaction, to recover the senders.
 // A transaction of an unknown type gives ledger.ErrUpgradeRequired.
 func BuildBlockRun(number uint64, block ledger.Block) (*Run, error) {
@@ -116,7 +122,9 @@ func BuildBlockRun(number uint64, block ledger.Block) (*Run, error) {
 			entries = append(entries, NewEntry(ComputeFingerprint(address[:]), position))
 		}
 	}
-	return NewRun(entries), nil
+	run := NewRun(entries)
+	run.transactionCount = len(body.Transactions)
+	return run, nil
 }
 
 // SelectPositions returns the positions of those entries that have fingerprint, in the order of entries.

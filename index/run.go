@@ -24,6 +24,8 @@ type Run struct {
 	entries []Entry
 	// hashes has the subtrees down to BlockPrefixLength, so that a proof of that length hashes nothing.
 	hashes map[Prefix]ledger.Hash
+	// transactionCount is set by BuildBlockRun.
+	transactionCount int
 }
 
 // NewRun returns the run of entries, which may repeat and be in any order.
@@ -39,6 +41,9 @@ func (r *Run) GetRoot() ledger.Hash { return r.hashes[Prefix{}] }
 
 // CountEntries returns the number of distinct entries.
 func (r *Run) CountEntries() int { return len(r.entries) }
+
+// CountTransactions returns the number of transactions in the block of a result of BuildBlockRun.
+func (r *Run) CountTransactions() int { return r.transactionCount }
 
 // GetSize returns the approximate bytes of the run's memory.
 func (r *Run) GetSize() int { return len(r.entries)*EntrySize + len(r.hashes)*hashRecordSize }

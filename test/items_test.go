@@ -152,7 +152,7 @@ func checkGetItem(t *testing.T, mesh *harness.Devnet, item expectedItem, hintURL
 		fmt.Sprintf("%s --block %d --index 0", item.hash, item.number): {4, "not at the given position"},
 		item.hash + " --block 1000000 --index 0":                       {4, "not yet available"},
 		fmt.Sprintf("%#064x --hint-url %s", 1, hintURL):                {4, "does not know"},
-		item.hash:                {2, "no index of transaction hashes"},
+		item.hash:                {4, "no field transaction_index"},
 		"--block 1":              {2, "--block and --index"},
 		"--block 1 --index last": {2, `--index is "last"`},
 		"17 " + position:         {2, "transaction hash"},

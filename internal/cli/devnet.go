@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/internal/cli/devnet"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // foregroundPollInterval is how often a foreground devnet checks whether another
@@ -40,6 +41,7 @@ flags that created it. A higher --nodes adds nodes.`,
 	command.Flags().IntVar(&options.BootnodeCount, "bootnodes", 0, "list `N` nodes in the network file (default: a quarter of the nodes, from 4 to 2,048)")
 	options.Source.AddFlags(command.Flags())
 	applyChainConfig := addChainConfigFlag(command)
+	indexFrom := addIndexFlag(command, new(network.TransactionIndex))
 	isDetached := command.Flags().Bool("detach", false, "exit once all initial blocks are saved, and leave the processes running")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -49,6 +51,8 @@ flags that created it. A higher --nodes adds nodes.`,
 		if err := applyChainConfig(&options.ChainConfig); err != nil {
 			return err
 		}
+		options.TransactionIndex = indexFrom.setting
+		options.ReplacesIndex = command.Flags().Changed(indexFlagName)
 		if !*isDetached && options.Wait == devnet.WaitUntilSaved {
 			options.Wait = devnet.WaitIndefinitely
 		}

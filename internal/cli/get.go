@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/big"
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/ethjson"
@@ -23,9 +21,10 @@ func NewGetCommand(hooks *Hooks) *cobra.Command {
 names of Ethereum's JSON-RPC API. "block" prints the header's and the body's fields
 and "receipts".
 
-"transaction" and "receipt" print one of those, and need its position: --block and
---index, or --hint-url. With a transaction's HASH, the position is only a hint, and the
-result is verified to have that hash.
+"transaction" and "receipt" print one of those. A HASH alone is looked up in the
+network's transaction index, which covers the newest 512 blocks. Any other transaction
+needs its position: --block and --index, or --hint-url. With a HASH, the position is
+only a hint, and the result is verified to have that hash.
 
 A block that a reorganization can still replace has the field "finalized": false.
 The exit code is 3 if the block is not yet available, and 4 if no verified reply
@@ -38,11 +37,8 @@ arrived before the timeout.`,
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeGetArguments,
 	}
-	networkFlag := AddNetworkFlag(command)
-	timeout := addTimeoutFlag(command, client.DefaultTimeout, "time limit of the fetch; the default starts again while the piece keeps arriving")
-	confirmations := addConfirmationsFlag(command)
+	reading := addReadingFlags(command)
 	isRaw := command.Flags().Bool("raw", false, "print the uncompressed RLP bytes of a header, body or receipt list, or the consensus encoding of a transaction or receipt")
-	isTraced := command.Flags().Bool("trace", false, "show each peer contacted, with timings, on standard error")
 	parseItem := addItemFlags(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -54,28 +50,17 @@ arrived before the timeout.`,
 		if err != nil {
 			return usageError{err}
 		}
-		config, err := networkFlag.Load()
+		session, err := reading.openSession(command, hooks)
 		if err != nil {
 			return err
 		}
-		chainConfig, err := ethjson.ParseChainConfig(config.ChainConfig)
+		defer session.close()
+		chainConfig, err := ethjson.ParseChainConfig(session.config.ChainConfig)
 		if err != nil {
 			return err
 		}
-		meshClient, err := client.New(config, client.Options{LeaseFile: getLeaseFile(config), Confirmations: confirmations, WrapSocket: hooks.WrapSocket})
-		if err != nil {
-			return err
-		}
-		defer meshClient.Close()
-		ctx := command.Context()
-		if command.Flags().Changed("timeout") {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, *timeout)
-			defer cancel()
-		}
-		if *isTraced {
-			ctx = client.WithTrace(ctx, func(event client.TraceEvent) { command.PrintErrln(event) })
-		}
+		ctx := session.ctx
+		meshClient := session.client
 		var piece *content.Piece
 		if item != nil {
 			piece, err = item.fetchPiece(ctx, meshClient)
@@ -85,12 +70,7 @@ arrived before the timeout.`,
 		if err != nil {
 			return err
 		}
-		if !piece.Finalized {
-			command.PrintErrf("block %d is not finalized: a reorganization can still replace it\n", piece.Number)
-		}
-		if piece.Unconfirmed {
-			command.PrintErrf("block %d is unconfirmed: it has %d of %d confirmations\n", piece.Number, piece.Confirmations, commitment.PendingConfirmations)
-		}
+		warnIfNotFinal(command, piece)
 		if item != nil {
 			return item.printPiece(ctx, command, meshClient, piece, chainConfig)
 		}

@@ -23,9 +23,10 @@ type itemQuery struct {
 	// hash is nil if the position alone selects the transaction.
 	hash *ledger.Hash
 	// hints, unless it is nil, replaces reference and index.
-	hints     *rpc.HintSource
-	reference content.Reference
-	index     uint64
+	hints       *rpc.HintSource
+	hasPosition bool
+	reference   content.Reference
+	index       uint64
 }
 
 // addHintFlag returns the function that gives the source of --hint-url, or nil without that flag.
@@ -60,7 +61,7 @@ func addItemFlags(command *cobra.Command) func(arguments []string) (*itemQuery, 
 			}
 			return nil, err
 		}
-		query = &itemQuery{isReceipt: kind == "receipt"}
+		query = &itemQuery{isReceipt: kind == "receipt", hasPosition: hasPosition}
 		if query.hints, err = openHints(); err != nil {
 			return nil, err
 		}
@@ -72,13 +73,10 @@ func addItemFlags(command *cobra.Command) func(arguments []string) (*itemQuery, 
 		switch {
 		case hasPosition && query.hints == nil:
 			return query, query.parsePosition(*block, *index)
-		case query.hints != nil && query.hash != nil && !hasPartOfPosition:
+		case query.hash != nil && !hasPartOfPosition:
 			return query, nil
 		default:
-			return nil, fmt.Errorf(
-				"the mesh has no index of transaction hashes, so get %s needs either --block and --index, or a HASH and --hint-url",
-				kind,
-			)
+			return nil, fmt.Errorf("get %s needs either --block and --index, or a HASH with an optional --hint-url", kind)
 		}
 	}
 }
@@ -114,6 +112,23 @@ func (q *itemQuery) fetchPiece(ctx context.Context, meshClient *client.Client) (
 		}
 		return piece, err
 	}
+	if q.hints != nil || q.hasPosition {
+		piece, err := q.followHint(ctx, meshClient)
+		if !errors.Is(err, client.ErrUnavailable) || !meshClient.HasIndex() || ctx.Err() != nil {
+			return piece, err
+		}
+	}
+	piece, err := meshClient.FindTransaction(ctx, *q.hash)
+	switch {
+	case errors.Is(err, client.ErrNoIndex) || errors.Is(err, client.ErrOutsideIndex):
+		err = fmt.Errorf("%w; give its position with --block and --index, or --hint-url", err)
+	case errors.Is(err, client.ErrNotYetAvailable) && !errors.Is(err, client.ErrTransactionNotFound):
+		err = exitCodeError{fmt.Errorf("%w; see --confirmations", err), client.ErrUnavailable}
+	}
+	return piece, err
+}
+
+func (q *itemQuery) followHint(ctx context.Context, meshClient *client.Client) (*content.Piece, error) {
 	if q.hints != nil {
 		position, err := q.hints.FindPosition(ctx, *q.hash)
 		if err != nil {

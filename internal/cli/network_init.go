@@ -58,6 +58,7 @@ renews with any two of them. Move those directories offline.`,
 	var signers signerFlags
 	config := &network.Config{SubnetLimits: network.GetDefaultSubnetLimits()}
 	applyChainConfig, applySeeds := addChainConfigFlag(command), addSeedFlag(command)
+	indexFrom := addIndexFlag(command, nil)
 	duration := addValidityFlag(command)
 	addDirectoryFlag(command, &directory, "dir", ".", "directory of the new files")
 	flags := command.Flags()
@@ -78,6 +79,7 @@ renews with any two of them. Move those directories offline.`,
 		if err := applyChainConfig(&config.ChainConfig); err != nil {
 			return err
 		}
+		config.TransactionIndex = indexFrom.setting
 		if err := applySeeds(config); err != nil {
 			return err
 		}

@@ -70,6 +70,7 @@ func (n *node) announceState(state *commitment.State) {
 	n.nearCopies.ObserveState(state)
 	n.recent.Headers.ObserveState(n.syncer.GetStateSource())
 	n.recent.Slots.ObserveState()
+	n.recent.Runs.ObserveState()
 	if n.reachability.GetReachability() != wire.ReachabilityFailed {
 		n.prober.Schedule(n.table.SelectGossipPeers(time.Now())...)
 	}

@@ -37,6 +37,7 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addCounter("nuvola_cache_received_bytes_total", "Payload bytes received by cache fills.", n.filler.ReceivedBytes.Load)
 	addCounter("nuvola_cache_stored_bytes_total", "Payload bytes of the records that were cached.", n.filler.StoredBytes.Load)
 	n.addRecentMetrics(addCounter, addGauge)
+	n.addRunMetrics(addCounter, addGauge)
 	addCounter("nuvola_corrupt_records_total", "Corrupt files found and deleted.", func() uint64 { return n.archive.GetUsage().CorruptCount })
 	addCounter("nuvola_unreadable_records_total", "Records dropped from the index after an I/O error.", func() uint64 { return n.archive.GetUsage().UnreadableCount })
 	addCounter("nuvola_gateway_requests_total", "Requests from browsers.", n.gateway.RequestCount.Load)

@@ -28,6 +28,7 @@ func (n *node) buildRecent() {
 			},
 		}),
 	}
+	n.recent.Runs = n.buildRuns()
 	n.archive.OnWrite = func(stored *record.Record) {
 		n.recent.Headers.ObserveRecord(stored)
 		n.recent.Slots.ObserveRecord(stored)
@@ -38,6 +39,7 @@ func (n *node) buildRecent() {
 func (n *node) startRecent() {
 	n.tasks.Go(func() { n.recent.Headers.Run(n.ctx) })
 	n.tasks.Go(func() { n.recent.Slots.Run(n.ctx) })
+	n.tasks.Go(func() { n.recent.Runs.Run(n.ctx) })
 }
 
 // readStoredHeader returns nil unless the node serves the block id from its disk.

@@ -38,9 +38,10 @@ func StartDevnet(t testing.TB, flags ...string) *Devnet {
 	return d
 }
 
-// FormatUpArguments returns the arguments that start the devnet with flags.
+// FormatUpArguments returns the arguments that start the devnet with flags. It has no transaction
+// index unless they ask for one, because four signers would each recover every sender.
 func (d *Devnet) FormatUpArguments(flags ...string) []string {
-	return append([]string{"devnet", "up", "--dir", d.Directory}, flags...)
+	return append([]string{"devnet", "up", "--dir", d.Directory, "--index-from", "off"}, flags...)
 }
 
 // LoadManifest reads the current manifest.

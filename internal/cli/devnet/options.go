@@ -72,6 +72,9 @@ type Options struct {
 	ExpectedNodeCount int `json:"-"`
 	// ChainConfig, if set, is written to the network file.
 	ChainConfig json.RawMessage `json:"-"`
+	// TransactionIndex is written to a new network file, and to an existing one if ReplacesIndex is true.
+	TransactionIndex *network.TransactionIndex `json:"-"`
+	ReplacesIndex    bool                      `json:"-"`
 	// ConfigureNetwork edits the network file before it is first saved.
 	ConfigureNetwork func(*network.Config) `json:"-"`
 	// ExtraArguments returns arguments to append to the argv of a process, whose

@@ -221,6 +221,8 @@ func (g *group) createNetworkFile() (err error) {
 		ExpectedSize:   network.MeshSize{NodeCount: g.Options.NodeCount},
 		SubnetLimits:   network.GetDefaultSubnetLimits(),
 		ChainConfig:    g.Options.ChainConfig,
+
+		TransactionIndex: g.Options.TransactionIndex,
 	}
 	if g.network.ChainConfig == nil && g.sourceChainConfig != nil {
 		if g.network.ChainConfig, err = json.Marshal(g.sourceChainConfig); err != nil {
@@ -260,8 +262,11 @@ func (g *group) updateNetworkFile() (err error) {
 	if g.network.ID != g.NetworkID {
 		return fmt.Errorf("%s is for network %s, but the devnet's data belongs to network %s", g.getNetworkFile(), g.network.ID, g.NetworkID)
 	}
-	if g.Options.ChainConfig == nil && g.network.Lease != nil {
+	if g.Options.ChainConfig == nil && !g.Options.ReplacesIndex && g.network.Lease != nil {
 		return nil
+	}
+	if g.Options.ReplacesIndex {
+		g.network.TransactionIndex = g.Options.TransactionIndex
 	}
 	if g.Options.ChainConfig != nil {
 		g.network.ChainConfig = g.Options.ChainConfig

@@ -96,6 +96,9 @@ func (g *group) start(ctx context.Context) (*Manifest, error) {
 		if err := g.waitUntilSaved(ctx, manifest); err != nil {
 			return manifest, err
 		}
+		if err := g.waitUntilIndexed(ctx, manifest); err != nil {
+			return manifest, err
+		}
 	}
 	return manifest, g.renewLease(ctx)
 }

@@ -9,6 +9,7 @@
 //	/v1/KIND/NUMBER, /v1/KIND/0xHASH   an encoded content.Reply
 //	/v1/KIND/BLOCK/from/INDEX          the same, without the segments before INDEX
 //	/v1/item/BLOCK/INDEX               a content.Reply with one transaction and its receipt
+//	/v1/bucket/BLOCK/QUERY             a content.Reply with buckets of the transaction index
 //	/v1/checkpoint                     a content.Reply with only the checkpoint
 //	/v1/head/TIME                      a content.Reply with the last committed header
 //	/v1/lease/KNOWN_VERSION            the same as /v1/checkpoint, with the lease as payload if it is higher
@@ -216,9 +217,11 @@ func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path, non
 }
 
 func parsePiecePath(kind, argument string) (key content.Key, firstIndex int, err error) {
-	if kind == content.KindItem.String() {
-		key, err = parseItemPath(argument)
-		return key, 0, err
+	for _, derived := range []content.Kind{content.KindItem, content.KindBucket} {
+		if kind == derived.String() {
+			key, err = parseDerivedPath(derived, argument)
+			return key, 0, err
+		}
 	}
 	block, index, hasIndex := strings.Cut(argument, "/from/")
 	if firstIndex, err = strconv.Atoi(index); hasIndex && (err != nil || firstIndex < 0) {

@@ -82,6 +82,9 @@ func (s *pieceSource) findReply(state *commitment.State, key content.Key) *conte
 }
 
 func (s *pieceSource) cacheReply(key content.Key, reply *content.Reply) {
+	if key.Kind == content.KindBucket {
+		return // Its signatures may be retired before the cache drops it.
+	}
 	envelope := &reply.Envelope
 	piece := &record.Record{Number: envelope.Number, Header: slices.Clone(envelope.Header), Payload: reply.Payload}
 	if envelope.Number/commitment.TileSize < countFinalBlocks(envelope)/commitment.TileSize {

@@ -162,7 +162,7 @@ func (a *admission) findPinned(id content.ID) *cache.Entry {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for key, other := range a.sessions {
-		if key.id == id && key.kind != content.KindItem && !other.entry.IsPartial() {
+		if key.id == id && !key.kind.IsDerived() && !other.entry.IsPartial() {
 			return other.entry
 		}
 	}

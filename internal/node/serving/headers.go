@@ -19,7 +19,7 @@ const headerCacheSize = 64 << 10
 
 // findPiece is findEntry, but the entry for a header or an item may lack the payload.
 func (s *Server) findPiece(kind content.Kind, id content.ID) *cache.Entry {
-	if kind == content.KindItem {
+	if kind.IsDerived() {
 		return s.findItemSource(id)
 	}
 	if kind != content.KindHeader {

@@ -102,6 +102,10 @@ func (s *Server) findRangeEntry(message *wire.GetRange) *cache.Entry {
 	if message.Kind == content.KindItem {
 		return s.findItem(message.ID, s.findItemSource(message.ID), uint64(message.ItemIndex), maxItemInputSize)
 	}
+	if message.Kind == content.KindBucket {
+		entry, _ := s.findBuckets(s.findItemSource(message.ID), uint64(message.ItemIndex))
+		return entry
+	}
 	return s.findEntry(message.ID)
 }
 
@@ -110,6 +114,9 @@ func (s *Server) resolveWholeKey(key content.Key) resolution {
 	found := s.resolveKey(key)
 	if key.Kind == content.KindItem {
 		found.entry = s.findItem(found.id, found.entry, key.Index, ledger.MaxPieceSize)
+	}
+	if key.Kind == content.KindBucket {
+		found.entry, _ = s.findBuckets(found.entry, key.Index)
 	}
 	return found
 }

@@ -68,8 +68,13 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 		request.Reply(reply)
 		return reply
 	}
-	found := s.resolveKey(message.Key())
 	from := requester{request.From, request.IsValidated}
+	if message.Kind == content.KindBucket {
+		reply := s.answerBuckets(from, message, request.ReplyLimit)
+		request.Reply(reply)
+		return reply
+	}
+	found := s.resolveKey(message.Key())
 	if s.observeRequest(from, message, found); found.entry == nil && message.IsContended() && s.waitForFill(ctx, found.id) {
 		found = s.resolveKey(message.Key())
 	}
@@ -94,6 +99,9 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 // AnswerGet returns the reply to a request without a credit. A replyLimit above
 // transport.MaxMessageSize is that of a local caller, and includes any payload that fits.
 func (s *Server) AnswerGet(request *wire.Get, replyLimit int) *wire.GetReply {
+	if request.Kind == content.KindBucket {
+		return s.answerBuckets(requester{}, request, replyLimit)
+	}
 	request, found := s.resolveItem(request, s.resolveKey(request.Key()))
 	return s.buildGetReply(requester{}, request, found, replyLimit)
 }
@@ -172,7 +180,7 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 	} else {
 		s.addReferral(reply, request, found, referralCount, 0)
 	}
-	if request.Kind == content.KindItem {
+	if request.Kind.IsDerived() {
 		size = int(reply.Layout.PartSizes[0]) // One credit brings the rest, so it needs no rate, and every holder would repeat these bytes.
 	}
 	reply.Payload = found.entry.GetPayloadRange(request.Kind, 0, min(size, min(replyLimit, pairSize)-reply.BoundSize()))

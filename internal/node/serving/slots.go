@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/node/headers"
+	"github.com/nuvola-mesh/nuvola/internal/node/runs"
 	"github.com/nuvola-mesh/nuvola/internal/node/slots"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
@@ -24,6 +25,8 @@ const (
 type Recent struct {
 	Headers *headers.Keeper
 	Slots   *slots.Keeper
+	// Runs may be nil.
+	Runs *runs.Keeper
 	// RefreshPeers asks peers for their status, at the pace of the node's probes. It must not block.
 	RefreshPeers func(...wire.Contact)
 }

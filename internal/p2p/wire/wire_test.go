@@ -22,7 +22,7 @@ func listLimitedMessages(excess int) []any {
 	return []any{
 		&FindNodes{Count: uint16(MaxNodeCount + excess)},
 		&Get{ReferralCount: uint8(MaxReferralCount + excess)},
-		&Get{Kind: content.KindItem + content.Kind(excess)},
+		&Get{Kind: content.KindBucket + content.Kind(excess)},
 		&Get{Kind: content.KindBlock + content.Kind(excess), Hash: &ledger.Hash{1}},
 		&GetRange{Spans: []Span{{Size: MaxCreditSize}, {Size: uint32(excess)}}},
 		&GetRange{Spans: make([]Span, MaxSpanCount+excess)},
@@ -32,7 +32,7 @@ func listLimitedMessages(excess int) []any {
 		&GetRecentHeaders{MaxCount: uint8(MaxRecentHeaderCount + excess)},
 		&RecentHeaders{Headers: make([]NumberedHeader, MaxRecentHeaderCount+excess)},
 		&GetReply{SlotPeers: slices.Repeat([]SlotPeer{{Contact: testContact}}, SlotCount*MaxPeersPerSlot+excess)},
-		&GetRange{Kind: content.KindItem + content.Kind(excess)},
+		&GetRange{Kind: content.KindBucket + content.Kind(excess)},
 		&Inventory{Positions: make([]uint64, MaxInventoryCount+excess)},
 		&Challenge{IDs: make([]content.ID, MaxChallengeCount+excess)},
 		&Offer{Items: make([]OfferItem, MaxOfferCount+excess)},

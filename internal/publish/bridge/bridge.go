@@ -87,6 +87,7 @@ type bridge struct {
 	tasks       chan *task
 	membership  observable[membership]
 	neededTiles *neededTiles
+	runSchedule runSchedule
 	// prunedExtent is set once the follower has stopped, because the source lacks old blocks.
 	prunedExtent observable[chain.Extent]
 	// isSuperseded is set when a node claims a newer state than the tracker's.
@@ -207,7 +208,7 @@ func (b *bridge) runStages(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, runStage := range []func(context.Context) error{
 		b.followSource, b.followMeshTiles, b.deliverCheckpoints, b.seedShards, b.refreshMembership,
-		b.feedLive, b.feedBackfill, b.feedUnsaved, b.feedNeededTiles,
+		b.feedLive, b.feedBackfill, b.feedUnsaved, b.feedNeededTiles, b.publishRunRoots,
 		b.runScheduler, b.finishRange, b.persistCursor, b.reportProgress,
 	} {
 		group.Go(func() error {

@@ -43,6 +43,8 @@ type Status struct {
 	SavedCount, CommittedCount uint64
 	// InFlightCount is the blocks and tiles that are being read or sent, saved or not.
 	InFlightCount int
+	// UnindexedCount is the recent blocks whose runs the signers have yet to sign.
+	UnindexedCount int `json:",omitzero"`
 	// NodeCount is the number of nodes on the bridge's list.
 	NodeCount int
 	// ReachedNodeCount of KnownNodeCount nodes answered after the latest crawl. Both are estimates without crowds.
@@ -61,6 +63,7 @@ func newWarningLimiter() *rate.Sometimes {
 func (b *bridge) getStatus() Status {
 	status := b.tracker.getStatus()
 	status.Lease = signer.NewLeaseStatus(b.signers.GetPolicy().Lease, time.Now())
+	status.UnindexedCount = b.countUnsignedRuns()
 	current, isCrawled := b.membership.getValue()
 	status.NodeCount, status.ReachedNodeCount, status.KnownNodeCount = len(current.nodes), current.poll.CountReached(), current.rule.knownCount
 	switch blockedState, _ := b.blockedState.getValue(); {

@@ -71,6 +71,7 @@ func newHandler(s *service) http.Handler {
 	mux.HandleFunc("POST "+leasePath, s.serveLease)
 	mux.HandleFunc("POST "+keyProofPath, s.serveKeyProof)
 	mux.HandleFunc("POST "+tilePath, s.serveTile)
+	mux.HandleFunc("POST "+runRootPath, s.serveRunRoot)
 	mux.HandleFunc("GET "+rootsPath, s.serveRoots)
 	return mux
 }

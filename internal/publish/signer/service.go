@@ -64,6 +64,7 @@ type service struct {
 	directory *datadir.Directory
 	follower  *chain.Follower
 	disk      *diskProbe
+	indexer   *runIndexer
 
 	largeBodyTokens *semaphore.Weighted
 
@@ -115,6 +116,7 @@ func openService(config Config) (*service, error) {
 		largeBodyTokens:   semaphore.NewWeighted(maxLargeBodyCount),
 		announceRotations: config.AnnounceRotations, announcedCount: len(config.Network.SignerRotations),
 	}
+	s.indexer = newRunIndexer(config)
 	s.openCheckCount.Store(1)
 	if s.signers, err = OpenPolicyTracker(config.Network.Policy(), config.DataDirectory, s.logger); err != nil {
 		return nil, err

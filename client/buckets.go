@@ -1,0 +1,268 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/index"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+const (
+	// cachedBucketCount buckets take about 3 MB. A repeated query for one of 8 keys then reads only the new blocks.
+	cachedBucketCount = 8 * index.RecentBlockCount
+	// maxConcurrentIndexReads covers every slot at once, twice.
+	maxConcurrentIndexReads = 2 * wire.SlotCount
+	// newBlockRetryDelay is about the time from a checkpoint until its last block and that block's root have arrived.
+	newBlockRetryDelay = 500 * time.Millisecond
+)
+
+var (
+	// ErrNoIndex means that the network file has no transaction index, or that the client trusts a pinned root in place
+	// of the signers. It matches ErrUnavailable.
+	ErrNoIndex = fmt.Errorf("%w: no transaction index", ErrUnavailable)
+	// ErrOutsideIndex means that an answer needs blocks from before the start of the index, or older than the newest
+	// index.RecentBlockCount. It matches ErrUnavailable.
+	ErrOutsideIndex = fmt.Errorf("%w: outside the transaction index", ErrUnavailable)
+)
+
+// indexState is a client's view of the transaction index.
+type indexState struct {
+	setting *network.TransactionIndex
+	// getCache returns verified buckets, some of which may be of replaced blocks.
+	getCache func() *lru.Cache[bucketKey, content.Bucket]
+}
+
+type bucketKey struct {
+	signerGeneration int
+	prefix           byte
+	number           uint64
+}
+
+func newIndexState(setting *network.TransactionIndex) indexState {
+	return indexState{setting, sync.OnceValue(func() *lru.Cache[bucketKey, content.Bucket] {
+		cache, _ := lru.New[bucketKey, content.Bucket](cachedBucketCount) // It fails only if the size is not positive.
+		return cache
+	})}
+}
+
+// HasIndex reports whether the client can use the transaction index.
+func (c *Client) HasIndex() bool { return c.requireIndex() == nil }
+
+func (c *Client) requireIndex() error {
+	switch {
+	case c.options.PinnedRoot != nil:
+		return fmt.Errorf("%w: %w", ErrNoIndex, content.ErrNoSigners)
+	case c.index.setting == nil:
+		return fmt.Errorf("%w: the network file has no field transaction_index", ErrNoIndex)
+	}
+	return nil
+}
+
+// getIndexStart returns the oldest block that the index covers under the newest known checkpoint.
+func (c *Client) getIndexStart() uint64 {
+	blockCount := c.fetcher.GetNewestCheckpoint().BlockCount()
+	return max(c.index.setting.FromBlock, blockCount-min(blockCount, index.RecentBlockCount))
+}
+
+// getSlotStart returns the oldest block that the slots keep under the newest known checkpoint.
+func (c *Client) getSlotStart() uint64 {
+	committedCount := c.fetcher.GetNewestCheckpoint().CommittedCount()
+	return committedCount - min(committedCount, wire.SlotDepth)
+}
+
+// bucketRange is the read of one bucket of each block of a range.
+type bucketRange struct {
+	prefix      byte
+	first, last uint64
+	// lastHash is that of block last. If it is zero, the block is the canonical one.
+	lastHash ledger.Hash
+	// inspect, if set, sees each bucket as it arrives, on any goroutine. Its block may have been replaced.
+	// The other reads then continue after one has failed.
+	inspect func(content.Bucket)
+}
+
+// bucketReader is a bucketRange in progress.
+type bucketReader struct {
+	bucketRange
+	client           *Client
+	signerGeneration int
+	// buckets is indexed by number minus first. An element without a root is missing.
+	buckets []content.Bucket
+}
+
+// readBuckets returns the buckets of all blocks of a range that is not empty, in order. Those blocks are one chain.
+func (c *Client) readBuckets(ctx context.Context, requested bucketRange) ([]content.Bucket, error) {
+	r := &bucketReader{
+		bucketRange:      requested,
+		client:           c,
+		signerGeneration: c.signers.GetPolicy().GetGeneration(),
+		buckets:          make([]content.Bucket, requested.last-requested.first+1),
+	}
+	r.loadCached()
+	if err := r.fetchMissing(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.replaceOrphans(ctx); err != nil {
+		return nil, err
+	}
+	if c.signers.GetPolicy().GetGeneration() != r.signerGeneration {
+		return nil, fmt.Errorf("%w: the signers changed during the query", ErrUnavailable)
+	}
+	return r.buckets, nil
+}
+
+func (r *bucketReader) getKey(number uint64) bucketKey {
+	return bucketKey{r.signerGeneration, r.prefix, number}
+}
+
+func (r *bucketReader) isMissing(number uint64) bool { return r.buckets[number-r.first].Root == nil }
+
+func (r *bucketReader) setBucket(bucket content.Bucket) {
+	r.buckets[bucket.Root.FirstNumber-r.first] = bucket
+	if r.inspect != nil {
+		r.inspect(bucket)
+	}
+}
+
+func (r *bucketReader) loadCached() {
+	for number := r.first; number <= r.last; number++ {
+		bucket, isCached := r.client.index.getCache().Get(r.getKey(number))
+		// Only a hash shows that a cached last block is the requested one.
+		if isCached && (number < r.last || bucket.Root.LastHash == r.lastHash) {
+			r.setBucket(bucket)
+		}
+	}
+}
+
+// stride is count blocks of one slot, from block newest down.
+type stride struct {
+	newest uint64
+	count  int
+}
+
+// planStrides groups the missing blocks by holder, newest first. Each block before slotStart has holders of its own.
+func (r *bucketReader) planStrides(slotStart uint64) (strides []stride) {
+	// openStrides has 1 plus the index of the stride that the next missing block of each slot extends, or 0.
+	var openStrides [commitment.RunStride]int
+	for depth := range uint64(len(r.buckets)) {
+		number := r.last - depth
+		open := &openStrides[number%commitment.RunStride]
+		switch {
+		case !r.isMissing(number):
+			*open = 0
+		case *open > 0 && number >= slotStart:
+			strides[*open-1].count++
+		default:
+			strides = append(strides, stride{number, 1})
+			*open = len(strides)
+		}
+	}
+	return strides
+}
+
+func (r *bucketReader) fetchMissing(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	if r.inspect == nil {
+		ctx = groupContext
+	}
+	group.SetLimit(maxConcurrentIndexReads)
+	for _, missing := range r.planStrides(r.client.getSlotStart()) {
+		group.Go(func() error {
+			// After a failure, further reads would each take another timeout.
+			if err := groupContext.Err(); err != nil {
+				return fmt.Errorf("%w: %w", ErrUnavailable, err)
+			}
+			hash, _ := r.client.fetcher.GetNewestCheckpoint().GetUnconfirmedHash(missing.newest)
+			if missing.newest == r.last {
+				hash = r.lastHash
+			}
+			return r.fetchStride(ctx, missing, hash)
+		})
+	}
+	return group.Wait()
+}
+
+// fetchStride reads missing, whose newest block has hash unless that is zero. A holder may answer for fewer blocks.
+func (r *bucketReader) fetchStride(ctx context.Context, missing stride, hash ledger.Hash) error {
+	for missing.count > 0 {
+		query := content.BucketQuery{Prefix: r.prefix, Count: min(missing.count, content.MaxBucketCount)}
+		key := content.Key{Kind: content.KindBucket, Index: query.Encode()}
+		piece, err := r.client.fetchOfBlock(ctx, key, missing.newest, hash)
+		if err != nil {
+			return fmt.Errorf("index of block %d: %w", missing.newest, err)
+		}
+		if piece.Number != missing.newest {
+			return fmt.Errorf("%w: block %v has number %d, expected %d", ErrUnavailable, hash, piece.Number, missing.newest)
+		}
+		for _, bucket := range piece.Buckets {
+			r.client.index.getCache().Add(r.getKey(bucket.Root.FirstNumber), bucket)
+			r.setBucket(bucket)
+			hash = bucket.Root.StrideHash
+			missing.newest -= commitment.RunStride
+			missing.count--
+		}
+	}
+	return nil
+}
+
+// replaceOrphans reads again each bucket whose block is not the parent of the next.
+func (r *bucketReader) replaceOrphans(ctx context.Context) error {
+	for offset := len(r.buckets) - 1; offset > 0; offset-- {
+		parentHash := r.buckets[offset].Root.ParentHash
+		if root := r.buckets[offset-1].Root; root.LastHash != parentHash {
+			if err := r.fetchStride(ctx, stride{root.FirstNumber, 1}, parentHash); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// errReplaced means that a block of a query has left the chain, so the query should start again.
+var errReplaced = fmt.Errorf("%w: a reorganization has replaced a block during the query", ErrUnavailable)
+
+// fetchOfBlock fetches key of a block that a checkpoint has listed, by its hash unless that is zero. It waits for a
+// new block to reach its holders.
+func (c *Client) fetchOfBlock(ctx context.Context, key content.Key, number uint64, hash ledger.Hash) (*content.Piece, error) {
+	key.Reference = content.ByNumber(number)
+	if hash != (ledger.Hash{}) {
+		key.Reference = content.ByHash(hash)
+	}
+	for deadline := time.Now().Add(DefaultTimeout); ; {
+		piece, err := getPiece(c.fetchKey(ctx, fetch.Request{Key: key, NumberHint: number}))
+		switch {
+		case errors.Is(err, ErrNotFound):
+			return nil, errReplaced
+		case !errors.Is(err, ErrNotYetAvailable):
+			return piece, err
+		case time.Now().After(deadline) || !timing.Sleep(ctx, newBlockRetryDelay):
+			return nil, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+		}
+	}
+}
+
+// maxReorganizationCount reorganizations during one query are more than a live ledger has.
+const maxReorganizationCount = 3
+
+// repeatAfterReorganization returns the first result of query that does not fail with errReplaced.
+func repeatAfterReorganization[T any](query func() (T, error)) (result T, err error) {
+	for range 1 + maxReorganizationCount {
+		if result, err = query(); !errors.Is(err, errReplaced) {
+			break
+		}
+	}
+	return result, err
+}

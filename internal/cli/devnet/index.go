@@ -1,0 +1,40 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/publish/bridge"
+)
+
+// waitUntilIndexed waits until the signers have signed the runs of the recent blocks. The devnet works without them,
+// so a stall only ends the wait.
+func (g *group) waitUntilIndexed(ctx context.Context, manifest *Manifest) error {
+	if g.network.TransactionIndex == nil {
+		return nil
+	}
+	bridgeProcess := manifest.SelectRole(RoleBridge)[0]
+	lowestCount := math.MaxInt
+	reporter := createReporter()
+	for progressTime := time.Now(); time.Since(progressTime) < blockedTimeout; {
+		var status bridge.Status
+		if FetchStatus(ctx, bridgeProcess.StatusURL(), &status) == nil && status.CheckpointTime > 0 {
+			if status.UnindexedCount == 0 {
+				return nil
+			}
+			if status.UnindexedCount < lowestCount {
+				lowestCount = status.UnindexedCount
+				progressTime = time.Now()
+			}
+			reporter.Do(func() { fmt.Fprintf(g.Options.Progress, "indexing: %d blocks remain\n", status.UnindexedCount) })
+		}
+		if !timing.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+	fmt.Fprintf(g.Options.Progress, "warning: the transaction index is incomplete; see %s\n", bridgeProcess.LogFile)
+	return nil
+}
