@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"math"
 	"net/netip"
@@ -21,7 +22,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
-	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -33,6 +33,8 @@ type fakeMesh struct {
 	*Auditor
 	contacts   []wire.Contact
 	hashes     []ledger.Hash
+	numbers    map[ledger.Hash]uint64
+	canonicals map[content.ID]record.Canonical
 	state      *commitment.State
 	flags      wire.Flags
 	coreRadius uint64
@@ -47,11 +49,38 @@ type fakeMesh struct {
 	cutOffUptime uint32
 }
 
+// buildBlock returns a block that has only a header.
+func buildBlock(number uint64) ledger.Block {
+	return ledger.Block{Header: binary.BigEndian.AppendUint64(nil, number)}
+}
+
+func generateHashes(count uint64) (hashes []ledger.Hash) {
+	for number := range count {
+		hashes = append(hashes, ledger.HashHeader(buildBlock(number).Header))
+	}
+	return hashes
+}
+
+// indexRecords fills numbers and canonicals from hashes.
+func (m *fakeMesh) indexRecords() {
+	m.numbers = map[ledger.Hash]uint64{}
+	m.canonicals = map[content.ID]record.Canonical{}
+	for number, hash := range m.hashes {
+		m.numbers[hash] = uint64(number)
+		m.canonicals[content.BlockID(hash)] = record.GetCanonicalBlock(buildBlock(uint64(number)))
+	}
+	for index := range uint64(len(m.hashes) / commitment.TileSize) {
+		tile := newTileSubject(index, m.hashes[index*commitment.TileSize:][:commitment.TileSize])
+		m.canonicals[tile.id] = tile.canonical
+	}
+}
+
 func newFakeMesh(t *testing.T) *fakeMesh {
 	m := &fakeMesh{
-		hashes: commitmenttest.GenerateHashes(1, finalCount+pendingCount), failures: map[wire.Contact]error{},
+		hashes: generateHashes(finalCount + pendingCount), failures: map[wire.Contact]error{},
 		holders: map[content.ID][]wire.Contact{}, challengeCounts: map[wire.Contact]int{},
 	}
+	m.indexRecords()
 	for index := range byte(200) {
 		m.contacts = append(m.contacts, wire.NewContact([32]byte{index}, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, index % 3, index}), 9000)))
 	}
@@ -66,8 +95,13 @@ func (m *fakeMesh) getBlockID(number int) content.ID { return content.BlockID(m.
 
 // placeRecord makes the nodes of ranks [firstRank, endRank) the only holders of id.
 func (m *fakeMesh) placeRecord(id content.ID, firstRank, endRank int) []wire.Contact {
-	closest := slices.Clone(m.contacts)
-	routing.SortByDistance(closest, id.Position())
+	var closest []wire.Contact
+	getPosition := func(index int) uint64 { return m.contacts[index].Position }
+	for index := range placement.WalkClosest(len(m.contacts), getPosition, id.Position()) {
+		if closest = append(closest, m.contacts[index]); len(closest) >= endRank {
+			break
+		}
+	}
 	m.holders[id] = closest[firstRank:endRank]
 	return m.holders[id]
 }
@@ -98,7 +132,7 @@ func (m *fakeMesh) FetchState(context.Context, []crawl.Node) (*commitment.State,
 
 func (m *fakeMesh) Fetch(_ context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
 	hash, _ := reference.Hash()
-	id, piece := content.BlockID(hash), &content.Piece{Hash: hash}
+	id, piece := content.BlockID(hash), &content.Piece{Hash: hash, Block: buildBlock(m.numbers[hash])}
 	if index, _ := reference.Number(); kind == content.KindTile {
 		id, piece.TileHashes = content.TileID(index), m.hashes[index*commitment.TileSize:][:commitment.TileSize]
 	}
@@ -119,14 +153,12 @@ func (m *fakeMesh) PingNode(_ context.Context, peer wire.Contact) (wire.Status, 
 	return m.getStatus(), m.failures[peer]
 }
 
-func (m *fakeMesh) ChallengeNode(_ context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error) {
-	result := replication.Result{Status: m.getStatus()}
-	for _, item := range items {
-		outcome := replication.OutcomeDeclined
-		if slices.Contains(m.getHolders(item.Describe().ID), peer) {
-			outcome = replication.OutcomeConfirmed
+func (m *fakeMesh) ChallengeNode(_ context.Context, peer wire.Contact, challenge *wire.Challenge) (*wire.Confirmation, error) {
+	result := &wire.Confirmation{Status: m.getStatus(), Proofs: make([][]byte, len(challenge.IDs))}
+	for index, id := range challenge.IDs {
+		if slices.Contains(m.getHolders(id), peer) {
+			result.Proofs[index] = m.canonicals[id].ProveStorage(challenge.Nonce, peer.ID())
 		}
-		result.Outcomes = append(result.Outcomes, outcome)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -166,7 +198,8 @@ func TestAuditCountsCopies(t *testing.T) {
 		"large sample":   {Request{Last: 9, SampleCount: 40}, nil, summary{10, 1, 0, 0, 0, 16, ""}},
 		"8 copies":       {Request{Last: 9}, moveBlock(0, 8), summary{10, 1, 0, 0, 0, 8, ""}},
 		"7 copies":       {Request{Last: 9}, moveBlock(0, 7), summary{10, 1, 0, 1, 0, 7, "5-5"}},
-		"15 to delete":   {Request{Last: 9, ForDeletion: true, IsRehearsal: true}, moveBlock(0, 15), summary{10, 1, 0, 0, 0, 15, "5-5"}},
+		"12 to delete":   {Request{Last: 9, ForDeletion: true, IsRehearsal: true}, moveBlock(0, 12), summary{10, 1, 0, 0, 0, 12, ""}},
+		"11 to delete":   {Request{Last: 9, ForDeletion: true, IsRehearsal: true}, moveBlock(0, 11), summary{10, 1, 0, 0, 0, 11, "5-5"}},
 		"distant owners": {Request{Last: 9}, moveBlock(118, 134), summary{10, 1, 0, 0, 0, 10, ""}},
 		"pending":        {Request{First: 8998, Last: math.MaxUint64}, nil, summary{6, 0, 0, 0, 0, 16, ""}},
 		"delete final":   {Request{First: 8998, Last: math.MaxUint64, ForDeletion: true, IsRehearsal: true}, nil, summary{2, 0, 0, 0, 0, 16, ""}},
@@ -230,7 +263,7 @@ func TestFailedNodeIsChallengedOnceAndNotCounted(t *testing.T) {
 	m := newFakeMesh(t)
 	holders := m.getHolders(m.getBlockID(0))
 	m.failures[holders[0]], m.failures[holders[1]] = transport.ErrTimeout, record.ErrInvalidConfirmation
-	report := m.runAudit(t, Request{Last: maxChunkLength + 1000})
+	report := m.runAudit(t, Request{Last: minWindowSize + 500})
 	if report.MinCopies != 14 || report.FailedNodeCount != 2 || m.challengeCounts[holders[0]] != 1 || m.challengeCounts[holders[1]] != 1 {
 		t.Errorf("the failed nodes got %d and %d challenges, expected 1 each and 14 copies; report:\n%v",
 			m.challengeCounts[holders[0]], m.challengeCounts[holders[1]], report)

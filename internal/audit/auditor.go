@@ -1,17 +1,16 @@
 // Package audit counts the copies of blocks and tiles from outside the mesh.
 //
-// It trusts no node: it fetches and verifies each record, and counts a node only
-// after the node has signed a fresh storage proof over the record's canonical
-// bytes. Records stream through in chunks, so memory does not grow with the range.
+// It trusts no node: it counts a node only after the node has signed a fresh
+// storage proof that matches the record's verified bytes. Records stream
+// through in windows, so memory does not grow with the range.
 package audit
 
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/netip"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -21,7 +20,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
-	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
+	"github.com/nuvola-mesh/nuvola/internal/storage/record"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -42,7 +41,8 @@ type mesh interface {
 	FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, error)
 	FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error)
 	Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error)
-	ChallengeNode(ctx context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error)
+	// ChallengeNode checks the signature and the number of proofs, but not the proofs.
+	ChallengeNode(ctx context.Context, peer wire.Contact, challenge *wire.Challenge) (*wire.Confirmation, error)
 	Close() error
 }
 
@@ -77,21 +77,22 @@ func (a *Auditor) Crawl(ctx context.Context) ([]crawl.Node, error) {
 
 // SelectLiveNodes returns those of nodes that answer a ping. A crawl also lists nodes whose peers have not noticed their failure.
 func (a *Auditor) SelectLiveNodes(ctx context.Context, nodes []crawl.Node) ([]crawl.Node, error) {
-	var pings errgroup.Group
-	pings.SetLimit(maxConcurrentNodes)
-	answered := make([]crawl.Node, len(nodes))
+	statuses := maps.Collect(population.PingNodes(ctx, a.mesh, listContacts(nodes)))
+	var live []crawl.Node
+	for _, node := range nodes {
+		if status, hasAnswered := statuses[node.Contact]; hasAnswered {
+			live = append(live, crawl.Node{Contact: node.Contact, Status: &status})
+		}
+	}
+	return live, ctx.Err()
+}
+
+func listContacts(nodes []crawl.Node) []wire.Contact {
+	contacts := make([]wire.Contact, len(nodes))
 	for index, node := range nodes {
-		pings.Go(func() error {
-			if status, err := a.mesh.PingNode(ctx, node.Contact); err == nil {
-				answered[index] = crawl.Node{Contact: node.Contact, Status: &status}
-			}
-			return ctx.Err()
-		})
+		contacts[index] = node.Contact
 	}
-	if err := pings.Wait(); err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(answered, func(node crawl.Node) bool { return node.Status == nil }), nil
+	return contacts
 }
 
 // Close closes the auditor's sockets.
@@ -112,6 +113,9 @@ func (m *remoteMesh) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoin
 	if err := m.RefreshLease(ctx); err != nil {
 		return nil, err
 	}
+	if err := m.GetPolicy().Lease.CheckExpiry(time.Now()); err != nil {
+		return nil, err
+	}
 	return m.Client.FetchCheckpoint(ctx)
 }
 
@@ -119,8 +123,14 @@ func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commi
 	return crawl.FetchState(ctx, m.streams, m.GetPolicy(), nodes)
 }
 
-func (m *remoteMesh) ChallengeNode(ctx context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error) {
-	return replication.Challenge(ctx, m.Endpoint, peer, items)
+func (m *remoteMesh) ChallengeNode(
+	ctx context.Context, peer wire.Contact, challenge *wire.Challenge,
+) (*wire.Confirmation, error) {
+	confirmation := new(wire.Confirmation)
+	if err := m.Endpoint.Exchange(ctx, peer, challenge, confirmation); err != nil {
+		return nil, err
+	}
+	return confirmation, record.VerifyConfirmation(peer, m.Endpoint.NetworkID(), challenge, confirmation)
 }
 
 func (m *remoteMesh) Close() error {

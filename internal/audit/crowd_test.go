@@ -37,6 +37,7 @@ func TestDeletionAuditCountsOnlyCopiesThatSurviveChosenIDs(t *testing.T) {
 	}{
 		"20 are the only holders": {20, 1 << 48, 0, 0},
 		"4 complete the target":   {4, 1 << 44, 12, 12},
+		"5 complete the target":   {5, 1 << 44, 11, 11},
 		"160 beside 16 others":    {160, 1 << 48, 16, 16},
 		"160 spread over a core":  {160, coreRadius, 16, 0},
 	} {
@@ -48,7 +49,7 @@ func TestDeletionAuditCountsOnlyCopiesThatSurviveChosenIDs(t *testing.T) {
 			for id, honest := range m.holders {
 				m.holders[id] = slices.Concat(honest, m.addChosenIDs(id, testCase.chosenCount, testCase.radius))
 			}
-			report, isSafe := m.runAudit(t, deletionOfBlock), testCase.expectedCopies == 16
+			report, isSafe := m.runAudit(t, deletionOfBlock), testCase.expectedCopies >= DeletionCopies
 			if report.MinCopies != testCase.expectedCopies || report.Passed != isSafe || (report.FailingTileCount == 0) != isSafe ||
 				report.CrowdedCount != 2 || !strings.Contains(report.String(), "chosen IDs") {
 				t.Errorf("expected %d copies and 2 crowded records; report:\n%v", testCase.expectedCopies, report)

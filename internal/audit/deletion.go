@@ -4,73 +4,274 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
-	"github.com/nuvola-mesh/nuvola/ledger"
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// checkpointPollInterval limits how often an audit downloads the state while it
-// waits for a checkpoint.
-const checkpointPollInterval = 2 * time.Second
+// This file is the course of a deletion audit. See journal/deletion-audit.md.
 
-// ErrOtherChain means that the mesh and Request.Source disagree on a block's hash.
-var ErrOtherChain = errors.New("the mesh holds another chain than the source")
+const (
+	// DeletionCopies is the count down to which repair tolerates absent holders at the usual target of 16.
+	DeletionCopies = 12
+	// DefaultRepairTimeout outlasts repair's wait for an absent holder, its detection and the transfer.
+	DefaultRepairTimeout = routing.AbsenceGracePeriod + 90*time.Second
+	// DefaultVerdictLifetime lets an audit of 18 million blocks end at 250 blocks/s.
+	DefaultVerdictLifetime = 24 * time.Hour
+	// MaxVerdictLifetime keeps a mistyped lifetime from making a verdict permanent.
+	MaxVerdictLifetime = 7 * 24 * time.Hour
+	// firstRecheckDelay doubles with each recheck, because repair acts at once below DeletionCopies.
+	firstRecheckDelay = 5 * time.Second
+	// A verdict that is older than confirmationAge, or that an earlier run has stored, needs a fresh sample.
+	confirmationAge = time.Minute
+	// That sample has one block for each node, which is 16 for each set of holders, and at least minSampleSize.
+	minSampleSize = 1024
+)
 
-// readLastBlock returns the last block of a deletion audit. It comes from the
-// source, so that a mesh that is behind cannot pass by shortening an open range.
-func (r Request) readLastBlock(ctx context.Context) (uint64, ledger.Hash, error) {
-	last := r.Last
-	if last == units.NoLastBlock {
-		extent, err := r.Source.GetExtent(ctx)
-		if err != nil {
-			return 0, ledger.Hash{}, fmt.Errorf("read the source's final block: %w", err)
-		}
-		if r.First >= extent.FinalCount {
-			return 0, ledger.Hash{}, fmt.Errorf("no block to audit from %d on: the source has %d final blocks", r.First, extent.FinalCount)
-		}
-		last = extent.FinalCount - 1
-	}
-	_, hashes, err := r.Source.ReadHashes(ctx, last, 1)
-	if err != nil {
-		return 0, ledger.Hash{}, fmt.Errorf("read the source's hash of block %d: %w", last, err)
-	}
-	return last, hashes[0], nil
+// errCutOff ends the windows of a deletion audit, whose result can no longer change.
+var errCutOff = errors.New("cut off from most of the mesh")
+
+// deletionScan is a deletion audit in progress.
+type deletionScan struct {
+	*scan
+	store *verdictStore
+	// verdicts cover the committed part of the range, one for each epoch, in ascending order.
+	verdicts []*verdict
+	// isResumed means that some of verdicts come from store.
+	isResumed bool
 }
 
-// roundDownToTile returns how many of blockCount blocks are in full tiles.
-func roundDownToTile(blockCount uint64) uint64 {
-	return blockCount - blockCount%commitment.TileSize
+func (s *scan) checkForDeletion(ctx context.Context) error {
+	s.readBlock = s.newSourceReader()
+	d := &deletionScan{scan: s, store: s.openVerdictStore()}
+	if err := d.loadVerdicts(ctx); err != nil {
+		return err
+	}
+	isConfirmed, err := d.runPasses(ctx)
+	if err != nil && !errors.Is(err, errCutOff) {
+		return err
+	}
+	if len(d.verdicts) == 0 {
+		d.checkQuorum(ctx)
+	}
+	d.tallyVerdicts()
+	d.tally.isUnconfirmed = !isConfirmed
+	if isConfirmed && !d.tally.CutOff {
+		d.reportPassedRange(ctx)
+	}
+	return nil
 }
 
-// fetchState returns the mesh's state. If it has fewer than finalCount final
-// blocks, the signers first get the time by which they may lag their sources.
-func (a *Auditor) fetchState(ctx context.Context, nodes []crawl.Node, finalCount uint64) (*commitment.State, error) {
-	for deadline := time.Now().Add(commitment.MaxSignerLag); ; {
-		state, err := a.fetchWitnessedState(ctx, nodes)
-		if err != nil || state.Version().Size >= finalCount || time.Now().After(deadline) {
-			return state, err
+// runPasses completes the verdicts, and reports whether those of the passed range hold now.
+// If a sample contradicts them, it starts again from nothing, once.
+func (d *deletionScan) runPasses(ctx context.Context) (isConfirmed bool, err error) {
+	for range 2 {
+		if err := d.completeVerdicts(ctx); err != nil {
+			return false, err
 		}
-		if !timing.Sleep(ctx, checkpointPollInterval) {
-			return nil, ctx.Err()
+		passed := d.listPassedPrefix()
+		if len(passed) == 0 || !d.isResumed && !slices.ContainsFunc(passed, (*verdict).needsConfirmation) {
+			return true, nil
+		}
+		isContradicted, err := d.checkSample(ctx, passed)
+		if err != nil || !isContradicted {
+			return err == nil && len(d.listPassedPrefix()) == len(passed), err
+		}
+		d.printProgress("the sample has blocks with too few copies, so all verdicts are discarded")
+		d.isResumed = false
+		for _, discarded := range d.verdicts {
+			discarded.clearOutcomes()
+			if err := d.store.removeVerdict(discarded); err != nil {
+				return false, err
+			}
 		}
 	}
+	return false, nil
 }
 
-// compareWithSource checks the hashes of consecutive blocks. It skips a block
-// whose tile is missing, which fails the audit anyway.
-func (s *scan) compareWithSource(ctx context.Context, blocks []*subject) error {
-	_, hashes, err := s.request.Source.ReadHashes(ctx, blocks[0].number, len(blocks))
-	if err != nil {
-		return fmt.Errorf("read the source's hashes from block %d on: %w", blocks[0].number, err)
+// completeVerdicts checks all records that have not passed, and gives those that are short a chance to recover.
+func (d *deletionScan) completeVerdicts(ctx context.Context) error {
+	if err := d.checkRecords(ctx, d.verdicts, d.isOpen, d.store); err != nil {
+		return err
 	}
-	for index, block := range blocks {
-		if block.hash != (ledger.Hash{}) && block.hash != hashes[index] {
-			return fmt.Errorf("%w: block %d is %v in network %v, but %v in the source", ErrOtherChain, block.number, block.hash, s.network.ID, hashes[index])
+	if failing := d.listRepublishableRanges(); d.request.Republish != nil && len(failing) > 0 {
+		d.printProgress("republishing %d ranges from the source", len(failing))
+		if err := d.request.Republish(ctx, failing); err != nil {
+			d.printProgress("republishing failed: %v", err)
+		}
+		if err := d.refreshCensus(ctx); err != nil {
+			return err
+		}
+		if err := d.checkRecords(ctx, d.verdicts, d.isOpen, d.store); err != nil {
+			return err
+		}
+	}
+	return d.awaitRepair(ctx, d.verdicts, d.store)
+}
+
+func (d *deletionScan) isOpen(found outcome) bool { return !found.isPassed(d.tally.RequiredCopies) }
+
+// isRepairable reports whether waiting may change an outcome. Repair needs a copy, and adds none
+// to a record whose holders are enough by the network's own rules.
+func (d *deletionScan) isRepairable(found outcome) bool {
+	isUnrepairable := found.hasFlag(outcomeChecked) && found.getCopyCount() == 0 ||
+		found.hasFlag(outcomeDependent) && found.getCopyCount() < network.SavedCopies
+	return d.isOpen(found) && !isUnrepairable
+}
+
+// awaitRepair checks the repairable records again until none is left, or for Request.RepairTimeout.
+func (d *deletionScan) awaitRepair(ctx context.Context, verdicts []*verdict, store *verdictStore) error {
+	deadline := time.Now().Add(d.request.RepairTimeout)
+	for delay := firstRecheckDelay; time.Now().Before(deadline); delay *= 2 {
+		shortCount := countNumbers(verdicts, d.isRepairable)
+		if shortCount == 0 {
+			break
+		}
+		remaining := time.Until(deadline)
+		d.printProgress("%d blocks are short of copies or answers; waiting up to %v for repair",
+			shortCount, remaining.Round(time.Second))
+		if !timing.Sleep(ctx, min(delay, remaining)) {
+			return ctx.Err()
+		}
+		if err := d.refreshCensus(ctx); err != nil {
+			return err
+		}
+		if err := d.checkRecords(ctx, verdicts, d.isRepairable, store); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// checkRecords replaces the outcomes that isSelected accepts. It saves each verdict once a quorum has followed its challenges.
+func (d *deletionScan) checkRecords(
+	ctx context.Context, verdicts []*verdict, isSelected func(outcome) bool, store *verdictStore,
+) error {
+	windowSize := d.getWindowSize()
+	windows := func(yield func([]uint64) bool) {
+		var numbers []uint64
+		for index, listed := range verdicts {
+			numbers = append(numbers, listed.listNumbers(isSelected)...)
+			if len(numbers) >= windowSize || len(numbers) > 0 && index == len(verdicts)-1 {
+				if !yield(numbers) {
+					return
+				}
+				numbers = nil
+			}
+		}
+	}
+	startTime := time.Now()
+	return d.checkWindows(ctx, windows, countNumbers(verdicts, isSelected), func(counted *window) error {
+		d.checkQuorum(ctx)
+		changed := recordWindow(verdicts, counted, startTime, d.tally.RequiredCopies)
+		startTime = time.Now()
+		if d.tally.CutOff {
+			return errCutOff
+		}
+		for _, saved := range changed {
+			if err := store.saveVerdict(saved); err != nil {
+				d.printProgress("warning: the audit cannot resume from this epoch: %v", err)
+			}
+		}
+		return nil
+	})
+}
+
+// checkSample checks random blocks of the passed verdicts again. The blocks of an ID region
+// share their holders, so the loss of a region shows in any sample that covers it.
+func (d *deletionScan) checkSample(ctx context.Context, passed []*verdict) (isContradicted bool, err error) {
+	first, last := passed[0].First, passed[len(passed)-1].Last
+	sampleSize := max(minSampleSize, d.nodeCount)
+	d.printProgress("confirming the verdicts for blocks %d-%d with a sample", first, last)
+	for numbers := range selectWindows(first, last+1, sampleSize, sampleSize) {
+		for _, number := range numbers {
+			*findVerdict(passed, number).getBlockOutcome(number) = 0
+		}
+	}
+	// The last hash shows that the mesh still has the chain of all verdicts.
+	*passed[len(passed)-1].getBlockOutcome(last) = 0
+	if err := d.checkRecords(ctx, passed, d.isOpen, nil); err != nil {
+		return false, err
+	}
+	isUnsaved := func(found outcome) bool {
+		return found.hasFlag(outcomeChecked|outcomeProbablyLost) && found.getCopyCount() < network.SavedCopies
+	}
+	if countNumbers(passed, isUnsaved) > 0 {
+		return true, nil
+	}
+	if err := d.awaitRepair(ctx, passed, nil); err != nil {
+		return false, err
+	}
+	return countNumbers(passed, func(found outcome) bool { return found.isFailing(d.tally.RequiredCopies) }) > 0, nil
+}
+
+// listPassedPrefix returns the leading verdicts whose blocks meet every condition.
+func (d *deletionScan) listPassedPrefix() []*verdict {
+	for index, listed := range d.verdicts {
+		if listed.Last >= d.tally.countDeletableBlocks() || len(listed.listNumbers(d.isOpen)) > 0 {
+			return d.verdicts[:index]
+		}
+	}
+	return d.verdicts
+}
+
+func (d *deletionScan) listRepublishableRanges() []units.BlockRange {
+	var failing units.RangeSet
+	isFailing := func(found outcome) bool { return found.isFailing(d.tally.RequiredCopies) }
+	for _, listed := range d.verdicts {
+		for _, number := range listed.listNumbers(isFailing) {
+			if number < d.tally.finalCount {
+				failing.AddRange(units.BlockRange{First: number, Last: number})
+			}
+		}
+	}
+	return failing.ListRanges()
+}
+
+// tallyVerdicts counts the records of a verdict that has expired during the audit as unchecked.
+func (d *deletionScan) tallyVerdicts() {
+	for _, added := range d.verdicts {
+		if !added.StartTime.IsZero() && !added.isValidAt(time.Now()) {
+			d.tally.ExpiredEpochCount++
+			added.clearOutcomes()
+		}
+		if !added.StartTime.IsZero() && added.StartTime.Before(d.tally.StartTime) {
+			d.tally.StartTime = added.StartTime
+		}
+		added.addToTally(d.tally)
+	}
+}
+
+func (d *deletionScan) reportPassedRange(ctx context.Context) {
+	passed := d.listPassedPrefix()
+	if len(passed) == 0 {
+		return
+	}
+	last := passed[len(passed)-1]
+	d.tally.PassedRange = units.BlockRange{First: d.request.First, Last: last.Last}.String()
+	compareExpiry := func(a, b *verdict) int { return a.getExpiryTime().Compare(b.getExpiryTime()) }
+	d.tally.ValidUntil = slices.MinFunc(passed, compareExpiry).getExpiryTime()
+	if !d.request.IsRehearsal && d.startsAtOldestBlock(ctx) {
+		d.tally.SafeToPruneThrough = fmt.Sprintf("%d:%s", last.Last, last.LastHash.Hex())
+	}
+}
+
+// startsAtOldestBlock reports whether the source has no block below the range. Pruning would delete those too.
+func (d *deletionScan) startsAtOldestBlock(ctx context.Context) bool {
+	if d.request.First == 0 {
+		return true
+	}
+	_, err := d.request.Source.ReadBlock(ctx, d.request.First-1)
+	return errors.Is(err, source.ErrPruned)
+}
+
+func (s *scan) printProgress(format string, arguments ...any) {
+	if s.request.Progress != nil {
+		fmt.Fprintf(s.request.Progress, format+"\n", arguments...)
+	}
 }

@@ -26,6 +26,8 @@ type fakeSource struct {
 	source.Source
 	hashes     []ledger.Hash
 	finalCount uint64
+	// prunedCount blocks have only their hashes.
+	prunedCount uint64
 }
 
 func (s fakeSource) GetExtent(context.Context) (source.Extent, error) {
@@ -37,6 +39,13 @@ func (s fakeSource) ReadHashes(_ context.Context, first uint64, count int) (ledg
 		return ledger.Hash{}, nil, errNoBlock
 	}
 	return ledger.Hash{}, s.hashes[first:][:count], nil
+}
+
+func (s fakeSource) ReadBlock(_ context.Context, number uint64) (ledger.Block, error) {
+	if number < s.prunedCount {
+		return ledger.Block{}, source.ErrPruned
+	}
+	return buildBlock(number), nil
 }
 
 func TestDeletionAuditComparesEveryHashWithSource(t *testing.T) {

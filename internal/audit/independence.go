@@ -41,18 +41,18 @@ func selectIndependence(request Request, networkLimits network.SubnetLimits) ind
 func (c *census) inspectCore(inspected *subject) (unasked []int) {
 	subnets, coreCount, lackingCount := placement.SubnetCounter{Limits: c.view.SubnetLimits}, 0, 0
 	for index := range c.walkClosest(inspected) {
-		member, holding := &c.view.Members[index], inspected.holdings[index]
+		member, known := &c.view.Members[index], inspected.holdings[index]
 		distance := member.Position ^ inspected.id.Position()
 		if distance > c.coreLimit {
 			break
 		}
 		switch {
-		case member.Liveness == placement.Dead:
-		case holding == placement.HoldingUnknown:
+		case member.Liveness == placement.Dead || known == holdingPending:
+		case known == holdingUnasked:
 			unasked = append(unasked, index)
 		case c.isInCrowd[index] || distance > min(member.Status.CoreRadius, member.Status.Radius):
 		case !subnets.Admit(member.Address.Addr()): // Placement skips it.
-		case holding == placement.HoldingHeld:
+		case known == holdingHeld:
 			coreCount++
 		case !member.Status.Flags.Has(wire.FlagSyncing | wire.FlagFull | wire.FlagLeaving):
 			coreCount, lackingCount = coreCount+1, lackingCount+1
@@ -65,12 +65,18 @@ func (c *census) inspectCore(inspected *subject) (unasked []int) {
 // countHolders alone decides which holders count. It sets copyCount, unansweredCount and
 // hasDependentCopies from the challenges so far, and returns the members that
 // could add a copy but have not been asked, closest first. Before any challenge
-// it returns at most firstRoundSize.
+// it returns at most firstRoundSize. Once the subject has the required copies, it looks no
+// further than repair does: past twice the target of members that lack the record.
 func (c *census) countHolders(counted *subject, firstRoundSize int) (unasked []int) {
 	subnets, rank := placement.SubnetCounter{Limits: c.independence.limits}, 0
+	lackingCount := 0
+	pendingCount := 0
 	counted.copyCount, counted.unansweredCount, counted.hasDependentCopies = 0, 0, false
 	for index := range c.walkClosest(counted) {
-		member, holding := &c.view.Members[index], counted.holdings[index]
+		if counted.unansweredCount+pendingCount >= placement.MaxOwnerRank {
+			break // An outage of the auditor's link would otherwise make each search ask every node.
+		}
+		member, known := &c.view.Members[index], counted.holdings[index]
 		address := member.Address.Addr()
 		if c.independence.mergesPrivate && !wire.IsPublic(wire.UntranslateAddress(address)) {
 			address = netip.IPv6Loopback()
@@ -81,24 +87,32 @@ func (c *census) countHolders(counted *subject, firstRoundSize int) (unasked []i
 		case c.failures[index] == failureConclusive || isInCrowd && c.independence.excludesCrowds:
 			continue
 		case c.failures[index] != failureNone:
-			if holding != placement.HoldingMissing {
+			if known != holdingMissing {
 				counted.unansweredCount++
 			}
 			continue
-		case !subnets.HasRoom(address):
-			counted.hasDependentCopies = counted.hasDependentCopies || holding == placement.HoldingHeld
+		case known == holdingPending:
+			pendingCount++
 			continue
-		case holding == placement.HoldingHeld:
+		case !subnets.HasRoom(address):
+			counted.hasDependentCopies = counted.hasDependentCopies || known == holdingHeld
+			continue
+		case known == holdingHeld:
 			subnets.Add(address)
 			counted.copyCount++
-		case holding == placement.HoldingUnknown:
+			lackingCount = 0
+		case known == holdingUnasked:
 			unasked = append(unasked, index)
 		}
+		if known != holdingHeld && !isInCrowd {
+			lackingCount++
+		}
+		isExhausted := counted.copyCount >= c.requiredCopies && lackingCount >= 2*c.view.TargetCopies
 		isFirstRoundFull := len(counted.holdings) == 0 && len(unasked) == firstRoundSize
 		if !isInCrowd {
 			rank++
 		}
-		if rank == placement.MaxOwnerRank || counted.copyCount == c.view.TargetCopies || isFirstRoundFull {
+		if rank == placement.MaxOwnerRank || counted.copyCount == c.getCountLimit() || isFirstRoundFull || isExhausted {
 			break
 		}
 	}

@@ -47,12 +47,13 @@ func (a *Auditor) Locate(ctx context.Context, reference content.Reference) (Loca
 	// With this target and these limits, the search skips no node within reach.
 	noLimits := network.SubnetLimits{PerAddress: len(nodes), PerSubnet: len(nodes)}
 	holders := a.newCensus(ctx, nodes, len(nodes), independence{limits: noLimits})
-	if err := holders.countCopies(ctx, []*subject{block}); err != nil {
+	holders.requiredCopies = len(nodes)
+	if err := holders.countCopies(ctx, countJob{subjects: []*subject{block}}); err != nil {
 		return Location{}, err
 	}
 	location := Location{ContentID: block.id, Number: piece.Number, Hash: piece.Hash, Finalized: piece.Finalized, Holders: []Holder{}}
 	for index := range holders.walkClosest(block) {
-		if member := &holders.view.Members[index]; block.holdings[index] == placement.HoldingHeld {
+		if member := &holders.view.Members[index]; block.holdings[index] == holdingHeld && holders.failures[index] != failureConclusive {
 			location.Holders = append(location.Holders, Holder{member.ID(), member.Address, holders.isInCrowd[index]})
 		}
 	}

@@ -32,7 +32,7 @@ func (a *Auditor) CheckQuorum(ctx context.Context, nodes []crawl.Node) bool {
 // checkQuorum fails the audit unless the auditor was on the larger side of any partition at the latest crawl, and still is.
 // Unless it is for deletion, the nodes can vouch for a mesh that has shrunk below the network file's size.
 func (s *scan) checkQuorum(ctx context.Context) {
-	first, expectedSize := s.census.poll, s.getExpectedSize()
+	first, expectedSize := s.getCensus().poll, s.getExpectedSize()
 	knownCount := first.EstimateMeshSize()
 	isSizeBinding := s.request.ForDeletion || s.expectedNodeCount > 0
 	hasQuorum := func(poll population.Poll) bool {
@@ -47,7 +47,7 @@ func (s *scan) checkQuorum(ctx context.Context) {
 			return hasQuorum(poll) && poll.MatchesStatedSize(expectedSize)
 		}))
 	default:
-		timing.Sleep(ctx, population.DetectionPeriod-time.Since(s.census.crawlTime))
+		timing.Sleep(ctx, population.DetectionPeriod-time.Since(s.getCensus().crawlTime))
 		s.tally.CutOff = !hasQuorum(first.PollAll(ctx, s.mesh))
 	}
 }

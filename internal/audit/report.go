@@ -7,10 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/ledger"
-	"github.com/nuvola-mesh/nuvola/network"
 )
 
 // maxPrintedRanges keeps the text form of a report on one screen.
@@ -30,7 +27,17 @@ type Report struct {
 	LastHash ledger.Hash `json:"last_hash,omitzero"`
 	// StartTime precedes every storage proof that the audit counted.
 	StartTime time.Time `json:"start_time"`
-	// RequiredCopies is TargetCopies for a deletion audit, and otherwise the saved count.
+	// PassedRange is the leading epochs of a deletion audit that meet every condition, until ValidUntil.
+	PassedRange string    `json:"passed_range,omitempty"`
+	ValidUntil  time.Time `json:"valid_until,omitzero"`
+	// SafeToPruneThrough is NUMBER:HASH of the last block of PassedRange. It is
+	// empty in a rehearsal, and if the source may have blocks below the range.
+	SafeToPruneThrough string `json:"safe_to_prune_through,omitempty"`
+	// ResumedEpochCount verdicts came from an earlier run. ExpiredEpochCount
+	// verdicts expired before the audit ended, and their records count as unchecked.
+	ResumedEpochCount int `json:"resumed_epoch_count"`
+	ExpiredEpochCount int `json:"expired_epoch_count"`
+	// RequiredCopies is DeletionCopies for a deletion audit, and otherwise the saved count.
 	RequiredCopies int    `json:"required_copies"`
 	TargetCopies   int    `json:"target_copies"`
 	BlocksChecked  uint64 `json:"blocks_checked"`
@@ -69,6 +76,8 @@ type Report struct {
 	// LeasedCount blocks are under the root of the highest lease, which has LeaseVersion.
 	LeaseVersion uint32 `json:"lease_version"`
 	LeasedCount  uint64 `json:"leased_count"`
+	// LeaseExpired means that the blocks beyond that root are unchecked.
+	LeaseExpired bool `json:"lease_expired"`
 	// UnleasedCount is the final blocks of a deletion audit beyond that root. They verify only while some lease is valid.
 	UnleasedCount uint64 `json:"unleased_count"`
 	// CopiesHistogram maps a number of copies to the number of blocks that have it.
@@ -117,6 +126,10 @@ func (r Report) String() string {
 	if r.Rehearsal {
 		text.WriteString("rehearsal: the copies may all be on one host, so this does not make deletion safe\n")
 	}
+	if r.LeaseExpired {
+		fmt.Fprintf(&text, "lease %d has expired, so only its %d blocks are verifiable\n", r.LeaseVersion, r.LeasedCount)
+	}
+	text.WriteString(r.formatPassedRange())
 	if r.CutOff {
 		return text.String() + "FAILED: cut off from most of the mesh, by a partition or a recent loss of nodes"
 	}
@@ -126,129 +139,24 @@ func (r Report) String() string {
 	return fmt.Sprintf("%sFAILED at %d required copies%s%s", &text, r.RequiredCopies, formatRanges("failing", r.FailingRanges), formatRanges("unchecked", r.UncheckedRanges))
 }
 
+func (r Report) formatPassedRange() string {
+	validUntil := r.ValidUntil.Format(time.RFC3339)
+	switch {
+	case r.PassedRange == "":
+		return ""
+	case r.SafeToPruneThrough != "":
+		return fmt.Sprintf("safe to prune through %s\nthis verdict expires at %s\n", r.SafeToPruneThrough, validUntil)
+	case r.Rehearsal:
+		return fmt.Sprintf("blocks %s passed the rehearsal\n", r.PassedRange)
+	}
+	return fmt.Sprintf("safe to delete blocks %s, but no earlier ones\nthis verdict expires at %s\n",
+		r.PassedRange, validUntil)
+}
+
 func formatRanges(label string, ranges []string) string {
 	if len(ranges) == 0 {
 		return ""
 	}
 	printed := ranges[:min(len(ranges), maxPrintedRanges)]
 	return fmt.Sprintf("; %s ranges (%d of %d): %s", label, len(printed), len(ranges), strings.Join(printed, " "))
-}
-
-// tally accumulates a Report.
-type tally struct {
-	Report
-	blocks             units.BlockRange
-	finalCount         uint64
-	failing, unchecked rangeSet
-	// isTileUnchecked is keyed by tile index. A tile is added before its blocks.
-	isTileUnchecked map[uint64]bool
-}
-
-// newTally starts from a report that identifies the audit.
-func newTally(report Report, blocks units.BlockRange, finalCount uint64, targetCopies int) *tally {
-	report.Range, report.CopiesHistogram = blocks.String(), map[int]uint64{}
-	report.RequiredCopies, report.TargetCopies, report.MinCopies = network.SavedCopies, targetCopies, targetCopies
-	if report.ForDeletion {
-		report.RequiredCopies = targetCopies
-	}
-	return &tally{Report: report, blocks: blocks, finalCount: finalCount, isTileUnchecked: map[uint64]bool{}}
-}
-
-func (t *tally) addSubject(counted *subject) {
-	block := units.BlockRange{First: counted.number, Last: counted.number}
-	if counted.isTile {
-		block.First = max(counted.number*commitment.TileSize, t.blocks.First)
-		block.Last = block.First
-	}
-	if t.isUnchecked(counted) {
-		t.addUnchecked(counted, block)
-		return
-	}
-	if counted.isCrowded {
-		t.CrowdedCount++
-	}
-	if counted.isCoreIncomplete {
-		t.IncompleteCoreCount++
-	}
-	if counted.isTile {
-		t.TilesChecked++
-		if counted.copyCount < t.RequiredCopies || counted.isCoreIncomplete {
-			t.FailingTileCount++
-			t.failing.addRange(block)
-		}
-		return
-	}
-	t.addBlocks(block, counted.copyCount)
-	if counted.isCoreIncomplete {
-		t.failing.addRange(block)
-	}
-	if counted.isReduced && counted.copyCount >= network.SavedCopies {
-		t.ReducedTargetCount++
-	}
-	if counted.hasDependentCopies && counted.copyCount < t.TargetCopies {
-		t.DependentCount++
-	}
-	if counted.number >= t.finalCount {
-		t.NotFinalCount++
-		if t.ForDeletion {
-			t.failing.addRange(block)
-		}
-	} else if t.ForDeletion && counted.number >= roundDownToTile(t.finalCount) {
-		t.PartialTileCount++
-	}
-	if t.ForDeletion && counted.number >= t.LeasedCount && counted.number < t.finalCount {
-		t.UnleasedCount++
-	}
-}
-
-func (t *tally) isUnchecked(counted *subject) bool {
-	if !counted.isIdentified() {
-		return t.isTileUnchecked[counted.number/commitment.TileSize]
-	}
-	if counted.unansweredCount > 0 && counted.copyCount < t.RequiredCopies {
-		return true
-	}
-	return counted.canonical == nil && (counted.copyCount > 0 || len(counted.holdings) == 0)
-}
-
-func (t *tally) addUnchecked(counted *subject, block units.BlockRange) {
-	t.UncheckedCount++
-	t.unchecked.addRange(block)
-	if counted.isTile {
-		t.isTileUnchecked[counted.number] = true
-	}
-	// A few false claims must not keep a lost record from being republished.
-	if possibleCount := counted.copyCount + counted.unansweredCount; possibleCount > 0 && possibleCount < network.SavedCopies {
-		t.failing.addRange(block)
-	}
-}
-
-func (t *tally) addBlocks(blocks units.BlockRange, copyCount int) {
-	blockCount := blocks.Last - blocks.First + 1
-	t.BlocksChecked += blockCount
-	t.CopiesHistogram[copyCount] += blockCount
-	t.MinCopies = min(t.MinCopies, copyCount)
-	if copyCount == 0 {
-		t.MissingCount += blockCount
-	}
-	if copyCount < network.SavedCopies {
-		t.BelowSavedCount += blockCount
-	}
-	if copyCount < t.TargetCopies {
-		t.BelowTargetCount += blockCount
-	}
-	if copyCount < t.RequiredCopies {
-		t.failing.addRange(blocks)
-	}
-}
-
-func (t *tally) buildReport() Report {
-	report := t.Report
-	report.FailingRanges, report.UncheckedRanges = t.failing.listRanges(), t.unchecked.listRanges()
-	report.Passed = len(report.FailingRanges) == 0 && t.UncheckedCount == 0 && !t.CutOff && t.UnleasedCount == 0 &&
-		(t.PartialTileCount == 0 || t.Rehearsal)
-	if t.BlocksChecked == 0 {
-		report.MinCopies = 0
-	}
-	return report
 }

@@ -1,11 +1,14 @@
 package audit
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"math/rand/v2"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
@@ -19,7 +22,7 @@ type Request struct {
 	First, Last uint64
 	// SampleCount is the number of random blocks to check, or 0 for all.
 	SampleCount int
-	// ForDeletion requires the target count of independent copies, and final
+	// ForDeletion requires DeletionCopies independent copies, and final
 	// blocks whose hashes are those of Source.
 	ForDeletion bool
 	// Source is the ledger from which the blocks are to be deleted.
@@ -27,6 +30,16 @@ type Request struct {
 	// IsRehearsal makes a deletion audit count copies by the network's own subnet
 	// limits, which may allow all of them on one host, and accept the blocks of a partial tile.
 	IsRehearsal bool
+	// RepairTimeout is how long a deletion audit waits for repair to restore the records that are short of copies.
+	RepairTimeout time.Duration
+	// Republish, if set, is called with the failing final blocks of a deletion audit, which are then checked again.
+	Republish func(context.Context, []units.BlockRange) error
+	// VerdictDirectory, if set, keeps the verdict of each epoch of a deletion audit, so that a later one resumes.
+	VerdictDirectory string
+	// SourceName identifies Source. A stored verdict applies only under the same name.
+	SourceName string
+	// VerdictLifetime is how long after its first challenge a verdict holds, or 0 for DefaultVerdictLifetime.
+	VerdictLifetime time.Duration
 	// Progress, if set, receives progress lines.
 	Progress io.Writer
 }
@@ -45,15 +58,26 @@ func (r Request) checkFields() error {
 	return nil
 }
 
-// resolveRange gives an open range its last block.
-func (r Request) resolveRange(checkpoint *commitment.Checkpoint) (units.BlockRange, error) {
+func (r Request) getVerdictLifetime() time.Duration {
+	return min(cmp.Or(r.VerdictLifetime, DefaultVerdictLifetime), MaxVerdictLifetime)
+}
+
+// getRequiredCopies lowers the requirement of a deletion audit to a network's small target only in a rehearsal.
+func (r Request) getRequiredCopies(targetCopies int) int {
+	if r.IsRehearsal {
+		return min(DeletionCopies, targetCopies)
+	}
+	return DeletionCopies
+}
+
+// resolveRange ends an open range before block end.
+func (r Request) resolveRange(checkpoint *commitment.Checkpoint, end uint64) (units.BlockRange, error) {
 	if r.Last != units.NoLastBlock {
 		return units.BlockRange{First: r.First, Last: r.Last}, nil
 	}
-	end := checkpoint.CommittedCount()
 	if r.First >= end {
-		return units.BlockRange{}, fmt.Errorf("no block to audit from %d on: the checkpoint has %d final and %d pending blocks",
-			r.First, checkpoint.Size, checkpoint.PendingCount)
+		return units.BlockRange{}, fmt.Errorf("no block to audit from %d on: the checkpoint has %d final and %d pending blocks, "+
+			"of which %d are verifiable", r.First, checkpoint.Size, checkpoint.PendingCount, end)
 	}
 	return units.BlockRange{First: r.First, Last: end - 1}, nil
 }

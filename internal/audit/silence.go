@@ -11,18 +11,25 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// maxRecountCount bounds how often one chunk is counted again after timeouts.
+// maxRecountCount bounds how often one window is counted again after timeouts.
 const maxRecountCount = 3
 
-// countCopies sets copyCount, unansweredCount and isReduced of each subject. A timeout may come from
-// the auditor's own link, so a shortfall rests on a silent member only once that is known to be down.
-func (c *census) countCopies(ctx context.Context, subjects []*subject) error {
-	isShort := func(counted *subject) bool { return counted.isIdentified() && counted.copyCount < c.view.TargetCopies }
+// countCopies sets the counts of each subject. A timeout may come from the auditor's own
+// link, so a shortfall rests on a silent member only once that is known to be down.
+func (c *census) countCopies(ctx context.Context, job countJob) error {
+	subjects := job.subjects
+	isDecided := func(counted *subject) bool {
+		return counted.unansweredCount == 0 || counted.copyCount >= c.getCountLimit()
+	}
+	isShort := func(counted *subject) bool { return counted.copyCount < c.requiredCopies }
 	for recountCount := 0; ; recountCount++ {
-		if err := c.challengeMembers(ctx, subjects); err != nil || !slices.ContainsFunc(subjects, isShort) {
+		if err := c.runSweep(ctx, job); err != nil {
 			return err
 		}
-		if recountCount == maxRecountCount || !c.reviewTimeouts(ctx) {
+		job.subjects = slices.DeleteFunc(slices.Clone(job.subjects), isDecided)
+		job.onProgress = nil
+		if !slices.ContainsFunc(job.subjects, isShort) || recountCount == maxRecountCount || !c.reviewTimeouts(ctx) {
+			c.markReduced(subjects)
 			return ctx.Err()
 		}
 	}
@@ -48,15 +55,15 @@ func (c *census) reviewTimeouts(ctx context.Context) (isChanged bool) {
 		}
 	}
 	isIsolated := independentCount < network.SavedCopies
-	for batch := range slices.Chunk(slices.Collect(maps.Keys(silentIndexes)), maxConcurrentNodes) {
-		for contact := range population.PingNodes(ctx, c.mesh, batch) {
-			index := silentIndexes[contact]
-			if c.restoreCounts[index]++; c.restoreCounts[index] > 1 && isIsolated {
-				continue // It answers pings but no challenge.
-			}
-			c.failures[index], c.view.Members[index].Liveness, isChanged = failureNone, placement.Live, true
-			delete(silentIndexes, contact)
+	for contact := range population.PingNodes(ctx, c.mesh, slices.Collect(maps.Keys(silentIndexes))) {
+		index := silentIndexes[contact]
+		if c.restoreCounts[index]++; c.restoreCounts[index] > 1 && isIsolated {
+			continue // It answers pings but no challenge.
 		}
+		c.failures[index] = failureNone
+		c.view.Members[index].Liveness = placement.Live
+		isChanged = true
+		delete(silentIndexes, contact)
 	}
 	if len(silentIndexes) > 0 && c.isMostlyReachable(ctx) {
 		for _, index := range silentIndexes {

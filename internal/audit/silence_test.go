@@ -10,7 +10,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
-	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
 )
 
 // interruptedMesh answers nothing from the first challenge until getOutageEnd.
@@ -30,8 +29,8 @@ func (m interruptedMesh) PingNode(ctx context.Context, peer wire.Contact) (wire.
 	return m.fakeMesh.PingNode(ctx, peer)
 }
 
-func (m interruptedMesh) ChallengeNode(ctx context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error) {
-	result, _ := m.fakeMesh.ChallengeNode(ctx, peer, items)
+func (m interruptedMesh) ChallengeNode(ctx context.Context, peer wire.Contact, challenge *wire.Challenge) (*wire.Confirmation, error) {
+	result, _ := m.fakeMesh.ChallengeNode(ctx, peer, challenge)
 	_, err := m.PingNode(ctx, peer)
 	return result, err
 }
@@ -62,11 +61,11 @@ var evasiveHost = netip.MustParseAddr("198.18.0.1")
 // evasiveMesh has nodes at evasiveHost that answer pings but no challenge.
 type evasiveMesh struct{ *fakeMesh }
 
-func (m evasiveMesh) ChallengeNode(ctx context.Context, peer wire.Contact, items []replication.Item) (replication.Result, error) {
+func (m evasiveMesh) ChallengeNode(ctx context.Context, peer wire.Contact, challenge *wire.Challenge) (*wire.Confirmation, error) {
 	if peer.Address.Addr() == evasiveHost {
-		return replication.Result{}, transport.ErrTimeout
+		return nil, transport.ErrTimeout
 	}
-	return m.fakeMesh.ChallengeNode(ctx, peer, items)
+	return m.fakeMesh.ChallengeNode(ctx, peer, challenge)
 }
 
 func TestHostThatIgnoresChallengesHidesNoMissingBlock(t *testing.T) {

@@ -9,8 +9,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
-	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
-	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -19,7 +17,18 @@ import (
 // up. The second lets a large block arrive on a busy downlink.
 var fetchTimeouts = []time.Duration{5 * time.Second, 20 * time.Second}
 
-// subject is a block or a tile under audit. It implements replication.Item for challenges.
+// holding is what a census knows about one member's copy of one subject.
+type holding uint8
+
+const (
+	holdingUnasked holding = iota
+	holdingPending
+	holdingMissing
+	// holdingHeld means that the member has signed a storage proof, which has not been found wrong.
+	holdingHeld
+)
+
+// subject is a block or a tile under audit.
 type subject struct {
 	isTile bool
 	// number is the block number or the tile index.
@@ -27,11 +36,13 @@ type subject struct {
 	// hash is zero for a tile, and for a block whose tile is missing.
 	hash ledger.Hash
 	id   content.ID
-	// canonical is nil while the record is not fetched, or missing.
+	// canonical is set if the bytes are known before the challenges, as for a tile.
 	canonical record.Canonical
-	// holdings has the result of each challenge, by index into the view's members.
-	holdings map[int]placement.Holding
-	// copyCount is the confirmed holders that are independent. Without canonical, it counts unverified claims.
+	// holdings is keyed by index into the view's members.
+	holdings map[int]holding
+	// isUnverified means that the bytes could not be read, so that copyCount counts unverified proofs.
+	isUnverified bool
+	// copyCount is the holders that are independent.
 	copyCount int
 	// unansweredCount is the possible holders that have not answered, but are not known to be down.
 	unansweredCount int
@@ -57,22 +68,11 @@ func newTileSubject(index uint64, hashes []ledger.Hash) *subject {
 	return tile
 }
 
-func (s *subject) Describe() wire.OfferItem { return wire.OfferItem{ID: s.id} }
-
-func (s *subject) ReadEncoded() ([]byte, error) { return nil, errors.ErrUnsupported }
-
-func (s *subject) ReadCanonical() (record.Canonical, error) {
-	if s.canonical == nil {
-		return nil, client.ErrUnavailable
-	}
-	return s.canonical, nil
-}
-
 // isIdentified is false for a block whose tile could not be fetched.
 func (s *subject) isIdentified() bool { return s.isTile || s.hash != ledger.Hash{} }
 
-func (s *subject) getSize() (size int) {
-	for _, piece := range s.canonical {
+func measureCanonical(canonical record.Canonical) (size int) {
+	for _, piece := range canonical {
 		size += len(piece)
 	}
 	return size
@@ -95,6 +95,15 @@ func (a *Auditor) fetchPiece(ctx context.Context, kind content.Kind, reference c
 		}
 	}
 	return nil, nil
+}
+
+// fetchCanonical is the blockReader that reads the mesh.
+func (a *Auditor) fetchCanonical(ctx context.Context, block *subject) (record.Canonical, error) {
+	piece, err := a.fetchPiece(ctx, content.KindBlock, content.ByHash(block.hash))
+	if piece == nil {
+		return nil, err
+	}
+	return record.GetCanonicalBlock(piece.Block), nil
 }
 
 func isSearchConclusive(stepCounts map[fetch.Step]int) bool {

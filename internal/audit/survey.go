@@ -9,7 +9,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
-	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -58,12 +57,14 @@ func (a *Auditor) NewSurvey(ctx context.Context, nodes []crawl.Node, targetCopie
 // CountCopies returns one Count for each of records. It fails only if ctx ends.
 func (s *Survey) CountCopies(ctx context.Context, records []Record) ([]Count, error) {
 	subjects := make([]*subject, len(records))
+	byteCount := 0
 	for index, next := range records {
+		byteCount += measureCanonical(next.Canonical)
 		subjects[index] = &subject{
 			isTile: next.IsTile, number: next.Number, hash: next.Hash, id: next.GetID(), canonical: next.Canonical,
 		}
 	}
-	if err := s.census.countCopies(ctx, subjects); err != nil {
+	if err := s.census.countCopies(ctx, countJob{subjects: subjects, recordSize: byteCount / max(len(records), 1)}); err != nil {
 		return nil, err
 	}
 	counts := make([]Count, len(records))
@@ -83,7 +84,7 @@ func (s *Survey) listHolders(counted *subject) (holders []netip.Addr) {
 		if isAsked {
 			remainingCount--
 		}
-		if holding == placement.HoldingHeld && s.census.failures[index] == failureNone {
+		if holding == holdingHeld && s.census.failures[index] == failureNone {
 			holders = append(holders, s.census.view.Members[index].Address.Addr())
 		}
 	}
@@ -92,7 +93,11 @@ func (s *Survey) listHolders(counted *subject) (holders []netip.Addr) {
 
 // FetchState returns the state of the newest checkpoint that several of nodes show.
 func (a *Auditor) FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error) {
-	return a.fetchWitnessedState(ctx, nodes)
+	witnessed, err := a.mesh.FetchCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.fetchWitnessedState(ctx, nodes, witnessed)
 }
 
 // FetchRecord returns the verified piece of a record, or nil if it is not retrievable.
@@ -112,5 +117,9 @@ func (a *Auditor) RequestReport(ctx context.Context, peer wire.Contact) (pong wi
 
 // FormatRanges merges ranges, and returns them as arguments of "bridge --range". The result is not nil.
 func FormatRanges(ranges []units.BlockRange) []string {
-	return (&rangeSet{ranges: ranges}).listRanges()
+	var merged units.RangeSet
+	for _, blocks := range ranges {
+		merged.AddRange(blocks)
+	}
+	return merged.FormatRanges()
 }

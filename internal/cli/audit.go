@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -20,12 +21,16 @@ The exit code is 0 only if every checked block is saved. The report lists failin
 ranges in the form that 'nuvola bridge --range' takes.
 
 --for-deletion checks that a full node can delete the range. Every block must be
-in a full tile of 256 final blocks, have the hash that --source has, and have the
-target count of independent copies:
+in a full tile of 256 final blocks under the lease's root, have the hash that
+--source has, and have 12 independent copies:
 1 per public address, 2 per subnet, and 1 on all private addresses together.
-Most of the network file's expected_node_count, or of --expected-nodes, must answer.`,
+Most of the network file's expected_node_count, or of --expected-nodes, must answer.
+
+It waits for repair to restore blocks that are short, and stores a verdict for
+each epoch, so that repeating the command resumes it. It prints "safe to prune
+through NUMBER:HASH" for the leading epochs that pass, even if later ones fail.`,
 		Example: `  nuvola audit --sample 1000
-  nuvola audit --range 0-8191 --for-deletion --source rpc:http://127.0.0.1:8545 --json`,
+  nuvola audit --range 0-8191 --for-deletion --source rpc:http://127.0.0.1:8545 --republish`,
 		Args: cobra.NoArgs,
 	}
 	var request audit.Request
@@ -36,6 +41,7 @@ Most of the network file's expected_node_count, or of --expected-nodes, must ans
 	flags.IntVar(&request.SampleCount, "sample", 0, "check only `N` random blocks of the range")
 	flags.BoolVar(&request.ForDeletion, "for-deletion", false, "check that the range can be deleted from --source, which it requires")
 	flags.BoolVar(&request.IsRehearsal, "rehearsal", false, "with --for-deletion: accept dependent copies and a partial tile, as on a devnet")
+	deletionFlags := addDeletionFlags(command, &request)
 	var expectedNodeCount int
 	addExpectedNodesFlag(command, &expectedNodeCount)
 	sourceFlags := AddSourceFlags(command)
@@ -55,7 +61,7 @@ Most of the network file's expected_node_count, or of --expected-nodes, must ans
 		case !request.ForDeletion && (sourceFlag.Changed || request.IsRehearsal):
 			return NewUsageError("--source and --rehearsal apply only with --for-deletion")
 		}
-		if err := checkExpectedNodes(command, expectedNodeCount); err != nil {
+		if err := cmp.Or(checkExpectedNodes(command, expectedNodeCount), deletionFlags.checkValues()); err != nil {
 			return err
 		}
 		auditor, err := openAuditor(command, networkFlag, hooks, expectedNodeCount)
@@ -68,6 +74,9 @@ Most of the network file's expected_node_count, or of --expected-nodes, must ans
 				return err
 			}
 			defer request.Source.Close()
+			if err := deletionFlags.completeRequest(networkFlag, sourceFlags, hooks, expectedNodeCount); err != nil {
+				return err
+			}
 		}
 		request.First, request.Last, request.Progress = blocks.First, blocks.Last, command.ErrOrStderr()
 		report, err := auditor.Audit(command.Context(), request)
@@ -97,6 +106,12 @@ func explainFailedAudit(report audit.Report) error {
 	switch {
 	case report.CutOff:
 		return errors.New("audit failed: " + cutOffAdvice)
+	case report.LeaseExpired && report.UncheckedCount > 0 && len(report.FailingRanges) == 0:
+		return fmt.Errorf("audit incomplete: lease %d has expired, so only its first %d blocks are verifiable: "+
+			"end --range at a full tile of those, or have 'nuvola network renew' run", report.LeaseVersion, report.LeasedCount)
+	case report.ExpiredEpochCount > 0:
+		return fmt.Errorf("audit incomplete: the verdicts of %d epochs expired before it ended: "+
+			"repeat it with a shorter --range or a longer --valid-for", report.ExpiredEpochCount)
 	case report.UncheckedCount > 0 && len(report.FailingRanges) == 0:
 		return fmt.Errorf("audit incomplete: %d blocks or tiles could not be fetched or counted, and none was found missing; check this host's connection and repeat it", report.UncheckedCount)
 	case report.ForDeletion && !report.Rehearsal && report.DependentCount > 0:
@@ -108,6 +123,9 @@ func explainFailedAudit(report audit.Report) error {
 	case report.UnleasedCount > 0 && len(report.FailingRanges) == 0:
 		return fmt.Errorf("audit failed: lease %d covers only the first %d blocks, and the others verify only while a lease is valid: "+
 			"keep them and end --range before them, or have 'nuvola network renew' run", report.LeaseVersion, report.LeasedCount)
+	}
+	if report.ForDeletion {
+		return errors.New("audit failed: add --republish, or republish each failing range with 'nuvola bridge --range'")
 	}
 	return errors.New("audit failed: republish each failing range with 'nuvola bridge --range'")
 }

@@ -7,8 +7,10 @@ import (
 	"net/netip"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
@@ -21,6 +23,12 @@ const MaxNodeCount = network.MaxNodeCount
 
 // panelSize measures a share of the mesh with a standard deviation of at most 3 points.
 const panelSize = 256
+
+// The replies to pingBurstSize pings fit in the socket buffer, and those to a ping every pingInterval in 10 Mbit/s.
+const (
+	pingBurstSize = 1024
+	pingInterval  = 250 * time.Microsecond
+)
 
 var maxCountLimits = network.SubnetLimits{PerAddress: MaxNodeCount, PerSubnet: MaxNodeCount}
 
@@ -41,14 +49,17 @@ func (p EndpointPinger) PingNode(ctx context.Context, peer wire.Contact) (wire.S
 	return pong.Status, err
 }
 
-// PingNodes pings all peers at once, and yields those that answer.
+// PingNodes yields the peers that answer a ping. It sends at a fixed rate, so silent peers cost one timeout in all.
 func PingNodes(ctx context.Context, pinger Pinger, peers []wire.Contact) iter.Seq2[wire.Contact, wire.Status] {
 	return func(yield func(wire.Contact, wire.Status) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		results := make(chan crawl.Node, len(peers))
-		for _, peer := range peers {
+		for index, peer := range peers {
 			go func() {
+				if index >= pingBurstSize {
+					timing.Sleep(ctx, time.Duration(index-pingBurstSize)*pingInterval)
+				}
 				result := crawl.Node{Contact: peer}
 				if status, err := pinger.PingNode(ctx, peer); err == nil {
 					result.Status = &status

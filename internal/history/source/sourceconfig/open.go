@@ -44,15 +44,24 @@ func (c Config) Open(ctx context.Context) (source.Source, error) {
 
 func (c Config) openRPC(ctx context.Context, url string) (source.Source, error) {
 	if path, isFile := strings.CutPrefix(url, urlFilePrefix); isFile {
-		data, err := os.ReadFile(expandHome(path))
-		if err != nil {
+		var err error
+		if url, err = readURLFile(path); err != nil {
 			return nil, err
-		}
-		if url, _, err = transform.String(unicode.BOMOverride(transform.Nop), string(data)); err != nil {
-			return nil, fmt.Errorf("decode %s: %w", path, err)
 		}
 	}
 	return ethrpc.Open(ctx, strings.TrimSpace(url), ethrpc.Options{Confirmations: c.Confirmations})
+}
+
+func readURLFile(path string) (string, error) {
+	data, err := os.ReadFile(expandHome(path))
+	if err != nil {
+		return "", err
+	}
+	url, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(data))
+	if err != nil {
+		return "", fmt.Errorf("decode %s: %w", path, err)
+	}
+	return url, nil
 }
 
 // expandHome replaces a leading "~/", which shells leave alone after "era:".
