@@ -163,6 +163,8 @@ func (h *handler) handleValidated(request *transport.Request) {
 		h.startTask(h.peerWatches, request, func() { h.recent.Slots.ServeWatch(h.ctx, request, message) })
 	case *wire.Challenge:
 		h.startTask(h.challenges, request, func() { request.Reply(h.receiver.AnswerChallenge(message, request.From)) })
+	case *wire.CompareRanges:
+		h.startTask(h.polls, request, func() { request.Reply(h.receiver.CompareRanges(message)) })
 	case *wire.DialBack:
 		h.handleDialBack(request, resolveSender(message.Sender, request))
 	default:

@@ -86,6 +86,7 @@ var requestConstructors = [math.MaxUint8 + 1]func() Request{
 	typeGetRecentHeaders: func() Request { return new(GetRecentHeaders) },
 	typeWatchSlot:        func() Request { return new(WatchSlot) },
 	typeExchangeRoots:    func() Request { return new(ExchangeRoots) },
+	typeCompareRanges:    func() Request { return new(CompareRanges) },
 }
 
 // ErrMalformed marks a message that does not decode or that exceeds a limit.

@@ -6,6 +6,9 @@ package wire
 // maxCursorSize bounds a ChangeCursor with its header.
 const maxCursorSize = 3 * maxScalarSize
 
+// maxOccupancySize bounds an OccupancyMap with its headers.
+const maxOccupancySize = 3*maxScalarSize + occupancyCellCount/8
+
 func (m *Inventory) estimateSize() int { return (1+len(m.Positions))*maxScalarSize + maxCursorSize }
 
 func (m *Inventory) appendFields(buffer []byte) []byte {
@@ -30,25 +33,28 @@ func (m *Inventory) decodeFields(fields []byte) error {
 func (m *InventoryReply) estimateSize() int {
 	size := maxStatusSize + maxScalarSize + len(m.IsHeld)
 	if m.Changes != nil {
-		size += maxCursorSize + (4+len(m.Changes.Positions))*maxScalarSize
+		size += maxCursorSize + (5+len(m.Changes.Positions))*maxScalarSize + len(m.Changes.IsHeld) + maxOccupancySize
 	}
 	return size
 }
 
 func (m *InventoryReply) appendFields(buffer []byte) []byte {
-	buffer = appendStatus(buffer, &m.Status)
-	start := len(buffer)
-	for _, isHeld := range m.IsHeld {
-		buffer = appendBool(buffer, isHeld)
-	}
-	buffer = closeList(buffer, start)
+	buffer = appendBoolList(appendStatus(buffer, &m.Status), m.IsHeld)
 	if m.Changes == nil {
 		return buffer
 	}
-	start = len(buffer)
+	start := len(buffer)
 	buffer = appendIntegerList(buffer, uint64(m.Changes.Next.LogID), m.Changes.Next.Count)
 	buffer = appendBool(appendBool(buffer, m.Changes.HasGap), m.Changes.HasMore)
-	return closeList(appendIntegerList(buffer, m.Changes.Positions...), start)
+	buffer = appendIntegerList(buffer, m.Changes.Positions...)
+	occupancy := m.Changes.Occupancy
+	if m.Changes.IsHeld != nil || occupancy != nil {
+		buffer = appendBoolList(buffer, m.Changes.IsHeld)
+	}
+	if occupancy != nil {
+		buffer = closeList(appendStrings(appendIntegers(buffer, uint64(occupancy.Shift)), occupancy.Cells[:]), len(buffer))
+	}
+	return closeList(buffer, start)
 }
 
 func (m *InventoryReply) decodeFields(fields []byte) error {
@@ -63,9 +69,32 @@ func (m *InventoryReply) decodeFields(fields []byte) error {
 		readBool(&list, &m.Changes.HasGap)
 		readBool(&list, &m.Changes.HasMore)
 		m.Changes.Positions = readItems(&list, readInteger[uint64])
+		if list.hasMore() {
+			m.Changes.IsHeld = readItems(&list, readBool)
+		}
+		if list.hasMore() {
+			m.Changes.Occupancy = readOccupancyMap(&list)
+		}
 		r.recordError(list.err)
 	}
 	return r.err
+}
+
+func readOccupancyMap(r *fieldReader) *OccupancyMap {
+	occupancy := new(OccupancyMap)
+	list := r.readList()
+	readInteger(&list, &occupancy.Shift)
+	list.copyArray(occupancy.Cells[:], list.readString())
+	r.recordError(list.err)
+	return occupancy
+}
+
+func appendBoolList(buffer []byte, values []bool) []byte {
+	start := len(buffer)
+	for _, value := range values {
+		buffer = appendBool(buffer, value)
+	}
+	return closeList(buffer, start)
 }
 
 func appendIntegerList(buffer []byte, values ...uint64) []byte {

@@ -40,6 +40,10 @@ type Changes struct {
 	// HasMore means that it continues after Next.
 	HasGap, HasMore bool
 	Positions       []uint64
+	// IsHeld has the current answer for each of Positions. A node of e161c7d omits it.
+	IsHeld []bool `rlp:"optional"`
+	// Occupancy accompanies a gap. Later changes extend it.
+	Occupancy *OccupancyMap `rlp:"optional"`
 }
 
 func (m *Inventory) checkLimits() error {

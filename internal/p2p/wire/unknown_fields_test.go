@@ -45,10 +45,11 @@ func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
 		&Ping{Sender: &testContact, Status: status, Suspect: 1, WantsReport: true}, &Ping{Status: status, Suspect: 1, WantsReport: true}, &Pong{Status: status, SessionKey: [32]byte{1}, Report: new(NodeReport)}, &DialBack{Sender: testContact}, &DialBackResult{Source: Address{testContact.Address}}, new(WatchHead), &FindNodes{Count: 3},
 		&Nodes{Status: status, Contacts: contacts}, new(GetRotations), new(Rotations), new(GetLease), new(OfferLease), new(LeaseReply), &GetState{LeaseVersion: 1, BaseRoot: ledger.Hash{1}}, &State{Lease: []byte{1, 2}, Delta: []byte{1, 2}, ShardRoots: []ledger.Hash{{1}}, SkippedTiles: []Tile{{Index: 1, Hashes: []ledger.Hash{{1}}}}},
 		new(GetShards), new(OfferShards), new(ShardStatus), &GetRange{BurstLength: 1, BurstMicroseconds: 1, ItemIndex: 1},
+		&CompareRanges{Ranges: make([]RangeSummary, 1)}, &RangeResults{Status: status},
 		new(WatchSlot), new(SlotOffer), new(GetRecentHeaders), &RecentHeaders{Headers: make([]NumberedHeader, 1)},
 		&Get{Number: 5, AcceptsAbsenceProof: true, CacheKey: new([32]byte)},
 		&GetReply{Contacts: contacts, RoundTrips: []byte{1, 2}, UnixTime: 1, SignerGeneration: 1, SlotPeers: []SlotPeer{{Contact: testContact}}, Layout: PayloadLayout{MissingParts: PartSet{2}}, Envelope: content.Envelope{LeaseVersion: 1, AbsenceProof: []byte{1}}},
-		&Inventory{Positions: []uint64{1}, Since: new(ChangeCursor)}, &InventoryReply{Status: status, Changes: new(Changes)}, new(Challenge), &Confirmation{Status: status}, &Offer{Items: []OfferItem{{IsLastResort: true, IsRestoring: true}, {IsLastResort: true, IsRestoring: true}}, HasStatement: true}, &OfferReply{Status: status, AcceptsLargeReceipts: true, BaseRoot: ledger.Hash{1}},
+		&Inventory{Positions: []uint64{1}, Since: new(ChangeCursor)}, &InventoryReply{Status: status, Changes: &Changes{Occupancy: new(OccupancyMap)}}, new(Challenge), &Confirmation{Status: status}, &Offer{Items: []OfferItem{{IsLastResort: true, IsRestoring: true}, {IsLastResort: true, IsRestoring: true}}, HasStatement: true}, &OfferReply{Status: status, AcceptsLargeReceipts: true, BaseRoot: ledger.Hash{1}},
 	} {
 		original, _ := rlp.EncodeToBytes(message)
 		decodeTree := func() (tree any) {

@@ -34,6 +34,8 @@ func listLimitedMessages(excess int) []any {
 		&GetReply{SlotPeers: slices.Repeat([]SlotPeer{{Contact: testContact}}, SlotCount*MaxPeersPerSlot+excess)},
 		&GetRange{Kind: content.KindBucket + content.Kind(excess)},
 		&Inventory{Positions: make([]uint64, MaxInventoryCount+excess)},
+		&CompareRanges{Ranges: make([]RangeSummary, MaxRangeCount+excess)},
+		&CompareRanges{Ranges: []RangeSummary{{Count: MaxComparedCount}, {Count: uint16(excess)}}},
 		&Challenge{IDs: make([]content.ID, MaxChallengeCount+excess)},
 		&Offer{Items: make([]OfferItem, MaxOfferCount+excess)},
 		&Offer{Items: []OfferItem{{Size: uint32(MaxRecordSize + excess)}}},
@@ -83,7 +85,7 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzDecodeReply(f *testing.F) {
 	newReplies := func() []any {
-		return []any{new(Pong), new(Nodes), new(GetReply), new(State), new(InventoryReply), new(Confirmation), new(OfferReply), new(DialBackResult), new(Head), new(RecentHeaders)}
+		return []any{new(Pong), new(Nodes), new(GetReply), new(State), new(InventoryReply), new(RangeResults), new(Confirmation), new(OfferReply), new(DialBackResult), new(Head), new(RecentHeaders)}
 	}
 	for _, reply := range append(newReplies(), &Nodes{Contacts: []Contact{testContact}}, &Pong{Advertised: Address{testContact.Address}}) {
 		f.Add(Encode(reply))

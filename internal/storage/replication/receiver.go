@@ -227,21 +227,6 @@ func (r *Receiver) proveStoredRecord(from netip.AddrPort, id content.ID, nonce w
 	return canonical.ProveStorage(nonce, r.archive.NodeID()), nil
 }
 
-// AnswerInventory says which records the node holds within its radius. It does not read the disk.
-func (r *Receiver) AnswerInventory(inventory *wire.Inventory) *wire.InventoryReply {
-	reply := &wire.InventoryReply{Status: r.getStatus(), IsHeld: make([]bool, len(inventory.Positions))}
-	if inventory.Since != nil {
-		// The store does not say which records it has lost.
-		usage := r.archive.GetUsage()
-		reply.Changes = r.archive.changes.listChanges(r.firstLogID+uint32(usage.CorruptCount+usage.UnreadableCount), *inventory.Since)
-	}
-	for index, position := range inventory.Positions {
-		entry, isStored := r.archive.Find(position)
-		reply.IsHeld[index] = isStored && r.archive.IsConfirmable(entry.ID)
-	}
-	return reply
-}
-
 // bufferedStream charges the bytes that an offer has made the node hold in memory to its claim.
 type bufferedStream struct {
 	transport.Stream

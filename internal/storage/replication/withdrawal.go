@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/storage/store"
 )
 
 // withdrawals are the stored in-radius records that the node does not confirm, because it is about to delete them or cannot prove them.
@@ -86,4 +87,14 @@ func (a *Archive) IsConfirmable(id content.ID) bool {
 	a.withdrawals.mutex.RLock()
 	defer a.withdrawals.mutex.RUnlock()
 	return a.withdrawals.counts[id] == 0 && !a.withdrawals.unprovable[id] && a.Covers(id.Position()) && a.Has(id)
+}
+
+// isAnyWithdrawn reports whether the node has withdrawn one of entries whose distance is at most maxDistance.
+func (a *Archive) isAnyWithdrawn(entries []store.Entry, maxDistance uint64) bool {
+	w := &a.withdrawals
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	return len(w.counts)+len(w.unprovable) > 0 && slices.ContainsFunc(entries, func(entry store.Entry) bool {
+		return (w.counts[entry.ID] > 0 || w.unprovable[entry.ID]) && a.GetDistance(entry.ID.Position()) <= maxDistance
+	})
 }
