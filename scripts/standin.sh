@@ -24,8 +24,8 @@ readonly entry_count=8 silenced_stable_count=3
 readonly coordinator_port=8500 entry_port=8600 first_signer_port=8700 signer_count=4
 # Only this share of the hosts, the fastest, run clients, signers and bridges. All run nodes.
 readonly fast_percent=75
-# Bridges claim whole chunks. The last ones take about a tenth of the publishing time.
-readonly chunks_per_bridge=10 max_bridge_failures=3
+# Bridges claim whole chunks. The last ones take about an eighth of the publishing time.
+readonly chunks_per_bridge=8 max_bridge_failures=3
 # Nodes yield to the load generator, whose scheduling lag counts as latency.
 readonly node_niceness=10
 

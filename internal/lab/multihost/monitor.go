@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -109,6 +110,9 @@ func (s *sampler) takeSample(ctx context.Context) (Sample, error) {
 	now := time.Now()
 	coreSeconds, coreErr := s.meter.readCoreSeconds()
 	nodes, listErr := listNodes(s.directory)
+	if errors.Is(listErr, fs.ErrNotExist) { // The fleet has not started yet.
+		listErr = nil
+	}
 	memory, memoryErr := mem.VirtualMemory()
 	if err := errors.Join(coreErr, listErr, memoryErr); err != nil {
 		return Sample{}, err

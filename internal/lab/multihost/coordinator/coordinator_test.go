@@ -55,7 +55,7 @@ func TestSlowAndLostBridgesLeaveAShortTail(t *testing.T) {
 	const bridgeCount, chunkCount, chunkLength = 40, 320, 100
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		queue := rangeQueue{bridgeCount: bridgeCount}
+		queue := rangeQueue{bridgeCount: bridgeCount, unclaimedCount: chunkCount}
 		for index := range uint64(chunkCount) {
 			queue.chunks = append(queue.chunks, chunk{BlockRange: units.BlockRange{First: index * chunkLength, Last: (index+1)*chunkLength - 1}})
 		}

@@ -19,20 +19,22 @@ type chunk struct {
 type rangeQueue struct {
 	chunks      []chunk
 	bridgeCount int
-	// nextIndex is the index of the first unclaimed chunk.
-	nextIndex int
+	// unclaimedCount chunks at the start are unclaimed. The newest blocks go first, so that nodes have their recent
+	// headers and slots when the load starts.
+	unclaimedCount int
 }
 
 // claimRange returns false once every chunk is saved.
 func (q *rangeQueue) claimRange() (units.BlockRange, bool) {
-	if unclaimedCount := len(q.chunks) - q.nextIndex; unclaimedCount > 0 {
+	if q.unclaimedCount > 0 {
 		// Two thirds of an equal share leave work for the bridges that are faster than the mean.
-		claimed := q.chunks[q.nextIndex:][:max(1, 2*unclaimedCount/(3*q.bridgeCount))]
-		q.nextIndex += len(claimed)
+		claimedCount := max(1, 2*q.unclaimedCount/(3*q.bridgeCount))
+		q.unclaimedCount -= claimedCount
+		claimed := q.chunks[q.unclaimedCount:][:claimedCount]
 		return units.BlockRange{First: claimed[0].First, Last: claimed[len(claimed)-1].Last}, true
 	}
 	var repeated *chunk
-	for index := range q.chunks {
+	for index := range slices.Backward(q.chunks) {
 		if candidate := &q.chunks[index]; !candidate.isSaved && (repeated == nil || candidate.claimCount < repeated.claimCount) {
 			repeated = candidate
 		}

@@ -43,7 +43,8 @@ type server struct {
 //	GET  /ranges/A-B               "saved" or "unsaved"
 //	PUT  /results/STEP/HOST/NAME   store a file
 func NewHandler(config Config) http.Handler {
-	s := &server{Config: config, barriers: map[string]*barrier{}, queue: rangeQueue{bridgeCount: config.BridgeCount}}
+	s := &server{Config: config, barriers: map[string]*barrier{}}
+	s.queue = rangeQueue{bridgeCount: config.BridgeCount, unclaimedCount: len(config.Ranges)}
 	for _, blockRange := range config.Ranges {
 		s.queue.chunks = append(s.queue.chunks, chunk{BlockRange: blockRange})
 	}
