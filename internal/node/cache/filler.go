@@ -74,6 +74,8 @@ type Filler struct {
 	acceptTimes *simplelru.LRU[netip.AddrPort, time.Time]
 	active      map[content.ID]*Fill
 	pauseEnd    time.Time
+	// successorHash is that of the latest ScheduleSuccessor that took effect.
+	successorHash ledger.Hash
 }
 
 // NewFiller returns a filler with a cache of capacity bytes. Its fills start only while hasSpareCapacity, and stop
@@ -91,19 +93,29 @@ func NewFiller(ctx context.Context, capacity int, network Network, hasSpareCapac
 func (f *Filler) AcceptInvitation(invitation Invitation, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	id := content.BlockID(invitation.Hash)
-	host := wire.GetSenderKey(invitation.Sender)
-	if acceptTime, _ := f.acceptTimes.Peek(host); now.Sub(acceptTime) < invitationInterval || now.Before(f.pauseEnd) {
-		return
-	}
-	if f.active[id] != nil || len(f.active) >= maxConcurrentFills || f.Get(id) != nil {
-		return
-	}
-	if f.hasSpareCapacity() && f.budget.AllowN(now, lookupCost) {
+	if host := wire.GetSenderKey(invitation.Sender); f.isHostDue(host, now) && f.startFill(invitation, now) {
 		f.acceptTimes.Add(host, now)
-		f.active[id] = NewFill()
-		go f.cacheBlock(invitation, f.active[id])
 	}
+}
+
+// isHostDue reports whether host may start another fill. It requires f.mutex.
+func (f *Filler) isHostDue(host netip.AddrPort, now time.Time) bool {
+	acceptTime, _ := f.acceptTimes.Peek(host)
+	return now.Sub(acceptTime) >= invitationInterval
+}
+
+// startFill reports whether it has started a fill. It requires f.mutex.
+func (f *Filler) startFill(invitation Invitation, now time.Time) bool {
+	id := content.BlockID(invitation.Hash)
+	if now.Before(f.pauseEnd) || f.active[id] != nil || len(f.active) >= maxConcurrentFills || f.Get(id) != nil {
+		return false
+	}
+	if !f.hasSpareCapacity() || !f.budget.AllowN(now, lookupCost) {
+		return false
+	}
+	f.active[id] = NewFill()
+	go f.cacheBlock(invitation, f.active[id])
+	return true
 }
 
 // InvitePeers asks peers to cache the block with the given hash, from which this node turns wallets away.

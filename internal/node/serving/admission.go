@@ -50,6 +50,8 @@ type read struct {
 	isValidated bool
 	entry       *cache.Entry
 	cacheKey    *[32]byte
+	// isInCrowd is true if a wallet that another holder has refused reads a cached copy.
+	isInCrowd bool
 	// sendTime is how long the payload occupies the uplink, and share the fraction of it that the reader is expected to take.
 	sendTime time.Duration
 	share    float64
@@ -170,8 +172,8 @@ func (a *admission) findPinned(id content.ID) *cache.Entry {
 }
 
 // observeRange moves sendTime from the demand of the session key to the uplink's queue, which spreads it over duration.
-// For the first range of a fill, which proves its address, it returns the wire.Get.CacheKey.
-func (a *admission) observeRange(key readKey, sendTime, duration time.Duration, now time.Time) (cacheKey *[32]byte) {
+// It returns the session's read if this is its first range.
+func (a *admission) observeRange(key readKey, sendTime, duration time.Duration, now time.Time) (started *read) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	active := a.sessions[key]
@@ -179,12 +181,13 @@ func (a *admission) observeRange(key readKey, sendTime, duration time.Duration, 
 		return nil
 	}
 	if active.startTime.IsZero() {
-		active.startTime, cacheKey = now, active.cacheKey
+		active.startTime = now
+		started = new(active.read)
 		sample := min(now.Sub(active.activeTime), wire.MaxBacklog)
 		a.roundTrip = max(sample, a.getRoundTrip()-a.getRoundTrip()/32, horizon/2)
 	}
 	active.activeTime, active.isValidated, active.requestedTime = now.Add(duration), true, active.requestedTime+sendTime
-	return cacheKey
+	return started
 }
 
 // releaseRecords ends the sessions that have timed out.

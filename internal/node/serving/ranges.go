@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/node/cache"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
@@ -54,11 +55,19 @@ func (s *Server) queueRange(request *transport.Request, message *wire.GetRange, 
 		return
 	}
 	pacing := uplink.GetPacing(message, len(data))
-	key := readKey{request.From, message.ID, message.Kind}
-	if cacheKey := s.admission.observeRange(key, s.uplink.ComputeSendTime(len(data)), pacing.ComputeDuration(len(data)), time.Now()); cacheKey != nil {
-		s.tracker.addMember(message.ID, wire.NewContact(*cacheKey, request.From))
-	}
+	s.observeRange(readKey{request.From, message.ID, message.Kind}, len(data), pacing.ComputeDuration(len(data)))
 	s.uplink.SendRange(request, getPriority(message.Purpose), pacing, data)
+}
+
+// observeRange accounts for size bytes that the session key gets over duration. Its first range proves its address.
+func (s *Server) observeRange(key readKey, size int, duration time.Duration) {
+	switch started := s.admission.observeRange(key, s.uplink.ComputeSendTime(size), duration, time.Now()); {
+	case started == nil:
+	case started.cacheKey != nil:
+		s.tracker.addMember(key.id, wire.NewContact(*started.cacheKey, key.address))
+	case started.isInCrowd && key.kind != content.KindItem:
+		s.followCrowd(key.address, started.entry.Number)
+	}
 }
 
 // resumeSession returns the record of the session key, or nil. A running transfer

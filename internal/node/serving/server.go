@@ -87,7 +87,7 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 	}
 	pushed := found.entry.GetPayloadRange(message.Kind, start, start+min(int(message.Credit), int(s.uplink.GetRate()*maxPushTime.Seconds())+1))
 	reply.PushedSize = uint32(len(pushed))
-	s.admission.observeRange(readKey{request.From, found.id, message.Kind}, s.uplink.ComputeSendTime(len(pushed)), 0, time.Now())
+	s.observeRange(readKey{request.From, found.id, message.Kind}, len(pushed), 0)
 	encoded, priority := wire.Encode(reply), getPriority(message.Purpose)
 	firstIndex := transport.CountFragments(len(encoded))
 	fragmentCount := firstIndex + transport.CountFragments(len(pushed))
@@ -193,6 +193,7 @@ func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.G
 	requested := read{
 		readKey: readKey{from.address, found.id, request.Kind}, isValidated: from.isValidated, entry: found.entry, cacheKey: request.CacheKey,
 		sendTime: s.uplink.ComputeSendTime(size), share: 1,
+		isInCrowd: !isStored && request.Purpose == wire.PurposeInteractive && request.WaitMilliseconds > 0,
 		queueTime: s.uplink.GetBacklog(from.address, getPriority(request.Purpose)), maxBacklog: computeMaxBacklog(request, isStored),
 	}
 	switch {

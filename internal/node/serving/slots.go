@@ -32,11 +32,17 @@ type Recent struct {
 }
 
 // selectSlotHolders returns up to count peers that hold the block of found in their slot, nearest first.
-func (s *Server) selectSlotHolders(found resolution, count int) (holders []wire.Contact) {
-	number := found.envelope.Number
-	isBlock := found.envelope.IsProven && found.missingKey.Kind == content.KindBlock
+func (s *Server) selectSlotHolders(found resolution, count int) []wire.Contact {
+	if !found.envelope.IsProven || found.missingKey.Kind != content.KindBlock {
+		return nil
+	}
+	return s.selectSlotPeers(found.envelope.Number, count)
+}
+
+// selectSlotPeers is selectSlotHolders for a block number.
+func (s *Server) selectSlotPeers(number uint64, count int) (holders []wire.Contact) {
 	committedCount := s.archive.GetState().Checkpoint().CommittedCount()
-	if !isBlock || !wire.IsInSlotWindow(number, committedCount) || !slots.HasSlots(s.table) {
+	if !wire.IsInSlotWindow(number, committedCount) || !slots.HasSlots(s.table) {
 		return nil
 	}
 	peers, stale := s.table.SelectSlotPeers(wire.GetBlockSlot(number), number, min(count, slotReferralCount), time.Now())

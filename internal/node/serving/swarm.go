@@ -2,12 +2,20 @@ package serving
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/node/cache"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+const (
+	// A crowd for one of the newest tipDepth committed blocks, which span 2 minutes, probably returns for the next one.
+	tipDepth = 10
+	// slotSeedCount is the first wave of a fill.
+	slotSeedCount = 3
 )
 
 // observeRequest passes a holder's invitation on, and counts a node that sends its key as a member of the swarm.
@@ -25,6 +33,22 @@ func (s *Server) observeRequest(from requester, request *wire.Get, found resolut
 	if isInvitation && !s.archive.CanServe(found.id) && s.findCopy(found.id) == nil {
 		s.filler.AcceptInvitation(cache.Invitation{Hash: *request.Hash, Sender: from.address, Seeds: seeds}, time.Now())
 	}
+}
+
+// followCrowd caches the block after readNumber, if that is at the tip and reader is in its crowd. A crowd that
+// follows the tip then finds the swarm of each block complete. The chain ends once no holder refuses wallets.
+func (s *Server) followCrowd(reader netip.AddrPort, readNumber uint64) {
+	state := s.archive.GetState()
+	number := readNumber + 1
+	hash, isSigned := state.GetSignedHash(number)
+	if !isSigned || number+tipDepth < state.Checkpoint().CommittedCount() {
+		return
+	}
+	if id := content.BlockID(hash); s.archive.CanServe(id) || s.findCopy(id) != nil {
+		return
+	}
+	selectSeeds := func() []wire.Contact { return s.selectSlotPeers(number, slotSeedCount) }
+	s.filler.ScheduleSuccessor(hash, reader, selectSeeds, time.Now())
 }
 
 // waitForFill reports whether a fill of the record id that had nothing to offer has advanced.
