@@ -40,6 +40,13 @@ func (c *Cache) Get(id content.ID) *Entry {
 	return entry
 }
 
+// Remove drops the entry with the given ID, if there is one.
+func (c *Cache) Remove(id content.ID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries.Remove(id)
+}
+
 // GetSize returns the bytes of all entries.
 func (c *Cache) GetSize() int {
 	c.mutex.Lock()

@@ -23,6 +23,8 @@ type Entry struct {
 	// Checksum identifies the bytes of the payload. It is their CRC-32C, or random if a fill has served them.
 	Checksum uint32
 
+	// disk is nil unless the payload is on the disk, and nil in Record.
+	disk *diskPayload
 	// encoding is nil unless the entry is partial.
 	encoding *fetch.Encoding
 	mutex    sync.Mutex
@@ -79,6 +81,41 @@ func (e *Entry) hasOwnEncoding(block ledger.Block) bool {
 // IsPartial reports whether the entry may lack segments.
 func (e *Entry) IsPartial() bool { return e.encoding != nil }
 
+// IsOnDisk reports whether the methods that return payload bytes read the disk. They return nil if that fails.
+func (e *Entry) IsOnDisk() bool { return e.disk != nil }
+
+// GetSize returns the bytes that the entry keeps in memory.
+func (e *Entry) GetSize() int {
+	if e.IsOnDisk() {
+		return len(e.Header) + e.disk.getMemorySize()
+	}
+	return e.Record.GetSize()
+}
+
+// GetPayload is record.Record.GetPayload, wherever the payload is.
+func (e *Entry) GetPayload(kind content.Kind) []byte {
+	if e.IsOnDisk() {
+		return e.disk.readRange(kind, 0, e.disk.size)
+	}
+	return e.Record.GetPayload(kind)
+}
+
+// GetPayloadRange is record.Record.GetPayloadRange, wherever the payload is.
+func (e *Entry) GetPayloadRange(kind content.Kind, start, end int) []byte {
+	if e.IsOnDisk() {
+		return e.disk.readRange(kind, start, end)
+	}
+	return e.Record.GetPayloadRange(kind, start, end)
+}
+
+func (e *Entry) getManifest(kind content.Kind) []byte {
+	if e.IsOnDisk() {
+		return e.disk.pieces[kind].manifest
+	}
+	manifest, _ := e.SplitPayload(kind)
+	return manifest
+}
+
 // BuildLayout returns the layout of the payload of the given kind. Its PartSizes must not be modified.
 func (e *Entry) BuildLayout(kind content.Kind) wire.PayloadLayout {
 	layout, _ := e.WatchLayout(kind)
@@ -90,7 +127,7 @@ func (e *Entry) WatchLayout(kind content.Kind) (layout wire.PayloadLayout, chang
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.layouts[kind].PartSizes == nil && kind != content.KindHeader {
-		encoded, _ := e.SplitPayload(kind)
+		encoded := e.getManifest(kind)
 		if manifest, err := content.ParseManifest(kind, encoded); err == nil { // That of a verified record always parses.
 			e.layouts[kind] = wire.NewPayloadLayout(manifest, encoded)
 		}

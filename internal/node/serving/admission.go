@@ -80,6 +80,8 @@ type session struct {
 	// requestedTime is the send time of the ranges that it has requested since startTime.
 	requestedTime time.Duration
 	startTime     time.Time
+	// diskReads serves the ranges of an entry that is on the disk.
+	diskReads taskQueue
 }
 
 // measureShare returns the fraction of the uplink that the session uses, once it has read for horizon.
@@ -159,12 +161,22 @@ func (a *admission) findEntry(key readKey, checksum uint32) *cache.Entry {
 	return nil
 }
 
-// findPinned returns the complete record id if any session has pinned it, or nil.
+// findDiskReads returns the queue of the session key if its record is on the disk, or nil.
+func (a *admission) findDiskReads(key readKey) *taskQueue {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if found := a.sessions[key]; found != nil && found.entry.IsOnDisk() {
+		return &found.diskReads
+	}
+	return nil
+}
+
+// findPinned returns the complete record id if any session has pinned its payload, or nil.
 func (a *admission) findPinned(id content.ID) *cache.Entry {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for key, other := range a.sessions {
-		if key.id == id && !key.kind.IsDerived() && !other.entry.IsPartial() {
+		if key.id == id && !key.kind.IsDerived() && !other.entry.IsPartial() && !other.entry.IsOnDisk() {
 			return other.entry
 		}
 	}

@@ -75,7 +75,7 @@ func (s *Server) buildItem(id content.ID, block *cache.Entry, index uint64, size
 			return nil, errLostRecord
 		}
 	}
-	return content.BuildItem(block.Header, block.Payload, index, sizeLimit)
+	return content.BuildItem(block.Header, block.GetPayload(content.KindBlock), index, sizeLimit)
 }
 
 // findItem returns an entry whose payload is the item at index of the block id, or nil. block may be nil.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/node/cache"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
@@ -27,25 +26,32 @@ func getPriority(purpose wire.Purpose) uplink.Priority {
 }
 
 // ServeRange passes the bytes that message, which is that of the validated request, asks for to the
-// uplink. It does not block: a request without a session may need the disk, and goes to startTask.
+// uplink. It does not block: a session that reads the disk has its own queue, and a request without one goes to startTask.
 //
 // Requesters take a range that is overtaken for lost, so calls should be in the order of arrival.
 func (s *Server) ServeRange(request *transport.Request, message *wire.GetRange, startTask func(func())) {
 	key := readKey{request.From, message.ID, message.Kind}
+	entry := s.admission.findEntry(key, message.Checksum)
+	if entry == nil && len(message.Spans) > 0 {
+		startTask(func() { s.applyRange(request, message, s.resumeSession(key, message)) })
+		return
+	}
+	if diskReads := s.admission.findDiskReads(key); diskReads == nil {
+		s.applyRange(request, message, entry)
+	} else if !diskReads.addTask(func() { s.applyRange(request, message, entry) }) {
+		s.applyRange(request, message, nil)
+	}
+}
+
+// applyRange cancels or queues ranges. It refuses one with an empty datagram if entry is nil.
+func (s *Server) applyRange(request *transport.Request, message *wire.GetRange, entry *cache.Entry) {
 	if len(message.Spans) == 0 {
 		s.uplink.CancelReplies(request.From, getPriority(message.Purpose), func(queued wire.Request) bool {
 			other, isRange := queued.(*wire.GetRange)
 			return isRange && other.ID == message.ID && other.Kind == message.Kind && other.TransferID == message.TransferID
 		})
-	} else if entry := s.admission.findEntry(key, message.Checksum); entry != nil {
-		s.queueRange(request, message, entry)
-	} else {
-		startTask(func() { s.queueRange(request, message, s.resumeSession(key, message)) })
+		return
 	}
-}
-
-// queueRange refuses the range with one empty datagram if entry is nil.
-func (s *Server) queueRange(request *transport.Request, message *wire.GetRange, entry *cache.Entry) {
 	var data []byte
 	if entry != nil && s.uplink.GetBacklog(request.From, getPriority(message.Purpose)) <= wire.MaxBacklog {
 		data = entry.ReadRange(message)
@@ -65,7 +71,7 @@ func (s *Server) observeRange(key readKey, size int, duration time.Duration) {
 	case started == nil:
 	case started.cacheKey != nil:
 		s.tracker.addMember(key.id, wire.NewContact(*started.cacheKey, key.address))
-	case started.isInCrowd && key.kind != content.KindItem:
+	case started.isInCrowd && !key.kind.IsDerived():
 		s.followCrowd(key.address, started.entry.Number)
 	}
 }
@@ -77,7 +83,8 @@ func (s *Server) resumeSession(key readKey, message *wire.GetRange) *cache.Entry
 	if entry == nil || entry.Checksum != message.Checksum {
 		return nil
 	}
-	resumed := read{readKey: key, isValidated: true, entry: entry, sendTime: s.uplink.ComputeSendTime(entry.GetSize()), maxBacklog: wire.MaxBacklog}
+	sendTime := s.uplink.ComputeSendTime(entry.BuildLayout(key.kind).GetSize())
+	resumed := read{readKey: key, isValidated: true, entry: entry, sendTime: sendTime, maxBacklog: wire.MaxBacklog}
 	if _, isAdmitted := s.admission.admitRead(resumed, time.Now()); !isAdmitted {
 		return nil
 	}

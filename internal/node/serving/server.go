@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// readCacheSize keeps popular stored records in memory.
-	readCacheSize = 2 << 20
 	// alternativeCount other holders accompany a payload that needs a transfer.
 	alternativeCount = 6
 	// A holder fills its reply up to pairSize with the start of the payload. The
@@ -86,6 +84,10 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 		return reply
 	}
 	pushed := found.entry.GetPayloadRange(message.Kind, start, start+min(int(message.Credit), int(s.uplink.GetRate()*maxPushTime.Seconds())+1))
+	if len(pushed) == 0 {
+		request.Reply(reply)
+		return reply
+	}
 	reply.PushedSize = uint32(len(pushed))
 	s.observeRange(readKey{request.From, found.id, message.Kind}, len(pushed), 0)
 	encoded, priority := wire.Encode(reply), getPriority(message.Purpose)
@@ -216,7 +218,11 @@ func (s *Server) BuildReply(key content.Key) *content.Reply {
 	if found.entry == nil || found.entry.IsPartial() {
 		return nil
 	}
-	return &content.Reply{Envelope: found.envelope, Payload: found.entry.GetPayload(key.Kind)}
+	payload := found.entry.GetPayload(key.Kind)
+	if payload == nil && found.entry.IsOnDisk() && key.Kind != content.KindHeader {
+		return nil
+	}
+	return &content.Reply{Envelope: found.envelope, Payload: payload}
 }
 
 // HasFinalPiece reports whether the node can serve key, and prove it final. It may read the disk.
@@ -233,40 +239,4 @@ func (s *Server) isAbsent(found resolution) bool {
 	return s.isReconciled() && s.archive.Covers(position) && (found.isReplaced || !s.archive.Has(found.id)) &&
 		(position^s.table.GetPosition() <= s.archive.CoreRadius.Load() || s.table.IsAmongClosest(position, network.SavedCopies, time.Now())) &&
 		s.table.CountDown(position, 2*network.SavedCopies) < network.SavedCopies
-}
-
-// findEntry returns a record from memory or from the store, or nil.
-func (s *Server) findEntry(id content.ID) *cache.Entry {
-	if entry := s.readCache.Get(id); entry != nil {
-		return entry
-	}
-	if !s.archive.CanServe(id) {
-		return s.findCopy(id)
-	}
-	if entry := s.admission.findPinned(id); entry != nil {
-		return entry
-	}
-	return s.loadEntry(id)
-}
-
-// findCopy returns the slot's or the cache's entry of the record id, or nil. It prefers a complete one.
-func (s *Server) findCopy(id content.ID) *cache.Entry {
-	inSlot := s.recent.Slots.FindEntry(id)
-	if inSlot != nil && !inSlot.IsPartial() {
-		return inSlot
-	}
-	if cached, _ := s.filler.FindEntry(id); cached != nil {
-		return cached
-	}
-	return inSlot
-}
-
-func (s *Server) loadEntry(id content.ID) *cache.Entry {
-	stored, err := s.archive.ReadServedRecord(id)
-	if err != nil {
-		return nil
-	}
-	entry := cache.NewEntry(stored)
-	s.readCache.Add(id, entry)
-	return entry
 }
