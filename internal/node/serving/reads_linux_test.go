@@ -5,9 +5,11 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
@@ -46,6 +48,28 @@ func TestRecordIsReadOncePerTransfer(t *testing.T) {
 		fetching.Wait()
 		if count, limit := countReadBytes(t)-countBefore, clientCount*holderCount*len(history.Records[0].Payload); count > limit {
 			t.Errorf("the holders read %d bytes, expected at most %d for one read by each holder for each client", count, limit)
+		}
+	})
+}
+
+func TestHoldersReadOnlyWhatTheySend(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const blockCount, scrubInterval = 3, 5 * time.Second
+		history := testmesh.NewSegmentedLedger(t, mesh.Signers, blockCount, blockCount, largeBlockSize)
+		for _, holder := range mesh.StartNodes(4, nil) {
+			holder.StoreRecordsBesideRepair(history.State, history.Records...)
+			for number := range uint64(blockCount) {
+				sendGet(holder, content.KindBlock, content.ByNumber(number))
+			}
+		}
+		time.Sleep(2 * scrubInterval)
+		// The counter covers the whole process, so the fetch starts right after the scrub has read its batch.
+		timing.SleepAligned(t.Context(), scrubInterval)
+		synctest.Wait()
+		countBefore := countReadBytes(t)
+		fetchFirstBlock(t, mesh, newFetcher(mesh), content.KindBlock)
+		if count := countReadBytes(t) - countBefore; count > largeBlockSize*3/2 {
+			t.Errorf("4 holders read %d bytes for a block of %d", count, largeBlockSize)
 		}
 	})
 }
