@@ -28,6 +28,8 @@ const (
 	// addressBanDuration applies to the sender of a forged offer, which is known by its address only.
 	addressBanDuration = 10 * time.Minute
 	maxBannedAddresses = 1024
+	// maxDisputes offers wait for another copy of their block. Repair brings that within minutes.
+	maxDisputes = 1024
 	// rejectionLogInterval keeps peers from flooding the log.
 	rejectionLogInterval = time.Second
 )
@@ -39,11 +41,14 @@ type penalties struct {
 	logLimiter rate.Sometimes
 	rejections *prometheus.CounterVec
 	banExpiry  *lru.Cache[netip.AddrPort, time.Time]
+	// disputes has the address of the latest sender of each block that failed with a content.DisputedError.
+	disputes *lru.Cache[content.ID, netip.AddrPort]
 }
 
 func newPenalties(table *routing.Table, logger *slog.Logger) *penalties {
 	p := &penalties{table: table, logger: logger, logLimiter: rate.Sometimes{Interval: rejectionLogInterval}}
 	p.banExpiry, _ = lru.New[netip.AddrPort, time.Time](maxBannedAddresses)
+	p.disputes, _ = lru.New[content.ID, netip.AddrPort](maxDisputes)
 	p.rejections = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "nuvola_rejected_total", Help: "Messages from peers that failed verification.",
 	}, []string{"reason"})
@@ -75,9 +80,22 @@ func (p *penalties) rejectState(peer wire.Contact, err error) {
 func (p *penalties) rejectSender(address netip.AddrPort, err error) {
 	isForged := errors.Is(err, content.ErrForged)
 	p.countRejection(reasonOffer, address, isForged, err)
-	if !isForged {
-		return
+	if isForged {
+		p.banSender(address)
+	} else if disputed, isDisputed := errors.AsType[*content.DisputedError](err); isDisputed {
+		p.disputes.Add(content.BlockID(disputed.BlockHash), address)
 	}
+}
+
+// resolveDispute bans the sender that offered another payload for the block id, which has now verified.
+func (p *penalties) resolveDispute(id content.ID) {
+	if address, isDisputed := p.disputes.Peek(id); isDisputed {
+		p.disputes.Remove(id)
+		p.banSender(address)
+	}
+}
+
+func (p *penalties) banSender(address netip.AddrPort) {
 	p.banExpiry.Add(wire.GetSenderKey(address), time.Now().Add(addressBanDuration))
 	for _, peer := range p.table.ListContacts(func(peer *routing.Peer) bool { return peer.Address == address }) {
 		p.table.BanAtAddress(peer, time.Now())

@@ -32,6 +32,7 @@ func (n *node) buildRecent() {
 	n.archive.OnWrite = func(stored *record.Record) {
 		n.recent.Headers.ObserveRecord(stored)
 		n.recent.Slots.ObserveRecord(stored)
+		n.penalties.resolveDispute(stored.ID())
 	}
 }
 

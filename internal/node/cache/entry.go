@@ -108,7 +108,8 @@ func (e *Entry) GetPayloadRange(kind content.Kind, start, end int) []byte {
 	return e.Record.GetPayloadRange(kind, start, end)
 }
 
-func (e *Entry) getManifest(kind content.Kind) []byte {
+// GetManifest returns the start of the payload of the given kind, which is always in memory.
+func (e *Entry) GetManifest(kind content.Kind) []byte {
 	if e.IsOnDisk() {
 		return e.disk.pieces[kind].manifest
 	}
@@ -127,7 +128,7 @@ func (e *Entry) WatchLayout(kind content.Kind) (layout wire.PayloadLayout, chang
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.layouts[kind].PartSizes == nil && kind != content.KindHeader {
-		encoded := e.getManifest(kind)
+		encoded := e.GetManifest(kind)
 		if manifest, err := content.ParseManifest(kind, encoded); err == nil { // That of a verified record always parses.
 			e.layouts[kind] = wire.NewPayloadLayout(manifest, encoded)
 		}

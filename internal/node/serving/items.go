@@ -58,10 +58,10 @@ func (s *Server) findItemSource(id content.ID) *cache.Entry {
 	return s.findEntry(id)
 }
 
-// buildItem reads only the manifest and the item's segments of a block whose payload is on the disk. If they
-// do not verify, it reads the whole record, whose checksum tells the store of any damage.
+// buildItem reads only the manifest and the item's segments. If block has only a header, and they do not verify, it
+// reads the whole record, whose checksum tells the store of any damage.
 func (s *Server) buildItem(id content.ID, block *cache.Entry, index uint64, sizeLimit int) (*content.Item, error) {
-	if block.Payload == nil {
+	if block.Payload == nil && !block.IsOnDisk() {
 		payloadOffset := len(block.Encode())
 		readRange := func(offset, size int) []byte {
 			return s.archive.ReadUnverifiedRange(id, payloadOffset+offset, size)
@@ -75,7 +75,12 @@ func (s *Server) buildItem(id content.ID, block *cache.Entry, index uint64, size
 			return nil, errLostRecord
 		}
 	}
-	return content.BuildItem(block.Header, block.GetPayload(content.KindBlock), index, sizeLimit)
+	manifest, err := content.ParseManifest(content.KindBlock, block.GetManifest(content.KindBlock))
+	if err != nil {
+		return nil, err
+	}
+	readRange := func(offset, size int) []byte { return block.GetPayloadRange(content.KindBlock, offset, offset+size) }
+	return manifest.BuildItem(block.Header, readRange, index, sizeLimit)
 }
 
 // findItem returns an entry whose payload is the item at index of the block id, or nil. block may be nil.

@@ -220,6 +220,9 @@ func (r *Record) Verify(state *commitment.State) (*Record, Canonical, error) {
 	if err == nil {
 		verified.Payload, err = content.ReencodeBlockPayload(block, r.Payload)
 	}
+	if disputed, isDisputed := errors.AsType[*content.DisputedError](err); isDisputed {
+		disputed.BlockHash = ledger.HashHeader(r.Header)
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("block %d: %w", r.Number, err)
 	}
