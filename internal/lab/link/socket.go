@@ -107,7 +107,8 @@ func (s *sendingSocket) WriteSegments(data []byte, segmentSize int, to netip.Add
 
 func (s *sendingSocket) writeBatch(b *batch) {
 	data, segmentSize := b.data, b.segmentSize
-	if s.isOffering {
+	// Between machines, the offer would be a packet of its own, and arrive in a separate read.
+	if s.isOffering && b.peer.Addr().IsLoopback() {
 		data, segmentSize = b.appendOffer()
 	}
 	// The writer has returned, so an error is equivalent to loss on the path.
