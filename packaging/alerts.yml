@@ -75,6 +75,65 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The signer is not current with its source, so it signs nothing. Check the source."}
       - alert: NuvolaLeaseRenewalDue
-        expr: ({__name__=~"nuvola_(signer|bridge)_lease_expiry_timestamp_seconds"} > 0) - time() < 20 * 86400
+        expr: ({__name__=~"nuvola_(signer|bridge|monitor)_lease_expiry_timestamp_seconds"} > 0) - time() < 20 * 86400
         labels: {severity: warning}
         annotations: {summary: "The signer lease expires within 20 days, and wallets then get no newer blocks. Run nuvola network renew."}
+  - name: nuvola-monitor
+    rules:
+      - alert: NuvolaMonitorDown
+        expr: up{job="nuvola-monitor"} == 0 or (up == 0 and on (job, instance) last_over_time(nuvola_monitor_round_timestamp_seconds[7d]))
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The monitor does not answer, so nothing would report a loss."}
+      - alert: NuvolaMonitorStalled
+        expr: time() - nuvola_monitor_round_timestamp_seconds > 600
+        labels: {severity: critical}
+        annotations: {summary: "The monitor has finished no round for 10 minutes. Check its log."}
+      - alert: NuvolaMonitorCutOff
+        expr: nuvola_monitor_status{status="cut_off"} == 1
+        for: 90s
+        labels: {severity: critical}
+        annotations: {summary: "The monitor reaches under 60% of the mesh. Check its link; if that works, most nodes are down."}
+      - alert: NuvolaMonitorRoundsFail
+        expr: nuvola_monitor_status{status="failed"} == 1
+        for: 3m
+        labels: {severity: critical}
+        annotations: {summary: "The monitor gets no valid checkpoint, or needs an upgrade. Its page has the error."}
+      # A round without counts has no series. The lookback keeps a loss firing until the CutOff or RoundsFail alert does.
+      - alert: NuvolaHistoryLost
+        expr: last_over_time(nuvola_monitor_records{state="lost"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} blocks or tiles have no copy. Republish each of the monitor's /lost-ranges with nuvola bridge --range."
+          ranges: >-
+            {{ range printf "nuvola_monitor_lost_range_info{instance=%q}" $labels.instance | query | sortByLabel "range" }}{{ .Labels.range }} {{ end }}
+      - alert: NuvolaHistoryBelowSaved
+        expr: nuvola_monitor_records{state="below_saved"} > ignoring (state) nuvola_monitor_records{state="lost"}
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Blocks or tiles have fewer than 8 copies, and repair has not restored them yet. See the monitor's page."}
+      - alert: NuvolaHistoryUnchecked
+        expr: nuvola_monitor_records{state=~"unchecked|unreadable"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The holders of some records do not answer, or do not supply them. Run nuvola audit."}
+      - alert: NuvolaHistoryDependsOnSubnet
+        expr: nuvola_monitor_min_copies_without_largest_subnet < 8 and nuvola_monitor_min_copies >= 8
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The failure of one subnet would leave records with fewer than 8 copies. Add nodes elsewhere."}
+      - alert: NuvolaMeshFilling
+        expr: nuvola_monitor_until_full_seconds < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "New blocks fill the mesh within 30 days. Add capacity."}
+      - alert: NuvolaBootnodesUnreachable
+        expr: (nuvola_monitor_reachable_bootnodes / nuvola_monitor_bootnodes < 0.5) unless on (job, instance) nuvola_monitor_status{status="cut_off"} == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Most bootnodes of the network file are gone. Run nuvola network refresh, and ship the file."}
+      - alert: NuvolaMeshCheckpointStale
+        expr: nuvola_monitor_checkpoint_age_seconds > 300
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The mesh has no new checkpoint. Check the bridges and signers."}

@@ -116,3 +116,7 @@ func TestMakeTestListsSkippedTestsAndKeepsExitCode(t *testing.T) {
 		t.Errorf("expected %q in:\n%s", expected, output)
 	}
 }
+
+func TestAlertsCoverMonitor(t *testing.T) {
+	runInRoot(t, 0, testfixture.FindProgram(t, "promtool"), "test", "rules", "test/packaging/testdata/monitor_alerts_test.yml")
+}

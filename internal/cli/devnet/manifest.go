@@ -29,10 +29,11 @@ import (
 
 // The roles of processes. Each is also the name of the command that runs it.
 const (
-	RoleNode   = "node"
-	RoleSigner = "signer"
-	RoleBridge = "bridge"
-	RoleRPC    = "rpc"
+	RoleNode    = "node"
+	RoleSigner  = "signer"
+	RoleBridge  = "bridge"
+	RoleRPC     = "rpc"
+	RoleMonitor = "monitor"
 )
 
 // Names of the public files in a devnet's directory.
