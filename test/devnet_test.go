@@ -24,7 +24,8 @@ import (
 
 func TestManifestHasDocumentedFields(t *testing.T) {
 	t.Parallel()
-	mesh := harness.StartDevnet(t, formatStaticFlags(8, 10)...)
+	mesh := harness.CreateDevnet(t)
+	harness.MustRun(t, append([]string{"devnet", "up", "--detach", "--dir", mesh.Directory}, formatStaticFlags(8, 10)...)...)
 	data, err := os.ReadFile(filepath.Join(mesh.Directory, "devnet.json"))
 	requireNoError(t, err)
 	var manifest struct {
@@ -47,7 +48,7 @@ func TestManifestHasDocumentedFields(t *testing.T) {
 			t.Errorf("%s answered %s", entry["metrics_url"], response.Status)
 		}
 	}
-	if actual := fmt.Sprint(roleCounts); actual != "map[bridge:1 node:8 rpc:1 signer:4]" {
+	if actual := fmt.Sprint(roleCounts); actual != "map[bridge:1 monitor:1 node:8 rpc:1 signer:4]" {
 		t.Errorf("got roles %s", actual)
 	}
 	endpoint, err := rpc.Dial(manifest.RPCURL)

@@ -14,6 +14,6 @@ func main() {
 		newScenarioCommand(), newTraceCommand(), newReplayCommand(), newCheckCommand(), newHostCommand(), newSimulateCommand(),
 		newGroupCommand(cli.NewDevnetCommand), newGroupCommand(cli.NewFleetCommand),
 		newProcessCommand(newNodeCommand), newProcessCommand(cli.NewBridgeCommand), newProcessCommand(cli.NewSignerCommand),
-		newProcessCommand(cli.NewRPCCommand), newProcessCommand(cli.NewGetCommand))
+		newProcessCommand(cli.NewRPCCommand), newProcessCommand(cli.NewMonitorCommand), newProcessCommand(cli.NewGetCommand))
 	os.Exit(cli.Execute(root))
 }

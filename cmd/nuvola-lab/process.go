@@ -106,6 +106,12 @@ func newGroupCommand(newCommand func(configure func(*devnet.Options) error) *cob
 		return nil
 	})
 	for _, subcommand := range command.Commands() {
+		if flag := subcommand.Flag("monitor"); flag != nil {
+			// The lab measures the cost of wallets and nodes, to which a monitor's requests would add.
+			flag.DefValue = "false"
+			flag.Usage = "also run a monitor"
+			cobra.CheckErr(flag.Value.Set(flag.DefValue))
+		}
 		if subcommand.Flag("nodes") != nil {
 			addLinkFlag(subcommand, &linkConfig)
 			mix.AddFlag(subcommand.Flags())

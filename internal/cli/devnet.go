@@ -26,9 +26,9 @@ func NewDevnetCommand(configure func(*devnet.Options) error) *cobra.Command {
 func newDevnetUpCommand(configure func(*devnet.Options) error) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "up",
-		Short: "Start signers, a bridge, nodes and an RPC endpoint, and publish a source",
-		Long: `Start 4 signers, a bridge, the nodes and an RPC endpoint, each as its own process,
-and publish the source. Without --detach, Ctrl-C stops them all.
+		Short: "Start signers, a bridge, nodes, an RPC endpoint and a monitor, and publish a source",
+		Long: `Start 4 signers, a bridge, the nodes, an RPC endpoint and a monitor, each as its own
+process, and publish the source. Without --detach, Ctrl-C stops them all.
 
 On an existing directory, this starts that network's stopped processes with the
 flags that created it. A higher --nodes adds nodes.`,
@@ -42,6 +42,7 @@ flags that created it. A higher --nodes adds nodes.`,
 	options.Source.AddFlags(command.Flags())
 	applyChainConfig := addChainConfigFlag(command)
 	indexFrom := addIndexFlag(command, new(network.TransactionIndex))
+	command.Flags().BoolVar(&options.HasMonitor, "monitor", true, "also run a monitor; --monitor=false omits it")
 	isDetached := command.Flags().Bool("detach", false, "exit once all initial blocks are saved, and leave the processes running")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -69,6 +70,9 @@ func runDevnet(command *cobra.Command, options devnet.Options, isDetached bool) 
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Network file: %s\nRPC endpoint: %s\n", manifest.NetworkFile, manifest.RPCURL)
+	for _, process := range manifest.SelectRole(devnet.RoleMonitor) {
+		fmt.Fprintf(command.OutOrStdout(), "Monitor: http://%s\n", process.Address)
+	}
 	if isDetached {
 		return nil
 	}

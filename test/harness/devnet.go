@@ -40,8 +40,9 @@ func StartDevnet(t testing.TB, flags ...string) *Devnet {
 
 // FormatUpArguments returns the arguments that start the devnet with flags. It has no transaction
 // index unless they ask for one, because four signers would each recover every sender.
+// It has no monitor unless they include --monitor.
 func (d *Devnet) FormatUpArguments(flags ...string) []string {
-	return append([]string{"devnet", "up", "--dir", d.Directory, "--index-from", "off"}, flags...)
+	return append([]string{"devnet", "up", "--dir", d.Directory, "--index-from", "off", "--monitor=false"}, flags...)
 }
 
 // LoadManifest reads the current manifest.

@@ -50,6 +50,11 @@ func (b addressBlock) getAddress(slot int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4(ip), b.First.Port())
 }
 
+// getMonitorAddress precedes all slots, whose addresses are stored in the network files of existing devnets.
+func (b addressBlock) getMonitorAddress() netip.AddrPort {
+	return netip.AddrPortFrom(b.getAddress(0).Addr(), b.First.Port()-1)
+}
+
 // chooseAddressBlock returns a random loopback block whose first slotCount
 // addresses are unused. There are 5.6 million blocks that vary the IP, so
 // devnets need no registry to avoid the addresses of stopped ones.
@@ -77,7 +82,7 @@ func (b addressBlock) checkUnused(slotCount int) error {
 			return err
 		}
 	}
-	return nil
+	return checkUnusedTCP(b.getMonitorAddress())
 }
 
 func checkUnused(address netip.AddrPort) error {

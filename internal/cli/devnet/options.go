@@ -65,6 +65,8 @@ type Options struct {
 	Source sourceconfig.Config `json:"source"`
 	// UploadLimit is each node's limit in bytes per second; 0 means none.
 	UploadLimit int64 `json:"upload_limit"`
+	// HasMonitor gives a devnet a monitor, whose requests would distort a measurement of cost.
+	HasMonitor bool `json:"has_monitor"`
 	// Fleet, if set, makes the group a fleet: only nodes, of an existing network.
 	Fleet *FleetOptions `json:"fleet,omitempty"`
 

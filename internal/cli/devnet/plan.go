@@ -40,11 +40,17 @@ func (s *settings) planServices() []Process {
 	}
 	bridgeAddress := s.Addresses.getAddress(bridgeSlot)
 	rpcAddress, rpcMetricsAddress := s.Addresses.getAddress(rpcSlot), s.Addresses.getAddress(rpcMetricsSlot)
-	return append(services,
+	services = append(services,
 		s.planProcess(RoleBridge, 0, bridgeAddress, bridgeAddress,
 			append([]string{"--metrics-listen", bridgeAddress.String()}, sourceArguments...)),
 		s.planProcess(RoleRPC, 0, rpcAddress, rpcMetricsAddress,
 			[]string{"--listen", rpcAddress.String(), "--metrics-listen", rpcMetricsAddress.String()}))
+	if s.Options.HasMonitor {
+		address := s.Addresses.getMonitorAddress()
+		services = append(services, s.planProcess(RoleMonitor, 0, address, address,
+			[]string{"--listen", address.String(), "--after-bridge", bridgeAddress.String()}))
+	}
+	return services
 }
 
 func (s *settings) planNode(index int) Process {
@@ -120,7 +126,9 @@ func (s *settings) recordExtraArguments() {
 		return
 	}
 	s.ExtraArguments = make(map[string][]string)
-	for role, count := range map[string]int{RoleNode: s.Options.NodeCount, RoleSigner: signerCount, RoleBridge: 1, RoleRPC: 1} {
+	for role, count := range map[string]int{
+		RoleNode: s.Options.NodeCount, RoleSigner: signerCount, RoleBridge: 1, RoleRPC: 1, RoleMonitor: 1,
+	} {
 		for index := range count {
 			s.ExtraArguments[formatName(role, index)] = getArguments(role, index)
 		}

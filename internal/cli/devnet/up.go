@@ -77,8 +77,8 @@ func (g *group) start(ctx context.Context) (*Manifest, error) {
 	}
 	fmt.Fprintf(g.Options.Progress, "starting %d processes in %s\n", stoppedCount, g.Options.Directory)
 
-	// The bridge comes last: it places blocks on the nodes that its crawl finds.
-	for _, role := range []string{RoleNode, RoleSigner, RoleRPC, RoleBridge} {
+	// The bridge follows the nodes: it places blocks on the nodes that its crawl finds.
+	for _, role := range []string{RoleNode, RoleSigner, RoleRPC, RoleBridge, RoleMonitor} {
 		if err := g.launcher.start(ctx, manifest.Processes, role); err != nil {
 			return nil, err
 		}
