@@ -94,7 +94,7 @@ func getLowerMedian(sorted []int) int {
 func (t *Table) listVoters(now time.Time) (voters []*Peer) {
 	for cell := range uint64(1 << voterCellBits) {
 		position := cell<<(64-voterCellBits) | t.secret>>voterCellBits
-		for peer := range walkClosest(t.getPrefixPeers(position, voterCellBits), position) {
+		for peer := range t.walkPrefix(position, voterCellBits) {
 			if peer.isCounted(now) && peer.Status.Density.StoringNodeCount > 0 {
 				voters = append(voters, peer)
 				break

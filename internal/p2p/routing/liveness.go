@@ -156,7 +156,10 @@ func (t *Table) RecordFailure(contact wire.Contact, now time.Time) (wasLive bool
 }
 
 func (t *Table) removePeer(peer *Peer) {
-	t.peers = slices.DeleteFunc(t.peers, func(known *Peer) bool { return known == peer })
+	if index := slices.Index(t.peers, peer); index >= 0 {
+		t.peers = slices.Delete(t.peers, index, index+1)
+		t.positions = slices.Delete(t.positions, index, index+1)
+	}
 	t.updateNeighborhood(peer)
 }
 
@@ -216,7 +219,12 @@ func (t *Table) SetPartners(isPartner func(wire.Contact) bool) {
 // partitioned, they include a peer that is down, so that each call tests whether that has ended.
 func (t *Table) ListDueProbes(now time.Time) []wire.Contact {
 	sample := t.selectPartitionSample()
+	// Most peers are far, and are not due by a wide margin.
+	farCutoff := now.Add(-farProbeInterval / 2)
 	return t.ListContacts(func(peer *Peer) bool {
+		if peer.DownSince.IsZero() && !t.affectsPlacement(peer) && peer.LastSeen.After(farCutoff) {
+			return false
+		}
 		// An isolated failure may come from packet loss, so its first retry is early. The sample stands for a group.
 		isIsolated := sample == wire.Contact{} && !peer.DownSince.IsZero() && peer.LastFailure.Equal(peer.DownSince)
 		return peer.Contact == sample || isIsolated && now.Sub(peer.DownSince) >= minRetryInterval || !now.Before(t.getProbeTime(peer))

@@ -19,42 +19,83 @@ const (
 // orderByRoundTrip returns the peers of a referral to target, best first. A client follows its nearest referrer, so near
 // holders come first, or else near nodes that know some. The others take turns by round trip, which lets a far client find some that are near it.
 func (t *Table) orderByRoundTrip(owners, others []*Peer, target uint64, now time.Time) []*Peer {
-	isNear := func(peer *Peer) bool {
-		return peer.minRoundTrip.sampleCount > 0 && peer.minRoundTrip.value <= t.nearLimit
-	}
-	if t.nearLimit == 0 || len(owners) >= nearReferralCount && !slices.ContainsFunc(owners, func(owner *Peer) bool { return !isNear(owner) }) {
+	isFar := func(peer *Peer) bool { return !t.isNear(peer) }
+	if t.nearLimit == 0 || len(owners) >= nearReferralCount && !slices.ContainsFunc(owners, isFar) {
 		return append(owners, others...)
 	}
-	holders, nearRoutes := owners, []*Peer(nil)
+	holders, nearRoutes := t.findNearHolders(owners, target, now)
+	ordered := make([]*Peer, 0, nearReferralCount)
+	remaining := make([]*Peer, 0, len(holders))
+	for _, holder := range holders {
+		if t.isNear(holder) && len(ordered) < nearReferralCount {
+			ordered = append(ordered, holder)
+		} else {
+			remaining = append(remaining, holder)
+		}
+	}
+	interleaveBands(remaining)
+	ordered = slices.Concat(ordered, nearRoutes[:min(len(nearRoutes), nearReferralCount-len(ordered))], remaining)
+	return append(ordered, slices.DeleteFunc(others, func(other *Peer) bool { return slices.Contains(ordered, other) })...)
+}
+
+func (t *Table) isNear(peer *Peer) bool {
+	return peer.minRoundTrip.sampleCount > 0 && peer.minRoundTrip.value <= t.nearLimit
+}
+
+// findNearHolders returns owners followed by up to as many peers that may have a near copy of target.
+// Outside the neighborhood, it also returns other near peers of the bucket. Both are closest first.
+func (t *Table) findNearHolders(owners []*Peer, target uint64, now time.Time) (holders, nearRoutes []*Peer) {
+	isNeighbor := t.isNeighbor(target)
 	bucket, _ := t.getBucket(target)
-	for peer := range walkClosest(bucket, target) {
+	// Few peers of a neighborhood qualify, so selecting them before sorting is cheaper than a walk.
+	candidates := make([]*Peer, 0, len(owners))
+	for _, peer := range bucket {
+		isSuitable := peer.MayHaveNearCopy(target) || !isNeighbor && t.isNear(peer)
+		if isSuitable && !slices.Contains(owners, peer) && peer.IsUsable(now) {
+			candidates = append(candidates, peer)
+		}
+	}
+	slices.SortFunc(candidates, func(a, b *Peer) int { return cmp.Compare(a.Position^target, b.Position^target) })
+	holders = owners
+	for _, peer := range candidates {
 		switch {
-		case !peer.IsUsable(now):
-		case peer.MayHaveNearCopy(target) && len(holders) < 2*len(owners) && !slices.Contains(owners, peer):
+		case peer.MayHaveNearCopy(target) && len(holders) < 2*len(owners):
 			holders = append(holders, peer)
-		case len(nearRoutes) < nearReferralCount-1 && isNear(peer) && !t.isNeighbor(target) && !slices.Contains(owners, peer):
+		case len(nearRoutes) < nearReferralCount-1 && !isNeighbor && t.isNear(peer):
 			nearRoutes = append(nearRoutes, peer)
 		}
 	}
-	var ordered, remaining []*Peer
-	turns, bandSizes := make(map[*Peer]int), make(map[time.Duration]int)
-	for _, holder := range holders {
-		if band := holder.minRoundTrip.value / (NearMargin / 2); isNear(holder) && len(ordered) < nearReferralCount {
-			ordered = append(ordered, holder)
-		} else {
-			remaining, turns[holder] = append(remaining, holder), bandSizes[band]
-			bandSizes[band]++
-		}
+	return holders, nearRoutes
+}
+
+// interleaveBands reorders peers so that the bands of their round trips take turns.
+func interleaveBands(peers []*Peer) {
+	type rankedPeer struct {
+		peer *Peer
+		band time.Duration
+		turn int
 	}
-	slices.SortStableFunc(remaining, func(a, b *Peer) int { return turns[a] - turns[b] })
-	ordered = slices.Concat(ordered, nearRoutes[:min(len(nearRoutes), nearReferralCount-len(ordered))], remaining)
-	return append(ordered, slices.DeleteFunc(others, func(other *Peer) bool { return slices.Contains(ordered, other) })...)
+	ranked := make([]rankedPeer, 0, len(peers))
+	for _, peer := range peers {
+		added := rankedPeer{peer: peer, band: peer.minRoundTrip.value / (NearMargin / 2)}
+		for _, earlier := range ranked {
+			if earlier.band == added.band {
+				added.turn++
+			}
+		}
+		ranked = append(ranked, added)
+	}
+	slices.SortStableFunc(ranked, func(a, b rankedPeer) int { return a.turn - b.turn })
+	for index := range ranked {
+		peers[index] = ranked[index].peer
+	}
 }
 
 // EncodeRoundTrips returns the wire.GetReply.RoundTrips of contacts. An unknown one has the highest value.
 func (t *Table) EncodeRoundTrips(contacts []wire.Contact) (encoded []byte) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
+	encoded = slices.Grow(encoded, len(contacts))
 	for _, contact := range contacts {
 		var roundTrip time.Duration
 		if peer := t.findPeer(contact); peer != nil {

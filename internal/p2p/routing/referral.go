@@ -48,7 +48,9 @@ func (t *Table) SelectReferral(target uint64, count, maxCount int, random *rand.
 // findOwners returns the usable peers that should hold target, and enough of the closest others to make count.
 func (t *Table) findOwners(target uint64, count int, now time.Time) (owners, others []*Peer) {
 	isNeighbor := t.isNeighbor(target)
-	for peer := range walkClosest(t.peers, target) {
+	owners = make([]*Peer, 0, 2*count)
+	others = make([]*Peer, 0, count)
+	for peer := range t.walkPrefix(target, 0) {
 		distance, lacksOwners := peer.Position^target, isNeighbor && len(owners) < minOwnerCount
 		switch {
 		case distance > t.density.coreLimit && !lacksOwners && len(owners)+len(others) >= count:

@@ -42,7 +42,7 @@ func (p *Peer) isSlotStatusStale(now time.Time) bool {
 	if p.Status.Flags.Has(wire.FlagSyncing) {
 		maxAge = syncingStatusAge
 	}
-	return p.Status.KeepsHeaders && now.Sub(p.LastSeen) >= maxAge
+	return p.Status.KeepsHeaders && now.Sub(p.getContactTime()) >= maxAge
 }
 
 // SampleSlotMembers returns up to count random peers that may keep the node's own

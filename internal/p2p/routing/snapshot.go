@@ -73,7 +73,7 @@ func (t *Table) RestorePeers(saved []SavedPeer, now time.Time) {
 func (t *Table) suspectUnconfirmed(now time.Time) (contacts []wire.Contact) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for peer := range walkClosest(t.peers, t.self) {
+	for peer := range t.walkPrefix(t.self, 0) {
 		if peer.IsUnconfirmed {
 			peer.DownSince, peer.LastFailure = now, now
 			t.noteChange(peer)

@@ -87,6 +87,8 @@ type Table struct {
 
 	mutex sync.RWMutex
 	peers []*Peer // In ascending order of position.
+	// positions are those of peers. A search in peers would take a cache miss at each step.
+	positions []uint64
 	// localDepth is the depth that the nearby IDs suggest, and depth is that within the voters' limit.
 	localDepth, depth       int
 	density                 densityState
@@ -127,7 +129,7 @@ func findPrefixRange(count int, getPosition func(int) uint64, position uint64, b
 }
 
 func (t *Table) getPosition(index int) uint64 {
-	return t.peers[index].Position
+	return t.positions[index]
 }
 
 func (t *Table) getPrefixPeers(position uint64, bitCount int) []*Peer {
@@ -136,9 +138,10 @@ func (t *Table) getPrefixPeers(position uint64, bitCount int) []*Peer {
 }
 
 func (t *Table) findPeer(contact wire.Contact) *Peer {
-	for _, peer := range t.getPrefixPeers(contact.Position, 64) {
-		if peer.PublicKey == contact.PublicKey {
-			return peer
+	index, _ := slices.BinarySearch(t.positions, contact.Position)
+	for ; index < len(t.positions) && t.positions[index] == contact.Position; index++ {
+		if t.peers[index].PublicKey == contact.PublicKey {
+			return t.peers[index]
 		}
 	}
 	return nil
@@ -229,6 +232,7 @@ func (t *Table) insertPeer(peer *Peer) {
 	}
 	index, _ := findPrefixRange(len(t.peers), t.getPosition, peer.Position, 64)
 	t.peers = slices.Insert(t.peers, index, peer)
+	t.positions = slices.Insert(t.positions, index, peer.Position)
 	t.updateNeighborhood(peer)
 	t.noteChange(peer)
 }
@@ -335,15 +339,17 @@ func (t *Table) WalkClosest(target uint64) iter.Seq[*Peer] {
 	return func(yield func(*Peer) bool) {
 		t.mutex.RLock()
 		defer t.mutex.RUnlock()
-		walkClosest(t.peers, target)(yield)
+		t.walkPrefix(target, 0)(yield)
 	}
 }
 
-// walkClosest yields peers, which are in ascending order of position, in order of distance to target.
-func walkClosest(peers []*Peer, target uint64) iter.Seq[*Peer] {
+// walkPrefix yields the peers that share their first bitCount bits with target, in order of distance to it.
+func (t *Table) walkPrefix(target uint64, bitCount int) iter.Seq[*Peer] {
 	return func(yield func(*Peer) bool) {
-		for index := range placement.WalkClosest(len(peers), func(index int) uint64 { return peers[index].Position }, target) {
-			if !yield(peers[index]) {
+		start, end := findPrefixRange(len(t.positions), t.getPosition, target, bitCount)
+		positions := t.positions[start:end]
+		for index := range placement.WalkClosest(len(positions), func(index int) uint64 { return positions[index] }, target) {
+			if !yield(t.peers[start+index]) {
 				return
 			}
 		}
