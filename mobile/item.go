@@ -38,10 +38,10 @@ func NewItemRequest(
 	index, timeoutMilliseconds int64,
 ) (*Request, error) {
 	block, err := content.ParseReference(reference)
-	parsedHash, _ := content.ParseReference(transactionHash) // An invalid reference is not a hash.
-	hash, hasHash := parsedHash.Hash()
-	if !hasHash && transactionHash != "" {
-		err = fmt.Errorf("transactionHash is %.80q, expected 64 hexadecimal digits or none", transactionHash)
+	hasHash := transactionHash != ""
+	hash, hashErr := parseTransactionHash(transactionHash)
+	if hasHash && hashErr != nil {
+		err = fmt.Errorf("%w or none", hashErr)
 	}
 	if index < 0 {
 		err = fmt.Errorf("index is %d, expected at least 0", index)

@@ -38,6 +38,8 @@ const (
 	CodeConflictingHistories = "CONFLICTING_HISTORIES"
 	// CodeWrongPosition means that a proof shows no transaction, or another one, at the given block and index.
 	CodeWrongPosition = "WRONG_POSITION"
+	// CodeOutsideIndex means that the network has no transaction index, or that the answer needs blocks outside it.
+	CodeOutsideIndex = "OUTSIDE_INDEX"
 	// CodeCanceled means that the request was canceled or the client was closed.
 	CodeCanceled = "CANCELED"
 	// CodeInvalidArgument means that a retry with the same arguments cannot succeed.
@@ -206,6 +208,8 @@ func classifyError(err error) string {
 		return CodeUpgradeRequired
 	case errors.Is(err, client.ErrNoSuchIndex), errors.Is(err, client.ErrWrongPosition):
 		return CodeWrongPosition
+	case errors.Is(err, client.ErrNoIndex), errors.Is(err, client.ErrOutsideIndex):
+		return CodeOutsideIndex
 	case errors.Is(err, content.ErrOutsideAnchor):
 		return CodeInvalidArgument
 	default:

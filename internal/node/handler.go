@@ -161,6 +161,8 @@ func (h *handler) handleValidated(request *transport.Request) {
 		h.startTask(h.peerWatches, request, func() { h.recent.Headers.ServeHeaders(h.ctx, request, message) })
 	case *wire.WatchSlot:
 		h.startTask(h.peerWatches, request, func() { h.recent.Slots.ServeWatch(h.ctx, request, message) })
+	case *wire.ExchangeRoots:
+		h.startTask(h.peerWatches, request, func() { h.recent.Runs.ServeExchange(h.ctx, request, message) })
 	case *wire.Challenge:
 		h.startTask(h.challenges, request, func() { request.Reply(h.receiver.AnswerChallenge(message, request.From)) })
 	case *wire.CompareRanges:

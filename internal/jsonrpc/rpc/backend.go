@@ -193,8 +193,15 @@ func (b *backend) fetchKey(ctx context.Context, key content.Key) (piece *content
 	} else if err != nil {
 		return nil, err
 	}
+	_, isByHash := key.Reference.Hash()
+	b.observePiece(piece, !isByHash)
+	return piece, nil
+}
+
+// observePiece notes that the endpoint serves the block of piece, which was fetched by number if isCanonical is true.
+func (b *backend) observePiece(piece *content.Piece, isCanonical bool) {
 	raiseCount(&b.seenCount, piece.Number+1)
-	if _, isByHash := key.Reference.Hash(); !isByHash {
+	if isCanonical {
 		raiseCount(&b.canonicalCount, piece.Number+1)
 	}
 	if !piece.Finalized {
@@ -202,7 +209,6 @@ func (b *backend) fetchKey(ctx context.Context, key content.Key) (piece *content
 	} else if b.proxy != nil {
 		b.proxy.RecordFinalBlock(piece.Number, piece.Hash)
 	}
-	return piece, nil
 }
 
 func raiseCount(count *atomic.Uint64, minCount uint64) {

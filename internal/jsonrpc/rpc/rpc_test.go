@@ -22,6 +22,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/ethjson"
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc/rpctest"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testfixture"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testgeth"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -272,4 +273,12 @@ func FuzzLogFilter(f *testing.F) {
 			t.Fatal("the filter matches the log but not its bloom")
 		}
 	})
+}
+
+func TestRawTransactionByPositionNeedsNoIndex(t *testing.T) {
+	block := testmesh.NewItemBlock(t, 0, testmesh.PlanTransfers(1, 0))
+	expected := fmt.Sprintf(`"result":"%#x"`, testmesh.ListItems(t, block)[0].Transaction)
+	fetcher := rpctest.NewFetcher([]ledger.Block{block})
+	assertReply(t, fetcher, "eth_getRawTransactionByBlockNumberAndIndex", `"0x0","0x0"`, expected)
+	assertReply(t, fetcher, "eth_getRawTransactionByBlockHashAndIndex", fmt.Sprintf(`%q,"0x0"`, ledger.HashHeader(block.Header)), expected)
 }

@@ -93,6 +93,7 @@ func newHandler(mesh *backend, options Options) (http.Handler, error) {
 		server.RegisterName("eth", &chainAPI{mesh}),
 		server.RegisterName("eth", &feeAPI{mesh}),
 		server.RegisterName("eth", &logAPI{mesh}),
+		server.RegisterName("eth", rawPositionAPI{mesh}),
 		server.RegisterName("eth", unsupportedAPI{}),
 		server.RegisterName("debug", &debugAPI{mesh}),
 		server.RegisterName("net", &netAPI{mesh}),
@@ -100,7 +101,7 @@ func newHandler(mesh *backend, options Options) (http.Handler, error) {
 	); err != nil {
 		return nil, err
 	}
-	if options.Index != nil || options.Hints != nil || options.Proxy != nil {
+	if options.Index != nil || options.Hints != nil || options.Proxy != nil || mesh.getFinder() != nil {
 		// These replace the methods that report errNeedsTransactionIndex.
 		transactions := &transactionAPI{mesh, options.Index, options.Hints}
 		if err := errors.Join(server.RegisterName("eth", transactions), server.RegisterName("debug", debugTransactionAPI{transactions})); err != nil {

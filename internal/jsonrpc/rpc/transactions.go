@@ -3,8 +3,10 @@ package rpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -36,7 +38,7 @@ func WithTransactionHint(ctx context.Context, hint TransactionHint) context.Cont
 	return context.WithValue(ctx, hintKey{}, hint)
 }
 
-// transactionAPI has the eth methods that find a transaction by hash or return its encoding.
+// transactionAPI has the eth methods that find a transaction by hash.
 type transactionAPI struct {
 	backend *backend
 	// index is nil without --index-transactions.
@@ -64,11 +66,14 @@ func (a *transactionAPI) GetRawTransactionByHash(ctx context.Context, hash ledge
 	return replaceAbsentEncoding(a.findTransaction(ctx, formatEncoding, hash))
 }
 
-func (a *transactionAPI) GetRawTransactionByBlockNumberAndIndex(ctx context.Context, number gethrpc.BlockNumber, index hexutil.Uint) (json.RawMessage, error) {
+// rawPositionAPI has the eth methods that return the encoding of a transaction by its position, and so need no index.
+type rawPositionAPI struct{ backend *backend }
+
+func (a rawPositionAPI) GetRawTransactionByBlockNumberAndIndex(ctx context.Context, number gethrpc.BlockNumber, index hexutil.Uint) (json.RawMessage, error) {
 	return replaceAbsentEncoding(a.backend.encodeByIndex(ctx, formatEncoding, selectNumber(number), index))
 }
 
-func (a *transactionAPI) GetRawTransactionByBlockHashAndIndex(ctx context.Context, hash ledger.Hash, index hexutil.Uint) (json.RawMessage, error) {
+func (a rawPositionAPI) GetRawTransactionByBlockHashAndIndex(ctx context.Context, hash ledger.Hash, index hexutil.Uint) (json.RawMessage, error) {
 	return replaceAbsentEncoding(a.backend.encodeByIndex(ctx, formatEncoding, selectHash(hash), index))
 }
 
@@ -82,11 +87,22 @@ func replaceAbsentEncoding(result json.RawMessage, err error) (json.RawMessage, 
 
 // findTransaction returns nil without an error only if no block has the transaction.
 func (a *transactionAPI) findTransaction(ctx context.Context, format itemFormat, hash ledger.Hash) (json.RawMessage, error) {
+	deadline := time.Now().Add(maxHintWait)
 	result, err := a.searchIndexes(ctx, format, hash)
 	if err != nil && a.hints != nil {
-		return a.backend.encodeByHint(ctx, format, hash, a.hints)
+		result, err = a.backend.encodeByHint(ctx, format, hash, a.hints)
 	}
-	return result, err
+	if err == nil || a.backend.getFinder() == nil {
+		return result, err
+	}
+	if errors.Is(err, errNeedsTransactionIndex) {
+		return a.backend.encodeByMeshIndex(ctx, format, hash, deadline)
+	}
+	// The other sources have had their wait, and their error says more about a transaction that the mesh's index lacks.
+	if result, meshErr := a.backend.encodeByMeshIndex(ctx, format, hash, time.Now()); meshErr == nil {
+		return result, nil
+	}
+	return nil, err
 }
 
 // searchIndexes is findTransaction with the local index and the upstream's.

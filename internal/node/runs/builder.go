@@ -75,39 +75,39 @@ func (b *builder) findRun(root *commitment.RunRoot) *index.Run {
 	return nil
 }
 
-// obtainRun returns the run that has root, and the cost in transactions if it was not cached.
-func (b *builder) obtainRun(ctx context.Context, root *commitment.RunRoot) (run *index.Run, cost int, err error) {
+// obtainRun returns the run that has root.
+func (b *builder) obtainRun(ctx context.Context, root *commitment.RunRoot) (run *index.Run, err error) {
 	if run = b.getCached(root.LastHash); run == nil {
-		if run, cost, err = b.buildRun(ctx, root); err != nil {
-			return nil, cost, err
+		if run, err = b.buildRun(ctx, root); err != nil {
+			return nil, err
 		}
 	}
 	if run.GetRoot() != root.TrieRoot {
-		return nil, cost, ErrNotIndexed // A client would ban the node for its proof.
+		return nil, ErrNotIndexed // A client would ban the node for its proof.
 	}
-	return run, cost, nil
+	return run, nil
 }
 
-func (b *builder) buildRun(ctx context.Context, root *commitment.RunRoot) (run *index.Run, cost int, err error) {
+func (b *builder) buildRun(ctx context.Context, root *commitment.RunRoot) (run *index.Run, err error) {
 	ctx, cancel := context.WithTimeout(ctx, wire.MaxBacklog)
 	defer cancel()
 	if b.turn.Acquire(ctx, 1) != nil {
-		return nil, 0, ErrNotReady
+		return nil, ErrNotReady
 	}
 	defer b.turn.Release(1)
 	if run := b.getCached(root.LastHash); run != nil {
-		return run, 0, nil
+		return run, nil
 	}
 	startTime := time.Now()
 	if b.budget.TokensAt(startTime) <= 0 {
-		return nil, 0, ErrNotReady
+		return nil, ErrNotReady
 	}
 	stored := b.keeper.node.ReadBlock(content.BlockID(root.LastHash))
 	if stored == nil {
-		return nil, 0, ErrNotReady
+		return nil, ErrNotReady
 	}
 	block, err := content.DecodePayload(content.KindBlock, stored.Payload)
-	cost = 1 + block.Size()/bytesPerTransaction
+	cost := 1 + block.Size()/bytesPerTransaction
 	if err == nil {
 		run, err = index.BuildBlockRun(root.FirstNumber, block)
 	}
@@ -116,7 +116,7 @@ func (b *builder) buildRun(ctx context.Context, root *commitment.RunRoot) (run *
 	}
 	b.budget.ReserveN(startTime, min(cost, transactionBurst))
 	if err != nil {
-		return nil, cost, ErrNotIndexed
+		return nil, ErrNotIndexed
 	}
 	b.keeper.BuiltCount.Add(1)
 	b.keeper.BuildNanoseconds.Add(uint64(time.Since(startTime)))
@@ -124,5 +124,5 @@ func (b *builder) buildRun(ctx context.Context, root *commitment.RunRoot) (run *
 		b.keeper.MismatchCount.Add(1)
 	}
 	b.addCached(root.LastHash, run)
-	return run, cost, nil
+	return run, nil
 }

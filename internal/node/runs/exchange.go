@@ -178,6 +178,6 @@ func (k *Keeper) buildSlotRuns(ctx context.Context) {
 		}
 	})
 	for _, root := range slotRoots {
-		_, _, _ = k.builder.obtainRun(ctx, root) // A request or the next checkpoint repeats a failure.
+		_, _ = k.builder.obtainRun(ctx, root) // A request or the next checkpoint repeats a failure.
 	}
 }

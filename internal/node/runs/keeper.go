@@ -22,9 +22,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// maxExtraTransactionCount bounds the time that a request waits for runs other than its first, to about 50 ms.
-const maxExtraTransactionCount = 256
-
 var (
 	// ErrNotReady means that the node expects to have the buckets soon.
 	ErrNotReady = errors.New("the node lacks the signed root, the block or the CPU time")
@@ -102,21 +99,17 @@ func (k *Keeper) ProveBuckets(
 	if root == nil {
 		return nil, k.explainMissingRoot(number)
 	}
-	run, _, err := k.builder.obtainRun(ctx, root)
+	run, err := k.builder.obtainRun(ctx, root)
 	if err != nil {
 		return nil, err
 	}
 	buckets := []content.Bucket{content.ProveBucket(root, run, query.GetPrefix())}
-	for extraCount := 0; len(buckets) < query.Count; {
+	// The other runs must be cached. A wait for them would make the client ask further holders, which compute them too.
+	for len(buckets) < query.Count {
 		if root = k.findRoot(root.StrideHash); root == nil {
 			break
 		}
-		if run = k.builder.findRun(root); run == nil && extraCount < maxExtraTransactionCount {
-			var transactionCount int
-			run, transactionCount, _ = k.builder.obtainRun(ctx, root) // The client asks again for the rest.
-			extraCount += transactionCount
-		}
-		if run == nil {
+		if run = k.builder.findRun(root); run == nil {
 			break
 		}
 		buckets = append(buckets, content.ProveBucket(root, run, query.GetPrefix()))
