@@ -23,11 +23,14 @@ func TestGethChainThroughMesh(t *testing.T) {
 	geth, mesh := testgeth.StartNode(t), harness.CreateDevnet(t)
 	sourceURL := strings.Replace(geth.URL, "//", "//user:"+secret+"@", 1) + "/?key=" + secret
 	started := harness.MustRun(t, mesh.FormatUpArguments("--detach", "--nodes", "20", "--source", "rpc:"+sourceURL,
-		"--confirmations", "0", "--chain-config", testgeth.GetGenesisPath(t))...)
+		"--confirmations", "0", "--chain-config", testgeth.GetGenesisPath(t), "--index-from", "0")...)
 	manifest := mesh.LoadManifest(t)
 
 	t.Run("execution-apis cases", func(t *testing.T) { rpctest.RunCases(t, manifest.RPCURL) })
 	t.Run("replies equal geth", func(t *testing.T) { rpctest.CompareWithGeth(t, manifest.RPCURL, geth.URL) })
+	t.Run("index equals geth", func(t *testing.T) {
+		checkIndexAgainstGeth(t, mesh, rpctest.ReadTestChain(t, geth), geth.URL)
+	})
 	t.Run("restore a new geth", func(t *testing.T) {
 		directory, restored := t.TempDir(), testgeth.InitNode(t)
 		harness.MustRun(t, append(formatExportArguments(mesh, "0-60", "ere", directory), "--name", "mainnet")...)

@@ -37,7 +37,8 @@ Exit codes: 0 success, 1 error or failed audit, 2 usage, 3 not yet available,
   nuvola get block 100
   nuvola devnet down`
 	hooks := new(Hooks)
-	addGroup(root, "Read history:", NewGetCommand(hooks), NewRPCCommand(hooks), newExportCommand(hooks))
+	addGroup(root, "Read history:",
+		NewGetCommand(hooks), newHistoryCommand(hooks), NewRPCCommand(hooks), newExportCommand(hooks))
 	addGroup(root, "Store history:", NewNodeCommand(hooks), newDrainCommand(hooks), newStatusCommand(), NewFleetCommand(nil))
 	addGroup(root, "Publish and check history:",
 		newNetworkCommand(hooks), NewSignerCommand(hooks), NewBridgeCommand(hooks), newAuditCommand(hooks), newLocateCommand(hooks),

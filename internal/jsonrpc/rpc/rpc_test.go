@@ -22,8 +22,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/ethjson"
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc/rpctest"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testfixture"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testgeth"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
