@@ -51,6 +51,10 @@ type Plan struct {
 
 	// candidates lack the record, and become owners only if the walk finds too few others.
 	candidates []int
+	// spareCount is the number of passed members that probably take the record, and are no owners.
+	spareCount int
+	// isConstrained is true once the walk has passed a member that is short of space.
+	isConstrained bool
 	// margin is the lowest XOR of two values that the walk has compared. No bit below its highest has decided anything.
 	margin uint64
 }
@@ -109,6 +113,8 @@ type Goal struct {
 	HasLastResort bool
 	// RankedDistance extends the plan as far as ComputeRank needs for a holder at this distance.
 	RankedDistance uint64
+	// HasBoundedSearch ends the search for farther holders once enough closer members have room for the record.
+	HasBoundedSearch bool
 }
 
 // GetPublishGoal returns the goal for new content: every copy, now.
@@ -145,9 +151,11 @@ func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding fun
 		plan.margin = min(plan.margin, distance^previousDistance, cmp.Or(distance^goal.RankedDistance, MaxRadius),
 			distance^member.Status.Radius, distance^coreRadius, distance^coreLimit, distance^v.CoreRadius)
 		previousDistance = distance
-		isSearching := !plan.meetsGoal(goal) || plan.CountCopies() < goal.CountedCopies ||
+		hasEnoughSpares := v.hasEnoughSpares(plan, goal)
+		isSearching := !plan.meetsGoal(goal) && !hasEnoughSpares || plan.CountCopies() < goal.CountedCopies ||
 			distance <= goal.RankedDistance && plan.CountCopies() < v.getMaxRank()
-		needsLookahead := len(plan.Inquiries) > 0 && len(plan.candidates) > 0 && len(plan.Lookahead) < v.TargetCopies
+		needsLookahead := len(plan.Inquiries) > 0 && len(plan.candidates) > 0 && len(plan.Lookahead) < v.TargetCopies &&
+			!hasEnoughSpares
 		// A crowd that declines the record cannot end the search within the distance of a core.
 		if distanceRank >= MaxOwnerRank && distance > v.CoreRadius {
 			isSearching, needsLookahead = false, false
@@ -159,14 +167,26 @@ func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding fun
 			continue
 		}
 		distanceRank++
+		isIndependent := member.hasOwnSubnet || !subnets.IsLimited(member.Address.Addr())
+		plan.isConstrained = plan.isConstrained || member.Status.Flags.Has(wire.FlagNearlyFull|wire.FlagFull) ||
+			distance > member.Status.Radius && member.Status.Radius > 0
 		switch isCore := distance <= coreRadius; {
 		case distance > member.Status.Radius || member.Status.Flags.Has(wire.FlagLeaving):
 		case isCore || isSearching:
+			candidateCount := len(plan.candidates)
 			if v.addMember(plan, index, getHolding(index), isCore, goal) && !member.hasOwnSubnet {
 				subnets.Add(member.Address.Addr())
 			}
-		case needsLookahead && member.Liveness == Live && getHolding(index) == HoldingUnknown:
-			plan.Lookahead = append(plan.Lookahead, index)
+			if isIndependent {
+				plan.spareCount += len(plan.candidates) - candidateCount
+			}
+		case needsLookahead && member.Liveness == Live:
+			if getHolding(index) == HoldingUnknown {
+				plan.Lookahead = append(plan.Lookahead, index)
+			}
+			if isIndependent {
+				plan.spareCount++
+			}
 		}
 	}
 	v.addCandidates(plan, goal, &subnets)
@@ -174,6 +194,20 @@ func (v *View) PlanRecord(plan *Plan, position uint64, goal Goal, getHolding fun
 		v.addLastResorts(plan, position, goal, &subnets, getHolding)
 		plan.margin = 0
 	}
+}
+
+// hasEnoughSpares reports whether a bounded search can end. Holders lie beyond many members that lack the record only
+// where space is short, or where those members are newer than the copies, which the margin allows for. It does not
+// apply while every owner is accounted for, as in the grace period of an outage.
+func (v *View) hasEnoughSpares(plan *Plan, goal Goal) bool {
+	if !goal.HasBoundedSearch || plan.isConstrained {
+		return false
+	}
+	copyCount := plan.countProjectedCopies() + plan.spareCount
+	if len(plan.Holders)+len(plan.Offers)+plan.SuspectedCount < goal.Copies {
+		copyCount -= v.TargetCopies / 2
+	}
+	return copyCount >= goal.LiveCopies && copyCount+plan.SuspectedCount >= goal.Copies
 }
 
 // addLastResorts offers the record to the closest members that have room, but too small a radius.

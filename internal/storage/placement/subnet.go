@@ -58,7 +58,8 @@ func (c *SubnetCounter) Admit(address netip.Addr) bool {
 	return hasRoom
 }
 
-// MarkSubnets lets plans skip the limits for the members that share no subnet. It is optional, and Members must not change afterwards.
+// MarkSubnets lets plans skip the limits for the members that share no subnet, and end a bounded search at them.
+// It is optional, and Members must not change afterwards.
 func (v *View) MarkSubnets() {
 	memberCounts := make(map[netip.Prefix]int, len(v.Members))
 	for index := range v.Members {
