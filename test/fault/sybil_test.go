@@ -38,7 +38,8 @@ func (c *censor) HandleRequest(request *transport.Request) {
 	case *wire.FindNodes:
 		request.Reply(&wire.Nodes{Status: c.status, Contacts: c.contacts})
 	case *wire.Inventory:
-		request.Reply(&wire.InventoryReply{Status: c.status, IsHeld: slices.Repeat([]bool{true}, len(message.Positions))})
+		isHeld := slices.Repeat([]bool{true}, len(message.Positions))
+		request.Reply(&wire.InventoryReply{Status: c.status, IsHeld: isHeld, Changes: new(wire.Changes)})
 	case *wire.Get:
 		request.Reply(&wire.GetReply{Availability: wire.AvailabilityAbsent, Envelope: content.Envelope{Checkpoint: c.checkpoint}, Contacts: c.contacts})
 	}

@@ -6,28 +6,36 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 )
 
 // changeFeed is how far the node has read a partner's log of changes. With it, a new status
-// costs one request and the changed records. Without it, every answer is asked for again.
+// costs one request and the changed records.
 type changeFeed struct {
-	// isOpen is false until the partner has sent wire.Changes, which an earlier release never does.
-	isOpen bool
 	cursor wire.ChangeCursor
+	// readTime is when the request for cursor was sent, or zero before the first one.
+	readTime time.Time
 	// epoch is the partner's at cursor.
 	epoch uint32
-	// isDue is true if the log may have grown although the epoch is unchanged.
-	isDue bool
+	// hasMore is true if the log continues after cursor.
+	hasMore bool
+	// mayHaveAdditions is true if the partner may have stored records since, which does not change its epoch.
+	mayHaveAdditions bool
+	// occupancy is current as of cursor. It is nil for a node of e161c7d, which answers no wire.CompareRanges either.
+	occupancy *wire.OccupancyMap
 }
 
-func (p *partner) hasUnreadChanges() bool {
-	return p.feed.isOpen && (p.feed.isDue || p.feed.epoch != p.Status.Epoch)
+// hasUnreadChanges reports whether the feed may contradict an answer. Additions can contradict only a negative one.
+func (p *partner) hasUnreadChanges(hasNegativeAnswers bool) bool {
+	feed := &p.feed
+	isOutdated := feed.hasMore || feed.epoch != p.Status.Epoch || feed.mayHaveAdditions && hasNegativeAnswers
+	return isOutdated && !feed.readTime.IsZero()
 }
 
 // readChanges reads the peer's log to its end, or for about maxTaskSize records.
 func (r *Repairer) readChanges(ctx context.Context, peer recipient) error {
 	for range maxTaskSize / wire.MaxInventoryCount {
-		if reply, err := r.exchangeInventory(ctx, peer, nil); err != nil || reply.Changes == nil || !reply.Changes.HasMore {
+		if reply, err := r.exchangeInventory(ctx, peer, nil); err != nil || !reply.Changes.HasMore {
 			return err
 		}
 	}
@@ -35,45 +43,90 @@ func (r *Repairer) readChanges(ctx context.Context, peer recipient) error {
 }
 
 // exchangeInventory asks the peer about positions, and applies the changes that its reply lists.
-func (r *Repairer) exchangeInventory(ctx context.Context, peer recipient, positions []uint64) (*wire.InventoryReply, error) {
+func (r *Repairer) exchangeInventory(
+	ctx context.Context, peer recipient, positions []uint64,
+) (*wire.InventoryReply, error) {
 	r.mutex.Lock()
 	request := &wire.Inventory{Positions: positions, Since: new(peer.partner.feed.cursor)}
 	r.mutex.Unlock()
-	reply, start := new(wire.InventoryReply), time.Now()
+	reply := new(wire.InventoryReply)
+	sendTime := time.Now()
 	if err := r.Endpoint.Exchange(ctx, peer.Contact, request, reply); err != nil {
 		return nil, err
 	}
 	if len(reply.IsHeld) != len(positions) {
 		return nil, fmt.Errorf("%w: %d answers for %d records", wire.ErrMalformed, len(reply.IsHeld), len(positions))
 	}
-	peer.partner.path.observeRoundTrip(time.Since(start))
-	r.applyChanges(peer, reply.Status, reply.Changes)
+	if reply.Changes == nil {
+		return nil, fmt.Errorf("%w: the reply to an inventory with a cursor has no changes", wire.ErrMalformed)
+	}
+	peer.partner.path.observeRoundTrip(time.Since(sendTime))
+	r.applyChanges(peer, reply.Status, reply.Changes, sendTime)
 	return reply, nil
 }
 
-// applyChanges marks the peer's answers that changes, which may be nil, has outdated.
-func (r *Repairer) applyChanges(peer recipient, status wire.Status, changes *wire.Changes) {
+// applyChanges updates or outdates the peer's answers for the records that changes lists.
+func (r *Repairer) applyChanges(peer recipient, status wire.Status, changes *wire.Changes, sendTime time.Time) {
 	now := time.Now()
 	peer.table.RecordAnswer(peer.Contact, status, now)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	known := peer.partner
 	known.observeStatus(status, now)
-	if known.feed.isOpen && (changes == nil || changes.HasGap) {
-		known.versions.held++
-		known.versions.missing++
+	occupancy := known.feed.occupancy
+	if changes.HasGap {
+		occupancy = changes.Occupancy
+	}
+	if changes.HasGap && !known.feed.readTime.IsZero() {
+		known.versions.log++
 		r.planned = inputs{} // The next pass plans everything, within the limit of replans.
 	}
-	if changes == nil {
-		known.feed = changeFeed{}
+	known.feed = changeFeed{
+		cursor: changes.Next, readTime: sendTime, epoch: status.Epoch, hasMore: changes.HasMore, occupancy: occupancy,
+	}
+	for index, position := range changes.Positions {
+		if occupancy != nil {
+			occupancy.AddDistance(position ^ peer.Position)
+		}
+		holding := placement.HoldingUnknown
+		// A claim that is due for a spot check goes through an inquiry.
+		if index < len(changes.IsHeld) && (!changes.IsHeld[index] || now.Before(known.nextSpotCheck)) {
+			holding = convertToHolding(changes.IsHeld[index])
+		}
+		r.applyChange(known, position, holding)
+	}
+}
+
+// applyChange sets the answer of known for the record at position. HoldingUnknown makes the node ask again.
+func (r *Repairer) applyChange(known *partner, position uint64, holding placement.Holding) {
+	found, slot := r.pages.findRecord(r.Self.Position ^ position)
+	answers := found.findHoldings(known)
+	if slot < 0 || answers == nil || !answers.known.hasSlot(slot) {
 		return
 	}
-	known.feed = changeFeed{isOpen: true, cursor: changes.Next, epoch: status.Epoch, isDue: changes.HasMore}
-	for _, position := range changes.Positions {
-		found, slot := r.pages.findRecord(r.Self.Position ^ position)
-		if answers := found.findHoldings(known); slot >= 0 && answers != nil && answers.known.hasSlot(slot) {
-			answers.stale |= 1 << slot
-			found.dueTime, r.nextPassTime = time.Time{}, time.Time{}
+	if holding == placement.HoldingUnknown || found.shared.hasSlot(slot) {
+		answers.stale |= 1 << slot
+	} else if !answers.setHolding(slot, holding) {
+		return
+	}
+	r.invalidatePage(found)
+}
+
+// applyOccupancy answers for the unasked records of listed that the partner's occupancy map excludes.
+// A record must have arrived newRecordDelay before the feed was read, or its other copies may be newer than the map.
+func (r *Repairer) applyOccupancy(listed *page, answers *holdings) (isChanged bool) {
+	known := answers.partner
+	if known.feed.occupancy == nil || known.hasUnreadChanges(true) || time.Since(known.feed.readTime) > refusalLifetime {
+		return false
+	}
+	readTime := r.pages.encodeTime(known.feed.readTime)
+	offset := r.Self.Position ^ known.Position
+	for slot := range (listed.used &^ answers.known).listSlots() {
+		tracked := &listed.records[slot]
+		isOlder := tracked.arrivalTime.addDuration(newRecordDelay) <= readTime
+		if isOlder && !known.feed.occupancy.MayHold(tracked.distance^offset) {
+			isChanged = answers.setHolding(slot, placement.HoldingMissing)
 		}
 	}
+	return isChanged
 }

@@ -15,6 +15,21 @@ func (r *Repairer) listEntries(distance uint64) []store.Entry {
 	})
 }
 
-func (r *Repairer) isPositionShared(position uint64) bool {
-	return len(r.listEntries(r.Archive.GetDistance(position))) > 1
+// excludeSharedPositions moves the distances that several records have from claimed to missing.
+func (r *Repairer) excludeSharedPositions(claimed, missing []uint64) (unshared, unproven []uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	unshared = slices.DeleteFunc(claimed, func(distance uint64) bool {
+		found := r.pages.findPage(distance)
+		if found.shared == 0 {
+			return false
+		}
+		slot := found.findSlot(distance)
+		isShared := slot >= 0 && found.shared.hasSlot(slot)
+		if isShared {
+			missing = append(missing, distance)
+		}
+		return isShared
+	})
+	return unshared, missing
 }

@@ -55,6 +55,8 @@ func (p *partner) getRecipient() recipient {
 type demand struct {
 	// sharesRecords is false if the peer has only said that it lacks records, and is due none.
 	sharesRecords, hasClaims, hasInquiries bool
+	// hasNegativeAnswers is true if the peer is believed to lack or decline a record.
+	hasNegativeAnswers bool
 	// offerOrder is the lowest getOfferOrder of its offers, or noOffer.
 	offerOrder int
 }
@@ -74,6 +76,7 @@ func (r *Repairer) sumDemands() map[*partner]*demand {
 			}
 			sum.sharesRecords = sum.sharesRecords || known.held|known.inquiries|known.offers != 0 || known.known == 0
 			sum.hasClaims, sum.hasInquiries = sum.hasClaims || known.held != 0, sum.hasInquiries || known.inquiries != 0
+			sum.hasNegativeAnswers = sum.hasNegativeAnswers || known.known&^known.held&known.consulted != 0
 			for slot := range known.offers.listSlots() {
 				sum.offerOrder = min(sum.offerOrder, listed.getOfferOrder(slot))
 			}
@@ -92,24 +95,24 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 			known.postponedSince = time.Time{} // Another holder has delivered the postponed records.
 		}
 		isSpotCheckNext := sum != nil && sum.hasClaims && sum.offerOrder == noOffer && current.now.After(known.nextSpotCheck)
+		hasUnreadChanges := sum != nil && known.hasUnreadChanges(sum.hasNegativeAnswers)
 		switch {
 		case sum == nil || known.hasTask || known.Liveness != placement.Live:
 		case current.now.Before(known.retryTime):
 			advanceDeadline(&current.nextTime, known.retryTime)
-		case sum.offerOrder == noOffer && (sum.hasInquiries || known.hasUnreadChanges() || isSpotCheckNext) && !r.admitInquiry(current):
+		case sum.offerOrder == noOffer && (sum.hasInquiries || hasUnreadChanges || isSpotCheckNext) && !r.admitInquiry(current):
 			advanceDeadline(&current.nextTime, current.now)
 		// Inquiries and offers take turns, so that a status that keeps changing starves neither.
 		case sum.hasInquiries && (sum.offerOrder == noOffer || !known.isOfferNext):
 			known.isOfferNext = true
-			distances := r.selectInquiries(known)
-			r.startTask(ctx, known, taskInquiry, func(peer recipient) error { return r.queryHoldings(ctx, peer, distances) })
+			r.startTask(ctx, known, taskInquiry, func(peer recipient) error { return r.runInquiries(ctx, peer) })
 		// Every other task reads changes too, but a paced offer may wait for long.
-		case known.hasUnreadChanges() && !isSpotCheckNext && (sum.offerOrder == noOffer || !known.isOfferNext):
+		case hasUnreadChanges && !isSpotCheckNext && (sum.offerOrder == noOffer || !known.isOfferNext):
 			known.isOfferNext = true
 			r.startTask(ctx, known, taskInquiry, func(peer recipient) error { return r.readChanges(ctx, peer) })
 		case sum.offerOrder != noOffer:
 			known.isOfferNext, offering = false, append(offering, known)
-			if sum.hasInquiries || known.hasUnreadChanges() {
+			if sum.hasInquiries || hasUnreadChanges {
 				advanceDeadline(&current.nextTime, current.now)
 			}
 		case isSpotCheckNext:
@@ -133,16 +136,6 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 // admitInquiry paces inquiries after a restart, unless a record that may be unsaved or a hand-off depends on them.
 func (r *Repairer) admitInquiry(current *pass) bool {
 	return current.now.After(r.pacingEndTime) || current.BelowSavedCount+current.endangeredCount > 0 || r.handOffRadius != placement.MaxRadius || r.inquiries.AllowN(current.now, 1)
-}
-
-// selectInquiries starts with the records that known has never answered for. They count as
-// copies meanwhile, so a peer must not evade them while it answers for others.
-func (r *Repairer) selectInquiries(known *partner) []uint64 {
-	distances := slices.Concat(
-		r.selectRecords(known, func(_ *page, h *holdings) slotSet { return h.inquiries &^ h.known }),
-		r.selectRecords(known, func(_ *page, h *holdings) slotSet { return h.inquiries & h.known }),
-	)
-	return distances[:min(len(distances), maxTaskSize)]
 }
 
 // selectRecords returns the distances of about maxTaskSize records that getSlots

@@ -17,13 +17,13 @@ type holdings struct {
 	served slotSet
 	// versions are those of the partner when stale was last extended.
 	versions answerVersions
-	// isConsulted is true if one of the latest plans depends on the partner.
-	isConsulted bool
+	// consulted are the slots whose latest plan depends on the partner.
+	consulted slotSet
 }
 
 // markConsulted notes that a plan has used the holdings of slots, and schedules inquiries for the stale ones.
 func (h *holdings) markConsulted(slots slotSet) {
-	h.isConsulted = true
+	h.consulted |= slots
 	h.inquiries |= h.stale & slots
 }
 
@@ -72,11 +72,8 @@ func (h *holdings) forgetSlots(slots slotSet) {
 
 // markStaleSlots applies what the partner's status has made doubtful since the last call.
 func (h *holdings) markStaleSlots() {
-	if h.versions.held != h.partner.versions.held {
-		h.stale |= h.held
-	}
-	if h.versions.missing != h.partner.versions.missing {
-		h.stale |= h.known &^ h.held
+	if h.versions.log != h.partner.versions.log {
+		h.stale |= h.known
 	}
 	if h.versions.declined != h.partner.versions.declined {
 		h.stale |= h.declined
@@ -84,12 +81,12 @@ func (h *holdings) markStaleSlots() {
 	h.versions = h.partner.versions
 }
 
-// repeatInquiries asks again the partners that lacked the record in slot.
-func (p *page) repeatInquiries(slot int) {
+// expectAdditions makes the node read the feeds of the partners that lacked the record in slot.
+func (p *page) expectAdditions(slot int) {
 	for index := range p.holdings {
-		h := &p.holdings[index]
-		lacking := h.known &^ h.held & (1 << slot)
-		h.stale, h.inquiries = h.stale|lacking, h.inquiries|lacking
+		if h := &p.holdings[index]; (h.known &^ h.held).hasSlot(slot) {
+			h.partner.feed.mayHaveAdditions = true
+		}
 	}
 }
 

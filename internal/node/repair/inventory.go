@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
@@ -20,9 +19,81 @@ const (
 	// them would read each disk 15 times over after every restart.
 	spotCheckCount    = 2
 	spotCheckInterval = 15 * time.Minute
+	// inquiryTimeSlice is how long a task continues with further records before offers get their turn.
+	inquiryTimeSlice = 5 * time.Second
 )
 
-// queryHoldings asks which of the records at distances the peer holds, and challenges a sample of its claims.
+// runInquiries asks the peer what the plans need to know from it.
+func (r *Repairer) runInquiries(ctx context.Context, peer recipient) error {
+	endTime := time.Now().Add(inquiryTimeSlice)
+	distances, hasMore := r.selectInquiries(peer.partner)
+	// The feed keeps the answers current, and shows whether the peer compares ranges. An inventory reads it anyway.
+	if len(distances) > wire.MaxInventoryCount && !r.isFeedCurrent(peer.partner) {
+		if err := r.readChanges(ctx, peer); err != nil {
+			return err
+		}
+		distances, hasMore = r.selectInquiries(peer.partner)
+	}
+	for {
+		if len(distances) > wire.MaxInventoryCount && r.canCompareRanges(peer.partner) {
+			var err error
+			if distances, err = r.compareHoldings(ctx, peer, distances); err != nil {
+				return err
+			}
+		}
+		if err := r.queryHoldings(ctx, peer, distances); err != nil || !hasMore || time.Now().After(endTime) {
+			return err
+		}
+		distances, hasMore = r.selectInquiries(peer.partner)
+	}
+}
+
+func (r *Repairer) isFeedCurrent(known *partner) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !known.feed.readTime.IsZero() && !known.hasUnreadChanges(true)
+}
+
+func (r *Repairer) canCompareRanges(known *partner) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return known.feed.occupancy != nil
+}
+
+// selectInquiries starts with the records that known has never answered for. They count as
+// copies meanwhile, so a peer must not evade them while it answers for others.
+func (r *Repairer) selectInquiries(known *partner) (distances []uint64, hasMore bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	limit := maxTaskSize
+	if known.feed.occupancy != nil {
+		limit = wire.MaxComparedCount
+	}
+	for _, isRepeated := range []bool{false, true} {
+		start := len(distances)
+		for _, listed := range r.pages.pages {
+			answers := listed.findHoldings(known)
+			if answers == nil || answers.inquiries == 0 {
+				continue
+			}
+			if r.applyOccupancy(listed, answers) {
+				r.invalidatePage(listed)
+			}
+			for slot := range answers.inquiries.listSlots() {
+				if answers.known.hasSlot(slot) == isRepeated {
+					distances = append(distances, listed.records[slot].distance)
+				}
+			}
+			if len(distances) > limit {
+				slices.Sort(distances[start:])
+				return distances[:start+findPrefixBoundary(distances[start:limit+1])], true
+			}
+		}
+	}
+	return distances, false
+}
+
+// queryHoldings asks which of the records at distances the peer holds.
 func (r *Repairer) queryHoldings(ctx context.Context, peer recipient, distances []uint64) error {
 	for batch := range slices.Chunk(distances, wire.MaxInventoryCount) {
 		positions := make([]uint64, len(batch))
@@ -33,38 +104,60 @@ func (r *Repairer) queryHoldings(ctx context.Context, peer recipient, distances 
 		if err != nil {
 			return err
 		}
-		for index, position := range positions {
-			reply.IsHeld[index] = reply.IsHeld[index] && !r.isPositionShared(position)
+		var claimed, missing []uint64
+		for index, distance := range batch {
+			if reply.IsHeld[index] {
+				claimed = append(claimed, distance)
+			} else {
+				missing = append(missing, distance)
+			}
 		}
-		if err := r.checkClaims(ctx, peer, positions, reply); err != nil {
+		if err := r.recordClaims(ctx, peer, reply.Status, claimed, missing); err != nil {
 			return err
 		}
-		r.recordHoldings(peer, reply.Status, batch, func(index int) placement.Holding {
-			if reply.IsHeld[index] {
-				return placement.HoldingHeld
-			}
-			return placement.HoldingMissing
-		})
 	}
 	return nil
 }
 
-// checkClaims challenges a sample of the records that reply claims, if a spot check is due.
+// recordClaims stores the answers of a reply with the given status, once a sample of the claims has passed.
+func (r *Repairer) recordClaims(
+	ctx context.Context, peer recipient, status wire.Status, claimed, missing []uint64,
+) error {
+	claimed, missing = r.excludeSharedPositions(claimed, missing)
+	if err := r.checkClaims(ctx, peer, claimed, status.Epoch); err != nil {
+		return err
+	}
+	r.recordHoldings(peer, status, slices.Concat(claimed, missing), func(index int) placement.Holding {
+		return convertToHolding(index < len(claimed))
+	})
+	return nil
+}
+
+func convertToHolding(isHeld bool) placement.Holding {
+	if isHeld {
+		return placement.HoldingHeld
+	}
+	return placement.HoldingMissing
+}
+
+// checkClaims challenges a sample of the records that the peer has claimed in epoch, if a spot check is due.
 // An honest peer that has lost one since shows another epoch or a smaller radius.
-func (r *Repairer) checkClaims(ctx context.Context, peer recipient, positions []uint64, reply *wire.InventoryReply) error {
+func (r *Repairer) checkClaims(ctx context.Context, peer recipient, claimed []uint64, epoch uint32) error {
 	r.mutex.Lock()
 	isDue := time.Now().After(peer.partner.nextSpotCheck)
 	r.mutex.Unlock()
 	if !isDue {
 		return nil
 	}
-	var claimed []replication.Item
-	for index, position := range positions {
-		if entry, isStored := r.Archive.Find(position); isStored && reply.IsHeld[index] {
-			claimed = append(claimed, r.Archive.NewItem(entry))
+	var sample []replication.Item
+	for _, index := range rand.Perm(len(claimed)) {
+		if entries := r.listEntries(claimed[index]); len(entries) == 1 {
+			sample = append(sample, r.Archive.NewItem(entries[0]))
+		}
+		if len(sample) == spotCheckCount {
+			break
 		}
 	}
-	sample := routing.SampleSlice(claimed, spotCheckCount)
 	if len(sample) == 0 {
 		return nil
 	}
@@ -74,7 +167,7 @@ func (r *Repairer) checkClaims(ctx context.Context, peer recipient, positions []
 	}
 	for index, outcome := range result.Outcomes {
 		id, status := sample[index].Describe().ID, result.Status
-		if outcome == replication.OutcomeDeclined && status.Epoch == reply.Status.Epoch && !status.Flags.Has(wire.FlagLeaving) &&
+		if outcome == replication.OutcomeDeclined && status.Epoch == epoch && !status.Flags.Has(wire.FlagLeaving) &&
 			id.Position()^peer.Position <= status.Radius {
 			return fmt.Errorf("%w: the peer claimed record %v and cannot prove it", record.ErrInvalidConfirmation, id)
 		}

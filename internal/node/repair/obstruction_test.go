@@ -66,7 +66,8 @@ func (d decliners) startPeers(t *testing.T, mesh *testmesh.Mesh, target wire.Con
 				request.Reply(&wire.Nodes{Status: drawStatus()})
 			case *wire.Inventory:
 				if !slices.Contains(message.Positions, d.ignoredPosition) {
-					request.Reply(&wire.InventoryReply{Status: drawStatus(), IsHeld: make([]bool, len(message.Positions))})
+					isHeld := make([]bool, len(message.Positions))
+					request.Reply(&wire.InventoryReply{Status: drawStatus(), IsHeld: isHeld, Changes: &wire.Changes{HasGap: true}})
 				}
 			}
 		}
@@ -213,7 +214,7 @@ func TestClaimsOfPeerThatDefersEveryProofDoNotCount(t *testing.T) {
 				case *wire.Ping:
 					request.Reply(&wire.Pong{Status: ownerStatus})
 				case *wire.Inventory:
-					request.Reply(&wire.InventoryReply{Status: ownerStatus, IsHeld: []bool{true}})
+					request.Reply(&wire.InventoryReply{Status: ownerStatus, IsHeld: []bool{true}, Changes: new(wire.Changes)})
 				case *wire.Challenge:
 					request.Reply(signRefusal(mesh, key, wire.Status{Flags: wire.FlagSyncing}, message))
 				}

@@ -50,7 +50,9 @@ type recordState struct {
 	// remotePlanTime is when the record was last settled outside the neighborhood.
 	remotePlanTime  timestamp
 	rank, copyCount uint8
-	readiness       placement.Readiness
+	// holderCount is the part of copyCount that has answered.
+	holderCount uint8
+	readiness   placement.Readiness
 	// isInherited is true for a record from before the node's start.
 	isInherited bool
 	// peakHolderCount is the most holders that a plan of this run has found, up to network.SavedCopies.
@@ -64,8 +66,10 @@ type page struct {
 	firstDistance uint64
 	records       [pageSize]recordState
 	used          slotSet
-	isListed      bool
-	holdings      []holdings
+	// shared are the slots whose position several records have.
+	shared   slotSet
+	isListed bool
+	holdings []holdings
 	// dueTime is when the page is planned next.
 	dueTime time.Time
 
@@ -115,9 +119,14 @@ func (l *pageList) decodeTime(encoded timestamp) time.Time {
 	return l.startTime.Add(time.Duration(encoded) * time.Second)
 }
 
+// findPage returns the page that covers distance.
+func (l *pageList) findPage(distance uint64) *page {
+	return l.pages[sort.Search(len(l.pages), func(index int) bool { return l.pages[index].firstDistance > distance })-1]
+}
+
 // findRecord returns the page that covers distance, and the slot of the record there or -1.
 func (l *pageList) findRecord(distance uint64) (*page, int) {
-	found := l.pages[sort.Search(len(l.pages), func(index int) bool { return l.pages[index].firstDistance > distance })-1]
+	found := l.findPage(distance)
 	return found, found.findSlot(distance)
 }
 
@@ -145,6 +154,12 @@ func (l *pageList) refreshPage(index int, now time.Time) (entriesBySlot [pageSiz
 		l.pages = slices.Insert(l.pages, index+1, &upper)
 		cutEntries(&upper)
 	}
+	var sharedDistances []uint64
+	for index := 1; index < len(entries); index++ {
+		if distance := getDistance(entries[index]); distance == getDistance(entries[index-1]) {
+			sharedDistances = append(sharedDistances, distance)
+		}
+	}
 	entries = slices.CompactFunc(entries, func(a, b store.Entry) bool { return getDistance(a) == getDistance(b) })
 	var retained slotSet
 	added := slices.DeleteFunc(entries, func(entry store.Entry) bool {
@@ -163,13 +178,27 @@ func (l *pageList) refreshPage(index int, now time.Time) (entriesBySlot [pageSiz
 	for slot := range refreshed.used.listSlots() {
 		refreshed.records[slot].size = uint32(entriesBySlot[slot].Size)
 	}
+	refreshed.setSharedDistances(sharedDistances)
 	refreshed.isListed = true
 	return entriesBySlot
+}
+
+// setSharedDistances also forgets the answers for a position that has gained a record, because they concern one only.
+func (p *page) setSharedDistances(distances []uint64) {
+	previous := p.shared
+	p.shared = 0
+	for _, distance := range distances {
+		p.shared |= 1 << p.findSlot(distance)
+	}
+	for index := range p.holdings {
+		p.holdings[index].forgetSlots(p.shared &^ previous)
+	}
 }
 
 // retainSlots frees all other slots, so that a record that reuses one inherits nothing.
 func (p *page) retainSlots(retained slotSet) {
 	p.used = retained
+	p.shared &= retained
 	for index := range p.holdings {
 		p.holdings[index].forgetSlots(^retained)
 		p.holdings[index].served &= retained

@@ -21,8 +21,8 @@ const (
 	offerTimeHalfLife = time.Hour
 )
 
-// answerVersions advance whenever a partner's answers of each kind may have become outdated.
-type answerVersions struct{ held, missing, declined uint16 }
+// answerVersions advance whenever all answers of a partner, or its refusals, may have become outdated.
+type answerVersions struct{ log, declined uint16 }
 
 // partner is the node's state for one peer of its regions.
 type partner struct {
@@ -57,9 +57,6 @@ type partner struct {
 
 // observeStatus advances the versions of the answers that status or their age makes doubtful.
 func (p *partner) observeStatus(status wire.Status, now time.Time) {
-	if status.Epoch != p.Status.Epoch && !p.feed.isOpen {
-		p.versions.held++
-	}
 	p.hasNewStatus = p.hasNewStatus || !routing.IsPlacementEqual(status, p.Status)
 	p.Status = status
 	lifetime := refusalLifetime
@@ -69,10 +66,12 @@ func (p *partner) observeStatus(status wire.Status, now time.Time) {
 		lifetime = fullRefusalLifetime
 	}
 	if now.Sub(p.refusalTime) >= lifetime {
-		if p.versions.declined++; !p.feed.isOpen {
-			p.versions.missing++
-		}
-		p.refusalTime, p.hasNewStatus, p.feed.isDue = now, false, true
+		p.versions.declined++
+		p.refusalTime = now
+		p.hasNewStatus = false
+	}
+	if now.Sub(p.feed.readTime) >= lifetime {
+		p.feed.mayHaveAdditions = true
 	}
 }
 
@@ -89,7 +88,7 @@ func (r *Repairer) recordHoldings(peer recipient, status wire.Status, distances 
 	defer r.mutex.Unlock()
 	peer.partner.observeStatus(status, now)
 	// A challenge runs beside other tasks, so the feed may already have passed a later deletion.
-	mayPrecedeCursor := peer.partner.feed.isOpen && peer.partner.feed.epoch != status.Epoch
+	mayPrecedeCursor := peer.partner.feed.epoch != status.Epoch
 	for index, distance := range distances {
 		found, slot := r.pages.findRecord(distance)
 		holding := getHolding(index)
@@ -102,7 +101,7 @@ func (r *Repairer) recordHoldings(peer recipient, status wire.Status, distances 
 			answers.stale |= 1 << slot
 		}
 		if isChanged || mayPrecedeCursor {
-			found.dueTime, r.nextPassTime = time.Time{}, time.Time{}
+			r.invalidatePage(found)
 		}
 	}
 }

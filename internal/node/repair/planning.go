@@ -16,7 +16,7 @@ import (
 const (
 	// newRecordDelay leaves the bridge time to reach a new record's other owners.
 	newRecordDelay = 10 * time.Second
-	// inquiryDelay is how long offers wait for repeated inquiries: one pass sends them, and the next has the answers.
+	// inquiryDelay is how long offers wait for feeds: one pass reads them, and the next has the answers.
 	inquiryDelay = 2 * passInterval
 )
 
@@ -78,7 +78,7 @@ func (r *Repairer) planPage(current *pass, index int) {
 		known := &planned.holdings[index]
 		known.served = (known.served | known.held | known.declined) & departing
 		known.markStaleSlots()
-		known.inquiries, known.offers, known.isConsulted = 0, 0, false
+		known.inquiries, known.offers, known.consulted = 0, 0, 0
 	}
 	dueSlots := make([]slotSet, len(r.regions))
 	for slot := range planned.used.listSlots() {
@@ -105,7 +105,7 @@ func (r *Repairer) planPage(current *pass, index int) {
 			current.cost++
 		}
 	}
-	planned.holdings = slices.DeleteFunc(planned.holdings, func(known holdings) bool { return !known.isConsulted })
+	planned.holdings = slices.DeleteFunc(planned.holdings, func(known holdings) bool { return known.consulted == 0 })
 	if len(planned.holdings) < cap(planned.holdings)/2 {
 		planned.holdings = slices.Clone(planned.holdings)
 	}
@@ -124,6 +124,7 @@ func (r *Repairer) findOwners(neighborhood *region, distance uint64, isCutOff bo
 	// planRecord takes the members that lack the record and have one of skippedFlags for declining it.
 	planRecord := func(goal placement.Goal, skippedFlags wire.Flags) (hasSkipped bool) {
 		goal.RankedDistance, goal.CountedCopies = distance, goal.ClosestCopies
+		goal.HasBoundedSearch = !isCutOff
 		goal.HasLastResort = distance <= r.plannedRadius || r.IsDraining
 		neighborhood.PlanRecord(plan, r.Self.Position^distance, goal, func(index int) placement.Holding {
 			known := neighborhood.partners[index]
@@ -184,6 +185,9 @@ func (r *Repairer) planRecords(current *pass, neighborhood *region, planned *pag
 	distance := planned.records[firstSlot].distance
 	plan := r.findOwners(neighborhood, distance, current.IsCutOff, func(known *partner) placement.Holding {
 		answers := planned.ensureHoldings(known)
+		if answers.consulted == 0 {
+			r.applyOccupancy(planned, answers)
+		}
 		slots, consulted = slots&answers.selectEqualSlots(firstSlot), append(consulted, known)
 		return answers.getHolding(firstSlot)
 	})
@@ -219,13 +223,15 @@ func (r *Repairer) applyPlan(current *pass, neighborhood *region, planned *page,
 		})
 		copyCount++
 	}
-	if copyCount < int(tracked.copyCount) && plan.SuspectedCount == 0 {
+	holderCount := uint8(min(len(plan.Holders), neighborhood.TargetCopies))
+	if holderCount < tracked.holderCount && plan.SuspectedCount == 0 {
 		// A holder that deleted its copy may have handed it to a peer that lacked the record when it was last asked.
-		planned.repeatInquiries(slot)
+		planned.expectAdditions(slot)
 		if tracked.deficitTime == 0 { // A peer whose claims keep changing must not postpone offers again.
 			tracked.deficitTime = r.pages.encodeTime(current.now.Add(inquiryDelay))
 		}
 	}
+	tracked.holderCount = holderCount
 	tracked.peakHolderCount = max(tracked.peakHolderCount, uint8(min(len(plan.Holders), network.SavedCopies)))
 	// A partner that declined an ordinary offer may still have room in its repair reserve.
 	isShort := !r.isSaved(plan, tracked.distance) && plan.CountCopies()+len(plan.Offers)-plan.LastResortCount < network.SavedCopies

@@ -44,7 +44,7 @@ const (
 	replanBurst    = 8
 	// A node that starts with records has inquiries for all its partners at once. For inquiryPacingDuration,
 	// they start inquiryInterval apart, after a burst of network.SavedCopies. Later that would delay the detection of lost copies.
-	inquiryInterval       = 700 * time.Millisecond
+	inquiryInterval       = 400 * time.Millisecond
 	inquiryPacingDuration = time.Minute
 	// maxPassCost bounds planning to about a tenth of a core. A plan costs 1, and the rest of the work for a page costs pageCost.
 	maxPassCost = 60_000
@@ -226,4 +226,10 @@ func (r *Repairer) invalidatePlans() {
 	for _, listed := range r.pages.pages {
 		listed.dueTime = time.Time{}
 	}
+}
+
+// invalidatePage makes one page due. The caller holds the mutex.
+func (r *Repairer) invalidatePage(listed *page) {
+	r.nextPassTime = time.Time{}
+	listed.dueTime = time.Time{}
 }
