@@ -2,8 +2,10 @@ package nearcopy
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 const (
@@ -31,12 +33,33 @@ func hasRegions(vicinity routing.Vicinity) bool {
 func newScope(self uint64, vicinity routing.Vicinity) *scope {
 	var counts scope
 	for _, peer := range vicinity.Near {
-		counts[bits.Len64((self^peer.Position)>>1)]++
+		counts[getHighestBit(self^peer.Position)]++
 	}
 	for bit := len(counts) - vicinity.Depth; bit < len(counts); bit++ {
 		counts[bit] = surplusRank
 	}
 	return &counts
+}
+
+// selectPeersToMeasure returns the unmeasured neighbors that can change the records that the node at position self
+// fetches, closest first. There are none if the measured ones are all about equally near.
+func selectPeersToMeasure(self uint64, vicinity routing.Vicinity) []wire.Contact {
+	if vicinity.FarCount < regionCopyCount {
+		return nil
+	}
+	peers := slices.Clone(vicinity.Unmeasured)
+	if hasRegions(vicinity) {
+		counts := newScope(self, vicinity)
+		peers = slices.DeleteFunc(peers, func(peer wire.Contact) bool {
+			return counts[getHighestBit(self^peer.Position)] >= regionCopyCount
+		})
+	}
+	routing.SortByDistance(peers, self)
+	return peers
+}
+
+func getHighestBit(distance uint64) int {
+	return bits.Len64(distance >> 1)
 }
 
 // intersect returns a scope that covers only what both s and other cover.

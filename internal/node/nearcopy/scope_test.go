@@ -2,6 +2,7 @@ package nearcopy
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
@@ -34,6 +35,49 @@ func TestScopeCoversExactlyRecordsWithFewCloserNearPeers(t *testing.T) {
 		}
 		if radius := tested.computeRadius(); radius != expectedRadius {
 			t.Fatalf("with %d peers, the radius is %x, expected %x", peerCount, radius, expectedRadius)
+		}
+	}
+}
+
+func TestNeighborsThatAreNotMeasuredCannotChangeScope(t *testing.T) {
+	const neighborCount = 250
+	random := rand.New(rand.NewPCG(3, 4))
+	for nearPercent, maxMeasuredCount := range map[int]int{5: neighborCount, 20: 150, 40: 100} {
+		self := random.Uint64()
+		var partial, complete routing.Vicinity
+		isNear := make(map[wire.Contact]bool)
+		classifyPeer := func(vicinity *routing.Vicinity, peer wire.Contact) {
+			if isNear[peer] {
+				vicinity.Near = append(vicinity.Near, peer)
+			} else {
+				vicinity.FarCount++
+			}
+		}
+		for index := range neighborCount {
+			peer := wire.Contact{Position: random.Uint64()}
+			isNear[peer] = random.IntN(100) < nearPercent
+			classifyPeer(&complete, peer)
+			if index%10 == 0 {
+				classifyPeer(&partial, peer)
+			} else {
+				partial.Unmeasured = append(partial.Unmeasured, peer)
+			}
+		}
+		measuredCount := 0
+		for peers := selectPeersToMeasure(self, partial); len(peers) > 0; peers = selectPeersToMeasure(self, partial) {
+			classifyPeer(&partial, peers[0])
+			partial.Unmeasured = slices.DeleteFunc(partial.Unmeasured, func(peer wire.Contact) bool { return peer == peers[0] })
+			measuredCount++
+		}
+		if measuredCount > maxMeasuredCount || !hasRegions(partial) {
+			t.Errorf("with %d%% near, %d neighbors were measured, expected at most %d and a region",
+				nearPercent, measuredCount, maxMeasuredCount)
+		}
+		actual, expected := newScope(self, partial), newScope(self, complete)
+		for prefix := range uint64(1024) {
+			if distance := prefix << 54; actual.covers(distance) != expected.covers(distance) {
+				t.Fatalf("with %d%% near, covers(%x) is %v", nearPercent, distance, actual.covers(distance))
+			}
 		}
 	}
 }

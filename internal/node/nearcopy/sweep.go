@@ -21,6 +21,9 @@ const (
 	pollInterval = 5 * time.Second
 	// maxMeasurementTime covers two paced probes of each neighbor.
 	maxMeasurementTime = 5 * time.Minute
+	// measurementBatchSize probes for each pollInterval measure a whole neighborhood in under a minute.
+	// Only the nodes of small regions need that. At the pace of announcements it takes 2 minutes or more.
+	measurementBatchSize = 40
 	// A sweep receives sweepRate bytes per second, so 2.5 GB take 2 hours. Each fetch counts as lookupCost more.
 	sweepRate  = 500_000
 	lookupCost = 20_000
@@ -79,15 +82,22 @@ func (k *Keeper) runSweep(ctx context.Context) int {
 	return k.copyMissing(ctx)
 }
 
-// measureVicinity first probes the unmeasured neighbors, unless the others are all equally near.
+// measureVicinity first probes the unmeasured neighbors on which the scope depends.
 func (k *Keeper) measureVicinity(ctx context.Context) routing.Vicinity {
 	for deadline := time.Now().Add(maxMeasurementTime); ; {
 		vicinity := k.Table.MeasureVicinity()
-		if len(vicinity.Unmeasured) == 0 || vicinity.HasOutage || vicinity.FarCount < regionCopyCount || time.Now().After(deadline) {
+		peers := selectPeersToMeasure(k.Table.GetPosition(), vicinity)
+		if len(peers) == 0 || vicinity.HasOutage || time.Now().After(deadline) {
 			return vicinity
 		}
 		k.Backlog.CompareAndSwap(0, 1)
-		if k.Prober.Refresh(vicinity.Unmeasured...); !timing.Sleep(ctx, pollInterval) {
+		peers = peers[:min(len(peers), measurementBatchSize)]
+		if k.HasSpareCapacity() {
+			k.Prober.Schedule(peers...)
+		} else {
+			k.Prober.Refresh(peers...)
+		}
+		if !timing.Sleep(ctx, pollInterval) {
 			return vicinity
 		}
 	}
