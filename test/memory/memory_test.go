@@ -2,7 +2,7 @@
 
 // Package memory measures real node processes that hold many small records:
 //
-//	go test ./test/memory -bench . -timeout 1h -records 150000
+//	go test ./test/memory -bench NodeMemory -timeout 1h -records 150000
 //
 // Each of 16 nodes starts with every record, as hard links to one set of files.
 // Once they have settled, 9 are replaced by empty nodes, so that every record
@@ -45,12 +45,12 @@ const (
 	survivorCount = network.SavedCopies - 1
 	newcomerCount = holderCount - survivorCount
 	capBytes      = 10_000_000_000
-	// transactionDataSize makes a record as large as mainnet's first ones: under 1 kB.
-	transactionDataSize = 50
 )
 
 var (
 	blockCount = flag.Int("records", 150_000, "blocks on each node; their tiles come on top")
+	// The default makes a record as large as mainnet's first ones: under 1 kB.
+	dataSize   = flag.Int("data-size", 50, "bytes of transaction data in each block")
 	settleTime = flag.Duration("settle", 2*time.Minute, "time before the failure; its last quarter counts as settled")
 	repairTime = flag.Duration("repair", 5*time.Minute, "longest time for which repair is observed")
 )
@@ -60,7 +60,9 @@ func TestMain(m *testing.M) { harness.RunTests(m, 1) }
 type member struct {
 	network.Bootnode
 	directory string
-	process   *harness.Command
+	// command precedes the node's flags. It defaults to "nuvola node".
+	command []string
+	process *harness.Command
 }
 
 func createMembers(b *testing.B, config *network.Config) (members []*member) {
@@ -77,7 +79,7 @@ func createMembers(b *testing.B, config *network.Config) (members []*member) {
 
 // fillDirectories gives each holder the state and all records of a new ledger.
 func fillDirectories(b *testing.B, signers *commitmenttest.Signers, holders []*member) (recordCount int) {
-	history := testmesh.NewLedger(b, signers, *blockCount, *blockCount, transactionDataSize)
+	history := testmesh.NewLedger(b, signers, *blockCount, *blockCount, *dataSize)
 	records, source := history.Records, holders[0].directory
 	for index := range *blockCount / commitment.TileSize {
 		records = append(records, history.GetTile(uint64(index)))
@@ -114,8 +116,11 @@ func (m *member) fetchStatus(b *testing.B) (status node.Status, err error) {
 // startMembers waits until each member is ready and has at least recordCount records.
 func startMembers(b *testing.B, networkFile string, members []*member, recordCount int) {
 	for _, m := range members {
-		m.process = harness.Start(b, "node", "--network", networkFile, "--data-dir", m.directory,
-			"--cap", units.FormatSize(capBytes), "--listen", m.Address.String(), "--nat", "none")
+		if m.command == nil {
+			m.command = []string{harness.BuildExecutable(b, "nuvola"), "node"}
+		}
+		m.process = harness.StartArgv(b, slices.Concat(m.command, []string{"--network", networkFile, "--data-dir", m.directory,
+			"--cap", units.FormatSize(capBytes), "--listen", m.Address.String(), "--nat", "none"})...)
 	}
 	for _, m := range members {
 		harness.WaitUntil(b, fmt.Sprintf("node %v is ready with %d records", m.Address, recordCount), func() bool {
