@@ -119,8 +119,9 @@ func startMembers(b *testing.B, networkFile string, members []*member, recordCou
 		if m.command == nil {
 			m.command = []string{harness.BuildExecutable(b, "nuvola"), "node"}
 		}
-		m.process = harness.StartArgv(b, slices.Concat(m.command, []string{"--network", networkFile, "--data-dir", m.directory,
-			"--cap", units.FormatSize(capBytes), "--listen", m.Address.String(), "--nat", "none"})...)
+		flags := []string{"--network", networkFile, "--data-dir", m.directory,
+			"--cap", units.FormatSize(capBytes), "--listen", m.Address.String(), "--nat", "none"}
+		m.process = harness.StartArgv(b, slices.Concat(m.command, flags)...)
 	}
 	for _, m := range members {
 		harness.WaitUntil(b, fmt.Sprintf("node %v is ready with %d records", m.Address, recordCount), func() bool {

@@ -26,7 +26,7 @@ const (
 var (
 	absence        = flag.Duration("absence", 10*time.Minute, "time for which the returning node is stopped")
 	link           = flag.String("link", "reference", "emulated link of each node")
-	executable     = flag.String("executable", "", "nuvola-lab of the returning or joining node (default: this commit's)")
+	executable     = flag.String("executable", "", "nuvola-lab of the measured node (default: this commit's)")
 	peerExecutable = flag.String("peer-executable", "", "nuvola-lab of the other nodes (default: -executable)")
 )
 
@@ -79,7 +79,7 @@ func startHolders(b *testing.B) (networkFile string, holders []*member, newcomer
 	return networkFile, holders, newcomer, recordCount
 }
 
-// BenchmarkReturningNode measures all traffic of a node from its start until it and its peers know each other's records.
+// BenchmarkReturningNode measures all traffic of a node from its start until its last inquiry in either direction.
 func BenchmarkReturningNode(b *testing.B) {
 	networkFile, holders, _, recordCount := startHolders(b)
 	returning := holders[holderCount-1]

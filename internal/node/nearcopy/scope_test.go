@@ -66,7 +66,8 @@ func TestNeighborsThatAreNotMeasuredCannotChangeScope(t *testing.T) {
 		measuredCount := 0
 		for peers := selectPeersToMeasure(self, partial); len(peers) > 0; peers = selectPeersToMeasure(self, partial) {
 			classifyPeer(&partial, peers[0])
-			partial.Unmeasured = slices.DeleteFunc(partial.Unmeasured, func(peer wire.Contact) bool { return peer == peers[0] })
+			index := slices.Index(partial.Unmeasured, peers[0])
+			partial.Unmeasured = slices.Delete(partial.Unmeasured, index, index+1)
 			measuredCount++
 		}
 		if measuredCount > maxMeasuredCount || !hasRegions(partial) {

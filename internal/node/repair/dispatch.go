@@ -100,7 +100,8 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 		case sum == nil || known.hasTask || known.Liveness != placement.Live:
 		case current.now.Before(known.retryTime):
 			advanceDeadline(&current.nextTime, known.retryTime)
-		case sum.offerOrder == noOffer && (sum.hasInquiries || hasUnreadChanges || isSpotCheckNext) && !r.admitInquiry(current):
+		case sum.offerOrder == noOffer && (sum.hasInquiries || hasUnreadChanges || isSpotCheckNext) &&
+			!r.admitInquiry(current):
 			advanceDeadline(&current.nextTime, current.now)
 		// Inquiries and offers take turns, so that a status that keeps changing starves neither.
 		case sum.hasInquiries && (sum.offerOrder == noOffer || !known.isOfferNext):

@@ -128,7 +128,8 @@ func TestOutageCostsFewInquiries(t *testing.T) {
 			stopped.Stop()
 		}
 		time.Sleep(2 * time.Minute)
-		testmesh.RequireEqual(t, "fewest copies", slices.Min(testmesh.CountCopies(nodes[stoppedCount:], history.Records...)), 12)
+		copyCounts := testmesh.CountCopies(nodes[stoppedCount:], history.Records...)
+		testmesh.RequireEqual(t, "fewest copies", slices.Min(copyCounts), 12)
 		if requestCount := meter.requestCount.Load() / (nodeCount - stoppedCount); requestCount > 25 {
 			t.Errorf("each node received %d inquiries, expected at most 25", requestCount)
 		}

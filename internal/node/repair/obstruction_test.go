@@ -67,7 +67,8 @@ func (d decliners) startPeers(t *testing.T, mesh *testmesh.Mesh, target wire.Con
 			case *wire.Inventory:
 				if !slices.Contains(message.Positions, d.ignoredPosition) {
 					isHeld := make([]bool, len(message.Positions))
-					request.Reply(&wire.InventoryReply{Status: drawStatus(), IsHeld: isHeld, Changes: &wire.Changes{HasGap: true}})
+					changes := &wire.Changes{HasGap: true}
+					request.Reply(&wire.InventoryReply{Status: drawStatus(), IsHeld: isHeld, Changes: changes})
 				}
 			}
 		}
@@ -214,7 +215,8 @@ func TestClaimsOfPeerThatDefersEveryProofDoNotCount(t *testing.T) {
 				case *wire.Ping:
 					request.Reply(&wire.Pong{Status: ownerStatus})
 				case *wire.Inventory:
-					request.Reply(&wire.InventoryReply{Status: ownerStatus, IsHeld: []bool{true}, Changes: new(wire.Changes)})
+					changes := new(wire.Changes)
+					request.Reply(&wire.InventoryReply{Status: ownerStatus, IsHeld: []bool{true}, Changes: changes})
 				case *wire.Challenge:
 					request.Reply(signRefusal(mesh, key, wire.Status{Flags: wire.FlagSyncing}, message))
 				}

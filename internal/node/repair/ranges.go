@@ -53,7 +53,8 @@ func (s *rangeSearch) takeRequest(salt uint64) (ranges [][]uint64, request *wire
 	s.pending = s.pending[count:]
 	request = &wire.CompareRanges{Salt: salt}
 	for _, distances := range ranges {
-		summary := wire.RangeSummary{First: distances[0], Last: distances[len(distances)-1], Count: uint16(len(distances))}
+		size := len(distances)
+		summary := wire.RangeSummary{First: distances[0], Last: distances[size-1], Count: uint16(size)}
 		for _, distance := range distances {
 			summary.Fingerprint += wire.HashDistance(distance, salt)
 		}
@@ -94,7 +95,8 @@ func (r *Repairer) compareHoldings(ctx context.Context, peer recipient, distance
 				search.splitRange(ranges[index])
 			}
 		}
-		if err := r.recordClaims(ctx, peer, reply.Status, convertDistances(claimed), convertDistances(missing)); err != nil {
+		err := r.recordClaims(ctx, peer, reply.Status, convertDistances(claimed), convertDistances(missing))
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -52,7 +52,8 @@ func (m *InventoryReply) appendFields(buffer []byte) []byte {
 		buffer = appendBoolList(buffer, m.Changes.IsHeld)
 	}
 	if occupancy != nil {
-		buffer = closeList(appendStrings(appendIntegers(buffer, uint64(occupancy.Shift)), occupancy.Cells[:]), len(buffer))
+		fields := appendStrings(appendIntegers(buffer, uint64(occupancy.Shift)), occupancy.Cells[:])
+		buffer = closeList(fields, len(buffer))
 	}
 	return closeList(buffer, start)
 }

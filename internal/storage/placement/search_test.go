@@ -38,7 +38,7 @@ func TestBoundedSearchEndsAtSparesUnlessSpaceIsShortOrCopiesAreFew(t *testing.T)
 			return HoldingMissing
 		})
 		if last != test.expectedLast || !plan.meetsGoal(goal) {
-			t.Errorf("%s: the search ended at member %d, expected %d, with plan %+v", name, last, test.expectedLast, plan)
+			t.Errorf("%s: the last member is %d, expected %d, with plan %+v", name, last, test.expectedLast, plan)
 		}
 	}
 }

@@ -18,7 +18,8 @@ func TestSummariesAgreeWithInventories(t *testing.T) {
 		archive := mesh.OpenArchive(testmesh.DefaultCap, history.State, history.Records[:storedCount]...)
 		testmesh.RequireNoError(t, archive.SetRadius(7<<61))
 		archive.WithdrawRecords(history.Records[0].ID(), history.Records[1].ID())
-		receiver := replication.NewReceiver(archive, mesh.Config.ID, func() wire.Status { return wire.Status{CoreRadius: 1 << 60} }, nil)
+		getStatus := func() wire.Status { return wire.Status{CoreRadius: 1 << 60} }
+		receiver := replication.NewReceiver(archive, mesh.Config.ID, getStatus, nil)
 		var distances []uint64
 		for _, listed := range history.Records {
 			distances = append(distances, archive.GetDistance(listed.ID().Position()))
@@ -33,7 +34,8 @@ func TestSummariesAgreeWithInventories(t *testing.T) {
 				compared[1]++ // The count is equal, and the set is not.
 			}
 			request := &wire.CompareRanges{Salt: random.Uint64()}
-			summary := wire.RangeSummary{First: compared[0], Last: compared[len(compared)-1], Count: uint16(len(compared))}
+			size := len(compared)
+			summary := wire.RangeSummary{First: compared[0], Last: compared[size-1], Count: uint16(size)}
 			inventory := new(wire.Inventory)
 			for _, distance := range compared {
 				summary.Fingerprint += wire.HashDistance(distance, request.Salt)
@@ -42,17 +44,20 @@ func TestSummariesAgreeWithInventories(t *testing.T) {
 			request.Ranges = append(request.Ranges, summary)
 			result, isHeld := receiver.CompareRanges(request).Results[0], receiver.AnswerInventory(inventory).IsHeld
 			resultCounts[result]++
-			if (result == wire.RangeEqual) == slices.Contains(isHeld, false) || result == wire.RangeEmpty && slices.Contains(isHeld, true) {
+			isAllHeld := !slices.Contains(isHeld, false)
+			if (result == wire.RangeEqual) != isAllHeld || result == wire.RangeEmpty && slices.Contains(isHeld, true) {
 				t.Fatalf("the result for %+v is %d, and the inventory %v", summary, result, isHeld)
 			}
 		}
 		testmesh.RequireEqual(t, "number of different results", len(resultCounts), 3)
 
-		occupancy := receiver.AnswerInventory(&wire.Inventory{Since: &wire.ChangeCursor{Count: 1 << 40}}).Changes.Occupancy
+		reply := receiver.AnswerInventory(&wire.Inventory{Since: &wire.ChangeCursor{Count: 1 << 40}})
+		occupancy := reply.Changes.Occupancy
 		expected := wire.NewOccupancyMap(1 << 60)
 		for entry := range archive.All() {
-			expected.AddDistance(archive.GetDistance(entry.ID.Position()))
-			testmesh.RequireEqual(t, "MayHold of a stored record", occupancy.MayHold(archive.GetDistance(entry.ID.Position())), true)
+			distance := archive.GetDistance(entry.ID.Position())
+			expected.AddDistance(distance)
+			testmesh.RequireEqual(t, "MayHold of a stored record", occupancy.MayHold(distance), true)
 		}
 		testmesh.RequireEqual(t, "occupancy map", occupancy, expected)
 	})
