@@ -40,6 +40,8 @@ type Factory struct {
 	SourceAddress netip.Addr
 	// MaxClockSkew bounds the random offset of each native client's clock, either way.
 	MaxClockSkew time.Duration
+	// Confirmations is the client.Options field of the native clients.
+	Confirmations *uint64
 	// ClientType "" selects the mix of the field profile on that link, and native clients on others.
 	ClientType string
 	// SDKBundle is the path of nuvola.min.js. It and BrowserProcessCount apply to real browsers.
@@ -158,7 +160,7 @@ func (f *Factory) prepareDevice(value int64) (*network.Config, *device, error) {
 }
 
 func (f *Factory) newWallet(config *network.Config, d *device) (*Wallet, error) {
-	options := client.Options{WrapSocket: d.wrapSocket, HTTPClient: d.httpClient, Resolver: d}
+	options := client.Options{WrapSocket: d.wrapSocket, HTTPClient: d.httpClient, Resolver: d, Confirmations: f.Confirmations}
 	if d.clockOffset != 0 {
 		options.Now = func() time.Time { return time.Now().Add(d.clockOffset) }
 	}

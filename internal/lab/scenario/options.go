@@ -49,6 +49,8 @@ type Options struct {
 	Rate      float64
 	Link      netsim.Config
 	Byzantine byzantine.Mix
+	// HasIndex turns the transaction index on from block 0.
+	HasIndex bool
 	// Churn is the fraction of the nodes that is replaced per hour.
 	Churn      float64
 	Directory  string
@@ -81,6 +83,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet, scenario Scenario) {
 	flags.Var((*churnFlag)(&o.Churn), "churn", "share of the nodes replaced per hour, such as 20% or 0.2")
 	flags.StringVar(&o.Directory, "dir", os.TempDir(), "`DIRECTORY` in which the run creates its own directory")
 	flags.StringVar(&o.ClientProfile, "client-profile", "", "write a CPU profile of the clients to `FILE`")
+	flags.BoolVar(&o.HasIndex, "index", o.HasIndex, "run the network with the transaction index")
 	flags.BoolVar(&o.KeepsFiles, "keep", false, "keep the logs, the history and the data directories")
 	if scenario.AddFlags != nil {
 		scenario.AddFlags(flags)
@@ -108,6 +111,9 @@ func (o Options) buildDevnetOptions() devnet.Options {
 		// The caps are as uneven as the stand-in's 100 to 500 MB.
 		meanCap := o.computeMeanCap()
 		options.MinCap, options.MaxCap = meanCap/3, meanCap*5/3
+	}
+	if o.HasIndex {
+		options.TransactionIndex = new(network.TransactionIndex)
 	}
 	ApplyLink(&options, o.Link)
 	ApplyByzantine(&options, o.Byzantine)

@@ -1,0 +1,320 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/index"
+	"github.com/nuvola-mesh/nuvola/internal/lab/history"
+	"github.com/nuvola-mesh/nuvola/internal/lab/recovery"
+	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
+	"github.com/nuvola-mesh/nuvola/ledger"
+)
+
+const (
+	// watcherCount wallets of each kind follow the head.
+	watcherCount = 4
+	// indexQueryCount new wallets make each kind of query.
+	indexQueryCount = 20
+	// blocksPerDay is that of Ethereum.
+	blocksPerDay = 7200
+	// A watcher's bytes count from its second block of each slot on, when it knows the slots' nodes.
+	watcherWarmUpBlockCount = wire.SlotCount
+)
+
+// indexedAddresses are selected from the first blocks.
+type indexedAddresses struct {
+	// payee has a transaction in about every second block, and idle in none.
+	payee, idle common.Address
+}
+
+var indexScenario = Scenario{
+	Name:    "index",
+	Summary: "Wallets on cellular links watch addresses and query the transaction index, with 30% of the nodes silenced",
+	SetDefaults: func(o *Options) {
+		o.HasIndex = true
+		o.Source.HasTransfers = true
+		o.Source.BlockCount = 64
+		o.Source.LiveBlockSize = recovery.LargeBlockSize
+		o.Duration = 10 * time.Minute
+	},
+	Script: func(h *Harness) {
+		h.WaitUntilPublished()
+		first := h.ReadBridgeStatus().CommittedCount + commitment.PendingConfirmations
+		addresses := h.selectAddresses()
+		h.StartLoad()
+		h.PauseProcesses(h.PickNodes(outageFraction))
+		h.MarkFault()
+		start := h.ReadCounters()
+		h.measureWatchers(addresses)
+		increase := h.ReadCounters().Subtract(start)
+		runSeconds := increase.ComputeSum("nuvola_index_run_nanoseconds_total") / float64(time.Second)
+		h.Report("ms per computed run", 1000*runSeconds/increase.ComputeSum("nuvola_index_runs_total"))
+		h.Report("% of a core per live node for runs",
+			100*runSeconds/h.Options.Duration.Seconds()/((1-outageFraction)*float64(h.Options.NodeCount)))
+		h.WaitForLoad()
+		h.measureIndexQueries(addresses.payee, first)
+	},
+}
+
+// scanBlock returns the hash and the addresses of each transaction of a block of the source.
+func (h *Harness) scanBlock(ctx context.Context, number uint64) (hashes []ledger.Hash, addresses [][]common.Address, err error) {
+	piece, err := h.oracle.ReadPiece(ctx, content.KindBlock, number, time.Now())
+	if err != nil {
+		return nil, nil, err
+	}
+	body, bodyErr := ledger.DecodeBody(piece.Body)
+	receipts, receiptsErr := ledger.DecodeReceipts(piece.Receipts)
+	if err := errors.Join(bodyErr, receiptsErr); err != nil {
+		return nil, nil, err
+	}
+	for offset, transaction := range body.Transactions {
+		hashes = append(hashes, transaction.Hash())
+		addresses = append(addresses, index.ListAddresses(transaction, receipts[offset]))
+	}
+	return hashes, addresses, nil
+}
+
+func (h *Harness) selectAddresses() (selected indexedAddresses) {
+	const sampleBlockCount = 8
+	selected.idle = common.Address{1}
+	h.RunStep("select an address", func(ctx context.Context) error {
+		counts := map[common.Address]int{}
+		for number := h.BlockCount - sampleBlockCount; number < h.BlockCount; number++ {
+			_, addresses, err := h.scanBlock(ctx, number)
+			if err != nil {
+				return err
+			}
+			for _, touched := range addresses {
+				counts[touched[0]]++
+			}
+		}
+		for address, count := range counts {
+			if count == sampleBlockCount/2 && address.Cmp(selected.payee) > 0 {
+				selected.payee = address
+			}
+		}
+		return nil
+	})
+	return selected
+}
+
+func (h *Harness) newCellularWallet(value int64, confirmations *uint64) (*replay.Wallet, error) {
+	factory := &replay.Factory{NetworkFile: h.networkFile, Link: netsim.Cellular, Confirmations: confirmations}
+	return factory.NewWallet(value)
+}
+
+// watchSamples is what the watchers with one number of confirmations have seen.
+type watchSamples struct {
+	mutex sync.Mutex
+	// headTimes has the first arrival of each head at any wallet that follows only heads.
+	headTimes map[ledger.Hash]time.Time
+	payments  []paymentSample
+	// megabytesPerDay has one element for each watcher of an idle address, and headMegabytesPerDay for each other wallet.
+	megabytesPerDay, headMegabytesPerDay []float64
+	errorCount                           int
+}
+
+type paymentSample struct {
+	blockHash ledger.Hash
+	time      time.Time
+}
+
+func (s *watchSamples) update(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+}
+
+// byteMeter extrapolates the bytes of a wallet, in both directions, to a day.
+type byteMeter struct {
+	wallet                *replay.Wallet
+	blockCount            int
+	startBytes, lastBytes uint64
+}
+
+func (m *byteMeter) observeBlock() {
+	stats := m.wallet.GetStats()
+	m.lastBytes = stats.SentBytes + stats.ReceivedBytes
+	if m.blockCount++; m.blockCount == watcherWarmUpBlockCount {
+		m.startBytes = m.lastBytes
+	}
+}
+
+func (m *byteMeter) computeMegabytesPerDay() float64 {
+	return float64(m.lastBytes-m.startBytes) / float64(max(m.blockCount-watcherWarmUpBlockCount, 0)) * blocksPerDay / 1e6
+}
+
+func (s *watchSamples) followHeads(ctx context.Context, wallet *replay.Wallet) {
+	meter := byteMeter{wallet: wallet}
+	for head, err := range wallet.SubscribeHeads(ctx) {
+		if err == nil {
+			meter.observeBlock()
+			s.update(func() {
+				if _, isKnown := s.headTimes[head.Hash]; !isKnown {
+					s.headTimes[head.Hash] = time.Now()
+				}
+			})
+		}
+	}
+	s.update(func() { s.headMegabytesPerDay = append(s.headMegabytesPerDay, meter.computeMegabytesPerDay()) })
+}
+
+func (s *watchSamples) followAddress(ctx context.Context, wallet *replay.Wallet, address common.Address, isIdle bool) {
+	meter := byteMeter{wallet: wallet}
+	for block, err := range wallet.SubscribeAddress(ctx, address, content.Latest()) {
+		if err != nil {
+			s.update(func() { s.errorCount++ })
+			continue
+		}
+		// The first block was the head before the wallet started.
+		if meter.observeBlock(); meter.blockCount > 1 && len(block.Transactions) > 0 {
+			s.update(func() { s.payments = append(s.payments, paymentSample{block.Hash, time.Now()}) })
+		}
+	}
+	if isIdle {
+		s.update(func() { s.megabytesPerDay = append(s.megabytesPerDay, meter.computeMegabytesPerDay()) })
+	}
+}
+
+// measureWatchers runs wallets with 0 and with the default confirmations until the load ends.
+func (h *Harness) measureWatchers(addresses indexedAddresses) {
+	confirmationCounts := []uint64{commitment.PendingConfirmations, 0}
+	samples := make([]watchSamples, len(confirmationCounts))
+	h.RunStep("watch addresses", func(ctx context.Context) error {
+		var watchers sync.WaitGroup
+		defer watchers.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var value int64
+		for group := range samples {
+			s := &samples[group]
+			s.headTimes = map[ledger.Hash]time.Time{}
+			for _, follow := range slices.Repeat([]func(*replay.Wallet){
+				func(wallet *replay.Wallet) { s.followHeads(ctx, wallet) },
+				func(wallet *replay.Wallet) { s.followAddress(ctx, wallet, addresses.payee, false) },
+				func(wallet *replay.Wallet) { s.followAddress(ctx, wallet, addresses.idle, true) },
+			}, watcherCount) {
+				value++
+				wallet, err := h.newCellularWallet(value, &confirmationCounts[group])
+				if err != nil {
+					return err
+				}
+				watchers.Go(func() {
+					defer wallet.Close()
+					follow(wallet)
+				})
+			}
+		}
+		h.SleepUntilLoadTime(h.Options.Duration)
+		return nil
+	})
+	for group := range samples {
+		h.reportWatchers(fmt.Sprintf("%d confirmations", confirmationCounts[group]), &samples[group])
+	}
+}
+
+func (h *Harness) reportWatchers(name string, s *watchSamples) {
+	var delays []float64
+	for _, payment := range s.payments {
+		if headTime, isKnown := s.headTimes[payment.blockHash]; isKnown {
+			delays = append(delays, float64(payment.time.Sub(headTime).Milliseconds()))
+		}
+	}
+	h.Report(name+": payments shown", float64(len(delays)))
+	h.Report(name+": errors of subscriptions", float64(s.errorCount))
+	h.requireSamples("ms from the head to its payment, "+name, delays, 3000)
+	h.requireSamples("MB a day to watch an address, "+name, s.megabytesPerDay, 40)
+	h.Report("p50 MB a day for the heads alone, "+name, float64(history.ComputeQuantiles(s.headMegabytesPerDay).P50))
+}
+
+// measureIndexQueries compares the queries of new wallets with a scan of the slots' blocks from first on.
+func (h *Harness) measureIndexQueries(address common.Address, first uint64) {
+	committedCount := h.ReadBridgeStatus().CommittedCount
+	first = max(first, committedCount-min(committedCount, wire.SlotDepth/2))
+	var hashes, expected []ledger.Hash
+	h.RunStep("scan the new blocks", func(ctx context.Context) error {
+		for number := first; number < committedCount; number++ {
+			blockHashes, addresses, err := h.scanBlock(ctx, number)
+			if err != nil {
+				return err
+			}
+			hashes = append(hashes, blockHashes...)
+			for offset, touched := range addresses {
+				if slices.Contains(touched, address) {
+					expected = append(expected, blockHashes[offset])
+				}
+			}
+		}
+		return nil
+	})
+	h.measureQuery("a transaction by hash", func(ctx context.Context, wallet *client.Client) error {
+		_, err := wallet.FindTransaction(ctx, hashes[h.random.IntN(len(hashes))])
+		return err
+	})
+	for name, queried := range map[string]common.Address{"an idle address": {1}, "the payee": address} {
+		name = fmt.Sprintf("the history of %s in %d blocks", name, committedCount-first)
+		h.measureQuery(name, func(ctx context.Context, wallet *client.Client) error {
+			listed, err := listHistory(ctx, wallet, queried, first, committedCount-1)
+			if err == nil && (queried == address && !slices.Equal(listed, expected) || queried != address && len(listed) > 0) {
+				h.RunStep("compare a history", func(context.Context) error { return errors.New("it differs from the scan") })
+			}
+			return err
+		})
+	}
+	h.Report("transactions of the payee", float64(len(expected)))
+}
+
+func listHistory(ctx context.Context, wallet *client.Client, address common.Address, first, last uint64) ([]ledger.Hash, error) {
+	fetched, err := wallet.FetchHistory(ctx, address, first, content.ByNumber(last))
+	if err != nil {
+		return nil, err
+	}
+	var hashes []ledger.Hash
+	for _, block := range fetched.Blocks {
+		for _, listed := range block.Transactions {
+			hashes = append(hashes, listed.Transaction.Hash())
+		}
+	}
+	return hashes, nil
+}
+
+// measureQuery runs query in one new wallet after another.
+func (h *Harness) measureQuery(name string, query func(context.Context, *client.Client) error) {
+	var latencies, kilobytes []float64
+	h.RunStep("query "+name, func(ctx context.Context) error {
+		for value := range int64(indexQueryCount) {
+			wallet, err := h.newCellularWallet(value, nil)
+			if err != nil {
+				return err
+			}
+			startTime := time.Now()
+			if err := query(ctx, wallet.Client); err != nil {
+				h.Logf("%s: %v", name, err)
+			} else {
+				stats := wallet.GetStats()
+				latencies = append(latencies, float64(time.Since(startTime).Milliseconds()))
+				kilobytes = append(kilobytes, float64(stats.SentBytes+stats.ReceivedBytes)/1000)
+			}
+			_ = wallet.Close() // It has no file to write.
+		}
+		return nil
+	})
+	h.Require("failed queries for "+name, float64(indexQueryCount-len(latencies)), AtMost(0))
+	if len(latencies) > 0 {
+		h.Report("p50 ms for "+name, float64(history.ComputeQuantiles(latencies).P50))
+		h.Report("maximum ms for "+name, slices.Max(latencies))
+		h.Report("p50 kB for "+name, float64(history.ComputeQuantiles(kilobytes).P50))
+	}
+}
