@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/nuvola-mesh/nuvola/internal/fetch/control"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -20,8 +22,8 @@ const (
 	maxSweepWave = 256
 )
 
-// silentSeedDelay after its first fetch, a client without any answer sweeps beside seeds and entry nodes too.
-const silentSeedDelay = DefaultTimeout + stallDelay
+// sweepTimeout is the wait for the answers to the last wave. It covers a round trip through a full queue.
+const sweepTimeout = lookup.QueryTimeout
 
 // SetBootnodes replaces the bootnodes with those of a newer network file. A client
 // needs them only if the network has no seeds or entry nodes, and every node that
@@ -31,7 +33,7 @@ func (c *Client) SetBootnodes(bootnodes []network.Bootnode) error {
 		return errors.New("bootnodes is empty, expected at least 1")
 	}
 	contacts := convertBootnodes(bootnodes)
-	c.bootnodes.Store(&contacts)
+	c.finder.bootnodes.Store(&contacts)
 	c.contacts.SetBootnodes(contacts)
 	return nil
 }
@@ -39,25 +41,38 @@ func (c *Client) SetBootnodes(bootnodes []network.Bootnode) error {
 // sweeper finds a live node in one list of the network file.
 type sweeper struct {
 	running singleflight.Group
-	turns   intervalGate
+	// startTime is the wall-clock time of the latest sweep. Only the running one uses it.
+	startTime time.Time
 }
 
-// joinSweep returns the outcome of the running sweep, or of a new one if none has started within retryInterval.
+// Sweep returns the result of the running sweep, or of a new one if none has started within control.RetryInterval.
 // A sweep outlives the fetch that starts it, which may be about to end.
-func (c *Client) joinSweep(joined *sweeper, contacts []wire.Contact) <-chan singleflight.Result {
-	return joined.running.DoChan("", func() (any, error) {
-		var found []wire.Contact
-		if joined.turns.claimTurn() {
-			found = c.sweepContacts(c.socket.lifetime, contacts)
+func (f *nodeFinder) Sweep(ctx context.Context, isStable bool) []wire.Contact {
+	joined := &f.bootnodeSweeper
+	contacts := *f.bootnodes.Load()
+	if isStable {
+		joined = &f.stableSweeper
+		contacts = f.finder.StableNodes
+	}
+	select {
+	case ended := <-joined.running.DoChan("", func() (any, error) {
+		if time.Since(joined.startTime).Abs() < control.RetryInterval {
+			return nil, nil
 		}
-		return found, nil
-	})
+		joined.startTime = time.Now().Round(0)
+		return f.sweepContacts(f.socket.lifetime, contacts), nil
+	}):
+		found, _ := ended.Val.([]wire.Contact)
+		return found
+	case <-ctx.Done():
+		return nil
+	}
 }
 
 // sweepContacts pings all contacts in waves of doubling size, and returns the first that answers, or nil.
 // A lookup tries too few to find the last live ones, because it must not add to an overload.
-func (c *Client) sweepContacts(ctx context.Context, contacts []wire.Contact) []wire.Contact {
-	ctx, lease, err := c.socket.acquire(ctx)
+func (f *nodeFinder) sweepContacts(ctx context.Context, contacts []wire.Contact) []wire.Contact {
+	ctx, lease, err := f.socket.acquire(ctx)
 	if err != nil {
 		return nil
 	}
@@ -67,7 +82,7 @@ func (c *Client) sweepContacts(ctx context.Context, contacts []wire.Contact) []w
 	for size := minSweepWave; len(remaining) > 0; size = min(2*size, maxSweepWave) {
 		for _, bootnode := range remaining[:min(size, len(remaining))] {
 			go func() {
-				if lease.endpoint.ExchangeWithTimeouts(ctx, bootnode, &wire.Ping{}, &wire.Pong{}, 0, []time.Duration{stallDelay}) == nil {
+				if lease.endpoint.ExchangeWithTimeouts(ctx, bootnode, &wire.Ping{}, &wire.Pong{}, 0, []time.Duration{sweepTimeout}) == nil {
 					select {
 					case answered <- bootnode:
 					case <-ctx.Done():
@@ -75,13 +90,13 @@ func (c *Client) sweepContacts(ctx context.Context, contacts []wire.Contact) []w
 				}
 			}()
 		}
-		delay := minFallbackDelay
+		delay := control.MinFallbackDelay
 		if remaining = remaining[min(size, len(remaining)):]; len(remaining) == 0 {
-			delay = stallDelay
+			delay = sweepTimeout
 		}
 		select {
 		case bootnode := <-answered:
-			c.contacts.ReportAnswer(bootnode)
+			f.contacts.ReportAnswer(bootnode)
 			return []wire.Contact{bootnode}
 		case <-time.After(delay):
 		case <-ctx.Done():

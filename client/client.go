@@ -12,9 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +22,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/bootstrap"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
-	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -113,16 +110,11 @@ type Client struct {
 	contacts     *routing.ContactCache
 	fetcher      fetch.Fetcher
 	socket       lazySocket
-	finder       bootstrap.Finder
-	fallback     fallback
+	finder       nodeFinder
+	routes       fetch.Routes
 	writer       stateWriter
 	index        indexState
 	isPinChecked atomic.Bool
-	// bootnodes are those of the newest network file.
-	bootnodes                      atomic.Pointer[[]wire.Contact]
-	bootnodeSweeper, stableSweeper sweeper
-	// getFirstFetchTime returns the time of its first call.
-	getFirstFetchTime func() time.Time
 }
 
 // New returns a client of the given network.
@@ -131,15 +123,12 @@ func New(config *network.Config, options Options) (*Client, error) {
 		return nil, fmt.Errorf("confirmations is %d, expected 0 to %d", *count, commitment.PendingConfirmations)
 	}
 	c := &Client{options: options, networkID: config.ID, filePolicy: config.Policy(), contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
-	c.bootnodes.Store(new(convertBootnodes(config.Bootnodes)))
 	c.index = newIndexState(config.TransactionIndex)
-	c.getFirstFetchTime = sync.OnceValue(time.Now)
 	c.socket.initialize(config.ID, options.WrapSocket)
-	c.fallback.initialize(c.socket.lifetime, config.EntryURLs, options.HTTPClient)
-	c.finder = bootstrap.Finder{Seeds: config.Seeds, Resolver: options.Resolver, Entries: c.fallback.entries}
-	c.finder.StableNodes = routing.ConvertBootnodes(config.StableNodes)
-	if options.Resolver == nil {
-		c.finder.Resolver = net.DefaultResolver
+	c.finder.initialize(config, options, &c.socket, c.contacts)
+	c.routes = fetch.Routes{
+		OpenEndpoint: c.socket.openForFetch, Counters: &c.socket.counters,
+		Entries: c.finder.finder.Entries, Bootstrap: &c.finder,
 	}
 	c.fetcher.Directory, c.fetcher.BlockCountHint, c.fetcher.PacesStarts = c.contacts, config.BlockCountHint, true
 	c.signers = commitment.NewPolicyTracker(c.filePolicy, func(commitment.Policy) {
@@ -161,7 +150,6 @@ func New(config *network.Config, options Options) (*Client, error) {
 		c.fetcher.Anchor = content.TrustLeasedSigners(c.signers, c.fetcher.Now)
 		c.fetcher.Signers = c.signers
 		c.fetcher.Lifetime = c.socket.lifetime
-		c.fetcher.RetainEndpoint = c.socket.retainEndpoint
 	}
 	if err := errors.Join(c.loadState(), readLeaseFile(options.LeaseFile, c.signers)); err != nil {
 		return nil, err
@@ -203,7 +191,12 @@ func (c *Client) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoint, e
 	if pin := c.options.PinnedRoot; pin != nil {
 		return &commitment.Checkpoint{Size: pin.Size, Root: pin.Root}, nil
 	}
-	checkpoint, err := c.fetcher.FetchCheckpoint(c.bindRoute(ctx), selectTimeout(ctx))
+	ctx, endFetch, err := c.startFetch(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("checkpoint: %w", err)
+	}
+	defer endFetch()
+	checkpoint, err := c.fetcher.FetchCheckpoint(ctx, c.routes, selectTimeout(ctx))
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint: %w", err)
 	}
@@ -237,7 +230,12 @@ func (c *Client) runRequest(ctx context.Context, request fetch.Request) (result 
 		return nil, fmt.Errorf("invalid key: %v", request.Key)
 	}
 	request.ProgressTimeout = cmp.Or(request.ProgressTimeout, selectTimeout(ctx))
-	result, err = c.fetcher.FetchWithConfirmations(c.bindRoute(ctx), request, c.getMinConfirmations())
+	request.Confirmations = new(c.getMinConfirmations())
+	ctx, endFetch, err := c.startFetch(ctx)
+	if err == nil {
+		defer endFetch()
+		result, err = c.fetcher.FetchOnRoutes(ctx, c.routes, request)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%v: %w", request.Key, err)
 	}
@@ -248,21 +246,21 @@ func (c *Client) getMinConfirmations() uint64 {
 	return *cmp.Or(c.options.Confirmations, new(uint64(commitment.PendingConfirmations)))
 }
 
-// bindRoute returns the route of requests that end with ctx or the client.
-func (c *Client) bindRoute(ctx context.Context) fetch.Route {
-	return func(request fetch.Request) (*fetch.Result, error) {
-		if c.socket.lifetime.Err() != nil {
-			return nil, ErrClosed
-		}
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(c.socket.lifetime, cancel)()
-		defer c.scheduleSave()
-		return c.fetcher.FetchUnderLease(ctx, request, func(request fetch.Request) (*fetch.Result, error) {
-			return c.fetchOnAnyRoute(ctx, request)
-		})
+// startFetch returns a context that ends with ctx or the client, and the function to call after the fetch.
+func (c *Client) startFetch(ctx context.Context) (context.Context, func(), error) {
+	if c.socket.lifetime.Err() != nil {
+		return nil, nil, ErrClosed
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	stopWatching := context.AfterFunc(c.socket.lifetime, cancel)
+	return ctx, func() {
+		stopWatching()
+		cancel()
+		c.scheduleSave()
+	}, nil
 }
+
+func (c *Client) isUDPBlocked() bool { return c.fetcher.Session.IsUDPBlocked(c.routes.GetReceipts()) }
 
 // selectTimeout returns the fetch.Request.ProgressTimeout for ctx.
 func selectTimeout(ctx context.Context) time.Duration {
@@ -279,10 +277,11 @@ func (c *Client) GetPolicy() commitment.Policy {
 
 // GetStats returns the client's counters.
 func (c *Client) GetStats() Stats {
+	receipts := c.routes.GetReceipts()
 	return Stats{
 		RejectedCount: c.fetcher.RejectedCount.Load(),
 		SentBytes:     c.socket.counters.SentBytes.Load(),
-		ReceivedBytes: c.socket.counters.ReceivedBytes.Load() + c.fallback.countReceivedBytes(),
+		ReceivedBytes: receipts.DatagramBytes + receipts.EntryBytes,
 
 		SentRequestCount: c.socket.counters.SentRequests.Load(),
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
@@ -97,7 +96,7 @@ func TestWaitForPausedEntryNodesScalesWithTheirRoundTrip(t *testing.T) {
 	})
 }
 
-// F152 shows in about 1 of 75 first fetches, because a client ranks equal entry nodes at random.
+// The test has several clients, because each ranks equal entry nodes at random.
 func TestFirstFetchOverHTTPSMeetsLatencyPromiseWithHalfOfTheEntryNodesPaused(t *testing.T) {
 	var maxDuration time.Duration
 	for range newClientCount {
@@ -106,12 +105,8 @@ func TestFirstFetchOverHTTPSMeetsLatencyPromiseWithHalfOfTheEntryNodesPaused(t *
 			maxDuration = max(maxDuration, fetchDuration)
 		})
 	}
-	if maxDuration > 2400*time.Millisecond {
-		t.Errorf("the slowest fetch took %v, expected at most 2.4s", maxDuration)
-	} else if maxDuration > 2*time.Second {
-		knownissue.ExpectFailure(t, "F152", func(t testing.TB) {
-			t.Errorf("the slowest fetch took %v, expected at most 2s", maxDuration)
-		})
+	if maxDuration > 2*time.Second {
+		t.Errorf("the slowest fetch took %v, expected at most 2s", maxDuration)
 	}
 }
 
@@ -136,7 +131,6 @@ func TestFirstFetchOverHTTPSHasTimeForAQuorumAfterAnOutage(t *testing.T) {
 func TestFirstFetchOverHTTPSSucceedsIfOutageEndsTwoSecondsBeforeItsDeadline(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		_, err := fetchAfterHTTPSOutage(t, mesh, 8*time.Second)
-		testmesh.RequireError(t, err, context.DeadlineExceeded)
-		knownissue.ExpectFailure(t, "F153", func(t testing.TB) { testmesh.RequireNoError(t, err) })
+		testmesh.RequireNoError(t, err)
 	})
 }

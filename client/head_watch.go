@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/control"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
@@ -81,7 +82,7 @@ func (c *Client) watchHeads(ctx context.Context) iter.Seq2[*content.Piece, error
 func (c *Client) checkLease(ctx context.Context, endpoint *transport.Endpoint) {
 	for _, contact := range c.contacts.SampleContacts(1) {
 		// After an error, the next head is checked with another node.
-		_ = c.fetcher.FetchLease(ctx, fetch.NewNodeLeaseSource(endpoint, contact, fetch.MaxLeaseTimeout))
+		_ = c.fetcher.FetchLease(ctx, fetch.NewNodeLeaseSource(endpoint, contact))
 	}
 }
 
@@ -117,9 +118,9 @@ func (c *Client) verifyHead(node wire.Contact, request *wire.WatchHead, envelope
 		c.fetcher.RejectedCount.Add(1)
 		c.contacts.Ban(node)
 	}
-	if err != nil || !evidence.IsProven || evidence.Checkpoint == nil || !c.fetcher.HasLeaseQuorum() ||
+	if err != nil || !evidence.IsProven || evidence.Checkpoint == nil || !c.fetcher.Session.HasLeaseQuorum(time.Now()) ||
 		!c.fetcher.AcceptEvidence(evidence) || !request.IsAnsweredBy(evidence.Checkpoint, evidence.Hash) ||
-		evidence.Number+1 != fetch.CountEligibleBlocks(evidence.Checkpoint, c.getMinConfirmations()) {
+		evidence.Number+1 != control.CountEligibleBlocks(evidence.Checkpoint, c.getMinConfirmations()) {
 		return nil, nil
 	}
 	head, _ := evidence.VerifyPayload(nil) // A poll reports an unknown fork.

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/base/atomicfile"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/control"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
@@ -26,7 +27,7 @@ const (
 	// refreshPeerCount random nodes are all down in 1 of 230 million draws while 30% of the mesh is.
 	refreshPeerCount = 16
 	// refreshTimeout covers three requests to a node, or a new connection to a distant entry node.
-	refreshTimeout = 3 * time.Second
+	refreshTimeout = control.MaxQuorumTimeout
 )
 
 // RefreshLease asks every seed, 16 other nodes and up to 16 entry nodes of the network file for their signer
@@ -48,12 +49,12 @@ func (c *Client) RefreshLease(ctx context.Context) error {
 		requests.Go(func() { _ = c.fetcher.FetchLease(requestContext, source) })
 	}
 	askNode := func(node wire.Contact) {
-		askSource(fetch.NewNodeLeaseSource(lease.endpoint, node, fetch.MaxLeaseTimeout))
+		askSource(fetch.NewNodeLeaseSource(lease.endpoint, node))
 	}
-	for _, node := range routing.SampleSlice(slices.Clone(*c.bootnodes.Load()), refreshPeerCount) {
+	for _, node := range routing.SampleSlice(slices.Clone(*c.finder.bootnodes.Load()), refreshPeerCount) {
 		askNode(node)
 	}
-	if entries := c.fallback.entries; entries != nil {
+	if entries := c.routes.Entries; entries != nil {
 		for _, peer := range routing.SampleSlice(entries.RankPeers(), refreshPeerCount) {
 			askSource(fetch.NewEntryLeaseSource(peer))
 		}

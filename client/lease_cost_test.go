@@ -16,7 +16,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/node"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
@@ -87,16 +86,9 @@ func TestRequestCountOfANewClientIsBounded(t *testing.T) {
 				testmesh.RequireNoError(t, fetchHeader(t, reader, 3))
 				time.Sleep(4 * time.Second)
 				getCount := int64(reader.GetStats().SentRequestCount) - leaseCount.Load()
-				checkCounts := func(t testing.TB) {
-					if getCount > test.maxGetCount || leaseCount.Load() > test.maxLeaseCount || entryCount.Load() > 0 {
-						t.Fatalf("the client sent %d requests for the block, %d for the lease and %d to entry nodes, expected at most %d, %d and 0",
-							getCount, leaseCount.Load(), entryCount.Load(), test.maxGetCount, test.maxLeaseCount)
-					}
-				}
-				if test.isRenewed && test.leaseDelay < 0 {
-					knownissue.ExpectFailure(t, "F145", checkCounts)
-				} else {
-					checkCounts(t)
+				if getCount > test.maxGetCount || leaseCount.Load() > test.maxLeaseCount || entryCount.Load() > 0 {
+					t.Fatalf("the client sent %d requests for the block, %d for the lease and %d to entry nodes, expected at most %d, %d and 0",
+						getCount, leaseCount.Load(), entryCount.Load(), test.maxGetCount, test.maxLeaseCount)
 				}
 			}
 		})

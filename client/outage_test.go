@@ -11,7 +11,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
@@ -63,7 +62,7 @@ func TestFirstAnswerAfterAnOutageExtendsTheDefaultTimeout(t *testing.T) {
 func TestFetchWaitsForLateAnswersAfterAnOutage(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		_, err := fetchAcrossOutage(t, mesh, netsim.Config{RTT: 2 * time.Second})
-		knownissue.ExpectFailure(t, "F66", func(t testing.TB) { testmesh.RequireNoError(t, err) })
+		testmesh.RequireNoError(t, err)
 	})
 }
 

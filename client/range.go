@@ -201,8 +201,9 @@ func (p *rangePipeline) fetchPiece(ctx context.Context, request fetch.Request) r
 func (p *rangePipeline) refreshResult(ctx context.Context, number uint64, result rangeResult) rangeResult {
 	c, request := p.client, fetch.Request{Key: content.Key{Kind: p.kind, Reference: content.ByNumber(number)}, ProgressTimeout: rangePieceTimeout}
 	if result.err == nil {
-		result.Result, result.err = c.fetcher.RefreshResult(c.bindRoute(ctx), request, result.Result, c.getMinConfirmations())
-	} else if errors.Is(result.err, ErrNotYetAvailable) {
+		request.Earlier = result.Result
+	}
+	if result.err == nil || errors.Is(result.err, ErrNotYetAvailable) {
 		result.Result, result.err = c.fetchKey(ctx, request)
 	}
 	if result.err != nil {

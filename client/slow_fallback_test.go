@@ -13,7 +13,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
@@ -91,7 +90,7 @@ func TestManyHeadersAtOnceDoNotTimeOutOverHTTPSOnASlowLink(t *testing.T) {
 		reader := entries.newClient(t, mesh)
 		testmesh.RequireEqual(t, "failure count of 8 fetches", countFailedFetches(t, reader, content.KindHeader, 8), 0)
 		failureCount := countFailedFetches(t, reader, content.KindHeader, 300)
-		knownissue.ExpectFailure(t, "F253", func(t testing.TB) { testmesh.RequireEqual(t, "failure count", failureCount, 0) })
+		testmesh.RequireEqual(t, "failure count", failureCount, 0)
 		time.Sleep(time.Second)
 	})
 }

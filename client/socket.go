@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
 	"sync"
@@ -49,25 +48,13 @@ type lease struct {
 	release func()
 }
 
-// explainError returns the local failure that ended the lease, or else err.
-func (l lease) explainError(err error) error {
-	if cause := context.Cause(l.lifetime); errors.Is(cause, ErrLocalNetwork) {
-		return fmt.Errorf("%w: %w", ErrUnavailable, cause)
-	}
-	return err
-}
-
-func (c *Client) fetchOverUDP(ctx context.Context, request fetch.Request) (*fetch.Result, error) {
-	ctx, lease, err := c.socket.acquire(ctx)
+// openForFetch is the fetch.Routes.OpenEndpoint of the client.
+func (s *lazySocket) openForFetch() (fetch.Endpoint, error) {
+	shared, err := s.startLease()
 	if err != nil {
-		return nil, err
+		return fetch.Endpoint{}, err
 	}
-	defer lease.release()
-	result, err := c.fetcher.Fetch(ctx, lease.endpoint, request)
-	if err != nil {
-		return nil, lease.explainError(err)
-	}
-	return result, nil
+	return fetch.Endpoint{Endpoint: shared.endpoint, Lifetime: shared.lifetime, Release: s.endLease}, nil
 }
 
 func (s *lazySocket) initialize(networkID ledger.Hash, wrap func(Socket) Socket) {
@@ -77,32 +64,32 @@ func (s *lazySocket) initialize(networkID ledger.Hash, wrap func(Socket) Socket)
 
 // acquire returns a lease, and a context that ends when the client closes or the endpoint fails.
 func (s *lazySocket) acquire(ctx context.Context) (context.Context, lease, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.lifetime.Err() != nil {
-		return nil, lease{}, ErrClosed
+	shared, err := s.startLease()
+	if err != nil {
+		return nil, lease{}, err
 	}
-	if s.shared == nil || s.shared.lifetime.Err() != nil {
-		if err := s.openEndpoint(); err != nil {
-			return nil, lease{}, err
-		}
-	}
-	s.leaseCount++
 	ctx, cancel := context.WithCancel(ctx)
-	stopWatching := context.AfterFunc(s.shared.lifetime, cancel)
-	return ctx, lease{s.shared, func() {
+	stopWatching := context.AfterFunc(shared.lifetime, cancel)
+	return ctx, lease{shared, func() {
 		stopWatching()
 		cancel()
 		s.endLease()
 	}}, nil
 }
 
-// retainEndpoint keeps an open endpoint from closing as idle, and opens none.
-func (s *lazySocket) retainEndpoint() (release func()) {
+func (s *lazySocket) startLease() (*sharedEndpoint, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.lifetime.Err() != nil {
+		return nil, ErrClosed
+	}
+	if s.shared == nil || s.shared.lifetime.Err() != nil {
+		if err := s.openEndpoint(); err != nil {
+			return nil, err
+		}
+	}
 	s.leaseCount++
-	return s.endLease
+	return s.shared, nil
 }
 
 // openEndpoint requires s.mutex.

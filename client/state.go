@@ -124,7 +124,7 @@ func (c *Client) loadState() error {
 	c.socket.sessions.ImportTokens(slices.DeleteFunc(state.Tokens, func(token transport.SavedToken) bool { return token.ReceivedAt.After(time.Now()) }))
 	c.fetcher.RestoreLinkEstimates(state.Link)
 	if state.IsUDPBlocked {
-		c.markUDPBlocked(false)
+		c.fetcher.Session.MarkUDPBlocked(c.routes.GetReceipts(), false)
 	}
 	return nil
 }

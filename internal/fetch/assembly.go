@@ -46,6 +46,7 @@ func (o *operation) addHolder(announcement *exchange) {
 		return
 	}
 	o.request.PayloadBytes.Add(uint64(len(reply.Payload)))
+	o.driver.receivedSize.Add(uint64(len(reply.Payload)))
 	announcement.selectPayloadKind()
 	added := &holder{exchange: announcement}
 	if o.request.Key.Kind == content.KindHeader || len(reply.Layout.PartSizes) == 0 {
@@ -216,7 +217,7 @@ func (o *operation) rejectInflatedSizes(result *Result) {
 }
 
 func (o *operation) finishFetch(lastSender *holder, result *Result) {
-	o.result, result.startTime = result, o.start
+	o.result = result
 	o.resolveDisputes(result.Piece)
 	o.traceStep(lastSender.query.Contact, StepVerified, nil)
 }

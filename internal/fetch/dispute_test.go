@@ -99,7 +99,7 @@ func TestEntryNodesAreBannedForADisputedPayloadOnlyOnceItVerifies(t *testing.T) 
 			ctx, cancel := context.WithTimeout(t.Context(), fetchTimeout)
 			defer cancel()
 			key := content.Key{Kind: content.KindBlock, Reference: content.ByNumber(number)}
-			_, err := f.fetcher.FetchFromEntries(ctx, entries, fetch.Request{Key: key})
+			_, err := f.fetcher.FetchOnRoutes(ctx, fetch.Routes{Entries: entries}, fetch.Request{Key: key})
 			return err
 		}
 		testmesh.RequireError(t, fetchBlock(testmesh.RehashedNumber), ledger.ErrUpgradeRequired)

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
@@ -76,10 +75,6 @@ type download struct {
 	engine    *sharedEngine
 	operation *operation
 	id        uint32
-	// receivedSize counts the bytes of chunks.
-	receivedSize atomic.Int64
-	// wake is signaled when a task is posted.
-	wake chan struct{}
 
 	// The engine's mutex guards these.
 	holders map[*transfer.Holder]*holder
@@ -98,7 +93,7 @@ type holder struct {
 func newDownload(o *operation) *download {
 	return &download{
 		Download: transfer.Download{Purpose: o.request.Purpose, QueueTime: o.request.QueueTime, Seed: rand.Uint64()},
-		engine:   &o.fetcher.engine, operation: o, id: rand.Uint32(), wake: make(chan struct{}, 1),
+		engine:   &o.fetcher.engine, operation: o, id: rand.Uint32(),
 		holders: make(map[*transfer.Holder]*holder), calls: make(map[*transfer.Credit]*transport.Call),
 	}
 }
@@ -106,10 +101,7 @@ func newDownload(o *operation) *download {
 // postTask makes the fetching goroutine call run. It requires the engine's mutex.
 func (d *download) postTask(run func()) {
 	d.tasks = append(d.tasks, run)
-	select {
-	case d.wake <- struct{}{}:
-	default:
-	}
+	d.operation.driver.wake()
 }
 
 func (d *download) takeTasks() (tasks []func()) {
@@ -242,7 +234,7 @@ func (d *download) sendRequest(source *holder, request wire.Request, onFragment 
 
 // receiveChunk requires the engine's mutex.
 func (d *download) receiveChunk(chunk transfer.ChunkReceived) {
-	d.receivedSize.Add(int64(len(chunk.Data)))
+	d.operation.driver.receivedSize.Add(uint64(len(chunk.Data)))
 	d.operation.request.PayloadBytes.Add(uint64(len(chunk.Data)))
 	d.engine.step(chunk)
 }

@@ -42,6 +42,8 @@ type exchange struct {
 	evidence *content.Evidence
 	// wasDeferred is true once the reply has waited for its sender's lease.
 	wasDeferred bool
+	// signatureErr is set while it waits, if no signer that the client knows has signed it.
+	signatureErr error
 }
 
 // start sends the request. onReply runs on the fetching goroutine.

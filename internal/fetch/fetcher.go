@@ -1,9 +1,9 @@
 // Package fetch finds a piece in the mesh, transfers it and verifies it. The
 // public client and nodes both use it.
 //
-// Packages lookup and transfer make the decisions, and this one connects them to
-// the network and the clock. A fetch runs its lookup and all verification on the
-// caller's goroutine. The transfer engine, which all fetches of a Fetcher share,
+// Packages control, lookup and transfer make the decisions, and this one connects them
+// to the network and the clock. A fetch runs its machine, its searches and all verification
+// in one loop on the caller's goroutine. The transfer engine, which all fetches of a Fetcher share,
 // runs under a mutex on whichever goroutine has an event for it.
 package fetch
 
@@ -12,12 +12,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/control"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
@@ -60,8 +63,6 @@ type Fetcher struct {
 	Signers *commitment.PolicyTracker
 	// Lifetime ends the requests for leases, which outlive their fetch. Signers requires it.
 	Lifetime context.Context
-	// RetainEndpoint keeps the endpoint of a fetch open for such a request. Signers requires it.
-	RetainEndpoint func() (release func())
 	// BlockCountHint is a lower bound of the ledger's length.
 	BlockCountHint uint64
 	// Now is the wall clock that checkpoint timestamps are compared with.
@@ -71,11 +72,15 @@ type Fetcher struct {
 
 	// RejectedCount is the number of replies that failed verification.
 	RejectedCount atomic.Uint64
-	// BurstHeaderCount is the number of headers that Fetch has returned while headers filled the link.
-	BurstHeaderCount atomic.Uint64
 
 	lookup.Memory
-	watch        signerWatch
+	Session control.Session
+	// leaseChanged is notified after a higher lease, and after each request for one.
+	leaseChanged timing.Signal
+	// burstHeaderCount is that of control.Receipts.
+	burstHeaderCount atomic.Uint64
+	// bulkTurns limits the pieces of ranges at the entry nodes. It is nil before the first.
+	bulkTurns    atomic.Pointer[semaphore.Weighted]
 	engine       sharedEngine
 	pacer        startPacer
 	runningCount atomic.Int32
@@ -92,8 +97,6 @@ type Request struct {
 	Seeds []wire.Contact
 	// LateSeeds, if set, delivers further contacts while the fetch runs.
 	LateSeeds <-chan []wire.Contact
-	// BackoffEnds, if set, brings the next round of the lookup forward with each value.
-	BackoffEnds <-chan struct{}
 	// Purpose selects how many peers are raced, and the priority at the holders and on the downlink.
 	Purpose wire.Purpose
 	// Cause, if set, labels all requests of the fetch in metrics.
@@ -105,21 +108,15 @@ type Request struct {
 	// MaxRounds limits the rounds of the lookup. With 0, the
 	// fetch continues until its context ends.
 	MaxRounds int
-	// maxHandshakeTimeout is the gatewayclient.Query.MaxHandshakeTimeout of a request for the checkpoint.
-	maxHandshakeTimeout time.Duration
-	// needsLeaseQuorum is true if the outcome will wait for the lease versions of several peers.
-	needsLeaseQuorum bool
-	// EndsAtLeaseQuorum marks a request for the checkpoint that only collects those.
-	EndsAtLeaseQuorum bool
-	// LateSeedCount seeds of the network file are about to arrive on LateSeeds.
-	LateSeedCount int
 	// HasCurrentCheckpoint is as in lookup.Config.
 	HasCurrentCheckpoint bool
 	// ProgressTimeout, if set, ends the fetch with context.DeadlineExceeded after
 	// the first period of that length in which its transfer made no progress.
 	ProgressTimeout time.Duration
-	// InitialTimeout is the gatewayclient.Query.InitialTimeout of FetchFromEntries.
-	InitialTimeout time.Duration
+	// Confirmations is as in control.Config. For the latest block, it defaults to commitment.PendingConfirmations.
+	Confirmations *uint64
+	// Earlier, if set, is a result for Key that is returned without a request if it is still current.
+	Earlier *Result
 	// PayloadBytes, if set, counts the payload bytes received, duplicates included.
 	PayloadBytes *atomic.Uint64
 	// AdmitPayload, if set, gets the size that the first holder announces, with a decodedSize of 0. It gets both sizes
@@ -130,41 +127,36 @@ type Request struct {
 	OnSegment func(Segment)
 }
 
-// Fetch returns the requested piece, or an error that matches
-// ErrNotYetAvailable or ErrUnavailable.
+// Fetch is FetchOnRoutes for a program that has its own endpoint and asks only nodes.
 func (f *Fetcher) Fetch(ctx context.Context, endpoint *transport.Endpoint, request Request) (*Result, error) {
-	if request.Anchor == nil {
-		request.Anchor = f.Anchor
-	}
-	if request.PayloadBytes == nil {
-		request.PayloadBytes = new(atomic.Uint64)
-	}
-	if request.Key.Reference.IsLatest() {
-		return f.FetchLatest(f.BindEndpoint(ctx, endpoint), request, commitment.PendingConfirmations)
-	}
-	onAnswer := func() {}
-	if f.PacesStarts && request.Purpose == wire.PurposeInteractive {
+	return f.FetchOnRoutes(ctx, NewEndpointRoutes(endpoint), request)
+}
+
+// FetchOnRoutes returns the requested piece, or an error that matches ErrNotYetAvailable or ErrUnavailable.
+func (f *Fetcher) FetchOnRoutes(ctx context.Context, routes Routes, request Request) (*Result, error) {
+	d := newDriver(ctx, f, routes, request)
+	if f.PacesStarts && request.Purpose == wire.PurposeInteractive && request.Earlier == nil {
 		var finishFetch func()
-		onAnswer, finishFetch = f.pacer.waitForTurn(ctx, &f.engine, request.Key.Kind)
-		if finishFetch == nil {
-			return nil, fmt.Errorf("%w: the client's other fetches occupied its link: %w", ErrUnavailable, cmp.Or(ctx.Err(), context.DeadlineExceeded))
+		if d.onAnswer, finishFetch = f.pacer.waitForTurn(ctx, &f.engine, request.Key.Kind); finishFetch == nil {
+			return nil, fmt.Errorf("%w: the client's other fetches occupied its link: %w",
+				ErrUnavailable, cmp.Or(ctx.Err(), context.DeadlineExceeded))
 		}
 		defer finishFetch()
 	}
-	f.runningCount.Add(1)
-	defer f.runningCount.Add(-1)
-	return f.runUnderSigners(ctx, request, func(ctx context.Context, use *signerUse) (*Result, error) {
-		operation := newOperation(ctx, f, endpoint, request)
-		operation.signers, operation.onAnswer = use, onAnswer
-		defer operation.close()
-		result, err := operation.run(ctx)
-		if err == nil || errors.Is(err, ErrNotYetAvailable) || errors.Is(err, ErrNotFound) {
-			f.Budget.RecordSuccess()
-		}
-		if err == nil && request.Key.Kind == content.KindHeader && f.PacesStarts && f.pacer.wasLinkFullSince(operation.start) {
-			f.BurstHeaderCount.Add(1)
-		}
-		request.Seeds = slices.Concat(operation.foundSeeds, request.Seeds) // A repeated attempt would miss them.
-		return result, err
-	})
+	return d.run()
+}
+
+// FetchCheckpoint returns the newest valid checkpoint that several peers show, of any age.
+// It takes the Request.ProgressTimeout.
+func (f *Fetcher) FetchCheckpoint(ctx context.Context, routes Routes, timeout time.Duration) (*commitment.Checkpoint, error) {
+	_, err := f.FetchOnRoutes(ctx, routes, Request{Key: lookup.CheckpointKey, ProgressTimeout: timeout})
+	if errors.Is(err, ErrNotYetAvailable) {
+		return f.GetNewestCheckpoint(), nil
+	}
+	return nil, err
+}
+
+func (f *Fetcher) getBulkTurns() *semaphore.Weighted {
+	f.bulkTurns.CompareAndSwap(nil, semaphore.NewWeighted(maxBulkFetchCount))
+	return f.bulkTurns.Load()
 }

@@ -28,6 +28,8 @@ type fixture struct {
 	history *testmesh.Ledger
 	fetcher *fetch.Fetcher
 	seeds   []wire.Contact
+	// onStep, if set, traces the fetch of requireVerdict.
+	onStep func(fetch.TraceEvent)
 }
 
 func newFixture(t *testing.T, mesh *testmesh.Mesh, dataSize int) *fixture {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
@@ -19,15 +18,8 @@ func TestSkippedBlocksDoNotRestartTheTimeoutOfLatest(t *testing.T) {
 				f := newVerdictFixture(t, mesh)
 				route, start := openRoute(f, []peerGroup{{Count: 3, Final: 5, Pending: 5, Unconfirmed: 5, Missing: 1, DelayMs: 1500}}), time.Now()
 				f.requireVerdict(route, verdictCase{Request: "latest", Confirmations: &confirmations, Outcome: "timeout"})
-				checkDuration := func(t testing.TB) {
-					if duration := time.Since(start); duration > maxDuration {
-						t.Errorf("the fetch failed after %v, expected at most %v", duration, maxDuration)
-					}
-				}
-				if confirmations == 0 {
-					knownissue.ExpectFailure(t, "F260", checkDuration)
-				} else {
-					checkDuration(t)
+				if duration := time.Since(start); duration > maxDuration {
+					t.Errorf("the fetch failed after %v, expected at most %v", duration, maxDuration)
 				}
 			})
 		}

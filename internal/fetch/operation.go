@@ -2,185 +2,177 @@ package fetch
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/control"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
-	"github.com/nuvola-mesh/nuvola/internal/fetch/retry"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/transfer"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
-// minProgressRate is 26 kbit/s, in bytes per second. A congested phone link passes, and a holder that trickles does not.
-const minProgressRate = 3250
-
-// The lateness of the host postpones a timeout by up to maxPostponement. The timeouts' own margins cover minPostponement.
-const minPostponement, maxPostponement = 25 * time.Millisecond, time.Second
-
 var availabilitySteps = map[wire.Availability]Step{wire.AvailabilityHeld: StepHolds, wire.AvailabilityPartial: StepHolds, wire.AvailabilityBusy: StepBusy}
 
-// operation is one fetch in progress.
+// operation is one search on control.RouteNodes. It verifies replies, and connects a lookup and a transfer to the network.
 type operation struct {
 	*reporter
+	driver    *driver
+	search    control.StartSearch
 	endpoint  *transport.Endpoint
 	request   Request
 	lookup    *lookup.Lookup
 	exchanges map[*lookup.Query]*exchange
 	// credited is the latest exchange that carries a credit, or nil.
 	credited *exchange
+	// deferred wait for the leases of their senders.
+	deferred []*exchange
 	download *download
 	assembly
-	// onAnswer is called with each reply.
-	onAnswer func()
-	// signers is nil unless the fetch follows leases.
-	signers *signerUse
-	// checkpointCount replies have shown a valid checkpoint.
-	checkpointCount int
-	// foundSeeds are the contacts from request.LateSeeds.
-	foundSeeds []wire.Contact
+	hasAnswer bool
 
-	// progressTime is when receivedSize must next have grown beyond checkedSize, or zero.
-	progressTime time.Time
-	checkedSize  int64
-	// answerTime is that of the latest valid reply or payload, or zero. receivedSize was then answeredSize.
-	answerTime   time.Time
-	answeredSize int64
-	hasMetOutage bool
-	// hasMetFullLink is true once the client's other headers have restarted the timeout.
-	hasMetFullLink bool
-
-	// Either of result and err ends the fetch.
-	result *Result
-	err    error
+	// Either of result and err is the outcome. isConcluded is true once the machine has it.
+	result      *Result
+	err         error
+	isConcluded bool
+	// awaitsAnswers is true while requests that are in flight or planned may complete a quorum.
+	awaitsAnswers bool
 }
 
-func newOperation(ctx context.Context, fetcher *Fetcher, endpoint *transport.Endpoint, request Request) *operation {
-	o := &operation{reporter: newReporter(ctx, fetcher), endpoint: endpoint, request: request, exchanges: make(map[*lookup.Query]*exchange)}
-	o.download = newDownload(o)
-	o.lookup = lookup.New(lookup.Config{
-		Key: request.Key, Purpose: request.Purpose, Seeds: request.Seeds, MaxRounds: request.MaxRounds, HasCurrentCheckpoint: request.HasCurrentCheckpoint,
-		Directory: fetcher.Directory, Memory: &fetcher.Memory, BlockCountHint: fetcher.BlockCountHint,
-		ReadWallClock: fetcher.Now, IsExcluded: o.isExcluded,
-		NeedsQuorum:   request.needsLeaseQuorum || o.mayBeNonFinal() && !fetcher.hasCheckpointQuorum(o.start),
-		NumberHint:    request.NumberHint,
-		LateSeedCount: request.LateSeedCount, IsEndless: request.EndsAtLeaseQuorum,
-		GetDeadline: func() time.Time {
-			deadline, _ := ctx.Deadline()
-			return timing.GetEarlier(deadline, o.progressTime)
-		},
-	})
-	if request.ProgressTimeout > 0 {
-		o.progressTime = o.start.Add(request.ProgressTimeout)
+func newOperation(d *driver, search control.StartSearch) *operation {
+	o := &operation{
+		reporter: d.newReporter(), driver: d, search: search, endpoint: d.endpoint.Endpoint, request: d.request,
+		exchanges: make(map[*lookup.Query]*exchange), awaitsAnswers: true,
 	}
+	o.request.Key = search.Key
+	f := d.fetcher
+	config := lookup.Config{
+		Key: search.Key, Purpose: o.request.Purpose, Seeds: o.request.Seeds, MaxRounds: o.request.MaxRounds,
+		HasCurrentCheckpoint: o.request.HasCurrentCheckpoint, NeedsQuorum: search.NeedsQuorum,
+		Directory: f.Directory, Memory: &f.Memory, Account: &d.machine.Account, BlockCountHint: f.BlockCountHint,
+		ReadWallClock: f.Now, IsExcluded: o.isExcluded, NumberHint: o.request.NumberHint,
+		GetDeadline: func() time.Time {
+			deadline, _ := d.ctx.Deadline()
+			return timing.GetEarlier(deadline, d.machine.GetDeadline())
+		},
+	}
+	if search.ExpectsSeeds {
+		config.LateSeedCount = d.routes.Bootstrap.CountSeeds()
+	}
+	if search.ReusesSeeds {
+		config.Seeds = slices.Concat(d.foundSeeds, config.Seeds)
+	}
+	if search.Goal == control.GoalPiece {
+		f.runningCount.Add(1)
+	} else {
+		o.request.Purpose = wire.PurposeInteractive
+		config.Purpose = wire.PurposeInteractive
+		config.IsEndless = true
+		config.MaxRounds = 0
+		config.GetDeadline = nil
+		config.IsExcluded = func(peer wire.Contact) bool {
+			return o.isExcluded(peer) || d.nodePiece != nil && d.nodePiece.hasReplyOf(peer)
+		}
+	}
+	o.download = newDownload(o)
+	o.lookup = lookup.New(config)
 	return o
 }
 
-func (o *operation) isDone() bool { return o.result != nil || o.err != nil }
+func (o *operation) isDone() bool { return o.isConcluded || o.result != nil || o.err != nil }
 
-func (o *operation) run(ctx context.Context) (*Result, error) {
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
-	for deadline := o.advance(); !o.isDone(); deadline = o.advance() {
-		if timer.Stop(); !deadline.IsZero() {
-			timer.Reset(time.Until(deadline))
-		}
-		select {
-		case <-o.download.wake:
-		case contacts := <-o.request.LateSeeds:
-			o.foundSeeds = append(o.foundSeeds, contacts...)
-			o.stepLookup(lookup.SeedsFound{Contacts: contacts})
-		case <-o.request.BackoffEnds:
-			o.stepLookup(lookup.BackoffEnded{})
-		case dueTime := <-timer.C:
-			o.waitForQueuedReplies(ctx, dueTime)
-		case <-ctx.Done():
-			o.abortFetch(ctx.Err())
-		}
+// readReplies handles what has arrived, which must not be taken for a timeout.
+func (o *operation) readReplies() {
+	for _, waiting := range o.takeSettledReplies() {
+		o.handleReply(waiting)
+		o.reportOutcome()
 	}
-	// The replies that are due may spare a lookup for a quorum.
-	timeout := o.fetcher.GetHedgeDelay()
-	if o.request.LateSeedCount > 0 {
-		timeout = max(timeout, o.fetcher.GetNearTimeout()+lookup.FarSeedDelay*3/4)
-	}
-	if o.waitForLateReplies(ctx, timeout); o.result != nil {
-		return o.result, nil
-	}
-	return nil, o.explainRejections(o.err)
-}
-
-// waitForQueuedReplies postpones a timeout on a host that is short of CPU. The replies
-// may be waiting inside the host, and further requests would only add to its load.
-func (o *operation) waitForQueuedReplies(ctx context.Context, dueTime time.Time) {
-	postponement := max(timing.WakeupCount*timing.MeasureLateness(dueTime), 2*o.endpoint.GetLateness())
-	if !o.progressTime.IsZero() {
-		postponement = min(postponement, time.Until(o.progressTime))
-	}
-	if postponement < minPostponement {
-		return
-	}
-	select {
-	case <-o.download.wake:
-	case <-time.After(min(postponement, maxPostponement)):
-	case <-ctx.Done():
-	}
-}
-
-// advance handles what has arrived, which must not be taken for a timeout, and returns the next deadline.
-func (o *operation) advance() time.Time {
-	if size := o.download.receivedSize.Load(); size != o.answeredSize {
-		o.answerTime, o.answeredSize = time.Now(), size // A slow transfer is no outage.
-	}
-	for tasks := o.download.takeTasks(); len(tasks) > 0 && !o.isDone(); tasks = o.download.takeTasks() {
+	for tasks := o.download.takeTasks(); len(tasks) > 0; tasks = o.download.takeTasks() {
 		for _, run := range tasks {
-			if !o.isDone() {
-				run()
-			}
+			run()
+			o.reportOutcome()
 		}
 	}
-	if o.request.EndsAtLeaseQuorum && o.fetcher.HasLeaseQuorum() {
-		o.err = errQuorumReached
-	}
-	if o.checkProgress(); o.isDone() {
-		return time.Time{}
-	}
-	deadline := timing.GetEarlier(o.stepLookup(lookup.Timeout{}), o.progressTime)
-	if o.isDone() {
-		return time.Time{}
-	}
-	return timing.GetEarlier(deadline, o.replaceSilentPeers())
 }
 
-func (o *operation) checkProgress() {
-	if o.isDone() || o.progressTime.IsZero() || time.Now().Before(o.progressTime) {
+// advance sends the requests that are due, and returns when to call it again, or zero.
+func (o *operation) advance(now time.Time) (dueTime time.Time) {
+	machine := o.driver.machine
+	if o.search.Goal != control.GoalPiece {
+		return o.stepLookup(lookup.Timeout{})
+	}
+	if !o.isConcluded {
+		if deadline := machine.GetDeadline(); !deadline.IsZero() && !now.Before(deadline) {
+			return time.Time{} // The fetch waits only for the requests in flight.
+		}
+		if dueTime = o.stepLookup(lookup.Timeout{}); o.isDone() {
+			o.reportOutcome()
+			return time.Time{}
+		}
+	}
+	if o.isConcluded {
+		for _, waiting := range o.deferred {
+			o.stepLookup(lookup.Discarded{Query: waiting.query}) // The machine knows how long its lease may take.
+		}
+	}
+	missing := lookup.AnswersMissing{Count: machine.CountMissingAnswers(now)}
+	if !o.hasAnswer {
+		missing.Count = max(missing.Count, 1)
+	}
+	answerTime := o.stepLookup(missing)
+	if o.isConcluded && o.awaitsAnswers == answerTime.IsZero() {
+		o.awaitsAnswers = !answerTime.IsZero()
+		o.driver.hasChanged = true
+	}
+	return timing.GetEarlier(dueTime, answerTime)
+}
+
+// reportOutcome passes a new outcome to the machine. The requests in flight stay open, because they can complete a quorum.
+func (o *operation) reportOutcome() {
+	if o.isConcluded || !o.isDone() || o.search.Goal != control.GoalPiece {
 		return
 	}
-	receivedSize := o.download.receivedSize.Load()
-	if !o.hasMetFullLink && o.fetcher.pacer.wasLinkFullSince(cmp.Or(o.answerTime, o.start)) {
-		o.hasMetFullLink = true // The link's queue may have dropped every reply since.
-	} else if float64(receivedSize-o.checkedSize) < minProgressRate*o.request.ProgressTimeout.Seconds() && !o.download.wasQueuedSince(o.progressTime.Add(-o.request.ProgressTimeout)) {
-		o.abortFetch(context.DeadlineExceeded)
+	f := o.fetcher
+	if o.err == nil || errors.Is(o.err, ErrNotYetAvailable) {
+		f.Budget.RecordSuccess()
 	}
-	o.progressTime, o.checkedSize = time.Now().Add(o.request.ProgressTimeout), receivedSize
+	if o.err == nil && o.request.Key.Kind == content.KindHeader && f.PacesStarts && f.pacer.wasLinkFullSince(o.start) {
+		f.burstHeaderCount.Add(1)
+	}
+	o.endTransfer()
+	o.stepLookup(lookup.Concluded{})
+	o.driver.reportOutcome(control.RouteNodes, o.reporter, o.result, o.explainRejections(o.err))
 }
 
-// recordAnswer extends the timeout if a valid reply ends the first outage of the fetch.
-func (o *operation) recordAnswer(now time.Time) {
-	if end := now.Add(retry.OutageTime); !o.hasMetOutage && now.Sub(cmp.Or(o.answerTime, o.start)) >= retry.OutageTime && !o.progressTime.IsZero() && o.progressTime.Before(end) {
-		o.hasMetOutage, o.progressTime = true, end
+func (o *operation) endTransfer() {
+	if o.isConcluded {
+		return
 	}
-	o.answerTime = now
+	o.isConcluded = true
+	if o.search.Goal == control.GoalPiece {
+		o.fetcher.runningCount.Add(-1)
+	}
+	for _, sent := range o.exchanges {
+		if sent.evidence != nil {
+			sent.call.Close()
+		}
+	}
+	o.download.close()
 }
 
-func (o *operation) abortFetch(cause error) {
-	o.err = fmt.Errorf("%w: %w", o.lookup.ExplainFailure(time.Now()), cause)
+// hasReplyOf reports whether peer has answered a query that is still open.
+func (o *operation) hasReplyOf(peer wire.Contact) bool {
+	for query, sent := range o.exchanges {
+		if query.Contact == peer && sent.evidence != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (o *operation) stepLookup(event lookup.Event) time.Time {
@@ -194,6 +186,9 @@ func (o *operation) stepLookup(event lookup.Event) time.Time {
 		case lookup.UseHolder:
 			o.addHolder(o.exchanges[action.Query])
 		case lookup.Fail:
+			if o.isDone() || o.search.Goal != control.GoalPiece {
+				break
+			}
 			if o.err = action.Err; action.Proof != nil {
 				o.err = &UpgradeError{Envelope: o.exchanges[action.Proof].reply.Envelope, cause: action.Err}
 			}
@@ -209,7 +204,7 @@ func (o *operation) sendQuery(ask lookup.Ask) {
 		sent.knownCheckpoint = known.Encode()
 		get.KnownCheckpoint = wire.ComputeDigest(sent.knownCheckpoint)
 	}
-	isDownlinkIdle := len(o.variants) == 0 && o.fetcher.runningCount.Load() == 1
+	isDownlinkIdle := !o.isConcluded && len(o.variants) == 0 && o.fetcher.runningCount.Load() == 1
 	if ask.IsPreferred && get.Purpose == wire.PurposeInteractive && get.Kind != content.KindHeader && !get.Kind.IsDerived() && isDownlinkIdle && o.endpoint.HasToken(ask.Query.Contact) {
 		get.Credit, o.credited = uint32(o.fetcher.engine.getFirstCredit()), sent
 	}
@@ -247,10 +242,10 @@ func (o *operation) closeQuery(closed lookup.CloseQuery) {
 }
 
 func (o *operation) handleReply(received *exchange) {
-	if o.exchanges[received.query] == nil {
-		return // It was closed while this task waited.
+	if o.exchanges[received.query] == nil || o.isConcluded && !o.driver.followsLeases {
+		return // It was closed while this task waited, or can change nothing.
 	}
-	o.onAnswer()
+	o.driver.onAnswer()
 	peer, reply := received.query.Contact, &received.reply
 	isDeferred, err := o.verifyReply(received)
 	if isDeferred {
@@ -262,15 +257,19 @@ func (o *operation) handleReply(received *exchange) {
 		o.stepLookup(lookup.Discarded{Query: received.query})
 		return
 	}
-	o.recordAnswer(time.Now())
-	o.traceStep(peer, cmp.Or(availabilitySteps[reply.Availability], StepReferred), nil)
+	o.hasAnswer = true
+	if !o.isConcluded {
+		o.traceStep(peer, cmp.Or(availabilitySteps[reply.Availability], StepReferred), nil)
+	}
 	if reply.UnixTime > 0 && !o.request.HasCurrentCheckpoint && o.request.Purpose != wire.PurposeCache {
 		o.fetcher.ObserveClock(time.Now(), peer.Address.Addr().String(), time.Unix(int64(min(reply.UnixTime, math.MaxUint32)), 0))
 	}
 	contacts := routing.FilterReferrals(peer, reply.Contacts)
 	o.fetcher.Directory.ReportAnswer(peer)
 	o.fetcher.Directory.ReportReferral(contacts)
-	o.fetcher.engine.applyEvent(transfer.ReplyReceived(received.getTiming()))
+	if !o.isConcluded {
+		o.fetcher.engine.applyEvent(transfer.ReplyReceived(received.getTiming()))
+	}
 	o.stepLookup(lookup.Answered{
 		Query: received.query, RoundTrip: received.timing.RoundTrip, Availability: reply.Availability,
 		Contacts: contacts, RoundTrips: reply.DecodeRoundTrips(len(contacts)), ReferralKind: reply.ReferralKind, RetryDelay: reply.GetBacklog(),
@@ -287,28 +286,10 @@ func filterSlotPeers(referrer wire.Contact, peers []wire.SlotPeer) []wire.SlotPe
 }
 
 func (o *operation) close() {
-	if o.signers == nil || o.result == nil || !o.request.needsLeaseQuorum || !o.lacksQuorum() {
-		o.closeExchanges()
-		o.download.close()
-		return
-	}
-	// Peers that are farther than the first to answer still count, while a lookup replaces the silent ones.
-	for _, sent := range o.exchanges {
-		if sent.evidence != nil {
-			sent.call.Close()
-		}
-	}
-	o.download.close()
-	o.result = nil // The caller owns it.
-	go func() {
-		o.waitForLateReplies(o.fetcher.Lifetime, quorumTimeout)
-		o.closeExchanges()
-	}()
-}
-
-func (o *operation) closeExchanges() {
+	o.endTransfer()
 	o.stepLookup(lookup.Closed{})
 	for _, sent := range o.exchanges {
 		sent.call.Close()
 	}
+	o.rejectWithheldLeases()
 }

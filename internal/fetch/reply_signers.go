@@ -9,11 +9,13 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/control"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/gatewayclient"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
-// This file passes what replies show of signers and leases to signers.go, lease.go and quorum.go.
+// This file passes what replies show of signers and leases to the machine.
 
 // errLeasePending marks a response whose sender has not supplied its lease yet.
 var errLeasePending = errors.New("the sender's signer lease has not arrived")
@@ -25,180 +27,149 @@ func needsLease(evidence *content.Evidence, err error) bool {
 
 // isOutdatedSignature reports whether err is that of signers whom an honest peer may still show.
 func isOutdatedSignature(err error) bool {
-	return errors.Is(err, commitment.ErrRetiredSigners) || errors.Is(err, commitment.ErrLeaseExpired) ||
-		errors.Is(err, errLeasePending)
+	return errors.Is(err, commitment.ErrRetiredSigners) || errors.Is(err, commitment.ErrLeaseExpired)
 }
 
 // mayHaveSkippedSigners reports whether err, of a reply that claims leaseVersion, may be that of signers between the
 // network file's and the lease's. The client never learns their keys, and an honest node shows their checkpoint
 // until it has one of the current signers.
-func (f *Fetcher) mayHaveSkippedSigners(leaseVersion uint32, err error) bool {
-	if !errors.Is(err, commitment.ErrSignature) {
+func (d *driver) mayHaveSkippedSigners(leaseVersion uint32, err error) bool {
+	if !d.followsLeases || !errors.Is(err, commitment.ErrSignature) {
 		return false
 	}
-	policy := f.Signers.GetPolicy()
+	policy := d.fetcher.Signers.GetPolicy()
 	return leaseVersion <= policy.GetLeaseVersion() && policy.LacksRotations()
 }
 
 // verifyReply verifies received, and reports whether it waits for its sender's lease, after which it is handled again.
 func (o *operation) verifyReply(received *exchange) (isDeferred bool, err error) {
-	if o.signers == nil {
-		return false, received.verifyReply(o.request.Anchor)
-	}
+	d := o.driver
 	for {
-		version := o.fetcher.getLeaseVersion()
+		version := d.getLeaseVersion()
 		err := received.verifyReply(o.request.Anchor)
-		if o.fetcher.mayHaveSkippedSigners(received.reply.Envelope.LeaseVersion, err) {
+		if d.mayHaveSkippedSigners(received.reply.Envelope.LeaseVersion, err) {
 			err = nil // As with retired signers, the evidence is empty and a later round asks the peer again.
 		}
-		isDeferred := o.observeSigners(received, err)
+		if errors.Is(err, content.ErrForged) {
+			return false, err
+		}
+		if o.reportAnswer(received, err) {
+			return true, err
+		}
 		// Another reply's lease may have arrived during the verification.
-		if isDeferred || !needsLease(received.evidence, err) || version == o.fetcher.getLeaseVersion() {
-			return isDeferred, err
+		if !needsLease(received.evidence, err) || version == d.getLeaseVersion() {
+			return false, err
 		}
 	}
 }
 
-// observeSigners takes the result err of verifying received.
-func (o *operation) observeSigners(received *exchange, err error) (isDeferred bool) {
-	peer := received.query.Contact
-	answer := peerAnswer{peerName: string(peer.PublicKey[:]), askTime: received.sendTime, host: peer.Address.Addr()}
-	o.signers.observeEvidence(received.evidence)
-	if received.evidence.Checkpoint != nil {
-		o.fetcher.observeCheckpoint(answer, received.evidence)
-		o.checkpointCount++
+func newNodePeer(contact wire.Contact) control.Peer {
+	return control.Peer{Name: string(contact.PublicKey[:]), Host: contact.Address.Addr()}
+}
+
+// reportAnswer takes the result err of verifying received.
+func (o *operation) reportAnswer(received *exchange, err error) (isDeferred bool) {
+	contact := received.query.Contact
+	answer := control.Answered{
+		Peer: newNodePeer(contact), AskTime: received.sendTime, RoundTrip: received.timing.RoundTrip,
+		Evidence: received.evidence, NeedsLease: needsLease(received.evidence, err),
 	}
-	if received.wasDeferred || errors.Is(err, content.ErrForged) {
-		return false
+	if !received.wasDeferred {
+		answer.LeaseVersion = received.reply.Envelope.LeaseVersion
 	}
-	claim := leaseClaim{answer, received.reply.Envelope.LeaseVersion, needsLease(received.evidence, err), nil}
-	if errors.Is(err, commitment.ErrSignature) {
-		claim.onTimeout = func() {
-			select {
-			case <-o.signers.done: // The reply has held an outcome, and will not be handled again.
-				o.fetcher.RejectedCount.Add(1)
-				o.fetcher.Directory.ReportRejection(peer)
-			default:
-			}
-		}
-	}
-	timeout := min(max(received.timing.RoundTrip*5/4, minLeaseTimeout), MaxLeaseTimeout)
-	done := o.fetcher.observeClaim(claim, timeout, NewNodeLeaseSource(o.endpoint, peer, timeout))
-	if done == nil || !claim.needsHold {
+	isDeferred = o.driver.reportAnswer(answer, func(timeouts []time.Duration) LeaseSource {
+		return newNodeLeaseSource(o.endpoint, contact, timeouts)
+	})
+	if !isDeferred {
 		return false
 	}
 	received.wasDeferred = true
-	go func() {
-		<-done
-		o.download.engine.mutex.Lock()
-		defer o.download.engine.mutex.Unlock()
-		o.download.postTask(func() { o.handleReply(received) })
-	}()
+	if errors.Is(err, commitment.ErrSignature) {
+		received.signatureErr = err
+	}
+	o.deferred = append(o.deferred, received)
 	return true
 }
 
-// waitForLateReplies gives each request in flight timeout to complete a quorum.
-func (o *operation) waitForLateReplies(ctx context.Context, timeout time.Duration) {
-	for o.signers != nil && isSignedOutcome(o.err) && ctx.Err() == nil {
-		var duration time.Duration
-		for _, sent := range o.exchanges {
-			o.download.engine.mutex.Lock()
-			hasMessage := sent.hasMessage
-			o.download.engine.mutex.Unlock()
-			if !hasMessage {
-				duration = max(duration, timeout-time.Since(sent.sendTime))
-			} else if sent.evidence == nil {
-				_, _ = o.verifyReply(sent) // The outcome needs only its signers.
-			}
+// takeSettledReplies returns the deferred replies whose request for a lease has ended.
+func (o *operation) takeSettledReplies() (settled []*exchange) {
+	o.deferred = slices.DeleteFunc(o.deferred, func(waiting *exchange) bool {
+		isSettled := o.fetcher.Session.GetReleaseTime(newNodePeer(waiting.query.Contact)).IsZero()
+		if isSettled {
+			settled = append(settled, waiting)
 		}
-		if !o.lacksQuorum() {
-			return
-		}
-		if o.result != nil {
-			if nextTime := o.replaceSilentPeers(); !nextTime.IsZero() {
-				duration = max(time.Until(nextTime), time.Nanosecond)
-			}
-		}
-		if duration <= 0 {
-			return
-		}
-		select {
-		case <-o.download.wake:
-		case <-time.After(duration):
-		case <-ctx.Done():
+		return isSettled
+	})
+	return settled
+}
+
+// rejectWithheldLeases keeps a peer whose unverifiable reply has held an outcome from delaying the next fetch.
+func (o *operation) rejectWithheldLeases() {
+	for _, waiting := range o.deferred {
+		peer := waiting.query.Contact
+		releaseTime := o.fetcher.Session.GetReleaseTime(newNodePeer(peer))
+		if waiting.signatureErr != nil && !releaseTime.IsZero() && !time.Now().Before(releaseTime) {
+			o.rejectPeer(peer, waiting.signatureErr)
 		}
 	}
 }
 
-// replaceSilentPeers tells the lookup how many answers are missing, and returns when to do that again, or zero.
-func (o *operation) replaceSilentPeers() time.Time {
-	missing := lookup.AnswersMissing{}
-	if o.answerTime.IsZero() {
-		missing.Count = 1
-	}
-	if o.signers != nil && (o.lacksQuorum() || o.mayBeNonFinal() && !o.fetcher.hasCheckpointQuorum(o.start)) {
-		missing.Count = max(lookup.QuorumSize-o.checkpointCount, 1)
-	}
-	return o.stepLookup(missing)
-}
-
-// mayBeNonFinal reports whether the fetch is by a number that the newest known checkpoint does not finalize.
-func (o *operation) mayBeNonFinal() bool {
-	number, isByNumber := o.request.Key.Reference.Number()
-	newest := o.fetcher.GetNewestCheckpoint()
-	followsSigners := o.fetcher.Signers != nil && o.request.Anchor == o.fetcher.Anchor
-	return followsSigners && isByNumber && o.request.Key.Kind != content.KindTile && newest != nil && number >= newest.Size
-}
-
-func (o *operation) lacksQuorum() bool {
-	f := o.fetcher
-	key := o.request.Key
-	if o.request.needsLeaseQuorum && !f.HasLeaseQuorum() && !isUnderRoot(f.Signers.GetPolicy().Lease, key, o.result) {
-		return true
-	}
-	_, isByNumber := key.Reference.Number()
-	return isByNumber && o.result != nil && f.lacksCheckpointQuorum(o.result)
-}
-
-// verifyEnvelope first asks the entry node at url for its lease, if envelope needs that.
+// verifyEnvelope returns gatewayclient.ErrDeferred while envelope waits for the lease of the entry node at url.
 func (o *entryOperation) verifyEnvelope(url string, envelope *content.Envelope, mayBeCached bool) (*content.Evidence, error) {
+	d := o.driver
+	version := d.getLeaseVersion()
 	evidence, err := content.VerifyEnvelope(o.request.Anchor, o.request.Key, envelope)
-	if o.signers == nil || errors.Is(err, content.ErrForged) {
-		return evidence, err
+	if errors.Is(err, content.ErrForged) {
+		return nil, err
 	}
-	answer := peerAnswer{peerName: url, askTime: o.start, entryCount: o.entries.CountPeers()}
-	claim := leaseClaim{answer, envelope.LeaseVersion, needsLease(evidence, err), nil}
-	// A cache keeps a final piece, with its checkpoint and lease version, for a day.
-	if mayBeCached && o.request.Key != lookup.CheckpointKey {
-		claim.askTime = time.Time{}
+	answer := control.Answered{
+		Peer: o.newPeer(url), AskTime: o.start,
+		Evidence: cmp.Or(evidence, new(content.Evidence)), NeedsLease: needsLease(evidence, err),
+		// A cache keeps a final piece, with its checkpoint and lease version, for a day.
+		MayBeCached: mayBeCached && o.request.Key != lookup.CheckpointKey,
 	}
-	if done := o.fetcher.observeClaim(claim, MaxLeaseTimeout, o.newLeaseSource(url)); done != nil && claim.needsHold {
-		o.leaseDeadline = cmp.Or(o.leaseDeadline, time.Now().Add(leaseAttemptCount*MaxLeaseTimeout))
-		select {
-		case <-done:
-		case <-time.After(time.Until(o.leaseDeadline)):
-			return nil, errLeasePending
-		case <-o.signers.done:
-		}
+	if !o.deferred[url] {
+		answer.LeaseVersion = envelope.LeaseVersion
 	}
-	if claim.needsHold && claim.version > 0 { // The lease may also have come from another fetch.
-		evidence, err = content.VerifyEnvelope(o.request.Anchor, o.request.Key, envelope)
-	}
-	if o.fetcher.mayHaveSkippedSigners(claim.version, err) {
+	delete(o.deferred, url)
+	isDeferred := d.reportAnswer(answer, func([]time.Duration) LeaseSource { return o.newLeaseSource(url) })
+	switch {
+	case isDeferred:
+		o.deferred[url] = true
+		return nil, gatewayclient.ErrDeferred
+	case answer.NeedsLease && version != d.getLeaseVersion():
+		return o.verifyEnvelope(url, envelope, mayBeCached) // The lease has come from another fetch.
+	case d.mayHaveSkippedSigners(envelope.LeaseVersion, err):
 		return nil, commitment.ErrRetiredSigners
-	}
-	if err == nil {
-		o.signers.observeEvidence(evidence)
-	}
-	if err == nil && evidence.Checkpoint != nil && (!evidence.IsProven || !evidence.IsFinalized()) {
-		o.fetcher.observeCheckpoint(answer, evidence)
 	}
 	return evidence, err
 }
 
+func (o *entryOperation) newPeer(url string) control.Peer {
+	return control.Peer{Name: url, EntryCount: o.entries.CountPeers()}
+}
+
+// checkDeferral returns gatewayclient.ErrDeferred while the response of url waits for its lease, and
+// errLeasePending if that is overdue.
+func (o *entryOperation) checkDeferral(url string) error {
+	if !o.deferred[url] {
+		return nil
+	}
+	switch releaseTime := o.fetcher.Session.GetReleaseTime(o.newPeer(url)); {
+	case releaseTime.IsZero():
+		return nil
+	case time.Now().Before(releaseTime):
+		return gatewayclient.ErrDeferred
+	default:
+		delete(o.deferred, url)
+		return errLeasePending
+	}
+}
+
 func (o *entryOperation) newLeaseSource(url string) LeaseSource {
+	entries := o.entries
 	return func(ctx context.Context, knownVersion uint32) ([]byte, error) {
-		peers := o.entries.RankPeers()
+		peers := entries.RankPeers()
 		index := slices.IndexFunc(peers, func(peer *gatewayclient.Peer) bool { return peer.URL == url })
 		if index < 0 {
 			return nil, nil // It is banned.

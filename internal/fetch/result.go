@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/control"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
 )
 
@@ -13,13 +14,15 @@ type Result struct {
 	*content.Piece
 	Evidence *content.Evidence
 
-	// startTime is that of the lookup.
+	// startTime is that of the search.
 	startTime time.Time
 	envelope  content.Envelope
-	// hasAskedQuorum is set by askCheckpointQuorum.
-	hasAskedQuorum bool
 	// parts is the payload that verified. It is nil if the segments came from different encodings.
 	parts [][]byte
+}
+
+func (r *Result) buildOutcome() control.Outcome {
+	return control.Outcome{Piece: r.Piece, Evidence: r.Evidence, StartTime: r.startTime, Attachment: r}
 }
 
 // DiscardPayload frees the compressed form of the piece, which BuildRecord and BuildReply then compute again.

@@ -33,7 +33,7 @@ type TraceEvent struct {
 	Elapsed time.Duration
 	NodeID  content.ID
 	Address netip.AddrPort
-	// EntryURL replaces NodeID and Address for an answer over HTTPS. Elapsed then counts from the start of that route.
+	// EntryURL replaces NodeID and Address for an answer over HTTPS.
 	EntryURL string
 	Step     Step
 	// Err is the verification failure of StepRejected.
@@ -62,11 +62,12 @@ func WithTrace(ctx context.Context, observe func(TraceEvent)) context.Context {
 	})
 }
 
-// reporter tells the tracer and the directory what the peers of one fetch did.
+// reporter tells the tracer and the directory what the peers of one search did.
 type reporter struct {
 	fetcher *Fetcher
 	observe func(TraceEvent)
-	start   time.Time
+	// fetchStart is when the fetch started, and start when the search did.
+	fetchStart, start time.Time
 	// rejectedKeys are the public keys of the peers whose reply failed verification.
 	rejectedKeys [][32]byte
 	// unverifiableErr is the latest such failure that is no proof of forgery.
@@ -75,13 +76,13 @@ type reporter struct {
 	disputes []dispute
 }
 
-func newReporter(ctx context.Context, fetcher *Fetcher) *reporter {
-	observe, _ := ctx.Value(traceKey{}).(func(TraceEvent))
-	return &reporter{fetcher: fetcher, observe: observe, start: time.Now()}
+func (d *driver) newReporter() *reporter {
+	observe, _ := d.ctx.Value(traceKey{}).(func(TraceEvent))
+	return &reporter{fetcher: d.fetcher, observe: observe, fetchStart: d.startTime, start: time.Now()}
 }
 
 func (r *reporter) traceStep(peer wire.Contact, step Step, err error) {
 	if r.observe != nil {
-		r.observe(TraceEvent{Elapsed: time.Since(r.start), NodeID: peer.ID(), Address: peer.Address, Step: step, Err: err})
+		r.observe(TraceEvent{Elapsed: time.Since(r.fetchStart), NodeID: peer.ID(), Address: peer.Address, Step: step, Err: err})
 	}
 }

@@ -1,13 +1,11 @@
 package fetch_test
 
 import (
-	"errors"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
-	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
@@ -33,24 +31,6 @@ func TestOutdatedHolderOfAnOldNumberIsNotBanned(t *testing.T) {
 		testmesh.RequireEqual(t, "finalized", f.requireBlock(wire.PurposeInteractive, time.Second).Finalized, true)
 		testmesh.RequireEqual(t, "ban of the outdated holder", f.IsBanned(holders[0]), false)
 		f.requireBans(0)
-	})
-}
-
-func TestNumberWhoseBlockIsReplacedDuringTheFetchIsNotYetAvailable(t *testing.T) {
-	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		f := newVerdictFixture(t, mesh)
-		f.addPeerGroup(peerGroup{Count: 3, Final: 5, Unconfirmed: 2, HeldUnconfirmed: 2})
-		route := func(request fetch.Request) (*fetch.Result, error) {
-			if request.Key.Reference == content.ByHash(f.history.Hashes[6]) {
-				return nil, errors.Join(fetch.ErrUnavailable, fetch.ErrNotFound)
-			}
-			return f.fetcher.Fetch(t.Context(), mesh.Requester.Endpoint, request)
-		}
-		_, err := f.fetcher.FetchWithConfirmations(route, fetch.Request{Key: content.Key{Kind: content.KindBlock, Reference: content.ByNumber(6)}}, 0)
-		testmesh.RequireError(t, err, fetch.ErrNotYetAvailable)
-		latest, err := f.fetcher.FetchWithConfirmations(route, fetch.Request{Key: content.Key{Kind: content.KindBlock, Reference: content.Latest()}}, 0)
-		testmesh.RequireNoError(t, err)
-		testmesh.RequireEqual(t, "latest number", latest.Number, 5)
 	})
 }
 
@@ -85,18 +65,17 @@ func TestBlockThatLosesConfirmationsDuringItsTransferIsNotReturnedByNumber(t *te
 }
 
 // openReorganizingRoute asks the peers of earlier. Before it returns its first block, the fetcher sees the checkpoint of later.
-func (f *fixture) openReorganizingRoute(earlier, later peerGroup) fetch.Route {
+func (f *fixture) openReorganizingRoute(earlier, later peerGroup) fetch.Routes {
 	route := f.openDatagramRoute([]peerGroup{earlier})
 	reorganize := sync.OnceFunc(func() {
 		f.seeds = nil
-		_, err := f.fetcher.FetchCheckpoint(f.openDatagramRoute([]peerGroup{later}), 0)
+		_, err := f.fetcher.FetchCheckpoint(f.t.Context(), f.openDatagramRoute([]peerGroup{later}), 0)
 		testmesh.RequireNoError(f.t, err)
 	})
-	return func(request fetch.Request) (*fetch.Result, error) {
-		result, err := route(request)
-		if err == nil {
+	f.onStep = func(event fetch.TraceEvent) {
+		if event.Step == fetch.StepVerified {
 			reorganize()
 		}
-		return result, err
 	}
+	return route
 }

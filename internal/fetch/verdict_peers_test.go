@@ -120,17 +120,17 @@ func (f *fixture) addPeerGroup(group peerGroup) {
 	f.seeds = append(f.seeds, contacts...)
 }
 
-func (f *fixture) openDatagramRoute(groups []peerGroup) fetch.Route {
+func (f *fixture) openDatagramRoute(groups []peerGroup) fetch.Routes {
 	for _, group := range groups {
 		f.addPeerGroup(group)
 	}
-	return f.fetcher.BindEndpoint(f.t.Context(), f.mesh.Requester.Endpoint)
+	return fetch.NewEndpointRoutes(f.mesh.Requester.Endpoint)
 }
 
 // scriptedGateways is an http.RoundTripper with a script for each host.
 type scriptedGateways map[string]*groupScript
 
-func (f *fixture) openHTTPSRoute(groups []peerGroup) fetch.Route {
+func (f *fixture) openHTTPSRoute(groups []peerGroup) fetch.Routes {
 	gateways, urls := scriptedGateways{}, []string{}
 	for _, group := range groups {
 		for _, script := range slices.Repeat([]*groupScript{f.newGroupScript(group)}, group.Count) {
@@ -138,10 +138,7 @@ func (f *fixture) openHTTPSRoute(groups []peerGroup) fetch.Route {
 			gateways[host], urls = script, append(urls, "http://"+host)
 		}
 	}
-	pool := gatewayclient.NewPool(urls, &http.Client{Transport: gateways})
-	return func(request fetch.Request) (*fetch.Result, error) {
-		return f.fetcher.FetchFromEntries(f.t.Context(), pool, request)
-	}
+	return fetch.Routes{Entries: gatewayclient.NewPool(urls, &http.Client{Transport: gateways})}
 }
 
 func (s scriptedGateways) RoundTrip(request *http.Request) (*http.Response, error) {

@@ -71,7 +71,7 @@ func classifyOutcome(err error) string {
 	}
 }
 
-func (f *fixture) requireVerdict(route fetch.Route, expected verdictCase) {
+func (f *fixture) requireVerdict(route fetch.Routes, expected verdictCase) {
 	f.t.Helper()
 	form, argument, _ := strings.Cut(expected.Request, " ")
 	number, _ := strconv.Atoi(argument)
@@ -80,7 +80,12 @@ func (f *fixture) requireVerdict(route fetch.Route, expected verdictCase) {
 		"hash": content.ByHash(f.history.Hashes[number]), "replaced": content.ByHash(ledger.HashHeader(f.newOrphan(number).Header)),
 	}
 	request := fetch.Request{Key: content.Key{Kind: content.KindBlock, Reference: references[form]}, ProgressTimeout: fetchTimeout}
-	result, err := f.fetcher.FetchWithConfirmations(route, request, *cmp.Or(expected.Confirmations, new(uint64(commitment.PendingConfirmations))))
+	request.Confirmations = cmp.Or(expected.Confirmations, new(uint64(commitment.PendingConfirmations)))
+	ctx := f.t.Context()
+	if f.onStep != nil {
+		ctx = fetch.WithTrace(ctx, f.onStep)
+	}
+	result, err := f.fetcher.FetchOnRoutes(ctx, route, request)
 	if classifyOutcome(err) != expected.Outcome || err != nil && !strings.Contains(err.Error(), expected.Message) {
 		f.t.Fatalf("error is %v, expected outcome %s with %q", err, expected.Outcome, expected.Message)
 	}
@@ -100,7 +105,7 @@ func loadVerdictCases(t *testing.T) (cases map[string]verdictCase) {
 	return cases
 }
 
-var routeOpeners = map[string]func(*fixture, []peerGroup) fetch.Route{"datagrams": (*fixture).openDatagramRoute, "HTTPS": (*fixture).openHTTPSRoute}
+var routeOpeners = map[string]func(*fixture, []peerGroup) fetch.Routes{"datagrams": (*fixture).openDatagramRoute, "HTTPS": (*fixture).openHTTPSRoute}
 
 func TestVerdictTable(t *testing.T) {
 	for name, test := range loadVerdictCases(t) {
@@ -113,7 +118,7 @@ func TestVerdictTable(t *testing.T) {
 					return start.Add(time.Duration(test.ClockOffsetMs)*time.Millisecond + time.Since(start).Truncate(3*time.Second))
 				}
 				if test.HasCheckpoint {
-					_, err := f.fetcher.FetchCheckpoint(route, fetchTimeout)
+					_, err := f.fetcher.FetchCheckpoint(t.Context(), route, fetchTimeout)
 					testmesh.RequireNoError(t, err)
 				}
 				f.requireVerdict(route, test)

@@ -134,7 +134,7 @@ func TestFirstWitnessesCannotRollBackCheckpoint(t *testing.T) {
 		f := newFixture(t, mesh, 100)
 		f.addSeeds(3, behavior{state: stale})
 		f.addSeeds(8, behavior{state: f.history.State, delay: 5 * time.Millisecond})
-		checkpoint, err := f.fetcher.FetchCheckpoint(f.fetcher.BindEndpoint(t.Context(), mesh.Requester.Endpoint), 0)
+		checkpoint, err := f.fetcher.FetchCheckpoint(t.Context(), fetch.NewEndpointRoutes(mesh.Requester.Endpoint), 0)
 		testmesh.RequireNoError(t, err)
 		testmesh.RequireEqual(t, "version", checkpoint.Version(), f.history.State.Version())
 	})

@@ -39,7 +39,7 @@ type attempt struct {
 	raceSize int
 	backoff  int
 
-	// The request's goroutine sets these fields before it sends the attempt to operation.completed.
+	// The request's goroutine sets these fields before it sends the attempt to Operation.completed.
 	response Response
 	err      error
 }

@@ -7,6 +7,8 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 )
 
 // A pooled connection that carries no response for maxReusedSilence may have been broken by a change of address.
@@ -55,18 +57,31 @@ func dialUntil(lifetime, ctx context.Context, network, address string) (net.Conn
 // answerTimeFactor covers the round trips of TCP, TLS, a probe and a request, and a spare one.
 const answerTimeFactor = 5
 
-// TraceHandshakes returns a context whose requests call observe when a host accepts their connection, and when
-// they obtain one. answerTime counts from this call, and suffices for the response of a live host at that distance.
-func TraceHandshakes(ctx context.Context, observe func(answerTime time.Duration)) context.Context {
+// traceHandshakes returns a context whose requests set the handshakeDeadline of peer when its host accepts their
+// connection, and when they obtain one. It requires the pool's mutex.
+func (o *Operation) traceHandshakes(ctx context.Context, peer *Peer) context.Context {
+	if o.MaxHandshakeTimeout == 0 {
+		return ctx
+	}
 	startTime := time.Now()
-	reportProgress := func() { observe(answerTimeFactor * time.Since(startTime)) }
+	history := o.getHistory(peer)
+	reportProgress := func(hasConnection bool) {
+		answerTime := startTime.Add(answerTimeFactor * time.Since(startTime))
+		o.pool.update(func() {
+			o.hasConnection = o.hasConnection || hasConnection
+			if answerTime.After(history.handshakeDeadline) {
+				history.handshakeDeadline = timing.GetEarlier(answerTime, o.startedAt.Add(o.MaxHandshakeTimeout))
+			}
+		})
+		o.wake()
+	}
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		ConnectDone: func(_, _ string, err error) {
 			if err == nil {
-				reportProgress()
+				reportProgress(false)
 			}
 		},
-		GotConn: func(httptrace.GotConnInfo) { reportProgress() },
+		GotConn: func(httptrace.GotConnInfo) { reportProgress(true) },
 	})
 }
 

@@ -44,6 +44,13 @@ func (p *Peer) isLive(startTime time.Time) bool {
 
 func (p *Peer) isProbed() bool { return !p.probeDeadline.IsZero() }
 
+func (p *Peer) stopProbe() {
+	if p.cancelProbe != nil {
+		p.cancelProbe()
+		p.cancelProbe = nil
+	}
+}
+
 func (p *Peer) isSilent(now time.Time) bool { return p.isProbed() && !now.Before(p.probeDeadline) }
 
 func (p *Peer) countRoundTrips(now time.Time) float64 {

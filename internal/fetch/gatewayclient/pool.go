@@ -42,14 +42,14 @@ type Pool struct {
 	peers       []*Peer
 	bannedUntil map[string]time.Time
 	downlink    downlink
-	operations  map[*operation]struct{}
+	operations  map[*Operation]struct{}
 	budget      retry.Budget
 	// promptStartTime is the latest start of a query that has finished within maxDeferral.
 	promptStartTime time.Time
+	// lastConnectionTime is the latest result of Operation.findLastConnectionTime that has started a request.
+	lastConnectionTime time.Time
 	// lateProbeCount probes have been canceled since the last answer to one.
 	lateProbeCount int
-	// changed is closed and replaced when a session is added, a probe ends or a response begins.
-	changed chan struct{}
 }
 
 // NewPool returns a pool that reaches entryURLs through client.
@@ -57,7 +57,7 @@ func NewPool(entryURLs []string, client *http.Client) *Pool {
 	// A redirect would let an entry node aim the client at any other host.
 	client = new(*client)
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	pool := &Pool{SendProbe: SendPing, WideProbeCount: witnessCount, bannedUntil: map[string]time.Time{}, operations: map[*operation]struct{}{}, changed: make(chan struct{})}
+	pool := &Pool{SendProbe: SendPing, WideProbeCount: witnessCount, bannedUntil: map[string]time.Time{}, operations: map[*Operation]struct{}{}}
 	pool.downlink = downlink{latency: initialLatency, bytesPerSecond: initialBytesPerSecond}
 	for _, index := range rand.Perm(len(entryURLs)) {
 		pool.peers = append(pool.peers, &Peer{Connection: httpConnection{client, entryURLs[index]}, URL: entryURLs[index]})
@@ -195,10 +195,11 @@ func (p *Pool) runProbe(parent, ctx context.Context, peer *Peer, startTime time.
 	}
 }
 
-// notifyQueries requires p.mutex.
+// notifyQueries is for a new session, the end of a probe and the start of a response. It requires p.mutex.
 func (p *Pool) notifyQueries() {
-	close(p.changed)
-	p.changed = make(chan struct{})
+	for o := range p.operations {
+		o.wake()
+	}
 }
 
 func (p *Pool) update(action func()) {

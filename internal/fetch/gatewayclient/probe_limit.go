@@ -57,11 +57,11 @@ func (p *Peer) canAnswerProbe(now time.Time) bool {
 }
 
 // isUnanswered reports whether every peer is an entry node that has sent nothing during the query.
-func (o *operation) isUnanswered() bool {
+func (o *Operation) isUnanswered() bool {
 	return !slices.ContainsFunc(o.pool.peers, func(peer *Peer) bool { return peer.isSession || peer.isLive(o.startedAt) })
 }
 
-func (o *operation) isStalled(now time.Time) bool {
+func (o *Operation) isStalled(now time.Time) bool {
 	return now.Sub(o.startedAt) >= stallTimeout && o.isUnanswered()
 }
 
@@ -75,18 +75,17 @@ func (p *Pool) countOpenProbes() (count int) {
 }
 
 // cancelLateProbes spares the peers of unknown distance, unless the query is stalled or Pool.ProbesFirst is set.
-func (o *operation) cancelLateProbes(now time.Time) {
+func (o *Operation) cancelLateProbes(now time.Time) {
 	for _, peer := range o.pool.peers {
 		if peer.cancelProbe != nil && peer.isSilent(now) && (peer.roundTrip > 0 || o.isStalled(now) || o.pool.ProbesFirst) {
-			peer.cancelProbe()
-			peer.cancelProbe = nil
+			peer.stopProbe()
 			o.pool.lateProbeCount++
 		}
 	}
 }
 
 // claimProbe reports whether one more probe may start. It may cancel late ones for that.
-func (o *operation) claimProbe(now time.Time) bool {
+func (o *Operation) claimProbe(now time.Time) bool {
 	switch {
 	case o.isStalled(now):
 		return len(o.attempts)+o.pool.countOpenProbes() == 0

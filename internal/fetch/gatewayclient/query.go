@@ -1,9 +1,7 @@
 package gatewayclient
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -31,6 +29,7 @@ type Query struct {
 	// Accept verifies a response, and reports whether it ends the query. After an
 	// error the peer is not asked again, and content.ErrForged bans it. If the
 	// response may be cached, the peer is first asked once more, past its caches.
+	// After ErrDeferred, each Operation.ReadResponses passes the response again.
 	Accept func(url string, response Response) (isFinal bool, err error)
 	// NeedsWitnesses asks three peers at once. Otherwise that takes a first answer that does not end the query.
 	NeedsWitnesses bool
@@ -46,6 +45,8 @@ type Query struct {
 	MaxHandshakeTimeout time.Duration
 	// Budget pays for the requests that follow delay, silence or an error. The default is one for each Pool.
 	Budget *retry.Budget
+	// Account, if set, is that of the fetch.
+	Account *retry.Account
 
 	key    content.Key
 	anchor content.Anchor
@@ -73,16 +74,23 @@ type peerHistory struct {
 	wasAsked, wasProbed, hasResponded, isWitness, isExcluded bool
 	// firstRequestTime is zero until the peer has been asked.
 	firstRequestTime time.Time
+	// handshakeDeadline is when the peer should have responded, if it has accepted a connection.
+	handshakeDeadline time.Time
 }
 
-// operation is the state of one query. It belongs to the goroutine of RunQuery,
-// which holds the pool's mutex in all methods but finishAttempt.
-type operation struct {
+// Operation is the state of one query. It belongs to one goroutine, which holds
+// the pool's mutex in all unexported methods but finishAttempt.
+type Operation struct {
 	Query
+	// ctx ends the requests.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	wake      func()
 	pool      *Pool
 	attempts  map[*Peer]*attempt
 	histories map[*Peer]*peerHistory
-	completed chan *attempt
+	// completed have ended and wait for ReadResponses.
+	completed []*attempt
 	// furthest is the attempt, possibly ended, that has come closest to a whole reply, or nil.
 	furthest *attempt
 	// progressSizes has, by the index of the first segment, the size of a response when it last counted as progress.
@@ -96,69 +104,17 @@ type operation struct {
 	lastErr                             error
 	// queueDeadline follows the latest end of a query that this one can wait behind.
 	queueDeadline time.Time
-	// handshakeDeadline is when the peers that have accepted a connection should have answered.
-	handshakeDeadline time.Time
+	// hasConnection is true once a handshake for the query has completed.
+	hasConnection bool
 	// receivedAt is when any peer last sent something, or startedAt. The others are zero before an outage.
 	receivedAt, lastAttemptTime, outageDeadline time.Time
 	// hasStalled keeps the query to one probe after the peers have returned, when all clients press on them.
 	hasStalled bool
 }
 
-// RunQuery asks one peer, probes the next ones, and asks a live one whenever an answer
-// is overdue, until query.Accept ends the query. After a timeout or the end of ctx, it returns the
-// last failure. It calls the functions of query from the caller's goroutine.
-func (p *Pool) RunQuery(ctx context.Context, query Query) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	startTime := time.Now()
-	o := &operation{
-		Query: query, pool: p, attempts: map[*Peer]*attempt{}, histories: map[*Peer]*peerHistory{}, progressSizes: map[int]int64{},
-		completed: make(chan *attempt), startedAt: startTime, progressedAt: startTime, receivedAt: startTime,
-		neededCount: 1, freeCount: 1 + query.SpareCount, allowance: retry.Allowance{Budget: cmp.Or(query.Budget, &p.budget)}, lastErr: errors.New("no node answered"),
-	}
-	if query.NeedsWitnesses {
-		o.recordWitness(0)
-	}
-	if query.MaxHandshakeTimeout > 0 {
-		ctx = TraceHandshakes(ctx, func(answerTime time.Duration) {
-			p.update(func() { o.handshakeDeadline = startTime.Add(min(answerTime, query.MaxHandshakeTimeout)) })
-		})
-	}
-	p.update(func() { p.operations[o] = struct{}{} })
-	defer p.update(func() {
-		delete(p.operations, o)
-		o.cancelAttempts(o.listAttempts())
-	})
-	for ctx.Err() == nil {
-		if o.OnStep != nil {
-			o.OnStep()
-		}
-		p.mutex.Lock()
-		now := time.Now()
-		if o.reviewAttempts(ctx, now); o.ProgressTimeout == 0 || now.Before(o.getProgressDeadline(o.selectTimeout())) {
-			o.startLastAttempt(ctx, now)
-			o.advanceRequests(ctx, now)
-		} else {
-			cancel()
-		}
-		changed, checkTime := p.changed, o.findNextCheckTime(ctx, now)
-		p.mutex.Unlock()
-		select {
-		case finished := <-o.completed:
-			if ctx.Err() == nil && o.attempts[finished.peer] == finished && o.finishAttempt(ctx, finished) {
-				return nil
-			}
-		case <-time.After(time.Until(checkTime)):
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-	return o.lastErr
-}
+func (o *Operation) listAttempts() []*attempt { return slices.Collect(maps.Values(o.attempts)) }
 
-func (o *operation) listAttempts() []*attempt { return slices.Collect(maps.Values(o.attempts)) }
-
-func (o *operation) getHistory(peer *Peer) *peerHistory {
+func (o *Operation) getHistory(peer *Peer) *peerHistory {
 	if o.histories[peer] == nil {
 		o.histories[peer] = new(peerHistory)
 	}
@@ -166,15 +122,16 @@ func (o *operation) getHistory(peer *Peer) *peerHistory {
 }
 
 // recordWitness makes the requests for the other witnesses free. Load does not cause a prompt answer, so that earns one more.
-func (o *operation) recordWitness(latency time.Duration) {
+func (o *Operation) recordWitness(latency time.Duration) {
 	if o.neededCount, o.freeCount = witnessCount, o.freeCount+witnessCount-o.neededCount; latency < maxDeferral {
 		o.freeCount = max(o.freeCount, 1)
 	}
 }
 
-func (o *operation) findNextCheckTime(ctx context.Context, now time.Time) time.Time {
+func (o *Operation) findNextCheckTime(ctx context.Context, now time.Time) time.Time {
 	// Arriving responses change these times, and race each other.
 	times := []time.Time{now.Add(o.pool.downlink.getHedgeDelay()), o.backoffEnd, o.startedAt.Add(stallTimeout), o.getProgressDeadline(o.selectTimeout()), o.findLastAttemptTime(ctx, now)}
+	times = append(times, o.findLastConnectionTime(ctx, now))
 	for peer := range o.histories {
 		times = append(times, peer.probeDeadline, peer.connectDeadline, peer.busyUntil)
 	}
@@ -184,17 +141,17 @@ func (o *operation) findNextCheckTime(ctx context.Context, now time.Time) time.T
 	return slices.MinFunc(slices.DeleteFunc(times, func(due time.Time) bool { return !due.After(now) }), time.Time.Compare)
 }
 
-func (o *operation) listCandidates(now time.Time) []*Peer {
+func (o *Operation) listCandidates(now time.Time) []*Peer {
 	return slices.DeleteFunc(o.pool.rankPeers(now), func(peer *Peer) bool {
 		return o.getHistory(peer).wasAsked || !o.canAsk(peer, now)
 	})
 }
 
-func (o *operation) canAsk(peer *Peer, now time.Time) bool {
+func (o *Operation) canAsk(peer *Peer, now time.Time) bool {
 	return !o.getHistory(peer).isExcluded && o.attempts[peer] == nil && !now.Before(peer.busyUntil)
 }
 
-func (o *operation) reviewAttempts(ctx context.Context, now time.Time) {
+func (o *Operation) reviewAttempts(ctx context.Context, now time.Time) {
 	if o.observeReceipts(now); o.isStalled(now) {
 		o.hasStalled = true
 		o.cancelLateProbes(now)
@@ -211,7 +168,7 @@ func (o *operation) reviewAttempts(ctx context.Context, now time.Time) {
 	o.cancelAttempts(selectDuplicates(o.listAttempts(), now))
 }
 
-func (o *operation) advanceRequests(ctx context.Context, now time.Time) {
+func (o *Operation) advanceRequests(ctx context.Context, now time.Time) {
 	overdueCount := len(slices.DeleteFunc(o.listAttempts(), func(a *attempt) bool { return !a.isOverdue }))
 	width := spareCount
 	if o.answerCount < o.neededCount {
@@ -249,7 +206,7 @@ func (o *operation) advanceRequests(ctx context.Context, now time.Time) {
 
 // selectPeers returns the candidates that may be asked now, best first. Tokens
 // are few, so an extra request waits for the probe of a peer that may be dead.
-func (o *operation) selectPeers(isHedge bool, now time.Time) []*Peer {
+func (o *Operation) selectPeers(isHedge bool, now time.Time) []*Peer {
 	candidates := o.listCandidates(now)
 	live := slices.DeleteFunc(slices.Clone(candidates), func(peer *Peer) bool { return peer.isSilent(now) || !peer.isLive(o.startedAt) })
 	awaitsProbe := slices.ContainsFunc(candidates, func(peer *Peer) bool { return !o.getHistory(peer).wasProbed || peer.isProbed() })
@@ -262,7 +219,7 @@ func (o *operation) selectPeers(isHedge bool, now time.Time) []*Peer {
 }
 
 // probeSpares probes some candidates, unless one is live or can still answer in time.
-func (o *operation) probeSpares(ctx context.Context, now time.Time) {
+func (o *Operation) probeSpares(ctx context.Context, now time.Time) {
 	spares := slices.DeleteFunc(o.listCandidates(now), func(peer *Peer) bool { return peer.isSilent(now) })
 	if slices.ContainsFunc(spares, func(peer *Peer) bool {
 		return peer.isLive(o.startedAt) || o.getHistory(peer).wasProbed && peer.canAnswerProbe(now)
@@ -279,6 +236,6 @@ func (o *operation) probeSpares(ctx context.Context, now time.Time) {
 			return
 		}
 		o.getHistory(peer).wasProbed = true
-		o.pool.probePeer(ctx, peer, o.startedAt)
+		o.pool.probePeer(o.traceHandshakes(ctx, peer), peer, o.startedAt)
 	}
 }

@@ -15,7 +15,8 @@ import (
 // A response of up to maxShortResponseSize, such as a header or a failure, is no transfer. Many at once show a busy host, not a full link.
 const maxShortResponseSize = 4 << 10
 
-func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
+func (o *Operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
+	parent = o.traceHandshakes(parent, peer)
 	ctx, cancel := context.WithCancel(parent)
 	a := &attempt{peer: peer, downlink: &o.pool.downlink, cancel: cancel, backoff: 1, startedAt: now, answerDeadline: now.Add(peer.getTimeout(now))}
 	o.getHistory(peer).wasAsked, o.attempts[peer] = true, a
@@ -36,10 +37,8 @@ func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 	}
 	go func() {
 		a.response, a.err = peer.SendRequest(ctx, request)
-		select {
-		case o.completed <- a:
-		case <-ctx.Done():
-		}
+		o.pool.update(func() { o.completed = append(o.completed, a) })
+		o.wake()
 	}()
 	if !o.hasStalled && o.SpareCount == 0 {
 		o.pool.probePeer(parent, peer, now)
@@ -47,7 +46,7 @@ func (o *operation) askPeer(parent context.Context, peer *Peer, now time.Time) {
 }
 
 // recordBytes runs on the goroutine of the request, whose context is ctx.
-func (o *operation) recordBytes(ctx context.Context, a *attempt, data []byte, size int64) {
+func (o *Operation) recordBytes(ctx context.Context, a *attempt, data []byte, size int64) {
 	byteCount, now := len(data), time.Now()
 	o.pool.ReceivedBytes.Add(uint64(byteCount))
 	if ctx.Err() != nil {
@@ -82,7 +81,7 @@ func (o *operation) recordBytes(ctx context.Context, a *attempt, data []byte, si
 }
 
 // iterateFollowers yields o and the operations that can wait behind it.
-func (o *operation) iterateFollowers(yield func(*operation) bool) {
+func (o *Operation) iterateFollowers(yield func(*Operation) bool) {
 	for other := range o.pool.operations {
 		if o.pool.downlink.canWaitBehind(other.startedAt, o.startedAt) && !yield(other) {
 			return
@@ -90,7 +89,7 @@ func (o *operation) iterateFollowers(yield func(*operation) bool) {
 	}
 }
 
-func (o *operation) restartTimeouts(now time.Time) {
+func (o *Operation) restartTimeouts(now time.Time) {
 	for follower := range o.iterateFollowers {
 		follower.progressedAt = now
 	}
@@ -99,7 +98,7 @@ func (o *operation) restartTimeouts(now time.Time) {
 // deferQueuedTimeouts is for a finished query, whose response may have been too short to occupy the link.
 // That is no progress of the queries behind it, so they outlast their timeout only while the queue keeps moving.
 // A query is in no queue if a later one has passed it at once.
-func (o *operation) deferQueuedTimeouts(sender *peerHistory, now time.Time) {
+func (o *Operation) deferQueuedTimeouts(sender *peerHistory, now time.Time) {
 	isPrompt := now.Sub(o.startedAt) < maxDeferral
 	if !isPrompt && now.Sub(sender.firstRequestTime) < maxDeferral {
 		return // Other peers have caused the delay, so it shows no queue.
@@ -112,7 +111,21 @@ func (o *operation) deferQueuedTimeouts(sender *peerHistory, now time.Time) {
 	}
 }
 
-func (o *operation) selectTimeout() time.Duration {
+// deferLaterAttempts keeps the requests that were sent after finished from being overdue. They may wait behind it on
+// a slow link, where a hedge would only lengthen the queue. Each request has few predecessors, so its delay is bounded.
+func (o *Operation) deferLaterAttempts(finished *attempt, now time.Time) {
+	deadline := now.Add(o.pool.downlink.getHedgeDelay())
+	for other := range o.pool.operations {
+		for _, waiting := range other.attempts {
+			isBehind := !waiting.startedAt.Before(finished.startedAt) && waiting.peer.isLive(waiting.startedAt)
+			if isBehind && !waiting.isOverdue && !waiting.isStreaming() && deadline.After(waiting.extendedDeadline) {
+				waiting.extendedDeadline = deadline
+			}
+		}
+	}
+}
+
+func (o *Operation) selectTimeout() time.Duration {
 	if o.InitialTimeout > 0 && o.progressedAt.Equal(o.startedAt) && o.pool.downlink.streamCount == 0 {
 		return min(o.InitialTimeout, o.ProgressTimeout)
 	}
@@ -120,15 +133,20 @@ func (o *operation) selectTimeout() time.Duration {
 }
 
 // getProgressDeadline returns when the query ends if it may last for timeout without progress.
-func (o *operation) getProgressDeadline(timeout time.Duration) time.Time {
-	deadlines := []time.Time{o.progressedAt.Add(timeout), o.outageDeadline, o.handshakeDeadline}
+func (o *Operation) getProgressDeadline(timeout time.Duration) time.Time {
+	deadlines := []time.Time{o.progressedAt.Add(timeout), o.outageDeadline}
+	for _, history := range o.histories {
+		if !history.hasResponded {
+			deadlines = append(deadlines, history.handshakeDeadline)
+		}
+	}
 	if o.pool.downlink.canWaitBehind(o.startedAt, o.pool.promptStartTime) {
 		deadlines = append(deadlines, o.queueDeadline)
 	}
 	return slices.MaxFunc(deadlines, time.Time.Compare)
 }
 
-func (o *operation) endAttempt(a *attempt) {
+func (o *Operation) endAttempt(a *attempt) {
 	a.cancel()
 	delete(o.attempts, a.peer)
 	if a.peer.activeCount--; a.isStreaming() {
@@ -136,14 +154,14 @@ func (o *operation) endAttempt(a *attempt) {
 	}
 }
 
-func (o *operation) cancelAttempts(attempts []*attempt) {
+func (o *Operation) cancelAttempts(attempts []*attempt) {
 	for _, a := range attempts {
 		o.endAttempt(a)
 		o.getHistory(a.peer).wasAsked = a.isOverdue
 	}
 }
 
-func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool) {
+func (o *Operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool) {
 	peer, response, err, isRejected := a.peer, a.response, a.err, false
 	isJoined := err == nil && response.Status == http.StatusOK && a.omitted.count > 0
 	if isJoined {
@@ -160,6 +178,10 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 	}
 	o.pool.mutex.Lock()
 	defer o.pool.mutex.Unlock()
+	if errors.Is(err, ErrDeferred) {
+		o.completed = append(o.completed, a)
+		return false
+	}
 	o.endAttempt(a)
 	history := o.getHistory(peer)
 	history.hasResponded, history.isExcluded = true, isRejected
@@ -170,6 +192,7 @@ func (o *operation) finishAttempt(ctx context.Context, a *attempt) (isFinal bool
 			a.downlink.latency += (min(a.firstByteAt.Sub(a.startedAt), maxDeferral/2) - a.downlink.latency) / sampleCount
 		}
 		if isFinal {
+			o.deferLaterAttempts(a, time.Now())
 			o.allowance.Budget.RecordSuccess()
 			o.deferQueuedTimeouts(history, time.Now())
 		} else if response.Status != http.StatusGatewayTimeout && !history.isWitness {

@@ -24,6 +24,9 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 		l.config.Memory.ObserveCheckpoint(now, evidence)
 		l.verdict.addWitness(query.Contact.Position, evidence)
 	}
+	if l.isConcluded {
+		return
+	}
 
 	isProven, wasByHash := evidence.IsProven && l.verdict.isCurrent(evidence, l.getView(now)), query.Request.Hash != nil
 	if err := evidence.CheckFork(); isProven && err != nil {

@@ -33,7 +33,7 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 		return
 	}
 	hedgeDelay, missingCount := l.config.Memory.GetHedgeDelay(), 1+spareSeedCount
-	if !l.config.Memory.hasAnswer() && len(l.queries) > 0 {
+	if !l.config.Memory.HasAnswer() && len(l.queries) > 0 {
 		// The name server's delay is the only measure of the link.
 		hedgeDelay = computeReplyTimeout(min(max(now.Sub(l.queries[0].sendTime), initialRoundTrip/2), 2*initialRoundTrip))
 	}

@@ -48,6 +48,9 @@ type Timeout struct{}
 // BackoffEnded starts the next round now. The backoff after it is longer by the time saved.
 type BackoffEnded struct{}
 
+// Concluded reports that the fetch has an outcome. No Timeout may follow, and replies count only toward a quorum.
+type Concluded struct{}
+
 // Closed ends the lookup.
 type Closed struct{}
 
@@ -56,6 +59,7 @@ func (Discarded) isEvent()     {}
 func (DemandChanged) isEvent() {}
 func (Timeout) isEvent()       {}
 func (BackoffEnded) isEvent()  {}
+func (Concluded) isEvent()     {}
 func (Closed) isEvent()        {}
 
 // Action is an output of Lookup.Step.

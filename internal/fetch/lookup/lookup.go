@@ -37,8 +37,8 @@ const (
 	swarmQueryCount = 3
 	// A round that would start within maxRoundShift before one of the last rounds is merged with it.
 	maxRoundShift = 500 * time.Millisecond
-	// queryTimeout exceeds a round trip through a full queue.
-	queryTimeout = 2 * time.Second
+	// QueryTimeout exceeds a round trip through a full queue.
+	QueryTimeout = 2 * time.Second
 )
 
 // referralCounts is the referral length by search; the last entry repeats. Later
@@ -74,6 +74,8 @@ type Config struct {
 
 	Directory Directory
 	Memory    *Memory
+	// Account, if set, is that of the fetch.
+	Account *retry.Account
 	// BlockCountHint is a lower bound of the ledger's length.
 	BlockCountHint uint64
 	// ReadWallClock returns the time that checkpoint timestamps are compared with.
@@ -137,6 +139,8 @@ type Lookup struct {
 	replacementCount, slotListCount int
 	// lacksSlotPeers is true if the block is in a slot of which the client knows too few nodes.
 	lacksSlotPeers bool
+	// isConcluded is true once the fetch has an outcome, and needs only answers for a quorum.
+	isConcluded bool
 
 	queries []*Query
 	verdict verdict
@@ -154,8 +158,8 @@ func New(config Config) *Lookup {
 	if config.HasCurrentCheckpoint {
 		l.verdict.waivedWitnessCount = QuorumSize - 1
 	}
-	l.allowance = retry.Allowance{Budget: &config.Memory.Budget, ReservedTokens: routeTokens}
-	if config.Memory.hasAnswer() {
+	l.allowance = retry.Allowance{Budget: &config.Memory.Budget, Account: config.Account, ReservedTokens: routeTokens}
+	if config.Memory.HasAnswer() {
 		l.allowance.ReservedTokens += minRoundTokens // Two silent waves show an outage, whose last rounds need them more.
 	}
 	l.allowance.RenewTokens()
@@ -165,7 +169,7 @@ func New(config Config) *Lookup {
 
 // Step applies event, and returns what to do and when to send Timeout, which is
 // zero for never. Only Timeout starts a wave or gives a verdict, so a caller can
-// first report all replies that have arrived. No event may follow a Fail.
+// first report all replies that have arrived. Only Concluded or Closed may follow a Fail.
 func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline time.Time) {
 	l.actions, deadline = nil, now
 	switch event := event.(type) {
@@ -195,7 +199,11 @@ func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline ti
 			l.actions = append(l.actions, Fail{Err: err})
 		}
 	case AnswersMissing:
-		deadline = l.replaceSilentPeers(now, event.Count)
+		if deadline = l.replaceSilentPeers(now, event.Count); deadline.IsZero() && l.isConcluded && event.Count > 0 {
+			deadline = l.findAnswerDueTime(now)
+		}
+	case Concluded:
+		l.isConcluded = true
 	case Closed:
 		l.closeQueries(now, 0)
 		deadline = time.Time{}
@@ -240,6 +248,9 @@ func (l *Lookup) startSearch() {
 		seeds = l.prependLikelyHolders(seeds)
 	}
 	seeds = slices.Concat(l.config.Seeds, seeds)
+	if l.config.IsEndless {
+		seeds = slices.DeleteFunc(seeds, l.config.IsExcluded) // They would take the positions of peers that can vote.
+	}
 	if l.search.isFirst && (l.config.NeedsQuorum || l.question == CheckpointKey && !l.config.HasCurrentCheckpoint) {
 		seeds = l.planQuorumWave(seeds)
 	}
@@ -290,9 +301,9 @@ func (l *Lookup) takeWave(now time.Time) []*candidate {
 
 // scheduleRound starts a backoff.
 func (l *Lookup) scheduleRound(now time.Time) {
-	l.closeQueries(now, queryTimeout)
+	l.closeQueries(now, QueryTimeout)
 	tokenCount := l.countRoundTokens()
-	if l.allowance.AddTokens(tokenCount); !l.config.Memory.hasAnswer() {
+	if l.allowance.AddTokens(tokenCount); !l.config.Memory.HasAnswer() {
 		l.allowance.ReservedTokens = 0 // Most nodes of the network file may have left.
 	}
 	// The busy peers may be lying, so they only delay the next search.
@@ -331,9 +342,11 @@ func (l *Lookup) findLastRoundTime(now time.Time) time.Time {
 // countRoundTokens returns the requests of the next round. While holders are busy, only the other owners can help.
 func (l *Lookup) countRoundTokens() int {
 	switch ownerCount, isKnown := l.search.countUnaskedOwners(); {
+	case l.config.IsEndless:
+		return minRoundTokens // Answers that do not count toward the quorum would otherwise pay for ever more.
 	case l.search.isOverloaded() && isKnown:
 		return max(min(l.answeredCount+l.busyCount, ownerCount), 1)
-	case l.busyCount+len(l.holders) == 0 && l.round > 1 && l.config.Memory.hasAnswer():
+	case l.busyCount+len(l.holders) == 0 && l.round > 1 && l.config.Memory.HasAnswer():
 		return max(l.answeredCount, 1) // Contacts that have answered do not all leave at once, so one request detects the end of an outage.
 	default:
 		return max(l.answeredCount, minRoundTokens)

@@ -85,8 +85,8 @@ func (m *Memory) ObserveCheckpoint(now time.Time, evidence *content.Evidence) {
 	}
 }
 
-// hasAnswer reports whether any peer has ever answered.
-func (m *Memory) hasAnswer() bool {
+// HasAnswer reports whether any peer has ever answered.
+func (m *Memory) HasAnswer() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.nearRoundTrip > 0

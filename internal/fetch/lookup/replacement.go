@@ -47,3 +47,17 @@ func (l *Lookup) replaceSilentPeers(now time.Time, missingCount int) time.Time {
 	l.askPeers(now, wave, transport.CauseHedge)
 	return now.Add(timeout)
 }
+
+// findAnswerDueTime returns when the last unanswered query becomes late, or zero if all are.
+func (l *Lookup) findAnswerDueTime(now time.Time) (dueTime time.Time) {
+	timeout := l.config.Memory.GetHedgeDelay()
+	if l.config.LateSeedCount > 0 {
+		timeout = max(timeout, l.config.Memory.GetNearTimeout()+FarSeedDelay*3/4)
+	}
+	for _, query := range l.queries {
+		if !query.isAnswered && now.Sub(query.sendTime) < timeout {
+			dueTime = query.sendTime.Add(timeout)
+		}
+	}
+	return dueTime
+}

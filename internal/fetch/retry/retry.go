@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// MaxFetchTokens is the most that one fetch draws. A token pays for one request to one node.
+	// MaxFetchTokens is the most that one search of a fetch draws. A token pays for one request to one node.
 	MaxFetchTokens = 9
+	// maxAccountTokens is the most that all searches of a fetch draw together: enough for one on each route.
+	maxAccountTokens = 2 * MaxFetchTokens
 	// budgetCapacity covers the concurrent fetches of a wallet when a third of its contacts vanish.
 	budgetCapacity = 8 * MaxFetchTokens
 	// successTokens is about twice the mean need of a fetch while 30% of nodes are down.
@@ -47,9 +49,14 @@ func (b *Budget) takeTokens(maxCount int) int {
 	return count
 }
 
-// Allowance is the tokens and the backoff of one fetch. Create it with Budget set. It is not safe for concurrent use.
+// Account counts the tokens of all searches of one fetch. The zero value is ready to use.
+type Account struct{ drawnCount int }
+
+// Allowance is the tokens and the backoff of one search. Create it with Budget set. It is not safe for concurrent use.
 type Allowance struct {
 	Budget *Budget
+	// Account is nil if the search is the only one of its fetch.
+	Account *Account
 	// ReservedTokens of MaxFetchTokens are not drawn.
 	ReservedTokens int
 
@@ -62,7 +69,12 @@ type Allowance struct {
 // TakeTokens spends as many of maxCount tokens as the fetch can get, and returns
 // their number. If that would be below minCount, it spends none.
 func (a *Allowance) TakeTokens(minCount, maxCount int) int {
-	drawnCount := a.Budget.takeTokens(max(0, min(maxCount-a.balance, MaxFetchTokens-a.ReservedTokens-a.drawnCount)))
+	if a.Account == nil {
+		a.Account = new(Account)
+	}
+	limit := min(MaxFetchTokens-a.ReservedTokens-a.drawnCount, maxAccountTokens-a.Account.drawnCount)
+	drawnCount := a.Budget.takeTokens(max(0, min(maxCount-a.balance, limit)))
+	a.Account.drawnCount += drawnCount
 	a.drawnCount, a.balance = a.drawnCount+drawnCount, a.balance+drawnCount
 	if a.balance < minCount {
 		return 0
@@ -76,7 +88,11 @@ func (a *Allowance) TakeTokens(minCount, maxCount int) int {
 // The mesh then works, and the client's own link has probably lost the replies.
 func (a *Allowance) RenewTokens() {
 	if count := a.Budget.successCount.Load(); count != a.successCount {
-		a.successCount, a.drawnCount = count, 0
+		if a.Account != nil {
+			a.Account.drawnCount -= a.drawnCount
+		}
+		a.successCount = count
+		a.drawnCount = 0
 	}
 }
 

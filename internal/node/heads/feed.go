@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/control"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -94,7 +95,7 @@ func (f *Feed) waitUnderCurrentState(ctx context.Context, request *wire.WatchHea
 	untilChange := f.untilChange
 	f.mutex.Unlock()
 	state, load := f.node.GetState(), new(headerLoad)
-	blockCount := fetch.CountEligibleBlocks(state.Checkpoint(), uint64(request.Confirmations))
+	blockCount := control.CountEligibleBlocks(state.Checkpoint(), uint64(request.Confirmations))
 	if hash, isSigned := state.GetSignedHash(blockCount - 1); isSigned && request.IsAnsweredBy(state.Checkpoint(), hash) {
 		load = f.startLoad(hash)
 	}
