@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
@@ -53,7 +54,10 @@ func (m *Monitor) Serve(ctx context.Context, options ServeOptions) error {
 	logger.Info("serving the page and /metrics", "url", server.URL())
 	if options.BridgeStatusURL != "" {
 		logger.Info("the first round waits until the bridge has saved its backlog", "url", options.BridgeStatusURL)
-		waitForImport(ctx, options.BridgeStatusURL)
+		waitForImport(ctx, func(ctx context.Context) (status bridge.Status, err error) {
+			err = httpio.FetchJSON(ctx, options.BridgeStatusURL, &status)
+			return status, err
+		})
 	}
 	for ctx.Err() == nil {
 		startTime := time.Now()
@@ -70,20 +74,20 @@ func (m *Monitor) Serve(ctx context.Context, options ServeOptions) error {
 	return server.Close()
 }
 
-// waitForImport returns once the bridge has saved all committed blocks, or none for importStallTimeout.
-// Blocks that it has yet to place have no copy, and would be reported as lost.
-func waitForImport(ctx context.Context, statusURL string) {
-	var cursor uint64
+// waitForImport returns once the bridge has saved as many blocks as it had committed at first, or none for
+// importStallTimeout. Blocks that it has yet to place have no copy, and would be reported as lost.
+func waitForImport(ctx context.Context, fetchStatus func(context.Context) (bridge.Status, error)) {
+	var savedCount, targetCount uint64
 	for deadline := time.Now().Add(importStallTimeout); time.Now().Before(deadline); {
-		var status bridge.Status
 		requestContext, cancel := context.WithDeadline(ctx, deadline)
-		err := httpio.FetchJSON(requestContext, statusURL, &status)
+		status, err := fetchStatus(requestContext)
 		cancel()
-		if err == nil && status.CheckpointTime != 0 && status.Cursor >= status.CommittedCount {
+		targetCount = cmp.Or(targetCount, status.CommittedCount)
+		if err == nil && status.CheckpointTime != 0 && status.SavedCount >= targetCount {
 			return
 		}
-		if status.Cursor > cursor {
-			cursor = status.Cursor
+		if status.SavedCount > savedCount {
+			savedCount = status.SavedCount
 			deadline = time.Now().Add(importStallTimeout)
 		}
 		if !timing.Sleep(ctx, importPollInterval) {

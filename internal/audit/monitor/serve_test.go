@@ -1,13 +1,17 @@
 package monitor
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/publish/bridge"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
@@ -73,4 +77,27 @@ func TestMapShowsTheWorstOfMergedRegions(t *testing.T) {
 	testmesh.RequireEqual(t, "cell count", len(cells), maxCellCount)
 	testmesh.RequireEqual(t, "cells", cells[:2],
 		[]cell{{"unknown", "IDs 0000/10: 0 nodes"}, {"lost", "IDs 0040/10: 0 nodes, fewest copies 0"}})
+}
+
+func TestFirstRoundWaitsOnlyForTheInitialBlocks(t *testing.T) {
+	for name, test := range map[string]struct {
+		getStatus func(seconds uint64) bridge.Status
+		expected  time.Duration
+	}{
+		"the bridge stays behind new blocks": {func(seconds uint64) bridge.Status {
+			return bridge.Status{CheckpointTime: 1, CommittedCount: 300 + seconds, SavedCount: seconds}
+		}, 300 * time.Second},
+		"the bridge is blocked": {func(seconds uint64) bridge.Status {
+			return bridge.Status{CheckpointTime: 1, CommittedCount: 300, SavedCount: min(seconds, 10)}
+		}, 10*time.Second + importStallTimeout},
+		"the bridge has no checkpoint": {func(uint64) bridge.Status { return bridge.Status{} }, importStallTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			waitForImport(t.Context(), func(context.Context) (bridge.Status, error) {
+				return test.getStatus(uint64(time.Since(startTime).Seconds())), nil
+			})
+			testmesh.RequireEqual(t, name, time.Since(startTime), test.expected)
+		})
+	}
 }
