@@ -22,9 +22,6 @@ const (
 	// An owner counts up to wire.MaxBacklog of that wait. In a lasting overload all requesters have waited, and more
 	// sessions would only make each too slow to finish. After lateWaitTime, a slow transfer would outlast its requester.
 	lateWaitTime = 3 * time.Second
-	// A mostly idle node admits a read up to idleBacklog, which is two other readers of large payloads. Those have met
-	// by chance, and may not even read. The client learns the backlog, and still prefers a holder without one.
-	idleBacklog = 2 * horizon
 	// Readers that together use over saturatedShare of the uplink are limited by it, and would take more.
 	saturatedShare = 0.7
 	// A session pins its record until it has been idle for sessionTimeout, which exceeds any round trip.

@@ -205,8 +205,6 @@ func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.G
 		requested.share = wire.ContendedShare
 	case !isStored && !s.uplink.HasSpareCapacity():
 		requested.queueTime += horizon // Bootnodes see every hot key first, and would otherwise serve them all.
-	case s.uplink.HasSpareCapacity() && !s.tracker.isHot(found.id, time.Now()):
-		requested.maxBacklog = idleBacklog
 	}
 	backlog, isAdmitted := s.admission.admitRead(requested, time.Now())
 	reply.UplinkRate = s.uplink.GetPayloadRate()
