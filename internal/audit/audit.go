@@ -107,6 +107,9 @@ func (a *Auditor) prepareScan(ctx context.Context, request Request) (*scan, erro
 	report.TargetCopies = a.network.ComputeTargetCopies(checkpoint.Size)
 	if request.ForDeletion {
 		report.RequiredCopies = request.getRequiredCopies(report.TargetCopies)
+	} else if request.findsOneCopy {
+		report.RequiredCopies = 1
+		report.TargetCopies = 1
 	}
 	trustedCount := countTrustedBlocks(state, report.LeaseExpired)
 	blocks, err := request.resolveRange(checkpoint, trustedCount)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"math"
 	"net/netip"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
@@ -307,4 +309,19 @@ func TestLocateListsEveryHolderClosestFirst(t *testing.T) {
 			t.Errorf("JSON %s lacks %s", encoded, field)
 		}
 	}
+}
+
+func TestFindGapsListsBlocksWithoutAnyHolder(t *testing.T) {
+	m := newFakeMesh(t)
+	for _, number := range []int{3, 4, 8500} {
+		m.placeRecord(m.getBlockID(number), 0, 0)
+	}
+	m.placeRecord(m.getBlockID(5), 100, 101)
+	m.placeRecord(content.TileID(1), 0, 0)
+	synctest.Test(t, func(t *testing.T) {
+		const expected = "[3-4 256-511 8500-8500]"
+		if gaps, err := m.FindGaps(t.Context(), units.BlockRange{Last: 8999}, nil); err != nil || fmt.Sprint(gaps) != expected {
+			t.Errorf("got the gaps %v and error %v, expected %s", gaps, err, expected)
+		}
+	})
 }

@@ -42,6 +42,8 @@ type Request struct {
 	VerdictLifetime time.Duration
 	// Progress, if set, receives progress lines.
 	Progress io.Writer
+	// findsOneCopy ends the search for each record at its first holder.
+	findsOneCopy bool
 }
 
 func (r Request) checkFields() error {

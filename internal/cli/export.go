@@ -22,7 +22,8 @@ func newExportCommand(hooks *Hooks) *cobra.Command {
 		Long: `Write verified, finalized blocks to era1 or ere archives, and print their paths.
 
 An archive starts at a multiple of 8,192, so the range's start is rounded down.
-Repeating an interrupted export keeps the archives that are complete.`,
+Repeating an interrupted export keeps the archives that are complete.
+If a block is unavailable, the error lists all gaps as arguments of 'nuvola bridge --range'.`,
 		Example: "  nuvola export --range 0-16383 --format era1 --output-dir archives",
 		Args:    cobra.NoArgs,
 	}
@@ -53,6 +54,14 @@ Repeating an interrupted export keeps the archives that are complete.`,
 		}
 		defer meshClient.Close()
 		options.First, options.Last, options.Progress = blocks.First, blocks.Last, command.ErrOrStderr()
+		options.FindGaps = func(ctx context.Context, remaining units.BlockRange) ([]units.BlockRange, error) {
+			auditor, err := openAuditor(command, networkFlag, hooks, 0)
+			if err != nil {
+				return nil, err
+			}
+			defer auditor.Close()
+			return auditor.FindGaps(ctx, remaining, command.ErrOrStderr())
+		}
 		paths, err := export.Run(command.Context(), meshClient, options)
 		for _, path := range paths {
 			fmt.Fprintln(command.OutOrStdout(), path)

@@ -7,10 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/nuvola-mesh/nuvola/internal/base/atomicfile"
@@ -27,9 +27,10 @@ const (
 	cacheFileName = ".export.checksums-v2.json"
 )
 
-// writeChecksums does not use the cache for verifiedPaths: damage can change an archive's bytes but not its decoded blocks.
+// writeChecksums does not use the cache for the archives of the range, whose paths are the keys of checksums:
+// damage can change an archive's bytes but not its decoded blocks.
 // It verifies each other archive that is new or has changed, because a checksum vouches for its file.
-func (d *outputDirectory) writeChecksums(ctx context.Context, verifiedPaths []string) error {
+func (d *outputDirectory) writeChecksums(ctx context.Context, checksums map[string]string) error {
 	paths, err := era.ListFiles(d.path)
 	if err != nil {
 		return err
@@ -44,16 +45,12 @@ func (d *outputDirectory) writeChecksums(ctx context.Context, verifiedPaths []st
 			return err
 		}
 		key := fmt.Sprintf("%s %d %d", info.Name(), info.Size(), info.ModTime().UnixNano())
-		lines[i] = oldCache[key]
-		isVerified := slices.Contains(verifiedPaths, path)
-		if lines[i] == "" && !isVerified {
+		if lines[i] = cmp.Or(checksums[path], oldCache[key]); lines[i] == "" {
 			epoch, _ := era.ParseEpoch(path) // An invalid name fails verification.
 			if _, err := verifyArchive(ctx, path, epoch); err != nil {
 				verificationErr = errors.Join(verificationErr, fmt.Errorf("%s is not written: %w; export the blocks of that archive again, or move it away", checksumsFileName, err))
 				continue
 			}
-		}
-		if lines[i] == "" || isVerified {
 			if lines[i], err = computeChecksum(path); err != nil {
 				return err
 			}
@@ -86,5 +83,7 @@ func computeChecksum(path string) (string, error) {
 	defer file.Close()
 	digest := sha256.New()
 	_, err = io.Copy(digest, file)
-	return fmt.Sprintf("%#x", digest.Sum(nil)), err
+	return formatChecksum(digest), err
 }
+
+func formatChecksum(digest hash.Hash) string { return fmt.Sprintf("%#x", digest.Sum(nil)) }

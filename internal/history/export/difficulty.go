@@ -6,6 +6,7 @@ import (
 	"math/big"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/era"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -14,8 +15,8 @@ import (
 // before the epoch, or nil if its archive stores none. No header contains that
 // sum, so it comes from an earlier archive or from all earlier headers.
 func (e *exporter) findParentTotalDifficulty(ctx context.Context, epoch uint64) (*big.Int, error) {
-	if e.previous != nil && e.previous.TotalDifficulty != nil {
-		return e.previous.TotalDifficulty, nil
+	if e.totalDifficulty != nil && e.summedCount == epoch*era.EpochSize {
+		return e.totalDifficulty, nil
 	}
 	piece, err := e.fetchHeader(ctx, epoch*era.EpochSize)
 	if err != nil {
@@ -29,14 +30,20 @@ func (e *exporter) findParentTotalDifficulty(ctx context.Context, epoch uint64) 
 	if isAfterMerge && e.Format == era.FormatEre {
 		return nil, nil
 	}
-	total, next, err := e.findArchivedTotalDifficulty(ctx, epoch)
-	if err != nil || next == piece.Number {
-		return total, err
+	if e.totalDifficulty == nil {
+		if e.totalDifficulty, e.summedCount, err = e.findArchivedTotalDifficulty(ctx, epoch); err != nil {
+			return nil, err
+		}
 	}
-	if err := e.addDifficulties(ctx, total, next, piece.Number-1, isAfterMerge); err != nil {
-		return nil, fmt.Errorf("the total difficulty needs headers %d-%d: %w", next, piece.Number-1, err)
+	if e.summedCount < piece.Number {
+		total := new(big.Int).Set(e.totalDifficulty)
+		if err := e.addDifficulties(ctx, total, e.summedCount, piece.Number-1, isAfterMerge); err != nil {
+			return nil, fmt.Errorf("the total difficulty needs headers %d-%d: %w", e.summedCount, piece.Number-1, err)
+		}
+		e.totalDifficulty = total
+		e.summedCount = piece.Number
 	}
-	return total, nil
+	return e.totalDifficulty, nil
 }
 
 // findArchivedTotalDifficulty returns the total difficulty at the end of the
@@ -56,6 +63,7 @@ func (e *exporter) findArchivedTotalDifficulty(ctx context.Context, epoch uint64
 // stopAtMerge it stops at the first proof-of-stake block, since all later
 // difficulties are 0 (EIP-3675).
 func (e *exporter) addDifficulties(ctx context.Context, total *big.Int, first, last uint64, stopAtMerge bool) error {
+	meter := units.NewProgressMeter(e.Progress, "summed the difficulties of", last-first+1)
 	for piece, err := range e.fetcher.FetchRange(ctx, content.KindHeader, first, last) {
 		if err != nil {
 			return err
@@ -68,7 +76,9 @@ func (e *exporter) addDifficulties(ctx context.Context, total *big.Int, first, l
 			break
 		}
 		total.Add(total, header.Difficulty)
-		e.progressLimiter.Do(func() { e.printProgress("computing the total difficulty: header %d of %d", piece.Number, last) })
+		if piece.Number < e.First {
+			meter.SetCount(piece.Number - first + 1)
+		}
 	}
 	return ctx.Err()
 }

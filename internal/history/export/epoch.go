@@ -2,10 +2,15 @@ package export
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"iter"
+	"math/big"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
@@ -13,66 +18,135 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/history/era"
 )
 
-// exportEpoch leaves exactly one archive of the epoch in the output directory.
-func (e *exporter) exportEpoch(ctx context.Context, epoch uint64) (completed verifiedArchive, err error) {
-	last := min(e.Last, (epoch+1)*era.EpochSize-1)
-	existing, corruptPaths, err := e.verifyExistingArchives(ctx, epoch)
+// concurrentEpochCount archives are written at once. One writer compresses and hashes about 2 Gbit/s, and
+// its range slows down at the start and at the end. Each range holds up to 64 MiB.
+const concurrentEpochCount = 4
+
+// stagedEpoch is an epoch whose archive is complete: either an existing one, or a new one at stagingPath.
+type stagedEpoch struct {
+	verifiedArchive
+	epoch                 uint64
+	stagingPath, checksum string
+	// existing and corruptPaths are the epoch's files from before the run.
+	existing     []verifiedArchive
+	corruptPaths []string
+	// err is final once done is closed.
+	err  error
+	done chan struct{}
+}
+
+// stageEpochs yields the epochs of the range in order, while it writes the next ones.
+func (e *exporter) stageEpochs(ctx context.Context) iter.Seq2[*stagedEpoch, error] {
+	return func(yield func(*stagedEpoch, error) bool) {
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		started, isStopped := make(chan *stagedEpoch, concurrentEpochCount-1), make(chan struct{})
+		defer close(isStopped)
+		tasks.Go(func() {
+			defer close(started)
+			for epoch := e.First / era.EpochSize; epoch <= e.Last/era.EpochSize; epoch++ {
+				next := &stagedEpoch{epoch: epoch, done: make(chan struct{})}
+				select {
+				case started <- next:
+				case <-isStopped:
+					return
+				}
+				complete, err := e.planEpoch(ctx, next)
+				if err != nil {
+					next.err = err
+					close(next.done)
+					return
+				}
+				tasks.Go(func() {
+					next.err = complete()
+					close(next.done)
+				})
+			}
+		})
+		for next := range started {
+			if <-next.done; !yield(next, next.err) {
+				return
+			}
+		}
+	}
+}
+
+// planEpoch does the steps that depend on earlier epochs, and returns a function that does the others.
+func (e *exporter) planEpoch(ctx context.Context, staged *stagedEpoch) (complete func() error, err error) {
+	first := staged.epoch * era.EpochSize
+	last := min(e.Last, first+era.EpochSize-1)
+	if staged.existing, staged.corruptPaths, err = e.verifyExistingArchives(ctx, staged.epoch); err != nil {
+		return nil, err
+	}
+	if len(staged.existing) > 0 && staged.existing[0].summary.LastNumber() >= last {
+		staged.verifiedArchive = staged.existing[0]
+		if total := staged.summary.TotalDifficulty; total != nil {
+			e.totalDifficulty = total
+			e.summedCount = staged.summary.LastNumber() + 1
+		}
+		e.meter.SetCount(e.exportedCount.Add(last - first + 1))
+		return func() (err error) {
+			staged.checksum, err = computeChecksum(staged.path)
+			return err
+		}, nil
+	}
+	parentTotalDifficulty, err := e.findParentTotalDifficulty(ctx, staged.epoch)
+	return func() error { return e.writeArchive(ctx, staged, last, parentTotalDifficulty) }, err
+}
+
+// publishEpoch leaves exactly one archive of the epoch in the output directory. It
+// renames corrupt ones only now, so that a failed fetch removes no epoch.
+func (e *exporter) publishEpoch(staged *stagedEpoch) error {
+	action := "verified and kept"
+	err := e.directory.renameCorruptArchives(staged.corruptPaths)
+	if err == nil && staged.stagingPath != "" {
+		action = "wrote"
+		err = e.directory.moveArchive(staged.stagingPath, staged.path)
+	}
 	if err != nil {
-		return completed, err
+		return err
 	}
-	action := "wrote"
-	if len(existing) > 0 && existing[0].summary.LastNumber() >= last {
-		completed, action = existing[0], "verified and kept"
-		err = e.directory.renameCorruptArchives(corruptPaths)
-	} else {
-		completed, err = e.writeArchive(ctx, epoch, last, corruptPaths)
-	}
-	if err != nil {
-		return completed, err
-	}
-	for _, superseded := range existing {
+	for _, superseded := range staged.existing {
 		// Only a prefix of the completed archive is deleted, so no block is lost.
-		if superseded.path != completed.path && completed.summary.Hashes[len(superseded.summary.Hashes)-1] == superseded.summary.LastHash() {
+		isPrefix := staged.summary.Hashes[len(superseded.summary.Hashes)-1] == superseded.summary.LastHash()
+		if superseded.path != staged.path && isPrefix {
 			err = errors.Join(err, e.directory.removeArchive(superseded.path))
 		}
 	}
 	if err == nil {
-		completed.path, err = e.renameArchive(completed.path)
+		staged.path, err = e.renameArchive(staged.path)
 	}
 	if err != nil {
-		return completed, err
+		return err
 	}
-	e.printProgress("%s %s (blocks %d-%d)", action, filepath.Base(completed.path), completed.summary.FirstNumber, completed.summary.LastNumber())
-	return completed, nil
+	e.printProgress("%s %s (blocks %d-%d)",
+		action, filepath.Base(staged.path), staged.summary.FirstNumber, staged.summary.LastNumber())
+	return nil
 }
 
-// writeArchive renames corruptPaths only once their replacement is complete, so that a failed fetch removes no epoch.
-func (e *exporter) writeArchive(ctx context.Context, epoch, last uint64, corruptPaths []string) (verifiedArchive, error) {
-	file, err := os.Create(filepath.Join(e.directory.stagingPath, "archive.tmp"))
+func (e *exporter) writeArchive(ctx context.Context, staged *stagedEpoch, last uint64, parentTotalDifficulty *big.Int) error {
+	staged.stagingPath = filepath.Join(e.directory.stagingPath, fmt.Sprintf("%d.tmp", staged.epoch))
+	file, err := os.Create(staged.stagingPath)
 	if err != nil {
-		return verifiedArchive{}, err
+		return err
 	}
 	defer file.Close()
-	summary, err := e.writeBlocks(ctx, file, epoch, last)
+	digest := sha256.New()
+	staged.summary, err = e.writeBlocks(ctx, io.MultiWriter(file, digest), staged.epoch, last, parentTotalDifficulty)
 	if err != nil {
-		return verifiedArchive{}, err
+		return err
 	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
-		return verifiedArchive{}, err
-	}
-	path := filepath.Join(e.OutputDirectory, era.FormatFileName(e.Format, e.NetworkName, summary))
-	if err := e.directory.renameCorruptArchives(corruptPaths); err != nil {
-		return verifiedArchive{}, err
-	}
-	return verifiedArchive{path: path, summary: summary}, e.directory.moveArchive(file.Name(), path)
+	staged.path = filepath.Join(e.OutputDirectory, era.FormatFileName(e.Format, e.NetworkName, staged.summary))
+	staged.checksum = formatChecksum(digest)
+	return errors.Join(file.Sync(), file.Close())
 }
 
-func (e *exporter) writeBlocks(ctx context.Context, file *os.File, epoch, last uint64) (*era.Summary, error) {
-	parentTotalDifficulty, err := e.findParentTotalDifficulty(ctx, epoch)
-	if err != nil {
-		return nil, err
-	}
-	writer, err := era.NewWriter(file, era.WriterOptions{
+func (e *exporter) writeBlocks(
+	ctx context.Context, output io.Writer, epoch, last uint64, parentTotalDifficulty *big.Int,
+) (*era.Summary, error) {
+	writer, err := era.NewWriter(output, era.WriterOptions{
 		Format: e.Format, Epoch: epoch, ParentTotalDifficulty: parentTotalDifficulty, TemporaryDirectory: e.directory.stagingPath,
 	})
 	if err != nil {
@@ -89,10 +163,7 @@ func (e *exporter) writeBlocks(ctx context.Context, file *os.File, epoch, last u
 		if err := writer.AddBlock(piece.Block); err != nil {
 			return nil, fmt.Errorf("block %d: %w", piece.Number, err)
 		}
-		e.progressLimiter.Do(func() {
-			doneCount, totalCount := piece.Number-e.First+1, e.Last-e.First+1
-			e.printProgress("exported %d of %d blocks (%d%%)", doneCount, totalCount, 100*doneCount/totalCount)
-		})
+		e.meter.SetCount(e.exportedCount.Add(1))
 	}
 	summary, err := writer.Finish()
 	if err == nil && summary.LastNumber() != last {

@@ -1,25 +1,28 @@
 // Package export writes verified blocks from the mesh to era1 or ere archives.
 //
-// An archive is written in a staging directory and renamed once it is durable,
-// so the output directory never holds an incomplete one. There is no state
+// Several archives are written at once in a staging directory, and renamed in order once they
+// are durable, so the output directory never holds an incomplete one. There is no state
 // file: a repeated run verifies the archives that it finds and keeps those that
 // match the mesh.
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"math/big"
 	"regexp"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/era"
 )
 
@@ -29,8 +32,6 @@ const (
 	fetchTimeout = 30 * time.Second
 	// refetchInterval gives a checkpoint time to spread by gossip.
 	refetchInterval = time.Second
-	// progressInterval keeps progress output readable in a log file.
-	progressInterval = 2 * time.Second
 	// defaultNetworkName starts the file names of a chain that is not public.
 	defaultNetworkName = "nuvola"
 )
@@ -56,11 +57,13 @@ type Options struct {
 	// NetworkName starts each file name. The default is that of the existing archives, or
 	// "mainnet", "sepolia" or "hoodi" according to the genesis hash, and otherwise "nuvola".
 	NetworkName string
+	// FindGaps, if set, returns the blocks of a range that no node holds. It is called once a block is unavailable.
+	FindGaps func(context.Context, units.BlockRange) ([]units.BlockRange, error)
 	// Progress receives progress lines. It may be nil.
 	Progress io.Writer
 }
 
-// exporter is the state of one run.
+// exporter is the state of one run. Only the goroutine that starts the epochs uses lastHeader and totalDifficulty.
 type exporter struct {
 	Options
 	fetcher   Fetcher
@@ -69,9 +72,11 @@ type exporter struct {
 	finalCount uint64
 	// lastHeader is the last result of fetchHeader.
 	lastHeader *content.Piece
-	// previous describes the archive that this run completed last.
-	previous        *era.Summary
-	progressLimiter rate.Sometimes
+	// totalDifficulty, unless it is nil, is the sum over the first summedCount blocks.
+	totalDifficulty *big.Int
+	summedCount     uint64
+	meter           *units.ProgressMeter
+	exportedCount   atomic.Uint64
 }
 
 // Run exports the range and returns the paths of the archives that hold it. A
@@ -81,7 +86,7 @@ func Run(ctx context.Context, fetcher Fetcher, options Options) (paths []string,
 	if options, err = normalizeOptions(options); err != nil {
 		return nil, err
 	}
-	e := &exporter{Options: options, fetcher: fetcher, progressLimiter: rate.Sometimes{Interval: progressInterval}}
+	e := &exporter{Options: options, fetcher: fetcher}
 	if err := e.checkFinality(ctx); err != nil {
 		return nil, err
 	}
@@ -100,15 +105,25 @@ func Run(ctx context.Context, fetcher Fetcher, options Options) (paths []string,
 	if err := e.checkAdjacentArchives(ctx); err != nil {
 		return nil, err
 	}
-	for epoch := e.First / era.EpochSize; epoch <= e.Last/era.EpochSize; epoch++ {
-		completed, err := e.exportEpoch(ctx, epoch)
-		if err != nil {
-			return paths, fmt.Errorf("export epoch %d: %w", epoch, err)
+	e.meter = units.NewProgressMeter(e.Progress, "exported", e.Last-e.First+1)
+	checksums := map[string]string{}
+	var failure error
+	for staged, err := range e.stageEpochs(ctx) {
+		if err == nil {
+			err = e.publishEpoch(staged)
 		}
-		paths, e.previous = append(paths, completed.path), completed.summary
+		if err != nil {
+			failure = fmt.Errorf("export epoch %d: %w", staged.epoch, err)
+			break
+		}
+		paths = append(paths, staged.path)
+		checksums[staged.path] = staged.checksum
+	}
+	if failure != nil {
+		return paths, e.addGaps(ctx, failure, e.First+uint64(len(paths))*era.EpochSize)
 	}
 	e.reportMissingEpochs()
-	return paths, e.directory.writeChecksums(ctx, paths)
+	return paths, e.directory.writeChecksums(ctx, checksums)
 }
 
 func normalizeOptions(options Options) (Options, error) {
@@ -120,9 +135,7 @@ func normalizeOptions(options Options) (Options, error) {
 	case !networkNamePattern.MatchString(options.NetworkName):
 		return options, fmt.Errorf("invalid network name %q: expected only letters, digits and underscores", options.NetworkName)
 	}
-	if options.Progress == nil {
-		options.Progress = io.Discard
-	}
+	options.Progress = &lockedWriter{output: cmp.Or(options.Progress, io.Discard)}
 	var err error
 	options.Format, err = era.ParseFormat(string(options.Format))
 	return options, err
@@ -156,6 +169,18 @@ func (e *exporter) fetchHeader(ctx context.Context, number uint64) (*content.Pie
 		e.lastHeader = piece
 	}
 	return piece, err
+}
+
+// lockedWriter lets all epochs print progress.
+type lockedWriter struct {
+	mutex  sync.Mutex
+	output io.Writer
+}
+
+func (w *lockedWriter) Write(data []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.output.Write(data)
 }
 
 func (e *exporter) printProgress(format string, arguments ...any) {

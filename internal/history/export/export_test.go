@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,7 +38,10 @@ func runExport(t *testing.T, fetcher Fetcher, options Options) []string {
 // countFetches returns counters by kind for the fetches from now on.
 func countFetches(fetcher *rpctest.Fetcher) map[content.Kind]int {
 	counts := map[content.Kind]int{}
+	var mutex sync.Mutex
 	fetcher.InterceptFetch = func(_ context.Context, kind content.Kind, _ content.Reference) error {
+		mutex.Lock()
+		defer mutex.Unlock()
 		counts[kind]++
 		return nil
 	}

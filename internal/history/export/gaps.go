@@ -1,9 +1,15 @@
 package export
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/era"
 )
 
@@ -42,4 +48,26 @@ func (e *exporter) reportMissingEpochs() {
 			e.printProgress("%s lacks blocks %d-%d: export them before importing the directory", e.OutputDirectory, expected*era.EpochSize, epoch*era.EpochSize-1)
 		}
 	}
+}
+
+// addGaps extends the error of an unavailable block with all blocks from first on that the mesh lacks.
+func (e *exporter) addGaps(ctx context.Context, failure error, first uint64) error {
+	if e.FindGaps == nil || !errors.Is(failure, client.ErrUnavailable) || ctx.Err() != nil {
+		return failure
+	}
+	remaining := units.BlockRange{First: first, Last: e.Last}
+	e.printProgress("%v; searching blocks %v for gaps", failure, remaining)
+	gaps, err := e.FindGaps(ctx, remaining)
+	if err != nil {
+		return fmt.Errorf("%w; the search for further gaps failed: %v", failure, err) //nolint:errorlint // The exit code is that of failure.
+	}
+	if len(gaps) == 0 {
+		return fmt.Errorf("%w; nodes confirm every block of %v, so repeat the export", failure, remaining)
+	}
+	formatted := make([]string, len(gaps))
+	for index, gap := range gaps {
+		formatted[index] = gap.String()
+	}
+	return fmt.Errorf("%w\npublish each gap with 'nuvola bridge --range', and repeat the export\ngaps: %s",
+		failure, strings.Join(formatted, " "))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/era"
 	"github.com/nuvola-mesh/nuvola/internal/history/era/eratest"
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/rpc/rpctest"
@@ -115,5 +116,48 @@ func TestExportSucceedsBesideValidArchiveBeyondGap(t *testing.T) {
 	assertDirectory(t, options.OutputDirectory, append(runExport(t, fetcher, options), laterPaths...))
 	if expected := "lacks blocks 8192-16383"; !strings.Contains(progress.String(), expected) {
 		t.Errorf("progress = %q, expected %q", progress.String(), expected)
+	}
+}
+
+func TestUnavailableBlockListsAllGapsAndPublishesNoLaterEpoch(t *testing.T) {
+	t.Parallel()
+	const blockCount = era.EpochSize + 3
+	fetcher := rpctest.NewFetcher(eratest.GenerateBlocks(t, eratest.Chain{BlockCount: blockCount}))
+	laterEpochStarted := make(chan struct{})
+	fetcher.InterceptFetch = func(_ context.Context, kind content.Kind, reference content.Reference) error {
+		if kind == content.KindBlock && reference == content.ByNumber(blockCount-1) {
+			close(laterEpochStarted)
+		}
+		if kind == content.KindBlock && reference == content.ByNumber(7) {
+			<-laterEpochStarted
+			return client.ErrUnavailable
+		}
+		return nil
+	}
+	options := Options{Last: blockCount - 1, Format: era.FormatEre, OutputDirectory: t.TempDir()}
+	options.FindGaps = func(_ context.Context, remaining units.BlockRange) ([]units.BlockRange, error) {
+		return []units.BlockRange{{First: remaining.First + 7, Last: 9}, {First: remaining.Last, Last: remaining.Last}}, nil
+	}
+	_, err := Run(t.Context(), fetcher, options)
+	if !errors.Is(err, client.ErrUnavailable) || !strings.HasSuffix(err.Error(), "\ngaps: 7-9 8194-8194") {
+		t.Errorf("error = %v, expected both gaps", err)
+	}
+	if paths, err := era.ListFiles(options.OutputDirectory); err != nil || len(paths) > 0 {
+		t.Errorf("archives = %v, %v, expected none", paths, err)
+	}
+}
+
+func TestConcurrentEpochsChainTheirTotalDifficulties(t *testing.T) {
+	t.Parallel()
+	const blockCount, mergeNumber = 2*era.EpochSize + 3, era.EpochSize + 5
+	blocks := eratest.GenerateBlocks(t, eratest.Chain{BlockCount: blockCount, MergeNumber: mergeNumber})
+	options := Options{Last: blockCount - 1, Format: era.FormatEra1, OutputDirectory: t.TempDir()}
+	paths := runExport(t, rpctest.NewFetcher(blocks), options)
+	assertDirectory(t, options.OutputDirectory, paths)
+	for epoch, proofOfWorkCount := range []uint64{era.EpochSize, mergeNumber, mergeNumber} {
+		summary, _ := eratest.ReadArchive(t, paths[epoch])
+		if expected := proofOfWorkCount * eratest.Difficulty; summary.TotalDifficulty.Uint64() != expected {
+			t.Errorf("epoch %d has the total difficulty %v, expected %d", epoch, summary.TotalDifficulty, expected)
+		}
 	}
 }
