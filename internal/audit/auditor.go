@@ -119,6 +119,14 @@ func (m *remoteMesh) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoin
 	return m.Client.FetchCheckpoint(ctx)
 }
 
+// Fetch reads blocks in bulk. Interactive reads hedge, which doubles their bytes once they queue.
+func (m *remoteMesh) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+	if kind == content.KindBlock {
+		return m.FetchBulk(ctx, kind, reference)
+	}
+	return m.Client.Fetch(ctx, kind, reference)
+}
+
 func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error) {
 	return crawl.FetchState(ctx, m.streams, m.GetPolicy(), nodes)
 }

@@ -14,17 +14,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
 )
 
-const (
-	// overdueCheckInterval is the resolution of hedgeDelay.
-	overdueCheckInterval = 50 * time.Millisecond
-	// maxReadLimit reads of 350 ms, as with 30% of the nodes down, give 1,400 blocks/s.
-	minReadLimit = 16
-	maxReadLimit = 512
-	// maxReadBytes bounds the blocks in memory.
-	maxReadBytes = 64 << 20
-	// A read that takes longer than lateReadTime has waited for the link or the CPU.
-	lateReadTime = time.Second
-)
+// overdueCheckInterval is the resolution of hedgeDelay.
+const overdueCheckInterval = 50 * time.Millisecond
 
 // blockReader returns the verified bytes of a block, or nil if they are not retrievable.
 type blockReader func(ctx context.Context, block *subject) (record.Canonical, error)
@@ -57,7 +48,7 @@ type sweepRunner struct {
 	replies       chan challengeReply
 	verifications chan verification
 	readCount     int
-	readLimit     adaptiveLimit
+	readLimit     readLimit
 	// hashingSlots leave the scheduler's queue short, so that replies are not late.
 	hashingSlots chan struct{}
 }
@@ -66,13 +57,12 @@ type sweepRunner struct {
 func (c *census) runSweep(ctx context.Context, job countJob) error {
 	recordSize := max(job.recordSize, 1)
 	batchSize := min(max(replication.MaxBatchSize/recordSize, 1), wire.MaxChallengeCount)
-	readLimit := min(max(maxReadBytes/recordSize, minReadLimit), maxReadLimit)
 	r := &sweepRunner{
 		sweep:         newSweep(c, batchSize),
 		job:           job,
 		replies:       make(chan challengeReply, len(c.view.Members)),
-		verifications: make(chan verification, readLimit),
-		readLimit:     adaptiveLimit{max(readLimit/4, minReadLimit), minReadLimit, readLimit},
+		verifications: make(chan verification, maxReadLimit),
+		readLimit:     newReadLimit(recordSize),
 		hashingSlots:  make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	defer r.tasks.Wait()
@@ -112,7 +102,9 @@ func (r *sweepRunner) awaitEvent(ctx context.Context, ticks <-chan time.Time) er
 			return result.err
 		}
 		r.readCount--
-		r.readLimit.recordCompletion(result.duration > lateReadTime)
+		if result.search.canonical == nil {
+			r.readLimit.recordRead(result.duration)
+		}
 		r.applyVerification(result)
 	}
 	return nil

@@ -26,7 +26,7 @@ func (a *Auditor) getExpectedSize() network.MeshSize {
 // CheckQuorum reports whether the auditor reaches most of the mesh whose crawl gave nodes, and of the expected size.
 func (a *Auditor) CheckQuorum(ctx context.Context, nodes []crawl.Node) bool {
 	poll := population.SelectPanel(nodes, a.network.SubnetLimits).PollAll(ctx, a.mesh)
-	return poll.HasQuorum(poll.EstimateMeshSize()) && poll.MatchesStatedSize(a.getExpectedSize())
+	return poll.HasQuorum(poll.EstimateMeshSize()) && poll.ReachesSizeWithoutNewcomers(a.getExpectedSize())
 }
 
 // checkQuorum fails the audit unless the auditor was on the larger side of any partition at the latest crawl, and still is.
@@ -37,14 +37,14 @@ func (s *scan) checkQuorum(ctx context.Context) {
 	isSizeBinding := s.request.ForDeletion || s.expectedNodeCount > 0
 	hasQuorum := func(poll population.Poll) bool {
 		return poll.HasQuorum(knownCount) &&
-			(poll.MatchesStatedSize(expectedSize) || !isSizeBinding && !poll.IsLossReported())
+			(poll.ReachesSizeWithoutNewcomers(expectedSize) || !isSizeBinding && !poll.IsLossReported())
 	}
 	switch {
 	case s.tally.CutOff || !hasQuorum(first):
 		s.tally.CutOff = true
-	case first.MatchesStatedSize(expectedSize):
+	case first.ReachesSizeWithoutNewcomers(expectedSize):
 		s.tally.CutOff = !hasQuorum(first.PollUntil(ctx, s.mesh, func(poll population.Poll) bool {
-			return hasQuorum(poll) && poll.MatchesStatedSize(expectedSize)
+			return hasQuorum(poll) && poll.ReachesSizeWithoutNewcomers(expectedSize)
 		}))
 	default:
 		timing.Sleep(ctx, population.DetectionPeriod-time.Since(s.getCensus().crawlTime))

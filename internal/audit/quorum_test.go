@@ -107,3 +107,28 @@ func TestAuditWaitsUntilNodesNoticePartitionThroughSubnets(t *testing.T) {
 		}
 	})
 }
+
+// joinedMesh has 90 nodes that have been cut off. The other 110 have run for otherUptime seconds.
+type joinedMesh struct {
+	*fakeMesh
+	otherUptime uint32
+}
+
+func (m joinedMesh) PingNode(ctx context.Context, peer wire.Contact) (wire.Status, error) {
+	status, err := m.fakeMesh.PingNode(ctx, peer)
+	if status.Uptime = m.otherUptime; peer.PublicKey[0] < 90 {
+		status.Uptime = 7200
+		status.CutOffUptime = 7000
+	}
+	return status, err
+}
+
+func TestNewNodesGiveSmallerSideNoQuorumForDeletion(t *testing.T) {
+	for otherUptime, isHealed := range map[uint32]bool{300: false, 7200: true} {
+		m := newFakeMesh(t)
+		m.mesh = joinedMesh{m, otherUptime}
+		if report := m.runAudit(t, deletionOfBlock); report.Passed != isHealed || report.CutOff == isHealed {
+			t.Errorf("the other nodes have run for %d s: expected passed=%t; report:\n%v", otherUptime, isHealed, report)
+		}
+	}
+}

@@ -22,8 +22,10 @@ import (
 
 const (
 	roundTripTime = 160 * time.Millisecond
-	fetchTime     = 300 * time.Millisecond
-	silenceTime   = 3 * time.Second
+	// A fetch takes fetchTime, and deadWaveTime more for each failed node that it asks first.
+	fetchTime    = 300 * time.Millisecond
+	deadWaveTime = 500 * time.Millisecond
+	silenceTime  = 3 * time.Second
 )
 
 // distantMesh adds round trips to a fakeMesh, and the full timeout for each of its failed nodes.
@@ -76,7 +78,12 @@ func (m *distantMesh) ChallengeNode(
 }
 
 func (m *distantMesh) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
-	timing.Sleep(ctx, fetchTime)
+	delay := fetchTime
+	if hash, isByHash := reference.Hash(); isByHash {
+		isUp := func(holder wire.Contact) bool { return m.failures[holder] == nil }
+		delay += time.Duration(max(slices.IndexFunc(m.getHolders(content.BlockID(hash)), isUp), 0)) * deadWaveTime
+	}
+	timing.Sleep(ctx, delay)
 	return m.fakeMesh.Fetch(ctx, kind, reference)
 }
 

@@ -19,6 +19,8 @@ const (
 	minChallengeLimit     = 128
 	initialChallengeLimit = 1024
 	maxChallengeLimit     = 4096
+	// overdueWeight makes the limit settle where 1 in 9 replies is overdue, which is more than slow links cause.
+	overdueWeight = 8
 )
 
 // search is the progress of one subject in a sweep.
@@ -53,7 +55,8 @@ type sweep struct {
 	firstSendTimes map[int]time.Time
 	// timelyCount challenges are in flight and not overdue.
 	timelyCount int
-	limit       adaptiveLimit
+	// limit bounds timelyCount. It doubles in each round trip, until the link or the CPU makes replies overdue.
+	limit int
 	// unverified are the settled searches whose proofs await applyVerification.
 	unverified []*search
 	// unfinishedCount searches are not settled, or have unverified proofs.
@@ -66,7 +69,7 @@ func newSweep(c *census, batchSize int) *sweep {
 		batchSize:      batchSize,
 		queues:         make([]memberQueue, len(c.view.Members)),
 		firstSendTimes: map[int]time.Time{},
-		limit:          adaptiveLimit{initialChallengeLimit, minChallengeLimit, maxChallengeLimit},
+		limit:          initialChallengeLimit,
 	}
 }
 
@@ -130,7 +133,7 @@ func (s *sweep) settleSearch(settled *search) {
 
 // selectChallenge returns the next member to challenge and its batch, which is empty if none is due.
 func (s *sweep) selectChallenge(now time.Time) (index int, batch []*search) {
-	for len(s.readyIndexes) > 0 && s.timelyCount < s.limit.value {
+	for len(s.readyIndexes) > 0 && s.timelyCount < s.limit {
 		index = s.readyIndexes[0]
 		s.readyIndexes = s.readyIndexes[1:]
 		queue := &s.queues[index]
@@ -179,7 +182,11 @@ func (s *sweep) applyReply(reply challengeReply) {
 		s.cancelQueue(index)
 		return
 	}
-	s.limit.recordCompletion(queue.isOverdue)
+	if queue.isOverdue {
+		s.limit = max(s.limit-overdueWeight, minChallengeLimit)
+	} else {
+		s.limit = min(s.limit+1, maxChallengeLimit)
+	}
 	s.view.Members[index].Status = reply.confirmation.Status
 	s.hasAnswered[index] = true
 	answered := *queue

@@ -81,7 +81,7 @@ through NUMBER:HASH" for the leading epochs that pass, even if later ones fail.`
 		request.First, request.Last, request.Progress = blocks.First, blocks.Last, command.ErrOrStderr()
 		report, err := auditor.Audit(command.Context(), request)
 		if errors.Is(err, audit.ErrNoExpectedSize) {
-			return NewUsageError("%v: run 'nuvola network refresh' while the whole mesh is reachable, or pass --expected-nodes", err)
+			return NewUsageError("%v: pass --expected-nodes, here or to 'nuvola network refresh'", err)
 		}
 		if errors.Is(err, audit.ErrOtherChain) {
 			return fmt.Errorf("audit failed: %w; the network file is %s", err, networkFlag.GetPath())

@@ -27,8 +27,9 @@ func newRefreshCommand(hooks *Hooks) *cobra.Command {
 ID space, and record the ledger's length and the highest signer lease. Each saves
 a new client round trips.
 
-It also records the number of nodes, which a deletion audit needs. If under 60% of the
-recorded number answer, it fails unless --expected-nodes gives the number that is left.
+It also updates the number of nodes, which a deletion audit needs. The first time, that
+takes --expected-nodes with an estimate. If under 60% of the recorded number answer, it
+fails unless --expected-nodes gives the number that is left.
 
 It lists up to 64 volunteers with long uptimes, for when no seed or entry node answers.
 The seeds stay unless --seed-node is given. Each one that the crawl missed is reported.`,
@@ -49,12 +50,23 @@ The seeds stay unless --seed-node is given. Each one that the crawl missed is re
 		if err != nil {
 			return err
 		}
-		config.ExpectedSize = population.SelectPanel(nodes, config.SubnetLimits).GetSize()
+		recordSize(command, config, nodes, expectedNodeCount)
 		replaceBootnodes(command, config, nodes)
 		replaceStableNodes(config, nodes)
 		return nil
 	})
 	return command
+}
+
+// recordSize needs a stated size, because the smaller side of a long partition looks like a mesh once its nodes have restarted.
+func recordSize(command *cobra.Command, config *network.Config, nodes []crawl.Node, expectedNodeCount int) {
+	size := population.SelectPanel(nodes, config.SubnetLimits).GetSize()
+	if expectedNodeCount > 0 || config.ExpectedSize.NodeCount > 0 {
+		config.ExpectedSize = size
+		return
+	}
+	command.PrintErrf("recording no expected_node_count, which a deletion audit needs: "+
+		"if about %d nodes are the whole mesh, repeat this with --expected-nodes %[1]d\n", size.NodeCount)
 }
 
 func crawlWithQuorum(ctx context.Context, config *network.Config, hooks *Hooks, expectedNodeCount int) ([]crawl.Node, error) {

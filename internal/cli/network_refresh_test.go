@@ -59,6 +59,43 @@ func TestFirstRefreshFailsOnSmallerSideOfLongPartition(t *testing.T) {
 	})
 }
 
+func TestFirstRefreshRecordsNoSizeOnRestartedSmallerSide(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		// Nothing tells these nodes from 10 of 22 that have restarted in a long partition.
+		const sideCount = 10
+		mesh.StartNodes(sideCount, nil)
+		nodes, err := crawlWithQuorum(t.Context(), mesh.Config, &Hooks{WrapSocket: mesh.NewSocketWrapper(mesh.AllocateHost())}, 0)
+		testmesh.RequireNoError(t, err)
+		command, config := new(cobra.Command), new(*mesh.Config)
+		command.SetErr(io.Discard)
+		recordSize(command, config, nodes, 0)
+		testmesh.RequireEqual(t, "size without --expected-nodes", config.ExpectedSize.NodeCount, 0)
+		recordSize(command, config, nodes, sideCount+2)
+		testmesh.RequireEqual(t, "size with --expected-nodes", config.ExpectedSize.NodeCount, sideCount)
+		recordSize(command, config, nodes[1:], 0)
+		testmesh.RequireEqual(t, "size of a later refresh", config.ExpectedSize.NodeCount, sideCount-1)
+	})
+}
+
+func TestNewNodesGiveSmallerSideNoQuorumUntilItHeals(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		const nodeCount, sideCount, newCount = 22, 10, 8
+		nodes, _ := mesh.StartHolders(nodeCount, 5, 100)
+		time.Sleep(30 * time.Second)
+		mesh.PartitionNodes(nodes[sideCount:])
+		time.Sleep(2 * time.Minute)
+		mesh.StartNodes(newCount, nil)
+		time.Sleep(2 * time.Minute)
+		hooks := &Hooks{WrapSocket: mesh.NewSocketWrapper(mesh.AllocateHost())}
+		_, err := crawlWithQuorum(t.Context(), mesh.Config, hooks, nodeCount)
+		testmesh.RequireError(t, err, client.ErrUnavailable)
+		mesh.HealPartition()
+		time.Sleep(5 * time.Minute)
+		_, err = crawlWithQuorum(t.Context(), mesh.Config, hooks, nodeCount)
+		testmesh.RequireNoError(t, err)
+	})
+}
+
 func TestStableNodesLeadIntoMeshWhoseSeedsAndBootnodesAreDown(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		const liveCount = 9

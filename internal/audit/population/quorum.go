@@ -2,6 +2,7 @@ package population
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
@@ -13,6 +14,13 @@ import (
 
 // DetectionPeriod is the time within which most nodes of a minority set wire.FlagCutOff.
 const DetectionPeriod = time.Minute
+
+const (
+	// Under 1 in cutOffDivisor nodes that have been cut off show outages of their own links, and no partition.
+	cutOffDivisor = 4
+	// startSpreadSeconds covers the duration of a poll, and the start of a fleet.
+	startSpreadSeconds = 10
+)
 
 // GetSize returns the size of the panel's node list, for a later ReachesSize.
 func (p Panel) GetSize() network.MeshSize {
@@ -33,6 +41,27 @@ func (p Poll) ReachesSize(size network.MeshSize) bool {
 // can show a partition of over placement.PartitionWindow, and they cannot tell whether it has healed.
 func (p Poll) MatchesStatedSize(size network.MeshSize) bool {
 	return p.ReachesSize(size) && (size.NodeCount > 0 || !p.IsLossReported())
+}
+
+// ReachesSizeWithoutNewcomers is MatchesStatedSize, except that new nodes cannot give a quorum to the smaller side of a partition.
+// If many nodes have been cut off, it counts only those, and the nodes that have run as long as one of them.
+func (p Poll) ReachesSizeWithoutNewcomers(size network.MeshSize) bool {
+	var cutOffUptimes []uint32
+	for index := range p.answers {
+		if status := &p.answers[index]; hasBeenCutOff(status) {
+			cutOffUptimes = append(cutOffUptimes, status.Uptime)
+		}
+	}
+	if len(cutOffUptimes) == 0 || len(cutOffUptimes)*cutOffDivisor < len(p.answers) {
+		return p.MatchesStatedSize(size)
+	}
+	shortestUptime, earlierCount := slices.Min(cutOffUptimes), 0
+	for _, status := range p.answers {
+		if int64(status.Uptime)+startSpreadSeconds >= int64(shortestUptime) {
+			earlierCount++
+		}
+	}
+	return p.MatchesStatedSize(size) && placement.HasQuorum(p.CountReached()*earlierCount/len(p.answers), size.NodeCount)
 }
 
 // HasQuorum reports whether the observer is on the larger side of any partition of knownCount nodes.
@@ -63,8 +92,10 @@ func (p Poll) EstimateMeshSize() int {
 // IsLossReported reports whether most answers are from nodes that have been cut off since their start.
 // A mesh that has shrunk gradually, or through drains, has few of them.
 func (p Poll) IsLossReported() bool {
-	return p.isMajority(func(status *wire.Status) bool { return isMinority(status) || status.CutOffUptime > 0 })
+	return p.isMajority(hasBeenCutOff)
 }
+
+func hasBeenCutOff(status *wire.Status) bool { return isMinority(status) || status.CutOffUptime > 0 }
 
 // HasStayedConnected reports whether most answers are from nodes that have run, and have not been cut off, for
 // the latest duration. Those have then followed the mesh through any change of its size.
