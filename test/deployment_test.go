@@ -66,6 +66,8 @@ func TestMultiHostDeployment(t *testing.T) {
 	harness.MustRun(t, append(addNetwork("network", "renew"), listRootFlags(networkFile, 0, 1)...)...)
 	harness.MustRun(t, sizedArguments...)
 	harness.MustRun(t, addNetwork("network", "refresh")...)
+	assertFailure(t, harness.Run(t, auditArguments...), 2, "expected_node_count")
+	harness.MustRun(t, addNetwork("network", "refresh", "--expected-nodes", fmt.Sprint(nodeCount))...)
 	harness.MustRun(t, auditArguments...)
 	config, err := network.Load(networkFile)
 	requireNoError(t, err)

@@ -89,7 +89,7 @@ func TestNewNodesGiveSmallerSideNoQuorumUntilItHeals(t *testing.T) {
 		hooks := &Hooks{WrapSocket: mesh.NewSocketWrapper(mesh.AllocateHost())}
 		_, err := crawlWithQuorum(t.Context(), mesh.Config, hooks, nodeCount)
 		testmesh.RequireError(t, err, client.ErrUnavailable)
-		mesh.HealPartition()
+		mesh.PartitionNodes(nil)
 		time.Sleep(5 * time.Minute)
 		_, err = crawlWithQuorum(t.Context(), mesh.Config, hooks, nodeCount)
 		testmesh.RequireNoError(t, err)
