@@ -92,6 +92,7 @@ func (m *publicMesh) runRequest(t *testing.T) Report {
 	if err != nil {
 		t.Fatal(err)
 	}
+	synctest.Wait() // The pings of the last poll may still read the mesh.
 	return report
 }
 
