@@ -19,6 +19,9 @@ const (
 	maxSlotStatusAge = 10 * time.Minute
 	// A syncing peer is ready within syncingStatusAge, unless a whole mesh starts.
 	syncingStatusAge = 10 * time.Second
+	// freshPeerFactor times the peers of one referral are kept fresh, and take turns.
+	// Renewing all near peers would cost more probes than the rest of the table.
+	freshPeerFactor = 2
 )
 
 // CountKnownNodes returns the size of the table, with the node itself and the peers that are down.
@@ -37,12 +40,13 @@ func (p *Peer) mayKeepSlot() bool {
 	return p.Status.SlotStart != 0 || p.Status.KeepsHeaders && p.Status.Flags.Has(wire.FlagSyncing)
 }
 
+// isSlotStatusStale ignores the peer's own pings, with which it could keep itself first in referrals.
 func (p *Peer) isSlotStatusStale(now time.Time) bool {
 	maxAge := min(max(time.Duration(p.Status.Uptime)*time.Second, minSlotStatusAge), maxSlotStatusAge)
 	if p.Status.Flags.Has(wire.FlagSyncing) {
 		maxAge = syncingStatusAge
 	}
-	return p.Status.KeepsHeaders && now.Sub(p.getContactTime()) >= maxAge
+	return p.Status.KeepsHeaders && now.Sub(p.LastSeen) >= maxAge
 }
 
 // SampleSlotMembers returns up to count random peers that may keep the node's own
@@ -71,7 +75,7 @@ func (t *Table) SampleSlotMembers(count int, now time.Time) (members []wire.Cont
 }
 
 // SelectSlotPeers returns up to count live peers that hold the blocks of slot from firstNumber
-// on, nearest first. It also returns those peers up to that distance whose status should be renewed.
+// on, nearest first, and among equals those with a fresh status. It also returns the peers whose status should be renewed.
 func (t *Table) SelectSlotPeers(
 	slot int, firstNumber uint64, count int, now time.Time,
 ) (selected []wire.SlotPeer, stale []wire.Contact) {
@@ -85,18 +89,26 @@ func (t *Table) SelectSlotPeers(
 	ranked := make([]rankedPeer, 0, len(peers))
 	for _, peer := range peers {
 		if peer.Status.KeepsHeaders && peer.isCounted(now) {
-			ranked = append(ranked, rankedPeer{peer, cmp.Or(peer.minRoundTrip.value, time.Hour) + rand.N(roundTripJitter)})
+			added := rankedPeer{peer, cmp.Or(peer.minRoundTrip.value, time.Hour) + rand.N(roundTripJitter)}
+			if peer.isSlotStatusStale(now) {
+				added.rank += roundTripJitter
+			}
+			ranked = append(ranked, added)
 		}
 	}
 	slices.SortFunc(ranked, func(a, b rankedPeer) int { return cmp.Compare(a.rank, b.rank) })
+	holderCount := 0
 	for _, peer := range ranked {
-		if len(selected) == count {
+		if holderCount == freshPeerFactor*count {
 			break
 		}
 		if len(stale) < count && peer.isSlotStatusStale(now) {
 			stale = append(stale, peer.Contact)
 		}
-		if peer.Status.SlotStart.Covers(firstNumber) {
+		if !peer.Status.SlotStart.Covers(firstNumber) {
+			continue
+		}
+		if holderCount++; holderCount <= count {
 			roundTrip := min(cmp.Or(peer.minRoundTrip.value, time.Hour)/wire.RoundTripUnit, math.MaxUint8)
 			selected = append(selected, wire.SlotPeer{
 				Contact: peer.Contact, RoundTrip: uint8(roundTrip), Start: peer.Status.SlotStart,

@@ -1,0 +1,41 @@
+package routing
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+// Each second has one referral for each slot, and the peers of every renewal answer at once.
+func TestSlotReferralsRenewFewPeersAndNameFreshOnes(t *testing.T) {
+	const duration, count, maxRenewalRate = time.Hour, 4, 0.25
+	table := buildLargeTable(rand.New(rand.NewPCG(1, 1)))
+	for _, peer := range table.peers {
+		peer.Status.Uptime = uint32(duration.Seconds())
+		peer.minRoundTrip.value = time.Duration(1+peer.Position%3) * 80 * time.Millisecond
+	}
+	var renewalCount, namedCount, staleCount int
+	for now := startTime.Add(maxSlotStatusAge); now.Sub(startTime) < maxSlotStatusAge+duration; now = now.Add(time.Second) {
+		for slot := range wire.SlotCount {
+			selected, stale := table.SelectSlotPeers(slot, math.MaxUint64, count, now)
+			namedCount += len(selected)
+			for _, named := range selected {
+				if table.findPeer(named.Contact).isSlotStatusStale(now) {
+					staleCount++
+				}
+			}
+			renewalCount += len(stale)
+			for _, contact := range stale {
+				table.findPeer(contact).LastSeen = now
+			}
+		}
+	}
+	rate := float64(renewalCount) / duration.Seconds()
+	t.Logf("%.2f renewals per second; %d of %d named peers were stale", rate, staleCount, namedCount)
+	if rate > maxRenewalRate || staleCount > namedCount/100 || namedCount != int(duration.Seconds())*wire.SlotCount*count {
+		t.Errorf("expected at most %g renewals per second, full referrals, and 1%% of them stale", maxRenewalRate)
+	}
+}
