@@ -127,6 +127,10 @@ func TestIndexOfALiveLedger(t *testing.T) {
 			t.Errorf("block is %d, expected %v", piece.Number, scan.Hashes[hash])
 		}
 	})
+	t.Run("SDK", func(t *testing.T) {
+		prepareSDK(t, cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
+		runSDKTests(t, "index.test.ts", mesh)
+	})
 	t.Run("subscription", func(t *testing.T) { checkSubscription(t, mesh, origin, busiest) })
 }
 

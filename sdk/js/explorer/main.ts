@@ -6,6 +6,7 @@ import { renderCopies, renderCopyStatus } from './copies.js';
 import { findElement, formatCount } from './dom.js';
 import { createTraceRenderer } from './peers.js';
 import { createRoute, formatRoute, parseRoute, type Route } from './route.js';
+import { isAddress, renderHistory, searchReference } from './search.js';
 import { renderTransaction, renderTransactionList } from './transactions.js';
 
 const MAX_NETWORK_FILE_SIZE = 1 << 20;
@@ -60,7 +61,7 @@ function loadNetwork(text: string): void {
 
 /** Shows the requests of `fetchPiece` while it runs. Afterwards the URL names the block that it has returned. */
 async function traceFetch<T extends Piece>(
-  route: Route, signal: AbortSignal, fetchPiece: (options: FetchOptions) => Promise<T>,
+  signal: AbortSignal, fetchPiece: (options: FetchOptions) => Promise<T>,
 ): Promise<T> {
   renderStatus('', 'Fetching…');
   const startTime = performance.now();
@@ -70,14 +71,15 @@ async function traceFetch<T extends Piece>(
   };
   const piece = await fetchPiece({ signal, onTrace });
   signal.throwIfAborted();
-  const name = route.index === undefined ? 'Block' : `Transaction ${route.index} of block`;
+  const name = piece.item ? `Transaction ${piece.item.index} of block` : 'Block';
   renderStatus('verified', `${name} ${piece.number} verified in ${Math.round(performance.now() - startTime)} ms`);
-  history.replaceState(null, '', formatRoute(createRoute(piece, route.index)));
+  history.replaceState(null, '', formatRoute(createRoute(piece, piece.item?.index)));
   return piece;
 }
 
 async function exploreBlock(mesh: NuvolaClient, route: Route, signal: AbortSignal): Promise<void> {
-  const piece = await traceFetch(route, signal, (options) => mesh.fetchPiece('block', route.reference, options));
+  const piece = await traceFetch(signal, (options) => searchReference(mesh, route.reference, options));
+  if (piece.item) return renderTransaction({ ...piece, item: piece.item }, signal);
   renderBlock(piece);
   renderCopyStatus('Asking the closest nodes…');
   await Promise.all([
@@ -97,10 +99,13 @@ async function exploreRoute(signal: AbortSignal): Promise<void> {
   referenceInput.value = reference;
   if (!mesh) {
     renderStatus('', 'Choose the network file to open this link.');
+  } else if (isAddress(reference)) {
+    renderStatus('', 'Fetching…');
+    renderStatus('verified', await renderHistory(mesh, reference, signal));
   } else if (index === undefined) {
     await exploreBlock(mesh, route, signal);
   } else {
-    const piece = await traceFetch(route, signal, (options) => mesh.fetchItem(reference, index, options));
+    const piece = await traceFetch(signal, (options) => mesh.fetchItem(reference, index, options));
     await renderTransaction(piece, signal);
   }
 }

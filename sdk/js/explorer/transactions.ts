@@ -43,19 +43,19 @@ function createStatus({ status }: Receipt): HTMLElement {
   return status === '0x1' ? createElement('span', 'verified', 'success') : createElement('span', 'error', 'failed');
 }
 
-function createLink(text: string, piece: Piece, index?: number): HTMLElement {
-  return Object.assign(createElement('a', '', text), { href: formatRoute(createRoute(piece, index)) });
+function createLink(text: string, href: string): HTMLElement {
+  return Object.assign(createElement('a', '', text), { href });
 }
 
 function createAddress(address: Hex): HTMLElement {
   return Object.assign(createElement('span', '', `${address.slice(0, 8)}…${address.slice(-6)}`), { title: address });
 }
 
-function createRow(piece: Piece, transaction: Transaction, receipt: Receipt): HTMLElement {
+export function createRow(href: string, transaction: Transaction, receipt: Receipt): HTMLElement {
   const index = Number(transaction.transactionIndex);
   const cells = {
     index: String(index),
-    hash: createLink(abbreviateHash(transaction.hash), piece, index),
+    hash: createLink(abbreviateHash(transaction.hash), href),
     sender: createAddress(transaction.from),
     recipient: transaction.to ? createAddress(transaction.to) : 'new contract',
     value: formatEther(transaction.value),
@@ -80,7 +80,8 @@ export async function renderTransactionList(piece: Piece, signal: AbortSignal): 
       const receipts = await decodeReceipts(piece, start, end);
       if (signal.aborted) return;
       for (const [offset, transaction] of transactions.entries()) {
-        if (receipts[offset]) rows.append(createRow(piece, transaction, receipts[offset]));
+        const href = formatRoute(createRoute(piece, start + offset));
+        if (receipts[offset]) rows.append(createRow(href, transaction, receipts[offset]));
       }
       summary.textContent = formatShownCount(end, totalCount, 'transaction');
       moreButton.hidden = end === totalCount;
@@ -108,7 +109,7 @@ export async function renderTransaction(piece: ItemPiece, signal: AbortSignal): 
   findElement('transaction-fields').replaceChildren(...createFields({
     Hash: transaction.hash,
     Status: createStatus(receipt),
-    Block: createElement('span', '', createLink(String(piece.number), piece), `, index ${piece.item.index}`),
+    Block: createElement('span', '', createLink(String(piece.number), formatRoute(createRoute(piece))), `, index ${piece.item.index}`),
     State: describeState(piece),
     Sender: transaction.from,
     Recipient: transaction.to ?? `new contract ${receipt.contractAddress ?? ''}`,

@@ -8,7 +8,7 @@ import {
   OutsideAnchorError, UnavailableError, WrongPositionError,
 } from './errors.js';
 import { HeadFollower, type SubscriptionOptions } from './heads.js';
-import { type BlockReference, type Key, type Kind, parseKind, parseReference, type PieceType } from './key.js';
+import { type BlockReference, isDerived, type Key, type Kind, parseKind, parseReference, type PieceType } from './key.js';
 import type { Transport } from './mesh/connection.js';
 import { type Copy, fetchCopies } from './mesh/directory.js';
 import { FetchClock, type Stall } from './mesh/fetch-clock.js';
@@ -21,8 +21,13 @@ import { raceSignal, runWithTimeout } from './mesh/timeout.js';
 import { decideCheckpoint, decideFreshCheckpoint, MIN_WITNESS_COUNT, refreshPiece } from './mesh/verdict.js';
 import { CheckpointTracker } from './mesh/view.js';
 import { WitnessCollector } from './mesh/witnesses.js';
-import { type Network, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
+import { type Network, parseAddress, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
 import { SavedState, type StateStorage } from './storage.js';
+import { BucketReader } from './transactions/buckets.js';
+import { findTransaction, waitForTransaction, type WaitOptions } from './transactions/find.js';
+import {
+  type AddressBlock, type AddressSubscriptionOptions, fetchHistory, followAddress, type History,
+} from './transactions/history.js';
 import { type Anchor, type PinnedRoot, trustHash, trustLeasedSigners, trustRoot } from './verify/anchor.js';
 import { type Checkpoint, countEligibleBlocks, MAX_UNCONFIRMED_COUNT } from './verify/checkpoint.js';
 import { loadDecoder } from './verify/decoder.js';
@@ -90,9 +95,15 @@ export class NuvolaClient {
   readonly #queries: QueryBuilder;
   readonly #witnesses: WitnessCollector;
   readonly #heads: HeadFollower;
+  readonly #buckets = new BucketReader({
+    client: this,
+    getView: () => this.#checkpoints.getView(),
+    fetchKey: (key, options) => this.#fetchKey(this.#anchor, { ...key, anchor: this.#anchor }, options),
+  });
+  /** Aborts when the client is closed. */
+  readonly #lifetime = new AbortController();
   readonly #limitConcurrency = pLimit(MAX_CONCURRENT_FETCHES);
   readonly #controllers = new Set<AbortController>();
-  #isClosed = false;
   #isAnchorReady = false;
 
   /** `networkFile` is the file's text, or the result of parsing it as JSON. */
@@ -184,6 +195,41 @@ export class NuvolaClient {
     return this.#heads.addSubscriber({ onHead, onError });
   }
 
+  /**
+   * Like `fetchItem`, for the transaction with `hash`, which it looks up in the transaction index. If that lacks it, the
+   * error is `OutsideIndexError`, or `NotFoundError` if the index covers the whole ledger.
+   */
+  async findTransaction(hash: string, options: FetchOptions = {}): Promise<ItemPiece> {
+    return findTransaction(this.#buckets, encodeHex(parseHash('hash', hash)), options);
+  }
+
+  /** Like `findTransaction`, but waits for the transaction, and outlasts failures of the mesh, until `signal` aborts. */
+  async waitForTransaction(hash: string, { firstBlock = 0, signal, onTrace }: WaitOptions = {}): Promise<ItemPiece> {
+    const options = { signal: AbortSignal.any([this.#lifetime.signal, ...(signal ? [signal] : [])]), onTrace };
+    return waitForTransaction(this.#buckets, encodeHex(parseHash('hash', hash)), parseInteger('firstBlock', firstBlock, 0), options);
+  }
+
+  /** Returns all transactions that touch `address` from block `first` up to `last`, or rejects. A range that starts before the index gives `OutsideIndexError`. */
+  async fetchHistory(address: string, first: number, last: BlockReference = 'latest', options: FetchOptions = {}): Promise<History> {
+    const lastBlock = parseReference(last);
+    const firstBlock = parseInteger('first', first, 0, typeof lastBlock === 'number' ? lastBlock : undefined);
+    return fetchHistory(this.#buckets, parseAddress(address), firstBlock, lastBlock, options);
+  }
+
+  /**
+   * Calls `onBlock` for every block, in order, with those of its transactions that touch `address`. A block whose number does
+   * not exceed an earlier one's replaces that block and all after it. After an error it tries the same block again with the
+   * next head, except after `OutsideIndexError`. Returns the function that ends the subscription.
+   */
+  subscribeAddress(address: string, onBlock: (block: AddressBlock) => void, options: AddressSubscriptionOptions = {}): () => void {
+    this.#buckets.requireIndex();
+    this.#throwIfCanceled(undefined);
+    parseInteger('firstBlock', options.firstBlock ?? 0, 0);
+    const controller = new AbortController();
+    void followAddress(this.#buckets, parseAddress(address), onBlock, options, AbortSignal.any([this.#lifetime.signal, controller.signal]));
+    return () => controller.abort();
+  }
+
   /** Returns a piece of a block whose header the caller already trusts. It relies on no signer, and is always marked finalized. */
   async fetchForTrustedHash(kind: Kind, hash: string, options: FetchOptions = {}): Promise<Piece> {
     return this.#fetchKey(trustHash(hash), { kind: parseKind(kind), block: encodeHex(parseHash('hash', hash)) }, options);
@@ -216,7 +262,7 @@ export class NuvolaClient {
 
   /** Cancels the fetches in progress and closes the sessions. */
   close(): void {
-    this.#isClosed = true;
+    this.#lifetime.abort(new NuvolaError('the client is closed'));
     for (const controller of this.#controllers) controller.abort();
     this.#heads.close();
     this.#pool.close();
@@ -233,7 +279,7 @@ export class NuvolaClient {
     this.#leases?.throwIfContradicted();
     if (type.kind === 'header') return head;
     const fetchNewest = (): Promise<Piece> => this.#fetchNewest(type, head.number, options);
-    return type.kind === 'item' ? fetchNewest() : this.#heads.getPiece(type.kind, head, fetchNewest);
+    return isDerived(type.kind) ? fetchNewest() : this.#heads.getPiece(type.kind, head, fetchNewest);
   }
 
   /** Requires a fresh checkpoint and skips only blocks that are neither final nor pending, so every block above the result is under 2 minutes old. */
@@ -318,7 +364,7 @@ export class NuvolaClient {
 
   #throwIfCanceled(signal: AbortSignal | undefined): void {
     signal?.throwIfAborted();
-    if (this.#isClosed) throw new NuvolaError('the client is closed');
+    this.#lifetime.signal.throwIfAborted();
   }
 
   /** Runs `task` within the concurrency limit. */

@@ -61,7 +61,7 @@ export class UnavailableError extends NuvolaError {
   override name = 'UnavailableError';
 }
 
-/** The signers' index proves that no block had the hash at the time of a fresh checkpoint. A newer block can have it. */
+/** The signers' index proves that no block, or no transaction, had the hash at the time of a fresh checkpoint. A newer block can have it. */
 export class NotFoundError extends NotYetAvailableError {
   override name = 'NotFoundError';
 }
@@ -82,6 +82,15 @@ export class ConflictingHistoriesError extends UnavailableError {
 
   constructor(reason: string) {
     super(`two signed histories conflict: ${reason}`);
+  }
+}
+
+/** The network has no transaction index, or the answer needs blocks that it does not cover. */
+export class OutsideIndexError extends UnavailableError {
+  override name = 'OutsideIndexError';
+
+  constructor(reason: string) {
+    super(`unavailable: outside the transaction index: ${reason}`);
   }
 }
 

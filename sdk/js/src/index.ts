@@ -6,8 +6,8 @@ export type { Log, Receipt } from './decode/receipt.js';
 export type { Transaction } from './decode/transaction.js';
 export {
   ConflictingHistoriesError, InvalidInputError, LeaseExpiredError, NoSuchIndexError, NotFoundError,
-  NotYetAvailableError, NuvolaError, OutsideAnchorError, UnavailableError, UnsupportedEnvironmentError,
-  UpgradeRequiredError, VerificationError, WrongPositionError,
+  NotYetAvailableError, NuvolaError, OutsideAnchorError, OutsideIndexError, UnavailableError,
+  UnsupportedEnvironmentError, UpgradeRequiredError, VerificationError, WrongPositionError,
 } from './errors.js';
 export type { SubscriptionOptions } from './heads.js';
 export type { BlockReference, Key, Kind } from './key.js';
@@ -19,6 +19,9 @@ export { type Network, parseNetwork, type SignerSet } from './network.js';
 export { ProviderRpcError } from './provider/errors.js';
 export { NuvolaProvider, type ProviderMessage, type ProviderOptions } from './provider/provider.js';
 export type { StateStorage } from './storage.js';
+export { RECENT_BLOCK_COUNT } from './transactions/buckets.js';
+export type { WaitOptions } from './transactions/find.js';
+export type { AddressBlock, AddressSubscriptionOptions, AddressTransaction, History } from './transactions/history.js';
 export { type Anchor, type PinnedRoot, trustHash, trustRoot, trustSigners } from './verify/anchor.js';
 export type { Checkpoint } from './verify/checkpoint.js';
 export { decodeHeader, type Header } from './verify/header.js';

@@ -1,5 +1,6 @@
 import type { Hex } from './bytes.js';
 import { parseChoice, rejectValue } from './network.js';
+import type { Anchor } from './verify/anchor.js';
 
 const KINDS = ['header', 'body', 'receipts', 'block'] as const;
 
@@ -11,11 +12,13 @@ export type BlockReference = number | bigint | string;
 
 /** One kind of piece of the block with a given number or hash. */
 export interface Key {
-  /** `item` is one transaction with its receipt. */
-  kind: Kind | 'item';
+  /** `item` is one transaction with its receipt, and `bucket` a part of the transaction index. */
+  kind: Kind | 'item' | 'bucket';
   block: number | Hex;
-  /** The index of an item's transaction. */
+  /** The index of an item's transaction, or the encoded query of a bucket. */
   index?: number;
+  /** Verifies the signed roots of a bucket. */
+  anchor?: Anchor;
 }
 
 /** What a key asks of its block. */
@@ -23,7 +26,12 @@ export type PieceType = Omit<Key, 'block'>;
 
 /** Returns the path at which a gateway serves `key`. */
 export function formatKeyPath({ kind, block, index = 0 }: Key): string {
-  return kind === 'item' ? `/v1/item/${block}/${index}` : `/v1/${kind}/${block}`;
+  return isDerived(kind) ? `/v1/${kind}/${block}/${index}` : `/v1/${kind}/${block}`;
+}
+
+/** Reports whether a holder builds the payload for each request, as one segment. */
+export function isDerived(kind: Key['kind']): kind is 'item' | 'bucket' {
+  return kind === 'item' || kind === 'bucket';
 }
 
 export function parseKind(kind: unknown): Kind {

@@ -1,4 +1,4 @@
-import { decodeHex } from './bytes.js';
+import { decodeHex, type Hex } from './bytes.js';
 import { describeError, InvalidInputError, quoteValue } from './errors.js';
 
 export const MAX_TREE_SIZE = 2 ** 40;
@@ -25,6 +25,8 @@ export interface Network {
   /** Whether `signerSets` have been retired, so that only a lease can name the current signers. */
   hasRotations?: boolean;
   entryUrls: string[];
+  /** The first block of the transaction index, if the network has one. */
+  indexFromBlock?: number;
   chainConfig: unknown;
 }
 
@@ -32,7 +34,7 @@ export interface Network {
 export function parseNetwork(file: unknown): Network {
   const fields = parseObject('network file', typeof file === 'string' ? parseJson(file) : file);
   if (fields.version !== 1) rejectValue('version', fields.version, '1');
-  checkSpelling('', fields, ['network_id', 'signer_sets', 'signer_rotations', 'root_keys', 'lease', 'entry_urls', 'chain_config']);
+  checkSpelling('', fields, ['network_id', 'signer_sets', 'signer_rotations', 'root_keys', 'lease', 'entry_urls', 'transaction_index', 'chain_config']);
   const signerSets = parseArray('signer_sets', fields.signer_sets, parseSignerSet);
   if (signerSets.length === 0) throw new InvalidInputError('signer_sets is empty');
   signerSets.forEach((set, index) => {
@@ -47,6 +49,7 @@ export function parseNetwork(file: unknown): Network {
     }),
     hasRotations: parseArray('signer_rotations', fields.signer_rotations ?? [], parseBytes).length > 0,
     entryUrls: [...new Set(parseArray('entry_urls', fields.entry_urls ?? [], parseEntryUrl))],
+    ...(fields.transaction_index != null && { indexFromBlock: parseIndexStart(fields.transaction_index) }),
     chainConfig: fields.chain_config,
   };
 }
@@ -120,6 +123,17 @@ function parseSignerSet(name: string, value: unknown): SignerSet {
     threshold: parseInteger(`${name}.threshold`, fields.threshold, 1, Math.min(keys.length, MAX_SIGNATURE_COUNT)),
     keys,
   };
+}
+
+function parseIndexStart(value: unknown): number {
+  const fields = parseObject('transaction_index', value);
+  checkSpelling('transaction_index.', fields, ['from_block']);
+  return parseInteger('transaction_index.from_block', fields.from_block ?? 0, 0, MAX_TREE_SIZE);
+}
+
+export function parseAddress(value: unknown): Hex {
+  const digits = typeof value === 'string' ? /^(?:0x)?([\da-f]{40})$/i.exec(value.trim())?.[1] : undefined;
+  return digits ? `0x${digits.toLowerCase()}` : rejectValue('address', value, '40 hexadecimal digits');
 }
 
 function parseEntryUrl(name: string, value: unknown): string {

@@ -1,5 +1,5 @@
 import { addErrorContext, assertValid } from '../errors.js';
-import type { Key } from '../key.js';
+import { isDerived, type Key } from '../key.js';
 import type { Anchor } from '../verify/anchor.js';
 import { loadDecoder } from '../verify/decoder.js';
 import type { Header } from '../verify/header.js';
@@ -36,7 +36,7 @@ export class Download {
 
   /** Returns the index of the first segment to request from the peer at `url`. */
   findFirstMissing(url: string): number {
-    if (this.key.kind === 'item') return 0; // Its path takes no segment index.
+    if (isDerived(this.key.kind)) return 0; // Its path takes no segment index.
     const own = this.#manifests.get(url);
     if (!own && this.#hasMismatch) return 0;
     return Math.max(0, ...(own ? [own] : [...this.#manifests.values()]).map(({ segments }) => {

@@ -48,6 +48,11 @@ export class Backend {
     return this.#fetchAndRecord((reference) => this.client.fetchTransaction(hash, reference, index), number);
   }
 
+  /** Looks the transaction up in the network's index. Its block is canonical, as if it had been fetched by number. */
+  findTransaction(hash: Hex): Promise<ItemPiece> {
+    return this.#fetchAndRecord(() => this.client.findTransaction(hash), 'latest');
+  }
+
   async #findBlock<T extends Piece>(
     fetchPiece: Fetcher<T>, selector: Selector, requiresCanonical: boolean,
   ): Promise<T | null> {

@@ -17,7 +17,7 @@ export interface ProviderOptions {
   chainConfig?: unknown;
   /**
    * An untrusted JSON-RPC endpoint, which is asked only for the block number and the index of a transaction.
-   * It enables the methods that take a transaction's hash.
+   * It extends the methods that take a transaction's hash beyond the network's transaction index.
    */
   hintUrl?: string;
 }

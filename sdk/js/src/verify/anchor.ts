@@ -2,6 +2,7 @@ import { encodeHex, equalBytes, type Hex } from '../bytes.js';
 import { assertValid, convertFailure, InconclusiveError, OutsideAnchorError } from '../errors.js';
 import { MAX_TREE_SIZE, type Network, parseHash, parseInteger } from '../network.js';
 import { checkAbsence } from './absence.js';
+import { checkRunRoot, type RunRoot } from './bucket.js';
 import { type Checkpoint, decodeCheckpoint, verifySignatures } from './checkpoint.js';
 import { explainMissingLease, LeaseTracker } from './lease.js';
 import { checkInclusion, checkPinnedInclusion, derivePinnedSubtrees, type Inclusion, type Subtree } from './merkle.js';
@@ -18,6 +19,8 @@ export interface Anchor {
   checkBlock: (inclusion: Inclusion, checkpoint: Checkpoint) => void;
   /** Verifies that no block of `checkpoint` has `hash`. Only signers can show that. */
   checkAbsence?: (checkpoint: Checkpoint, hash: Hex, proof: Uint8Array) => void;
+  /** Verifies that the current signers have signed a root of the transaction index. */
+  checkRunRoot?: (root: RunRoot) => void;
 }
 
 /** The Merkle root of the first `size` block hashes. */
@@ -33,6 +36,7 @@ export function trustSigners(network: Network, now: () => number = Date.now): An
   return {
     trustsSigners: true,
     checkAbsence: (checkpoint, hash, proof) => checkAbsence(network, checkpoint, hash, proof),
+    checkRunRoot: (root) => checkRunRoot(network, root),
     openCheckpoint(encoded) {
       const checkpoint = decodeCheckpoint(encoded);
       verifySignatures(network, checkpoint);
@@ -60,6 +64,11 @@ export function trustLeasedSigners(tracker: LeaseTracker): Anchor {
   return {
     trustsSigners: true,
     checkAbsence: (checkpoint, hash, proof) => checkAbsence(tracker.lease.policy, checkpoint, hash, proof),
+    checkRunRoot(root) {
+      const expiryError = tracker.checkExpiry();
+      if (expiryError) throw expiryError;
+      checkRunRoot(tracker.lease.policy, root);
+    },
     openCheckpoint(encoded) {
       if (tracker.checkExpiry()) return decodeCheckpoint(encoded);
       const checkpoint = verifyCheckpoint(encoded);

@@ -7,7 +7,8 @@ import {
   addErrorContext, assertValid, convertFailure, DisputedError, InconclusiveError, InvalidInputError, markForged,
   UnknownLayoutError,
 } from '../errors.js';
-import type { Key, PieceType } from '../key.js';
+import { isDerived, type Key, type PieceType } from '../key.js';
+import { type Bucket, verifyBucketSegment } from './bucket.js';
 import { type Header, mayHaveUnknownFork } from './header.js';
 import { type ProvenItem, verifyItemSegment } from './item.js';
 import { joinSegments, type PartName, type Span, verifyBodySegment, verifyLayout, verifyReceiptsSegment } from './layout.js';
@@ -29,12 +30,12 @@ const EXPANSION_DIVISOR = 256;
 const FRAME_ALLOWANCE = 64;
 export const MAX_PAYLOAD_SIZE = 2 * (MAX_MANIFEST_SIZE + MAX_PIECE_SIZE + MAX_PIECE_SIZE / EXPANSION_DIVISOR + MAX_SEGMENT_COUNT * FRAME_ALLOWANCE);
 
-/** The payload of an item has the format of a body with one segment. */
+/** The payload of an item or a bucket has the format of a body with one segment. */
 export const PARTS_BY_KIND: Record<Key['kind'], PartName[]> = {
-  header: [], body: ['body'], receipts: ['receipts'], block: ['body', 'receipts'], item: ['body'],
+  header: [], body: ['body'], receipts: ['receipts'], block: ['body', 'receipts'], item: ['body'], bucket: ['body'],
 };
 
-export type Parts = Partial<Record<PartName, Uint8Array>> & { item?: ProvenItem };
+export type Parts = Partial<Record<PartName, Uint8Array>> & { item?: ProvenItem; buckets?: Bucket[] };
 
 /** A part of a payload that verifies alone. */
 export interface Segment extends Span {
@@ -47,7 +48,7 @@ export interface Segment extends Span {
 }
 
 /** Verified segments by ID, from any number of manifests. Only `Manifest.checkSegment` may add to it. */
-export type SegmentSet = Map<string, { data: Uint8Array; isUnknownFork: boolean; item?: ProvenItem }>;
+export type SegmentSet = Map<string, { data: Uint8Array; isUnknownFork: boolean; item?: ProvenItem; buckets?: Bucket[] }>;
 
 /** Locates the segments of one holder's payload. Its sizes and boundaries are claims, which only a verified segment confirms. */
 export class Manifest {
@@ -76,6 +77,13 @@ export class Manifest {
     assertValid(compressed.length === segment.size, `size is ${compressed.length} bytes, expected ${segment.size}`);
     const data = decompressSegment(decoder, compressed, segment.decodedSize);
     yield;
+    if (this.type.kind === 'bucket') {
+      const checkRoot = this.type.anchor?.checkRunRoot;
+      if (!checkRoot) throw new InvalidInputError('a bucket needs an anchor that trusts signers');
+      const buckets = yield* verifyBucketSegment(this.header, this.type.index ?? 0, data, checkRoot);
+      verified.set(segment.id, { data, isUnknownFork: false, buckets });
+      return;
+    }
     if (this.type.kind === 'item') {
       const item = yield* verifyItemSegment(this.header, this.type.index ?? 0, data);
       verified.set(segment.id, { data, isUnknownFork: false, item });
@@ -93,6 +101,7 @@ export class Manifest {
       if (!segment) throw new InvalidInputError(`segment ${index} of the manifest is missing`);
       return { span, ...segment };
     });
+    if (this.type.kind === 'bucket') return { buckets: segments[0]?.buckets };
     if (this.type.kind === 'item') return { item: segments[0]?.item };
     return Object.fromEntries(PARTS_BY_KIND[this.type.kind].map((part) => [part, joinSegments(segments.filter(({ span }) => span.part === part))]));
   }
@@ -159,7 +168,7 @@ function readManifest(header: Header, type: PieceType, prefix: Uint8Array): Mani
       offset += span.size;
     }
   }
-  assertValid(type.kind !== 'item' || segments.length === 1, `segment count is ${segments.length}, expected 1`);
+  assertValid(!isDerived(type.kind) || segments.length === 1, `segment count is ${segments.length}, expected 1`);
   return new Manifest(header, type, size, segments);
 }
 

@@ -4,6 +4,7 @@ import { decodeInteger, HASH_SIZE, type Hex, splitBytes } from '../bytes.js';
 import { addErrorContext, assertValid, markForged, UpgradeRequiredError } from '../errors.js';
 import type { Key, PieceType } from '../key.js';
 import type { Anchor } from './anchor.js';
+import type { Bucket } from './bucket.js';
 import { type Checkpoint, countBlocks } from './checkpoint.js';
 import { loadDecoder } from './decoder.js';
 import { decodeCommittedHeader, hashHeader, type Header, MAX_HEADER_SIZE } from './header.js';
@@ -34,6 +35,8 @@ export interface Piece {
   receipts?: Uint8Array;
   /** Set for the kind `item`, unless the block has no such index. */
   item?: ProvenItem;
+  /** Set for the kind `bucket`. The first is that of this block. */
+  buckets?: Bucket[];
   /** The signed checkpoint that commits to the block, unless the anchor trusts no signer, or only the root of a lease. */
   checkpoint?: Checkpoint;
   /** The number of hashes in the inclusion proof. */
@@ -93,7 +96,7 @@ export function requireKnownFork(piece: ProvenPiece): Piece {
  */
 export async function verifyReply(anchor: Anchor, key: Key, encoded: Uint8Array): Promise<Piece> {
   const reply = decodeReply(encoded);
-  return requireKnownFork(await provePiece(anchor, key, reply, (header) => verifyPayload(key, header, reply.payload)));
+  return requireKnownFork(await provePiece(anchor, key, reply, (header) => verifyPayload({ ...key, anchor }, header, reply.payload)));
 }
 
 /**
