@@ -99,7 +99,9 @@ func (b *builder) buildRun(ctx context.Context, root *commitment.RunRoot) (run *
 		return run, nil
 	}
 	startTime := time.Now()
-	if b.budget.TokensAt(startTime) <= 0 {
+	// Requests for old blocks must not keep wallets from the new ones, each of which is computed once.
+	isNew := root.FirstNumber+newBlockDepth >= b.keeper.node.GetState().Checkpoint().BlockCount()
+	if !isNew && b.budget.TokensAt(startTime) <= 0 {
 		return nil, ErrNotReady
 	}
 	stored := b.keeper.node.ReadBlock(content.BlockID(root.LastHash))

@@ -15,8 +15,8 @@ import (
 const (
 	// A node passes a new root of its slot to gossipFanout peers of the slot, which reaches 98% of them.
 	gossipFanout = 4
-	// A root is new while its block is among the newest gossipDepth.
-	gossipDepth = 8
+	// A block is new while it is among the newest newBlockDepth, which include the head of every wallet.
+	newBlockDepth = 8
 	// peerSampleSize random peers include one of this release even if only a quarter have upgraded.
 	peerSampleSize = 8
 	// settleDelay after a checkpoint, its last block and that block's root have usually reached their slot.
@@ -80,7 +80,7 @@ func (k *Keeper) gossipRoots(ctx context.Context, added []*commitment.RunRoot) {
 	var offers sync.WaitGroup
 	defer offers.Wait()
 	for _, root := range added {
-		if !k.isInOwnSlot(root.FirstNumber) || root.FirstNumber+gossipDepth < blockCount {
+		if !k.isInOwnSlot(root.FirstNumber) || root.FirstNumber+newBlockDepth < blockCount {
 			continue
 		}
 		offer := &wire.ExchangeRoots{Offered: [][]byte{root.Encode()}}
@@ -153,7 +153,7 @@ func (k *Keeper) pullRoots(ctx context.Context) int {
 	}
 	peers := k.selectPeers(0, 1)
 	isNewInSlot := func(number uint64) bool {
-		return k.isInOwnSlot(number) && number+gossipDepth >= request.Missing.BlockCount
+		return k.isInOwnSlot(number) && number+newBlockDepth >= request.Missing.BlockCount
 	}
 	if slices.ContainsFunc(numbers, isNewInSlot) {
 		peers = append(k.selectPeers(wire.SlotBits, 1), peers...)

@@ -44,8 +44,13 @@ func TestNodeWithoutTheSettingServesOnlySignedRootsThatItReproduces(t *testing.T
 
 func TestRunsOnDemandStayWithinTheBudget(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		const blockCount, transactionCount = 4, 11_000
+		const blockCount = 13
+		const largeBlockCount = 3
 		history := testmesh.BuildLedger(t, mesh.Signers, blockCount, blockCount, func(number int) ledger.Block {
+			transactionCount := 1
+			if number < largeBlockCount {
+				transactionCount = 11_000
+			}
 			return testmesh.NewItemBlock(t, number, testmesh.PlanTransfers(transactionCount, 0))
 		})
 		holder := mesh.StartNodes(2, nil)[0]
@@ -60,6 +65,7 @@ func TestRunsOnDemandStayWithinTheBudget(t *testing.T) {
 			testmesh.RequireEqual(t, "availability", askForBucket(holder, uint64(number)), expected)
 		}
 		testmesh.RequireEqual(t, "availability of a cached run", askForBucket(holder, 0), wire.AvailabilityHeld)
+		testmesh.RequireEqual(t, "availability of the head", askForBucket(holder, blockCount-1), wire.AvailabilityHeld)
 		time.Sleep(10 * time.Second)
 		testmesh.RequireEqual(t, "availability after a pause", askForBucket(holder, 3), wire.AvailabilityHeld)
 	})
